@@ -1,0 +1,75 @@
+package atlas
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/object"
+)
+
+// Report is what a proxy tells the atlas's leader about itself, every second.
+type Report struct {
+	Proxy   object.ProxyID
+	Atlas   Version
+	Shelves []ShelfReport // those that it leads
+	// RoundTrips has its best recent round trip to each region, 0 if unknown. It
+	// is sent only now and then.
+	RoundTrips []time.Duration
+}
+
+// ShelfReport is a leader's account of its shelf.
+type ShelfReport struct {
+	ID   object.ShelfID
+	Term uint64
+	// Members are all proxies in the Raft configuration. Healthy are the voters
+	// that answer, are caught up and count toward a quorum.
+	Members []object.ProxyID
+	Healthy []object.ProxyID
+	// Changing is set while the configuration is joint or has learners.
+	Changing bool
+	Objects  int
+	// Unsettled is set while the shelf cannot serve, or has buckets to hand on.
+	Unsettled bool
+	// Empty is set once a sealed shelf has nothing left. Took is then final.
+	Empty bool
+	Took  []Mark
+	// Hot lists the shelf's busiest objects.
+	Hot []HotObject
+	// Moves samples the objects that left the shelf in the last second.
+	Moves []Move
+}
+
+// HotObject is a busy object and the regions that want it.
+type HotObject struct {
+	Key    object.Key
+	Rate   float32 // operations a second
+	Demand []Demand
+}
+
+// Demand is one region's share of an object's use.
+type Demand struct {
+	Region RegionID
+	Rate   float32
+}
+
+// Move counts the objects given to one shelf.
+type Move struct {
+	To      object.ShelfID
+	Objects int
+}
+
+// Survey is the state of the whole cluster as the atlas's leader sees it.
+type Survey struct {
+	Leader  object.ProxyID
+	Shelves []ShelfSurvey // all that are neither retired nor lost
+	// Settled means that every proxy that is up has the newest atlas and leads
+	// its own shelf, and every shelf has all its planned voters, healthy.
+	Settled bool
+}
+
+// ShelfSurvey is the latest news of one shelf.
+type ShelfSurvey struct {
+	ShelfReport
+	Holder object.ProxyID // 0 if no leader has reported lately
+	// Short is set while the shelf has fewer healthy voters than it should.
+	Short bool
+}

@@ -1,0 +1,130 @@
+package object
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+//msgp:tuple Operation Call Txn Condition Put Outcome Value
+
+// Operation is one atomic step over up to MaxKeys objects. Exactly one of Call
+// and Txn is set.
+type Operation struct {
+	ID OpID
+	// Keys are distinct. Keys[:Writes] may be written, and if there are any,
+	// Keys[0] carries the receipt.
+	Keys   []Key
+	Writes uint8
+	Call   *Call
+	Txn    *Txn
+}
+
+// Call runs a deployed procedure.
+type Call struct {
+	Module   string
+	Function string
+	Args     []byte // JSON; empty for None
+}
+
+// Txn is a conditional batch of reads and writes. It names keys by their
+// position in Operation.Keys.
+type Txn struct {
+	If  []Condition
+	Get []uint8
+	Put []Put
+}
+
+// Condition demands that a key has a version, where 0 means absent, or with
+// Exists that it has any version but 0.
+type Condition struct {
+	Key     uint8
+	Version Version
+	Exists  bool
+}
+
+// Put gives a key a new value. An empty value deletes.
+type Put struct {
+	Key   uint8
+	Value []byte
+}
+
+// Fingerprint tells different requests under one ID apart.
+type Fingerprint uint64
+
+// Fingerprint digests the whole request.
+func (op *Operation) Fingerprint() Fingerprint {
+	var scratch [512]byte
+	encoded, _ := op.MarshalMsg(scratch[:0])
+	sum := sha256.Sum256(encoded)
+	return Fingerprint(binary.BigEndian.Uint64(sum[:]))
+}
+
+// Value is an object as clients and procedures see it. The zero Value is absent.
+type Value struct {
+	Version Version
+	JSON    []byte
+}
+
+// Status says how an attempt ended.
+type Status uint8
+
+// The statuses, by what they promise. The comments give the HTTP status.
+const (
+	Succeeded Status = iota // 200
+
+	// Rejected: the operation ran and said no. Final for its ID, and no effect.
+	Rejected        // 409: reject(), or an error in the procedure
+	ConditionFailed // 412 or 409
+
+	// Refused: this attempt had no effect and never will.
+	Invalid     // 400: an unknown region, an ID from the future
+	NoProcedure // 404
+	IDReused    // 422
+	Overloaded  // 429
+	Unavailable // 503
+
+	// Unknown: it may have happened.
+	TimedOut // 504
+	TooOld   // 410
+)
+
+// Ran reports whether the status is the operation's final outcome.
+func (s Status) Ran() bool { return s <= ConditionFailed }
+
+// Refused reports whether the attempt provably had no effect and never will.
+func (s Status) Refused() bool { return Invalid <= s && s <= Unavailable }
+
+// Outcome is the answer to an operation.
+type Outcome struct {
+	Status Status
+	Detail string // why, unless it succeeded
+	Result []byte // a procedure's result, as JSON
+	// Versions has every key's version afterwards, if the operation ran.
+	Versions []Version
+	// Got has what Txn.Get saw before the writes.
+	Got []Value
+}
+
+// Effects is what an operation would do: the verdict of a Txn or a Call, before
+// anything is stored. Only a verdict that succeeded has puts.
+//
+//msgp:ignore Effects
+type Effects struct {
+	Outcome Outcome // all but Versions
+	Puts    []Put
+}
+
+// Run evaluates the transaction on the values of the operation's keys.
+func (t *Txn) Run(keys []Key, values []Value) Effects {
+	for _, c := range t.If {
+		have := values[c.Key].Version
+		if c.Exists && have == 0 || !c.Exists && have != c.Version {
+			return Effects{Outcome: Outcome{Status: ConditionFailed, Detail: "the condition on " + string(keys[c.Key]) + " does not hold"}}
+		}
+	}
+	effects := Effects{Puts: t.Put}
+	for _, key := range t.Get {
+		effects.Outcome.Got = append(effects.Outcome.Got, values[key])
+	}
+	return effects
+}

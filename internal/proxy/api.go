@@ -1,0 +1,124 @@
+// Package proxy ties the parts of Fletch into one deterministic core.
+//
+// The core has no goroutines, clocks, sockets or files. Its shell (package
+// server in production, the simulator in tests) works it from one goroutine, in
+// rounds: Begin with the time, any number of inputs, then Finish, which returns
+// what to store and send. Callbacks run inside some round and must not block or
+// call the core.
+package proxy
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/replica"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+// Config is what a core starts from.
+type Config struct {
+	Self object.ProxyID
+	// Atlas is the newest version on disk, or the one that admitted this proxy.
+	Atlas *atlas.Atlas
+	Saved []replica.Saved
+	// Seed must differ on every start. All randomness comes from it.
+	Seed uint64
+	Log  *slog.Logger
+}
+
+// Clock is a reading of the shell's clocks.
+type Clock struct {
+	// Mono never goes back and keeps counting while the process is suspended. It
+	// must be read after the inputs of its round have arrived: a read is
+	// linearized at that instant, and checked against the lease at that instant.
+	Mono time.Duration
+	Wall object.Millis
+	// Busy is the share of the recent past that the shell spent inside rounds.
+	Busy float64
+}
+
+// Output is what one round asks of the shell. It is valid until the next Begin;
+// what its elements point to stays valid and unchanged.
+type Output struct {
+	// Sends may go out at once, without waiting for Writes.
+	Sends []Send
+	// Writes go to disk in order. Once they and all earlier ones are synced, the
+	// shell calls Synced(Serial).
+	Writes []replica.Write
+	Serial uint64
+	// Checkpoints shorten logs in the background.
+	Checkpoints []replica.Checkpoint
+	// Atlas is set when a newer one has arrived. The shell caches it on disk, at
+	// its leisure, and tells its links and its API.
+	Atlas *atlas.Atlas
+	// Wake is when, on Clock.Mono, the core needs a round even without input.
+	Wake time.Duration
+}
+
+// Send is a message for another proxy.
+type Send struct {
+	To      object.ProxyID
+	Message wire.Message
+}
+
+// Answer ends an operation or a read.
+type Answer struct {
+	// Outcome, for a read, has the value in Got[0] if it succeeded.
+	Outcome object.Outcome
+	Holder  object.ProxyID // who answered
+	// Gather is the time that the holder waited for the objects, and Commit the
+	// time that it then waited for its replicas.
+	Gather, Commit time.Duration
+}
+
+// Location is where an object is, and how the arrows lead there.
+type Location struct {
+	Status object.Status // Succeeded, Invalid or Unavailable
+	Exists bool
+	Moves  object.Moves
+	Path   []object.ProxyID // this proxy first, the holder last
+}
+
+// Page is part of a listing.
+type Page struct {
+	Status object.Status // Succeeded or Unavailable
+	Keys   []object.Key  // ascending; may be fewer than asked for even if more follow
+	Next   object.Key    // where to go on; "" at the end
+}
+
+// Verdict ends a command.
+type Verdict struct {
+	Status object.Status // Succeeded, Invalid or TimedOut
+	Detail string
+	// Atlas, after success, is a version in which the command has taken effect.
+	Atlas *atlas.Atlas
+}
+
+// Stats is a reading of the core's gauges, and of its counts since it started.
+type Stats struct {
+	Ready  bool   // it can take operations
+	Reason string // why not
+	Gone   bool   // it has left or been removed, and should exit
+	// Wall is the cluster's time: the median of the clocks that this proxy hears.
+	Wall object.Millis
+
+	Moves      uint64 // objects given
+	Express    uint64 // of those, sent without waiting for the give to commit
+	Visits     uint64 // operations that left for another region
+	Migrations uint64 // objects that followed their demand
+	Runs       uint64 // operations run here
+	Resends    uint64 // requests sent again by this origin
+	Elections  uint64 // elections won, but for a group's first and planned handovers
+	Handovers  uint64 // planned handovers received
+
+	Shelves      int // led
+	ShortShelves int // led, and short of healthy voters
+	Replicas     int
+	Objects      int // on the shelves led
+	Pending      int // clients' requests under way from here
+	Gathering    int // operations waiting here for objects
+	Outbox       int // parcels not yet known to be taken
+	Arrows       int
+}

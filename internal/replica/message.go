@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/object"
+)
+
+//msgp:tuple Message Vouch
+
+// Incarnation tells one run of a proxy's process from all others. It is random
+// and never zero.
+type Incarnation uint64
+
+// Message is a Raft message, with what leases and rejoining add to it.
+type Message struct {
+	Group GroupID
+
+	Type       uint8 // a raftpb.MessageType
+	Term       uint64
+	LogTerm    uint64
+	Index      uint64
+	Commit     uint64
+	Reject     bool
+	RejectHint uint64
+	Context    []byte
+	Entries    []Entry
+	Snapshot   *Snapshot
+
+	// CommitTerm, in a request for a vote, is the term of the entry at Commit.
+	CommitTerm uint64
+	// Stamp, from a leader, is its monotonic clock. From a follower, it is the
+	// latest stamp that it has had in this term, on which it granted a lease.
+	Stamp time.Duration
+	// Wall is the sender's wall clock.
+	Wall object.Millis
+	// Unsure is set while the sender cannot know that its disk is current.
+	Unsure Incarnation
+	Vouch  Vouch
+}
+
+// Vouch tells a restarted replica that it is current once it holds the
+// committed entry at Index.
+type Vouch struct {
+	For   Incarnation
+	Index uint64
+}

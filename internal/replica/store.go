@@ -1,0 +1,82 @@
+package replica
+
+import "github.com/halden-market/fletch/internal/object"
+
+//go:generate go tool msgp -file . -o encoding_gen.go -io=false -tests=false
+//msgp:tuple Entry Vote Config Snapshot
+//msgp:ignore Write Checkpoint Saved
+
+// GroupID names a Raft group: a shelf by its ID, or the atlas.
+type GroupID uint32
+
+// AtlasGroup is the Raft group that agrees on the atlas.
+const AtlasGroup GroupID = 0
+
+// Entry is one entry of a Raft log.
+type Entry struct {
+	Index, Term uint64
+	Config      bool // Data changes the group's members
+	Data        []byte
+}
+
+// Vote is Raft's hard state.
+type Vote struct {
+	Term   uint64
+	For    object.ProxyID
+	Commit uint64
+}
+
+// Config lists a group's members. It is joint while Outgoing is not empty.
+type Config struct {
+	Voters, Outgoing, Learners []object.ProxyID
+}
+
+// Snapshot is a group's state after the entry at Index.
+type Snapshot struct {
+	Index, Term uint64
+	Config      Config
+	// Data is the encoded state. Read it through Bytes.
+	Data []byte
+	// Image, if set, stands for Data: a frozen state that any goroutine may
+	// encode, so that the core never spends its own time on that.
+	Image func() []byte `msg:"-"`
+}
+
+// Bytes returns the encoded state, which may take long.
+func (s *Snapshot) Bytes() []byte {
+	if s.Image != nil {
+		return s.Image()
+	}
+	return s.Data
+}
+
+// Write is a change to what a proxy's disk holds of one group. Its parts take
+// effect together or not at all, in the order of its fields.
+type Write struct {
+	Group GroupID
+	// Drop erases the group.
+	Drop bool
+	// Snapshot replaces the group's snapshot and erases its whole log.
+	Snapshot *Snapshot
+	// Entries are consecutive. They replace all entries from their first index on.
+	Entries []Entry
+	// Vote, if set, replaces the hard state.
+	Vote *Vote
+}
+
+// Checkpoint lets the disk replace the log up to Snapshot.Index, which is
+// already synced, with Snapshot. The disk does that at its leisure, without
+// holding up writes, and not at all if the group has since been dropped or has
+// got a later snapshot.
+type Checkpoint struct {
+	Group    GroupID
+	Snapshot *Snapshot
+}
+
+// Saved is what a disk holds of one group.
+type Saved struct {
+	Group    GroupID
+	Vote     Vote
+	Snapshot *Snapshot // nil if there is none yet
+	Entries  []Entry   // consecutive, from just after the snapshot
+}

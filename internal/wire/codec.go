@@ -1,0 +1,94 @@
+// Package wire lists the messages that proxies send each other, and encodes
+// them. A message may be lost, repeated, delayed or overtaken at no cost but
+// time, and is never changed once it has been sent.
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/replica"
+)
+
+// Format is the version of the encoding. Proxies compare it when they connect.
+const Format = 1
+
+// Message is a pointer to one of the types in kinds.
+type Message interface {
+	msgp.Marshaler
+	msgp.Unmarshaler
+}
+
+// kinds gives each type of message its first byte, so only append to it.
+var kinds = []func() Message{
+	kind[replica.Message],
+	kind[atlas.Atlas],
+	kind[atlas.Report],
+}
+
+func kind[T any, P interface {
+	*T
+	Message
+}]() Message {
+	return P(new(T))
+}
+
+var kindOf = func() map[reflect.Type]byte {
+	index := map[reflect.Type]byte{}
+	for i, fresh := range kinds {
+		index[reflect.TypeOf(fresh())] = byte(i)
+	}
+	return index
+}()
+
+// Append encodes m after buf. Any goroutine may call it.
+func Append(buf []byte, m Message) []byte {
+	k, known := kindOf[reflect.TypeOf(m)]
+	if !known {
+		panic(fmt.Sprintf("wire: %T is not a message", m))
+	}
+	if Bulky(m) {
+		m = withData(m.(*replica.Message))
+	}
+	buf, err := m.MarshalMsg(append(buf, k))
+	if err != nil {
+		panic(fmt.Sprintf("wire: encoding %T: %v", m, err))
+	}
+	return buf
+}
+
+// Bulky reports whether m carries a snapshot, which is slow to encode and may
+// have hundreds of megabytes. It should not hold up other messages.
+func Bulky(m Message) bool {
+	raft, ok := m.(*replica.Message)
+	return ok && raft.Snapshot != nil
+}
+
+func withData(m *replica.Message) Message {
+	encoded, snapshot := *m, *m.Snapshot
+	snapshot.Data = snapshot.Bytes()
+	encoded.Snapshot = &snapshot
+	return &encoded
+}
+
+// Decode reads one message from buf and returns what follows it. The message
+// shares no memory with buf.
+func Decode(buf []byte) (Message, []byte, error) {
+	if len(buf) == 0 || int(buf[0]) >= len(kinds) {
+		return nil, nil, errors.New("wire: unknown kind of message")
+	}
+	// Skipping proves that the bytes are there, before any length is believed.
+	if _, err := msgp.Skip(buf[1:]); err != nil {
+		return nil, nil, fmt.Errorf("wire: %w", err)
+	}
+	m := kinds[buf[0]]()
+	rest, err := m.UnmarshalMsg(buf[1:])
+	if err != nil {
+		return nil, nil, fmt.Errorf("wire: decoding %T: %w", m, err)
+	}
+	return m, rest, nil
+}
