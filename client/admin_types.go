@@ -1,0 +1,127 @@
+package client
+
+import "time"
+
+// Status is the answer of GET /v1/status.
+type Status struct {
+	// Proxy is the name of the proxy that answered.
+	Proxy        string `json:"proxy"`
+	AtlasVersion uint64 `json:"atlas_version"`
+	Placement    string `json:"placement"`
+	// Surveyed is false if the atlas's leader could not be reached. Only what the
+	// proxy's own atlas knows is then filled in: no holders, counts or demand.
+	Surveyed bool `json:"surveyed"`
+	// Settled means that every proxy that is up has the newest atlas and leads its
+	// own shelf, and that every shelf has all its planned voters, healthy.
+	Settled     bool   `json:"settled"`
+	AtlasLeader string `json:"atlas_leader"`
+
+	Proxies []ProxyStatus  `json:"proxies"` // all but the removed
+	Regions []RegionStatus `json:"regions"`
+	Shelves []ShelfStatus  `json:"shelves"` // all but the retired and the lost
+	Hot     []HotObject    `json:"hot"`     // busiest first
+	Moves   []Move         `json:"moves"`   // a sample of the last second
+	Modules []Module       `json:"modules"`
+}
+
+// ProxyStatus describes one proxy.
+type ProxyStatus struct {
+	Name   string `json:"name"`
+	Region string `json:"region"`
+	Up     bool   `json:"up"`
+	// Parent is the proxy's parent in the tree; "" at the root or out of the tree.
+	Parent  string `json:"parent"`
+	Objects int    `json:"objects"`
+	ID      uint32 `json:"id"`    // changes when the proxy returns with an empty disk
+	State   string `json:"state"` // up, down, absent or leaving
+	URL     string `json:"url"`
+	Shelf   uint32 `json:"shelf"` // the shelf that it normally leads; 0 for none
+}
+
+// RegionStatus describes one region.
+type RegionStatus struct {
+	Name   string `json:"name"`
+	Parent string `json:"parent"` // "" at the root
+	// RoundTripsMs has the measured round trips to other regions, by name.
+	RoundTripsMs map[string]float64 `json:"round_trips_ms"`
+}
+
+// ShelfStatus describes one shelf.
+type ShelfStatus struct {
+	ID      uint32   `json:"id"`
+	Region  string   `json:"region"`
+	State   string   `json:"state"`  // founding, open or retiring
+	Home    string   `json:"home"`   // the proxy that should lead it
+	Holder  string   `json:"holder"` // the proxy that does; "" if none is known
+	Term    uint64   `json:"term"`
+	Voters  []string `json:"voters"`  // as planned
+	Healthy []string `json:"healthy"` // voters that count toward a quorum
+	Objects int      `json:"objects"`
+	// Short is set while the shelf has fewer healthy voters than it should.
+	Short bool `json:"short"`
+	// Stranded is set while it has no holder and too few voters up to elect one.
+	Stranded bool `json:"stranded"`
+}
+
+// HotObject is a busy object and the regions that want it.
+type HotObject struct {
+	Key    string             `json:"key"`
+	Holder string             `json:"holder"`
+	Rate   float64            `json:"rate"`   // operations a second
+	Demand map[string]float64 `json:"demand"` // the rate by region
+}
+
+// Move counts the objects that went from one proxy to another.
+type Move struct {
+	From    string `json:"from"`
+	To      string `json:"to"`
+	Objects int    `json:"objects"`
+}
+
+// Module is a deployed version of some procedures.
+type Module struct {
+	Name    string `json:"module"`
+	Version uint64 `json:"version"`
+}
+
+// Location is the answer of GET /v1/where/{key}.
+type Location struct {
+	Holder string `json:"holder"`
+	Region string `json:"region"`
+	Moves  uint64 `json:"moves"`
+	// Path is what the arrows give: the proxy that was asked first, the holder last.
+	Path []string `json:"path"`
+	// Exists is false for an absent name, whose holder is the keeper of that name.
+	Exists bool `json:"exists"`
+}
+
+// Page is the answer of GET /v1/objects?prefix=&after=&limit=.
+type Page struct {
+	Keys []string `json:"keys"` // ascending; may be few or none even if more follow
+	Next string   `json:"next"` // the next page's "after"; "" at the end
+}
+
+// Change is the answer to a change of membership: POST /v1/proxies/{name}/leave,
+// /v1/proxies/{name}/remove, /v1/regions/{name}/drain or /v1/shelves/{id}/recover.
+// The change has been agreed, and is carried out in the background.
+type Change struct {
+	AtlasVersion uint64 `json:"atlas_version"`
+	Detail       string `json:"detail"`
+}
+
+// TokenSpec is the body of POST /v1/tokens.
+type TokenSpec struct {
+	Name     string   `json:"name"`
+	Scopes   []string `json:"scopes"`             // read, write, call, admin
+	Prefixes []string `json:"prefixes,omitempty"` // the keys that it may touch; none means all
+	TTL      string   `json:"ttl,omitempty"`      // such as "720h"; none means for ever
+}
+
+// Token describes a credential. Its Secret is told once, when it is made.
+type Token struct {
+	Name     string    `json:"name"`
+	Scopes   []string  `json:"scopes"`
+	Prefixes []string  `json:"prefixes,omitempty"`
+	Expires  time.Time `json:"expires,omitzero"`
+	Secret   string    `json:"secret,omitempty"`
+}

@@ -1,0 +1,53 @@
+// Command fletch runs a proxy or a whole cluster, and talks to one.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// The groups in which the help shows commands.
+const (
+	groupRun     = "run"
+	groupUse     = "use"
+	groupOperate = "operate"
+)
+
+// commands makes the subcommands. Each file adds its own from an init function.
+var commands []func() *cobra.Command
+
+func main() {
+	// The first signal asks the command to wind down, and a second one kills it.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	if err := newRoot().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "fletch:", err)
+		os.Exit(1)
+	}
+}
+
+func newRoot() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "fletch",
+		Short: "Strictly serializable objects that move to where they are used",
+		Example: `  fletch dev
+  fletch put greeting '"hello"'
+  fletch get greeting`,
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.AddGroup(
+		&cobra.Group{ID: groupRun, Title: "Run proxies:"},
+		&cobra.Group{ID: groupUse, Title: "Use objects and procedures:"},
+		&cobra.Group{ID: groupOperate, Title: "Operate a cluster:"},
+	)
+	for _, newCommand := range commands {
+		root.AddCommand(newCommand())
+	}
+	return root
+}
