@@ -1,0 +1,151 @@
+"""Halden Market's ticket shop. README.md describes the objects and the calls."""
+
+MAX_SEATS = 10  # of one block, in one cart
+MAX_HOLDS = 8
+MAX_NOTE = 200
+
+# A seat map has one hexadecimal digit for every four seats. The digit's highest
+# bit is the first of them, and a set bit is a seat that is held or sold.
+DIGITS = "0123456789abcdef"
+BITS = (8, 4, 2, 1)
+
+def _first_free(bits):
+    place = [p for p in range(4) if not bits & BITS[p]][0]
+    return place, DIGITS[bits | BITS[place]]
+
+# For each digit but "f": the place of its first free seat, and the digit with
+# that seat taken.
+FIRST_FREE = {DIGITS[bits]: _first_free(bits) for bits in range(15)}
+
+def hold(objects, args):
+    """Sets the best free seats of a block aside for a cart."""
+    cart = _one(objects, "cart").value
+    block = _one(objects, "block")
+    count = _seat_count(args)
+    holds = cart["holds"]
+    if block.key not in holds:
+        if len(holds) >= MAX_HOLDS:
+            reject("too many holds")
+        holds[block.key] = {"count": 0, "seats": []}
+    held = holds[block.key]
+    if held["count"] + count > MAX_SEATS:
+        reject("too many seats")
+    seats = _take_seats(block.value, count)
+    block.value["held"] += count
+    held["count"] += count
+    held["seats"] += seats
+    return {"block": block.key, "count": count, "seats": seats}
+
+def release(objects, args):
+    """Gives back all that a cart holds of a block."""
+    cart = _one(objects, "cart").value
+    block = _one(objects, "block")
+    held = cart["holds"].pop(block.key, None)
+    if held == None:
+        reject("nothing held")
+    block.value["held"] -= held["count"]
+    _free_seats(block.value, held["count"], held["seats"])
+    return {"block": block.key, "count": held["count"], "seats": held["seats"]}
+
+def checkout(objects, args):
+    """Buys args["seats"] of each block outright, or else what the cart holds of it."""
+    cart, blocks, counters, books = None, [], {}, {}
+    for o in objects:
+        value = o.value or reject("no such object: " + o.key)
+        kind = value["kind"]
+        if kind == "block":
+            blocks.append(o)
+        elif kind == "counter":
+            counters[value["event"]] = value
+        elif kind == "prices":
+            books[value["event"]] = value
+        elif kind == "cart":
+            cart = value
+    if not cart or not blocks:
+        reject("a checkout needs a cart and a block")
+
+    outright = _seat_count(args) if args else 0
+    lines, total = [], 0
+    for o in blocks:
+        block = o.value
+        counter = counters.get(block["event"]) or reject("no counter for " + o.key)
+        book = books.get(block["event"])
+        price = book["tiers"][block["tier"]] if book else block["face"]
+        if outright:
+            count, seats = outright, _take_seats(block, outright)
+        else:
+            held = cart["holds"].pop(o.key, None) or reject("nothing held")
+            count, seats = held["count"], held["seats"]
+            block["held"] -= count
+        block["sold"] += count
+        counter["sold"] += count
+        counter["revenue"] += count * price
+        cart["tickets"] += count
+        total += count * price
+        lines.append({"block": o.key, "count": count, "price": price, "seats": seats})
+    cart["orders"] += 1
+    cart["spent"] += total
+    return {"total": total, "lines": lines}
+
+def edit_cart(objects, args):
+    """Replaces the shopper's delivery note."""
+    cart = _one(objects, "cart").value
+    note = args["note"]
+    if type(note) != "string" or len(note) > MAX_NOTE:
+        reject("a note is a string of at most %d bytes" % MAX_NOTE)
+    cart["note"] = note
+    cart["edits"] += 1
+    return {"edits": cart["edits"]}
+
+def reprice(objects, args):
+    """Sets the price of each of an event's tiers."""
+    book = _one(objects, "prices").value
+    tiers = args["tiers"]
+    if type(tiers) != "list" or len(tiers) != len(book["tiers"]):
+        reject("this event has %d tiers" % len(book["tiers"]))
+    for price in tiers:
+        if type(price) != "int" or price < 1 or price > 10000000:
+            reject("a price is 1 to 10000000 cents")
+    book["tiers"] = tiers
+    book["revision"] += 1
+    return {"revision": book["revision"]}
+
+def _one(objects, kind):
+    for o in objects:
+        if o.value and o.value["kind"] == kind:
+            return o
+    reject("no such " + kind)
+
+def _seat_count(args):
+    count = args["seats"]
+    if type(count) != "int" or count < 1 or count > MAX_SEATS:
+        reject("ask for 1 to %d seats" % MAX_SEATS)
+    return count
+
+def _take_seats(block, count):
+    """Takes the lowest free seats and returns their numbers, if they have any."""
+    if block["free"] < count:
+        reject("sold out")
+    block["free"] -= count
+    seats = []
+    if "map" not in block:
+        return seats
+    chart = block["map"]
+    at, digit = 0, "f"
+    for _ in range(count):
+        if digit == "f":
+            at = len(chart) - len(chart.lstrip("f"))
+            digit = chart[at]
+        place, digit = FIRST_FREE[digit]
+        seats.append(4 * at + place + 1)
+        if digit == "f" or len(seats) == count:
+            chart = chart[:at] + digit + chart[at + 1:]
+    block["map"] = chart
+    return seats
+
+def _free_seats(block, count, seats):
+    block["free"] += count
+    for seat in seats:
+        chart, at = block["map"], (seat - 1) // 4
+        bits = int(chart[at], 16) & ~BITS[(seat - 1) % 4]
+        block["map"] = chart[:at] + DIGITS[bits] + chart[at + 1:]

@@ -1,0 +1,92 @@
+package shop
+
+import "strings"
+
+// Every object says in its "kind" which of these it is.
+const (
+	KindCart    = "cart"
+	KindBlock   = "block"
+	KindCounter = "counter"
+	KindPrices  = "prices"
+)
+
+// Cart has a shopper's holds, and the totals of all that they have bought.
+type Cart struct {
+	Kind    string          `json:"kind"`
+	Holds   map[string]Held `json:"holds"` // by the block's key
+	Orders  int             `json:"orders"`
+	Tickets int             `json:"tickets"`
+	Spent   int64           `json:"spent"`
+	Edits   int             `json:"edits"`
+	Note    string          `json:"note"`
+}
+
+// Held is what a cart holds of one block.
+type Held struct {
+	Count int   `json:"count"`
+	Seats []int `json:"seats"` // empty for general admission
+}
+
+// Block is some of an event's seats. Free + Held + Sold == Seats.
+type Block struct {
+	Kind  string `json:"kind"`
+	Event int    `json:"event"`
+	Tier  int    `json:"tier"`
+	Face  int64  `json:"face"` // the price in a checkout without a price book
+	Seats int    `json:"seats"`
+	Free  int    `json:"free"`
+	Held  int    `json:"held"`
+	Sold  int    `json:"sold"`
+	Map   string `json:"map,omitempty"` // empty for general admission
+}
+
+// Taken lists the seats that the map shows as held or sold. They count from 1.
+func (b *Block) Taken() []int {
+	var seats []int
+	for at := range len(b.Map) {
+		bits := strings.IndexByte("0123456789abcdef", b.Map[at])
+		for place := range 4 {
+			if bits&(8>>place) != 0 {
+				seats = append(seats, 4*at+place+1)
+			}
+		}
+	}
+	return seats
+}
+
+// Counter totals an event's sales.
+type Counter struct {
+	Kind    string `json:"kind"`
+	Event   int    `json:"event"`
+	Sold    int    `json:"sold"`
+	Revenue int64  `json:"revenue"`
+}
+
+// Prices is an event's price book.
+type Prices struct {
+	Kind     string       `json:"kind"`
+	Event    int          `json:"event"`
+	Revision int          `json:"revision"`
+	Tiers    [Tiers]int64 `json:"tiers"`
+}
+
+// Args are the arguments of all the procedures; each reads one field at most.
+type Args struct {
+	Seats int     `json:"seats,omitempty"` // hold, and a checkout that buys outright
+	Note  string  `json:"note,omitempty"`  // edit_cart
+	Tiers []int64 `json:"tiers,omitempty"` // reprice
+}
+
+// Line is the result of a hold or a release, and one block's part of an Order.
+type Line struct {
+	Block string `json:"block"`
+	Count int    `json:"count"`
+	Price int64  `json:"price,omitempty"` // of one seat; only in an Order
+	Seats []int  `json:"seats"`           // empty for general admission
+}
+
+// Order is the result of a checkout.
+type Order struct {
+	Total int64  `json:"total"`
+	Lines []Line `json:"lines"`
+}
