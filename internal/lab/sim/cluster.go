@@ -1,0 +1,250 @@
+// Package sim runs the production core under a simulated network, disk and
+// clock. It promises that a seed replays exactly: nothing in it depends on real
+// time, on goroutines or on the order of a map.
+//
+// Run draws a cluster, a workload and faults from a seed, and checks every
+// promise. Start gives a Cluster to a story that is written by hand:
+//
+//	c, err := sim.Start(sim.Options{Regions: 5, Proxies: 3})
+//	c.Put("osaka-1", "greeting", `"hello"`)
+//	c.Machine("osaka-1").Crash()
+//	c.Advance(3 * time.Second)
+//	answer := c.Get("frankfurt-2", "greeting")
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/world"
+)
+
+// Options describe a cluster. All may be left out.
+type Options struct {
+	Seed uint64
+	// Regions counts the first regions of the world that are used (5), and Proxies
+	// the proxies in each (3).
+	Regions, Proxies int
+	Settings         atlas.Settings
+	// Round bounds the time that a round takes, and Jitter what is added to a
+	// message's delay (50 µs each).
+	Round, Jitter time.Duration
+	// Encode sends every message through the wire format. Otherwise proxies share
+	// them, which is faster.
+	Encode bool
+	// Trace, if set, is told what happens, in so much Detail.
+	Trace  io.Writer
+	Detail Detail
+}
+
+// Detail says how much goes in a trace.
+type Detail int
+
+// The levels of detail.
+const (
+	Events     Detail = iota // faults, clients and the proxies' logs
+	Messages                 // also all messages but Raft's
+	Everything               // also Raft's
+)
+
+// Cluster is a simulated cluster. Time passes only inside its methods. It is
+// not safe for concurrent use, and panics with a Violation if the core breaks a
+// rule that the simulator can see.
+type Cluster struct {
+	options Options
+	dice    dice
+	now     time.Duration
+	agenda  agenda
+	network
+
+	machines []*Machine
+	lives    []*life          // lives[i].id is i+1
+	keys     map[string]*life // by public key
+	atlas    *atlas.Atlas     // the newest that any proxy has had
+	active   *Machine         // the one that is in a round
+
+	digest           digest
+	rounds, messages int
+}
+
+// epoch is the true time at which every simulation starts.
+const epoch = object.Millis(1_800_000_000_000)
+
+// Start founds a cluster, lets its proxies join, and waits until it has settled.
+func Start(options Options) (*Cluster, error) {
+	c := New(options)
+	for range c.options.Proxies {
+		for _, region := range world.Regions()[:c.options.Regions] {
+			c.Add(region.Name)
+		}
+	}
+	return c, c.Settle(2 * time.Minute)
+}
+
+// New makes a cluster without machines.
+func New(o Options) *Cluster {
+	o.Regions, o.Proxies = cmp.Or(o.Regions, 5), cmp.Or(o.Proxies, 3)
+	o.Round, o.Jitter = cmp.Or(o.Round, 50*time.Microsecond), cmp.Or(o.Jitter, 50*time.Microsecond)
+	o.Settings = cmp.Or(o.Settings, atlas.DefaultSettings())
+	return &Cluster{options: o, dice: newDice(o.Seed, clusterStream), keys: map[string]*life{}}
+}
+
+// Add switches on a new machine in a region of the world. The first founds the
+// cluster, and the others ask to join it.
+func (c *Cluster) Add(region string) *Machine {
+	position, known := world.Index(region)
+	if !known {
+		panic("sim: the world has no region named " + region)
+	}
+	name := fmt.Sprintf("%s-%d", region, len(c.In(region))+1)
+	m := &Machine{Name: name, Region: region, cluster: c, index: len(c.machines), region: position}
+	m.life = c.newLife(m)
+	c.machines = append(c.machines, m)
+	if c.atlas == nil {
+		m.admit(atlas.Found(m.applicant(), c.options.Settings, nil))
+	} else {
+		m.Restart()
+	}
+	return m
+}
+
+// Machines lists all machines that were ever added.
+func (c *Cluster) Machines() []*Machine { return slices.Clone(c.machines) }
+
+// In lists the machines of a region.
+func (c *Cluster) In(region string) []*Machine {
+	return c.where(func(m *Machine) bool { return m.Region == region })
+}
+
+func (c *Cluster) where(wanted func(*Machine) bool) []*Machine {
+	var found []*Machine
+	for _, m := range c.machines {
+		if wanted(m) {
+			found = append(found, m)
+		}
+	}
+	return found
+}
+
+// Machine finds a machine by its name, which must exist.
+func (c *Cluster) Machine(name string) *Machine {
+	i := slices.IndexFunc(c.machines, func(m *Machine) bool { return m.Name == name })
+	if i < 0 {
+		panic("sim: there is no machine named " + name)
+	}
+	return c.machines[i]
+}
+
+// MachineOf finds the machine that has or had an identity, or returns nil.
+func (c *Cluster) MachineOf(id object.ProxyID) *Machine {
+	if l := c.lifeOf(id); l != nil {
+		return l.machine
+	}
+	return nil
+}
+
+// anyRunning draws a machine, and one that can answer if there is any.
+func (c *Cluster) anyRunning() *Machine {
+	first := c.dice.IntN(len(c.machines))
+	for i := range c.machines {
+		if m := c.machines[(first+i)%len(c.machines)]; m.process != nil && !m.process.paused {
+			return m
+		}
+	}
+	return c.machines[first]
+}
+
+// Atlas is the newest version that any proxy has had.
+func (c *Cluster) Atlas() *atlas.Atlas { return c.atlas }
+
+// Now is the time since the simulation began.
+func (c *Cluster) Now() time.Duration { return c.now }
+
+// Wall is the true time.
+func (c *Cluster) Wall() object.Millis { return epoch + object.Millis(c.now.Milliseconds()) }
+
+// After does something later. The action must not itself let time pass.
+func (c *Cluster) After(d time.Duration, action func()) { c.agenda.add(c.now+d, event{action: action}) }
+
+func (c *Cluster) step() {
+	var e event
+	if c.now, e = c.agenda.next(); e.action != nil {
+		e.action()
+	} else {
+		c.deliver(e)
+	}
+}
+
+// Advance lets time pass.
+func (c *Cluster) Advance(d time.Duration) {
+	end := c.now + d
+	for c.agenda.due(end) {
+		c.step()
+	}
+	c.now = end
+}
+
+// Until lets time pass until a condition holds, which it tries every few
+// milliseconds, and reports whether that happened within a limit.
+func (c *Cluster) Until(limit time.Duration, holds func() bool) bool {
+	for end := c.now + limit; !holds(); c.Advance(10 * time.Millisecond) {
+		if c.now >= end {
+			return false
+		}
+	}
+	return true
+}
+
+// Settle lets time pass until every machine that is switched on is ready and a
+// survey finds the cluster settled. Otherwise it says what is missing.
+func (c *Cluster) Settle(limit time.Duration) error {
+	for end := c.now + limit; ; c.Advance(250 * time.Millisecond) {
+		err := c.unsettled()
+		if err == nil {
+			return nil
+		}
+		if c.now >= end {
+			return fmt.Errorf("not settled after %v: %w", limit, err)
+		}
+	}
+}
+
+func (c *Cluster) unsettled() error {
+	for _, m := range c.machines {
+		switch {
+		case m.joining:
+			return fmt.Errorf("%s is still joining", m)
+		case m.Running() && !m.Ready():
+			return fmt.Errorf("%s is not ready: %s", m, m.Core().Stats().Reason)
+		case m.Running() && c.atlas.Proxy(m.ID()).State != atlas.Up:
+			return fmt.Errorf("%s runs, but is %v", m, c.atlas.Proxy(m.ID()).State)
+		}
+	}
+	survey := await(c, func(done func(*atlas.Survey)) { c.anyRunning().Survey(2*time.Second, done) })
+	switch {
+	case survey == nil:
+		return errors.New("the atlas's leader does not answer")
+	case !survey.Settled:
+		return c.troubles(survey)
+	}
+	return nil
+}
+
+// troubles lists the shelves that are not as the atlas wants them.
+func (c *Cluster) troubles(survey *atlas.Survey) error {
+	troubles := []error{fmt.Errorf("the survey of p%d is unsettled at atlas %d", survey.Leader, c.atlas.Version)}
+	for _, s := range survey.Shelves {
+		plan := c.atlas.Shelf(s.ID)
+		if plan == nil || plan.State != atlas.Open || s.Holder != plan.Home || s.Short || s.Changing || s.Unsettled || len(plan.Former) > 0 {
+			s.Hot, s.Moves = nil, nil
+			troubles = append(troubles, fmt.Errorf("shelf %d is planned as %s and reported as %s", s.ID, brief(plan), brief(s)))
+		}
+	}
+	return errors.Join(troubles...)
+}

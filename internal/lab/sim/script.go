@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/proxy"
+)
+
+// The methods in this file are for stories written by hand. Each makes one
+// attempt at the proxy named, and lets time pass until it is answered.
+
+// Timeout bounds the requests of a story.
+const Timeout = 10 * time.Second
+
+func await[T any](c *Cluster, start func(done func(T))) T {
+	var answer T
+	answered := false
+	start(func(a T) { answer, answered = a, true })
+	for limit := c.now + time.Hour; !answered; c.step() {
+		if !c.agenda.due(limit) {
+			violate("a story waits for a paused proxy")
+		}
+	}
+	return answer
+}
+
+// Do runs an operation.
+func (c *Cluster) Do(at string, op *object.Operation) proxy.Answer {
+	return await(c, func(done func(proxy.Answer)) { c.Machine(at).Submit(op, Timeout, done) })
+}
+
+// Put writes one object. An empty value deletes it.
+func (c *Cluster) Put(at string, key object.Key, value string) proxy.Answer {
+	return c.Do(at, c.Write(map[object.Key]string{key: value}))
+}
+
+// Get reads one object.
+func (c *Cluster) Get(at string, key object.Key) proxy.Answer {
+	return await(c, func(done func(proxy.Answer)) { c.Machine(at).Read(key, Timeout, done) })
+}
+
+// Where follows the arrows to an object.
+func (c *Cluster) Where(at string, key object.Key) proxy.Location {
+	return await(c, func(done func(proxy.Location)) { c.Machine(at).Where(key, Timeout, done) })
+}
+
+// List fetches one page of keys.
+func (c *Cluster) List(at, prefix string, after object.Key, limit int) proxy.Page {
+	return await(c, func(done func(proxy.Page)) { c.Machine(at).List(prefix, after, limit, Timeout, done) })
+}
+
+// Command changes the atlas.
+func (c *Cluster) Command(at string, command atlas.Command) proxy.Verdict {
+	return await(c, func(done func(proxy.Verdict)) { c.Machine(at).Command(command, Timeout, done) })
+}
+
+// Deploy installs a module of procedures.
+func (c *Cluster) Deploy(at, module, source string) proxy.Verdict {
+	return c.Command(at, atlas.Command{Deploy: &atlas.Module{Name: module, Source: source}})
+}
+
+// Survey asks how the cluster is.
+func (c *Cluster) Survey(at string) *atlas.Survey {
+	return await(c, func(done func(*atlas.Survey)) { c.Machine(at).Survey(Timeout, done) })
+}
+
+// NewID makes an operation ID, dated now.
+func (c *Cluster) NewID() object.OpID {
+	return object.NewOpID(c.Wall(), c.dice.Uint64(), c.dice.Uint64())
+}
+
+// Write makes a transaction that gets some objects and gives them new values.
+func (c *Cluster) Write(values map[object.Key]string) *object.Operation {
+	op := &object.Operation{ID: c.NewID(), Keys: slices.Sorted(maps.Keys(values)), Writes: uint8(len(values)), Txn: &object.Txn{}}
+	for i, key := range op.Keys {
+		op.Txn.Get = append(op.Txn.Get, uint8(i))
+		op.Txn.Put = append(op.Txn.Put, object.Put{Key: uint8(i), Value: []byte(values[key])})
+	}
+	return op
+}
+
+// Call makes a call of a procedure.
+func (c *Cluster) Call(module, function string, write, read []object.Key, args json.RawMessage) *object.Operation {
+	return &object.Operation{
+		ID: c.NewID(), Keys: slices.Concat(write, read), Writes: uint8(len(write)),
+		Call: &object.Call{Module: module, Function: function, Args: args},
+	}
+}
