@@ -1,0 +1,106 @@
+package link
+
+import (
+	"crypto/tls"
+	"time"
+)
+
+const (
+	// maxQueued bounds the bytes that wait on one link. A message of any size is
+	// let in below it, so that none is too large ever to be sent.
+	maxQueued = 16 << 20
+	// A link that carries frames for others is pinged along with them, at most
+	// every probeEvery, and bypassed once the pong is late by grace. So an idle
+	// relay costs nothing, and a busy one is never trusted for long.
+	probeEvery = 100 * time.Millisecond
+	grace      = 200 * time.Millisecond
+	// assumedRTT stands in until the first pong.
+	assumedRTT = 300 * time.Millisecond
+)
+
+// conn is a link to one peer. Links.mu guards all that changes.
+type conn struct {
+	peer        *peer
+	tls         *tls.Conn
+	socket      *socket
+	incarnation uint64 // the peer's
+
+	out     outbox
+	dirty   bool          // it is in Links.dirty
+	lastDue time.Duration // when its last delayed batch leaves
+
+	born, heard, spoke time.Duration
+	used               time.Duration // for anything but pings
+	pinged             time.Duration // the oldest unanswered ping, or 0
+	ponged             time.Duration
+	rtt                time.Duration
+}
+
+func (c *conn) overdue(now time.Duration) bool { return c.pinged != 0 && now-c.pinged > c.rtt+grace }
+
+// prepare readies a link to take a frame for target, if it has room.
+func (l *Links) prepare(c *conn, target *peer, now time.Duration) bool {
+	if c.out.size()+c.socket.backlogged() >= maxQueued {
+		l.counts.Dropped++
+		return false
+	}
+	if c.peer != target && c.pinged == 0 && now-c.ponged > probeEvery {
+		l.ping(c, now)
+	}
+	c.used = now
+	l.touch(c, now)
+	return true
+}
+
+func (l *Links) touch(c *conn, now time.Duration) {
+	c.spoke = now
+	if !c.dirty {
+		c.dirty = true
+		l.dirty = append(l.dirty, c)
+	}
+}
+
+// signal queues a control frame. These may exceed maxQueued, within reason, or
+// a link that is merely full would pass for dead.
+func (l *Links) signal(c *conn, kind frameKind, number uint64, now time.Duration) {
+	if c.out.size()+c.socket.backlogged() < 2*maxQueued {
+		c.out.signal(kind, number)
+		l.touch(c, now)
+	}
+}
+
+func (l *Links) ping(c *conn, now time.Duration) {
+	if c.pinged == 0 {
+		c.pinged = now
+	}
+	l.signal(c, framePing, uint64(now), now)
+}
+
+// pong lets the estimate of the round trip fall at once but rise only slowly,
+// so that one stall does not blunt the detection of the next.
+func (c *conn) pong(sent, now time.Duration) {
+	sample := max(0, now-sent)
+	c.rtt = min(sample, c.rtt+grace/8)
+	c.pinged, c.ponged = 0, now
+}
+
+func (l *Links) flush() {
+	for _, c := range l.dirty {
+		c.dirty = false
+		if n := c.out.seal(); !l.delay(c, n) {
+			l.write(c, n)
+		}
+	}
+	clear(l.dirty)
+	l.dirty = l.dirty[:0]
+}
+
+// write sends the oldest n bytes of a link's outbox.
+func (l *Links) write(c *conn, n int) {
+	if c.peer.conn == c && !c.peer.cut {
+		if _, err := c.tls.Write(c.out.peek(n)); err != nil {
+			l.hangUp(c.peer, err)
+		}
+	}
+	c.out.discard(n)
+}

@@ -1,0 +1,113 @@
+package link
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+)
+
+// peer is another proxy, with or without a link. Its id, name and region never
+// change; Links.mu guards the rest.
+type peer struct {
+	id     object.ProxyID
+	name   string
+	region atlas.RegionID
+
+	addr    string
+	removed bool
+	silent  bool // the atlas has it down or absent
+	fellow  bool // in this proxy's region or one of its Raft groups
+	cut     bool // by emulation
+
+	conn     *conn
+	dialing  bool
+	greeting bool          // a hello is out on a connection that this proxy dialed
+	failed   time.Duration // when it last failed to connect or to answer
+	bulk     *bulkQueue
+}
+
+// region is the members of one region, and this proxy's ways to them.
+type region struct {
+	members []*peer // by ID
+	relay   *peer   // the standing link that is wanted; nil at home
+	via     *peer   // the link that is in use, which lags until relay is connected
+	delay   time.Duration
+}
+
+func (p *peer) healthy(now time.Duration) bool { return p.conn != nil && !p.conn.overdue(now) }
+
+func (l *Links) wants(p *peer) bool {
+	return p.id != l.self && !p.removed && (p.fellow || l.regions[p.region].relay == p)
+}
+
+// plan works out from the atlas who the members and the fellows are.
+func (l *Links) plan() {
+	a := l.atlas
+	l.home = a.Proxy(l.self).Region
+	for i := range a.Regions {
+		if i == len(l.regions) {
+			l.regions = append(l.regions, region{delay: l.distance(a.Regions[i].Name)})
+		}
+		l.regions[i].members = l.regions[i].members[:0]
+	}
+	for i := range a.Proxies {
+		l.enrol(&a.Proxies[i])
+	}
+	l.befriend(a.Stewards, nil)
+	for i := range a.Shelves {
+		if s := &a.Shelves[i]; s.State < atlas.Retired {
+			l.befriend(s.Voters, s.Former)
+		}
+	}
+	l.rank = max(0, slices.Index(l.regions[l.home].members, l.peer(l.self)))
+	l.applyCuts()
+}
+
+func (l *Links) enrol(record *atlas.Proxy) {
+	p := l.peer(record.ID)
+	if p == nil {
+		p = &peer{id: record.ID, name: record.Name, region: record.Region}
+		l.peers = append(l.peers, p)
+	}
+	p.addr, p.fellow = record.Addr, p.region == l.home
+	p.silent = record.State == atlas.Down || record.State == atlas.Absent
+	if p.removed = record.State == atlas.Removed; p.removed {
+		l.hangUp(p, errors.New("it has been removed"))
+		return
+	}
+	l.regions[p.region].members = append(l.regions[p.region].members, p)
+}
+
+// befriend makes fellows of a Raft group's members, if this proxy is one.
+func (l *Links) befriend(voters, former []object.ProxyID) {
+	if !slices.Contains(voters, l.self) && !slices.Contains(former, l.self) {
+		return
+	}
+	for _, id := range slices.Concat(voters, former) {
+		if p := l.peer(id); p != nil {
+			p.fellow = true
+		}
+	}
+}
+
+// shunFor is how long a proxy that failed is passed over as a relay.
+const shunFor = 10 * time.Second
+
+// chooseRelay prefers the member that has this proxy's rank. That spreads the
+// work evenly, and between regions of one size both ends choose the same link.
+func (l *Links) chooseRelay(r *region, now time.Duration) *peer {
+	var fallback *peer
+	for i := range r.members {
+		p := r.members[(l.rank+i)%len(r.members)]
+		if p.healthy(now) || !p.silent && p.conn == nil && (p.failed == 0 || now-p.failed > shunFor) {
+			return p
+		}
+		if fallback == nil || p.failed < fallback.failed {
+			fallback = p
+		}
+	}
+	return fallback
+}

@@ -1,0 +1,121 @@
+package link
+
+import (
+	"slices"
+	"time"
+)
+
+// route picks the link for a frame, or returns nil if there is none. came is
+// the peer that passed the frame on, or nil if it is this proxy's own.
+//
+// The longest way is through a neighbour at home, a relay abroad and a neighbour
+// of that relay. A frame crosses between regions only into its target's, and
+// goes to a neighbour only if it did not come from one, so it cannot loop.
+func (l *Links) route(target, came *peer, now time.Duration) *conn {
+	if target.healthy(now) {
+		return target.conn
+	}
+	if target.region != l.home {
+		if via := l.wayInto(&l.regions[target.region], now); via != nil {
+			return via.conn
+		}
+	}
+	if came == nil || came.region != l.home {
+		// A neighbour has other relays, and going through it needs no handshake.
+		if via := l.firstHealthy(l.regions[l.home].members, now); via != nil {
+			return via.conn
+		}
+	}
+	return target.conn
+}
+
+// wayInto finds a healthy link into another region. It keeps to one for as long
+// as it can, because a change lets messages overtake each other.
+func (l *Links) wayInto(r *region, now time.Duration) *peer {
+	switch {
+	case r.via != nil && r.via.healthy(now) && (r.via == r.relay || r.relay == nil || !r.relay.healthy(now)):
+	case r.relay != nil && r.relay.healthy(now):
+		r.via = r.relay
+	default:
+		if r.via != nil {
+			l.wake()
+		}
+		r.via = l.firstHealthy(r.members, now)
+	}
+	return r.via
+}
+
+func (l *Links) firstHealthy(members []*peer, now time.Duration) *peer {
+	for i := range members {
+		if p := members[(l.rank+i)%len(members)]; p.healthy(now) {
+			return p
+		}
+	}
+	return nil
+}
+
+// forward passes on a frame of messages without decoding them.
+func (l *Links) forward(f frame, came *peer, now time.Duration) {
+	if !l.tryForward(f, came, now) {
+		f.body = slices.Clone(f.body)
+		l.hold(f, came, now)
+	}
+}
+
+// tryForward reports false if it is worth trying again later.
+func (l *Links) tryForward(f frame, came *peer, now time.Duration) bool {
+	target := l.peer(f.to)
+	if target == nil {
+		l.suspectNewerAtlas(came)
+		return false
+	}
+	if target.removed {
+		l.counts.Dropped++
+		return true
+	}
+	c := l.route(target, came, now)
+	if c != nil && l.prepare(c, target, now) {
+		c.out.frame(f)
+	}
+	return c != nil
+}
+
+const (
+	maxStrayBytes = 1 << 20
+	maxStrays     = 4096
+	strayLife     = time.Second
+)
+
+// strays are frames that wait a moment for a link or for a newer atlas, which
+// saves the core a timeout whenever a proxy starts or joins.
+type strays struct {
+	frames []stray
+	bytes  int
+}
+
+type stray struct {
+	frame
+	came  *peer
+	since time.Duration
+}
+
+func (l *Links) hold(f frame, came *peer, now time.Duration) {
+	if l.strays.bytes+len(f.body) > maxStrayBytes || len(l.strays.frames) == maxStrays {
+		l.counts.Dropped++
+		return
+	}
+	l.strays.frames = append(l.strays.frames, stray{f, came, now})
+	l.strays.bytes += len(f.body)
+}
+
+func (l *Links) retryStrays(now time.Duration) {
+	waiting := l.strays.frames
+	l.strays = strays{}
+	for _, s := range waiting {
+		if now-s.since > strayLife {
+			l.counts.Dropped++
+		} else if !l.tryForward(s.frame, s.came, now) {
+			l.hold(s.frame, s.came, s.since)
+		}
+	}
+}
