@@ -14,7 +14,6 @@ package sim
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -79,12 +78,16 @@ const epoch = object.Millis(1_800_000_000_000)
 // Start founds a cluster, lets its proxies join, and waits until it has settled.
 func Start(options Options) (*Cluster, error) {
 	c := New(options)
+	return c, c.populate()
+}
+
+func (c *Cluster) populate() error {
 	for range c.options.Proxies {
 		for _, region := range world.Regions()[:c.options.Regions] {
 			c.Add(region.Name)
 		}
 	}
-	return c, c.Settle(2 * time.Minute)
+	return c.Settle(2 * time.Minute)
 }
 
 // New makes a cluster without machines.
@@ -149,11 +152,17 @@ func (c *Cluster) MachineOf(id object.ProxyID) *Machine {
 	return nil
 }
 
+// member reports whether a machine runs and belongs to the cluster. One that was
+// removed while it could not hear may run on, and nobody will tell it.
+func (c *Cluster) member(m *Machine) bool {
+	return m.Running() && c.atlas.Proxy(m.ID()).State != atlas.Removed
+}
+
 // anyRunning draws a machine, and one that can answer if there is any.
 func (c *Cluster) anyRunning() *Machine {
 	first := c.dice.IntN(len(c.machines))
 	for i := range c.machines {
-		if m := c.machines[(first+i)%len(c.machines)]; m.process != nil && !m.process.paused {
+		if m := c.machines[(first+i)%len(c.machines)]; c.member(m) && !m.process.paused {
 			return m
 		}
 	}
@@ -199,52 +208,4 @@ func (c *Cluster) Until(limit time.Duration, holds func() bool) bool {
 		}
 	}
 	return true
-}
-
-// Settle lets time pass until every machine that is switched on is ready and a
-// survey finds the cluster settled. Otherwise it says what is missing.
-func (c *Cluster) Settle(limit time.Duration) error {
-	for end := c.now + limit; ; c.Advance(250 * time.Millisecond) {
-		err := c.unsettled()
-		if err == nil {
-			return nil
-		}
-		if c.now >= end {
-			return fmt.Errorf("not settled after %v: %w", limit, err)
-		}
-	}
-}
-
-func (c *Cluster) unsettled() error {
-	for _, m := range c.machines {
-		switch {
-		case m.joining:
-			return fmt.Errorf("%s is still joining", m)
-		case m.Running() && !m.Ready():
-			return fmt.Errorf("%s is not ready: %s", m, m.Core().Stats().Reason)
-		case m.Running() && c.atlas.Proxy(m.ID()).State != atlas.Up:
-			return fmt.Errorf("%s runs, but is %v", m, c.atlas.Proxy(m.ID()).State)
-		}
-	}
-	survey := await(c, func(done func(*atlas.Survey)) { c.anyRunning().Survey(2*time.Second, done) })
-	switch {
-	case survey == nil:
-		return errors.New("the atlas's leader does not answer")
-	case !survey.Settled:
-		return c.troubles(survey)
-	}
-	return nil
-}
-
-// troubles lists the shelves that are not as the atlas wants them.
-func (c *Cluster) troubles(survey *atlas.Survey) error {
-	troubles := []error{fmt.Errorf("the survey of p%d is unsettled at atlas %d", survey.Leader, c.atlas.Version)}
-	for _, s := range survey.Shelves {
-		plan := c.atlas.Shelf(s.ID)
-		if plan == nil || plan.State != atlas.Open || s.Holder != plan.Home || s.Short || s.Changing || s.Unsettled || len(plan.Former) > 0 {
-			s.Hot, s.Moves = nil, nil
-			troubles = append(troubles, fmt.Errorf("shelf %d is planned as %s and reported as %s", s.ID, brief(plan), brief(s)))
-		}
-	}
-	return errors.Join(troubles...)
 }

@@ -30,7 +30,7 @@ func (d dice) between(least, most time.Duration) time.Duration {
 
 // scale draws every order of magnitude in a range equally often.
 func (d dice) scale(least, most time.Duration) time.Duration {
-	span := int(math.Ilogb(float64(most / least)))
+	span := math.Ilogb(float64(most / least))
 	low := least << d.IntN(span+1)
 	return d.between(low, min(2*low, most))
 }

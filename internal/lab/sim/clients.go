@@ -1,0 +1,217 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/lab/history"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/proxy"
+)
+
+// clients play a workload and record what they see.
+type clients struct {
+	*workload
+	errands []*errand // all, in the order of their first attempts
+	busy    int       // errands and listings under way
+	census  census
+	stopped bool // no new errands
+}
+
+// errand is one operation or read, over all of its attempts.
+type errand struct {
+	history.Record
+	number   int
+	patient  bool // it tries until it has an outcome
+	attempts int  // under way
+	doubtful bool // some attempt may have taken effect unseen
+	over     bool
+	then     func() // is called if it succeeds
+}
+
+func newClients(c *Cluster, plan Plan) *clients {
+	return &clients{workload: newWorkload(c, plan), census: census{}}
+}
+
+// start schedules the whole load. Some of it comes in clumps, because
+// operations that overlap are the ones that can go wrong.
+func (cs *clients) start(length time.Duration) {
+	var at time.Duration
+	for range cs.Operations {
+		if cs.dice.chance(0.6) {
+			at = cs.dice.between(0, length)
+		}
+		cs.later(at+cs.dice.between(0, 30*time.Millisecond), cs.any)
+	}
+	begin := cs.dice.between(0, length/2)
+	end := begin + cs.dice.between(length/10, length/2)
+	for range cs.Streak {
+		cs.later(cs.dice.between(begin, end), func() { cs.send(cs.operation(cs.keys[0])) })
+	}
+}
+
+func (cs *clients) later(d time.Duration, action func()) {
+	cs.cluster.After(d, func() {
+		if !cs.stopped {
+			action()
+		}
+	})
+}
+
+func (cs *clients) any() {
+	switch n := cs.dice.IntN(200); {
+	case n < 1:
+		deploy := atlas.Command{Deploy: &atlas.Module{Name: module, Source: source(len(cs.errands))}}
+		cs.origin("").Command(deploy, time.Second, func(proxy.Verdict) {})
+	case n < 3:
+		cs.list(pick(cs.dice, "", keepPrefix, "once/"))
+	case n < 5:
+		cs.origin("").Where(cs.key(), time.Second, func(proxy.Location) {})
+	case n < 15:
+		cs.comeAndGo(cs.newKey("once/", cs.regions))
+	case cs.dice.chance(cs.Reads):
+		cs.read(cs.key())
+	default:
+		cs.send(cs.operation(cs.key()))
+	}
+}
+
+// comeAndGo creates a key, deletes it for good, and looks for it afterwards.
+func (cs *clients) comeAndGo(key object.Key) {
+	soon := func(action func()) { cs.later(cs.dice.scale(time.Millisecond, 8*time.Second), action) }
+	cs.send(cs.put(key, cs.newValue())).then = func() {
+		soon(func() {
+			cs.send(cs.put(key, nil)).then = func() {
+				cs.census.vanished(key, cs.cluster.now)
+				soon(func() { cs.read(key) })
+			}
+		})
+	}
+}
+
+func (cs *clients) read(key object.Key) *errand {
+	return cs.begin(history.BeginRead(key, cs.cluster.now))
+}
+
+func (cs *clients) send(op *object.Operation) *errand {
+	cs.census.sent(op)
+	e := cs.begin(history.Begin(op, cs.cluster.now))
+	if cs.dice.chance(cs.Twins) {
+		cs.attempt(e, cs.origin(op.Keys[0]))
+	}
+	return e
+}
+
+func (cs *clients) begin(record history.Record) *errand {
+	e := &errand{Record: record, number: len(cs.errands), patient: cs.stopped || !cs.dice.chance(cs.Impatient)}
+	cs.errands = append(cs.errands, e)
+	cs.busy++
+	cs.attempt(e, cs.origin(e.Op.Keys[0]))
+	return e
+}
+
+func (cs *clients) attempt(e *errand, m *Machine) {
+	c := cs.cluster
+	timeout := pick(cs.dice, 10*time.Second, 3*time.Second, time.Second, cs.dice.scale(5*time.Millisecond, time.Second))
+	if c.options.Trace != nil {
+		c.tracef("#%d to p%d %s for %v: %s", e.number, m.ID(), m, timeout, brief(e.Op))
+	}
+	e.attempts++
+	done := func(a proxy.Answer) {
+		if c.options.Trace != nil {
+			c.tracef("#%d from p%d %s: %s", e.number, m.ID(), m, brief(a))
+		}
+		e.attempts--
+		cs.answered(e, a.Outcome)
+	}
+	if e.IsRead() {
+		m.Read(e.Op.Keys[0], timeout, done)
+	} else {
+		m.Submit(&e.Op, timeout, done)
+	}
+}
+
+func (cs *clients) answered(e *errand, outcome object.Outcome) {
+	cs.cluster.digest.add(uint64(cs.cluster.now), uint64(e.number), uint64(outcome.Status))
+	cs.judge(e, outcome)
+	e.Answer(outcome, cs.cluster.now)
+	e.doubtful = e.doubtful || !outcome.Status.Refused()
+	switch {
+	case e.over:
+	case outcome.Status.Ran():
+		cs.finish(e)
+		cs.followUp(e)
+	case e.attempts > 0:
+	case e.patient && outcome.Status != object.TooOld:
+		cs.cluster.After(cs.dice.scale(10*time.Millisecond, 500*time.Millisecond), func() { cs.attempt(e, cs.origin("")) })
+	default:
+		if !e.doubtful {
+			e.Refuse(outcome.Status)
+		}
+		cs.finish(e)
+	}
+}
+
+// judge catches answers that are wrong whatever the rest of the history says.
+func (cs *clients) judge(e *errand, outcome object.Outcome) {
+	const slack = 2 * time.Second // for the clocks that a proxy has heard of
+	age, receipts := cs.cluster.now-e.Sent, cs.cluster.options.Settings.Receipts
+	switch {
+	case outcome.Status == object.TooOld && age < receipts-slack:
+		violate("#%d is called too old after %v, though receipts are kept for %v", e.number, age, receipts)
+	case outcome.Status == object.IDReused:
+		violate("#%d is said to reuse its ID", e.number)
+	}
+}
+
+func (cs *clients) finish(e *errand) {
+	e.over = true
+	cs.busy--
+}
+
+func (cs *clients) followUp(e *errand) {
+	for i, version := range e.Outcome.Versions {
+		cs.seen[e.Op.Keys[i]] = version
+	}
+	cs.census.ran(&e.Record)
+	if e.then != nil && e.Outcome.Status == object.Succeeded {
+		e.then()
+	}
+	if e.Op.Writes > 0 && cs.dice.chance(cs.Echoes) {
+		cs.later(cs.dice.between(0, 12*time.Second), func() { cs.echo(e) })
+	}
+}
+
+// echo sends a finished operation again, or another under its ID.
+func (cs *clients) echo(e *errand) {
+	m := cs.origin("")
+	if cs.dice.chance(0.9) {
+		cs.attempt(e, m)
+		return
+	}
+	impostor := cs.put(e.Op.Keys[0], cs.newValue())
+	impostor.ID = e.Op.ID
+	m.Submit(impostor, time.Second, func(a proxy.Answer) {
+		if a.Outcome.Status.Ran() {
+			violate("another request under the ID of #%d was answered with %s", e.number, brief(a))
+		}
+	})
+}
+
+// unfinished describes one errand that is still under way.
+func (cs *clients) unfinished() string {
+	i := slices.IndexFunc(cs.errands, func(e *errand) bool { return !e.over })
+	if i < 0 {
+		return "a listing"
+	}
+	return "#" + brief(i) + " " + brief(cs.errands[i].Op)
+}
+
+func (cs *clients) records() []history.Record {
+	records := make([]history.Record, len(cs.errands))
+	for i, e := range cs.errands {
+		records[i] = e.Record
+	}
+	return records
+}

@@ -1,0 +1,235 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/proxy"
+	"github.com/halden-market/fletch/internal/world"
+)
+
+// Fault names a kind of fault.
+type Fault string
+
+type faultKind struct {
+	name   Fault
+	weight int // the most times that a plan lists it
+	cause  func(*nemesis)
+}
+
+var faultKinds = []faultKind{
+	{"crash", 4, func(n *nemesis) { n.crash(n.victim()) }},
+	{"ambush", 8, (*nemesis).ambush},
+	{"outage", 1, func(n *nemesis) { n.crash(n.group()...) }},
+	{"blackout", 1, func(n *nemesis) { n.crash(n.machines...) }},
+	{"step-aside", 2, (*nemesis).stepAside},
+	{"pause", 4, func(n *nemesis) { n.pause(n.victim()) }},
+	{"isolate", 3, func(n *nemesis) { n.awhile(n.Isolate(n.group()...)) }},
+	{"cut", 3, (*nemesis).cut},
+	{"noise", 2, (*nemesis).makeNoise},
+	{"slow-link", 2, func(n *nemesis) { n.slow(n.victim().SetSendDelay) }},
+	{"slow-disk", 2, func(n *nemesis) { n.slow(n.victim().SetDiskDelay) }},
+	{"clock-jump", 1, (*nemesis).jumpClock},
+	{"wipe", 2, (*nemesis).wipe},
+	{"rollback", 3, (*nemesis).rollBack},
+	{"death", 1, (*nemesis).kill},
+	{"disaster", 1, (*nemesis).destroy},
+	{"join", 2, (*nemesis).join},
+	{"leave", 2, (*nemesis).leave},
+	{"drain", 1, (*nemesis).drain},
+}
+
+// Faults lists the kinds of fault.
+func Faults() []Fault {
+	var names []Fault
+	for _, kind := range faultKinds {
+		names = append(names, kind.name)
+	}
+	return names
+}
+
+func (n *nemesis) crash(machines ...*Machine) {
+	if n.damage == disaster {
+		return
+	}
+	for _, m := range machines {
+		if m.Running() || m.joining {
+			m.Crash()
+			n.restartLater(m)
+		}
+	}
+}
+
+func (n *nemesis) restartLater(m *Machine) {
+	n.disturb()
+	n.awhile(func() {
+		if !n.dead[m] && !m.gone {
+			m.Restart()
+			n.disturb()
+		}
+	})
+}
+
+// stepAside is a planned restart, which may lose patience.
+func (n *nemesis) stepAside() {
+	m := n.victim()
+	if n.damage == disaster || !m.Running() {
+		return
+	}
+	p := m.process
+	m.StepAside()
+	n.disturb()
+	n.hold(n.dice.between(0, 2*time.Second), func() {
+		if p.running() {
+			m.Crash()
+			m.Restart()
+			n.disturb()
+		}
+	})
+}
+
+func (n *nemesis) pause(m *Machine) {
+	m.Pause()
+	n.awhile(m.Resume)
+}
+
+// cut silences one direction, or both between two groups that others still join.
+func (n *nemesis) cut() {
+	some, others := n.group(), pick(n.dice, n.group(), n.Machines())
+	ways := n.dice.IntN(3)
+	if ways != 0 {
+		n.awhile(n.Cut(some, others))
+	}
+	if ways != 1 {
+		n.awhile(n.Cut(others, some))
+	}
+}
+
+func (n *nemesis) makeNoise() {
+	rate := func() float64 { return pick(n.dice, 0, 0.01, 0.05, 0.3) }
+	noise := Noise{Loss: rate(), Repeat: rate(), Stray: rate(), Late: n.dice.scale(10*time.Millisecond, 4*time.Second)}
+	n.tracef("noise %s", brief(noise))
+	n.SetNoise(noise)
+	n.hold(n.dice.between(0, n.plan.Length), func() { n.SetNoise(Noise{}) })
+}
+
+func (n *nemesis) slow(setDelay func(time.Duration)) {
+	setDelay(n.dice.scale(10*time.Millisecond, 3*time.Second))
+	n.awhile(func() { setDelay(0) })
+}
+
+// jumpClock keeps to one clock at a time: a median is no better than most of
+// its clocks.
+func (n *nemesis) jumpClock() {
+	const year = 365 * 24 * time.Hour
+	if n.skewed {
+		return
+	}
+	m := n.victim()
+	m.SetWallError(pick[time.Duration](n.dice, -1, 1) * n.dice.scale(time.Second, year))
+	n.skewed = true
+	n.awhile(func() {
+		m.SetWallError(0)
+		n.later(5*time.Second, func() { n.skewed = false }) // others remember its last word
+	})
+}
+
+// canLoseDisk holds only with five replicas or more: the two that remain of
+// three cannot outvote a stale disk once one of them has restarted.
+func (n *nemesis) canLoseDisk(m *Machine) bool {
+	return n.damage == unharmed && n.plan.Settings.Replicas >= 5 && m.Running()
+}
+
+func (n *nemesis) wipe() {
+	if m := n.victim(); n.canLoseDisk(m) && !n.unwanted[m] {
+		n.damage = oneDisk
+		m.Wipe()
+		n.restartLater(m)
+	}
+}
+
+func (n *nemesis) rollBack() {
+	m := n.victim()
+	if !m.Running() {
+		return
+	}
+	l, restore := m.life, m.Backup()
+	n.later(n.dice.scale(10*time.Millisecond, n.plan.Length), func() {
+		if n.damage == unharmed && m.life == l && m.Running() {
+			n.damage = oneDisk
+			restore()
+			n.restartLater(m)
+		}
+	})
+}
+
+func (n *nemesis) kill() {
+	if m := n.victim(); n.canLoseDisk(m) && n.canSpare(m) {
+		n.damage = oneDisk
+		n.bury(m)
+	}
+}
+
+func (n *nemesis) destroy() {
+	doomed := n.In(n.victim().Region)
+	if n.plan.Settings.Replicas >= 5 && n.dice.chance(0.3) {
+		doomed = []*Machine{n.victim(), n.victim()}
+	}
+	if n.whole && n.canSpare(doomed...) {
+		n.damage = disaster
+		for _, m := range doomed {
+			n.bury(m)
+		}
+	}
+}
+
+// bury ends a machine for good. An operator may or may not say so.
+func (n *nemesis) bury(m *Machine) {
+	m.Crash()
+	n.tracef("%s is dead", m)
+	n.dead[m], n.unwanted[m] = true, true
+	n.disturb()
+	if n.dice.chance(0.5) {
+		n.later(n.dice.between(0, n.plan.Longest), func() { n.command(atlas.Command{Remove: m.Name}) })
+	}
+}
+
+// join adds a proxy, which may be the first of a new region.
+func (n *nemesis) join() {
+	regions := world.Regions()
+	n.Add(pick(n.dice, regions[:min(n.plan.Regions+2, len(regions))]...).Name)
+	n.disturb()
+}
+
+func (n *nemesis) leave() {
+	m := n.victim()
+	n.dismiss(atlas.Command{Leave: []string{m.Name}}, m)
+}
+
+func (n *nemesis) drain() {
+	region := n.victim().Region
+	n.dismiss(atlas.Command{Drain: region}, n.In(region)...)
+}
+
+func (n *nemesis) dismiss(command atlas.Command, machines ...*Machine) {
+	if !n.canSpare(machines...) || slices.ContainsFunc(machines, func(m *Machine) bool { return m.ID() == 0 }) {
+		return
+	}
+	for _, m := range machines {
+		n.unwanted[m] = true
+	}
+	n.disturb()
+	n.command(command)
+}
+
+// command tries until it has an answer, or the faults stop.
+func (n *nemesis) command(command atlas.Command) {
+	n.tracef("command %s", brief(command))
+	n.anyRunning().Command(command, 2*time.Second, func(v proxy.Verdict) {
+		if v.Status == object.TimedOut {
+			n.later(200*time.Millisecond, func() { n.command(command) })
+		}
+	})
+}

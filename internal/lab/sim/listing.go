@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/halden-market/fletch/internal/lab/history"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/proxy"
+)
+
+// census has what clients know for certain about when keys existed, which is
+// what a listing can be held to. A key that is not in it was never written.
+type census map[object.Key]*existence
+
+type existence struct {
+	since time.Duration // from then on it has always existed
+	until time.Duration // from then on it has never existed
+}
+
+func kept(key object.Key) bool { return strings.HasPrefix(string(key), keepPrefix) }
+
+func (c census) sent(op *object.Operation) {
+	for _, key := range op.Keys[:op.Writes] {
+		if c[key] == nil {
+			c[key] = &existence{since: never, until: never}
+		}
+	}
+}
+
+func (c census) ran(r *history.Record) {
+	for i, version := range r.Outcome.Versions {
+		if key := r.Op.Keys[i]; version != 0 && kept(key) && c[key] != nil {
+			c[key].since = min(c[key].since, r.Answered)
+		}
+	}
+}
+
+func (c census) vanished(key object.Key, at time.Duration) { c[key].until = at }
+
+func (c census) keys() []object.Key { return slices.Sorted(maps.Keys(c)) }
+
+// check judges a full listing that began at some time and has just ended.
+func (c census) check(prefix string, began time.Duration, listed []object.Key) {
+	for i, key := range listed {
+		switch known := c[key]; {
+		case i > 0 && key <= listed[i-1]:
+			violate("a listing has %s after %s", key, listed[i-1])
+		case !strings.HasPrefix(string(key), prefix):
+			violate("a listing of %q has %s", prefix, key)
+		case known == nil || known.until < began:
+			violate("a listing that began at %v has %s, which was absent throughout", began, key)
+		}
+	}
+	for _, key := range c.keys() {
+		if strings.HasPrefix(string(key), prefix) && c[key].since < began && !slices.Contains(listed, key) {
+			violate("a listing that began at %v lacks %s, which existed throughout", began, key)
+		}
+	}
+}
+
+// list fetches all pages, each from any proxy.
+func (cs *clients) list(prefix string) {
+	c, began, limit := cs.cluster, cs.cluster.now, pick(cs.dice, 7, 30, 1000)
+	var listed []object.Key
+	var fetch func(after object.Key)
+	fetch = func(after object.Key) {
+		m := cs.origin("")
+		m.List(prefix, after, limit, 3*time.Second, func(page proxy.Page) {
+			c.tracef("page of %q after %q from %s: %v", prefix, after, m, page)
+			if page.Status != object.Succeeded {
+				c.After(500*time.Millisecond, func() { fetch(after) })
+				return
+			}
+			if listed = append(listed, page.Keys...); page.Next != "" {
+				fetch(page.Next)
+				return
+			}
+			cs.census.check(prefix, began, listed)
+			cs.busy--
+		})
+	}
+	cs.busy++
+	fetch("")
+}

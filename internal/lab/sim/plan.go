@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+)
+
+// Plan is all that a seed decides in advance. It may be changed before it is run.
+type Plan struct {
+	Options
+	// Length is how long clients and faults go on.
+	Length time.Duration
+	Load   Load
+	// Faults are drawn from this list, in which a kind may be repeated, with Gap
+	// between them on average. None lasts beyond Longest.
+	Faults       []Fault
+	Gap, Longest time.Duration
+}
+
+// Load describes the clients.
+type Load struct {
+	Operations int
+	Keys       int     // that are used again and again
+	Hot        float64 // the share of uses that go to the first two
+	Local      float64 // the share of operations that come from their first key's own region
+	Width      int     // the most keys in one operation
+	Reads      float64
+	// Streak is a number of further writes, close together, with one first key:
+	// enough to make its receipts spill.
+	Streak int
+	// Impatient clients make one attempt, which puts a refusal to the test. Twins
+	// go to two proxies at once. Echoes are sent again long after their answer.
+	Impatient, Twins, Echoes float64
+}
+
+// Draw makes the plan of a seed.
+func Draw(seed uint64) Plan {
+	d := newDice(seed, planStream)
+	p := Plan{Options: Options{Seed: seed}, Length: d.between(4*time.Second, 20*time.Second)}
+	p.Settings = drawSettings(d)
+	p.Resize(drawSize(d))
+	p.Round, p.Jitter = d.scale(10*time.Microsecond, 2*time.Millisecond), d.scale(10*time.Microsecond, 5*time.Millisecond)
+	p.Encode = d.chance(0.1)
+	p.Load = drawLoad(d)
+	p.Faults = drawFaults(d)
+	p.Gap, p.Longest = d.scale(250*time.Millisecond, 4*time.Second), d.scale(time.Second, 16*time.Second)
+	return p
+}
+
+// Resize changes the size of the cluster, where 0 leaves a number as it is.
+func (p *Plan) Resize(regions, proxies int) {
+	p.Regions, p.Proxies = cmp.Or(regions, p.Regions), cmp.Or(proxies, p.Proxies)
+	for r := &p.Settings.Replicas; *r > 3 && p.Regions*min(p.Proxies, *r/2) < *r; {
+		*r -= 2
+	}
+}
+
+// drawSize prefers small clusters, in which faults meet more often and a second
+// of the processor buys more of them.
+func drawSize(d dice) (regions, proxies int) {
+	switch n := d.IntN(10_000); {
+	case n < 2:
+		return 40, pick(d, 10, 25)
+	case n < 30:
+		return d.count(10, 20), d.count(4, 6)
+	case n < 500:
+		return d.count(5, 10), d.count(2, 4)
+	}
+	size := pick(d, [][2]int{{3, 3}, {3, 3}, {3, 4}, {3, 5}, {4, 3}, {4, 3}, {5, 2}, {5, 2}, {5, 3}, {6, 2}, {9, 1}}...)
+	return size[0], size[1]
+}
+
+func drawSettings(d dice) atlas.Settings {
+	s := atlas.Settings{
+		Placement: pick(d, atlas.Adaptive, atlas.Adaptive, atlas.Pull),
+		Routes:    pick(d, atlas.Shortcuts, atlas.AlongTree),
+		NoExpress: d.chance(0.25),
+		Replicas:  pick(d, 5, 5, 5, 5, 5, 5, 3, 7),
+		Receipts:  pick(d, 4*time.Second, 10*time.Second, 30*time.Second, 5*time.Minute),
+		Patience:  d.between(3*time.Second, 8*time.Second),
+	}
+	s.Mourning = s.Patience + d.between(time.Second, 8*time.Second)
+	return s
+}
+
+func drawLoad(d dice) Load {
+	l := Load{
+		Operations: d.count(100, 800),
+		Keys:       pick(d, 3, 6, 12, 24, 60),
+		Hot:        pick(d, 0, 0.3, 0.7),
+		Local:      pick(d, 0, 0.6, 0.9, 1),
+		Width:      pick(d, 1, 2, 3, 3, 5, 5, 16),
+		Reads:      pick(d, 0.1, 0.3, 0.6),
+		Impatient:  pick(d, 0, 0.1, 0.5),
+		Twins:      pick(d, 0, 0.05, 0.3),
+		Echoes:     pick(d, 0, 0.05, 0.3),
+	}
+	if d.chance(0.15) {
+		l.Streak = d.count(650, 1500)
+	}
+	return l
+}
+
+// drawFaults leaves out most kinds, so that each of the others gets its turn in
+// depth, and now and then all of them.
+func drawFaults(d dice) []Fault {
+	var faults []Fault
+	share := pick(d, 0.15, 0.15, 0.3, 0.3, 0.6, 1)
+	for _, kind := range faultKinds {
+		if d.chance(share) {
+			for range d.count(1, kind.weight) {
+				faults = append(faults, kind.name)
+			}
+		}
+	}
+	return faults
+}
+
+func (p Plan) String() string {
+	return fmt.Sprintf("%d regions of %d for %v, settings %s, load %s, faults %v every %v for up to %v",
+		p.Regions, p.Proxies, p.Length.Round(time.Second), brief(p.Settings), brief(p.Load),
+		p.Faults, p.Gap.Round(time.Millisecond), p.Longest.Round(time.Millisecond))
+}

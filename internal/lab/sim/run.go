@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"time"
+
+	"github.com/halden-market/fletch/internal/lab/history"
+	"github.com/halden-market/fletch/internal/object"
+)
+
+// Result is what became of a plan.
+type Result struct {
+	// Err is nil if every promise held.
+	Err error
+	// Digest sums up every delivery and every answer, with their times.
+	Digest                       uint64
+	Simulated                    time.Duration
+	Operations, Faults, Messages int
+}
+
+// recovery bounds each thing that must happen once the faults have stopped. It
+// is far beyond what a user would accept: a miss means stuck, and not slow.
+const recovery = 90 * time.Second
+
+// trial is one run of a plan.
+type trial struct {
+	*Cluster
+	plan    Plan
+	clients *clients
+	nemesis *nemesis
+}
+
+// Run plays a plan and checks it: rules that the simulator can see at once, then
+// that everything finishes once the faults stop, and then the whole history.
+func Run(plan Plan) Result {
+	c := New(plan.Options)
+	t := &trial{Cluster: c, plan: plan, clients: newClients(c, plan), nemesis: newNemesis(c, plan)}
+	c.tracef("seed %d: %v", plan.Seed, plan)
+	err := t.guarded(t.play)
+	return Result{
+		// A wrong answer comes first: it may be why the rest went wrong.
+		Err:    errors.Join(t.guarded(t.checkHistory), err),
+		Digest: uint64(c.digest), Simulated: c.now,
+		Operations: len(t.clients.errands), Faults: t.nemesis.caused, Messages: c.messages,
+	}
+}
+
+// guarded turns a violation or a panic of the core into an error.
+func (t *trial) guarded(step func() error) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case Violation:
+			err = fmt.Errorf("%w (at %v)", cause, t.now)
+		default:
+			err = fmt.Errorf("panic: %v (in %v at %v)\n%s", cause, t.active, t.now, debug.Stack())
+		}
+	}()
+	return step()
+}
+
+func (t *trial) play() error {
+	for _, stage := range []func() error{t.found, t.storm, t.finish, t.settle, t.touchEverything, t.rest} {
+		if err := stage(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *trial) found() error {
+	if err := t.populate(); err != nil {
+		return fmt.Errorf("founding: %w", err)
+	}
+	if v := t.Deploy(t.anyRunning().Name, module, source(0)); v.Status != object.Succeeded {
+		return fmt.Errorf("the first deploy failed: %s", v.Detail)
+	}
+	return nil
+}
+
+func (t *trial) storm() error {
+	before := t.elections()
+	t.clients.start(t.plan.Length)
+	t.nemesis.start()
+	t.Advance(t.plan.Length)
+	t.clients.stopped = true
+	t.nemesis.stop()
+	if t.nemesis.caused == 0 && t.elections() > before {
+		return errors.New("there were elections without a fault")
+	}
+	return nil
+}
+
+func (t *trial) elections() (count uint64) {
+	for _, m := range t.where((*Machine).Running) {
+		count += m.Core().Stats().Elections
+	}
+	return count
+}
+
+func (t *trial) finish() error {
+	if !t.Until(recovery, func() bool { return t.clients.busy == 0 }) {
+		return errors.Join(fmt.Errorf("unfinished after the faults: %d, such as %s", t.clients.busy, t.clients.unfinished()), t.unsettled())
+	}
+	return nil
+}
+
+func (t *trial) settle() error { return t.Settle(recovery) }
+
+// touchEverything reads each key that was ever written, so that a lost write
+// shows, and then writes it, so that an object that is stuck shows too.
+func (t *trial) touchEverything() error {
+	cs := t.clients
+	cs.list("")
+	if err := t.finish(); err != nil {
+		return err
+	}
+	for _, key := range cs.census.keys() {
+		cs.read(key).then = func() { cs.send(cs.put(key, cs.newValue())) }
+	}
+	return t.finish()
+}
+
+// rest insists that no work is left behind.
+func (t *trial) rest() error {
+	var err error
+	t.Until(recovery, func() bool {
+		err = nil
+		for _, m := range t.where(t.member) {
+			if s := m.Core().Stats(); s.Pending+s.Gathering+s.Outbox > 0 {
+				err = fmt.Errorf("work is left behind: %s has %d requests, %d gatherings and %d parcels", m, s.Pending, s.Gathering, s.Outbox)
+				break
+			}
+		}
+		return err == nil
+	})
+	return err
+}
+
+func (t *trial) checkHistory() error {
+	var errs []error
+	for _, v := range history.Check(t.clients.records(), history.Options{Call: call}).Violations {
+		errs = append(errs, Violation(v.String()))
+	}
+	return errors.Join(errs...)
+}
