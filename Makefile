@@ -1,0 +1,50 @@
+# `make` and `make test` need only Go. .ci/run installs what the rest needs.
+
+FUZZ_TIME ?= 10s
+SIM_SEEDS ?= 1000
+SIM_TIME ?= 3m
+
+.PHONY: build test race lint generate generated spec fuzz sim clean
+
+build:
+	go build -o bin/ ./cmd/...
+
+test:
+	go test -timeout 10m ./...
+
+race:
+	go test -race -timeout 20m ./...
+
+lint: bin/golangci-lint
+	bin/golangci-lint run
+
+# The linter has its own module, to keep its dependencies out of the product's.
+bin/golangci-lint: tools/go.mod
+	go build -C tools -o ../bin/ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
+
+generate:
+	go generate ./...
+
+# Fails if generating changes any file.
+generated:
+	@sum() { git ls-files -coz --exclude-standard | xargs -0 cksum 2>&1; }; \
+	before=$$(sum) && go generate ./... >/dev/null && [ "$$before" = "$$(sum)" ] || \
+	{ git status --short; echo "generated code was out of date: commit the result of 'make generate'"; exit 1; }
+
+# Needs Spin and a C compiler.
+spec:
+	if [ -f spec/check.sh ]; then bash spec/check.sh; fi
+
+# Go fuzzes one target at a time.
+fuzz:
+	@set -e; git grep -oE '^func Fuzz[A-Za-z0-9_]*' -- '*_test.go' | while IFS=': ' read -r file _ target; do \
+		echo "$$target in $$file"; \
+		go test -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZ_TIME) "./$$(dirname "$$file")"; \
+	done
+
+sim: build
+	bin/fletch-lab sim --seeds $(SIM_SEEDS)
+	bin/fletch-lab sim --fresh --for $(SIM_TIME)
+
+clean:
+	rm -rf bin out
