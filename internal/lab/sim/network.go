@@ -92,7 +92,7 @@ func Kind(m wire.Message) string { return reflect.TypeOf(m).Elem().String() }
 func (c *Cluster) send(p *process, id object.ProxyID, m wire.Message) {
 	c.messages++
 	to := c.lifeOf(id)
-	if to == nil || !reachable(p.atlas, id) {
+	if to == nil || to == p.life || !reachable(p.atlas, id) {
 		return
 	}
 	if !c.passes(p.machine, to.machine, m) {
@@ -155,12 +155,31 @@ func (c *Cluster) deliver(e event) {
 	if p == nil || p.life != e.to {
 		return
 	}
-	if sender := p.atlas.Proxy(e.from.id); sender != nil && sender.State == atlas.Removed {
+	if !reachable(p.atlas, e.from.id) {
+		if p.atlas.Proxy(e.from.id) == nil {
+			p.inquire()
+		}
 		return
 	}
 	c.digest.add(uint64(c.now), uint64(e.from.id)<<32|uint64(e.to.id), uint64(len(e.encoded)))
 	c.traceMessage("", e.from, e.to, e.message)
 	p.accept(input{from: e.from.id, message: e.decoded()})
+}
+
+// inquire does what package link does on hearing from a stranger: it believes
+// nothing, but asks a proxy that it knows for a newer atlas.
+func (p *process) inquire() {
+	if p.inquiring {
+		return
+	}
+	p.inquiring = true
+	p.after(200*time.Millisecond, func() {
+		p.inquiring = false
+		c := p.cluster
+		if source := c.anyRunning().process; source != nil && source.atlas.Version > p.atlas.Version && reachable(p.atlas, source.life.id) {
+			c.send(source, p.life.id, source.atlas)
+		}
+	})
 }
 
 func (e event) decoded() wire.Message {

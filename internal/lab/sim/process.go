@@ -26,6 +26,7 @@ type process struct {
 
 	inbox     []input
 	requests  []*request // clients' connections that await an answer
+	inquiring bool       // it is about to ask for a newer atlas
 	paused    bool
 	resumed   time.Duration // when the latest pause ended
 	busyUntil time.Duration // when the latest round ends
