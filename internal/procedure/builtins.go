@@ -1,0 +1,243 @@
+package procedure
+
+import (
+	"cmp"
+	"fmt"
+	"math/bits"
+	"strings"
+
+	"go.starlark.net/starlark"
+)
+
+// environment is every name that a module may use without defining it.
+func (m *meter) environment() starlark.StringDict {
+	names := starlark.StringDict{}
+	for name, value := range starlark.Universe {
+		names[name] = m.wrap(value)
+	}
+	delete(names, "set")
+	names["print"] = starlark.NewBuiltin("print", printNothing)
+	names["reject"] = m.wrap(starlark.NewBuiltin("reject", reject))
+	for name, hook := range m.hooks() {
+		names[predeclaredName(name)] = hook
+	}
+	return names
+}
+
+func printNothing(*starlark.Thread, *starlark.Builtin, starlark.Tuple, []starlark.Tuple) (starlark.Value, error) {
+	return starlark.None, nil
+}
+
+func reject(_ *starlark.Thread, b *starlark.Builtin, args starlark.Tuple, kwargs []starlark.Tuple) (starlark.Value, error) {
+	var reason starlark.Value = starlark.String("rejected")
+	if err := starlark.UnpackArgs(b.Name(), args, kwargs, "reason?", &reason); err != nil {
+		return nil, err
+	}
+	if text, ok := starlark.AsString(reason); ok {
+		return nil, rejection(text)
+	}
+	return nil, rejection(reason.String())
+}
+
+// constantTime reports whether a built-in function or method can go unmetered.
+// One that a later Starlark adds is metered until it is listed here.
+func constantTime(name string) bool {
+	switch name {
+	case "len", "type", "bool", "range", "abs", "append", "popitem":
+		return true
+	}
+	return false
+}
+
+// builtin is a function or method of Starlark's own that pays before it runs.
+type builtin struct {
+	*starlark.Builtin
+	meter *meter
+}
+
+// wrap meters v if it is a built-in that needs it.
+func (m *meter) wrap(v starlark.Value) starlark.Value {
+	if b, ok := v.(*starlark.Builtin); ok && !constantTime(b.Name()) {
+		return &builtin{b, m}
+	}
+	return v
+}
+
+func (b *builtin) CallInternal(thread *starlark.Thread, args starlark.Tuple, kwargs []starlark.Tuple) (starlark.Value, error) {
+	if err := b.pay(args, kwargs); err != nil {
+		return nil, err
+	}
+	result, err := b.Builtin.CallInternal(thread, args, kwargs)
+	switch {
+	case err != nil:
+		return nil, err
+	case b.Name() == "getattr":
+		return b.meter.wrap(result), nil
+	case b.Name() == "int":
+		return result, b.meter.shallow(result)
+	}
+	return result, nil
+}
+
+func (b *builtin) pay(args starlark.Tuple, kwargs []starlark.Tuple) error {
+	m, all := b.meter, args[:len(args):len(args)]
+	for _, pair := range kwargs {
+		all = append(all, pair[1])
+	}
+	switch receiver := b.Receiver().(type) {
+	case starlark.String:
+		return m.payString(b.Name(), receiver, all)
+	case *starlark.List:
+		return m.payList(b.Name(), receiver, all)
+	case *starlark.Dict:
+		if b.Name() == "update" {
+			return m.payUpdate(receiver.Len(), args, kwargs)
+		}
+		return m.payDictMethod(b.Name(), receiver, all)
+	}
+	switch b.Name() {
+	case "dict":
+		return m.payUpdate(0, args, kwargs)
+	case "sorted", "min", "max":
+		return m.payOrder(b.Name(), all, args, kwargs)
+	}
+	return m.payFunction(b.Name(), all)
+}
+
+func (m *meter) payFunction(name string, args starlark.Tuple) error {
+	switch name {
+	case "list", "tuple", "reversed", "any", "all":
+		return m.payElements(args, 0)
+	case "enumerate", "zip":
+		return m.payElements(args, 4)
+	case "dir":
+		return m.pay(256)
+	case "int", "float":
+		// Parsing a number takes time quadratic in its length.
+		for _, arg := range args {
+			if text, ok := arg.(starlark.String); ok && len(text) > maxNumberBytes {
+				return fmt.Errorf("%s: a number has at most %d characters", name, maxNumberBytes)
+			}
+		}
+	}
+	const worstQuoting = 4 // a byte prints as \x00
+	return m.deepEach(worstQuoting, args)
+}
+
+// payElements pays for going through each of args, and extra for each element.
+func (m *meter) payElements(args starlark.Tuple, extra int) error {
+	for _, arg := range args {
+		count, err := m.each(arg)
+		if err = cmp.Or(err, m.payEach(count, extra)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *meter) payString(method string, s starlark.String, args starlark.Tuple) error {
+	if method == "format" {
+		return m.format(s, "{", args)
+	}
+	if err := m.visitAll(args, 0); err != nil {
+		return err
+	}
+	switch method {
+	case "join":
+		count, err := m.each(argument(args, 0))
+		return cmp.Or(err, m.payCopies(count, len(s)))
+	case "replace":
+		count := strings.Count(string(s), text(args, 0))
+		return cmp.Or(m.payCopies(1, len(s)), m.pay(count), m.payCopies(count, len(text(args, 1))))
+	case "split", "rsplit", "splitlines":
+		return m.payEach(len(s), 2)
+	case "strip", "lstrip", "rstrip":
+		return m.payCopies(2+len(text(args, 0))/bytesPerStep, len(s))
+	}
+	const perRune = 8 // case mapping and searching are slower than copying
+	return m.payCopies(perRune, len(s))
+}
+
+func (m *meter) payList(method string, list *starlark.List, args starlark.Tuple) error {
+	switch method {
+	case "extend":
+		return m.payElements(args, 0)
+	case "index", "remove":
+		return m.search(list, argument(args, 0))
+	case "pop":
+		if len(args) == 0 {
+			return nil
+		}
+	}
+	const movedPerStep = 8
+	return m.pay(list.Len() / movedPerStep)
+}
+
+func (m *meter) payDictMethod(method string, dict *starlark.Dict, args starlark.Tuple) error {
+	switch method {
+	case "get", "pop":
+		return m.key(argument(args, 0))
+	case "setdefault":
+		return cmp.Or(m.grow(dict), m.key(argument(args, 0)))
+	case "clear":
+		return m.pay(m.widest)
+	}
+	return m.payEach(dict.Len(), 6)
+}
+
+func (m *meter) payUpdate(entries int, args starlark.Tuple, kwargs []starlark.Tuple) error {
+	pairs := make(starlark.Tuple, len(kwargs))
+	for i, pair := range kwargs {
+		pairs[i] = pair
+	}
+	return m.merge(append(starlark.Tuple{pairs}, args...), entries)
+}
+
+// payOrder pays for sorted, min or max. What they compare may come from a key
+// function, so that is replaced by one that pays for its results.
+func (m *meter) payOrder(name string, all, args starlark.Tuple, kwargs []starlark.Tuple) error {
+	rounds := 1
+	if name == "sorted" {
+		for _, arg := range all {
+			count, err := m.each(arg)
+			if err != nil {
+				return err
+			}
+			rounds = max(rounds, bits.Len(uint(count)))
+		}
+		if len(args) > 1 {
+			args[1] = m.payingKey(args[1], rounds)
+		}
+	}
+	for _, pair := range kwargs {
+		if pair[0] == starlark.String("key") {
+			pair[1] = m.payingKey(pair[1], rounds)
+		}
+	}
+	return m.deepEach(rounds, all)
+}
+
+func (m *meter) payingKey(key starlark.Value, rounds int) starlark.Value {
+	if _, ok := key.(starlark.Callable); !ok {
+		return key
+	}
+	return starlark.NewBuiltin("key", func(thread *starlark.Thread, _ *starlark.Builtin, args starlark.Tuple, _ []starlark.Tuple) (starlark.Value, error) {
+		result, err := starlark.Call(thread, key, args, nil)
+		if err != nil {
+			return nil, err
+		}
+		return result, m.deepEach(rounds, result)
+	})
+}
+
+func argument(args starlark.Tuple, i int) starlark.Value {
+	if i < len(args) {
+		return args[i]
+	}
+	return starlark.None
+}
+
+func text(args starlark.Tuple, i int) string {
+	s, _ := starlark.AsString(argument(args, i))
+	return s
+}

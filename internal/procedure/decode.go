@@ -1,0 +1,280 @@
+package procedure
+
+import (
+	"fmt"
+	"math/big"
+	"strconv"
+	"strings"
+	"unicode/utf16"
+	"unicode/utf8"
+
+	"go.starlark.net/starlark"
+)
+
+// maxNumberBytes is more than the longest float or integer needs.
+const maxNumberBytes = 1100
+
+// decoder turns JSON into Starlark values. A number without a fraction or an
+// exponent becomes an exact integer. As in encoding/json, the last of repeated
+// keys wins, and broken Unicode becomes U+FFFD.
+type decoder struct {
+	meter *meter
+
+	text      string
+	at        int
+	canonical bool
+	pending   []starlark.Value // the members of the unfinished lists and dicts
+
+	// recent saves allocating the short strings that come in every call.
+	recent [256]starlark.Value
+}
+
+// decode parses data, which is None if it is empty. If canonical, the value
+// encodes to exactly data.
+func (d *decoder) decode(data []byte) (value starlark.Value, canonical bool, err error) {
+	if len(data) == 0 {
+		return starlark.None, true, nil
+	}
+	d.text, d.at, d.canonical = string(data), 0, true
+	if err = d.meter.payCopies(1, len(data)); err == nil {
+		value, err = d.value(0)
+	}
+	if d.peek(); err == nil && d.at < len(d.text) {
+		err = d.malformed()
+	}
+	d.text = ""
+	d.release(0)
+	return value, d.canonical, err
+}
+
+func (d *decoder) malformed() error { return fmt.Errorf("malformed JSON at byte %d", d.at) }
+
+// peek skips white space and returns the next byte, or 0 at the end.
+func (d *decoder) peek() byte {
+	for ; d.at < len(d.text); d.at++ {
+		if c := d.text[d.at]; c > ' ' || c != ' ' && c != '\n' && c != '\t' && c != '\r' {
+			return c
+		}
+		d.canonical = false
+	}
+	return 0
+}
+
+func (d *decoder) take(c byte) bool {
+	if d.peek() != c {
+		return false
+	}
+	d.at++
+	return true
+}
+
+func (d *decoder) value(depth int) (starlark.Value, error) {
+	if depth > maxDepth {
+		return nil, errDepth
+	}
+	if err := d.meter.pay(2); err != nil {
+		return nil, err
+	}
+	switch d.peek() {
+	case '{':
+		return d.dict(depth + 1)
+	case '[':
+		return d.list(depth + 1)
+	case '"':
+		return d.string()
+	case 't':
+		return d.word("true", starlark.True)
+	case 'f':
+		return d.word("false", starlark.False)
+	case 'n':
+		return d.word("null", starlark.None)
+	}
+	return d.number()
+}
+
+func (d *decoder) word(word string, value starlark.Value) (starlark.Value, error) {
+	if !strings.HasPrefix(d.text[d.at:], word) {
+		return nil, d.malformed()
+	}
+	d.at += len(word)
+	return value, nil
+}
+
+func (d *decoder) list(depth int) (starlark.Value, error) {
+	d.at++
+	first := len(d.pending)
+	for !d.take(']') {
+		if len(d.pending) > first && !d.take(',') {
+			return nil, d.malformed()
+		}
+		element, err := d.value(depth)
+		if err != nil {
+			return nil, err
+		}
+		d.pending = append(d.pending, element)
+	}
+	elements := append([]starlark.Value(nil), d.pending[first:]...)
+	d.release(first)
+	return starlark.NewList(elements), nil
+}
+
+func (d *decoder) dict(depth int) (starlark.Value, error) {
+	d.at++
+	first := len(d.pending)
+	for !d.take('}') {
+		if len(d.pending) > first && !d.take(',') || d.peek() != '"' {
+			return nil, d.malformed()
+		}
+		key, err := d.string()
+		if err != nil || !d.take(':') {
+			return nil, d.malformed()
+		}
+		value, err := d.value(depth)
+		if err != nil {
+			return nil, err
+		}
+		d.pending = append(d.pending, key, value)
+	}
+	members := d.pending[first:]
+	if err := d.meter.payDict(len(members) / 2); err != nil {
+		return nil, err
+	}
+	dict := starlark.NewDict(len(members) / 2)
+	for i := 0; i < len(members); i += 2 {
+		_ = dict.SetKey(members[i], members[i+1]) // a string always hashes
+	}
+	d.canonical = d.canonical && dict.Len() == len(members)/2
+	d.release(first)
+	return dict, nil
+}
+
+func (d *decoder) release(first int) {
+	clear(d.pending[first:])
+	d.pending = d.pending[:first]
+}
+
+func (d *decoder) string() (starlark.Value, error) {
+	start := d.at + 1
+	d.at = start + plainPrefix(d.text[start:])
+	if d.at < len(d.text) && d.text[d.at] == '"' {
+		d.at++
+		return d.intern(d.text[start : d.at-1]), nil
+	}
+	d.canonical = false
+	unquoted := []byte(d.text[start:d.at])
+	for d.at < len(d.text) && d.text[d.at] != '"' {
+		r, ok := d.rune()
+		if !ok {
+			return nil, d.malformed()
+		}
+		unquoted = utf8.AppendRune(unquoted, r)
+	}
+	if !d.take('"') {
+		return nil, d.malformed()
+	}
+	return starlark.String(unquoted), nil
+}
+
+func (d *decoder) intern(s string) starlark.Value {
+	if len(s) == 0 || len(s) > 16 {
+		return starlark.String(s)
+	}
+	slot := &d.recent[byte(len(s))*29+s[0]*7+s[len(s)/2]*3+s[len(s)-1]]
+	if have, ok := (*slot).(starlark.String); !ok || string(have) != s {
+		*slot = starlark.String(strings.Clone(s))
+	}
+	return *slot
+}
+
+// rune reads one character of a string, escaped or not.
+func (d *decoder) rune() (r rune, ok bool) {
+	rest := d.text[d.at:]
+	if rest[0] != '\\' {
+		r, size := utf8.DecodeRuneInString(rest)
+		d.at += size
+		return r, r >= ' '
+	}
+	if len(rest) > 1 {
+		if i := strings.IndexByte(`"\/bfnrt`, rest[1]); i >= 0 {
+			d.at += 2
+			return rune("\"\\/\b\f\n\r\t"[i]), true
+		}
+	}
+	if r, ok = unicodeEscape(rest); !ok {
+		return 0, false
+	}
+	d.at += 6
+	if !utf16.IsSurrogate(r) {
+		return r, true
+	}
+	low, _ := unicodeEscape(rest[6:])
+	if r = utf16.DecodeRune(r, low); r != utf8.RuneError {
+		d.at += 6
+	}
+	return r, true
+}
+
+func unicodeEscape(s string) (rune, bool) {
+	if len(s) < 6 || s[:2] != `\u` {
+		return 0, false
+	}
+	code, err := strconv.ParseUint(s[2:6], 16, 16)
+	return rune(code), err == nil
+}
+
+func (d *decoder) number() (starlark.Value, error) {
+	start := d.at
+	d.skip("-")
+	if !d.skip("0") && !d.digits() {
+		return nil, d.malformed()
+	}
+	whole := d.at
+	if d.skip(".") && !d.digits() {
+		return nil, d.malformed()
+	}
+	if d.skip("eE") {
+		if d.skip("+-"); !d.digits() {
+			return nil, d.malformed()
+		}
+	}
+	literal := d.text[start:d.at]
+	if len(literal) > maxNumberBytes {
+		return nil, fmt.Errorf("a number has at most %d characters", maxNumberBytes)
+	}
+	if d.at == whole {
+		return d.integer(literal)
+	}
+	d.canonical = false
+	f, err := strconv.ParseFloat(literal, 64)
+	if err != nil {
+		return nil, fmt.Errorf("the number %s is out of range", literal)
+	}
+	return starlark.Float(f), nil
+}
+
+func (d *decoder) integer(literal string) (starlark.Value, error) {
+	d.canonical = d.canonical && literal != "-0"
+	if n, err := strconv.Atoi(literal); err == nil {
+		return starlark.MakeInt(n), nil
+	}
+	n, _ := new(big.Int).SetString(literal, 10)
+	value := starlark.MakeBigInt(n)
+	return value, d.meter.shallow(value)
+}
+
+// skip passes the next byte if it is one of the one or two given.
+func (d *decoder) skip(either string) bool {
+	if d.at == len(d.text) || d.text[d.at] != either[0] && d.text[d.at] != either[len(either)-1] {
+		return false
+	}
+	d.at++
+	return true
+}
+
+func (d *decoder) digits() bool {
+	start := d.at
+	for d.at < len(d.text) && d.text[d.at]-'0' <= 9 {
+		d.at++
+	}
+	return d.at > start
+}

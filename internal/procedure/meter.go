@@ -1,0 +1,208 @@
+package procedure
+
+import (
+	"fmt"
+
+	"go.starlark.net/starlark"
+)
+
+// MaxSteps is what one call, or a module's top level, may spend. A step is one
+// instruction of the interpreter, or about 16 bytes allocated or scanned.
+const MaxSteps = 1_000_000
+
+const (
+	maxDepth   = 200 // of values within values; a cyclic value ends here too
+	maxIntBits = 512 // makes all arithmetic take constant time
+
+	bytesPerStep  = 16
+	stepsPerDict  = 32
+	stepsPerEntry = 8
+	// Starlark's hashes of integers and short strings are predictable, so all the
+	// keys of a dict may be in one chain. Every lookup pays for a walk along it.
+	probesPerStep = 64
+)
+
+var (
+	errSteps = fmt.Errorf("the limit of %d steps is used up", MaxSteps)
+	errDepth = fmt.Errorf("a value contains itself, or is nested more than %d deep", maxDepth)
+	errInt   = fmt.Errorf("an integer has more than %d bits", maxIntBits)
+)
+
+// meter charges a call for its work. The interpreter counts every instruction
+// as one step, though a single one can allocate a gigabyte or compare values
+// for a year. So instrument routes each such instruction past the meter, which
+// adds its true cost to the same count. Work is paid for before it is done,
+// unless it is within a small factor of something that was paid for already.
+//
+// Costs depend on values alone, so a call runs out at the same point anywhere.
+type meter struct {
+	thread starlark.Thread
+	// widest is at least the size of the largest dict so far. A dict's own size
+	// would not do: its chains stay as long when keys are removed.
+	widest int
+	// operands holds the left sides of the operators under way, innermost last.
+	operands []starlark.Value
+}
+
+func (m *meter) reset(widest int) {
+	m.thread.Steps = 0
+	m.thread.SetMaxExecutionSteps(MaxSteps)
+	m.thread.OnMaxSteps = outOfSteps
+	m.thread.Uncancel()
+	m.widest = widest
+	clear(m.operands)
+	m.operands = m.operands[:0]
+}
+
+func outOfSteps(thread *starlark.Thread) { thread.Cancel(errSteps.Error()) }
+
+func (m *meter) pay(steps int) error {
+	m.thread.Steps += uint64(min(steps, MaxSteps))
+	if m.thread.Steps >= MaxSteps {
+		return errSteps
+	}
+	return nil
+}
+
+// payEach pays count times steps, without overflow.
+func (m *meter) payEach(count, steps int) error {
+	return m.pay(min(max(count, 0), MaxSteps*bytesPerStep) * min(steps, MaxSteps))
+}
+
+// payCopies pays for count strings of that many bytes.
+func (m *meter) payCopies(count, bytes int) error {
+	return m.pay(min(max(count, 0), MaxSteps*bytesPerStep) * bytes / bytesPerStep)
+}
+
+// payDict pays for building a dict of that many entries.
+func (m *meter) payDict(entries int) error {
+	m.widest = max(m.widest, entries)
+	return m.payEach(entries+stepsPerDict/stepsPerEntry, stepsPerEntry+m.widest/probesPerStep/2)
+}
+
+// shallow pays for making or copying v, but not the values in it.
+func (m *meter) shallow(v starlark.Value) error {
+	switch v := v.(type) {
+	case starlark.Int:
+		if _, small := v.Int64(); small {
+			return nil
+		}
+		if v.BigInt().BitLen() > maxIntBits {
+			return errInt
+		}
+		return m.pay(maxIntBits / bytesPerStep)
+	case starlark.String:
+		return m.pay(len(v) / bytesPerStep)
+	case starlark.Bytes:
+		return m.pay(len(v) / bytesPerStep)
+	case *starlark.Dict:
+		return m.payDict(v.Len())
+	case *starlark.List:
+		return m.pay(v.Len())
+	case starlark.Tuple:
+		return m.pay(len(v))
+	}
+	return nil
+}
+
+// each pays for going through v's elements, if it has any, and counts them.
+func (m *meter) each(v starlark.Value) (count int, err error) {
+	iterable, ok := v.(starlark.Iterable)
+	if !ok {
+		return 0, nil
+	}
+	if sequence, ok := v.(starlark.Sequence); ok {
+		if count = sequence.Len(); count < 0 { // a range whose length overflows
+			count = MaxSteps
+		}
+		return count, m.payEach(count, 2)
+	}
+	for range starlark.Elements(iterable) {
+		if count++; count > MaxSteps {
+			break
+		}
+	}
+	return count, m.payEach(count, 2)
+}
+
+// key pays for hashing v and looking for it in a dict.
+func (m *meter) key(v starlark.Value) error {
+	if s, ok := v.(starlark.String); ok {
+		return m.pay((1 + len(s)/(8*bytesPerStep)) * (1 + m.widest/probesPerStep))
+	}
+	return m.deepEach(1+m.widest/probesPerStep, v)
+}
+
+// deep pays for visiting all that v contains, once for each path to it, as
+// comparing, hashing, printing and freezing do.
+func (m *meter) deep(v starlark.Value) error { return m.visit(v, 0) }
+
+// deepEach pays for visiting v count times, or once if that is more.
+func (m *meter) deepEach(count int, v starlark.Value) error {
+	before := m.thread.Steps
+	if err := m.deep(v); err != nil {
+		return err
+	}
+	return m.payEach(count-1, int(m.thread.Steps-before))
+}
+
+func (m *meter) visit(v starlark.Value, depth int) error {
+	if depth > maxDepth {
+		return errDepth
+	}
+	if err := m.pay(1); err != nil {
+		return err
+	}
+	switch v := v.(type) {
+	case starlark.String, starlark.Bytes, starlark.Int:
+		return m.shallow(v)
+	case *handle:
+		return m.pay(len(v.name) / bytesPerStep)
+	case starlark.Tuple, *starlark.List:
+		return m.visitAll(v.(starlark.Indexable), depth+1)
+	case *starlark.Dict:
+		return m.visitDict(v, depth+1)
+	case *starlark.Function:
+		return m.visitAll(captured(v), depth+1)
+	case *builtin:
+		return m.visit(v.Builtin, depth)
+	case *starlark.Builtin:
+		return m.visit(v.Receiver(), depth+1)
+	}
+	_, err := m.each(v)
+	return err
+}
+
+func (m *meter) visitAll(values starlark.Indexable, depth int) error {
+	for i := range values.Len() {
+		if err := m.visit(values.Index(i), depth); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *meter) visitDict(dict *starlark.Dict, depth int) error {
+	for key, value := range dict.Entries() {
+		if err := m.visit(key, depth); err != nil {
+			return err
+		}
+		if err := m.visit(value, depth); err != nil {
+			return err
+		}
+	}
+	return m.payEach(dict.Len(), m.widest/probesPerStep)
+}
+
+// captured lists what a function carries: its name, defaults and free variables.
+func captured(f *starlark.Function) starlark.Tuple {
+	values := starlark.Tuple{starlark.String(f.Name())}
+	for i := range f.NumParams() {
+		values = append(values, f.ParamDefault(i))
+	}
+	for i := range f.NumFreeVars() {
+		_, value := f.FreeVar(i)
+		values = append(values, value)
+	}
+	return values
+}
