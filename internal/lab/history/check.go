@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/halden-market/fletch/internal/object"
@@ -17,6 +18,27 @@ type Options struct {
 
 // Kind sorts violations.
 type Kind string
+
+// The kinds of violation.
+const (
+	// Malformed: a record lacks something that every answer has.
+	Malformed Kind = "malformed record"
+	// Disagreement: one operation ID got two different outcomes.
+	Disagreement Kind = "duplicates disagree"
+	// Fork: two operations made the same version, so one update is lost.
+	Fork Kind = "two writers"
+	// Phantom: no operation can have made some version. One was applied twice, or
+	// one that was refused or rejected left something behind.
+	Phantom Kind = "version without a writer"
+	// Cycle: versions and real time put some operation before itself.
+	Cycle Kind = "cycle"
+	// Mismatch: a replay gives another value or outcome than the client saw.
+	Mismatch Kind = "wrong answer"
+	// NoOrder: no order of the deletions and unknown outcomes explains the answers.
+	NoOrder Kind = "no order"
+	// Undecided: the search for such an order gave up. Nothing is proved either way.
+	Undecided Kind = "undecided"
+)
 
 // Violation is one broken promise.
 type Violation struct {
@@ -37,8 +59,38 @@ type Report struct {
 // OK reports whether every promise held.
 func (r *Report) OK() bool { return len(r.Violations) == 0 }
 
+const violationsPerKind = 5
+
+// Add notes a violation, unless there are enough of its kind.
+func (r *Report) Add(kind Kind, format string, args ...any) {
+	if !r.full(kind) {
+		r.Violations = append(r.Violations, Violation{kind, fmt.Sprintf(format, args...)})
+	}
+}
+
+func (r *Report) full(kind Kind) bool {
+	count := 0
+	for _, v := range r.Violations {
+		if v.Kind == kind {
+			count++
+		}
+	}
+	return count >= violationsPerKind
+}
+
 // Check checks a whole history, whose records may be in any order. It does not
 // change them.
+//
+// It first looks for a proof of guilt in versions and real time alone. Finding
+// none, it looks for a proof of innocence: one order of the operations that,
+// replayed from an empty store, gives every answer. Only that makes a report OK.
 func Check(records []Record, options Options) *Report {
-	return &Report{Violations: []Violation{{Kind: "unchecked", Message: "the checker is not built yet"}}}
+	report := &Report{}
+	x := newIndex(collect(records, options, report))
+	checkVersions(x, records, report)
+	checkGraph(x, report)
+	if report.OK() {
+		newSearch(x, options).run(report)
+	}
+	return report
 }

@@ -1,0 +1,84 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+const stuckShown = 8
+
+// noteDeadEnd describes why nothing can move, if the search never got this far.
+// Wrong guesses tend to end early, so the furthest dead end is the telling one.
+func (s *search) noteDeadEnd(blame keySet) {
+	if s.furthest.Kind != "" && s.made <= s.furthestMoves {
+		return
+	}
+	var wrong, waiting []string
+	for _, o := range s.stuck(blame) {
+		if i := s.obstacle(o); i >= 0 {
+			waiting = append(waiting, s.describeWait(o, s.keys(o)[i]))
+		} else {
+			wrong = append(wrong, s.describeMismatch(o))
+		}
+	}
+	kind := NoOrder
+	if len(wrong) > 0 {
+		kind = Mismatch
+	}
+	lines := slices.Concat(wrong, waiting)
+	s.furthestMoves = s.made
+	s.furthest = Violation{kind, fmt.Sprintf("after %d operations in order, none of these can be next%s",
+		s.made, strings.Join(lines[:min(len(lines), stuckShown)], ""))}
+}
+
+// stuck lists the operation that is due and those of known outcome on the blamed
+// keys, most urgent first.
+func (s *search) stuck(blame keySet) []opNum {
+	ops := []opNum{s.byDeadline[s.due]}
+	for k := range blame {
+		for _, l := range []list{absent, present} {
+			for t := range s.next(k, l, s.admitted) {
+				ops = append(ops, t.op)
+			}
+		}
+	}
+	slices.SortFunc(ops, s.compareDeadlines)
+	return slices.Compact(ops)
+}
+
+func (s *search) describeWait(o opNum, k keyNum) string {
+	c := &s.cells[k]
+	state := fmt.Sprintf("at version %d", c.high)
+	if c.value.Version == 0 {
+		state = fmt.Sprintf("absent, with versions up to %d used", c.high)
+	}
+	text := fmt.Sprintf("\n    %s\n  finds %s %s", &s.ops[o], s.names[k], state)
+	if rest := s.rest(k, present); len(rest) > 0 && rest[0].op != o {
+		text += fmt.Sprintf("; still to come is %s", &s.ops[rest[0].op])
+	}
+	return text
+}
+
+func (s *search) describeMismatch(o opNum) string {
+	t := s.try(o)
+	m, _ := s.match(&t)
+	replayed := t.effects.Outcome
+	var inputs strings.Builder
+	for i, value := range t.before {
+		fmt.Fprintf(&inputs, "\n      %s: %s (digest %016x)", s.ops[o].Keys[i], describeValue(value), hash(value.JSON))
+		version := m.after[i].Version
+		if version == created {
+			version = s.cells[s.keys(o)[i]].high + 1
+		}
+		replayed.Versions = append(replayed.Versions, version)
+	}
+	return fmt.Sprintf("\n    %s\n  but its replay %s, from%s", &s.ops[o], describeOutcome(&replayed), &inputs)
+}
+
+func (s *search) verdict() Violation {
+	if len(s.choices) == 0 {
+		return s.furthest
+	}
+	return Violation{Undecided, "too many orders to try; in the best of them, " + s.furthest.Message}
+}
