@@ -171,7 +171,7 @@ var stories = []struct {
 		name:   "deleted key returns",
 		start:  []Record{remove(10, 20, "a")},
 		honest: read(15, 40, "a", 1, "10"), doctored: read(30, 40, "a", 1, "10"),
-		kind: NoOrder, says: "still to come is read of [a]",
+		kind: NoOrder, says: "and yet live on until\n      read of [a]",
 	}, {
 		name:   "version reused after deletion",
 		start:  []Record{remove(10, 20, "a")},

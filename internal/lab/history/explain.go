@@ -17,7 +17,7 @@ func (s *search) noteDeadEnd(blame keySet) {
 	var wrong, waiting []string
 	for _, o := range s.stuck(blame) {
 		if i := s.obstacle(o); i >= 0 {
-			waiting = append(waiting, s.describeWait(o, s.keys(o)[i]))
+			waiting = append(waiting, s.describeWait(o, i))
 		} else {
 			wrong = append(wrong, s.describeMismatch(o))
 		}
@@ -47,13 +47,17 @@ func (s *search) stuck(blame keySet) []opNum {
 	return slices.Compact(ops)
 }
 
-func (s *search) describeWait(o opNum, k keyNum) string {
+func (s *search) describeWait(o opNum, i int) string {
+	k := s.keys(o)[i]
 	c := &s.cells[k]
 	state := fmt.Sprintf("at version %d", c.high)
 	if c.value.Version == 0 {
 		state = fmt.Sprintf("absent, with versions up to %d used", c.high)
 	}
 	text := fmt.Sprintf("\n    %s\n  finds %s %s", &s.ops[o], s.names[k], state)
+	if first, last, must := s.mustStayAbsent(k, s.lowest(k)); must && c.value.Version == 0 && s.ops[o].version(i) != 0 {
+		return text + fmt.Sprintf(", and once created it would have to be absent for\n      %s\n    and yet live on until\n      %s", &s.ops[first], &s.ops[last])
+	}
 	if rest := s.rest(k, present); len(rest) > 0 && rest[0].op != o {
 		text += fmt.Sprintf("; still to come is %s", &s.ops[rest[0].op])
 	}

@@ -93,19 +93,22 @@ func (s *store) canBecome(k keyNum, version object.Version) bool {
 	case version == 0:
 		return c.high+1 < s.lowest(k)
 	case c.value.Version == 0:
-		return c.high < version && version <= s.lowest(k) && !s.mustStayAbsent(k, version)
+		if version <= c.high || version > s.lowest(k) {
+			return false
+		}
+		_, _, must := s.mustStayAbsent(k, version)
+		return !must
 	}
 	return version == c.high+1 && version <= s.lowest(k)
 }
 
-// mustStayAbsent reports whether a pending operation needs the key absent by a
-// time at which, if created now with a version, it would still exist.
-func (s *store) mustStayAbsent(k keyNum, version object.Version) bool {
-	waiting := s.rest(k, absent)
-	if len(waiting) == 0 {
-		return false
+// mustStayAbsent reports whether a key cannot be created with a version yet: a
+// pending operation, first, needs it absent, and was answered before another,
+// last, that needs the life which would start now.
+func (s *store) mustStayAbsent(k keyNum, version object.Version) (first, last opNum, must bool) {
+	if len(s.rest(k, absent)) == 0 {
+		return 0, 0, false
 	}
-	last := opNum(-1)
 	for _, t := range s.rest(k, present) {
 		if t.version > version+1 {
 			break
@@ -114,10 +117,10 @@ func (s *store) mustStayAbsent(k keyNum, version object.Version) bool {
 	}
 	for t := range s.next(k, absent, last) {
 		if s.ops[t.op].deadline < s.ops[last].sent {
-			return true
+			return t.op, last, true
 		}
 	}
-	return false
+	return 0, 0, false
 }
 
 // try replays an operation. It changes nothing, so many may run at once.
