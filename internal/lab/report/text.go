@@ -1,0 +1,70 @@
+package report
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// String is the report in short, for people. Its last line is "ok" or "FAILED".
+func (r *Report) String() string {
+	var out strings.Builder
+	for i := range r.Phases {
+		fmt.Fprintf(&out, "\nphase %d: %s", i+1, r.Phases[i].String())
+	}
+	if len(r.Faults) > 0 {
+		rows := []string{"fault\tat s\ttarget\tstall ms\tredundancy ms"}
+		for _, f := range r.Faults {
+			rows = append(rows, fmt.Sprintf("%s\t%v\t%s\t%v\t%v", f.Do, f.AtMs/1000, brief(f.Target), f.StallMs, f.RedundancyRestoredMs))
+		}
+		out.WriteString("\n" + table(rows))
+	}
+	out.WriteString("\n")
+	for _, warning := range r.Warnings {
+		fmt.Fprintln(&out, "warning:", warning)
+	}
+	for _, violation := range r.Violations {
+		fmt.Fprintln(&out, "violation:", violation)
+	}
+	fmt.Fprintf(&out, "checked %d operations, %d of them with an unknown outcome\n", r.CheckedOps, r.UnknownOps)
+	if r.OK {
+		return out.String() + "ok\n"
+	}
+	return out.String() + "FAILED\n"
+}
+
+func (p *Phase) String() string {
+	rows := []string{"class\tcount\trejected\twrites/s\tp50 ms\tp99 ms\tp99.9 ms\tmax ms\tp50 floors\tp99 floors\tworst 10 s p99"}
+	for _, name := range slices.Sorted(maps.Keys(p.Classes)) {
+		c := p.Classes[name]
+		rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%.0f\t%v\t%v\t%v\t%v\t%.2f\t%.2f\t%v",
+			name, c.Count, c.Rejected, c.WritesPerS, c.P50Ms, c.P99Ms, c.P999Ms, c.MaxMs, c.P50Floors, c.P99Floors, c.Worst10sP99Ms))
+	}
+	return fmt.Sprintf("%g s, offered %.0f/s, answered %.0f/s, %d unanswered, %d retries, %d throttled, all checkouts' p99 %v ms\n",
+		p.Seconds, p.OfferedPerS, p.AnsweredPerS, p.Unanswered, p.Retries, p.Throttled, p.CheckoutP99Ms) +
+		table(rows) +
+		fmt.Sprintf("  an operation: %v µs of CPU, %.0f wide-area bytes; %.0f moves/s, %.0f visits/s, %d migrations, %d elections\n",
+			p.CPUUsPerOp, p.WANBytesPerOp, p.MovesPerS, p.VisitsPerS, p.Migrations, p.Elections) +
+		fmt.Sprintf("  a proxy: %.2f cores (%s %.2f), %.0f MiB (%s %.0f); the generator was late by %.2f ms at p99, %.2f at most\n",
+			p.ProxyCores.Median, p.ProxyCores.Busiest, p.ProxyCores.Max,
+			p.ProxyRSSMB.Median, p.ProxyRSSMB.Busiest, p.ProxyRSSMB.Max, p.Lateness.P99, p.Lateness.Max)
+}
+
+func table(rows []string) string {
+	var out strings.Builder
+	columns := tabwriter.NewWriter(&out, 0, 0, 2, ' ', 0)
+	for _, row := range rows {
+		_, _ = fmt.Fprintln(columns, "  "+row) // a Builder never fails
+	}
+	_ = columns.Flush()
+	return out.String()
+}
+
+func brief(names string) string {
+	if list := strings.Split(names, ","); len(list) > 3 {
+		return fmt.Sprintf("%s and %d more", strings.Join(list[:2], ","), len(list)-2)
+	}
+	return names
+}

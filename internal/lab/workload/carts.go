@@ -1,0 +1,93 @@
+package workload
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// carts knows which of a region's carts are fresh: without holds, and without an
+// operation under way. Cart i has proxy i mod len(fresh) as its usual one.
+type carts struct {
+	uses  []int32   // by cart: holds, and operations under way
+	fresh [][]int32 // by proxy: the carts without uses, in any order
+	place []int32   // by fresh cart: its position in fresh
+}
+
+func newCarts(n, proxies int) *carts {
+	c := &carts{uses: make([]int32, n), fresh: make([][]int32, proxies), place: make([]int32, n)}
+	for cart := range int32(n) {
+		c.shelve(cart)
+	}
+	return c
+}
+
+func (c *carts) proxyOf(cart int32) int { return int(cart) % len(c.fresh) }
+
+func (c *carts) shelve(cart int32) {
+	list := &c.fresh[c.proxyOf(cart)]
+	c.place[cart] = int32(len(*list))
+	*list = append(*list, cart)
+}
+
+func (c *carts) use(cart int32) {
+	if c.uses[cart]++; c.uses[cart] > 1 {
+		return
+	}
+	list := &c.fresh[c.proxyOf(cart)]
+	last := (*list)[len(*list)-1]
+	(*list)[c.place[cart]], c.place[last] = last, c.place[cart]
+	*list = (*list)[:len(*list)-1]
+}
+
+func (c *carts) release(cart int32) {
+	if c.uses[cart]--; c.uses[cart] == 0 {
+		c.shelve(cart)
+	}
+}
+
+func (c *carts) count(proxy int) int { return (len(c.uses) - proxy + len(c.fresh) - 1) / len(c.fresh) }
+
+// any draws evenly from a proxy's carts, and uses the cart.
+func (c *carts) any(r *rand.Rand, proxy int) int32 {
+	cart := c.peek(r, proxy)
+	c.use(cart)
+	return cart
+}
+
+func (c *carts) peek(r *rand.Rand, proxy int) int32 {
+	return int32(r.IntN(c.count(proxy))*len(c.fresh) + proxy)
+}
+
+// drawFresh uses one of a proxy's fresh carts. If no more than the reserved share
+// is left, it shares a cart that is in use: the load must not ease off just
+// because earlier operations are stuck.
+func (c *carts) drawFresh(r *rand.Rand, proxy int, reserved float64) (cart int32, crowded bool) {
+	list := c.fresh[proxy]
+	if crowded = float64(len(list)) <= reserved*float64(c.count(proxy)); !crowded {
+		cart = list[r.IntN(len(list))]
+	} else {
+		for cart = c.peek(r, proxy); c.uses[cart] == 0; {
+			cart = c.peek(r, proxy)
+		}
+	}
+	c.use(cart)
+	return cart, crowded
+}
+
+// hold is some seats of one block, set aside for a cart.
+type hold struct {
+	cart         int32
+	event, block int
+	since        time.Duration
+}
+
+// queue is first in, first out.
+type queue[T any] []T
+
+func (q *queue[T]) push(v T) { *q = append(*q, v) }
+
+func (q *queue[T]) pop() T {
+	v := (*q)[0]
+	*q = (*q)[1:]
+	return v
+}
