@@ -125,4 +125,6 @@ func (op *Op) IsRead() bool { return op.Writes == 0 }
 // Cart is a number that is the same for all of one shopper's operations, or -1.
 func (op *Op) Cart() int { return int(op.cart) }
 
-func readOf(key string) object.Operation { return object.Operation{Keys: []object.Key{object.Key(key)}} }
+func readOf(key string) object.Operation {
+	return object.Operation{Keys: []object.Key{object.Key(key)}}
+}

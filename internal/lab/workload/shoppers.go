@@ -61,6 +61,14 @@ func (l *Layout) Shoppers(regions []int) *Shoppers {
 	return s
 }
 
+// Own lists the regions that these shoppers are in.
+func (s *Shoppers) Own() (regions []int) {
+	for _, t := range s.towns {
+		regions = append(regions, t.region)
+	}
+	return regions
+}
+
 // Ask draws an arrival's operation. Done must follow.
 func (s *Shoppers) Ask(a Arrival) *Op {
 	t := a.source.town

@@ -1,0 +1,269 @@
+// Package load sends shoppers' operations to a system under test, and measures
+// and records every one of them.
+//
+// The load is open loop: an operation is sent when it is due, whatever became of
+// the earlier ones, and its wait runs from then until its final answer. Retries,
+// waits for a connection and the generator's own lateness are all part of it.
+package load
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halden-market/fletch/internal/lab/history"
+	"github.com/halden-market/fletch/internal/lab/report"
+	"github.com/halden-market/fletch/internal/lab/workload"
+	"github.com/halden-market/fletch/internal/object"
+)
+
+// System is what is being tested: Fletch, or a peer.
+type System interface {
+	// Attempt sends an operation once, to one address of the Directory, and waits
+	// for the answer. It is called from many goroutines, also for the same
+	// operation, must not change the operation, and must return in the end.
+	Attempt(address string, op *workload.Op) Reply
+}
+
+// Reply is the answer to one attempt. A broken connection is object.TimedOut,
+// and one that could not be made is object.Unavailable.
+type Reply struct {
+	object.Outcome
+	RetryAfter time.Duration
+}
+
+// Config is what a Driver starts from.
+type Config struct {
+	System    System
+	Shoppers  *workload.Shoppers
+	Directory Directory
+	// History gets a record of every operation, unless it is nil.
+	History *history.Writer
+	// Attempts is the most that may be under way at once; 0 means no limit.
+	Attempts int
+	// Delays adds the world's round trip when a shopper turns to another region.
+	Delays bool
+	// Rules are those of the contract if zero.
+	Rules Rules
+}
+
+// Rules say how a shopper retries.
+type Rules struct {
+	Silence  time.Duration // before another proxy is tried as well
+	Avoid    time.Duration // how long a failed proxy is left alone
+	Patience time.Duration // before giving up
+
+	loyal bool // never turn to another proxy
+}
+
+// Driver plays some regions' shoppers. Call Load, Play, Resolve and Audit in that
+// order, and each on all drivers of a run before the next on any.
+type Driver struct {
+	config Config
+	origin time.Time
+	routes routes
+	slots  slots
+	crew   crew
+	// flying counts the operations that have an attempt open or may make one.
+	flying sync.WaitGroup
+
+	offered, answered, chores atomic.Int64
+
+	mu        sync.Mutex
+	samples   [][]report.Sample
+	checkouts Histogram
+	unknown   []*workload.Op
+}
+
+// New makes a driver.
+func New(config Config) *Driver {
+	if config.Rules == (Rules{}) {
+		config.Rules = Rules{Silence: time.Second, Avoid: 2 * time.Second, Patience: report.Patience}
+	}
+	d := &Driver{config: config, origin: time.Now(), slots: newSlots(config.Attempts), crew: newCrew()}
+	d.routes.avoid = config.Rules.Avoid
+	d.Route(config.Directory)
+	return d
+}
+
+// Now reads the monotonic clock that dates the driver's records.
+func (d *Driver) Now() time.Duration { return time.Since(d.origin) }
+
+// Route tells the shoppers of a new directory.
+func (d *Driver) Route(directory Directory) { d.routes.set(directory) }
+
+// Play plays all phases, starting at a time of Now, and returns when every
+// operation has been answered or given up.
+func (d *Driver) Play(ctx context.Context, start time.Duration) error {
+	alarm, err := newAlarm()
+	if err != nil {
+		return err
+	}
+	defer alarm.close()
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
+	for arrival := range d.config.Shoppers.Arrivals() {
+		due := start + arrival.Due
+		for now := d.Now(); now < due && ctx.Err() == nil; now = d.Now() {
+			alarm.sleep(min(due-now, time.Second))
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		d.offered.Add(1)
+		waiting.Add(1)
+		d.crew.do(func() {
+			d.fly(ctx, d.config.Shoppers.Ask(arrival), due, d.config.Rules, func(f *flight, end ending) {
+				d.measure(f, end, start)
+				waiting.Done()
+			})
+		})
+	}
+	return ctx.Err()
+}
+
+func (d *Driver) measure(f *flight, end ending, start time.Duration) {
+	op := f.op
+	d.config.Shoppers.Done(op, end.status, end.at-start)
+	s := report.Sample{
+		Due: f.due - start, Wait: report.Endless, Late: report.MicrosOf(f.left - f.due),
+		FloorMs: uint16(op.Floor.Milliseconds()), Class: op.Class, Region: uint8(op.Region),
+		Attempts: uint8(min(f.attempts, 255)), Throttled: uint8(min(f.throttled, 255)), Crowded: op.Crowded,
+	}
+	if end.status.Ran() {
+		s.Wait, s.Rejected = report.MicrosOf(end.at-f.due), end.status != object.Succeeded
+		d.answered.Add(1)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if n := len(d.samples); n == 0 || len(d.samples[n-1]) == samplesPerPage {
+		d.samples = append(d.samples, make([]report.Sample, 0, samplesPerPage))
+	}
+	page := &d.samples[len(d.samples)-1]
+	*page = append(*page, s)
+	if op.Class.Activity == workload.Buying && !s.Rejected {
+		d.checkouts.add(s.Wait)
+	}
+}
+
+// Samples are kept in pages, so that the list never pauses the load to grow.
+const samplesPerPage = 1 << 15
+
+// Samples returns the measurements of Play, in pages.
+func (d *Driver) Samples() [][]report.Sample {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.samples
+}
+
+// Load creates the shoppers' objects, each through its own proxy.
+func (d *Driver) Load(ctx context.Context) error {
+	rules := d.choreRules()
+	rules.loyal = true
+	return d.atEveryProxy(ctx, 16, rules, d.config.Shoppers.Stock)
+}
+
+// Audit reads every object that the shoppers' regions have.
+func (d *Driver) Audit(ctx context.Context) error {
+	return d.atEveryProxy(ctx, 16, d.choreRules(), d.config.Shoppers.Inventory)
+}
+
+func (d *Driver) choreRules() Rules {
+	rules := d.config.Rules
+	rules.Patience *= 2
+	return rules
+}
+
+// atEveryProxy sends each proxy its operations, some at a time. All must succeed.
+func (d *Driver) atEveryProxy(ctx context.Context, width int, rules Rules, ops func(region, proxy int) iter.Seq[*workload.Op]) error {
+	all, ctx := errgroup.WithContext(ctx)
+	for _, region := range d.config.Shoppers.Own() {
+		for proxy := range d.config.Shoppers.Proxies {
+			queue := make(chan *workload.Op, width)
+			all.Go(func() error { return feed(ctx, queue, ops(region, proxy)) })
+			for range width {
+				all.Go(func() error { return d.work(ctx, queue, rules) })
+			}
+		}
+	}
+	defer d.flying.Wait()
+	return all.Wait()
+}
+
+func feed(ctx context.Context, queue chan<- *workload.Op, ops iter.Seq[*workload.Op]) error {
+	defer close(queue)
+	for op := range ops {
+		select {
+		case queue <- op:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (d *Driver) work(ctx context.Context, queue <-chan *workload.Op, rules Rules) error {
+	for op := range queue {
+		if end := d.await(ctx, op, rules); end.status != object.Succeeded {
+			return fmt.Errorf("could not %v %s; the last answer was %q", op.Kind, op.Keys[0], end.detail)
+		}
+		d.chores.Add(int64(len(op.Keys)))
+	}
+	return nil
+}
+
+func (d *Driver) await(ctx context.Context, op *workload.Op, rules Rules) ending {
+	ended := make(chan ending, 1)
+	d.fly(ctx, op, d.Now(), rules, func(_ *flight, end ending) { ended <- end })
+	return <-ended
+}
+
+// Resolve sends each write whose outcome is unknown again, with its ID, to learn
+// that outcome. What stays unknown is left to the checker.
+func (d *Driver) Resolve(ctx context.Context) error {
+	d.flying.Wait()
+	d.mu.Lock()
+	unknown := d.unknown
+	d.unknown = nil
+	d.mu.Unlock()
+
+	limited, cancel := context.WithTimeout(ctx, d.choreRules().Patience)
+	defer cancel()
+	var all errgroup.Group
+	all.SetLimit(2048)
+	for _, op := range unknown {
+		if limited.Err() == nil {
+			all.Go(func() error { d.await(limited, op, d.config.Rules); return nil })
+		}
+	}
+	_ = all.Wait()
+	d.flying.Wait()
+	return ctx.Err()
+}
+
+// land takes the record of an operation that will get no more answers.
+func (d *Driver) land(op *workload.Op, record *history.Record) {
+	defer d.flying.Done()
+	if status := record.Outcome.Status; !op.IsRead() && !status.Ran() && !status.Refused() {
+		d.mu.Lock()
+		d.unknown = append(d.unknown, op)
+		d.mu.Unlock()
+	}
+	if d.config.History == nil {
+		return
+	}
+	if op.Kind != workload.Audit {
+		record.Shrink()
+	}
+	d.config.History.Write(record)
+}
+
+func newID() object.OpID {
+	return object.NewOpID(object.Millis(time.Now().UnixMilli()), rand.Uint64(), rand.Uint64())
+}
