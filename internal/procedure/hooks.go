@@ -204,10 +204,29 @@ func (m *meter) merge(sources starlark.Tuple, entries int) error {
 		added += count
 	}
 	m.widest = max(m.widest, entries+added)
-	if err := m.payDict(added); err != nil {
-		return err
+	for _, source := range sources {
+		if err := m.keysOf(source); err != nil {
+			return err
+		}
 	}
-	return m.deepEach(1+m.widest/probesPerStep/8, sources)
+	return m.pay(stepsPerDict + added*stepsPerEntry)
+}
+
+func (m *meter) keysOf(source starlark.Value) error {
+	iterable, ok := source.(starlark.Iterable)
+	if !ok {
+		return nil
+	}
+	_, isDict := source.(*starlark.Dict)
+	for key := range starlark.Elements(iterable) {
+		if pair, ok := key.(starlark.Indexable); ok && !isDict && pair.Len() == 2 {
+			key = pair.Index(0)
+		}
+		if err := m.key(key); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (m *meter) grow(container starlark.Value) error {

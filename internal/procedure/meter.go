@@ -14,9 +14,10 @@ const (
 	maxDepth   = 200 // of values within values; a cyclic value ends here too
 	maxIntBits = 512 // makes all arithmetic take constant time
 
-	bytesPerStep  = 16
-	stepsPerDict  = 32
-	stepsPerEntry = 8
+	bytesPerStep   = 16
+	stepsPerDict   = 32
+	stepsPerEntry  = 8
+	stepsPerBigInt = 16
 	// Starlark's hashes of integers and short strings are predictable, so all the
 	// keys of a dict may be in one chain. Every lookup pays for a walk along it.
 	probesPerStep = 64
@@ -84,13 +85,14 @@ func (m *meter) payDict(entries int) error {
 func (m *meter) shallow(v starlark.Value) error {
 	switch v := v.(type) {
 	case starlark.Int:
-		if _, small := v.Int64(); small {
+		n, fits := v.Int64()
+		if fits && n == int64(int32(n)) { // the interpreter allocates any other
 			return nil
 		}
-		if v.BigInt().BitLen() > maxIntBits {
+		if !fits && v.BigInt().BitLen() > maxIntBits {
 			return errInt
 		}
-		return m.pay(maxIntBits / bytesPerStep)
+		return m.pay(stepsPerBigInt)
 	case starlark.String:
 		return m.pay(len(v) / bytesPerStep)
 	case starlark.Bytes:
@@ -127,9 +129,15 @@ func (m *meter) each(v starlark.Value) (count int, err error) {
 
 // key pays for hashing v and looking for it in a dict.
 func (m *meter) key(v starlark.Value) error {
-	if s, ok := v.(starlark.String); ok {
-		return m.pay((1 + len(s)/(8*bytesPerStep)) * (1 + m.widest/probesPerStep))
+	switch v := v.(type) {
+	case starlark.String:
+		return m.pay(1 + len(v)/(8*bytesPerStep) + m.widest/probesPerStep)
+	case starlark.Int:
+		if n, ok := v.Int64(); ok && n == int64(int32(n)) {
+			return m.pay(1 + m.widest/probesPerStep)
+		}
 	}
+	// Other keys can easily share a whole hash, and then each probe compares them.
 	return m.deepEach(1+m.widest/probesPerStep, v)
 }
 
