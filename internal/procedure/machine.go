@@ -48,6 +48,7 @@ func newMachine(program *starlark.Program) (*machine, error) {
 func (m *machine) run(op *object.Operation, values []object.Value) (object.Effects, error) {
 	handles := m.handles[:len(op.Keys)]
 	defer clear(handles)
+	defer m.decoder.reclaim()
 	objects := make([]starlark.Value, len(handles))
 	for i, key := range op.Keys {
 		handles[i] = handle{machine: m, name: key, stored: values[i], writable: i < int(op.Writes)}
