@@ -7,6 +7,7 @@
 package atlas
 
 import (
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/object"
@@ -30,8 +31,12 @@ type Atlas struct {
 	Shelves  []Shelf  // Shelves[i].ID is i+1
 	// Stewards are the proxies that should vote in the atlas's own Raft group.
 	Stewards []object.ProxyID
-	Modules  []Module
-	Tokens   []Token
+	// FormerStewards are the other proxies that may still be in that group.
+	FormerStewards []object.ProxyID
+	// Founder is the shelf that creates the buckets of keys without a region, once.
+	Founder object.ShelfID
+	Modules []Module
+	Tokens  []Token
 	// Authority is the cluster's certificate authority, opaque to the core.
 	Authority []byte
 }
@@ -120,9 +125,13 @@ type Shelf struct {
 	Voters []object.ProxyID
 	// Former are the other proxies that may still be in its Raft configuration.
 	Former []object.ProxyID
+	// Planned is the version in which Voters last changed.
+	Planned Version
+	// Stranded is set while the shelf has long been without a leader.
+	Stranded bool
 	// Took has, for a retired shelf, the last number that it took on each lane.
 	Took []Mark
-	// Heir is the shelf that stands in for a lost one.
+	// Heir is the shelf that gets the objects of one that is retiring or lost.
 	Heir object.ShelfID
 }
 
@@ -188,6 +197,21 @@ func (a *Atlas) Shelf(id object.ShelfID) *Shelf {
 	}
 	return &a.Shelves[id-1]
 }
+
+// Members lists the proxies that may hold a replica of a shelf, those that
+// should vote first. Shelf 0 stands for the atlas's own group.
+func (a *Atlas) Members(id object.ShelfID) []object.ProxyID {
+	if id == 0 {
+		return slices.Concat(a.Stewards, a.FormerStewards)
+	}
+	if s := a.Shelf(id); s != nil {
+		return slices.Concat(s.Voters, s.Former)
+	}
+	return nil
+}
+
+// Ended reports whether the shelf will never serve again.
+func (s *Shelf) Ended() bool { return s.State >= Retired }
 
 // Named finds the current life of the proxy with a name, or returns nil.
 func (a *Atlas) Named(name string) *Proxy {

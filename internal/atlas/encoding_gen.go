@@ -100,9 +100,9 @@ func (z *Applicant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Atlas) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 11
 	// string "Version"
-	o = append(o, 0x89, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x8b, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	// string "Settings"
 	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
@@ -151,28 +151,45 @@ func (z *Atlas) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "FormerStewards"
+	o = append(o, 0xae, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x53, 0x74, 0x65, 0x77, 0x61, 0x72, 0x64, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerStewards)))
+	for za0005 := range z.FormerStewards {
+		o, err = z.FormerStewards[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerStewards", za0005)
+			return
+		}
+	}
+	// string "Founder"
+	o = append(o, 0xa7, 0x46, 0x6f, 0x75, 0x6e, 0x64, 0x65, 0x72)
+	o, err = z.Founder.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Founder")
+		return
+	}
 	// string "Modules"
 	o = append(o, 0xa7, 0x4d, 0x6f, 0x64, 0x75, 0x6c, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Modules)))
-	for za0005 := range z.Modules {
+	for za0006 := range z.Modules {
 		// map header, size 3
 		// string "Name"
 		o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-		o = msgp.AppendString(o, z.Modules[za0005].Name)
+		o = msgp.AppendString(o, z.Modules[za0006].Name)
 		// string "Version"
 		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-		o = msgp.AppendUint64(o, z.Modules[za0005].Version)
+		o = msgp.AppendUint64(o, z.Modules[za0006].Version)
 		// string "Source"
 		o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
-		o = msgp.AppendString(o, z.Modules[za0005].Source)
+		o = msgp.AppendString(o, z.Modules[za0006].Source)
 	}
 	// string "Tokens"
 	o = append(o, 0xa6, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Tokens)))
-	for za0006 := range z.Tokens {
-		o, err = z.Tokens[za0006].MarshalMsg(o)
+	for za0007 := range z.Tokens {
+		o, err = z.Tokens[za0007].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Tokens", za0006)
+			err = msgp.WrapError(err, "Tokens", za0007)
 			return
 		}
 	}
@@ -292,76 +309,101 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Modules":
+		case "FormerStewards":
 			var zb0007 uint32
 			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerStewards")
+				return
+			}
+			if cap(z.FormerStewards) >= int(zb0007) {
+				z.FormerStewards = (z.FormerStewards)[:zb0007]
+			} else {
+				z.FormerStewards = make([]object.ProxyID, zb0007)
+			}
+			for za0005 := range z.FormerStewards {
+				bts, err = z.FormerStewards[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FormerStewards", za0005)
+					return
+				}
+			}
+		case "Founder":
+			bts, err = z.Founder.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Founder")
+				return
+			}
+		case "Modules":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Modules")
 				return
 			}
-			if cap(z.Modules) >= int(zb0007) {
-				z.Modules = (z.Modules)[:zb0007]
+			if cap(z.Modules) >= int(zb0008) {
+				z.Modules = (z.Modules)[:zb0008]
 			} else {
-				z.Modules = make([]Module, zb0007)
+				z.Modules = make([]Module, zb0008)
 			}
-			for za0005 := range z.Modules {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0006 := range z.Modules {
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Modules", za0005)
+					err = msgp.WrapError(err, "Modules", za0006)
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Modules", za0005)
+						err = msgp.WrapError(err, "Modules", za0006)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Name":
-						z.Modules[za0005].Name, bts, err = msgp.ReadStringBytes(bts)
+						z.Modules[za0006].Name, bts, err = msgp.ReadStringBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Modules", za0005, "Name")
+							err = msgp.WrapError(err, "Modules", za0006, "Name")
 							return
 						}
 					case "Version":
-						z.Modules[za0005].Version, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Modules[za0006].Version, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Modules", za0005, "Version")
+							err = msgp.WrapError(err, "Modules", za0006, "Version")
 							return
 						}
 					case "Source":
-						z.Modules[za0005].Source, bts, err = msgp.ReadStringBytes(bts)
+						z.Modules[za0006].Source, bts, err = msgp.ReadStringBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Modules", za0005, "Source")
+							err = msgp.WrapError(err, "Modules", za0006, "Source")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Modules", za0005)
+							err = msgp.WrapError(err, "Modules", za0006)
 							return
 						}
 					}
 				}
 			}
 		case "Tokens":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tokens")
 				return
 			}
-			if cap(z.Tokens) >= int(zb0009) {
-				z.Tokens = (z.Tokens)[:zb0009]
+			if cap(z.Tokens) >= int(zb0010) {
+				z.Tokens = (z.Tokens)[:zb0010]
 			} else {
-				z.Tokens = make([]Token, zb0009)
+				z.Tokens = make([]Token, zb0010)
 			}
-			for za0006 := range z.Tokens {
-				bts, err = z.Tokens[za0006].UnmarshalMsg(bts)
+			for za0007 := range z.Tokens {
+				bts, err = z.Tokens[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Tokens", za0006)
+					err = msgp.WrapError(err, "Tokens", za0007)
 					return
 				}
 			}
@@ -401,13 +443,17 @@ func (z *Atlas) Msgsize() (s int) {
 	for za0004 := range z.Stewards {
 		s += z.Stewards[za0004].Msgsize()
 	}
-	s += 8 + msgp.ArrayHeaderSize
-	for za0005 := range z.Modules {
-		s += 1 + 5 + msgp.StringPrefixSize + len(z.Modules[za0005].Name) + 8 + msgp.Uint64Size + 7 + msgp.StringPrefixSize + len(z.Modules[za0005].Source)
+	s += 15 + msgp.ArrayHeaderSize
+	for za0005 := range z.FormerStewards {
+		s += z.FormerStewards[za0005].Msgsize()
+	}
+	s += 8 + z.Founder.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0006 := range z.Modules {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Modules[za0006].Name) + 8 + msgp.Uint64Size + 7 + msgp.StringPrefixSize + len(z.Modules[za0006].Source)
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0006 := range z.Tokens {
-		s += z.Tokens[za0006].Msgsize()
+	for za0007 := range z.Tokens {
+		s += z.Tokens[za0007].Msgsize()
 	}
 	s += 10 + msgp.BytesPrefixSize + len(z.Authority)
 	return
@@ -1688,9 +1734,9 @@ func (z *Settings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Shelf) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 10
 	// string "ID"
-	o = append(o, 0x88, 0xa2, 0x49, 0x44)
+	o = append(o, 0x8a, 0xa2, 0x49, 0x44)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1729,6 +1775,12 @@ func (z *Shelf) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Planned"
+	o = append(o, 0xa7, 0x50, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x64)
+	o = msgp.AppendUint64(o, uint64(z.Planned))
+	// string "Stranded"
+	o = append(o, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x64, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Stranded)
 	// string "Took"
 	o = append(o, 0xa4, 0x54, 0x6f, 0x6f, 0x6b)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Took)))
@@ -1846,27 +1898,43 @@ func (z *Shelf) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Planned":
+			{
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Planned")
+					return
+				}
+				z.Planned = Version(zb0006)
+			}
+		case "Stranded":
+			z.Stranded, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stranded")
+				return
+			}
 		case "Took":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Took")
 				return
 			}
-			if cap(z.Took) >= int(zb0006) {
-				z.Took = (z.Took)[:zb0006]
+			if cap(z.Took) >= int(zb0007) {
+				z.Took = (z.Took)[:zb0007]
 			} else {
-				z.Took = make([]Mark, zb0006)
+				z.Took = make([]Mark, zb0007)
 			}
 			for za0003 := range z.Took {
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Took", za0003)
 					return
 				}
-				for zb0007 > 0 {
-					zb0007--
+				for zb0008 > 0 {
+					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Took", za0003)
@@ -1928,7 +1996,7 @@ func (z *Shelf) Msgsize() (s int) {
 	for za0002 := range z.Former {
 		s += z.Former[za0002].Msgsize()
 	}
-	s += 5 + msgp.ArrayHeaderSize
+	s += 8 + msgp.Uint64Size + 9 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
 	for za0003 := range z.Took {
 		s += 1 + 6 + z.Took[za0003].Giver.Msgsize() + 8 + msgp.BoolSize + 7 + msgp.Uint64Size
 	}

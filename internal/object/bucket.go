@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
@@ -33,3 +34,8 @@ func BucketCount(region string) int {
 }
 
 func (b BucketID) String() string { return "#" + strconv.Itoa(int(b.Number)) + "@" + b.Region }
+
+// Compare orders buckets.
+func (b BucketID) Compare(other BucketID) int {
+	return cmp.Or(cmp.Compare(b.Region, other.Region), cmp.Compare(b.Number, other.Number))
+}

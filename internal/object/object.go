@@ -2,7 +2,7 @@ package object
 
 import "slices"
 
-//msgp:tuple Object Place Receipt Spill BucketID
+//msgp:tuple Object Arrow Place Receipt Spill BucketID
 
 // ProxyID identifies one life of a proxy's disk, and is its Raft ID in every
 // group. IDs are never reused: a proxy that returns with an empty disk keeps
@@ -27,6 +27,12 @@ type Millis int64
 type Place struct {
 	Shelf ShelfID
 	Moves Moves
+}
+
+// Arrow is news of where an object went.
+type Arrow struct {
+	Key   Key
+	Place Place
 }
 
 // Object is one state of a key. An object without a value is a stub: it stands

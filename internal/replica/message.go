@@ -6,6 +6,7 @@ import (
 	"github.com/halden-market/fletch/internal/object"
 )
 
+//go:generate go tool msgp -file message.go -o message_gen.go -io=false -tests=false
 //msgp:tuple Message Vouch
 
 // Incarnation tells one run of a proxy's process from all others. It is random

@@ -2,7 +2,7 @@ package replica
 
 import "github.com/halden-market/fletch/internal/object"
 
-//go:generate go tool msgp -file . -o encoding_gen.go -io=false -tests=false
+//go:generate go tool msgp -file store.go -o store_gen.go -io=false -tests=false
 //msgp:tuple Entry Vote Config Snapshot
 //msgp:ignore Write Checkpoint Saved
 
@@ -24,6 +24,9 @@ type Vote struct {
 	Term   uint64
 	For    object.ProxyID
 	Commit uint64
+	// Listed is the newest version of the atlas known to count this proxy among
+	// the group's members. No older one may talk it into dropping the group.
+	Listed uint64
 }
 
 // Config lists a group's members. It is joint while Outgoing is not empty.

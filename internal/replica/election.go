@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/halden-market/fletch/internal/object"
+)
+
+const (
+	// rankDelay separates the turns of the replicas to stand, so that the most
+	// preferred one that is alive usually wins unopposed.
+	rankDelay = 200 * time.Millisecond
+	// ballotTime is enough for a request and its answer between any two regions.
+	ballotTime = 400 * time.Millisecond
+	// vetoTime is how long a group without a leader waits for a better log that
+	// has shown itself to stand.
+	vetoTime = 10 * time.Second
+)
+
+// transferContext marks the candidacy that a leader has invited.
+const transferContext = "CampaignTransfer"
+
+// standing is a replica's plan to stand for election.
+type standing struct {
+	rank    int
+	since   time.Duration // when it last had a leader
+	retryAt time.Duration
+	invited uint64 // a term that it was asked to take
+	ballot  ballot
+}
+
+// ballot collects the answers to one request for votes.
+type ballot struct {
+	kind     raftpb.MessageType
+	term     uint64
+	opened   time.Duration
+	granted  []object.ProxyID
+	withheld []*raftpb.Message // the grants of replicas that are unsure
+	vetoed   bool
+}
+
+func (s *standing) reset(host *Host) {
+	s.since, s.retryAt, s.ballot = host.Now, 0, ballot{}
+}
+
+// Prefer sets the order in which replicas should stand.
+func (g *Group) Prefer(order []object.ProxyID) {
+	g.standing.rank = slices.Index(order, g.host.Self)
+	if g.standing.rank < 0 {
+		g.standing.rank = len(order)
+	}
+}
+
+func (g *Group) tickFollower() {
+	g.countUnsureVotes()
+	s, now := &g.standing, g.host.Now
+	rank := s.rank
+	if g.grant.to != 0 && rank > 0 {
+		rank-- // the silent leader is probably ahead of us in the order
+	}
+	turn := max(s.since, g.host.started) + leaseTime + TickEvery + time.Duration(rank)*rankDelay
+	if len(g.config.Voters) == 1 && g.config.votes(g.host.Self) && len(g.config.Outgoing) == 0 {
+		turn = 0
+	}
+	if g.lead == nil && now > max(turn, s.retryAt) && g.config.votes(g.host.Self) {
+		g.stand()
+	}
+}
+
+func (g *Group) stand() {
+	g.postpone()
+	g.standing.ballot = ballot{}
+	_ = g.raft.Campaign() // it can only decline, and we try again
+}
+
+func (g *Group) postpone() {
+	g.standing.retryAt = g.host.Now + ballotTime + rankDelay/2*time.Duration(1+g.standing.rank) + g.host.jitter(ballotTime)
+}
+
+func (g *Group) hearCandidate(from object.ProxyID, m *Message, in *raftpb.Message) {
+	// A replica without even a snapshot has no idea what it once acknowledged.
+	if g.applied == 0 || g.bound(from) && string(m.Context) != transferContext {
+		return
+	}
+	g.learnCommit(from, m)
+	g.step(in)
+	if in.GetType() == raftpb.MsgVote {
+		g.postpone()
+	}
+}
+
+// learnCommit takes the commit index from a candidate. Without that, a new voter
+// with the best log may never learn that it is one, and block every election.
+func (g *Group) learnCommit(from object.ProxyID, m *Message) {
+	status := g.raft.BasicStatus()
+	if status.RaftState != raft.StateFollower || m.Commit <= status.GetCommit() || g.config.votes(g.host.Self) {
+		return
+	}
+	if g.Advance(); m.Commit > g.log.last() {
+		return
+	}
+	if term, err := g.log.Term(m.Commit); err == nil && term == m.CommitTerm {
+		g.step(toRaftMessage(from, g.host.Self, &Message{Type: uint8(raftpb.MsgHeartbeat), Term: status.GetTerm(), Commit: m.Commit}))
+		_ = g.raft.ForgetLeader()
+	}
+}
+
+func (g *Group) hearVoter(in *raftpb.Message, sure bool) {
+	b := &g.standing.ballot
+	if in.GetReject() {
+		b.vetoed = true
+		g.step(in)
+		return
+	}
+	status := g.raft.BasicStatus()
+	switch kind, term := in.GetType(), in.GetTerm(); {
+	case kind == raftpb.MsgPreVoteResp && (status.RaftState != raft.StatePreCandidate || term != status.GetTerm()+1),
+		kind == raftpb.MsgVoteResp && (status.RaftState != raft.StateCandidate || term != status.GetTerm()):
+		return
+	case b.kind != kind || b.term != term:
+		*b = ballot{kind: kind, term: term, opened: g.host.Now, vetoed: b.vetoed && b.term == 0}
+		g.postpone()
+	}
+	if from := object.ProxyID(in.GetFrom()); !slices.Contains(b.granted, from) {
+		b.granted = append(b.granted, from)
+	}
+	if sure {
+		g.step(in)
+	} else {
+		b.withheld = append(b.withheld, in)
+	}
+	g.countUnsureVotes()
+}

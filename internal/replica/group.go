@@ -1,0 +1,324 @@
+package replica
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/halden-market/fletch/internal/object"
+)
+
+// Machine is the state that a group's log describes.
+type Machine interface {
+	// Apply takes the next committed entry. It may keep data.
+	Apply(index uint64, data []byte)
+	// Freeze captures the state cheaply. Any goroutine may encode it later.
+	Freeze() func() []byte
+	// Restore replaces the state with an encoded one. Empty data is the state
+	// before the first entry.
+	Restore(data []byte) error
+	// Size estimates the encoded state's bytes.
+	Size() int
+}
+
+// Group is this proxy's replica of one Raft group.
+type Group struct {
+	id      GroupID
+	host    *Host
+	machine Machine
+	log     *storage
+	raft    *raft.RawNode
+	dropped bool
+
+	vote    Vote // as last handed to the disk, but for Commit and Listed, which may be ahead
+	config  Config
+	applied uint64
+
+	lead     *leadership // nil unless Raft says that this replica leads
+	grant    grant
+	standing standing
+	doubt    doubt
+}
+
+// Genesis is the snapshot from which all first voters of a group start.
+func Genesis(voters []object.ProxyID, state []byte) *Snapshot {
+	return &Snapshot{Index: 1, Term: 1, Config: Config{Voters: voters}, Data: state}
+}
+
+// Found starts a replica of a new group.
+func Found(host *Host, id GroupID, genesis *Snapshot, listed uint64, machine Machine) (*Group, error) {
+	vote := Vote{Term: genesis.Term, Commit: genesis.Index, Listed: listed}
+	host.write(Write{Group: id, Snapshot: genesis, Vote: &vote})
+	g, err := Open(host, Saved{Group: id, Vote: vote, Snapshot: genesis}, machine)
+	if err == nil {
+		g.standing.since = host.Now - leaseTime // there is no earlier leader to wait for
+	}
+	return g, err
+}
+
+// Open resumes a replica from disk. With nothing saved, it waits for a snapshot.
+func Open(host *Host, saved Saved, machine Machine) (*Group, error) {
+	g := &Group{id: saved.Group, host: host, machine: machine, vote: saved.Vote}
+	g.log = &storage{MemoryStorage: raft.NewMemoryStorage(), group: g}
+	if saved.Snapshot != nil {
+		if err := g.restore(saved.Snapshot); err != nil {
+			return nil, err
+		}
+	}
+	g.log.append(toRaftEntries(saved.Entries))
+	g.vote.Commit = min(max(g.vote.Commit, g.applied), g.log.last())
+	must(g.log.SetHardState(&raftpb.HardState{Term: new(g.vote.Term), Vote: new(uint64(g.vote.For)), Commit: new(g.vote.Commit)}))
+
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:      uint64(host.Self),
+		Storage: g.log,
+		Applied: g.applied,
+		Logger:  quietLogger,
+		// Only leaders tick, once a heartbeat. Elections run on our own timers.
+		HeartbeatTick:             1,
+		ElectionTick:              math.MaxInt32 / 2,
+		PreVote:                   true,
+		AsyncStorageWrites:        true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		MaxSizePerMsg:             256 << 10,
+		MaxCommittedSizePerReady:  16 << 20,
+		MaxInflightMsgs:           1024,
+		MaxInflightBytes:          16 << 20,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("group %d: %w", g.id, err)
+	}
+	g.raft = node
+	g.standing.reset(host)
+	return g, nil
+}
+
+func (g *Group) restore(s *Snapshot) error {
+	if err := g.machine.Restore(s.Bytes()); err != nil {
+		return fmt.Errorf("group %d: restoring snapshot %d: %w", g.id, s.Index, err)
+	}
+	g.log.reset(s)
+	g.config, g.applied = s.Config, s.Index
+	return nil
+}
+
+// Drop erases the replica. The group must not be used again.
+func (g *Group) Drop() {
+	g.dropped = true
+	g.host.write(Write{Group: g.id, Drop: true})
+}
+
+// List notes that a version of the atlas counts this proxy among the members.
+func (g *Group) List(version uint64) { g.vote.Listed = max(g.vote.Listed, version) }
+
+// Needless reports whether the replica may go, given that a version of the atlas
+// does not list it.
+func (g *Group) Needless(version uint64) bool {
+	return version > g.vote.Listed && g.lead == nil && g.host.Now-g.grant.at > 4*leaseTime
+}
+
+// Term is the newest term that this replica knows.
+func (g *Group) Term() uint64 { return g.vote.Term }
+
+// Leader is the proxy last known to lead in this term, if its lease may still run.
+func (g *Group) Leader() object.ProxyID {
+	switch {
+	case g.lead != nil:
+		return g.host.Self
+	case g.grant.term == g.vote.Term && g.grant.runs(g.host.Now):
+		return g.grant.to
+	}
+	return 0
+}
+
+// Reign is the term in which this replica leads, once it has applied all that
+// earlier leaders left behind. Otherwise it is 0.
+func (g *Group) Reign() uint64 {
+	if g.lead == nil || g.applied < g.lead.first {
+		return 0
+	}
+	return g.lead.term
+}
+
+// Serving reports whether the replica reigns and is not about to hand over.
+func (g *Group) Serving() bool { return g.Reign() != 0 && g.lead.heir == 0 }
+
+// Propose appends an entry. While the reign lasts, entries are applied in the
+// order proposed; if one cannot be, the reign ends.
+func (g *Group) Propose(data []byte) {
+	if g.lead != nil && g.raft.Propose(data) != nil {
+		g.stepDown()
+	}
+}
+
+// Receive takes a message from another replica.
+func (g *Group) Receive(from object.ProxyID, m *Message) {
+	kind := raftpb.MessageType(m.Type)
+	in := toRaftMessage(from, g.host.Self, m)
+	switch kind {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		g.hearLeader(from, m, in)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		g.hearFollower(from, m, in)
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		g.hearCandidate(from, m, in)
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		g.hearVoter(in, m.Unsure == 0)
+	case raftpb.MsgTimeoutNow:
+		g.standing.invited = m.Term + 1
+		g.step(in)
+	default:
+	}
+}
+
+// step feeds Raft, and notices at once if that began or ended a leadership.
+func (g *Group) step(m *raftpb.Message) {
+	_ = g.raft.Step(m) // the only errors are about messages that deserve to be ignored
+	if g.lead == nil && m.GetType() != raftpb.MsgVoteResp {
+		return
+	}
+	status := g.raft.BasicStatus()
+	if g.lead != nil && (status.RaftState != raft.StateLeader || status.GetTerm() != g.lead.term) {
+		g.lead = nil
+		g.standing.reset(g.host)
+	}
+	if g.lead == nil && status.RaftState == raft.StateLeader {
+		g.lead = newLeadership(g, status.GetTerm())
+	}
+}
+
+// stepDown ends a leadership the only way that Raft offers: news of a later term.
+func (g *Group) stepDown() {
+	g.step(&raftpb.Message{
+		Type: raftpb.MsgHeartbeatResp.Enum(), Term: new(g.lead.term + 1),
+		From: new(raft.LocalAppendThread), To: new(uint64(g.host.Self)),
+	})
+}
+
+// Tick runs the timers. Call it every TickEvery.
+func (g *Group) Tick() {
+	if g.lead != nil {
+		g.tickLeader()
+	} else {
+		g.tickFollower()
+	}
+	g.log.shorten()
+}
+
+// TickEvery is how often Tick should be called.
+const TickEvery = 50 * time.Millisecond
+
+// Advance sends, stores and applies all that has become ready, and reports
+// whether there was anything.
+func (g *Group) Advance() (progressed bool) {
+	for g.raft.HasReady() {
+		progressed = true
+		ready := g.raft.Ready()
+		changed := g.noteVote(ready.HardState)
+		for _, m := range ready.Messages {
+			switch m.GetType() {
+			case raftpb.MsgStorageAppend:
+				g.store(m, changed)
+			case raftpb.MsgStorageApply:
+				g.apply(m.GetEntries())
+				g.respond(m.GetResponses())
+			default:
+				g.send(m)
+			}
+		}
+	}
+	g.log.frozen = nil
+	return progressed
+}
+
+// noteVote reports whether the hard state changed in a way that must be synced.
+func (g *Group) noteVote(hard *raftpb.HardState) bool {
+	if raft.IsEmptyHardState(hard) {
+		return false
+	}
+	was := g.vote
+	g.vote.Term, g.vote.For, g.vote.Commit = hard.GetTerm(), object.ProxyID(hard.GetVote()), hard.GetCommit()
+	return was.Term != g.vote.Term || was.For != g.vote.For
+}
+
+func (g *Group) store(m *raftpb.Message, voteChanged bool) {
+	write := Write{Group: g.id, Entries: fromRaftEntries(m.GetEntries())}
+	if s := m.GetSnapshot(); !raft.IsEmptySnap(s) {
+		write.Snapshot = fromRaftSnapshot(s)
+		must(g.restore(write.Snapshot))
+	}
+	g.log.append(m.GetEntries())
+	if voteChanged || write.Snapshot != nil || len(write.Entries) > 0 {
+		write.Vote = new(g.vote)
+		g.host.write(write)
+	}
+	if len(m.GetResponses()) > 0 {
+		g.host.afterSync(g, m.GetResponses())
+	}
+}
+
+// respond delivers what Raft held back for the disk. This replica's own votes
+// and acknowledgements pass the same scrutiny as anyone's.
+func (g *Group) respond(responses []*raftpb.Message) {
+	if g.dropped {
+		return
+	}
+	for _, m := range responses {
+		switch kind := m.GetType(); {
+		case m.GetTo() != uint64(g.host.Self):
+			g.send(m)
+		case kind == raftpb.MsgAppResp:
+			g.hearFollower(g.host.Self, &Message{Term: m.GetTerm(), Index: m.GetIndex(), Wall: g.host.Wall, Unsure: g.unsure()}, m)
+		case kind == raftpb.MsgVoteResp, kind == raftpb.MsgPreVoteResp:
+			g.hearVoter(m, g.doubt.cleared)
+		default:
+			g.step(m)
+		}
+	}
+}
+
+func (g *Group) apply(entries []*raftpb.Entry) {
+	for _, e := range entries {
+		if e.GetIndex() <= g.applied {
+			continue
+		}
+		if e.GetType() == raftpb.EntryNormal {
+			if len(e.GetData()) > 0 {
+				g.machine.Apply(e.GetIndex(), e.GetData())
+			}
+			g.applied = e.GetIndex()
+		} else {
+			g.applyConfig(e)
+		}
+		g.log.applied(len(e.GetData()))
+	}
+	g.settleDoubt()
+}
+
+func (g *Group) send(m *raftpb.Message) {
+	to, out := object.ProxyID(m.GetTo()), fromRaftMessage(g.id, m)
+	out.Wall, out.Unsure = g.host.Wall, g.unsure()
+	switch m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if g.lead == nil || g.lead.term != out.Term || !g.addressFollower(to, m, out) {
+			return
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		g.addressLeader(to, m, out)
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		out.Commit = g.vote.Commit
+		out.CommitTerm, _ = g.log.Term(out.Commit)
+	default:
+	}
+	g.host.Send(to, out)
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

@@ -1,0 +1,109 @@
+// Package replica keeps one proxy's copy of a replicated log. It wraps
+// etcd/raft, and adds what Raft leaves out:
+//
+//   - Elections started by our own timers, in an order of preference (election.go).
+//   - Leases on a monotonic clock, for reads without a round trip (lease.go).
+//   - Safety when a replica returns with an old disk (unsure.go).
+//   - Moving the group to other proxies, by joint consensus (steer.go).
+//
+// It does no I/O and reads no clock.
+package replica
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/halden-market/fletch/internal/object"
+)
+
+// Host is what the groups of one proxy share: its clocks, network and disk.
+type Host struct {
+	Self object.ProxyID
+	Now  time.Duration
+	Wall object.Millis
+	Rand *rand.Rand
+	Log  *slog.Logger
+	Send func(to object.ProxyID, m *Message)
+	// Segment is the unit, in bytes, in which logs are shortened.
+	Segment int
+
+	incarnation Incarnation
+	started     time.Duration
+
+	writes      []Write
+	checkpoints []Checkpoint
+	serial      uint64 // of the latest write
+	synced      uint64
+	waiting     []unsynced // in order of serial
+}
+
+// unsynced is what Raft may say only once a write is on disk.
+type unsynced struct {
+	serial    uint64
+	since     time.Duration
+	group     *Group
+	responses []*raftpb.Message
+}
+
+// Start marks the beginning of the process's life. The exported fields must be set.
+func (h *Host) Start() {
+	h.incarnation = Incarnation(h.Rand.Uint64() | 1)
+	h.started = h.Now
+}
+
+// Drain returns what the groups have asked of the disk since the last call, and
+// the serial number to pass to Synced when the writes are safe.
+func (h *Host) Drain() ([]Write, uint64, []Checkpoint) {
+	writes, checkpoints := h.writes, h.checkpoints
+	h.writes, h.checkpoints = nil, nil
+	return writes, h.serial, checkpoints
+}
+
+// Synced releases whatever waited for the writes up to serial.
+func (h *Host) Synced(serial uint64) {
+	h.synced = max(h.synced, serial)
+	for len(h.waiting) > 0 && h.waiting[0].serial <= h.synced {
+		next := h.waiting[0]
+		h.waiting[0] = unsynced{}
+		h.waiting = h.waiting[1:]
+		next.group.respond(next.responses)
+	}
+}
+
+func (h *Host) write(w Write) {
+	h.writes = append(h.writes, w)
+	h.serial++
+}
+
+func (h *Host) afterSync(g *Group, responses []*raftpb.Message) {
+	if h.synced == h.serial {
+		g.respond(responses)
+	} else {
+		h.waiting = append(h.waiting, unsynced{h.serial, h.Now, g, responses})
+	}
+}
+
+// DiskLags reports whether the disk is too slow for this proxy to lead.
+func (h *Host) DiskLags() bool {
+	return len(h.waiting) > 0 && h.Now-h.waiting[0].since > time.Second
+}
+
+// Epoch turns a wall clock's reading, taken now, into one that keeps: what that
+// clock showed when our monotonic clock showed zero.
+func (h *Host) Epoch(wall object.Millis) object.Millis {
+	return wall - object.Millis(h.Now.Milliseconds())
+}
+
+// Median is the present time on the middle one of some clocks. It sorts epochs.
+func (h *Host) Median(epochs []object.Millis) object.Millis {
+	slices.Sort(epochs)
+	return epochs[(len(epochs)-1)/2] + object.Millis(h.Now.Milliseconds())
+}
+
+func (h *Host) jitter(upTo time.Duration) time.Duration {
+	return time.Duration(h.Rand.Int64N(int64(upTo)))
+}

@@ -1,0 +1,241 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/halden-market/fletch/internal/object"
+)
+
+const (
+	heartbeatEvery = 200 * time.Millisecond
+	// silence is how long a follower may not answer and still count as healthy.
+	silence = time.Second
+	// snapshotPatience is how long a first snapshot may take. Each repeat gets longer.
+	snapshotPatience = 3 * time.Second
+)
+
+// leadership is the state of one term as leader.
+type leadership struct {
+	term  uint64
+	first uint64 // the index of the term's first entry
+	since time.Duration
+	// planned is set if the term did not come from a leader's failure.
+	planned bool
+
+	followers   map[object.ProxyID]*follower // this replica too
+	heartbeatAt time.Duration
+	leaseUntil  time.Duration
+	// lastDoubt is when an incarnation that is unsure was last discovered.
+	lastDoubt time.Duration
+	// commits holds the commit index at the last few heartbeats, oldest first.
+	commits [5]uint64
+
+	configIndex uint64 // no earlier entry can change the members any more
+
+	// heir is the voter that is being asked to take over. Setting it gives up
+	// the lease for the rest of the term.
+	heir        object.ProxyID
+	heirSince   time.Duration
+	heirInvited bool
+}
+
+// follower is what a leader knows of one replica.
+type follower struct {
+	heard     time.Duration
+	goodSince time.Duration // since when it has been sure, prompt and caught up; 0 if it is not
+	epoch     object.Millis // what its wall clock showed when our monotonic one showed zero
+
+	acked word // how far its log agrees
+	stamp word // the latest stamp on which it granted a lease
+
+	// unsure is the incarnation in which it last said so, or 0. It is sure once it
+	// holds the committed entry at probation.
+	unsure    Incarnation
+	probation uint64
+
+	appendedAt time.Duration
+	snapshotAt time.Duration // when one that is still unanswered was sent
+	snapshots  int
+}
+
+func newLeadership(g *Group, term uint64) *leadership {
+	first := g.progress(g.host.Self).Next
+	return &leadership{
+		term: term, first: first, configIndex: first, since: g.host.Now,
+		planned:   g.standing.invited == term || first == 2,
+		followers: map[object.ProxyID]*follower{},
+	}
+}
+
+// Planned reports whether the reign is a group's first or began with a handover.
+func (g *Group) Planned() bool { return g.lead != nil && g.lead.planned }
+
+func (l *leadership) follower(id object.ProxyID) *follower {
+	f := l.followers[id]
+	if f == nil {
+		f = &follower{}
+		l.followers[id] = f
+	}
+	return f
+}
+
+func (g *Group) progress(id object.ProxyID) (found tracker.Progress) {
+	g.raft.WithProgress(func(member uint64, _ raft.ProgressType, p tracker.Progress) {
+		if member == uint64(id) {
+			found = p
+		}
+	})
+	return found
+}
+
+// addressFollower completes a leader's message, and reports whether it is worth sending.
+func (g *Group) addressFollower(to object.ProxyID, m *raftpb.Message, out *Message) bool {
+	now, f := g.host.Now, g.lead.follower(to)
+	switch {
+	case m.GetType() == raftpb.MsgSnap:
+		out.Snapshot = g.log.frozenAt(m.GetSnapshot().GetMetadata().GetIndex())
+		f.snapshotAt = now
+		f.snapshots++
+	case len(out.Entries) > 0:
+		f.appendedAt = now
+	case m.GetType() == raftpb.MsgApp && now-f.appendedAt < heartbeatEvery/2 && f.unsure == 0:
+		// Raft would double the traffic just to tell of each commit. The next
+		// entry or heartbeat does that soon enough.
+		return false
+	}
+	out.Stamp = now
+	if f.unsure != 0 && g.vote.Commit >= f.probation {
+		out.Vouch = Vouch{f.unsure, f.probation}
+	}
+	return true
+}
+
+func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message) {
+	if g.lead == nil || m.Term != g.lead.term {
+		g.step(in)
+		return
+	}
+	if !g.config.has(from) {
+		return
+	}
+	f, sure := g.lead.follower(from), m.Unsure == 0
+	f.heard, f.epoch = g.host.Now, g.host.Epoch(m.Wall)
+	if g.noteIncarnation(from, f, m.Unsure); g.lead == nil {
+		return
+	}
+	f.stamp.raise(uint64(m.Stamp), sure)
+
+	switch {
+	case in.GetType() != raftpb.MsgAppResp:
+		g.step(in)
+	case m.Reject && !sure && m.RejectHint < g.progress(from).Match:
+		// It has lost entries that it acknowledged. Raft forgets an
+		// acknowledgement only when a new term begins.
+		g.host.Log.Warn("a replica came back with an old disk", "group", g.id, "proxy", from)
+		g.stepDown()
+		g.standing.invited = g.raft.BasicStatus().GetTerm() + 1
+		g.stand()
+	case m.Reject:
+		g.step(in)
+	default:
+		f.snapshotAt, f.snapshots = 0, 0
+		f.acked.raise(m.Index, sure)
+		if sure {
+			g.step(in)
+		}
+		g.countUnsureAcks(from)
+	}
+}
+
+func (g *Group) tickLeader() {
+	l, now := g.lead, g.host.Now
+	if now < l.heartbeatAt {
+		g.continueHandover()
+		return
+	}
+	l.heartbeatAt = now + heartbeatEvery - TickEvery/2
+	if g.renewLease(); now > max(l.leaseUntil, l.since+grace)+leaseTime {
+		g.host.Log.Warn("lost the quorum", "group", g.id, "term", l.term)
+		g.stepDown()
+		return
+	}
+	copy(l.commits[:], l.commits[1:])
+	l.commits[len(l.commits)-1] = g.vote.Commit
+	for _, id := range g.config.Members() {
+		g.examine(id, l.follower(id))
+	}
+	g.raft.Tick()
+	g.countUnsureAcks(0)
+	g.continueHandover()
+}
+
+func (g *Group) examine(id object.ProxyID, f *follower) {
+	now := g.host.Now
+	if id == g.host.Self {
+		f.heard = now
+	}
+	switch good := f.heard != 0 && now-f.heard < silence && f.unsure == 0 && f.acked.any >= g.lead.commits[0]; {
+	case !good:
+		f.goodSince = 0
+	case f.goodSince == 0:
+		f.goodSince = now
+	}
+	if f.snapshotAt != 0 && now-f.snapshotAt > snapshotPatience*time.Duration(min(f.snapshots, 10)) {
+		f.snapshotAt = 0
+		g.raft.ReportSnapshot(uint64(id), raft.SnapshotFailure)
+	}
+}
+
+func (g *Group) healthy(id object.ProxyID) bool {
+	f := g.lead.followers[id]
+	return f != nil && f.goodSince != 0 && f.unsure == 0
+}
+
+// followerNeeds reports whether a live follower still lacks the entry at index.
+func (g *Group) followerNeeds(index uint64) bool {
+	return g.lead != nil && slices.ContainsFunc(g.config.Members(), func(id object.ProxyID) bool {
+		f := g.lead.follower(id)
+		return f.heard != 0 && g.host.Now-f.heard < silence && f.acked.any < index
+	})
+}
+
+// Health is a leader's view of its group.
+type Health struct {
+	Members  []object.ProxyID
+	Healthy  []object.ProxyID // voters that are sure, prompt and caught up
+	Changing bool
+}
+
+// Health must only be called during a reign.
+func (g *Group) Health() Health {
+	return Health{
+		Members:  g.config.Members(),
+		Healthy:  slices.DeleteFunc(slices.Clone(g.config.Voters), func(id object.ProxyID) bool { return !g.healthy(id) }),
+		Changing: len(g.config.Outgoing)+len(g.config.Learners) > 0 || g.applied < g.lead.configIndex,
+	}
+}
+
+// Wall is the median of the voters' wall clocks, which no one clock can move far.
+// Only a leader that has lately heard most of them knows it.
+func (g *Group) Wall() (wall object.Millis, known bool) {
+	if g.lead == nil {
+		return 0, false
+	}
+	var epochs []object.Millis
+	for _, id := range g.config.Voters {
+		if id == g.host.Self {
+			epochs = append(epochs, g.host.Epoch(g.host.Wall))
+		} else if f := g.lead.followers[id]; f != nil && f.heard != 0 && g.host.Now-f.heard < silence {
+			epochs = append(epochs, f.epoch)
+		}
+	}
+	if len(epochs) <= len(g.config.Voters)/2 {
+		return 0, false
+	}
+	return g.host.Median(epochs), true
+}

@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/halden-market/fletch/internal/object"
+)
+
+// A follower that hears from its leader promises to vote for nobody else for
+// leaseTime. The leader counts that promise from when it sent the message, and
+// only for leaseTrusted, in case the two clocks run at different rates.
+const (
+	leaseTime    = 1200 * time.Millisecond
+	leaseTrusted = leaseTime * 9 / 10
+)
+
+// grant is a follower's promise to a leader.
+type grant struct {
+	to    object.ProxyID
+	term  uint64
+	at    time.Duration // on our clock
+	stamp time.Duration // on the leader's
+	// matched is how far our log is known, in this run, to agree with that leader's.
+	matched uint64
+}
+
+func (g *grant) runs(now time.Duration) bool { return g.to != 0 && now < g.at+leaseTime }
+
+// Leased reports whether no other replica can lead at this instant.
+func (g *Group) Leased() bool {
+	if !g.Serving() {
+		return false
+	}
+	if g.host.Now >= g.lead.leaseUntil {
+		g.renewLease()
+	}
+	return g.host.Now < g.lead.leaseUntil
+}
+
+func (g *Group) renewLease() {
+	g.lead.follower(g.host.Self).stamp.raise(uint64(g.host.Now), g.doubt.cleared)
+	if stamp := g.agreed(func(f *follower) word { return f.stamp }); stamp != 0 {
+		g.lead.leaseUntil = time.Duration(stamp) + leaseTrusted
+	}
+}
+
+// bound reports whether a lease forbids voting for a candidate. A leader that
+// stands again has given up its own. A process that has just started may have
+// granted one that it does not remember.
+func (g *Group) bound(candidate object.ProxyID) bool {
+	now := g.host.Now
+	return now < g.host.started+leaseTime || g.grant.runs(now) && g.grant.to != candidate || g.Leased()
+}
+
+func (g *Group) hearLeader(from object.ProxyID, m *Message, in *raftpb.Message) {
+	if m.Term >= g.raft.BasicStatus().GetTerm() {
+		if g.grant.term != m.Term {
+			g.grant = grant{to: from, term: m.Term}
+		}
+		g.grant.at, g.grant.stamp = g.host.Now, max(g.grant.stamp, m.Stamp)
+		g.standing.reset(g.host)
+		g.hearVouch(m.Vouch)
+		if in.GetType() == raftpb.MsgHeartbeat {
+			// The leader goes by what we once acknowledged, which an old disk may lack.
+			in.Commit = new(min(m.Commit, g.grant.matched))
+		}
+	}
+	g.step(in)
+}
+
+// addressLeader completes a follower's answer.
+func (g *Group) addressLeader(to object.ProxyID, m *raftpb.Message, out *Message) {
+	if to != g.grant.to || out.Term != g.grant.term {
+		return
+	}
+	out.Stamp = g.grant.stamp
+	if m.GetType() == raftpb.MsgAppResp && !out.Reject {
+		g.grant.matched = max(g.grant.matched, out.Index)
+	}
+}

@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/halden-market/fletch/internal/object"
+)
+
+const (
+	// handoverTime bounds a handover. After it the leader steps down regardless.
+	handoverTime = 1500 * time.Millisecond
+	// steadiness is how long a preferred voter must have been healthy before
+	// leadership returns to it.
+	steadiness = 2 * time.Second
+)
+
+// Members lists every proxy in the configuration, in ascending order.
+func (c *Config) Members() []object.ProxyID {
+	members := slices.Concat(c.Voters, c.Outgoing, c.Learners)
+	slices.Sort(members)
+	return slices.Compact(members)
+}
+
+func (c *Config) votes(id object.ProxyID) bool {
+	return slices.Contains(c.Voters, id) || slices.Contains(c.Outgoing, id)
+}
+
+func (c *Config) has(id object.ProxyID) bool { return c.votes(id) || slices.Contains(c.Learners, id) }
+
+// halves lists the sets of voters that must each agree.
+func (c *Config) halves() [][]object.ProxyID {
+	if len(c.Outgoing) == 0 {
+		return [][]object.ProxyID{c.Voters}
+	}
+	return [][]object.ProxyID{c.Voters, c.Outgoing}
+}
+
+// Steer takes a leader's next step toward a set of voters: newcomers catch up as
+// learners, and then all swaps happen in one joint change. No other set of
+// voters ever exists, so a rule that the old and new sets keep is always kept.
+func (g *Group) Steer(voters []object.ProxyID) {
+	if !g.Serving() || g.applied < g.lead.configIndex || len(voters) == 0 {
+		return
+	}
+	if len(g.config.Outgoing) > 0 {
+		if slices.Contains(g.config.Voters, g.host.Self) {
+			g.proposeConfig(raftpb.ConfChangeTransitionAuto, nil)
+		} else {
+			g.Yield(slices.Concat(voters, g.config.Voters), 0)
+		}
+		return
+	}
+	newcomers := without(voters, g.config.Voters)
+	if strangers := without(newcomers, g.config.Learners); len(strangers) > 0 {
+		g.proposeConfig(raftpb.ConfChangeTransitionAuto, changes(raftpb.ConfChangeAddLearnerNode, strangers[:1]))
+	} else if unwanted := without(g.config.Learners, voters); len(unwanted) > 0 {
+		g.proposeConfig(raftpb.ConfChangeTransitionAuto, changes(raftpb.ConfChangeRemoveNode, unwanted[:1]))
+	} else if leavers := without(g.config.Voters, voters); len(newcomers)+len(leavers) > 0 &&
+		count(newcomers, g.healthy) == len(newcomers) && count(voters, g.healthy) > len(voters)/2 {
+		g.proposeConfig(raftpb.ConfChangeTransitionJointExplicit,
+			append(changes(raftpb.ConfChangeAddNode, newcomers), changes(raftpb.ConfChangeRemoveNode, leavers)...))
+	}
+}
+
+func without(ids, unwanted []object.ProxyID) []object.ProxyID {
+	var rest []object.ProxyID
+	for _, id := range ids {
+		if !slices.Contains(unwanted, id) {
+			rest = append(rest, id)
+		}
+	}
+	return rest
+}
+
+func changes(kind raftpb.ConfChangeType, ids []object.ProxyID) []*raftpb.ConfChangeSingle {
+	var out []*raftpb.ConfChangeSingle
+	for _, id := range ids {
+		out = append(out, &raftpb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(uint64(id))})
+	}
+	return out
+}
+
+func (g *Group) proposeConfig(transition raftpb.ConfChangeTransition, changes []*raftpb.ConfChangeSingle) {
+	if g.Advance(); g.lead != nil {
+		g.lead.configIndex = g.log.last() + 1
+		if g.raft.ProposeConfChange(&raftpb.ConfChangeV2{Transition: transition.Enum(), Changes: changes}) != nil {
+			g.stepDown()
+		}
+	}
+}
+
+func (g *Group) applyConfig(e *raftpb.Entry) {
+	var change raftpb.ConfChangeV2
+	must(proto.Unmarshal(e.GetData(), &change))
+	g.config, g.applied = fromRaftConfig(g.raft.ApplyConfChange(&change)), e.GetIndex()
+	if g.lead == nil {
+		return
+	}
+	for id := range g.lead.followers {
+		if !g.config.has(id) {
+			delete(g.lead.followers, id)
+		}
+	}
+	if !g.config.votes(g.host.Self) {
+		g.lead = nil
+		g.standing.reset(g.host)
+	}
+}
+
+// Return hands leadership to the first steady voter that is preferred to this one.
+func (g *Group) Return(order []object.ProxyID) {
+	if i := slices.Index(order, g.host.Self); i >= 0 {
+		order = order[:i]
+	}
+	g.Yield(order, steadiness)
+}
+
+// Yield hands leadership to the first of some proxies that is a voter and has
+// been healthy for a while. The lease is given up at once.
+func (g *Group) Yield(order []object.ProxyID, steady time.Duration) {
+	if g.lead == nil || g.lead.heir != 0 {
+		return
+	}
+	for _, id := range order {
+		if id != g.host.Self && slices.Contains(g.config.Voters, id) && g.healthy(id) && g.host.Now-g.lead.followers[id].goodSince >= steady {
+			g.lead.heir, g.lead.heirSince = id, g.host.Now
+			return
+		}
+	}
+}
+
+// continueHandover invites the heir once what was under way has been answered.
+func (g *Group) continueHandover() {
+	l := g.lead
+	if l == nil || l.heir == 0 {
+		return
+	}
+	switch waited := g.host.Now - l.heirSince; {
+	case waited > handoverTime:
+		g.stepDown()
+	case !l.heirInvited && waited > 0 && (g.applied == g.log.last() || waited > ballotTime):
+		l.heirInvited = true
+		g.raft.TransferLeader(uint64(l.heir))
+	}
+}

@@ -1,0 +1,176 @@
+package shelf
+
+import (
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+)
+
+//go:generate go tool msgp -file change.go -o change_gen.go -io=false -tests=false -unexported
+//msgp:tuple Lane Parcel PackedBucket Write Record Give Leaver Through Fence Partner Spill Expire Took
+//msgp:tuple image laneImage generationImage
+
+// Entry is what one log entry holds: changes that take effect together.
+type Entry []Change
+
+// Change is one step of a shelf's state. Exactly one field is set. The leader has
+// checked that the step is possible, so applying it cannot fail.
+type Change struct {
+	Write  *Write  `msg:"w,omitempty"`
+	Record *Record `msg:"r,omitempty"`
+
+	Give *Give   `msg:"g,omitempty"`
+	Take *Parcel `msg:"t,omitempty"`
+	// Forget drops parcels that their taker has committed.
+	Forget *Through `msg:"f,omitempty"`
+	// Retrieve unpacks the parcels after a number, which will never be taken.
+	Retrieve *Through `msg:"retrieve,omitempty"`
+	// Stay ends an object's visit: it is at home here from now on.
+	Stay object.Key `msg:"stay,omitempty"`
+
+	Partner *Partner `msg:"partner,omitempty"`
+	Fence   *Fence   `msg:"fence,omitempty"`
+	// Settle drops the memory of express parcels whose gives have committed.
+	Settle *Through `msg:"s,omitempty"`
+
+	// Found creates the buckets of a region, or of no region.
+	Found *string `msg:"found,omitempty"`
+	// Lend puts a stub for an unused name on the shelf of its bucket.
+	Lend object.Key `msg:"l,omitempty"`
+	// Reclaim gives a stub without receipts back to its bucket, on the same shelf.
+	Reclaim object.Key `msg:"reclaim,omitempty"`
+	// File tells a bucket where its objects have gone.
+	File []object.Arrow `msg:"i,omitempty"`
+	// Trim drops notes that their buckets have filed.
+	Trim []object.Arrow `msg:"m,omitempty"`
+
+	Spill  *Spill  `msg:"spill,omitempty"`
+	Expire *Expire `msg:"x,omitempty"`
+
+	// Seal makes the shelf decline all parcels from now on.
+	Seal bool `msg:"seal,omitempty"`
+}
+
+// Write gives an object a new value, or with an empty one makes it a stub.
+type Write struct {
+	Key     object.Key
+	Value   []byte
+	Version object.Version
+}
+
+// Record adds a receipt to an object.
+type Record struct {
+	Key     object.Key
+	Receipt object.Receipt
+}
+
+// Lane is one of the two numbered streams of parcels to or from another shelf.
+type Lane struct {
+	Peer object.ShelfID
+	// Express parcels leave before their give has committed.
+	Express bool
+}
+
+// Give packs objects and buckets into the next parcel of a lane.
+type Give struct {
+	Lane    Lane
+	Objects []Leaver
+	Buckets []object.BucketID
+	// Atlas is the version that calls for the buckets to move.
+	Atlas atlas.Version
+}
+
+// Leaver is an object that is given, and the shelf that it should return to, if any.
+type Leaver struct {
+	Key  object.Key
+	Home object.ShelfID
+}
+
+// Parcel is objects on their way from one shelf to another.
+type Parcel struct {
+	Giver, Taker object.ShelfID
+	Express      bool
+	Number       uint64
+	Objects      []*object.Object
+	Buckets      []PackedBucket
+}
+
+// PackedBucket is a bucket in a parcel or a snapshot.
+type PackedBucket struct {
+	ID    object.BucketID
+	Moves object.Moves
+	Atlas atlas.Version
+	Floor Floor
+	Loans []object.Arrow
+}
+
+// Floor is where the counts of a bucket's future stubs start: at the highest
+// values among the stubs that it has taken back.
+type Floor struct {
+	Version object.Version
+	Moves   object.Moves
+	Dropped object.Millis
+}
+
+// Through names the parcels of a lane up to a number.
+type Through struct {
+	Lane   Lane
+	Number uint64
+}
+
+// Partner adds or removes a shelf that express parcels may be sent to.
+type Partner struct {
+	Shelf  object.ShelfID
+	Remove bool
+}
+
+// Fence shuts out the express parcels of a giver's leaders before Term.
+type Fence struct {
+	Giver object.ShelfID
+	Term  uint64
+}
+
+// Took is a taker's memory of an express parcel whose give may yet be lost.
+type Took struct {
+	Number uint64
+	Keys   []object.Key
+}
+
+// Spill moves an object's first Count receipts to the shelf's archive.
+type Spill struct {
+	Key   object.Key
+	Count int
+}
+
+// Expire drops the receipts whose IDs are dated up to Horizon, from one object
+// or, without a key, from the archive.
+type Expire struct {
+	Key     object.Key
+	Horizon object.Millis
+}
+
+// image is a State as a snapshot holds it.
+type image struct {
+	Objects     []*object.Object
+	Notes       []object.Arrow
+	Buckets     []PackedBucket
+	Lanes       []laneImage
+	Partners    []object.ShelfID
+	Founded     []string
+	Sealed      bool
+	Expired     object.Millis
+	Generations []generationImage
+}
+
+type laneImage struct {
+	Lane      Lane
+	Given     uint64
+	Outbox    []*Parcel
+	Taken     uint64
+	Fence     uint64
+	Unsettled []Took
+}
+
+type generationImage struct {
+	Second  int64
+	Records []byte
+}

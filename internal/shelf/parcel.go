@@ -1,0 +1,127 @@
+package shelf
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/halden-market/fletch/internal/object"
+)
+
+// Traffic returns the state of a lane, which is zero if it has never been used.
+func (s *State) Traffic(lane Lane) Traffic {
+	if t := s.Lanes[lane]; t != nil {
+		return *t
+	}
+	return Traffic{}
+}
+
+func (s *State) traffic(lane Lane) *Traffic {
+	t := s.Lanes[lane]
+	if t == nil {
+		t = &Traffic{}
+		s.Lanes[lane] = t
+	}
+	return t
+}
+
+func (s *State) give(g *Give) {
+	t := s.traffic(g.Lane)
+	t.Given++
+	parcel := &Parcel{Giver: s.ID, Taker: g.Lane.Peer, Express: g.Lane.Express, Number: t.Given}
+	parcel.Objects = make([]*object.Object, len(g.Objects))
+	for i, leaver := range g.Objects {
+		o := new(*s.remove(leaver.Key))
+		o.Moves++
+		o.Home = leaver.Home
+		parcel.Objects[i] = o
+		s.Notes[o.Key] = object.Place{Shelf: parcel.Taker, Moves: o.Moves}
+	}
+	for _, id := range g.Buckets {
+		packed := s.Buckets[id].pack(id)
+		packed.Moves++
+		packed.Atlas = g.Atlas
+		parcel.Buckets = append(parcel.Buckets, packed)
+		delete(s.Buckets, id)
+	}
+	t.Outbox = append(t.Outbox, parcel)
+}
+
+func (s *State) take(p *Parcel) {
+	t := s.traffic(Lane{p.Giver, p.Express})
+	if s.Sealed || p.Taker != s.ID || p.Number != t.Taken+1 {
+		panic(fmt.Sprintf("shelf %d cannot take parcel %d from %d after %d", s.ID, p.Number, p.Giver, t.Taken))
+	}
+	t.Taken++
+	for _, o := range p.Objects {
+		s.add(own(o))
+		delete(s.Notes, o.Key)
+	}
+	for i := range p.Buckets {
+		s.Buckets[p.Buckets[i].ID] = p.Buckets[i].unpack()
+	}
+	if p.Express {
+		t.Unsettled = append(t.Unsettled, Took{p.Number, p.Keys()})
+	}
+}
+
+// own returns the object in a form that a state may append receipts to. See record.
+func own(o *object.Object) *object.Object {
+	if cap(o.Receipts) == len(o.Receipts) {
+		return o
+	}
+	o = new(*o)
+	o.Receipts = slices.Clip(o.Receipts)
+	return o
+}
+
+func (s *State) forget(through *Through) {
+	t := s.traffic(through.Lane)
+	for len(t.Outbox) > 0 && t.Outbox[0].Number <= through.Number {
+		t.Outbox[0] = nil
+		t.Outbox = t.Outbox[1:]
+	}
+}
+
+func (s *State) retrieve(taken *Through) {
+	s.forget(taken)
+	t := s.traffic(taken.Lane)
+	for _, p := range t.Outbox {
+		for _, o := range p.Objects {
+			o = new(*own(o))
+			o.Moves++
+			if o.Home == s.ID {
+				o.Home = 0
+			}
+			s.add(o)
+			// The bucket may have been told of the move that never ended.
+			s.Notes[o.Key] = object.Place{Shelf: s.ID, Moves: o.Moves}
+		}
+		for i := range p.Buckets {
+			bucket := p.Buckets[i].unpack()
+			bucket.Moves++
+			s.Buckets[p.Buckets[i].ID] = bucket
+		}
+	}
+	t.Outbox = nil
+}
+
+func (s *State) partner(p *Partner) {
+	switch i, found := slices.BinarySearch(s.Partners, p.Shelf); {
+	case found && p.Remove:
+		s.Partners = slices.Delete(s.Partners, i, i+1)
+	case !found && !p.Remove:
+		s.Partners = slices.Insert(s.Partners, i, p.Shelf)
+	}
+}
+
+// HasPartner reports whether express parcels may have been sent to a shelf.
+func (s *State) HasPartner(id object.ShelfID) bool { return slices.Contains(s.Partners, id) }
+
+// Keys lists the keys of the parcel's objects.
+func (p *Parcel) Keys() []object.Key {
+	keys := make([]object.Key, len(p.Objects))
+	for i, o := range p.Objects {
+		keys[i] = o.Key
+	}
+	return keys
+}

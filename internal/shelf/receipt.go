@@ -1,0 +1,70 @@
+package shelf
+
+import (
+	"slices"
+
+	"github.com/halden-market/fletch/internal/object"
+)
+
+// An object carries only its latest receipts. A busy one spills the rest into the
+// archive of whatever shelf it is on, and remembers just the shelf and the newest
+// ID time. So it moves as lightly with a million receipts as with a hundred, and
+// only an ID that is as old as a spilled one has to be looked up elsewhere.
+
+// record appends in place, so successive states of an object share one array.
+// That is safe because an object is clipped whenever it enters another State.
+func (s *State) record(r *Record) {
+	o := s.edit(r.Key)
+	o.Receipts = append(o.Receipts, r.Receipt)
+}
+
+func (s *State) spill(spill *Spill) {
+	o := s.edit(spill.Key)
+	mark := object.Spill{Shelf: s.ID}
+	others := make([]object.Spill, 0, len(o.Spills)+1)
+	for _, earlier := range o.Spills {
+		mark.Serial = max(mark.Serial, earlier.Serial)
+		if earlier.Shelf == s.ID {
+			mark.Newest = earlier.Newest
+		} else {
+			others = append(others, earlier)
+		}
+	}
+	mark.Serial++
+	for _, receipt := range o.Receipts[:spill.Count] {
+		mark.Newest = max(mark.Newest, receipt.ID.Time())
+		if s.Archive != nil {
+			s.Archive.add(Record{o.Key, receipt})
+		}
+	}
+	o.Receipts, o.Spills = slices.Clone(o.Receipts[spill.Count:]), append(others, mark)
+}
+
+func (s *State) expire(e *Expire) {
+	if e.Key == "" {
+		if s.Archive != nil {
+			s.Archive.expire(e.Horizon)
+		}
+		return
+	}
+	o := s.edit(e.Key)
+	o.Receipts = expire(o, o.Receipts, e.Horizon, func(r object.Receipt) object.Millis { return r.ID.Time() })
+	o.Spills = expire(o, o.Spills, e.Horizon, func(s object.Spill) object.Millis { return s.Newest })
+}
+
+func expire[T any](o *object.Object, items []T, horizon object.Millis, date func(T) object.Millis) (kept []T) {
+	for _, item := range items {
+		if at := date(item); at > horizon {
+			kept = append(kept, item)
+		} else {
+			o.Dropped = max(o.Dropped, at)
+		}
+	}
+	return kept
+}
+
+// Expires reports whether an object has anything that a horizon would drop.
+func Expires(o *object.Object, horizon object.Millis) bool {
+	return slices.ContainsFunc(o.Receipts, func(r object.Receipt) bool { return r.ID.Time() <= horizon }) ||
+		slices.ContainsFunc(o.Spills, func(s object.Spill) bool { return s.Newest <= horizon })
+}

@@ -1,0 +1,68 @@
+package shelf
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/halden-market/fletch/internal/object"
+)
+
+// Freeze captures the state without encoding it. The result may be called on any
+// goroutine, and gives equal bytes for equal states.
+func (s *State) Freeze() func() []byte {
+	frozen, expired := s.copy(), s.Archive.Expired
+	var generations []generationImage
+	for _, second := range slices.Sorted(maps.Keys(s.Archive.generations)) {
+		generations = append(generations, generationImage{second, s.Archive.generations[second].records})
+	}
+	return func() []byte {
+		im := frozen.image()
+		im.Expired, im.Generations = expired, generations
+		data, _ := im.MarshalMsg(nil)
+		return data
+	}
+}
+
+func (s *State) image() *image {
+	im := &image{
+		Objects: slices.SortedFunc(maps.Values(s.Objects), func(a, b *object.Object) int { return cmp.Compare(a.Key, b.Key) }),
+		Notes:   Arrows(s.Notes), Partners: s.Partners, Founded: s.Founded, Sealed: s.Sealed,
+	}
+	for _, id := range s.BucketIDs() {
+		im.Buckets = append(im.Buckets, s.Buckets[id].pack(id))
+	}
+	for _, lane := range s.LaneIDs() {
+		t := s.Lanes[lane]
+		im.Lanes = append(im.Lanes, laneImage{lane, t.Given, t.Outbox, t.Taken, t.Fence, t.Unsettled})
+	}
+	return im
+}
+
+// Thaw decodes a snapshot. Empty data is an empty shelf.
+func Thaw(id object.ShelfID, data []byte) (*State, error) {
+	s := New(id)
+	if len(data) == 0 {
+		return s, nil
+	}
+	var im image
+	if _, err := im.UnmarshalMsg(data); err != nil {
+		return nil, fmt.Errorf("shelf %d: %w", id, err)
+	}
+	for _, o := range im.Objects {
+		s.add(o)
+	}
+	for i := range im.Buckets {
+		s.Buckets[im.Buckets[i].ID] = im.Buckets[i].unpack()
+	}
+	for _, l := range im.Lanes {
+		s.Lanes[l.Lane] = &Traffic{l.Given, l.Outbox, l.Taken, l.Fence, l.Unsettled}
+	}
+	for _, g := range im.Generations {
+		s.Archive.generation(g.Second).records = g.Records
+		s.Archive.bytes += len(g.Records)
+	}
+	s.Notes, s.Partners, s.Founded, s.Sealed, s.Archive.Expired = places(im.Notes), im.Partners, im.Founded, im.Sealed, im.Expired
+	return s, nil
+}

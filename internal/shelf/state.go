@@ -1,0 +1,198 @@
+// Package shelf is the custody state machine: what one shelf holds, and the
+// changes to it that a log can record. It promises that
+//
+//   - an object is on exactly one shelf or in exactly one untaken parcel;
+//   - every object can be found from its bucket by following notes;
+//   - a key's version and move count never repeat, even across deletion.
+//
+// It makes no decisions and does no I/O. Package custody decides what to change.
+package shelf
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/halden-market/fletch/internal/object"
+)
+
+// State is the contents of a shelf. Read its fields freely, and change them only
+// through Apply. Objects and parcels are immutable: a change replaces them.
+type State struct {
+	ID      object.ShelfID
+	Objects map[object.Key]*object.Object
+	// Notes say where objects went, until their buckets know.
+	Notes   map[object.Key]object.Place
+	Buckets map[object.BucketID]*Bucket
+	Lanes   map[Lane]*Traffic
+	// Partners, in ascending order, are the shelves that may have taken express
+	// parcels which this log does not show.
+	Partners []object.ShelfID
+	Founded  []string // the regions whose buckets were created here
+	Sealed   bool
+	// Archive is nil in a draft.
+	Archive *Archive
+
+	bytes int // of the objects
+}
+
+// Traffic is the state of the lanes to and from one peer.
+type Traffic struct {
+	Given  uint64    // the last number given
+	Outbox []*Parcel // consecutive numbers up to Given, not yet known to be taken
+
+	Taken     uint64 // the last number taken; parcels are taken in order
+	Fence     uint64 // express parcels from earlier terms are not taken
+	Unsettled []Took
+}
+
+// New returns an empty shelf.
+func New(id object.ShelfID) *State {
+	return &State{
+		ID: id, Objects: map[object.Key]*object.Object{}, Notes: map[object.Key]object.Place{},
+		Buckets: map[object.BucketID]*Bucket{}, Lanes: map[Lane]*Traffic{}, Archive: &Archive{},
+	}
+}
+
+// Draft returns a copy that can run ahead of the log. It has no archive.
+func (s *State) Draft() *State {
+	draft := s.copy()
+	for key, o := range s.Objects {
+		draft.Objects[key] = own(o)
+	}
+	return draft
+}
+
+// copy shares only what is immutable, and leaves out the archive.
+func (s *State) copy() *State {
+	c := *s
+	c.Objects, c.Notes, c.Archive = maps.Clone(s.Objects), maps.Clone(s.Notes), nil
+	c.Partners, c.Founded = slices.Clone(s.Partners), slices.Clone(s.Founded)
+	c.Buckets, c.Lanes = maps.Clone(s.Buckets), maps.Clone(s.Lanes)
+	for id, b := range s.Buckets {
+		bucket := *b
+		bucket.Loans = maps.Clone(b.Loans)
+		c.Buckets[id] = &bucket
+	}
+	for lane, t := range s.Lanes {
+		traffic := *t
+		traffic.Outbox, traffic.Unsettled = slices.Clone(t.Outbox), slices.Clone(t.Unsettled)
+		c.Lanes[lane] = &traffic
+	}
+	return &c
+}
+
+// Apply makes one change.
+func (s *State) Apply(c *Change) {
+	switch {
+	case c.Write != nil:
+		o := s.edit(c.Write.Key)
+		s.bytes += len(c.Write.Value) - len(o.Value)
+		o.Value, o.Version = c.Write.Value, c.Write.Version
+	case c.Record != nil:
+		s.record(c.Record)
+	case c.Give != nil:
+		s.give(c.Give)
+	case c.Take != nil:
+		s.take(c.Take)
+	case c.Forget != nil:
+		s.forget(c.Forget)
+	case c.Retrieve != nil:
+		s.retrieve(c.Retrieve)
+	case c.Stay != "":
+		s.edit(c.Stay).Home = 0
+	case c.Partner != nil:
+		s.partner(c.Partner)
+	case c.Fence != nil:
+		t := s.traffic(Lane{c.Fence.Giver, true})
+		t.Fence = max(t.Fence, c.Fence.Term)
+	case c.Settle != nil:
+		t := s.traffic(c.Settle.Lane)
+		t.Unsettled = slices.DeleteFunc(t.Unsettled, func(took Took) bool { return took.Number <= c.Settle.Number })
+	case c.Found != nil:
+		s.found(*c.Found)
+	case c.Lend != "":
+		s.lend(c.Lend)
+	case c.Reclaim != "":
+		s.reclaim(c.Reclaim)
+	case c.File != nil:
+		s.file(c.File)
+	case c.Trim != nil:
+		s.trim(c.Trim)
+	case c.Spill != nil:
+		s.spill(c.Spill)
+	case c.Expire != nil:
+		s.expire(c.Expire)
+	case c.Seal:
+		s.Sealed = true
+	}
+}
+
+// edit replaces an object with a copy, for the caller to change.
+func (s *State) edit(key object.Key) *object.Object {
+	edited := new(*s.held(key))
+	s.Objects[edited.Key] = edited
+	return edited
+}
+
+func (s *State) held(key object.Key) *object.Object {
+	o := s.Objects[key]
+	if o == nil {
+		panic(fmt.Sprintf("shelf %d does not hold %s", s.ID, key))
+	}
+	return o
+}
+
+func (s *State) add(o *object.Object) {
+	if s.Objects[o.Key] != nil {
+		panic(fmt.Sprintf("shelf %d already holds %s", s.ID, o.Key))
+	}
+	s.Objects[o.Key] = o
+	s.bytes += len(o.Value)
+}
+
+func (s *State) remove(key object.Key) *object.Object {
+	o := s.held(key)
+	delete(s.Objects, key)
+	s.bytes -= len(o.Value)
+	return o
+}
+
+// Size roughly estimates the bytes of a snapshot.
+func (s *State) Size() int {
+	const perObject = 400 // its key, its receipts, and some bucket's loan
+	return s.bytes + perObject*len(s.Objects) + s.Archive.bytes
+}
+
+// Keys lists the objects' keys in ascending order.
+func (s *State) Keys() []object.Key { return slices.Sorted(maps.Keys(s.Objects)) }
+
+// BucketIDs lists the buckets in ascending order.
+func (s *State) BucketIDs() []object.BucketID {
+	return slices.SortedFunc(maps.Keys(s.Buckets), object.BucketID.Compare)
+}
+
+// LaneIDs lists the lanes that have been used, in ascending order.
+func (s *State) LaneIDs() []Lane { return slices.SortedFunc(maps.Keys(s.Lanes), Lane.Compare) }
+
+// Compare orders lanes.
+func (l Lane) Compare(other Lane) int {
+	rank := func(l Lane) uint64 {
+		if l.Express {
+			return uint64(l.Peer)<<1 | 1
+		}
+		return uint64(l.Peer) << 1
+	}
+	return cmp.Compare(rank(l), rank(other))
+}
+
+// Empty reports whether the shelf has nothing that anyone could ever need.
+func (s *State) Empty() bool {
+	for _, t := range s.Lanes {
+		if len(t.Outbox)+len(t.Unsettled) > 0 {
+			return false
+		}
+	}
+	return len(s.Objects)+len(s.Notes)+len(s.Buckets)+s.Archive.bytes == 0
+}

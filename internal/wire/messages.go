@@ -1,0 +1,261 @@
+package wire
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/shelf"
+)
+
+//go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
+//msgp:tuple Seek Asker Read Errand Sighting Age Want Queued Answer Turn Parcel Usage Taken Settled
+//msgp:tuple Fence Fenced File Filed Lookup Found Ping Pong Lead WhoLeads Relay
+
+// Messages that follow the arrows.
+
+// Seek is the progress of a message toward an object.
+type Seek struct {
+	Key object.Key
+	// Place is the newest news of the object so far. With none, the message heads
+	// for the key's bucket.
+	Place object.Place
+	Hops  uint8
+	// Consulted is set once the hub of the sender's region has had its say.
+	Consulted bool
+	// Again marks a repeat: it bypasses the tree, and doubts who leads.
+	Again bool
+	// Durable makes it ignore arrows, and follow only loans and notes.
+	Durable bool
+}
+
+// Asker says where an Answer should go.
+type Asker struct {
+	Proxy  object.ProxyID
+	Ticket uint64
+}
+
+// Read asks for an object's last committed value.
+type Read struct {
+	Seek  Seek
+	Asker Asker
+	// Path, if not empty, makes the read keep to the tree and list its stops.
+	Path []object.ProxyID
+}
+
+// Errand is an operation on its way to where it will run.
+type Errand struct {
+	Seek  Seek
+	Asker Asker
+	Op    *object.Operation
+	// Module is the least version of the procedure that may run it.
+	Module uint64
+	// Sightings has an element for each key.
+	Sightings []Sighting
+	// Host is the shelf chosen to gather the objects, or 0 while it still looks.
+	Host  object.ShelfID
+	Stops uint8
+}
+
+// Sighting is what an errand knows of one of its objects.
+type Sighting struct {
+	Place object.Place
+	// Seen is set if the errand was there itself. Only then is the rest known.
+	Seen   bool
+	Absent bool    // an unused name or a stub
+	Rate   float32 // uses of the object a second
+	Mass   float32 // operations from other regions a second, on its shelf
+}
+
+// Age orders operations that compete for an object: the lesser is the older.
+// Retries keep it, and duplicates at different proxies differ in it.
+type Age struct {
+	ID     object.OpID
+	Origin object.ProxyID
+}
+
+// Compare orders ages, oldest first.
+func (a Age) Compare(b Age) int { return cmp.Or(a.ID.Compare(b.ID), cmp.Compare(a.Origin, b.Origin)) }
+
+// Age is the errand's place in every queue.
+func (e *Errand) Age() Age { return Age{e.Op.ID, e.Asker.Proxy} }
+
+// Want pulls an object to a shelf, for the oldest operation that waits there.
+type Want struct {
+	Seek  Seek
+	Taker object.ShelfID
+	Age   Age
+}
+
+// Queued tells a taker that the object that it wants again is within reach.
+type Queued struct {
+	Taker object.ShelfID
+	Key   object.Key
+}
+
+// Answer ends a Read or an Errand.
+type Answer struct {
+	Ticket  uint64
+	Outcome object.Outcome
+	// Places has each key's place afterwards, where known.
+	Places []object.Place
+	Path   []object.ProxyID
+	Holder object.ProxyID
+	// Gather and Commit are the holder's waits, for objects and for its replicas.
+	Gather, Commit time.Duration
+	// Credit, unless it is 0, is how many operations a second the asker may send
+	// for the key at position Rationed.
+	Credit   float32
+	Rationed uint8
+}
+
+// Turn reverses the arrows on the tree's path to a proxy.
+type Turn struct {
+	To     object.ProxyID
+	Hops   uint8
+	Arrows []object.Arrow
+}
+
+// Messages between shelves.
+
+// Parcel offers a parcel to its taker.
+type Parcel struct {
+	Parcel *shelf.Parcel
+	// Term is the sender's, and Settled the last give on this lane that it has committed.
+	Term, Settled uint64
+	Usage         []Usage
+}
+
+// Usage is the recent demand for an object in a parcel. It is only a guide.
+type Usage struct {
+	Key    object.Key
+	Rate   float32
+	Demand []atlas.Demand
+	Mates  []object.Key
+}
+
+// Taken is a taker's committed word that it has the parcels of a lane up to Number.
+type Taken struct {
+	Giver, Taker object.ShelfID
+	Express      bool
+	Number       uint64
+	// Final means that it will never take another.
+	Final bool
+	// Unsettled asks for a Settled in return.
+	Unsettled bool
+}
+
+// Settled tells a taker that the express gives up to Number have committed.
+type Settled struct {
+	Giver, Taker object.ShelfID
+	Number       uint64
+}
+
+// Fence is a new leader's question to a partner: what did you take beyond the
+// express parcels in my log? And take nothing more from earlier terms.
+type Fence struct {
+	Giver, Taker object.ShelfID
+	Term, Given  uint64
+}
+
+// Fenced is the partner's committed answer.
+type Fenced struct {
+	Giver, Taker object.ShelfID
+	Term         uint64
+	Took         []shelf.Took
+}
+
+// File passes a shelf's notes on to the shelf of their buckets.
+type File struct {
+	From, To object.ShelfID
+	Arrows   []object.Arrow
+}
+
+// Filed lists the notes that buckets have committed.
+type Filed struct {
+	To     object.ShelfID
+	Arrows []object.Arrow
+}
+
+// Lookup asks a shelf's archive for an operation's receipt.
+type Lookup struct {
+	From  object.ShelfID
+	Spill object.Spill
+	Key   object.Key
+	Age   Age
+}
+
+// Found answers a Lookup.
+type Found struct {
+	To      object.ShelfID
+	Spill   object.Spill
+	Key     object.Key
+	Age     Age
+	Receipt *object.Receipt // nil if there is none
+	TooOld  bool
+}
+
+// Names asks a shelf for the first names with a prefix that its buckets have lent.
+type Names struct {
+	To     object.ShelfID
+	Asker  Asker
+	Prefix string
+	After  object.Key
+	Limit  int
+}
+
+// Named answers Names.
+type Named struct {
+	From    object.ShelfID
+	Ticket  uint64
+	Buckets []object.BucketID
+	Keys    []object.Key
+}
+
+// Messages between proxies.
+
+// Ping asks for a sign of life.
+type Ping struct {
+	Stamp time.Duration
+	Atlas atlas.Version
+}
+
+// Pong returns a Ping's stamp.
+type Pong struct {
+	Stamp time.Duration
+	Atlas atlas.Version
+}
+
+// Lead says who leads a shelf, or for shelf 0 the atlas.
+type Lead struct {
+	Shelf object.ShelfID
+	Term  uint64
+	Proxy object.ProxyID
+}
+
+// WhoLeads asks a replica for a Lead.
+type WhoLeads struct {
+	Shelf object.ShelfID
+}
+
+// Relay carries an encoded message along the tree.
+type Relay struct {
+	From, To object.ProxyID
+	Hops     uint8
+	Message  []byte
+}
+
+// Petition asks the atlas's leader for a change or, without one, for a survey.
+type Petition struct {
+	Asker   Asker
+	Command *atlas.Command
+}
+
+// Ruling answers a Petition.
+type Ruling struct {
+	Ticket  uint64
+	Problem string
+	Atlas   atlas.Version // in which the command has taken effect
+	Survey  *atlas.Survey
+}
