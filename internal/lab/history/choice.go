@@ -1,16 +1,15 @@
 package history
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
 
-// The search gives up after this many steps spent on wrong guesses. Counting
-// steps, not time, makes its verdict the same on every run.
-const (
-	basePatience  = 2_000_000
-	patiencePerOp = 2
-)
+// patience is how many steps the search spends on wrong guesses, without getting
+// further than before, until it gives up. Counting steps, not time, makes its
+// verdict the same on every run.
+const patience = 10_000_000
 
 // chooser is the part of the search that guesses, and takes guesses back.
 type chooser struct {
@@ -22,7 +21,10 @@ type chooser struct {
 	// digest identifies the state, and hopeless has the states that led nowhere.
 	digest   uint64
 	hopeless map[uint64]keySet
-	patience int
+	// regrets counts the times that each operation was a wrong guess. Going back
+	// undoes later choices that had been put right, and this keeps their lessons.
+	regrets          map[opNum]int
+	wasted, patience int
 	// furthest describes the dead end that came after the most moves.
 	furthest      Violation
 	furthestMoves int
@@ -105,12 +107,14 @@ func (s *search) survey(c *choice, withUnknown bool) {
 		}
 	}
 	if withUnknown {
-		s.patience -= len(met)
+		s.wasted += len(met)
 	}
 	found = slices.DeleteFunc(found, func(m move) bool {
 		return slices.ContainsFunc(c.moves, func(tried move) bool { return tried.op == m.op })
 	})
-	slices.SortStableFunc(found, func(a, b move) int { return s.compareDeadlines(a.op, b.op) })
+	slices.SortStableFunc(found, func(a, b move) int {
+		return cmp.Or(cmp.Compare(s.regrets[a.op], s.regrets[b.op]), s.compareDeadlines(a.op, b.op))
+	})
 	c.moves, c.blame = append(c.moves, found...), union(c.blame, keys)
 }
 
@@ -134,7 +138,7 @@ func (s *search) movesOf(o opNum) ([]move, []keyNum) {
 // backtrack goes back to the latest choice that has to do with a dead end and
 // has a move left, and makes that move.
 func (s *search) backtrack(blame keySet) bool {
-	for len(s.choices) > 0 && s.patience > 0 {
+	for len(s.choices) > 0 && s.wasted < s.patience {
 		c := &s.choices[len(s.choices)-1]
 		guilty := false
 		for len(s.trail) > c.trail {
@@ -145,13 +149,11 @@ func (s *search) backtrack(blame keySet) bool {
 			blame = union(blame, c.blame)
 			c.blame = blame
 			if m, ok := s.nextMove(c); ok {
+				s.regrets[c.moves[c.tried-2].op]++
 				s.make(m)
 				return true
 			}
 			blame = c.blame
-		}
-		if s.hopeless == nil {
-			s.hopeless = map[uint64]keySet{}
 		}
 		s.hopeless[s.digest] = blame // which may grow later, and stays true
 		s.choices = s.choices[:len(s.choices)-1]
@@ -184,7 +186,7 @@ func (s *search) takeBack(blame keySet) (guilty bool) {
 	s.trail, s.saved = s.trail[:len(s.trail)-1], s.saved[:len(s.saved)-len(keys)]
 	s.done[o] = false
 	s.made--
-	s.patience--
+	s.wasted++
 	for i, k := range keys {
 		s.cells[k] = saved[i]
 		_, blamed := blame[k]

@@ -27,7 +27,7 @@ func (s *search) noteDeadEnd(blame keySet) {
 		kind = Mismatch
 	}
 	lines := slices.Concat(wrong, waiting)
-	s.furthestMoves = s.made
+	s.furthestMoves, s.wasted = s.made, 0
 	s.furthest = Violation{kind, fmt.Sprintf("after %d operations in order, none of these can be next%s",
 		s.made, strings.Join(lines[:min(len(lines), stuckShown)], ""))}
 }
