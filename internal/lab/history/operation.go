@@ -202,7 +202,7 @@ func describeValue(v object.Value) string {
 func excerpt(value []byte) string {
 	const limit = 200
 	switch {
-	case len(value) > 0 && value[0] == digestMark:
+	case IsDigest(value):
 		return fmt.Sprintf("(digest %016x)", hash(value))
 	case len(value) > limit:
 		return fmt.Sprintf("%s... (digest %016x)", value[:limit], hash(value))

@@ -93,9 +93,12 @@ func Digest(value []byte) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), digestMark), hash(value))
 }
 
+// IsDigest tells a digest from a value.
+func IsDigest(value []byte) bool { return len(value) == 9 && value[0] == digestMark }
+
 // hash gives the same number for a value, its digest, and any spacing of it.
 func hash(value []byte) uint64 {
-	if len(value) == 9 && value[0] == digestMark {
+	if IsDigest(value) {
 		return binary.BigEndian.Uint64(value[1:])
 	}
 	if bytes.IndexByte(value, ' ') >= 0 || bytes.IndexByte(value, '\n') >= 0 {
