@@ -1,0 +1,89 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// Status describes the cluster.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	var status Status
+	err := c.do(ctx, &request{method: http.MethodGet, path: "/v1/status", serial: true}, &status)
+	return status, err
+}
+
+// Deploy installs a module of procedures from its Starlark source. Calls that
+// start after it returns run the new code, on every proxy that was reachable.
+func (c *Client) Deploy(ctx context.Context, module, source string) (Module, error) {
+	var deployed Module
+	err := c.do(ctx, &request{
+		method: http.MethodPut, path: "/v1/procedures/" + url.PathEscape(module), serial: true,
+		body: []byte(source), header: http.Header{"Content-Type": {"text/plain"}},
+	}, &deployed)
+	return deployed, err
+}
+
+// Leave asks a proxy to hand everything over and exit.
+func (c *Client) Leave(ctx context.Context, proxy string) (Change, error) {
+	return c.change(ctx, "/v1/proxies/"+url.PathEscape(proxy)+"/leave")
+}
+
+// Drain asks every proxy of a region to leave.
+func (c *Client) Drain(ctx context.Context, region string) (Change, error) {
+	return c.change(ctx, "/v1/regions/"+url.PathEscape(region)+"/drain")
+}
+
+// Remove says that a dead proxy will never return, and shuts it out for good.
+func (c *Client) Remove(ctx context.Context, proxy string) (Change, error) {
+	return c.change(ctx, "/v1/proxies/"+url.PathEscape(proxy)+"/remove")
+}
+
+// Recover revives a shelf whose majority is gone for good from its best survivor.
+// Acknowledged writes may be lost: calling it is the operator's word that they
+// accept this.
+func (c *Client) Recover(ctx context.Context, shelf uint32) (Change, error) {
+	return c.change(ctx, fmt.Sprintf("/v1/shelves/%d/recover?accept_data_loss=true", shelf))
+}
+
+// CreateToken makes a token, and tells its secret this once. After an Unknown
+// outcome, revoke the name and create it again.
+func (c *Client) CreateToken(ctx context.Context, spec TokenSpec) (Token, error) {
+	return c.mint(ctx, "/v1/tokens", spec)
+}
+
+// CreateJoinToken makes a token with which proxies can join until it expires.
+func (c *Client) CreateJoinToken(ctx context.Context, ttl time.Duration) (Token, error) {
+	return c.mint(ctx, "/v1/join-tokens", map[string]string{"ttl": ttl.String()})
+}
+
+// Tokens lists the tokens, without their secrets.
+func (c *Client) Tokens(ctx context.Context) ([]Token, error) {
+	var answer struct{ Tokens []Token }
+	err := c.get(ctx, "/v1/tokens", &answer)
+	return answer.Tokens, err
+}
+
+// RevokeToken returns once no proxy that is up accepts the token any more.
+func (c *Client) RevokeToken(ctx context.Context, name string) error {
+	return c.do(ctx, &request{method: http.MethodDelete, path: "/v1/tokens/" + url.PathEscape(name), serial: true}, &Change{})
+}
+
+func (c *Client) change(ctx context.Context, path string) (Change, error) {
+	var change Change
+	err := c.do(ctx, &request{method: http.MethodPost, path: path, serial: true}, &change)
+	return change, err
+}
+
+func (c *Client) mint(ctx context.Context, path string, spec any) (Token, error) {
+	body, err := json.Marshal(spec)
+	if err != nil {
+		return Token{}, failure(Refused, err)
+	}
+	var token Token
+	err = c.do(ctx, &request{method: http.MethodPost, path: path, body: body, serial: true, once: true}, &token)
+	return token, err
+}

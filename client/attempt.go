@@ -1,0 +1,109 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"strconv"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxAttempt is the longest that one proxy is asked to try.
+	maxAttempt = 10 * time.Second
+	// grace is the time allowed for that proxy's answer to travel.
+	grace = 2 * time.Second
+)
+
+// request is sent byte for byte the same by every attempt.
+type request struct {
+	method, path string
+	body         []byte
+	header       http.Header
+	id           string
+	// serial forbids a second attempt while one is under way, and once forbids it
+	// after one whose outcome is unknown.
+	serial, once bool
+}
+
+// result is the end of one attempt: a body, or an error.
+type result struct {
+	proxy      int
+	body       []byte
+	err        *Error
+	retryAfter time.Duration
+}
+
+func (c *Client) attempt(ctx context.Context, proxy int, r *request) result {
+	deadline, _ := ctx.Deadline()
+	// The proxy gives up a little before the caller, so that its reason arrives.
+	wait := max(min(time.Until(deadline)*9/10, maxAttempt), time.Millisecond)
+	ctx, cancel := context.WithTimeout(ctx, wait+grace)
+	defer cancel()
+
+	// net/http itself resends a request whose connection broke, so neither its
+	// error nor its answer tells of every copy that left. The trace does.
+	var asked, connections atomic.Int32
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GetConn: func(string) { asked.Add(1) },
+		GotConn: func(httptrace.GotConnInfo) { connections.Add(1) },
+	})
+	end := c.exchange(ctx, c.proxies.urls[proxy], r, wait)
+	end.proxy = proxy
+	switch e := end.err; {
+	case e == nil:
+	case e.Status == 0 && asked.Load() > 0 && connections.Load() == 0:
+		e.Outcome = Refused
+	case e.Outcome == Refused && connections.Load() > 1:
+		e.Outcome = Unknown
+	}
+	return end
+}
+
+func (c *Client) exchange(ctx context.Context, base string, r *request, wait time.Duration) result {
+	req, err := http.NewRequestWithContext(ctx, r.method, base+r.path, bytes.NewReader(r.body))
+	if err != nil {
+		return result{err: failure(Refused, err)}
+	}
+	req.Header.Set("Authorization", c.bearer)
+	req.Header.Set("Fletch-Timeout", wait.Truncate(time.Millisecond).String())
+	if r.body != nil {
+		req.Header.Set("Content-Type", "application/json")
+	}
+	if r.id != "" {
+		req.Header.Set("Idempotency-Key", r.id)
+	}
+	for name, values := range r.header {
+		req.Header[name] = values
+	}
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return result{err: failure(Unknown, err)}
+	}
+	defer func() { _ = resp.Body.Close() }()
+	body, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return result{err: failure(Unknown, err)}
+	}
+	if resp.StatusCode == http.StatusOK {
+		return result{body: body}
+	}
+	seconds, _ := strconv.Atoi(resp.Header.Get("Retry-After"))
+	return result{err: parseProblem(resp, body), retryAfter: time.Duration(seconds) * time.Second}
+}
+
+// parseProblem trusts only an outcome that a proxy has stated. Anything else came
+// from something in between, which may have passed the request on.
+func parseProblem(resp *http.Response, body []byte) *Error {
+	e := &Error{}
+	if json.Unmarshal(body, e) != nil || e.Outcome != Rejected && e.Outcome != Refused && e.Outcome != Unknown {
+		e = &Error{Outcome: Unknown, Detail: fmt.Sprintf("%q is not an answer of Fletch", resp.Status)}
+	}
+	e.Status = resp.StatusCode
+	return e
+}

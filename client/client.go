@@ -1,0 +1,100 @@
+// Package client is the Go client of Fletch.
+//
+// A Client gives every write an operation ID and repeats it under that ID, at
+// other proxies if need be, until it has a final answer or its time is up. A
+// write therefore takes effect at most once. Its failure is an *Error with one
+// of three outcomes, and is Refused only if no attempt can still take effect.
+package client
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+// Config is what a Client starts from. Only URLs and Token are required.
+type Config struct {
+	// URLs are proxies in order of preference: the nearest first, then others of
+	// its region, then some of the next region.
+	URLs  []string
+	Token string
+	// TLS is for https URLs. Nil trusts the system's authorities.
+	TLS *tls.Config
+	// Transport replaces the client's own, and TLS with it.
+	Transport http.RoundTripper
+	// Timeout bounds an operation, retries included, whose context has no
+	// deadline. The default is 30 s.
+	Timeout time.Duration
+	// Patience is the silence after which the next proxy is tried as well. The
+	// default is 1 s.
+	Patience time.Duration
+}
+
+// Client talks to a cluster. It is safe for concurrent use.
+type Client struct {
+	proxies  *roster
+	bearer   string
+	http     *http.Client
+	timeout  time.Duration
+	patience time.Duration
+}
+
+// New makes a client. It opens no connection yet.
+func New(config Config) (*Client, error) {
+	proxies, err := baseURLs(config.URLs)
+	if err != nil {
+		return nil, err
+	}
+	if config.Transport == nil {
+		config.Transport = newTransport(config.TLS)
+	}
+	if config.Timeout <= 0 {
+		config.Timeout = 30 * time.Second
+	}
+	if config.Patience <= 0 {
+		config.Patience = time.Second
+	}
+	return &Client{
+		proxies: newRoster(proxies),
+		bearer:  "Bearer " + config.Token,
+		http: &http.Client{
+			Transport:     config.Transport,
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		},
+		timeout:  config.Timeout,
+		patience: config.Patience,
+	}, nil
+}
+
+// Close closes the client's idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+func baseURLs(urls []string) ([]string, error) {
+	if len(urls) == 0 {
+		return nil, errors.New("a client needs the URL of at least one proxy")
+	}
+	bases := make([]string, len(urls))
+	for i, raw := range urls {
+		if u, err := url.Parse(raw); err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
+			return nil, fmt.Errorf("%q is not a URL like https://proxy.example.com:7101", raw)
+		}
+		bases[i] = strings.TrimRight(raw, "/")
+	}
+	return bases, nil
+}
+
+func newTransport(config *tls.Config) *http.Transport {
+	return &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		TLSClientConfig:     config,
+		TLSHandshakeTimeout: 5 * time.Second,
+		MaxIdleConnsPerHost: 256,
+		IdleConnTimeout:     5 * time.Minute,
+		DisableCompression:  true,
+	}
+}

@@ -1,0 +1,54 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Outcome says what a failed operation did.
+type Outcome string
+
+// The outcomes.
+const (
+	// Rejected: the operation ran and said no. That is final for its ID, and it
+	// changed nothing.
+	Rejected Outcome = "rejected"
+	// Refused: it had no effect and never will.
+	Refused Outcome = "refused"
+	// Unknown: it may have happened, or may yet. Repeat it WithID to find out.
+	Unknown Outcome = "unknown"
+)
+
+// Error is the failure of an operation.
+type Error struct {
+	Outcome Outcome `json:"outcome"`
+	Detail  string  `json:"detail"`
+	// Status and Code are those of the last answer, and zero if none came. The
+	// codes are listed in the API's OpenAPI document.
+	Status int    `json:"status,omitempty"`
+	Code   string `json:"code,omitempty"`
+	// ID is the operation ID of a write.
+	ID string `json:"id,omitempty"`
+	// Versions has, after a rejection, the version of each of the operation's keys.
+	Versions map[string]uint64 `json:"versions,omitempty"`
+
+	cause error
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("%s: %s", e.Outcome, e.Detail) }
+
+// Unwrap gives the error of the network or the context, if there was one.
+func (e *Error) Unwrap() error { return e.cause }
+
+// OutcomeOf gives the outcome of an error from this package, and "" for nil or
+// any other.
+func OutcomeOf(err error) Outcome {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Outcome
+	}
+	return ""
+}
+
+func failure(outcome Outcome, cause error) *Error {
+	return &Error{Outcome: outcome, Detail: cause.Error(), cause: cause}
+}

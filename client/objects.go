@@ -1,0 +1,171 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"iter"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/google/uuid"
+)
+
+// Object is one state of a key. Version 0 means absent.
+type Object struct {
+	Key     string          `json:"key,omitempty"`
+	Version uint64          `json:"version"`
+	Value   json.RawMessage `json:"value"`
+}
+
+// Exists reports whether the key had a value.
+func (o Object) Exists() bool { return o.Version != 0 }
+
+// Txn is a conditional batch of reads and writes over up to 16 keys.
+type Txn struct {
+	If     map[string]uint64 `json:"if,omitempty"` // versions that keys must have
+	Get    []string          `json:"get,omitempty"`
+	Put    map[string]any    `json:"put,omitempty"`
+	Delete []string          `json:"delete,omitempty"`
+}
+
+// TxnResult is the answer to a Txn.
+type TxnResult struct {
+	Objects  map[string]Object `json:"objects"`  // what Get saw before the writes
+	Versions map[string]uint64 `json:"versions"` // of every key, afterwards
+}
+
+// Call has a procedure's objects, which it gets in the order Write then Read.
+type Call struct {
+	Write []string `json:"write,omitempty"`
+	Read  []string `json:"read,omitempty"`
+	Args  any      `json:"args,omitempty"`
+}
+
+// CallResult is the answer to a Call.
+type CallResult struct {
+	Result   json.RawMessage   `json:"result"`
+	Versions map[string]uint64 `json:"versions"` // of every key, afterwards
+}
+
+// Option changes one write.
+type Option func(*request)
+
+// NewID makes an operation ID. A caller that must survive its own crash stores
+// one before it writes, and passes it WithID.
+func NewID() string { return uuid.Must(uuid.NewV7()).String() }
+
+// WithID sets the operation ID. The same write with the same ID gets the first
+// outcome again, for as long as the cluster keeps receipts. Refused then speaks
+// only of this call's attempts, not of earlier calls with that ID.
+func WithID(id string) Option { return func(r *request) { r.id = id } }
+
+// IfVersion makes a Put or a Delete depend on the key's version, where 0 means
+// absent. Otherwise the write is Rejected.
+func IfVersion(version uint64) Option {
+	return func(r *request) { r.header = http.Header{"If-Match": {`"` + strconv.FormatUint(version, 10) + `"`}} }
+}
+
+// Get reads an object without moving it. An absent key is no error.
+func (c *Client) Get(ctx context.Context, key string) (Object, error) {
+	var o Object
+	err := c.get(ctx, "/v1/objects/"+url.PathEscape(key), &o)
+	if e, ok := errors.AsType[*Error](err); ok && e.Code == "absent" {
+		return Object{Key: key}, nil
+	}
+	return o, err
+}
+
+// Put gives a key a value, which is anything that encoding/json can encode, and
+// returns its new version.
+func (c *Client) Put(ctx context.Context, key string, value any, options ...Option) (uint64, error) {
+	var o Object
+	err := c.write(ctx, http.MethodPut, "/v1/objects/"+url.PathEscape(key), value, options, &o)
+	return o.Version, err
+}
+
+// Delete makes a key absent.
+func (c *Client) Delete(ctx context.Context, key string, options ...Option) error {
+	return c.do(ctx, newWrite(http.MethodDelete, "/v1/objects/"+url.PathEscape(key), nil, options), &Object{})
+}
+
+// Txn runs a transaction. If a condition does not hold, it is Rejected.
+func (c *Client) Txn(ctx context.Context, txn Txn, options ...Option) (TxnResult, error) {
+	var result TxnResult
+	err := c.write(ctx, http.MethodPost, "/v1/txn", txn, options, &result)
+	return result, err
+}
+
+// Call runs a deployed procedure, named like "module.function".
+func (c *Client) Call(ctx context.Context, procedure string, call Call, options ...Option) (CallResult, error) {
+	var result CallResult
+	err := c.write(ctx, http.MethodPost, "/v1/call/"+url.PathEscape(procedure), call, options, &result)
+	return result, err
+}
+
+// Where follows the arrows to a key's holder.
+func (c *Client) Where(ctx context.Context, key string) (Location, error) {
+	var location Location
+	err := c.get(ctx, "/v1/where/"+url.PathEscape(key), &location)
+	return location, err
+}
+
+// List returns a page of up to limit keys that have a prefix and sort after a
+// key. A limit of 0 leaves the size to the proxy.
+func (c *Client) List(ctx context.Context, prefix, after string, limit int) (Page, error) {
+	query := url.Values{"prefix": {prefix}, "after": {after}}
+	if limit != 0 {
+		query.Set("limit", strconv.Itoa(limit))
+	}
+	var page Page
+	err := c.get(ctx, "/v1/objects?"+query.Encode(), &page)
+	return page, err
+}
+
+// Keys lists the keys with a prefix, ascending, and stops at the first error. It
+// is no snapshot: it yields once every key that exists throughout the listing,
+// and no key that is absent throughout it.
+func (c *Client) Keys(ctx context.Context, prefix string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for after := ""; ; {
+			page, err := c.List(ctx, prefix, after, 0)
+			if err != nil {
+				yield("", err)
+				return
+			}
+			for _, key := range page.Keys {
+				if !yield(key, nil) {
+					return
+				}
+			}
+			if after = page.Next; after == "" {
+				return
+			}
+		}
+	}
+}
+
+func (c *Client) get(ctx context.Context, path string, out any) error {
+	return c.do(ctx, &request{method: http.MethodGet, path: path}, out)
+}
+
+func (c *Client) write(ctx context.Context, method, path string, in any, options []Option, out any) error {
+	body, err := json.Marshal(in)
+	if err != nil {
+		return failure(Refused, fmt.Errorf("encoding the request: %w", err))
+	}
+	return c.do(ctx, newWrite(method, path, body, options), out)
+}
+
+func newWrite(method, path string, body []byte, options []Option) *request {
+	r := &request{method: method, path: path, body: body}
+	for _, option := range options {
+		option(r)
+	}
+	if r.id == "" {
+		r.id = NewID()
+	}
+	return r
+}

@@ -1,0 +1,160 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"time"
+)
+
+const (
+	// maxUnderWay bounds the attempts of one operation that are open at once.
+	maxUnderWay = 3
+	// An operation returns to a proxy that failed it after a pause, which doubles.
+	firstPause, longestPause = 50 * time.Millisecond, 2 * time.Second
+)
+
+// operation is one request on its way to a final answer. All its fields belong
+// to the caller's goroutine; attempts report through results.
+type operation struct {
+	client  *Client
+	request *request
+	results chan result
+	proxies []standing
+
+	underWay int
+	next     time.Time // no attempt starts earlier
+	hold     time.Time // nor before this, which an overloaded object asked for
+	last     *Error
+	// doubt is set for good once an attempt has ended unknown.
+	doubt bool
+	// hopeless is set once more attempts would get the same answer.
+	hopeless bool
+}
+
+// standing is what one operation knows of one proxy.
+type standing struct {
+	busy      bool
+	pause     time.Duration
+	notBefore time.Time
+}
+
+// do runs a request to its end, and decodes the answer into out.
+func (c *Client) do(ctx context.Context, r *request, out any) error {
+	deadline, ok := ctx.Deadline()
+	if !ok {
+		deadline = time.Now().Add(c.timeout)
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	op := operation{client: c, request: r, results: make(chan result, maxUnderWay), proxies: make([]standing, len(c.proxies.urls))}
+	body, failed := op.run(ctx)
+	if failed == nil {
+		err := json.Unmarshal(body, out)
+		if err == nil {
+			return nil
+		}
+		failed = failure(Unknown, fmt.Errorf("reading the answer: %w", err))
+	}
+	failed.ID = r.id
+	return failed
+}
+
+func (op *operation) run(ctx context.Context) ([]byte, *Error) {
+	for op.underWay > 0 || !op.hopeless && ctx.Err() == nil {
+		// Attempts end with the context, and only they know whether they left.
+		var done <-chan struct{}
+		var again <-chan time.Time
+		if ctx.Err() == nil {
+			done, again = ctx.Done(), op.advance(ctx)
+		}
+		select {
+		case r := <-op.results:
+			if r.err == nil || r.err.Outcome == Rejected {
+				return r.body, r.err
+			}
+			op.failed(ctx, r)
+		case <-again:
+		case <-done:
+		}
+	}
+	return nil, op.verdict(ctx)
+}
+
+// advance starts an attempt if one is due, and returns when to look again.
+func (op *operation) advance(ctx context.Context) <-chan time.Time {
+	if op.hopeless || op.request.serial && op.underWay > 0 {
+		return nil
+	}
+	if wait := max(time.Until(op.next), time.Until(op.hold)); wait > 0 {
+		return time.After(wait)
+	}
+	op.avoidSilent()
+	now := time.Now()
+	proxy, ok := op.client.proxies.choose(func(i int) bool { return !op.proxies[i].busy && !op.proxies[i].notBefore.After(now) })
+	if !ok || op.underWay == maxUnderWay {
+		return time.After(firstPause / 2)
+	}
+	op.proxies[proxy].busy = true
+	op.underWay++
+	op.next = now.Add(op.client.patience)
+	go func() { op.results <- op.client.attempt(ctx, proxy, op.request) }()
+	return time.After(op.client.patience)
+}
+
+func (op *operation) avoidSilent() {
+	for i := range op.proxies {
+		if op.proxies[i].busy {
+			op.client.proxies.avoid(i)
+		}
+	}
+}
+
+func (op *operation) failed(ctx context.Context, r result) {
+	op.underWay--
+	op.doubt = op.doubt || r.err.Outcome == Unknown
+	cutShort := r.err.Status == 0 && ctx.Err() != nil
+	if op.last == nil || !cutShort && !op.hopeless {
+		op.last = r.err
+	}
+	now := time.Now()
+	p := &op.proxies[r.proxy]
+	p.busy, p.pause = false, min(max(2*p.pause, firstPause), longestPause)
+	p.notBefore = now.Add(max(r.retryAfter, p.pause/2) + rand.N(p.pause/2))
+	op.next = now
+	switch {
+	case cutShort:
+	case permanent(r.err), op.request.once && op.doubt:
+		op.hopeless = true
+	case r.err.Status == http.StatusTooManyRequests:
+		// The object is overloaded, not the proxy: going elsewhere would add to it.
+		op.hold = p.notBefore
+	default:
+		op.client.proxies.avoid(r.proxy)
+	}
+}
+
+// permanent reports whether a proxy has said that the request itself is at fault.
+func permanent(e *Error) bool {
+	return e.Code != "" && e.Status < 500 && e.Status != http.StatusTooManyRequests && e.Status != http.StatusRequestTimeout
+}
+
+func (op *operation) verdict(ctx context.Context) *Error {
+	if op.last == nil {
+		return failure(Refused, context.Cause(ctx))
+	}
+	e := op.last
+	if e.cause == nil && !op.hopeless {
+		e.cause = context.Cause(ctx)
+	}
+	// A read has no effect to be in doubt about.
+	if op.request.method == http.MethodGet {
+		e.Outcome = Refused
+	} else if op.doubt && e.Outcome == Refused {
+		e.Outcome = Unknown
+		e.Detail += "; an earlier attempt may have taken effect"
+	}
+	return e
+}
