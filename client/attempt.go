@@ -31,6 +31,9 @@ type request struct {
 	serial, once bool
 }
 
+// reads reports whether the request has no effect to be in doubt about.
+func (r *request) reads() bool { return r.method == http.MethodGet }
+
 // result is the end of one attempt: a body, or an error.
 type result struct {
 	proxy      int

@@ -75,7 +75,9 @@ func (op *operation) run(ctx context.Context) ([]byte, *Error) {
 			if r.err == nil || r.err.Outcome == Rejected {
 				return r.body, r.err
 			}
-			op.failed(ctx, r)
+			if op.failed(ctx, r); op.hopeless && op.request.reads() {
+				return nil, op.verdict(ctx)
+			}
 		case <-again:
 		case <-done:
 		}
@@ -149,8 +151,7 @@ func (op *operation) verdict(ctx context.Context) *Error {
 	if e.cause == nil && !op.hopeless {
 		e.cause = context.Cause(ctx)
 	}
-	// A read has no effect to be in doubt about.
-	if op.request.method == http.MethodGet {
+	if op.request.reads() {
 		e.Outcome = Refused
 	} else if op.doubt && e.Outcome == Refused {
 		e.Outcome = Unknown

@@ -1,14 +1,22 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/valyala/fasthttp"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/halden-market/fletch/internal/object"
 )
@@ -33,26 +41,131 @@ type Config struct {
 
 // Limits bound what clients can cost. A zero field means its default.
 type Limits struct {
-	// Connections is the most that may be open at once.
+	// Connections is the most that may be open at once. The default is 100,000,
+	// or less, so as to leave open files for the disk and the other proxies.
 	Connections int
-	// Read is the time for a TLS handshake, and for a whole request once it has
-	// begun. Write is the time for a client to take an answer.
+	// Read is the time for a TLS handshake, for a whole request once it has begun,
+	// and between the requests of a connection that has shown no token. Write is
+	// the time for a client to take an answer. Both default to 10 s.
 	Read, Write time.Duration
-	// Idle is how long a connection may wait between requests.
+	// Idle is how long a connection may wait between requests; 15 minutes.
 	Idle time.Duration
+	// Doze is the idle time after which a connection gives back its buffers; 1 s.
+	Doze time.Duration
+	// BodyBytes bounds the large bodies of all requests under way; 32 MiB.
+	BodyBytes int64
+}
+
+func (l Limits) withDefaults() Limits {
+	return Limits{
+		Connections: cmp.Or(l.Connections, spareFiles(100_000)),
+		Read:        cmp.Or(l.Read, 10*time.Second),
+		Write:       cmp.Or(l.Write, 10*time.Second),
+		Idle:        cmp.Or(l.Idle, 15*time.Minute),
+		Doze:        cmp.Or(l.Doze, time.Second),
+		BodyBytes:   cmp.Or(l.BodyBytes, 32<<20),
+	}
+}
+
+// spareFiles is how many of the wanted open files clients can have.
+func spareFiles(wanted uint64) int {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return int(wanted)
+	}
+	return int(min(wanted, limit.Cur-min(limit.Cur/2, 1024)))
 }
 
 // Server serves the API.
 type Server struct {
-	http http.Server
+	config  Config
+	backend Backend
+	http    fasthttp.Server
+	routes  []route
+	metrics *metrics
+	clock   clock
+	tokens  atomic.Pointer[tokenIndex]
+	bodies  *semaphore.Weighted
+	surveys singleflight.Group
+	conns   registry
+
+	mu        sync.Mutex
+	listeners []net.Listener
 }
 
 // New makes a server.
-func New(config Config) *Server { return &Server{http: http.Server{TLSConfig: config.TLS}} }
+func New(config Config) *Server {
+	config.Limits = config.Limits.withDefaults()
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	config.Registry = cmp.Or(config.Registry, prometheus.NewRegistry())
+	if config.TLS != nil {
+		config.TLS = config.TLS.Clone()
+		config.TLS.NextProtos = []string{"http/1.1"}
+	}
+	s := &Server{config: config, backend: config.Backend, bodies: semaphore.NewWeighted(config.Limits.BodyBytes)}
+	s.clock.backend = config.Backend
+	s.conns.limit = config.Limits.Connections
+	s.metrics = newMetrics(s)
+	s.routes = s.newRoutes()
+	s.http = fasthttp.Server{
+		Handler:      s.handle,
+		ErrorHandler: s.handleMalformed,
+		ConnState:    trackState,
+		Concurrency:  2 * config.Limits.Connections,
+		ReadTimeout:  config.Limits.Read,
+		WriteTimeout: config.Limits.Write,
+		IdleTimeout:  config.Limits.Doze,
+		// A body is read only once its token and its size have been accepted.
+		StreamRequestBody:            true,
+		DisablePreParseMultipartForm: true,
+		NoDefaultServerHeader:        true,
+		// fasthttp's messages quote requests, and requests carry tokens.
+		SecureErrorLogMessage: true,
+		Logger:                slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
+	}
+	return s
+}
 
 // Serve answers on a plain TCP listener until Shutdown, and then returns nil.
-func (s *Server) Serve(l net.Listener) error { return s.http.Serve(l) }
+func (s *Server) Serve(l net.Listener) error {
+	s.mu.Lock()
+	s.listeners = append(s.listeners, l)
+	s.mu.Unlock()
+	if s.conns.closing.Load() {
+		_ = l.Close()
+	}
+	for {
+		socket, err := l.Accept()
+		switch {
+		case err == nil:
+			s.accept(socket)
+		case s.conns.closing.Load():
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			s.config.Log.Warn("cannot accept a client", "error", err)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}
 
 // Shutdown stops listening, lets the requests under way finish, and closes every
 // connection. The Backend must keep working until it returns.
-func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ctx) }
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.conns.closing.Store(true)
+	s.mu.Lock()
+	for _, l := range s.listeners {
+		_ = l.Close()
+	}
+	s.mu.Unlock()
+	for s.conns.closeIdle() > 0 {
+		select {
+		case <-ctx.Done():
+			s.conns.closeAll()
+			return ctx.Err()
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package api
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/proxy"
+)
+
+// maxSource bounds a module, which every proxy keeps in its atlas.
+const maxSource = 256 << 10
+
+// isModuleName also accepts the name of every function that can be called.
+func isModuleName(s string) bool {
+	for _, c := range []byte(s) {
+		if (c < 'a' || c > 'z') && (c < 'A' || c > 'Z') && (c < '0' || c > '9') && c != '_' && c != '-' {
+			return false
+		}
+	}
+	return s != "" && len(s) <= 64
+}
+
+// command changes the atlas, and logs who did. subject never holds a secret.
+func (s *Server) command(x *exchange, c atlas.Command, verb, subject string) (proxy.Verdict, *problem) {
+	verdict := s.backend.Command(c, x.timeout)
+	p := fromCore(verdict.Status, verdict.Detail)
+	result := "done"
+	if p != nil {
+		result = p.Code
+	}
+	s.config.Log.Info("command", "do", verb, "subject", subject, "by", x.token.Name, "result", result)
+	return verdict, p
+}
+
+// change answers with the core's account of a command, or else with detail.
+func (s *Server) change(x *exchange, c atlas.Command, verb, subject, detail string) *problem {
+	if subject == "" {
+		return invalid.because("say what to %s", verb)
+	}
+	verdict, p := s.command(x, c, verb, subject)
+	if p != nil {
+		return p
+	}
+	if verdict.Detail == "" {
+		verdict.Detail = fmt.Sprintf(detail, subject)
+	}
+	return x.answerWith(client.Change{AtlasVersion: uint64(verdict.Atlas.Version), Detail: verdict.Detail})
+}
+
+func (s *Server) deploy(x *exchange) *problem {
+	name := x.name()
+	if !isModuleName(name) {
+		return invalid.because("a module's name has up to 64 of A-Z a-z 0-9 _ -, unlike %.80q", name)
+	}
+	source, p := s.body(x, maxSource)
+	if p != nil {
+		return p
+	}
+	module := &atlas.Module{Name: name, Source: string(source)}
+	//COMPILE
+	verdict, p := s.command(x, atlas.Command{Deploy: module}, "deploy", name)
+	if p != nil {
+		return p
+	}
+	return x.answerWith(client.Module{Name: name, Version: verdict.Atlas.Module(name).Version})
+}
+
+func (s *Server) leave(x *exchange) *problem {
+	name := x.name()
+	return s.change(x, atlas.Command{Leave: []string{name}}, "leave", name, "%s is handing everything over, and will then exit")
+}
+
+func (s *Server) drain(x *exchange) *problem {
+	name := x.name()
+	return s.change(x, atlas.Command{Drain: name}, "drain", name, "the proxies of %s are handing everything over, and will then exit")
+}
+
+func (s *Server) remove(x *exchange) *problem {
+	name := x.name()
+	return s.change(x, atlas.Command{Remove: name}, "remove", name, "%s is removed, and no proxy listens to it any more")
+}
+
+func (s *Server) recover(x *exchange) *problem {
+	id, err := strconv.ParseUint(x.name(), 10, 32)
+	if err != nil || id == 0 {
+		return invalid.because("a shelf is named by its number, not by %.40q", x.name())
+	}
+	if x.query("accept_data_loss") != "true" {
+		return invalid.because("recovery may lose acknowledged writes: say accept_data_loss=true if the shelf's majority is gone for good")
+	}
+	return s.change(x, atlas.Command{Recover: object.ShelfID(id)}, "recover", x.name(),
+		"shelf %s is being revived from its best survivor; nothing proves that the survivor had its last writes")
+}

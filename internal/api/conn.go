@@ -1,0 +1,158 @@
+package api
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+// conn is a client's connection, as fasthttp sees it.
+//
+// Most connections are idle, and an idle one in fasthttp keeps two buffers, a
+// request and the deepest stack that it ever needed. So after Limits.Doze of
+// silence, conn tells fasthttp that the client has gone, and waits for the next
+// byte in a fresh goroutine whose stack stays at the minimum. One goroutine at a
+// time owns a conn; others only use state and close the socket.
+type conn struct {
+	net.Conn // the socket, or TLS over it
+	socket   socket
+	state    atomic.Int32
+	// known is set once a valid token has been seen.
+	known bool
+	// dozing is set when the end of input that fasthttp saw was only silence.
+	dozing bool
+	place  place
+}
+
+// The states of a conn. Only a waiting one may be closed without cutting off a
+// request, and whoever changes it from waiting decides which happens.
+const (
+	waiting int32 = iota
+	serving
+	condemned
+)
+
+// socket can wait for input without a buffer, beneath TLS.
+type socket struct {
+	net.Conn
+	first [1]byte
+	held  bool
+}
+
+func (s *socket) await() error {
+	n, err := s.Conn.Read(s.first[:])
+	s.held = n == 1
+	return err
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	if s.held && len(p) > 0 {
+		p[0], s.held = s.first[0], false
+		return 1, nil
+	}
+	return s.Conn.Read(p)
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if err != nil && n == 0 && c.state.Load() != serving {
+		c.dozing = errors.Is(err, os.ErrDeadlineExceeded)
+		return 0, io.EOF
+	}
+	if !c.state.CompareAndSwap(waiting, serving) && c.state.Load() == condemned {
+		return 0, io.EOF
+	}
+	// A request that stops short must not look like one that has ended.
+	if err == io.EOF && n == 0 {
+		err = io.ErrUnexpectedEOF
+	}
+	return n, err
+}
+
+// Close leaves it to attend, which knows whether the connection is only dozing.
+func (c *conn) Close() error { return nil }
+
+func trackState(c net.Conn, state fasthttp.ConnState) {
+	switch state {
+	case fasthttp.StateIdle:
+		c.(*conn).state.CompareAndSwap(serving, waiting)
+	case fasthttp.StateActive:
+		c.(*conn).state.CompareAndSwap(waiting, serving)
+	}
+}
+
+func (s *Server) accept(raw net.Conn) {
+	c := &conn{socket: socket{Conn: raw}}
+	c.Conn = &c.socket
+	if !s.conns.admit(c) {
+		_ = raw.Close()
+		return
+	}
+	go func() {
+		if s.handshake(c) != nil {
+			s.conns.close(c)
+			return
+		}
+		s.attend(c)
+	}()
+}
+
+func (s *Server) handshake(c *conn) error {
+	if s.config.TLS == nil {
+		return nil
+	}
+	secure := tls.Server(&c.socket, s.config.TLS)
+	c.Conn = secure
+	_ = secure.SetDeadline(time.Now().Add(s.config.Limits.Read))
+	return secure.Handshake()
+}
+
+// attend serves requests until the connection ends or falls silent.
+func (s *Server) attend(c *conn) {
+	c.dozing = false
+	_ = s.http.ServeConn(c)
+	if c.dozing {
+		go s.doze(c)
+		return
+	}
+	if c.state.Load() == serving {
+		linger(c)
+	}
+	s.conns.close(c)
+}
+
+func (s *Server) doze(c *conn) {
+	patience := s.config.Limits.Read
+	if c.known {
+		patience = s.config.Limits.Idle
+		s.conns.move(c, asleep)
+	}
+	_ = c.SetReadDeadline(time.Now().Add(patience))
+	if c.socket.await() != nil {
+		s.conns.close(c)
+		return
+	}
+	if c.known {
+		s.conns.move(c, awake)
+	}
+	s.attend(c)
+}
+
+// linger lets a client that is still sending see its answer: closing a socket
+// with unread input resets the connection, and may destroy what was written.
+func linger(c *conn) {
+	const patience, most = 500 * time.Millisecond, 64 << 20
+	_ = c.SetDeadline(time.Now().Add(patience))
+	for _, layer := range []net.Conn{c.Conn, c.socket.Conn} {
+		if half, ok := layer.(interface{ CloseWrite() error }); ok {
+			_ = half.CloseWrite()
+		}
+	}
+	_, _ = io.CopyN(io.Discard, c.socket.Conn, most)
+}

@@ -1,0 +1,201 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/url"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/valyala/fasthttp"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+)
+
+const (
+	defaultTimeout = 10 * time.Second
+	maxTimeout     = time.Minute
+	// smallBody is the size up to which bodies are outside Limits.BodyBytes, so
+	// that uploads cannot crowd out ordinary operations.
+	smallBody = 8 << 10
+)
+
+// exchange is one request and its answer. Exchanges are pooled with their scratch
+// space, so nothing that outlives the request may point into one.
+type exchange struct {
+	*fasthttp.RequestCtx
+	param   []byte // what stands for the variable part of the route, still escaped
+	token   *atlas.Token
+	timeout time.Duration
+	id      object.OpID
+	// reserved is this request's share of Limits.BodyBytes.
+	reserved int64
+
+	scratch *scratch
+}
+
+type scratch struct {
+	in      [smallBody]byte
+	out     [1024]byte
+	source  bytes.Buffer
+	decoder jsontext.Decoder
+}
+
+var exchanges = sync.Pool{New: func() any { return &exchange{scratch: new(scratch)} }}
+
+func (s *Server) release(x *exchange) {
+	if x.reserved > 0 {
+		s.bodies.Release(x.reserved)
+		x.decode(nil) // lets go of the large body
+	}
+	*x = exchange{scratch: x.scratch}
+	exchanges.Put(x)
+}
+
+// name is the variable part of the path, which is never cleaned: "a//b" and ".."
+// are keys like any other.
+func (x *exchange) name() string {
+	name, err := url.PathUnescape(string(x.param))
+	if err != nil {
+		return string(x.param) // nothing has a name with % in it
+	}
+	return name
+}
+
+// key is the key in the path. Clients that cannot help cleaning paths leave it
+// out there and send ?key=.
+func (x *exchange) key() (object.Key, *problem) {
+	name := x.name()
+	if name == "" {
+		name = x.query("key")
+	}
+	key, err := object.ParseKey(name)
+	if err != nil {
+		return "", invalid.because("%v", err)
+	}
+	return key, x.mayTouch(key)
+}
+
+func (x *exchange) query(name string) string { return string(x.QueryArgs().Peek(name)) }
+
+func (x *exchange) header(name string) []byte { return x.Request.Header.Peek(name) }
+
+func (x *exchange) parseTimeout() *problem {
+	x.timeout = defaultTimeout
+	if text := x.header("Fletch-Timeout"); len(text) > 0 {
+		timeout, err := time.ParseDuration(string(text))
+		if err != nil || timeout <= 0 {
+			return invalid.because("Fletch-Timeout is a duration like 2s or 500ms, not %q", text)
+		}
+		x.timeout = min(timeout, maxTimeout)
+	}
+	return nil
+}
+
+// identify finds or makes up the operation ID, and tells it in the answer.
+func (s *Server) identify(x *exchange) *problem {
+	text := x.header("Idempotency-Key")
+	if len(text) == 0 {
+		x.id = s.clock.newID()
+		x.Response.Header.Set("Idempotency-Key", x.id.String())
+		return nil
+	}
+	id, err := object.ParseOpID(strings.Trim(string(text), `"`))
+	if err != nil {
+		return invalid.because("Idempotency-Key: %v", err)
+	}
+	x.id = id
+	x.Response.Header.SetBytesV("Idempotency-Key", text)
+	return nil
+}
+
+// body reads the whole body, which is valid until the end of the request.
+func (s *Server) body(x *exchange, limit int) ([]byte, *problem) {
+	length, stream := x.Request.Header.ContentLength(), x.RequestBodyStream()
+	switch {
+	case length > limit:
+		return nil, tooLarge.because("this request's body has at most %d bytes, not %d", limit, length)
+	case stream == nil:
+		return nil, nil
+	case length < 0:
+		return s.chunkedBody(x, stream, limit)
+	}
+	body := x.scratch.in[:min(length, smallBody)]
+	if length > smallBody {
+		if p := s.reserve(x, length); p != nil {
+			return nil, p
+		}
+		body = make([]byte, length)
+	}
+	_, err := io.ReadFull(stream, body)
+	return body, unread(err)
+}
+
+// chunkedBody reserves room for a body of unknown length as it grows.
+func (s *Server) chunkedBody(x *exchange, stream io.Reader, limit int) ([]byte, *problem) {
+	body := x.scratch.in[:0]
+	for {
+		n, err := stream.Read(body[len(body):cap(body)])
+		body = body[:len(body)+n]
+		switch {
+		case len(body) > limit:
+			return nil, tooLarge.because("this request's body has at most %d bytes", limit)
+		case err == io.EOF:
+			return body, nil
+		case err != nil:
+			return nil, unread(err)
+		case len(body) == cap(body):
+			size := min(2*len(body), limit+1)
+			if p := s.reserve(x, size-int(x.reserved)); p != nil {
+				return nil, p
+			}
+			body = append(make([]byte, 0, size), body...)
+		}
+	}
+}
+
+func (s *Server) reserve(x *exchange, size int) *problem {
+	if !s.bodies.TryAcquire(int64(size)) {
+		return overloaded.because("too many large requests are under way")
+	}
+	x.reserved += int64(size)
+	return nil
+}
+
+// unread explains why a request could not be read. It never quotes the error,
+// which may quote the request.
+func unread(err error) *problem {
+	_, largeHeader := errors.AsType[*fasthttp.ErrSmallBuffer](err)
+	switch {
+	case err == nil:
+		return nil
+	case largeHeader:
+		return tooLarge.because("a request's line and headers have at most 4096 bytes")
+	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, fasthttp.ErrTimeout):
+		return tooSlow.because("the request did not arrive in time")
+	default:
+		return invalid.because("this is not a whole, well-formed HTTP/1.1 request")
+	}
+}
+
+// answer sends JSON that was built by hand.
+func (x *exchange) answer(body []byte) {
+	x.SetContentType("application/json")
+	x.SetBody(append(body, '\n'))
+}
+
+// answerWith encodes a value, by reflection, which is too slow for hot paths.
+func (x *exchange) answerWith(value any) *problem {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return broken.because("encoding the answer: %v", err)
+	}
+	x.answer(body)
+	return nil
+}
