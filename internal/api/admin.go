@@ -7,14 +7,12 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/procedure"
 	"github.com/halden-market/fletch/internal/proxy"
 )
 
-// maxSource bounds a module, which every proxy keeps in its atlas.
-const maxSource = 256 << 10
-
-// isModuleName also accepts the name of every function that can be called.
-func isModuleName(s string) bool {
+// isName checks the name of a module or a token.
+func isName(s string) bool {
 	for _, c := range []byte(s) {
 		if (c < 'a' || c > 'z') && (c < 'A' || c > 'Z') && (c < '0' || c > '9') && c != '_' && c != '-' {
 			return false
@@ -52,15 +50,17 @@ func (s *Server) change(x *exchange, c atlas.Command, verb, subject, detail stri
 
 func (s *Server) deploy(x *exchange) *problem {
 	name := x.name()
-	if !isModuleName(name) {
+	if !isName(name) {
 		return invalid.because("a module's name has up to 64 of A-Z a-z 0-9 _ -, unlike %.80q", name)
 	}
-	source, p := s.body(x, maxSource)
+	source, p := s.body(x, procedure.MaxSourceBytes)
 	if p != nil {
 		return p
 	}
 	module := &atlas.Module{Name: name, Source: string(source)}
-	//COMPILE
+	if _, err := procedure.Compile(name, module.Source); err != nil {
+		return invalid.because("%v", err)
+	}
 	verdict, p := s.command(x, atlas.Command{Deploy: module}, "deploy", name)
 	if p != nil {
 		return p

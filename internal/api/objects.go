@@ -115,7 +115,7 @@ func (x *exchange) mayRun(op *object.Operation) *problem {
 
 func (s *Server) call(x *exchange) *problem {
 	module, function, _ := strings.Cut(x.name(), ".")
-	if !isModuleName(module) || !isModuleName(function) {
+	if !isName(module) || function == "" {
 		return noProcedure.because("a procedure is named like module.function, not %.80q", x.name())
 	}
 	body, p := s.body(x, maxValueBody)

@@ -1,0 +1,585 @@
+openapi: 3.0.3
+info:
+  title: Fletch
+  version: "1"
+  description: |
+    Every proxy serves this whole API, over HTTP/1.1. All operations on objects are strictly serializable.
+
+    An error is a problem document whose `outcome` says what happened:
+
+    - `rejected`: the operation ran and said no. That is final for its ID, and it had no effect.
+    - `refused`: this attempt had no effect and never will.
+    - `unknown`: it may have happened. After a 504 or a broken connection, send it again with the same ID.
+
+    Bodies are JSON in valid UTF-8, with no name twice in one object. Unknown fields are errors.
+    A token with prefixes may name only keys that start with one of them. The admin scope includes the others.
+security:
+  - token: []
+paths:
+  /v1/objects/{key}:
+    parameters:
+      - $ref: "#/components/parameters/Key"
+      - $ref: "#/components/parameters/KeyInQuery"
+      - $ref: "#/components/parameters/Timeout"
+      - $ref: "#/components/parameters/Timing"
+    get:
+      operationId: get
+      summary: Read an object without moving it (scope read)
+      responses:
+        "200":
+          description: The object.
+          headers:
+            ETag: {required: true, description: The version in quotes., schema: {type: string, pattern: '^"[0-9]+"$'}}
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [key, version, value]
+                properties:
+                  key: {$ref: "#/components/schemas/Key"}
+                  version: {$ref: "#/components/schemas/Version"}
+                  value: {$ref: "#/components/schemas/Value"}
+        "404": {$ref: "#/components/responses/Absent"}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unknown"}
+    put:
+      operationId: put
+      summary: Give a key a value (scope write)
+      parameters: &conditional
+        - $ref: "#/components/parameters/ID"
+        - {name: If-Match, in: header, description: 'One version, like "7", or * for any object that exists.', schema: {type: string}}
+        - {name: If-None-Match, in: header, description: Only if the key is absent., schema: {type: string, enum: ["*"]}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Value"}
+      responses: &written
+        "200":
+          description: Saved in two regions. The version is 0 after a deletion.
+          headers:
+            Idempotency-Key: {$ref: "#/components/headers/ID"}
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [key, version]
+                properties:
+                  key: {$ref: "#/components/schemas/Key"}
+                  version: {$ref: "#/components/schemas/Version"}
+        "410": {$ref: "#/components/responses/Unknown"}
+        "412": {$ref: "#/components/responses/Rejected"}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unknown"}
+    delete:
+      operationId: delete
+      summary: Make a key absent (scope write)
+      parameters: *conditional
+      responses: *written
+  /v1/txn:
+    post:
+      operationId: txn
+      summary: Read and write up to 16 keys atomically, on conditions
+      description: Takes the scope write to put or delete, and read to get or to set a condition on any other key.
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Timing"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                if: {$ref: "#/components/schemas/Versions"}
+                get: {$ref: "#/components/schemas/Keys"}
+                put: {type: object, additionalProperties: {$ref: "#/components/schemas/Value"}}
+                delete: {$ref: "#/components/schemas/Keys"}
+      responses:
+        "200":
+          description: What get saw before the writes, and every key's version after them.
+          headers:
+            Idempotency-Key: {$ref: "#/components/headers/ID"}
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [objects, versions]
+                properties:
+                  objects:
+                    type: object
+                    additionalProperties:
+                      type: object
+                      additionalProperties: false
+                      required: [version, value]
+                      properties:
+                        version: {$ref: "#/components/schemas/Version"}
+                        value: {nullable: true, description: Null for an absent key.}
+                  versions: {$ref: "#/components/schemas/Versions"}
+        "409": {$ref: "#/components/responses/Rejected"}
+        "410": {$ref: "#/components/responses/Unknown"}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unknown"}
+  /v1/call/{procedure}:
+    post:
+      operationId: call
+      summary: Run a procedure atomically on up to 16 objects (scope call)
+      description: The procedure gets its objects in the order write, then read. No key may be named twice.
+      parameters:
+        - {name: procedure, in: path, required: true, example: shop.hold, schema: {type: string}}
+        - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Timing"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                write: {$ref: "#/components/schemas/Keys"}
+                read: {$ref: "#/components/schemas/Keys"}
+                args: {nullable: true, description: Any JSON up to 256 KiB.}
+      responses:
+        "200":
+          description: The procedure's result, and every key's version afterwards.
+          headers:
+            Idempotency-Key: {$ref: "#/components/headers/ID"}
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [result, versions]
+                properties:
+                  result: {nullable: true}
+                  versions: {$ref: "#/components/schemas/Versions"}
+        "409": {$ref: "#/components/responses/Rejected"}
+        "410": {$ref: "#/components/responses/Unknown"}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+        5XX: {$ref: "#/components/responses/Unknown"}
+  /v1/objects:
+    get:
+      operationId: list
+      summary: List keys by prefix, in pages (scope read)
+      description: |
+        A listing is no snapshot. From its first page to the one whose `next` is empty, it has once, in ascending
+        order, every key that existed throughout, and no key that was absent throughout.
+      parameters:
+        - {name: prefix, in: query, allowEmptyValue: true, schema: {type: string}}
+        - {name: after, in: query, allowEmptyValue: true, description: The last page's next., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: A page, which may be short or empty even if more follow.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [keys, next]
+                properties:
+                  keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+                  next: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/where/{key}:
+    get:
+      operationId: where
+      summary: Follow the arrows to a key's holder (scope read)
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/KeyInQuery"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The path has this proxy first and the holder last. An absent name has a holder too.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [holder, region, moves, path, exists]
+                properties:
+                  holder: {type: string}
+                  region: {type: string}
+                  moves: {type: integer}
+                  path: {$ref: "#/components/schemas/Names"}
+                  exists: {type: boolean}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/status:
+    get:
+      operationId: status
+      summary: Describe the cluster (any scope)
+      responses:
+        "200":
+          description: The cluster as this proxy sees it.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Status"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/procedures/{module}:
+    put:
+      operationId: deploy
+      summary: Deploy a module of procedures (scope admin)
+      description: Calls that start after the answer run the new code or wait for it, on every proxy that was reachable.
+      parameters:
+        - {name: module, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+      requestBody:
+        required: true
+        content:
+          text/plain:
+            schema: {type: string, description: Starlark source of up to 256 KiB.}
+      responses:
+        "200":
+          description: The same source again keeps its version.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Module"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/proxies/{name}/leave:
+    post:
+      operationId: leave
+      summary: Ask a proxy to hand everything over and exit (scope admin)
+      parameters: &named
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses: &changed
+        "200":
+          description: The change has been agreed, and is carried out in the background.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [atlas_version, detail]
+                properties:
+                  atlas_version: {type: integer}
+                  detail: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/proxies/{name}/remove:
+    post:
+      operationId: remove
+      summary: Shut a dead proxy out for good (scope admin)
+      parameters: *named
+      responses: *changed
+  /v1/regions/{name}/drain:
+    post:
+      operationId: drain
+      summary: Ask every proxy of a region to leave (scope admin)
+      parameters: *named
+      responses: *changed
+  /v1/shelves/{id}/recover:
+    post:
+      operationId: recover
+      summary: Revive a shelf whose majority is gone for good, at the risk of losing writes (scope admin)
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer, minimum: 1}}
+        - {name: accept_data_loss, in: query, required: true, schema: {type: boolean, enum: [true]}}
+      responses: *changed
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: List the tokens (scope admin)
+      responses:
+        "200":
+          description: The tokens, without their secrets, which the cluster does not keep.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tokens]
+                properties:
+                  tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: createToken
+      summary: Make a token (scope admin)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name, scopes]
+              properties:
+                name: {$ref: "#/components/schemas/Name"}
+                scopes: {type: array, minItems: 1, items: {type: string, enum: [read, write, call, admin]}}
+                prefixes: {$ref: "#/components/schemas/Names"}
+                ttl: {type: string, example: 720h}
+      responses: &minted
+        "200":
+          description: The token with its secret, which is told only this once.
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Token"}, {required: [secret]}]
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens/{name}:
+    delete:
+      operationId: revokeToken
+      summary: Revoke a token on every proxy that is up (scope admin)
+      description: The last admin token that never expires cannot be revoked.
+      parameters: *named
+      responses: *changed
+  /v1/join-tokens:
+    post:
+      operationId: createJoinToken
+      summary: Make a token with which proxies can join (scope admin)
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                ttl: {type: string, default: 1h, description: At most 168h.}
+      responses: *minted
+  /healthz:
+    get:
+      operationId: healthz
+      summary: Whether the process answers
+      security: []
+      responses:
+        "200": {description: It does.}
+  /readyz:
+    get:
+      operationId: readyz
+      summary: Whether the proxy can take operations
+      security: []
+      responses:
+        "200": {description: It can.}
+        "503": {$ref: "#/components/responses/Later"}
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Prometheus metrics (any scope)
+      responses:
+        "200": {description: The metrics.}
+        default: {$ref: "#/components/responses/Problem"}
+  /debug/pprof/{profile}:
+    get:
+      operationId: profile
+      summary: A profile of the Go runtime (scope admin)
+      parameters:
+        - {name: profile, in: path, required: true, example: heap, schema: {type: string}}
+      responses:
+        "200": {description: The profile.}
+        "401": {$ref: "#/components/responses/Refused"}
+        "403": {$ref: "#/components/responses/Refused"}
+        default: {description: An error of pprof.}
+  /openapi.yaml:
+    get:
+      operationId: openapi
+      summary: This document
+      security: []
+      responses:
+        "200": {description: The document.}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    Key:
+      name: key
+      in: path
+      required: true
+      description: The key, as it is or percent-encoded. The path is never cleaned.
+      schema: {$ref: "#/components/schemas/Key"}
+    KeyInQuery:
+      name: key
+      in: query
+      description: The key, if the path has none. For clients that cannot send "." or ".." in a path.
+      schema: {$ref: "#/components/schemas/Key"}
+    ID:
+      name: Idempotency-Key
+      in: header
+      description: |
+        The operation ID, a UUIDv7; without one the proxy makes one up. The same request with the same ID, at any
+        proxy, gets the first outcome again. White space and the order of a body's fields do not make it another
+        request; the order of names inside a value does.
+      schema: {type: string}
+    Timeout:
+      name: Fletch-Timeout
+      in: header
+      description: The longest wait, up to 1m.
+      schema: {type: string, default: 10s}
+    Timing:
+      name: Fletch-Timing
+      in: header
+      description: Any value asks for a Server-Timing header, with travel, gather, commit, total and the holder.
+      schema: {type: string}
+  headers:
+    ID: {required: true, description: The operation ID., schema: {type: string}}
+  responses:
+    Problem:
+      description: An error.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Rejected:
+      description: The operation ran and said no.
+      content:
+        application/problem+json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Problem"}, {required: [id, versions], properties: {outcome: {enum: [rejected]}}}]
+    Absent:
+      description: The key is absent. This answer is a read like any other, and as exact.
+      content:
+        application/problem+json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Problem"}, {properties: {code: {enum: [absent]}, outcome: {enum: [refused]}}}]
+    Refused:
+      description: The request or its token is at fault (400, 401, 403, 404, 408, 413, 422).
+      content: &refusal
+        application/problem+json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Problem"}, {properties: {outcome: {enum: [refused]}}}]
+    Later:
+      description: Overloaded (429), or out of reach (503).
+      headers:
+        Retry-After: {required: true, schema: {type: integer}}
+      content: *refusal
+    Unknown:
+      description: It may have happened (504, 500), or the ID is too old to tell (410).
+      content:
+        application/problem+json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Problem"}, {properties: {outcome: {enum: [unknown]}}}]
+  schemas:
+    Key:
+      type: string
+      maxLength: 256
+      pattern: "^[A-Za-z0-9_.:/-]+(@[A-Za-z0-9_.:/-]+)?$"
+      description: An @region at the end says where the object is born.
+    Keys: {type: array, maxItems: 16, uniqueItems: true, items: {$ref: "#/components/schemas/Key"}}
+    Value: {description: "Any JSON but null, up to 256 KiB without its white space. Numbers are kept as written."}
+    Version: {type: integer, minimum: 0, description: 0 means absent. A key's version never repeats.}
+    Versions: {type: object, additionalProperties: {$ref: "#/components/schemas/Version"}}
+    Name: {type: string, pattern: "^[A-Za-z0-9_-]{1,64}$"}
+    Names: {type: array, items: {type: string}}
+    Rates: {type: object, additionalProperties: {type: number}}
+    Problem:
+      type: object
+      additionalProperties: false
+      required: [title, status, code, outcome, detail]
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        code:
+          type: string
+          enum: [rejected, condition_failed, invalid, unauthorized, forbidden, absent, no_procedure, not_found, wrong_method,
+                 too_slow, too_large, id_reused, overloaded, unavailable, too_old, internal, timed_out]
+        outcome: {type: string, enum: [rejected, refused, unknown]}
+        detail: {type: string, minLength: 1}
+        id: {type: string, description: The operation ID.}
+        versions: {$ref: "#/components/schemas/Versions"}
+    Module:
+      type: object
+      additionalProperties: false
+      required: [module, version]
+      properties:
+        module: {type: string}
+        version: {type: integer}
+    Token:
+      type: object
+      additionalProperties: false
+      required: [name, scopes]
+      properties:
+        name: {type: string}
+        scopes: {type: array, items: {type: string, enum: [read, write, call, admin, join]}}
+        prefixes: {$ref: "#/components/schemas/Names"}
+        expires: {type: string, format: date-time}
+        secret: {type: string}
+    Status:
+      type: object
+      additionalProperties: false
+      required: [proxy, atlas_version, placement, surveyed, settled, atlas_leader, proxies, regions, shelves, hot, moves, modules]
+      properties:
+        proxy: {type: string, description: The proxy that answered.}
+        atlas_version: {type: integer}
+        placement: {type: string, enum: [adaptive, pull]}
+        surveyed: {type: boolean, description: "False if the atlas's leader was out of reach: then holders, counts and demand are missing."}
+        settled: {type: boolean, description: Every proxy that is up leads its own shelf and every shelf has all its voters.}
+        atlas_leader: {type: string}
+        modules: {type: array, items: {$ref: "#/components/schemas/Module"}}
+        proxies:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, region, up, parent, objects, id, state, url, shelf]
+            properties:
+              name: {type: string}
+              region: {type: string}
+              up: {type: boolean}
+              parent: {type: string, description: Empty at the root and out of the tree.}
+              objects: {type: integer}
+              id: {type: integer}
+              state: {type: string, enum: [up, down, absent, leaving]}
+              url: {type: string}
+              shelf: {type: integer}
+        regions:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, parent, round_trips_ms]
+            properties:
+              name: {type: string}
+              parent: {type: string}
+              round_trips_ms: {$ref: "#/components/schemas/Rates"}
+        shelves:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, region, state, home, holder, term, voters, healthy, objects, short, stranded]
+            properties:
+              id: {type: integer}
+              region: {type: string}
+              state: {type: string, enum: [founding, open, retiring]}
+              home: {type: string}
+              holder: {type: string}
+              term: {type: integer}
+              voters: {$ref: "#/components/schemas/Names"}
+              healthy: {$ref: "#/components/schemas/Names"}
+              objects: {type: integer}
+              short: {type: boolean, description: It has fewer healthy voters than it should.}
+              stranded: {type: boolean, description: It has no holder and too few voters up to elect one.}
+        hot:
+          type: array
+          description: The busiest of the objects that the token may read.
+          items:
+            type: object
+            additionalProperties: false
+            required: [key, holder, rate, demand]
+            properties:
+              key: {$ref: "#/components/schemas/Key"}
+              holder: {type: string}
+              rate: {type: number}
+              demand: {$ref: "#/components/schemas/Rates"}
+        moves:
+          type: array
+          description: A sample of the last second.
+          items:
+            type: object
+            additionalProperties: false
+            required: [from, to, objects]
+            properties:
+              from: {type: string}
+              to: {type: string}
+              objects: {type: integer}

@@ -33,10 +33,7 @@ type Config struct {
 	Registry *prometheus.Registry
 	// Console serves /console/ and below, with that prefix, and without a token.
 	Console http.Handler
-	// JoinToken turns a secret with atlas.ScopeJoin into what a joining proxy is
-	// given. Without it, that is the secret itself.
-	JoinToken func(secret string) string
-	Log       *slog.Logger
+	Log     *slog.Logger
 }
 
 // Limits bound what clients can cost. A zero field means its default.

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"crypto/rand"
-	"crypto/sha256"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/trust"
 )
 
 // maxJoinTTL is short because whoever has a join token can become a proxy.
@@ -47,11 +47,8 @@ func (s *Server) createToken(x *exchange) *problem {
 	if p != nil {
 		return p
 	}
-	token, p := s.mint(x, atlas.Token{Name: spec.Name, Scopes: scopes, Prefixes: spec.Prefixes}, ttl)
-	if p != nil {
-		return p
-	}
-	return x.answerWith(token)
+	secret, token := trust.NewToken(spec.Name, scopes, spec.Prefixes, s.expiry(ttl))
+	return s.addToken(x, secret, token)
 }
 
 func checkSpec(spec client.TokenSpec) (atlas.Scopes, *problem) {
@@ -64,7 +61,7 @@ func checkSpec(spec client.TokenSpec) (atlas.Scopes, *problem) {
 		scopes |= 1 << bit
 	}
 	switch {
-	case !isModuleName(spec.Name):
+	case !isName(spec.Name):
 		return 0, invalid.because("a token's name has up to 64 of A-Z a-z 0-9 _ -")
 	case scopes == 0:
 		return 0, invalid.because("a token needs a scope: read, write, call or admin")
@@ -90,14 +87,11 @@ func (s *Server) createJoinToken(x *exchange) *problem {
 	if ttl > maxJoinTTL {
 		return invalid.because("a join token lasts at most %v", maxJoinTTL)
 	}
-	token, p := s.mint(x, atlas.Token{Name: "join-" + strings.ToLower(rand.Text()[:10]), Scopes: atlas.ScopeJoin}, ttl)
-	if p != nil {
-		return p
+	secret, token, err := trust.NewJoinToken("join-"+strings.ToLower(rand.Text()[:10]), s.backend.Atlas().Authority, s.expiry(ttl))
+	if err != nil {
+		return broken.because("%v", err)
 	}
-	if s.config.JoinToken != nil {
-		token.Secret = s.config.JoinToken(token.Secret)
-	}
-	return x.answerWith(token)
+	return s.addToken(x, secret, token)
 }
 
 func (s *Server) readSpec(x *exchange, spec any) *problem {
@@ -123,30 +117,34 @@ func parseTTL(text string) (time.Duration, *problem) {
 	return ttl, nil
 }
 
-// mint gives a token a secret of 128 random bits, and stores its hash.
-func (s *Server) mint(x *exchange, token atlas.Token, ttl time.Duration) (client.Token, *problem) {
-	secret := "fletch_" + rand.Text()
-	hash := sha256.Sum256([]byte(secret))
-	token.Hash = hash[:]
-	if ttl > 0 {
-		token.Expires = s.clock.now() + object.Millis(ttl.Milliseconds())
+// expiry is 0, for never, if ttl is.
+func (s *Server) expiry(ttl time.Duration) object.Millis {
+	if ttl == 0 {
+		return 0
 	}
+	return s.clock.now() + object.Millis(ttl.Milliseconds())
+}
+
+// addToken stores a token's hash, and tells its secret this once.
+func (s *Server) addToken(x *exchange, secret string, token atlas.Token) *problem {
 	if _, p := s.command(x, atlas.Command{AddToken: &token}, "create token", token.Name); p != nil {
-		return client.Token{}, p
+		return p
 	}
 	x.Response.Header.Set("Cache-Control", "no-store")
 	described := describeToken(token)
 	described.Secret = secret
-	return described, nil
+	return x.answerWith(described)
 }
 
 func (s *Server) revokeToken(x *exchange) *problem {
-	name, tokens := x.name(), s.backend.Atlas().Tokens
+	name := x.name()
 	if s.findToken([]byte(name)) != nil {
 		return invalid.because("that is a token's secret; give its name")
 	}
-	spare := func(t atlas.Token) bool { return t.Name != name && t.Scopes&atlas.ScopeAdmin != 0 && t.Expires == 0 }
-	if !slices.ContainsFunc(tokens, spare) && slices.ContainsFunc(tokens, func(t atlas.Token) bool { return t.Name == name && t.Scopes&atlas.ScopeAdmin != 0 }) {
+	lasting := slices.DeleteFunc(slices.Clone(s.backend.Atlas().Tokens), func(t atlas.Token) bool {
+		return t.Scopes&atlas.ScopeAdmin == 0 || t.Expires != 0
+	})
+	if len(lasting) == 1 && lasting[0].Name == name {
 		return invalid.because("that would leave no lasting admin token: create another first")
 	}
 	return s.change(x, atlas.Command{RevokeToken: name}, "revoke", name, "there is now no token named %s")

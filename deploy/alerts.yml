@@ -1,0 +1,98 @@
+# Prometheus alert rules for a Fletch cluster. They expect every proxy to be
+# scraped under job="fletch", with a token of any scope.
+groups:
+  - name: fletch
+    rules:
+      - alert: FletchShelfWithoutHolder
+        expr: sum(fletch_shelves) < min(fletch_planned_shelves)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A shelf has no holder, so its objects are refused.
+          action: >-
+            `fletch status` names stranded shelves and their voters. Bring those proxies back.
+            Use `fletch recover` only if a majority of them is gone for good.
+
+      - alert: FletchRequestsFailing
+        expr: >-
+          sum(rate(fletch_requests_total{kind!="other",code=~"5.."}[1m]))
+          / sum(rate(fletch_requests_total{kind!="other"}[1m])) > 0.01
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Over 1% of operations are unavailable or time out.
+          action: Look for proxies that are down and shelves in trouble with `fletch status`, then for a cut between regions.
+
+      - alert: FletchShelfShortOfReplicas
+        expr: fletch_short_shelves > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} leads a shelf whose lost replicas are not being rebuilt."
+          action: Check that the atlas has a leader and that enough regions have proxies up. Add proxies if not.
+
+      - alert: FletchProxyDown
+        expr: up{job="fletch"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          action: Its shelves have failed over. Restart it, or `fletch remove` it if it will never return.
+
+      - alert: FletchProxyNotReady
+        expr: fletch_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} runs but takes no operations."
+          action: Its /readyz says why.
+
+      - alert: FletchSlowWrites
+        expr: >-
+          histogram_quantile(0.99, sum by (instance, le) (rate(fletch_request_seconds_bucket{kind=~"call|txn|put|delete"}[5m]))) > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The slowest 1% of writes at {{ $labels.instance }} wait over half a second."
+          action: >-
+            See which phase of fletch_phase_seconds_bucket has grown. Commit is a slow disk or replica,
+            gather is contention for objects, and travel is the network or a busy proxy.
+
+      - alert: FletchOverloaded
+        expr: sum by (instance) (rate(fletch_requests_total{code="429"}[1m])) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is shedding load."
+          action: "`fletch status` shows the hottest objects. Split one that is too hot, or add proxies if the load is spread."
+
+      - alert: FletchElectionsRecur
+        expr: sum(increase(fletch_elections_total[10m])) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: Shelves keep losing their holders.
+          action: A healthy cluster has no elections. Look for a proxy that pauses, swaps or loses packets.
+
+      - alert: FletchParcelsStuck
+        expr: min_over_time(fletch_outbox_parcels[5m]) > 1000
+        labels: {severity: ticket}
+        annotations:
+          summary: "Parcels from {{ $labels.instance }} are not being taken."
+          action: The shelf that they are for is out of reach. `fletch status` shows shelves in trouble.
+
+      - alert: FletchConnectionsNearLimit
+        expr: fletch_client_connections / fletch_client_connections_limit > 0.9
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is about to close idle connections to make room."
+          action: Raise its limits on connections and open files, or add proxies to its region.
+
+      - alert: FletchClockAdrift
+        expr: abs(fletch_clock_offset_seconds) > 5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value }} s from the cluster's."
+          action: Answers stay right. Repair its time service before more clocks go astray.
