@@ -51,8 +51,10 @@ func (l *Links) redial(p *peer) {
 func (l *Links) stillDialing(p *peer) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	p.dialing = p.conn == nil && l.wants(p) && !p.cut
-	return p.dialing
+	if p.conn != nil || !l.wants(p) || p.cut {
+		p.dialing = 0
+	}
+	return p.dialing != 0
 }
 
 func (l *Links) dialLink(p *peer) error {
@@ -64,14 +66,15 @@ func (l *Links) dialLink(p *peer) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	p.greeting = false
+	p.greeting, p.sought = false, false
 	if err == nil {
 		l.install(s, p)
 	} else if !errors.Is(err, errCrossed) {
-		p.failed = l.now()
-		if l.regions[p.region].relay == p {
+		// A region that is all gone is searched at the pace of upkeep, not faster.
+		if l.regions[p.region].relay == p && !p.shunned(l.now()) {
 			l.wake()
 		}
+		p.failed = l.now()
 	}
 	return err
 }

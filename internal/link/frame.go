@@ -27,6 +27,7 @@ const (
 	framePing                          // the sender's clock
 	framePong                          // the body of a ping
 	frameInquiry                       // an atlas version: "send yours if it is newer"
+	frameNoWay                         // a proxy's ID: "I cannot reach it, so dial it yourself"
 )
 
 type frame struct {
@@ -48,7 +49,7 @@ func parseHeader(header []byte) (frame, int, error) {
 		to:   object.ProxyID(binary.BigEndian.Uint32(header[9:])),
 	}
 	size := binary.BigEndian.Uint32(header[1:])
-	if f.kind == frameMessages && size <= maxBody || f.kind > frameMessages && f.kind <= frameInquiry && size == 8 {
+	if f.kind == frameMessages && size <= maxBody || f.kind > frameMessages && f.kind <= frameNoWay && size == 8 {
 		return f, int(size), nil
 	}
 	return frame{}, 0, fmt.Errorf("malformed frame of kind %d and %d bytes", f.kind, size)

@@ -105,7 +105,7 @@ func (l *Links) install(s *session, p *peer) {
 	s.socket.unblock()
 	now := l.now()
 	c := &conn{peer: p, tls: s.Conn, socket: s.socket, incarnation: s.theirs.Incarnation, born: now, heard: now, rtt: assumedRTT}
-	p.conn, p.failed, l.lastLink = c, 0, now
+	p.conn, p.failed, p.sought, l.lastLink = c, 0, false, now
 	l.config.Log.Debug("link made", "peer", p.name)
 	l.spawn(func() { l.receive(c) })
 	if s.theirs.Atlas > l.atlas.Version {

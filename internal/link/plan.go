@@ -20,10 +20,11 @@ type peer struct {
 	removed bool
 	silent  bool // the atlas has it down or absent
 	fellow  bool // in this proxy's region or one of its Raft groups
+	sought  bool // a relay could not reach it, so it is worth one attempt to dial
 	cut     bool // by emulation
 
 	conn     *conn
-	dialing  bool
+	dialing  time.Duration // since when, or 0
 	greeting bool          // a hello is out on a connection that this proxy dialed
 	failed   time.Duration // when it last failed to connect or to answer
 	bulk     *bulkQueue
@@ -40,7 +41,7 @@ type region struct {
 func (p *peer) healthy(now time.Duration) bool { return p.conn != nil && !p.conn.overdue(now) }
 
 func (l *Links) wants(p *peer) bool {
-	return p.id != l.self && !p.removed && (p.fellow || l.regions[p.region].relay == p)
+	return p.id != l.self && !p.removed && (p.fellow || p.sought || l.regions[p.region].relay == p)
 }
 
 // plan works out from the atlas who the members and the fellows are.
@@ -93,8 +94,20 @@ func (l *Links) befriend(voters, former []object.ProxyID) {
 	}
 }
 
-// shunFor is how long a proxy that failed is passed over as a relay.
-const shunFor = 10 * time.Second
+const (
+	// shunFor is how long a proxy that failed is passed over as a relay.
+	shunFor = 10 * time.Second
+	// slowDial is more than connecting to a live proxy takes from anywhere.
+	slowDial = 2 * time.Second
+)
+
+func (p *peer) shunned(now time.Duration) bool { return p.failed != 0 && now-p.failed < shunFor }
+
+// promising reports whether a link to p is likely to come up soon.
+func (p *peer) promising(now time.Duration) bool {
+	stuck := p.dialing != 0 && now-p.dialing > slowDial
+	return p.conn == nil && !p.silent && !p.cut && !p.shunned(now) && !stuck
+}
 
 // chooseRelay prefers the member that has this proxy's rank. That spreads the
 // work evenly, and between regions of one size both ends choose the same link.
@@ -102,7 +115,7 @@ func (l *Links) chooseRelay(r *region, now time.Duration) *peer {
 	var fallback *peer
 	for i := range r.members {
 		p := r.members[(l.rank+i)%len(r.members)]
-		if p.healthy(now) || !p.silent && p.conn == nil && (p.failed == 0 || now-p.failed > shunFor) {
+		if p.healthy(now) || p.promising(now) {
 			return p
 		}
 		if fallback == nil || p.failed < fallback.failed {

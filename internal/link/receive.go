@@ -1,11 +1,13 @@
 package link
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
 )
 
 const (
@@ -65,7 +67,8 @@ func (r *reader) fill() (total int, err error) {
 }
 
 func (r *reader) handle() error {
-	rest, err := r.sort()
+	rest, sortErr := r.sort()
+	var err error
 	for i := 0; i < len(r.mine) && err == nil; i++ {
 		r.batch, err = r.mine[i].decode(r.batch)
 	}
@@ -80,7 +83,7 @@ func (r *reader) handle() error {
 	} else if len(rest) < len(r.buf) {
 		r.buf = r.buf[:copy(r.buf, rest)]
 	}
-	return err
+	return cmp.Or(err, sortErr)
 }
 
 // sort sets aside the whole frames that are for this proxy, deals with the
@@ -122,6 +125,11 @@ func (l *Links) dispatch(c *conn, f frame, now time.Duration) (mine bool) {
 	case frameInquiry:
 		if l.atlas.Version > atlas.Version(f.number()) && l.prepare(c, c.peer, now) {
 			c.out.message(l.self, c.peer.id, l.atlas)
+		}
+	case frameNoWay:
+		if p := l.peer(object.ProxyID(f.number())); p != nil && !p.sought && !p.silent && !p.shunned(now) {
+			p.sought = true
+			l.wake()
 		}
 	case frameMessages:
 		c.used = now

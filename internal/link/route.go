@@ -59,6 +59,10 @@ func (l *Links) forward(f frame, came *peer, now time.Duration) {
 	if !l.tryForward(f, came, now) {
 		f.body = slices.Clone(f.body)
 		l.hold(f, came, now)
+		if came.region != l.home {
+			// This relay answers pings, so nothing else would make the origin bypass it.
+			l.signal(came.conn, frameNoWay, uint64(f.to), now)
+		}
 	}
 }
 

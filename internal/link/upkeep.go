@@ -59,8 +59,8 @@ func (l *Links) upkeep() {
 		if p.conn != nil {
 			l.lastLink = now
 			l.tend(p.conn, now)
-		} else if l.wants(p) && !p.dialing && !p.cut {
-			p.dialing = true
+		} else if l.wants(p) && p.dialing == 0 && !p.cut {
+			p.dialing = now
 			l.spawn(func() { l.redial(p) })
 		}
 	}

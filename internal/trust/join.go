@@ -122,8 +122,6 @@ func ServeJoin(ctx context.Context, conn *tls.Conn, a *atlas.Atlas, now object.M
 		return errors.New("no petition could be read")
 	}
 	if err := p.check(a, now); err != nil {
-		// A token made a moment ago may not have reached this proxy yet, but a
-		// mistyped one is likelier, and its owner should hear at once.
 		return pronounce(conn, ruling{Error: err.Error(), Final: true})
 	}
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
