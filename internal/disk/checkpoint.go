@@ -10,6 +10,9 @@ import (
 	"github.com/halden-market/fletch/internal/replica"
 )
 
+// errClosing ends a checkpoint that nobody needs any more.
+var errClosing = errors.New("the store is closing")
+
 // chores is the work that waits for the checkpointer.
 type chores struct {
 	checkpoints []*checkpoint // at most one for each group
@@ -70,7 +73,9 @@ func (s *Store) saveAtlas() error {
 	if a == nil {
 		return nil
 	}
-	return s.db.Set(atlasKey, encode(nil, a), pebble.NoSync)
+	batch := s.db.NewBatch()
+	set(batch, atlasKey, encode(nil, a))
+	return commitBatch(batch, pebble.NoSync)
 }
 
 func (s *Store) deleteGarbage() error {

@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -77,7 +76,7 @@ func (s *Store) commit(c *commit, work *inbox) error {
 		s.shorten(c, finished)
 	}
 	if !c.batch.Empty() {
-		if err := c.batch.Commit(pebble.Sync); err != nil {
+		if err := commitBatch(c.batch, pebble.Sync); err != nil {
 			return err
 		}
 		c.batch.Reset()
@@ -177,6 +176,3 @@ func (c *commit) release(file fileID) {
 		c.garbage = append(c.garbage, file)
 	}
 }
-
-// errClosing ends a checkpoint that nobody needs any more.
-var errClosing = errors.New("the store is closing")

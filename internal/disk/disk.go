@@ -126,7 +126,7 @@ func (s *Store) SaveIdentity(identity []byte, a *atlas.Atlas) error {
 		if a != nil {
 			set(batch, atlasKey, encode(nil, a))
 		}
-		return errors.Join(batch.Commit(pebble.Sync), batch.Close())
+		return commitBatch(batch, pebble.Sync)
 	})
 }
 

@@ -62,3 +62,17 @@ func (l pebbleLogger) Fatalf(format string, args ...any) {
 	l.fail(err)
 	select {}
 }
+
+// commitBatch commits a batch. Pebble panics with the error if a write to its
+// log fails at the wrong moment, and that is a failed disk like any other.
+func commitBatch(batch *pebble.Batch, options *pebble.WriteOptions) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			var isError bool
+			if err, isError = cause.(error); !isError {
+				panic(cause)
+			}
+		}
+	}()
+	return batch.Commit(options)
+}
