@@ -56,7 +56,7 @@ func (s *Store) discard(files []fileID) {
 
 func (s *Store) runCheckpointer() {
 	for s.sleep(s.newChore) {
-		err := errors.Join(s.saveAtlas(), s.deleteGarbage(), s.saveCheckpoint())
+		err := errors.Join(s.writeCachedAtlas(), s.deleteGarbage(), s.saveCheckpoint())
 		if err != nil {
 			s.fail(err)
 			return
@@ -64,8 +64,8 @@ func (s *Store) runCheckpointer() {
 	}
 }
 
-// saveAtlas does not sync: an old atlas costs only time.
-func (s *Store) saveAtlas() error {
+// writeCachedAtlas does not sync: an old atlas costs only time.
+func (s *Store) writeCachedAtlas() error {
 	s.mu.Lock()
 	a := s.chores.atlas
 	s.chores.atlas = nil
@@ -73,9 +73,7 @@ func (s *Store) saveAtlas() error {
 	if a == nil {
 		return nil
 	}
-	batch := s.db.NewBatch()
-	set(batch, atlasKey, encode(nil, a))
-	return commitBatch(batch, pebble.NoSync)
+	return s.db.Set(atlasKey, encode(nil, a), pebble.NoSync)
 }
 
 func (s *Store) deleteGarbage() error {

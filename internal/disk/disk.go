@@ -1,5 +1,4 @@
-// Package disk keeps a proxy's Raft logs and snapshots, its identity, and its
-// copy of the atlas.
+// Package disk keeps a proxy's Raft logs and snapshots, and its copy of the atlas.
 //
 // It promises that writes take effect in order, each whole or not at all; that
 // one which has been reported synced survives a power cut; and that no caller of
@@ -41,9 +40,8 @@ type Config struct {
 
 // Contents is what a disk held when it was opened.
 type Contents struct {
-	Identity []byte       // nil on an empty disk
-	Atlas    *atlas.Atlas // nil until the proxy has been admitted
-	Saved    []replica.Saved
+	Atlas *atlas.Atlas // nil until the proxy has been admitted
+	Saved []replica.Saved
 }
 
 // Store is an open disk.
@@ -69,6 +67,7 @@ type Store struct {
 
 	workers sync.WaitGroup
 	closing chan struct{}
+	closed  chan struct{}
 	failure sync.Once
 	failed  chan struct{}
 	err     error // set before failed is closed
@@ -89,7 +88,7 @@ func Open(config Config) (*Store, *Contents, error) {
 		config:   config,
 		groups:   map[replica.GroupID]*group{},
 		newInbox: make(chan struct{}, 1), newChore: make(chan struct{}, 1),
-		closing: make(chan struct{}), failed: make(chan struct{}),
+		closing: make(chan struct{}), closed: make(chan struct{}), failed: make(chan struct{}),
 	}
 	var contents *Contents
 	if err := s.await(func() (err error) { contents, err = s.open(); return err }); err != nil {
@@ -117,17 +116,9 @@ func (s *Store) open() (*Contents, error) {
 	return contents, err
 }
 
-// SaveIdentity durably replaces the proxy's identity, and with it the atlas,
-// unless that is nil. It waits for the disk.
-func (s *Store) SaveIdentity(identity []byte, a *atlas.Atlas) error {
-	return s.await(func() error {
-		batch := s.db.NewBatch()
-		set(batch, identityKey, identity)
-		if a != nil {
-			set(batch, atlasKey, encode(nil, a))
-		}
-		return commitBatch(batch, pebble.Sync)
-	})
+// SaveAtlas durably replaces the atlas. It waits for the disk.
+func (s *Store) SaveAtlas(a *atlas.Atlas) error {
+	return s.await(func() error { return s.db.Set(atlasKey, encode(nil, a), pebble.Sync) })
 }
 
 // Start sets the store to work. It calls synced, on a goroutine of its own, with
@@ -135,7 +126,7 @@ func (s *Store) SaveIdentity(identity []byte, a *atlas.Atlas) error {
 func (s *Store) Start(synced func(serial uint64, took time.Duration)) {
 	s.workers.Go(func() { s.runCommitter(synced) })
 	s.workers.Go(s.runCheckpointer)
-	s.workers.Go(s.runWatchdog)
+	go s.runWatchdog()
 }
 
 // Append queues the output of one round, and returns at once. The slices may then
@@ -179,12 +170,13 @@ func (s *Store) Err() error {
 // that has failed is abandoned as it is, since touching it might hang.
 func (s *Store) Close() error {
 	close(s.closing)
+	defer close(s.closed)
 	return s.await(func() error {
 		s.workers.Wait()
 		if err := s.Err(); err != nil {
 			return err
 		}
-		return errors.Join(s.saveAtlas(), s.db.Close())
+		return errors.Join(s.writeCachedAtlas(), s.db.Close())
 	})
 }
 
@@ -224,11 +216,8 @@ func (s *Store) runWatchdog() {
 		case <-ticker.C:
 		case <-s.failed:
 			return
-		case <-s.closing:
-			if s.beat.Load()%2 == 0 {
-				return
-			}
-			<-ticker.C
+		case <-s.closed:
+			return
 		}
 		if beat := s.beat.Load(); beat%2 == 1 && beat == seen {
 			same++

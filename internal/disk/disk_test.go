@@ -88,11 +88,11 @@ func entry(index uint64, size int) replica.Write {
 	return replica.Write{Group: 1, Entries: []replica.Entry{{Index: index, Term: 1, Data: bytes.Repeat([]byte{'e'}, size)}}}
 }
 
-func TestIdentityAndAtlasSurvive(t *testing.T) {
+func TestTheAtlasSurvives(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	d := start(t, Config{FS: fs})
-	check(t, d.SaveIdentity([]byte("me"), &atlas.Atlas{Version: 3}))
-	if got := reopen(t, fs.CrashClone(vfs.CrashCloneCfg{})); string(got.Identity) != "me" || got.Atlas.Version != 3 {
+	check(t, d.SaveAtlas(&atlas.Atlas{Version: 3}))
+	if got := reopen(t, fs.CrashClone(vfs.CrashCloneCfg{})); got.Atlas.Version != 3 {
 		t.Errorf("after a power cut: %+v", got)
 	}
 	d.CacheAtlas(&atlas.Atlas{Version: 4})

@@ -16,9 +16,8 @@ const Format = "1"
 
 // The keys that belong to no group. They sort before all that do.
 var (
-	atlasKey    = []byte("atlas")
-	formatKey   = []byte("format")
-	identityKey = []byte("identity")
+	atlasKey  = []byte("atlas")
+	formatKey = []byte("format")
 )
 
 const groupPrefix = '~'

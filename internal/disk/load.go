@@ -61,9 +61,6 @@ func (s *Store) loadRecord(contents *Contents, name, value []byte) error {
 	switch {
 	case bytes.Equal(name, formatKey):
 		return nil
-	case bytes.Equal(name, identityKey):
-		contents.Identity = bytes.Clone(value)
-		return nil
 	case bytes.Equal(name, atlasKey):
 		contents.Atlas = new(atlas.Atlas)
 		_, err := contents.Atlas.UnmarshalMsg(value)

@@ -5,13 +5,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // pebbleOptions suit data that is read only at a start and is deleted within
 // minutes. journal/disk.md has the measurements.
 func (s *Store) pebbleOptions() *pebble.Options {
 	o := &pebble.Options{
-		FS:     s.config.FS,
+		FS:     guardedFS{s.config.FS, s},
 		Logger: pebbleLogger{s},
 		// The first format that can tell a damaged log from a torn end.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
@@ -51,28 +52,58 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 	l.config.Log.Error("pebble: " + fmt.Sprintf(format, args...))
 }
 
-// Fatalf must not return, or Pebble would go on as if the write had worked.
-func (l pebbleLogger) Fatalf(format string, args ...any) {
-	err := fmt.Errorf(format, args...)
-	for _, arg := range args {
-		if cause, ok := arg.(error); ok {
-			err = cause
-		}
+func (l pebbleLogger) Fatalf(format string, args ...any) { l.guard(fmt.Errorf(format, args...)) }
+
+// guard fails the store on an error, and then never returns. Pebble answers a
+// failed write by retrying for ever or by crashing the runtime, so it must not
+// hear of one.
+func (s *Store) guard(err error) {
+	if err != nil {
+		s.fail(err)
+		select {}
 	}
-	l.fail(err)
-	select {}
 }
 
-// commitBatch commits a batch. Pebble panics with the error if a write to its
-// log fails at the wrong moment, and that is a failed disk like any other.
-func commitBatch(batch *pebble.Batch, options *pebble.WriteOptions) (err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			var isError bool
-			if err, isError = cause.(error); !isError {
-				panic(cause)
-			}
-		}
-	}()
-	return batch.Commit(options)
+// guardedFS guards all that Pebble writes.
+type guardedFS struct {
+	vfs.FS
+	store *Store
 }
+
+func (fs guardedFS) guarded(file vfs.File, err error) (vfs.File, error) {
+	fs.store.guard(err)
+	return guardedFile{file, fs.store}, nil
+}
+
+func (fs guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.guarded(fs.FS.Create(name, category))
+}
+
+func (fs guardedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.guarded(fs.FS.ReuseForWrite(old, name, category))
+}
+
+func (fs guardedFS) OpenDir(name string) (vfs.File, error) { return fs.guarded(fs.FS.OpenDir(name)) }
+
+type guardedFile struct {
+	vfs.File
+	store *Store
+}
+
+func (f guardedFile) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	f.store.guard(err)
+	return n, nil
+}
+
+func (f guardedFile) SyncTo(length int64) (bool, error) {
+	full, err := f.File.SyncTo(length)
+	f.store.guard(err)
+	return full, nil
+}
+
+func (f guardedFile) Sync() error { f.store.guard(f.File.Sync()); return nil }
+
+func (f guardedFile) SyncData() error { f.store.guard(f.File.SyncData()); return nil }
+
+func (f guardedFile) Close() error { f.store.guard(f.File.Close()); return nil }
