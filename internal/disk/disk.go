@@ -107,7 +107,7 @@ func (s *Store) open() (*Contents, error) {
 	}
 	var err error
 	if s.db, err = pebble.Open(fs.PathJoin(dir, "log"), s.pebbleOptions()); err != nil {
-		return nil, err
+		return nil, whyNotOpen(err)
 	}
 	contents, err := s.load()
 	if err != nil {
@@ -196,7 +196,7 @@ func (s *Store) await(work func() error) error {
 
 func (s *Store) fail(err error) {
 	s.failure.Do(func() {
-		if pebble.IsCorruptionError(err) {
+		if pebble.IsCorruptionError(err) && !errors.Is(err, ErrCorrupt) {
 			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
 		s.err = fmt.Errorf("%s: %w", s.config.Dir, err)

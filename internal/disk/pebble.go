@@ -1,7 +1,10 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
+	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -40,6 +43,21 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	}
 	return o
+}
+
+// whyNotOpen names the cause. Pebble marks only some damage as such, but all that
+// is not the operating system's error is its complaint about what it found.
+func whyNotOpen(err error) error {
+	errno, system := errors.AsType[syscall.Errno](err)
+	switch {
+	case system && errno == syscall.EAGAIN:
+		return errors.New("another process is using it")
+	case system && errno != syscall.ENOENT:
+		return err
+	case strings.Contains(err.Error(), "format major version"):
+		return fmt.Errorf("%w: %w", ErrFormat, err)
+	}
+	return fmt.Errorf("%w: %w", ErrCorrupt, err)
 }
 
 type pebbleLogger struct{ *Store }

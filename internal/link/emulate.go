@@ -70,7 +70,7 @@ func (l *Links) applyCuts() {
 
 // distance is the emulated time from here to a region.
 func (l *Links) distance(region string) time.Duration {
-	if l.emulator == nil {
+	if l.emulator == nil || l.config.NoDelays {
 		return 0
 	}
 	return world.Between(l.atlas.Regions[l.home].Name, region) / 2

@@ -46,7 +46,9 @@ type Config struct {
 	Wall func() object.Millis
 	// Emulate adds the delays of package world, and allows Slow and Isolate.
 	Emulate bool
-	Log     *slog.Logger
+	// NoDelays leaves the delays to the network, even with Emulate.
+	NoDelays bool
+	Log      *slog.Logger
 }
 
 // Envelope is a message and the proxy that sent it.

@@ -70,8 +70,8 @@ func (s *Site) Process(spec Spec) (*Process, error) {
 	}
 	p.Argv = []string{
 		s.Binary, "serve", "--name", spec.Name, "--region", spec.Region, "--data", p.Data,
-		"--listen", net.JoinHostPort(bind, strconv.Itoa(spec.Port)), "--url", p.URL,
-		"--peer-listen", net.JoinHostPort(bind, strconv.Itoa(spec.PeerPort)), "--peer-addr", spec.PeerAddr(),
+		"--listen", net.JoinHostPort(bind, strconv.Itoa(spec.Port)), "--advertise-url", p.URL,
+		"--peer-listen", net.JoinHostPort(bind, strconv.Itoa(spec.PeerPort)), "--advertise-addr", spec.PeerAddr(),
 		"--join", s.seedsOf(spec), "--join-token-file", tokenFile, "--emulate",
 	}
 	if !s.TLS {

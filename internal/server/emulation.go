@@ -1,5 +1,15 @@
 package server
 
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+)
+
 // SwitchesPath is where a proxy that runs for emulation takes a PUT of Switches.
 const SwitchesPath = "/v1/emulation"
 
@@ -11,4 +21,23 @@ type Switches struct {
 	SlowMillis int64 `json:"slow_ms,omitempty"`
 	// SkewMillis is added to its wall clock.
 	SkewMillis int64 `json:"skew_ms,omitempty"`
+}
+
+func (s *server) serveSwitches(w http.ResponseWriter, r *http.Request) {
+	var switches Switches
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 1<<20)).Decode(&switches); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	var cut func(*atlas.Proxy) bool
+	if len(switches.Island) > 0 {
+		cut = func(p *atlas.Proxy) bool { return !slices.Contains(switches.Island, p.Name) }
+	}
+	s.loop.wall.skew.Store(switches.SkewMillis)
+	if err := errors.Join(s.links.Isolate(cut), s.links.Slow(time.Duration(switches.SlowMillis)*time.Millisecond)); err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	s.config.Log.Info("emulating", "island", switches.Island, "slow_ms", switches.SlowMillis, "skew_ms", switches.SkewMillis)
+	w.WriteHeader(http.StatusNoContent)
 }

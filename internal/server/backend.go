@@ -1,0 +1,105 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/proxy"
+)
+
+// unlimited is for the few calls that must get through an overload.
+const unlimited = math.MaxInt
+
+// backend is api.Backend: the core's methods, made to block.
+type backend struct {
+	core *proxy.Proxy
+	loop *loop
+}
+
+func unanswered(status object.Status) proxy.Answer {
+	detail := "this proxy is stopping"
+	if status == object.Overloaded {
+		detail = "this proxy has too many requests waiting"
+	}
+	return proxy.Answer{Outcome: object.Outcome{Status: status, Detail: detail}}
+}
+
+func (b backend) Submit(op *object.Operation, timeout time.Duration) proxy.Answer {
+	answer, status := ask(b.loop, maxRequests, func(done func(proxy.Answer)) { b.core.Submit(op, timeout, done) })
+	if status != object.Succeeded {
+		return unanswered(status)
+	}
+	return answer
+}
+
+func (b backend) Read(key object.Key, timeout time.Duration) proxy.Answer {
+	answer, status := ask(b.loop, maxRequests, func(done func(proxy.Answer)) { b.core.Read(key, timeout, done) })
+	if status != object.Succeeded {
+		return unanswered(min(status, object.Unavailable)) // a read has no effect to be unsure of
+	}
+	return answer
+}
+
+func (b backend) Where(key object.Key, timeout time.Duration) proxy.Location {
+	location, status := ask(b.loop, maxRequests, func(done func(proxy.Location)) { b.core.Where(key, timeout, done) })
+	if status != object.Succeeded {
+		location.Status = object.Unavailable
+	}
+	return location
+}
+
+func (b backend) List(prefix string, after object.Key, limit int, timeout time.Duration) proxy.Page {
+	page, status := ask(b.loop, maxRequests, func(done func(proxy.Page)) { b.core.List(prefix, after, limit, timeout, done) })
+	if status != object.Succeeded {
+		page.Status = object.Unavailable
+	}
+	return page
+}
+
+func (b backend) Command(c atlas.Command, timeout time.Duration) proxy.Verdict {
+	verdict, status := ask(b.loop, unlimited, func(done func(proxy.Verdict)) { b.core.Command(c, timeout, done) })
+	if status != object.Succeeded {
+		return proxy.Verdict{Status: object.TimedOut, Detail: "this proxy is stopping"}
+	}
+	if verdict.Atlas != nil {
+		b.loop.awaitAtlas(verdict.Atlas.Version)
+	}
+	return verdict
+}
+
+func (b backend) Survey(timeout time.Duration) *atlas.Survey {
+	survey, _ := ask(b.loop, unlimited, func(done func(*atlas.Survey)) { b.core.Survey(timeout, done) })
+	return survey
+}
+
+func (b backend) Parents() map[object.ProxyID]object.ProxyID {
+	parents, _ := ask(b.loop, unlimited, func(done func(map[object.ProxyID]object.ProxyID)) { done(b.core.Parents()) })
+	return parents
+}
+
+func (b backend) Stats() proxy.Stats {
+	stats, status := ask(b.loop, unlimited, func(done func(proxy.Stats)) { done(b.core.Stats()) })
+	if status != object.Succeeded {
+		return proxy.Stats{Reason: "this proxy is stopping", Wall: b.loop.wall.now()}
+	}
+	return stats
+}
+
+func (b backend) Atlas() *atlas.Atlas { return b.loop.atlas.Load() }
+
+// admit is trust.Admit.
+func (b backend) admit(ctx context.Context, who *atlas.Applicant) (*atlas.Atlas, error) {
+	timeout := 10 * time.Second
+	if deadline, set := ctx.Deadline(); set {
+		timeout = min(timeout, time.Until(deadline))
+	}
+	verdict := b.Command(atlas.Command{Join: who}, timeout)
+	if verdict.Status != object.Succeeded {
+		return nil, fmt.Errorf("the atlas did not take %s in: %s", who.Name, verdict.Detail)
+	}
+	return verdict.Atlas, nil
+}

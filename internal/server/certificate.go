@@ -1,0 +1,60 @@
+package server
+
+import (
+	"crypto/tls"
+	"errors"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/halden-market/fletch/internal/trust"
+)
+
+// clientTLS is how clients are served at an address; nil means plain HTTP.
+func (c *Config) clientTLS(identity *trust.Identity, address string) (*tls.Config, error) {
+	own := c.CertFile != "" || c.KeyFile != ""
+	switch {
+	case c.PlainHTTP && own:
+		return nil, errors.New("--plain-http and --tls-cert rule each other out")
+	case c.PlainHTTP:
+		return nil, nil
+	case own:
+		files := &certificateFiles{config: c}
+		_, err := files.current(nil)
+		return &tls.Config{GetCertificate: files.current, MinVersion: tls.VersionTLS12}, err
+	}
+	u, err := url.Parse(address)
+	if err != nil {
+		return nil, err
+	}
+	return identity.APIConfig(append([]string{u.Hostname(), "localhost", "127.0.0.1", "::1"}, c.TLSNames...)...), nil
+}
+
+// certificateFiles rereads an operator's certificate, so that it can be renewed
+// without a stop.
+type certificateFiles struct {
+	config *Config
+
+	mu   sync.Mutex
+	good *tls.Certificate
+	read time.Time
+}
+
+func (f *certificateFiles) current(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Since(f.read) < 10*time.Second {
+		return f.good, nil
+	}
+	f.read = time.Now()
+	certificate, err := tls.LoadX509KeyPair(f.config.CertFile, f.config.KeyFile)
+	switch {
+	case err == nil:
+		f.good = &certificate
+	case f.good == nil:
+		return nil, err
+	default:
+		f.config.Log.Warn("keeping the old certificate", "error", err)
+	}
+	return f.good, nil
+}

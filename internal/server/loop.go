@@ -1,0 +1,187 @@
+package server
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/link"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/proxy"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+// The bounds of the queue. Beyond them a peer is held back and a client refused.
+const (
+	maxMessages = 8192
+	maxRequests = 4096
+)
+
+// core is the part of proxy.Proxy that rounds are made of.
+type core interface {
+	Begin(proxy.Clock)
+	Receive(object.ProxyID, wire.Message)
+	Synced(serial uint64)
+	Finish() *proxy.Output
+}
+
+// inputs are what has arrived since the last round began.
+type inputs struct {
+	synced   uint64
+	messages []link.Envelope
+	calls    []func()
+}
+
+// loop works the core, which only its goroutine touches. All that arrives during
+// one round makes up the next, so batches grow with the load and nothing waits
+// for a timer.
+type loop struct {
+	core    core
+	deliver func(*proxy.Output)
+	wall    *wallClock
+
+	mu     sync.Mutex
+	room   sync.Cond // signalled when the queue has been taken
+	queue  inputs
+	closed bool
+
+	wake    chan struct{}
+	stopped chan struct{}
+	atlas   atomic.Pointer[atlas.Atlas]
+	heard   atomic.Bool // some proxy has spoken to this one
+
+	alarm *alarm
+	taken inputs
+	busy  busyMeter
+}
+
+func newLoop(c core, a *atlas.Atlas, wall *wallClock) (l *loop, err error) {
+	l = &loop{core: c, wall: wall, wake: make(chan struct{}, 1), stopped: make(chan struct{})}
+	l.room.L = &l.mu
+	l.atlas.Store(a)
+	l.alarm, err = newAlarm(l.nudge)
+	return l, err
+}
+
+func (l *loop) nudge() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// receive queues messages, waiting for room.
+func (l *loop) receive(messages []link.Envelope) {
+	l.mu.Lock()
+	for len(l.queue.messages) >= maxMessages && !l.closed {
+		l.room.Wait()
+	}
+	if !l.closed {
+		l.queue.messages = append(l.queue.messages, messages...)
+	}
+	l.mu.Unlock()
+	l.nudge()
+}
+
+func (l *loop) synced(serial uint64) {
+	l.mu.Lock()
+	l.queue.synced = serial
+	l.mu.Unlock()
+	l.nudge()
+}
+
+// enqueue has a function called in the next round, unless the loop has stopped
+// or limit calls are waiting already.
+func (l *loop) enqueue(call func(), limit int) object.Status {
+	l.mu.Lock()
+	defer l.nudge()
+	defer l.mu.Unlock()
+	switch {
+	case l.closed:
+		return object.Unavailable
+	case len(l.queue.calls) >= limit:
+		return object.Overloaded
+	}
+	l.queue.calls = append(l.queue.calls, call)
+	return object.Succeeded
+}
+
+// run makes rounds until stop, and hands their output to deliver.
+func (l *loop) run(deliver func(*proxy.Output)) {
+	defer close(l.stopped)
+	defer l.alarm.close()
+	l.deliver = deliver
+	for l.take() {
+		l.round()
+		<-l.wake
+	}
+}
+
+func (l *loop) take() bool {
+	clear(l.taken.messages)
+	clear(l.taken.calls)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.taken, l.queue = l.queue, inputs{messages: l.taken.messages[:0], calls: l.taken.calls[:0]}
+	l.room.Broadcast()
+	return !l.closed
+}
+
+func (l *loop) round() {
+	// Only now that the inputs are taken may the clock be read: see proxy.Clock.
+	now := mono()
+	l.core.Begin(proxy.Clock{Mono: now, Wall: l.wall.now(), Busy: l.busy.advance(now, 0)})
+	if l.taken.synced != 0 {
+		l.core.Synced(l.taken.synced)
+	}
+	for _, m := range l.taken.messages {
+		l.core.Receive(m.From, m.Message)
+	}
+	if len(l.taken.messages) > 0 && !l.heard.Load() {
+		l.heard.Store(true)
+	}
+	for _, call := range l.taken.calls {
+		call()
+	}
+	output := l.core.Finish()
+	if output.Atlas != nil {
+		l.atlas.Store(output.Atlas)
+	}
+	l.deliver(output)
+	l.alarm.ringBy(output.Wake, now)
+	l.busy.advance(mono(), 1)
+}
+
+// stop returns once the last round is over.
+func (l *loop) stop() {
+	l.mu.Lock()
+	l.closed = true
+	l.room.Broadcast()
+	l.mu.Unlock()
+	l.nudge()
+	<-l.stopped
+}
+
+// ask starts something in the next round and waits for its answer. Without one,
+// the status is a refusal only if the core never heard of the request.
+func ask[T any](l *loop, limit int, start func(done func(T))) (answer T, status object.Status) {
+	answers := make(chan T, 1)
+	if status := l.enqueue(func() { start(func(a T) { answers <- a }) }, limit); status != object.Succeeded {
+		return answer, status
+	}
+	select {
+	case answer = <-answers:
+		return answer, object.Succeeded
+	case <-l.stopped:
+		return answer, object.TimedOut
+	}
+}
+
+// awaitAtlas gives the round that produced a version time to publish it, because
+// a callback runs before its round ends.
+func (l *loop) awaitAtlas(version atlas.Version) {
+	for deadline := time.Now().Add(time.Second); l.atlas.Load().Version < version && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+}

@@ -1,0 +1,268 @@
+// Package server is the shell around a proxy's core: its clocks, its data folder,
+// its links, its API, and the one goroutine that works it in rounds.
+//
+// It promises that the core hears of a sync only after it happened, that the
+// clock of a round is read after its inputs arrived, that no round waits for the
+// disk or the network, and that a proxy whose disk has failed stops at once.
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/halden-market/fletch/internal/api"
+	"github.com/halden-market/fletch/internal/link"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/proxy"
+	"github.com/halden-market/fletch/internal/trust"
+)
+
+// ErrStepAside, as the cause that ends Run's context, makes the proxy hand over
+// its shelves and finish its clients' requests before it stops.
+var ErrStepAside = errors.New("asked to step aside")
+
+// errOutlived says that a disk belongs to a proxy that had been removed already.
+var errOutlived = errors.New("this disk's proxy has been removed from the cluster")
+
+const (
+	// stepAsideLimit outlasts a request with the default timeout.
+	stepAsideLimit = 15 * time.Second
+	// farewell is the time that clients get to hear that the core has stopped.
+	farewell = time.Second
+)
+
+// Run runs a proxy until its context ends, it has left its cluster, or it fails.
+func Run(ctx context.Context, config Config) error {
+	err := live(ctx, &config)
+	if errors.Is(err, errOutlived) {
+		if !config.canJoin() {
+			return fmt.Errorf("%w: give --join and --join-token to join again as a new one", err)
+		}
+		config.Log.Warn("joining again, empty", "reason", err, "old_store", formerFolder)
+		if err = setAside(config.Dir); err == nil {
+			err = live(ctx, &config)
+		}
+	}
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+// server is a running proxy.
+type server struct {
+	backend
+	config *Config
+	folder *folder
+	self   object.ProxyID
+
+	links   *link.Links
+	api     *api.Server
+	metrics *shellMetrics
+
+	serial   uint64        // the last one given to the disk
+	removed  chan struct{} // closed when a peer says so
+	apiError chan error
+}
+
+// live runs one life of the data folder.
+func live(ctx context.Context, config *Config) error {
+	f, err := openFolder(config.Dir, config.Log)
+	if err != nil {
+		return err
+	}
+	if f.atlas == nil {
+		err = join(ctx, config, f)
+	}
+	if err == nil {
+		s := &server{config: config, folder: f, removed: make(chan struct{}), apiError: make(chan error, 1)}
+		if err = s.start(); err == nil {
+			err = s.supervise(ctx)
+			s.stop()
+		}
+	}
+	if failure := f.store.Close(); failure != nil {
+		return explainDisk(config.Dir, failure)
+	}
+	return err
+}
+
+func (s *server) start() (err error) {
+	a := s.folder.atlas
+	identity, err := trust.NewIdentity(s.folder.key, a)
+	if err != nil {
+		return err
+	}
+	s.self = identity.ID()
+	self := a.Proxy(s.self)
+	s.config.Self.Name = cmp.Or(s.config.Self.Name, self.Name)
+	if err := errors.Join(s.config.agreesWith(a, self), s.folder.publishAuthority()); err != nil {
+		return err
+	}
+	tlsConfig, err := s.config.clientTLS(identity, cmp.Or(s.config.Self.URL, self.URL))
+	if err != nil {
+		return err
+	}
+	if err := s.startCore(); err != nil {
+		return err
+	}
+	clients, peers, err := listen(s.config.listenAddrs(self.Addr, self.URL))
+	if err != nil {
+		return err
+	}
+	if err := s.startLinks(identity, peers); err != nil {
+		return errors.Join(err, clients.Close())
+	}
+	s.metrics = newMetrics(s.links)
+	s.folder.store.Start(func(serial uint64, took time.Duration) {
+		s.loop.synced(serial)
+		s.metrics.syncs.Observe(took.Seconds())
+	})
+	go s.loop.run(s.deliver)
+	s.startAPI(tlsConfig, clients)
+	s.config.Log.Info("started", "name", self.Name, "id", s.self, "url", self.URL, "peer_addr", self.Addr, "atlas", a.Version)
+	return nil
+}
+
+func listen(clientAddr, peerAddr string) (clients, peers net.Listener, err error) {
+	if clients, err = net.Listen("tcp", clientAddr); err != nil {
+		return nil, nil, err
+	}
+	if peers, err = net.Listen("tcp", peerAddr); err != nil {
+		return nil, nil, errors.Join(err, clients.Close())
+	}
+	return clients, peers, nil
+}
+
+func (s *server) startCore() (err error) {
+	wall := new(wallClock)
+	config := proxy.Config{Self: s.self, Atlas: s.folder.atlas, Saved: s.folder.saved, Seed: rand.Uint64(), Log: s.config.Log}
+	s.folder.saved = nil // the core keeps what it needs of it
+	if s.core, err = proxy.New(config, proxy.Clock{Mono: mono(), Wall: wall.now()}); err != nil {
+		return err
+	}
+	s.loop, err = newLoop(s.core, s.folder.atlas, wall)
+	return err
+}
+
+func (s *server) startLinks(identity *trust.Identity, peers net.Listener) (err error) {
+	s.links, err = link.Start(link.Config{
+		Identity: identity, Atlas: s.folder.atlas, Listener: peers,
+		Deliver: s.loop.receive,
+		Removed: func() { close(s.removed) },
+		Admit:   s.admit,
+		Wall:    func() object.Millis { return s.Stats().Wall },
+		Emulate: s.config.Emulate, NoDelays: s.config.NoDelays,
+		Log: s.config.Log,
+	})
+	return err
+}
+
+func (s *server) startAPI(tlsConfig *tls.Config, clients net.Listener) {
+	config := api.Config{
+		Backend: s.backend, Self: s.self, TLS: tlsConfig, Limits: s.config.Limits,
+		Registry: s.metrics.registry, Log: s.config.Log,
+	}
+	if s.config.Emulate {
+		config.Emulation = http.HandlerFunc(s.serveSwitches)
+	}
+	s.api = api.New(config)
+	go func() {
+		if err := s.api.Serve(clients); err != nil {
+			s.apiError <- err
+		}
+	}()
+}
+
+// deliver carries out what a round asks for, without waiting for anything.
+func (s *server) deliver(output *proxy.Output) {
+	if output.Atlas != nil {
+		s.links.SetAtlas(output.Atlas)
+		s.folder.store.CacheAtlas(output.Atlas)
+	}
+	if len(output.Writes) > 0 || len(output.Checkpoints) > 0 || output.Serial > s.serial {
+		s.serial = max(s.serial, output.Serial)
+		s.folder.store.Append(s.serial, output.Writes, output.Checkpoints)
+	}
+	if len(output.Sends) > 0 {
+		for _, send := range output.Sends {
+			s.links.Send(send.To, send.Message)
+		}
+		s.links.Flush()
+	}
+}
+
+// supervise returns when the proxy should stop.
+func (s *server) supervise(ctx context.Context) error {
+	ticker := time.NewTicker(250 * time.Millisecond)
+	defer ticker.Stop()
+	for ready := false; ; {
+		select {
+		case <-ctx.Done():
+			if errors.Is(context.Cause(ctx), ErrStepAside) {
+				s.stepAside()
+			}
+			return nil
+		case <-s.folder.store.Failed():
+			return s.folder.store.Err()
+		case err := <-s.apiError:
+			return fmt.Errorf("serving clients: %w", err)
+		case <-s.removed:
+			return s.gone()
+		case <-ticker.C:
+		}
+		stats := s.Stats()
+		if stats.Gone {
+			return s.gone()
+		}
+		if stats.Ready != ready {
+			ready = stats.Ready
+			s.config.Log.Info("readiness changed", "ready", ready, "reason", stats.Reason)
+		}
+	}
+}
+
+// gone tells a removal that this run lived through, which is final, from one that
+// it found on starting: whoever starts a proxy wants it in the cluster.
+func (s *server) gone() error {
+	if !s.loop.heard.Load() {
+		return errOutlived
+	}
+	s.config.Log.Info("this proxy is no longer in the cluster")
+	return nil
+}
+
+// stepAside hands over the shelves while the clients' last requests finish.
+func (s *server) stepAside() {
+	s.config.Log.Info("stepping aside")
+	ctx, cancel := context.WithTimeout(context.Background(), stepAsideLimit)
+	defer cancel()
+	s.loop.enqueue(s.core.StepAside, unlimited)
+	_ = s.api.Shutdown(ctx)
+	for stats := s.Stats(); stats.Shelves > 0 || stats.Pending > 0; stats = s.Stats() {
+		if ctx.Err() != nil || s.folder.store.Err() != nil {
+			s.config.Log.Warn("stopping without a full handover", "shelves", stats.Shelves, "pending", stats.Pending)
+			return
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func (s *server) stop() {
+	s.loop.stop()
+	ctx, cancel := context.WithTimeout(context.Background(), farewell)
+	defer cancel()
+	var both sync.WaitGroup
+	both.Go(func() { _ = s.api.Shutdown(ctx) })
+	both.Go(func() { _ = s.links.Close() })
+	both.Wait()
+	s.config.Log.Info("stopped")
+}
