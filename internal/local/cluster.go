@@ -10,12 +10,13 @@ package local
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/halden-market/fletch/internal/atlas"
 )
@@ -106,20 +107,15 @@ func (c *Cluster) launch(options Options) (err error) {
 			return err
 		}
 	}
-	return each(c.processes, (*Process).Start)
+	for _, p := range c.processes {
+		if err := p.Start(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *Cluster) open(ctx context.Context, modules map[string]string) error {
-	// A proxy that left in an earlier run finds that out, and exits in good order.
-	err := each(c.Processes(), func(p *Process) error {
-		if err := p.WaitReady(ctx); err != nil && (p.Running() || p.Wait(ctx) != nil) {
-			return err
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
 	if err := c.WaitSettled(ctx); err != nil {
 		return err
 	}
@@ -163,11 +159,15 @@ func (c *Cluster) WaitSettled(ctx context.Context) error {
 	if len(awake) == 0 {
 		return errNobody
 	}
-	if err := awake[0].WaitSettled(ctx, len(awake)); err != nil {
+	if err := each(ctx, awake, (*Process).WaitReady); err != nil {
 		return err
 	}
-	return each(awake, func(p *Process) error { return p.WaitReady(ctx) })
+	return awake[0].WaitSettled(ctx, len(awake))
 }
+
+// WaitUp returns once the proxies that are awake have all joined and answer, which
+// is all that a cluster with too few regions can do.
+func (c *Cluster) WaitUp(ctx context.Context) error { return each(ctx, c.Awake(), (*Process).WaitUp) }
 
 // Deploy installs a module of procedures.
 func (c *Cluster) Deploy(ctx context.Context, module, source string) error {
@@ -204,17 +204,17 @@ func (c *Cluster) Isolate(ctx context.Context, group ...*Process) error {
 	for _, p := range group {
 		names = append(names, p.Name)
 	}
-	return each(group, func(p *Process) error { return p.Isolate(ctx, names) })
+	return together(group, func(p *Process) error { return p.Isolate(ctx, names) })
 }
 
 // Heal ends the isolation of a group.
 func (c *Cluster) Heal(ctx context.Context, group ...*Process) error {
-	return each(group, func(p *Process) error { return p.Heal(ctx) })
+	return together(group, func(p *Process) error { return p.Heal(ctx) })
 }
 
 // Stop ends every proxy and leaves the data, so that Start can resume it.
 func (c *Cluster) Stop() {
-	_ = each(c.Processes(), func(p *Process) error { p.Stop(); return nil })
+	_ = together(c.Processes(), func(p *Process) error { p.Stop(); return nil })
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.ports.Release()
@@ -248,27 +248,20 @@ func (c *Cluster) WriteManifest() error {
 	return writeJSON(c.ManifestPath(), manifest)
 }
 
-// each does something to all processes at once. Of several errors it reports the
-// first, preferring one from a process that has died, as the likely cause.
-func each(processes []*Process, do func(*Process) error) error {
-	errs := make([]error, len(processes))
-	var all sync.WaitGroup
-	for i, p := range processes {
-		all.Go(func() { errs[i] = do(p) })
+// together does something to all processes at once, and reports the first error.
+func together(processes []*Process, do func(*Process) error) error {
+	var all errgroup.Group
+	for _, p := range processes {
+		all.Go(func() error { return do(p) })
 	}
-	all.Wait()
-	var first error
-	failed := 0
-	for i, err := range errs {
-		if err == nil {
-			continue
-		}
-		if failed++; first == nil || !processes[i].Running() {
-			first = err
-		}
+	return all.Wait()
+}
+
+// each waits for something of all processes, and gives up at the first failure.
+func each(ctx context.Context, processes []*Process, wait func(*Process, context.Context) error) error {
+	all, ctx := errgroup.WithContext(ctx)
+	for _, p := range processes {
+		all.Go(func() error { return wait(p, ctx) })
 	}
-	if failed > 1 {
-		return fmt.Errorf("%d proxies failed, among them: %w", failed, first)
-	}
-	return first
+	return all.Wait()
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/server"
 )
 
@@ -63,6 +64,11 @@ func (p *Process) Deploy(ctx context.Context, module, source string) error {
 	})
 }
 
+// WaitUp returns once the proxy has joined and answers, or with an error if it dies.
+func (p *Process) WaitUp(ctx context.Context) error {
+	return p.retry(ctx, func() error { return p.site.request(ctx, http.MethodGet, p.URL+"/healthz", nil, nil) })
+}
+
 // WaitReady returns once the proxy takes operations, or with an error if it dies.
 func (p *Process) WaitReady(ctx context.Context) error {
 	return p.retry(ctx, func() error { return p.site.request(ctx, http.MethodGet, p.URL+"/readyz", nil, nil) })
@@ -76,23 +82,11 @@ func (p *Process) WaitSettled(ctx context.Context, up int) error {
 		if err != nil {
 			return err
 		}
-		return status.settledWith(up)
+		return settledWith(status, up)
 	})
 }
 
-// Status is the part of /v1/status that a cluster's keeper needs.
-type Status struct {
-	Settled bool `json:"settled"`
-	Proxies []struct {
-		Name    string `json:"name"`
-		Region  string `json:"region"`
-		Up      bool   `json:"up"`
-		Parent  string `json:"parent"`
-		Objects int    `json:"objects"`
-	} `json:"proxies"`
-}
-
-func (s *Status) settledWith(want int) error {
+func settledWith(s *client.Status, want int) error {
 	up := 0
 	for _, p := range s.Proxies {
 		if p.Up {
@@ -106,8 +100,8 @@ func (s *Status) settledWith(want int) error {
 }
 
 // Status asks the proxy how the cluster is.
-func (p *Process) Status(ctx context.Context) (*Status, error) {
-	status := new(Status)
+func (p *Process) Status(ctx context.Context) (*client.Status, error) {
+	status := new(client.Status)
 	return status, p.site.request(ctx, http.MethodGet, p.URL+"/v1/status", nil, status)
 }
 

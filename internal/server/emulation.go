@@ -3,7 +3,6 @@ package server
 import (
 	"encoding/json"
 	"errors"
-	"net/http"
 	"slices"
 	"time"
 
@@ -23,21 +22,16 @@ type Switches struct {
 	SkewMillis int64 `json:"skew_ms,omitempty"`
 }
 
-func (s *server) serveSwitches(w http.ResponseWriter, r *http.Request) {
+func (s *server) setSwitches(body []byte) error {
 	var switches Switches
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 1<<20)).Decode(&switches); err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
+	if err := json.Unmarshal(body, &switches); err != nil {
+		return err
 	}
 	var cut func(*atlas.Proxy) bool
 	if len(switches.Island) > 0 {
 		cut = func(p *atlas.Proxy) bool { return !slices.Contains(switches.Island, p.Name) }
 	}
-	s.loop.wall.skew.Store(switches.SkewMillis)
-	if err := errors.Join(s.links.Isolate(cut), s.links.Slow(time.Duration(switches.SlowMillis)*time.Millisecond)); err != nil {
-		http.Error(w, err.Error(), http.StatusInternalServerError)
-		return
-	}
 	s.config.Log.Info("emulating", "island", switches.Island, "slow_ms", switches.SlowMillis, "skew_ms", switches.SkewMillis)
-	w.WriteHeader(http.StatusNoContent)
+	s.loop.wall.skew.Store(switches.SkewMillis)
+	return errors.Join(s.links.Isolate(cut), s.links.Slow(time.Duration(switches.SlowMillis)*time.Millisecond))
 }

@@ -14,11 +14,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"sync"
 	"time"
 
 	"github.com/halden-market/fletch/internal/api"
+	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/link"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/proxy"
@@ -103,11 +103,12 @@ func (s *server) start() (err error) {
 	}
 	s.self = identity.ID()
 	self := a.Proxy(s.self)
-	s.config.Self.Name = cmp.Or(s.config.Self.Name, self.Name)
 	if err := errors.Join(s.config.agreesWith(a, self), s.folder.publishAuthority()); err != nil {
 		return err
 	}
-	tlsConfig, err := s.config.clientTLS(identity, cmp.Or(s.config.Self.URL, self.URL))
+	// Should this life turn out to be over, the next one has the same name and place.
+	s.config.Self = atlas.Applicant{Name: self.Name, Region: a.Regions[self.Region].Name, Addr: self.Addr, URL: cmp.Or(s.config.Self.URL, self.URL)}
+	tlsConfig, err := s.config.clientTLS(identity, s.config.Self.URL)
 	if err != nil {
 		return err
 	}
@@ -172,7 +173,7 @@ func (s *server) startAPI(tlsConfig *tls.Config, clients net.Listener) {
 		Registry: s.metrics.registry, Log: s.config.Log,
 	}
 	if s.config.Emulate {
-		config.Emulation = http.HandlerFunc(s.serveSwitches)
+		config.Emulate = s.setSwitches
 	}
 	s.api = api.New(config)
 	go func() {

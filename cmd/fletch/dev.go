@@ -1,0 +1,133 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/examples/shop"
+	"github.com/halden-market/fletch/examples/shop/demo"
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/local"
+)
+
+func init() { commands = append(commands, newDev) }
+
+func newDev() *cobra.Command {
+	options := local.Options{Settings: atlas.DefaultSettings()}
+	var traffic bool
+	cmd := &cobra.Command{
+		Use:     "dev",
+		GroupID: groupRun,
+		Short:   "Run a whole cluster on this machine",
+		Long: `Run a cluster of real proxies on this machine, with the world's delays between their
+regions and the example shop deployed. Ctrl-C stops it, and the same command resumes
+it with the same data. DIR/cluster.json has its token, its addresses, and the
+command that starts each proxy again.`,
+		Example: `  fletch dev
+  fletch dev --demo
+  fletch dev --regions 10 --proxies 4 --placement pull --dir /tmp/ten`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			err := runDev(cmd.Context(), cmd.OutOrStdout(), options, traffic)
+			if cmd.Context().Err() != nil {
+				return nil
+			}
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.IntVar(&options.Regions, "regions", 5, "how many of the world's regions to use")
+	flags.IntVar(&options.Proxies, "proxies", 3, "proxies in each region")
+	flags.StringVar(&options.Dir, "dir", ".fletch", "the `folder` for data, logs and cluster.json")
+	flags.IntVar(&options.FirstPort, "port", 7101, "where to start looking for free ports")
+	flags.BoolVar(&traffic, "demo", false, "put demo traffic on the cluster, to watch in the console")
+	addSettingsFlags(flags, &options.Settings)
+	return cmd
+}
+
+func runDev(ctx context.Context, out io.Writer, options local.Options, traffic bool) (err error) {
+	if options.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	_, _ = fmt.Fprintf(out, "Starting %d proxies in %d regions...\n", options.Regions*options.Proxies, options.Regions)
+	cluster, err := local.Launch(options)
+	if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	sale, err := openDev(ctx, cluster, options)
+	if err != nil {
+		return err
+	}
+	welcome(out, cluster, sale)
+	if traffic && sale != nil {
+		go sale.Play(ctx)
+	}
+	for _, p := range cluster.Awake() {
+		go reportExit(ctx, p)
+	}
+	<-ctx.Done()
+	return nil
+}
+
+// openDev waits for the cluster, and puts a sale on it unless it cannot take
+// writes. cluster.json comes last, because scripts take it to mean "ready".
+func openDev(ctx context.Context, cluster *local.Cluster, options local.Options) (*demo.Sale, error) {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Minute)
+	defer cancel()
+	if options.Regions < atlas.MinRegions {
+		if err := cluster.WaitUp(ctx); err != nil {
+			return nil, err
+		}
+		return nil, cluster.WriteManifest()
+	}
+	if err := cluster.WaitSettled(ctx); err != nil {
+		return nil, err
+	}
+	// A resumed cluster keeps the procedures that it has, which may be its user's.
+	if status, err := cluster.Awake()[0].Status(ctx); err != nil {
+		return nil, err
+	} else if !slices.ContainsFunc(status.Modules, func(m client.Module) bool { return m.Name == shop.Module }) {
+		if err := cluster.Deploy(ctx, shop.Module, shop.Source); err != nil {
+			return nil, err
+		}
+	}
+	var offices []demo.Office
+	for _, p := range cluster.Awake() {
+		offices = append(offices, demo.Office{Region: p.Region, URL: p.URL})
+	}
+	sale, err := demo.Open(ctx, cluster.Token, offices)
+	if err != nil {
+		return nil, err
+	}
+	return sale, cluster.WriteManifest()
+}
+
+func welcome(out io.Writer, cluster *local.Cluster, sale *demo.Sale) {
+	url := cluster.Awake()[0].URL
+	invitation := fmt.Sprintf("With fewer than %d regions it refuses writes, because none could survive the loss of a region.", atlas.MinRegions)
+	if sale != nil {
+		invitation = "Buy a ticket:\n  " + sale.Curl()
+	}
+	_, _ = fmt.Fprintf(out, `The cluster is up. %s describes it, and Ctrl-C stops it.
+
+Console:
+  %s/console/#token=%s
+
+%s
+`, cluster.ManifestPath(), url, cluster.Token, invitation)
+}
+
+func reportExit(ctx context.Context, p *local.Process) {
+	if _ = p.Wait(ctx); ctx.Err() == nil {
+		fmt.Fprintf(os.Stderr, "%s has stopped; see %s. Its argv in cluster.json starts it again.\n", p.Name, p.Log)
+	}
+}

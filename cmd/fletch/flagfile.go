@@ -1,0 +1,57 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/BurntSushi/toml"
+	"github.com/spf13/pflag"
+)
+
+const configFlag = "config"
+
+// fillFlags sets the flags that the command line left out, from the environment
+// and then from the config file. The file may also name any of the known flags,
+// so that one file serves both fletch init and fletch serve.
+func fillFlags(flags, known *pflag.FlagSet) (err error) {
+	flags.VisitAll(func(flag *pflag.Flag) {
+		variable := "FLETCH_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		if value := os.Getenv(variable); value != "" && !flag.Changed && err == nil {
+			if err = flags.Set(flag.Name, value); err != nil {
+				err = fmt.Errorf("%s: %w", variable, err)
+			}
+		}
+	})
+	path := flags.Lookup(configFlag).Value.String()
+	if err != nil || path == "" {
+		return err
+	}
+	var file map[string]any
+	if _, err := toml.DecodeFile(path, &file); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	for name, value := range file {
+		if known.Lookup(name) == nil {
+			return fmt.Errorf("%s: fletch serve has no flag %q", path, name)
+		}
+		if flag := flags.Lookup(name); flag != nil && !flag.Changed {
+			if err := flags.Set(name, flagText(value)); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+		}
+	}
+	return nil
+}
+
+func flagText(value any) string {
+	list, isList := value.([]any)
+	if !isList {
+		return fmt.Sprint(value)
+	}
+	var items []string
+	for _, item := range list {
+		items = append(items, fmt.Sprint(item))
+	}
+	return strings.Join(items, ",")
+}

@@ -1,0 +1,145 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/server"
+)
+
+func init() { commands = append(commands, newInit) }
+
+// founding is what fletch init tells, once.
+type founding struct {
+	Data       string `json:"data"`
+	URL        string `json:"url"`
+	PeerAddr   string `json:"peer_addr"`
+	Authority  string `json:"ca_file"`
+	AdminToken string `json:"admin_token"`
+	JoinToken  string `json:"join_token"`
+}
+
+func newInit() *cobra.Command {
+	var (
+		o        serveOptions
+		settings = atlas.DefaultSettings()
+		joinFor  time.Duration
+		asJSON   bool
+	)
+	cmd := &cobra.Command{
+		Use:     "init",
+		GroupID: groupRun,
+		Short:   "Found a cluster and its certificate authority",
+		Long: `Found a cluster: prepare its first proxy's data folder, and print the admin token and
+a join token. Run it once, on one machine. The cluster takes writes as soon as it
+has proxies in three regions.`,
+		Example: `  fletch init --name osaka-1 --region osaka --advertise-addr osaka-1.example.net:7200`,
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := fillFlags(cmd.Flags(), newServe().Flags()); err != nil {
+				return err
+			}
+			f, err := found(&o.Config, settings, joinFor)
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				return json.NewEncoder(cmd.OutOrStdout()).Encode(f)
+			}
+			return f.explain(cmd.OutOrStdout(), o.PlainHTTP)
+		},
+	}
+	o.addProxyFlags(cmd.Flags())
+	addSettingsFlags(cmd.Flags(), &settings)
+	cmd.Flags().DurationVar(&joinFor, "join-token-ttl", 24*time.Hour, "how long the join token lasts")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}
+
+func found(config *server.Config, settings atlas.Settings, joinFor time.Duration) (*founding, error) {
+	if joinFor <= 0 {
+		return nil, fmt.Errorf("--join-token-ttl must be positive, not %v", joinFor)
+	}
+	who, err := config.Applicant()
+	if err != nil {
+		return nil, err
+	}
+	charter, err := server.NewCharter(settings, joinFor)
+	if err != nil {
+		return nil, err
+	}
+	return &founding{
+		Data: config.Dir, URL: who.URL, PeerAddr: who.Addr, Authority: filepath.Join(config.Dir, server.AuthorityFile),
+		AdminToken: charter.AdminToken, JoinToken: charter.JoinToken,
+	}, server.Found(config.Dir, who, charter)
+}
+
+func (f *founding) explain(w io.Writer, plain bool) error {
+	more := ""
+	if plain {
+		more = " --plain-http"
+	}
+	_, err := fmt.Fprintf(w, `Founded a cluster in %[1]s. Its tokens are shown only now.
+
+Start this proxy:
+  fletch serve --data %[1]s%[7]s
+
+Join others to it, in at least three regions:
+  fletch serve --name NAME --region REGION%[7]s --join %[2]s \
+    --join-token %[3]s
+
+Use it:
+  export FLETCH_URL=%[4]s FLETCH_CA=%[5]s
+  export FLETCH_TOKEN=%[6]s
+  fletch status
+`, f.Data, f.PeerAddr, f.JoinToken, f.URL, f.Authority, f.AdminToken, more)
+	return err
+}
+
+// addSettingsFlags adds what is chosen once, when a cluster is founded.
+func addSettingsFlags(flags *pflag.FlagSet, s *atlas.Settings) {
+	flags.Var(choice[atlas.Placement]{&s.Placement, map[string]atlas.Placement{"adaptive": atlas.Adaptive, "pull": atlas.Pull}},
+		"placement", "whether operations visit busy objects, or always pull them")
+	flags.Var(choice[atlas.Routes]{&s.Routes, map[string]atlas.Routes{"shortcuts": atlas.Shortcuts, "tree": atlas.AlongTree}},
+		"routes", "how requests travel between regions")
+	flags.IntVar(&s.Replicas, "replicas", s.Replicas, "voters for each shelf: 3, 5 or 7")
+	flags.DurationVar(&s.Receipts, "receipts", s.Receipts, "how long a retry gets its first outcome again")
+	flags.DurationVar(&s.Patience, "patience", s.Patience, "how long a proxy may be silent before its replicas are rebuilt elsewhere")
+	flags.DurationVar(&s.Mourning, "mourning", s.Mourning, "how long before its own shelf is retired")
+}
+
+// choice is a flag with one of a few named values.
+type choice[T comparable] struct {
+	value *T
+	names map[string]T
+}
+
+func (c choice[T]) Type() string { return strings.Join(slices.Sorted(maps.Keys(c.names)), "|") }
+
+func (c choice[T]) Set(name string) error {
+	value, known := c.names[name]
+	if !known {
+		return fmt.Errorf("choose from %s", c.Type())
+	}
+	*c.value = value
+	return nil
+}
+
+func (c choice[T]) String() string {
+	for name, value := range c.names {
+		if value == *c.value {
+			return name
+		}
+	}
+	return ""
+}

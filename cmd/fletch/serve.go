@@ -1,0 +1,129 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/halden-market/fletch/internal/server"
+)
+
+func init() { commands = append(commands, newServe) }
+
+// serveOptions are the flags of fletch serve.
+type serveOptions struct {
+	server.Config
+	configFile, joinTokenFile string
+	logLevel, logFormat       string
+}
+
+func newServe() *cobra.Command {
+	var o serveOptions
+	cmd := &cobra.Command{
+		Use:     "serve",
+		GroupID: groupRun,
+		Short:   "Run one proxy",
+		Long: `Run one proxy. With an empty data folder it joins a cluster; after that the folder
+knows who it is.
+
+SIGTERM makes it hand over its shelves and finish its clients' requests first.
+Ctrl-C stops it at once, which is just as safe.
+
+Every flag can also come from the environment (--join-token is FLETCH_JOIN_TOKEN)
+or from a TOML file (join-token = "..."), in that order.`,
+		Example: `  fletch serve --data /var/lib/fletch
+  fletch serve --name tokyo-1 --region tokyo --join osaka-1.example.net:7200 --join-token-file token
+  fletch serve --config /etc/fletch/fletch.toml`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := o.complete(cmd.Flags()); err != nil {
+				return err
+			}
+			server.TuneRuntime()
+			return server.Run(untilSignal(), o.Config)
+		},
+	}
+	o.addFlags(cmd.Flags())
+	return cmd
+}
+
+// addProxyFlags adds those that fletch init has too.
+func (o *serveOptions) addProxyFlags(flags *pflag.FlagSet) {
+	flags.SortFlags = false
+	flags.StringVar(&o.configFile, configFlag, "", "a TOML `file` with more flags")
+	flags.StringVar(&o.Dir, "data", "/var/lib/fletch", "the data `folder`")
+	flags.StringVar(&o.Self.Name, "name", "", "the proxy's `name`, unique in its cluster")
+	flags.StringVar(&o.Self.Region, "region", "", "the `name` of its region: proxies that are close and may fail together")
+	flags.StringVar(&o.Listen, "listen", "", "the `address` for clients (default: the advertised port, or :"+server.DefaultPort+")")
+	flags.StringVar(&o.PeerListen, "peer-listen", "", "the `address` for proxies (default: the advertised port, or :"+server.DefaultPeerPort+")")
+	flags.StringVar(&o.Self.URL, "advertise-url", "", "the `URL` at which clients reach it (default: from the host name and --listen)")
+	flags.StringVar(&o.Self.Addr, "advertise-addr", "", "the `address` at which proxies reach it (default: from the host name and --peer-listen)")
+	flags.BoolVar(&o.PlainHTTP, "plain-http", false, "serve clients without TLS, so that their tokens travel in the clear")
+}
+
+func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
+	o.addProxyFlags(flags)
+	flags.StringSliceVar(&o.Seeds, "join", nil, "peer `addresses` of some members, for joining with an empty folder")
+	flags.StringVar(&o.JoinToken, "join-token", "", "the `token` that lets it join")
+	flags.StringVar(&o.joinTokenFile, "join-token-file", "", "a `file` with that token, which keeps it out of the process list")
+	flags.StringVar(&o.CertFile, "tls-cert", "", "a `file` with the certificate for clients (default: one from the cluster's authority)")
+	flags.StringVar(&o.KeyFile, "tls-key", "", "the `file` with that certificate's key")
+	flags.StringSliceVar(&o.TLSNames, "tls-name", nil, "more `hosts` for the certificate from the cluster's authority")
+	flags.IntVar(&o.Limits.Connections, "max-connections", 0, "the most client connections at once (default 100000)")
+	flags.StringVar(&o.logLevel, "log-level", "info", "debug, info, warn or error")
+	flags.StringVar(&o.logFormat, "log-format", "text", "text or json")
+	flags.BoolVar(&o.Emulate, "emulate", false, "for tests: add the world's delays, and let admins switch on faults")
+	flags.BoolVar(&o.NoDelays, "no-delays", false, "with --emulate, leave the delays to the network")
+}
+
+func (o *serveOptions) complete(flags *pflag.FlagSet) (err error) {
+	if err := fillFlags(flags, flags); err != nil {
+		return err
+	}
+	if o.joinTokenFile != "" && o.JoinToken == "" {
+		token, err := os.ReadFile(o.joinTokenFile)
+		if err != nil {
+			return err
+		}
+		o.JoinToken = strings.TrimSpace(string(token))
+	}
+	o.Log, err = newLogger(o.logLevel, o.logFormat)
+	return err
+}
+
+func newLogger(levelName, format string) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(levelName)); err != nil {
+		return nil, fmt.Errorf("--log-level is debug, info, warn or error, not %q", levelName)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case "text":
+		return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
+	}
+	return nil, fmt.Errorf("--log-format is text or json, not %q", format)
+}
+
+// untilSignal is like the root command's context, but tells SIGTERM from Ctrl-C.
+func untilSignal() context.Context {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	go func() {
+		defer signal.Stop(signals)
+		if <-signals == syscall.SIGTERM {
+			cancel(server.ErrStepAside)
+		}
+		cancel(nil)
+	}()
+	return ctx
+}
