@@ -1,0 +1,156 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/link"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/proxy"
+	"github.com/halden-market/fletch/internal/trust"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+// puppet is a core that does only what a test tells it in a call.
+type puppet struct {
+	now      proxy.Clock
+	received int
+	wake     time.Duration
+	woken    chan struct{}
+}
+
+func (p *puppet) Begin(now proxy.Clock) {
+	if p.now = now; now.Mono >= p.wake {
+		p.wake = math.MaxInt64
+		p.woken <- struct{}{}
+	}
+}
+func (p *puppet) Receive(object.ProxyID, wire.Message) { p.received++ }
+func (p *puppet) Synced(uint64)                        {}
+func (p *puppet) Finish() *proxy.Output                { return &proxy.Output{Wake: p.wake} }
+
+func startLoop(t *testing.T) (*loop, *puppet) {
+	p := &puppet{wake: math.MaxInt64, woken: make(chan struct{}, 1)}
+	l, err := newLoop(p, &atlas.Atlas{}, new(wallClock))
+	if err != nil {
+		t.Fatal(err)
+	}
+	go l.run(func(*proxy.Output) {})
+	t.Cleanup(l.stop)
+	return l, p
+}
+
+func TestARoundsClockIsReadAfterItsInputsArrived(t *testing.T) {
+	l, p := startLoop(t)
+	var callers sync.WaitGroup
+	for range 8 {
+		callers.Go(func() {
+			for range 5000 {
+				sent := mono()
+				if at, _ := ask(l, unlimited, func(done func(time.Duration)) { done(p.now.Mono) }); at < sent {
+					t.Errorf("a request of %v ran at %v", sent, at)
+					return
+				}
+			}
+		})
+	}
+	callers.Wait()
+}
+
+func TestTheCoreIsWokenWhetherItsTimeMovesUpOrBack(t *testing.T) {
+	l, p := startLoop(t)
+	for _, waits := range [][]time.Duration{{0}, {time.Hour, time.Millisecond}, {5 * time.Millisecond, 20 * time.Millisecond}, {-time.Hour}} {
+		for _, wait := range waits {
+			ask(l, unlimited, func(done func(bool)) { p.wake = p.now.Mono + wait; done(true) })
+		}
+		for pending := true; pending; {
+			select {
+			case <-p.woken:
+			case <-time.After(time.Minute):
+				t.Fatalf("never woken after %v", waits)
+			}
+			pending, _ = ask(l, unlimited, func(done func(bool)) { done(p.wake != math.MaxInt64 || len(p.woken) > 0) })
+		}
+	}
+}
+
+func TestAFullQueueRefusesClientsAndHoldsPeersBack(t *testing.T) {
+	l, p := startLoop(t)
+	inside, release := make(chan struct{}), make(chan struct{})
+	l.enqueue(func() { close(inside); <-release }, unlimited)
+	<-inside
+	for range maxRequests {
+		l.enqueue(func() {}, maxRequests)
+	}
+	if _, status := ask(l, maxRequests, func(func(bool)) { t.Error("a refused request ran") }); status != object.Overloaded {
+		t.Errorf("got status %d", status)
+	}
+	l.receive(make([]link.Envelope, maxMessages))
+	passed := make(chan struct{})
+	go func() { l.receive(make([]link.Envelope, 1)); close(passed) }()
+	select {
+	case <-passed:
+		t.Error("a peer was not held back")
+	case <-time.After(20 * time.Millisecond):
+	}
+	close(release)
+	<-passed
+	if got, _ := ask(l, unlimited, func(done func(int)) { done(p.received) }); got != maxMessages+1 {
+		t.Errorf("%d messages arrived", got)
+	}
+}
+
+func TestAStopNeverRefusesWhatTheCoreHasSeen(t *testing.T) {
+	l, _ := startLoop(t)
+	if _, status := ask(l, unlimited, func(func(bool)) { go l.stop() }); status != object.TimedOut {
+		t.Errorf("a request under way got status %d", status)
+	}
+	if _, status := ask(l, unlimited, func(func(bool)) {}); status != object.Unavailable {
+		t.Errorf("a later request got status %d", status)
+	}
+}
+
+func TestBusyFollowsTheShareOfTimeInRounds(t *testing.T) {
+	var m busyMeter
+	for now := time.Duration(0); now < time.Second; now += time.Millisecond {
+		m.advance(now, 0)
+		m.advance(now+300*time.Microsecond, 1)
+	}
+	if math.Abs(m.share-0.3) > 0.01 || m.advance(1500*time.Millisecond, 0) > 0.01 {
+		t.Errorf("the share is %v", m.share)
+	}
+}
+
+func TestJoiningGetsPastDeadAndSilentSeedsButNotARefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var asked atomic.Int32
+		ask := func(ctx context.Context, seed string) (*atlas.Atlas, error) {
+			switch {
+			case seed == "silent":
+				<-ctx.Done()
+			case seed == "strict":
+				return nil, trust.ErrRefused
+			case seed == "late" && asked.Add(1) > 3:
+				return &atlas.Atlas{}, nil
+			}
+			return nil, errors.New("no answer")
+		}
+		config := &Config{Seeds: []string{"dead", "silent", "late"}, Log: slog.New(slog.DiscardHandler)}
+		began := time.Now()
+		if a, err := askSeeds(t.Context(), config, ask); a == nil || time.Since(began) >= joinAttempt {
+			t.Errorf("got %v after %v of simulated time", err, time.Since(began))
+		}
+		config.Seeds = []string{"dead", "strict"}
+		if _, err := askSeeds(t.Context(), config, ask); !errors.Is(err, trust.ErrRefused) {
+			t.Errorf("got %v", err)
+		}
+	})
+}

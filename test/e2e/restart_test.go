@@ -1,0 +1,142 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/local"
+)
+
+// The founder is the hardest case: it must not found a second cluster.
+func TestAProxyReturnsWithItsOwnAnOldOrAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Regions: 3, Proxies: 2})
+	l, founder := c.load(), c.Process("osaka-1")
+	returns := func(sameID bool) {
+		t.Helper()
+		before := c.idOf(founder.Name)
+		check(t, founder.Start())
+		c.settle()
+		if after := c.idOf(founder.Name); (after == before) != sameID {
+			t.Fatalf("%s went as proxy %d and came back as %d", founder.Name, before, after)
+		}
+		l.progress()
+	}
+	check(t, founder.CopyData())
+
+	founder.Kill()
+	l.progress()
+	returns(true)
+
+	check(t, founder.RollBack())
+	returns(true)
+
+	check(t, founder.Wipe())
+	returns(false)
+
+	// The copy is now of a life that the cluster has ended.
+	check(t, founder.RollBack())
+	before := c.idOf(founder.Name)
+	check(t, founder.Start())
+	eventually(t, func() error { return c.hasNewID(founder.Name, before) })
+	c.settle()
+	l.finish()
+}
+
+func TestACorruptDiskTakesItsProxyOutAndSaysWhatToDo(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Regions: 3, Proxies: 2})
+	l, p := c.load(), c.Process("tokyo-1")
+	p.Kill()
+	manifests, _ := filepath.Glob(filepath.Join(p.Data, "store", "log", "MANIFEST-*"))
+	for _, path := range manifests {
+		check(t, os.WriteFile(path, []byte(strings.Repeat("rubbish", 100)), 0o600))
+	}
+	check(t, p.Start())
+	if err := p.Wait(within(t)); err == nil || !strings.Contains(err.Error(), "corrupt") || !strings.Contains(err.Error(), "--join") {
+		t.Fatalf("got %v", err)
+	}
+	l.progress()
+	check(t, p.Wipe())
+	check(t, p.Start())
+	c.settle()
+	l.finish()
+}
+
+func TestAClusterThatIsKilledWholeResumes(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Regions: 3, Proxies: 2})
+	l := c.load()
+	for _, p := range c.Processes() {
+		p.Pause() // so that all die at one instant, with nothing handed over
+	}
+	for _, p := range c.Processes() {
+		p.Kill()
+	}
+	c.Stop()
+	resumed := start(t, c.options)
+	if !resumed.Resumed || resumed.Token != c.Token {
+		t.Fatal("the same folder gave another cluster")
+	}
+	l.cluster = resumed
+	l.finish()
+}
+
+func TestARollingRestartFailsNoOperation(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Regions: 3, Proxies: 2})
+	l := c.load()
+	for _, p := range c.Processes() {
+		check(t, p.Terminate(within(t)))
+		if log := p.LogTail(); strings.Contains(log, "without a full handover") {
+			t.Errorf("%s:\n%s", p.Name, log)
+		}
+		check(t, p.Start())
+		c.settle()
+	}
+	l.finish()
+}
+
+func TestAProxyThatWasPausedOrCutOffServesNothingStale(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Regions: 3, Proxies: 2, Settings: pulling()})
+	p, here, elsewhere := c.Process("osaka-2"), c.at("osaka-2"), c.at("seoul-1")
+	put := func(by *client.Client, value int) {
+		t.Helper()
+		_, err := by.Put(within(t), "k", value)
+		check(t, err)
+	}
+
+	put(here, 1)
+	p.Pause()
+	put(elsewhere, 2)
+	p.Resume()
+	expect(t, here, "k", "2")
+	c.settle()
+
+	put(here, 3)
+	check(t, c.Isolate(within(t), p))
+	put(elsewhere, 4)
+	if got := send(t, c.Token, "GET", p.URL+"/v1/objects/k", "", "Fletch-Timeout", "300ms"); got.status < 500 {
+		t.Errorf("a proxy that was cut off answered %+v", got)
+	}
+	check(t, c.Heal(within(t), p))
+	expect(t, here, "k", "4")
+}
+
+func (c *cluster) hasNewID(name string, old uint32) error {
+	status, err := c.Process("seoul-1").Status(within(c.t))
+	if err != nil {
+		return err
+	}
+	for _, p := range status.Proxies {
+		if p.Name == name && p.ID > old {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s is still proxy %d", name, old)
+}
