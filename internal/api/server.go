@@ -33,6 +33,9 @@ type Config struct {
 	Registry *prometheus.Registry
 	// Console serves /console/ and below, with that prefix, and without a token.
 	Console http.Handler
+	// Emulate, if set, takes the body of an admin's PUT /v1/emulation. Only a proxy
+	// that was started for emulation has that route.
+	Emulate func(switches []byte) error
 	Log     *slog.Logger
 }
 
@@ -103,7 +106,7 @@ func New(config Config) *Server {
 	s.clock.backend = config.Backend
 	s.conns.limit = config.Limits.Connections
 	s.metrics = newMetrics(s)
-	s.routes = s.newRoutes()
+	s.routes = append(s.newRoutes(), s.emulationRoutes()...)
 	s.http = fasthttp.Server{
 		Handler:      s.handle,
 		ErrorHandler: s.handleMalformed,
