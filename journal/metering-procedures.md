@@ -11,7 +11,7 @@ a hook that adds to the same step count. A hook is an index (`$key[k]`) and not 
 allocation. In a profile of a checkout the hooks take 7%, the arithmetic inside them included. A test runs programs with
 and without the rewriting and compares the results.
 
-**What the attacks showed.** The 72 in `attack_test.go` all stop; the greediest had allocated 84 MiB. The first cost
+**What the attacks showed.** The 71 in `attack_test.go` all stop; the greediest had allocated 84 MiB. The first cost
 model took a probe along a hash chain to be cheap. Integers `i << 32` all have one hash, so that each probe compares big
 integers, and filling a dict with them ran for 2.8 s before the limit struck. Such keys now pay for their size at each
 probe: 0.17 s, still the slowest; the others take under 0.1 s. The price is that every lookup costs more once a call has
