@@ -22,6 +22,10 @@ lint: bin/golangci-lint
 bin/golangci-lint: tools/go.mod
 	go build -C tools -o ../bin/ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
 
+# The peer that `fletch-lab compare` and its tests run. It too has its own module.
+bin/etcd: tools/etcd/go.mod
+	go build -C tools/etcd -o ../../bin/etcd go.etcd.io/etcd/server/v3
+
 generate:
 	go generate ./...
 

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/halden-market/fletch/internal/lab/books"
 	"github.com/halden-market/fletch/internal/lab/history"
 	"github.com/halden-market/fletch/internal/lab/load"
 	"github.com/halden-market/fletch/internal/lab/report"
@@ -138,13 +139,14 @@ func play(ctx context.Context, driver *load.Driver, site *site, db database, lay
 }
 
 // check replays the history with the shop's own procedures, so it also shows
-// that those written in SQL do the same.
+// that those written in SQL do the same. Then it balances the books.
 func check(path string, r *report.Report) error {
 	records, err := history.Load(path)
 	if err != nil {
 		return err
 	}
 	verdict := history.Check(records, history.Options{Call: callShop})
+	verdict.Violations = append(verdict.Violations, books.Check(records)...)
 	r.OK, r.CheckedOps, r.UnknownOps = verdict.OK(), verdict.Checked, verdict.Unknown
 	for _, violation := range verdict.Violations {
 		r.Violations = append(r.Violations, violation.String())
