@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -152,11 +153,13 @@ func (c *Client) get(ctx context.Context, path string, out any) error {
 }
 
 func (c *Client) write(ctx context.Context, method, path string, in any, options []Option, out any) error {
-	body, err := json.Marshal(in)
-	if err != nil {
+	var body bytes.Buffer
+	encoder := json.NewEncoder(&body)
+	encoder.SetEscapeHTML(false) // escapes would count toward a value's size
+	if err := encoder.Encode(in); err != nil {
 		return failure(Refused, fmt.Errorf("encoding the request: %w", err))
 	}
-	return c.do(ctx, newWrite(method, path, body, options), out)
+	return c.do(ctx, newWrite(method, path, bytes.TrimSpace(body.Bytes()), options), out)
 }
 
 func newWrite(method, path string, body []byte, options []Option) *request {

@@ -27,7 +27,7 @@ func main() {
 	context.AfterFunc(ctx, stop)
 	if err := newRoot().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "fletch:", err)
-		os.Exit(1)
+		os.Exit(exitCode(err))
 	}
 }
 
@@ -35,6 +35,10 @@ func newRoot() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "fletch",
 		Short: "Strictly serializable objects that move to where they are used",
+		Long: `Fletch keeps strictly serializable objects, which move to where they are used.
+
+A command exits with 2 if its operation was rejected, with 3 if its outcome is
+unknown, and with 1 for any other failure.`,
 		Example: `  fletch dev
   fletch put greeting '"hello"'
   fletch get greeting`,
@@ -46,6 +50,9 @@ func newRoot() *cobra.Command {
 		&cobra.Group{ID: groupUse, Title: "Use objects and procedures:"},
 		&cobra.Group{ID: groupOperate, Title: "Operate a cluster:"},
 	)
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return hinted(err, "see `"+cmd.CommandPath()+" --help`")
+	})
 	for _, newCommand := range commands {
 		root.AddCommand(newCommand())
 	}

@@ -1,0 +1,86 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halden-market/fletch/client"
+)
+
+func init() { commands = append(commands, newCall, newDeploy) }
+
+// callFlags say what a procedure is called on.
+type callFlags struct {
+	write, read []string
+	args        string
+}
+
+func addCallFlags(cmd *cobra.Command) *callFlags {
+	f := &callFlags{}
+	cmd.Flags().StringSliceVarP(&f.write, "write", "w", nil, "`keys` that the procedure may change, in order")
+	cmd.Flags().StringSliceVarP(&f.read, "read", "r", nil, "`keys` that it only reads, in order")
+	cmd.Flags().StringVarP(&f.args, "args", "a", "null", "its arguments: `JSON`, or @FILE, or - for the standard input")
+	return f
+}
+
+func newCall() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "call MODULE.FUNCTION",
+		GroupID: groupUse,
+		Short:   "Run a deployed procedure",
+		Example: `  fletch call shop.hold -w cart/7@osaka -w event/0/block/1@osaka --args '{"seats": 2}'`,
+		Args:    exactly(1),
+	}
+	f, options := addCallFlags(cmd), addWriteFlags(cmd, false)
+	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
+		arguments, err := readJSON(cmd, f.args)
+		if err != nil {
+			return err
+		}
+		result, err := c.Call(ctx, args[0], client.Call{Write: f.write, Read: f.read, Args: arguments}, options()...)
+		if err != nil {
+			return err
+		}
+		return out.print(result, func(w io.Writer) {
+			fmt.Fprintf(w, "%s\n", result.Result)
+			printVersions(w, result.Versions)
+		})
+	})
+	return cmd
+}
+
+func newDeploy() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "deploy FILE",
+		GroupID: groupUse,
+		Short:   "Install a module of Starlark procedures on every proxy",
+		Example: `  fletch deploy examples/shop/shop.star
+  fletch deploy new-prices.star --module prices`,
+		Args:              exactly(1),
+		ValidArgsFunction: completeSources,
+	}
+	name := cmd.Flags().String("module", "", "the module's `name` (default: the file's, without .star)")
+	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
+		source, err := os.ReadFile(args[0])
+		if err != nil {
+			return err
+		}
+		module, err := c.Deploy(ctx, cmp.Or(*name, moduleName(args[0])), string(source))
+		if err != nil {
+			return err
+		}
+		return out.line(module, "%s is at version %d", module.Name, module.Version)
+	})
+	return cmd
+}
+
+func moduleName(path string) string { return strings.TrimSuffix(filepath.Base(path), ".star") }
+
+var completeSources = cobra.FixedCompletions([]string{"star"}, cobra.ShellCompDirectiveFilterFileExt)

@@ -1,0 +1,161 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halden-market/fletch/client"
+)
+
+func init() { commands = append(commands, newGet, newPut, newDelete, newList, newWhere) }
+
+func newGet() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "get KEY",
+		GroupID: groupUse,
+		Short:   "Print an object's value, without moving it",
+		Example: `  fletch get cart/7@osaka
+  fletch get cart/7@osaka --json    # with its version`,
+		Args: exactly(1),
+	}
+	r := withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
+		o, err := c.Get(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		if !o.Exists() {
+			absent := &client.Error{Outcome: client.Refused, Status: 404, Code: "absent", Detail: fmt.Sprintf("there is no object %q", o.Key)}
+			return hinted(absent, "`fletch list PREFIX` shows the keys; an @region is part of a key")
+		}
+		return out.line(o, "%s", o.Value)
+	})
+	cmd.ValidArgsFunction = r.completeFirst(suggestKeys)
+	return cmd
+}
+
+// addWriteFlags adds --id, and --if-version if asked. What it returns reads them.
+func addWriteFlags(cmd *cobra.Command, conditional bool) func() []client.Option {
+	id := cmd.Flags().String("id", "", "the operation `ID` of an earlier try, to get its outcome again")
+	var version *uint64
+	if conditional {
+		version = cmd.Flags().Uint64("if-version", 0, "only if the key has this `version`; 0 is absent")
+	}
+	return func() []client.Option {
+		options := []client.Option{client.WithID(*id)}
+		if cmd.Flags().Changed("if-version") {
+			options = append(options, client.IfVersion(*version))
+		}
+		return options
+	}
+}
+
+// written is the answer to a put or a delete.
+type written struct {
+	Key     string `json:"key"`
+	Version uint64 `json:"version"`
+}
+
+func newPut() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "put KEY VALUE",
+		GroupID: groupUse,
+		Short:   "Give a key a value",
+		Long:    "Give a key a value: JSON, or @FILE, or - for the standard input.",
+		Example: `  fletch put greeting '"hello"'
+  fletch put prices@osaka @prices.json --if-version 3
+  fletch put lock/7 true --if-version 0    # only if it is absent`,
+		Args: exactly(2),
+	}
+	options := addWriteFlags(cmd, true)
+	r := withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
+		value, err := readJSON(cmd, args[1])
+		if err != nil {
+			return err
+		}
+		version, err := c.Put(ctx, args[0], value, options()...)
+		if err != nil {
+			return err
+		}
+		return out.line(written{args[0], version}, "%s is at version %d", args[0], version)
+	})
+	cmd.ValidArgsFunction = r.completeFirst(suggestKeys)
+	return cmd
+}
+
+func newDelete() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "delete KEY",
+		GroupID: groupUse,
+		Short:   "Make a key absent",
+		Example: `  fletch delete cart/7@osaka
+  fletch delete lock/7 --if-version 1`,
+		Args: exactly(1),
+	}
+	options := addWriteFlags(cmd, true)
+	r := withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
+		if err := c.Delete(ctx, args[0], options()...); err != nil {
+			return err
+		}
+		return out.line(written{Key: args[0]}, "%s is absent", args[0])
+	})
+	cmd.ValidArgsFunction = r.completeFirst(suggestKeys)
+	return cmd
+}
+
+func newList() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "list [PREFIX]",
+		GroupID: groupUse,
+		Short:   "List the keys that start with a prefix",
+		Long: `List the keys that start with a prefix, in order, one to a line. It is no snapshot:
+it has every key that exists throughout the listing, and none that is absent
+throughout it.`,
+		Example: `  fletch list event/0/
+  fletch list cart/ --limit 10`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	limit := cmd.Flags().Int("limit", 0, "stop after this `many` keys")
+	r := withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
+		listed := 0
+		for key, err := range c.Keys(ctx, strings.Join(args, "")) {
+			if err == nil {
+				err = out.line(key, "%s", key)
+			}
+			if listed++; err != nil || listed == *limit {
+				return err
+			}
+		}
+		return nil
+	})
+	cmd.ValidArgsFunction = r.completeFirst(suggestKeys)
+	return cmd
+}
+
+func newWhere() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "where KEY",
+		GroupID: groupUse,
+		Short:   "Follow the arrows to an object's holder",
+		Example: `  fletch where event/0/counter@osaka
+  fletch where event/0/counter@osaka --via virginia-1`,
+		Args: exactly(1),
+	}
+	r := withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
+		at, err := c.Where(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		return out.print(at, func(w io.Writer) {
+			if !at.Exists {
+				fmt.Fprintf(w, "%s is absent; this is where its name is kept.\n", args[0])
+			}
+			fmt.Fprintf(w, "holder\t%s in %s\nmoves\t%d\npath\t%s\n", at.Holder, at.Region, at.Moves, strings.Join(at.Path, " -> "))
+		})
+	})
+	cmd.ValidArgsFunction = r.completeFirst(suggestKeys)
+	return cmd
+}

@@ -1,0 +1,164 @@
+package main
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halden-market/fletch/client"
+)
+
+// printer writes a command's answer, for people or with --json for programs.
+type printer struct {
+	cmd    *cobra.Command
+	asJSON bool
+}
+
+func newPrinter(cmd *cobra.Command) *printer {
+	p := &printer{cmd: cmd}
+	cmd.Flags().BoolVar(&p.asJSON, "json", false, "print JSON, also for an operation that fails")
+	return p
+}
+
+// print writes value as JSON, or else what text writes, with tabs as columns.
+func (p *printer) print(value any, text func(w io.Writer)) error {
+	if p.asJSON {
+		encoder := json.NewEncoder(p.cmd.OutOrStdout())
+		encoder.SetEscapeHTML(false)
+		return encoder.Encode(value)
+	}
+	columns := tabwriter.NewWriter(p.cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+	text(columns)
+	return columns.Flush()
+}
+
+func (p *printer) line(value any, format string, args ...any) error {
+	return p.print(value, func(w io.Writer) { fmt.Fprintf(w, format+"\n", args...) })
+}
+
+// note writes beside the answer, out of the way of a pipe.
+func (p *printer) note(format string, args ...any) {
+	if !p.asJSON {
+		fmt.Fprintf(p.cmd.ErrOrStderr(), format+"\n", args...)
+	}
+}
+
+// failure passes an error on, with a hint if there is one.
+func (p *printer) failure(err error) error {
+	e, ok := errors.AsType[*client.Error](err)
+	if !ok {
+		return err
+	}
+	if p.asJSON {
+		_ = p.print(e, nil)
+	}
+	if hint := hintFor(e); hint != "" {
+		return hinted(err, hint)
+	}
+	return err
+}
+
+func hinted(err error, hint string) error { return fmt.Errorf("%w\nhint: %s", err, hint) }
+
+func hintFor(e *client.Error) string {
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](e)
+	switch {
+	case e.Outcome == client.Unknown && e.ID != "" && e.Code != "too_old":
+		return "to learn what happened without doing it twice, repeat the command with --id " + e.ID
+	case untrusted:
+		return "give the cluster's certificate authority with --ca or FLETCH_CA; it is in every proxy's data folder"
+	case e.Outcome == client.Refused && e.Status == 0:
+		return "no proxy answered: check that the cluster runs, and --url or FLETCH_URL"
+	}
+	return hints[e.Code]
+}
+
+var hints = map[string]string{
+	"unauthorized": "check FLETCH_TOKEN or --token-file; an admin makes tokens with `fletch token create`",
+	"forbidden":    "an admin sees each token's scopes and prefixes with `fletch token list`",
+	"no_procedure": "`fletch status` lists the modules, and `fletch deploy` installs one",
+	"id_reused":    "leave out --id to run this as a new operation",
+	"too_old":      "read the objects to see whether it happened",
+	"unavailable":  "`fletch status` shows the proxies and shelves in trouble",
+	"overloaded":   "`fletch status` shows the busiest objects",
+}
+
+// exitCode lets a script tell the outcomes apart.
+func exitCode(err error) int {
+	switch client.OutcomeOf(err) {
+	case client.Rejected:
+		return 2
+	case client.Unknown:
+		return 3
+	default:
+		return 1
+	}
+}
+
+func printVersions(w io.Writer, versions map[string]uint64) {
+	for _, key := range slices.Sorted(maps.Keys(versions)) {
+		fmt.Fprintf(w, "%s\t%s\n", key, describeVersion(versions[key]))
+	}
+}
+
+func describeVersion(version uint64) string {
+	if version == 0 {
+		return "absent"
+	}
+	return fmt.Sprint("version ", version)
+}
+
+// readJSON takes JSON from an argument: itself, a file after @, or with - the
+// standard input.
+func readJSON(cmd *cobra.Command, arg string) (json.RawMessage, error) {
+	text, err := []byte(arg), error(nil)
+	if arg == "-" {
+		text, err = io.ReadAll(cmd.InOrStdin())
+	} else if path, ok := strings.CutPrefix(arg, "@"); ok {
+		text, err = os.ReadFile(path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var value json.RawMessage
+	if err := json.Unmarshal(text, &value); err != nil {
+		return nil, hinted(fmt.Errorf("%.60s is not JSON: %w", arg, err), `a string needs both kinds of quotes, like '"hello"'`)
+	}
+	return value, nil
+}
+
+// readPairs reads arguments like KEY=JSON.
+func readPairs(cmd *cobra.Command, args []string) (map[string]json.RawMessage, error) {
+	pairs := map[string]json.RawMessage{}
+	for _, arg := range args {
+		key, text, ok := strings.Cut(arg, "=")
+		if !ok || pairs[key] != nil {
+			return nil, fmt.Errorf("%.60s should be KEY=VALUE, with each key once", arg)
+		}
+		var err error
+		if pairs[key], err = readJSON(cmd, text); err != nil {
+			return nil, err
+		}
+	}
+	return pairs, nil
+}
+
+// exactly demands the arguments that a command's usage line names.
+func exactly(n int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) == n {
+			return nil
+		}
+		example, _, _ := strings.Cut(strings.TrimSpace(cmd.Example), "\n")
+		return hinted(fmt.Errorf("usage: %s", cmd.UseLine()), "for example, "+example)
+	}
+}

@@ -1,0 +1,100 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halden-market/fletch/client"
+)
+
+func init() { commands = append(commands, newStatus) }
+
+func newStatus() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "status",
+		GroupID: groupOperate,
+		Short:   "Show the proxies, the tree, and any shelves in trouble",
+		Example: `  fletch status
+  fletch status --json    # with every shelf and round trip`,
+		Args: exactly(0),
+	}
+	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, _ []string) error {
+		status, err := c.Status(ctx)
+		if err != nil {
+			return err
+		}
+		return out.print(status, func(w io.Writer) { describeStatus(w, &status) })
+	})
+	return cmd
+}
+
+// describeStatus ends with what matters most, since 400 proxies scroll by.
+func describeStatus(w io.Writer, s *client.Status) {
+	up := 0
+	fmt.Fprintln(w, "PROXY\tREGION\tSTATE\tPARENT\tOBJECTS\tURL")
+	for _, p := range s.Proxies {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%s\n", p.Name, p.Region, p.State, cmp.Or(p.Parent, "-"), p.Objects, p.URL)
+		if p.Up {
+			up++
+		}
+	}
+	if len(s.Hot) > 0 {
+		fmt.Fprintln(w, "\nBUSY OBJECT\tHOLDER\tA SECOND")
+		for _, hot := range s.Hot[:min(len(s.Hot), 5)] {
+			fmt.Fprintf(w, "%s\t%s\t%.0f\n", hot.Key, hot.Holder, hot.Rate)
+		}
+	}
+	fmt.Fprintln(w)
+	for _, m := range s.Modules {
+		fmt.Fprintf(w, "Module %s is at version %d.\n", m.Name, m.Version)
+	}
+	fmt.Fprintf(w, "%d of %d proxies are up, with %s placement. %s\n", up, len(s.Proxies), s.Placement, describeHealth(s))
+	describeTrouble(w, s)
+}
+
+func describeHealth(s *client.Status) string {
+	switch {
+	case !s.Surveyed:
+		return "The atlas's leader did not answer, so this is only what " + s.Proxy + " last heard."
+	case s.Settled:
+		return "Every shelf has its holder and all its voters."
+	default:
+		return "The cluster has not settled."
+	}
+}
+
+func describeTrouble(w io.Writer, s *client.Status) {
+	stranded := false
+	for _, shelf := range s.Shelves {
+		name := fmt.Sprintf("Shelf %d in %s", shelf.ID, shelf.Region)
+		switch {
+		case shelf.Stranded:
+			stranded = true
+			fmt.Fprintf(w, "%s is STRANDED, and its objects are refused. Its voters: %s.\n", name, describeVoters(s, &shelf))
+		case s.Surveyed && shelf.Holder == "":
+			fmt.Fprintf(w, "%s has no holder just now. Its voters: %s.\n", name, describeVoters(s, &shelf))
+		case shelf.Short:
+			fmt.Fprintf(w, "%s has %d healthy voters of %d.\n", name, len(shelf.Healthy), len(shelf.Voters))
+		}
+	}
+	if stranded {
+		fmt.Fprintln(w, "Bring the voters of a stranded shelf back. If they are gone for good, see `fletch recover --help`.")
+	}
+}
+
+func describeVoters(s *client.Status, shelf *client.ShelfStatus) string {
+	states := map[string]string{}
+	for _, p := range s.Proxies {
+		states[p.Name] = p.State
+	}
+	var voters []string
+	for _, name := range shelf.Voters {
+		voters = append(voters, fmt.Sprintf("%s (%s)", name, cmp.Or(states[name], "removed")))
+	}
+	return strings.Join(voters, ", ")
+}

@@ -1,0 +1,127 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halden-market/fletch/client"
+)
+
+func init() { commands = append(commands, newToken, newJoinToken) }
+
+func newToken() *cobra.Command {
+	cmd := &cobra.Command{Use: "token", GroupID: groupOperate, Short: "Create, list and revoke tokens"}
+	cmd.AddCommand(newTokenCreate(), newTokenList(), newTokenRevoke())
+	return cmd
+}
+
+func newTokenCreate() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "create NAME",
+		Short: "Make a token, and print its secret this once",
+		Example: `  fletch token create storefront --scope read,call --prefix cart/ --prefix event/
+  fletch token create on-call --scope admin --ttl 12h`,
+		Args: exactly(1),
+	}
+	var spec client.TokenSpec
+	cmd.Flags().StringSliceVar(&spec.Scopes, "scope", nil, "what it may do: `scopes` among read, write, call and admin")
+	cmd.Flags().StringSliceVar(&spec.Prefixes, "prefix", nil, "`prefixes` of the keys that it may touch (default: all)")
+	cmd.Flags().StringVar(&spec.TTL, "ttl", "", "how long it lasts, a `duration` like 720h (default: for ever)")
+	scopes := cobra.FixedCompletions([]string{"read", "write", "call", "admin"}, cobra.ShellCompDirectiveNoFileComp)
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("scope", scopes))
+	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
+		spec.Name = args[0]
+		token, err := c.CreateToken(ctx, spec)
+		if client.OutcomeOf(err) == client.Unknown {
+			return hinted(err, "run `fletch token revoke "+spec.Name+"`, and then create it again")
+		} else if err != nil {
+			return err
+		}
+		out.note("The cluster keeps only a hash of this secret, so it cannot be shown again.")
+		return out.line(token, "%s", token.Secret)
+	})
+	return cmd
+}
+
+func newTokenList() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the tokens", Example: "  fletch token list", Args: exactly(0)}
+	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, _ []string) error {
+		tokens, err := c.Tokens(ctx)
+		if err != nil {
+			return err
+		}
+		return out.print(tokens, func(w io.Writer) {
+			fmt.Fprintln(w, "NAME\tSCOPES\tPREFIXES\tEXPIRES")
+			for _, t := range tokens {
+				expires := "never"
+				if !t.Expires.IsZero() {
+					expires = t.Expires.Format(time.RFC3339)
+				}
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", t.Name, strings.Join(t.Scopes, ","), cmp.Or(strings.Join(t.Prefixes, ","), "any"), expires)
+			}
+		})
+	})
+	return cmd
+}
+
+func newTokenRevoke() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "revoke NAME",
+		Short:   "Revoke a token or a join token on every proxy",
+		Example: "  fletch token revoke storefront",
+		Args:    exactly(1),
+	}
+	r := withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
+		// Revoking nothing succeeds, which must not let a slip leave a token alive.
+		tokens, err := c.Tokens(ctx)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(tokens, func(t client.Token) bool { return t.Name == args[0] }) {
+			return hinted(errors.New("no token has that name"), "`fletch token list` shows the names")
+		}
+		if err := c.RevokeToken(ctx, args[0]); err != nil {
+			return err
+		}
+		return out.line(map[string]string{"revoked": args[0]}, "%s is revoked", args[0])
+	})
+	cmd.ValidArgsFunction = r.completeFirst(suggestTokens)
+	return cmd
+}
+
+func suggestTokens(ctx context.Context, c *client.Client, _ string) (names []string) {
+	tokens, _ := c.Tokens(ctx)
+	for _, t := range tokens {
+		names = append(names, t.Name)
+	}
+	return names
+}
+
+func newJoinToken() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "join-token",
+		GroupID: groupOperate,
+		Short:   "Make a token with which new proxies can join",
+		Example: `  fletch join-token --ttl 30m > token
+  fletch serve --name tokyo-1 --region tokyo --join osaka-1.example.net:7200 --join-token-file token`,
+		Args: exactly(0),
+	}
+	ttl := cmd.Flags().Duration("ttl", time.Hour, "how long it lasts, up to 168h")
+	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, _ []string) error {
+		token, err := c.CreateJoinToken(ctx, *ttl)
+		if err != nil {
+			return err
+		}
+		out.note("Whoever has this can add a proxy until %s, or until `fletch token revoke %s`.", token.Expires.Format(time.RFC3339), token.Name)
+		return out.line(token, "%s", token.Secret)
+	})
+	return cmd
+}
