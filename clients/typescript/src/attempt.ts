@@ -1,0 +1,65 @@
+import type { Problem } from "./error.js";
+
+/** The longest that one proxy is asked to try. */
+const maxAttemptMs = 10_000;
+/** The time allowed for that proxy's answer to travel. */
+const graceMs = 2_000;
+
+/** A request, which every attempt sends byte for byte the same. */
+export interface Request {
+  method: "GET" | "PUT" | "POST" | "DELETE";
+  path: string;
+  headers: Headers;
+  body?: string;
+  /** Forbids a second attempt while one is under way. */
+  serial?: boolean;
+}
+
+export type Result = { body: string } | { problem: Problem; retryAfterMs: number };
+
+/** Sends a request to one proxy. It never throws, and ends soon after `stop`. */
+export async function attempt(base: string, request: Request, leftMs: number, stop: AbortSignal): Promise<Result> {
+  // The proxy gives up a little before the caller, so that its reason arrives.
+  const waitMs = Math.max(1, Math.floor(Math.min(leftMs * 0.9, maxAttemptMs)));
+  const headers = new Headers(request.headers);
+  headers.set("Fletch-Timeout", `${waitMs}ms`);
+  const controller = new AbortController();
+  const abort = () => controller.abort(stop.reason ?? new Error(`${base} did not answer`));
+  const timer = setTimeout(abort, waitMs + graceMs);
+  stop.addEventListener("abort", abort);
+  try {
+    const { method, body } = request;
+    const response = await fetch(base + request.path, { method, body, headers, redirect: "manual", signal: controller.signal });
+    const text = await response.text();
+    if (response.status === 200) return { body: text };
+    const retryAfterMs = 1000 * (Number(response.headers.get("Retry-After")) || 0);
+    return { problem: parseProblem(response.status, text), retryAfterMs };
+  } catch (error) {
+    const cause = error instanceof TypeError && error.cause ? error.cause : error;
+    return { problem: { outcome: neverLeft(cause) ? "refused" : "unknown", detail: String(cause), cause }, retryAfterMs: 0 };
+  } finally {
+    clearTimeout(timer);
+    stop.removeEventListener("abort", abort);
+  }
+}
+
+/** Only a failure to connect proves that the request never left. */
+function neverLeft(cause: unknown): boolean {
+  if (cause instanceof AggregateError) return cause.errors.every(neverLeft);
+  const { syscall, code } = (cause ?? {}) as { syscall?: string; code?: string };
+  return syscall === "connect" || syscall === "getaddrinfo" || code === "UND_ERR_CONNECT_TIMEOUT";
+}
+
+/**
+ * Trusts only an outcome that a proxy has stated. Anything else came from
+ * something in between, which may have passed the request on.
+ */
+function parseProblem(status: number, text: string): Problem {
+  try {
+    const { outcome, detail, code, versions } = JSON.parse(text);
+    if (["rejected", "refused", "unknown"].includes(outcome)) return { outcome, detail, code, versions, status };
+  } catch {
+    // not a problem document
+  }
+  return { outcome: "unknown", detail: `this ${status} is not an answer of Fletch`, status };
+}

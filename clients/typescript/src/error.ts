@@ -1,0 +1,42 @@
+/**
+ * What a failed operation did.
+ * - `rejected`: it ran and said no. That is final for its ID, and it changed nothing.
+ * - `refused`: it had no effect and never will.
+ * - `unknown`: it may have happened, or may yet. Repeat it with its `id` to find out.
+ */
+export type Outcome = "rejected" | "refused" | "unknown";
+
+/** One attempt's failure. `status` and `code` are missing if no proxy answered. */
+export interface Problem {
+  outcome: Outcome;
+  detail: string;
+  status?: number;
+  code?: string;
+  versions?: Record<string, number>;
+  cause?: unknown;
+}
+
+/** The failure of an operation. */
+export class FletchError extends Error {
+  override readonly name = "FletchError";
+  readonly outcome: Outcome;
+  readonly detail: string;
+  /** The HTTP status of the last answer, if one came. */
+  readonly status?: number;
+  /** Its code, as the API's OpenAPI document lists them. */
+  readonly code?: string;
+  /** After a rejection, the version of each of the operation's keys. */
+  readonly versions?: Record<string, number>;
+  /** The operation ID of a write. */
+  readonly id?: string;
+
+  constructor(problem: Problem, id?: string) {
+    super(`${problem.outcome}: ${problem.detail}`, { cause: problem.cause });
+    this.outcome = problem.outcome;
+    this.detail = problem.detail;
+    this.status = problem.status;
+    this.code = problem.code;
+    this.versions = problem.versions;
+    this.id = id;
+  }
+}

@@ -1,0 +1,188 @@
+/**
+ * The TypeScript client of Fletch, for Node.
+ *
+ * A Client gives every write an operation ID and repeats it under that ID, at
+ * other proxies if need be, until it has a final answer or its time is up. A
+ * write therefore takes effect at most once. Its failure is a FletchError, which
+ * says "refused" only if no attempt can still take effect.
+ */
+import { isInteger, parse, stringify } from "lossless-json";
+import { v7 } from "uuid";
+
+import type { Request } from "./attempt.js";
+import { FletchError } from "./error.js";
+import { Operation, type Proxy } from "./operation.js";
+
+export { FletchError, type Outcome } from "./error.js";
+
+export interface Config {
+  /** Proxies in order of preference: the nearest, others of its region, then some of the next region. */
+  urls: string[];
+  token: string;
+  /** Bounds an operation, retries included. The default is 30 s. */
+  timeoutMs?: number;
+  /** The silence after which the next proxy is tried as well. The default is 1 s. */
+  patienceMs?: number;
+}
+
+export interface Options {
+  signal?: AbortSignal;
+  timeoutMs?: number;
+}
+
+export interface WriteOptions extends Options {
+  /**
+   * The operation ID. The same write with the same ID gets the first outcome
+   * again. "Refused" then speaks only of this call's attempts.
+   */
+  id?: string;
+}
+
+export interface ConditionalOptions extends WriteOptions {
+  /** The version that the key must have, where 0 means absent. Otherwise the write is rejected. */
+  ifVersion?: number;
+}
+
+/** One state of a key. An integer in a value that a number cannot hold exactly is a bigint. */
+export interface Stored<T = unknown> {
+  key: string;
+  version: number;
+  value: T;
+}
+
+export interface Txn {
+  if?: Record<string, number>;
+  get?: string[];
+  put?: Record<string, unknown>;
+  delete?: string[];
+}
+
+export interface TxnResult {
+  /** What `get` saw before the writes. An absent key has version 0 and the value null. */
+  objects: Record<string, { version: number; value: unknown }>;
+  versions: Record<string, number>;
+}
+
+/** A procedure gets its objects in the order `write` then `read`. */
+export interface Call {
+  write?: string[];
+  read?: string[];
+  args?: unknown;
+}
+
+export interface CallResult<T = unknown> {
+  result: T;
+  versions: Record<string, number>;
+}
+
+export interface Location {
+  holder: string;
+  region: string;
+  moves: number;
+  path: string[];
+  exists: boolean;
+}
+
+/** Makes an operation ID, for a caller that stores it first so as to survive its own crash. */
+export function newId(): string {
+  return v7();
+}
+
+export class Client {
+  readonly #config: Config;
+  readonly #proxies: Proxy[];
+
+  constructor(config: Config) {
+    if (config.urls.length === 0) throw new TypeError("a client needs the URL of at least one proxy");
+    this.#config = config;
+    this.#proxies = config.urls.map((url) => ({ url: new URL(url).href.replace(/\/+$/, ""), failedAt: -Infinity }));
+  }
+
+  /** Reads an object without moving it. An absent key gives undefined. */
+  async get<T = unknown>(key: string, options: Options = {}): Promise<Stored<T> | undefined> {
+    try {
+      return await this.#read(keyPath("objects", key), options);
+    } catch (error) {
+      if (error instanceof FletchError && error.code === "absent") return undefined;
+      throw error;
+    }
+  }
+
+  /** Gives a key a value, and returns its new version. */
+  async put(key: string, value: unknown, options: ConditionalOptions = {}): Promise<number> {
+    return (await this.#write<Stored>("PUT", keyPath("objects", key), value, options)).version;
+  }
+
+  async delete(key: string, options: ConditionalOptions = {}): Promise<void> {
+    await this.#write("DELETE", keyPath("objects", key), undefined, options);
+  }
+
+  /** Reads and writes up to 16 keys atomically. If a condition does not hold, it is rejected. */
+  txn(txn: Txn, options: WriteOptions = {}): Promise<TxnResult> {
+    return this.#write("POST", "/v1/txn", txn, options);
+  }
+
+  /** Runs a deployed procedure, named like "module.function". */
+  call<T = unknown>(procedure: string, call: Call, options: WriteOptions = {}): Promise<CallResult<T>> {
+    return this.#write("POST", `/v1/call/${encodeURIComponent(procedure)}`, call, options);
+  }
+
+  /** Follows the arrows to a key's holder. */
+  where(key: string, options: Options = {}): Promise<Location> {
+    return this.#read(keyPath("where", key), options);
+  }
+
+  /**
+   * Lists the keys with a prefix, ascending. It is no snapshot: it yields once every
+   * key that exists throughout the listing, and no key that is absent throughout it.
+   */
+  async *keys(prefix = "", options: Options = {}): AsyncGenerator<string> {
+    let after = "";
+    do {
+      const page: { keys: string[]; next: string } = await this.#read(`/v1/objects?${new URLSearchParams({ prefix, after })}`, options);
+      yield* page.keys;
+      after = page.next;
+    } while (after !== "");
+  }
+
+  /** Installs a module of procedures from its Starlark source, and returns its version. */
+  async deploy(module: string, source: string, options: Options = {}): Promise<number> {
+    const path = `/v1/procedures/${encodeURIComponent(module)}`;
+    return (await this.#run<{ version: number }>({ method: "PUT", path, headers: new Headers(), body: source, serial: true }, options)).version;
+  }
+
+  #read<T>(path: string, options: Options): Promise<T> {
+    return this.#run({ method: "GET", path, headers: new Headers() }, options);
+  }
+
+  async #write<T>(method: Request["method"], path: string, body: unknown, options: ConditionalOptions): Promise<T> {
+    const headers = new Headers({ "Idempotency-Key": options.id ?? newId(), "Content-Type": "application/json" });
+    if (options.ifVersion !== undefined) headers.set("If-Match", `"${options.ifVersion}"`);
+    return this.#run({ method, path, headers, body: stringify(body) }, options);
+  }
+
+  async #run<T>(request: Request, options: Options): Promise<T> {
+    request.headers.set("Authorization", `Bearer ${this.#config.token}`);
+    const body = await new Operation(this.#proxies, request, {
+      timeoutMs: options.timeoutMs ?? this.#config.timeoutMs ?? 30_000,
+      patienceMs: this.#config.patienceMs ?? 1_000,
+      signal: options.signal,
+    }).run();
+    try {
+      return parse(body, undefined, exactNumber) as T;
+    } catch (cause) {
+      const id = request.headers.get("Idempotency-Key") ?? undefined;
+      throw new FletchError({ outcome: "unknown", detail: `reading the answer: ${cause}`, cause }, id);
+    }
+  }
+}
+
+/** fetch cleans "." and ".." out of a path, however they are escaped. */
+function keyPath(kind: "objects" | "where", key: string): string {
+  return key === "." || key === ".." ? `/v1/${kind}/?key=${key}` : `/v1/${kind}/${encodeURIComponent(key)}`;
+}
+
+function exactNumber(text: string): number | bigint {
+  const value = Number(text);
+  return isInteger(text) && !Number.isSafeInteger(value) ? BigInt(text) : value;
+}

@@ -1,0 +1,174 @@
+import { attempt, type Request, type Result } from "./attempt.js";
+import { FletchError, type Problem } from "./error.js";
+
+/** How long a proxy that failed or fell silent comes last. */
+const avoidForMs = 5_000;
+/** The most attempts of one operation that are open at once. */
+const maxUnderWay = 3;
+/** An operation returns to a proxy that failed it after a pause, which doubles. */
+const firstPauseMs = 50;
+const longestPauseMs = 2_000;
+
+/** A proxy as all operations of a client know it, so that only the first pays for finding it dead. */
+export interface Proxy {
+  readonly url: string;
+  failedAt: number;
+}
+
+/** What one operation knows of one proxy. */
+interface Standing {
+  readonly proxy: Proxy;
+  busy: boolean;
+  pauseMs: number;
+  notBefore: number;
+}
+
+export interface Limits {
+  timeoutMs: number;
+  patienceMs: number;
+  signal?: AbortSignal;
+}
+
+/** One request on its way to a final answer. */
+export class Operation {
+  readonly #request: Request;
+  readonly #limits: Limits;
+  readonly #standings: Standing[];
+  readonly #deadline: number;
+  readonly #stop = new AbortController();
+  readonly #ended: [Standing, Result][] = [];
+  #wake = () => {};
+
+  #underWay = 0;
+  /** No attempt starts before this, nor before the hold that an overloaded object asked for. */
+  #next = 0;
+  #hold = 0;
+  #last?: Problem;
+  /** Set for good once an attempt has ended unknown. */
+  #doubt = false;
+  /** Set once more attempts would get the same answer. */
+  #hopeless = false;
+
+  constructor(proxies: Proxy[], request: Request, limits: Limits) {
+    this.#request = request;
+    this.#limits = limits;
+    this.#standings = proxies.map((proxy) => ({ proxy, busy: false, pauseMs: 0, notBefore: 0 }));
+    this.#deadline = performance.now() + limits.timeoutMs;
+  }
+
+  /** Returns the body of the answer, or throws a FletchError. */
+  async run(): Promise<string> {
+    const { signal, timeoutMs } = this.#limits;
+    const cancel = () => {
+      this.#stop.abort(signal?.reason ?? new Error(`no answer in ${timeoutMs} ms`));
+      this.#wake();
+    };
+    const timer = setTimeout(cancel, timeoutMs);
+    signal?.addEventListener("abort", cancel);
+    if (signal?.aborted) cancel();
+    try {
+      return await this.#pursue();
+    } finally {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", cancel);
+      this.#stop.abort();
+    }
+  }
+
+  async #pursue(): Promise<string> {
+    while (this.#underWay > 0 || !this.#finished) {
+      const ended = this.#ended.shift();
+      if (!ended) {
+        await this.#sleep(this.#advance());
+        continue;
+      }
+      const [standing, result] = ended;
+      if ("body" in result) return result.body;
+      if (result.problem.outcome === "rejected") throw this.#error(result.problem);
+      this.#failed(standing, result.problem, result.retryAfterMs);
+      if (this.#hopeless && this.#reads) break;
+    }
+    throw this.#error(this.#verdict());
+  }
+
+  get #finished(): boolean {
+    return this.#hopeless || this.#stop.signal.aborted;
+  }
+
+  /** A read has no effect to be in doubt about. */
+  get #reads(): boolean {
+    return this.#request.method === "GET";
+  }
+
+  /** Waits until an attempt ends or the operation is cancelled, and at most so long. */
+  async #sleep(ms: number): Promise<void> {
+    const timer = ms === Infinity ? undefined : setTimeout(() => this.#wake(), ms);
+    await new Promise<void>((resolve) => (this.#wake = resolve));
+    clearTimeout(timer);
+  }
+
+  /** Starts an attempt if one is due, and returns how soon to look again. */
+  #advance(): number {
+    if (this.#finished || (this.#request.serial && this.#underWay > 0)) return Infinity;
+    const now = performance.now();
+    const wait = Math.max(this.#next, this.#hold) - now;
+    if (wait > 0) return wait;
+    for (const silent of this.#standings.filter((s) => s.busy)) silent.proxy.failedAt = now;
+    const standing = this.#choose(now);
+    if (!standing || this.#underWay === maxUnderWay) return firstPauseMs / 2;
+
+    standing.busy = true;
+    this.#underWay++;
+    this.#next = now + this.#limits.patienceMs;
+    void attempt(standing.proxy.url, this.#request, this.#deadline - now, this.#stop.signal).then((result) => {
+      this.#ended.push([standing, result]);
+      this.#wake();
+    });
+    return this.#limits.patienceMs;
+  }
+
+  /** The first proxy that is not being avoided, or else the one whose failure is the oldest. */
+  #choose(now: number): Standing | undefined {
+    const eligible = this.#standings.filter((s) => !s.busy && s.notBefore <= now);
+    return eligible.find((s) => now - s.proxy.failedAt > avoidForMs) ?? eligible.sort((a, b) => a.proxy.failedAt - b.proxy.failedAt)[0];
+  }
+
+  #failed(standing: Standing, problem: Problem, retryAfterMs: number): void {
+    const now = performance.now();
+    const cutShort = problem.status === undefined && this.#stop.signal.aborted;
+    this.#underWay--;
+    this.#doubt ||= problem.outcome === "unknown";
+    if (!this.#last || (!cutShort && !this.#hopeless)) this.#last = problem;
+    standing.busy = false;
+    standing.pauseMs = Math.min(Math.max(2 * standing.pauseMs, firstPauseMs), longestPauseMs);
+    standing.notBefore = now + Math.max(retryAfterMs, standing.pauseMs / 2) + (Math.random() * standing.pauseMs) / 2;
+    this.#next = now;
+    if (permanent(problem)) {
+      this.#hopeless = true;
+    } else if (problem.status === 429) {
+      // The object is overloaded, not the proxy: going elsewhere would add to it.
+      this.#hold = standing.notBefore;
+    } else if (!cutShort) {
+      standing.proxy.failedAt = now;
+    }
+  }
+
+  #verdict(): Problem {
+    const cause: unknown = this.#stop.signal.reason;
+    const last = this.#last ?? { outcome: "refused", detail: String(cause), cause };
+    if (this.#reads) return { ...last, outcome: "refused" };
+    if (this.#doubt && last.outcome === "refused") {
+      return { ...last, outcome: "unknown", detail: `${last.detail}; an earlier attempt may have taken effect` };
+    }
+    return last;
+  }
+
+  #error(problem: Problem): FletchError {
+    return new FletchError(problem, this.#request.headers.get("Idempotency-Key") ?? undefined);
+  }
+}
+
+/** Whether a proxy has said that the request itself is at fault. */
+function permanent({ code, status = 0 }: Problem): boolean {
+  return code !== undefined && status < 500 && status !== 429 && status !== 408;
+}

@@ -1,0 +1,94 @@
+// These tests run against real proxies, started by bin/fletch or $FLETCH_BINARY.
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+
+import { Client, newId } from "../src/index.js";
+
+interface Manifest {
+  token: string;
+  proxies: { name: string; url: string; pid: number }[];
+}
+
+async function startCluster(t: TestContext): Promise<Manifest> {
+  const binary = process.env.FLETCH_BINARY ?? fileURLToPath(new URL("../../../../bin/fletch", import.meta.url));
+  const dir = mkdtempSync(join(tmpdir(), "fletch-"));
+  const dev = spawn(binary, ["dev", "--regions", "3", "--proxies", "2", "--dir", dir], { stdio: ["ignore", "ignore", "inherit"] });
+  await once(dev, "spawn");
+  const exited = once(dev, "exit");
+  t.after(async () => {
+    dev.kill("SIGINT");
+    await exited;
+    rmSync(dir, { recursive: true });
+  });
+  const manifest = join(dir, "cluster.json");
+  while (!existsSync(manifest)) {
+    assert.equal(dev.exitCode ?? dev.signalCode, null, "fletch dev has stopped");
+    await sleep(50);
+  }
+  return JSON.parse(readFileSync(manifest, "utf8"));
+}
+
+const counter = `
+def add(objects, args):
+    if args < 0:
+        reject("only upward")
+    objects[0].value = (objects[0].value or 0) + args
+    return objects[0].value
+`;
+
+test("a real cluster", { timeout: 300_000 }, async (t) => {
+  const { token, proxies } = await startCluster(t);
+  const client = new Client({ token, urls: proxies.map((p) => p.url) });
+  assert.equal(await client.deploy("counter", counter), 1);
+
+  await t.test("keeps awkward keys and 64-bit integers", async () => {
+    for (const key of ["..", "a/../b", "a//b@osaka"]) {
+      const value = { key, large: 9223372036854775807n, small: 1.5 };
+      const version = await client.put(key, value, { ifVersion: 0 });
+      assert.deepEqual(await client.get(key), { key, version, value });
+      await assert.rejects(client.delete(key, { ifVersion: version + 1 }), { outcome: "rejected", versions: { [key]: version } });
+      await client.delete(key);
+      assert.equal(await client.get(key), undefined);
+    }
+  });
+
+  await t.test("runs transactions and procedures once, and lists", async () => {
+    const { versions } = await client.txn({ put: { "n/1": 1, "n/2": 2 } });
+    await assert.rejects(client.txn({ if: { "n/1": 0 }, delete: ["n/2"] }), { outcome: "rejected", versions });
+    await assert.rejects(client.call("counter.add", { write: ["n/1"], args: -1 }), { outcome: "rejected", detail: "only upward" });
+    await assert.rejects(client.call("counter.sub", { write: ["n/1"] }), { outcome: "refused", code: "no_procedure" });
+    const id = newId();
+    for (const { url } of proxies) {
+      assert.equal((await new Client({ token, urls: [url] }).call("counter.add", { write: ["n/1"], args: 5 }, { id })).result, 6);
+    }
+    const keys = [];
+    for await (const key of client.keys("n/")) keys.push(key);
+    assert.deepEqual(keys, ["n/1", "n/2"]);
+  });
+
+  await t.test("counts exactly while its proxy, which holds the counter, is killed", async () => {
+    const [workers, each] = [8, 12];
+    await client.put("hits", 0);
+    const { holder } = await client.where("hits");
+    const victim = proxies.find((p) => p.name === holder)!;
+    const shopper = new Client({ token, urls: [victim, ...proxies.filter((p) => p !== victim)].map((p) => p.url) });
+    const results: number[] = [];
+    const work = async () => {
+      for (let i = 0; i < each; i++) {
+        const { result } = await shopper.call<number>("counter.add", { write: ["hits"], args: 1 });
+        if (results.push(result) === 3 * workers + 1) process.kill(victim.pid, "SIGKILL");
+      }
+    };
+    await Promise.all(Array.from({ length: workers }, work));
+    assert.deepEqual(results.sort((a, b) => a - b), Array.from({ length: workers * each }, (_, i) => i + 1));
+    assert.equal((await shopper.get("hits"))?.value, workers * each);
+    assert.notEqual((await shopper.where("hits")).holder, victim.name);
+  });
+});

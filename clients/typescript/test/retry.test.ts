@@ -1,0 +1,111 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { describe, test, type TestContext } from "node:test";
+
+import { Client, FletchError, type Outcome } from "../src/index.js";
+
+/** What a scripted proxy does with one request. */
+type Step = (response: ServerResponse) => void;
+
+const fail = (status: number, outcome: Outcome, code: string): Step => (response) =>
+  response.writeHead(status, status === 429 ? { "Retry-After": "1" } : {}).end(JSON.stringify({ outcome, code, detail: "no" }));
+const succeed: Step = (response) => response.end('{"version":7}');
+const hangUp: Step = (response) => response.destroy();
+const staySilent: Step = () => {};
+const gateway: Step = (response) => response.writeHead(503).end("upstream");
+const reject = fail(409, "rejected", "rejected");
+const forbid = fail(403, "refused", "forbidden");
+const unavailable = fail(503, "refused", "unavailable");
+const timeOut = fail(504, "unknown", "timed_out");
+
+/** Starts scripted proxies. Each repeats its last step; one without steps is dead. */
+async function fleet(t: TestContext, patienceMs: number, ...scripts: Step[][]) {
+  const seen: { proxy: number; id: unknown; at: number }[] = [];
+  const urls: string[] = [];
+  for (const [proxy, script] of scripts.entries()) {
+    if (script.length === 0) {
+      urls.push("http://127.0.0.1:2");
+      continue;
+    }
+    const server = createServer((request, response) => {
+      seen.push({ proxy, id: request.headers["idempotency-key"], at: performance.now() });
+      (script.length > 1 ? script.shift() : script[0])!(response);
+    }).listen(0, "127.0.0.1");
+    await once(server, "listening");
+    urls.push(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+    t.after(() => server.close().closeAllConnections());
+  }
+  return { client: new Client({ urls, token: "t", patienceMs }), seen };
+}
+
+const never = 3_600_000;
+
+describe("outcomes", { concurrency: true }, () => {
+  // Without a list of the proxies asked, the operation goes on until its time is up.
+  const cases: [string, Step[][], Outcome | 7, number[]?][] = [
+    ["a rejection is final", [[reject], [succeed]], "rejected", [0]],
+    ["a bad request is not repeated", [[forbid], [succeed]], "refused", [0]],
+    ["too old is not repeated", [[fail(410, "unknown", "too_old")], [succeed]], "unknown", [0]],
+    ["failover", [[], [hangUp], [unavailable], [timeOut], [succeed]], 7, [1, 2, 3, 4]],
+    ["the only proxy is asked again", [[timeOut, hangUp, succeed]], 7, [0, 0, 0]],
+    ["a rejection ends the doubt", [[timeOut], [reject]], "rejected", [0, 1]],
+    ["a refusal after a timeout", [[timeOut], [forbid]], "unknown", [0, 1]],
+    ["a refusal after a hang-up", [[hangUp], [forbid]], "unknown", [0, 1]],
+    ["a refusal after a gateway", [[gateway], [forbid]], "unknown", [0, 1]],
+    ["a refusal after refusals", [[], [unavailable], [forbid]], "refused", [1, 2]],
+    ["a doubt outlasts many refusals", [[timeOut, unavailable], []], "unknown"],
+    ["silence", [[staySilent]], "unknown"],
+  ];
+  for (const [name, scripts, want, asked] of cases) {
+    test(name, async (t) => {
+      const { client, seen } = await fleet(t, never, ...scripts);
+      const got = await client.put("k", "v", { timeoutMs: asked ? 30_000 : 2_000 }).catch((error: FletchError) => error);
+      assert.equal(got instanceof FletchError ? got.outcome : got, want);
+      if (asked) assert.deepEqual(seen.map((s) => s.proxy), asked);
+      const id = got instanceof FletchError ? got.id : seen[0]!.id;
+      assert.ok(id && seen.every((s) => s.id === id), "every attempt has the one ID");
+    });
+  }
+});
+
+test("a connection that breaks after use is a doubt", async (t) => {
+  const { client } = await fleet(t, never, [succeed, hangUp, forbid]);
+  await client.put("k", 1);
+  await assert.rejects(client.put("k", 2), { outcome: "unknown" });
+});
+
+test("silence brings in the next proxy, and is remembered", async (t) => {
+  const { client, seen } = await fleet(t, 300, [staySilent], [succeed]);
+  await client.put("k", 1);
+  await client.put("k", 2);
+  assert.deepEqual(seen.slice(0, 3).map((s) => s.proxy), [0, 1, 1]);
+});
+
+test("a refusal waits for the attempt still under way", async (t) => {
+  let refused = () => {};
+  const afterRefusal = new Promise<void>((resolve) => (refused = resolve));
+  const late: Step = (response) => void afterRefusal.then(() => setTimeout(succeed, 50, response));
+  const { client } = await fleet(t, 10, [late], [(response) => (forbid(response), refused())]);
+  assert.equal(await client.put("k", 1), 7);
+});
+
+test("overload holds back every proxy", async (t) => {
+  const { client, seen } = await fleet(t, never, [fail(429, "refused", "overloaded"), succeed], [succeed]);
+  await client.put("k", 1);
+  assert.ok(seen[1]!.at - seen[0]!.at >= 1000);
+});
+
+test("absence is only what a proxy calls absent", async (t) => {
+  const { client } = await fleet(t, never, [fail(404, "refused", "absent"), fail(404, "refused", "not_found")]);
+  assert.equal(await client.get("k"), undefined);
+  await assert.rejects(client.get("k"), { code: "not_found" });
+});
+
+test("a cancelled write is unknown if it was sent, and refused if not", async (t) => {
+  const controller = new AbortController();
+  const { client } = await fleet(t, never, [() => controller.abort()]);
+  await assert.rejects(client.delete("k", { signal: controller.signal }), { outcome: "unknown" });
+  await assert.rejects(client.delete("k", { signal: controller.signal }), { outcome: "refused" });
+});
