@@ -101,9 +101,10 @@ type Links struct {
 	rank     int     // this proxy's position among its region's members
 	dirty    []*conn // those with bytes that await a flush
 	strays   strays
-	inquiry  bool // a question about a newer atlas is due
-	lastLink time.Duration
-	emulator *emulator // nil in production
+	inquiry  bool          // a question about a newer atlas is due
+	lastLink time.Duration // when there last was one
+	lastSwap time.Duration // when a relay was last given up without having failed
+	emulator *emulator     // nil in production
 	counts   Stats
 }
 

@@ -109,6 +109,21 @@ func (p *peer) promising(now time.Duration) bool {
 	return p.conn == nil && !p.silent && !p.cut && !p.shunned(now) && !stuck
 }
 
+// reviewRelay replaces a relay that has failed at once, and one that is only
+// slow at a measured pace. To a proxy that is short of CPU all relays look slow,
+// and a handshake with every other proxy is the last thing that it needs.
+func (l *Links) reviewRelay(r *region, now time.Duration) {
+	old, next := r.relay, l.chooseRelay(r, now)
+	failed := old == nil || old.removed || old.cut || old.conn == nil && (old.silent || old.shunned(now))
+	if !failed && next != old && next.conn == nil {
+		if now-l.lastSwap < upkeepEvery {
+			return
+		}
+		l.lastSwap = now
+	}
+	r.relay = next
+}
+
 // chooseRelay prefers the member that has this proxy's rank. That spreads the
 // work evenly, and between regions of one size both ends choose the same link.
 func (l *Links) chooseRelay(r *region, now time.Duration) *peer {

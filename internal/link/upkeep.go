@@ -52,7 +52,7 @@ func (l *Links) upkeep() {
 	now := l.now()
 	for i := range l.regions {
 		if r := &l.regions[i]; atlas.RegionID(i) != l.home {
-			r.relay = l.chooseRelay(r, now)
+			l.reviewRelay(r, now)
 		}
 	}
 	for _, p := range l.peers {
