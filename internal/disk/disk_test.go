@@ -3,6 +3,8 @@ package disk
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -251,7 +253,10 @@ func TestAnotherFormatIsRefused(t *testing.T) {
 func BenchmarkLog(b *testing.B) {
 	const groups, size, between = 5, 1000, 4000
 	d := start(b, Config{Dir: b.TempDir()})
-	data, state := bytes.Repeat([]byte(`{"seats":1}`), size/11), make([]byte, 1<<20)
+	var state []byte
+	for len(state) < 1<<20 {
+		state = fmt.Appendf(state, `{"kind":"cart","orders":%d,"id":"%x"}`, rand.IntN(1000), rand.Uint64())
+	}
 	var before, after syscall.Rusage
 	check(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
 	var index, most uint64
@@ -260,6 +265,7 @@ func BenchmarkLog(b *testing.B) {
 		var writes []replica.Write
 		var checkpoints []replica.Checkpoint
 		for id := range replica.GroupID(groups) {
+			data := state[rand.IntN(len(state)-size):][:size]
 			writes = append(writes, replica.Write{Group: id, Entries: []replica.Entry{{Index: index, Data: data}}, Vote: &replica.Vote{Commit: index}})
 			if index%between == uint64(id)*between/groups+2 {
 				checkpoints = append(checkpoints, replica.Checkpoint{Group: id, Snapshot: &replica.Snapshot{Index: index - 1, Data: state}})

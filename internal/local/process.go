@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -80,8 +81,7 @@ func (p *Process) Start() error {
 	cmd := exec.Command(p.Argv[0], p.Argv[1:]...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(os.Environ(), p.site.Env...)
-	// In a group of its own, the proxy does not hear the terminal's Ctrl-C.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	cmd.SysProcAttr = Tether()
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("starting %s: %w", p.Name, err)
 	}
@@ -199,14 +199,14 @@ type Usage struct {
 	RSS int64         // bytes now; 0 if it is not running
 }
 
-// Usage reads the proxy's cost.
+// Usage reads the proxy's cost. Only Linux tells that of a running process.
 func (p *Process) Usage() Usage {
 	for {
 		p.mu.Lock()
 		usage, l := Usage{CPU: p.spent}, p.life
 		running := l.running()
 		p.mu.Unlock()
-		if !running {
+		if !running || runtime.GOOS != "linux" {
 			return usage
 		}
 		stat, err := statOf(l.cmd.Process.Pid)

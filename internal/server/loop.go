@@ -51,7 +51,7 @@ type loop struct {
 	atlas   atomic.Pointer[atlas.Atlas]
 	heard   atomic.Bool // some proxy has spoken to this one
 
-	alarm *alarm
+	alarm alarm
 	taken inputs
 	busy  busyMeter
 }
@@ -60,7 +60,7 @@ func newLoop(c core, a *atlas.Atlas, wall *wallClock) (l *loop, err error) {
 	l = &loop{core: c, wall: wall, wake: make(chan struct{}, 1), stopped: make(chan struct{})}
 	l.room.L = &l.mu
 	l.atlas.Store(a)
-	l.alarm, err = newAlarm(l.nudge)
+	l.alarm.timer, err = newTimer(l.nudge)
 	return l, err
 }
 

@@ -27,7 +27,7 @@ func background(t *testing.T, log string, env []string, argv ...string) *exec.Cm
 	check(t, err)
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.Env = output, output, append(os.Environ(), env...)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd.SysProcAttr = local.Tether()
 	check(t, errors.Join(cmd.Start(), output.Close()))
 	t.Cleanup(func() { interrupt(cmd) })
 	return cmd
