@@ -79,6 +79,7 @@ type Driver struct {
 	samples   [][]report.Sample
 	checkouts Histogram
 	unknown   []*workload.Op
+	failures  map[object.Status]report.Failure
 }
 
 // New makes a driver.
@@ -87,6 +88,7 @@ func New(config Config) *Driver {
 		config.Rules = Rules{Silence: time.Second, Avoid: 2 * time.Second, Patience: report.Patience}
 	}
 	d := &Driver{config: config, origin: time.Now(), slots: newSlots(config.Attempts), crew: newCrew()}
+	d.failures = map[object.Status]report.Failure{}
 	d.routes.avoid = config.Rules.Avoid
 	d.Route(config.Directory)
 	return d

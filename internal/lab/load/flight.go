@@ -148,6 +148,7 @@ func (f *flight) hear(from *endpoint, reply Reply) {
 // proxy, so the shopper stays.
 func (f *flight) fail(from *endpoint, reply Reply, now time.Duration) {
 	f.detail = reply.Detail
+	f.noteFailure(reply.Outcome)
 	if reply.Status == object.Overloaded {
 		f.throttled++
 		f.stay = from == f.target

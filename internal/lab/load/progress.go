@@ -1,9 +1,12 @@
 package load
 
 import (
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/halden-market/fletch/internal/lab/report"
+	"github.com/halden-market/fletch/internal/object"
 )
 
 // Progress is what a driver has done so far.
@@ -29,6 +32,24 @@ func (p *Progress) Add(q *Progress, sign int64) {
 	for i, n := range q.Checkouts {
 		p.Checkouts[i] += sign * n
 	}
+}
+
+var failureNames = map[object.Status]string{
+	object.Invalid: "invalid", object.NoProcedure: "no procedure", object.IDReused: "ID reused",
+	object.Overloaded: "overloaded", object.Unavailable: "unavailable", object.TimedOut: "unknown", object.TooOld: "too old",
+}
+
+func (d *Driver) noteFailure(o object.Outcome) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.failures[o.Status] = report.Failure{Kind: failureNames[o.Status], Count: d.failures[o.Status].Count + 1, Example: o.Detail}
+}
+
+// Failures counts the attempts that failed while their shoppers were waiting.
+func (d *Driver) Failures() []report.Failure {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Collect(maps.Values(d.failures))
 }
 
 // Histogram counts waits roughly, for a live display: bucket i has those of up to

@@ -4,10 +4,12 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -24,6 +26,27 @@ type Report struct {
 	Run      Run      `json:"run"`
 	Phases   []Phase  `json:"phases"`
 	Faults   []Fault  `json:"faults"`
+	// Failures are the attempts of the whole run that had to be made again.
+	Failures []Failure `json:"failed_attempts"`
+}
+
+// Failure counts the attempts that failed in one way.
+type Failure struct {
+	Kind    string `json:"kind"`
+	Count   int    `json:"count"`
+	Example string `json:"example"`
+}
+
+// AddFailures merges one generator's counts into the report.
+func (r *Report) AddFailures(failures []Failure) {
+	for _, f := range failures {
+		i, found := slices.BinarySearchFunc(r.Failures, f, func(a, b Failure) int { return cmp.Compare(a.Kind, b.Kind) })
+		if found {
+			r.Failures[i].Count += f.Count
+		} else {
+			r.Failures = slices.Insert(r.Failures, i, f)
+		}
+	}
 }
 
 // Run says what was measured, and on what.

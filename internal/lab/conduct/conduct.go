@@ -1,0 +1,260 @@
+// Package conduct takes a run of the lab from start to finish: it starts the
+// cluster, loads the objects, plays the workload and its faults, reads everything
+// back, checks the merged history and writes the report.
+//
+// It works the same with one station in its own process as with hundreds over
+// the network. A report is ok only if every one of those steps was completed.
+package conduct
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halden-market/fletch/examples/shop"
+	"github.com/halden-market/fletch/internal/lab/fault"
+	"github.com/halden-market/fletch/internal/lab/fleet"
+	"github.com/halden-market/fletch/internal/lab/load"
+	"github.com/halden-market/fletch/internal/lab/report"
+	"github.com/halden-market/fletch/internal/lab/station"
+	"github.com/halden-market/fletch/internal/lab/workload"
+)
+
+// Config describes a run.
+type Config struct {
+	Layout *workload.Layout
+	station.Access
+	// NoDelays leaves the world's delays to the network.
+	NoDelays bool
+	Machines []*fleet.Machine
+	// Generators take the regions in turn. There must be no more than regions.
+	Generators []*station.Link
+	// Patience bounds each wait for machines to appear or the cluster to settle.
+	Patience time.Duration
+	// Rules are those of the contract if zero.
+	Rules   load.Rules
+	Profile Profile
+	// Progress gets a running account, unless it is nil.
+	Progress io.Writer
+}
+
+type conductor struct {
+	Config
+	run        string
+	origin     time.Time
+	display    *display
+	fleet      *fleet.Fleet
+	faults     *fault.Player
+	generators []*generator
+	// abort ends the run early. It is nil once the first phase has begun.
+	abort context.CancelCauseFunc
+	costs [][]report.Cost // by phase
+
+	mu     sync.Mutex
+	report report.Report
+}
+
+// Run does a run. It returns an error if the first phase could not begin, or if
+// it was interrupted; whatever goes wrong later is a violation in the report.
+func Run(ctx context.Context, config Config) (*report.Report, error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	c := newConductor(config, stop)
+	defer c.display.clear()
+	if err := c.setUp(ctx); err != nil {
+		return nil, err
+	}
+	c.play(ctx)
+	c.wrapUp(ctx)
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r := c.report
+	r.OK = len(r.Violations) == 0
+	return &r, nil
+}
+
+func newConductor(config Config, abort context.CancelCauseFunc) *conductor {
+	l, now := config.Layout, time.Now()
+	c := &conductor{Config: config, origin: now, abort: abort, display: newDisplay(config.Progress)}
+	c.run = "fletch-lab-" + now.Format("20060102-150405-") + strings.ToLower(rand.Text()[:6])
+	c.report = report.Report{
+		Violations: []string{}, Warnings: []string{}, Faults: []report.Fault{}, Failures: []report.Failure{},
+		Run: report.Run{
+			Workload: l.Name, Seed: l.Seed, Regions: l.Regions, Proxies: l.Proxies, Objects: l.Objects(),
+			Started: now.UTC().Truncate(time.Second), Commit: report.Commit(), Args: os.Args[1:], Machine: report.ThisMachine(),
+			Generators: len(config.Generators), StageSeconds: map[string]report.Figure{},
+		},
+	}
+	for _, link := range config.Generators {
+		c.generators = append(c.generators, &generator{link: link, origin: now})
+	}
+	for region := range l.Regions {
+		g := c.generators[region%len(c.generators)]
+		g.regions = append(g.regions, region)
+	}
+	return c
+}
+
+func (c *conductor) setUp(ctx context.Context) (err error) {
+	c.fleet, err = fleet.New(fleet.Config{
+		Run: c.run, Access: c.Access, NoDelays: c.NoDelays, Regions: c.Layout.Regions, Proxies: c.Layout.Proxies,
+		Machines: c.Machines, Died: c.died, Rerouted: func(d load.Directory) { c.reroute(ctx, d) },
+	})
+	if err != nil {
+		return err
+	}
+	c.faults = fault.NewPlayer(c.fleet, c.Layout, c.display.say)
+	for _, step := range []func(context.Context) error{c.start, c.prepare, c.load, c.warm} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.abort = nil
+	return context.Cause(ctx)
+}
+
+func (c *conductor) start(ctx context.Context) error {
+	defer c.timed("start")()
+	c.display.say("starting %d proxies in %d regions", c.fleet.Size(), c.Layout.Regions)
+	if err := c.fleet.Start(ctx, c.Patience); err != nil {
+		return err
+	}
+	c.describeMachines(ctx)
+	ctx, cancel := context.WithTimeout(ctx, c.Patience)
+	defer cancel()
+	if err := c.settle(ctx); err != nil {
+		return err
+	}
+	if err := c.fleet.Await(ctx, c.fleet.Serving()...); err != nil {
+		return err
+	}
+	return c.fleet.Deploy(ctx, shop.Module, shop.Source)
+}
+
+func (c *conductor) settle(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.Patience)
+	defer cancel()
+	err := c.fleet.Settle(ctx, func(up int) { c.display.show("%d of %d proxies are up; settling", up, c.fleet.Size()) })
+	if err != nil {
+		return fmt.Errorf("the cluster did not settle: %w", err)
+	}
+	return nil
+}
+
+func (c *conductor) describeMachines(ctx context.Context) {
+	alike := map[report.Machine]int{}
+	var all sync.WaitGroup
+	for _, m := range c.Machines {
+		all.Go(func() {
+			machine, _ := station.Call[report.Machine](ctx, m.Link, "Desk.Describe", station.None{})
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			alike[machine]++
+		})
+	}
+	all.Wait()
+	for machine, count := range alike {
+		c.report.Run.ProxyMachines = append(c.report.Run.ProxyMachines, report.Fleet{Count: count, Machine: machine})
+	}
+}
+
+func (c *conductor) prepare(ctx context.Context) error {
+	layout, err := json.Marshal(c.Layout)
+	if err != nil {
+		return err
+	}
+	plan := station.Plan{Run: c.run, Access: c.Access, Layout: layout, Directory: c.fleet.Directory(), NoDelays: c.NoDelays, Rules: c.Rules}
+	return c.each(func(g *generator) error {
+		plan := plan
+		plan.Regions = g.regions
+		if _, err := station.Insist[station.None](ctx, g.link, c.Patience, "Generator.Prepare", plan); err != nil {
+			return err
+		}
+		return g.compareClocks(ctx)
+	})
+}
+
+func (c *conductor) load(ctx context.Context) error {
+	c.display.say("loading %d objects", c.Layout.Objects())
+	if err := c.stage(ctx, station.Load, time.Time{}); err != nil {
+		return err
+	}
+	return c.faults.Prepare(ctx, c.fleet.Serving()...)
+}
+
+func (c *conductor) warm(ctx context.Context) error {
+	if err := c.settle(ctx); err != nil {
+		return err
+	}
+	if err := c.stage(ctx, station.Warm, time.Time{}); err != nil {
+		return err
+	}
+	return c.each(func(g *generator) error { return g.compareClocks(ctx) })
+}
+
+func (c *conductor) reroute(ctx context.Context, directory load.Directory) {
+	c.fail(c.each(func(g *generator) error {
+		_, err := ask[station.None](ctx, g, "Route", directory)
+		return err
+	}))
+}
+
+func (c *conductor) each(do func(*generator) error) error {
+	var all errgroup.Group
+	for _, g := range c.generators {
+		all.Go(func() error { return do(g) })
+	}
+	return all.Wait()
+}
+
+// died notes the end of a proxy that nobody ordered. A crash fails the run, even
+// though the promises may have held.
+func (c *conductor) died(death station.Death) {
+	err := fmt.Errorf("%s died: %s", death.Proxy, death.Detail)
+	c.mu.Lock()
+	abort := c.abort
+	c.mu.Unlock()
+	switch {
+	case abort != nil:
+		abort(err)
+	case death.Crashed:
+		c.fail(err)
+	default:
+		c.warn("%v", err)
+	}
+}
+
+func (c *conductor) fail(err error) {
+	if err == nil {
+		return
+	}
+	c.display.say("%v", err)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.report.Violations = append(c.report.Violations, err.Error())
+}
+
+func (c *conductor) warn(format string, args ...any) {
+	c.display.say(format, args...)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.report.Warnings = append(c.report.Warnings, fmt.Sprintf(format, args...))
+}
+
+func (c *conductor) timed(step string) (done func()) {
+	began := time.Now()
+	return func() { c.report.Run.StageSeconds[step] = report.Figure(time.Since(began).Seconds()) }
+}

@@ -1,0 +1,104 @@
+package conduct
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halden-market/fletch/examples/shop"
+	"github.com/halden-market/fletch/internal/lab/history"
+	"github.com/halden-market/fletch/internal/lab/report"
+	"github.com/halden-market/fletch/internal/lab/station"
+	"github.com/halden-market/fletch/internal/procedure"
+)
+
+// wrapUp goes on after a failed step, so that the report has all there is to know.
+func (c *conductor) wrapUp(ctx context.Context) {
+	compareClocks := func(g *generator) error { return g.compareClocks(ctx) }
+	c.display.say("resolving unknown outcomes, and reading everything back")
+	steps := []func() error{
+		func() error { return c.each(compareClocks) },
+		func() error { return c.stage(ctx, station.Resolve, time.Time{}) },
+		func() error { return c.stage(ctx, station.Audit, time.Time{}) },
+		func() error { return c.each(compareClocks) },
+		func() error { c.fleet.Roll(ctx); return c.stage(ctx, station.Seal, time.Time{}) },
+		func() error { return c.tally(ctx) },
+		func() error { return c.check(ctx) },
+	}
+	for _, step := range steps {
+		if ctx.Err() == nil {
+			c.fail(step())
+		}
+	}
+}
+
+// gather asks every generator for something, and joins the answers.
+func gather[T any](c *conductor, get func(*generator) ([]T, error)) ([]T, error) {
+	var mu sync.Mutex
+	var parts [][]T
+	err := c.each(func(g *generator) error {
+		part, err := get(g)
+		mu.Lock()
+		defer mu.Unlock()
+		parts = append(parts, part)
+		return err
+	})
+	return slices.Concat(parts...), err
+}
+
+func (c *conductor) tally(ctx context.Context) error {
+	defer c.timed("tally")()
+	samples, err := gather(c, func(g *generator) ([]report.Sample, error) { return g.samples(ctx) })
+	r := &c.report
+	r.Phases = report.Phases(&c.Layout.Workload, samples)
+	for i := range r.Phases {
+		r.Phases[i].Charge(c.costs[i])
+	}
+	for i, f := range r.Faults {
+		r.Faults[i].StallMs = report.Stall(samples, time.Duration(float64(f.AtMs)*float64(time.Millisecond)))
+	}
+	for _, g := range c.generators {
+		r.AddFailures(g.state().Failures)
+	}
+	if offered := c.progress().Offered; err == nil && int64(len(samples)) != offered {
+		err = fmt.Errorf("%d operations were offered, but %d were measured", offered, len(samples))
+	}
+	return err
+}
+
+func (c *conductor) check(ctx context.Context) error {
+	defer c.timed("check")()
+	c.display.say("checking the history")
+	pages, err := gather(c, func(g *generator) ([][]history.Record, error) { return g.records(ctx) })
+	if err != nil {
+		return fmt.Errorf("the history could not be checked: %w", err)
+	}
+	records := slices.Concat(pages...)
+	clear(pages)
+	module, err := procedure.Compile(shop.Module, shop.Source)
+	if err != nil {
+		return err
+	}
+	uncertainty := c.uncertainty()
+	verdict := history.Check(records, history.Options{Call: module.Run, Uncertainty: uncertainty})
+	c.report.CheckedOps, c.report.UnknownOps = verdict.Checked, verdict.Unknown
+	c.report.Run.ClockUncertaintyMs = report.Ms(uncertainty)
+	for _, v := range verdict.Violations {
+		c.fail(errors.New(v.String()))
+	}
+	return nil
+}
+
+// uncertainty is the most by which two generators' clocks, once corrected, can
+// have disagreed. Each is within half of its bounds' width of the conductor's.
+func (c *conductor) uncertainty() (most time.Duration) {
+	if len(c.generators) > 1 {
+		for _, g := range c.generators {
+			most = max(most, g.clock.width()+1)
+		}
+	}
+	return most
+}
