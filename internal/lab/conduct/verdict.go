@@ -8,11 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/halden-market/fletch/examples/shop"
+	"github.com/halden-market/fletch/internal/lab/books"
 	"github.com/halden-market/fletch/internal/lab/history"
 	"github.com/halden-market/fletch/internal/lab/report"
 	"github.com/halden-market/fletch/internal/lab/station"
-	"github.com/halden-market/fletch/internal/procedure"
 )
 
 // wrapUp goes on after a failed step, so that the report has all there is to know.
@@ -78,12 +77,11 @@ func (c *conductor) check(ctx context.Context) error {
 	}
 	records := slices.Concat(pages...)
 	clear(pages)
-	module, err := procedure.Compile(shop.Module, shop.Source)
+	uncertainty := c.uncertainty()
+	verdict, err := books.Audit(records, history.Options{Uncertainty: uncertainty})
 	if err != nil {
 		return err
 	}
-	uncertainty := c.uncertainty()
-	verdict := history.Check(records, history.Options{Call: module.Run, Uncertainty: uncertainty})
 	c.report.CheckedOps, c.report.UnknownOps = verdict.Checked, verdict.Unknown
 	c.report.Run.ClockUncertaintyMs = report.Ms(uncertainty)
 	for _, v := range verdict.Violations {

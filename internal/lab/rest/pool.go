@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/halden-market/fletch/internal/object"
 )
 
 // idleLimit is below the time after which a proxy closes an idle connection.
-const idleLimit = 50 * time.Second
+const idleLimit = 10 * time.Minute
 
 // conn is an HTTP/1.1 connection.
 type conn struct {
@@ -70,12 +72,14 @@ func (p *pool) get() (*conn, error) {
 	}
 }
 
+// getUsed shows the token on a connection, since a proxy soon closes one that has
+// not. It asks for a bad key, which costs the cluster nothing.
 func (p *pool) getUsed() (*conn, error) {
 	c, err := p.get()
 	if err != nil {
 		return nil, err
 	}
-	c.request = append(c.request[:0], "GET /healthz HTTP/1.1\r\nHost: "+p.host+"\r\n\r\n"...)
+	c.request = appendRequest(c.request[:0], p.host, p.client.token, &object.Operation{Keys: []object.Key{"!"}})
 	if err := c.exchange(new(fasthttp.Response)); err != nil {
 		p.close(c)
 		return nil, err

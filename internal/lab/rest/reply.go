@@ -37,6 +37,7 @@ var meanings = map[int]struct {
 	http.StatusUnauthorized:          {object.Invalid, "refused"},
 	http.StatusForbidden:             {object.Invalid, "refused"},
 	http.StatusRequestEntityTooLarge: {object.Invalid, "refused"},
+	http.StatusRequestTimeout:        {object.Unavailable, "refused"},
 	http.StatusNotFound:              {object.NoProcedure, "refused"},
 	http.StatusUnprocessableEntity:   {object.IDReused, "refused"},
 	http.StatusTooManyRequests:       {object.Overloaded, "refused"},
