@@ -39,6 +39,8 @@ connection costs three round trips, up to 750 ms, so meanwhile messages go throu
 From Osaka to Frankfurt (65.5 ms one way) the first message arrived 67 ms after a relay was killed, and 399 to 431 ms
 after it was paused or cut off.
 
+A relay that answers, but 50 ms slower than the best seen in its region, is replaced too.
+
 Two things went wrong:
 - A relay that is cut off from its own region still answers pings, and swallowed messages for ever. It now says that it
   has no way, and the origin dials the target.

@@ -108,6 +108,18 @@ func TestFailedRelayIsBypassedAndReplaced(t *testing.T) {
 	}
 }
 
+func TestSlowRelayIsReplaced(t *testing.T) {
+	c := planCluster(t, "a", "a", "b", "b")
+	c.emulate = true
+	c.run()
+	origin, relay, target := c.node(1), c.node(3), c.node(4)
+	_ = relay.Slow(grace / 2)
+	eventually(t, "messages go around it", func() bool {
+		origin.tell(target, 1)
+		return slices.Contains(origin.linksTo(), target.id)
+	})
+}
+
 func TestNeighbourCarriesWhatNoOwnLinkCan(t *testing.T) {
 	c := planCluster(t, "a", "a", "b", "b")
 	c.emulate = true

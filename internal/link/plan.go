@@ -35,8 +35,20 @@ type region struct {
 	members []*peer // by ID
 	relay   *peer   // the standing link that is wanted; nil at home
 	via     *peer   // the link that is in use, which lags until relay is connected
-	delay   time.Duration
+	// best is the shortest round trip lately, or 0. It creeps up, so that a
+	// lasting change in the network is accepted in the end.
+	best, observed time.Duration
+	delay          time.Duration // by emulation
 }
+
+func (r *region) observe(rtt, now time.Duration) {
+	if r.best == 0 {
+		r.best = rtt
+	}
+	r.best, r.observed = min(rtt, r.best+(now-r.observed)/creep), now
+}
+
+func (r *region) lags(c *conn) bool { return c.ponged != 0 && c.rtt > r.best+laggard }
 
 func (p *peer) healthy(now time.Duration) bool { return p.conn != nil && !p.conn.overdue(now) }
 
@@ -99,6 +111,9 @@ const (
 	shunFor = 10 * time.Second
 	// slowDial is more than connecting to a live proxy takes from anywhere.
 	slowDial = 2 * time.Second
+	// laggard is how much slower than its region's best a relay may answer.
+	laggard = 50 * time.Millisecond
+	creep   = 500 // region.best rises by 1 ms in this many
 )
 
 func (p *peer) shunned(now time.Duration) bool { return p.failed != 0 && now-p.failed < shunFor }
@@ -130,10 +145,10 @@ func (l *Links) chooseRelay(r *region, now time.Duration) *peer {
 	var fallback *peer
 	for i := range r.members {
 		p := r.members[(l.rank+i)%len(r.members)]
-		if p.healthy(now) || p.promising(now) {
+		if p.healthy(now) && !r.lags(p.conn) || p.promising(now) {
 			return p
 		}
-		if fallback == nil || p.failed < fallback.failed {
+		if fallback == nil || !fallback.healthy(now) && (p.healthy(now) || p.failed < fallback.failed) {
 			fallback = p
 		}
 	}

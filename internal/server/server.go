@@ -19,6 +19,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/api"
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/console"
 	"github.com/halden-market/fletch/internal/link"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/proxy"
@@ -170,7 +171,7 @@ func (s *server) startLinks(identity *trust.Identity, peers net.Listener) (err e
 func (s *server) startAPI(tlsConfig *tls.Config, clients net.Listener) {
 	config := api.Config{
 		Backend: s.backend, Self: s.self, TLS: tlsConfig, Limits: s.config.Limits,
-		Registry: s.metrics.registry, Log: s.config.Log,
+		Registry: s.metrics.registry, Console: console.Handler(), Log: s.config.Log,
 	}
 	if s.config.Emulate {
 		config.Emulate = s.setSwitches

@@ -1,0 +1,49 @@
+// Cluster is one answer of /v1/status, indexed.
+
+const palette = ["#5cc8ff", "#a99bff", "#56d9a3", "#f590d0", "#c3e06b", "#6fe3e1", "#7f9dff", "#e3b9ff"];
+
+export const sum = (values) => values.reduce((total, value) => total + value, 0);
+
+export class Cluster {
+  constructor(status) {
+    this.status = status;
+    this.proxies = new Map(status.proxies.map((proxy) => [proxy.name, proxy]));
+    this.colours = new Map(status.regions.map((region, i) => [region.name, palette[i % palette.length]]));
+    this.regions = status.regions
+      .map((region) => ({ ...region, proxies: status.proxies.filter((proxy) => proxy.region === region.name) }))
+      .filter((region) => region.proxies.length > 0);
+  }
+
+  colour(region) {
+    return this.colours.get(region) ?? "#8b9ab5";
+  }
+
+  colourOfProxy(name) {
+    return this.colour(this.proxies.get(name)?.region);
+  }
+
+  // troubles lists what an operator should look at, worst first.
+  troubles() {
+    const { surveyed, proxies, shelves } = this.status;
+    const found = [...proxies.map(proxyTrouble), ...shelves.map((shelf) => shelfTrouble(shelf, surveyed))].filter(Boolean);
+    if (!surveyed) found.unshift({ tone: "bad", who: "The atlas's leader", what: "is out of reach, so holders and demand are unknown" });
+    return found.sort((a, b) => (b.tone === "bad") - (a.tone === "bad"));
+  }
+}
+
+function proxyTrouble({ name: who, state }) {
+  if (state === "down") return { tone: "bad", who, what: "is down" };
+  if (state === "absent") return { tone: "bad", who, what: "is absent; other proxies take over its replicas" };
+  if (state === "leaving") return { tone: "warn", who, what: "is leaving" };
+}
+
+function shelfTrouble(shelf, surveyed) {
+  const who = `Shelf ${shelf.id}`;
+  const at = `in ${shelf.region}`;
+  if (shelf.stranded) return { tone: "bad", who, what: `${at} is stranded: too few of its replicas are up` };
+  if (!surveyed) return;
+  if (shelf.state !== "open") return { tone: "warn", who, what: `${at} is ${shelf.state}` };
+  if (!shelf.holder) return { tone: "bad", who, what: `${at} has no holder` };
+  if (shelf.short) return { tone: "warn", who, what: `${at} has ${shelf.healthy.length} of ${shelf.voters.length} replicas` };
+  if (shelf.holder !== shelf.home) return { tone: "warn", who, what: `${at} is held by ${shelf.holder}, standing in for ${shelf.home}` };
+}

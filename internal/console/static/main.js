@@ -1,0 +1,73 @@
+import { Cluster } from "./cluster.js";
+import { byId } from "./dom.js";
+import { WorldMap } from "./map.js";
+import { showHealth, showPanels } from "./panels.js";
+import { get } from "./session.js";
+
+// Proxies report to the atlas's leader once a second.
+const period = 1000;
+
+const map = new WorldMap(await (await fetch("places.json")).json(), await (await fetch("land.txt")).text());
+let cluster;
+let followed = {}; // the key whose arrows are drawn, and its location or an error
+
+function render() {
+  if (!cluster) return;
+  showPanels(cluster, followed);
+  map.draw(cluster, followed);
+}
+
+async function refresh() {
+  let status;
+  try {
+    status = await get("/v1/status");
+  } catch (error) {
+    showHealth("bad", `No answer from this proxy: ${error.message}`);
+  }
+  document.body.classList.toggle("stale", !status);
+  if (!status) return;
+  cluster = new Cluster(status);
+  render();
+  map.play();
+}
+
+async function locate() {
+  const asked = followed;
+  if (!asked.key) return;
+  try {
+    Object.assign(asked, { location: await get(`/v1/where/${encodeURIComponent(asked.key)}`), error: null });
+  } catch (error) {
+    Object.assign(asked, { location: null, error: error.message });
+  }
+  render();
+}
+
+function follow(key) {
+  byId("key").value = key;
+  followed = { key };
+  render();
+  locate();
+}
+
+async function repeat(task) {
+  for (;;) {
+    const pause = new Promise((resolve) => setTimeout(resolve, period));
+    if (!document.hidden) await task();
+    await pause;
+  }
+}
+
+byId("lookup").onsubmit = (event) => {
+  event.preventDefault();
+  follow(byId("key").value.trim());
+};
+byId("key").oninput = (event) => {
+  if (event.target.value === "") follow("");
+};
+byId("hot").onclick = (event) => {
+  const key = event.target.dataset.key;
+  if (key) follow(key === followed.key ? "" : key);
+};
+
+repeat(refresh);
+repeat(locate);

@@ -1,0 +1,92 @@
+// Everything around the map.
+
+import { sum } from "./cluster.js";
+import { byId, html, show } from "./dom.js";
+
+const maxHot = 12;
+const maxTroubles = 60;
+
+const compact = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 });
+const number = (value) => (value < 100000 ? Math.round(value).toLocaleString("en") : compact.format(value));
+const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
+const percent = (part, whole) => `${Math.round((100 * part) / (whole || 1))}%`;
+
+export function showHealth(tone, text) {
+  Object.assign(byId("health"), { className: `pill ${tone}`, textContent: text });
+}
+
+export function showPanels(cluster, followed) {
+  const { status } = cluster;
+  const troubles = cluster.troubles();
+  byId("viewpoint").textContent = `seen from ${status.proxy} · ${status.placement} placement · atlas ${status.atlas_version}`;
+  if (troubles.some((trouble) => trouble.tone === "bad")) showHealth("bad", "In trouble");
+  else if (troubles.length > 0 || !status.settled) showHealth("warn", "Settling");
+  else showHealth("good", "Healthy");
+  const fullest = Math.max(...status.proxies.map((proxy) => proxy.objects));
+  show(byId("figures"), figures(cluster));
+  show(byId("regions"), cluster.regions.map((region) => regionCard(cluster, region, fullest)));
+  show(byId("trouble"), troubleList(troubles));
+  show(byId("hot"), hotList(cluster, followed));
+  show(byId("found"), finding(cluster, followed));
+}
+
+function figures({ status, regions }) {
+  const { proxies, shelves, moves } = status;
+  const surveyed = (text) => (status.surveyed ? text : "?");
+  return Object.entries({
+    regions: number(regions.length),
+    "proxies up": `${proxies.filter((proxy) => proxy.up).length} / ${proxies.length}`,
+    "shelves whole": surveyed(`${shelves.filter((shelf) => shelf.holder && !shelf.short).length} / ${shelves.length}`),
+    objects: surveyed(number(sum(proxies.map((proxy) => proxy.objects)))),
+    "moves a second": surveyed(number(sum(moves.map((move) => move.objects)))),
+  }).map(([name, value]) => html("div", {}, html("dt", {}, name), html("dd", {}, value)));
+}
+
+function regionCard(cluster, region, fullest) {
+  const trip = region.round_trips_ms[region.parent];
+  const place = !region.parent ? "root of the tree" : trip ? `${number(trip)} ms to ${region.parent}` : `under ${region.parent}`;
+  const gauges = region.proxies.map((proxy) =>
+    html("li", { class: proxy.up ? "" : "down", title: `${proxy.name}: ${count(proxy.objects, "object")}`, "--share": percent(proxy.objects, fullest) }));
+  return html("article", { class: "region", "--colour": cluster.colour(region.name) },
+    html("h3", {}, region.name, html("small", {}, count(sum(region.proxies.map((proxy) => proxy.objects)), "object"))),
+    html("p", {}, place),
+    html("ul", {}, gauges));
+}
+
+function troubleList(troubles) {
+  if (troubles.length === 0) return [html("li", { class: "good muted" }, "Every proxy is up and every shelf is whole.")];
+  const items = troubles.slice(0, maxTroubles).map(({ tone, who, what }) => html("li", { class: tone }, html("span", {}, html("b", {}, who), ` ${what}`)));
+  if (troubles.length > maxTroubles) items.push(html("li", { class: "muted" }, `and ${troubles.length - maxTroubles} more`));
+  return items;
+}
+
+function hotList(cluster, followed) {
+  const hottest = cluster.status.hot.slice(0, maxHot);
+  if (hottest.length === 0) return [html("li", { class: "muted" }, "No object that this token may read is busy.")];
+  return hottest.map((hot) => {
+    const demand = Object.entries(hot.demand).sort((a, b) => b[1] - a[1]);
+    const total = sum(demand.map(([, rate]) => rate));
+    const leaders = demand.slice(0, 2).map(([region, rate]) => `${region} ${percent(rate, total)}`);
+    if (demand.length > 2) leaders.push(`${demand.length - 2} more`);
+    return html("li", {}, html("button", { "data-key": hot.key, "aria-pressed": hot.key === followed.key },
+      html("span", { class: "key" }, hot.key),
+      html("span", { class: "rate" }, number(hot.rate)),
+      html("span", { class: "bar", "--share": percent(hot.rate, hottest[0].rate) },
+        demand.map(([region, rate]) => html("i", { "--share": (100 * rate) / total, "--colour": cluster.colour(region) }))),
+      html("small", {}, leaders.join(" · ")),
+      html("small", {}, `at ${hot.holder}`)));
+  });
+}
+
+function finding(cluster, { key, location, error }) {
+  if (!key) return [];
+  if (error) return [html("p", { class: "bad" }, error)];
+  if (!location) return [html("p", { class: "muted" }, "Looking…")];
+  const holder = html("b", {}, location.holder);
+  return [
+    location.exists
+      ? html("p", {}, "Held by ", holder, ` after ${count(location.moves, "move")}.`)
+      : html("p", {}, "There is no such object. Its name is kept by ", holder, "."),
+    html("ol", {}, location.path.map((name) => html("li", { "--colour": cluster.colourOfProxy(name) }, html("span", {}, name)))),
+  ];
+}
