@@ -41,7 +41,9 @@ var (
 
 func hangUp(http.ResponseWriter, *http.Request)         { panic(http.ErrAbortHandler) }
 func staySilent(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
-func gateway(w http.ResponseWriter, _ *http.Request)    { http.Error(w, "upstream", 503) }
+func gateway(w http.ResponseWriter, _ *http.Request) {
+	http.Error(w, "upstream", http.StatusServiceUnavailable)
+}
 
 // fleet is some scripted proxies. Each repeats its last step; one without steps
 // is dead.

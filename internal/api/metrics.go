@@ -114,7 +114,7 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	gauge(MetricOutbox, stats.Outbox, "Parcels not yet known to be taken.")
 	gauge(MetricArrows, stats.Arrows, "Arrows kept.")
 	gauge(MetricConnections, conns.count(), "Open connections of clients.")
-	gauge("fletch_client_connections_limit", conns.limit, "The most connections of clients that may be open.")
+	gauge(MetricConnectionLimit, conns.limit, "The most connections of clients that may be open.")
 	gauge("fletch_atlas_version", int(current.Version), "The version of this proxy's atlas.")
 	gauge("fletch_planned_shelves", liveShelves(current), "Shelves in the whole cluster that should have a holder.")
 	emit(prometheus.GaugeValue, "fletch_clock_offset_seconds", time.Since(time.UnixMilli(int64(stats.Wall))).Seconds(),

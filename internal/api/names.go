@@ -12,16 +12,17 @@ const (
 	MetricElections  = "fletch_elections_total"
 	MetricHandovers  = "fletch_handovers_total"
 
-	MetricReady        = "fletch_ready"
-	MetricShelves      = "fletch_shelves"
-	MetricShortShelves = "fletch_short_shelves"
-	MetricReplicas     = "fletch_replicas"
-	MetricObjects      = "fletch_objects"
-	MetricPending      = "fletch_pending_requests"
-	MetricGathering    = "fletch_gathering_operations"
-	MetricOutbox       = "fletch_outbox_parcels"
-	MetricArrows       = "fletch_arrows"
-	MetricConnections  = "fletch_client_connections"
+	MetricReady           = "fletch_ready"
+	MetricShelves         = "fletch_shelves"
+	MetricShortShelves    = "fletch_short_shelves"
+	MetricReplicas        = "fletch_replicas"
+	MetricObjects         = "fletch_objects"
+	MetricPending         = "fletch_pending_requests"
+	MetricGathering       = "fletch_gathering_operations"
+	MetricOutbox          = "fletch_outbox_parcels"
+	MetricArrows          = "fletch_arrows"
+	MetricConnections     = "fletch_client_connections"
+	MetricConnectionLimit = "fletch_client_connections_limit"
 
 	// MetricWANBytes counts the bytes sent to proxies in other regions. Whoever
 	// owns the links adds it to Config.Registry.

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halden-market/fletch/client"
+)
+
+// expectRun runs a command, and checks its exit code and that it said something.
+func expectRun(t *testing.T, input string, args []string, code int, says ...string) {
+	t.Helper()
+	var out bytes.Buffer
+	root := newRoot()
+	root.SetArgs(args)
+	root.SetIn(strings.NewReader(input))
+	root.SetOut(&out)
+	root.SetErr(&out)
+	got := 0
+	if err := root.ExecuteContext(t.Context()); err != nil {
+		got = exitCode(err)
+		out.WriteString(err.Error())
+	}
+	for _, text := range says {
+		if got != code || !strings.Contains(out.String(), text) {
+			t.Errorf("fletch %s: exit %d with\n%s\nwant %d with %q", strings.Join(args, " "), got, &out, code, text)
+		}
+	}
+}
+
+func TestTry(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "bank.star")
+	if err := os.WriteFile(file, []byte(`def move(objects, args):
+    source, target = objects
+    if source.value < args:
+        reject("too little")
+    source.value -= args
+    target.value = (target.value or 0) + args
+    return source.value
+`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	try := func(rest string) []string { return append([]string{"try", file}, strings.Fields(rest)...) }
+	expectRun(t, "", try("move -w a,b --set a=9007199254740995 -a 2"), 0, "9007199254740993\na = 9007199254740993\nb = 2\n")
+	expectRun(t, `{"a": 5, "b": 1}`, try("move -w a -w b --objects - -a 2 --json"), 0, `{"result":3,"changed":["a","b"],"objects":{"a":3,"b":3}}`)
+	expectRun(t, "", try("move -w a,b --set a=1 -a 2"), 2, "rejected: too little")
+	expectRun(t, "", try("move -w a,b -a 2"), 2, "bank.star:3")
+	expectRun(t, "", try("move -w a -r a"), 1, "named twice")
+	expectRun(t, "", try("mover -w a"), 1, `no procedure "mover"`)
+	expectRun(t, "", try("move -w a -a word"), 1, "not JSON", "hint:")
+}
+
+// strandedCluster answers as a cluster with one stranded shelf, and counts the
+// requests that would change it.
+func strandedCluster(t *testing.T) *atomic.Int32 {
+	var changes atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.Method + " " + r.URL.Path {
+		case "GET /v1/status":
+			_ = json.NewEncoder(w).Encode(client.Status{
+				Surveyed: true,
+				Proxies:  []client.ProxyStatus{{Name: "a", State: "up", Up: true}, {Name: "b", State: "absent"}},
+				Shelves:  []client.ShelfStatus{{ID: 1, Holder: "a"}, {ID: 7, Region: "osaka", Stranded: true, Voters: []string{"a", "b", "c"}}},
+			})
+		case "POST /v1/shelves/7/recover":
+			changes.Add(1)
+			_ = json.NewEncoder(w).Encode(client.Change{Detail: "revived"})
+		default:
+			panic(http.ErrAbortHandler)
+		}
+	}))
+	t.Cleanup(server.Close)
+	t.Setenv("FLETCH_URL", server.URL)
+	t.Setenv("FLETCH_TOKEN", "t")
+	return &changes
+}
+
+func TestRecoveryTakesAnExplicitWord(t *testing.T) {
+	changes := strandedCluster(t)
+	expectRun(t, "", []string{"status"}, 0, "Shelf 7 in osaka is STRANDED", "a (up), b (absent), c (removed)", "fletch recover")
+	for _, typed := range []string{"", "y\n", "yes\n", "recover shelf 1\n"} {
+		expectRun(t, typed, []string{"recover", "7"}, 1, "may be lost", "nothing was changed")
+	}
+	expectRun(t, "", []string{"recover", "1", "--accept-data-loss"}, 1, "needs no recovery")
+	if changes.Load() != 0 {
+		t.Fatal("a shelf was recovered without confirmation")
+	}
+	expectRun(t, "recover shelf 7\n", []string{"recover", "7"}, 0, "revived")
+	expectRun(t, "", []string{"recover", "7", "--accept-data-loss"}, 0, "revived")
+}
+
+func TestFailuresHaveHints(t *testing.T) {
+	strandedCluster(t)
+	id := client.NewID()
+	expectRun(t, "", strings.Fields("put k 1 --timeout 1s --json --id "+id), 3, `{"outcome":"unknown"`, "--id "+id)
+	expectRun(t, "", strings.Fields("put k 1 --timeout 200ms --url http://127.0.0.1:1"), 1, "refused", "no proxy answered")
+	expectRun(t, "", strings.Fields("put k"), 1, "usage: fletch put KEY VALUE", "for example")
+	expectRun(t, "", strings.Fields("txn --if k=null"), 1, "whole number")
+	t.Setenv("FLETCH_URL", "")
+	expectRun(t, "", strings.Fields("get k"), 1, "fletch dev")
+}
+
+func TestEveryCommandHasAnExample(t *testing.T) {
+	var visit func(*cobra.Command)
+	visit = func(cmd *cobra.Command) {
+		if cmd.Runnable() && !strings.Contains(cmd.Example, cmd.CommandPath()) {
+			t.Errorf("%s has no example", cmd.CommandPath())
+		}
+		for _, sub := range cmd.Commands() {
+			visit(sub)
+		}
+	}
+	visit(newRoot())
+}
