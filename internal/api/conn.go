@@ -68,10 +68,6 @@ func (c *conn) Read(p []byte) (int, error) {
 	if !c.state.CompareAndSwap(waiting, serving) && c.state.Load() == condemned {
 		return 0, io.EOF
 	}
-	// A request that stops short must not look like one that has ended.
-	if err == io.EOF && n == 0 {
-		err = io.ErrUnexpectedEOF
-	}
 	return n, err
 }
 

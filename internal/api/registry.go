@@ -8,8 +8,8 @@ import (
 
 // registry holds the open connections within their limit. When it is full, a
 // newcomer takes the place of the oldest stranger, or else of the longest sleeper.
-// So connections that do nothing cannot lock clients out, and no connection that
-// is in use is ever closed for another.
+// So connections that do nothing cannot lock clients out, and one that has
+// shown a token is never closed for another while it is in use.
 type registry struct {
 	limit   int
 	closing atomic.Bool
