@@ -43,9 +43,6 @@ type Row struct {
 	Ratios map[string]report.Figure `json:"ratios"`
 }
 
-// answered is the only figure of which more is better.
-const answered = "answered/s"
-
 // Compare works out the ratios between Fletch and the other entries.
 func Compare(entries []Entry) *Comparison {
 	c := &Comparison{OK: true, Entries: entries, Losses: []string{}}
@@ -67,12 +64,15 @@ func Compare(entries []Entry) *Comparison {
 
 func (c *Comparison) add(system string, r *report.Report) {
 	for i, phase := range r.Phases {
-		c.row(i+1, answered).Figures[system] = phase.AnsweredPerS
+		c.row(i+1, "answered/s").Figures[system] = phase.AnsweredPerS
 		c.row(i+1, "CPU µs an operation").Figures[system] = phase.CPUUsPerOp
 		for _, name := range slices.Sorted(maps.Keys(phase.Classes)) {
 			if class := phase.Classes[name]; class.Count > 0 {
 				c.row(i+1, name+" p50 ms").Figures[system] = class.P50Ms
 				c.row(i+1, name+" p99 ms").Figures[system] = class.P99Ms
+			}
+			if class := phase.Classes[name]; strings.HasPrefix(name, "sale_") && class.WritesPerS > 0 {
+				c.row(i+1, "successful sale writes/s").Figures[system] += class.WritesPerS
 			}
 		}
 	}
@@ -91,7 +91,7 @@ func (c *Comparison) judge(row Row) {
 	for _, system := range slices.Sorted(maps.Keys(row.Figures)) {
 		theirs := row.Figures[system]
 		ratio := theirs / ours
-		if row.Name == answered {
+		if strings.HasSuffix(row.Name, "/s") { // of a rate, more is better
 			ratio = ours / theirs
 		}
 		if !played || system == Fletch || math.IsNaN(float64(ratio)) {

@@ -1,7 +1,9 @@
 package peer
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -33,7 +35,7 @@ type queue struct {
 func (g *gate) pass(keys []object.Key, write func() object.Outcome) object.Outcome {
 	deadline := time.NewTimer(maxWait)
 	defer deadline.Stop()
-	for _, key := range slices.Sorted(slices.Values(keys)) {
+	for _, key := range slices.SortedFunc(slices.Values(keys), cartsLast) {
 		q, room := g.join(key)
 		if !room {
 			return object.Outcome{Status: object.Overloaded, Detail: "too many wait for " + string(key)}
@@ -47,6 +49,12 @@ func (g *gate) pass(keys []object.Key, write func() object.Outcome) object.Outco
 		}
 	}
 	return write()
+}
+
+// cartsLast leaves a cart free while its checkout waits for something busier.
+func cartsLast(a, b object.Key) int {
+	rank := func(key object.Key) int { return strings.Count(string(key), "cart/") }
+	return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a, b))
 }
 
 func (g *gate) join(key object.Key) (q *queue, room bool) {

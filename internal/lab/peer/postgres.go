@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -28,6 +29,8 @@ type primary struct {
 	region           int
 	readers, writers *pgxpool.Pool
 	gate             gate
+	// crowded has the time at which another primary last refused a block, by key.
+	crowded sync.Map
 }
 
 func (p *postgres) home(key object.Key) *primary {
@@ -57,6 +60,8 @@ func (p *postgres) serve(from int, op *workload.Op) object.Outcome {
 		switch {
 		case op.IsRead():
 			return first.read(ctx, op.Keys[0])
+		case first != last && first.spares(op.Keys[1]):
+			return object.Outcome{Status: object.Overloaded, Detail: "too many wait for " + string(op.Keys[1])}
 		case first != last:
 			return first.gate.pass(op.Keys[:1], func() object.Outcome { return first.lend(ctx, last, op) })
 		}
@@ -117,12 +122,22 @@ func (p *primary) lend(ctx context.Context, host *primary, op *workload.Op) obje
 			return outcome
 		})
 	})
+	if outcome.Status == object.Overloaded {
+		p.crowded.Store(op.Keys[1], time.Now())
+	}
 	if outcome.Status.Ran() || outcome.Status.Refused() && !again {
 		if _, err := p.writers.Exec(ctx, "SELECT return_cart($1, $2, $3)", [16]byte(op.ID), op.Keys[0], changed); err != nil {
 			return unknown(err)
 		}
 	}
 	return outcome
+}
+
+// spares reports whether a block was refused just now. Its queue then has work for
+// some seconds, and lending carts to it would only keep this primary busy.
+func (p *primary) spares(block object.Key) bool {
+	refused, ok := p.crowded.Load(block)
+	return ok && time.Since(refused.(time.Time)) < time.Second
 }
 
 var errLent = errors.New("the cart is lent")

@@ -126,7 +126,7 @@ func (in *installer) startPair(ctx context.Context, region int) (*primary, error
 		return nil, err
 	}
 	// A write keeps its connection until the standby answers, so reads have their own.
-	p, writers := &primary{region: region}, min(max(int(in.demand(region)*commit.Seconds()), 32), 400)
+	p, writers := &primary{region: region}, min(max(int(in.demand(region)*commit.Seconds()), 48), 400)
 	if p.writers, err = in.connect(ctx, address, writers); err != nil {
 		return nil, err
 	}
