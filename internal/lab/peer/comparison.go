@@ -66,13 +66,16 @@ func (c *Comparison) add(system string, r *report.Report) {
 	for i, phase := range r.Phases {
 		c.row(i+1, "answered/s").Figures[system] = phase.AnsweredPerS
 		c.row(i+1, "CPU µs an operation").Figures[system] = phase.CPUUsPerOp
-		for _, name := range slices.Sorted(maps.Keys(phase.Classes)) {
+		names := slices.Sorted(maps.Keys(phase.Classes))
+		for _, name := range names {
+			if strings.HasPrefix(name, "sale_") { // an overloaded sale has no percentiles to compare
+				c.row(i+1, "successful sale writes/s").Figures[system] += phase.Classes[name].WritesPerS
+			}
+		}
+		for _, name := range names {
 			if class := phase.Classes[name]; class.Count > 0 {
 				c.row(i+1, name+" p50 ms").Figures[system] = class.P50Ms
 				c.row(i+1, name+" p99 ms").Figures[system] = class.P99Ms
-			}
-			if class := phase.Classes[name]; strings.HasPrefix(name, "sale_") && class.WritesPerS > 0 {
-				c.row(i+1, "successful sale writes/s").Figures[system] += class.WritesPerS
 			}
 		}
 	}
