@@ -1,6 +1,7 @@
 package atlas
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -59,6 +60,9 @@ func (v *View) OpenShelves(region RegionID) []object.ShelfID { return v.open[reg
 
 // HasStranded reports whether some shelf of a region has long been without a leader.
 func (v *View) HasStranded(region RegionID) bool { return v.stranded[region] }
+
+// AnyStranded reports whether any region has.
+func (v *View) AnyStranded() bool { return slices.Contains(v.stranded, true) }
 
 // IsOpen reports whether a shelf is known to take parcels.
 func (v *View) IsOpen(id object.ShelfID) bool {

@@ -13,7 +13,9 @@ import (
 
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/origin"
 	"github.com/halden-market/fletch/internal/replica"
+	"github.com/halden-market/fletch/internal/shelf"
 	"github.com/halden-market/fletch/internal/wire"
 )
 
@@ -26,6 +28,11 @@ type Config struct {
 	// Seed must differ on every start. All randomness comes from it.
 	Seed uint64
 	Log  *slog.Logger
+	// Segment is the unit, in bytes, in which logs are shortened. 0 means 1 MiB.
+	Segment int
+	// Witness, if set, sees every committed entry of every shelf that this proxy
+	// has a replica of, with the state just after it. It must change neither.
+	Witness func(index uint64, entry shelf.Entry, state *shelf.State)
 }
 
 // Clock is a reading of the shell's clocks.
@@ -82,11 +89,7 @@ type Location struct {
 }
 
 // Page is part of a listing.
-type Page struct {
-	Status object.Status // Succeeded or Unavailable
-	Keys   []object.Key  // ascending; may be fewer than asked for even if more follow
-	Next   object.Key    // where to go on; "" at the end
-}
+type Page = origin.Page
 
 // Verdict ends a command.
 type Verdict struct {

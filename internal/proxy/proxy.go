@@ -1,61 +1,173 @@
 package proxy
 
 import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/origin"
+	"github.com/halden-market/fletch/internal/replica"
+	"github.com/halden-market/fletch/internal/route"
 	"github.com/halden-market/fletch/internal/wire"
 )
 
-// Proxy is the core of one proxy.
-type Proxy struct{}
+// Proxy is the core of one proxy. It only connects the parts, each of which has
+// its own state.
+type Proxy struct {
+	config Config
+	clock  Clock
+	host   *replica.Host
+	router *route.Router
+	origin *origin.Origin
 
-// New starts a core. Proxy 1 of an atlas fresh from atlas.Found founds the cluster.
-func New(config Config, now Clock) (*Proxy, error) { return &Proxy{}, nil }
+	shelves []*shelfReplica // by ascending ID
+	atlas   *atlasReplica   // nil unless this proxy is a steward
 
-// Begin starts a round.
-func (p *Proxy) Begin(now Clock) {}
+	modules modules
+	lobby   lobby
+	pulse   pulse
+	counts  Stats // of reigns that have ended
+	aside   bool  // it is about to stop
 
-// Finish ends a round.
-func (p *Proxy) Finish() *Output { return &Output{Wake: 1 << 62} }
-
-// Receive takes a message from another proxy.
-func (p *Proxy) Receive(from object.ProxyID, m wire.Message) {}
-
-// Synced reports that the writes up to an Output's Serial are on disk.
-func (p *Proxy) Synced(serial uint64) {}
-
-// Submit runs a well-formed operation, which has an ID and at least one key.
-func (p *Proxy) Submit(op *object.Operation, timeout time.Duration, done func(Answer)) {}
-
-// Read reads one object without moving it.
-func (p *Proxy) Read(key object.Key, timeout time.Duration, done func(Answer)) {}
-
-// Where follows the arrows to an object.
-func (p *Proxy) Where(key object.Key, timeout time.Duration, done func(Location)) {}
-
-// List returns up to limit keys that have a prefix and sort after a key. A full
-// listing has every key that existed throughout it, once, and no key that was
-// absent throughout it.
-func (p *Proxy) List(prefix string, after object.Key, limit int, timeout time.Duration, done func(Page)) {
+	own    []wire.Message // sent to itself in this round
+	out    Output
+	tickAt time.Duration
 }
 
-// Command asks the atlas's leader for a change. A deploy or a token's change is
-// answered once every proxy that is up has it.
-func (p *Proxy) Command(c atlas.Command, timeout time.Duration, done func(Verdict)) {}
+// New starts a core. Proxy 1 of an atlas fresh from atlas.Found founds the cluster.
+func New(config Config, now Clock) (*Proxy, error) {
+	if config.Atlas.Proxy(config.Self) == nil {
+		return nil, errors.New("the atlas does not know this proxy")
+	}
+	if config.Log == nil {
+		config.Log = slog.New(slog.DiscardHandler)
+	}
+	if config.Segment == 0 {
+		config.Segment = 1 << 20
+	}
+	random := rand.New(rand.NewPCG(config.Seed, uint64(config.Self)))
+	p := &Proxy{config: config}
+	p.router = route.New(config.Self, atlas.NewView(config.Atlas), config.Log, p.send)
+	p.origin = origin.New(p.router, (*office)(p), random.Uint64()>>1)
+	p.host = &replica.Host{
+		Self: config.Self, Rand: random, Log: config.Log, Segment: config.Segment,
+		Send: func(to object.ProxyID, m *replica.Message) { p.send(to, m) },
+	}
+	p.setClock(now)
+	p.host.Start()
+	p.pulse.start(p)
+	for _, saved := range config.Saved {
+		if err := p.open(saved); err != nil {
+			return nil, err
+		}
+	}
+	p.config.Saved = nil
+	p.foundGroups()
+	return p, nil
+}
 
-// Survey asks the atlas's leader how the cluster is. The answer is nil if it
-// could not be reached.
-func (p *Proxy) Survey(timeout time.Duration, done func(*atlas.Survey)) {}
+// setClock shifts monotonic time off zero, which the parts use for "never".
+func (p *Proxy) setClock(now Clock) {
+	p.clock = now
+	p.router.Now, p.host.Now, p.host.Wall = now.Mono+uptime, now.Mono+uptime, now.Wall
+}
 
-// Parents gives each proxy's parent in the tree as this proxy sees it. The root,
-// and proxies that are out of the tree, have none.
-func (p *Proxy) Parents() map[object.ProxyID]object.ProxyID { return nil }
+const uptime = time.Minute
 
-// StepAside hands over every leadership and takes no more, ahead of a stop. It
-// is done when Stats shows no shelves and nothing pending.
-func (p *Proxy) StepAside() {}
+// Begin starts a round.
+func (p *Proxy) Begin(now Clock) {
+	p.setClock(now)
+	clear(p.out.Sends)
+	p.out = Output{Sends: p.out.Sends[:0]}
+}
 
-// Stats reads the core's gauges and counts.
-func (p *Proxy) Stats() Stats { return Stats{} }
+// Synced reports that the writes up to an Output's Serial are on disk.
+func (p *Proxy) Synced(serial uint64) { p.host.Synced(serial) }
+
+// Finish ends a round.
+func (p *Proxy) Finish() *Output {
+	p.settle()
+	if p.router.Now >= p.tickAt {
+		p.tickAt = p.router.Now + replica.TickEvery
+		p.tick()
+	}
+	for _, reads := range p.router.DueReads() {
+		p.origin.Share(reads)
+	}
+	for again := true; again; {
+		p.settle()
+		p.router.Flush()
+		for _, s := range p.shelves {
+			s.propose()
+		}
+		again = p.step()
+	}
+	p.out.Writes, p.out.Serial, p.out.Checkpoints = p.host.Drain()
+	p.out.Wake = p.wake() - uptime
+	return &p.out
+}
+
+// settle lets the parts react to each other until none has anything left to do.
+func (p *Proxy) settle() {
+	for p.step() {
+	}
+}
+
+func (p *Proxy) step() (progressed bool) {
+	for i := 0; i < len(p.own); i++ {
+		p.Receive(p.config.Self, p.own[i])
+		progressed = true
+	}
+	clear(p.own)
+	p.own = p.own[:0]
+	if p.atlas != nil && p.atlas.advance() {
+		progressed = true
+	}
+	for _, s := range p.shelves {
+		progressed = s.advance() || progressed
+	}
+	return p.lobby.retry(p) || progressed || len(p.own) > 0
+}
+
+func (p *Proxy) tick() {
+	p.foundGroups()
+	p.dropGroups()
+	if p.atlas != nil {
+		p.atlas.tick()
+	}
+	for _, s := range p.shelves {
+		s.tick()
+	}
+	p.pulse.tick(p)
+	p.origin.Tick()
+	p.router.Tick()
+	p.lobby.due = true
+}
+
+func (p *Proxy) wake() time.Duration {
+	wake := p.tickAt
+	if at, needed := p.router.Wake(); needed {
+		wake = min(wake, at)
+	}
+	for _, s := range p.shelves {
+		if s.keeper != nil {
+			if at, needed := s.keeper.Wake(); needed {
+				wake = min(wake, at)
+			}
+		}
+	}
+	return wake
+}
+
+func (p *Proxy) send(to object.ProxyID, m wire.Message) {
+	switch to {
+	case 0:
+	case p.config.Self:
+		p.own = append(p.own, m)
+	default:
+		p.out.Sends = append(p.out.Sends, Send{to, m})
+	}
+}

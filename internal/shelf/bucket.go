@@ -3,6 +3,7 @@ package shelf
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
@@ -98,4 +99,18 @@ func (s *State) trim(arrows []object.Arrow) {
 			delete(s.Notes, a.Key)
 		}
 	}
+}
+
+// Names lists, in ascending order, the lent names that have a prefix and sort after a key.
+func (s *State) Names(prefix string, after object.Key) []object.Key {
+	var names []object.Key
+	for _, bucket := range s.Buckets {
+		for key := range bucket.Loans {
+			if key > after && strings.HasPrefix(string(key), prefix) {
+				names = append(names, key)
+			}
+		}
+	}
+	slices.Sort(names)
+	return names
 }

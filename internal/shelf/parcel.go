@@ -125,3 +125,15 @@ func (p *Parcel) Keys() []object.Key {
 	}
 	return keys
 }
+
+// BusyLanes lists, in ascending order, the lanes on which something is unfinished.
+func (s *State) BusyLanes() []Lane {
+	var busy []Lane
+	for lane, t := range s.Lanes {
+		if len(t.Outbox)+len(t.Unsettled) > 0 {
+			busy = append(busy, lane)
+		}
+	}
+	slices.SortFunc(busy, Lane.Compare)
+	return busy
+}

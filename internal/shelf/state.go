@@ -189,10 +189,5 @@ func (l Lane) Compare(other Lane) int {
 
 // Empty reports whether the shelf has nothing that anyone could ever need.
 func (s *State) Empty() bool {
-	for _, t := range s.Lanes {
-		if len(t.Outbox)+len(t.Unsettled) > 0 {
-			return false
-		}
-	}
-	return len(s.Objects)+len(s.Notes)+len(s.Buckets)+s.Archive.bytes == 0
+	return len(s.Objects)+len(s.Notes)+len(s.Buckets)+len(s.BusyLanes())+s.Archive.bytes == 0
 }

@@ -1,0 +1,241 @@
+package custody
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/shelf"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+const (
+	// fileEvery is how often notes are passed to their buckets. A note waits at
+	// least that long, since most are for visits and are obsolete by then.
+	fileEvery = time.Second
+	fileLimit = 4096 // notes in one message
+	// sweepStep is how many objects one tick looks over.
+	sweepStep = 200
+)
+
+// chores is the state of the work that nobody waits for.
+type chores struct {
+	notes   []note // to be filed, oldest first
+	filedAt time.Duration
+
+	unswept  []object.Key
+	sweptAt  time.Duration // when the last sweep began
+	hub      object.ProxyID
+	announce bool // this sweep tells the tree where the objects are
+
+	bucketsAt atlas.Version // the version under which every bucket was last in its place
+	moves     map[object.ShelfID]int
+}
+
+type note struct {
+	arrow object.Arrow
+	at    time.Duration
+}
+
+func (c *chores) start(k *Keeper) {
+	for _, a := range shelf.Arrows(k.Committed.Notes) {
+		c.noted(a, 0)
+	}
+	c.sweptAt, c.hub, c.moves = k.router.Now, k.router.Tree.Hub(k.router.Region), map[object.ShelfID]int{}
+}
+
+func (c *chores) noted(a object.Arrow, at time.Duration) { c.notes = append(c.notes, note{a, at}) }
+
+func (c *chores) moved(to object.ShelfID, objects int) { c.moves[to] += objects }
+
+// DrainMoves counts the objects given since the last call.
+func (k *Keeper) DrainMoves() (moves []atlas.Move) {
+	for _, to := range slices.Sorted(maps.Keys(k.chores.moves)) {
+		moves = append(moves, atlas.Move{To: to, Objects: k.chores.moves[to]})
+	}
+	clear(k.chores.moves)
+	return moves
+}
+
+func (k *Keeper) tickChores() {
+	k.found()
+	k.retire()
+	k.placeBuckets()
+	k.dropPartners()
+	k.fileNotes()
+	k.sweep()
+}
+
+// found creates the buckets that the atlas asks of this shelf.
+func (k *Keeper) found() {
+	found := func(founder object.ShelfID, region string) {
+		if founder == k.ID() && !slices.Contains(k.Draft.Founded, region) {
+			k.Do(shelf.Change{Found: &region})
+			k.chores.bucketsAt = 0
+			k.Tenant.Arrived(nil, nil)
+		}
+	}
+	found(k.router.View.Founder, "")
+	for i := range k.router.View.Regions {
+		found(k.router.View.Regions[i].Founder, k.router.View.Regions[i].Name)
+	}
+}
+
+// placeBuckets gives away the buckets that belong elsewhere.
+func (k *Keeper) placeBuckets() {
+	view, misplaced := k.router.View, map[object.ShelfID][]object.BucketID{}
+	if k.chores.bucketsAt == view.Version {
+		return
+	}
+	k.chores.bucketsAt = view.Version
+	for _, id := range k.Draft.BucketIDs() {
+		switch to := view.BucketShelf(id); {
+		case to == k.ID():
+		case k.Draft.Buckets[id].Atlas <= view.Version && k.CanGive(to):
+			misplaced[to] = append(misplaced[to], id)
+		default:
+			k.chores.bucketsAt = 0
+		}
+	}
+	for _, to := range slices.Sorted(maps.Keys(misplaced)) {
+		k.give(&shelf.Give{Lane: shelf.Lane{Peer: to}, Buckets: misplaced[to], Atlas: view.Version})
+	}
+}
+
+// Unsettled reports whether the shelf cannot serve, or has buckets to hand on.
+func (k *Keeper) Unsettled() bool {
+	return !k.Open() || k.chores.bucketsAt != k.router.View.Version || slices.ContainsFunc(k.Draft.BusyLanes(), func(id shelf.Lane) bool {
+		return slices.ContainsFunc(k.Draft.Traffic(id).Outbox, func(p *shelf.Parcel) bool { return len(p.Buckets) > 0 })
+	})
+}
+
+// retire seals a shelf that the atlas is retiring, and gives all its objects to
+// one heir, so that those which are used together stay together.
+func (k *Keeper) retire() {
+	self := k.router.View.Shelf(k.ID())
+	if self.State != atlas.Retiring {
+		return
+	}
+	if !k.Draft.Sealed {
+		k.Do(shelf.Change{Seal: true})
+	}
+	if len(k.Draft.Objects) == 0 || !k.CanGive(self.Heir) {
+		return
+	}
+	var leavers []shelf.Leaver
+	for _, key := range k.Draft.Keys() {
+		leavers = append(leavers, k.Leaver(key, self.Heir, false))
+	}
+	k.Give(self.Heir, leavers...)
+}
+
+// Leaver describes an object's move to a shelf. A visitor remains one until it is
+// back in its own region; with lend, an object that leaves its region becomes one.
+func (k *Keeper) Leaver(key object.Key, to object.ShelfID, lend bool) shelf.Leaver {
+	home := k.Draft.Objects[key].Home
+	if home == 0 && lend {
+		home = k.ID()
+	}
+	if home == to || k.router.View.Together(home, to) {
+		home = 0
+	}
+	return shelf.Leaver{Key: key, Home: home}
+}
+
+// Emptied returns the last numbers that the shelf took, once it is sealed and has
+// nothing left.
+func (k *Keeper) Emptied() (took []atlas.Mark, emptied bool) {
+	state := k.Committed
+	if !state.Sealed || !state.Empty() || k.Unsettled() || len(k.Draft.Founded) != len(state.Founded) {
+		return nil, false
+	}
+	for _, id := range state.LaneIDs() {
+		if taken := state.Traffic(id).Taken; taken > 0 {
+			took = append(took, atlas.Mark{Giver: id.Peer, Express: id.Express, Number: taken})
+		}
+	}
+	return took, true
+}
+
+// fileNotes passes notes to their buckets, again and again until they are trimmed.
+func (k *Keeper) fileNotes() {
+	c, now := &k.chores, k.router.Now
+	if now-c.filedAt < fileEvery {
+		return
+	}
+	c.filedAt = now
+	notes, files := c.notes, map[object.ShelfID][]object.Arrow{}
+	c.notes = nil
+	for _, n := range notes {
+		if k.Draft.Notes[n.arrow.Key] != n.arrow.Place {
+			continue
+		}
+		if to := k.router.View.BucketShelf(n.arrow.Key.Bucket()); to != 0 && now-n.at >= fileEvery && len(files[to]) < fileLimit {
+			if files[to] = append(files[to], n.arrow); now-n.at > 3*fileEvery {
+				k.router.Doubt(to)
+			}
+		}
+		c.notes = append(c.notes, n)
+	}
+	for _, to := range slices.Sorted(maps.Keys(files)) {
+		k.router.Post(&wire.File{From: k.ID(), To: to, Arrows: files[to]})
+	}
+}
+
+func (k *Keeper) onFile(m *wire.File) {
+	var ours []object.Arrow
+	for _, a := range m.Arrows {
+		if k.Draft.Buckets[a.Key.Bucket()] != nil {
+			ours = append(ours, a)
+		}
+	}
+	if ours != nil {
+		k.chore(shelf.Change{File: ours})
+		k.eventually(func() { k.router.Post(&wire.Filed{To: m.From, Arrows: ours}) })
+	}
+}
+
+// sweep goes over the objects a few at a time. It expires receipts, returns stubs
+// to their buckets and, after the region's hub has changed, rebuilds the arrows.
+func (k *Keeper) sweep() {
+	c, keep := &k.chores, k.router.View.Settings.Receipts
+	wall, known := k.Wall()
+	if !known {
+		return
+	}
+	horizon := wall - object.Millis(keep.Milliseconds())
+	if hub := k.router.Tree.Hub(k.router.Region); hub != c.hub || len(c.unswept) == 0 && k.router.Now-c.sweptAt > keep/10 {
+		c.unswept, c.sweptAt, c.announce, c.hub = k.Draft.Keys(), k.router.Now, hub != c.hub, hub
+		if k.Committed.Archive.Expires(horizon) {
+			k.chore(shelf.Change{Expire: &shelf.Expire{Horizon: horizon}})
+		}
+	}
+	step := min(sweepStep, len(c.unswept))
+	for _, key := range c.unswept[:step] {
+		if k.Committed.Objects[key] != nil && k.Draft.Objects[key] != nil && k.dirty[key] == nil {
+			k.tend(k.Draft.Objects[key], horizon)
+		}
+	}
+	c.unswept = c.unswept[step:]
+}
+
+func (k *Keeper) tend(o *object.Object, horizon object.Millis) {
+	bucket := k.router.View.BucketShelf(o.Key.Bucket())
+	if k.chores.announce && o.Home == 0 {
+		k.router.Reverse(bucket, object.Arrow{Key: o.Key, Place: object.Place{Shelf: k.ID(), Moves: o.Moves}})
+	}
+	switch {
+	case shelf.Expires(o, horizon):
+		k.Do(shelf.Change{Expire: &shelf.Expire{Key: o.Key, Horizon: horizon}})
+		k.Touch(o.Key)
+	case o.Exists() || len(o.Receipts)+len(o.Spills) > 0 || k.Tenant.Needs(o.Key):
+	case k.Draft.Buckets[o.Key.Bucket()] != nil:
+		k.Do(shelf.Change{Reclaim: o.Key})
+		k.Touch(o.Key)
+		k.Tenant.Left(o.Key)
+	case k.CanGive(bucket):
+		k.Give(bucket, shelf.Leaver{Key: o.Key})
+	}
+}

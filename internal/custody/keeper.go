@@ -1,0 +1,268 @@
+// Package custody is the work of a shelf's leader. It turns decisions into log
+// entries, and sees parcels through: sending, taking, fencing, filing where
+// objects went, and emptying a shelf that retires.
+//
+// It promises that nothing leaves the holder until the state that it came from is
+// committed. Where operations run is for package gather to decide.
+package custody
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/replica"
+	"github.com/halden-market/fletch/internal/route"
+	"github.com/halden-market/fletch/internal/shelf"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+// An entry costs eight messages and five syncs however little it holds, so a busy
+// shelf spaces its entries and fills them instead. A quiet one never waits.
+const (
+	entryGap   = 2 * time.Millisecond
+	entryBurst = 3
+	// chorePatience is how long a change that nobody waits for may stay unproposed.
+	chorePatience = 250 * time.Millisecond
+)
+
+// Tenant is what a keeper needs from whoever runs operations on its shelf.
+type Tenant interface {
+	// Arrived tells of objects or buckets that are now in the draft.
+	Arrived(keys []object.Key, usage []wire.Usage)
+	// Left tells of an object that has been given, and returns what should go with it.
+	Left(key object.Key) (usage wire.Usage, worthSending bool)
+	// Needs reports whether an operation is waiting with an object.
+	Needs(key object.Key) bool
+}
+
+// Keeper leads one shelf for one term, and is thrown away with it.
+//
+// It runs ahead of the log: a change is applied at once to the draft, and joins
+// the next entry. Committed catches up one entry at a time, and whatever waited
+// for that entry then happens.
+type Keeper struct {
+	Committed, Draft *shelf.State
+	Term             uint64
+	Tenant           Tenant
+	// Moves and Express count the objects given.
+	Moves, Express uint64
+
+	router *route.Router
+	group  *replica.Group
+
+	next   *batch
+	flying []*batch // proposed, oldest first
+	due    []func() // their entries have committed
+	// dirty has the last uncommitted batch that read or changed each key.
+	dirty map[object.Key]*batch
+	paced time.Duration // when the next entry is due if entries keep coming
+
+	lanes   map[shelf.Lane]*lane
+	fencing fencing
+	chores  chores
+}
+
+// batch is a log entry and what waits for it.
+type batch struct {
+	changes shelf.Entry
+	writes  map[object.Key]*shelf.Write // that a later value may still replace
+	keys    []object.Key
+	then    []func()
+	urgent  bool
+	opened  time.Duration
+	data    []byte
+}
+
+// New starts a reign over the committed state of a shelf.
+func New(router *route.Router, group *replica.Group, committed *shelf.State) *Keeper {
+	k := &Keeper{
+		Committed: committed, Draft: committed.Draft(), Term: group.Reign(),
+		router: router, group: group, dirty: map[object.Key]*batch{}, lanes: map[shelf.Lane]*lane{},
+	}
+	k.startFencing()
+	k.chores.start(k)
+	return k
+}
+
+// ID is the shelf's.
+func (k *Keeper) ID() object.ShelfID { return k.Draft.ID }
+
+// Open reports whether the keeper may serve: it knows all that earlier leaders
+// gave away, and is not handing over.
+func (k *Keeper) Open() bool {
+	return len(k.fencing.partners) == 0 && k.group.Reign() == k.Term && k.group.Serving()
+}
+
+// Leased reports whether Committed is certainly the shelf's newest committed state.
+func (k *Keeper) Leased() bool { return k.Open() && k.group.Leased() }
+
+// Wall is the time by which receipts are judged.
+func (k *Keeper) Wall() (wall object.Millis, known bool) { return k.group.Wall() }
+
+func (k *Keeper) batch() *batch {
+	if k.next == nil {
+		k.next = &batch{opened: k.router.Now}
+	}
+	return k.next
+}
+
+// Do makes a change that somebody is waiting for.
+func (k *Keeper) Do(c shelf.Change) {
+	k.chore(c)
+	k.next.urgent = true
+}
+
+// chore makes a change that can wait for company.
+func (k *Keeper) chore(c shelf.Change) {
+	k.Draft.Apply(&c)
+	b := k.batch()
+	if w := c.Write; w != nil {
+		if earlier := b.writes[w.Key]; earlier != nil {
+			*earlier = *w
+			return
+		}
+		if b.writes == nil {
+			b.writes = map[object.Key]*shelf.Write{}
+		}
+		b.writes[w.Key] = w
+	}
+	b.changes = append(b.changes, c)
+}
+
+// Touch notes that the next entry depends on an object. Until that commits, the
+// object cannot leave by express. That holds for one that was merely read, too:
+// its next holder could otherwise change it before the reader takes effect.
+func (k *Keeper) Touch(key object.Key) {
+	if b := k.batch(); k.dirty[key] != b {
+		k.dirty[key], b.keys = b, append(b.keys, key)
+	}
+}
+
+// Confirm calls then once a new entry, with all changes so far, has committed.
+func (k *Keeper) Confirm(then func()) {
+	b := k.batch()
+	b.then, b.urgent = append(b.then, then), true
+}
+
+// After calls then once all changes so far have committed, which may be at once.
+func (k *Keeper) After(then func()) {
+	if k.next != nil {
+		k.next.urgent = true
+	}
+	k.eventually(then)
+}
+
+// eventually is After without hurry.
+func (k *Keeper) eventually(then func()) {
+	b := k.next
+	if b == nil && len(k.flying) > 0 {
+		b = k.flying[len(k.flying)-1]
+	}
+	if b == nil {
+		k.due = append(k.due, then)
+	} else {
+		b.then = append(b.then, then)
+	}
+}
+
+// Last, from within something that waited for an entry, calls then after all the rest.
+func (k *Keeper) Last(then func()) { k.due = append(k.due, then) }
+
+// AfterKey calls then once all that touched an object has committed, and so once
+// any parcel with it has left. If that is already so, it returns false instead.
+func (k *Keeper) AfterKey(key object.Key, then func()) bool {
+	b := k.dirty[key]
+	if b != nil {
+		b.then, b.urgent = append(b.then, then), true
+	}
+	return b != nil
+}
+
+// Propose hands the next entry to Raft, if it is time.
+func (k *Keeper) Propose() {
+	if at, needed := k.Wake(); !needed || at > k.router.Now || k.group.Reign() != k.Term {
+		return
+	}
+	b := k.next
+	k.next, k.paced = nil, max(k.paced, k.router.Now)+entryGap
+	b.data, _ = b.changes.MarshalMsg(nil)
+	k.flying = append(k.flying, b)
+	k.group.Propose(b.data)
+}
+
+// Wake is when Propose will next have something to do, if it will.
+func (k *Keeper) Wake() (at time.Duration, needed bool) {
+	switch {
+	case k.next == nil:
+		return 0, false
+	case k.next.urgent || !k.group.Serving():
+		return k.paced - (entryBurst-1)*entryGap, true
+	}
+	return k.next.opened + chorePatience, true
+}
+
+// Recognize takes the next committed entry. If it is this keeper's own, it
+// returns the changes in it, which the caller must apply to Committed.
+func (k *Keeper) Recognize(data []byte) (changes shelf.Entry, own bool) {
+	if len(k.flying) == 0 || &k.flying[0].data[0] != &data[0] {
+		return nil, false
+	}
+	b := k.flying[0]
+	k.flying[0], k.flying = nil, k.flying[1:]
+	for _, key := range b.keys {
+		if k.dirty[key] == b {
+			delete(k.dirty, key)
+		}
+	}
+	k.due = append(k.due, b.then...)
+	return b.changes, true
+}
+
+// Release does what waited for the entries that have committed, and reports
+// whether there was anything.
+func (k *Keeper) Release() bool {
+	due := k.due
+	k.due = nil
+	for _, then := range due {
+		then()
+	}
+	return len(due) > 0
+}
+
+// Receive takes mail about parcels and notes. It returns false for mail that
+// has to wait until the keeper is open.
+func (k *Keeper) Receive(m wire.Mail) bool {
+	switch m := m.(type) {
+	case *wire.Fence:
+		k.onFence(m)
+		return true
+	case *wire.Fenced:
+		k.onFenced(m)
+		return true
+	}
+	if !k.Open() {
+		return false
+	}
+	switch m := m.(type) {
+	case *wire.Parcel:
+		k.onParcel(m)
+	case *wire.Taken:
+		k.onTaken(m)
+	case *wire.Settled:
+		k.settle(m.Giver, m.Number)
+	case *wire.File:
+		k.onFile(m)
+	case *wire.Filed:
+		k.chore(shelf.Change{Trim: m.Arrows})
+	}
+	return true
+}
+
+// Tick runs the timers.
+func (k *Keeper) Tick() {
+	k.tickFencing()
+	if k.Open() {
+		k.tickLanes()
+		k.tickChores()
+	}
+}

@@ -1,0 +1,75 @@
+package custody
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/shelf"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+// settlePatience is how long a taker remembers an express parcel before it asks
+// whether it still must. The giver's next parcel usually tells it sooner.
+const settlePatience = 2 * time.Second
+
+func (k *Keeper) onParcel(m *wire.Parcel) {
+	parcel := m.Parcel
+	id := shelf.Lane{Peer: parcel.Giver, Express: parcel.Express}
+	traffic := k.Draft.Traffic(id)
+	if parcel.Express {
+		if m.Term < traffic.Fence {
+			return
+		}
+		k.settle(parcel.Giver, m.Settled)
+	}
+	if !k.Draft.Sealed && parcel.Number == traffic.Taken+1 {
+		k.take(m)
+	}
+	k.confirm(id, false)
+}
+
+func (k *Keeper) take(m *wire.Parcel) {
+	k.Do(shelf.Change{Take: m.Parcel})
+	if len(m.Parcel.Buckets) > 0 {
+		k.chores.bucketsAt = 0
+	}
+	keys := m.Parcel.Keys()
+	for _, key := range keys {
+		k.Touch(key)
+	}
+	k.After(func() {
+		for _, o := range m.Parcel.Objects {
+			if o.Home == 0 {
+				k.router.Point(object.Arrow{Key: o.Key, Place: object.Place{Shelf: k.ID(), Moves: o.Moves}})
+			}
+		}
+	})
+	k.Tenant.Arrived(keys, m.Usage)
+}
+
+// confirm tells a giver how far its lane has been taken, once that is committed.
+func (k *Keeper) confirm(id shelf.Lane, unsettled bool) {
+	l := k.lane(id)
+	if l.takenAt = k.router.Now; l.confirming {
+		return
+	}
+	l.confirming = true
+	k.After(func() {
+		l.confirming = false
+		taken := k.Committed.Traffic(id).Taken
+		k.router.Post(&wire.Taken{
+			Giver: id.Peer, Taker: k.ID(), Express: id.Express,
+			Number: taken, Final: k.Committed.Sealed, Unsettled: unsettled,
+		})
+		if k.Draft.Traffic(id).Taken > taken {
+			k.confirm(id, false)
+		}
+	})
+}
+
+func (k *Keeper) settle(giver object.ShelfID, number uint64) {
+	id := shelf.Lane{Peer: giver, Express: true}
+	if unsettled := k.Draft.Traffic(id).Unsettled; len(unsettled) > 0 && unsettled[0].Number <= number {
+		k.chore(shelf.Change{Settle: &shelf.Through{Lane: id, Number: number}})
+	}
+}

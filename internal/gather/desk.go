@@ -1,0 +1,262 @@
+// Package gather brings an operation and its objects together on one shelf, and
+// runs it there.
+//
+// An operation travels as an errand. It looks at each of its objects, nearest
+// first, picks the shelf where least has to move, and waits there while wants
+// pull in the rest (errand.go). An object that a waiting operation has is given
+// up only to an older one, so the oldest always finishes (want.go). Nothing is
+// locked, and none of this state matters to a right answer: if it is lost, the
+// origin sends the errand again, and receipts keep it from running twice (run.go).
+package gather
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/custody"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/placement"
+	"github.com/halden-market/fletch/internal/procedure"
+	"github.com/halden-market/fletch/internal/route"
+	"github.com/halden-market/fletch/internal/shelf"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+const reviewEvery = 250 * time.Millisecond
+
+// Office is what a desk needs from its proxy.
+type Office interface {
+	// Seek sends a message on after its object, wherever that now leads.
+	Seek(m wire.Seeker)
+	// Hold keeps a message that cannot go anywhere yet, to try again shortly.
+	Hold(m wire.Message)
+	// Stir says that held messages may now have better luck.
+	Stir()
+	// Module returns a module of at least some version, or nil if there is none yet.
+	Module(name string, version uint64) *procedure.Module
+	// Busy is the share of its time that the proxy is working.
+	Busy() float64
+}
+
+// Counts tell what desks have done.
+type Counts struct {
+	Runs, Visits, Migrations uint64
+}
+
+// Desk serves the requests for one shelf, during one reign.
+type Desk struct {
+	Counts Counts
+
+	id     object.ShelfID
+	keeper *custody.Keeper
+	router *route.Router
+	office Office
+	ledger *placement.Ledger
+
+	waiters map[wire.Age]*waiter
+	// claims has the keys that waiters here need, or that other shelves want.
+	claims map[object.Key]*claim
+	// stirred lists the keys whose situation changed in this round.
+	stirred []object.Key
+	// stuck lists those that should leave but could not yet.
+	stuck      []object.Key
+	reviewedAt time.Duration
+}
+
+// New opens a desk, and makes it the keeper's tenant.
+func New(keeper *custody.Keeper, router *route.Router, office Office) *Desk {
+	d := &Desk{
+		id: keeper.ID(), keeper: keeper, router: router, office: office,
+		ledger:  placement.NewLedger(router.View.Shelf(keeper.ID()).Region),
+		waiters: map[wire.Age]*waiter{}, claims: map[object.Key]*claim{},
+	}
+	keeper.Tenant = d
+	for _, key := range keeper.Draft.Keys() {
+		if d.object(key).Home != 0 {
+			d.stuck = append(d.stuck, key)
+		}
+	}
+	return d
+}
+
+func (d *Desk) object(key object.Key) *object.Object { return d.keeper.Draft.Objects[key] }
+
+// Holds reports whether an object is on the shelf.
+func (d *Desk) Holds(key object.Key) bool { return d.object(key) != nil }
+
+// Waiting counts the operations that are gathering here.
+func (d *Desk) Waiting() int { return len(d.waiters) }
+
+// Hottest describes the shelf's busiest objects.
+func (d *Desk) Hottest() []atlas.HotObject { return d.ledger.Hottest(3, d.router.Now) }
+
+func (d *Desk) pulls() bool { return d.router.View.Settings.Placement == atlas.Pull }
+
+// Serve takes a message that the arrows have led here. The desk may change it.
+func (d *Desk) Serve(m wire.Seeker) {
+	key := m.Seeking().Key
+	if key != "" && !d.Holds(key) {
+		if place, unused := d.keeper.Draft.Lead(key); !unused {
+			d.sendOn(m, place)
+			return
+		}
+	}
+	switch m := m.(type) {
+	case *wire.Read:
+		d.read(m)
+	case *wire.Want:
+		d.onWant(m)
+	case *wire.Errand:
+		d.onErrand(m)
+	}
+}
+
+// sendOn deals with a message for an object that is not here.
+func (d *Desk) sendOn(m wire.Seeker, lead object.Place) {
+	seek := m.Seeking()
+	if d.keeper.AfterKey(seek.Key, func() { d.office.Seek(m) }) {
+		return // it must not overtake the parcel
+	}
+	switch {
+	case lead.Moves > seek.Place.Moves:
+		seek.Place = lead
+	case seek.Place.Shelf != 0 && !seek.Durable:
+		// A dead end: our note has been filed, so the bucket knows more.
+		seek.Place, seek.Durable = object.Place{}, true
+	default:
+		// Durable records lead here, so the object or its bucket is on its way.
+		d.office.Hold(m)
+		return
+	}
+	d.office.Seek(m)
+}
+
+// read answers with the last committed value. It does not wait for writes under way.
+func (d *Desk) read(m *wire.Read) {
+	key := m.Seek.Key
+	drafted, committed := d.object(key), d.keeper.Committed.Objects[key]
+	answer := &wire.Answer{Ticket: m.Asker.Ticket, Holder: d.router.Self, Path: m.Path}
+	if committed != nil && drafted != nil && committed.Moves == drafted.Moves {
+		d.ledger.Read(key, d.router.RegionOf(m.Asker.Proxy), d.router.Now)
+		answer.Outcome.Got = []object.Value{committed.Visible()}
+		answer.Places = []object.Place{{Shelf: d.id, Moves: committed.Moves}}
+	} else if _, unused := d.keeper.Committed.Lead(key); unused {
+		answer.Outcome.Got = []object.Value{{}}
+	} else {
+		// It has only just arrived, perhaps after an express trip that is not committed either.
+		d.keeper.After(func() { d.office.Seek(m) })
+		return
+	}
+	if d.keeper.Leased() {
+		d.router.Carry(m.Asker.Proxy, answer)
+	} else {
+		d.office.Hold(m)
+	}
+}
+
+// Receive takes mail about wants and receipts, and reports whether it was such.
+func (d *Desk) Receive(m wire.Mail) bool {
+	switch m := m.(type) {
+	case *wire.Queued:
+		if c := d.claims[m.Key]; c != nil {
+			c.heardAt = d.router.Now
+		}
+	case *wire.Lookup:
+		d.onLookup(m)
+	case *wire.Found:
+		d.onFound(m)
+	case *wire.Names:
+		d.onNames(m)
+	default:
+		return false
+	}
+	return true
+}
+
+// Arrived implements custody.Tenant.
+func (d *Desk) Arrived(keys []object.Key, usage []wire.Usage) {
+	for _, u := range usage {
+		d.ledger.Import(u, d.router.Now)
+	}
+	for _, key := range keys {
+		if c := d.claims[key]; c != nil {
+			c.askedAt = 0
+			d.stir(key)
+		} else if d.object(key).Home != 0 {
+			d.expect(key)
+		}
+	}
+	d.office.Stir()
+}
+
+// Left implements custody.Tenant.
+func (d *Desk) Left(key object.Key) (usage wire.Usage, worthSending bool) {
+	usage, worthSending = d.ledger.Export(key, d.router.Now)
+	if c := d.claims[key]; c != nil {
+		c.busy = usage.Rate >= placement.Busy
+		d.stir(key)
+	}
+	return usage, worthSending
+}
+
+// Needs implements custody.Tenant.
+func (d *Desk) Needs(key object.Key) bool { return d.claims[key] != nil }
+
+func (d *Desk) stir(key object.Key) { d.stirred = append(d.stirred, key) }
+
+// Flush acts on all that changed in a round, and reports whether there was
+// anything. Every operation that can run does so before any object leaves.
+func (d *Desk) Flush() bool {
+	if len(d.stirred) == 0 || !d.keeper.Open() {
+		return false
+	}
+	for i := 0; i < len(d.stirred); i++ {
+		d.runReady(d.stirred[i])
+	}
+	stirred := d.stirred
+	d.stirred = nil
+	var leaving departures
+	for _, key := range stirred {
+		if c := d.claims[key]; c != nil {
+			c.tried = false
+		}
+		if d.Holds(key) {
+			d.dispose(key, &leaving)
+		} else {
+			d.pursue(key)
+		}
+	}
+	leaving.send(d.keeper)
+	return true
+}
+
+// Tick runs the timers.
+func (d *Desk) Tick() {
+	if !d.keeper.Open() {
+		return
+	}
+	d.tickWaiters()
+	d.tickClaims()
+	d.stirred, d.stuck = append(d.stirred, d.stuck...), nil
+	if !d.pulls() && d.router.Now-d.reviewedAt >= reviewEvery {
+		d.reviewedAt = d.router.Now
+		for _, migration := range d.ledger.Review(d.router.View, d.router.Now) {
+			d.migrate(migration)
+		}
+	}
+}
+
+func (d *Desk) migrate(m placement.Migration) {
+	to := atlas.Rendezvous(d.router.View.OpenShelves(m.To), uint64(m.Keys[0].Bucket().Number))
+	if !d.keeper.CanGive(to) {
+		return
+	}
+	var leavers []shelf.Leaver
+	for _, key := range m.Keys {
+		if o := d.object(key); o != nil && o.Home == 0 {
+			leavers = append(leavers, shelf.Leaver{Key: key})
+		}
+	}
+	d.Counts.Migrations += uint64(len(leavers))
+	d.keeper.Give(to, leavers...)
+}

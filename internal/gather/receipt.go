@@ -1,0 +1,140 @@
+package gather
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/shelf"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+// An object spills the older half of its receipts when they outgrow either limit.
+const (
+	carriedReceipts = 256
+	carriedBytes    = 256 << 10
+)
+
+// recollection is what is known of an operation ID.
+type recollection struct {
+	receipt *object.Receipt
+	tooOld  bool
+}
+
+// recall looks for an ID in all that this shelf has of an object's receipts.
+func (d *Desk) recall(o *object.Object, id object.OpID) recollection {
+	if receipt, found := o.Receipt(id); found {
+		return recollection{receipt: &receipt}
+	}
+	if id.Time() <= o.Dropped {
+		return recollection{tooOld: true}
+	}
+	if !slices.ContainsFunc(o.Spills, func(s object.Spill) bool { return s.Shelf == d.id && id.Time() <= s.Newest }) {
+		return recollection{}
+	}
+	// Only committed receipts are spilled, so one is in the archive or still with
+	// the committed object.
+	if committed := d.keeper.Committed.Objects[o.Key]; committed != nil {
+		if receipt, found := committed.Receipt(id); found {
+			return recollection{receipt: &receipt}
+		}
+	}
+	return d.archived(o.Key, id)
+}
+
+func (d *Desk) archived(key object.Key, id object.OpID) recollection {
+	archive := d.keeper.Committed.Archive
+	if receipt, found := archive.Find(key, id); found {
+		return recollection{receipt: &receipt}
+	}
+	return recollection{tooOld: id.Time() <= archive.Expired}
+}
+
+// searched reports whether no other shelf's archive can have an errand's receipt.
+// If one might, a waiter asks there.
+func (d *Desk) searched(o *object.Object, e *wire.Errand, w *waiter) bool {
+	all := true
+	ask := w != nil && (w.searchedAt == 0 || d.router.Now-w.searchedAt > askAgainAfter)
+	for _, spill := range o.Spills {
+		if spill.Shelf == d.id || e.Op.ID.Time() > spill.Newest || w != nil && slices.Contains(w.searched, spill) {
+			continue
+		}
+		if all = false; !ask {
+			break
+		}
+		if s := d.router.View.Shelf(spill.Shelf); s != nil && s.Ended() {
+			d.router.Post(&wire.Found{To: d.id, Spill: spill, Key: o.Key, Age: w.age, TooOld: true})
+			continue
+		}
+		if w.searchedAt != 0 {
+			d.router.Doubt(spill.Shelf)
+		}
+		d.router.Post(&wire.Lookup{From: d.id, Spill: spill, Key: o.Key, Age: w.age})
+	}
+	if ask && !all {
+		w.searchedAt = d.router.Now
+	}
+	return all
+}
+
+func (d *Desk) onLookup(m *wire.Lookup) {
+	if !d.keeper.Leased() { // a deposed leader may lack the spill
+		d.office.Hold(m)
+		return
+	}
+	found := d.archived(m.Key, m.Age.ID)
+	d.router.Post(&wire.Found{To: m.From, Spill: m.Spill, Key: m.Key, Age: m.Age, Receipt: found.receipt, TooOld: found.tooOld})
+}
+
+func (d *Desk) onFound(m *wire.Found) {
+	switch w := d.waiters[m.Age]; {
+	case w == nil || w.errand.Op.Keys[0] != m.Key:
+	case m.Receipt != nil || m.TooOld:
+		d.repeat(w.errand, recollection{m.Receipt, m.TooOld})
+		d.dismiss(w)
+	default:
+		w.searched = append(w.searched, m.Spill)
+		d.stir(m.Key)
+	}
+}
+
+// repeat answers an errand whose ID has been seen before, or may have been.
+func (d *Desk) repeat(e *wire.Errand, found recollection) {
+	answer := &wire.Answer{Ticket: e.Asker.Ticket, Holder: d.router.Self}
+	switch {
+	case found.receipt == nil:
+		answer.Outcome = object.Outcome{Status: object.TooOld, Detail: "the operation ID is too old to tell whether it ran"}
+	case found.receipt.Fingerprint != e.Op.Fingerprint():
+		answer.Outcome = object.Outcome{Status: object.IDReused, Detail: "the operation ID has been used for a different request"}
+	default:
+		if _, err := answer.Outcome.UnmarshalMsg(found.receipt.Outcome); err != nil {
+			panic("gather: damaged receipt: " + err.Error())
+		}
+	}
+	d.keeper.After(func() { d.router.Carry(e.Asker.Proxy, answer) })
+}
+
+// record stores an operation's receipt with its first key.
+func (d *Desk) record(op *object.Operation, outcome *object.Outcome) {
+	var scratch [512]byte
+	encoded, _ := outcome.MarshalMsg(scratch[:0])
+	key := d.object(op.Keys[0]).Key
+	receipt := object.Receipt{ID: op.ID, Fingerprint: op.Fingerprint(), Outcome: bytes.Clone(encoded)}
+	d.keeper.Do(shelf.Change{Record: &shelf.Record{Key: key, Receipt: receipt}})
+	d.spill(key)
+}
+
+func (d *Desk) spill(key object.Key) {
+	drafted, committed := d.object(key), d.keeper.Committed.Objects[key]
+	if committed == nil || committed.Moves != drafted.Moves || committed.Dropped != drafted.Dropped {
+		return
+	}
+	// Equal first receipts mean that the committed ones are still the draft's first.
+	old := committed.Receipts
+	if len(old) < 2 || old[0].ID != drafted.Receipts[0].ID || len(drafted.Receipts) < len(old) {
+		return
+	}
+	if len(old) > carriedReceipts || object.ReceiptBytes(old) > carriedBytes {
+		d.keeper.Do(shelf.Change{Spill: &shelf.Spill{Key: key, Count: max(len(old)/2, len(old)-carriedReceipts/2)}})
+	}
+}

@@ -1,0 +1,125 @@
+package gather
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/shelf"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+// futureLimit is how far ahead of the replicas' clocks an ID may be dated and
+// still run. Origins refuse IDs well before that.
+const futureLimit = 2 * time.Minute
+
+// attempt ends an errand if it can: from its receipt or, if all its objects are
+// here, by running it. The waiter is nil for an errand that has just arrived.
+func (d *Desk) attempt(e *wire.Errand, w *waiter, complete bool) (ended bool) {
+	if e.Op.Writes > 0 {
+		carrier := d.object(e.Op.Keys[0])
+		if carrier == nil {
+			return false
+		}
+		switch found := d.recall(carrier, e.Op.ID); {
+		case found.receipt != nil || found.tooOld:
+			d.repeat(e, found)
+			return true
+		case !complete || !d.searched(carrier, e, w):
+			return false
+		}
+		if wall, known := d.keeper.Wall(); !known || e.Op.ID.Time() > wall+object.Millis(futureLimit.Milliseconds()) {
+			return false
+		}
+	}
+	return complete && d.run(e, w)
+}
+
+// run executes an operation on the draft, and answers once that has committed.
+func (d *Desk) run(e *wire.Errand, w *waiter) bool {
+	op, now := e.Op, d.router.Now
+	values := make([]object.Value, len(op.Keys))
+	for i, key := range op.Keys {
+		values[i] = d.object(key).Visible()
+	}
+	var effects object.Effects
+	if op.Txn != nil {
+		effects = op.Txn.Run(op.Keys, values)
+	} else if module := d.office.Module(op.Call.Module, e.Module); module != nil {
+		effects = module.Run(op, values)
+	} else {
+		return false
+	}
+
+	d.Counts.Runs++
+	answer := &wire.Answer{Ticket: e.Asker.Ticket, Outcome: d.store(op, effects), Holder: d.router.Self}
+	if w != nil {
+		answer.Gather = now - w.since
+	}
+	d.account(e, answer)
+	d.keeper.Confirm(func() {
+		answer.Commit = d.router.Now - now
+		d.locate(op, answer)
+		// Behind any parcels of this entry, so that a visitor is home before its user's next step.
+		d.keeper.Last(func() { d.router.Carry(e.Asker.Proxy, answer) })
+	})
+	return true
+}
+
+// store makes an operation's changes, and returns its outcome.
+func (d *Desk) store(op *object.Operation, effects object.Effects) object.Outcome {
+	for _, put := range effects.Puts {
+		if o := d.object(op.Keys[put.Key]); o.Exists() || len(put.Value) > 0 {
+			d.keeper.Do(shelf.Change{Write: &shelf.Write{Key: o.Key, Value: put.Value, Version: o.Version + 1}})
+		}
+	}
+	outcome := effects.Outcome
+	outcome.Versions = make([]object.Version, len(op.Keys))
+	for i, key := range op.Keys {
+		outcome.Versions[i] = d.object(key).Visible().Version
+		d.keeper.Touch(key)
+	}
+	if op.Writes > 0 {
+		d.record(op, &outcome)
+	}
+	return outcome
+}
+
+// account tells placement of an operation, and lets go of its objects.
+func (d *Desk) account(e *wire.Errand, answer *wire.Answer) {
+	now, origin := d.router.Now, e.Asker.Proxy
+	d.ledger.Ran(e.Op.Keys, origin, d.router.RegionOf(origin), now)
+	for i, key := range e.Op.Keys {
+		if c := d.claims[key]; c != nil {
+			c.awaited = 0
+		}
+		if d.stir(key); answer.Credit == 0 && i < int(e.Op.Writes) {
+			answer.Credit, answer.Rationed = d.ledger.Credit(key, origin, d.office.Busy(), now), uint8(i)
+		}
+	}
+}
+
+// locate adds where the operation's objects now are, as far as that is committed.
+func (d *Desk) locate(op *object.Operation, answer *wire.Answer) {
+	state := d.keeper.Committed
+	answer.Places = make([]object.Place, len(op.Keys))
+	for i, key := range op.Keys {
+		if o := state.Objects[key]; o == nil {
+			answer.Places[i] = state.Notes[key]
+		} else if o.Home == 0 {
+			answer.Places[i] = object.Place{Shelf: d.id, Moves: o.Moves}
+		}
+	}
+}
+
+// onNames lists what the shelf's buckets have lent.
+func (d *Desk) onNames(m *wire.Names) {
+	if !d.keeper.Leased() {
+		d.office.Hold(m)
+		return
+	}
+	answer := &wire.Named{From: d.id, Ticket: m.Asker.Ticket, Buckets: d.keeper.Committed.BucketIDs()}
+	answer.Keys = d.keeper.Committed.Names(m.Prefix, m.After)
+	answer.Keys = slices.Clip(answer.Keys[:min(len(answer.Keys), m.Limit)])
+	d.router.Send(m.Asker.Proxy, answer)
+}

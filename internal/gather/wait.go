@@ -1,0 +1,134 @@
+package gather
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+const (
+	maxWaiters = 16384
+	// waiterLife is how long an operation waits without a repeat from its origin.
+	waiterLife = 3 * time.Second
+	// insistAfter is the wait after which an operation has even busy objects brought
+	// back to it, instead of going after them.
+	insistAfter = time.Second
+	// unreachableAfter is how long nothing may be heard of a wanted object before
+	// the operations that need it stop keeping their others.
+	unreachableAfter = 1500 * time.Millisecond
+)
+
+// waiter is an operation that gathers its objects on this shelf.
+type waiter struct {
+	errand  *wire.Errand
+	age     wire.Age
+	since   time.Duration
+	renewed time.Duration
+	// searched lists the spills that are known not to have its receipt.
+	searched   []object.Spill
+	searchedAt time.Duration
+}
+
+// renew takes a repeat of the errand, unless it is a different request under the same ID.
+func (w *waiter) renew(e *wire.Errand, now time.Duration) bool {
+	if w.errand.Asker != e.Asker {
+		return false
+	}
+	w.renewed = now
+	return true
+}
+
+func (d *Desk) wait(e *wire.Errand) {
+	if d.keeper.Draft.Sealed || len(d.waiters) >= maxWaiters {
+		return
+	}
+	w := &waiter{errand: e, age: e.Age(), since: d.router.Now, renewed: d.router.Now}
+	if earlier := d.waiters[w.age]; earlier != nil {
+		d.dismiss(earlier) // its origin repeats it if it still cares
+	}
+	d.waiters[w.age] = w
+	for i, key := range e.Op.Keys {
+		c := d.claim(key)
+		at, _ := slices.BinarySearchFunc(c.waiters, w, byAge)
+		c.waiters = slices.Insert(c.waiters, at, w)
+		if place := e.Sightings[i].Place; place.Moves > c.place.Moves {
+			c.place = place
+		}
+		d.stir(key)
+	}
+}
+
+func byAge(a, b *waiter) int { return a.age.Compare(b.age) }
+
+func (d *Desk) dismiss(w *waiter) {
+	delete(d.waiters, w.age)
+	for _, key := range w.errand.Op.Keys {
+		c := d.claims[key]
+		if at, found := slices.BinarySearchFunc(c.waiters, w, byAge); found {
+			c.waiters = slices.Delete(c.waiters, at, at+1)
+		}
+		d.stir(key)
+	}
+}
+
+// runReady runs the operations that have been waiting for an object, oldest first.
+func (d *Desk) runReady(key object.Key) {
+	c := d.claims[key]
+	if c == nil || c.tried || !d.Holds(key) {
+		return
+	}
+	for _, w := range slices.Clone(c.waiters) {
+		if complete := !slices.ContainsFunc(w.errand.Op.Keys, d.lacks); d.waiters[w.age] == w && d.attempt(w.errand, w, complete) {
+			d.dismiss(w)
+		}
+	}
+	c.tried = true
+}
+
+func (d *Desk) lacks(key object.Key) bool { return !d.Holds(key) }
+
+// keptFrom reports whether an object must stay for an operation older than age.
+func (d *Desk) keptFrom(key object.Key, age wire.Age) bool {
+	oldest := d.keeperOf(key)
+	return oldest != nil && oldest.age.Compare(age) < 0
+}
+
+// keeperOf finds the oldest waiter that needs an object and can hope to get all its others.
+func (d *Desk) keeperOf(key object.Key) *waiter {
+	if c := d.claims[key]; c != nil {
+		for _, w := range c.waiters {
+			if !slices.ContainsFunc(w.errand.Op.Keys, d.unreachable) {
+				return w
+			}
+		}
+	}
+	return nil
+}
+
+func (d *Desk) unreachable(key object.Key) bool {
+	c := d.claims[key]
+	return c.askedAt != 0 && d.router.Now-c.heardAt > unreachableAfter && !d.Holds(key)
+}
+
+func (d *Desk) tickWaiters() {
+	for _, w := range slices.SortedFunc(maps.Values(d.waiters), byAge) {
+		if d.router.Now-w.renewed > waiterLife || d.keeper.Draft.Sealed {
+			d.dismiss(w)
+		}
+	}
+}
+
+// follow sends the young waiters for a busy object after it, since it has left
+// for a better place and would only be dragged back.
+func (d *Desk) follow(c *claim) {
+	for _, w := range slices.Clone(c.waiters) {
+		if e := w.errand; d.router.Now-w.since < insistAfter && int(e.Stops) <= len(e.Op.Keys)+spareStops {
+			d.dismiss(w)
+			e.Host = 0
+			d.onErrand(e)
+		}
+	}
+}

@@ -1,0 +1,227 @@
+package gather
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/arrow"
+	"github.com/halden-market/fletch/internal/custody"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/shelf"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+const (
+	// askAgainAfter is how long a want may go without its object before it is repeated.
+	askAgainAfter = 700 * time.Millisecond
+	// errandLag is how long a visiting object waits for the errand that it came with.
+	errandLag = 400 * time.Millisecond
+	// detourWeight is how much longer a want must have waited than a nearer one, for
+	// each unit of extra distance, to be served first.
+	detourWeight = 8
+)
+
+// claim is everyone who is after one object, as far as this shelf is concerned.
+type claim struct {
+	waiters []*waiter    // here, oldest first
+	wants   []*wire.Want // from other shelves, oldest first; only while it is here
+	wantsAt time.Duration
+	// tried is set once the waiters have had their chance in this round.
+	tried bool
+	// awaited is until when a visitor that nobody has claimed stays.
+	awaited time.Duration
+	// busy is set if the object was, when it last left.
+	busy bool
+
+	// While it is elsewhere: the best guess where, and the state of our own want.
+	place    object.Place
+	askedFor wire.Age
+	askedAt  time.Duration // 0 if no want is out
+	heardAt  time.Duration
+}
+
+func (d *Desk) claim(key object.Key) *claim {
+	c := d.claims[key]
+	if c == nil {
+		c = &claim{}
+		d.claims[key] = c
+	}
+	return c
+}
+
+func (d *Desk) expect(key object.Key) { d.claim(key).awaited = d.router.Now + errandLag }
+
+func (d *Desk) onWant(m *wire.Want) {
+	key := m.Seek.Key
+	if !d.Holds(key) {
+		if m.Taker == d.id && d.claims[key] == nil || m.Taker != d.id && !d.keeper.CanGive(m.Taker) {
+			return
+		}
+		d.keeper.Lend(key)
+		d.Arrived([]object.Key{key}, nil)
+	}
+	if m.Taker == d.id {
+		return
+	}
+	if m.Seek.Again {
+		d.router.Post(&wire.Queued{Taker: m.Taker, Key: key})
+	}
+	c := d.claim(key)
+	c.wants, c.wantsAt = arrow.Enqueue(c.wants, m), d.router.Now
+	d.stir(key)
+}
+
+// dispose decides whether an object on the shelf stays, and if not where it goes.
+func (d *Desk) dispose(key object.Key, leaving *departures) {
+	if leaving.has(key) {
+		return
+	}
+	if c := d.claims[key]; c != nil {
+		if want := d.nextTaker(key, c); want != nil {
+			c.wants = slices.DeleteFunc(c.wants, func(w *wire.Want) bool { return w == want })
+			leaving.add(want.Taker, d.leaver(key, want.Taker, want.Age.Origin))
+			return
+		}
+		if len(c.waiters)+len(c.wants) > 0 || d.router.Now < c.awaited {
+			return
+		}
+		delete(d.claims, key)
+	}
+	if to := d.belongs(key); to != 0 {
+		leaving.add(to, shelf.Leaver{Key: key})
+	}
+}
+
+// nextTaker picks the want to satisfy now, if any. An object that is kept goes only
+// to an older operation. Otherwise near takers come first, so that it tours a
+// region before it crosses an ocean, but every want gains on them as it ages.
+func (d *Desk) nextTaker(key object.Key, c *claim) (next *wire.Want) {
+	if len(c.wants) == 0 {
+		return nil
+	}
+	keeper := d.keeperOf(key)
+	var soonest object.Millis
+	for _, want := range c.wants {
+		if keeper != nil && (next != nil || keeper.age.Compare(want.Age) < 0) {
+			break
+		}
+		due := want.Age.ID.Time() + detourWeight*object.Millis(d.router.View.Between(d.id, want.Taker).Milliseconds())
+		if d.keeper.CanGive(want.Taker) && (next == nil || due < soonest) {
+			next, soonest = want, due
+		}
+	}
+	return next
+}
+
+// belongs names another shelf that an unclaimed object should go to, or returns 0.
+func (d *Desk) belongs(key object.Key) object.ShelfID {
+	view, now := d.router.View, d.router.Now
+	home := view.Shelf(d.object(key).Home)
+	if home == nil {
+		if origin, follows := d.ledger.Follows(key, now); follows && !d.pulls() && d.keeper.CanGive(d.router.ShelfOf(origin)) {
+			d.Counts.Migrations++
+			return d.router.ShelfOf(origin)
+		}
+		return 0
+	}
+	to := home.ID
+	if !view.IsOpen(to) {
+		to = home.Heir
+	}
+	switch {
+	case to == d.id || !view.IsOpen(to) || d.ledger.Uprooted(key, home.Region, now):
+		d.keeper.Stay(key)
+	case d.keeper.CanGive(to):
+		return to
+	case !slices.Contains(d.stuck, key):
+		d.stuck = append(d.stuck, key)
+	}
+	return 0
+}
+
+// pursue acts for those who are after an object that is not on the shelf.
+func (d *Desk) pursue(key object.Key) {
+	c := d.claims[key]
+	if c == nil {
+		return
+	}
+	c.awaited = 0
+	wants := c.wants
+	c.wants = nil
+	for _, want := range wants {
+		want.Seek.Hops, want.Seek.Again, want.Seek.Place = 0, false, object.Place{Shelf: d.id}
+		d.Serve(want)
+	}
+	if c.busy && !d.pulls() {
+		c.busy = false
+		d.follow(c)
+	}
+	if d.Holds(key) {
+		return // the name was unused again, and has been lent anew
+	}
+	if len(c.waiters) == 0 {
+		delete(d.claims, key)
+	} else if c.askedAt == 0 || c.waiters[0].age.Compare(c.askedFor) < 0 {
+		d.ask(key, c, false)
+	}
+}
+
+// ask sends one want on behalf of all who wait here for an object.
+func (d *Desk) ask(key object.Key, c *claim, again bool) {
+	if c.askedAt == 0 {
+		c.heardAt = d.router.Now
+	}
+	c.askedAt, c.askedFor = d.router.Now, c.waiters[0].age
+	if note := d.keeper.Draft.Notes[key]; note.Moves > c.place.Moves {
+		c.place = note
+	}
+	if c.place.Shelf == d.id && !again && !d.pulls() {
+		return // it was sent ahead of its errand
+	}
+	want := &wire.Want{Seek: wire.Seek{Key: key, Place: c.place, Consulted: true, Again: again}, Taker: d.id, Age: c.askedFor}
+	if again && d.router.Now-c.heardAt > unreachableAfter {
+		want.Seek.Place, want.Seek.Durable = object.Place{}, true
+	}
+	if !d.keeper.AfterKey(key, func() { d.office.Seek(want) }) {
+		d.office.Seek(want)
+	}
+}
+
+func (d *Desk) tickClaims() {
+	now := d.router.Now
+	for _, key := range slices.Sorted(maps.Keys(d.claims)) {
+		c := d.claims[key]
+		if d.stir(key); now-c.wantsAt > 2*askAgainAfter {
+			c.wants = nil
+		}
+		if len(c.waiters) > 0 && !d.Holds(key) && c.askedAt != 0 && now-c.askedAt > askAgainAfter {
+			d.ask(key, c, true)
+		}
+	}
+}
+
+// departures gathers the objects that leave in one round, to share parcels.
+type departures struct {
+	takers  []object.ShelfID
+	leavers map[object.ShelfID][]shelf.Leaver
+	keys    map[object.Key]bool
+}
+
+func (l *departures) has(key object.Key) bool { return l.keys[key] }
+
+func (l *departures) add(to object.ShelfID, leaver shelf.Leaver) {
+	if l.keys == nil {
+		l.leavers, l.keys = map[object.ShelfID][]shelf.Leaver{}, map[object.Key]bool{}
+	}
+	if l.leavers[to] == nil {
+		l.takers = append(l.takers, to)
+	}
+	l.leavers[to], l.keys[leaver.Key] = append(l.leavers[to], leaver), true
+}
+
+func (l *departures) send(keeper *custody.Keeper) {
+	for _, to := range l.takers {
+		keeper.Give(to, l.leavers[to]...)
+	}
+}

@@ -1,0 +1,66 @@
+package origin
+
+import (
+	"maps"
+	"time"
+
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+const (
+	// window bounds the operations under way from one proxy that write one object.
+	window = 512
+	// creditLife is how long a holder's credit binds without being renewed.
+	creditLife = 2 * time.Second
+	// creditBurst is how much unused credit can be saved up.
+	creditBurst = 50 * time.Millisecond
+)
+
+// admission refuses operations on an overloaded object before they leave, which
+// costs its holder nothing and is the only refusal that needs no commit.
+type admission struct {
+	underWay map[object.Key]int
+	credits  map[object.Key]*credit
+}
+
+// credit is a holder's limit on the rate of operations that write an object.
+type credit struct {
+	gap     time.Duration // between operations
+	nextAt  time.Duration
+	renewed time.Duration
+}
+
+func (a *admission) admit(op *object.Operation, now time.Duration) (overloaded object.Key, admitted bool) {
+	writes := op.Keys[:op.Writes]
+	for _, key := range writes {
+		if c := a.credits[key]; a.underWay[key] >= window || c != nil && now < c.nextAt-creditBurst {
+			return key, false
+		}
+	}
+	for _, key := range writes {
+		a.underWay[key]++
+		if c := a.credits[key]; c != nil {
+			c.nextAt = max(c.nextAt, now) + c.gap
+		}
+	}
+	return "", true
+}
+
+func (a *admission) release(op *object.Operation, answer *wire.Answer, now time.Duration) {
+	for i, key := range op.Keys[:op.Writes] {
+		if a.underWay[key]--; a.underWay[key] == 0 {
+			delete(a.underWay, key)
+		}
+		if answer.Credit > 0 && i == int(answer.Rationed) {
+			if a.credits[key] == nil {
+				a.credits[key] = &credit{}
+			}
+			a.credits[key].gap, a.credits[key].renewed = time.Duration(float32(time.Second)/answer.Credit), now
+		}
+	}
+}
+
+func (a *admission) tick(now time.Duration) {
+	maps.DeleteFunc(a.credits, func(_ object.Key, c *credit) bool { return now-c.renewed > creditLife })
+}

@@ -1,0 +1,142 @@
+// Package origin sees a client's request through, on the proxy that received it.
+// It sends the request again until it is answered or its time is up.
+//
+// It promises to say "refused" only of a request that has never left: once an
+// operation is on its way, silence can only mean "unknown".
+package origin
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/route"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+const (
+	maxPending = 16384
+	// resendAfter is well above any wait on a healthy cluster.
+	resendAfter = 800 * time.Millisecond
+	// inTransit is how long a request may simply be on its way.
+	inTransit = 300 * time.Millisecond
+)
+
+// Office is what an origin needs from its proxy.
+type Office interface {
+	// Seek sends a message after its object.
+	Seek(m wire.Seeker)
+}
+
+// Origin is the requests under way from one proxy.
+type Origin struct {
+	// Resends counts the requests that were sent again.
+	Resends uint64
+
+	router  *route.Router
+	office  Office
+	ticket  uint64 // the last one issued
+	pending map[uint64]*request
+	order   []*request // by ticket; includes some that have ended
+
+	operations map[object.OpID]*operation
+	admission  admission
+}
+
+// request is something that has been sent and awaits a reply.
+type request struct {
+	ticket   uint64
+	deadline time.Duration
+	sentAt   time.Duration
+	sends    int
+	send     func(r *request)
+	// hear takes a reply, or nil at the deadline, and reports whether that ends the request.
+	hear func(reply wire.Message) bool
+}
+
+// New returns an origin. The first ticket must be random, so that no answer
+// meant for an earlier run of the proxy is taken for one of its own.
+func New(router *route.Router, office Office, firstTicket uint64) *Origin {
+	return &Origin{
+		router: router, office: office, ticket: firstTicket,
+		pending: map[uint64]*request{}, operations: map[object.OpID]*operation{},
+		admission: admission{underWay: map[object.Key]int{}, credits: map[object.Key]*credit{}},
+	}
+}
+
+// Pending counts the requests under way.
+func (o *Origin) Pending() int { return len(o.pending) }
+
+func (o *Origin) start(timeout time.Duration, send func(*request), hear func(wire.Message) bool) *request {
+	o.ticket++
+	r := &request{ticket: o.ticket, deadline: o.router.Now + timeout, send: send, hear: hear}
+	o.pending[r.ticket], o.order = r, append(o.order, r)
+	o.transmit(r)
+	return r
+}
+
+func (o *Origin) transmit(r *request) {
+	r.sentAt = o.router.Now
+	r.sends++
+	r.send(r)
+}
+
+func (o *Origin) asker(r *request) wire.Asker {
+	return wire.Asker{Proxy: o.router.Self, Ticket: r.ticket}
+}
+
+// seek starts a search. Every third try distrusts the arrows, which may lead to a
+// shelf that is stuck and no longer has the object.
+func (r *request) seek(key object.Key) wire.Seek {
+	return wire.Seek{Key: key, Again: r.sends > 1, Durable: r.sends%3 == 0}
+}
+
+// Hear takes a reply.
+func (o *Origin) Hear(ticket uint64, reply wire.Message) {
+	if r := o.pending[ticket]; r != nil && r.hear(reply) {
+		delete(o.pending, ticket)
+	}
+}
+
+// Tick repeats and ends requests.
+func (o *Origin) Tick() {
+	o.order = slices.DeleteFunc(o.order, func(r *request) bool { return o.pending[r.ticket] == nil })
+	for _, r := range o.order {
+		if o.router.Now >= r.deadline && o.pending[r.ticket] != nil {
+			delete(o.pending, r.ticket)
+			r.hear(nil)
+		}
+	}
+	o.resend(resendAfter)
+	o.admission.tick(o.router.Now)
+}
+
+// Hurry repeats the requests that are overdue, now that some shelf has a new leader.
+func (o *Origin) Hurry() { o.resend(inTransit) }
+
+func (o *Origin) resend(after time.Duration) {
+	for _, r := range o.order {
+		if o.router.Now-r.sentAt >= after && o.pending[r.ticket] != nil {
+			o.Resends++
+			o.transmit(r)
+		}
+	}
+}
+
+// Failure is an answer made up by the origin.
+func Failure(status object.Status, detail string) *wire.Answer {
+	return &wire.Answer{Outcome: object.Outcome{Status: status, Detail: detail}}
+}
+
+// Petition asks the atlas's leader until hear accepts a ruling. At the deadline it gets nil.
+func (o *Origin) Petition(petition wire.Petition, timeout time.Duration, hear func(*wire.Ruling) bool) {
+	o.start(timeout, func(r *request) {
+		if r.sends > 1 {
+			o.router.Doubt(0)
+		}
+		o.router.Send(o.router.Holder(0), &wire.Petition{Asker: o.asker(r), Command: petition.Command})
+	}, func(reply wire.Message) bool {
+		ruling, _ := reply.(*wire.Ruling)
+		return hear(ruling)
+	})
+}

@@ -1,0 +1,82 @@
+package origin
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+// Read reads an object. With trace, it keeps to the tree and lists its stops.
+func (o *Origin) Read(key object.Key, trace bool, timeout time.Duration, done func(*wire.Answer)) {
+	if len(o.pending) >= maxPending {
+		done(Failure(object.Overloaded, "this proxy has too many requests under way"))
+		return
+	}
+	o.start(timeout, func(r *request) {
+		read := &wire.Read{Seek: r.seek(key), Asker: o.asker(r)}
+		if trace {
+			read.Path = []object.ProxyID{o.router.Self}
+		}
+		o.office.Seek(read)
+	}, func(reply wire.Message) bool {
+		answer, answered := reply.(*wire.Answer)
+		if answered {
+			o.learn([]object.Key{key}, answer)
+		} else {
+			answer = Failure(object.Unavailable, "the object's holder could not be reached in time")
+		}
+		done(answer)
+		return true
+	})
+}
+
+// learn turns this proxy's arrows by an answer, so that the next request goes straight.
+func (o *Origin) learn(keys []object.Key, answer *wire.Answer) {
+	for i, place := range answer.Places[:min(len(keys), len(answer.Places))] {
+		o.router.Arrows.Turn(keys[i], place)
+	}
+}
+
+// Share sends one request on behalf of several reads of an object, and answers
+// them all. Their own origins repeat them if it is lost.
+func (o *Origin) Share(reads []*wire.Read) {
+	seek := reads[0].Seek
+	seek.Hops++
+	o.start(resendAfter, func(r *request) {
+		if r.sends == 1 {
+			o.office.Seek(&wire.Read{Seek: seek, Asker: o.asker(r)})
+		}
+	}, func(reply wire.Message) bool {
+		if answer, answered := reply.(*wire.Answer); answered {
+			o.learn([]object.Key{seek.Key}, answer)
+			for _, read := range reads {
+				shared := *answer
+				shared.Ticket = read.Asker.Ticket
+				o.router.Carry(read.Asker.Proxy, &shared)
+			}
+		}
+		return true
+	})
+}
+
+// readAll reads several objects at once, and returns their answers in order.
+func (o *Origin) readAll(keys []object.Key, timeout time.Duration, done func([]*wire.Answer)) {
+	answers, missing := make([]*wire.Answer, len(keys)), len(keys)
+	for i, key := range keys {
+		o.Read(key, false, timeout, func(answer *wire.Answer) {
+			answers[i] = answer
+			if missing--; missing == 0 {
+				done(answers)
+			}
+		})
+	}
+	if len(keys) == 0 {
+		done(nil)
+	}
+}
+
+func allSucceeded(answers []*wire.Answer) bool {
+	return !slices.ContainsFunc(answers, func(a *wire.Answer) bool { return a.Outcome.Status != object.Succeeded })
+}

@@ -1,0 +1,87 @@
+package origin
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/gather"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+// probeTime is how long the objects of an operation have to show that they can be
+// reached, when that is in doubt.
+const probeTime = 1500 * time.Millisecond
+
+// operation is an errand under way, and the clients that wait for it.
+type operation struct {
+	op      *object.Operation
+	request *request
+	clients []func(*wire.Answer)
+}
+
+// Submit runs an operation. Module is the version of its procedure, if it has one.
+func (o *Origin) Submit(op *object.Operation, module uint64, timeout time.Duration, done func(*wire.Answer)) {
+	// A client that tries again joins its first attempt, if that has no more time left than it has.
+	if first := o.operations[op.ID]; first != nil && op.Writes > 0 && first.op.Fingerprint() == op.Fingerprint() &&
+		first.request.deadline <= o.router.Now+timeout {
+		first.clients = append(first.clients, done)
+		return
+	}
+	if len(o.pending) >= maxPending {
+		done(Failure(object.Overloaded, "this proxy has too many requests under way"))
+	} else if !slices.ContainsFunc(op.Keys, o.doubtful) {
+		o.launch(op, module, timeout, done)
+	} else {
+		// Looking first costs a round trip, but lets the answer be "refused" instead of "unknown".
+		deadline := o.router.Now + timeout
+		o.readAll(op.Keys, min(timeout, probeTime), func(answers []*wire.Answer) {
+			if allSucceeded(answers) {
+				o.launch(op, module, deadline-o.router.Now, done)
+			} else {
+				done(Failure(object.Unavailable, "an object is on a shelf that has no majority; see `fletch status`"))
+			}
+		})
+	}
+}
+
+// doubtful reports whether an object may be on a stranded shelf.
+func (o *Origin) doubtful(key object.Key) bool {
+	if !o.router.View.AnyStranded() {
+		return false
+	}
+	s := o.router.View.Shelf(o.router.Aim(&wire.Seek{Key: key}))
+	return s != nil && o.router.View.HasStranded(s.Region)
+}
+
+func (o *Origin) launch(op *object.Operation, module uint64, timeout time.Duration, done func(*wire.Answer)) {
+	if key, admitted := o.admission.admit(op, o.router.Now); !admitted {
+		done(Failure(object.Overloaded, string(key)+" has more operations than it can take"))
+		return
+	}
+	running := &operation{op: op, clients: []func(*wire.Answer){done}}
+	o.operations[op.ID] = running
+	running.request = o.start(timeout, func(r *request) {
+		e := &wire.Errand{Seek: r.seek(""), Asker: o.asker(r), Op: op, Module: module, Sightings: make([]wire.Sighting, len(op.Keys))}
+		if gather.SetOut(o.router, e) {
+			o.office.Seek(e)
+		} else {
+			o.router.Send(o.router.Tree.Hub(o.router.Region), e)
+		}
+	}, func(reply wire.Message) bool {
+		answer, answered := reply.(*wire.Answer)
+		if answered {
+			o.learn(op.Keys, answer)
+		} else {
+			answer = Failure(object.TimedOut, "no answer in time; send it again with the same ID")
+		}
+		o.admission.release(op, answer, o.router.Now)
+		if o.operations[op.ID] == running {
+			delete(o.operations, op.ID)
+		}
+		for _, done := range running.clients {
+			done(answer)
+		}
+		return true
+	})
+}

@@ -1,0 +1,70 @@
+package proxy
+
+import (
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/replica"
+	"github.com/halden-market/fletch/internal/steward"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+// atlasReplica is this proxy's part in the atlas's own Raft group.
+type atlasReplica struct {
+	proxy   *Proxy
+	group   *replica.Group
+	machine steward.Machine
+	steward *steward.Steward // while it leads
+}
+
+func (a *atlasReplica) advance() bool {
+	progressed := a.group.Advance()
+	if a.machine.Atlas != nil {
+		a.proxy.adopt(a.machine.Atlas, 0)
+	}
+	switch reign := a.group.Reign(); {
+	case reign == 0:
+		a.steward = nil
+	case a.steward == nil || a.steward.Term != reign:
+		a.steward = steward.New(a.proxy.router, a.group, &a.machine)
+		a.proxy.crowned(0, a.group)
+	}
+	return progressed
+}
+
+func (a *atlasReplica) leads() bool { return a.steward != nil && a.steward.Term == a.group.Reign() }
+
+func (a *atlasReplica) tick() {
+	if a.leads() {
+		a.steward.Tick()
+	}
+	a.proxy.steer(a.group, a.proxy.router.View.Stewards, nil)
+	a.group.Tick()
+}
+
+func (a *atlasReplica) receive(m wire.Message) bool {
+	if !a.leads() {
+		return false
+	}
+	switch m := m.(type) {
+	case *atlas.Report:
+		a.steward.Hear(m)
+	case *wire.Petition:
+		a.steward.Petition(m)
+	}
+	return true
+}
+
+// adopt moves on to a newer atlas and passes it along the tree.
+func (p *Proxy) adopt(next *atlas.Atlas, from object.ProxyID) {
+	if next.Version <= p.router.View.Version {
+		return
+	}
+	p.router.Adopt(atlas.NewView(next))
+	p.out.Atlas, p.lobby.due = next, true
+	p.pulse.reportAt = min(p.pulse.reportAt, p.router.Now+replica.TickEvery)
+	for _, neighbour := range p.router.Tree.Neighbours() {
+		if neighbour != from {
+			p.send(neighbour, next)
+		}
+	}
+}

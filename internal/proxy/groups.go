@@ -1,0 +1,161 @@
+package proxy
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/replica"
+	"github.com/halden-market/fletch/internal/shelf"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+func (p *Proxy) shelf(id object.ShelfID) *shelfReplica {
+	for _, s := range p.shelves {
+		if s.id == id {
+			return s
+		}
+	}
+	return nil
+}
+
+// group finds this proxy's replica of a shelf, or for shelf 0 of the atlas.
+func (p *Proxy) group(id object.ShelfID) *replica.Group {
+	if id == 0 && p.atlas != nil {
+		return p.atlas.group
+	}
+	if s := p.shelf(id); s != nil {
+		return s.group
+	}
+	return nil
+}
+
+func (p *Proxy) open(saved replica.Saved) error {
+	return p.add(object.ShelfID(saved.Group), func(m replica.Machine) (*replica.Group, error) {
+		return replica.Open(p.host, saved, m)
+	})
+}
+
+func (p *Proxy) add(id object.ShelfID, start func(replica.Machine) (*replica.Group, error)) (err error) {
+	if id == 0 {
+		p.atlas = &atlasReplica{proxy: p}
+		p.atlas.group, err = start(&p.atlas.machine)
+		return err
+	}
+	s := &shelfReplica{proxy: p, id: id, state: shelf.New(id)}
+	if s.group, err = start(s); err == nil {
+		p.shelves = append(p.shelves, s)
+		slices.SortFunc(p.shelves, func(a, b *shelfReplica) int { return cmp.Compare(a.id, b.id) })
+	}
+	return err
+}
+
+// foundGroups starts the new groups in which this proxy is a first voter. A group's
+// voters do not change while the atlas calls it new, so all start from one genesis.
+func (p *Proxy) foundGroups() {
+	view := p.router.View
+	if p.pulse.founded == view.Version {
+		return
+	}
+	p.pulse.founded = view.Version
+	found := func(id object.ShelfID, state []byte) {
+		if voters := view.Members(id); slices.Contains(voters, p.config.Self) && p.group(id) == nil {
+			must(p.add(id, func(m replica.Machine) (*replica.Group, error) {
+				return replica.Found(p.host, replica.GroupID(id), replica.Genesis(voters, state), uint64(view.Version), m)
+			}))
+		}
+	}
+	if view.Version == 1 {
+		first, _ := view.MarshalMsg(nil)
+		found(0, first)
+	}
+	for i := range view.Shelves {
+		if view.Shelves[i].State == atlas.Founding {
+			found(view.Shelves[i].ID, nil)
+		}
+	}
+}
+
+// dropGroups erases the replicas that their groups no longer count on.
+func (p *Proxy) dropGroups() {
+	view := p.router.View
+	drop := func(id object.ShelfID, group *replica.Group) bool {
+		if slices.Contains(view.Members(id), p.config.Self) {
+			group.List(uint64(view.Version))
+			return false
+		}
+		s := view.Shelf(id)
+		needless := s != nil && s.State == atlas.Retired || (id == 0 || s != nil) && group.Needless(uint64(view.Version))
+		if needless {
+			group.Drop()
+		}
+		return needless
+	}
+	if p.atlas != nil && drop(0, p.atlas.group) {
+		p.atlas = nil
+	}
+	p.shelves = slices.DeleteFunc(p.shelves, func(s *shelfReplica) bool {
+		dropped := drop(s.id, s.group)
+		if dropped {
+			s.endReign()
+		}
+		return dropped
+	})
+}
+
+func (p *Proxy) onRaft(from object.ProxyID, m *replica.Message) {
+	id, kind := object.ShelfID(m.Group), raftpb.MessageType(m.Type)
+	fromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat
+	p.pulse.noteClock(p, from, m.Wall)
+	if p.group(id) == nil {
+		if !fromLeader || !slices.Contains(p.router.View.Members(id), p.config.Self) {
+			return
+		}
+		must(p.open(replica.Saved{Group: m.Group, Vote: replica.Vote{Listed: uint64(p.router.View.Version)}}))
+	}
+	if p.group(id).Receive(from, m); kind == raftpb.MsgHeartbeat {
+		p.learn(&wire.Lead{Shelf: id, Term: m.Term, Proxy: from})
+	}
+}
+
+// crowned counts a new reign, and tells everyone who could not guess it.
+func (p *Proxy) crowned(id object.ShelfID, group *replica.Group) {
+	news := &wire.Lead{Shelf: id, Term: group.Reign(), Proxy: p.config.Self}
+	if group.Planned() {
+		p.counts.Handovers++
+	} else {
+		p.counts.Elections++
+	}
+	p.config.Log.Info("leading", "shelf", id, "term", news.Term, "planned", group.Planned())
+	p.pulse.reportAt = 0
+	p.send(p.config.Self, news)
+	if s := p.router.View.Shelf(id); s != nil && s.State == atlas.Founding && s.Home == p.config.Self && group.Planned() && news.Term == 2 {
+		return
+	}
+	for i := range p.router.View.Proxies {
+		if other := &p.router.View.Proxies[i]; other.State != atlas.Removed && other.State != atlas.Absent && other.ID != p.config.Self {
+			p.send(other.ID, news)
+		}
+	}
+}
+
+// steer keeps a group's voters and leader where the atlas wants them. Preferred
+// are the voters to which leadership should return.
+func (p *Proxy) steer(group *replica.Group, voters, preferred []object.ProxyID) {
+	group.Prefer(voters)
+	group.Steer(voters)
+	if p.aside || p.host.DiskLags() || !slices.Contains(voters, p.config.Self) {
+		group.Yield(voters, 0)
+	} else {
+		group.Return(preferred)
+	}
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

@@ -1,0 +1,135 @@
+package proxy
+
+import (
+	"maps"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/steward"
+	"github.com/halden-market/fletch/internal/tree"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+const (
+	// A hub sounds the other regions often until it knows them, and then rarely.
+	soundNewEvery   = 200 * time.Millisecond
+	soundKnownEvery = 3 * time.Second
+	// cutOffAfter is how long no other region may be heard before operations are refused.
+	cutOffAfter = 2 * time.Second
+	// clockLife is how long another proxy's clock counts after it was last heard.
+	clockLife = 2 * time.Second
+)
+
+// pulse is a proxy's routine traffic: pings, soundings and reports.
+type pulse struct {
+	soundings    tree.Soundings
+	soundAt      time.Duration
+	soundKnownAt time.Duration
+	reportAt     time.Duration
+	reports      int
+	abroadAt     time.Duration // when another region was last heard
+	helpedAt     time.Duration // when the atlas was last sent to a proxy that lagged
+	founded      atlas.Version // the newest version whose new groups have been started
+
+	clocks map[object.ProxyID]peerClock // of fellow replicas
+	epoch  object.Millis                // their median, as of the last tick
+}
+
+type peerClock struct {
+	epoch object.Millis
+	heard time.Duration
+}
+
+func (u *pulse) start(p *Proxy) {
+	u.clocks, u.epoch = map[object.ProxyID]peerClock{}, p.host.Epoch(p.clock.Wall)
+}
+
+func (u *pulse) heard(p *Proxy, from object.ProxyID) {
+	if p.router.Tree.Heard(from, p.router.Now); !p.router.Near(from) {
+		u.abroadAt = p.router.Now
+	}
+}
+
+func (u *pulse) noteClock(p *Proxy, from object.ProxyID, wall object.Millis) {
+	u.clocks[from] = peerClock{p.host.Epoch(wall), p.router.Now}
+}
+
+// wall is the cluster's time, which this proxy's own clock cannot move far.
+func (u *pulse) wall(p *Proxy) object.Millis { return p.host.Median([]object.Millis{u.epoch}) }
+
+func (u *pulse) tick(p *Proxy) {
+	p.router.Tree.Tick(p.router.Now, p.ping)
+	u.sound(p)
+	u.report(p)
+	maps.DeleteFunc(u.clocks, func(_ object.ProxyID, c peerClock) bool { return p.router.Now-c.heard > clockLife })
+	epochs := append(make([]object.Millis, 0, 32), p.host.Epoch(p.clock.Wall))
+	for _, c := range u.clocks {
+		epochs = append(epochs, c.epoch)
+	}
+	u.epoch = p.host.Epoch(p.host.Median(epochs))
+}
+
+func (p *Proxy) ping(id object.ProxyID) {
+	p.send(id, &wire.Ping{Stamp: p.router.Now, Atlas: p.router.View.Version})
+}
+
+func (u *pulse) sound(p *Proxy) {
+	now := p.router.Now
+	if now < u.soundAt {
+		return
+	}
+	all := now >= u.soundKnownAt
+	if u.soundAt = now + soundNewEvery; all {
+		u.soundKnownAt = now + soundKnownEvery
+	}
+	// A proxy that hears no other region checks whether it is cut off or just idle.
+	lonely := now-u.abroadAt > cutOffAfter/4
+	for region := range atlas.RegionID(len(p.router.View.Regions)) {
+		if region != p.router.Region && (p.router.Tree.IsHub() && (all || !u.soundings.Known(region)) || lonely && (int(region)+u.reports)%4 == 0) {
+			p.ping(p.router.Tree.Hub(region))
+		}
+	}
+}
+
+func (u *pulse) onPing(p *Proxy, from object.ProxyID, m *wire.Ping) {
+	p.send(from, &wire.Pong{Stamp: m.Stamp, Atlas: p.router.View.Version})
+	u.help(p, from, m.Atlas)
+}
+
+func (u *pulse) onPong(p *Proxy, from object.ProxyID, m *wire.Pong) {
+	if !p.router.Near(from) && m.Stamp <= p.router.Now {
+		u.soundings.Add(p.router.RegionOf(from), p.router.Now-m.Stamp)
+	}
+	u.help(p, from, m.Atlas)
+}
+
+// help sends the atlas to a proxy that is so far behind that it may not know whom to ask.
+func (u *pulse) help(p *Proxy, to object.ProxyID, has atlas.Version) {
+	if has < p.router.View.Version && p.router.Now-u.helpedAt > steward.ReportEvery/2 {
+		u.helpedAt = p.router.Now
+		p.send(to, p.router.View.Atlas)
+	}
+}
+
+func (u *pulse) report(p *Proxy) {
+	if p.router.Now < u.reportAt {
+		return
+	}
+	u.reportAt = p.router.Now + steward.ReportEvery
+	report := &atlas.Report{Proxy: p.config.Self, Atlas: p.router.View.Version}
+	for _, s := range p.shelves {
+		if s.keeper != nil && s.keeper.Term == s.group.Reign() {
+			report.Shelves = append(report.Shelves, s.report())
+		}
+	}
+	if p.router.Tree.IsHub() {
+		report.RoundTrips = u.soundings.RoundTrips()
+	}
+	p.send(p.router.Holder(0), report)
+	// Reports get no answer, so nothing else would show that the leader has changed.
+	if u.reports++; u.reports%2 == 1 {
+		stewards := p.router.View.Stewards
+		p.send(stewards[u.reports/2%len(stewards)], &wire.WhoLeads{})
+	}
+}

@@ -1,0 +1,134 @@
+package proxy
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/custody"
+	"github.com/halden-market/fletch/internal/gather"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/replica"
+	"github.com/halden-market/fletch/internal/shelf"
+)
+
+// shelfReplica is this proxy's copy of a shelf and, while it leads, the parts that serve it.
+type shelfReplica struct {
+	proxy *Proxy
+	id    object.ShelfID
+	group *replica.Group
+	state *shelf.State // committed
+
+	keeper *custody.Keeper
+	desk   *gather.Desk
+	opened bool // the keeper was open when last seen
+}
+
+// Apply implements replica.Machine.
+func (s *shelfReplica) Apply(index uint64, data []byte) {
+	var entry shelf.Entry
+	own := false
+	if s.keeper != nil {
+		entry, own = s.keeper.Recognize(data)
+	}
+	if !own {
+		if _, err := entry.UnmarshalMsg(data); err != nil {
+			panic(fmt.Sprintf("shelf %d, entry %d: %v", s.id, index, err))
+		}
+		s.endReign()
+	}
+	for i := range entry {
+		s.state.Apply(&entry[i])
+	}
+	if witness := s.proxy.config.Witness; witness != nil {
+		witness(index, entry, s.state)
+	}
+}
+
+// Restore implements replica.Machine.
+func (s *shelfReplica) Restore(data []byte) (err error) {
+	s.endReign()
+	s.state, err = shelf.Thaw(s.id, data)
+	return err
+}
+
+// Freeze implements replica.Machine.
+func (s *shelfReplica) Freeze() func() []byte { return s.state.Freeze() }
+
+// Size implements replica.Machine.
+func (s *shelfReplica) Size() int { return s.state.Size() }
+
+func (s *shelfReplica) open() bool { return s.keeper != nil && s.keeper.Open() }
+
+func (s *shelfReplica) advance() bool {
+	progressed := s.group.Advance()
+	if s.keeper != nil && s.keeper.Term != s.group.Reign() {
+		s.endReign()
+	}
+	if p := s.proxy; s.keeper == nil && s.group.Reign() != 0 && p.router.View.Shelf(s.id) != nil {
+		s.keeper = custody.New(p.router, s.group, s.state)
+		s.desk = gather.New(s.keeper, p.router, (*office)(p))
+		p.crowned(s.id, s.group)
+	}
+	if s.keeper == nil {
+		return progressed
+	}
+	if open := s.open(); open != s.opened {
+		s.opened, s.proxy.lobby.due = open, true
+		s.keeper.Tick()
+	}
+	progressed = s.keeper.Release() || progressed
+	return s.desk.Flush() || progressed
+}
+
+// endReign drops all that was not committed.
+func (s *shelfReplica) endReign() {
+	if s.keeper != nil {
+		s.count(&s.proxy.counts)
+		s.keeper, s.desk, s.opened = nil, nil, false
+	}
+}
+
+func (s *shelfReplica) count(stats *Stats) {
+	stats.Moves += s.keeper.Moves
+	stats.Express += s.keeper.Express
+	stats.Runs += s.desk.Counts.Runs
+	stats.Visits += s.desk.Counts.Visits
+	stats.Migrations += s.desk.Counts.Migrations
+}
+
+func (s *shelfReplica) propose() {
+	if s.keeper != nil {
+		s.keeper.Propose()
+	}
+}
+
+func (s *shelfReplica) tick() {
+	if s.keeper != nil {
+		s.keeper.Tick()
+		s.desk.Tick()
+	}
+	view := s.proxy.router.View
+	if planned := view.Shelf(s.id); planned != nil {
+		// Leadership belongs at home, and failing that in the home's region.
+		preferred := slices.DeleteFunc(slices.Clone(planned.Voters), func(id object.ProxyID) bool {
+			voter := view.Proxy(id)
+			return voter.State != atlas.Up || id != planned.Home && (voter.Region != planned.Region || s.proxy.router.Region == planned.Region)
+		})
+		if planned.Home == s.proxy.config.Self {
+			preferred = nil
+		}
+		s.proxy.steer(s.group, planned.Voters, preferred)
+	}
+	s.group.Tick()
+}
+
+func (s *shelfReplica) report() atlas.ShelfReport {
+	health := s.group.Health()
+	took, empty := s.keeper.Emptied()
+	return atlas.ShelfReport{
+		ID: s.id, Term: s.keeper.Term, Members: health.Members, Healthy: health.Healthy, Changing: health.Changing,
+		Objects: len(s.state.Objects), Unsettled: s.keeper.Unsettled(), Empty: empty, Took: took,
+		Hot: s.desk.Hottest(), Moves: s.keeper.DrainMoves(),
+	}
+}

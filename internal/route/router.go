@@ -1,0 +1,150 @@
+// Package route decides where a proxy sends things: mail to whoever leads a
+// shelf, and requests along the arrows. All that it knows may be out of date, so
+// it promises nothing but that a sender who keeps trying gets through.
+package route
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/halden-market/fletch/internal/arrow"
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/tree"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+const (
+	maxArrows = 160_000
+	// maxHops ends a message that goes in circles while proxies disagree.
+	maxHops = 64
+	// doubtGap is the least time between two inquiries after a shelf's leader.
+	doubtGap = 400 * time.Millisecond
+)
+
+// Router is a proxy's sense of direction, shared by the parts of its core.
+type Router struct {
+	Self   object.ProxyID
+	Region atlas.RegionID
+	Now    time.Duration
+	View   *atlas.View
+	Tree   *tree.Tree
+	Arrows *arrow.Table
+	Log    *slog.Logger
+	// Send goes straight to a proxy, which may be this one.
+	Send func(to object.ProxyID, m wire.Message)
+
+	leads []lead // by shelf
+	wants arrow.Wants
+	reads arrow.Reads
+	turns turns
+}
+
+type lead struct {
+	term    uint64
+	proxy   object.ProxyID
+	doubted time.Duration
+}
+
+// New returns a router for a proxy that the atlas knows.
+func New(self object.ProxyID, view *atlas.View, log *slog.Logger, send func(object.ProxyID, wire.Message)) *Router {
+	return &Router{
+		Self: self, Region: view.Proxy(self).Region, View: view, Tree: tree.New(self, view),
+		Arrows: arrow.NewTable(maxArrows), Log: log, Send: send,
+	}
+}
+
+// Adopt moves on to a newer atlas.
+func (r *Router) Adopt(view *atlas.View) {
+	r.View = view
+	r.Tree.Adopt(view)
+}
+
+func (r *Router) lead(shelf object.ShelfID) *lead {
+	for int(shelf) >= len(r.leads) {
+		r.leads = append(r.leads, lead{})
+	}
+	return &r.leads[shelf]
+}
+
+// Holder is the proxy believed to lead a shelf, or for shelf 0 the atlas.
+func (r *Router) Holder(shelf object.ShelfID) object.ProxyID {
+	if l := r.lead(shelf); l.proxy != 0 {
+		return l.proxy
+	}
+	if shelf == 0 {
+		return r.View.Stewards[0]
+	}
+	if s := r.View.Shelf(shelf); s != nil {
+		return s.Home
+	}
+	return 0
+}
+
+// Lead is what this proxy knows of a shelf's leader. Its term is 0 if that is only a guess.
+func (r *Router) Lead(shelf object.ShelfID) *wire.Lead {
+	return &wire.Lead{Shelf: shelf, Term: r.lead(shelf).term, Proxy: r.Holder(shelf)}
+}
+
+// Learn takes news of a leader, and reports whether it was new.
+func (r *Router) Learn(news *wire.Lead) bool {
+	l := r.lead(news.Shelf)
+	if news.Term <= l.term {
+		return false
+	}
+	l.term, l.proxy = news.Term, news.Proxy
+	return true
+}
+
+// Doubt asks a shelf's replicas who leads it.
+func (r *Router) Doubt(shelf object.ShelfID) {
+	if l := r.lead(shelf); l.doubted == 0 || r.Now-l.doubted >= doubtGap {
+		l.doubted = r.Now
+		for _, id := range r.View.Members(shelf) {
+			r.Send(id, &wire.WhoLeads{Shelf: shelf})
+		}
+	}
+}
+
+// Post sends mail straight to a shelf's holder.
+func (r *Router) Post(m wire.Mail) { r.Send(r.Holder(m.Addressee()), m) }
+
+// Carry sends a parcel or an answer by the cluster's routes.
+func (r *Router) Carry(to object.ProxyID, m wire.Message) {
+	if r.View.Settings.Routes == atlas.AlongTree && !r.Near(to) {
+		r.Relay(&wire.Relay{From: r.Self, To: to, Message: wire.Append(nil, m)})
+	} else {
+		r.Send(to, m)
+	}
+}
+
+// Relay passes a message one step along the tree.
+func (r *Router) Relay(m *wire.Relay) {
+	if m.Hops < maxHops {
+		next := *m
+		next.Hops++
+		r.Send(r.Tree.Next(m.To), &next)
+	}
+}
+
+// RegionOf is a proxy's region. One that the atlas does not know yet counts as a neighbour.
+func (r *Router) RegionOf(id object.ProxyID) atlas.RegionID {
+	if p := r.View.Proxy(id); p != nil {
+		return p.Region
+	}
+	return r.Region
+}
+
+// Near reports whether a proxy is in this one's region.
+func (r *Router) Near(id object.ProxyID) bool { return r.RegionOf(id) == r.Region }
+
+// ShelfOf is the open shelf that stands for a proxy: its own, or else one nearby. It may be 0.
+func (r *Router) ShelfOf(id object.ProxyID) object.ShelfID {
+	if p := r.View.Proxy(id); p != nil && r.View.IsOpen(p.Shelf) && !r.View.Shelf(p.Shelf).Stranded {
+		return p.Shelf
+	}
+	if region, found := r.View.Nearest(r.RegionOf(id)); found {
+		return atlas.Rendezvous(r.View.OpenShelves(region), uint64(id))
+	}
+	return 0
+}

@@ -1,0 +1,96 @@
+package route
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+// Aim brings a seek up to date with this proxy's arrows, and returns the shelf
+// that it should try next, or 0 if there is none.
+func (r *Router) Aim(seek *wire.Seek) object.ShelfID {
+	if !seek.Durable {
+		if place := r.Arrows.Place(seek.Key); place.Moves > seek.Place.Moves {
+			seek.Place = place
+		}
+	}
+	if s := r.View.Shelf(seek.Place.Shelf); s != nil && s.Ended() {
+		seek.Place, seek.Durable = object.Place{}, true
+	}
+	if seek.Place.Shelf != 0 || seek.Key == "" {
+		return seek.Place.Shelf
+	}
+	return r.View.BucketShelf(seek.Key.Bucket())
+}
+
+// Forward sends a message, which the caller gives up, on its way to a shelf.
+func (r *Router) Forward(m wire.Seeker, shelf object.ShelfID) {
+	seek := m.Seeking()
+	if seek.Again {
+		r.Doubt(shelf)
+	}
+	holder := r.Holder(shelf)
+	if holder == 0 || seek.Hops >= maxHops {
+		return
+	}
+	next, abroad := holder, !r.Near(holder)
+	switch {
+	case seek.Again && !traced(m):
+	case r.keepsToTree(m, abroad):
+		if next = r.Tree.Next(holder); r.queued(m, next) {
+			return
+		}
+	case abroad && !seek.Consulted && !r.Tree.IsHub():
+		// Only the hub sees every object that enters or leaves the region.
+		next = r.Tree.Hub(r.Region)
+	case abroad && !seek.Consulted && r.queued(m, next):
+		return
+	}
+	seek.Hops++
+	seek.Consulted = seek.Consulted || !r.Near(next)
+	r.Send(next, m)
+}
+
+func traced(m wire.Seeker) bool {
+	read, ok := m.(*wire.Read)
+	return ok && len(read.Path) > 0
+}
+
+func (r *Router) keepsToTree(m wire.Seeker, abroad bool) bool {
+	_, pulls := m.(*wire.Want)
+	settings := &r.View.Settings
+	return traced(m) || pulls && settings.Placement == atlas.Pull || abroad && settings.Routes == atlas.AlongTree
+}
+
+// queued merges a request with others for its object, and reports whether it must wait here.
+func (r *Router) queued(m wire.Seeker, next object.ProxyID) bool {
+	switch m := m.(type) {
+	case *wire.Want:
+		return r.View.Settings.Placement == atlas.Pull && r.Tree.IsHub() && !r.wants.Pass(m, r.Now)
+	case *wire.Read:
+		ownMerge := m.Asker.Proxy == r.Self && m.Seek.Hops > 0
+		return !traced(m) && !ownMerge && !r.Near(next) && !r.reads.Pass(m, r.Now)
+	}
+	return false
+}
+
+// DueReads returns the batches of waiting reads that should now each share one request.
+func (r *Router) DueReads() [][]*wire.Read { return r.reads.Due(r.Now) }
+
+// Wake is when DueReads will next have something, if it will.
+func (r *Router) Wake() (at time.Duration, needed bool) { return r.reads.Wake() }
+
+// Tick lets go of the wants that have queued here too long, and sends the turns
+// that have gathered.
+func (r *Router) Tick() {
+	r.resume(r.wants.Expire(r.Now))
+	r.sendTurns()
+}
+
+func (r *Router) resume(wants []*wire.Want) {
+	for _, want := range wants {
+		r.Send(r.Self, want)
+	}
+}

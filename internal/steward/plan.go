@@ -1,0 +1,289 @@
+package steward
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/tree"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+const (
+	// joinLull is how long joins must pause before shelves are founded, so that a
+	// cluster that starts all at once lays out its replicas once.
+	joinLull = time.Second
+	// strandedAfter is how long a shelf may be without a leader before operations
+	// on it are refused.
+	strandedAfter = 6 * time.Second
+	// foundingTime is how long a shelf's first voters get to elect a leader.
+	foundingTime = 15 * time.Second
+	// farewell is how long a leaving proxy stays at least, to finish its clients' requests.
+	farewell = 3 * time.Second
+)
+
+// plan is the making of the next atlas.
+type plan struct {
+	*Steward
+	next    *atlas.Atlas
+	changed bool
+}
+
+func set[T comparable](p *plan, field *T, value T) {
+	if *field != value {
+		*field, p.changed = value, true
+	}
+}
+
+// carryOut applies a new petition, and reports whether it had to be turned down.
+func (p *plan) carryOut(petition *petition) (refused bool) {
+	if petition.version != 0 {
+		return false
+	}
+	if err := p.next.Do(*petition.Command); err != nil {
+		p.router.Send(petition.Asker.Proxy, &wire.Ruling{Ticket: petition.Asker.Ticket, Problem: err.Error()})
+		return true
+	}
+	if petition.version, p.changed = p.next.Version, true; petition.Command.Join != nil {
+		p.joinedAt = p.router.Now
+	}
+	return false
+}
+
+func (p *plan) make() {
+	for i := range p.next.Proxies {
+		p.judge(&p.next.Proxies[i])
+	}
+	p.measure()
+	for i := range p.next.Shelves {
+		p.advance(&p.next.Shelves[i])
+	}
+	layout := newLayout(p.next)
+	p.house(layout)
+	p.nameFounders()
+	for i := range p.next.Shelves {
+		if s := &p.next.Shelves[i]; s.State == atlas.Open || s.State == atlas.Retiring {
+			p.orphan(s)
+			p.assign(s, layout.voters(s))
+		}
+	}
+	if !p.changed {
+		p.rebalance(layout)
+	}
+	p.chooseStewards(layout)
+}
+
+// judge sets a proxy's state by its silence.
+func (p *plan) judge(proxy *atlas.Proxy) {
+	news := p.proxy(proxy.ID)
+	switch silence := p.router.Now - news.heard; {
+	case proxy.State == atlas.Removed:
+	case proxy.State == atlas.Leaving:
+		if news.leaving == 0 {
+			news.leaving = p.router.Now
+		}
+		if p.router.Now-news.leaving > farewell && !p.needs(proxy.ID) {
+			set(p, &proxy.State, atlas.Removed)
+		}
+	case silence > p.next.Settings.Patience:
+		set(p, &proxy.State, atlas.Absent)
+	case silence > downAfter:
+		set(p, &proxy.State, max(proxy.State, atlas.Down))
+	case news.atlas != 0:
+		set(p, &proxy.State, atlas.Up)
+	}
+}
+
+// needs reports whether any group may still count on a proxy.
+func (p *plan) needs(id object.ProxyID) bool {
+	for shelf := range object.ShelfID(len(p.next.Shelves) + 1) {
+		if slices.Contains(p.next.Members(shelf), id) {
+			return true
+		}
+	}
+	return false
+}
+
+// measure takes in round trips that differ enough to matter, and reshapes the tree.
+// A lower figure is believed more readily, since noise only ever adds.
+func (p *plan) measure() {
+	regions, reshape := p.next.Regions, false
+	measured := make([][]time.Duration, len(regions))
+	for i := range measured {
+		measured[i] = make([]time.Duration, len(regions))
+	}
+	for _, proxy := range p.next.Proxies {
+		roundTrips := p.proxy(proxy.ID).roundTrips
+		for to, sample := range roundTrips[:min(len(roundTrips), len(regions))] {
+			if known := measured[proxy.Region][to]; sample != 0 && p.answers(&proxy) && (known == 0 || sample < known) {
+				measured[proxy.Region][to], measured[to][proxy.Region] = sample, sample
+			}
+		}
+	}
+	for from := range regions {
+		row := make([]time.Duration, len(regions))
+		copy(row, regions[from].RoundTrips)
+		for to, sample := range measured[from] {
+			if old := row[to]; sample != 0 && from != to && (old == 0 || sample < old-old/25-time.Millisecond/2 || sample > old+old/4+5*time.Millisecond) {
+				row[to], reshape = sample, true
+			}
+		}
+		regions[from].RoundTrips = row
+	}
+	if reshape {
+		p.changed = true
+		for i, parent := range tree.Shape(len(regions), p.next.RoundTrip) {
+			regions[i].Parent = parent
+		}
+	}
+}
+
+// advance moves a shelf through its life by what its leader reports.
+func (p *plan) advance(s *atlas.Shelf) {
+	if s.Ended() {
+		return
+	}
+	news, led := p.shelf(s.ID), p.led(s.ID)
+	switch {
+	case s.State == atlas.Founding && led:
+		set(p, &s.State, atlas.Open)
+	case s.State == atlas.Founding && p.router.Now-news.heard > foundingTime:
+		p.end(s) // it has never been open, so nothing was ever given to it
+	case s.State == atlas.Retiring && news.Empty:
+		s.Took = news.Took
+		p.end(s)
+	case s.State != atlas.Founding:
+		set(p, &s.Stranded, !led && (s.Stranded || p.router.Now-news.heard > strandedAfter))
+		if len(s.Former) > 0 && led && news.atlas >= s.Planned && !news.Changing && sameSet(news.Members, s.Voters) {
+			s.Former, p.changed = nil, true
+		}
+	}
+}
+
+func (p *plan) end(s *atlas.Shelf) {
+	set(p, &s.State, atlas.Retired)
+	s.Voters, s.Former, s.Stranded = nil, nil, false
+	p.disown(s)
+}
+
+func (p *plan) disown(s *atlas.Shelf) {
+	if home := p.next.Proxy(s.Home); home.Shelf == s.ID {
+		home.Shelf = 0
+	}
+}
+
+// house gives each proxy a shelf: the one that its name had before, or a new one.
+func (p *plan) house(layout *layout) {
+	for i := range p.next.Proxies {
+		proxy := &p.next.Proxies[i]
+		if proxy.State != atlas.Up || proxy.Shelf != 0 {
+			continue
+		}
+		if j := slices.IndexFunc(p.next.Shelves, func(s atlas.Shelf) bool {
+			home := p.next.Proxy(s.Home)
+			return s.State == atlas.Open && s.Region == proxy.Region && home.State == atlas.Removed && home.Name == proxy.Name
+		}); j >= 0 {
+			p.disown(&p.next.Shelves[j])
+			p.next.Shelves[j].Home = proxy.ID
+			set(p, &proxy.Shelf, p.next.Shelves[j].ID)
+			continue
+		}
+		if p.proxy(proxy.ID).atlas == 0 || !layout.measured(proxy.Region) || p.next.Founder == 0 && p.router.Now-p.joinedAt < joinLull {
+			continue
+		}
+		s := atlas.Shelf{ID: object.ShelfID(len(p.next.Shelves) + 1), Region: proxy.Region, Home: proxy.ID, Planned: p.next.Version}
+		if s.Voters = layout.voters(&s); s.Voters != nil {
+			p.next.Shelves = append(p.next.Shelves, s)
+			set(p, &proxy.Shelf, s.ID)
+		}
+	}
+}
+
+func (p *plan) nameFounders() {
+	for _, s := range p.next.Shelves {
+		if s.State != atlas.Open {
+			continue
+		}
+		for _, founder := range []*object.ShelfID{&p.next.Founder, &p.next.Regions[s.Region].Founder} {
+			if *founder == 0 {
+				set(p, founder, s.ID)
+			}
+		}
+	}
+}
+
+// orphan retires the shelf of a proxy that has gone, and keeps an heir named for it.
+func (p *plan) orphan(s *atlas.Shelf) {
+	if s.State == atlas.Open && !p.gone(s.Home) || s.Heir != 0 && p.fit(p.next.Shelf(s.Heir)) {
+		return
+	}
+	// The nearest, and among those the emptiest, which is often the replacement's.
+	var heir *atlas.Shelf
+	for i := range p.next.Shelves {
+		if other := &p.next.Shelves[i]; p.fit(other) && (heir == nil || p.better(s, other, heir)) {
+			heir = other
+		}
+	}
+	if heir != nil {
+		set(p, &s.State, atlas.Retiring)
+		set(p, &s.Heir, heir.ID)
+		p.disown(s)
+	}
+}
+
+func (p *plan) gone(id object.ProxyID) bool {
+	state := p.next.Proxy(id).State
+	return state >= atlas.Leaving || state == atlas.Absent && p.router.Now-p.proxy(id).heard > p.next.Settings.Mourning
+}
+
+func (p *plan) fit(heir *atlas.Shelf) bool {
+	return heir.State == atlas.Open && !heir.Stranded && p.next.Proxy(heir.Home).State <= atlas.Down
+}
+
+func (p *plan) better(s, heir, than *atlas.Shelf) bool {
+	if a, b := p.next.RoundTrip(s.Region, heir.Region), p.next.RoundTrip(s.Region, than.Region); a != b {
+		return a < b
+	}
+	return p.shelf(heir.ID).Objects < p.shelf(than.ID).Objects
+}
+
+// assign changes a shelf's planned voters, and remembers those that it may still have.
+func (p *plan) assign(s *atlas.Shelf, voters []object.ProxyID) {
+	if voters == nil || slices.Equal(voters, s.Voters) {
+		return
+	}
+	s.Former = leftOut(p.next.Members(s.ID), voters)
+	s.Voters, s.Planned, p.changed = voters, p.next.Version, true
+}
+
+func leftOut(members, voters []object.ProxyID) []object.ProxyID {
+	return slices.DeleteFunc(members, func(id object.ProxyID) bool { return slices.Contains(voters, id) })
+}
+
+// rebalance moves one replica in each region from its fullest proxy to its emptiest.
+func (p *plan) rebalance(layout *layout) {
+	for region := range layout.proxies {
+		from, to, uneven := layout.uneven(atlas.RegionID(region))
+		for i := 0; uneven && i < len(p.next.Shelves); i++ {
+			s := &p.next.Shelves[i]
+			at := slices.Index(s.Voters, from)
+			if s.State == atlas.Open && at >= 0 && s.Home != from && !slices.Contains(s.Voters, to) &&
+				len(s.Former) == 0 && p.led(s.ID) && sameSet(p.shelf(s.ID).Healthy, s.Voters) {
+				voters := slices.Clone(s.Voters)
+				voters[at] = to
+				p.assign(s, voters)
+				break
+			}
+		}
+	}
+}
+
+func (p *plan) chooseStewards(layout *layout) {
+	next := p.next
+	if stewards := layout.stewards(next.Stewards); stewards != nil && !slices.Equal(stewards, next.Stewards) {
+		next.FormerStewards, next.Stewards, p.changed = leftOut(next.Members(0), stewards), stewards, true
+	} else if health := p.group.Health(); len(next.FormerStewards) > 0 && !health.Changing && sameSet(health.Members, next.Stewards) {
+		next.FormerStewards, p.changed = nil, true
+	}
+}

@@ -1,0 +1,220 @@
+// Package steward is the work of the atlas's leader. It hears every proxy's
+// reports and every operator's commands, and proposes the next atlas: who is up,
+// where replicas belong, which shelves open and retire.
+//
+// It only ever states intentions. Each shelf's own leader carries them out, so
+// operations and failovers go on without a steward, and a confused one cannot
+// make an answer wrong.
+package steward
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/replica"
+	"github.com/halden-market/fletch/internal/route"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+const (
+	// ReportEvery is how often proxies report.
+	ReportEvery = time.Second
+	// downAfter is the silence after which a proxy counts as down, or a shelf as leaderless.
+	downAfter    = 3 * ReportEvery
+	planEvery    = 250 * time.Millisecond
+	maxPetitions = 4096
+)
+
+// Machine is the state of the atlas's Raft group. Each entry is a whole atlas.
+type Machine struct {
+	Atlas *atlas.Atlas // nil until the first snapshot
+	data  []byte
+}
+
+// Apply implements replica.Machine.
+func (m *Machine) Apply(index uint64, data []byte) {
+	if err := m.Restore(data); err != nil {
+		panic(fmt.Sprintf("atlas entry %d: %v", index, err))
+	}
+}
+
+// Restore implements replica.Machine.
+func (m *Machine) Restore(data []byte) error {
+	m.Atlas, m.data = &atlas.Atlas{}, data
+	_, err := m.Atlas.UnmarshalMsg(data)
+	return err
+}
+
+// Freeze implements replica.Machine.
+func (m *Machine) Freeze() func() []byte {
+	data := m.data
+	return func() []byte { return data }
+}
+
+// Size implements replica.Machine.
+func (m *Machine) Size() int { return len(m.data) }
+
+// Steward leads the atlas for one term.
+type Steward struct {
+	Term uint64
+
+	router  *route.Router
+	group   *replica.Group
+	machine *Machine
+	since   time.Duration
+
+	proxies map[object.ProxyID]*proxyNews
+	shelves map[object.ShelfID]*shelfNews
+
+	proposed  atlas.Version // one version is under way at a time
+	plannedAt time.Duration
+	joinedAt  time.Duration // when a proxy last joined
+	quiet     bool          // the last plan changed nothing
+	petitions []*petition
+}
+
+type proxyNews struct {
+	heard      time.Duration
+	atlas      atlas.Version
+	roundTrips []time.Duration
+	leaving    time.Duration // since when it has been seen to
+}
+
+type shelfNews struct {
+	atlas.ShelfReport
+	heard  time.Duration
+	holder object.ProxyID
+	atlas  atlas.Version
+}
+
+type petition struct {
+	*wire.Petition
+	version atlas.Version // that carries it out; 0 until proposed
+}
+
+// New starts a reign.
+func New(router *route.Router, group *replica.Group, machine *Machine) *Steward {
+	return &Steward{
+		Term: group.Reign(), router: router, group: group, machine: machine, since: router.Now, joinedAt: router.Now,
+		proxies: map[object.ProxyID]*proxyNews{}, shelves: map[object.ShelfID]*shelfNews{},
+	}
+}
+
+// proxy returns the news of a proxy. One that has not reported yet gets the benefit of the doubt.
+func (s *Steward) proxy(id object.ProxyID) *proxyNews {
+	if s.proxies[id] == nil {
+		s.proxies[id] = &proxyNews{heard: s.router.Now}
+	}
+	return s.proxies[id]
+}
+
+func (s *Steward) shelf(id object.ShelfID) *shelfNews {
+	if s.shelves[id] == nil {
+		s.shelves[id] = &shelfNews{heard: s.router.Now}
+	}
+	return s.shelves[id]
+}
+
+// led reports whether a shelf's leader has reported lately.
+func (s *Steward) led(id object.ShelfID) bool {
+	news := s.shelf(id)
+	return news.holder != 0 && s.router.Now-news.heard < downAfter
+}
+
+// Hear takes a proxy's report.
+func (s *Steward) Hear(report *atlas.Report) {
+	news := s.proxy(report.Proxy)
+	if report.Atlas < s.machine.Atlas.Version && report.Atlas == news.atlas {
+		s.router.Send(report.Proxy, s.machine.Atlas) // the tree has not brought it
+	}
+	if news.heard, news.atlas = s.router.Now, report.Atlas; report.RoundTrips != nil {
+		news.roundTrips = report.RoundTrips
+	}
+	for _, r := range report.Shelves {
+		if known := s.shelf(r.ID); r.Term >= known.Term {
+			*known = shelfNews{r, s.router.Now, report.Proxy, report.Atlas}
+		}
+	}
+}
+
+// Petition takes a command, or a request for a survey.
+func (s *Steward) Petition(p *wire.Petition) {
+	if p.Command == nil {
+		s.router.Send(p.Asker.Proxy, &wire.Ruling{Ticket: p.Asker.Ticket, Survey: s.survey()})
+	} else if len(s.petitions) < maxPetitions && !slices.ContainsFunc(s.petitions, func(q *petition) bool { return q.Asker == p.Asker }) {
+		s.petitions = append(s.petitions, &petition{Petition: p})
+	}
+}
+
+// Tick answers petitions and proposes the next atlas.
+func (s *Steward) Tick() {
+	s.petitions = slices.DeleteFunc(s.petitions, s.rule)
+	if s.machine.Atlas.Version < s.proposed || !s.group.Serving() || s.router.Now-s.plannedAt < planEvery {
+		return
+	}
+	s.plannedAt = s.router.Now
+	p := &plan{Steward: s, next: s.machine.Atlas.Edit()}
+	s.petitions = slices.DeleteFunc(s.petitions, p.carryOut)
+	p.make()
+	if s.quiet = !p.changed; p.changed {
+		data, _ := p.next.MarshalMsg(nil)
+		s.proposed = p.next.Version
+		s.group.Propose(data)
+	}
+}
+
+// rule answers a petition that has taken effect, and reports whether it did.
+func (s *Steward) rule(p *petition) bool {
+	current := s.machine.Atlas
+	if p.version == 0 || current.Version < p.version {
+		return false
+	}
+	everywhere := p.Command.Deploy != nil || p.Command.AddToken != nil || p.Command.RevokeToken != ""
+	if everywhere && slices.ContainsFunc(current.Proxies, func(q atlas.Proxy) bool { return s.answers(&q) && s.proxy(q.ID).atlas < p.version }) {
+		return false
+	}
+	s.router.Send(p.Asker.Proxy, current)
+	s.router.Send(p.Asker.Proxy, &wire.Ruling{Ticket: p.Asker.Ticket, Atlas: p.version})
+	return true
+}
+
+func (s *Steward) answers(p *atlas.Proxy) bool {
+	return p.State != atlas.Removed && s.router.Now-s.proxy(p.ID).heard < downAfter
+}
+
+func (s *Steward) survey() *atlas.Survey {
+	current := s.machine.Atlas
+	health := s.group.Health()
+	survey := &atlas.Survey{Leader: s.router.Self}
+	survey.Settled = s.quiet && current.Founder != 0 && len(current.FormerStewards) == 0 && !health.Changing && sameSet(health.Healthy, current.Stewards)
+	for i := range current.Shelves {
+		planned := &current.Shelves[i]
+		if planned.Ended() {
+			continue
+		}
+		entry := atlas.ShelfSurvey{ShelfReport: atlas.ShelfReport{ID: planned.ID}, Short: true}
+		if news := s.shelf(planned.ID); s.led(planned.ID) {
+			entry = atlas.ShelfSurvey{ShelfReport: news.ShelfReport, Holder: news.holder, Short: len(news.Healthy) < len(planned.Voters)}
+		}
+		survey.Shelves = append(survey.Shelves, entry)
+		survey.Settled = survey.Settled && planned.State != atlas.Founding && !entry.Unsettled && !entry.Changing &&
+			len(planned.Former) == 0 && sameSet(entry.Healthy, planned.Voters) && (planned.State == atlas.Open || entry.Objects == 0)
+	}
+	for i := range current.Proxies {
+		switch p := &current.Proxies[i]; p.State {
+		case atlas.Up:
+			survey.Settled = survey.Settled && s.proxy(p.ID).atlas == current.Version && p.Shelf != 0 && s.shelf(p.Shelf).holder == p.ID
+		case atlas.Leaving:
+			survey.Settled = false
+		default:
+		}
+	}
+	return survey
+}
+
+func sameSet(a, b []object.ProxyID) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(id object.ProxyID) bool { return !slices.Contains(b, id) })
+}

@@ -1,0 +1,45 @@
+package tree
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+)
+
+const (
+	samplesNeeded = 4
+	samplesKept   = 16
+)
+
+// Soundings turn pings into the round trips from which the tree and the shelves'
+// replicas are laid out. Queues only ever add delay, so the least of several
+// samples is the network's own.
+type Soundings struct {
+	samples [][]time.Duration // by region
+}
+
+// Add takes a sample.
+func (s *Soundings) Add(region atlas.RegionID, roundTrip time.Duration) {
+	for int(region) >= len(s.samples) {
+		s.samples = append(s.samples, nil)
+	}
+	recent := s.samples[region]
+	s.samples[region] = append(recent[max(0, len(recent)+1-samplesKept):], max(roundTrip, time.Microsecond))
+}
+
+// Known reports whether a region has been sampled enough.
+func (s *Soundings) Known(region atlas.RegionID) bool {
+	return int(region) < len(s.samples) && len(s.samples[region]) >= samplesNeeded
+}
+
+// RoundTrips has an element for each region sampled so far, 0 where it is not known.
+func (s *Soundings) RoundTrips() []time.Duration {
+	roundTrips := make([]time.Duration, len(s.samples))
+	for region, samples := range s.samples {
+		if len(samples) >= samplesNeeded {
+			roundTrips[region] = slices.Min(samples)
+		}
+	}
+	return roundTrips
+}
