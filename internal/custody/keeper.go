@@ -7,6 +7,7 @@
 package custody
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/halden-market/fletch/internal/object"
@@ -57,6 +58,8 @@ type Keeper struct {
 	dirty map[object.Key]*batch
 	paced time.Duration // when the next entry is due if entries keep coming
 
+	scratch []byte
+
 	lanes   map[shelf.Lane]*lane
 	fencing fencing
 	chores  chores
@@ -70,7 +73,7 @@ type batch struct {
 	then    []func()
 	urgent  bool
 	opened  time.Duration
-	data    []byte
+	size    int // encoded
 }
 
 // New starts a reign over the committed state of a shelf.
@@ -185,9 +188,9 @@ func (k *Keeper) Propose() {
 	}
 	b := k.next
 	k.next, k.paced = nil, max(k.paced, k.router.Now)+entryGap
-	b.data, _ = b.changes.MarshalMsg(nil)
-	k.flying = append(k.flying, b)
-	k.group.Propose(b.data)
+	k.scratch, _ = b.changes.MarshalMsg(k.scratch[:0])
+	b.size, k.flying = len(k.scratch), append(k.flying, b)
+	k.group.Propose(bytes.Clone(k.scratch))
 }
 
 // Wake is when Propose will next have something to do, if it will.
@@ -201,11 +204,14 @@ func (k *Keeper) Wake() (at time.Duration, needed bool) {
 	return k.next.opened + chorePatience, true
 }
 
-// Recognize takes the next committed entry. If it is this keeper's own, it
-// returns the changes in it, which the caller must apply to Committed.
+// Recognize takes the next committed entry. While the reign lasts that is this
+// keeper's own, and it returns the changes, which the caller must apply to Committed.
 func (k *Keeper) Recognize(data []byte) (changes shelf.Entry, own bool) {
-	if len(k.flying) == 0 || &k.flying[0].data[0] != &data[0] {
+	if k.group.Reign() != k.Term {
 		return nil, false
+	}
+	if len(k.flying) == 0 || k.flying[0].size != len(data) {
+		panic("custody: an entry of this reign is not the one proposed")
 	}
 	b := k.flying[0]
 	k.flying[0], k.flying = nil, k.flying[1:]

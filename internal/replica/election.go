@@ -87,9 +87,30 @@ func (g *Group) hearCandidate(from object.ProxyID, m *Message, in *raftpb.Messag
 		return
 	}
 	g.learnCommit(from, m)
+	if term := g.raft.BasicStatus().GetTerm(); m.Unsure != 0 && m.Term <= term {
+		// It may have won this term before, and forgotten. Raft would vote for it again.
+		g.host.Send(from, &Message{Group: g.id, Type: m.Type + 1, Term: term, Reject: true, Wall: g.host.Wall})
+		return
+	}
+	g.candidacies[candidacy{from, m.Type}] = Vouch{For: m.Unsure, Index: m.Term}
 	g.step(in)
 	if in.GetType() == raftpb.MsgVote {
 		g.postpone()
+	}
+}
+
+// candidacy is a proxy's requests for votes, or for pre-votes. In Raft's
+// numbering, the type of each answer follows that of its request.
+type candidacy struct {
+	candidate object.ProxyID
+	request   uint8
+}
+
+// addressCandidate names the incarnation that a vote is for. The next one may
+// have a shorter log than the one that earned it.
+func (g *Group) addressCandidate(to object.ProxyID, out *Message) {
+	if asked := g.candidacies[candidacy{to, out.Type - 1}]; asked.Index == out.Term {
+		out.Vouch.For = asked.For
 	}
 }
 

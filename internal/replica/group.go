@@ -41,6 +41,8 @@ type Group struct {
 	grant    grant
 	standing standing
 	doubt    doubt
+	// candidacies has the incarnation and term of each candidate's latest request.
+	candidacies map[candidacy]Vouch
 }
 
 // Genesis is the snapshot from which all first voters of a group start.
@@ -61,7 +63,7 @@ func Found(host *Host, id GroupID, genesis *Snapshot, listed uint64, machine Mac
 
 // Open resumes a replica from disk. With nothing saved, it waits for a snapshot.
 func Open(host *Host, saved Saved, machine Machine) (*Group, error) {
-	g := &Group{id: saved.Group, host: host, machine: machine, vote: saved.Vote}
+	g := &Group{id: saved.Group, host: host, machine: machine, vote: saved.Vote, candidacies: map[candidacy]Vouch{}}
 	g.log = &storage{MemoryStorage: raft.NewMemoryStorage(), group: g}
 	if saved.Snapshot != nil {
 		if err := g.restore(saved.Snapshot); err != nil {
@@ -167,7 +169,9 @@ func (g *Group) Receive(from object.ProxyID, m *Message) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		g.hearCandidate(from, m, in)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		g.hearVoter(in, m.Unsure == 0)
+		if m.Reject || m.Vouch.For == g.unsure() {
+			g.hearVoter(in, m.Unsure == 0)
+		}
 	case raftpb.MsgTimeoutNow:
 		g.standing.invited = m.Term + 1
 		g.step(in)
@@ -309,6 +313,8 @@ func (g *Group) send(m *raftpb.Message) {
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		g.addressLeader(to, m, out)
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		g.addressCandidate(to, out)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		out.Commit = g.vote.Commit
 		out.CommitTerm, _ = g.log.Term(out.Commit)

@@ -6,6 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file change.go -o change_gen.go -io=false -tests=false -unexported
+//msgp:replace object.Key with:string
 //msgp:tuple Lane Parcel PackedBucket Write Record Give Leaver Through Fence Partner Spill Expire Took
 //msgp:tuple image laneImage generationImage
 

@@ -38,6 +38,10 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
+	if z.Stay == "" {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
 	if z.Partner == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
@@ -53,6 +57,14 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Found == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.Lend == "" {
+		zb0001Len--
+		zb0001Mask |= 0x800
+	}
+	if z.Reclaim == "" {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	if z.File == nil {
 		zb0001Len--
@@ -87,11 +99,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			} else {
 				// array header, size 3
 				o = append(o, 0x93)
-				o, err = z.Write.Key.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Write", "Key")
-					return
-				}
+				o = msgp.AppendString(o, string(z.Write.Key))
 				o = msgp.AppendBytes(o, z.Write.Value)
 				o, err = z.Write.Version.MarshalMsg(o)
 				if err != nil {
@@ -108,11 +116,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			} else {
 				// array header, size 2
 				o = append(o, 0x92)
-				o, err = z.Record.Key.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Record", "Key")
-					return
-				}
+				o = msgp.AppendString(o, string(z.Record.Key))
 				o, err = z.Record.Receipt.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Record", "Receipt")
@@ -172,12 +176,10 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		// string "stay"
-		o = append(o, 0xa4, 0x73, 0x74, 0x61, 0x79)
-		o, err = z.Stay.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Stay")
-			return
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "stay"
+			o = append(o, 0xa4, 0x73, 0x74, 0x61, 0x79)
+			o = msgp.AppendString(o, string(z.Stay))
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "partner"
@@ -233,19 +235,15 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, *z.Found)
 			}
 		}
-		// string "l"
-		o = append(o, 0xa1, 0x6c)
-		o, err = z.Lend.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Lend")
-			return
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "l"
+			o = append(o, 0xa1, 0x6c)
+			o = msgp.AppendString(o, string(z.Lend))
 		}
-		// string "reclaim"
-		o = append(o, 0xa7, 0x72, 0x65, 0x63, 0x6c, 0x61, 0x69, 0x6d)
-		o, err = z.Reclaim.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Reclaim")
-			return
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "reclaim"
+			o = append(o, 0xa7, 0x72, 0x65, 0x63, 0x6c, 0x61, 0x69, 0x6d)
+			o = msgp.AppendString(o, string(z.Reclaim))
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "i"
@@ -279,11 +277,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			} else {
 				// array header, size 2
 				o = append(o, 0x92)
-				o, err = z.Spill.Key.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Spill", "Key")
-					return
-				}
+				o = msgp.AppendString(o, string(z.Spill.Key))
 				o = msgp.AppendInt(o, z.Spill.Count)
 			}
 		}
@@ -295,11 +289,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			} else {
 				// array header, size 2
 				o = append(o, 0x92)
-				o, err = z.Expire.Key.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Expire", "Key")
-					return
-				}
+				o = msgp.AppendString(o, string(z.Expire.Key))
 				o, err = z.Expire.Horizon.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Expire", "Horizon")
@@ -355,10 +345,14 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.ArrayError{Wanted: 3, Got: zb0002}
 					return
 				}
-				bts, err = z.Write.Key.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Write", "Key")
-					return
+				{
+					var zb0003 string
+					zb0003, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Write", "Key")
+						return
+					}
+					z.Write.Key = object.Key(zb0003)
 				}
 				z.Write.Value, bts, err = msgp.ReadBytesBytes(bts, z.Write.Value)
 				if err != nil {
@@ -382,20 +376,24 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Record == nil {
 					z.Record = new(Record)
 				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Record")
 					return
 				}
-				if zb0003 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+				if zb0004 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0004}
 					return
 				}
-				bts, err = z.Record.Key.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Record", "Key")
-					return
+				{
+					var zb0005 string
+					zb0005, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Record", "Key")
+						return
+					}
+					z.Record.Key = object.Key(zb0005)
 				}
 				bts, err = z.Record.Receipt.UnmarshalMsg(bts)
 				if err != nil {
@@ -472,10 +470,14 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "stay":
-			bts, err = z.Stay.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Stay")
-				return
+			{
+				var zb0006 string
+				zb0006, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stay")
+					return
+				}
+				z.Stay = object.Key(zb0006)
 			}
 		case "partner":
 			if msgp.IsNil(bts) {
@@ -488,14 +490,14 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Partner == nil {
 					z.Partner = new(Partner)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Partner")
 					return
 				}
-				if zb0004 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+				if zb0007 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0007}
 					return
 				}
 				bts, err = z.Partner.Shelf.UnmarshalMsg(bts)
@@ -520,14 +522,14 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Fence == nil {
 					z.Fence = new(Fence)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Fence")
 					return
 				}
-				if zb0005 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+				if zb0008 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0008}
 					return
 				}
 				bts, err = z.Fence.Giver.UnmarshalMsg(bts)
@@ -576,28 +578,36 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "l":
-			bts, err = z.Lend.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Lend")
-				return
+			{
+				var zb0009 string
+				zb0009, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lend")
+					return
+				}
+				z.Lend = object.Key(zb0009)
 			}
 		case "reclaim":
-			bts, err = z.Reclaim.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Reclaim")
-				return
+			{
+				var zb0010 string
+				zb0010, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reclaim")
+					return
+				}
+				z.Reclaim = object.Key(zb0010)
 			}
 		case "i":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "File")
 				return
 			}
-			if cap(z.File) >= int(zb0006) {
-				z.File = (z.File)[:zb0006]
+			if cap(z.File) >= int(zb0011) {
+				z.File = (z.File)[:zb0011]
 			} else {
-				z.File = make([]object.Arrow, zb0006)
+				z.File = make([]object.Arrow, zb0011)
 			}
 			for za0001 := range z.File {
 				bts, err = z.File[za0001].UnmarshalMsg(bts)
@@ -607,16 +617,16 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "m":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Trim")
 				return
 			}
-			if cap(z.Trim) >= int(zb0007) {
-				z.Trim = (z.Trim)[:zb0007]
+			if cap(z.Trim) >= int(zb0012) {
+				z.Trim = (z.Trim)[:zb0012]
 			} else {
-				z.Trim = make([]object.Arrow, zb0007)
+				z.Trim = make([]object.Arrow, zb0012)
 			}
 			for za0002 := range z.Trim {
 				bts, err = z.Trim[za0002].UnmarshalMsg(bts)
@@ -636,20 +646,24 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Spill == nil {
 					z.Spill = new(Spill)
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Spill")
 					return
 				}
-				if zb0008 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0008}
+				if zb0013 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0013}
 					return
 				}
-				bts, err = z.Spill.Key.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Spill", "Key")
-					return
+				{
+					var zb0014 string
+					zb0014, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Spill", "Key")
+						return
+					}
+					z.Spill.Key = object.Key(zb0014)
 				}
 				z.Spill.Count, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
@@ -668,20 +682,24 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Expire == nil {
 					z.Expire = new(Expire)
 				}
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Expire")
 					return
 				}
-				if zb0009 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0009}
+				if zb0015 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0015}
 					return
 				}
-				bts, err = z.Expire.Key.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Expire", "Key")
-					return
+				{
+					var zb0016 string
+					zb0016, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Expire", "Key")
+						return
+					}
+					z.Expire.Key = object.Key(zb0016)
 				}
 				bts, err = z.Expire.Horizon.UnmarshalMsg(bts)
 				if err != nil {
@@ -713,13 +731,13 @@ func (z *Change) Msgsize() (s int) {
 	if z.Write == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Write.Key.Msgsize() + msgp.BytesPrefixSize + len(z.Write.Value) + z.Write.Version.Msgsize()
+		s += 1 + msgp.StringPrefixSize + len(string(z.Write.Key)) + msgp.BytesPrefixSize + len(z.Write.Value) + z.Write.Version.Msgsize()
 	}
 	s += 2
 	if z.Record == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Record.Key.Msgsize() + z.Record.Receipt.Msgsize()
+		s += 1 + msgp.StringPrefixSize + len(string(z.Record.Key)) + z.Record.Receipt.Msgsize()
 	}
 	s += 2
 	if z.Give == nil {
@@ -745,7 +763,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += z.Retrieve.Msgsize()
 	}
-	s += 5 + z.Stay.Msgsize() + 8
+	s += 5 + msgp.StringPrefixSize + len(string(z.Stay)) + 8
 	if z.Partner == nil {
 		s += msgp.NilSize
 	} else {
@@ -769,7 +787,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += msgp.StringPrefixSize + len(*z.Found)
 	}
-	s += 2 + z.Lend.Msgsize() + 8 + z.Reclaim.Msgsize() + 2 + msgp.ArrayHeaderSize
+	s += 2 + msgp.StringPrefixSize + len(string(z.Lend)) + 8 + msgp.StringPrefixSize + len(string(z.Reclaim)) + 2 + msgp.ArrayHeaderSize
 	for za0001 := range z.File {
 		s += z.File[za0001].Msgsize()
 	}
@@ -781,13 +799,13 @@ func (z *Change) Msgsize() (s int) {
 	if z.Spill == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Spill.Key.Msgsize() + msgp.IntSize
+		s += 1 + msgp.StringPrefixSize + len(string(z.Spill.Key)) + msgp.IntSize
 	}
 	s += 2
 	if z.Expire == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Expire.Key.Msgsize() + z.Expire.Horizon.Msgsize()
+		s += 1 + msgp.StringPrefixSize + len(string(z.Expire.Key)) + z.Expire.Horizon.Msgsize()
 	}
 	s += 5 + msgp.BoolSize
 	return
@@ -845,11 +863,7 @@ func (z *Expire) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
+	o = msgp.AppendString(o, string(z.Key))
 	o, err = z.Horizon.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Horizon")
@@ -870,10 +884,14 @@ func (z *Expire) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
+	{
+		var zb0002 string
+		zb0002, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		z.Key = object.Key(zb0002)
 	}
 	bts, err = z.Horizon.UnmarshalMsg(bts)
 	if err != nil {
@@ -886,7 +904,7 @@ func (z *Expire) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Expire) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + z.Horizon.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(string(z.Key)) + z.Horizon.Msgsize()
 	return
 }
 
@@ -1035,11 +1053,7 @@ func (z *Give) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Objects {
 		// array header, size 2
 		o = append(o, 0x92)
-		o, err = z.Objects[za0001].Key.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Objects", za0001, "Key")
-			return
-		}
+		o = msgp.AppendString(o, string(z.Objects[za0001].Key))
 		o, err = z.Objects[za0001].Home.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Objects", za0001, "Home")
@@ -1116,10 +1130,14 @@ func (z *Give) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
 			return
 		}
-		bts, err = z.Objects[za0001].Key.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Objects", za0001, "Key")
-			return
+		{
+			var zb0005 string
+			zb0005, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Objects", za0001, "Key")
+				return
+			}
+			z.Objects[za0001].Key = object.Key(zb0005)
 		}
 		bts, err = z.Objects[za0001].Home.UnmarshalMsg(bts)
 		if err != nil {
@@ -1127,16 +1145,16 @@ func (z *Give) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Buckets")
 		return
 	}
-	if cap(z.Buckets) >= int(zb0005) {
-		z.Buckets = (z.Buckets)[:zb0005]
+	if cap(z.Buckets) >= int(zb0006) {
+		z.Buckets = (z.Buckets)[:zb0006]
 	} else {
-		z.Buckets = make([]object.BucketID, zb0005)
+		z.Buckets = make([]object.BucketID, zb0006)
 	}
 	for za0002 := range z.Buckets {
 		bts, err = z.Buckets[za0002].UnmarshalMsg(bts)
@@ -1158,7 +1176,7 @@ func (z *Give) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Give) Msgsize() (s int) {
 	s = 1 + 1 + z.Lane.Peer.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Objects {
-		s += 1 + z.Objects[za0001].Key.Msgsize() + z.Objects[za0001].Home.Msgsize()
+		s += 1 + msgp.StringPrefixSize + len(string(z.Objects[za0001].Key)) + z.Objects[za0001].Home.Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Buckets {
@@ -1219,11 +1237,7 @@ func (z *Leaver) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
+	o = msgp.AppendString(o, string(z.Key))
 	o, err = z.Home.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Home")
@@ -1244,10 +1258,14 @@ func (z *Leaver) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
+	{
+		var zb0002 string
+		zb0002, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		z.Key = object.Key(zb0002)
 	}
 	bts, err = z.Home.UnmarshalMsg(bts)
 	if err != nil {
@@ -1260,7 +1278,7 @@ func (z *Leaver) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Leaver) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + z.Home.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(string(z.Key)) + z.Home.Msgsize()
 	return
 }
 
@@ -1608,11 +1626,7 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
+	o = msgp.AppendString(o, string(z.Key))
 	o, err = z.Receipt.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Receipt")
@@ -1633,10 +1647,14 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
+	{
+		var zb0002 string
+		zb0002, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		z.Key = object.Key(zb0002)
 	}
 	bts, err = z.Receipt.UnmarshalMsg(bts)
 	if err != nil {
@@ -1649,20 +1667,16 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + z.Receipt.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(string(z.Key)) + z.Receipt.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Spill) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Spill) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
+	o = msgp.AppendString(o, string(z.Key))
 	o = msgp.AppendInt(o, z.Count)
 	return
 }
@@ -1679,10 +1693,14 @@ func (z *Spill) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
+	{
+		var zb0002 string
+		zb0002, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		z.Key = object.Key(zb0002)
 	}
 	z.Count, bts, err = msgp.ReadIntBytes(bts)
 	if err != nil {
@@ -1694,8 +1712,8 @@ func (z *Spill) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Spill) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.IntSize
+func (z Spill) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(string(z.Key)) + msgp.IntSize
 	return
 }
 
@@ -1771,11 +1789,7 @@ func (z *Took) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Number)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
 	for za0001 := range z.Keys {
-		o, err = z.Keys[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0001)
-			return
-		}
+		o = msgp.AppendString(o, string(z.Keys[za0001]))
 	}
 	return
 }
@@ -1809,10 +1823,14 @@ func (z *Took) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Keys = make([]object.Key, zb0002)
 	}
 	for za0001 := range z.Keys {
-		bts, err = z.Keys[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0001)
-			return
+		{
+			var zb0003 string
+			zb0003, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", za0001)
+				return
+			}
+			z.Keys[za0001] = object.Key(zb0003)
 		}
 	}
 	o = bts
@@ -1823,7 +1841,7 @@ func (z *Took) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Took) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Keys {
-		s += z.Keys[za0001].Msgsize()
+		s += msgp.StringPrefixSize + len(string(z.Keys[za0001]))
 	}
 	return
 }
@@ -1833,11 +1851,7 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
+	o = msgp.AppendString(o, string(z.Key))
 	o = msgp.AppendBytes(o, z.Value)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
@@ -1859,10 +1873,14 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
+	{
+		var zb0002 string
+		zb0002, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		z.Key = object.Key(zb0002)
 	}
 	z.Value, bts, err = msgp.ReadBytesBytes(bts, z.Value)
 	if err != nil {
@@ -1880,7 +1898,7 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.BytesPrefixSize + len(z.Value) + z.Version.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(string(z.Key)) + msgp.BytesPrefixSize + len(z.Value) + z.Version.Msgsize()
 	return
 }
 
@@ -2245,11 +2263,7 @@ func (z *laneImage) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Unsettled[za0002].Number)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Unsettled[za0002].Keys)))
 		for za0003 := range z.Unsettled[za0002].Keys {
-			o, err = z.Unsettled[za0002].Keys[za0003].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Unsettled", za0002, "Keys", za0003)
-				return
-			}
+			o = msgp.AppendString(o, string(z.Unsettled[za0002].Keys[za0003]))
 		}
 	}
 	return
@@ -2370,10 +2384,14 @@ func (z *laneImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Unsettled[za0002].Keys = make([]object.Key, zb0006)
 		}
 		for za0003 := range z.Unsettled[za0002].Keys {
-			bts, err = z.Unsettled[za0002].Keys[za0003].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Unsettled", za0002, "Keys", za0003)
-				return
+			{
+				var zb0007 string
+				zb0007, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unsettled", za0002, "Keys", za0003)
+					return
+				}
+				z.Unsettled[za0002].Keys[za0003] = object.Key(zb0007)
 			}
 		}
 	}
@@ -2395,7 +2413,7 @@ func (z *laneImage) Msgsize() (s int) {
 	for za0002 := range z.Unsettled {
 		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
 		for za0003 := range z.Unsettled[za0002].Keys {
-			s += z.Unsettled[za0002].Keys[za0003].Msgsize()
+			s += msgp.StringPrefixSize + len(string(z.Unsettled[za0002].Keys[za0003]))
 		}
 	}
 	return
