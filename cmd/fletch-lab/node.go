@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -50,7 +49,7 @@ off, restarted with the same command, or lost. See docs/lab.md.`,
 	root.AddCommand(command)
 }
 
-func (f *nodeFlags) run(command *cobra.Command, path string) error {
+func (f *nodeFlags) run(command *cobra.Command, path string) (err error) {
 	secret, err := station.NewSecret(os.Getenv(secretVariable))
 	if err != nil {
 		return fmt.Errorf("%s: %w", secretVariable, err)
@@ -65,7 +64,8 @@ func (f *nodeFlags) run(command *cobra.Command, path string) error {
 		return f.serve(command, cast, secret)
 	}
 	troupe := cast.Dial(secret)
-	defer troupe.Dismiss()
+	defer func() { troupe.Dismiss(err != nil) }()
+	troupe.Reassure(command.Context())
 	config, err := f.config(command, path)
 	if err != nil {
 		return err
@@ -79,7 +79,6 @@ func (f *nodeFlags) serve(command *cobra.Command, cast *split.Cast, secret *stat
 	if err != nil {
 		return errors.Join(err, errors.New("is an earlier run's fletch-lab still there?"))
 	}
-	debug.SetGCPercent(generatorGC)
 	here := station.New(f.station)
 	defer func() { closeStation(command, here, err != nil) }()
 	return here.Serve(command.Context(), listener, f.patience)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"strings"
 	"time"
 
@@ -41,7 +40,6 @@ func runHere(command *cobra.Command, path string, flags *runFlags) (err error) {
 	if err != nil {
 		return err
 	}
-	debug.SetGCPercent(generatorGC)
 	var ports local.Ports
 	defer ports.Release()
 	here := station.New(flags.station)
@@ -50,9 +48,6 @@ func runHere(command *cobra.Command, path string, flags *runFlags) (err error) {
 	config.Generators = []*station.Link{here.Link()}
 	return flags.conduct(command, config)
 }
-
-// generatorGC trades memory for fewer collections, each of which makes the load late.
-const generatorGC = 200
 
 func closeStation(command *cobra.Command, s *station.Station, failed bool) {
 	if dir := s.Close(failed); dir != "" {
@@ -75,7 +70,7 @@ type runFlags struct {
 }
 
 func (f *runFlags) add(command *cobra.Command, tls bool) {
-	f.settings = atlas.DefaultSettings()
+	f.settings, f.station.Tune = atlas.DefaultSettings(), true
 	set := command.Flags()
 	set.SortFlags = false
 	set.IntVar(&f.regions, "regions", 40, "number of regions, from the start of world.json")

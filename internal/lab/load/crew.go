@@ -1,10 +1,34 @@
 package load
 
 import (
+	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/halden-market/fletch/internal/lab/workload"
 )
+
+// Tune sets the whole process's runtime up for Play, until undo is called. With
+// many more threads than the load needs, the generator spends its time waking
+// them, and with a small heap, collecting it.
+func (d *Driver) Tune() (undo func()) {
+	const ratePerThread = 8000
+	var rate float64
+	for _, region := range d.config.Shoppers.Own() {
+		usual, sales := d.config.Shoppers.Demand(region)
+		for _, sale := range sales {
+			rate += usual + sale
+		}
+	}
+	threads := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 4+int(rate/ratePerThread)))
+	percent := debug.SetGCPercent(200)
+	ballast := make([]byte, 256<<20)
+	return func() {
+		runtime.KeepAlive(ballast)
+		debug.SetGCPercent(percent)
+		runtime.GOMAXPROCS(threads)
+	}
+}
 
 // crew runs each job at once, on an idle goroutine if there is one. A new
 // goroutine would grow its stack again for every operation.

@@ -127,14 +127,26 @@ func (c *Cast) Dial(secret *station.Secret) *Troupe {
 	return t
 }
 
+// Reassure keeps machines that have nothing to do from giving up on the conductor,
+// until the context ends.
+func (t *Troupe) Reassure(ctx context.Context) {
+	for _, link := range t.Generators {
+		go func() {
+			for fleet.Sleep(ctx, 5*time.Second) {
+				_, _ = station.Call[station.None](ctx, link, "Desk.Ping", station.None{})
+			}
+		}()
+	}
+}
+
 // Dismiss tells every machine that the run is over. One that cannot be reached
 // gives up by itself in the end.
-func (t *Troupe) Dismiss() {
+func (t *Troupe) Dismiss(failed bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()
 	var all sync.WaitGroup
 	for _, link := range t.all {
-		all.Go(func() { _, _ = station.Insist[station.None](ctx, link, 2*time.Second, "Desk.Finish", station.None{}) })
+		all.Go(func() { _, _ = station.Insist[station.None](ctx, link, 2*time.Second, "Desk.Finish", failed) })
 	}
 	all.Wait()
 }

@@ -50,6 +50,7 @@ type work struct {
 	history *history.Writer
 	file    string
 	limit   int // of connections
+	tune    bool
 
 	mu      sync.Mutex
 	state   State
@@ -94,13 +95,13 @@ func (g *Generator) Prepare(plan Plan, _ *None) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if err == nil && g.work == nil {
-		g.work, err = newWork(plan, filepath.Join(dir, "history"))
+		g.work, err = newWork(plan, filepath.Join(dir, "history"), g.station.config.Tune)
 	}
 	return err
 }
 
-func newWork(plan Plan, file string) (*work, error) {
-	w := &work{plan: plan, file: file, limit: connectionLimit()}
+func newWork(plan Plan, file string, tune bool) (*work, error) {
+	w := &work{plan: plan, file: file, limit: connectionLimit(), tune: tune}
 	trust, err := plan.Trust()
 	if err == nil {
 		err = json.Unmarshal(plan.Layout, &w.layout)
@@ -167,6 +168,9 @@ func (w *work) perform(ctx context.Context, cue Cue) error {
 	case Warm:
 		return w.warm()
 	case Play:
+		if w.tune {
+			defer w.driver.Tune()()
+		}
 		return w.driver.Play(ctx, cue.At)
 	case Resolve:
 		return w.driver.Resolve(ctx)

@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/halden-market/fletch/internal/lab/report"
@@ -28,6 +29,7 @@ type Config struct {
 	Binary string // the fletch program; local.FindBinary's if empty
 	Dir    string // each run gets a folder in it; the system's temporary one if empty
 	Keep   bool   // leave that folder behind
+	Tune   bool   // the process is the station's own, so Play may tune the runtime
 }
 
 // None is the argument or the reply of a call that has none.
@@ -40,8 +42,9 @@ type Station struct {
 	host      *Host
 	generator *Generator
 	// ctx ends with the run.
-	ctx  context.Context
-	stop context.CancelFunc
+	ctx    context.Context
+	stop   context.CancelFunc
+	failed atomic.Bool // says the conductor
 
 	mu  sync.Mutex
 	run string // the first that it heard of
@@ -123,8 +126,8 @@ func (s *Station) dir() string { return filepath.Join(cmp.Or(s.config.Dir, os.Te
 
 // Close stops the proxies and the load. It returns the run's folder if anything
 // is left in it: everything if the Config says to keep it, or else the logs and
-// the history if evidence is wanted.
-func (s *Station) Close(evidence bool) (left string) {
+// the history if the run failed.
+func (s *Station) Close(failed bool) (left string) {
 	s.stop()
 	data := s.host.close()
 	s.generator.close()
@@ -134,7 +137,7 @@ func (s *Station) Close(evidence bool) (left string) {
 	case s.run == "":
 		return ""
 	case s.config.Keep:
-	case evidence:
+	case failed || s.failed.Load():
 		for _, dir := range data {
 			_ = os.RemoveAll(dir)
 		}
@@ -148,6 +151,9 @@ func (s *Station) Close(evidence bool) (left string) {
 // Desk has the calls that concern a whole station.
 type Desk struct{ station *Station }
 
+// Ping shows that the conductor is still there.
+func (d *Desk) Ping(None, *None) error { return nil }
+
 // Describe says what the machine is.
 func (d *Desk) Describe(_ None, machine *report.Machine) error {
 	*machine = report.ThisMachine()
@@ -155,7 +161,8 @@ func (d *Desk) Describe(_ None, machine *report.Machine) error {
 }
 
 // Finish ends the run, a moment after the reply has left.
-func (d *Desk) Finish(_ None, _ *None) error {
+func (d *Desk) Finish(failed bool, _ *None) error {
+	d.station.failed.Store(failed)
 	time.AfterFunc(200*time.Millisecond, d.station.stop)
 	return nil
 }

@@ -27,7 +27,7 @@ func TestOnlyHoldersOfTheSecretAreHeard(t *testing.T) {
 			t.Error("a stranger was answered")
 		}
 	}
-	if _, err := Call[None](t.Context(), Dial(l.Addr().String(), ours), "Desk.Finish", None{}); err != nil {
+	if _, err := Call[None](t.Context(), Dial(l.Addr().String(), ours), "Desk.Finish", false); err != nil {
 		t.Fatal(err)
 	}
 	if err := <-served; err != nil {
