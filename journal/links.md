@@ -39,14 +39,18 @@ connection costs three round trips, up to 750 ms, so meanwhile messages go throu
 From Osaka to Frankfurt (65.5 ms one way) the first message arrived 67 ms after a relay was killed, and 399 to 431 ms
 after it was paused or cut off.
 
-A relay that answers, but 50 ms slower than the best seen in its region, is replaced too.
+A relay that answers, but for three seconds 50 ms slower than the best seen in its region, is replaced too.
 
-Two things went wrong:
+Three things went wrong:
 - A relay that is cut off from its own region still answers pings, and swallowed messages for ever. It now says that it
   has no way, and the origin dials the target.
 - Starting 100 proxies on one core made every relay look slow, so each was replaced, which cost more handshakes: 73
   links a proxy where 23 were wanted, and 6.3 s to settle. Replacing merely slow relays at most twice a second gave 26
   links and 3.1 s.
+- With six race-enabled test processes on two cores, healthy relays were abandoned and messages overtook each other in
+  9 of 12 runs. The first guess was the 200 ms, so a proxy now blames a relay only after 100 ms in which its own
+  goroutines ran promptly; 41 of 90 runs still failed. The rest came from judging a slow relay by a few pongs. With the
+  three seconds, none of 90 failed.
 
 ## Emulated delay
 Batches wait at the sender, where one timer serves all the replicas that a round writes to. For an emulated 10 ms, 500

@@ -40,8 +40,8 @@ func (l *Links) inquire(source *peer, had atlas.Version) {
 	defer l.mu.Unlock()
 	l.inquiry = false
 	now := l.now()
-	if source == nil || !source.healthy(now) {
-		source = l.anyHealthy(now)
+	if source == nil || !source.healthy() {
+		source = l.anyHealthy()
 	}
 	if source != nil && l.atlas.Version == had {
 		l.signal(source.conn, frameInquiry, uint64(had), now)
@@ -49,10 +49,10 @@ func (l *Links) inquire(source *peer, had atlas.Version) {
 	}
 }
 
-func (l *Links) anyHealthy(now time.Duration) (chosen *peer) {
+func (l *Links) anyHealthy() (chosen *peer) {
 	seen := 0
 	for _, p := range l.peers {
-		if p.healthy(now) {
+		if p.healthy() {
 			if seen++; rand.IntN(seen) == 0 {
 				chosen = p
 			}

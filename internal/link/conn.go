@@ -5,18 +5,9 @@ import (
 	"time"
 )
 
-const (
-	// maxQueued bounds the bytes that wait on one link. A message of any size is
-	// let in below it, so that none is too large ever to be sent.
-	maxQueued = 16 << 20
-	// A link that carries frames for others is pinged along with them, at most
-	// every probeEvery, and bypassed once the pong is late by grace. So an idle
-	// relay costs nothing, and a busy one is never trusted for long.
-	probeEvery = 100 * time.Millisecond
-	grace      = 200 * time.Millisecond
-	// assumedRTT stands in until the first pong.
-	assumedRTT = 300 * time.Millisecond
-)
+// maxQueued bounds the bytes that wait on one link. A message of any size is
+// let in below it, so that none is too large ever to be sent.
+const maxQueued = 16 << 20
 
 // conn is a link to one peer. Links.mu guards all that changes.
 type conn struct {
@@ -34,9 +25,11 @@ type conn struct {
 	pinged             time.Duration // the oldest unanswered ping, or 0
 	ponged             time.Duration
 	rtt                time.Duration
+	watch              *time.Timer // runs while a ping is unanswered
+	slowSince          time.Duration
+	overdue            bool // until the next pong
+	lags               bool // until the next prompt one
 }
-
-func (c *conn) overdue(now time.Duration) bool { return c.pinged != 0 && now-c.pinged > c.rtt+grace }
 
 // prepare readies a link to take a frame for target, if it has room.
 func (l *Links) prepare(c *conn, target *peer, now time.Duration) bool {
@@ -67,21 +60,6 @@ func (l *Links) signal(c *conn, kind frameKind, number uint64, now time.Duration
 		c.out.signal(kind, number)
 		l.touch(c, now)
 	}
-}
-
-func (l *Links) ping(c *conn, now time.Duration) {
-	if c.pinged == 0 {
-		c.pinged = now
-	}
-	l.signal(c, framePing, uint64(now), now)
-}
-
-// pong lets the estimate of the round trip fall at once but rise only slowly,
-// so that one stall does not blunt the detection of the next.
-func (c *conn) pong(sent, now time.Duration) {
-	sample := max(0, now-sent)
-	c.rtt = min(sample, c.rtt+grace/8)
-	c.pinged, c.ponged = 0, now
 }
 
 func (l *Links) flush() {

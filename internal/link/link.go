@@ -149,7 +149,7 @@ func (l *Links) Send(to object.ProxyID, m wire.Message) {
 	case wire.Bulky(m):
 		l.sendBulky(target, m)
 	default:
-		if c := l.route(target, nil, now); c == nil {
+		if c := l.route(target, nil); c == nil {
 			l.hold(frame{frameMessages, l.self, to, wire.Append(nil, m)}, nil, now)
 		} else if l.prepare(c, target, now) {
 			c.out.message(l.self, to, m)
@@ -183,12 +183,12 @@ func (l *Links) SetAtlas(a *atlas.Atlas) {
 func (l *Links) Stats() Stats {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	s, now := l.counts, l.now()
+	s := l.counts
 	s.Received, s.Refused, s.WANBytes = l.received.Load(), l.refused.Load(), l.wanBytes.Load()
 	for _, p := range l.peers {
 		if l.wants(p) {
 			s.Standing++
-			if p.healthy(now) {
+			if p.healthy() {
 				s.Connected++
 			}
 		}

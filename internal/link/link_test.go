@@ -109,6 +109,7 @@ func TestFailedRelayIsBypassedAndReplaced(t *testing.T) {
 }
 
 func TestSlowRelayIsReplaced(t *testing.T) {
+	t.Parallel()
 	c := planCluster(t, "a", "a", "b", "b")
 	c.emulate = true
 	c.run()

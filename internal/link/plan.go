@@ -48,9 +48,7 @@ func (r *region) observe(rtt, now time.Duration) {
 	r.best, r.observed = min(rtt, r.best+(now-r.observed)/creep), now
 }
 
-func (r *region) lags(c *conn) bool { return c.ponged != 0 && c.rtt > r.best+laggard }
-
-func (p *peer) healthy(now time.Duration) bool { return p.conn != nil && !p.conn.overdue(now) }
+func (p *peer) healthy() bool { return p.conn != nil && !p.conn.overdue }
 
 func (l *Links) wants(p *peer) bool {
 	return p.id != l.self && !p.removed && (p.fellow || p.sought || l.regions[p.region].relay == p)
@@ -111,9 +109,7 @@ const (
 	shunFor = 10 * time.Second
 	// slowDial is more than connecting to a live proxy takes from anywhere.
 	slowDial = 2 * time.Second
-	// laggard is how much slower than its region's best a relay may answer.
-	laggard = 50 * time.Millisecond
-	creep   = 500 // region.best rises by 1 ms in this many
+	creep    = 500 // region.best rises by 1 ms in this many
 )
 
 func (p *peer) shunned(now time.Duration) bool { return p.failed != 0 && now-p.failed < shunFor }
@@ -145,10 +141,10 @@ func (l *Links) chooseRelay(r *region, now time.Duration) *peer {
 	var fallback *peer
 	for i := range r.members {
 		p := r.members[(l.rank+i)%len(r.members)]
-		if p.healthy(now) && !r.lags(p.conn) || p.promising(now) {
+		if p.healthy() && !p.conn.lags || p.promising(now) {
 			return p
 		}
-		if fallback == nil || !fallback.healthy(now) && (p.healthy(now) || p.failed < fallback.failed) {
+		if fallback == nil || !fallback.healthy() && (p.healthy() || p.failed < fallback.failed) {
 			fallback = p
 		}
 	}

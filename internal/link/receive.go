@@ -121,8 +121,7 @@ func (l *Links) dispatch(c *conn, f frame, now time.Duration) (mine bool) {
 	case framePing:
 		l.signal(c, framePong, f.number(), now)
 	case framePong:
-		c.pong(time.Duration(f.number()), now)
-		l.regions[c.peer.region].observe(c.rtt, now)
+		l.pong(c, time.Duration(f.number()), now)
 	case frameInquiry:
 		if l.atlas.Version > atlas.Version(f.number()) && l.prepare(c, c.peer, now) {
 			c.out.message(l.self, c.peer.id, l.atlas)

@@ -11,43 +11,44 @@ import (
 // The longest way is through a neighbour at home, a relay abroad and a neighbour
 // of that relay. A frame crosses between regions only into its target's, and
 // goes to a neighbour only if it did not come from one, so it cannot loop.
-func (l *Links) route(target, came *peer, now time.Duration) *conn {
-	if target.healthy(now) {
+func (l *Links) route(target, came *peer) *conn {
+	if target.conn != nil {
+		// Even if it is overdue: going around a slow target would not make it faster.
 		return target.conn
 	}
 	if target.region != l.home {
-		if via := l.wayInto(&l.regions[target.region], now); via != nil {
+		if via := l.wayInto(&l.regions[target.region]); via != nil {
 			return via.conn
 		}
 	}
 	if came == nil || came.region != l.home {
 		// A neighbour has other relays, and going through it needs no handshake.
-		if via := l.firstHealthy(l.regions[l.home].members, now); via != nil {
+		if via := l.firstHealthy(l.regions[l.home].members); via != nil {
 			return via.conn
 		}
 	}
-	return target.conn
+	return nil
 }
 
 // wayInto finds a healthy link into another region. It keeps to one for as long
 // as it can, because a change lets messages overtake each other.
-func (l *Links) wayInto(r *region, now time.Duration) *peer {
+func (l *Links) wayInto(r *region) *peer {
 	switch {
-	case r.via != nil && r.via.healthy(now) && (r.via == r.relay || r.relay == nil || !r.relay.healthy(now)):
-	case r.relay != nil && r.relay.healthy(now):
+	case r.via != nil && r.via.healthy() && (r.via == r.relay || r.relay == nil || !r.relay.healthy()):
+	case r.relay != nil && r.relay.healthy():
 		r.via = r.relay
 	default:
 		if r.via != nil {
 			l.wake()
 		}
-		r.via = l.firstHealthy(r.members, now)
+		r.via = l.firstHealthy(r.members)
 	}
 	return r.via
 }
 
-func (l *Links) firstHealthy(members []*peer, now time.Duration) *peer {
+func (l *Links) firstHealthy(members []*peer) *peer {
 	for i := range members {
-		if p := members[(l.rank+i)%len(members)]; p.healthy(now) {
+		if p := members[(l.rank+i)%len(members)]; p.healthy() {
 			return p
 		}
 	}
@@ -77,7 +78,7 @@ func (l *Links) tryForward(f frame, came *peer, now time.Duration) bool {
 		l.counts.Dropped++
 		return true
 	}
-	c := l.route(target, came, now)
+	c := l.route(target, came)
 	if c != nil && l.prepare(c, target, now) {
 		c.out.frame(f)
 	}

@@ -77,7 +77,7 @@ func (l *Links) tend(c *conn, now time.Duration) {
 		l.hangUp(c.peer, errSilent)
 	case silence > unwantedAfter:
 		l.hangUp(c.peer, errUnwanted)
-	case c.overdue(now), busy && quiet > pingBusyAfter, quiet > pingIdleAfter && l.wants(c.peer):
+	case c.overdue, busy && quiet > pingBusyAfter, quiet > pingIdleAfter && l.wants(c.peer):
 		l.ping(c, now)
 	case !busy:
 		c.out.shrink(0)
