@@ -4,7 +4,7 @@ FUZZ_TIME ?= 10s
 SIM_SEEDS ?= 1000
 SIM_TIME ?= 3m
 
-.PHONY: build test race lint generate generated spec fuzz sim clean
+.PHONY: build test clients race lint generate generated spec fuzz sim clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -14,6 +14,10 @@ test:
 
 race:
 	go test -race -timeout 20m ./...
+
+# Needs Node 20.
+clients: build
+	cd clients/typescript && { [ -d node_modules ] || npm ci; } && npm test
 
 lint: bin/golangci-lint
 	bin/golangci-lint run
