@@ -208,10 +208,27 @@ func (cs *clients) unfinished() string {
 	return "#" + brief(i) + " " + brief(cs.errands[i].Op)
 }
 
+// records is the history. A write whose outcome no client learned gets the one
+// that the logs have, as if it were answered now, or else counts as refused. That
+// only narrows the orders that the checker may accept, and spares it a search
+// that grows exponentially with the unknown writes.
 func (cs *clients) records() []history.Record {
 	records := make([]history.Record, len(cs.errands))
 	for i, e := range cs.errands {
 		records[i] = e.Record
+		if e.Op.Writes == 0 {
+			continue
+		}
+		switch outcome, ran := cs.cluster.witness.outcome(e.Op.ID); {
+		case ran && e.Outcome.Status.Refused():
+			violate("#%d was refused, and ran", i)
+		case !ran && e.Outcome.Status.Ran():
+			violate("#%d was answered, and no log has it", i)
+		case ran:
+			records[i].Answer(outcome, cs.cluster.now)
+		default:
+			records[i].Refuse(object.Unavailable)
+		}
 	}
 	return records
 }

@@ -34,6 +34,8 @@ type Options struct {
 	// Round bounds the time that a round takes, and Jitter what is added to a
 	// message's delay (50 µs each).
 	Round, Jitter time.Duration
+	// Segment is proxy.Config's. A small one brings snapshots into a short run.
+	Segment int
 	// Encode sends every message through the wire format. Otherwise proxies share
 	// them, which is faster.
 	Encode bool
@@ -68,6 +70,8 @@ type Cluster struct {
 	atlas    *atlas.Atlas     // the newest that any proxy has had
 	active   *Machine         // the one that is in a round
 
+	witness          *witness
+	scratch          []byte
 	digest           digest
 	rounds, messages int
 }
@@ -95,7 +99,7 @@ func New(o Options) *Cluster {
 	o.Regions, o.Proxies = cmp.Or(o.Regions, 5), cmp.Or(o.Proxies, 3)
 	o.Round, o.Jitter = cmp.Or(o.Round, 50*time.Microsecond), cmp.Or(o.Jitter, 50*time.Microsecond)
 	o.Settings = cmp.Or(o.Settings, atlas.DefaultSettings())
-	return &Cluster{options: o, dice: newDice(o.Seed, clusterStream), keys: map[string]*life{}}
+	return &Cluster{options: o, dice: newDice(o.Seed, clusterStream), keys: map[string]*life{}, witness: newWitness()}
 }
 
 // Add switches on a new machine in a region of the world. The first founds the

@@ -43,7 +43,7 @@ func Draw(seed uint64) Plan {
 	p.Settings = drawSettings(d)
 	p.Resize(drawSize(d))
 	p.Round, p.Jitter = d.scale(10*time.Microsecond, 2*time.Millisecond), d.scale(10*time.Microsecond, 5*time.Millisecond)
-	p.Encode = d.chance(0.1)
+	p.Encode, p.Segment = d.chance(0.1), pick(d, 512, 4<<10, 32<<10, 0)
 	p.Load = drawLoad(d)
 	p.Faults = drawFaults(d)
 	p.Gap, p.Longest = d.scale(250*time.Millisecond, 4*time.Second), d.scale(time.Second, 16*time.Second)

@@ -62,7 +62,10 @@ func (m *Machine) launch() {
 			p.round()
 		}
 	}
-	config := proxy.Config{Self: p.life.id, Atlas: p.atlas, Saved: p.life.disk.load(), Seed: c.dice.Uint64(), Log: c.logger(m)}
+	config := proxy.Config{
+		Self: p.life.id, Atlas: p.atlas, Saved: p.life.disk.load(), Seed: c.dice.Uint64(),
+		Log: c.logger(m), Segment: c.options.Segment, Witness: c.observe,
+	}
 	core, err := proxy.New(config, p.clock())
 	if err != nil {
 		violate("%s cannot start: %v", m, err)

@@ -127,7 +127,7 @@ func (t *trial) touchEverything() error {
 func (t *trial) rest() error {
 	var err error
 	t.Until(recovery, func() bool {
-		err = nil
+		err = t.witness.audit(t.atlas)
 		for _, m := range t.where(t.member) {
 			if s := m.Core().Stats(); s.Pending+s.Gathering+s.Outbox > 0 {
 				err = fmt.Errorf("work is left behind: %s has %d requests, %d gatherings and %d parcels", m, s.Pending, s.Gathering, s.Outbox)
