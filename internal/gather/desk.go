@@ -117,6 +117,9 @@ func (d *Desk) sendOn(m wire.Seeker, lead object.Place) {
 	if d.keeper.AfterKey(seek.Key, func() { d.office.Seek(m) }) {
 		return // it must not overtake the parcel
 	}
+	if s := d.router.View.Shelf(lead.Shelf); s != nil && s.Ended() {
+		lead = object.Place{} // that shelf has told the bucket more
+	}
 	switch {
 	case lead.Moves > seek.Place.Moves:
 		seek.Place = lead
