@@ -3,7 +3,6 @@ package console_test
 import (
 	"context"
 	"flag"
-	"fmt"
 	"os/exec"
 	"path/filepath"
 	"sync"
@@ -51,24 +50,24 @@ func startSale(t *testing.T, regions, proxies int) *local.Cluster {
 
 func TestRealCluster(t *testing.T) {
 	findBrowser(t)
-	regions, proxies := 3, 2
+	regions, proxies, viewer := 3, 2, "tokyo-2"
 	if *screenshot != "" {
-		regions, proxies = 14, 3
+		regions, proxies, viewer = 14, 3, "paris-2"
 	}
 	cluster := startSale(t, regions, proxies)
-	b := openTab(t, cluster.Process("osaka-2").URL+"/console/#token="+cluster.Token)
+	b := openTab(t, cluster.Process(viewer).URL+"/console/#token="+cluster.Token)
 	b.awaitText("#health", "Healthy")
 	b.awaitCount("#chart .proxy", regions*proxies)
 	b.awaitCount("#chart .edge", regions*proxies-1)
 	b.awaitSparks()
 	if *screenshot != "" {
-		b.do(chromedp.EmulateViewport(1440, 860, chromedp.EmulateScale(1.5)), chromedp.Reload())
+		b.do(chromedp.EmulateViewport(1680, 980, chromedp.EmulateScale(1.25)), chromedp.Reload())
 		time.Sleep(10 * time.Second)
 	}
 	b.await(`document.querySelector("#hot button")`)
 	b.do(chromedp.Click(chromedp.CSS("#hot button")))
 	b.awaitText("#found", "Held by")
-	b.awaitText("#found li", "osaka-2")
+	b.awaitText("#found li", viewer)
 	b.awaitCount("#chart .holder", 1)
 	if *screenshot != "" {
 		b.photograph(*screenshot)
@@ -76,6 +75,6 @@ func TestRealCluster(t *testing.T) {
 
 	victim := cluster.Process("seoul-2")
 	victim.Kill()
-	b.awaitText("#trouble", fmt.Sprint(victim.Name, " is"))
+	b.awaitText("#trouble", victim.Name+" is")
 	b.awaitCount("#chart .proxy.down", 1)
 }

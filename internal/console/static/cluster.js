@@ -2,16 +2,24 @@
 
 const palette = ["#5cc8ff", "#a99bff", "#56d9a3", "#f590d0", "#c3e06b", "#6fe3e1", "#7f9dff", "#e3b9ff"];
 
+const collator = new Intl.Collator("en", { numeric: true });
+const byName = (a, b) => collator.compare(a.name, b.name);
+
 export const sum = (values) => values.reduce((total, value) => total + value, 0);
 
 export class Cluster {
   constructor(status) {
     this.status = status;
+    // Demand fades slowly, and a trace of it is not worth a line on the map.
+    for (const hot of status.hot) {
+      hot.demand = Object.fromEntries(Object.entries(hot.demand).filter(([, rate]) => rate >= hot.rate / 200));
+    }
     this.proxies = new Map(status.proxies.map((proxy) => [proxy.name, proxy]));
     this.colours = new Map(status.regions.map((region, i) => [region.name, palette[i % palette.length]]));
     this.regions = status.regions
-      .map((region) => ({ ...region, proxies: status.proxies.filter((proxy) => proxy.region === region.name) }))
-      .filter((region) => region.proxies.length > 0);
+      .map((region) => ({ ...region, proxies: status.proxies.filter((proxy) => proxy.region === region.name).sort(byName) }))
+      .filter((region) => region.proxies.length > 0)
+      .sort(byName);
   }
 
   colour(region) {

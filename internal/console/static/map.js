@@ -6,7 +6,7 @@ import { Traffic } from "./traffic.js";
 
 // land.txt has a character for every 1.5 degrees, from 78 north and 180 west.
 const grid = { step: 1.5, north: 78, west: -180 };
-const treeBow = 0.16;
+const treeBow = 0.22;
 
 export class WorldMap {
   constructor(places, land) {
