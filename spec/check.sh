@@ -1,0 +1,106 @@
+#!/usr/bin/env bash
+# Checks the models with Spin. Each must hold as written, and must fail with any
+# one rule broken. Needs spin and a C compiler.
+#
+#   spec/check.sh          what CI runs
+#   spec/check.sh --deep   larger bounds too: some minutes more, and 4 GiB a job
+#
+# JOBS is the number of searches at once.
+set -euo pipefail
+cd "$(dirname "$0")"
+
+deep() {
+	cat <<-END
+		holds rejoin
+		holds rejoin BALLOTS=1 ENTRIES=3
+		holds rejoin BALLOTS=1 RESTARTS=1
+		holds rejoin BALLOTS=1 ROLLBACKS=2 STALE=2 WIDE=5
+		holds parcels GIVES=3 RETIRE=1
+		holds parcels GIVES=3 USES=1 PARTINGS=1
+	END
+}
+
+# A broken rule is searched within bounds that some model that holds covers too,
+# so that it is the rule and not the bounds that makes it fail.
+usual() {
+	cat <<-END
+		holds rejoin ENTRIES=1 ROLLBACKS=2
+		holds rejoin ENTRIES=1 POWER_CUTS=1
+		holds rejoin BALLOTS=1 ROLLBACKS=2
+		holds rejoin BALLOTS=1 POWER_CUTS=1
+		holds rejoin BALLOTS=1 ENTRIES=1 POWER_CUTS=1 ROLLBACKS=2 STALE=2 WIDE=5
+		fails rejoin BALLOTS=1 POWER_CUTS=1 REACH_RECOVERY
+		fails rejoin BALLOTS=1 BREAK_UNSURE_VOTES
+		fails rejoin BALLOTS=1 BREAK_UNSURE_ACKS
+		fails rejoin BALLOTS=1 BREAK_NEW_ENTRY
+		fails rejoin BALLOTS=1 BREAK_COMMITTED_ENTRY
+		fails rejoin ENTRIES=0 BREAK_FIRST_VOTES
+		fails rejoin ENTRIES=0 BREAK_OWN_VOTES
+		fails rejoin BALLOTS=1 ROLLBACKS=2 BREAK_EXPIRY
+		fails rejoin BALLOTS=1 POWER_CUTS=1 WIDE=3
+		fails rejoin BALLOTS=1 ENTRIES=1 POWER_CUTS=1 ROLLBACKS=2 STALE=2
+
+		holds parcels GIVES=3 FAILOVERS=3
+		holds parcels USES=2
+		holds parcels PARTINGS=2
+		holds parcels RETIRE=1
+		fails parcels RETIRE=1 REACH_RETIREMENT
+		fails parcels BREAK_COMMIT_FIRST
+		fails parcels BREAK_ONCE
+		fails parcels BREAK_TAKEN_COMMITTED
+		fails parcels BREAK_NO_TIMEOUT
+		fails parcels BREAK_HIDE
+		fails parcels USES=1 BREAK_CLEAN
+		fails parcels USES=2 BREAK_CLEAN_OF_READS
+		fails parcels PARTINGS=2 BREAK_PARTNER_ADDED
+		fails parcels PARTINGS=1 BREAK_PARTNER_REMOVED
+		fails parcels BREAK_FENCE
+		fails parcels BREAK_FENCE_FIRST
+		fails parcels BREAK_FENCE_WHILE_FENCING
+		fails parcels BREAK_TAKE_AFTER_FENCING
+		fails parcels BREAK_ANSWER_COMMITTED
+		fails parcels BREAK_ANSWER_TERM
+		fails parcels BREAK_SETTLE_COMMITTED
+		fails parcels RETIRE=1 BREAK_SEAL
+		fails parcels RETIRE=1 BREAK_SEAL_COMMITTED
+		fails parcels RETIRE=1 BREAK_MARKS
+		fails parcels RETIRE=1 BREAK_EMPTY_OUTBOX
+		fails parcels RETIRE=1 FAILOVERS=1 BREAK_SETTLED
+		fails parcels RETIRE=1 FAILOVERS=1 BREAK_FENCE_WHILE_SEALED
+	END
+}
+
+# search EXPECTED MODEL DEFINITION... runs one exhaustive search.
+search() {
+	local expected=$1 model=$2 optimize=-O0 verdict=inconclusive log=/dev/null
+	shift 2
+	[[ $expected == holds ]] && optimize=-O2
+	cd "$(mktemp -d "$WORK/XXXXXX")" && cp "$SPEC/$model.pml" . && log=log &&
+		{ spin "${@/#/-D}" -a "$model.pml" && cc -w "$optimize" -DSAFETY -DNOREDUCE -o pan pan.c && ./pan -n -w22; } >log 2>&1
+
+	if grep -q 'assertion violated.*invalid array index' "$log"; then
+		verdict=overflows
+	elif grep -q 'assertion violated' "$log"; then
+		verdict=fails
+	elif grep -q 'errors: 0' "$log" && ! grep -qE 'Search not completed|depth too small|out of memory' "$log"; then
+		verdict=holds
+	fi
+	if [[ $verdict != "$expected" ]]; then
+		printf 'WRONG  %s %s: expected "%s", got "%s"\n%s\n' "$model" "$*" "$expected" "$verdict" "$(head -n 20 "$log")"
+		return 1
+	fi
+	printf 'ok     %s %-8s %-58s %9s states\n' "$verdict" "$model" "$*" "$(awk '/states, stored/ { print $1 }' "$log")"
+}
+
+for switch in $(grep -ohE '(BREAK|REACH)_[A-Z_]+' ./*.pml | sort -u); do
+	grep -qw "$switch" <<<"$(usual)" || { echo "nothing tries $switch"; exit 1; }
+done
+
+SPEC=$PWD WORK=$(mktemp -d)
+trap 'rm -rf "$WORK"' EXIT
+export SPEC WORK
+export -f search
+{
+	[[ ${1:-} != --deep ]] || deep
+	usual
+} | xargs -L 1 -P "${JOBS:-$(($(nproc) < 4 ? $(nproc) : 4))}" bash -c 'search "$@"' search
