@@ -14,6 +14,11 @@ type Options struct {
 	Call func(op *object.Operation, values []object.Value) object.Effects
 	// Uncertainty is the most by which any two of the recording clocks disagreed.
 	Uncertainty time.Duration
+	// Hint, if set, ranks the writes in the order in which they probably ran. It
+	// only says which order to try first, so a wrong hint costs time, and can never
+	// make a wrong history pass. It pays when hundreds of operations that delete a
+	// few keys are under way at once.
+	Hint func(id object.OpID) int
 }
 
 // Kind sorts violations.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+
+	"github.com/halden-market/fletch/internal/object"
 )
 
 // patience is how many steps the search spends on wrong guesses, without getting
@@ -13,6 +15,7 @@ const patience = 10_000_000
 
 // chooser is the part of the search that guesses, and takes guesses back.
 type chooser struct {
+	hint    func(object.OpID) int
 	choices []choice
 	// trail has the moves since the first choice, and saved the cells that they
 	// overwrote. Without choices both stay empty.
@@ -112,10 +115,17 @@ func (s *search) survey(c *choice, withUnknown bool) {
 	found = slices.DeleteFunc(found, func(m move) bool {
 		return slices.ContainsFunc(c.moves, func(tried move) bool { return tried.op == m.op })
 	})
-	slices.SortStableFunc(found, func(a, b move) int {
-		return cmp.Or(cmp.Compare(s.regrets[a.op], s.regrets[b.op]), s.compareDeadlines(a.op, b.op))
-	})
+	slices.SortStableFunc(found, s.compareMoves)
 	c.moves, c.blame = append(c.moves, found...), union(c.blame, keys)
+}
+
+// compareMoves puts the likelier guess first.
+func (s *search) compareMoves(a, b move) int {
+	hinted := 0
+	if s.hint != nil {
+		hinted = cmp.Compare(s.hint(s.ops[a.op].ID), s.hint(s.ops[b.op].ID))
+	}
+	return cmp.Or(hinted, cmp.Compare(s.regrets[a.op], s.regrets[b.op]), s.compareDeadlines(a.op, b.op))
 }
 
 // movesOf returns what an operation can do now, and the keys that this depends on.

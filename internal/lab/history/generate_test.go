@@ -47,6 +47,9 @@ func testCall(op *object.Operation, values []object.Value) object.Effects {
 
 func text(n int) []byte { return strconv.AppendInt(nil, int64(n), 10) }
 
+// trueOrder is a perfect hint, since the generator dates each ID by when it runs.
+func trueOrder(id object.OpID) int { return int(id.Time()) }
+
 // shape says what kind of legal history to make. Shares are in percent.
 type shape struct {
 	ops, keys        int
@@ -93,7 +96,7 @@ func (g *generator) request() object.Operation {
 			op.Keys = append(op.Keys, key)
 		}
 	}
-	op.ID = object.NewOpID(1, g.rng.Uint64(), g.rng.Uint64())
+	op.ID = object.NewOpID(object.Millis(g.now.Milliseconds()), g.rng.Uint64(), g.rng.Uint64())
 	op.Writes = uint8(1 + g.rng.IntN(len(op.Keys)))
 	if g.chance(50) {
 		op.Txn = g.txn(&op)

@@ -35,6 +35,18 @@ func TestNoFalseAlarm(t *testing.T) {
 	})
 }
 
+func TestAHintTamesAPileOfDeletions(t *testing.T) {
+	for seed := range uint64(20) {
+		history := generate(seed, shape{ops: 500, keys: 3, overlap: 200, deletes: 30})
+		var report Report
+		options := Options{Call: testCall, Hint: trueOrder}
+		s := newSearch(newIndex(collect(history, options, &report)), options)
+		if s.run(&report); !report.OK() || len(s.regrets) > 0 {
+			t.Errorf("seed %d: %d wrong guesses, and %v", seed, len(s.regrets), report.Violations)
+		}
+	}
+}
+
 // doctor changes one record, which may or may not leave the history legal.
 func doctor(rng *rand.Rand, history []Record) {
 	r := &history[rng.IntN(len(history))]
@@ -73,6 +85,10 @@ func TestAgreesWithPorcupine(t *testing.T) {
 		report := Check(history, testOptions)
 		if verdict := CrossCheck(history, testOptions, 0); report.OK() != (verdict == porcupine.Ok) {
 			t.Fatalf("seed %d: Porcupine says %s, and Check %v", seed, verdict, report.Violations)
+		}
+		misled := Options{Call: testCall, Hint: func(id object.OpID) int { return int(id[15]) }}
+		if Check(history, misled).OK() != report.OK() {
+			t.Fatalf("seed %d: a hint changed the verdict", seed)
 		}
 		verdicts[report.OK()]++
 	}

@@ -22,7 +22,7 @@ type search struct {
 
 func newSearch(x *index, options Options) *search {
 	s := &search{store: newStore(x, options), queued: make([]bool, len(x.ops))}
-	s.chooser = chooser{hopeless: map[uint64]keySet{}, regrets: map[opNum]int{}, patience: patience}
+	s.chooser = chooser{hint: options.Hint, hopeless: map[uint64]keySet{}, regrets: map[opNum]int{}, patience: patience}
 	return s
 }
 
