@@ -141,7 +141,8 @@ func (t *trial) rest() error {
 
 func (t *trial) checkHistory() error {
 	var errs []error
-	for _, v := range history.Check(t.clients.records(), history.Options{Call: call}).Violations {
+	options := history.Options{Call: call, Hint: func(id object.OpID) int { return t.witness.ranks[id] }}
+	for _, v := range history.Check(t.clients.records(), options).Violations {
 		errs = append(errs, Violation(v.String()))
 	}
 	return errors.Join(errs...)

@@ -20,6 +20,9 @@ import (
 // logs show the object, so the rule is that only the copy with the most moves
 // may change, and that each copy starts as exactly what the last one was.
 type witness struct {
+	// ranks numbers the writes in the order of their commits.
+	ranks map[object.OpID]int
+
 	logs    map[object.ShelfID]*committed
 	current map[object.Key]holding
 	retired map[object.Key]*object.Object // the last state of each stub that was reclaimed
@@ -50,6 +53,8 @@ type parcelID struct {
 
 func newWitness() *witness {
 	return &witness{
+		ranks: map[object.OpID]int{},
+
 		logs: map[object.ShelfID]*committed{}, current: map[object.Key]holding{},
 		retired: map[object.Key]*object.Object{}, early: map[parcelID][]object.Key{}, founded: map[string]bool{},
 		receipts: map[object.OpID][]byte{},
@@ -130,6 +135,7 @@ func (w *witness) edit(s *shelf.State, c *shelf.Change) {
 	}
 	if c.Record != nil {
 		w.record(c.Record.Receipt)
+		w.ranks[c.Record.Receipt.ID] = len(w.ranks)
 	}
 	s.Apply(c)
 	w.hold(s, key)
