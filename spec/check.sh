@@ -15,13 +15,14 @@ deep() {
 		holds rejoin BALLOTS=1 ENTRIES=3
 		holds rejoin BALLOTS=1 RESTARTS=1
 		holds rejoin BALLOTS=1 ROLLBACKS=2 STALE=2 WIDE=5
-		holds parcels GIVES=3 RETIRE=1
+		holds parcels RETIRE=1 USES=1 PARTINGS=1
 		holds parcels GIVES=3 USES=1 PARTINGS=1
 	END
 }
 
-# A broken rule is searched within bounds that some model that holds covers too,
-# so that it is the rule and not the bounds that makes it fail.
+# A broken rule is searched within bounds under which the whole model holds, so it
+# is the rule that makes it fail. The REACH_ switches assert that some ending is
+# impossible, and must fail too, or the model would prove nothing about it.
 usual() {
 	cat <<-END
 		holds rejoin ENTRIES=1 ROLLBACKS=2
@@ -43,7 +44,7 @@ usual() {
 		holds parcels GIVES=3 FAILOVERS=3
 		holds parcels USES=2
 		holds parcels PARTINGS=2
-		holds parcels RETIRE=1
+		holds parcels GIVES=3 RETIRE=1
 		fails parcels RETIRE=1 REACH_RETIREMENT
 		fails parcels BREAK_COMMIT_FIRST
 		fails parcels BREAK_ONCE
@@ -100,6 +101,7 @@ SPEC=$PWD WORK=$(mktemp -d)
 trap 'rm -rf "$WORK"' EXIT
 export SPEC WORK
 export -f search
+cd "$WORK"
 {
 	[[ ${1:-} != --deep ]] || deep
 	usual

@@ -1,6 +1,7 @@
 /*
  * Two shelves that give each other two objects, by ordinary and express parcel,
- * while their leaders fail and shelf 1 retires.
+ * while their leaders fail and shelf 1 retires. It may empty itself into shelf 0,
+ * or into an heir that is never in doubt.
  *
  * Checked: each object is on exactly one shelf or in exactly one untaken parcel;
  * no read, write or operation uses a state of it that is out of date; and once
@@ -16,7 +17,7 @@
  */
 
 #ifndef GIVES
-#define GIVES 2     /* besides those that empty the retiring shelf */
+#define GIVES 2     /* 3 at most */
 #endif
 #ifndef FAILOVERS
 #define FAILOVERS 2
@@ -33,13 +34,12 @@
 
 #define KEYS 2
 #define DEPTH 2 /* proposals under way on one shelf */
-#define MOST (GIVES + KEYS * RETIRE) /* 5 at most */
-#define NUMBERS (MOST + 1)
+#define NUMBERS (GIVES + 1)
 
 #define ORDINARY 0
 #define EXPRESS  1
 
-mtype = { Give, Take, Forget, Retrieve, Write, Read, Partner, Fence, Settle, Seal };
+mtype = { Give, Take, Forget, Retrieve, Write, Read, Partner, Fence, Settle, Seal, Bequeath };
 
 typedef Change {
 	mtype kind;
@@ -79,8 +79,9 @@ typedef Parcel {
 
 View state[4];
 Shelf shelf[2];
-Parcel parcel[MOST];
+Parcel parcel[GIVES];
 byte latest[KEYS]; /* the versions that clients have been told */
+byte inherited[KEYS];
 byte gives, failovers, uses, partings;
 
 /* The atlas: shelf 1 is gone, and leaves only the numbers that it took. */
@@ -131,10 +132,10 @@ hidden byte i, j, k, homes;
 
 inline check() {
 	for (k : 0 .. KEYS - 1) {
-		homes = 0;
+		homes = inherited[k];
 		for (i : 0 .. 1) {
 			homes = homes + committed(i).has[k];
-			for (j : 1 .. MOST) {
+			for (j : 1 .. GIVES) {
 				homes = homes + (committed(i).outbox[AT(ORDINARY, j)] == k + 1 && j > committed(1 - i).taken[ORDINARY]);
 				homes = homes + (committed(i).outbox[AT(EXPRESS, j)] == k + 1 && j > committed(1 - i).taken[EXPRESS]);
 				if /* An express parcel that was taken has left, though its giver may not know yet. */
@@ -154,13 +155,13 @@ inline check() {
 inline checkAtRest() {
 	for (i : 0 .. 1) {
 		assert(!shelf[i].fencing);
-		assert(GONE(i) || !committed(i).sealed || gives == MOST);
+		assert(GONE(i) || !committed(i).sealed);
 		for (j : 0 .. 2 * NUMBERS - 1) {
 			assert(committed(i).outbox[j] == 0)
 		}
 	}
 #ifdef REACH_RETIREMENT /* meant to fail: everything allowed has happened, with an express parcel taken */
-	assert(!(retired && gives > GIVES && failovers == FAILOVERS && committed(1).taken[EXPRESS] > 0));
+	assert(!(retired && gives == GIVES && failovers == FAILOVERS && committed(1).taken[EXPRESS] > 0));
 #endif
 	skip
 }
@@ -187,7 +188,7 @@ inline apply(s, c) {
 		s.taken[c.lane] = c.number;
 		s.unsettled[c.number] = (c.lane == EXPRESS -> c.key + 1 : s.unsettled[c.number])
 	:: c.kind == Forget || c.kind == Retrieve ->
-		for (i : 1 .. MOST) {
+		for (i : 1 .. GIVES) {
 			j = AT(c.lane, i);
 			if
 			:: c.kind == Retrieve && i > c.number && s.outbox[j] -> add(s, s.outbox[j] - 1, s.boxed[j])
@@ -207,6 +208,7 @@ inline apply(s, c) {
 		s.fencedAt = s.taken[EXPRESS]
 #endif
 	:: c.kind == Settle -> s.unsettled[c.number] = 0
+	:: c.kind == Bequeath -> s.has[c.key]--; s.version[c.key] = 0
 	:: c.kind == Seal -> s.sealed = true
 	fi;
 	skip
@@ -237,10 +239,11 @@ inline commit() {
 		:: first.kind == Write || first.kind == Read ->
 			assert(first.version == latest[first.key]);
 			latest[first.key] = committed(self).version[first.key]
+		:: first.kind == Bequeath -> inherited[first.key]++
 		:: first.kind == Take && first.lane == EXPRESS -> shelf[peer].lost[first.number] = first.key + 1
 		:: else
 		fi;
-		for (i : 0 .. MOST - 1) {
+		for (i : 0 .. GIVES - 1) {
 			if
 			:: first.kind == Give && parcel[i].giver == self && parcel[i].term == me.term &&
 				parcel[i].lane == first.lane && parcel[i].number == committed(self).given[first.lane] ->
@@ -271,8 +274,7 @@ inline dropProposals() {
 
 inline give(key_, lane_) {
 	d_step {
-		SERVING && newest(self).has[key_] && (gives < GIVES || committed(self).sealed && gives < MOST && lane_ == ORDINARY) &&
-			(lane_ == ORDINARY || PARTNERS && CLEAN(key_));
+		SERVING && newest(self).has[key_] && gives < GIVES && (lane_ == ORDINARY || PARTNERS && CLEAN(key_));
 		parcel[gives].giver = self;
 		parcel[gives].lane = lane_;
 		parcel[gives].number = newest(self).given[lane_] + 1;
@@ -316,9 +318,9 @@ inline give(key_, lane_) {
 
 inline take(n) {
 	d_step {
-		n < MOST && MAY_TAKE && parcel[n % MOST].flying && parcel[n % MOST].giver == peer &&
-			IS_NEXT(parcel[n % MOST]) && !FENCED_OUT(parcel[n % MOST]) && !DECLINES;
-		propose(Take, parcel[n % MOST].key, parcel[n % MOST].lane, parcel[n % MOST].number, parcel[n % MOST].version)
+		n < GIVES && MAY_TAKE && parcel[n % GIVES].flying && parcel[n % GIVES].giver == peer &&
+			IS_NEXT(parcel[n % GIVES]) && !FENCED_OUT(parcel[n % GIVES]) && !DECLINES;
+		propose(Take, parcel[n % GIVES].key, parcel[n % GIVES].lane, parcel[n % GIVES].number, parcel[n % GIVES].version)
 	}
 }
 
@@ -332,7 +334,7 @@ inline forget(lane_, n) {
 	d_step {
 		SERVING && n <= TAKEN(lane_) && newest(self).outbox[AT(lane_, n)];
 		propose(Forget, 0, lane_, n, 0);
-		for (i : 0 .. MOST - 1) { /* It stops sending. What is still in flight may all be lost. */
+		for (i : 0 .. GIVES - 1) { /* It stops sending. What is still in flight may all be lost. */
 			if
 			:: parcel[i].giver == self && parcel[i].lane == lane_ && parcel[i].number == n && n > committed(peer).taken[lane_] ->
 				parcel[i].flying = false
@@ -368,7 +370,7 @@ inline retrieve(lane_) {
 
 inline resume() {
 	me.fencing = false;
-	for (i : 0 .. MOST - 1) { /* The outbox goes out again, under the new term. */
+	for (i : 0 .. GIVES - 1) { /* The outbox goes out again, under the new term. */
 		parcel[i].term = (parcel[i].committed && parcel[i].giver == self -> me.term : parcel[i].term)
 	}
 	check()
@@ -450,9 +452,16 @@ inline settle(n) {
 
 /* ---- Retirement ---- */
 
-#define SOME(test) (test(1) || test(2) || test(3) || test(4) || test(5))
-#define IN_OUTBOX(n) (n <= MOST && (committed(1).outbox[AT(ORDINARY, n % NUMBERS)] || committed(1).outbox[AT(EXPRESS, n % NUMBERS)]))
-#define UNSETTLED(n) (n <= MOST && committed(1).unsettled[n % NUMBERS])
+inline bequeath(key_) {
+	d_step {
+		SERVING && newest(self).sealed && newest(self).has[key_];
+		propose(Bequeath, key_, 0, 0, 0)
+	}
+}
+
+#define SOME(test) (test(1) || test(2) || test(3))
+#define IN_OUTBOX(n) (n <= GIVES && (committed(1).outbox[AT(ORDINARY, n % NUMBERS)] || committed(1).outbox[AT(EXPRESS, n % NUMBERS)]))
+#define UNSETTLED(n) (n <= GIVES && committed(1).unsettled[n % NUMBERS])
 
 #if defined(BREAK_EMPTY_OUTBOX) /* it retires with parcels not yet taken */
 #define BUSY SOME(UNSETTLED)
@@ -480,13 +489,13 @@ proctype Run() {
 	do
 	:: commit()
 	:: give(0, ORDINARY) :: give(1, ORDINARY) :: give(0, EXPRESS) :: give(1, EXPRESS)
-	:: take(0) :: take(1) :: take(2) :: take(3) :: take(4)
-	:: forget(ORDINARY, 1) :: forget(ORDINARY, 2) :: forget(ORDINARY, 3) :: forget(ORDINARY, 4)
+	:: take(0) :: take(1) :: take(2)
+	:: forget(ORDINARY, 1) :: forget(ORDINARY, 2) :: forget(ORDINARY, 3)
 	:: forget(EXPRESS, 1) :: forget(EXPRESS, 2) :: forget(EXPRESS, 3)
 	:: retrieve(ORDINARY) :: retrieve(EXPRESS)
 	:: failOver() :: fenceOut() :: recover()
 	:: settle(1) :: settle(2) :: settle(3)
-	:: retire()
+	:: bequeath(0) :: bequeath(1) :: retire()
 	:: d_step { /* Read stands for an operation that reads the object, and writes some other. */
 		SERVING && uses < USES && newest(self).has[0];
 		uses++;
