@@ -55,6 +55,7 @@ func (c *conductor) tally(ctx context.Context) error {
 	r.Phases = report.Phases(&c.Layout.Workload, samples)
 	for i := range r.Phases {
 		r.Phases[i].Charge(c.costs[i])
+		c.doubt(i+1, &r.Phases[i])
 	}
 	for i, f := range r.Faults {
 		r.Faults[i].StallMs = report.Stall(samples, time.Duration(float64(f.AtMs)*float64(time.Millisecond)))
@@ -66,6 +67,16 @@ func (c *conductor) tally(ctx context.Context) error {
 		err = fmt.Errorf("%d operations were offered, but %d were measured", offered, len(samples))
 	}
 	return err
+}
+
+// doubt warns of a phase whose load was not quite the workload's.
+func (c *conductor) doubt(number int, p *report.Phase) {
+	if p.Lateness.P99 > 10 {
+		c.warn("phase %d: the generator was late by %v ms at p99, for want of cores or connections", number, p.Lateness.P99)
+	}
+	if p.CrowdedCarts > 0 {
+		c.warn("phase %d: %d operations found no fresh cart, and shared one", number, p.CrowdedCarts)
+	}
 }
 
 func (c *conductor) check(ctx context.Context) error {

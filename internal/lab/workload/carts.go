@@ -74,11 +74,16 @@ func (c *carts) drawFresh(r *rand.Rand, proxy int, reserved float64) (cart int32
 	return cart, crowded
 }
 
-// hold is some seats of one block, set aside for a cart.
-type hold struct {
+// claim is some seats of one block, set aside for a cart.
+type claim struct {
 	cart         int32
 	event, block int
-	since        time.Duration
+}
+
+// hold is a claim that has been granted.
+type hold struct {
+	claim
+	since time.Duration
 }
 
 // queue is first in, first out.

@@ -112,7 +112,7 @@ type Op struct {
 	Crowded bool
 
 	cart      int32 // its position in the region, or noCart
-	hold      hold  // what it holds, or goes on with
+	claim     claim // what it holds, or goes on with
 	continues bool
 	queue     *queue[hold] // where its hold waits
 }

@@ -30,6 +30,9 @@ type town struct {
 	carts *carts
 	// held has the holds that wait for a checkout or a release, oldest first.
 	held map[till]*queue[hold]
+	// waiting has those same holds. A shared cart may hold seats of one block twice,
+	// but one checkout buys them all.
+	waiting map[claim]bool
 	// visitors are the carts made by OpenCart that still exist. They are numbered
 	// from len(carts.uses) up to nextVisitor.
 	visitors    queue[int32]
@@ -45,7 +48,7 @@ func (l *Layout) Shoppers(regions []int) *Shoppers {
 	s := &Shoppers{Layout: l, byRegion: make([]*town, l.Regions)}
 	for _, region := range regions {
 		t := &town{
-			Layout: l, region: region, held: map[till]*queue[hold]{},
+			Layout: l, region: region, held: map[till]*queue[hold]{}, waiting: map[claim]bool{},
 			rand:  rand.New(rand.NewPCG(l.Seed, 2<<32|uint64(region))),
 			carts: newCarts(l.share(l.Carts, region), l.Proxies),
 		}
@@ -91,12 +94,21 @@ func (s *Shoppers) Done(op *Op, status object.Status, now time.Duration) {
 		t.visitors.push(op.cart)
 	case op.Kind == OpenCart, op.Kind == AbandonCart:
 	case op.Kind == HoldSeats && status == object.Succeeded, op.continues && status.Refused():
-		op.hold.since = now
-		op.queue.push(op.hold)
+		t.keep(op, now)
 	case status.Ran(), status.Refused(), op.IsRead():
 		t.carts.release(op.cart)
 	default: // it may still be under way, so the cart is never fresh again
 	}
+}
+
+// keep passes an operation's use of its cart on to its hold.
+func (t *town) keep(op *Op, now time.Duration) {
+	if t.waiting[op.claim] {
+		t.carts.release(op.cart)
+		return
+	}
+	t.waiting[op.claim] = true
+	op.queue.push(hold{op.claim, now})
 }
 
 // Inventory yields a read of every object of a region that starts at a proxy or

@@ -79,13 +79,13 @@ func (v visit) release() {
 		v.callOnBlock(shop.Release, nil)
 		return
 	}
-	h := v.op.hold
+	h := v.op.claim
 	v.call(shop.Release, nil, v.cartKey(v.region, h.cart), v.blockKey(h.event, h.block))
 }
 
 func (v visit) callOnBlock(function string, args []byte) {
 	cart, event, block := v.freshCart(), v.about(v.event()), v.block()
-	v.op.hold, v.op.queue = hold{cart: v.op.cart, event: event, block: block}, v.holds()
+	v.op.claim, v.op.queue = claim{v.op.cart, event, block}, v.holds()
 	v.call(function, args, cart, v.blockKey(event, block))
 }
 
@@ -97,7 +97,7 @@ func (v visit) checkout() {
 		v.call(shop.Checkout, v.seats(), v.freshCart(), v.blockKey(a, v.block()),
 			v.blockKey(b, v.from.blocks.draw(v.rand)), v.CounterKey(a), v.CounterKey(b))
 	case v.resume():
-		h := v.op.hold
+		h := v.op.claim
 		v.buy(nil, v.cartKey(v.region, h.cart), h.event, h.block)
 	default:
 		v.buy(v.seats(), v.freshCart(), v.about(v.event()), v.someBlocks()...)
@@ -149,7 +149,8 @@ func (v visit) resume() bool {
 		return false
 	}
 	h := holds.pop()
-	v.op.hold, v.op.queue, v.op.continues = h, holds, true
+	delete(v.waiting, h.claim)
+	v.op.claim, v.op.queue, v.op.continues = h.claim, holds, true
 	v.op.cart, v.op.Proxy = h.cart, v.carts.proxyOf(h.cart)
 	v.about(h.event)
 	return true
