@@ -74,6 +74,9 @@ func (c *conductor) doubt(number int, p *report.Phase) {
 	if p.Lateness.P99 > 10 {
 		c.warn("phase %d: the generator was late by %v ms at p99, for want of cores or connections", number, p.Lateness.P99)
 	}
+	if p.HeldBack > 0 {
+		c.warn("phase %d: the generator could not keep up with the attempts of %d operations, and held them back", number, p.HeldBack)
+	}
 	if p.CrowdedCarts > 0 {
 		c.warn("phase %d: %d operations found no fresh cart, and shared one", number, p.CrowdedCarts)
 	}

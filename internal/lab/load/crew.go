@@ -4,8 +4,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"time"
-
-	"github.com/halden-market/fletch/internal/lab/workload"
 )
 
 // Tune sets the whole process's runtime up for Play, until undo is called. With
@@ -54,47 +52,5 @@ func (c crew) serve(job func()) {
 		case <-shift.C:
 			return
 		}
-	}
-}
-
-// slots bounds the attempts under way, because each needs a connection. Sales
-// get at most three quarters: real shoppers do not share connections, so a stuck
-// sale must not hold the others up inside the generator.
-type slots struct{ all, sales chan struct{} }
-
-func newSlots(n int) slots {
-	if n == 0 {
-		return slots{}
-	}
-	return slots{make(chan struct{}, n), make(chan struct{}, max(1, n*3/4))}
-}
-
-func (s slots) take(op *workload.Op) (waited bool) {
-	if s.all == nil {
-		return false
-	}
-	if op.Class.Scope == workload.OnSale {
-		waited = enter(s.sales)
-	}
-	return enter(s.all) || waited
-}
-
-func enter(room chan struct{}) (waited bool) {
-	select {
-	case room <- struct{}{}:
-		return false
-	default:
-		room <- struct{}{}
-		return true
-	}
-}
-
-func (s slots) give(op *workload.Op) {
-	if s.all == nil {
-		return
-	}
-	<-s.all
-	if op.Class.Scope == workload.OnSale {
-		<-s.sales
 	}
 }

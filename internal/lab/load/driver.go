@@ -68,7 +68,8 @@ type Driver struct {
 	config Config
 	origin time.Time
 	routes routes
-	slots  slots
+	slots  *slots
+	valve  valve
 	crew   crew
 	// flying counts the operations that have an attempt open or may make one.
 	flying sync.WaitGroup
@@ -89,6 +90,7 @@ func New(config Config) *Driver {
 	}
 	d := &Driver{config: config, origin: time.Now(), slots: newSlots(config.Attempts), crew: newCrew()}
 	d.failures = map[object.Status]report.Failure{}
+	d.valve.crew = d.crew
 	d.routes.avoid = config.Rules.Avoid
 	d.Route(config.Directory)
 	return d
@@ -110,6 +112,7 @@ func (d *Driver) Play(ctx context.Context, start time.Duration) error {
 	defer alarm.close()
 	var waiting sync.WaitGroup
 	defer waiting.Wait()
+	defer d.valve.lag.Store(0)
 	for arrival := range d.config.Shoppers.Arrivals() {
 		due := start + arrival.Due
 		for now := d.Now(); now < due && ctx.Err() == nil; now = d.Now() {
@@ -121,6 +124,7 @@ func (d *Driver) Play(ctx context.Context, start time.Duration) error {
 		d.offered.Add(1)
 		waiting.Add(1)
 		d.crew.do(func() {
+			d.valve.lag.Store(int64(d.Now() - due))
 			d.fly(ctx, d.config.Shoppers.Ask(arrival), due, d.config.Rules, func(f *flight, end ending) {
 				d.measure(f, end, start)
 				waiting.Done()
@@ -136,7 +140,7 @@ func (d *Driver) measure(f *flight, end ending, start time.Duration) {
 	s := report.Sample{
 		Due: f.due - start, Wait: report.Endless, Late: report.MicrosOf(f.left - f.due),
 		FloorMs: uint16(op.Floor.Milliseconds()), Class: op.Class, Region: uint8(op.Region),
-		Attempts: uint8(min(f.attempts, 255)), Throttled: uint8(min(f.throttled, 255)), Crowded: op.Crowded,
+		Attempts: uint8(min(f.attempts, 255)), Throttled: uint8(min(f.throttled, 255)), Crowded: op.Crowded, HeldBack: f.heldBack,
 	}
 	if end.status.Ran() {
 		s.Wait, s.Rejected = report.MicrosOf(end.at-f.due), end.status != object.Succeeded

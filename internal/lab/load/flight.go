@@ -43,11 +43,12 @@ type flight struct {
 	notBefore time.Duration
 	left      time.Duration // when the first attempt did
 	// open counts the attempts that are not over, and queued those of them that
-	// still wait for a slot.
+	// have yet to depart.
 	open, queued        int
 	attempts, throttled int
 	unsure              bool   // some attempt may have taken effect
 	detail              string // of the newest failure
+	heldBack            bool   // the generator kept some attempt waiting
 	over                bool
 }
 
@@ -58,7 +59,7 @@ type ending struct {
 	at     time.Duration
 }
 
-// fly starts an operation, and makes its first attempt before it returns.
+// fly starts an operation, and lends its goroutine to the first attempt.
 func (d *Driver) fly(ctx context.Context, op *workload.Op, due time.Duration, rules Rules, ended func(*flight, ending)) {
 	f := &flight{Driver: d, ctx: ctx, op: op, rules: rules, due: due, ended: ended}
 	if f.unsure = op.ID != (object.OpID{}); !f.unsure && !op.IsRead() {
@@ -73,10 +74,10 @@ func (d *Driver) fly(ctx context.Context, op *workload.Op, due time.Duration, ru
 	if op.Duplicate {
 		second := d.routes.turn(op.Region, 1, first, now)
 		f.open, f.queued = f.open+1, f.queued+1
-		go f.attempt(second)
+		go f.attempt(second, now)
 	}
 	f.mu.Unlock()
-	f.attempt(first)
+	f.attempt(first, now)
 }
 
 // aim opens an attempt, and chooses its proxy.
@@ -93,13 +94,26 @@ func (f *flight) aim(now time.Duration) *endpoint {
 	return f.target
 }
 
-func (f *flight) attempt(to *endpoint) {
-	waited := f.slots.take(f.op)
+func (f *flight) onSale() bool { return f.op.Class.Scope == workload.OnSale }
+
+func (f *flight) attempt(to *endpoint, since time.Duration) {
+	if f.slots.take(f.onSale(), func() { f.depart(to, since, true) }) {
+		f.depart(to, since, false)
+	}
+}
+
+// depart makes an attempt that has its slot, and that has been ready since some time.
+func (f *flight) depart(to *endpoint, since time.Duration, waited bool) {
+	now := f.Now()
 	f.mu.Lock()
 	f.queued--
-	needless := f.over && waited
+	needless := f.over && (waited || f.attempts > 1)
+	if !f.over {
+		f.wakeAt(now+f.rules.Silence, now)
+		f.heldBack = f.heldBack || now-since > breather
+	}
 	if waited && f.attempts == 1 {
-		f.left = f.Now()
+		f.left = now
 	}
 	f.mu.Unlock()
 
@@ -107,7 +121,9 @@ func (f *flight) attempt(to *endpoint) {
 	if !needless {
 		reply = f.send(to)
 	}
-	f.slots.give(f.op)
+	if next := f.slots.give(f.onSale()); next != nil {
+		f.crew.do(next)
+	}
 	f.hear(to, reply)
 }
 
@@ -138,6 +154,8 @@ func (f *flight) hear(from *endpoint, reply Reply) {
 	case f.over:
 	case reply.Status.Ran() && now <= f.due+f.rules.Patience:
 		f.end(ending{reply.Status, reply.Detail, now})
+	case reply.Status.Ran():
+		f.end(ending{object.TimedOut, reply.Detail, now})
 	default:
 		f.fail(from, reply, now)
 	}
@@ -164,11 +182,17 @@ func (f *flight) fail(from *endpoint, reply Reply, now time.Duration) {
 func (f *flight) wakeAt(at, now time.Duration) { f.timer.Reset(min(at, f.due+f.rules.Patience) - now) }
 
 func (f *flight) wake() {
+	now := f.Now()
 	f.mu.Lock()
-	next := f.next(f.Now())
+	throttled := f.stay
+	next := f.next(now)
 	f.mu.Unlock()
-	if next != nil {
-		f.attempt(next)
+	switch {
+	case next == nil:
+	case throttled:
+		f.valve.add(func() { f.attempt(next, now) })
+	default:
+		f.attempt(next, now)
 	}
 }
 
@@ -180,11 +204,12 @@ func (f *flight) next(now time.Duration) *endpoint {
 		f.giveUp(now)
 	case now < f.notBefore:
 		f.wakeAt(f.notBefore, now)
-	default:
+	case f.queued > 0: // its departure sets the timer again
+		f.wakeAt(f.due+f.rules.Patience, now)
+	case f.open >= maxOpen || f.open > 0 && f.rules.loyal:
 		f.wakeAt(now+f.rules.Silence, now)
-		if f.queued > 0 || f.open >= maxOpen || f.open > 0 && f.rules.loyal {
-			break
-		}
+	default:
+		f.wakeAt(f.due+f.rules.Patience, now)
 		if f.open > 0 {
 			f.routes.suspect(f.target, f.rules.Silence, now)
 		}
@@ -195,7 +220,7 @@ func (f *flight) next(now time.Duration) *endpoint {
 
 func (f *flight) giveUp(now time.Duration) {
 	status := object.Unavailable
-	if f.unsure || f.open > 0 {
+	if f.unsure || f.open > f.queued {
 		status = object.TimedOut
 	}
 	f.end(ending{status, f.detail, now})

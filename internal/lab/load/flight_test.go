@@ -138,6 +138,7 @@ func TestRetryAfterIsHonouredUntilPatienceEnds(t *testing.T) {
 		if records := s.records(t); end.at != 30*time.Second || len(s.attempts) != 8 || !records[0].Outcome.Status.Refused() {
 			t.Errorf("ended %+v after %v, and recorded %+v", end, s.attempts, records)
 		}
+		time.Sleep(time.Minute) // for the crew's shift to end
 	})
 }
 
@@ -179,6 +180,35 @@ func TestADuplicatesLateAnswerIsRecorded(t *testing.T) {
 		if r := s.records(t); end.at != ms || len(r) != 1 || len(r[0].Others) != 1 || s.attempts[0].id != s.attempts[1].id {
 			t.Errorf("ended %+v, and recorded %+v", end, r)
 		}
+	})
+}
+
+func TestAStuckSaleLeavesSlotsForOthersAndSendsNothingOnceGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, 4, func(_ int, address string) Reply {
+			if address[0] == '3' {
+				return after(time.Minute, object.TimedOut)
+			}
+			return after(ms, object.Succeeded)
+		})
+		for range 50 {
+			op := write()
+			op.Class.Scope = workload.OnSale
+			go s.do(op)
+		}
+		time.Sleep(5 * time.Second)
+		usual := write()
+		usual.Region = 0
+		end, refused := s.do(usual), 0
+		for _, r := range s.records(t) {
+			if r.Outcome.Status.Refused() {
+				refused++
+			}
+		}
+		if end.at != 5001*ms || len(s.attempts) != 4 || refused != 47 {
+			t.Errorf("ended %+v after %d attempts in all, with %d never sent", end, len(s.attempts), refused)
+		}
+		time.Sleep(time.Minute) // for the crew's shift to end
 	})
 }
 

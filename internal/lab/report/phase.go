@@ -76,6 +76,9 @@ func (t *tally) add(s *Sample) {
 	if s.Crowded {
 		t.counts.CrowdedCarts++
 	}
+	if s.HeldBack {
+		t.counts.HeldBack++
+	}
 	t.class(s.Class).add(s, second)
 }
 

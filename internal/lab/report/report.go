@@ -93,6 +93,7 @@ type Phase struct {
 	Retries       int     `json:"retries"`
 	Throttled     int     `json:"throttled_429"`
 	CrowdedCarts  int     `json:"crowded_carts"`
+	HeldBack      int     `json:"held_back"`
 
 	CPUUsPerOp    Figure `json:"cpu_us_per_op"`
 	OpsPerCoreS   Figure `json:"ops_per_core_s"`

@@ -22,6 +22,7 @@ type Sample struct {
 	Throttled  uint8 // attempts answered with 429
 	Rejected   bool
 	Crowded    bool
+	HeldBack   bool // the generator delayed some attempt by a tenth of a second or more
 }
 
 // Micros is a span in microseconds.

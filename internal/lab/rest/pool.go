@@ -124,13 +124,13 @@ func (p *pool) drain() {
 }
 
 func (p *pool) close(c *conn) {
-	_ = c.Close()
 	p.client.open.Add(-1)
+	_ = c.Close()
 }
 
 func (p *pool) dial() (*conn, error) {
-	if p.client.open.Add(1) > p.client.limit {
-		p.client.evict()
+	p.client.open.Add(1)
+	for p.client.open.Load() > p.client.limit && p.client.evict() {
 	}
 	socket, err := p.connect()
 	if err != nil {
@@ -148,8 +148,9 @@ func (p *pool) connect() (net.Conn, error) {
 	return dialer.Dial("tcp", p.host)
 }
 
-// evict closes the oldest idle connection of the proxy that has the most.
-func (c *Client) evict() {
+// evict closes the oldest idle connection of the proxy that has the most, and
+// reports whether there was any.
+func (c *Client) evict() bool {
 	var fullest *pool
 	most := 0
 	c.pools.Range(func(_, value any) bool {
@@ -162,12 +163,19 @@ func (c *Client) evict() {
 		return true
 	})
 	if fullest == nil {
-		return
+		return false
 	}
-	fullest.mu.Lock()
-	defer fullest.mu.Unlock()
-	if len(fullest.idle) > 0 {
-		fullest.close(fullest.idle[0])
-		fullest.idle = fullest.idle[1:]
+	if oldest := fullest.popOldest(); oldest != nil {
+		fullest.close(oldest)
 	}
+	return true
+}
+
+func (p *pool) popOldest() (c *conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.idle) > 0 {
+		c, p.idle = p.idle[0], p.idle[1:]
+	}
+	return c
 }

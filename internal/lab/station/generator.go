@@ -113,9 +113,10 @@ func newWork(plan Plan, file string, tune bool) (*work, error) {
 		return nil, err
 	}
 	w.client = rest.New(plan.Bundle.AdminToken, trust, w.limit)
+	// Some connections are always idle at the wrong proxy.
 	w.driver = load.New(load.Config{
 		System: w.client, Shoppers: w.layout.Shoppers(plan.Regions), Directory: plan.Directory,
-		History: w.history, Attempts: w.limit, Delays: !plan.NoDelays, Rules: plan.Rules,
+		History: w.history, Attempts: w.limit * 3 / 4, Delays: !plan.NoDelays, Rules: plan.Rules,
 	})
 	return w, nil
 }

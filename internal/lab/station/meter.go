@@ -57,6 +57,7 @@ func (m *meter) read(p *local.Process, usage local.Usage) report.Cost {
 	disk := sizeOf(p.Data)
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	usage.CPU = max(usage.CPU, m.cpu) // a reading that failed is made up for by the next
 	cost := m.cost
 	cost.Proxy, cost.CPU, cost.PeakRSS, cost.Disk = p.Name, usage.CPU-m.cpu, max(cost.PeakRSS, usage.RSS), disk
 	m.cost, m.cpu = report.Cost{}, usage.CPU

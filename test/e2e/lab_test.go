@@ -1,0 +1,40 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/lab/conduct"
+	"github.com/halden-market/fletch/internal/lab/fleet"
+	"github.com/halden-market/fletch/internal/lab/station"
+	"github.com/halden-market/fletch/internal/lab/workload"
+	"github.com/halden-market/fletch/internal/local"
+)
+
+func TestTheLabChecksASaleOverTLSThatLosesItsHolder(t *testing.T) {
+	w, err := workload.Parse([]byte(`{"name": "small", "seed": 1, "events": 6, "blocks_per_event": 4, "seats_per_block": 200, "carts": 1000,
+		"phases": [{"seconds": 5, "rate": 100, "remote": 0.2, "roam": 0.1, "duplicate": 0.1, "cross_event": 0.1,
+		  "mix": {"read_block": 4, "edit_cart": 1, "hold_seats": 2, "release_seats": 1, "checkout": 2, "reprice": 1, "open_cart": 1, "abandon_cart": 1},
+		  "sales": [{"rate": 30, "event": 0, "blocks": 1, "from": ["asia"], "mix": {"hold_seats": 1, "checkout": 1}}],
+		  "faults": [{"at": 1, "do": "kill", "target": "holder-of-event:0", "for": 2}]}]}`))
+	check(t, err)
+	layout, err := w.Lay(3, 2)
+	check(t, err)
+	bundle, err := local.NewBundle(atlas.DefaultSettings())
+	check(t, err)
+	var ports local.Ports
+	defer ports.Release()
+	here := station.New(station.Config{Binary: binary, Dir: t.TempDir()})
+	defer here.Close(false)
+
+	r, err := conduct.Run(t.Context(), conduct.Config{
+		Layout: layout, Access: station.Access{Bundle: *bundle, TLS: true}, Patience: patience,
+		Machines:   []*fleet.Machine{{Link: here.Link(), Host: "127.0.0.1", Port: ports.Take}},
+		Generators: []*station.Link{here.Link()},
+	})
+	check(t, err)
+	p := r.Phases[0]
+	if !r.OK || p.AnsweredShare != 1 || p.MovesPerS == 0 || p.WANBytesPerOp == 0 || r.Faults[0].RedundancyRestoredMs.IsEndless() {
+		t.Fatal(r)
+	}
+}
