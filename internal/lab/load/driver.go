@@ -68,9 +68,11 @@ type Driver struct {
 	config Config
 	origin time.Time
 	routes routes
-	slots  *slots
-	valve  valve
-	crew   crew
+	budget *budget
+	// scribe notes measurements and records, and valve paces retries after a 429.
+	scribe, valve clerk
+	// lag is how late the newest first attempt was.
+	lag atomic.Int64
 	// flying counts the operations that have an attempt open or may make one.
 	flying sync.WaitGroup
 
@@ -88,9 +90,9 @@ func New(config Config) *Driver {
 	if config.Rules == (Rules{}) {
 		config.Rules = Rules{Silence: time.Second, Avoid: 2 * time.Second, Patience: report.Patience}
 	}
-	d := &Driver{config: config, origin: time.Now(), slots: newSlots(config.Attempts), crew: newCrew()}
+	d := &Driver{config: config, origin: time.Now(), budget: newBudget(config.Attempts, config.Shoppers)}
 	d.failures = map[object.Status]report.Failure{}
-	d.valve.crew = d.crew
+	d.valve.pace = d.retryPace
 	d.routes.avoid = config.Rules.Avoid
 	d.Route(config.Directory)
 	return d
@@ -101,72 +103,6 @@ func (d *Driver) Now() time.Duration { return time.Since(d.origin) }
 
 // Route tells the shoppers of a new directory.
 func (d *Driver) Route(directory Directory) { d.routes.set(directory) }
-
-// Play plays all phases, starting at a time of Now, and returns when every
-// operation has been answered or given up.
-func (d *Driver) Play(ctx context.Context, start time.Duration) error {
-	alarm, err := newAlarm()
-	if err != nil {
-		return err
-	}
-	defer alarm.close()
-	var waiting sync.WaitGroup
-	defer waiting.Wait()
-	defer d.valve.lag.Store(0)
-	for arrival := range d.config.Shoppers.Arrivals() {
-		due := start + arrival.Due
-		for now := d.Now(); now < due && ctx.Err() == nil; now = d.Now() {
-			alarm.sleep(min(due-now, time.Second))
-		}
-		if ctx.Err() != nil {
-			break
-		}
-		d.offered.Add(1)
-		waiting.Add(1)
-		d.crew.do(func() {
-			d.valve.lag.Store(int64(d.Now() - due))
-			d.fly(ctx, d.config.Shoppers.Ask(arrival), due, d.config.Rules, func(f *flight, end ending) {
-				d.measure(f, end, start)
-				waiting.Done()
-			})
-		})
-	}
-	return ctx.Err()
-}
-
-func (d *Driver) measure(f *flight, end ending, start time.Duration) {
-	op := f.op
-	d.config.Shoppers.Done(op, end.status, end.at-start)
-	s := report.Sample{
-		Due: f.due - start, Wait: report.Endless, Late: report.MicrosOf(f.left - f.due),
-		FloorMs: uint16(op.Floor.Milliseconds()), Class: op.Class, Region: uint8(op.Region),
-		Attempts: uint8(min(f.attempts, 255)), Throttled: uint8(min(f.throttled, 255)), Crowded: op.Crowded, HeldBack: f.heldBack,
-	}
-	if end.status.Ran() {
-		s.Wait, s.Rejected = report.MicrosOf(end.at-f.due), end.status != object.Succeeded
-		d.answered.Add(1)
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if n := len(d.samples); n == 0 || len(d.samples[n-1]) == samplesPerPage {
-		d.samples = append(d.samples, make([]report.Sample, 0, samplesPerPage))
-	}
-	page := &d.samples[len(d.samples)-1]
-	*page = append(*page, s)
-	if op.Class.Activity == workload.Buying && !s.Rejected {
-		d.checkouts.add(s.Wait)
-	}
-}
-
-// Samples are kept in pages, so that the list never pauses the load to grow.
-const samplesPerPage = 1 << 15
-
-// Samples returns the measurements of Play, in pages.
-func (d *Driver) Samples() [][]report.Sample {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.samples
-}
 
 // Load creates the shoppers' objects, each through its own proxy.
 func (d *Driver) Load(ctx context.Context) error {

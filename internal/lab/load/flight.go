@@ -94,10 +94,8 @@ func (f *flight) aim(now time.Duration) *endpoint {
 	return f.target
 }
 
-func (f *flight) onSale() bool { return f.op.Class.Scope == workload.OnSale }
-
 func (f *flight) attempt(to *endpoint, since time.Duration) {
-	if f.slots.take(f.onSale(), func() { f.depart(to, since, true) }) {
+	if f.budget.slotsFor(f.op).take(func() { f.depart(to, since, true) }) {
 		f.depart(to, since, false)
 	}
 }
@@ -121,9 +119,7 @@ func (f *flight) depart(to *endpoint, since time.Duration, waited bool) {
 	if !needless {
 		reply = f.send(to)
 	}
-	if next := f.slots.give(f.onSale()); next != nil {
-		f.crew.do(next)
-	}
+	f.budget.slotsFor(f.op).give()
 	f.hear(to, reply)
 }
 
@@ -166,7 +162,7 @@ func (f *flight) hear(from *endpoint, reply Reply) {
 // proxy, so the shopper stays.
 func (f *flight) fail(from *endpoint, reply Reply, now time.Duration) {
 	f.detail = reply.Detail
-	f.noteFailure(reply.Outcome)
+	f.scribe.add(func() { f.noteFailure(reply.Outcome) })
 	if reply.Status == object.Overloaded {
 		f.throttled++
 		f.stay = from == f.target
@@ -190,7 +186,7 @@ func (f *flight) wake() {
 	switch {
 	case next == nil:
 	case throttled:
-		f.valve.add(func() { f.attempt(next, now) })
+		f.valve.add(func() { go f.attempt(next, now) })
 	default:
 		f.attempt(next, now)
 	}
@@ -240,5 +236,5 @@ func (f *flight) landIfDone() {
 	if !f.unsure {
 		f.record.Refuse(object.Unavailable)
 	}
-	f.land(f.op, &f.record)
+	f.scribe.add(func() { f.land(f.op, &f.record) })
 }

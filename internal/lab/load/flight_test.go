@@ -34,8 +34,8 @@ type attempt struct {
 	at      time.Duration
 }
 
-func newStage(t *testing.T, slots int, script func(n int, address string) Reply) *stage {
-	w := workload.Workload{Events: 1, BlocksPerEvent: 1, Carts: 4000, Phases: []workload.Phase{{Seconds: 0.2, Rate: 500, Mix: workload.Mix{workload.EditCart: 1}}}}
+func newStage(t *testing.T, slots int, script func(n int, address string) Reply, sales ...workload.Sale) *stage {
+	w := workload.Workload{Events: 1, BlocksPerEvent: 1, Carts: 4000, Phases: []workload.Phase{{Seconds: 0.2, Rate: 500, Mix: workload.Mix{workload.EditCart: 1}, Sales: sales}}}
 	layout, err := w.Lay(4, 4)
 	if err != nil {
 		t.Fatal(err)
@@ -68,6 +68,7 @@ func (s *stage) do(op *workload.Op) ending { return s.await(context.Background()
 
 func (s *stage) records(t *testing.T) (records []history.Record) {
 	s.flying.Wait()
+	time.Sleep(10 * ms) // for the clerks to finish
 	if err := s.config.History.Close(); err != nil {
 		t.Fatal(err)
 	}
@@ -138,7 +139,6 @@ func TestRetryAfterIsHonouredUntilPatienceEnds(t *testing.T) {
 		if records := s.records(t); end.at != 30*time.Second || len(s.attempts) != 8 || !records[0].Outcome.Status.Refused() {
 			t.Errorf("ended %+v after %v, and recorded %+v", end, s.attempts, records)
 		}
-		time.Sleep(time.Minute) // for the crew's shift to end
 	})
 }
 
@@ -185,12 +185,12 @@ func TestADuplicatesLateAnswerIsRecorded(t *testing.T) {
 
 func TestAStuckSaleLeavesSlotsForOthersAndSendsNothingOnceGivenUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newStage(t, 4, func(_ int, address string) Reply {
+		s := newStage(t, 6, func(_ int, address string) Reply {
 			if address[0] == '3' {
 				return after(time.Minute, object.TimedOut)
 			}
 			return after(ms, object.Succeeded)
-		})
+		}, workload.Sale{Rate: 1, From: []string{"frankfurt"}})
 		for range 50 {
 			op := write()
 			op.Class.Scope = workload.OnSale
@@ -208,7 +208,6 @@ func TestAStuckSaleLeavesSlotsForOthersAndSendsNothingOnceGivenUp(t *testing.T) 
 		if end.at != 5001*ms || len(s.attempts) != 4 || refused != 47 {
 			t.Errorf("ended %+v after %d attempts in all, with %d never sent", end, len(s.attempts), refused)
 		}
-		time.Sleep(time.Minute) // for the crew's shift to end
 	})
 }
 

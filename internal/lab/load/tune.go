@@ -3,7 +3,6 @@ package load
 import (
 	"runtime"
 	"runtime/debug"
-	"time"
 )
 
 // Tune sets the whole process's runtime up for Play, until undo is called. With
@@ -25,32 +24,5 @@ func (d *Driver) Tune() (undo func()) {
 		runtime.KeepAlive(ballast)
 		debug.SetGCPercent(percent)
 		runtime.GOMAXPROCS(threads)
-	}
-}
-
-// crew runs each job at once, on an idle goroutine if there is one. A new
-// goroutine would grow its stack again for every operation.
-type crew chan func()
-
-func newCrew() crew { return make(crew) }
-
-func (c crew) do(job func()) {
-	select {
-	case c <- job:
-	default:
-		go c.serve(job)
-	}
-}
-
-func (c crew) serve(job func()) {
-	shift := time.NewTimer(10 * time.Second)
-	defer shift.Stop()
-	for {
-		job()
-		select {
-		case job = <-c:
-		case <-shift.C:
-			return
-		}
 	}
 }
