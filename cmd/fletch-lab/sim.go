@@ -29,6 +29,7 @@ type campaign struct {
 	regions, proxies int
 	faults           []string
 	verbosity        int
+	since            time.Duration
 
 	out  io.Writer
 	next atomic.Uint64
@@ -68,6 +69,7 @@ promise. A seed replays exactly, on the same commit.`,
 	flags.IntVar(&c.proxies, "proxies", 0, "proxies per region, instead of what the seed draws")
 	flags.StringSliceVar(&c.faults, "faults", nil, fmt.Sprintf("kinds of fault, instead of what the seed draws: none, or some of %v", sim.Faults()))
 	flags.CountVarP(&c.verbosity, "verbose", "v", "trace faults, clients and logs; twice, messages too; three times, also Raft's")
+	flags.DurationVar(&c.since, "since", 0, "trace messages only from this simulated time on")
 	root.AddCommand(command)
 }
 
@@ -145,7 +147,7 @@ func (c *campaign) play(plan sim.Plan) sim.Result {
 	if c.verbosity > 0 {
 		trace := bufio.NewWriter(c.out)
 		defer func() { _ = trace.Flush() }()
-		plan.Trace, plan.Detail = trace, sim.Detail(c.verbosity-1)
+		plan.Trace, plan.Detail, plan.Since = trace, sim.Detail(c.verbosity-1), c.since
 	}
 	return sim.Run(plan)
 }

@@ -112,6 +112,21 @@ func (k *Keeper) pack(g *shelf.Give) (parcel *shelf.Parcel, returning []bool) {
 	return outbox[len(outbox)-1], returning
 }
 
+// Departing finds an object that has been given, in a parcel that cannot leave
+// until that commits.
+func (k *Keeper) Departing(key object.Key) *object.Object {
+	note := k.Draft.Notes[key]
+	id := shelf.Lane{Peer: note.Shelf}
+	for _, parcel := range k.Draft.Traffic(id).Outbox[len(k.sendable(id)):] {
+		for _, o := range parcel.Objects {
+			if o.Key == key && o.Moves == note.Moves {
+				return o
+			}
+		}
+	}
+	return nil
+}
+
 // gone spreads the news of a committed give. The tree does not hear of visits:
 // its arrows lead to the object's home, whose note leads on.
 func (k *Keeper) gone(parcel *shelf.Parcel, returning []bool) {

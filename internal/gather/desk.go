@@ -114,6 +114,9 @@ func (d *Desk) Serve(m wire.Seeker) {
 // sendOn deals with a message for an object that is not here.
 func (d *Desk) sendOn(m wire.Seeker, lead object.Place) {
 	seek := m.Seeking()
+	if read, ok := m.(*wire.Read); ok && len(read.Path) == 0 && d.catch(read, d.keeper.Departing(seek.Key)) {
+		return
+	}
 	if d.keeper.AfterKey(seek.Key, func() { d.office.Seek(m) }) {
 		return // it must not overtake the parcel
 	}
@@ -138,23 +141,36 @@ func (d *Desk) sendOn(m wire.Seeker, lead object.Place) {
 func (d *Desk) read(m *wire.Read) {
 	key := m.Seek.Key
 	drafted, committed := d.object(key), d.keeper.Committed.Objects[key]
-	answer := &wire.Answer{Ticket: m.Asker.Ticket, Holder: d.router.Self, Path: m.Path}
 	if committed != nil && drafted != nil && committed.Moves == drafted.Moves {
 		d.ledger.Read(key, d.router.RegionOf(m.Asker.Proxy), d.router.Now)
-		answer.Outcome.Got = []object.Value{committed.Visible()}
-		answer.Places = []object.Place{{Shelf: d.id, Moves: committed.Moves}}
+		d.show(m, committed)
 	} else if _, unused := d.keeper.Committed.Lead(key); unused {
-		answer.Outcome.Got = []object.Value{{}}
-	} else {
-		// It has only just arrived, perhaps after an express trip that is not committed either.
+		d.show(m, nil)
+	} else if !d.catch(m, drafted) {
 		d.keeper.After(func() { d.office.Seek(m) })
+	}
+}
+
+// catch answers a read of an object that is only passing through, as its stay
+// commits. A read that went after it instead might never catch up.
+func (d *Desk) catch(m *wire.Read, passing *object.Object) bool {
+	return passing != nil && d.keeper.AfterKey(m.Seek.Key, func() { d.show(m, passing) })
+}
+
+// show answers a read with a committed state, or with nil for an unused name.
+func (d *Desk) show(m *wire.Read, o *object.Object) {
+	if !d.keeper.Leased() {
+		d.office.Hold(m)
 		return
 	}
-	if d.keeper.Leased() {
-		d.router.Carry(m.Asker.Proxy, answer)
-	} else {
-		d.office.Hold(m)
+	answer := &wire.Answer{Ticket: m.Asker.Ticket, Holder: d.router.Self, Path: m.Path, Outcome: object.Outcome{Got: []object.Value{{}}}}
+	if o != nil {
+		answer.Outcome.Got[0] = o.Visible()
+		if held := d.keeper.Committed.Objects[o.Key]; held != nil {
+			answer.Places = []object.Place{{Shelf: d.id, Moves: held.Moves}}
+		}
 	}
+	d.router.Carry(m.Asker.Proxy, answer)
 }
 
 // Receive takes mail about wants and receipts, and reports whether it was such.

@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -23,8 +24,10 @@ const (
 
 // waiter is an operation that gathers its objects on this shelf.
 type waiter struct {
-	errand  *wire.Errand
-	age     wire.Age
+	errand *wire.Errand
+	age    wire.Age
+	// rank is its place in queues: its own age, or that of the convoy that it is in.
+	rank    wire.Age
 	since   time.Duration
 	renewed time.Duration
 	// searched lists the spills that are known not to have its receipt.
@@ -45,14 +48,14 @@ func (d *Desk) wait(e *wire.Errand) {
 	if d.keeper.Draft.Sealed || len(d.waiters) >= maxWaiters {
 		return
 	}
-	w := &waiter{errand: e, age: e.Age(), since: d.router.Now, renewed: d.router.Now}
+	w := &waiter{errand: e, age: e.Age(), rank: e.Age(), since: d.router.Now, renewed: d.router.Now}
 	if earlier := d.waiters[w.age]; earlier != nil {
 		d.dismiss(earlier) // its origin repeats it if it still cares
 	}
 	d.waiters[w.age] = w
 	for i, key := range e.Op.Keys {
 		c := d.claim(key)
-		at, _ := slices.BinarySearchFunc(c.waiters, w, byAge)
+		at, _ := slices.BinarySearchFunc(c.waiters, w, byRank)
 		c.waiters = slices.Insert(c.waiters, at, w)
 		if place := e.Sightings[i].Place; place.Moves > c.place.Moves {
 			c.place = place
@@ -61,13 +64,13 @@ func (d *Desk) wait(e *wire.Errand) {
 	}
 }
 
-func byAge(a, b *waiter) int { return a.age.Compare(b.age) }
+func byRank(a, b *waiter) int { return cmp.Or(a.rank.Compare(b.rank), a.age.Compare(b.age)) }
 
 func (d *Desk) dismiss(w *waiter) {
 	delete(d.waiters, w.age)
 	for _, key := range w.errand.Op.Keys {
 		c := d.claims[key]
-		if at, found := slices.BinarySearchFunc(c.waiters, w, byAge); found {
+		if at, found := slices.BinarySearchFunc(c.waiters, w, byRank); found {
 			c.waiters = slices.Delete(c.waiters, at, at+1)
 		}
 		d.stir(key)
@@ -93,7 +96,7 @@ func (d *Desk) lacks(key object.Key) bool { return !d.Holds(key) }
 // keptFrom reports whether an object must stay for an operation older than age.
 func (d *Desk) keptFrom(key object.Key, age wire.Age) bool {
 	oldest := d.keeperOf(key)
-	return oldest != nil && oldest.age.Compare(age) < 0
+	return oldest != nil && oldest.rank.Compare(age) < 0
 }
 
 // keeperOf finds the oldest waiter that needs an object and can hope to get all its others.
@@ -114,10 +117,36 @@ func (d *Desk) unreachable(key object.Key) bool {
 }
 
 func (d *Desk) tickWaiters() {
-	for _, w := range slices.SortedFunc(maps.Values(d.waiters), byAge) {
+	for _, w := range slices.SortedFunc(maps.Values(d.waiters), byRank) {
 		if d.router.Now-w.renewed > waiterLife || d.keeper.Draft.Sealed {
 			d.dismiss(w)
 		}
+	}
+	d.formConvoy()
+}
+
+// formConvoy lets all overdue operations share the age of the oldest. When many
+// want the same objects, these then cross an ocean once for a shelf's whole
+// backlog, and not once for each operation. The oldest finishes and takes nobody
+// else along after that, so no other shelf waits for ever.
+func (d *Desk) formConvoy() {
+	var convoy []*waiter
+	for _, w := range d.waiters {
+		if d.router.Now-w.since > insistAfter {
+			convoy = append(convoy, w)
+		}
+	}
+	if len(convoy) < 2 {
+		return
+	}
+	first := slices.MinFunc(convoy, func(a, b *waiter) int { return a.age.Compare(b.age) }).age
+	for _, w := range convoy {
+		if first.Compare(w.rank) < 0 {
+			w.rank = first
+		}
+	}
+	for _, c := range d.claims {
+		slices.SortFunc(c.waiters, byRank)
 	}
 }
 

@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -103,7 +104,7 @@ func (d *Desk) nextTaker(key object.Key, c *claim) (next *wire.Want) {
 	keeper := d.keeperOf(key)
 	var soonest object.Millis
 	for _, want := range c.wants {
-		if keeper != nil && (next != nil || keeper.age.Compare(want.Age) < 0) {
+		if keeper != nil && (next != nil || d.precedes(keeper, want)) {
 			break
 		}
 		due := want.Age.ID.Time() + detourWeight*object.Millis(d.router.View.Between(d.id, want.Taker).Milliseconds())
@@ -112,6 +113,12 @@ func (d *Desk) nextTaker(key object.Key, c *claim) (next *wire.Want) {
 		}
 	}
 	return next
+}
+
+// precedes reports whether a waiter here goes before a want. Repeats of one errand
+// may wait on two shelves, and must not each give way to the other.
+func (d *Desk) precedes(w *waiter, want *wire.Want) bool {
+	return cmp.Or(w.rank.Compare(want.Age), cmp.Compare(d.id, want.Taker)) < 0
 }
 
 // belongs names another shelf that an unclaimed object should go to, or returns 0.
@@ -162,7 +169,7 @@ func (d *Desk) pursue(key object.Key) {
 	}
 	if len(c.waiters) == 0 {
 		delete(d.claims, key)
-	} else if c.askedAt == 0 || c.waiters[0].age.Compare(c.askedFor) < 0 {
+	} else if c.askedAt == 0 || c.waiters[0].rank.Compare(c.askedFor) < 0 {
 		d.ask(key, c, false)
 	}
 }
@@ -172,7 +179,7 @@ func (d *Desk) ask(key object.Key, c *claim, again bool) {
 	if c.askedAt == 0 {
 		c.heardAt = d.router.Now
 	}
-	c.askedAt, c.askedFor = d.router.Now, c.waiters[0].age
+	c.askedAt, c.askedFor = d.router.Now, c.waiters[0].rank
 	if note := d.keeper.Draft.Notes[key]; note.Moves > c.place.Moves {
 		c.place = note
 	}

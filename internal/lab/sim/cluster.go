@@ -42,6 +42,8 @@ type Options struct {
 	// Trace, if set, is told what happens, in so much Detail.
 	Trace  io.Writer
 	Detail Detail
+	// Since is when the trace begins to have more than Events.
+	Since time.Duration
 }
 
 // Detail says how much goes in a trace.

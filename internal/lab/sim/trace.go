@@ -33,9 +33,13 @@ func (c *Cluster) tracef(format string, args ...any) {
 	}
 }
 
+func (c *Cluster) traces(detail Detail) bool {
+	return c.options.Trace != nil && c.options.Detail >= detail && c.now >= c.options.Since
+}
+
 func (c *Cluster) traceMessage(fate string, from, to *life, m wire.Message) {
 	_, raft := m.(*replica.Message)
-	if c.options.Trace == nil || c.options.Detail < Messages || raft && c.options.Detail < Everything {
+	if !c.traces(Messages) || raft && !c.traces(Everything) {
 		return
 	}
 	c.tracef("p%d>p%d %s%s %s", from.id, to.id, Kind(m), brief(m), fate)

@@ -288,7 +288,7 @@ func (c *Cluster) observe(index uint64, applied shelf.Entry, state *shelf.State)
 	c.scratch, _ = applied.MarshalMsg(c.scratch[:0])
 	entry := c.witness.see(state.ID, index, c.scratch)
 	for i := range entry {
-		if c.options.Trace != nil && c.options.Detail >= Messages {
+		if c.traces(Messages) {
 			c.tracef("shelf %d commits %d: %s", state.ID, index, brief(entry[i]))
 		}
 		c.witness.apply(state.ID, &entry[i])
