@@ -135,8 +135,9 @@ func (d *Desk) moveOn(e *wire.Errand) {
 // escort sends an errand on, just behind a parcel with its objects from this shelf.
 func (d *Desk) escort(e *wire.Errand, to object.ShelfID) {
 	var luggage []shelf.Leaver
+	overdue := d.overdue(e)
 	for i, key := range e.Op.Keys {
-		if o := d.object(key); o != nil && !d.keptFrom(key, e.Age()) && d.keeper.CanGive(to) {
+		if o := d.object(key); o != nil && !overdue && !d.keptFrom(key, e.Age()) && d.keeper.CanGive(to) {
 			luggage = append(luggage, d.leaver(key, to, e.Asker.Proxy))
 			e.Sightings[i].Place = object.Place{Shelf: to, Moves: o.Moves + 1}
 		}
@@ -146,6 +147,14 @@ func (d *Desk) escort(e *wire.Errand, to object.ShelfID) {
 	if !slices.ContainsFunc(luggage, func(l shelf.Leaver) bool { return d.keeper.AfterKey(l.Key, goOn) }) {
 		goOn()
 	}
+}
+
+// overdue reports whether an errand should take nothing along, and leave moving
+// objects to wants. Only those go by age: errands that carry objects toward each
+// other can trade places for ever.
+func (d *Desk) overdue(e *wire.Errand) bool {
+	wall, known := d.keeper.Wall()
+	return e.Seek.Again || known && wall-e.Op.ID.Time() > object.Millis(2*insistAfter.Milliseconds())
 }
 
 // leaver describes an object's move for an operation from some origin. Under
