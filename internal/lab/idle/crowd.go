@@ -13,7 +13,9 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"runtime"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -39,7 +41,10 @@ func Crowd(ctx context.Context, in io.Reader, out io.Writer) error {
 	}
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(o.Authority)
-	dialer := &tls.Dialer{NetDialer: &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(o.From)}}, Config: &tls.Config{RootCAs: roots}}
+	dialer := &tls.Dialer{
+		NetDialer: &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(o.From)}, Control: sharePorts},
+		Config:    &tls.Config{RootCAs: roots},
+	}
 	conns := make([]net.Conn, o.Connections)
 	defer func() {
 		for _, c := range conns {
@@ -63,6 +68,20 @@ func Crowd(ctx context.Context, in io.Reader, out io.Writer) error {
 	}
 	fmt.Fprintln(out, "open")
 	_, err := io.Copy(io.Discard, in)
+	return err
+}
+
+// sharePorts has Linux choose the source port when it connects. One that it chose
+// when binding the source address would be lost to every other destination.
+func sharePorts(_, _ string, raw syscall.RawConn) (err error) {
+	const bindAddressNoPort = 24 // IP_BIND_ADDRESS_NO_PORT
+	if runtime.GOOS != "linux" {
+		return nil
+	}
+	set := func(fd uintptr) { err = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IP, bindAddressNoPort, 1) }
+	if failed := raw.Control(set); failed != nil {
+		return failed
+	}
 	return err
 }
 
