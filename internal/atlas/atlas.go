@@ -53,6 +53,8 @@ type Settings struct {
 	Mourning time.Duration
 	// NoExpress makes every parcel wait for its give to commit.
 	NoExpress bool
+	// Lavish sends every log entry to all replicas at once, and syncs it at once.
+	Lavish bool
 }
 
 // DefaultSettings suit a production cluster.

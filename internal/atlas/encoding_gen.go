@@ -1620,9 +1620,9 @@ func (z Scopes) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Placement"
-	o = append(o, 0x87, 0xa9, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74)
+	o = append(o, 0x88, 0xa9, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74)
 	o = msgp.AppendUint8(o, uint8(z.Placement))
 	// string "Routes"
 	o = append(o, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
@@ -1642,6 +1642,9 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "NoExpress"
 	o = append(o, 0xa9, 0x4e, 0x6f, 0x45, 0x78, 0x70, 0x72, 0x65, 0x73, 0x73)
 	o = msgp.AppendBool(o, z.NoExpress)
+	// string "Lavish"
+	o = append(o, 0xa6, 0x4c, 0x61, 0x76, 0x69, 0x73, 0x68)
+	o = msgp.AppendBool(o, z.Lavish)
 	return
 }
 
@@ -1713,6 +1716,12 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "NoExpress")
 				return
 			}
+		case "Lavish":
+			z.Lavish, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lavish")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1727,7 +1736,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + 10 + msgp.Uint8Size + 7 + msgp.Uint8Size + 9 + msgp.IntSize + 9 + msgp.DurationSize + 9 + msgp.DurationSize + 9 + msgp.DurationSize + 10 + msgp.BoolSize
+	s = 1 + 10 + msgp.Uint8Size + 7 + msgp.Uint8Size + 9 + msgp.IntSize + 9 + msgp.DurationSize + 9 + msgp.DurationSize + 9 + msgp.DurationSize + 10 + msgp.BoolSize + 7 + msgp.BoolSize
 	return
 }
 

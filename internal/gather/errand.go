@@ -110,7 +110,11 @@ func (d *Desk) moveOn(e *wire.Errand) {
 	switch near, far := unseen(d.router, e, d.router.View.Shelf(d.id).Region); {
 	case near >= 0:
 		seek(e, near)
-		d.office.Seek(e)
+		if far < 0 && placement.Portable(e.Sightings) && expectedTogether(e, e.Seek.Place.Shelf, d.id) {
+			d.escort(e, e.Seek.Place.Shelf)
+		} else {
+			d.office.Seek(e)
+		}
 	case far >= 0:
 		seek(e, far)
 		d.Counts.Visits++
@@ -130,6 +134,14 @@ func (d *Desk) moveOn(e *wire.Errand) {
 			d.escort(e, host)
 		}
 	}
+}
+
+// expectedTogether reports whether the arrows put all of an errand's objects that
+// are not here on one other shelf. Looking first would then tell nothing new.
+func expectedTogether(e *wire.Errand, there, here object.ShelfID) bool {
+	return there != 0 && !slices.ContainsFunc(e.Sightings, func(s wire.Sighting) bool {
+		return s.Place.Shelf != there && (s.Place.Shelf != here || !s.Seen)
+	})
 }
 
 // escort sends an errand on, just behind a parcel with its objects from this shelf.

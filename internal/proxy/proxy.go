@@ -28,6 +28,7 @@ type Proxy struct {
 
 	modules modules
 	lobby   lobby
+	post    post
 	pulse   pulse
 	counts  Stats // of reigns that have ended
 	aside   bool  // it is about to stop
@@ -72,6 +73,7 @@ func New(config Config, now Clock) (*Proxy, error) {
 // setClock shifts monotonic time off zero, which the parts use for "never".
 func (p *Proxy) setClock(now Clock) {
 	p.clock = now
+	p.host.Lavish = p.router.View.Settings.Lavish
 	p.router.Now, p.host.Now, p.host.Wall = now.Mono+uptime, now.Mono+uptime, now.Wall
 }
 
@@ -144,19 +146,23 @@ func (p *Proxy) tick() {
 	p.pulse.tick(p)
 	p.origin.Tick()
 	p.router.Tick()
+	p.out.Sends = p.post.tick(p.out.Sends)
 	p.lobby.due = true
 }
 
 func (p *Proxy) wake() time.Duration {
 	wake := p.tickAt
-	if at, needed := p.router.Wake(); needed {
-		wake = min(wake, at)
+	sooner := func(at time.Duration, needed bool) {
+		if needed {
+			wake = min(wake, at)
+		}
 	}
+	sooner(p.router.Wake())
+	sooner(p.host.Wake())
 	for _, s := range p.shelves {
 		if s.keeper != nil {
-			if at, needed := s.keeper.Wake(); needed {
-				wake = min(wake, at)
-			}
+			sooner(s.keeper.Wake())
+			sooner(s.group.Wake())
 		}
 	}
 	return wake
@@ -168,6 +174,8 @@ func (p *Proxy) send(to object.ProxyID, m wire.Message) {
 	case p.config.Self:
 		p.own = append(p.own, m)
 	default:
-		p.out.Sends = append(p.out.Sends, Send{to, m})
+		if !p.post.defers(to, m) {
+			p.out.Sends = append(p.post.release(p.out.Sends, to), Send{to, m})
+		}
 	}
 }

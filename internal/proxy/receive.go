@@ -31,6 +31,8 @@ func (p *Proxy) Receive(from object.ProxyID, m wire.Message) {
 		p.origin.Hear(m.Ticket, m)
 	case *wire.Turn:
 		p.router.Turn(m)
+	case *wire.Bulletin:
+		p.router.Note(m)
 	case *wire.Relay:
 		p.onRelay(m)
 	case *wire.Lead:

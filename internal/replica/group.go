@@ -53,7 +53,7 @@ func Genesis(voters []object.ProxyID, state []byte) *Snapshot {
 // Found starts a replica of a new group.
 func Found(host *Host, id GroupID, genesis *Snapshot, listed uint64, machine Machine) (*Group, error) {
 	vote := Vote{Term: genesis.Term, Commit: genesis.Index, Listed: listed}
-	host.write(Write{Group: id, Snapshot: genesis, Vote: &vote})
+	host.write(Write{Group: id, Snapshot: genesis, Vote: &vote}, 0)
 	g, err := Open(host, Saved{Group: id, Vote: vote, Snapshot: genesis}, machine)
 	if err == nil {
 		g.standing.since = host.Now - leaseTime // there is no earlier leader to wait for
@@ -111,7 +111,7 @@ func (g *Group) restore(s *Snapshot) error {
 // Drop erases the replica. The group must not be used again.
 func (g *Group) Drop() {
 	g.dropped = true
-	g.host.write(Write{Group: g.id, Drop: true})
+	g.host.write(Write{Group: g.id, Drop: true}, 0)
 }
 
 // List notes that a version of the atlas counts this proxy among the members.
@@ -235,7 +235,9 @@ func (g *Group) Advance() (progressed bool) {
 			}
 		}
 	}
-	g.log.frozen = nil
+	if g.log.frozen = nil; g.lead != nil {
+		g.hedge(false)
+	}
 	return progressed
 }
 
@@ -258,7 +260,14 @@ func (g *Group) store(m *raftpb.Message, voteChanged bool) {
 	g.log.append(m.GetEntries())
 	if voteChanged || write.Snapshot != nil || len(write.Entries) > 0 {
 		write.Vote = new(g.vote)
-		g.host.write(write)
+		if voteChanged {
+			g.host.write(write, 0)
+		} else {
+			g.host.write(write, g.leisure())
+		}
+	}
+	if n := len(write.Entries); n > 0 && g.lead != nil {
+		g.lead.thrift.noteSent(write.Entries[n-1].Index, g.host.Now)
 	}
 	if len(m.GetResponses()) > 0 {
 		g.host.afterSync(g, m.GetResponses())
@@ -309,6 +318,10 @@ func (g *Group) send(m *raftpb.Message) {
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if g.lead == nil || g.lead.term != out.Term || !g.addressFollower(to, m, out) {
+			return
+		}
+		if m.GetType() == raftpb.MsgApp {
+			g.sendAppend(to, out)
 			return
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:

@@ -30,11 +30,15 @@ type Host struct {
 	Send func(to object.ProxyID, m *Message)
 	// Segment is the unit, in bytes, in which logs are shortened.
 	Segment int
+	// Lavish makes leaders send every entry to all replicas at once. See thrift.go.
+	Lavish bool
 
 	incarnation Incarnation
 	started     time.Duration
 
 	writes      []Write
+	writeBy     time.Duration // when writes must go to the disk
+	drainedAt   time.Duration
 	checkpoints []Checkpoint
 	serial      uint64 // of the latest write
 	synced      uint64
@@ -58,10 +62,18 @@ func (h *Host) Start() {
 // Drain returns what the groups have asked of the disk since the last call, and
 // the serial number to pass to Synced when the writes are safe.
 func (h *Host) Drain() ([]Write, uint64, []Checkpoint) {
+	if len(h.writes) > 0 && h.Now < h.writeBy {
+		return nil, h.serial - uint64(len(h.writes)), nil
+	}
 	writes, checkpoints := h.writes, h.checkpoints
-	h.writes, h.checkpoints = nil, nil
+	if h.writes, h.checkpoints = nil, nil; len(writes) > 0 {
+		h.drainedAt = h.Now
+	}
 	return writes, h.serial, checkpoints
 }
+
+// Wake is when Drain will next have something, if it will.
+func (h *Host) Wake() (at time.Duration, needed bool) { return h.writeBy, len(h.writes) > 0 }
 
 // Synced releases whatever waited for the writes up to serial.
 func (h *Host) Synced(serial uint64) {
@@ -74,7 +86,11 @@ func (h *Host) Synced(serial uint64) {
 	}
 }
 
-func (h *Host) write(w Write) {
+// write queues a write that may wait for others, for up to leisure.
+func (h *Host) write(w Write, leisure time.Duration) {
+	if by := h.Now + leisure; len(h.writes) == 0 || by < h.writeBy {
+		h.writeBy = by
+	}
 	h.writes = append(h.writes, w)
 	h.serial++
 }

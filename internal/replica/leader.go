@@ -35,6 +35,8 @@ type leadership struct {
 	// commits holds the commit index at the last few heartbeats, oldest first.
 	commits [5]uint64
 
+	thrift thrift
+
 	configIndex uint64 // no earlier entry can change the members any more
 
 	// heir is the voter that is being asked to take over. Setting it gives up
@@ -58,6 +60,7 @@ type follower struct {
 	unsure    Incarnation
 	probation uint64
 
+	pace       pace
 	appendedAt time.Duration
 	snapshotAt time.Duration // when one that is still unanswered was sent
 	snapshots  int
@@ -144,6 +147,9 @@ func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message
 		g.step(in)
 	default:
 		f.snapshotAt, f.snapshots = 0, 0
+		if m.Stamp != 0 && uint64(m.Stamp) == f.stamp.any {
+			f.pace.sample(max(g.host.Now-m.Stamp-m.Leisure, 1))
+		}
 		f.acked.raise(m.Index, sure)
 		if sure {
 			g.step(in)
@@ -154,7 +160,7 @@ func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message
 
 func (g *Group) tickLeader() {
 	l, now := g.lead, g.host.Now
-	if now < l.heartbeatAt {
+	if g.hedge(true); now < l.heartbeatAt {
 		g.continueHandover()
 		return
 	}
@@ -169,6 +175,7 @@ func (g *Group) tickLeader() {
 	for _, id := range g.config.Members() {
 		g.examine(id, l.follower(id))
 	}
+	g.planThrift()
 	g.raft.Tick()
 	g.countUnsureAcks(0)
 	g.continueHandover()

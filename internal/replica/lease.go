@@ -24,6 +24,7 @@ type grant struct {
 	stamp time.Duration // on the leader's
 	// matched is how far our log is known, in this run, to agree with that leader's.
 	matched uint64
+	leisure time.Duration // that came with its latest entries
 }
 
 func (g *grant) runs(now time.Duration) bool { return g.to != 0 && now < g.at+leaseTime }
@@ -60,6 +61,9 @@ func (g *Group) hearLeader(from object.ProxyID, m *Message, in *raftpb.Message) 
 			g.grant = grant{to: from, term: m.Term}
 		}
 		g.grant.at, g.grant.stamp = g.host.Now, max(g.grant.stamp, m.Stamp)
+		if len(m.Entries) > 0 {
+			g.grant.leisure = min(m.Leisure, maxLeisure)
+		}
 		g.standing.reset(g.host)
 		g.hearVouch(m.Vouch)
 		if in.GetType() == raftpb.MsgHeartbeat {
@@ -75,7 +79,9 @@ func (g *Group) addressLeader(to object.ProxyID, m *raftpb.Message, out *Message
 	if to != g.grant.to || out.Term != g.grant.term {
 		return
 	}
-	out.Stamp = g.grant.stamp
+	if out.Stamp = g.grant.stamp; g.grant.leisure > 0 {
+		out.Leisure = max(g.host.drainedAt-g.grant.at, 0)
+	}
 	if m.GetType() == raftpb.MsgAppResp && !out.Reject {
 		g.grant.matched = max(g.grant.matched, out.Index)
 	}

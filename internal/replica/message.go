@@ -33,6 +33,9 @@ type Message struct {
 	// Stamp, from a leader, is its monotonic clock. From a follower, it is the
 	// latest stamp that it has had in this term, on which it granted a lease.
 	Stamp time.Duration
+	// Leisure, from a leader, is how long the follower may put off its sync. From
+	// a follower, it is how long that was put off since it got Stamp.
+	Leisure time.Duration
 	// Wall is the sender's wall clock.
 	Wall object.Millis
 	// Unsure is set while the sender cannot know that its disk is current.

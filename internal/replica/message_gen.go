@@ -37,8 +37,8 @@ func (z Incarnation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -71,6 +71,7 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.CommitTerm)
 	o = msgp.AppendDuration(o, z.Stamp)
+	o = msgp.AppendDuration(o, z.Leisure)
 	o, err = z.Wall.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Wall")
@@ -92,8 +93,8 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 16 {
-		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
+	if zb0001 != 17 {
+		err = msgp.ArrayError{Wanted: 17, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -185,6 +186,11 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Stamp")
 		return
 	}
+	z.Leisure, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Leisure")
+		return
+	}
 	bts, err = z.Wall.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Wall")
@@ -238,7 +244,7 @@ func (z *Message) Msgsize() (s int) {
 	} else {
 		s += z.Snapshot.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.DurationSize + z.Wall.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + z.Wall.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -87,6 +87,7 @@ func (r *Router) Wake() (at time.Duration, needed bool) { return r.reads.Wake() 
 func (r *Router) Tick() {
 	r.resume(r.wants.Expire(r.Now))
 	r.sendTurns()
+	r.sendBulletin()
 }
 
 func (r *Router) resume(wants []*wire.Want) {

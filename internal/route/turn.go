@@ -1,6 +1,8 @@
 package route
 
 import (
+	"time"
+
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/wire"
@@ -10,6 +12,9 @@ import (
 type turns struct {
 	pending []*wire.Turn
 	index   map[object.ProxyID]*wire.Turn
+	// bulletin has what a hub has heard since it last told its region.
+	bulletin   []object.Arrow
+	bulletinAt time.Duration
 }
 
 // Point turns this proxy's own arrow, after a committed move.
@@ -21,7 +26,7 @@ func (r *Router) Point(a object.Arrow) {
 // Reverse turns the arrows for a committed move on the tree's path from here to a shelf.
 func (r *Router) Reverse(toward object.ShelfID, a object.Arrow) {
 	to := r.Holder(toward)
-	if to == 0 || to == r.Self {
+	if r.publish(a); to == 0 || to == r.Self {
 		return
 	}
 	turn := r.turns.index[to]
@@ -54,9 +59,41 @@ func (r *Router) sendTurns() {
 func (r *Router) Turn(turn *wire.Turn) {
 	for _, a := range turn.Arrows {
 		r.Point(a)
+		r.publish(a)
 	}
 	if turn.To != r.Self && turn.Hops < maxHops {
 		r.pass(&wire.Turn{To: turn.To, Hops: turn.Hops + 1, Arrows: turn.Arrows})
+	}
+}
+
+// bulletinEvery is how often a hub tells its region's proxies of the moves that it
+// has seen. With that they reach most objects of the region in one hop, not two.
+const bulletinEvery = 200 * time.Millisecond
+
+func (r *Router) publish(a object.Arrow) {
+	if r.Tree.IsHub() {
+		r.turns.bulletin = append(r.turns.bulletin, a)
+	}
+}
+
+func (r *Router) sendBulletin() {
+	t := &r.turns
+	if len(t.bulletin) == 0 || r.Now-t.bulletinAt < bulletinEvery {
+		return
+	}
+	bulletin := &wire.Bulletin{Arrows: t.bulletin}
+	for _, id := range r.View.ProxiesIn(r.Region) {
+		if id != r.Self {
+			r.Send(id, bulletin)
+		}
+	}
+	t.bulletin, t.bulletinAt = nil, r.Now
+}
+
+// Note takes the hub's bulletin.
+func (r *Router) Note(bulletin *wire.Bulletin) {
+	for _, a := range bulletin.Arrows {
+		r.Arrows.Turn(a.Key, a.Place)
 	}
 }
 

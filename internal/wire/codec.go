@@ -52,6 +52,7 @@ var kinds = []func() Message{
 	kind[Relay],
 	kind[Petition],
 	kind[Ruling],
+	kind[Bulletin],
 }
 
 func kind[T any, P interface {

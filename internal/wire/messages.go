@@ -117,6 +117,11 @@ type Turn struct {
 	Arrows []object.Arrow
 }
 
+// Bulletin tells a region's proxies of the turns that their hub has seen.
+type Bulletin struct {
+	Arrows []object.Arrow
+}
+
 // Messages between shelves.
 
 // Parcel offers a parcel to its taker.
