@@ -82,6 +82,7 @@ func (f *runFlags) add(command *cobra.Command, tls bool) {
 	set.StringVar(&f.report, "report", "", "write the report to this JSON `file`")
 	set.StringVar(&f.placement, "placement", "adaptive", "adaptive or pull")
 	set.StringVar(&f.routes, "routes", "shortcuts", "shortcuts or tree")
+	set.BoolVar(&f.settings.Lavish, "lavish", false, "send every log entry to all replicas at once, and sync it at once")
 	set.BoolVar(&f.settings.NoExpress, "no-express", false, "make every parcel wait for its give to commit")
 	set.IntVar(&f.settings.Replicas, "replicas", f.settings.Replicas, "voters per shelf")
 	set.DurationVar(&f.settings.Receipts, "receipts", f.settings.Receipts, "how long receipts are kept")

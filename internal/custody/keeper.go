@@ -21,6 +21,8 @@ import (
 // shelf spaces its entries and fills them instead. A quiet one never waits.
 const (
 	entryGap   = 2 * time.Millisecond
+	changeGap  = 25 * time.Microsecond // the fuller its entries, the wider
+	widestGap  = 5 * time.Millisecond
 	entryBurst = 3
 	// chorePatience is how long a change that nobody waits for may stay unproposed.
 	chorePatience = 250 * time.Millisecond
@@ -187,7 +189,7 @@ func (k *Keeper) Propose() {
 		return
 	}
 	b := k.next
-	k.next, k.paced = nil, max(k.paced, k.router.Now)+entryGap
+	k.next, k.paced = nil, max(k.paced, k.router.Now)+min(entryGap+changeGap*time.Duration(len(b.changes)), widestGap)
 	k.scratch, _ = b.changes.MarshalMsg(k.scratch[:0])
 	b.size, k.flying = len(k.scratch), append(k.flying, b)
 	k.group.Propose(bytes.Clone(k.scratch))

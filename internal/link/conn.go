@@ -18,6 +18,8 @@ type conn struct {
 
 	out     outbox
 	dirty   bool          // it is in Links.dirty
+	hurried bool          // it has bytes that must not linger
+	sealed  time.Duration // when a batch that could have lingered was last closed
 	lastDue time.Duration // when its last delayed batch leaves
 
 	born, heard, spoke time.Duration
@@ -58,19 +60,51 @@ func (l *Links) touch(c *conn, now time.Duration) {
 func (l *Links) signal(c *conn, kind frameKind, number uint64, now time.Duration) {
 	if c.out.size()+c.socket.backlogged() < 2*maxQueued {
 		c.out.signal(kind, number)
+		c.hurried = true
 		l.touch(c, now)
 	}
 }
 
+// Requests that cross between regions have a long way to go anyhow, so on a link
+// that has just been written they linger for company. A quiet link never waits,
+// and the holder of a hot object gets a few large packets from each relay, not
+// thousands of small ones. The more links are that busy, the longer they linger.
+const (
+	leastLinger = 8 * time.Millisecond
+	mostLinger  = 20 * time.Millisecond
+)
+
 func (l *Links) flush() {
+	now, lingering := l.now(), l.dirty[:0]
+	linger := min(max(time.Duration(len(l.dirty))*time.Millisecond, leastLinger), mostLinger)
 	for _, c := range l.dirty {
-		c.dirty = false
+		if due := c.sealed + linger; !c.hurried && now < due {
+			lingering = append(lingering, c)
+			l.flushBy(due, now)
+			continue
+		}
+		if !c.hurried {
+			c.sealed = now
+		}
+		c.dirty, c.hurried = false, false
 		if n := c.out.seal(); !l.delay(c, n) {
 			l.write(c, n)
 		}
 	}
-	clear(l.dirty)
-	l.dirty = l.dirty[:0]
+	clear(l.dirty[len(lingering):])
+	l.dirty = lingering
+}
+
+func (l *Links) flushBy(due, now time.Duration) {
+	switch {
+	case l.lingerUntil > now && l.lingerUntil <= due:
+		return
+	case l.lingerer == nil:
+		l.lingerer = time.AfterFunc(due-now, l.Flush)
+	default:
+		l.lingerer.Reset(due - now)
+	}
+	l.lingerUntil = due
 }
 
 // write sends the oldest n bytes of a link's outbox.

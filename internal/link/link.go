@@ -106,6 +106,9 @@ type Links struct {
 	lastSwap time.Duration // when a relay was last given up without having failed
 	emulator *emulator     // nil in production
 	counts   Stats
+
+	lingerer    *time.Timer // flushes the links that linger
+	lingerUntil time.Duration
 }
 
 // Start listens and begins to connect.
@@ -153,6 +156,7 @@ func (l *Links) Send(to object.ProxyID, m wire.Message) {
 			l.hold(frame{frameMessages, l.self, to, wire.Append(nil, m)}, nil, now)
 		} else if l.prepare(c, target, now) {
 			c.out.message(l.self, to, m)
+			c.hurried = c.hurried || target.region == l.home || wire.Hurried(m)
 		}
 	}
 }

@@ -81,6 +81,7 @@ func (l *Links) tryForward(f frame, came *peer, now time.Duration) bool {
 	c := l.route(target, came)
 	if c != nil && l.prepare(c, target, now) {
 		c.out.frame(f)
+		c.hurried = c.hurried || came != nil && came.region == target.region
 	}
 	return c != nil
 }

@@ -93,6 +93,16 @@ func Bulky(m Message) bool {
 	return ok && raft.Snapshot != nil
 }
 
+// Hurried reports whether m must not wait for company, even on a long journey:
+// a commit waits for it, or it measures the way.
+func Hurried(m Message) bool {
+	switch m.(type) {
+	case *replica.Message, *Ping, *Pong:
+		return true
+	}
+	return false
+}
+
 func withData(m *replica.Message) Message {
 	encoded, snapshot := *m, *m.Snapshot
 	snapshot.Data = snapshot.Bytes()
