@@ -115,7 +115,8 @@ func (k *Keeper) Unsettled() bool {
 // one heir, so that those which are used together stay together.
 func (k *Keeper) retire() {
 	self := k.router.View.Shelf(k.ID())
-	if self.State != atlas.Retiring {
+	// Were a sealed shelf to decline a parcel with an object that has passed on, there would be two.
+	if self.State != atlas.Retiring || len(k.Draft.Passed) > 0 {
 		return
 	}
 	if !k.Draft.Sealed {

@@ -23,6 +23,11 @@ import (
 //     against earlier terms, and has said what it took. The leader commits those
 //     gives itself.
 //
+// One kind of history is allowed: an object that has only just come in an ordinary
+// parcel may pass straight on, as a visitor does that was sent to the wrong shelf
+// of the right region. Its sender keeps offering that same state until the take
+// commits, so if the take is lost too, the new leader just leaves the object out.
+//
 // The price is that a shelf cannot finish a failover while a partner has no
 // leader. So partners are only neighbours, and only while parcels flow.
 
@@ -113,17 +118,12 @@ func (k *Keeper) onFenced(m *wire.Fenced) {
 		return
 	}
 	k.fencing.partners = slices.Delete(k.fencing.partners, i, i+1)
-	id := shelf.Lane{Peer: m.Taker, Express: true}
 	for _, took := range m.Took {
-		g := &shelf.Give{Lane: id}
-		for _, key := range took.Keys {
-			g.Objects = append(g.Objects, shelf.Leaver{Key: key})
-		}
-		parcel, returning := k.pack(g)
-		if parcel.Number != took.Number {
-			panic("custody: a partner's express parcels do not continue the log")
-		}
-		k.Do(shelf.Change{Forget: &shelf.Through{Lane: id, Number: took.Number}})
-		k.After(func() { k.gone(parcel, returning) })
+		k.Do(shelf.Change{Concede: &shelf.Concede{Taker: m.Taker, Took: took}})
+		k.After(func() {
+			for _, a := range took.Arrows {
+				k.chores.noted(a, k.router.Now)
+			}
+		})
 	}
 }

@@ -56,7 +56,9 @@ func (k *Keeper) Give(to object.ShelfID, leavers ...shelf.Leaver) {
 	partner := k.partnered(to)
 	var express, ordinary []shelf.Leaver
 	for _, leaver := range leavers {
-		if partner && k.dirty[leaver.Key] == nil {
+		if partner && (k.dirty[leaver.Key] == nil || k.untouched[leaver.Key]) {
+			delete(k.dirty, leaver.Key)
+			delete(k.untouched, leaver.Key)
 			express = append(express, leaver)
 		} else {
 			ordinary = append(ordinary, leaver)

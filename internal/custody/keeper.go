@@ -58,7 +58,9 @@ type Keeper struct {
 	due    []func() // their entries have committed
 	// dirty has the last uncommitted batch that read or changed each key.
 	dirty map[object.Key]*batch
-	paced time.Duration // when the next entry is due if entries keep coming
+	// untouched has those whose only uncommitted history is their arrival in an ordinary parcel.
+	untouched map[object.Key]bool
+	paced     time.Duration // when the next entry is due if entries keep coming
 
 	scratch []byte
 
@@ -82,7 +84,7 @@ type batch struct {
 func New(router *route.Router, group *replica.Group, committed *shelf.State) *Keeper {
 	k := &Keeper{
 		Committed: committed, Draft: committed.Draft(), Term: group.Reign(),
-		router: router, group: group, dirty: map[object.Key]*batch{}, lanes: map[shelf.Lane]*lane{},
+		router: router, group: group, dirty: map[object.Key]*batch{}, untouched: map[object.Key]bool{}, lanes: map[shelf.Lane]*lane{},
 	}
 	k.startFencing()
 	k.chores.start(k)
@@ -138,6 +140,7 @@ func (k *Keeper) chore(c shelf.Change) {
 // object cannot leave by express. That holds for one that was merely read, too:
 // its next holder could otherwise change it before the reader takes effect.
 func (k *Keeper) Touch(key object.Key) {
+	delete(k.untouched, key)
 	if b := k.batch(); k.dirty[key] != b {
 		k.dirty[key], b.keys = b, append(b.keys, key)
 	}
@@ -220,6 +223,7 @@ func (k *Keeper) Recognize(data []byte) (changes shelf.Entry, own bool) {
 	for _, key := range b.keys {
 		if k.dirty[key] == b {
 			delete(k.dirty, key)
+			delete(k.untouched, key)
 		}
 	}
 	k.due = append(k.due, b.then...)

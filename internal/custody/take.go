@@ -33,9 +33,14 @@ func (k *Keeper) take(m *wire.Parcel) {
 	if len(m.Parcel.Buckets) > 0 {
 		k.chores.bucketsAt = 0
 	}
-	keys := m.Parcel.Keys()
-	for _, key := range keys {
-		k.Touch(key)
+	var keys []object.Key
+	for _, o := range m.Parcel.Objects {
+		if held := k.Draft.Objects[o.Key]; held != nil && held.Moves == o.Moves {
+			k.Touch(o.Key)
+			if keys = append(keys, o.Key); !m.Parcel.Express {
+				k.untouched[o.Key] = true
+			}
+		}
 	}
 	k.After(func() {
 		for _, o := range m.Parcel.Objects {

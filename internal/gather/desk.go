@@ -195,7 +195,9 @@ func (d *Desk) Receive(m wire.Mail) bool {
 // Arrived implements custody.Tenant.
 func (d *Desk) Arrived(keys []object.Key, usage []wire.Usage) {
 	for _, u := range usage {
-		d.ledger.Import(u, d.router.Now)
+		if d.Holds(u.Key) {
+			d.ledger.Import(u, d.router.Now)
+		}
 	}
 	for _, key := range keys {
 		if c := d.claims[key]; c != nil {

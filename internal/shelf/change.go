@@ -7,7 +7,7 @@ import (
 
 //go:generate go tool msgp -file change.go -o change_gen.go -io=false -tests=false -unexported
 //msgp:replace object.Key with:string
-//msgp:tuple Lane Parcel PackedBucket Write Record Give Leaver Through Fence Partner Spill Expire Took
+//msgp:tuple Lane Parcel PackedBucket Write Record Give Leaver Through Fence Partner Spill Expire Took Copy Concede
 //msgp:tuple image laneImage generationImage
 
 // Entry is what one log entry holds: changes that take effect together.
@@ -30,6 +30,8 @@ type Change struct {
 
 	Partner *Partner `msg:"partner,omitempty"`
 	Fence   *Fence   `msg:"fence,omitempty"`
+	// Concede makes up for an express give that an earlier leader failed to commit.
+	Concede *Concede `msg:"concede,omitempty"`
 	// Settle drops the memory of express parcels whose gives have committed.
 	Settle *Through `msg:"s,omitempty"`
 
@@ -133,7 +135,20 @@ type Fence struct {
 // Took is a taker's memory of an express parcel whose give may yet be lost.
 type Took struct {
 	Number uint64
-	Keys   []object.Key
+	// Arrows has each object's key, and its move count in that parcel.
+	Arrows []object.Arrow
+}
+
+// Copy is one state of an object, known by its move count.
+type Copy struct {
+	Key   object.Key
+	Moves object.Moves
+}
+
+// Concede records that a partner took the next parcel of its express lane.
+type Concede struct {
+	Taker object.ShelfID
+	Took  Took
 }
 
 // Spill moves an object's first Count receipts to the shelf's archive.
@@ -157,6 +172,7 @@ type image struct {
 	Lanes       []laneImage
 	Partners    []object.ShelfID
 	Founded     []string
+	Passed      []Copy
 	Sealed      bool
 	Expired     object.Millis
 	Generations []generationImage

@@ -11,8 +11,8 @@ import (
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.Write == nil {
 		zb0001Len--
@@ -50,41 +50,45 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Settle == nil {
+	if z.Concede == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Found == nil {
+	if z.Settle == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Lend == "" {
+	if z.Found == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Reclaim == "" {
+	if z.Lend == "" {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.File == nil {
+	if z.Reclaim == "" {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Trim == nil {
+	if z.File == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Spill == nil {
+	if z.Trim == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Expire == nil {
+	if z.Spill == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Seal == false {
+	if z.Expire == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
+	}
+	if z.Seal == false {
+		zb0001Len--
+		zb0001Mask |= 0x40000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -214,6 +218,19 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "concede"
+			o = append(o, 0xa7, 0x63, 0x6f, 0x6e, 0x63, 0x65, 0x64, 0x65)
+			if z.Concede == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Concede.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Concede")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "s"
 			o = append(o, 0xa1, 0x73)
 			if z.Settle == nil {
@@ -226,7 +243,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "found"
 			o = append(o, 0xa5, 0x66, 0x6f, 0x75, 0x6e, 0x64)
 			if z.Found == nil {
@@ -235,17 +252,17 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, *z.Found)
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "l"
 			o = append(o, 0xa1, 0x6c)
 			o = msgp.AppendString(o, string(z.Lend))
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "reclaim"
 			o = append(o, 0xa7, 0x72, 0x65, 0x63, 0x6c, 0x61, 0x69, 0x6d)
 			o = msgp.AppendString(o, string(z.Reclaim))
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "i"
 			o = append(o, 0xa1, 0x69)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.File)))
@@ -257,7 +274,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "m"
 			o = append(o, 0xa1, 0x6d)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Trim)))
@@ -269,7 +286,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "spill"
 			o = append(o, 0xa5, 0x73, 0x70, 0x69, 0x6c, 0x6c)
 			if z.Spill == nil {
@@ -281,7 +298,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, z.Spill.Count)
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "x"
 			o = append(o, 0xa1, 0x78)
 			if z.Expire == nil {
@@ -297,7 +314,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "seal"
 			o = append(o, 0xa4, 0x73, 0x65, 0x61, 0x6c)
 			o = msgp.AppendBool(o, z.Seal)
@@ -543,6 +560,23 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "concede":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Concede = nil
+			} else {
+				if z.Concede == nil {
+					z.Concede = new(Concede)
+				}
+				bts, err = z.Concede.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Concede")
+					return
+				}
+			}
 		case "s":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -775,6 +809,12 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Fence.Giver.Msgsize() + msgp.Uint64Size
 	}
+	s += 8
+	if z.Concede == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Concede.Msgsize()
+	}
 	s += 2
 	if z.Settle == nil {
 		s += msgp.NilSize
@@ -808,6 +848,143 @@ func (z *Change) Msgsize() (s int) {
 		s += 1 + msgp.StringPrefixSize + len(string(z.Expire.Key)) + z.Expire.Horizon.Msgsize()
 	}
 	s += 5 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Concede) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Taker.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Taker")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Took.Number)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Took.Arrows)))
+	for za0001 := range z.Took.Arrows {
+		o, err = z.Took.Arrows[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Took", "Arrows", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Concede) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Taker.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Taker")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Took")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Took.Number, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Took", "Number")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Took", "Arrows")
+		return
+	}
+	if cap(z.Took.Arrows) >= int(zb0003) {
+		z.Took.Arrows = (z.Took.Arrows)[:zb0003]
+	} else {
+		z.Took.Arrows = make([]object.Arrow, zb0003)
+	}
+	for za0001 := range z.Took.Arrows {
+		bts, err = z.Took.Arrows[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Took", "Arrows", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Concede) Msgsize() (s int) {
+	s = 1 + z.Taker.Msgsize() + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Took.Arrows {
+		s += z.Took.Arrows[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Copy) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, string(z.Key))
+	o, err = z.Moves.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Moves")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 string
+		zb0002, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		z.Key = object.Key(zb0002)
+	}
+	bts, err = z.Moves.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Moves")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Copy) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(string(z.Key)) + z.Moves.Msgsize()
 	return
 }
 
@@ -1787,9 +1964,13 @@ func (z *Took) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Number)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0001 := range z.Keys {
-		o = msgp.AppendString(o, string(z.Keys[za0001]))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Arrows)))
+	for za0001 := range z.Arrows {
+		o, err = z.Arrows[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Arrows", za0001)
+			return
+		}
 	}
 	return
 }
@@ -1814,23 +1995,19 @@ func (z *Took) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Keys")
+		err = msgp.WrapError(err, "Arrows")
 		return
 	}
-	if cap(z.Keys) >= int(zb0002) {
-		z.Keys = (z.Keys)[:zb0002]
+	if cap(z.Arrows) >= int(zb0002) {
+		z.Arrows = (z.Arrows)[:zb0002]
 	} else {
-		z.Keys = make([]object.Key, zb0002)
+		z.Arrows = make([]object.Arrow, zb0002)
 	}
-	for za0001 := range z.Keys {
-		{
-			var zb0003 string
-			zb0003, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Keys", za0001)
-				return
-			}
-			z.Keys[za0001] = object.Key(zb0003)
+	for za0001 := range z.Arrows {
+		bts, err = z.Arrows[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Arrows", za0001)
+			return
 		}
 	}
 	o = bts
@@ -1840,8 +2017,8 @@ func (z *Took) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Took) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Keys {
-		s += msgp.StringPrefixSize + len(string(z.Keys[za0001]))
+	for za0001 := range z.Arrows {
+		s += z.Arrows[za0001].Msgsize()
 	}
 	return
 }
@@ -1947,8 +2124,8 @@ func (z *generationImage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Objects)))
 	for za0001 := range z.Objects {
 		if z.Objects[za0001] == nil {
@@ -1997,6 +2174,17 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0006 := range z.Founded {
 		o = msgp.AppendString(o, z.Founded[za0006])
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Passed)))
+	for za0007 := range z.Passed {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, string(z.Passed[za0007].Key))
+		o, err = z.Passed[za0007].Moves.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Passed", za0007, "Moves")
+			return
+		}
+	}
 	o = msgp.AppendBool(o, z.Sealed)
 	o, err = z.Expired.MarshalMsg(o)
 	if err != nil {
@@ -2004,11 +2192,11 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Generations)))
-	for za0007 := range z.Generations {
+	for za0008 := range z.Generations {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendInt64(o, z.Generations[za0007].Second)
-		o = msgp.AppendBytes(o, z.Generations[za0007].Records)
+		o = msgp.AppendInt64(o, z.Generations[za0008].Second)
+		o = msgp.AppendBytes(o, z.Generations[za0008].Records)
 	}
 	return
 }
@@ -2021,8 +2209,8 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -2144,6 +2332,43 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0008 uint32
+	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Passed")
+		return
+	}
+	if cap(z.Passed) >= int(zb0008) {
+		z.Passed = (z.Passed)[:zb0008]
+	} else {
+		z.Passed = make([]Copy, zb0008)
+	}
+	for za0007 := range z.Passed {
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Passed", za0007)
+			return
+		}
+		if zb0009 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0009}
+			return
+		}
+		{
+			var zb0010 string
+			zb0010, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Passed", za0007, "Key")
+				return
+			}
+			z.Passed[za0007].Key = object.Key(zb0010)
+		}
+		bts, err = z.Passed[za0007].Moves.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Passed", za0007, "Moves")
+			return
+		}
+	}
 	z.Sealed, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Sealed")
@@ -2154,36 +2379,36 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Expired")
 		return
 	}
-	var zb0008 uint32
-	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0011 uint32
+	zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Generations")
 		return
 	}
-	if cap(z.Generations) >= int(zb0008) {
-		z.Generations = (z.Generations)[:zb0008]
+	if cap(z.Generations) >= int(zb0011) {
+		z.Generations = (z.Generations)[:zb0011]
 	} else {
-		z.Generations = make([]generationImage, zb0008)
+		z.Generations = make([]generationImage, zb0011)
 	}
-	for za0007 := range z.Generations {
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for za0008 := range z.Generations {
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Generations", za0007)
+			err = msgp.WrapError(err, "Generations", za0008)
 			return
 		}
-		if zb0009 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0009}
+		if zb0012 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0012}
 			return
 		}
-		z.Generations[za0007].Second, bts, err = msgp.ReadInt64Bytes(bts)
+		z.Generations[za0008].Second, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Generations", za0007, "Second")
+			err = msgp.WrapError(err, "Generations", za0008, "Second")
 			return
 		}
-		z.Generations[za0007].Records, bts, err = msgp.ReadBytesBytes(bts, z.Generations[za0007].Records)
+		z.Generations[za0008].Records, bts, err = msgp.ReadBytesBytes(bts, z.Generations[za0008].Records)
 		if err != nil {
-			err = msgp.WrapError(err, "Generations", za0007, "Records")
+			err = msgp.WrapError(err, "Generations", za0008, "Records")
 			return
 		}
 	}
@@ -2221,9 +2446,13 @@ func (z *image) Msgsize() (s int) {
 	for za0006 := range z.Founded {
 		s += msgp.StringPrefixSize + len(z.Founded[za0006])
 	}
+	s += msgp.ArrayHeaderSize
+	for za0007 := range z.Passed {
+		s += 1 + msgp.StringPrefixSize + len(string(z.Passed[za0007].Key)) + z.Passed[za0007].Moves.Msgsize()
+	}
 	s += msgp.BoolSize + z.Expired.Msgsize() + msgp.ArrayHeaderSize
-	for za0007 := range z.Generations {
-		s += 1 + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Generations[za0007].Records)
+	for za0008 := range z.Generations {
+		s += 1 + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Generations[za0008].Records)
 	}
 	return
 }
@@ -2261,9 +2490,13 @@ func (z *laneImage) MarshalMsg(b []byte) (o []byte, err error) {
 		// array header, size 2
 		o = append(o, 0x92)
 		o = msgp.AppendUint64(o, z.Unsettled[za0002].Number)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Unsettled[za0002].Keys)))
-		for za0003 := range z.Unsettled[za0002].Keys {
-			o = msgp.AppendString(o, string(z.Unsettled[za0002].Keys[za0003]))
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Unsettled[za0002].Arrows)))
+		for za0003 := range z.Unsettled[za0002].Arrows {
+			o, err = z.Unsettled[za0002].Arrows[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Unsettled", za0002, "Arrows", za0003)
+				return
+			}
 		}
 	}
 	return
@@ -2375,23 +2608,19 @@ func (z *laneImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0006 uint32
 		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Unsettled", za0002, "Keys")
+			err = msgp.WrapError(err, "Unsettled", za0002, "Arrows")
 			return
 		}
-		if cap(z.Unsettled[za0002].Keys) >= int(zb0006) {
-			z.Unsettled[za0002].Keys = (z.Unsettled[za0002].Keys)[:zb0006]
+		if cap(z.Unsettled[za0002].Arrows) >= int(zb0006) {
+			z.Unsettled[za0002].Arrows = (z.Unsettled[za0002].Arrows)[:zb0006]
 		} else {
-			z.Unsettled[za0002].Keys = make([]object.Key, zb0006)
+			z.Unsettled[za0002].Arrows = make([]object.Arrow, zb0006)
 		}
-		for za0003 := range z.Unsettled[za0002].Keys {
-			{
-				var zb0007 string
-				zb0007, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Unsettled", za0002, "Keys", za0003)
-					return
-				}
-				z.Unsettled[za0002].Keys[za0003] = object.Key(zb0007)
+		for za0003 := range z.Unsettled[za0002].Arrows {
+			bts, err = z.Unsettled[za0002].Arrows[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unsettled", za0002, "Arrows", za0003)
+				return
 			}
 		}
 	}
@@ -2412,8 +2641,8 @@ func (z *laneImage) Msgsize() (s int) {
 	s += msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0002 := range z.Unsettled {
 		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-		for za0003 := range z.Unsettled[za0002].Keys {
-			s += msgp.StringPrefixSize + len(string(z.Unsettled[za0002].Keys[za0003]))
+		for za0003 := range z.Unsettled[za0002].Arrows {
+			s += z.Unsettled[za0002].Arrows[za0003].Msgsize()
 		}
 	}
 	return

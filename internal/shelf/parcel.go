@@ -53,6 +53,10 @@ func (s *State) take(p *Parcel) {
 	}
 	t.Taken++
 	for _, o := range p.Objects {
+		if i := slices.Index(s.Passed, Copy{o.Key, o.Moves}); i >= 0 {
+			s.Passed = slices.Delete(s.Passed, i, i+1)
+			continue
+		}
 		s.add(own(o))
 		delete(s.Notes, o.Key)
 	}
@@ -60,7 +64,25 @@ func (s *State) take(p *Parcel) {
 		s.Buckets[p.Buckets[i].ID] = p.Buckets[i].unpack()
 	}
 	if p.Express {
-		t.Unsettled = append(t.Unsettled, Took{p.Number, p.Keys()})
+		t.Unsettled = append(t.Unsettled, Took{p.Number, p.Arrows()})
+	}
+}
+
+func (s *State) concede(c *Concede) {
+	t := s.traffic(Lane{c.Taker, true})
+	if t.Given++; t.Given != c.Took.Number {
+		panic(fmt.Sprintf("shelf %d: express parcel %d taken by %d does not continue the log", s.ID, c.Took.Number, c.Taker))
+	}
+	t.Outbox = nil // parcels are taken in order
+	for _, a := range c.Took.Arrows {
+		if o := s.Objects[a.Key]; o != nil && o.Moves == a.Place.Moves-1 {
+			s.remove(a.Key)
+		} else {
+			s.Passed = append(s.Passed, Copy{a.Key, a.Place.Moves - 1})
+		}
+		if a.Place.Moves > s.Notes[a.Key].Moves {
+			s.Notes[a.Key] = a.Place
+		}
 	}
 }
 
@@ -116,6 +138,15 @@ func (s *State) partner(p *Partner) {
 
 // HasPartner reports whether express parcels may have been sent to a shelf.
 func (s *State) HasPartner(id object.ShelfID) bool { return slices.Contains(s.Partners, id) }
+
+// Arrows says where the parcel's objects are bound.
+func (p *Parcel) Arrows() []object.Arrow {
+	arrows := make([]object.Arrow, len(p.Objects))
+	for i, o := range p.Objects {
+		arrows[i] = object.Arrow{Key: o.Key, Place: object.Place{Shelf: p.Taker, Moves: o.Moves}}
+	}
+	return arrows
+}
 
 // Keys lists the keys of the parcel's objects.
 func (p *Parcel) Keys() []object.Key {

@@ -28,7 +28,7 @@ func (s *State) Freeze() func() []byte {
 func (s *State) image() *image {
 	im := &image{
 		Objects: slices.SortedFunc(maps.Values(s.Objects), func(a, b *object.Object) int { return cmp.Compare(a.Key, b.Key) }),
-		Notes:   Arrows(s.Notes), Partners: s.Partners, Founded: s.Founded, Sealed: s.Sealed,
+		Notes:   Arrows(s.Notes), Partners: s.Partners, Founded: s.Founded, Passed: s.Passed, Sealed: s.Sealed,
 	}
 	for _, id := range s.BucketIDs() {
 		im.Buckets = append(im.Buckets, s.Buckets[id].pack(id))
@@ -63,6 +63,7 @@ func Thaw(id object.ShelfID, data []byte) (*State, error) {
 		s.Archive.generation(g.Second).records = g.Records
 		s.Archive.bytes += len(g.Records)
 	}
+	s.Passed = im.Passed
 	s.Notes, s.Partners, s.Founded, s.Sealed, s.Archive.Expired = places(im.Notes), im.Partners, im.Founded, im.Sealed, im.Expired
 	return s, nil
 }

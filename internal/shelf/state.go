@@ -30,7 +30,10 @@ type State struct {
 	// parcels which this log does not show.
 	Partners []object.ShelfID
 	Founded  []string // the regions whose buckets were created here
-	Sealed   bool
+	// Passed lists objects that are still to arrive here in some parcel, but have
+	// already gone on by express. They are left out when that parcel is taken.
+	Passed []Copy
+	Sealed bool
 	// Archive is nil in a draft.
 	Archive *Archive
 
@@ -68,7 +71,7 @@ func (s *State) Draft() *State {
 func (s *State) copy() *State {
 	c := *s
 	c.Objects, c.Notes, c.Archive = maps.Clone(s.Objects), maps.Clone(s.Notes), nil
-	c.Partners, c.Founded = slices.Clone(s.Partners), slices.Clone(s.Founded)
+	c.Partners, c.Founded, c.Passed = slices.Clone(s.Partners), slices.Clone(s.Founded), slices.Clone(s.Passed)
 	c.Buckets, c.Lanes = maps.Clone(s.Buckets), maps.Clone(s.Lanes)
 	for id, b := range s.Buckets {
 		bucket := *b
@@ -107,6 +110,8 @@ func (s *State) Apply(c *Change) {
 	case c.Fence != nil:
 		t := s.traffic(Lane{c.Fence.Giver, true})
 		t.Fence = max(t.Fence, c.Fence.Term)
+	case c.Concede != nil:
+		s.concede(c.Concede)
 	case c.Settle != nil:
 		t := s.traffic(c.Settle.Lane)
 		t.Unsettled = slices.DeleteFunc(t.Unsettled, func(took Took) bool { return took.Number <= c.Settle.Number })

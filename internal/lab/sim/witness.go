@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,7 +28,9 @@ type witness struct {
 	current map[object.Key]holding
 	retired map[object.Key]*object.Object // the last state of each stub that was reclaimed
 	// early has the keys of the express parcels that were taken before they were given.
-	early   map[parcelID][]object.Key
+	early map[parcelID][]object.Key
+	// skipped has the objects that went on by express before their stop had committed their arrival.
+	skipped map[stopover]bool
 	founded map[string]bool
 	// receipts has the outcome of every write that has committed.
 	receipts map[object.OpID][]byte
@@ -46,6 +49,11 @@ type holding struct {
 	*object.Object
 }
 
+type stopover struct {
+	at object.ShelfID
+	shelf.Copy
+}
+
 type parcelID struct {
 	giver, taker object.ShelfID
 	number       uint64
@@ -57,7 +65,7 @@ func newWitness() *witness {
 
 		logs: map[object.ShelfID]*committed{}, current: map[object.Key]holding{},
 		retired: map[object.Key]*object.Object{}, early: map[parcelID][]object.Key{}, founded: map[string]bool{},
-		receipts: map[object.OpID][]byte{},
+		receipts: map[object.OpID][]byte{}, skipped: map[stopover]bool{},
 	}
 }
 
@@ -91,6 +99,8 @@ func (w *witness) apply(id object.ShelfID, c *shelf.Change) {
 		w.give(s, c)
 	case c.Take != nil:
 		w.take(s, c)
+	case c.Concede != nil:
+		w.concede(s, c)
 	case c.Retrieve != nil:
 		w.retrieve(s, c)
 	case c.Forget != nil:
@@ -198,15 +208,48 @@ func (w *witness) take(s *shelf.State, c *shelf.Change) {
 	case i < 0 || !slices.Equal(sent.Outbox[i].Keys(), p.Keys()) || len(sent.Outbox[i].Buckets) != len(p.Buckets):
 		violate("shelf %d took parcel %d of %v, which is not in the outbox of %d", s.ID, p.Number, p.Keys(), p.Giver)
 	}
-	for _, o := range p.Objects {
-		if was := w.current[o.Key]; was.shelf != p.Giver || !succeeds(o, was.Object) {
-			violate("shelf %d took %s from %d, but its current state is %s", s.ID, brief(o), p.Giver, brief(was))
-		}
-	}
 	s.Apply(c)
 	for _, o := range p.Objects {
-		w.hold(s, o.Key)
+		w.arrive(s, p, o)
 	}
+}
+
+// arrive checks one object of a parcel that has been taken.
+func (w *witness) arrive(s *shelf.State, p *shelf.Parcel, o *object.Object) {
+	was, stop := w.current[o.Key], stopover{s.ID, shelf.Copy{Key: o.Key, Moves: o.Moves}}
+	switch held := s.Objects[o.Key]; {
+	case w.skipped[stop]:
+		// It is not current here, so nothing but the give that it owes may touch it.
+		delete(w.skipped, stop)
+		return
+	case held == nil || held.Moves != o.Moves:
+		violate("shelf %d left %s out of a parcel, and it has not passed on", s.ID, brief(o))
+	case was.shelf == p.Giver && succeeds(o, was.Object):
+	case p.Express && w.boundFor(p.Giver, was, o):
+		w.skipped[stopover{p.Giver, shelf.Copy{Key: o.Key, Moves: o.Moves - 1}}] = true
+	default:
+		violate("shelf %d took %s from %d, but its current state is %s", s.ID, brief(o), p.Giver, brief(was))
+	}
+	w.hold(s, o.Key)
+}
+
+// boundFor reports whether an object's current state is in a committed, ordinary
+// parcel for a shelf, and next is that state one move later.
+func (w *witness) boundFor(via object.ShelfID, was holding, next *object.Object) bool {
+	return was.Object != nil && slices.ContainsFunc(w.log(was.shelf).state.Traffic(shelf.Lane{Peer: via}).Outbox, func(p *shelf.Parcel) bool {
+		return slices.ContainsFunc(p.Objects, func(o *object.Object) bool {
+			return o.Key == next.Key && succeeds(o, was.Object) && succeeds(next, o)
+		})
+	})
+}
+
+func (w *witness) concede(s *shelf.State, c *shelf.Change) {
+	id := parcelID{s.ID, c.Concede.Taker, c.Concede.Took.Number}
+	if !slices.EqualFunc(w.early[id], c.Concede.Took.Arrows, func(key object.Key, a object.Arrow) bool { return key == a.Key }) {
+		violate("express parcel %s was taken with %v and conceded with %v", brief(id), w.early[id], c.Concede.Took.Arrows)
+	}
+	delete(w.early, id)
+	s.Apply(c)
 }
 
 // succeeds reports whether an object in a parcel is another, one move later.
@@ -276,7 +319,14 @@ func (w *witness) audit(a *atlas.Atlas) error {
 			return fmt.Errorf("%s has not come to rest after shelf %d", key, now.shelf)
 		}
 	}
-	if len(w.early) > 0 {
+	for id, log := range w.logs {
+		for key, o := range log.state.Objects {
+			if o != w.current[key].Object && !a.Shelf(id).Ended() {
+				return errors.New("a shelf has a stale copy of an object")
+			}
+		}
+	}
+	if len(w.early)+len(w.skipped) > 0 {
 		return fmt.Errorf("express parcels were taken and never given: %v", w.early)
 	}
 	return nil
