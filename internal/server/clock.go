@@ -5,20 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/halden-market/fletch/internal/object"
 )
-
-// mono reads the clock that leases depend on. Go's own stands still while the
-// machine is suspended, which would stretch a lease.
-func mono() time.Duration {
-	var now unix.Timespec
-	if err := unix.ClockGettime(monoClock, &now); err != nil {
-		panic(err)
-	}
-	return time.Duration(now.Nano())
-}
 
 // wallClock is the system's, but for the skew that an emulation puts on it.
 type wallClock struct{ skew atomic.Int64 }

@@ -6,8 +6,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// On macOS this clock counts sleep.
-const monoClock = unix.CLOCK_MONOTONIC_RAW
+// mono reads the clock that leases depend on. On macOS this one counts sleep.
+func mono() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &now); err != nil {
+		panic(err)
+	}
+	return time.Duration(now.Nano())
+}
 
 // timer is Go's own, which is precise where the poller is kqueue.
 type timer struct{ *time.Timer }
