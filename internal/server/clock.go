@@ -28,7 +28,13 @@ func (a *alarm) ringBy(due, now time.Duration) {
 	}
 }
 
-// busyMeter is the share of about the last 100 ms that was spent inside rounds.
+// memory is about how far back the meters look.
+const memory = 100 * time.Millisecond
+
+// fade is what is left of a reading after some time.
+func fade(age time.Duration) float64 { return math.Exp(-float64(age) / float64(memory)) }
+
+// busyMeter is the share of the recent past that was spent inside rounds.
 type busyMeter struct {
 	share float64
 	at    time.Duration
@@ -36,8 +42,22 @@ type busyMeter struct {
 
 // advance accounts for the time up to now, all of which was busy (1) or idle (0).
 func (m *busyMeter) advance(now time.Duration, busy float64) float64 {
-	const memory = 100 * time.Millisecond
-	m.share = busy + (m.share-busy)*math.Exp(-float64(now-m.at)/float64(memory))
+	m.share = busy + (m.share-busy)*fade(now-m.at)
 	m.at = now
 	return m.share
+}
+
+// pacer spaces out the rounds of a proxy that has very many clients, so that more
+// requests share each message and each sync. At an ordinary load it does nothing.
+// journal/rounds.md has what that costs and saves.
+type pacer struct {
+	rate float64 // requests a second
+	at   time.Duration
+}
+
+// gap counts a round's requests, and returns the least time to the next round.
+func (p *pacer) gap(now time.Duration, requests int) time.Duration {
+	const from, full, longest = 1500, 4000, 2 * time.Millisecond
+	p.rate, p.at = p.rate*fade(now-p.at)+float64(requests)/memory.Seconds(), now
+	return time.Duration(float64(longest) * min(max(p.rate-from, 0)/(full-from), 1))
 }

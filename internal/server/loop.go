@@ -34,8 +34,7 @@ type inputs struct {
 }
 
 // loop works the core, which only its goroutine touches. All that arrives during
-// one round makes up the next, so batches grow with the load and nothing waits
-// for a timer.
+// one round makes up the next, so batches grow with the load.
 type loop struct {
 	core    core
 	deliver func(*proxy.Output)
@@ -46,7 +45,8 @@ type loop struct {
 	queue  inputs
 	closed bool
 
-	wake    chan struct{}
+	wake    chan struct{} // something has arrived, or the alarm has rung
+	rang    chan struct{} // the alarm has rung
 	stopped chan struct{}
 	atlas   atomic.Pointer[atlas.Atlas]
 	heard   atomic.Bool // some proxy has spoken to this one
@@ -54,19 +54,22 @@ type loop struct {
 	alarm alarm
 	taken inputs
 	busy  busyMeter
+	pacer pacer
 }
 
 func newLoop(c core, a *atlas.Atlas, wall *wallClock) (l *loop, err error) {
-	l = &loop{core: c, wall: wall, wake: make(chan struct{}, 1), stopped: make(chan struct{})}
+	l = &loop{core: c, wall: wall, wake: make(chan struct{}, 1), rang: make(chan struct{}, 1), stopped: make(chan struct{})}
 	l.room.L = &l.mu
 	l.atlas.Store(a)
-	l.alarm.timer, err = newTimer(l.nudge)
+	l.alarm.timer, err = newTimer(func() { signal(l.rang); l.nudge() })
 	return l, err
 }
 
-func (l *loop) nudge() {
+func (l *loop) nudge() { signal(l.wake) }
+
+func signal(c chan struct{}) {
 	select {
-	case l.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -113,8 +116,22 @@ func (l *loop) run(deliver func(*proxy.Output)) {
 	defer l.alarm.close()
 	l.deliver = deliver
 	for l.take() {
-		l.round()
+		// Only now that the inputs are taken may the clock be read: see proxy.Clock.
+		began := mono()
+		l.round(began)
+		if gap := l.pacer.gap(began, len(l.taken.calls)); gap > 0 {
+			l.sleepUntil(began + gap)
+		}
 		<-l.wake
+	}
+}
+
+// sleepUntil may use up the core's alarm, but each ring also brings a round, which
+// sets that again.
+func (l *loop) sleepUntil(due time.Duration) {
+	for now := mono(); now < due; now = mono() {
+		l.alarm.ringBy(due, now)
+		<-l.rang
 	}
 }
 
@@ -128,9 +145,7 @@ func (l *loop) take() bool {
 	return !l.closed
 }
 
-func (l *loop) round() {
-	// Only now that the inputs are taken may the clock be read: see proxy.Clock.
-	now := mono()
+func (l *loop) round(now time.Duration) {
 	l.core.Begin(proxy.Clock{Mono: now, Wall: l.wall.now(), Busy: l.busy.advance(now, 0)})
 	if l.taken.synced != 0 {
 		l.core.Synced(l.taken.synced)

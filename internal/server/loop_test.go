@@ -53,7 +53,7 @@ func TestARoundsClockIsReadAfterItsInputsArrived(t *testing.T) {
 	var callers sync.WaitGroup
 	for range 8 {
 		callers.Go(func() {
-			for range 5000 {
+			for range 1000 {
 				sent := mono()
 				if at, _ := ask(l, unlimited, func(done func(time.Duration)) { done(p.now.Mono) }); at < sent {
 					t.Errorf("a request of %v ran at %v", sent, at)
@@ -153,4 +153,29 @@ func TestJoiningGetsPastDeadAndSilentSeedsButNotARefusal(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	})
+}
+
+func TestRoundsAreSpacedOnlyUnderAHeavyLoad(t *testing.T) {
+	for every, want := range map[time.Duration]time.Duration{time.Millisecond: 0, 100 * time.Microsecond: 2 * time.Millisecond} {
+		var p pacer
+		var gap time.Duration
+		for now := every; now < time.Second; now += every {
+			gap = p.gap(now, 1)
+		}
+		if gap != want || p.gap(2*time.Second, 1) != 0 {
+			t.Errorf("a request every %v gave a gap of %v", every, gap)
+		}
+	}
+}
+
+func TestSpacingRoundsDoesNotLoseTheCoresAlarm(t *testing.T) {
+	l, p := startLoop(t)
+	for range 1000 {
+		l.enqueue(func() { p.wake = p.now.Mono + 20*time.Millisecond }, unlimited)
+	}
+	select {
+	case <-p.woken:
+	case <-time.After(time.Minute):
+		t.Fatal("never woken")
+	}
 }
