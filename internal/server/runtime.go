@@ -13,7 +13,7 @@ import (
 func TuneRuntime() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		// With one, a sync or a checkpoint would keep the core waiting until Go
-		// preempts it. With more, threads mostly spin looking for work.
+		// preempts it. With more, threads mostly spin. See journal/rounds.md.
 		runtime.GOMAXPROCS(2)
 	}
 	if os.Getenv("GOGC") == "" {

@@ -16,6 +16,7 @@ func pulling() atlas.Settings {
 }
 
 func TestAnObjectFollowsItsWritersAndNotItsReaders(t *testing.T) {
+	t.Parallel()
 	c := start(t, local.Options{Regions: 5, Proxies: 2, Settings: pulling()})
 	const key = "seat@osaka"
 

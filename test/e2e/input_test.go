@@ -10,6 +10,7 @@ import (
 )
 
 func TestBadInputChangesNothingAndHarmsNobody(t *testing.T) {
+	t.Parallel()
 	c := start(t, local.Options{Regions: 3, Proxies: 2})
 	check(t, c.Deploy(within(t), "bad", `
 def spin(objects, args):

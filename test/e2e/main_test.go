@@ -157,6 +157,7 @@ func expect(t *testing.T, c *client.Client, key, want string) {
 // answer is what one attempt got, without a client's retries.
 type answer struct {
 	status  int
+	body    string
 	Outcome string `json:"outcome"`
 	Detail  string `json:"detail"`
 }
@@ -175,7 +176,7 @@ func send(t *testing.T, token, method, url, body string, headers ...string) answ
 	defer func() { _ = response.Body.Close() }()
 	text, err := io.ReadAll(response.Body)
 	check(t, err)
-	a := answer{status: response.StatusCode}
+	a := answer{status: response.StatusCode, body: string(text)}
 	if a.status >= http.StatusBadRequest {
 		check(t, json.Unmarshal(text, &a))
 	}

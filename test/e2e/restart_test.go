@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -91,14 +93,32 @@ func TestARollingRestartFailsNoOperation(t *testing.T) {
 	c := start(t, local.Options{Regions: 3, Proxies: 2})
 	l := c.load()
 	for _, p := range c.Processes() {
+		before := c.handoversBeside(p)
 		check(t, p.Terminate(within(t)))
-		if log := p.LogTail(); strings.Contains(log, "without a full handover") {
-			t.Errorf("%s:\n%s", p.Name, log)
-		}
+		eventually(t, func() error {
+			if log := p.LogTail(); c.handoversBeside(p) == before || strings.Contains(log, "without a full handover") {
+				return fmt.Errorf("%s did not hand over its shelf:\n%s", p.Name, log)
+			}
+			return nil
+		})
 		check(t, p.Start())
 		c.settle()
 	}
 	l.finish()
+}
+
+var handovers = regexp.MustCompile(`(?m)^fletch_handovers_total (\d+)$`)
+
+// handoversBeside counts the leaderships that all other proxies have been handed.
+func (c *cluster) handoversBeside(except *local.Process) (sum int) {
+	for _, p := range c.Awake() {
+		if p != except {
+			count, err := strconv.Atoi(handovers.FindStringSubmatch(send(c.t, c.Token, "GET", p.URL+"/metrics", "").body)[1])
+			check(c.t, err)
+			sum += count
+		}
+	}
+	return sum
 }
 
 func TestAProxyThatWasPausedOrCutOffServesNothingStale(t *testing.T) {
