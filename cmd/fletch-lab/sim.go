@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -18,6 +19,8 @@ import (
 
 	"github.com/halden-market/fletch/internal/lab/sim"
 )
+
+const slowSeed = 20 * time.Second
 
 // campaign is a run of many seeds.
 type campaign struct {
@@ -78,6 +81,7 @@ func (c *campaign) run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	c.out = out
+	interrupted := ctx.Done()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	if c.limit > 0 {
@@ -88,7 +92,17 @@ func (c *campaign) run(ctx context.Context, out io.Writer) error {
 	for range c.workers {
 		workers.Go(func() { c.work(ctx, stop) })
 	}
-	workers.Wait()
+	finished := make(chan struct{})
+	go func() {
+		workers.Wait()
+		close(finished)
+	}()
+	select {
+	case <-finished:
+	case <-interrupted:
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.summarize(time.Since(began))
 	if c.failed > 0 {
 		return fmt.Errorf("%d of %d seeds broke a promise", c.failed, c.ran)
@@ -149,6 +163,10 @@ func (c *campaign) play(plan sim.Plan) sim.Result {
 		defer func() { _ = trace.Flush() }()
 		plan.Trace, plan.Detail, plan.Since = trace, sim.Detail(c.verbosity-1), c.since
 	}
+	// A core that loops for ever would otherwise leave no clue.
+	defer time.AfterFunc(slowSeed, func() {
+		fmt.Fprintf(os.Stderr, "seed %d, with %d proxies, is still running after %v\n", plan.Seed, plan.Regions*plan.Proxies, slowSeed)
+	}).Stop()
 	return sim.Run(plan)
 }
 

@@ -5,6 +5,7 @@ package route
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/arrow"
@@ -34,7 +35,8 @@ type Router struct {
 	// Send goes straight to a proxy, which may be this one.
 	Send func(to object.ProxyID, m wire.Message)
 
-	leads []lead // by shelf
+	leads []lead           // by shelf
+	led   []object.ShelfID // whose latest known leader is this proxy
 	wants arrow.Wants
 	reads arrow.Reads
 	turns turns
@@ -93,15 +95,26 @@ func (r *Router) Learn(news *wire.Lead) bool {
 		return false
 	}
 	l.term, l.proxy = news.Term, news.Proxy
+	r.led = slices.DeleteFunc(r.led, func(id object.ShelfID) bool {
+		s := r.View.Shelf(id)
+		return id == news.Shelf || s != nil && s.Ended()
+	})
+	if news.Proxy == r.Self {
+		r.led = append(r.led, news.Shelf)
+	}
 	return true
 }
 
-// Doubt asks a shelf's replicas who leads it.
+// Doubt asks a shelf's replicas who leads it. The silence may instead be that of
+// answers which go astray, so it also tells the holder what this proxy leads.
 func (r *Router) Doubt(shelf object.ShelfID) {
 	if l := r.lead(shelf); l.doubted == 0 || r.Now-l.doubted >= doubtGap {
 		l.doubted = r.Now
 		for _, id := range r.View.Members(shelf) {
 			r.Send(id, &wire.WhoLeads{Shelf: shelf})
+		}
+		for _, own := range r.led {
+			r.Send(r.Holder(shelf), r.Lead(own))
 		}
 	}
 }
