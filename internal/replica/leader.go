@@ -38,6 +38,10 @@ type leadership struct {
 	thrift thrift
 
 	configIndex uint64 // no earlier entry can change the members any more
+	// reconfigured is set from when a change of members is applied until the next
+	// entry is proposed. Replicas store the commit index only along with entries,
+	// so without one a power cut would bring back the old members.
+	reconfigured bool
 
 	// heir is the voter that is being asked to take over. Setting it gives up
 	// the lease for the rest of the term.
@@ -60,10 +64,11 @@ type follower struct {
 	unsure    Incarnation
 	probation uint64
 
-	pace       pace
-	appendedAt time.Duration
-	snapshotAt time.Duration // when one that is still unanswered was sent
-	snapshots  int
+	pace          pace
+	appendedAt    time.Duration
+	snapshotAt    time.Duration // when one that is still unanswered was sent
+	snapshotIndex uint64
+	snapshots     int
 }
 
 func newLeadership(g *Group, term uint64) *leadership {
@@ -102,7 +107,7 @@ func (g *Group) addressFollower(to object.ProxyID, m *raftpb.Message, out *Messa
 	switch {
 	case m.GetType() == raftpb.MsgSnap:
 		out.Snapshot = g.log.frozenAt(m.GetSnapshot().GetMetadata().GetIndex())
-		f.snapshotAt = now
+		f.snapshotAt, f.snapshotIndex = now, out.Snapshot.Index
 		f.snapshots++
 	case len(out.Entries) > 0:
 		f.appendedAt = now
@@ -146,7 +151,9 @@ func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message
 	case m.Reject:
 		g.step(in)
 	default:
-		f.snapshotAt, f.snapshots = 0, 0
+		if m.Index >= f.snapshotIndex {
+			f.snapshotAt, f.snapshots = 0, 0
+		}
 		if m.Stamp != 0 && uint64(m.Stamp) == f.stamp.any {
 			f.pace.sample(max(g.host.Now-m.Stamp-m.Leisure, 1))
 		}
@@ -223,7 +230,7 @@ func (g *Group) Health() Health {
 	return Health{
 		Members:  g.config.Members(),
 		Healthy:  slices.DeleteFunc(slices.Clone(g.config.Voters), func(id object.ProxyID) bool { return !g.healthy(id) }),
-		Changing: len(g.config.Outgoing)+len(g.config.Learners) > 0 || g.applied < g.lead.configIndex,
+		Changing: len(g.config.Outgoing)+len(g.config.Learners) > 0 || g.lead.reconfigured || g.applied < g.lead.configIndex,
 	}
 }
 

@@ -46,6 +46,13 @@ func (g *Group) Steer(voters []object.ProxyID) {
 	if !g.Serving() || g.applied < g.lead.configIndex || len(voters) == 0 {
 		return
 	}
+	if g.lead.reconfigured {
+		if g.Advance(); g.lead != nil {
+			g.lead.reconfigured, g.lead.configIndex = false, g.log.last()+1
+			g.Propose(nil)
+		}
+		return
+	}
 	if len(g.config.Outgoing) > 0 {
 		if slices.Contains(g.config.Voters, g.host.Self) {
 			g.proposeConfig(raftpb.ConfChangeTransitionAuto, nil)
@@ -100,6 +107,7 @@ func (g *Group) applyConfig(e *raftpb.Entry) {
 	if g.lead == nil {
 		return
 	}
+	g.lead.reconfigured = true
 	for id := range g.lead.followers {
 		if !g.config.has(id) {
 			delete(g.lead.followers, id)
