@@ -25,8 +25,24 @@ threads, was 40%. We expected no collection at all to give the best tail, and it
 every allocation then touches a new page.
 
 **Chosen.** A timerfd read through the network poller; 4 threads and one more for each 8,000 operations a second; GOGC 200
-over a 256 MiB ballast. Plan on one core for 15,000 operations a second at the very most. `encoding/json` stays: the
+over a 256 MiB ballast. `encoding/json` stays: the
 recorder should be the most trustworthy part.
+
+**Overload broke it.** Against the real cluster, overload.json at `--scale 0.1`, on the same busy machine (load average 30
+to 80, so again single noisy runs), the generator fell 25 s behind and ran out of files. Each step below is what a profile
+showed next. The figure is the p99 of regional reads during the sale, nearly all of it spent inside the generator.
+
+| Change | Regional reads' p99 |
+|---|---|
+| as above | 24 s |
+| attempts wait for a connection without a goroutine or a ticking timer; retries after 429 yield to first attempts | 11 s |
+| no channel or lock that every operation takes (it had used 1.2 cores, and queued for the workers' one channel) | 405 ms (a sale of 8 s) |
+| only the pacing goroutine deals with the shoppers | 212 ms (the same) |
+
+A new goroutine for each operation then showed in the profile as stack growth under the runtime's lock. Workers behind 64
+channels were late by 6 and 232 ms at p99 against the fake, in two runs alternating with 206 and 2,640 ms without them. A
+run at load average 83 still left the generator 0.8 cores and 14 s behind, so proxies that share its machine now run at a
+lower priority. A report warns of every phase in which the generator was late or held attempts back.
 
 **Decided without measuring.**
 - A sample of 24 bytes for every operation, in place of histograms. Percentiles, the worst 10 s and stalls are then exact,

@@ -79,6 +79,7 @@ func (f *nodeFlags) serve(command *cobra.Command, cast *split.Cast, secret *stat
 	if err != nil {
 		return errors.Join(err, errors.New("is an earlier run's fletch-lab still there?"))
 	}
+	f.station.Shared = cast.Generates(f.index)
 	here := station.New(f.station)
 	defer func() { closeStation(command, here, err != nil) }()
 	return here.Serve(command.Context(), listener, f.patience)

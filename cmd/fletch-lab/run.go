@@ -42,6 +42,7 @@ func runHere(command *cobra.Command, path string, flags *runFlags) (err error) {
 	}
 	var ports local.Ports
 	defer ports.Release()
+	flags.station.Shared = true
 	here := station.New(flags.station)
 	defer func() { closeStation(command, here, err != nil && command.Context().Err() == nil) }()
 	config.Machines = []*fleet.Machine{{Link: here.Link(), Host: "127.0.0.1", Port: ports.Take}}

@@ -69,6 +69,7 @@ type Driver struct {
 	origin time.Time
 	routes routes
 	budget *budget
+	crew   crew
 	// scribe notes measurements and records, and valve paces retries after a 429.
 	scribe, valve clerk
 	// lag is how late the newest first attempt was.
@@ -90,7 +91,7 @@ func New(config Config) *Driver {
 	if config.Rules == (Rules{}) {
 		config.Rules = Rules{Silence: time.Second, Avoid: 2 * time.Second, Patience: report.Patience}
 	}
-	d := &Driver{config: config, origin: time.Now(), budget: newBudget(config.Attempts, config.Shoppers)}
+	d := &Driver{config: config, origin: time.Now(), crew: newCrew(), budget: newBudget(config.Attempts, config.Shoppers)}
 	d.failures = map[object.Status]report.Failure{}
 	d.valve.pace = d.retryPace
 	d.routes.avoid = config.Rules.Avoid

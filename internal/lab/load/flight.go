@@ -186,7 +186,7 @@ func (f *flight) wake() {
 	switch {
 	case next == nil:
 	case throttled:
-		f.valve.add(func() { go f.attempt(next, now) })
+		f.valve.add(func() { f.crew.do(func() { f.attempt(next, now) }) })
 	default:
 		f.attempt(next, now)
 	}

@@ -68,7 +68,6 @@ func (s *stage) do(op *workload.Op) ending { return s.await(context.Background()
 
 func (s *stage) records(t *testing.T) (records []history.Record) {
 	s.flying.Wait()
-	time.Sleep(10 * ms) // for the clerks to finish
 	if err := s.config.History.Close(); err != nil {
 		t.Fatal(err)
 	}
@@ -78,13 +77,20 @@ func (s *stage) records(t *testing.T) (records []history.Record) {
 	return records
 }
 
+func inFakeTime(t *testing.T, test func(*testing.T)) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // for the driver's idle goroutines to end
+		test(t)
+	})
+}
+
 func after(d time.Duration, status object.Status) Reply {
 	time.Sleep(d)
 	return Reply{Outcome: object.Outcome{Status: status}}
 }
 
 func TestSilenceLeadsThroughTheRegionToTheNearestAndPaysForTheTrip(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
 		s := newStage(t, 0, func(_ int, address string) Reply {
 			if address[0] == '3' {
 				return after(10*time.Second, object.TimedOut)
@@ -107,7 +113,7 @@ func TestSilenceLeadsThroughTheRegionToTheNearestAndPaysForTheTrip(t *testing.T)
 }
 
 func TestAFailedProxyIsAvoidedForAWhile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
 		s := newStage(t, 0, func(n int, _ string) Reply {
 			if n == 1 {
 				return after(ms, object.Unavailable)
@@ -131,7 +137,7 @@ func TestAFailedProxyIsAvoidedForAWhile(t *testing.T) {
 }
 
 func TestRetryAfterIsHonouredUntilPatienceEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
 		s := newStage(t, 0, func(int, string) Reply {
 			return Reply{Outcome: object.Outcome{Status: object.Overloaded}, RetryAfter: 4 * time.Second}
 		})
@@ -143,7 +149,7 @@ func TestRetryAfterIsHonouredUntilPatienceEnds(t *testing.T) {
 }
 
 func TestOneUnknownAttemptOutweighsAnyRefusalsUntilResolved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
 		healed := time.Now().Add(time.Minute)
 		s := newStage(t, 0, func(n int, _ string) Reply {
 			switch {
@@ -167,7 +173,7 @@ func TestOneUnknownAttemptOutweighsAnyRefusalsUntilResolved(t *testing.T) {
 }
 
 func TestADuplicatesLateAnswerIsRecorded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
 		s := newStage(t, 0, func(_ int, address string) Reply {
 			if address == "3.0" {
 				return after(ms, object.Succeeded)
@@ -184,7 +190,7 @@ func TestADuplicatesLateAnswerIsRecorded(t *testing.T) {
 }
 
 func TestAStuckSaleLeavesSlotsForOthersAndSendsNothingOnceGivenUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
 		s := newStage(t, 6, func(_ int, address string) Reply {
 			if address[0] == '3' {
 				return after(time.Minute, object.TimedOut)

@@ -50,10 +50,10 @@ func (p *play) offer(ctx context.Context, arrival workload.Arrival) {
 	op, due := p.config.Shoppers.Ask(arrival), p.start+arrival.Due
 	p.offered.Add(1)
 	p.waiting.Add(1)
-	go func() {
+	p.crew.do(func() {
 		p.lag.Store(int64(p.Now() - due))
 		p.fly(ctx, op, due, p.config.Rules, p.ended)
-	}()
+	})
 }
 
 func (p *play) ended(f *flight, end ending) {

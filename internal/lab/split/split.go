@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -93,6 +94,9 @@ func (p Plan) addrs() (addrs []addr, err error) {
 
 // Size is the number of machines.
 func (c *Cast) Size() int { return len(c.addrs) }
+
+// Generates reports whether a machine makes load.
+func (c *Cast) Generates(index int) bool { return slices.Contains(c.generators, index) }
 
 // ListenAddr is where a machine listens: on all its addresses, unless it was named
 // by a loopback address.

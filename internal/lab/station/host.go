@@ -164,12 +164,17 @@ func (h *Host) launch(p *proxy, founder bool) error {
 	return h.start(p)
 }
 
+const niceness = 10
+
 func (h *Host) start(p *proxy) error {
 	if p.Running() {
 		return nil
 	}
 	if err := p.Start(); err != nil {
 		return err
+	}
+	if pid := p.PID(); pid != 0 && h.station.config.Shared {
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, pid, niceness) // fails only if it has exited, or is nicer already
 	}
 	go h.mourn(p, h.nextLife(p))
 	return h.writeManifest()

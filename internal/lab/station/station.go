@@ -30,6 +30,9 @@ type Config struct {
 	Dir    string // each run gets a folder in it; the system's temporary one if empty
 	Keep   bool   // leave that folder behind
 	Tune   bool   // the process is the station's own, so Play may tune the runtime
+	// Shared says that the machine makes load too. Its proxies then run at a lower
+	// priority, so that they cannot ease their load by starving the generator.
+	Shared bool
 }
 
 // None is the argument or the reply of a call that has none.
