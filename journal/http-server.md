@@ -43,3 +43,23 @@ Bodies are walked with `jsontext`, which checks them strictly and does not refle
 them, less white space, so 64-bit integers are exact by construction.
 
 Not tried: our own `epoll` loop, which would also save the waiting goroutine, but would tie the proxy to one system.
+
+## On a real proxy
+`fletch-lab idle --connections 18000 --for 30s`, three times (`reports/idle/`): 500 checkouts a second through one proxy
+of six, on a machine whose load average was 47 to 95 from other work.
+
+| Run | p50 ms, without and with | p99 ms | RSS MiB | KiB a connection: live, resident |
+|---|---|---|---|---|
+| 1 | 22.4, 22.6 | 25.8, 29.7 | 100, 327 | 10.0, 12.9 |
+| 2 | 22.7, 22.4 | 28.9, 28.0 | 98, 333 | 10.1, 13.4 |
+| 3 | 22.2, 22.3 | 26.8, 97.0 | 100, 335 | 10.1, 13.3 |
+
+We do not know whether the third p99 came from the machine or from collecting the larger heap.
+
+**75,000 were not measured.** That machine's hard limit on open files was 20,000, and raising it was not permitted, which
+leaves a proxy 18,976 connections. At 13 KiB each, 75,000 would add about 1 GiB, besides the kernel's sockets, and a proxy
+passes 256 MiB at about 12,000. So a small proxy cannot keep a connection for every shopper: that takes more memory, or
+a front end that ends TLS.
+
+A heap profile with 10,000 open shows what is left: about 4 KiB of `crypto/tls`'s buffers, which never shrink, 2.4 KiB of
+its ciphers and state, and under 4 KiB of stack. A connection that has sent a large request keeps a larger buffer.
