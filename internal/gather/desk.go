@@ -34,8 +34,8 @@ type Office interface {
 	Stir()
 	// Module returns a module of at least some version, or nil if there is none yet.
 	Module(name string, version uint64) *procedure.Module
-	// Busy is the share of its time that the proxy is working.
-	Busy() float64
+	// Lag is how long the proxy's inputs have lately waited for their turn.
+	Lag() time.Duration
 }
 
 // Counts tell what desks have done.

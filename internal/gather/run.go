@@ -94,7 +94,7 @@ func (d *Desk) account(e *wire.Errand, answer *wire.Answer) {
 			c.awaited = 0
 		}
 		if d.stir(key); answer.Credit == 0 && i < int(e.Op.Writes) {
-			answer.Credit, answer.Rationed = d.ledger.Credit(key, origin, d.office.Busy(), now), uint8(i)
+			answer.Credit, answer.Rationed = d.ledger.Credit(key, origin, d.office.Lag(), now), uint8(i)
 		}
 	}
 }

@@ -13,8 +13,12 @@ import (
 const (
 	// rationable is the least rate at which an object can be the cause of overload.
 	rationable = 500
-	// comfortable is the share of its time that a holder aims to be busy.
-	comfortable = 0.7
+	// comfortable is the lag that a holder aims for. How busy it is would be the
+	// wrong measure: the busier it is, the larger and cheaper its batches.
+	comfortable = 3 * time.Millisecond
+	// strainLimit is how many periods in a row must be far above that before
+	// rationing begins. One long pause is not overload.
+	strainLimit = 3
 	rationEvery = 100 * time.Millisecond
 	leastCredit = 2
 )
@@ -23,12 +27,13 @@ type ration struct {
 	credit  float32 // for each origin; 0 while there is no limit
 	since   time.Duration
 	ran     int
+	strain  int
 	origins map[object.ProxyID]time.Duration // when each last sent something
 }
 
 // Credit records an operation on an object, and returns the rate at which its
-// origin may send more, or 0 for any rate. Busy is the holder's load.
-func (l *Ledger) Credit(key object.Key, origin object.ProxyID, busy float64, now time.Duration) float32 {
+// origin may send more, or 0 for any rate. Lag is the holder's.
+func (l *Ledger) Credit(key object.Key, origin object.ProxyID, lag, now time.Duration) float32 {
 	u := l.uses[key]
 	if u == nil || u.rate.rate < rationable {
 		return 0
@@ -39,12 +44,12 @@ func (l *Ledger) Credit(key object.Key, origin object.ProxyID, busy float64, now
 	r := u.ration
 	r.ran++
 	if r.origins[origin] = now; now-r.since >= rationEvery {
-		r.adjust(busy, now)
+		r.adjust(lag, now)
 	}
 	return r.credit
 }
 
-func (r *ration) adjust(busy float64, now time.Duration) {
+func (r *ration) adjust(lag, now time.Duration) {
 	for origin, at := range r.origins {
 		if now-at > time.Second {
 			delete(r.origins, origin)
@@ -52,17 +57,19 @@ func (r *ration) adjust(busy float64, now time.Duration) {
 	}
 	rate := float32(r.ran) / float32((now - r.since).Seconds())
 	r.since, r.ran = now, 0
-	// The share that would make the holder comfortable, if all origins used theirs.
-	fair := rate / float32(len(r.origins)) * float32(comfortable/max(busy, 0.01))
+	share := rate / float32(len(r.origins))
+	excess := min(float32(lag-comfortable)/float32(comfortable), 2)
+	if r.strain++; excess < 1 {
+		r.strain = 0
+	}
 	switch {
-	case r.credit == 0 && busy > comfortable+0.1:
-		r.credit = max(fair, leastCredit)
+	case r.credit == 0 && r.strain >= strainLimit:
+		r.credit = max(0.8*share, leastCredit)
 	case r.credit == 0:
-	case busy > comfortable:
-		r.credit = max(r.credit*float32(1-(busy-comfortable)/4), leastCredit)
-	case r.credit > 2*rate:
+	case r.credit > 2*rate || r.credit > 4*share && excess < 0:
 		r.credit = 0
 	default:
-		r.credit *= float32(1 + (comfortable-busy)/4)
+		// The lag of a backlog outlasts its cause, so credit never falls far below what gets done.
+		r.credit = max(r.credit*(1-excess/25), min(r.credit, 0.75*share), leastCredit)
 	}
 }

@@ -42,8 +42,9 @@ type Clock struct {
 	// linearized at that instant, and checked against the lease at that instant.
 	Mono time.Duration
 	Wall object.Millis
-	// Busy is the share of the recent past that the shell spent inside rounds.
-	Busy float64
+	// Lag is the length of the round that was under way, averaged over the recent
+	// past, idle time included. It is about how long an input waits for its turn.
+	Lag time.Duration
 }
 
 // Output is what one round asks of the shell. It is valid until the next Begin;

@@ -197,7 +197,7 @@ type office Proxy
 func (o *office) Seek(m wire.Seeker)  { (*Proxy)(o).seek(m) }
 func (o *office) Hold(m wire.Message) { o.lobby.hold((*Proxy)(o), o.config.Self, m) }
 func (o *office) Stir()               { o.lobby.stirred = true }
-func (o *office) Busy() float64       { return o.clock.Busy }
+func (o *office) Lag() time.Duration  { return o.clock.Lag }
 
 func (o *office) Module(name string, version uint64) *procedure.Module {
 	if module, have := o.modules.find(o.router.View, name); have >= version {

@@ -34,17 +34,17 @@ const memory = 100 * time.Millisecond
 // fade is what is left of a reading after some time.
 func fade(age time.Duration) float64 { return math.Exp(-float64(age) / float64(memory)) }
 
-// busyMeter is the share of the recent past that was spent inside rounds.
-type busyMeter struct {
-	share float64
-	at    time.Duration
+// lagMeter averages the length of the round under way over the recent past.
+type lagMeter struct {
+	lag time.Duration
+	at  time.Duration
 }
 
-// advance accounts for the time up to now, all of which was busy (1) or idle (0).
-func (m *busyMeter) advance(now time.Duration, busy float64) float64 {
-	m.share = busy + (m.share-busy)*fade(now-m.at)
+// advance accounts for the time up to now, all of which was one round, or idle (0).
+func (m *lagMeter) advance(now, round time.Duration) time.Duration {
+	m.lag = round + time.Duration(float64(m.lag-round)*fade(now-m.at))
 	m.at = now
-	return m.share
+	return m.lag
 }
 
 // pacer spaces out the rounds of a proxy that has very many clients, so that more

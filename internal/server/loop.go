@@ -53,7 +53,7 @@ type loop struct {
 
 	alarm alarm
 	taken inputs
-	busy  busyMeter
+	lag   lagMeter
 	pacer pacer
 }
 
@@ -146,7 +146,7 @@ func (l *loop) take() bool {
 }
 
 func (l *loop) round(now time.Duration) {
-	l.core.Begin(proxy.Clock{Mono: now, Wall: l.wall.now(), Busy: l.busy.advance(now, 0)})
+	l.core.Begin(proxy.Clock{Mono: now, Wall: l.wall.now(), Lag: l.lag.advance(now, 0)})
 	if l.taken.synced != 0 {
 		l.core.Synced(l.taken.synced)
 	}
@@ -165,7 +165,8 @@ func (l *loop) round(now time.Duration) {
 	}
 	l.deliver(output)
 	l.alarm.ringBy(output.Wake, now)
-	l.busy.advance(mono(), 1)
+	end := mono()
+	l.lag.advance(end, end-now)
 }
 
 // stop returns once the last round is over.

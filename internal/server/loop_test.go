@@ -118,14 +118,21 @@ func TestAStopNeverRefusesWhatTheCoreHasSeen(t *testing.T) {
 	}
 }
 
-func TestBusyFollowsTheShareOfTimeInRounds(t *testing.T) {
-	var m busyMeter
-	for now := time.Duration(0); now < time.Second; now += time.Millisecond {
-		m.advance(now, 0)
-		m.advance(now+300*time.Microsecond, 1)
-	}
-	if math.Abs(m.share-0.3) > 0.01 || m.advance(1500*time.Millisecond, 0) > 0.01 {
-		t.Errorf("the share is %v", m.share)
+func TestLagWeighsRoundsByTheirLength(t *testing.T) {
+	for _, c := range []struct{ round, idle, want time.Duration }{
+		{100 * time.Microsecond, 0, 100 * time.Microsecond},
+		{4 * time.Millisecond, 0, 4 * time.Millisecond},
+		{time.Millisecond, 3 * time.Millisecond, 250 * time.Microsecond},
+	} {
+		var meter lagMeter
+		var lag time.Duration
+		for now := time.Duration(0); now < time.Second; now += c.idle + c.round {
+			meter.advance(now+c.idle, 0)
+			lag = meter.advance(now+c.idle+c.round, c.round)
+		}
+		if (lag - c.want).Abs() > c.want/20 {
+			t.Errorf("rounds of %v with pauses of %v: lag %v, want %v", c.round, c.idle, lag, c.want)
+		}
 	}
 }
 
