@@ -1,6 +1,7 @@
 package atlas
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -94,6 +95,23 @@ func (a *Atlas) Between(from, to object.ShelfID) time.Duration {
 		return unmeasured
 	}
 	return a.RoundTrip(first.Region, second.Region)
+}
+
+// Outranks orders all shelves: those of the more central region come first, and
+// within a region the younger, since the oldest proxy is busy being its hub.
+func (v *View) Outranks(a, b object.ShelfID) bool {
+	first, second := v.Shelf(a), v.Shelf(b)
+	if first == nil || second == nil {
+		return first != nil
+	}
+	return cmp.Or(cmp.Compare(v.remoteness(first.Region), v.remoteness(second.Region)), cmp.Compare(b, a)) < 0
+}
+
+func (v *View) remoteness(region RegionID) (sum time.Duration) {
+	for other := range RegionID(len(v.Regions)) {
+		sum += v.RoundTrip(region, other)
+	}
+	return sum
 }
 
 // Born reports whether the region that a key names is known, and whether its

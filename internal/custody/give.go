@@ -224,8 +224,12 @@ func (k *Keeper) Resend(to object.ShelfID) {
 		k.fence(to)
 		return
 	}
-	k.resend(shelf.Lane{Peer: to})
-	k.resend(shelf.Lane{Peer: to, Express: true})
+	for _, id := range []shelf.Lane{{Peer: to}, {Peer: to, Express: true}} {
+		if l := k.lanes[id]; l != nil {
+			l.waitingSince = 0 // the new leader has not kept us waiting
+		}
+		k.resend(id)
+	}
 }
 
 func (k *Keeper) resend(id shelf.Lane) {

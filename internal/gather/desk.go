@@ -177,9 +177,7 @@ func (d *Desk) show(m *wire.Read, o *object.Object) {
 func (d *Desk) Receive(m wire.Mail) bool {
 	switch m := m.(type) {
 	case *wire.Queued:
-		if c := d.claims[m.Key]; c != nil {
-			c.heardAt = d.router.Now
-		}
+		d.onQueued(m)
 	case *wire.Lookup:
 		d.onLookup(m)
 	case *wire.Found:

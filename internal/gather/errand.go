@@ -13,7 +13,7 @@ import (
 
 // spareStops is how many shelves an errand may call at, beyond one for each key,
 // before it stops chasing objects and has them brought.
-const spareStops = 6
+const spareStops = 12
 
 // SetOut gives a new errand its first destination. It returns false if the
 // region's hub should do that instead, because some object seems to be abroad.
@@ -75,7 +75,7 @@ func (d *Desk) onErrand(e *wire.Errand) {
 	if e.Stops++; lost && !d.pulls() {
 		e.Host = 0 // it was chosen for objects that have left
 	}
-	if here == len(e.Op.Keys) || e.Host == d.id || int(e.Stops) > len(e.Op.Keys)+spareStops {
+	if here == len(e.Op.Keys) || e.Host == d.id || insists(e) {
 		d.wait(e)
 	} else {
 		d.moveOn(e)
@@ -85,24 +85,33 @@ func (d *Desk) onErrand(e *wire.Errand) {
 // survey notes what an errand finds here. It counts the errand's objects on this
 // shelf, and tells whether any that it saw here before have left.
 func (d *Desk) survey(e *wire.Errand) (here int, lost bool) {
-	now := d.router.Now
 	for i, key := range e.Op.Keys {
 		s := &e.Sightings[i]
 		if o := d.object(key); o != nil {
 			here++
-			*s = wire.Sighting{
-				Place: object.Place{Shelf: d.id, Moves: o.Moves}, Seen: true, Absent: !o.Exists(),
-				Rate: d.ledger.Rate(key, now), Mass: d.ledger.Mass(now),
+			if !s.Counted && !e.Seek.Again {
+				d.ledger.Call(key, d.router.RegionOf(e.Asker.Proxy), d.router.Now)
 			}
+			*s = d.sight(o)
 		} else if lead, unused := d.keeper.Draft.Lead(key); unused {
 			*s = wire.Sighting{Seen: true, Absent: true}
 		} else if lead.Moves > s.Place.Moves {
 			lost = lost || s.Seen && s.Place.Shelf == d.id
-			*s = wire.Sighting{Place: lead}
+			*s = wire.Sighting{Place: lead, Counted: s.Counted}
 		}
 	}
 	return here, lost
 }
+
+func (d *Desk) sight(o *object.Object) wire.Sighting {
+	return wire.Sighting{
+		Place: object.Place{Shelf: d.id, Moves: o.Moves}, Seen: true, Counted: true, Absent: !o.Exists(),
+		Rate: d.ledger.Rate(o.Key, d.router.Now), Mass: d.ledger.Mass(d.router.Now),
+	}
+}
+
+// insists reports whether an errand has chased its objects long enough.
+func insists(e *wire.Errand) bool { return int(e.Stops) > len(e.Op.Keys)+spareStops }
 
 // moveOn takes an errand's next step: to an object that it has not seen, or else
 // to its host.
@@ -124,7 +133,7 @@ func (d *Desk) moveOn(e *wire.Errand) {
 			d.office.Seek(e)
 		}
 	default:
-		host := placement.Host(e.Sightings)
+		host := placement.Host(e.Sightings, d.router.View)
 		if !d.router.View.IsOpen(host) {
 			host = d.router.ShelfOf(e.Asker.Proxy)
 		}
@@ -174,7 +183,7 @@ func (d *Desk) overdue(e *wire.Errand) bool {
 // to be used belongs with its user.
 func (d *Desk) leaver(key object.Key, to object.ShelfID, origin object.ProxyID) shelf.Leaver {
 	if d.pulls() || d.object(key).Exists() {
-		return d.keeper.Leaver(key, to, !d.pulls())
+		return d.keeper.Leaver(key, to, !d.pulls() && !d.ledger.Uprooted(key, d.router.View.Shelf(d.id).Region, d.router.Now))
 	}
 	if home := d.router.ShelfOf(origin); !d.router.View.Together(home, to) {
 		return shelf.Leaver{Key: key, Home: home}

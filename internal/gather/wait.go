@@ -150,14 +150,29 @@ func (d *Desk) formConvoy() {
 	}
 }
 
-// follow sends the young waiters for a busy object after it, since it has left
-// for a better place and would only be dragged back.
-func (d *Desk) follow(c *claim) {
+// follow sends the waiters for a busy object after it, rather than have it dragged
+// back. They take what is now known of it.
+func (d *Desk) follow(key object.Key, c *claim, news wire.Sighting) {
 	for _, w := range slices.Clone(c.waiters) {
-		if e := w.errand; d.router.Now-w.since < insistAfter && int(e.Stops) <= len(e.Op.Keys)+spareStops {
+		if e := w.errand; !insists(e) && d.router.Now-w.since < insistAfter {
 			d.dismiss(w)
+			if s := &e.Sightings[slices.Index(e.Op.Keys, key)]; news.Place.Moves >= s.Place.Moves {
+				*s = news
+			}
 			e.Host = 0
 			d.onErrand(e)
 		}
 	}
+}
+
+// rival describes a waiter's busiest object here, unless it will not be argued with.
+func (d *Desk) rival(w *waiter) (rival wire.Sighting) {
+	if d.pulls() || insists(w.errand) || d.router.Now-w.since >= insistAfter {
+		return rival
+	}
+	rival = wire.Sighting{Place: object.Place{Shelf: d.id}, Seen: true, Mass: d.ledger.Mass(d.router.Now)}
+	for _, key := range w.errand.Op.Keys {
+		rival.Rate = max(rival.Rate, d.ledger.Rate(key, d.router.Now))
+	}
+	return rival
 }

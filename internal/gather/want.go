@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/arrow"
 	"github.com/halden-market/fletch/internal/custody"
 	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/placement"
 	"github.com/halden-market/fletch/internal/shelf"
 	"github.com/halden-market/fletch/internal/wire"
 )
@@ -65,6 +66,11 @@ func (d *Desk) onWant(m *wire.Want) {
 	if m.Taker == d.id {
 		return
 	}
+	if here := d.sight(d.object(key)); m.Rival.Seen && here.Rate >= placement.Busy &&
+		placement.Host([]wire.Sighting{here, m.Rival}, d.router.View) == d.id {
+		d.router.Post(&wire.Queued{Taker: m.Taker, Key: key, Declined: here})
+		return
+	}
 	if m.Seek.Again {
 		d.router.Post(&wire.Queued{Taker: m.Taker, Key: key})
 	}
@@ -73,10 +79,25 @@ func (d *Desk) onWant(m *wire.Want) {
 	d.stir(key)
 }
 
+func (d *Desk) onQueued(m *wire.Queued) {
+	c := d.claims[m.Key]
+	if c == nil || d.Holds(m.Key) {
+		return
+	}
+	if c.heardAt = d.router.Now; m.Declined.Seen {
+		c.askedAt, c.place = 0, m.Declined.Place
+		d.follow(m.Key, c, m.Declined)
+		d.stir(m.Key)
+	}
+}
+
 // dispose decides whether an object on the shelf stays, and if not where it goes.
 func (d *Desk) dispose(key object.Key, leaving *departures) {
 	if leaving.has(key) {
 		return
+	}
+	if home := d.router.View.Shelf(d.object(key).Home); home != nil && d.ledger.Uprooted(key, home.Region, d.router.Now) {
+		d.keeper.Stay(key)
 	}
 	if c := d.claims[key]; c != nil {
 		if want := d.nextTaker(key, c); want != nil {
@@ -137,7 +158,7 @@ func (d *Desk) belongs(key object.Key) object.ShelfID {
 		to = home.Heir
 	}
 	switch {
-	case to == d.id || !view.IsOpen(to) || d.ledger.Uprooted(key, home.Region, now):
+	case to == d.id || !view.IsOpen(to):
 		d.keeper.Stay(key)
 	case d.keeper.CanGive(to):
 		return to
@@ -162,7 +183,7 @@ func (d *Desk) pursue(key object.Key) {
 	}
 	if c.busy && !d.pulls() {
 		c.busy = false
-		d.follow(c)
+		d.follow(key, c, wire.Sighting{Place: d.keeper.Draft.Notes[key], Counted: true})
 	}
 	if d.Holds(key) {
 		return // the name was unused again, and has been lent anew
@@ -186,12 +207,21 @@ func (d *Desk) ask(key object.Key, c *claim, again bool) {
 	if c.place.Shelf == d.id && !again && !d.pulls() {
 		return // it was sent ahead of its errand
 	}
-	want := &wire.Want{Seek: wire.Seek{Key: key, Place: c.place, Consulted: true, Again: again}, Taker: d.id, Age: c.askedFor}
+	want := &wire.Want{Seek: wire.Seek{Key: key, Place: c.place, Consulted: true, Again: again}, Taker: d.id, Age: c.askedFor, Rival: d.rival(c.waiters[0])}
 	if again && d.router.Now-c.heardAt > unreachableAfter {
 		want.Seek.Place, want.Seek.Durable = object.Place{}, true
 	}
 	if !d.keeper.AfterKey(key, func() { d.office.Seek(want) }) {
 		d.office.Seek(want)
+	}
+}
+
+// Hurry repeats the wants soon, now that some shelf has a new leader.
+func (d *Desk) Hurry() {
+	for _, c := range d.claims {
+		if c.askedAt != 0 {
+			c.askedAt = min(c.askedAt, d.router.Now-askAgainAfter*3/4)
+		}
 	}
 }
 

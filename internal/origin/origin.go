@@ -19,7 +19,7 @@ const (
 	// resendAfter is well above any wait on a healthy cluster.
 	resendAfter = 800 * time.Millisecond
 	// inTransit is how long a request may simply be on its way.
-	inTransit = 300 * time.Millisecond
+	inTransit = 330 * time.Millisecond
 )
 
 // Office is what an origin needs from its proxy.
@@ -48,6 +48,7 @@ type request struct {
 	ticket   uint64
 	deadline time.Duration
 	sentAt   time.Duration
+	resendAt time.Duration
 	sends    int
 	send     func(r *request)
 	// hear takes a reply, or nil at the deadline, and reports whether that ends the request.
@@ -76,8 +77,8 @@ func (o *Origin) start(timeout time.Duration, send func(*request), hear func(wir
 }
 
 func (o *Origin) transmit(r *request) {
-	r.sentAt = o.router.Now
 	r.sends++
+	r.sentAt, r.resendAt = o.router.Now, o.router.Now+resendAfter*time.Duration(min(r.sends+1, 4))/2
 	r.send(r)
 }
 
@@ -107,16 +108,21 @@ func (o *Origin) Tick() {
 			r.hear(nil)
 		}
 	}
-	o.resend(resendAfter)
+	o.resend()
 	o.admission.tick(o.router.Now)
 }
 
-// Hurry repeats the requests that are overdue, now that some shelf has a new leader.
-func (o *Origin) Hurry() { o.resend(inTransit) }
-
-func (o *Origin) resend(after time.Duration) {
+// Hurry repeats each request as soon as it is overdue, now that some shelf has a new leader.
+func (o *Origin) Hurry() {
 	for _, r := range o.order {
-		if o.router.Now-r.sentAt >= after && o.pending[r.ticket] != nil {
+		r.resendAt = min(r.resendAt, r.sentAt+inTransit)
+	}
+	o.resend()
+}
+
+func (o *Origin) resend() {
+	for _, r := range o.order {
+		if o.router.Now >= r.resendAt && o.pending[r.ticket] != nil {
 			o.Resends++
 			o.transmit(r)
 		}

@@ -1,32 +1,38 @@
 package placement
 
 import (
+	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/wire"
 )
 
-// outweighs is the factor by which one side must be busier to win on that alone.
-const outweighs = 4
+// Measurements are noisy and late, so they decide only when they are lopsided.
+const (
+	rateFactor = 16
+	massFactor = 4
+	massNoise  = 25
+)
 
 // side is the objects of an operation that are on one shelf.
 type side struct {
 	shelf   object.ShelfID
 	objects int
-	rate    float32 // of those that are busy
+	rate    float32 // of the busiest, if that is busy
 	mass    float32
 }
 
 // Host picks the shelf on which an operation should gather its objects, or 0 if
 // none of them exists.
 //
-// The lighter goes to the heavier. Between sides that are about as busy, the
-// shelf with more visitors wins: that preference reinforces itself, so objects
-// that keep being needed together end up on one shelf instead of trading places.
-// Where nothing is busy the fewest objects move, and in a tie the earlier keys.
-func Host(sightings []wire.Sighting) object.ShelfID {
+// The lighter goes to the heavier. Between sides that are both busy, a shelf with
+// far more visitors wins, and otherwise the one that the atlas ranks first. All
+// operations agree on that order, so objects that keep being needed together
+// climb it and end up on one shelf, instead of trading places for ever. Where
+// nothing is busy the fewest objects move, and in a tie the earlier keys.
+func Host(sightings []wire.Sighting, view *atlas.View) object.ShelfID {
 	var best side
 	for _, s := range sightings {
-		if candidate := sideOf(s.Place.Shelf, sightings); s.Seen && !s.Absent && !best.beats(candidate) {
+		if candidate := sideOf(s.Place.Shelf, sightings); s.Seen && !s.Absent && !best.beats(candidate, view) {
 			best = candidate
 		}
 	}
@@ -38,22 +44,24 @@ func sideOf(shelf object.ShelfID, sightings []wire.Sighting) side {
 	for _, s := range sightings {
 		if s.Seen && !s.Absent && s.Place.Shelf == shelf {
 			sum.objects++
-			if sum.mass = s.Mass; s.Rate >= Busy {
-				sum.rate += s.Rate
+			if sum.mass = max(sum.mass, s.Mass); s.Rate >= Busy {
+				sum.rate = max(sum.rate, s.Rate)
 			}
 		}
 	}
 	return sum
 }
 
-func (s side) beats(other side) bool {
+func (s side) beats(other side, view *atlas.View) bool {
 	switch {
-	case s.rate > other.rate*outweighs || other.rate > s.rate*outweighs:
+	case s.rate > other.rate*rateFactor || other.rate > s.rate*rateFactor:
 		return s.rate > other.rate
-	case s.rate > 0 && s.mass != other.mass:
+	case s.rate == 0:
+		return s.objects > other.objects
+	case s.mass > (other.mass+massNoise)*massFactor || other.mass > (s.mass+massNoise)*massFactor:
 		return s.mass > other.mass
 	}
-	return s.objects > other.objects
+	return view.Outranks(s.shelf, other.shelf)
 }
 
 // Portable reports whether the objects that an errand has seen should go along

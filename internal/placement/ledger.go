@@ -107,14 +107,23 @@ func (l *Ledger) Read(key object.Key, from atlas.RegionID, now time.Duration) {
 	}
 }
 
-// Ran records an operation.
+// Call records that an operation has come for an object. Counting those that run
+// would make an object look idle just when it is fought over.
+func (l *Ledger) Call(key object.Key, from atlas.RegionID, now time.Duration) {
+	l.count(key, from, now)
+}
+
+// Ran records an operation, which has called for each of its objects.
 func (l *Ledger) Ran(keys []object.Key, origin object.ProxyID, from atlas.RegionID, now time.Duration) {
 	if from != l.region {
 		l.mass.count(now)
 	}
 	uses := make([]*use, 0, object.MaxKeys)
 	for _, key := range keys {
-		u := l.count(key, from, now)
+		u := l.uses[key]
+		if u == nil { // a light object's record does not travel with it
+			u = l.count(key, from, now)
+		}
 		u.streak(origin, from, len(keys) == 1)
 		if from != l.region && !u.listedRestless && u.total() >= evidence && u.share(l.region) < 0.5 {
 			u.listedRestless, l.restless = true, append(l.restless, u)

@@ -138,6 +138,7 @@ func (p *Proxy) learn(news *wire.Lead) {
 	for _, s := range p.shelves {
 		if s.keeper != nil {
 			s.keeper.Resend(news.Shelf)
+			s.desk.Hurry()
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 // leaseTime. The leader counts that promise from when it sent the message, and
 // only for leaseTrusted, in case the two clocks run at different rates.
 const (
-	leaseTime    = 1200 * time.Millisecond
+	leaseTime    = 1000 * time.Millisecond
 	leaseTrusted = leaseTime * 9 / 10
 )
 

@@ -62,10 +62,12 @@ type Errand struct {
 type Sighting struct {
 	Place object.Place
 	// Seen is set if the errand was there itself. Only then is the rest known.
-	Seen   bool
-	Absent bool    // an unused name or a stub
-	Rate   float32 // uses of the object a second
-	Mass   float32 // operations from other regions a second, on its shelf
+	Seen bool
+	// Counted is set once the errand has been entered in the object's demand.
+	Counted bool
+	Absent  bool    // an unused name or a stub
+	Rate    float32 // uses of the object a second
+	Mass    float32 // operations from other regions a second, on its shelf
 }
 
 // Age orders operations that compete for an object: the lesser is the older.
@@ -86,12 +88,17 @@ type Want struct {
 	Seek  Seek
 	Taker object.ShelfID
 	Age   Age
+	// Rival, if it has been seen, is the operation's busiest object at the taker. A
+	// want with a rival is declined if the operation had better come here.
+	Rival Sighting
 }
 
-// Queued tells a taker that the object that it wants again is within reach.
+// Queued tells a taker that an object is within reach, though it has not come.
 type Queued struct {
 	Taker object.ShelfID
 	Key   object.Key
+	// Declined, if it has been seen, is where the object is and would rather stay.
+	Declined Sighting
 }
 
 // Answer ends a Read or an Errand.

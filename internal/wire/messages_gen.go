@@ -1595,8 +1595,8 @@ func (z *Pong) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Queued) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Taker.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Taker")
@@ -1605,6 +1605,11 @@ func (z *Queued) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o, err = z.Declined.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Declined")
 		return
 	}
 	return
@@ -1618,8 +1623,8 @@ func (z *Queued) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.Taker.UnmarshalMsg(bts)
@@ -1632,13 +1637,18 @@ func (z *Queued) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Key")
 		return
 	}
+	bts, err = z.Declined.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Declined")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Queued) Msgsize() (s int) {
-	s = 1 + z.Taker.Msgsize() + z.Key.Msgsize()
+	s = 1 + z.Taker.Msgsize() + z.Key.Msgsize() + z.Declined.Msgsize()
 	return
 }
 
@@ -2041,14 +2051,15 @@ func (z *Settled) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Sighting) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Place.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Place")
 		return
 	}
 	o = msgp.AppendBool(o, z.Seen)
+	o = msgp.AppendBool(o, z.Counted)
 	o = msgp.AppendBool(o, z.Absent)
 	o = msgp.AppendFloat32(o, z.Rate)
 	o = msgp.AppendFloat32(o, z.Mass)
@@ -2063,8 +2074,8 @@ func (z *Sighting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Place.UnmarshalMsg(bts)
@@ -2075,6 +2086,11 @@ func (z *Sighting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Seen, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Seen")
+		return
+	}
+	z.Counted, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Counted")
 		return
 	}
 	z.Absent, bts, err = msgp.ReadBoolBytes(bts)
@@ -2098,7 +2114,7 @@ func (z *Sighting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Sighting) Msgsize() (s int) {
-	s = 1 + z.Place.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Float32Size + msgp.Float32Size
+	s = 1 + z.Place.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Float32Size + msgp.Float32Size
 	return
 }
 
@@ -2359,8 +2375,8 @@ func (z *Usage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Want) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Seek.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Seek")
@@ -2383,6 +2399,11 @@ func (z *Want) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Age", "Origin")
 		return
 	}
+	o, err = z.Rival.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Rival")
+		return
+	}
 	return
 }
 
@@ -2394,8 +2415,8 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Seek.UnmarshalMsg(bts)
@@ -2428,13 +2449,18 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Age", "Origin")
 		return
 	}
+	bts, err = z.Rival.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rival")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Want) Msgsize() (s int) {
-	s = 1 + z.Seek.Msgsize() + z.Taker.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize()
+	s = 1 + z.Seek.Msgsize() + z.Taker.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + z.Rival.Msgsize()
 	return
 }
 
