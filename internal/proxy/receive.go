@@ -20,7 +20,7 @@ func (p *Proxy) Receive(from object.ProxyID, m wire.Message) {
 	case *replica.Message:
 		p.onRaft(from, m)
 	case wire.Seeker:
-		p.onSeeker(m.Copy())
+		p.onSeeker(from, m.Copy())
 	case wire.Mail:
 		p.onMail(from, m)
 	case *wire.Answer:
@@ -30,11 +30,11 @@ func (p *Proxy) Receive(from object.ProxyID, m wire.Message) {
 	case *wire.Ruling:
 		p.origin.Hear(m.Ticket, m)
 	case *wire.Turn:
-		p.router.Turn(m)
+		p.router.Turn(m, from)
 	case *wire.Bulletin:
 		p.router.Note(m)
 	case *wire.Relay:
-		p.onRelay(m)
+		p.onRelay(from, m)
 	case *wire.Lead:
 		p.learn(m)
 	case *wire.WhoLeads:
@@ -52,30 +52,31 @@ func (p *Proxy) Receive(from object.ProxyID, m wire.Message) {
 	}
 }
 
-func (p *Proxy) onRelay(m *wire.Relay) {
+func (p *Proxy) onRelay(from object.ProxyID, m *wire.Relay) {
 	if m.To != p.config.Self {
-		p.router.Relay(m)
+		p.router.Relay(m, from)
 	} else if inner, _, err := wire.Decode(m.Message); err == nil {
 		p.Receive(m.From, inner)
 	}
 }
 
-func (p *Proxy) onSeeker(m wire.Seeker) {
+func (p *Proxy) onSeeker(from object.ProxyID, m wire.Seeker) {
 	switch m := m.(type) {
 	case *wire.Errand:
 		if m.Seek.Key == "" && m.Seek.Place.Shelf == 0 { // sent to us as its origin's hub
 			gather.SetOut(p.router, m)
+			from = 0
 		}
 	case *wire.Read:
 		if len(m.Path) > 0 && m.Path[len(m.Path)-1] != p.config.Self {
 			m.Path = append(m.Path, p.config.Self)
 		}
 	}
-	p.seek(m)
+	p.seek(from, m)
 }
 
 // seek takes a message one step toward its object: to a desk here, or to another proxy.
-func (p *Proxy) seek(m wire.Seeker) {
+func (p *Proxy) seek(from object.ProxyID, m wire.Seeker) {
 	seek := m.Seeking()
 	for _, s := range p.shelves {
 		if s.open() && s.desk.Holds(seek.Key) {
@@ -83,15 +84,20 @@ func (p *Proxy) seek(m wire.Seeker) {
 			return
 		}
 	}
+	was := seek.Place
 	target := p.router.Aim(seek)
+	if seek.Place != was {
+		from = 0 // with news, it may well turn back
+	}
 	switch s := p.shelf(target); {
 	case s != nil && s.open():
 		s.desk.Serve(m)
 	case target == 0 && seek.Key == "":
 	case target == 0 || p.router.View.Shelf(target) == nil || p.awaitsLeader(target):
 		p.lobby.hold(p, p.config.Self, m)
-	default:
-		p.router.Forward(m, target)
+	case !p.router.Forward(m, target, from):
+		p.tellLead(from, target)
+		p.lobby.hold(p, p.config.Self, m)
 	}
 }
 
@@ -183,7 +189,7 @@ func (l *lobby) retry(p *Proxy) bool {
 	for i := range held {
 		switch l.retrying = &held[i]; m := held[i].message.(type) {
 		case wire.Seeker:
-			p.seek(m)
+			p.seek(0, m)
 		case wire.Mail:
 			p.onMail(held[i].from, m)
 		}
@@ -195,7 +201,7 @@ func (l *lobby) retry(p *Proxy) bool {
 // office is the face that a proxy shows its desks and its origin.
 type office Proxy
 
-func (o *office) Seek(m wire.Seeker)  { (*Proxy)(o).seek(m) }
+func (o *office) Seek(m wire.Seeker)  { (*Proxy)(o).seek(0, m) }
 func (o *office) Hold(m wire.Message) { o.lobby.hold((*Proxy)(o), o.config.Self, m) }
 func (o *office) Stir()               { o.lobby.stirred = true }
 func (o *office) Lag() time.Duration  { return o.clock.Lag }

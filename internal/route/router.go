@@ -19,6 +19,8 @@ const (
 	maxArrows = 160_000
 	// maxHops ends a message that goes in circles while proxies disagree.
 	maxHops = 64
+	// bounceHops is what it costs a message to be caught at that.
+	bounceHops = 8
 	// doubtGap is the least time between two inquiries after a shelf's leader.
 	doubtGap = 400 * time.Millisecond
 )
@@ -125,19 +127,28 @@ func (r *Router) Post(m wire.Mail) { r.Send(r.Holder(m.Addressee()), m) }
 // Carry sends a parcel or an answer by the cluster's routes.
 func (r *Router) Carry(to object.ProxyID, m wire.Message) {
 	if r.View.Settings.Routes == atlas.AlongTree && !r.Near(to) {
-		r.Relay(&wire.Relay{From: r.Self, To: to, Message: wire.Append(nil, m)})
+		r.Relay(&wire.Relay{From: r.Self, To: to, Message: wire.Append(nil, m)}, 0)
 	} else {
 		r.Send(to, m)
 	}
 }
 
 // Relay passes a message one step along the tree.
-func (r *Router) Relay(m *wire.Relay) {
+func (r *Router) Relay(m *wire.Relay, from object.ProxyID) {
 	if m.Hops < maxHops {
 		next := *m
 		next.Hops++
-		r.Send(r.Tree.Next(m.To), &next)
+		r.Send(r.onward(m.To, from), &next)
 	}
+}
+
+// onward is the neighbour that leads to a proxy or, if that is the one that a
+// message came from, the proxy itself.
+func (r *Router) onward(to, from object.ProxyID) object.ProxyID {
+	if next := r.Tree.Next(to); next != from {
+		return next
+	}
+	return to
 }
 
 // RegionOf is a proxy's region. One that the atlas does not know yet counts as a neighbour.

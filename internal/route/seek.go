@@ -26,31 +26,41 @@ func (r *Router) Aim(seek *wire.Seek) object.ShelfID {
 }
 
 // Forward sends a message, which the caller gives up, on its way to a shelf.
-func (r *Router) Forward(m wire.Seeker, shelf object.ShelfID) {
+// It never sends one back to the proxy that it came from, if one is named: the two
+// disagree, and would bounce it until they do not. It returns false instead, and
+// the caller should try again later.
+func (r *Router) Forward(m wire.Seeker, shelf object.ShelfID, from object.ProxyID) bool {
 	seek := m.Seeking()
 	if seek.Again {
 		r.Doubt(shelf)
 	}
 	holder := r.Holder(shelf)
 	if holder == 0 || seek.Hops >= maxHops {
-		return
+		return true
 	}
 	next, abroad := holder, !r.Near(holder)
 	switch {
 	case seek.Again && !traced(m):
 	case r.keepsToTree(m, abroad):
-		if next = r.Tree.Next(holder); r.queued(m, next) {
-			return
+		if next = r.Tree.Next(holder); next != from && r.queued(m, next) {
+			return true
 		}
 	case abroad && !seek.Consulted && !r.Tree.IsHub():
 		// Only the hub sees every object that enters or leaves the region.
 		next = r.Tree.Hub(r.Region)
-	case abroad && !seek.Consulted && r.queued(m, next):
-		return
+	case abroad && !seek.Consulted && next != from && r.queued(m, next):
+		return true
+	}
+	if next == from {
+		if next = holder; next == from {
+			seek.Hops += bounceHops
+			return false
+		}
 	}
 	seek.Hops++
 	seek.Consulted = seek.Consulted || !r.Near(next)
 	r.Send(next, m)
+	return true
 }
 
 func traced(m wire.Seeker) bool {

@@ -49,20 +49,20 @@ func (r *Router) Flush() {
 
 func (r *Router) sendTurns() {
 	for _, turn := range r.turns.pending {
-		r.pass(turn)
+		r.Send(r.Tree.Next(turn.To), turn)
 	}
 	r.turns.pending = nil
 	clear(r.turns.index)
 }
 
 // Turn takes a turn from a neighbour, and passes it on.
-func (r *Router) Turn(turn *wire.Turn) {
+func (r *Router) Turn(turn *wire.Turn, from object.ProxyID) {
 	for _, a := range turn.Arrows {
 		r.Point(a)
 		r.publish(a)
 	}
 	if turn.To != r.Self && turn.Hops < maxHops {
-		r.pass(&wire.Turn{To: turn.To, Hops: turn.Hops + 1, Arrows: turn.Arrows})
+		r.Send(r.onward(turn.To, from), &wire.Turn{To: turn.To, Hops: turn.Hops + 1, Arrows: turn.Arrows})
 	}
 }
 
@@ -96,5 +96,3 @@ func (r *Router) Note(bulletin *wire.Bulletin) {
 		r.Arrows.Turn(a.Key, a.Place)
 	}
 }
-
-func (r *Router) pass(turn *wire.Turn) { r.Send(r.Tree.Next(turn.To), turn) }
