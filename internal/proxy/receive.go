@@ -20,7 +20,9 @@ func (p *Proxy) Receive(from object.ProxyID, m wire.Message) {
 	case *replica.Message:
 		p.onRaft(from, m)
 	case wire.Seeker:
-		p.onSeeker(from, m.Copy())
+		if !p.router.Repeated(from, m.Seeking()) {
+			p.onSeeker(from, m.Copy())
+		}
 	case wire.Mail:
 		p.onMail(from, m)
 	case *wire.Answer:

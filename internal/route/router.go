@@ -37,11 +37,12 @@ type Router struct {
 	// Send goes straight to a proxy, which may be this one.
 	Send func(to object.ProxyID, m wire.Message)
 
-	leads []lead           // by shelf
-	led   []object.ShelfID // whose latest known leader is this proxy
-	wants arrow.Wants
-	reads arrow.Reads
-	turns turns
+	leads   []lead           // by shelf
+	led     []object.ShelfID // whose latest known leader is this proxy
+	wants   arrow.Wants
+	reads   arrow.Reads
+	turns   turns
+	repeats repeats
 }
 
 type lead struct {

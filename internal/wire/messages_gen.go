@@ -1921,8 +1921,8 @@ func (z *Ruling) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Seek) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -1934,6 +1934,7 @@ func (z *Seek) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint8(o, z.Hops)
+	o = msgp.AppendUint32(o, z.Serial)
 	o = msgp.AppendBool(o, z.Consulted)
 	o = msgp.AppendBool(o, z.Again)
 	o = msgp.AppendBool(o, z.Durable)
@@ -1948,8 +1949,8 @@ func (z *Seek) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Key.UnmarshalMsg(bts)
@@ -1965,6 +1966,11 @@ func (z *Seek) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Hops, bts, err = msgp.ReadUint8Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Hops")
+		return
+	}
+	z.Serial, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Serial")
 		return
 	}
 	z.Consulted, bts, err = msgp.ReadBoolBytes(bts)
@@ -1988,7 +1994,7 @@ func (z *Seek) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Seek) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + z.Place.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Key.Msgsize() + z.Place.Msgsize() + msgp.Uint8Size + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
