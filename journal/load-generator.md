@@ -42,7 +42,8 @@ showed next. The figure is the p99 of regional reads during the sale, nearly all
 A new goroutine for each operation then showed in the profile as stack growth under the runtime's lock. Workers behind 64
 channels were late by 6 and 232 ms at p99 against the fake, in two runs alternating with 206 and 2,640 ms without them. A
 run at load average 83 still left the generator 0.8 cores and 14 s behind, so proxies that share its machine now run at a
-lower priority. A report warns of every phase in which the generator was late or held attempts back.
+lower priority. The one run after that, at load average 40, had regional reads at 643 ms: overload has yet to be
+measured on a quiet machine. A report warns of every phase in which the generator was late or held attempts back.
 
 **Decided without measuring.**
 - A sample of 24 bytes for every operation, in place of histograms. Percentiles, the worst 10 s and stalls are then exact,

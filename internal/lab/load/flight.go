@@ -95,13 +95,14 @@ func (f *flight) aim(now time.Duration) *endpoint {
 }
 
 func (f *flight) attempt(to *endpoint, since time.Duration) {
-	if f.budget.slotsFor(f.op).take(func() { f.depart(to, since, true) }) {
-		f.depart(to, since, false)
+	slots := f.budget.slotsFor(f.op)
+	if slots.take(func() { f.depart(to, slots, since, true) }) {
+		f.depart(to, slots, since, false)
 	}
 }
 
 // depart makes an attempt that has its slot, and that has been ready since some time.
-func (f *flight) depart(to *endpoint, since time.Duration, waited bool) {
+func (f *flight) depart(to *endpoint, slots *slots, since time.Duration, waited bool) {
 	now := f.Now()
 	f.mu.Lock()
 	f.queued--
@@ -119,7 +120,7 @@ func (f *flight) depart(to *endpoint, since time.Duration, waited bool) {
 	if !needless {
 		reply = f.send(to)
 	}
-	f.budget.slotsFor(f.op).give()
+	slots.give()
 	f.hear(to, reply)
 }
 

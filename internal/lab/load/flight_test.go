@@ -198,6 +198,7 @@ func TestAStuckSaleLeavesSlotsForOthersAndSendsNothingOnceGivenUp(t *testing.T) 
 			return after(ms, object.Succeeded)
 		}, workload.Sale{Rate: 1, From: []string{"frankfurt"}})
 		for range 50 {
+			synctest.Wait()
 			op := write()
 			op.Class.Scope = workload.OnSale
 			go s.do(op)
@@ -211,7 +212,7 @@ func TestAStuckSaleLeavesSlotsForOthersAndSendsNothingOnceGivenUp(t *testing.T) 
 				refused++
 			}
 		}
-		if end.at != 5001*ms || len(s.attempts) != 4 || refused != 47 {
+		if end.at != 5001*ms || len(s.attempts) != 5 || refused != 46 {
 			t.Errorf("ended %+v after %d attempts in all, with %d never sent", end, len(s.attempts), refused)
 		}
 	})

@@ -52,8 +52,9 @@ func (s *slots) give() {
 // sale must not hold the others up inside the generator: each region's sales have
 // slots of their own.
 type budget struct {
-	usual slots
-	sales []slots // by region
+	usual   slots
+	sales   []slots // by region
+	reserve int64   // of the usual slots, which no sale borrows
 }
 
 // newBudget gives sales enough for three seconds without an answer, but no more
@@ -67,6 +68,7 @@ func newBudget(n int, shoppers *workload.Shoppers) *budget {
 			rates[region], total = rates[region]+rate, total+rate
 		}
 	}
+	b.reserve = int64(n / 3)
 	seconds := min(3, float64(n)*2/3/total)
 	if n == 0 {
 		n, seconds = math.MaxInt, 1e6
@@ -81,11 +83,17 @@ func newBudget(n int, shoppers *workload.Shoppers) *budget {
 	return b
 }
 
+// slotsFor chooses where an attempt takes its slot. Either side borrows what the
+// other has free, but for a reserve.
 func (b *budget) slotsFor(op *workload.Op) *slots {
-	if op.Class.Scope == workload.OnSale {
-		return &b.sales[op.Region]
+	sales := &b.sales[op.Region]
+	usualFree, salesFree := b.usual.free.Load(), sales.free.Load()
+	switch onSale := op.Class.Scope == workload.OnSale; {
+	case onSale && (salesFree > 0 || usualFree <= b.reserve), usualFree <= 0 && salesFree > 0:
+		return sales
+	default:
+		return &b.usual
 	}
-	return &b.usual
 }
 
 // retryPace is how many retries after a 429 may start each millisecond. A backlog
