@@ -151,8 +151,10 @@ func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message
 	case m.Reject:
 		g.step(in)
 	default:
-		if m.Index >= f.snapshotIndex {
+		if f.snapshots > 0 && m.Index >= f.snapshotIndex {
+			// Raft sees that for itself only if the log still goes on from there.
 			f.snapshotAt, f.snapshots = 0, 0
+			g.raft.ReportSnapshot(uint64(from), raft.SnapshotFinish)
 		}
 		if m.Stamp != 0 && uint64(m.Stamp) == f.stamp.any {
 			f.pace.sample(max(g.host.Now-m.Stamp-m.Leisure, 1))
