@@ -29,7 +29,8 @@ type standing struct {
 	rank    int
 	since   time.Duration // when it last had a leader
 	retryAt time.Duration
-	invited uint64 // a term that it was asked to take
+	stoodAt time.Duration // when it last voted for itself
+	invited uint64        // a term that it was asked to take
 	ballot  ballot
 }
 

@@ -248,7 +248,11 @@ func (g *Group) noteVote(hard *raftpb.HardState) bool {
 	}
 	was := g.vote
 	g.vote.Term, g.vote.For, g.vote.Commit = hard.GetTerm(), object.ProxyID(hard.GetVote()), hard.GetCommit()
-	return was.Term != g.vote.Term || was.For != g.vote.For
+	changed := was.Term != g.vote.Term || was.For != g.vote.For
+	if changed && g.vote.For == g.host.Self {
+		g.standing.stoodAt = g.host.Now
+	}
+	return changed
 }
 
 func (g *Group) store(m *raftpb.Message, voteChanged bool) {

@@ -24,10 +24,16 @@ import (
 // A replica is sure again once it holds a committed entry that the leader
 // proposed after hearing of its restart. That entry follows all that it can have
 // forgotten, and defeats any candidate that still carries its forgotten vote.
+//
+// "One disk is stale" means one at a time. So an unsure word soon expires: a
+// paused leader could otherwise collect one from each replica in turn.
 
 // grace is how long a group waits for all its voters before it relies on some
 // that are unsure.
 const grace = time.Second
+
+// wordLife is how long an unsure word counts, from when it was asked for.
+const wordLife = 2 * leaseTime
 
 // doubt is a replica's standing since its process started.
 type doubt struct {
@@ -108,7 +114,11 @@ func (g *Group) agreed(of func(*follower) word) uint64 {
 	for _, voters := range g.config.halves() {
 		sure, all := make([]uint64, 0, 8), make([]uint64, 0, 8)
 		for _, id := range voters {
-			w := of(g.lead.follower(id))
+			f := g.lead.follower(id)
+			w := of(f)
+			if id != g.host.Self && g.host.Now-time.Duration(f.stamp.any) > wordLife {
+				w.any = w.sure
+			}
 			sure, all = append(sure, w.sure), append(all, w.any)
 		}
 		slices.Sort(sure)
@@ -155,7 +165,7 @@ func (g *Group) acknowledge(from object.ProxyID, index uint64) {
 // a wide quorum. The waiting for all voters is done in the pre-vote.
 func (g *Group) countUnsureVotes() {
 	b, now := &g.standing.ballot, g.host.Now
-	if len(b.withheld) == 0 {
+	if len(b.withheld) == 0 || b.kind == raftpb.MsgVoteResp && now-g.standing.stoodAt > wordLife {
 		return
 	}
 	leaderless := now - max(g.standing.since, g.host.started) - leaseTime
