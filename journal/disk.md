@@ -42,3 +42,8 @@ the store and never return. A failed sync is never retried anyway, since the ker
 
 The watchdog counts its own ticks instead of reading a clock. Otherwise a proxy that was paused for 10 s during a sync
 would wake up and blame its disk.
+
+## Over nine minutes
+`fletch-lab run workloads/peak.json --regions 3 --proxies 2 --scale 0.015 --seconds 7` gives each proxy its share of the peak,
+375 operations a second. One proxy's data folder, sampled twice a minute, grew to 79 MB in 210 s and then stayed between 78
+and 100 MB. The proxies' RSS grew while the receipts built up, and from 390 s on stayed between 168 and 190 MiB.
