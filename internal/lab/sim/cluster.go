@@ -84,16 +84,16 @@ const epoch = object.Millis(1_800_000_000_000)
 // Start founds a cluster, lets its proxies join, and waits until it has settled.
 func Start(options Options) (*Cluster, error) {
 	c := New(options)
-	return c, c.populate()
+	c.populate()
+	return c, c.Settle(recovery)
 }
 
-func (c *Cluster) populate() error {
+func (c *Cluster) populate() {
 	for range c.options.Proxies {
 		for _, region := range world.Regions()[:c.options.Regions] {
 			c.Add(region.Name)
 		}
 	}
-	return c.Settle(2 * time.Minute)
 }
 
 // New makes a cluster without machines.

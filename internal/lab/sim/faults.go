@@ -39,6 +39,7 @@ var faultKinds = []faultKind{
 	{"join", 2, (*nemesis).join},
 	{"leave", 2, (*nemesis).leave},
 	{"drain", 1, (*nemesis).drain},
+	{"stuck-disk", 1, (*nemesis).stickDisk},
 }
 
 // Faults lists the kinds of fault.
@@ -81,13 +82,15 @@ func (n *nemesis) stepAside() {
 	p := m.process
 	m.StepAside()
 	n.disturb()
-	n.hold(n.dice.between(0, 2*time.Second), func() {
-		if p.running() {
-			m.Crash()
-			m.Restart()
-			n.disturb()
-		}
-	})
+	n.hold(n.dice.between(0, 2*time.Second), func() { n.reboot(p) })
+}
+
+func (n *nemesis) reboot(p *process) {
+	if p.running() {
+		p.machine.Crash()
+		p.machine.Restart()
+		n.disturb()
+	}
 }
 
 func (n *nemesis) pause(m *Machine) {
@@ -118,6 +121,25 @@ func (n *nemesis) makeNoise() {
 func (n *nemesis) slow(setDelay func(time.Duration)) {
 	setDelay(n.dice.scale(10*time.Millisecond, 3*time.Second))
 	n.awhile(func() { setDelay(0) })
+}
+
+// stickDisk makes a sync that never ends, as on a full or failing disk, until
+// somebody restarts the proxy.
+func (n *nemesis) stickDisk() {
+	m := n.victim()
+	if n.damage == disaster || !m.Running() {
+		return
+	}
+	m.SetDiskDelay(never / 2)
+	n.disturb()
+	n.owed++
+	n.awhile(func() {
+		n.owed--
+		m.SetDiskDelay(0)
+		if m.process != nil {
+			n.reboot(m.process)
+		}
+	})
 }
 
 // jumpClock keeps to one clock at a time: a median is no better than most of

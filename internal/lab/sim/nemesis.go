@@ -28,6 +28,7 @@ type nemesis struct {
 	damage    damage
 	disturbed time.Duration // when a process last stopped or started, or a member came or went
 	whole     bool          // a survey has been settled since
+	owed      int           // restarts that stuck disks will need
 	unwanted  map[*Machine]bool
 	dead      map[*Machine]bool
 	skewed    bool // one wall clock is wrong
@@ -110,7 +111,7 @@ func (n *nemesis) inspect() {
 	const staleReports = 5 * time.Second
 	n.later(time.Second, n.inspect)
 	asked, stopped := n.now, func(m *Machine) bool { return !m.Running() && !m.gone && !n.dead[m] }
-	if n.whole || asked < n.disturbed+staleReports || slices.ContainsFunc(n.machines, stopped) {
+	if n.whole || n.owed > 0 || asked < n.disturbed+staleReports || slices.ContainsFunc(n.machines, stopped) {
 		return
 	}
 	n.anyRunning().Survey(time.Second, func(s *atlas.Survey) {

@@ -18,6 +18,8 @@ type Plan struct {
 	// between them on average. None lasts beyond Longest.
 	Faults       []Fault
 	Gap, Longest time.Duration
+	// RoughStart has crashes and a bad network while the cluster is founded, too.
+	RoughStart bool
 }
 
 // Load describes the clients.
@@ -47,6 +49,10 @@ func Draw(seed uint64) Plan {
 	p.Load = drawLoad(d)
 	p.Faults = drawFaults(d)
 	p.Gap, p.Longest = d.scale(250*time.Millisecond, 4*time.Second), d.scale(time.Second, 16*time.Second)
+	p.Settings.Lavish, p.RoughStart = d.chance(0.2), d.chance(0.1)
+	if d.chance(0.08) { // long enough to lose several disks in turn
+		p.Length *= 4
+	}
 	return p
 }
 

@@ -71,13 +71,27 @@ func (t *trial) play() error {
 }
 
 func (t *trial) found() error {
-	if err := t.populate(); err != nil {
+	t.populate()
+	if t.plan.RoughStart {
+		t.roughen()
+	}
+	if err := t.settle(); err != nil {
 		return fmt.Errorf("founding: %w", err)
 	}
 	if v := t.Deploy(t.anyRunning().Name, module, source(0)); v.Status != object.Succeeded {
 		return fmt.Errorf("the first deploy failed: %s", v.Detail)
 	}
 	return nil
+}
+
+// roughen disturbs the founding, with faults that lose no disk.
+func (t *trial) roughen() {
+	plan := t.plan
+	plan.Faults, plan.Gap = []Fault{"crash", "ambush", "blackout", "pause", "isolate", "cut", "noise"}, 400*time.Millisecond
+	early := newNemesis(t.Cluster, plan)
+	early.start()
+	t.Advance(early.dice.between(time.Second, 8*time.Second))
+	early.stop()
 }
 
 func (t *trial) storm() error {
