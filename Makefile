@@ -4,7 +4,7 @@ FUZZ_TIME ?= 10s
 SIM_SEEDS ?= 1000
 SIM_TIME ?= 3m
 
-.PHONY: build test clients race lint generate generated spec fuzz sim clean
+.PHONY: build test audit bin/audit clients race lint generate generated spec fuzz sim clean
 
 build:
 	go build -buildvcs=auto -o bin/ ./cmd/...
@@ -15,12 +15,20 @@ test:
 race:
 	go test -race -timeout 20m ./...
 
+# The audit has its own module, so that it can share no code with what it checks.
+bin/audit:
+	go build -C audit -o ../bin/audit .
+
+audit:
+	go test -C audit -count 1 -timeout 10m ./...
+
 # Needs Node 20.
 clients: build
 	cd clients/typescript && { [ -d node_modules ] || npm ci; } && npm test
 
 lint: bin/golangci-lint
 	bin/golangci-lint run
+	cd audit && ../bin/golangci-lint run
 
 # The linter has its own module, to keep its dependencies out of the product's.
 bin/golangci-lint: tools/go.mod

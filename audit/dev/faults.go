@@ -1,0 +1,239 @@
+package dev
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"syscall"
+	"time"
+
+	"fletchaudit/record"
+)
+
+const (
+	firstDisk  = ".first"
+	recentDisk = ".recent"
+	yearMS     = 365 * 24 * 3600 * 1000
+)
+
+// Each fault undoes itself before it returns. Most aim at the holder of the hot key.
+var faults = map[string]func(*Cluster){
+	"kill":           func(c *Cluster) { c.outage(some(3), c.holder()) },
+	"kill-leader":    func(c *Cluster) { c.outage(some(3), c.atlasLeader()) },
+	"kill-all":       func(c *Cluster) { c.outage(time.Second, c.proxies...) },
+	"kill-storm":     (*Cluster).killStorm,
+	"terminate":      (*Cluster).terminate,
+	"pause":          func(c *Cluster) { c.pause(some(5), c.holder()) },
+	"pause-region":   func(c *Cluster) { c.pause(some(5), c.region(c.holder())...) },
+	"stutter":        (*Cluster).stutter,
+	"empty-disk":     func(c *Cluster) { c.replace(some(2), c.holder()) },
+	"old-disk":       (*Cluster).oldDisk,
+	"first-disk":     (*Cluster).oldestDisk,
+	"region-down":    func(c *Cluster) { c.outage(16*time.Second, c.region(c.holder())...) },
+	"region-erased":  func(c *Cluster) { c.replace(some(5), c.region(c.holder())...) },
+	"region-mourned": func(c *Cluster) { c.outage(75*time.Second, c.region(c.holder())...) },
+	"churn":          (*Cluster).churn,
+	"isolate":        func(c *Cluster) { c.partition(some(6), c.holder()) },
+	"isolate-region": func(c *Cluster) { c.partition(16*time.Second, c.region(c.holder())...) },
+	"split":          func(c *Cluster) { c.partition(some(6), c.shuffled()[:len(c.proxies)/2]...) },
+	"clocks":         (*Cluster).clocks,
+	"clock-isolate":  (*Cluster).clockAndIsolation,
+	"slow-kill":      (*Cluster).slowThenKill,
+	"old-disk-cut":   (*Cluster).oldDiskInPartition,
+	"kill-all-erase": (*Cluster).killAllAndEraseRegion,
+	"kill-all-old":   (*Cluster).killAllWithOldDisk,
+}
+
+// Faults returns the names that Harm knows.
+func Faults() []string { return slices.Sorted(maps.Keys(faults)) }
+
+// some returns from half to one and a half times so many seconds.
+func some(seconds time.Duration) time.Duration {
+	return seconds*time.Second/2 + rand.N(seconds*time.Second)
+}
+
+func (c *Cluster) shuffled() []*proxy {
+	all := slices.Clone(c.proxies)
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return all
+}
+
+// named returns that proxy, or any if the cluster could not name one.
+func (c *Cluster) named(name string) *proxy {
+	all := c.shuffled()
+	return all[max(0, slices.IndexFunc(all, func(p *proxy) bool { return p.Name == name }))]
+}
+
+func (c *Cluster) holder() *proxy {
+	var where struct{ Holder string }
+	_ = json.Unmarshal(c.Client.Send(c.shuffled()[0].Proxy, http.MethodGet, "/v1/where/"+c.hotKey, nil).Body, &where)
+	return c.named(where.Holder)
+}
+
+func (c *Cluster) atlasLeader() *proxy {
+	status, _ := c.Client.Status(c.shuffled()[0].Proxy)
+	return c.named(status.AtlasLeader)
+}
+
+func (c *Cluster) region(of *proxy) []*proxy {
+	return slices.DeleteFunc(c.shuffled(), func(p *proxy) bool { return p.Region != of.Region })
+}
+
+func (c *Cluster) outside(of *proxy) []*proxy {
+	return slices.DeleteFunc(c.shuffled(), func(p *proxy) bool { return p.Region == of.Region })
+}
+
+func (c *Cluster) outage(d time.Duration, targets ...*proxy) {
+	c.kill(targets...)
+	time.Sleep(d)
+	c.start(targets...)
+}
+
+func (c *Cluster) replace(d time.Duration, targets ...*proxy) {
+	c.kill(targets...)
+	c.erase(targets...)
+	time.Sleep(d)
+	c.start(targets...)
+}
+
+func (c *Cluster) pause(d time.Duration, targets ...*proxy) {
+	c.signal(syscall.SIGSTOP, targets...)
+	time.Sleep(d)
+	c.signal(syscall.SIGCONT, targets...)
+}
+
+func (c *Cluster) cutOff(targets ...*proxy) {
+	var s switches
+	for _, p := range targets {
+		s.Island = append(s.Island, p.Name)
+	}
+	c.emulate(s, targets...)
+}
+
+func (c *Cluster) partition(d time.Duration, targets ...*proxy) {
+	c.cutOff(targets...)
+	time.Sleep(d)
+	c.emulate(switches{}, targets...)
+}
+
+// killStorm catches many proxies in the middle of moves, with whole disks.
+func (c *Cluster) killStorm() {
+	for range 10 {
+		c.outage(some(1)/2, c.shuffled()[0])
+		time.Sleep(some(1) / 2)
+	}
+}
+
+// stutter pauses holders for about as long as a lease or an election takes.
+func (c *Cluster) stutter() {
+	for range 6 {
+		c.pause(rand.N(2*time.Second), c.holder())
+		time.Sleep(some(1) / 2)
+	}
+}
+
+func (c *Cluster) terminate() {
+	p := c.holder()
+	c.signal(syscall.SIGTERM, p)
+	c.awaitExit(p)
+	c.start(p)
+}
+
+// oldDisk brings a holder back at once, without the last seconds of what it acknowledged.
+func (c *Cluster) oldDisk() {
+	p := c.holder()
+	c.copyDisk(p, recentDisk)
+	time.Sleep(some(3))
+	c.kill(p)
+	c.restoreDisk(p, recentDisk)
+	c.start(p)
+}
+
+// oldestDisk brings back the disk from before the load, which may be that of an earlier life.
+func (c *Cluster) oldestDisk() {
+	p := c.holder()
+	c.kill(p)
+	c.restoreDisk(p, firstDisk)
+	c.start(p)
+}
+
+// churn lets one proxy leave while another is killed, and then joins a new one.
+func (c *Cluster) churn() {
+	p := c.holder()
+	other := c.outside(p)[0]
+	if !await(recovery, func() bool {
+		return c.Client.Send(other.Proxy, http.MethodPost, "/v1/proxies/"+p.Name+"/leave", nil).Outcome == record.OK
+	}) {
+		c.note(fmt.Errorf("%s was not allowed to leave", p.Name))
+	}
+	c.outage(some(2), other)
+	c.awaitExit(p)
+	c.erase(p)
+	c.start(p)
+}
+
+// clocks makes two proxies at a time jump, by seconds, by more than receipts last, and by a year.
+func (c *Cluster) clocks() {
+	for _, ms := range []int64{yearMS, -yearMS, 600_000, -3000} {
+		p := c.holder()
+		other := c.outside(p)[0]
+		c.emulate(switches{SkewMS: ms}, p)
+		c.emulate(switches{SkewMS: -ms}, other)
+		time.Sleep(some(3))
+		c.emulate(switches{}, p, other)
+	}
+}
+
+// clockAndIsolation tempts a holder to believe that its lease still runs.
+func (c *Cluster) clockAndIsolation() {
+	p := c.holder()
+	c.emulate(switches{Island: []string{p.Name}, SkewMS: -3_600_000}, p)
+	c.pause(some(2), p)
+	time.Sleep(some(4))
+	c.emulate(switches{}, p)
+}
+
+// slowThenKill makes a holder die with much that it has sent and not saved elsewhere.
+func (c *Cluster) slowThenKill() {
+	p := c.holder()
+	c.emulate(switches{SlowMS: 300}, p)
+	time.Sleep(some(3))
+	c.outage(some(2), p)
+}
+
+// oldDiskInPartition lets a stale voter return while a region that may know better is cut off.
+func (c *Cluster) oldDiskInPartition() {
+	p := c.holder()
+	away := c.region(c.outside(p)[0])
+	c.copyDisk(p, recentDisk)
+	c.cutOff(away...)
+	time.Sleep(some(3))
+	c.kill(p)
+	c.restoreDisk(p, recentDisk)
+	c.emulate(switches{}, away...)
+	informed := c.region(c.outside(p)[0])
+	c.cutOff(informed...)
+	c.start(p)
+	time.Sleep(some(5))
+	c.emulate(switches{}, informed...)
+}
+
+// killAllAndEraseRegion leaves only what other regions' disks had at the instant of the crash.
+func (c *Cluster) killAllAndEraseRegion() {
+	lost := c.region(c.holder())
+	c.kill(c.proxies...)
+	c.erase(lost...)
+	c.start(c.proxies...)
+}
+
+func (c *Cluster) killAllWithOldDisk() {
+	p := c.holder()
+	c.copyDisk(p, recentDisk)
+	time.Sleep(some(3))
+	c.kill(c.proxies...)
+	c.restoreDisk(p, recentDisk)
+	c.start(c.proxies...)
+}
