@@ -1,0 +1,5 @@
+// Package story tells what the core does in one situation after another, on the
+// simulator. Random seeds find what nobody thought of; each story here pins down
+// one thing that somebody did. Those that need only a client are text files in
+// testdata. Those that pick out single messages are Go.
+package story
