@@ -22,6 +22,8 @@ type Status struct {
 	Hot     []HotObject    `json:"hot"`     // busiest first
 	Moves   []Move         `json:"moves"`   // a sample of the last second
 	Modules []Module       `json:"modules"`
+	// Recovering lists the lost shelves whose objects are not back yet.
+	Recovering []uint32 `json:"recovering,omitempty"`
 }
 
 // ProxyStatus describes one proxy.
@@ -59,7 +61,8 @@ type ShelfStatus struct {
 	Objects int      `json:"objects"`
 	// Short is set while the shelf has fewer healthy voters than it should.
 	Short bool `json:"short"`
-	// Stranded is set while it has no holder and too few voters up to elect one.
+	// Stranded is set while it has no holder, and has long had none or has too few
+	// voters up to elect one.
 	Stranded bool `json:"stranded"`
 }
 

@@ -74,6 +74,10 @@ func strandedCluster(t *testing.T) *atomic.Int32 {
 		case "POST /v1/shelves/7/recover":
 			changes.Add(1)
 			_ = json.NewEncoder(w).Encode(client.Change{Detail: "revived"})
+		case "GET /v1/shelves/7/recovery":
+			_ = json.NewEncoder(w).Encode(client.Recovery{
+				Done: true, Heir: 8, Shelves: []client.LostShelf{{ID: 7, Survivor: "a"}}, Lost: client.KeyList{Count: 3, Keys: []string{"gone"}},
+			})
 		default:
 			panic(http.ErrAbortHandler)
 		}
@@ -95,7 +99,7 @@ func TestRecoveryTakesAnExplicitWord(t *testing.T) {
 		t.Fatal("a shelf was recovered without confirmation")
 	}
 	expectRun(t, "recover shelf 7\n", []string{"recover", "7"}, 0, "revived")
-	expectRun(t, "", []string{"recover", "7", "--accept-data-loss"}, 0, "revived")
+	expectRun(t, "", []string{"recover", "7", "--accept-data-loss"}, 0, "revived as shelf 8", "gone", "2 more", "3 names are LOST")
 }
 
 func TestFailuresHaveHints(t *testing.T) {

@@ -5,8 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,19 +20,24 @@ import (
 func init() { commands = append(commands, newRecover) }
 
 const recoveryWarning = `Recovery revives a shelf from its best surviving replica. Nothing can prove that this
-replica had the shelf's last writes, so writes that were acknowledged may be lost, and
-with their receipts gone they may run again. If the missing voters can be brought
-back, do that instead: it loses nothing.`
+replica had the shelf's last writes, so writes that were acknowledged may be lost. A
+neighbouring shelf that cannot finish a failover without it is recovered with it.
+If the missing voters can be brought back, do that instead: it loses nothing. If they
+are only cut off, stop them first: their own clients could go on using the old shelf.`
 
 func newRecover() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "recover SHELF",
+		Use:     "recover SHELF...",
 		GroupID: groupOperate,
-		Short:   "Revive a shelf whose majority is gone for good, at the risk of losing writes",
-		Long:    recoveryWarning + "\n\n`fletch status` names the stranded shelves.",
+		Short:   "Revive shelves whose majority is gone for good, at the risk of losing writes",
+		Long: recoveryWarning + `
+
+"fletch status" names the stranded shelves; give them all at once. The command waits,
+and then says what could not be proved. It is safe to interrupt, and run again for a
+shelf that has been given up, it only reports.`,
 		Example: `  fletch recover 17
-  fletch recover 17 --accept-data-loss    # without being asked`,
-		Args: exactly(1),
+  fletch recover 17 21 --accept-data-loss --json > findings.json    # without being asked`,
+		Args: cobra.MinimumNArgs(1),
 	}
 	accepted := cmd.Flags().Bool("accept-data-loss", false, "do not ask for confirmation")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
@@ -36,37 +45,57 @@ func newRecover() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		shelf, err := shelfToRecover(&status, args[0])
+		ids, shelves, err := shelvesToRecover(ctx, c, &status, args)
 		if err != nil {
 			return err
 		}
-		if !*accepted && !confirmRecovery(cmd, &status, shelf) {
+		if len(shelves) > 0 && !*accepted && !confirmRecovery(cmd, &status, shelves) {
 			return errors.New("not confirmed, so nothing was changed")
 		}
-		change, err := c.Recover(ctx, shelf.ID)
-		if err != nil {
-			return err
+		for _, shelf := range shelves {
+			if _, err := c.Recover(ctx, shelf.ID); err != nil {
+				return err
+			}
 		}
-		return out.line(change, "%s", change.Detail)
+		return reportRecoveries(ctx, c, out, ids)
 	})
 	return cmd
 }
 
-func shelfToRecover(status *client.Status, id string) (*client.ShelfStatus, error) {
-	i := slices.IndexFunc(status.Shelves, func(s client.ShelfStatus) bool { return fmt.Sprint(s.ID) == id })
-	if i < 0 {
-		return nil, hinted(fmt.Errorf("there is no shelf %s in use", id), "`fletch status` names the stranded shelves")
+// shelvesToRecover returns all the shelves named, and those that have not been given up yet.
+func shelvesToRecover(ctx context.Context, c *client.Client, status *client.Status, args []string) (ids []uint32, inUse []client.ShelfStatus, err error) {
+	for _, arg := range args {
+		number, _ := strconv.ParseUint(arg, 10, 32)
+		id := uint32(number)
+		ids = append(ids, id)
+		switch i := slices.IndexFunc(status.Shelves, func(s client.ShelfStatus) bool { return s.ID == id }); {
+		case i >= 0 && status.Shelves[i].Holder != "":
+			return nil, nil, fmt.Errorf("shelf %d needs no recovery: %s holds it", id, status.Shelves[i].Holder)
+		case i >= 0:
+			inUse = append(inUse, status.Shelves[i])
+		default:
+			if _, err := c.Recovery(ctx, id); id == 0 || unheardOf(err) {
+				return nil, nil, hinted(fmt.Errorf("there is no shelf %s in use", arg), "`fletch status` names the stranded shelves")
+			} else if err != nil {
+				return nil, nil, err
+			}
+		}
 	}
-	if holder := status.Shelves[i].Holder; holder != "" {
-		return nil, fmt.Errorf("shelf %s needs no recovery: %s holds it", id, holder)
-	}
-	return &status.Shelves[i], nil
+	return ids, inUse, nil
 }
 
-func confirmRecovery(cmd *cobra.Command, status *client.Status, shelf *client.ShelfStatus) bool {
-	words := fmt.Sprint("recover shelf ", shelf.ID)
-	fmt.Fprintf(cmd.ErrOrStderr(), "The voters of shelf %d: %s.\n\n%s\n\nType %q to go on: ",
-		shelf.ID, describeVoters(status, shelf), recoveryWarning, words)
+func unheardOf(err error) bool {
+	e, ok := errors.AsType[*client.Error](err)
+	return ok && e.Status == http.StatusNotFound
+}
+
+func confirmRecovery(cmd *cobra.Command, status *client.Status, shelves []client.ShelfStatus) bool {
+	words := "recover shelf"
+	for _, shelf := range shelves {
+		words += fmt.Sprint(" ", shelf.ID)
+		fmt.Fprintf(cmd.ErrOrStderr(), "The voters of shelf %d: %s.\n", shelf.ID, describeVoters(status, &shelf))
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "\n%s\n\nType %q to go on: ", recoveryWarning, words)
 	typed := make(chan string, 1)
 	go func() {
 		line, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n')
@@ -77,5 +106,86 @@ func confirmRecovery(cmd *cobra.Command, status *client.Status, shelf *client.Sh
 		return line == words
 	case <-cmd.Context().Done():
 		return false
+	}
+}
+
+// reportRecoveries prints one report for each heir, which is usually one in all.
+func reportRecoveries(ctx context.Context, c *client.Client, out *printer, ids []uint32) error {
+	reported := map[uint32]bool{}
+	for _, id := range ids {
+		r, err := awaitRecovery(ctx, c, out, id)
+		if err == nil && !reported[r.Heir] {
+			reported[r.Heir] = true
+			err = out.print(r, func(w io.Writer) { describeRecovery(w, &r) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func awaitRecovery(ctx context.Context, c *client.Client, out *printer, id uint32) (client.Recovery, error) {
+	for said := ""; ; {
+		r, err := c.Recovery(ctx, id)
+		if r.Done || err != nil && !unheardOf(err) { // another proxy may hear of it a moment later
+			return r, err
+		}
+		if news := fmt.Sprintf("Waiting for shelves %v and proxies %v.", r.AwaitedShelves, r.AwaitedProxies); len(r.AwaitedShelves)+len(r.AwaitedProxies) > 0 {
+			if err := obstacleToRecovery(ctx, c, &r); err != nil {
+				return r, err
+			}
+			if news != said {
+				said = news
+				out.note("%s", news)
+			}
+		}
+		select {
+		case <-time.After(500 * time.Millisecond):
+		case <-ctx.Done():
+			return r, hinted(ctx.Err(), fmt.Sprintf("the recovery goes on; `fletch recover %d` shows how it ends", id))
+		}
+	}
+}
+
+// obstacleToRecovery finds a stranded shelf that the heir waits for, since only the operator can end that wait.
+func obstacleToRecovery(ctx context.Context, c *client.Client, r *client.Recovery) error {
+	status, _ := c.Status(ctx)
+	for _, shelf := range status.Shelves {
+		if shelf.Stranded && slices.Contains(r.AwaitedShelves, shelf.ID) {
+			return hinted(fmt.Errorf("the recovery has begun, but cannot end while shelf %d is stranded too", shelf.ID),
+				fmt.Sprintf("bring that shelf's voters back, or run `fletch recover %d`", shelf.ID))
+		}
+	}
+	return nil
+}
+
+func describeRecovery(w io.Writer, r *client.Recovery) {
+	describeKeyList(w, "revived", r.Revived)
+	describeKeyList(w, "absent", r.Absent)
+	describeKeyList(w, "lost", r.Lost)
+	for _, s := range r.Shelves {
+		if s.Survivor == "" {
+			fmt.Fprintf(w, "Shelf %d had no surviving replica. Shelf %d is its heir.\n", s.ID, r.Heir)
+		} else {
+			fmt.Fprintf(w, "Shelf %d was revived as shelf %d, from the log of %s up to entry %d of term %d.\n", s.ID, r.Heir, s.Survivor, s.Index, s.Term)
+		}
+	}
+	fmt.Fprintf(w, `
+What could not be proved:
+- %d objects were revived. Each may lack its latest writes, and so disagree with objects that were written with it.
+- %d names are absent, as they last were seen. Each may have been created since.
+- %d names are LOST: they had a later state than any that was found, and are now absent.
+- %d name buckets were rebuilt. A name that was created on these shelves, unknown to every survivor, is lost and in no list.
+- Receipts may be missing. On all these names, an operation ID dated up to %s gets its receipt or 410, and never runs.
+`, r.Revived.Count, r.Absent.Count, r.Lost.Count, r.Buckets, r.Horizon.Format(time.RFC3339Nano))
+}
+
+func describeKeyList(w io.Writer, fate string, list client.KeyList) {
+	for _, key := range list.Keys {
+		fmt.Fprintf(w, "%s\t%s\n", fate, key)
+	}
+	if more := list.Count - len(list.Keys); more > 0 {
+		fmt.Fprintf(w, "%s\t(%d more, in the log of the heir's holder)\n", fate, more)
 	}
 }

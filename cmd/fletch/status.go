@@ -82,6 +82,9 @@ func describeTrouble(w io.Writer, s *client.Status) {
 			fmt.Fprintf(w, "%s has %d healthy voters of %d.\n", name, len(shelf.Healthy), len(shelf.Voters))
 		}
 	}
+	for _, id := range s.Recovering {
+		fmt.Fprintf(w, "Shelf %d is lost and being recovered; `fletch recover %d` shows how that goes.\n", id, id)
+	}
 	if stranded {
 		fmt.Fprintln(w, "Bring the voters of a stranded shelf back. If they are gone for good, see `fletch recover --help`.")
 	}

@@ -2,11 +2,9 @@ package api
 
 import (
 	"fmt"
-	"strconv"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/atlas"
-	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/procedure"
 	"github.com/halden-market/fletch/internal/proxy"
 )
@@ -81,16 +79,4 @@ func (s *Server) drain(x *exchange) *problem {
 func (s *Server) remove(x *exchange) *problem {
 	name := x.name()
 	return s.change(x, atlas.Command{Remove: name}, "remove", name, "%s is removed, and no proxy listens to it any more")
-}
-
-func (s *Server) recover(x *exchange) *problem {
-	id, err := strconv.ParseUint(x.name(), 10, 32)
-	if err != nil || id == 0 {
-		return invalid.because("a shelf is named by its number, not by %.40q", x.name())
-	}
-	if x.query("accept_data_loss") != "true" {
-		return invalid.because("recovery may lose acknowledged writes: say accept_data_loss=true if the shelf's majority is gone for good")
-	}
-	return s.change(x, atlas.Command{Recover: object.ShelfID(id)}, "recover", x.name(),
-		"shelf %s is being revived from its best survivor; nothing proves that the survivor had its last writes")
 }

@@ -290,6 +290,19 @@ paths:
         - {name: id, in: path, required: true, schema: {type: integer, minimum: 1}}
         - {name: accept_data_loss, in: query, required: true, schema: {type: boolean, enum: [true]}}
       responses: *changed
+  /v1/shelves/{id}/recovery:
+    get:
+      operationId: recovery
+      summary: Tell how the recovery of a shelf goes, or what it could not prove (scope admin)
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer, minimum: 1}}
+      responses:
+        "200":
+          description: Shelves that are lost at the same time are recovered together, and share one answer.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Recovery"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tokens:
     get:
       operationId: listTokens
@@ -487,6 +500,38 @@ components:
         detail: {type: string, minLength: 1}
         id: {type: string, description: The operation ID.}
         versions: {$ref: "#/components/schemas/Versions"}
+    Recovery:
+      type: object
+      additionalProperties: false
+      required: [shelves, heir, done, awaited_shelves, awaited_proxies, revived, absent, lost, rebuilt_buckets]
+      properties:
+        shelves:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, survivor, term, index]
+            properties:
+              id: {type: integer}
+              survivor: {type: string, description: The proxy whose log stood in for the shelf. Empty if there was none.}
+              term: {type: integer}
+              index: {type: integer}
+        heir: {type: integer, description: The new shelf. 0 until there is one.}
+        done: {type: boolean}
+        awaited_shelves: {type: array, items: {type: integer}}
+        awaited_proxies: {type: array, items: {type: string}}
+        revived: {$ref: "#/components/schemas/KeyList"}
+        absent: {$ref: "#/components/schemas/KeyList"}
+        lost: {$ref: "#/components/schemas/KeyList"}
+        rebuilt_buckets: {type: integer}
+        receipt_horizon: {type: string, format: date-time, description: No operation ID dated up to this runs on a recovered name.}
+    KeyList:
+      type: object
+      additionalProperties: false
+      required: [count, keys]
+      properties:
+        count: {type: integer}
+        keys: {type: array, items: {type: string}, description: "At most 20,000, and none after an hour."}
     Module:
       type: object
       additionalProperties: false
@@ -515,6 +560,7 @@ components:
         surveyed: {type: boolean, description: "False if the atlas's leader was out of reach: then holders, counts and demand are missing."}
         settled: {type: boolean, description: Every proxy that is up leads its own shelf and every shelf has all its voters.}
         atlas_leader: {type: string}
+        recovering: {type: array, items: {type: integer}, description: The lost shelves whose objects are not back yet.}
         modules: {type: array, items: {$ref: "#/components/schemas/Module"}}
         proxies:
           type: array

@@ -53,6 +53,7 @@ func (s *Server) newRoutes() []route {
 		{"POST", "/v1/proxies/{name}/remove", admin, other, s.remove},
 		{"POST", "/v1/regions/{name}/drain", admin, other, s.drain},
 		{"POST", "/v1/shelves/{id}/recover", admin, other, s.recover},
+		{"GET", "/v1/shelves/{id}/recovery", admin, other, s.recovery},
 		{"GET", "/v1/tokens", admin, other, s.listTokens},
 		{"POST", "/v1/tokens", admin, other, s.createToken},
 		{"DELETE", "/v1/tokens/{name}", admin, other, s.revokeToken},

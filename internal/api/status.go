@@ -86,6 +86,11 @@ func describe(a *atlas.Atlas, self object.ProxyID, parents map[object.ProxyID]ob
 	if a.Settings.Placement == atlas.Pull {
 		status.Placement = "pull"
 	}
+	for _, s := range a.Shelves {
+		if s.Recovering() {
+			status.Recovering = append(status.Recovering, uint32(s.ID))
+		}
+	}
 	for _, m := range a.Modules {
 		status.Modules = append(status.Modules, client.Module{Name: m.Name, Version: m.Version})
 	}
@@ -142,7 +147,7 @@ func (v view) describeShelves() []client.ShelfStatus {
 			ID: uint32(shelf.ID), Region: v.region(shelf.Region), State: shelf.State.String(),
 			Home: v.proxy(shelf.Home), Holder: v.proxy(report.Holder), Term: report.Term,
 			Voters: v.proxies(shelf.Voters), Healthy: v.proxies(report.Healthy), Objects: report.Objects,
-			Short: report.Short, Stranded: report.Holder == 0 && v.lacksQuorum(shelf, report.Members),
+			Short: report.Short, Stranded: report.Holder == 0 && (shelf.Stranded || v.lacksQuorum(shelf, report.Members)),
 		})
 	}
 	return shelves

@@ -129,12 +129,17 @@ type Shelf struct {
 	Former []object.ProxyID
 	// Planned is the version in which Voters last changed.
 	Planned Version
-	// Stranded is set while the shelf has long been without a leader.
+	// Stranded is set while the shelf has long been without a leader. A lost one
+	// stays so until it has been recovered.
 	Stranded bool
 	// Took has, for a retired shelf, the last number that it took on each lane.
 	Took []Mark
 	// Heir is the shelf that gets the objects of one that is retiring or lost.
 	Heir object.ShelfID
+	// Holdup and Findings, in the heir of lost shelves, say how their recovery goes
+	// and how it ended.
+	Holdup   *Holdup   `msg:",omitempty"`
+	Findings *Findings `msg:",omitempty"`
 }
 
 // ShelfState is a stage in a shelf's life.

@@ -69,6 +69,8 @@ func (a *Atlas) Do(c Command) error {
 		return a.addToken(*c.AddToken)
 	case c.RevokeToken != "":
 		a.Tokens = slices.DeleteFunc(a.Tokens, func(t Token) bool { return t.Name == c.RevokeToken })
+	case c.Recover != 0:
+		return a.recover(c.Recover)
 	default:
 		return errors.New("empty command")
 	}

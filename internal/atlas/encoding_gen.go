@@ -779,6 +779,416 @@ func (z Demand) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Findings) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 6
+	// string "Sources"
+	o = append(o, 0x86, 0xa7, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sources)))
+	for za0001 := range z.Sources {
+		o, err = z.Sources[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sources", za0001)
+			return
+		}
+	}
+	// string "Revived"
+	o = append(o, 0xa7, 0x52, 0x65, 0x76, 0x69, 0x76, 0x65, 0x64)
+	// map header, size 2
+	// string "Count"
+	o = append(o, 0x82, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.Revived.Count)
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Revived.Keys)))
+	for za0002 := range z.Revived.Keys {
+		o, err = z.Revived.Keys[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Revived", "Keys", za0002)
+			return
+		}
+	}
+	// string "Absent"
+	o = append(o, 0xa6, 0x41, 0x62, 0x73, 0x65, 0x6e, 0x74)
+	// map header, size 2
+	// string "Count"
+	o = append(o, 0x82, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.Absent.Count)
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Absent.Keys)))
+	for za0003 := range z.Absent.Keys {
+		o, err = z.Absent.Keys[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Absent", "Keys", za0003)
+			return
+		}
+	}
+	// string "Lost"
+	o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
+	// map header, size 2
+	// string "Count"
+	o = append(o, 0x82, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.Lost.Count)
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost.Keys)))
+	for za0004 := range z.Lost.Keys {
+		o, err = z.Lost.Keys[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost", "Keys", za0004)
+			return
+		}
+	}
+	// string "Buckets"
+	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+	o = msgp.AppendInt(o, z.Buckets)
+	// string "Horizon"
+	o = append(o, 0xa7, 0x48, 0x6f, 0x72, 0x69, 0x7a, 0x6f, 0x6e)
+	o, err = z.Horizon.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Horizon")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Findings) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Sources":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sources")
+				return
+			}
+			if cap(z.Sources) >= int(zb0002) {
+				z.Sources = (z.Sources)[:zb0002]
+			} else {
+				z.Sources = make([]Source, zb0002)
+			}
+			for za0001 := range z.Sources {
+				bts, err = z.Sources[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sources", za0001)
+					return
+				}
+			}
+		case "Revived":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revived")
+				return
+			}
+			for zb0003 > 0 {
+				zb0003--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Revived")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Count":
+					z.Revived.Count, bts, err = msgp.ReadIntBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Revived", "Count")
+						return
+					}
+				case "Keys":
+					var zb0004 uint32
+					zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Revived", "Keys")
+						return
+					}
+					if cap(z.Revived.Keys) >= int(zb0004) {
+						z.Revived.Keys = (z.Revived.Keys)[:zb0004]
+					} else {
+						z.Revived.Keys = make([]object.Key, zb0004)
+					}
+					for za0002 := range z.Revived.Keys {
+						bts, err = z.Revived.Keys[za0002].UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Revived", "Keys", za0002)
+							return
+						}
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Revived")
+						return
+					}
+				}
+			}
+		case "Absent":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Absent")
+				return
+			}
+			for zb0005 > 0 {
+				zb0005--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Absent")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Count":
+					z.Absent.Count, bts, err = msgp.ReadIntBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Absent", "Count")
+						return
+					}
+				case "Keys":
+					var zb0006 uint32
+					zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Absent", "Keys")
+						return
+					}
+					if cap(z.Absent.Keys) >= int(zb0006) {
+						z.Absent.Keys = (z.Absent.Keys)[:zb0006]
+					} else {
+						z.Absent.Keys = make([]object.Key, zb0006)
+					}
+					for za0003 := range z.Absent.Keys {
+						bts, err = z.Absent.Keys[za0003].UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Absent", "Keys", za0003)
+							return
+						}
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Absent")
+						return
+					}
+				}
+			}
+		case "Lost":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost")
+				return
+			}
+			for zb0007 > 0 {
+				zb0007--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lost")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Count":
+					z.Lost.Count, bts, err = msgp.ReadIntBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Lost", "Count")
+						return
+					}
+				case "Keys":
+					var zb0008 uint32
+					zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Lost", "Keys")
+						return
+					}
+					if cap(z.Lost.Keys) >= int(zb0008) {
+						z.Lost.Keys = (z.Lost.Keys)[:zb0008]
+					} else {
+						z.Lost.Keys = make([]object.Key, zb0008)
+					}
+					for za0004 := range z.Lost.Keys {
+						bts, err = z.Lost.Keys[za0004].UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Lost", "Keys", za0004)
+							return
+						}
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Lost")
+						return
+					}
+				}
+			}
+		case "Buckets":
+			z.Buckets, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Buckets")
+				return
+			}
+		case "Horizon":
+			bts, err = z.Horizon.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Horizon")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Findings) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Sources {
+		s += z.Sources[za0001].Msgsize()
+	}
+	s += 8 + 1 + 6 + msgp.IntSize + 5 + msgp.ArrayHeaderSize
+	for za0002 := range z.Revived.Keys {
+		s += z.Revived.Keys[za0002].Msgsize()
+	}
+	s += 7 + 1 + 6 + msgp.IntSize + 5 + msgp.ArrayHeaderSize
+	for za0003 := range z.Absent.Keys {
+		s += z.Absent.Keys[za0003].Msgsize()
+	}
+	s += 5 + 1 + 6 + msgp.IntSize + 5 + msgp.ArrayHeaderSize
+	for za0004 := range z.Lost.Keys {
+		s += z.Lost.Keys[za0004].Msgsize()
+	}
+	s += 8 + msgp.IntSize + 8 + z.Horizon.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Holdup) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Shelves"
+	o = append(o, 0x82, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shelves)))
+	for za0001 := range z.Shelves {
+		o, err = z.Shelves[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shelves", za0001)
+			return
+		}
+	}
+	// string "Proxies"
+	o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x78, 0x69, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Proxies)))
+	for za0002 := range z.Proxies {
+		o, err = z.Proxies[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Proxies", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Holdup) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Shelves":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shelves")
+				return
+			}
+			if cap(z.Shelves) >= int(zb0002) {
+				z.Shelves = (z.Shelves)[:zb0002]
+			} else {
+				z.Shelves = make([]object.ShelfID, zb0002)
+			}
+			for za0001 := range z.Shelves {
+				bts, err = z.Shelves[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shelves", za0001)
+					return
+				}
+			}
+		case "Proxies":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Proxies")
+				return
+			}
+			if cap(z.Proxies) >= int(zb0003) {
+				z.Proxies = (z.Proxies)[:zb0003]
+			} else {
+				z.Proxies = make([]object.ProxyID, zb0003)
+			}
+			for za0002 := range z.Proxies {
+				bts, err = z.Proxies[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Proxies", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Holdup) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Shelves {
+		s += z.Shelves[za0001].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Proxies {
+		s += z.Proxies[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *HotObject) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -904,6 +1314,90 @@ func (z *HotObject) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HotObject) Msgsize() (s int) {
 	s = 1 + 4 + z.Key.Msgsize() + 5 + msgp.Float32Size + 7 + msgp.ArrayHeaderSize + (len(z.Demand) * (13 + msgp.Uint16Size + msgp.Float32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *KeyList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Count"
+	o = append(o, 0x82, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.Count)
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0001 := range z.Keys {
+		o, err = z.Keys[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Count":
+			z.Count, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Count")
+				return
+			}
+		case "Keys":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys")
+				return
+			}
+			if cap(z.Keys) >= int(zb0002) {
+				z.Keys = (z.Keys)[:zb0002]
+			} else {
+				z.Keys = make([]object.Key, zb0002)
+			}
+			for za0001 := range z.Keys {
+				bts, err = z.Keys[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Keys", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *KeyList) Msgsize() (s int) {
+	s = 1 + 6 + msgp.IntSize + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.Keys {
+		s += z.Keys[za0001].Msgsize()
+	}
 	return
 }
 
@@ -1743,78 +2237,121 @@ func (z *Settings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Shelf) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
-	// string "ID"
-	o = append(o, 0x8a, 0xa2, 0x49, 0x44)
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
+	_ = zb0001Mask
+	if z.Holdup == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
-	// string "Region"
-	o = append(o, 0xa6, 0x52, 0x65, 0x67, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint16(o, uint16(z.Region))
-	// string "Home"
-	o = append(o, 0xa4, 0x48, 0x6f, 0x6d, 0x65)
-	o, err = z.Home.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Home")
-		return
+	if z.Findings == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
-	// string "State"
-	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
-	o = msgp.AppendUint8(o, uint8(z.State))
-	// string "Voters"
-	o = append(o, 0xa6, 0x56, 0x6f, 0x74, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
-	for za0001 := range z.Voters {
-		o, err = z.Voters[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o, err = z.ID.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Voters", za0001)
+			err = msgp.WrapError(err, "ID")
 			return
 		}
-	}
-	// string "Former"
-	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Former)))
-	for za0002 := range z.Former {
-		o, err = z.Former[za0002].MarshalMsg(o)
+		// string "Region"
+		o = append(o, 0xa6, 0x52, 0x65, 0x67, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint16(o, uint16(z.Region))
+		// string "Home"
+		o = append(o, 0xa4, 0x48, 0x6f, 0x6d, 0x65)
+		o, err = z.Home.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Former", za0002)
+			err = msgp.WrapError(err, "Home")
 			return
 		}
-	}
-	// string "Planned"
-	o = append(o, 0xa7, 0x50, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x64)
-	o = msgp.AppendUint64(o, uint64(z.Planned))
-	// string "Stranded"
-	o = append(o, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x64, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Stranded)
-	// string "Took"
-	o = append(o, 0xa4, 0x54, 0x6f, 0x6f, 0x6b)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Took)))
-	for za0003 := range z.Took {
-		// map header, size 3
-		// string "Giver"
-		o = append(o, 0x83, 0xa5, 0x47, 0x69, 0x76, 0x65, 0x72)
-		o, err = z.Took[za0003].Giver.MarshalMsg(o)
+		// string "State"
+		o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
+		o = msgp.AppendUint8(o, uint8(z.State))
+		// string "Voters"
+		o = append(o, 0xa6, 0x56, 0x6f, 0x74, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
+		for za0001 := range z.Voters {
+			o, err = z.Voters[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Voters", za0001)
+				return
+			}
+		}
+		// string "Former"
+		o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Former)))
+		for za0002 := range z.Former {
+			o, err = z.Former[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Former", za0002)
+				return
+			}
+		}
+		// string "Planned"
+		o = append(o, 0xa7, 0x50, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x64)
+		o = msgp.AppendUint64(o, uint64(z.Planned))
+		// string "Stranded"
+		o = append(o, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x64, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Stranded)
+		// string "Took"
+		o = append(o, 0xa4, 0x54, 0x6f, 0x6f, 0x6b)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Took)))
+		for za0003 := range z.Took {
+			// map header, size 3
+			// string "Giver"
+			o = append(o, 0x83, 0xa5, 0x47, 0x69, 0x76, 0x65, 0x72)
+			o, err = z.Took[za0003].Giver.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Took", za0003, "Giver")
+				return
+			}
+			// string "Express"
+			o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x72, 0x65, 0x73, 0x73)
+			o = msgp.AppendBool(o, z.Took[za0003].Express)
+			// string "Number"
+			o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
+			o = msgp.AppendUint64(o, z.Took[za0003].Number)
+		}
+		// string "Heir"
+		o = append(o, 0xa4, 0x48, 0x65, 0x69, 0x72)
+		o, err = z.Heir.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Took", za0003, "Giver")
+			err = msgp.WrapError(err, "Heir")
 			return
 		}
-		// string "Express"
-		o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x72, 0x65, 0x73, 0x73)
-		o = msgp.AppendBool(o, z.Took[za0003].Express)
-		// string "Number"
-		o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
-		o = msgp.AppendUint64(o, z.Took[za0003].Number)
-	}
-	// string "Heir"
-	o = append(o, 0xa4, 0x48, 0x65, 0x69, 0x72)
-	o, err = z.Heir.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Heir")
-		return
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Holdup"
+			o = append(o, 0xa6, 0x48, 0x6f, 0x6c, 0x64, 0x75, 0x70)
+			if z.Holdup == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Holdup.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Holdup")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Findings"
+			o = append(o, 0xa8, 0x46, 0x69, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x73)
+			if z.Findings == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Findings.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Findings")
+					return
+				}
+			}
+		}
 	}
 	return
 }
@@ -1983,6 +2520,40 @@ func (z *Shelf) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Heir")
 				return
 			}
+		case "Holdup":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Holdup = nil
+			} else {
+				if z.Holdup == nil {
+					z.Holdup = new(Holdup)
+				}
+				bts, err = z.Holdup.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Holdup")
+					return
+				}
+			}
+		case "Findings":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Findings = nil
+			} else {
+				if z.Findings == nil {
+					z.Findings = new(Findings)
+				}
+				bts, err = z.Findings.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Findings")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2009,100 +2580,163 @@ func (z *Shelf) Msgsize() (s int) {
 	for za0003 := range z.Took {
 		s += 1 + 6 + z.Took[za0003].Giver.Msgsize() + 8 + msgp.BoolSize + 7 + msgp.Uint64Size
 	}
-	s += 5 + z.Heir.Msgsize()
+	s += 5 + z.Heir.Msgsize() + 7
+	if z.Holdup == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Holdup.Msgsize()
+	}
+	s += 9
+	if z.Findings == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Findings.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ShelfReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
-	// string "ID"
-	o = append(o, 0x8b, 0xa2, 0x49, 0x44)
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
+	_ = zb0001Mask
+	if z.Bereft == false {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
-	// string "Term"
-	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
-	o = msgp.AppendUint64(o, z.Term)
-	// string "Members"
-	o = append(o, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
-	for za0001 := range z.Members {
-		o, err = z.Members[za0001].MarshalMsg(o)
+	if z.Holdup == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
+	}
+	if z.Findings == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o, err = z.ID.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Members", za0001)
+			err = msgp.WrapError(err, "ID")
 			return
 		}
-	}
-	// string "Healthy"
-	o = append(o, 0xa7, 0x48, 0x65, 0x61, 0x6c, 0x74, 0x68, 0x79)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Healthy)))
-	for za0002 := range z.Healthy {
-		o, err = z.Healthy[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Healthy", za0002)
-			return
+		// string "Term"
+		o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+		o = msgp.AppendUint64(o, z.Term)
+		// string "Members"
+		o = append(o, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
+		for za0001 := range z.Members {
+			o, err = z.Members[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Members", za0001)
+				return
+			}
 		}
-	}
-	// string "Changing"
-	o = append(o, 0xa8, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.Changing)
-	// string "Objects"
-	o = append(o, 0xa7, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
-	o = msgp.AppendInt(o, z.Objects)
-	// string "Unsettled"
-	o = append(o, 0xa9, 0x55, 0x6e, 0x73, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Unsettled)
-	// string "Empty"
-	o = append(o, 0xa5, 0x45, 0x6d, 0x70, 0x74, 0x79)
-	o = msgp.AppendBool(o, z.Empty)
-	// string "Took"
-	o = append(o, 0xa4, 0x54, 0x6f, 0x6f, 0x6b)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Took)))
-	for za0003 := range z.Took {
-		// map header, size 3
-		// string "Giver"
-		o = append(o, 0x83, 0xa5, 0x47, 0x69, 0x76, 0x65, 0x72)
-		o, err = z.Took[za0003].Giver.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Took", za0003, "Giver")
-			return
+		// string "Healthy"
+		o = append(o, 0xa7, 0x48, 0x65, 0x61, 0x6c, 0x74, 0x68, 0x79)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Healthy)))
+		for za0002 := range z.Healthy {
+			o, err = z.Healthy[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Healthy", za0002)
+				return
+			}
 		}
-		// string "Express"
-		o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x72, 0x65, 0x73, 0x73)
-		o = msgp.AppendBool(o, z.Took[za0003].Express)
-		// string "Number"
-		o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
-		o = msgp.AppendUint64(o, z.Took[za0003].Number)
-	}
-	// string "Hot"
-	o = append(o, 0xa3, 0x48, 0x6f, 0x74)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Hot)))
-	for za0004 := range z.Hot {
-		o, err = z.Hot[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Hot", za0004)
-			return
-		}
-	}
-	// string "Moves"
-	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-	for za0005 := range z.Moves {
-		// map header, size 2
-		// string "To"
-		o = append(o, 0x82, 0xa2, 0x54, 0x6f)
-		o, err = z.Moves[za0005].To.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Moves", za0005, "To")
-			return
-		}
+		// string "Changing"
+		o = append(o, 0xa8, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x69, 0x6e, 0x67)
+		o = msgp.AppendBool(o, z.Changing)
 		// string "Objects"
 		o = append(o, 0xa7, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
-		o = msgp.AppendInt(o, z.Moves[za0005].Objects)
+		o = msgp.AppendInt(o, z.Objects)
+		// string "Unsettled"
+		o = append(o, 0xa9, 0x55, 0x6e, 0x73, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Unsettled)
+		// string "Empty"
+		o = append(o, 0xa5, 0x45, 0x6d, 0x70, 0x74, 0x79)
+		o = msgp.AppendBool(o, z.Empty)
+		// string "Took"
+		o = append(o, 0xa4, 0x54, 0x6f, 0x6f, 0x6b)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Took)))
+		for za0003 := range z.Took {
+			// map header, size 3
+			// string "Giver"
+			o = append(o, 0x83, 0xa5, 0x47, 0x69, 0x76, 0x65, 0x72)
+			o, err = z.Took[za0003].Giver.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Took", za0003, "Giver")
+				return
+			}
+			// string "Express"
+			o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x72, 0x65, 0x73, 0x73)
+			o = msgp.AppendBool(o, z.Took[za0003].Express)
+			// string "Number"
+			o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
+			o = msgp.AppendUint64(o, z.Took[za0003].Number)
+		}
+		// string "Hot"
+		o = append(o, 0xa3, 0x48, 0x6f, 0x74)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Hot)))
+		for za0004 := range z.Hot {
+			o, err = z.Hot[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Hot", za0004)
+				return
+			}
+		}
+		// string "Moves"
+		o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
+		for za0005 := range z.Moves {
+			// map header, size 2
+			// string "To"
+			o = append(o, 0x82, 0xa2, 0x54, 0x6f)
+			o, err = z.Moves[za0005].To.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Moves", za0005, "To")
+				return
+			}
+			// string "Objects"
+			o = append(o, 0xa7, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
+			o = msgp.AppendInt(o, z.Moves[za0005].Objects)
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Bereft"
+			o = append(o, 0xa6, 0x42, 0x65, 0x72, 0x65, 0x66, 0x74)
+			o = msgp.AppendBool(o, z.Bereft)
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Holdup"
+			o = append(o, 0xa6, 0x48, 0x6f, 0x6c, 0x64, 0x75, 0x70)
+			if z.Holdup == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Holdup.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Holdup")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "Findings"
+			o = append(o, 0xa8, 0x46, 0x69, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x73)
+			if z.Findings == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Findings.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Findings")
+					return
+				}
+			}
+		}
 	}
 	return
 }
@@ -2320,6 +2954,46 @@ func (z *ShelfReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Bereft":
+			z.Bereft, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bereft")
+				return
+			}
+		case "Holdup":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Holdup = nil
+			} else {
+				if z.Holdup == nil {
+					z.Holdup = new(Holdup)
+				}
+				bts, err = z.Holdup.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Holdup")
+					return
+				}
+			}
+		case "Findings":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Findings = nil
+			} else {
+				if z.Findings == nil {
+					z.Findings = new(Findings)
+				}
+				bts, err = z.Findings.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Findings")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2353,6 +3027,18 @@ func (z *ShelfReport) Msgsize() (s int) {
 	s += 6 + msgp.ArrayHeaderSize
 	for za0005 := range z.Moves {
 		s += 1 + 3 + z.Moves[za0005].To.Msgsize() + 8 + msgp.IntSize
+	}
+	s += 7 + msgp.BoolSize + 7
+	if z.Holdup == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Holdup.Msgsize()
+	}
+	s += 9
+	if z.Findings == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Findings.Msgsize()
 	}
 	return
 }
@@ -2460,6 +3146,93 @@ func (z *ShelfSurvey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShelfSurvey) Msgsize() (s int) {
 	s = 1 + 12 + z.ShelfReport.Msgsize() + 7 + z.Holder.Msgsize() + 6 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Source) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Shelf"
+	o = append(o, 0x84, 0xa5, 0x53, 0x68, 0x65, 0x6c, 0x66)
+	o, err = z.Shelf.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shelf")
+		return
+	}
+	// string "Survivor"
+	o = append(o, 0xa8, 0x53, 0x75, 0x72, 0x76, 0x69, 0x76, 0x6f, 0x72)
+	o, err = z.Survivor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Survivor")
+		return
+	}
+	// string "Term"
+	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+	o = msgp.AppendUint64(o, z.Term)
+	// string "Index"
+	o = append(o, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
+	o = msgp.AppendUint64(o, z.Index)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Source) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Shelf":
+			bts, err = z.Shelf.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shelf")
+				return
+			}
+		case "Survivor":
+			bts, err = z.Survivor.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Survivor")
+				return
+			}
+		case "Term":
+			z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Term")
+				return
+			}
+		case "Index":
+			z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Index")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Source) Msgsize() (s int) {
+	s = 1 + 6 + z.Shelf.Msgsize() + 9 + z.Survivor.Msgsize() + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size
 	return
 }
 

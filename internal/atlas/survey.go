@@ -36,6 +36,11 @@ type ShelfReport struct {
 	Hot []HotObject
 	// Moves samples the objects that left the shelf in the last second.
 	Moves []Move
+	// Bereft is set if it cannot serve without the word of a partner that is lost.
+	Bereft bool `msg:",omitempty"`
+	// Holdup and Findings come from the heir of shelves that are being recovered.
+	Holdup   *Holdup   `msg:",omitempty"`
+	Findings *Findings `msg:",omitempty"`
 }
 
 // HotObject is a busy object and the regions that want it.

@@ -48,7 +48,7 @@ func NewView(a *Atlas) *View {
 			v.open[s.Region] = append(v.open[s.Region], s.ID)
 			v.allOpen = append(v.allOpen, s.ID)
 		}
-		v.stranded[s.Region] = v.stranded[s.Region] || s.Stranded && !s.Ended()
+		v.stranded[s.Region] = v.stranded[s.Region] || s.Stranded
 	}
 	return v
 }

@@ -31,6 +31,7 @@ type chores struct {
 	announce bool // this sweep tells the tree where the objects are
 
 	bucketsAt atlas.Version // the version under which every bucket was last in its place
+	shunnedAt atlas.Version // and under which every lost shelf was shunned
 	moves     map[object.ShelfID]int
 }
 
@@ -169,11 +170,12 @@ func (k *Keeper) fileNotes() {
 	c.filedAt = now
 	notes, files := c.notes, map[object.ShelfID][]object.Arrow{}
 	c.notes = nil
+	underWay := k.underWay()
 	for _, n := range notes {
 		if k.Draft.Notes[n.arrow.Key] != n.arrow.Place {
 			continue
 		}
-		if to := k.router.View.BucketShelf(n.arrow.Key.Bucket()); to != 0 && now-n.at >= fileEvery && len(files[to]) < fileLimit {
+		if to := k.router.View.BucketShelf(n.arrow.Key.Bucket()); to != 0 && now-n.at >= fileEvery && len(files[to]) < fileLimit && !underWay[n.arrow.Key] {
 			if files[to] = append(files[to], n.arrow); now-n.at > 3*fileEvery {
 				k.router.Doubt(to)
 			}
@@ -194,7 +196,7 @@ func (k *Keeper) onFile(m *wire.File) {
 	}
 	if ours != nil {
 		k.chore(shelf.Change{File: ours})
-		k.eventually(func() { k.router.Post(&wire.Filed{To: m.From, Arrows: ours}) })
+		k.eventually(func() { k.router.Post(&wire.Filed{From: k.ID(), To: m.From, Arrows: ours}) })
 	}
 }
 

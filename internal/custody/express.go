@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/shelf"
 	"github.com/halden-market/fletch/internal/wire"
@@ -46,7 +47,7 @@ type fencing struct {
 // for later ones to. Only one change to a partnership is under way at a time, so
 // if the draft and the committed state both have it, so does every log between.
 func (k *Keeper) partnered(to object.ShelfID) bool {
-	if k.router.View.Settings.NoExpress || k.Draft.Sealed || !k.router.View.Together(k.ID(), to) {
+	if k.router.View.Settings.NoExpress || k.Draft.Sealed || k.Draft.Shuns(to) || !k.router.View.Together(k.ID(), to) {
 		return false
 	}
 	drafted, committed := k.Draft.HasPartner(to), k.Committed.HasPartner(to)
@@ -77,7 +78,7 @@ func (k *Keeper) tickFencing() {
 	// A shelf retires only when all the express gives that it took have committed.
 	k.fencing.partners = slices.DeleteFunc(k.fencing.partners, func(id object.ShelfID) bool {
 		partner := k.router.View.Shelf(id)
-		return partner != nil && partner.Ended()
+		return partner != nil && partner.State == atlas.Retired
 	})
 	if k.fencing.askedAt != 0 && k.router.Now-k.fencing.askedAt < fenceEvery {
 		return

@@ -41,7 +41,7 @@ func (k *Keeper) lane(id shelf.Lane) *lane {
 // CanGive reports whether a shelf seems able to take a parcel soon. Giving to one
 // that is not is safe, but the objects are out of reach until it is.
 func (k *Keeper) CanGive(to object.ShelfID) bool {
-	return to != k.ID() && k.router.View.IsOpen(to) && !k.router.View.Shelf(to).Stranded &&
+	return to != k.ID() && k.router.View.IsOpen(to) && !k.router.View.Shelf(to).Stranded && !k.Draft.Shuns(to) &&
 		!k.stalled(shelf.Lane{Peer: to}) && !k.stalled(shelf.Lane{Peer: to, Express: true})
 }
 
@@ -111,6 +111,9 @@ func (k *Keeper) pack(g *shelf.Give) (parcel *shelf.Parcel, returning []bool) {
 	// Nobody waits for an express give to commit, so it can share a later entry.
 	k.chore(shelf.Change{Give: g})
 	outbox := k.Draft.Traffic(g.Lane).Outbox
+	if k.Gave != nil {
+		k.Gave(outbox[len(outbox)-1])
+	}
 	return outbox[len(outbox)-1], returning
 }
 
@@ -249,6 +252,10 @@ func (k *Keeper) resend(id shelf.Lane) {
 func (k *Keeper) tickLanes() {
 	for _, id := range k.Draft.BusyLanes() {
 		peer, l := k.router.View.Shelf(id.Peer), k.lane(id)
+		if k.Draft.Shuns(id.Peer) {
+			k.abandonLane(id, peer)
+			continue
+		}
 		if peer != nil && peer.State == atlas.Retired {
 			k.closeLane(id, peer)
 			continue

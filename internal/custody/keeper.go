@@ -47,6 +47,8 @@ type Keeper struct {
 	Committed, Draft *shelf.State
 	Term             uint64
 	Tenant           Tenant
+	// Gave, if set, sees every parcel as it is packed.
+	Gave func(*shelf.Parcel)
 	// Moves and Express count the objects given.
 	Moves, Express uint64
 
@@ -244,6 +246,9 @@ func (k *Keeper) Release() bool {
 // Receive takes mail about parcels and notes. It returns false for mail that
 // has to wait until the keeper is open.
 func (k *Keeper) Receive(m wire.Mail) bool {
+	if k.shunned(m) {
+		return true
+	}
 	switch m := m.(type) {
 	case *wire.Fence:
 		k.onFence(m)
@@ -274,6 +279,7 @@ func (k *Keeper) Receive(m wire.Mail) bool {
 func (k *Keeper) Tick() {
 	k.tickFencing()
 	if k.Open() {
+		k.shunLost()
 		k.tickLanes()
 		k.tickChores()
 	}

@@ -111,7 +111,7 @@ func (p *Proxy) onRaft(from object.ProxyID, m *replica.Message) {
 	fromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat
 	p.pulse.noteClock(p, from, m.Wall)
 	if p.group(id) == nil {
-		if !fromLeader || !slices.Contains(p.router.View.Members(id), p.config.Self) {
+		if !fromLeader || p.router.View.IsLost(id) || !slices.Contains(p.router.View.Members(id), p.config.Self) {
 			return
 		}
 		must(p.open(replica.Saved{Group: m.Group, Vote: replica.Vote{Listed: uint64(p.router.View.Version)}}))

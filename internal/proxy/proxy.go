@@ -11,6 +11,7 @@ import (
 	"github.com/halden-market/fletch/internal/origin"
 	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/route"
+	"github.com/halden-market/fletch/internal/salvage"
 	"github.com/halden-market/fletch/internal/wire"
 )
 
@@ -23,8 +24,9 @@ type Proxy struct {
 	router *route.Router
 	origin *origin.Origin
 
-	shelves []*shelfReplica // by ascending ID
-	atlas   *atlasReplica   // nil unless this proxy is a steward
+	shelves []*shelfReplica  // by ascending ID
+	relics  []*salvage.Relic // of shelves that are being recovered
+	atlas   *atlasReplica    // nil unless this proxy is a steward
 
 	modules modules
 	lobby   lobby
@@ -136,6 +138,7 @@ func (p *Proxy) step() (progressed bool) {
 
 func (p *Proxy) tick() {
 	p.foundGroups()
+	p.freezeLost()
 	p.dropGroups()
 	if p.atlas != nil {
 		p.atlas.tick()

@@ -37,6 +37,8 @@ func (p *Proxy) Receive(from object.ProxyID, m wire.Message) {
 		p.router.Note(m)
 	case *wire.Relay:
 		p.onRelay(from, m)
+	case *wire.Exhume:
+		p.onExhume(m)
 	case *wire.Lead:
 		p.learn(m)
 	case *wire.WhoLeads:
@@ -116,7 +118,7 @@ func (p *Proxy) awaitsLeader(id object.ShelfID) bool {
 
 func (p *Proxy) onMail(from object.ProxyID, m wire.Mail) {
 	id := m.Addressee()
-	if s := p.shelf(id); s != nil && s.keeper != nil && (s.open() && s.desk.Receive(m) || s.keeper.Receive(m)) {
+	if s := p.shelf(id); s != nil && s.keeper != nil && (s.open() && (s.desk.Receive(m) || s.clerk.Receive(m)) || s.keeper.Receive(m)) {
 		return
 	}
 	if p.awaitsLeader(id) {

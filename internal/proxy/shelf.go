@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/gather"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/replica"
+	"github.com/halden-market/fletch/internal/salvage"
 	"github.com/halden-market/fletch/internal/shelf"
 )
 
@@ -21,6 +22,7 @@ type shelfReplica struct {
 
 	keeper *custody.Keeper
 	desk   *gather.Desk
+	clerk  *salvage.Clerk
 	opened bool // the keeper was open when last seen
 }
 
@@ -68,6 +70,7 @@ func (s *shelfReplica) advance() bool {
 	if p := s.proxy; s.keeper == nil && s.group.Reign() != 0 && p.router.View.Shelf(s.id) != nil {
 		s.keeper = custody.New(p.router, s.group, s.state)
 		s.desk = gather.New(s.keeper, p.router, (*office)(p))
+		s.clerk = salvage.New(s.keeper, p.router)
 		p.crowned(s.id, s.group)
 	}
 	if s.keeper == nil {
@@ -85,7 +88,7 @@ func (s *shelfReplica) advance() bool {
 func (s *shelfReplica) endReign() {
 	if s.keeper != nil {
 		s.count(&s.proxy.counts)
-		s.keeper, s.desk, s.opened = nil, nil, false
+		s.keeper, s.desk, s.clerk, s.opened = nil, nil, nil, false
 	}
 }
 
@@ -107,6 +110,7 @@ func (s *shelfReplica) tick() {
 	if s.keeper != nil {
 		s.keeper.Tick()
 		s.desk.Tick()
+		s.clerk.Tick()
 	}
 	view := s.proxy.router.View
 	if planned := view.Shelf(s.id); planned != nil {
@@ -126,9 +130,9 @@ func (s *shelfReplica) tick() {
 func (s *shelfReplica) report() atlas.ShelfReport {
 	health := s.group.Health()
 	took, empty := s.keeper.Emptied()
-	return atlas.ShelfReport{
+	return s.clerk.Report(atlas.ShelfReport{
 		ID: s.id, Term: s.keeper.Term, Members: health.Members, Healthy: health.Healthy, Changing: health.Changing,
 		Objects: len(s.state.Objects), Unsettled: s.keeper.Unsettled(), Empty: empty, Took: took,
 		Hot: s.desk.Hottest(), Moves: s.keeper.DrainMoves(),
-	}
+	})
 }

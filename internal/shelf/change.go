@@ -51,6 +51,19 @@ type Change struct {
 
 	// Seal makes the shelf decline all parcels from now on.
 	Seal bool `msg:"seal,omitempty"`
+
+	Revive *Revival `msg:"revive,omitempty"`
+	// Waive gives up on passed objects whose parcel was lost with its giver.
+	Waive []Copy `msg:"waive,omitempty"`
+}
+
+// Revival is a part of what an heir gets from lost shelves.
+type Revival struct {
+	Objects []*object.Object
+	Buckets []PackedBucket
+	// Notes replace those of the lost shelves, for objects that had left them.
+	Notes    []object.Arrow
+	Findings atlas.Findings
 }
 
 // Write gives an object a new value, or with an empty one makes it a stub.
@@ -176,6 +189,7 @@ type image struct {
 	Sealed      bool
 	Expired     object.Millis
 	Generations []generationImage
+	Findings    *atlas.Findings
 }
 
 type laneImage struct {

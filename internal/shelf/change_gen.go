@@ -3,6 +3,7 @@
 package shelf
 
 import (
+	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -11,8 +12,8 @@ import (
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.Write == nil {
 		zb0001Len--
@@ -89,6 +90,14 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Seal == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000
+	}
+	if z.Revive == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000
+	}
+	if z.Waive == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -318,6 +327,34 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "seal"
 			o = append(o, 0xa4, 0x73, 0x65, 0x61, 0x6c)
 			o = msgp.AppendBool(o, z.Seal)
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "revive"
+			o = append(o, 0xa6, 0x72, 0x65, 0x76, 0x69, 0x76, 0x65)
+			if z.Revive == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Revive.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Revive")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "waive"
+			o = append(o, 0xa5, 0x77, 0x61, 0x69, 0x76, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Waive)))
+			for za0003 := range z.Waive {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendString(o, string(z.Waive[za0003].Key))
+				o, err = z.Waive[za0003].Moves.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Waive", za0003, "Moves")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -747,6 +784,61 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Seal")
 				return
 			}
+		case "revive":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Revive = nil
+			} else {
+				if z.Revive == nil {
+					z.Revive = new(Revival)
+				}
+				bts, err = z.Revive.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Revive")
+					return
+				}
+			}
+		case "waive":
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Waive")
+				return
+			}
+			if cap(z.Waive) >= int(zb0017) {
+				z.Waive = (z.Waive)[:zb0017]
+			} else {
+				z.Waive = make([]Copy, zb0017)
+			}
+			for za0003 := range z.Waive {
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Waive", za0003)
+					return
+				}
+				if zb0018 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0018}
+					return
+				}
+				{
+					var zb0019 string
+					zb0019, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Waive", za0003, "Key")
+						return
+					}
+					z.Waive[za0003].Key = object.Key(zb0019)
+				}
+				bts, err = z.Waive[za0003].Moves.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Waive", za0003, "Moves")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -847,7 +939,16 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.StringPrefixSize + len(string(z.Expire.Key)) + z.Expire.Horizon.Msgsize()
 	}
-	s += 5 + msgp.BoolSize
+	s += 5 + msgp.BoolSize + 7
+	if z.Revive == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Revive.Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0003 := range z.Waive {
+		s += 1 + msgp.StringPrefixSize + len(string(z.Waive[za0003].Key)) + z.Waive[za0003].Moves.Msgsize()
+	}
 	return
 }
 
@@ -1849,6 +1950,180 @@ func (z *Record) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Revival) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Objects"
+	o = append(o, 0x84, 0xa7, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Objects)))
+	for za0001 := range z.Objects {
+		if z.Objects[za0001] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Objects[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Objects", za0001)
+				return
+			}
+		}
+	}
+	// string "Buckets"
+	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
+	for za0002 := range z.Buckets {
+		o, err = z.Buckets[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Buckets", za0002)
+			return
+		}
+	}
+	// string "Notes"
+	o = append(o, 0xa5, 0x4e, 0x6f, 0x74, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Notes)))
+	for za0003 := range z.Notes {
+		o, err = z.Notes[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Notes", za0003)
+			return
+		}
+	}
+	// string "Findings"
+	o = append(o, 0xa8, 0x46, 0x69, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x73)
+	o, err = z.Findings.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Findings")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Revival) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Objects":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Objects")
+				return
+			}
+			if cap(z.Objects) >= int(zb0002) {
+				z.Objects = (z.Objects)[:zb0002]
+			} else {
+				z.Objects = make([]*object.Object, zb0002)
+			}
+			for za0001 := range z.Objects {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Objects[za0001] = nil
+				} else {
+					if z.Objects[za0001] == nil {
+						z.Objects[za0001] = new(object.Object)
+					}
+					bts, err = z.Objects[za0001].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Objects", za0001)
+						return
+					}
+				}
+			}
+		case "Buckets":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Buckets")
+				return
+			}
+			if cap(z.Buckets) >= int(zb0003) {
+				z.Buckets = (z.Buckets)[:zb0003]
+			} else {
+				z.Buckets = make([]PackedBucket, zb0003)
+			}
+			for za0002 := range z.Buckets {
+				bts, err = z.Buckets[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Buckets", za0002)
+					return
+				}
+			}
+		case "Notes":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Notes")
+				return
+			}
+			if cap(z.Notes) >= int(zb0004) {
+				z.Notes = (z.Notes)[:zb0004]
+			} else {
+				z.Notes = make([]object.Arrow, zb0004)
+			}
+			for za0003 := range z.Notes {
+				bts, err = z.Notes[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Notes", za0003)
+					return
+				}
+			}
+		case "Findings":
+			bts, err = z.Findings.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Findings")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Revival) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Objects {
+		if z.Objects[za0001] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Objects[za0001].Msgsize()
+		}
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Buckets {
+		s += z.Buckets[za0002].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0003 := range z.Notes {
+		s += z.Notes[za0003].Msgsize()
+	}
+	s += 9 + z.Findings.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Spill) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -2124,8 +2399,8 @@ func (z *generationImage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Objects)))
 	for za0001 := range z.Objects {
 		if z.Objects[za0001] == nil {
@@ -2198,6 +2473,15 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.Generations[za0008].Second)
 		o = msgp.AppendBytes(o, z.Generations[za0008].Records)
 	}
+	if z.Findings == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Findings.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Findings")
+			return
+		}
+	}
 	return
 }
 
@@ -2209,8 +2493,8 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -2412,6 +2696,22 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Findings = nil
+	} else {
+		if z.Findings == nil {
+			z.Findings = new(atlas.Findings)
+		}
+		bts, err = z.Findings.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Findings")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -2453,6 +2753,11 @@ func (z *image) Msgsize() (s int) {
 	s += msgp.BoolSize + z.Expired.Msgsize() + msgp.ArrayHeaderSize
 	for za0008 := range z.Generations {
 		s += 1 + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Generations[za0008].Records)
+	}
+	if z.Findings == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Findings.Msgsize()
 	}
 	return
 }

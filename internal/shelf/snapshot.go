@@ -28,7 +28,7 @@ func (s *State) Freeze() func() []byte {
 func (s *State) image() *image {
 	im := &image{
 		Objects: slices.SortedFunc(maps.Values(s.Objects), func(a, b *object.Object) int { return cmp.Compare(a.Key, b.Key) }),
-		Notes:   Arrows(s.Notes), Partners: s.Partners, Founded: s.Founded, Passed: s.Passed, Sealed: s.Sealed,
+		Notes:   Arrows(s.Notes), Partners: s.Partners, Founded: s.Founded, Passed: s.Passed, Sealed: s.Sealed, Findings: s.Findings,
 	}
 	for _, id := range s.BucketIDs() {
 		im.Buckets = append(im.Buckets, s.Buckets[id].pack(id))
@@ -65,5 +65,6 @@ func Thaw(id object.ShelfID, data []byte) (*State, error) {
 	}
 	s.Passed = im.Passed
 	s.Notes, s.Partners, s.Founded, s.Sealed, s.Archive.Expired = places(im.Notes), im.Partners, im.Founded, im.Sealed, im.Expired
+	s.Findings = im.Findings
 	return s, nil
 }

@@ -14,6 +14,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
 )
 
@@ -34,6 +35,8 @@ type State struct {
 	// already gone on by express. They are left out when that parcel is taken.
 	Passed []Copy
 	Sealed bool
+	// Findings, in the heir of lost shelves, is immutable too.
+	Findings *atlas.Findings
 	// Archive is nil in a draft.
 	Archive *Archive
 
@@ -131,6 +134,10 @@ func (s *State) Apply(c *Change) {
 		s.expire(c.Expire)
 	case c.Seal:
 		s.Sealed = true
+	case c.Revive != nil:
+		s.revive(c.Revive)
+	case c.Waive != nil:
+		s.Passed = slices.DeleteFunc(s.Passed, func(p Copy) bool { return slices.Contains(c.Waive, p) })
 	}
 }
 

@@ -60,12 +60,15 @@ func (p *plan) make() {
 		p.advance(&p.next.Shelves[i])
 	}
 	layout := newLayout(p.next)
+	p.recover(layout)
 	p.house(layout)
 	p.nameFounders()
 	for i := range p.next.Shelves {
 		if s := &p.next.Shelves[i]; s.State == atlas.Open || s.State == atlas.Retiring {
 			p.orphan(s)
-			p.assign(s, layout.voters(s))
+			if !s.Stranded { // it could not adopt new voters, and the operator needs to see the true ones
+				p.assign(s, layout.voters(s))
+			}
 		}
 	}
 	if !p.changed {
@@ -213,15 +216,16 @@ func (p *plan) nameFounders() {
 	}
 }
 
-// orphan retires the shelf of a proxy that has gone, and keeps an heir named for it.
+// orphan retires a shelf whose proxy has gone or has another, and keeps an heir named for it.
 func (p *plan) orphan(s *atlas.Shelf) {
-	if s.State == atlas.Open && !p.gone(s.Home) || s.Heir != 0 && p.fit(p.next.Shelf(s.Heir)) {
+	wanted := !p.gone(s.Home) && p.next.Proxy(s.Home).Shelf == s.ID
+	if s.State == atlas.Open && (wanted || p.next.Inherits(s.ID)) || s.Heir != 0 && p.fit(p.next.Shelf(s.Heir)) {
 		return
 	}
 	// The nearest, and among those the emptiest, which is often the replacement's.
 	var heir *atlas.Shelf
 	for i := range p.next.Shelves {
-		if other := &p.next.Shelves[i]; p.fit(other) && (heir == nil || p.better(s, other, heir)) {
+		if other := &p.next.Shelves[i]; other != s && p.fit(other) && (heir == nil || p.better(s, other, heir)) {
 			heir = other
 		}
 	}

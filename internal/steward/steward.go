@@ -68,6 +68,7 @@ type Steward struct {
 
 	proxies map[object.ProxyID]*proxyNews
 	shelves map[object.ShelfID]*shelfNews
+	found   map[object.ShelfID]time.Duration // when each heir's findings were first seen
 
 	proposed  atlas.Version // one version is under way at a time
 	plannedAt time.Duration
@@ -100,6 +101,7 @@ func New(router *route.Router, group *replica.Group, machine *Machine) *Steward 
 	return &Steward{
 		Term: group.Reign(), router: router, group: group, machine: machine, since: router.Now, joinedAt: router.Now,
 		proxies: map[object.ProxyID]*proxyNews{}, shelves: map[object.ShelfID]*shelfNews{},
+		found: map[object.ShelfID]time.Duration{},
 	}
 }
 
@@ -193,6 +195,7 @@ func (s *Steward) survey() *atlas.Survey {
 	for i := range current.Shelves {
 		planned := &current.Shelves[i]
 		if planned.Ended() {
+			survey.Settled = survey.Settled && !planned.Recovering()
 			continue
 		}
 		entry := atlas.ShelfSurvey{ShelfReport: atlas.ShelfReport{ID: planned.ID}, Short: true}

@@ -53,6 +53,9 @@ var kinds = []func() Message{
 	kind[Petition],
 	kind[Ruling],
 	kind[Bulletin],
+	kind[Exhume],
+	kind[Summons],
+	kind[Testimony],
 }
 
 func kind[T any, P interface {

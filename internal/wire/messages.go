@@ -188,8 +188,8 @@ type File struct {
 
 // Filed lists the notes that buckets have committed.
 type Filed struct {
-	To     object.ShelfID
-	Arrows []object.Arrow
+	From, To object.ShelfID
+	Arrows   []object.Arrow
 }
 
 // Lookup asks a shelf's archive for an operation's receipt.

@@ -700,8 +700,13 @@ func (z *File) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Filed) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.From.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
 	o, err = z.To.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "To")
@@ -726,8 +731,13 @@ func (z *Filed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.From.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
 		return
 	}
 	bts, err = z.To.UnmarshalMsg(bts)
@@ -759,7 +769,7 @@ func (z *Filed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Filed) Msgsize() (s int) {
-	s = 1 + z.To.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + z.From.Msgsize() + z.To.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Arrows {
 		s += z.Arrows[za0001].Msgsize()
 	}

@@ -158,7 +158,7 @@ func (cs *clients) judge(e *errand, outcome object.Outcome) {
 	const slack = 2 * time.Second // for the clocks that a proxy has heard of
 	age, receipts := cs.cluster.now-e.Sent, cs.cluster.options.Settings.Receipts
 	switch {
-	case outcome.Status == object.TooOld && age < receipts-slack:
+	case outcome.Status == object.TooOld && age < receipts-slack && !cs.cluster.forgot(e.Op.ID):
 		violate("#%d is called too old after %v, though receipts are kept for %v", e.number, age, receipts)
 	case outcome.Status == object.IDReused:
 		violate("#%d is said to reuse its ID", e.number)

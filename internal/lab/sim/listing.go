@@ -42,6 +42,12 @@ func (c census) vanished(key object.Key, at time.Duration) { c[key].until = at }
 
 func (c census) keys() []object.Key { return slices.Sorted(maps.Keys(c)) }
 
+func (c census) without(keys map[object.Key]bool) census {
+	rest := maps.Clone(c)
+	maps.DeleteFunc(rest, func(key object.Key, _ *existence) bool { return keys[key] })
+	return rest
+}
+
 // check judges a full listing that began at some time and has just ended.
 func (c census) check(prefix string, began time.Duration, listed []object.Key) {
 	for i, key := range listed {
@@ -78,7 +84,7 @@ func (cs *clients) list(prefix string) {
 				fetch(page.Next)
 				return
 			}
-			cs.census.check(prefix, began, listed)
+			cs.census.without(c.witness.unproved).check(prefix, began, slices.DeleteFunc(listed, c.witness.isUnproved))
 			cs.busy--
 		})
 	}

@@ -21,6 +21,7 @@ import (
 // logs show the object, so the rule is that only the copy with the most moves
 // may change, and that each copy starts as exactly what the last one was.
 type witness struct {
+	losses
 	// ranks numbers the writes in the order of their commits.
 	ranks map[object.OpID]int
 
@@ -61,7 +62,8 @@ type parcelID struct {
 
 func newWitness() *witness {
 	return &witness{
-		ranks: map[object.OpID]int{},
+		losses: losses{void: map[object.ShelfID]bool{}, unproved: map[object.Key]bool{}},
+		ranks:  map[object.OpID]int{},
 
 		logs: map[object.ShelfID]*committed{}, current: map[object.Key]holding{},
 		retired: map[object.Key]*object.Object{}, early: map[parcelID][]object.Key{}, founded: map[string]bool{},
@@ -109,6 +111,10 @@ func (w *witness) apply(id object.ShelfID, c *shelf.Change) {
 		w.lend(s, c)
 	case c.Reclaim != "":
 		w.reclaim(s, c)
+	case c.Revive != nil:
+		w.revive(s, c)
+	case c.Waive != nil:
+		w.waive(s, c)
 	case c.Found != nil:
 		if w.founded[*c.Found] {
 			violate("the buckets of %q were founded twice", *c.Found)
@@ -265,7 +271,7 @@ func (w *witness) taken(giver object.ShelfID, lane shelf.Lane) uint64 {
 }
 
 func (w *witness) forget(s *shelf.State, c *shelf.Change) {
-	if taken := w.taken(s.ID, c.Forget.Lane); c.Forget.Number > taken {
+	if taken := w.taken(s.ID, c.Forget.Lane); c.Forget.Number > taken && !w.void[c.Forget.Lane.Peer] {
 		violate("shelf %d forgot %s, but only %d were taken", s.ID, brief(c.Forget), taken)
 	}
 	s.Apply(c)
@@ -334,6 +340,10 @@ func (w *witness) audit(a *atlas.Atlas) error {
 
 // observe is told of every entry that any replica of a shelf applies.
 func (c *Cluster) observe(index uint64, applied shelf.Entry, state *shelf.State) {
+	if c.witness.atlas = c.atlas; c.witness.void[state.ID] {
+		c.witness.haunted = c.witness.haunted || index > c.witness.log(state.ID).last
+		return
+	}
 	// The witness's copy shares no memory with the replica's.
 	c.scratch, _ = applied.MarshalMsg(c.scratch[:0])
 	entry := c.witness.see(state.ID, index, c.scratch)

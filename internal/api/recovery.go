@@ -1,0 +1,83 @@
+package api
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+)
+
+func (x *exchange) shelf() (object.ShelfID, *problem) {
+	id, err := strconv.ParseUint(x.name(), 10, 32)
+	if err != nil || id == 0 {
+		return 0, invalid.because("a shelf is named by its number, not by %.40q", x.name())
+	}
+	return object.ShelfID(id), nil
+}
+
+func (s *Server) recover(x *exchange) *problem {
+	id, p := x.shelf()
+	if p != nil {
+		return p
+	}
+	if x.query("accept_data_loss") != "true" {
+		return invalid.because("recovery may lose acknowledged writes: say accept_data_loss=true if the shelf's majority is gone for good")
+	}
+	return s.change(x, atlas.Command{Recover: id}, "recover", x.name(),
+		"shelf %s is being revived from its best survivor; nothing proves that the survivor had its last writes")
+}
+
+func (s *Server) recovery(x *exchange) *problem {
+	id, p := x.shelf()
+	if p != nil {
+		return p
+	}
+	a := s.backend.Atlas()
+	if !a.IsLost(id) {
+		return notFound.because("this proxy knows of no recovery of shelf %d", id)
+	}
+	return x.answerWith(describeRecovery(namer{a}, a.Shelf(id)))
+}
+
+func describeRecovery(n namer, lost *atlas.Shelf) client.Recovery {
+	var holdup atlas.Holdup
+	var found atlas.Findings
+	if heir := n.Shelf(lost.Heir); heir != nil && heir.Findings != nil {
+		found = *heir.Findings
+	} else if heir != nil && heir.Holdup != nil {
+		holdup = *heir.Holdup
+	}
+	r := client.Recovery{
+		Heir: uint32(lost.Heir), Done: !lost.Recovering(), AwaitedShelves: []uint32{}, AwaitedProxies: n.proxies(holdup.Proxies),
+		Revived: describeKeys(found.Revived), Absent: describeKeys(found.Absent), Lost: describeKeys(found.Lost), Buckets: found.Buckets,
+	}
+	for _, id := range holdup.Shelves {
+		r.AwaitedShelves = append(r.AwaitedShelves, uint32(id))
+	}
+	if r.Done {
+		r.Horizon = time.UnixMilli(int64(found.Horizon)).UTC()
+	}
+	for _, s := range n.Shelves {
+		if s.State != atlas.Lost || s.Heir != lost.Heir {
+			continue
+		}
+		shelf := client.LostShelf{ID: uint32(s.ID)}
+		if i := slices.IndexFunc(found.Sources, func(source atlas.Source) bool { return source.Shelf == s.ID }); i >= 0 {
+			shelf.Survivor, shelf.Term, shelf.Index = n.proxy(found.Sources[i].Survivor), found.Sources[i].Term, found.Sources[i].Index
+		}
+		r.Shelves = append(r.Shelves, shelf)
+	}
+	return r
+}
+
+func describeKeys(list atlas.KeyList) client.KeyList {
+	keys := make([]string, len(list.Keys))
+	for i, key := range list.Keys {
+		keys[i] = string(key)
+	}
+	slices.Sort(keys)
+	return client.KeyList{Count: list.Count, Keys: keys}
+}

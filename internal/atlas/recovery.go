@@ -1,0 +1,129 @@
+package atlas
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/halden-market/fletch/internal/object"
+)
+
+// Findings is an heir's account of a recovery: all that it could not prove.
+type Findings struct {
+	// Sources has the lost shelves that have been dealt with in full.
+	Sources []Source
+	// Revived objects have the best value that could be found. Absent names were
+	// absent in the best state that could be found. Either may have been written since.
+	Revived, Absent KeyList
+	// Lost names are known to have had a later state than any that was found, and
+	// are now absent.
+	Lost KeyList
+	// Buckets counts the name buckets that were rebuilt. A name that one of them
+	// lent unknown to every survivor is lost, and cannot be listed.
+	Buckets int
+	// Horizon is the time up to which operation IDs can no longer run on any of these.
+	Horizon object.Millis
+}
+
+// Source is a lost shelf, and the replica whose log stood in for it.
+type Source struct {
+	Shelf       object.ShelfID
+	Survivor    object.ProxyID // 0 if there was none
+	Term, Index uint64         // of the survivor's last entry
+}
+
+// KeyList counts keys, and names as many of them as the atlas can bear.
+type KeyList struct {
+	Count int
+	Keys  []object.Key
+}
+
+// MaxListed bounds the keys in a KeyList.
+const MaxListed = 20_000
+
+// Add counts and names a key.
+func (l *KeyList) Add(key object.Key) { *l = KeyList{l.Count + 1, append(l.Keys, key)} }
+
+func (l KeyList) join(more KeyList) KeyList {
+	keys := slices.Concat(l.Keys, more.Keys)
+	return KeyList{l.Count + more.Count, keys[:min(len(keys), MaxListed)]}
+}
+
+// Join returns the sum of some findings, which may be nil, and later ones.
+func (f *Findings) Join(more *Findings) *Findings {
+	if f == nil {
+		f = &Findings{}
+	}
+	return &Findings{
+		Sources: slices.Concat(f.Sources, more.Sources),
+		Revived: f.Revived.join(more.Revived), Absent: f.Absent.join(more.Absent), Lost: f.Lost.join(more.Lost),
+		Buckets: f.Buckets + more.Buckets, Horizon: max(f.Horizon, more.Horizon),
+	}
+}
+
+// Covers reports whether the findings, which may be nil, finish with a lost shelf.
+func (f *Findings) Covers(id object.ShelfID) bool {
+	return f != nil && slices.ContainsFunc(f.Sources, func(s Source) bool { return s.Shelf == id })
+}
+
+// Holdup is who has kept an heir waiting for some seconds.
+type Holdup struct {
+	Shelves []object.ShelfID
+	Proxies []object.ProxyID
+}
+
+// Equal compares two holdups, either of which may be nil.
+func (h *Holdup) Equal(other *Holdup) bool {
+	return h == other || h != nil && other != nil && slices.Equal(h.Shelves, other.Shelves) && slices.Equal(h.Proxies, other.Proxies)
+}
+
+// Recovering reports whether the shelf is lost, and its objects are not back yet.
+func (s *Shelf) Recovering() bool { return s.State == Lost && s.Stranded }
+
+// IsLost reports whether a shelf is known to have been given up.
+func (a *Atlas) IsLost(id object.ShelfID) bool {
+	s := a.Shelf(id)
+	return s != nil && s.State == Lost
+}
+
+// Era counts the shelves that were ever lost. No shelf comes back from that, so
+// two versions of one era agree on which they are.
+func (a *Atlas) Era() (era uint32) {
+	for i := range a.Shelves {
+		if a.Shelves[i].State == Lost {
+			era++
+		}
+	}
+	return era
+}
+
+// Inherits reports whether a shelf is the heir of one that is being recovered.
+func (a *Atlas) Inherits(id object.ShelfID) bool {
+	for i := range a.Shelves {
+		if s := &a.Shelves[i]; s.Recovering() && s.Heir == id {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *Atlas) recover(id object.ShelfID) error {
+	switch s := a.Shelf(id); {
+	case s == nil || s.State == Retired:
+		return fmt.Errorf("there is no shelf %d in use", id)
+	case s.State == Lost:
+	case !s.Stranded:
+		return fmt.Errorf("shelf %d is not stranded: it has a holder, or had one seconds ago", id)
+	default:
+		a.GiveUp(s)
+	}
+	return nil
+}
+
+// GiveUp declares a shelf lost, in an atlas that came from Edit. Its voters stay in
+// the cluster: one that comes back must be able to hear that its replica is void.
+func (a *Atlas) GiveUp(s *Shelf) {
+	s.State, s.Stranded, s.Heir = Lost, true, 0
+	if home := a.Proxy(s.Home); home.Shelf == s.ID {
+		home.Shelf = 0
+	}
+}

@@ -1,0 +1,204 @@
+package sim
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/proxy"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+var (
+	recoverySeeds = flag.Uint64("recovery.seeds", 6, "how many seeds to strand and recover")
+	recoveryFirst = flag.Uint64("recovery.first", 1, "the first of those seeds")
+	recoveryTrace = flag.Bool("recovery.trace", false, "print what happens in them")
+)
+
+// TestRecoveryUnderLoad destroys the majorities of shelves in the middle of a
+// workload and of other faults. An operator who is far too eager then recovers
+// whatever is stranded, even if its voters are only cut off or about to restart.
+func TestRecoveryUnderLoad(t *testing.T) {
+	for seed := *recoveryFirst; seed < *recoveryFirst+*recoverySeeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWreck(seed)
+			if err := w.guarded(w.play); err != nil {
+				t.Fatalf("%v\n%v", err, w.plan)
+			}
+			t.Log(w.summary())
+		})
+	}
+}
+
+type wreck struct {
+	*trial
+	dice dice
+}
+
+func newWreck(seed uint64) *wreck {
+	plan, d := Draw(seed), newDice(seed, 99)
+	plan.Settings.Replicas = pick(d, 3, 5, 5)
+	plan.Resize(d.count(5, 6), d.count(3, 4))
+	plan.Length, plan.Load.Operations = 25*time.Second, d.count(1000, 3000)
+	plan.Load.Keys, plan.Load.Streak = pick(d, 12, 60, 200), min(plan.Load.Streak, 700)
+	// Nothing else may destroy a disk, since recovery cannot bring back the atlas.
+	plan.Faults = slices.DeleteFunc(plan.Faults, func(f Fault) bool {
+		return !slices.Contains([]Fault{"crash", "ambush", "step-aside", "pause", "isolate", "cut", "noise", "slow-link", "slow-disk", "join"}, f)
+	})
+	if *recoveryTrace {
+		plan.Trace, plan.Detail = os.Stdout, Messages
+	}
+	c := New(plan.Options)
+	return &wreck{&trial{Cluster: c, plan: plan, clients: newClients(c, plan), nemesis: newNemesis(c, plan)}, d}
+}
+
+func (w *wreck) play() error {
+	if err := w.found(); err != nil {
+		return err
+	}
+	w.After(w.dice.between(2*time.Second, 6*time.Second), w.strike)
+	w.operate()
+	w.nemesis.caused++
+	for _, stage := range []func() error{w.storm, w.finish, w.settle, w.touchEverything, w.rest, w.checkVersions} {
+		if err := stage(); err != nil {
+			return err
+		}
+	}
+	if w.atlas.Era() == 0 {
+		return errors.New("no shelf was lost")
+	}
+	return nil
+}
+
+// strike picks a shelf that is in the middle of a move, if any moves soon. It cuts
+// off some voters first, so that the survivors lag, and then destroys the others.
+func (w *wreck) strike() {
+	var stop func()
+	struck := false
+	hit := func(id object.ShelfID) {
+		if struck || !w.canLose(w.atlas.Shelf(id).Voters) {
+			return
+		}
+		struck = true
+		stop()
+		voters := w.machinesOf(w.atlas.Shelf(id).Voters)
+		w.dice.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+		doomed := pick(w.dice, len(voters)/2+1, len(voters)/2+1, w.dice.count(len(voters)/2+1, len(voters)))
+		heal, lag := w.Cut(voters[:doomed], voters[doomed:]), pick(w.dice, 0, w.dice.scale(time.Millisecond, 3*time.Second))
+		w.After(lag, func() {
+			heal()
+			w.destroy(voters[:doomed])
+		})
+	}
+	stop = w.Watch(func(_, _ *Machine, m wire.Message) bool {
+		if p, ok := m.(*wire.Parcel); ok {
+			hit(pick(w.dice, p.Parcel.Giver, p.Parcel.Taker))
+		}
+		return true
+	})
+	w.After(3*time.Second, func() {
+		for _, s := range w.atlas.Shelves {
+			hit(s.ID)
+		}
+	})
+}
+
+// canLose keeps the atlas alive.
+func (w *wreck) canLose(voters []object.ProxyID) bool {
+	stewards := slices.DeleteFunc(w.atlas.Members(0), func(id object.ProxyID) bool { return !slices.Contains(voters, id) })
+	return len(voters) > 0 && len(stewards) <= 1
+}
+
+func (w *wreck) machinesOf(ids []object.ProxyID) (machines []*Machine) {
+	for _, id := range ids {
+		machines = append(machines, w.MachineOf(id))
+	}
+	return machines
+}
+
+// destroy leaves some machines dead. The others come back, with their disks, after the recovery has begun.
+func (w *wreck) destroy(machines []*Machine) {
+	returning := w.dice.chance(0.3)
+	for _, m := range machines {
+		m.Crash()
+		w.nemesis.dead[m] = true
+	}
+	var revive func()
+	revive = func() {
+		if w.atlas.Era() == 0 {
+			w.After(w.dice.between(0, 8*time.Second), revive)
+			return
+		}
+		for _, m := range machines {
+			m.Restart()
+		}
+	}
+	if returning {
+		revive()
+	}
+}
+
+func (w *wreck) operate() {
+	w.After(w.dice.between(200*time.Millisecond, 3*time.Second), w.operate)
+	for _, s := range w.atlas.Shelves {
+		if s.Stranded && !s.Ended() {
+			w.anyRunning().Command(atlas.Command{Recover: s.ID}, time.Second, func(proxy.Verdict) {})
+		}
+	}
+}
+
+// checkVersions holds the clients' view to what even a recovery promises: no version
+// is older than one that was seen before, and none has two values.
+func (w *wreck) checkVersions() error {
+	type sight struct {
+		sent, answered time.Duration
+		object.Value
+	}
+	if w.witness.haunted {
+		return nil // voters that were cut off served on
+	}
+	sights := map[object.Key][]sight{}
+	for _, e := range w.clients.errands {
+		if e.IsRead() && e.Outcome.Status == object.Succeeded {
+			sights[e.Op.Keys[0]] = append(sights[e.Op.Keys[0]], sight{e.Sent, e.Answered, e.Outcome.Got[0]})
+		}
+		for i, version := range e.Outcome.Versions {
+			sights[e.Op.Keys[i]] = append(sights[e.Op.Keys[i]], sight{e.Sent, e.Answered, object.Value{Version: version}})
+		}
+	}
+	for key, all := range sights {
+		all = slices.DeleteFunc(all, func(s sight) bool { return s.Version == 0 })
+		for _, a := range all {
+			for _, b := range all {
+				if a.answered < b.sent && a.Version > b.Version || a.Version == b.Version && a.JSON != nil && b.JSON != nil && string(a.JSON) != string(b.JSON) {
+					return fmt.Errorf("%s was seen as %v and as %v", key, a, b)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (w *wreck) summary() string {
+	var heirs, unsurvived int
+	var all *atlas.Findings
+	for _, s := range w.atlas.Shelves {
+		if s.Findings != nil {
+			heirs, all = heirs+1, all.Join(s.Findings)
+		}
+	}
+	for _, source := range all.Sources {
+		if source.Survivor == 0 {
+			unsurvived++
+		}
+	}
+	return fmt.Sprintf("shelves=%d heirs=%d unsurvived=%d revived=%d absent=%d lost=%d buckets=%d haunted=%v",
+		w.atlas.Era(), heirs, unsurvived, all.Revived.Count, all.Absent.Count, all.Lost.Count, all.Buckets, w.witness.haunted)
+}

@@ -1,0 +1,26 @@
+package replica
+
+import (
+	"math"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Remains returns the term and index of the log's last entry, and the data of the
+// entries that the machine has not applied. Nothing says that those are committed.
+func (g *Group) Remains() (term, index uint64, unapplied [][]byte) {
+	index = g.log.last()
+	term, err := g.log.Term(index)
+	must(err)
+	if index == g.applied {
+		return term, index, nil
+	}
+	entries, err := g.log.Entries(g.applied+1, index+1, math.MaxUint64)
+	must(err)
+	for _, e := range entries {
+		if e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
+			unapplied = append(unapplied, e.GetData())
+		}
+	}
+	return term, index, unapplied
+}

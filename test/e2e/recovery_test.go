@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os/exec"
+	"slices"
+	"testing"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/local"
+)
+
+func TestAStrandedShelfIsRecoveredAndItsVotersComeBackToNothing(t *testing.T) {
+	t.Parallel()
+	settings := atlas.DefaultSettings()
+	settings.Replicas, settings.Placement = 3, atlas.Pull
+	c := start(t, local.Options{Regions: 3, Proxies: 3, Settings: settings})
+	check(t, c.WriteManifest())
+	status, err := c.at("osaka-1").Status(within(t))
+	check(t, err)
+	shelf := status.Shelves[slices.IndexFunc(status.Shelves, func(s client.ShelfStatus) bool { return s.Home == "osaka-1" })]
+	_, err = c.at("osaka-1").Put(within(t), "kept@osaka", "before")
+	check(t, err)
+	fails(t, "needs no recovery", "recover", fmt.Sprint(shelf.ID), "--accept-data-loss", "--cluster", c.ManifestPath())
+
+	// The second voter is the nearest, and so the one that committed the write.
+	survivor, doomed := shelf.Voters[1], []string{shelf.Voters[0], shelf.Voters[2]}
+	for _, name := range doomed {
+		c.Process(name).Kill()
+	}
+	var findings client.Recovery
+	eventually(t, func() error {
+		args := []string{"recover", "--accept-data-loss", "--json", "--cluster", c.ManifestPath(), "--via", survivor}
+		if status, err = c.at(survivor).Status(within(t)); err != nil {
+			return err
+		}
+		for _, s := range status.Shelves {
+			if s.Stranded && s.ID != shelf.ID {
+				args = append(args, fmt.Sprint(s.ID))
+			}
+		}
+		output, err := exec.CommandContext(within(t), binary, append(args, fmt.Sprint(shelf.ID))...).Output()
+		if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+			return fmt.Errorf("%w: %s", err, exit.Stderr)
+		}
+		return errors.Join(err, json.Unmarshal(output, &findings))
+	})
+	if !findings.Done || findings.Heir <= uint32(len(status.Proxies)) || !slices.Contains(findings.Revived.Keys, "kept@osaka") || findings.Lost.Count > 0 {
+		t.Fatalf("the findings are %+v", findings)
+	}
+	expect(t, c.at(survivor), "kept@osaka", `"before"`)
+	_, err = c.at(survivor).Put(within(t), "kept@osaka", "after")
+	check(t, err)
+
+	for _, name := range doomed {
+		check(t, c.Process(name).Start())
+	}
+	c.settle()
+	for _, p := range c.Processes() {
+		expect(t, c.at(p.Name), "kept@osaka", `"after"`)
+	}
+}
