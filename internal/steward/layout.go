@@ -60,7 +60,7 @@ func (l *layout) voters(s *atlas.Shelf) []object.ProxyID {
 		var voters []object.ProxyID
 		for _, region := range regions {
 			if room := min((size-1)/2, size-len(voters)); room > 0 {
-				voters = append(voters, l.pick(region, staying, room)...)
+				voters = append(voters, l.pick(region, staying, voters, room)...)
 			}
 		}
 		if len(voters) == size {
@@ -105,15 +105,24 @@ func (l *layout) in(region atlas.RegionID, ids []object.ProxyID) (found []object
 }
 
 // pick chooses up to count proxies of a region: those that are staying, then the least loaded.
-func (l *layout) pick(region atlas.RegionID, staying []object.ProxyID, count int) []object.ProxyID {
+func (l *layout) pick(region atlas.RegionID, staying, chosen []object.ProxyID, count int) []object.ProxyID {
 	picked := l.in(region, staying)
 	if len(picked) < count {
 		others := leftOut(slices.Clone(l.proxies[region]), picked)
 		slices.Reverse(others) // the oldest is the hub, which has enough to do
 		slices.SortStableFunc(others, l.byLoad)
-		picked = append(picked, others...)
+		endangers := func(id object.ProxyID) bool { return l.endangersAtlas(slices.Concat(staying, chosen), id) }
+		safe := slices.DeleteFunc(slices.Clone(others), endangers)
+		picked = slices.Concat(picked, safe, leftOut(others, safe))
 	}
 	return picked[:min(count, len(picked))]
+}
+
+// endangersAtlas reports whether one more voter would put most of the atlas's voters
+// in a shelf. Whatever destroys that shelf could then take the means to recover it.
+func (l *layout) endangersAtlas(voters []object.ProxyID, newcomer object.ProxyID) bool {
+	spared := leftOut(slices.Clone(l.atlas.Stewards), voters)
+	return slices.Contains(spared, newcomer) && len(spared)-1 <= len(l.atlas.Stewards)/2
 }
 
 func (l *layout) byLoad(a, b object.ProxyID) int { return cmp.Compare(l.load[a], l.load[b]) }

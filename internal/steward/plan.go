@@ -272,7 +272,7 @@ func (p *plan) rebalance(layout *layout) {
 		for i := 0; uneven && i < len(p.next.Shelves); i++ {
 			s := &p.next.Shelves[i]
 			at := slices.Index(s.Voters, from)
-			if s.State == atlas.Open && at >= 0 && s.Home != from && !slices.Contains(s.Voters, to) &&
+			if s.State == atlas.Open && at >= 0 && s.Home != from && !slices.Contains(s.Voters, to) && !layout.endangersAtlas(s.Voters, to) &&
 				len(s.Former) == 0 && p.led(s.ID) && sameSet(p.shelf(s.ID).Healthy, s.Voters) {
 				voters := slices.Clone(s.Voters)
 				voters[at] = to
