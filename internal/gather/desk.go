@@ -257,10 +257,12 @@ func (d *Desk) Tick() {
 	d.tickWaiters()
 	d.tickClaims()
 	d.stirred, d.stuck = append(d.stirred, d.stuck...), nil
-	if !d.pulls() && d.router.Now-d.reviewedAt >= reviewEvery {
+	if d.router.Now-d.reviewedAt >= reviewEvery {
 		d.reviewedAt = d.router.Now
 		for _, migration := range d.ledger.Review(d.router.View, d.router.Now) {
-			d.migrate(migration)
+			if !d.pulls() {
+				d.migrate(migration)
+			}
 		}
 	}
 }
