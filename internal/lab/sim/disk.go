@@ -29,6 +29,15 @@ func (d disk) clone() disk {
 	return disk{d.atlas, groups}
 }
 
+func (d disk) lacksGroupOf(other disk) bool {
+	for id := range other.groups {
+		if d.groups[id].Snapshot == nil {
+			return true
+		}
+	}
+	return false
+}
+
 // load reads the disk as a starting proxy does. Snapshots are encoded only now,
 // so an image that was not truly frozen shows as a wrong state.
 func (d disk) load() []replica.Saved {

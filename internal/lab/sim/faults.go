@@ -181,7 +181,9 @@ func (n *nemesis) rollBack() {
 	n.later(n.dice.scale(10*time.Millisecond, n.plan.Length), func() {
 		if n.damage == unharmed && m.life == l && m.Running() {
 			n.damage = oneDisk
+			had := l.disk
 			restore()
+			n.overdrawn = n.overdrawn || n.plan.Settings.Replicas < 5 && l.disk.lacksGroupOf(had)
 			n.restartLater(m)
 		}
 	})

@@ -33,6 +33,9 @@ type nemesis struct {
 	dead      map[*Machine]bool
 	skewed    bool // one wall clock is wrong
 	targets   targets
+	// overdrawn is set once a group of three has met a disk from before it had the
+	// group. That is a lost replica, so a restart of another may strand the group.
+	overdrawn bool
 }
 
 type damage int

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/lab/history"
 	"github.com/halden-market/fletch/internal/object"
 )
@@ -63,11 +65,19 @@ func (t *trial) guarded(step func() error) (err error) {
 
 func (t *trial) play() error {
 	for _, stage := range []func() error{t.found, t.storm, t.finish, t.settle, t.touchEverything, t.rest} {
-		if err := stage(); err != nil {
+		if err := stage(); err != nil && t.nemesis.overdrawn && t.stranded() {
+			t.tracef("only right answers are promised now: %v", err)
+			break
+		} else if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// stranded reports whether the atlas names a shelf that has no leader.
+func (t *trial) stranded() bool {
+	return slices.ContainsFunc(t.atlas.Shelves, func(s atlas.Shelf) bool { return s.Stranded })
 }
 
 func (t *trial) found() error {

@@ -286,6 +286,11 @@ func (w *witness) retrieve(s *shelf.State, c *shelf.Change) {
 	for _, p := range s.Traffic(lane).Outbox {
 		if p.Number > c.Retrieve.Number {
 			keys = append(keys, p.Keys()...)
+			for _, o := range p.Objects {
+				if was := w.current[o.Key]; was.shelf != s.ID || !succeeds(o, was.Object) {
+					violate("shelf %d retrieved %s, but its current state is %s", s.ID, brief(o), brief(was))
+				}
+			}
 		}
 	}
 	s.Apply(c)
