@@ -70,9 +70,15 @@ func (cs *clients) any() {
 		cs.origin("").Where(cs.key(), time.Second, func(proxy.Location) {})
 	case n < 15:
 		cs.comeAndGo(cs.newKey("once/", cs.regions))
-	case cs.dice.chance(cs.Reads):
-		cs.read(cs.key())
 	default:
+		cs.plain()
+	}
+}
+
+func (cs *clients) plain() {
+	if cs.dice.chance(cs.Reads) {
+		cs.read(cs.key())
+	} else {
 		cs.send(cs.operation(cs.key()))
 	}
 }

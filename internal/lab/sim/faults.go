@@ -130,7 +130,7 @@ func (n *nemesis) stickDisk() {
 	if n.damage == disaster || !m.Running() {
 		return
 	}
-	m.SetDiskDelay(never / 2)
+	m.SetDiskDelay(forever)
 	n.disturb()
 	n.owed++
 	n.awhile(func() {
@@ -145,7 +145,6 @@ func (n *nemesis) stickDisk() {
 // jumpClock keeps to one clock at a time: a median is no better than most of
 // its clocks.
 func (n *nemesis) jumpClock() {
-	const year = 365 * 24 * time.Hour
 	if n.skewed {
 		return
 	}

@@ -20,6 +20,9 @@ type Plan struct {
 	Gap, Longest time.Duration
 	// RoughStart has crashes and a bad network while the cluster is founded, too.
 	RoughStart bool
+	// Handicap, if set, strikes one proxy for good afterwards, or with Regional its whole region.
+	Handicap Handicap
+	Regional bool
 }
 
 // Load describes the clients.
@@ -52,6 +55,9 @@ func Draw(seed uint64) Plan {
 	p.Settings.Lavish, p.RoughStart = d.chance(0.2), d.chance(0.1)
 	if d.chance(0.08) { // long enough to lose several disks in turn
 		p.Length *= 4
+	}
+	if d.chance(0.3) {
+		p.Handicap, p.Regional = pick(d, handicaps...).name, d.chance(0.4)
 	}
 	return p
 }
@@ -126,7 +132,7 @@ func drawFaults(d dice) []Fault {
 }
 
 func (p Plan) String() string {
-	return fmt.Sprintf("%d regions of %d for %v, settings %s, load %s, faults %v every %v for up to %v",
+	return fmt.Sprintf("%d regions of %d for %v, settings %s, load %s, faults %v every %v for up to %v, handicap %q",
 		p.Regions, p.Proxies, p.Length.Round(time.Second), brief(p.Settings), brief(p.Load),
-		p.Faults, p.Gap.Round(time.Millisecond), p.Longest.Round(time.Millisecond))
+		p.Faults, p.Gap.Round(time.Millisecond), p.Longest.Round(time.Millisecond), p.Handicap)
 }

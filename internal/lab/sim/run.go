@@ -17,8 +17,10 @@ type Result struct {
 	// Err is nil if every promise held.
 	Err error
 	// Digest sums up every delivery and every answer, with their times.
-	Digest                       uint64
-	Simulated                    time.Duration
+	Digest    uint64
+	Simulated time.Duration
+	// Stall is the longest wait under the plan's handicap.
+	Stall                        time.Duration
 	Operations, Faults, Messages int
 }
 
@@ -32,6 +34,7 @@ type trial struct {
 	plan    Plan
 	clients *clients
 	nemesis *nemesis
+	stall   time.Duration
 }
 
 // Run plays a plan and checks it: rules that the simulator can see at once, then
@@ -44,7 +47,7 @@ func Run(plan Plan) Result {
 	return Result{
 		// A wrong answer comes first: it may be why the rest went wrong.
 		Err:    errors.Join(t.guarded(t.checkHistory), err),
-		Digest: uint64(c.digest), Simulated: c.now,
+		Digest: uint64(c.digest), Simulated: c.now, Stall: t.stall,
 		Operations: len(t.clients.errands), Faults: t.nemesis.caused, Messages: c.messages,
 	}
 }
@@ -64,7 +67,7 @@ func (t *trial) guarded(step func() error) (err error) {
 }
 
 func (t *trial) play() error {
-	for _, stage := range []func() error{t.found, t.storm, t.finish, t.settle, t.touchEverything, t.rest} {
+	for _, stage := range []func() error{t.found, t.storm, t.finish, t.settle, t.limp, t.touchEverything, t.rest} {
 		if err := stage(); err != nil && t.nemesis.overdrawn && t.stranded() {
 			t.tracef("only right answers are promised now: %v", err)
 			break

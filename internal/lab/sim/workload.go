@@ -15,6 +15,7 @@ type workload struct {
 	cluster *Cluster
 	dice    dice
 	regions []world.Region
+	origins []*Machine // if set, clients use no others
 
 	// keys are used again and again. Those under keep/ are never deleted, so that
 	// a listing has something that it must show.
@@ -77,6 +78,9 @@ func (w *workload) company(first object.Key) []object.Key {
 
 // origin draws the machine that a client tries first.
 func (w *workload) origin(key object.Key) *Machine {
+	if w.origins != nil {
+		return pick(w.dice, w.origins...)
+	}
 	if w.dice.chance(w.Local) {
 		if near := w.cluster.In(key.Region()); len(near) > 0 {
 			return pick(w.dice, near...)

@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+)
+
+// small keeps a seed to a size that suits a test.
+func small(seed uint64) Plan {
+	plan := Draw(seed)
+	plan.Resize(min(plan.Regions, 5), min(plan.Proxies, 3))
+	return plan
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
+	traced := func(seed uint64) (Result, []byte) {
+		var trace bytes.Buffer
+		plan := small(seed)
+		plan.Faults, plan.Trace, plan.Detail = Faults(), &trace, Messages
+		return Run(plan), trace.Bytes()
+	}
+	digests := map[uint64]bool{}
+	for seed := range uint64(3) {
+		first, firstTrace := traced(seed)
+		second, secondTrace := traced(seed)
+		if first.Digest != second.Digest || !bytes.Equal(firstTrace, secondTrace) {
+			t.Errorf("seed %d ran in two different ways", seed)
+		}
+		if digests[first.Digest] {
+			t.Errorf("seed %d has the digest of another", seed)
+		}
+		digests[first.Digest] = true
+	}
+}
+
+func TestEachKindOfFaultCostsOnlyTime(t *testing.T) {
+	for i, fault := range Faults() {
+		t.Run(string(fault), func(t *testing.T) {
+			t.Parallel()
+			plan := small(uint64(i))
+			plan.Faults, plan.Gap = []Fault{fault}, plan.Length/8
+			if result := Run(plan); result.Err != nil {
+				t.Error(result.Err)
+			}
+		})
+	}
+}
+
+func TestSeeds(t *testing.T) {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if result := Run(Draw(seed)); result.Err != nil {
+				t.Errorf("%v\nreplay: fletch-lab sim --seed %d -v", result.Err, seed)
+			}
+		})
+	}
+}
+
+func BenchmarkSeed(b *testing.B) {
+	for seed := uint64(1); b.Loop(); seed++ {
+		Run(Draw(seed))
+	}
+}
