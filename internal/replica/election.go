@@ -63,6 +63,9 @@ func (g *Group) tickFollower() {
 	if g.grant.to != 0 && rank > 0 {
 		rank-- // the silent leader is probably ahead of us in the order
 	}
+	if g.host.DiskLags() {
+		rank += 2 * len(g.config.Voters) // it would win, and then serve nobody
+	}
 	turn := max(s.since, g.host.started) + leaseTime + TickEvery + time.Duration(rank)*rankDelay
 	if len(g.config.Voters) == 1 && g.config.votes(g.host.Self) && len(g.config.Outgoing) == 0 {
 		turn = 0

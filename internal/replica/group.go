@@ -211,6 +211,7 @@ func (g *Group) Tick() {
 		g.tickFollower()
 	}
 	g.log.shorten()
+	g.probeDisk()
 }
 
 // TickEvery is how often Tick should be called.
@@ -318,7 +319,7 @@ func (g *Group) apply(entries []*raftpb.Entry) {
 
 func (g *Group) send(m *raftpb.Message) {
 	to, out := object.ProxyID(m.GetTo()), fromRaftMessage(g.id, m)
-	out.Wall, out.Unsure = g.host.Wall, g.unsure()
+	out.Wall, out.Unsure, out.Lagging = g.host.Wall, g.unsure(), g.host.DiskLags()
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if g.lead == nil || g.lead.term != out.Term || !g.addressFollower(to, m, out) {

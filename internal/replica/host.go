@@ -42,6 +42,7 @@ type Host struct {
 	checkpoints []Checkpoint
 	serial      uint64 // of the latest write
 	synced      uint64
+	lagged      bool       // the last sync that was waited for took long
 	waiting     []unsynced // in order of serial
 }
 
@@ -77,6 +78,9 @@ func (h *Host) Wake() (at time.Duration, needed bool) { return h.writeBy, len(h.
 
 // Synced releases whatever waited for the writes up to serial.
 func (h *Host) Synced(serial uint64) {
+	if len(h.waiting) > 0 && h.waiting[0].serial <= serial {
+		h.lagged = h.Now-h.waiting[0].since > slowSync
+	}
 	h.synced = max(h.synced, serial)
 	for len(h.waiting) > 0 && h.waiting[0].serial <= h.synced {
 		next := h.waiting[0]
@@ -105,7 +109,18 @@ func (h *Host) afterSync(g *Group, responses []*raftpb.Message) {
 
 // DiskLags reports whether the disk is too slow for this proxy to lead.
 func (h *Host) DiskLags() bool {
-	return len(h.waiting) > 0 && h.Now-h.waiting[0].since > time.Second
+	return h.lagged || len(h.waiting) > 0 && h.Now-h.waiting[0].since > slowSync
+}
+
+const slowSync = time.Second
+
+// probeDisk writes something needless to a disk that was slow and is now idle, as
+// it is once it has been relieved. Nothing else would tell when it has recovered.
+func (g *Group) probeDisk() {
+	if h := g.host; h.lagged && h.synced == h.serial {
+		h.write(Write{Group: g.id, Vote: new(g.vote)}, 0)
+		h.afterSync(g, nil)
+	}
 }
 
 // Epoch turns a wall clock's reading, taken now, into one that keeps: what that

@@ -56,6 +56,8 @@ type follower struct {
 	goodSince time.Duration // since when it has been sure, prompt and caught up; 0 if it is not
 	epoch     object.Millis // what its wall clock showed when our monotonic one showed zero
 
+	lagging bool // its disk is slow
+
 	acked word // how far its log agrees
 	stamp word // the latest stamp on which it granted a lease
 
@@ -133,6 +135,7 @@ func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message
 	}
 	f, sure := g.lead.follower(from), m.Unsure == 0
 	f.heard, f.epoch = g.host.Now, g.host.Epoch(m.Wall)
+	f.lagging = m.Lagging
 	if g.noteIncarnation(from, f, m.Unsure); g.lead == nil {
 		return
 	}
@@ -195,7 +198,7 @@ func (g *Group) examine(id object.ProxyID, f *follower) {
 	if id == g.host.Self {
 		f.heard = now
 	}
-	switch good := f.heard != 0 && now-f.heard < silence && f.unsure == 0 && f.acked.any >= g.lead.commits[0]; {
+	switch good := f.heard != 0 && now-f.heard < silence && f.unsure == 0 && !f.lagging && f.acked.any >= g.lead.commits[0]; {
 	case !good:
 		f.goodSince = 0
 	case f.goodSince == 0:
@@ -209,7 +212,7 @@ func (g *Group) examine(id object.ProxyID, f *follower) {
 
 func (g *Group) healthy(id object.ProxyID) bool {
 	f := g.lead.followers[id]
-	return f != nil && f.goodSince != 0 && f.unsure == 0
+	return f != nil && f.goodSince != 0 && f.unsure == 0 && !f.lagging
 }
 
 // followerNeeds reports whether a live follower still lacks the entry at index.

@@ -41,6 +41,8 @@ type Message struct {
 	// Unsure is set while the sender cannot know that its disk is current.
 	Unsure Incarnation
 	Vouch  Vouch
+	// Lagging is set while the sender's disk is too slow for it to lead.
+	Lagging bool
 }
 
 // Vouch tells a restarted replica that it is current once it holds the
