@@ -46,7 +46,7 @@ func (u *pulse) start(p *Proxy) {
 }
 
 func (u *pulse) heard(p *Proxy, from object.ProxyID) {
-	if p.router.Tree.Heard(from, p.router.Now); !p.router.Near(from) {
+	if !p.router.Near(from) {
 		u.abroadAt = p.router.Now
 	}
 }
@@ -98,6 +98,7 @@ func (u *pulse) onPing(p *Proxy, from object.ProxyID, m *wire.Ping) {
 }
 
 func (u *pulse) onPong(p *Proxy, from object.ProxyID, m *wire.Pong) {
+	p.router.Tree.Heard(from, p.router.Now)
 	if !p.router.Near(from) && m.Stamp <= p.router.Now {
 		u.soundings.Add(p.router.RegionOf(from), p.router.Now-m.Stamp)
 	}
@@ -126,7 +127,11 @@ func (u *pulse) report(p *Proxy) {
 	if p.router.Tree.IsHub() {
 		report.RoundTrips = u.soundings.RoundTrips()
 	}
-	p.send(p.router.Holder(0), report)
+	// A proxy that can send, but neither hear nor store, had better be replaced.
+	useless := p.host.DiskLags() || u.abroadAt != 0 && p.router.Now-u.abroadAt > cutOffAfter
+	if leader := p.router.Holder(0); !useless || len(report.Shelves) > 0 || leader == p.config.Self {
+		p.send(leader, report)
+	}
 	// Reports get no answer, so nothing else would show that the leader has changed.
 	if u.reports++; u.reports%2 == 1 {
 		stewards := p.router.View.Stewards

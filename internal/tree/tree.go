@@ -54,7 +54,8 @@ func (t *Tree) Adopt(view *atlas.View) {
 	t.rebuild()
 }
 
-// Heard notes a sign of life.
+// Heard notes the answer to a ping. No other message is a sign of life: a proxy
+// that cannot hear goes on talking.
 func (t *Tree) Heard(from object.ProxyID, now time.Duration) {
 	if int(from) >= len(t.peers) {
 		return
