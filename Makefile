@@ -4,10 +4,13 @@ FUZZ_TIME ?= 10s
 SIM_SEEDS ?= 1000
 SIM_TIME ?= 3m
 
-.PHONY: build test audit bin/audit clients race lint generate generated spec fuzz sim clean
+.PHONY: build dev test audit bin/audit clients race lint generate generated spec fuzz sim clean
 
 build:
 	go build -buildvcs=auto -o bin/ ./cmd/...
+
+dev: build
+	bin/fletch dev
 
 test:
 	go test -timeout 10m ./...

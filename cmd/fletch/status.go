@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -37,7 +38,7 @@ func newStatus() *cobra.Command {
 func describeStatus(w io.Writer, s *client.Status) {
 	up := 0
 	fmt.Fprintln(w, "PROXY\tREGION\tSTATE\tPARENT\tOBJECTS\tURL")
-	for _, p := range s.Proxies {
+	for _, p := range slices.SortedFunc(slices.Values(s.Proxies), byRegionAndName) {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%s\n", p.Name, p.Region, p.State, cmp.Or(p.Parent, "-"), p.Objects, p.URL)
 		if p.Up {
 			up++
@@ -55,6 +56,11 @@ func describeStatus(w io.Writer, s *client.Status) {
 	}
 	fmt.Fprintf(w, "%d of %d proxies are up, with %s placement. %s\n", up, len(s.Proxies), s.Placement, describeHealth(s))
 	describeTrouble(w, s)
+}
+
+// byRegionAndName puts osaka-9 before osaka-10.
+func byRegionAndName(a, b client.ProxyStatus) int {
+	return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 }
 
 func describeHealth(s *client.Status) string {

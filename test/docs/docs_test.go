@@ -1,0 +1,65 @@
+// Package docs holds the documents to the code that they describe.
+package docs
+
+import (
+	"io/fs"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var repository = os.DirFS("../..")
+
+// files reads every file whose name has a suffix.
+func files(t *testing.T, suffix string) map[string]string {
+	texts := map[string]string{}
+	err := fs.WalkDir(repository, ".", func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir() && (entry.Name() == "node_modules" || name != "." && entry.Name()[0] == '.'):
+			return fs.SkipDir
+		case strings.HasSuffix(name, suffix):
+			text, err := fs.ReadFile(repository, name)
+			texts[name] = string(text)
+			return err
+		}
+		return nil
+	})
+	if err != nil || len(texts) == 0 {
+		t.Fatalf("no files end in %s: %v", suffix, err)
+	}
+	return texts
+}
+
+func finds(pattern, text string) (found []string) {
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+		found = append(found, match[1])
+	}
+	return found
+}
+
+func TestTheTestsBehindTheGuaranteesExist(t *testing.T) {
+	exists := map[string]bool{}
+	for _, text := range files(t, "_test.go") {
+		for _, test := range finds(`(?m)^func (Test\w+)`, text) {
+			exists[test] = true
+		}
+	}
+	for name, text := range files(t, "docs/guarantees.md") {
+		for _, test := range finds("`(Test\\w+)`", text) {
+			if !exists[test] {
+				t.Errorf("%s names %s, which does not exist", name, test)
+			}
+		}
+	}
+}
+
+func TestEveryAlertHasItsAdvice(t *testing.T) {
+	alerts := finds(`alert: (\w+)`, files(t, "alerts.yml")["deploy/alerts.yml"])
+	advised := finds(`(?m)^### (Fletch\w+)`, files(t, "operations.md")["docs/operations.md"])
+	if len(alerts) == 0 || strings.Join(alerts, " ") != strings.Join(advised, " ") {
+		t.Errorf("the alerts are\n%v\nand the operator's guide has\n%v", alerts, advised)
+	}
+}
