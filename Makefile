@@ -4,7 +4,7 @@ FUZZ_TIME ?= 10s
 SIM_SEEDS ?= 1000
 SIM_TIME ?= 3m
 
-.PHONY: build dev test audit bin/audit clients race lint generate generated spec fuzz sim clean
+.PHONY: build dev test audit bin/audit clients race lint generate generated spec fuzz sim sabotage clean
 
 build:
 	go build -buildvcs=auto -o bin/ ./cmd/...
@@ -64,6 +64,10 @@ fuzz:
 sim: build
 	bin/fletch-lab sim --seeds $(SIM_SEEDS)
 	bin/fletch-lab sim --fresh --for $(SIM_TIME)
+
+# Breaks each rule of the design in turn, and demands that a test notices. See docs/rules.md.
+sabotage:
+	go run ./test/sabotage
 
 clean:
 	rm -rf bin out

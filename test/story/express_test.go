@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/wire"
 )
 
@@ -212,16 +213,23 @@ func TestAnAnswerToAnEarlierFenceDoesNotCount(t *testing.T) {
 // The atlas keeps a retired shelf's numbers, but not the keys that a new leader would need.
 func TestATakerDoesNotRetireBeforeTheGiveCommits(t *testing.T) {
 	tell(t, func(s *stage) {
-		key := s.create("seoul-2") // the taker can file its note with a bucket that commits
+		// Their buckets are in Seoul, so that the taker's notes do not wait for the giver.
+		key, earlier := s.create("seoul-2"), s.create("seoul-2")
 		s.put(giver, key, "0")
-		s.partners()
-		s.stall(giver)
+		s.put(giver, earlier, "0")
+		s.put(taker, earlier, "1")
+		s.Advance(time.Second)
+		end := s.stall(giver)
 		s.put(taker, key, "1")
-		id := s.leave(taker)
+		id, silent := s.shelf(taker), replica.GroupID(s.shelf(giver))
+		leaderless := intercept(s, func(l letter[*replica.Message]) bool { return l.m.Group == silent })
+		s.leave(giver) // or some of the taker's buckets would wait for it
+		s.leave(taker)
 		if s.Until(20*time.Second, s.retired(id)) {
 			t.Error("the taker retired, and took the only record of the move with it")
 		}
-		s.Machine(giver).Crash()
+		end()
+		leaderless.end()
 		s.await("the retirement", s.retired(id))
 		s.expect("osaka-1", key, "1")
 	}, pull)
@@ -241,29 +249,66 @@ func TestPartnersFailOverTogether(t *testing.T) {
 	}, pull)
 }
 
-// relayed sends a visitor from Frankfurt to the giver, which passes it on to the
-// taker and commits neither move.
-func (s *stage) relayed() (visitor object.Key) {
-	s.partners()
-	visitor = s.create("frankfurt-2")
+// relay brings an object to the giver, which cannot commit, and has the taker ask
+// for it there. It returns the taker's write.
+func (s *stage) relay(key object.Key) *call {
 	s.stall(giver)
-	// A want from the giver brings the visitor, and an older one from the taker takes it on.
-	older := s.write(visitor, "1")
+	older := s.write(key, "1")
 	s.Advance(time.Millisecond)
-	arriving := intercept(s, carries(visitor))
-	s.Machine(giver).Submit(s.Write(map[object.Key]string{visitor: "9", s.name("virginia-2"): "9"}), 100*time.Millisecond, ignore)
+	// The giver's own operation never runs, for want of its other object.
 	intercept(s, func(l letter[*wire.Parcel]) bool { return l.from.Region == "virginia" })
-	s.await("the visitor", arriving.any)
-	arriving.end()
-	arriving.deliver(s)
+	arriving := watch(s, carries(key))
+	s.Machine(giver).Submit(s.Write(map[object.Key]string{key: "9", s.name("virginia-2"): "9"}), 100*time.Millisecond, ignore)
+	s.await("the parcel", arriving.any)
+	s.Advance(100 * time.Millisecond)
 	write := s.submit(taker, older)
 	s.Advance(time.Millisecond)
-	want := &wire.Want{Seek: wire.Seek{Key: visitor}, Taker: s.shelf(taker), Age: wire.Age{ID: older.ID}}
-	s.Inject(s.Machine(taker), s.Machine(giver), want)
-	if s.Advance(100 * time.Millisecond); !write.answered {
+	s.Inject(s.Machine(taker), s.Machine(giver), &wire.Want{Seek: wire.Seek{Key: key}, Taker: s.shelf(taker), Age: wire.Age{ID: older.ID}})
+	s.Advance(100 * time.Millisecond)
+	return write
+}
+
+// relayed returns a visitor from Frankfurt that has passed straight on.
+func (s *stage) relayed() object.Key {
+	s.partners()
+	visitor := s.create("frankfurt-2")
+	if !s.relay(visitor).answered {
 		s.t.Fatal("the visitor did not pass straight on")
 	}
 	return visitor
+}
+
+func TestAnObjectThatWasUsedDoesNotPassStraightOn(t *testing.T) {
+	tell(t, func(s *stage) {
+		s.partners()
+		key := s.create("tokyo-2")
+		s.stall(giver)
+		s.submit(giver, s.write(key, "1"))
+		s.Advance(200 * time.Millisecond)
+		write := s.submit(taker, s.write(key, "2"))
+		s.Advance(500 * time.Millisecond)
+		s.Machine(giver).Crash()
+		if s.finish(write); !write.saw("0") {
+			t.Errorf("the taker saw %s, which never committed", write.Outcome.Got[0].JSON)
+		}
+	}, pull)
+}
+
+// If the shelf in the middle lost its take, nobody would tell the first of the move.
+func TestExpressParcelsDoNotFormChains(t *testing.T) {
+	tell(t, func(s *stage) {
+		const first = "osaka-1"
+		s.partners()
+		s.put(giver, s.create(first), "1")
+		key := s.create(first)
+		s.stall(first)
+		write := s.relay(key)
+		s.Machine(first).Crash()
+		s.Machine(giver).Crash()
+		s.finish(write)
+		s.Advance(5 * time.Second)
+		s.expect("frankfurt-1", key, "1")
+	}, pull)
 }
 
 func TestAnObjectThatPassedOnIsNotTakenAgain(t *testing.T) {

@@ -207,9 +207,6 @@ func TestAHotObjectMovesWithoutItsReceipts(t *testing.T) {
 		parcels, began := watch(s, carries(key)), s.Now()
 		s.put("frankfurt-2", key, `"moved"`)
 		took, size := s.Now()-began, len(wire.Append(nil, parcels.seen[0].m))
-		if t.Logf("with %d receipts it moved in %v, in a parcel of %d bytes", *receipts, took, size); took > time.Second || size > 64<<10 {
-			t.Fail()
-		}
 		for op, first := range samples {
 			s.succeeded(first.Answer)
 			if again := s.succeeded(s.Do("frankfurt-2", op)); again.Outcome.Versions[0] != first.Outcome.Versions[0] {
@@ -217,6 +214,9 @@ func TestAHotObjectMovesWithoutItsReceipts(t *testing.T) {
 			}
 		}
 		s.expect("osaka-1", key, `"moved"`)
+		if t.Logf("with %d receipts it moved in %v, in a parcel of %d bytes", *receipts, took, size); took > time.Second || size > 64<<10 {
+			t.Fail()
+		}
 	}, pull)
 }
 

@@ -134,3 +134,17 @@ func TestOnlyParcelsThatARetiredShelfNeverTookGoBack(t *testing.T) {
 		s.expect("osaka-2", untaken, "0")
 	}, pull)
 }
+
+func TestAShelfEmptiesItsOutboxBeforeItRetires(t *testing.T) {
+	tell(t, func(s *stage) {
+		key := s.create("osaka-2")
+		lost := s.strand(key, "tokyo-2")
+		id := s.leave("osaka-2")
+		if s.Until(20*time.Second, s.retired(id)) {
+			t.Error("the shelf retired with the only copy of an object")
+		}
+		lost.end()
+		s.await("the retirement", s.retired(id))
+		s.expect("osaka-1", key, "0")
+	}, pull)
+}

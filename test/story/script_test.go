@@ -27,6 +27,7 @@ var rewrite = flag.Bool("rewrite", false, "write what happens into the scripts, 
 //	count                       the objects and stubs on all shelves
 //	wait DURATION
 //	crash PROXY...
+//	blackout                    all proxies lose power, and come back
 //	clock PROXY DURATION        how far its wall clock is off
 func TestScripts(t *testing.T) {
 	files, _ := filepath.Glob("testdata/*.txt")
@@ -110,6 +111,12 @@ func (s *script) do(words []string) string {
 		for _, name := range args {
 			s.Machine(name).Crash()
 		}
+	case "blackout":
+		for _, m := range s.Machines() {
+			m.Crash()
+			m.Restart()
+		}
+		s.settle()
 	case "clock":
 		s.Machine(args[0]).SetWallError(must(time.ParseDuration(args[1])))
 	case "settings":

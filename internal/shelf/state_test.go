@@ -1,0 +1,221 @@
+package shelf_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/shelf"
+)
+
+const key = object.Key("a@osaka")
+
+func apply(s *shelf.State, changes ...shelf.Change) {
+	for i := range changes {
+		s.Apply(&changes[i])
+	}
+}
+
+func founded() *shelf.State {
+	s := shelf.New(1)
+	apply(s, shelf.Change{Found: new("osaka")})
+	return s
+}
+
+func receipt(at object.Millis, n uint64) object.Receipt {
+	return object.Receipt{ID: object.NewOpID(at, 0, n<<2), Outcome: fmt.Append(nil, n)}
+}
+
+func record(key object.Key, r object.Receipt) shelf.Change {
+	return shelf.Change{Record: &shelf.Record{Key: key, Receipt: r}}
+}
+
+func give(key object.Key, to object.ShelfID) shelf.Change {
+	return shelf.Change{Give: &shelf.Give{Lane: shelf.Lane{Peer: to}, Objects: []shelf.Leaver{{Key: key}}}}
+}
+
+func move(key object.Key, from, to *shelf.State) {
+	apply(from, give(key, to.ID))
+	outbox := from.Traffic(shelf.Lane{Peer: to.ID}).Outbox
+	apply(to, shelf.Change{Take: outbox[len(outbox)-1]})
+}
+
+func TestANameStartsAboveAllThatItWas(t *testing.T) {
+	s, other := founded(), shelf.New(2)
+	apply(s, shelf.Change{Lend: key}, shelf.Change{Write: &shelf.Write{Key: key, Version: 7}}, record(key, receipt(1000, 1)))
+	move(key, s, other)
+	move(key, other, s)
+	apply(s, shelf.Change{Expire: &shelf.Expire{Key: key, Horizon: 2000}})
+	last := s.Objects[key]
+	apply(s, shelf.Change{Reclaim: key})
+	if _, unused := s.Lead(key); !unused {
+		t.Fatal("the name is still in use")
+	}
+	apply(s, shelf.Change{Lend: key})
+	if next := s.Objects[key]; next.Version != 7 || next.Moves <= last.Moves || next.Dropped != 1000 {
+		t.Errorf("%+v is followed by %+v", last, next)
+	}
+}
+
+func TestADraftAndItsStateShareNothingThatChanges(t *testing.T) {
+	s := founded()
+	apply(s, shelf.Change{Lend: key}, record(key, receipt(1, 1)), record(key, receipt(1, 2)), record(key, receipt(1, 3)))
+	draft, frozen := s.Draft(), s.Freeze()
+	before := frozen()
+	apply(s, record(key, receipt(1, 4)))
+	after := s.Freeze()()
+	apply(draft, record(key, receipt(1, 5)), shelf.Change{Lend: "b@osaka"}, give(key, 2))
+	if !bytes.Equal(s.Freeze()(), after) {
+		t.Error("the draft changed the state")
+	}
+	if apply(s, give(key, 3), shelf.Change{Lend: "c@osaka"}); !bytes.Equal(frozen(), before) {
+		t.Error("the state changed its snapshot")
+	}
+}
+
+func TestTheArchiveFindsAMillionReceiptsUntilTheyExpire(t *testing.T) {
+	const count, perSecond = 1_000_000, 10_000
+	nth := func(n int) object.Receipt { return receipt(object.Millis(1000+n*1000/perSecond), uint64(n)) }
+	s := founded()
+	apply(s, shelf.Change{Lend: key})
+	for n := range count {
+		if apply(s, record(key, nth(n))); n%100 == 99 {
+			apply(s, shelf.Change{Spill: &shelf.Spill{Key: key, Count: 100}})
+		}
+	}
+	if o := s.Objects[key]; o.Size() > 100 || len(o.Spills) != 1 || o.Spills[0].Newest != nth(count-1).ID.Time() {
+		t.Fatalf("the object is %+v", o)
+	}
+	apply(s, shelf.Change{Expire: &shelf.Expire{Horizon: 50_500}})
+	s, err := shelf.Thaw(1, s.Freeze()())
+	if err != nil || s.Archive.Expired > 50_500 || s.Archive.Expired < 49_000 {
+		t.Fatalf("expired up to %d; %v", s.Archive.Expired, err)
+	}
+	for n := 0; n < count; n += 49_999 {
+		want := nth(n)
+		got, found := s.Archive.Find(key, want.ID)
+		if found != (want.ID.Time() > s.Archive.Expired) || found && !bytes.Equal(got.Outcome, want.Outcome) {
+			t.Errorf("receipt %d: found is %v, with %q", n, found, got.Outcome)
+		}
+		if _, found := s.Archive.Find("b@osaka", want.ID); found {
+			t.Errorf("receipt %d is found under another key", n)
+		}
+	}
+}
+
+// trade is three shelves that pass objects around. The first has all buckets.
+type trade struct {
+	shelves []*shelf.State
+	keys    []object.Key
+}
+
+func (tr *trade) shelf(id object.ShelfID) *shelf.State { return tr.shelves[id-1] }
+
+func (tr *trade) pair(t *rapid.T) (giver, taker *shelf.State, lane shelf.Lane, taken uint64) {
+	order := rapid.Permutation([]int{0, 1, 2}).Draw(t, "shelves")
+	giver, taker = tr.shelves[order[0]], tr.shelves[order[1]]
+	return giver, taker, shelf.Lane{Peer: taker.ID}, taker.Traffic(shelf.Lane{Peer: giver.ID}).Taken
+}
+
+func (tr *trade) Give(t *rapid.T) {
+	giver, taker, _, _ := tr.pair(t)
+	for _, key := range giver.Keys()[:min(len(giver.Objects), rapid.IntRange(1, 2).Draw(t, "count"))] {
+		apply(giver, give(key, taker.ID))
+	}
+}
+
+func (tr *trade) Take(t *rapid.T) {
+	giver, taker, lane, taken := tr.pair(t)
+	for _, p := range giver.Traffic(lane).Outbox {
+		if p.Number == taken+1 && !taker.Sealed {
+			apply(taker, shelf.Change{Take: p})
+		}
+	}
+}
+
+func (tr *trade) Confirm(t *rapid.T) {
+	if giver, taker, lane, taken := tr.pair(t); taker.Sealed {
+		apply(giver, shelf.Change{Retrieve: &shelf.Through{Lane: lane, Number: taken}})
+	} else {
+		apply(giver, shelf.Change{Forget: &shelf.Through{Lane: lane, Number: taken}})
+	}
+}
+
+func (tr *trade) Seal(t *rapid.T) {
+	if rapid.IntRange(0, 3).Draw(t, "chance") == 3 {
+		apply(tr.shelf(3), shelf.Change{Seal: true})
+	}
+}
+
+func (tr *trade) File(t *rapid.T) {
+	s, _, _, _ := tr.pair(t)
+	notes := shelf.Arrows(s.Notes)
+	apply(tr.shelf(1), shelf.Change{File: notes})
+	apply(s, shelf.Change{Trim: notes})
+}
+
+func (tr *trade) Restore(t *rapid.T) {
+	s, _, _, _ := tr.pair(t)
+	thawed, err := shelf.Thaw(s.ID, s.Freeze()())
+	if err != nil || !bytes.Equal(thawed.Freeze()(), s.Freeze()()) {
+		t.Fatalf("the snapshot does not come back: %v", err)
+	}
+	tr.shelves[s.ID-1] = thawed
+}
+
+// places lists the shelves that have an object, or are still to take it.
+func (tr *trade) places(key object.Key) (places []object.Place) {
+	for _, s := range tr.shelves {
+		if o := s.Objects[key]; o != nil {
+			places = append(places, object.Place{Shelf: s.ID, Moves: o.Moves})
+		}
+		for _, traffic := range s.Lanes {
+			for _, p := range traffic.Outbox {
+				if p.Objects[0].Key == key && p.Number > tr.shelf(p.Taker).Traffic(shelf.Lane{Peer: s.ID}).Taken {
+					places = append(places, object.Place{Shelf: p.Taker, Moves: p.Objects[0].Moves})
+				}
+			}
+		}
+	}
+	return places
+}
+
+// Check finds each object once. Notes lead there from its bucket, or else to a
+// sealed shelf, whose giver has a note for the bucket.
+func (tr *trade) Check(t *rapid.T) {
+	for _, key := range tr.keys {
+		places := tr.places(key)
+		if len(places) != 1 {
+			t.Fatalf("%s is at %v", key, places)
+		}
+		var trail object.Place
+		for next, _ := tr.shelf(1).Lead(key); next.Moves > trail.Moves; next, _ = tr.shelf(trail.Shelf).Lead(key) {
+			trail = next
+		}
+		if trail != places[0] && (!tr.shelf(3).Sealed || !tr.noted(key, trail)) {
+			t.Fatalf("%s is at %v, and its trail ends at %v", key, places[0], trail)
+		}
+	}
+}
+
+func (tr *trade) noted(key object.Key, beyond object.Place) bool {
+	for _, s := range tr.shelves {
+		if s.Notes[key].Moves > beyond.Moves {
+			return true
+		}
+	}
+	return false
+}
+
+func TestEveryObjectIsInOnePlaceAndCanBeFound(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		tr := &trade{[]*shelf.State{founded(), shelf.New(2), shelf.New(3)}, []object.Key{"a@osaka", "b@osaka", "c@osaka"}}
+		for _, key := range tr.keys {
+			apply(tr.shelf(1), shelf.Change{Lend: key})
+		}
+		t.Repeat(rapid.StateMachineActions(tr))
+	})
+}

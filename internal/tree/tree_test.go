@@ -1,0 +1,149 @@
+package tree_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/tree"
+	"github.com/halden-market/fletch/internal/world"
+)
+
+func roundTrip(a, b atlas.RegionID) time.Duration { return world.RTT(int(a), int(b)) }
+
+func cluster(sizes []int) *atlas.Atlas {
+	a := &atlas.Atlas{}
+	for region, parent := range tree.Shape(len(sizes), roundTrip) {
+		a.Regions = append(a.Regions, atlas.Region{Name: world.Regions()[region].Name, Parent: parent})
+		for range sizes[region] {
+			a.Proxies = append(a.Proxies, atlas.Proxy{ID: object.ProxyID(len(a.Proxies) + 1), Region: atlas.RegionID(region)})
+		}
+	}
+	return a
+}
+
+// forest is the views of the proxies that are alive.
+type forest map[object.ProxyID]*tree.Tree
+
+// path follows each proxy's own opinion. It is nil if that leads nowhere.
+func (f forest) path(from, to object.ProxyID) (path []object.ProxyID) {
+	for at := from; f[at] != nil && !slices.Contains(path, at); at = f[at].Next(to) {
+		if path = append(path, at); at == to {
+			return path
+		}
+	}
+	return nil
+}
+
+func (f forest) run(now *time.Duration, d time.Duration) {
+	for end := *now + d; *now < end; *now += 50 * time.Millisecond {
+		for _, view := range f {
+			var answered []object.ProxyID
+			view.Tick(*now, func(id object.ProxyID) { answered = append(answered, id) })
+			for _, id := range answered {
+				if f[id] != nil {
+					view.Heard(id, *now)
+				}
+			}
+		}
+	}
+}
+
+func (f forest) connected(t *rapid.T) {
+	for from := range f {
+		for to := range f {
+			there, back := f.path(from, to), f.path(to, from)
+			if slices.Reverse(back); there == nil || !slices.Equal(there, back) {
+				t.Fatalf("from %d to %d the path is %v, and backward it is %v", from, to, there, back)
+			}
+		}
+	}
+}
+
+func TestTheAtlasGivesOnePathBetweenAnyTwoProxies(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		a, f := cluster(rapid.SliceOfN(rapid.IntRange(1, 3), 1, 12).Draw(t, "sizes")), forest{}
+		for i := range a.Proxies {
+			a.Proxies[i].State = rapid.SampledFrom([]atlas.ProxyState{atlas.Up, atlas.Up, atlas.Down, atlas.Removed}).Draw(t, "state")
+		}
+		for _, p := range a.Proxies {
+			if p.State == atlas.Up {
+				f[p.ID] = tree.New(p.ID, atlas.NewView(a))
+			}
+		}
+		f.connected(t)
+	})
+}
+
+// The atlas never hears of the death, so neighbours alone must notice.
+func TestTheTreeHealsAroundAnyProxyAndTakesItBack(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		a, f, now := cluster(rapid.SliceOfN(rapid.IntRange(2, 3), 1, 10).Draw(t, "sizes")), forest{}, time.Minute
+		for _, p := range a.Proxies {
+			f[p.ID] = tree.New(p.ID, atlas.NewView(a))
+		}
+		victim := rapid.SampledFrom(a.Proxies).Draw(t, "victim").ID
+		delete(f, victim)
+		f.run(&now, 3*time.Second)
+		f.connected(t)
+		f[victim] = tree.New(victim, atlas.NewView(a))
+		f.run(&now, time.Second)
+		f.connected(t)
+	})
+}
+
+// trips lists the round trips between all regions along a tree, shortest first.
+func trips(parents []atlas.RegionID) (trips []time.Duration) {
+	a, f := cluster(slices.Repeat([]int{1}, len(parents))), forest{}
+	for i, parent := range parents {
+		a.Regions[i].Parent = parent
+	}
+	for _, p := range a.Proxies {
+		f[p.ID] = tree.New(p.ID, atlas.NewView(a))
+	}
+	for from := range f {
+		for to := range f {
+			path, trip := f.path(from, to), time.Duration(0)
+			for i := range path[1:] {
+				trip += roundTrip(a.Proxy(path[i]).Region, a.Proxy(path[i+1]).Region)
+			}
+			trips = append(trips, trip)
+		}
+	}
+	slices.Sort(trips)
+	return trips
+}
+
+func TestTheWorldsTreeBeatsEveryStar(t *testing.T) {
+	regions := len(world.Regions())
+	shaped := trips(tree.Shape(regions, roundTrip))
+	for centre := range atlas.RegionID(regions) {
+		star := trips(slices.Repeat([]atlas.RegionID{centre}, regions))
+		if median := len(star) / 2; star[median] <= shaped[median] {
+			t.Errorf("the median trip is %v, and %v in a star around region %d", shaped[median], star[median], centre)
+		}
+	}
+	t.Logf("median %v, p99 %v", shaped[len(shaped)/2], shaped[len(shaped)*99/100])
+}
+
+func TestSoundingsTakeTheLeastOfRecentSamples(t *testing.T) {
+	var s tree.Soundings
+	if s.Add(1, 20*time.Millisecond); s.Known(1) {
+		t.Error("one sample is enough")
+	}
+	for _, c := range []struct {
+		samples int
+		want    time.Duration
+	}{{5, 20 * time.Millisecond}, {50, 90 * time.Millisecond}} {
+		for range c.samples {
+			s.Add(1, 90*time.Millisecond)
+		}
+		if got := s.RoundTrips(); !slices.Equal(got, []time.Duration{0, c.want}) {
+			t.Errorf("after %d slow samples the round trips are %v", c.samples, got)
+		}
+	}
+}
