@@ -1,0 +1,24 @@
+# Receipts: leave them behind
+
+## The problem
+Receipts travel with an operation's first key. A hot first key gathers 1.2 million in five minutes, over 100 MB, and must
+still move in well under a second.
+
+## Options
+- **Send them ahead**, as the design suggests. It needs a second, unnumbered stream beside the parcel, a way to call the move
+  off, and it does nothing for a move that is not planned, such as a pull.
+- **Send them behind**, with old IDs waiting. The backlog has to chase an object that moves again.
+- **Do not send them.** Nearly every ID is newer than all the receipts that were made more than a moment ago. An object carries
+  its latest 256 and spills the rest into the archive of the shelf it is on. It remembers only that shelf and the newest ID
+  time there. Only an ID at or before that time costs a lookup, and archives never change, so a lookup needs no commit.
+
+We built the third (`internal/shelf/receipt.go`, `archive.go`). A parcel's size no longer depends on the object's past.
+
+## What it costs
+- Operations that are in flight during a move can be older than the last spill, and pay one round trip to the old shelf.
+- A shelf with an archive cannot finish retiring until its receipts expire. It is empty of objects at once, and a proxy that
+  leaves does not wait for it.
+- A retry whose receipt is on a shelf without a majority waits, though the object itself is within reach.
+
+The archive is bytes, grouped by the second of the ID. It has no pointers for the collector, a snapshot shares it without
+copying, and a second is indexed only when somebody looks in it, which on followers is never.

@@ -1,0 +1,32 @@
+# Rejoining: one rule instead of two protocols
+
+## The problem
+A replica that restarts cannot know that its disk is current. The design had two mechanisms for that: probation under a
+living leader, and a survey of logs ("four of five, ask again until it stops changing") for when everyone has restarted.
+etcd/raft knows nothing of either, so both have to be built around it.
+
+## Options
+1. **A new Raft ID on every restart**, joining as a learner. Simple to state, but a rolling restart would copy every shelf
+   five times, and a power cut everywhere still needs the survey under the old IDs. Not built.
+2. **The survey as designed.** Working through it on paper gave a counterexample. A, which the survey misses, has its own
+   vote, a forgotten vote of X that is still in flight, and Y's vote cast *after* Y's last report. A and the survey's
+   coordinator can then lead the same term. Asking again narrows the window and never closes it: reporters have to promise.
+3. **A report that is a promise is a vote.** Raft's vote already says "your log is at least as good as mine, and I will not
+   go back to an earlier term". So the survey is just an election that needs four votes of five. The same arithmetic covers
+   acknowledgements and leases, which gives one rule: *an unsure replica's word counts only in a quorum that is one larger*.
+
+We chose 3 (`internal/replica/unsure.go`, under 200 lines). A new shelf's first election, a new learner, a single restart
+and a power cut all take the same path, so that path runs on every start and not once a year.
+
+## Making Raft obey it from outside
+- Votes of unsure replicas are withheld, and shown to Raft together once there are enough.
+- An acknowledgement is shown to Raft only up to the index that is committed by our rule. Counting it so far is harmless.
+- A heartbeat's commit index is clamped to what the follower has itself matched in this run. Raft panics on a shortened log,
+  and worse, would commit a divergent suffix.
+- Raft never lowers its record of what a follower has. We first planned to send a snapshot behind its back, but that fails
+  when the lost entries are not yet committed. The leader now simply stands again, which resets the record.
+
+## What we got wrong
+The argument on paper assumed that a candidate is the same process from request to answer. The Spin model (`spec/rejoin.pml`)
+showed three holes, all in `docs/bugs.md`: a stale disk could win the *same* term twice, because Raft repeats a vote; it could
+count votes earned by its earlier, longer log; and an unsure word has to expire, or two stale disks that never overlap add up.
