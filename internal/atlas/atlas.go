@@ -18,6 +18,11 @@ import (
 // Version counts the changes to the atlas.
 type Version uint64
 
+// Secured is the first version that was agreed in several regions. Until then the
+// founder decides alone, so an old copy of its disk could make up a second history.
+// No shelf exists before it, and the jump puts every real version above such a history.
+const Secured Version = 1 << 20
+
 // RegionID is a position in Atlas.Regions.
 type RegionID uint16
 
@@ -59,7 +64,7 @@ type Settings struct {
 
 // DefaultSettings suit a production cluster.
 func DefaultSettings() Settings {
-	return Settings{Replicas: 5, Receipts: 5 * time.Minute, Patience: 12 * time.Second, Mourning: time.Minute}
+	return Settings{Replicas: 5, Receipts: 5 * time.Minute, Patience: 9 * time.Second, Mourning: time.Minute}
 }
 
 // Placement says where operations run.

@@ -35,6 +35,7 @@ func (a *atlasReplica) leads() bool { return a.steward != nil && a.steward.Term 
 
 func (a *atlasReplica) tick() {
 	if a.leads() {
+		a.proxy.learn(&wire.Lead{Term: a.steward.Term, Proxy: a.proxy.config.Self})
 		a.steward.Tick()
 	}
 	a.proxy.steer(a.group, a.proxy.router.View.Stewards, nil)
@@ -54,10 +55,23 @@ func (a *atlasReplica) receive(m wire.Message) bool {
 	return true
 }
 
+// abdicate erases a founder's replica of the atlas if it still believes that it
+// decides alone, when the cluster has moved on: its disk must be an old copy.
+func (p *Proxy) abdicate() {
+	if p.atlas != nil && p.atlas.group.Alone() {
+		p.config.Log.Warn("this disk is from before the cluster had several stewards; dropping its atlas log")
+		p.atlas.group.Drop()
+		p.atlas = nil
+	}
+}
+
 // adopt moves on to a newer atlas and passes it along the tree.
 func (p *Proxy) adopt(next *atlas.Atlas, from object.ProxyID) {
 	if next.Version <= p.router.View.Version {
 		return
+	}
+	if next.Version >= atlas.Secured {
+		p.abdicate()
 	}
 	p.router.Adopt(atlas.NewView(next))
 	p.out.Atlas, p.lobby.due = next, true

@@ -110,6 +110,12 @@ func (p *Proxy) onRaft(from object.ProxyID, m *replica.Message) {
 	id, kind := object.ShelfID(m.Group), raftpb.MessageType(m.Type)
 	fromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat
 	p.pulse.noteClock(p, from, m.Wall)
+	if m.Early && p.router.View.Version >= atlas.Secured {
+		return
+	}
+	if !m.Early {
+		p.abdicate()
+	}
 	if p.group(id) == nil {
 		if !fromLeader || p.router.View.IsLost(id) || !slices.Contains(p.router.View.Members(id), p.config.Self) {
 			return
@@ -135,7 +141,7 @@ func (p *Proxy) crowned(id object.ShelfID, group *replica.Group) {
 	if s := p.router.View.Shelf(id); s != nil && s.State == atlas.Founding && s.Home == p.config.Self && group.Planned() && news.Term == 2 {
 		return
 	}
-	for i := range p.router.View.Proxies {
+	for i := 0; i < len(p.router.View.Proxies) && p.router.View.Version >= atlas.Secured; i++ {
 		if other := &p.router.View.Proxies[i]; other.State != atlas.Removed && other.State != atlas.Absent && other.ID != p.config.Self {
 			p.send(other.ID, news)
 		}

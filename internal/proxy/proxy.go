@@ -57,7 +57,10 @@ func New(config Config, now Clock) (*Proxy, error) {
 	p.origin = origin.New(p.router, (*office)(p), random.Uint64()>>1)
 	p.host = &replica.Host{
 		Self: config.Self, Rand: random, Log: config.Log, Segment: config.Segment,
-		Send: func(to object.ProxyID, m *replica.Message) { p.send(to, m) },
+		Send: func(to object.ProxyID, m *replica.Message) {
+			m.Early = p.router.View.Version < atlas.Secured
+			p.send(to, m)
+		},
 	}
 	p.setClock(now)
 	p.host.Start()

@@ -85,6 +85,11 @@ func (u *pulse) sound(p *Proxy) {
 	}
 	// A proxy that hears no other region checks whether it is cut off or just idle.
 	lonely := now-u.abroadAt > cutOffAfter/4
+	if proxies := p.router.View.Proxies; lonely { // or whether its atlas is ancient
+		if other := &proxies[p.host.Rand.IntN(len(proxies))]; other.ID != p.config.Self && other.State != atlas.Removed {
+			p.ping(other.ID)
+		}
+	}
 	for region := range atlas.RegionID(len(p.router.View.Regions)) {
 		if region != p.router.Region && (p.router.Tree.IsHub() && (all || !u.soundings.Known(region)) || lonely && (int(region)+u.reports)%4 == 0) {
 			p.ping(p.router.Tree.Hub(region))

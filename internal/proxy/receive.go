@@ -136,6 +136,9 @@ func (p *Proxy) tellLead(to object.ProxyID, id object.ShelfID) {
 
 // learn takes news of a leader, and repeats what the last one may have taken with it.
 func (p *Proxy) learn(news *wire.Lead) {
+	if news.Shelf == 0 && p.router.View.Version < atlas.Secured {
+		return // it is the founder, whose terms may yet turn out to be made up
+	}
 	before := p.router.Lead(news.Shelf)
 	if !p.router.Learn(news) || before.Term == 0 && before.Proxy == news.Proxy {
 		return

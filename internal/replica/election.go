@@ -67,7 +67,7 @@ func (g *Group) tickFollower() {
 		rank += 2 * len(g.config.Voters) // it would win, and then serve nobody
 	}
 	turn := max(s.since, g.host.started) + leaseTime + TickEvery + time.Duration(rank)*rankDelay
-	if len(g.config.Voters) == 1 && g.config.votes(g.host.Self) && len(g.config.Outgoing) == 0 {
+	if g.Alone() {
 		turn = 0
 	}
 	if g.lead == nil && now > max(turn, s.retryAt) && g.config.votes(g.host.Self) {

@@ -123,6 +123,11 @@ func (g *Group) Needless(version uint64) bool {
 	return version > g.vote.Listed && g.lead == nil && g.host.Now-g.grant.at > 4*leaseTime
 }
 
+// Alone reports whether this replica is the group's only voter.
+func (g *Group) Alone() bool {
+	return len(g.config.Voters) == 1 && len(g.config.Outgoing) == 0 && g.config.votes(g.host.Self)
+}
+
 // Term is the newest term that this replica knows.
 func (g *Group) Term() uint64 { return g.vote.Term }
 

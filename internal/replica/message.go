@@ -43,6 +43,8 @@ type Message struct {
 	Vouch  Vouch
 	// Lagging is set while the sender's disk is too slow for it to lead.
 	Lagging bool
+	// Early is set while the sender's atlas is from before atlas.Secured.
+	Early bool
 }
 
 // Vouch tells a restarted replica that it is current once it holds the

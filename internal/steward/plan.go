@@ -61,7 +61,11 @@ func (p *plan) make() {
 	}
 	layout := newLayout(p.next)
 	p.recover(layout)
-	p.house(layout)
+	if p.next.Version > atlas.Secured {
+		p.house(layout)
+	} else if health := p.group.Health(); !health.Changing && len(health.Members) >= atlas.MinRegions {
+		set(p, &p.next.Version, atlas.Secured)
+	}
 	p.nameFounders()
 	for i := range p.next.Shelves {
 		if s := &p.next.Shelves[i]; s.State == atlas.Open || s.State == atlas.Retiring {
