@@ -42,7 +42,7 @@ type Host struct {
 	checkpoints []Checkpoint
 	serial      uint64 // of the latest write
 	synced      uint64
-	lagged      bool       // the last sync that was waited for took long
+	lagsUntil time.Duration // 0 if the last sync that was waited for was prompt
 	waiting     []unsynced // in order of serial
 }
 
@@ -79,7 +79,9 @@ func (h *Host) Wake() (at time.Duration, needed bool) { return h.writeBy, len(h.
 // Synced releases whatever waited for the writes up to serial.
 func (h *Host) Synced(serial uint64) {
 	if len(h.waiting) > 0 && h.waiting[0].serial <= serial {
-		h.lagged = h.Now-h.waiting[0].since > slowSync
+		if h.lagsUntil = 0; h.Now-h.waiting[0].since > slowSync {
+			h.lagsUntil = h.Now + lagMemory
+		}
 	}
 	h.synced = max(h.synced, serial)
 	for len(h.waiting) > 0 && h.waiting[0].serial <= h.synced {
@@ -109,15 +111,20 @@ func (h *Host) afterSync(g *Group, responses []*raftpb.Message) {
 
 // DiskLags reports whether the disk is too slow for this proxy to lead.
 func (h *Host) DiskLags() bool {
-	return h.lagged || len(h.waiting) > 0 && h.Now-h.waiting[0].since > slowSync
+	return h.Now < h.lagsUntil || len(h.waiting) > 0 && h.Now-h.waiting[0].since > slowSync
 }
 
-const slowSync = time.Second
+const (
+	slowSync = time.Second
+	// lagMemory is how long a slow sync counts if no other follows, as on a proxy
+	// that has lost all its replicas.
+	lagMemory = 10 * time.Second
+)
 
 // probeDisk writes something needless to a disk that was slow and is now idle, as
 // it is once it has been relieved. Nothing else would tell when it has recovered.
 func (g *Group) probeDisk() {
-	if h := g.host; h.lagged && h.synced == h.serial {
+	if h := g.host; h.Now < h.lagsUntil && h.synced == h.serial {
 		h.write(Write{Group: g.id, Vote: new(g.vote)}, 0)
 		h.afterSync(g, nil)
 	}

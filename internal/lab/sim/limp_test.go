@@ -1,0 +1,26 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// A whole region is struck, and the others must work around it by themselves:
+// sooner, in simulated time, than the atlas's leader would replace its replicas.
+func TestALastingFaultIsWorkedAround(t *testing.T) {
+	for i := range 2 * len(handicaps) {
+		handicap, seed := handicaps[i/2], uint64(22+i%2)
+		t.Run(fmt.Sprint(handicap.name, "-", seed), func(t *testing.T) {
+			t.Parallel()
+			plan := small(seed)
+			plan.Faults, plan.RoughStart, plan.Length = nil, false, 2*time.Second
+			plan.Load.Operations, plan.Load.Streak, plan.Load.Keys, plan.Load.Width, plan.Load.Hot = 80, 0, 60, 2, 0
+			plan.Settings.Receipts, plan.Settings.Patience, plan.Settings.Mourning = 5*time.Minute, 12*time.Second, time.Minute
+			plan.Handicap, plan.Regional = handicap.name, true
+			if result := Run(plan); result.Err != nil || result.Stall > plan.Settings.Patience {
+				t.Errorf("the longest wait was %v; error: %v", result.Stall, result.Err)
+			}
+		})
+	}
+}
