@@ -42,8 +42,8 @@ type Host struct {
 	checkpoints []Checkpoint
 	serial      uint64 // of the latest write
 	synced      uint64
-	lagsUntil time.Duration // 0 if the last sync that was waited for was prompt
-	waiting     []unsynced // in order of serial
+	lagsUntil   time.Duration // 0 if the last sync that was waited for was prompt
+	waiting     []unsynced    // in order of serial
 }
 
 // unsynced is what Raft may say only once a write is on disk.

@@ -1,33 +1,67 @@
 package route
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/wire"
 )
 
-// repeats remembers recent hops. Any one repeat is harmless, but on a long chase
-// each would be passed on and repeated in turn, until they fill the network.
+// window is how many later hops may overtake one before it counts as a repeat.
+const window = 4096
+
+// repeats numbers the hops between this proxy and each other. Any one repeat is
+// harmless, but on a long chase each would be passed on and repeated in turn,
+// until they fill the network.
 type repeats struct {
-	serial uint32
-	seen   [2048]uint64
+	sent  map[object.ProxyID]uint64
+	heard map[object.ProxyID]*hops
 }
 
-// next numbers a hop. Starting from the clock keeps clear of an earlier run's numbers.
-func (r *repeats) next(now time.Duration) uint32 {
-	if r.serial == 0 {
-		r.serial = uint32(now)
+// hops is what has come from one proxy.
+type hops struct {
+	newest uint64
+	seen   [window / 64]uint64 // a ring of bits, by serial
+}
+
+// next numbers a hop. The upper half of a serial tells one run of its sender from another.
+func (r *repeats) next(to object.ProxyID, now time.Duration) uint64 {
+	if r.sent == nil {
+		r.sent = map[object.ProxyID]uint64{}
 	}
-	r.serial++
-	return r.serial
+	serial := cmp.Or(r.sent[to], uint64(now)<<32) + 1
+	r.sent[to] = serial
+	return serial
 }
 
-// Repeated reports whether a message from another proxy has lately been here.
+// Repeated reports whether a message from another proxy has already been here.
 func (r *Router) Repeated(from object.ProxyID, seek *wire.Seek) bool {
-	hop := uint64(from)<<32 | uint64(seek.Serial)
-	slot := &r.repeats.seen[(hop*0x9e3779b97f4a7c15>>32)%uint64(len(r.repeats.seen))]
-	repeated := *slot == hop && seek.Serial != 0 && from != r.Self
-	*slot = hop
-	return repeated
+	if seek.Serial == 0 || from == r.Self {
+		return false
+	}
+	if r.repeats.heard == nil {
+		r.repeats.heard = map[object.ProxyID]*hops{}
+	}
+	h := r.repeats.heard[from]
+	if h == nil || h.newest>>32 != seek.Serial>>32 {
+		h = &hops{newest: seek.Serial}
+		r.repeats.heard[from] = h
+	}
+	return !h.add(seek.Serial)
+}
+
+// add reports whether a serial is new.
+func (h *hops) add(serial uint64) bool {
+	if serial+window <= h.newest {
+		return false
+	}
+	for skipped := h.newest + 1; skipped <= min(serial, h.newest+window); skipped++ {
+		h.seen[skipped%window/64] &^= 1 << (skipped % 64)
+	}
+	h.newest = max(h.newest, serial)
+	word, bit := &h.seen[serial%window/64], uint64(1)<<(serial%64)
+	was := *word
+	*word |= bit
+	return was&bit == 0
 }

@@ -58,7 +58,7 @@ func (r *Router) Forward(m wire.Seeker, shelf object.ShelfID, from object.ProxyI
 		}
 	}
 	seek.Hops++
-	seek.Serial = r.repeats.next(r.Now)
+	seek.Serial = r.repeats.next(next, r.Now)
 	seek.Consulted = seek.Consulted || !r.Near(next)
 	r.Send(next, m)
 	return true

@@ -22,8 +22,8 @@ type Seek struct {
 	// for the key's bucket.
 	Place object.Place
 	Hops  uint8
-	// Serial, unless it is 0, tells the latest hop from its sender's others.
-	Serial uint32
+	// Serial, unless it is 0, numbers the latest hop among all between its two proxies.
+	Serial uint64
 	// Consulted is set once the hub of the sender's region has had its say.
 	Consulted bool
 	// Again marks a repeat: it bypasses the tree, and doubts who leads.

@@ -1944,7 +1944,7 @@ func (z *Seek) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint8(o, z.Hops)
-	o = msgp.AppendUint32(o, z.Serial)
+	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendBool(o, z.Consulted)
 	o = msgp.AppendBool(o, z.Again)
 	o = msgp.AppendBool(o, z.Durable)
@@ -1978,7 +1978,7 @@ func (z *Seek) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Hops")
 		return
 	}
-	z.Serial, bts, err = msgp.ReadUint32Bytes(bts)
+	z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Serial")
 		return
@@ -2004,7 +2004,7 @@ func (z *Seek) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Seek) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + z.Place.Msgsize() + msgp.Uint8Size + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Key.Msgsize() + z.Place.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
