@@ -154,6 +154,9 @@ func (s *Server) submit(x *exchange, op *object.Operation, unmet kind) (object.O
 	if outcome.Status == object.ConditionFailed {
 		p = unmet.because("%s", p.Detail)
 	}
+	if outcome.Status == object.Overloaded {
+		p.retryAfter = answer.RetryAfter
+	}
 	if outcome.Status.Ran() {
 		s.metrics.observePhases(&answer, wait)
 		if p != nil {

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"strconv"
+	"time"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/object"
@@ -18,6 +20,8 @@ type problem struct {
 	Detail   string          `json:"detail"`
 	ID       string          `json:"id,omitempty"`
 	Versions json.RawMessage `json:"versions,omitempty"`
+
+	retryAfter time.Duration // 0 if nobody knows
 }
 
 // kind is a class of problems.
@@ -94,7 +98,7 @@ func (x *exchange) fail(p *problem) {
 	}
 	switch p.Status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		x.Response.Header.Set("Retry-After", "1")
+		x.Response.Header.Set("Retry-After", strconv.Itoa(int(p.retryAfter/time.Second)+1))
 	case http.StatusUnauthorized:
 		x.Response.Header.Set("WWW-Authenticate", "Bearer")
 	}

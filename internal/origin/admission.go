@@ -15,6 +15,8 @@ const (
 	creditLife = 2 * time.Second
 	// creditBurst is how much unused credit can be saved up.
 	creditBurst = 50 * time.Millisecond
+	// longestLine is the furthest ahead that a refused client is told to come back.
+	longestLine = 20 * time.Second
 )
 
 // admission refuses operations on an overloaded object before they leave, which
@@ -29,6 +31,11 @@ type credit struct {
 	gap     time.Duration // between operations
 	nextAt  time.Duration
 	renewed time.Duration
+
+	// line counts the refused clients whose turn had not come at lineAt.
+	line    float64
+	lineAt  time.Duration
+	refused int
 }
 
 func (a *admission) admit(op *object.Operation, now time.Duration) (overloaded object.Key, admitted bool) {
@@ -45,6 +52,25 @@ func (a *admission) admit(op *object.Operation, now time.Duration) (overloaded o
 		}
 	}
 	return "", true
+}
+
+// turnAway tells a refused client when to come back: after those refused before
+// it, at the pace of the credit. Were all told "in a second", a backlog would ask
+// again every second, and refusing it would take the time that serving it needs.
+func (a *admission) turnAway(key object.Key, now time.Duration) (retryAfter time.Duration) {
+	c := a.credits[key]
+	if c == nil {
+		return 0
+	}
+	gap := float64(max(c.gap, 1))
+	c.line, c.lineAt = max(c.line-float64(now-c.lineAt)/gap, 0), now
+	if wait := time.Duration(c.line * gap); wait < longestLine {
+		c.line++
+		return wait
+	}
+	// The line is full. The rest are dealt over its second half, so as not to return together.
+	c.refused++
+	return longestLine - longestLine/20*time.Duration(c.refused%10)
 }
 
 func (a *admission) release(op *object.Operation, answer *wire.Answer, now time.Duration) {

@@ -56,7 +56,9 @@ func (o *Origin) doubtful(key object.Key) bool {
 
 func (o *Origin) launch(op *object.Operation, module uint64, timeout time.Duration, done func(*wire.Answer)) {
 	if key, admitted := o.admission.admit(op, o.router.Now); !admitted {
-		done(Failure(object.Overloaded, string(key)+" has more operations than it can take"))
+		refusal := Failure(object.Overloaded, string(key)+" has more operations than it can take")
+		refusal.RetryAfter = o.admission.turnAway(key, o.router.Now)
+		done(refusal)
 		return
 	}
 	running := &operation{op: op, clients: []func(*wire.Answer){done}}

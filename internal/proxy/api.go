@@ -44,6 +44,8 @@ type Clock struct {
 	Wall object.Millis
 	// Lag is the length of the round that was under way, averaged over the recent
 	// past, idle time included. It is about how long an input waits for its turn.
+	// It is 0 while the loop has time to spare: long rounds are then pauses, which
+	// less work would not cure.
 	Lag time.Duration
 }
 
@@ -79,6 +81,8 @@ type Answer struct {
 	// Gather is the time that the holder waited for the objects, and Commit the
 	// time that it then waited for its replicas.
 	Gather, Commit time.Duration
+	// RetryAfter, with Overloaded, is when there should be room, if that is known.
+	RetryAfter time.Duration
 }
 
 // Location is where an object is, and how the arrows lead there.

@@ -50,7 +50,7 @@ func (p *Proxy) vet(keys ...object.Key) *object.Outcome {
 
 func answering(done func(Answer)) func(*wire.Answer) {
 	return func(a *wire.Answer) {
-		done(Answer{Outcome: a.Outcome, Holder: a.Holder, Gather: a.Gather, Commit: a.Commit})
+		done(Answer{Outcome: a.Outcome, Holder: a.Holder, Gather: a.Gather, Commit: a.Commit, RetryAfter: a.RetryAfter})
 	}
 }
 

@@ -36,15 +36,25 @@ func fade(age time.Duration) float64 { return math.Exp(-float64(age) / float64(m
 
 // lagMeter averages the length of the round under way over the recent past.
 type lagMeter struct {
-	lag time.Duration
-	at  time.Duration
+	lag  time.Duration
+	busy float64 // the share of the time that was in rounds
+	at   time.Duration
 }
 
 // advance accounts for the time up to now, all of which was one round, or idle (0).
 func (m *lagMeter) advance(now, round time.Duration) time.Duration {
-	m.lag = round + time.Duration(float64(m.lag-round)*fade(now-m.at))
-	m.at = now
+	left := fade(now - m.at)
+	m.lag, m.busy, m.at = round+time.Duration(float64(m.lag-round)*left), m.busy*left, now
+	if round > 0 {
+		m.busy += 1 - left
+	}
 	return m.lag
+}
+
+// backlog is as much of the lag as comes from having too much to do.
+func (m *lagMeter) backlog() time.Duration {
+	const spare, full = 0.7, 0.9
+	return time.Duration(float64(m.lag) * min(max(m.busy-spare, 0)/(full-spare), 1))
 }
 
 // pacer spaces out the rounds of a proxy that has very many clients, so that more

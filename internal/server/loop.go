@@ -146,7 +146,8 @@ func (l *loop) take() bool {
 }
 
 func (l *loop) round(now time.Duration) {
-	l.core.Begin(proxy.Clock{Mono: now, Wall: l.wall.now(), Lag: l.lag.advance(now, 0)})
+	l.lag.advance(now, 0)
+	l.core.Begin(proxy.Clock{Mono: now, Wall: l.wall.now(), Lag: l.lag.backlog()})
 	if l.taken.synced != 0 {
 		l.core.Synced(l.taken.synced)
 	}

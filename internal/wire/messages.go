@@ -117,6 +117,8 @@ type Answer struct {
 	// for the key at position Rationed.
 	Credit   float32
 	Rationed uint8
+	// RetryAfter goes with a refusal by the origin itself, so it never travels.
+	RetryAfter time.Duration `msg:"-"`
 }
 
 // Turn reverses the arrows on the tree's path to a proxy.
