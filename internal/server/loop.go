@@ -52,6 +52,7 @@ type loop struct {
 	heard   atomic.Bool // some proxy has spoken to this one
 
 	alarm alarm
+	began time.Duration // the round under way
 	taken inputs
 	lag   lagMeter
 	pacer pacer
@@ -117,10 +118,10 @@ func (l *loop) run(deliver func(*proxy.Output)) {
 	l.deliver = deliver
 	for l.take() {
 		// Only now that the inputs are taken may the clock be read: see proxy.Clock.
-		began := mono()
-		l.round(began)
-		if gap := l.pacer.gap(began, len(l.taken.calls)); gap > 0 {
-			l.sleepUntil(began + gap)
+		l.began = mono()
+		l.round(l.began)
+		if gap := l.pacer.gap(l.began, len(l.taken.calls)); gap > 0 {
+			l.sleepUntil(l.began + gap)
 		}
 		<-l.wake
 	}

@@ -127,6 +127,7 @@ func (s *server) start() (err error) {
 	s.folder.store.Start(func(serial uint64, took time.Duration) {
 		s.loop.synced(serial)
 		s.metrics.syncs.Observe(took.Seconds())
+		s.warnIfSlow("sync", took)
 	})
 	go s.loop.run(s.deliver)
 	s.startAPI(tlsConfig, clients)
@@ -184,8 +185,16 @@ func (s *server) startAPI(tlsConfig *tls.Config, clients net.Listener) {
 	}()
 }
 
+// warnIfSlow leaves a trace of what can hold up every operation of a proxy.
+func (s *server) warnIfSlow(what string, took time.Duration) {
+	if took > 100*time.Millisecond {
+		s.config.Log.Warn("a "+what+" was slow", "ms", took.Milliseconds())
+	}
+}
+
 // deliver carries out what a round asks for, without waiting for anything.
 func (s *server) deliver(output *proxy.Output) {
+	s.warnIfSlow("round", mono()-s.loop.began)
 	if output.Atlas != nil {
 		s.links.SetAtlas(output.Atlas)
 		s.folder.store.CacheAtlas(output.Atlas)
