@@ -1,7 +1,9 @@
 package proxy
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
@@ -37,8 +39,9 @@ type pulse struct {
 }
 
 type peerClock struct {
-	epoch object.Millis
-	heard time.Duration
+	epoch  object.Millis
+	heard  time.Duration
+	region atlas.RegionID
 }
 
 func (u *pulse) start(p *Proxy) {
@@ -52,7 +55,7 @@ func (u *pulse) heard(p *Proxy, from object.ProxyID) {
 }
 
 func (u *pulse) noteClock(p *Proxy, from object.ProxyID, wall object.Millis) {
-	u.clocks[from] = peerClock{p.host.Epoch(wall), p.router.Now}
+	u.clocks[from] = peerClock{p.host.Epoch(wall), p.router.Now, p.router.RegionOf(from)}
 }
 
 // wall is the cluster's time, which this proxy's own clock cannot move far.
@@ -63,11 +66,23 @@ func (u *pulse) tick(p *Proxy) {
 	u.sound(p)
 	u.report(p)
 	maps.DeleteFunc(u.clocks, func(_ object.ProxyID, c peerClock) bool { return p.router.Now-c.heard > clockLife })
-	epochs := append(make([]object.Millis, 0, 32), p.host.Epoch(p.clock.Wall))
-	for _, c := range u.clocks {
-		epochs = append(epochs, c.epoch)
+	u.epoch = u.medianEpoch(p)
+}
+
+// medianEpoch gives each region one voice, since its clocks may go wrong together.
+func (u *pulse) medianEpoch(p *Proxy) object.Millis {
+	clocks := append(make([]peerClock, 0, 32), peerClock{epoch: p.host.Epoch(p.clock.Wall), region: p.router.Region})
+	clocks = slices.AppendSeq(clocks, maps.Values(u.clocks))
+	slices.SortFunc(clocks, func(a, b peerClock) int {
+		return cmp.Or(cmp.Compare(a.region, b.region), cmp.Compare(a.epoch, b.epoch))
+	})
+	voices := make([]object.Millis, 0, 32)
+	for first, i := 0, 1; i <= len(clocks); i++ {
+		if i == len(clocks) || clocks[i].region != clocks[first].region {
+			voices, first = append(voices, clocks[(first+i-1)/2].epoch), i
+		}
 	}
-	u.epoch = p.host.Epoch(p.host.Median(epochs))
+	return p.host.Epoch(p.host.Median(voices))
 }
 
 func (p *Proxy) ping(id object.ProxyID) {
