@@ -1,0 +1,41 @@
+# What the simulator draws, and what it checks
+
+**The problem.** Faults on real processes meet a move's few milliseconds by luck, and never twice. We wanted seeds that
+replay exactly, cost about a quarter of a second, and fail at the step that is wrong.
+
+**Three checks, from early to late.** A *witness* sees every entry that any replica applies. It keeps its own copy of each
+shelf and one current state for each key, and stops the run at the commit that breaks that. Then everything must finish
+and the cluster must settle. Last, the clients' history goes to the same checker as a real run's.
+
+**Unknown outcomes.** Many simulated clients give up after one attempt, since only that tests "refused". With so many
+unknown writes the checker's search gave up on seeds without any fault ("undecided").
+- Telling it the outcomes that the logs have left 1 of 200 seeds undecided, and then 3 of 150 with faults.
+- Dating each such write by its first commit accused the core of a stale read that was none: a leader with a slow disk
+  applies an entry after its followers do, and until then nobody can see it. Following who leads would have cured that, at
+  the price of a hundred lines.
+- We chose to give the checker the order of commits as a hint. It only orders guesses, so no verdict depends on it.
+
+**Faults.** Each seed enables a random few of the kinds, so that each gets its turn in depth. Half of all *ambushes* wait
+for a message of a move; the others draw evenly among all kinds of message seen so far, which favours the rare ones.
+
+**Faults that last.** At first all faults ended before anything had to finish. The core then passed 2,892 of 2,893 seeds,
+while a region with stopped disks wedged its shelves in 17 of 30 runs: nothing asked it to work around a fault. Now three
+seeds in ten end with a *handicap* that stays. The longest wait under one, as median and worst of 30 small clusters with
+default timers, in simulated seconds:
+
+| Handicap | One proxy, before | after | A region, before | after |
+|---|---|---|---|---|
+| crashed | 1.3, 2.6 | 1.3, 2.5 | 1.7, 3.3 | 1.8, 4.0 |
+| deaf | 3.0, 19.4 | 2.8, 4.0 | 3.5, 56.4 | 3.5, 4.4 |
+| stuck disk | 1.4, 3.3 | 1.2, 2.1 | 17 never | 2.9, 4.7 |
+| sends 2 s late | 1.4, 6.0 | 1.3, 4.7 | 1.8, 13.9 | 1.8, 9.2 |
+
+**Bounds.** The faults keep to what is promised: one lost or stale disk at a time, or a region of a whole cluster with no
+restart until it is whole again. One case was found to lie outside. With three replicas, a disk from before it had a group
+is a lost replica, and if another then restarts the group is stranded. Letting an empty replica vote would cure that, but
+one that was rightly erased could then help an old configuration to a quorum. Such a seed still runs and must give right
+answers; it is only excused from finishing, and only if the atlas names a stranded shelf.
+
+**Cost.** Messages go by pointer, and through the wire format in one seed of ten. The first 40 seeds took 0.39 s each on a
+busy machine, before handicaps were added: more than we wanted. Four fifths of that is inside the core's rounds, with no
+part standing out.
