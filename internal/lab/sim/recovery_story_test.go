@@ -9,6 +9,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/proxy"
 	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/wire"
 )
@@ -226,6 +227,68 @@ func TestRecoveryLeavesNoCopyWithAnExpressGiver(t *testing.T) {
 		m.expect(machine.Name, "a", "3")
 	}
 	m.expect(m.bystander, "b", "1")
+	m.end()
+}
+
+// A shelf that has passed an object on by express expects its parcel, and cannot retire before.
+func TestRecoveryWaivesAParcelThatWillNeverCome(t *testing.T) {
+	m := newMishap(t, 7)
+	stop := m.Machine("frankfurt-2")
+	via := m.atlas.Proxy(stop.ID()).Shelf
+	m.put(stop.Name, "b", "1")
+	m.put("frankfurt-3", "b", "1") // which makes them partners
+	m.put("osaka-1", "a", "1")
+	m.Advance(time.Second)
+	m.Watch(func(from, _ *Machine, message wire.Message) bool {
+		return from != stop || Kind(message) != "replica.Message"
+	})
+	m.send(stop.process, m.voters[0].ID(), &wire.Want{Seek: wire.Seek{Key: "a"}, Taker: via, Age: wire.Age{ID: m.NewID(), Origin: 1}})
+	m.Advance(300 * time.Millisecond)
+	m.put("frankfurt-3", "a", "2")
+	crashAll(append(m.voters[:3:3], stop))
+	m.Advance(5 * time.Second)
+	m.insist(len(m.witness.log(via).state.Passed) == 1, "nothing has passed")
+	m.giveUp()
+	m.insist(m.findings().Revived.Count == 0 && len(m.witness.log(via).state.Passed) == 0, "%s", brief(m.findings()))
+	m.expect(m.bystander, "a", "2")
+	m.end()
+}
+
+// The best survivor has a copy of each object, and the live ones are never at rest.
+func TestRecoverySeesObjectsThatKeepMoving(t *testing.T) {
+	m := newMishap(t, 8)
+	var keys []object.Key
+	for n := range 12 {
+		keys = append(keys, m.keyIn(fmt.Sprintf("k%d-", n), false))
+		m.put("osaka-1", keys[n], "0")
+	}
+	m.Advance(time.Second)
+	m.Cut(m.voters[:1], m.voters[4:])
+	for _, key := range keys {
+		m.put("frankfurt-1", key, "1")
+	}
+	m.Advance(3 * time.Second)
+	crashAll(m.voters[:4])
+	restless := true
+	var move func(key object.Key)
+	move = func(key object.Key) {
+		if restless {
+			at := pick(m.dice, m.In(pick(m.dice, "frankfurt", "virginia"))...)
+			at.Submit(m.Write(map[object.Key]string{key: "2"}), time.Second, func(proxy.Answer) { move(key) })
+		}
+	}
+	for _, key := range slices.Concat(keys, keys) {
+		move(key)
+	}
+	// One shelf's parcels dawdle for longer than the whole recovery would take.
+	m.Watch(func(_, _ *Machine, message wire.Message) bool {
+		parcel, ok := message.(*wire.Parcel)
+		return !ok || m.atlas.Era() == 0 || parcel.Parcel.Giver != m.atlas.Proxy(m.Machine("virginia-1").ID()).Shelf || m.now%(8*time.Second) < time.Second
+	})
+	m.giveUp()
+	found := m.findings()
+	restless = false
+	m.insist(found.Revived.Count+found.Lost.Count == 0, "%s", brief(found))
 	m.end()
 }
 

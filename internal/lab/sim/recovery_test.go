@@ -83,7 +83,7 @@ func (w *wreck) strike() {
 	var stop func()
 	struck := false
 	hit := func(id object.ShelfID) {
-		if struck || !w.canLose(w.atlas.Shelf(id).Voters) {
+		if struck || !w.canLose(w.atlas.Shelf(id)) {
 			return
 		}
 		struck = true
@@ -103,17 +103,22 @@ func (w *wreck) strike() {
 		}
 		return true
 	})
-	w.After(3*time.Second, func() {
+	var hitAny func()
+	hitAny = func() {
 		for _, s := range w.atlas.Shelves {
 			hit(s.ID)
 		}
-	})
+		if !struck {
+			w.After(time.Second, hitAny)
+		}
+	}
+	w.After(3*time.Second, hitAny)
 }
 
-// canLose keeps the atlas alive.
-func (w *wreck) canLose(voters []object.ProxyID) bool {
-	stewards := slices.DeleteFunc(w.atlas.Members(0), func(id object.ProxyID) bool { return !slices.Contains(voters, id) })
-	return len(voters) > 0 && len(stewards) <= 1
+// canLose keeps the atlas alive, and aims only at a shelf whose planned voters are its true ones.
+func (w *wreck) canLose(s *atlas.Shelf) bool {
+	stewards := slices.DeleteFunc(w.atlas.Members(0), func(id object.ProxyID) bool { return !slices.Contains(s.Voters, id) })
+	return s.State == atlas.Open && len(s.Former) == 0 && len(stewards) <= 1
 }
 
 func (w *wreck) machinesOf(ids []object.ProxyID) (machines []*Machine) {
