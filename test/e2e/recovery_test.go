@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/halden-market/fletch/client"
@@ -22,15 +23,14 @@ func TestAStrandedShelfIsRecoveredAndItsVotersComeBackToNothing(t *testing.T) {
 	status, err := c.at("osaka-1").Status(within(t))
 	check(t, err)
 	shelf := status.Shelves[slices.IndexFunc(status.Shelves, func(s client.ShelfStatus) bool { return s.Home == "osaka-1" })]
-	_, err = c.at("osaka-1").Put(within(t), "kept@osaka", "before")
-	check(t, err)
 	fails(t, "needs no recovery", "recover", fmt.Sprint(shelf.ID), "--accept-data-loss", "--cluster", c.ManifestPath())
 
-	// The second voter is the nearest, and so the one that committed the write.
-	survivor, doomed := shelf.Voters[1], []string{shelf.Voters[0], shelf.Voters[2]}
-	for _, name := range doomed {
-		c.Process(name).Kill()
-	}
+	// With the third voter dead, the write cannot commit without the second.
+	survivor, doomed := shelf.Voters[1], []string{shelf.Voters[2], shelf.Voters[0]}
+	c.Process(doomed[0]).Kill()
+	_, err = c.at("osaka-1").Put(within(t), "kept@osaka", "before")
+	check(t, err)
+	c.Process(doomed[1]).Kill()
 	var findings client.Recovery
 	eventually(t, func() error {
 		args := []string{"recover", "--accept-data-loss", "--json", "--cluster", c.ManifestPath(), "--via", survivor}
@@ -50,6 +50,10 @@ func TestAStrandedShelfIsRecoveredAndItsVotersComeBackToNothing(t *testing.T) {
 	})
 	if !findings.Done || findings.Heir <= uint32(len(status.Proxies)) || !slices.Contains(findings.Revived.Keys, "kept@osaka") || findings.Lost.Count > 0 {
 		t.Fatalf("the findings are %+v", findings)
+	}
+	report, err := exec.CommandContext(within(t), binary, "recover", fmt.Sprint(shelf.ID), "--cluster", c.ManifestPath(), "--via", survivor).Output()
+	if check(t, err); !strings.Contains(string(report), "revived  kept@osaka") || !strings.Contains(string(report), "the log of "+survivor) {
+		t.Errorf("asked again, it says:\n%s", report)
 	}
 	expect(t, c.at(survivor), "kept@osaka", `"before"`)
 	_, err = c.at(survivor).Put(within(t), "kept@osaka", "after")
