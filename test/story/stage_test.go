@@ -1,6 +1,7 @@
 package story
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -23,6 +24,8 @@ type stage struct {
 	keys int
 }
 
+var seed = flag.Uint64("seed", 0, "of the simulator's small delays, on which no story should depend")
+
 type setting func(*atlas.Settings)
 
 // pull lets a story move an object to any proxy, by writing it there.
@@ -43,7 +46,7 @@ func tell(t *testing.T, story func(s *stage), settings ...setting) {
 			panic(cause)
 		}
 	}()
-	options := sim.Options{Settings: atlas.DefaultSettings()}
+	options := sim.Options{Seed: *seed, Settings: atlas.DefaultSettings()}
 	for _, set := range settings {
 		set(&options.Settings)
 	}
