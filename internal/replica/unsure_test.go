@@ -191,7 +191,7 @@ func TestUnsureVotesExpire(t *testing.T) {
 	g.prefer(2, 3, 4, 5, 1)
 	g.await("2 to stand", func() bool { return len(requests.seen) > 0 })
 	g.node(2).paused = true
-	news := g.intercept(func(l letter) bool { return l.to == 2 && !(l.is(raftpb.MsgVoteResp) && !l.Reject) })
+	news := g.intercept(func(l letter) bool { return l.to == 2 && !l.grantsVote() })
 	g.commit(g.leader(3, 4, 5), "x")
 	g.run(time.Second)
 

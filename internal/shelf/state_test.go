@@ -128,10 +128,12 @@ func (tr *trade) Give(t *rapid.T) {
 }
 
 func (tr *trade) Take(t *rapid.T) {
-	giver, taker, lane, taken := tr.pair(t)
-	for _, p := range giver.Traffic(lane).Outbox {
-		if p.Number == taken+1 && !taker.Sealed {
-			apply(taker, shelf.Change{Take: p})
+	_, taker, lane, _ := tr.pair(t)
+	for _, giver := range tr.shelves {
+		for _, p := range giver.Traffic(lane).Outbox {
+			if p.Number == taker.Traffic(shelf.Lane{Peer: giver.ID}).Taken+1 && !taker.Sealed {
+				apply(taker, shelf.Change{Take: p})
+			}
 		}
 	}
 }
@@ -195,7 +197,8 @@ func (tr *trade) Check(t *rapid.T) {
 		for next, _ := tr.shelf(1).Lead(key); next.Moves > trail.Moves; next, _ = tr.shelf(trail.Shelf).Lead(key) {
 			trail = next
 		}
-		if trail != places[0] && (!tr.shelf(3).Sealed || !tr.noted(key, trail)) {
+		// An object that has come back is found by the older note that leads there.
+		if trail != places[0] && tr.shelf(trail.Shelf).Objects[key] == nil && (!tr.shelf(3).Sealed || !tr.noted(key, trail)) {
 			t.Fatalf("%s is at %v, and its trail ends at %v", key, places[0], trail)
 		}
 	}
