@@ -57,6 +57,17 @@ func (n namer) proxies(ids []object.ProxyID) []string {
 	return names
 }
 
+// lives is proxies, but sets apart one whose name has passed to a new disk.
+func (n namer) lives(ids []object.ProxyID) []string {
+	names := n.proxies(ids)
+	for i, id := range ids {
+		if current := n.Named(names[i]); current != nil && current.ID != id {
+			names[i] += fmt.Sprintf("#%d", id)
+		}
+	}
+	return names
+}
+
 func (n namer) region(id atlas.RegionID) string {
 	if int(id) < len(n.Regions) {
 		return n.Regions[id].Name
@@ -146,7 +157,7 @@ func (v view) describeShelves() []client.ShelfStatus {
 		shelves = append(shelves, client.ShelfStatus{
 			ID: uint32(shelf.ID), Region: v.region(shelf.Region), State: shelf.State.String(),
 			Home: v.proxy(shelf.Home), Holder: v.proxy(report.Holder), Term: report.Term,
-			Voters: v.proxies(shelf.Voters), Healthy: v.proxies(report.Healthy), Objects: report.Objects,
+			Voters: v.lives(shelf.Voters), Healthy: v.proxies(report.Healthy), Objects: report.Objects,
 			Short: report.Short, Stranded: report.Holder == 0 && (shelf.Stranded || v.lacksQuorum(shelf, report.Members)),
 		})
 	}
