@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/wire"
 )
@@ -15,13 +16,23 @@ type target struct {
 	// Raft's steps differ in their type, and in whether they change the members.
 	raft    uint8
 	members bool
+	// Parcels differ in their lane, in having buckets, and in having an object
+	// whose arrival their giver has not committed.
+	express, buckets, relay bool
 }
 
-func targetOf(m wire.Message) target {
+func (n *nemesis) targetOf(m wire.Message) target {
 	t := target{kind: reflect.TypeOf(m)}
-	if raft, ok := m.(*replica.Message); ok {
-		t.raft = raft.Type
-		t.members = slices.ContainsFunc(raft.Entries, func(e replica.Entry) bool { return e.Config })
+	switch m := m.(type) {
+	case *replica.Message:
+		t.raft = m.Type
+		t.members = slices.ContainsFunc(m.Entries, func(e replica.Entry) bool { return e.Config })
+	case *wire.Parcel:
+		t.express, t.buckets = m.Parcel.Express, len(m.Parcel.Buckets) > 0
+		t.relay = slices.ContainsFunc(m.Parcel.Objects, func(o *object.Object) bool {
+			now := n.witness.current[o.Key]
+			return now.Object != nil && now.Moves+1 < o.Moves
+		})
 	}
 	return t
 }
@@ -35,8 +46,8 @@ type targets struct {
 // moveKinds are the messages that pass custody, which get half of all ambushes.
 var moveKinds = []string{"wire.Parcel", "wire.Taken", "wire.Fence", "wire.Fenced"}
 
-func (ts *targets) note(_, _ *Machine, m wire.Message) bool {
-	if t := targetOf(m); !slices.Contains(ts.all, t) {
+func (n *nemesis) noteTarget(_, _ *Machine, m wire.Message) bool {
+	if ts, t := &n.targets, n.targetOf(m); !slices.Contains(ts.all, t) {
 		ts.all = append(ts.all, t)
 		if slices.Contains(moveKinds, Kind(m)) {
 			ts.moves = append(ts.moves, t)
@@ -61,7 +72,7 @@ func (n *nemesis) ambush() {
 	wanted := n.targets.draw(n.dice)
 	var stop func()
 	stop = n.Watch(func(from, to *Machine, m wire.Message) bool {
-		if targetOf(m) != wanted {
+		if n.targetOf(m) != wanted {
 			return true
 		}
 		stop()

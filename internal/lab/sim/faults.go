@@ -7,6 +7,8 @@ import (
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/proxy"
+	"github.com/halden-market/fletch/internal/replica"
+	"github.com/halden-market/fletch/internal/wire"
 	"github.com/halden-market/fletch/internal/world"
 )
 
@@ -40,6 +42,7 @@ var faultKinds = []faultKind{
 	{"leave", 2, (*nemesis).leave},
 	{"drain", 1, (*nemesis).drain},
 	{"stuck-disk", 1, (*nemesis).stickDisk},
+	{"no-commits", 4, (*nemesis).stopCommits},
 }
 
 // Faults lists the kinds of fault.
@@ -108,6 +111,17 @@ func (n *nemesis) cut() {
 	if ways != 1 {
 		n.awhile(n.Cut(others, some))
 	}
+}
+
+// stopCommits loses only a proxy's Raft messages. It goes on serving, and so
+// piles up work that its successor will never hear of.
+func (n *nemesis) stopCommits() {
+	m := n.victim()
+	n.tracef("%s cannot commit", m)
+	n.hold(n.dice.between(0, 4*time.Second), n.Watch(func(from, _ *Machine, message wire.Message) bool {
+		_, raft := message.(*replica.Message)
+		return from != m || !raft
+	}))
 }
 
 func (n *nemesis) makeNoise() {

@@ -58,7 +58,7 @@ func (n *nemesis) start() {
 		return
 	}
 	if slices.Contains(n.plan.Faults, "ambush") {
-		n.hold(never, n.Watch(n.targets.note))
+		n.hold(never, n.Watch(n.noteTarget))
 	}
 	n.strike()
 	n.inspect()
