@@ -31,6 +31,12 @@ So CI runs several smaller searches, each with one dimension raised, and `--deep
 4. An object that an uncommitted operation has only *read* may not go express (`BREAK_CLEAN_OF_READS`), and a shelf may
    not retire while it alone knows what an express parcel held (`BREAK_SETTLED`). The code already kept both rules.
 
+5. The relay, by which an object passes on by express before its arrival has committed, needs all three of its rules: a
+   new leader remembers what passed on (`BREAK_PASSED`), by its count of moves and not by its key alone
+   (`BREAK_PASSED_MOVES`), and does not seal the shelf until it has come (`BREAK_SEAL_AFTER_PASSED`). The code kept them.
+   The second did not fail at first: swapping two copies is harmless until the search allows a write between them. With
+   the relay, 3 gives and 3 failovers are 1,727,509 states.
+
 ## A wrong guess
 Two shelves seemed enough, but `BREAK_SETTLED` did not fail: the retiring shelf could only empty itself into the giver,
 which takes nothing until its fence is answered. The model needed a third place, the heir. Without the demand that every

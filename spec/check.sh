@@ -43,6 +43,7 @@ usual() {
 
 		holds parcels GIVES=3 FAILOVERS=3
 		holds parcels USES=2
+		holds parcels GIVES=3 FAILOVERS=1 USES=1
 		holds parcels PARTINGS=2
 		holds parcels GIVES=3 RETIRE=1
 		fails parcels RETIRE=1 REACH_RETIREMENT
@@ -62,6 +63,9 @@ usual() {
 		fails parcels BREAK_ANSWER_COMMITTED
 		fails parcels BREAK_ANSWER_TERM
 		fails parcels BREAK_SETTLE_COMMITTED
+		fails parcels BREAK_PASSED
+		fails parcels GIVES=3 FAILOVERS=1 USES=1 BREAK_PASSED_MOVES
+		fails parcels RETIRE=1 BREAK_SEAL_AFTER_PASSED
 		fails parcels RETIRE=1 BREAK_SEAL
 		fails parcels RETIRE=1 BREAK_SEAL_COMMITTED
 		fails parcels RETIRE=1 BREAK_MARKS

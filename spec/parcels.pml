@@ -1,7 +1,8 @@
 /*
  * Two shelves that give each other two objects, by ordinary and express parcel,
  * while their leaders fail and shelf 1 retires. It may empty itself into shelf 0,
- * or into an heir that is never in doubt.
+ * or into an heir that is never in doubt. An object that has just come in an ordinary
+ * parcel may be relayed: passed on by express before its take has committed.
  *
  * Checked: each object is on exactly one shelf or in exactly one untaken parcel;
  * no read, write or operation uses a state of it that is out of date; and once
@@ -39,7 +40,12 @@
 #define ORDINARY 0
 #define EXPRESS  1
 
-mtype = { Give, Take, Forget, Retrieve, Write, Read, Partner, Fence, Settle, Seal, Bequeath };
+mtype = { Give, Take, Forget, Retrieve, Write, Read, Partner, Fence, Settle, Seal, Bequeath, Concede };
+
+/* A version is one byte, with the object's count of moves above its count of writes. */
+#define WRITES(version) ((version) % 16)
+#define MOVES(version) ((version) / 16)
+#define MOVED(version) ((version) + 16)
 
 typedef Change {
 	mtype kind;
@@ -54,10 +60,12 @@ typedef View {
 	byte given[2];
 	byte outbox[2 * NUMBERS], boxed[2 * NUMBERS]; /* keys and versions, by lane and number */
 	bool partner = true;
+	byte passed[KEYS]; /* a bit for each count of moves with which it is still to come, but has gone on */
 
 	/* As a taker. */
 	byte taken[2];
 	byte unsettled[NUMBERS]; /* the keys of express parcels whose gives may yet be lost */
+	byte unsettledMoves[NUMBERS];
 	byte fence, fencedAt;
 	bool sealed;
 }
@@ -100,11 +108,15 @@ hidden byte i, j, k, homes;
 #define SERVING (MAY_PROPOSE && !me.fencing)
 
 #define ANY_PENDING(s, test, k) (shelf[s].pending > 0 && test(shelf[s].log[0], k) || shelf[s].pending > 1 && test(shelf[s].log[1], k))
-#define SENDS_AWAY(c, k) (c.kind == Give && c.lane == EXPRESS && c.key == k)
+#define SENDS_AWAY(c, k) ((c.kind == Give || c.kind == Concede) && c.lane == EXPRESS && c.key == k)
+#define PASSED(s, key, version) ((s.passed[key] >> MOVES(version)) & 1)
+
+/* The take of an ordinary parcel is not history: that is the relay. */
+#define CHANGES(c) (c.kind == Take && c.lane == EXPRESS || c.kind == Write)
 #ifdef BREAK_CLEAN_OF_READS /* only changes are history */
-#define TOUCHES(c, k) (c.kind == Retrieve || (c.kind == Take || c.kind == Write) && c.key == k)
+#define TOUCHES(c, k) (c.kind == Retrieve || CHANGES(c) && c.key == k)
 #else
-#define TOUCHES(c, k) (c.kind == Retrieve || (c.kind == Take || c.kind == Write || c.kind == Read) && c.key == k)
+#define TOUCHES(c, k) (c.kind == Retrieve || (CHANGES(c) || c.kind == Read) && c.key == k)
 #endif
 
 #ifdef BREAK_CLEAN /* an object with uncommitted history may go express */
@@ -136,7 +148,8 @@ inline check() {
 		for (i : 0 .. 1) {
 			homes = homes + committed(i).has[k];
 			for (j : 1 .. GIVES) {
-				homes = homes + (committed(i).outbox[AT(ORDINARY, j)] == k + 1 && j > committed(1 - i).taken[ORDINARY]);
+				homes = homes + (committed(i).outbox[AT(ORDINARY, j)] == k + 1 && j > committed(1 - i).taken[ORDINARY] &&
+					!PASSED(committed(1 - i), k, committed(i).boxed[AT(ORDINARY, j)]));
 				homes = homes + (committed(i).outbox[AT(EXPRESS, j)] == k + 1 && j > committed(1 - i).taken[EXPRESS]);
 				if /* An express parcel that was taken has left, though its giver may not know yet. */
 				:: shelf[i].lost[j] == k + 1 && j > committed(i).given[EXPRESS] ->
@@ -145,7 +158,7 @@ inline check() {
 				:: else
 				fi
 			}
-			assert(shelf[i].fencing || !READABLE(i, k) || committed(i).version[k] == latest[k])
+			assert(shelf[i].fencing || !READABLE(i, k) || WRITES(committed(i).version[k]) == latest[k])
 		}
 		assert(homes == 1)
 	}
@@ -156,6 +169,7 @@ inline checkAtRest() {
 	for (i : 0 .. 1) {
 		assert(!shelf[i].fencing);
 		assert(GONE(i) || !committed(i).sealed);
+		assert(!committed(i).passed[0] && !committed(i).passed[1]);
 		for (j : 0 .. 2 * NUMBERS - 1) {
 			assert(committed(i).outbox[j] == 0)
 		}
@@ -173,6 +187,12 @@ inline add(s, key_, version_) {
 	s.version[key_] = version_
 }
 
+#ifdef BREAK_PASSED_MOVES /* whatever next comes under a key that has passed on is left out */
+#define LEFT_OUT(s, c) s.passed[c.key]
+#else
+#define LEFT_OUT(s, c) (s.passed[c.key] & (1 << MOVES(c.version)))
+#endif
+
 inline apply(s, c) {
 	if
 	:: c.kind == Give ->
@@ -180,18 +200,36 @@ inline apply(s, c) {
 		s.has[c.key]--;
 		s.given[c.lane]++;
 		s.outbox[AT(c.lane, s.given[c.lane])] = c.key + 1;
-		s.boxed[AT(c.lane, s.given[c.lane])] = s.version[c.key];
+		s.boxed[AT(c.lane, s.given[c.lane])] = MOVED(s.version[c.key]);
 		s.version[c.key] = 0
+	:: c.kind == Concede -> /* c.number is the count of moves in the parcel that the partner took */
+		s.given[EXPRESS]++;
+		for (i : 1 .. GIVES) {
+			s.outbox[AT(EXPRESS, i)] = 0; s.boxed[AT(EXPRESS, i)] = 0
+		}
+		if
+		:: s.has[c.key] && MOVES(s.version[c.key]) == c.number - 1 -> s.has[c.key]--; s.version[c.key] = 0
+#ifndef BREAK_PASSED /* a new leader does not remember what was relayed */
+		:: else -> s.passed[c.key] = s.passed[c.key] | (1 << (c.number - 1))
+#else
+		:: else
+#endif
+		fi
 	:: c.kind == Take ->
-		assert(!s.has[c.key]);
-		add(s, c.key, c.version);
+		if
+		:: LEFT_OUT(s, c) -> s.passed[c.key] = s.passed[c.key] - LEFT_OUT(s, c)
+		:: else -> assert(!s.has[c.key]); add(s, c.key, c.version)
+		fi;
 		s.taken[c.lane] = c.number;
-		s.unsettled[c.number] = (c.lane == EXPRESS -> c.key + 1 : s.unsettled[c.number])
+		if
+		:: c.lane == EXPRESS -> s.unsettled[c.number] = c.key + 1; s.unsettledMoves[c.number] = MOVES(c.version)
+		:: else
+		fi
 	:: c.kind == Forget || c.kind == Retrieve ->
 		for (i : 1 .. GIVES) {
 			j = AT(c.lane, i);
 			if
-			:: c.kind == Retrieve && i > c.number && s.outbox[j] -> add(s, s.outbox[j] - 1, s.boxed[j])
+			:: c.kind == Retrieve && i > c.number && s.outbox[j] -> add(s, s.outbox[j] - 1, MOVED(s.boxed[j]))
 			:: else
 			fi;
 			if
@@ -207,7 +245,7 @@ inline apply(s, c) {
 #ifdef BREAK_ANSWER_TERM
 		s.fencedAt = s.taken[EXPRESS]
 #endif
-	:: c.kind == Settle -> s.unsettled[c.number] = 0
+	:: c.kind == Settle -> s.unsettled[c.number] = 0; s.unsettledMoves[c.number] = 0
 	:: c.kind == Bequeath -> s.has[c.key]--; s.version[c.key] = 0
 	:: c.kind == Seal -> s.sealed = true
 	fi;
@@ -237,8 +275,8 @@ inline commit() {
 		apply(committed(self), first);
 		if
 		:: first.kind == Write || first.kind == Read ->
-			assert(first.version == latest[first.key]);
-			latest[first.key] = committed(self).version[first.key]
+			assert(WRITES(first.version) == latest[first.key]);
+			latest[first.key] = WRITES(committed(self).version[first.key])
 		:: first.kind == Bequeath -> inherited[first.key]++
 		:: first.kind == Take && first.lane == EXPRESS -> shelf[peer].lost[first.number] = first.key + 1
 		:: else
@@ -280,7 +318,7 @@ inline give(key_, lane_) {
 		parcel[gives].number = newest(self).given[lane_] + 1;
 		parcel[gives].term = me.term;
 		parcel[gives].key = key_;
-		parcel[gives].version = newest(self).version[key_];
+		parcel[gives].version = MOVED(newest(self).version[key_]);
 #ifdef BREAK_COMMIT_FIRST /* an ordinary parcel leaves at once, too */
 		parcel[gives].flying = true;
 #else
@@ -421,14 +459,15 @@ inline fenceOut() {
 #define REPORTED ANSWER.taken[EXPRESS]
 #endif
 
+#define NEXT_EXPRESS (newest(self).given[EXPRESS] + 1)
 /* A retired partner has no keys to tell. */
-#define UNRECORDED (REPORTED > newest(self).given[EXPRESS] && ANSWER.unsettled[newest(self).given[EXPRESS] + 1])
+#define UNRECORDED (REPORTED > newest(self).given[EXPRESS] && ANSWER.unsettled[NEXT_EXPRESS])
 
 inline recover() {
 	if
 	:: d_step {
 		me.fencing && MAY_PROPOSE && ANSWERED && UNRECORDED;
-		propose(Give, ANSWER.unsettled[newest(self).given[EXPRESS] + 1] - 1, EXPRESS, 0, 0)
+		propose(Concede, ANSWER.unsettled[NEXT_EXPRESS] - 1, EXPRESS, ANSWER.unsettledMoves[NEXT_EXPRESS], 0)
 	}
 	:: d_step {
 		me.fencing && ANSWERED && !UNRECORDED;
@@ -451,6 +490,12 @@ inline settle(n) {
 }
 
 /* ---- Retirement ---- */
+
+#ifdef BREAK_SEAL_AFTER_PASSED /* a shelf seals itself, and so declines a parcel whose object it has relayed */
+#define MAY_SEAL true
+#else
+#define MAY_SEAL (!newest(self).passed[0] && !newest(self).passed[1])
+#endif
 
 inline bequeath(key_) {
 	d_step {
@@ -477,7 +522,8 @@ inline retire() {
 		retired = true;
 		for (i : 0 .. 2 * NUMBERS - 1) {
 			committed(1).outbox[i] = 0;
-			committed(1).unsettled[i / 2] = 0
+			committed(1).unsettled[i / 2] = 0;
+			committed(1).unsettledMoves[i / 2] = 0
 		}
 		me.fencing = false;
 		dropProposals();
@@ -512,7 +558,7 @@ proctype Run() {
 		propose(Partner, 0, 0, 0, 0)
 	}
 	:: d_step {
-		SERVING && RETIRE && self == 1 && !newest(self).sealed;
+		SERVING && RETIRE && self == 1 && !newest(self).sealed && MAY_SEAL;
 		propose(Seal, 0, 0, 0, 0)
 	}
 	:: timeout -> d_step { checkAtRest() }; break
