@@ -4,7 +4,7 @@ FUZZ_TIME ?= 10s
 SIM_SEEDS ?= 1000
 SIM_TIME ?= 3m
 
-.PHONY: build dev test audit bin/audit clients race lint generate generated spec fuzz sim sabotage clean
+.PHONY: build dev figures test audit bin/audit clients race lint generate generated spec fuzz sim sabotage clean
 
 build:
 	go build -buildvcs=auto -o bin/ ./cmd/...
@@ -40,6 +40,9 @@ bin/golangci-lint: tools/go.mod
 # The peer that `fletch-lab compare` and its tests run. It too has its own module.
 bin/etcd: tools/etcd/go.mod
 	go build -C tools/etcd -o ../../bin/etcd go.etcd.io/etcd/server/v3
+
+figures:
+	go run ./cmd/fletch-lab figures
 
 generate:
 	go generate ./...

@@ -1,0 +1,151 @@
+package figures
+
+import (
+	"bytes"
+	"fmt"
+	"html"
+	"math"
+	"slices"
+	"strconv"
+)
+
+// The plots are simple enough to be written directly. Whole pixels keep their
+// bytes the same on every processor, which the test of the committed ones needs.
+const (
+	width, height            = 840, 300
+	left, right, top, bottom = 60, 620, 34, 256
+)
+
+// palette can be told apart by the colour-blind (Okabe and Ito).
+var palette = []string{"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#000000"}
+
+type point struct{ x, y float64 }
+
+// series has its points in ascending order of x. Its line goes through the highest at each.
+type series struct {
+	name   string
+	points []point
+}
+
+type plot struct {
+	title  string
+	x, y   axis
+	series []series
+	dense  bool // too many points to mark each
+}
+
+func (p *plot) add(name string, at point) {
+	if math.IsInf(at.y, 0) {
+		return
+	}
+	i := slices.IndexFunc(p.series, func(s series) bool { return s.name == name })
+	if i < 0 {
+		i, p.series = len(p.series), append(p.series, series{name: name})
+	}
+	p.series[i].points = append(p.series[i].points, at)
+	p.x.values, p.y.values = append(p.x.values, at.x), append(p.y.values, at.y)
+}
+
+// axis is linear from zero, or logarithmic.
+type axis struct {
+	label     string
+	log       bool
+	ticks     []float64 // chosen to fit, unless given
+	values    []float64
+	low, high float64
+}
+
+func (a *axis) fit() {
+	least, most := slices.Min(a.values), max(slices.Max(a.values), 0.01)
+	switch {
+	case a.ticks != nil:
+	case a.log:
+		a.ticks = roundNumbers(least, most, 1, 3)
+	default:
+		step := roundNumbers(most/6, most/6, 1, 2, 5)[1]
+		for i := 0.0; (i-1)*step < most; i++ {
+			a.ticks = append(a.ticks, i*step)
+		}
+	}
+	a.low, a.high = min(a.ticks[0], least), max(a.ticks[len(a.ticks)-1], most)
+}
+
+// roundNumbers lists those with some first digits, from the last up to least to the first above most.
+func roundNumbers(least, most float64, digits ...float64) (numbers []float64) {
+	for exponent := -4; ; exponent++ {
+		for _, digit := range digits {
+			n := digit * math.Pow10(exponent)
+			if n <= least {
+				numbers = nil
+			}
+			if numbers = append(numbers, n); n > most {
+				return numbers
+			}
+		}
+	}
+}
+
+func (a *axis) pixel(value float64, from, to int) int {
+	share := (value - a.low) / (a.high - a.low)
+	if a.log {
+		share = math.Log(value/a.low) / math.Log(a.high/a.low)
+	}
+	return from + int(math.Round(share*float64(to-from)))
+}
+
+type canvas struct{ bytes.Buffer }
+
+func (c *canvas) put(format string, args ...any) { c.WriteString(fmt.Sprintf(format, args...) + "\n") }
+
+func (c *canvas) text(x, y int, anchor, text string) {
+	c.put(`<text x="%d" y="%d" text-anchor="%s">%s</text>`, x, y, anchor, html.EscapeString(text))
+}
+
+func (p *plot) svg() []byte {
+	p.x.fit()
+	p.y.fit()
+	var c canvas
+	c.put(`<svg xmlns="http://www.w3.org/2000/svg" width="%d" height="%d" font-family="sans-serif" font-size="12">`, width, max(height, top+16*len(p.series)+8))
+	c.put(`<rect width="100%%" height="100%%" fill="white"/>`)
+	c.text(left, 18, "start", p.title)
+	c.text((left+right)/2, bottom+34, "middle", p.x.label)
+	p.grid(&c)
+	for i, s := range p.series {
+		dashes := 3 * (i / len(palette))
+		c.put(`<g stroke="%s" fill="none" stroke-width="1.5" stroke-dasharray="%d">`, palette[i%len(palette)], dashes)
+		p.trace(&c, s.points)
+		c.put(`<path d="M%d %dh18"/></g>`, right+20, top+16*i+4)
+		c.text(right+44, top+16*i+8, "start", s.name)
+	}
+	c.put(`</svg>`)
+	return c.Bytes()
+}
+
+func (p *plot) grid(c *canvas) {
+	label := func(tick float64) string { return strconv.FormatFloat(tick, 'g', 6, 64) }
+	for _, tick := range p.x.ticks {
+		x := p.x.pixel(tick, left, right)
+		c.put(`<path d="M%d %dV%d" stroke="#ddd"/>`, x, top, bottom)
+		c.text(x, bottom+16, "middle", label(tick))
+	}
+	for _, tick := range p.y.ticks {
+		y := p.y.pixel(tick, bottom, top)
+		c.put(`<path d="M%d %dH%d" stroke="#ddd"/>`, left, y, right)
+		c.text(left-8, y+4, "end", label(tick))
+	}
+}
+
+func (p *plot) trace(c *canvas, points []point) {
+	var line []byte
+	highest := bottom
+	for i, at := range points {
+		x, y := p.x.pixel(at.x, left, right), p.y.pixel(at.y, bottom, top)
+		if !p.dense {
+			c.put(`<circle cx="%d" cy="%d" r="4"/>`, x, y)
+		}
+		if highest = min(highest, y); i+1 == len(points) || points[i+1].x != at.x {
+			line, highest = fmt.Appendf(line, " %d,%d", x, highest), bottom
+		}
+	}
+	c.put(`<polyline points="%s"/>`, line[1:])
+}
