@@ -13,20 +13,22 @@ import (
 const (
 	// rationable is the least rate at which an object can be the cause of overload.
 	rationable = 500
-	// comfortable is the lag that a holder aims for. How busy it is would be the
-	// wrong measure: the busier it is, the larger and cheaper its batches.
+	// comfortable is the lag that a holder aims for. How busy it is would not do
+	// alone: the busier it is, the larger and cheaper its batches.
 	comfortable = 5 * time.Millisecond
 	// strainLimit is how many periods in a row must be far above that before
 	// rationing begins. One long pause is not overload.
-	strainLimit = 3
-	rationEvery = 100 * time.Millisecond
-	leastCredit = 2
+	strainLimit  = 2
+	rationEvery  = 100 * time.Millisecond
+	rationMemory = 400 * time.Millisecond
+	leastCredit  = 2
 )
 
 type ration struct {
 	credit  float32 // for each origin; 0 while there is no limit
 	since   time.Duration
 	ran     int
+	rate    float32 // smoothed, or a pause would pass for what the holder can do
 	strain  int
 	origins map[object.ProxyID]time.Duration // when each last sent something
 }
@@ -55,9 +57,11 @@ func (r *ration) adjust(lag, now time.Duration) {
 			delete(r.origins, origin)
 		}
 	}
-	rate := float32(r.ran) / float32((now - r.since).Seconds())
+	period := now - r.since
+	weight := 1 - decay(period, rationMemory)
+	r.rate += (float32(r.ran)/float32(period.Seconds()) - r.rate) * weight
 	r.since, r.ran = now, 0
-	share := rate / float32(len(r.origins))
+	share := r.rate / float32(len(r.origins))
 	excess := min(float32(lag-comfortable)/float32(comfortable), 2)
 	if r.strain++; excess < 1 {
 		r.strain = 0
@@ -66,7 +70,7 @@ func (r *ration) adjust(lag, now time.Duration) {
 	case r.credit == 0 && r.strain >= strainLimit:
 		r.credit = max(0.8*share, leastCredit)
 	case r.credit == 0:
-	case r.credit > 2*rate || r.credit > 4*share && excess < 0:
+	case r.credit > 2*r.rate || r.credit > 4*share && excess < 0:
 		r.credit = 0
 	default:
 		// The lag of a backlog outlasts its cause, so credit never falls far below what gets done.

@@ -43,17 +43,19 @@ type lagMeter struct {
 
 // advance accounts for the time up to now, all of which was one round, or idle (0).
 func (m *lagMeter) advance(now, round time.Duration) time.Duration {
-	left := fade(now - m.at)
-	m.lag, m.busy, m.at = round+time.Duration(float64(m.lag-round)*left), m.busy*left, now
-	if round > 0 {
+	m.lag = round + time.Duration(float64(m.lag-round)*fade(now-m.at))
+	// This looks further back, so that a pause counts only by its share of the time.
+	left := fade((now - m.at) / 4)
+	if m.busy *= left; round > 0 {
 		m.busy += 1 - left
 	}
+	m.at = now
 	return m.lag
 }
 
 // backlog is as much of the lag as comes from having too much to do.
 func (m *lagMeter) backlog() time.Duration {
-	const spare, full = 0.7, 0.9
+	const spare, full = 0.75, 0.95
 	return time.Duration(float64(m.lag) * min(max(m.busy-spare, 0)/(full-spare), 1))
 }
 

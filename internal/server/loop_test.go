@@ -186,3 +186,19 @@ func TestSpacingRoundsDoesNotLoseTheCoresAlarm(t *testing.T) {
 		t.Fatal("never woken")
 	}
 }
+
+func TestPausesAreNoBacklog(t *testing.T) {
+	var pausing, saturated lagMeter
+	for now := time.Duration(0); now < 3*time.Second; now += 100 * time.Millisecond {
+		pausing.advance(now+50*time.Millisecond, 0)
+		pausing.advance(now+100*time.Millisecond, 50*time.Millisecond)
+		saturated.advance(now+50*time.Millisecond, 50*time.Millisecond)
+		saturated.advance(now+100*time.Millisecond, 50*time.Millisecond)
+	}
+	if got := pausing.backlog(); got != 0 {
+		t.Errorf("a loop that is idle half of the time has a backlog of %v", got)
+	}
+	if got := saturated.backlog(); got < 45*time.Millisecond {
+		t.Errorf("a loop with nothing but rounds of 50 ms has a backlog of %v", got)
+	}
+}

@@ -26,7 +26,7 @@ var (
 )
 
 // The gear changes when the process uses this many cores.
-const shiftUp, shiftDown = 0.9, 0.65
+const shiftUp, shiftDown = 0.75, 0.6
 
 // TuneRuntime sets Go's runtime up for a process that is one proxy. GOMAXPROCS
 // and GOGC in the environment take precedence.
