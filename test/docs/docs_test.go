@@ -4,6 +4,7 @@ package docs
 import (
 	"io/fs"
 	"os"
+	"path"
 	"regexp"
 	"strings"
 	"testing"
@@ -38,6 +39,19 @@ func finds(pattern, text string) (found []string) {
 		found = append(found, match[1])
 	}
 	return found
+}
+
+func TestLinksLeadToFiles(t *testing.T) {
+	for name, text := range files(t, ".md") {
+		if name != "README.md" && path.Dir(name) != "docs" {
+			continue
+		}
+		for _, link := range finds(`\]\(([\w./-]+)(?:#[\w-]+)?\)`, text) {
+			if _, err := fs.Stat(repository, path.Join(path.Dir(name), link)); err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+		}
+	}
 }
 
 func TestTheTestsBehindTheGuaranteesExist(t *testing.T) {
