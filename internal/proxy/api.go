@@ -98,7 +98,7 @@ type Page = origin.Page
 
 // Verdict ends a command.
 type Verdict struct {
-	Status object.Status // Succeeded, Invalid or TimedOut
+	Status object.Status // Succeeded, Invalid, Unavailable or TimedOut
 	Detail string
 	// Atlas, after success, is a version in which the command has taken effect.
 	Atlas *atlas.Atlas

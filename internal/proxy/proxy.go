@@ -29,6 +29,7 @@ type Proxy struct {
 	atlas   *atlasReplica    // nil unless this proxy is a steward
 
 	modules modules
+	catchUp catchUp
 	lobby   lobby
 	post    post
 	pulse   pulse
@@ -72,6 +73,7 @@ func New(config Config, now Clock) (*Proxy, error) {
 	}
 	p.config.Saved = nil
 	p.foundGroups()
+	p.catchUp.review(p)
 	return p, nil
 }
 
@@ -149,6 +151,7 @@ func (p *Proxy) tick() {
 	for _, s := range p.shelves {
 		s.tick()
 	}
+	p.catchUp.tick(p)
 	p.pulse.tick(p)
 	p.origin.Tick()
 	p.router.Tick()

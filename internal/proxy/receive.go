@@ -47,6 +47,7 @@ func (p *Proxy) Receive(from object.ProxyID, m wire.Message) {
 		p.pulse.onPing(p, from, m)
 	case *wire.Pong:
 		p.pulse.onPong(p, from, m)
+		p.catchUp.onPong(p, from, m)
 	case *atlas.Atlas:
 		p.adopt(m, from)
 	case *atlas.Report, *wire.Petition:

@@ -13,6 +13,8 @@ import (
 // futureLimit is how far ahead of the cluster's clocks an operation ID may be dated.
 const futureLimit = time.Minute
 
+const catchingUp = "this proxy has just started, and is catching up"
+
 func refusal(status object.Status, format string, args ...any) *object.Outcome {
 	return &object.Outcome{Status: status, Detail: fmt.Sprintf(format, args...)}
 }
@@ -23,6 +25,8 @@ func (p *Proxy) obstacle() string {
 	switch {
 	case p.aside || view.Proxy(p.config.Self).State >= atlas.Leaving:
 		return "this proxy is stopping; use another"
+	case !p.catchUp.done:
+		return catchingUp
 	case len(view.Regions) < atlas.MinRegions:
 		return fmt.Sprintf("the cluster has proxies in %d regions, and it takes %d to keep data safe from the loss of one", len(view.Regions), atlas.MinRegions)
 	case view.Founder == 0:
@@ -126,6 +130,10 @@ func (p *Proxy) List(prefix string, after object.Key, limit int, timeout time.Du
 // Command asks the atlas's leader for a change. A deploy or a token's change is
 // answered once every proxy that is up has it.
 func (p *Proxy) Command(c atlas.Command, timeout time.Duration, done func(Verdict)) {
+	if !p.catchUp.done && c.Join == nil {
+		done(Verdict{Status: object.Unavailable, Detail: catchingUp})
+		return
+	}
 	p.origin.Petition(wire.Petition{Command: &c}, timeout, func(ruling *wire.Ruling) bool {
 		switch {
 		case ruling == nil:

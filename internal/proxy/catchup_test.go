@@ -1,0 +1,37 @@
+package proxy_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/lab/sim"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/proxy"
+)
+
+func TestAnOldDiskServesNothingByItsOldAtlas(t *testing.T) {
+	for _, name := range []string{"osaka-2", "tokyo-1", "tokyo-2", "frankfurt-1", "virginia-2"} {
+		c, err := sim.Start(sim.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		m := c.Machine(name)
+		restore := m.Backup()
+		c.Deploy("seoul-1", "late", "def ping(objects, args):\n    return 1\n")
+		restore()
+		m.SetSendDelay(200 * time.Millisecond) // so that it hears others well before they hear it
+		m.Restart()
+		ran := false
+		for range 2000 {
+			m.Submit(c.Call("late", "ping", nil, []object.Key{"k"}, nil), time.Second, func(a proxy.Answer) {
+				if ran = ran || a.Outcome.Status == object.Succeeded; a.Outcome.Status == object.NoProcedure {
+					t.Fatalf("%s denies a procedure that was deployed", name)
+				}
+			})
+			c.Advance(time.Millisecond)
+		}
+		if !ran {
+			t.Errorf("%s never ran it", name)
+		}
+	}
+}
