@@ -57,7 +57,11 @@ func (d *Desk) expect(key object.Key) { d.claim(key).awaited = d.router.Now + er
 func (d *Desk) onWant(m *wire.Want) {
 	key := m.Seek.Key
 	if !d.Holds(key) {
-		if m.Taker == d.id && d.claims[key] == nil || m.Taker != d.id && !d.keeper.CanGive(m.Taker) {
+		if m.Taker == d.id && d.claims[key] == nil {
+			return
+		}
+		if m.Taker != d.id && !d.keeper.CanGive(m.Taker) {
+			d.office.Hold(m) // its shelf has spoken, so it is probably just coming back
 			return
 		}
 		d.keeper.Lend(key)

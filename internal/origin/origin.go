@@ -20,6 +20,8 @@ const (
 	resendAfter = 800 * time.Millisecond
 	// inTransit is how long a request may simply be on its way.
 	inTransit = 330 * time.Millisecond
+	// newsTime lets the proxies on its way hear what this one has just heard.
+	newsTime = 20 * time.Millisecond
 )
 
 // Office is what an origin needs from its proxy.
@@ -50,6 +52,7 @@ type request struct {
 	sentAt   time.Duration
 	resendAt time.Duration
 	sends    int
+	misses   int // sends since the last news of a leader, which explains those before
 	send     func(r *request)
 	// hear takes a reply, or nil at the deadline, and reports whether that ends the request.
 	hear func(reply wire.Message) bool
@@ -78,7 +81,8 @@ func (o *Origin) start(timeout time.Duration, send func(*request), hear func(wir
 
 func (o *Origin) transmit(r *request) {
 	r.sends++
-	r.sentAt, r.resendAt = o.router.Now, o.router.Now+resendAfter*time.Duration(min(r.sends+1, 4))/2
+	r.misses++
+	r.sentAt, r.resendAt = o.router.Now, o.router.Now+resendAfter*time.Duration(min(r.misses+1, 4))/2
 	r.send(r)
 }
 
@@ -89,7 +93,7 @@ func (o *Origin) asker(r *request) wire.Asker {
 // seek starts a search. Every third try distrusts the arrows, which may lead to a
 // shelf that is stuck and no longer has the object.
 func (r *request) seek(key object.Key) wire.Seek {
-	return wire.Seek{Key: key, Again: r.sends > 1, Durable: r.sends%3 == 0}
+	return wire.Seek{Key: key, Again: r.sends > 1, Durable: r.misses%3 == 0 || r.sends%8 == 0}
 }
 
 // Hear takes a reply.
@@ -115,9 +119,8 @@ func (o *Origin) Tick() {
 // Hurry repeats each request as soon as it is overdue, now that some shelf has a new leader.
 func (o *Origin) Hurry() {
 	for _, r := range o.order {
-		r.resendAt = min(r.resendAt, r.sentAt+inTransit)
+		r.resendAt, r.misses = min(r.resendAt, max(r.sentAt+inTransit, o.router.Now+newsTime)), 0
 	}
-	o.resend()
 }
 
 func (o *Origin) resend() {
