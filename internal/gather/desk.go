@@ -199,7 +199,7 @@ func (d *Desk) Arrived(keys []object.Key, usage []wire.Usage) {
 	}
 	for _, key := range keys {
 		if c := d.claims[key]; c != nil {
-			c.askedAt = 0
+			c.askedAt, c.triedAt = 0, 0
 			d.stir(key)
 		} else if d.object(key).Home != 0 {
 			d.expect(key)

@@ -12,6 +12,9 @@ import (
 
 const (
 	maxWaiters = 16384
+	// More than a crowd of waiters for one object are gone over only every crowdEvery.
+	crowd      = 64
+	crowdEvery = 40 * time.Millisecond
 	// waiterLife is how long an operation waits without a repeat from its origin.
 	waiterLife = 3 * time.Second
 	// insistAfter is the wait after which an operation has even busy objects brought
@@ -83,12 +86,18 @@ func (d *Desk) runReady(key object.Key) {
 	if c == nil || c.tried || !d.Holds(key) {
 		return
 	}
+	// A crowd around an object that stays is waiting for other objects, each of which
+	// runs its own waiters as it arrives. To go over all in every round would leave
+	// the holder no time for anything else.
+	if len(c.waiters) > crowd && len(c.wants) == 0 && d.router.Now-c.triedAt < crowdEvery {
+		return
+	}
 	for _, w := range slices.Clone(c.waiters) {
 		if complete := !slices.ContainsFunc(w.errand.Op.Keys, d.lacks); d.waiters[w.age] == w && d.attempt(w.errand, w, complete) {
 			d.dismiss(w)
 		}
 	}
-	c.tried = true
+	c.tried, c.triedAt = true, d.router.Now
 }
 
 func (d *Desk) lacks(key object.Key) bool { return !d.Holds(key) }

@@ -31,6 +31,8 @@ type claim struct {
 	wantsAt time.Duration
 	// tried is set once the waiters have had their chance in this round.
 	tried bool
+	// triedAt is when they last had it, or 0 if the object has arrived since.
+	triedAt time.Duration
 	// awaited is until when a visitor that nobody has claimed stays.
 	awaited time.Duration
 	// busy is set if the object was, when it last left.

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/object"
@@ -24,6 +25,12 @@ const (
 type admission struct {
 	underWay map[object.Key]int
 	credits  map[object.Key]*credit
+	// refusedAt has the objects for which some refused client may yet come back.
+	refusedAt map[object.Key]time.Duration
+}
+
+func newAdmission() admission {
+	return admission{underWay: map[object.Key]int{}, credits: map[object.Key]*credit{}, refusedAt: map[object.Key]time.Duration{}}
 }
 
 // credit is a holder's limit on the rate of operations that write an object.
@@ -58,6 +65,7 @@ func (a *admission) admit(op *object.Operation, now time.Duration) (overloaded o
 // it, at the pace of the credit. Were all told "in a second", a backlog would ask
 // again every second, and refusing it would take the time that serving it needs.
 func (a *admission) turnAway(key object.Key, now time.Duration) (retryAfter time.Duration) {
+	a.refusedAt[key] = now
 	c := a.credits[key]
 	if c == nil {
 		return 0
@@ -71,6 +79,11 @@ func (a *admission) turnAway(key object.Key, now time.Duration) (retryAfter time
 	// The line is full. The rest are dealt over its second half, so as not to return together.
 	c.refused++
 	return longestLine - longestLine/20*time.Duration(c.refused%10)
+}
+
+// deferred reports whether an operation may be back after a refusal.
+func (a *admission) deferred(op *object.Operation) bool {
+	return len(a.refusedAt) > 0 && slices.ContainsFunc(op.Keys, func(key object.Key) bool { return a.refusedAt[key] != 0 })
 }
 
 func (a *admission) release(op *object.Operation, answer *wire.Answer, now time.Duration) {
@@ -89,4 +102,5 @@ func (a *admission) release(op *object.Operation, answer *wire.Answer, now time.
 
 func (a *admission) tick(now time.Duration) {
 	maps.DeleteFunc(a.credits, func(_ object.Key, c *credit) bool { return now-c.renewed > creditLife })
+	maps.DeleteFunc(a.refusedAt, func(_ object.Key, at time.Duration) bool { return now-at > 2*longestLine })
 }

@@ -12,7 +12,8 @@ import (
 func TestABacklogReturnsAtAboutThePaceOfTheCredit(t *testing.T) {
 	const perSecond, offered, seconds = 300, 1000, 20
 	op := &object.Operation{Keys: []object.Key{"hot"}, Writes: 1}
-	a := admission{underWay: map[object.Key]int{}, credits: map[object.Key]*credit{"hot": {gap: time.Second / perSecond}}}
+	a := newAdmission()
+	a.credits["hot"] = &credit{gap: time.Second / perSecond}
 	due := map[time.Duration]int{}
 	for i := range time.Duration(offered * seconds) {
 		due[i*time.Millisecond]++

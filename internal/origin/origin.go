@@ -64,7 +64,7 @@ func New(router *route.Router, office Office, firstTicket uint64) *Origin {
 	return &Origin{
 		router: router, office: office, ticket: firstTicket,
 		pending: map[uint64]*request{}, operations: map[object.OpID]*operation{},
-		admission: admission{underWay: map[object.Key]int{}, credits: map[object.Key]*credit{}},
+		admission: newAdmission(),
 	}
 }
 

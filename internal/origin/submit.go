@@ -65,6 +65,7 @@ func (o *Origin) launch(op *object.Operation, module uint64, timeout time.Durati
 	o.operations[op.ID] = running
 	running.request = o.start(timeout, func(r *request) {
 		e := &wire.Errand{Seek: r.seek(""), Asker: o.asker(r), Op: op, Module: module, Sightings: make([]wire.Sighting, len(op.Keys))}
+		e.Deferred = o.admission.deferred(op)
 		if gather.SetOut(o.router, e) {
 			o.office.Seek(e)
 		} else {

@@ -58,6 +58,9 @@ type Errand struct {
 	// Host is the shelf chosen to gather the objects, or 0 while it still looks.
 	Host  object.ShelfID
 	Stops uint8
+	// Deferred says that its origin has lately refused operations like it, so an old
+	// ID is no sign that its objects are hard to gather.
+	Deferred bool
 }
 
 // Sighting is what an errand knows of one of its objects.

@@ -323,8 +323,8 @@ func (z *Bulletin) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Errand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Seek.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Seek")
@@ -362,6 +362,7 @@ func (z *Errand) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint8(o, z.Stops)
+	o = msgp.AppendBool(o, z.Deferred)
 	return
 }
 
@@ -373,8 +374,8 @@ func (z *Errand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = z.Seek.UnmarshalMsg(bts)
@@ -451,6 +452,11 @@ func (z *Errand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Stops")
 		return
 	}
+	z.Deferred, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Deferred")
+		return
+	}
 	o = bts
 	return
 }
@@ -467,7 +473,7 @@ func (z *Errand) Msgsize() (s int) {
 	for za0001 := range z.Sightings {
 		s += z.Sightings[za0001].Msgsize()
 	}
-	s += z.Host.Msgsize() + msgp.Uint8Size
+	s += z.Host.Msgsize() + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 
