@@ -150,7 +150,9 @@ func (c *campaign) plan(seed uint64) sim.Plan {
 		plan.Faults = nil
 	}
 	for _, name := range c.faults {
-		if name != "none" {
+		if name == "none" {
+			plan.RoughStart, plan.Handicap = false, ""
+		} else {
 			plan.Faults = append(plan.Faults, sim.Fault(name))
 		}
 	}
