@@ -3,6 +3,7 @@ package proxy
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -158,6 +159,17 @@ func (p *Proxy) steer(group *replica.Group, voters, preferred []object.ProxyID) 
 	} else {
 		group.Return(preferred)
 	}
+}
+
+// rejoinTime bounds the wait for a group that may have no leader.
+const rejoinTime = 5 * time.Second
+
+// rejoining reports whether a proxy that has just started still has replicas that
+// are unsure. It serves meanwhile, but does not call itself ready: whoever restarts
+// proxies in turn would go on to the next, with this one not yet counting.
+func (p *Proxy) rejoining() bool {
+	return p.router.Now-p.startedAt < rejoinTime && (p.atlas != nil && !p.atlas.group.Sure() ||
+		slices.ContainsFunc(p.shelves, func(s *shelfReplica) bool { return !s.group.Sure() }))
 }
 
 func must(err error) {

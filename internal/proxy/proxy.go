@@ -36,9 +36,9 @@ type Proxy struct {
 	counts  Stats // of reigns that have ended
 	aside   bool  // it is about to stop
 
-	own    []wire.Message // sent to itself in this round
-	out    Output
-	tickAt time.Duration
+	own               []wire.Message // sent to itself in this round
+	out               Output
+	startedAt, tickAt time.Duration
 }
 
 // New starts a core. Proxy 1 of an atlas fresh from atlas.Found founds the cluster.
@@ -65,6 +65,7 @@ func New(config Config, now Clock) (*Proxy, error) {
 	}
 	p.setClock(now)
 	p.host.Start()
+	p.startedAt = p.router.Now
 	p.pulse.start(p)
 	for _, saved := range config.Saved {
 		if err := p.open(saved); err != nil {

@@ -181,6 +181,9 @@ func (p *Proxy) StepAside() { p.aside = true }
 func (p *Proxy) Stats() Stats {
 	stats := p.counts
 	stats.Reason, stats.Wall = p.obstacle(), p.pulse.wall(p)
+	if stats.Reason == "" && p.rejoining() {
+		stats.Reason = "this proxy has just started, and its replicas are catching up"
+	}
 	stats.Ready, stats.Gone = stats.Reason == "", p.router.View.Proxy(p.config.Self).State == atlas.Removed
 	stats.Resends, stats.Pending = p.origin.Resends, p.origin.Pending()
 	stats.Replicas, stats.Arrows = len(p.shelves), p.router.Arrows.Len()

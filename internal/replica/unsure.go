@@ -51,6 +51,9 @@ func (w *word) raise(value uint64, sure bool) {
 	}
 }
 
+// Sure reports whether the replica's word counts in full.
+func (g *Group) Sure() bool { return g.doubt.cleared }
+
 func (g *Group) unsure() Incarnation {
 	if g.doubt.cleared {
 		return 0
