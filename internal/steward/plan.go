@@ -258,11 +258,19 @@ func (p *plan) better(s, heir, than *atlas.Shelf) bool {
 
 // assign changes a shelf's planned voters, and remembers those that it may still have.
 func (p *plan) assign(s *atlas.Shelf, voters []object.ProxyID) {
-	if voters == nil || slices.Equal(voters, s.Voters) {
+	if voters == nil || slices.Equal(voters, s.Voters) || p.shrinksNeedlessly(s.Voters, voters) {
 		return
 	}
 	s.Former = leftOut(p.next.Members(s.ID), voters)
 	s.Voters, s.Planned, p.changed = voters, p.next.Version, true
+}
+
+// shrinksNeedlessly reports whether a group would go down to three voters only
+// because some are absent. They may return, and a group of three that loses a
+// disk does not survive a restart.
+func (p *plan) shrinksNeedlessly(present, voters []object.ProxyID) bool {
+	return len(voters) == 3 && len(present) > 3 &&
+		!slices.ContainsFunc(present, func(id object.ProxyID) bool { return p.next.Proxy(id).State > atlas.Absent })
 }
 
 func leftOut(members, voters []object.ProxyID) []object.ProxyID {
@@ -289,7 +297,7 @@ func (p *plan) rebalance(layout *layout) {
 
 func (p *plan) chooseStewards(layout *layout) {
 	next := p.next
-	if stewards := layout.stewards(next.Stewards); stewards != nil && !slices.Equal(stewards, next.Stewards) {
+	if stewards := layout.stewards(next.Stewards); stewards != nil && !slices.Equal(stewards, next.Stewards) && !p.shrinksNeedlessly(next.Stewards, stewards) {
 		next.FormerStewards, next.Stewards, p.changed = leftOut(next.Members(0), stewards), stewards, true
 	} else if health := p.group.Health(); len(next.FormerStewards) > 0 && !health.Changing && sameSet(health.Members, next.Stewards) {
 		next.FormerStewards, p.changed = nil, true
