@@ -126,6 +126,11 @@ func (d *Desk) sendOn(m wire.Seeker, lead object.Place) {
 	switch {
 	case lead.Moves > seek.Place.Moves:
 		seek.Place = lead
+		if want, ok := m.(*wire.Want); ok && seek.Again {
+			// A long chase must not pass for an object out of reach: the oldest
+			// operation would let go of its others, and never finish.
+			d.router.Post(&wire.Queued{Taker: want.Taker, Key: seek.Key, Trail: lead})
+		}
 	case seek.Place.Shelf != 0 && !seek.Durable:
 		// A dead end: our note has been filed, so the bucket knows more.
 		seek.Place, seek.Durable = object.Place{}, true

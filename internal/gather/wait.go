@@ -30,9 +30,11 @@ type waiter struct {
 	errand *wire.Errand
 	age    wire.Age
 	// rank is its place in queues: its own age, or that of the convoy that it is in.
-	rank    wire.Age
-	since   time.Duration
-	renewed time.Duration
+	rank  wire.Age
+	since time.Duration
+	// until is when nobody may be waiting for it any more. Its client's retry is as
+	// old as it is, so the objects would otherwise go to each attempt in turn.
+	until time.Duration
 	// searched lists the spills that are known not to have its receipt.
 	searched   []object.Spill
 	searchedAt time.Duration
@@ -43,7 +45,7 @@ func (w *waiter) renew(e *wire.Errand, now time.Duration) bool {
 	if w.errand.Asker != e.Asker {
 		return false
 	}
-	w.renewed = now
+	w.until = now + min(e.Left, waiterLife)
 	return true
 }
 
@@ -51,7 +53,7 @@ func (d *Desk) wait(e *wire.Errand) {
 	if d.keeper.Draft.Sealed || len(d.waiters) >= maxWaiters {
 		return
 	}
-	w := &waiter{errand: e, age: e.Age(), rank: e.Age(), since: d.router.Now, renewed: d.router.Now}
+	w := &waiter{errand: e, age: e.Age(), rank: e.Age(), since: d.router.Now, until: d.router.Now + min(e.Left, waiterLife)}
 	if earlier := d.waiters[w.age]; earlier != nil {
 		d.dismiss(earlier) // its origin repeats it if it still cares
 	}
@@ -127,7 +129,7 @@ func (d *Desk) unreachable(key object.Key) bool {
 
 func (d *Desk) tickWaiters() {
 	for _, w := range slices.SortedFunc(maps.Values(d.waiters), byRank) {
-		if d.router.Now-w.renewed > waiterLife || d.keeper.Draft.Sealed {
+		if d.router.Now > w.until || d.keeper.Draft.Sealed {
 			d.dismiss(w)
 		}
 	}

@@ -22,6 +22,8 @@ const (
 	// detourWeight is how much longer a want must have waited than a nearer one, for
 	// each unit of extra distance, to be served first.
 	detourWeight = 8
+	// starveAfter is well beyond one tour of the world.
+	starveAfter = 5 * time.Second
 )
 
 // claim is everyone who is after one object, as far as this shelf is concerned.
@@ -90,6 +92,12 @@ func (d *Desk) onQueued(m *wire.Queued) {
 	if c == nil || d.Holds(m.Key) {
 		return
 	}
+	if m.Trail.Shelf != 0 {
+		if m.Trail.Moves > c.place.Moves {
+			c.heardAt, c.place = d.router.Now, m.Trail
+		}
+		return
+	}
 	if c.heardAt = d.router.Now; m.Declined.Seen {
 		c.askedAt, c.place = 0, m.Declined.Place
 		d.follow(m.Key, c, m.Declined)
@@ -138,8 +146,19 @@ func (d *Desk) nextTaker(key object.Key, c *claim) (next *wire.Want) {
 		if d.keeper.CanGive(want.Taker) && (next == nil || due < soonest) {
 			next, soonest = want, due
 		}
+		if next != nil && d.starves(next) {
+			break
+		}
 	}
 	return next
+}
+
+// starves reports whether a want has waited so long that it is served strictly by
+// age, and follows its object directly. Touring by distance is faster for
+// operations on one object, but seldom brings several to one shelf at once.
+func (d *Desk) starves(want *wire.Want) bool {
+	wall, known := d.keeper.Wall()
+	return known && wall-want.Age.ID.Time() > object.Millis(starveAfter.Milliseconds())
 }
 
 // precedes reports whether a waiter here goes before a want. Repeats of one errand
@@ -184,7 +203,9 @@ func (d *Desk) pursue(key object.Key) {
 	wants := c.wants
 	c.wants = nil
 	for _, want := range wants {
-		want.Seek.Hops, want.Seek.Again, want.Seek.Place = 0, false, object.Place{Shelf: d.id}
+		// Its hops go on counting: a want that never ended would outlive its
+		// operation, and keep calling the object to a shelf where nobody waits.
+		want.Seek.Again, want.Seek.Place = d.starves(want), object.Place{Shelf: d.id}
 		d.Serve(want)
 	}
 	if c.busy && !d.pulls() {

@@ -66,6 +66,7 @@ func (o *Origin) launch(op *object.Operation, module uint64, timeout time.Durati
 	running.request = o.start(timeout, func(r *request) {
 		e := &wire.Errand{Seek: r.seek(""), Asker: o.asker(r), Op: op, Module: module, Sightings: make([]wire.Sighting, len(op.Keys))}
 		e.Deferred = o.admission.deferred(op)
+		e.Left = r.deadline - o.router.Now
 		if gather.SetOut(o.router, e) {
 			o.office.Seek(e)
 		} else {

@@ -61,6 +61,8 @@ type Errand struct {
 	// Deferred says that its origin has lately refused operations like it, so an old
 	// ID is no sign that its objects are hard to gather.
 	Deferred bool
+	// Left is how much longer its origin would wait when it sent it.
+	Left time.Duration
 }
 
 // Sighting is what an errand knows of one of its objects.
@@ -104,6 +106,8 @@ type Queued struct {
 	Key   object.Key
 	// Declined, if it has been seen, is where the object is and would rather stay.
 	Declined Sighting
+	// Trail, if set, is how far a want has got that is still chasing the object.
+	Trail object.Place
 }
 
 // Answer ends a Read or an Errand.

@@ -323,8 +323,8 @@ func (z *Bulletin) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Errand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Seek.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Seek")
@@ -363,6 +363,7 @@ func (z *Errand) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, z.Stops)
 	o = msgp.AppendBool(o, z.Deferred)
+	o = msgp.AppendDuration(o, z.Left)
 	return
 }
 
@@ -374,8 +375,8 @@ func (z *Errand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = z.Seek.UnmarshalMsg(bts)
@@ -457,6 +458,11 @@ func (z *Errand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Deferred")
 		return
 	}
+	z.Left, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Left")
+		return
+	}
 	o = bts
 	return
 }
@@ -473,7 +479,7 @@ func (z *Errand) Msgsize() (s int) {
 	for za0001 := range z.Sightings {
 		s += z.Sightings[za0001].Msgsize()
 	}
-	s += z.Host.Msgsize() + msgp.Uint8Size + msgp.BoolSize
+	s += z.Host.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.DurationSize
 	return
 }
 
@@ -1611,8 +1617,8 @@ func (z *Pong) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Queued) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Taker.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Taker")
@@ -1628,6 +1634,11 @@ func (z *Queued) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Declined")
 		return
 	}
+	o, err = z.Trail.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Trail")
+		return
+	}
 	return
 }
 
@@ -1639,8 +1650,8 @@ func (z *Queued) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Taker.UnmarshalMsg(bts)
@@ -1658,13 +1669,18 @@ func (z *Queued) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Declined")
 		return
 	}
+	bts, err = z.Trail.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Trail")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Queued) Msgsize() (s int) {
-	s = 1 + z.Taker.Msgsize() + z.Key.Msgsize() + z.Declined.Msgsize()
+	s = 1 + z.Taker.Msgsize() + z.Key.Msgsize() + z.Declined.Msgsize() + z.Trail.Msgsize()
 	return
 }
 
