@@ -9,7 +9,6 @@ import (
 	"flag"
 	"fmt"
 	"log"
-	"math/rand/v2"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -62,10 +61,9 @@ func onOneMachine(ctx context.Context, args []string) (*record.Record, error) {
 	fletch := flags.String("fletch", "bin/fletch", "the `program` to audit")
 	dir := flags.String("dir", "audit-run", "a new `folder` for the cluster, its logs and the record")
 	rate := flags.Float64("rate", 1000, "operations a second")
-	chosen := flags.String("faults", "", "faults in order, with commas between (default: all, shuffled): "+strings.Join(dev.Faults(), " "))
+	chosen := flags.String("faults", "", "faults in order, with commas between (default: all within the bounds, shuffled): "+strings.Join(dev.Faults(), " "))
 	_ = flags.Parse(args)
-	faults := dev.Faults()
-	rand.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
+	faults := dev.Usual()
 	if *chosen != "" {
 		faults = strings.Split(*chosen, ",")
 	}
@@ -80,7 +78,7 @@ func onOneMachine(ctx context.Context, args []string) (*record.Record, error) {
 	}
 	defer cluster.Stop()
 	return play(cluster.Client, cluster.Proxies(), *rate, filepath.Join(*dir, "record.json.gz"), func(run *load.Run, rec *record.Record) {
-		cluster.Harm(ctx, faults, run.HotKey(), rec, log.Printf)
+		cluster.Harm(ctx, faults, run, rec)
 	})
 }
 

@@ -135,13 +135,15 @@ func (c *checker) unanswered() {
 			continue
 		}
 		_, possible := op.Start()
-		switch witness := witnessed[op.Witness()]; {
+		switch witness, read := witnessed[op.Witness()]; {
 		case !possible && witness.Version != 0:
 			c.broke(NoEffect, "op %d was refused, but wrote %s", op.N, op.Witness())
 		case !possible:
 			c.Counts["writes refused, and never sent again"]++
 		case op.Witness() == "":
 			c.broke(OnlyTime, "op %d has no final answer after %d attempts", op.N, len(op.Attempts))
+		case !read:
+			c.broke(OnlyTime, "op %d cannot be settled, since its witness could not be read; versions may seem unaccounted for", op.N)
 		case witness.Version == 0:
 			c.Counts["writes given up as unknown, that had not run"]++
 		default:

@@ -177,6 +177,9 @@ var doctored = []struct {
 		s.named["a over b"].Attempts[0].Outcome, s.named["a over b"].Attempts[0].Status = record.Refused, 503
 	}},
 	{"a write never gets an answer", OnlyTime, func(s *story) { s.add("lost", record.Put, "z", `{"put":{"z":1}}`, 504, `{}`) }},
+	{"a fresh ID is too old", OnlyTime, func(s *story) {
+		s.add("expired", record.Put, "z", `{"put":{"z":1}}`, 504, `{}`).Attempts[0].Status = 410
+	}},
 	{"a proxy crashes", OnlyTime, func(s *story) { s.Troubles = []string{"a crash"} }},
 	{"a procedure is rejected without reason", Meaning, func(s *story) { s.named["too poor"].Request.Args.Amount = 6 }},
 	{"a true condition fails", Meaning, func(s *story) { s.named["failed if"].Request.If["b"] = 3 }},

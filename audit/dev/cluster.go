@@ -6,10 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -32,7 +35,7 @@ type Cluster struct {
 	Client   *load.Client
 	dev      *exec.Cmd
 	proxies  []*proxy
-	hotKey   string
+	run      *load.Run
 	troubles []string
 }
 
@@ -96,8 +99,8 @@ func (c *Cluster) Proxies() []load.Proxy {
 
 // Harm plays the named faults in turn, and lets the cluster become whole after each. That keeps
 // within Fletch's bound of one stale disk at a time. It stops at the first that is not got over.
-func (c *Cluster) Harm(ctx context.Context, names []string, hotKey string, rec *record.Record, logf func(string, ...any)) {
-	c.hotKey = hotKey
+func (c *Cluster) Harm(ctx context.Context, names []string, run *load.Run, rec *record.Record) {
+	c.run = run
 	for _, name := range names {
 		time.Sleep(3 * time.Second)
 		if ctx.Err() != nil {
@@ -108,7 +111,7 @@ func (c *Cluster) Harm(ctx context.Context, names []string, hotKey string, rec *
 		ended := c.Client.Now()
 		whole := await(recovery, func() bool { return c.crashed() != nil || c.whole() })
 		rec.Faults = append(rec.Faults, record.Fault{Name: name, From: from, To: c.Client.Now()})
-		logf("%-16s from %4.0f s to %4.0f s, whole %.1f s later", name, from.Seconds(), ended.Seconds(), (c.Client.Now() - ended).Seconds())
+		log.Printf("%-16s from %4.0f s to %4.0f s, whole %.1f s later", name, from.Seconds(), ended.Seconds(), (c.Client.Now() - ended).Seconds())
 		if err := c.crashed(); err != nil || !whole {
 			c.note(errors.Join(fmt.Errorf("the cluster did not become whole after %s", name), err))
 			break
@@ -133,21 +136,27 @@ func (c *Cluster) crashed() error {
 }
 
 // whole reports whether every proxy is ready, and sees a settled cluster in which all are up.
+// They are asked at once, because each of the load's deploys unsettles the cluster for a moment.
 func (c *Cluster) whole() bool {
-	for _, p := range c.proxies {
-		status, err := c.Client.Status(p.Proxy)
-		up := 0
-		for _, member := range status.Proxies {
-			if member.State == "up" {
-				up++
-			}
-		}
-		if err != nil || !status.Settled || up != len(c.proxies) ||
-			c.Client.Send(p.Proxy, http.MethodGet, "/readyz", nil).Status != http.StatusOK {
-			return false
+	var asking sync.WaitGroup
+	content := make([]bool, len(c.proxies))
+	for i, p := range c.proxies {
+		asking.Go(func() { content[i] = c.content(p) })
+	}
+	asking.Wait()
+	return !slices.Contains(content, false)
+}
+
+func (c *Cluster) content(p *proxy) bool {
+	status, err := c.Client.Status(p.Proxy)
+	up := 0
+	for _, member := range status.Proxies {
+		if member.State == "up" {
+			up++
 		}
 	}
-	return true
+	return err == nil && status.Settled && up == len(c.proxies) &&
+		c.Client.Send(p.Proxy, http.MethodGet, "/readyz", nil).Status == http.StatusOK
 }
 
 func await(limit time.Duration, done func() bool) bool {
@@ -228,8 +237,12 @@ type switches struct {
 func (c *Cluster) emulate(s switches, targets ...*proxy) {
 	body, _ := json.Marshal(s)
 	for _, p := range targets {
-		if !await(recovery, func() bool { return c.Client.Send(p.Proxy, http.MethodPut, "/v1/emulation", body).Outcome == record.OK }) {
-			c.note(fmt.Errorf("%s did not take the switches %s", p.Name, body))
-		}
+		c.command(p, http.MethodPut, "/v1/emulation", body)
+	}
+}
+
+func (c *Cluster) command(p *proxy, method, path string, body []byte) {
+	if !await(recovery, func() bool { return c.Client.Send(p.Proxy, method, path, body).Outcome == record.OK }) {
+		c.note(fmt.Errorf("%s did not accept %s %s", p.Name, path, body))
 	}
 }

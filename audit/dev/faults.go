@@ -2,15 +2,12 @@ package dev
 
 import (
 	"encoding/json"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"syscall"
 	"time"
-
-	"fletchaudit/record"
 )
 
 const (
@@ -18,6 +15,10 @@ const (
 	recentDisk = ".recent"
 	yearMS     = 365 * 24 * 3600 * 1000
 )
+
+// beyondBounds leaves shelves with three restarted voters of five, where docs/guarantees.md asks for four.
+// Fletch does not get over it without an operator.
+const beyondBounds = "kill-all-erase"
 
 // Each fault undoes itself before it returns. Most aim at the holder of the hot key.
 var faults = map[string]func(*Cluster){
@@ -43,12 +44,21 @@ var faults = map[string]func(*Cluster){
 	"clock-isolate":  (*Cluster).clockAndIsolation,
 	"slow-kill":      (*Cluster).slowThenKill,
 	"old-disk-cut":   (*Cluster).oldDiskInPartition,
-	"kill-all-erase": (*Cluster).killAllAndEraseRegion,
+	beyondBounds:     (*Cluster).killAllAndEraseRegion,
+	"drain":          (*Cluster).drain,
+	"all-clocks":     (*Cluster).allClocks,
 	"kill-all-old":   (*Cluster).killAllWithOldDisk,
 }
 
 // Faults returns the names that Harm knows.
 func Faults() []string { return slices.Sorted(maps.Keys(faults)) }
+
+// Usual returns, shuffled, the faults that Fletch says it gets over.
+func Usual() []string {
+	names := slices.DeleteFunc(Faults(), func(name string) bool { return name == beyondBounds })
+	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	return names
+}
 
 // some returns from half to one and a half times so many seconds.
 func some(seconds time.Duration) time.Duration {
@@ -69,7 +79,7 @@ func (c *Cluster) named(name string) *proxy {
 
 func (c *Cluster) holder() *proxy {
 	var where struct{ Holder string }
-	_ = json.Unmarshal(c.Client.Send(c.shuffled()[0].Proxy, http.MethodGet, "/v1/where/"+c.hotKey, nil).Body, &where)
+	_ = json.Unmarshal(c.Client.Send(c.shuffled()[0].Proxy, http.MethodGet, "/v1/where/"+c.run.HotKey(), nil).Body, &where)
 	return c.named(where.Holder)
 }
 
@@ -164,15 +174,29 @@ func (c *Cluster) oldestDisk() {
 func (c *Cluster) churn() {
 	p := c.holder()
 	other := c.outside(p)[0]
-	if !await(recovery, func() bool {
-		return c.Client.Send(other.Proxy, http.MethodPost, "/v1/proxies/"+p.Name+"/leave", nil).Outcome == record.OK
-	}) {
-		c.note(fmt.Errorf("%s was not allowed to leave", p.Name))
-	}
+	c.command(other, http.MethodPost, "/v1/proxies/"+p.Name+"/leave", nil)
 	c.outage(some(2), other)
 	c.awaitExit(p)
 	c.erase(p)
 	c.start(p)
+}
+
+func (c *Cluster) drain() {
+	p := c.holder()
+	c.command(c.outside(p)[0], http.MethodPost, "/v1/regions/"+p.Region+"/drain", nil)
+	c.awaitExit(c.region(p)...)
+	c.erase(c.region(p)...)
+	c.start(c.region(p)...)
+}
+
+// allClocks makes every receipt expire at once, which may cost answers but must never run a write twice.
+func (c *Cluster) allClocks() {
+	c.run.OnlyWitnessed(func() {
+		c.emulate(switches{SkewMS: 600_000}, c.proxies...)
+		time.Sleep(some(6))
+		c.emulate(switches{}, c.proxies...)
+		time.Sleep(3 * time.Second) // The proxies hear of each other's clocks.
+	})
 }
 
 // clocks makes two proxies at a time jump, by seconds, by more than receipts last, and by a year.

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/uuid"
-
 	"fletchaudit/record"
 )
 
@@ -38,6 +36,7 @@ func (r *Run) ProbeEdges() []string {
 	p.limits()
 	p.failures()
 	p.tokens()
+	p.readsDoNotMove()
 	return p.troubles
 }
 
@@ -58,9 +57,10 @@ func (p *prober) limits() {
 
 func (p *prober) failures() {
 	key := p.prefix + "edge"
-	object, id := "/v1/objects/"+key, uuid.Must(uuid.NewV7())
-	p.expect("a first use of an ID", 200, http.MethodPut, object, `"whole"`, idHeader, id.String())
-	p.expect("another request with that ID", 422, http.MethodPut, object, `"spoilt"`, idHeader, id.String())
+	object, id := "/v1/objects/"+key, newID(0)
+	p.expect("a first use of an ID", 200, http.MethodPut, object, `"whole"`, idHeader, id)
+	p.expect("another request with that ID", 422, http.MethodPut, object, `"spoilt"`, idHeader, id)
+	p.expect("an ID from the future", 400, http.MethodPut, object, `"spoilt"`, idHeader, newID(-time.Hour))
 	p.expect("a procedure's error", 409, http.MethodPost, "/v1/call/"+p.module+".fail", `{"write":["`+key+`"]}`)
 	p.expect("an endless procedure", 409, http.MethodPost, "/v1/call/"+p.module+".spin", `{"write":["`+key+`"]}`)
 	p.expect("a write to a read key", 409, http.MethodPost, "/v1/call/"+p.module+".trespass", `{"read":["`+key+`"]}`)
@@ -82,5 +82,21 @@ func (p *prober) tokens() {
 	p.expect("revoking it", 200, http.MethodDelete, "/v1/tokens/"+p.module, "")
 	for range p.proxies {
 		p.expect("a revoked token", 401, http.MethodGet, object, "", as...)
+	}
+}
+
+func (p *prober) readsDoNotMove() {
+	key := p.key(lists, 0, p.regions[0])
+	moves := func() int {
+		var where struct{ Moves int }
+		_ = json.Unmarshal(p.expect("where", 200, http.MethodGet, "/v1/where/"+key, "").Body, &where)
+		return where.Moves
+	}
+	before := moves()
+	for range 10 {
+		p.client.Send(p.proxies[len(p.proxies)-1], http.MethodGet, "/v1/objects/"+key, nil)
+	}
+	if after := moves(); after != before {
+		p.troubles = append(p.troubles, fmt.Sprintf("reads took %s from %d moves to %d", key, before, after))
 	}
 }

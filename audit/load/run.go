@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strconv"
 	"sync"
@@ -36,9 +37,10 @@ type Run struct {
 	prefix, module string
 	shop           bool // the cluster has the example shop
 
-	count    atomic.Int64
-	versions sync.Map // the last version heard of each key, for conditions that often hold
-	open     sync.WaitGroup
+	count       atomic.Int64
+	versions    sync.Map // the last version heard of each key, for conditions that often hold
+	open        sync.WaitGroup
+	unwitnessed sync.RWMutex // shared by the open writes that have no witness
 
 	mu  sync.Mutex // guards ops, and the attempts of each
 	ops []*record.Op
@@ -94,8 +96,8 @@ func (r *Run) playStream(ctx context.Context, s stream, rate float64) {
 		room <- struct{}{}
 		r.open.Go(func() {
 			n, p := r.next(), pick(r.proxies)
-			op := r.enter(n, s.draw(r, n, p.Region))
-			answered := r.send(op, p)
+			op := s.draw(r, n, p.Region)
+			answered := r.admit(n, op, p)
 			<-room
 			// A late repeat meets objects that have moved, and holders that have changed.
 			if answered && op.Writes() && (chance(3) || op.Witness() != "") && sleep(ctx, rand.N(30*time.Second)) {
@@ -103,6 +105,24 @@ func (r *Run) playStream(ctx context.Context, s stream, rate float64) {
 			}
 		})
 	}
+}
+
+// OnlyWitnessed runs harm while every open write has a witness. That is for harm which takes
+// receipts away: nothing else can then tell whether a write ran.
+func (r *Run) OnlyWitnessed(harm func()) {
+	r.unwitnessed.Lock()
+	defer r.unwitnessed.Unlock()
+	harm()
+}
+
+func (r *Run) admit(n int, op *record.Op, p Proxy) (answered bool) {
+	if op.Writes() && op.Witness() == "" {
+		if !r.unwitnessed.TryRLock() {
+			return false
+		}
+		defer r.unwitnessed.RUnlock()
+	}
+	return r.send(r.enter(n, op), p)
 }
 
 // send behaves as one of several kinds of client, and reports whether it got a final answer.
@@ -127,8 +147,8 @@ func (r *Run) send(op *record.Op, p Proxy) bool {
 func (r *Run) insist(op *record.Op) bool {
 	deadline := time.Now().Add(patience)
 	for pause := 50 * time.Millisecond; time.Now().Before(deadline); pause = min(2*pause, time.Second) {
-		if r.try(op, pick(r.proxies)).Final() {
-			return true
+		if a := r.try(op, pick(r.proxies)); a.Final() || a.Status == http.StatusGone {
+			return a.Final()
 		}
 		time.Sleep(pause)
 	}
