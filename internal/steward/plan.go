@@ -17,7 +17,7 @@ const (
 	// strandedAfter is how long a shelf may be without a leader before operations
 	// on it are refused.
 	strandedAfter = 6 * time.Second
-	// foundingTime is how long a shelf's first voters get to elect a leader.
+	// foundingTime is how long a shelf's first voters get to elect a leader and catch up.
 	foundingTime = 15 * time.Second
 	// farewell is how long a leaving proxy stays at least, to finish its clients' requests.
 	farewell = 3 * time.Second
@@ -152,10 +152,12 @@ func (p *plan) advance(s *atlas.Shelf) {
 		return
 	}
 	news, led := p.shelf(s.ID), p.led(s.ID)
+	// A first voter that has never stored the shelf is as good as a lost disk.
+	missing, overdue := len(s.Voters)-len(news.Healthy), p.router.Now-news.since > foundingTime
 	switch {
-	case s.State == atlas.Founding && led:
+	case s.State == atlas.Founding && led && (missing == 0 || missing == 1 && overdue):
 		set(p, &s.State, atlas.Open)
-	case s.State == atlas.Founding && p.router.Now-news.heard > foundingTime:
+	case s.State == atlas.Founding && overdue:
 		p.end(s) // it has never been open, so nothing was ever given to it
 	case s.State == atlas.Retiring && news.Empty:
 		s.Took = news.Took

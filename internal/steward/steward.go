@@ -89,6 +89,7 @@ type shelfNews struct {
 	heard  time.Duration
 	holder object.ProxyID
 	atlas  atlas.Version
+	since  time.Duration // when this steward first knew of the shelf
 }
 
 type petition struct {
@@ -115,7 +116,7 @@ func (s *Steward) proxy(id object.ProxyID) *proxyNews {
 
 func (s *Steward) shelf(id object.ShelfID) *shelfNews {
 	if s.shelves[id] == nil {
-		s.shelves[id] = &shelfNews{heard: s.router.Now}
+		s.shelves[id] = &shelfNews{heard: s.router.Now, since: s.router.Now}
 	}
 	return s.shelves[id]
 }
@@ -137,7 +138,7 @@ func (s *Steward) Hear(report *atlas.Report) {
 	}
 	for _, r := range report.Shelves {
 		if known := s.shelf(r.ID); r.Term >= known.Term {
-			*known = shelfNews{r, s.router.Now, report.Proxy, report.Atlas}
+			*known = shelfNews{r, s.router.Now, report.Proxy, report.Atlas, known.since}
 		}
 	}
 }
