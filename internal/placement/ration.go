@@ -15,7 +15,7 @@ const (
 	rationable = 500
 	// comfortable is the lag that a holder aims for. How busy it is would not do
 	// alone: the busier it is, the larger and cheaper its batches.
-	comfortable = 5 * time.Millisecond
+	comfortable = 12 * time.Millisecond
 	// strainLimit is how many periods in a row must be far above that before
 	// rationing begins. One long pause is not overload.
 	strainLimit  = 2
