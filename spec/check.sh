@@ -79,7 +79,7 @@ usual() {
 search() {
 	local expected=$1 model=$2 optimize=-O0 verdict=inconclusive log=/dev/null
 	shift 2
-	[[ $expected == holds ]] && optimize=-O2
+	[[ $expected == holds ]] && optimize=-O1
 	cd "$(mktemp -d "$WORK/XXXXXX")" && cp "$SPEC/$model.pml" . && log=log &&
 		{ spin "${@/#/-D}" -a "$model.pml" && cc -w "$optimize" -DSAFETY -DNOREDUCE -o pan pan.c && ./pan -n -w22; } >log 2>&1
 
