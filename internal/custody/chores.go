@@ -128,7 +128,9 @@ func (k *Keeper) retire() {
 	}
 	var leavers []shelf.Leaver
 	for _, key := range k.Draft.Keys() {
-		leavers = append(leavers, k.Leaver(key, self.Heir, false))
+		if k.Grants.Free(key) {
+			leavers = append(leavers, k.Leaver(key, self.Heir, false))
+		}
 	}
 	k.Give(self.Heir, leavers...)
 }

@@ -56,6 +56,10 @@ var kinds = []func() Message{
 	kind[Exhume],
 	kind[Summons],
 	kind[Testimony],
+	kind[Rent],
+	kind[Lease],
+	kind[Recall],
+	kind[Vacated],
 }
 
 func kind[T any, P interface {
@@ -100,7 +104,7 @@ func Bulky(m Message) bool {
 // a commit waits for it, or it measures the way.
 func Hurried(m Message) bool {
 	switch m.(type) {
-	case *replica.Message, *Ping, *Pong:
+	case *replica.Message, *Ping, *Pong, *Recall, *Vacated:
 		return true
 	}
 	return false
