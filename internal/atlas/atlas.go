@@ -55,7 +55,6 @@ type Settings struct {
 	NoExpress bool
 	// Lavish sends every log entry to all replicas at once, and syncs it at once.
 	Lavish bool
-	Leases Leases
 }
 
 // DefaultSettings suit a production cluster.
@@ -70,16 +69,6 @@ type Placement uint8
 const (
 	Adaptive Placement = iota // operations visit busy objects, which follow their demand
 	Pull                      // every write brings its objects to its own proxy
-)
-
-// Leases says when a hub may answer reads from a leased copy.
-type Leases uint8
-
-// The policies for read leases.
-const (
-	NoLeases      Leases = iota
-	PrudentLeases        // when remote reads far outnumber writes
-	EagerLeases          // after any remote read
 )
 
 // Routes says how visits, parcels and reads travel between regions.

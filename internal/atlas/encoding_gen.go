@@ -1402,34 +1402,6 @@ func (z *KeyList) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Leases) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Leases) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = Leases(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Leases) Msgsize() (s int) {
-	s = msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Mark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -2142,9 +2114,9 @@ func (z Scopes) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 8
 	// string "Placement"
-	o = append(o, 0x89, 0xa9, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74)
+	o = append(o, 0x88, 0xa9, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74)
 	o = msgp.AppendUint8(o, uint8(z.Placement))
 	// string "Routes"
 	o = append(o, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
@@ -2167,9 +2139,6 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Lavish"
 	o = append(o, 0xa6, 0x4c, 0x61, 0x76, 0x69, 0x73, 0x68)
 	o = msgp.AppendBool(o, z.Lavish)
-	// string "Leases"
-	o = append(o, 0xa6, 0x4c, 0x65, 0x61, 0x73, 0x65, 0x73)
-	o = msgp.AppendUint8(o, uint8(z.Leases))
 	return
 }
 
@@ -2247,16 +2216,6 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Lavish")
 				return
 			}
-		case "Leases":
-			{
-				var zb0004 uint8
-				zb0004, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Leases")
-					return
-				}
-				z.Leases = Leases(zb0004)
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2271,7 +2230,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + 10 + msgp.Uint8Size + 7 + msgp.Uint8Size + 9 + msgp.IntSize + 9 + msgp.DurationSize + 9 + msgp.DurationSize + 9 + msgp.DurationSize + 10 + msgp.BoolSize + 7 + msgp.BoolSize + 7 + msgp.Uint8Size
+	s = 1 + 10 + msgp.Uint8Size + 7 + msgp.Uint8Size + 9 + msgp.IntSize + 9 + msgp.DurationSize + 9 + msgp.DurationSize + 9 + msgp.DurationSize + 10 + msgp.BoolSize + 7 + msgp.BoolSize
 	return
 }
 

@@ -128,9 +128,7 @@ func (k *Keeper) retire() {
 	}
 	var leavers []shelf.Leaver
 	for _, key := range k.Draft.Keys() {
-		if k.Grants.Free(key) {
-			leavers = append(leavers, k.Leaver(key, self.Heir, false))
-		}
+		leavers = append(leavers, k.Leaver(key, self.Heir, false))
 	}
 	k.Give(self.Heir, leavers...)
 }

@@ -107,7 +107,6 @@ func (k *Keeper) pack(g *shelf.Give) (parcel *shelf.Parcel, returning []bool) {
 	for i, leaver := range g.Objects {
 		returning[i] = k.Draft.Objects[leaver.Key].Home == g.Lane.Peer
 		delete(k.batch().writes, leaver.Key)
-		k.Grants.Changed(leaver.Key)
 	}
 	// Nobody waits for an express give to commit, so it can share a later entry.
 	k.chore(shelf.Change{Give: g})

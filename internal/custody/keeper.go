@@ -10,7 +10,6 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/halden-market/fletch/internal/lease"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/route"
@@ -48,8 +47,6 @@ type Keeper struct {
 	Committed, Draft *shelf.State
 	Term             uint64
 	Tenant           Tenant
-	// Grants must be free of an object before it is written or given.
-	Grants *lease.Grants
 	// Gave, if set, sees every parcel as it is packed.
 	Gave func(*shelf.Parcel)
 	// Moves and Express count the objects given.
@@ -89,7 +86,6 @@ type batch struct {
 func New(router *route.Router, group *replica.Group, committed *shelf.State) *Keeper {
 	k := &Keeper{
 		Committed: committed, Draft: committed.Draft(), Term: group.Reign(),
-		Grants: lease.NewGrants(router, group, committed.ID),
 		router: router, group: group, dirty: map[object.Key]*batch{}, untouched: map[object.Key]bool{}, lanes: map[shelf.Lane]*lane{},
 	}
 	k.startFencing()
@@ -130,7 +126,6 @@ func (k *Keeper) chore(c shelf.Change) {
 	k.Draft.Apply(&c)
 	b := k.batch()
 	if w := c.Write; w != nil {
-		k.Grants.Changed(w.Key)
 		if earlier := b.writes[w.Key]; earlier != nil {
 			*earlier = *w
 			return

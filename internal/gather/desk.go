@@ -184,12 +184,6 @@ func (d *Desk) Receive(m wire.Mail) bool {
 		d.onFound(m)
 	case *wire.Names:
 		d.onNames(m)
-	case *wire.Rent:
-		d.onRent(m)
-	case *wire.Vacated:
-		if d.keeper.Grants.Vacate(m) {
-			d.stir(m.Key)
-		}
 	default:
 		return false
 	}
@@ -262,7 +256,6 @@ func (d *Desk) Tick() {
 	}
 	d.tickWaiters()
 	d.tickClaims()
-	d.stirred = append(d.stirred, d.keeper.Grants.Tick()...)
 	d.stirred, d.stuck = append(d.stirred, d.stuck...), nil
 	if d.router.Now-d.reviewedAt >= reviewEvery {
 		d.reviewedAt = d.router.Now
@@ -276,7 +269,7 @@ func (d *Desk) Tick() {
 
 func (d *Desk) migrate(m placement.Migration) {
 	to := atlas.Rendezvous(d.router.View.OpenShelves(m.To), uint64(m.Keys[0].Bucket().Number))
-	if !d.keeper.CanGive(to) || !d.free(m.Keys...) {
+	if !d.keeper.CanGive(to) {
 		return
 	}
 	var leavers []shelf.Leaver

@@ -158,7 +158,7 @@ func (d *Desk) escort(e *wire.Errand, to object.ShelfID) {
 	var luggage []shelf.Leaver
 	overdue := d.overdue(e)
 	for i, key := range e.Op.Keys {
-		if o := d.object(key); o != nil && !overdue && !d.keptFrom(key, e.Age()) && d.keeper.CanGive(to) && d.free(key) {
+		if o := d.object(key); o != nil && !overdue && !d.keptFrom(key, e.Age()) && d.keeper.CanGive(to) {
 			luggage = append(luggage, d.leaver(key, to, e.Asker.Proxy))
 			e.Sightings[i].Place = object.Place{Shelf: to, Moves: o.Moves + 1}
 		}

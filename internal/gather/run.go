@@ -25,7 +25,7 @@ func (d *Desk) attempt(e *wire.Errand, w *waiter, complete bool) (ended bool) {
 		case found.receipt != nil || found.tooOld:
 			d.repeat(e, found)
 			return true
-		case !complete || !d.searched(carrier, e, w) || !d.free(e.Op.Keys[:e.Op.Writes]...):
+		case !complete || !d.searched(carrier, e, w):
 			return false
 		}
 		if wall, known := d.keeper.Wall(); !known || e.Op.ID.Time() > wall+object.Millis(futureLimit.Milliseconds()) {

@@ -100,7 +100,7 @@ func (d *Desk) dispose(key object.Key, leaving *departures) {
 		d.keeper.Stay(key)
 	}
 	if c := d.claims[key]; c != nil {
-		if want := d.nextTaker(key, c); want != nil && d.free(key) {
+		if want := d.nextTaker(key, c); want != nil {
 			c.wants = slices.DeleteFunc(c.wants, func(w *wire.Want) bool { return w == want })
 			leaving.add(want.Taker, d.leaver(key, want.Taker, want.Age.Origin))
 			return
@@ -110,7 +110,7 @@ func (d *Desk) dispose(key object.Key, leaving *departures) {
 		}
 		delete(d.claims, key)
 	}
-	if to := d.belongs(key); to != 0 && d.free(key) {
+	if to := d.belongs(key); to != 0 {
 		leaving.add(to, shelf.Leaver{Key: key})
 	}
 }

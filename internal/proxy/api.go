@@ -113,7 +113,6 @@ type Stats struct {
 	Visits     uint64 // operations that left for another region
 	Migrations uint64 // objects that followed their demand
 	Runs       uint64 // operations run here
-	CopyReads  uint64 // reads answered from a leased copy
 	Resends    uint64 // requests sent again by this origin
 	Elections  uint64 // elections won, but for a group's first and planned handovers
 	Handovers  uint64 // planned handovers received

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
-	"github.com/halden-market/fletch/internal/lease"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/origin"
 	"github.com/halden-market/fletch/internal/replica"
@@ -24,7 +23,6 @@ type Proxy struct {
 	host   *replica.Host
 	router *route.Router
 	origin *origin.Origin
-	copies *lease.Copies
 
 	shelves []*shelfReplica  // by ascending ID
 	relics  []*salvage.Relic // of shelves that are being recovered
@@ -56,8 +54,7 @@ func New(config Config, now Clock) (*Proxy, error) {
 	random := rand.New(rand.NewPCG(config.Seed, uint64(config.Self)))
 	p := &Proxy{config: config}
 	p.router = route.New(config.Self, atlas.NewView(config.Atlas), config.Log, p.send)
-	firstTicket := random.Uint64() >> 1
-	p.origin, p.copies = origin.New(p.router, (*office)(p), firstTicket), lease.NewCopies(p.router, firstTicket)
+	p.origin = origin.New(p.router, (*office)(p), random.Uint64()>>1)
 	p.host = &replica.Host{
 		Self: config.Self, Rand: random, Log: config.Log, Segment: config.Segment,
 		Send: func(to object.ProxyID, m *replica.Message) { p.send(to, m) },
@@ -151,7 +148,6 @@ func (p *Proxy) tick() {
 	}
 	p.pulse.tick(p)
 	p.origin.Tick()
-	p.copies.Tick()
 	p.router.Tick()
 	p.out.Sends = p.post.tick(p.out.Sends)
 	p.lobby.due = true

@@ -35,10 +35,6 @@ func (p *Proxy) Receive(from object.ProxyID, m wire.Message) {
 		p.router.Turn(m, from)
 	case *wire.Bulletin:
 		p.router.Note(m)
-	case *wire.Lease:
-		p.copies.Accept(m)
-	case *wire.Recall:
-		p.copies.Vacate(from, m)
 	case *wire.Relay:
 		p.onRelay(from, m)
 	case *wire.Exhume:
@@ -103,19 +99,10 @@ func (p *Proxy) seek(from object.ProxyID, m wire.Seeker) {
 	case target == 0 && seek.Key == "":
 	case target == 0 || p.router.View.Shelf(target) == nil || p.awaitsLeader(target):
 		p.lobby.hold(p, p.config.Self, m)
-	case p.answersFromCopy(m, target):
 	case !p.router.Forward(m, target, from):
 		p.tellLead(from, target)
 		p.lobby.hold(p, p.config.Self, m)
 	}
-}
-
-// answersFromCopy offers a hub's leases the reads that are about to leave its region.
-func (p *Proxy) answersFromCopy(m wire.Seeker, target object.ShelfID) bool {
-	r := p.router
-	read, isRead := m.(*wire.Read)
-	return isRead && r.View.Settings.Leases != atlas.NoLeases && len(read.Path) == 0 && !read.Seek.Consulted &&
-		r.Tree.IsHub() && !r.Near(r.Holder(target)) && p.copies.Answer(read)
 }
 
 // awaitsLeader reports whether messages for a shelf have nowhere better to be than here.

@@ -174,7 +174,6 @@ func (p *Proxy) Stats() Stats {
 	stats := p.counts
 	stats.Reason, stats.Wall = p.obstacle(), p.pulse.wall(p)
 	stats.Ready, stats.Gone = stats.Reason == "", p.router.View.Proxy(p.config.Self).State == atlas.Removed
-	stats.CopyReads = p.copies.Served
 	stats.Resends, stats.Pending = p.origin.Resends, p.origin.Pending()
 	stats.Replicas, stats.Arrows = len(p.shelves), p.router.Arrows.Len()
 	if p.aside && p.atlas != nil && p.atlas.leads() {

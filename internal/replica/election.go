@@ -76,9 +76,6 @@ func (g *Group) tickFollower() {
 }
 
 func (g *Group) stand() {
-	if g.host.Now < g.pledged {
-		return
-	}
 	g.postpone()
 	g.standing.ballot = ballot{}
 	_ = g.raft.Campaign() // it can only decline, and we try again

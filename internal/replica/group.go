@@ -41,7 +41,6 @@ type Group struct {
 	grant    grant
 	standing standing
 	doubt    doubt
-	pledged  time.Duration // see Pledge
 	// candidacies has the incarnation and term of each candidate's latest request.
 	candidacies map[candidacy]Vouch
 }

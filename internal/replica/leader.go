@@ -48,8 +48,6 @@ type leadership struct {
 	heir        object.ProxyID
 	heirSince   time.Duration
 	heirInvited bool
-	// yielding is until when no more is pledged, because a handover is waiting for that.
-	yielding time.Duration
 }
 
 // follower is what a leader knows of one replica.

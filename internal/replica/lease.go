@@ -40,18 +40,6 @@ func (g *Group) Leased() bool {
 	return g.host.Now < g.lead.leaseUntil
 }
 
-// Pledge extends the present lease to others: until the time returned no new reign
-// begins, whatever becomes of this one. This replica's own word is part of the
-// lease, so it will not vote, stand or hand over before then.
-func (g *Group) Pledge() (until time.Duration, pledged bool) {
-	if !g.Leased() || g.host.Now < g.lead.yielding {
-		return 0, false
-	}
-	g.renewLease()
-	g.pledged = max(g.pledged, g.lead.leaseUntil)
-	return g.lead.leaseUntil, true
-}
-
 func (g *Group) renewLease() {
 	g.lead.follower(g.host.Self).stamp.raise(uint64(g.host.Now), g.doubt.cleared)
 	if stamp := g.agreed(func(f *follower) word { return f.stamp }); stamp != 0 {
@@ -64,7 +52,7 @@ func (g *Group) renewLease() {
 // granted one that it does not remember.
 func (g *Group) bound(candidate object.ProxyID) bool {
 	now := g.host.Now
-	return now < max(g.host.started+leaseTime, g.pledged) || g.grant.runs(now) && g.grant.to != candidate || g.Leased()
+	return now < g.host.started+leaseTime || g.grant.runs(now) && g.grant.to != candidate || g.Leased()
 }
 
 func (g *Group) hearLeader(from object.ProxyID, m *Message, in *raftpb.Message) {

@@ -135,9 +135,7 @@ func (g *Group) Yield(order []object.ProxyID, steady time.Duration) {
 	}
 	for _, id := range order {
 		if id != g.host.Self && slices.Contains(g.config.Voters, id) && g.healthy(id) && g.host.Now-g.lead.followers[id].goodSince >= steady {
-			if g.lead.yielding = g.host.Now + leaseTime; g.host.Now >= g.pledged {
-				g.lead.heir, g.lead.heirSince = id, g.host.Now
-			}
+			g.lead.heir, g.lead.heirSince = id, g.host.Now
 			return
 		}
 	}

@@ -56,10 +56,6 @@ var kinds = []func() Message{
 	kind[Exhume],
 	kind[Summons],
 	kind[Testimony],
-	kind[Rent],
-	kind[Lease],
-	kind[Recall],
-	kind[Vacated],
 }
 
 func kind[T any, P interface {
@@ -104,7 +100,7 @@ func Bulky(m Message) bool {
 // a commit waits for it, or it measures the way.
 func Hurried(m Message) bool {
 	switch m.(type) {
-	case *replica.Message, *Ping, *Pong, *Recall, *Vacated:
+	case *replica.Message, *Ping, *Pong:
 		return true
 	}
 	return false

@@ -53,7 +53,6 @@ func Draw(seed uint64) Plan {
 	p.Faults = drawFaults(d)
 	p.Gap, p.Longest = d.scale(250*time.Millisecond, 4*time.Second), d.scale(time.Second, 16*time.Second)
 	p.Settings.Lavish, p.RoughStart = d.chance(0.2), d.chance(0.1)
-	p.Settings.Leases = atlas.Leases(seed % 3)
 	if d.chance(0.08) { // long enough to lose several disks in turn
 		p.Length *= 4
 	}
