@@ -43,9 +43,6 @@ func finds(pattern, text string) (found []string) {
 
 func TestLinksLeadToFiles(t *testing.T) {
 	for name, text := range files(t, ".md") {
-		if name != "README.md" && path.Dir(name) != "docs" {
-			continue
-		}
 		for _, link := range finds(`\]\(([\w./-]+)(?:#[\w-]+)?\)`, text) {
 			if _, err := fs.Stat(repository, path.Join(path.Dir(name), link)); err != nil {
 				t.Errorf("%s: %v", name, err)
