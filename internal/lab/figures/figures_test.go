@@ -71,6 +71,8 @@ func TestEveryReportShowsAndAWrongOneHasNoSpeed(t *testing.T) {
 		"reports/m/peak-1000-2.json":           file(t, run(1000, 300, 1234)),
 		"reports/m/peak-1000-no-express-2.txt": {Data: []byte("a summary\n")},
 		"reports/m/peak-400-no-express-2.json": file(t, run(400, 150, 50)),
+		"reports/m/peak-40-no-express.json":    file(t, run(40, 150, 50)),
+		"reports/m/peak-40-pull.json":          file(t, run(40, 900, 50)),
 		"reports/forgotten/peak.json": file(t, peer.Compare([]peer.Entry{
 			{System: peer.Fletch, Report: run(40, 100, 30)}, {System: "rival", Report: run(40, 50, 60)},
 		})),
@@ -92,7 +94,7 @@ func TestEveryReportShowsAndAWrongOneHasNoSpeed(t *testing.T) {
 	// The axis goes up to 300, and the line through the worse of the runs at 1,000.
 	plot := made[PlotsPath+"/m-cpu-by-size.svg"]
 	check(t, xml.Unmarshal(plot, new(struct{})))
-	if bytes.Count(plot, []byte("<circle")) != 4 || !bytes.Contains(plot, []byte(`"60,182 620,34"`)) || !bytes.Contains(plot, []byte(">peak no-express<")) {
+	if bytes.Count(plot, []byte("<circle")) != 5 || !bytes.Contains(plot, []byte(`"60,182 620,34"`)) || !bytes.Contains(plot, []byte(">peak no-express<")) {
 		t.Errorf("the plot is:\n%s", plot)
 	}
 }

@@ -128,11 +128,13 @@ func (p *page) draw(name string, plot plot) string {
 	return fmt.Sprintf("![%s](%s/%s)", plot.title, path.Base(PlotsPath), file)
 }
 
+// bySize leaves out the variants that were run at only one size.
 func (rs Runs) bySize(title string, figure func(Run) float64) plot {
 	p := plot{title: title, x: axis{label: "proxies", log: true, ticks: []float64{40, 100, 400, 1000}}}
 	for _, r := range rs {
-		if r.counts() {
-			p.add(strings.TrimSpace(r.Run.Workload+" "+r.variant()), point{float64(r.Size()), figure(r)})
+		atOtherSize := func(other Run) bool { return other.variant() == r.variant() && other.Size() != r.Size() }
+		if r.counts() && (r.variant() == "" || slices.ContainsFunc(rs, atOtherSize)) {
+			p.add(strings.TrimSpace(r.workload()+" "+r.variant()), point{float64(r.Size()), figure(r)})
 		}
 	}
 	return p

@@ -46,12 +46,20 @@ func (r Run) Last() *report.Phase { return &r.Phases[len(r.Phases)-1] }
 // counts reports whether the run has figures. One with a wrong answer has no speed.
 func (r Run) counts() bool { return r.OK && len(r.Phases) > 0 }
 
-var runName = regexp.MustCompile(`^[a-z-]+-\d+(?:-(\D.*?))??(?:-\d+)?$`)
+// runName is WORKLOAD-PROXIES[-VARIANT][-N].
+var runName = regexp.MustCompile(`^([a-z-]+)-\d+(?:-(\D.*?))??(?:-\d+)?$`)
 
-// variant is that part of the name WORKLOAD-PROXIES[-VARIANT][-N].
-func (r Run) variant() string {
+// workload goes by the run's name where it can, which also tells of faults from outside the lab.
+func (r Run) workload() string {
 	if parts := runName.FindStringSubmatch(path.Base(r.Name)); parts != nil {
 		return parts[1]
+	}
+	return r.Run.Workload
+}
+
+func (r Run) variant() string {
+	if parts := runName.FindStringSubmatch(path.Base(r.Name)); parts != nil {
+		return parts[2]
 	}
 	return ""
 }
@@ -108,7 +116,7 @@ func readFolders(repository fs.FS) (map[string]*Folder, error) {
 	})
 	for _, f := range folders {
 		slices.SortFunc(f.Runs, func(a, b Run) int {
-			return cmp.Or(cmp.Compare(a.Run.Workload, b.Run.Workload), cmp.Compare(a.Size(), b.Size()), cmp.Compare(a.Name, b.Name))
+			return cmp.Or(cmp.Compare(a.workload(), b.workload()), cmp.Compare(a.Size(), b.Size()), cmp.Compare(a.Name, b.Name))
 		})
 	}
 	return folders, err
@@ -154,13 +162,13 @@ func (f *Folder) add(file File, extension string, data []byte) error {
 
 // Of picks the runs of one workload.
 func (rs Runs) Of(workload string) Runs {
-	return slices.DeleteFunc(slices.Clone(rs), func(r Run) bool { return r.Run.Workload != workload })
+	return slices.DeleteFunc(slices.Clone(rs), func(r Run) bool { return r.workload() != workload })
 }
 
 // Workloads lists the runs' workloads, peak first.
 func (rs Runs) Workloads() (names []string) {
 	for _, r := range rs {
-		if name := r.Run.Workload; slices.Contains(names, name) {
+		if name := r.workload(); slices.Contains(names, name) {
 			continue
 		} else if name == "peak" {
 			names = slices.Insert(names, 0, name)
