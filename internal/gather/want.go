@@ -146,19 +146,19 @@ func (d *Desk) nextTaker(key object.Key, c *claim) (next *wire.Want) {
 		if d.keeper.CanGive(want.Taker) && (next == nil || due < soonest) {
 			next, soonest = want, due
 		}
-		if next != nil && d.starves(next) {
+		if next != nil && d.starves(next.Age) {
 			break
 		}
 	}
 	return next
 }
 
-// starves reports whether a want has waited so long that it is served strictly by
-// age, and follows its object directly. Touring by distance is faster for
+// starves reports whether an operation has waited so long that its wants are served
+// strictly by age, and follow their objects directly. Touring by distance is faster for
 // operations on one object, but seldom brings several to one shelf at once.
-func (d *Desk) starves(want *wire.Want) bool {
+func (d *Desk) starves(age wire.Age) bool {
 	wall, known := d.keeper.Wall()
-	return known && wall-want.Age.ID.Time() > object.Millis(starveAfter.Milliseconds())
+	return known && wall-age.ID.Time() > object.Millis(starveAfter.Milliseconds())
 }
 
 // precedes reports whether a waiter here goes before a want. Repeats of one errand
@@ -205,7 +205,7 @@ func (d *Desk) pursue(key object.Key) {
 	for _, want := range wants {
 		// Its hops go on counting: a want that never ended would outlive its
 		// operation, and keep calling the object to a shelf where nobody waits.
-		want.Seek.Again, want.Seek.Place = d.starves(want), object.Place{Shelf: d.id}
+		want.Seek.Again, want.Seek.Place = d.starves(want.Age), object.Place{Shelf: d.id}
 		d.Serve(want)
 	}
 	if c.busy && !d.pulls() {
