@@ -167,27 +167,53 @@ func (d *Driver) await(ctx context.Context, op *workload.Op, rules Rules) ending
 	return <-ended
 }
 
-// Resolve sends each write whose outcome is unknown again, with its ID, to learn
-// that outcome. What stays unknown is left to the checker.
-func (d *Driver) Resolve(ctx context.Context) error {
-	d.flying.Wait()
-	d.mu.Lock()
-	unknown := d.unknown
-	d.unknown = nil
-	d.mu.Unlock()
+// stragglerTime is how long after its last attempt a write may still take effect: a
+// proxy's default timeout of 10 s, and the life of what it has sent by then.
+const stragglerTime = 15 * time.Second
 
+// Resolve sends each write whose outcome is unknown again, with its ID, to learn
+// that outcome, for as long as that teaches it anything. What stays unknown is left
+// to the checker, and given time to end first: the final read takes seconds, and its
+// sums only agree if nothing is written meanwhile.
+func (d *Driver) Resolve(ctx context.Context) error {
+	unknown := d.takeUnknown()
+	for width := 2048; len(unknown) > 0; width = max(width/8, 32) {
+		before := len(unknown)
+		if unknown = d.resend(ctx, unknown, width); len(unknown) == before {
+			select {
+			case <-time.After(stragglerTime):
+			case <-ctx.Done():
+			}
+			break
+		}
+	}
+	return ctx.Err()
+}
+
+// resend tries writes again, some at a time, and returns those that are still unknown.
+func (d *Driver) resend(ctx context.Context, ops []*workload.Op, width int) (unknown []*workload.Op) {
 	limited, cancel := context.WithTimeout(ctx, d.choreRules().Patience)
 	defer cancel()
 	var all errgroup.Group
-	all.SetLimit(2048)
-	for _, op := range unknown {
-		if limited.Err() == nil {
+	all.SetLimit(width)
+	for _, op := range ops {
+		if limited.Err() != nil {
+			unknown = append(unknown, op)
+		} else {
 			all.Go(func() error { d.await(limited, op, d.config.Rules); return nil })
 		}
 	}
 	_ = all.Wait()
+	return append(unknown, d.takeUnknown()...)
+}
+
+// takeUnknown waits for all attempts to end, and hands over the writes that none settled.
+func (d *Driver) takeUnknown() (unknown []*workload.Op) {
 	d.flying.Wait()
-	return ctx.Err()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	unknown, d.unknown = d.unknown, nil
+	return unknown
 }
 
 // land takes the record of an operation that will get no more answers.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -169,6 +170,33 @@ func TestOneUnknownAttemptOutweighsAnyRefusalsUntilResolved(t *testing.T) {
 		if end.status != object.TimedOut || len(r) != 2 || r[0].Outcome.Status != object.TimedOut || r[1].Outcome.Status != object.Rejected || r[0].Op.ID != r[1].Op.ID {
 			t.Errorf("ended %+v, and recorded %+v", end, r)
 		}
+	})
+}
+
+func TestResolvingGoesOnWhileItLearnsAndThenWaitsForStragglers(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
+		// The system settles one write in each of the first two rounds, and never the third.
+		var s *stage
+		var settled atomic.Int64
+		s = newStage(t, 0, func(int, string) Reply {
+			if n := settled.Load(); n < 2 && s.Now() > time.Minute+time.Duration(n)*45*time.Second && settled.CompareAndSwap(n, n+1) {
+				return after(0, object.Succeeded)
+			}
+			return after(ms, object.TimedOut)
+		})
+		var all sync.WaitGroup
+		for range 3 {
+			all.Go(func() { s.do(write()) })
+		}
+		all.Wait()
+		time.Sleep(time.Minute + time.Second - s.Now())
+		if err := s.Resolve(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if quiet := s.Now() - s.attempts[len(s.attempts)-1].at; settled.Load() != 2 || quiet < stragglerTime {
+			t.Errorf("settled %d writes, and ended %v after the last attempt", settled.Load(), quiet)
+		}
+		s.records(t)
 	})
 }
 
