@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
@@ -56,7 +57,7 @@ func (k *Keeper) Give(to object.ShelfID, leavers ...shelf.Leaver) {
 	partner := k.partnered(to)
 	var express, ordinary []shelf.Leaver
 	for _, leaver := range leavers {
-		if partner && (k.dirty[leaver.Key] == nil || k.untouched[leaver.Key]) {
+		if partner && k.clean(leaver.Key) {
 			delete(k.dirty, leaver.Key)
 			delete(k.untouched, leaver.Key)
 			express = append(express, leaver)
@@ -67,6 +68,19 @@ func (k *Keeper) Give(to object.ShelfID, leavers ...shelf.Leaver) {
 	k.giveAll(shelf.Lane{Peer: to, Express: true}, express)
 	k.giveAll(shelf.Lane{Peer: to}, ordinary)
 }
+
+// GiveTogether is Give for objects that should arrive at once: none goes by
+// express unless all can.
+func (k *Keeper) GiveTogether(to object.ShelfID, leavers ...shelf.Leaver) {
+	if slices.ContainsFunc(leavers, func(l shelf.Leaver) bool { return !k.clean(l.Key) }) {
+		k.giveAll(shelf.Lane{Peer: to}, leavers)
+	} else {
+		k.Give(to, leavers...)
+	}
+}
+
+// clean reports whether an object has no history that rules out an express parcel.
+func (k *Keeper) clean(key object.Key) bool { return k.dirty[key] == nil || k.untouched[key] }
 
 func (k *Keeper) giveAll(id shelf.Lane, leavers []shelf.Leaver) {
 	for len(leavers) > 0 {

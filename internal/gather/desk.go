@@ -200,6 +200,7 @@ func (d *Desk) Arrived(keys []object.Key, usage []wire.Usage) {
 	for _, u := range usage {
 		if d.Holds(u.Key) {
 			d.ledger.Import(u, d.router.Now)
+			d.unpackQueue(u.Key, u.Queue)
 		}
 	}
 	for _, key := range keys {
@@ -219,6 +220,9 @@ func (d *Desk) Left(key object.Key) (usage wire.Usage, worthSending bool) {
 	if c := d.claims[key]; c != nil {
 		c.busy = usage.Rate >= placement.Busy
 		d.stir(key)
+		if usage.Queue = d.packQueue(key, c); usage.Queue != nil {
+			usage.Key, worthSending = key, true
+		}
 	}
 	return usage, worthSending
 }
@@ -239,6 +243,7 @@ func (d *Desk) Flush() bool {
 	}
 	stirred := d.stirred
 	d.stirred = nil
+	d.couple(stirred)
 	var leaving departures
 	for _, key := range stirred {
 		if c := d.claims[key]; c != nil {

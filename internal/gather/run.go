@@ -91,7 +91,7 @@ func (d *Desk) account(e *wire.Errand, answer *wire.Answer) {
 	d.ledger.Ran(e.Op.Keys, origin, d.router.RegionOf(origin), now)
 	for i, key := range e.Op.Keys {
 		if c := d.claims[key]; c != nil {
-			c.awaited = 0
+			c.awaited, c.served = 0, true
 		}
 		if d.stir(key); answer.Credit == 0 && i < int(e.Op.Writes) {
 			answer.Credit, answer.Rationed = d.ledger.Credit(key, origin, d.office.Lag(), now), uint8(i)

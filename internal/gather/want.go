@@ -39,6 +39,7 @@ type claim struct {
 	awaited time.Duration
 	// busy is set if the object was, when it last left.
 	busy bool
+	tour
 
 	// While it is elsewhere: the best guess where, and the state of our own want.
 	place    object.Place
@@ -79,10 +80,13 @@ func (d *Desk) onWant(m *wire.Want) {
 		d.router.Post(&wire.Queued{Taker: m.Taker, Key: key, Declined: here})
 		return
 	}
+	c := d.claim(key)
+	if d.pulls() && !d.admit(c, m) {
+		return
+	}
 	if m.Seek.Again {
 		d.router.Post(&wire.Queued{Taker: m.Taker, Key: key})
 	}
-	c := d.claim(key)
 	c.wants, c.wantsAt = arrow.Enqueue(c.wants, m), d.router.Now
 	d.stir(key)
 }
@@ -114,12 +118,16 @@ func (d *Desk) dispose(key object.Key, leaving *departures) {
 		d.keeper.Stay(key)
 	}
 	if c := d.claims[key]; c != nil {
-		if want := d.nextTaker(key, c); want != nil {
+		if d.pulls() {
+			if d.drive(key, leaving) {
+				return
+			}
+		} else if want := d.nextTaker(key, c); want != nil {
 			c.wants = slices.DeleteFunc(c.wants, func(w *wire.Want) bool { return w == want })
 			leaving.add(want.Taker, d.leaver(key, want.Taker, want.Age.Origin))
 			return
 		}
-		if len(c.waiters)+len(c.wants) > 0 || d.router.Now < c.awaited {
+		if len(c.waiters)+len(c.wants) > 0 || d.router.Now < c.awaited || c.remembers(d.router.Now) {
 			return
 		}
 		delete(d.claims, key)
@@ -129,9 +137,10 @@ func (d *Desk) dispose(key object.Key, leaving *departures) {
 	}
 }
 
-// nextTaker picks the want to satisfy now, if any. An object that is kept goes only
-// to an older operation. Otherwise near takers come first, so that it tours a
-// region before it crosses an ocean, but every want gains on them as it ages.
+// nextTaker picks the want to satisfy now, if any, under adaptive placement.
+// An object that is kept goes only to an older operation. Otherwise near takers
+// come first, so that it tours a region before it crosses an ocean, but every want
+// gains on them as it ages.
 func (d *Desk) nextTaker(key object.Key, c *claim) (next *wire.Want) {
 	if len(c.wants) == 0 {
 		return nil
@@ -235,6 +244,9 @@ func (d *Desk) ask(key object.Key, c *claim, again bool) {
 		return // it was sent ahead of its errand
 	}
 	want := &wire.Want{Seek: wire.Seek{Key: key, Place: c.place, Consulted: true, Again: again}, Taker: d.id, Age: c.askedFor, Rival: d.rival(c.waiters[0])}
+	if d.pulls() {
+		want.With, want.Knew = d.alsoLacks(c.waiters[0], key), max(c.place.Moves, d.router.Arrows.Place(key).Moves)
+	}
 	if again && d.router.Now-c.heardAt > unreachableAfter {
 		want.Seek.Place, want.Seek.Durable = object.Place{}, true
 	}
@@ -270,21 +282,41 @@ type departures struct {
 	takers  []object.ShelfID
 	leavers map[object.ShelfID][]shelf.Leaver
 	keys    map[object.Key]bool
+	// trains are the objects that must not be parted on the way.
+	trains []train
 }
 
 func (l *departures) has(key object.Key) bool { return l.keys[key] }
 
 func (l *departures) add(to object.ShelfID, leaver shelf.Leaver) {
+	if l.mark(leaver.Key); l.leavers[to] == nil {
+		l.takers = append(l.takers, to)
+	}
+	l.leavers[to] = append(l.leavers[to], leaver)
+}
+
+func (l *departures) addTrain(t train) {
+	if len(t.leavers) == 1 {
+		l.add(t.to, t.leavers[0])
+		return
+	}
+	l.trains = append(l.trains, t)
+	for _, leaver := range t.leavers {
+		l.mark(leaver.Key)
+	}
+}
+
+func (l *departures) mark(key object.Key) {
 	if l.keys == nil {
 		l.leavers, l.keys = map[object.ShelfID][]shelf.Leaver{}, map[object.Key]bool{}
 	}
-	if l.leavers[to] == nil {
-		l.takers = append(l.takers, to)
-	}
-	l.leavers[to], l.keys[leaver.Key] = append(l.leavers[to], leaver), true
+	l.keys[key] = true
 }
 
 func (l *departures) send(keeper *custody.Keeper) {
+	for _, t := range l.trains {
+		keeper.GiveTogether(t.to, t.leavers...)
+	}
 	for _, to := range l.takers {
 		keeper.Give(to, l.leavers[to]...)
 	}

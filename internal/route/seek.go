@@ -79,7 +79,7 @@ func (r *Router) keepsToTree(m wire.Seeker, abroad bool) bool {
 func (r *Router) queued(m wire.Seeker, next object.ProxyID) bool {
 	switch m := m.(type) {
 	case *wire.Want:
-		return r.View.Settings.Placement == atlas.Pull && r.Tree.IsHub() && !r.wants.Pass(m, r.Now)
+		return r.View.Settings.Placement == atlas.Pull && r.Tree.IsHub() && !m.Waited && !r.wants.Pass(m, r.Now)
 	case *wire.Read:
 		ownMerge := m.Asker.Proxy == r.Self && m.Seek.Hops > 0
 		return !traced(m) && !ownMerge && !r.Near(next) && !r.reads.Pass(m, r.Now)
@@ -103,6 +103,7 @@ func (r *Router) Tick() {
 
 func (r *Router) resume(wants []*wire.Want) {
 	for _, want := range wants {
+		want.Waited = true
 		r.Send(r.Self, want)
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
-//msgp:tuple Seek Asker Read Errand Sighting Age Want Queued Answer Turn Parcel Usage Taken Settled
+//msgp:tuple Seek Asker Read Errand Sighting Age Want Queue Queued Answer Turn Parcel Usage Taken Settled
 //msgp:tuple Fence Fenced File Filed Lookup Found Ping Pong Lead WhoLeads Relay
 
 // Messages that follow the arrows.
@@ -98,6 +98,27 @@ type Want struct {
 	// Rival, if it has been seen, is the operation's busiest object at the taker. A
 	// want with a rival is declined if the operation had better come here.
 	Rival Sighting
+
+	// The rest is only used under pull.
+
+	// With lists the other objects that the operation lacks.
+	With []object.Key
+	// Knew is the object's move count as the taker last heard it. If the object has
+	// been there since, the want has been met.
+	Knew object.Moves
+	// Passed counts the times that the object has gone elsewhere first.
+	Passed uint16
+	// Waited is set once it has queued at a hub. Were it to queue again, a hub would
+	// let one want go at a time, long after their operations have ended.
+	Waited bool
+}
+
+// Queue is those who wait for an object that is being pulled about. It travels
+// with the object, and is only a guide: they repeat their wants.
+type Queue struct {
+	Wants []Want
+	// Stops has the object's last stay on each shelf, since it last had a long rest.
+	Stops []object.Place
 }
 
 // Queued tells a taker that an object is within reach, though it has not come.
@@ -156,6 +177,7 @@ type Usage struct {
 	Rate   float32
 	Demand []atlas.Demand
 	Mates  []object.Key
+	Queue  *Queue
 }
 
 // Taken is a taker's committed word that it has the parcels of a lane up to Number.

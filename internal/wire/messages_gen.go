@@ -1615,6 +1615,95 @@ func (z *Pong) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Queue) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Wants)))
+	for za0001 := range z.Wants {
+		o, err = z.Wants[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Wants", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Stops)))
+	for za0002 := range z.Stops {
+		o, err = z.Stops[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Stops", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Queue) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Wants")
+		return
+	}
+	if cap(z.Wants) >= int(zb0002) {
+		z.Wants = (z.Wants)[:zb0002]
+	} else {
+		z.Wants = make([]Want, zb0002)
+	}
+	for za0001 := range z.Wants {
+		bts, err = z.Wants[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Wants", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stops")
+		return
+	}
+	if cap(z.Stops) >= int(zb0003) {
+		z.Stops = (z.Stops)[:zb0003]
+	} else {
+		z.Stops = make([]object.Place, zb0003)
+	}
+	for za0002 := range z.Stops {
+		bts, err = z.Stops[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stops", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Queue) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Wants {
+		s += z.Wants[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Stops {
+		s += z.Stops[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Queued) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -2308,8 +2397,8 @@ func (z *Turn) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -2332,6 +2421,15 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Queue == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Queue.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Queue")
+			return
+		}
+	}
 	return
 }
 
@@ -2343,8 +2441,8 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Key.UnmarshalMsg(bts)
@@ -2393,6 +2491,22 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Queue = nil
+	} else {
+		if z.Queue == nil {
+			z.Queue = new(Queue)
+		}
+		bts, err = z.Queue.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Queue")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -2407,14 +2521,19 @@ func (z *Usage) Msgsize() (s int) {
 	for za0002 := range z.Mates {
 		s += z.Mates[za0002].Msgsize()
 	}
+	if z.Queue == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Queue.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Want) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Seek.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Seek")
@@ -2442,6 +2561,21 @@ func (z *Want) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Rival")
 		return
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.With)))
+	for za0001 := range z.With {
+		o, err = z.With[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "With", za0001)
+			return
+		}
+	}
+	o, err = z.Knew.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Knew")
+		return
+	}
+	o = msgp.AppendUint16(o, z.Passed)
+	o = msgp.AppendBool(o, z.Waited)
 	return
 }
 
@@ -2453,8 +2587,8 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = z.Seek.UnmarshalMsg(bts)
@@ -2492,13 +2626,50 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Rival")
 		return
 	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "With")
+		return
+	}
+	if cap(z.With) >= int(zb0003) {
+		z.With = (z.With)[:zb0003]
+	} else {
+		z.With = make([]object.Key, zb0003)
+	}
+	for za0001 := range z.With {
+		bts, err = z.With[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "With", za0001)
+			return
+		}
+	}
+	bts, err = z.Knew.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Knew")
+		return
+	}
+	z.Passed, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Passed")
+		return
+	}
+	z.Waited, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Waited")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Want) Msgsize() (s int) {
-	s = 1 + z.Seek.Msgsize() + z.Taker.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + z.Rival.Msgsize()
+	s = 1 + z.Seek.Msgsize() + z.Taker.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + z.Rival.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.With {
+		s += z.With[za0001].Msgsize()
+	}
+	s += z.Knew.Msgsize() + msgp.Uint16Size + msgp.BoolSize
 	return
 }
 

@@ -1,0 +1,218 @@
+package gather
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/arrow"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/shelf"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+// Under pull a busy object never rests: it tours the shelves that want it, and
+// runs all their waiters at each stop. Three things keep a lap short and useful.
+//
+//  1. Its queue travels in its parcel, so each stop can choose the next from all
+//     who wait: the nearest, though each gains whenever it is passed over.
+//  2. Touring objects that some want names together travel as one train. Apart, each would
+//     reach a waiter just when the other has left.
+//  3. It remembers its stops, and drops a want that one of them has met.
+//
+// A train is kept and given up as a single object would be, so the oldest operation
+// still gets each of its objects in a bounded time and, from haltAfter on, never
+// loses one.
+
+const (
+	// passWorth is how much nearer a taker counts for each time it was passed over.
+	passWorth = 5 * time.Millisecond
+	// touring is how many shelves must want an object for it to be on tour. With
+	// fewer, it had better go straight to them.
+	touring = 4
+	// haltAfter is the age at which an operation may hold up a tour, to wait for its
+	// other objects. A younger one takes its chance on the next lap.
+	haltAfter = 3 * time.Second
+	// stopsLife is how long an object at rest remembers its stops, for the wants that still chase it.
+	stopsLife = 5 * time.Second
+)
+
+// tour is the part of a claim that only pull uses. It is empty while the object is elsewhere.
+type tour struct {
+	stops []object.Place
+	// served is set once an operation has run on it here.
+	served bool
+	// coupled lists the objects here that some want has named with this one.
+	coupled []object.Key
+}
+
+// train is objects that leave in one parcel.
+type train struct {
+	to      object.ShelfID
+	leavers []shelf.Leaver
+}
+
+// alsoLacks lists a waiter's objects that are elsewhere, but for one.
+func (d *Desk) alsoLacks(w *waiter, but object.Key) (keys []object.Key) {
+	for _, key := range w.errand.Op.Keys {
+		if key != but && d.lacks(key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// admit reports whether a want should join an object's queue. A repeat keeps the
+// standing of the want that it replaces.
+func (d *Desk) admit(c *claim, want *wire.Want) bool {
+	key := want.Seek.Key
+	if slices.ContainsFunc(c.stops, func(stop object.Place) bool { return stop.Shelf == want.Taker && stop.Moves > want.Knew }) {
+		// Should the taker have forgotten that stay, its next want will know better.
+		d.router.Post(&wire.Queued{Taker: want.Taker, Key: key, Trail: object.Place{Shelf: d.id, Moves: d.object(key).Moves}})
+		return false
+	}
+	if i := slices.IndexFunc(c.wants, func(w *wire.Want) bool { return w.Taker == want.Taker }); i >= 0 {
+		want.Passed = max(want.Passed, c.wants[i].Passed)
+	}
+	return true
+}
+
+// remembers reports whether a claim is still worth keeping for its stops.
+func (c *claim) remembers(now time.Duration) bool {
+	return len(c.stops) > 0 && now-c.wantsAt < stopsLife
+}
+
+// packQueue takes the queue of an object that has just been given, for its parcel.
+func (d *Desk) packQueue(key object.Key, c *claim) *wire.Queue {
+	if !d.pulls() {
+		return nil
+	}
+	next, queue := d.keeper.Draft.Notes[key], &wire.Queue{}
+	for _, want := range c.wants {
+		if want.Taker != next.Shelf && d.keeper.CanGive(want.Taker) {
+			want.Passed = min(want.Passed, math.MaxUint16-1) + 1
+			queue.Wants = append(queue.Wants, *want)
+		}
+	}
+	if wall, known := d.keeper.Wall(); known && len(queue.Wants) >= touring && (c.served || len(c.waiters) > 0) {
+		// This shelf is likely to want it again, and would have to chase it to say so.
+		again := wire.Want{Seek: wire.Seek{Key: key}, Taker: d.id, Age: wire.Age{ID: object.NewOpID(wall, 0, 0)}, With: c.coupled}
+		if len(c.waiters) > 0 {
+			again.Age = c.waiters[0].rank
+		}
+		queue.Wants = append(queue.Wants, again)
+	}
+	stops := slices.DeleteFunc(c.stops, func(stop object.Place) bool { return stop.Shelf == d.id })
+	queue.Stops = append(stops, object.Place{Shelf: d.id, Moves: next.Moves - 1})
+	if c.wants, c.tour = nil, (tour{}); len(queue.Wants)+len(stops) == 0 {
+		return nil
+	}
+	return queue
+}
+
+// unpackQueue takes over the queue of an object that has arrived.
+func (d *Desk) unpackQueue(key object.Key, queue *wire.Queue) {
+	if queue == nil {
+		return
+	}
+	c := d.claim(key)
+	c.stops, c.wantsAt = slices.Clone(queue.Stops), d.router.Now
+	for _, want := range queue.Wants {
+		c.wants = arrow.Enqueue(c.wants, &want)
+	}
+}
+
+// couple joins touring objects to those here that their wants name with them.
+func (d *Desk) couple(keys []object.Key) {
+	if !d.pulls() {
+		return
+	}
+	for _, key := range keys {
+		if !d.tours(key) {
+			continue
+		}
+		c := d.claims[key]
+		for _, want := range c.wants {
+			for _, other := range want.With {
+				if d.tours(other) {
+					c.join(other)
+					d.claims[other].join(key)
+				}
+			}
+		}
+	}
+}
+
+func (d *Desk) tours(key object.Key) bool {
+	c := d.claims[key]
+	return c != nil && len(c.wants) >= touring && d.Holds(key)
+}
+
+func (t *tour) join(key object.Key) {
+	if !slices.Contains(t.coupled, key) {
+		t.coupled = append(t.coupled, key)
+	}
+}
+
+// drive sends an object to its next stop with all that is coupled to it, and
+// reports whether it did.
+func (d *Desk) drive(key object.Key, leaving *departures) bool {
+	keys := d.trainOf(key, leaving)
+	next := d.nextStop(keys)
+	if next == nil {
+		return false
+	}
+	t := train{to: next.Taker}
+	for _, key := range keys {
+		t.leavers = append(t.leavers, d.leaver(key, t.to, next.Age.Origin))
+	}
+	leaving.addTrain(t)
+	return true
+}
+
+// trainOf lists an object, and those that are coupled to it directly or through others.
+func (d *Desk) trainOf(key object.Key, leaving *departures) []object.Key {
+	keys := []object.Key{key}
+	for i := 0; i < len(keys); i++ {
+		for _, other := range d.claims[keys[i]].coupled {
+			if d.claims[other] != nil && d.Holds(other) && !leaving.has(other) && !slices.Contains(keys, other) {
+				keys = append(keys, other)
+			}
+		}
+	}
+	return keys
+}
+
+// nextStop picks the want that a train should meet now, if any. While an operation
+// here keeps a part of it, only older ones count.
+func (d *Desk) nextStop(keys []object.Key) (next *wire.Want) {
+	var wants []*wire.Want
+	for _, key := range keys {
+		wants = append(wants, d.claims[key].wants...)
+	}
+	for _, key := range keys {
+		if len(wants) == 0 {
+			break
+		}
+		if keeper := d.keeperOf(key); keeper != nil && d.halts(keeper, key) {
+			wants = slices.DeleteFunc(wants, func(want *wire.Want) bool { return d.precedes(keeper, want) })
+		}
+	}
+	if wants = slices.DeleteFunc(wants, func(want *wire.Want) bool { return !d.keeper.CanGive(want.Taker) }); len(wants) == 0 {
+		return nil
+	}
+	return slices.MinFunc(wants, func(a, b *wire.Want) int {
+		return cmp.Or(cmp.Compare(d.remoteness(a), d.remoteness(b)), a.Age.Compare(b.Age))
+	})
+}
+
+// halts reports whether a waiter may keep an object from younger operations.
+func (d *Desk) halts(w *waiter, key object.Key) bool {
+	wall, known := d.keeper.Wall()
+	return !d.tours(key) || !known || wall-w.rank.ID.Time() >= object.Millis(haltAfter.Milliseconds())
+}
+
+func (d *Desk) remoteness(want *wire.Want) time.Duration {
+	return d.router.View.Between(d.id, want.Taker) - time.Duration(want.Passed)*passWorth
+}
