@@ -33,4 +33,6 @@ func (c *clock) now() object.Millis {
 	return last.wall + object.Millis(time.Since(last.at).Milliseconds())
 }
 
+func (c *clock) forget() { c.last.Store(nil) }
+
 func (c *clock) newID() object.OpID { return object.NewOpID(c.now(), rand.Uint64(), rand.Uint64()) }

@@ -102,8 +102,7 @@ func (x *exchange) parseTimeout() *problem {
 func (s *Server) identify(x *exchange) *problem {
 	text := x.header("Idempotency-Key")
 	if len(text) == 0 {
-		x.id = s.clock.newID()
-		x.Response.Header.Set("Idempotency-Key", x.id.String())
+		s.invent(x)
 		return nil
 	}
 	id, err := object.ParseOpID(strings.Trim(string(text), `"`))
@@ -198,4 +197,10 @@ func (x *exchange) answerWith(value any) *problem {
 	}
 	x.answer(body)
 	return nil
+}
+
+// invent makes up an operation ID for a client that has sent none.
+func (s *Server) invent(x *exchange) {
+	x.id = s.clock.newID()
+	x.Response.Header.Set("Idempotency-Key", x.id.String())
 }
