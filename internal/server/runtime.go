@@ -22,7 +22,7 @@ var (
 	usualGear = gear{processors: 2, ample: 48 << 20, budget: 160 << 20}
 	// A very busy proxy's core must not wait for a processor behind clients, links
 	// and the collector. See journal/capacity.md.
-	busyGear = gear{processors: 4, ample: 200 << 20, budget: 340 << 20}
+	busyGear = gear{processors: 4, ample: 112 << 20, budget: 340 << 20}
 )
 
 // The gear changes when the process uses this many cores.
