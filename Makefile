@@ -55,7 +55,7 @@ generated:
 
 # Needs Spin and a C compiler.
 spec:
-	if [ -f spec/check.sh ]; then bash spec/check.sh; fi
+	bash spec/check.sh
 
 # Go fuzzes one target at a time.
 fuzz:
@@ -64,6 +64,7 @@ fuzz:
 		go test -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZ_TIME) "./$$(dirname "$$file")"; \
 	done
 
+# Fixed seeds, then fresh ones. A seed that fails prints the command that replays it.
 sim: build
 	bin/fletch-lab sim --seeds $(SIM_SEEDS)
 	bin/fletch-lab sim --fresh --for $(SIM_TIME)

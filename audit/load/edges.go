@@ -11,7 +11,7 @@ import (
 	"fletchaudit/record"
 )
 
-// prober sends requests whose answers the contract fixes, each to another proxy.
+// prober sends requests whose answers the API's description fixes, each to another proxy.
 type prober struct {
 	*Run
 	troubles []string

@@ -58,10 +58,7 @@ It exits with 0 only if every system kept every promise. See docs/peers.md.`,
 	set.SortFlags = false
 	set.IntVar(&c.regions, "regions", 10, "number of regions, from the start of world.json")
 	set.IntVar(&c.proxies, "proxies", 4, "proxies in each region")
-	set.Float64Var(&c.adjust.Scale, "scale", 1, "multiply rates and the numbers of events and carts, but not sales")
-	set.Float64Var(&c.adjust.Rate, "rate", 0, "replace the highest rate of any phase; the others keep their ratio to it")
-	set.Float64Var(&c.adjust.Seconds, "seconds", 1, "multiply the lengths of phases")
-	set.Uint64Var(&c.adjust.Seed, "seed", 0, "replace the workload's seed")
+	addAdjustment(set, &c.adjust)
 	set.StringVar(&c.report, "report", "", "write the ratios and each system's report to this JSON `file`")
 	set.StringSliceVar(&c.systems, "systems", allSystems, "the systems to play")
 	set.StringVar(&c.leader, "leader", "", "the `region` of etcd's leader and of the only primary (default the best for the farthest shopper)")

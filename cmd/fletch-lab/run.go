@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/lab/conduct"
@@ -70,16 +71,20 @@ type runFlags struct {
 	station           station.Config
 }
 
+func addAdjustment(set *pflag.FlagSet, adjust *workload.Adjustment) {
+	set.Float64Var(&adjust.Scale, "scale", 1, "multiply rates and the numbers of events and carts, but not sales")
+	set.Float64Var(&adjust.Rate, "rate", 0, "replace the highest rate of any phase; the others keep their ratio to it")
+	set.Float64Var(&adjust.Seconds, "seconds", 1, "multiply the lengths of phases and the times of any faults")
+	set.Uint64Var(&adjust.Seed, "seed", 0, "replace the workload's seed")
+}
+
 func (f *runFlags) add(command *cobra.Command, tls bool) {
 	f.settings, f.station.Tune = atlas.DefaultSettings(), true
 	set := command.Flags()
 	set.SortFlags = false
 	set.IntVar(&f.regions, "regions", 40, "number of regions, from the start of world.json")
 	set.IntVar(&f.proxies, "proxies", 10, "proxies in each region")
-	set.Float64Var(&f.adjust.Scale, "scale", 1, "multiply rates and the numbers of events and carts, but not sales")
-	set.Float64Var(&f.adjust.Rate, "rate", 0, "replace the highest rate of any phase; the others keep their ratio to it")
-	set.Float64Var(&f.adjust.Seconds, "seconds", 1, "multiply the lengths of phases and the times of faults")
-	set.Uint64Var(&f.adjust.Seed, "seed", 0, "replace the workload's seed")
+	addAdjustment(set, &f.adjust)
 	set.StringVar(&f.report, "report", "", "write the report to this JSON `file`")
 	set.StringVar(&f.placement, "placement", "adaptive", "adaptive or pull")
 	set.StringVar(&f.routes, "routes", "shortcuts", "shortcuts or tree")

@@ -33,11 +33,6 @@ func (p *Process) Slow(ctx context.Context, delay time.Duration) error {
 	return p.flip(ctx, func(s *switches) { s.SlowMillis = delay.Milliseconds() })
 }
 
-// SkewClock shifts the proxy's wall clock, until it is set to 0 or the proxy restarts.
-func (p *Process) SkewClock(ctx context.Context, skew time.Duration) error {
-	return p.flip(ctx, func(s *switches) { s.SkewMillis = skew.Milliseconds() })
-}
-
 func (p *Process) flip(ctx context.Context, change func(*switches)) error {
 	p.mu.Lock()
 	change(&p.switches)

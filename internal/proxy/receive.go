@@ -1,12 +1,9 @@
 package proxy
 
 import (
-	"time"
-
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/gather"
 	"github.com/halden-market/fletch/internal/object"
-	"github.com/halden-market/fletch/internal/procedure"
 	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/wire"
 )
@@ -155,91 +152,4 @@ func (p *Proxy) learn(news *wire.Lead) {
 			s.desk.Hurry()
 		}
 	}
-}
-
-const (
-	lobbySize = 16384
-	lobbyTime = 1500 * time.Millisecond
-	// lobbyRush is the size up to which the lobby is retried on any news, and not just each tick.
-	lobbyRush = 256
-)
-
-// lobby keeps messages that have come too early: before their object, their
-// shelf's leader or the atlas that explains them.
-type lobby struct {
-	held         []held
-	stirred, due bool
-	retrying     *held
-}
-
-type held struct {
-	from    object.ProxyID
-	message wire.Message
-	until   time.Duration
-}
-
-func (l *lobby) hold(p *Proxy, from object.ProxyID, m wire.Message) {
-	until := p.router.Now + lobbyTime
-	if l.retrying != nil && l.retrying.message == m {
-		until = l.retrying.until
-	}
-	if len(l.held) < lobbySize && until > p.router.Now {
-		l.held = append(l.held, held{from, m, until})
-	}
-}
-
-func (l *lobby) retry(p *Proxy) bool {
-	held, now := l.held, l.due || l.stirred && len(l.held) <= lobbyRush
-	if l.stirred, l.due = false, false; !now || len(held) == 0 {
-		return false
-	}
-	l.held = nil
-	for i := range held {
-		switch l.retrying = &held[i]; m := held[i].message.(type) {
-		case wire.Seeker:
-			p.seek(0, m)
-		case wire.Mail:
-			p.onMail(held[i].from, m)
-		}
-	}
-	l.retrying = nil
-	return true
-}
-
-// office is the face that a proxy shows its desks and its origin.
-type office Proxy
-
-func (o *office) Seek(m wire.Seeker)  { (*Proxy)(o).seek(0, m) }
-func (o *office) Hold(m wire.Message) { o.lobby.hold((*Proxy)(o), o.config.Self, m) }
-func (o *office) Stir()               { o.lobby.stirred = true }
-func (o *office) Lag() time.Duration  { return o.clock.Lag }
-
-func (o *office) Module(name string, version uint64) *procedure.Module {
-	if module, have := o.modules.find(o.router.View, name); have >= version {
-		return module
-	}
-	return nil
-}
-
-// modules compiles the atlas's procedures as they are needed.
-type modules map[string]compiled
-
-type compiled struct {
-	version uint64
-	module  *procedure.Module // nil if it does not compile
-}
-
-func (m *modules) find(view *atlas.View, name string) (module *procedure.Module, version uint64) {
-	deployed := view.Module(name)
-	if deployed == nil {
-		return nil, 0
-	}
-	if (*m)[name].version != deployed.Version {
-		if *m == nil {
-			*m = modules{}
-		}
-		module, _ := procedure.Compile(name, deployed.Source) // the API has refused any that does not compile
-		(*m)[name] = compiled{deployed.Version, module}
-	}
-	return (*m)[name].module, deployed.Version
 }

@@ -6,11 +6,8 @@ import "github.com/halden-market/fletch/internal/object"
 //msgp:tuple Entry Vote Config Snapshot
 //msgp:ignore Write Checkpoint Saved
 
-// GroupID names a Raft group: a shelf by its ID, or the atlas.
+// GroupID names a Raft group: a shelf by its ID, or the atlas by 0.
 type GroupID uint32
-
-// AtlasGroup is the Raft group that agrees on the atlas.
-const AtlasGroup GroupID = 0
 
 // Entry is one entry of a Raft log.
 type Entry struct {

@@ -39,7 +39,7 @@ type Config struct {
 	Generators []*station.Link
 	// Patience bounds each wait for machines to appear or the cluster to settle.
 	Patience time.Duration
-	// Rules are those of the contract if zero.
+	// Rules, if zero, are those that docs/lab.md describes.
 	Rules   load.Rules
 	Profile Profile
 	// Progress gets a running account, unless it is nil.

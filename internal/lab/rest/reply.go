@@ -25,7 +25,7 @@ type answer struct {
 	Detail   string                        `json:"detail"`
 }
 
-// meanings has, for each status of the contract, the outcome that must go with it.
+// meanings has, for each status of the API, the outcome that must go with it.
 var meanings = map[int]struct {
 	status  object.Status
 	outcome string
@@ -46,7 +46,7 @@ var meanings = map[int]struct {
 	http.StatusGone:                  {object.TooOld, "unknown"},
 }
 
-// parseReply reads an answer, and fails if the contract does not allow it.
+// parseReply reads an answer, and fails if the API does not allow it.
 func parseReply(op *object.Operation, response *fasthttp.Response) (reply load.Reply, err error) {
 	var a answer
 	if err := json.Unmarshal(response.Body(), &a); err != nil {
@@ -55,7 +55,7 @@ func parseReply(op *object.Operation, response *fasthttp.Response) (reply load.R
 	code := response.StatusCode()
 	meaning, known := meanings[code]
 	if !known || meaning.outcome != a.Outcome {
-		return reply, errors.New("the contract has no such status and outcome")
+		return reply, errors.New("the API has no such status and outcome")
 	}
 	reply.Status, reply.Detail = meaning.status, a.Detail
 	switch isRead := op.Writes == 0; {

@@ -1,0 +1,57 @@
+package proxy
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+const (
+	lobbySize = 16384
+	lobbyTime = 1500 * time.Millisecond
+	// lobbyRush is the size up to which the lobby is retried on any news, and not just each tick.
+	lobbyRush = 256
+)
+
+// lobby keeps messages that have come too early: before their object, their
+// shelf's leader or the atlas that explains them.
+type lobby struct {
+	held         []held
+	stirred, due bool
+	retrying     *held
+}
+
+type held struct {
+	from    object.ProxyID
+	message wire.Message
+	until   time.Duration
+}
+
+func (l *lobby) hold(p *Proxy, from object.ProxyID, m wire.Message) {
+	until := p.router.Now + lobbyTime
+	if l.retrying != nil && l.retrying.message == m {
+		until = l.retrying.until
+	}
+	if len(l.held) < lobbySize && until > p.router.Now {
+		l.held = append(l.held, held{from, m, until})
+	}
+}
+
+func (l *lobby) retry(p *Proxy) bool {
+	held, now := l.held, l.due || l.stirred && len(l.held) <= lobbyRush
+	if l.stirred, l.due = false, false; !now || len(held) == 0 {
+		return false
+	}
+	l.held = nil
+	for i := range held {
+		switch l.retrying = &held[i]; m := held[i].message.(type) {
+		case wire.Seeker:
+			p.seek(0, m)
+		case wire.Mail:
+			p.onMail(held[i].from, m)
+		}
+	}
+	l.retrying = nil
+	return true
+}
