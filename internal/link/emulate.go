@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/clock"
 	"github.com/halden-market/fletch/internal/world"
 )
 
@@ -21,7 +22,7 @@ const early = 80 * time.Microsecond
 // between regions, so a message is delayed once however it is relayed.
 // Handshakes are not delayed. Links.mu guards it.
 type emulator struct {
-	alarm *alarm
+	alarm *clock.Alarm
 	slow  time.Duration
 	cut   func(*atlas.Proxy) bool
 	line  []delayed // soonest first
@@ -94,7 +95,7 @@ func (l *Links) delay(c *conn, size int) bool {
 	at := sort.Search(len(e.line), func(i int) bool { return e.line[i].due > c.lastDue })
 	e.line = slices.Insert(e.line, at, delayed{c.lastDue, c, size})
 	if at == 0 {
-		e.alarm.set(c.lastDue - now - early/2)
+		e.alarm.After(c.lastDue - now - early/2)
 	}
 	return true
 }
@@ -108,7 +109,7 @@ func (l *Links) release() {
 		l.write(e.line[n].conn, e.line[n].size)
 	}
 	if e.line = slices.Delete(e.line, 0, n); len(e.line) > 0 {
-		e.alarm.set(e.line[0].due - l.now() - early/2)
+		e.alarm.After(e.line[0].due - l.now() - early/2)
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/clock"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/trust"
 	"github.com/halden-market/fletch/internal/wire"
@@ -125,12 +126,12 @@ func Start(config Config) (*Links, error) {
 		nudge: make(chan struct{}, 1), encoders: make(chan struct{}, maxEncoders), replaced: make(chan struct{}),
 	}
 	if config.Emulate {
-		alarm, err := newAlarm()
+		alarm, err := clock.NewAlarm()
 		if err != nil {
 			return nil, err
 		}
 		l.emulator = &emulator{alarm: alarm}
-		l.tasks.Go(func() { alarm.run(l.release) })
+		l.tasks.Go(func() { alarm.Run(l.release) })
 	}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.SetAtlas(config.Atlas)
@@ -209,7 +210,7 @@ func (l *Links) Close() error {
 		l.hangUp(p, net.ErrClosed)
 	}
 	if l.emulator != nil {
-		l.emulator.alarm.close()
+		l.emulator.alarm.Close()
 	}
 	l.mu.Unlock()
 	err := l.config.Listener.Close()

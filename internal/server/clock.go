@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/halden-market/fletch/internal/clock"
 	"github.com/halden-market/fletch/internal/object"
 )
 
@@ -15,8 +16,8 @@ func (w *wallClock) now() object.Millis { return object.Millis(time.Now().UnixMi
 
 // alarm wakes the loop when the core asks for it.
 type alarm struct {
-	*timer
-	due time.Duration // what the timer was last set to
+	*clock.Alarm
+	due time.Duration // what it was last set to
 }
 
 // ringBy makes sure of a ring no later than due. One that comes too soon costs
@@ -24,7 +25,7 @@ type alarm struct {
 func (a *alarm) ringBy(due, now time.Duration) {
 	if a.due <= now || due < a.due {
 		a.due = due
-		a.set(due)
+		a.At(due)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/clock"
 	"github.com/halden-market/fletch/internal/link"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/proxy"
@@ -62,8 +63,11 @@ func newLoop(c core, a *atlas.Atlas, wall *wallClock) (l *loop, err error) {
 	l = &loop{core: c, wall: wall, wake: make(chan struct{}, 1), rang: make(chan struct{}, 1), stopped: make(chan struct{})}
 	l.room.L = &l.mu
 	l.atlas.Store(a)
-	l.alarm.timer, err = newTimer(func() { signal(l.rang); l.nudge() })
-	return l, err
+	if l.alarm.Alarm, err = clock.NewAlarm(); err != nil {
+		return nil, err
+	}
+	go l.alarm.Run(func() { signal(l.rang); l.nudge() })
+	return l, nil
 }
 
 func (l *loop) nudge() { signal(l.wake) }
@@ -114,11 +118,11 @@ func (l *loop) enqueue(call func(), limit int) object.Status {
 // run makes rounds until stop, and hands their output to deliver.
 func (l *loop) run(deliver func(*proxy.Output)) {
 	defer close(l.stopped)
-	defer l.alarm.close()
+	defer l.alarm.Close()
 	l.deliver = deliver
 	for l.take() {
 		// Only now that the inputs are taken may the clock be read: see proxy.Clock.
-		l.began = mono()
+		l.began = clock.Mono()
 		l.round(l.began)
 		if gap := l.pacer.gap(l.began, len(l.taken.calls)); gap > 0 {
 			l.sleepUntil(l.began + gap)
@@ -130,7 +134,7 @@ func (l *loop) run(deliver func(*proxy.Output)) {
 // sleepUntil may use up the core's alarm, but each ring also brings a round, which
 // sets that again.
 func (l *loop) sleepUntil(due time.Duration) {
-	for now := mono(); now < due; now = mono() {
+	for now := clock.Mono(); now < due; now = clock.Mono() {
 		l.alarm.ringBy(due, now)
 		<-l.rang
 	}
@@ -167,7 +171,7 @@ func (l *loop) round(now time.Duration) {
 	}
 	l.deliver(output)
 	l.alarm.ringBy(output.Wake, now)
-	end := mono()
+	end := clock.Mono()
 	l.lag.advance(end, end-now)
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/clock"
 	"github.com/halden-market/fletch/internal/link"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/proxy"
@@ -54,7 +55,7 @@ func TestARoundsClockIsReadAfterItsInputsArrived(t *testing.T) {
 	for range 8 {
 		callers.Go(func() {
 			for range 1000 {
-				sent := mono()
+				sent := clock.Mono()
 				if at, _ := ask(l, unlimited, func(done func(time.Duration)) { done(p.now.Mono) }); at < sent {
 					t.Errorf("a request of %v ran at %v", sent, at)
 					return

@@ -7,6 +7,8 @@ import (
 	"runtime/metrics"
 	"syscall"
 	"time"
+
+	"github.com/halden-market/fletch/internal/clock"
 )
 
 // gear is how much of the machine Go's runtime may use.
@@ -74,7 +76,7 @@ type cpuMeter struct {
 func (m *cpuMeter) read() float64 {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for bad arguments
-	used, now := time.Duration(usage.Utime.Nano()+usage.Stime.Nano()), mono()
+	used, now := time.Duration(usage.Utime.Nano()+usage.Stime.Nano()), clock.Mono()
 	if m.at != 0 {
 		m.cores += (float64(used-m.used)/float64(now-m.at) - m.cores) / 3
 	}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/api"
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/clock"
 	"github.com/halden-market/fletch/internal/console"
 	"github.com/halden-market/fletch/internal/link"
 	"github.com/halden-market/fletch/internal/object"
@@ -149,7 +150,7 @@ func (s *server) startCore() (err error) {
 	wall := new(wallClock)
 	config := proxy.Config{Self: s.self, Atlas: s.folder.atlas, Saved: s.folder.saved, Seed: rand.Uint64(), Log: s.config.Log}
 	s.folder.saved = nil // the core keeps what it needs of it
-	if s.core, err = proxy.New(config, proxy.Clock{Mono: mono(), Wall: wall.now()}); err != nil {
+	if s.core, err = proxy.New(config, proxy.Clock{Mono: clock.Mono(), Wall: wall.now()}); err != nil {
 		return err
 	}
 	s.loop, err = newLoop(s.core, s.folder.atlas, wall)
@@ -194,7 +195,7 @@ func (s *server) warnIfSlow(what string, took time.Duration) {
 
 // deliver carries out what a round asks for, without waiting for anything.
 func (s *server) deliver(output *proxy.Output) {
-	s.warnIfSlow("round", mono()-s.loop.began)
+	s.warnIfSlow("round", clock.Mono()-s.loop.began)
 	if output.Atlas != nil {
 		s.links.SetAtlas(output.Atlas)
 		s.folder.store.CacheAtlas(output.Atlas)

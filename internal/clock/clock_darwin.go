@@ -1,0 +1,50 @@
+package clock
+
+import (
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Mono reads the clock that leases depend on. On macOS this one counts sleep.
+func Mono() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &now); err != nil {
+		panic(err)
+	}
+	return time.Duration(now.Nano())
+}
+
+// Alarm is Go's own timer, which is precise where the poller is kqueue.
+type Alarm struct {
+	timer *time.Timer
+	done  chan struct{}
+	once  sync.Once
+}
+
+// NewAlarm returns an alarm.
+func NewAlarm() (*Alarm, error) {
+	return &Alarm{timer: time.NewTimer(0), done: make(chan struct{})}, nil
+}
+
+// At sets the alarm to a time on Mono.
+func (a *Alarm) At(due time.Duration) { a.After(due - Mono()) }
+
+// After sets the alarm to a time from now.
+func (a *Alarm) After(d time.Duration) { a.timer.Reset(d) }
+
+// Run calls ring until the alarm is closed, sometimes for no reason.
+func (a *Alarm) Run(ring func()) {
+	for {
+		select {
+		case <-a.timer.C:
+			ring()
+		case <-a.done:
+			return
+		}
+	}
+}
+
+// Close makes Run return.
+func (a *Alarm) Close() { a.once.Do(func() { close(a.done) }) }
