@@ -207,10 +207,16 @@ func (d *Desk) nextStop(keys []object.Key) (next *wire.Want) {
 	})
 }
 
-// halts reports whether a waiter may keep an object from younger operations.
+// halts reports whether a waiter may keep an object from younger operations. It
+// need not be old if it lacks what others here lack too: that is probably on a tour
+// of its own, and the two only meet if one of them stops.
 func (d *Desk) halts(w *waiter, key object.Key) bool {
+	missed := func(other object.Key) bool { return d.lacks(other) && len(d.claims[other].waiters) > 1 }
+	if !d.tours(key) || slices.ContainsFunc(w.errand.Op.Keys, missed) {
+		return true
+	}
 	wall, known := d.keeper.Wall()
-	return !d.tours(key) || !known || wall-w.rank.ID.Time() >= object.Millis(haltAfter.Milliseconds())
+	return !known || wall-w.rank.ID.Time() >= object.Millis(haltAfter.Milliseconds())
 }
 
 func (d *Desk) remoteness(want *wire.Want) time.Duration {
