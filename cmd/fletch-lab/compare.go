@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -97,14 +96,10 @@ func (c *contest) prepare(ctx context.Context, path string) (err error) {
 }
 
 func (c *contest) layout(path string) (*workload.Layout, error) {
-	if c.adjust.Scale <= 0 || c.adjust.Seconds <= 0 || c.adjust.Rate < 0 {
-		return nil, errors.New("--scale, --rate and --seconds must be above 0")
-	}
-	w, err := workload.Read(path)
+	w, err := readAdjusted(path, c.adjust)
 	if err != nil {
 		return nil, err
 	}
-	w = w.Adjust(c.adjust)
 	for i := range w.Phases {
 		w.Phases[i].Faults = nil
 	}
@@ -125,7 +120,7 @@ func (c *contest) run(command *cobra.Command) error {
 	comparison := peer.Compare(entries)
 	_, err := fmt.Fprint(command.OutOrStdout(), comparison)
 	if c.report != "" {
-		err = errors.Join(err, writeComparisonFile(c.report, comparison))
+		err = errors.Join(err, writeJSON(c.report, comparison))
 	}
 	if !comparison.OK {
 		err = errors.Join(err, errors.New("a system failed"))
@@ -165,7 +160,7 @@ func (c *contest) playFletch(command *cobra.Command) (*report.Report, error) {
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
 	workloadFile, reportFile := filepath.Join(dir, "workload.json"), filepath.Join(dir, "report.json")
-	if err := writeComparisonFile(workloadFile, c.peers.Layout.Workload); err != nil {
+	if err := writeJSON(workloadFile, c.peers.Layout.Workload); err != nil {
 		return nil, err
 	}
 	run := exec.CommandContext(command.Context(), self, append([]string{
@@ -180,12 +175,4 @@ func (c *contest) playFletch(command *cobra.Command) (*report.Report, error) {
 		return nil, errors.Join(failure, err)
 	}
 	return r, nil
-}
-
-func writeComparisonFile(path string, value any) error {
-	text, err := json.MarshalIndent(value, "", " ")
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, append(text, '\n'), 0o644)
 }

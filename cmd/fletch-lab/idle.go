@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -61,9 +60,5 @@ func measureIdle(command *cobra.Command, options idle.Options, reportFile string
 	if reportFile == "" {
 		return nil
 	}
-	text, err := json.MarshalIndent(result, "", " ")
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(reportFile, append(text, '\n'), 0o644)
+	return writeJSON(reportFile, result)
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/lab/conduct"
@@ -71,13 +70,6 @@ type runFlags struct {
 	station           station.Config
 }
 
-func addAdjustment(set *pflag.FlagSet, adjust *workload.Adjustment) {
-	set.Float64Var(&adjust.Scale, "scale", 1, "multiply rates and the numbers of events and carts, but not sales")
-	set.Float64Var(&adjust.Rate, "rate", 0, "replace the highest rate of any phase; the others keep their ratio to it")
-	set.Float64Var(&adjust.Seconds, "seconds", 1, "multiply the lengths of phases and the times of any faults")
-	set.Uint64Var(&adjust.Seed, "seed", 0, "replace the workload's seed")
-}
-
 func (f *runFlags) add(command *cobra.Command, tls bool) {
 	f.settings, f.station.Tune = atlas.DefaultSettings(), true
 	set := command.Flags()
@@ -121,14 +113,11 @@ func (f *runFlags) config(command *cobra.Command, path string) (config conduct.C
 }
 
 func (f *runFlags) layout(path string) (*workload.Layout, error) {
-	if f.adjust.Scale <= 0 || f.adjust.Seconds <= 0 || f.adjust.Rate < 0 {
-		return nil, errors.New("--scale, --rate and --seconds must be above 0")
-	}
-	w, err := workload.Read(path)
+	w, err := readAdjusted(path, f.adjust)
 	if err != nil {
 		return nil, err
 	}
-	layout, err := w.Adjust(f.adjust).Lay(f.regions, f.proxies)
+	layout, err := w.Lay(f.regions, f.proxies)
 	if err == nil {
 		layout.HotFirst = f.hotFirst
 	}
