@@ -1,9 +1,11 @@
 package proxy_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/lab/sim"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/proxy"
@@ -33,5 +35,19 @@ func TestAnOldDiskServesNothingByItsOldAtlas(t *testing.T) {
 		if !ran {
 			t.Errorf("%s never ran it", name)
 		}
+	}
+}
+
+func TestAProxyThatIsCatchingUpAlsoTellsOfTooFewRegions(t *testing.T) {
+	few := atlas.Found(atlas.Applicant{Name: "osaka-1", Region: "osaka"}, atlas.DefaultSettings(), nil)
+	other := few.Proxies[0]
+	other.ID, other.Name, other.State = 2, "osaka-2", atlas.Up
+	few.Proxies = append(few.Proxies, other)
+	p, err := proxy.New(proxy.Config{Self: 2, Atlas: few}, proxy.Clock{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if why := p.Stats().Reason; !strings.Contains(why, "catching up") || !strings.Contains(why, "regions") {
+		t.Errorf("it is not ready because %q", why)
 	}
 }

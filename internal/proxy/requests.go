@@ -25,6 +25,9 @@ func (p *Proxy) obstacle() string {
 	switch {
 	case p.aside || view.Proxy(p.config.Self).State >= atlas.Leaving:
 		return "this proxy is stopping; use another"
+	case !p.catchUp.done && len(view.Regions) < atlas.MinRegions:
+		// Waiting may not be enough, so the operator should hear of both at once.
+		return fmt.Sprintf("%s; it knows of %d regions so far, and the cluster needs %d", catchingUp, len(view.Regions), atlas.MinRegions)
 	case !p.catchUp.done:
 		return catchingUp
 	case len(view.Regions) < atlas.MinRegions:
