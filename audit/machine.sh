@@ -15,7 +15,7 @@ usage() {
 }
 
 # Several machines may be one, if HOSTS has no %d: then each takes the next two ports.
-host() { echo "${hosts//%d/$1}"; }
+host() { echo "${hosts//%d/$((first + $1))}"; }
 port() { if [[ $hosts == *%d* ]]; then echo "$base"; else echo $((base + 2 * $1)); fi; }
 url() { echo "https://$(host "$1"):$(port "$1")"; }
 peer() { echo "$(host "$1"):$(($(port "$1") + 1))"; }
@@ -27,12 +27,12 @@ identify() {
 # The cluster is founded here, so that every machine can be given its authority and tokens beforehand.
 make_bundle() {
 	(($# >= 4)) || usage
-	hosts=$1 regions=$2 base=${BASE_PORT:-7100}
+	hosts=$1 regions=$2 base=${BASE_PORT:-7100} first=${FIRST_HOST:-0}
 	mkdir -m 700 "$bundle"
 	cp "$3" "$bundle/fletch"
 	cp "$4" "$bundle/audit"
 	cp "$(dirname "$0")/../examples/shop/shop.star" "$bundle/"
-	printf 'hosts=%q regions=%q base=%q\n' "$hosts" "$regions" "$base" >"$bundle/settings"
+	printf 'hosts=%q regions=%q base=%q first=%q\n' "$hosts" "$regions" "$base" "$first" >"$bundle/settings"
 	identify 0
 	local founded
 	founded=$("$bundle/fletch" init --json --data "$bundle/founder" "${identity[@]}" "${@:5}")

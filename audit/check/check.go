@@ -80,6 +80,7 @@ func Record(rec *record.Record) *Verdict {
 		}
 	}
 	c.unanswered()
+	c.receipts()
 	c.histories()
 	c.rejections()
 	c.order()

@@ -46,6 +46,13 @@ func (s *story) overlap(labels ...string) {
 	}
 }
 
+// forget makes a repeat get 410, so long after the first answer.
+func (s *story) forget(after time.Duration) {
+	op := s.named["a over b"]
+	op.ID = "01900000-0000-7000-8000-000000000000"
+	op.Attempts[1] = record.Attempt{Sent: after, Done: after + 1, Status: 410, Outcome: record.Unknown}
+}
+
 func value(by int, n int64) string { return string(record.Value{By: by, N: n}.JSON()) }
 
 func seen(version int, value string) string {
@@ -130,6 +137,11 @@ func TestHonestRecordsPass(t *testing.T) {
 			s.edit("empty list", "[]", `["l/s"]`)
 			s.overlap("delete", "empty list")
 		},
+		"a receipt that has expired": func(s *story) { s.forget(5 * time.Minute) },
+		"a receipt that expired with all clocks ahead": func(s *story) {
+			s.forget(time.Minute)
+			s.Faults = []record.Fault{{Name: record.AllClocks, From: time.Second, To: 2 * time.Second}}
+		},
 		"old code after a deploy during a fault": func(s *story) {
 			s.edit("b over a", `"code":2`, `"code":1`)
 			s.Faults = []record.Fault{{From: 18, To: 22}}
@@ -179,6 +191,11 @@ var doctored = []struct {
 	{"a write never gets an answer", OnlyTime, func(s *story) { s.add("lost", record.Put, "z", `{"put":{"z":1}}`, 504, `{}`) }},
 	{"a fresh ID is too old", OnlyTime, func(s *story) {
 		s.add("expired", record.Put, "z", `{"put":{"z":1}}`, 504, `{}`).Attempts[0].Status = 410
+	}},
+	{"a receipt is lost after the first answer", Once, func(s *story) { s.forget(time.Minute) }},
+	{"a receipt is lost before the clocks jump", Once, func(s *story) {
+		s.forget(time.Minute)
+		s.Faults = []record.Fault{{Name: record.AllClocks, From: 2 * time.Minute, To: 3 * time.Minute}}
 	}},
 	{"a proxy crashes", OnlyTime, func(s *story) { s.Troubles = []string{"a crash"} }},
 	{"a procedure is rejected without reason", Meaning, func(s *story) { s.named["too poor"].Request.Args.Amount = 6 }},

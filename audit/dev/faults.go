@@ -8,6 +8,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"fletchaudit/record"
 )
 
 const (
@@ -46,7 +48,7 @@ var faults = map[string]func(*Cluster){
 	"old-disk-cut":   (*Cluster).oldDiskInPartition,
 	beyondBounds:     (*Cluster).killAllAndEraseRegion,
 	"drain":          (*Cluster).drain,
-	"all-clocks":     (*Cluster).allClocks,
+	record.AllClocks: (*Cluster).allClocks,
 	"kill-all-old":   (*Cluster).killAllWithOldDisk,
 }
 

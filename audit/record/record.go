@@ -23,6 +23,9 @@ type Fault struct {
 	From, To time.Duration
 }
 
+// AllClocks names the fault that makes receipts expire early.
+const AllClocks = "all-clocks"
+
 // Kind says which request of the API an operation is.
 type Kind string
 

@@ -198,7 +198,7 @@ func (tr *trade) Check(t *rapid.T) {
 			trail = next
 		}
 		// An object that has come back is found by the older note that leads there.
-		if trail != places[0] && tr.shelf(trail.Shelf).Objects[key] == nil && (!tr.shelf(3).Sealed || !tr.noted(key, trail)) {
+		if trail != places[0] && tr.shelf(trail.Shelf).Objects[key] == nil && (!tr.shelf(trail.Shelf).Sealed || !tr.noted(key, trail)) {
 			t.Fatalf("%s is at %v, and its trail ends at %v", key, places[0], trail)
 		}
 	}

@@ -127,7 +127,10 @@ func TestTheWorldsTreeBeatsEveryStar(t *testing.T) {
 			t.Errorf("the median trip is %v, and %v in a star around region %d", shaped[median], star[median], centre)
 		}
 	}
-	t.Logf("median %v, p99 %v", shaped[len(shaped)/2], shaped[len(shaped)*99/100])
+	// A star is hard to beat in the tail, so that is held to the best tree that the design knew.
+	if p99 := shaped[len(shaped)*99/100]; p99 > 442*time.Millisecond {
+		t.Errorf("the slowest 1%% of trips take %v", p99)
+	}
 }
 
 func TestSoundingsTakeTheLeastOfRecentSamples(t *testing.T) {

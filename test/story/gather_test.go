@@ -65,9 +65,15 @@ func TestAKeptObjectGoesOnlyToAnOlderOperation(t *testing.T) {
 				op := s.write(near, "2")
 				op.ID = object.NewOpID(s.Wall()-age, 0, 0)
 				rival := s.submit("tokyo-2", op)
-				if s.finish(waiting, rival); rival.saw("0") != (age > 0) {
+				before, last := "1", "2"
+				if age > 0 {
+					before, last = "0", "1"
+				}
+				if s.finish(waiting, rival); !rival.saw(before) {
 					t.Errorf("the %s operation saw %s", name, rival.Outcome.Got[0].JSON)
 				}
+				s.expect("frankfurt-1", near, last)
+				s.expect("frankfurt-1", far, "1")
 			}, pull)
 		})
 	}

@@ -29,13 +29,14 @@ func (d disk) clone() disk {
 	return disk{d.atlas, groups}
 }
 
-func (d disk) lacksGroupOf(other disk) bool {
+// lacks returns the groups that only the other disk has.
+func (d disk) lacks(other disk) (ids []replica.GroupID) {
 	for id := range other.groups {
 		if d.groups[id].Snapshot == nil {
-			return true
+			ids = append(ids, id)
 		}
 	}
-	return false
+	return ids
 }
 
 // load reads the disk as a starting proxy does. Snapshots are encoded only now,

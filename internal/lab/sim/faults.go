@@ -196,7 +196,9 @@ func (n *nemesis) rollBack() {
 			n.damage = oneDisk
 			had := l.disk
 			restore()
-			n.overdrawn = n.overdrawn || n.plan.Settings.Replicas < 5 && l.disk.lacksGroupOf(had)
+			if n.plan.Settings.Replicas < 5 {
+				n.overdrawn = append(n.overdrawn, l.disk.lacks(had)...)
+			}
 			n.restartLater(m)
 		}
 	})

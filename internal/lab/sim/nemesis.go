@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/replica"
 )
 
 // nemesis causes a plan's faults, as many at once as chance has it, within the
@@ -33,9 +34,9 @@ type nemesis struct {
 	dead      map[*Machine]bool
 	skewed    bool // one wall clock is wrong
 	targets   targets
-	// overdrawn is set once a group of three has met a disk from before it had the
+	// overdrawn has the groups of three that have met a disk from before it had the
 	// group. That is a lost replica, so a restart of another may strand the group.
-	overdrawn bool
+	overdrawn []replica.GroupID
 }
 
 type damage int

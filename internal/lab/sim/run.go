@@ -10,6 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/lab/history"
 	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/replica"
 )
 
 // Result is what became of a plan.
@@ -68,7 +69,7 @@ func (t *trial) guarded(step func() error) (err error) {
 
 func (t *trial) play() error {
 	for _, stage := range []func() error{t.found, t.storm, t.finish, t.settle, t.limp, t.touchEverything, t.rest} {
-		if err := stage(); err != nil && t.nemesis.overdrawn && t.stranded() {
+		if err := stage(); err != nil && t.excusablyStranded() {
 			t.tracef("only right answers are promised now: %v", err)
 			break
 		} else if err != nil {
@@ -78,9 +79,11 @@ func (t *trial) play() error {
 	return nil
 }
 
-// stranded reports whether the atlas names a shelf that has no leader.
-func (t *trial) stranded() bool {
-	return slices.ContainsFunc(t.atlas.Shelves, func(s atlas.Shelf) bool { return s.Stranded })
+// excusablyStranded reports whether a shelf has no leader, and is one of three voters that lost a replica.
+func (t *trial) excusablyStranded() bool {
+	return slices.ContainsFunc(t.atlas.Shelves, func(s atlas.Shelf) bool {
+		return s.Stranded && slices.Contains(t.nemesis.overdrawn, replica.GroupID(s.ID))
+	})
 }
 
 func (t *trial) found() error {
