@@ -1,11 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,24 +25,47 @@ var (
 // workload and of other faults. An operator who is far too eager then recovers
 // whatever is stranded, even if its voters are only cut off or about to restart.
 func TestRecoveryUnderLoad(t *testing.T) {
-	for seed := *recoveryFirst; seed < *recoveryFirst+*recoverySeeds; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			w := newWreck(seed)
-			if err := w.guarded(w.play); err != nil {
-				t.Fatalf("%v\n%v", err, w.plan)
-			}
-			t.Log(w.summary())
-		})
+	if lost := wreckAll(t, false); lost < *recoverySeeds {
+		t.Errorf("a shelf was lost in only %d of %d seeds", lost, *recoverySeeds)
 	}
+}
+
+// TestRecoveryOfAShelfInFlux aims at shelves that are being founded, retired or given
+// other voters. Their planned voters may not be their true ones, so a blow can miss.
+func TestRecoveryOfAShelfInFlux(t *testing.T) {
+	if wreckAll(t, true) == 0 {
+		t.Error("no shelf was lost")
+	}
+}
+
+// wreckAll plays the seeds, and returns in how many of them a shelf was lost.
+func wreckAll(t *testing.T, inFlux bool) uint64 {
+	var lost atomic.Uint64
+	t.Run("seed", func(t *testing.T) {
+		for seed := *recoveryFirst; seed < *recoveryFirst+*recoverySeeds; seed++ {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				w := newWreck(seed, inFlux)
+				if err := w.guarded(w.play); err != nil {
+					t.Fatalf("%v\n%v", err, w.plan)
+				}
+				if w.atlas.Era() > 0 {
+					lost.Add(1)
+					t.Log(w.summary())
+				}
+			})
+		}
+	})
+	return lost.Load()
 }
 
 type wreck struct {
 	*trial
-	dice dice
+	dice   dice
+	inFlux bool
 }
 
-func newWreck(seed uint64) *wreck {
+func newWreck(seed uint64, inFlux bool) *wreck {
 	plan, d := Draw(seed), newDice(seed, 99)
 	plan.Settings.Replicas = pick(d, 3, 5, 5)
 	plan.Resize(d.count(5, 6), d.count(3, 4))
@@ -56,7 +79,7 @@ func newWreck(seed uint64) *wreck {
 		plan.Trace, plan.Detail = os.Stdout, Messages
 	}
 	c := New(plan.Options)
-	return &wreck{&trial{Cluster: c, plan: plan, clients: newClients(c, plan), nemesis: newNemesis(c, plan)}, d}
+	return &wreck{&trial{Cluster: c, plan: plan, clients: newClients(c, plan), nemesis: newNemesis(c, plan)}, d, inFlux}
 }
 
 func (w *wreck) play() error {
@@ -70,9 +93,6 @@ func (w *wreck) play() error {
 		if err := stage(); err != nil {
 			return err
 		}
-	}
-	if w.atlas.Era() == 0 {
-		return errors.New("no shelf was lost")
 	}
 	return nil
 }
@@ -115,10 +135,11 @@ func (w *wreck) strike() {
 	w.After(3*time.Second, hitAny)
 }
 
-// canLose keeps the atlas alive, and aims only at a shelf whose planned voters are its true ones.
+// canLose keeps the atlas alive, and aims either at shelves in flux or at those whose planned voters are their true ones.
 func (w *wreck) canLose(s *atlas.Shelf) bool {
 	stewards := slices.DeleteFunc(w.atlas.Members(0), func(id object.ProxyID) bool { return !slices.Contains(s.Voters, id) })
-	return s.State == atlas.Open && len(s.Former) == 0 && len(stewards) <= 1
+	steady := s.State == atlas.Open && len(s.Former) == 0
+	return len(s.Voters) > 0 && steady != w.inFlux && len(stewards) <= 1
 }
 
 func (w *wreck) machinesOf(ids []object.ProxyID) (machines []*Machine) {
