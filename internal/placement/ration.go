@@ -18,7 +18,7 @@ const (
 	comfortable = 12 * time.Millisecond
 	// strainLimit is how many periods in a row must be far above that before
 	// rationing begins. One long pause is not overload.
-	strainLimit  = 2
+	strainLimit  = 4
 	rationEvery  = 100 * time.Millisecond
 	rationMemory = 400 * time.Millisecond
 	leastCredit  = 2
@@ -72,6 +72,8 @@ func (r *ration) adjust(lag, now time.Duration) {
 	case r.credit == 0:
 	case r.credit > 2*r.rate || r.credit > 4*share && excess < 0:
 		r.credit = 0
+	case excess < -0.5:
+		r.credit *= 1.15 // it was a passing strain, and every refusal costs a shopper seconds
 	default:
 		// The lag of a backlog outlasts its cause, so credit never falls far below what gets done.
 		r.credit = max(r.credit*(1-excess/25), min(r.credit, 0.75*share), leastCredit)
