@@ -1,0 +1,76 @@
+# Pull in its best form, and a run that the lab failed
+
+## Did Fletch give a wrong answer?
+At 92d56d3, holder-loss under pull (10 × 4, scale 0.1) ended with 757 unknown writes, an undecided checker, and books that were
+off by 22 held seats and 29 tickets. Its history was lost. We ran that commit's proxies twice more, at scale 0.02 with the same
+sale, and with one change to the lab: after the usual final read it resolved again, and read everything a second time. The late
+answers carry versions, which tell exactly when each unknown write ran.
+
+| | First reproduction | Second |
+|---|---|---|
+| Tickets in carts less those in counters, at the first read | −12 | +2 |
+| Seats of the checkouts that ran between the reads of their cart and their counter | 2 + 3 + 3 + 4, cart read first | 1 + 1, counter read first |
+| Versions that successful calls named, and of those twice | 246,213 and 0 | 249,823 and 0 |
+| Writes unknown at the very end | 653, which resolving had dropped at its time limit | 0 |
+| Verdict of the unchanged checker and books | undecided; the books agree | ok, 308,118 operations |
+
+So the final read was no snapshot, and the fault was the lab's. For the lost history itself that is an inference, not a proof.
+The lab now resolves in rounds, forgets no write, and waits 15 s if any stays unknown.
+
+We also thought of forbidding the search to guess an unknown write into a version that a known call names. That is unsound as
+it stands, since a procedure may leave a key alone, so we left the checker as it was. It can still give up on hundreds of
+unknown writes to one object, and then the run fails.
+
+## Why pull collapsed
+| Cause | Change |
+|---|---|
+| Wants followed their object through the tree, slower than its parcel, so each stop chose among few | The queue travels in the parcel |
+| Block, counter and price book each chose their own next stop | Objects that four shelves want, and that a want names together, travel as one train |
+| A repeated want arrived after its shelf had been served, with a great age | The object remembers its stops, and drops such wants |
+| A hub let one queued want go every 500 ms and queued the rest again, for many seconds after their operations | A want queues at a hub once |
+| Order went by the operation's age, which a client's retry brings to a shelf that has just been served | Nearest first, and 5 ms nearer for each time passed over |
+
+## What we tried
+In the simulator, hot-block at 1,000 a second from 40 proxies, with shoppers who turn to another proxy each second.
+`sale_checkout` in ms, one run each; the p99 of like runs differs by a second.
+
+| | p50 | p90 | p99 |
+|---|---|---|---|
+| Trains from two wants | 960 | 2,113 | 3,222 |
+| Trains from four | 1,093 | 2,483 | 4,070 |
+| four, ordered by age plus 8 round trips | 1,110 | 2,749 | 3,834 |
+| four, and a shelf just served joins the queue's end | 878 | 2,058 | 3,689 |
+| four, and only an operation 3 s old halts a train | 988 | 2,374 | 4,064 |
+| four, with both (chosen) | 770 | 1,420 | 2,700 |
+
+With 2 or 10 ms for being passed over, p90 was about 2,500 against 1,399. Trains from two wants drag warm objects abroad:
+on peak, p99 of `regional_checkout` was 558 ms against 456 from four.
+
+A wrong guess: with the 3 s rule alone, objects that began apart took 3 s to meet, and no checkout finished meanwhile. A young
+operation now halts a train too if others on its shelf lack the same object. At 5,000 a second that took the median from
+1,394 to 898 ms and p99 from 4,072 to 2,870; in the longer run at 1,000 it took p99 from 2,394 to 3,223.
+
+## Before and after
+In the simulator, 10 × 4, scale 0.02, before at 7e01346. It charges nothing for running a procedure.
+
+| `sale_checkout`, ms | Before: p50, p99 | After |
+|---|---|---|
+| hot-block at 2,000 a second | 7,587, never; 2,385 operations unanswered 8 s after the end | 819, 3,439; all answered |
+| follow-the-sun, last phase | 126, 372 | 138, 494 |
+
+Of 42 fault plans on 13 × 6 with operations on 3 to 16 keys, the median ended after 29 simulated seconds instead of 59, and the
+worst after 46 instead of 108 (at e159e9f). Peak gained nothing there: 14.4 floors at p99 before, and 14.6 with trains from four.
+
+With real processes ([reports/pull](../reports/pull)), 10 × 4, scale 0.1. Every run after the change was `ok`, with every
+operation answered and none unknown. The starved runs have the last rule above and the others do not, so they cannot be compared.
+
+| `sale_checkout`, ms: p50, p99 | Before (92d56d3, on other machines) | e159e9f | Starved of cores, two runs |
+|---|---|---|---|
+| holder-loss | 28,392, never; 20,621 unanswered | 1,150, 3,527 | 4,437, 12,029 and 4,537, 11,826 |
+| hot-block, second phase | not run | 5,437, 9,221 | 6,891, 10,282 and 8,179, 10,948 |
+| follow-the-sun, last phase | not run | not run | 8,429, 10,538 and 564, 2,543 |
+
+On hot-block the generator ran out of connections and was 5.4 s late at p99, which is much of that wait. Peak was only run
+starved: 55 and 69 floors at p99 of `regional_checkout`, and longest waits of 3.7 and 5.0 s.
+
+A lap costs a commit at each of 40 stops, so pull stays about ten times slower than a visit. Adaptive remains the default.
