@@ -216,7 +216,17 @@ func TestRecoveryLeavesNoCopyWithAnExpressGiver(t *testing.T) {
 	m.put("osaka-1", "a", "2")
 	m.put("tokyo-1", "a", "3")
 	m.insist(m.witness.log(neighbour).state.Objects["a"] != nil, "the give has committed")
-	crashAll(append(m.voters[:3:3], giver))
+	// Neighbours share voters. Those die last, or the giver would simply be stranded too.
+	var own, shared []*Machine
+	for _, voter := range m.voters {
+		if slices.Contains(m.atlas.Members(neighbour), voter.ID()) {
+			shared = append(shared, voter)
+		} else {
+			own = append(own, voter)
+		}
+	}
+	crashAll(append(slices.Concat(own, shared)[:3], giver))
+	m.Until(time.Minute, func() bool { return m.atlas.Shelf(m.shelf).Stranded })
 	m.Advance(5 * time.Second)
 	m.insist(!m.atlas.Shelf(neighbour).Stranded, "the giver has lost its own majority")
 	m.giveUp()
