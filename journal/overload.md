@@ -1,0 +1,40 @@
+# Overload: refusals must not feed on themselves
+
+**The problem.** `overload.json` offers one block 40,000 writes a second. It should complete 12,000, while `regional_checkout`'s p99
+at most doubles. **Neither is met on one machine.** Memory stays bounded, and the cluster recovers.
+
+All runs had `--regions 10 --proxies 4 --scale 0.1` on the machine of `reports/one-machine`, where the ordinary traffic alone takes
+18 of 32 processors. The trials are single runs at half length, so the sale's backlog lasts into the last phase. The host took
+between 5 and 127 s of processor time from them, so small differences mean nothing.
+
+| | Sale's writes a second, phases 2, 3 | 429s | `regional_checkout` p99 in ms, phases 1, 2, 4 |
+|---|---|---|---|
+| at first | 3,480, 772 | 2,972,170 | 78, 551, 157 |
+| a line for the refused; rations only without spare time; more processors | 4,433, 3,183 | 762,755 | 72, 610, 80 |
+| the busy share over 400 ms; a smoothed rate | 4,189, 2,489 | 760,737 | 74, 719, 87 |
+| refused operations keep their luggage; crowds gone over less often | 3,442, 2,832 | 755,467 | 77, 562, 92 |
+| **a lag of 12 ms instead of 5; full length, two runs** | 4,669 and 4,894 | 1.46 and 1.44 million | 73, 267, 73 and 73, 241, 71 |
+
+Only the second line is a clear gain. A third run at full length lost 2,075 s to the host, and was cut off before its verdict.
+
+## What was wrong
+- **"Retry-After: 1" for everyone.** A backlog of 300,000 then asks 300,000 times a second. Refusing took the processors, the holder's
+  rounds grew, and its ration fell further, to under 800 a second after the sale had ended. Now each origin keeps a line, as a count,
+  and tells a refused client when its turn should come, up to 20 s ahead. A client that obeys can thus be out of patience before
+  its third try: of the sale's million operations, 570,000 to 580,000 had no answer in 30 s.
+- **Pauses passed for overload.** A trace of the ration showed it cut for every collection or lost time slice, which less work does
+  not cure. The lag now counts only as the loop's busy share goes from 75 to 95%.
+- **An old ID passed for gridlock.** An operation older than 2 s travels without its objects, so everything that came back after a
+  429 waited at the holder for its cart, in a list that each round went over. We found that by reading, and expected it to be the
+  cause. Mending it changed nothing measurable. It stays, as it saves those operations a round trip.
+
+## What limits it now
+A visit costs the holder's loop about 80 to 95 µs here, a third of it in the procedure. In a profile the loop had 0.33 cores while
+it was rationing, so it must have spent most of its rounds waiting, probably for a processor. With 15 proxies and 2,000 other operations
+a second, the same sale completed **11,619** writes a second, and `regional_checkout`'s p99 went from 97 to 354 ms. So a holder with
+processors of its own is near the target, and its neighbours are not protected well enough. The generator was 0.6 to 1.1 s late at
+p99 in these sales, which counts in the waits. Not tried: a gentler start (the first seconds have rounds of 400 ms, as the origins'
+windows let 20,000 operations in), and running procedures off the loop.
+
+**A false alarm.** In one of three `hot-block` runs, which also had a round of 109 ms, 685 attempts were refused, and
+`sale_checkout`'s p99.9 was 1,230 ms instead of about 300. Its p99 was 273 ms.
