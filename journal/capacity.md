@@ -27,5 +27,5 @@ same size. We suspect that waking an idle virtual processor is dear. Compare cos
 
 ## The stalls of 200 to 500 ms
 Some runs on many machines showed them about once a minute. A proxy now logs every round and every sync over 100 ms. Nine runs of 40
-proxies (`peak`, `hot-block`, `follow-the-sun`), about 410 minutes of proxies' time, logged no sync and one round, of 109 ms. So here
+proxies (`peak`, `hot-block`, `follow-the-sun`), 370 minutes of proxies' time, logged no sync and one round, of 109 ms. So here
 checkpoints, Pebble and the collector do not cause them. The cause on those machines is unknown; the log will tell if it is a round or a sync.
