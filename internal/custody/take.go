@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/object"
@@ -16,6 +17,9 @@ func (k *Keeper) onParcel(m *wire.Parcel) {
 	parcel := m.Parcel
 	id := shelf.Lane{Peer: parcel.Giver, Express: parcel.Express}
 	traffic := k.Draft.Traffic(id)
+	if parcel.Number == traffic.Taken+1 && slices.ContainsFunc(parcel.Objects, k.outdates) {
+		return
+	}
 	if parcel.Express {
 		if m.Term < traffic.Fence {
 			return
@@ -26,6 +30,13 @@ func (k *Keeper) onParcel(m *wire.Parcel) {
 		k.take(m)
 	}
 	k.confirm(id, false)
+}
+
+// outdates reports whether an object that is offered is a later state of one in
+// the draft. Then a later leader has given it away, and this one can commit nothing.
+func (k *Keeper) outdates(o *object.Object) bool {
+	held := k.Draft.Objects[o.Key]
+	return held != nil && held.Moves < o.Moves
 }
 
 func (k *Keeper) take(m *wire.Parcel) {

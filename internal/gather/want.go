@@ -318,6 +318,7 @@ func (l *departures) send(keeper *custody.Keeper) {
 		keeper.GiveTogether(t.to, t.leavers...)
 	}
 	for _, to := range l.takers {
-		keeper.Give(to, l.leavers[to]...)
+		// Since an object was listed, an errand that went after another may have taken it along.
+		keeper.Give(to, slices.DeleteFunc(l.leavers[to], func(o shelf.Leaver) bool { return keeper.Draft.Objects[o.Key] == nil })...)
 	}
 }
