@@ -91,12 +91,11 @@ func (g *Group) noteIncarnation(id object.ProxyID, f *follower, unsure Incarnati
 	f.goodSince, f.acked.any = 0, f.acked.sure
 	g.lead.lastDoubt = g.host.Now
 	if id != g.host.Self {
-		g.Advance()
-		if g.lead != nil && !g.lead.heirInvited {
+		// What Advance sends must not vouch for this incarnation with the last one's entry.
+		f.probation = ^uint64(0)
+		if g.Advance(); g.lead != nil && !g.lead.heirInvited { // otherwise the next leader will see to it
 			f.probation = g.log.last() + 1
 			g.Propose(nil)
-		} else {
-			f.probation = ^uint64(0) // the next leader will see to it
 		}
 	}
 }

@@ -250,3 +250,28 @@ func TestAfterAPowerCutBothHalvesOfAJointGroupCount(t *testing.T) {
 		})
 	}
 }
+
+func TestEachRestartNeedsAnEntryOfItsOwn(t *testing.T) {
+	g := five(t)
+	g.restart(3)
+	g.run(time.Second)
+	g.whole(1)
+	vouches := g.watch(func(l letter) bool { return l.to == 3 && l.Vouch.For != 0 })
+	g.restart(3)
+	g.run(time.Second)
+	g.whole(1)
+	earlier := vouches.seen[len(vouches.seen)-1].Vouch
+
+	vouches.seen = nil
+	g.restart(3)
+	for range 200 { // so that an append is waiting whenever the leader hears of the restart
+		g.node(1).Propose([]byte("x"))
+		g.step()
+	}
+	g.whole(1)
+	for _, l := range vouches.seen {
+		if l.Vouch.For != earlier.For && l.Vouch.Index <= earlier.Index {
+			t.Fatalf("entry %d, from before the restart, was named as proof", l.Vouch.Index)
+		}
+	}
+}
