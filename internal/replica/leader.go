@@ -144,9 +144,9 @@ func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message
 	switch {
 	case in.GetType() != raftpb.MsgAppResp:
 		g.step(in)
-	case m.Reject && !sure && m.RejectHint < g.progress(from).Match:
-		// It has lost entries that it acknowledged. Raft forgets an
-		// acknowledgement only when a new term begins.
+	case m.Reject && !sure && (m.RejectHint < g.progress(from).Match || m.Index == g.progress(from).Match):
+		// It has lost entries that it acknowledged, or has older ones in their
+		// place. Raft forgets an acknowledgement only when a new term begins.
 		g.host.Log.Warn("a replica came back with an old disk", "group", g.id, "proxy", from)
 		g.stepDown()
 		g.standing.invited = g.raft.BasicStatus().GetTerm() + 1
