@@ -55,6 +55,14 @@ func (a *atlasReplica) receive(m wire.Message) bool {
 	return true
 }
 
+// regent is who leads an atlas that is not yet secured, or 0 if that is not known here.
+func (p *Proxy) regent() object.ProxyID {
+	if p.atlas == nil || p.router.View.Version >= atlas.Secured {
+		return 0
+	}
+	return p.atlas.group.Leader()
+}
+
 // abdicate erases a founder's replica of the atlas if it still believes that it
 // decides alone, when the cluster has moved on: its disk must be an old copy.
 func (p *Proxy) abdicate() {

@@ -146,6 +146,7 @@ func (p *Proxy) tick() {
 	p.foundGroups()
 	p.freezeLost()
 	p.dropGroups()
+	p.router.Regent = p.regent()
 	if p.atlas != nil {
 		p.atlas.tick()
 	}

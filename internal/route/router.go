@@ -4,6 +4,7 @@
 package route
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -36,6 +37,9 @@ type Router struct {
 	Log    *slog.Logger
 	// Send goes straight to a proxy, which may be this one.
 	Send func(to object.ProxyID, m wire.Message)
+	// Regent leads the atlas as far as this proxy's own replica knows, until
+	// atlas.Secured. It is only a guess, since terms are not believed before that.
+	Regent object.ProxyID
 
 	leads   []lead           // by shelf
 	led     []object.ShelfID // whose latest known leader is this proxy
@@ -78,7 +82,7 @@ func (r *Router) Holder(shelf object.ShelfID) object.ProxyID {
 		return l.proxy
 	}
 	if shelf == 0 {
-		return r.View.Stewards[0]
+		return cmp.Or(r.Regent, r.View.Stewards[0])
 	}
 	if s := r.View.Shelf(shelf); s != nil {
 		return s.Home
