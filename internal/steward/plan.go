@@ -299,9 +299,16 @@ func (p *plan) rebalance(layout *layout) {
 
 func (p *plan) chooseStewards(layout *layout) {
 	next := p.next
-	if stewards := layout.stewards(next.Stewards); stewards != nil && !slices.Equal(stewards, next.Stewards) && !p.shrinksNeedlessly(next.Stewards, stewards) {
+	if stewards := layout.stewards(next.Stewards); stewards != nil && !slices.Equal(stewards, next.Stewards) &&
+		(!p.shrinksNeedlessly(next.Stewards, stewards) || p.settlesForThree()) {
 		next.FormerStewards, next.Stewards, p.changed = leftOut(next.Members(0), stewards), stewards, true
 	} else if health := p.group.Health(); len(next.FormerStewards) > 0 && !health.Changing && sameSet(health.Members, next.Stewards) {
 		next.FormerStewards, p.changed = nil, true
 	}
+}
+
+// settlesForThree reports whether the atlas should stop waiting for an absent voter:
+// it has been mourned, and the operator is content with three replicas of the data.
+func (p *plan) settlesForThree() bool {
+	return p.next.Settings.Replicas == 3 && slices.ContainsFunc(p.next.Stewards, p.gone)
 }
