@@ -65,7 +65,7 @@ fuzz:
 	done
 
 # Fixed seeds, then fresh ones. A seed that fails prints the command that replays it.
-# About one seed in 10,000 still fails to settle (docs/bugs.md), so long runs are made by hand.
+# A few seeds in 100,000 still do not finish (docs/bugs.md), so long runs are made by hand.
 sim: build
 	bin/fletch-lab sim --seeds $(SIM_SEEDS)
 	bin/fletch-lab sim --fresh --seeds $(SIM_FRESH)
