@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -79,6 +81,12 @@ func start(t *testing.T, options local.Options) *cluster {
 	}
 	options.Binary, options.Modules = binary, map[string]string{"tally": tallySource}
 	c, err := local.Start(within(t), options)
+	// A child that another test is starting has all our sockets until it execs, so
+	// the ports of a cluster that has just stopped may look taken for an instant.
+	for tries := 0; errors.Is(err, syscall.EADDRINUSE) && tries < 20; tries++ {
+		time.Sleep(50 * time.Millisecond)
+		c, err = local.Start(within(t), options)
+	}
 	check(t, err)
 	t.Cleanup(c.Stop)
 	return &cluster{c, t, options}
