@@ -29,7 +29,7 @@ leader dies, or the shelf fails over to another region.
 has just been written, so that relays batch them; a quiet link never waits.
 
 That was not enough on one-core machines, where a proxy gets about a third of the core (steal was 24%, the tunnel 20%, and the
-machine's own agent 17%): `hot-block.json` collapsed both before and after. On two cores it has a p99 of 227 ms, and the holder
+machine's own housekeeping 17%): `hot-block.json` collapsed both before and after. On two cores it has a p99 of 227 ms, and the holder
 uses 0.59 of a core. So the large runs use two-core machines.
 
 The collapse also showed a wrong guess. Rationing began when the loop was 80% busy, and then throttled to 900 writes a second,
