@@ -36,6 +36,9 @@ type pulse struct {
 
 	clocks map[object.ProxyID]peerClock // of fellow replicas
 	epoch  object.Millis                // their median, as of the last tick
+	// late is the same, with ties going to the later clock.
+	late         object.Millis
+	regionsHeard int
 }
 
 type peerClock struct {
@@ -46,6 +49,7 @@ type peerClock struct {
 
 func (u *pulse) start(p *Proxy) {
 	u.clocks, u.epoch = map[object.ProxyID]peerClock{}, p.host.Epoch(p.clock.Wall)
+	u.late = u.epoch
 }
 
 func (u *pulse) heard(p *Proxy, from object.ProxyID) {
@@ -61,16 +65,29 @@ func (u *pulse) noteClock(p *Proxy, from object.ProxyID, wall object.Millis) {
 // wall is the cluster's time, which this proxy's own clock cannot move far.
 func (u *pulse) wall(p *Proxy) object.Millis { return p.host.Median([]object.Millis{u.epoch}) }
 
+// vetDate refuses an ID from the future. Clients do not retry a 400, so that is
+// only said when no one slow clock can be the reason.
+func (u *pulse) vetDate(p *Proxy, id object.OpID) *object.Outcome {
+	switch {
+	case id.Time() <= p.host.Median([]object.Millis{u.late})+object.Millis(futureLimit.Milliseconds()):
+		return nil
+	case u.regionsHeard < atlas.MinRegions:
+		return refusal(object.Unavailable, "the operation ID seems dated in the future, but this proxy hears too few clocks to tell")
+	}
+	return refusal(object.Invalid, "the operation ID is dated in the future; check the client's clock")
+}
+
 func (u *pulse) tick(p *Proxy) {
 	p.router.Tree.Tick(p.router.Now, p.ping)
 	u.sound(p)
 	u.report(p)
 	maps.DeleteFunc(u.clocks, func(_ object.ProxyID, c peerClock) bool { return p.router.Now-c.heard > clockLife })
-	u.epoch = u.medianEpoch(p)
+	u.epoch, u.late = u.medianEpoch(p, 0), u.medianEpoch(p, 1)
 }
 
 // medianEpoch gives each region one voice, since its clocks may go wrong together.
-func (u *pulse) medianEpoch(p *Proxy) object.Millis {
+// Of two clocks in the middle it takes the earlier, or with lean 1 the later.
+func (u *pulse) medianEpoch(p *Proxy, lean int) object.Millis {
 	clocks := append(make([]peerClock, 0, 32), peerClock{epoch: p.host.Epoch(p.clock.Wall), region: p.router.Region})
 	clocks = slices.AppendSeq(clocks, maps.Values(u.clocks))
 	slices.SortFunc(clocks, func(a, b peerClock) int {
@@ -79,10 +96,12 @@ func (u *pulse) medianEpoch(p *Proxy) object.Millis {
 	voices := make([]object.Millis, 0, 32)
 	for first, i := 0, 1; i <= len(clocks); i++ {
 		if i == len(clocks) || clocks[i].region != clocks[first].region {
-			voices, first = append(voices, clocks[(first+i-1)/2].epoch), i
+			voices, first = append(voices, clocks[(first+i-1+lean)/2].epoch), i
 		}
 	}
-	return p.host.Epoch(p.host.Median(voices))
+	slices.Sort(voices)
+	u.regionsHeard = len(voices)
+	return voices[(len(voices)-1+lean)/2]
 }
 
 func (p *Proxy) ping(id object.ProxyID) {

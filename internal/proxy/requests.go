@@ -64,8 +64,8 @@ func answering(done func(Answer)) func(*wire.Answer) {
 // Submit runs a well-formed operation, which has an ID and at least one key.
 func (p *Proxy) Submit(op *object.Operation, timeout time.Duration, done func(Answer)) {
 	refused, version := p.vet(op.Keys...), uint64(0)
-	if refused == nil && op.ID.Time() > p.pulse.wall(p)+object.Millis(futureLimit.Milliseconds()) {
-		refused = refusal(object.Invalid, "the operation ID is dated in the future; check the client's clock")
+	if refused == nil {
+		refused = p.pulse.vetDate(p, op.ID)
 	}
 	if refused == nil && op.Call != nil {
 		module, deployed := p.modules.find(p.router.View, op.Call.Module)
