@@ -82,26 +82,27 @@ func (u *pulse) tick(p *Proxy) {
 	u.sound(p)
 	u.report(p)
 	maps.DeleteFunc(u.clocks, func(_ object.ProxyID, c peerClock) bool { return p.router.Now-c.heard > clockLife })
-	u.epoch, u.late = u.medianEpoch(p, 0), u.medianEpoch(p, 1)
+	u.compareClocks(p)
 }
 
-// medianEpoch gives each region one voice, since its clocks may go wrong together.
-// Of two clocks in the middle it takes the earlier, or with lean 1 the later.
-func (u *pulse) medianEpoch(p *Proxy, lean int) object.Millis {
+// compareClocks finds the median of the clocks, once with ties going to the earlier
+// and once to the later. Each region has one voice, since its clocks may go wrong together.
+func (u *pulse) compareClocks(p *Proxy) {
 	clocks := append(make([]peerClock, 0, 32), peerClock{epoch: p.host.Epoch(p.clock.Wall), region: p.router.Region})
 	clocks = slices.AppendSeq(clocks, maps.Values(u.clocks))
 	slices.SortFunc(clocks, func(a, b peerClock) int {
 		return cmp.Or(cmp.Compare(a.region, b.region), cmp.Compare(a.epoch, b.epoch))
 	})
-	voices := make([]object.Millis, 0, 32)
+	early, late := make([]object.Millis, 0, 32), make([]object.Millis, 0, 32)
 	for first, i := 0, 1; i <= len(clocks); i++ {
 		if i == len(clocks) || clocks[i].region != clocks[first].region {
-			voices, first = append(voices, clocks[(first+i-1+lean)/2].epoch), i
+			early, late = append(early, clocks[(first+i-1)/2].epoch), append(late, clocks[(first+i)/2].epoch)
+			first = i
 		}
 	}
-	slices.Sort(voices)
-	u.regionsHeard = len(voices)
-	return voices[(len(voices)-1+lean)/2]
+	slices.Sort(early)
+	slices.Sort(late)
+	u.epoch, u.late, u.regionsHeard = early[(len(early)-1)/2], late[len(late)/2], len(late)
 }
 
 func (p *Proxy) ping(id object.ProxyID) {
