@@ -11,7 +11,7 @@ type Status struct {
 	// Surveyed is false if the atlas's leader could not be reached. Only what the
 	// proxy's own atlas knows is then filled in: no holders, counts or demand.
 	Surveyed bool `json:"surveyed"`
-	// Settled means that every proxy that is up has the newest atlas and leads its
+	// Settled means that every proxy that is up has just answered, and leads its
 	// own shelf, and that every shelf has all its planned voters, healthy.
 	Settled     bool   `json:"settled"`
 	AtlasLeader string `json:"atlas_leader"`

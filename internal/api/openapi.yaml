@@ -558,7 +558,7 @@ components:
         atlas_version: {type: integer}
         placement: {type: string, enum: [adaptive, pull]}
         surveyed: {type: boolean, description: "False if the atlas's leader was out of reach: then holders, counts and demand are missing."}
-        settled: {type: boolean, description: Every proxy that is up leads its own shelf and every shelf has all its voters.}
+        settled: {type: boolean, description: Every proxy that is up has just answered and leads its own shelf and every shelf has all its voters.}
         atlas_leader: {type: string}
         recovering: {type: array, items: {type: integer}, description: The lost shelves whose objects are not back yet.}
         modules: {type: array, items: {$ref: "#/components/schemas/Module"}}

@@ -66,8 +66,9 @@ type Move struct {
 type Survey struct {
 	Leader  object.ProxyID
 	Shelves []ShelfSurvey // all that are neither retired nor lost
-	// Settled means that every proxy that is up has the newest atlas and leads
-	// its own shelf, and every shelf has all its planned voters, healthy.
+	// Settled means that every proxy that is up knows where all replicas belong, leads
+	// its own shelf, and was ready at some moment after the survey was asked for; and
+	// that every shelf has all its planned voters, healthy.
 	Settled bool
 }
 

@@ -42,7 +42,7 @@ func (a *atlasReplica) tick() {
 	a.group.Tick()
 }
 
-func (a *atlasReplica) receive(m wire.Message) bool {
+func (a *atlasReplica) receive(from object.ProxyID, m wire.Message) bool {
 	if !a.leads() {
 		return false
 	}
@@ -51,6 +51,8 @@ func (a *atlasReplica) receive(m wire.Message) bool {
 		a.steward.Hear(m)
 	case *wire.Petition:
 		a.steward.Petition(m)
+	case *wire.Present:
+		a.steward.Present(from, m)
 	}
 	return true
 }

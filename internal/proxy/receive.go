@@ -47,8 +47,12 @@ func (p *Proxy) Receive(from object.ProxyID, m wire.Message) {
 		p.catchUp.onPong(p, from, m)
 	case *atlas.Atlas:
 		p.adopt(m, from)
-	case *atlas.Report, *wire.Petition:
-		if p.atlas == nil || !p.atlas.receive(m) {
+	case *wire.RollCall:
+		if p.unready() == "" {
+			p.send(from, &wire.Present{Stamp: m.Stamp})
+		}
+	case *atlas.Report, *wire.Petition, *wire.Present:
+		if p.atlas == nil || !p.atlas.receive(from, m) {
 			p.tellLead(from, 0)
 		}
 	}

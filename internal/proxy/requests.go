@@ -40,6 +40,15 @@ func (p *Proxy) obstacle() string {
 	return ""
 }
 
+// unready says why this proxy should not be counted on yet, or returns "".
+func (p *Proxy) unready() string {
+	why := p.obstacle()
+	if why == "" && p.rejoining() {
+		return "this proxy has just started, and its replicas are catching up"
+	}
+	return why
+}
+
 // vet refuses a request that cannot be served, or returns nil.
 func (p *Proxy) vet(keys ...object.Key) *object.Outcome {
 	if why := p.obstacle(); why != "" {
@@ -183,10 +192,7 @@ func (p *Proxy) StepAside() { p.aside = true }
 // Stats reads the core's gauges and counts.
 func (p *Proxy) Stats() Stats {
 	stats := p.counts
-	stats.Reason, stats.Wall = p.obstacle(), p.pulse.wall(p)
-	if stats.Reason == "" && p.rejoining() {
-		stats.Reason = "this proxy has just started, and its replicas are catching up"
-	}
+	stats.Reason, stats.Wall = p.unready(), p.pulse.wall(p)
 	stats.Ready, stats.Gone = stats.Reason == "", p.router.View.Proxy(p.config.Self).State == atlas.Removed
 	stats.Resends, stats.Pending = p.origin.Resends, p.origin.Pending()
 	stats.Replicas, stats.Arrows = len(p.shelves), p.router.Arrows.Len()

@@ -27,7 +27,8 @@ const (
 type plan struct {
 	*Steward
 	next    *atlas.Atlas
-	changed bool
+	changed bool // a proxy or a group
+	amended bool // only procedures, tokens or round trips, which unsettle nothing
 }
 
 func set[T comparable](p *plan, field *T, value T) {
@@ -45,7 +46,13 @@ func (p *plan) carryOut(petition *petition) (refused bool) {
 		p.router.Send(petition.Asker.Proxy, &wire.Ruling{Ticket: petition.Asker.Ticket, Problem: err.Error()})
 		return true
 	}
-	if petition.version, p.changed = p.next.Version, true; petition.Command.Join != nil {
+	petition.version = p.next.Version
+	if petition.amends() {
+		p.amended = true
+	} else {
+		p.changed = true
+	}
+	if petition.Command.Join != nil {
 		p.joinedAt = p.router.Now
 	}
 	return false
@@ -139,7 +146,7 @@ func (p *plan) measure() {
 		regions[from].RoundTrips = row
 	}
 	if reshape {
-		p.changed = true
+		p.amended = true
 		for i, parent := range tree.Shape(len(regions), p.next.RoundTrip) {
 			regions[i].Parent = parent
 		}

@@ -73,12 +73,17 @@ type Steward struct {
 	proposed  atlas.Version // one version is under way at a time
 	plannedAt time.Duration
 	joinedAt  time.Duration // when a proxy last joined
-	quiet     bool          // the last plan changed nothing
+	arranged  atlas.Version // the last that may have changed a proxy or a group
+	quiet     bool          // the last plan changed none
 	petitions []*petition
+
+	questions []question
+	calledAt  time.Duration // when the last roll call went out
 }
 
 type proxyNews struct {
 	heard      time.Duration
+	present    time.Duration // the latest roll call that it answered
 	atlas      atlas.Version
 	roundTrips []time.Duration
 	leaving    time.Duration // since when it has been seen to
@@ -97,12 +102,17 @@ type petition struct {
 	version atlas.Version // that carries it out; 0 until proposed
 }
 
+// amends reports whether a petition is about procedures or tokens, and so moves nothing.
+func (p *petition) amends() bool {
+	return p.Command.Deploy != nil || p.Command.AddToken != nil || p.Command.RevokeToken != ""
+}
+
 // New starts a reign.
 func New(router *route.Router, group *replica.Group, machine *Machine) *Steward {
 	return &Steward{
 		Term: group.Reign(), router: router, group: group, machine: machine, since: router.Now, joinedAt: router.Now,
 		proxies: map[object.ProxyID]*proxyNews{}, shelves: map[object.ShelfID]*shelfNews{},
-		found: map[object.ShelfID]time.Duration{},
+		found: map[object.ShelfID]time.Duration{}, arranged: machine.Atlas.Version,
 	}
 }
 
@@ -146,7 +156,7 @@ func (s *Steward) Hear(report *atlas.Report) {
 // Petition takes a command, or a request for a survey.
 func (s *Steward) Petition(p *wire.Petition) {
 	if p.Command == nil {
-		s.router.Send(p.Asker.Proxy, &wire.Ruling{Ticket: p.Asker.Ticket, Survey: s.survey()})
+		s.ask(p.Asker)
 	} else if len(s.petitions) < maxPetitions && !slices.ContainsFunc(s.petitions, func(q *petition) bool { return q.Asker == p.Asker }) {
 		s.petitions = append(s.petitions, &petition{Petition: p})
 	}
@@ -155,6 +165,7 @@ func (s *Steward) Petition(p *wire.Petition) {
 // Tick answers petitions and proposes the next atlas.
 func (s *Steward) Tick() {
 	s.petitions = slices.DeleteFunc(s.petitions, s.rule)
+	s.tickSurveys()
 	if s.machine.Atlas.Version < s.proposed || !s.group.Serving() || s.router.Now-s.plannedAt < planEvery {
 		return
 	}
@@ -163,6 +174,9 @@ func (s *Steward) Tick() {
 	s.petitions = slices.DeleteFunc(s.petitions, p.carryOut)
 	p.make()
 	if s.quiet = !p.changed; p.changed {
+		s.arranged = p.next.Version
+	}
+	if p.changed || p.amended {
 		data, _ := p.next.MarshalMsg(nil)
 		s.proposed = p.next.Version
 		s.group.Propose(data)
@@ -175,8 +189,7 @@ func (s *Steward) rule(p *petition) bool {
 	if p.version == 0 || current.Version < p.version {
 		return false
 	}
-	everywhere := p.Command.Deploy != nil || p.Command.AddToken != nil || p.Command.RevokeToken != ""
-	if everywhere && slices.ContainsFunc(current.Proxies, func(q atlas.Proxy) bool { return s.answers(&q) && s.proxy(q.ID).atlas < p.version }) {
+	if p.amends() && slices.ContainsFunc(current.Proxies, func(q atlas.Proxy) bool { return s.answers(&q) && s.proxy(q.ID).atlas < p.version }) {
 		return false
 	}
 	s.router.Send(p.Asker.Proxy, current)
@@ -186,37 +199,6 @@ func (s *Steward) rule(p *petition) bool {
 
 func (s *Steward) answers(p *atlas.Proxy) bool {
 	return p.State != atlas.Removed && s.router.Now-s.proxy(p.ID).heard < downAfter
-}
-
-func (s *Steward) survey() *atlas.Survey {
-	current := s.machine.Atlas
-	health := s.group.Health()
-	survey := &atlas.Survey{Leader: s.router.Self}
-	survey.Settled = s.quiet && current.Founder != 0 && len(current.FormerStewards) == 0 && !health.Changing && sameSet(health.Healthy, current.Stewards)
-	for i := range current.Shelves {
-		planned := &current.Shelves[i]
-		if planned.Ended() {
-			survey.Settled = survey.Settled && !planned.Recovering()
-			continue
-		}
-		entry := atlas.ShelfSurvey{ShelfReport: atlas.ShelfReport{ID: planned.ID}, Short: true}
-		if news := s.shelf(planned.ID); s.led(planned.ID) {
-			entry = atlas.ShelfSurvey{ShelfReport: news.ShelfReport, Holder: news.holder, Short: len(news.Healthy) < len(planned.Voters)}
-		}
-		survey.Shelves = append(survey.Shelves, entry)
-		survey.Settled = survey.Settled && planned.State != atlas.Founding && !entry.Unsettled && !entry.Changing &&
-			len(planned.Former) == 0 && sameSet(entry.Healthy, planned.Voters) && (planned.State == atlas.Open || entry.Objects == 0)
-	}
-	for i := range current.Proxies {
-		switch p := &current.Proxies[i]; p.State {
-		case atlas.Up:
-			survey.Settled = survey.Settled && s.proxy(p.ID).atlas == current.Version && p.Shelf != 0 && s.shelf(p.Shelf).holder == p.ID
-		case atlas.Leaving:
-			survey.Settled = false
-		default:
-		}
-	}
-	return survey
 }
 
 func sameSet(a, b []object.ProxyID) bool {

@@ -56,6 +56,8 @@ var kinds = []func() Message{
 	kind[Exhume],
 	kind[Summons],
 	kind[Testimony],
+	kind[RollCall],
+	kind[Present],
 }
 
 func kind[T any, P interface {

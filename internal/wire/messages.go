@@ -11,7 +11,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
 //msgp:tuple Seek Asker Read Errand Sighting Age Want Queue Queued Answer Turn Parcel Usage Taken Settled
-//msgp:tuple Fence Fenced File Filed Lookup Found Ping Pong Lead WhoLeads Relay
+//msgp:tuple Fence Fenced File Filed Lookup Found Ping Pong Lead WhoLeads Relay RollCall Present
 
 // Messages that follow the arrows.
 
@@ -295,6 +295,16 @@ type Relay struct {
 type Petition struct {
 	Asker   Asker
 	Command *atlas.Command
+}
+
+// RollCall, from the atlas's leader, asks for a Present from a proxy that is ready.
+type RollCall struct {
+	Stamp time.Duration
+}
+
+// Present returns a RollCall's stamp.
+type Present struct {
+	Stamp time.Duration
 }
 
 // Ruling answers a Petition.

@@ -31,6 +31,8 @@ func (c *Cluster) unsettled() error {
 			return fmt.Errorf("%s is not ready: %s", m, m.Core().Stats().Reason)
 		case c.member(m) && c.atlas.Proxy(m.ID()).State != atlas.Up:
 			return fmt.Errorf("%s runs, but is %v", m, c.atlas.Proxy(m.ID()).State)
+		case c.member(m) && m.process.atlas.Version != c.atlas.Version:
+			return fmt.Errorf("%s has atlas %d, and not %d", m, m.process.atlas.Version, c.atlas.Version)
 		}
 	}
 	survey := await(c, func(done func(*atlas.Survey)) { c.anyRunning().Survey(2*time.Second, done) })
