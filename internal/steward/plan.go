@@ -267,7 +267,7 @@ func (p *plan) better(s, heir, than *atlas.Shelf) bool {
 
 // assign changes a shelf's planned voters, and remembers those that it may still have.
 func (p *plan) assign(s *atlas.Shelf, voters []object.ProxyID) {
-	if voters == nil || slices.Equal(voters, s.Voters) || p.shrinksNeedlessly(s.Voters, voters) {
+	if voters == nil || slices.Equal(voters, s.Voters) || p.shrinksNeedlessly(s.Voters, s.Former, voters) {
 		return
 	}
 	s.Former = leftOut(p.next.Members(s.ID), voters)
@@ -277,9 +277,16 @@ func (p *plan) assign(s *atlas.Shelf, voters []object.ProxyID) {
 // shrinksNeedlessly reports whether a group would go down to three voters only
 // because some are absent. They may return, and a group of three that loses a
 // disk does not survive a restart.
-func (p *plan) shrinksNeedlessly(present, voters []object.ProxyID) bool {
-	return len(voters) == 3 && len(present) > 3 &&
+func (p *plan) shrinksNeedlessly(present, former, voters []object.ProxyID) bool {
+	return len(voters) == 3 && len(present) > 3 && !p.holdsUpLeave(present, former) &&
 		!slices.ContainsFunc(present, func(id object.ProxyID) bool { return p.next.Proxy(id).State > atlas.Absent })
+}
+
+// holdsUpLeave reports whether a leaving proxy is still in a group, whose planned
+// voters cannot take over because one of them has been mourned.
+func (p *plan) holdsUpLeave(planned, former []object.ProxyID) bool {
+	return slices.ContainsFunc(planned, p.gone) &&
+		slices.ContainsFunc(former, func(id object.ProxyID) bool { return p.next.Proxy(id).State == atlas.Leaving })
 }
 
 func leftOut(members, voters []object.ProxyID) []object.ProxyID {
@@ -307,7 +314,7 @@ func (p *plan) rebalance(layout *layout) {
 func (p *plan) chooseStewards(layout *layout) {
 	next := p.next
 	if stewards := layout.stewards(next.Stewards); stewards != nil && !slices.Equal(stewards, next.Stewards) &&
-		(!p.shrinksNeedlessly(next.Stewards, stewards) || p.settlesForThree()) {
+		(!p.shrinksNeedlessly(next.Stewards, next.FormerStewards, stewards) || p.settlesForThree()) {
 		next.FormerStewards, next.Stewards, p.changed = leftOut(next.Members(0), stewards), stewards, true
 	} else if health := p.group.Health(); len(next.FormerStewards) > 0 && !health.Changing && sameSet(health.Members, next.Stewards) {
 		next.FormerStewards, p.changed = nil, true

@@ -1,0 +1,25 @@
+package proxy_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/lab/sim"
+)
+
+// Of six proxies, each group has five. In those that lack the one that dies, it is
+// planned to take the leaver's place before anybody has missed it.
+func TestALeaveDoesNotWaitForEverForADeadSuccessor(t *testing.T) {
+	settings := atlas.DefaultSettings()
+	settings.Patience, settings.Mourning = 4*time.Second, 15*time.Second
+	for _, dead := range []string{"osaka-1", "osaka-2", "seoul-1", "seoul-2"} {
+		c := start(t, sim.Options{Regions: 3, Proxies: 2, Settings: settings})
+		leaver := c.Machine("tokyo-2")
+		c.Machine(dead).Crash()
+		c.Command("tokyo-1", atlas.Command{Leave: []string{leaver.Name}})
+		if !c.Until(time.Minute, func() bool { return c.Atlas().Proxy(leaver.ID()).State == atlas.Removed }) {
+			t.Errorf("with %s dead, %s is still needed", dead, leaver)
+		}
+	}
+}
