@@ -181,6 +181,7 @@ func (c *campaign) record(plan sim.Plan, result sim.Result) bool {
 	c.total.Operations += result.Operations
 	c.total.Faults += result.Faults
 	c.total.Messages += result.Messages
+	c.total.Rationed += result.Rationed
 	c.total.Digest ^= result.Digest
 	if result.Err != nil {
 		c.failed++
@@ -208,8 +209,8 @@ func (c *campaign) replay(seed uint64) string {
 }
 
 func (c *campaign) summarize(took time.Duration) {
-	c.printf("from seed %d: %d operations, %d faults and %d messages in %v, simulated in %v; digest %016x\n",
-		c.first, c.total.Operations, c.total.Faults, c.total.Messages,
+	c.printf("from seed %d: %d operations (%d attempts rationed), %d faults and %d messages in %v, simulated in %v; digest %016x\n",
+		c.first, c.total.Operations, c.total.Rationed, c.total.Faults, c.total.Messages,
 		c.total.Simulated.Round(time.Second), took.Round(time.Millisecond), c.total.Digest)
 	c.printf("seeds: %d passed, %d failed\n", c.ran-c.failed, c.failed)
 }

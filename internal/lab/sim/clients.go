@@ -17,6 +17,8 @@ type clients struct {
 	busy    int       // errands and listings under way
 	census  census
 	stopped bool // no new errands
+	// rationed counts the attempts that were refused for want of a holder's credit.
+	rationed int
 }
 
 // errand is one operation or read, over all of its attempts.
@@ -48,6 +50,25 @@ func (cs *clients) start(length time.Duration) {
 	end := begin + cs.dice.between(length/10, length/2)
 	for range cs.Streak {
 		cs.later(cs.dice.between(begin, end), func() { cs.send(cs.operation(cs.keys[0])) })
+	}
+	if cs.Rush > 0 {
+		cs.rush(cs.dice.between(0, length-rushTime))
+	}
+}
+
+const rushTime = 2 * time.Second
+
+// rush mostly writes the one key alone. Operations with company would set the pace otherwise.
+func (cs *clients) rush(begin time.Duration) {
+	key := cs.keys[1]
+	for range cs.Rush {
+		cs.later(begin+cs.dice.between(0, rushTime), func() {
+			if cs.dice.chance(0.02) {
+				cs.send(cs.operation(key))
+			} else {
+				cs.send(cs.put(key, cs.newValue()))
+			}
+		})
 	}
 }
 
@@ -128,7 +149,9 @@ func (cs *clients) attempt(e *errand, m *Machine) {
 		if c.options.Trace != nil {
 			c.tracef("#%d from p%d %s: %s", e.number, m.ID(), m, brief(a))
 		}
-		e.attempts--
+		if e.attempts--; a.RetryAfter > 0 {
+			cs.rationed++
+		}
 		cs.answered(e, a.Outcome)
 	}
 	if e.IsRead() {

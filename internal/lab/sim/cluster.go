@@ -34,6 +34,9 @@ type Options struct {
 	// Round bounds the time that a round takes, and Jitter what is added to a
 	// message's delay (50 µs each).
 	Round, Jitter time.Duration
+	// Effort is what each input adds to the time of a round, up to longestRound. With
+	// it a proxy can have more work than time.
+	Effort time.Duration
 	// Segment is proxy.Config's. A small one brings snapshots into a short run.
 	Segment int
 	// Encode sends every message through the wire format. Otherwise proxies share

@@ -36,6 +36,8 @@ type Load struct {
 	// Streak is a number of further writes, close together, with one first key:
 	// enough to make its receipts spill.
 	Streak int
+	// Rush is a number of writes to one key within rushTime: enough to have it rationed.
+	Rush int
 	// Impatient clients make one attempt, which puts a refusal to the test. Twins
 	// go to two proxies at once. Echoes are sent again long after their answer.
 	Impatient, Twins, Echoes float64
@@ -58,6 +60,9 @@ func Draw(seed uint64) Plan {
 	}
 	if d.chance(0.3) {
 		p.Handicap, p.Regional = pick(d, handicaps...).name, d.chance(0.4)
+	}
+	if d.chance(0.02) {
+		p.Load.Rush, p.Effort = d.count(2000, 4000), d.between(500*time.Microsecond, 2*time.Millisecond)
 	}
 	return p
 }

@@ -30,6 +30,7 @@ type process struct {
 	paused    bool
 	resumed   time.Duration // when the latest pause ended
 	busyUntil time.Duration // when the latest round ends
+	lag       time.Duration // how long that round takes for its inputs
 	alarm     time.Duration // when the next round begins; never if none is planned
 	ring      func()        // the action of an alarm
 	restless  int           // rounds in a row after which the core wanted another at once
@@ -48,6 +49,8 @@ const (
 	maxDrift = 200 // millionths: twice what a poor crystal does
 	// A core that is restless for this many rounds would burn a real processor.
 	maxRestless = 10_000
+	// longestRound is long enough to count as overload, and too short to cost a lease.
+	longestRound = 50 * time.Millisecond
 )
 
 func (m *Machine) launch() {
@@ -130,6 +133,10 @@ func (p *process) round() {
 		return
 	}
 	c, now := p.cluster, p.clock()
+	if c.now <= p.busyUntil { // it has had no time to spare
+		now.Lag = p.lag
+	}
+	p.lag = min(c.options.Effort*time.Duration(len(p.inbox)), longestRound)
 	c.rounds++
 	c.active = p.machine
 	p.core.Begin(now)
@@ -142,7 +149,7 @@ func (p *process) round() {
 	out := p.core.Finish()
 	c.active = nil
 
-	p.busyUntil = c.now + c.dice.between(time.Microsecond, c.options.Round)
+	p.busyUntil = c.now + p.lag + c.dice.between(time.Microsecond, c.options.Round)
 	p.sleep(out.Wake-now.Mono, idle)
 	p.carryOut(out)
 }

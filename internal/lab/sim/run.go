@@ -23,6 +23,8 @@ type Result struct {
 	// Stall is the longest wait under the plan's handicap.
 	Stall                        time.Duration
 	Operations, Faults, Messages int
+	// Rationed counts the attempts that were refused for want of a holder's credit.
+	Rationed int
 }
 
 // recovery bounds each thing that must happen once the faults have stopped. It
@@ -49,7 +51,7 @@ func Run(plan Plan) Result {
 		// A wrong answer comes first: it may be why the rest went wrong.
 		Err:    errors.Join(t.guarded(t.checkHistory), err),
 		Digest: uint64(c.digest), Simulated: c.now, Stall: t.stall,
-		Operations: len(t.clients.errands), Faults: t.nemesis.caused, Messages: c.messages,
+		Operations: len(t.clients.errands), Faults: t.nemesis.caused, Messages: c.messages, Rationed: t.clients.rationed,
 	}
 }
 

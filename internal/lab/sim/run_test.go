@@ -8,6 +8,9 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
 )
 
 // small keeps a seed to a size that suits a test.
@@ -49,6 +52,18 @@ func TestEachKindOfFaultCostsOnlyTime(t *testing.T) {
 				t.Error(result.Err)
 			}
 		})
+	}
+}
+
+// Half of the clients give up at their first refusal, and Run finds it if their operation ran.
+func TestARushIsRationedAndWhatIsRefusedDoesNotRun(t *testing.T) {
+	t.Parallel()
+	plan := small(1)
+	plan.Faults, plan.RoughStart, plan.Handicap, plan.Length = nil, false, "", 4*time.Second
+	plan.Settings.Placement, plan.Effort = atlas.Adaptive, time.Millisecond
+	plan.Load = Load{Operations: 50, Keys: 6, Width: 2, Local: 1, Impatient: 0.5, Rush: 3000}
+	if result := Run(plan); result.Err != nil || result.Rationed == 0 {
+		t.Errorf("%d attempts were rationed; error: %v", result.Rationed, result.Err)
 	}
 }
 
