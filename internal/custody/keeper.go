@@ -105,6 +105,22 @@ func (k *Keeper) Open() bool {
 // Leased reports whether Committed is certainly the shelf's newest committed state.
 func (k *Keeper) Leased() bool { return k.Open() && k.group.Leased() }
 
+// Prove calls then once it is certain that Committed is now the newest committed
+// state: at once under a lease, and otherwise when a new entry has committed. A
+// holder whose replicas are too far away for leases can so still be read. It
+// returns false if the keeper is not open.
+func (k *Keeper) Prove(then func()) bool {
+	switch {
+	case k.Leased():
+		then()
+	case k.Open():
+		k.Confirm(then)
+	default:
+		return false
+	}
+	return true
+}
+
 // Wall is the time by which receipts are judged.
 func (k *Keeper) Wall() (wall object.Millis, known bool) { return k.group.Wall() }
 

@@ -164,10 +164,6 @@ func (d *Desk) catch(m *wire.Read, passing *object.Object) bool {
 
 // show answers a read with a committed state, or with nil for an unused name.
 func (d *Desk) show(m *wire.Read, o *object.Object) {
-	if !d.keeper.Leased() {
-		d.office.Hold(m)
-		return
-	}
 	answer := &wire.Answer{Ticket: m.Asker.Ticket, Holder: d.router.Self, Path: m.Path, Outcome: object.Outcome{Got: []object.Value{{}}}}
 	if o != nil {
 		answer.Outcome.Got[0] = o.Visible()
@@ -175,7 +171,18 @@ func (d *Desk) show(m *wire.Read, o *object.Object) {
 			answer.Places = []object.Place{{Shelf: d.id, Moves: held.Moves}}
 		}
 	}
-	d.router.Carry(m.Asker.Proxy, answer)
+	if d.keeper.Leased() {
+		d.router.Carry(m.Asker.Proxy, answer)
+	} else {
+		d.prove(m, func() { d.router.Carry(m.Asker.Proxy, answer) })
+	}
+}
+
+// prove lets an answer from the committed state go once that is known to be the newest.
+func (d *Desk) prove(question wire.Message, answer func()) {
+	if !d.keeper.Prove(answer) {
+		d.office.Hold(question)
+	}
 }
 
 // Receive takes mail about wants and receipts, and reports whether it was such.

@@ -78,12 +78,10 @@ func (d *Desk) searched(o *object.Object, e *wire.Errand, w *waiter) bool {
 }
 
 func (d *Desk) onLookup(m *wire.Lookup) {
-	if !d.keeper.Leased() { // a deposed leader may lack the spill
-		d.office.Hold(m)
-		return
-	}
 	found := d.archived(m.Key, m.Age.ID)
-	d.router.Post(&wire.Found{To: m.From, Spill: m.Spill, Key: m.Key, Age: m.Age, Receipt: found.receipt, TooOld: found.tooOld})
+	d.prove(m, func() { // a deposed leader may lack the spill
+		d.router.Post(&wire.Found{To: m.From, Spill: m.Spill, Key: m.Key, Age: m.Age, Receipt: found.receipt, TooOld: found.tooOld})
+	})
 }
 
 func (d *Desk) onFound(m *wire.Found) {

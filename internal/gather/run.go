@@ -114,12 +114,8 @@ func (d *Desk) locate(op *object.Operation, answer *wire.Answer) {
 
 // onNames lists what the shelf's buckets have lent.
 func (d *Desk) onNames(m *wire.Names) {
-	if !d.keeper.Leased() {
-		d.office.Hold(m)
-		return
-	}
 	answer := &wire.Named{From: d.id, Ticket: m.Asker.Ticket, Buckets: d.keeper.Committed.BucketIDs()}
 	answer.Keys = d.keeper.Committed.Names(m.Prefix, m.After)
 	answer.Keys = slices.Clip(answer.Keys[:min(len(answer.Keys), m.Limit)])
-	d.router.Send(m.Asker.Proxy, answer)
+	d.prove(m, func() { d.router.Send(m.Asker.Proxy, answer) })
 }

@@ -33,6 +33,7 @@ type node struct {
 	listener net.Listener
 	removed  chan struct{}
 	admit    trust.Admit
+	refused  sync.Map // has the peers whose ports have refused it
 	deliver  func([]Envelope) // in place of the inbox
 
 	inboxMu sync.Mutex
@@ -91,6 +92,7 @@ func (c *cluster) start(n *node, a *atlas.Atlas) {
 	n.Links = must(Start(Config{
 		Identity: must(trust.NewIdentity(n.key, a)), Atlas: a, Listener: n.listener, Emulate: c.emulate,
 		Deliver: deliver, Removed: func() { close(n.removed) }, Admit: n.admit,
+		Refused: func(id object.ProxyID) { n.refused.Store(id, true) },
 	}))
 }
 

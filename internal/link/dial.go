@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/halden-market/fletch/internal/trust"
@@ -30,6 +31,9 @@ func (l *Links) redial(p *peer) {
 	began, pause, warned := l.now(), eagerPause/2, false
 	for l.stillDialing(p) {
 		err := l.dialLink(p)
+		if errors.Is(err, syscall.ECONNREFUSED) && l.config.Refused != nil {
+			l.config.Refused(p.id)
+		}
 		switch {
 		case err == nil, errors.Is(err, errCrossed), errors.Is(err, errUnreachable) && l.now()-began < eagerFor:
 			pause = eagerPause

@@ -41,6 +41,9 @@ type Config struct {
 	Deliver func([]Envelope)
 	// Removed is called, once, if a peer says that this proxy has been removed.
 	Removed func()
+	// Refused, if set, is told of each attempt to link that a peer's machine turns
+	// down. Its process has then probably died. It must not block.
+	Refused func(object.ProxyID)
 	// Admit lets proxies join through this one. Nil turns them away.
 	Admit trust.Admit
 	// Wall is the time against which join tokens expire; nil is the system's.

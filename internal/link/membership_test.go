@@ -94,3 +94,12 @@ func TestRemovedProxyIsToldSoAndNotHeard(t *testing.T) {
 		t.Errorf("%d messages of a removed proxy were delivered", heard)
 	}
 }
+
+func TestADeadPeerIsReported(t *testing.T) {
+	c := planCluster(t, "osaka", "osaka", "osaka").run()
+	c.node(2).kill()
+	eventually(t, "its port refuses", func() bool { _, told := c.node(1).refused.Load(c.node(2).id); return told })
+	if _, told := c.node(1).refused.Load(c.node(3).id); told {
+		t.Error("a live peer was reported")
+	}
+}

@@ -97,6 +97,13 @@ func (p *Proxy) Begin(now Clock) {
 // Synced reports that the writes up to an Output's Serial are on disk.
 func (p *Proxy) Synced(serial uint64) { p.host.Synced(serial) }
 
+// Suspect reports a sign that a proxy has died: its port refuses connections. If
+// that is wrong, it costs an election at most.
+func (p *Proxy) Suspect(id object.ProxyID) {
+	p.host.Suspect(id)
+	p.router.Tree.Suspect(id)
+}
+
 // Finish ends a round.
 func (p *Proxy) Finish() *Output {
 	p.settle()

@@ -11,6 +11,10 @@ import (
 )
 
 const (
+	// patience is how long a leader may be silent before its replicas stand. It
+	// outlasts the pauses of a healthy machine. For a leader that is suspected of
+	// being dead, they wait only until their leases have run out.
+	patience = time.Second
 	// rankDelay separates the turns of the replicas to stand, so that the most
 	// preferred one that is alive usually wins unopposed.
 	rankDelay = 200 * time.Millisecond
@@ -26,12 +30,22 @@ const transferContext = "CampaignTransfer"
 
 // standing is a replica's plan to stand for election.
 type standing struct {
-	rank    int
-	since   time.Duration // when it last had a leader
+	ahead   []object.ProxyID // those that are preferred to it
+	since   time.Duration    // when it last had a leader
 	retryAt time.Duration
 	stoodAt time.Duration // when it last voted for itself
 	invited uint64        // a term that it was asked to take
+	mourned uint64        // the last term in which it gave up on a dead candidate
 	ballot  ballot
+	early   plea
+}
+
+// plea is a request for a pre-vote that came while a lease forbade it. Leases end
+// at slightly different times, and its sender would not ask again for long.
+type plea struct {
+	from    object.ProxyID
+	message *Message
+	at      time.Duration
 }
 
 // ballot collects the answers to one request for votes.
@@ -45,33 +59,50 @@ type ballot struct {
 }
 
 func (s *standing) reset(host *Host) {
-	s.since, s.retryAt, s.ballot = host.Now, 0, ballot{}
+	s.since, s.retryAt, s.ballot, s.early = host.Now, 0, ballot{}, plea{}
 }
 
-// Prefer sets the order in which replicas should stand.
+// Prefer sets the order in which replicas should stand. It keeps the slice.
 func (g *Group) Prefer(order []object.ProxyID) {
-	g.standing.rank = slices.Index(order, g.host.Self)
-	if g.standing.rank < 0 {
-		g.standing.rank = len(order)
+	if i := slices.Index(order, g.host.Self); i >= 0 {
+		order = order[:i]
 	}
+	g.standing.ahead = order
 }
 
 func (g *Group) tickFollower() {
 	g.countUnsureVotes()
-	s, now := &g.standing, g.host.Now
-	rank := s.rank
-	if g.grant.to != 0 && rank > 0 {
-		rank-- // the silent leader is probably ahead of us in the order
+	g.answerPlea()
+	s := &g.standing
+	if g.host.suspects[g.vote.For] && g.vote.Term > g.grant.term && s.mourned != g.vote.Term {
+		s.mourned, s.retryAt = g.vote.Term, 0 // its candidate has died before it could win
 	}
+	if g.lead == nil && g.host.Now > max(g.turn(), s.retryAt) && g.config.votes(g.host.Self) {
+		g.stand()
+	}
+}
+
+// turn is when this replica should stand, if no leader is heard until then.
+func (g *Group) turn() time.Duration {
+	if g.Alone() {
+		return 0
+	}
+	s, wait := &g.standing, patience+TickEvery
+	if g.host.suspects[g.grant.to] {
+		wait = leaseTime
+	}
+	rank := count(s.ahead, func(id object.ProxyID) bool { return id != g.grant.to && !g.host.suspects[id] })
 	if g.host.DiskLags() {
 		rank += 2 * len(g.config.Voters) // it would win, and then serve nobody
 	}
-	turn := max(s.since, g.host.started) + leaseTime + TickEvery + time.Duration(rank)*rankDelay
-	if g.Alone() {
-		turn = 0
-	}
-	if g.lead == nil && now > max(turn, s.retryAt) && g.config.votes(g.host.Self) {
-		g.stand()
+	return max(s.since, g.host.started) + wait + time.Duration(rank)*rankDelay
+}
+
+func (g *Group) answerPlea() {
+	if early := g.standing.early; early.message != nil && !g.bound(early.from) {
+		if g.standing.early = (plea{}); g.host.Now-early.at < ballotTime {
+			g.hearCandidate(early.from, early.message, toRaftMessage(early.from, g.host.Self, early.message))
+		}
 	}
 }
 
@@ -82,12 +113,15 @@ func (g *Group) stand() {
 }
 
 func (g *Group) postpone() {
-	g.standing.retryAt = g.host.Now + ballotTime + rankDelay/2*time.Duration(1+g.standing.rank) + g.host.jitter(ballotTime)
+	g.standing.retryAt = g.host.Now + ballotTime + rankDelay/2*time.Duration(1+len(g.standing.ahead)) + g.host.jitter(ballotTime)
 }
 
 func (g *Group) hearCandidate(from object.ProxyID, m *Message, in *raftpb.Message) {
 	// A replica without even a snapshot has no idea what it once acknowledged.
 	if g.applied == 0 || g.bound(from) && string(m.Context) != transferContext {
+		if in.GetType() == raftpb.MsgPreVote && g.lead == nil {
+			g.standing.early = plea{from, m, g.host.Now}
+		}
 		return
 	}
 	g.learnCommit(from, m)

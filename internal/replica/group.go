@@ -56,7 +56,7 @@ func Found(host *Host, id GroupID, genesis *Snapshot, listed uint64, machine Mac
 	host.write(Write{Group: id, Snapshot: genesis, Vote: &vote}, 0)
 	g, err := Open(host, Saved{Group: id, Vote: vote, Snapshot: genesis}, machine)
 	if err == nil {
-		g.standing.since = host.Now - leaseTime // there is no earlier leader to wait for
+		g.standing.since = host.Now - patience // there is no earlier leader to wait for
 	}
 	return g, err
 }
@@ -120,7 +120,7 @@ func (g *Group) List(version uint64) { g.vote.Listed = max(g.vote.Listed, versio
 // Needless reports whether the replica may go, given that a version of the atlas
 // does not list it.
 func (g *Group) Needless(version uint64) bool {
-	return version > g.vote.Listed && g.lead == nil && g.host.Now-g.grant.at > 4*leaseTime
+	return version > g.vote.Listed && g.lead == nil && g.host.Now-g.grant.at > 4*patience
 }
 
 // Alone reports whether this replica is the group's only voter.
@@ -131,12 +131,12 @@ func (g *Group) Alone() bool {
 // Term is the newest term that this replica knows.
 func (g *Group) Term() uint64 { return g.vote.Term }
 
-// Leader is the proxy last known to lead in this term, if its lease may still run.
+// Leader is the proxy last known to lead in this term, unless it has fallen silent.
 func (g *Group) Leader() object.ProxyID {
 	switch {
 	case g.lead != nil:
 		return g.host.Self
-	case g.grant.term == g.vote.Term && g.grant.runs(g.host.Now):
+	case g.grant.term == g.vote.Term && g.host.Now < g.grant.at+patience:
 		return g.grant.to
 	}
 	return 0
@@ -164,6 +164,7 @@ func (g *Group) Propose(data []byte) {
 
 // Receive takes a message from another replica.
 func (g *Group) Receive(from object.ProxyID, m *Message) {
+	delete(g.host.suspects, from)
 	kind := raftpb.MessageType(m.Type)
 	in := toRaftMessage(from, g.host.Self, m)
 	switch kind {

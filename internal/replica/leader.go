@@ -15,6 +15,8 @@ const (
 	heartbeatEvery = 200 * time.Millisecond
 	// silence is how long a follower may not answer and still count as healthy.
 	silence = time.Second
+	// abandonedAfter is how long a leader goes on without word from a quorum.
+	abandonedAfter = 2 * time.Second
 	// snapshotPatience is how long a first snapshot may take. Each repeat gets longer.
 	snapshotPatience = 3 * time.Second
 )
@@ -177,7 +179,7 @@ func (g *Group) tickLeader() {
 		return
 	}
 	l.heartbeatAt = now + heartbeatEvery - TickEvery/2
-	if g.renewLease(); now > max(l.leaseUntil, l.since+grace)+leaseTime {
+	if g.renewLease(); now > max(l.leaseUntil-leaseTrusted, l.since)+abandonedAfter {
 		g.host.Log.Warn("lost the quorum", "group", g.id, "term", l.term)
 		g.stepDown()
 		return

@@ -11,8 +11,10 @@ import (
 // A follower that hears from its leader promises to vote for nobody else for
 // leaseTime. The leader counts that promise from when it sent the message, and
 // only for leaseTrusted, in case the two clocks run at different rates.
+// That leaves room for a heartbeat's interval and the longest round trip on Earth.
+// Proxies that disagree on these must not meet: see wire.Format.
 const (
-	leaseTime    = 1000 * time.Millisecond
+	leaseTime    = 600 * time.Millisecond
 	leaseTrusted = leaseTime * 9 / 10
 )
 

@@ -33,7 +33,7 @@ import (
 const grace = time.Second
 
 // wordLife is how long an unsure word counts, from when it was asked for.
-const wordLife = 2 * leaseTime
+const wordLife = 2 * time.Second
 
 // doubt is a replica's standing since its process started.
 type doubt struct {
@@ -170,7 +170,7 @@ func (g *Group) countUnsureVotes() {
 	if len(b.withheld) == 0 || b.kind == raftpb.MsgVoteResp && now-g.standing.stoodAt > wordLife {
 		return
 	}
-	leaderless := now - max(g.standing.since, g.host.started) - leaseTime
+	leaderless := now - max(g.standing.since, g.host.started) - patience
 	patient := b.kind == raftpb.MsgPreVoteResp &&
 		(leaderless < grace || now-b.opened < ballotTime || b.vetoed && leaderless < vetoTime)
 	for _, voters := range g.config.halves() {

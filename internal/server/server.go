@@ -162,6 +162,7 @@ func (s *server) startLinks(identity *trust.Identity, peers net.Listener) (err e
 		Identity: identity, Atlas: s.folder.atlas, Listener: peers,
 		Deliver: s.loop.receive,
 		Removed: func() { close(s.removed) },
+		Refused: func(id object.ProxyID) { s.loop.enqueue(func() { s.core.Suspect(id) }, maxRequests) },
 		Admit:   s.admit,
 		Wall:    func() object.Millis { return s.Stats().Wall },
 		Emulate: s.config.Emulate, NoDelays: s.config.NoDelays,

@@ -68,6 +68,14 @@ func (t *Tree) Heard(from object.ProxyID, now time.Duration) {
 	}
 }
 
+// Suspect takes a watched proxy for silent at once, until it answers a ping.
+func (t *Tree) Suspect(id object.ProxyID) {
+	if slices.Contains(t.watched, id) && !t.peers[id].silent {
+		t.peers[id].silent = true
+		t.rebuild()
+	}
+}
+
 // Tick watches the proxies that this one's place in the tree depends on.
 func (t *Tree) Tick(now time.Duration, ping func(object.ProxyID)) {
 	changed := false

@@ -14,8 +14,9 @@ import (
 	"github.com/halden-market/fletch/internal/replica"
 )
 
-// Format is the version of the encoding. Proxies compare it when they connect.
-const Format = 1
+// Format is the version of the encoding, and of what messages promise, such as
+// the length of a lease. Proxies compare it when they connect.
+const Format = 2
 
 // Message is a pointer to one of the types in kinds.
 type Message interface {

@@ -63,6 +63,18 @@ func TestADeposedHolderServesNothingStale(t *testing.T) {
 	}
 }
 
+func TestAHolderTooSlowForLeasesCanBeRead(t *testing.T) {
+	tell(t, func(s *stage) {
+		key := s.create("osaka-2")
+		s.Machine("osaka-2").SetSendDelay(700 * time.Millisecond)
+		s.Advance(3 * time.Second)
+		if answer := s.succeeded(s.Get("osaka-2", key)); answer.Holder != s.Machine("osaka-2").ID() {
+			t.Fatal("the story needs a holder that keeps its shelf")
+		}
+		s.Machine("osaka-2").SetSendDelay(0)
+	})
+}
+
 func TestSilenceIsUnknownAndNotRefused(t *testing.T) {
 	tell(t, func(s *stage) {
 		key := s.create("osaka-2")

@@ -16,6 +16,7 @@ const (
 	planStream
 	clientStream
 	faultStream
+	alarmStream
 )
 
 func newDice(seed, stream uint64) dice {

@@ -28,7 +28,7 @@ var faultKinds = []faultKind{
 	{"blackout", 1, func(n *nemesis) { n.crash(n.machines...) }},
 	{"step-aside", 2, (*nemesis).stepAside},
 	{"pause", 4, func(n *nemesis) { n.pause(n.victim()) }},
-	{"isolate", 3, func(n *nemesis) { n.awhile(n.Isolate(n.group()...)) }},
+	{"isolate", 3, func(n *nemesis) { n.isolate(n.group()) }},
 	{"cut", 3, (*nemesis).cut},
 	{"noise", 2, (*nemesis).makeNoise},
 	{"slow-link", 2, func(n *nemesis) { n.slow(n.victim().SetSendDelay) }},
@@ -61,6 +61,7 @@ func (n *nemesis) crash(machines ...*Machine) {
 	for _, m := range machines {
 		if m.Running() || m.joining {
 			m.Crash()
+			n.mayAlarm(m)
 			n.restartLater(m)
 		}
 	}
@@ -98,7 +99,22 @@ func (n *nemesis) reboot(p *process) {
 
 func (n *nemesis) pause(m *Machine) {
 	m.Pause()
+	n.mayAlarm(m)
 	n.awhile(m.Resume)
+}
+
+func (n *nemesis) isolate(group []*Machine) {
+	n.awhile(n.Isolate(group...))
+	for _, m := range group {
+		n.mayAlarm(m)
+	}
+}
+
+// mayAlarm makes a machine seem dead, half of the time, whether it is or not.
+func (n *nemesis) mayAlarm(m *Machine) {
+	if n.alarms.chance(0.5) {
+		m.RaiseSuspicion()
+	}
 }
 
 // cut silences one direction, or both between two groups that others still join.
@@ -227,6 +243,7 @@ func (n *nemesis) destroy() {
 // bury ends a machine for good. An operator may or may not say so.
 func (n *nemesis) bury(m *Machine) {
 	m.Crash()
+	n.mayAlarm(m)
 	n.tracef("%s is dead", m)
 	n.dead[m], n.unwanted[m] = true, true
 	n.disturb()

@@ -67,6 +67,26 @@ func (m *Machine) Crash() {
 	m.stop()
 }
 
+// Kill is a crash that the others notice, because the machine's port refuses them.
+func (m *Machine) Kill() {
+	m.Crash()
+	m.RaiseSuspicion()
+}
+
+// RaiseSuspicion gives every other proxy a sign that this one has died, true or not.
+func (m *Machine) RaiseSuspicion() {
+	c, id := m.cluster, m.ID()
+	c.tracef("%s seems dead", m)
+	for _, other := range c.machines {
+		if p := other.process; p != nil && other != m && id != 0 {
+			// The reset of its link comes behind its last message, and a redial follows.
+			p.after(m.inOrder(other, c.now+c.delay(m, other))-c.now+2*c.delay(other, m), func() {
+				p.accept(input{call: func(core *proxy.Proxy) { core.Suspect(id) }})
+			})
+		}
+	}
+}
+
 func (m *Machine) stop() {
 	p := m.process
 	m.process, m.joining = nil, false

@@ -21,6 +21,8 @@ type nemesis struct {
 	*Cluster
 	plan Plan
 	dice dice
+	// alarms decides who seems dead.
+	alarms dice
 
 	undos   []*func() // of the faults in force
 	stopped bool
@@ -49,7 +51,7 @@ const (
 
 func newNemesis(c *Cluster, plan Plan) *nemesis {
 	return &nemesis{
-		Cluster: c, plan: plan, dice: newDice(plan.Seed, faultStream), whole: true,
+		Cluster: c, plan: plan, dice: newDice(plan.Seed, faultStream), alarms: newDice(plan.Seed, alarmStream), whole: true,
 		unwanted: map[*Machine]bool{}, dead: map[*Machine]bool{},
 	}
 }
@@ -70,6 +72,7 @@ func (n *nemesis) strike() {
 		name := pick(n.dice, n.plan.Faults...)
 		faultKinds[slices.IndexFunc(faultKinds, func(k faultKind) bool { return k.name == name })].cause(n)
 		n.caused++
+		n.mayAlarm(pick(n.alarms, n.machines...))
 		n.strike()
 	})
 }
