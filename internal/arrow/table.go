@@ -8,45 +8,57 @@
 // lost at no cost but a detour by way of the key's bucket.
 package arrow
 
-import "github.com/halden-market/fletch/internal/object"
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/halden-market/fletch/internal/object"
+)
 
 // Table is a bounded set of arrows. When it fills up, it forgets those that were
 // not used since it last did.
+//
+// It knows keys only by their digests, so it has nothing for the collector to
+// trace. Two keys with one digest would share an arrow, and an arrow may be wrong.
 type Table struct {
 	limit        int
-	young, older map[object.Key]object.Place
+	young, older map[digest]object.Place
 }
+
+type digest uint64
+
+func digestOf(key object.Key) digest { return digest(xxhash.Sum64String(string(key))) }
 
 // NewTable returns a table for about limit arrows.
 func NewTable(limit int) *Table {
-	return &Table{limit: limit / 2, young: map[object.Key]object.Place{}}
+	return &Table{limit: limit / 2, young: map[digest]object.Place{}}
 }
 
 // Place is where the arrow for a key points, or zero without one.
-func (t *Table) Place(key object.Key) object.Place {
-	place, found := t.young[key]
+func (t *Table) Place(key object.Key) object.Place { return t.get(digestOf(key)) }
+
+// Turn points an arrow to a place, unless it knows a newer one.
+func (t *Table) Turn(key object.Key, place object.Place) {
+	if d := digestOf(key); place.Moves > t.get(d).Moves {
+		t.set(d, place)
+	}
+}
+
+func (t *Table) get(d digest) object.Place {
+	place, found := t.young[d]
 	if !found {
-		if place, found = t.older[key]; found {
-			t.Set(key, place)
+		if place, found = t.older[d]; found {
+			t.set(d, place)
 		}
 	}
 	return place
 }
 
-// Turn points an arrow to a place, unless it knows a newer one.
-func (t *Table) Turn(key object.Key, place object.Place) {
-	if place.Moves > t.Place(key).Moves {
-		t.Set(key, place)
-	}
-}
-
-// Set points an arrow to a place, whatever it knew.
-func (t *Table) Set(key object.Key, place object.Place) {
+func (t *Table) set(d digest, place object.Place) {
 	if len(t.young) >= t.limit {
-		t.young, t.older = map[object.Key]object.Place{}, t.young
+		t.young, t.older = map[digest]object.Place{}, t.young
 	}
-	t.young[key] = place
-	delete(t.older, key)
+	t.young[d] = place
+	delete(t.older, d)
 }
 
 // Len counts the arrows.
