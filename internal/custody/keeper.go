@@ -7,7 +7,6 @@
 package custody
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/halden-market/fletch/internal/object"
@@ -57,6 +56,7 @@ type Keeper struct {
 
 	next   *batch
 	flying []*batch // proposed, oldest first
+	spent  spares
 	due    []func() // their entries have committed
 	// dirty has the last uncommitted batch that read or changed each key.
 	dirty map[object.Key]*batch
@@ -69,17 +69,6 @@ type Keeper struct {
 	lanes   map[shelf.Lane]*lane
 	fencing fencing
 	chores  chores
-}
-
-// batch is a log entry and what waits for it.
-type batch struct {
-	changes shelf.Entry
-	writes  map[object.Key]*shelf.Write // that a later value may still replace
-	keys    []object.Key
-	then    []func()
-	urgent  bool
-	opened  time.Duration
-	size    int // encoded
 }
 
 // New starts a reign over the committed state of a shelf.
@@ -126,7 +115,8 @@ func (k *Keeper) Wall() (wall object.Millis, known bool) { return k.group.Wall()
 
 func (k *Keeper) batch() *batch {
 	if k.next == nil {
-		k.next = &batch{opened: k.router.Now}
+		k.next = k.spent.take()
+		k.next.opened = k.router.Now
 	}
 	return k.next
 }
@@ -140,18 +130,7 @@ func (k *Keeper) Do(c shelf.Change) {
 // chore makes a change that can wait for company.
 func (k *Keeper) chore(c shelf.Change) {
 	k.Draft.Apply(&c)
-	b := k.batch()
-	if w := c.Write; w != nil {
-		if earlier := b.writes[w.Key]; earlier != nil {
-			*earlier = *w
-			return
-		}
-		if b.writes == nil {
-			b.writes = map[object.Key]*shelf.Write{}
-		}
-		b.writes[w.Key] = w
-	}
-	b.changes = append(b.changes, c)
+	k.batch().add(&c)
 }
 
 // Touch notes that the next entry depends on an object. Until that commits, the
@@ -213,7 +192,7 @@ func (k *Keeper) Propose() {
 	k.next, k.paced = nil, max(k.paced, k.router.Now)+min(entryGap+changeGap*time.Duration(len(b.changes)), widestGap)
 	k.scratch, _ = b.changes.MarshalMsg(k.scratch[:0])
 	b.size, k.flying = len(k.scratch), append(k.flying, b)
-	k.group.Propose(bytes.Clone(k.scratch))
+	k.group.Propose(k.scratch)
 }
 
 // Wake is when Propose will next have something to do, if it will.
@@ -228,7 +207,8 @@ func (k *Keeper) Wake() (at time.Duration, needed bool) {
 }
 
 // Recognize takes the next committed entry. While the reign lasts that is this
-// keeper's own, and it returns the changes, which the caller must apply to Committed.
+// keeper's own, and it returns the changes, which the caller must apply to Committed
+// before it calls the keeper again.
 func (k *Keeper) Recognize(data []byte) (changes shelf.Entry, own bool) {
 	if k.group.Reign() != k.Term {
 		return nil, false
@@ -245,6 +225,7 @@ func (k *Keeper) Recognize(data []byte) (changes shelf.Entry, own bool) {
 		}
 	}
 	k.due = append(k.due, b.then...)
+	k.spent.keep(b)
 	return b.changes, true
 }
 

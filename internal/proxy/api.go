@@ -31,7 +31,7 @@ type Config struct {
 	// Segment is the unit, in bytes, in which logs are shortened. 0 means 1 MiB.
 	Segment int
 	// Witness, if set, sees every committed entry of every shelf that this proxy
-	// has a replica of, with the state just after it. It must change neither.
+	// has a replica of, with the state just after it. It must change and keep neither.
 	Witness func(index uint64, entry shelf.Entry, state *shelf.State)
 }
 

@@ -34,9 +34,10 @@ func (s *shelfReplica) Apply(index uint64, data []byte) {
 		entry, own = s.keeper.Recognize(data)
 	}
 	if !own {
-		if _, err := entry.UnmarshalMsg(data); err != nil {
+		if err := s.proxy.decoded.Decode(data); err != nil {
 			panic(fmt.Sprintf("shelf %d, entry %d: %v", s.id, index, err))
 		}
+		entry = s.proxy.decoded
 		s.endReign()
 	}
 	for i := range entry {

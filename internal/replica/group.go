@@ -154,7 +154,7 @@ func (g *Group) Reign() uint64 {
 // Serving reports whether the replica reigns and is not about to hand over.
 func (g *Group) Serving() bool { return g.Reign() != 0 && g.lead.heir == 0 }
 
-// Propose appends an entry. While the reign lasts, entries are applied in the
+// Propose appends a copy of an entry. While the reign lasts, entries are applied in the
 // order proposed; if one cannot be, the reign ends.
 func (g *Group) Propose(data []byte) {
 	if g.lead != nil && g.raft.Propose(data) != nil {

@@ -1,0 +1,59 @@
+package custody
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/shelf"
+)
+
+// batch is a log entry and what waits for it.
+type batch struct {
+	changes shelf.Entry
+	writes  map[object.Key]*shelf.Write // that a later value may still replace
+	keys    []object.Key
+	then    []func()
+	urgent  bool
+	opened  time.Duration
+	size    int // encoded
+}
+
+func (b *batch) add(c *shelf.Change) {
+	if w := c.Write; w != nil {
+		if earlier := b.writes[w.Key]; earlier != nil {
+			*earlier = *w
+			return
+		}
+		b.writes[w.Key] = w
+	}
+	b.changes = append(b.changes, *c)
+}
+
+// spares are batches that have committed, kept for their room. Growing each batch
+// from nothing would make a tenth of a busy proxy's garbage.
+type spares []*batch
+
+func (s *spares) keep(b *batch) {
+	const most, largest = 4, 1024
+	if len(*s) < most && cap(b.changes) <= largest {
+		*s = append(*s, b)
+	}
+}
+
+// take returns an empty batch.
+func (s *spares) take() *batch {
+	last := len(*s) - 1
+	if last < 0 {
+		return &batch{writes: map[object.Key]*shelf.Write{}}
+	}
+	b := (*s)[last]
+	*s = (*s)[:last]
+	clear(b.writes)
+	*b = batch{changes: emptied(b.changes), writes: b.writes, keys: emptied(b.keys), then: emptied(b.then)}
+	return b
+}
+
+func emptied[S ~[]T, T any](s S) S {
+	clear(s)
+	return s[:0]
+}
