@@ -5,7 +5,7 @@ The design puts shelves on Pebble. Its own figures make a key cost 8 µs in a ba
 replicas, beside its log entry. A cart that moves is five more deletes and puts. The budget for a whole operation is 125 µs.
 
 ## The choice
-A proxy has about 25,000 objects over all its replicas, some 15 MB. So the state is a Go map of immutable objects, and Pebble has
+A proxy has about 25,000 objects over all its replicas, some 15 MB. So the state is a Go map of objects, and Pebble has
 only Raft's logs; a snapshot replaces a log once that is twice the state's size. We did not build the other side: the decision
 rests on that arithmetic. In the first profile on real machines the heap was 40 MB, and applying entries 3% of the CPU.
 

@@ -162,12 +162,12 @@ func (k *Keeper) gone(parcel *shelf.Parcel, returning []bool) {
 // Stay ends the visit of an object that will not go home.
 func (k *Keeper) Stay(key object.Key) {
 	o := k.Draft.Objects[key]
+	home, a := o.Home, object.Arrow{Key: key, Place: object.Place{Shelf: k.ID(), Moves: o.Moves}}
 	k.chore(shelf.Change{Stay: key})
 	k.Touch(key)
-	a := object.Arrow{Key: key, Place: object.Place{Shelf: k.ID(), Moves: o.Moves}}
 	k.After(func() {
 		k.router.Point(a)
-		k.router.Reverse(o.Home, a)
+		k.router.Reverse(home, a)
 	})
 }
 

@@ -159,7 +159,11 @@ func (d *Desk) read(m *wire.Read) {
 // catch answers a read of an object that is only passing through, as its stay
 // commits. A read that went after it instead might never catch up.
 func (d *Desk) catch(m *wire.Read, passing *object.Object) bool {
-	return passing != nil && d.keeper.AfterKey(m.Seek.Key, func() { d.show(m, passing) })
+	if passing == nil {
+		return false
+	}
+	seen := *passing // the draft may run further ahead meanwhile
+	return d.keeper.AfterKey(m.Seek.Key, func() { d.show(m, &seen) })
 }
 
 // show answers a read with a committed state, or with nil for an unused name.

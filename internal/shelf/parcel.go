@@ -86,11 +86,8 @@ func (s *State) concede(c *Concede) {
 	}
 }
 
-// own returns the object in a form that a state may append receipts to. See record.
+// own returns a copy that a state may change and append receipts to. See record.
 func own(o *object.Object) *object.Object {
-	if cap(o.Receipts) == len(o.Receipts) {
-		return o
-	}
 	o = new(*o)
 	o.Receipts = slices.Clip(o.Receipts)
 	return o
@@ -109,7 +106,7 @@ func (s *State) retrieve(taken *Through) {
 	t := s.traffic(taken.Lane)
 	for _, p := range t.Outbox {
 		for _, o := range p.Objects {
-			o = new(*own(o))
+			o = own(o)
 			o.Moves++
 			if o.Home == s.ID {
 				o.Home = 0

@@ -11,15 +11,15 @@ import (
 // ID time. So it moves as lightly with a million receipts as with a hundred, and
 // only an ID that is as old as a spilled one has to be looked up elsewhere.
 
-// record appends in place, so successive states of an object share one array.
-// That is safe because an object is clipped whenever it enters another State.
+// record appends in place, to an array that copies of the object may share. That is
+// safe because an object is clipped whenever it enters another State.
 func (s *State) record(r *Record) {
-	o := s.edit(r.Key)
+	o := s.held(r.Key)
 	o.Receipts = append(o.Receipts, r.Receipt)
 }
 
 func (s *State) spill(spill *Spill) {
-	o := s.edit(spill.Key)
+	o := s.held(spill.Key)
 	mark := object.Spill{Shelf: s.ID}
 	others := make([]object.Spill, 0, len(o.Spills)+1)
 	for _, earlier := range o.Spills {
@@ -47,7 +47,7 @@ func (s *State) expire(e *Expire) {
 		}
 		return
 	}
-	o := s.edit(e.Key)
+	o := s.held(e.Key)
 	o.Receipts = expire(o, o.Receipts, e.Horizon, func(r object.Receipt) object.Millis { return r.ID.Time() })
 	o.Spills = expire(o, o.Spills, e.Horizon, func(s object.Spill) object.Millis { return s.Newest })
 }

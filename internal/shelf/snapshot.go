@@ -12,24 +12,32 @@ import (
 // Freeze captures the state without encoding it. The result may be called on any
 // goroutine, and gives equal bytes for equal states.
 func (s *State) Freeze() func() []byte {
-	frozen, expired := s.copy(), s.Archive.Expired
+	frozen, expired := s.withoutObjects(), s.Archive.Expired
+	objects := make([]object.Object, 0, len(s.Objects))
+	for _, o := range s.Objects {
+		objects = append(objects, *o)
+	}
 	var generations []generationImage
 	for _, second := range slices.Sorted(maps.Keys(s.Archive.generations)) {
 		generations = append(generations, generationImage{second, s.Archive.generations[second].records})
 	}
 	return func() []byte {
-		im := frozen.image()
+		im := frozen.image(objects)
 		im.Expired, im.Generations = expired, generations
 		data, _ := im.MarshalMsg(nil)
 		return data
 	}
 }
 
-func (s *State) image() *image {
+func (s *State) image(objects []object.Object) *image {
 	im := &image{
-		Objects: slices.SortedFunc(maps.Values(s.Objects), func(a, b *object.Object) int { return cmp.Compare(a.Key, b.Key) }),
+		Objects: make([]*object.Object, len(objects)),
 		Notes:   Arrows(s.Notes), Partners: s.Partners, Founded: s.Founded, Passed: s.Passed, Sealed: s.Sealed, Findings: s.Findings,
 	}
+	for i := range objects {
+		im.Objects[i] = &objects[i]
+	}
+	slices.SortFunc(im.Objects, func(a, b *object.Object) int { return cmp.Compare(a.Key, b.Key) })
 	for _, id := range s.BucketIDs() {
 		im.Buckets = append(im.Buckets, s.Buckets[id].pack(id))
 	}

@@ -19,7 +19,11 @@ import (
 )
 
 // State is the contents of a shelf. Read its fields freely, and change them only
-// through Apply. Objects and parcels are immutable: a change replaces them.
+// through Apply.
+//
+// A state owns the objects that it holds, and changes their fields in place, so
+// whoever needs one as it was must copy it. What the fields point to never changes,
+// and neither do parcels and the objects in them.
 type State struct {
 	ID      object.ShelfID
 	Objects map[object.Key]*object.Object
@@ -63,17 +67,18 @@ func New(id object.ShelfID) *State {
 
 // Draft returns a copy that can run ahead of the log. It has no archive.
 func (s *State) Draft() *State {
-	draft := s.copy()
+	draft := s.withoutObjects()
+	draft.Objects = make(map[object.Key]*object.Object, len(s.Objects))
 	for key, o := range s.Objects {
 		draft.Objects[key] = own(o)
 	}
 	return draft
 }
 
-// copy shares only what is immutable, and leaves out the archive.
-func (s *State) copy() *State {
+// withoutObjects is a copy that shares only what is immutable, and has no archive either.
+func (s *State) withoutObjects() *State {
 	c := *s
-	c.Objects, c.Notes, c.Archive = maps.Clone(s.Objects), maps.Clone(s.Notes), nil
+	c.Objects, c.Notes, c.Archive = nil, maps.Clone(s.Notes), nil
 	c.Partners, c.Founded, c.Passed = slices.Clone(s.Partners), slices.Clone(s.Founded), slices.Clone(s.Passed)
 	c.Buckets, c.Lanes = maps.Clone(s.Buckets), maps.Clone(s.Lanes)
 	for id, b := range s.Buckets {
@@ -93,7 +98,7 @@ func (s *State) copy() *State {
 func (s *State) Apply(c *Change) {
 	switch {
 	case c.Write != nil:
-		o := s.edit(c.Write.Key)
+		o := s.held(c.Write.Key)
 		s.bytes += len(c.Write.Value) - len(o.Value)
 		o.Value, o.Version = c.Write.Value, c.Write.Version
 	case c.Record != nil:
@@ -107,7 +112,7 @@ func (s *State) Apply(c *Change) {
 	case c.Retrieve != nil:
 		s.retrieve(c.Retrieve)
 	case c.Stay != "":
-		s.edit(c.Stay).Home = 0
+		s.held(c.Stay).Home = 0
 	case c.Partner != nil:
 		s.partner(c.Partner)
 	case c.Fence != nil:
@@ -139,13 +144,6 @@ func (s *State) Apply(c *Change) {
 	case c.Waive != nil:
 		s.Passed = slices.DeleteFunc(s.Passed, func(p Copy) bool { return slices.Contains(c.Waive, p) })
 	}
-}
-
-// edit replaces an object with a copy, for the caller to change.
-func (s *State) edit(key object.Key) *object.Object {
-	edited := new(*s.held(key))
-	s.Objects[edited.Key] = edited
-	return edited
 }
 
 func (s *State) held(key object.Key) *object.Object {

@@ -76,6 +76,24 @@ func TestADraftAndItsStateShareNothingThatChanges(t *testing.T) {
 	}
 }
 
+func TestAWriteChangesNoCopyOfItsObject(t *testing.T) {
+	giver, taker := founded(), shelf.New(2)
+	write := func(version object.Version) shelf.Change {
+		return shelf.Change{Write: &shelf.Write{Key: key, Version: version}}
+	}
+	apply(giver, shelf.Change{Lend: key}, write(1))
+	move(key, giver, taker)
+	draft, frozen := taker.Draft(), taker.Freeze()
+	before := frozen()
+	apply(taker, write(2))
+	if packed := giver.Traffic(shelf.Lane{Peer: 2}).Outbox[0].Objects[0]; packed.Version != 1 {
+		t.Error("it changed the parcel")
+	}
+	if draft.Objects[key].Version != 1 || !bytes.Equal(frozen(), before) {
+		t.Error("it changed the draft or the snapshot")
+	}
+}
+
 func TestTheArchiveFindsAMillionReceiptsUntilTheyExpire(t *testing.T) {
 	const count, perSecond = 1_000_000, 10_000
 	nth := func(n int) object.Receipt { return receipt(object.Millis(1000+n*1000/perSecond), uint64(n)) }

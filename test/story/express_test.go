@@ -61,6 +61,20 @@ func TestTheGiverDoesNotReadWhatHasLeftByExpress(t *testing.T) {
 	}, pull)
 }
 
+func TestAReadOfANewArrivalSeesNoLaterWrite(t *testing.T) {
+	tell(t, func(s *stage) {
+		key := s.partners()
+		first := s.submit(taker, s.write(key, "1"))
+		s.Advance(5 * time.Millisecond)
+		read := s.read(taker, key)
+		s.Advance(5 * time.Millisecond)
+		second := s.submit(taker, s.write(key, "2"))
+		if s.finish(first, read, second); !read.saw("1") {
+			t.Errorf("the read waited for the first write, and saw %s", read.Outcome.Got[0].JSON)
+		}
+	}, pull)
+}
+
 func TestAnUncommittedWriteDoesNotGoByExpress(t *testing.T) {
 	tell(t, func(s *stage) {
 		key := s.partners()
