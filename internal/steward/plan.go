@@ -28,7 +28,7 @@ type plan struct {
 	*Steward
 	next    *atlas.Atlas
 	changed bool // a proxy or a group
-	amended bool // only procedures, tokens or round trips, which unsettle nothing
+	amended bool // only what moves nothing, such as procedures, tokens and round trips
 }
 
 func set[T comparable](p *plan, field *T, value T) {
@@ -268,6 +268,10 @@ func (p *plan) better(s, heir, than *atlas.Shelf) bool {
 // assign changes a shelf's planned voters, and remembers those that it may still have.
 func (p *plan) assign(s *atlas.Shelf, voters []object.ProxyID) {
 	if voters == nil || slices.Equal(voters, s.Voters) || p.shrinksNeedlessly(s.Voters, s.Former, voters) {
+		return
+	}
+	if sameSet(voters, s.Voters) { // only the order in which they stand
+		s.Voters, p.amended = voters, true
 		return
 	}
 	s.Former = leftOut(p.next.Members(s.ID), voters)
