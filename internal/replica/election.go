@@ -36,6 +36,7 @@ type standing struct {
 	stoodAt time.Duration // when it last voted for itself
 	invited uint64        // a term that it was asked to take
 	mourned uint64        // the last term in which it gave up on a dead candidate
+	terms   int           // that have begun since it last had a leader
 	ballot  ballot
 	early   plea
 }
@@ -58,8 +59,15 @@ type ballot struct {
 	vetoed   bool
 }
 
+// ballotLength doubles once several terms have elected nobody. A vote waits for its
+// disk, so with slow disks each would otherwise come a term too late, for ever.
+func (s *standing) ballotLength() time.Duration {
+	const prompt, doublings = 2, 3
+	return ballotTime << min(max(s.terms-prompt, 0), doublings)
+}
+
 func (s *standing) reset(host *Host) {
-	s.since, s.retryAt, s.ballot, s.early = host.Now, 0, ballot{}, plea{}
+	s.since, s.retryAt, s.terms, s.ballot, s.early = host.Now, 0, 0, ballot{}, plea{}
 }
 
 // Prefer sets the order in which replicas should stand. It keeps the slice.
@@ -113,7 +121,8 @@ func (g *Group) stand() {
 }
 
 func (g *Group) postpone() {
-	g.standing.retryAt = g.host.Now + ballotTime + rankDelay/2*time.Duration(1+len(g.standing.ahead)) + g.host.jitter(ballotTime)
+	s := &g.standing
+	s.retryAt = g.host.Now + s.ballotLength() + rankDelay/2*time.Duration(1+len(s.ahead)) + g.host.jitter(s.ballotLength())
 }
 
 func (g *Group) hearCandidate(from object.ProxyID, m *Message, in *raftpb.Message) {

@@ -60,3 +60,17 @@ func TestAnEarlyCandidateIsAnsweredWhenTheLeaseEnds(t *testing.T) {
 		t.Fatalf("it took %d requests", len(asked.seen))
 	}
 }
+
+func TestSlowDisksStillElectALeader(t *testing.T) {
+	const syncTime = 2 * time.Second
+	g := five(t)
+	g.crash(1)
+	g.await("a leader", func() bool {
+		leads := false
+		for _, n := range g.nodes[1:] {
+			n.diskStalls = g.now%syncTime != 0
+			leads = leads || n.Reign() != 0
+		}
+		return leads
+	})
+}

@@ -256,6 +256,9 @@ func (g *Group) noteVote(hard *raftpb.HardState) bool {
 	was := g.vote
 	g.vote.Term, g.vote.For, g.vote.Commit = hard.GetTerm(), object.ProxyID(hard.GetVote()), hard.GetCommit()
 	changed := was.Term != g.vote.Term || was.For != g.vote.For
+	if was.Term != g.vote.Term && g.grant.term != g.vote.Term {
+		g.standing.terms++
+	}
 	if changed && g.vote.For == g.host.Self {
 		g.standing.stoodAt = g.host.Now
 	}
