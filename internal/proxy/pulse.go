@@ -138,7 +138,7 @@ func (u *pulse) onPing(p *Proxy, from object.ProxyID, m *wire.Ping) {
 }
 
 func (u *pulse) onPong(p *Proxy, from object.ProxyID, m *wire.Pong) {
-	p.router.Tree.Heard(from, p.router.Now)
+	p.router.Tree.Heard(from, m.Stamp, p.router.Now)
 	if !p.router.Near(from) && m.Stamp <= p.router.Now {
 		u.soundings.Add(p.router.RegionOf(from), p.router.Now-m.Stamp)
 	}

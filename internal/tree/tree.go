@@ -55,9 +55,10 @@ func (t *Tree) Adopt(view *atlas.View) {
 }
 
 // Heard notes the answer to a ping. No other message is a sign of life: a proxy
-// that cannot hear goes on talking.
-func (t *Tree) Heard(from object.ProxyID, now time.Duration) {
-	if int(from) >= len(t.peers) {
+// that cannot hear goes on talking. Nor is a late answer: a hub that sends a steady
+// stream of those delays everything that passes it by as much.
+func (t *Tree) Heard(from object.ProxyID, pinged, now time.Duration) {
+	if int(from) >= len(t.peers) || now-pinged > suspectAfter {
 		return
 	}
 	p := &t.peers[from]

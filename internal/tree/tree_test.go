@@ -46,7 +46,7 @@ func (f forest) run(now *time.Duration, d time.Duration) {
 			view.Tick(*now, func(id object.ProxyID) { answered = append(answered, id) })
 			for _, id := range answered {
 				if f[id] != nil {
-					view.Heard(id, *now)
+					view.Heard(id, *now, *now)
 				}
 			}
 		}
@@ -94,6 +94,30 @@ func TestTheTreeHealsAroundAnyProxyAndTakesItBack(t *testing.T) {
 		f.run(&now, time.Second)
 		f.connected(t)
 	})
+}
+
+func TestAHubWhoseAnswersComeLateIsPassedOver(t *testing.T) {
+	const delay = 2 * time.Second
+	view, pings := tree.New(3, atlas.NewView(cluster([]int{3}))), map[time.Duration]bool{}
+	for now := time.Minute; now < time.Minute+3*delay; now += 50 * time.Millisecond {
+		var prompt []object.ProxyID
+		view.Tick(now, func(id object.ProxyID) {
+			if id == 1 {
+				pings[now] = true
+			} else {
+				prompt = append(prompt, id)
+			}
+		})
+		for _, id := range prompt {
+			view.Heard(id, now, now)
+		}
+		if pings[now-delay] {
+			view.Heard(1, now-delay, now)
+		}
+		if now > time.Minute+delay && view.Hub(0) != 2 {
+			t.Fatalf("after %v the hub is %d", now-time.Minute, view.Hub(0))
+		}
+	}
 }
 
 // trips lists the round trips between all regions along a tree, shortest first.
