@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/halden-market/fletch/internal/lean"
 )
 
 // conn is a client's connection, as fasthttp sees it.
@@ -84,7 +86,7 @@ func trackState(c net.Conn, state fasthttp.ConnState) {
 }
 
 func (s *Server) accept(raw net.Conn) {
-	c := &conn{socket: socket{Conn: raw}}
+	c := &conn{socket: socket{Conn: lean.Conn(raw)}}
 	c.Conn = &c.socket
 	if !s.conns.admit(c) {
 		_ = raw.Close()

@@ -88,20 +88,27 @@ type guardedFS struct {
 	store *Store
 }
 
-func (fs guardedFS) guarded(file vfs.File, err error) (vfs.File, error) {
-	fs.store.guard(err)
+func (fs guardedFS) guarded(category vfs.DiskWriteCategory, file vfs.File, err error) (vfs.File, error) {
+	if fs.store.guard(err); category == walCategory {
+		file = throughRing(file)
+	}
 	return guardedFile{file, fs.store}, nil
 }
 
 func (fs guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.guarded(fs.FS.Create(name, category))
+	file, err := fs.FS.Create(name, category)
+	return fs.guarded(category, file, err)
 }
 
 func (fs guardedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.guarded(fs.FS.ReuseForWrite(old, name, category))
+	file, err := fs.FS.ReuseForWrite(old, name, category)
+	return fs.guarded(category, file, err)
 }
 
-func (fs guardedFS) OpenDir(name string) (vfs.File, error) { return fs.guarded(fs.FS.OpenDir(name)) }
+func (fs guardedFS) OpenDir(name string) (vfs.File, error) {
+	file, err := fs.FS.OpenDir(name)
+	return fs.guarded(vfs.WriteCategoryUnspecified, file, err)
+}
 
 type guardedFile struct {
 	vfs.File

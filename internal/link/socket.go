@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/halden-market/fletch/internal/lean"
 )
 
 var errAborted = errors.New("the link was closed")
@@ -61,7 +63,7 @@ func (s *socket) unblock() {
 	s.unblocked = true
 	s.tryWrite = func(fd uintptr) bool {
 		// Any error is left for catchUp to meet again.
-		if n, err := sysWrite(fd, s.unwritten); err == nil {
+		if n, err := lean.Write(fd, s.unwritten); err == nil {
 			s.unwritten = s.unwritten[n:]
 		}
 		return true
@@ -143,8 +145,7 @@ func (s *socket) Read(p []byte) (int, error) {
 		if s.aborted.Load() {
 			return 0, errAborted
 		}
-		switch n, err := sysRead(s.fd, p); {
-		case errors.Is(err, syscall.EINTR):
+		switch n, err := lean.Read(s.fd, p); {
 		case errors.Is(err, syscall.EAGAIN):
 			s.drained = true
 		case err != nil:

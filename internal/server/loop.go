@@ -1,6 +1,7 @@
 package server
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -128,6 +129,7 @@ func (l *loop) run(deliver func(*proxy.Output)) {
 			l.sleepUntil(l.began + gap)
 		}
 		<-l.wake
+		runtime.Gosched() // what arrived together should share a round
 	}
 }
 

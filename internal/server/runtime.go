@@ -21,7 +21,7 @@ type gear struct {
 var (
 	// With one processor, a sync or a checkpoint would keep the core waiting until
 	// Go preempts it. With more than two, threads mostly spin. See journal/rounds.md.
-	usualGear = gear{processors: 2, ample: 48 << 20, budget: 160 << 20}
+	usualGear = gear{processors: 1, ample: 48 << 20, budget: 160 << 20}
 	// A very busy proxy's core must not wait for a processor behind clients, links
 	// and the collector. See journal/capacity.md.
 	busyGear = gear{processors: 4, ample: 112 << 20, budget: 340 << 20}

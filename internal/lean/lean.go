@@ -1,0 +1,81 @@
+// Package lean does a proxy's routine input and output without disturbing Go's
+// scheduler, so that one thread can do all the work and sleep in between.
+//
+// An ordinary system call tells the scheduler that it may block. That wakes the
+// runtime's monitor, and may hand the work to another thread, each of which costs
+// more than the call. The calls here never block: what has to wait does so in
+// Go's poller. journal/one-thread.md has the measurements.
+package lean
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"syscall"
+)
+
+// conn is a socket whose reads and writes are lean. One goroutine may read while
+// another writes.
+type conn struct {
+	*net.TCPConn
+	raw     syscall.RawConn
+	in, out transfer
+}
+
+// transfer is one direction of a conn.
+type transfer struct {
+	try  func(fd uintptr) (done bool) // made once, because a closure would allocate
+	buf  []byte
+	done int
+	err  error
+}
+
+// Conn makes a TCP connection lean, and leaves any other as it is.
+func Conn(plain net.Conn) net.Conn {
+	tcp, ok := plain.(*net.TCPConn)
+	if !ok {
+		return plain
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return plain
+	}
+	c := &conn{TCPConn: tcp, raw: raw}
+	c.in.try, c.out.try = c.in.read, c.out.write
+	return c
+}
+
+func (t *transfer) read(fd uintptr) bool {
+	if t.done, t.err = Read(fd, t.buf); t.done == 0 && t.err == nil {
+		t.err = io.EOF
+	}
+	return !errors.Is(t.err, syscall.EAGAIN)
+}
+
+func (t *transfer) write(fd uintptr) bool {
+	for t.err = nil; t.err == nil && t.done < len(t.buf); {
+		var n int
+		n, t.err = Write(fd, t.buf[t.done:])
+		t.done += n
+	}
+	return !errors.Is(t.err, syscall.EAGAIN)
+}
+
+func (t *transfer) run(name string, await func(func(uintptr) bool) error, p []byte) (int, error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	t.buf, t.done = p, 0
+	err := await(t.try)
+	if t.buf = nil; err == nil {
+		err = t.err
+	}
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		err = os.NewSyscallError(name, errno)
+	}
+	return t.done, err
+}
+
+func (c *conn) Read(p []byte) (int, error)  { return c.in.run("read", c.raw.Read, p) }
+func (c *conn) Write(p []byte) (int, error) { return c.out.run("write", c.raw.Write, p) }

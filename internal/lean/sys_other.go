@@ -1,0 +1,38 @@
+//go:build unix && !linux
+
+package lean
+
+import (
+	"errors"
+	"syscall"
+	"time"
+)
+
+// Read reads from a socket that does not block.
+func Read(fd uintptr, p []byte) (int, error) { return call(syscall.Read, fd, p) }
+
+// Write writes to a socket that does not block.
+func Write(fd uintptr, p []byte) (int, error) { return call(syscall.Write, fd, p) }
+
+func call(transfer func(int, []byte) (int, error), fd uintptr, p []byte) (int, error) {
+	for {
+		if n, err := transfer(int(fd), p); !errors.Is(err, syscall.EINTR) {
+			return max(n, 0), err
+		}
+	}
+}
+
+// Nap sleeps for a moment.
+func Nap(d time.Duration) { time.Sleep(d) }
+
+// Ring exists only on Linux.
+type Ring struct{}
+
+// NewRing fails.
+func NewRing() (*Ring, error) { return nil, errors.ErrUnsupported }
+
+// WriteDurably fails.
+func (*Ring) WriteDurably(uintptr, []byte, int64) error { return errors.ErrUnsupported }
+
+// Close does nothing.
+func (*Ring) Close() error { return nil }
