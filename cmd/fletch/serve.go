@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/halden-market/fletch/internal/lean"
 	"github.com/halden-market/fletch/internal/server"
 )
 
@@ -46,7 +47,7 @@ or from a TOML file (join-token = "..."), in that order.`,
 			if err := o.complete(cmd.Flags()); err != nil {
 				return err
 			}
-			server.TuneRuntime()
+			lean.Steer()
 			return server.Run(untilSignal(), o.Config)
 		},
 	}

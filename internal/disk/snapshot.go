@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/halden-market/fletch/internal/lean"
 	"github.com/halden-market/fletch/internal/replica"
 )
 
@@ -90,6 +91,8 @@ func (f *snapshotFiles) path(id fileID) string {
 // save makes a snapshot's data durable, unless it is small enough for the record.
 // It calls progress after each chunk, and gives up if that fails.
 func (f *snapshotFiles) save(snapshot *replica.Snapshot, progress func() error) (*snapshotRecord, error) {
+	lean.BeginChore()
+	defer lean.EndChore()
 	data := snapshot.Bytes()
 	record := &snapshotRecord{head: replica.Snapshot{Index: snapshot.Index, Term: snapshot.Term, Config: snapshot.Config}}
 	if len(data) <= maxInline {

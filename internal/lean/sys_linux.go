@@ -1,7 +1,6 @@
 package lean
 
 import (
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -22,11 +21,4 @@ func call(trap, fd uintptr, p []byte, flags uintptr) (int, error) {
 			return 0, errno
 		}
 	}
-}
-
-// Nap sleeps for a moment and keeps its processor. If that is the only one, no
-// arrival wakes the process meanwhile. It may end early.
-func Nap(d time.Duration) {
-	length := unix.NsecToTimespec(int64(d))
-	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&length)), 0, 0)
 }

@@ -5,7 +5,6 @@ package lean
 import (
 	"errors"
 	"syscall"
-	"time"
 )
 
 // Read reads from a socket that does not block.
@@ -22,9 +21,6 @@ func call(transfer func(int, []byte) (int, error), fd uintptr, p []byte) (int, e
 	}
 }
 
-// Nap sleeps for a moment.
-func Nap(d time.Duration) { time.Sleep(d) }
-
 // Ring exists only on Linux.
 type Ring struct{}
 
@@ -36,3 +32,7 @@ func (*Ring) WriteDurably(uintptr, []byte, int64) error { return errors.ErrUnsup
 
 // Close does nothing.
 func (*Ring) Close() error { return nil }
+
+type pages struct{}
+
+func (pages) enlarge() {}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/lean"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/wire"
@@ -111,6 +112,8 @@ func (l *Links) shipOne(s *session, p *peer, m wire.Message) error {
 	}
 	l.encoders <- struct{}{}
 	defer func() { <-l.encoders }()
+	lean.BeginChore()
+	defer lean.EndChore()
 	return writeBulk(s, l.self, p.id, wire.Append(nil, m))
 }
 
@@ -165,6 +168,8 @@ func readBulk(s *session, from object.ProxyID) ([]Envelope, error) {
 	if err != nil || f.kind != frameMessages || f.from != from {
 		return nil, errors.New("malformed bulk frame")
 	}
+	lean.BeginChore()
+	defer lean.EndChore()
 	f.body = make([]byte, size)
 	for chunk := range slices.Chunk(f.body, bulkChunk) {
 		if err := read(chunk, bulkStall); err != nil {

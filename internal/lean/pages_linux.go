@@ -1,0 +1,47 @@
+package lean
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"reflect"
+
+	"golang.org/x/sys/unix"
+)
+
+const hugePage = 2 << 20
+
+// pages keeps the heap on huge pages, which Go does not ask for. A proxy's objects
+// are touched at random, so with small ones most of its time goes to finding them.
+type pages struct {
+	asked map[uintptr]bool
+}
+
+// enlarge deals with what has been mapped since the last call. Where the kernel
+// declines, nothing changes.
+func (p *pages) enlarge() {
+	if p.asked == nil {
+		p.asked = map[uintptr]bool{}
+	}
+	maps, _ := os.ReadFile("/proc/self/maps")
+	for line := range bytes.Lines(maps) {
+		var from, to uintptr
+		if _, err := fmt.Sscanf(string(line), "%x-%x rw-p", &from, &to); err != nil || !p.isHeap(from, to) {
+			continue
+		}
+		for at := from; at < to; at += hugePage {
+			if !p.asked[at] {
+				p.asked[at] = true
+				_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_HUGEPAGE)
+				_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_COLLAPSE)
+			}
+		}
+	}
+}
+
+// isHeap goes by a mapping's alignment, and its nearness to something on the heap.
+func (p *pages) isHeap(from, to uintptr) bool {
+	const reach = 1 << 36
+	landmark := reflect.ValueOf(p.asked).Pointer()
+	return (from|to)%hugePage == 0 && uint64(max(from, landmark)-min(from, landmark)) < reach
+}

@@ -1,0 +1,71 @@
+package lean
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func ringAndFile(t *testing.T, path string) (*Ring, *os.File) {
+	t.Helper()
+	ring, err := NewRing()
+	if errors.Is(err, unix.EPERM) || errors.Is(err, errors.ErrUnsupported) {
+		t.Skip(err)
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY, 0o600)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = ring.Close(), file.Close() })
+	return ring, file
+}
+
+func TestRingWritesInPlace(t *testing.T) {
+	ring, file := ringAndFile(t, filepath.Join(t.TempDir(), "log"))
+	var want []byte
+	for _, size := range []int{1, 0, 4095, 300, 3 << 20, 7} {
+		data := make([]byte, size)
+		_, _ = rand.Read(data)
+		if err := ring.WriteDurably(file.Fd(), data, int64(len(want))); err != nil {
+			t.Fatal(err)
+		}
+		want = append(want, data...)
+	}
+	if got, err := os.ReadFile(file.Name()); err != nil || !bytes.Equal(got, want) {
+		t.Errorf("the file has %d bytes, not the %d written: %v", len(got), len(want), err)
+	}
+}
+
+func TestRingLeavesNothingUnsynced(t *testing.T) {
+	ring, file := ringAndFile(t, filepath.Join(t.TempDir(), "log"))
+	unsynced := func() uint64 {
+		var stat unix.Cachestat_t
+		if err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &stat, 0); err != nil {
+			t.Skip("the kernel does not tell:", err)
+		}
+		return stat.Dirty + stat.Writeback
+	}
+	data := make([]byte, 100_000)
+	if _, err := file.Write(data); err != nil || unsynced() == 0 || file.Sync() != nil || unsynced() != 0 {
+		t.Skip("this file system does not show syncs")
+	}
+	for i := range 20 {
+		if err := ring.WriteDurably(file.Fd(), data, int64(i*len(data))); err != nil || unsynced() != 0 {
+			t.Fatalf("write %d left %d pages unsynced: %v", i, unsynced(), err)
+		}
+	}
+}
+
+func TestRingReportsAFullDisk(t *testing.T) {
+	ring, file := ringAndFile(t, "/dev/full")
+	if err := ring.WriteDurably(file.Fd(), []byte("x"), 0); !errors.Is(err, unix.ENOSPC) {
+		t.Errorf("got %v", err)
+	}
+}
