@@ -33,7 +33,7 @@ type node struct {
 	listener net.Listener
 	removed  chan struct{}
 	admit    trust.Admit
-	refused  sync.Map // has the peers whose ports have refused it
+	refused  sync.Map         // has the peers whose ports have refused it
 	deliver  func([]Envelope) // in place of the inbox
 
 	inboxMu sync.Mutex

@@ -16,8 +16,8 @@ const (
 	// fullFrame is the size at which a frame takes no more messages, so that a
 	// relay can pass on the start of a large batch before the end has arrived.
 	fullFrame = 16 << 10
-	// keepBuffer is the largest buffer that a link keeps while it is empty.
-	keepBuffer = 64 << 10
+	// keepBuffer is the largest buffer that a busy link keeps while it is empty.
+	keepBuffer = 512 << 10
 )
 
 type frameKind uint8

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
@@ -16,11 +17,15 @@ const (
 	maxRead = 128 << 10
 )
 
+// readBuffers are shared, since a link needs one only while it has bytes in hand.
+var readBuffers = sync.Pool{New: func() any { return new([maxRead + minRead]byte) }}
+
 // reader turns the bytes of one link into deliveries and relayed frames.
 type reader struct {
 	links *Links
 	conn  *conn
-	buf   []byte // grows only as bytes arrive, whatever a header claims
+	buf   []byte                   // grows only as bytes arrive, whatever a header claims
+	lent  *[maxRead + minRead]byte // from readBuffers, until buf is empty again
 	mine  []frame
 	batch []Envelope
 }
@@ -46,6 +51,10 @@ func (r *reader) drain() error {
 				return err
 			}
 		}
+		if len(r.buf) == 0 {
+			readBuffers.Put(r.lent)
+			r.buf, r.lent = nil, nil
+		}
 		if errors.Is(readErr, errWouldBlock) {
 			return nil
 		} else if readErr != nil {
@@ -55,6 +64,10 @@ func (r *reader) drain() error {
 }
 
 func (r *reader) fill() (total int, err error) {
+	if r.lent == nil {
+		r.lent = readBuffers.Get().(*[maxRead + minRead]byte)
+		r.buf = r.lent[:0]
+	}
 	for total < maxRead && err == nil {
 		if cap(r.buf)-len(r.buf) < minRead/2 {
 			r.buf = slices.Grow(r.buf, max(minRead, len(r.buf)))
@@ -78,9 +91,7 @@ func (r *reader) handle() error {
 	clear(r.mine)
 	clear(r.batch)
 	r.mine, r.batch = r.mine[:0], r.batch[:0]
-	if len(rest) == 0 && cap(r.buf) > keepBuffer {
-		r.buf = nil
-	} else if len(rest) < len(r.buf) {
+	if len(rest) < len(r.buf) {
 		r.buf = r.buf[:copy(r.buf, rest)]
 	}
 	return cmp.Or(err, sortErr)
