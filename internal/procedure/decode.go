@@ -26,7 +26,7 @@ type decoder struct {
 	pending   []starlark.Value // the members of the unfinished lists and dicts
 
 	// recent saves allocating the short strings that come in every call.
-	recent [256]starlark.Value
+	recent [1024]starlark.Value
 	// dicts saves allocating half a kilobyte for each of the first few dicts of a
 	// call. dicts[:lent] belong to the call under way.
 	dicts [32]*starlark.Dict
@@ -206,7 +206,7 @@ func (d *decoder) intern(s string) starlark.Value {
 	if len(s) == 0 || len(s) > 16 {
 		return starlark.String(s)
 	}
-	slot := &d.recent[byte(len(s))*29+s[0]*7+s[len(s)/2]*3+s[len(s)-1]]
+	slot := &d.recent[(len(s)*229+int(s[0])*71+int(s[len(s)/2])*19+int(s[len(s)-1]))%len(d.recent)]
 	if have, ok := (*slot).(starlark.String); !ok || string(have) != s {
 		*slot = starlark.String(strings.Clone(s))
 	}

@@ -19,6 +19,12 @@ var errTooLarge = fmt.Errorf("more than %d bytes of JSON", object.MaxValueBytes)
 // own order. It needs no meter: all its work makes output, which has a limit.
 type encoder struct {
 	out []byte
+
+	// A loop over a dict allocates its body and all that this refers to. So the
+	// body is the method member, bound once, and these are its variables.
+	members func(key, value starlark.Value) bool
+	depth   int
+	failure error
 }
 
 // encode returns JSON that is valid until the next call.
@@ -105,27 +111,31 @@ func (e *encoder) list(list starlark.Indexable, depth int) error {
 	return nil
 }
 
-func (e *encoder) dict(dict *starlark.Dict, depth int) error {
+func (e *encoder) dict(dict *starlark.Dict, depth int) (err error) {
 	e.out = append(e.out, '{')
-	first := len(e.out)
-	for key, value := range dict.Entries() {
-		if len(e.out) > first {
-			e.out = append(e.out, ',')
-		}
-		name, ok := key.(starlark.String)
-		if !ok {
-			return fmt.Errorf("JSON cannot hold a key of type %s", key.Type())
-		}
-		if err := e.string(string(name)); err != nil {
-			return err
-		}
-		e.out = append(e.out, ':')
-		if err := e.value(value, depth); err != nil {
-			return err
-		}
+	if e.members == nil {
+		e.members = e.member
 	}
+	outer := e.depth
+	e.depth = depth
+	dict.Entries()(e.members)
+	err, e.failure, e.depth = e.failure, nil, outer
 	e.out = append(e.out, '}')
-	return nil
+	return err
+}
+
+// member writes an entry of the innermost dict, and reports whether it could.
+func (e *encoder) member(key, value starlark.Value) bool {
+	if e.out[len(e.out)-1] != '{' {
+		e.out = append(e.out, ',')
+	}
+	if name, ok := key.(starlark.String); !ok {
+		e.failure = fmt.Errorf("JSON cannot hold a key of type %s", key.Type())
+	} else if e.failure = e.string(string(name)); e.failure == nil {
+		e.out = append(e.out, ':')
+		e.failure = e.value(value, e.depth)
+	}
+	return e.failure == nil
 }
 
 func (e *encoder) string(s string) error {

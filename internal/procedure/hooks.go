@@ -130,7 +130,7 @@ func (m *meter) payOperator(op syntax.Token, x, y starlark.Value) error {
 
 func (m *meter) compare(op syntax.Token, x, y starlark.Value) (starlark.Value, error) {
 	if !scalar(x) && !scalar(y) {
-		if err := m.deep(starlark.Tuple{x, y}); err != nil {
+		if err := cmp.Or(m.pay(1), m.visit(x, 1), m.visit(y, 1)); err != nil {
 			return nil, err
 		}
 	}
