@@ -233,7 +233,7 @@ func (k *Keeper) tend(o *object.Object, horizon object.Millis) {
 	case shelf.Expires(o, horizon):
 		k.Do(shelf.Change{Expire: &shelf.Expire{Key: o.Key, Horizon: horizon}})
 		k.Touch(o.Key)
-	case o.Exists() || o.Receipts.Len()+len(o.Spills) > 0 || k.Tenant.Needs(o.Key):
+	case o.Exists() || len(o.Receipts)+len(o.Spills) > 0 || k.Tenant.Needs(o.Key):
 	case k.Draft.Buckets[o.Key.Bucket()] != nil:
 		k.Do(shelf.Change{Reclaim: o.Key})
 		k.Touch(o.Key)

@@ -23,7 +23,7 @@ type recollection struct {
 
 // recall looks for an ID in all that this shelf has of an object's receipts.
 func (d *Desk) recall(o *object.Object, id object.OpID) recollection {
-	if receipt, found := o.Receipts.Find(id); found {
+	if receipt, found := o.Receipt(id); found {
 		return recollection{receipt: &receipt}
 	}
 	if id.Time() <= o.Dropped {
@@ -35,7 +35,7 @@ func (d *Desk) recall(o *object.Object, id object.OpID) recollection {
 	// Only committed receipts are spilled, so one is in the archive or still with
 	// the committed object.
 	if committed := d.keeper.Committed.Objects[o.Key]; committed != nil {
-		if receipt, found := committed.Receipts.Find(id); found {
+		if receipt, found := committed.Receipt(id); found {
 			return recollection{receipt: &receipt}
 		}
 	}
@@ -127,12 +127,12 @@ func (d *Desk) spill(key object.Key) {
 	if committed == nil || committed.Moves != drafted.Moves || committed.Dropped != drafted.Dropped {
 		return
 	}
-	old := &committed.Receipts
-	if old.Len() < 2 || old.Len() <= carriedReceipts && old.Size() <= carriedBytes {
+	// Equal first receipts mean that the committed ones are still the draft's first.
+	old := committed.Receipts
+	if len(old) < 2 || old[0].ID != drafted.Receipts[0].ID || len(drafted.Receipts) < len(old) {
 		return
 	}
-	// Equal first receipts mean that the committed ones are still the draft's first.
-	if old.At(0).ID == drafted.Receipts.At(0).ID && drafted.Receipts.Len() >= old.Len() {
-		d.keeper.Do(shelf.Change{Spill: &shelf.Spill{Key: key, Count: max(old.Len()/2, old.Len()-carriedReceipts/2)}})
+	if len(old) > carriedReceipts || object.ReceiptBytes(old) > carriedBytes {
+		d.keeper.Do(shelf.Change{Spill: &shelf.Spill{Key: key, Count: max(len(old)/2, len(old)-carriedReceipts/2)}})
 	}
 }

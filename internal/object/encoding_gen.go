@@ -342,16 +342,19 @@ func (z *Object) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendUint64(o, uint64(z.Moves))
 	o = msgp.AppendUint32(o, uint32(z.Home))
-	o, err = z.Receipts.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Receipts")
-		return
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Receipts)))
+	for za0001 := range z.Receipts {
+		o, err = z.Receipts[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Receipts", za0001)
+			return
+		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spills)))
-	for za0001 := range z.Spills {
-		o, err = z.Spills[za0001].MarshalMsg(o)
+	for za0002 := range z.Spills {
+		o, err = z.Spills[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Spills", za0001)
+			err = msgp.WrapError(err, "Spills", za0002)
 			return
 		}
 	}
@@ -412,37 +415,50 @@ func (z *Object) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Home = ShelfID(zb0005)
 	}
-	bts, err = z.Receipts.UnmarshalMsg(bts)
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Receipts")
 		return
 	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if cap(z.Receipts) >= int(zb0006) {
+		z.Receipts = (z.Receipts)[:zb0006]
+	} else {
+		z.Receipts = make([]Receipt, zb0006)
+	}
+	for za0001 := range z.Receipts {
+		bts, err = z.Receipts[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Receipts", za0001)
+			return
+		}
+	}
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Spills")
 		return
 	}
-	if cap(z.Spills) >= int(zb0006) {
-		z.Spills = (z.Spills)[:zb0006]
+	if cap(z.Spills) >= int(zb0007) {
+		z.Spills = (z.Spills)[:zb0007]
 	} else {
-		z.Spills = make([]Spill, zb0006)
+		z.Spills = make([]Spill, zb0007)
 	}
-	for za0001 := range z.Spills {
-		bts, err = z.Spills[za0001].UnmarshalMsg(bts)
+	for za0002 := range z.Spills {
+		bts, err = z.Spills[za0002].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Spills", za0001)
+			err = msgp.WrapError(err, "Spills", za0002)
 			return
 		}
 	}
 	{
-		var zb0007 int64
-		zb0007, bts, err = msgp.ReadInt64Bytes(bts)
+		var zb0008 int64
+		zb0008, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Dropped")
 			return
 		}
-		z.Dropped = Millis(zb0007)
+		z.Dropped = Millis(zb0008)
 	}
 	o = bts
 	return
@@ -450,9 +466,13 @@ func (z *Object) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Object) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.Key)) + msgp.BytesPrefixSize + len(z.Value) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + z.Receipts.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Spills {
-		s += z.Spills[za0001].Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(string(z.Key)) + msgp.BytesPrefixSize + len(z.Value) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Receipts {
+		s += z.Receipts[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Spills {
+		s += z.Spills[za0002].Msgsize()
 	}
 	s += msgp.Int64Size
 	return

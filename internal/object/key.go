@@ -1,6 +1,6 @@
 // Package object defines what Fletch stores and what clients ask of it: keys,
 // objects, operations, outcomes and receipts. It depends on nothing else in
-// Fletch, and none of its values changes once it is shared.
+// Fletch, and all of its values are immutable once shared.
 package object
 
 import (

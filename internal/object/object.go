@@ -1,5 +1,7 @@
 package object
 
+import "slices"
+
 //msgp:tuple Object Arrow Place Receipt Spill BucketID
 
 // ProxyID identifies one life of a proxy's disk, and is its Raft ID in every
@@ -43,7 +45,7 @@ type Object struct {
 	// Home is the shelf to return to, while the object is away for a visit.
 	Home ShelfID
 	// Receipts are the latest outcomes, in the order in which they were made.
-	Receipts Receipts
+	Receipts []Receipt
 	// Spills lists the shelves that archive the object's earlier receipts.
 	Spills []Spill
 	// Dropped is the newest ID time among the receipts that have expired. No ID
@@ -77,5 +79,24 @@ func (o *Object) Visible() Value {
 	return Value{Version: o.Version, JSON: o.Value}
 }
 
+// Receipt finds id among the receipts that travel with the object.
+func (o *Object) Receipt(id OpID) (Receipt, bool) {
+	for _, r := range slices.Backward(o.Receipts) {
+		if r.ID == id {
+			return r, true
+		}
+	}
+	return Receipt{}, false
+}
+
 // Size estimates the bytes that the object adds to a parcel.
-func (o *Object) Size() int { return len(o.Key) + len(o.Value) + o.Receipts.Size() + 32 }
+func (o *Object) Size() int { return len(o.Key) + len(o.Value) + ReceiptBytes(o.Receipts) + 32 }
+
+// ReceiptBytes estimates the encoded size of some receipts.
+func ReceiptBytes(receipts []Receipt) int {
+	size := 0
+	for i := range receipts {
+		size += len(receipts[i].Outcome) + 40
+	}
+	return size
+}

@@ -89,7 +89,7 @@ func (s *State) concede(c *Concede) {
 // own returns a copy that a state may change and append receipts to. See record.
 func own(o *object.Object) *object.Object {
 	o = new(*o)
-	o.Receipts.Clip()
+	o.Receipts = slices.Clip(o.Receipts)
 	return o
 }
 

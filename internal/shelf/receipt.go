@@ -13,7 +13,10 @@ import (
 
 // record appends in place, to an array that copies of the object may share. That is
 // safe because an object is clipped whenever it enters another State.
-func (s *State) record(r *Record) { s.held(r.Key).Receipts.Add(r.Receipt) }
+func (s *State) record(r *Record) {
+	o := s.held(r.Key)
+	o.Receipts = append(o.Receipts, r.Receipt)
+}
 
 func (s *State) spill(spill *Spill) {
 	o := s.held(spill.Key)
@@ -28,15 +31,13 @@ func (s *State) spill(spill *Spill) {
 		}
 	}
 	mark.Serial++
-	var kept object.Receipts
-	for i, receipt := range o.Receipts.All() {
-		if i >= spill.Count {
-			kept.Add(receipt)
-		} else if mark.Newest = max(mark.Newest, receipt.ID.Time()); s.Archive != nil {
+	for _, receipt := range o.Receipts[:spill.Count] {
+		mark.Newest = max(mark.Newest, receipt.ID.Time())
+		if s.Archive != nil {
 			s.Archive.add(Record{o.Key, receipt})
 		}
 	}
-	o.Receipts, o.Spills = kept, append(others, mark)
+	o.Receipts, o.Spills = slices.Clone(o.Receipts[spill.Count:]), append(others, mark)
 }
 
 func (s *State) expire(e *Expire) {
@@ -47,32 +48,23 @@ func (s *State) expire(e *Expire) {
 		return
 	}
 	o := s.held(e.Key)
-	outlives := func(at object.Millis) bool {
-		if at <= e.Horizon {
+	o.Receipts = expire(o, o.Receipts, e.Horizon, func(r object.Receipt) object.Millis { return r.ID.Time() })
+	o.Spills = expire(o, o.Spills, e.Horizon, func(s object.Spill) object.Millis { return s.Newest })
+}
+
+func expire[T any](o *object.Object, items []T, horizon object.Millis, date func(T) object.Millis) (kept []T) {
+	for _, item := range items {
+		if at := date(item); at > horizon {
+			kept = append(kept, item)
+		} else {
 			o.Dropped = max(o.Dropped, at)
 		}
-		return at > e.Horizon
 	}
-	receipts, spills := o.Receipts, o.Spills
-	o.Receipts, o.Spills = object.Receipts{}, nil
-	for _, receipt := range receipts.All() {
-		if outlives(receipt.ID.Time()) {
-			o.Receipts.Add(receipt)
-		}
-	}
-	for _, spill := range spills {
-		if outlives(spill.Newest) {
-			o.Spills = append(o.Spills, spill)
-		}
-	}
+	return kept
 }
 
 // Expires reports whether an object has anything that a horizon would drop.
 func Expires(o *object.Object, horizon object.Millis) bool {
-	for _, receipt := range o.Receipts.All() {
-		if receipt.ID.Time() <= horizon {
-			return true
-		}
-	}
-	return slices.ContainsFunc(o.Spills, func(s object.Spill) bool { return s.Newest <= horizon })
+	return slices.ContainsFunc(o.Receipts, func(r object.Receipt) bool { return r.ID.Time() <= horizon }) ||
+		slices.ContainsFunc(o.Spills, func(s object.Spill) bool { return s.Newest <= horizon })
 }

@@ -26,7 +26,7 @@ func BenchmarkOrdinary(b *testing.B) { measure(b, "peak", 0, 375, 20*time.Second
 
 // BenchmarkCapacity has the load and the rounds of proxies that are full.
 func BenchmarkCapacity(b *testing.B) {
-	measure(b, "peak", 0, 6000, 8*time.Second, 2*time.Millisecond)
+	measure(b, "peak", 0, 6000, 4*time.Second, 2*time.Millisecond)
 }
 
 // BenchmarkHotBlock has one holder take 12,000 writes a second.
@@ -38,8 +38,7 @@ func BenchmarkHotBlock(b *testing.B) {
 func measure(b *testing.B, name string, sale, each float64, length, gap time.Duration) {
 	w, err := workload.Read("../../workloads/" + name + ".json")
 	must(b, err)
-	// So few objects soon have as many receipts each as those of a long run.
-	w = w.Adjust(workload.Adjustment{Scale: 0.03})
+	w = w.Adjust(workload.Adjustment{Scale: 0.1})
 	w.Phases = w.Phases[1:2]
 	phase := &w.Phases[0]
 	phase.Rate, phase.Seconds = each*regions*perRegion, (warmUp + length).Seconds()

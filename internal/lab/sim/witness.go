@@ -262,14 +262,7 @@ func (w *witness) concede(s *shelf.State, c *shelf.Change) {
 func succeeds(next, last *object.Object) bool {
 	return next.Moves == last.Moves+1 && next.Version == last.Version && bytes.Equal(next.Value, last.Value) &&
 		next.Dropped == last.Dropped && slices.Equal(next.Spills, last.Spills) &&
-		slices.Equal(receiptIDs(next), receiptIDs(last))
-}
-
-func receiptIDs(o *object.Object) (ids []object.OpID) {
-	for _, receipt := range o.Receipts.All() {
-		ids = append(ids, receipt.ID)
-	}
-	return ids
+		slices.EqualFunc(next.Receipts, last.Receipts, func(a, b object.Receipt) bool { return a.ID == b.ID })
 }
 
 // taken is the number of the last parcel on a lane that its taker has committed.
@@ -320,7 +313,7 @@ func (w *witness) lend(s *shelf.State, c *shelf.Change) {
 
 func (w *witness) reclaim(s *shelf.State, c *shelf.Change) {
 	stub := w.mustBeCurrent(s, c.Reclaim)
-	if stub.Exists() || stub.Receipts.Len()+len(stub.Spills) > 0 {
+	if stub.Exists() || len(stub.Receipts)+len(stub.Spills) > 0 {
 		violate("shelf %d reclaimed %s", s.ID, brief(stub))
 	}
 	s.Apply(c)
