@@ -10,7 +10,7 @@ import (
 // batch is a log entry and what waits for it.
 type batch struct {
 	changes shelf.Entry
-	writes  map[object.Key]*shelf.Write // that a later value may still replace
+	writes  map[object.Key]rewrite // that a later value may still replace
 	keys    []object.Key
 	then    []func()
 	urgent  bool
@@ -18,15 +18,21 @@ type batch struct {
 	size    int // encoded
 }
 
-func (b *batch) add(c *shelf.Change) {
-	if w := c.Write; w != nil {
-		if earlier := b.writes[w.Key]; earlier != nil {
-			*earlier = *w
-			return
-		}
-		b.writes[w.Key] = w
+// rewrite is a write, and the value that it replaces.
+type rewrite struct {
+	*shelf.Write
+	old []byte
+}
+
+// write adds a write to the entry, in the place of any earlier one to its object.
+func (b *batch) write(w shelf.Write, old []byte) {
+	r, replaces := b.writes[w.Key]
+	if !replaces {
+		r = rewrite{new(shelf.Write), old}
+		b.writes[w.Key], b.changes = r, append(b.changes, shelf.Change{Write: r.Write})
 	}
-	b.changes = append(b.changes, *c)
+	*r.Write = w
+	r.Abridge(r.old)
 }
 
 // spares are batches that have committed, kept for their room. Growing each batch
@@ -34,7 +40,7 @@ func (b *batch) add(c *shelf.Change) {
 type spares []*batch
 
 func (s *spares) keep(b *batch) {
-	const most, largest = 4, 1024
+	const most, largest = 16, 1024
 	if len(*s) < most && cap(b.changes) <= largest {
 		*s = append(*s, b)
 	}
@@ -44,7 +50,7 @@ func (s *spares) keep(b *batch) {
 func (s *spares) take() *batch {
 	last := len(*s) - 1
 	if last < 0 {
-		return &batch{writes: map[object.Key]*shelf.Write{}}
+		return &batch{writes: map[object.Key]rewrite{}}
 	}
 	b := (*s)[last]
 	*s = (*s)[:last]

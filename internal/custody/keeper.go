@@ -130,7 +130,16 @@ func (k *Keeper) Do(c shelf.Change) {
 // chore makes a change that can wait for company.
 func (k *Keeper) chore(c shelf.Change) {
 	k.Draft.Apply(&c)
-	k.batch().add(&c)
+	b := k.batch()
+	b.changes = append(b.changes, c)
+}
+
+// Write gives an object of the draft its next value. An entry has only the last of them.
+func (k *Keeper) Write(o *object.Object, value []byte) {
+	w, b := shelf.Write{Key: o.Key, Value: value, Version: o.Version + 1}, k.batch()
+	b.write(w, o.Value)
+	b.urgent = true
+	k.Draft.Apply(&shelf.Change{Write: &w})
 }
 
 // Touch notes that the next entry depends on an object. Until that commits, the

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/object"
-	"github.com/halden-market/fletch/internal/shelf"
 	"github.com/halden-market/fletch/internal/wire"
 )
 
@@ -70,7 +69,7 @@ func (d *Desk) run(e *wire.Errand, w *waiter) bool {
 func (d *Desk) store(op *object.Operation, effects object.Effects) object.Outcome {
 	for _, put := range effects.Puts {
 		if o := d.object(op.Keys[put.Key]); o.Exists() || len(put.Value) > 0 {
-			d.keeper.Do(shelf.Change{Write: &shelf.Write{Key: o.Key, Value: put.Value, Version: o.Version + 1}})
+			d.keeper.Write(o, put.Value)
 		}
 	}
 	outcome := effects.Outcome

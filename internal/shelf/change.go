@@ -78,6 +78,10 @@ type Write struct {
 	Key     object.Key
 	Value   []byte
 	Version object.Version
+	// The new value is Value, between the first Head and the last Tail bytes of the old.
+	Head, Tail int
+
+	whole []byte `msg:"-"` // the new value, if Abridge has seen it
 }
 
 // Record adds a receipt to an object.

@@ -110,13 +110,9 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Write == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// array header, size 3
-				o = append(o, 0x93)
-				o = msgp.AppendString(o, string(z.Write.Key))
-				o = msgp.AppendBytes(o, z.Write.Value)
-				o, err = z.Write.Version.MarshalMsg(o)
+				o, err = z.Write.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Write", "Version")
+					err = msgp.WrapError(err, "Write")
 					return
 				}
 			}
@@ -389,33 +385,9 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Write == nil {
 					z.Write = new(Write)
 				}
-				var zb0002 uint32
-				zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Write.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Write")
-					return
-				}
-				if zb0002 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-					return
-				}
-				{
-					var zb0003 string
-					zb0003, bts, err = msgp.ReadStringBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Write", "Key")
-						return
-					}
-					z.Write.Key = object.Key(zb0003)
-				}
-				z.Write.Value, bts, err = msgp.ReadBytesBytes(bts, z.Write.Value)
-				if err != nil {
-					err = msgp.WrapError(err, "Write", "Value")
-					return
-				}
-				bts, err = z.Write.Version.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Write", "Version")
 					return
 				}
 			}
@@ -430,24 +402,24 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Record == nil {
 					z.Record = new(Record)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Record")
 					return
 				}
-				if zb0004 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+				if zb0002 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0002}
 					return
 				}
 				{
-					var zb0005 string
-					zb0005, bts, err = msgp.ReadStringBytes(bts)
+					var zb0003 string
+					zb0003, bts, err = msgp.ReadStringBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Record", "Key")
 						return
 					}
-					z.Record.Key = object.Key(zb0005)
+					z.Record.Key = object.Key(zb0003)
 				}
 				bts, err = z.Record.Receipt.UnmarshalMsg(bts)
 				if err != nil {
@@ -525,13 +497,13 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "stay":
 			{
-				var zb0006 string
-				zb0006, bts, err = msgp.ReadStringBytes(bts)
+				var zb0004 string
+				zb0004, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Stay")
 					return
 				}
-				z.Stay = object.Key(zb0006)
+				z.Stay = object.Key(zb0004)
 			}
 		case "partner":
 			if msgp.IsNil(bts) {
@@ -544,14 +516,14 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Partner == nil {
 					z.Partner = new(Partner)
 				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Partner")
 					return
 				}
-				if zb0007 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0007}
+				if zb0005 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0005}
 					return
 				}
 				bts, err = z.Partner.Shelf.UnmarshalMsg(bts)
@@ -576,14 +548,14 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Fence == nil {
 					z.Fence = new(Fence)
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Fence")
 					return
 				}
-				if zb0008 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0008}
+				if zb0006 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0006}
 					return
 				}
 				bts, err = z.Fence.Giver.UnmarshalMsg(bts)
@@ -650,35 +622,35 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "l":
 			{
-				var zb0009 string
-				zb0009, bts, err = msgp.ReadStringBytes(bts)
+				var zb0007 string
+				zb0007, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Lend")
 					return
 				}
-				z.Lend = object.Key(zb0009)
+				z.Lend = object.Key(zb0007)
 			}
 		case "reclaim":
 			{
-				var zb0010 string
-				zb0010, bts, err = msgp.ReadStringBytes(bts)
+				var zb0008 string
+				zb0008, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Reclaim")
 					return
 				}
-				z.Reclaim = object.Key(zb0010)
+				z.Reclaim = object.Key(zb0008)
 			}
 		case "i":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "File")
 				return
 			}
-			if cap(z.File) >= int(zb0011) {
-				z.File = (z.File)[:zb0011]
+			if cap(z.File) >= int(zb0009) {
+				z.File = (z.File)[:zb0009]
 			} else {
-				z.File = make([]object.Arrow, zb0011)
+				z.File = make([]object.Arrow, zb0009)
 			}
 			for za0001 := range z.File {
 				bts, err = z.File[za0001].UnmarshalMsg(bts)
@@ -688,16 +660,16 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "m":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Trim")
 				return
 			}
-			if cap(z.Trim) >= int(zb0012) {
-				z.Trim = (z.Trim)[:zb0012]
+			if cap(z.Trim) >= int(zb0010) {
+				z.Trim = (z.Trim)[:zb0010]
 			} else {
-				z.Trim = make([]object.Arrow, zb0012)
+				z.Trim = make([]object.Arrow, zb0010)
 			}
 			for za0002 := range z.Trim {
 				bts, err = z.Trim[za0002].UnmarshalMsg(bts)
@@ -717,24 +689,24 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Spill == nil {
 					z.Spill = new(Spill)
 				}
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Spill")
 					return
 				}
-				if zb0013 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0013}
+				if zb0011 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0011}
 					return
 				}
 				{
-					var zb0014 string
-					zb0014, bts, err = msgp.ReadStringBytes(bts)
+					var zb0012 string
+					zb0012, bts, err = msgp.ReadStringBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Spill", "Key")
 						return
 					}
-					z.Spill.Key = object.Key(zb0014)
+					z.Spill.Key = object.Key(zb0012)
 				}
 				z.Spill.Count, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
@@ -753,24 +725,24 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Expire == nil {
 					z.Expire = new(Expire)
 				}
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Expire")
 					return
 				}
-				if zb0015 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0015}
+				if zb0013 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0013}
 					return
 				}
 				{
-					var zb0016 string
-					zb0016, bts, err = msgp.ReadStringBytes(bts)
+					var zb0014 string
+					zb0014, bts, err = msgp.ReadStringBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Expire", "Key")
 						return
 					}
-					z.Expire.Key = object.Key(zb0016)
+					z.Expire.Key = object.Key(zb0014)
 				}
 				bts, err = z.Expire.Horizon.UnmarshalMsg(bts)
 				if err != nil {
@@ -802,36 +774,36 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "waive":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waive")
 				return
 			}
-			if cap(z.Waive) >= int(zb0017) {
-				z.Waive = (z.Waive)[:zb0017]
+			if cap(z.Waive) >= int(zb0015) {
+				z.Waive = (z.Waive)[:zb0015]
 			} else {
-				z.Waive = make([]Copy, zb0017)
+				z.Waive = make([]Copy, zb0015)
 			}
 			for za0003 := range z.Waive {
-				var zb0018 uint32
-				zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Waive", za0003)
 					return
 				}
-				if zb0018 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0018}
+				if zb0016 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0016}
 					return
 				}
 				{
-					var zb0019 string
-					zb0019, bts, err = msgp.ReadStringBytes(bts)
+					var zb0017 string
+					zb0017, bts, err = msgp.ReadStringBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Waive", za0003, "Key")
 						return
 					}
-					z.Waive[za0003].Key = object.Key(zb0019)
+					z.Waive[za0003].Key = object.Key(zb0017)
 				}
 				bts, err = z.Waive[za0003].Moves.UnmarshalMsg(bts)
 				if err != nil {
@@ -857,7 +829,7 @@ func (z *Change) Msgsize() (s int) {
 	if z.Write == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.StringPrefixSize + len(string(z.Write.Key)) + msgp.BytesPrefixSize + len(z.Write.Value) + z.Write.Version.Msgsize()
+		s += z.Write.Msgsize()
 	}
 	s += 2
 	if z.Record == nil {
@@ -2301,8 +2273,8 @@ func (z *Took) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, string(z.Key))
 	o = msgp.AppendBytes(o, z.Value)
 	o, err = z.Version.MarshalMsg(o)
@@ -2310,6 +2282,8 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Version")
 		return
 	}
+	o = msgp.AppendInt(o, z.Head)
+	o = msgp.AppendInt(o, z.Tail)
 	return
 }
 
@@ -2321,8 +2295,8 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	{
@@ -2344,13 +2318,23 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Version")
 		return
 	}
+	z.Head, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Head")
+		return
+	}
+	z.Tail, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tail")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.Key)) + msgp.BytesPrefixSize + len(z.Value) + z.Version.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(string(z.Key)) + msgp.BytesPrefixSize + len(z.Value) + z.Version.Msgsize() + msgp.IntSize + msgp.IntSize
 	return
 }
 

@@ -98,9 +98,7 @@ func (s *State) withoutObjects() *State {
 func (s *State) Apply(c *Change) {
 	switch {
 	case c.Write != nil:
-		o := s.held(c.Write.Key)
-		s.bytes += len(c.Write.Value) - len(o.Value)
-		o.Value, o.Version = c.Write.Value, c.Write.Version
+		s.write(c.Write)
 	case c.Record != nil:
 		s.record(c.Record)
 	case c.Give != nil:
