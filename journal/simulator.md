@@ -36,6 +36,12 @@ is a lost replica, and if another then restarts the group is stranded. Letting a
 one that was rightly erased could then help an old configuration to a quorum. Such a seed still runs and must give right
 answers; it is only excused from finishing, and only if the atlas names a stranded shelf.
 
+**Overload.** Rounds took no time for their inputs, so no holder ever lagged, and rationing was never reached. One seed in fifty
+now has a *rush* of 2,000 to 4,000 writes to one key in 2 s, and each input adds 0.5 to 2 ms to its round. A round is capped at
+50 ms, so this tests the rule and not the capacity: we expected that without a cap the backlog would cost leases before the
+object counted as hot, and did not try it. Of 80 such seeds, 38 refused attempts for want of credit, and none of those was
+under `pull`. They cost about 3 s each, which is why they are rare.
+
 **Cost.** Messages go by pointer, and through the wire format in one seed of ten. The first 40 seeds took 0.39 s each on a
 busy machine, before handicaps were added: more than we wanted. Four fifths of that is inside the core's rounds, with no
 part standing out.
