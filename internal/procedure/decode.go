@@ -27,10 +27,6 @@ type decoder struct {
 
 	// recent saves allocating the short strings that come in every call.
 	recent [1024]starlark.Value
-	// dicts saves allocating half a kilobyte for each of the first few dicts of a
-	// call. dicts[:lent] belong to the call under way.
-	dicts [32]*starlark.Dict
-	lent  int
 }
 
 // decode parses data, which is None if it is empty. If canonical, the value
@@ -140,39 +136,13 @@ func (d *decoder) dict(depth int) (starlark.Value, error) {
 		d.pending = append(d.pending, key, value)
 	}
 	members := d.pending[first:]
-	if err := d.meter.payDict(len(members) / 2); err != nil {
+	dict, err := d.meter.dict(members)
+	if err != nil {
 		return nil, err
-	}
-	dict := d.newDict(len(members) / 2)
-	for i := 0; i < len(members); i += 2 {
-		_ = dict.SetKey(members[i], members[i+1]) // a string always hashes
 	}
 	d.canonical = d.canonical && dict.Len() == len(members)/2
 	d.release(first)
 	return dict, nil
-}
-
-func (d *decoder) newDict(size int) *starlark.Dict {
-	if d.lent == len(d.dicts) {
-		return starlark.NewDict(size)
-	}
-	if d.dicts[d.lent] == nil {
-		d.dicts[d.lent] = starlark.NewDict(size)
-	}
-	d.lent++
-	return d.dicts[d.lent-1]
-}
-
-// reclaim empties the dicts of a call that is over, for the next one. It drops
-// those that are frozen or may have grown large.
-func (d *decoder) reclaim() {
-	const maxEntries = 32
-	for i, dict := range d.dicts[:d.lent] {
-		if d.meter.widest > maxEntries || dict.Clear() != nil {
-			d.dicts[i] = nil
-		}
-	}
-	d.lent = 0
 }
 
 func (d *decoder) release(first int) {

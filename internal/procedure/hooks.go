@@ -22,6 +22,7 @@ const (
 	hookSpread = "$spread" // the operand of * or ** in a call
 	hookMethod = "$method" // a method, bound to its receiver
 	hookDict   = "$dict"   // the pairs of a dict comprehension; gives the dict
+	hookRecord = "$record" // names and values in turn; gives the dict
 )
 
 // meteredOperators are those whose cost or result can be large. x + y becomes
@@ -58,6 +59,7 @@ func (m *meter) hooks() map[string]hook {
 		hookSpread: func(v value) (value, error) { return v, m.spread(v) },
 		hookMethod: func(v value) (value, error) { return m.wrap(v), nil },
 		hookDict:   func(v value) (value, error) { return m.collect(v.(*starlark.List)) },
+		hookRecord: func(v value) (value, error) { return m.dict(v.(starlark.Tuple)) },
 		hookPay: func(v value) (value, error) {
 			steps, _ := v.(starlark.Int).Int64()
 			return starlark.None, m.pay(int(steps))

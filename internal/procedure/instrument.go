@@ -283,7 +283,25 @@ func (r *rewriter) dict(e *syntax.DictExpr) syntax.Expr {
 			entry.Key = r.hook(hookKey, entry.Colon, entry.Key)
 		}
 	}
+	if members, ok := record(e); ok {
+		return r.hook(hookRecord, e.Lbrace, &syntax.TupleExpr{Lparen: e.Lbrace, List: members, Rparen: e.Rbrace})
+	}
 	return r.hook(hookMade, e.Lbrace, e)
+}
+
+// record lists the keys and values of a dict literal whose keys are distinct,
+// literal strings. Such a dict cannot fail to be built, so it can come from the pool.
+func record(e *syntax.DictExpr) (members []syntax.Expr, ok bool) {
+	names := map[any]bool{}
+	for _, item := range e.List {
+		entry := item.(*syntax.DictEntry)
+		name, literal := entry.Key.(*syntax.Literal)
+		if !literal || name.Token != syntax.STRING || names[name.Value] {
+			return nil, false
+		}
+		names[name.Value], members = true, append(members, name, entry.Value)
+	}
+	return members, true
 }
 
 // comprehension turns {k: v for …} into $dict[[(k, v) for …]], since the dict

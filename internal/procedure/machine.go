@@ -41,14 +41,14 @@ func newMachine(program *starlark.Program) (*machine, error) {
 		}
 	}
 	globals.Freeze()
-	m.widest = m.meter.widest
+	m.widest, m.meter.pool = m.meter.widest, dictPool{} // what the top level made is the module's
 	return m, nil
 }
 
 func (m *machine) run(op *object.Operation, values []object.Value) (object.Effects, error) {
 	handles := m.handles[:len(op.Keys)]
 	defer clear(handles)
-	defer m.decoder.reclaim()
+	defer func() { m.meter.pool.reclaim(m.meter.widest) }()
 	objects := make([]starlark.Value, len(handles))
 	for i, key := range op.Keys {
 		handles[i] = handle{machine: m, name: key, stored: values[i], writable: i < int(op.Writes)}

@@ -43,6 +43,7 @@ type meter struct {
 	widest int
 	// operands holds the left sides of the operators under way, innermost last.
 	operands []starlark.Value
+	pool     dictPool
 }
 
 func (m *meter) reset(widest int) {

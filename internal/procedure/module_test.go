@@ -168,6 +168,7 @@ func TestInstrumentingKeepsTheMeaning(t *testing.T) {
 		"d = {}\nfor d['i'] in range(3):\n  pass\nd['a'], [d['b'], x] = 1, (2, 3)\nreturn d, x",
 		"s = 'a,b,c'\nreturn s[1:], s[::-1], s.split(','), '-'.join(s.elems()), s.replace(',', ''), '{0}{k}'.format(1, k = 2), getattr(s, 'upper')()",
 		"f = lambda x: [x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x]\nreturn f(0)",
+		"log = []\nall = [{'z': log.append(i), 'a': {}, 'n': len(log)} for i in range(40)]\nall[0]['a']['k'] = 1\nreturn all",
 		"return dict([('a', 1)], b = 2), list(zip([1], [2])), list(enumerate('ab'.codepoints())), str(len), type(str), str == str, str(''.join)",
 	} {
 		source := define(body)
