@@ -123,7 +123,7 @@ func (p *Proxy) onRaft(from object.ProxyID, m *replica.Message) {
 		}
 		must(p.open(replica.Saved{Group: m.Group, Vote: replica.Vote{Listed: uint64(p.router.View.Version)}}))
 	}
-	if p.group(id).Receive(from, m); kind == raftpb.MsgHeartbeat {
+	if p.group(id).Receive(from, m); fromLeader {
 		p.learn(&wire.Lead{Shelf: id, Term: m.Term, Proxy: from})
 	}
 }

@@ -327,14 +327,17 @@ func (g *Group) apply(entries []*raftpb.Entry) {
 }
 
 func (g *Group) send(m *raftpb.Message) {
+	if g.redundant(m) {
+		return
+	}
 	to, out := object.ProxyID(m.GetTo()), fromRaftMessage(g.id, m)
 	out.Wall, out.Unsure, out.Lagging = g.host.Wall, g.unsure(), g.host.DiskLags()
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		if g.lead == nil || g.lead.term != out.Term || !g.addressFollower(to, m, out) {
+		if g.lead == nil || g.lead.term != out.Term {
 			return
 		}
-		if m.GetType() == raftpb.MsgApp {
+		if g.addressFollower(to, m, out); m.GetType() == raftpb.MsgApp {
 			g.sendAppend(to, out)
 			return
 		}

@@ -105,8 +105,26 @@ func (g *Group) progress(id object.ProxyID) (found tracker.Progress) {
 	return found
 }
 
-// addressFollower completes a leader's message, and reports whether it is worth sending.
-func (g *Group) addressFollower(to object.ProxyID, m *raftpb.Message, out *Message) bool {
+// redundant reports whether a message of Raft's is not worth its packet.
+func (g *Group) redundant(m *raftpb.Message) bool {
+	kind := m.GetType()
+	if kind != raftpb.MsgHeartbeat && (kind != raftpb.MsgApp || len(m.GetEntries()) > 0) || g.lead == nil {
+		return false
+	}
+	switch now, f := g.host.Now, g.lead.follower(object.ProxyID(m.GetTo())); {
+	case f.unsure != 0:
+		return false
+	case kind == raftpb.MsgHeartbeat:
+		return now-time.Duration(f.stamp.sure) < heartbeatEvery/2 // entries have just done its work
+	default:
+		// Raft would double the traffic just to tell of each commit. The next
+		// entry or heartbeat does that soon enough.
+		return now-f.appendedAt < heartbeatEvery/2
+	}
+}
+
+// addressFollower completes a leader's message.
+func (g *Group) addressFollower(to object.ProxyID, m *raftpb.Message, out *Message) {
 	now, f := g.host.Now, g.lead.follower(to)
 	switch {
 	case m.GetType() == raftpb.MsgSnap:
@@ -115,16 +133,11 @@ func (g *Group) addressFollower(to object.ProxyID, m *raftpb.Message, out *Messa
 		f.snapshots++
 	case len(out.Entries) > 0:
 		f.appendedAt = now
-	case m.GetType() == raftpb.MsgApp && now-f.appendedAt < heartbeatEvery/2 && f.unsure == 0:
-		// Raft would double the traffic just to tell of each commit. The next
-		// entry or heartbeat does that soon enough.
-		return false
 	}
 	out.Stamp = now
 	if f.unsure != 0 && g.vote.Commit >= f.probation {
 		out.Vouch = Vouch{f.unsure, f.probation}
 	}
-	return true
 }
 
 func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message) {
