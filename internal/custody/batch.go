@@ -25,7 +25,7 @@ type rewrite struct {
 }
 
 // write adds a write to the entry, in the place of any earlier one to its object.
-func (b *batch) write(w shelf.Write, old []byte) {
+func (b *batch) write(w shelf.Write, old []byte) *shelf.Write {
 	r, replaces := b.writes[w.Key]
 	if !replaces {
 		r = rewrite{new(shelf.Write), old}
@@ -33,6 +33,7 @@ func (b *batch) write(w shelf.Write, old []byte) {
 	}
 	*r.Write = w
 	r.Abridge(r.old)
+	return r.Write
 }
 
 // spares are batches that have committed, kept for their room. Growing each batch

@@ -136,10 +136,9 @@ func (k *Keeper) chore(c shelf.Change) {
 
 // Write gives an object of the draft its next value. An entry has only the last of them.
 func (k *Keeper) Write(o *object.Object, value []byte) {
-	w, b := shelf.Write{Key: o.Key, Value: value, Version: o.Version + 1}, k.batch()
-	b.write(w, o.Value)
-	b.urgent = true
-	k.Draft.Apply(&shelf.Change{Write: &w})
+	w := k.batch().write(shelf.Write{Key: o.Key, Value: value, Version: o.Version + 1}, o.Value)
+	k.Draft.Apply(&shelf.Change{Write: w})
+	k.next.urgent = true
 }
 
 // Touch notes that the next entry depends on an object. Until that commits, the

@@ -58,6 +58,7 @@ type Desk struct {
 	claims map[object.Key]*claim
 	// stirred lists the keys whose situation changed in this round.
 	stirred []object.Key
+	flushed []object.Key // the list before, kept for its room
 	// stuck lists those that should leave but could not yet.
 	stuck      []object.Key
 	reviewedAt time.Duration
@@ -253,7 +254,7 @@ func (d *Desk) Flush() bool {
 		d.runReady(d.stirred[i])
 	}
 	stirred := d.stirred
-	d.stirred = nil
+	d.stirred, d.flushed = d.flushed[:0], stirred
 	d.couple(stirred)
 	var leaving departures
 	for _, key := range stirred {

@@ -24,7 +24,7 @@ type recollection struct {
 // recall looks for an ID in all that this shelf has of an object's receipts.
 func (d *Desk) recall(o *object.Object, id object.OpID) recollection {
 	if receipt, found := o.Receipt(id); found {
-		return recollection{receipt: &receipt}
+		return recollection{receipt: new(receipt)}
 	}
 	if id.Time() <= o.Dropped {
 		return recollection{tooOld: true}
@@ -36,7 +36,7 @@ func (d *Desk) recall(o *object.Object, id object.OpID) recollection {
 	// the committed object.
 	if committed := d.keeper.Committed.Objects[o.Key]; committed != nil {
 		if receipt, found := committed.Receipt(id); found {
-			return recollection{receipt: &receipt}
+			return recollection{receipt: new(receipt)}
 		}
 	}
 	return d.archived(o.Key, id)
@@ -45,7 +45,7 @@ func (d *Desk) recall(o *object.Object, id object.OpID) recollection {
 func (d *Desk) archived(key object.Key, id object.OpID) recollection {
 	archive := d.keeper.Committed.Archive
 	if receipt, found := archive.Find(key, id); found {
-		return recollection{receipt: &receipt}
+		return recollection{receipt: new(receipt)}
 	}
 	return recollection{tooOld: id.Time() <= archive.Expired}
 }

@@ -37,9 +37,9 @@ func (d *Desk) attempt(e *wire.Errand, w *waiter, complete bool) (ended bool) {
 // run executes an operation on the draft, and answers once that has committed.
 func (d *Desk) run(e *wire.Errand, w *waiter) bool {
 	op, now := e.Op, d.router.Now
-	values := make([]object.Value, len(op.Keys))
-	for i, key := range op.Keys {
-		values[i] = d.object(key).Visible()
+	values := make([]object.Value, 0, object.MaxKeys)
+	for _, key := range op.Keys {
+		values = append(values, d.object(key).Visible())
 	}
 	var effects object.Effects
 	if op.Txn != nil {

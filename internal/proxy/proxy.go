@@ -12,7 +12,6 @@ import (
 	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/route"
 	"github.com/halden-market/fletch/internal/salvage"
-	"github.com/halden-market/fletch/internal/shelf"
 	"github.com/halden-market/fletch/internal/wire"
 )
 
@@ -38,7 +37,6 @@ type Proxy struct {
 	aside   bool  // it is about to stop
 
 	own               []wire.Message // sent to itself in this round
-	decoded           shelf.Entry    // room for the entry that a follower is applying
 	out               Output
 	startedAt, tickAt time.Duration
 }

@@ -33,17 +33,20 @@ func (s *shelfReplica) Apply(index uint64, data []byte) {
 	if s.keeper != nil {
 		entry, own = s.keeper.Recognize(data)
 	}
-	if !own {
-		if err := s.proxy.decoded.Decode(data); err != nil {
+	if own {
+		for i := range entry {
+			s.state.Apply(&entry[i])
+		}
+	} else {
+		s.endReign()
+		if err := s.state.Replay(data); err != nil {
 			panic(fmt.Sprintf("shelf %d, entry %d: %v", s.id, index, err))
 		}
-		entry = s.proxy.decoded
-		s.endReign()
-	}
-	for i := range entry {
-		s.state.Apply(&entry[i])
 	}
 	if witness := s.proxy.config.Witness; witness != nil {
+		if !own {
+			_, _ = entry.UnmarshalMsg(data) // Replay has decoded it once
+		}
 		witness(index, entry, s.state)
 	}
 }

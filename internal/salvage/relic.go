@@ -27,12 +27,8 @@ func Freeze(group *replica.Group, applied *shelf.State) *Relic {
 	state := applied.Draft()
 	term, index, unapplied := group.Remains()
 	for _, data := range unapplied {
-		var entry shelf.Entry
-		if _, err := entry.UnmarshalMsg(data); err != nil {
+		if err := state.Replay(data); err != nil {
 			panic(fmt.Sprintf("salvage: an entry of shelf %d: %v", state.ID, err))
-		}
-		for i := range entry {
-			state.Apply(&entry[i])
 		}
 	}
 	return &Relic{state.ID, group, encode(&evidence{Remains: contents(state), Term: term, Index: index})}

@@ -13,13 +13,6 @@ import (
 // Entry is what one log entry holds: changes that take effect together.
 type Entry []Change
 
-// Decode replaces the entry, in the room that it has.
-func (e *Entry) Decode(data []byte) error {
-	clear(*e) // or the decoder would write over what the old changes point to
-	_, err := e.UnmarshalMsg(data)
-	return err
-}
-
 // Change is one step of a shelf's state. Exactly one field is set. The leader has
 // checked that the step is possible, so applying it cannot fail.
 type Change struct {

@@ -45,6 +45,7 @@ type State struct {
 	Archive *Archive
 
 	bytes int // of the objects
+	room  room
 }
 
 // Traffic is the state of the lanes to and from one peer.
@@ -78,7 +79,7 @@ func (s *State) Draft() *State {
 // withoutObjects is a copy that shares only what is immutable, and has no archive either.
 func (s *State) withoutObjects() *State {
 	c := *s
-	c.Objects, c.Notes, c.Archive = nil, maps.Clone(s.Notes), nil
+	c.Objects, c.Notes, c.Archive, c.room = nil, maps.Clone(s.Notes), nil, room{}
 	c.Partners, c.Founded, c.Passed = slices.Clone(s.Partners), slices.Clone(s.Founded), slices.Clone(s.Passed)
 	c.Buckets, c.Lanes = maps.Clone(s.Buckets), maps.Clone(s.Lanes)
 	for id, b := range s.Buckets {

@@ -15,8 +15,8 @@ const worthKeeping = 32
 func (w *Write) Abridge(old []byte) {
 	head := commonHead(old, w.Value)
 	tail := commonTail(old[head:], w.Value[head:])
-	if head+tail >= worthKeeping {
-		w.whole, w.Value, w.Head, w.Tail = w.Value, w.Value[head:len(w.Value)-tail], head, tail
+	if w.whole = w.Value; head+tail >= worthKeeping {
+		w.Value, w.Head, w.Tail = w.Value[head:len(w.Value)-tail], head, tail
 	}
 }
 
@@ -27,13 +27,11 @@ func (s *State) write(w *Write) {
 	o.Value, o.Version = value, w.Version
 }
 
-// over returns the value that the write makes of another.
+// over returns the value that the write makes of another. It shares no memory with
+// a decoded write.
 func (w *Write) over(old []byte) []byte {
-	switch {
-	case w.whole != nil:
+	if w.whole != nil {
 		return w.whole
-	case w.Head+w.Tail == 0:
-		return w.Value
 	}
 	return slices.Concat(old[:w.Head], w.Value, old[len(old)-w.Tail:])
 }

@@ -16,12 +16,13 @@ func replicate(t rapid.TB, old, next []byte) int {
 	apply(s, shelf.Change{Lend: key}, shelf.Change{Write: &shelf.Write{Key: key, Value: old, Version: 1}})
 	write.Abridge(old)
 	data, _ := shelf.Entry{{Write: write}}.MarshalMsg(nil)
-	var entry shelf.Entry
-	if err := entry.Decode(data); err != nil {
+	if err := s.Replay(data); err != nil {
 		t.Fatal(err)
 	}
-	if apply(s, entry...); !bytes.Equal(s.Objects[key].Value, next) {
-		t.Fatalf("%q became %q instead of %q", old, s.Objects[key].Value, next)
+	// The next entry is decoded in the same room.
+	later, _ := shelf.Entry{{Lend: "b@osaka"}, {Write: &shelf.Write{Key: "b@osaka", Value: []byte("?"), Version: 1}}}.MarshalMsg(nil)
+	if err := s.Replay(later); err != nil || !bytes.Equal(s.Objects[key].Value, next) {
+		t.Fatalf("%q became %q instead of %q (%v)", old, s.Objects[key].Value, next, err)
 	}
 	return len(data)
 }

@@ -1,0 +1,36 @@
+package shelf
+
+import "github.com/tinylib/msgp/msgp"
+
+// room is where Replay decodes a change. Four replicas decode every entry, and
+// most changes are writes and records, so those two are not allocated each time.
+type room struct {
+	change Change
+	write  Write
+	record Record
+}
+
+// Replay applies an encoded entry. After an error the state is of no use.
+func (s *State) Replay(data []byte) error {
+	count, data, err := msgp.ReadArrayHeaderBytes(data)
+	for ; count > 0 && err == nil; count-- {
+		if data, err = s.room.decode(data); err == nil {
+			s.Apply(&s.room.change)
+		}
+	}
+	return err
+}
+
+func (r *room) decode(data []byte) (rest []byte, err error) {
+	// The decoder fills what it finds. A state keeps a record's outcome, but copies a write's value.
+	r.write, r.record = Write{Value: r.write.Value[:0]}, Record{}
+	r.change = Change{Write: &r.write, Record: &r.record}
+	rest, err = r.change.UnmarshalMsg(data)
+	if r.write.Key == "" {
+		r.change.Write = nil
+	}
+	if r.record.Key == "" {
+		r.change.Record = nil
+	}
+	return rest, err
+}
