@@ -16,14 +16,15 @@ import (
 const spareStops = 12
 
 // SetOut gives a new errand its first destination. It returns false if the
-// region's hub should do that instead, because some object seems to be abroad.
+// region's hub should do that instead, because some object seems to be abroad and
+// may have come nearer since.
 func SetOut(r *route.Router, e *wire.Errand) bool {
 	if r.View.Settings.Placement == atlas.Pull {
 		head(e, r.ShelfOf(e.Asker.Proxy))
 		return true
 	}
 	near, far := unseen(r, e, r.Region)
-	if far >= 0 && !e.Seek.Consulted && !e.Seek.Again && !r.Tree.IsHub() {
+	if far >= 0 && !e.Seek.Consulted && !e.Seek.Again && !r.Tree.IsHub() && slices.ContainsFunc(e.Op.Keys, r.Rumoured) {
 		e.Seek.Consulted = true
 		return false
 	}

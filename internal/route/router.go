@@ -47,6 +47,7 @@ type Router struct {
 	reads   arrow.Reads
 	turns   turns
 	repeats repeats
+	fresh   map[object.Key]time.Duration // when objects last answered from abroad
 }
 
 type lead struct {
@@ -59,7 +60,7 @@ type lead struct {
 func New(self object.ProxyID, view *atlas.View, log *slog.Logger, send func(object.ProxyID, wire.Message)) *Router {
 	return &Router{
 		Self: self, Region: view.Proxy(self).Region, View: view, Tree: tree.New(self, view),
-		Arrows: arrow.NewTable(maxArrows), Log: log, Send: send,
+		Arrows: arrow.NewTable(maxArrows), Log: log, Send: send, fresh: map[object.Key]time.Duration{},
 	}
 }
 

@@ -99,6 +99,7 @@ func (r *Router) Tick() {
 	r.resume(r.wants.Expire(r.Now))
 	r.sendTurns()
 	r.sendBulletin()
+	r.forgetStale()
 }
 
 func (r *Router) resume(wants []*wire.Want) {

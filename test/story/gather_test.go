@@ -126,6 +126,17 @@ func (s *stage) demand(d time.Duration, keys []object.Key, from ...string) {
 	s.finish(writes...)
 }
 
+func TestVisitsInQuickSuccessionDoNotAskTheHub(t *testing.T) {
+	tell(t, func(s *stage) {
+		keys := []object.Key{s.create("osaka-2")}
+		asked := watch(s, func(l letter[*wire.Errand]) bool { return l.from.Name == "tokyo-2" && l.to.Region == "tokyo" })
+		s.demand(time.Second, keys, "tokyo-2", "osaka-2", "osaka-3")
+		if n := len(asked.seen); n == 0 || n > 3 {
+			t.Errorf("%d of 34 errands went by way of the hub; only those before the first answer should", n)
+		}
+	})
+}
+
 func TestObjectsFollowTheirDemandTogether(t *testing.T) {
 	tell(t, func(s *stage) {
 		keys := []object.Key{s.create("osaka-2"), s.create("osaka-2")}
