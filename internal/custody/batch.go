@@ -14,8 +14,8 @@ type batch struct {
 	keys    []object.Key
 	then    []func()
 	urgent  bool
-	opened  time.Duration
-	size    int // encoded
+	latest  time.Duration // when to propose it even if it is not urgent
+	size    int           // encoded
 }
 
 // rewrite is a write, and the value that it replaces.

@@ -25,6 +25,9 @@ const (
 	entryBurst = 3
 	// chorePatience is how long a change that nobody waits for may stay unproposed.
 	chorePatience = 250 * time.Millisecond
+	// takePatience is the same for a take. An operation or a read that needs the
+	// objects hurries it, but nothing does when a visitor merely comes home.
+	takePatience = 20 * time.Millisecond
 )
 
 // Tenant is what a keeper needs from whoever runs operations on its shelf.
@@ -116,7 +119,7 @@ func (k *Keeper) Wall() (wall object.Millis, known bool) { return k.group.Wall()
 func (k *Keeper) batch() *batch {
 	if k.next == nil {
 		k.next = k.spent.take()
-		k.next.opened = k.router.Now
+		k.next.latest = k.router.Now + chorePatience
 	}
 	return k.next
 }
@@ -161,6 +164,14 @@ func (k *Keeper) Confirm(then func()) {
 func (k *Keeper) After(then func()) {
 	if k.next != nil {
 		k.next.urgent = true
+	}
+	k.eventually(then)
+}
+
+// shortly is After with the patience of a take.
+func (k *Keeper) shortly(then func()) {
+	if k.next != nil {
+		k.next.latest = min(k.next.latest, k.router.Now+takePatience)
 	}
 	k.eventually(then)
 }
@@ -211,7 +222,7 @@ func (k *Keeper) Wake() (at time.Duration, needed bool) {
 	case k.next.urgent || !k.group.Serving():
 		return k.paced - (entryBurst-1)*entryGap, true
 	}
-	return k.next.opened + chorePatience, true
+	return k.next.latest, true
 }
 
 // Recognize takes the next committed entry. While the reign lasts that is this

@@ -40,7 +40,7 @@ func (k *Keeper) outdates(o *object.Object) bool {
 }
 
 func (k *Keeper) take(m *wire.Parcel) {
-	k.Do(shelf.Change{Take: m.Parcel})
+	k.chore(shelf.Change{Take: m.Parcel})
 	if len(m.Parcel.Buckets) > 0 {
 		k.chores.bucketsAt = 0
 	}
@@ -53,7 +53,7 @@ func (k *Keeper) take(m *wire.Parcel) {
 			}
 		}
 	}
-	k.After(func() {
+	k.shortly(func() {
 		for _, o := range m.Parcel.Objects {
 			if o.Home == 0 {
 				k.router.Point(object.Arrow{Key: o.Key, Place: object.Place{Shelf: k.ID(), Moves: o.Moves}})
@@ -70,7 +70,7 @@ func (k *Keeper) confirm(id shelf.Lane, unsettled bool) {
 		return
 	}
 	l.confirming = true
-	k.After(func() {
+	k.shortly(func() {
 		l.confirming = false
 		taken := k.Committed.Traffic(id).Taken
 		k.router.Post(&wire.Taken{
