@@ -176,7 +176,7 @@ func (d *Desk) escort(e *wire.Errand, to object.ShelfID) {
 // other can trade places for ever.
 func (d *Desk) overdue(e *wire.Errand) bool {
 	wall, known := d.keeper.Wall()
-	return e.Seek.Again || !e.Deferred && known && wall-e.Op.ID.Time() > object.Millis(2*insistAfter.Milliseconds())
+	return !e.Excused && (e.Seek.Again || known && wall-e.Op.ID.Time() > object.Millis(2*insistAfter.Milliseconds()))
 }
 
 // leaver describes an object's move for an operation from some origin. Under

@@ -22,7 +22,7 @@ func (o *Origin) List(prefix string, after object.Key, limit int, timeout time.D
 	deadline := o.router.Now + timeout
 	var names []object.Key
 	heard := map[object.BucketID]bool{}
-	o.start(timeout, func(r *request) {
+	o.start(nil, timeout, func(r *request) {
 		for i := range o.router.View.Shelves {
 			if s := &o.router.View.Shelves[i]; !s.Ended() {
 				if r.sends > 2 {

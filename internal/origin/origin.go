@@ -14,15 +14,7 @@ import (
 	"github.com/halden-market/fletch/internal/wire"
 )
 
-const (
-	maxPending = 16384
-	// resendAfter is well above any wait on a healthy cluster.
-	resendAfter = 800 * time.Millisecond
-	// inTransit is how long a request may simply be on its way.
-	inTransit = 330 * time.Millisecond
-	// newsTime lets the proxies on its way hear what this one has just heard.
-	newsTime = 20 * time.Millisecond
-)
+const maxPending = 16384
 
 // Office is what an origin needs from its proxy.
 type Office interface {
@@ -43,17 +35,21 @@ type Origin struct {
 
 	operations map[object.OpID]*operation
 	admission  admission
+	repeats    repeats
 }
 
 // request is something that has been sent and awaits a reply.
 type request struct {
 	ticket   uint64
+	keys     []object.Key // that it is after, if any
 	deadline time.Duration
 	sentAt   time.Duration
 	resendAt time.Duration
 	sends    int
 	misses   int // sends since the last news of a leader, which explains those before
-	send     func(r *request)
+	// bereft is set from the news that one of its shelves has lost its leader until it is sent again.
+	bereft bool
+	send   func(r *request)
 	// hear takes a reply, or nil at the deadline, and reports whether that ends the request.
 	hear func(reply wire.Message) bool
 }
@@ -64,26 +60,19 @@ func New(router *route.Router, office Office, firstTicket uint64) *Origin {
 	return &Origin{
 		router: router, office: office, ticket: firstTicket,
 		pending: map[uint64]*request{}, operations: map[object.OpID]*operation{},
-		admission: newAdmission(),
+		admission: newAdmission(), repeats: repeats{allowance: mostRepeats},
 	}
 }
 
 // Pending counts the requests under way.
 func (o *Origin) Pending() int { return len(o.pending) }
 
-func (o *Origin) start(timeout time.Duration, send func(*request), hear func(wire.Message) bool) *request {
+func (o *Origin) start(keys []object.Key, timeout time.Duration, send func(*request), hear func(wire.Message) bool) *request {
 	o.ticket++
-	r := &request{ticket: o.ticket, deadline: o.router.Now + timeout, send: send, hear: hear}
+	r := &request{ticket: o.ticket, keys: keys, deadline: o.router.Now + timeout, send: send, hear: hear}
 	o.pending[r.ticket], o.order = r, append(o.order, r)
 	o.transmit(r)
 	return r
-}
-
-func (o *Origin) transmit(r *request) {
-	r.sends++
-	r.misses++
-	r.sentAt, r.resendAt = o.router.Now, o.router.Now+resendAfter*time.Duration(min(r.misses+1, 4))/2
-	r.send(r)
 }
 
 func (o *Origin) asker(r *request) wire.Asker {
@@ -100,6 +89,7 @@ func (r *request) seek(key object.Key) wire.Seek {
 func (o *Origin) Hear(ticket uint64, reply wire.Message) {
 	if r := o.pending[ticket]; r != nil && r.hear(reply) {
 		delete(o.pending, ticket)
+		o.repeats.earn(repeatsPerAnswer)
 	}
 }
 
@@ -112,24 +102,9 @@ func (o *Origin) Tick() {
 			r.hear(nil)
 		}
 	}
+	o.repeats.tick(o.router.Now)
 	o.resend()
 	o.admission.tick(o.router.Now)
-}
-
-// Hurry repeats each request as soon as it is overdue, now that some shelf has a new leader.
-func (o *Origin) Hurry() {
-	for _, r := range o.order {
-		r.resendAt, r.misses = min(r.resendAt, max(r.sentAt+inTransit, o.router.Now+newsTime)), 0
-	}
-}
-
-func (o *Origin) resend() {
-	for _, r := range o.order {
-		if o.router.Now >= r.resendAt && o.pending[r.ticket] != nil {
-			o.Resends++
-			o.transmit(r)
-		}
-	}
 }
 
 // Failure is an answer made up by the origin.
@@ -139,7 +114,7 @@ func Failure(status object.Status, detail string) *wire.Answer {
 
 // Petition asks the atlas's leader until hear accepts a ruling. At the deadline it gets nil.
 func (o *Origin) Petition(petition wire.Petition, timeout time.Duration, hear func(*wire.Ruling) bool) {
-	o.start(timeout, func(r *request) {
+	o.start(nil, timeout, func(r *request) {
 		if r.sends > 1 {
 			o.router.Doubt(0)
 		}

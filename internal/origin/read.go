@@ -14,7 +14,8 @@ func (o *Origin) Read(key object.Key, trace bool, timeout time.Duration, done fu
 		done(Failure(object.Overloaded, "this proxy has too many requests under way"))
 		return
 	}
-	o.start(timeout, func(r *request) {
+	keys := []object.Key{key}
+	o.start(keys, timeout, func(r *request) {
 		read := &wire.Read{Seek: r.seek(key), Asker: o.asker(r)}
 		if trace {
 			read.Path = []object.ProxyID{o.router.Self}
@@ -23,7 +24,7 @@ func (o *Origin) Read(key object.Key, trace bool, timeout time.Duration, done fu
 	}, func(reply wire.Message) bool {
 		answer, answered := reply.(*wire.Answer)
 		if answered {
-			o.learn([]object.Key{key}, answer)
+			o.learn(keys, answer)
 		} else {
 			answer = Failure(object.Unavailable, "the object's holder could not be reached in time")
 		}
@@ -44,7 +45,7 @@ func (o *Origin) learn(keys []object.Key, answer *wire.Answer) {
 func (o *Origin) Share(reads []*wire.Read) {
 	seek := reads[0].Seek
 	seek.Hops++
-	o.start(resendAfter, func(r *request) {
+	o.start(nil, resendAfter, func(r *request) {
 		if r.sends == 1 {
 			o.office.Seek(&wire.Read{Seek: seek, Asker: o.asker(r)})
 		}

@@ -63,9 +63,9 @@ func (o *Origin) launch(op *object.Operation, module uint64, timeout time.Durati
 	}
 	running := &operation{op: op, clients: []func(*wire.Answer){done}}
 	o.operations[op.ID] = running
-	running.request = o.start(timeout, func(r *request) {
+	running.request = o.start(op.Keys, timeout, func(r *request) {
 		e := &wire.Errand{Seek: r.seek(""), Asker: o.asker(r), Op: op, Module: module, Sightings: make([]wire.Sighting, len(op.Keys))}
-		e.Deferred = o.admission.deferred(op)
+		e.Excused = r.excused() || r.sends == 1 && o.admission.deferred(op)
 		e.Left = r.deadline - o.router.Now
 		if gather.SetOut(o.router, e) {
 			o.office.Seek(e)

@@ -111,6 +111,7 @@ func (p *Proxy) Finish() *Output {
 		p.tickAt = p.router.Now + replica.TickEvery
 		p.tick()
 	}
+	p.origin.Resend()
 	for _, reads := range p.router.DueReads() {
 		p.origin.Share(reads)
 	}
@@ -176,6 +177,7 @@ func (p *Proxy) wake() time.Duration {
 		}
 	}
 	sooner(p.router.Wake())
+	sooner(p.origin.Wake())
 	sooner(p.host.Wake())
 	for _, s := range p.shelves {
 		if s.keeper != nil {

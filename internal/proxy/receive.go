@@ -146,7 +146,7 @@ func (p *Proxy) learn(news *wire.Lead) {
 		return
 	}
 	p.lobby.stirred = true
-	p.origin.Hurry()
+	p.origin.Hurry(news.Shelf)
 	if news.Shelf == 0 {
 		p.pulse.reportAt = 0
 	}

@@ -95,7 +95,7 @@ func (g *Group) turn() time.Duration {
 	if g.Alone() {
 		return 0
 	}
-	s, wait := &g.standing, patience+TickEvery
+	s, wait := &g.standing, patience
 	if g.host.suspects[g.grant.to] {
 		wait = leaseTime
 	}

@@ -58,9 +58,9 @@ type Errand struct {
 	// Host is the shelf chosen to gather the objects, or 0 while it still looks.
 	Host  object.ShelfID
 	Stops uint8
-	// Deferred says that its origin has lately refused operations like it, so an old
-	// ID is no sign that its objects are hard to gather.
-	Deferred bool
+	// Excused says that its age is no sign that its objects are hard to gather: its
+	// origin has lately refused operations like it, or heard of a lost leader.
+	Excused bool
 	// Left is how much longer its origin would wait when it sent it.
 	Left time.Duration
 }

@@ -362,7 +362,7 @@ func (z *Errand) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint8(o, z.Stops)
-	o = msgp.AppendBool(o, z.Deferred)
+	o = msgp.AppendBool(o, z.Excused)
 	o = msgp.AppendDuration(o, z.Left)
 	return
 }
@@ -453,9 +453,9 @@ func (z *Errand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Stops")
 		return
 	}
-	z.Deferred, bts, err = msgp.ReadBoolBytes(bts)
+	z.Excused, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Deferred")
+		err = msgp.WrapError(err, "Excused")
 		return
 	}
 	z.Left, bts, err = msgp.ReadDurationBytes(bts)

@@ -1,0 +1,109 @@
+package origin
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+// Silence has two causes. If a request was lost, repeating it is the only cure. If
+// it is in the queue of a proxy that has too much to do, repeating it makes that
+// queue grow faster than it drains. So a request is repeated freely only on news
+// that explains its loss. All other repeats come out of an allowance, which is
+// ample for stray losses and small beside the first tries.
+
+const (
+	// resendAfter is well above any wait on a healthy cluster.
+	resendAfter = 800 * time.Millisecond
+	// inTransit is how long a request may simply be on its way.
+	inTransit = 330 * time.Millisecond
+	// newsTime lets the proxies on its way hear what this one has just heard.
+	newsTime = 20 * time.Millisecond
+
+	mostRepeats      = 256
+	repeatsPerSecond = 40
+	repeatsPerAnswer = 0.05
+	// excuses is how many of a request's tries may be put down to lost leaders.
+	excuses = 6
+)
+
+type repeats struct {
+	allowance float64
+	at        time.Duration
+	dueAt     time.Duration // when news has made some due, or 0
+}
+
+func (r *repeats) earn(n float64) { r.allowance = min(r.allowance+n, mostRepeats) }
+
+func (r *repeats) tick(now time.Duration) {
+	r.earn((now - r.at).Seconds() * repeatsPerSecond)
+	r.at = now
+}
+
+func (o *Origin) transmit(r *request) {
+	r.sends++
+	r.misses++
+	r.sentAt, r.resendAt = o.router.Now, o.router.Now+resendAfter*time.Duration(min(r.misses+1, 4))/2
+	r.send(r)
+	r.bereft = false
+}
+
+// excused reports whether the try under way is the first since news of a leader.
+func (r *request) excused() bool { return r.sends > 1 && r.misses == 1 && r.sends <= excuses }
+
+// Hurry takes the news that a shelf has a new leader. What was sent to the last
+// one is repeated at once. Anything else may have gone there too, or by way of
+// it, and is repeated as soon as it is overdue.
+func (o *Origin) Hurry(shelf object.ShelfID) {
+	soon := o.router.Now + newsTime
+	there := func(key object.Key) bool { return o.router.Aim(&wire.Seek{Key: key}) == shelf }
+	for _, r := range o.order {
+		if r.misses = 0; o.pending[r.ticket] != nil && slices.ContainsFunc(r.keys, there) {
+			r.bereft, r.resendAt = true, soon
+		} else {
+			r.resendAt = min(r.resendAt, max(r.sentAt+inTransit, soon))
+		}
+	}
+	o.repeats.dueAt = cmp.Or(o.repeats.dueAt, soon)
+}
+
+// Wake is when Resend will next have something to do before a tick, if it will.
+func (o *Origin) Wake() (at time.Duration, needed bool) { return o.repeats.dueAt, o.repeats.dueAt != 0 }
+
+// Resend repeats the requests that news has made due.
+func (o *Origin) Resend() {
+	if at, needed := o.Wake(); needed && o.router.Now >= at {
+		o.repeats.dueAt = 0
+		o.resend()
+	}
+}
+
+func (o *Origin) resend() {
+	var overdue []*request
+	for _, r := range o.order {
+		switch {
+		case o.router.Now < r.resendAt || o.pending[r.ticket] == nil:
+		case r.bereft:
+			o.repeat(r)
+		default:
+			overdue = append(overdue, r)
+		}
+	}
+	if allowed := int(o.repeats.allowance); len(overdue) > allowed {
+		// They take turns, or those for a shelf that is stuck would starve the rest.
+		slices.SortStableFunc(overdue, func(a, b *request) int { return cmp.Compare(a.resendAt, b.resendAt) })
+		overdue = overdue[:allowed]
+	}
+	o.repeats.allowance -= float64(len(overdue))
+	for _, r := range overdue {
+		o.repeat(r)
+	}
+}
+
+func (o *Origin) repeat(r *request) {
+	o.Resends++
+	o.transmit(r)
+}
