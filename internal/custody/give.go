@@ -14,6 +14,7 @@ const (
 	parcelBytes = 1 << 20 // a parcel is closed once it has this much
 	outboxLimit = 8192    // parcels on one lane
 	resendLimit = 512     // parcels sent again at once
+	probeLimit  = 8       // and on mere silence
 	// resendAfter, plus a round trip, is how long a taker may stay silent before
 	// parcels are sent again, and stalledAfter before it is given no more.
 	resendAfter  = 400 * time.Millisecond
@@ -25,7 +26,9 @@ type lane struct {
 	waitingSince time.Duration // for the taker's next word; 0 if no parcel is out
 	sentAt       time.Duration
 	usedAt       time.Duration
+	rewoundAt    time.Duration // when all its parcels were last sent again
 
+	gap        bool          // a parcel has come out of turn since the last that was taken
 	confirming bool          // a Taken is waiting for the next entry
 	takenAt    time.Duration // when one was last sent
 }
@@ -202,6 +205,14 @@ func (k *Keeper) onTaken(m *wire.Taken) {
 			l.waitingSince = 0
 		}
 	}
+	if m.Gap && !m.Final && k.router.Now-k.lane(id).rewoundAt > k.patience(id) {
+		k.resend(id)
+	}
+}
+
+// patience is how long a lane's taker may take to answer.
+func (k *Keeper) patience(id shelf.Lane) time.Duration {
+	return resendAfter + k.router.View.Between(k.ID(), id.Peer)
 }
 
 // retrieve takes back the parcels after the last one that a sealed shelf took.
@@ -250,15 +261,28 @@ func (k *Keeper) Resend(to object.ShelfID) {
 }
 
 func (k *Keeper) resend(id shelf.Lane) {
-	parcels := k.sendable(id)
-	if len(parcels) == 0 {
-		return
+	if parcels := k.sendable(id); len(parcels) > 0 {
+		k.lane(id).rewoundAt = k.router.Now
+		k.offer(id, parcels[:min(len(parcels), resendLimit)])
 	}
+}
+
+// probe answers a taker's silence. That may be the silence of one with too much to
+// do, so of many parcels it gets only the last. If it lacks the others, it will say so.
+func (k *Keeper) probe(id shelf.Lane) {
+	parcels := k.sendable(id)
+	if len(parcels) > probeLimit {
+		parcels = parcels[len(parcels)-1:]
+	}
+	k.offer(id, parcels)
+}
+
+func (k *Keeper) offer(id shelf.Lane, parcels []*shelf.Parcel) {
 	l := k.lane(id)
 	if l.sentAt = k.router.Now; l.waitingSince == 0 {
 		l.waitingSince = k.router.Now
 	}
-	for _, parcel := range parcels[:min(len(parcels), resendLimit)] {
+	for _, parcel := range parcels {
 		k.router.Post(&wire.Parcel{Parcel: parcel, Term: k.Term, Settled: k.Committed.Traffic(id).Given})
 	}
 }
@@ -274,9 +298,9 @@ func (k *Keeper) tickLanes() {
 			k.closeLane(id, peer)
 			continue
 		}
-		if len(k.sendable(id)) > 0 && k.router.Now-l.sentAt > resendAfter+k.router.View.Between(k.ID(), id.Peer) {
+		if len(k.sendable(id)) > 0 && k.router.Now-l.sentAt > k.patience(id) {
 			k.router.Doubt(id.Peer)
-			k.resend(id)
+			k.probe(id)
 		}
 		if len(k.Draft.Traffic(id).Unsettled) > 0 && k.router.Now-l.takenAt > settlePatience {
 			k.router.Doubt(id.Peer)

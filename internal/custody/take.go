@@ -26,6 +26,9 @@ func (k *Keeper) onParcel(m *wire.Parcel) {
 		}
 		k.settle(parcel.Giver, m.Settled)
 	}
+	if parcel.Number > traffic.Taken {
+		k.lane(id).gap = parcel.Number > traffic.Taken+1
+	}
 	if !k.Draft.Sealed && parcel.Number == traffic.Taken+1 {
 		k.take(m)
 	}
@@ -75,7 +78,7 @@ func (k *Keeper) confirm(id shelf.Lane, unsettled bool) {
 		taken := k.Committed.Traffic(id).Taken
 		k.router.Post(&wire.Taken{
 			Giver: id.Peer, Taker: k.ID(), Express: id.Express,
-			Number: taken, Final: k.Committed.Sealed, Unsettled: unsettled,
+			Number: taken, Final: k.Committed.Sealed, Gap: l.gap, Unsettled: unsettled,
 		})
 		if k.Draft.Traffic(id).Taken > taken {
 			k.confirm(id, false)

@@ -14,7 +14,7 @@ type office Proxy
 func (o *office) Seek(m wire.Seeker)  { (*Proxy)(o).seek(0, m) }
 func (o *office) Hold(m wire.Message) { o.lobby.hold((*Proxy)(o), o.config.Self, m) }
 func (o *office) Stir()               { o.lobby.stirred = true }
-func (o *office) Lag() time.Duration  { return o.clock.Lag }
+func (o *office) Lag() time.Duration  { return max(o.clock.Lag, o.intake.lag(o.router.Now)) }
 
 func (o *office) Module(name string, version uint64) *procedure.Module {
 	if module, have := o.modules.find(o.router.View, name); have >= version {

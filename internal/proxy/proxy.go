@@ -30,6 +30,7 @@ type Proxy struct {
 
 	modules modules
 	catchUp catchUp
+	intake  intake
 	lobby   lobby
 	post    post
 	pulse   pulse
@@ -90,6 +91,7 @@ const uptime = time.Minute
 // Begin starts a round.
 func (p *Proxy) Begin(now Clock) {
 	p.setClock(now)
+	p.intake.room = roundWork
 	clear(p.out.Sends)
 	p.out = Output{Sends: p.out.Sends[:0]}
 }
@@ -106,6 +108,7 @@ func (p *Proxy) Suspect(id object.ProxyID) {
 
 // Finish ends a round.
 func (p *Proxy) Finish() *Output {
+	p.intake.drain(p)
 	p.settle()
 	if p.router.Now >= p.tickAt {
 		p.tickAt = p.router.Now + replica.TickEvery
@@ -177,6 +180,7 @@ func (p *Proxy) wake() time.Duration {
 		}
 	}
 	sooner(p.router.Wake())
+	sooner(p.router.Now, len(p.intake.waiting) > 0)
 	sooner(p.origin.Wake())
 	sooner(p.host.Wake())
 	for _, s := range p.shelves {

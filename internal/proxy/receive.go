@@ -18,8 +18,10 @@ func (p *Proxy) Receive(from object.ProxyID, m wire.Message) {
 		p.onRaft(from, m)
 	case wire.Seeker:
 		if !p.router.Repeated(from, m.Seeking()) {
-			p.onSeeker(from, m.Copy())
+			p.intake.take(p, from, m)
 		}
+	case *wire.Parcel: // which must stay ahead of its errand
+		p.intake.take(p, from, m)
 	case wire.Mail:
 		p.onMail(from, m)
 	case *wire.Answer:

@@ -26,7 +26,7 @@ func (r *Router) Rumoured(key object.Key) bool {
 		return false
 	}
 	target := r.View.Shelf(r.Aim(&wire.Seek{Key: key}))
-	return target == nil || target.Region != r.Region
+	return target == nil || target.Region != r.Region && !r.Exiled(target.ID)
 }
 
 func (r *Router) forgetStale() {

@@ -168,6 +168,12 @@ func (r *Router) RegionOf(id object.ProxyID) atlas.RegionID {
 // Near reports whether a proxy is in this one's region.
 func (r *Router) Near(id object.ProxyID) bool { return r.RegionOf(id) == r.Region }
 
+// Exiled reports whether a shelf is led in this region or the like, away from its own.
+func (r *Router) Exiled(shelf object.ShelfID) bool {
+	s := r.View.Shelf(shelf)
+	return s != nil && r.RegionOf(r.Holder(shelf)) != s.Region
+}
+
 // ShelfOf is the open shelf that stands for a proxy: its own, or else one nearby. It may be 0.
 func (r *Router) ShelfOf(id object.ProxyID) object.ShelfID {
 	if p := r.View.Proxy(id); p != nil && r.View.IsOpen(p.Shelf) && !r.View.Shelf(p.Shelf).Stranded {

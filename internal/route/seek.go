@@ -45,6 +45,7 @@ func (r *Router) Forward(m wire.Seeker, shelf object.ShelfID, from object.ProxyI
 		if next = r.Tree.Next(holder); next != from && r.queued(m, next) {
 			return true
 		}
+	case r.Exiled(shelf):
 	case abroad && !seek.Consulted && !r.Tree.IsHub():
 		// Only the hub sees every object that enters or leaves the region.
 		next = r.Tree.Hub(r.Region)

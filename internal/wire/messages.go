@@ -187,6 +187,8 @@ type Taken struct {
 	Number       uint64
 	// Final means that it will never take another.
 	Final bool
+	// Gap means that it has been offered a later parcel than the next.
+	Gap bool
 	// Unsettled asks for a Settled in return.
 	Unsettled bool
 }

@@ -2320,8 +2320,8 @@ func (z *Sighting) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Taken) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Giver.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Giver")
@@ -2335,6 +2335,7 @@ func (z *Taken) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Express)
 	o = msgp.AppendUint64(o, z.Number)
 	o = msgp.AppendBool(o, z.Final)
+	o = msgp.AppendBool(o, z.Gap)
 	o = msgp.AppendBool(o, z.Unsettled)
 	return
 }
@@ -2347,8 +2348,8 @@ func (z *Taken) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Giver.UnmarshalMsg(bts)
@@ -2376,6 +2377,11 @@ func (z *Taken) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Final")
 		return
 	}
+	z.Gap, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Gap")
+		return
+	}
 	z.Unsettled, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Unsettled")
@@ -2387,7 +2393,7 @@ func (z *Taken) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Taken) Msgsize() (s int) {
-	s = 1 + z.Giver.Msgsize() + z.Taker.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Giver.Msgsize() + z.Taker.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -1,0 +1,96 @@
+package proxy
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+const (
+	// roundWork is how many requests and parcels of other proxies one round takes on.
+	roundWork = 256
+	// intakeSize is seconds' worth of work. What comes beyond it is lost.
+	intakeSize = 32768
+)
+
+// intake keeps rounds short when work comes in a flood, as it does to a hot shelf's
+// new holder. The work waits here in its order of arrival, while heartbeats,
+// acknowledgements and answers pass it. In one long round they would all wait, and
+// the holder would lose its quorum and with it all that it had done.
+type intake struct {
+	room    int // in this round
+	waiting []arrival
+	askers  map[wire.Asker]bool // of the requests that wait
+}
+
+type arrival struct {
+	from    object.ProxyID
+	message wire.Message
+	at      time.Duration
+}
+
+// take does some work now, or queues it. It drops a request that is queued already.
+func (q *intake) take(p *Proxy, from object.ProxyID, m wire.Message) {
+	if from == p.config.Self {
+		p.work(from, m)
+		return
+	}
+	if len(q.waiting) == 0 && q.room > 0 {
+		q.room--
+		p.work(from, m)
+		return
+	}
+	asker, asks := askerOf(m)
+	if len(q.waiting) >= intakeSize || asks && q.askers[asker] {
+		return
+	}
+	if q.waiting = append(q.waiting, arrival{from, m, p.router.Now}); asks {
+		if q.askers == nil {
+			q.askers = map[wire.Asker]bool{}
+		}
+		q.askers[asker] = true
+	}
+}
+
+func askerOf(m wire.Message) (asker wire.Asker, asks bool) {
+	switch m := m.(type) {
+	case *wire.Errand:
+		return m.Asker, true
+	case *wire.Read:
+		return m.Asker, true
+	}
+	return asker, false
+}
+
+// drain does as much of the waiting work as the round has room for.
+func (q *intake) drain(p *Proxy) {
+	for ; q.room > 0 && len(q.waiting) > 0; q.room-- {
+		next := q.waiting[0]
+		q.waiting[0], q.waiting = arrival{}, q.waiting[1:]
+		if asker, asks := askerOf(next.message); asks {
+			delete(q.askers, asker)
+		}
+		p.work(next.from, next.message)
+	}
+	if len(q.waiting) == 0 {
+		q.waiting, q.askers = nil, nil
+	}
+}
+
+// lag is how long the oldest work has waited.
+func (q *intake) lag(now time.Duration) time.Duration {
+	if len(q.waiting) == 0 {
+		return 0
+	}
+	return now - q.waiting[0].at
+}
+
+func (p *Proxy) work(from object.ProxyID, m wire.Message) {
+	switch m := m.(type) {
+	case wire.Seeker:
+		p.onSeeker(from, m.Copy())
+	case wire.Mail:
+		p.onMail(from, m)
+	}
+}
