@@ -169,7 +169,7 @@ func (d *Desk) catch(m *wire.Read, passing *object.Object) bool {
 
 // show answers a read with a committed state, or with nil for an unused name.
 func (d *Desk) show(m *wire.Read, o *object.Object) {
-	answer := &wire.Answer{Ticket: m.Asker.Ticket, Holder: d.router.Self, Path: m.Path, Outcome: object.Outcome{Got: []object.Value{{}}}}
+	answer := &wire.Answer{Ticket: m.Asker.Ticket, Again: m.Seek.Again, Holder: d.router.Self, Path: m.Path, Outcome: object.Outcome{Got: []object.Value{{}}}}
 	if o != nil {
 		answer.Outcome.Got[0] = o.Visible()
 		if held := d.keeper.Committed.Objects[o.Key]; held != nil {

@@ -51,7 +51,7 @@ func (d *Desk) run(e *wire.Errand, w *waiter) bool {
 	}
 
 	d.Counts.Runs++
-	answer := &wire.Answer{Ticket: e.Asker.Ticket, Outcome: d.store(op, effects), Holder: d.router.Self}
+	answer := &wire.Answer{Ticket: e.Asker.Ticket, Again: e.Seek.Again, Outcome: d.store(op, effects), Holder: d.router.Self}
 	if w != nil {
 		answer.Gather = now - w.since
 	}

@@ -89,7 +89,7 @@ func (r *request) seek(key object.Key) wire.Seek {
 func (o *Origin) Hear(ticket uint64, reply wire.Message) {
 	if r := o.pending[ticket]; r != nil && r.hear(reply) {
 		delete(o.pending, ticket)
-		o.repeats.earn(repeatsPerAnswer)
+		o.repeats.heard(reply)
 	}
 }
 

@@ -24,8 +24,10 @@ const (
 	newsTime = 20 * time.Millisecond
 
 	mostRepeats      = 256
-	repeatsPerSecond = 40
-	repeatsPerAnswer = 0.05
+	repeatsPerSecond = 10
+	repeatsPerAnswer = 0.02
+	// repeatsPerCure is earned by a repeat that was needed, so that many real losses are soon made good.
+	repeatsPerCure = 2
 	// excuses is how many of a request's tries may be put down to lost leaders.
 	excuses = 6
 )
@@ -37,6 +39,14 @@ type repeats struct {
 }
 
 func (r *repeats) earn(n float64) { r.allowance = min(r.allowance+n, mostRepeats) }
+
+func (r *repeats) heard(reply wire.Message) {
+	if answer, ok := reply.(*wire.Answer); ok && answer.Again {
+		r.earn(repeatsPerCure)
+	} else {
+		r.earn(repeatsPerAnswer)
+	}
+}
 
 func (r *repeats) tick(now time.Duration) {
 	r.earn((now - r.at).Seconds() * repeatsPerSecond)

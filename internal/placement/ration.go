@@ -30,7 +30,7 @@ type ration struct {
 	ran     int
 	rate    float32 // smoothed, or a pause would pass for what the holder can do
 	strain  int
-	origins map[object.ProxyID]time.Duration // when each last sent something
+	origins map[object.ProxyID]float32 // a fading count of the operations of each
 }
 
 // Credit records an operation on an object, and returns the rate at which its
@@ -41,27 +41,22 @@ func (l *Ledger) Credit(key object.Key, origin object.ProxyID, lag, now time.Dur
 		return 0
 	}
 	if u.ration == nil {
-		u.ration = &ration{since: now, origins: map[object.ProxyID]time.Duration{}}
+		u.ration = &ration{since: now, origins: map[object.ProxyID]float32{}}
 	}
 	r := u.ration
 	r.ran++
-	if r.origins[origin] = now; now-r.since >= rationEvery {
+	if r.origins[origin]++; now-r.since >= rationEvery {
 		r.adjust(lag, now)
 	}
 	return r.credit
 }
 
 func (r *ration) adjust(lag, now time.Duration) {
-	for origin, at := range r.origins {
-		if now-at > time.Second {
-			delete(r.origins, origin)
-		}
-	}
 	period := now - r.since
 	weight := 1 - decay(period, rationMemory)
 	r.rate += (float32(r.ran)/float32(period.Seconds()) - r.rate) * weight
 	r.since, r.ran = now, 0
-	share := r.rate / float32(len(r.origins))
+	share := r.rate / r.crowd(1-weight)
 	excess := min(float32(lag-comfortable)/float32(comfortable), 2)
 	if r.strain++; excess < 1 {
 		r.strain = 0
@@ -78,4 +73,19 @@ func (r *ration) adjust(lag, now time.Duration) {
 		// The lag of a backlog outlasts its cause, so credit never falls far below what gets done.
 		r.credit = max(r.credit*(1-excess/25), min(r.credit, 0.75*share), leastCredit)
 	}
+}
+
+// crowd is how many equal origins the present ones amount to, and lets their counts
+// fade. Clients that wait try other proxies too, so in trouble many origins send a
+// little. An equal share for each of those would starve the few that send the most.
+func (r *ration) crowd(fade float32) float32 {
+	var sum, squares int64 // whole numbers, whose sums do not depend on the map's order
+	for origin, count := range r.origins {
+		n := int64(count * 16)
+		sum, squares = sum+n, squares+n*n
+		if r.origins[origin] = count * fade; count*fade < 0.1 {
+			delete(r.origins, origin)
+		}
+	}
+	return float32(sum) * float32(sum) / float32(squares)
 }

@@ -41,15 +41,34 @@ func (q *intake) take(p *Proxy, from object.ProxyID, m wire.Message) {
 		p.work(from, m)
 		return
 	}
-	asker, asks := askerOf(m)
+	q.enqueue(arrival{from, m, p.router.Now})
+}
+
+func (q *intake) enqueue(a arrival) {
+	asker, asks := askerOf(a.message)
 	if len(q.waiting) >= intakeSize || asks && q.askers[asker] {
 		return
 	}
-	if q.waiting = append(q.waiting, arrival{from, m, p.router.Now}); asks {
+	if q.waiting = append(q.waiting, a); asks {
 		if q.askers == nil {
 			q.askers = map[wire.Asker]bool{}
 		}
 		q.askers[asker] = true
+	}
+}
+
+// readmit puts the crowd of a lobby ahead of all that came later.
+func (q *intake) readmit(crowd []held, now time.Duration) {
+	later := q.waiting
+	q.waiting, q.askers = nil, nil
+	for _, h := range crowd {
+		if _, seeks := h.message.(wire.Seeker); seeks {
+			h.from = 0 // it may well have to turn back
+		}
+		q.enqueue(arrival{h.from, h.message, now})
+	}
+	for _, a := range later {
+		q.enqueue(a)
 	}
 }
 

@@ -38,6 +38,14 @@ func (l *lobby) hold(p *Proxy, from object.ProxyID, m wire.Message) {
 	}
 }
 
+// release retries everything, now that a shelf has opened or closed. A crowd has to queue.
+func (l *lobby) release(p *Proxy) {
+	if l.due = true; len(l.held) > lobbyRush {
+		p.intake.readmit(l.held, p.router.Now)
+		l.held = nil
+	}
+}
+
 func (l *lobby) retry(p *Proxy) bool {
 	held, now := l.held, l.due || l.stirred && len(l.held) <= lobbyRush
 	if l.stirred, l.due = false, false; !now || len(held) == 0 {

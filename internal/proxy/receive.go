@@ -25,6 +25,7 @@ func (p *Proxy) Receive(from object.ProxyID, m wire.Message) {
 	case wire.Mail:
 		p.onMail(from, m)
 	case *wire.Answer:
+		p.router.Served(from)
 		p.origin.Hear(m.Ticket, m)
 	case *wire.Named:
 		p.origin.Hear(m.Ticket, m)

@@ -81,7 +81,8 @@ func (s *shelfReplica) advance() bool {
 		return progressed
 	}
 	if open := s.open(); open != s.opened {
-		s.opened, s.proxy.lobby.due = open, true
+		s.opened = open
+		s.proxy.lobby.release(s.proxy)
 		s.keeper.Tick()
 	}
 	progressed = s.keeper.Release() || progressed

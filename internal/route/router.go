@@ -24,6 +24,8 @@ const (
 	bounceHops = 8
 	// doubtGap is the least time between two inquiries after a shelf's leader.
 	doubtGap = 400 * time.Millisecond
+	// faintDoubtGap is the same while its holder is answering, and so more likely slow than gone.
+	faintDoubtGap = 3 * time.Second
 )
 
 // Router is a proxy's sense of direction, shared by the parts of its core.
@@ -43,6 +45,7 @@ type Router struct {
 
 	leads   []lead           // by shelf
 	led     []object.ShelfID // whose latest known leader is this proxy
+	served  []time.Duration  // by proxy: when it last answered a request
 	wants   arrow.Wants
 	reads   arrow.Reads
 	turns   turns
@@ -116,7 +119,11 @@ func (r *Router) Learn(news *wire.Lead) bool {
 // Doubt asks a shelf's replicas who leads it. The silence may instead be that of
 // answers which go astray, so it also tells the holder what this proxy leads.
 func (r *Router) Doubt(shelf object.ShelfID) {
-	if l := r.lead(shelf); l.doubted == 0 || r.Now-l.doubted >= doubtGap {
+	gap := doubtGap
+	if holder := int(r.Holder(shelf)); holder < len(r.served) && r.Now-r.served[holder] < doubtGap {
+		gap = faintDoubtGap
+	}
+	if l := r.lead(shelf); l.doubted == 0 || r.Now-l.doubted >= gap {
 		l.doubted = r.Now
 		for _, id := range r.View.Members(shelf) {
 			r.Send(id, &wire.WhoLeads{Shelf: shelf})
@@ -125,6 +132,14 @@ func (r *Router) Doubt(shelf object.ShelfID) {
 			r.Send(r.Holder(shelf), r.Lead(own))
 		}
 	}
+}
+
+// Served notes that a proxy has answered a request.
+func (r *Router) Served(by object.ProxyID) {
+	for int(by) >= len(r.served) {
+		r.served = append(r.served, 0)
+	}
+	r.served[by] = r.Now
 }
 
 // Post sends mail straight to a shelf's holder.
@@ -168,7 +183,8 @@ func (r *Router) RegionOf(id object.ProxyID) atlas.RegionID {
 // Near reports whether a proxy is in this one's region.
 func (r *Router) Near(id object.ProxyID) bool { return r.RegionOf(id) == r.Region }
 
-// Exiled reports whether a shelf is led in this region or the like, away from its own.
+// Exiled reports whether a shelf is led outside its own region. The shoppers of a
+// region that is lost are too many to ask their way of one hub.
 func (r *Router) Exiled(shelf object.ShelfID) bool {
 	s := r.View.Shelf(shelf)
 	return s != nil && r.RegionOf(r.Holder(shelf)) != s.Region

@@ -145,6 +145,8 @@ type Answer struct {
 	// for the key at position Rationed.
 	Credit   float32
 	Rationed uint8
+	// Again is set if it was a repeat of the request that brought this answer.
+	Again bool
 	// RetryAfter goes with a refusal by the origin itself, so it never travels.
 	RetryAfter time.Duration `msg:"-"`
 }

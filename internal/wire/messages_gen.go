@@ -62,8 +62,8 @@ func (z *Age) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Ticket)
 	o, err = z.Outcome.MarshalMsg(o)
 	if err != nil {
@@ -95,6 +95,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.Commit)
 	o = msgp.AppendFloat32(o, z.Credit)
 	o = msgp.AppendUint8(o, z.Rationed)
+	o = msgp.AppendBool(o, z.Again)
 	return
 }
 
@@ -106,8 +107,8 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
@@ -181,6 +182,11 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Rationed")
 		return
 	}
+	z.Again, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Again")
+		return
+	}
 	o = bts
 	return
 }
@@ -195,7 +201,7 @@ func (z *Answer) Msgsize() (s int) {
 	for za0002 := range z.Path {
 		s += z.Path[za0002].Msgsize()
 	}
-	s += z.Holder.Msgsize() + msgp.DurationSize + msgp.DurationSize + msgp.Float32Size + msgp.Uint8Size
+	s += z.Holder.Msgsize() + msgp.DurationSize + msgp.DurationSize + msgp.Float32Size + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 
