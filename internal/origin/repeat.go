@@ -27,7 +27,7 @@ const (
 	repeatsPerSecond = 10
 	repeatsPerAnswer = 0.02
 	// repeatsPerCure is earned by a repeat that was needed, so that many real losses are soon made good.
-	repeatsPerCure = 2
+	repeatsPerCure = 1
 	// excuses is how many of a request's tries may be put down to lost leaders.
 	excuses = 6
 )
