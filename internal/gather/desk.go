@@ -65,13 +65,14 @@ type Desk struct {
 }
 
 // New opens a desk, and makes it the keeper's tenant.
-func New(keeper *custody.Keeper, router *route.Router, office Office) *Desk {
+func New(keeper *custody.Keeper, router *route.Router, office Office, trail *placement.Trail) *Desk {
 	d := &Desk{
 		id: keeper.ID(), keeper: keeper, router: router, office: office,
 		ledger:  placement.NewLedger(router.View.Shelf(keeper.ID()).Region),
 		waiters: map[wire.Age]*waiter{}, claims: map[object.Key]*claim{},
 	}
 	keeper.Tenant = d
+	d.ledger.Inherit(trail, d.Holds, router.Now)
 	for _, key := range keeper.Draft.Keys() {
 		if d.object(key).Home != 0 {
 			d.stuck = append(d.stuck, key)

@@ -90,7 +90,7 @@ func (d *Desk) survey(e *wire.Errand) (here int, lost bool) {
 		s := &e.Sightings[i]
 		if o := d.object(key); o != nil {
 			here++
-			if !s.Counted && !e.Seek.Again {
+			if !s.Counted && (!e.Seek.Again || e.Excused) { // a new leader must learn at once what is busy
 				d.ledger.Call(key, d.router.RegionOf(e.Asker.Proxy), d.router.Now)
 			}
 			*s = d.sight(o)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/placement"
 	"github.com/halden-market/fletch/internal/wire"
 )
 
@@ -183,7 +184,7 @@ func (d *Desk) formConvoy() {
 // back. They take what is now known of it.
 func (d *Desk) follow(key object.Key, c *claim, news wire.Sighting) {
 	for _, w := range slices.Clone(c.waiters) {
-		if e := w.errand; !insists(e) && d.router.Now-w.since < insistAfter {
+		if e := w.errand; !d.adamant(w) {
 			d.dismiss(w)
 			if s := &e.Sightings[slices.Index(e.Op.Keys, key)]; news.Place.Moves >= s.Place.Moves {
 				*s = news
@@ -196,12 +197,22 @@ func (d *Desk) follow(key object.Key, c *claim, news wire.Sighting) {
 
 // rival describes a waiter's busiest object here, unless it will not be argued with.
 func (d *Desk) rival(w *waiter) (rival wire.Sighting) {
-	if d.pulls() || insists(w.errand) || d.router.Now-w.since >= insistAfter {
+	if d.pulls() || d.adamant(w) {
 		return rival
 	}
-	rival = wire.Sighting{Place: object.Place{Shelf: d.id}, Seen: true, Mass: d.ledger.Mass(d.router.Now)}
+	return wire.Sighting{Place: object.Place{Shelf: d.id}, Seen: true, Rate: d.busiest(w), Mass: d.ledger.Mass(d.router.Now)}
+}
+
+// adamant reports whether a waiter has even busy objects brought to it. A long wait
+// alone is no reason: behind a backlog all waits are long, and each light operation
+// would drag the busy object away from thousands of others.
+func (d *Desk) adamant(w *waiter) bool {
+	return insists(w.errand) || d.router.Now-w.since >= insistAfter && d.busiest(w) >= placement.Busy
+}
+
+func (d *Desk) busiest(w *waiter) (rate float32) {
 	for _, key := range w.errand.Op.Keys {
-		rival.Rate = max(rival.Rate, d.ledger.Rate(key, d.router.Now))
+		rate = max(rate, d.ledger.Rate(key, d.router.Now))
 	}
-	return rival
+	return rate
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/custody"
 	"github.com/halden-market/fletch/internal/gather"
 	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/placement"
 	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/salvage"
 	"github.com/halden-market/fletch/internal/shelf"
@@ -19,6 +20,7 @@ type shelfReplica struct {
 	id    object.ShelfID
 	group *replica.Group
 	state *shelf.State // committed
+	trail placement.Trail
 
 	keeper *custody.Keeper
 	desk   *gather.Desk
@@ -39,13 +41,13 @@ func (s *shelfReplica) Apply(index uint64, data []byte) {
 		}
 	} else {
 		s.endReign()
-		if err := s.state.Replay(data); err != nil {
+		if err := s.state.Follow(data, func(key object.Key) { s.trail.Wrote(key, s.proxy.router.Now) }); err != nil {
 			panic(fmt.Sprintf("shelf %d, entry %d: %v", s.id, index, err))
 		}
 	}
 	if witness := s.proxy.config.Witness; witness != nil {
 		if !own {
-			_, _ = entry.UnmarshalMsg(data) // Replay has decoded it once
+			_, _ = entry.UnmarshalMsg(data) // Follow has decoded it once
 		}
 		witness(index, entry, s.state)
 	}
@@ -73,7 +75,7 @@ func (s *shelfReplica) advance() bool {
 	}
 	if p := s.proxy; s.keeper == nil && s.group.Reign() != 0 && p.router.View.Shelf(s.id) != nil {
 		s.keeper = custody.New(p.router, s.group, s.state)
-		s.desk = gather.New(s.keeper, p.router, (*office)(p))
+		s.desk = gather.New(s.keeper, p.router, (*office)(p), &s.trail)
 		s.clerk = salvage.New(s.keeper, p.router)
 		p.crowned(s.id, s.group)
 	}

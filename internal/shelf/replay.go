@@ -1,6 +1,10 @@
 package shelf
 
-import "github.com/tinylib/msgp/msgp"
+import (
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/halden-market/fletch/internal/object"
+)
 
 // room is where Replay decodes a change. Four replicas decode every entry, and
 // most changes are writes and records, so those two are not allocated each time.
@@ -11,11 +15,16 @@ type room struct {
 }
 
 // Replay applies an encoded entry. After an error the state is of no use.
-func (s *State) Replay(data []byte) error {
+func (s *State) Replay(data []byte) error { return s.Follow(data, func(object.Key) {}) }
+
+// Follow is Replay for a caller that wants to know which objects are written.
+func (s *State) Follow(data []byte, wrote func(object.Key)) error {
 	count, data, err := msgp.ReadArrayHeaderBytes(data)
 	for ; count > 0 && err == nil; count-- {
 		if data, err = s.room.decode(data); err == nil {
-			s.Apply(&s.room.change)
+			if s.Apply(&s.room.change); s.room.change.Write != nil {
+				wrote(s.room.write.Key)
+			}
 		}
 	}
 	return err
