@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/object"
@@ -32,16 +33,22 @@ type arrival struct {
 
 // take does some work now, or queues it. It drops a request that is queued already.
 func (q *intake) take(p *Proxy, from object.ProxyID, m wire.Message) {
-	if from == p.config.Self {
-		p.work(from, m)
-		return
-	}
-	if len(q.waiting) == 0 && q.room > 0 {
+	switch {
+	case from == p.config.Self:
+	case len(q.waiting) == 0 && q.room > 0:
 		q.room--
-		p.work(from, m)
+	case !p.readsHere(m):
+		q.enqueue(arrival{from, m, p.router.Now})
 		return
 	}
-	q.enqueue(arrival{from, m, p.router.Now})
+	p.work(from, m)
+}
+
+// readsHere reports whether a message is a read that can be answered on the spot.
+// That costs less than keeping it, and then hearing its client ask again.
+func (p *Proxy) readsHere(m wire.Message) bool {
+	read, reads := m.(*wire.Read)
+	return reads && slices.ContainsFunc(p.shelves, func(s *shelfReplica) bool { return s.open() && s.desk.Holds(read.Seek.Key) })
 }
 
 func (q *intake) enqueue(a arrival) {
