@@ -2,7 +2,7 @@
 
 FUZZ_TIME ?= 10s
 SIM_SEEDS ?= 1000
-SIM_FRESH ?= 300
+SIM_TIME ?= 3m
 
 .PHONY: build dev figures test audit bin/audit clients race lint generate generated spec fuzz sim sabotage clean
 
@@ -65,10 +65,9 @@ fuzz:
 	done
 
 # Fixed seeds, then fresh ones. A seed that fails prints the command that replays it.
-# A few seeds in 100,000 still do not finish (docs/bugs.md), so long runs are made by hand.
 sim: build
 	bin/fletch-lab sim --seeds $(SIM_SEEDS)
-	bin/fletch-lab sim --fresh --seeds $(SIM_FRESH)
+	bin/fletch-lab sim --fresh --for $(SIM_TIME)
 
 # Breaks each rule of the design in turn, and demands that a test notices. See docs/rules.md.
 sabotage:
