@@ -34,6 +34,9 @@ func BenchmarkHotBlock(b *testing.B) {
 	measure(b, "overload", 15000, 100, 6*time.Second, time.Millisecond)
 }
 
+// BenchmarkSale has each proxy send a hot block what it would as one of 40.
+func BenchmarkSale(b *testing.B) { measure(b, "overload", 1875, 375, 10*time.Second, 0) }
+
 // measure plays a workload's second phase, at a rate for its sale and one for each proxy.
 func measure(b *testing.B, name string, sale, each float64, length, gap time.Duration) {
 	w, err := workload.Read("../../workloads/" + name + ".json")
@@ -84,20 +87,35 @@ func (c *cluster) submit(op *workload.Op, done func(proxy.Answer)) {
 func (c *cluster) play(b *testing.B, layout *workload.Layout) {
 	shoppers, began := layout.Shoppers([]int{0, 1, 2, 3, 4}), c.now
 	var before reading
-	answered := 0
+	var reads, writes waits
 	for arrival := range shoppers.Arrivals() {
 		if c.advanceTo(began + arrival.Due); arrival.Due >= warmUp && before.cpu == 0 {
 			runtime.GC()
-			before, answered = c.restart(), 0
+			before, reads, writes = c.restart(), nil, nil
 		}
-		op := shoppers.Ask(arrival)
+		op, kind := shoppers.Ask(arrival), &writes
+		if op.IsRead() {
+			kind = &reads
+		}
 		c.submit(op, func(a proxy.Answer) {
 			if shoppers.Done(op, a.Outcome.Status, c.now-began); a.Outcome.Status.Ran() {
-				answered++
+				*kind = append(*kind, c.now-began-arrival.Due)
 			}
 		})
 	}
-	c.report(b, before, answered)
+	c.report(b, before, len(reads)+len(writes))
+	b.ReportMetric(reads.mean(), "ms/read")
+	b.ReportMetric(writes.mean(), "ms/write")
+}
+
+// waits are in simulated time. They show whether a saving was paid for with delay.
+type waits []time.Duration
+
+func (w waits) mean() (milliseconds float64) {
+	for _, wait := range w {
+		milliseconds += wait.Seconds() * 1000 / float64(len(w))
+	}
+	return milliseconds
 }
 
 // reading is what the process has used so far.
