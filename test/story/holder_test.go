@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/wire"
 )
 
@@ -29,6 +32,25 @@ func TestNothingIsAnsweredBeforeItCommits(t *testing.T) {
 		}
 		end()
 		s.finish(calls[:2]...)
+	})
+}
+
+func TestHeartbeatsPauseWhileEntriesKeepTheLease(t *testing.T) {
+	tell(t, func(s *stage) {
+		key := s.create("osaka-2")
+		beats := watch(s, func(l letter[*replica.Message]) bool {
+			return raftpb.MessageType(l.m.Type) == raftpb.MsgHeartbeat && l.m.Group == replica.GroupID(s.shelf("osaka-2")) && l.to.Region == "osaka"
+		})
+		if s.demand(2*time.Second, []object.Key{key}, "osaka-2"); len(beats.seen) > 1 {
+			t.Errorf("%d heartbeats went to a replica that had entries to answer", len(beats.seen))
+		}
+		for range 200 {
+			s.Advance(10 * time.Millisecond)
+			asked := s.Now()
+			if s.expect("osaka-2", key, "1"); s.Now()-asked > 5*time.Millisecond {
+				t.Fatal("a read waited for the lease after the last entry")
+			}
+		}
 	})
 }
 
