@@ -6,7 +6,6 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -60,11 +59,6 @@ func BeginChore() { adjust(func() { processors.chores++ }) }
 // EndChore undoes one BeginChore.
 func EndChore() { adjust(func() { processors.chores-- }) }
 
-var hurried atomic.Bool
-
-// Hurry says that work is piling up. On a crowded machine the CPU time would not show it.
-func Hurry() { hurried.Store(true) }
-
 // Steer sets Go's runtime up for a process that is one proxy. GOMAXPROCS and GOGC
 // in the environment take precedence.
 func Steer() {
@@ -83,7 +77,7 @@ func steer(collects bool) {
 	var use cpuMeter
 	heap := newCollector()
 	for g := usualGear; ; time.Sleep(steerEvery) {
-		if cores := use.read(); hurried.Swap(false) || cores > shiftUp {
+		if cores := use.read(); cores > shiftUp {
 			g = busyGear
 		} else if cores < shiftDown {
 			g = usualGear

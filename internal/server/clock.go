@@ -54,10 +54,10 @@ func (m *lagMeter) advance(now, round time.Duration) time.Duration {
 	return m.lag
 }
 
-// strain is as much of a lag as comes from having too much to do.
-func (m *lagMeter) strain(lag time.Duration) time.Duration {
+// backlog is as much of the lag as comes from having too much to do.
+func (m *lagMeter) backlog() time.Duration {
 	const spare, full = 0.75, 0.95
-	return time.Duration(float64(lag) * min(max(m.busy-spare, 0)/(full-spare), 1))
+	return time.Duration(float64(m.lag) * min(max(m.busy-spare, 0)/(full-spare), 1))
 }
 
 // pacer spaces out the rounds of a proxy that has very many clients, so that more

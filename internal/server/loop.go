@@ -8,7 +8,6 @@ import (
 
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/clock"
-	"github.com/halden-market/fletch/internal/lean"
 	"github.com/halden-market/fletch/internal/link"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/proxy"
@@ -34,23 +33,18 @@ type inputs struct {
 	synced   uint64
 	messages []link.Envelope
 	calls    []func()
-	// far is a round's share of the backlog, which has had the rest since leftSince.
-	far       []link.Envelope
-	leftSince time.Duration
 }
 
 // loop works the core, which only its goroutine touches. All that arrives during
-// one round makes up the next, but for a backlog, so batches grow with the load.
+// one round makes up the next, so batches grow with the load.
 type loop struct {
 	core    core
 	deliver func(*proxy.Output)
 	wall    *wallClock
-	region  atlas.RegionID
 
 	mu     sync.Mutex
 	room   sync.Cond // signalled when the queue has been taken
 	queue  inputs
-	far    backlog
 	closed bool
 
 	wake    chan struct{} // something has arrived, or the alarm has rung
@@ -89,30 +83,14 @@ func signal(c chan struct{}) {
 // receive queues messages, waiting for room.
 func (l *loop) receive(messages []link.Envelope) {
 	l.mu.Lock()
-	defer l.nudge()
-	defer l.mu.Unlock()
-	for (len(l.queue.messages) >= maxMessages || l.far.len() >= maxFar) && !l.closed {
+	for len(l.queue.messages) >= maxMessages && !l.closed {
 		l.room.Wait()
 	}
-	if l.closed {
-		return
+	if !l.closed {
+		l.queue.messages = append(l.queue.messages, messages...)
 	}
-	var now time.Duration
-	for _, m := range messages {
-		if !wire.Laborious(m.Message) || l.near(m.From) {
-			l.queue.messages = append(l.queue.messages, m)
-			continue
-		}
-		if now == 0 {
-			now = clock.Mono()
-		}
-		l.far.add(m, now)
-	}
-}
-
-func (l *loop) near(id object.ProxyID) bool {
-	sender := l.atlas.Load().Proxy(id)
-	return sender == nil || sender.Region == l.region
+	l.mu.Unlock()
+	l.nudge()
 }
 
 func (l *loop) synced(serial uint64) {
@@ -147,9 +125,7 @@ func (l *loop) run(deliver func(*proxy.Output)) {
 		// Only now that the inputs are taken may the clock be read: see proxy.Clock.
 		l.began = clock.Mono()
 		l.round(l.began)
-		if gap := l.pacer.gap(l.began, len(l.taken.calls)); l.taken.leftSince != 0 {
-			l.nudge()
-		} else if gap > 0 {
+		if gap := l.pacer.gap(l.began, len(l.taken.calls)); gap > 0 {
 			l.sleepUntil(l.began + gap)
 		}
 		<-l.wake
@@ -169,23 +145,18 @@ func (l *loop) sleepUntil(due time.Duration) {
 func (l *loop) take() bool {
 	clear(l.taken.messages)
 	clear(l.taken.calls)
-	clear(l.taken.far)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.taken, l.queue = l.queue, inputs{messages: l.taken.messages[:0], calls: l.taken.calls[:0], far: l.taken.far[:0]}
-	l.taken.far, l.taken.leftSince = l.far.take(l.taken.far)
+	l.taken, l.queue = l.queue, inputs{messages: l.taken.messages[:0], calls: l.taken.calls[:0]}
 	l.room.Broadcast()
 	return !l.closed
 }
 
 func (l *loop) round(now time.Duration) {
 	l.lag.advance(now, 0)
-	l.core.Begin(proxy.Clock{Mono: now, Wall: l.wall.now(), Lag: l.pressure(now)})
+	l.core.Begin(proxy.Clock{Mono: now, Wall: l.wall.now(), Lag: l.lag.backlog()})
 	if l.taken.synced != 0 {
 		l.core.Synced(l.taken.synced)
-	}
-	for _, m := range l.taken.far {
-		l.core.Receive(m.From, m.Message)
 	}
 	for _, m := range l.taken.messages {
 		l.core.Receive(m.From, m.Message)
@@ -204,19 +175,6 @@ func (l *loop) round(now time.Duration) {
 	l.alarm.ringBy(output.Wake, now)
 	end := clock.Mono()
 	l.lag.advance(end, end-now)
-}
-
-// pressure is proxy.Clock.Lag. A backlog holds up only those who have far to go
-// anyhow, so its wait counts for less.
-func (l *loop) pressure(now time.Duration) time.Duration {
-	const patience = 4
-	lag := l.lag.lag
-	if since := l.taken.leftSince; since != 0 {
-		if lag = max(lag, (now-since)/patience); lag > time.Millisecond {
-			lean.Hurry()
-		}
-	}
-	return l.lag.strain(lag)
 }
 
 // stop returns once the last round is over.

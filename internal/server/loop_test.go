@@ -196,10 +196,10 @@ func TestPausesAreNoBacklog(t *testing.T) {
 		saturated.advance(now+50*time.Millisecond, 50*time.Millisecond)
 		saturated.advance(now+100*time.Millisecond, 50*time.Millisecond)
 	}
-	if got := pausing.strain(pausing.lag); got != 0 {
+	if got := pausing.backlog(); got != 0 {
 		t.Errorf("a loop that is idle half of the time has a backlog of %v", got)
 	}
-	if got := saturated.strain(saturated.lag); got < 45*time.Millisecond {
+	if got := saturated.backlog(); got < 45*time.Millisecond {
 		t.Errorf("a loop with nothing but rounds of 50 ms has a backlog of %v", got)
 	}
 }

@@ -153,9 +153,7 @@ func (s *server) startCore() (err error) {
 	if s.core, err = proxy.New(config, proxy.Clock{Mono: clock.Mono(), Wall: wall.now()}); err != nil {
 		return err
 	}
-	if s.loop, err = newLoop(s.core, s.folder.atlas, wall); err == nil {
-		s.loop.region = s.folder.atlas.Proxy(s.self).Region
-	}
+	s.loop, err = newLoop(s.core, s.folder.atlas, wall)
 	return err
 }
 

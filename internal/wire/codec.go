@@ -109,15 +109,6 @@ func Hurried(m Message) bool {
 	return false
 }
 
-// Laborious reports whether m brings a holder operations or objects to work on.
-func Laborious(m Message) bool {
-	switch m.(type) {
-	case *Errand, *Parcel:
-		return true
-	}
-	return false
-}
-
 func withData(m *replica.Message) Message {
 	encoded, snapshot := *m, *m.Snapshot
 	snapshot.Data = snapshot.Bytes()
