@@ -27,6 +27,7 @@ func (a *atlasReplica) advance() bool {
 	case a.steward == nil || a.steward.Term != reign:
 		a.steward = steward.New(a.proxy.router, a.group, &a.machine)
 		a.proxy.crowned(0, a.group)
+		a.proxy.announce(0, a.group)
 	}
 	return progressed
 }

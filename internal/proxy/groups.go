@@ -128,16 +128,20 @@ func (p *Proxy) onRaft(from object.ProxyID, m *replica.Message) {
 	}
 }
 
-// crowned counts a new reign, and tells everyone who could not guess it.
+// crowned counts a new reign.
 func (p *Proxy) crowned(id object.ShelfID, group *replica.Group) {
-	news := &wire.Lead{Shelf: id, Term: group.Reign(), Proxy: p.config.Self}
 	if group.Planned() {
 		p.counts.Handovers++
 	} else {
 		p.counts.Elections++
 	}
-	p.config.Log.Info("leading", "shelf", id, "term", news.Term, "planned", group.Planned())
+	p.config.Log.Info("leading", "shelf", id, "term", group.Reign(), "planned", group.Planned())
 	p.pulse.reportAt = 0
+}
+
+// announce tells of a new leadership to everyone who could not guess it.
+func (p *Proxy) announce(id object.ShelfID, group *replica.Group) {
+	news := &wire.Lead{Shelf: id, Term: group.Term(), Proxy: p.config.Self}
 	p.send(p.config.Self, news)
 	if s := p.router.View.Shelf(id); s != nil && s.State == atlas.Founding && s.Home == p.config.Self && group.Planned() && news.Term == 2 {
 		return

@@ -22,10 +22,11 @@ type shelfReplica struct {
 	state *shelf.State // committed
 	trail placement.Trail
 
-	keeper *custody.Keeper
-	desk   *gather.Desk
-	clerk  *salvage.Clerk
-	opened bool // the keeper was open when last seen
+	keeper    *custody.Keeper
+	desk      *gather.Desk
+	clerk     *salvage.Clerk
+	opened    bool   // the keeper was open when last seen
+	announced uint64 // the last term in which it told of leading
 }
 
 // Apply implements replica.Machine.
@@ -72,6 +73,11 @@ func (s *shelfReplica) advance() bool {
 	progressed := s.group.Advance()
 	if s.keeper != nil && s.keeper.Term != s.group.Reign() {
 		s.endReign()
+	}
+	// The news need not wait for the reign. What it brings waits in the lobby.
+	if p := s.proxy; s.announced != s.group.Term() && s.group.Leader() == p.config.Self && p.router.View.Shelf(s.id) != nil {
+		s.announced = s.group.Term()
+		p.announce(s.id, s.group)
 	}
 	if p := s.proxy; s.keeper == nil && s.group.Reign() != 0 && p.router.View.Shelf(s.id) != nil {
 		s.keeper = custody.New(p.router, s.group, s.state)

@@ -82,7 +82,7 @@ func (g *Group) tickFollower() {
 	g.countUnsureVotes()
 	g.answerPlea()
 	s := &g.standing
-	if g.host.suspects[g.vote.For] && g.vote.Term > g.grant.term && s.mourned != g.vote.Term {
+	if g.host.suspected(g.vote.For) && g.vote.Term > g.grant.term && s.mourned != g.vote.Term {
 		s.mourned, s.retryAt = g.vote.Term, 0 // its candidate has died before it could win
 	}
 	if g.lead == nil && g.host.Now > max(g.turn(), s.retryAt) && g.config.votes(g.host.Self) {
@@ -96,10 +96,10 @@ func (g *Group) turn() time.Duration {
 		return 0
 	}
 	s, wait := &g.standing, patience
-	if g.host.suspects[g.grant.to] {
+	if g.host.suspected(g.grant.to) {
 		wait = leaseTime
 	}
-	rank := count(s.ahead, func(id object.ProxyID) bool { return id != g.grant.to && !g.host.suspects[id] })
+	rank := count(s.ahead, func(id object.ProxyID) bool { return id != g.grant.to && !g.host.suspected(id) })
 	if g.host.DiskLags() {
 		rank += 2 * len(g.config.Voters) // it would win, and then serve nobody
 	}

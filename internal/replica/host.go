@@ -35,7 +35,7 @@ type Host struct {
 
 	incarnation Incarnation
 	started     time.Duration
-	suspects    map[object.ProxyID]bool // seemed dead, and have not spoken since
+	suspects    map[object.ProxyID]time.Duration // when each seemed dead, unless it has spoken since
 
 	writes      []Write
 	writeBy     time.Duration // when writes must go to the disk
@@ -58,12 +58,20 @@ type unsynced struct {
 // Start marks the beginning of the process's life. The exported fields must be set.
 func (h *Host) Start() {
 	h.incarnation = Incarnation(h.Rand.Uint64() | 1)
-	h.started, h.suspects = h.Now, map[object.ProxyID]bool{}
+	h.started, h.suspects = h.Now, map[object.ProxyID]time.Duration{}
 }
 
 // Suspect takes a sign that a proxy has died. It may be wrong: it only keeps this
 // proxy's replicas from waiting any longer than they have promised to.
-func (h *Host) Suspect(id object.ProxyID) { h.suspects[id] = true }
+func (h *Host) Suspect(id object.ProxyID) { h.suspects[id] = h.Now }
+
+// suspicionLife bounds a suspicion, since a follower that returns has nothing to say to other followers.
+const suspicionLife = 10 * time.Second
+
+func (h *Host) suspected(id object.ProxyID) bool {
+	at, found := h.suspects[id]
+	return found && h.Now-at < suspicionLife
+}
 
 // Drain returns what the groups have asked of the disk since the last call, and
 // the serial number to pass to Synced when the writes are safe.

@@ -60,6 +60,9 @@ func (g *Group) bound(candidate object.ProxyID) bool {
 func (g *Group) hearLeader(from object.ProxyID, m *Message, in *raftpb.Message) {
 	if m.Term >= g.raft.BasicStatus().GetTerm() {
 		if g.grant.term != m.Term {
+			if last := g.grant; last.to != 0 && last.to != from && g.host.Now-last.at >= patience {
+				g.host.Suspect(last.to) // the next election need not wait for it to stand
+			}
 			g.grant = grant{to: from, term: m.Term}
 		}
 		g.grant.at, g.grant.stamp = g.host.Now, max(g.grant.stamp, m.Stamp)
