@@ -125,3 +125,21 @@ func TestCreditComesWithOverloadAndGoesWithIt(t *testing.T) {
 		t.Errorf("long after the overload, the credit is %v", credit)
 	}
 }
+
+func TestOriginsThatSendLittleDoNotThinTheCredit(t *testing.T) {
+	ledger, now := placement.NewLedger(osaka), time.Minute
+	// Ten origins send 450 a second each, and two hundred share another 500.
+	var credit float32
+	for i := 0; credit == 0; i++ {
+		now += 200 * time.Microsecond
+		origin := object.ProxyID(1 + i%11%10)
+		if i%10 == 0 {
+			origin = object.ProxyID(11 + i/10%200)
+		}
+		run(ledger, []object.Key{"hot"}, origin, osaka, now)
+		credit = ledger.Credit("hot", origin, 100*time.Millisecond, now)
+	}
+	if credit < 150 {
+		t.Errorf("the first credit is %v", credit)
+	}
+}

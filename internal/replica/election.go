@@ -39,6 +39,8 @@ type standing struct {
 	terms   int           // that have begun since it last had a leader
 	ballot  ballot
 	early   plea
+	// withdrawn makes it ignore pre-votes until it next stands.
+	withdrawn bool
 }
 
 // plea is a request for a pre-vote that came while a lease forbade it. Leases end
@@ -116,7 +118,7 @@ func (g *Group) answerPlea() {
 
 func (g *Group) stand() {
 	g.postpone()
-	g.standing.ballot = ballot{}
+	g.standing.ballot, g.standing.withdrawn = ballot{}, false
 	_ = g.raft.Campaign() // it can only decline, and we try again
 }
 
@@ -143,6 +145,17 @@ func (g *Group) hearCandidate(from object.ProxyID, m *Message, in *raftpb.Messag
 	g.step(in)
 	if in.GetType() == raftpb.MsgVote {
 		g.postpone()
+	} else {
+		g.giveWay(from, m)
+	}
+}
+
+// giveWay leaves the field for a moment to a candidate that is preferred and no
+// worse. Replicas that suspect different proxies can think that it is their turn at
+// the same instant, and would split the vote.
+func (g *Group) giveWay(to object.ProxyID, m *Message) {
+	if s := &g.standing; slices.Contains(s.ahead, to) && m.Index >= g.log.last() && m.Term > g.vote.Term {
+		s.withdrawn, s.retryAt = true, max(s.retryAt, g.host.Now+rankDelay)
 	}
 }
 
@@ -186,7 +199,7 @@ func (g *Group) hearVoter(in *raftpb.Message, sure bool) {
 	}
 	status := g.raft.BasicStatus()
 	switch kind, term := in.GetType(), in.GetTerm(); {
-	case kind == raftpb.MsgPreVoteResp && (status.RaftState != raft.StatePreCandidate || term != status.GetTerm()+1),
+	case kind == raftpb.MsgPreVoteResp && (g.standing.withdrawn || status.RaftState != raft.StatePreCandidate || term != status.GetTerm()+1),
 		kind == raftpb.MsgVoteResp && (status.RaftState != raft.StateCandidate || term != status.GetTerm()):
 		return
 	case b.kind != kind || b.term != term:

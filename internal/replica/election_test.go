@@ -74,3 +74,21 @@ func TestSlowDisksStillElectALeader(t *testing.T) {
 		return leads
 	})
 }
+
+func TestCandidatesThatStandTogetherDoNotSplitTheVote(t *testing.T) {
+	g := five(t)
+	term := g.node(1).Term()
+	g.crash(1, 5)
+	g.suspect(1, 2, 3, 4)
+	g.suspect(2, 3) // so that both think that they are first
+	if leader := g.leader(2, 3, 4); g.node(leader).Reign() != term+1 {
+		t.Fatalf("it took %d terms", g.node(leader).Reign()-term)
+	}
+}
+
+func TestADeafCandidateDoesNotBlockTheOthers(t *testing.T) {
+	g := five(t)
+	g.intercept(func(l letter) bool { return l.to == 2 })
+	g.crash(1)
+	g.commit(g.leader(3, 4, 5), "x")
+}
