@@ -18,8 +18,8 @@ const (
 	crowdEvery = 40 * time.Millisecond
 	// waiterLife is how long an operation waits without a repeat from its origin.
 	waiterLife = 3 * time.Second
-	// insistAfter is the wait after which an operation has even busy objects brought
-	// back to it, instead of going after them.
+	// insistAfter is the wait after which an operation that has a busy object has
+	// others brought back to it, instead of going after them.
 	insistAfter = time.Second
 	// unreachableAfter is how long nothing may be heard of a wanted object before
 	// the operations that need it stop keeping their others.
