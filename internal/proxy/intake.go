@@ -13,16 +13,22 @@ const (
 	roundWork = 256
 	// intakeSize is seconds' worth of work. What comes beyond it is lost.
 	intakeSize = 32768
+	// farPatience is how much longer work from other regions may wait, for the same
+	// lag. It has far to go anyhow, and a holder with none in hand would idle.
+	farPatience = 4
 )
 
 // intake keeps rounds short when work comes in a flood, as it does to a hot shelf's
 // new holder. The work waits here in its order of arrival, while heartbeats,
 // acknowledgements and answers pass it. In one long round they would all wait, and
 // the holder would lose its quorum and with it all that it had done.
+//
+// The proxy's own region has a line of its own, so that its operations do not
+// queue behind those of the whole world.
 type intake struct {
-	room    int // in this round
-	waiting []arrival
-	askers  map[wire.Asker]bool // of the requests that wait
+	room      int // in this round
+	near, far []arrival
+	askers    map[wire.Asker]bool // of the requests that wait
 }
 
 type arrival struct {
@@ -35,10 +41,10 @@ type arrival struct {
 func (q *intake) take(p *Proxy, from object.ProxyID, m wire.Message) {
 	switch {
 	case from == p.config.Self:
-	case len(q.waiting) == 0 && q.room > 0:
+	case q.room > 0 && q.len() == 0:
 		q.room--
 	case !p.readsHere(m):
-		q.enqueue(arrival{from, m, p.router.Now})
+		q.enqueue(p, arrival{from, m, p.router.Now})
 		return
 	}
 	p.work(from, m)
@@ -51,12 +57,19 @@ func (p *Proxy) readsHere(m wire.Message) bool {
 	return reads && slices.ContainsFunc(p.shelves, func(s *shelfReplica) bool { return s.open() && s.desk.Holds(read.Seek.Key) })
 }
 
-func (q *intake) enqueue(a arrival) {
+func (q *intake) len() int { return len(q.near) + len(q.far) }
+
+func (q *intake) enqueue(p *Proxy, a arrival) {
 	asker, asks := askerOf(a.message)
-	if len(q.waiting) >= intakeSize || asks && q.askers[asker] {
+	if q.len() >= intakeSize || asks && q.askers[asker] {
 		return
 	}
-	if q.waiting = append(q.waiting, a); asks {
+	if a.from != 0 && p.router.Near(a.from) {
+		q.near = append(q.near, a)
+	} else {
+		q.far = append(q.far, a)
+	}
+	if asks {
 		if q.askers == nil {
 			q.askers = map[wire.Asker]bool{}
 		}
@@ -65,17 +78,17 @@ func (q *intake) enqueue(a arrival) {
 }
 
 // readmit puts the crowd of a lobby ahead of all that came later.
-func (q *intake) readmit(crowd []held, now time.Duration) {
-	later := q.waiting
-	q.waiting, q.askers = nil, nil
+func (q *intake) readmit(p *Proxy, crowd []held) {
+	later := slices.Concat(q.near, q.far)
+	q.near, q.far, q.askers = nil, nil, nil
 	for _, h := range crowd {
 		if _, seeks := h.message.(wire.Seeker); seeks {
 			h.from = 0 // it may well have to turn back
 		}
-		q.enqueue(arrival{h.from, h.message, now})
+		q.enqueue(p, arrival{h.from, h.message, p.router.Now})
 	}
 	for _, a := range later {
-		q.enqueue(a)
+		q.enqueue(p, a)
 	}
 }
 
@@ -91,25 +104,33 @@ func askerOf(m wire.Message) (asker wire.Asker, asks bool) {
 
 // drain does as much of the waiting work as the round has room for.
 func (q *intake) drain(p *Proxy) {
-	for ; q.room > 0 && len(q.waiting) > 0; q.room-- {
-		next := q.waiting[0]
-		q.waiting[0], q.waiting = arrival{}, q.waiting[1:]
+	for ; q.room > 0 && q.len() > 0; q.room-- {
+		line := &q.far
+		if len(q.far) == 0 || len(q.near) > 0 && q.room%2 == 0 {
+			line = &q.near
+		}
+		next := (*line)[0]
+		(*line)[0], *line = arrival{}, (*line)[1:]
 		if asker, asks := askerOf(next.message); asks {
 			delete(q.askers, asker)
 		}
 		p.work(next.from, next.message)
 	}
-	if len(q.waiting) == 0 {
-		q.waiting, q.askers = nil, nil
+	if q.len() == 0 {
+		q.near, q.far, q.askers = nil, nil, nil
 	}
 }
 
 // lag is how long the oldest work has waited.
 func (q *intake) lag(now time.Duration) time.Duration {
-	if len(q.waiting) == 0 {
+	return max(longestWait(q.near, now), longestWait(q.far, now)/farPatience)
+}
+
+func longestWait(line []arrival, now time.Duration) time.Duration {
+	if len(line) == 0 {
 		return 0
 	}
-	return now - q.waiting[0].at
+	return now - line[0].at
 }
 
 func (p *Proxy) work(from object.ProxyID, m wire.Message) {

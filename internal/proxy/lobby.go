@@ -41,7 +41,7 @@ func (l *lobby) hold(p *Proxy, from object.ProxyID, m wire.Message) {
 // release retries everything, now that a shelf has opened or closed. A crowd has to queue.
 func (l *lobby) release(p *Proxy) {
 	if l.due = true; len(l.held) > lobbyRush {
-		p.intake.readmit(l.held, p.router.Now)
+		p.intake.readmit(p, l.held)
 		l.held = nil
 	}
 }

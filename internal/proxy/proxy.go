@@ -180,7 +180,7 @@ func (p *Proxy) wake() time.Duration {
 		}
 	}
 	sooner(p.router.Wake())
-	sooner(p.router.Now, len(p.intake.waiting) > 0)
+	sooner(p.router.Now, p.intake.len() > 0)
 	sooner(p.origin.Wake())
 	sooner(p.host.Wake())
 	for _, s := range p.shelves {

@@ -11,10 +11,12 @@ type carts struct {
 	uses  []int32   // by cart: holds, and operations under way
 	fresh [][]int32 // by proxy: the carts without uses, in any order
 	place []int32   // by fresh cart: its position in fresh
+	// inSale is set, by cart in use, if a sale drew it when it was fresh.
+	inSale []bool
 }
 
 func newCarts(n, proxies int) *carts {
-	c := &carts{uses: make([]int32, n), fresh: make([][]int32, proxies), place: make([]int32, n)}
+	c := &carts{uses: make([]int32, n), fresh: make([][]int32, proxies), place: make([]int32, n), inSale: make([]bool, n)}
 	for cart := range int32(n) {
 		c.shelve(cart)
 	}
@@ -25,7 +27,7 @@ func (c *carts) proxyOf(cart int32) int { return int(cart) % len(c.fresh) }
 
 func (c *carts) shelve(cart int32) {
 	list := &c.fresh[c.proxyOf(cart)]
-	c.place[cart] = int32(len(*list))
+	c.place[cart], c.inSale[cart] = int32(len(*list)), false
 	*list = append(*list, cart)
 }
 
@@ -58,20 +60,33 @@ func (c *carts) peek(r *rand.Rand, proxy int) int32 {
 	return int32(r.IntN(c.count(proxy))*len(c.fresh) + proxy)
 }
 
-// drawFresh uses one of a proxy's fresh carts. If no more than the reserved share
-// is left, it shares a cart that is in use: the load must not ease off just
-// because earlier operations are stuck.
-func (c *carts) drawFresh(r *rand.Rand, proxy int, reserved float64) (cart int32, crowded bool) {
+// saleReserve is the share of a proxy's carts that sales leave fresh, so that
+// an overloaded sale cannot make the other shoppers share its stuck carts.
+const saleReserve = 0.25
+
+// drawFresh uses one of a proxy's fresh carts. If none is left for it, it shares a
+// cart that is in use: the load must not ease off just because earlier operations are stuck.
+func (c *carts) drawFresh(r *rand.Rand, proxy int, forSale bool) (cart int32, crowded bool) {
 	list := c.fresh[proxy]
-	if crowded = float64(len(list)) <= reserved*float64(c.count(proxy)); !crowded {
-		cart = list[r.IntN(len(list))]
+	if crowded = len(list) == 0 || forSale && float64(len(list)) <= saleReserve*float64(c.count(proxy)); crowded {
+		cart = c.share(r, proxy, forSale)
 	} else {
-		for cart = c.peek(r, proxy); c.uses[cart] == 0; {
-			cart = c.peek(r, proxy)
-		}
+		cart = list[r.IntN(len(list))]
+		c.inSale[cart] = forSale
 	}
 	c.use(cart)
 	return cart, crowded
+}
+
+// share finds a cart that is in use, by the same kind of traffic unless that has
+// next to none. A sale that took other shoppers' carts along would make those wait for it.
+func (c *carts) share(r *rand.Rand, proxy int, forSale bool) int32 {
+	const choosy = 64
+	for tries := 0; ; tries++ {
+		if cart := c.peek(r, proxy); c.uses[cart] > 0 && (c.inSale[cart] == forSale || tries > choosy) {
+			return cart
+		}
+	}
 }
 
 // claim is some seats of one block, set aside for a cart.

@@ -12,9 +12,6 @@ import (
 const (
 	// thinking is how long a shopper looks at held seats before deciding.
 	thinking = time.Second
-	// saleReserve is the share of a proxy's carts that sales leave fresh, so that
-	// an overloaded sale cannot make the other shoppers share its stuck carts.
-	saleReserve = 0.25
 )
 
 // visit draws one operation, under its town's lock.
@@ -173,11 +170,7 @@ func (v visit) anyCart() string {
 }
 
 func (v visit) freshCart() string {
-	reserved := 0.0
-	if v.from.sale != nil {
-		reserved = saleReserve
-	}
-	v.op.cart, v.op.Crowded = v.carts.drawFresh(v.rand, v.op.Proxy, reserved)
+	v.op.cart, v.op.Crowded = v.carts.drawFresh(v.rand, v.op.Proxy, v.from.sale != nil)
 	return v.cartKey(v.region, v.op.cart)
 }
 
