@@ -35,9 +35,9 @@ func newAdmission() admission {
 
 // credit is a holder's limit on the rate of operations that write an object.
 type credit struct {
-	gap     time.Duration // between operations
-	nextAt  time.Duration
-	renewed time.Duration
+	gap            time.Duration // between operations
+	nextAt         time.Duration
+	since, renewed time.Duration
 
 	// line counts the refused clients whose turn had not come at lineAt.
 	line    float64
@@ -64,6 +64,9 @@ func (a *admission) admit(op *object.Operation, now time.Duration) (overloaded o
 // turnAway tells a refused client when to come back: after those refused before
 // it, at the pace of the credit. Were all told "in a second", a backlog would ask
 // again every second, and refusing it would take the time that serving it needs.
+//
+// The line is never much longer than the credit is old. The first credit after a
+// failover is the lowest, and a rush that is over in a second must not cost twenty.
 func (a *admission) turnAway(key object.Key, now time.Duration) (retryAfter time.Duration) {
 	a.refusedAt[key] = now
 	c := a.credits[key]
@@ -72,13 +75,14 @@ func (a *admission) turnAway(key object.Key, now time.Duration) (retryAfter time
 	}
 	gap := float64(max(c.gap, 1))
 	c.line, c.lineAt = max(c.line-float64(now-c.lineAt)/gap, 0), now
-	if wait := time.Duration(c.line * gap); wait < longestLine {
+	longest := min(time.Second+now-c.since, longestLine)
+	if wait := time.Duration(c.line * gap); wait < longest {
 		c.line++
 		return wait
 	}
 	// The line is full. The rest are dealt over its second half, so as not to return together.
 	c.refused++
-	return longestLine - longestLine/20*time.Duration(c.refused%10)
+	return longest - longest/20*time.Duration(c.refused%10)
 }
 
 // deferred reports whether an operation may be back after a refusal.
@@ -93,7 +97,7 @@ func (a *admission) release(op *object.Operation, answer *wire.Answer, now time.
 		}
 		if answer.Credit > 0 && i == int(answer.Rationed) {
 			if a.credits[key] == nil {
-				a.credits[key] = &credit{}
+				a.credits[key] = &credit{since: now}
 			}
 			a.credits[key].gap, a.credits[key].renewed = time.Duration(float32(time.Second)/answer.Credit), now
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/wire"
 )
 
 // Clients that do as they are told must not multiply the load, however long the
@@ -37,4 +38,16 @@ func TestABacklogReturnsAtAboutThePaceOfTheCredit(t *testing.T) {
 		t.Errorf("the backlog was gone after %v, where the credit allows %v", now, least)
 	}
 	t.Log(attempts, "attempts in", now)
+}
+
+func TestAPassingRushSendsNobodyAwayForLong(t *testing.T) {
+	op := &object.Operation{Keys: []object.Key{"hot"}, Writes: 1}
+	a, began := newAdmission(), time.Hour
+	a.admit(op, began)
+	a.release(op, &wire.Answer{Credit: 2}, began)
+	for i := range time.Duration(1000) {
+		if wait := a.turnAway("hot", began+i*time.Millisecond); wait > 2*time.Second {
+			t.Fatalf("client %d of a one-second rush is sent away for %v", i, wait)
+		}
+	}
 }
