@@ -101,6 +101,10 @@ func (r *Ring) counter(offset uint32) *atomic.Uint32 {
 func (r *Ring) WriteDurably(fd uintptr, data []byte, offset int64) error {
 	for len(data) > 0 {
 		n, err := r.write(fd, data[:min(len(data), 1<<30)], offset)
+		if errors.Is(err, unix.ECANCELED) {
+			// The kernel could not start a worker, so the disk has not been tried.
+			n, err = unix.Pwritev2(int(fd), [][]byte{data}, offset, unix.RWF_DSYNC)
+		}
 		if err != nil {
 			return err
 		} else if n == 0 {

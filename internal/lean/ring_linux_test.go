@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -67,5 +68,30 @@ func TestRingReportsAFullDisk(t *testing.T) {
 	ring, file := ringAndFile(t, "/dev/full")
 	if err := ring.WriteDurably(file.Fd(), []byte("x"), 0); !errors.Is(err, unix.ENOSPC) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestRingWritesWhenTheKernelCannotStartAWorker(t *testing.T) {
+	if os.Getuid() != 0 {
+		t.Skip("only root can put one thread alone under a limit")
+	}
+	ring, file := ringAndFile(t, filepath.Join(t.TempDir(), "log"))
+	var limit unix.Rlimit
+	if err := errors.Join(unix.Getrlimit(unix.RLIMIT_NPROC, &limit), unix.Setrlimit(unix.RLIMIT_NPROC, &unix.Rlimit{Max: limit.Max})); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = unix.Setrlimit(unix.RLIMIT_NPROC, &limit) }()
+	written := make(chan error)
+	go func() {
+		const nobody = 65534   // whom the limit binds
+		runtime.LockOSThread() // for good, so that the thread ends with the goroutine
+		_, _, _ = unix.RawSyscall(unix.SYS_SETRESUID, nobody, nobody, nobody)
+		written <- ring.WriteDurably(file.Fd(), []byte("entry"), 2)
+	}()
+	if err := <-written; err != nil {
+		t.Fatal(err)
+	}
+	if got, err := os.ReadFile(file.Name()); err != nil || string(got) != "\x00\x00entry" {
+		t.Errorf("the file has %q: %v", got, err)
 	}
 }
