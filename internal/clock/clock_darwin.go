@@ -48,3 +48,15 @@ func (a *Alarm) Run(ring func()) {
 
 // Close makes Run return.
 func (a *Alarm) Close() { a.once.Do(func() { close(a.done) }) }
+
+// Sleeper is Go's own sleep.
+type Sleeper struct{}
+
+// NewSleeper returns a sleeper.
+func NewSleeper() (Sleeper, error) { return Sleeper{}, nil }
+
+// Sleep returns once d has passed.
+func (Sleeper) Sleep(d time.Duration) { time.Sleep(d) }
+
+// Close does nothing.
+func (Sleeper) Close() {}

@@ -74,3 +74,25 @@ func (a *Alarm) Close() {
 	a.closed = true
 	_ = a.file.SetReadDeadline(time.Unix(1, 0))
 }
+
+// Sleeper lets one goroutine sleep as precisely as an Alarm rings.
+type Sleeper struct{ alarm *Alarm }
+
+// NewSleeper returns a sleeper, which holds a file until it is closed.
+func NewSleeper() (Sleeper, error) {
+	alarm, err := NewAlarm()
+	return Sleeper{alarm}, err
+}
+
+// Sleep returns once d has passed.
+func (s Sleeper) Sleep(d time.Duration) {
+	due := Mono() + d
+	s.alarm.At(due)
+	_ = s.alarm.raw.Read(func(uintptr) bool { return Mono() >= due }) // fails only after Close
+}
+
+// Close must not overlap a sleep.
+func (s Sleeper) Close() {
+	s.alarm.Close()
+	_ = s.alarm.file.Close()
+}

@@ -37,3 +37,17 @@ func TestAnAlarmRingsEachTimeItIsSetUntilItIsClosed(t *testing.T) {
 	<-stopped
 	alarm.After(0) // harmless, though its file is gone
 }
+
+func TestASleeperNeverWakesEarly(t *testing.T) {
+	sleeper, err := NewSleeper()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer sleeper.Close()
+	for _, d := range []time.Duration{0, 5 * time.Millisecond, -time.Second, time.Microsecond, 2 * time.Millisecond} {
+		began := Mono()
+		if sleeper.Sleep(d); Mono()-began < d {
+			t.Errorf("it woke before %v", d)
+		}
+	}
+}

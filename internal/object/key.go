@@ -1,6 +1,7 @@
 // Package object defines what Fletch stores and what clients ask of it: keys,
 // objects, operations, outcomes and receipts. It depends on nothing else in
-// Fletch, and all of its values are immutable once shared.
+// Fletch, and its values are immutable once shared. Only the shelf that holds an
+// Object changes it.
 package object
 
 import (

@@ -5,24 +5,28 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halden-market/fletch/internal/clock"
 	"github.com/halden-market/fletch/internal/lab/report"
 	"github.com/halden-market/fletch/internal/lab/workload"
 	"github.com/halden-market/fletch/internal/object"
 )
 
+// shortestSleep lets arrivals that are very close together share one waking.
+const shortestSleep = 50 * time.Microsecond
+
 // Play plays all phases, starting at a time of Now, and returns when every
 // operation has been answered or given up.
 func (d *Driver) Play(ctx context.Context, start time.Duration) error {
-	alarm, err := newAlarm()
+	sleeper, err := clock.NewSleeper()
 	if err != nil {
 		return err
 	}
-	defer alarm.close()
+	defer sleeper.Close()
 	p := &play{Driver: d, start: start}
 	for arrival := range d.config.Shoppers.Arrivals() {
 		due := start + arrival.Due
 		for now := d.Now(); now < due && ctx.Err() == nil; now = d.Now() {
-			alarm.sleep(min(due-now, time.Second))
+			sleeper.Sleep(min(max(due-now, shortestSleep), time.Second))
 		}
 		if ctx.Err() != nil {
 			break
