@@ -1,6 +1,7 @@
 package story
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -51,6 +52,26 @@ func TestHeartbeatsPauseWhileEntriesKeepTheLease(t *testing.T) {
 				t.Fatal("a read waited for the lease after the last entry")
 			}
 		}
+	})
+}
+
+// An entry has only the last write to an object, and of that only what differs from
+// the value before the entry. The holder keeps whole values, so only an heir can tell.
+func TestAnHeirHasTheValuesThatItsLogAbridged(t *testing.T) {
+	tell(t, func(s *stage) {
+		key, filler := s.create("osaka-2"), strings.Repeat("-", 100)
+		value := func(parts ...string) string { return `"` + strings.Join(parts, filler) + `"` }
+		s.put("osaka-2", key, value("a", "b", "c"))
+		var calls []*call // more than can have an entry each
+		parts := []string{"a", "b", "c"}
+		for i := range 30 {
+			parts[i%3] += "+"
+			calls = append(calls, s.submit("osaka-2", s.write(key, value(parts...))))
+		}
+		s.finish(calls...)
+		want := string(s.succeeded(s.Get("osaka-2", key)).Outcome.Got[0].JSON)
+		s.Machine("osaka-2").Crash()
+		s.expect("tokyo-1", key, want)
 	})
 }
 
