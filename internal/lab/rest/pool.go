@@ -12,6 +12,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/halden-market/fletch/internal/lean"
 	"github.com/halden-market/fletch/internal/object"
 )
 
@@ -142,10 +143,19 @@ func (p *pool) dial() (*conn, error) {
 
 func (p *pool) connect() (net.Conn, error) {
 	dialer := &net.Dialer{Timeout: 5 * time.Second, KeepAlive: -1}
-	if p.secure {
-		return tls.DialWithDialer(dialer, "tcp", p.host, p.client.tls)
+	plain, err := dialer.Dial("tcp", p.host)
+	if err != nil {
+		return nil, err
+	} else if plain = lean.Conn(plain); !p.secure {
+		return plain, nil
 	}
-	return dialer.Dial("tcp", p.host)
+	config := p.client.tls.Clone()
+	config.ServerName, _, _ = net.SplitHostPort(p.host)
+	secure := tls.Client(plain, config)
+	if err := errors.Join(secure.SetDeadline(time.Now().Add(dialer.Timeout)), secure.Handshake()); err != nil {
+		return nil, errors.Join(err, plain.Close())
+	}
+	return secure, nil
 }
 
 // evict closes the oldest idle connection of the proxy that has the most, and

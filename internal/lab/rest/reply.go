@@ -1,13 +1,14 @@
 package rest
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
 	"time"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/valyala/fasthttp"
 
 	"github.com/halden-market/fletch/internal/lab/load"
@@ -18,8 +19,8 @@ import (
 type answer struct {
 	Key      object.Key                    `json:"key"`
 	Version  object.Version                `json:"version"`
-	Value    json.RawMessage               `json:"value"`
-	Result   json.RawMessage               `json:"result"`
+	Value    jsontext.Value                `json:"value"`
+	Result   jsontext.Value                `json:"result"`
 	Versions map[object.Key]object.Version `json:"versions"`
 	Outcome  string                        `json:"outcome"`
 	Detail   string                        `json:"detail"`
