@@ -179,6 +179,9 @@ var doctored = []struct {
 	{"a version is skipped", Once, func(s *story) { s.add("skip", record.Put, "b", `{"put":{"b":1}}`, 200, `{"version":5}`) }},
 	{"a repeat gets another answer", Once, func(s *story) { s.named["a over b"].Attempts[1].Body = []byte(`{}`) }},
 	{"a value is corrupted", Once, func(s *story) { s.edit("read a", `"n":6`, `"n":60`) }},
+	{"a txn reads what nobody wrote", Once, func(s *story) {
+		s.add("edit", record.Txn, "", `{"get":["l/s"],"put":{"l/s":3}}`, 200, `{"objects":{"l/s":`+seen(9, "22")+`},"versions":{"l/s":10}}`)
+	}},
 	{"half of a call is applied", Once, func(s *story) { s.attempt("witness").Body = []byte(absent) }},
 	{"a refused write is seen", NoEffect, func(s *story) { s.get("ghost", "a", 4, value(7, 0)) }},
 	{"a rejected write is seen", NoEffect, func(s *story) { s.get("ghost", "b", 4, value(11, 1)) }},

@@ -30,13 +30,21 @@ func (p *prober) expect(what string, status int, method, path, body string, head
 	return a
 }
 
+func (p *prober) demand(held bool, format string, args ...any) {
+	if !held {
+		p.troubles = append(p.troubles, fmt.Sprintf(format, args...))
+	}
+}
+
 // ProbeEdges tries the API's limits on a cluster without faults, and returns what was amiss.
 func (r *Run) ProbeEdges() []string {
 	p := &prober{Run: r}
 	p.limits()
 	p.failures()
+	p.headers()
 	p.tokens()
 	p.readsDoNotMove()
+	p.arrows()
 	return p.troubles
 }
 
@@ -67,6 +75,52 @@ func (p *prober) failures() {
 	if a := p.expect("a read after failures", 200, http.MethodGet, object, ""); !strings.Contains(string(a.Body), "whole") {
 		p.troubles = append(p.troubles, fmt.Sprintf("a failed request left %s", a.Body))
 	}
+}
+
+// header returns one header of the first answer that has a status.
+func (p *prober) header(name string, status int, method, path, body string, headers ...string) (value string, text []byte) {
+	for range 10 {
+		response, text, err := p.client.exchange(method, pick(p.proxies).URL+path, []byte(body), headers)
+		if err == nil && response.StatusCode == status {
+			return response.Header.Get(name), text
+		}
+		time.Sleep(time.Second)
+	}
+	return "", nil
+}
+
+func (p *prober) headers() {
+	object := "/v1/objects/" + p.prefix + "unnamed"
+	id, first := p.header(idHeader, 200, http.MethodPut, object, "1")
+	again := p.expect("the ID that a proxy made up", 200, http.MethodPut, object, "1", idHeader, id)
+	p.demand(id != "" && string(again.Body) == string(first), "the made-up ID %q got %s, and then %s", id, first, again.Body)
+
+	var written struct{ Version uint64 }
+	_ = json.Unmarshal(first, &written)
+	tag, _ := p.header("ETag", 200, http.MethodGet, object, "")
+	p.demand(tag == fmt.Sprintf(`"%d"`, written.Version), "version %d has the ETag %s", written.Version, tag)
+
+	kind, text := p.header("Content-Type", 412, http.MethodPut, object, "2", "If-None-Match", "*")
+	var problem struct{ Detail string }
+	_ = json.Unmarshal(text, &problem)
+	p.demand(kind == "application/problem+json" && problem.Detail != "", "an error came as %s: %s", kind, text)
+}
+
+// arrows asks several proxies for the way to an object that nobody is using.
+func (p *prober) arrows() {
+	path := "/v1/where/" + p.key(lists, 1, p.regions[0])
+	var holders []string
+	for range p.proxies {
+		a := p.expect("where", 200, http.MethodGet, path, "")
+		var where struct {
+			Holder string
+			Path   []string
+		}
+		_ = json.Unmarshal(a.Body, &where)
+		holders = append(holders, where.Holder)
+		p.demand(len(where.Path) > 0 && where.Path[0] == a.Proxy && where.Path[len(where.Path)-1] == where.Holder, "%s gave the way as %s", a.Proxy, a.Body)
+	}
+	p.demand(len(slices.Compact(holders)) == 1, "proxies disagree on the holder of an idle object")
 }
 
 func (p *prober) tokens() {

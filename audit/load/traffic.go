@@ -22,6 +22,7 @@ var (
 	carts     = family{"cart", 48, 0}
 	lists     = family{"list", 16, 0}
 	registers = family{"register", 8, 1 << 62} // too large for a float to count on from
+	documents = family{"document", 16, 0}
 	// Slots come and go. Of tokens 2i and 2i+1 exactly one exists. Listings cover both.
 	slots  = family{"listed/slot", 32, 0}
 	tokens = family{"listed/token", 16, 0}
@@ -39,7 +40,7 @@ const (
 	blockOnSale = 25 * time.Second // how long one block is the hot one
 )
 
-// A stream is one kind of traffic. Its weight is its share of a thousand operations.
+// A stream is one kind of traffic. Its weight is its number of operations for each thousand of the rate.
 type stream struct {
 	weight int
 	draw   func(r *Run, n int, region string) *record.Op
@@ -50,7 +51,7 @@ var streams = []stream{
 	{130, (*Run).transfer}, {40, (*Run).readBank},
 	{90, (*Run).appendToLists}, {80, (*Run).overtake}, {40, (*Run).setRegister},
 	{80, (*Run).changeSlot}, {40, (*Run).moveToken}, {2, (*Run).listing},
-	{193, (*Run).readOne}, {60, (*Run).readSeveral},
+	{193, (*Run).readOne}, {60, (*Run).readSeveral}, {80, (*Run).editDocument},
 }
 
 func chance(percent int) bool { return rand.IntN(100) < percent }
@@ -177,6 +178,21 @@ func (r *Run) setRegister(n int, region string) *record.Op {
 	return op
 }
 
+// page is a long text in which no stretch occurs twice.
+var page = fmt.Sprint(rand.Perm(400))
+
+// editDocument writes long values that differ from each other only in the middle. A store may
+// save just the difference, and each edit reads what the store made of the one before.
+func (r *Run) editDocument(n int, region string) *record.Op {
+	key := r.any(documents, r.near(region))
+	if chance(40) {
+		key = r.onSale(documents)
+	}
+	from := rand.IntN(len(page) - 100)
+	edited := fmt.Appendf(nil, `"%s(%d)%s"`, page[:from], n, page[from+rand.IntN(100):])
+	return &record.Op{Kind: record.Txn, Request: record.Request{Get: []string{key}, Put: map[string]json.RawMessage{key: edited}}}
+}
+
 func (r *Run) changeSlot(n int, region string) *record.Op {
 	key := r.any(slots, r.near(region))
 	op := put(key, record.Value{By: n})
@@ -220,7 +236,7 @@ func (r *Run) firstValues() map[string]json.RawMessage {
 			}
 		}
 	}
-	for _, f := range []family{accounts, carts, lists, registers} {
+	for _, f := range []family{accounts, carts, lists, registers, documents} {
 		fill(f, r.regions, func(int) json.RawMessage { return record.Value{N: f.first}.JSON() })
 	}
 	for _, f := range []family{blocks, counters, prices} {
