@@ -27,8 +27,9 @@ var (
 )
 
 const (
-	// The gear changes when the process uses this many cores.
-	shiftUp, shiftDown = 0.85, 0.7
+	// The gear changes when the process uses this many cores. The same work takes a
+	// quarter more on two processors, so the second must be given back early.
+	shiftUp, shiftDown = 0.95, 0.9
 	steerEvery         = 100 * time.Millisecond
 	// backstop is how many times its room the heap may grow before Go itself collects.
 	backstop = 4

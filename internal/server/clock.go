@@ -70,7 +70,7 @@ type pacer struct {
 
 // gap counts a round's requests, and returns the least time to the next round.
 func (p *pacer) gap(now time.Duration, requests int) time.Duration {
-	const from, full, longest = 750, 2000, 3 * time.Millisecond
+	const from, full, longest = 750, 2500, 4 * time.Millisecond
 	p.rate, p.at = p.rate*fade(now-p.at)+float64(requests)/memory.Seconds(), now
 	return time.Duration(float64(longest) * min(max(p.rate-from, 0)/(full-from), 1))
 }
