@@ -148,3 +148,23 @@ func TestAShelfEmptiesItsOutboxBeforeItRetires(t *testing.T) {
 		s.expect("osaka-1", key, "0")
 	}, pull)
 }
+
+// Buckets that queue behind a parcel would keep its shelf too. Shelves that retire together send each other none.
+func TestAParcelAloneKeepsItsShelfFromRetiring(t *testing.T) {
+	tell(t, func(s *stage) {
+		east, west := s.create("osaka-2"), s.create("tokyo-2")
+		there, back := s.strand(east, "tokyo-2"), s.strand(west, "osaka-2")
+		first, second := s.retired(s.shelf("osaka-2")), s.retired(s.shelf("tokyo-2"))
+		if v := s.Command("seoul-1", atlas.Command{Leave: []string{"osaka-2", "tokyo-2"}}); v.Status != object.Succeeded {
+			t.Fatal(v.Detail)
+		}
+		if s.Until(20*time.Second, func() bool { return first() || second() }) {
+			t.Fatal("a shelf retired with the only copy of an object")
+		}
+		there.end()
+		back.end()
+		s.await("both retirements", func() bool { return first() && second() })
+		s.expect("osaka-1", east, "0")
+		s.expect("osaka-1", west, "0")
+	}, pull)
+}
