@@ -1,6 +1,7 @@
 package proxy_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -21,5 +22,26 @@ func TestALeaveDoesNotWaitForEverForADeadSuccessor(t *testing.T) {
 		if !c.Until(time.Minute, func() bool { return c.Atlas().Proxy(leaver.ID()).State == atlas.Removed }) {
 			t.Errorf("with %s dead, %s is still needed", dead, leaver)
 		}
+	}
+}
+
+// A group of three that loses a disk does not survive a restart, so a leave must
+// rather wait for a proxy that is only away.
+func TestALeaveShrinksNoGroupForAProxyThatMayComeBack(t *testing.T) {
+	settings := atlas.DefaultSettings()
+	settings.Patience, settings.Mourning = 4*time.Second, time.Minute
+	c := start(t, sim.Options{Regions: 3, Proxies: 2, Settings: settings})
+	leaver, away := c.Machine("tokyo-2"), c.Machine("seoul-2")
+	away.Crash()
+	c.Advance(8 * time.Second)
+	c.Command("tokyo-1", atlas.Command{Leave: []string{leaver.Name}})
+	if c.Until(20*time.Second, func() bool {
+		return len(c.Atlas().Stewards) < 5 || slices.ContainsFunc(c.Atlas().Shelves, func(s atlas.Shelf) bool { return len(s.Voters) == 3 })
+	}) {
+		t.Fatal("a group has shrunk to three")
+	}
+	away.Restart()
+	if !c.Until(time.Minute, func() bool { return c.Atlas().Proxy(leaver.ID()).State == atlas.Removed }) {
+		t.Errorf("%s is still needed", leaver)
 	}
 }

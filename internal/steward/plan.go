@@ -282,8 +282,24 @@ func (p *plan) assign(s *atlas.Shelf, voters []object.ProxyID) {
 // because some are absent. They may return, and a group of three that loses a
 // disk does not survive a restart.
 func (p *plan) shrinksNeedlessly(present, former, voters []object.ProxyID) bool {
-	return len(voters) == 3 && len(present) > 3 && !p.holdsUpLeave(present, former) &&
-		!slices.ContainsFunc(present, func(id object.ProxyID) bool { return p.next.Proxy(id).State > atlas.Absent })
+	if len(voters) != 3 || len(present) <= 3 {
+		return false
+	}
+	going := func(id object.ProxyID) bool { return p.next.Proxy(id).State > atlas.Absent }
+	return p.maySeatFive() || !p.holdsUpLeave(present, former) && !slices.ContainsFunc(present, going)
+}
+
+// maySeatFive reports whether there would be room for five voters, two to a region,
+// if all proxies came back that have not been mourned yet.
+func (p *plan) maySeatFive() bool {
+	inRegion, seats := make([]int, len(p.next.Regions)), 0
+	for _, proxy := range p.next.Proxies {
+		if !p.gone(proxy.ID) && inRegion[proxy.Region] < 2 {
+			inRegion[proxy.Region]++
+			seats++
+		}
+	}
+	return seats >= 5
 }
 
 // holdsUpLeave reports whether a leaving proxy is still in a group, whose planned
