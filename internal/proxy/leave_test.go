@@ -7,6 +7,9 @@ import (
 
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/lab/sim"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/proxy"
+	"github.com/halden-market/fletch/internal/wire"
 )
 
 // Of six proxies, each group has five. In those that lack the one that dies, it is
@@ -43,5 +46,32 @@ func TestALeaveShrinksNoGroupForAProxyThatMayComeBack(t *testing.T) {
 	away.Restart()
 	if !c.Until(time.Minute, func() bool { return c.Atlas().Proxy(leaver.ID()).State == atlas.Removed }) {
 		t.Errorf("%s is still needed", leaver)
+	}
+}
+
+func TestAParcelFollowsAShelfThatHasJustBeenHandedOver(t *testing.T) {
+	c := start(t, sim.Options{Regions: 5, Proxies: 2})
+	giver, taker := c.Machine("frankfurt-1"), c.Machine("osaka-2")
+	c.Put(giver.Name, "light", "1")
+	c.Put(taker.Name, "heavy", "1")
+	c.Get(giver.Name, "heavy")
+	c.Advance(3 * time.Second)
+
+	var parcel *wire.Parcel
+	c.Watch(func(from, _ *sim.Machine, m wire.Message) bool {
+		offer, offered := m.(*wire.Parcel)
+		if offered && from == giver {
+			parcel = offer
+		}
+		return !offered || from != giver
+	})
+	ran := false
+	giver.Submit(c.Write(map[object.Key]string{"light": "2", "heavy": "2"}), time.Minute, func(a proxy.Answer) { ran = a.Outcome.Status.Ran() })
+	c.Until(time.Second, func() bool { return parcel != nil })
+	taker.Core().StepAside()
+	c.Until(time.Second, func() bool { return taker.Core().Stats().Shelves == 0 })
+	c.Inject(giver, taker, parcel)
+	if !c.Until(20*time.Second, func() bool { return ran }) {
+		t.Error("the only copy of the parcel that got through was dropped")
 	}
 }

@@ -1,6 +1,8 @@
 package proxy
 
 import (
+	"slices"
+
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/gather"
 	"github.com/halden-market/fletch/internal/object"
@@ -130,6 +132,17 @@ func (p *Proxy) onMail(from object.ProxyID, m wire.Mail) {
 		p.lobby.hold(p, from, m)
 	} else {
 		p.tellLead(from, id) // it will send again
+		p.passOn(from, m)
+	}
+}
+
+// passOn sends a parcel after a shelf that this proxy no longer leads. The errand
+// behind it goes on too, and would otherwise look for its objects all the way back.
+// What one of the shelf's replicas sent may have been passed on already, and stops here.
+func (p *Proxy) passOn(from object.ProxyID, m wire.Mail) {
+	_, parcel := m.(*wire.Parcel)
+	if members := p.router.View.Members(m.Addressee()); parcel && slices.Contains(members, p.config.Self) && !slices.Contains(members, from) {
+		p.router.Post(m)
 	}
 }
 
