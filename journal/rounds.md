@@ -1,5 +1,7 @@
 # Rounds: what the shell around the core costs
 
+*Later, `one-thread.md` overturned the choice of two processors, and `overload.md` widened the gap between rounds.*
+
 The first run of the whole system (`peak.json`, 5 regions of 3, 350 operations a second at each proxy) took 1,066 µs of CPU
 an operation. In a profile, system calls and futexes were over half of it. Counting showed why: at that load nothing is
 batched, and an operation brings 6.5 rounds, 5.4 messages and 1.5 syncs, each of which wakes a thread.
