@@ -1,4 +1,4 @@
-# Capacity: 3,300 operations a second per core, against a target of 8,000
+# Capacity: from 3,300 operations a second per core to nearly 8,000
 
 `peak.json --regions 5 --proxies 3`, raising `--rate` until `regional_checkout`'s p99 passes 3 floors, on the machine of
 `reports/one-machine`. Trials are single runs with 7 to 12 s at the full rate; the last two lines had 15 s.
@@ -29,3 +29,17 @@ same size. We suspect that waking an idle virtual processor is dear. Compare cos
 Some runs on many machines showed them about once a minute. A proxy now logs every round and every sync over 100 ms. Nine runs of 40
 proxies (`peak`, `hot-block`, `follow-the-sun`), 370 minutes of proxies' time, logged no sync and one round, of 109 ms. So here
 checkpoints, Pebble and the collector do not cause them. The cause on those machines is unknown; the log will tell if it is a round or a sync.
+
+## The second attempt: 6,900 to 8,300
+"Fewer system calls and wake-ups" was right: see `one-thread.md`, and `core-costs.md` for the core's fifth. Rounds are now up to 4 ms
+apart, and a proxy keeps to one processor until that is full. Each run had 24 s at its full rate.
+
+| | Rate | µs an operation | p99 in floors |
+|---|---|---|---|
+| `a30d093`, EPYC | 60,000 | 275, 285, 294 | 28.2, 3.84, 2.33 |
+| `ee89df8`, in turn with that | 70,000 | 144, 143, 132 | 2.56, 2.57, 2.50 |
+| the same | 85,000 | 147, 137, 130 | 5.27, 2.78, 2.67 |
+| `d193214`, Xeon (`reports/three-runs`) | 90,000 | 126, 123, 120 | 3.19, 2.83, 2.92 |
+
+So a core serves twice as much, and meets the 8,000 in two runs of three on one machine and in none on the other. The profile is now
+flat: the core has about a third, and sockets a quarter. Longer runs would cost more, as receipts build up for five minutes.

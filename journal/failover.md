@@ -83,3 +83,11 @@ saturate on the crash: 2.4 s before the five changes and 2.2 s after. The isolat
 **Still weak.** Once a holder rations, the longest waits are those that `Retry-After` asked for, up to 20 s, by a credit that was
 lowest in the first moments. And the heirs still get all of a region's shoppers. We did not spread the replicas over more regions: a commit
 needs three voters at home or in the nearest region, which leaves one to spread, and the shoppers choose the nearest region themselves.
+
+## On real machines since
+With 400 proxies, a region to a machine of 8 cores (`reports/fleet`, one run each), region-loss stalled 2.6 s for the crash and 2.9 s for
+the isolation, with every operation answered and redundancy back in 12 s. Proxies had also become [cheaper](one-thread.md), so that does not
+tell the two causes apart. `Retry-After` now grows only as the ration lasts (`overload.md`).
+
+Churn stalled 1.2 to 1.9 s at 40 proxies in three runs. At 400 every kill stalled under 1.5 s, but one checkout in the second of a *leave* took
+3.7 s. The simulator showed a handover dropping a parcel while its errand went on. That is mended (`docs/bugs.md`), and has not been run at 400.

@@ -3,11 +3,21 @@
 Failover and the loss of a region are in [failover.md](failover.md).
 
 ## 1,000 proxies
-CPU an operation is flat: 722 µs at 400 and 698 and 721 at 1,000. The waits did not hold on the machines that we had: p99 was 8 floors
-with 12 or 13 proxies to 8 cores, and seconds with up to 3 proxies to 2 cores. We have no run at 1,000 with a machine each.
+At first the waits did not hold: p99 was 8 floors with 12 or 13 proxies to 8 cores, and seconds with up to 3 proxies to 2 cores, though
+CPU an operation was flat. We took that for a shortage of cores, and not of the design. With [cheaper proxies](one-thread.md), ten to
+8 cores (`reports/fleet`):
+
+| Proxies | 40 | 100 | 400 | 1,000 |
+|---|---|---|---|---|
+| µs an operation | 425 | 489 | 453 | 465 |
+| `regional_checkout` p50 and p99, floors | 1.15, 1.38 | 1.19, 1.73 | 1.18, 1.56 | 1.28, 1.85 |
+| `regional_read` p99, ms | 4.3 | 7.5 | 6.0 | 12.2 |
+| `remote_checkout` p99, ms | 288 | 318 | 310 | 316 |
+
+At 1,000 a region spans three machines, so its own hops cross the tunnels too. The read misses its 10 ms there.
 
 ## What limits the slowest 1%
-- **Of all checkouts** (252 ms): one in twenty is remote, so the slowest 1% are the farthest fifth of those. They wait one round trip,
+- **Of all checkouts** (242 ms): one in twenty is remote, so the slowest 1% are the farthest fifth of those. They wait one round trip,
   a commit at home before the cart leaves, and one at the event. Only the commit at home could go, and that needs partners across regions.
-- **Of regional checkouts** (1.63 floors): the protocol gives 1.23 in the simulator. The rest is three or four hops and a sync on
-  machines where each wake-up is slow, and those machines' pauses.
+- **Of regional checkouts** (1.56 floors): the protocol gives 1.23 in the simulator, and one idle machine 1.22 to 1.28. The rest is six
+  hops and a sync on rented machines. It is not the collector, nor a slow replica (`one-thread.md`).

@@ -1,7 +1,8 @@
 # Overload: refusals must not feed on themselves
 
 **The problem.** `overload.json` offers one block 40,000 writes a second. It should complete 12,000, while `regional_checkout`'s p99
-at most doubles. **Neither is met on one machine.** Memory stays bounded, and the cluster recovers.
+at most doubles. **On one machine the second is not met, and the first only when the machine is quiet** (see the end).
+Memory stays bounded, and the cluster recovers.
 
 All runs had `--regions 10 --proxies 4 --scale 0.1` on the machine of `reports/one-machine`, where the ordinary traffic alone takes
 18 of 32 processors. The trials are single runs at half length, so the sale's backlog lasts into the last phase. The host took
@@ -38,3 +39,27 @@ windows let 20,000 operations in), and running procedures off the loop.
 
 **A false alarm.** In one of three `hot-block` runs, which also had a round of 109 ms, 685 attempts were refused, and
 `sale_checkout`'s p99.9 was 1,230 ms instead of about 300. Its p99 was 273 ms.
+
+## The second attempt
+With [cheaper proxies](one-thread.md) the holder was near 12,000, and the neighbours no better off. So we had the generator print
+`Server-Timing` for every slow regional checkout. There were three kinds.
+
+1. **In the holder's region, 300 ms in its queue**, behind the whole world's visits. That region now has a line of its own
+   (`proxy/intake.go`). A first version, in the shell, gained nothing while the other two hid it, and is `8224dda`.
+2. **In other regions, 200 to 800 ms for a cart that was abroad.** That was the lab. A sale that had run out of fresh carts shared any
+   that was in use, also those on which ordinary shoppers had seats on hold. It now shares only its own. **This changes the measure**:
+   together with the first, it took the p99 from 412 to 203 ms on 20 proxies, and we did not measure the two apart.
+3. **Everywhere, 20 to 60 ms a hop.** Up to 60 threads were runnable on 32 processors. Pinning the generator apart did not help
+   (311 ms). Spacing rounds from 750 requests a second on, instead of 1,500, did: 137 to 146 ms and 15,000 writes a second, in a sale of 10 s.
+
+A refused client is also sent away for no longer than the ration has lasted, so that a failover's rush does not cost it 20 s.
+
+At full length the backlog of retries grows twice as large, and the machine is full again:
+
+| | Sale's writes a second | `regional_checkout` p99 in ms: before, during, after | Seconds lost to the host |
+|---|---|---|---|
+| `a30d093`, EPYC | 3,859, 5,983, 4,678 | 384, 869, 2,973; 73, 409, 84; 88, 455, 71 | 543, 169, 248 |
+| `ee89df8`, in turn with that | 9,542, 11,524, 12,421 | 71, 511, 78; 79, 316, 71; 70, 169, 70 | 341, 118, 2 |
+| `d193214`, Xeon | 13,561, 10,472 (beside other work), 14,738 | 70, 194, 71; 72, 543, 71; 70, 235, 70 | |
+
+The best is 2.4 times, against a limit of 2.

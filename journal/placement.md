@@ -13,8 +13,19 @@ Both sides of both choices are in the product (`--placement`, `--routes`), so th
 | holder-loss, region-loss | share answered | all | 97%, 96% (shortened) |
 | gridlock | checkouts | p99 263 ms at 2,000 a second | longest 634 ms at 20 a second |
 
-The `pull` runs of follow-the-sun, churn, rough-day and overload, and of gridlock at its full rate, were not completed: `pull`
-could not carry the sale that four of them share. `pull` was improved after these runs; `journal/pull.md` has its later figures.
+`pull` was then improved (`pull.md`), and both played all the workloads at `d193214`: `adaptive` three times on one machine
+(`reports/three-runs`, the worst is given), and `pull` once on three (`reports/fleet`).
+
+| Workload | Figure | `adaptive` | `pull` |
+|---|---|---|---|
+| peak | `regional_checkout` p99 | 1.28 floors | 16.1 floors |
+| hot-block | `sale_checkout` p99 | 231 ms | 2,436 ms |
+| follow-the-sun | the same, in the third and fifth phases | 29, 28 ms | 2,522, 959 ms |
+| gridlock | checkouts at 2,000 a second | p99 261 ms | collapses; at 20 a second the longest is 568 ms |
+| overload | share answered during the sale | 82% | 40% |
+| holder-loss, churn, region-loss | longest stall | 1.9, 1.9, 2.5 s | 5.8, 8.6, 10.7 s |
+| rough-day | the same; all answered | 17.7 s | 21.6 s |
+| peak | CPU an operation, on different machines | 443 to 505 µs | 443 µs |
 
 `adaptive` is the default. What surprised us is that `pull` loses on plain `peak` too, with no sale at all: one operation in twenty
 comes from abroad, and takes the event away from the nineteen.
