@@ -164,7 +164,7 @@ func TestJoiningGetsPastDeadAndSilentSeedsButNotARefusal(t *testing.T) {
 }
 
 func TestRoundsAreSpacedOnlyUnderAHeavyLoad(t *testing.T) {
-	for every, want := range map[time.Duration]time.Duration{2 * time.Millisecond: 0, 100 * time.Microsecond: 4 * time.Millisecond} {
+	for every, want := range map[time.Duration]time.Duration{1400 * time.Microsecond: 0, 100 * time.Microsecond: 4 * time.Millisecond} {
 		var p pacer
 		var gap time.Duration
 		for now := every; now < time.Second; now += every {
