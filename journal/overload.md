@@ -1,7 +1,7 @@
 # Overload: refusals must not feed on themselves
 
 **The problem.** `overload.json` offers one block 40,000 writes a second. It should complete 12,000, while `regional_checkout`'s p99
-at most doubles. **On one machine the second is not met, and the first only when the machine is quiet** (see the end).
+at most doubles. **On one machine the second is not met, and the first only when the machine is quiet. On separate machines both are** (see the end).
 Memory stays bounded, and the cluster recovers.
 
 All runs had `--regions 10 --proxies 4 --scale 0.1` on the machine of `reports/one-machine`, where the ordinary traffic alone takes
@@ -63,3 +63,7 @@ At full length the backlog of retries grows twice as large, and the machine is f
 | `d193214`, Xeon | 13,561, 10,472 (beside other work), 14,738 | 70, 194, 71; 72, 543, 71; 70, 235, 70 | |
 
 The best is 2.4 times, against a limit of 2.
+
+**It is the one machine.** With a region to each of ten machines and the load from five more (`reports/fleet`), the block completed
+23,919, 28,991 and 29,039 writes a second. The p99 went from 71 ms to 87, 90 and 88, and back to 70. In floors it rose from
+1.3 to between 2.5 and 3.0, since the regions with the shortest floors feel it most. No proxy had over 469 MiB.
