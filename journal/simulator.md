@@ -45,3 +45,6 @@ under `pull`. They cost about 3 s each, which is why they are rare.
 **Cost.** Messages go by pointer, and through the wire format in one seed of ten. The first 40 seeds took 0.39 s each on a
 busy machine, before handicaps were added: more than we wanted. Four fifths of that is inside the core's rounds, with no
 part standing out.
+
+**The long run.** Two of 66,000 seeds failed at `d193214`, for one reason (`docs/bugs.md`). With that mended, the code of `ee89df8` passed
+100,211 different seeds and failed none: ranges from 1, 40,100,000, 50,000,000, 60,000,000, 61,000,000 and 605,126,768,948, most of them ended by `--for`.
