@@ -13,6 +13,7 @@ type batch struct {
 	writes  map[object.Key]rewrite // that a later value may still replace
 	keys    []object.Key
 	then    []func()
+	pouches []*pouch
 	urgent  bool
 	latest  time.Duration // when to propose it even if it is not urgent
 	size    int           // encoded

@@ -28,9 +28,10 @@ type lane struct {
 	usedAt       time.Duration
 	rewoundAt    time.Duration // when all its parcels were last sent again
 
-	gap        bool          // a parcel has come out of turn since the last that was taken
-	confirming bool          // a Taken is waiting for the next entry
-	takenAt    time.Duration // when one was last sent
+	gap        bool           // a parcel has come out of turn since the last that was taken
+	early      []*wire.Parcel // ordinary parcels that have overtaken the next, in order
+	confirming bool           // a Taken is waiting for the next entry
+	takenAt    time.Duration  // when one was last sent
 }
 
 func (k *Keeper) lane(id shelf.Lane) *lane {
@@ -108,12 +109,14 @@ func (k *Keeper) give(g *shelf.Give) {
 	k.chores.moved(g.Lane.Peer, len(g.Objects))
 	if g.Lane.Express {
 		k.Express += uint64(len(g.Objects))
-		k.dispatch(g.Lane, offer)
+		k.dispatch(offer)
 	} else {
 		for _, leaver := range g.Objects {
 			k.Touch(leaver.Key)
 		}
-		k.Confirm(func() { k.dispatch(g.Lane, offer) })
+		if !k.entrustParcel(offer) {
+			k.Confirm(func() { k.dispatch(offer) })
+		}
 	}
 	k.eventually(func() { k.gone(parcel, returning) })
 }
@@ -137,6 +140,9 @@ func (k *Keeper) pack(g *shelf.Give) (parcel *shelf.Parcel, returning []bool) {
 // Departing finds an object that has been given, in a parcel that cannot leave
 // until that commits.
 func (k *Keeper) Departing(key object.Key) *object.Object {
+	if k.Behind() {
+		return nil // it may have left, and changed since
+	}
 	note := k.Draft.Notes[key]
 	id := shelf.Lane{Peer: note.Shelf}
 	for _, parcel := range k.Draft.Traffic(id).Outbox[len(k.sendable(id)):] {
@@ -180,13 +186,19 @@ func (k *Keeper) Lend(key object.Key) {
 	k.Touch(key)
 }
 
-func (k *Keeper) dispatch(id shelf.Lane, offer *wire.Parcel) {
+func (k *Keeper) dispatch(offer *wire.Parcel) {
+	k.router.Carry(k.router.Holder(offer.Parcel.Taker), k.stamp(offer))
+}
+
+// stamp completes a parcel's first offer, and starts to wait for its taker.
+func (k *Keeper) stamp(offer *wire.Parcel) *wire.Parcel {
+	id := shelf.Lane{Peer: offer.Parcel.Taker, Express: offer.Parcel.Express}
 	l, now := k.lane(id), k.router.Now
 	if l.usedAt = now; l.waitingSince == 0 {
 		l.waitingSince, l.sentAt = now, now
 	}
 	offer.Term, offer.Settled = k.Term, k.Committed.Traffic(id).Given
-	k.router.Carry(k.router.Holder(id.Peer), offer)
+	return offer
 }
 
 func (k *Keeper) onTaken(m *wire.Taken) {

@@ -7,6 +7,7 @@
 package custody
 
 import (
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/object"
@@ -67,10 +68,13 @@ type Keeper struct {
 	untouched map[object.Key]bool
 	paced     time.Duration // when the next entry is due if entries keep coming
 
-	scratch []byte
+	// proposed and recognized count this reign's entries. The difference is flying.
+	proposed, recognized uint64
+	scratch              []byte
 
 	lanes   map[shelf.Lane]*lane
 	fencing fencing
+	pouches pouches
 	chores  chores
 }
 
@@ -94,7 +98,8 @@ func (k *Keeper) Open() bool {
 	return len(k.fencing.partners) == 0 && k.group.Reign() == k.Term && k.group.Serving()
 }
 
-// Leased reports whether Committed is certainly the shelf's newest committed state.
+// Leased reports whether Committed is certainly the shelf's newest committed state,
+// but for what couriers have been entrusted with.
 func (k *Keeper) Leased() bool { return k.Open() && k.group.Leased() }
 
 // Prove calls then once it is certain that Committed is now the newest committed
@@ -211,7 +216,10 @@ func (k *Keeper) Propose() {
 	k.next, k.paced = nil, max(k.paced, k.router.Now)+min(entryGap+changeGap*time.Duration(len(b.changes)), widestGap)
 	k.scratch, _ = b.changes.MarshalMsg(k.scratch[:0])
 	b.size, k.flying = len(k.scratch), append(k.flying, b)
-	k.group.Propose(k.scratch)
+	k.proposed++
+	if k.group.Propose(k.scratch); len(b.pouches) > 0 {
+		k.seal(b.pouches)
+	}
 }
 
 // Wake is when Propose will next have something to do, if it will.
@@ -237,6 +245,7 @@ func (k *Keeper) Recognize(data []byte) (changes shelf.Entry, own bool) {
 	}
 	b := k.flying[0]
 	k.flying[0], k.flying = nil, k.flying[1:]
+	k.recognized++
 	for _, key := range b.keys {
 		if k.dirty[key] == b {
 			delete(k.dirty, key)
@@ -256,6 +265,7 @@ func (k *Keeper) Release() bool {
 	for _, then := range due {
 		then()
 	}
+	k.pouches.open = slices.DeleteFunc(k.pouches.open, k.tendPouch)
 	return len(due) > 0
 }
 

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,9 +14,31 @@ import (
 // whether it still must. The giver's next parcel usually tells it sooner.
 const settlePatience = 2 * time.Second
 
+// earlyLimit is how many parcels of a lane are kept while an earlier one is missing.
+// Parcels overtake each other when one goes by courier and another does not.
+const earlyLimit = 64
+
 func (k *Keeper) onParcel(m *wire.Parcel) {
+	id := shelf.Lane{Peer: m.Parcel.Giver, Express: m.Parcel.Express}
+	l := k.lane(id)
+	if !id.Express && m.Parcel.Number > k.Draft.Traffic(id).Taken+1 && len(l.early) < earlyLimit {
+		if at, kept := slices.BinarySearchFunc(l.early, m, byNumber); !kept {
+			l.early = slices.Insert(l.early, at, m)
+		}
+	}
+	k.consider(id, m)
+	for len(l.early) > 0 && l.early[0].Parcel.Number <= k.Draft.Traffic(id).Taken+1 {
+		next := l.early[0]
+		l.early = slices.Delete(l.early, 0, 1)
+		k.consider(id, next)
+	}
+}
+
+func byNumber(a, b *wire.Parcel) int { return cmp.Compare(a.Parcel.Number, b.Parcel.Number) }
+
+// consider takes a parcel if it is the next of its lane, and answers its giver.
+func (k *Keeper) consider(id shelf.Lane, m *wire.Parcel) {
 	parcel := m.Parcel
-	id := shelf.Lane{Peer: parcel.Giver, Express: parcel.Express}
 	traffic := k.Draft.Traffic(id)
 	if parcel.Number == traffic.Taken+1 && slices.ContainsFunc(parcel.Objects, k.outdates) {
 		return

@@ -105,7 +105,7 @@ func (d *Desk) Serve(m wire.Seeker) {
 	}
 	switch m := m.(type) {
 	case *wire.Read:
-		d.read(m)
+		d.onRead(m)
 	case *wire.Want:
 		d.onWant(m)
 	case *wire.Errand:
@@ -144,6 +144,21 @@ func (d *Desk) sendOn(m wire.Seeker, lead object.Place) {
 	d.office.Seek(m)
 }
 
+// onRead lets a read wait if a courier may have told of a change to its object.
+func (d *Desk) onRead(m *wire.Read) {
+	if d.keeper.Behind() && d.changing(m.Seek.Key) {
+		d.keeper.CatchUp(func() { d.read(m) })
+	} else {
+		d.read(m)
+	}
+}
+
+// changing reports whether the draft has another state of an object than the committed one.
+func (d *Desk) changing(key object.Key) bool {
+	drafted, committed := d.object(key), d.keeper.Committed.Objects[key]
+	return drafted == nil || committed == nil || drafted.Version != committed.Version || drafted.Moves != committed.Moves
+}
+
 // read answers with the last committed value. It does not wait for writes under way.
 func (d *Desk) read(m *wire.Read) {
 	key := m.Seek.Key
@@ -170,18 +185,22 @@ func (d *Desk) catch(m *wire.Read, passing *object.Object) bool {
 
 // show answers a read with a committed state, or with nil for an unused name.
 func (d *Desk) show(m *wire.Read, o *object.Object) {
-	answer := &wire.Answer{Ticket: m.Asker.Ticket, Again: m.Seek.Again, Holder: d.router.Self, Path: m.Path, Outcome: object.Outcome{Got: []object.Value{{}}}}
-	if o != nil {
+	answer := d.answer(m.Asker, m.Seek, object.Outcome{Got: []object.Value{{}}})
+	if answer.Path = m.Path; o != nil {
 		answer.Outcome.Got[0] = o.Visible()
 		if held := d.keeper.Committed.Objects[o.Key]; held != nil {
 			answer.Places = []object.Place{{Shelf: d.id, Moves: held.Moves}}
 		}
 	}
-	if d.keeper.Leased() {
+	if d.keeper.Leased() { // as prove would, without allocating for every read
 		d.router.Carry(m.Asker.Proxy, answer)
 	} else {
 		d.prove(m, func() { d.router.Carry(m.Asker.Proxy, answer) })
 	}
+}
+
+func (d *Desk) answer(asker wire.Asker, seek wire.Seek, outcome object.Outcome) *wire.Answer {
+	return &wire.Answer{Ticket: asker.Ticket, Again: seek.Again, Holder: d.router.Self, Outcome: outcome}
 }
 
 // prove lets an answer from the committed state go once that is known to be the newest.
@@ -197,11 +216,11 @@ func (d *Desk) Receive(m wire.Mail) bool {
 	case *wire.Queued:
 		d.onQueued(m)
 	case *wire.Lookup:
-		d.onLookup(m)
+		d.keeper.CatchUp(func() { d.onLookup(m) })
 	case *wire.Found:
 		d.onFound(m)
 	case *wire.Names:
-		d.onNames(m)
+		d.keeper.CatchUp(func() { d.onNames(m) })
 	default:
 		return false
 	}

@@ -2,6 +2,7 @@ package gather
 
 import (
 	"slices"
+	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
@@ -165,18 +166,30 @@ func (d *Desk) escort(e *wire.Errand, to object.ShelfID) {
 		}
 	}
 	d.keeper.Give(to, luggage...)
+	if len(luggage) > 0 && d.entrust(e, to) {
+		return
+	}
 	goOn := func() { d.office.Seek(e) }
 	if !slices.ContainsFunc(luggage, func(l shelf.Leaver) bool { return d.keeper.AfterKey(l.Key, goOn) }) {
 		goOn()
 	}
 }
 
+// entrust sends an errand by the courier of its luggage, if that has one. A repeat
+// goes straight, since the first try may have been lost that way.
+func (d *Desk) entrust(e *wire.Errand, to object.ShelfID) bool {
+	holder := d.router.Holder(to)
+	return !e.Seek.Again && !d.router.View.Together(d.id, to) && d.keeper.Entrust(holder, func(time.Duration) wire.Message {
+		d.router.Hop(&e.Seek, holder)
+		return e
+	})
+}
+
 // overdue reports whether an errand should take nothing along, and leave moving
 // objects to wants. Only those go by age: errands that carry objects toward each
 // other can trade places for ever.
 func (d *Desk) overdue(e *wire.Errand) bool {
-	wall, known := d.keeper.Wall()
-	return !e.Excused && (e.Seek.Again || known && wall-e.Op.ID.Time() > object.Millis(2*insistAfter.Milliseconds()))
+	return !e.Excused && (e.Seek.Again || d.older(e.Op.ID, 2*insistAfter))
 }
 
 // leaver describes an object's move for an operation from some origin. Under

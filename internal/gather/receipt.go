@@ -98,7 +98,7 @@ func (d *Desk) onFound(m *wire.Found) {
 
 // repeat answers an errand whose ID has been seen before, or may have been.
 func (d *Desk) repeat(e *wire.Errand, found recollection) {
-	answer := &wire.Answer{Ticket: e.Asker.Ticket, Again: e.Seek.Again, Holder: d.router.Self}
+	answer := d.answer(e.Asker, e.Seek, object.Outcome{})
 	switch {
 	case found.receipt == nil:
 		answer.Outcome = object.Outcome{Status: object.TooOld, Detail: "the operation ID is too old to tell whether it ran"}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/shelf"
 	"github.com/halden-market/fletch/internal/wire"
 )
 
@@ -51,18 +52,29 @@ func (d *Desk) run(e *wire.Errand, w *waiter) bool {
 	}
 
 	d.Counts.Runs++
-	answer := &wire.Answer{Ticket: e.Asker.Ticket, Again: e.Seek.Again, Outcome: d.store(op, effects), Holder: d.router.Self}
+	answer := d.answer(e.Asker, e.Seek, d.store(op, effects))
 	if w != nil {
 		answer.Gather = now - w.since
 	}
 	d.account(e, answer)
-	d.keeper.Confirm(func() {
-		answer.Commit = d.router.Now - now
-		d.locate(op, answer)
-		// Behind any parcels of this entry, so that a visitor is home before its user's next step.
-		d.keeper.Last(func() { d.router.Carry(e.Asker.Proxy, answer) })
-	})
+	d.reply(e, answer)
 	return true
+}
+
+// reply sends the answer to an operation that has just run, once that has committed.
+func (d *Desk) reply(e *wire.Errand, answer *wire.Answer) {
+	to, ranAt := e.Asker.Proxy, d.router.Now
+	if !d.router.Near(to) && !e.Seek.Again && d.keeper.Entrust(to, func(commitAt time.Duration) wire.Message {
+		answer.Commit, answer.Places = commitAt-ranAt, locate(e.Op, d.keeper.Draft)
+		return answer
+	}) {
+		return
+	}
+	d.keeper.Confirm(func() {
+		answer.Commit, answer.Places = d.router.Now-ranAt, locate(e.Op, d.keeper.Committed)
+		// Behind any parcels of this entry, so that a visitor is home before its user's next step.
+		d.keeper.Last(func() { d.router.Carry(to, answer) })
+	})
 }
 
 // store makes an operation's changes, and returns its outcome.
@@ -98,17 +110,17 @@ func (d *Desk) account(e *wire.Errand, answer *wire.Answer) {
 	}
 }
 
-// locate adds where the operation's objects now are, as far as that is committed.
-func (d *Desk) locate(op *object.Operation, answer *wire.Answer) {
-	state := d.keeper.Committed
-	answer.Places = make([]object.Place, len(op.Keys))
+// locate tells where an operation's objects are, by a state that is committed when its answer leaves.
+func locate(op *object.Operation, state *shelf.State) []object.Place {
+	places := make([]object.Place, len(op.Keys))
 	for i, key := range op.Keys {
 		if o := state.Objects[key]; o == nil {
-			answer.Places[i] = state.Notes[key]
+			places[i] = state.Notes[key]
 		} else if o.Home == 0 {
-			answer.Places[i] = object.Place{Shelf: d.id, Moves: o.Moves}
+			places[i] = object.Place{Shelf: state.ID, Moves: o.Moves}
 		}
 	}
+	return places
 }
 
 // onNames lists what the shelf's buckets have lent.

@@ -165,9 +165,12 @@ func (d *Desk) nextTaker(key object.Key, c *claim) (next *wire.Want) {
 // starves reports whether an operation has waited so long that its wants are served
 // strictly by age, and follow their objects directly. Touring by distance is faster for
 // operations on one object, but seldom brings several to one shelf at once.
-func (d *Desk) starves(age wire.Age) bool {
+func (d *Desk) starves(age wire.Age) bool { return d.older(age.ID, starveAfter) }
+
+// older reports whether an ID is known to be more than some time old, by the replicas' clocks.
+func (d *Desk) older(id object.OpID, than time.Duration) bool {
 	wall, known := d.keeper.Wall()
-	return known && wall-age.ID.Time() > object.Millis(starveAfter.Milliseconds())
+	return known && wall-id.Time() > object.Millis(than.Milliseconds())
 }
 
 // precedes reports whether a waiter here goes before a want. Repeats of one errand

@@ -39,6 +39,8 @@ func (p *Proxy) Receive(from object.ProxyID, m wire.Message) {
 		p.router.Note(m)
 	case *wire.Relay:
 		p.onRelay(from, m)
+	case *wire.Pouch:
+		p.onPouch(m)
 	case *wire.Exhume:
 		p.onExhume(m)
 	case *wire.Lead:

@@ -12,6 +12,7 @@ import (
 	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/salvage"
 	"github.com/halden-market/fletch/internal/shelf"
+	"github.com/halden-market/fletch/internal/wire"
 )
 
 // shelfReplica is this proxy's copy of a shelf and, while it leads, the parts that serve it.
@@ -21,6 +22,8 @@ type shelfReplica struct {
 	group *replica.Group
 	state *shelf.State // committed
 	trail placement.Trail
+	// pouches wait for their entries to reach this replica's disk, oldest first.
+	pouches []*wire.Pouch
 
 	keeper    *custody.Keeper
 	desk      *gather.Desk
@@ -71,6 +74,7 @@ func (s *shelfReplica) open() bool { return s.keeper != nil && s.keeper.Open() }
 
 func (s *shelfReplica) advance() bool {
 	progressed := s.group.Advance()
+	progressed = s.deliver() || progressed
 	if s.keeper != nil && s.keeper.Term != s.group.Reign() {
 		s.endReign()
 	}

@@ -34,7 +34,9 @@ type thrift struct {
 	// usual is the round trip to the slowest of the quorum; 0 while there is no plan.
 	usual      time.Duration
 	hurryUntil time.Duration
-	sent       []sentEntry // not yet committed, oldest first
+	sent       []sentEntry      // not yet committed, oldest first
+	ranked     []Courier        // the healthy followers, fastest first
+	rushed     []object.ProxyID // set only during Rush
 }
 
 type sentEntry struct {
@@ -76,6 +78,10 @@ func (g *Group) planThrift() {
 		return cmp.Compare(l.follower(a).pace.roundTrip, l.follower(b).pace.roundTrip)
 	})
 	l.thrift.usual = l.follower(voters[needed-1]).pace.roundTrip
+	l.thrift.ranked = l.thrift.ranked[:0]
+	for _, id := range voters {
+		l.thrift.ranked = append(l.thrift.ranked, Courier{id, l.follower(id).pace.roundTrip})
+	}
 	for i, id := range append(voters, g.host.Self) {
 		p := &l.follower(id).pace
 		if p.spare = i >= needed && id != g.host.Self; p.spare {
@@ -95,7 +101,7 @@ func (g *Group) leisure() time.Duration {
 	switch {
 	case g.lead == nil:
 		return g.grant.leisure
-	case g.thrifty():
+	case g.thrifty() && g.lead.thrift.rushed == nil:
 		return g.lead.follower(g.host.Self).pace.leisure
 	}
 	return 0
@@ -113,7 +119,8 @@ func (g *Group) sendAppend(to object.ProxyID, m *Message) {
 	for i := range m.Entries {
 		p.heldBytes += len(m.Entries[i].Data)
 	}
-	if !p.spare || !g.thrifty() || len(m.Entries) == 0 || p.heldBytes > batchBytes || g.host.Now-p.sentAt >= batchEvery {
+	needed := !p.spare || slices.Contains(g.lead.thrift.rushed, to)
+	if needed || !g.thrifty() || len(m.Entries) == 0 || p.heldBytes > batchBytes || g.host.Now-p.sentAt >= batchEvery {
 		g.sendHeld(to, p)
 	}
 }
@@ -123,7 +130,7 @@ func (g *Group) sendHeld(to object.ProxyID, p *pace) {
 	if m == nil {
 		return
 	}
-	if m.Stamp, m.Wall = g.host.Now, g.host.Wall; g.thrifty() {
+	if m.Stamp, m.Wall = g.host.Now, g.host.Wall; g.thrifty() && g.lead.thrift.rushed == nil {
 		m.Leisure = p.leisure
 	}
 	p.held, p.heldBytes, p.sentAt = nil, 0, g.host.Now

@@ -58,11 +58,16 @@ func (r *Router) Forward(m wire.Seeker, shelf object.ShelfID, from object.ProxyI
 			return false
 		}
 	}
+	r.Hop(seek, next)
+	r.Send(next, m)
+	return true
+}
+
+// Hop marks a message for its next hop.
+func (r *Router) Hop(seek *wire.Seek, next object.ProxyID) {
 	seek.Hops++
 	seek.Serial = r.repeats.next(next, r.Now)
 	seek.Consulted = seek.Consulted || !r.Near(next)
-	r.Send(next, m)
-	return true
 }
 
 func traced(m wire.Seeker) bool {

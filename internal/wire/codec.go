@@ -16,7 +16,7 @@ import (
 
 // Format is the version of the encoding, and of what messages promise, such as
 // the length of a lease. Proxies compare it when they connect.
-const Format = 4
+const Format = 5
 
 // Message is a pointer to one of the types in kinds.
 type Message interface {
@@ -59,6 +59,7 @@ var kinds = []func() Message{
 	kind[Testimony],
 	kind[RollCall],
 	kind[Present],
+	kind[Pouch],
 }
 
 func kind[T any, P interface {
@@ -100,10 +101,10 @@ func Bulky(m Message) bool {
 }
 
 // Hurried reports whether m must not wait for company, even on a long journey:
-// a commit waits for it, or it measures the way.
+// it belongs to a commit, or it measures the way.
 func Hurried(m Message) bool {
 	switch m.(type) {
-	case *replica.Message, *Ping, *Pong:
+	case *replica.Message, *Pouch, *Ping, *Pong:
 		return true
 	}
 	return false

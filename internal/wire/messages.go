@@ -11,7 +11,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
 //msgp:tuple Seek Asker Read Errand Sighting Age Want Queue Queued Answer Turn Parcel Usage Taken Settled
-//msgp:tuple Fence Fenced File Filed Lookup Found Ping Pong Lead WhoLeads Relay RollCall Present
+//msgp:tuple Fence Fenced File Filed Lookup Found Ping Pong Lead WhoLeads Relay Pouch RollCall Present
 
 // Messages that follow the arrows.
 
@@ -288,11 +288,19 @@ type WhoLeads struct {
 	Shelf object.ShelfID
 }
 
-// Relay carries an encoded message along the tree.
+// Relay carries an encoded message along the tree, or from a courier.
 type Relay struct {
 	From, To object.ProxyID
 	Hops     uint8
 	Message  []byte
+}
+
+// Pouch tells a replica that the entry at Index lacks only its acknowledgement, and
+// gives it the letters to send once it has made that.
+type Pouch struct {
+	Shelf       object.ShelfID
+	Term, Index uint64
+	Letters     []Relay
 }
 
 // Petition asks the atlas's leader for a change or, without one, for a survey.

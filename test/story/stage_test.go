@@ -194,6 +194,10 @@ func all[M wire.Message](letter[M]) bool { return true }
 func newTap[M wire.Message](s *stage, picks func(letter[M]) bool, passes bool) *tap[M] {
 	t := &tap[M]{}
 	t.end = s.Watch(func(from, to *sim.Machine, any wire.Message) bool {
+		if relay, ok := any.(*wire.Relay); ok { // from a courier
+			from = s.MachineOf(relay.From)
+			any, _, _ = wire.Decode(relay.Message)
+		}
 		if m, ok := any.(M); ok && picks(letter[M]{from, to, m}) {
 			t.seen = append(t.seen, letter[M]{from, to, m})
 			return passes

@@ -1,0 +1,189 @@
+package custody
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/replica"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+// A visitor or an answer that is bound for another region must wait for a commit.
+// The entry goes to the next region, its acknowledgement comes back, and only then
+// does the journey begin. A courier saves the way back. Once an entry lacks only the
+// word of one replica abroad, the keeper hands that replica a pouch of the letters
+// that wait for it. The replica sends them on as soon as it has the entry on disk,
+// for that is the commit. Any replica that is more or less on the way will do.
+//
+// Nothing leaves before it is committed, so a failover has nothing new to find out.
+// But the world may now hear of a commit before this keeper does. From the moment
+// that a pouch is handed over, whoever would answer from Committed must first let
+// it catch up: see Behind.
+
+const (
+	// leastGain is what a courier must save to be worth its message.
+	leastGain = 3 * time.Millisecond
+	// courierPatience is how late a courier's acknowledgement may be before the keeper
+	// sends the letters itself. It then does without couriers for warinessLasts.
+	courierPatience = 25 * time.Millisecond
+	warinessLasts   = time.Second
+)
+
+// letter is a message that waits for the next entry.
+type letter struct {
+	to object.ProxyID
+	// write makes the message as the entry is proposed, given when that should commit.
+	write   func(commitAt time.Duration) wire.Message
+	message wire.Message
+}
+
+// pouch is the letters of one entry for one courier.
+type pouch struct {
+	courier replica.Courier
+	// Parcels go first: an errand needs its luggage, and a visitor should be home
+	// before its user's next step.
+	parcels, others []letter
+	gain            time.Duration // the least for any letter
+
+	entry      uint64 // its number in this reign
+	index      uint64 // and in the log
+	proposedAt time.Duration
+	handed     bool
+}
+
+// pouches are those whose entries have been proposed, until their letters have left.
+type pouches struct {
+	open []*pouch // oldest first
+	// exposed is the last entry of this reign that a courier may have committed.
+	exposed   uint64
+	waryUntil time.Duration
+}
+
+// Entrust sends a message by courier once a new entry, with all changes so far, has
+// committed. It does nothing, and returns false, if no courier would be faster.
+func (k *Keeper) Entrust(to object.ProxyID, write func(commitAt time.Duration) wire.Message) bool {
+	p := k.pouchFor(to)
+	if p != nil {
+		p.others = append(p.others, letter{to: to, write: write})
+	}
+	return p != nil
+}
+
+// entrustParcel is Entrust for an ordinary parcel.
+func (k *Keeper) entrustParcel(offer *wire.Parcel) bool {
+	taker := offer.Parcel.Taker
+	to := k.router.Holder(taker)
+	p := k.pouchFor(to)
+	if p == nil {
+		return false
+	}
+	p.parcels = append(p.parcels, letter{to: to, write: func(time.Duration) wire.Message { return k.stamp(offer) }})
+	k.Confirm(func() {
+		if k.router.Holder(taker) != to {
+			k.Resend(taker)
+		}
+	})
+	return true
+}
+
+// pouchFor finds the next entry's pouch for letters to a proxy, or nil.
+func (k *Keeper) pouchFor(to object.ProxyID) *pouch {
+	courier, gain := k.bestCourier(k.router.RegionOf(to))
+	if gain < leastGain {
+		return nil
+	}
+	b := k.batch()
+	b.urgent = true
+	for _, p := range b.pouches {
+		if p.courier.ID == courier.ID {
+			p.gain = min(p.gain, gain)
+			return p
+		}
+	}
+	p := &pouch{courier: courier, gain: gain}
+	b.pouches = append(b.pouches, p)
+	return p
+}
+
+// bestCourier finds the replica that would get a letter to a region soonest, and by how much.
+func (k *Keeper) bestCourier(there atlas.RegionID) (best replica.Courier, gain time.Duration) {
+	view, here := k.router.View, k.router.Region
+	// Under pull, objects that tour would leave too soon for any read to catch them.
+	if there == here || view.Settings.Placement == atlas.Pull || view.Settings.Routes == atlas.AlongTree ||
+		view.Version < atlas.Secured || k.router.Now < k.pouches.waryUntil {
+		return best, 0
+	}
+	couriers, commit := k.group.Couriers()
+	for _, c := range couriers {
+		via := k.router.RegionOf(c.ID)
+		if saved := commit + (view.RoundTrip(here, there)-c.RoundTrip-view.RoundTrip(via, there))/2; via != here && saved > gain {
+			best, gain = c, saved
+		}
+	}
+	return best, gain
+}
+
+// seal writes the letters of an entry that has just been proposed.
+func (k *Keeper) seal(pouches []*pouch) {
+	var couriers []object.ProxyID
+	for _, p := range pouches {
+		couriers = append(couriers, p.courier.ID)
+		p.entry, p.proposedAt = k.proposed, k.router.Now
+		for _, letters := range [][]letter{p.parcels, p.others} {
+			for i := range letters {
+				letters[i].message = letters[i].write(k.router.Now + p.courier.RoundTrip/2)
+			}
+		}
+	}
+	k.pouches.open = append(k.pouches.open, pouches...)
+	index := k.group.Rush(couriers)
+	for _, p := range pouches {
+		p.index = index
+	}
+}
+
+// tendPouch takes a pouch's next step, and reports whether its letters have left.
+func (k *Keeper) tendPouch(p *pouch) (left bool) {
+	waited, committed := k.router.Now-p.proposedAt, p.entry <= k.recognized
+	switch {
+	case p.handed && k.group.Acknowledged(p.courier.ID, p.index):
+		return true
+	case p.handed && (!committed || waited < p.courier.RoundTrip+courierPatience):
+		return false
+	case committed:
+		if p.handed {
+			k.pouches.waryUntil = k.router.Now + warinessLasts
+		}
+		for _, l := range slices.Concat(p.parcels, p.others) {
+			k.router.Send(l.to, l.message)
+		}
+		return true
+	case waited < p.gain && k.group.Reign() == k.Term && k.group.Decisive(p.courier.ID, p.index):
+		k.hand(p)
+	}
+	return false
+}
+
+func (k *Keeper) hand(p *pouch) {
+	p.handed, k.pouches.exposed = true, max(k.pouches.exposed, p.entry)
+	m := &wire.Pouch{Shelf: k.ID(), Term: k.Term, Index: p.index}
+	for _, l := range slices.Concat(p.parcels, p.others) {
+		m.Letters = append(m.Letters, wire.Relay{From: k.router.Self, To: l.to, Message: wire.Append(nil, l.message)})
+	}
+	k.router.Send(p.courier.ID, m)
+}
+
+// Behind reports whether others may know of commits that Committed lacks.
+func (k *Keeper) Behind() bool { return k.pouches.exposed > k.recognized }
+
+// CatchUp calls then once Committed has all that others may know of now, which may be at once.
+func (k *Keeper) CatchUp(then func()) {
+	if !k.Behind() {
+		then()
+		return
+	}
+	b := k.flying[k.pouches.exposed-k.recognized-1]
+	b.then = append(b.then, then)
+}

@@ -1,0 +1,189 @@
+package story
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/replica"
+	"github.com/halden-market/fletch/internal/wire"
+	"github.com/halden-market/fletch/internal/world"
+)
+
+// A shopper in Frankfurt has a cart at home, and uses it with a block in Osaka.
+const (
+	home  = "frankfurt-2"
+	venue = "osaka-2"
+)
+
+// shopping returns a cart and a block on shelves that know their replicas' round trips.
+func (s *stage) shopping() (cart, block object.Key) {
+	cart, block = s.create(home), s.create(venue)
+	s.Advance(5 * time.Second)
+	return cart, block
+}
+
+func (s *stage) buy(cart, block object.Key, value string) *call {
+	return s.submit(home, s.Write(map[object.Key]string{cart: value, block: value}))
+}
+
+// deafen keeps a holder from hearing its replicas abroad. Its lease outlasts a story's few steps.
+func (s *stage) deafen(name string) (end func()) {
+	id := replica.GroupID(s.shelf(name))
+	return intercept(s, func(l letter[*replica.Message]) bool {
+		return l.m.Group == id && l.to.Name == name && l.from.Region != l.to.Region
+	}).end
+}
+
+func roundTrip(a, b string) time.Duration {
+	from, _ := world.Index(a)
+	to, _ := world.Index(b)
+	return world.RTT(from, to)
+}
+
+func TestCouriersSaveTheWayBack(t *testing.T) {
+	tell(t, func(s *stage) {
+		cart, block := s.shopping()
+		began, bought := s.Now(), s.buy(cart, block, "1")
+		s.finish(bought)
+		plain := roundTrip("frankfurt", "virginia") + roundTrip("frankfurt", "osaka") + roundTrip("osaka", "tokyo")
+		if took := bought.at - began; took > plain-50*time.Millisecond {
+			t.Errorf("a visit took %v, where two commits and a round trip take %v", took, plain)
+		}
+		if s.Advance(time.Millisecond); s.holder(cart).Name != home {
+			t.Error("the cart did not come home")
+		}
+	})
+}
+
+// The courier and the holder are only two of five.
+func TestACourierIsNotEntrustedWithoutTheRestOfAQuorum(t *testing.T) {
+	tell(t, func(s *stage) {
+		_, block := s.shopping()
+		pouches := watch(s, all[*wire.Pouch])
+		s.put(home, block, "1")
+		courier, id := pouches.seen[0].to, replica.GroupID(s.shelf(venue))
+		intercept(s, func(l letter[*replica.Message]) bool {
+			return l.m.Group == id && l.to != courier && len(l.m.Entries) > 0
+		})
+		write := s.submit(home, s.write(block, "2"))
+		if s.Advance(700 * time.Millisecond); write.answered {
+			t.Error("an answer left when its entry was on two disks")
+		}
+	})
+}
+
+func TestACourierWaitsForItsOwnDisk(t *testing.T) {
+	tell(t, func(s *stage) {
+		_, block := s.shopping()
+		for _, m := range slices.Concat(s.In("tokyo"), s.In("seoul")) {
+			m.SetDiskDelay(700 * time.Millisecond)
+		}
+		pouches, write := watch(s, all[*wire.Pouch]), s.submit(home, s.write(block, "1"))
+		if s.Advance(600 * time.Millisecond); !pouches.any() || write.answered {
+			t.Errorf("%d pouches were handed over; answered before any disk abroad had the entry: %v", len(pouches.seen), write.answered)
+		}
+		s.finish(write)
+	})
+}
+
+func TestAHolderDoesNotReadBehindItsCourier(t *testing.T) {
+	tell(t, func(s *stage) {
+		_, block := s.shopping()
+		end := s.deafen(venue)
+		s.put(home, block, "1")
+		read := s.read(venue, block)
+		s.Advance(10 * time.Millisecond)
+		end()
+		if s.finish(read); !read.saw("1") {
+			t.Errorf("a read after an answered write saw %s", read.Outcome.Got[0].JSON)
+		}
+	})
+}
+
+func TestAGiverDoesNotReadWhatHasLeftByCourier(t *testing.T) {
+	tell(t, func(s *stage) {
+		cart, block := s.create(venue), s.create(home)
+		s.Advance(5 * time.Second)
+		end := s.deafen(venue)
+		intercept(s, func(l letter[*wire.Parcel]) bool { return l.to.Name == venue })
+		s.succeeded(s.Do(venue, s.Write(map[object.Key]string{cart: "1", block: "1"})))
+		read := s.read(venue, cart)
+		s.Advance(10 * time.Millisecond)
+		end()
+		if s.Advance(time.Second); read.saw("0") {
+			t.Error("a read saw the cart as it left, after its purchase was answered")
+		}
+	})
+}
+
+func TestANameThatACourierToldOfIsListed(t *testing.T) {
+	tell(t, func(s *stage) {
+		_, block := s.shopping()
+		name, end := s.name(venue), s.deafen(venue)
+		s.succeeded(s.Do(home, s.Write(map[object.Key]string{block: "1", name: "1"})))
+		s.After(50*time.Millisecond, end)
+		if page := s.List(venue, string(name), "", 10); !slices.Contains(page.Keys, name) {
+			t.Errorf("the listing has %v, after the creation of %s was answered", page.Keys, name)
+		}
+	})
+}
+
+// An object may leave by courier in the very entry that spills its receipts.
+func TestAnArchiveIsNotSearchedBehindACourier(t *testing.T) {
+	tell(t, func(s *stage) {
+		_, block := s.shopping()
+		var first *object.Operation
+		for i := range 257 { // one more than an object carries
+			op := s.write(block, strconv.Itoa(i))
+			if s.succeeded(s.Do(venue, op)); i == 0 {
+				first = op
+			}
+		}
+		end := s.deafen(venue)
+		s.put(home, block, "-1")
+		found := watch(s, all[*wire.Found])
+		s.Inject(s.Machine(home), s.Machine(venue), &wire.Lookup{
+			From: s.shelf(home), Spill: object.Spill{Shelf: s.shelf(venue)}, Key: block, Age: wire.Age{ID: first.ID},
+		})
+		s.Advance(150 * time.Millisecond)
+		end()
+		if s.await("the archive's answer", found.any); found.seen[0].m.Receipt == nil {
+			t.Error("the archive denied a receipt whose spill was committed")
+		}
+	})
+}
+
+func TestAHolderSendsWhatItsCourierDidNot(t *testing.T) {
+	tell(t, func(s *stage) {
+		_, block := s.shopping()
+		pouches := watch(s, all[*wire.Pouch])
+		s.put(home, block, "1")
+		pouches.seen[0].to.Pause()
+		s.put(home, block, "2")
+		s.put(home, block, "3")
+		if resends := s.Machine(home).Core().Stats().Resends; len(pouches.seen) != 2 || resends > 0 {
+			t.Errorf("%d pouches went to a paused courier, and the origin asked again %d times", len(pouches.seen)-1, resends)
+		}
+	})
+}
+
+func TestAParcelThatOvertakesIsKeptForItsTurn(t *testing.T) {
+	tell(t, func(s *stage) {
+		cart, block := s.shopping()
+		other := s.create(home)
+		slow := intercept(s, carries(cart))
+		s.buy(cart, block, "1")
+		s.await("the first parcel", slow.any)
+		slow.end()
+		second := s.buy(other, block, "2")
+		s.Advance(10 * time.Millisecond)
+		s.After(150*time.Millisecond, func() { slow.deliver(s) })
+		arrived := watch(s, func(l letter[*wire.Parcel]) bool { return carries(other)(l) && l.to.Name == venue })
+		if s.finish(second); len(arrived.seen) != 1 {
+			t.Errorf("the second parcel was sent %d times", len(arrived.seen))
+		}
+	})
+}
