@@ -136,7 +136,7 @@ func TestAnArchiveIsNotSearchedBehindACourier(t *testing.T) {
 	tell(t, func(s *stage) {
 		_, block := s.shopping()
 		var first *object.Operation
-		for i := range 257 { // one more than an object carries
+		for i := range 256 { // with that of its creation, one more than an object carries
 			op := s.write(block, strconv.Itoa(i))
 			if s.succeeded(s.Do(venue, op)); i == 0 {
 				first = op
@@ -174,16 +174,13 @@ func TestAParcelThatOvertakesIsKeptForItsTurn(t *testing.T) {
 	tell(t, func(s *stage) {
 		cart, block := s.shopping()
 		other := s.create(home)
-		slow := intercept(s, carries(cart))
+		held := intercept(s, func(l letter[*wire.Parcel]) bool { return l.from.Name == home })
 		s.buy(cart, block, "1")
-		s.await("the first parcel", slow.any)
-		slow.end()
+		s.await("the first parcel", held.any)
 		second := s.buy(other, block, "2")
-		s.Advance(10 * time.Millisecond)
-		s.After(150*time.Millisecond, func() { slow.deliver(s) })
-		arrived := watch(s, func(l letter[*wire.Parcel]) bool { return carries(other)(l) && l.to.Name == venue })
-		if s.finish(second); len(arrived.seen) != 1 {
-			t.Errorf("the second parcel was sent %d times", len(arrived.seen))
-		}
+		s.await("the second parcel", func() bool { return len(held.seen) == 2 })
+		slices.Reverse(held.seen)
+		held.deliver(s)
+		s.finish(second)
 	})
 }
