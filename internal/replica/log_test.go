@@ -151,3 +151,17 @@ func TestANewcomerThatIsSilentNeverVotes(t *testing.T) {
 	}
 	g.steer([]id{1, 2, 3, 4, 7}, g.consistsOf([]id{1, 2, 3, 4, 7}))
 }
+
+// A shelf's keeper encodes every entry into one buffer, and Raft does not promise to copy it.
+func TestAProposalsBufferMayBeUsedAgainAtOnce(t *testing.T) {
+	g := five(t)
+	buffer := []byte("one")
+	g.node(1).Propose(buffer)
+	copy(buffer, "two")
+	g.node(1).Propose(buffer)
+	clear(buffer)
+	g.restart(5)
+	if g.recovers(1, 2, 3, 4, 5); !slices.Equal(g.history, []string{"first", "one", "two", "last"}) {
+		t.Fatalf("the log has %q", g.history)
+	}
+}
