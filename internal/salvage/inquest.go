@@ -47,8 +47,12 @@ type speaker struct {
 	survivor object.ProxyID
 }
 
-// openInquest returns nil if the shelf has nothing to inherit.
+// openInquest returns nil if the shelf has nothing to inherit, or may not have
+// anything yet: until the atlas calls it open, it can be discarded as empty.
 func openInquest(keeper *custody.Keeper, router *route.Router) *inquest {
+	if !router.View.IsOpen(keeper.ID()) {
+		return nil
+	}
 	q := &inquest{
 		keeper: keeper, router: router, round: wire.Round{Era: router.View.Era(), Term: keeper.Term},
 		began: router.Now, readings: map[speaker]*reading{}, file: newFile(),

@@ -389,3 +389,28 @@ func TestRecoveryOutlivesItsLeaders(t *testing.T) {
 		})
 	}
 }
+
+// A new shelf whose first voters do not all turn up is discarded, as one that holds nothing.
+func TestRecoveryPutsNothingOnAnHeirThatMayBeDiscarded(t *testing.T) {
+	m := newMishap(t, 9)
+	m.put("osaka-1", "a", "1")
+	m.Advance(time.Second)
+	crashAll(m.voters[:3])
+	var heir object.ShelfID
+	deaf := 1 // of the first heir's voters
+	m.Watch(func(_, to *Machine, message wire.Message) bool {
+		if heir == 0 {
+			heir = m.atlas.Shelf(m.shelf).Heir
+		}
+		raft, ok := message.(*replica.Message)
+		return !ok || heir == 0 || object.ShelfID(raft.Group) != heir || slices.Index(m.atlas.Shelf(heir).Voters, to.ID()) < len(m.voters)-deaf
+	})
+	m.giveUp()
+	m.Advance(10 * time.Second)
+	deaf = 2
+	m.insist(m.Until(time.Minute, func() bool { return m.atlas.Shelf(heir).Ended() }), "the first heir was not discarded")
+	m.Advance(5 * time.Second)
+	m.findings()
+	m.expect(m.bystander, "a", "1")
+	m.end()
+}
