@@ -35,3 +35,19 @@ func TestFoundersDiskFromWhenItWasAloneCannotForkTheAtlas(t *testing.T) {
 		t.Fatalf("the founder reads %+v", a.Outcome)
 	}
 }
+
+// The founder's snapshot of the atlas's group is from when it was alone, and only its log says otherwise.
+func TestAFounderKeepsAGoodDiskWhateverItHearsFirst(t *testing.T) {
+	c := start(t, sim.Options{Regions: 3, Proxies: 1, Segment: 1 << 20})
+	for _, m := range c.Machines() {
+		m.Crash()
+		m.Restart()
+	}
+	founder := c.MachineOf(1)
+	founder.Pause() // so that its first round has messages in it
+	c.Advance(3 * time.Second)
+	founder.Resume()
+	if err := c.Settle(time.Minute); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -74,6 +74,9 @@ func New(config Config, now Clock) (*Proxy, error) {
 		}
 	}
 	p.config.Saved = nil
+	if p.atlas != nil {
+		p.atlas.group.Advance() // a founder that has not replayed its log would take itself for alone, and abdicate
+	}
 	p.foundGroups()
 	p.catchUp.review(p)
 	return p, nil
