@@ -7,7 +7,6 @@ import (
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/tree"
-	"github.com/halden-market/fletch/internal/wire"
 )
 
 const (
@@ -35,27 +34,6 @@ func set[T comparable](p *plan, field *T, value T) {
 	if *field != value {
 		*field, p.changed = value, true
 	}
-}
-
-// carryOut applies a new petition, and reports whether it had to be turned down.
-func (p *plan) carryOut(petition *petition) (refused bool) {
-	if petition.version != 0 {
-		return false
-	}
-	if err := p.next.Do(*petition.Command); err != nil {
-		p.router.Send(petition.Asker.Proxy, &wire.Ruling{Ticket: petition.Asker.Ticket, Problem: err.Error()})
-		return true
-	}
-	petition.version = p.next.Version
-	if petition.amends() {
-		p.amended = true
-	} else {
-		p.changed = true
-	}
-	if petition.Command.Join != nil {
-		p.joinedAt = p.router.Now
-	}
-	return false
 }
 
 func (p *plan) make() {

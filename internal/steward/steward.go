@@ -16,16 +16,14 @@ import (
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/route"
-	"github.com/halden-market/fletch/internal/wire"
 )
 
 const (
 	// ReportEvery is how often proxies report.
 	ReportEvery = time.Second
 	// downAfter is the silence after which a proxy counts as down, or a shelf as leaderless.
-	downAfter    = 3 * ReportEvery
-	planEvery    = 250 * time.Millisecond
-	maxPetitions = 4096
+	downAfter = 3 * ReportEvery
+	planEvery = 250 * time.Millisecond
 )
 
 // Machine is the state of the atlas's Raft group. Each entry is a whole atlas.
@@ -75,7 +73,9 @@ type Steward struct {
 	joinedAt  time.Duration // when a proxy last joined
 	arranged  atlas.Version // the last that may have changed a proxy or a group
 	quiet     bool          // the last plan changed none
-	petitions []*petition
+
+	petitions []*petition // that await their rulings
+	rulings   []ruling    // the latest, oldest first
 
 	questions []question
 	calledAt  time.Duration // when the last roll call went out
@@ -95,16 +95,6 @@ type shelfNews struct {
 	holder object.ProxyID
 	atlas  atlas.Version
 	since  time.Duration // when this steward first knew of the shelf
-}
-
-type petition struct {
-	*wire.Petition
-	version atlas.Version // that carries it out; 0 until proposed
-}
-
-// amends reports whether a petition is about procedures or tokens, and so moves nothing.
-func (p *petition) amends() bool {
-	return p.Command.Deploy != nil || p.Command.AddToken != nil || p.Command.RevokeToken != ""
 }
 
 // New starts a reign.
@@ -153,15 +143,6 @@ func (s *Steward) Hear(report *atlas.Report) {
 	}
 }
 
-// Petition takes a command, or a request for a survey.
-func (s *Steward) Petition(p *wire.Petition) {
-	if p.Command == nil {
-		s.ask(p.Asker)
-	} else if len(s.petitions) < maxPetitions && !slices.ContainsFunc(s.petitions, func(q *petition) bool { return q.Asker == p.Asker }) {
-		s.petitions = append(s.petitions, &petition{Petition: p})
-	}
-}
-
 // Tick answers petitions and proposes the next atlas.
 func (s *Steward) Tick() {
 	s.petitions = slices.DeleteFunc(s.petitions, s.rule)
@@ -183,20 +164,7 @@ func (s *Steward) Tick() {
 	}
 }
 
-// rule answers a petition that has taken effect, and reports whether it did.
-func (s *Steward) rule(p *petition) bool {
-	current := s.machine.Atlas
-	if p.version == 0 || current.Version < p.version {
-		return false
-	}
-	if p.amends() && slices.ContainsFunc(current.Proxies, func(q atlas.Proxy) bool { return s.answers(&q) && s.proxy(q.ID).atlas < p.version }) {
-		return false
-	}
-	s.router.Send(p.Asker.Proxy, current)
-	s.router.Send(p.Asker.Proxy, &wire.Ruling{Ticket: p.Asker.Ticket, Atlas: p.version})
-	return true
-}
-
+// answers reports whether a proxy has reported lately.
 func (s *Steward) answers(p *atlas.Proxy) bool {
 	return p.State != atlas.Removed && s.router.Now-s.proxy(p.ID).heard < downAfter
 }
