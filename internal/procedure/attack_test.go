@@ -1,6 +1,7 @@
 package procedure
 
 import (
+	"fmt"
 	"runtime"
 	"strings"
 	"testing"
@@ -22,6 +23,15 @@ const (
 // repeat does something 10,000 times and keeps the results. The loop itself is
 // well within the limit, so only the cost of the expression can stop it.
 func repeat(expr string) string { return "return len([" + expr + " for _ in range(10000)])" }
+
+// collidingEntries fills the largest dict literal with integers that share one hash.
+func collidingEntries() string {
+	var entries strings.Builder
+	for i := range int64(maxLiteralEntries) {
+		fmt.Fprintf(&entries, "%d: 0,", i<<32)
+	}
+	return entries.String()
+}
 
 var attacks = map[string]string{
 	"repeated string":      "'x' * 1000000000",
@@ -79,6 +89,7 @@ var attacks = map[string]string{
 	"large lambda":         "g = lambda: False and [" + strings.Repeat("0,", 50000) + "]\n" + repeat("g()"),
 	"colliding keys":       "d = {}\nfor i in range(5000):\n  d[i << 32] = 0",
 	"colliding pairs":      "dict(zip(range(0, 5000 << 32, 1 << 32), range(5000)))",
+	"colliding literals":   "for _ in range(20):\n  {" + collidingEntries() + "}",
 	"printed paths":        shared + "str(t)",
 	"rejected with paths":  shared + "reject(t)",
 	"failed with paths":    shared + "fail(t)",

@@ -279,7 +279,7 @@ func (r *rewriter) dict(e *syntax.DictExpr) syntax.Expr {
 	for _, item := range e.List {
 		entry := item.(*syntax.DictEntry)
 		entry.Key, entry.Value = r.expr(entry.Key), r.expr(entry.Value)
-		if !cheapWith(syntax.EQL, entry.Key) {
+		if !shortString(entry.Key) { // literal integers can easily share a whole hash
 			entry.Key = r.hook(hookKey, entry.Colon, entry.Key)
 		}
 	}
@@ -287,6 +287,11 @@ func (r *rewriter) dict(e *syntax.DictExpr) syntax.Expr {
 		return r.hook(hookRecord, e.Lbrace, &syntax.TupleExpr{Lparen: e.Lbrace, List: members, Rparen: e.Rbrace})
 	}
 	return r.hook(hookMade, e.Lbrace, e)
+}
+
+func shortString(e syntax.Expr) bool {
+	literal, ok := e.(*syntax.Literal)
+	return ok && literal.Token == syntax.STRING && cheapWith(syntax.EQL, e)
 }
 
 // record lists the keys and values of a dict literal whose keys are distinct,
