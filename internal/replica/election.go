@@ -73,11 +73,14 @@ func (s *standing) reset(host *Host) {
 }
 
 // Prefer sets the order in which replicas should stand. It keeps the slice.
-func (g *Group) Prefer(order []object.ProxyID) {
-	if i := slices.Index(order, g.host.Self); i >= 0 {
-		order = order[:i]
+func (g *Group) Prefer(order []object.ProxyID) { g.standing.ahead = before(order, g.host.Self) }
+
+// before is the part of an order that precedes a proxy: all of it, if that is not in it.
+func before(order []object.ProxyID, id object.ProxyID) []object.ProxyID {
+	if i := slices.Index(order, id); i >= 0 {
+		return order[:i]
 	}
-	g.standing.ahead = order
+	return order
 }
 
 func (g *Group) tickFollower() {
@@ -110,7 +113,8 @@ func (g *Group) turn() time.Duration {
 
 func (g *Group) answerPlea() {
 	if early := g.standing.early; early.message != nil && !g.bound(early.from) {
-		if g.standing.early = (plea{}); g.host.Now-early.at < ballotTime {
+		g.standing.early = plea{}
+		if g.host.Now-early.at < ballotTime {
 			g.hearCandidate(early.from, early.message, toRaftMessage(early.from, g.host.Self, early.message))
 		}
 	}
@@ -122,6 +126,7 @@ func (g *Group) stand() {
 	_ = g.raft.Campaign() // it can only decline, and we try again
 }
 
+// postpone leaves time for a ballot, this replica's own or another's, before it stands.
 func (g *Group) postpone() {
 	s := &g.standing
 	s.retryAt = g.host.Now + s.ballotLength() + rankDelay/2*time.Duration(1+len(s.ahead)) + g.host.jitter(s.ballotLength())
@@ -181,7 +186,8 @@ func (g *Group) learnCommit(from object.ProxyID, m *Message) {
 	if status.RaftState != raft.StateFollower || m.Commit <= status.GetCommit() || g.config.votes(g.host.Self) {
 		return
 	}
-	if g.Advance(); m.Commit > g.log.last() {
+	g.Advance() // so that the log has all that Raft has been given
+	if m.Commit > g.log.last() {
 		return
 	}
 	if term, err := g.log.Term(m.Commit); err == nil && term == m.CommitTerm {
@@ -190,6 +196,8 @@ func (g *Group) learnCommit(from object.ProxyID, m *Message) {
 	}
 }
 
+// hearVoter takes an answer to this replica's candidacy. Raft sees the vote of a
+// sure replica at once, and any other only as part of a wide quorum.
 func (g *Group) hearVoter(in *raftpb.Message, sure bool) {
 	b := &g.standing.ballot
 	if in.GetReject() {

@@ -62,6 +62,7 @@ func Found(host *Host, id GroupID, genesis *Snapshot, listed uint64, machine Mac
 }
 
 // Open resumes a replica from disk. With nothing saved, it waits for a snapshot.
+// Until the first Advance, its state and members are those of the saved snapshot.
 func Open(host *Host, saved Saved, machine Machine) (*Group, error) {
 	g := &Group{id: saved.Group, host: host, machine: machine, vote: saved.Vote, candidacies: map[candidacy]Vouch{}}
 	g.log = &storage{MemoryStorage: raft.NewMemoryStorage(), group: g}
@@ -154,8 +155,8 @@ func (g *Group) Reign() uint64 {
 // Serving reports whether the replica reigns and is not about to hand over.
 func (g *Group) Serving() bool { return g.Reign() != 0 && g.lead.heir == 0 }
 
-// Propose appends a copy of an entry. While the reign lasts, entries are applied in the
-// order proposed; if one cannot be, the reign ends.
+// Propose appends a copy of an entry, so the caller may reuse data. While the reign
+// lasts, entries are applied in the order proposed; if one cannot be, the reign ends.
 func (g *Group) Propose(data []byte) {
 	if g.lead != nil && g.raft.Propose(data) != nil {
 		g.stepDown()
@@ -175,7 +176,7 @@ func (g *Group) Receive(from object.ProxyID, m *Message) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		g.hearCandidate(from, m, in)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		if m.Reject || m.Vouch.For == g.unsure() {
+		if m.Reject || m.Vouch.For == g.unsure() { // a vote for an earlier run is void
 			g.hearVoter(in, m.Unsure == 0)
 		}
 	case raftpb.MsgTimeoutNow:
@@ -242,7 +243,8 @@ func (g *Group) Advance() (progressed bool) {
 			}
 		}
 	}
-	if g.log.frozen = nil; g.lead != nil {
+	g.log.frozen = nil
+	if g.lead != nil {
 		g.hedge(false)
 	}
 	return progressed
@@ -274,11 +276,11 @@ func (g *Group) store(m *raftpb.Message, voteChanged bool) {
 	g.log.append(m.GetEntries())
 	if voteChanged || write.Snapshot != nil || len(write.Entries) > 0 {
 		write.Vote = new(g.vote)
+		leisure := g.leisure()
 		if voteChanged {
-			g.host.write(write, 0)
-		} else {
-			g.host.write(write, g.leisure())
+			leisure = 0
 		}
+		g.host.write(write, leisure)
 	}
 	if n := len(write.Entries); n > 0 && g.lead != nil {
 		g.lead.thrift.noteSent(write.Entries[n-1].Index, g.host.Now)
@@ -337,7 +339,8 @@ func (g *Group) send(m *raftpb.Message) {
 		if g.lead == nil || g.lead.term != out.Term {
 			return
 		}
-		if g.addressFollower(to, m, out); m.GetType() == raftpb.MsgApp {
+		g.addressFollower(to, m, out)
+		if m.GetType() == raftpb.MsgApp {
 			g.sendAppend(to, out)
 			return
 		}

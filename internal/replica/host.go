@@ -6,6 +6,7 @@
 //   - Safety when a replica returns with an old disk (unsure.go).
 //   - Moving the group to other proxies, by joint consensus (steer.go).
 //   - Commits that a follower learns of before its leader (courier.go).
+//   - Fewer packets and syncs, by hurrying only the fastest quorum (thrift.go).
 //
 // It does no I/O and reads no clock.
 package replica
@@ -81,7 +82,8 @@ func (h *Host) Drain() ([]Write, uint64, []Checkpoint) {
 		return nil, h.serial - uint64(len(h.writes)), nil
 	}
 	writes, checkpoints := h.writes, h.checkpoints
-	if h.writes, h.checkpoints = nil, nil; len(writes) > 0 {
+	h.writes, h.checkpoints = nil, nil
+	if len(writes) > 0 {
 		h.drainedAt = h.Now
 	}
 	return writes, h.serial, checkpoints
@@ -93,7 +95,8 @@ func (h *Host) Wake() (at time.Duration, needed bool) { return h.writeBy, len(h.
 // Synced releases whatever waited for the writes up to serial.
 func (h *Host) Synced(serial uint64) {
 	if len(h.waiting) > 0 && h.waiting[0].serial <= serial {
-		if h.lagsUntil = 0; h.Now-h.waiting[0].since > slowSync {
+		h.lagsUntil = 0
+		if h.Now-h.waiting[0].since > slowSync {
 			h.lagsUntil = h.Now + lagMemory
 		}
 	}

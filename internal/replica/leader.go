@@ -76,10 +76,11 @@ type follower struct {
 }
 
 func newLeadership(g *Group, term uint64) *leadership {
+	const afterGenesis = 2
 	first := g.progress(g.host.Self).Next
 	return &leadership{
 		term: term, first: first, configIndex: first, since: g.host.Now,
-		planned:   g.standing.invited == term || first == 2,
+		planned:   g.standing.invited == term || first == afterGenesis,
 		followers: map[object.ProxyID]*follower{},
 	}
 }
@@ -151,7 +152,8 @@ func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message
 	f, sure := g.lead.follower(from), m.Unsure == 0
 	f.heard, f.epoch = g.host.Now, g.host.Epoch(m.Wall)
 	f.lagging = m.Lagging
-	if g.noteIncarnation(from, f, m.Unsure); g.lead == nil {
+	g.noteIncarnation(from, f, m.Unsure)
+	if g.lead == nil {
 		return
 	}
 	f.stamp.raise(uint64(m.Stamp), sure)
@@ -159,9 +161,8 @@ func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message
 	switch {
 	case in.GetType() != raftpb.MsgAppResp:
 		g.step(in)
-	case m.Reject && !sure && (m.RejectHint < g.progress(from).Match || m.Index == g.progress(from).Match):
-		// It has lost entries that it acknowledged, or has older ones in their
-		// place. Raft forgets an acknowledgement only when a new term begins.
+	case m.Reject && !sure && g.disowns(from, m):
+		// Raft forgets an acknowledgement only when a new term begins.
 		g.host.Log.Warn("a replica came back with an old disk", "group", g.id, "proxy", from)
 		g.stepDown()
 		g.standing.invited = g.raft.BasicStatus().GetTerm() + 1
@@ -169,30 +170,44 @@ func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message
 	case m.Reject:
 		g.step(in)
 	default:
-		if f.snapshots > 0 && m.Index >= f.snapshotIndex {
-			// Raft sees that for itself only if the log still goes on from there.
-			f.snapshotAt, f.snapshots = 0, 0
-			g.raft.ReportSnapshot(uint64(from), raft.SnapshotFinish)
-		}
-		if m.Stamp != 0 && uint64(m.Stamp) == f.stamp.any {
-			f.pace.sample(max(g.host.Now-m.Stamp-m.Leisure, 1))
-		}
-		f.acked.raise(m.Index, sure)
-		if sure {
-			g.step(in)
-		}
-		g.countUnsureAcks(from)
+		g.hearAcknowledgement(from, f, m, in)
 	}
+}
+
+// disowns reports whether a rejection shows that a follower has lost entries that it
+// acknowledged, or has older ones in their place.
+func (g *Group) disowns(from object.ProxyID, rejection *Message) bool {
+	match := g.progress(from).Match
+	return rejection.RejectHint < match || rejection.Index == match
+}
+
+func (g *Group) hearAcknowledgement(from object.ProxyID, f *follower, m *Message, in *raftpb.Message) {
+	if f.snapshots > 0 && m.Index >= f.snapshotIndex {
+		// Raft sees that for itself only if the log still goes on from there.
+		f.snapshotAt, f.snapshots = 0, 0
+		g.raft.ReportSnapshot(uint64(from), raft.SnapshotFinish)
+	}
+	if m.Stamp != 0 && uint64(m.Stamp) == f.stamp.any {
+		f.pace.sample(max(g.host.Now-m.Stamp-m.Leisure, 1))
+	}
+	sure := m.Unsure == 0
+	f.acked.raise(m.Index, sure)
+	if sure {
+		g.step(in)
+	}
+	g.countUnsureAcks(from)
 }
 
 func (g *Group) tickLeader() {
 	l, now := g.lead, g.host.Now
-	if g.hedge(true); now < l.heartbeatAt {
+	g.hedge(true)
+	if now < l.heartbeatAt {
 		g.continueHandover()
 		return
 	}
 	l.heartbeatAt = now + heartbeatEvery - TickEvery/2
-	if g.renewLease(); now > max(l.leaseUntil-leaseTrusted, l.since)+abandonedAfter {
+	g.renewLease()
+	if now > max(l.leaseUntil-leaseTrusted, l.since)+abandonedAfter {
 		g.host.Log.Warn("lost the quorum", "group", g.id, "term", l.term)
 		g.stepDown()
 		return
@@ -208,6 +223,7 @@ func (g *Group) tickLeader() {
 	g.continueHandover()
 }
 
+// examine judges a follower's health, and gives up on a snapshot that is overdue.
 func (g *Group) examine(id object.ProxyID, f *follower) {
 	now := g.host.Now
 	if id == g.host.Self {

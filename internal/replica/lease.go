@@ -84,7 +84,8 @@ func (g *Group) addressLeader(to object.ProxyID, m *raftpb.Message, out *Message
 	if to != g.grant.to || out.Term != g.grant.term {
 		return
 	}
-	if out.Stamp = g.grant.stamp; g.grant.leisure > 0 {
+	out.Stamp = g.grant.stamp
+	if g.grant.leisure > 0 {
 		out.Leisure = max(g.host.drainedAt-g.grant.at, 0)
 	}
 	if m.GetType() == raftpb.MsgAppResp && !out.Reject {

@@ -48,7 +48,7 @@ type Message struct {
 }
 
 // Vouch tells a restarted replica that it is current once it holds the
-// committed entry at Index.
+// committed entry at Index. In a vote, For names the candidate's incarnation.
 type Vouch struct {
 	For   Incarnation
 	Index uint64

@@ -46,28 +46,32 @@ func (g *Group) Steer(voters []object.ProxyID) {
 	if !g.Serving() || g.applied < g.lead.configIndex || len(voters) == 0 {
 		return
 	}
-	if g.lead.reconfigured {
-		if g.Advance(); g.lead != nil {
+	switch {
+	case g.lead.reconfigured:
+		g.Advance()
+		if g.lead != nil {
 			g.lead.reconfigured, g.lead.configIndex = false, g.log.last()+1
 			g.Propose(nil)
 		}
-		return
+	case len(g.config.Outgoing) == 0:
+		g.approach(voters)
+	case slices.Contains(g.config.Voters, g.host.Self):
+		g.proposeConfig(raftpb.ConfChangeTransitionAuto, nil) // which ends the joint configuration
+	default: // it is on its way out, and leaves that to one that stays
+		g.Yield(slices.Concat(voters, g.config.Voters), 0)
 	}
-	if len(g.config.Outgoing) > 0 {
-		if slices.Contains(g.config.Voters, g.host.Self) {
-			g.proposeConfig(raftpb.ConfChangeTransitionAuto, nil)
-		} else {
-			g.Yield(slices.Concat(voters, g.config.Voters), 0)
-		}
-		return
-	}
-	newcomers := without(voters, g.config.Voters)
-	if strangers := without(newcomers, g.config.Learners); len(strangers) > 0 {
+}
+
+// approach proposes the next change to a configuration that is not joint, if one is due.
+func (g *Group) approach(voters []object.ProxyID) {
+	newcomers, leavers := without(voters, g.config.Voters), without(g.config.Voters, voters)
+	strangers, unwanted := without(newcomers, g.config.Learners), without(g.config.Learners, voters)
+	switch {
+	case len(strangers) > 0:
 		g.proposeConfig(raftpb.ConfChangeTransitionAuto, changes(raftpb.ConfChangeAddLearnerNode, strangers[:1]))
-	} else if unwanted := without(g.config.Learners, voters); len(unwanted) > 0 {
+	case len(unwanted) > 0:
 		g.proposeConfig(raftpb.ConfChangeTransitionAuto, changes(raftpb.ConfChangeRemoveNode, unwanted[:1]))
-	} else if leavers := without(g.config.Voters, voters); len(newcomers)+len(leavers) > 0 &&
-		count(newcomers, g.healthy) == len(newcomers) && count(voters, g.healthy) > len(voters)/2 {
+	case len(newcomers)+len(leavers) > 0 && count(newcomers, g.healthy) == len(newcomers) && count(voters, g.healthy) > len(voters)/2:
 		g.proposeConfig(raftpb.ConfChangeTransitionJointExplicit,
 			append(changes(raftpb.ConfChangeAddNode, newcomers), changes(raftpb.ConfChangeRemoveNode, leavers)...))
 	}
@@ -92,7 +96,8 @@ func changes(kind raftpb.ConfChangeType, ids []object.ProxyID) []*raftpb.ConfCha
 }
 
 func (g *Group) proposeConfig(transition raftpb.ConfChangeTransition, changes []*raftpb.ConfChangeSingle) {
-	if g.Advance(); g.lead != nil {
+	g.Advance()
+	if g.lead != nil {
 		g.lead.configIndex = g.log.last() + 1
 		if g.raft.ProposeConfChange(&raftpb.ConfChangeV2{Transition: transition.Enum(), Changes: changes}) != nil {
 			g.stepDown()
@@ -121,10 +126,7 @@ func (g *Group) applyConfig(e *raftpb.Entry) {
 
 // Return hands leadership to the first steady voter that is preferred to this one.
 func (g *Group) Return(order []object.ProxyID) {
-	if i := slices.Index(order, g.host.Self); i >= 0 {
-		order = order[:i]
-	}
-	g.Yield(order, steadiness)
+	g.Yield(before(order, g.host.Self), steadiness)
 }
 
 // Yield hands leadership to the first of some proxies that is a voter and has

@@ -71,7 +71,8 @@ func (g *Group) planThrift() {
 		f.pace.spare, f.pace.leisure = false, 0
 	}
 	needed := len(g.config.Voters) / 2
-	if l.thrift.usual = 0; g.host.Lavish || needed == 0 || len(voters) < needed || len(g.config.Outgoing) > 0 || !g.doubt.cleared {
+	l.thrift.usual = 0
+	if g.host.Lavish || needed == 0 || len(voters) < needed || len(g.config.Outgoing) > 0 || !g.doubt.cleared {
 		return
 	}
 	slices.SortStableFunc(voters, func(a, b object.ProxyID) int {
@@ -84,7 +85,8 @@ func (g *Group) planThrift() {
 	}
 	for i, id := range append(voters, g.host.Self) {
 		p := &l.follower(id).pace
-		if p.spare = i >= needed && id != g.host.Self; p.spare {
+		p.spare = i >= needed && id != g.host.Self
+		if p.spare {
 			p.leisure = maxLeisure
 		} else {
 			p.leisure = min((l.thrift.usual-p.roundTrip)*2/5, maxLeisure)
@@ -130,7 +132,8 @@ func (g *Group) sendHeld(to object.ProxyID, p *pace) {
 	if m == nil {
 		return
 	}
-	if m.Stamp, m.Wall = g.host.Now, g.host.Wall; g.thrifty() && g.lead.thrift.rushed == nil {
+	m.Stamp, m.Wall = g.host.Now, g.host.Wall
+	if g.thrifty() && g.lead.thrift.rushed == nil {
 		m.Leisure = p.leisure
 	}
 	p.held, p.heldBytes, p.sentAt = nil, 0, g.host.Now

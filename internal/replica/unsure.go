@@ -68,6 +68,8 @@ func (g *Group) hearVouch(v Vouch) {
 	}
 }
 
+// settleDoubt makes the replica sure once it has applied an entry from after its
+// start: the one that a leader vouched with, or the first of its own reign.
 func (g *Group) settleDoubt() {
 	if g.doubt.cleared || g.Reign() == 0 && (g.doubt.vouched == 0 || g.applied < g.doubt.vouched) {
 		return
@@ -85,7 +87,8 @@ func (g *Group) noteIncarnation(id object.ProxyID, f *follower, unsure Incarnati
 	if unsure == f.unsure {
 		return
 	}
-	if f.unsure = unsure; unsure == 0 {
+	f.unsure = unsure
+	if unsure == 0 {
 		return
 	}
 	f.goodSince, f.acked.any = 0, f.acked.sure
@@ -93,7 +96,8 @@ func (g *Group) noteIncarnation(id object.ProxyID, f *follower, unsure Incarnati
 	if id != g.host.Self {
 		// What Advance sends must not vouch for this incarnation with the last one's entry.
 		f.probation = ^uint64(0)
-		if g.Advance(); g.lead != nil && !g.lead.heirInvited { // otherwise the next leader will see to it
+		g.Advance()
+		if g.lead != nil && !g.lead.heirInvited { // otherwise the next leader will see to it
 			f.probation = g.log.last() + 1
 			g.Propose(nil)
 		}
