@@ -24,7 +24,8 @@ func (c *catchUp) onPong(p *Proxy, from object.ProxyID, m *wire.Pong) {
 	if c.done {
 		return
 	}
-	if c.newest = max(c.newest, m.Atlas); !slices.Contains(c.heard, from) {
+	c.newest = max(c.newest, m.Atlas)
+	if !slices.Contains(c.heard, from) {
 		c.heard = append(c.heard, from)
 	}
 	c.review(p)

@@ -58,10 +58,10 @@ func (p *Proxy) add(id object.ShelfID, start func(replica.Machine) (*replica.Gro
 // voters do not change while the atlas calls it new, so all start from one genesis.
 func (p *Proxy) foundGroups() {
 	view := p.router.View
-	if p.pulse.founded == view.Version {
+	if p.founded == view.Version {
 		return
 	}
-	p.pulse.founded = view.Version
+	p.founded = view.Version
 	found := func(id object.ShelfID, state []byte) {
 		if voters := view.Members(id); slices.Contains(voters, p.config.Self) && p.group(id) == nil {
 			must(p.add(id, func(m replica.Machine) (*replica.Group, error) {
@@ -107,12 +107,14 @@ func (p *Proxy) dropGroups() {
 	})
 }
 
+// onRaft hands a message to its group. A leader's message starts an empty replica
+// where the atlas wants one.
 func (p *Proxy) onRaft(from object.ProxyID, m *replica.Message) {
 	id, kind := object.ShelfID(m.Group), raftpb.MessageType(m.Type)
 	fromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat
 	p.pulse.noteClock(p, from, m.Wall)
 	if m.Early && p.router.View.Version >= atlas.Secured {
-		return
+		return // it may be from a history that an old disk has made up
 	}
 	if !m.Early {
 		p.abdicate()
@@ -123,7 +125,8 @@ func (p *Proxy) onRaft(from object.ProxyID, m *replica.Message) {
 		}
 		must(p.open(replica.Saved{Group: m.Group, Vote: replica.Vote{Listed: uint64(p.router.View.Version)}}))
 	}
-	if p.group(id).Receive(from, m); fromLeader {
+	p.group(id).Receive(from, m)
+	if fromLeader {
 		p.learn(&wire.Lead{Shelf: id, Term: m.Term, Proxy: from})
 	}
 }
@@ -143,11 +146,15 @@ func (p *Proxy) crowned(id object.ShelfID, group *replica.Group) {
 func (p *Proxy) announce(id object.ShelfID, group *replica.Group) {
 	news := &wire.Lead{Shelf: id, Term: group.Term(), Proxy: p.config.Self}
 	p.send(p.config.Self, news)
-	if s := p.router.View.Shelf(id); s != nil && s.State == atlas.Founding && s.Home == p.config.Self && group.Planned() && news.Term == 2 {
+	const firstTerm = 2 // after the genesis
+	view := p.router.View
+	s := view.Shelf(id)
+	expected := s != nil && s.State == atlas.Founding && s.Home == p.config.Self && group.Planned() && news.Term == firstTerm
+	if expected || view.Version < atlas.Secured {
 		return
 	}
-	for i := 0; i < len(p.router.View.Proxies) && p.router.View.Version >= atlas.Secured; i++ {
-		if other := &p.router.View.Proxies[i]; other.State != atlas.Removed && other.State != atlas.Absent && other.ID != p.config.Self {
+	for i := range view.Proxies {
+		if other := &view.Proxies[i]; other.State != atlas.Removed && other.State != atlas.Absent && other.ID != p.config.Self {
 			p.send(other.ID, news)
 		}
 	}

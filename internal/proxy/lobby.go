@@ -17,9 +17,10 @@ const (
 // lobby keeps messages that have come too early: before their object, their
 // shelf's leader or the atlas that explains them.
 type lobby struct {
-	held         []held
-	stirred, due bool
-	retrying     *held
+	held     []held
+	stirred  bool  // there is news, which is reason enough to retry a small crowd
+	due      bool  // any crowd is to be retried
+	retrying *held // keeps its deadline if it is held again
 }
 
 type held struct {
@@ -40,7 +41,8 @@ func (l *lobby) hold(p *Proxy, from object.ProxyID, m wire.Message) {
 
 // release retries everything, now that a shelf has opened or closed. A crowd has to queue.
 func (l *lobby) release(p *Proxy) {
-	if l.due = true; len(l.held) > lobbyRush {
+	l.due = true
+	if len(l.held) > lobbyRush {
 		p.intake.readmit(p, l.held)
 		l.held = nil
 	}
@@ -48,12 +50,14 @@ func (l *lobby) release(p *Proxy) {
 
 func (l *lobby) retry(p *Proxy) bool {
 	held, now := l.held, l.due || l.stirred && len(l.held) <= lobbyRush
-	if l.stirred, l.due = false, false; !now || len(held) == 0 {
+	l.stirred, l.due = false, false
+	if !now || len(held) == 0 {
 		return false
 	}
 	l.held = nil
 	for i := range held {
-		switch l.retrying = &held[i]; m := held[i].message.(type) {
+		l.retrying = &held[i]
+		switch m := held[i].message.(type) {
 		case wire.Seeker:
 			p.seek(0, m)
 		case wire.Mail:

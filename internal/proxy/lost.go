@@ -11,11 +11,12 @@ import (
 // them once their heirs have what they need.
 func (p *Proxy) freezeLost() {
 	p.shelves = slices.DeleteFunc(p.shelves, func(s *shelfReplica) bool {
-		if p.router.View.IsLost(s.id) {
+		lost := p.router.View.IsLost(s.id)
+		if lost {
 			s.endReign()
 			p.relics = append(p.relics, salvage.Freeze(s.group, s.state))
 		}
-		return p.router.View.IsLost(s.id)
+		return lost
 	})
 	p.relics = slices.DeleteFunc(p.relics, func(r *salvage.Relic) bool { return r.Bury(p.router.View) })
 }

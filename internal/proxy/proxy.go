@@ -36,6 +36,8 @@ type Proxy struct {
 	pulse   pulse
 	counts  Stats // of reigns that have ended
 	aside   bool  // it is about to stop
+	// founded is the newest version of the atlas whose new groups have been started.
+	founded atlas.Version
 
 	own               []wire.Message // sent to itself in this round
 	out               Output
@@ -89,6 +91,7 @@ func (p *Proxy) setClock(now Clock) {
 	p.router.Now, p.host.Now, p.host.Wall = now.Mono+uptime, now.Mono+uptime, now.Wall
 }
 
+// uptime is that shift.
 const uptime = time.Minute
 
 // Begin starts a round.

@@ -32,7 +32,6 @@ type pulse struct {
 	reports      int
 	abroadAt     time.Duration // when another region was last heard
 	helpedAt     time.Duration // when the atlas was last sent to a proxy that lagged
-	founded      atlas.Version // the newest version whose new groups have been started
 
 	clocks map[object.ProxyID]peerClock // of fellow replicas
 	epoch  object.Millis                // their median, as of the last tick
@@ -109,24 +108,30 @@ func (p *Proxy) ping(id object.ProxyID) {
 	p.send(id, &wire.Ping{Stamp: p.router.Now, Atlas: p.router.View.Version})
 }
 
+// sound measures the round trips to other regions, if this proxy is a hub.
 func (u *pulse) sound(p *Proxy) {
 	now := p.router.Now
 	if now < u.soundAt {
 		return
 	}
 	all := now >= u.soundKnownAt
-	if u.soundAt = now + soundNewEvery; all {
+	u.soundAt = now + soundNewEvery
+	if all {
 		u.soundKnownAt = now + soundKnownEvery
 	}
-	// A proxy that hears no other region checks whether it is cut off or just idle.
+	// A proxy that hears no other region checks whether it is cut off or just idle. It
+	// asks a quarter of the hubs, and any one proxy in case its atlas is too old to name them.
 	lonely := now-u.abroadAt > cutOffAfter/4
-	if proxies := p.router.View.Proxies; lonely { // or whether its atlas is ancient
+	if lonely {
+		proxies := p.router.View.Proxies
 		if other := &proxies[p.host.Rand.IntN(len(proxies))]; other.ID != p.config.Self && other.State != atlas.Removed {
 			p.ping(other.ID)
 		}
 	}
 	for region := range atlas.RegionID(len(p.router.View.Regions)) {
-		if region != p.router.Region && (p.router.Tree.IsHub() && (all || !u.soundings.Known(region)) || lonely && (int(region)+u.reports)%4 == 0) {
+		measures := p.router.Tree.IsHub() && (all || !u.soundings.Known(region))
+		checks := lonely && (int(region)+u.reports)%4 == 0
+		if region != p.router.Region && (measures || checks) {
 			p.ping(p.router.Tree.Hub(region))
 		}
 	}
@@ -160,7 +165,7 @@ func (u *pulse) report(p *Proxy) {
 	u.reportAt = p.router.Now + steward.ReportEvery
 	report := &atlas.Report{Proxy: p.config.Self, Atlas: p.router.View.Version}
 	for _, s := range p.shelves {
-		if s.keeper != nil && s.keeper.Term == s.group.Reign() {
+		if s.reigns() {
 			report.Shelves = append(report.Shelves, s.report())
 		}
 	}
@@ -173,7 +178,8 @@ func (u *pulse) report(p *Proxy) {
 		p.send(leader, report)
 	}
 	// Reports get no answer, so nothing else would show that the leader has changed.
-	if u.reports++; u.reports%2 == 1 {
+	u.reports++
+	if u.reports%2 == 1 {
 		stewards := p.router.View.Stewards
 		p.send(stewards[u.reports/2%len(stewards)], &wire.WhoLeads{})
 	}

@@ -78,7 +78,8 @@ func (p *Proxy) Submit(op *object.Operation, timeout time.Duration, done func(An
 	}
 	if refused == nil && op.Call != nil {
 		module, deployed := p.modules.find(p.router.View, op.Call.Module)
-		if version = deployed; module == nil || !module.Has(op.Call.Function) {
+		version = deployed
+		if module == nil || !module.Has(op.Call.Function) {
 			refused = refusal(object.NoProcedure, "there is no procedure %s.%s", op.Call.Module, op.Call.Function)
 		}
 	}
@@ -200,7 +201,7 @@ func (p *Proxy) Stats() Stats {
 		stats.Pending++
 	}
 	for _, s := range p.shelves {
-		if s.keeper == nil || s.keeper.Term != s.group.Reign() {
+		if !s.reigns() {
 			continue
 		}
 		s.count(&stats)

@@ -72,33 +72,42 @@ func (s *shelfReplica) Size() int { return s.state.Size() }
 
 func (s *shelfReplica) open() bool { return s.keeper != nil && s.keeper.Open() }
 
+// reigns reports whether the keeper's reign still lasts. One that has ended is
+// only cleared away by the next advance.
+func (s *shelfReplica) reigns() bool { return s.keeper != nil && s.keeper.Term == s.group.Reign() }
+
 func (s *shelfReplica) advance() bool {
-	progressed := s.group.Advance()
+	p, progressed := s.proxy, s.group.Advance()
 	progressed = s.deliver() || progressed
-	if s.keeper != nil && s.keeper.Term != s.group.Reign() {
+	if !s.reigns() {
 		s.endReign()
 	}
 	// The news need not wait for the reign. What it brings waits in the lobby.
-	if p := s.proxy; s.announced != s.group.Term() && s.group.Leader() == p.config.Self && p.router.View.Shelf(s.id) != nil {
+	if s.announced != s.group.Term() && s.group.Leader() == p.config.Self && p.router.View.Shelf(s.id) != nil {
 		s.announced = s.group.Term()
 		p.announce(s.id, s.group)
 	}
-	if p := s.proxy; s.keeper == nil && s.group.Reign() != 0 && p.router.View.Shelf(s.id) != nil {
-		s.keeper = custody.New(p.router, s.group, s.state)
-		s.desk = gather.New(s.keeper, p.router, (*office)(p), &s.trail)
-		s.clerk = salvage.New(s.keeper, p.router)
-		p.crowned(s.id, s.group)
+	if s.keeper == nil && s.group.Reign() != 0 && p.router.View.Shelf(s.id) != nil {
+		s.beginReign()
 	}
 	if s.keeper == nil {
 		return progressed
 	}
 	if open := s.open(); open != s.opened {
 		s.opened = open
-		s.proxy.lobby.release(s.proxy)
+		p.lobby.release(p)
 		s.keeper.Tick()
 	}
 	progressed = s.keeper.Release() || progressed
 	return s.desk.Flush() || progressed
+}
+
+func (s *shelfReplica) beginReign() {
+	p := s.proxy
+	s.keeper = custody.New(p.router, s.group, s.state)
+	s.desk = gather.New(s.keeper, p.router, (*office)(p), &s.trail)
+	s.clerk = salvage.New(s.keeper, p.router)
+	p.crowned(s.id, s.group)
 }
 
 // endReign drops all that was not committed.
