@@ -9,7 +9,7 @@ import (
 )
 
 // Command is a change that an operator or a joining proxy asks for. Exactly one
-// field is set. Every command can safely be repeated.
+// field is set. Carrying one out twice in a row does no more than once.
 type Command struct {
 	Join        *Applicant
 	Leave       []string // proxies that should hand everything over and go

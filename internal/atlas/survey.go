@@ -11,8 +11,8 @@ type Report struct {
 	Proxy   object.ProxyID
 	Atlas   Version
 	Shelves []ShelfReport // those that it leads
-	// RoundTrips has its best recent round trip to each region, 0 if unknown. It
-	// is sent only now and then.
+	// RoundTrips has its best recent round trip to each region, 0 if unknown. Only
+	// hubs send it.
 	RoundTrips []time.Duration
 }
 

@@ -39,7 +39,8 @@ func (d *decoder) decode(data []byte) (value starlark.Value, canonical bool, err
 	if err = d.meter.payCopies(1, len(data)); err == nil {
 		value, err = d.value(0)
 	}
-	if d.peek(); err == nil && d.at < len(d.text) {
+	d.peek()
+	if err == nil && d.at < len(d.text) {
 		err = d.malformed()
 	}
 	d.text = ""
@@ -230,7 +231,8 @@ func (d *decoder) number() (starlark.Value, error) {
 		return nil, d.malformed()
 	}
 	if d.skip("eE") {
-		if d.skip("+-"); !d.digits() {
+		d.skip("+-")
+		if !d.digits() {
 			return nil, d.malformed()
 		}
 	}

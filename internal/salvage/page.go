@@ -45,7 +45,8 @@ func (r *reading) add(t *wire.Testimony) {
 	if t.Offset != len(r.data) {
 		return
 	}
-	if r.data, r.askedAt = append(r.data, t.Data...), 0; len(r.data) == t.Size {
+	r.data, r.askedAt = append(r.data, t.Data...), 0
+	if len(r.data) == t.Size {
 		r.evidence = &evidence{}
 		if _, err := r.evidence.UnmarshalMsg(r.data); err != nil {
 			panic("salvage: damaged evidence: " + err.Error())

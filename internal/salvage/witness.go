@@ -80,7 +80,8 @@ func (c *Clerk) testify(m *wire.Summons) {
 	c.recall(e, m, left)
 	for _, lane := range state.LaneIDs() {
 		traffic := state.Traffic(lane)
-		switch e.Newest = max(e.Newest, lane.Peer); {
+		e.Newest = max(e.Newest, lane.Peer)
+		switch {
 		case !c.router.View.IsLost(lane.Peer):
 			w.out = append(w.out, shelf.Through{Lane: lane, Number: traffic.Given})
 		case m.Exhibits:

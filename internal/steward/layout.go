@@ -95,6 +95,7 @@ func (l *layout) byDistance(home atlas.RegionID, staying []object.ProxyID) []atl
 	return regions
 }
 
+// in lists those of some proxies that are in a region.
 func (l *layout) in(region atlas.RegionID, ids []object.ProxyID) (found []object.ProxyID) {
 	for _, id := range ids {
 		if l.atlas.Proxy(id).Region == region {

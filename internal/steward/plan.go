@@ -6,7 +6,6 @@ import (
 
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
-	"github.com/halden-market/fletch/internal/tree"
 )
 
 const (
@@ -30,6 +29,7 @@ type plan struct {
 	amended bool // only what moves nothing, such as procedures, tokens and round trips
 }
 
+// set changes a field of the next atlas, and notes if that is a change.
 func set[T comparable](p *plan, field *T, value T) {
 	if *field != value {
 		*field, p.changed = value, true
@@ -97,40 +97,6 @@ func (p *plan) needs(id object.ProxyID) bool {
 	return false
 }
 
-// measure takes in round trips that differ enough to matter, and reshapes the tree.
-// A lower figure is believed more readily, since noise only ever adds.
-func (p *plan) measure() {
-	regions, reshape := p.next.Regions, false
-	measured := make([][]time.Duration, len(regions))
-	for i := range measured {
-		measured[i] = make([]time.Duration, len(regions))
-	}
-	for _, proxy := range p.next.Proxies {
-		roundTrips := p.proxy(proxy.ID).roundTrips
-		for to, sample := range roundTrips[:min(len(roundTrips), len(regions))] {
-			if known := measured[proxy.Region][to]; sample != 0 && p.answers(&proxy) && (known == 0 || sample < known) {
-				measured[proxy.Region][to], measured[to][proxy.Region] = sample, sample
-			}
-		}
-	}
-	for from := range regions {
-		row := make([]time.Duration, len(regions))
-		copy(row, regions[from].RoundTrips)
-		for to, sample := range measured[from] {
-			if old := row[to]; sample != 0 && from != to && (old == 0 || sample < old-old/25-time.Millisecond/2 || sample > old+old/4+5*time.Millisecond) {
-				row[to], reshape = sample, true
-			}
-		}
-		regions[from].RoundTrips = row
-	}
-	if reshape {
-		p.amended = true
-		for i, parent := range tree.Shape(len(regions), p.next.RoundTrip) {
-			regions[i].Parent = parent
-		}
-	}
-}
-
 // advance moves a shelf through its life by what its leader reports.
 func (p *plan) advance(s *atlas.Shelf) {
 	if s.Ended() {
@@ -143,7 +109,7 @@ func (p *plan) advance(s *atlas.Shelf) {
 	case s.State == atlas.Founding && led && (missing == 0 || missing == 1 && overdue):
 		set(p, &s.State, atlas.Open)
 	case s.State == atlas.Founding && overdue:
-		p.end(s) // it has never been open, so nothing was ever given to it
+		p.end(s) // it has never been open, so nothing was given to it or revived on it
 	case s.State == atlas.Retiring && news.Empty:
 		s.Took = news.Took
 		p.end(s)
@@ -194,6 +160,7 @@ func (p *plan) house(layout *layout) {
 	}
 }
 
+// nameFounders picks the shelves that create the buckets: the first that are open.
 func (p *plan) nameFounders() {
 	for _, s := range p.next.Shelves {
 		if s.State != atlas.Open {
@@ -227,6 +194,7 @@ func (p *plan) orphan(s *atlas.Shelf) {
 	}
 }
 
+// gone reports whether a proxy is leaving, has left, or has been mourned.
 func (p *plan) gone(id object.ProxyID) bool {
 	state := p.next.Proxy(id).State
 	return state >= atlas.Leaving || state == atlas.Absent && p.router.Now-p.proxy(id).heard > p.next.Settings.Mourning

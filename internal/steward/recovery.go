@@ -22,10 +22,10 @@ func (p *plan) recover(layout *layout) {
 			p.next.GiveUp(s)
 			p.changed = true
 		}
-		if p.abridge(s); !s.Recovering() {
-			continue
+		p.abridge(s)
+		if s.Recovering() {
+			lost = append(lost, s.ID)
 		}
-		lost = append(lost, s.ID)
 	}
 	if len(lost) == 0 {
 		return
@@ -60,12 +60,14 @@ func (p *plan) foundHeir(lost *atlas.Shelf, layout *layout) object.ShelfID {
 	if s.Voters = layout.voters(&s); s.Voters == nil {
 		return 0
 	}
-	if p.next.Shelves = append(p.next.Shelves, s); home.Shelf == 0 {
+	p.next.Shelves = append(p.next.Shelves, s)
+	if home.Shelf == 0 {
 		home.Shelf = s.ID
 	}
 	return s.ID
 }
 
+// conclude ends the recoveries once the heir's findings cover all the lost shelves.
 func (p *plan) conclude(heir *atlas.Shelf, lost []object.ShelfID) {
 	news := p.shelf(heir.ID)
 	if !heir.Holdup.Equal(news.Holdup) {
@@ -81,6 +83,7 @@ func (p *plan) conclude(heir *atlas.Shelf, lost []object.ShelfID) {
 	}
 }
 
+// abridge drops the keys from findings that have had their time.
 func (p *plan) abridge(s *atlas.Shelf) {
 	if s.Findings == nil || len(s.Findings.Revived.Keys)+len(s.Findings.Absent.Keys)+len(s.Findings.Lost.Keys) == 0 {
 		return

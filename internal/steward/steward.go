@@ -133,7 +133,8 @@ func (s *Steward) Hear(report *atlas.Report) {
 	if report.Atlas < s.machine.Atlas.Version && report.Atlas == news.atlas {
 		s.router.Send(report.Proxy, s.machine.Atlas) // the tree has not brought it
 	}
-	if news.heard, news.atlas = s.router.Now, report.Atlas; report.RoundTrips != nil {
+	news.heard, news.atlas = s.router.Now, report.Atlas
+	if report.RoundTrips != nil {
 		news.roundTrips = report.RoundTrips
 	}
 	for _, r := range report.Shelves {
@@ -154,7 +155,8 @@ func (s *Steward) Tick() {
 	p := &plan{Steward: s, next: s.machine.Atlas.Edit()}
 	s.petitions = slices.DeleteFunc(s.petitions, p.carryOut)
 	p.make()
-	if s.quiet = !p.changed; p.changed {
+	s.quiet = !p.changed
+	if p.changed {
 		s.arranged = p.next.Version
 	}
 	if p.changed || p.amended {

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,6 +27,7 @@ func Shape(regions int, roundTrip func(a, b atlas.RegionID) time.Duration) []atl
 	return best
 }
 
+// central lists the regions that are nearest to all others, the nearest first.
 func central(regions int, roundTrip func(a, b atlas.RegionID) time.Duration, most int) []atlas.RegionID {
 	ids, total := make([]atlas.RegionID, regions), make([]time.Duration, regions)
 	for a := range ids {
@@ -34,7 +36,7 @@ func central(regions int, roundTrip func(a, b atlas.RegionID) time.Duration, mos
 			total[a] += roundTrip(atlas.RegionID(a), atlas.RegionID(b))
 		}
 	}
-	slices.SortStableFunc(ids, func(a, b atlas.RegionID) int { return int(total[a] - total[b]) })
+	slices.SortStableFunc(ids, func(a, b atlas.RegionID) int { return cmp.Compare(total[a], total[b]) })
 	return ids[:min(most, regions)]
 }
 

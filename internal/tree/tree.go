@@ -87,7 +87,8 @@ func (t *Tree) Tick(now time.Duration, ping func(object.ProxyID)) {
 		}
 		if now-max(p.heard, p.pinged) >= pingAfter {
 			ping(id)
-			if p.pinged = now; p.waiting == 0 {
+			p.pinged = now
+			if p.waiting == 0 {
 				p.waiting = now
 			}
 		}
