@@ -16,6 +16,7 @@ const (
 	maxNesting        = 500  // the compiler recurses
 	maxFunctions      = 256  // each call searches the stack for recursion
 	maxParameters     = 64   // each named argument searches the parameters
+	maxArgumentName   = 256  // bytes; **kwargs hashes it in each call
 	maxLiteralEntries = 1024 // a dict literal is paid for once it is built
 )
 
@@ -254,6 +255,9 @@ func (r *rewriter) call(e *syntax.CallExpr) {
 	e.Fn = r.expr(e.Fn)
 	for i, arg := range e.Args {
 		if named, ok := arg.(*syntax.BinaryExpr); ok && named.Op == syntax.EQ {
+			if id, ok := named.X.(*syntax.Ident); ok && len(id.Name) > maxArgumentName {
+				r.fail(id.NamePos, "an argument's name has at most %d bytes", maxArgumentName)
+			}
 			named.Y = r.expr(named.Y)
 			r.nodes++
 		} else if star, ok := arg.(*syntax.UnaryExpr); ok && (star.Op == syntax.STAR || star.Op == syntax.STARSTAR) {

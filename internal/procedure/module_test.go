@@ -104,6 +104,7 @@ func TestLargestValuesCanBeUsed(t *testing.T) {
 }
 
 func TestCompileErrors(t *testing.T) {
+	longName := strings.Repeat("a", 1e5)
 	for source, want := range map[string]string{
 		"x = 1\ndef f(:":                    "m.star:2:8: got ':', want ')'",
 		define("return nowhere"):            "m.star:2:12: undefined: nowhere",
@@ -115,6 +116,7 @@ func TestCompileErrors(t *testing.T) {
 		"x = []\nx.append(x)":               "m.star: global x: a value contains itself, or is nested more than 200 deep",
 		"x = 1" + strings.Repeat("0", 200):  "m.star:1:5: an integer has more than 512 bits",
 		"x = 1" + strings.Repeat("+1", 1e5): "m.star:1:5: an expression is nested more than 500 deep",
+		"f(" + longName + "=1)":             "m.star:1:3: an argument's name has at most 256 bytes",
 		strings.Repeat("#", 1<<20):          "m.star: a module has at most 262144 bytes, this one has 1048576",
 	} {
 		if _, err := Compile("m", source); err == nil || !strings.HasPrefix(err.Error(), "m.star") || !strings.HasSuffix(err.Error(), want) {
