@@ -8,6 +8,7 @@ usage() {
 		       $0 found   BUNDLE INDEX DATA LOG
 		       $0 start   BUNDLE INDEX DATA LOG
 		       $0 stop    BUNDLE INDEX DATA [SIGNAL]
+		       $0 scan    BUNDLE DATA LOG
 		       $0 audit   BUNDLE COUNT [flags of audit cluster]
 		HOSTS is a pattern such as proxy-%d. Machine i is in region i mod REGIONS.
 	END
@@ -76,6 +77,14 @@ stop() {
 	! running "$2" || kill -s "${3:-KILL}" "$(<"$2/pid")"
 }
 
+# Fails if the proxy has ever panicked, or has written the admin token to its log or its disk.
+scan() {
+	(($# == 2)) || usage
+	[[ -d $1/proxy && -f $2 ]] || { echo "$1/proxy or $2 is missing" >&2 && exit 1; }
+	! grep -E -m5 '^(panic|fatal error|goroutine [0-9]+ \[)' "$2" || return 1
+	[[ -z $(grep -rlsFf "$bundle/admin-token" "$1/proxy" "$2" | tee /dev/stderr) ]]
+}
+
 run_audit() {
 	(($# >= 1)) || usage
 	local urls=()
@@ -91,7 +100,7 @@ shift 2
 [[ $verb == bundle ]] || source "$bundle/settings"
 case $verb in
 bundle) make_bundle "$@" ;;
-found | start | stop) "$verb" "$@" ;;
+found | start | stop | scan) "$verb" "$@" ;;
 audit) run_audit "$@" ;;
 *) usage ;;
 esac

@@ -89,13 +89,21 @@ func onCluster(ctx context.Context, args []string) (*record.Record, error) {
 	path := flags.String("record", "record.json.gz", "the `file` to save the record in")
 	rate := flags.Float64("rate", 1000, "operations a second")
 	calm := flags.Duration("calm", 10*time.Second, "how long the load runs before faults may start")
+	notes := flags.String("notes", "", "a `file` in which the partitions and clock jumps are noted as they happen")
 	length := flags.Duration("for", 5*time.Minute, "how long it runs after that")
 	_ = flags.Parse(args)
 	client, proxies, err := connect(*ca, *tokenFile, flags.Args())
 	if err != nil {
 		return nil, err
 	}
-	return play(client, proxies, *rate, *path, func(_ *load.Run, rec *record.Record) {
+	rushes := make(chan os.Signal, 1)
+	signal.Notify(rushes, syscall.SIGUSR1)
+	return play(client, proxies, *rate, *path, func(run *load.Run, rec *record.Record) {
+		go func() {
+			for range rushes {
+				run.Rush()
+			}
+		}()
 		time.Sleep(*calm)
 		from := client.Now()
 		log.Print("faults may start")
@@ -103,7 +111,11 @@ func onCluster(ctx context.Context, args []string) (*record.Record, error) {
 		case <-ctx.Done():
 		case <-time.After(*length):
 		}
-		rec.Faults = []record.Fault{{Name: "from outside", From: from, To: client.Now()}}
+		noted, err := readNotes(*notes, client.At, client.Now())
+		if err != nil {
+			rec.Troubles = append(rec.Troubles, err.Error())
+		}
+		rec.Faults = append(noted, record.Fault{Name: "from outside", From: from, To: client.Now()})
 	})
 }
 
@@ -136,6 +148,7 @@ func play(client *load.Client, proxies []load.Proxy, rate float64, path string, 
 		return nil, err
 	}
 	rec := &record.Record{Troubles: run.ProbeEdges()}
+	endWatch := client.Watch(proxies)
 	playing, stop := context.WithCancel(context.Background())
 	go func() {
 		defer stop()
@@ -146,5 +159,6 @@ func play(client *load.Client, proxies []load.Proxy, rate float64, path string, 
 	if rec.Ops, err = run.Close(); err != nil {
 		rec.Troubles = append(rec.Troubles, err.Error())
 	}
+	rec.Lapses = endWatch()
 	return rec, rec.Save(path)
 }

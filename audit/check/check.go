@@ -6,6 +6,7 @@ package check
 import (
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -26,6 +27,7 @@ const (
 	Books    Promise = "the books balance"
 	Listings Promise = "listings"
 	Deploys  Promise = "deploys"
+	Timeouts Promise = "Fletch-Timeout bounds the wait"
 	Protocol Promise = "statuses and outcomes"
 )
 
@@ -81,6 +83,7 @@ func Record(rec *record.Record) *Verdict {
 	}
 	c.unanswered()
 	c.receipts()
+	c.timeouts()
 	c.histories()
 	c.rejections()
 	c.order()
@@ -88,6 +91,7 @@ func Record(rec *record.Record) *Verdict {
 	c.listings()
 	c.deploys()
 	c.books()
+	c.reach()
 	return &c.Verdict
 }
 
@@ -141,6 +145,9 @@ func (c *checker) unanswered() {
 			c.broke(NoEffect, "op %d was refused, but wrote %s", op.N, op.Witness())
 		case !possible:
 			c.Counts["writes refused, and never sent again"]++
+			if op.Attempts[0].Status == http.StatusTooManyRequests {
+				c.Counts["writes refused, and never sent again, for overload"]++
+			}
 		case op.Witness() == "":
 			c.broke(OnlyTime, "op %d has no final answer after %d attempts", op.N, len(op.Attempts))
 		case !read:

@@ -23,7 +23,7 @@ func (s *story) add(label string, kind record.Kind, name, request string, status
 	}
 	outcome := map[int]record.Outcome{200: record.OK, 404: record.OK, 409: record.Rejected, 412: record.Rejected, 503: record.Refused, 504: record.Unknown}
 	at := time.Duration(10 * op.N)
-	op.Attempts = []record.Attempt{{Sent: at, Done: at + 5, Status: status, Outcome: outcome[status], RetryAfter: true, Body: []byte(body)}}
+	op.Attempts = []record.Attempt{{Proxy: "p", Sent: at, Done: at + 5, Status: status, Outcome: outcome[status], RetryAfter: true, Body: []byte(body)}}
 	s.Ops, s.named[label] = append(s.Ops, op), op
 	return op
 }
@@ -51,6 +51,23 @@ func (s *story) forget(after time.Duration) {
 	op := s.named["a over b"]
 	op.ID = "01900000-0000-7000-8000-000000000000"
 	op.Attempts[1] = record.Attempt{Sent: after, Done: after + 1, Status: 410, Outcome: record.Unknown}
+}
+
+// oldCode makes a call at proxy q miss the second deploy, which proxy p answered during a fault.
+func (s *story) oldCode(cut ...string) {
+	s.edit("b over a", `"code":2`, `"code":1`)
+	s.attempt("b over a").Proxy = "q"
+	s.Faults = []record.Fault{{From: 18, To: 22, Cut: cut}}
+}
+
+// keepWaiting makes a refusal come a second after its Fletch-Timeout.
+func (s *story) keepWaiting() {
+	a := s.attempt("refused")
+	a.Timeout, a.Waited, a.Done = time.Second, 2*time.Second, a.Sent+2*time.Second
+}
+
+func (s *story) lapse(proxy, check string, from, to time.Duration) {
+	s.Lapses = append(s.Lapses, record.Lapse{Proxy: proxy, Check: check, From: from, To: to})
 }
 
 func value(by int, n int64) string { return string(record.Value{By: by, N: n}.JSON()) }
@@ -142,10 +159,14 @@ func TestHonestRecordsPass(t *testing.T) {
 			s.forget(time.Minute)
 			s.Faults = []record.Fault{{Name: record.AllClocks, From: time.Second, To: 2 * time.Second}}
 		},
-		"old code after a deploy during a fault": func(s *story) {
-			s.edit("b over a", `"code":2`, `"code":1`)
-			s.Faults = []record.Fault{{From: 18, To: 22}}
+		"a receipt that expired a little early with some clocks wrong": func(s *story) {
+			s.forget(270 * time.Second)
+			s.Faults = []record.Fault{{Name: "clocks", From: time.Second, To: 2 * time.Second}}
 		},
+		"old code at a proxy that was cut off":       func(s *story) { s.oldCode("q") },
+		"old code after a deploy that was cut off":   func(s *story) { s.oldCode("p") },
+		"old code at a proxy that was not yet ready": func(s *story) { s.oldCode(); s.lapse("q", record.Ready, 0, 21) },
+		"a paused proxy answers late":                func(s *story) { s.keepWaiting(); s.lapse("p", record.Alive, 0, time.Second) },
 	} {
 		s := honest()
 		change(s)
@@ -213,6 +234,14 @@ var doctored = []struct {
 	{"a listing has a key that never was", Listings, func(s *story) { s.edit("full list", `"l/s"`, `"l/s","l/t"`) }},
 	{"a listing repeats a key", Listings, func(s *story) { s.edit("full list", `"l/s"`, `"l/s","l/s"`) }},
 	{"old code runs after a deploy", Deploys, func(s *story) { s.edit("b over a", `"code":2`, `"code":1`) }},
+	{"old code runs while another proxy is cut off", Deploys, func(s *story) { s.oldCode("r") }},
+	{"old code runs while another proxy is dead", Deploys, func(s *story) { s.oldCode(); s.lapse("r", record.Alive, 0, 30) }},
+	{"old code runs at a proxy that failed only later", Deploys, func(s *story) { s.oldCode(); s.lapse("q", record.Alive, 30, 40) }},
+	{"old code runs at a slow proxy, outside faults", Deploys, func(s *story) { s.oldCode(); s.Faults = nil; s.lapse("q", record.Alive, 0, 30) }},
+	{"an answer outlasts its timeout", Timeouts, (*story).keepWaiting},
+	{"an unready proxy outlasts a timeout", Timeouts, func(s *story) { s.keepWaiting(); s.lapse("p", record.Ready, 0, time.Second) }},
+	{"a timeout is outlasted while another proxy is dead", Timeouts, func(s *story) { s.keepWaiting(); s.lapse("q", record.Alive, 0, time.Second) }},
+	{"a receipt is lost in its fifth minute", Once, func(s *story) { s.forget(270 * time.Second) }},
 	{"a seat is sold twice", Books, func(s *story) { s.edit("buy 2", "[2]", "[1]") }},
 	{"a sale is missing from the totals", Books, func(s *story) { s.edit("last k", `"sold":2`, `"sold":1`) }},
 	{"money appears", Books, func(s *story) { s.edit("read bank", `"n":100`, `"n":101`) }},

@@ -3,7 +3,6 @@ package check
 import (
 	"encoding/binary"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/google/uuid"
@@ -11,9 +10,11 @@ import (
 	"fletchaudit/record"
 )
 
-// youngID is the age up to which an ID must have its receipt: Fletch's five minutes,
-// less the most by which a cluster's clocks may lead the clients' outside record.AllClocks.
-const youngID = 4 * time.Minute
+// An ID must have its receipt for Fletch's five minutes, less what the cluster's clocks may lead the clients' by.
+const (
+	keptByTrueClocks  = 5*time.Minute - 2*time.Second
+	keptByWrongClocks = 4 * time.Minute
+)
 
 // receipts checks that no young ID was called too old. A lost receipt would otherwise pass
 // whenever another attempt was answered, or a witness told what had happened.
@@ -28,18 +29,25 @@ func (c *checker) receipts() {
 	for _, op := range c.rec.Ops {
 		dated := dateOf(op) - began
 		for _, a := range op.Attempts {
-			if age := a.Done - dated; a.Status == http.StatusGone && age < youngID && !c.expiredEarly(dated, a.Done) {
+			if age := a.Done - dated; a.Status == http.StatusGone && age < c.kept(dated, a.Done) {
 				c.broke(Once, "op %d was too old for %s at %v, though its ID's age was %v", op.N, a.Proxy, a.Done, age)
 			}
 		}
 	}
 }
 
-// expiredEarly reports whether all clocks were ahead at some time between an ID's date and an answer.
-func (c *checker) expiredEarly(dated, answered time.Duration) bool {
-	return slices.ContainsFunc(c.rec.Faults, func(f record.Fault) bool {
-		return f.Name == record.AllClocks && dated <= f.To && f.From <= answered
-	})
+// kept returns how long a receipt must last, given what clocks did between its ID's date and an answer.
+func (c *checker) kept(dated, answered time.Duration) time.Duration {
+	kept := keptByTrueClocks
+	for _, f := range c.faults(dated, answered) {
+		if f.Name == record.AllClocks {
+			return 0
+		}
+		if f.SetsClocks() {
+			kept = keptByWrongClocks
+		}
+	}
+	return kept
 }
 
 // dateOf returns the Unix time in an operation's UUIDv7, or 0 if it has none.

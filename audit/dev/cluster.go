@@ -37,6 +37,7 @@ type Cluster struct {
 	proxies  []*proxy
 	run      *load.Run
 	troubles []string
+	cut      []string // the proxies that the present fault has cut off
 }
 
 // Start runs `fletch dev` in a new folder dir, with further flags, and waits until it is whole.
@@ -98,7 +99,7 @@ func (c *Cluster) Proxies() []load.Proxy {
 }
 
 // Harm plays the named faults in turn, and lets the cluster become whole after each. That keeps
-// within Fletch's bound of one stale disk at a time. It stops at the first that is not got over.
+// within Fletch's bound on old disks. It stops at the first that is not got over.
 func (c *Cluster) Harm(ctx context.Context, names []string, run *load.Run, rec *record.Record) {
 	c.run = run
 	for _, name := range names {
@@ -107,10 +108,11 @@ func (c *Cluster) Harm(ctx context.Context, names []string, run *load.Run, rec *
 			break
 		}
 		from := c.Client.Now()
+		c.cut = nil
 		faults[name](c)
 		ended := c.Client.Now()
 		whole := await(recovery, func() bool { return c.crashed() != nil || c.whole() })
-		rec.Faults = append(rec.Faults, record.Fault{Name: name, From: from, To: c.Client.Now()})
+		rec.Faults = append(rec.Faults, record.Fault{Name: name, From: from, To: c.Client.Now(), Cut: c.cut})
 		log.Printf("%-16s from %4.0f s to %4.0f s, whole %.1f s later", name, from.Seconds(), ended.Seconds(), (c.Client.Now() - ended).Seconds())
 		if err := c.crashed(); err != nil || !whole {
 			c.note(errors.Join(fmt.Errorf("the cluster did not become whole after %s", name), err))
@@ -156,7 +158,7 @@ func (c *Cluster) content(p *proxy) bool {
 		}
 	}
 	return err == nil && status.Settled && up == len(c.proxies) &&
-		c.Client.Send(p.Proxy, http.MethodGet, "/readyz", nil).Status == http.StatusOK
+		c.Client.Send(p.Proxy, http.MethodGet, record.Ready, nil).Status == http.StatusOK
 }
 
 func await(limit time.Duration, done func() bool) bool {
@@ -202,31 +204,6 @@ func (c *Cluster) start(targets ...*proxy) {
 	}
 }
 
-func (c *Cluster) erase(targets ...*proxy) {
-	for _, p := range targets {
-		c.note(os.RemoveAll(p.Data))
-	}
-}
-
-// copyDisk keeps the disk as a crash at this instant would leave it.
-func (c *Cluster) copyDisk(p *proxy, suffix string) {
-	c.signal(syscall.SIGSTOP, p)
-	time.Sleep(50 * time.Millisecond) // A system call that is under way ends first.
-	c.note(errors.Join(os.RemoveAll(p.Data+suffix), os.CopyFS(p.Data+suffix, os.DirFS(p.Data))))
-	c.signal(syscall.SIGCONT, p)
-}
-
-func (c *Cluster) copyDisks() {
-	for _, p := range c.proxies {
-		c.copyDisk(p, firstDisk)
-	}
-}
-
-func (c *Cluster) restoreDisk(p *proxy, suffix string) {
-	c.erase(p)
-	c.note(os.CopyFS(p.Data, os.DirFS(p.Data+suffix)))
-}
-
 // switches is the body of PUT /v1/emulation. Its zero value is a healthy proxy.
 type switches struct {
 	Island []string `json:"island,omitempty"` // the only proxies that it can talk to
@@ -236,6 +213,7 @@ type switches struct {
 
 func (c *Cluster) emulate(s switches, targets ...*proxy) {
 	body, _ := json.Marshal(s)
+	c.cut = append(c.cut, s.Island...)
 	for _, p := range targets {
 		c.command(p, http.MethodPut, "/v1/emulation", body)
 	}

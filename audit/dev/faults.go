@@ -2,6 +2,7 @@ package dev
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -13,9 +14,8 @@ import (
 )
 
 const (
-	firstDisk  = ".first"
-	recentDisk = ".recent"
-	yearMS     = 365 * 24 * 3600 * 1000
+	yearMS   = 365 * 24 * 3600 * 1000
+	graceful = 15 * time.Second // what docs/operations.md gives a proxy after SIGTERM
 )
 
 // beyondBounds leaves shelves with three restarted voters of five, where docs/guarantees.md asks for four.
@@ -41,7 +41,7 @@ var faults = map[string]func(*Cluster){
 	"churn":          (*Cluster).churn,
 	"isolate":        func(c *Cluster) { c.partition(some(6), c.holder()) },
 	"isolate-region": func(c *Cluster) { c.partition(16*time.Second, c.region(c.holder())...) },
-	"split":          func(c *Cluster) { c.partition(some(6), c.shuffled()[:len(c.proxies)/2]...) },
+	"split":          (*Cluster).split,
 	"clocks":         (*Cluster).clocks,
 	"clock-isolate":  (*Cluster).clockAndIsolation,
 	"slow-kill":      (*Cluster).slowThenKill,
@@ -50,6 +50,12 @@ var faults = map[string]func(*Cluster){
 	"drain":          (*Cluster).drain,
 	record.AllClocks: (*Cluster).allClocks,
 	"kill-all-old":   (*Cluster).killAllWithOldDisk,
+	"two-old-disks":  func(c *Cluster) { c.twoOldDisks(false) },
+	"kill-all-two":   func(c *Cluster) { c.twoOldDisks(true) },
+	"both-ends":      (*Cluster).bothEnds,
+	"isolate-abroad": (*Cluster).isolateAbroad,
+	"rush":           func(c *Cluster) { time.Sleep(c.run.Rush()) },
+	"rush-kill":      (*Cluster).killDuringRush,
 }
 
 // Faults returns the names that Harm knows.
@@ -131,6 +137,39 @@ func (c *Cluster) partition(d time.Duration, targets ...*proxy) {
 	c.emulate(switches{}, targets...)
 }
 
+// split leaves no telling which half is the reachable one, so it counts as cutting off all.
+func (c *Cluster) split() {
+	c.partition(some(6), c.shuffled()[:len(c.proxies)/2]...)
+	for _, p := range c.proxies {
+		c.cut = append(c.cut, p.Name)
+	}
+}
+
+// bothEnds harms the sale's holder together with a proxy abroad, while baskets travel between them.
+func (c *Cluster) bothEnds() {
+	harms := []func(time.Duration, ...*proxy){c.outage, c.pause, c.partition}
+	for range 6 {
+		p := c.holder()
+		harms[rand.IntN(len(harms))](some(2), p, c.outside(p)[0])
+		time.Sleep(some(2))
+	}
+}
+
+// isolateAbroad strands a region's baskets at the sale, whose holder then dies with them.
+func (c *Cluster) isolateAbroad() {
+	p := c.holder()
+	abroad := c.region(c.outside(p)[0])
+	c.cutOff(abroad...)
+	c.outage(some(3), p)
+	c.emulate(switches{}, abroad...)
+}
+
+func (c *Cluster) killDuringRush() {
+	p := c.holder()
+	time.Sleep(c.run.Rush() / 2)
+	c.outage(some(3), p)
+}
+
 // killStorm catches many proxies in the middle of moves, with whole disks.
 func (c *Cluster) killStorm() {
 	for range 10 {
@@ -150,25 +189,10 @@ func (c *Cluster) stutter() {
 func (c *Cluster) terminate() {
 	p := c.holder()
 	c.signal(syscall.SIGTERM, p)
+	if !await(graceful+time.Second, func() bool { return !alive(p.PID) }) {
+		c.note(fmt.Errorf("%s outlasted SIGTERM by more than %v", p.Name, graceful))
+	}
 	c.awaitExit(p)
-	c.start(p)
-}
-
-// oldDisk brings a holder back at once, without the last seconds of what it acknowledged.
-func (c *Cluster) oldDisk() {
-	p := c.holder()
-	c.copyDisk(p, recentDisk)
-	time.Sleep(some(3))
-	c.kill(p)
-	c.restoreDisk(p, recentDisk)
-	c.start(p)
-}
-
-// oldestDisk brings back the disk from before the load, which may be that of an earlier life.
-func (c *Cluster) oldestDisk() {
-	p := c.holder()
-	c.kill(p)
-	c.restoreDisk(p, firstDisk)
 	c.start(p)
 }
 
@@ -228,38 +252,4 @@ func (c *Cluster) slowThenKill() {
 	c.emulate(switches{SlowMS: 300}, p)
 	time.Sleep(some(3))
 	c.outage(some(2), p)
-}
-
-// oldDiskInPartition lets a stale voter return while a region that may know better is cut off.
-func (c *Cluster) oldDiskInPartition() {
-	p := c.holder()
-	away := c.region(c.outside(p)[0])
-	c.copyDisk(p, recentDisk)
-	c.cutOff(away...)
-	time.Sleep(some(3))
-	c.kill(p)
-	c.restoreDisk(p, recentDisk)
-	c.emulate(switches{}, away...)
-	informed := c.region(c.outside(p)[0])
-	c.cutOff(informed...)
-	c.start(p)
-	time.Sleep(some(5))
-	c.emulate(switches{}, informed...)
-}
-
-// killAllAndEraseRegion leaves only what other regions' disks had at the instant of the crash.
-func (c *Cluster) killAllAndEraseRegion() {
-	lost := c.region(c.holder())
-	c.kill(c.proxies...)
-	c.erase(lost...)
-	c.start(c.proxies...)
-}
-
-func (c *Cluster) killAllWithOldDisk() {
-	p := c.holder()
-	c.copyDisk(p, recentDisk)
-	time.Sleep(some(3))
-	c.kill(c.proxies...)
-	c.restoreDisk(p, recentDisk)
-	c.start(c.proxies...)
 }

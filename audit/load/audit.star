@@ -9,6 +9,9 @@ def run(objects, args, step):
     def put(o, n, log = []):
         o.value = {"by": args["op"], "n": n, "log": log}
 
+    for _ in range(args.get("toil", 0)):
+        pass
+
     # First, so that a rejection has something to undo.
     if "witness" in args:
         by_key[args["witness"]].value = result

@@ -3,6 +3,7 @@ package load
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	_ "embed"
 	"encoding/json"
@@ -11,7 +12,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
+	"strconv"
+	"sync/atomic"
 	"time"
 
 	"fletchaudit/record"
@@ -21,7 +25,7 @@ import (
 var procedures string
 
 const (
-	proxyTimeout  = "3s"
+	usualTimeout  = 3 * time.Second
 	clientTimeout = 4 * time.Second
 	pageSize      = 100
 )
@@ -45,41 +49,43 @@ func NewClient(token string, trust *tls.Config) *Client {
 // Now reads the run's clock.
 func (c *Client) Now() time.Duration { return time.Since(c.began) }
 
+// At returns what the run's clock read at a time of day.
+func (c *Client) At(t time.Time) time.Duration { return t.Sub(c.began) }
+
 // Send makes one exchange. Headers come as name, value, name, value.
 func (c *Client) Send(p Proxy, method, path string, body []byte, headers ...string) record.Attempt {
-	a := record.Attempt{Proxy: p.Name, Sent: c.Now(), Outcome: record.Unknown}
-	response, text, err := c.exchange(method, p.URL+path, body, headers)
+	a, _ := c.exchange(p, usualTimeout, method, path, body, headers...)
+	return a
+}
+
+func (c *Client) exchange(p Proxy, timeout time.Duration, method, path string, body []byte, headers ...string) (record.Attempt, http.Header) {
+	var wrote atomic.Int64
+	ctx := httptrace.WithClientTrace(context.Background(), &httptrace.ClientTrace{
+		WroteRequest: func(httptrace.WroteRequestInfo) { wrote.Store(int64(c.Now())) },
+	})
+	a := record.Attempt{Proxy: p.Name, Sent: c.Now(), Timeout: timeout, Outcome: record.Unknown}
+	headers = append([]string{"Authorization", "Bearer " + c.token, "Fletch-Timeout", timeout.String()}, headers...)
+	response, text, err := c.do(ctx, method, p.URL+path, body, headers)
+	if at := time.Duration(wrote.Load()); at != 0 {
+		a.Waited = c.Now() - at
+	}
 	a.Done = c.Now()
 	if dial := new(net.OpError); errors.As(err, &dial) && dial.Op == "dial" {
 		a.Outcome = record.Refused
 	}
 	if err != nil {
-		return a
+		return a, nil
 	}
-	a.Status, a.RetryAfter, a.Body = response.StatusCode, response.Header.Get("Retry-After") != "", text
-	if !json.Valid(text) {
-		a.Body, _ = json.Marshal(string(text))
-	}
-	var problem struct{ Code, Outcome string }
-	if a.Status != http.StatusOK {
-		_ = json.Unmarshal(text, &problem) // The checker reports an answer without an outcome.
-	}
-	a.Outcome = record.Outcome(problem.Outcome)
-	if a.Status == http.StatusOK || a.Status == http.StatusNotFound && problem.Code == "absent" {
-		a.Outcome = record.OK
-	}
-	return a
+	takeAnswer(&a, response, text)
+	return a, response.Header
 }
 
-func (c *Client) exchange(method, address string, body []byte, headers []string) (*http.Response, []byte, error) {
-	request, err := http.NewRequest(method, address, bytes.NewReader(body))
+func (c *Client) do(ctx context.Context, method, address string, body []byte, headers []string) (*http.Response, []byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
 	if err != nil {
 		return nil, nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+c.token)
-	request.Header.Set("Fletch-Timeout", proxyTimeout)
 	for i := 0; i < len(headers); i += 2 {
-		request.Header.Del(headers[i])
 		request.Header[headers[i]] = []string{headers[i+1]}
 	}
 	response, err := c.http.Do(request)
@@ -91,34 +97,55 @@ func (c *Client) exchange(method, address string, body []byte, headers []string)
 	return response, text, err
 }
 
+func takeAnswer(a *record.Attempt, response *http.Response, text []byte) {
+	_, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 32)
+	a.Status, a.RetryAfter, a.Body = response.StatusCode, err == nil, text
+	if !json.Valid(text) {
+		a.Body, _ = json.Marshal(string(text))
+	}
+	var problem struct{ Code, Outcome string }
+	if a.Status != http.StatusOK {
+		_ = json.Unmarshal(text, &problem) // The checker reports an answer without an outcome.
+	}
+	a.Outcome = record.Outcome(problem.Outcome)
+	if a.Status == http.StatusOK || a.Status == http.StatusNotFound && problem.Code == "absent" {
+		a.Outcome = record.OK
+	}
+}
+
 // idHeader is in lower case, in which net/http does not know it. It would take a request with
 // that header to be safe to repeat silently, and a refusal of the repeat would hide the first try.
 const idHeader = "idempotency-key"
 
-func (c *Client) attempt(p Proxy, op *record.Op) record.Attempt {
-	var headers []string
-	if op.ID != "" {
-		headers = []string{idHeader, op.ID}
+func (c *Client) attempt(p Proxy, op *record.Op, timeout time.Duration) record.Attempt {
+	send := func(method, path string, body []byte, headers ...string) record.Attempt {
+		if op.ID != "" {
+			headers = append(headers, idHeader, op.ID)
+		}
+		a, _ := c.exchange(p, timeout, method, path, body, headers...)
+		return a
 	}
 	body, _ := json.Marshal(op.Request)
 	object := "/v1/objects/" + op.Name
 	switch op.Kind {
 	case record.Get:
-		return c.Send(p, http.MethodGet, object, nil)
+		return send(http.MethodGet, object, nil)
 	case record.Put:
-		return c.Send(p, http.MethodPut, object, op.Request.Put[op.Name], append(headers, condition(op)...)...)
+		return send(http.MethodPut, object, op.Request.Put[op.Name], condition(op)...)
 	case record.Delete:
-		return c.Send(p, http.MethodDelete, object, nil, append(headers, condition(op)...)...)
+		return send(http.MethodDelete, object, nil, condition(op)...)
 	case record.Txn:
-		return c.Send(p, http.MethodPost, "/v1/txn", body, headers...)
+		return send(http.MethodPost, "/v1/txn", body)
 	case record.Call:
-		return c.Send(p, http.MethodPost, "/v1/call/"+op.Name, body, headers...)
+		return send(http.MethodPost, "/v1/call/"+op.Name, body)
 	case record.Deploy:
-		return c.Send(p, http.MethodPut, "/v1/procedures/"+op.Name, fmt.Appendf(nil, "CODE = %d\n%s", op.Code, procedures))
+		return send(http.MethodPut, "/v1/procedures/"+op.Name, source(op.Code))
 	default:
 		return c.list(p, op.Name)
 	}
 }
+
+func source(code int) []byte { return fmt.Appendf(nil, "CODE = %d\n%s", code, procedures) }
 
 func condition(op *record.Op) []string {
 	switch version, conditional := op.Request.If[op.Name]; {
@@ -160,6 +187,10 @@ type Status struct {
 	AtlasLeader string `json:"atlas_leader"`
 	Proxies     []struct{ Name, Region, State string }
 	Modules     []struct{ Module string }
+	Shelves     []struct {
+		Holder string
+		Voters []string
+	}
 }
 
 // Status asks one proxy how it sees the cluster.

@@ -24,9 +24,7 @@ func (p *prober) expect(what string, status int, method, path, body string, head
 		time.Sleep(time.Second)
 		a = p.client.Send(pick(p.proxies), method, path, []byte(body), headers...)
 	}
-	if a.Status != status {
-		p.troubles = append(p.troubles, fmt.Sprintf("%s: want %d, but %s said %d %.200s", what, status, a.Proxy, a.Status, a.Body))
-	}
+	p.demand(a.Status == status, "%s: want %d, but %s said %d %.200s", what, status, a.Proxy, a.Status, a.Body)
 	return a
 }
 
@@ -41,8 +39,10 @@ func (r *Run) ProbeEdges() []string {
 	p := &prober{Run: r}
 	p.limits()
 	p.failures()
+	p.spellings()
 	p.headers()
 	p.tokens()
+	p.expiry()
 	p.readsDoNotMove()
 	p.arrows()
 	return p.troubles
@@ -58,9 +58,10 @@ func (p *prober) limits() {
 	tooMany, _ := json.Marshal(record.Request{Get: p.span(carts, 0, keysPerTxn+1, p.regions[0])})
 	p.expect("too many keys", 400, http.MethodPost, "/v1/txn", string(tooMany))
 	p.expect("an unknown field", 400, http.MethodPost, "/v1/txn", `{"got":["a"]}`)
-	if a := p.expect("the largest value again", 200, http.MethodGet, "/v1/objects/"+long, ""); !strings.Contains(string(a.Body), large) {
-		p.troubles = append(p.troubles, "the largest value came back changed")
-	}
+	p.expect("a name twice", 400, http.MethodPut, "/v1/objects/"+long, `{"a":1,"a":2}`)
+	p.expect("bad UTF-8", 400, http.MethodPut, "/v1/objects/"+long, "\"\xff\"")
+	a := p.expect("the largest value again", 200, http.MethodGet, "/v1/objects/"+long, "")
+	p.demand(strings.Contains(string(a.Body), large), "the largest value came back changed")
 }
 
 func (p *prober) failures() {
@@ -72,17 +73,32 @@ func (p *prober) failures() {
 	p.expect("a procedure's error", 409, http.MethodPost, "/v1/call/"+p.module+".fail", `{"write":["`+key+`"]}`)
 	p.expect("an endless procedure", 409, http.MethodPost, "/v1/call/"+p.module+".spin", `{"write":["`+key+`"]}`)
 	p.expect("a write to a read key", 409, http.MethodPost, "/v1/call/"+p.module+".trespass", `{"read":["`+key+`"]}`)
-	if a := p.expect("a read after failures", 200, http.MethodGet, object, ""); !strings.Contains(string(a.Body), "whole") {
-		p.troubles = append(p.troubles, fmt.Sprintf("a failed request left %s", a.Body))
-	}
+	p.expect("a key named twice", 400, http.MethodPost, "/v1/call/"+p.module+".fail", `{"write":["`+key+`"],"read":["`+key+`"]}`)
+	a := p.expect("a read after failures", 200, http.MethodGet, object, "")
+	p.demand(strings.Contains(string(a.Body), "whole"), "a failed request left %s", a.Body)
+}
+
+// spellings tries what the API says stays the same, however it is written or however often.
+func (p *prober) spellings() {
+	const numbers = `[1.50,1e3,18446744073709551617]`
+	key, id := p.prefix+"spelt", newID(0)
+	get, put := fmt.Sprintf(`"get":[%q]`, key), fmt.Sprintf(`"put":{%q:%s}`, key, numbers)
+	first := p.expect("a txn", 200, http.MethodPost, "/v1/txn", "{"+get+","+put+"}", idHeader, id)
+	again := p.expect("that txn spelt otherwise", 200, http.MethodPost, "/v1/txn", "{ "+put+" ,\n"+get+" }", idHeader, id)
+	p.demand(string(first.Body) == string(again.Body), "one txn got %s, and spelt otherwise %s", first.Body, again.Body)
+	read := p.expect("its numbers", 200, http.MethodGet, "/v1/objects/"+key, "")
+	p.demand(strings.Contains(string(read.Body), numbers), "%s came back as %s", numbers, read.Body)
+
+	first = p.expect("a deploy", 200, http.MethodPut, "/v1/procedures/"+p.module, string(source(1)))
+	again = p.expect("that deploy again", 200, http.MethodPut, "/v1/procedures/"+p.module, string(source(1)))
+	p.demand(string(first.Body) == string(again.Body), "the same source got %s, and then %s", first.Body, again.Body)
 }
 
 // header returns one header of the first answer that has a status.
 func (p *prober) header(name string, status int, method, path, body string, headers ...string) (value string, text []byte) {
 	for range 10 {
-		response, text, err := p.client.exchange(method, pick(p.proxies).URL+path, []byte(body), headers)
-		if err == nil && response.StatusCode == status {
-			return response.Header.Get(name), text
+		if a, header := p.client.exchange(pick(p.proxies), usualTimeout, method, path, []byte(body), headers...); a.Status == status {
+			return header.Get(name), a.Body
 		}
 		time.Sleep(time.Second)
 	}
@@ -126,6 +142,8 @@ func (p *prober) arrows() {
 func (p *prober) tokens() {
 	object := "/v1/objects/" + p.prefix + "edge"
 	p.expect("no token", 401, http.MethodGet, object, "", "Authorization", "")
+	p.expect("health without a token", 200, http.MethodGet, record.Alive, "", "Authorization", "")
+	p.expect("readiness without a token", 200, http.MethodGet, record.Ready, "", "Authorization", "")
 	request := fmt.Sprintf(`{"name":%q,"scopes":["read"],"prefixes":[%q]}`, p.module, p.prefix)
 	var token struct{ Secret string }
 	_ = json.Unmarshal(p.expect("a new token", 200, http.MethodPost, "/v1/tokens", request).Body, &token)
@@ -139,6 +157,14 @@ func (p *prober) tokens() {
 	}
 }
 
+func (p *prober) expiry() {
+	request := fmt.Sprintf(`{"name":"%s-brief","scopes":["read"],"ttl":"1s"}`, p.module)
+	var token struct{ Secret string }
+	_ = json.Unmarshal(p.expect("a brief token", 200, http.MethodPost, "/v1/tokens", request).Body, &token)
+	time.Sleep(2 * time.Second)
+	p.expect("an expired token", 401, http.MethodGet, "/v1/status", "", "Authorization", "Bearer "+token.Secret)
+}
+
 func (p *prober) readsDoNotMove() {
 	key := p.key(lists, 0, p.regions[0])
 	moves := func() int {
@@ -150,7 +176,6 @@ func (p *prober) readsDoNotMove() {
 	for range 10 {
 		p.client.Send(p.proxies[len(p.proxies)-1], http.MethodGet, "/v1/objects/"+key, nil)
 	}
-	if after := moves(); after != before {
-		p.troubles = append(p.troubles, fmt.Sprintf("reads took %s from %d moves to %d", key, before, after))
-	}
+	after := moves()
+	p.demand(after == before, "reads took %s from %d moves to %d", key, before, after)
 }

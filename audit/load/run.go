@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,11 @@ const (
 	patience      = receipts - time.Minute // how long a client keeps asking
 	keysPerTxn    = 16
 	deployEvery   = 2 * time.Second
+
+	// A rush asks one object for several times the work that a processor can do.
+	rushRate   = 1500
+	rushOpen   = 3000
+	rushLength = 8 * time.Second
 )
 
 // A Run is one audit's traffic, under keys and a module that no other run uses.
@@ -38,6 +44,8 @@ type Run struct {
 	shop           bool // the cluster has the example shop
 
 	count       atomic.Int64
+	trips       map[string]*atomic.Int64 // how many baskets each region has sent to the sale
+	rushes      chan struct{}
 	versions    sync.Map // the last version heard of each key, for conditions that often hold
 	open        sync.WaitGroup
 	unwitnessed sync.RWMutex // shared by the open writes that have no witness
@@ -49,10 +57,11 @@ type Run struct {
 // Prepare deploys the procedures and creates the objects.
 func Prepare(client *Client, proxies []Proxy) (*Run, error) {
 	name := "audit" + strconv.FormatInt(time.Now().UnixMilli(), 36)
-	r := &Run{client: client, proxies: proxies, prefix: name + "/", module: name}
+	r := &Run{client: client, proxies: proxies, prefix: name + "/", module: name,
+		trips: map[string]*atomic.Int64{}, rushes: make(chan struct{}, 1)}
 	for _, p := range proxies {
 		if !slices.Contains(r.regions, p.Region) {
-			r.regions = append(r.regions, p.Region)
+			r.regions, r.trips[p.Region] = append(r.regions, p.Region), new(atomic.Int64)
 		}
 	}
 	status, err := client.Status(proxies[0])
@@ -78,16 +87,39 @@ func Prepare(client *Client, proxies []Proxy) (*Run, error) {
 // Play sends about rate operations a second until ctx ends, and then waits for those under way.
 func (r *Run) Play(ctx context.Context, rate float64) {
 	for _, s := range streams {
-		r.open.Go(func() { r.playStream(ctx, s, rate*float64(s.weight)/1000) })
+		r.open.Go(func() { r.playStream(ctx, s.draw, rate*float64(s.weight)/1000, openPerStream) })
 	}
+	r.open.Go(func() { r.playRushes(ctx) })
 	for code := 2; sleep(ctx, deployEvery); code++ {
-		r.try(r.enter(r.next(), &record.Op{Kind: record.Deploy, Name: r.module, Code: code}), pick(r.proxies))
+		r.try(r.enter(r.next(), &record.Op{Kind: record.Deploy, Name: r.module, Code: code}), pick(r.proxies), usualTimeout)
 	}
 	r.open.Wait()
 }
 
-func (r *Run) playStream(ctx context.Context, s stream, rate float64) {
-	room := make(chan struct{}, openPerStream)
+// Rush overloads the hot key for some seconds, beside the other traffic. It returns at once.
+func (r *Run) Rush() (length time.Duration) {
+	select {
+	case r.rushes <- struct{}{}:
+	default:
+	}
+	return rushLength
+}
+
+func (r *Run) playRushes(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.rushes:
+			rushing, stop := context.WithTimeout(ctx, rushLength)
+			r.playStream(rushing, (*Run).toil, rushRate, rushOpen)
+			stop()
+		}
+	}
+}
+
+func (r *Run) playStream(ctx context.Context, draw drawer, rate float64, open int) {
+	room := make(chan struct{}, open)
 	for due := time.Now(); sleep(ctx, time.Until(due)); {
 		due = due.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second)))
 		if len(room) == cap(room) {
@@ -96,15 +128,25 @@ func (r *Run) playStream(ctx context.Context, s stream, rate float64) {
 		room <- struct{}{}
 		r.open.Go(func() {
 			n, p := r.next(), pick(r.proxies)
-			op := s.draw(r, n, p.Region)
+			op := draw(r, n, p.Region)
 			answered := r.admit(n, op, p)
+			if answered && len(op.Request.Write) > 0 && chance(25) {
+				r.echo(pick(op.Request.Write))
+			}
 			<-room
 			// A late repeat meets objects that have moved, and holders that have changed.
 			if answered && op.Writes() && (chance(3) || op.Witness() != "") && sleep(ctx, rand.N(30*time.Second)) {
-				r.try(op, pick(r.proxies))
+				r.try(op, pick(r.proxies), usualTimeout)
 			}
 		})
 	}
+}
+
+// echo reads a key in its first home, the instant that a write of it was answered. The audit is near
+// every proxy, so it outruns any news between regions: the holder may not yet know of the commit.
+func (r *Run) echo(key string) {
+	home := slices.DeleteFunc(slices.Clone(r.proxies), func(p Proxy) bool { return !strings.HasSuffix(key, "@"+p.Region) })
+	r.try(r.enter(r.next(), get(key)), pick(home), usualTimeout)
 }
 
 // OnlyWitnessed runs harm while every open write has a witness. That is for harm which takes
@@ -127,14 +169,19 @@ func (r *Run) admit(n int, op *record.Op, p Proxy) (answered bool) {
 
 // send behaves as one of several kinds of client, and reports whether it got a final answer.
 func (r *Run) send(op *record.Op, p Proxy) bool {
+	timeout := usualTimeout
+	if chance(5) {
+		// The proxy gives up while the operation's objects are still on their way.
+		timeout = time.Duration(1+rand.IntN(300)) * time.Millisecond
+	}
 	if !op.Writes() {
-		return r.try(op, p).Final()
+		return r.try(op, p, timeout).Final()
 	}
 	doubled := chance(15)
 	if doubled {
-		r.open.Go(func() { r.try(op, pick(r.proxies)) })
+		r.open.Go(func() { r.try(op, pick(r.proxies), usualTimeout) })
 	}
-	switch a := r.try(op, p); {
+	switch a := r.try(op, p, timeout); {
 	case a.Final():
 		return true
 	case op.Witness() != "", a.Outcome == record.Refused && !doubled && chance(50):
@@ -147,7 +194,7 @@ func (r *Run) send(op *record.Op, p Proxy) bool {
 func (r *Run) insist(op *record.Op) bool {
 	deadline := time.Now().Add(patience)
 	for pause := 50 * time.Millisecond; time.Now().Before(deadline); pause = min(2*pause, time.Second) {
-		if a := r.try(op, pick(r.proxies)); a.Final() || a.Status == http.StatusGone {
+		if a := r.try(op, pick(r.proxies), usualTimeout); a.Final() || a.Status == http.StatusGone {
 			return a.Final()
 		}
 		time.Sleep(pause)
@@ -217,8 +264,8 @@ func newID(age time.Duration) string {
 	return id.String()
 }
 
-func (r *Run) try(op *record.Op, p Proxy) record.Attempt {
-	a := r.client.attempt(p, op)
+func (r *Run) try(op *record.Op, p Proxy, timeout time.Duration) record.Attempt {
+	a := r.client.attempt(p, op, timeout)
 	var answer struct {
 		Version  uint64
 		Versions map[string]uint64

@@ -20,6 +20,7 @@ type family struct {
 var (
 	accounts  = family{"account", 4 * bankSize, 100}
 	carts     = family{"cart", 48, 0}
+	baskets   = family{"basket", 256, 0} // carts that have been idle for seconds when they are used
 	lists     = family{"list", 16, 0}
 	registers = family{"register", 8, 1 << 62} // too large for a float to count on from
 	documents = family{"document", 16, 0}
@@ -38,13 +39,17 @@ var (
 const (
 	bankSize    = 8                // money stays within so many accounts
 	blockOnSale = 25 * time.Second // how long one block is the hot one
+	toilTurns   = 40_000           // about 2 ms of a processor, well within the step limit
 )
 
 // A stream is one kind of traffic. Its weight is its number of operations for each thousand of the rate.
 type stream struct {
 	weight int
-	draw   func(r *Run, n int, region string) *record.Op
+	draw   drawer
 }
+
+// A drawer makes up operation number n, for a client in region.
+type drawer func(r *Run, n int, region string) *record.Op
 
 var streams = []stream{
 	{110, (*Run).seat}, {60, (*Run).shopCheckout}, {5, (*Run).reprice}, {70, (*Run).readSale},
@@ -52,6 +57,7 @@ var streams = []stream{
 	{90, (*Run).appendToLists}, {80, (*Run).overtake}, {40, (*Run).setRegister},
 	{80, (*Run).changeSlot}, {40, (*Run).moveToken}, {2, (*Run).listing},
 	{193, (*Run).readOne}, {60, (*Run).readSeveral}, {80, (*Run).editDocument},
+	{100, (*Run).sendBasket}, {50, (*Run).touchBasket},
 }
 
 func chance(percent int) bool { return rand.IntN(100) < percent }
@@ -125,6 +131,41 @@ func (r *Run) shopCheckout(n int, region string) *record.Op {
 	}
 	request := record.Request{Write: write, Read: books[1:], Args: &record.Args{Seats: 1}}
 	return &record.Op{Kind: record.Call, Name: "shop.checkout", Request: request}
+}
+
+// sendBasket joins an idle object at home to the hottest one, which is mostly abroad.
+func (r *Run) sendBasket(n int, region string) *record.Op {
+	basket := r.key(baskets, int(r.trips[region].Add(1)), region)
+	switch rand.IntN(5) {
+	case 0:
+		return r.call(n, "overtake", []string{basket}, []string{r.HotKey()})
+	case 1:
+		return r.call(n, "overtake", []string{r.HotKey()}, []string{basket})
+	case 2:
+		return r.call(n, "append", []string{basket, r.HotKey()}, nil)
+	default:
+		return r.call(n, "seat", []string{basket, r.onSale(blocks), r.HotKey()}, []string{r.onSale(prices)})
+	}
+}
+
+// touchBasket reads or writes, at home, a basket that is on its trip or just back.
+func (r *Run) touchBasket(n int, region string) *record.Op {
+	basket := r.key(baskets, int(r.trips[region].Load())+baskets.size-rand.IntN(10), region)
+	if chance(60) {
+		return get(basket)
+	}
+	return r.call(n, "append", []string{basket}, nil)
+}
+
+// toil is the traffic of a rush.
+func (r *Run) toil(n int, region string) *record.Op {
+	write := []string{r.HotKey()}
+	if chance(30) {
+		write = append(write, r.any(baskets, region))
+	}
+	op := r.call(n, "append", write, nil)
+	op.Request.Args.Toil = toilTurns
+	return op
 }
 
 func (r *Run) reprice(n int, _ string) *record.Op {
@@ -236,7 +277,7 @@ func (r *Run) firstValues() map[string]json.RawMessage {
 			}
 		}
 	}
-	for _, f := range []family{accounts, carts, lists, registers, documents} {
+	for _, f := range []family{accounts, carts, baskets, lists, registers, documents} {
 		fill(f, r.regions, func(int) json.RawMessage { return record.Value{N: f.first}.JSON() })
 	}
 	for _, f := range []family{blocks, counters, prices} {

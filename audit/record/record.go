@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"strings"
 	"time"
 )
 
@@ -13,6 +14,7 @@ import (
 type Record struct {
 	Ops    []*Op
 	Faults []Fault
+	Lapses []Lapse
 	// Troubles are broken promises that no operation shows, such as a proxy that crashed.
 	Troubles []string
 }
@@ -21,10 +23,26 @@ type Record struct {
 type Fault struct {
 	Name     string
 	From, To time.Duration
+	Cut      []string `json:",omitempty"` // the proxies that it kept from talking to the rest
 }
 
 // AllClocks names the fault that makes receipts expire early.
 const AllClocks = "all-clocks"
+
+// SetsClocks reports whether some wall clock was wrong.
+func (f Fault) SetsClocks() bool { return strings.Contains(f.Name, "clock") }
+
+// A Lapse is a time in which a proxy failed a health check, from the last that it passed to the next.
+type Lapse struct {
+	Proxy, Check string
+	From, To     time.Duration
+}
+
+// The health checks. A proxy that fails Alive was dead or paused, or else the audit itself was slow.
+const (
+	Alive = "/healthz"
+	Ready = "/readyz"
+)
 
 // Kind says which request of the API an operation is.
 type Kind string
@@ -71,6 +89,7 @@ type Args struct {
 	// that no client heard can be learnt without sending the call again.
 	Witness string `json:"witness,omitempty"`
 	Seats   int    `json:"seats,omitempty"`
+	Toil    int    `json:"toil,omitempty"` // turns of an idle loop, which make the call dear
 }
 
 // A Value is what the audit's own objects hold.
@@ -103,6 +122,8 @@ const (
 type Attempt struct {
 	Proxy      string
 	Sent, Done time.Duration
+	Timeout    time.Duration `json:",omitempty"` // what Fletch-Timeout said
+	Waited     time.Duration `json:",omitempty"` // from when the request had been written; for a listing, its last page's
 	Outcome    Outcome
 	Status     int             `json:",omitempty"` // 0 without an answer
 	RetryAfter bool            `json:",omitempty"`
