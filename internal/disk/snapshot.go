@@ -91,8 +91,11 @@ func (f *snapshotFiles) path(id fileID) string {
 // save makes a snapshot's data durable, unless it is small enough for the record.
 // It calls progress after each chunk, and gives up if that fails.
 func (f *snapshotFiles) save(snapshot *replica.Snapshot, progress func() error) (*snapshotRecord, error) {
-	lean.BeginChore()
-	defer lean.EndChore()
+	// An image's size is known only once it has been encoded, which is most of the work.
+	if snapshot.Image != nil || len(snapshot.Data) > maxInline {
+		lean.BeginChore()
+		defer lean.EndChore()
+	}
 	data := snapshot.Bytes()
 	record := &snapshotRecord{head: replica.Snapshot{Index: snapshot.Index, Term: snapshot.Term, Config: snapshot.Config}}
 	if len(data) <= maxInline {

@@ -45,12 +45,15 @@ var processors struct {
 	gear, chores int
 }
 
+// adjust makes a change to processors, and tells the runtime if that alters the setting.
 func adjust(change func()) {
 	p := &processors
 	p.Lock()
 	defer p.Unlock()
-	if change(); p.most > 0 {
-		runtime.GOMAXPROCS(min(p.gear+p.chores, p.most))
+	before := min(p.gear+p.chores, p.most)
+	change()
+	if after := min(p.gear+p.chores, p.most); after != before && after > 0 {
+		runtime.GOMAXPROCS(after)
 	}
 }
 
@@ -64,7 +67,7 @@ func EndChore() { adjust(func() { processors.chores-- }) }
 // in the environment take precedence.
 func Steer() {
 	if os.Getenv("GOMAXPROCS") == "" {
-		adjust(func() { processors.most = max(runtime.GOMAXPROCS(0), 2) })
+		adjust(func() { processors.most, processors.gear = max(runtime.GOMAXPROCS(0), 2), usualGear.processors })
 	}
 	if ring, err := NewRing(); err != nil {
 		BeginChore() // for good, since every sync will hold a thread
@@ -83,7 +86,8 @@ func steer(collects bool) {
 		} else if cores < shiftDown {
 			g = usualGear
 		}
-		if adjust(func() { processors.gear = g.processors }); collects {
+		adjust(func() { processors.gear = g.processors })
+		if collects {
 			heap.review(g)
 		}
 	}
