@@ -4,7 +4,7 @@ FUZZ_TIME ?= 10s
 SIM_SEEDS ?= 1000
 SIM_TIME ?= 3m
 
-.PHONY: build dev figures test audit bin/audit clients race lint generate generated spec fuzz sim sabotage clean
+.PHONY: build dev figures test audit bin/audit clients alerts race lint generate generated spec fuzz sim sabotage clean
 
 build:
 	go build -buildvcs=auto -o bin/ ./cmd/...
@@ -28,6 +28,11 @@ audit:
 # Needs Node 20.
 clients: build
 	cd clients/typescript && { [ -d node_modules ] || npm ci; } && npm test
+
+# Needs Prometheus's promtool.
+alerts:
+	promtool check rules deploy/alerts.yml
+	promtool test rules deploy/alerts_test.yml
 
 lint: bin/golangci-lint
 	bin/golangci-lint run

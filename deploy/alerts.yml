@@ -4,7 +4,8 @@ groups:
   - name: fletch
     rules:
       - alert: FletchShelfWithoutHolder
-        expr: sum(fletch_shelves) < min(fletch_planned_shelves)
+        # With every proxy down there is nothing left to compare.
+        expr: sum(fletch_shelves) < min(fletch_planned_shelves) or absent(fletch_shelves)
         for: 1m
         labels: {severity: page}
         annotations:

@@ -1,0 +1,73 @@
+# Run by `make alerts`. Each case lists all the alerts that should fire at its end.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: a healthy cluster under load is quiet
+    interval: 15s
+    input_series:
+      - {series: 'up{job="fletch",instance="a"}', values: 1x240}
+      - {series: 'fletch_ready{instance="a"}', values: 1x240}
+      - {series: 'fletch_shelves{instance="a"}', values: 2x240}
+      - {series: 'fletch_planned_shelves{instance="a"}', values: 2x240}
+      - {series: 'fletch_short_shelves{instance="a"}', values: 0x240}
+      - {series: 'fletch_elections_total{instance="a"}', values: 0x200 1x40}
+      - {series: 'fletch_outbox_parcels{instance="a"}', values: 10x232 5000x8}
+      - {series: 'fletch_client_connections{instance="a"}', values: 80x240}
+      - {series: 'fletch_client_connections_limit{instance="a"}', values: 100x240}
+      - {series: 'fletch_clock_offset_seconds{instance="a"}', values: 1x240}
+      - {series: 'fletch_requests_total{instance="a",kind="call",code="200"}', values: 0+6000x240}
+      - {series: 'fletch_requests_total{instance="a",kind="call",code="409"}', values: 0+6000x240}
+      - {series: 'fletch_requests_total{instance="a",kind="other",code="503"}', values: 0+6000x240}
+      - {series: 'fletch_request_seconds_bucket{instance="a",kind="call",le="0.5"}', values: 0+995x240}
+      - {series: 'fletch_request_seconds_bucket{instance="a",kind="call",le="1"}', values: 0+1000x240}
+      - {series: 'fletch_request_seconds_bucket{instance="a",kind="call",le="+Inf"}', values: 0+1000x240}
+    promql_expr_test:
+      - {expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 1h, exp_samples: []}
+
+  - name: every trouble has its alert
+    interval: 15s
+    input_series:
+      - {series: 'up{job="fletch",instance="b"}', values: 0x240}
+      - {series: 'fletch_ready{instance="a"}', values: 0x240}
+      - {series: 'fletch_shelves{instance="a"}', values: 1x240}
+      - {series: 'fletch_planned_shelves{instance="a"}', values: 2x240}
+      - {series: 'fletch_short_shelves{instance="a"}', values: 1x240}
+      - {series: 'fletch_elections_total{instance="a"}', values: 0+1x240}
+      - {series: 'fletch_outbox_parcels{instance="a"}', values: 5000x240}
+      - {series: 'fletch_client_connections{instance="a"}', values: 95x240}
+      - {series: 'fletch_client_connections_limit{instance="a"}', values: 100x240}
+      - {series: 'fletch_clock_offset_seconds{instance="a"}', values: -9x240}
+      - {series: 'fletch_requests_total{instance="a",kind="call",code="200"}', values: 0+1000x240}
+      - {series: 'fletch_requests_total{instance="a",kind="call",code="429"}', values: 0+30x240}
+      - {series: 'fletch_requests_total{instance="a",kind="call",code="504"}', values: 0+20x240}
+      - {series: 'fletch_request_seconds_bucket{instance="a",kind="call",le="0.5"}', values: 0+980x240}
+      - {series: 'fletch_request_seconds_bucket{instance="a",kind="call",le="1"}', values: 0+1000x240}
+      - {series: 'fletch_request_seconds_bucket{instance="a",kind="call",le="+Inf"}', values: 0+1000x240}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1h
+        exp_samples:
+          - {labels: '{alertname="FletchShelfWithoutHolder"}', value: 1}
+          - {labels: '{alertname="FletchRequestsFailing"}', value: 1}
+          - {labels: '{alertname="FletchShelfShortOfReplicas"}', value: 1}
+          - {labels: '{alertname="FletchProxyDown"}', value: 1}
+          - {labels: '{alertname="FletchProxyNotReady"}', value: 1}
+          - {labels: '{alertname="FletchSlowWrites"}', value: 1}
+          - {labels: '{alertname="FletchOverloaded"}', value: 1}
+          - {labels: '{alertname="FletchElectionsRecur"}', value: 1}
+          - {labels: '{alertname="FletchParcelsStuck"}', value: 1}
+          - {labels: '{alertname="FletchConnectionsNearLimit"}', value: 1}
+          - {labels: '{alertname="FletchClockAdrift"}', value: 1}
+
+  - name: a cluster that is down altogether pages
+    interval: 1m
+    input_series:
+      - {series: 'up{job="fletch",instance="a"}', values: 1 1 0x10}
+      - {series: 'fletch_shelves{instance="a"}', values: 2 2 stale}
+      - {series: 'fletch_planned_shelves{instance="a"}', values: 2 2 stale}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="FletchShelfWithoutHolder"}', value: 1}
