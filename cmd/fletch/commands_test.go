@@ -113,6 +113,12 @@ func TestFailuresHaveHints(t *testing.T) {
 	expectRun(t, "", strings.Fields("get k"), 1, "fletch dev")
 }
 
+// An unset variable in a script must not make a token for every key.
+func TestAnEmptyPrefixMakesNoToken(t *testing.T) {
+	strandedCluster(t)
+	expectRun(t, "", []string{"token", "create", "till", "--scope", "write", "--prefix", ""}, 1, "--prefix is empty")
+}
+
 func TestEveryCommandHasAnExample(t *testing.T) {
 	var visit func(*cobra.Command)
 	visit = func(cmd *cobra.Command) {

@@ -38,6 +38,9 @@ func newTokenCreate() *cobra.Command {
 	scopes := cobra.FixedCompletions([]string{"read", "write", "call", "admin"}, cobra.ShellCompDirectiveNoFileComp)
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("scope", scopes))
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
+		if cmd.Flags().Changed("prefix") && len(spec.Prefixes) == 0 {
+			return hinted(errors.New("--prefix is empty"), "leave it out for a token that may touch every key")
+		}
 		spec.Name = args[0]
 		token, err := c.CreateToken(ctx, spec)
 		if client.OutcomeOf(err) == client.Unknown {
