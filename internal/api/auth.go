@@ -47,7 +47,7 @@ func (s *Server) findToken(secret []byte) *atlas.Token {
 }
 
 func (s *Server) authenticate(x *exchange) *problem {
-	scheme, secret, _ := bytes.Cut(x.Request.Header.Peek("Authorization"), []byte(" "))
+	scheme, secret, _ := bytes.Cut(x.header("Authorization"), []byte(" "))
 	if !bytes.EqualFold(scheme, []byte("Bearer")) || len(secret) == 0 {
 		return unauthorized.because("send a token, as Authorization: Bearer TOKEN")
 	}

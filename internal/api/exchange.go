@@ -114,6 +114,12 @@ func (s *Server) identify(x *exchange) *problem {
 	return nil
 }
 
+// invent makes up an operation ID for a client that has sent none.
+func (s *Server) invent(x *exchange) {
+	x.id = s.clock.newID()
+	x.Response.Header.Set("Idempotency-Key", x.id.String())
+}
+
 // body reads the whole body, which is valid until the end of the request.
 func (s *Server) body(x *exchange, limit int) ([]byte, *problem) {
 	length, stream := x.Request.Header.ContentLength(), x.RequestBodyStream()
@@ -197,10 +203,4 @@ func (x *exchange) answerWith(value any) *problem {
 	}
 	x.answer(body)
 	return nil
-}
-
-// invent makes up an operation ID for a client that has sent none.
-func (s *Server) invent(x *exchange) {
-	x.id = s.clock.newID()
-	x.Response.Header.Set("Idempotency-Key", x.id.String())
 }

@@ -146,7 +146,7 @@ func (s *Server) submit(x *exchange, op *object.Operation, unmet kind) (object.O
 	op.ID = x.id
 	began := time.Now()
 	answer := s.backend.Submit(op, x.timeout)
-	if answer.Outcome.Status == object.Invalid && len(x.Request.Header.Peek("Idempotency-Key")) == 0 {
+	if answer.Outcome.Status == object.Invalid && len(x.header("Idempotency-Key")) == 0 {
 		// Our own ID may be at fault, if the cluster's time has just stepped back.
 		s.clock.forget()
 		s.invent(x)

@@ -87,6 +87,7 @@ func (l *Links) identify(s *session) *peer {
 	return l.member(s, a, id, standing)
 }
 
+// member returns the peer that a recognized session belongs to, or else tells it why there is none.
 func (l *Links) member(s *session, a *atlas.Atlas, id object.ProxyID, standing trust.Standing) *peer {
 	answer := sayUnknown
 	if standing == trust.Removed {

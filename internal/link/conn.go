@@ -47,6 +47,7 @@ func (l *Links) prepare(c *conn, target *peer, now time.Duration) bool {
 	return true
 }
 
+// touch puts a link on the list for the next flush.
 func (l *Links) touch(c *conn, now time.Duration) {
 	c.spoke = now
 	if !c.dirty {
@@ -95,6 +96,7 @@ func (l *Links) flush() {
 	l.dirty = lingering
 }
 
+// flushBy makes sure of another flush no later than due.
 func (l *Links) flushBy(due, now time.Duration) {
 	switch {
 	case l.lingerUntil > now && l.lingerUntil <= due:

@@ -111,8 +111,8 @@ type Links struct {
 	emulator *emulator     // nil in production
 	counts   Stats
 
-	lingerer    *time.Timer // flushes the links that linger
-	lingerUntil time.Duration
+	lingerer    *time.Timer   // flushes the links that linger
+	lingerUntil time.Duration // when it is set to do that
 }
 
 // Start listens and begins to connect.

@@ -68,6 +68,7 @@ func (l *Links) upkeep() {
 	l.flush()
 }
 
+// tend ends a link that is dead or unwanted, and pings one that has been quiet.
 func (l *Links) tend(c *conn, now time.Duration) {
 	silence, quiet := now-c.heard, now-min(c.heard, c.spoke)
 	busy := now-c.used < pingIdleAfter

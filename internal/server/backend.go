@@ -38,8 +38,11 @@ func (b backend) Submit(op *object.Operation, timeout time.Duration) proxy.Answe
 
 func (b backend) Read(key object.Key, timeout time.Duration) proxy.Answer {
 	answer, status := ask(b.loop, maxRequests, func(done func(proxy.Answer)) { b.core.Read(key, timeout, done) })
+	if status == object.TimedOut {
+		status = object.Unavailable // a read has no effect to be unsure of
+	}
 	if status != object.Succeeded {
-		return unanswered(min(status, object.Unavailable)) // a read has no effect to be unsure of
+		return unanswered(status)
 	}
 	return answer
 }

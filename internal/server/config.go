@@ -103,10 +103,11 @@ func (c *Config) agreesWith(a *atlas.Atlas, self *atlas.Proxy) error {
 	return nil
 }
 
-func (c *Config) listenAddrs(addr, address string) (clients, peers string) {
-	_, peerPort, _ := net.SplitHostPort(addr)
+// listenAddrs takes the ports that the flags leave out from what the proxy advertises.
+func (c *Config) listenAddrs(peerAddr, clientURL string) (clients, peers string) {
+	_, peerPort, _ := net.SplitHostPort(peerAddr)
 	port := DefaultPort
-	if u, err := url.Parse(address); err == nil {
+	if u, err := url.Parse(clientURL); err == nil {
 		port = cmp.Or(u.Port(), port)
 	}
 	return cmp.Or(c.Listen, ":"+port), cmp.Or(c.PeerListen, ":"+peerPort)

@@ -39,7 +39,10 @@ export interface WriteOptions extends Options {
 }
 
 export interface ConditionalOptions extends WriteOptions {
-  /** The version that the key must have, where 0 means absent. Otherwise the write is rejected. */
+  /**
+   * The version that the key must have, where 0 means absent. Otherwise the write is rejected.
+   * Undefined means no condition at all, so after a `get` pass `stored?.version ?? 0`.
+   */
   ifVersion?: number;
 }
 
