@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -41,8 +42,8 @@ type Config struct {
 
 // Limits bound what clients can cost. A zero field means its default.
 type Limits struct {
-	// Connections is the most that may be open at once. The default is 100,000,
-	// or less, so as to leave open files for the disk and the other proxies.
+	// Connections is the most that may be open at once. The default is 100,000.
+	// It is lowered if it would leave too few open files for the disk and the peers.
 	Connections int
 	// Read is the time for a TLS handshake, for a whole request once it has begun,
 	// and between the requests of a connection that has shown no token. Write is
@@ -58,7 +59,7 @@ type Limits struct {
 
 func (l Limits) withDefaults() Limits {
 	return Limits{
-		Connections: cmp.Or(l.Connections, spareFiles(100_000)),
+		Connections: min(cmp.Or(l.Connections, 100_000), spareFiles()),
 		Read:        cmp.Or(l.Read, 10*time.Second),
 		Write:       cmp.Or(l.Write, 10*time.Second),
 		Idle:        cmp.Or(l.Idle, 15*time.Minute),
@@ -67,13 +68,18 @@ func (l Limits) withDefaults() Limits {
 	}
 }
 
-// spareFiles is how many of the wanted open files clients can have.
-func spareFiles(wanted uint64) int {
+// keptFiles are not for clients, because a proxy that cannot open its next file has
+// to stop. They allow for the 1,024 strangers that the peer port lets in, for the
+// links and for the disk.
+const keptFiles = 1500
+
+// spareFiles is how many open files clients can have.
+func spareFiles() int {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		return int(wanted)
+		return math.MaxInt
 	}
-	return int(min(wanted, limit.Cur-min(limit.Cur/2, 1024)))
+	return int(min(limit.Cur-min(limit.Cur/2, keptFiles), math.MaxInt32))
 }
 
 // Server serves the API.

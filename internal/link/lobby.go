@@ -6,7 +6,8 @@ import (
 	"sync"
 )
 
-// maxGuests is enough for a whole fleet to connect at once.
+// maxGuests is enough for a whole fleet to connect at once. Package api leaves
+// open files for this many.
 const maxGuests = 1024
 
 // lobby bounds the connections that have not yet proved anything. When it is
