@@ -14,6 +14,7 @@ type batch struct {
 	keys    []object.Key
 	then    []func()
 	pouches []*pouch
+	mailed  int // bytes that couriers have been asked to take
 	urgent  bool
 	latest  time.Duration // when to propose it even if it is not urgent
 	size    int           // encoded

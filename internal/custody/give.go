@@ -187,15 +187,15 @@ func (k *Keeper) Lend(key object.Key) {
 }
 
 func (k *Keeper) dispatch(offer *wire.Parcel) {
-	k.router.Carry(k.router.Holder(offer.Parcel.Taker), k.stamp(offer))
+	k.router.Carry(k.router.Holder(offer.Parcel.Taker), k.stamp(offer, k.router.Now))
 }
 
-// stamp completes a parcel's first offer, and starts to wait for its taker.
-func (k *Keeper) stamp(offer *wire.Parcel) *wire.Parcel {
+// stamp completes a parcel's first offer, and waits for its taker from when it leaves.
+func (k *Keeper) stamp(offer *wire.Parcel, leavesAt time.Duration) *wire.Parcel {
 	id := shelf.Lane{Peer: offer.Parcel.Taker, Express: offer.Parcel.Express}
-	l, now := k.lane(id), k.router.Now
-	if l.usedAt = now; l.waitingSince == 0 {
-		l.waitingSince, l.sentAt = now, now
+	l := k.lane(id)
+	if l.usedAt = k.router.Now; l.waitingSince == 0 {
+		l.waitingSince, l.sentAt = leavesAt, leavesAt
 	}
 	offer.Term, offer.Settled = k.Term, k.Committed.Traffic(id).Given
 	return offer
@@ -312,6 +312,7 @@ func (k *Keeper) tickLanes() {
 		}
 		if len(k.sendable(id)) > 0 && k.router.Now-l.sentAt > k.patience(id) {
 			k.router.Doubt(id.Peer)
+			k.Mistrust(k.router.Holder(id.Peer))
 			k.probe(id)
 		}
 		if len(k.Draft.Traffic(id).Unsettled) > 0 && k.router.Now-l.takenAt > settlePatience {

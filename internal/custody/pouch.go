@@ -29,6 +29,10 @@ const (
 	// sends the letters itself. It then does without couriers for warinessLasts.
 	courierPatience = 25 * time.Millisecond
 	warinessLasts   = time.Second
+	// mistrustLasts is how long letters to a region go straight once one seems lost.
+	mistrustLasts = 10 * time.Second
+	// mailBytes bounds the letters of one entry, which share a link with the log.
+	mailBytes = 256 << 10
 )
 
 // letter is a message that waits for the next entry.
@@ -59,12 +63,14 @@ type pouches struct {
 	// exposed is the last entry of this reign that a courier may have committed.
 	exposed   uint64
 	waryUntil time.Duration
+	// mistrusted has the time until which no courier is used toward a region.
+	mistrusted map[atlas.RegionID]time.Duration
 }
 
-// Entrust sends a message by courier once a new entry, with all changes so far, has
-// committed. It does nothing, and returns false, if no courier would be faster.
-func (k *Keeper) Entrust(to object.ProxyID, write func(commitAt time.Duration) wire.Message) bool {
-	p := k.pouchFor(to)
+// Entrust sends a message of some size by courier once a new entry, with all changes so far,
+// has committed. It does nothing, and returns false, if no courier would be faster or has room.
+func (k *Keeper) Entrust(to object.ProxyID, size int, write func(commitAt time.Duration) wire.Message) bool {
+	p := k.pouchFor(to, size)
 	if p != nil {
 		p.others = append(p.others, letter{to: to, write: write})
 	}
@@ -75,11 +81,11 @@ func (k *Keeper) Entrust(to object.ProxyID, write func(commitAt time.Duration) w
 func (k *Keeper) entrustParcel(offer *wire.Parcel) bool {
 	taker := offer.Parcel.Taker
 	to := k.router.Holder(taker)
-	p := k.pouchFor(to)
+	p := k.pouchFor(to, offer.Msgsize())
 	if p == nil {
 		return false
 	}
-	p.parcels = append(p.parcels, letter{to: to, write: func(time.Duration) wire.Message { return k.stamp(offer) }})
+	p.parcels = append(p.parcels, letter{to: to, write: func(at time.Duration) wire.Message { return k.stamp(offer, at) }})
 	k.Confirm(func() {
 		if k.router.Holder(taker) != to {
 			k.Resend(taker)
@@ -88,13 +94,26 @@ func (k *Keeper) entrustParcel(offer *wire.Parcel) bool {
 	return true
 }
 
-// pouchFor finds the next entry's pouch for letters to a proxy, or nil.
-func (k *Keeper) pouchFor(to object.ProxyID) *pouch {
+// Mistrust takes a sign that a letter to a proxy was lost. A courier that cannot
+// reach it still acknowledges its entries, so nothing else would show that.
+func (k *Keeper) Mistrust(to object.ProxyID) {
+	if k.pouches.mistrusted == nil {
+		k.pouches.mistrusted = map[atlas.RegionID]time.Duration{}
+	}
+	k.pouches.mistrusted[k.router.RegionOf(to)] = k.router.Now + mistrustLasts
+}
+
+// pouchFor finds the next entry's pouch for a letter to a proxy, or nil. Once a letter
+// has found no room none does, so that no errand overtakes its luggage.
+func (k *Keeper) pouchFor(to object.ProxyID, size int) *pouch {
 	courier, gain := k.bestCourier(k.router.RegionOf(to))
 	if gain < leastGain {
 		return nil
 	}
 	b := k.batch()
+	if b.mailed += size; b.mailed > mailBytes {
+		return nil
+	}
 	b.urgent = true
 	for _, p := range b.pouches {
 		if p.courier.ID == courier.ID {
@@ -112,7 +131,7 @@ func (k *Keeper) bestCourier(there atlas.RegionID) (best replica.Courier, gain t
 	view, here := k.router.View, k.router.Region
 	// Under pull, objects that tour would leave too soon for any read to catch them.
 	if there == here || view.Settings.Placement == atlas.Pull || view.Settings.Routes == atlas.AlongTree ||
-		view.Version < atlas.Secured || k.router.Now < k.pouches.waryUntil {
+		view.Version < atlas.Secured || k.router.Now < max(k.pouches.waryUntil, k.pouches.mistrusted[there]) {
 		return best, 0
 	}
 	couriers, commit := k.group.Couriers()

@@ -179,7 +179,7 @@ func (d *Desk) escort(e *wire.Errand, to object.ShelfID) {
 // goes straight, since the first try may have been lost that way.
 func (d *Desk) entrust(e *wire.Errand, to object.ShelfID) bool {
 	holder := d.router.Holder(to)
-	return !e.Seek.Again && !d.router.View.Together(d.id, to) && d.keeper.Entrust(holder, func(time.Duration) wire.Message {
+	return !e.Seek.Again && !d.router.View.Together(d.id, to) && d.keeper.Entrust(holder, e.Msgsize(), func(time.Duration) wire.Message {
 		d.router.Hop(&e.Seek, holder)
 		return e
 	})

@@ -109,6 +109,9 @@ func (d *Desk) repeat(e *wire.Errand, found recollection) {
 			panic("gather: damaged receipt: " + err.Error())
 		}
 	}
+	if e.Seek.Again && !e.Excused {
+		d.keeper.Mistrust(e.Asker.Proxy)
+	}
 	d.keeper.After(func() { d.router.Carry(e.Asker.Proxy, answer) })
 }
 

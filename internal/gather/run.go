@@ -64,7 +64,7 @@ func (d *Desk) run(e *wire.Errand, w *waiter) bool {
 // reply sends the answer to an operation that has just run, once that has committed.
 func (d *Desk) reply(e *wire.Errand, answer *wire.Answer) {
 	to, ranAt := e.Asker.Proxy, d.router.Now
-	if !d.router.Near(to) && !e.Seek.Again && d.keeper.Entrust(to, func(commitAt time.Duration) wire.Message {
+	if !d.router.Near(to) && !e.Seek.Again && d.keeper.Entrust(to, answer.Msgsize(), func(commitAt time.Duration) wire.Message {
 		answer.Commit, answer.Places = commitAt-ranAt, locate(e.Op, d.keeper.Draft)
 		return answer
 	}) {

@@ -3,9 +3,11 @@ package story
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/lab/sim"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/wire"
@@ -183,4 +185,57 @@ func TestAParcelThatOvertakesIsKeptForItsTurn(t *testing.T) {
 		held.deliver(s)
 		s.finish(second)
 	})
+}
+
+// A link lets in a message of any size, and then drops what follows it. On a courier's link that is the log.
+func TestAPouchStaysSmall(t *testing.T) {
+	tell(t, func(s *stage) {
+		_, block := s.shopping()
+		large, values := strconv.Quote(strings.Repeat("x", 200<<10)), map[object.Key]string{block: "1"}
+		for range 10 {
+			cart := s.name(home)
+			s.put(home, cart, large)
+			values[cart] = "1"
+		}
+		pouches := watch(s, all[*wire.Pouch])
+		s.succeeded(s.Do(home, s.Write(values)))
+		s.put(venue, block, large)
+		var reads []*call
+		for range 40 {
+			reads = append(reads, s.submit(home, &object.Operation{ID: s.NewID(), Keys: []object.Key{block}, Txn: &object.Txn{Get: []uint8{0}}}))
+		}
+		s.finish(reads...)
+		for _, l := range pouches.seen {
+			if size := len(wire.Append(nil, l.m)); size > 1<<20 {
+				t.Errorf("a pouch from %s had %d bytes", l.from, size)
+			}
+		}
+	})
+}
+
+// A courier's acknowledgement says that it sent its letters, and not that they arrived.
+func TestACourierThatCannotGetThroughIsPassedOver(t *testing.T) {
+	for lost, holder := range map[string]string{"parcels": home, "answers": venue} {
+		t.Run(lost, func(t *testing.T) {
+			tell(t, func(s *stage) {
+				var writes []map[object.Key]string
+				for i := range 5 {
+					if writes = append(writes, map[object.Key]string{s.create(venue): "1"}); holder == home {
+						writes[i][s.create(home)] = "1"
+					}
+				}
+				pouches := watch(s, func(l letter[*wire.Pouch]) bool { return l.from.Name == holder })
+				s.succeeded(s.Do(home, s.Write(writes[0])))
+				first := pouches.seen[0]
+				s.Cut([]*sim.Machine{first.to}, []*sim.Machine{s.MachineOf(first.m.Letters[0].To)})
+				for _, values := range writes[1:] {
+					s.Advance(500 * time.Millisecond)
+					s.succeeded(s.Do(home, s.Write(values)))
+				}
+				if resends := s.Machine(home).Core().Stats().Resends; resends != 1 {
+					t.Errorf("the origin asked again %d times in %d operations, want once", resends, len(writes)-1)
+				}
+			})
+		})
+	}
 }
