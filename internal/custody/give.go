@@ -114,7 +114,7 @@ func (k *Keeper) give(g *shelf.Give) {
 		for _, leaver := range g.Objects {
 			k.Touch(leaver.Key)
 		}
-		if !k.entrustParcel(offer) {
+		if len(g.Buckets) > 0 || !k.entrustParcel(offer) {
 			k.Confirm(func() { k.dispatch(offer) })
 		}
 	}
@@ -140,7 +140,7 @@ func (k *Keeper) pack(g *shelf.Give) (parcel *shelf.Parcel, returning []bool) {
 // Departing finds an object that has been given, in a parcel that cannot leave
 // until that commits.
 func (k *Keeper) Departing(key object.Key) *object.Object {
-	if k.Behind() {
+	if k.Exposed(key) {
 		return nil // it may have left, and changed since
 	}
 	note := k.Draft.Notes[key]

@@ -66,7 +66,9 @@ type Keeper struct {
 	dirty map[object.Key]*batch
 	// untouched has those whose only uncommitted history is their arrival in an ordinary parcel.
 	untouched map[object.Key]bool
-	paced     time.Duration // when the next entry is due if entries keep coming
+	// knots has those that an operation or a letter has to do with.
+	knots map[object.Key]*knot
+	paced time.Duration // when the next entry is due if entries keep coming
 
 	// proposed and recognized count this reign's entries. The difference is flying.
 	proposed, recognized uint64
@@ -82,7 +84,8 @@ type Keeper struct {
 func New(router *route.Router, group *replica.Group, committed *shelf.State) *Keeper {
 	k := &Keeper{
 		Committed: committed, Draft: committed.Draft(), Term: group.Reign(),
-		router: router, group: group, dirty: map[object.Key]*batch{}, untouched: map[object.Key]bool{}, lanes: map[shelf.Lane]*lane{},
+		router: router, group: group, dirty: map[object.Key]*batch{},
+		untouched: map[object.Key]bool{}, knots: map[object.Key]*knot{}, lanes: map[shelf.Lane]*lane{},
 	}
 	k.startFencing()
 	k.chores.start(k)
@@ -250,6 +253,7 @@ func (k *Keeper) Recognize(data []byte) (changes shelf.Entry, own bool) {
 		if k.dirty[key] == b {
 			delete(k.dirty, key)
 			delete(k.untouched, key)
+			delete(k.knots, key)
 		}
 	}
 	k.due = append(k.due, b.then...)

@@ -20,7 +20,7 @@ import (
 // Nothing leaves before it is committed, so a failover has nothing new to find out.
 // But the world may now hear of a commit before this keeper does. From the moment
 // that a pouch is handed over, whoever would answer from Committed must first let
-// it catch up: see Behind.
+// it catch up: see knot.go.
 
 const (
 	// leastGain is what a courier must save to be worth its message.
@@ -49,6 +49,7 @@ type pouch struct {
 	// Parcels go first: an errand needs its luggage, and a visitor should be home
 	// before its user's next step.
 	parcels, others []letter
+	knots           []*knot       // of the objects that they tell of
 	gain            time.Duration // the least for any letter
 
 	entry      uint64 // its number in this reign
@@ -67,12 +68,13 @@ type pouches struct {
 	mistrusted map[atlas.RegionID]time.Duration
 }
 
-// Entrust sends a message of some size by courier once a new entry, with all changes so far,
-// has committed. It does nothing, and returns false, if no courier would be faster or has room.
-func (k *Keeper) Entrust(to object.ProxyID, size int, write func(commitAt time.Duration) wire.Message) bool {
+// Entrust sends a message by courier once a new entry, with all changes so far, has
+// committed. The message is about an object that the entry touches, or others tied to it.
+// Entrust does nothing, and returns false, if no courier would be faster or has room.
+func (k *Keeper) Entrust(to object.ProxyID, about object.Key, size int, write func(commitAt time.Duration) wire.Message) bool {
 	p := k.pouchFor(to, size)
 	if p != nil {
-		p.others = append(p.others, letter{to: to, write: write})
+		p.others, p.knots = append(p.others, letter{to: to, write: write}), append(p.knots, k.knotOf(about))
 	}
 	return p != nil
 }
@@ -86,6 +88,9 @@ func (k *Keeper) entrustParcel(offer *wire.Parcel) bool {
 		return false
 	}
 	p.parcels = append(p.parcels, letter{to: to, write: func(at time.Duration) wire.Message { return k.stamp(offer, at) }})
+	for _, o := range offer.Parcel.Objects {
+		p.knots = append(p.knots, k.knotOf(o.Key))
+	}
 	k.Confirm(func() {
 		if k.router.Holder(taker) != to {
 			k.Resend(taker)
@@ -187,22 +192,12 @@ func (k *Keeper) tendPouch(p *pouch) (left bool) {
 
 func (k *Keeper) hand(p *pouch) {
 	p.handed, k.pouches.exposed = true, max(k.pouches.exposed, p.entry)
+	for _, n := range p.knots {
+		n.root().exposed = max(n.root().exposed, p.entry)
+	}
 	m := &wire.Pouch{Shelf: k.ID(), Term: k.Term, Index: p.index}
 	for _, l := range slices.Concat(p.parcels, p.others) {
 		m.Letters = append(m.Letters, wire.Relay{From: k.router.Self, To: l.to, Message: wire.Append(nil, l.message)})
 	}
 	k.router.Send(p.courier.ID, m)
-}
-
-// Behind reports whether others may know of commits that Committed lacks.
-func (k *Keeper) Behind() bool { return k.pouches.exposed > k.recognized }
-
-// CatchUp calls then once Committed has all that others may know of now, which may be at once.
-func (k *Keeper) CatchUp(then func()) {
-	if !k.Behind() {
-		then()
-		return
-	}
-	b := k.flying[k.pouches.exposed-k.recognized-1]
-	b.then = append(b.then, then)
 }

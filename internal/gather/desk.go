@@ -34,6 +34,9 @@ type Office interface {
 	Stir()
 	// Module returns a module of at least some version, or nil if there is none yet.
 	Module(name string, version uint64) *procedure.Module
+	// Spend counts the steps of a call, and Spent reports whether the round has had its fill.
+	Spend(steps int)
+	Spent() bool
 	// Lag is how long the proxy's inputs have lately waited for their turn.
 	Lag() time.Duration
 }
@@ -59,6 +62,8 @@ type Desk struct {
 	// stirred lists the keys whose situation changed in this round.
 	stirred []object.Key
 	flushed []object.Key // the list before, kept for its room
+	// postponed lists those whose waiters did not fit into the last round.
+	postponed []object.Key
 	// stuck lists those that should leave but could not yet.
 	stuck      []object.Key
 	reviewedAt time.Duration
@@ -88,6 +93,9 @@ func (d *Desk) Holds(key object.Key) bool { return d.object(key) != nil }
 
 // Waiting counts the operations that are gathering here.
 func (d *Desk) Waiting() int { return len(d.waiters) }
+
+// Busy reports whether operations are only waiting for the next round.
+func (d *Desk) Busy() bool { return len(d.postponed) > 0 }
 
 // Hottest describes the shelf's busiest objects.
 func (d *Desk) Hottest() []atlas.HotObject { return d.ledger.Hottest(3, d.router.Now) }
@@ -146,7 +154,7 @@ func (d *Desk) sendOn(m wire.Seeker, lead object.Place) {
 
 // onRead lets a read wait if a courier may have told of a change to its object.
 func (d *Desk) onRead(m *wire.Read) {
-	if d.keeper.Behind() && d.changing(m.Seek.Key) {
+	if d.keeper.Exposed(m.Seek.Key) && d.changing(m.Seek.Key) {
 		d.keeper.CatchUp(func() { d.read(m) })
 	} else {
 		d.read(m)
@@ -265,8 +273,12 @@ func (d *Desk) Needs(key object.Key) bool { return d.claims[key] != nil }
 func (d *Desk) stir(key object.Key) { d.stirred = append(d.stirred, key) }
 
 // Flush acts on all that changed in a round, and reports whether there was
-// anything. Every operation that can run does so before any object leaves.
+// anything. Every operation that can run, and fits into the round, does so before
+// any object leaves.
 func (d *Desk) Flush() bool {
+	if !d.office.Spent() {
+		d.stirred, d.postponed = append(d.stirred, d.postponed...), nil
+	}
 	if len(d.stirred) == 0 || !d.keeper.Open() {
 		return false
 	}

@@ -166,7 +166,7 @@ func (d *Desk) escort(e *wire.Errand, to object.ShelfID) {
 		}
 	}
 	d.keeper.Give(to, luggage...)
-	if len(luggage) > 0 && d.entrust(e, to) {
+	if len(luggage) > 0 && d.entrust(e, luggage[0].Key, to) {
 		return
 	}
 	goOn := func() { d.office.Seek(e) }
@@ -177,9 +177,12 @@ func (d *Desk) escort(e *wire.Errand, to object.ShelfID) {
 
 // entrust sends an errand by the courier of its luggage, if that has one. A repeat
 // goes straight, since the first try may have been lost that way.
-func (d *Desk) entrust(e *wire.Errand, to object.ShelfID) bool {
+func (d *Desk) entrust(e *wire.Errand, luggage object.Key, to object.ShelfID) bool {
+	if e.Seek.Again || d.router.View.Together(d.id, to) {
+		return false
+	}
 	holder := d.router.Holder(to)
-	return !e.Seek.Again && !d.router.View.Together(d.id, to) && d.keeper.Entrust(holder, e.Msgsize(), func(time.Duration) wire.Message {
+	return d.keeper.Entrust(holder, luggage, e.Msgsize(), func(time.Duration) wire.Message {
 		d.router.Hop(&e.Seek, holder)
 		return e
 	})

@@ -32,7 +32,7 @@ func (d *Desk) attempt(e *wire.Errand, w *waiter, complete bool) (ended bool) {
 			return false
 		}
 	}
-	return complete && d.run(e, w)
+	return complete && !d.office.Spent() && d.run(e, w)
 }
 
 // run executes an operation on the draft, and answers once that has committed.
@@ -47,6 +47,7 @@ func (d *Desk) run(e *wire.Errand, w *waiter) bool {
 		effects = op.Txn.Run(op.Keys, values)
 	} else if module := d.office.Module(op.Call.Module, e.Module); module != nil {
 		effects = module.Run(op, values)
+		d.office.Spend(effects.Steps)
 	} else {
 		return false
 	}
@@ -64,7 +65,7 @@ func (d *Desk) run(e *wire.Errand, w *waiter) bool {
 // reply sends the answer to an operation that has just run, once that has committed.
 func (d *Desk) reply(e *wire.Errand, answer *wire.Answer) {
 	to, ranAt := e.Asker.Proxy, d.router.Now
-	if !d.router.Near(to) && !e.Seek.Again && d.keeper.Entrust(to, answer.Msgsize(), func(commitAt time.Duration) wire.Message {
+	if !d.router.Near(to) && !e.Seek.Again && d.keeper.Entrust(to, e.Op.Keys[0], answer.Msgsize(), func(commitAt time.Duration) wire.Message {
 		answer.Commit, answer.Places = commitAt-ranAt, locate(e.Op, d.keeper.Draft)
 		return answer
 	}) {
@@ -88,8 +89,8 @@ func (d *Desk) store(op *object.Operation, effects object.Effects) object.Outcom
 	outcome.Versions = make([]object.Version, len(op.Keys))
 	for i, key := range op.Keys {
 		outcome.Versions[i] = d.object(key).Visible().Version
-		d.keeper.Touch(key)
 	}
+	d.keeper.Tie(op.Keys)
 	if op.Writes > 0 {
 		d.record(op, &outcome)
 	}

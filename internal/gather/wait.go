@@ -96,6 +96,10 @@ func (d *Desk) runReady(key object.Key) {
 		return
 	}
 	for _, w := range slices.Clone(c.waiters) {
+		if d.office.Spent() {
+			d.postponed, c.tried = append(d.postponed, key), true
+			return
+		}
 		if complete := !slices.ContainsFunc(w.errand.Op.Keys, d.lacks); d.waiters[w.age] == w && d.attempt(w.errand, w, complete) {
 			d.dismiss(w)
 		}

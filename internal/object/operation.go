@@ -112,6 +112,7 @@ type Outcome struct {
 type Effects struct {
 	Outcome Outcome // all but Versions
 	Puts    []Put
+	Steps   int // that a procedure took
 }
 
 // Run evaluates the transaction on the values of the operation's keys.

@@ -119,11 +119,11 @@ func (m *Module) Run(op *object.Operation, values []object.Value) (effects objec
 	if err != nil {
 		return rejected(err)
 	}
-	effects, err = machine.run(op, values)
-	m.giveBack(machine)
-	if err != nil {
-		return rejected(err)
+	if effects, err = machine.run(op, values); err != nil {
+		effects = rejected(err)
 	}
+	effects.Steps = int(machine.meter.thread.Steps)
+	m.giveBack(machine)
 	return effects
 }
 

@@ -5,12 +5,15 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/procedure"
 	"github.com/halden-market/fletch/internal/wire"
 )
 
 const (
 	// roundWork is how many requests and parcels of other proxies one round takes on.
 	roundWork = 256
+	// roundSteps is how many steps of procedures end a round sooner: some tens of milliseconds.
+	roundSteps = 2 * procedure.MaxSteps
 	// intakeSize is seconds' worth of work. What comes beyond it is lost.
 	intakeSize = 32768
 	// farPatience is how much longer work from other regions may wait, for the same
@@ -26,9 +29,9 @@ const (
 // The proxy's own region has a line of its own, so that its operations do not
 // queue behind those of the whole world.
 type intake struct {
-	room      int // in this round
-	near, far []arrival
-	askers    map[wire.Asker]bool // of the requests that wait
+	room, steps int // left in this round
+	near, far   []arrival
+	askers      map[wire.Asker]bool // of the requests that wait
 }
 
 type arrival struct {
@@ -55,6 +58,12 @@ func (q *intake) take(p *Proxy, from object.ProxyID, m wire.Message) {
 func (p *Proxy) readsHere(m wire.Message) bool {
 	read, reads := m.(*wire.Read)
 	return reads && slices.ContainsFunc(p.shelves, func(s *shelfReplica) bool { return s.open() && s.desk.Holds(read.Seek.Key) })
+}
+
+func (q *intake) spend(steps int) {
+	if q.steps -= steps; q.steps <= 0 {
+		q.room = 0
+	}
 }
 
 func (q *intake) len() int { return len(q.near) + len(q.far) }

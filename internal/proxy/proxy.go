@@ -97,7 +97,7 @@ const uptime = time.Minute
 // Begin starts a round.
 func (p *Proxy) Begin(now Clock) {
 	p.setClock(now)
-	p.intake.room = roundWork
+	p.intake.room, p.intake.steps = roundWork, roundSteps
 	clear(p.out.Sends)
 	p.out = Output{Sends: p.out.Sends[:0]}
 }
@@ -193,6 +193,7 @@ func (p *Proxy) wake() time.Duration {
 		if s.keeper != nil {
 			sooner(s.keeper.Wake())
 			sooner(s.group.Wake())
+			sooner(p.router.Now, s.desk.Busy())
 		}
 	}
 	return wake

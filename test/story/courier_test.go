@@ -105,6 +105,29 @@ func TestAHolderDoesNotReadBehindItsCourier(t *testing.T) {
 	})
 }
 
+func TestWhatACouriersAnswerImpliesIsNotReadBehindIt(t *testing.T) {
+	tell(t, func(s *stage) {
+		first, implied, apart := s.create(venue), s.create(venue), s.create(venue)
+		_, block := s.shopping()
+		end := s.deafen(venue)
+		s.submit(venue, s.Write(map[object.Key]string{first: "1", implied: "1"}))
+		s.submit(venue, s.write(apart, "1"))
+		s.submit(venue, s.write(block, "1"))
+		s.Advance(10 * time.Millisecond)
+		op := s.Write(map[object.Key]string{block: "2", implied: "2"})
+		slices.Reverse(op.Keys) // so that the knot of the first write is the one that merges
+		s.succeeded(s.Do(home, op))
+		read, unrelated := s.read(venue, first), s.read(venue, apart)
+		if s.Advance(10 * time.Millisecond); !unrelated.answered {
+			t.Error("a read waited for a write that nobody could know of")
+		}
+		end()
+		if s.finish(read); !read.saw("1") {
+			t.Errorf("a read saw %s, after an answer that followed its write", read.Outcome.Got[0].JSON)
+		}
+	})
+}
+
 func TestAGiverDoesNotReadWhatHasLeftByCourier(t *testing.T) {
 	tell(t, func(s *stage) {
 		cart, block := s.create(venue), s.create(home)

@@ -113,3 +113,24 @@ func TestASuccessorKnowsWhatIsBusy(t *testing.T) {
 		}
 	})
 }
+
+// Were they all run in one round, the holder would miss its heartbeats, and lose them with its quorum.
+func TestDearCallsAreSpreadOverRounds(t *testing.T) {
+	tell(t, func(s *stage) {
+		const calls, fit = 40, 10
+		key := s.create("osaka-2")
+		s.Deploy("osaka-2", "dear", "def spin(objects, args):\n    for i in range(40000):\n        objects[0].value = i\n")
+		core := s.Machine("osaka-2").Core()
+		var all []*call
+		for range calls {
+			all = append(all, s.submit("osaka-2", s.Call("dear", "spin", []object.Key{key}, nil, nil)))
+		}
+		for end := s.Now() + 10*time.Millisecond; s.Now() < end; {
+			before := core.Stats().Runs
+			if s.Advance(time.Microsecond); core.Stats().Runs-before > fit {
+				t.Fatalf("one round ran %d calls", core.Stats().Runs-before)
+			}
+		}
+		s.finish(all...)
+	})
+}
