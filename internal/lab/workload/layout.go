@@ -127,16 +127,25 @@ func (l *Layout) Demand(region int) (usual float64, sales []float64) {
 	for _, p := range l.Phases {
 		senders := zipf(l.Regions, p.RegionZipf)
 		usual = max(usual, max(p.Rate, p.finalRate())*senders.of(region)/senders.total()/float64(l.Proxies))
-		for _, sale := range p.Sales {
-			outlets := l.outlets(sale)
-			for _, o := range outlets {
-				if o.region == region {
-					sales[o.proxy] = max(sales[o.proxy], sale.Rate/float64(len(outlets)))
-				}
-			}
+		for proxy, rate := range l.saleRates(p.Sales, region) {
+			sales[proxy] = max(sales[proxy], rate)
 		}
 	}
 	return usual, sales
+}
+
+// saleRates is what some sales together send to each proxy of a region.
+func (l *Layout) saleRates(sales []Sale, region int) []float64 {
+	rates := make([]float64, l.Proxies)
+	for _, sale := range sales {
+		outlets := l.outlets(sale)
+		for _, o := range outlets {
+			if o.region == region {
+				rates[o.proxy] += sale.Rate / float64(len(outlets))
+			}
+		}
+	}
+	return rates
 }
 
 // Stock yields the transactions that create the objects which start at one

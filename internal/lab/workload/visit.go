@@ -9,10 +9,8 @@ import (
 	"github.com/halden-market/fletch/internal/object"
 )
 
-const (
-	// thinking is how long a shopper looks at held seats before deciding.
-	thinking = time.Second
-)
+// thinking is how long a shopper looks at held seats before deciding.
+const thinking = time.Second
 
 // visit draws one operation, under its town's lock.
 type visit struct {

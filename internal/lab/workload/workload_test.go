@@ -165,6 +165,18 @@ func TestASaleIsSpreadOverItsContinentsAndIsNotScaled(t *testing.T) {
 	}
 }
 
+func TestDemandAddsUpTheSalesOfOnePhaseOnly(t *testing.T) {
+	sale := Sale{Rate: 100, From: []string{"osaka"}}
+	w := Workload{Phases: []Phase{{Sales: []Sale{sale, sale}}, {Sales: []Sale{sale}}}}
+	l, err := w.Lay(3, 2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, sales := l.Demand(0); !slices.Equal(sales, []float64{100, 100}) {
+		t.Errorf("two sales of 100 a second on two proxies make %v", sales)
+	}
+}
+
 func TestFloors(t *testing.T) {
 	l := lay(t, "peak.json", Adjustment{}, 5, 1)
 	if home, away := l.floor(3, 3), l.floor(3, 0); home != 94*time.Millisecond || away != 131*time.Millisecond {
