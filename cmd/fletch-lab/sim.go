@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -97,9 +98,11 @@ func (c *campaign) run(ctx context.Context, out io.Writer) error {
 		workers.Wait()
 		close(finished)
 	}()
+	var cutShort error
 	select {
 	case <-finished:
 	case <-interrupted:
+		cutShort = errors.New("interrupted: the seeds under way have no verdict")
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -107,7 +110,7 @@ func (c *campaign) run(ctx context.Context, out io.Writer) error {
 	if c.failed > 0 {
 		return fmt.Errorf("%d of %d seeds broke a promise", c.failed, c.ran)
 	}
-	return nil
+	return cutShort
 }
 
 func (c *campaign) prepare() error {
@@ -117,7 +120,7 @@ func (c *campaign) prepare() error {
 		}
 	}
 	if c.regions != 0 && (c.regions < 3 || c.regions > 40) || c.proxies < 0 || c.workers < 1 {
-		return fmt.Errorf("use 3 to 40 regions, and at least one proxy and one seed at a time")
+		return errors.New("use 3 to 40 regions, and at least one proxy and one seed at a time")
 	}
 	if c.fresh {
 		c.first = rand.Uint64N(1 << 40)
