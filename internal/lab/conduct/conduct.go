@@ -12,7 +12,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"sync"
 	"time"
@@ -88,14 +87,7 @@ func newConductor(config Config, abort context.CancelCauseFunc) *conductor {
 	l, now := config.Layout, time.Now()
 	c := &conductor{Config: config, origin: now, abort: abort, display: newDisplay(config.Progress)}
 	c.run = "fletch-lab-" + now.Format("20060102-150405-") + strings.ToLower(rand.Text()[:6])
-	c.report = report.Report{
-		Violations: []string{}, Warnings: []string{}, Faults: []report.Fault{}, Failures: []report.Failure{},
-		Run: report.Run{
-			Workload: l.Name, Seed: l.Seed, Regions: l.Regions, Proxies: l.Proxies, Objects: l.Objects(),
-			Started: now.UTC().Truncate(time.Second), Commit: report.Commit(), Args: os.Args[1:], Machine: report.ThisMachine(),
-			Generators: len(config.Generators), StageSeconds: map[string]report.Figure{},
-		},
-	}
+	c.report = *report.Begin(l, len(config.Generators))
 	for _, link := range config.Generators {
 		c.generators = append(c.generators, &generator{link: link, origin: now})
 	}

@@ -168,11 +168,11 @@ func (rs Runs) Of(workload string) Runs {
 // Workloads lists the runs' workloads, peak first.
 func (rs Runs) Workloads() (names []string) {
 	for _, r := range rs {
-		if name := r.workload(); slices.Contains(names, name) {
-			continue
-		} else if name == "peak" {
+		switch name := r.workload(); {
+		case slices.Contains(names, name):
+		case name == "peak":
 			names = slices.Insert(names, 0, name)
-		} else {
+		default:
 			names = append(names, name)
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/internal/api"
 	"github.com/halden-market/fletch/internal/lab/report"
+	"github.com/halden-market/fletch/internal/lab/rest"
 	"github.com/halden-market/fletch/internal/local"
 	"github.com/halden-market/fletch/internal/trust"
 )
@@ -62,7 +63,7 @@ type subject struct {
 	*local.Process
 	Options
 	token string
-	http  *http.Client
+	admin *rest.Admin
 	till  *client.Client
 }
 
@@ -98,8 +99,7 @@ func newSubject(cluster *local.Cluster, o Options) (*subject, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &subject{Process: cluster.Awake()[0], Options: o, token: cluster.Token}
-	s.http = &http.Client{Transport: &http.Transport{TLSClientConfig: secure, DisableKeepAlives: true}}
+	s := &subject{Process: cluster.Awake()[0], Options: o, token: cluster.Token, admin: rest.NewAdmin(cluster.Token, secure)}
 	s.till, err = client.New(client.Config{URLs: []string{s.URL}, Token: s.token, TLS: secure})
 	return s, err
 }
@@ -188,20 +188,7 @@ func (s *subject) scrape(ctx context.Context) (map[string]float64, error) {
 }
 
 func (s *subject) fetch(ctx context.Context, path string) ([]byte, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, s.URL+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	req.Header.Set("Authorization", "Bearer "+s.token)
-	resp, err := s.http.Do(req)
-	if err != nil {
-		return nil, err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s: %s", path, resp.Status)
-	}
-	return io.ReadAll(resp.Body)
+	return s.admin.Do(ctx, http.MethodGet, s.URL+path, "")
 }
 
 func (r *Report) String() string {

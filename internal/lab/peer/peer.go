@@ -11,8 +11,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -97,10 +97,7 @@ func measure(ctx context.Context, site *site, db database, layout *workload.Layo
 	if err != nil {
 		return nil, err
 	}
-	r := &report.Report{Violations: []string{}, Warnings: []string{}, Faults: []report.Fault{}, Run: report.Run{
-		Workload: layout.Name, Seed: layout.Seed, Regions: layout.Regions, Proxies: layout.Proxies, Objects: layout.Objects(),
-		Started: time.Now(), Commit: report.Commit(), Args: os.Args[1:], Machine: report.ThisMachine(), Generators: 1,
-	}}
+	r := report.Begin(layout, 1)
 	driver := load.New(load.Config{
 		System: front{db}, Shoppers: layout.Shoppers(allRegions(layout)), Directory: directory(layout), History: writer, Delays: true,
 	})
@@ -124,11 +121,7 @@ func play(ctx context.Context, driver *load.Driver, site *site, db database, lay
 	if err := driver.Play(ctx, start); err != nil {
 		return nil, err
 	}
-	var samples []report.Sample
-	for _, page := range driver.Samples() {
-		samples = append(samples, page...)
-	}
-	phases := report.Phases(&layout.Workload, samples)
+	phases := report.Phases(&layout.Workload, slices.Concat(driver.Samples()...))
 	for i, cost := range <-costs {
 		phases[i].Charge(cost)
 	}

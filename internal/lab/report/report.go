@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/halden-market/fletch/internal/lab/workload"
 )
 
 // Report is the outcome of a run. docs/lab.md explains each field.
@@ -28,6 +30,18 @@ type Report struct {
 	Faults   []Fault  `json:"faults"`
 	// Failures are the attempts of the whole run that had to be made again.
 	Failures []Failure `json:"failed_attempts"`
+}
+
+// Begin makes the report of a run that starts now.
+func Begin(l *workload.Layout, generators int) *Report {
+	return &Report{
+		Violations: []string{}, Warnings: []string{}, Faults: []Fault{}, Failures: []Failure{},
+		Run: Run{
+			Workload: l.Name, Seed: l.Seed, Regions: l.Regions, Proxies: l.Proxies, Objects: l.Objects(),
+			Started: time.Now().UTC().Truncate(time.Second), Commit: Commit(), Args: os.Args[1:], Machine: ThisMachine(),
+			Generators: generators, StageSeconds: map[string]Figure{},
+		},
+	}
 }
 
 // Failure counts the attempts that failed in one way.

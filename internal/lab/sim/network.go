@@ -86,6 +86,12 @@ func grown[S ~[]T, T any](s S, i int) S {
 	return append(s, make(S, i+1-len(s))...)
 }
 
+// Inject delivers a message at once and past all watchers. With it a story can
+// delay or repeat one that it has seen.
+func (c *Cluster) Inject(from, to *Machine, m wire.Message) {
+	c.agenda.add(c.now, event{from: from.life, to: to.life, message: m})
+}
+
 // Kind names a message's type, such as "wire.Parcel".
 func Kind(m wire.Message) string { return reflect.TypeOf(m).Elem().String() }
 
