@@ -45,6 +45,33 @@ run at load average 83 still left the generator 0.8 cores and 14 s behind, so pr
 lower priority. The one run after that, at load average 40, had regional reads at 643 ms: overload has yet to be
 measured on a quiet machine. A report warns of every phase in which the generator was late or held attempts back.
 
+**Handshakes broke it too.** In two large runs over TLS a generator fell 2 s behind and used up its connections
+([reports/fleet](../reports/fleet/README.md)). Every attempt that found no idle connection made one. We suspected a loop: handshakes
+take the cores, answers go unread, no connection is freed, and the next attempt dials too. To see, the driver played peak.json's
+mix at 15,000 a second for 8 s on two cores, against 40 TLS ports of a fake that answers reads at once and writes after 40 ms.
+Undisturbed, it made no connection, and the p99 of reads was 2.8 ms. Then, 2 s in, we either froze the generator or had half of the ports
+keep all writes for 1.5 s, as in a failover. Each figure is one run, at a raised priority on a busy machine.
+
+| Dials at once to a proxy | Standing connections to each | Frozen 100 ms: dials | Reads' p99, ms | Frozen 300 ms: dials, p99 | Writes kept: dials | Reads' p99, ms |
+|---|---|---|---|---|---|---|
+| any number, as it was | 26 | 14,050; 14,414; 14,154 | 4,192; 8,031; 5,046 | 15,609, 7,050 | 16,531; 16,368 | 7,426; 6,398 |
+| any number, resuming sessions | 26 | 14,094 | 4,571 | | | |
+| 16 | 26 | 5,709; 6,081 | 1,127; 1,227 | | | |
+| 4 | 26 | 405; 1,414; 327 | 134; 337; 112 | 969, 339 | 2,780; 3,613 | 761; 424 |
+| 2 | 26 | 354; 452; 267 | 201; 181; 137 | 740, 337 | 2,548; 2,479 | 589; 618 |
+| 1 | 26 | 74; 85; 73 | 92; 114; 80 | 307, 360 | 2,350; 2,179 | 477; 610 |
+| any number, as it was | 101 | 0 | 126 | 11,075, 3,387 | 15,305 | 4,651 |
+| **2** | **101** | 0; 0; 0 | 93; 87; 127 | 80, 387 | 2,272; 2,316 | 191; 192 |
+
+So the loop is real: a tenth of a second sets it off, and it runs until every connection that the generator may have is open, with the
+same warnings as in the large runs. Those recorded no dials, so that it was their cause is an inference, and what set it off there is unknown.
+We had expected cheaper handshakes to help, since the proxies of one machine displaced each other's TLS sessions. They did not. More standing
+connections alone only raise the threshold.
+
+An attempt now takes whichever comes first, a freed connection or one of two turns to dial. One turn did best on loopback, but across a
+network a handshake takes two round trips, and a proxy that stalls needs new connections as fast as writes arrive. The turns are for each proxy,
+and sales have their own, so that neither a paused proxy nor a stuck sale holds up anyone else. The wait for a turn is part of the operation's.
+
 **Decided without measuring.**
 - A sample of 24 bytes for every operation, in place of histograms. Percentiles, the worst 10 s and stalls are then exact,
   and merging machines is concatenation.

@@ -43,7 +43,11 @@ func New(token string, trust *tls.Config, limit int) *Client {
 // Attempt implements load.System.
 func (c *Client) Attempt(url string, op *workload.Op) load.Reply {
 	p := c.pool(url)
-	conn, err := p.get()
+	line := &p.usual
+	if op.Class.Scope == workload.OnSale {
+		line = &p.sales
+	}
+	conn, err := p.get(line)
 	if err != nil {
 		return failure(object.Unavailable, err)
 	}
@@ -81,7 +85,7 @@ func (c *Client) Warm(url string, n int) error {
 	p := c.pool(url)
 	conns := make([]*conn, n)
 	var all errgroup.Group
-	all.SetLimit(4)
+	all.SetLimit(maxDials)
 	for i := range conns {
 		all.Go(func() (err error) {
 			conns[i], err = p.getUsed()

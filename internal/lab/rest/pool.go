@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"strings"
@@ -16,8 +17,17 @@ import (
 	"github.com/halden-market/fletch/internal/object"
 )
 
-// idleLimit is below the time after which a proxy closes an idle connection.
-const idleLimit = 10 * time.Minute
+const (
+	// idleLimit is below the time after which a proxy closes an idle connection.
+	idleLimit = 10 * time.Minute
+	// dialWithin bounds each step to a new connection: its turn, TCP and TLS.
+	dialWithin = 5 * time.Second
+	// maxDials bounds the connections that are being made to one proxy. A handshake
+	// costs as much as many requests. If every attempt that found no connection made
+	// one, a generator that is a little late would spend its cores on those, read no
+	// answers, and so find no connection for the next attempts either.
+	maxDials = 2
+)
 
 // conn is an HTTP/1.1 connection.
 type conn struct {
@@ -41,42 +51,109 @@ func (c *conn) exchange(response *fasthttp.Response) error {
 	return err
 }
 
-// pool has the idle connections to one proxy, the most recently used last.
+// pool has the connections to one proxy.
 type pool struct {
 	client *Client
 	host   string
-	secure bool
+	tls    *tls.Config // nil for plain HTTP
 
 	mu   sync.Mutex
-	idle []*conn
+	idle []*conn // the most recently used last
+	// Sales have a line of their own, so that a stuck one holds nobody else up.
+	usual, sales line
+}
+
+// line is the attempts that found no idle connection. Some wait only while maxDials
+// others are dialing and no connection is idle.
+type line struct {
+	dialing int
+	// waiting are each sent a connection that was freed, or nil for their turn to dial.
+	waiting []chan *conn
+}
+
+// serve sends to the attempt that has waited longest, if there is one.
+func (l *line) serve(c *conn) bool {
+	if len(l.waiting) == 0 {
+		return false
+	}
+	l.waiting[0] <- c
+	l.waiting[0], l.waiting = nil, l.waiting[1:]
+	return true
+}
+
+func newPool(client *Client, url string) *pool {
+	scheme, host, _ := strings.Cut(url, "://")
+	p := &pool{client: client, host: host}
+	if scheme == "https" {
+		p.tls = client.tls.Clone()
+		p.tls.ServerName, _, _ = net.SplitHostPort(host)
+		// Sessions are kept by name, so the proxies of one machine would displace each other's.
+		p.tls.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	}
+	return p
 }
 
 func (c *Client) pool(url string) *pool {
 	p, known := c.pools.Load(url)
 	if !known {
-		scheme, host, _ := strings.Cut(url, "://")
-		p, _ = c.pools.LoadOrStore(url, &pool{client: c, host: host, secure: scheme == "https"})
+		p, _ = c.pools.LoadOrStore(url, newPool(c, url))
 	}
 	return p.(*pool)
 }
 
-func (p *pool) get() (*conn, error) {
+// get returns an idle connection. Without one, it waits for one to be freed or for
+// its turn to make one, whichever comes first.
+func (p *pool) get(l *line) (*conn, error) {
+	asked := time.Now()
 	for {
-		c := p.pop()
-		switch {
+		switch c := p.await(l); {
 		case c == nil:
-			return p.dial()
-		case time.Since(c.used) < idleLimit:
+			return p.useTurn(l, asked)
+		case asked.Sub(c.used) < idleLimit:
 			return c, nil
+		default:
+			p.close(c)
 		}
-		p.close(c)
+	}
+}
+
+// await returns a connection, or nil for a turn to dial.
+func (p *pool) await(l *line) *conn {
+	p.mu.Lock()
+	c := p.popLocked()
+	if c == nil && l.dialing == maxDials {
+		served := make(chan *conn, 1)
+		l.waiting = append(l.waiting, served)
+		p.mu.Unlock()
+		return <-served
+	}
+	defer p.mu.Unlock()
+	if c == nil {
+		l.dialing++
+	}
+	return c
+}
+
+func (p *pool) useTurn(l *line, asked time.Time) (*conn, error) {
+	defer p.passTurn(l)
+	if time.Since(asked) > dialWithin {
+		return nil, fmt.Errorf("%s has been too slow to take connections", p.host)
+	}
+	return p.dial()
+}
+
+func (p *pool) passTurn(l *line) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !l.serve(nil) {
+		l.dialing--
 	}
 }
 
 // getUsed shows the token on a connection, since a proxy soon closes one that has
 // not. It asks for a bad key, which costs the cluster nothing.
 func (p *pool) getUsed() (*conn, error) {
-	c, err := p.get()
+	c, err := p.get(&p.usual)
 	if err != nil {
 		return nil, err
 	}
@@ -91,6 +168,10 @@ func (p *pool) getUsed() (*conn, error) {
 func (p *pool) pop() *conn {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	return p.popLocked()
+}
+
+func (p *pool) popLocked() *conn {
 	if len(p.idle) == 0 {
 		return nil
 	}
@@ -106,7 +187,9 @@ func (p *pool) put(c *conn, closing bool) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.idle = append(p.idle, c)
+	if !p.usual.serve(c) && !p.sales.serve(c) {
+		p.idle = append(p.idle, c)
+	}
 }
 
 // broke closes a failed connection. If the proxy closed it, then it has closed the
@@ -142,17 +225,16 @@ func (p *pool) dial() (*conn, error) {
 }
 
 func (p *pool) connect() (net.Conn, error) {
-	dialer := &net.Dialer{Timeout: 5 * time.Second, KeepAlive: -1}
+	dialer := &net.Dialer{Timeout: dialWithin, KeepAlive: -1}
 	plain, err := dialer.Dial("tcp", p.host)
 	if err != nil {
 		return nil, err
-	} else if plain = lean.Conn(plain); !p.secure {
+	}
+	if plain = lean.Conn(plain); p.tls == nil {
 		return plain, nil
 	}
-	config := p.client.tls.Clone()
-	config.ServerName, _, _ = net.SplitHostPort(p.host)
-	secure := tls.Client(plain, config)
-	if err := errors.Join(secure.SetDeadline(time.Now().Add(dialer.Timeout)), secure.Handshake()); err != nil {
+	secure := tls.Client(plain, p.tls)
+	if err := errors.Join(secure.SetDeadline(time.Now().Add(dialWithin)), secure.Handshake()); err != nil {
 		return nil, errors.Join(err, plain.Close())
 	}
 	return secure, nil

@@ -192,14 +192,19 @@ func (w *work) finish(err error) {
 }
 
 // warm opens as many connections as each proxy's shoppers will use if a usual
-// operation takes 50 ms, and one of a sale 300 ms.
+// operation takes 50 ms, and one of a sale 300 ms. With TLS a new one is costly, so
+// there are enough for a hiccup of 200 ms as well.
 func (w *work) warm() error {
+	seconds := 0.05
+	if w.plan.TLS {
+		seconds += 0.2
+	}
 	most := w.limit * 3 / 4 / (len(w.plan.Regions) * w.layout.Proxies)
 	var all errgroup.Group
 	for _, region := range w.plan.Regions {
 		usual, sales := w.layout.Demand(region)
 		for proxy, url := range w.plan.Directory[region] {
-			all.Go(func() error { return w.client.Warm(url, min(most, 8+int(0.05*usual+0.3*sales[proxy]))) })
+			all.Go(func() error { return w.client.Warm(url, min(most, 8+int(seconds*usual+0.3*sales[proxy]))) })
 		}
 	}
 	return all.Wait()
