@@ -63,3 +63,15 @@ a front end that ends TLS.
 
 A heap profile with 10,000 open shows what is left: about 4 KiB of `crypto/tls`'s buffers, which never shrink, 2.4 KiB of
 its ciphers and state, and under 4 KiB of stack. A connection that has sent a large request keeps a larger buffer.
+
+## Who keeps a request's timeout
+At first only the core did, which costs no timer and lets it say why it gave up. The audit showed that a core in a long round
+keeps no time at all. Now the request's goroutine has a timer too, set 250 ms later so that the core normally answers first.
+
+| `audit dev -rate 200 -faults rush -- --placement pull`, on four cores | Longest round, ms | Attempts over 0.75 s late |
+|---|---|---|
+| the core alone, two runs | 1,296 and 936 | 98 and 22 |
+| with the timer, two runs | 1,267 and 975 | 0 and 0 |
+
+On thirteen cores no round passed 718 ms, and one run of each found nothing. The timer is not free: with 4,000 callers on one
+processor and a core that does nothing, a request took 3.5 to 4.0 µs and 570 bytes with it, and 2.1 to 2.3 µs and 318 bytes without.

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/halden-market/fletch/internal/object"
 )
 
@@ -14,25 +16,52 @@ import (
 type clock struct {
 	backend Backend
 	last    atomic.Pointer[reading]
+	asking  singleflight.Group
 }
 
 type reading struct {
-	wall object.Millis
-	at   time.Time
+	wall    object.Millis
+	at      time.Time
+	doubted bool
 }
 
+// clockPatience is the longest that a request waits for a fresh reading. That wait
+// comes on top of the request's own timeout.
+const clockPatience = 100 * time.Millisecond
+
 func (c *clock) now() object.Millis {
-	last := c.last.Load()
-	if last == nil || time.Since(last.at) > time.Second {
-		last = &reading{wall: c.backend.Stats().Wall, at: time.Now()}
-		if last.wall == 0 { // the core has not run yet
-			return object.Millis(last.at.UnixMilli())
+	last := c.latest()
+	if last.doubted || time.Since(last.at) > time.Second {
+		select {
+		case <-c.asking.DoChan("", c.read):
+			last = c.latest()
+		case <-time.After(clockPatience):
 		}
-		c.last.Store(last)
 	}
 	return last.wall + object.Millis(time.Since(last.at).Milliseconds())
 }
 
-func (c *clock) forget() { c.last.Store(nil) }
+// latest goes by the machine's own clock until the core has told the time.
+func (c *clock) latest() reading {
+	if last := c.last.Load(); last != nil {
+		return *last
+	}
+	now := time.Now()
+	return reading{wall: object.Millis(now.UnixMilli()), at: now, doubted: true}
+}
+
+func (c *clock) read() (any, error) {
+	if wall := c.backend.Stats().Wall; wall != 0 {
+		c.last.Store(&reading{wall: wall, at: time.Now()})
+	}
+	return nil, nil
+}
+
+// doubt makes the next request ask the core again.
+func (c *clock) doubt() {
+	last := c.latest()
+	last.doubted = true
+	c.last.Store(&last)
+}
 
 func (c *clock) newID() object.OpID { return object.NewOpID(c.now(), rand.Uint64(), rand.Uint64()) }

@@ -14,6 +14,8 @@ import (
 // unlimited is for the few calls that must get through an overload.
 const unlimited = math.MaxInt
 
+const heldUp = "this proxy is too busy to answer in time, or is stopping"
+
 // backend is api.Backend: the core's methods, made to block.
 type backend struct {
 	core *proxy.Proxy
@@ -21,7 +23,7 @@ type backend struct {
 }
 
 func unanswered(status object.Status) proxy.Answer {
-	detail := "this proxy is stopping"
+	detail := heldUp
 	if status == object.Overloaded {
 		detail = "this proxy has too many requests waiting"
 	}
@@ -29,7 +31,7 @@ func unanswered(status object.Status) proxy.Answer {
 }
 
 func (b backend) Submit(op *object.Operation, timeout time.Duration) proxy.Answer {
-	answer, status := ask(b.loop, maxRequests, func(done func(proxy.Answer)) { b.core.Submit(op, timeout, done) })
+	answer, status := askWithin(b.loop, maxRequests, timeout, func(done func(proxy.Answer)) { b.core.Submit(op, timeout, done) })
 	if status != object.Succeeded {
 		return unanswered(status)
 	}
@@ -37,7 +39,7 @@ func (b backend) Submit(op *object.Operation, timeout time.Duration) proxy.Answe
 }
 
 func (b backend) Read(key object.Key, timeout time.Duration) proxy.Answer {
-	answer, status := ask(b.loop, maxRequests, func(done func(proxy.Answer)) { b.core.Read(key, timeout, done) })
+	answer, status := askWithin(b.loop, maxRequests, timeout, func(done func(proxy.Answer)) { b.core.Read(key, timeout, done) })
 	if status == object.TimedOut {
 		status = object.Unavailable // a read has no effect to be unsure of
 	}
@@ -48,7 +50,7 @@ func (b backend) Read(key object.Key, timeout time.Duration) proxy.Answer {
 }
 
 func (b backend) Where(key object.Key, timeout time.Duration) proxy.Location {
-	location, status := ask(b.loop, maxRequests, func(done func(proxy.Location)) { b.core.Where(key, timeout, done) })
+	location, status := askWithin(b.loop, maxRequests, timeout, func(done func(proxy.Location)) { b.core.Where(key, timeout, done) })
 	if status != object.Succeeded {
 		location.Status = object.Unavailable
 	}
@@ -56,7 +58,7 @@ func (b backend) Where(key object.Key, timeout time.Duration) proxy.Location {
 }
 
 func (b backend) List(prefix string, after object.Key, limit int, timeout time.Duration) proxy.Page {
-	page, status := ask(b.loop, maxRequests, func(done func(proxy.Page)) { b.core.List(prefix, after, limit, timeout, done) })
+	page, status := askWithin(b.loop, maxRequests, timeout, func(done func(proxy.Page)) { b.core.List(prefix, after, limit, timeout, done) })
 	if status != object.Succeeded {
 		page.Status = object.Unavailable
 	}
@@ -64,9 +66,9 @@ func (b backend) List(prefix string, after object.Key, limit int, timeout time.D
 }
 
 func (b backend) Command(c atlas.Command, timeout time.Duration) proxy.Verdict {
-	verdict, status := ask(b.loop, unlimited, func(done func(proxy.Verdict)) { b.core.Command(c, timeout, done) })
+	verdict, status := askWithin(b.loop, unlimited, timeout, func(done func(proxy.Verdict)) { b.core.Command(c, timeout, done) })
 	if status != object.Succeeded {
-		return proxy.Verdict{Status: object.TimedOut, Detail: "this proxy is stopping"}
+		return proxy.Verdict{Status: object.TimedOut, Detail: heldUp}
 	}
 	if verdict.Atlas != nil {
 		b.loop.awaitAtlas(verdict.Atlas.Version)

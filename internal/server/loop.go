@@ -20,6 +20,9 @@ const (
 	maxRequests = 4096
 )
 
+// leeway is how long after a request's timeout the core may still answer it.
+const leeway = 250 * time.Millisecond
+
 // core is the part of proxy.Proxy that rounds are made of.
 type core interface {
 	Begin(proxy.Clock)
@@ -187,19 +190,43 @@ func (l *loop) stop() {
 	<-l.stopped
 }
 
-// ask starts something in the next round and waits for its answer. Without one,
-// the status is a refusal only if the core never heard of the request.
-func ask[T any](l *loop, limit int, start func(done func(T))) (answer T, status object.Status) {
+// ask is askWithin, for as long as it takes.
+func ask[T any](l *loop, limit int, start func(done func(T))) (T, object.Status) {
+	return askWithin(l, limit, 0, start)
+}
+
+// askWithin starts something in the next round and waits for its answer. Without
+// one, the status is a refusal only if the core never hears of the request.
+//
+// The core keeps the timeout too, and explains it better, but cannot while a long
+// round holds it up. A timeout of 0 is none.
+func askWithin[T any](l *loop, limit int, timeout time.Duration, start func(done func(T))) (answer T, status object.Status) {
 	answers := make(chan T, 1)
-	if status := l.enqueue(func() { start(func(a T) { answers <- a }) }, limit); status != object.Succeeded {
+	var claimed atomic.Bool // by the round that starts it, or by the caller who gives up
+	call := func() {
+		if claimed.CompareAndSwap(false, true) {
+			start(func(a T) { answers <- a })
+		}
+	}
+	if status := l.enqueue(call, limit); status != object.Succeeded {
 		return answer, status
+	}
+	var overdue <-chan time.Time
+	if timeout > 0 {
+		timer := time.NewTimer(timeout + leeway)
+		defer timer.Stop()
+		overdue = timer.C
 	}
 	select {
 	case answer = <-answers:
 		return answer, object.Succeeded
 	case <-l.stopped:
-		return answer, object.TimedOut
+	case <-overdue:
 	}
+	if claimed.CompareAndSwap(false, true) {
+		return answer, object.Unavailable
+	}
+	return answer, object.TimedOut
 }
 
 // awaitAtlas gives the round that produced a version time to publish it, because

@@ -119,6 +119,24 @@ func TestAStopNeverRefusesWhatTheCoreHasSeen(t *testing.T) {
 	}
 }
 
+func TestALongRoundOutlastsNoTimeout(t *testing.T) {
+	l, _ := startLoop(t)
+	release := make(chan struct{})
+	free := sync.OnceFunc(func() { close(release) })
+	defer free()
+	time.AfterFunc(time.Minute, free)
+	if _, status := askWithin(l, unlimited, time.Second, func(done func(bool)) { <-release; done(true) }); status != object.TimedOut {
+		t.Errorf("a request under way got status %d", status)
+	}
+	if _, status := askWithin(l, unlimited, time.Millisecond, func(func(bool)) { t.Error("a refused request ran") }); status != object.Unavailable {
+		t.Errorf("a request in the queue got status %d", status)
+	}
+	free()
+	if _, status := ask(l, unlimited, func(done func(bool)) { done(true) }); status != object.Succeeded {
+		t.Errorf("after the round, a request got status %d", status)
+	}
+}
+
 func TestLagWeighsRoundsByTheirLength(t *testing.T) {
 	for _, c := range []struct{ round, idle, want time.Duration }{
 		{100 * time.Microsecond, 0, 100 * time.Microsecond},
