@@ -10,6 +10,10 @@
  * committed in an earlier term, as long as one disk at a time is stale. A disk
  * counts as stale until nobody still relies on what it said while unsure.
  *
+ * With COURIERS, a leader may also tell a replica that an entry lacks only its word.
+ * That replica commits the entry by itself, however late, and even if the leader and
+ * those that it counted have restarted since.
+ *
  * Otherwise nothing in flight is lost, and nothing need arrive. A request for votes or
  * an entry can reach any replica at any later time, and a vote or acknowledgement
  * counts for ever, whatever its sender has since forgotten. A leader goes on
@@ -33,6 +37,9 @@
 #endif
 #ifndef POWER_CUTS
 #define POWER_CUTS 0 /* restarts of everyone at once */
+#endif
+#ifndef COURIERS
+#define COURIERS 0  /* pouches */
 #endif
 #ifndef WIDE
 #define WIDE 4      /* the quorum in which unsure replicas count */
@@ -61,6 +68,7 @@ typedef Replica {
 	byte acked[4];
 	byte stood; /* a bit for each of its ballots */
 	byte stale;
+	byte pouches; /* a bit for each entry that it has been found decisive for */
 }
 
 typedef Ballot {
@@ -82,7 +90,7 @@ typedef Entry {
 Replica replica[N];
 Ballot ballot[4];
 Entry entry[4];
-byte ballots, entries, rollbacks, restarts, powerCuts;
+byte ballots, entries, rollbacks, restarts, powerCuts, pouches;
 
 hidden byte i, j;
 
@@ -116,6 +124,24 @@ hidden byte i, j;
 #define SETTLED(e) true
 #else
 #define SETTLED(e) entry[e].committed
+#endif
+
+#ifdef BREAK_COURIER_COUNT /* unsure acknowledgements make a courier decisive */
+#define COUNTED UNSURE
+#else
+#define COUNTED SURE
+#endif
+
+#ifdef BREAK_COURIER_SURE /* an unsure courier decides */
+#define MAY_DECIDE true
+#else
+#define MAY_DECIDE !me.unsure
+#endif
+
+#ifdef BREAK_COURIER_TERM /* a courier decides for an earlier leader, once its log is as long */
+#define ACKNOWLEDGES(e) (entry[me.last].index >= entry[e].index)
+#else
+#define ACKNOWLEDGES(e) (me.term == entry[e].term && HOLDS(me.last, e))
 #endif
 
 /* Raft repeats a vote for the same candidate. It must not for one that is unsure. */
@@ -232,6 +258,25 @@ inline append(e) {
 	}
 }
 
+/* The leader's step, which stands here because replicas have no names. */
+inline entrust(e) {
+	d_step {
+		pouches < COURIERS && e <= entries && AWAITED(e) && me.acked[e] < COUNTED && COUNT(acked[e], COUNTED) >= N / 2;
+		pouches++;
+		me.pouches = me.pouches | BIT(e);
+		finish()
+	}
+}
+
+inline decide(e) {
+	d_step {
+		(me.pouches & BIT(e)) && MAY_DECIDE && ACKNOWLEDGES(e);
+		me.pouches = me.pouches & ~BIT(e);
+		entry[e].committed = true;
+		finish()
+	}
+}
+
 inline becomeSure(e) {
 	d_step {
 		me.unsure && HOLDS(me.last, e) && SETTLED(e) && PROVES(e);
@@ -289,6 +334,8 @@ end:
 	:: answer(1) :: answer(2) :: answer(3)
 	:: propose(0) :: propose(1) :: propose(2) :: propose(3)
 	:: append(1) :: append(2) :: append(3)
+	:: entrust(1) :: entrust(2) :: entrust(3)
+	:: decide(1) :: decide(2) :: decide(3)
 	:: becomeSure(0) :: becomeSure(1) :: becomeSure(2) :: becomeSure(3)
 	:: fade()
 	:: rollBackTo(1) :: rollBackTo(2) :: rollBackTo(3) :: rollBackTo(4)

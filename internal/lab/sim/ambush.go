@@ -44,7 +44,7 @@ type targets struct {
 }
 
 // moveKinds are the messages that pass custody, which get half of all ambushes.
-var moveKinds = []string{"wire.Parcel", "wire.Taken", "wire.Fence", "wire.Fenced"}
+var moveKinds = []string{"wire.Parcel", "wire.Taken", "wire.Fence", "wire.Fenced", "wire.Pouch"}
 
 func (n *nemesis) noteTarget(_, _ *Machine, m wire.Message) bool {
 	if ts, t := &n.targets, n.targetOf(m); !slices.Contains(ts.all, t) {

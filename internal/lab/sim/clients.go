@@ -19,6 +19,8 @@ type clients struct {
 	stopped bool // no new errands
 	// rationed counts the attempts that were refused for want of a holder's credit.
 	rationed int
+	// givers has the last machine to have entrusted each object to a courier.
+	givers map[object.Key]*Machine
 }
 
 // errand is one operation or read, over all of its attempts.
@@ -53,6 +55,9 @@ func (cs *clients) start(length time.Duration) {
 	}
 	if cs.Rush > 0 {
 		cs.rush(cs.dice.between(0, length-rushTime))
+	}
+	if cs.Chasers > 0 {
+		cs.startChasing(length)
 	}
 }
 
@@ -118,23 +123,31 @@ func (cs *clients) comeAndGo(key object.Key) {
 }
 
 func (cs *clients) read(key object.Key) *errand {
-	return cs.begin(history.BeginRead(key, cs.cluster.now))
+	return cs.readAt(key, nil)
+}
+
+func (cs *clients) readAt(key object.Key, m *Machine) *errand {
+	return cs.begin(history.BeginRead(key, cs.cluster.now), m)
 }
 
 func (cs *clients) send(op *object.Operation) *errand {
 	cs.census.sent(op)
-	e := cs.begin(history.Begin(op, cs.cluster.now))
+	e := cs.begin(history.Begin(op, cs.cluster.now), nil)
 	if cs.dice.chance(cs.Twins) {
 		cs.attempt(e, cs.origin(op.Keys[0]))
 	}
 	return e
 }
 
-func (cs *clients) begin(record history.Record) *errand {
+// begin makes an errand's first attempt, at a machine that it draws if none is given.
+func (cs *clients) begin(record history.Record, m *Machine) *errand {
 	e := &errand{Record: record, number: len(cs.errands), patient: cs.stopped || !cs.dice.chance(cs.Impatient)}
 	cs.errands = append(cs.errands, e)
 	cs.busy++
-	cs.attempt(e, cs.origin(e.Op.Keys[0]))
+	if m == nil {
+		m = cs.origin(e.Op.Keys[0])
+	}
+	cs.attempt(e, m)
 	return e
 }
 
@@ -151,6 +164,9 @@ func (cs *clients) attempt(e *errand, m *Machine) {
 		}
 		if e.attempts--; a.RetryAfter > 0 {
 			cs.rationed++
+		}
+		if !e.over && e.Op.Writes > 0 && a.Outcome.Status == object.Succeeded && cs.dice.chance(cs.Chasers) {
+			cs.chase(pick(cs.dice, e.Op.Keys[:e.Op.Writes]...), c.MachineOf(a.Holder))
 		}
 		cs.answered(e, a.Outcome)
 	}

@@ -140,6 +140,7 @@ func (p *process) sync() {
 func (p *process) persist(count int) {
 	for _, w := range p.unsynced[:count] {
 		p.life.disk.write(w)
+		p.cluster.witness.synced(p.life, w)
 		if w.Drop {
 			p.checkpoints = slices.DeleteFunc(p.checkpoints, func(c replica.Checkpoint) bool { return c.Group == w.Group })
 		}

@@ -17,7 +17,7 @@ type Fault string
 
 type faultKind struct {
 	name   Fault
-	weight int // the most times that a plan lists it
+	weight int // the most times that a plan lists it; 0 if it suits only some plans
 	cause  func(*nemesis)
 }
 
@@ -43,6 +43,7 @@ var faultKinds = []faultKind{
 	{"drain", 1, (*nemesis).drain},
 	{"stuck-disk", 1, (*nemesis).stickDisk},
 	{"no-commits", 4, (*nemesis).stopCommits},
+	{"waylay", 0, (*nemesis).waylay},
 }
 
 // Faults lists the kinds of fault.

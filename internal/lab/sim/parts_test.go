@@ -7,6 +7,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/replica"
+	"github.com/halden-market/fletch/internal/shelf"
 )
 
 func violates(action func()) (violated bool) {
@@ -63,6 +64,31 @@ func TestTheDiskRefusesGapsAndUnsyncedCheckpoints(t *testing.T) {
 	}
 	if !violates(func() { d.checkpoint(replica.Checkpoint{Group: 1, Snapshot: &replica.Snapshot{Index: 6}}) }) {
 		t.Error("a checkpoint beyond the log went unnoticed")
+	}
+}
+
+func TestAnEntryMustBeOnAMajorityOfDisksInTwoRegions(t *testing.T) {
+	disk := func(region string) *life { return &life{machine: &Machine{Region: region}} }
+	a, b, c, abroad := disk("osaka"), disk("osaka"), disk("osaka"), disk("tokyo")
+	for name, want := range map[string]struct {
+		disks []*life
+		wrong bool
+	}{
+		"a majority":     {[]*life{a, b, abroad}, false},
+		"a minority":     {[]*life{a, abroad}, true},
+		"one disk twice": {[]*life{a, a, abroad}, true},
+		"one region":     {[]*life{a, b, c}, true},
+	} {
+		w := newWitness()
+		w.fewest[1] = 5
+		data, _ := shelf.Entry{}.MarshalMsg(nil)
+		for _, on := range want.disks {
+			w.synced(on, replica.Write{Group: 1, Entries: []replica.Entry{{Index: 3, Data: data}}})
+		}
+		w.synced(disk("seoul"), replica.Write{Group: 1, Entries: []replica.Entry{{Index: 3, Data: []byte("another")}}})
+		if got := violates(func() { w.see(1, 3, data) }); got != want.wrong {
+			t.Errorf("%s: violation is %v", name, got)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
@@ -41,6 +42,8 @@ type Load struct {
 	// Impatient clients make one attempt, which puts a refusal to the test. Twins
 	// go to two proxies at once. Echoes are sent again long after their answer.
 	Impatient, Twins, Echoes float64
+	// Chasers is the share of writes that are read the instant that they are answered.
+	Chasers float64
 }
 
 // Draw makes the plan of a seed.
@@ -64,7 +67,18 @@ func Draw(seed uint64) Plan {
 	if d.chance(0.02) {
 		p.Load.Rush, p.Effort = d.count(2000, 4000), d.between(500*time.Microsecond, 2*time.Millisecond)
 	}
+	if s := p.Settings; s.Placement == atlas.Adaptive && s.Routes == atlas.Shortcuts && !s.Lavish {
+		p.huntCouriers(d)
+	}
 	return p
+}
+
+// huntCouriers adds to a plan whose cluster uses couriers. Its other faults stay as frequent.
+func (p *Plan) huntCouriers(d dice) {
+	p.Load.Chasers = pick(d, 0, 0.2, 0.6)
+	if others := len(p.Faults); others > 0 && d.chance(0.6) {
+		p.Faults, p.Gap = append(p.Faults, slices.Repeat([]Fault{"waylay"}, others)...), p.Gap/2
+	}
 }
 
 // Resize changes the size of the cluster, where 0 leaves a number as it is.
@@ -127,7 +141,7 @@ func drawFaults(d dice) []Fault {
 	var faults []Fault
 	share := pick(d, 0.15, 0.15, 0.3, 0.3, 0.6, 1)
 	for _, kind := range faultKinds {
-		if d.chance(share) {
+		if kind.weight > 0 && d.chance(share) {
 			for range d.count(1, kind.weight) {
 				faults = append(faults, kind.name)
 			}

@@ -73,7 +73,7 @@ func newWreck(seed uint64, inFlux bool) *wreck {
 	plan.Load.Keys, plan.Load.Streak = pick(d, 12, 60, 200), min(plan.Load.Streak, 700)
 	// Nothing else may destroy a disk, since recovery cannot bring back the atlas.
 	plan.Faults = slices.DeleteFunc(plan.Faults, func(f Fault) bool {
-		return !slices.Contains([]Fault{"crash", "ambush", "step-aside", "pause", "isolate", "cut", "noise", "slow-link", "slow-disk", "join"}, f)
+		return !slices.Contains([]Fault{"crash", "ambush", "step-aside", "pause", "isolate", "cut", "noise", "slow-link", "slow-disk", "join", "waylay"}, f)
 	})
 	if *recoveryTrace {
 		plan.Trace, plan.Detail = os.Stdout, Messages

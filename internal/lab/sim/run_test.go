@@ -67,6 +67,23 @@ func TestARushIsRationedAndWhatIsRefusedDoesNotRun(t *testing.T) {
 	}
 }
 
+func TestWaylaidCouriersCostOnlyTime(t *testing.T) {
+	for _, replicas := range []int{3, 5, 7} {
+		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
+			t.Parallel()
+			plan := Plan{
+				Options: Options{Seed: uint64(replicas), Regions: 5, Proxies: 2, Settings: atlas.DefaultSettings()},
+				Load:    Load{Operations: 300, Keys: 24, Width: 2, Reads: 0.1, Chasers: 1},
+				Length:  8 * time.Second, Faults: []Fault{"waylay"}, Gap: 500 * time.Millisecond, Longest: 3 * time.Second,
+			}
+			plan.Settings.Replicas = replicas
+			if result := Run(plan); result.Err != nil {
+				t.Error(result.Err)
+			}
+		})
+	}
+}
+
 func TestSeeds(t *testing.T) {
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

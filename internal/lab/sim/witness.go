@@ -22,6 +22,7 @@ import (
 // may change, and that each copy starts as exactly what the last one was.
 type witness struct {
 	losses
+	syncs
 	// ranks numbers the writes in the order of their commits.
 	ranks map[object.OpID]int
 
@@ -63,6 +64,7 @@ type parcelID struct {
 func newWitness() *witness {
 	return &witness{
 		losses: losses{void: map[object.ShelfID]bool{}, unproved: map[object.Key]bool{}},
+		syncs:  newSyncs(),
 		ranks:  map[object.OpID]int{},
 
 		logs: map[object.ShelfID]*committed{}, current: map[object.Key]holding{},
@@ -87,6 +89,7 @@ func (w *witness) see(id object.ShelfID, index uint64, data []byte) (entry shelf
 		}
 		return nil
 	}
+	w.mustBeSaved(slot{id, index}, sum)
 	log.last, log.digests[index] = index, sum
 	if _, err := entry.UnmarshalMsg(data); err != nil {
 		violate("entry %d of shelf %d does not decode: %v", index, id, err)
