@@ -42,8 +42,21 @@ type Atlas struct {
 	Founder object.ShelfID
 	Modules []Module
 	Tokens  []Token
+	// Amendments are the latest changes to Modules and Tokens, oldest first.
+	// Forgotten is the version of the newest that is no longer among them.
+	Amendments []Amendment
+	Forgotten  Version
 	// Authority is the cluster's certificate authority, opaque to the core.
 	Authority []byte
+}
+
+//msgp:tuple Amendment
+
+// Amendment names the request for which a version changed a module or a token.
+type Amendment struct {
+	Proxy   object.ProxyID
+	Ticket  uint64
+	Version Version
 }
 
 // Settings are chosen when the cluster is founded.

@@ -10,6 +10,62 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Amendment) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Proxy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Proxy")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Ticket)
+	o = msgp.AppendUint64(o, uint64(z.Version))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Amendment) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Proxy.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Proxy")
+		return
+	}
+	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		z.Version = Version(zb0002)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Amendment) Msgsize() (s int) {
+	s = 1 + z.Proxy.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Applicant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 5
@@ -100,9 +156,9 @@ func (z *Applicant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Atlas) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
+	// map header, size 13
 	// string "Version"
-	o = append(o, 0x8b, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x8d, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	// string "Settings"
 	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
@@ -193,6 +249,19 @@ func (z *Atlas) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Amendments"
+	o = append(o, 0xaa, 0x41, 0x6d, 0x65, 0x6e, 0x64, 0x6d, 0x65, 0x6e, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Amendments)))
+	for za0008 := range z.Amendments {
+		o, err = z.Amendments[za0008].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Amendments", za0008)
+			return
+		}
+	}
+	// string "Forgotten"
+	o = append(o, 0xa9, 0x46, 0x6f, 0x72, 0x67, 0x6f, 0x74, 0x74, 0x65, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Forgotten))
 	// string "Authority"
 	o = append(o, 0xa9, 0x41, 0x75, 0x74, 0x68, 0x6f, 0x72, 0x69, 0x74, 0x79)
 	o = msgp.AppendBytes(o, z.Authority)
@@ -407,6 +476,35 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Amendments":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Amendments")
+				return
+			}
+			if cap(z.Amendments) >= int(zb0011) {
+				z.Amendments = (z.Amendments)[:zb0011]
+			} else {
+				z.Amendments = make([]Amendment, zb0011)
+			}
+			for za0008 := range z.Amendments {
+				bts, err = z.Amendments[za0008].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Amendments", za0008)
+					return
+				}
+			}
+		case "Forgotten":
+			{
+				var zb0012 uint64
+				zb0012, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Forgotten")
+					return
+				}
+				z.Forgotten = Version(zb0012)
+			}
 		case "Authority":
 			z.Authority, bts, err = msgp.ReadBytesBytes(bts, z.Authority)
 			if err != nil {
@@ -455,7 +553,11 @@ func (z *Atlas) Msgsize() (s int) {
 	for za0007 := range z.Tokens {
 		s += z.Tokens[za0007].Msgsize()
 	}
-	s += 10 + msgp.BytesPrefixSize + len(z.Authority)
+	s += 11 + msgp.ArrayHeaderSize
+	for za0008 := range z.Amendments {
+		s += z.Amendments[za0008].Msgsize()
+	}
+	s += 10 + msgp.Uint64Size + 10 + msgp.BytesPrefixSize + len(z.Authority)
 	return
 }
 

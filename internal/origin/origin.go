@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/route"
 	"github.com/halden-market/fletch/internal/wire"
@@ -112,13 +113,15 @@ func Failure(status object.Status, detail string) *wire.Answer {
 	return &wire.Answer{Outcome: object.Outcome{Status: status, Detail: detail}}
 }
 
-// Petition asks the atlas's leader until hear accepts a ruling. At the deadline it gets nil.
-func (o *Origin) Petition(petition wire.Petition, timeout time.Duration, hear func(*wire.Ruling) bool) {
+// Petition sends the atlas's leader a command, or nil for a survey, until hear accepts
+// a ruling. At the deadline hear gets nil.
+func (o *Origin) Petition(command *atlas.Command, timeout time.Duration, hear func(*wire.Ruling) bool) {
+	since := o.router.View.Version
 	o.start(nil, timeout, func(r *request) {
 		if r.sends > 1 {
 			o.router.Doubt(0)
 		}
-		o.router.Send(o.router.Holder(0), &wire.Petition{Asker: o.asker(r), Command: petition.Command})
+		o.router.Send(o.router.Holder(0), &wire.Petition{Asker: o.asker(r), Command: command, Since: since})
 	}, func(reply wire.Message) bool {
 		ruling, _ := reply.(*wire.Ruling)
 		return hear(ruling)

@@ -1,6 +1,7 @@
 package proxy_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,6 +12,12 @@ import (
 )
 
 func TestALateCopyOfACommandDoesNotUndoTheNext(t *testing.T) {
+	t.Run("at the same leader", func(t *testing.T) { lateCopy(t, false, 0) })
+	t.Run("at its successor", func(t *testing.T) { lateCopy(t, true, 0) })
+	t.Run("once the atlas has forgotten it", func(t *testing.T) { lateCopy(t, true, 256) })
+}
+
+func lateCopy(t *testing.T, failover bool, deploys int) {
 	c := start(t, sim.Options{Regions: 3})
 	asker := follower(c, "tokyo")
 	leader := c.MachineOf(c.Survey(asker.Name).Leader)
@@ -26,6 +33,16 @@ func TestALateCopyOfACommandDoesNotUndoTheNext(t *testing.T) {
 		if verdict := c.Command(asker.Name, command); verdict.Status != object.Succeeded {
 			t.Fatal(verdict.Detail)
 		}
+	}
+	for i := range deploys {
+		if verdict := c.Deploy(asker.Name, "noise", fmt.Sprintf("def f(objects, args): return %d", i)); verdict.Status != object.Succeeded {
+			t.Fatal(verdict.Detail)
+		}
+	}
+	if failover {
+		leader.Crash()
+		c.Advance(5 * time.Second)
+		leader = c.MachineOf(c.Survey(asker.Name).Leader)
 	}
 	c.Inject(asker, leader, copied)
 	if c.Advance(3 * time.Second); len(c.Atlas().Tokens) != before {

@@ -147,7 +147,7 @@ func (p *Proxy) Command(c atlas.Command, timeout time.Duration, done func(Verdic
 		done(Verdict{Status: object.Unavailable, Detail: catchingUp})
 		return
 	}
-	p.origin.Petition(wire.Petition{Command: &c}, timeout, func(ruling *wire.Ruling) bool {
+	p.origin.Petition(&c, timeout, func(ruling *wire.Ruling) bool {
 		switch {
 		case ruling == nil:
 			done(Verdict{Status: object.TimedOut, Detail: "the atlas's leader did not answer in time"})
@@ -165,7 +165,7 @@ func (p *Proxy) Command(c atlas.Command, timeout time.Duration, done func(Verdic
 // Survey asks the atlas's leader how the cluster is. The answer is nil if it
 // could not be reached.
 func (p *Proxy) Survey(timeout time.Duration, done func(*atlas.Survey)) {
-	p.origin.Petition(wire.Petition{}, timeout, func(ruling *wire.Ruling) bool {
+	p.origin.Petition(nil, timeout, func(ruling *wire.Ruling) bool {
 		if ruling == nil {
 			ruling = &wire.Ruling{}
 		}

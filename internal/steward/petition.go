@@ -10,6 +10,9 @@ import (
 // maxPetitions bounds the commands and the surveys that wait, and the rulings that are remembered.
 const maxPetitions = 4096
 
+// maxAmendments bounds those that the atlas lists, for a new leader that has no rulings to go by.
+const maxAmendments = 256
+
 // petition is a command that has not been answered yet.
 type petition struct {
 	*wire.Petition
@@ -40,10 +43,18 @@ func (s *Steward) Petition(p *wire.Petition) {
 	}
 }
 
-// carryOut applies a new petition, and reports whether it had to be turned down.
+// carryOut applies a new petition, and reports whether it had to be turned down or dropped.
 func (p *plan) carryOut(petition *petition) (refused bool) {
 	if petition.version != 0 {
 		return false
+	}
+	if petition.amends() {
+		if petition.version = amendedIn(p.next, petition.Asker); petition.version != 0 {
+			return false
+		}
+		if petition.Since < p.next.Forgotten {
+			return true // nobody can tell any more, so its asker hears nothing and reports "unknown"
+		}
 	}
 	if err := p.next.Do(*petition.Command); err != nil {
 		p.pronounce(ruling{asker: petition.Asker, problem: err.Error()})
@@ -51,7 +62,7 @@ func (p *plan) carryOut(petition *petition) (refused bool) {
 	}
 	petition.version = p.next.Version
 	if petition.amends() {
-		p.amended = true
+		p.amend(petition.Asker)
 	} else {
 		p.changed = true
 	}
@@ -59,6 +70,24 @@ func (p *plan) carryOut(petition *petition) (refused bool) {
 		p.joinedAt = p.router.Now
 	}
 	return false
+}
+
+func amendedIn(a *atlas.Atlas, asker wire.Asker) atlas.Version {
+	for _, past := range a.Amendments {
+		if past.Proxy == asker.Proxy && past.Ticket == asker.Ticket {
+			return past.Version
+		}
+	}
+	return 0
+}
+
+func (p *plan) amend(asker wire.Asker) {
+	p.amended = true
+	past := p.next.Amendments
+	if len(past) >= maxAmendments {
+		p.next.Forgotten, past = past[0].Version, past[1:]
+	}
+	p.next.Amendments = append(slices.Clip(past), atlas.Amendment{Proxy: asker.Proxy, Ticket: asker.Ticket, Version: p.next.Version})
 }
 
 // rule answers a petition that has taken effect, and reports whether it did.

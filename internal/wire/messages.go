@@ -307,6 +307,8 @@ type Pouch struct {
 type Petition struct {
 	Asker   Asker
 	Command *atlas.Command
+	// Since is the asker's atlas when it first asked. Only a later one can have carried it out.
+	Since atlas.Version
 }
 
 // RollCall, from the atlas's leader, asks for a Present from a proxy that is ready.

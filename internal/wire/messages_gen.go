@@ -1424,9 +1424,9 @@ func (z *Parcel) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Petition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Asker"
-	o = append(o, 0x82, 0xa5, 0x41, 0x73, 0x6b, 0x65, 0x72)
+	o = append(o, 0x83, 0xa5, 0x41, 0x73, 0x6b, 0x65, 0x72)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Asker.Proxy.MarshalMsg(o)
@@ -1445,6 +1445,13 @@ func (z *Petition) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Command")
 			return
 		}
+	}
+	// string "Since"
+	o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
+	o, err = z.Since.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
 	}
 	return
 }
@@ -1505,6 +1512,12 @@ func (z *Petition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Since":
+			bts, err = z.Since.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Since")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1525,6 +1538,7 @@ func (z *Petition) Msgsize() (s int) {
 	} else {
 		s += z.Command.Msgsize()
 	}
+	s += 6 + z.Since.Msgsize()
 	return
 }
 
