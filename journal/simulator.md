@@ -42,6 +42,31 @@ now has a *rush* of 2,000 to 4,000 writes to one key in 2 s, and each input adds
 object counted as hot, and did not try it. Of 80 such seeds, 38 refused attempts for want of credit, and none of those was
 under `pull`. They cost about 3 s each, which is why they are rare.
 
+**Couriers.** A courier knows of a commit half a round trip before its holder, and what it is told is nearly always true by the
+time it matters. So we broke each of its rules, and ran the 143 of seeds 1 to 500 that use couriers in a cluster of at most 40. Only one
+breakage was caught often. We had feared most for that one, the stale read, but clients that delete a key and look for it met it already.
+Three things were then added, and no plan lost anything:
+- Each entry must be on a majority of disks, in two regions, when anyone first applies it. No ordinary parcel may leave before that.
+- The fault *waylay* waits for a pouch. It then deafens the holder, or keeps its entries from most replicas.
+- *Chasers* read a write the instant that it is answered, at its holder and its last giver, and list a name that has just been made.
+
+| Broken so that | Seeds that failed, before | after |
+|---|---|---|
+| a courier is entrusted before the rest of its quorum has the entry | 0 | 79 |
+| a voter is counted twice | 0 | 17 |
+| a courier decides for an earlier leader | 1 | 10 |
+| a courier does not wait for its disk | 1 | 107 |
+| a holder reads behind its courier | 47 | 97 |
+| a giver reads what has left by courier | 0 | 21 |
+| a holder lists names behind its courier | 0 | 9 |
+| a knot does not merge, forgets what was told of it, or is not told of by a parcel | not yet written | 12, 11, 20 |
+| an unsure acknowledgement counts, or an unsure courier decides | 0, 0 | 0, 0 |
+| a courier decides while the voters change | 0 | 0 |
+| a holder searches its archive behind its courier | 0 | 0 |
+
+The last four need a second rare event in the same instant, and rest on their own tests. The two about unsure replicas are also in
+`spec/rejoin.pml`.
+
 **Cost.** Messages go by pointer, and through the wire format in one seed of ten. The first 40 seeds took 0.39 s each on a
 busy machine, before handicaps were added: more than we wanted. Four fifths of that is inside the core's rounds, with no
 part standing out.

@@ -74,7 +74,9 @@ func (k *Keeper) take(m *wire.Parcel) {
 	for _, o := range m.Parcel.Objects {
 		if held := k.Draft.Objects[o.Key]; held != nil && held.Moves == o.Moves {
 			k.Touch(o.Key)
-			if keys = append(keys, o.Key); !m.Parcel.Express {
+			// One that is back before its give is known to have committed is still in its
+			// knot, which an express give would never let it leave.
+			if keys = append(keys, o.Key); !m.Parcel.Express && k.knots[o.Key] == nil {
 				k.untouched[o.Key] = true
 			}
 		}

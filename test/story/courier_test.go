@@ -128,6 +128,39 @@ func TestWhatACouriersAnswerImpliesIsNotReadBehindIt(t *testing.T) {
 	})
 }
 
+func TestALaterOperationDoesNotHideWhatACourierToldOf(t *testing.T) {
+	tell(t, func(s *stage) {
+		other := s.create(venue)
+		_, block := s.shopping()
+		end := s.deafen(venue)
+		s.put(home, block, "1")
+		s.submit(venue, s.Write(map[object.Key]string{other: "2", block: "2"}))
+		read := s.read(venue, block)
+		s.Advance(10 * time.Millisecond)
+		end()
+		if s.finish(read); read.saw("0") {
+			t.Error("a read missed an answered write, because a later one was under way")
+		}
+	})
+}
+
+// An errand tells of its first piece of luggage, and only the parcel of the rest.
+func TestAGiverReadsNoneOfTheLuggageThatHasLeft(t *testing.T) {
+	tell(t, func(s *stage) {
+		first, second, block, other := s.create(venue), s.create(venue), s.create(home), s.create(home)
+		s.Advance(5 * time.Second)
+		end := s.deafen(venue)
+		intercept(s, func(l letter[*wire.Parcel]) bool { return l.to.Name == venue })
+		s.succeeded(s.Do(venue, s.Write(map[object.Key]string{first: "1", second: "1", block: "1", other: "1"})))
+		read := s.read(venue, second)
+		s.Advance(10 * time.Millisecond)
+		end()
+		if s.Advance(time.Second); read.saw("0") {
+			t.Error("a read saw an object as it left, after a write to it was answered")
+		}
+	})
+}
+
 func TestAGiverDoesNotReadWhatHasLeftByCourier(t *testing.T) {
 	tell(t, func(s *stage) {
 		cart, block := s.create(venue), s.create(home)
