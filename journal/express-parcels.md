@@ -46,4 +46,4 @@ second custody mechanism, and a table of decisions that must travel with hot obj
 ## The price
 A shelf cannot finish a failover while a partner has no majority; `journal/replica-placement.md` counts how often. Partnerships
 are therefore only inside a region, and end when the partner stalls or two minutes pass without a parcel. The origin's own
-commit before a remote visit remains: hiding it would make every shelf a partner of every other.
+commit before a remote visit remains: hiding it would make every shelf a partner of every other. [Couriers](couriers.md) later halved it.

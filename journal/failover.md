@@ -90,4 +90,10 @@ the isolation, with every operation answered and redundancy back in 12 s. Proxie
 tell the two causes apart. `Retry-After` now grows only as the ration lasts (`overload.md`).
 
 Churn stalled 1.2 to 1.9 s at 40 proxies in three runs. At 400 every kill stalled under 1.5 s, but one checkout in the second of a *leave* took
-3.7 s. The simulator showed a handover dropping a parcel while its errand went on. That is mended (`docs/bugs.md`), and has not been run at 400.
+3.7 s. The simulator showed a handover dropping a parcel while its errand went on. That is mended (`docs/bugs.md`), and in the next run at 400 no stall was over
+1.4 s (`reports/couriers`).
+
+## Dear procedures
+Rounds were bounded by their number of requests, which assumed that each is cheap. The audit sent 1,500 calls a second of 2 ms each, and
+rounds took up to 2.8 s: the holder lost its shelf three times. A round now also ends after two million steps of procedures, and the calls
+that did not fit wait for the next (`proxy/intake.go`). The same rush then had no round over 100 ms, and no election.

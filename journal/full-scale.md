@@ -16,8 +16,14 @@ CPU an operation was flat. We took that for a shortage of cores, and not of the 
 
 At 1,000 a region spans three machines, so its own hops cross the tunnels too. The read misses its 10 ms there.
 
+## A machine of one core for each proxy
+At first that did not work: with the machines' tunnels a proxy gets about a third of the core, so the large runs had two cores
+([thrift.md](thrift.md)). The finished code ran `peak` on 400 machines of one core at 1.19 and 1.65 floors, with regional reads at 7.1 ms and
+0.13 of a core a proxy (`reports/couriers`). `hot-block` still collapses on such machines (`reports/one-thread`): its holder needs two cores.
+
 ## What limits the slowest 1%
-- **Of all checkouts** (242 ms): one in twenty is remote, so the slowest 1% are the farthest fifth of those. They wait one round trip,
-  a commit at home before the cart leaves, and one at the event. Only the commit at home could go, and that needs partners across regions.
-- **Of regional checkouts** (1.56 floors): the protocol gives 1.23 in the simulator, and one idle machine 1.22 to 1.28. The rest is six
+- **Of all checkouts** (215 ms): one in twenty is remote, so the slowest 1% are the farthest fifth of those. About 186 ms of that is their
+  round trip. The rest is a detour by the next region at each end, where the two commits are made. It was 242 ms before
+  [couriers](couriers.md), when we believed that only the commit at home could go.
+- **Of regional checkouts** (1.47 to 1.65 floors): the protocol gives 1.23 in the simulator, and one idle machine 1.22 to 1.28. The rest is six
   hops and a sync on rented machines. It is not the collector, nor a slow replica (`one-thread.md`).
