@@ -16,13 +16,14 @@ that passed for the wrong reason:
   the same stalled giver. It took two more tries to remove every other obstacle.
 
 A third was "caught" only because the broken group elected another first leader during set-up. That is why the command
-prints what each test said.
+prints what each test said. [docs/rules.md](../docs/rules.md) lists today's breakages.
 
 **Unsure words.** A model suggested that two old disks in turn could revive a paused leader. The code is a little harder
 to fool: a leader that has just heard of a restart wants all five voters, so the story needs three old disks in turn.
 With those it overwrote a committed entry, and a paused candidate won a term that already had a leader. Unsure words now
 count for 2.4 s from when they were asked for. That is two leases, and a leader whose answers are slower than that
 steps down anyway. So two old disks that return within seconds of each other's catching up count as simultaneous.
+(The lease has since been [shortened](failover.md), and unsure words now count for 2 s.)
 
 **A million receipts.** `go test ./test/story -run HotObject -v -receipts 1000000` moved the object from Osaka to
 Frankfurt and wrote it there in 253 ms of simulated time, in a parcel of 20,704 bytes. With 50,000, the default, it was

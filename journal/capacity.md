@@ -1,4 +1,6 @@
-# Capacity: from 3,300 operations a second per core to nearly 8,000
+# Capacity: from 3,300 operations a second per core to about 8,000
+
+*The first choice below, of four processors, was overturned by [one-thread.md](one-thread.md). The last section has the outcome.*
 
 `peak.json --regions 5 --proxies 3`, raising `--rate` until `regional_checkout`'s p99 passes 3 floors, on the machine of
 `reports/one-machine`. Trials are single runs with 7 to 12 s at the full rate; the last two lines had 15 s.

@@ -1,7 +1,7 @@
 # Couriers: committing on the way
 
 ## The problem
-Regional checkouts were within a few milliseconds of their floor, but the brief asks about the slowest 1% of *all* checkouts. One in
+Regional checkouts were within a few milliseconds of their floor, but Halden asks about the slowest 1% of *all* checkouts. One in
 twenty is remote, so those are the farthest fifth of the remote ones: 242 ms at 400 proxies, of which about 186 is the round trip. The
 rest is two commits, one at home before the cart leaves and one at the event before the answer does. A hot sale's checkouts nearly all
 pay both. [full-scale.md](full-scale.md) had said that only the first could go, and only by making every shelf a partner of every other.
@@ -43,7 +43,9 @@ had to learn to wait: reads, reads of an object about to leave, listings, and se
 operation twice. Each has a story in `test/story/courier_test.go`.
 
 ## Measured
-Old and new in turn, three times each, with 40 proxies on one machine (`reports/couriers`). These are p99s in ms, least to most.
+Old and new in turn, three times each, with 40 proxies on one machine (`reports/couriers`). Waits are p99s in ms, least to most.
+"Before" is `59216cf`. The rows of `peak` are of the first version, `e6a8b31` (`first-old-and-new.jsonl`). The others are of `014f388`,
+after the first wrong guess below was mended, and give each workload's second phase (`knots-old-and-new.jsonl`).
 
 | | Before | Couriers |
 |---|---|---|
@@ -58,7 +60,8 @@ Old and new in turn, three times each, with 40 proxies on one machine (`reports/
 | `gridlock`, CPU µs an operation | 6,809, 7,216, 7,370 | 8,140, 8,211, 8,392 |
 | `overload`, the sale's writes a second | 10,282, 11,039, 12,068 | 9,999, 10,328, 10,895 |
 
-With 400 proxies, ten to a machine, one run each: remote checkouts went from 310 to 279 ms, and the sale's from 245 to 208.
+With 400 proxies, ten to a machine, one run each (`reports/fleet` against `reports/couriers`): remote checkouts went from 310 to 279 ms, and the
+sale's from 245 to 208.
 
 **The price** is CPU where most operations are remote, about a sixth: an entry with a pouch is synced at once, where it could have shared a
 sync. On a machine that is full that probably costs some throughput, though the ranges overlap. We kept couriers, since the slowest 1% comes
@@ -68,9 +71,11 @@ before operations per core, and at the peak's mix they cost nothing that we can 
 - **"Few reads will have to wait."** At first a read waited if its object had any uncommitted change while any pouch was out. That was
   right for `peak`. But a sale's origins always have a pouch out, and `hot-block`'s regional reads went from 4.6 to 7.0 ms to 9.6 to 14.0
   (`e6a8b31`). A letter implies only the operations that are tied to it through shared objects, so now only their objects wait
-  (`internal/custody/knot.go`).
+  (`internal/custody/knot.go`). The first knots could keep an object for ever: a panic put there to show it fired in 1 of 438 seeds
+  with couriers, and in none after the cure.
 - **"A courier that acknowledges has delivered."** It may be unable to reach the addressee, and every operation then waited for its repeat.
-  A sign of loss now sends that region's letters straight for ten seconds.
+  A sign of loss now sends that region's letters straight for ten seconds. A pouch also had no bound: forty reads of one large
+  object made one of 7.6 MB. It now takes 256 KB for each entry.
 - **"The simulator will find mistakes in the counting."** It passed a courier that was one voter short, because the missing voter nearly
   always had the entry a moment later. It now checks each commit against the disks ([simulator.md](simulator.md)).
 

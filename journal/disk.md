@@ -3,6 +3,7 @@
 Every commit waits for a sync on three proxies, so whatever delays a sync shows in the slowest 1% of checkouts. The data is
 odd for Pebble: written once, read only at a start, and deleted within minutes. All figures are from one virtual machine
 with 32 cores and a virtio disk, with `GOMAXPROCS=2`, while other work ran on it; trust the differences, not the digits.
+Pebble's log has since come to be written through io_uring ([one-thread.md](one-thread.md)).
 
 ## Where a snapshot goes
 A hot shelf's snapshot can reach 200 MB. We synced 3,000 entries of 1 KB, 0.5 ms apart, with one such checkpoint among
@@ -47,3 +48,4 @@ would wake up and blame its disk.
 `fletch-lab run workloads/peak.json --regions 3 --proxies 2 --scale 0.015 --seconds 7` gives each proxy its share of the peak,
 375 operations a second. One proxy's data folder, sampled twice a minute, grew to 79 MB in 210 s and then stayed between 78
 and 100 MB. The proxies' RSS grew while the receipts built up, and from 390 s on stayed between 168 and 190 MiB.
+Runs of an hour came later: `steady` in `reports/one-machine` and `reports/three-runs`.

@@ -30,6 +30,7 @@ With all four the same run has p99 1,268 ms in its first 6 s and 264 ms after, w
 (`internal/gather/gridlock_test.go`) the groups are on one shelf after 4 s. We did not measure the four changes apart.
 
 Nothing starves: after a bounded number of stops, or a second of waiting, an errand insists, and then the oldest wins.
+(Later, waiting came to count only for an errand with a busy object of its own: see [failover.md](failover.md).)
 
 ## Arrows name shelves
 The design's arrow points to a neighbour, and must be rebuilt when the tree heals. Ours names the shelf, with the move count;

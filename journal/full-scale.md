@@ -5,7 +5,7 @@ Failover and the loss of a region are in [failover.md](failover.md).
 ## 1,000 proxies
 At first the waits did not hold: p99 was 8 floors with 12 or 13 proxies to 8 cores, and seconds with up to 3 proxies to 2 cores, though
 CPU an operation was flat. We took that for a shortage of cores, and not of the design. With [cheaper proxies](one-thread.md), ten to
-8 cores (`reports/fleet`):
+8 cores, and before [couriers](couriers.md) (`reports/fleet`):
 
 | Proxies | 40 | 100 | 400 | 1,000 |
 |---|---|---|---|---|
@@ -19,7 +19,7 @@ At 1,000 a region spans three machines, so its own hops cross the tunnels too. T
 ## A machine of one core for each proxy
 At first that did not work: with the machines' tunnels a proxy gets about a third of the core, so the large runs had two cores
 ([thrift.md](thrift.md)). The finished code ran `peak` on 400 machines of one core at 1.19 and 1.65 floors, with regional reads at 7.1 ms and
-0.13 of a core a proxy (`reports/couriers`). `hot-block` still collapses on such machines (`reports/one-thread`): its holder needs two cores.
+0.135 of a core for the median proxy (`reports/couriers`). `hot-block` still collapses on such machines (`reports/one-thread`): its holder needs two cores.
 
 ## What limits the slowest 1%
 - **Of all checkouts** (215 ms): one in twenty is remote, so the slowest 1% are the farthest fifth of those. About 186 ms of that is their

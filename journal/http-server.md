@@ -2,7 +2,7 @@
 
 ## The problem
 At 8,000 operations a second per core, a whole operation has 125 µs, replicas included, and HTTP is paid by every one.
-And 30 million shoppers are 75,000 connections to a proxy, nearly all idle. DESIGN.md assumed `net/http`.
+And 30 million shoppers are 75,000 connections to a proxy, nearly all idle. The design assumed `net/http`.
 
 ## What was measured
 A server process with `GOMAXPROCS=1` and TLS 1.3 answered 160,000 small POSTs from 32 connections, and its CPU time was
@@ -57,7 +57,8 @@ of six, on a machine whose load average was 47 to 95 from other work.
 We do not know whether the third p99 came from the machine or from collecting the larger heap.
 
 **75,000 were not measured.** That machine's hard limit on open files was 20,000, and raising it was not permitted, which
-leaves a proxy 18,976 connections. At 13 KiB each, 75,000 would add about 1 GiB, besides the kernel's sockets, and a proxy
+then left a proxy 18,976 connections, and 18,500 now that it keeps more files for itself.
+At 13 KiB each, 75,000 would add about 1 GiB, besides the kernel's sockets, and a proxy
 passes 256 MiB at about 12,000. So a small proxy cannot keep a connection for every shopper: that takes more memory, or
 a front end that ends TLS.
 

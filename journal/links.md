@@ -61,5 +61,7 @@ messages each:
 | Go's own | 233 | 436 | 150 |
 | `timerfd` in Go's poller, set 40 µs early (chosen) | 40 | 277 | 68 |
 
+A batch may now leave up to 80 µs early, to share a wake-up (`internal/link/emulate.go`).
+
 Two differences from a real network remain: handshakes are not delayed, and a proxy that is killed or paused takes its
 delayed messages with it.

@@ -42,8 +42,9 @@ showed next. The figure is the p99 of regional reads during the sale, nearly all
 A new goroutine for each operation then showed in the profile as stack growth under the runtime's lock. Workers behind 64
 channels were late by 6 and 232 ms at p99 against the fake, in two runs alternating with 206 and 2,640 ms without them. A
 run at load average 83 still left the generator 0.8 cores and 14 s behind, so proxies that share its machine now run at a
-lower priority. The one run after that, at load average 40, had regional reads at 643 ms: overload has yet to be
-measured on a quiet machine. A report warns of every phase in which the generator was late or held attempts back.
+lower priority. The one run after that, at load average 40, had regional reads at 643 ms: overload had yet to be
+measured on a quiet machine, which [overload.md](overload.md) did later.
+A report warns of every phase in which the generator was late or held attempts back.
 
 **Handshakes broke it too.** In two large runs over TLS a generator fell 2 s behind and used up its connections
 ([reports/fleet](../reports/fleet/README.md)). Every attempt that found no idle connection made one. We suspected a loop: handshakes

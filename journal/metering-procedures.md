@@ -17,6 +17,10 @@ integers, and filling a dict with them ran for 2.8 s before the limit struck. Su
 probe: 0.17 s, still the slowest; the others take under 0.1 s. The price is that every lookup costs more once a call has
 seen a large dict. A call can build one of 4,000 keys, but not of 12,000.
 
+A later reading of the code found two more. The keys of a dict literal were not metered, and colliding ones ran for 1.7 s; they now
+stop after 0.14 s. A function with `**kwargs` hashed an argument's name of 240 kB in every call, for 2.1 s; a name of over 256 bytes
+is now refused at the deploy.
+
 **Speed** (`go test ./examples/shop -bench .`, microseconds a call, two runs on a busy 32-core Xeon, `GOGC=800`):
 
 | | new dicts in each call | decoded dicts recycled |
@@ -30,3 +34,4 @@ seen a large dict. A call can build one of 4,000 keys, but not of 12,000.
 The aim was 10 µs and is missed. The guess that allocating Starlark's 500-byte dicts was the cause was wrong: recycling
 them changes the time by less than the noise. It is kept for the third less garbage. The profile is flat: 21% decoding,
 11% encoding, and the rest in the interpreter. One thread still runs about 70,000 checkouts of holds a second.
+[core-costs.md](core-costs.md) later made calls cheaper.

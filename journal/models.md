@@ -19,6 +19,8 @@ is taken as given, and a message that reports a lasting fact is a read of that f
 
 So CI runs several smaller searches, each with one dimension raised, and `--deep` has the larger ones.
 
+[Couriers](couriers.md) were added to `rejoin.pml` after these counts were made.
+
 ## What they showed
 1. **An old disk could win one term twice.** Raft repeats a vote for the same candidate, so a leader that came back with
    a disk from before its election was elected again, and could put other entries under the same index and term
@@ -30,7 +32,6 @@ So CI runs several smaller searches, each with one dimension raised, and `--deep
    the election, that makes four (`BREAK_EXPIRY`).
 4. An object that an uncommitted operation has only *read* may not go express (`BREAK_CLEAN_OF_READS`), and a shelf may
    not retire while it alone knows what an express parcel held (`BREAK_SETTLED`). The code already kept both rules.
-
 5. The relay, by which an object passes on by express before its arrival has committed, needs all three of its rules: a
    new leader remembers what passed on (`BREAK_PASSED`), by its count of moves and not by its key alone
    (`BREAK_PASSED_MOVES`), and does not seal the shelf until it has come (`BREAK_SEAL_AFTER_PASSED`). The code kept them.

@@ -67,3 +67,5 @@ The best is 2.4 times, against a limit of 2.
 **It is the one machine.** With a region to each of ten machines and the load from five more (`reports/fleet`), the block completed
 23,919, 28,991 and 29,039 writes a second. The p99 went from 71 ms to 87, 90 and 88, and back to 70. In floors it rose from
 1.3 to between 2.5 and 3.0, since the regions with the shortest floors feel it most. No proxy had over 469 MiB.
+Regional reads suffer more than checkouts: their p99 went from under 3 ms to between 239 and 357 ms. All of this was before
+[couriers](couriers.md), which has the same sale on one machine with and without them.

@@ -2,6 +2,7 @@
 
 Both sides of both choices are in the product (`--placement`, `--routes`), so they can be run on any commit. The figures are from
 10 regions of 4 on real machines at `92d56d3`, one run each unless a range is given (`reports/machines/*-40*`).
+All are from before [couriers](couriers.md), which shorten remote checkouts under the defaults alone.
 
 ## `adaptive` against `pull`
 | Workload | Figure | `adaptive` | `pull` |

@@ -50,6 +50,10 @@ A wrong guess: with the 3 s rule alone, objects that began apart took 3 s to mee
 operation now halts a train too if others on its shelf lack the same object. At 5,000 a second that took the median from
 1,394 to 898 ms and p99 from 4,072 to 2,870; in the longer run at 1,000 it took p99 from 2,394 to 3,223.
 
+Before all this, a backlog spread over 100 proxies or more took minutes, until starving operations were pooled on the shelf of their
+first key's bucket (`7e01346`). Letting a convoy lose its age with its oldest member had been tried first, and left 413 operations
+unfinished instead of 218.
+
 ## Before and after
 In the simulator, 10 × 4, scale 0.02, before at 7e01346. It charges nothing for running a procedure.
 

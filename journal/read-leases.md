@@ -5,7 +5,7 @@ A read from another region crosses the world, even for a price book that changes
 waits 118 ms at the median, and one at home 0.7 ms. Could a region keep a copy without giving up P2, and would checkouts gain?
 
 ## What was built
-Commit `d30ac22aea`, on top of `22441e0`. The next commit reverts it.
+Commit `d30ac22aea`, on top of `22441e0`. The next commit, `238d9f1`, reverts it.
 
 A region's hub sees every read that leaves the region. For an object read three times a second it asks for a lease, and
 renews that ahead of time. The lease runs on the hub's monotonic clock from when it *asked*, less a tenth, and ends within
@@ -71,6 +71,8 @@ for leases went unnoticed in 176 seeds, so that rule is only reasoned.
 
 Longer leases would serve rarer reads, but would have to be in the log, and a successor or a write would wait them out
 whenever a hub is silent. That was not built: a stall of some seconds is all that a failover is allowed.
+
+The holder's own lease has since been [shortened](failover.md), and is trusted for 0.54 s, which would make these shorter still.
 
 ## The choice
 No read leases. The prudent policy does no harm and makes one kind of read very fast, but it answered no read of `peak`,

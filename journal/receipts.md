@@ -12,7 +12,8 @@ still move in well under a second.
   its latest 256 and spills the rest into the archive of the shelf it is on. It remembers only that shelf and the newest ID
   time there. Only an ID at or before that time costs a lookup, and archives never change, so a lookup needs no commit.
 
-We built the third (`internal/shelf/receipt.go`, `archive.go`). A parcel's size no longer depends on the object's past.
+We built the third (`internal/shelf/receipt.go`, `archive.go`). A parcel's size no longer depends on the object's past:
+[breaking-the-rules.md](breaking-the-rules.md) measures a move with a million receipts. The other two were not built.
 
 ## What it costs
 - Operations that are in flight during a move can be older than the last spill, and pay one round trip to the old shelf.

@@ -1,6 +1,6 @@
 # How many replicas, and where
 
-**The problem.** A stranded shelf needs an operator and may lose writes, so it should be rare. The hard case in the brief is
+**The problem.** A stranded shelf needs an operator and may lose writes, so it should be rare. Halden's hard case is
 a random 10% of 400 proxies vanishing at one instant, before any replica can be rebuilt.
 
 **What was compared**, by `fletch-lab strand`: 40 regions of 10, 100,000 trials, the same losses for every row.
@@ -30,7 +30,7 @@ The count takes every neighbour for a partner, as in a busy region, so it is an 
 
 **What it shows.**
 - Placement cannot change the mean. Each shelf loses a hypergeometric number of voters wherever they are, and a test holds
-  every row to that. DESIGN's estimates of 0.8% with five and 0.2% with seven were right.
+  every row to that. The design's estimates of 0.8% with five and 0.2% with seven were right.
 - Placement decides how the same harm is bunched. Copysets halve the chance of any incident with five replicas (50% against
   95%), and make the bad ones larger (15 shelves against 9). With 2.5% vanishing (`--share 0.025`) that is 0.9% against 4.0%.
 - Random placement is no safer than the steward's, and its commits take five times as long.

@@ -73,3 +73,4 @@ part standing out.
 
 **The long run.** Two of 66,000 seeds failed at `d193214`, for one reason (`docs/bugs.md`). With that mended, the code of `ee89df8` passed
 100,211 different seeds and failed none: ranges from 1, 40,100,000, 50,000,000, 60,000,000, 61,000,000 and 605,126,768,948, most of them ended by `--for`.
+That was before [couriers](couriers.md).

@@ -1,0 +1,72 @@
+# The journal
+
+Each file is one decision: the problem and how we knew, the options with their numbers, the wrong guesses, and the choice. Read
+[the architecture](../docs/architecture.md) first, for the words.
+
+A file tells what was known when it was written, and points forward where later work overturned it. Figures that name a folder of
+[reports/](../reports) can be checked there. Most others are from trials whose output was not kept, so quote
+[docs/performance.md](../docs/performance.md) instead. "The design" is the plan from which the project began;
+[the guarantees](../docs/guarantees.md#where-the-code-departs-from-its-first-design) list where the code departs from it.
+
+## Where it began, and where it stands
+| | |
+|---|---|
+| [baseline](baseline.md) | the first commit on which a checkout worked, and its figures |
+| [full-scale](full-scale.md) | 400 and 1,000 proxies, and what limits the slowest 1% of checkouts |
+
+## Making a checkout fast
+| | |
+|---|---|
+| [placement](placement.md) | why operations visit busy objects instead of pulling them, and take shortcuts past the tree |
+| [errands](errands.md) | how an operation finds where to run, and how gridlock was ended |
+| [express-parcels](express-parcels.md) | one commit and not two for a checkout inside a region |
+| [couriers](couriers.md) | commits made on the way, for a checkout from another region |
+| [receipts](receipts.md) | why a hot object leaves its receipts behind |
+| [pull](pull.md) | the placement that lost, in its best form |
+| [read-leases](read-leases.md) | copies for readers in other regions: built, measured and taken out |
+
+## Surviving faults
+| | |
+|---|---|
+| [replica-placement](replica-placement.md) | five replicas, and where they go |
+| [rejoining](rejoining.md) | one rule for restarts, old disks and power cuts |
+| [failover](failover.md) | shortening the stall when a holder or a whole region dies |
+| [overload](overload.md) | rationing a hot object without feeding the rush |
+| [recovery](recovery.md) | reviving a shelf whose majority is gone, without making second copies |
+| [settled](settled.md) | when an operator may take the next proxy down |
+| [client-retries](client-retries.md) | when a client may say "refused" |
+
+## Surviving strangers and bad code
+| | |
+|---|---|
+| [trust](trust.md) | why proxies know each other by pinned keys |
+| [metering-procedures](metering-procedures.md) | bounding a procedure's time and memory |
+
+## What an operation costs
+| | |
+|---|---|
+| [state-in-memory](state-in-memory.md) | shelves in memory, and plain structs on the wire |
+| [disk](disk.md) | logs in Pebble, and large snapshots beside it |
+| [links](links.md) | messages between proxies, and the relays that carry them |
+| [http-server](http-server.md) | which HTTP server, and what an idle connection costs |
+| [thrift](thrift.md) | sending an entry at once only to the fastest quorum |
+| [rounds](rounds.md) | the first attempt at a cheaper shell, which gained little |
+| [one-thread](one-thread.md) | the second, which runs a proxy on one processor |
+| [core-costs](core-costs.md) | less CPU and garbage in the core |
+| [capacity](capacity.md) | what all that comes to, in operations a second per core |
+
+## Knowing that it is right, and measuring it
+| | |
+|---|---|
+| [checking-histories](checking-histories.md) | checking millions of operations for one order |
+| [simulator](simulator.md) | which faults a seed draws, and what it checks |
+| [models](models.md) | Spin models of parcels and rejoining, and the holes that they showed |
+| [breaking-the-rules](breaking-the-rules.md) | showing that the tests would notice a broken rule |
+| [load-generator](load-generator.md) | load that is on time and does not flatter |
+| [treating-the-peers-fairly](treating-the-peers-fairly.md) | setting up etcd and PostgreSQL as an expert would |
+
+## Decisions without a file
+These came with the design, and no rival was built: one Raft group for each proxy, with objects moving between groups in
+place of two-phase commit; buckets that lend absent names; the atlas, off the path of operations; the shape of the tree; judging time
+by the median of several clocks; and Starlark for procedures. [The architecture](../docs/architecture.md) and
+[the guarantees](../docs/guarantees.md) describe them.
