@@ -27,6 +27,8 @@ func (c *catchUp) onPong(p *Proxy, from object.ProxyID, m *wire.Pong) {
 	c.newest = max(c.newest, m.Atlas)
 	if !slices.Contains(c.heard, from) {
 		c.heard = append(c.heard, from)
+		// It has missed all news of leaders, and would find out each by a timeout.
+		p.send(from, &wire.WhoLeads{Away: true})
 	}
 	c.review(p)
 }

@@ -46,7 +46,7 @@ func (p *Proxy) Receive(from object.ProxyID, m wire.Message) {
 	case *wire.Lead:
 		p.learn(m)
 	case *wire.WhoLeads:
-		p.tellLead(from, m.Shelf)
+		p.onWhoLeads(from, m)
 	case *wire.Ping:
 		p.pulse.onPing(p, from, m)
 	case *wire.Pong:
@@ -145,6 +145,18 @@ func (p *Proxy) passOn(from object.ProxyID, m wire.Mail) {
 	_, parcel := m.(*wire.Parcel)
 	if members := p.router.View.Members(m.Addressee()); parcel && slices.Contains(members, p.config.Self) && !slices.Contains(members, from) {
 		p.router.Post(m)
+	}
+}
+
+func (p *Proxy) onWhoLeads(from object.ProxyID, m *wire.WhoLeads) {
+	if !m.Away {
+		p.tellLead(from, m.Shelf)
+		return
+	}
+	for i := range p.router.View.Shelves {
+		if s := &p.router.View.Shelves[i]; !s.Ended() && p.router.Holder(s.ID) != s.Home {
+			p.tellLead(from, s.ID)
+		}
 	}
 }
 

@@ -286,6 +286,8 @@ type Lead struct {
 // WhoLeads asks a replica for a Lead.
 type WhoLeads struct {
 	Shelf object.ShelfID
+	// Away asks any proxy instead, about every shelf that is not led at its home.
+	Away bool
 }
 
 // Relay carries an encoded message along the tree, or from a courier.

@@ -2855,13 +2855,14 @@ func (z *Want) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WhoLeads) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Shelf.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shelf")
 		return
 	}
+	o = msgp.AppendBool(o, z.Away)
 	return
 }
 
@@ -2873,13 +2874,18 @@ func (z *WhoLeads) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	bts, err = z.Shelf.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Shelf")
+		return
+	}
+	z.Away, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Away")
 		return
 	}
 	o = bts
@@ -2888,6 +2894,6 @@ func (z *WhoLeads) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WhoLeads) Msgsize() (s int) {
-	s = 1 + z.Shelf.Msgsize()
+	s = 1 + z.Shelf.Msgsize() + msgp.BoolSize
 	return
 }

@@ -134,3 +134,18 @@ func TestDearCallsAreSpreadOverRounds(t *testing.T) {
 		s.finish(all...)
 	})
 }
+
+func TestANewcomerKnowsOfEarlierFailovers(t *testing.T) {
+	tell(t, func(s *stage) {
+		key := s.create("osaka-3")
+		s.Machine("osaka-3").Crash()
+		s.Advance(3 * time.Second)
+		newcomer := s.Add("osaka")
+		s.await("the newcomer", newcomer.Ready)
+		s.Advance(300 * time.Millisecond)
+		lost := watch(s, func(l letter[*wire.Read]) bool { return l.to.Name == "osaka-3" })
+		if s.expect(newcomer.Name, key, "0"); lost.any() {
+			t.Error("the newcomer sent a read to the holder that had died before it came")
+		}
+	})
+}
