@@ -42,7 +42,9 @@ type Client struct {
 
 // NewClient starts the run's clock.
 func NewClient(token string, trust *tls.Config) *Client {
-	transport := &http.Transport{TLSClientConfig: trust, MaxIdleConnsPerHost: 256}
+	// A dial outlives its request. Without limits of their own, those to a destroyed machine use up the open files.
+	dialer := &net.Dialer{Timeout: clientTimeout}
+	transport := &http.Transport{DialContext: dialer.DialContext, TLSHandshakeTimeout: clientTimeout, TLSClientConfig: trust, MaxIdleConnsPerHost: 256}
 	return &Client{token, &http.Client{Transport: transport, Timeout: clientTimeout}, time.Now()}
 }
 
