@@ -45,3 +45,17 @@ apart, and a proxy keeps to one processor until that is full. Each run had 24 s 
 
 So a core serves twice as much, and meets the 8,000 in two runs of three on one machine and in none on the other. The profile is now
 flat: the core has about a third, and sockets a quarter. Longer runs would cost more, as receipts build up for five minutes.
+
+## With couriers: 6,500 to 7,200
+[Couriers](couriers.md) and a timer for each request came after that. These are all in `reports/couriers`.
+
+| | Rate | µs an operation | p99 in floors | Regional reads' p99 |
+|---|---|---|---|---|
+| `59216cf`, EPYC, the one run that its host left alone | 70,000; 90,000 | 133; 137 | 2.41; 3.14 | 16; 28 ms |
+| `5a01a24`, likewise | 70,000; 90,000 | 146; 139 | 2.94; 3.01 | 95; 99 ms |
+| `413de01`, Xeon, in a slow hour | 70,000 | 154, 146 | 2.65, 2.59 | 96, 96 ms |
+| `5a01a24`, the same | 90,000 | 167 | 11.8 | 149 ms |
+
+So the target of 8,000 is missed, and couriers may have cost 2 to 10%; one clean pair cannot say more. They cut the p99 of all checkouts
+at these rates from about 315 to 220 ms, and that comes first. The reads are their other price: at sixteen times the peak's load a proxy's busiest
+events always have a pouch out, and a commit takes up to 91 ms in this world of five regions.

@@ -67,6 +67,10 @@ sale's from 245 to 208.
 sync. On a machine that is full that probably costs some throughput, though the ranges overlap. We kept couriers, since the slowest 1% comes
 before operations per core, and at the peak's mix they cost nothing that we can measure.
 
+The other price is paid by reads of objects that are being written from abroad, which wait for up to one commit. At the peak that is far under 1% of
+regional reads. At [a core's full capacity](capacity.md) it is more, and their p99 goes from under 30 ms to 95. Not tried: doing without a
+courier when its object has many local readers.
+
 ## Wrong guesses
 - **"Few reads will have to wait."** At first a read waited if its object had any uncommitted change while any pouch was out. That was
   right for `peak`. But a sale's origins always have a pouch out, and `hot-block`'s regional reads went from 4.6 to 7.0 ms to 9.6 to 14.0
