@@ -57,5 +57,5 @@ flat: the core has about a third, and sockets a quarter. Longer runs would cost 
 | `5a01a24`, the same | 90,000 | 167 | 11.8 | 149 ms |
 
 So the target of 8,000 is missed, and couriers may have cost 2 to 10%; one clean pair cannot say more. They cut the p99 of all checkouts
-at these rates from about 315 to 220 ms, and that comes first. The reads are their other price: at sixteen times the peak's load a proxy's busiest
-events always have a pouch out, and a commit takes up to 91 ms in this world of five regions.
+at these rates from about 315 to 220 ms, and that comes first. The reads are their other price: at twelve or sixteen times the peak's load a proxy's busiest
+events always have a pouch out, and a commit takes up to 94 ms in this world of five regions.

@@ -67,8 +67,8 @@ sale's from 245 to 208.
 sync. On a machine that is full that probably costs some throughput, though the ranges overlap. We kept couriers, since the slowest 1% comes
 before operations per core, and at the peak's mix they cost nothing that we can measure.
 
-The other price is paid by reads of objects that are being written from abroad, which wait for up to one commit. At the peak that is far under 1% of
-regional reads. At [a core's full capacity](capacity.md) it is more, and their p99 goes from under 30 ms to 95. Not tried: doing without a
+The other price is paid by reads of objects that are being written from abroad, which wait for up to one commit. At the peak that does not show in the p99 of
+regional reads. At [a core's full capacity](capacity.md) their p99 goes from under 30 ms to 95. Not tried: doing without a
 courier when its object has many local readers.
 
 ## Wrong guesses
