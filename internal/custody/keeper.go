@@ -70,9 +70,9 @@ type Keeper struct {
 	knots map[object.Key]*knot
 	paced time.Duration // when the next entry is due if entries keep coming
 
-	// proposed and recognized count this reign's entries. The difference is flying.
-	proposed, recognized uint64
-	scratch              []byte
+	// recognized counts this reign's committed entries. Those in flying are numbered on from it.
+	recognized uint64
+	scratch    []byte
 
 	lanes   map[shelf.Lane]*lane
 	fencing fencing
@@ -219,7 +219,6 @@ func (k *Keeper) Propose() {
 	k.next, k.paced = nil, max(k.paced, k.router.Now)+min(entryGap+changeGap*time.Duration(len(b.changes)), widestGap)
 	k.scratch, _ = b.changes.MarshalMsg(k.scratch[:0])
 	b.size, k.flying = len(k.scratch), append(k.flying, b)
-	k.proposed++
 	if k.group.Propose(k.scratch); len(b.pouches) > 0 {
 		k.seal(b.pouches)
 	}

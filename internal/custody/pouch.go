@@ -154,7 +154,7 @@ func (k *Keeper) seal(pouches []*pouch) {
 	var couriers []object.ProxyID
 	for _, p := range pouches {
 		couriers = append(couriers, p.courier.ID)
-		p.entry, p.proposedAt = k.proposed, k.router.Now
+		p.entry, p.proposedAt = k.recognized+uint64(len(k.flying)), k.router.Now
 		for _, letters := range [][]letter{p.parcels, p.others} {
 			for i := range letters {
 				letters[i].message = letters[i].write(k.router.Now + p.courier.RoundTrip/2)

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/halden-market/fletch/internal/object"
 )
 
@@ -68,7 +66,7 @@ func (g *Group) Decide(term, index uint64) (committed, possible bool) {
 		return false, true
 	}
 	if g.applied < index {
-		g.step(toRaftMessage(g.grant.to, g.host.Self, &Message{Type: uint8(raftpb.MsgHeartbeat), Term: term, Commit: index}))
+		g.commitTo(index, g.grant.to, term)
 		g.Advance()
 	}
 	return true, true

@@ -191,7 +191,7 @@ func (g *Group) learnCommit(from object.ProxyID, m *Message) {
 		return
 	}
 	if term, err := g.log.Term(m.Commit); err == nil && term == m.CommitTerm {
-		g.step(toRaftMessage(from, g.host.Self, &Message{Type: uint8(raftpb.MsgHeartbeat), Term: status.GetTerm(), Commit: m.Commit}))
+		g.commitTo(m.Commit, from, status.GetTerm())
 		_ = g.raft.ForgetLeader()
 	}
 }

@@ -202,6 +202,11 @@ func (g *Group) step(m *raftpb.Message) {
 	}
 }
 
+// commitTo raises a follower's commit index the only way that Raft offers: a heartbeat from a leader.
+func (g *Group) commitTo(index uint64, leader object.ProxyID, term uint64) {
+	g.step(toRaftMessage(leader, g.host.Self, &Message{Type: uint8(raftpb.MsgHeartbeat), Term: term, Commit: index}))
+}
+
 // stepDown ends a leadership the only way that Raft offers: news of a later term.
 func (g *Group) stepDown() {
 	g.step(&raftpb.Message{

@@ -98,12 +98,15 @@ func (g *Group) thrifty() bool {
 	return g.lead != nil && g.lead.thrift.usual != 0 && g.lead.heir == 0 && g.host.Now >= g.lead.thrift.hurryUntil
 }
 
+// leisurely reports whether a leader lets the syncs of its new entries be put off.
+func (g *Group) leisurely() bool { return g.thrifty() && g.lead.thrift.rushed == nil }
+
 // leisure is how long this replica may put off the sync of new entries.
 func (g *Group) leisure() time.Duration {
 	switch {
 	case g.lead == nil:
 		return g.grant.leisure
-	case g.thrifty() && g.lead.thrift.rushed == nil:
+	case g.leisurely():
 		return g.lead.follower(g.host.Self).pace.leisure
 	}
 	return 0
@@ -133,7 +136,7 @@ func (g *Group) sendHeld(to object.ProxyID, p *pace) {
 		return
 	}
 	m.Stamp, m.Wall = g.host.Now, g.host.Wall
-	if g.thrifty() && g.lead.thrift.rushed == nil {
+	if g.leisurely() {
 		m.Leisure = p.leisure
 	}
 	p.held, p.heldBytes, p.sentAt = nil, 0, g.host.Now
