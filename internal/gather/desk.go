@@ -59,6 +59,8 @@ type Desk struct {
 	waiters map[wire.Age]*waiter
 	// claims has the keys that waiters here need, or that other shelves want.
 	claims map[object.Key]*claim
+	// jams has when each object was last waited for in vain, under pull.
+	jams map[object.Key]time.Duration
 	// stirred lists the keys whose situation changed in this round.
 	stirred []object.Key
 	flushed []object.Key // the list before, kept for its room
@@ -74,7 +76,7 @@ func New(keeper *custody.Keeper, router *route.Router, office Office, trail *pla
 	d := &Desk{
 		id: keeper.ID(), keeper: keeper, router: router, office: office,
 		ledger:  placement.NewLedger(router.View.Shelf(keeper.ID()).Region),
-		waiters: map[wire.Age]*waiter{}, claims: map[object.Key]*claim{},
+		waiters: map[wire.Age]*waiter{}, claims: map[object.Key]*claim{}, jams: map[object.Key]time.Duration{},
 	}
 	keeper.Tenant = d
 	d.ledger.Inherit(trail, d.Holds, router.Now)

@@ -77,9 +77,11 @@ func (d *Desk) onErrand(e *wire.Errand) {
 	if e.Stops++; lost && !d.pulls() {
 		e.Host = 0 // it was chosen for objects that have left
 	}
-	if here == len(e.Op.Keys) || e.Host == d.id || insists(e) {
+	switch {
+	case d.pool(e, e.Left):
+	case here == len(e.Op.Keys) || e.Host == d.id || insists(e):
 		d.wait(e)
-	} else {
+	default:
 		d.moveOn(e)
 	}
 }
@@ -192,7 +194,7 @@ func (d *Desk) entrust(e *wire.Errand, luggage object.Key, to object.ShelfID) bo
 // objects to wants. Only those go by age: errands that carry objects toward each
 // other can trade places for ever.
 func (d *Desk) overdue(e *wire.Errand) bool {
-	return !e.Excused && (e.Seek.Again || d.older(e.Op.ID, 2*insistAfter))
+	return !e.Excused && (e.Seek.Again || d.elapsed(e.Op.ID.Time(), 2*insistAfter))
 }
 
 // leaver describes an object's move for an operation from some origin. Under

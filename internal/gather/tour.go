@@ -19,7 +19,8 @@ import (
 //     who wait: the nearest, though each gains whenever it is passed over.
 //  2. Touring objects that some want names together travel as one train. Apart, each would
 //     reach a waiter just when the other has left.
-//  3. It remembers its stops, and drops a want that one of them has met.
+//  3. It remembers its stops, and drops a want that one of them has met, or that
+//     its taker no longer repeats.
 //
 // A train is kept and given up as a single object would be, so the oldest operation
 // still gets each of its objects in a bounded time and, from haltAfter on, never
@@ -43,7 +44,7 @@ type tour struct {
 	stops []object.Place
 	// served is set once an operation has run on it here.
 	served bool
-	// coupled lists the objects here that some want has named with this one.
+	// coupled lists, in order, the objects here that some want has named with this one.
 	coupled []object.Key
 }
 
@@ -72,6 +73,7 @@ func (d *Desk) admit(c *claim, want *wire.Want) bool {
 		d.router.Post(&wire.Queued{Taker: want.Taker, Key: key, Trail: object.Place{Shelf: d.id, Moves: d.object(key).Moves}})
 		return false
 	}
+	want.Heard, _ = d.keeper.Wall()
 	if i := slices.IndexFunc(c.wants, func(w *wire.Want) bool { return w.Taker == want.Taker }); i >= 0 {
 		want.Passed = max(want.Passed, c.wants[i].Passed)
 	}
@@ -97,7 +99,7 @@ func (d *Desk) packQueue(key object.Key, c *claim) *wire.Queue {
 	}
 	if wall, known := d.keeper.Wall(); known && len(queue.Wants) >= touring && (c.served || len(c.waiters) > 0) {
 		// This shelf is likely to want it again, and would have to chase it to say so.
-		again := wire.Want{Seek: wire.Seek{Key: key}, Taker: d.id, Age: wire.Age{ID: object.NewOpID(wall, 0, 0)}, With: c.coupled}
+		again := wire.Want{Seek: wire.Seek{Key: key}, Taker: d.id, Age: wire.Age{ID: object.NewOpID(wall, 0, 0)}, With: c.coupled, Heard: wall}
 		if len(c.waiters) > 0 {
 			again.Age = c.waiters[0].rank
 		}
@@ -119,7 +121,9 @@ func (d *Desk) unpackQueue(key object.Key, queue *wire.Queue) {
 	c := d.claim(key)
 	c.stops, c.wantsAt = slices.Clone(queue.Stops), d.router.Now
 	for _, want := range queue.Wants {
-		c.wants = arrow.Enqueue(c.wants, &want)
+		if !d.elapsed(want.Heard, waiterLife) {
+			c.wants = arrow.Enqueue(c.wants, &want)
+		}
 	}
 }
 
@@ -128,10 +132,12 @@ func (d *Desk) couple(keys []object.Key) {
 	if !d.pulls() {
 		return
 	}
+	done := map[object.Key]bool{}
 	for _, key := range keys {
-		if !d.tours(key) {
+		if done[key] || !d.tours(key) {
 			continue
 		}
+		done[key] = true
 		c := d.claims[key]
 		for _, want := range c.wants {
 			for _, other := range want.With {
@@ -150,17 +156,21 @@ func (d *Desk) tours(key object.Key) bool {
 }
 
 func (t *tour) join(key object.Key) {
-	if !slices.Contains(t.coupled, key) {
-		t.coupled = append(t.coupled, key)
+	if at, found := slices.BinarySearch(t.coupled, key); !found {
+		t.coupled = slices.Insert(t.coupled, at, key)
 	}
 }
 
 // drive sends an object to its next stop with all that is coupled to it, and
 // reports whether it did.
 func (d *Desk) drive(key object.Key, leaving *departures) bool {
+	if leaving.halted[key] {
+		return false
+	}
 	keys := d.trainOf(key, leaving)
 	next := d.nextStop(keys)
 	if next == nil {
+		leaving.halt(keys)
 		return false
 	}
 	t := train{to: next.Taker}
@@ -173,11 +183,11 @@ func (d *Desk) drive(key object.Key, leaving *departures) bool {
 
 // trainOf lists an object, and those that are coupled to it directly or through others.
 func (d *Desk) trainOf(key object.Key, leaving *departures) []object.Key {
-	keys := []object.Key{key}
+	keys, listed := []object.Key{key}, map[object.Key]bool{key: true}
 	for i := 0; i < len(keys); i++ {
 		for _, other := range d.claims[keys[i]].coupled {
-			if d.claims[other] != nil && d.Holds(other) && !leaving.has(other) && !slices.Contains(keys, other) {
-				keys = append(keys, other)
+			if !listed[other] && d.claims[other] != nil && d.Holds(other) && !leaving.has(other) {
+				keys, listed[other] = append(keys, other), true
 			}
 		}
 	}

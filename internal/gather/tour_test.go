@@ -16,19 +16,13 @@ import (
 // half of the operations need one of them, and half need all. Times are simulated.
 func TestPulledObjectsTourTogetherAndStopWhenNobodyWaits(t *testing.T) {
 	const seconds, rate = 12, 400
-	settings := atlas.DefaultSettings()
-	settings.Placement = atlas.Pull
-	c, err := sim.Start(sim.Options{Regions: 10, Proxies: 4, Settings: settings})
-	if err != nil {
-		t.Fatal(err)
-	}
+	c := pulling(t, 10, 4)
 	machines := c.Machines()
 	shared := []object.Key{"part@osaka", "total@london", "rates@virginia"}
 	var waits []time.Duration
 	for n := range seconds * rate {
 		at, began := machines[n%len(machines)], c.Now()
-		region := c.Atlas().Regions[c.Atlas().Proxy(at.ID()).Region].Name
-		values := map[object.Key]string{object.Key(fmt.Sprintf("own/%d@%s", n, region)): "1"}
+		values := map[object.Key]string{own(c, at, n): "1"}
 		for _, key := range shared[:1+n/len(machines)%2*2] {
 			values[key] = "1"
 		}
@@ -48,15 +42,73 @@ func TestPulledObjectsTourTogetherAndStopWhenNobodyWaits(t *testing.T) {
 		t.Error("a lap takes about 2 s, so the objects did not tour well")
 	}
 
-	moves := func() (sum uint64) {
-		for _, m := range machines {
-			sum += m.Core().Stats().Moves
-		}
-		return sum
-	}
 	c.Advance(2 * time.Second)
-	before := moves()
-	if c.Advance(10 * time.Second); moves() != before {
-		t.Errorf("%d moves were made when nobody had waited for 2 s", moves()-before)
+	before := moves(c)
+	if c.Advance(10 * time.Second); moves(c) != before {
+		t.Errorf("%d moves were made when nobody had waited for 2 s", moves(c)-before)
 	}
+}
+
+// Every proxy asks for one object, and gives up long before a lap could end.
+func TestATourSkipsShelvesThatHaveGivenUp(t *testing.T) {
+	c := pulling(t, 30, 5)
+	for _, at := range c.Machines() {
+		at.SetDiskDelay(30 * time.Millisecond)
+		at.Submit(c.Write(map[object.Key]string{"shared@osaka": "1"}), time.Second, func(proxy.Answer) {})
+	}
+	c.Advance(6 * time.Second)
+	before := moves(c)
+	if c.Advance(10 * time.Second); before < 10 || moves(c) != before {
+		t.Errorf("%d moves were made in the first 6 s, and %d when nobody had waited for 5 s", before, moves(c)-before)
+	}
+}
+
+// A rush on one object leaves a backlog at every proxy. Each operation has a first key
+// of its own, and its client turns to another proxy every second.
+func TestStarvingOperationsMeetWhereTheyShareAnObject(t *testing.T) {
+	c := pulling(t, 30, 5)
+	machines, began, left := c.Machines(), c.Now(), 0
+	var try func(op *object.Operation, n int)
+	try = func(op *object.Operation, n int) {
+		machines[n].Submit(op, time.Second, func(a proxy.Answer) {
+			if a.Outcome.Status == object.Succeeded {
+				left--
+			} else {
+				try(op, (n*7+1)%len(machines))
+			}
+		})
+	}
+	for n, at := range machines {
+		at.SetDiskDelay(30 * time.Millisecond)
+		for i := range 4 {
+			left++
+			try(c.Write(map[object.Key]string{own(c, at, 4*n+i): "1", "shared@osaka": "1"}), n)
+		}
+	}
+	if !c.Until(15*time.Second, func() bool { return left == 0 }) {
+		t.Errorf("%d operations are left, so they did not share their gatherings", left)
+	}
+	t.Log("the backlog took", c.Now()-began)
+}
+
+func pulling(t *testing.T, regions, proxies int) *sim.Cluster {
+	settings := atlas.DefaultSettings()
+	settings.Placement = atlas.Pull
+	c, err := sim.Start(sim.Options{Regions: regions, Proxies: proxies, Settings: settings})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+// own makes a key in a machine's region.
+func own(c *sim.Cluster, at *sim.Machine, n int) object.Key {
+	return object.Key(fmt.Sprintf("own/%d@%s", n, c.Atlas().Regions[c.Atlas().Proxy(at.ID()).Region].Name))
+}
+
+func moves(c *sim.Cluster) (sum uint64) {
+	for _, m := range c.Machines() {
+		sum += m.Core().Stats().Moves
+	}
+	return sum
 }

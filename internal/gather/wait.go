@@ -134,29 +134,12 @@ func (d *Desk) unreachable(key object.Key) bool {
 
 func (d *Desk) tickWaiters() {
 	for _, w := range slices.SortedFunc(maps.Values(d.waiters), byRank) {
-		if d.router.Now > w.until || d.keeper.Draft.Sealed {
+		if d.noteJam(w); d.router.Now > w.until || d.keeper.Draft.Sealed || d.pool(w.errand, w.until-d.router.Now) {
 			d.dismiss(w)
-		} else if d.pulls() {
-			d.pool(w)
 		}
 	}
+	maps.DeleteFunc(d.jams, func(_ object.Key, at time.Duration) bool { return d.router.Now-at > jamMemory })
 	d.formConvoy()
-}
-
-// pool sends an operation that starves under pull to the shelf of its first key's
-// bucket. A backlog spread over hundreds of shelves gets one operation done for
-// each gathering; on a few, it goes in convoys.
-func (d *Desk) pool(w *waiter) {
-	e := w.errand
-	if e.Stops > 1 || d.router.Now-w.since < askAgainAfter || !d.starves(w.age) {
-		return
-	}
-	if to := d.router.View.BucketShelf(e.Op.Keys[0].Bucket()); d.keeper.CanGive(to) {
-		d.dismiss(w)
-		e.Left = w.until - d.router.Now
-		head(e, to)
-		d.office.Seek(e)
-	}
 }
 
 // formConvoy lets all overdue operations share the age of the oldest. When many

@@ -163,14 +163,14 @@ func (d *Desk) nextTaker(key object.Key, c *claim) (next *wire.Want) {
 }
 
 // starves reports whether an operation has waited so long that its wants are served
-// strictly by age, and follow their objects directly. Touring by distance is faster for
+// strictly by age or, under pull, that it is pooled. Touring by distance is faster for
 // operations on one object, but seldom brings several to one shelf at once.
-func (d *Desk) starves(age wire.Age) bool { return d.older(age.ID, starveAfter) }
+func (d *Desk) starves(age wire.Age) bool { return d.elapsed(age.ID.Time(), starveAfter) }
 
-// older reports whether an ID is known to be more than some time old, by the replicas' clocks.
-func (d *Desk) older(id object.OpID, than time.Duration) bool {
+// elapsed reports whether a moment is known to be more than some time ago, by the replicas' clocks.
+func (d *Desk) elapsed(since object.Millis, span time.Duration) bool {
 	wall, known := d.keeper.Wall()
-	return known && wall-id.Time() > object.Millis(than.Milliseconds())
+	return known && wall-since > object.Millis(span.Milliseconds())
 }
 
 // precedes reports whether a waiter here goes before a want. Repeats of one errand
@@ -287,6 +287,8 @@ type departures struct {
 	keys    map[object.Key]bool
 	// trains are the objects that must not be parted on the way.
 	trains []train
+	// halted has the objects of the trains that stay, so that each is judged once.
+	halted map[object.Key]bool
 }
 
 func (l *departures) has(key object.Key) bool { return l.keys[key] }
@@ -306,6 +308,15 @@ func (l *departures) addTrain(t train) {
 	l.trains = append(l.trains, t)
 	for _, leaver := range t.leavers {
 		l.mark(leaver.Key)
+	}
+}
+
+func (l *departures) halt(keys []object.Key) {
+	if l.halted == nil {
+		l.halted = map[object.Key]bool{}
+	}
+	for _, key := range keys {
+		l.halted[key] = true
 	}
 }
 

@@ -108,6 +108,8 @@ type Want struct {
 	Knew object.Moves
 	// Passed counts the times that the object has gone elsewhere first.
 	Passed uint16
+	// Heard is when it last reached the object, by the clocks of the shelf that had that.
+	Heard object.Millis
 	// Waited is set once it has queued at a hub. Were it to queue again, a hub would
 	// let one want go at a time, long after their operations have ended.
 	Waited bool

@@ -2711,8 +2711,8 @@ func (z *Usage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Want) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Seek.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Seek")
@@ -2754,6 +2754,11 @@ func (z *Want) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint16(o, z.Passed)
+	o, err = z.Heard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Heard")
+		return
+	}
 	o = msgp.AppendBool(o, z.Waited)
 	return
 }
@@ -2766,8 +2771,8 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = z.Seek.UnmarshalMsg(bts)
@@ -2833,6 +2838,11 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Passed")
 		return
 	}
+	bts, err = z.Heard.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Heard")
+		return
+	}
 	z.Waited, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Waited")
@@ -2848,7 +2858,7 @@ func (z *Want) Msgsize() (s int) {
 	for za0001 := range z.With {
 		s += z.With[za0001].Msgsize()
 	}
-	s += z.Knew.Msgsize() + msgp.Uint16Size + msgp.BoolSize
+	s += z.Knew.Msgsize() + msgp.Uint16Size + z.Heard.Msgsize() + msgp.BoolSize
 	return
 }
 
