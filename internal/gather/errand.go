@@ -74,7 +74,7 @@ func (d *Desk) onErrand(e *wire.Errand) {
 	if d.attempt(e, nil, here == len(e.Op.Keys)) {
 		return
 	}
-	if e.Stops++; lost && (!d.pulls() || e.Stops > 2) {
+	if e.Stops++; lost && !d.pulls() {
 		e.Host = 0 // it was chosen for objects that have left
 	}
 	switch {

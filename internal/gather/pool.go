@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 
 // Under pull, a backlog that is spread over hundreds of shelves gets one operation
 // done for each stop of a tour. On a few shelves it goes in convoys. So operations that
-// starve for the same object leave their origins, and go to it.
+// starve for the same object leave their origins, and meet at its bucket's shelf.
 //
 // An old ID alone is no sign of a backlog: it may be a retry after a failover, which
 // should not depend on a third shelf. So a desk first has to wait for the object in vain.
@@ -31,17 +32,25 @@ func (d *Desk) noteJam(w *waiter) {
 	}
 }
 
-// pool sends a starving errand from its origin's shelf to visit its
-// objects, and reports whether it did.
+// pool sends a starving errand from its origin's shelf to the pool of the most
+// travelled of its jammed objects, and reports whether it did.
 func (d *Desk) pool(e *wire.Errand, left time.Duration) bool {
 	if len(d.jams) == 0 || e.Stops > 1 || !d.starves(e.Age()) {
 		return false
 	}
-	if !slices.ContainsFunc(e.Op.Keys, func(key object.Key) bool { return d.jams[key] != 0 && d.lacks(key) }) {
+	jammed := slices.DeleteFunc(slices.Clone(e.Op.Keys), func(key object.Key) bool { return d.jams[key] == 0 || d.Holds(key) })
+	if len(jammed) == 0 {
 		return false
 	}
-	onward := *e
-	onward.Left, onward.Host, onward.Stops = left, 0, 2
-	d.moveOn(&onward)
+	sought := slices.MaxFunc(jammed, func(a, b object.Key) int {
+		return cmp.Compare(d.router.Arrows.Place(a).Moves, d.router.Arrows.Place(b).Moves)
+	})
+	to := d.router.View.BucketShelf(sought.Bucket())
+	if !d.keeper.CanGive(to) {
+		return false
+	}
+	e.Left = left
+	head(e, to)
+	d.office.Seek(e)
 	return true
 }

@@ -135,9 +135,7 @@ func (d *Desk) unreachable(key object.Key) bool {
 func (d *Desk) tickWaiters() {
 	for _, w := range slices.SortedFunc(maps.Values(d.waiters), byRank) {
 		if d.noteJam(w); d.router.Now > w.until || d.keeper.Draft.Sealed || d.pool(w.errand, w.until-d.router.Now) {
-			if d.waiters[w.age] == w {
-				d.dismiss(w)
-			}
+			d.dismiss(w)
 		}
 	}
 	maps.DeleteFunc(d.jams, func(_ object.Key, at time.Duration) bool { return d.router.Now-at > jamMemory })
