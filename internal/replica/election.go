@@ -126,6 +126,13 @@ func (g *Group) stand() {
 	_ = g.raft.Campaign() // it can only decline, and we try again
 }
 
+// standAgain ends a leadership and asks for the next at once, which no lease forbids.
+func (g *Group) standAgain() {
+	g.stepDown()
+	g.standing.invited = g.raft.BasicStatus().GetTerm() + 1
+	g.stand()
+}
+
 // postpone leaves time for a ballot, this replica's own or another's, before it stands.
 func (g *Group) postpone() {
 	s := &g.standing

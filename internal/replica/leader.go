@@ -164,9 +164,7 @@ func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message
 	case m.Reject && !sure && g.disowns(from, m):
 		// Raft forgets an acknowledgement only when a new term begins.
 		g.host.Log.Warn("a replica came back with an old disk", "group", g.id, "proxy", from)
-		g.stepDown()
-		g.standing.invited = g.raft.BasicStatus().GetTerm() + 1
-		g.stand()
+		g.standAgain()
 	case m.Reject:
 		g.step(in)
 	default:

@@ -92,3 +92,23 @@ func TestALateInvitationBreaksNoLease(t *testing.T) {
 		t.Fatal("an invitation from an earlier term deposed the leader")
 	}
 }
+
+func TestALeaderWhoseHeirHasDiedSoonServesAgain(t *testing.T) {
+	for name, c := range map[string]struct {
+		noticed bool
+		limit   time.Duration
+	}{"silently": {false, time.Second}, "with a refused connection": {true, 300 * time.Millisecond}} {
+		t.Run(name, func(t *testing.T) {
+			g := five(t)
+			g.node(1).Yield([]id{3}, 0)
+			if g.crash(3); c.noticed {
+				g.node(1).host.Suspect(3)
+			}
+			died := g.now
+			if g.await("a leader that serves", g.node(1).Serving); g.now-died > c.limit {
+				t.Fatalf("nobody served for %v", g.now-died)
+			}
+			g.commit(1, "x")
+		})
+	}
+}

@@ -13,6 +13,8 @@ import (
 const (
 	// handoverTime bounds a handover. After it the leader steps down regardless.
 	handoverTime = 1500 * time.Millisecond
+	// heirPatience is how long a voter may be silent and still be handed anything.
+	heirPatience = heartbeatEvery + ballotTime
 	// steadiness is how long a preferred voter must have been healthy before
 	// leadership returns to it.
 	steadiness = 2 * time.Second
@@ -136,14 +138,20 @@ func (g *Group) Yield(order []object.ProxyID, steady time.Duration) {
 		return
 	}
 	for _, id := range order {
-		if id != g.host.Self && slices.Contains(g.config.Voters, id) && g.healthy(id) && g.host.Now-g.lead.followers[id].goodSince >= steady {
+		if id != g.host.Self && slices.Contains(g.config.Voters, id) && g.healthy(id) && !g.missing(id) && g.host.Now-g.lead.followers[id].goodSince >= steady {
 			g.lead.heir, g.lead.heirSince = id, g.host.Now
 			return
 		}
 	}
 }
 
-// continueHandover invites the heir once what was under way has been answered.
+// missing reports whether a follower has probably just died.
+func (g *Group) missing(id object.ProxyID) bool {
+	return g.host.suspected(id) || g.host.Now-g.lead.follower(id).heard > heirPatience
+}
+
+// continueHandover invites the heir once what was under way has been answered. An
+// invitation cannot be taken back, so only a new term makes up for an heir that is missing.
 func (g *Group) continueHandover() {
 	l := g.lead
 	if l == nil || l.heir == 0 {
@@ -152,6 +160,8 @@ func (g *Group) continueHandover() {
 	switch waited := g.host.Now - l.heirSince; {
 	case waited > handoverTime:
 		g.stepDown()
+	case g.missing(l.heir) && !g.host.DiskLags():
+		g.standAgain()
 	case !l.heirInvited && waited > 0 && (g.applied == g.log.last() || waited > ballotTime):
 		l.heirInvited = true
 		g.raft.TransferLeader(uint64(l.heir))
