@@ -71,6 +71,17 @@ func (v *View) IsOpen(id object.ShelfID) bool {
 	return s != nil && s.State == Open
 }
 
+// Successor is a shelf itself while it is open, and otherwise its heir. It is 0 if neither is open.
+func (v *View) Successor(id object.ShelfID) object.ShelfID {
+	switch s := v.Shelf(id); {
+	case v.IsOpen(id):
+		return id
+	case s != nil && v.IsOpen(s.Heir):
+		return s.Heir
+	}
+	return 0
+}
+
 // Together reports whether two shelves are known to belong to one region.
 func (v *View) Together(a, b object.ShelfID) bool {
 	first, second := v.Shelf(a), v.Shelf(b)

@@ -148,6 +148,9 @@ func (d *Desk) sendOn(m wire.Seeker, lead object.Place) {
 		seek.Place, seek.Durable = object.Place{}, true
 	default:
 		// Durable records lead here, so the object or its bucket is on its way.
+		if d.keeper.Draft.Sealed {
+			seek.Place = object.Place{} // but it will be declined, so the records must be asked again
+		}
 		d.office.Hold(m)
 		return
 	}

@@ -137,8 +137,8 @@ func (d *Desk) moveOn(e *wire.Errand) {
 			d.office.Seek(e)
 		}
 	default:
-		host := placement.Host(e.Sightings, d.router.View)
-		if !d.router.View.IsOpen(host) {
+		host := d.router.View.Successor(placement.Host(e.Sightings, d.router.View))
+		if host == 0 {
 			host = d.router.ShelfOf(e.Asker.Proxy)
 		}
 		if head(e, host); host == d.id {

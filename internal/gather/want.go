@@ -190,12 +190,8 @@ func (d *Desk) belongs(key object.Key) object.ShelfID {
 		}
 		return 0
 	}
-	to := home.ID
-	if !view.IsOpen(to) {
-		to = home.Heir
-	}
-	switch {
-	case to == d.id || !view.IsOpen(to):
+	switch to := view.Successor(home.ID); {
+	case to == d.id || to == 0:
 		d.keeper.Stay(key)
 	case d.keeper.CanGive(to):
 		return to
