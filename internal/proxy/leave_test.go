@@ -75,3 +75,72 @@ func TestAParcelFollowsAShelfThatHasJustBeenHandedOver(t *testing.T) {
 		t.Error("the only copy of the parcel that got through was dropped")
 	}
 }
+
+// The errand has too many objects to bring along, and finds the busy one on a shelf
+// that has just learned that it retires.
+func TestABusyObjectGoesToTheHeirAndNotToAVisitor(t *testing.T) {
+	c := start(t, sim.Options{Regions: 5, Proxies: 3})
+	visitor, leaver := c.Machine("frankfurt-1"), c.Machine("osaka-2")
+	values := map[object.Key]string{"a@frankfurt": "1", "b@frankfurt": "1"}
+	visitor.Submit(c.Write(values), time.Second, func(proxy.Answer) {})
+	for range 50 {
+		c.Put(leaver.Name, "busy@osaka", "1")
+	}
+	var errand wire.Message
+	var sender *sim.Machine
+	shelf, told := c.Atlas().Proxy(leaver.ID()).Shelf, false
+	c.Watch(func(from, to *sim.Machine, m wire.Message) bool {
+		if _, is := m.(*wire.Errand); is && to == leaver && !told {
+			errand, sender = m, from
+			return false
+		}
+		if a, is := m.(*atlas.Atlas); is && to == leaver && !told && a.Shelf(shelf).State == atlas.Retiring {
+			told = true
+			c.Inject(from, to, m)
+			c.Inject(sender, to, errand)
+		}
+		return true
+	})
+	values["busy@osaka"] = "2"
+	var holder *sim.Machine
+	visitor.Submit(c.Write(values), time.Minute, func(a proxy.Answer) { holder = c.MachineOf(a.Holder) })
+	c.Until(time.Second, func() bool { return errand != nil })
+	c.Command("tokyo-1", atlas.Command{Leave: []string{leaver.Name}})
+	if !c.Until(time.Minute, func() bool { return holder != nil }) || holder.Region != leaver.Region {
+		t.Errorf("the operation ran at %v", holder)
+	}
+}
+
+// A read follows an object to a shelf that was sealed before the parcel came. It is never repeated.
+func TestAReadFindsAnObjectThatASealedShelfHasDeclined(t *testing.T) {
+	c := start(t, sim.Options{Regions: 5, Proxies: 3})
+	giver, leaver := c.Machine("frankfurt-1"), c.Machine("virginia-2")
+	c.Put(giver.Name, "light@frankfurt", "1")
+	c.Put(leaver.Name, "heavy@virginia", "1")
+	c.Advance(3 * time.Second)
+	c.Get(giver.Name, "heavy@virginia")
+
+	parcels := false
+	c.Watch(func(from, _ *sim.Machine, m wire.Message) bool {
+		switch m := m.(type) {
+		case *wire.Parcel, *wire.Pouch:
+			return parcels || from != giver
+		case *wire.Errand, *atlas.Report: // without reports, the shelf cannot finish retiring
+			return false
+		case *wire.Read:
+			return !m.Seek.Again
+		}
+		return true
+	})
+	giver.Submit(c.Write(map[object.Key]string{"light@frankfurt": "2", "heavy@virginia": "2"}), 200*time.Millisecond, func(proxy.Answer) {})
+	c.Command("tokyo-1", atlas.Command{Leave: []string{leaver.Name}})
+	c.Advance(time.Second)
+	var read object.Outcome
+	c.Machine("seoul-2").Read("light@frankfurt", 5*time.Second, func(a proxy.Answer) { read = a.Outcome })
+	c.Advance(500 * time.Millisecond)
+	early := read.Got
+	parcels = true
+	if c.Advance(3 * time.Second); early != nil || read.Got == nil {
+		t.Errorf("the read got %v while the parcel was held up, and %v in the end", early, read.Got)
+	}
+}
