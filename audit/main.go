@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -12,7 +13,6 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -26,22 +26,33 @@ import (
 const usage = `usage:
   audit dev [flags] [-- flags of fletch dev]   start a cluster on this machine, load it and harm it
   audit cluster [flags] URL...                 load a cluster that somebody else harms
+  audit recover [flags] [-- the same]          start one, strand some shelves under load, and recover them
   audit check RECORD                           check a saved record again`
 
 func main() {
 	log.SetFlags(log.Ltime)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // The first signal ends the load, and the second the program.
-	rec, err := obtain(ctx, os.Args[1:])
+	verdict, err := judge(ctx, os.Args[1:])
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(2)
 	}
-	verdict := check.Record(rec)
 	fmt.Print(verdict)
 	if !verdict.OK() {
 		os.Exit(1)
 	}
+}
+
+func judge(ctx context.Context, args []string) (*check.Verdict, error) {
+	if len(args) > 0 && args[0] == "recover" {
+		return auditRecovery(args[1:])
+	}
+	rec, err := obtain(ctx, args)
+	if err != nil {
+		return nil, err
+	}
+	return check.Record(rec), nil
 }
 
 func obtain(ctx context.Context, args []string) (*record.Record, error) {
@@ -61,22 +72,19 @@ func onOneMachine(ctx context.Context, args []string) (*record.Record, error) {
 	fletch := flags.String("fletch", "bin/fletch", "the `program` to audit")
 	dir := flags.String("dir", "audit-run", "a new `folder` for the cluster, its logs and the record")
 	rate := flags.Float64("rate", 1000, "operations a second")
-	chosen := flags.String("faults", "", "faults in order, with commas between (default: all within the bounds, shuffled): "+strings.Join(dev.Faults(), " "))
+	chosen := flags.String("faults", "", "faults in order, with commas between (default: the usual ones, shuffled): "+strings.Join(dev.Faults(), " "))
+	upgrade := flags.String("upgrade", "", "the `program` that fleet-roll changes to (default: the same)")
 	_ = flags.Parse(args)
-	faults := dev.Usual()
-	if *chosen != "" {
-		faults = strings.Split(*chosen, ",")
-	}
-	for _, name := range faults {
-		if !slices.Contains(dev.Faults(), name) {
-			return nil, fmt.Errorf("there is no fault %q", name)
-		}
+	faults, err := dev.Choose(cmp.Or(*chosen, strings.Join(dev.Usual(), ",")))
+	if err != nil {
+		return nil, err
 	}
 	cluster, err := dev.Start(*fletch, *dir, flags.Args()...)
 	if err != nil {
 		return nil, err
 	}
 	defer cluster.Stop()
+	cluster.Upgrade = *upgrade
 	return play(cluster.Client, cluster.Proxies(), *rate, filepath.Join(*dir, "record.json.gz"), func(run *load.Run, rec *record.Record) {
 		cluster.Harm(ctx, faults, run, rec)
 	})

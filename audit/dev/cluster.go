@@ -33,6 +33,7 @@ type proxy struct {
 // A Cluster is a running `fletch dev`. Its methods are for one goroutine.
 type Cluster struct {
 	Client   *load.Client
+	Upgrade  string // the program that a rolling restart changes to, if any
 	dev      *exec.Cmd
 	proxies  []*proxy
 	run      *load.Run
@@ -109,7 +110,7 @@ func (c *Cluster) Harm(ctx context.Context, names []string, run *load.Run, rec *
 		}
 		from := c.Client.Now()
 		c.cut = nil
-		faults[name](c)
+		fault(name)(c)
 		ended := c.Client.Now()
 		whole := await(recovery, func() bool { return c.crashed() != nil || c.whole() })
 		rec.Faults = append(rec.Faults, record.Fault{Name: name, From: from, To: c.Client.Now(), Cut: c.cut})

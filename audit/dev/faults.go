@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -28,7 +29,7 @@ var faults = map[string]func(*Cluster){
 	"kill-leader":    func(c *Cluster) { c.outage(some(3), c.atlasLeader()) },
 	"kill-all":       func(c *Cluster) { c.outage(time.Second, c.proxies...) },
 	"kill-storm":     (*Cluster).killStorm,
-	"terminate":      (*Cluster).terminate,
+	"terminate":      func(c *Cluster) { c.restart(c.holder()) },
 	"pause":          func(c *Cluster) { c.pause(some(5), c.holder()) },
 	"pause-region":   func(c *Cluster) { c.pause(some(5), c.region(c.holder())...) },
 	"stutter":        (*Cluster).stutter,
@@ -59,11 +60,34 @@ var faults = map[string]func(*Cluster){
 }
 
 // Faults returns the names that Harm knows.
-func Faults() []string { return slices.Sorted(maps.Keys(faults)) }
+func Faults() []string {
+	return slices.Concat(slices.Sorted(maps.Keys(faults)), slices.Sorted(maps.Keys(further)))
+}
+
+// Choose returns the faults in a list with commas between. A name that ends in a dash stands for all that start so.
+func Choose(list string) (names []string, err error) {
+	for name := range strings.SplitSeq(list, ",") {
+		found := slices.DeleteFunc(Faults(), func(known string) bool {
+			return known != name && (!strings.HasSuffix(name, "-") || !strings.HasPrefix(known, name))
+		})
+		if len(found) == 0 {
+			return nil, fmt.Errorf("there is no fault %q", name)
+		}
+		names = append(names, found...)
+	}
+	return names, nil
+}
+
+func fault(name string) func(*Cluster) {
+	if harm, ok := faults[name]; ok {
+		return harm
+	}
+	return further[name]
+}
 
 // Usual returns, shuffled, the faults that Fletch says it gets over.
 func Usual() []string {
-	names := slices.DeleteFunc(Faults(), func(name string) bool { return name == beyondBounds })
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(name string) bool { return name == beyondBounds })
 	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	return names
 }
@@ -85,9 +109,11 @@ func (c *Cluster) named(name string) *proxy {
 	return all[max(0, slices.IndexFunc(all, func(p *proxy) bool { return p.Name == name }))]
 }
 
-func (c *Cluster) holder() *proxy {
+func (c *Cluster) holder() *proxy { return c.holderOf(c.run.HotKey()) }
+
+func (c *Cluster) holderOf(key string) *proxy {
 	var where struct{ Holder string }
-	_ = json.Unmarshal(c.Client.Send(c.shuffled()[0].Proxy, http.MethodGet, "/v1/where/"+c.run.HotKey(), nil).Body, &where)
+	_ = json.Unmarshal(c.Client.Send(c.shuffled()[0].Proxy, http.MethodGet, "/v1/where/"+key, nil).Body, &where)
 	return c.named(where.Holder)
 }
 
@@ -184,16 +210,6 @@ func (c *Cluster) stutter() {
 		c.pause(rand.N(2*time.Second), c.holder())
 		time.Sleep(some(1) / 2)
 	}
-}
-
-func (c *Cluster) terminate() {
-	p := c.holder()
-	c.signal(syscall.SIGTERM, p)
-	if !await(graceful+time.Second, func() bool { return !alive(p.PID) }) {
-		c.note(fmt.Errorf("%s outlasted SIGTERM by more than %v", p.Name, graceful))
-	}
-	c.awaitExit(p)
-	c.start(p)
 }
 
 // churn lets one proxy leave while another is killed, and then joins a new one.

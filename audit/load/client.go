@@ -190,8 +190,10 @@ type Status struct {
 	Proxies     []struct{ Name, Region, State string }
 	Modules     []struct{ Module string }
 	Shelves     []struct {
-		Holder string
-		Voters []string
+		ID       int
+		Holder   string
+		Voters   []string
+		Stranded bool
 	}
 }
 
