@@ -123,7 +123,7 @@ func onCluster(ctx context.Context, args []string) (*record.Record, error) {
 		if err != nil {
 			rec.Troubles = append(rec.Troubles, err.Error())
 		}
-		rec.Faults = append(noted, record.Fault{Name: "from outside", From: from, To: client.Now()})
+		rec.Faults = append(noted, record.Fault{Name: record.Outside, From: from, To: client.Now()})
 	})
 }
 

@@ -60,16 +60,17 @@ func (v *Verdict) String() string {
 
 type checker struct {
 	Verdict
-	rec    *record.Record
-	ops    map[int]*record.Op
-	events []*event
-	keys   map[string]*history
+	rec     *record.Record
+	ops     map[int]*record.Op
+	events  []*event
+	keys    map[string]*history
+	proxies map[string]bool // all that were asked anything
 }
 
 // Record checks a whole run.
 func Record(rec *record.Record) *Verdict {
 	c := &checker{Verdict: Verdict{map[Promise][]string{}, map[string]int{}}, rec: rec,
-		ops: map[int]*record.Op{}, keys: map[string]*history{}}
+		ops: map[int]*record.Op{}, keys: map[string]*history{}, proxies: map[string]bool{}}
 	for _, trouble := range rec.Troubles {
 		c.broke(OnlyTime, "%s", trouble)
 	}
@@ -111,6 +112,7 @@ var statuses = map[record.Outcome][]int{
 func (c *checker) attempts(op *record.Op) {
 	first := op.Answer()
 	for i, a := range op.Attempts {
+		c.proxies[a.Proxy] = true
 		if !a.Final() {
 			c.Counts[fmt.Sprintf("attempts that ended %s, status %d", a.Outcome, a.Status)]++
 		}

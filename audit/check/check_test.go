@@ -66,6 +66,12 @@ func (s *story) keepWaiting() {
 	a.Timeout, a.Waited, a.Done = time.Second, 2*time.Second, a.Sent+2*time.Second
 }
 
+// pause stops proxy p, which is then silent for so long.
+func (s *story) pause(length time.Duration) {
+	s.Faults = []record.Fault{{To: length, Stopped: []string{"p"}}}
+	s.lapse("p", record.Alive, 0, length)
+}
+
 func (s *story) lapse(proxy, check string, from, to time.Duration) {
 	s.Lapses = append(s.Lapses, record.Lapse{Proxy: proxy, Check: check, From: from, To: to})
 }
@@ -166,7 +172,13 @@ func TestHonestRecordsPass(t *testing.T) {
 		"old code at a proxy that was cut off":       func(s *story) { s.oldCode("q") },
 		"old code after a deploy that was cut off":   func(s *story) { s.oldCode("p") },
 		"old code at a proxy that was not yet ready": func(s *story) { s.oldCode(); s.lapse("q", record.Ready, 0, 21) },
-		"a paused proxy answers late":                func(s *story) { s.keepWaiting(); s.lapse("p", record.Alive, 0, time.Second) },
+		"a paused proxy answers late":                func(s *story) { s.keepWaiting(); s.pause(time.Second) },
+		"an answer is late while all proxies are silent": func(s *story) {
+			s.keepWaiting()
+			s.named["a over b"].Attempts[1].Proxy = "q"
+			s.lapse("p", record.Alive, 0, time.Second)
+			s.lapse("q", record.Alive, 0, time.Second)
+		},
 	} {
 		s := honest()
 		change(s)
@@ -239,6 +251,8 @@ var doctored = []struct {
 	{"old code runs at a proxy that failed only later", Deploys, func(s *story) { s.oldCode(); s.lapse("q", record.Alive, 30, 40) }},
 	{"old code runs at a slow proxy, outside faults", Deploys, func(s *story) { s.oldCode(); s.Faults = nil; s.lapse("q", record.Alive, 0, 30) }},
 	{"an answer outlasts its timeout", Timeouts, (*story).keepWaiting},
+	{"a short pause does not explain a long wait", Timeouts, func(s *story) { s.keepWaiting(); s.pause(time.Second / 5) }},
+	{"a proxy falls silent by itself", Timeouts, func(s *story) { s.keepWaiting(); s.lapse("p", record.Alive, 0, time.Second) }},
 	{"an unready proxy outlasts a timeout", Timeouts, func(s *story) { s.keepWaiting(); s.lapse("p", record.Ready, 0, time.Second) }},
 	{"a timeout is outlasted while another proxy is dead", Timeouts, func(s *story) { s.keepWaiting(); s.lapse("q", record.Alive, 0, time.Second) }},
 	{"a receipt is lost in its fifth minute", Once, func(s *story) { s.forget(270 * time.Second) }},

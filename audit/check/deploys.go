@@ -21,7 +21,7 @@ type deploy struct {
 // deploys checks that no call ran code older than a deploy that was answered before it started.
 // That is promised for every proxy that was reachable.
 func (c *checker) deploys() {
-	byCode, proxies := map[int]*record.Op{}, c.proxies()
+	byCode := map[int]*record.Op{}
 	var answered []deploy
 	for _, op := range c.rec.Ops {
 		if op.Kind != record.Deploy {
@@ -29,7 +29,7 @@ func (c *checker) deploys() {
 		}
 		byCode[op.Code] = op
 		if a := op.Answer(); a != nil {
-			answered = append(answered, c.deploy(op.Code, a, proxies))
+			answered = append(answered, c.deploy(op.Code, a))
 		}
 	}
 	for _, e := range c.events {
@@ -39,22 +39,12 @@ func (c *checker) deploys() {
 	}
 }
 
-func (c *checker) proxies() map[string]bool {
-	all := map[string]bool{}
-	for _, op := range c.rec.Ops {
-		for _, a := range op.Attempts {
-			all[a.Proxy] = true
-		}
-	}
-	return all
-}
-
 // deploy excuses nobody outside faults. During one it excuses those who were unhealthy or cut off,
 // and everybody if the proxy that was asked was cut off itself.
-func (c *checker) deploy(code int, a *record.Attempt, proxies map[string]bool) deploy {
+func (c *checker) deploy(code int, a *record.Attempt) deploy {
 	d := deploy{code: code, done: a.Done, excuse: map[string]bool{}}
 	faults := c.faults(a.Sent, a.Done)
-	for proxy := range proxies {
+	for proxy := range c.proxies {
 		cut := slices.ContainsFunc(faults, func(f record.Fault) bool {
 			return slices.Contains(f.Cut, proxy) || slices.Contains(f.Cut, a.Proxy)
 		})

@@ -12,14 +12,14 @@ import (
 // grace is what an answer may take beyond its Fletch-Timeout: the way there and back, on busy machines.
 const grace = 750 * time.Millisecond
 
-// timeouts checks that no proxy kept a client waiting beyond Fletch-Timeout, unless it was too far
-// gone to pass a health check. The API does not offer that header for deploys.
+// timeouts checks that no proxy kept a client waiting beyond Fletch-Timeout, unless it had an excuse.
+// The API does not offer that header for deploys.
 func (c *checker) timeouts() {
 	for _, op := range c.rec.Ops {
 		for _, a := range op.Attempts {
 			switch late := a.Waited - a.Timeout; {
 			case op.Kind == record.Deploy || a.Waited == 0:
-			case late > grace && c.lapsed(a.Proxy, a.Done-a.Waited, a.Done, record.Alive):
+			case late > grace && c.excused(a):
 				c.Counts["attempts that outlasted Fletch-Timeout at a silent proxy (allowed)"]++
 			case late > grace:
 				c.broke(Timeouts, "op %d waited %v at %s, until %v, though it gave %v: status %d", op.N, a.Waited, a.Proxy, a.Done, a.Timeout, a.Status)
@@ -28,6 +28,33 @@ func (c *checker) timeouts() {
 			}
 		}
 	}
+}
+
+// excused reports whether a proxy was silent for long enough to explain a late answer, and through no fault
+// of its own: it had been stopped, or most others were silent too, as when the machine or the audit stalls.
+func (c *checker) excused(a record.Attempt) bool {
+	from := a.Done - a.Waited
+	explains := func(proxy string) bool { return a.Waited-a.Timeout-c.silence(proxy, from, a.Done) <= grace }
+	stopped := slices.ContainsFunc(c.faults(from, a.Done), func(f record.Fault) bool {
+		return f.Name == record.Outside || slices.Contains(f.Stopped, a.Proxy)
+	})
+	silent := 0
+	for proxy := range c.proxies {
+		if proxy != a.Proxy && explains(proxy) {
+			silent++
+		}
+	}
+	return explains(a.Proxy) && (stopped || 2*silent >= len(c.proxies))
+}
+
+// silence returns how much of the time between from and to a proxy failed to answer /healthz.
+func (c *checker) silence(proxy string, from, to time.Duration) (total time.Duration) {
+	for _, l := range c.rec.Lapses {
+		if l.Proxy == proxy && l.Check == record.Alive {
+			total += max(0, min(to, l.To)-max(from, l.From))
+		}
+	}
+	return total
 }
 
 // lapsed reports whether a proxy failed one of those health checks between from and to.

@@ -39,6 +39,7 @@ type Cluster struct {
 	run      *load.Run
 	troubles []string
 	cut      []string // the proxies that the present fault has cut off
+	stopped  []string // and those that it has paused or killed
 }
 
 // Start runs `fletch dev` in a new folder dir, with further flags, and waits until it is whole.
@@ -109,11 +110,11 @@ func (c *Cluster) Harm(ctx context.Context, names []string, run *load.Run, rec *
 			break
 		}
 		from := c.Client.Now()
-		c.cut = nil
+		c.cut, c.stopped = nil, nil
 		fault(name)(c)
 		ended := c.Client.Now()
 		whole := await(recovery, func() bool { return c.crashed() != nil || c.whole() })
-		rec.Faults = append(rec.Faults, record.Fault{Name: name, From: from, To: c.Client.Now(), Cut: c.cut})
+		rec.Faults = append(rec.Faults, record.Fault{Name: name, From: from, To: c.Client.Now(), Cut: c.cut, Stopped: c.stopped})
 		log.Printf("%-16s from %4.0f s to %4.0f s, whole %.1f s later", name, from.Seconds(), ended.Seconds(), (c.Client.Now() - ended).Seconds())
 		if err := c.crashed(); err != nil || !whole {
 			c.note(errors.Join(fmt.Errorf("the cluster did not become whole after %s", name), err))
@@ -175,6 +176,7 @@ func alive(pid int) bool { return pid != 0 && syscall.Kill(pid, 0) == nil }
 
 func (c *Cluster) signal(signal syscall.Signal, targets ...*proxy) {
 	for _, p := range targets {
+		c.stopped = append(c.stopped, p.Name)
 		if p.PID != 0 && syscall.Kill(p.PID, signal) != nil {
 			c.note(fmt.Errorf("%s ended by itself: see %s.log", p.Name, p.Data))
 		}

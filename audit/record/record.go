@@ -24,7 +24,11 @@ type Fault struct {
 	Name     string
 	From, To time.Duration
 	Cut      []string `json:",omitempty"` // the proxies that it kept from talking to the rest
+	Stopped  []string `json:",omitempty"` // the proxies that it paused or killed
 }
+
+// Outside names the time in which somebody else may have done anything to any proxy.
+const Outside = "from outside"
 
 // AllClocks names the fault that makes receipts expire early.
 const AllClocks = "all-clocks"
