@@ -16,7 +16,9 @@ func auditRecovery(args []string) (*check.Verdict, error) {
 	fletch := flags.String("fletch", "bin/fletch", "the `program` to audit")
 	dir := flags.String("dir", "audit-run", "a new `folder` for the cluster, its logs and the story")
 	rate := flags.Float64("rate", 200, "calls a second")
-	whole := flags.Bool("regions", false, "kill two whole regions, and not just most voters of one shelf")
+	var how dev.Stranding
+	flags.BoolVar(&how.Regions, "regions", false, "kill two whole regions, and not just most voters of one shelf")
+	flags.BoolVar(&how.Rough, "rough", false, "interrupt the command, and crash the surviving voters while it works")
 	_ = flags.Parse(args)
 	cluster, err := dev.Start(*fletch, *dir, flags.Args()...)
 	if err != nil {
@@ -24,7 +26,7 @@ func auditRecovery(args []string) (*check.Verdict, error) {
 	}
 	defer cluster.Stop()
 	story, err := salvage.Play(cluster.Client, cluster.Proxies(), *rate, func(hotKey string, s *salvage.Story) {
-		cluster.Strand(hotKey, *whole, s)
+		cluster.Strand(hotKey, how, s)
 	})
 	if err != nil {
 		return nil, err

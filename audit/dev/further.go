@@ -105,10 +105,12 @@ func (c *Cluster) shrink() {
 // dark leaves only the hot key's region running, for longer than Fletch's patience.
 func (c *Cluster) dark() { c.outage(16*time.Second, slices.Concat(c.regions()[1:]...)...) }
 
-// removeAlive shuts out a holder that runs, and that clients still ask.
+// removeAlive shuts out a holder that seems dead, but is only cut off, and then ends the cut.
 func (c *Cluster) removeAlive() {
 	p := c.holder()
+	c.cutOff(p)
 	c.command(c.outside(p)[0], http.MethodPost, "/v1/proxies/"+p.Name+"/remove", nil)
+	c.emulate(switches{}, p)
 	c.outlive(p)
 }
 

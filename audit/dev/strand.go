@@ -5,36 +5,44 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"net/http"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
 
+	"fletchaudit/record"
 	"fletchaudit/salvage"
 )
 
-// Strand kills most voters of the hot key's shelf, or their two whole regions. It has `fletch recover` revive
-// all that is stranded, and then brings the dead back. They are cut off before they die, so that writes are lost.
-func (c *Cluster) Strand(hotKey string, wholeRegions bool, s *salvage.Story) {
+// A Stranding says how hard an audit of `fletch recover` is.
+type Stranding struct {
+	Regions bool // two whole regions die, and not just most voters of the hot key's shelf
+	Rough   bool // the command is interrupted, and the shelf's other voters crash while it works
+}
+
+// Strand kills most voters of the hot key's shelf, has `fletch recover` revive all that is stranded, and then
+// brings the dead back. They are cut off before they die, so that acknowledged writes are lost.
+func (c *Cluster) Strand(hotKey string, how Stranding, s *salvage.Story) {
 	time.Sleep(10 * time.Second)
 	voters := c.votersOf(c.holderOf(hotKey))
 	doomed := voters[:len(voters)/2+1]
-	if wholeRegions {
+	if how.Regions {
 		doomed = c.twoRegionsOf(voters[0])
 	}
 	c.cutOff(doomed...)
 	time.Sleep(some(3))
 	c.kill(doomed...)
 	time.Sleep(15 * time.Second)
-	survivor := c.shuffled()[0]
-	for survivor.PID == 0 {
-		survivor = c.shuffled()[0]
-	}
-	shelves := c.stranded(survivor)
+	via := living(c.shuffled())[0]
+	shelves := c.stranded(via)
 	log.Printf("%d proxies are dead, and shelves %v are stranded", len(doomed), shelves)
-	s.Report, s.Recovered = c.recover(survivor, shelves), c.Client.Now()
-	if again := c.recover(survivor, shelves); !bytes.Equal(again, s.Report) {
+	if how.Rough {
+		c.disturb(via, shelves, living(voters))
+	}
+	s.Report, s.Recovered = c.report(via, shelves), c.Client.Now()
+	if again := c.report(via, shelves); !bytes.Equal(again, s.Report) {
 		c.note(fmt.Errorf("recover reported otherwise the second time: %.300s", again))
 	}
 	time.Sleep(10 * time.Second)
@@ -43,6 +51,18 @@ func (c *Cluster) Strand(hotKey string, wholeRegions bool, s *salvage.Story) {
 	time.Sleep(5 * time.Second)
 	c.note(c.crashed())
 	s.Troubles = c.troubles
+}
+
+func living(all []*proxy) []*proxy {
+	return slices.DeleteFunc(slices.Clone(all), func(p *proxy) bool { return p.PID == 0 })
+}
+
+func (c *Cluster) disturb(via *proxy, shelves []string, survivors []*proxy) {
+	_, _ = askToRecover(via, shelves, some(1)) // It is interrupted on purpose.
+	for _, p := range survivors {
+		c.outage(some(1), p)
+		c.command(p, http.MethodGet, record.Ready, nil)
+	}
 }
 
 // votersOf returns the voters of a shelf that p leads, p first.
@@ -78,8 +98,14 @@ func (c *Cluster) stranded(ask *proxy) (ids []string) {
 	return ids
 }
 
-func (c *Cluster) recover(via *proxy, shelves []string) []byte {
-	ctx, stop := context.WithTimeout(context.Background(), recovery)
+func (c *Cluster) report(via *proxy, shelves []string) []byte {
+	report, err := askToRecover(via, shelves, recovery)
+	c.note(err)
+	return report
+}
+
+func askToRecover(via *proxy, shelves []string, limit time.Duration) ([]byte, error) {
+	ctx, stop := context.WithTimeout(context.Background(), limit)
 	defer stop()
 	args := []string{"recover", "--accept-data-loss", "--json", "--via", via.Name, "--cluster", filepath.Join(filepath.Dir(via.Data), "cluster.json")}
 	var complaints bytes.Buffer
@@ -87,8 +113,7 @@ func (c *Cluster) recover(via *proxy, shelves []string) []byte {
 	command.Stderr = &complaints
 	report, err := command.Output()
 	if err != nil {
-		c.note(fmt.Errorf("fletch recover: %w: %s %s", err, report, &complaints))
-		return nil
+		return nil, fmt.Errorf("fletch recover: %w: %s %s", err, report, &complaints)
 	}
-	return report
+	return report, nil
 }
