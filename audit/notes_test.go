@@ -16,7 +16,7 @@ func TestANotedFaultLastsUntilTheNextLine(t *testing.T) {
 	}
 	began := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	faults, err := readNotes(path, func(t time.Time) time.Duration { return t.Sub(began) }, 9*time.Second)
-	if got, want := fmt.Sprint(faults), "[{cut 1s 2.5s [a b]} {clocks 4s 9s []}]"; err != nil || got != want {
+	if got, want := fmt.Sprint(faults), "[{cut 1s 2.5s [a b] []} {clocks 4s 9s [] []}]"; err != nil || got != want {
 		t.Errorf("got %s, %v; want %s", got, err, want)
 	}
 }
