@@ -30,6 +30,11 @@ var further = map[string]func(*Cluster){
 	"rush-clocks":   func(c *Cluster) { c.rushes(1, c.clocks) },
 	"rush-drain":    func(c *Cluster) { c.rushes(1, c.drain) },
 
+	"midway-restart": repeatedly((*Cluster).killHeirOfRestart),
+	"midway-leave":   repeatedly((*Cluster).killHeirOfLeave),
+	"midway-leaver":  repeatedly((*Cluster).killLeaver),
+	"midway-join":    repeatedly((*Cluster).killJoiner),
+
 	"fleet-roll":   (*Cluster).roll,
 	"fleet-shrink": (*Cluster).shrink,
 	"fleet-dark":   (*Cluster).dark,
@@ -63,11 +68,15 @@ func (c *Cluster) roll() {
 
 func (c *Cluster) restart(p *proxy) {
 	c.signal(syscall.SIGTERM, p)
+	c.awaitGracefulExit(p)
+	c.start(p)
+}
+
+func (c *Cluster) awaitGracefulExit(p *proxy) {
 	if !await(graceful+time.Second, func() bool { return !alive(p.PID) }) {
 		c.note(fmt.Errorf("%s outlasted SIGTERM by more than %v", p.Name, graceful))
 	}
 	c.awaitExit(p)
-	c.start(p)
 }
 
 // regions returns the proxies of each region, the hot key's first.
