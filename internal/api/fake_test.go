@@ -43,6 +43,7 @@ type fake struct {
 // script is what a test can make the fake do.
 type script struct {
 	fail     object.Status // the answer to every read and operation
+	detail   string        // that goes with it, for an operation
 	before   func()        // runs ahead of every operation
 	survey   *atlas.Survey
 	notReady string
@@ -105,7 +106,7 @@ func (f *fake) Submit(op *object.Operation, timeout time.Duration) proxy.Answer 
 	answer := proxy.Answer{Holder: 2, Gather: 3 * time.Millisecond, Commit: 20 * time.Millisecond}
 	switch r, repeated := f.receipts[op.ID]; {
 	case f.script.fail != object.Succeeded:
-		answer.Outcome.Status = f.script.fail
+		answer.Outcome.Status, answer.Outcome.Detail = f.script.fail, f.script.detail
 	case repeated && r.fingerprint != op.Fingerprint():
 		answer.Outcome.Status = object.IDReused
 	case repeated:

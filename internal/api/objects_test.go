@@ -11,6 +11,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/proxy"
 )
 
 func TestAnObjectsLife(t *testing.T) {
@@ -123,6 +124,16 @@ func TestEveryStatusHasItsOutcome(t *testing.T) {
 	}
 	h.play(script{before: func() { panic("a bug") }})
 	h.expect(h.send("PUT /v1/objects/a", "1"), 500, `"unknown"`)
+}
+
+func TestOnlyAProxyThatIsStoppingInvitesARetryAtOnce(t *testing.T) {
+	h := start(t, Config{})
+	for detail, want := range map[string]string{proxy.Stopping: "0", "no majority": "1"} {
+		h.play(script{fail: object.Unavailable, detail: detail})
+		if got := h.expect(h.send("PUT /v1/objects/a", "1"), 503, `"refused"`).Header.Get("Retry-After"); got != want {
+			t.Errorf("%q came with Retry-After %q", detail, got)
+		}
+	}
 }
 
 func TestBadInputNeverReachesTheCore(t *testing.T) {

@@ -462,7 +462,7 @@ components:
           schema:
             allOf: [{$ref: "#/components/schemas/Problem"}, {properties: {outcome: {enum: [refused]}}}]
     Later:
-      description: Overloaded (429), or out of reach (503).
+      description: Overloaded (429), or out of reach (503). A proxy that is stopping says to retry after 0 s, at another.
       headers:
         Retry-After: {required: true, schema: {type: integer}}
       content: *refusal

@@ -9,6 +9,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/proxy"
 )
 
 // problem is an answer other than 200, as RFC 9457 shapes it.
@@ -92,13 +93,22 @@ func fromCore(status object.Status, detail string) *problem {
 	return known.because("%s", detail)
 }
 
+// pause is how many seconds a client should wait. When a proxy stops, there is nothing
+// to wait for: the next attempt, even through the same balancer, belongs at another.
+func (p *problem) pause() int {
+	if p.Detail == proxy.Stopping {
+		return 0
+	}
+	return int(p.retryAfter/time.Second) + 1
+}
+
 func (x *exchange) fail(p *problem) {
 	if x.id != (object.OpID{}) {
 		p.ID = x.id.String()
 	}
 	switch p.Status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		x.Response.Header.Set("Retry-After", strconv.Itoa(int(p.retryAfter/time.Second)+1))
+		x.Response.Header.Set("Retry-After", strconv.Itoa(p.pause()))
 	case http.StatusUnauthorized:
 		x.Response.Header.Set("WWW-Authenticate", "Bearer")
 	}

@@ -13,6 +13,9 @@ import (
 // futureLimit is how far ahead of the cluster's clocks an operation ID may be dated.
 const futureLimit = time.Minute
 
+// Stopping is the detail of a refusal that says nothing of the rest of the cluster.
+const Stopping = "this proxy is stopping; use another"
+
 const catchingUp = "this proxy has just started, and is catching up"
 
 func refusal(status object.Status, format string, args ...any) *object.Outcome {
@@ -24,7 +27,7 @@ func (p *Proxy) obstacle() string {
 	view := p.router.View
 	switch {
 	case p.aside || view.Proxy(p.config.Self).State >= atlas.Leaving:
-		return "this proxy is stopping; use another"
+		return Stopping
 	case !p.catchUp.done && len(view.Regions) < atlas.MinRegions:
 		// Waiting may not be enough, so the operator should hear of both at once.
 		return fmt.Sprintf("%s; it knows of %d regions so far, and the cluster needs %d", catchingUp, len(view.Regions), atlas.MinRegions)
