@@ -103,3 +103,19 @@ func TestADeadPeerIsReported(t *testing.T) {
 		t.Error("a live peer was reported")
 	}
 }
+
+func TestALeavingRelayIsReplacedWhileItStillWorks(t *testing.T) {
+	c := planCluster(t, "a", "a", "a", "b").run()
+	origin, relay := c.node(4), c.node(1)
+	way := func() *peer {
+		origin.mu.Lock()
+		defer origin.mu.Unlock()
+		return origin.wayInto(&origin.regions[0])
+	}
+	eventually(t, "the first relay is in use", func() bool { p := way(); return p != nil && p.id == relay.id })
+	c.edit(func(a *atlas.Atlas) { a.Proxies[0].State = atlas.Leaving })
+	origin.SetAtlas(c.atlas)
+	eventually(t, "another is in use", func() bool { p := way(); return p != nil && p.id != relay.id })
+	c.reach(origin, c.node(3), 1)
+	c.reach(origin, relay, 1)
+}

@@ -19,6 +19,7 @@ type peer struct {
 	addr    string
 	removed bool
 	silent  bool // the atlas has it down or absent
+	leaving bool // so it would soon take what it relays with it
 	fellow  bool // in this proxy's region or one of its Raft groups
 	sought  bool // a relay could not reach it, so it is worth one attempt to dial
 	cut     bool // by emulation
@@ -85,6 +86,7 @@ func (l *Links) enrol(record *atlas.Proxy) {
 	}
 	p.addr, p.fellow = record.Addr, p.region == l.home
 	p.silent = record.State == atlas.Down || record.State == atlas.Absent
+	p.leaving = record.State == atlas.Leaving
 	if p.removed = record.State == atlas.Removed; p.removed {
 		l.hangUp(p, errors.New("it has been removed"))
 		return
@@ -141,7 +143,7 @@ func (l *Links) chooseRelay(r *region, now time.Duration) *peer {
 	var fallback *peer
 	for i := range r.members {
 		p := r.members[(l.rank+i)%len(r.members)]
-		if p.healthy() && !p.conn.lags || p.promising(now) {
+		if !p.leaving && (p.healthy() && !p.conn.lags || p.promising(now)) {
 			return p
 		}
 		if fallback == nil || !fallback.healthy() && (p.healthy() || p.failed < fallback.failed) {
