@@ -31,6 +31,7 @@ A file tells what was known when it was written, and points forward where later 
 | [replica-placement](replica-placement.md) | five replicas, and where they go |
 | [rejoining](rejoining.md) | one rule for restarts, old disks and power cuts |
 | [failover](failover.md) | shortening the stall when a holder or a whole region dies |
+| [leaving](leaving.md) | why a planned leave stalled as long as a crash, and a handover to the dead longer |
 | [overload](overload.md) | rationing a hot object without feeding the rush |
 | [recovery](recovery.md) | reviving a shelf whose majority is gone, without making second copies |
 | [settled](settled.md) | when an operator may take the next proxy down |

@@ -101,8 +101,8 @@ ends, but slowly: with every disk at 2 s, a failover took 59 s.
 Then one remote hold took 3.1 s at 40 proxies, again in the second of a leave. Leaves alone did not explain it: 240 of them in the simulator
 had no wait over 1.5 s. With churn's own order, a kill, then a join, then a leave, one trial of 32 had 2.4 s. Its trace showed a proxy that had
 joined *after* a failover sending three wants to the dead holder, 0.7 s apart. Newcomers now ask who leads, and the same 32 trials had 1.6 s at
-worst. The real run left no trace, so that it had this cause is an inference. Three real runs since stalled 1.5, 1.2 and 2.5 s, the last again
-during a leave, so a leave may have a further slow path.
+worst. The real run left no trace, so that it had this cause is an inference. Three real runs since stalled 1.5, 1.2 and 2.5 s. We took the last for
+another leave, wrongly: see [leaving](leaving.md).
 
 ## Dear procedures
 Rounds were bounded by their number of requests, which assumed that each is cheap. The audit sent 1,500 calls a second of 2 ms each, and

@@ -78,3 +78,37 @@ On hot-block the generator ran out of connections and was 5.4 s late at p99, whi
 starved: 55 and 69 floors at p99 of `regional_checkout`, and longest waits of 3.7 and 5.0 s.
 
 A lap costs a commit at each of 40 stops, so pull stays about ten times slower than a visit. Adaptive remains the default.
+
+## A backlog at 400 proxies
+Seed 7101547, a rush of 3,398 writes on one key, needed 115 s to drain where the simulator allows 90. We had guessed that old operations on
+several keys were dragging the object about. But plans with the same rush and other seeds were as slow, and two causes were enough to
+explain them. A retry first waited 0.7 s at its new proxy, and so left a want there. And a want stayed in the travelling queue until it was
+met, whether or not anybody still waited. The pool, with most of the backlog, was one stop in a lap of 400.
+
+We drew three plans of each of three kinds, with their faults, at 40 × 10: that rush; 2,000 operations that each have a new first key and
+share two others; and 1,500 operations on up to 3, 5 or 16 keys. The figures are simulated seconds from the end of the faults until
+the last answer, as the median and the worst.
+
+| | That seed | Rush | Own key and two shared | Wide |
+|---|---|---|---|---|
+| Before | 115 | 56, over 120 | 60, 71 | 37, 51 |
+| A starving operation is pooled at once | 27 | 11, 23 | 25, 32 | 23, 24 |
+| and by its most travelled object, not its first | 24 | 12, 28 | 7, 16 | 20, 22 |
+| and a want that is not repeated for 3 s is dropped | 10 | 5, 11 | 8, 12 | 14, 14 |
+| the same, but only at a desk that has waited for the object in vain (chosen) | 10 | 6, 16 | 5, 11 | 18, 24 |
+| the same, but it visits its objects instead of a pool (`cc583c2`) | 12 | 17, 29 | 8, 18 | 20, 36 |
+
+Pooling at once is a little faster, but a story about receipts failed with it, and was right to. Any retry with an ID 5 s old then depended on
+a third shelf, and IDs are old just when shelves are failing over. We had expected visits to win, as they do under `adaptive`. But here the object
+is still on tour for the younger operations, and the errands have to chase it.
+
+With real processes at 10 × 4, three runs each in turn ([reports/pull](../reports/pull)), the steady load gained too:
+
+| | `4e04343` | `8dbff00` |
+|---|---|---|
+| hot-block: p99 of `sale_checkout`, s | 4.6, 4.6, 7.2 | 3.5, 4.0, 4.0 |
+| gridlock at 150 a second: p99 of `remote_checkout`, s | endless, 29.8, 11.8 | 7.1, 7.8, 7.1 |
+| and operations never answered | 339, 24, 0 | 0, 0, 0 |
+
+A profile of operations on 16 keys also showed a halted train being listed anew for each of its objects. Judging it once took that
+test from 198 s to 29.
