@@ -50,6 +50,8 @@ The first two changes are set against `4e04343`, and the third against the secon
 | | a run's longest stall | 1,218 to 1,517 | 1,344 to 1,352 |
 | A leaving proxy is replaced as a relay while it still works | a run's longest stall | 1,199 to 1,363 | 739 to 760 |
 
+Two of the second change's runs "before" had over 100 s of stolen CPU, against at most 35 s after. The third was quiet: 1,057 and 1,218.
+
 The other way to spare those shoppers their second was to serve them until the end. That turns certain refusals into broken
 connections at the exit, so we did not build it. Fletch's own clients already went on at once if they knew another proxy.
 

@@ -110,5 +110,7 @@ With real processes at 10 × 4, three runs each in turn ([reports/pull](../repor
 | gridlock at 150 a second: p99 of `remote_checkout`, s | endless, 29.8, 11.8 | 7.1, 7.8, 7.1 |
 | and operations never answered | 339, 24, 0 | 0, 0, 0 |
 
+The third run of `4e04343` had 82 s of stolen CPU, and no other over 28 s.
+
 A profile of operations on 16 keys also showed a halted train being listed anew for each of its objects. Judging it once took that
 test from 198 s to 29.
