@@ -74,4 +74,6 @@ part standing out.
 **The long run.** Two of 66,000 seeds failed at `d193214`, for one reason (`docs/bugs.md`). With that mended, the code of `ee89df8` passed
 100,211 different seeds and failed none: ranges from 1, 40,100,000, 50,000,000, 60,000,000, 61,000,000 and 605,126,768,948, most of them ended by `--for`.
 That was before [couriers](couriers.md). With them, 20,314 seeds passed at `e38556a` and 14,562 at `dcbb684`. At `413de01`, 11,464 passed and one
-did not finish: a rush under `pull` at 400 proxies, which uses no couriers. It is still open (`docs/bugs.md`).
+did not finish: a rush under `pull` at 400 proxies, which uses no couriers. With that [mended](pull.md), 21,284 seeds passed at `9d020be`. The core
+then changed once more, for [leaves](leaving.md), and 101,000 passed and none failed: 60,000 from 90,000,000 at `8dbff00`, and 41,000 from
+91,000,000 at `ec5360e`, whose core differs only in the name of a constant.
