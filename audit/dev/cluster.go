@@ -2,6 +2,7 @@
 package dev
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -121,7 +122,19 @@ func (c *Cluster) Harm(ctx context.Context, names []string, run *load.Run, rec *
 			break
 		}
 	}
+	c.scanLogs()
 	rec.Troubles = append(rec.Troubles, c.troubles...)
+}
+
+// scanLogs looks for panics, which would otherwise pass wherever a proxy is expected to exit.
+func (c *Cluster) scanLogs() {
+	logs, _ := filepath.Glob(filepath.Join(filepath.Dir(c.proxies[0].Data), "*.log"))
+	for _, path := range logs {
+		text, err := os.ReadFile(path)
+		if c.note(err); bytes.Contains(text, []byte("\ngoroutine ")) {
+			c.note(fmt.Errorf("a proxy panicked: see %s", path))
+		}
+	}
 }
 
 func (c *Cluster) note(err error) {

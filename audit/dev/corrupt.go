@@ -94,7 +94,7 @@ func (c *Cluster) corrupt(d damage, pattern string, p *proxy, killed ...*proxy) 
 	if path := newest(p.Data, pattern); path != "" {
 		c.note(d.apply(path))
 	} else {
-		pattern += " (there was none)"
+		c.note(fmt.Errorf("%s has no %s to spoil: play this fault after more load", p.Name, pattern))
 	}
 	before, _ := os.ReadFile(p.Data + ".log")
 	c.start(killed...)
@@ -118,9 +118,9 @@ func (c *Cluster) fate(p *proxy, logged int) string {
 	p.PID = 0
 	text, _ := os.ReadFile(p.Data + ".log")
 	lines := strings.Split(strings.TrimSpace(string(text[logged:])), "\n")
-	if slices.ContainsFunc(lines, func(line string) bool { return strings.HasPrefix(line, "goroutine ") }) {
-		c.note(fmt.Errorf("%s panicked at a spoilt disk: see %s.log", p.Name, p.Data))
-	}
 	last := strings.Join(lines[max(0, len(lines)-2):], " ")
+	if !strings.Contains(last, "corrupt") && !strings.Contains(last, "damaged") {
+		c.note(fmt.Errorf("%s stopped at a spoilt disk without saying so: %s", p.Name, last))
+	}
 	return "stopped: " + strings.ReplaceAll(last, p.Data, "DATA")
 }

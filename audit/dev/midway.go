@@ -48,7 +48,9 @@ func (c *Cluster) killHeirOfLeave(p *proxy) {
 func (c *Cluster) killLeaver(p *proxy) {
 	c.askToLeave(p, p)
 	time.Sleep(rand.N(2 * time.Second))
-	_ = syscall.Kill(p.PID, syscall.SIGKILL) // It may have left already.
+	if alive(p.PID) {
+		_ = syscall.Kill(p.PID, syscall.SIGKILL) // It may leave at this very moment.
+	}
 	c.stopped = append(c.stopped, p.Name)
 	c.awaitExit(p)
 	c.start(p)

@@ -31,6 +31,7 @@ func (c *Cluster) Strand(hotKey string, how Stranding, s *salvage.Story) {
 	if how.Regions {
 		doomed = c.twoRegionsOf(voters[0])
 	}
+	s.Struck = c.Client.Now()
 	c.cutOff(doomed...)
 	time.Sleep(some(3))
 	c.kill(doomed...)
@@ -50,6 +51,7 @@ func (c *Cluster) Strand(hotKey string, how Stranding, s *salvage.Story) {
 	c.awaitWhole()
 	time.Sleep(5 * time.Second)
 	c.note(c.crashed())
+	c.scanLogs()
 	s.Troubles = c.troubles
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"fletchaudit/check"
 	"fletchaudit/record"
@@ -16,17 +17,20 @@ const (
 	Versions check.Promise = "versions of recovered names jump, and no others"
 )
 
-const jump = 1 << 40
+const (
+	jump   = 1 << 40
+	spread = 3 * time.Second // by then a write has reached every replica of a healthy shelf
+)
 
 type judge struct {
 	check.Verdict
 	*Story
-	listed map[string]bool
+	listed map[string]string // how the report names each key
 }
 
 // Judge holds a story against docs/recovery.md.
 func Judge(s *Story) *check.Verdict {
-	j := &judge{check.Verdict{Violations: map[check.Promise][]string{}, Counts: map[string]int{}}, s, map[string]bool{}}
+	j := &judge{check.Verdict{Violations: map[check.Promise][]string{}, Counts: map[string]int{}}, s, map[string]string{}}
 	for _, trouble := range s.Troubles {
 		j.broke(check.OnlyTime, "%s", trouble)
 	}
@@ -52,7 +56,7 @@ func (j *judge) report() {
 	for kind, keys := range map[string][]string{"revived": report.Revived.Keys, "absent": report.Absent.Keys, "lost": report.Lost.Keys} {
 		j.Counts["keys reported as "+kind] = len(keys)
 		for _, key := range keys {
-			j.listed[key] = true
+			j.listed[key] = kind
 		}
 	}
 }
@@ -60,8 +64,8 @@ func (j *judge) report() {
 // object checks that a key has only calls that named it, and each once.
 func (j *judge) object(key string, o Object) {
 	j.Counts["keys read"]++
-	if o.Version != 0 && j.listed[key] != (o.Version > jump) {
-		j.broke(Versions, "%s is at version %d, and reported is %t", key, o.Version, j.listed[key])
+	if o.Version != 0 && (j.listed[key] != "") != (o.Version > jump) {
+		j.broke(Versions, "%s is at version %d, and is reported as %q", key, o.Version, j.listed[key])
 	}
 	for i, n := range o.Value {
 		if slices.Contains(o.Value[:i], n) || n >= len(j.Calls) || !slices.Contains(j.Calls[n].Keys, key) {
@@ -86,23 +90,30 @@ func (j *judge) call(call *Call) {
 	default:
 		j.broke(check.OnlyTime, "call %d ended with %d %s", call.N, last.Status, last.Body)
 	}
-	j.effects(call, first != nil, late)
+	j.effects(call, &op)
 }
 
-// effects checks that a call which ran is in all its keys. Only a reported key may lack it, and only
-// if the call was sent before the recovery had ended.
-func (j *judge) effects(call *Call, acknowledged, late bool) {
+// effects checks that a call which ran is in all its keys, unless the recovery may have lost it there.
+func (j *judge) effects(call *Call, op *record.Op) {
 	has := func(key string) bool { return slices.Contains(j.Last[key].Value, call.N) }
-	if !acknowledged && !slices.ContainsFunc(call.Keys, has) {
+	if op.Answer() == nil && !slices.ContainsFunc(call.Keys, has) {
 		return
 	}
 	for _, key := range call.Keys {
 		switch {
 		case has(key):
-		case !j.listed[key] || late:
+		case !j.mayLose(op, key):
 			j.broke(Honest, "call %d on %v ran, but is not in %s", call.N, call.Keys, key)
-		case acknowledged:
+		case op.Answer() != nil:
 			j.Counts["acknowledged writes lost from reported keys (allowed)"]++
 		}
 	}
+}
+
+// mayLose reports whether a key was reported, and the call could have run before the recovery ended. Unless the key
+// is reported as lost, it must keep what was acknowledged so long before the harm that every replica had it.
+func (j *judge) mayLose(op *record.Op, key string) bool {
+	start, _ := op.Start()
+	everywhere := op.Answer() != nil && op.Answer().Done < j.Struck-spread
+	return j.listed[key] != "" && start <= j.Recovered && (!everywhere || j.listed[key] == "lost")
 }

@@ -36,12 +36,17 @@ func TestDoctoredStoriesAreCaught(t *testing.T) {
 	}{
 		"a key that is not reported loses a write": {Honest, func(s *Story) { s.Last["safe"] = Object{2, []int{1}} }},
 		"a write after the recovery is lost":       {Honest, func(s *Story) { s.Last["revived"] = Object{jump + 2, nil} }},
-		"there is no report":                       {Honest, func(s *Story) { s.Report = nil }},
-		"a call runs twice":                        {check.Once, func(s *Story) { s.Last["safe"] = Object{3, []int{0, 1, 0}} }},
-		"a repeat gets another answer":             {check.Once, func(s *Story) { s.Calls[1].Attempts[1].Body = []byte(`1`) }},
-		"a revived key keeps its version":          {Versions, func(s *Story) { s.Last["revived"] = Object{2, []int{1}} }},
-		"another key's version jumps":              {Versions, func(s *Story) { s.Last["safe"] = Object{jump + 2, []int{0, 1}} }},
-		"a new ID is too old":                      {check.OnlyTime, func(s *Story) { s.Calls[1].Attempts[1] = s.Calls[0].Attempts[1] }},
+		"a write that was refused until the recovery is lost": {Honest, func(s *Story) {
+			s.Calls[1].Attempts[0] = record.Attempt{Status: 503, Outcome: record.Refused}
+			s.Last["revived"] = Object{jump + 2, nil}
+		}},
+		"a write from long before the harm is lost": {Honest, func(s *Story) { s.Struck = 2 * spread }},
+		"there is no report":                        {Honest, func(s *Story) { s.Report = nil }},
+		"a call runs twice":                         {check.Once, func(s *Story) { s.Last["safe"] = Object{3, []int{0, 1, 0}} }},
+		"a repeat gets another answer":              {check.Once, func(s *Story) { s.Calls[1].Attempts[1].Body = []byte(`1`) }},
+		"a revived key keeps its version":           {Versions, func(s *Story) { s.Last["revived"] = Object{2, []int{1}} }},
+		"another key's version jumps":               {Versions, func(s *Story) { s.Last["safe"] = Object{jump + 2, []int{0, 1}} }},
+		"a new ID is too old":                       {check.OnlyTime, func(s *Story) { s.Calls[1].Attempts[1] = s.Calls[0].Attempts[1] }},
 	} {
 		s := honest()
 		if d.doctor(s); len(Judge(s).Violations[d.breaks]) == 0 {

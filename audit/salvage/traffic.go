@@ -49,6 +49,7 @@ type Story struct {
 	Last      map[string]Object
 	Report    json.RawMessage // what `fletch recover --json` printed
 	Recovered time.Duration   // when it had
+	Struck    time.Duration   // when the harm began
 	Troubles  []string
 }
 
@@ -148,6 +149,9 @@ func (t *traffic) read() {
 				return
 			}
 		}
+		mu.Lock()
+		defer mu.Unlock()
+		t.Troubles = append(t.Troubles, key+" could not be read")
 	})
 }
 
