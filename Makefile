@@ -1,6 +1,7 @@
 # `make` and `make test` need only Go. .ci/run installs what the rest needs.
 
-FUZZ_TIME ?= 10s
+# A count, since Go 1.26 can report the end of a duration as a failure (go.dev/issue/75804).
+FUZZ_TIME ?= 1000000x
 SIM_SEEDS ?= 1000
 SIM_TIME ?= 3m
 
