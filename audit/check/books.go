@@ -23,7 +23,7 @@ func (c *checker) books() {
 	sell := func(e *event, s seat) {
 		c.Counts["seats sold"]++
 		if owners[s] != nil {
-			c.broke(Books, "seat %d of %s went to %v and to %v", s.number, s.block, owners[s], e)
+			c.Broke(Books, "seat %d of %s went to %v and to %v", s.number, s.block, owners[s], e)
 		}
 		owners[s] = e
 	}
@@ -60,7 +60,7 @@ func (c *checker) bank(e *event) {
 		sum += number(account)
 	}
 	if sum != size*opening {
-		c.broke(Books, "%v found %d in a bank of %d", e, sum, size*opening)
+		c.Broke(Books, "%v found %d in a bank of %d", e, sum, size*opening)
 	}
 }
 
@@ -85,7 +85,7 @@ func (c *checker) shopTotals() {
 			if t := told[key]; o.Kind == "cart" && (o.Orders != t.orders || o.Tickets != t.orders || o.Spent != t.money) ||
 				o.Kind == "block" && (o.Sold != t.orders || o.Free != o.Seats-t.orders) ||
 				o.Kind == "counter" && (o.Sold != t.orders || o.Revenue != t.money) {
-				c.broke(Books, "clients were told of %d checkouts for %d, but %s ends as %s", t.orders, t.money, key, last.Value)
+				c.Broke(Books, "clients were told of %d checkouts for %d, but %s ends as %s", t.orders, t.money, key, last.Value)
 			}
 		}
 	}

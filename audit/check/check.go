@@ -58,6 +58,11 @@ func (v *Verdict) String() string {
 	return out.String()
 }
 
+// Broke records a violation.
+func (v *Verdict) Broke(p Promise, format string, args ...any) {
+	v.Violations[p] = append(v.Violations[p], fmt.Sprintf(format, args...))
+}
+
 type checker struct {
 	Verdict
 	rec     *record.Record
@@ -72,7 +77,7 @@ func Record(rec *record.Record) *Verdict {
 	c := &checker{Verdict: Verdict{map[Promise][]string{}, map[string]int{}}, rec: rec,
 		ops: map[int]*record.Op{}, keys: map[string]*history{}, proxies: map[string]bool{}}
 	for _, trouble := range rec.Troubles {
-		c.broke(OnlyTime, "%s", trouble)
+		c.Broke(OnlyTime, "%s", trouble)
 	}
 	c.Counts["faults"] = len(rec.Faults)
 	for _, op := range rec.Ops {
@@ -96,10 +101,6 @@ func Record(rec *record.Record) *Verdict {
 	return &c.Verdict
 }
 
-func (c *checker) broke(p Promise, format string, args ...any) {
-	c.Violations[p] = append(c.Violations[p], fmt.Sprintf(format, args...))
-}
-
 var statuses = map[record.Outcome][]int{
 	record.OK:       {200, 404},
 	record.Rejected: {409, 412},
@@ -117,12 +118,12 @@ func (c *checker) attempts(op *record.Op) {
 			c.Counts[fmt.Sprintf("attempts that ended %s, status %d", a.Outcome, a.Status)]++
 		}
 		if !slices.Contains(statuses[a.Outcome], a.Status) || (a.Status == 429 || a.Status == 503) && !a.RetryAfter {
-			c.broke(Protocol, "op %d at %s, %v: %d %s", op.N, a.Proxy, a.Done, a.Status, a.Body)
+			c.Broke(Protocol, "op %d at %s, %v: %d %s", op.N, a.Proxy, a.Done, a.Status, a.Body)
 		}
 		if op.Writes() && a.Final() && first != &op.Attempts[i] {
 			c.Counts["repeated answers compared"]++
 			if a.Status != first.Status || canonical(a.Body) != canonical(first.Body) {
-				c.broke(Once, "op %d got %s from %s at %v, but %s from %s at %v",
+				c.Broke(Once, "op %d got %s from %s at %v, but %s from %s at %v",
 					op.N, first.Body, first.Proxy, first.Done, a.Body, a.Proxy, a.Done)
 			}
 		}
@@ -144,16 +145,16 @@ func (c *checker) unanswered() {
 		_, possible := op.Start()
 		switch witness, read := witnessed[op.Witness()]; {
 		case !possible && witness.Version != 0:
-			c.broke(NoEffect, "op %d was refused, but wrote %s", op.N, op.Witness())
+			c.Broke(NoEffect, "op %d was refused, but wrote %s", op.N, op.Witness())
 		case !possible:
 			c.Counts["writes refused, and never sent again"]++
 			if op.Attempts[0].Status == http.StatusTooManyRequests {
 				c.Counts["writes refused, and never sent again, for overload"]++
 			}
 		case op.Witness() == "":
-			c.broke(OnlyTime, "op %d has no final answer after %d attempts", op.N, len(op.Attempts))
+			c.Broke(OnlyTime, "op %d has no final answer after %d attempts", op.N, len(op.Attempts))
 		case !read:
-			c.broke(OnlyTime, "op %d cannot be settled, since its witness could not be read; versions may seem unaccounted for", op.N)
+			c.Broke(OnlyTime, "op %d cannot be settled, since its witness could not be read; versions may seem unaccounted for", op.N)
 		case witness.Version == 0:
 			c.Counts["writes given up as unknown, that had not run"]++
 		default:

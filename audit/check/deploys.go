@@ -67,11 +67,11 @@ func (d deploy) binds(e *event) bool {
 
 func (c *checker) code(e *event, ran *record.Op, answered []deploy) {
 	if ran == nil {
-		c.broke(Deploys, "%v ran code %d, which nobody deployed", e, e.result.Code)
+		c.Broke(Deploys, "%v ran code %d, which nobody deployed", e, e.result.Code)
 		return
 	}
 	if sent, possible := ran.Start(); !possible || sent > e.end {
-		c.broke(Deploys, "%v ran code %d, which was refused or not yet sent", e, ran.Code)
+		c.Broke(Deploys, "%v ran code %d, which was refused or not yet sent", e, ran.Code)
 	}
 	if ran.Answer() == nil {
 		return // It may have taken effect at any time, also after later ones.
@@ -82,7 +82,7 @@ func (c *checker) code(e *event, ran *record.Op, answered []deploy) {
 		case d.code == ran.Code && d.harmed && d.binds(e):
 			c.Counts["calls held to a deploy that was answered while some proxy was out of reach"]++
 		case d.code > ran.Code && d.binds(e):
-			c.broke(Deploys, "%v at %s ran code %d, though %d was deployed at %v", e, e.op.Attempts[0].Proxy, ran.Code, d.code, d.done)
+			c.Broke(Deploys, "%v at %s ran code %d, though %d was deployed at %v", e, e.op.Attempts[0].Proxy, ran.Code, d.code, d.done)
 			return
 		case d.code > ran.Code && d.done < e.start:
 			excused = true

@@ -94,7 +94,7 @@ func (c *checker) answered(op *record.Op, a *record.Attempt) {
 		body.Versions, body.Objects = map[string]uint64{op.Name: body.Version}, map[string]object{op.Name: body.object}
 	}
 	if err != nil || !slices.Equal(slices.Sorted(maps.Keys(body.Versions)), keysOf(op.Request)) {
-		c.broke(Protocol, "op %d: the answer does not have each key's version: %s", op.N, a.Body)
+		c.Broke(Protocol, "op %d: the answer does not have each key's version: %s", op.N, a.Body)
 		return
 	}
 	e := c.newEvent(op, a.Done)
@@ -121,9 +121,9 @@ func (c *checker) versions(e *event, after map[string]uint64) {
 			e.saw[key] = object{Version: version}
 		case !wrote && before.Version != version, wrote && written.Version != version,
 			wrote && version != 0 && before.Version != 0 && version != before.Version+1:
-			c.broke(Once, "%v took %s from version %d to %d", e, key, before.Version, version)
+			c.Broke(Once, "%v took %s from version %d to %d", e, key, before.Version, version)
 		case written.Value != nil && version == 0:
-			c.broke(Meaning, "%v wrote %s, but calls it absent", e, key)
+			c.Broke(Meaning, "%v wrote %s, but calls it absent", e, key)
 		}
 	}
 }
@@ -133,7 +133,7 @@ func (c *checker) txn(e *event, body answer) {
 	for _, key := range request.Get {
 		got, ok := body.Objects[key]
 		if !ok || got.Version != 0 && got.Value == nil {
-			c.broke(Protocol, "%v did not get %s", e, key)
+			c.Broke(Protocol, "%v did not get %s", e, key)
 		}
 		e.saw[key] = got
 	}
@@ -141,7 +141,7 @@ func (c *checker) txn(e *event, body answer) {
 		if got, ok := e.saw[key]; !ok {
 			e.saw[key] = object{Version: version}
 		} else if got.Version != version {
-			c.broke(Meaning, "%v asked for %s at version %d, and went ahead at %d", e, key, version, got.Version)
+			c.Broke(Meaning, "%v asked for %s at version %d, and went ahead at %d", e, key, version, got.Version)
 		}
 	}
 	for key, value := range request.Put {
@@ -154,7 +154,7 @@ func (c *checker) txn(e *event, body answer) {
 
 func (c *checker) shopCall(e *event, body answer) {
 	if err := json.Unmarshal(body.Result, &e.result); err != nil {
-		c.broke(Protocol, "%v: %v", e, err)
+		c.Broke(Protocol, "%v: %v", e, err)
 	}
 	for _, key := range e.op.Request.Write {
 		e.saw[key], e.wrote[key] = object{Version: body.Versions[key] - 1}, change{Version: body.Versions[key]}
@@ -163,13 +163,13 @@ func (c *checker) shopCall(e *event, body answer) {
 
 func (c *checker) auditCall(e *event, text json.RawMessage, after map[string]uint64) {
 	if err := json.Unmarshal(text, &e.result); err != nil || len(e.result.Saw) != len(keysOf(e.op.Request)) {
-		c.broke(Protocol, "%v returned %s", e, text)
+		c.Broke(Protocol, "%v returned %s", e, text)
 		return
 	}
 	e.saw = e.result.Saw
 	writes, ok := model(e.op, func(key string) json.RawMessage { return e.saw[key].Value })
 	if !ok {
-		c.broke(Meaning, "%v should have been rejected: %s", e, text)
+		c.Broke(Meaning, "%v should have been rejected: %s", e, text)
 	}
 	for key, value := range writes {
 		e.wrote[key] = change{}

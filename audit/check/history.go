@@ -75,9 +75,9 @@ func (c *checker) succession(key string, h *history) {
 	for i := 2; i < len(h.states); i++ {
 		switch a, b := h.states[i-1], h.states[i]; {
 		case a.rank == b.rank:
-			c.broke(Once, "%s forked at version %d: %v and %v", key, a.rank/2, a.writer, b.writer)
+			c.Broke(Once, "%s forked at version %d: %v and %v", key, a.rank/2, a.writer, b.writer)
 		case !h.deleted && b.rank != a.rank+2:
-			c.broke(Once, "%s went from version %d by %v to %d by %v, and no answer accounts for those between",
+			c.Broke(Once, "%s went from version %d by %v to %d by %v, and no answer accounts for those between",
 				key, a.rank/2, a.writer, b.rank/2, b.writer)
 		}
 	}
@@ -86,7 +86,7 @@ func (c *checker) succession(key string, h *history) {
 func (c *checker) sighting(e *event, key string, seen object) {
 	s := c.keys[key].find(seen.Version)
 	if s == nil {
-		c.broke(c.blame(seen), "%v saw %s at version %d, which no answer accounts for: %s", e, key, seen.Version, seen.Value)
+		c.Broke(c.blame(seen), "%v saw %s at version %d, which no answer accounts for: %s", e, key, seen.Version, seen.Value)
 		return
 	}
 	s.readers = append(s.readers, e)
@@ -95,7 +95,7 @@ func (c *checker) sighting(e *event, key string, seen object) {
 	case s.value == nil:
 		s.value = seen.Value
 	case string(s.value) != string(seen.Value) && canonical(s.value) != canonical(seen.Value):
-		c.broke(c.blame(seen), "%v saw %s at version %d as %s, but %v made it %s", e, key, seen.Version, seen.Value, s.writer, s.value)
+		c.Broke(c.blame(seen), "%v saw %s at version %d as %s, but %v made it %s", e, key, seen.Version, seen.Value, s.writer, s.value)
 	}
 }
 
@@ -122,7 +122,7 @@ func (c *checker) freshness(key string, h *history) {
 				if e.op.Closing {
 					promise = Saved
 				}
-				c.broke(promise, "%v saw %s at version %d, after %v had replaced that", e, key, s.rank/2, newer)
+				c.Broke(promise, "%v saw %s at version %d, after %v had replaced that", e, key, s.rank/2, newer)
 			}
 		}
 		if s.writer != nil && (newer == nil || s.writer.end < newer.end) {
@@ -137,7 +137,7 @@ func (c *checker) rejections() {
 		if e.rejected {
 			c.Counts["rejections justified"]++
 			if !c.justified(e) {
-				c.broke(Meaning, "%v was rejected without reason: %s", e, e.op.Answer().Body)
+				c.Broke(Meaning, "%v was rejected without reason: %s", e, e.op.Answer().Body)
 			}
 		}
 	}

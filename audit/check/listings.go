@@ -34,17 +34,17 @@ func (c *checker) listing(op *record.Op, a *record.Attempt, covered map[string]*
 	c.Counts["listings checked"]++
 	var body struct{ Keys []string }
 	if err := json.Unmarshal(a.Body, &body); err != nil {
-		c.broke(Protocol, "op %d: %v", op.N, err)
+		c.Broke(Protocol, "op %d: %v", op.N, err)
 	}
 	for i, key := range body.Keys {
 		if covered[key] == nil || i > 0 && key <= body.Keys[i-1] {
-			c.broke(Listings, "op %d at %s lists %s, which is unknown, repeated or out of order", op.N, a.Proxy, key)
+			c.Broke(Listings, "op %d at %s lists %s, which is unknown, repeated or out of order", op.N, a.Proxy, key)
 		}
 	}
 	for key, h := range covered {
 		exists, absent := h.couldBe(key, a.Sent, a.Done)
 		if listed := slices.Contains(body.Keys, key); listed && !exists || !listed && !absent {
-			c.broke(Listings, "op %d at %s, %v to %v: listed is %t for %s, against its state throughout", op.N, a.Proxy, a.Sent, a.Done, listed, key)
+			c.Broke(Listings, "op %d at %s, %v to %v: listed is %t for %s, against its state throughout", op.N, a.Proxy, a.Sent, a.Done, listed, key)
 		}
 	}
 }

@@ -34,7 +34,7 @@ func (c *checker) order() {
 		}
 	}
 	if story.Len() > 0 {
-		c.broke(OneOrder, "the last of these would have to be%s", story.String())
+		c.Broke(OneOrder, "the last of these would have to be%s", story.String())
 	}
 }
 
@@ -141,7 +141,7 @@ func (c *checker) comingAndGoing() {
 			Step: func(l, e, _ any) (bool, any) { return l.(life).step(e.(*event), key) },
 		}
 		if verdict := porcupine.CheckOperationsTimeout(model, ops, time.Minute); verdict != porcupine.Ok {
-			c.broke(OneOrder, "the creations and deletions of %s have no order (%s)", key, verdict)
+			c.Broke(OneOrder, "the creations and deletions of %s have no order (%s)", key, verdict)
 		}
 	}
 }

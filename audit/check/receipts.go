@@ -30,7 +30,7 @@ func (c *checker) receipts() {
 		dated := dateOf(op) - began
 		for _, a := range op.Attempts {
 			if age := a.Done - dated; a.Status == http.StatusGone && age < c.kept(dated, a.Done) {
-				c.broke(Once, "op %d was too old for %s at %v, though its ID's age was %v", op.N, a.Proxy, a.Done, age)
+				c.Broke(Once, "op %d was too old for %s at %v, though its ID's age was %v", op.N, a.Proxy, a.Done, age)
 			}
 		}
 	}

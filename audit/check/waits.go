@@ -22,7 +22,7 @@ func (c *checker) timeouts() {
 			case late > grace && c.excused(a):
 				c.Counts["attempts that outlasted Fletch-Timeout at a silent proxy (allowed)"]++
 			case late > grace:
-				c.broke(Timeouts, "op %d waited %v at %s, until %v, though it gave %v: status %d", op.N, a.Waited, a.Proxy, a.Done, a.Timeout, a.Status)
+				c.Broke(Timeouts, "op %d waited %v at %s, until %v, though it gave %v: status %d", op.N, a.Waited, a.Proxy, a.Done, a.Timeout, a.Status)
 			case late >= 0 && a.Status == http.StatusGatewayTimeout:
 				c.Counts["attempts that Fletch-Timeout ended in time"]++
 			}

@@ -114,7 +114,7 @@ func (c *Cluster) Harm(ctx context.Context, names []string, run *load.Run, rec *
 		c.cut, c.stopped = nil, nil
 		fault(name)(c)
 		ended := c.Client.Now()
-		whole := await(recovery, func() bool { return c.crashed() != nil || c.whole() })
+		whole := c.settles()
 		rec.Faults = append(rec.Faults, record.Fault{Name: name, From: from, To: c.Client.Now(), Cut: c.cut, Stopped: c.stopped})
 		log.Printf("%-16s from %4.0f s to %4.0f s, whole %.1f s later", name, from.Seconds(), ended.Seconds(), (c.Client.Now() - ended).Seconds())
 		if err := c.crashed(); err != nil || !whole {
@@ -124,6 +124,11 @@ func (c *Cluster) Harm(ctx context.Context, names []string, run *load.Run, rec *
 	}
 	c.scanLogs()
 	rec.Troubles = append(rec.Troubles, c.troubles...)
+}
+
+// settles waits until the cluster is whole or a proxy has crashed, and reports whether either came in time.
+func (c *Cluster) settles() bool {
+	return await(recovery, func() bool { return c.crashed() != nil || c.whole() })
 }
 
 // scanLogs looks for panics, which would otherwise pass wherever a proxy is expected to exit.

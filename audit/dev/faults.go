@@ -216,19 +216,26 @@ func (c *Cluster) stutter() {
 func (c *Cluster) churn() {
 	p := c.holder()
 	other := c.outside(p)[0]
-	c.command(other, http.MethodPost, "/v1/proxies/"+p.Name+"/leave", nil)
+	c.askToLeave(p, other)
 	c.outage(some(2), other)
-	c.awaitExit(p)
-	c.erase(p)
-	c.start(p)
+	c.succeed(p)
+}
+
+func (c *Cluster) askToLeave(p, via *proxy) {
+	c.command(via, http.MethodPost, "/v1/proxies/"+p.Name+"/leave", nil)
+}
+
+// succeed waits for proxies to leave, and joins new ones in their places.
+func (c *Cluster) succeed(leavers ...*proxy) {
+	c.awaitExit(leavers...)
+	c.erase(leavers...)
+	c.start(leavers...)
 }
 
 func (c *Cluster) drain() {
 	p := c.holder()
 	c.command(c.outside(p)[0], http.MethodPost, "/v1/regions/"+p.Region+"/drain", nil)
-	c.awaitExit(c.region(p)...)
-	c.erase(c.region(p)...)
-	c.start(c.region(p)...)
+	c.succeed(c.region(p)...)
 }
 
 // allClocks makes every receipt expire at once, which may cost answers but must never run a write twice.

@@ -158,7 +158,7 @@ func (c *Cluster) freeAddress() string {
 }
 
 func (c *Cluster) awaitWhole() bool {
-	whole := await(recovery, func() bool { return c.crashed() != nil || c.whole() })
+	whole := c.settles()
 	if !whole {
 		c.note(fmt.Errorf("the cluster did not become whole by %v", c.Client.Now().Round(time.Second)))
 	}

@@ -2,7 +2,6 @@ package dev
 
 import (
 	"math/rand/v2"
-	"net/http"
 	"syscall"
 	"time"
 )
@@ -38,7 +37,7 @@ func (c *Cluster) killHeirOfRestart(p *proxy) {
 
 func (c *Cluster) killHeirOfLeave(p *proxy) {
 	heir := c.voterBeside(p)
-	together(time.Second, func() { c.askToLeave(p, heir) }, func() { c.kill(heir) })
+	together(time.Second, func() { c.askToLeave(p, c.outside(heir)[0]) }, func() { c.kill(heir) })
 	time.Sleep(some(3))
 	c.start(heir)
 	c.succeed(p)
@@ -46,7 +45,7 @@ func (c *Cluster) killHeirOfLeave(p *proxy) {
 
 // killLeaver kills a proxy that is leaving, and lets it finish with its own disk.
 func (c *Cluster) killLeaver(p *proxy) {
-	c.askToLeave(p, p)
+	c.askToLeave(p, c.outside(p)[0])
 	time.Sleep(rand.N(2 * time.Second))
 	if alive(p.PID) {
 		_ = syscall.Kill(p.PID, syscall.SIGKILL) // It may leave at this very moment.
@@ -63,16 +62,4 @@ func (c *Cluster) killJoiner(p *proxy) {
 	c.replace(0, p)
 	time.Sleep(rand.N(some(1)))
 	c.outage(some(1), victim)
-}
-
-// askToLeave has p leave, through a proxy in another region than avoid.
-func (c *Cluster) askToLeave(p, avoid *proxy) {
-	c.command(c.outside(avoid)[0], http.MethodPost, "/v1/proxies/"+p.Name+"/leave", nil)
-}
-
-// succeed waits for a proxy to leave, and joins a new one in its place.
-func (c *Cluster) succeed(p *proxy) {
-	c.awaitExit(p)
-	c.erase(p)
-	c.start(p)
 }

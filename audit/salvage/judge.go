@@ -2,7 +2,6 @@ package salvage
 
 import (
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -32,7 +31,7 @@ type judge struct {
 func Judge(s *Story) *check.Verdict {
 	j := &judge{check.Verdict{Violations: map[check.Promise][]string{}, Counts: map[string]int{}}, s, map[string]string{}}
 	for _, trouble := range s.Troubles {
-		j.broke(check.OnlyTime, "%s", trouble)
+		j.Broke(check.OnlyTime, "%s", trouble)
 	}
 	j.report()
 	for key, o := range s.Last {
@@ -44,14 +43,10 @@ func Judge(s *Story) *check.Verdict {
 	return &j.Verdict
 }
 
-func (j *judge) broke(p check.Promise, format string, args ...any) {
-	j.Violations[p] = append(j.Violations[p], fmt.Sprintf(format, args...))
-}
-
 func (j *judge) report() {
 	var report struct{ Revived, Absent, Lost struct{ Keys []string } }
 	if err := json.Unmarshal(j.Report, &report); err != nil {
-		j.broke(Honest, "there is no report: %v", err)
+		j.Broke(Honest, "there is no report: %v", err)
 	}
 	for kind, keys := range map[string][]string{"revived": report.Revived.Keys, "absent": report.Absent.Keys, "lost": report.Lost.Keys} {
 		j.Counts["keys reported as "+kind] = len(keys)
@@ -65,11 +60,11 @@ func (j *judge) report() {
 func (j *judge) object(key string, o Object) {
 	j.Counts["keys read"]++
 	if o.Version != 0 && (j.listed[key] != "") != (o.Version > jump) {
-		j.broke(Versions, "%s is at version %d, and is reported as %q", key, o.Version, j.listed[key])
+		j.Broke(Versions, "%s is at version %d, and is reported as %q", key, o.Version, j.listed[key])
 	}
 	for i, n := range o.Value {
 		if slices.Contains(o.Value[:i], n) || n >= len(j.Calls) || !slices.Contains(j.Calls[n].Keys, key) {
-			j.broke(check.Once, "%s has call %d twice, or without being named by it", key, n)
+			j.Broke(check.Once, "%s has call %d twice, or without being named by it", key, n)
 		}
 	}
 }
@@ -80,7 +75,7 @@ func (j *judge) call(call *Call) {
 	first, late := op.Answer(), call.Attempts[0].Sent > j.Recovered
 	for _, a := range call.Attempts {
 		if a.Final() && (a.Outcome != record.OK || string(a.Body) != string(first.Body)) {
-			j.broke(check.Once, "call %d got %s, and then %s", call.N, first.Body, a.Body)
+			j.Broke(check.Once, "call %d got %s, and then %s", call.N, first.Body, a.Body)
 		}
 	}
 	switch last := call.Attempts[len(call.Attempts)-1]; {
@@ -88,7 +83,7 @@ func (j *judge) call(call *Call) {
 	case last.Status == http.StatusGone && !late:
 		j.Counts["calls from before the recovery whose repeat got 410"]++
 	default:
-		j.broke(check.OnlyTime, "call %d ended with %d %s", call.N, last.Status, last.Body)
+		j.Broke(check.OnlyTime, "call %d ended with %d %s", call.N, last.Status, last.Body)
 	}
 	j.effects(call, &op)
 }
@@ -103,7 +98,7 @@ func (j *judge) effects(call *Call, op *record.Op) {
 		switch {
 		case has(key):
 		case !j.mayLose(op, key):
-			j.broke(Honest, "call %d on %v ran, but is not in %s", call.N, call.Keys, key)
+			j.Broke(Honest, "call %d on %v ran, but is not in %s", call.N, call.Keys, key)
 		case op.Answer() != nil:
 			j.Counts["acknowledged writes lost from reported keys (allowed)"]++
 		}

@@ -22,7 +22,7 @@ func TestPulledObjectsTourTogetherAndStopWhenNobodyWaits(t *testing.T) {
 	var waits []time.Duration
 	for n := range seconds * rate {
 		at, began := machines[n%len(machines)], c.Now()
-		values := map[object.Key]string{own(c, at, n): "1"}
+		values := map[object.Key]string{own(at, n): "1"}
 		for _, key := range shared[:1+n/len(machines)%2*2] {
 			values[key] = "1"
 		}
@@ -82,7 +82,7 @@ func TestStarvingOperationsMeetWhereTheyShareAnObject(t *testing.T) {
 		at.SetDiskDelay(30 * time.Millisecond)
 		for i := range 4 {
 			left++
-			try(c.Write(map[object.Key]string{own(c, at, 4*n+i): "1", "shared@osaka": "1"}), n)
+			try(c.Write(map[object.Key]string{own(at, 4*n+i): "1", "shared@osaka": "1"}), n)
 		}
 	}
 	if !c.Until(15*time.Second, func() bool { return left == 0 }) {
@@ -102,8 +102,8 @@ func pulling(t *testing.T, regions, proxies int) *sim.Cluster {
 }
 
 // own makes a key in a machine's region.
-func own(c *sim.Cluster, at *sim.Machine, n int) object.Key {
-	return object.Key(fmt.Sprintf("own/%d@%s", n, c.Atlas().Regions[c.Atlas().Proxy(at.ID()).Region].Name))
+func own(at *sim.Machine, n int) object.Key {
+	return object.Key(fmt.Sprintf("own/%d@%s", n, at.Region))
 }
 
 func moves(c *sim.Cluster) (sum uint64) {

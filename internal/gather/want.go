@@ -163,8 +163,9 @@ func (d *Desk) nextTaker(key object.Key, c *claim) (next *wire.Want) {
 }
 
 // starves reports whether an operation has waited so long that its wants are served
-// strictly by age or, under pull, that it is pooled. Touring by distance is faster for
-// operations on one object, but seldom brings several to one shelf at once.
+// strictly by age and follow their objects directly, or under pull that it may be pooled.
+// Touring by distance is faster for operations on one object, but seldom brings several
+// to one shelf at once.
 func (d *Desk) starves(age wire.Age) bool { return d.elapsed(age.ID.Time(), starveAfter) }
 
 // elapsed reports whether a moment is known to be more than some time ago, by the replicas' clocks.
