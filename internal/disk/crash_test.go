@@ -98,7 +98,7 @@ func randomWrite(r *rand.Rand, m model, term uint64) replica.Write {
 
 func TestPowerCutKeepsAPrefixThatHoldsAllThatWasSynced(t *testing.T) {
 	shortened := 0
-	for seed := range uint64(10) {
+	for seed := range uint64(20) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		fs, now, term := vfs.NewCrashableMem(), model{}, uint64(0)
 		for cut := range 6 {

@@ -66,6 +66,25 @@ func TestARoundsClockIsReadAfterItsInputsArrived(t *testing.T) {
 	callers.Wait()
 }
 
+// A process can be paused just before it takes its inputs. Holding the queue's lock
+// stops the loop at that point.
+func TestAnInputThatArrivesWhileTheLoopIsHeldUpGetsALaterClock(t *testing.T) {
+	l, p := startLoop(t)
+	for range 5 {
+		ask(l, unlimited, func(done func(bool)) { done(true) })
+		ranAt := make(chan time.Duration, 1)
+		l.mu.Lock()
+		l.nudge()
+		time.Sleep(20 * time.Millisecond) // for the loop to reach the lock
+		arrived := clock.Mono()
+		l.queue.calls = append(l.queue.calls, func() { ranAt <- p.now.Mono })
+		l.mu.Unlock()
+		if at := <-ranAt; at < arrived {
+			t.Fatalf("an input's round has a clock from %v before it arrived", arrived-at)
+		}
+	}
+}
+
 func TestTheCoreIsWokenWhetherItsTimeMovesUpOrBack(t *testing.T) {
 	l, p := startLoop(t)
 	for _, waits := range [][]time.Duration{{0}, {time.Hour, time.Millisecond}, {5 * time.Millisecond, 20 * time.Millisecond}, {-time.Hour}} {

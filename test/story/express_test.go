@@ -51,6 +51,27 @@ func TestTheGiverDiesBeforeItsExpressGiveCommits(t *testing.T) {
 	}, pull)
 }
 
+func TestANewLeaderLearnsOfEveryExpressGiveThatWasLost(t *testing.T) {
+	tell(t, func(s *stage) {
+		keys := []object.Key{s.partners()}
+		for range 19 {
+			keys = append(keys, s.create(giver))
+		}
+		s.stall(giver)
+		for _, key := range keys {
+			s.put(taker, key, "1") // in a parcel of its own
+		}
+		s.Machine(giver).Crash()
+		s.Advance(3 * time.Second)
+		for _, key := range keys {
+			for _, at := range []string{"osaka-1", taker, "frankfurt-1"} {
+				s.expect(at, key, "1")
+			}
+			s.put("osaka-1", key, "2")
+		}
+	}, pull)
+}
+
 func TestTheGiverDoesNotReadWhatHasLeftByExpress(t *testing.T) {
 	tell(t, func(s *stage) {
 		key := s.partners()
