@@ -1,0 +1,44 @@
+package attack
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestEachHarmIsAViolation(t *testing.T) {
+	harmless := func() *Result {
+		spell := Spell{Local: Waits{P99: 30}, Remote: Waits{P99: 300}}
+		return &Result{Before: spell, During: spell, PeakRSSMiB: 100, BudgetMiB: 100, Attacker: map[string]int{"200": 1}}
+	}
+	for want, harm := range map[string]func(*Result){
+		"":                  func(r *Result) { r.During.Local.P99 += tolerance },
+		"elections":         func(r *Result) { r.Elections = 1 },
+		"failed, such":      func(r *Result) { r.During.Failed = 1 },
+		"before the attack": func(r *Result) { r.Before.Failed = 1 },
+		"local":             func(r *Result) { r.During.Local.P99 += tolerance + 1 },
+		"remote":            func(r *Result) { r.During.Remote.P99 += tolerance + 1 },
+		"budget":            func(r *Result) { r.PeakRSSMiB++ },
+		"counted nothing":   func(r *Result) { r.Attacker = nil },
+	} {
+		result, whole := harmless(), NewReport(Options{})
+		harm(result)
+		result.judge()
+		whole.Add(result)
+		if whole.OK != (want == "") || !strings.Contains(strings.Join(result.Violations, ""), want) {
+			t.Errorf("want %q, got %q", want, result.Violations)
+		}
+	}
+}
+
+func TestTheNeighbourNoticesWrongAnswers(t *testing.T) {
+	o := &watched{serials: map[uint64]uint64{}}
+	if err := o.observe(1, 2, value{Serial: 7}); err != nil {
+		t.Fatal(err)
+	}
+	if o.observe(o.latest(), 1, value{Serial: 6}) == nil {
+		t.Error("a stale read passed")
+	}
+	if o.observe(o.latest(), 2, value{Serial: 8}) == nil {
+		t.Error("two values of one version passed")
+	}
+}
