@@ -31,9 +31,12 @@ type RegionID uint16
 type Atlas struct {
 	Version  Version
 	Settings Settings
-	Regions  []Region // never removed, because keys name them
-	Proxies  []Proxy  // Proxies[i].ID is i+1
-	Shelves  []Shelf  // Shelves[i].ID is i+1
+	// Past is a time that had come when this version was made. It follows the wall
+	// clocks, but hardly faster than time passes, so clocks that jump ahead leave it behind.
+	Past    object.Millis
+	Regions []Region // never removed, because keys name them
+	Proxies []Proxy  // Proxies[i].ID is i+1
+	Shelves []Shelf  // Shelves[i].ID is i+1
 	// Stewards are the proxies that should vote in the atlas's own Raft group.
 	Stewards []object.ProxyID
 	// FormerStewards are the other proxies that may still be in that group.
@@ -42,21 +45,22 @@ type Atlas struct {
 	Founder object.ShelfID
 	Modules []Module
 	Tokens  []Token
-	// Amendments are the latest changes to Modules and Tokens, oldest first.
-	// Forgotten is the version of the newest that is no longer among them.
-	Amendments []Amendment
-	Forgotten  Version
+	// Applied has the latest commands but joins, oldest first, so that a late copy of one
+	// changes nothing. Forgotten is the version of the newest that is no longer among them.
+	Applied   []AppliedCommand
+	Forgotten Version
 	// Authority is the cluster's certificate authority, opaque to the core.
 	Authority []byte
 }
 
-//msgp:tuple Amendment
+//msgp:tuple AppliedCommand
 
-// Amendment names the request for which a version changed a module or a token.
-type Amendment struct {
+// AppliedCommand names a request, and the version that carried it out or turned it down.
+type AppliedCommand struct {
 	Proxy   object.ProxyID
 	Ticket  uint64
 	Version Version
+	Problem string
 }
 
 // Settings are chosen when the cluster is founded.
@@ -118,6 +122,7 @@ type Proxy struct {
 	URL    string // where clients reach it
 	// PublicKey is the only key that may speak as this proxy.
 	PublicKey []byte
+	Joined    Version // the version that admitted it
 	State     ProxyState
 	Shelf     object.ShelfID // the shelf that it normally leads, if any
 }

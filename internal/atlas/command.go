@@ -77,6 +77,24 @@ func (a *Atlas) Do(c Command) error {
 	return nil
 }
 
+// Outdates says why a command that was asked for under an earlier version must not be
+// carried out, or returns nil. A request may be delayed for any time, and must not
+// strike a later proxy of the same name.
+func (a *Atlas) Outdates(c Command, asked Version) error {
+	for i := range a.Proxies {
+		if p := &a.Proxies[i]; p.Joined > asked && p.State != Removed && a.evicts(c, p) {
+			return fmt.Errorf("%s has joined since this was asked; ask again if it is meant", p.Name)
+		}
+	}
+	return nil
+}
+
+// evicts reports whether a command would put a proxy out of the cluster.
+func (a *Atlas) evicts(c Command, p *Proxy) bool {
+	replaces := c.Join != nil && c.Join.Name == p.Name && !slices.Equal(c.Join.PublicKey, p.PublicKey)
+	return replaces || slices.Contains(c.Leave, p.Name) || c.Remove == p.Name || c.Drain == a.Regions[p.Region].Name
+}
+
 func (a *Atlas) admit(who *Applicant) {
 	if slices.ContainsFunc(a.Proxies, func(p Proxy) bool { return slices.Equal(p.PublicKey, who.PublicKey) }) {
 		return
@@ -91,7 +109,7 @@ func (a *Atlas) admit(who *Applicant) {
 	}
 	a.Proxies = append(a.Proxies, Proxy{
 		ID: object.ProxyID(len(a.Proxies) + 1), Name: who.Name, Region: region,
-		Addr: who.Addr, URL: who.URL, PublicKey: who.PublicKey,
+		Addr: who.Addr, URL: who.URL, PublicKey: who.PublicKey, Joined: a.Version,
 	})
 }
 

@@ -10,62 +10,6 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Amendment) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Proxy.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Proxy")
-		return
-	}
-	o = msgp.AppendUint64(o, z.Ticket)
-	o = msgp.AppendUint64(o, uint64(z.Version))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Amendment) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.Proxy.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Proxy")
-		return
-	}
-	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ticket")
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
-		}
-		z.Version = Version(zb0002)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Amendment) Msgsize() (s int) {
-	s = 1 + z.Proxy.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Applicant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 5
@@ -154,17 +98,86 @@ func (z *Applicant) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AppliedCommand) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Proxy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Proxy")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Ticket)
+	o = msgp.AppendUint64(o, uint64(z.Version))
+	o = msgp.AppendString(o, z.Problem)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AppliedCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	bts, err = z.Proxy.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Proxy")
+		return
+	}
+	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		z.Version = Version(zb0002)
+	}
+	z.Problem, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Problem")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AppliedCommand) Msgsize() (s int) {
+	s = 1 + z.Proxy.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Problem)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Atlas) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 13
+	// map header, size 14
 	// string "Version"
-	o = append(o, 0x8d, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x8e, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	// string "Settings"
 	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
 	o, err = z.Settings.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Settings")
+		return
+	}
+	// string "Past"
+	o = append(o, 0xa4, 0x50, 0x61, 0x73, 0x74)
+	o, err = z.Past.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Past")
 		return
 	}
 	// string "Regions"
@@ -249,13 +262,13 @@ func (z *Atlas) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// string "Amendments"
-	o = append(o, 0xaa, 0x41, 0x6d, 0x65, 0x6e, 0x64, 0x6d, 0x65, 0x6e, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Amendments)))
-	for za0008 := range z.Amendments {
-		o, err = z.Amendments[za0008].MarshalMsg(o)
+	// string "Applied"
+	o = append(o, 0xa7, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Applied)))
+	for za0008 := range z.Applied {
+		o, err = z.Applied[za0008].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Amendments", za0008)
+			err = msgp.WrapError(err, "Applied", za0008)
 			return
 		}
 	}
@@ -300,6 +313,12 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Settings.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Settings")
+				return
+			}
+		case "Past":
+			bts, err = z.Past.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Past")
 				return
 			}
 		case "Regions":
@@ -476,22 +495,22 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Amendments":
+		case "Applied":
 			var zb0011 uint32
 			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Amendments")
+				err = msgp.WrapError(err, "Applied")
 				return
 			}
-			if cap(z.Amendments) >= int(zb0011) {
-				z.Amendments = (z.Amendments)[:zb0011]
+			if cap(z.Applied) >= int(zb0011) {
+				z.Applied = (z.Applied)[:zb0011]
 			} else {
-				z.Amendments = make([]Amendment, zb0011)
+				z.Applied = make([]AppliedCommand, zb0011)
 			}
-			for za0008 := range z.Amendments {
-				bts, err = z.Amendments[za0008].UnmarshalMsg(bts)
+			for za0008 := range z.Applied {
+				bts, err = z.Applied[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Amendments", za0008)
+					err = msgp.WrapError(err, "Applied", za0008)
 					return
 				}
 			}
@@ -525,7 +544,7 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Atlas) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint64Size + 9 + z.Settings.Msgsize() + 8 + msgp.ArrayHeaderSize
+	s = 1 + 8 + msgp.Uint64Size + 9 + z.Settings.Msgsize() + 5 + z.Past.Msgsize() + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Regions {
 		s += z.Regions[za0001].Msgsize()
 	}
@@ -553,9 +572,9 @@ func (z *Atlas) Msgsize() (s int) {
 	for za0007 := range z.Tokens {
 		s += z.Tokens[za0007].Msgsize()
 	}
-	s += 11 + msgp.ArrayHeaderSize
-	for za0008 := range z.Amendments {
-		s += z.Amendments[za0008].Msgsize()
+	s += 8 + msgp.ArrayHeaderSize
+	for za0008 := range z.Applied {
+		s += z.Applied[za0008].Msgsize()
 	}
 	s += 10 + msgp.Uint64Size + 10 + msgp.BytesPrefixSize + len(z.Authority)
 	return
@@ -1743,9 +1762,9 @@ func (z Placement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Proxy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 9
 	// string "ID"
-	o = append(o, 0x88, 0xa2, 0x49, 0x44)
+	o = append(o, 0x89, 0xa2, 0x49, 0x44)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1766,6 +1785,9 @@ func (z *Proxy) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "PublicKey"
 	o = append(o, 0xa9, 0x50, 0x75, 0x62, 0x6c, 0x69, 0x63, 0x4b, 0x65, 0x79)
 	o = msgp.AppendBytes(o, z.PublicKey)
+	// string "Joined"
+	o = append(o, 0xa6, 0x4a, 0x6f, 0x69, 0x6e, 0x65, 0x64)
+	o = msgp.AppendUint64(o, uint64(z.Joined))
 	// string "State"
 	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
 	o = msgp.AppendUint8(o, uint8(z.State))
@@ -1837,15 +1859,25 @@ func (z *Proxy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "PublicKey")
 				return
 			}
+		case "Joined":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Joined")
+					return
+				}
+				z.Joined = Version(zb0003)
+			}
 		case "State":
 			{
-				var zb0003 uint8
-				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+				var zb0004 uint8
+				zb0004, bts, err = msgp.ReadUint8Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "State")
 					return
 				}
-				z.State = ProxyState(zb0003)
+				z.State = ProxyState(zb0004)
 			}
 		case "Shelf":
 			bts, err = z.Shelf.UnmarshalMsg(bts)
@@ -1867,7 +1899,7 @@ func (z *Proxy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Proxy) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint16Size + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 10 + msgp.BytesPrefixSize + len(z.PublicKey) + 6 + msgp.Uint8Size + 6 + z.Shelf.Msgsize()
+	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint16Size + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 10 + msgp.BytesPrefixSize + len(z.PublicKey) + 7 + msgp.Uint64Size + 6 + msgp.Uint8Size + 6 + z.Shelf.Msgsize()
 	return
 }
 
@@ -2701,20 +2733,20 @@ func (z *Shelf) Msgsize() (s int) {
 func (z *ShelfReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Bereft == false {
 		zb0001Len--
-		zb0001Mask |= 0x800
+		zb0001Mask |= 0x1000
 	}
 	if z.Holdup == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x2000
 	}
 	if z.Findings == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2754,6 +2786,9 @@ func (z *ShelfReport) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Changing"
 		o = append(o, 0xa8, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x69, 0x6e, 0x67)
 		o = msgp.AppendBool(o, z.Changing)
+		// string "Plan"
+		o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.Plan))
 		// string "Objects"
 		o = append(o, 0xa7, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
 		o = msgp.AppendInt(o, z.Objects)
@@ -2808,12 +2843,12 @@ func (z *ShelfReport) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa7, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
 			o = msgp.AppendInt(o, z.Moves[za0005].Objects)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Bereft"
 			o = append(o, 0xa6, 0x42, 0x65, 0x72, 0x65, 0x66, 0x74)
 			o = msgp.AppendBool(o, z.Bereft)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Holdup"
 			o = append(o, 0xa6, 0x48, 0x6f, 0x6c, 0x64, 0x75, 0x70)
 			if z.Holdup == nil {
@@ -2826,7 +2861,7 @@ func (z *ShelfReport) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Findings"
 			o = append(o, 0xa8, 0x46, 0x69, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x73)
 			if z.Findings == nil {
@@ -2917,6 +2952,16 @@ func (z *ShelfReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Changing")
 				return
 			}
+		case "Plan":
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Plan")
+					return
+				}
+				z.Plan = Version(zb0004)
+			}
 		case "Objects":
 			z.Objects, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -2936,26 +2981,26 @@ func (z *ShelfReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Took":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Took")
 				return
 			}
-			if cap(z.Took) >= int(zb0004) {
-				z.Took = (z.Took)[:zb0004]
+			if cap(z.Took) >= int(zb0005) {
+				z.Took = (z.Took)[:zb0005]
 			} else {
-				z.Took = make([]Mark, zb0004)
+				z.Took = make([]Mark, zb0005)
 			}
 			for za0003 := range z.Took {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Took", za0003)
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Took", za0003)
@@ -2990,16 +3035,16 @@ func (z *ShelfReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Hot":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Hot")
 				return
 			}
-			if cap(z.Hot) >= int(zb0006) {
-				z.Hot = (z.Hot)[:zb0006]
+			if cap(z.Hot) >= int(zb0007) {
+				z.Hot = (z.Hot)[:zb0007]
 			} else {
-				z.Hot = make([]HotObject, zb0006)
+				z.Hot = make([]HotObject, zb0007)
 			}
 			for za0004 := range z.Hot {
 				bts, err = z.Hot[za0004].UnmarshalMsg(bts)
@@ -3009,26 +3054,26 @@ func (z *ShelfReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Moves":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-			if cap(z.Moves) >= int(zb0007) {
-				z.Moves = (z.Moves)[:zb0007]
+			if cap(z.Moves) >= int(zb0008) {
+				z.Moves = (z.Moves)[:zb0008]
 			} else {
-				z.Moves = make([]Move, zb0007)
+				z.Moves = make([]Move, zb0008)
 			}
 			for za0005 := range z.Moves {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Moves", za0005)
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Moves", za0005)
@@ -3118,7 +3163,7 @@ func (z *ShelfReport) Msgsize() (s int) {
 	for za0002 := range z.Healthy {
 		s += z.Healthy[za0002].Msgsize()
 	}
-	s += 9 + msgp.BoolSize + 8 + msgp.IntSize + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
+	s += 9 + msgp.BoolSize + 5 + msgp.Uint64Size + 8 + msgp.IntSize + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
 	for za0003 := range z.Took {
 		s += 1 + 6 + z.Took[za0003].Giver.Msgsize() + 8 + msgp.BoolSize + 7 + msgp.Uint64Size
 	}

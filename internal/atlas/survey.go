@@ -26,7 +26,9 @@ type ShelfReport struct {
 	Healthy []object.ProxyID
 	// Changing is set while the configuration is joint or has learners.
 	Changing bool
-	Objects  int
+	// Plan is the newest Shelf.Planned that the shelf's log has committed to.
+	Plan    Version
+	Objects int
 	// Unsettled is set while the shelf cannot serve, or has buckets to hand on.
 	Unsettled bool
 	// Empty is set once a sealed shelf has nothing left. Took is then final.

@@ -212,7 +212,7 @@ func (k *Keeper) sweep() {
 	if hub := k.router.Tree.Hub(k.router.Region); hub != c.hub || len(c.unswept) == 0 && k.router.Now-c.sweptAt > keep/10 {
 		c.unswept, c.sweptAt, c.announce, c.hub = k.Draft.Keys(), k.router.Now, hub != c.hub, hub
 		if k.Committed.Archive.Expires(horizon) {
-			k.chore(shelf.Change{Expire: &shelf.Expire{Horizon: horizon}})
+			k.chore(shelf.Change{Expire: &shelf.Expire{Horizon: horizon, Past: k.router.Past()}})
 		}
 	}
 	step := min(sweepStep, len(c.unswept))
@@ -231,7 +231,7 @@ func (k *Keeper) tend(o *object.Object, horizon object.Millis) {
 	}
 	switch {
 	case shelf.Expires(o, horizon):
-		k.Do(shelf.Change{Expire: &shelf.Expire{Key: o.Key, Horizon: horizon}})
+		k.Do(shelf.Change{Expire: &shelf.Expire{Key: o.Key, Horizon: horizon, Past: k.router.Past()}})
 		k.Touch(o.Key)
 	case o.Exists() || len(o.Receipts)+len(o.Spills) > 0 || k.Tenant.Needs(o.Key):
 	case k.Draft.Buckets[o.Key.Bucket()] != nil:

@@ -26,10 +26,10 @@ func (d *Desk) recall(o *object.Object, id object.OpID) recollection {
 	if receipt, found := o.Receipt(id); found {
 		return recollection{receipt: new(receipt)}
 	}
-	if id.Time() <= o.Dropped {
+	if o.Dropped.Has(id.Time()) {
 		return recollection{tooOld: true}
 	}
-	if !slices.ContainsFunc(o.Spills, func(s object.Spill) bool { return s.Shelf == d.id && id.Time() <= s.Newest }) {
+	if !slices.ContainsFunc(o.Spills, func(s object.Spill) bool { return s.Shelf == d.id && s.Dates.Has(id.Time()) }) {
 		return recollection{}
 	}
 	// Only committed receipts are spilled, so one is in the archive or still with
@@ -47,7 +47,7 @@ func (d *Desk) archived(key object.Key, id object.OpID) recollection {
 	if receipt, found := archive.Find(key, id); found {
 		return recollection{receipt: new(receipt)}
 	}
-	return recollection{tooOld: id.Time() <= archive.Expired}
+	return recollection{tooOld: archive.Expired.Has(id.Time())}
 }
 
 // searched reports whether no other shelf's archive can have an errand's receipt.
@@ -56,7 +56,7 @@ func (d *Desk) searched(o *object.Object, e *wire.Errand, w *waiter) bool {
 	all := true
 	ask := w != nil && (w.searchedAt == 0 || d.router.Now-w.searchedAt > askAgainAfter)
 	for _, spill := range o.Spills {
-		if spill.Shelf == d.id || e.Op.ID.Time() > spill.Newest || w != nil && slices.Contains(w.searched, spill) {
+		if spill.Shelf == d.id || !spill.Dates.Has(e.Op.ID.Time()) || w != nil && slices.ContainsFunc(w.searched, spill.Equal) {
 			continue
 		}
 		if all = false; !ask {
@@ -102,7 +102,7 @@ func (d *Desk) repeat(e *wire.Errand, found recollection) {
 	switch {
 	case found.receipt == nil:
 		answer.Outcome = object.Outcome{Status: object.TooOld, Detail: "the operation ID is too old to tell whether it ran"}
-	case found.receipt.Fingerprint != e.Op.Fingerprint():
+	case found.receipt.Fingerprint != e.Fingerprint():
 		answer.Outcome = object.Outcome{Status: object.IDReused, Detail: "the operation ID has been used for a different request"}
 	default:
 		if _, err := answer.Outcome.UnmarshalMsg(found.receipt.Outcome); err != nil {
@@ -113,6 +113,14 @@ func (d *Desk) repeat(e *wire.Errand, found recollection) {
 		d.keeper.Mistrust(e.Asker.Proxy)
 	}
 	d.keeper.After(func() { d.router.Carry(e.Asker.Proxy, answer) })
+}
+
+// deny answers an errand that only came for its receipt, and has none. The commit
+// proves that this shelf still has the object, and so would have had the receipt.
+func (d *Desk) deny(e *wire.Errand) {
+	answer := d.answer(e.Asker, e.Seek, object.Outcome{Status: object.NoProcedure})
+	d.keeper.Confirm(func() { d.router.Carry(e.Asker.Proxy, answer) })
+	d.stir(e.Op.Keys[0])
 }
 
 // record stores an operation's receipt with its first key.
@@ -127,7 +135,7 @@ func (d *Desk) record(op *object.Operation, outcome *object.Outcome) {
 
 func (d *Desk) spill(key object.Key) {
 	drafted, committed := d.object(key), d.keeper.Committed.Objects[key]
-	if committed == nil || committed.Moves != drafted.Moves || committed.Dropped != drafted.Dropped {
+	if committed == nil || committed.Moves != drafted.Moves || !committed.Dropped.Equal(drafted.Dropped) {
 		return
 	}
 	// Equal first receipts mean that the committed ones are still the draft's first.
@@ -136,6 +144,7 @@ func (d *Desk) spill(key object.Key) {
 		return
 	}
 	if len(old) > carriedReceipts || object.ReceiptBytes(old) > carriedBytes {
-		d.keeper.Do(shelf.Change{Spill: &shelf.Spill{Key: key, Count: max(len(old)/2, len(old)-carriedReceipts/2)}})
+		count := max(len(old)/2, len(old)-carriedReceipts/2)
+		d.keeper.Do(shelf.Change{Spill: &shelf.Spill{Key: key, Count: count, Past: d.router.Past()}})
 	}
 }

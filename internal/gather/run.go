@@ -9,10 +9,6 @@ import (
 	"github.com/halden-market/fletch/internal/wire"
 )
 
-// futureLimit is how far ahead of the replicas' clocks an ID may be dated and
-// still run. Origins refuse IDs well before that.
-const futureLimit = 2 * time.Minute
-
 // attempt ends an errand if it can: from its receipt or, if all its objects are
 // here, by running it. The waiter is nil for an errand that has just arrived.
 func (d *Desk) attempt(e *wire.Errand, w *waiter, complete bool) (ended bool) {
@@ -27,8 +23,11 @@ func (d *Desk) attempt(e *wire.Errand, w *waiter, complete bool) (ended bool) {
 			return true
 		case !complete || !d.searched(carrier, e, w):
 			return false
+		case e.Recall != 0:
+			d.deny(e)
+			return true
 		}
-		if wall, known := d.keeper.Wall(); !known || e.Op.ID.Time() > wall+object.Millis(futureLimit.Milliseconds()) {
+		if wall, known := d.keeper.Wall(); !known || e.Op.ID.Time() > wall+object.MaxLead {
 			return false
 		}
 	}

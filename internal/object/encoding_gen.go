@@ -221,6 +221,75 @@ func (z Condition) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Dates) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, int64(z.Through))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
+	for za0001 := range z.Later {
+		o, err = z.Later[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Later", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Dates) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 int64
+		zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		z.Through = Millis(zb0002)
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Later")
+		return
+	}
+	if cap(z.Later) >= int(zb0003) {
+		z.Later = (z.Later)[:zb0003]
+	} else {
+		z.Later = make([]Span, zb0003)
+	}
+	for za0001 := range z.Later {
+		bts, err = z.Later[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Later", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Dates) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Later {
+		s += z.Later[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Fingerprint) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint64(o, uint64(z))
@@ -358,7 +427,11 @@ func (z *Object) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendInt64(o, int64(z.Dropped))
+	o, err = z.Dropped.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Dropped")
+		return
+	}
 	return
 }
 
@@ -451,14 +524,10 @@ func (z *Object) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	{
-		var zb0008 int64
-		zb0008, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Dropped")
-			return
-		}
-		z.Dropped = Millis(zb0008)
+	bts, err = z.Dropped.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Dropped")
+		return
 	}
 	o = bts
 	return
@@ -474,7 +543,7 @@ func (z *Object) Msgsize() (s int) {
 	for za0002 := range z.Spills {
 		s += z.Spills[za0002].Msgsize()
 	}
-	s += msgp.Int64Size
+	s += z.Dropped.Msgsize()
 	return
 }
 
@@ -980,12 +1049,66 @@ func (z ShelfID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Spill) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Span) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, int64(z.First))
+	o = msgp.AppendInt64(o, int64(z.Last))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Span) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 int64
+		zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		z.First = Millis(zb0002)
+	}
+	{
+		var zb0003 int64
+		zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		z.Last = Millis(zb0003)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Span) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Spill) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Shelf))
-	o = msgp.AppendInt64(o, int64(z.Newest))
+	o, err = z.Dates.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Dates")
+		return
+	}
 	o = msgp.AppendUint64(o, z.Serial)
 	return
 }
@@ -1011,14 +1134,10 @@ func (z *Spill) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Shelf = ShelfID(zb0002)
 	}
-	{
-		var zb0003 int64
-		zb0003, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Newest")
-			return
-		}
-		z.Newest = Millis(zb0003)
+	bts, err = z.Dates.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Dates")
+		return
 	}
 	z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
@@ -1030,8 +1149,8 @@ func (z *Spill) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Spill) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Uint64Size
+func (z *Spill) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + z.Dates.Msgsize() + msgp.Uint64Size
 	return
 }
 

@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/google/uuid"
 )
 
 // OpID is an operation's UUIDv7. IDs sort by the time in them.
 type OpID [16]byte
+
+// MaxLead is how far ahead of the cluster's clocks an ID may be dated and still run.
+const MaxLead = Millis(time.Minute / time.Millisecond)
 
 // NewOpID makes an ID dated at, from 128 random bits of which it uses 74.
 func NewOpID(at Millis, high, low uint64) OpID {

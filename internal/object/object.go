@@ -2,7 +2,7 @@ package object
 
 import "slices"
 
-//msgp:tuple Object Arrow Place Receipt Spill BucketID
+//msgp:tuple Object Arrow Place Receipt Spill BucketID Dates Span
 
 // ProxyID identifies one life of a proxy's disk, and is its Raft ID in every
 // group. IDs are never reused: a proxy that returns with an empty disk keeps
@@ -48,17 +48,22 @@ type Object struct {
 	Receipts []Receipt
 	// Spills lists the shelves that archive the object's earlier receipts.
 	Spills []Spill
-	// Dropped is the newest ID time among the receipts that have expired. No ID
-	// at or before it is ever run.
-	Dropped Millis
+	// Dropped has the ID times of the receipts that have expired. No ID with one of
+	// these times is ever run.
+	Dropped Dates
 }
 
 // Spill says that Shelf archives receipts of an object.
 type Spill struct {
-	Shelf  ShelfID
-	Newest Millis // no archived ID is later
+	Shelf ShelfID
+	Dates Dates // has the time of every archived ID
 	// Serial grows with every spill of the object, wherever it happens.
 	Serial uint64
+}
+
+// Equal reports whether two spills are the same.
+func (s Spill) Equal(other Spill) bool {
+	return s.Shelf == other.Shelf && s.Serial == other.Serial && s.Dates.Equal(other.Dates)
 }
 
 // Receipt is the stored outcome of an operation ID.

@@ -64,14 +64,7 @@ func (o *Origin) launch(op *object.Operation, module uint64, timeout time.Durati
 	running := &operation{op: op, clients: []func(*wire.Answer){done}}
 	o.operations[op.ID] = running
 	running.request = o.start(op.Keys, timeout, func(r *request) {
-		e := &wire.Errand{Seek: r.seek(""), Asker: o.asker(r), Op: op, Module: module, Sightings: make([]wire.Sighting, len(op.Keys))}
-		e.Excused = r.excused() || r.sends == 1 && o.admission.deferred(op)
-		e.Left = r.deadline - o.router.Now
-		if gather.SetOut(o.router, e) {
-			o.office.Seek(e)
-		} else {
-			o.router.Send(o.router.Tree.Hub(o.router.Region), e)
-		}
+		o.dispatch(r, &wire.Errand{Op: op, Module: module})
 	}, func(reply wire.Message) bool {
 		answer, answered := reply.(*wire.Answer)
 		if answered {
@@ -84,6 +77,44 @@ func (o *Origin) launch(op *object.Operation, module uint64, timeout time.Durati
 			delete(o.operations, op.ID)
 		}
 		for _, done := range running.clients {
+			done(answer)
+		}
+		return true
+	})
+}
+
+// dispatch completes an errand for a request's next try, and sends it.
+func (o *Origin) dispatch(r *request, e *wire.Errand) {
+	e.Seek = r.seek("")
+	e.Asker = o.asker(r)
+	e.Sightings = make([]wire.Sighting, len(e.Op.Keys))
+	e.Excused = r.excused() || r.sends == 1 && o.admission.deferred(e.Op)
+	e.Left = r.deadline - o.router.Now
+	if gather.SetOut(o.router, e) {
+		o.office.Seek(e)
+	} else {
+		o.router.Send(o.router.Tree.Hub(o.router.Region), e)
+	}
+}
+
+// Recall answers a write that can no longer run, because its procedure is gone. An
+// earlier attempt may have run, so it gets that outcome if there is one, and otherwise
+// the refusal.
+func (o *Origin) Recall(op *object.Operation, refusal object.Outcome, timeout time.Duration, done func(*wire.Answer)) {
+	if len(o.pending) >= maxPending {
+		done(Failure(object.Overloaded, "this proxy has too many requests under way"))
+		return
+	}
+	carrier := &object.Operation{ID: op.ID, Keys: op.Keys[:1], Writes: 1}
+	o.start(carrier.Keys, timeout, func(r *request) {
+		o.dispatch(r, &wire.Errand{Op: carrier, Recall: op.Fingerprint()})
+	}, func(reply wire.Message) bool {
+		switch answer, answered := reply.(*wire.Answer); {
+		case !answered:
+			done(Failure(object.Unavailable, refusal.Detail+", and the receipt of an earlier attempt could not be reached in time"))
+		case answer.Outcome.Status == object.NoProcedure:
+			done(&wire.Answer{Outcome: refusal})
+		default:
 			done(answer)
 		}
 		return true

@@ -39,7 +39,7 @@ func (a *atlasReplica) tick() {
 		a.proxy.learn(&wire.Lead{Term: a.steward.Term, Proxy: a.proxy.config.Self})
 		a.steward.Tick()
 	}
-	a.proxy.steer(a.group, a.proxy.router.View.Stewards, nil)
+	a.proxy.steer(a.group, planOf(a.proxy.router.View, 0), nil)
 	a.group.Tick()
 }
 

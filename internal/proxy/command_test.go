@@ -49,3 +49,37 @@ func lateCopy(t *testing.T, failover bool, deploys int) {
 		t.Error("a revoked token is valid again")
 	}
 }
+
+func TestALateCommandSparesANewProxyOfTheSameName(t *testing.T) {
+	commands := map[string]atlas.Command{
+		"leave": {Leave: []string{"frankfurt-2"}},
+		"drain": {Drain: "frankfurt"},
+		"join":  {Join: &atlas.Applicant{Name: "frankfurt-2", Region: "frankfurt", PublicKey: []byte("of a disk that is long gone")}},
+	}
+	for name, command := range commands {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, sim.Options{})
+			asker, reborn := follower(c, "tokyo"), c.Machine("frankfurt-2")
+			var delayed *wire.Petition
+			stop := c.Watch(func(_, _ *sim.Machine, m wire.Message) bool {
+				petition, ok := m.(*wire.Petition)
+				if ok && petition.Command != nil {
+					delayed = petition
+				}
+				return !ok
+			})
+			c.Command(asker.Name, command)
+			stop()
+			reborn.Wipe()
+			reborn.Restart()
+			if err := c.Settle(time.Minute); err != nil {
+				t.Fatal(err)
+			}
+			c.Inject(asker, c.MachineOf(c.Survey(asker.Name).Leader), delayed)
+			c.Advance(3 * time.Second)
+			if state := c.Atlas().Proxy(reborn.ID()).State; state != atlas.Up {
+				t.Errorf("the new %s is %v", reborn, state)
+			}
+		})
+	}
+}

@@ -63,9 +63,9 @@ func (p *Proxy) foundGroups() {
 	}
 	p.founded = view.Version
 	found := func(id object.ShelfID, state []byte) {
-		if voters := view.Members(id); slices.Contains(voters, p.config.Self) && p.group(id) == nil {
+		if plan := planOf(view, id); slices.Contains(plan.Voters, p.config.Self) && p.group(id) == nil {
 			must(p.add(id, func(m replica.Machine) (*replica.Group, error) {
-				return replica.Found(p.host, replica.GroupID(id), replica.Genesis(voters, state), uint64(view.Version), m)
+				return replica.Found(p.host, replica.GroupID(id), replica.Genesis(plan, state), m)
 			}))
 		}
 	}
@@ -80,20 +80,28 @@ func (p *Proxy) foundGroups() {
 	}
 }
 
-// dropGroups erases the replicas that their groups no longer count on.
+// planOf is the voters that an atlas wants for a shelf, or for shelf 0 for itself. The
+// atlas's leader has its newest version, so that plan needs no version.
+func planOf(view *atlas.View, id object.ShelfID) replica.Plan {
+	if id == 0 {
+		return replica.Plan{Voters: view.Stewards}
+	}
+	return replica.Plan{Version: uint64(view.Shelf(id).Planned), Voters: view.Shelf(id).Voters}
+}
+
+// dropGroups erases the replicas that their groups have let go. The atlas is only a
+// reason to ask, except that it passes on the last word of a shelf that has retired.
 func (p *Proxy) dropGroups() {
 	view := p.router.View
 	drop := func(id object.ShelfID, group *replica.Group) bool {
-		if slices.Contains(view.Members(id), p.config.Self) {
-			group.List(uint64(view.Version))
-			return false
-		}
-		s := view.Shelf(id)
-		needless := s != nil && s.State == atlas.Retired || (id == 0 || s != nil) && group.Needless(uint64(view.Version))
-		if needless {
+		if s := view.Shelf(id); group.Released() || s != nil && s.State == atlas.Retired {
 			group.Drop()
+			return true
 		}
-		return needless
+		if !slices.Contains(view.Members(id), p.config.Self) && group.AskRelease(p.router.Holder(id)) {
+			p.router.Doubt(id)
+		}
+		return false
 	}
 	if p.atlas != nil && drop(0, p.atlas.group) {
 		p.atlas = nil
@@ -123,7 +131,7 @@ func (p *Proxy) onRaft(from object.ProxyID, m *replica.Message) {
 		if !fromLeader || p.router.View.IsLost(id) || !slices.Contains(p.router.View.Members(id), p.config.Self) {
 			return
 		}
-		must(p.open(replica.Saved{Group: m.Group, Vote: replica.Vote{Listed: uint64(p.router.View.Version)}}))
+		must(p.open(replica.Saved{Group: m.Group}))
 	}
 	p.group(id).Receive(from, m)
 	if fromLeader {
@@ -162,11 +170,12 @@ func (p *Proxy) announce(id object.ShelfID, group *replica.Group) {
 
 // steer keeps a group's voters and leader where the atlas wants them. Preferred
 // are the voters to which leadership should return.
-func (p *Proxy) steer(group *replica.Group, voters, preferred []object.ProxyID) {
-	group.Prefer(voters)
-	group.Steer(voters)
-	if p.aside || p.host.DiskLags() || !slices.Contains(voters, p.config.Self) {
-		group.Yield(voters, 0)
+func (p *Proxy) steer(group *replica.Group, plan replica.Plan, preferred []object.ProxyID) {
+	group.Prefer(plan.Voters)
+	group.Steer(plan)
+	unwanted := !group.Outdated(plan) && !slices.Contains(plan.Voters, p.config.Self)
+	if p.aside || p.host.DiskLags() || unwanted {
+		group.Yield(plan.Voters, 0)
 	} else {
 		group.Return(preferred)
 	}

@@ -57,7 +57,7 @@ func New(config Config, now Clock) (*Proxy, error) {
 	}
 	random := rand.New(rand.NewPCG(config.Seed, uint64(config.Self)))
 	p := &Proxy{config: config}
-	p.router = route.New(config.Self, atlas.NewView(config.Atlas), config.Log, p.send)
+	p.router = route.New(config.Self, atlas.NewView(config.Atlas), now.Mono+uptime, config.Log, p.send)
 	p.origin = origin.New(p.router, (*office)(p), random.Uint64()>>1)
 	p.host = &replica.Host{
 		Self: config.Self, Rand: random, Log: config.Log, Segment: config.Segment,

@@ -68,7 +68,7 @@ func (u *pulse) wall(p *Proxy) object.Millis { return p.host.Median([]object.Mil
 // only said when no one slow clock can be the reason.
 func (u *pulse) vetDate(p *Proxy, id object.OpID) *object.Outcome {
 	switch {
-	case id.Time() <= p.host.Median([]object.Millis{u.late})+object.Millis(futureLimit.Milliseconds()):
+	case id.Time() <= p.host.Median([]object.Millis{u.late})+object.MaxLead:
 		return nil
 	case u.regionsHeard < atlas.MinRegions:
 		return refusal(object.Unavailable, "the operation ID seems dated in the future, but this proxy hears too few clocks to tell")

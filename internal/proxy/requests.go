@@ -10,9 +10,6 @@ import (
 	"github.com/halden-market/fletch/internal/wire"
 )
 
-// futureLimit is how far ahead of the cluster's clocks an operation ID may be dated.
-const futureLimit = time.Minute
-
 // Stopping is the detail of a refusal that says nothing of the rest of the cluster.
 const Stopping = "this proxy is stopping; use another"
 
@@ -86,10 +83,13 @@ func (p *Proxy) Submit(op *object.Operation, timeout time.Duration, done func(An
 			refused = refusal(object.NoProcedure, "there is no procedure %s.%s", op.Call.Module, op.Call.Function)
 		}
 	}
-	if refused != nil {
-		done(Answer{Outcome: *refused})
-	} else {
+	switch {
+	case refused == nil:
 		p.origin.Submit(op, version, timeout, answering(done))
+	case refused.Status == object.NoProcedure && op.Writes > 0:
+		p.origin.Recall(op, *refused, timeout, answering(done))
+	default:
+		done(Answer{Outcome: *refused})
 	}
 }
 

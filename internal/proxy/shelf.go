@@ -148,7 +148,7 @@ func (s *shelfReplica) tick() {
 		if planned.Home == s.proxy.config.Self {
 			preferred = nil
 		}
-		s.proxy.steer(s.group, planned.Voters, preferred)
+		s.proxy.steer(s.group, planOf(view, s.id), preferred)
 	}
 	s.group.Tick()
 }
@@ -158,6 +158,7 @@ func (s *shelfReplica) report() atlas.ShelfReport {
 	took, empty := s.keeper.Emptied()
 	return s.clerk.Report(atlas.ShelfReport{
 		ID: s.id, Term: s.keeper.Term, Members: health.Members, Healthy: health.Healthy, Changing: health.Changing,
+		Plan:    atlas.Version(health.Plan),
 		Objects: len(s.state.Objects), Unsettled: s.keeper.Unsettled(), Empty: empty, Took: took,
 		Hot: s.desk.Hottest(), Moves: s.keeper.DrainMoves(),
 	})

@@ -21,7 +21,7 @@ func toRaftMessage(from, to object.ProxyID, m *Message) *raftpb.Message {
 	in.Reject, in.RejectHint, in.Context = &m.Reject, &m.RejectHint, m.Context
 	in.Entries = toRaftEntries(m.Entries)
 	if m.Snapshot != nil {
-		in.Snapshot = toRaftSnapshot(m.Snapshot, m.Snapshot.Bytes())
+		in.Snapshot = toRaftSnapshot(m.Snapshot)
 	}
 	return in
 }
@@ -63,8 +63,9 @@ func fromRaftEntries(entries []*raftpb.Entry) []Entry {
 	return out
 }
 
-func toRaftSnapshot(s *Snapshot, data []byte) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Data: data, Metadata: &raftpb.SnapshotMetadata{
+// toRaftSnapshot leaves out the state, which Raft has no use for.
+func toRaftSnapshot(s *Snapshot) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
 		Index: new(s.Index), Term: new(s.Term),
 		ConfState: &raftpb.ConfState{
 			Voters:         convert[uint64](s.Config.Voters),
@@ -75,13 +76,9 @@ func toRaftSnapshot(s *Snapshot, data []byte) *raftpb.Snapshot {
 	}}
 }
 
-func fromRaftSnapshot(s *raftpb.Snapshot) *Snapshot {
-	meta := s.GetMetadata()
-	return &Snapshot{Index: meta.GetIndex(), Term: meta.GetTerm(), Config: fromRaftConfig(meta.GetConfState()), Data: s.GetData()}
-}
-
-func fromRaftConfig(c *raftpb.ConfState) Config {
+func fromRaftConfig(c *raftpb.ConfState, plan uint64) Config {
 	return Config{
+		Plan:     plan,
 		Voters:   convert[object.ProxyID](c.GetVoters()),
 		Outgoing: convert[object.ProxyID](c.GetVotersOutgoing()),
 		Learners: convert[object.ProxyID](c.GetLearners()),

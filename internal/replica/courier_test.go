@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/halden-market/fletch/internal/replica"
 )
 
 // lastWord has 1 propose an entry that reaches 2 and 3, of which it hears only from 2.
@@ -71,14 +73,14 @@ func TestNobodyIsDecisiveWhileVotersChange(t *testing.T) {
 		if len(g.node(1).Health().Members) == 7 {
 			return true
 		}
-		g.node(1).Steer(wanted)
+		g.node(1).Steer(replica.Plan{Voters: wanted})
 		return false
 	})
 	g.run(2 * time.Second)
-	g.node(1).Steer(wanted) // an empty entry
+	g.node(1).Steer(replica.Plan{Voters: wanted}) // an empty entry
 	g.run(time.Second)
 	g.intercept(func(l letter) bool { return l.from == 3 && l.is(raftpb.MsgAppResp) || l.to > 3 && len(l.Entries) > 0 })
-	g.node(1).Steer(wanted)
+	g.node(1).Steer(replica.Plan{Voters: wanted})
 	if _, index := g.lastWord(); g.node(1).Decisive(3, index) {
 		t.Fatal("three of the old voters were to commit an entry that follows a change of voters")
 	}

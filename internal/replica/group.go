@@ -33,7 +33,7 @@ type Group struct {
 	raft    *raft.RawNode
 	dropped bool
 
-	vote    Vote // as last handed to the disk, but for Commit and Listed, which may be ahead
+	vote    Vote // as last handed to the disk, but for Commit, which may be ahead
 	config  Config
 	applied uint64
 
@@ -41,18 +41,19 @@ type Group struct {
 	grant    grant
 	standing standing
 	doubt    doubt
+	release  release
 	// candidacies has the incarnation and term of each candidate's latest request.
 	candidacies map[candidacy]Vouch
 }
 
 // Genesis is the snapshot from which all first voters of a group start.
-func Genesis(voters []object.ProxyID, state []byte) *Snapshot {
-	return &Snapshot{Index: 1, Term: 1, Config: Config{Voters: voters}, Data: state}
+func Genesis(plan Plan, state []byte) *Snapshot {
+	return &Snapshot{Index: 1, Term: 1, Config: Config{Voters: plan.Voters, Plan: plan.Version}, Data: state}
 }
 
 // Found starts a replica of a new group.
-func Found(host *Host, id GroupID, genesis *Snapshot, listed uint64, machine Machine) (*Group, error) {
-	vote := Vote{Term: genesis.Term, Commit: genesis.Index, Listed: listed}
+func Found(host *Host, id GroupID, genesis *Snapshot, machine Machine) (*Group, error) {
+	vote := Vote{Term: genesis.Term, Commit: genesis.Index}
 	host.write(Write{Group: id, Snapshot: genesis, Vote: &vote}, 0)
 	g, err := Open(host, Saved{Group: id, Vote: vote, Snapshot: genesis}, machine)
 	if err == nil {
@@ -115,15 +116,6 @@ func (g *Group) Drop() {
 	g.host.write(Write{Group: g.id, Drop: true}, 0)
 }
 
-// List notes that a version of the atlas counts this proxy among the members.
-func (g *Group) List(version uint64) { g.vote.Listed = max(g.vote.Listed, version) }
-
-// Needless reports whether the replica may go, given that a version of the atlas
-// does not list it.
-func (g *Group) Needless(version uint64) bool {
-	return version > g.vote.Listed && g.lead == nil && g.host.Now-g.grant.at > 4*patience
-}
-
 // Alone reports whether this replica is the group's only voter.
 func (g *Group) Alone() bool {
 	return len(g.config.Voters) == 1 && len(g.config.Outgoing) == 0 && g.config.votes(g.host.Self)
@@ -182,6 +174,10 @@ func (g *Group) Receive(from object.ProxyID, m *Message) {
 	case raftpb.MsgTimeoutNow:
 		g.standing.invited = m.Term + 1
 		g.step(in)
+	case msgAskRelease:
+		g.hearReleaseRequest(from, m)
+	case msgRelease:
+		g.hearRelease(m)
 	default:
 	}
 }
@@ -248,7 +244,7 @@ func (g *Group) Advance() (progressed bool) {
 			}
 		}
 	}
-	g.log.frozen = nil
+	g.log.frozen, g.log.offered = nil, nil
 	if g.lead != nil {
 		g.hedge(false)
 	}
@@ -275,7 +271,7 @@ func (g *Group) noteVote(hard *raftpb.HardState) bool {
 func (g *Group) store(m *raftpb.Message, voteChanged bool) {
 	write := Write{Group: g.id, Entries: fromRaftEntries(m.GetEntries())}
 	if s := m.GetSnapshot(); !raft.IsEmptySnap(s) {
-		write.Snapshot = fromRaftSnapshot(s)
+		write.Snapshot = snapshotAt(g.log.offered, s.GetMetadata().GetIndex())
 		must(g.restore(write.Snapshot))
 	}
 	g.log.append(m.GetEntries())

@@ -5,6 +5,7 @@
 //   - Leases on a monotonic clock, for reads without a round trip (lease.go).
 //   - Safety when a replica returns with an old disk (unsure.go).
 //   - Moving the group to other proxies, by joint consensus (steer.go).
+//   - Erasing a replica only when its group has let it go (release.go).
 //   - Commits that a follower learns of before its leader (courier.go).
 //   - Fewer packets and syncs, by hurrying only the fastest quorum (thrift.go).
 //

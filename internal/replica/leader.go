@@ -129,7 +129,7 @@ func (g *Group) addressFollower(to object.ProxyID, m *raftpb.Message, out *Messa
 	now, f := g.host.Now, g.lead.follower(to)
 	switch {
 	case m.GetType() == raftpb.MsgSnap:
-		out.Snapshot = g.log.frozenAt(m.GetSnapshot().GetMetadata().GetIndex())
+		out.Snapshot = snapshotAt(g.log.frozen, m.GetSnapshot().GetMetadata().GetIndex())
 		f.snapshotAt, f.snapshotIndex = now, out.Snapshot.Index
 		f.snapshots++
 	case len(out.Entries) > 0:
@@ -257,6 +257,7 @@ type Health struct {
 	Members  []object.ProxyID
 	Healthy  []object.ProxyID // voters that are sure, prompt and caught up
 	Changing bool
+	Plan     uint64 // the version of the newest plan that the group has followed
 }
 
 // Health must only be called during a reign.
@@ -264,7 +265,8 @@ func (g *Group) Health() Health {
 	return Health{
 		Members:  g.config.Members(),
 		Healthy:  slices.DeleteFunc(slices.Clone(g.config.Voters), func(id object.ProxyID) bool { return !g.healthy(id) }),
-		Changing: len(g.config.Outgoing)+len(g.config.Learners) > 0 || g.lead.reconfigured || g.applied < g.lead.configIndex,
+		Changing: len(g.config.Outgoing)+len(g.config.Learners) > 0 || !g.configSettled(),
+		Plan:     g.config.Plan,
 	}
 }
 

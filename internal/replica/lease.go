@@ -70,7 +70,11 @@ func (g *Group) hearLeader(from object.ProxyID, m *Message, in *raftpb.Message) 
 			g.grant.leisure = min(m.Leisure, maxLeisure)
 		}
 		g.standing.reset(g.host)
+		g.release = release{}
 		g.hearVouch(m.Vouch)
+		if m.Snapshot != nil {
+			g.log.offered = append(g.log.offered, m.Snapshot)
+		}
 		if in.GetType() == raftpb.MsgHeartbeat {
 			// The leader goes by what we once acknowledged, which an old disk may lack.
 			in.Commit = new(min(m.Commit, g.grant.matched))

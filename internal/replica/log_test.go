@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/replica"
 )
 
 func TestACommitNeedsAMajorityOfDisks(t *testing.T) {
@@ -115,7 +116,7 @@ func (g *group) steer(voters []id, done func() bool) {
 	g.await("the change of voters", func() bool {
 		for _, n := range g.nodes {
 			if n.Group != nil && !done() {
-				n.Steer(voters)
+				n.Steer(replica.Plan{Voters: voters})
 			}
 		}
 		return done()

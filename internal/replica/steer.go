@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -41,11 +42,27 @@ func (c *Config) halves() [][]object.ProxyID {
 	return [][]object.ProxyID{c.Voters, c.Outgoing}
 }
 
-// Steer takes a leader's next step toward a set of voters: newcomers catch up as
-// learners, and then all swaps happen in one joint change. No other set of
-// voters ever exists, so a rule that the old and new sets keep is always kept.
-func (g *Group) Steer(voters []object.ProxyID) {
-	if !g.Serving() || g.applied < g.lead.configIndex || len(voters) == 0 {
+// Plan is the voters that a group should have. A later plan has a higher version.
+type Plan struct {
+	Version uint64
+	Voters  []object.ProxyID
+}
+
+// Outdated reports whether the group has already followed a later plan.
+func (g *Group) Outdated(plan Plan) bool { return plan.Version < g.config.Plan }
+
+// configSettled reports whether a leader has no change of members under way, and a
+// majority has stored that the last one is committed.
+func (g *Group) configSettled() bool { return !g.lead.reconfigured && g.applied >= g.lead.configIndex }
+
+// Steer takes a leader's next step toward a plan: newcomers catch up as learners,
+// and then all swaps happen in one joint change. No other set of voters ever
+// exists, so a rule that the old and new sets keep is always kept.
+//
+// Each step records the plan's version in the log, so that a later leader who has
+// missed that plan cannot take the group back to voters that have been let go.
+func (g *Group) Steer(plan Plan) {
+	if !g.Serving() || g.applied < g.lead.configIndex || len(plan.Voters) == 0 {
 		return
 	}
 	switch {
@@ -56,26 +73,33 @@ func (g *Group) Steer(voters []object.ProxyID) {
 			g.Propose(nil)
 		}
 	case len(g.config.Outgoing) == 0:
-		g.approach(voters)
+		g.approach(plan)
 	case slices.Contains(g.config.Voters, g.host.Self):
-		g.proposeConfig(raftpb.ConfChangeTransitionAuto, nil) // which ends the joint configuration
+		g.proposeConfig(g.config.Plan, raftpb.ConfChangeTransitionAuto, nil) // which ends the joint configuration
 	default: // it is on its way out, and leaves that to one that stays
-		g.Yield(slices.Concat(voters, g.config.Voters), 0)
+		g.Yield(slices.Concat(plan.Voters, g.config.Voters), 0)
 	}
 }
 
 // approach proposes the next change to a configuration that is not joint, if one is due.
-func (g *Group) approach(voters []object.ProxyID) {
+func (g *Group) approach(plan Plan) {
+	if g.Outdated(plan) {
+		return
+	}
+	voters := plan.Voters
 	newcomers, leavers := without(voters, g.config.Voters), without(g.config.Voters, voters)
 	strangers, unwanted := without(newcomers, g.config.Learners), without(g.config.Learners, voters)
 	switch {
 	case len(strangers) > 0:
-		g.proposeConfig(raftpb.ConfChangeTransitionAuto, changes(raftpb.ConfChangeAddLearnerNode, strangers[:1]))
+		g.proposeConfig(plan.Version, raftpb.ConfChangeTransitionAuto, changes(raftpb.ConfChangeAddLearnerNode, strangers[:1]))
 	case len(unwanted) > 0:
-		g.proposeConfig(raftpb.ConfChangeTransitionAuto, changes(raftpb.ConfChangeRemoveNode, unwanted[:1]))
+		g.proposeConfig(plan.Version, raftpb.ConfChangeTransitionAuto, changes(raftpb.ConfChangeRemoveNode, unwanted[:1]))
 	case len(newcomers)+len(leavers) > 0 && count(newcomers, g.healthy) == len(newcomers) && count(voters, g.healthy) > len(voters)/2:
-		g.proposeConfig(raftpb.ConfChangeTransitionJointExplicit,
+		g.proposeConfig(plan.Version, raftpb.ConfChangeTransitionJointExplicit,
 			append(changes(raftpb.ConfChangeAddNode, newcomers), changes(raftpb.ConfChangeRemoveNode, leavers)...))
+	case plan.Version > g.config.Plan:
+		// This changes no member. It shuts out the plans in between, which were never begun.
+		g.proposeConfig(plan.Version, raftpb.ConfChangeTransitionAuto, changes(raftpb.ConfChangeUpdateNode, []object.ProxyID{g.host.Self}))
 	}
 }
 
@@ -97,11 +121,12 @@ func changes(kind raftpb.ConfChangeType, ids []object.ProxyID) []*raftpb.ConfCha
 	return out
 }
 
-func (g *Group) proposeConfig(transition raftpb.ConfChangeTransition, changes []*raftpb.ConfChangeSingle) {
+func (g *Group) proposeConfig(plan uint64, transition raftpb.ConfChangeTransition, changes []*raftpb.ConfChangeSingle) {
 	g.Advance()
 	if g.lead != nil {
 		g.lead.configIndex = g.log.last() + 1
-		if g.raft.ProposeConfChange(&raftpb.ConfChangeV2{Transition: transition.Enum(), Changes: changes}) != nil {
+		change := &raftpb.ConfChangeV2{Transition: transition.Enum(), Changes: changes, Context: binary.BigEndian.AppendUint64(nil, plan)}
+		if g.raft.ProposeConfChange(change) != nil {
 			g.stepDown()
 		}
 	}
@@ -110,7 +135,8 @@ func (g *Group) proposeConfig(transition raftpb.ConfChangeTransition, changes []
 func (g *Group) applyConfig(e *raftpb.Entry) {
 	var change raftpb.ConfChangeV2
 	must(proto.Unmarshal(e.GetData(), &change))
-	g.config, g.applied = fromRaftConfig(g.raft.ApplyConfChange(&change)), e.GetIndex()
+	g.config = fromRaftConfig(g.raft.ApplyConfChange(&change), binary.BigEndian.Uint64(change.GetContext()))
+	g.applied = e.GetIndex()
 	if g.lead == nil {
 		return
 	}

@@ -26,6 +26,8 @@ type storage struct {
 
 	// frozen has the snapshots that Raft has asked for and not yet sent.
 	frozen []*Snapshot
+	// offered has those that leaders have sent, until Raft has accepted or ignored them.
+	offered []*Snapshot
 
 	segments        []uint64 // the last index of each full segment in memory
 	inSegment       int      // bytes applied since the last of those
@@ -38,7 +40,7 @@ var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 func (s *storage) Snapshot() (*raftpb.Snapshot, error) {
 	snapshot := s.freeze()
 	s.frozen = append(s.frozen, snapshot)
-	return toRaftSnapshot(snapshot, nil), nil
+	return toRaftSnapshot(snapshot), nil
 }
 
 func (s *storage) freeze() *Snapshot {
@@ -48,12 +50,12 @@ func (s *storage) freeze() *Snapshot {
 	return &Snapshot{Index: g.applied, Term: term, Config: g.config, Image: g.machine.Freeze()}
 }
 
-func (s *storage) frozenAt(index uint64) *Snapshot {
-	return s.frozen[slices.IndexFunc(s.frozen, func(f *Snapshot) bool { return f.Index == index })]
+func snapshotAt(snapshots []*Snapshot, index uint64) *Snapshot {
+	return snapshots[slices.IndexFunc(snapshots, func(s *Snapshot) bool { return s.Index == index })]
 }
 
 func (s *storage) reset(snapshot *Snapshot) {
-	must(s.ApplySnapshot(toRaftSnapshot(snapshot, nil)))
+	must(s.ApplySnapshot(toRaftSnapshot(snapshot)))
 	s.segments, s.inSegment, s.sinceCheckpoint = nil, 0, 0
 }
 

@@ -21,14 +21,14 @@ type Vote struct {
 	Term   uint64
 	For    object.ProxyID
 	Commit uint64
-	// Listed is the newest version of the atlas known to count this proxy among
-	// the group's members. No older one may talk it into dropping the group.
-	Listed uint64
 }
 
 // Config lists a group's members. It is joint while Outgoing is not empty.
 type Config struct {
 	Voters, Outgoing, Learners []object.ProxyID
+	// Plan is the version of the newest plan that the group has followed. It never
+	// goes back to an older one.
+	Plan uint64
 }
 
 // Snapshot is a group's state after the entry at Index.

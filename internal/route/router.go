@@ -43,14 +43,15 @@ type Router struct {
 	// atlas.Secured. It is only a guess, since terms are not believed before that.
 	Regent object.ProxyID
 
-	leads   []lead           // by shelf
-	led     []object.ShelfID // whose latest known leader is this proxy
-	served  []time.Duration  // by proxy: when it last answered a request
-	wants   arrow.Wants
-	reads   arrow.Reads
-	turns   turns
-	repeats repeats
-	fresh   map[object.Key]time.Duration // when objects last answered from abroad
+	adoptedAt time.Duration    // when View came
+	leads     []lead           // by shelf
+	led       []object.ShelfID // whose latest known leader is this proxy
+	served    []time.Duration  // by proxy: when it last answered a request
+	wants     arrow.Wants
+	reads     arrow.Reads
+	turns     turns
+	repeats   repeats
+	fresh     map[object.Key]time.Duration // when objects last answered from abroad
 }
 
 type lead struct {
@@ -60,9 +61,9 @@ type lead struct {
 }
 
 // New returns a router for a proxy that the atlas knows.
-func New(self object.ProxyID, view *atlas.View, log *slog.Logger, send func(object.ProxyID, wire.Message)) *Router {
+func New(self object.ProxyID, view *atlas.View, now time.Duration, log *slog.Logger, send func(object.ProxyID, wire.Message)) *Router {
 	return &Router{
-		Self: self, Region: view.Proxy(self).Region, View: view, Tree: tree.New(self, view),
+		Self: self, Now: now, adoptedAt: now, Region: view.Proxy(self).Region, View: view, Tree: tree.New(self, view),
 		Arrows: arrow.NewTable(maxArrows), Log: log, Send: send, fresh: map[object.Key]time.Duration{},
 	}
 }
@@ -70,7 +71,13 @@ func New(self object.ProxyID, view *atlas.View, log *slog.Logger, send func(obje
 // Adopt moves on to a newer atlas.
 func (r *Router) Adopt(view *atlas.View) {
 	r.View = view
+	r.adoptedAt = r.Now
 	r.Tree.Adopt(view)
+}
+
+// Past is a time that has come, whatever the wall clocks say.
+func (r *Router) Past() object.Millis {
+	return r.View.Past + object.Millis((r.Now - r.adoptedAt).Milliseconds())
 }
 
 func (r *Router) lead(shelf object.ShelfID) *lead {

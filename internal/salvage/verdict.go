@@ -56,8 +56,7 @@ func (f *file) addRemains(r *remains) {
 		}
 	}
 	for _, b := range r.Buckets {
-		floor := f.floors[b.ID]
-		f.floors[b.ID] = shelf.Floor{Version: max(floor.Version, b.Floor.Version), Moves: max(floor.Moves, b.Floor.Moves), Dropped: max(floor.Dropped, b.Floor.Dropped)}
+		f.floors[b.ID] = f.floors[b.ID].Max(b.Floor)
 		f.noteAll(b.Loans)
 	}
 	f.noteAll(r.Notes)
@@ -144,16 +143,24 @@ func (r *ruling) revive(key object.Key, n *name) object.Place {
 	default:
 		found.Absent.Add(key)
 	}
-	o.Version, o.Moves, o.Dropped, o.Home = leap(o.Version, r.era), leap(n.moves, r.era), max(o.Dropped, r.horizon), 0
+	o.Version = leap(o.Version, r.era)
+	o.Moves = leap(n.moves, r.era)
+	o.Dropped = r.forget(o.Dropped)
+	o.Home = 0
 	part := r.parts[len(r.parts)-1]
 	part.Objects = append(part.Objects, o)
 	return object.Place{Shelf: r.heir, Moves: o.Moves}
 }
 
+// forget adds the times of all IDs that may have run on the lost shelves.
+func (r *ruling) forget(dropped object.Dates) object.Dates {
+	return dropped.Union(object.Dates{Through: r.horizon}, 0)
+}
+
 func (r *ruling) rebuild(id object.BucketID, floor shelf.Floor, loans []object.Arrow) {
 	const loanBytes = 48
 	part := r.part(loanBytes * (1 + len(loans)))
-	floor = shelf.Floor{Version: leap(floor.Version, r.era), Moves: leap(floor.Moves, r.era), Dropped: max(floor.Dropped, r.horizon)}
+	floor = shelf.Floor{Version: leap(floor.Version, r.era), Moves: leap(floor.Moves, r.era), Dropped: r.forget(floor.Dropped)}
 	part.Buckets = append(part.Buckets, shelf.PackedBucket{ID: id, Moves: leap(object.Moves(0), r.era), Atlas: r.atlas, Floor: floor, Loans: loans})
 	part.Findings.Buckets++
 }

@@ -2,6 +2,8 @@ package shelf
 
 import (
 	"encoding/binary"
+	"maps"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -12,8 +14,8 @@ import (
 // encoded, by the second of their IDs: the garbage collector has nothing to
 // trace, a snapshot nothing to copy, and expiry drops a second at a time.
 type Archive struct {
-	// Expired is the ID time up to which receipts may have been dropped.
-	Expired object.Millis
+	// Expired has the ID times whose receipts may have been dropped.
+	Expired object.Dates
 
 	generations map[int64]*generation
 	bytes       int
@@ -30,7 +32,7 @@ type generation struct {
 func second(at object.Millis) int64 { return int64(at) / 1000 }
 
 func (a *Archive) add(r Record) {
-	if r.Receipt.ID.Time() <= a.Expired {
+	if a.Expired.Has(r.Receipt.ID.Time()) {
 		return
 	}
 	g := a.generation(second(r.Receipt.ID.Time()))
@@ -49,8 +51,8 @@ func (a *Archive) generation(second int64) *generation {
 	return a.generations[second]
 }
 
-// Find looks for an object's receipt. The answer means nothing for an ID that is
-// dated up to Expired.
+// Find looks for an object's receipt. The answer means nothing for an ID whose
+// time is in Expired.
 func (a *Archive) Find(key object.Key, id object.OpID) (object.Receipt, bool) {
 	g := a.generations[second(id.Time())]
 	if g == nil {
@@ -104,12 +106,13 @@ func (a *Archive) Expires(horizon object.Millis) bool {
 	return false
 }
 
-func (a *Archive) expire(horizon object.Millis) {
-	for s, g := range a.generations {
-		if s < second(horizon) {
-			a.Expired = max(a.Expired, object.Millis(s*1000+999))
-			a.bytes -= len(g.records)
-			delete(a.generations, s)
+func (a *Archive) expire(e *Expire) {
+	for _, s := range slices.Sorted(maps.Keys(a.generations)) {
+		if s >= second(e.Horizon) {
+			return
 		}
+		a.Expired = a.Expired.With(object.Span{First: object.Millis(s * 1000), Last: object.Millis(s*1000 + 999)}, e.Past)
+		a.bytes -= len(a.generations[s].records)
+		delete(a.generations, s)
 	}
 }

@@ -79,8 +79,7 @@ func (s *State) lend(key object.Key) {
 
 func (s *State) reclaim(key object.Key) {
 	bucket, stub := s.Buckets[key.Bucket()], s.remove(key)
-	floor := bucket.Floor
-	bucket.Floor = Floor{max(floor.Version, stub.Version), max(floor.Moves, stub.Moves), max(floor.Dropped, stub.Dropped)}
+	bucket.Floor = bucket.Floor.Max(Floor{stub.Version, stub.Moves, stub.Dropped})
 	delete(bucket.Loans, key)
 }
 

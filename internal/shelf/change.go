@@ -128,7 +128,12 @@ type PackedBucket struct {
 type Floor struct {
 	Version object.Version
 	Moves   object.Moves
-	Dropped object.Millis
+	Dropped object.Dates
+}
+
+// Max returns a floor that is at least as high as two.
+func (f Floor) Max(other Floor) Floor {
+	return Floor{max(f.Version, other.Version), max(f.Moves, other.Moves), f.Dropped.Union(other.Dropped, 0)}
 }
 
 // Through names the parcels of a lane up to a number.
@@ -172,6 +177,7 @@ type Concede struct {
 type Spill struct {
 	Key   object.Key
 	Count int
+	Past  object.Millis // a time that is known to have come
 }
 
 // Expire drops the receipts whose IDs are dated up to Horizon, from one object
@@ -179,6 +185,7 @@ type Spill struct {
 type Expire struct {
 	Key     object.Key
 	Horizon object.Millis
+	Past    object.Millis // a time that is known to have come
 }
 
 // image is a State as a snapshot holds it.
@@ -191,7 +198,7 @@ type image struct {
 	Founded     []string
 	Passed      []Copy
 	Sealed      bool
-	Expired     object.Millis
+	Expired     object.Dates
 	Generations []generationImage
 	Findings    *atlas.Findings
 }

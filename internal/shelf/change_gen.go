@@ -297,10 +297,15 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Spill == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// array header, size 2
-				o = append(o, 0x92)
+				// array header, size 3
+				o = append(o, 0x93)
 				o = msgp.AppendString(o, string(z.Spill.Key))
 				o = msgp.AppendInt(o, z.Spill.Count)
+				o, err = z.Spill.Past.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Spill", "Past")
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x20000) == 0 { // if not omitted
@@ -309,12 +314,17 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Expire == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// array header, size 2
-				o = append(o, 0x92)
+				// array header, size 3
+				o = append(o, 0x93)
 				o = msgp.AppendString(o, string(z.Expire.Key))
 				o, err = z.Expire.Horizon.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Expire", "Horizon")
+					return
+				}
+				o, err = z.Expire.Past.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Expire", "Past")
 					return
 				}
 			}
@@ -695,8 +705,8 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Spill")
 					return
 				}
-				if zb0011 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0011}
+				if zb0011 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0011}
 					return
 				}
 				{
@@ -711,6 +721,11 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Spill.Count, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Spill", "Count")
+					return
+				}
+				bts, err = z.Spill.Past.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Spill", "Past")
 					return
 				}
 			}
@@ -731,8 +746,8 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Expire")
 					return
 				}
-				if zb0013 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0013}
+				if zb0013 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0013}
 					return
 				}
 				{
@@ -747,6 +762,11 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.Expire.Horizon.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Expire", "Horizon")
+					return
+				}
+				bts, err = z.Expire.Past.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Expire", "Past")
 					return
 				}
 			}
@@ -903,13 +923,13 @@ func (z *Change) Msgsize() (s int) {
 	if z.Spill == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.StringPrefixSize + len(string(z.Spill.Key)) + msgp.IntSize
+		s += 1 + msgp.StringPrefixSize + len(string(z.Spill.Key)) + msgp.IntSize + z.Spill.Past.Msgsize()
 	}
 	s += 2
 	if z.Expire == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.StringPrefixSize + len(string(z.Expire.Key)) + z.Expire.Horizon.Msgsize()
+		s += 1 + msgp.StringPrefixSize + len(string(z.Expire.Key)) + z.Expire.Horizon.Msgsize() + z.Expire.Past.Msgsize()
 	}
 	s += 5 + msgp.BoolSize + 7
 	if z.Revive == nil {
@@ -1111,12 +1131,17 @@ func (z Entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Expire) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, string(z.Key))
 	o, err = z.Horizon.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Horizon")
+		return
+	}
+	o, err = z.Past.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Past")
 		return
 	}
 	return
@@ -1130,8 +1155,8 @@ func (z *Expire) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	{
@@ -1148,13 +1173,18 @@ func (z *Expire) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Horizon")
 		return
 	}
+	bts, err = z.Past.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Past")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Expire) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.Key)) + z.Horizon.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(string(z.Key)) + z.Horizon.Msgsize() + z.Past.Msgsize()
 	return
 }
 
@@ -2096,12 +2126,17 @@ func (z *Revival) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Spill) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Spill) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, string(z.Key))
 	o = msgp.AppendInt(o, z.Count)
+	o, err = z.Past.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Past")
+		return
+	}
 	return
 }
 
@@ -2113,8 +2148,8 @@ func (z *Spill) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	{
@@ -2131,13 +2166,18 @@ func (z *Spill) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Count")
 		return
 	}
+	bts, err = z.Past.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Past")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Spill) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.Key)) + msgp.IntSize
+func (z *Spill) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(string(z.Key)) + msgp.IntSize + z.Past.Msgsize()
 	return
 }
 

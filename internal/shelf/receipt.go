@@ -7,8 +7,8 @@ import (
 )
 
 // An object carries only its latest receipts. A busy one spills the rest into the
-// archive of whatever shelf it is on, and remembers just the shelf and the newest
-// ID time. So it moves as lightly with a million receipts as with a hundred, and
+// archive of whatever shelf it is on, and remembers just the shelf and the IDs'
+// times. So it moves as lightly with a million receipts as with a hundred, and
 // only an ID that is as old as a spilled one has to be looked up elsewhere.
 
 // record appends in place, to an array that copies of the object may share. That is
@@ -25,14 +25,14 @@ func (s *State) spill(spill *Spill) {
 	for _, earlier := range o.Spills {
 		mark.Serial = max(mark.Serial, earlier.Serial)
 		if earlier.Shelf == s.ID {
-			mark.Newest = earlier.Newest
+			mark.Dates = earlier.Dates
 		} else {
 			others = append(others, earlier)
 		}
 	}
 	mark.Serial++
 	for _, receipt := range o.Receipts[:spill.Count] {
-		mark.Newest = max(mark.Newest, receipt.ID.Time())
+		mark.Dates = mark.Dates.With(instant(receipt.ID), spill.Past)
 		if s.Archive != nil {
 			s.Archive.add(Record{o.Key, receipt})
 		}
@@ -43,28 +43,33 @@ func (s *State) spill(spill *Spill) {
 func (s *State) expire(e *Expire) {
 	if e.Key == "" {
 		if s.Archive != nil {
-			s.Archive.expire(e.Horizon)
+			s.Archive.expire(e)
 		}
 		return
 	}
 	o := s.held(e.Key)
-	o.Receipts = expire(o, o.Receipts, e.Horizon, func(r object.Receipt) object.Millis { return r.ID.Time() })
-	o.Spills = expire(o, o.Spills, e.Horizon, func(s object.Spill) object.Millis { return s.Newest })
-}
-
-func expire[T any](o *object.Object, items []T, horizon object.Millis, date func(T) object.Millis) (kept []T) {
-	for _, item := range items {
-		if at := date(item); at > horizon {
-			kept = append(kept, item)
+	receipts, spills := o.Receipts, o.Spills
+	o.Receipts, o.Spills = nil, nil
+	for _, r := range receipts {
+		if r.ID.Time() > e.Horizon {
+			o.Receipts = append(o.Receipts, r)
 		} else {
-			o.Dropped = max(o.Dropped, at)
+			o.Dropped = o.Dropped.With(instant(r.ID), e.Past)
 		}
 	}
-	return kept
+	for _, spill := range spills {
+		if spill.Dates.Last() > e.Horizon {
+			o.Spills = append(o.Spills, spill)
+		} else {
+			o.Dropped = o.Dropped.Union(spill.Dates, e.Past)
+		}
+	}
 }
+
+func instant(id object.OpID) object.Span { return object.Span{First: id.Time(), Last: id.Time()} }
 
 // Expires reports whether an object has anything that a horizon would drop.
 func Expires(o *object.Object, horizon object.Millis) bool {
 	return slices.ContainsFunc(o.Receipts, func(r object.Receipt) bool { return r.ID.Time() <= horizon }) ||
-		slices.ContainsFunc(o.Spills, func(s object.Spill) bool { return s.Newest <= horizon })
+		slices.ContainsFunc(o.Spills, func(s object.Spill) bool { return s.Dates.Last() <= horizon })
 }

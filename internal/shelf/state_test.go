@@ -55,7 +55,7 @@ func TestANameStartsAboveAllThatItWas(t *testing.T) {
 		t.Fatal("the name is still in use")
 	}
 	apply(s, shelf.Change{Lend: key})
-	if next := s.Objects[key]; next.Version != 7 || next.Moves <= last.Moves || next.Dropped != 1000 {
+	if next := s.Objects[key]; next.Version != 7 || next.Moves <= last.Moves || next.Dropped.Last() != 1000 {
 		t.Errorf("%+v is followed by %+v", last, next)
 	}
 }
@@ -104,18 +104,18 @@ func TestTheArchiveFindsAMillionReceiptsUntilTheyExpire(t *testing.T) {
 			apply(s, shelf.Change{Spill: &shelf.Spill{Key: key, Count: 100}})
 		}
 	}
-	if o := s.Objects[key]; o.Size() > 100 || len(o.Spills) != 1 || o.Spills[0].Newest != nth(count-1).ID.Time() {
+	if o := s.Objects[key]; o.Size() > 100 || len(o.Spills) != 1 || o.Spills[0].Dates.Last() != nth(count-1).ID.Time() {
 		t.Fatalf("the object is %+v", o)
 	}
 	apply(s, shelf.Change{Expire: &shelf.Expire{Horizon: 50_500}})
 	s, err := shelf.Thaw(1, s.Freeze()())
-	if err != nil || s.Archive.Expired > 50_500 || s.Archive.Expired < 49_000 {
-		t.Fatalf("expired up to %d; %v", s.Archive.Expired, err)
+	if err != nil || s.Archive.Expired.Last() > 50_500 || s.Archive.Expired.Last() < 49_000 {
+		t.Fatalf("expired up to %d; %v", s.Archive.Expired.Last(), err)
 	}
 	for n := 0; n < count; n += 49_999 {
 		want := nth(n)
 		got, found := s.Archive.Find(key, want.ID)
-		if found != (want.ID.Time() > s.Archive.Expired) || found && !bytes.Equal(got.Outcome, want.Outcome) {
+		if found != (want.ID.Time() > s.Archive.Expired.Last()) || found && !bytes.Equal(got.Outcome, want.Outcome) {
 			t.Errorf("receipt %d: found is %v, with %q", n, found, got.Outcome)
 		}
 		if _, found := s.Archive.Find("b@osaka", want.ID); found {

@@ -41,6 +41,7 @@ func (p *plan) make() {
 		p.judge(&p.next.Proxies[i])
 	}
 	p.measure()
+	p.keepTime()
 	for i := range p.next.Shelves {
 		p.advance(&p.next.Shelves[i])
 	}
@@ -115,7 +116,7 @@ func (p *plan) advance(s *atlas.Shelf) {
 		p.end(s)
 	case s.State != atlas.Founding:
 		set(p, &s.Stranded, !led && (s.Stranded || p.router.Now-news.heard > strandedAfter))
-		if len(s.Former) > 0 && led && news.atlas >= s.Planned && !news.Changing && sameSet(news.Members, s.Voters) {
+		if len(s.Former) > 0 && led && news.Plan >= s.Planned && !news.Changing && sameSet(news.Members, s.Voters) {
 			s.Former, p.changed = nil, true
 		}
 	}

@@ -75,7 +75,6 @@ type Steward struct {
 	quiet     bool          // the last plan changed none
 
 	petitions []*petition // that await their rulings
-	rulings   []ruling    // the latest, oldest first
 
 	questions []question
 	calledAt  time.Duration // when the last roll call went out
@@ -93,7 +92,6 @@ type shelfNews struct {
 	atlas.ShelfReport
 	heard  time.Duration
 	holder object.ProxyID
-	atlas  atlas.Version
 	since  time.Duration // when this steward first knew of the shelf
 }
 
@@ -139,7 +137,7 @@ func (s *Steward) Hear(report *atlas.Report) {
 	}
 	for _, r := range report.Shelves {
 		if known := s.shelf(r.ID); r.Term >= known.Term {
-			*known = shelfNews{r, s.router.Now, report.Proxy, report.Atlas, known.since}
+			*known = shelfNews{r, s.router.Now, report.Proxy, known.since}
 		}
 	}
 }

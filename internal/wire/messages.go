@@ -53,6 +53,9 @@ type Errand struct {
 	Op    *object.Operation
 	// Module is the least version of the procedure that may run it.
 	Module uint64
+	// Recall, unless it is 0, makes the errand fetch a receipt and never run. It is the
+	// request's fingerprint, since Op then has only the ID and the first key.
+	Recall object.Fingerprint
 	// Sightings has an element for each key.
 	Sightings []Sighting
 	// Host is the shelf chosen to gather the objects, or 0 while it still looks.
@@ -86,6 +89,14 @@ type Age struct {
 
 // Compare orders ages, oldest first.
 func (a Age) Compare(b Age) int { return cmp.Or(a.ID.Compare(b.ID), cmp.Compare(a.Origin, b.Origin)) }
+
+// Fingerprint is that of the client's request.
+func (e *Errand) Fingerprint() object.Fingerprint {
+	if e.Recall != 0 {
+		return e.Recall
+	}
+	return e.Op.Fingerprint()
+}
 
 // Age is the errand's place in every queue.
 func (e *Errand) Age() Age { return Age{e.Op.ID, e.Asker.Proxy} }

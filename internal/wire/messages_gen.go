@@ -329,8 +329,8 @@ func (z *Bulletin) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Errand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Seek.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Seek")
@@ -354,6 +354,11 @@ func (z *Errand) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Module)
+	o, err = z.Recall.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Recall")
+		return
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Sightings)))
 	for za0001 := range z.Sightings {
 		o, err = z.Sightings[za0001].MarshalMsg(o)
@@ -381,8 +386,8 @@ func (z *Errand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	bts, err = z.Seek.UnmarshalMsg(bts)
@@ -429,6 +434,11 @@ func (z *Errand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Module, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Module")
+		return
+	}
+	bts, err = z.Recall.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Recall")
 		return
 	}
 	var zb0003 uint32
@@ -481,7 +491,7 @@ func (z *Errand) Msgsize() (s int) {
 	} else {
 		s += z.Op.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize
+	s += msgp.Uint64Size + z.Recall.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Sightings {
 		s += z.Sightings[za0001].Msgsize()
 	}

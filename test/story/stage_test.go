@@ -236,3 +236,18 @@ func describe(o object.Outcome) string {
 }
 
 func ignore(proxy.Answer) {}
+
+func sizedStage(t *testing.T, regions, proxies int) *stage {
+	c, err := sim.Start(sim.Options{Seed: *seed, Regions: regions, Proxies: proxies, Settings: atlas.DefaultSettings()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &stage{Cluster: c, t: t}
+}
+
+func (s *stage) names(ids []object.ProxyID) (names []string) {
+	for _, id := range ids {
+		names = append(names, s.MachineOf(id).Name)
+	}
+	return names
+}

@@ -264,7 +264,7 @@ func (w *witness) concede(s *shelf.State, c *shelf.Change) {
 // succeeds reports whether an object in a parcel is another, one move later.
 func succeeds(next, last *object.Object) bool {
 	return next.Moves == last.Moves+1 && next.Version == last.Version && bytes.Equal(next.Value, last.Value) &&
-		next.Dropped == last.Dropped && slices.Equal(next.Spills, last.Spills) &&
+		next.Dropped.Equal(last.Dropped) && slices.EqualFunc(next.Spills, last.Spills, object.Spill.Equal) &&
 		slices.EqualFunc(next.Receipts, last.Receipts, func(a, b object.Receipt) bool { return a.ID == b.ID })
 }
 
@@ -308,7 +308,7 @@ func (w *witness) lend(s *shelf.State, c *shelf.Change) {
 	}
 	s.Apply(c)
 	stub := s.Objects[c.Lend]
-	if last := w.retired[c.Lend]; last != nil && (stub.Version < last.Version || stub.Moves <= last.Moves || stub.Dropped < last.Dropped) {
+	if last := w.retired[c.Lend]; last != nil && (stub.Version < last.Version || stub.Moves <= last.Moves || !stub.Dropped.Covers(last.Dropped)) {
 		violate("shelf %d lent %s after %s", s.ID, brief(stub), brief(last))
 	}
 	w.hold(s, c.Lend)

@@ -82,7 +82,7 @@ func (w *witness) revive(s *shelf.State, c *shelf.Change) {
 // mustOutdo insists that a name goes on from beyond all that it ever truly was.
 func (w *witness) mustOutdo(next shelf.Floor, key object.Key) {
 	for _, last := range []*object.Object{w.current[key].Object, w.retired[key]} {
-		if last != nil && (next.Version <= last.Version || next.Moves <= last.Moves+1 || next.Dropped < last.Dropped) {
+		if last != nil && (next.Version <= last.Version || next.Moves <= last.Moves+1 || !next.Dropped.Covers(last.Dropped)) {
 			violate("%s goes on from %s after %s", key, brief(next), brief(last))
 		}
 	}

@@ -1,0 +1,106 @@
+package replica_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/replica"
+)
+
+var (
+	withFive = []id{1, 2, 3, 4, 5}
+	withSix  = []id{1, 2, 3, 4, 6}
+)
+
+// follow has the group carry out a plan in full.
+func (g *group) follow(version uint64, voters []id) {
+	g.Helper()
+	g.await("the plan", func() bool {
+		for _, n := range g.nodes {
+			if n.Group != nil && !n.paused {
+				n.Steer(replica.Plan{Version: version, Voters: voters})
+			}
+		}
+		return g.consistsOf(voters)() && g.node(g.leader(voters...)).Health().Plan == version
+	})
+}
+
+// askRelease has a replica ask 1 once, and leaves time for the answer.
+func (g *group) askRelease(asker id) {
+	g.Helper()
+	g.await("the question", func() bool { return g.node(asker).AskRelease(1) })
+	g.run(100 * time.Millisecond)
+}
+
+func TestAGroupNeverGoesBackToAnOlderPlan(t *testing.T) {
+	g := five(t)
+	g.follow(3, withFive) // the second plan, with 6, was never begun
+	g.restart(2, 3)
+	g.run(3 * time.Second)
+	g.crash(1)
+	leader := g.node(g.leader(2, 3, 4, 5))
+	for range 1000 {
+		leader.Steer(replica.Plan{Version: 2, Voters: withSix})
+		g.step()
+	}
+	if members := leader.Health().Members; !slices.Equal(members, withFive) {
+		t.Fatalf("the members are %v", members)
+	}
+}
+
+func TestASnapshotCarriesThePlan(t *testing.T) {
+	g := five(t)
+	g.follow(3, withFive)
+	g.follow(4, withSix)
+	if plan := g.node(6).disk.Snapshot.Config.Plan; plan < 3 {
+		t.Fatalf("a newcomer's snapshot has plan %d", plan)
+	}
+}
+
+func TestOnlyAReplicaThatWasLetGoIsReleased(t *testing.T) {
+	g := five(t)
+	deaf := g.intercept(func(l letter) bool { return l.to == 5 && l.Vouch.For == 0 })
+	g.askRelease(5)
+	if g.node(5).Released() {
+		t.Fatal("a voter was released")
+	}
+	deaf.end()
+	g.follow(2, withSix)
+	g.askRelease(5)
+	if !g.node(5).Released() {
+		t.Fatal("a former voter was not released")
+	}
+}
+
+func TestALateReleaseIsVoid(t *testing.T) {
+	g := five(t)
+	g.follow(2, withSix)
+	g.run(time.Second)
+	late := g.intercept(func(l letter) bool { return l.to == 5 })
+	g.askRelease(5)
+	late.end()
+	g.follow(3, withFive)
+	g.isolate(5)
+	g.deliver(5, late.seen)
+	g.run(100 * time.Millisecond)
+	if len(late.seen) == 0 || g.node(5).Released() {
+		t.Fatalf("after %d late answers, a voter was released", len(late.seen))
+	}
+}
+
+func TestADeposedLeaderReleasesNobody(t *testing.T) {
+	g := five(t)
+	g.follow(2, withSix)
+	g.node(1).paused = true
+	g.intercept(func(l letter) bool { return l.to == 1 && l.from != 5 })
+	g.leader(2, 3, 4, 6)
+	g.follow(3, []id{2, 3, 4, 5, 6})
+	g.intercept(func(l letter) bool { return (l.from == 5 || l.to == 5) && (l.Vouch.For == 0 || l.asksForVote()) })
+	g.askRelease(5)
+	g.node(1).paused = false
+	g.run(100 * time.Millisecond)
+	if g.node(5).Released() {
+		t.Fatal("a voter was released")
+	}
+}

@@ -1,0 +1,151 @@
+package story
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/lab/sim"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/replica"
+)
+
+// A holder that has missed an atlas still plans for voters that the newest atlas has let go.
+// It must not steer its shelf back to them. No disk is ever lost or rolled back.
+func TestAVoterDoesNotEraseItsReplica(t *testing.T) { steerBack(t, false) }
+
+// The same, but one voter misses the write, and afterwards one region is lost: P1.
+func TestAnAcknowledgedWriteSurvivesTheLossOfOneRegion(t *testing.T) { steerBack(t, true) }
+
+func steerBack(t *testing.T, loseRegion bool) {
+	tell(t, func(s *stage) {
+		var home string // whose second voter is no steward, and so gets the atlas only as a message
+		for _, m := range s.In("frankfurt") {
+			if v := s.Atlas().Shelf(s.shelf(m.Name)).Voters; !slices.Contains(s.Atlas().Stewards, v[1]) {
+				home = m.Name
+			}
+		}
+		key, id := s.create(home), s.shelf(home)
+		plan := func() *atlas.Shelf { return s.Atlas().Shelf(id) }
+		first := slices.Clone(plan().Voters)
+		second := s.MachineOf(first[1])
+		near := s.MachineOf(first[2]).Region
+		t.Log("voters", s.names(first))
+
+		heal := s.Isolate(s.In(near)...)
+		s.await("other voters", func() bool {
+			return !slices.Contains(plan().Voters, first[2]) && !slices.Contains(plan().Voters, first[3]) && len(plan().Former) == 0
+		})
+		interim := slices.Clone(plan().Voters)
+		s.Advance(2 * time.Second)
+		t.Log(s.Now(), "while", near, "is cut off", s.names(interim))
+
+		deaf := intercept(s, func(l letter[*atlas.Atlas]) bool { return l.to == second })
+		deafAt := s.Now()
+		heal()
+		released := func() []object.ProxyID {
+			return slices.DeleteFunc(slices.Clone(interim), func(p object.ProxyID) bool { return slices.Contains(s.Atlas().Members(id), p) })
+		}
+		s.await("the voters to move back", func() bool { return len(released()) == 2 })
+		t.Log(s.Now(), "afterwards", s.names(plan().Voters), "released", s.names(released()))
+		s.Machine(home).Kill()
+		s.Advance(6 * time.Second)
+
+		kept := interim[2+slices.IndexFunc(interim[2:], func(p object.ProxyID) bool { return slices.Contains(s.Atlas().Members(id), p) })]
+		slow := intercept(s, func(l letter[*replica.Message]) bool { return loseRegion && l.to.ID() == kept && len(l.m.Entries) > 0 })
+		acks := watch(s, func(l letter[*replica.Message]) bool {
+			return l.m.Group == replica.GroupID(id) && len(l.m.Entries) > 0
+		})
+		s.put(second.Name, key, "1")
+		s.Advance(200 * time.Millisecond)
+		acks.end()
+		got := map[string]bool{}
+		for _, l := range acks.seen {
+			got[l.from.Name+"->"+l.to.Name] = true
+		}
+		t.Log(s.Now(), "the write went", got, "; the atlas has", s.names(s.Atlas().Members(id)))
+
+		// One region is cut off for 8 s. Then every fault ends.
+		heal = s.Isolate(s.In(s.MachineOf(kept).Region)...)
+		deaf.end()
+		slow.end()
+		t.Log(second, "missed atlases for", s.Now()-deafAt)
+		s.Advance(8 * time.Second)
+		if loseRegion {
+			for _, m := range s.In(second.Region) {
+				m.Wipe()
+			}
+			heal()
+			s.Advance(time.Minute)
+			s.expect("osaka-1", key, "1")
+			return
+		}
+		heal()
+		s.Machine(home).Restart()
+		s.Advance(10 * time.Minute)
+		for _, m := range s.Machines() {
+			if !m.Running() {
+				t.Fatal(m, "is down")
+			}
+		}
+		if a := s.Get(second.Name, key); a.Outcome.Status != object.Succeeded {
+			t.Errorf("10 min after all faults ended, with all 15 proxies up on their own disks, the read is %q; stranded: %v", describe(a.Outcome), plan().Stranded)
+		}
+	})
+}
+
+// The same with no filter on kinds of message: only whole links are cut, as the simulator's `cut` does.
+func TestAVoterDoesNotEraseItsReplicaUnderPlainCuts(t *testing.T) {
+	s := sizedStage(t, 5, 5)
+	var home, second, hub *sim.Machine
+	for _, region := range []string{"frankfurt", "virginia"} {
+		for _, m := range s.In(region)[1:] {
+			v := s.Atlas().Shelf(s.shelf(m.Name)).Voters
+			if v[1] > v[0] && !slices.Contains(s.Atlas().Stewards, v[1]) && home == nil {
+				home, second, hub = m, s.MachineOf(v[1]), s.In(region)[0]
+			}
+		}
+	}
+	if home == nil {
+		t.Skip("no such layout")
+	}
+	key, id := s.create(home.Name), s.shelf(home.Name)
+	plan := func() *atlas.Shelf { return s.Atlas().Shelf(id) }
+	first := slices.Clone(plan().Voters)
+	heal := s.Isolate(s.In(s.MachineOf(first[2]).Region)...)
+	s.await("other voters", func() bool {
+		return !slices.Contains(plan().Voters, first[2]) && !slices.Contains(plan().Voters, first[3]) && len(plan().Former) == 0
+	})
+	s.Advance(5 * time.Second)
+	interim := slices.Clone(plan().Voters)
+	leader := s.MachineOf(s.Survey(home.Name).Leader)
+	t.Log(s.Now(), "voters", s.names(first), "then", s.names(interim), "hub", hub, "atlas leader", leader)
+
+	// The hub reaches only the second voter, and that cannot reach the atlas's leader.
+	others := slices.DeleteFunc(s.Machines(), func(m *sim.Machine) bool { return m == hub || m == second })
+	cuts := []func(){s.Cut([]*sim.Machine{second}, []*sim.Machine{leader}), s.Cut([]*sim.Machine{leader}, []*sim.Machine{second})}
+	s.await("the second voter to be called down", func() bool { return s.Atlas().Proxy(second.ID()).State == atlas.Down })
+	s.Advance(300 * time.Millisecond)
+	cuts = append(cuts, s.Cut([]*sim.Machine{hub}, others), s.Cut(others, []*sim.Machine{hub}))
+	heal()
+	released := func() []object.ProxyID {
+		return slices.DeleteFunc(slices.Clone(interim), func(p object.ProxyID) bool { return slices.Contains(s.Atlas().Members(id), p) })
+	}
+	s.await("the voters to move back", func() bool { return len(released()) >= 2 })
+	t.Log(s.Now(), "afterwards", s.names(plan().Voters), "released", s.names(released()))
+	home.Kill()
+	s.Advance(6 * time.Second)
+	kept := interim[2+slices.IndexFunc(interim[2:], func(p object.ProxyID) bool { return slices.Contains(s.Atlas().Members(id), p) })]
+	heal = s.Isolate(s.In(s.MachineOf(kept).Region)...)
+	for _, end := range cuts {
+		end()
+	}
+	s.Advance(8 * time.Second)
+	heal()
+	home.Restart()
+	s.Advance(5 * time.Minute)
+	if a := s.Get(second.Name, key); a.Outcome.Status != object.Succeeded {
+		t.Errorf("5 min after all faults ended the read is %q; stranded: %v", describe(a.Outcome), plan().Stranded)
+	}
+}
