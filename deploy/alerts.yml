@@ -32,6 +32,22 @@ groups:
           summary: "{{ $labels.instance }} leads a shelf whose lost replicas are not being rebuilt."
           action: Check that the atlas has a leader and that enough regions have proxies up. Add proxies if not.
 
+      - alert: FletchMemoryFull
+        expr: max_over_time(fletch_memory_pressure[1m]) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is short of memory, so the shelves that it has replicas of refuse some writes."
+          action: Stop the client that fills it and delete what it stored, or restart the proxy with more --memory.
+
+      - alert: FletchMemoryFilling
+        expr: fletch_memory_data_bytes / fletch_memory_data_limit_bytes > 0.55
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} will refuse large writes when its data reaches 70% of its limit."
+          action: Delete objects, or give the proxies more --memory.
+
       - alert: FletchProxyDown
         expr: up{job="fletch"} == 0
         for: 5m

@@ -16,6 +16,9 @@ tests:
       - {series: 'fletch_client_connections{instance="a"}', values: 80x240}
       - {series: 'fletch_client_connections_limit{instance="a"}', values: 100x240}
       - {series: 'fletch_clock_offset_seconds{instance="a"}', values: 1x240}
+      - {series: 'fletch_memory_pressure{instance="a"}', values: 0x238 1 0}
+      - {series: 'fletch_memory_data_bytes{instance="a"}', values: 50x238 70 60}
+      - {series: 'fletch_memory_data_limit_bytes{instance="a"}', values: 100x240}
       - {series: 'fletch_requests_total{instance="a",kind="call",code="200"}', values: 0+6000x240}
       - {series: 'fletch_requests_total{instance="a",kind="call",code="409"}', values: 0+6000x240}
       - {series: 'fletch_requests_total{instance="a",kind="other",code="503"}', values: 0+6000x240}
@@ -38,6 +41,9 @@ tests:
       - {series: 'fletch_client_connections{instance="a"}', values: 95x240}
       - {series: 'fletch_client_connections_limit{instance="a"}', values: 100x240}
       - {series: 'fletch_clock_offset_seconds{instance="a"}', values: -9x240}
+      - {series: 'fletch_memory_pressure{instance="a"}', values: 1x238 0 1}
+      - {series: 'fletch_memory_data_bytes{instance="a"}', values: 70x240}
+      - {series: 'fletch_memory_data_limit_bytes{instance="a"}', values: 100x240}
       - {series: 'fletch_requests_total{instance="a",kind="call",code="200"}', values: 0+1000x240}
       - {series: 'fletch_requests_total{instance="a",kind="call",code="429"}', values: 0+30x240}
       - {series: 'fletch_requests_total{instance="a",kind="call",code="504"}', values: 0+20x240}
@@ -51,6 +57,8 @@ tests:
           - {labels: '{alertname="FletchShelfWithoutHolder"}', value: 1}
           - {labels: '{alertname="FletchRequestsFailing"}', value: 1}
           - {labels: '{alertname="FletchShelfShortOfReplicas"}', value: 1}
+          - {labels: '{alertname="FletchMemoryFull"}', value: 1}
+          - {labels: '{alertname="FletchMemoryFilling"}', value: 1}
           - {labels: '{alertname="FletchProxyDown"}', value: 1}
           - {labels: '{alertname="FletchProxyNotReady"}', value: 1}
           - {labels: '{alertname="FletchSlowWrites"}', value: 1}

@@ -14,6 +14,7 @@ import (
 	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/examples/shop/demo"
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/budget"
 	"github.com/halden-market/fletch/internal/local"
 )
 
@@ -22,6 +23,7 @@ func init() { commands = append(commands, newDev) }
 func newDev() *cobra.Command {
 	options := local.Options{Settings: atlas.DefaultSettings()}
 	var traffic bool
+	var memory budget.Budget
 	cmd := &cobra.Command{
 		Use:     "dev",
 		GroupID: groupRun,
@@ -35,7 +37,7 @@ command that starts each proxy again.`,
   fletch dev --regions 10 --proxies 4 --placement pull --dir /tmp/ten`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			err := runDev(cmd.Context(), cmd.OutOrStdout(), options, traffic)
+			err := runDev(cmd.Context(), cmd.OutOrStdout(), options, memory, traffic)
 			if cmd.Context().Err() != nil {
 				return nil
 			}
@@ -48,12 +50,19 @@ command that starts each proxy again.`,
 	flags.IntVar(&options.Proxies, "proxies", 3, "proxies in each region")
 	flags.StringVar(&options.Dir, "dir", ".fletch", "the `folder` for data, logs and cluster.json")
 	flags.IntVar(&options.FirstPort, "port", 7101, "where to start looking for free ports")
+	flags.Var(memoryFlag{&memory}, "memory", "the most memory for each proxy, such as 1GiB (default: an equal share of 75% of the machine's)")
 	flags.BoolVar(&traffic, "demo", false, "put demo traffic on the cluster, to watch in the console")
 	addSettingsFlags(flags, &options.Settings)
 	return cmd
 }
 
-func runDev(ctx context.Context, out io.Writer, options local.Options, traffic bool) (err error) {
+func runDev(ctx context.Context, out io.Writer, options local.Options, memory budget.Budget, traffic bool) (err error) {
+	if memory == 0 {
+		if memory, err = defaultMemory(max(options.Regions*options.Proxies, 1)); err != nil {
+			return err
+		}
+	}
+	options.Args = []string{"--memory", fmt.Sprintf("%dMiB", memory>>20)}
 	if options.Binary, err = os.Executable(); err != nil {
 		return err
 	}

@@ -47,7 +47,7 @@ or from a TOML file (join-token = "..."), in that order.`,
 			if err := o.complete(cmd.Flags()); err != nil {
 				return err
 			}
-			lean.Steer()
+			lean.Steer(o.Memory.Heap())
 			return server.Run(untilSignal(), o.Config)
 		},
 	}
@@ -77,7 +77,8 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.CertFile, "tls-cert", "", "a `file` with the certificate for clients (default: one from the cluster's authority)")
 	flags.StringVar(&o.KeyFile, "tls-key", "", "the `file` with that certificate's key")
 	flags.StringSliceVar(&o.TLSNames, "tls-name", nil, "more `hosts` for the certificate from the cluster's authority")
-	flags.IntVar(&o.Limits.Connections, "max-connections", 0, "the most client connections at once (default 100000)")
+	flags.Var(memoryFlag{&o.Memory}, "memory", "the most memory to use, such as 4GiB (default: 75% of the machine's or the cgroup's)")
+	flags.IntVar(&o.Limits.Connections, "max-connections", 0, "the most client connections at once (default: 8192 for each GiB of --memory, up to 100000)")
 	flags.StringVar(&o.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&o.logFormat, "log-format", "text", "text or json")
 	flags.BoolVar(&o.Emulate, "emulate", false, "for tests: add the world's delays, and let admins switch on faults")
@@ -94,6 +95,11 @@ func (o *serveOptions) complete(flags *pflag.FlagSet) (err error) {
 			return err
 		}
 		o.JoinToken = strings.TrimSpace(string(token))
+	}
+	if o.Memory == 0 {
+		if o.Memory, err = defaultMemory(1); err != nil {
+			return err
+		}
 	}
 	o.Log, err = newLogger(o.logLevel, o.logFormat)
 	return err

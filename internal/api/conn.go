@@ -30,6 +30,9 @@ type conn struct {
 	// dozing is set when the end of input that fasthttp saw was only silence.
 	dozing bool
 	place  place
+	// answering is set while it may have a share of Server.answers.
+	answering bool
+	unsent    unsent
 }
 
 // The states of a conn. Only a waiting one may be closed without cutting off a
@@ -76,9 +79,10 @@ func (c *conn) Read(p []byte) (int, error) {
 // Close leaves it to attend, which knows whether the connection is only dozing.
 func (c *conn) Close() error { return nil }
 
-func trackState(c net.Conn, state fasthttp.ConnState) {
+func (s *Server) trackState(c net.Conn, state fasthttp.ConnState) {
 	switch state {
 	case fasthttp.StateIdle:
+		s.answers.release(c.(*conn))
 		c.(*conn).state.CompareAndSwap(serving, waiting)
 	case fasthttp.StateActive:
 		c.(*conn).state.CompareAndSwap(waiting, serving)
@@ -115,6 +119,7 @@ func (s *Server) handshake(c *conn) error {
 func (s *Server) attend(c *conn) {
 	c.dozing = false
 	_ = s.http.ServeConn(c)
+	s.answers.release(c)
 	if c.dozing {
 		go s.doze(c)
 		return

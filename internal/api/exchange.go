@@ -34,6 +34,8 @@ type exchange struct {
 	token   *atlas.Token
 	timeout time.Duration
 	id      object.OpID
+	// readOnly is set for an operation that can have no effect.
+	readOnly bool
 	// reserved is this request's share of Limits.BodyBytes.
 	reserved int64
 
@@ -192,7 +194,17 @@ func unread(err error) *problem {
 // answer sends JSON that was built by hand.
 func (x *exchange) answer(body []byte) {
 	x.SetContentType("application/json")
-	x.SetBody(append(body, '\n'))
+	x.setBody(append(body, '\n'))
+}
+
+// setBody copies a small body, which may be in scratch space. A large one is handed
+// over, since the connection would keep the buffer of a copy.
+func (x *exchange) setBody(body []byte) {
+	if len(body) > smallAnswer {
+		x.Response.SetBodyRaw(body)
+	} else {
+		x.SetBody(body)
+	}
 }
 
 // answerWith encodes a value, by reflection, which is too slow for hot paths.

@@ -22,6 +22,7 @@ type metrics struct {
 	// other measures all requests that are not operations on objects.
 	other                  *meter
 	travel, gather, commit prometheus.Observer
+	outOfMemory            prometheus.Counter
 }
 
 func newMetrics(s *Server) *metrics {
@@ -39,6 +40,9 @@ func newMetrics(s *Server) *metrics {
 		waits: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "fletch_request_seconds", Help: "The time from a request's arrival to its answer.", Buckets: waitBuckets,
 		}, []string{"kind"}),
+		outOfMemory: factory.NewCounter(prometheus.CounterOpts{
+			Name: "fletch_memory_refusals_total", Help: "Writes refused to this proxy's clients because some replica was short of memory.",
+		}),
 		travel: phases.WithLabelValues("travel"), gather: phases.WithLabelValues("gather"), commit: phases.WithLabelValues("commit"),
 	}
 	m.other = m.meter("other")
@@ -113,6 +117,9 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	gauge(MetricGathering, stats.Gathering, "Operations waiting here for their objects.")
 	gauge(MetricOutbox, stats.Outbox, "Parcels not yet known to be taken.")
 	gauge(MetricArrows, stats.Arrows, "Arrows kept.")
+	gauge(MetricData, stats.Memory, "Memory that replicas keep: objects, receipts, outboxes and logs.")
+	gauge("fletch_memory_data_limit_bytes", stats.MemoryLimit, "The share of the memory budget for that.")
+	gauge("fletch_memory_pressure", int(stats.Pressure), "0 none; 1 large writes are refused; 2 new objects too; 3 all but deletes.")
 	gauge(MetricConnections, conns.count(), "Open connections of clients.")
 	gauge(MetricConnectionLimit, conns.limit, "The most connections of clients that may be open.")
 	gauge("fletch_atlas_version", int(current.Version), "The version of this proxy's atlas.")

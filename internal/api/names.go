@@ -21,6 +21,7 @@ const (
 	MetricGathering       = "fletch_gathering_operations"
 	MetricOutbox          = "fletch_outbox_parcels"
 	MetricArrows          = "fletch_arrows"
+	MetricData            = "fletch_memory_data_bytes"
 	MetricConnections     = "fletch_client_connections"
 	MetricConnectionLimit = "fletch_client_connections_limit"
 

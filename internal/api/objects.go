@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -95,7 +96,7 @@ func (s *Server) txn(x *exchange) *problem {
 	if p != nil {
 		return p
 	}
-	x.answer(appendTxnAnswer(x.scratch.out[:0], op, &outcome))
+	x.answer(appendTxnAnswer(slices.Grow(x.scratch.out[:0], outcome.Size()+outcome.Size()/16), op, &outcome))
 	return nil
 }
 
@@ -144,6 +145,7 @@ func (s *Server) submit(x *exchange, op *object.Operation, unmet kind) (object.O
 		return object.Outcome{}, p
 	}
 	op.ID = x.id
+	x.readOnly = op.Writes == 0
 	began := time.Now()
 	answer := s.backend.Submit(op, x.timeout)
 	if answer.Outcome.Status == object.Invalid && len(x.header("Idempotency-Key")) == 0 {
@@ -163,6 +165,9 @@ func (s *Server) submit(x *exchange, op *object.Operation, unmet kind) (object.O
 	}
 	if outcome.Status == object.Overloaded {
 		p.retryAfter = answer.RetryAfter
+		if p.Code == outOfMemory.code {
+			s.metrics.outOfMemory.Inc()
+		}
 	}
 	if outcome.Status.Ran() {
 		s.metrics.observePhases(&answer, wait)

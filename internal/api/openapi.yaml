@@ -462,7 +462,7 @@ components:
           schema:
             allOf: [{$ref: "#/components/schemas/Problem"}, {properties: {outcome: {enum: [refused]}}}]
     Later:
-      description: Overloaded (429), or out of reach (503). A proxy that is stopping says to retry after 0 s, at another.
+      description: Overloaded or out of memory (429), or out of reach (503). A proxy that is stopping says to retry after 0 s, at another.
       headers:
         Retry-After: {required: true, schema: {type: integer}}
       content: *refusal
@@ -495,7 +495,7 @@ components:
         code:
           type: string
           enum: [rejected, condition_failed, invalid, unauthorized, forbidden, absent, no_procedure, not_found, wrong_method,
-                 too_slow, too_large, id_reused, overloaded, unavailable, too_old, internal, timed_out]
+                 too_slow, too_large, id_reused, overloaded, out_of_memory, unavailable, too_old, internal, timed_out]
         outcome: {type: string, enum: [rejected, refused, unknown]}
         detail: {type: string, minLength: 1}
         id: {type: string, description: The operation ID.}

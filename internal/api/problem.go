@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/budget"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/proxy"
 )
@@ -48,6 +49,7 @@ var (
 	tooLarge     = kind{http.StatusRequestEntityTooLarge, "too_large", client.Refused}
 	idReused     = kind{http.StatusUnprocessableEntity, "id_reused", client.Refused}
 	overloaded   = kind{http.StatusTooManyRequests, "overloaded", client.Refused}
+	outOfMemory  = kind{http.StatusTooManyRequests, "out_of_memory", client.Refused}
 	unavailable  = kind{http.StatusServiceUnavailable, "unavailable", client.Refused}
 
 	tooOld   = kind{http.StatusGone, "too_old", client.Unknown}
@@ -87,6 +89,9 @@ func fromCore(status object.Status, detail string) *problem {
 	if !ok {
 		return broken.because("unexpected status %d: %s", status, detail)
 	}
+	if status == object.Overloaded && detail == budget.Refusal {
+		return outOfMemory.because("%s", detail)
+	}
 	if detail == "" {
 		detail = known.detail
 	}
@@ -115,5 +120,5 @@ func (x *exchange) fail(p *problem) {
 	x.SetStatusCode(p.Status)
 	x.SetContentType("application/problem+json")
 	body, _ := json.Marshal(p) // strings, numbers and JSON of our own making
-	x.SetBody(append(body, '\n'))
+	x.setBody(append(body, '\n'))
 }

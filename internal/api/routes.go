@@ -93,6 +93,7 @@ func (s *Server) handle(ctx *fasthttp.RequestCtx) {
 	if p != nil {
 		x.fail(p)
 	}
+	s.boundAnswer(x)
 	if s.conns.closing.Load() {
 		ctx.SetConnectionClose()
 	}

@@ -55,16 +55,22 @@ type Limits struct {
 	Doze time.Duration
 	// BodyBytes bounds the large bodies of all requests under way; 32 MiB.
 	BodyBytes int64
+	// AnswerBytes bounds the large answers that clients have yet to take; 64 MiB.
+	AnswerBytes int
 }
+
+// MostConnections is the default of Limits.Connections.
+const MostConnections = 100_000
 
 func (l Limits) withDefaults() Limits {
 	return Limits{
-		Connections: min(cmp.Or(l.Connections, 100_000), spareFiles()),
+		Connections: min(cmp.Or(l.Connections, MostConnections), spareFiles()),
 		Read:        cmp.Or(l.Read, 10*time.Second),
 		Write:       cmp.Or(l.Write, 10*time.Second),
 		Idle:        cmp.Or(l.Idle, 15*time.Minute),
 		Doze:        cmp.Or(l.Doze, time.Second),
 		BodyBytes:   cmp.Or(l.BodyBytes, 32<<20),
+		AnswerBytes: cmp.Or(l.AnswerBytes, 64<<20),
 	}
 }
 
@@ -92,6 +98,7 @@ type Server struct {
 	clock   clock
 	tokens  atomic.Pointer[tokenIndex]
 	bodies  *semaphore.Weighted
+	answers answers
 	surveys singleflight.Group
 	conns   registry
 
@@ -109,6 +116,7 @@ func New(config Config) *Server {
 		config.TLS.NextProtos = []string{"http/1.1"}
 	}
 	s := &Server{config: config, backend: config.Backend, bodies: semaphore.NewWeighted(config.Limits.BodyBytes)}
+	s.answers.free = config.Limits.AnswerBytes
 	s.clock.backend = config.Backend
 	s.conns.limit = config.Limits.Connections
 	s.metrics = newMetrics(s)
@@ -116,7 +124,7 @@ func New(config Config) *Server {
 	s.http = fasthttp.Server{
 		Handler:      s.handle,
 		ErrorHandler: s.handleMalformed,
-		ConnState:    trackState,
+		ConnState:    s.trackState,
 		Concurrency:  2 * config.Limits.Connections,
 		ReadTimeout:  config.Limits.Read,
 		WriteTimeout: config.Limits.Write,

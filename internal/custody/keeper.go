@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/budget"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/route"
@@ -123,6 +124,9 @@ func (k *Keeper) Prove(then func()) bool {
 
 // Wall is the time by which receipts are judged.
 func (k *Keeper) Wall() (wall object.Millis, known bool) { return k.group.Wall() }
+
+// Pressure is that on the memory of the shelf's fullest replica.
+func (k *Keeper) Pressure() budget.Pressure { return k.group.Pressure() }
 
 func (k *Keeper) batch() *batch {
 	if k.next == nil {

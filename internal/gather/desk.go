@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/budget"
 	"github.com/halden-market/fletch/internal/custody"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/placement"
@@ -39,6 +40,10 @@ type Office interface {
 	Spent() bool
 	// Lag is how long the proxy's inputs have lately waited for their turn.
 	Lag() time.Duration
+	// Throttle is shared by all the desks of a proxy.
+	Throttle() *budget.Throttle
+	// Crowded reports whether so many messages are held that no more should be by choice.
+	Crowded() bool
 }
 
 // Counts tell what desks have done.
@@ -57,6 +62,8 @@ type Desk struct {
 	ledger *placement.Ledger
 
 	waiters map[wire.Age]*waiter
+	// waitingBytes is the sum of their bulk.
+	waitingBytes int
 	// claims has the keys that waiters here need, or that other shelves want.
 	claims map[object.Key]*claim
 	// jams has when each object was last waited for in vain, under pull.
@@ -198,6 +205,10 @@ func (d *Desk) catch(m *wire.Read, passing *object.Object) bool {
 
 // show answers a read with a committed state, or with nil for an unused name.
 func (d *Desk) show(m *wire.Read, o *object.Object) {
+	if o != nil && !d.office.Throttle().Take(len(o.Value), d.router.Now) {
+		d.putOff(m)
+		return
+	}
 	answer := d.answer(m.Asker, m.Seek, object.Outcome{Got: []object.Value{{}}})
 	if answer.Path = m.Path; o != nil {
 		answer.Outcome.Got[0] = o.Visible()
@@ -213,7 +224,7 @@ func (d *Desk) show(m *wire.Read, o *object.Object) {
 }
 
 func (d *Desk) answer(asker wire.Asker, seek wire.Seek, outcome object.Outcome) *wire.Answer {
-	return &wire.Answer{Ticket: asker.Ticket, Again: seek.Again, Holder: d.router.Self, Outcome: outcome}
+	return &wire.Answer{Ticket: asker.Ticket, Again: seek.Again, Holder: d.router.Self, Shelf: d.id, Pressure: d.keeper.Pressure(), Outcome: outcome}
 }
 
 // prove lets an answer from the committed state go once that is known to be the newest.

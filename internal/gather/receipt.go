@@ -21,8 +21,21 @@ type recollection struct {
 	tooOld  bool
 }
 
-// recall looks for an ID in all that this shelf has of an object's receipts.
-func (d *Desk) recall(o *object.Object, id object.OpID) recollection {
+// or prefers a receipt to none.
+func (r recollection) or(other recollection) recollection {
+	if r.receipt == nil && other.receipt != nil {
+		return other
+	}
+	return r
+}
+
+// recall looks for an errand's outcome, or the refusal of its attempt, in all that
+// this shelf has of an object's receipts.
+func (d *Desk) recall(o *object.Object, e *wire.Errand) recollection {
+	return d.recallID(o, e.Op.ID).or(d.recallID(o, attemptID(e.Op.ID, e.Asker)))
+}
+
+func (d *Desk) recallID(o *object.Object, id object.OpID) recollection {
 	if receipt, found := o.Receipt(id); found {
 		return recollection{receipt: new(receipt)}
 	}
@@ -63,13 +76,13 @@ func (d *Desk) searched(o *object.Object, e *wire.Errand, w *waiter) bool {
 			break
 		}
 		if s := d.router.View.Shelf(spill.Shelf); s != nil && s.Ended() {
-			d.router.Post(&wire.Found{To: d.id, Spill: spill, Key: o.Key, Age: w.age, TooOld: true})
+			d.router.Post(&wire.Found{To: d.id, Spill: spill, Key: o.Key, Age: w.age, Ticket: e.Asker.Ticket, TooOld: true})
 			continue
 		}
 		if w.searchedAt != 0 {
 			d.router.Doubt(spill.Shelf)
 		}
-		d.router.Post(&wire.Lookup{From: d.id, Spill: spill, Key: o.Key, Age: w.age})
+		d.router.Post(&wire.Lookup{From: d.id, Spill: spill, Key: o.Key, Age: w.age, Ticket: e.Asker.Ticket})
 	}
 	if ask && !all {
 		w.searchedAt = d.router.Now
@@ -78,15 +91,19 @@ func (d *Desk) searched(o *object.Object, e *wire.Errand, w *waiter) bool {
 }
 
 func (d *Desk) onLookup(m *wire.Lookup) {
-	found := d.archived(m.Key, m.Age.ID)
+	attempt := attemptID(m.Age.ID, wire.Asker{Proxy: m.Age.Origin, Ticket: m.Ticket})
+	found := d.archived(m.Key, m.Age.ID).or(d.archived(m.Key, attempt))
+	if found.receipt != nil && !d.office.Throttle().Take(len(found.receipt.Outcome), d.router.Now) {
+		return // it will be asked for again
+	}
 	d.prove(m, func() { // a deposed leader may lack the spill
-		d.router.Post(&wire.Found{To: m.From, Spill: m.Spill, Key: m.Key, Age: m.Age, Receipt: found.receipt, TooOld: found.tooOld})
+		d.router.Post(&wire.Found{To: m.From, Spill: m.Spill, Key: m.Key, Age: m.Age, Ticket: m.Ticket, Receipt: found.receipt, TooOld: found.tooOld})
 	})
 }
 
 func (d *Desk) onFound(m *wire.Found) {
 	switch w := d.waiters[m.Age]; {
-	case w == nil || w.errand.Op.Keys[0] != m.Key:
+	case w == nil || w.errand.Op.Keys[0] != m.Key || w.errand.Asker.Ticket != m.Ticket:
 	case m.Receipt != nil || m.TooOld:
 		d.repeat(w.errand, recollection{m.Receipt, m.TooOld})
 		d.dismiss(w)
@@ -123,12 +140,12 @@ func (d *Desk) deny(e *wire.Errand) {
 	d.stir(e.Op.Keys[0])
 }
 
-// record stores an operation's receipt with its first key.
-func (d *Desk) record(op *object.Operation, outcome *object.Outcome) {
+// record stores a receipt with an operation's first key.
+func (d *Desk) record(op *object.Operation, id object.OpID, outcome *object.Outcome) {
 	var scratch [512]byte
 	encoded, _ := outcome.MarshalMsg(scratch[:0])
 	key := d.object(op.Keys[0]).Key
-	receipt := object.Receipt{ID: op.ID, Fingerprint: op.Fingerprint(), Outcome: bytes.Clone(encoded)}
+	receipt := object.Receipt{ID: id, Fingerprint: op.Fingerprint(), Outcome: bytes.Clone(encoded)}
 	d.keeper.Do(shelf.Change{Record: &shelf.Record{Key: key, Receipt: receipt}})
 	d.spill(key)
 }

@@ -17,7 +17,9 @@ func (d *Desk) attempt(e *wire.Errand, w *waiter, complete bool) (ended bool) {
 		if carrier == nil {
 			return false
 		}
-		switch found := d.recall(carrier, e.Op.ID); {
+		switch found := d.recall(carrier, e); {
+		case found.receipt != nil && !d.office.Throttle().Take(len(found.receipt.Outcome), d.router.Now):
+			return false
 		case found.receipt != nil || found.tooOld:
 			d.repeat(e, found)
 			return true
@@ -30,6 +32,9 @@ func (d *Desk) attempt(e *wire.Errand, w *waiter, complete bool) (ended bool) {
 		if wall, known := d.keeper.Wall(); !known || e.Op.ID.Time() > wall+object.MaxLead {
 			return false
 		}
+	}
+	if complete && !d.office.Throttle().Open(e.Throttled, d.router.Now) {
+		return d.giveUp(e, w) // without running its procedure again
 	}
 	return complete && !d.office.Spent() && d.run(e, w)
 }
@@ -49,6 +54,9 @@ func (d *Desk) run(e *wire.Errand, w *waiter) bool {
 		d.office.Spend(effects.Steps)
 	} else {
 		return false
+	}
+	if fits, refused := d.fit(e, w, values, &effects); !fits {
+		return refused
 	}
 
 	d.Counts.Runs++
@@ -91,7 +99,7 @@ func (d *Desk) store(op *object.Operation, effects object.Effects) object.Outcom
 	}
 	d.keeper.Tie(op.Keys)
 	if op.Writes > 0 {
-		d.record(op, &outcome)
+		d.record(op, op.ID, &outcome)
 	}
 	return outcome
 }
@@ -100,13 +108,21 @@ func (d *Desk) store(op *object.Operation, effects object.Effects) object.Outcom
 func (d *Desk) account(e *wire.Errand, answer *wire.Answer) {
 	now, origin := d.router.Now, e.Asker.Proxy
 	d.ledger.Ran(e.Op.Keys, origin, d.router.RegionOf(origin), now)
-	for i, key := range e.Op.Keys {
+	d.release(e.Op)
+	for i, key := range e.Op.Keys[:e.Op.Writes] {
+		if answer.Credit == 0 {
+			answer.Credit, answer.Rationed = d.ledger.Credit(key, origin, d.office.Lag(), now), uint8(i)
+		}
+	}
+}
+
+// release lets an operation's objects go on to others, or home.
+func (d *Desk) release(op *object.Operation) {
+	for _, key := range op.Keys {
 		if c := d.claims[key]; c != nil {
 			c.awaited, c.served = 0, true
 		}
-		if d.stir(key); answer.Credit == 0 && i < int(e.Op.Writes) {
-			answer.Credit, answer.Rationed = d.ledger.Credit(key, origin, d.office.Lag(), now), uint8(i)
-		}
+		d.stir(key)
 	}
 }
 

@@ -51,7 +51,7 @@ func (w *waiter) renew(e *wire.Errand, now time.Duration) bool {
 }
 
 func (d *Desk) wait(e *wire.Errand) {
-	if d.keeper.Draft.Sealed || len(d.waiters) >= maxWaiters {
+	if d.keeper.Draft.Sealed || !d.canKeep(e) {
 		return
 	}
 	w := &waiter{errand: e, age: e.Age(), rank: e.Age(), since: d.router.Now, until: d.router.Now + min(e.Left, waiterLife)}
@@ -59,6 +59,7 @@ func (d *Desk) wait(e *wire.Errand) {
 		d.dismiss(earlier) // its origin repeats it if it still cares
 	}
 	d.waiters[w.age] = w
+	d.waitingBytes += bulk(e)
 	for i, key := range e.Op.Keys {
 		c := d.claim(key)
 		at, _ := slices.BinarySearchFunc(c.waiters, w, byRank)
@@ -73,6 +74,9 @@ func (d *Desk) wait(e *wire.Errand) {
 func byRank(a, b *waiter) int { return cmp.Or(a.rank.Compare(b.rank), a.age.Compare(b.age)) }
 
 func (d *Desk) dismiss(w *waiter) {
+	if d.waiters[w.age] == w {
+		d.waitingBytes -= bulk(w.errand)
+	}
 	delete(d.waiters, w.age)
 	for _, key := range w.errand.Op.Keys {
 		c := d.claims[key]

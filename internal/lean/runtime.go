@@ -63,9 +63,12 @@ func BeginChore() { adjust(func() { processors.chores++ }) }
 // EndChore undoes one BeginChore.
 func EndChore() { adjust(func() { processors.chores-- }) }
 
-// Steer sets Go's runtime up for a process that is one proxy. GOMAXPROCS and GOGC
-// in the environment take precedence.
-func Steer() {
+// Steer sets Go's runtime up for a process that is one proxy, and may hold limit bytes.
+// GOMAXPROCS, GOGC and GOMEMLIMIT in the environment take precedence.
+func Steer(limit int) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(limit))
+	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		adjust(func() { processors.most, processors.gear = max(runtime.GOMAXPROCS(0), 2), usualGear.processors })
 	}
@@ -99,12 +102,14 @@ type collector struct {
 	samples []metrics.Sample
 	due     chan struct{}
 	percent int
+	limit   uint64 // Go's own, at which it collects without being asked
 }
 
 func newCollector() *collector {
 	c := &collector{
 		samples: []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}},
 		due:     make(chan struct{}),
+		limit:   uint64(debug.SetMemoryLimit(-1)),
 	}
 	go func() {
 		var heap pages
@@ -124,6 +129,7 @@ func (c *collector) review(g gear) {
 	live, used := max(c.samples[0].Value.Uint64(), least), c.samples[1].Value.Uint64()
 	// Collections are rare while the heap is small, and give that up as memory gets short.
 	room := max(min(g.ample, g.budget-min(live, g.budget)), live/2)
+	room = min(room, max((c.limit-min(live, c.limit))/2, least))
 	// Each change stops the world for a moment, so small ones are not made.
 	if next := int(backstop * room * 100 / live); next*10 > c.percent*11 || next*10 < c.percent*9 {
 		c.percent = next

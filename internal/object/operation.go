@@ -59,6 +59,19 @@ func (op *Operation) Fingerprint() Fingerprint {
 	return Fingerprint(binary.BigEndian.Uint64(sum[:]))
 }
 
+// Size is the bytes of the values or arguments that the operation carries.
+func (op *Operation) Size() int {
+	size := 0
+	if op.Call != nil {
+		size = len(op.Call.Args)
+	} else if op.Txn != nil {
+		for _, put := range op.Txn.Put {
+			size += len(put.Value)
+		}
+	}
+	return size
+}
+
 // Value is an object as clients and procedures see it. The zero Value is absent.
 type Value struct {
 	Version Version
@@ -103,6 +116,15 @@ type Outcome struct {
 	Versions []Version
 	// Got has what Txn.Get saw before the writes.
 	Got []Value
+}
+
+// Size is the bytes of the text and values in the outcome.
+func (o *Outcome) Size() int {
+	size := len(o.Detail) + len(o.Result)
+	for _, value := range o.Got {
+		size += len(value.JSON)
+	}
+	return size
 }
 
 // Effects is what an operation would do: the verdict of a Txn or a Call, before

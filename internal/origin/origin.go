@@ -36,6 +36,7 @@ type Origin struct {
 
 	operations map[object.OpID]*operation
 	admission  admission
+	pressures  pressures
 	repeats    repeats
 }
 
@@ -61,7 +62,7 @@ func New(router *route.Router, office Office, firstTicket uint64) *Origin {
 	return &Origin{
 		router: router, office: office, ticket: firstTicket,
 		pending: map[uint64]*request{}, operations: map[object.OpID]*operation{},
-		admission: newAdmission(), repeats: repeats{allowance: mostRepeats},
+		admission: newAdmission(), pressures: newPressures(), repeats: repeats{allowance: mostRepeats},
 	}
 }
 
@@ -106,7 +107,10 @@ func (o *Origin) Tick() {
 	o.repeats.tick(o.router.Now)
 	o.resend()
 	o.admission.tick(o.router.Now)
+	o.pressures.tick(o.router.Now)
 }
+
+func (o *Origin) pulls() bool { return o.router.View.Settings.Placement == atlas.Pull }
 
 // Failure is an answer made up by the origin.
 func Failure(status object.Status, detail string) *wire.Answer {

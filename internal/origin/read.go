@@ -35,6 +35,7 @@ func (o *Origin) Read(key object.Key, trace bool, timeout time.Duration, done fu
 
 // learn turns this proxy's arrows by an answer, so that the next request goes straight.
 func (o *Origin) learn(keys []object.Key, answer *wire.Answer) {
+	o.NotePressure(answer.Shelf, answer.Pressure)
 	for i, place := range answer.Places[:min(len(keys), len(answer.Places))] {
 		o.router.Answered(answer.Holder, object.Arrow{Key: keys[i], Place: place})
 	}

@@ -30,19 +30,28 @@ func (o *Origin) Submit(op *object.Operation, module uint64, timeout time.Durati
 	}
 	if len(o.pending) >= maxPending {
 		done(Failure(object.Overloaded, "this proxy has too many requests under way"))
-	} else if !slices.ContainsFunc(op.Keys, o.doubtful) {
-		o.launch(op, module, timeout, done)
-	} else {
-		// Looking first costs a round trip, but lets the answer be "refused" instead of "unknown".
-		deadline := o.router.Now + timeout
-		o.readAll(op.Keys, min(timeout, probeTime), func(answers []*wire.Answer) {
-			if allSucceeded(answers) {
-				o.launch(op, module, deadline-o.router.Now, done)
-			} else {
-				done(Failure(object.Unavailable, "an object is on a shelf that has no majority; see `fletch status`"))
-			}
-		})
+		return
 	}
+	doubtful := slices.ContainsFunc(op.Keys, o.doubtful)
+	if !doubtful && !o.mayNotFit(op) {
+		o.launch(op, module, timeout, done)
+		return
+	}
+	// Looking first costs a round trip, but lets the answer be "refused" without anybody's commit.
+	deadline, keys := o.router.Now+timeout, op.Keys[:op.Writes]
+	if doubtful {
+		keys = op.Keys
+	}
+	o.readAll(keys, min(timeout, probeTime), func(answers []*wire.Answer) {
+		switch seen := allSucceeded(answers); {
+		case doubtful && !seen:
+			done(Failure(object.Unavailable, "an object is on a shelf that has no majority; see `fletch status`"))
+		case seen && op.Writes > 0 && o.cannotFit(op, answers):
+			o.turnDown(op, answers[0], deadline-o.router.Now, done)
+		default:
+			o.launch(op, module, deadline-o.router.Now, done)
+		}
+	})
 }
 
 // doubtful reports whether an object may be on a stranded shelf.
@@ -69,6 +78,7 @@ func (o *Origin) launch(op *object.Operation, module uint64, timeout time.Durati
 		answer, answered := reply.(*wire.Answer)
 		if answered {
 			o.learn(op.Keys, answer)
+			o.pressures.note(op, answer, o.router.Now)
 		} else {
 			answer = Failure(object.TimedOut, "no answer in time; send it again with the same ID")
 		}
@@ -97,7 +107,7 @@ func (o *Origin) dispatch(r *request, e *wire.Errand) {
 	}
 }
 
-// Recall answers a write that can no longer run, because its procedure is gone. An
+// Recall answers a write that can no longer run, because its procedure is gone or it has no room. An
 // earlier attempt may have run, so it gets that outcome if there is one, and otherwise
 // the refusal.
 func (o *Origin) Recall(op *object.Operation, refusal object.Outcome, timeout time.Duration, done func(*wire.Answer)) {

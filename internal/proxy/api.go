@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/budget"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/origin"
 	"github.com/halden-market/fletch/internal/replica"
@@ -30,6 +31,8 @@ type Config struct {
 	Log  *slog.Logger
 	// Segment is the unit, in bytes, in which logs are shortened. 0 means 1 MiB.
 	Segment int
+	// Memory is the bytes that the replicas may keep before writes are refused. 0 means no limit.
+	Memory int
 	// Witness, if set, sees every committed entry of every shelf that this proxy
 	// has a replica of, with the state just after it. It must change and keep neither.
 	Witness func(index uint64, entry shelf.Entry, state *shelf.State)
@@ -129,4 +132,8 @@ type Stats struct {
 	Gathering    int // operations waiting here for objects
 	Outbox       int // parcels not yet known to be taken
 	Arrows       int
+
+	// Memory is what the replicas keep, in bytes, out of Config.Memory, and Pressure follows from those.
+	Memory, MemoryLimit int
+	Pressure            budget.Pressure
 }

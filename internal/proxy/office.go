@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/budget"
 	"github.com/halden-market/fletch/internal/procedure"
 	"github.com/halden-market/fletch/internal/wire"
 )
@@ -17,6 +18,9 @@ func (o *office) Stir()               { o.lobby.stirred = true }
 func (o *office) Spend(steps int)     { o.intake.spend(steps) }
 func (o *office) Spent() bool         { return o.intake.steps <= 0 }
 func (o *office) Lag() time.Duration  { return max(o.clock.Lag, o.intake.lag(o.router.Now)) }
+
+func (o *office) Throttle() *budget.Throttle { return &o.throttle }
+func (o *office) Crowded() bool              { return len(o.lobby.held) >= lobbyRush }
 
 func (o *office) Module(name string, version uint64) *procedure.Module {
 	if module, have := o.modules.find(o.router.View, name); have >= version {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/budget"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/origin"
 	"github.com/halden-market/fletch/internal/replica"
@@ -28,14 +29,15 @@ type Proxy struct {
 	relics  []*salvage.Relic // of shelves that are being recovered
 	atlas   *atlasReplica    // nil unless this proxy is a steward
 
-	modules modules
-	catchUp catchUp
-	intake  intake
-	lobby   lobby
-	post    post
-	pulse   pulse
-	counts  Stats // of reigns that have ended
-	aside   bool  // it is about to stop
+	modules  modules
+	catchUp  catchUp
+	intake   intake
+	throttle budget.Throttle
+	lobby    lobby
+	post     post
+	pulse    pulse
+	counts   Stats // of reigns that have ended
+	aside    bool  // it is about to stop
 	// founded is the newest version of the atlas whose new groups have been started.
 	founded atlas.Version
 
@@ -80,6 +82,7 @@ func New(config Config, now Clock) (*Proxy, error) {
 		p.atlas.group.Advance() // a founder that has not replayed its log would take itself for alone, and abdicate
 	}
 	p.foundGroups()
+	p.measureMemory()
 	p.catchUp.review(p)
 	return p, nil
 }
@@ -170,6 +173,7 @@ func (p *Proxy) tick() {
 	for _, s := range p.shelves {
 		s.tick()
 	}
+	p.measureMemory()
 	p.catchUp.tick(p)
 	p.pulse.tick(p)
 	p.origin.Tick()

@@ -335,6 +335,7 @@ func (g *Group) send(m *raftpb.Message) {
 	}
 	to, out := object.ProxyID(m.GetTo()), fromRaftMessage(g.id, m)
 	out.Wall, out.Unsure, out.Lagging = g.host.Wall, g.unsure(), g.host.DiskLags()
+	out.Pressure = g.host.Pressure
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if g.lead == nil || g.lead.term != out.Term {

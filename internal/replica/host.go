@@ -20,6 +20,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/halden-market/fletch/internal/budget"
 	"github.com/halden-market/fletch/internal/object"
 )
 
@@ -35,6 +36,8 @@ type Host struct {
 	Segment int
 	// Lavish makes leaders send every entry to all replicas at once. See thrift.go.
 	Lavish bool
+	// Pressure is that on this proxy's memory. Its replicas tell their leaders.
+	Pressure budget.Pressure
 
 	incarnation Incarnation
 	started     time.Duration

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/halden-market/fletch/internal/budget"
 	"github.com/halden-market/fletch/internal/object"
 )
 
@@ -38,6 +39,8 @@ type leadership struct {
 	commits [5]uint64
 
 	thrift thrift
+	// pressure is the highest among the followers that answer. It falls only at a heartbeat.
+	pressure budget.Pressure
 
 	configIndex uint64 // no earlier entry can change the members any more
 	// reconfigured is set from when a change of members is applied until the next
@@ -58,7 +61,8 @@ type follower struct {
 	goodSince time.Duration // since when it has been sure, prompt and caught up; 0 if it is not
 	epoch     object.Millis // what its wall clock showed when our monotonic one showed zero
 
-	lagging bool // its disk is slow
+	lagging  bool // its disk is slow
+	pressure budget.Pressure
 
 	acked word // how far its log agrees
 	stamp word // the latest stamp on which it granted a lease
@@ -152,6 +156,8 @@ func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message
 	f, sure := g.lead.follower(from), m.Unsure == 0
 	f.heard, f.epoch = g.host.Now, g.host.Epoch(m.Wall)
 	f.lagging = m.Lagging
+	f.pressure = m.Pressure
+	g.lead.pressure = max(g.lead.pressure, m.Pressure)
 	g.noteIncarnation(from, f, m.Unsure)
 	if g.lead == nil {
 		return
@@ -212,6 +218,7 @@ func (g *Group) tickLeader() {
 	}
 	copy(l.commits[:], l.commits[1:])
 	l.commits[len(l.commits)-1] = g.vote.Commit
+	l.pressure = budget.None
 	for _, id := range g.config.Members() {
 		g.examine(id, l.follower(id))
 	}
@@ -226,6 +233,9 @@ func (g *Group) examine(id object.ProxyID, f *follower) {
 	now := g.host.Now
 	if id == g.host.Self {
 		f.heard = now
+	}
+	if now-f.heard < silence {
+		g.lead.pressure = max(g.lead.pressure, f.pressure)
 	}
 	switch good := f.heard != 0 && now-f.heard < silence && f.unsure == 0 && !f.lagging && f.acked.any >= g.lead.commits[0]; {
 	case !good:
@@ -242,6 +252,14 @@ func (g *Group) examine(id object.ProxyID, f *follower) {
 func (g *Group) healthy(id object.ProxyID) bool {
 	f := g.lead.followers[id]
 	return f != nil && f.goodSince != 0 && f.unsure == 0 && !f.lagging
+}
+
+// Pressure is that on the memory of the group's fullest replica, as far as this one knows.
+func (g *Group) Pressure() budget.Pressure {
+	if g.lead == nil {
+		return g.host.Pressure
+	}
+	return max(g.host.Pressure, g.lead.pressure)
 }
 
 // followerNeeds reports whether a live follower still lacks the entry at index.

@@ -3,10 +3,12 @@ package replica
 import (
 	"time"
 
+	"github.com/halden-market/fletch/internal/budget"
 	"github.com/halden-market/fletch/internal/object"
 )
 
 //go:generate go tool msgp -file message.go -o message_gen.go -io=false -tests=false
+//msgp:replace budget.Pressure with:uint8
 //msgp:tuple Message Vouch
 
 // Incarnation tells one run of a proxy's process from all others. It is random
@@ -43,6 +45,8 @@ type Message struct {
 	Vouch  Vouch
 	// Lagging is set while the sender's disk is too slow for it to lead.
 	Lagging bool
+	// Pressure is that on the sender's memory.
+	Pressure budget.Pressure
 	// Early is set while the sender's atlas is from before atlas.Secured.
 	Early bool
 }

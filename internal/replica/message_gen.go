@@ -3,6 +3,7 @@
 package replica
 
 import (
+	"github.com/halden-market/fletch/internal/budget"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -37,8 +38,8 @@ func (z Incarnation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -83,6 +84,7 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Vouch.For))
 	o = msgp.AppendUint64(o, z.Vouch.Index)
 	o = msgp.AppendBool(o, z.Lagging)
+	o = msgp.AppendUint8(o, uint8(z.Pressure))
 	o = msgp.AppendBool(o, z.Early)
 	return
 }
@@ -95,8 +97,8 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 19 {
-		err = msgp.ArrayError{Wanted: 19, Got: zb0001}
+	if zb0001 != 20 {
+		err = msgp.ArrayError{Wanted: 20, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -236,6 +238,15 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Lagging")
 		return
 	}
+	{
+		var zb0006 uint8
+		zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pressure")
+			return
+		}
+		z.Pressure = budget.Pressure(zb0006)
+	}
 	z.Early, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Early")
@@ -256,7 +267,7 @@ func (z *Message) Msgsize() (s int) {
 	} else {
 		s += z.Snapshot.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + z.Wall.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + z.Wall.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 

@@ -3,16 +3,17 @@ package replica
 import (
 	"io"
 	"log"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// How many segments of applied log stay in memory: always, and at most for a
-// follower that is catching up.
+// How many segments' worth of applied log stays in memory: always, and at most for
+// a follower that is catching up.
 const (
-	segmentsKept     = 2
+	segmentsKept     = 3
 	segmentsForPeers = 64
 )
 
@@ -29,9 +30,16 @@ type storage struct {
 	// offered has those that leaders have sent, until Raft has accepted or ignored them.
 	offered []*Snapshot
 
-	segments        []uint64 // the last index of each full segment in memory
-	inSegment       int      // bytes applied since the last of those
+	segments        []segment // the full ones in memory
+	inSegment       int       // bytes applied since the last of those
 	sinceCheckpoint int
+	bytes           int // of all the entries in memory, applied or not
+}
+
+// segment is a stretch of applied log. One large entry can make it many times Host.Segment.
+type segment struct {
+	last  uint64
+	bytes int
 }
 
 var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
@@ -56,10 +64,31 @@ func snapshotAt(snapshots []*Snapshot, index uint64) *Snapshot {
 
 func (s *storage) reset(snapshot *Snapshot) {
 	must(s.ApplySnapshot(toRaftSnapshot(snapshot)))
-	s.segments, s.inSegment, s.sinceCheckpoint = nil, 0, 0
+	s.segments, s.inSegment, s.sinceCheckpoint, s.bytes = nil, 0, 0, 0
 }
 
-func (s *storage) append(entries []*raftpb.Entry) { must(s.Append(entries)) }
+func (s *storage) append(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	if first := entries[0].GetIndex(); first <= s.last() {
+		replaced, err := s.Entries(first, s.last()+1, math.MaxUint64)
+		must(err)
+		s.bytes -= entryBytes(replaced)
+	}
+	must(s.Append(entries))
+	s.bytes += entryBytes(entries)
+}
+
+func entryBytes(entries []*raftpb.Entry) (bytes int) {
+	for _, e := range entries {
+		bytes += len(e.GetData()) + entryOverhead
+	}
+	return bytes
+}
+
+// Memory estimates the bytes that the replica keeps: its state and its recent log.
+func (g *Group) Memory() int { return g.machine.Size() + g.log.bytes }
 
 func (s *storage) last() uint64 {
 	last, err := s.LastIndex()
@@ -71,7 +100,7 @@ func (s *storage) applied(bytes int) {
 	s.inSegment += bytes + entryOverhead
 	s.sinceCheckpoint += bytes + entryOverhead
 	if s.inSegment >= s.group.host.Segment {
-		s.segments, s.inSegment = append(s.segments, s.group.applied), 0
+		s.segments, s.inSegment = append(s.segments, segment{s.group.applied, s.inSegment}), 0
 	}
 }
 
@@ -79,12 +108,21 @@ func (s *storage) applied(bytes int) {
 // has outgrown the state, so that its cost per entry is constant.
 func (s *storage) shorten() {
 	g := s.group
-	for len(s.segments) > segmentsKept && (len(s.segments) > segmentsForPeers || !g.followerNeeds(s.segments[0])) {
-		must(s.Compact(s.segments[0]))
+	kept := s.inSegment
+	for _, full := range s.segments {
+		kept += full.bytes
+	}
+	// A large state takes long to send, and its follower then needs all that came meanwhile.
+	forPeers := segmentsForPeers*g.host.Segment + g.machine.Size()/8
+	for kept > segmentsKept*g.host.Segment && (kept > forPeers || !g.followerNeeds(s.segments[0].last)) {
+		must(s.Compact(s.segments[0].last))
+		kept -= s.segments[0].bytes
+		s.bytes -= s.segments[0].bytes
 		s.segments = s.segments[1:]
 	}
 	// The ID staggers the groups of one proxy, whose logs grow at similar rates.
-	if s.sinceCheckpoint > (8+int(g.id%8))*g.host.Segment+2*g.machine.Size() {
+	// A restart has this much log in memory beside the state.
+	if s.sinceCheckpoint > (8+int(g.id%8))*g.host.Segment+g.machine.Size() {
 		s.sinceCheckpoint = 0
 		g.host.checkpoints = append(g.host.checkpoints, Checkpoint{g.id, s.freeze()})
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/api"
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/budget"
 )
 
 // The ports that a proxy uses unless told otherwise.
@@ -41,10 +42,21 @@ type Config struct {
 	CertFile, KeyFile string
 	TLSNames          []string
 	Limits            api.Limits
+	// Memory sets the limit on data, and those of Limits that are left out. 0 means no limit on data.
+	Memory budget.Budget
 
 	// Emulate adds the delays of package world, unless NoDelays, and serves Switches.
 	Emulate, NoDelays bool
 	Log               *slog.Logger
+}
+
+// limits are the API's.
+func (c *Config) limits() api.Limits {
+	l := c.Limits
+	l.Connections = cmp.Or(l.Connections, min(c.Memory.Connections(), api.MostConnections))
+	l.BodyBytes = cmp.Or(l.BodyBytes, int64(c.Memory.Bodies()))
+	l.AnswerBytes = cmp.Or(l.AnswerBytes, c.Memory.Answers())
+	return l
 }
 
 // Applicant fills in what Self leaves out, for a proxy that is new to its cluster.

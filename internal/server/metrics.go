@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/halden-market/fletch/internal/api"
+	"github.com/halden-market/fletch/internal/budget"
 	"github.com/halden-market/fletch/internal/link"
 )
 
@@ -14,13 +15,14 @@ type shellMetrics struct {
 	syncs    prometheus.Histogram
 }
 
-func newMetrics(links *link.Links) *shellMetrics {
+func newMetrics(links *link.Links, memory budget.Budget) *shellMetrics {
 	m := &shellMetrics{registry: prometheus.NewRegistry()}
 	add := promauto.With(m.registry)
 	m.syncs = add.NewHistogram(prometheus.HistogramOpts{
 		Name: "fletch_disk_sync_seconds", Help: "Time to write and sync one batch of the logs.",
 		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 16),
 	})
+	add.NewGauge(prometheus.GaugeOpts{Name: "fletch_memory_budget_bytes", Help: "The memory that the process may have."}).Set(float64(memory))
 	counter := func(name, help string, read func(link.Stats) uint64) {
 		add.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read(links.Stats())) })
 	}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/api"
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/budget"
 	"github.com/halden-market/fletch/internal/clock"
 	"github.com/halden-market/fletch/internal/console"
 	"github.com/halden-market/fletch/internal/link"
@@ -124,7 +125,7 @@ func (s *server) start() (err error) {
 	if err := s.startLinks(identity, peers); err != nil {
 		return errors.Join(err, clients.Close())
 	}
-	s.metrics = newMetrics(s.links)
+	s.metrics = newMetrics(s.links, s.config.Memory)
 	s.folder.store.Start(func(serial uint64, took time.Duration) {
 		s.loop.synced(serial)
 		s.metrics.syncs.Observe(took.Seconds())
@@ -132,7 +133,7 @@ func (s *server) start() (err error) {
 	})
 	go s.loop.run(s.deliver)
 	s.startAPI(tlsConfig, clients)
-	s.config.Log.Info("started", "name", self.Name, "id", s.self, "url", self.URL, "peer_addr", self.Addr, "atlas", a.Version)
+	s.config.Log.Info("started", "name", self.Name, "id", s.self, "url", self.URL, "peer_addr", self.Addr, "atlas", a.Version, "memory_bytes", s.config.Memory)
 	return nil
 }
 
@@ -149,6 +150,7 @@ func listen(clientAddr, peerAddr string) (clients, peers net.Listener, err error
 func (s *server) startCore() (err error) {
 	wall := new(wallClock)
 	config := proxy.Config{Self: s.self, Atlas: s.folder.atlas, Saved: s.folder.saved, Seed: rand.Uint64(), Log: s.config.Log}
+	config.Memory = s.config.Memory.Data()
 	s.folder.saved = nil // the core keeps what it needs of it
 	if s.core, err = proxy.New(config, proxy.Clock{Mono: clock.Mono(), Wall: wall.now()}); err != nil {
 		return err
@@ -173,7 +175,7 @@ func (s *server) startLinks(identity *trust.Identity, peers net.Listener) (err e
 
 func (s *server) startAPI(tlsConfig *tls.Config, clients net.Listener) {
 	config := api.Config{
-		Backend: s.backend, Self: s.self, TLS: tlsConfig, Limits: s.config.Limits,
+		Backend: s.backend, Self: s.self, TLS: tlsConfig, Limits: s.config.limits(),
 		Registry: s.metrics.registry, Console: console.Handler(), Log: s.config.Log,
 	}
 	if s.config.Emulate {
@@ -217,6 +219,7 @@ func (s *server) deliver(output *proxy.Output) {
 func (s *server) supervise(ctx context.Context) error {
 	ticker := time.NewTicker(250 * time.Millisecond)
 	defer ticker.Stop()
+	pressure := budget.None
 	for ready := false; ; {
 		select {
 		case <-ctx.Done():
@@ -235,6 +238,10 @@ func (s *server) supervise(ctx context.Context) error {
 		stats := s.Stats()
 		if stats.Gone {
 			return s.gone()
+		}
+		if stats.Pressure != pressure {
+			pressure = stats.Pressure
+			s.config.Log.Warn("the pressure on memory changed", "pressure", pressure, "data_bytes", stats.Memory, "limit_bytes", stats.MemoryLimit)
 		}
 		if stats.Ready != ready {
 			ready = stats.Ready

@@ -44,6 +44,14 @@ func (s *State) give(g *Give) {
 		delete(s.Buckets, id)
 	}
 	t.Outbox = append(t.Outbox, parcel)
+	s.bytes += parcel.weight()
+}
+
+func (p *Parcel) weight() (bytes int) {
+	for _, o := range p.Objects {
+		bytes += weight(o)
+	}
+	return bytes
 }
 
 func (s *State) take(p *Parcel) {
@@ -73,7 +81,7 @@ func (s *State) concede(c *Concede) {
 	if t.Given++; t.Given != c.Took.Number {
 		panic(fmt.Sprintf("shelf %d: express parcel %d taken by %d does not continue the log", s.ID, c.Took.Number, c.Taker))
 	}
-	t.Outbox = nil // parcels are taken in order
+	s.forget(&Through{Lane{c.Taker, true}, t.Given}) // parcels are taken in order
 	for _, a := range c.Took.Arrows {
 		if o := s.Objects[a.Key]; o != nil && o.Moves == a.Place.Moves-1 {
 			s.remove(a.Key)
@@ -96,6 +104,7 @@ func own(o *object.Object) *object.Object {
 func (s *State) forget(through *Through) {
 	t := s.traffic(through.Lane)
 	for len(t.Outbox) > 0 && t.Outbox[0].Number <= through.Number {
+		s.bytes -= t.Outbox[0].weight()
 		t.Outbox[0] = nil
 		t.Outbox = t.Outbox[1:]
 	}
@@ -121,7 +130,7 @@ func (s *State) retrieve(taken *Through) {
 			s.Buckets[p.Buckets[i].ID] = bucket
 		}
 	}
-	t.Outbox = nil
+	s.forget(&Through{taken.Lane, t.Given})
 }
 
 func (s *State) partner(p *Partner) {

@@ -16,6 +16,7 @@ import (
 func (s *State) record(r *Record) {
 	o := s.held(r.Key)
 	o.Receipts = append(o.Receipts, r.Receipt)
+	s.bytes += receiptsWeight(o.Receipts[len(o.Receipts)-1:])
 }
 
 func (s *State) spill(spill *Spill) {
@@ -37,6 +38,7 @@ func (s *State) spill(spill *Spill) {
 			s.Archive.add(Record{o.Key, receipt})
 		}
 	}
+	s.bytes -= receiptsWeight(o.Receipts[:spill.Count])
 	o.Receipts, o.Spills = slices.Clone(o.Receipts[spill.Count:]), append(others, mark)
 }
 
@@ -49,6 +51,7 @@ func (s *State) expire(e *Expire) {
 	}
 	o := s.held(e.Key)
 	receipts, spills := o.Receipts, o.Spills
+	s.bytes -= receiptsWeight(receipts)
 	o.Receipts, o.Spills = nil, nil
 	for _, r := range receipts {
 		if r.ID.Time() > e.Horizon {
@@ -57,6 +60,7 @@ func (s *State) expire(e *Expire) {
 			o.Dropped = o.Dropped.With(instant(r.ID), e.Past)
 		}
 	}
+	s.bytes += receiptsWeight(o.Receipts)
 	for _, spill := range spills {
 		if spill.Dates.Last() > e.Horizon {
 			o.Spills = append(o.Spills, spill)

@@ -66,6 +66,9 @@ func Thaw(id object.ShelfID, data []byte) (*State, error) {
 	}
 	for _, l := range im.Lanes {
 		s.Lanes[l.Lane] = &Traffic{l.Given, l.Outbox, l.Taken, l.Fence, l.Unsettled}
+		for _, p := range l.Outbox {
+			s.bytes += p.weight()
+		}
 	}
 	for _, g := range im.Generations {
 		s.Archive.generation(g.Second).records = g.Records

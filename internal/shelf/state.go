@@ -44,7 +44,7 @@ type State struct {
 	// Archive is nil in a draft.
 	Archive *Archive
 
-	bytes int // of the objects
+	bytes int // of the objects, here and in the outboxes
 	room  room
 }
 
@@ -158,21 +158,37 @@ func (s *State) add(o *object.Object) {
 		panic(fmt.Sprintf("shelf %d already holds %s", s.ID, o.Key))
 	}
 	s.Objects[o.Key] = o
-	s.bytes += len(o.Value)
+	s.bytes += weight(o)
 }
 
 func (s *State) remove(key object.Key) *object.Object {
 	o := s.held(key)
 	delete(s.Objects, key)
-	s.bytes -= len(o.Value)
+	s.bytes -= weight(o)
 	return o
 }
 
-// Size roughly estimates the bytes of a snapshot.
-func (s *State) Size() int {
-	const perObject = 400 // its key, its receipts, and some bucket's loan
-	return s.bytes + perObject*len(s.Objects) + s.Archive.bytes
+// What things take in memory beyond their bytes. An object also answers for its
+// loan in some bucket, and for a share of what its holder alone keeps of it.
+const (
+	objectOverhead  = 400
+	receiptOverhead = 80
+	noteOverhead    = 150
+)
+
+func weight(o *object.Object) int {
+	return objectOverhead + 2*len(o.Key) + len(o.Value) + receiptsWeight(o.Receipts)
 }
+
+func receiptsWeight(receipts []object.Receipt) (bytes int) {
+	for i := range receipts {
+		bytes += receiptOverhead + len(receipts[i].Outcome)
+	}
+	return bytes
+}
+
+// Size estimates the bytes that a committed state takes in memory. It costs nothing to ask.
+func (s *State) Size() int { return s.bytes + noteOverhead*len(s.Notes) + s.Archive.bytes }
 
 // Keys lists the objects' keys in ascending order.
 func (s *State) Keys() []object.Key { return slices.Sorted(maps.Keys(s.Objects)) }

@@ -20,6 +20,17 @@ func (w *Write) Abridge(old []byte) {
 	}
 }
 
+// WriteSize is about how many bytes of log it takes to replace a value. Small values
+// are not worth comparing for that.
+func WriteSize(old, value []byte) int {
+	const small = 1 << 10
+	w := Write{Value: value}
+	if len(value) > small {
+		w.Abridge(old)
+	}
+	return len(w.Value)
+}
+
 func (s *State) write(w *Write) {
 	o := s.held(w.Key)
 	value := w.over(o.Value)

@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/budget"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/shelf"
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
+//msgp:replace budget.Pressure with:uint8
 //msgp:tuple Seek Asker Read Errand Sighting Age Want Queue Queued Answer Turn Parcel Usage Taken Settled
 //msgp:tuple Fence Fenced File Filed Lookup Found Ping Pong Lead WhoLeads Relay Pouch RollCall Present
 
@@ -66,6 +68,8 @@ type Errand struct {
 	Excused bool
 	// Left is how much longer its origin would wait when it sent it.
 	Left time.Duration
+	// Throttled is the bytes that it would have moved when a holder last made it wait. It never travels.
+	Throttled int `msg:"-"`
 }
 
 // Sighting is what an errand knows of one of its objects.
@@ -152,6 +156,9 @@ type Answer struct {
 	Places []object.Place
 	Path   []object.ProxyID
 	Holder object.ProxyID
+	// Shelf is the one that answers, and Pressure that on its fullest replica.
+	Shelf    object.ShelfID
+	Pressure budget.Pressure
 	// Gather and Commit are the holder's waits, for objects and for its replicas.
 	Gather, Commit time.Duration
 	// Credit, unless it is 0, is how many operations a second the asker may send
@@ -240,12 +247,14 @@ type Filed struct {
 	Arrows   []object.Arrow
 }
 
-// Lookup asks a shelf's archive for an operation's receipt.
+// Lookup asks a shelf's archive for an operation's receipt, or for that of the
+// attempt which its origin knows by Ticket.
 type Lookup struct {
-	From  object.ShelfID
-	Spill object.Spill
-	Key   object.Key
-	Age   Age
+	From   object.ShelfID
+	Spill  object.Spill
+	Key    object.Key
+	Age    Age
+	Ticket uint64
 }
 
 // Found answers a Lookup.
@@ -254,6 +263,7 @@ type Found struct {
 	Spill   object.Spill
 	Key     object.Key
 	Age     Age
+	Ticket  uint64
 	Receipt *object.Receipt // nil if there is none
 	TooOld  bool
 }

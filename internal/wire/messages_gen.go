@@ -4,6 +4,7 @@ package wire
 
 import (
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/budget"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/shelf"
 	"github.com/tinylib/msgp/msgp"
@@ -62,8 +63,8 @@ func (z *Age) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, z.Ticket)
 	o, err = z.Outcome.MarshalMsg(o)
 	if err != nil {
@@ -91,6 +92,12 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Holder")
 		return
 	}
+	o, err = z.Shelf.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shelf")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.Pressure))
 	o = msgp.AppendDuration(o, z.Gather)
 	o = msgp.AppendDuration(o, z.Commit)
 	o = msgp.AppendFloat32(o, z.Credit)
@@ -107,8 +114,8 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
@@ -162,6 +169,20 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Holder")
 		return
 	}
+	bts, err = z.Shelf.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shelf")
+		return
+	}
+	{
+		var zb0004 uint8
+		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pressure")
+			return
+		}
+		z.Pressure = budget.Pressure(zb0004)
+	}
 	z.Gather, bts, err = msgp.ReadDurationBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Gather")
@@ -201,7 +222,7 @@ func (z *Answer) Msgsize() (s int) {
 	for za0002 := range z.Path {
 		s += z.Path[za0002].Msgsize()
 	}
-	s += z.Holder.Msgsize() + msgp.DurationSize + msgp.DurationSize + msgp.Float32Size + msgp.Uint8Size + msgp.BoolSize
+	s += z.Holder.Msgsize() + z.Shelf.Msgsize() + msgp.Uint8Size + msgp.DurationSize + msgp.DurationSize + msgp.Float32Size + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 
@@ -807,8 +828,8 @@ func (z *Filed) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Found) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.To.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "To")
@@ -836,6 +857,7 @@ func (z *Found) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Age", "Origin")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Ticket)
 	if z.Receipt == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -857,8 +879,8 @@ func (z *Found) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.To.UnmarshalMsg(bts)
@@ -896,6 +918,11 @@ func (z *Found) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Age", "Origin")
 		return
 	}
+	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
 	if msgp.IsNil(bts) {
 		bts, err = msgp.ReadNilBytes(bts)
 		if err != nil {
@@ -923,7 +950,7 @@ func (z *Found) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Found) Msgsize() (s int) {
-	s = 1 + z.To.Msgsize() + z.Spill.Msgsize() + z.Key.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize()
+	s = 1 + z.To.Msgsize() + z.Spill.Msgsize() + z.Key.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + msgp.Uint64Size
 	if z.Receipt == nil {
 		s += msgp.NilSize
 	} else {
@@ -992,8 +1019,8 @@ func (z *Lead) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Lookup) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.From.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "From")
@@ -1021,6 +1048,7 @@ func (z *Lookup) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Age", "Origin")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Ticket)
 	return
 }
 
@@ -1032,8 +1060,8 @@ func (z *Lookup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.From.UnmarshalMsg(bts)
@@ -1071,13 +1099,18 @@ func (z *Lookup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Age", "Origin")
 		return
 	}
+	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lookup) Msgsize() (s int) {
-	s = 1 + z.From.Msgsize() + z.Spill.Msgsize() + z.Key.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize()
+	s = 1 + z.From.Msgsize() + z.Spill.Msgsize() + z.Key.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + msgp.Uint64Size
 	return
 }
 

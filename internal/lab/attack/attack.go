@@ -73,7 +73,10 @@ func Play(ctx context.Context, a Attack, o Options) (*Result, error) {
 	step("starting the cluster")
 	starting, cancel := context.WithTimeout(ctx, 3*time.Minute)
 	defer cancel()
-	cluster, err := local.Start(starting, local.Options{Binary: o.Binary, Dir: o.Dir, Regions: o.Regions, Proxies: o.Proxies, TLS: a.TLS})
+	cluster, err := local.Start(starting, local.Options{
+		Binary: o.Binary, Dir: o.Dir, Regions: o.Regions, Proxies: o.Proxies, TLS: a.TLS,
+		Args: []string{"--memory", fmt.Sprintf("%dMiB", o.MemoryMiB)},
+	})
 	if err != nil {
 		return nil, err
 	}

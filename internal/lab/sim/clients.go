@@ -180,6 +180,7 @@ func (cs *clients) attempt(e *errand, m *Machine) {
 func (cs *clients) answered(e *errand, outcome object.Outcome) {
 	cs.cluster.digest.add(uint64(cs.cluster.now), uint64(e.number), uint64(outcome.Status))
 	cs.judge(e, outcome)
+	cs.cluster.famine.judge(e, outcome, cs.cluster.now)
 	e.Answer(outcome, cs.cluster.now)
 	e.doubtful = e.doubtful || !outcome.Status.Refused()
 	switch {

@@ -75,6 +75,9 @@ type Cluster struct {
 	atlas    *atlas.Atlas     // the newest that any proxy has had
 	active   *Machine         // the one that is in a round
 
+	memory int // of a machine that is added
+	famine famine
+
 	witness          *witness
 	scratch          []byte
 	digest           digest

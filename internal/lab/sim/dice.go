@@ -17,6 +17,8 @@ const (
 	clientStream
 	faultStream
 	alarmStream
+	memoryStream
+	squeezeStream
 )
 
 func newDice(seed, stream uint64) dice {

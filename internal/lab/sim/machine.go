@@ -22,7 +22,8 @@ type Machine struct {
 	life    *life
 	process *process // nil while it is down or joining
 	joining bool     // it is switched on, and asking to be admitted
-	gone    bool     // it has left or been removed, and exited
+	memory  int
+	gone    bool // it has left or been removed, and exited
 
 	wallError, diskDelay, sendDelay time.Duration
 	arrivals                        []time.Duration // of its latest message to each machine

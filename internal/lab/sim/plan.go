@@ -24,6 +24,8 @@ type Plan struct {
 	// Handicap, if set, strikes one proxy for good afterwards, or with Regional its whole region.
 	Handicap Handicap
 	Regional bool
+	// Squeeze makes memory run short during the faults.
+	Squeeze bool
 }
 
 // Load describes the clients.
@@ -70,6 +72,7 @@ func Draw(seed uint64) Plan {
 	if s := p.Settings; s.Placement == atlas.Adaptive && s.Routes == atlas.Shortcuts && !s.Lavish {
 		p.huntCouriers(d)
 	}
+	p.Squeeze = newDice(seed, memoryStream).chance(0.2)
 	return p
 }
 

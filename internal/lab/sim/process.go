@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
@@ -67,7 +68,7 @@ func (m *Machine) launch() {
 	}
 	config := proxy.Config{
 		Self: p.life.id, Atlas: p.atlas, Saved: p.life.disk.load(), Seed: c.dice.Uint64(),
-		Log: c.logger(m), Segment: c.options.Segment, Witness: c.observe,
+		Log: c.logger(m), Segment: c.options.Segment, Memory: cmp.Or(m.memory, c.memory), Witness: c.observe,
 	}
 	core, err := proxy.New(config, p.clock())
 	if err != nil {

@@ -115,6 +115,9 @@ func (t *trial) roughen() {
 func (t *trial) storm() error {
 	before := t.elections()
 	t.clients.start(t.plan.Length)
+	if t.plan.Squeeze {
+		t.squeeze()
+	}
 	t.nemesis.start()
 	t.Advance(t.plan.Length)
 	t.clients.stopped = true

@@ -363,6 +363,9 @@ func (c *Cluster) observe(index uint64, applied shelf.Entry, state *shelf.State)
 	}
 	// Comparing whole states is slow, but a difference lasts.
 	const compareEvery = 64
+	if index%compareEvery == 0 {
+		mustBeCounted(state)
+	}
 	if log := c.witness.log(state.ID); index == log.last && index%compareEvery == 0 && !bytes.Equal(state.Freeze()(), log.state.Freeze()()) {
 		violate("%s's replica of shelf %d is not what its log says at %d", c.active, state.ID, index)
 	}

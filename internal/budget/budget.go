@@ -1,0 +1,35 @@
+// Package budget divides a proxy's memory, and says which writes still fit.
+//
+// It promises that as memory fills, the writes that would take the most are the
+// first to be refused, and that a write which frees memory never is. Nothing else
+// asks it: reads, moves, failovers and the rebuilding of replicas go on regardless.
+package budget
+
+// Budget is the bytes that a proxy's process may have. All shares of 0 are 0, which means no limit.
+type Budget int
+
+// Least is the smallest budget that leaves a useful share for data.
+const Least Budget = 512 << 20
+
+// fixed is what a proxy needs however little it stores: its code, the disk's
+// buffers, arrows, links, and work that is under way.
+const fixed = 192 << 20
+
+// Data is the share for all that replicas keep: objects, receipts, outboxes and
+// logs. The rest is for garbage between collections, and for the replicas that
+// a full proxy has to take on when another is lost.
+func (b Budget) Data() int { return max(int(b)-fixed, 0) / 2 }
+
+// Bodies is the share for large requests that are under way.
+func (b Budget) Bodies() int { return min(int(b)/16, 32<<20) }
+
+// Answers is the share for large answers that their clients have yet to take.
+func (b Budget) Answers() int { return min(int(b)/16, 256<<20) }
+
+// Connections is how many clients may be connected. An idle one costs a few
+// kilobytes, and a busy one ten times as much.
+func (b Budget) Connections() int { return int(b) / (128 << 10) }
+
+// Heap is the most that Go's runtime should hold. The rest is the program's code,
+// and what its libraries map for themselves.
+func (b Budget) Heap() int { return int(b) - int(b)/20 - 64<<20 }

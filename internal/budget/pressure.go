@@ -1,0 +1,64 @@
+package budget
+
+// Pressure says how full a proxy's share for data is. A shelf is under the
+// pressure of its fullest replica, since each must store whatever commits.
+type Pressure uint8
+
+// The pressures, by what they refuse.
+const (
+	None   Pressure = iota
+	High            // from 70%: writes that add more than largeGrowth
+	Severe          // from 85%: new objects too, and writes that add more than smallGrowth
+	Full            // from 100%: all but deletes and writes that free memory
+)
+
+const (
+	largeGrowth = 4 << 10
+	smallGrowth = 512
+)
+
+// Refusal is the detail of a write that was refused under pressure.
+const Refusal = "a replica is short of memory; smaller writes may still fit, and deletes make room"
+
+// Measure is the pressure of used bytes on a share. A share of 0 has no limit.
+func Measure(used, share int) Pressure {
+	switch {
+	case share == 0 || used < share*70/100:
+		return None
+	case used < share*85/100:
+		return High
+	case used < share:
+		return Severe
+	}
+	return Full
+}
+
+// Growth is what a write would do to the memory of each replica.
+type Growth struct {
+	// Bytes is what its values and its receipt add, less the values that it replaces.
+	Bytes            int
+	Creates, Deletes bool
+}
+
+// Replace adds a write of one object. A length of 0 is an absent value.
+func (g *Growth) Replace(oldLength, newLength int) {
+	g.Bytes += newLength - oldLength
+	g.Creates = g.Creates || oldLength == 0 && newLength > 0
+	g.Deletes = g.Deletes || oldLength > 0 && newLength == 0
+}
+
+// Admits reports whether a write may run.
+func (p Pressure) Admits(g Growth) bool {
+	small := g.Bytes <= smallGrowth && !g.Creates
+	switch p {
+	case None:
+		return true
+	case High:
+		return g.Bytes <= largeGrowth
+	case Severe:
+		return small
+	}
+	// A write that frees less than its receipt takes is no relief. A delete is let
+	// in even so, since each object can be deleted only once.
+	return small && (g.Deletes || g.Bytes < -smallGrowth)
+}

@@ -1,0 +1,47 @@
+# Memory: one budget, and a refusal that is committed
+
+## The problem
+Nothing bounded a proxy's memory. A txn that writes one small object and gets 15 large ones keeps 4 MiB in its receipt, so 64 requests
+of 450 bytes took 15 proxies to 19 GiB. Readers that never read took one proxy to 2.9 GiB. Stored objects had no limit at all.
+
+Limits on each of these would not add up to anything that an operator could size a machine by. So there is one number, `--memory`,
+which [package budget](../internal/budget/budget.go) divides. [The operator's view](../docs/operations.md#memory) has the shares.
+
+## Who is refused
+One threshold would refuse everybody at once, and the client that filled the memory would have stopped all the others. So the
+thresholds are graded by what a write *adds*: large growth goes at 70%, new objects at 85%, and all but deletes at 100%. Replacing a
+large value with another adds nothing, and is let in. A client that fills memory with large values or receipts thus stops itself with
+30% still free.
+
+This goes by size and not by client. One that floods the cluster with small objects gets to 85%, where the others' new objects
+are refused too, and one that floods it with small writes can get to 100% on receipts alone. Only a quota for each token would
+tell those from ordinary load, and every object and receipt would have to name its owner. We have not built that.
+
+The core counts bytes itself, and does not ask the runtime: the count is deterministic, has no garbage in it, and falls the moment
+that something is deleted. A follower must store whatever commits, so each Raft message carries its sender's pressure, and the
+leader goes by the highest.
+
+## How a holder can refuse
+"Refused" promises that the attempt will never take effect. But only the holder knows what a write adds, and by then the origin or
+the network may have made copies of it.
+
+| Option | Why not |
+|---|---|
+| the origin refuses, by the size of the request | the worst requests are tiny |
+| the holder says no, and the origin believes that if it sent only one copy | the network and couriers make copies too |
+| the holder stays silent until there is room | a 504 after ten seconds is no clear refusal |
+| a final `rejected`, as for a failed condition | a shopper's retry could never succeed, and the client would take it for "sold out" |
+| a list of refused attempts on the object | it needs its own bound, expiry and way to travel, which receipts have already |
+| keep only versions in a receipt, and not values | a retry must get its first outcome, and the values may have changed since |
+
+We store the refusal as an ordinary receipt, under an ID made from the operation's and the attempt's. A copy finds it, wherever the
+object has gone; a retry is another attempt, and does not. Every write now looks for two IDs among its first key's receipts.
+
+A refusal so takes memory itself: for a new name, as much as the small object that was refused. An origin that has seen one
+therefore reads before it sends another write of about that size, and refuses it alone if it plainly does not fit. Our first
+version had every large write look first under pressure, which would have cost a bystander's remote writes a round trip.
+
+## Why a limit is not enough
+Pressure takes up to a heartbeat and a round trip to reach a leader, and one round can run 64 txns of 4 MiB. So a holder also
+[throttles](../internal/budget/throttle.go) large operations by the bytes that they move. With a single throttle, one 4 MiB
+receipt closes it for half a second, and a neighbour's 32 KiB object waits behind that. It has three classes of size instead.
