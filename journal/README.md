@@ -43,6 +43,7 @@ A file tells what was known when it was written, and points forward where later 
 | [trust](trust.md) | why proxies know each other by pinned keys |
 | [metering-procedures](metering-procedures.md) | bounding a procedure's time and memory |
 | [memory](memory.md) | one budget for a proxy's memory, and how a holder can refuse a write |
+| [costly-calls](costly-calls.md) | a limit on real time, and a fair share of it for calls that use much |
 
 ## What an operation costs
 | | |

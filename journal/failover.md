@@ -108,3 +108,4 @@ another leave, wrongly: see [leaving](leaving.md).
 Rounds were bounded by their number of requests, which assumed that each is cheap. The audit sent 1,500 calls a second of 2 ms each, and
 rounds took up to 2.8 s: the holder lost its shelf three times. A round now also ends after two million steps of procedures, and the calls
 that did not fit wait for the next (`proxy/intake.go`). The same rush then had no round over 100 ms, and no election.
+Rounds are now [bounded by time](costly-calls.md).

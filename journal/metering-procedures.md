@@ -21,6 +21,8 @@ A later reading of the code found two more. The keys of a dict literal were not 
 stop after 0.14 s. A function with `**kwargs` hashed an argument's name of 240 kB in every call, for 2.1 s; a name of over 256 bytes
 is now refused at the deploy.
 
+[costly-calls.md](costly-calls.md) later found a dozen more, and added a limit on real time after all.
+
 **Speed** (`go test ./examples/shop -bench .`, microseconds a call, two runs on a busy 32-core Xeon, `GOGC=800`):
 
 | | new dicts in each call | decoded dicts recycled |

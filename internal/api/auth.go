@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -64,6 +65,11 @@ func (s *Server) authenticate(x *exchange) *problem {
 		s.conns.move(c, awake)
 	}
 	return nil
+}
+
+// caller is the same for a token at every proxy.
+func (x *exchange) caller() object.Caller {
+	return object.Caller(binary.BigEndian.Uint32(x.token.Hash))
 }
 
 // needs demands one of some scopes. An admin, who could make any token, has all.

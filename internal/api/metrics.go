@@ -99,6 +99,8 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	counter(MetricMigrations, stats.Migrations, "Objects that followed their demand.")
 	counter(MetricRuns, stats.Runs, "Operations run here.")
 	counter(MetricResends, stats.Resends, "Requests that this proxy had to send again.")
+	counter("fletch_deferred_calls_total", stats.Deferred, "Costly calls that had to wait for their turn here.")
+	counter("fletch_abandoned_operations_total", stats.Abandoned, "Operations given up because one holder after another failed while it had them.")
 	counter(MetricElections, stats.Elections, "Elections won, other than a group's first and planned handovers.")
 	counter(MetricHandovers, stats.Handovers, "Planned handovers received.")
 	counter("fletch_evicted_connections_total", conns.evicted.Load(), "Idle or nameless connections closed to make room.")

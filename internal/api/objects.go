@@ -146,6 +146,7 @@ func (s *Server) submit(x *exchange, op *object.Operation, unmet kind) (object.O
 	}
 	op.ID = x.id
 	x.readOnly = op.Writes == 0
+	op.Caller = x.caller()
 	began := time.Now()
 	answer := s.backend.Submit(op, x.timeout)
 	if answer.Outcome.Status == object.Invalid && len(x.header("Idempotency-Key")) == 0 {

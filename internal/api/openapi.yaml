@@ -135,7 +135,10 @@ paths:
     post:
       operationId: call
       summary: Run a procedure atomically on up to 16 objects (scope call)
-      description: The procedure gets its objects in the order write, then read. No key may be named twice.
+      description: |
+        The procedure gets its objects in the order write, then read. No key may be named twice.
+        A call is rejected after a million steps or 50 ms of processor time. One that takes over 0.3 ms
+        may wait for its turn, and while it does, more like it may be refused with 429.
       parameters:
         - {name: procedure, in: path, required: true, example: shop.hold, schema: {type: string}}
         - $ref: "#/components/parameters/ID"

@@ -60,3 +60,11 @@ func (Sleeper) Sleep(d time.Duration) { time.Sleep(d) }
 
 // Close does nothing.
 func (Sleeper) Close() {}
+
+func threadTime() time.Duration {
+	var used unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used); err != nil {
+		panic(err)
+	}
+	return time.Duration(used.Nano())
+}

@@ -14,9 +14,13 @@ import (
 
 // Mono reads the clock that leases depend on. Go's own stands still while the
 // machine is suspended, which would stretch a lease.
-func Mono() time.Duration {
+func Mono() time.Duration { return read(unix.CLOCK_BOOTTIME) }
+
+func threadTime() time.Duration { return read(unix.CLOCK_THREAD_CPUTIME_ID) }
+
+func read(clock uintptr) time.Duration {
 	var now unix.Timespec
-	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0); errno != 0 {
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, clock, uintptr(unsafe.Pointer(&now)), 0); errno != 0 {
 		panic(errno)
 	}
 	return time.Duration(now.Nano())

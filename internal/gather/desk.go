@@ -20,6 +20,7 @@ import (
 	"github.com/halden-market/fletch/internal/procedure"
 	"github.com/halden-market/fletch/internal/route"
 	"github.com/halden-market/fletch/internal/shelf"
+	"github.com/halden-market/fletch/internal/timeshare"
 	"github.com/halden-market/fletch/internal/wire"
 )
 
@@ -35,9 +36,6 @@ type Office interface {
 	Stir()
 	// Module returns a module of at least some version, or nil if there is none yet.
 	Module(name string, version uint64) *procedure.Module
-	// Spend counts the steps of a call, and Spent reports whether the round has had its fill.
-	Spend(steps int)
-	Spent() bool
 	// Lag is how long the proxy's inputs have lately waited for their turn.
 	Lag() time.Duration
 	// Throttle is shared by all the desks of a proxy.
@@ -59,6 +57,7 @@ type Desk struct {
 	keeper *custody.Keeper
 	router *route.Router
 	office Office
+	share  *timeshare.Scheduler
 	ledger *placement.Ledger
 
 	waiters map[wire.Age]*waiter
@@ -79,9 +78,9 @@ type Desk struct {
 }
 
 // New opens a desk, and makes it the keeper's tenant.
-func New(keeper *custody.Keeper, router *route.Router, office Office, trail *placement.Trail) *Desk {
+func New(keeper *custody.Keeper, router *route.Router, office Office, share *timeshare.Scheduler, trail *placement.Trail) *Desk {
 	d := &Desk{
-		id: keeper.ID(), keeper: keeper, router: router, office: office,
+		id: keeper.ID(), keeper: keeper, router: router, office: office, share: share,
 		ledger:  placement.NewLedger(router.View.Shelf(keeper.ID()).Region),
 		waiters: map[wire.Age]*waiter{}, claims: map[object.Key]*claim{}, jams: map[object.Key]time.Duration{},
 	}
@@ -292,7 +291,7 @@ func (d *Desk) stir(key object.Key) { d.stirred = append(d.stirred, key) }
 // anything. Every operation that can run, and fits into the round, does so before
 // any object leaves.
 func (d *Desk) Flush() bool {
-	if !d.office.Spent() {
+	if !d.share.RoundFull() {
 		d.stirred, d.postponed = append(d.stirred, d.postponed...), nil
 	}
 	if len(d.stirred) == 0 || !d.keeper.Open() {

@@ -36,10 +36,12 @@ func (d *Desk) attempt(e *wire.Errand, w *waiter, complete bool) (ended bool) {
 	if complete && !d.office.Throttle().Open(e.Throttled, d.router.Now) {
 		return d.giveUp(e, w) // without running its procedure again
 	}
-	return complete && !d.office.Spent() && d.run(e, w)
+	return complete && !d.share.RoundFull() && d.run(e, w)
 }
 
 // run executes an operation on the draft, and answers once that has committed.
+// A costly call may instead be left with the scheduler. It then keeps no object
+// from others, and comes back like a new arrival.
 func (d *Desk) run(e *wire.Errand, w *waiter) bool {
 	op, now := e.Op, d.router.Now
 	values := make([]object.Value, 0, object.MaxKeys)
@@ -50,8 +52,11 @@ func (d *Desk) run(e *wire.Errand, w *waiter) bool {
 	if op.Txn != nil {
 		effects = op.Txn.Run(op.Keys, values)
 	} else if module := d.office.Module(op.Call.Module, e.Module); module != nil {
-		effects = module.Run(op, values)
-		d.office.Spend(effects.Steps)
+		var finished bool
+		if effects, finished = d.share.Run(e, module, values, now); !finished {
+			d.router.Carry(e.Asker.Proxy, &wire.Deferred{Ticket: e.Asker.Ticket})
+			return true
+		}
 	} else {
 		return false
 	}
@@ -66,6 +71,7 @@ func (d *Desk) run(e *wire.Errand, w *waiter) bool {
 	}
 	d.account(e, answer)
 	d.reply(e, answer)
+	d.share.Worked()
 	return true
 }
 

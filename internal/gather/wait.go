@@ -100,7 +100,7 @@ func (d *Desk) runReady(key object.Key) {
 		return
 	}
 	for _, w := range slices.Clone(c.waiters) {
-		if d.office.Spent() {
+		if d.share.RoundFull() {
 			d.postponed, c.tried = append(d.postponed, key), true
 			return
 		}

@@ -17,7 +17,12 @@ type Operation struct {
 	Writes uint8
 	Call   *Call
 	Txn    *Txn
+	Caller Caller
 }
+
+// Caller stands for whoever sent an operation, so that callers can be given fair
+// shares of a holder's time. It grants nothing, and two callers may have the same.
+type Caller uint32
 
 // Call runs a deployed procedure.
 type Call struct {
@@ -51,10 +56,12 @@ type Put struct {
 // Fingerprint tells different requests under one ID apart.
 type Fingerprint uint64
 
-// Fingerprint digests the whole request.
+// Fingerprint digests the whole request, but for its caller: a retry may come with a new token.
 func (op *Operation) Fingerprint() Fingerprint {
 	var scratch [512]byte
-	encoded, _ := op.MarshalMsg(scratch[:0])
+	anonymous := *op
+	anonymous.Caller = 0
+	encoded, _ := anonymous.MarshalMsg(scratch[:0])
 	sum := sha256.Sum256(encoded)
 	return Fingerprint(binary.BigEndian.Uint64(sum[:]))
 }
@@ -134,7 +141,6 @@ func (o *Outcome) Size() int {
 type Effects struct {
 	Outcome Outcome // all but Versions
 	Puts    []Put
-	Steps   int // that a procedure took
 }
 
 // Run evaluates the transaction on the values of the operation's keys.

@@ -27,6 +27,8 @@ type Office interface {
 type Origin struct {
 	// Resends counts the requests that were sent again.
 	Resends uint64
+	// Abandoned counts the operations that were given up as suspects.
+	Abandoned uint64
 
 	router  *route.Router
 	office  Office
@@ -37,6 +39,8 @@ type Origin struct {
 	operations map[object.OpID]*operation
 	admission  admission
 	pressures  pressures
+	backlog    backlog
+	suspects   suspects
 	repeats    repeats
 }
 
@@ -51,6 +55,8 @@ type request struct {
 	misses   int // sends since the last news of a leader, which explains those before
 	// bereft is set from the news that one of its shelves has lost its leader until it is sent again.
 	bereft bool
+	// losses is nil unless the request is an operation.
+	losses *losses
 	send   func(r *request)
 	// hear takes a reply, or nil at the deadline, and reports whether that ends the request.
 	hear func(reply wire.Message) bool
@@ -62,7 +68,8 @@ func New(router *route.Router, office Office, firstTicket uint64) *Origin {
 	return &Origin{
 		router: router, office: office, ticket: firstTicket,
 		pending: map[uint64]*request{}, operations: map[object.OpID]*operation{},
-		admission: newAdmission(), pressures: newPressures(), repeats: repeats{allowance: mostRepeats},
+		admission: newAdmission(), pressures: newPressures(), backlog: backlog{}, suspects: suspects{},
+		repeats: repeats{allowance: mostRepeats},
 	}
 }
 
@@ -108,6 +115,7 @@ func (o *Origin) Tick() {
 	o.resend()
 	o.admission.tick(o.router.Now)
 	o.pressures.tick(o.router.Now)
+	o.suspects.tick(o.router.Now)
 }
 
 func (o *Origin) pulls() bool { return o.router.View.Settings.Placement == atlas.Pull }

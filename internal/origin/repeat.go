@@ -18,6 +18,8 @@ import (
 const (
 	// resendAfter is well above any wait on a healthy cluster.
 	resendAfter = 800 * time.Millisecond
+	// resendDeferredAfter is for a call that is known to have arrived, and to wait for its turn.
+	resendDeferredAfter = 3 * time.Second
 	// inTransit is how long a request may simply be on its way.
 	inTransit = 330 * time.Millisecond
 	// newsTime lets the proxies on its way hear what this one has just heard.
@@ -73,11 +75,22 @@ func (o *Origin) Hurry(shelf object.ShelfID) {
 	for _, r := range o.order {
 		if r.misses = 0; o.pending[r.ticket] != nil && slices.ContainsFunc(r.keys, there) {
 			r.bereft, r.resendAt = true, soon
+			o.blame(r)
 		} else {
 			r.resendAt = min(r.resendAt, max(r.sentAt+inTransit, soon))
 		}
 	}
 	o.repeats.dueAt = cmp.Or(o.repeats.dueAt, soon)
+}
+
+// blame counts a lost leader against an operation, and has the next tick end it
+// if that makes it a suspect.
+func (o *Origin) blame(r *request) {
+	if r.losses == nil || !r.losses.add(o.router.Now) || !r.losses.suspect() {
+		return
+	}
+	o.Abandoned++
+	r.deadline = o.router.Now
 }
 
 // Wake is when Resend will next have something to do before a tick, if it will.
@@ -95,7 +108,7 @@ func (o *Origin) resend() {
 	var overdue []*request
 	for _, r := range o.order {
 		switch {
-		case o.router.Now < r.resendAt || o.pending[r.ticket] == nil:
+		case o.router.Now < r.resendAt || o.router.Now >= r.deadline || o.pending[r.ticket] == nil:
 		case r.bereft:
 			o.repeat(r)
 		default:

@@ -17,6 +17,7 @@ const probeTime = 1500 * time.Millisecond
 type operation struct {
 	op      *object.Operation
 	request *request
+	losses  losses
 	clients []func(*wire.Answer)
 }
 
@@ -64,33 +65,67 @@ func (o *Origin) doubtful(key object.Key) bool {
 }
 
 func (o *Origin) launch(op *object.Operation, module uint64, timeout time.Duration, done func(*wire.Answer)) {
-	if key, admitted := o.admission.admit(op, o.router.Now); !admitted {
-		refusal := Failure(object.Overloaded, string(key)+" has more operations than it can take")
-		refusal.RetryAfter = o.admission.turnAway(key, o.router.Now)
+	if refusal := o.admit(op); refusal != nil {
 		done(refusal)
 		return
 	}
-	running := &operation{op: op, clients: []func(*wire.Answer){done}}
+	running := &operation{op: op, losses: o.suspects.recall(op.ID, o.router.Now), clients: []func(*wire.Answer){done}}
 	o.operations[op.ID] = running
 	running.request = o.start(op.Keys, timeout, func(r *request) {
 		o.dispatch(r, &wire.Errand{Op: op, Module: module})
 	}, func(reply wire.Message) bool {
-		answer, answered := reply.(*wire.Answer)
-		if answered {
-			o.learn(op.Keys, answer)
-			o.pressures.note(op, answer, o.router.Now)
-		} else {
-			answer = Failure(object.TimedOut, "no answer in time; send it again with the same ID")
-		}
-		o.admission.release(op, answer, o.router.Now)
-		if o.operations[op.ID] == running {
-			delete(o.operations, op.ID)
-		}
-		for _, done := range running.clients {
-			done(answer)
-		}
-		return true
+		return o.hear(running, reply)
 	})
+	running.request.losses = &running.losses
+}
+
+// admit counts an operation as under way, or returns why it may not leave.
+func (o *Origin) admit(op *object.Operation) (refusal *wire.Answer) {
+	now := o.router.Now
+	if left := o.suspects.barred(op.ID, now); left > 0 {
+		refusal = Failure(object.Overloaded, "one holder after another has failed while it had this operation")
+		refusal.RetryAfter = left
+	} else if o.backlog.blocks(op, now) {
+		refusal = Failure(object.Overloaded, "this caller's earlier calls of the procedure are costly, and still wait for their turn")
+	} else if key, admitted := o.admission.admit(op, now); !admitted {
+		refusal = Failure(object.Overloaded, string(key)+" has more operations than it can take")
+		refusal.RetryAfter = o.admission.turnAway(key, now)
+	}
+	return refusal
+}
+
+// hear takes a reply to an operation, or nil if there will be none, and reports whether that ends it.
+func (o *Origin) hear(running *operation, reply wire.Message) bool {
+	switch reply := reply.(type) {
+	case *wire.Deferred:
+		o.backlog.add(running.op, o.router.Now)
+		running.request.resendAt = o.router.Now + resendDeferredAfter
+		return false
+	case *wire.Answer:
+		o.learn(running.op.Keys, reply)
+		o.pressures.note(running.op, reply, o.router.Now)
+		o.end(running, reply)
+	default:
+		o.suspects.remember(running.op.ID, running.losses)
+		detail := "no answer in time; send it again with the same ID"
+		if running.losses.suspect() {
+			detail = "no answer, and one holder after another has failed while it had this operation; send it again with the same ID"
+		}
+		o.end(running, Failure(object.TimedOut, detail))
+	}
+	return true
+}
+
+func (o *Origin) end(running *operation, answer *wire.Answer) {
+	op := running.op
+	o.admission.release(op, answer, o.router.Now)
+	o.backlog.remove(op)
+	if o.operations[op.ID] == running {
+		delete(o.operations, op.ID)
+	}
+	for _, done := range running.clients {
+		done(answer)
+	}
 }
 
 // dispatch completes an errand for a request's next try, and sends it.

@@ -105,6 +105,16 @@ var attacks = map[string]string{
 	"sorted by paths":      branched + "sorted([0, 1], key = lambda i: [v, w][i])",
 	"cycle":                "l = []\nl.append(l)\nobjects[0].value = l",
 	"deep list":            "l = []\nfor _ in range(50000):\n  l = [l]\nreturn str(l)",
+	"parsed tiny float":    repeat("float('1e-330')"),
+	"printed huge float":   repeat("'%f' % 1e308"),
+	"float remainder":      "f = 5e-324\n" + repeat("1e308 % f"),
+	"float and big int":    "n, f = 1 << 500, 5e-324\n" + repeat("n == f"),
+	"float and literal":    "f = 5e-324\n" + repeat("f < 1"),
+	"literal and float":    "n = 1\n" + repeat("n < 5e-324"),
+	"searched floats":      "l = [5e-324] * 20\n" + repeat("1 in l"),
+	"sorted floats":        "l = [1, 5e-324]\n" + repeat("sorted(l)"),
+	"big int in a range":   "n, r = 1 << 500, range(9)\n" + repeat("[n in r, n in r]"),
+	"many large values":    "l = [0] * 100000\nfor _ in range(7):\n  l[:]\nobjects[0].value, objects[1].value = l, l",
 	"recursion":            "f(objects, args)",
 }
 
@@ -158,6 +168,8 @@ func TestAttacksByArguments(t *testing.T) {
 		"deep":        strings.Repeat("[", 100000) + strings.Repeat("]", 100000),
 		"many dicts":  "[" + strings.Repeat("{},", 300000) + "{}]",
 		"long number": strings.Repeat("9", 200000),
+		"tiny floats": "[" + strings.Repeat("1e-330,", 30000) + "0]",
+		"long floats": "[" + strings.Repeat("0."+strings.Repeat("0", 320)+strings.Repeat("7", 700)+",", 250) + "0]",
 		"large":       strings.Repeat("9", 200),
 	} {
 		t.Run(name, func(t *testing.T) { expectStopped(t, module, args) })

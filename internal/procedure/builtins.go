@@ -75,6 +75,8 @@ func (b *builtin) CallInternal(thread *starlark.Thread, args starlark.Tuple, kwa
 		return b.meter.wrap(result), nil
 	case b.Name() == "int":
 		return result, b.meter.shallow(result)
+	case b.Name() == "float":
+		return result, b.meter.payParsed(text(args, 0), float64(result.(starlark.Float)))
 	}
 	return result, nil
 }

@@ -248,7 +248,7 @@ func (d *decoder) number() (starlark.Value, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the number %s is out of range", literal)
 	}
-	return starlark.Float(f), nil
+	return starlark.Float(f), d.meter.payParsed(literal, f)
 }
 
 func (d *decoder) integer(literal string) (starlark.Value, error) {

@@ -16,9 +16,10 @@ import (
 var errTooLarge = fmt.Errorf("more than %d bytes of JSON", object.MaxValueBytes)
 
 // encoder turns Starlark values into compact JSON, with a dict's keys in their
-// own order. It needs no meter: all its work makes output, which has a limit.
+// own order.
 type encoder struct {
-	out []byte
+	meter *meter
+	out   []byte
 
 	// A loop over a dict allocates its body and all that this refers to. So the
 	// body is the method member, bound once, and these are its variables.
@@ -34,12 +35,15 @@ func (e *encoder) encode(v starlark.Value) ([]byte, error) {
 		e.out = nil
 		return nil, err
 	}
-	return e.out, nil
+	return e.out, e.meter.payCopies(1, len(e.out))
 }
 
 func (e *encoder) value(v starlark.Value, depth int) (err error) {
 	if depth > maxDepth {
 		return errDepth
+	}
+	if err := e.meter.pay(1); err != nil {
+		return err
 	}
 	switch v := v.(type) {
 	case starlark.NoneType:
@@ -77,7 +81,7 @@ func (e *encoder) integer(v starlark.Int) error {
 		return errInt
 	}
 	e.out = n.Append(e.out, 10)
-	return nil
+	return e.meter.pay(stepsPerBigInt)
 }
 
 // float always writes a fraction or an exponent, so that it reads back as one.

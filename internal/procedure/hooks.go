@@ -18,6 +18,7 @@ const (
 	hookPay    = "$pay"    // $pay[n] pays n steps and is None
 	hookMade   = "$made"   // a value that was just made
 	hookKey    = "$key"    // an index
+	hookExact  = "$exact"  // what is compared with a literal integer
 	hookGrow   = "$grow"   // a container that may be about to get a new key
 	hookSpread = "$spread" // the operand of * or ** in a call
 	hookMethod = "$method" // a method, bound to its receiver
@@ -55,6 +56,7 @@ func (m *meter) hooks() map[string]hook {
 	hooks := map[string]hook{
 		hookMade:   func(v value) (value, error) { return v, m.shallow(v) },
 		hookKey:    func(v value) (value, error) { return v, m.key(v) },
+		hookExact:  func(v value) (value, error) { return v, m.payExact(v) },
 		hookGrow:   func(v value) (value, error) { return v, m.grow(v) },
 		hookSpread: func(v value) (value, error) { return v, m.spread(v) },
 		hookMethod: func(v value) (value, error) { return m.wrap(v), nil },
@@ -86,9 +88,10 @@ func (m *meter) operator(op syntax.Token) hook {
 }
 
 func (m *meter) apply(op syntax.Token, x, y starlark.Value) (starlark.Value, error) {
-	switch op {
-	case syntax.EQL, syntax.NEQ, syntax.LT, syntax.LE, syntax.GT, syntax.GE:
+	if compares(op) {
 		return m.compare(op, x, y)
+	}
+	switch op {
 	case syntax.PLUS_EQ:
 		if list, ok := x.(*starlark.List); ok {
 			return m.inPlace(list, "extend", y)
@@ -120,6 +123,7 @@ func (m *meter) payOperator(op syntax.Token, x, y starlark.Value) error {
 		if format, ok := x.(starlark.String); ok {
 			return m.format(format, "%", y)
 		}
+		return cmp.Or(m.payExact(x), m.payExact(y))
 	case syntax.PIPE:
 		if _, ok := x.(*starlark.Dict); ok {
 			return m.merge(starlark.Tuple{x, y}, 0)
@@ -131,13 +135,23 @@ func (m *meter) payOperator(op syntax.Token, x, y starlark.Value) error {
 }
 
 func (m *meter) compare(op syntax.Token, x, y starlark.Value) (starlark.Value, error) {
-	if !scalar(x) && !scalar(y) {
-		if err := cmp.Or(m.pay(1), m.visit(x, 1), m.visit(y, 1)); err != nil {
-			return nil, err
-		}
+	var err error
+	switch {
+	case !scalar(x) && !scalar(y):
+		err = cmp.Or(m.pay(1), m.visit(x, 1), m.visit(y, 1))
+	case isFloat(x) != isFloat(y):
+		err = cmp.Or(m.payExact(x), m.payExact(y))
+	}
+	if err != nil {
+		return nil, err
 	}
 	holds, err := starlark.Compare(op, x, y)
 	return starlark.Bool(holds), err
+}
+
+func isFloat(v starlark.Value) bool {
+	_, ok := v.(starlark.Float)
+	return ok
 }
 
 func scalar(v starlark.Value) bool {
@@ -189,9 +203,15 @@ func (m *meter) search(container, v starlark.Value) error {
 	case *starlark.Dict:
 		return m.key(v)
 	case *starlark.List, starlark.Tuple:
-		return m.deepEach(starlark.Len(container), v)
+		if err := m.deepEach(starlark.Len(container), v); err != nil {
+			return err
+		}
+		if _, ok := v.(starlark.String); ok {
+			return nil
+		}
+		return m.deep(container) // an integer in v may meet any float in there
 	}
-	return m.shallow(container)
+	return cmp.Or(m.shallow(container), m.deepEach(4, v)) // a range prints what it cannot hold
 }
 
 // merge pays for adding the entries of some dicts or lists of pairs to a dict

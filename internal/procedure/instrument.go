@@ -230,10 +230,27 @@ func (r *rewriter) exprs(exprs []syntax.Expr) {
 
 // operator meters an operator whose operands are rewritten already.
 func (r *rewriter) operator(e *syntax.BinaryExpr) syntax.Expr {
-	if !slices.Contains(meteredOperators, e.Op) || cheapWith(e.Op, e.X) || cheapWith(e.Op, e.Y) {
-		return e
+	switch {
+	case !slices.Contains(meteredOperators, e.Op) || cheapWith(e.Op, e.X) || cheapWith(e.Op, e.Y):
+	case compares(e.Op) && shortInt(e.Y):
+		e.X = r.hook(hookExact, e.OpPos, e.X)
+	default:
+		return index(e.OpPos, r.hook(operatorHook(e.Op), e.OpPos, e.X), e.Y)
 	}
-	return index(e.OpPos, r.hook(operatorHook(e.Op), e.OpPos, e.X), e.Y)
+	return e
+}
+
+func compares(op syntax.Token) bool {
+	switch op {
+	case syntax.EQL, syntax.NEQ, syntax.LT, syntax.LE, syntax.GT, syntax.GE:
+		return true
+	}
+	return false
+}
+
+func shortInt(e syntax.Expr) bool {
+	literal, ok := e.(*syntax.Literal)
+	return ok && literal.Token == syntax.INT && len(literal.Raw) <= 18
 }
 
 // cheapWith reports whether op takes constant time, given one of its operands.
@@ -242,10 +259,10 @@ func cheapWith(op syntax.Token, operand syntax.Expr) bool {
 	if !ok {
 		return false
 	}
-	switch op {
-	case syntax.EQL, syntax.NEQ, syntax.LT, syntax.LE, syntax.GT, syntax.GE:
-		return len(literal.Raw) <= 256
-	case syntax.PLUS, syntax.MINUS:
+	switch {
+	case compares(op):
+		return literal.Token == syntax.STRING && len(literal.Raw) <= 256
+	case op == syntax.PLUS || op == syntax.MINUS:
 		return literal.Token == syntax.INT // a million of these add 20 bits
 	}
 	return false

@@ -26,7 +26,9 @@ type machine struct {
 func newMachine(program *starlark.Program) (*machine, error) {
 	m := &machine{procedures: map[string]*starlark.Function{}}
 	m.decoder.meter = &m.meter
-	m.meter.reset(0)
+	m.encoder.meter = &m.meter
+	m.meter.thread.OnMaxSteps = m.meter.interrupt
+	m.meter.reset(0, nil, MaxTime)
 	globals, err := program.Init(&m.meter.thread, m.meter.environment())
 	if err != nil {
 		return nil, err
@@ -54,7 +56,6 @@ func (m *machine) run(op *object.Operation, values []object.Value) (object.Effec
 		handles[i] = handle{machine: m, name: key, stored: values[i], writable: i < int(op.Writes)}
 		objects[i] = &handles[i]
 	}
-	m.meter.reset(m.widest)
 
 	function := m.procedures[op.Call.Function]
 	args, _, err := m.decoder.decode(op.Call.Args)

@@ -2,6 +2,9 @@ package procedure
 
 import (
 	"fmt"
+	"math"
+	"strings"
+	"time"
 
 	"go.starlark.net/starlark"
 )
@@ -35,9 +38,15 @@ var (
 // adds its true cost to the same count. Work is paid for before it is done,
 // unless it is within a small factor of something that was paid for already.
 //
-// Costs depend on values alone, so a call runs out at the same point anywhere.
+// Costs depend on values alone, so a call runs out of steps at the same point
+// anywhere. The timer is for the costs that nobody has thought of.
 type meter struct {
 	thread starlark.Thread
+	timer  timer
+	// The limits are looked at when the steps reach checkAt, which is at most maxSteps.
+	checkAt, maxSteps uint64
+	// exhausted is the limit that has struck. Every later payment fails too.
+	exhausted error
 	// widest is at least the size of the largest dict so far. A dict's own size
 	// would not do: its chains stay as long when keys are removed.
 	widest int
@@ -46,22 +55,56 @@ type meter struct {
 	pool     dictPool
 }
 
-func (m *meter) reset(widest int) {
+// reset starts a call that may take some time, or as many steps as should fit into that.
+func (m *meter) reset(widest int, clock Clock, limit time.Duration) {
+	m.timer = startTimer(clock, limit)
+	m.maxSteps = min(MaxSteps, uint64(limit/StepTime))
+	m.exhausted = nil
 	m.thread.Steps = 0
-	m.thread.SetMaxExecutionSteps(MaxSteps)
-	m.thread.OnMaxSteps = outOfSteps
+	m.beginLap()
 	m.thread.Uncancel()
 	m.widest = widest
 	clear(m.operands)
 	m.operands = m.operands[:0]
 }
 
-func outOfSteps(thread *starlark.Thread) { thread.Cancel(errSteps.Error()) }
+func (m *meter) beginLap() {
+	m.checkAt = min(m.thread.Steps+lapSteps, m.maxSteps)
+	m.thread.SetMaxExecutionSteps(m.checkAt)
+}
+
+// check ends a lap, and returns the limit that the call has reached, if any.
+func (m *meter) check() error {
+	m.timer.lap()
+	switch {
+	case m.exhausted != nil:
+	case m.thread.Steps >= m.maxSteps:
+		m.exhausted = errSteps
+	case m.timer.expired():
+		m.exhausted = errTime
+	default:
+		m.beginLap()
+	}
+	return m.exhausted
+}
+
+// interrupt is the interpreter's way to check.
+func (m *meter) interrupt(thread *starlark.Thread) {
+	if err := m.check(); err != nil {
+		thread.Cancel(err.Error())
+	}
+}
+
+// stop ends a call, and returns its time or that of its steps, whichever is more.
+func (m *meter) stop() time.Duration {
+	m.timer.lap()
+	return max(m.timer.used, time.Duration(min(m.thread.Steps, m.maxSteps))*StepTime)
+}
 
 func (m *meter) pay(steps int) error {
 	m.thread.Steps += uint64(min(steps, MaxSteps))
-	if m.thread.Steps >= MaxSteps {
-		return errSteps
+	if m.thread.Steps >= m.checkAt {
+		return m.check()
 	}
 	return nil
 }
@@ -80,6 +123,35 @@ func (m *meter) payCopies(count, bytes int) error {
 func (m *meter) payDict(entries int) error {
 	m.widest = max(m.widest, entries)
 	return m.payEach(entries+stepsPerDict/stepsPerEntry, stepsPerEntry+m.widest/probesPerStep/2)
+}
+
+// payParsed pays for having parsed a float. One that is very long, large or small
+// takes strconv's slow path, which shifts all its digits for every few bits of its exponent.
+func (m *meter) payParsed(literal string, f float64) error {
+	const longest, largest = 25, 1000 // that are sure to be quick: characters, and the power of two
+	power := magnitude(f)
+	if f == 0 && strings.ContainsAny(literal, "123456789") {
+		power = magnitude(math.SmallestNonzeroFloat64)
+	}
+	if literal == "" || len(literal) <= longest && power <= largest {
+		return nil
+	}
+	return m.pay((len(literal) + 64) * (power + 32) / 48)
+}
+
+// payExact pays for comparing a float with an integer, dividing it with a remainder
+// or printing it. Each may write out all the bits between it and 1.
+func (m *meter) payExact(v starlark.Value) error {
+	if f, ok := v.(starlark.Float); ok {
+		return m.pay(stepsPerBigInt + magnitude(float64(f))/4)
+	}
+	return nil
+}
+
+// magnitude is how many powers of two lie between f and 1.
+func magnitude(f float64) int {
+	_, exponent := math.Frexp(f)
+	return max(exponent, -exponent)
 }
 
 // shallow pays for making or copying v, but not the values in it.
@@ -165,6 +237,8 @@ func (m *meter) visit(v starlark.Value, depth int) error {
 	switch v := v.(type) {
 	case starlark.String, starlark.Bytes, starlark.Int:
 		return m.shallow(v)
+	case starlark.Float:
+		return m.payExact(v)
 	case *handle:
 		return m.pay(len(v.name) / bytesPerStep)
 	case starlark.Tuple, *starlark.List:

@@ -5,7 +5,7 @@
 // values of its objects: it has no I/O, clock or randomness, and leaves nothing
 // behind for the next call. It never panics, and whatever the source and the
 // arguments, it stops within MaxSteps. Steps pay for memory as well as time, so
-// they bound both (see meter).
+// they bound both (see meter). A caller that has a clock can bound real time too.
 package procedure
 
 import (
@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"time"
 
 	"go.starlark.net/resolve"
 	"go.starlark.net/starlark"
@@ -105,26 +106,43 @@ func (m *Module) Has(function string) bool { return m.procedures[function] }
 // Run calls op.Call.Function on values, which are those of op.Keys. Whatever
 // goes wrong is a rejection: its Detail is the reason given to reject, or else
 // the error with its file and line.
-func (m *Module) Run(op *object.Operation, values []object.Value) (effects object.Effects) {
+func (m *Module) Run(op *object.Operation, values []object.Value) object.Effects {
+	effects, _ := m.RunWithin(op, values, nil, MaxTime)
+	return effects
+}
+
+// Cost is what a call has used.
+type Cost struct {
+	// Time is by the clock, but at least StepTime for each step.
+	Time time.Duration
+	// Exhausted is set if the call was stopped because it had used all that it was given.
+	Exhausted bool
+}
+
+// RunWithin is Run with a limit on time, of at most MaxTime. The clock may be nil.
+// A call that exhausts a lower limit has no outcome yet, and must be run again.
+func (m *Module) RunWithin(op *object.Operation, values []object.Value, clock Clock, limit time.Duration) (effects object.Effects, cost Cost) {
 	defer func() {
 		// The machine is in an unknown state, and is not given back.
 		if p := recover(); p != nil {
 			effects = rejected(fmt.Errorf("%s.star: internal error: %v", m.name, p))
+			cost = Cost{Time: limit}
 		}
 	}()
 	if !m.Has(op.Call.Function) {
-		return rejected(fmt.Errorf("module %s has no procedure %s", m.name, op.Call.Function))
+		return rejected(fmt.Errorf("module %s has no procedure %s", m.name, op.Call.Function)), cost
 	}
 	machine, err := m.borrow()
 	if err != nil {
-		return rejected(err)
+		return rejected(err), cost
 	}
+	machine.meter.reset(machine.widest, clock, limit)
 	if effects, err = machine.run(op, values); err != nil {
 		effects = rejected(err)
 	}
-	effects.Steps = int(machine.meter.thread.Steps)
+	cost = Cost{Time: machine.meter.stop(), Exhausted: machine.meter.exhausted != nil}
 	m.giveBack(machine)
-	return effects
+	return effects, cost
 }
 
 func (m *Module) borrow() (*machine, error) {

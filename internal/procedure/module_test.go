@@ -178,7 +178,7 @@ func TestInstrumentingKeepsTheMeaning(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		want, err := new(encoder).encode(globals["result"])
+		want, err := newEncoder().encode(globals["result"])
 		if got := show(call(mustCompile(t, source), "")); err != nil || got != string(want) {
 			t.Errorf("%s\n got %s\nwant %s %v", source, got, want, err)
 		}
@@ -201,4 +201,10 @@ func FuzzModule(f *testing.F) {
 			t.Fatalf("%s\nthen %s", first, second)
 		}
 	})
+}
+
+func newEncoder() *encoder {
+	e := &encoder{meter: new(meter)}
+	e.meter.reset(0, nil, MaxTime)
+	return e
 }

@@ -33,6 +33,9 @@ type Config struct {
 	Segment int
 	// Memory is the bytes that the replicas may keep before writes are refused. 0 means no limit.
 	Memory int
+	// CPU, if set, reads the processor time that the core has used. Only readings of
+	// one round are compared. Without it, a call's time is reckoned from its steps.
+	CPU func() time.Duration
 	// Witness, if set, sees every committed entry of every shelf that this proxy
 	// has a replica of, with the state just after it. It must change and keep neither.
 	Witness func(index uint64, entry shelf.Entry, state *shelf.State)
@@ -121,6 +124,8 @@ type Stats struct {
 	Migrations uint64 // objects that followed their demand
 	Runs       uint64 // operations run here
 	Resends    uint64 // requests sent again by this origin
+	Deferred   uint64 // costly calls that had to wait for their turn here
+	Abandoned  uint64 // operations that this origin gave up, since their holders kept failing
 	Elections  uint64 // elections won, but for a group's first and planned handovers
 	Handovers  uint64 // planned handovers received
 

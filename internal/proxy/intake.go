@@ -5,15 +5,12 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/object"
-	"github.com/halden-market/fletch/internal/procedure"
 	"github.com/halden-market/fletch/internal/wire"
 )
 
 const (
 	// roundWork is how many requests and parcels of other proxies one round takes on.
 	roundWork = 256
-	// roundSteps is how many steps of procedures end a round sooner: some tens of milliseconds.
-	roundSteps = 2 * procedure.MaxSteps
 	// intakeSize is seconds' worth of work. What comes beyond it is lost.
 	intakeSize = 32768
 	// farPatience is how much longer work from other regions may wait, for the same
@@ -29,9 +26,9 @@ const (
 // The proxy's own region has a line of its own, so that its operations do not
 // queue behind those of the whole world.
 type intake struct {
-	room, steps int // left in this round
-	near, far   []arrival
-	askers      map[wire.Asker]bool // of the requests that wait
+	room      int // left in this round
+	near, far []arrival
+	askers    map[wire.Asker]bool // of the requests that wait
 }
 
 type arrival struct {
@@ -44,7 +41,7 @@ type arrival struct {
 func (q *intake) take(p *Proxy, from object.ProxyID, m wire.Message) {
 	switch {
 	case from == p.config.Self:
-	case q.room > 0 && q.len() == 0:
+	case q.hasRoom(p) && q.len() == 0:
 		q.room--
 	case !p.readsHere(m):
 		q.enqueue(p, arrival{from, m, p.router.Now})
@@ -60,11 +57,7 @@ func (p *Proxy) readsHere(m wire.Message) bool {
 	return reads && slices.ContainsFunc(p.shelves, func(s *shelfReplica) bool { return s.open() && s.desk.Holds(read.Seek.Key) })
 }
 
-func (q *intake) spend(steps int) {
-	if q.steps -= steps; q.steps <= 0 {
-		q.room = 0
-	}
-}
+func (q *intake) hasRoom(p *Proxy) bool { return q.room > 0 && !p.share.RoundFull() }
 
 func (q *intake) len() int { return len(q.near) + len(q.far) }
 
@@ -113,7 +106,7 @@ func askerOf(m wire.Message) (asker wire.Asker, asks bool) {
 
 // drain does as much of the waiting work as the round has room for.
 func (q *intake) drain(p *Proxy) {
-	for ; q.room > 0 && q.len() > 0; q.room-- {
+	for ; q.hasRoom(p) && q.len() > 0; q.room-- {
 		line := &q.far
 		if len(q.far) == 0 || len(q.near) > 0 && q.room%2 == 0 {
 			line = &q.near

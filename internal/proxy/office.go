@@ -15,8 +15,6 @@ type office Proxy
 func (o *office) Seek(m wire.Seeker)  { (*Proxy)(o).seek(0, m) }
 func (o *office) Hold(m wire.Message) { o.lobby.hold((*Proxy)(o), o.config.Self, m) }
 func (o *office) Stir()               { o.lobby.stirred = true }
-func (o *office) Spend(steps int)     { o.intake.spend(steps) }
-func (o *office) Spent() bool         { return o.intake.steps <= 0 }
 func (o *office) Lag() time.Duration  { return max(o.clock.Lag, o.intake.lag(o.router.Now)) }
 
 func (o *office) Throttle() *budget.Throttle { return &o.throttle }

@@ -13,6 +13,7 @@ import (
 	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/route"
 	"github.com/halden-market/fletch/internal/salvage"
+	"github.com/halden-market/fletch/internal/timeshare"
 	"github.com/halden-market/fletch/internal/wire"
 )
 
@@ -24,6 +25,7 @@ type Proxy struct {
 	host   *replica.Host
 	router *route.Router
 	origin *origin.Origin
+	share  *timeshare.Scheduler
 
 	shelves []*shelfReplica  // by ascending ID
 	relics  []*salvage.Relic // of shelves that are being recovered
@@ -58,7 +60,7 @@ func New(config Config, now Clock) (*Proxy, error) {
 		config.Segment = 1 << 20
 	}
 	random := rand.New(rand.NewPCG(config.Seed, uint64(config.Self)))
-	p := &Proxy{config: config}
+	p := &Proxy{config: config, share: timeshare.New(config.CPU)}
 	p.router = route.New(config.Self, atlas.NewView(config.Atlas), now.Mono+uptime, config.Log, p.send)
 	p.origin = origin.New(p.router, (*office)(p), random.Uint64()>>1)
 	p.host = &replica.Host{
@@ -100,7 +102,8 @@ const uptime = time.Minute
 // Begin starts a round.
 func (p *Proxy) Begin(now Clock) {
 	p.setClock(now)
-	p.intake.room, p.intake.steps = roundWork, roundSteps
+	p.intake.room = roundWork
+	p.share.BeginRound()
 	clear(p.out.Sends)
 	p.out = Output{Sends: p.out.Sends[:0]}
 }
@@ -119,6 +122,7 @@ func (p *Proxy) Suspect(id object.ProxyID) {
 func (p *Proxy) Finish() *Output {
 	p.intake.drain(p)
 	p.settle()
+	p.resumeCostly()
 	if p.router.Now >= p.tickAt {
 		p.tickAt = p.router.Now + replica.TickEvery
 		p.tick()
@@ -138,6 +142,14 @@ func (p *Proxy) Finish() *Output {
 	p.out.Writes, p.out.Serial, p.out.Checkpoints = p.host.Drain()
 	p.out.Wake = p.wake() - uptime
 	return &p.out
+}
+
+// resumeCostly sends the deferred calls whose turn has come after their objects,
+// which are most likely still here.
+func (p *Proxy) resumeCostly() {
+	for e := p.share.Next(p.router.Now); e != nil; e = p.share.Next(p.router.Now) {
+		p.seek(0, e)
+	}
 }
 
 // settle lets the parts react to each other until none has anything left to do.
@@ -177,6 +189,7 @@ func (p *Proxy) tick() {
 	p.catchUp.tick(p)
 	p.pulse.tick(p)
 	p.origin.Tick()
+	p.share.Tick(p.router.Now)
 	p.router.Tick()
 	p.out.Sends = p.post.tick(p.out.Sends)
 	p.lobby.due = true
@@ -192,6 +205,7 @@ func (p *Proxy) wake() time.Duration {
 	sooner(p.router.Wake())
 	sooner(p.router.Now, p.intake.len() > 0)
 	sooner(p.origin.Wake())
+	sooner(p.share.Wake())
 	sooner(p.host.Wake())
 	for _, s := range p.shelves {
 		if s.keeper != nil {

@@ -29,6 +29,8 @@ func (p *Proxy) Receive(from object.ProxyID, m wire.Message) {
 	case *wire.Answer:
 		p.router.Served(from)
 		p.origin.Hear(m.Ticket, m)
+	case *wire.Deferred:
+		p.origin.Hear(m.Ticket, m)
 	case *wire.Named:
 		p.origin.Hear(m.Ticket, m)
 	case *wire.Ruling:

@@ -199,6 +199,7 @@ func (p *Proxy) Stats() Stats {
 	stats.Reason, stats.Wall = p.unready(), p.pulse.wall(p)
 	stats.Ready, stats.Gone = stats.Reason == "", p.router.View.Proxy(p.config.Self).State == atlas.Removed
 	stats.Resends, stats.Pending = p.origin.Resends, p.origin.Pending()
+	stats.Deferred, stats.Abandoned = p.share.Deferred, p.origin.Abandoned
 	stats.Replicas, stats.Arrows = len(p.shelves), p.router.Arrows.Len()
 	stats.Memory, stats.MemoryLimit, stats.Pressure = p.memory(), p.config.Memory, p.host.Pressure
 	if p.aside && p.atlas != nil && p.atlas.leads() {

@@ -105,7 +105,7 @@ func (s *shelfReplica) advance() bool {
 func (s *shelfReplica) beginReign() {
 	p := s.proxy
 	s.keeper = custody.New(p.router, s.group, s.state)
-	s.desk = gather.New(s.keeper, p.router, (*office)(p), &s.trail)
+	s.desk = gather.New(s.keeper, p.router, (*office)(p), p.share, &s.trail)
 	s.clerk = salvage.New(s.keeper, p.router)
 	p.crowned(s.id, s.group)
 }

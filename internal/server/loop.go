@@ -44,6 +44,7 @@ type loop struct {
 	core    core
 	deliver func(*proxy.Output)
 	wall    *wallClock
+	cpu     *clock.Stopwatch // which the core may start
 
 	mu     sync.Mutex
 	room   sync.Cond // signalled when the queue has been taken
@@ -63,8 +64,8 @@ type loop struct {
 	pacer pacer
 }
 
-func newLoop(c core, a *atlas.Atlas, wall *wallClock) (l *loop, err error) {
-	l = &loop{core: c, wall: wall, wake: make(chan struct{}, 1), rang: make(chan struct{}, 1), stopped: make(chan struct{})}
+func newLoop(c core, a *atlas.Atlas, wall *wallClock, cpu *clock.Stopwatch) (l *loop, err error) {
+	l = &loop{core: c, wall: wall, cpu: cpu, wake: make(chan struct{}, 1), rang: make(chan struct{}, 1), stopped: make(chan struct{})}
 	l.room.L = &l.mu
 	l.atlas.Store(a)
 	if l.alarm.Alarm, err = clock.NewAlarm(); err != nil {
@@ -171,6 +172,7 @@ func (l *loop) round(now time.Duration) {
 		call()
 	}
 	output := l.core.Finish()
+	l.cpu.Stop()
 	if output.Atlas != nil {
 		l.atlas.Store(output.Atlas)
 	}

@@ -40,7 +40,7 @@ func (p *puppet) Finish() *proxy.Output                { return &proxy.Output{Wa
 
 func startLoop(t *testing.T) (*loop, *puppet) {
 	p := &puppet{wake: math.MaxInt64, woken: make(chan struct{}, 1)}
-	l, err := newLoop(p, &atlas.Atlas{}, new(wallClock))
+	l, err := newLoop(p, &atlas.Atlas{}, new(wallClock), new(clock.Stopwatch))
 	if err != nil {
 		t.Fatal(err)
 	}

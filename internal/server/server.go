@@ -149,13 +149,14 @@ func listen(clientAddr, peerAddr string) (clients, peers net.Listener, err error
 
 func (s *server) startCore() (err error) {
 	wall := new(wallClock)
-	config := proxy.Config{Self: s.self, Atlas: s.folder.atlas, Saved: s.folder.saved, Seed: rand.Uint64(), Log: s.config.Log}
+	cpu := new(clock.Stopwatch)
+	config := proxy.Config{Self: s.self, Atlas: s.folder.atlas, Saved: s.folder.saved, Seed: rand.Uint64(), Log: s.config.Log, CPU: cpu.Read}
 	config.Memory = s.config.Memory.Data()
 	s.folder.saved = nil // the core keeps what it needs of it
 	if s.core, err = proxy.New(config, proxy.Clock{Mono: clock.Mono(), Wall: wall.now()}); err != nil {
 		return err
 	}
-	s.loop, err = newLoop(s.core, s.folder.atlas, wall)
+	s.loop, err = newLoop(s.core, s.folder.atlas, wall, cpu)
 	return err
 }
 

@@ -60,6 +60,7 @@ var kinds = []func() Message{
 	kind[RollCall],
 	kind[Present],
 	kind[Pouch],
+	kind[Deferred],
 }
 
 func kind[T any, P interface {

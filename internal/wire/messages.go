@@ -12,7 +12,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
 //msgp:replace budget.Pressure with:uint8
-//msgp:tuple Seek Asker Read Errand Sighting Age Want Queue Queued Answer Turn Parcel Usage Taken Settled
+//msgp:tuple Seek Asker Read Errand Deferred Sighting Age Want Queue Queued Answer Turn Parcel Usage Taken Settled
 //msgp:tuple Fence Fenced File Filed Lookup Found Ping Pong Lead WhoLeads Relay Pouch RollCall Present
 
 // Messages that follow the arrows.
@@ -70,6 +70,14 @@ type Errand struct {
 	Left time.Duration
 	// Throttled is the bytes that it would have moved when a holder last made it wait. It never travels.
 	Throttled int `msg:"-"`
+	// Prepaid, unless it is 0, says that the call has waited for its turn, and is
+	// the time that was set aside for it. See package timeshare.
+	Prepaid time.Duration
+}
+
+// Deferred tells an origin that its call is costly, and waits for its turn.
+type Deferred struct {
+	Ticket uint64
 }
 
 // Sighting is what an errand knows of one of its objects.

@@ -348,10 +348,46 @@ func (z *Bulletin) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Deferred) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, z.Ticket)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Deferred) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Deferred) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Errand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Seek.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Seek")
@@ -396,6 +432,7 @@ func (z *Errand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, z.Stops)
 	o = msgp.AppendBool(o, z.Excused)
 	o = msgp.AppendDuration(o, z.Left)
+	o = msgp.AppendDuration(o, z.Prepaid)
 	return
 }
 
@@ -407,8 +444,8 @@ func (z *Errand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	bts, err = z.Seek.UnmarshalMsg(bts)
@@ -500,6 +537,11 @@ func (z *Errand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Left")
 		return
 	}
+	z.Prepaid, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Prepaid")
+		return
+	}
 	o = bts
 	return
 }
@@ -516,7 +558,7 @@ func (z *Errand) Msgsize() (s int) {
 	for za0001 := range z.Sightings {
 		s += z.Sightings[za0001].Msgsize()
 	}
-	s += z.Host.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.DurationSize
+	s += z.Host.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize
 	return
 }
 

@@ -1,0 +1,73 @@
+# Costly calls: a limit on real time, and a fair share of it
+
+**The problem.** A review found three ways for one client to hurt the rest. Args of 256 KiB of `1e-330` held the core for 0.6 s, which
+deposed the holder, and the origin then sent the call to its successor. One small call on ten such stored values caused 35 elections.
+And 32 callers of `while True`, each properly stopped after a million steps, took a neighbour's p99 to 4.6 s.
+
+These are three faults: a price was wrong, nothing caught a wrong price, and the holder served calls in their order of arrival.
+
+## Wrong prices
+`strconv` has a slow path for floats that are very small or very long. To find its siblings we timed about 170 loops and inputs
+at the step limit, and sorted them by nanoseconds a step. An honest step takes 5 to 15.
+
+| One call | Before: ms, MB of garbage | After |
+|---|---|---|
+| `float("1e-330")` in a loop | 951, 2 | under 13 ms |
+| args of `1e-330` | 517, 3 | under 13 ms |
+| `1 in [5e-324] * 1000` in a loop | 327, 814 | under 13 ms |
+| `sorted([1, 5e-324] * 50)` in a loop | 102, 216 | under 13 ms |
+| a big integer `in` a range, which prints it | 91, 49 | 13, 7 |
+| `"%f" % 1e308` | 86, 15 | 15, 2 |
+| a big integer `==` a float | 76, 138 | under 13 ms |
+| integers that share a hash, as keys | 100, 1 | the same, so the time limit stops it |
+
+An older note blamed big integers for 143 MB of garbage. The cause was any comparison of an integer with a float, for which Starlark makes
+exact fractions of both. The first fix for that changed nothing in `x < 1`: comparisons with a literal had been left without a hook, as
+"constant time". The encoder had no meter either, since its output is bounded, but a call may encode 17 values of 10 ms each.
+
+That a second look found a dozen more is the argument for the next section. A third look would find others.
+
+## Real time
+Only a call's effects are replicated, so a limit need not strike at the same point everywhere. It must not strike an innocent call,
+though, because a rejection is final.
+
+| Option | |
+|---|---|
+| elapsed time | a stopped or starved process would reject whichever checkout was running |
+| a watchdog that cancels the interpreter | it bounds even a single slow instruction's successors, but needs a timer for each call or a ticker in an idle proxy, and cannot reach the decoder |
+| procedures on other threads | the draft would have to be locked or copied, and waking a thread costs [more than a call](one-thread.md) |
+| **the thread's processor time, read every 256 steps** | chosen |
+
+The shell injects the clock (`clock.Stopwatch`). A thread's time takes a system call, so that is made once in a round that runs an
+operation, and then once a millisecond. Readings in between add Go's monotonic clock. Without a clock, as in the stories, a step counts as 10 ns.
+
+Even processor time can jump, when a hypervisor freezes a guest unseen or the collector makes a call help. So one lap of 256 steps counts for two
+fifths of the limit at most. The price is that a new wrong price can run for three laps: at the 14 µs a number that began this, 5 ms.
+
+The same clock now ends a round after 20 ms of operations, in place of two million steps. That also covers transactions, which have no steps.
+
+## A fair share
+We first meant to charge every call to its caller, and to serve the caller who had used least. That fails when one service's token speaks for all
+shoppers, which is how Fletch is used today, and it needs a record for every caller. Guessing a call's cost from its procedure's past fails
+when the cost is in the args.
+
+A call is a pure function, so it can be stopped and run again for nothing but the time. So we do not guess. While costly work has had its
+share, every call is *tried* with a limit of 0.3 ms. A checkout takes 0.02 ms and never notices. A call that needs more waits in its account's queue
+(`internal/timeshare`). When there is time to spare, nothing is tried, and nothing runs twice. Only costly callers have accounts.
+
+- **It waits without its objects.** As an ordinary waiter it would have kept them from every younger operation, for seconds. In return it
+  may have to gather them again, and could lose its turn each time. So it pays when it is let go, and then runs to its end wherever it can.
+- **The share is a quarter, and an account's wait grows with the square of its call.** The harm is in the length of a call that cannot
+  be interrupted. With a quarter alone, calls of 50 ms would meet one in four of a neighbour's messages.
+- **The holder does not refuse.** Another copy of the errand might still run. It tells the origin that the call is deferred, and the origin
+  refuses later ones before they leave. It refuses as narrowly as it can, by account *and* first key, or else one shopper's bloated cart
+  would get the whole shop's checkouts refused. Only at 64 waiting calls does it refuse the whole account.
+
+**What it costs.** A procedure that honestly takes 1 ms now gets about 250 calls a second from one holder, where it could have had 900 by
+making everything else wait. Calls just under 0.3 ms are not shared out at all. A flood of those is like any flood, three or four times as heavy.
+
+## Operations that fell leaders
+With both limits we know of none. But the origin cannot tell a poisonous operation from the others that were under way, so what it does must be
+cheap for the innocent. After two leaders in a row have fallen silent with it, an attempt ends as unknown. Two, because five voters survive
+that even if the operation crashes them. The client may retry at once, and only a third loss gets the ID refused, for 10 s. Each origin counts
+for itself, so a client that goes from proxy to proxy can still do harm.
