@@ -75,7 +75,7 @@ func (s *Server) boundAnswer(x *exchange) {
 	if x.Response.IsBodyStream() || len(x.Response.Body()) <= smallAnswer {
 		return
 	}
-	c := x.Conn().(*conn)
+	c := x.conn
 	c.answering = s.answers.admit(c, len(x.Response.Body()), time.Now())
 	if c.answering {
 		return

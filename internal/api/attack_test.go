@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/object"
 )
 
@@ -163,21 +164,77 @@ func TestAnUnreadBodyIsNeverTakenForARequest(t *testing.T) {
 	h.expectUntouched()
 }
 
+// stall sends all but the last byte of a large body, and waits until it has its room.
+func (h *harness) stall(t *testing.T, size int, credential string) *wire {
+	t.Helper()
+	free := func() int64 {
+		h.server.uploads.mu.Lock()
+		defer h.server.uploads.mu.Unlock()
+		return h.server.uploads.free
+	}
+	before := free()
+	opening := strings.Replace(head("PUT /v1/objects/a", fmt.Sprint("Content-Length: ", size)), adminSecret, credential, 1)
+	w := h.dial(t).say(opening + strings.Repeat("1", size-1))
+	eventually(t, "the body had its room", func() bool { return free() == before-int64(size) })
+	return w
+}
+
 func TestLargeBodiesShareABudgetThatSmallOnesDoNotNeed(t *testing.T) {
-	h := start(t, Config{Limits: Limits{BodyBytes: 300_000, Read: time.Minute}})
+	h := start(t, Config{Limits: Limits{BodyBytes: 500_000, Read: time.Minute, SlowUpload: time.Hour}})
 	large := strings.Repeat("1", 200_000)
-	hog := h.dial(t).say(head("PUT /v1/objects/a", "Content-Length: 200000") + large[1:])
-	eventually(t, "the body was reserved", func() bool {
-		if !h.server.bodies.TryAcquire(100_001) {
-			return true
-		}
-		h.server.bodies.Release(100_001)
-		return false
-	})
+	hog := h.stall(t, len(large), adminSecret)
 	h.expect(h.send("PUT /v1/objects/b", large), 429, `"refused"`)
 	h.expect(h.send("PUT /v1/objects/b", "1"), 200, "")
 	h.expect(hog.say("1").reply(), 200, "")
 	h.expect(h.send("PUT /v1/objects/b", large), 200, "")
+}
+
+func TestAnAnnouncedLengthHoldsNoRoom(t *testing.T) {
+	h := start(t, Config{Limits: Limits{Read: time.Minute, SlowUpload: time.Hour}})
+	const stalled = 16
+	for range stalled {
+		h.dial(t).say(head("POST /v1/txn", fmt.Sprint("Content-Length: ", maxTxnBody)) + strings.Repeat(" ", smallBody))
+	}
+	eventually(t, "all the uploads were under way", func() bool {
+		h.server.uploads.mu.Lock()
+		defer h.server.uploads.mu.Unlock()
+		return h.server.uploads.arriving.Len() == stalled
+	})
+	h.expect(h.send("PUT /v1/objects/b", strings.Repeat("1", 200_000)), 200, "")
+}
+
+func TestOneTokenCannotTakeAllTheRoomForBodies(t *testing.T) {
+	h := start(t, Config{Limits: Limits{BodyBytes: 400_000, Read: time.Minute, SlowUpload: time.Hour}})
+	secret, hog := h.mint(client.TokenSpec{Name: "hog", Scopes: []string{"write"}})
+	large := strings.Repeat("1", 100_000)
+	h.stall(t, len(large), secret)
+	h.stall(t, len(large), secret)
+	h.expect(h.send("PUT /v1/objects/b", large, hog), 429, `"refused"`)
+	h.expect(h.send("PUT /v1/objects/b", large), 200, "")
+}
+
+func TestASlowUploadGivesWayToALaterOneOfItsToken(t *testing.T) {
+	h := start(t, Config{Limits: Limits{BodyBytes: 700_000, Read: time.Hour, SlowUpload: time.Nanosecond}})
+	secret, _ := h.mint(client.TokenSpec{Name: "other", Scopes: []string{"write"}})
+	other := h.stall(t, 100_000, secret)
+	slow := h.stall(t, 200_000, adminSecret)
+	h.expect(h.send("PUT /v1/objects/b", strings.Repeat("1", 200_000)), 200, "")
+	h.expect(slow.reply(), 408, `"refused"`)
+	h.expect(other.say("1").reply(), 200, `"version":1`)
+}
+
+func TestOneTokenCannotTakeAllTheConnections(t *testing.T) {
+	h := start(t, Config{Limits: Limits{Connections: 10, Read: time.Hour, Doze: time.Hour}})
+	secret, _ := h.mint(client.TokenSpec{Name: "hog", Scopes: []string{"read"}})
+	h.transport.CloseIdleConnections()
+	h.await(t, 0, awake)
+	shopper := h.dial(t)
+	h.expect(shopper.say(head("GET /v1/objects/a")).reply(), 404, "")
+	for range 30 {
+		h.dial(t).say(strings.Replace(head("GET /v1/objects/a"), adminSecret, secret, 1)).reply()
+	}
+	h.expect(shopper.say(head("GET /v1/objects/a")).reply(), 404, "")
+	h.expect(h.send("PUT /v1/objects/a", "1"), 200, "")
 }
 
 func TestAFloodOfConnectionsDisplacesOnlyItself(t *testing.T) {

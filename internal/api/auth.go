@@ -60,9 +60,10 @@ func (s *Server) authenticate(x *exchange) *problem {
 		return unauthorized.because("the token has expired")
 	}
 	x.token = token
-	if c, ok := x.Conn().(*conn); ok && !c.known {
-		c.known = true
-		s.conns.move(c, awake)
+	x.conn.socket.caller = caller{token: token.Name}
+	if x.conn.token == "" {
+		x.conn.token = token.Name
+		s.conns.move(x.conn, awake)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"sync/atomic"
 	"time"
@@ -25,8 +26,11 @@ type conn struct {
 	net.Conn // the socket, or TLS over it
 	socket   socket
 	state    atomic.Int32
-	// known is set once a valid token has been seen.
-	known bool
+	// running is set while the core has the connection's operation.
+	running atomic.Bool
+	// token names the first valid token that was seen, if any.
+	token   string
+	address netip.Prefix
 	// dozing is set when the end of input that fasthttp saw was only silence.
 	dozing bool
 	place  place
@@ -43,12 +47,16 @@ const (
 	condemned
 )
 
-// socket can wait for input without a buffer, beneath TLS.
+// socket can wait for input without a buffer, beneath TLS, and pays for its traffic.
 type socket struct {
 	net.Conn
+	account
 	first [1]byte
 	held  bool
 }
+
+// longestRead keeps the cost of one read within a burst of the throttle.
+const longestRead = 64 << 10
 
 func (s *socket) await() error {
 	n, err := s.Conn.Read(s.first[:])
@@ -61,7 +69,17 @@ func (s *socket) Read(p []byte) (int, error) {
 		p[0], s.held = s.first[0], false
 		return 1, nil
 	}
-	return s.Conn.Read(p)
+	n, err := s.Conn.Read(p[:min(len(p), longestRead)])
+	if err != nil {
+		return n, err
+	}
+	return n, s.spend(syscallCost + time.Duration(n)*byteInCost)
+}
+
+// Write never waits for the throttle, since the answer has been made already.
+func (s *socket) Write(p []byte) (int, error) {
+	s.credit -= syscallCost + time.Duration(len(p))*byteOutCost
+	return s.Conn.Write(p)
 }
 
 func (c *conn) Read(p []byte) (int, error) {
@@ -90,7 +108,11 @@ func (s *Server) trackState(c net.Conn, state fasthttp.ConnState) {
 }
 
 func (s *Server) accept(raw net.Conn) {
-	c := &conn{socket: socket{Conn: lean.Conn(raw)}}
+	c := &conn{socket: socket{Conn: lean.Conn(raw)}, address: addressOf(raw)}
+	c.socket.account = account{
+		throttle: &s.throttle, closed: make(chan struct{}),
+		caller: caller{address: c.address, fresh: true}, credit: -connectionCost,
+	}
 	c.Conn = &c.socket
 	if !s.conns.admit(c) {
 		_ = raw.Close()
@@ -115,6 +137,18 @@ func (s *Server) handshake(c *conn) error {
 	return secure.Handshake()
 }
 
+// payForHandshakes makes a handshake wait for the throttle just before its
+// cryptography. Any sooner, and a client could pay slowly for many and spring them at once.
+func payForHandshakes(config *tls.Config) {
+	next := config.GetConfigForClient
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if err := hello.Conn.(*socket).spend(handshakeCost); err != nil || next == nil {
+			return nil, err
+		}
+		return next(hello)
+	}
+}
+
 // attend serves requests until the connection ends or falls silent.
 func (s *Server) attend(c *conn) {
 	c.dozing = false
@@ -132,7 +166,7 @@ func (s *Server) attend(c *conn) {
 
 func (s *Server) doze(c *conn) {
 	patience := s.config.Limits.Read
-	if c.known {
+	if c.token != "" {
 		patience = s.config.Limits.Idle
 		s.conns.move(c, asleep)
 	}
@@ -141,7 +175,7 @@ func (s *Server) doze(c *conn) {
 		s.conns.close(c)
 		return
 	}
-	if c.known {
+	if c.token != "" {
 		s.conns.move(c, awake)
 	}
 	s.attend(c)
@@ -157,5 +191,5 @@ func linger(c *conn) {
 			_ = half.CloseWrite()
 		}
 	}
-	_, _ = io.CopyN(io.Discard, c.socket.Conn, most)
+	_, _ = io.CopyN(io.Discard, &c.socket, most)
 }

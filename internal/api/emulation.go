@@ -6,7 +6,7 @@ func (s *Server) emulationRoutes() []route {
 	if s.config.Emulate == nil {
 		return nil
 	}
-	return []route{{"PUT", "/v1/emulation", atlas.ScopeAdmin, s.metrics.other, s.emulate}}
+	return []route{{"PUT", "/v1/emulation", atlas.ScopeAdmin, s.metrics.other, 0, s.emulate}}
 }
 
 func (s *Server) emulate(x *exchange) *problem {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"io"
 	"net/url"
 	"os"
 	"strings"
@@ -21,23 +20,20 @@ import (
 const (
 	defaultTimeout = 10 * time.Second
 	maxTimeout     = time.Minute
-	// smallBody is the size up to which bodies are outside Limits.BodyBytes, so
-	// that uploads cannot crowd out ordinary operations.
-	smallBody = 8 << 10
 )
 
 // exchange is one request and its answer. Exchanges are pooled with their scratch
 // space, so nothing that outlives the request may point into one.
 type exchange struct {
 	*fasthttp.RequestCtx
+	conn    *conn
 	param   []byte // what stands for the variable part of the route, still escaped
 	token   *atlas.Token
 	timeout time.Duration
 	id      object.OpID
 	// readOnly is set for an operation that can have no effect.
 	readOnly bool
-	// reserved is this request's share of Limits.BodyBytes.
-	reserved int64
+	upload   *upload // nil unless the body is large
 
 	scratch *scratch
 }
@@ -52,8 +48,9 @@ type scratch struct {
 var exchanges = sync.Pool{New: func() any { return &exchange{scratch: new(scratch)} }}
 
 func (s *Server) release(x *exchange) {
-	if x.reserved > 0 {
-		s.bodies.Release(x.reserved)
+	x.conn.running.Store(false)
+	if x.upload != nil {
+		s.uploads.release(x.upload)
 		x.decode(nil) // lets go of the large body
 	}
 	*x = exchange{scratch: x.scratch}
@@ -122,57 +119,18 @@ func (s *Server) invent(x *exchange) {
 	x.Response.Header.Set("Idempotency-Key", x.id.String())
 }
 
-// body reads the whole body, which is valid until the end of the request.
-func (s *Server) body(x *exchange, limit int) ([]byte, *problem) {
-	length, stream := x.Request.Header.ContentLength(), x.RequestBodyStream()
-	switch {
-	case length > limit:
-		return nil, tooLarge.because("this request's body has at most %d bytes, not %d", limit, length)
-	case stream == nil:
-		return nil, nil
-	case length < 0:
-		return s.chunkedBody(x, stream, limit)
+// pay returns when work of that cost may be done.
+func (x *exchange) pay(cost time.Duration) *problem {
+	if x.conn.socket.spend(cost) != nil {
+		return overloaded.because("this connection has been closed")
 	}
-	body := x.scratch.in[:min(length, smallBody)]
-	if length > smallBody {
-		if p := s.reserve(x, length); p != nil {
-			return nil, p
-		}
-		body = make([]byte, length)
-	}
-	_, err := io.ReadFull(stream, body)
-	return body, unread(err)
-}
-
-// chunkedBody reserves room for a body of unknown length as it grows.
-func (s *Server) chunkedBody(x *exchange, stream io.Reader, limit int) ([]byte, *problem) {
-	body := x.scratch.in[:0]
-	for {
-		n, err := stream.Read(body[len(body):cap(body)])
-		body = body[:len(body)+n]
-		switch {
-		case len(body) > limit:
-			return nil, tooLarge.because("this request's body has at most %d bytes", limit)
-		case err == io.EOF:
-			return body, nil
-		case err != nil:
-			return nil, unread(err)
-		case len(body) == cap(body):
-			size := min(2*len(body), limit+1)
-			if p := s.reserve(x, size-int(x.reserved)); p != nil {
-				return nil, p
-			}
-			body = append(make([]byte, 0, size), body...)
-		}
-	}
-}
-
-func (s *Server) reserve(x *exchange, size int) *problem {
-	if !s.bodies.TryAcquire(int64(size)) {
-		return overloaded.because("too many large requests are under way")
-	}
-	x.reserved += int64(size)
 	return nil
+}
+
+// beginOperation notes that the request is about to wait for the core.
+func (x *exchange) beginOperation() {
+	x.conn.socket.credit = operationCredit
+	x.conn.running.Store(true)
 }
 
 // unread explains why a request could not be read. It never quotes the error,

@@ -25,7 +25,11 @@ func (t *tape) Write(p []byte) (int, error)      { return t.out.Write(p) }
 func (t *tape) SetReadDeadline(time.Time) error  { return nil }
 func (t *tape) SetWriteDeadline(time.Time) error { return nil }
 
-func (t *tape) play(s *Server) { _ = s.http.ServeConn(&conn{Conn: t}) }
+func (t *tape) play(s *Server) {
+	c := &conn{socket: socket{Conn: t, account: account{throttle: &s.throttle, credit: time.Hour}}}
+	c.Conn = &c.socket
+	_ = s.http.ServeConn(c)
+}
 
 // FuzzRequest checks that whatever a client sends, the answer is JSON and not a
 // panic, and what reaches the core is well formed and the same every time.

@@ -103,8 +103,9 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	counter("fletch_abandoned_operations_total", stats.Abandoned, "Operations given up because one holder after another failed while it had them.")
 	counter(MetricElections, stats.Elections, "Elections won, other than a group's first and planned handovers.")
 	counter(MetricHandovers, stats.Handovers, "Planned handovers received.")
-	counter("fletch_evicted_connections_total", conns.evicted.Load(), "Idle or nameless connections closed to make room.")
+	counter("fletch_evicted_connections_total", conns.evicted.Load(), "Connections closed to make room.")
 	counter("fletch_refused_connections_total", conns.turnedAway.Load(), "Connections turned away for want of room.")
+	counter("fletch_throttled_total", c.server.throttle.delays(), "Times that a connection waited its turn for work other than an ordinary operation.")
 
 	ready := 0
 	if stats.Ready {

@@ -23,6 +23,7 @@ func (s *Server) get(x *exchange) *problem {
 	if p != nil {
 		return p
 	}
+	x.beginOperation()
 	began := time.Now()
 	answer := s.backend.Read(key, x.timeout)
 	s.explainTime(x, &answer, time.Since(began))
@@ -147,6 +148,7 @@ func (s *Server) submit(x *exchange, op *object.Operation, unmet kind) (object.O
 	op.ID = x.id
 	x.readOnly = op.Writes == 0
 	op.Caller = x.caller()
+	x.beginOperation()
 	began := time.Now()
 	answer := s.backend.Submit(op, x.timeout)
 	if answer.Outcome.Status == object.Invalid && len(x.header("Idempotency-Key")) == 0 {

@@ -1,23 +1,26 @@
 package api
 
 import (
+	"cmp"
 	"container/list"
 	"sync"
 	"sync/atomic"
 )
 
 // registry holds the open connections within their limit. When it is full, a
-// newcomer takes the place of the oldest stranger, or else of the longest sleeper.
-// So connections that do nothing cannot lock clients out, and one that has
-// shown a token is never closed for another while it is in use.
+// newcomer takes the place of a connection of a token that keeps over half of them
+// awake, or else of the oldest stranger, or else of the longest sleeper. So neither
+// one token nor connections that do nothing can lock clients out. A connection is
+// never closed for another while the core has its operation.
 type registry struct {
 	limit   int
 	closing atomic.Bool
 	// evicted and turnedAway count the connections closed for want of room.
 	evicted, turnedAway atomic.Uint64
 
-	mu     sync.Mutex
-	queues [3]list.List // by standing, oldest first
+	mu      sync.Mutex
+	queues  [3]list.List   // by standing, oldest first
+	awakeOf map[string]int // how many each token has awake; never 0
 }
 
 // standing ranks connections by how readily they are given up.
@@ -32,6 +35,7 @@ const (
 // place is where a conn is in the registry, whose lock guards it.
 type place struct {
 	standing standing
+	token    string        // which it counts for, while it is awake
 	element  *list.Element // nil once it is out
 }
 
@@ -45,27 +49,59 @@ func (r *registry) admit(c *conn) bool {
 		r.turnedAway.Add(1)
 		return false
 	}
-	c.place = place{stranger, r.queues[stranger].PushBack(c)}
+	r.enter(c, stranger)
 	return true
 }
 
 func (r *registry) evict() bool {
-	for _, s := range []standing{stranger, asleep} {
-		if oldest := r.queues[s].Front(); oldest != nil {
-			r.drop(oldest.Value.(*conn))
-			r.evicted.Add(1)
-			return true
+	victim := cmp.Or(r.ofGreedyToken(), r.queues[stranger].Front(), r.queues[asleep].Front())
+	if victim == nil {
+		return false
+	}
+	r.drop(victim.Value.(*conn))
+	r.evicted.Add(1)
+	return true
+}
+
+// ofGreedyToken finds a connection of the token that keeps over half of the limit awake.
+func (r *registry) ofGreedyToken() *list.Element {
+	for token, count := range r.awakeOf {
+		if 2*count <= r.limit {
+			continue
+		}
+		for e := r.queues[awake].Back(); e != nil; e = e.Prev() {
+			if c := e.Value.(*conn); c.place.token == token && !c.running.Load() {
+				return e
+			}
 		}
 	}
-	return false
+	return nil
+}
+
+func (r *registry) enter(c *conn, s standing) {
+	c.place = place{s, c.token, r.queues[s].PushBack(c)}
+	if s == awake {
+		r.awakeOf[c.token]++
+	}
+}
+
+func (r *registry) leave(c *conn) {
+	r.queues[c.place.standing].Remove(c.place.element)
+	c.place.element = nil
+	if token := c.place.token; c.place.standing == awake {
+		r.awakeOf[token]--
+		if r.awakeOf[token] == 0 {
+			delete(r.awakeOf, token)
+		}
+	}
 }
 
 func (r *registry) move(c *conn, to standing) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if c.place.element != nil {
-		r.queues[c.place.standing].Remove(c.place.element)
-		c.place = place{to, r.queues[to].PushBack(c)}
+		r.leave(c)
+		r.enter(c, to)
 	}
 }
 
@@ -101,9 +137,9 @@ func (r *registry) drop(c *conn) {
 	if c.place.element == nil {
 		return
 	}
-	r.queues[c.place.standing].Remove(c.place.element)
-	c.place.element = nil
+	r.leave(c)
 	c.state.Store(condemned)
+	close(c.socket.closed)
 	_ = c.socket.Close()
 }
 

@@ -28,6 +28,8 @@ type route struct {
 	// scopes are those of which the token needs one; public if it needs no token.
 	scopes atlas.Scopes
 	meter  *meter
+	// cost is the processor time that it takes beyond requestCost and its bytes.
+	cost   time.Duration
 	handle handler
 }
 
@@ -39,34 +41,34 @@ func (s *Server) newRoutes() []route {
 	m := s.metrics.meter
 	other := s.metrics.other
 	return []route{
-		{"GET", "/v1/objects/{key}", read, m("get"), s.get},
-		{"POST", "/v1/call/{procedure}", call, m("call"), s.call},
-		{"POST", "/v1/txn", read | write, m("txn"), s.txn},
-		{"PUT", "/v1/objects/{key}", write, m("put"), s.put},
-		{"DELETE", "/v1/objects/{key}", write, m("delete"), s.delete},
-		{"GET", "/v1/objects", read, other, s.list},
-		{"GET", "/v1/where/{key}", read, other, s.where},
-		{"GET", "/v1/status", clientScopes, other, s.status},
+		{"GET", "/v1/objects/{key}", read, m("get"), 0, s.get},
+		{"POST", "/v1/call/{procedure}", call, m("call"), 0, s.call},
+		{"POST", "/v1/txn", read | write, m("txn"), 0, s.txn},
+		{"PUT", "/v1/objects/{key}", write, m("put"), 0, s.put},
+		{"DELETE", "/v1/objects/{key}", write, m("delete"), 0, s.delete},
+		{"GET", "/v1/objects", read, other, reportCost, s.list},
+		{"GET", "/v1/where/{key}", read, other, questionCost, s.where},
+		{"GET", "/v1/status", clientScopes, other, reportCost, s.status},
 
-		{"PUT", "/v1/procedures/{module}", admin, other, s.deploy},
-		{"POST", "/v1/proxies/{name}/leave", admin, other, s.leave},
-		{"POST", "/v1/proxies/{name}/remove", admin, other, s.remove},
-		{"POST", "/v1/regions/{name}/drain", admin, other, s.drain},
-		{"POST", "/v1/shelves/{id}/recover", admin, other, s.recover},
-		{"GET", "/v1/shelves/{id}/recovery", admin, other, s.recovery},
-		{"GET", "/v1/tokens", admin, other, s.listTokens},
-		{"POST", "/v1/tokens", admin, other, s.createToken},
-		{"DELETE", "/v1/tokens/{name}", admin, other, s.revokeToken},
-		{"POST", "/v1/join-tokens", admin, other, s.createJoinToken},
+		{"PUT", "/v1/procedures/{module}", admin, other, 0, s.deploy},
+		{"POST", "/v1/proxies/{name}/leave", admin, other, 0, s.leave},
+		{"POST", "/v1/proxies/{name}/remove", admin, other, 0, s.remove},
+		{"POST", "/v1/regions/{name}/drain", admin, other, 0, s.drain},
+		{"POST", "/v1/shelves/{id}/recover", admin, other, 0, s.recover},
+		{"GET", "/v1/shelves/{id}/recovery", admin, other, 0, s.recovery},
+		{"GET", "/v1/tokens", admin, other, 0, s.listTokens},
+		{"POST", "/v1/tokens", admin, other, 0, s.createToken},
+		{"DELETE", "/v1/tokens/{name}", admin, other, 0, s.revokeToken},
+		{"POST", "/v1/join-tokens", admin, other, 0, s.createJoinToken},
 
-		{"GET", "/healthz", public, other, healthy},
-		{"GET", "/readyz", public, other, s.ready},
-		{"GET", "/openapi.yaml", public, other, serveOpenAPI},
-		{"GET", "/metrics", clientScopes, other, adapt(promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{DisableCompression: true}))},
-		{"GET", "/debug/pprof/{profile}", admin, other, adapt(profiles())},
-		{"GET", "/console/{file}", public, other, adapt(s.config.Console)},
-		{"GET", "/console", public, other, s.toConsole},
-		{"GET", "/", public, other, s.toConsole},
+		{"GET", "/healthz", public, other, 0, healthy},
+		{"GET", "/readyz", public, other, questionCost, s.ready},
+		{"GET", "/openapi.yaml", public, other, 0, serveOpenAPI},
+		{"GET", "/metrics", clientScopes, other, reportCost, adapt(promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{DisableCompression: true}))},
+		{"GET", "/debug/pprof/{profile}", admin, other, 0, adapt(profiles())},
+		{"GET", "/console/{file}", public, other, questionCost, adapt(s.config.Console)},
+		{"GET", "/console", public, other, 0, s.toConsole},
+		{"GET", "/", public, other, 0, s.toConsole},
 	}
 }
 
@@ -85,6 +87,7 @@ func (r *route) match(path []byte) (param []byte, ok bool) {
 func (s *Server) handle(ctx *fasthttp.RequestCtx) {
 	x := exchanges.Get().(*exchange)
 	x.RequestCtx = ctx
+	x.conn = ctx.Conn().(*conn)
 	meter := s.metrics.other
 	r, p := s.route(x)
 	if p == nil {
@@ -94,6 +97,9 @@ func (s *Server) handle(ctx *fasthttp.RequestCtx) {
 		x.fail(p)
 	}
 	s.boundAnswer(x)
+	if x.token == nil {
+		x.conn.socket.caller = caller{address: x.conn.address}
+	}
 	if s.conns.closing.Load() {
 		ctx.SetConnectionClose()
 	}
@@ -102,6 +108,9 @@ func (s *Server) handle(ctx *fasthttp.RequestCtx) {
 }
 
 func (s *Server) route(x *exchange) (*route, *problem) {
+	if p := x.pay(requestCost); p != nil {
+		return nil, p
+	}
 	path, method := x.URI().PathOriginal(), x.Method()
 	for i := range s.routes {
 		if r := &s.routes[i]; r.method == string(method) {
@@ -132,8 +141,18 @@ func (s *Server) dispatch(x *exchange, r *route) (p *problem) {
 			p = broken.because("the proxy failed on this request, and has logged why")
 		}
 	}()
+	if p := s.authorize(x, r); p != nil {
+		return p
+	}
+	if p := x.pay(r.cost); p != nil {
+		return p
+	}
+	return r.handle(x)
+}
+
+func (s *Server) authorize(x *exchange, r *route) *problem {
 	if r.scopes == public {
-		return r.handle(x)
+		return nil
 	}
 	if p := s.authenticate(x); p != nil {
 		return p
@@ -141,10 +160,7 @@ func (s *Server) dispatch(x *exchange, r *route) (p *problem) {
 	if p := x.needs(r.scopes); p != nil {
 		return p
 	}
-	if p := x.parseTimeout(); p != nil {
-		return p
-	}
-	return r.handle(x)
+	return x.parseTimeout()
 }
 
 func (s *Server) handleMalformed(ctx *fasthttp.RequestCtx, err error) {

@@ -16,7 +16,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/halden-market/fletch/internal/object"
@@ -53,10 +52,14 @@ type Limits struct {
 	Idle time.Duration
 	// Doze is the idle time after which a connection gives back its buffers; 1 s.
 	Doze time.Duration
-	// BodyBytes bounds the large bodies of all requests under way; 32 MiB.
+	// BodyBytes bounds the large bodies of all requests under way; 32 MiB. One token
+	// gets half of it at most.
 	BodyBytes int64
 	// AnswerBytes bounds the large answers that clients have yet to take; 64 MiB.
 	AnswerBytes int
+	// SlowUpload is the time after which a large body that is still arriving gives way
+	// to another of its token's, if there is no room for both; 500 ms.
+	SlowUpload time.Duration
 }
 
 // MostConnections is the default of Limits.Connections.
@@ -71,6 +74,7 @@ func (l Limits) withDefaults() Limits {
 		Doze:        cmp.Or(l.Doze, time.Second),
 		BodyBytes:   cmp.Or(l.BodyBytes, 32<<20),
 		AnswerBytes: cmp.Or(l.AnswerBytes, 64<<20),
+		SlowUpload:  cmp.Or(l.SlowUpload, 500*time.Millisecond),
 	}
 }
 
@@ -90,17 +94,18 @@ func spareFiles() int {
 
 // Server serves the API.
 type Server struct {
-	config  Config
-	backend Backend
-	http    fasthttp.Server
-	routes  []route
-	metrics *metrics
-	clock   clock
-	tokens  atomic.Pointer[tokenIndex]
-	bodies  *semaphore.Weighted
-	answers answers
-	surveys singleflight.Group
-	conns   registry
+	config   Config
+	backend  Backend
+	http     fasthttp.Server
+	routes   []route
+	metrics  *metrics
+	clock    clock
+	tokens   atomic.Pointer[tokenIndex]
+	uploads  uploads
+	answers  answers
+	throttle throttle
+	surveys  singleflight.Group
+	conns    registry
 
 	mu        sync.Mutex
 	listeners []net.Listener
@@ -114,9 +119,13 @@ func New(config Config) *Server {
 	if config.TLS != nil {
 		config.TLS = config.TLS.Clone()
 		config.TLS.NextProtos = []string{"http/1.1"}
+		payForHandshakes(config.TLS)
 	}
-	s := &Server{config: config, backend: config.Backend, bodies: semaphore.NewWeighted(config.Limits.BodyBytes)}
+	s := &Server{config: config, backend: config.Backend}
+	s.uploads = uploads{free: config.Limits.BodyBytes, slow: config.Limits.SlowUpload, held: map[string]int64{}}
 	s.answers.free = config.Limits.AnswerBytes
+	s.throttle.queues = map[caller]*queue{}
+	s.conns.awakeOf = map[string]int{}
 	s.clock.backend = config.Backend
 	s.conns.limit = config.Limits.Connections
 	s.metrics = newMetrics(s)

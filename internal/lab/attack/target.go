@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -130,10 +131,12 @@ func send(ctx context.Context, c *http.Client, token, method, url string, body [
 
 // Dial opens a connection, with TLS if the cluster has it, and closes it when the context ends.
 func (t *Target) Dial(ctx context.Context, p *local.Process) (net.Conn, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(p.Host, strconv.Itoa(p.Port)))
+	socket, err := attackerDialer().DialContext(ctx, "tcp", net.JoinHostPort(p.Host, strconv.Itoa(p.Port)))
 	if err != nil {
 		return nil, err
 	}
+	// Thousands of full buffers would exhaust the kernel's memory for sockets, which the neighbour shares only here.
+	_ = socket.(*net.TCPConn).SetWriteBuffer(32 << 10)
 	var c net.Conn = &tethered{socket, context.AfterFunc(ctx, func() { _ = socket.Close() })}
 	if t.tls != nil {
 		config := t.tls.Clone()
@@ -141,6 +144,15 @@ func (t *Target) Dial(ctx context.Context, p *local.Process) (net.Conn, error) {
 		c = tls.Client(c, config)
 	}
 	return c, nil
+}
+
+// attackerDialer gives the attacker an address of its own, as it would have in a real
+// network. Only Linux has a second loopback address without being asked.
+func attackerDialer() *net.Dialer {
+	if runtime.GOOS != "linux" {
+		return new(net.Dialer)
+	}
+	return &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
 }
 
 // tethered is a socket that a context will close.

@@ -1,0 +1,151 @@
+package api
+
+import (
+	"container/list"
+	"io"
+	"sync"
+	"time"
+)
+
+// smallBody is the size up to which bodies are outside Limits.BodyBytes, so that
+// uploads cannot crowd out ordinary operations.
+const smallBody = 8 << 10
+
+// body reads the whole body, which is valid until the end of the request.
+func (s *Server) body(x *exchange, limit int) ([]byte, *problem) {
+	length, stream := x.Request.Header.ContentLength(), x.RequestBodyStream()
+	switch {
+	case length > limit:
+		return nil, tooLarge.because("this request's body has at most %d bytes, not %d", limit, length)
+	case stream == nil:
+		return nil, nil
+	case length >= 0 && length <= smallBody:
+		body := x.scratch.in[:length]
+		_, err := io.ReadFull(stream, body)
+		return body, unread(err)
+	}
+	body, p := s.growingBody(x, stream, length, limit)
+	if x.upload != nil && !s.uploads.arrived(x.upload) {
+		return nil, tooSlow.because("the body was slow to arrive, and other requests with this token needed its room")
+	}
+	return body, p
+}
+
+// growingBody takes room for a body as it arrives, so that a length which is only
+// announced holds none. A negative length is unknown.
+func (s *Server) growingBody(x *exchange, stream io.Reader, length, limit int) ([]byte, *problem) {
+	most := length
+	if length < 0 {
+		most = limit + 1
+	}
+	body := x.scratch.in[:0]
+	for {
+		n, err := stream.Read(body[len(body):cap(body)])
+		body = body[:len(body)+n]
+		switch {
+		case len(body) > limit:
+			return nil, tooLarge.because("this request's body has at most %d bytes", limit)
+		case len(body) == length, err == io.EOF && length < 0:
+			return body, nil
+		case err != nil:
+			return nil, unread(err)
+		case len(body) == cap(body):
+			size := min(4*len(body), most)
+			if x.upload == nil {
+				x.upload = s.uploads.begin(x.token.Name, x.conn)
+			}
+			if !s.uploads.grow(x.upload, int64(size)) {
+				return nil, overloaded.because("too many large requests are under way")
+			}
+			body = append(make([]byte, 0, size), body...)
+		}
+	}
+}
+
+// uploads shares the memory for large bodies among tokens. A token never holds more
+// than it leaves free, so there is always room for one that holds less. Within that
+// share, a body that is slow to arrive gives way to a later one.
+type uploads struct {
+	slow time.Duration
+
+	mu       sync.Mutex
+	free     int64
+	held     map[string]int64 // by token; never 0
+	arriving list.List        // of *upload, oldest first
+}
+
+// upload is one large body. The lock of uploads guards it.
+type upload struct {
+	token  string
+	conn   *conn
+	began  time.Time
+	size   int64
+	place  *list.Element // in arriving, until it has arrived or is cut off
+	cutOff bool
+}
+
+func (u *uploads) begin(token string, c *conn) *upload {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	up := &upload{token: token, conn: c, began: time.Now()}
+	up.place = u.arriving.PushBack(up)
+	return up
+}
+
+// grow gives an upload room for size bytes in all, if there is any.
+func (u *uploads) grow(up *upload, size int64) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if up.cutOff {
+		return false
+	}
+	for more := size - up.size; u.held[up.token]+more > u.free-more; {
+		if !u.cutOffOneBefore(up) {
+			return false
+		}
+	}
+	u.resize(up, size)
+	return true
+}
+
+// cutOffOneBefore ends the oldest slow upload of the same token, by making its read fail.
+func (u *uploads) cutOffOneBefore(up *upload) bool {
+	for e := u.arriving.Front(); e != up.place; e = e.Next() {
+		older := e.Value.(*upload)
+		if time.Since(older.began) < u.slow {
+			break
+		}
+		if older.token == up.token {
+			older.cutOff = true
+			u.arriving.Remove(e)
+			u.resize(older, 0)
+			_ = older.conn.SetReadDeadline(older.began)
+			return true
+		}
+	}
+	return false
+}
+
+func (u *uploads) resize(up *upload, size int64) {
+	u.free -= size - up.size
+	u.held[up.token] += size - up.size
+	up.size = size
+	if u.held[up.token] == 0 {
+		delete(u.held, up.token)
+	}
+}
+
+// arrived ends an upload's reading, and reports whether it was left to finish.
+func (u *uploads) arrived(up *upload) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.arriving.Remove(up.place)
+	return !up.cutOff
+}
+
+func (u *uploads) release(up *upload) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.arriving.Remove(up.place) // still there only after a panic
+	u.resize(up, 0)
+}

@@ -1,0 +1,188 @@
+package api
+
+import (
+	"container/list"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+// The API shares a processor with the core, and Go looks at the peers' sockets and the
+// disk only when no goroutine has work. An operation waits for the core, which paces
+// its connection. Nothing paces any other work: handshakes, refusals, health checks, large
+// bodies, bytes that come one at a time. So a connection pays for all that it causes, in
+// estimated processor time. Each operation earns it enough credit for one ordinary
+// request, and what exceeds its credit waits for the throttle.
+
+// What things cost, erring high. journal/floods.md has the measurements.
+const (
+	connectionCost = 60 * time.Microsecond
+	handshakeCost  = 500 * time.Microsecond
+	syscallCost    = 10 * time.Microsecond
+	requestCost    = 10 * time.Microsecond
+	byteInCost     = 8 * time.Nanosecond // most of it is parsing
+	byteOutCost    = time.Nanosecond
+	// questionCost is that of a small question to the core, and reportCost that of
+	// an answer which is put together from many parts.
+	questionCost = 50 * time.Microsecond
+	reportCost   = 2 * time.Millisecond
+
+	operationCredit = 150 * time.Microsecond
+)
+
+// caller is a party among whom the throttle is fair: a token, or else an address.
+type caller struct {
+	token   string
+	address netip.Prefix
+	// fresh marks connections that have yet to make their first request. They have a
+	// queue of their own, since a token may be about to show.
+	fresh bool
+}
+
+// addressOf takes all the addresses of an IPv6 network for one.
+func addressOf(c net.Conn) (address netip.Prefix) {
+	if tcp, ok := c.RemoteAddr().(*net.TCPAddr); ok {
+		ip := tcp.AddrPort().Addr().Unmap()
+		address, _ = ip.Prefix(min(ip.BitLen(), 64))
+	}
+	return address
+}
+
+// account is what one connection may spend without waiting. Only the connection's
+// own goroutine uses it.
+type account struct {
+	throttle *throttle
+	closed   chan struct{} // closed with the connection
+	caller   caller
+	credit   time.Duration // negative for a debt, which the next spend settles
+}
+
+// spend returns when work of that cost may be done, or with net.ErrClosed.
+func (a *account) spend(cost time.Duration) error {
+	a.credit -= cost
+	if a.credit >= 0 {
+		return nil
+	}
+	debt := -a.credit
+	a.credit = 0
+	return a.throttle.wait(a.caller, debt, a.closed)
+}
+
+// throttle lets work have half of one processor, a millisecond at a time. Callers
+// that have to wait take turns, however many connections each has.
+type throttle struct {
+	mu sync.Mutex
+	// busyUntil is when the work that was let through has had its rest.
+	busyUntil time.Time
+	// turns has a *queue for each caller with work waiting, and so has queues.
+	turns     list.List
+	queues    map[caller]*queue
+	releasing bool // a call of release is due, as it is whenever work waits
+	delayed   uint64
+}
+
+const (
+	// slowdown is the time that work is charged for, as a multiple of its cost.
+	slowdown = 2
+	burst    = slowdown * time.Millisecond
+)
+
+type queue struct {
+	caller  caller
+	turn    *list.Element
+	waiters list.List // of *waiter
+}
+
+type waiter struct {
+	cost  time.Duration
+	ready chan struct{}
+	place *list.Element // nil once it is out of its queue
+}
+
+func (t *throttle) wait(who caller, cost time.Duration, closed <-chan struct{}) error {
+	t.mu.Lock()
+	if !t.releasing && t.admit(cost, time.Now()) {
+		t.mu.Unlock()
+		return nil
+	}
+	w := &waiter{cost: cost, ready: make(chan struct{})}
+	q := t.enqueue(who, w)
+	t.mu.Unlock()
+	select {
+	case <-w.ready:
+		return nil
+	case <-closed:
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.remove(q, w)
+		return net.ErrClosed
+	}
+}
+
+// admit charges for some work, unless a whole burst has gone before it.
+func (t *throttle) admit(cost time.Duration, now time.Time) bool {
+	ahead := max(t.busyUntil.Sub(now), 0)
+	if ahead >= burst {
+		return false
+	}
+	t.busyUntil = now.Add(ahead + slowdown*cost)
+	return true
+}
+
+func (t *throttle) enqueue(who caller, w *waiter) *queue {
+	q := t.queues[who]
+	if q == nil {
+		q = &queue{caller: who}
+		q.turn = t.turns.PushBack(q)
+		t.queues[who] = q
+	}
+	w.place = q.waiters.PushBack(w)
+	t.delayed++
+	if !t.releasing {
+		t.scheduleRelease()
+	}
+	return q
+}
+
+func (t *throttle) remove(q *queue, w *waiter) {
+	if w.place == nil {
+		return
+	}
+	q.waiters.Remove(w.place)
+	w.place = nil
+	if q.waiters.Len() == 0 {
+		t.turns.Remove(q.turn)
+		delete(t.queues, q.caller)
+	}
+}
+
+func (t *throttle) scheduleRelease() {
+	t.releasing = true
+	time.AfterFunc(time.Until(t.busyUntil), t.release)
+}
+
+// release lets one burst of the waiting work through.
+func (t *throttle) release() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.releasing = false
+	for now := time.Now(); t.turns.Len() > 0; {
+		q := t.turns.Front().Value.(*queue)
+		w := q.waiters.Front().Value.(*waiter)
+		if !t.admit(w.cost, now) {
+			t.scheduleRelease()
+			return
+		}
+		t.turns.MoveToBack(q.turn)
+		t.remove(q, w)
+		close(w.ready)
+	}
+}
+
+// delays counts the times that work has had to wait.
+func (t *throttle) delays() uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.delayed
+}

@@ -1,0 +1,118 @@
+package api
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestCallersShareHalfAProcessorWhateverTheirConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cost = 100 * time.Microsecond
+		th, closed := &throttle{queues: map[caller]*queue{}}, make(chan struct{})
+		var all sync.WaitGroup
+		flood := func(token string, connections int) *atomic.Int64 {
+			done := new(atomic.Int64)
+			for range connections {
+				all.Go(func() {
+					for th.wait(caller{token: token}, cost, closed) == nil {
+						done.Add(int64(cost))
+					}
+				})
+			}
+			return done
+		}
+		many, few := flood("many", 1000), flood("few", 20)
+		time.Sleep(time.Second)
+		for _, done := range []*atomic.Int64{many, few} {
+			if got := time.Duration(done.Load()); (got - time.Second/4).Abs() > burst {
+				t.Errorf("in a second, one of two callers got %v", got)
+			}
+		}
+		began := time.Now()
+		must(t, th.wait(caller{token: "newcomer"}, cost, nil))
+		if wait := time.Since(began); wait > burst {
+			t.Errorf("a newcomer waited %v", wait)
+		}
+		close(closed)
+		all.Wait()
+		th.mu.Lock()
+		defer th.mu.Unlock()
+		if len(th.queues) > 0 || th.turns.Len() > 0 {
+			t.Error("closed connections are still in the queue")
+		}
+	})
+}
+
+// choke leaves the throttle nothing to give, for the rest of the test.
+func (h *harness) choke() {
+	h.server.throttle.mu.Lock()
+	defer h.server.throttle.mu.Unlock()
+	h.server.throttle.busyUntil = time.Now().Add(time.Hour)
+}
+
+func (h *harness) expectThrottled(t *testing.T) {
+	t.Helper()
+	eventually(t, "the connection waited for the throttle", func() bool {
+		h.server.throttle.mu.Lock()
+		defer h.server.throttle.mu.Unlock()
+		return h.server.throttle.turns.Len() == 1
+	})
+	h.server.conns.closeAll()
+}
+
+func TestOrdinaryOperationsNeverWaitForTheThrottle(t *testing.T) {
+	h := start(t, Config{})
+	w := h.dial(t)
+	h.expect(w.say(head("GET /v1/objects/a")).reply(), 404, "")
+	h.choke()
+	for range 50 {
+		h.expect(w.say(request("PUT /v1/objects/a", "", strings.Repeat("1", smallBody))).reply(), 200, "")
+		h.expect(w.say(head("GET /v1/objects/a")).reply(), 200, "")
+	}
+}
+
+func TestAllOtherWorkWaitsForTheThrottle(t *testing.T) {
+	const flood = 30 // these fit in one read
+	for name, text := range map[string]string{
+		"health checks": strings.Repeat("GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n", flood),
+		"no token":      strings.Repeat("GET /v1/status HTTP/1.1\r\nHost: x\r\n\r\n", flood),
+		"no such path":  strings.Repeat(head("GET /nowhere"), flood),
+		"bad keys":      strings.Repeat(head("GET /v1/objects/%20"), flood),
+		"metrics":       head("GET /metrics"),
+		"status":        head("GET /v1/status"),
+		"a listing":     head("GET /v1/objects"),
+		"a large body":  request("PUT /v1/objects/a", "", strings.Repeat("1", 40_000)),
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := start(t, Config{})
+			w := h.dial(t)
+			h.expect(w.say(head("GET /v1/objects/a")).reply(), 404, "")
+			h.choke()
+			w.say(text)
+			h.expectThrottled(t)
+		})
+	}
+}
+
+func TestAHandshakePaysJustBeforeItsCryptography(t *testing.T) {
+	server, client := selfSigned()
+	payForHandshakes(server)
+	for credit, want := range map[time.Duration]error{handshakeCost / 2: net.ErrClosed, 2 * handshakeCost: nil} {
+		near, far := net.Pipe()
+		go func() { _ = tls.Client(far, client).Handshake(); _ = far.Close() }()
+		choked := &throttle{queues: map[caller]*queue{}, busyUntil: time.Now().Add(time.Hour)}
+		s := &socket{Conn: near, account: account{throttle: choked, closed: make(chan struct{}), credit: credit}}
+		close(s.closed)
+		if err := tls.Server(s, server).Handshake(); !errors.Is(err, want) {
+			t.Errorf("with a credit of %v: %v, want %v", credit, err, want)
+		}
+		_ = near.Close()
+	}
+}
