@@ -4,8 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/replica"
 )
@@ -73,7 +71,7 @@ func (s *Store) writeCachedAtlas() error {
 	if a == nil {
 		return nil
 	}
-	return s.db.Set(atlasKey, encode(nil, a), pebble.NoSync)
+	return s.writeAtlas(a)
 }
 
 func (s *Store) deleteGarbage() error {

@@ -76,7 +76,7 @@ func (s *Store) commit(c *commit, work *inbox) error {
 		s.shorten(c, finished)
 	}
 	if !c.batch.Empty() {
-		if err := c.batch.Commit(pebble.Sync); err != nil {
+		if err := s.sync(c.batch); err != nil {
 			return err
 		}
 		c.batch.Reset()

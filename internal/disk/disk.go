@@ -11,8 +11,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -53,6 +55,7 @@ type Contents struct {
 type Store struct {
 	config    Config
 	db        *pebble.DB
+	writing   sync.Mutex // held while a record is written to the log
 	snapshots *snapshotFiles
 
 	mu       sync.Mutex
@@ -99,10 +102,10 @@ func Open(config Config) (*Store, *Contents, error) {
 
 func (s *Store) open() (*Contents, error) {
 	fs, dir := s.config.FS, s.config.Dir
-	if err := fs.MkdirAll(dir, 0o700); err != nil {
+	if err := makeFolder(fs, dir); err != nil {
 		return nil, err
 	}
-	if err := syncFolder(fs, fs.PathDir(dir)); err != nil {
+	if err := checkTail(fs, fs.PathJoin(dir, "log")); err != nil {
 		return nil, err
 	}
 	var err error
@@ -116,9 +119,38 @@ func (s *Store) open() (*Contents, error) {
 	return contents, err
 }
 
+// makeFolder makes a folder that survives a power cut. It syncs all the folders above,
+// since any of them may be new, if only to an earlier start that got no further.
+func makeFolder(fs vfs.FS, dir string) error {
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	for parent := fs.PathDir(dir); parent != dir; dir, parent = parent, fs.PathDir(parent) {
+		// One that cannot be read, or is on a read-only file system, is none that a proxy has made.
+		err := syncFolder(fs, parent)
+		if err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EINVAL) {
+			return err
+		}
+	}
+	return nil
+}
+
 // SaveAtlas durably replaces the atlas. It waits for the disk.
 func (s *Store) SaveAtlas(a *atlas.Atlas) error {
-	return s.await(func() error { return s.db.Set(atlasKey, encode(nil, a), pebble.Sync) })
+	return s.await(func() error { return s.writeAtlas(a) })
+}
+
+func (s *Store) writeAtlas(a *atlas.Atlas) error {
+	batch := s.db.NewBatch()
+	set(batch, atlasKey, encode(nil, a))
+	return errors.Join(s.sync(batch), batch.Close())
+}
+
+// sync writes one record to the log. Each is synced before the next begins, as checkTail requires.
+func (s *Store) sync(batch *pebble.Batch) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	return batch.Commit(pebble.Sync)
 }
 
 // Start sets the store to work. It calls synced, on a goroutine of its own, with
