@@ -116,7 +116,15 @@ func (c *Client) Where(ctx context.Context, key string) (Location, error) {
 // List returns a page of up to limit keys that have a prefix and sort after a
 // key. A limit of 0 leaves the size to the proxy.
 func (c *Client) List(ctx context.Context, prefix, after string, limit int) (Page, error) {
-	query := url.Values{"prefix": {prefix}, "after": {after}}
+	return c.list(ctx, url.Values{"prefix": {prefix}, "after": {after}}, limit)
+}
+
+// ListObjects is List with the values. The page ends before they pass 1 MiB.
+func (c *Client) ListObjects(ctx context.Context, prefix, after string, limit int) (Page, error) {
+	return c.list(ctx, url.Values{"prefix": {prefix}, "after": {after}, "values": {"true"}}, limit)
+}
+
+func (c *Client) list(ctx context.Context, query url.Values, limit int) (Page, error) {
 	if limit != 0 {
 		query.Set("limit", strconv.Itoa(limit))
 	}
@@ -129,21 +137,38 @@ func (c *Client) List(ctx context.Context, prefix, after string, limit int) (Pag
 // is no snapshot: it yields once every key that exists throughout the listing,
 // and no key that is absent throughout it.
 func (c *Client) Keys(ctx context.Context, prefix string) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
+	return paged(func(after string) ([]string, string, error) {
+		page, err := c.List(ctx, prefix, after, 0)
+		return page.Keys, page.Next, err
+	})
+}
+
+// Objects is Keys with the values. Each is read on its own, so together they need
+// not be a state that the cluster ever had.
+func (c *Client) Objects(ctx context.Context, prefix string) iter.Seq2[Object, error] {
+	return paged(func(after string) ([]Object, string, error) {
+		page, err := c.ListObjects(ctx, prefix, after, 0)
+		return page.Objects, page.Next, err
+	})
+}
+
+func paged[T any](fetch func(after string) (items []T, next string, err error)) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
 		for after := ""; ; {
-			page, err := c.List(ctx, prefix, after, 0)
+			items, next, err := fetch(after)
 			if err != nil {
-				yield("", err)
+				yield(*new(T), err)
 				return
 			}
-			for _, key := range page.Keys {
-				if !yield(key, nil) {
+			for _, item := range items {
+				if !yield(item, nil) {
 					return
 				}
 			}
-			if after = page.Next; after == "" {
+			if next == "" {
 				return
 			}
+			after = next
 		}
 	}
 }

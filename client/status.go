@@ -98,10 +98,11 @@ type Location struct {
 	Exists bool `json:"exists"`
 }
 
-// Page is the answer of GET /v1/objects?prefix=&after=&limit=.
+// Page is the answer of GET /v1/objects?prefix=&after=&limit=&values=.
 type Page struct {
-	Keys []string `json:"keys"` // ascending; may be few or none even if more follow
-	Next string   `json:"next"` // the next page's "after"; "" at the end
+	Keys    []string `json:"keys"`              // ascending; may be few or none even if more follow
+	Objects []Object `json:"objects,omitempty"` // one for each key, if the values were asked for
+	Next    string   `json:"next"`              // the next page's "after"; "" at the end
 }
 
 // Change is the answer to a change of membership: POST /v1/proxies/{name}/leave,
@@ -115,7 +116,7 @@ type Change struct {
 // TokenSpec is the body of POST /v1/tokens.
 type TokenSpec struct {
 	Name     string   `json:"name"`
-	Scopes   []string `json:"scopes"`             // read, write, call, admin
+	Scopes   []string `json:"scopes"`             // read, write, call, monitor, admin
 	Prefixes []string `json:"prefixes,omitempty"` // the keys that it may touch; none means all
 	TTL      string   `json:"ttl,omitempty"`      // such as "720h"; none means for ever
 }

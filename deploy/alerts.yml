@@ -1,5 +1,5 @@
 # Prometheus alert rules for a Fletch cluster. They expect every proxy to be
-# scraped under job="fletch", with a token of any scope.
+# scraped under job="fletch", with a token of the scope monitor.
 groups:
   - name: fletch
     rules:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"iter"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -115,24 +116,37 @@ func newList() *cobra.Command {
 it has every key that exists throughout the listing, and none that is absent
 throughout it.`,
 		Example: `  fletch list event/0/
-  fletch list cart/ --limit 10`,
+  fletch list cart/ --limit 10 --values`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	limit := cmd.Flags().Int("limit", 0, "stop after this `many` keys")
+	values := cmd.Flags().Bool("values", false, "show each key's version and value too")
 	r := withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
-		listed := 0
-		for key, err := range c.Keys(ctx, strings.Join(args, "")) {
-			if err == nil {
-				err = out.line(key, "%s", key)
-			}
-			if listed++; err != nil || listed == *limit {
-				return err
-			}
+		prefix := strings.Join(args, "")
+		if *values {
+			return printSome(c.Objects(ctx, prefix), *limit, func(o client.Object) error {
+				return out.line(o, "%s\t%d\t%s", o.Key, o.Version, o.Value)
+			})
 		}
-		return nil
+		return printSome(c.Keys(ctx, prefix), *limit, func(key string) error { return out.line(key, "%s", key) })
 	})
 	cmd.ValidArgsFunction = r.completeFirst(suggestKeys)
 	return cmd
+}
+
+// printSome prints up to limit items, or all if that is 0.
+func printSome[T any](items iter.Seq2[T, error], limit int, show func(T) error) error {
+	shown := 0
+	for item, err := range items {
+		if err == nil {
+			err = show(item)
+		}
+		shown++
+		if err != nil || shown == limit {
+			return err
+		}
+	}
+	return nil
 }
 
 func newWhere() *cobra.Command {

@@ -28,14 +28,15 @@ func newTokenCreate() *cobra.Command {
 		Use:   "create NAME",
 		Short: "Make a token, and print its secret this once",
 		Example: `  fletch token create storefront --scope read,call --prefix cart/ --prefix event/
+  fletch token create prometheus --scope monitor
   fletch token create on-call --scope admin --ttl 12h`,
 		Args: exactly(1),
 	}
 	var spec client.TokenSpec
-	cmd.Flags().StringSliceVar(&spec.Scopes, "scope", nil, "what it may do: `scopes` among read, write, call and admin")
+	cmd.Flags().StringSliceVar(&spec.Scopes, "scope", nil, "what it may do: `scopes` among read, write, call, monitor and admin")
 	cmd.Flags().StringSliceVar(&spec.Prefixes, "prefix", nil, "`prefixes` of the keys that it may touch (default: all)")
 	cmd.Flags().StringVar(&spec.TTL, "ttl", "", "how long it lasts, a `duration` like 720h (default: for ever)")
-	scopes := cobra.FixedCompletions([]string{"read", "write", "call", "admin"}, cobra.ShellCompDirectiveNoFileComp)
+	scopes := cobra.FixedCompletions([]string{"read", "write", "call", "monitor", "admin"}, cobra.ShellCompDirectiveNoFileComp)
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("scope", scopes))
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
 		if cmd.Flags().Changed("prefix") && len(spec.Prefixes) == 0 {

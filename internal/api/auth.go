@@ -12,10 +12,10 @@ import (
 )
 
 // clientScopes are those of which any lets a token use this API at all.
-const clientScopes = atlas.ScopeRead | atlas.ScopeWrite | atlas.ScopeCall | atlas.ScopeAdmin
+const clientScopes = atlas.ScopeRead | atlas.ScopeWrite | atlas.ScopeCall | atlas.ScopeAdmin | atlas.ScopeMonitor
 
 // scopeNames are in the order of the scopes' bits.
-var scopeNames = []string{"read", "write", "call", "admin", "join"}
+var scopeNames = []string{"read", "write", "call", "admin", "join", "monitor"}
 
 func namesOf(scopes atlas.Scopes) []string {
 	names := []string{}

@@ -21,7 +21,7 @@ type Backend interface {
 	Submit(op *object.Operation, timeout time.Duration) proxy.Answer
 	Read(key object.Key, timeout time.Duration) proxy.Answer
 	Where(key object.Key, timeout time.Duration) proxy.Location
-	List(prefix string, after object.Key, limit int, timeout time.Duration) proxy.Page
+	List(q proxy.Query, timeout time.Duration) proxy.Page
 	Command(c atlas.Command, timeout time.Duration) proxy.Verdict
 	// Survey is nil if the atlas's leader could not be reached.
 	Survey(timeout time.Duration) *atlas.Survey

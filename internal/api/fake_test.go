@@ -156,13 +156,18 @@ func (f *fake) Where(object.Key, time.Duration) proxy.Location {
 }
 
 // List returns short pages, as the core may.
-func (f *fake) List(prefix string, after object.Key, limit int, _ time.Duration) proxy.Page {
+func (f *fake) List(q proxy.Query, _ time.Duration) proxy.Page {
+	page := proxy.Page{Status: f.playing().fail}
+	if before := f.playing().before; before != nil {
+		before()
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	page := proxy.Page{Status: f.script.fail}
 	for _, key := range slices.Sorted(maps.Keys(f.values)) {
-		if key > after && strings.HasPrefix(string(key), prefix) {
-			if page.Keys = append(page.Keys, key); len(page.Keys) == min(limit, 3) {
+		if key > q.After && strings.HasPrefix(string(key), q.Prefix) {
+			page.Keys = append(page.Keys, key)
+			page.Values = append(page.Values, f.values[key])
+			if len(page.Keys) == min(q.Limit, 3) {
 				page.Next = key
 				break
 			}

@@ -246,6 +246,43 @@ func TestListingAndWhere(t *testing.T) {
 		t.Errorf("listed %v", got)
 	}
 	h.expect(h.send("GET /v1/objects?prefix=a/&after=a/1&limit=2", ""), 200, `{"keys":["a/2","a/3"],"next":"a/3"}`)
+	got = nil
+	for o, err := range c.Objects(t.Context(), "a/") {
+		must(t, err)
+		if o.Exists() && string(o.Value) == "true" {
+			got = append(got, o.Key)
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("listed %v with their values", got)
+	}
+	h.expect(h.send("GET /v1/objects?prefix=c&values=true", ""), 200, `{"keys":[],"objects":[],"next":""}`)
+	h.expect(h.send("GET /v1/objects?values=perhaps", ""), 400, "true or false")
 	h.expect(h.send("GET /v1/where/a", ""), http.StatusOK,
 		`{"holder":"frankfurt-1","region":"frankfurt","moves":4,"path":["osaka-1","seoul-1","frankfurt-1"]`)
+}
+
+func TestATokenGetsOnlyAFewPagesAtOnce(t *testing.T) {
+	h := start(t, Config{})
+	_, other := h.mint(client.TokenSpec{Name: "other", Scopes: []string{"read"}})
+	entered, proceed := make(chan bool), make(chan bool)
+	defer close(proceed)
+	h.play(script{before: func() { entered <- true; <-proceed }})
+	for range pagesAtOnce {
+		h.dial(t).say(head("GET /v1/objects"))
+		<-entered
+	}
+	h.play(script{})
+	h.expect(h.send("GET /v1/objects", "", "Fletch-Timeout: 20ms"), 429, `"refused"`)
+	h.expect(h.send("GET /v1/objects", "", other), 200, "")
+}
+
+func TestAMonitorSeesNoObject(t *testing.T) {
+	h := start(t, Config{})
+	_, monitor := h.mint(client.TokenSpec{Name: "prometheus", Scopes: []string{"monitor"}})
+	h.expect(h.send("GET /metrics", "", monitor), 200, MetricReady)
+	h.expect(h.send("GET /v1/status", "", monitor), 200, `"hot":[]`)
+	for _, line := range []string{"GET /v1/objects", "GET /v1/objects/a", "GET /v1/where/a", "DELETE /v1/objects/a"} {
+		h.expect(h.send(line, "", monitor), 403, `"refused"`)
+	}
 }

@@ -13,6 +13,7 @@ info:
 
     Bodies are JSON in valid UTF-8, with no name twice in one object. Unknown fields are errors.
     A token with prefixes may name only keys that start with one of them. The admin scope includes the others.
+    The monitor scope allows only what is marked "any scope".
 security:
   - token: []
 paths:
@@ -181,11 +182,16 @@ paths:
       summary: List keys by prefix, in pages (scope read)
       description: |
         A listing is no snapshot. From its first page to the one whose `next` is empty, it has once, in ascending
-        order, every key that existed throughout, and no key that was absent throughout.
+        order, every key that existed throughout, and no key that was absent throughout. Each value is one that
+        its key had while the page was made. A token gets two pages at a time from a proxy, and further ones wait.
       parameters:
         - {name: prefix, in: query, allowEmptyValue: true, schema: {type: string}}
         - {name: after, in: query, allowEmptyValue: true, description: The last page's next., schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - name: values
+          in: query
+          description: Add `objects`. The page then ends before its values pass 1 MiB, so ask for fewer keys if they are large.
+          schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
@@ -198,6 +204,17 @@ paths:
                 required: [keys, next]
                 properties:
                   keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+                  objects:
+                    description: With `values`, one for each key.
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [key, version, value]
+                      properties:
+                        key: {$ref: "#/components/schemas/Key"}
+                        version: {type: integer, minimum: 1}
+                        value: {}
                   next: {type: string}
         default: {$ref: "#/components/responses/Problem"}
   /v1/where/{key}:
@@ -334,7 +351,7 @@ paths:
               required: [name, scopes]
               properties:
                 name: {$ref: "#/components/schemas/Name"}
-                scopes: {type: array, minItems: 1, items: {type: string, enum: [read, write, call, admin]}}
+                scopes: {type: array, minItems: 1, items: {type: string, enum: [read, write, call, monitor, admin]}}
                 prefixes: {$ref: "#/components/schemas/Names"}
                 ttl: {type: string, example: 720h}
       responses: &minted
@@ -548,7 +565,7 @@ components:
       required: [name, scopes]
       properties:
         name: {type: string}
-        scopes: {type: array, items: {type: string, enum: [read, write, call, admin, join]}}
+        scopes: {type: array, items: {type: string, enum: [read, write, call, monitor, admin, join]}}
         prefixes: {$ref: "#/components/schemas/Names"}
         expires: {type: string, format: date-time}
         secret: {type: string}

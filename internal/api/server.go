@@ -104,6 +104,7 @@ type Server struct {
 	uploads  uploads
 	answers  answers
 	throttle throttle
+	listings listings
 	surveys  singleflight.Group
 	conns    registry
 
@@ -125,6 +126,7 @@ func New(config Config) *Server {
 	s.uploads = uploads{free: config.Limits.BodyBytes, slow: config.Limits.SlowUpload, held: map[string]int64{}}
 	s.answers.free = config.Limits.AnswerBytes
 	s.throttle.queues = map[caller]*queue{}
+	s.listings.slots = map[string]chan struct{}{}
 	s.conns.awakeOf = map[string]int{}
 	s.clock.backend = config.Backend
 	s.conns.limit = config.Limits.Connections

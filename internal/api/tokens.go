@@ -56,7 +56,7 @@ func checkSpec(spec client.TokenSpec) (atlas.Scopes, *problem) {
 	for _, name := range spec.Scopes {
 		bit := slices.Index(scopeNames, name)
 		if bit < 0 || clientScopes&(1<<bit) == 0 {
-			return 0, invalid.because("the scopes are read, write, call and admin, not %.40q", name)
+			return 0, invalid.because("the scopes are read, write, call, monitor and admin, not %.40q", name)
 		}
 		scopes |= 1 << bit
 	}
@@ -64,7 +64,7 @@ func checkSpec(spec client.TokenSpec) (atlas.Scopes, *problem) {
 	case !isName(spec.Name):
 		return 0, invalid.because("a token's name has up to 64 of A-Z a-z 0-9 _ -")
 	case scopes == 0:
-		return 0, invalid.because("a token needs a scope: read, write, call or admin")
+		return 0, invalid.because("a token needs a scope: read, write, call, monitor or admin")
 	case scopes&atlas.ScopeAdmin != 0 && len(spec.Prefixes) > 0:
 		return 0, invalid.because("prefixes cannot bind an admin, who can make other tokens")
 	case slices.ContainsFunc(spec.Prefixes, func(p string) bool { return p == "" || !isPrefix(p) }):

@@ -210,6 +210,7 @@ const (
 	ScopeCall
 	ScopeAdmin
 	ScopeJoin
+	ScopeMonitor // only what every client may: the status and the metrics
 )
 
 // Proxy finds a proxy, or returns nil if this version does not know it.

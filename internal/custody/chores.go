@@ -25,7 +25,7 @@ type chores struct {
 	notes   []note // to be filed, oldest first
 	filedAt time.Duration
 
-	unswept  []object.Key
+	unswept  shelf.Walk
 	sweptAt  time.Duration // when the last sweep began
 	hub      object.ProxyID
 	announce bool // this sweep tells the tree where the objects are
@@ -209,19 +209,18 @@ func (k *Keeper) sweep() {
 		return
 	}
 	horizon := wall - object.Millis(keep.Milliseconds())
-	if hub := k.router.Tree.Hub(k.router.Region); hub != c.hub || len(c.unswept) == 0 && k.router.Now-c.sweptAt > keep/10 {
-		c.unswept, c.sweptAt, c.announce, c.hub = k.Draft.Keys(), k.router.Now, hub != c.hub, hub
+	if hub := k.router.Tree.Hub(k.router.Region); hub != c.hub || c.unswept.Done() && k.router.Now-c.sweptAt > keep/10 {
+		c.unswept, c.sweptAt, c.announce, c.hub = k.Draft.Walk(), k.router.Now, hub != c.hub, hub
 		if k.Committed.Archive.Expires(horizon) {
 			k.chore(shelf.Change{Expire: &shelf.Expire{Horizon: horizon, Past: k.router.Past()}})
 		}
 	}
-	step := min(sweepStep, len(c.unswept))
-	for _, key := range c.unswept[:step] {
+	for step := 0; step < sweepStep && !c.unswept.Done(); step++ {
+		key := c.unswept.Next()
 		if k.Committed.Objects[key] != nil && k.Draft.Objects[key] != nil && k.dirty[key] == nil {
 			k.tend(k.Draft.Objects[key], horizon)
 		}
 	}
-	c.unswept = c.unswept[step:]
 }
 
 func (k *Keeper) tend(o *object.Object, horizon object.Millis) {

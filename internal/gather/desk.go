@@ -10,6 +10,7 @@
 package gather
 
 import (
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
@@ -86,11 +87,12 @@ func New(keeper *custody.Keeper, router *route.Router, office Office, share *tim
 	}
 	keeper.Tenant = d
 	d.ledger.Inherit(trail, d.Holds, router.Now)
-	for _, key := range keeper.Draft.Keys() {
-		if d.object(key).Home != 0 {
+	for key, o := range keeper.Draft.Objects {
+		if o.Home != 0 {
 			d.stuck = append(d.stuck, key)
 		}
 	}
+	slices.Sort(d.stuck)
 	return d
 }
 
@@ -183,7 +185,9 @@ func (d *Desk) read(m *wire.Read) {
 	key := m.Seek.Key
 	drafted, committed := d.object(key), d.keeper.Committed.Objects[key]
 	if committed != nil && drafted != nil && committed.Moves == drafted.Moves {
-		d.ledger.Read(key, d.router.RegionOf(m.Asker.Proxy), d.router.Now)
+		if !m.Listing {
+			d.ledger.Read(key, d.router.RegionOf(m.Asker.Proxy), d.router.Now)
+		}
 		d.show(m, committed)
 	} else if _, unused := d.keeper.Committed.Lead(key); unused {
 		d.show(m, nil)
@@ -211,6 +215,10 @@ func (d *Desk) show(m *wire.Read, o *object.Object) {
 	answer := d.answer(m.Asker, m.Seek, object.Outcome{Got: []object.Value{{}}})
 	if answer.Path = m.Path; o != nil {
 		answer.Outcome.Got[0] = o.Visible()
+		if m.Listing && len(o.Value) > m.MaxBytes {
+			answer.Outcome.Got[0].JSON = nil
+			answer.Withheld = len(o.Value)
+		}
 		if held := d.keeper.Committed.Objects[o.Key]; held != nil {
 			answer.Places = []object.Place{{Shelf: d.id, Moves: held.Moves}}
 		}

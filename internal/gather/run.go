@@ -1,7 +1,6 @@
 package gather
 
 import (
-	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/object"
@@ -148,7 +147,6 @@ func locate(op *object.Operation, state *shelf.State) []object.Place {
 // onNames lists what the shelf's buckets have lent.
 func (d *Desk) onNames(m *wire.Names) {
 	answer := &wire.Named{From: d.id, Ticket: m.Asker.Ticket, Buckets: d.keeper.Committed.BucketIDs()}
-	answer.Keys = d.keeper.Committed.Names(m.Prefix, m.After)
-	answer.Keys = slices.Clip(answer.Keys[:min(len(answer.Keys), m.Limit)])
+	answer.Keys, answer.More = d.keeper.Committed.Names(m.Prefix, m.After, m.Limit)
 	d.prove(m, func() { d.router.Send(m.Asker.Proxy, answer) })
 }

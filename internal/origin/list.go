@@ -4,86 +4,188 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/wire"
 )
 
-// Page is part of a listing.
-type Page struct {
-	Status object.Status // Succeeded or Unavailable
-	Keys   []object.Key  // ascending; may be fewer than asked for even if more follow
-	Next   object.Key    // where to go on; "" at the end
+// A page is made in two steps. First every bucket is asked for the first names that
+// it has lent. A key that exists all along is lent all along, wherever it moves, so it
+// cannot be missed. Then the first of all those names are read, to leave out stubs (page.go).
+//
+// Which buckets there are depends on the regions, and this proxy may not have heard of
+// the newest. So the atlas's leader is asked for its version too.
+
+// Query asks for a page of a listing.
+type Query struct {
+	Prefix string
+	After  object.Key
+	Limit  int // at least 1
+	Values bool
 }
 
-// List asks every bucket for the first names that it has lent, and then reads the
-// first of those, to leave out stubs. A key that exists all along is lent all
-// along, wherever it moves, so it cannot be missed.
-func (o *Origin) List(prefix string, after object.Key, limit int, timeout time.Duration, done func(Page)) {
-	deadline := o.router.Now + timeout
-	var names []object.Key
-	heard := map[object.BucketID]bool{}
-	o.start(nil, timeout, func(r *request) {
-		for i := range o.router.View.Shelves {
-			if s := &o.router.View.Shelves[i]; !s.Ended() {
-				if r.sends > 2 {
-					o.router.Doubt(s.ID)
-				}
-				o.router.Post(&wire.Names{To: s.ID, Asker: o.asker(r), Prefix: prefix, After: after, Limit: limit + 1})
-			}
+// listing is the first step of one page.
+type listing struct {
+	*Origin
+	Query
+	deadline time.Duration
+	done     func(Page)
+
+	request *request
+	newest  atlas.Version // by the word of the atlas's leader; 0 until that has come
+	quota   int           // of names, from each shelf that is asked
+	// asked has the shelves whose replies are here or awaited.
+	asked   map[object.ShelfID]bool
+	replies []*wire.Named
+	heard   map[object.BucketID]bool // the buckets of those replies
+}
+
+// List makes a page.
+func (o *Origin) List(q Query, timeout time.Duration, done func(Page)) {
+	l := &listing{Origin: o, Query: q, deadline: o.router.Now + timeout, done: done}
+	l.begin(l.quotaAmong(len(l.shelves())), nil)
+}
+
+// quotaAmong is how many names to ask of each of some shelves. Names are hashed to
+// their buckets, so twice an even share and a few more nearly always fill a page.
+func (l *listing) quotaAmong(shelves int) int { return min(l.Limit, 2*l.Limit/max(shelves, 1)+4) }
+
+func (l *listing) shelves() (ids []object.ShelfID) {
+	for i := range l.router.View.Shelves {
+		if s := &l.router.View.Shelves[i]; !s.Ended() {
+			ids = append(ids, s.ID)
 		}
-	}, func(reply wire.Message) bool {
-		named, answered := reply.(*wire.Named)
-		if !answered {
-			done(Page{Status: object.Unavailable})
-			return true
+	}
+	return ids
+}
+
+// begin asks the shelves whose replies are not among those that are kept.
+func (l *listing) begin(quota int, kept []*wire.Named) {
+	l.quota, l.replies = quota, nil
+	l.asked, l.heard = map[object.ShelfID]bool{}, map[object.BucketID]bool{}
+	for _, named := range kept {
+		l.asked[named.From] = true
+		l.note(named)
+	}
+	l.start(nil, l.deadline-l.router.Now, l.send, l.hear)
+}
+
+func (l *listing) send(r *request) {
+	l.request = r
+	if r.sends > 1 {
+		clear(l.asked) // a bucket may have moved from one that had not answered to one that had
+	}
+	if r.sends > 1 && l.newest == 0 {
+		l.router.Doubt(0)
+	}
+	if !l.upToDate() {
+		l.router.Send(l.router.Holder(0), &wire.Petition{Asker: l.asker(r), Newest: true, Since: l.router.View.Version})
+	}
+	l.askShelves()
+}
+
+func (l *listing) upToDate() bool { return l.newest != 0 && l.router.View.Version >= l.newest }
+
+func (l *listing) askShelves() {
+	for _, id := range l.shelves() {
+		if l.asked[id] {
+			continue
 		}
-		for _, id := range named.Buckets {
-			heard[id] = true
+		l.asked[id] = true
+		if l.request.sends > 2 {
+			l.router.Doubt(id)
 		}
-		names = append(names, named.Keys...)
-		slices.Sort(names)
-		names = slices.Compact(names)
-		if names = names[:min(len(names), limit+1)]; !o.coversAll(heard) {
-			return false
+		l.router.Post(&wire.Names{To: id, Asker: l.asker(l.request), Prefix: l.Prefix, After: l.After, Limit: l.quota})
+	}
+}
+
+func (l *listing) note(named *wire.Named) {
+	l.replies = append(l.replies, named)
+	for _, id := range named.Buckets {
+		l.heard[id] = true
+	}
+}
+
+func (l *listing) hear(reply wire.Message) (over bool) {
+	switch reply := reply.(type) {
+	case *wire.Named:
+		l.note(reply)
+	case *wire.Ruling:
+		if l.newest == 0 {
+			l.newest = reply.Atlas
 		}
-		o.confirm(names, limit, deadline-o.router.Now, done)
+		l.askShelves() // a newer atlas came just ahead of the ruling
+	default:
+		l.done(Page{Status: object.Unavailable})
 		return true
-	})
+	}
+	if !l.upToDate() || !l.heardAll() {
+		return false
+	}
+	l.conclude()
+	return true
 }
 
-func (o *Origin) coversAll(heard map[object.BucketID]bool) bool {
-	covers := func(founder object.ShelfID, region string) bool {
+func (l *listing) heardAll() bool {
+	var regions []string
+	buckets := 0
+	add := func(founder object.ShelfID, region string) {
+		if founder != 0 {
+			regions = append(regions, region)
+			buckets += object.BucketCount(region)
+		}
+	}
+	add(l.router.View.Founder, "")
+	for _, region := range l.router.View.Regions {
+		add(region.Founder, region.Name)
+	}
+	if len(l.heard) < buckets {
+		return false
+	}
+	for _, region := range regions {
 		for n := range object.BucketCount(region) {
-			if founder != 0 && !heard[object.BucketID{Region: region, Number: uint16(n)}] {
+			if !l.heard[object.BucketID{Region: region, Number: uint16(n)}] {
 				return false
 			}
 		}
-		return true
 	}
-	for _, region := range o.router.View.Regions {
-		if !covers(region.Founder, region.Name) {
-			return false
-		}
-	}
-	return covers(o.router.View.Founder, "")
+	return true
 }
 
-func (o *Origin) confirm(names []object.Key, limit int, timeout time.Duration, done func(Page)) {
-	var page Page
-	if len(names) > limit {
-		names = names[:limit]
-		page.Next = names[limit-1]
+// conclude reads the names. But if a few shelves have them all, as they have those of
+// one region, and the page would be short, it first asks these again for more.
+func (l *listing) conclude() {
+	names, horizon := l.merge()
+	if len(names) > l.Limit {
+		names = names[:l.Limit]
+		horizon = names[l.Limit-1]
 	}
-	o.readAll(names, timeout, func(answers []*wire.Answer) {
-		if !allSucceeded(answers) {
-			done(Page{Status: object.Unavailable})
+	if len(names) < l.Limit && horizon != "" {
+		others := slices.DeleteFunc(slices.Clone(l.replies), func(n *wire.Named) bool { return n.More && n.Keys[0] <= horizon })
+		if quota := l.quotaAmong(len(l.replies) - len(others)); quota >= min(2*l.quota, l.Limit) && quota > l.quota {
+			l.begin(quota, others)
 			return
 		}
-		for i, answer := range answers {
-			if answer.Outcome.Got[0].Version != 0 {
-				page.Keys = append(page.Keys, names[i])
+	}
+	p := &reading{Origin: l.Origin, values: l.Values, deadline: l.deadline, done: l.done, next: horizon}
+	p.begin(names)
+}
+
+// merge returns all lent names up to the horizon, which is the first place where a
+// shelf stopped short. It is "" if none did.
+func (l *listing) merge() (names []object.Key, horizon object.Key) {
+	for _, named := range l.replies {
+		if named.More && (horizon == "" || named.Keys[len(named.Keys)-1] < horizon) {
+			horizon = named.Keys[len(named.Keys)-1]
+		}
+	}
+	for _, named := range l.replies {
+		for _, name := range named.Keys {
+			if horizon == "" || name <= horizon {
+				names = append(names, name)
 			}
 		}
-		done(page)
-	})
+	}
+	slices.Sort(names)
+	return slices.Compact(names), horizon
 }

@@ -10,23 +10,28 @@ import (
 
 // Read reads an object. With trace, it keeps to the tree and lists its stops.
 func (o *Origin) Read(key object.Key, trace bool, timeout time.Duration, done func(*wire.Answer)) {
+	var form wire.Read
+	if trace {
+		form.Path = []object.ProxyID{o.router.Self}
+	}
+	o.read(form, key, timeout, done)
+}
+
+// read sends copies of a form, which lacks only its Seek and its Asker.
+func (o *Origin) read(form wire.Read, key object.Key, timeout time.Duration, done func(*wire.Answer)) {
 	if len(o.pending) >= maxPending {
 		done(Failure(object.Overloaded, "this proxy has too many requests under way"))
 		return
 	}
 	keys := []object.Key{key}
 	o.start(keys, timeout, func(r *request) {
-		read := &wire.Read{Seek: r.seek(key), Asker: o.asker(r)}
-		if trace {
-			read.Path = []object.ProxyID{o.router.Self}
-		}
-		o.office.Seek(read)
+		o.office.Seek(&wire.Read{Seek: r.seek(key), Asker: o.asker(r), Path: slices.Clone(form.Path), Listing: form.Listing, MaxBytes: form.MaxBytes})
 	}, func(reply wire.Message) bool {
 		answer, answered := reply.(*wire.Answer)
-		if answered {
-			o.learn(keys, answer)
-		} else {
+		if !answered {
 			answer = Failure(object.Unavailable, "the object's holder could not be reached in time")
+		} else if !form.Listing { // which would push out the arrows that are in use
+			o.learn(keys, answer)
 		}
 		done(answer)
 		return true

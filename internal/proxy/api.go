@@ -99,6 +99,9 @@ type Location struct {
 	Path   []object.ProxyID // this proxy first, the holder last
 }
 
+// Query asks for a page of a listing.
+type Query = origin.Query
+
 // Page is part of a listing.
 type Page = origin.Page
 

@@ -132,14 +132,14 @@ func straighten(stops []object.ProxyID) (path []object.ProxyID) {
 	return path
 }
 
-// List returns up to limit keys that have a prefix and sort after a key. A full
+// List returns the first keys that have a prefix and sort after a key. A full
 // listing has every key that existed throughout it, once, and no key that was
 // absent throughout it.
-func (p *Proxy) List(prefix string, after object.Key, limit int, timeout time.Duration, done func(Page)) {
+func (p *Proxy) List(q Query, timeout time.Duration, done func(Page)) {
 	if p.vet() != nil {
 		done(Page{Status: object.Unavailable})
 	} else {
-		p.origin.List(prefix, after, max(limit, 1), timeout, done)
+		p.origin.List(q, timeout, done)
 	}
 }
 

@@ -41,7 +41,7 @@ func contents(state *shelf.State) (r remains) {
 	}
 	for _, id := range state.BucketIDs() {
 		b := state.Buckets[id]
-		r.Buckets = append(r.Buckets, shelf.PackedBucket{ID: id, Moves: b.Moves, Floor: b.Floor, Loans: shelf.Arrows(b.Loans)})
+		r.Buckets = append(r.Buckets, shelf.PackedBucket{ID: id, Moves: b.Moves, Floor: b.Floor, Loans: b.Loans.Arrows()})
 	}
 	for _, lane := range state.BusyLanes() {
 		r.unpack(state.Traffic(lane).Outbox)

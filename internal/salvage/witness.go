@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -117,7 +118,7 @@ func (c *Clerk) waive(round wire.Round) map[shelf.Copy]wire.Round {
 func (c *Clerk) recall(e *evidence, m *wire.Summons, left map[object.Key]object.Moves) {
 	state, keys, buckets := c.keeper.Draft, setOf(m.Keys), setOf(m.Buckets)
 	asked := func(key object.Key) bool { return keys[key] || buckets[key.Bucket()] }
-	relevant := func(into, places map[object.Key]object.Place) map[object.Key]object.Place {
+	relevant := func(into map[object.Key]object.Place, places iter.Seq2[object.Key, object.Place]) map[object.Key]object.Place {
 		for key, place := range places {
 			if c.router.View.IsLost(place.Shelf) || asked(key) {
 				into[key] = place
@@ -134,10 +135,10 @@ func (c *Clerk) recall(e *evidence, m *wire.Summons, left map[object.Key]object.
 	}
 	maps.DeleteFunc(held, func(key object.Key, _ object.Place) bool { return !asked(key) })
 	for _, bucket := range state.Buckets {
-		relevant(loans, bucket.Loans)
+		relevant(loans, bucket.Loans.All)
 	}
 	e.Held, e.Loans = shelf.Arrows(held), shelf.Arrows(loans)
-	e.Notes = shelf.Arrows(relevant(map[object.Key]object.Place{}, state.Notes))
+	e.Notes = shelf.Arrows(relevant(map[object.Key]object.Place{}, maps.All(state.Notes)))
 }
 
 func (c *Clerk) tickWatch() {

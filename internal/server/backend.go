@@ -57,8 +57,8 @@ func (b backend) Where(key object.Key, timeout time.Duration) proxy.Location {
 	return location
 }
 
-func (b backend) List(prefix string, after object.Key, limit int, timeout time.Duration) proxy.Page {
-	page, status := askWithin(b.loop, maxRequests, timeout, func(done func(proxy.Page)) { b.core.List(prefix, after, limit, timeout, done) })
+func (b backend) List(q proxy.Query, timeout time.Duration) proxy.Page {
+	page, status := askWithin(b.loop, maxRequests, timeout, func(done func(proxy.Page)) { b.core.List(q, timeout, done) })
 	if status != object.Succeeded {
 		page.Status = object.Unavailable
 	}

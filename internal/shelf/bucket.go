@@ -3,7 +3,6 @@ package shelf
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
@@ -17,18 +16,18 @@ type Bucket struct {
 	Floor Floor
 	// Loans has every name that is in use, and a place where it has been. From
 	// there, notes lead to where it is.
-	Loans map[object.Key]object.Place
+	Loans Loans
 }
 
 func (b *Bucket) pack(id object.BucketID) PackedBucket {
-	return PackedBucket{ID: id, Moves: b.Moves, Atlas: b.Atlas, Floor: b.Floor, Loans: Arrows(b.Loans)}
+	return PackedBucket{ID: id, Moves: b.Moves, Atlas: b.Atlas, Floor: b.Floor, Loans: b.Loans.Arrows()}
 }
 
 func (p *PackedBucket) unpack() *Bucket {
-	return &Bucket{Moves: p.Moves, Atlas: p.Atlas, Floor: p.Floor, Loans: places(p.Loans)}
+	return &Bucket{Moves: p.Moves, Atlas: p.Atlas, Floor: p.Floor, Loans: loansOf(p.Loans)}
 }
 
-// Arrows lists notes or loans in ascending order of key.
+// Arrows lists some places in ascending order of key.
 func Arrows(places map[object.Key]object.Place) []object.Arrow {
 	arrows := make([]object.Arrow, 0, len(places))
 	for key, place := range places {
@@ -51,7 +50,7 @@ func places(arrows []object.Arrow) map[object.Key]object.Place {
 func (s *State) Lead(key object.Key) (place object.Place, unused bool) {
 	place = s.Notes[key]
 	if bucket := s.Buckets[key.Bucket()]; bucket != nil {
-		loan, lent := bucket.Loans[key]
+		loan, lent := bucket.Loans.tree.Get(key)
 		if !lent {
 			return object.Place{}, true
 		}
@@ -65,14 +64,14 @@ func (s *State) Lead(key object.Key) (place object.Place, unused bool) {
 func (s *State) found(region string) {
 	s.Founded = append(s.Founded, region)
 	for n := range object.BucketCount(region) {
-		s.Buckets[object.BucketID{Region: region, Number: uint16(n)}] = &Bucket{Loans: map[object.Key]object.Place{}}
+		s.Buckets[object.BucketID{Region: region, Number: uint16(n)}] = &Bucket{}
 	}
 }
 
 func (s *State) lend(key object.Key) {
 	bucket := s.Buckets[key.Bucket()]
 	stub := &object.Object{Key: key, Version: bucket.Floor.Version, Moves: bucket.Floor.Moves + 1, Dropped: bucket.Floor.Dropped}
-	bucket.Loans[key] = object.Place{Shelf: s.ID, Moves: stub.Moves}
+	bucket.Loans.tree.Set(key, object.Place{Shelf: s.ID, Moves: stub.Moves})
 	delete(s.Notes, key)
 	s.add(stub)
 }
@@ -80,14 +79,14 @@ func (s *State) lend(key object.Key) {
 func (s *State) reclaim(key object.Key) {
 	bucket, stub := s.Buckets[key.Bucket()], s.remove(key)
 	bucket.Floor = bucket.Floor.Max(Floor{stub.Version, stub.Moves, stub.Dropped})
-	delete(bucket.Loans, key)
+	bucket.Loans.tree.Delete(key)
 }
 
 func (s *State) file(arrows []object.Arrow) {
 	for _, a := range arrows {
-		loans := s.Buckets[a.Key.Bucket()].Loans
-		if loan, lent := loans[a.Key]; lent && loan.Moves < a.Place.Moves {
-			loans[a.Key] = a.Place
+		loans := &s.Buckets[a.Key.Bucket()].Loans.tree
+		if loan, lent := loans.Get(a.Key); lent && loan.Moves < a.Place.Moves {
+			loans.Set(a.Key, a.Place)
 		}
 	}
 }
@@ -98,18 +97,4 @@ func (s *State) trim(arrows []object.Arrow) {
 			delete(s.Notes, a.Key)
 		}
 	}
-}
-
-// Names lists, in ascending order, the lent names that have a prefix and sort after a key.
-func (s *State) Names(prefix string, after object.Key) []object.Key {
-	var names []object.Key
-	for _, bucket := range s.Buckets {
-		for key := range bucket.Loans {
-			if key > after && strings.HasPrefix(string(key), prefix) {
-				names = append(names, key)
-			}
-		}
-	}
-	slices.Sort(names)
-	return names
 }

@@ -14,6 +14,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tidwall/btree"
+
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
 )
@@ -46,6 +48,8 @@ type State struct {
 
 	bytes int // of the objects, here and in the outboxes
 	room  room
+	// order has the keys of Objects. Only a draft keeps it, since only a leader walks over them.
+	order *btree.Set[object.Key]
 }
 
 // Traffic is the state of the lanes to and from one peer.
@@ -73,6 +77,10 @@ func (s *State) Draft() *State {
 	for key, o := range s.Objects {
 		draft.Objects[key] = own(o)
 	}
+	draft.order = new(btree.Set[object.Key])
+	for _, key := range s.Keys() {
+		draft.order.Load(key)
+	}
 	return draft
 }
 
@@ -80,11 +88,12 @@ func (s *State) Draft() *State {
 func (s *State) withoutObjects() *State {
 	c := *s
 	c.Objects, c.Notes, c.Archive, c.room = nil, maps.Clone(s.Notes), nil, room{}
+	c.order = nil
 	c.Partners, c.Founded, c.Passed = slices.Clone(s.Partners), slices.Clone(s.Founded), slices.Clone(s.Passed)
 	c.Buckets, c.Lanes = maps.Clone(s.Buckets), maps.Clone(s.Lanes)
 	for id, b := range s.Buckets {
 		bucket := *b
-		bucket.Loans = maps.Clone(b.Loans)
+		bucket.Loans = b.Loans.clone()
 		c.Buckets[id] = &bucket
 	}
 	for lane, t := range s.Lanes {
@@ -158,12 +167,18 @@ func (s *State) add(o *object.Object) {
 		panic(fmt.Sprintf("shelf %d already holds %s", s.ID, o.Key))
 	}
 	s.Objects[o.Key] = o
+	if s.order != nil {
+		s.order.Insert(o.Key)
+	}
 	s.bytes += weight(o)
 }
 
 func (s *State) remove(key object.Key) *object.Object {
 	o := s.held(key)
 	delete(s.Objects, key)
+	if s.order != nil {
+		s.order.Delete(key)
+	}
 	s.bytes -= weight(o)
 	return o
 }
@@ -191,7 +206,12 @@ func receiptsWeight(receipts []object.Receipt) (bytes int) {
 func (s *State) Size() int { return s.bytes + noteOverhead*len(s.Notes) + s.Archive.bytes }
 
 // Keys lists the objects' keys in ascending order.
-func (s *State) Keys() []object.Key { return slices.Sorted(maps.Keys(s.Objects)) }
+func (s *State) Keys() []object.Key {
+	if s.order != nil {
+		return s.order.Keys()
+	}
+	return slices.Sorted(maps.Keys(s.Objects))
+}
 
 // BucketIDs lists the buckets in ascending order.
 func (s *State) BucketIDs() []object.BucketID {

@@ -3,6 +3,9 @@ package shelf_test
 import (
 	"bytes"
 	"fmt"
+	"runtime"
+	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -239,4 +242,64 @@ func TestEveryObjectIsInOnePlaceAndCanBeFound(t *testing.T) {
 		}
 		t.Repeat(rapid.StateMachineActions(tr))
 	})
+}
+
+func TestNamesAreThoseOfASortedList(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		text := rapid.StringOfN(rapid.RuneFrom([]rune("ab/")), 0, 4, -1)
+		s := founded()
+		var lent []object.Key
+		for _, name := range rapid.SliceOfDistinct(text, rapid.ID).Draw(t, "names") {
+			lent = append(lent, object.Key("k"+name+"@osaka"))
+			apply(s, shelf.Change{Lend: lent[len(lent)-1]})
+		}
+		draft := s.Draft()
+		for _, name := range lent {
+			apply(draft, shelf.Change{Reclaim: name}) // which the state must not see
+		}
+		prefix, limit := "k"+text.Draw(t, "prefix"), rapid.IntRange(1, 5).Draw(t, "limit")
+		after := rapid.SampledFrom(append([]object.Key{"", "ka"}, lent...)).Draw(t, "after")
+		want := slices.DeleteFunc(lent, func(k object.Key) bool { return k <= after || !strings.HasPrefix(string(k), prefix) })
+		slices.Sort(want)
+		got, more := s.Names(prefix, after, limit)
+		if !slices.Equal(got, want[:min(limit, len(want))]) || more != (len(want) > limit) {
+			t.Fatalf("got %v and %v, want the first of %v", got, more, want)
+		}
+	})
+}
+
+func TestAWalkHasTheKeysOfItsBeginning(t *testing.T) {
+	s := founded()
+	apply(s, shelf.Change{Lend: "c@osaka"}, shelf.Change{Lend: "b@osaka"})
+	draft := s.Draft()
+	apply(draft, shelf.Change{Lend: "a@osaka"}, shelf.Change{Reclaim: "b@osaka"})
+	walk := draft.Walk()
+	apply(draft, shelf.Change{Lend: "d@osaka"})
+	var got []object.Key
+	for !walk.Done() {
+		got = append(got, walk.Next())
+	}
+	if !slices.Equal(got, []object.Key{"a@osaka", "c@osaka"}) || len(draft.Keys()) != 3 {
+		t.Errorf("walked over %v, and left %v", got, draft.Keys())
+	}
+}
+
+// BenchmarkNames has the share of one shelf in fifteen of two million names.
+func BenchmarkNames(b *testing.B) {
+	live := func() uint64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return stats.HeapAlloc
+	}
+	const count = 133_000
+	before, s := live(), founded()
+	for i := range count {
+		apply(s, shelf.Change{Lend: object.Key(fmt.Sprintf("cart/%07d@osaka", i*7919%count))})
+	}
+	perName := float64(live()-before) / count
+	for b.Loop() {
+		s.Names("cart/", "cart/0050000", 137)
+	}
+	b.ReportMetric(perName, "B/object")
 }

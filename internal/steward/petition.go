@@ -25,9 +25,11 @@ func (p *petition) amends() bool {
 	return p.Command.Deploy != nil || p.Command.AddToken != nil || p.Command.RevokeToken != ""
 }
 
-// Petition takes a command, or a request for a survey.
+// Petition takes a command, or a request for a survey or for the newest version.
 func (s *Steward) Petition(p *wire.Petition) {
-	if p.Command == nil {
+	if p.Newest {
+		s.inquire(p)
+	} else if p.Command == nil {
 		s.ask(p.Asker)
 	} else if len(s.petitions) < maxPetitions && !slices.ContainsFunc(s.petitions, func(q *petition) bool { return q.Asker == p.Asker }) {
 		s.petitions = append(s.petitions, &petition{Petition: p})

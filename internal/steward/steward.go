@@ -76,6 +76,8 @@ type Steward struct {
 
 	petitions []*petition // that await their rulings
 
+	inquiries []inquiry
+
 	questions []question
 	calledAt  time.Duration // when the last roll call went out
 }
@@ -145,6 +147,7 @@ func (s *Steward) Hear(report *atlas.Report) {
 // Tick answers petitions and proposes the next atlas.
 func (s *Steward) Tick() {
 	s.petitions = slices.DeleteFunc(s.petitions, s.rule)
+	s.inquiries = slices.DeleteFunc(s.inquiries, s.answerInquiry)
 	s.tickSurveys()
 	if s.machine.Atlas.Version < s.proposed || !s.group.Serving() || s.router.Now-s.plannedAt < planEvery {
 		return
@@ -152,6 +155,7 @@ func (s *Steward) Tick() {
 	s.plannedAt = s.router.Now
 	p := &plan{Steward: s, next: s.machine.Atlas.Edit()}
 	s.petitions = slices.DeleteFunc(s.petitions, p.carryOut)
+	p.proveInquiries()
 	p.make()
 	s.quiet = !p.changed
 	if p.changed {

@@ -46,6 +46,10 @@ type Read struct {
 	Asker Asker
 	// Path, if not empty, makes the read keep to the tree and list its stops.
 	Path []object.ProxyID
+	// Listing is set for the reads that make a page. They say nothing of where the
+	// object is wanted, and get a value only if it has at most MaxBytes.
+	Listing  bool
+	MaxBytes int
 }
 
 // Errand is an operation on its way to where it will run.
@@ -175,6 +179,8 @@ type Answer struct {
 	Rationed uint8
 	// Again is set if it was a repeat of the request that brought this answer.
 	Again bool
+	// Withheld is the size of a value that was too large for a listing's read.
+	Withheld int
 	// RetryAfter goes with a refusal by the origin itself, so it never travels.
 	RetryAfter time.Duration `msg:"-"`
 }
@@ -291,6 +297,7 @@ type Named struct {
 	Ticket  uint64
 	Buckets []object.BucketID
 	Keys    []object.Key
+	More    bool // Keys has as many as were asked for, and more follow
 }
 
 // Messages between proxies.
@@ -342,6 +349,8 @@ type Petition struct {
 	Command *atlas.Command
 	// Since is the asker's atlas when it first asked. Only a later one can have carried it out.
 	Since atlas.Version
+	// Newest asks only for the version of the newest atlas, and for that atlas if it is after Since.
+	Newest bool
 }
 
 // RollCall, from the atlas's leader, asks for a Present from a proxy that is ready.
@@ -358,6 +367,6 @@ type Present struct {
 type Ruling struct {
 	Ticket  uint64
 	Problem string
-	Atlas   atlas.Version // in which the command has taken effect
+	Atlas   atlas.Version // in which the command has taken effect, or the newest
 	Survey  *atlas.Survey
 }

@@ -63,8 +63,8 @@ func (z *Age) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, z.Ticket)
 	o, err = z.Outcome.MarshalMsg(o)
 	if err != nil {
@@ -103,6 +103,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendFloat32(o, z.Credit)
 	o = msgp.AppendUint8(o, z.Rationed)
 	o = msgp.AppendBool(o, z.Again)
+	o = msgp.AppendInt(o, z.Withheld)
 	return
 }
 
@@ -114,8 +115,8 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 12 {
-		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
 		return
 	}
 	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
@@ -208,6 +209,11 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Again")
 		return
 	}
+	z.Withheld, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Withheld")
+		return
+	}
 	o = bts
 	return
 }
@@ -222,7 +228,7 @@ func (z *Answer) Msgsize() (s int) {
 	for za0002 := range z.Path {
 		s += z.Path[za0002].Msgsize()
 	}
-	s += z.Holder.Msgsize() + z.Shelf.Msgsize() + msgp.Uint8Size + msgp.DurationSize + msgp.DurationSize + msgp.Float32Size + msgp.Uint8Size + msgp.BoolSize
+	s += z.Holder.Msgsize() + z.Shelf.Msgsize() + msgp.Uint8Size + msgp.DurationSize + msgp.DurationSize + msgp.Float32Size + msgp.Uint8Size + msgp.BoolSize + msgp.IntSize
 	return
 }
 
@@ -1159,9 +1165,9 @@ func (z *Lookup) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Named) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "From"
-	o = append(o, 0x84, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
+	o = append(o, 0x85, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
 	o, err = z.From.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "From")
@@ -1190,6 +1196,9 @@ func (z *Named) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "More"
+	o = append(o, 0xa4, 0x4d, 0x6f, 0x72, 0x65)
+	o = msgp.AppendBool(o, z.More)
 	return
 }
 
@@ -1261,6 +1270,12 @@ func (z *Named) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "More":
+			z.More, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "More")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1283,6 +1298,7 @@ func (z *Named) Msgsize() (s int) {
 	for za0002 := range z.Keys {
 		s += z.Keys[za0002].Msgsize()
 	}
+	s += 5 + msgp.BoolSize
 	return
 }
 
@@ -1509,9 +1525,9 @@ func (z *Parcel) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Petition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Asker"
-	o = append(o, 0x83, 0xa5, 0x41, 0x73, 0x6b, 0x65, 0x72)
+	o = append(o, 0x84, 0xa5, 0x41, 0x73, 0x6b, 0x65, 0x72)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Asker.Proxy.MarshalMsg(o)
@@ -1538,6 +1554,9 @@ func (z *Petition) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Since")
 		return
 	}
+	// string "Newest"
+	o = append(o, 0xa6, 0x4e, 0x65, 0x77, 0x65, 0x73, 0x74)
+	o = msgp.AppendBool(o, z.Newest)
 	return
 }
 
@@ -1603,6 +1622,12 @@ func (z *Petition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Since")
 				return
 			}
+		case "Newest":
+			z.Newest, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Newest")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1623,7 +1648,7 @@ func (z *Petition) Msgsize() (s int) {
 	} else {
 		s += z.Command.Msgsize()
 	}
-	s += 6 + z.Since.Msgsize()
+	s += 6 + z.Since.Msgsize() + 7 + msgp.BoolSize
 	return
 }
 
@@ -1998,8 +2023,8 @@ func (z *Queued) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Read) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Seek.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Seek")
@@ -2021,6 +2046,8 @@ func (z *Read) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Listing)
+	o = msgp.AppendInt(o, z.MaxBytes)
 	return
 }
 
@@ -2032,8 +2059,8 @@ func (z *Read) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Seek.UnmarshalMsg(bts)
@@ -2079,6 +2106,16 @@ func (z *Read) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Listing, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Listing")
+		return
+	}
+	z.MaxBytes, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "MaxBytes")
+		return
+	}
 	o = bts
 	return
 }
@@ -2089,6 +2126,7 @@ func (z *Read) Msgsize() (s int) {
 	for za0001 := range z.Path {
 		s += z.Path[za0001].Msgsize()
 	}
+	s += msgp.BoolSize + msgp.IntSize
 	return
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/lab/sim"
 	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/proxy"
 	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/wire"
 	"github.com/halden-market/fletch/internal/world"
@@ -183,7 +184,7 @@ func TestANameThatACourierToldOfIsListed(t *testing.T) {
 		name, end := s.name(venue), s.deafen(venue)
 		s.succeeded(s.Do(home, s.Write(map[object.Key]string{block: "1", name: "1"})))
 		s.After(50*time.Millisecond, end)
-		if page := s.List(venue, string(name), "", 10); !slices.Contains(page.Keys, name) {
+		if page := s.List(venue, proxy.Query{Prefix: string(name), Limit: 10}); !slices.Contains(page.Keys, name) {
 			t.Errorf("the listing has %v, after the creation of %s was answered", page.Keys, name)
 		}
 	})

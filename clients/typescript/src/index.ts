@@ -53,6 +53,13 @@ export interface Stored<T = unknown> {
   value: T;
 }
 
+interface Page<T> {
+  keys: string[];
+  /** Only if the values were asked for. */
+  objects: Stored<T>[];
+  next: string;
+}
+
 export interface Txn {
   if?: Record<string, number>;
   get?: string[];
@@ -140,10 +147,19 @@ export class Client {
    * key that exists throughout the listing, and no key that is absent throughout it.
    */
   async *keys(prefix = "", options: Options = {}): AsyncGenerator<string> {
+    for await (const page of this.#pages({ prefix }, options)) yield* page.keys;
+  }
+
+  /** Like `keys`, with the values. Each is read on its own, so together they need not be a state that the cluster ever had. */
+  async *objects<T = unknown>(prefix = "", options: Options = {}): AsyncGenerator<Stored<T>> {
+    for await (const page of this.#pages<T>({ prefix, values: "true" }, options)) yield* page.objects;
+  }
+
+  async *#pages<T>(query: Record<string, string>, options: Options): AsyncGenerator<Page<T>> {
     let after = "";
     do {
-      const page: { keys: string[]; next: string } = await this.#read(`/v1/objects?${new URLSearchParams({ prefix, after })}`, options);
-      yield* page.keys;
+      const page: Page<T> = await this.#read(`/v1/objects?${new URLSearchParams({ ...query, after })}`, options);
+      yield page;
       after = page.next;
     } while (after !== "");
   }

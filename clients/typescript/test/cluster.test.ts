@@ -71,6 +71,9 @@ test("a real cluster", { timeout: 300_000 }, async (t) => {
     const keys = [];
     for await (const key of client.keys("n/")) keys.push(key);
     assert.deepEqual(keys, ["n/1", "n/2"]);
+    const values = [];
+    for await (const { key, value } of client.objects("n/")) values.push([key, value]);
+    assert.deepEqual(values, [["n/1", 6], ["n/2", 2]]);
   });
 
   await t.test("counts exactly while its proxy, which holds the counter, is killed", async () => {

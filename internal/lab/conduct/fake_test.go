@@ -149,7 +149,7 @@ func (f *fake) Parents() map[object.ProxyID]object.ProxyID {
 	return map[object.ProxyID]object.ProxyID{3: 2, 4: 2}
 }
 
-func (f *fake) List(string, object.Key, int, time.Duration) proxy.Page { return proxy.Page{} }
+func (f *fake) List(proxy.Query, time.Duration) proxy.Page { return proxy.Page{} }
 func (f *fake) Command(atlas.Command, time.Duration) proxy.Verdict {
 	return proxy.Verdict{Atlas: f.atlas}
 }

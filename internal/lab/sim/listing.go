@@ -74,7 +74,7 @@ func (cs *clients) list(prefix string) {
 	var fetch func(after object.Key)
 	fetch = func(after object.Key) {
 		m := cs.origin("")
-		m.List(prefix, after, limit, 3*time.Second, func(page proxy.Page) {
+		m.List(proxy.Query{Prefix: prefix, After: after, Limit: limit, Values: limit == 30}, 3*time.Second, func(page proxy.Page) {
 			c.tracef("page of %q after %q from %s: %v", prefix, after, m, page)
 			if page.Status != object.Succeeded {
 				c.After(500*time.Millisecond, func() { fetch(after) })

@@ -101,10 +101,10 @@ func (m *Machine) Where(key object.Key, timeout time.Duration, done func(proxy.L
 }
 
 // List asks the machine for a page of keys.
-func (m *Machine) List(prefix string, after object.Key, limit int, timeout time.Duration, done func(proxy.Page)) {
+func (m *Machine) List(q proxy.Query, timeout time.Duration, done func(proxy.Page)) {
 	failed := proxy.Page{Status: object.Unavailable}
 	ask(m, timeout, failed, failed, done, func(core *proxy.Proxy, reply func(proxy.Page)) {
-		core.List(prefix, after, limit, timeout, reply)
+		core.List(q, timeout, reply)
 	})
 }
 

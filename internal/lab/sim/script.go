@@ -50,8 +50,8 @@ func (c *Cluster) Where(at string, key object.Key) proxy.Location {
 }
 
 // List fetches one page of keys.
-func (c *Cluster) List(at, prefix string, after object.Key, limit int) proxy.Page {
-	return await(c, func(done func(proxy.Page)) { c.Machine(at).List(prefix, after, limit, Timeout, done) })
+func (c *Cluster) List(at string, q proxy.Query) proxy.Page {
+	return await(c, func(done func(proxy.Page)) { c.Machine(at).List(q, Timeout, done) })
 }
 
 // Command changes the atlas.

@@ -1,0 +1,173 @@
+package story
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/lab/sim"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/origin"
+	"github.com/halden-market/fletch/internal/proxy"
+	"github.com/halden-market/fletch/internal/replica"
+	"github.com/halden-market/fletch/internal/wire"
+)
+
+// fill creates objects, and returns their keys in order.
+func (s *stage) fill(values map[object.Key]string) []object.Key {
+	keys := slices.Sorted(maps.Keys(values))
+	var calls []*call
+	for _, key := range keys {
+		calls = append(calls, s.submit("osaka-1", s.write(key, values[key])))
+	}
+	s.finish(calls...)
+	return keys
+}
+
+func numbered(format string, count int, value func(i int) string) map[object.Key]string {
+	values := map[object.Key]string{}
+	for i := range count {
+		values[object.Key(fmt.Sprintf(format, i))] = value(i)
+	}
+	return values
+}
+
+func (s *stage) page(at string, q proxy.Query) proxy.Page {
+	s.t.Helper()
+	page := s.List(at, q)
+	if page.Status != object.Succeeded {
+		s.t.Fatalf("the page after %q is %s", q.After, describe(object.Outcome{Status: page.Status}))
+	}
+	return page
+}
+
+func TestAPageCostsWhatItReturns(t *testing.T) {
+	for name, format := range map[string]string{"from all shelves": "k/%04d", "from those of one region": "k/%04d@tokyo"} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s *stage) {
+				const limit = 100
+				keys := s.fill(numbered(format, 1500, strconv.Itoa))
+				replies := watch(s, all[*wire.Named])
+				answers := watch(s, func(l letter[*wire.Answer]) bool { return len(l.m.Outcome.Got[0].JSON) > 0 })
+				page := s.page("seoul-1", proxy.Query{Prefix: "k/", After: keys[9], Limit: limit})
+				if !slices.Equal(page.Keys, keys[10:10+limit]) || page.Next != keys[9+limit] {
+					t.Errorf("the page has %d keys, and goes on after %q", len(page.Keys), page.Next)
+				}
+				names := 0
+				for _, l := range replies.seen {
+					names += len(l.m.Keys)
+				}
+				if names > 3*limit || answers.any() {
+					t.Errorf("%d names and %d values travelled", names, len(answers.seen))
+				}
+			})
+		})
+	}
+}
+
+func TestPagesWithValuesAreWholeAndBounded(t *testing.T) {
+	tell(t, func(s *stage) {
+		values := numbered("v/%02d", 60, func(i int) string {
+			return strings.Repeat(strconv.Itoa(1+i%9), []int{object.MaxValueBytes, 1, 30_000, 100}[i%4])
+		})
+		keys := s.fill(values)
+		s.put("osaka-1", keys[4], "") // leaves a stub
+		keys = slices.Delete(keys, 4, 5)
+		var listed []object.Key
+		for q := (proxy.Query{Limit: 1000, Values: true}); ; {
+			answers := watch(s, all[*wire.Answer])
+			page := s.page("seoul-1", q)
+			answers.end()
+			size, travelled := 0, 0
+			for i, key := range page.Keys {
+				size += len(page.Values[i].JSON)
+				if string(page.Values[i].JSON) != values[key] {
+					t.Errorf("%s is listed with %d bytes, and has %d", key, len(page.Values[i].JSON), len(values[key]))
+				}
+			}
+			for _, l := range answers.seen {
+				travelled += len(l.m.Outcome.Got[0].JSON)
+			}
+			if size > origin.MaxPageBytes || travelled > 2*origin.MaxPageBytes {
+				t.Errorf("a page has %d bytes, for which %d travelled", size, travelled)
+			}
+			listed = append(listed, page.Keys...)
+			if page.Next == "" {
+				break
+			}
+			q.After = page.Next
+		}
+		if !slices.Equal(listed, keys) {
+			t.Errorf("listed %v", listed)
+		}
+	})
+}
+
+// newRegion founds London and creates a key there. The old shelves are kept from
+// handing it any bucket, whose absence would make a listing wait.
+func (s *stage) newRegion() object.Key {
+	for _, m := range s.Machines() {
+		s.stall(m.Name)
+	}
+	s.Add("london")
+	s.await("the new region", func() bool { return len(s.Atlas().Regions) == 6 && s.Atlas().Regions[5].Founder != 0 })
+	s.Advance(time.Second)
+	s.put("london-1", "k@london", "1")
+	return "k@london"
+}
+
+// outsider is a proxy that has no replica of the atlas.
+func (s *stage) outsider(region string) *sim.Machine {
+	machines := s.In(region)
+	slices.Reverse(machines) // the oldest is the hub
+	return machines[slices.IndexFunc(machines, func(m *sim.Machine) bool { return !slices.Contains(s.Atlas().Stewards, m.ID()) })]
+}
+
+func TestAListingByAnOldAtlasHasANewRegionsKeys(t *testing.T) {
+	tell(t, func(s *stage) {
+		late := s.outsider("seoul")
+		news := intercept(s, func(l letter[*atlas.Atlas]) bool { return l.to == late })
+		key := s.newRegion()
+		if page := s.List(late.Name, proxy.Query{Limit: 10}); page.Status == object.Succeeded {
+			t.Errorf("a proxy that cannot learn of the region lists %v", page.Keys)
+		}
+		news.end()
+		if page := s.page(late.Name, proxy.Query{Limit: 10}); !slices.Contains(page.Keys, key) {
+			t.Errorf("the listing has %v", page.Keys)
+		}
+	})
+}
+
+func TestADeposedLeaderOfTheAtlasDoesNotSayWhichIsNewest(t *testing.T) {
+	tell(t, func(s *stage) {
+		leader := s.MachineOf(s.Survey("osaka-1").Leader)
+		intercept(s, func(l letter[*replica.Message]) bool { return l.m.Group == 0 && (l.from == leader || l.to == leader) })
+		s.Advance(time.Second) // its lease is over, and it has not yet stepped down
+		rulings := watch(s, func(l letter[*wire.Ruling]) bool { return l.from == leader })
+		asker := s.outsider("seoul")
+		s.Inject(asker, leader, &wire.Petition{Asker: wire.Asker{Proxy: asker.ID(), Ticket: 1}, Newest: true})
+		s.Advance(5 * time.Second)
+		if rulings.any() {
+			t.Errorf("it says that version %d is", rulings.seen[0].m.Atlas)
+		}
+	})
+}
+
+func TestAnAtlasTooSlowForLeasesAllowsAListing(t *testing.T) {
+	tell(t, func(s *stage) {
+		key, leader := s.create("osaka-2"), s.MachineOf(s.Survey("osaka-1").Leader)
+		leader.SetSendDelay(700 * time.Millisecond)
+		s.Advance(3 * time.Second)
+		if page := s.page(leader.Name, proxy.Query{Limit: 10}); !slices.Contains(page.Keys, key) {
+			t.Errorf("the listing has %v", page.Keys)
+		}
+		if s.Survey(leader.Name).Leader != leader.ID() {
+			t.Fatal("the story needs a leader that stays")
+		}
+	})
+}
