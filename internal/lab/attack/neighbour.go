@@ -33,7 +33,7 @@ type neighbour struct {
 	token   string
 	rate    int
 	proxies []*local.Process
-	objects [][]*watched // by the proxy that made them, on whose shelf they are born
+	objects [][]*watched // by the proxy that made them; each region's are spread over its shelves
 	pooled  *http.Client
 	oneShot *http.Client
 	serial  atomic.Uint64 // makes each written value unique

@@ -38,7 +38,7 @@ type Result struct {
 	Attacker   map[string]int `json:"attacker_got"`
 }
 
-// Spell is how the neighbour fared for a while. Operations on a proxy's own objects
+// Spell is how the neighbour fared for a while. Operations within a region
 // are kept apart, because the long waits of remote ones would hide a delay in them.
 type Spell struct {
 	Local   Waits  `json:"local"`
