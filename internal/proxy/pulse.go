@@ -65,10 +65,11 @@ func (u *pulse) noteClock(p *Proxy, from object.ProxyID, wall object.Millis) {
 func (u *pulse) wall(p *Proxy) object.Millis { return p.host.Median([]object.Millis{u.epoch}) }
 
 // vetDate refuses an ID from the future. Clients do not retry a 400, so that is
-// only said when no one slow clock can be the reason.
+// only said when no one slow clock can be the reason. Nor may old messages be, such as
+// those that waited out a pause: they make other clocks seem slow, but Past keeps time without them.
 func (u *pulse) vetDate(p *Proxy, id object.OpID) *object.Outcome {
 	switch {
-	case id.Time() <= p.host.Median([]object.Millis{u.late})+object.MaxLead:
+	case id.Time() <= max(p.host.Median([]object.Millis{u.late}), p.router.Past())+object.MaxLead:
 		return nil
 	case u.regionsHeard < atlas.MinRegions:
 		return refusal(object.Unavailable, "the operation ID seems dated in the future, but this proxy hears too few clocks to tell")
