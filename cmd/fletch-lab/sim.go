@@ -150,7 +150,7 @@ func (c *campaign) plan(seed uint64) sim.Plan {
 	plan := sim.Draw(seed)
 	plan.Resize(c.regions, c.proxies)
 	if c.faults != nil {
-		plan.Faults = nil
+		plan.Faults, plan.First = nil, ""
 	}
 	for _, name := range c.faults {
 		if name == "none" {

@@ -63,6 +63,15 @@ var kinds = []func() Message{
 	kind[Deferred],
 }
 
+// Kinds returns an empty message of each type.
+func Kinds() []Message {
+	all := make([]Message, len(kinds))
+	for i, fresh := range kinds {
+		all[i] = fresh()
+	}
+	return all
+}
+
 func kind[T any, P interface {
 	*T
 	Message

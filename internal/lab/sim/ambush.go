@@ -19,6 +19,8 @@ type target struct {
 	// Parcels differ in their lane, in having buckets, and in having an object
 	// whose arrival their giver has not committed.
 	express, buckets, relay bool
+	// A petition is a command, or only asks for a survey.
+	command bool
 }
 
 func (n *nemesis) targetOf(m wire.Message) target {
@@ -27,6 +29,8 @@ func (n *nemesis) targetOf(m wire.Message) target {
 	case *replica.Message:
 		t.raft = m.Type
 		t.members = slices.ContainsFunc(m.Entries, func(e replica.Entry) bool { return e.Config })
+	case *wire.Petition:
+		t.command = m.Command != nil
 	case *wire.Parcel:
 		t.express, t.buckets = m.Parcel.Express, len(m.Parcel.Buckets) > 0
 		t.relay = slices.ContainsFunc(m.Parcel.Objects, func(o *object.Object) bool {
@@ -41,6 +45,7 @@ func (n *nemesis) targetOf(m wire.Message) target {
 // ones, which a fault at a random time would almost never meet.
 type targets struct {
 	all, moves []target
+	samples    []wire.Message // one of each
 }
 
 // moveKinds are the messages that pass custody, which get half of all ambushes.
@@ -49,6 +54,7 @@ var moveKinds = []string{"wire.Parcel", "wire.Taken", "wire.Fence", "wire.Fenced
 func (n *nemesis) noteTarget(_, _ *Machine, m wire.Message) bool {
 	if ts, t := &n.targets, n.targetOf(m); !slices.Contains(ts.all, t) {
 		ts.all = append(ts.all, t)
+		ts.samples = append(ts.samples, m)
 		if slices.Contains(moveKinds, Kind(m)) {
 			ts.moves = append(ts.moves, t)
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -31,7 +32,9 @@ type errand struct {
 	attempts int  // under way
 	doubtful bool // some attempt may have taken effect unseen
 	over     bool
-	then     func() // is called if it succeeds
+	// oldestCode is the lowest version of the module that any of its origins had.
+	oldestCode uint64
+	then       func() // is called if it succeeds
 }
 
 func newClients(c *Cluster, plan Plan) *clients {
@@ -88,7 +91,7 @@ func (cs *clients) later(d time.Duration, action func()) {
 func (cs *clients) any() {
 	switch n := cs.dice.IntN(200); {
 	case n < 1:
-		deploy := atlas.Command{Deploy: &atlas.Module{Name: module, Source: source(len(cs.errands))}}
+		deploy := atlas.Command{Deploy: &atlas.Module{Name: module, Source: cs.deploys.next(cs.dice, cs.Renames).source()}}
 		cs.origin("").Command(deploy, time.Second, func(proxy.Verdict) {})
 	case n < 3:
 		cs.list(pick(cs.dice, "", keepPrefix, "once/"))
@@ -141,7 +144,7 @@ func (cs *clients) send(op *object.Operation) *errand {
 
 // begin makes an errand's first attempt, at a machine that it draws if none is given.
 func (cs *clients) begin(record history.Record, m *Machine) *errand {
-	e := &errand{Record: record, number: len(cs.errands), patient: cs.stopped || !cs.dice.chance(cs.Impatient)}
+	e := &errand{Record: record, number: len(cs.errands), oldestCode: math.MaxUint64, patient: cs.stopped || !cs.dice.chance(cs.Impatient)}
 	cs.errands = append(cs.errands, e)
 	cs.busy++
 	if m == nil {
@@ -158,6 +161,7 @@ func (cs *clients) attempt(e *errand, m *Machine) {
 		c.tracef("#%d to p%d %s for %v: %s", e.number, m.ID(), m, timeout, brief(e.Op))
 	}
 	e.attempts++
+	sent := cs.noteAttempt(e, m)
 	done := func(a proxy.Answer) {
 		if c.options.Trace != nil {
 			c.tracef("#%d from p%d %s: %s", e.number, m.ID(), m, brief(a))
@@ -168,6 +172,10 @@ func (cs *clients) attempt(e *errand, m *Machine) {
 		if !e.over && e.Op.Writes > 0 && a.Outcome.Status == object.Succeeded && cs.dice.chance(cs.Chasers) {
 			cs.chase(pick(cs.dice, e.Op.Keys[:e.Op.Writes]...), c.MachineOf(a.Holder))
 		}
+		if !e.over && !e.IsRead() && a.Outcome.Status.Ran() && cs.dice.chance(cs.Bystanders) {
+			cs.readOthers()
+		}
+		cs.judge(e, sent, a.Outcome)
 		cs.answered(e, a.Outcome)
 	}
 	if e.IsRead() {
@@ -179,8 +187,7 @@ func (cs *clients) attempt(e *errand, m *Machine) {
 
 func (cs *clients) answered(e *errand, outcome object.Outcome) {
 	cs.cluster.digest.add(uint64(cs.cluster.now), uint64(e.number), uint64(outcome.Status))
-	cs.judge(e, outcome)
-	cs.cluster.famine.judge(e, outcome, cs.cluster.now)
+	cs.cluster.famine.judge(e, outcome, cs.cluster.now, cs.cluster.witness.shrank)
 	e.Answer(outcome, cs.cluster.now)
 	e.doubtful = e.doubtful || !outcome.Status.Refused()
 	switch {
@@ -189,7 +196,7 @@ func (cs *clients) answered(e *errand, outcome object.Outcome) {
 		cs.finish(e)
 		cs.followUp(e)
 	case e.attempts > 0:
-	case e.patient && outcome.Status != object.TooOld:
+	case e.patient && !cs.hopeless(e, outcome.Status):
 		cs.cluster.After(cs.dice.scale(10*time.Millisecond, 500*time.Millisecond), func() { cs.attempt(e, cs.origin("")) })
 	default:
 		if !e.doubtful {
@@ -199,16 +206,10 @@ func (cs *clients) answered(e *errand, outcome object.Outcome) {
 	}
 }
 
-// judge catches answers that are wrong whatever the rest of the history says.
-func (cs *clients) judge(e *errand, outcome object.Outcome) {
-	const slack = 2 * time.Second // for the clocks that a proxy has heard of
-	age, receipts := cs.cluster.now-e.Sent, cs.cluster.options.Settings.Receipts
-	switch {
-	case outcome.Status == object.TooOld && age < receipts-slack && !cs.cluster.forgot(e.Op.ID):
-		violate("#%d is called too old after %v, though receipts are kept for %v", e.number, age, receipts)
-	case outcome.Status == object.IDReused:
-		violate("#%d is said to reuse its ID", e.number)
-	}
+// hopeless reports whether nothing promises an outcome to a client that tries again.
+func (cs *clients) hopeless(e *errand, status object.Status) bool {
+	fromTheFuture := e.Op.ID.Time() > cs.cluster.Wall()+millis(futureLimit)
+	return fromTheFuture || status == object.TooOld || status == object.Invalid || status == object.NoProcedure
 }
 
 func (cs *clients) finish(e *errand) {

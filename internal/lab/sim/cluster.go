@@ -37,6 +37,9 @@ type Options struct {
 	// Effort is what each input adds to the time of a round, up to longestRound. With
 	// it a proxy can have more work than time.
 	Effort time.Duration
+	// Drift makes each monotonic clock run fast or slow by so many millionths. Without
+	// it they are as good as a poor crystal.
+	Drift int
 	// Segment is proxy.Config's. A small one brings snapshots into a short run.
 	Segment int
 	// Encode sends every message through the wire format. Otherwise proxies share
@@ -77,6 +80,7 @@ type Cluster struct {
 
 	memory int // of a machine that is added
 	famine famine
+	clocks wallClocks
 
 	witness          *witness
 	scratch          []byte

@@ -80,6 +80,23 @@ func luggage(pouch *wire.Pouch) (keys []object.Key) {
 	return keys
 }
 
+// readOthers reads objects that an answer did not name, the instant after it, at the
+// proxies that had them last. An operation can depend on writes that its client never saw.
+func (cs *clients) readOthers() {
+	cs.later(time.Microsecond, func() {
+		c := cs.cluster
+		for range 3 {
+			key := cs.key()
+			if s := c.atlas.Shelf(c.witness.current[key].shelf); s != nil {
+				cs.readAt(key, c.MachineOf(s.Home))
+			}
+			if giver := cs.givers[key]; giver != nil {
+				cs.readAt(key, giver)
+			}
+		}
+	})
+}
+
 // chase reads an object whose write has just been answered, at the proxies that may not know yet.
 func (cs *clients) chase(key object.Key, holder *Machine) {
 	cs.later(time.Microsecond, func() {

@@ -117,6 +117,11 @@ const (
 )
 
 func (p *process) store(writes []replica.Write, serial uint64) {
+	for _, w := range writes {
+		if w.Drop {
+			p.cluster.mustBeNeedless(p.life, w.Group)
+		}
+	}
 	p.unsynced = append(p.unsynced, writes...)
 	p.serial = serial
 	p.sync()

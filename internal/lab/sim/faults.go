@@ -44,6 +44,15 @@ var faultKinds = []faultKind{
 	{"stuck-disk", 1, (*nemesis).stickDisk},
 	{"no-commits", 4, (*nemesis).stopCommits},
 	{"waylay", 0, (*nemesis).waylay},
+	{"lose-kind", 4, (*nemesis).loseKind},
+	{"delay-kind", 4, (*nemesis).delayKind},
+	{"late-copies", 2, (*nemesis).copyLate},
+	{"split-group", 3, (*nemesis).splitGroup},
+	{"stale-atlas", 2, (*nemesis).withholdAtlas},
+	{"cut-region", 2, (*nemesis).cutRegion},
+	{"wrong-clocks", 2, (*nemesis).misleadClocks},
+	{"lose-region", 1, (*nemesis).loseRegion},
+	{"replace", 1, (*nemesis).replace},
 }
 
 // Faults lists the kinds of fault.
@@ -55,8 +64,10 @@ func Faults() []Fault {
 	return names
 }
 
+func (n *nemesis) canRestart() bool { return n.damage != disaster }
+
 func (n *nemesis) crash(machines ...*Machine) {
-	if n.damage == disaster {
+	if !n.canRestart() {
 		return
 	}
 	for _, m := range machines {
@@ -81,7 +92,7 @@ func (n *nemesis) restartLater(m *Machine) {
 // stepAside is a planned restart, which may lose patience.
 func (n *nemesis) stepAside() {
 	m := n.victim()
-	if n.damage == disaster || !m.Running() {
+	if !n.canRestart() || !m.Running() {
 		return
 	}
 	p := m.process
@@ -158,7 +169,7 @@ func (n *nemesis) slow(setDelay func(time.Duration)) {
 // somebody restarts the proxy.
 func (n *nemesis) stickDisk() {
 	m := n.victim()
-	if n.damage == disaster || !m.Running() {
+	if !n.canRestart() || !m.Running() {
 		return
 	}
 	m.SetDiskDelay(forever)
@@ -170,21 +181,6 @@ func (n *nemesis) stickDisk() {
 		if m.process != nil {
 			n.reboot(m.process)
 		}
-	})
-}
-
-// jumpClock keeps to one clock at a time: a median is no better than most of
-// its clocks.
-func (n *nemesis) jumpClock() {
-	if n.skewed {
-		return
-	}
-	m := n.victim()
-	m.SetWallError(pick[time.Duration](n.dice, -1, 1) * n.dice.scale(time.Second, year))
-	n.skewed = true
-	n.awhile(func() {
-		m.SetWallError(0)
-		n.later(5*time.Second, func() { n.skewed = false }) // others remember its last word
 	})
 }
 
@@ -267,26 +263,35 @@ func (n *nemesis) leave() {
 
 func (n *nemesis) drain() {
 	region := n.victim().Region
+	n.operator.drained = append(n.operator.drained, region)
 	n.dismiss(atlas.Command{Drain: region}, n.In(region)...)
 }
 
-func (n *nemesis) dismiss(command atlas.Command, machines ...*Machine) {
+// dismiss reports whether it has asked for the machines to go.
+func (n *nemesis) dismiss(command atlas.Command, machines ...*Machine) bool {
 	if !n.canSpare(machines...) || slices.ContainsFunc(machines, func(m *Machine) bool { return m.ID() == 0 }) {
-		return
+		return false
 	}
 	for _, m := range machines {
 		n.unwanted[m] = true
 	}
 	n.disturb()
 	n.command(command)
+	return true
 }
 
 // command tries until it has an answer, or the faults stop.
 func (n *nemesis) command(command atlas.Command) {
 	n.tracef("command %s", brief(command))
+	n.operator.asking++
 	n.anyRunning().Command(command, 2*time.Second, func(v proxy.Verdict) {
-		if v.Status == object.TimedOut {
-			n.later(200*time.Millisecond, func() { n.command(command) })
+		if v.Status != object.TimedOut {
+			n.operator.asking--
+			return
 		}
+		n.later(200*time.Millisecond, func() {
+			n.operator.asking--
+			n.command(command)
+		})
 	})
 }

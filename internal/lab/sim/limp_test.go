@@ -8,16 +8,21 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
 )
 
 // A whole region is struck, and the others must work around it by themselves:
 // sooner, in simulated time, than the atlas's leader would replace its replicas.
 func TestALastingFaultIsWorkedAround(t *testing.T) {
-	for i := range 2 * len(handicaps) {
-		handicap, seed := handicaps[i/2], uint64(22+i%2)
+	for i := range 3 * len(handicaps) {
+		handicap, seed := handicaps[i/3], uint64(22+i%3)
 		t.Run(fmt.Sprint(handicap.name, "-", seed), func(t *testing.T) {
 			t.Parallel()
 			plan := small(seed)
+			plan.Settings = atlas.DefaultSettings()
+			plan.Settings.Routes = []atlas.Routes{atlas.AlongTree, atlas.AlongTree, atlas.Shortcuts}[i%3]
+			plan.Resize([]int{4, 5, 5}[i%3], []int{3, 2, 3}[i%3])
 			plan.Faults, plan.RoughStart, plan.Length = nil, false, 2*time.Second
 			plan.Load.Operations, plan.Load.Streak, plan.Load.Keys, plan.Load.Width, plan.Load.Hot = 80, 0, 60, 2, 0
 			plan.Settings.Receipts, plan.Settings.Patience, plan.Settings.Mourning = 5*time.Minute, 12*time.Second, time.Minute

@@ -48,10 +48,14 @@ func (t *trial) squeeze() {
 	}
 }
 
-// judge insists that nothing but a delete is born and runs within a famine.
-func (f famine) judge(e *errand, outcome object.Outcome, now time.Duration) {
+// judge insists that nothing is born and runs within a famine, unless it deletes a value or shrinks one.
+func (f famine) judge(e *errand, outcome object.Outcome, now time.Duration, shrank map[written]bool) {
 	deletes := e.Op.Txn != nil && slices.ContainsFunc(e.Op.Txn.Put, func(p object.Put) bool { return len(p.Value) == 0 })
-	if e.Sent > f.from && now < f.to && e.Op.Writes > 0 && outcome.Status.Ran() && !deletes {
+	shrinks := false
+	for i, version := range outcome.Versions {
+		shrinks = shrinks || i < int(e.Op.Writes) && outcome.Status == object.Succeeded && shrank[written{e.Op.Keys[i], version}]
+	}
+	if e.Sent > f.from && now < f.to && e.Op.Writes > 0 && outcome.Status.Ran() && !deletes && !shrinks {
 		violate("#%d ran while every proxy's memory was full", e.number)
 	}
 }

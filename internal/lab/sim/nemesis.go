@@ -34,8 +34,9 @@ type nemesis struct {
 	owed      int           // restarts that stuck disks will need
 	unwanted  map[*Machine]bool
 	dead      map[*Machine]bool
-	skewed    bool // one wall clock is wrong
+	skewed    bool // some wall clock is wrong, or was a moment ago
 	targets   targets
+	operator  operator
 	// overdrawn has the groups of three that have met a disk from before it had the
 	// group. That is a lost replica, so a restart of another may strand the group.
 	overdrawn []replica.GroupID
@@ -60,7 +61,7 @@ func (n *nemesis) start() {
 	if len(n.plan.Faults) == 0 {
 		return
 	}
-	if slices.Contains(n.plan.Faults, "ambush") {
+	if slices.ContainsFunc(n.plan.Faults, func(f Fault) bool { return f == "ambush" || f == "lose-kind" || f == "delay-kind" }) {
 		n.hold(never, n.Watch(n.noteTarget))
 	}
 	n.strike()
@@ -70,6 +71,9 @@ func (n *nemesis) start() {
 func (n *nemesis) strike() {
 	n.later(time.Duration(n.dice.ExpFloat64()*float64(n.plan.Gap)), func() {
 		name := pick(n.dice, n.plan.Faults...)
+		if n.caused == 0 && n.plan.First != "" {
+			name = n.plan.First
+		}
 		faultKinds[slices.IndexFunc(faultKinds, func(k faultKind) bool { return k.name == name })].cause(n)
 		n.caused++
 		n.mayAlarm(pick(n.alarms, n.machines...))
@@ -84,6 +88,15 @@ func (n *nemesis) later(d time.Duration, action func()) {
 			action()
 		}
 	})
+}
+
+// when does something once a condition holds, unless the faults have stopped by then.
+func (n *nemesis) when(holds func() bool, action func()) {
+	if holds() {
+		action()
+	} else {
+		n.later(200*time.Millisecond, func() { n.when(holds, action) })
+	}
 }
 
 // awhile undoes a fault after a time that it draws.

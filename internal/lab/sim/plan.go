@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
 )
 
 // Plan is all that a seed decides in advance. It may be changed before it is run.
@@ -19,6 +20,8 @@ type Plan struct {
 	// between them on average. None lasts beyond Longest.
 	Faults       []Fault
 	Gap, Longest time.Duration
+	// First, if set, is the first fault.
+	First Fault
 	// RoughStart has crashes and a bad network while the cluster is founded, too.
 	RoughStart bool
 	// Handicap, if set, strikes one proxy for good afterwards, or with Regional its whole region.
@@ -46,20 +49,36 @@ type Load struct {
 	Impatient, Twins, Echoes float64
 	// Chasers is the share of writes that are read the instant that they are answered.
 	Chasers float64
+	// Bystanders is the share of answers that are followed at once by reads of other objects.
+	Bystanders float64
+	// Padding is the most text on either side of a value's number.
+	Padding int
+	// Skewed is the share of IDs that are dated by a wrong clock.
+	Skewed float64
+	// Renames lets a deploy rename and remove functions.
+	Renames bool
 }
+
+// shippedShare of all seeds run atlas.DefaultSettings. The others try the options, and
+// shorten the timers so that a short run sees receipts expire and shelves retire.
+const shippedShare = 0.75
 
 // Draw makes the plan of a seed.
 func Draw(seed uint64) Plan {
 	d := newDice(seed, planStream)
 	p := Plan{Options: Options{Seed: seed}, Length: d.between(4*time.Second, 20*time.Second)}
-	p.Settings = drawSettings(d)
+	p.Settings = atlas.DefaultSettings()
+	if !d.chance(shippedShare) {
+		p.Settings = drawSettings(d)
+	}
 	p.Resize(drawSize(d))
 	p.Round, p.Jitter = d.scale(10*time.Microsecond, 2*time.Millisecond), d.scale(10*time.Microsecond, 5*time.Millisecond)
 	p.Encode, p.Segment = d.chance(0.1), pick(d, 512, 4<<10, 32<<10, 0)
 	p.Load = drawLoad(d)
 	p.Faults = drawFaults(d)
 	p.Gap, p.Longest = d.scale(250*time.Millisecond, 4*time.Second), d.scale(time.Second, 16*time.Second)
-	p.Settings.Lavish, p.RoughStart = d.chance(0.2), d.chance(0.1)
+	p.RoughStart = d.chance(0.1)
+	p.Drift = pick(d, 0, promisedDrift)
 	if d.chance(0.08) { // long enough to lose several disks in turn
 		p.Length *= 4
 	}
@@ -69,11 +88,52 @@ func Draw(seed uint64) Plan {
 	if d.chance(0.02) {
 		p.Load.Rush, p.Effort = d.count(2000, 4000), d.between(500*time.Microsecond, 2*time.Millisecond)
 	}
+	switch n := d.IntN(100); {
+	case n < 3:
+		p.moveVoters(d)
+	case n < 8:
+		p.loseRegion(d)
+	case n < 10:
+		p.replaceProxies(d)
+	case n < 11:
+		p.Load.Padding = object.MaxValueBytes/2 - 20
+		p.Load.Operations, p.Load.Streak, p.Load.Rush, p.Load.Bystanders = 100, 0, 0, 0
+	}
+	if p.Load.Streak+p.Load.Rush > 0 {
+		p.Load.Bystanders /= 10
+		p.Load.Padding = min(p.Load.Padding, 200)
+	}
 	if s := p.Settings; s.Placement == atlas.Adaptive && s.Routes == atlas.Shortcuts && !s.Lavish {
 		p.huntCouriers(d)
 	}
 	p.Squeeze = newDice(seed, memoryStream).chance(0.2)
 	return p
+}
+
+// moveVoters has replicas rebuilt elsewhere again and again, while some proxies miss the news.
+func (p *Plan) moveVoters(d dice) {
+	p.Resize(d.count(4, 6), d.count(2, 3))
+	p.Length, p.Gap, p.Longest = time.Minute, d.between(time.Second, 3*time.Second), 12*time.Second
+	p.Faults = []Fault{"stale-atlas", "stale-atlas", "stale-atlas", "cut-region", "cut-region", "crash", "crash", "step-aside", "pause"}
+	if d.chance(0.5) {
+		p.Faults = append(p.Faults, "leave", "join", "join")
+	}
+}
+
+// loseRegion begins with the disaster, which otherwise waits for a whole cluster and seldom finds one.
+func (p *Plan) loseRegion(d dice) {
+	p.Resize(pick(d, 3, 3, 3, 4, 5), 3)
+	p.First = "lose-region"
+	p.Faults = append(p.Faults, "crash", "step-aside", "pause")
+}
+
+// replaceProxies reuses names while old commands are still under way, and the atlas changes leaders.
+func (p *Plan) replaceProxies(d dice) {
+	p.Resize(d.count(3, 4), 3)
+	p.Length, p.Gap = 30*time.Second, d.between(2*time.Second, 5*time.Second)
+	p.First = "replace"
+	p.Faults = []Fault{"replace", "replace", "late-copies", "step-aside", "crash", "blackout"}
+	p.Longest = 3 * time.Second
 }
 
 // huntCouriers adds to a plan whose cluster uses couriers. Its other faults stay as frequent.
@@ -109,10 +169,11 @@ func drawSize(d dice) (regions, proxies int) {
 
 func drawSettings(d dice) atlas.Settings {
 	s := atlas.Settings{
-		Placement: pick(d, atlas.Adaptive, atlas.Adaptive, atlas.Pull),
+		Placement: pick(d, atlas.Adaptive, atlas.Pull),
 		Routes:    pick(d, atlas.Shortcuts, atlas.AlongTree),
 		NoExpress: d.chance(0.25),
-		Replicas:  pick(d, 5, 5, 5, 5, 5, 5, 3, 7),
+		Replicas:  pick(d, 5, 5, 5, 3, 7),
+		Lavish:    d.chance(0.2),
 		Receipts:  pick(d, 4*time.Second, 10*time.Second, 30*time.Second, 5*time.Minute),
 		Patience:  d.between(3*time.Second, 8*time.Second),
 	}
@@ -131,6 +192,10 @@ func drawLoad(d dice) Load {
 		Impatient:  pick(d, 0, 0.1, 0.5),
 		Twins:      pick(d, 0, 0.05, 0.3),
 		Echoes:     pick(d, 0, 0.05, 0.3),
+		Bystanders: pick(d, 0, 0, 0.1, 0.4),
+		Padding:    pick(d, 0, 0, 200, 200, 2000),
+		Skewed:     pick(d, 0, 0.05, 0.3),
+		Renames:    d.chance(0.4),
 	}
 	if d.chance(0.15) {
 		l.Streak = d.count(650, 1500)
@@ -154,7 +219,7 @@ func drawFaults(d dice) []Fault {
 }
 
 func (p Plan) String() string {
-	return fmt.Sprintf("%d regions of %d for %v, settings %s, load %s, faults %v every %v for up to %v, handicap %q",
+	return fmt.Sprintf("%d regions of %d for %v, settings %s, load %s, faults %v every %v for up to %v, first %q, drift %d, handicap %q",
 		p.Regions, p.Proxies, p.Length.Round(time.Second), brief(p.Settings), brief(p.Load),
-		p.Faults, p.Gap.Round(time.Millisecond), p.Longest.Round(time.Millisecond), p.Handicap)
+		p.Faults, p.Gap.Round(time.Millisecond), p.Longest.Round(time.Millisecond), p.First, p.Drift, p.Handicap)
 }

@@ -61,6 +61,9 @@ func (m *Machine) launch() {
 		started: c.now, origin: c.dice.scale(time.Millisecond, 1000*time.Hour),
 		drift: int64(c.dice.count(-maxDrift, maxDrift)),
 	}
+	if drift := c.options.Drift; drift != 0 {
+		p.drift = int64(pick(c.dice, -drift, drift))
+	}
 	p.ring = func() {
 		if p.running() && p.alarm == c.now {
 			p.round()
@@ -177,7 +180,7 @@ func (p *process) sleep(d time.Duration, idle bool) {
 	// Like a real timer it rings a little late, at a tick of its own. That also
 	// lets it find the same instant again after each round.
 	const tick = 100 * time.Microsecond
-	at := p.cluster.now + d - d*time.Duration(p.drift)/1e6
+	at := p.cluster.now + d - d*time.Duration(p.drift)/time.Duration(1e6+p.drift)
 	if d > 0 {
 		at += tick - (at-p.started)%tick
 	}

@@ -71,9 +71,13 @@ func newWreck(seed uint64, inFlux bool) *wreck {
 	plan.Resize(d.count(5, 6), d.count(3, 4))
 	plan.Length, plan.Load.Operations = 25*time.Second, d.count(1000, 3000)
 	plan.Load.Keys, plan.Load.Streak = pick(d, 12, 60, 200), min(plan.Load.Streak, 700)
+	plan.Load.Padding = min(plan.Load.Padding, 2000)
+	plan.First = ""
+	plan.Load.Skewed = 0 // a recovery forgets IDs from the future
 	// Nothing else may destroy a disk, since recovery cannot bring back the atlas.
 	plan.Faults = slices.DeleteFunc(plan.Faults, func(f Fault) bool {
-		return !slices.Contains([]Fault{"crash", "ambush", "step-aside", "pause", "isolate", "cut", "noise", "slow-link", "slow-disk", "join", "waylay"}, f)
+		return !slices.Contains([]Fault{"crash", "ambush", "step-aside", "pause", "isolate", "cut", "noise", "slow-link", "slow-disk", "join", "waylay",
+			"lose-kind", "delay-kind", "late-copies", "split-group", "stale-atlas", "cut-region", "clock-jump"}, f)
 	})
 	if *recoveryTrace {
 		plan.Trace, plan.Detail = os.Stdout, Messages

@@ -70,7 +70,7 @@ func (t *trial) guarded(step func() error) (err error) {
 }
 
 func (t *trial) play() error {
-	for _, stage := range []func() error{t.found, t.storm, t.finish, t.settle, t.limp, t.touchEverything, t.rest} {
+	for _, stage := range []func() error{t.found, t.storm, t.finish, t.rebuild, t.settle, t.limp, t.touchEverything, t.rest, t.checkSuccessors} {
 		if err := stage(); err != nil && t.excusablyStranded() {
 			t.tracef("only right answers are promised now: %v", err)
 			break
@@ -96,7 +96,7 @@ func (t *trial) found() error {
 	if err := t.settle(); err != nil {
 		return fmt.Errorf("founding: %w", err)
 	}
-	if v := t.Deploy(t.anyRunning().Name, module, source(0)); v.Status != object.Succeeded {
+	if v := t.Deploy(t.anyRunning().Name, module, firstEdition.source()); v.Status != object.Succeeded {
 		return fmt.Errorf("the first deploy failed: %s", v.Detail)
 	}
 	return nil
@@ -105,6 +105,7 @@ func (t *trial) found() error {
 // roughen disturbs the founding, with faults that lose no disk.
 func (t *trial) roughen() {
 	plan := t.plan
+	plan.First = ""
 	plan.Faults, plan.Gap = []Fault{"crash", "ambush", "blackout", "pause", "isolate", "cut", "noise"}, 400*time.Millisecond
 	early := newNemesis(t.Cluster, plan)
 	early.start()
@@ -121,6 +122,7 @@ func (t *trial) storm() error {
 	t.nemesis.start()
 	t.Advance(t.plan.Length)
 	t.clients.stopped = true
+	t.clients.Skewed = 0
 	t.nemesis.stop()
 	if t.nemesis.caused == 0 && t.elections() > before {
 		return errors.New("there were elections without a fault")
@@ -148,12 +150,19 @@ func (t *trial) settle() error { return t.Settle(recovery) }
 // shows, and then writes it, so that an object that is stuck shows too.
 func (t *trial) touchEverything() error {
 	cs := t.clients
+	misled := t.clocks.outvoted != 0
+	if misled { // an ID that is dated after all whose receipts may have expired early must run
+		t.Until(recovery, func() bool { return !t.clocks.misledSince(t.now) && t.Wall() > t.clocks.exposed })
+	}
 	cs.list("")
 	if err := t.finish(); err != nil {
 		return err
 	}
 	for _, key := range cs.census.keys() {
 		cs.read(key).then = func() { cs.send(cs.put(key, cs.newValue())) }
+		if misled {
+			cs.send(cs.put(cs.keyBeside(key), cs.newValue()))
+		}
 	}
 	return t.finish()
 }
@@ -176,6 +185,10 @@ func (t *trial) rest() error {
 
 func (t *trial) checkHistory() error {
 	var errs []error
+	call := func(op *object.Operation, values []object.Value) object.Effects {
+		outcome, _ := t.witness.outcome(op.ID)
+		return t.clients.deploys.behind(op.Call, outcome).run(op, values)
+	}
 	options := history.Options{Call: call, Hint: func(id object.OpID) int { return t.witness.ranks[id] }}
 	for _, v := range history.Check(t.clients.records(), options).Violations {
 		errs = append(errs, Violation(v.String()))

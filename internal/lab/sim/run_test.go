@@ -7,6 +7,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,12 +43,40 @@ func TestASeedReplaysExactly(t *testing.T) {
 	}
 }
 
+func TestMostSeedsRunTheShippedSettings(t *testing.T) {
+	const seeds = 10_000
+	shipped := 0
+	for seed := range uint64(seeds) {
+		if Draw(seed).Settings == atlas.DefaultSettings() {
+			shipped++
+		}
+	}
+	if shipped < seeds*70/100 {
+		t.Errorf("only %d of %d seeds run the shipped settings", shipped, seeds)
+	}
+}
+
+func TestSomeSeedsDrawEachKindOfFault(t *testing.T) {
+	drawn := map[Fault]int{}
+	for seed := range uint64(1000) {
+		for _, fault := range slices.Compact(slices.Sorted(slices.Values(Draw(seed).Faults))) {
+			drawn[fault]++
+		}
+	}
+	for _, fault := range Faults() {
+		if drawn[fault] < 100 {
+			t.Errorf("only %d of 1000 seeds have %s", drawn[fault], fault)
+		}
+	}
+}
+
 func TestEachKindOfFaultCostsOnlyTime(t *testing.T) {
 	for i, fault := range Faults() {
 		t.Run(string(fault), func(t *testing.T) {
 			t.Parallel()
 			plan := small(uint64(i))
 			plan.Faults, plan.Gap = []Fault{fault}, plan.Length/8
+			plan.First = ""
 			if result := Run(plan); result.Err != nil {
 				t.Error(result.Err)
 			}

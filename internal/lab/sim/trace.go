@@ -63,6 +63,9 @@ func describe(w *strings.Builder, v reflect.Value) {
 		describeStruct(w, v)
 	case reflect.Slice:
 		describeSlice(w, v)
+	case reflect.String:
+		line, _, _ := strings.Cut(v.String(), "\n")
+		w.WriteString(line)
 	case reflect.Func:
 		w.WriteString("func")
 	default:

@@ -36,6 +36,13 @@ type witness struct {
 	founded map[string]bool
 	// receipts has the outcome of every write that has committed.
 	receipts map[object.OpID][]byte
+	// shrank has the writes that made a value smaller by more than the digits of a number.
+	shrank map[written]bool
+}
+
+type written struct {
+	key     object.Key
+	version object.Version
 }
 
 // committed is one shelf as its log has it.
@@ -69,7 +76,7 @@ func newWitness() *witness {
 
 		logs: map[object.ShelfID]*committed{}, current: map[object.Key]holding{},
 		retired: map[object.Key]*object.Object{}, early: map[parcelID][]object.Key{}, founded: map[string]bool{},
-		receipts: map[object.OpID][]byte{}, skipped: map[stopover]bool{},
+		receipts: map[object.OpID][]byte{}, skipped: map[stopover]bool{}, shrank: map[written]bool{},
 	}
 }
 
@@ -149,7 +156,9 @@ func (w *witness) edit(s *shelf.State, c *shelf.Change) {
 		s.Apply(c)
 		return
 	}
-	if was := w.mustBeCurrent(s, key); c.Write != nil && c.Write.Version <= was.Version {
+	was := w.mustBeCurrent(s, key)
+	size := len(was.Value)
+	if c.Write != nil && c.Write.Version <= was.Version {
 		violate("shelf %d took %s from version %d to %d", s.ID, key, was.Version, c.Write.Version)
 	}
 	if c.Record != nil {
@@ -158,6 +167,9 @@ func (w *witness) edit(s *shelf.State, c *shelf.Change) {
 	}
 	s.Apply(c)
 	w.hold(s, key)
+	if c.Write != nil && len(s.Objects[key].Value) < size-20 {
+		w.shrank[written{key, c.Write.Version}] = true
+	}
 }
 
 func (w *witness) record(r object.Receipt) {
@@ -348,7 +360,9 @@ func (w *witness) audit(a *atlas.Atlas) error {
 
 // observe is told of every entry that any replica of a shelf applies.
 func (c *Cluster) observe(index uint64, applied shelf.Entry, state *shelf.State) {
-	if c.witness.atlas = c.atlas; c.witness.void[state.ID] {
+	c.witness.atlas = c.atlas
+	c.witness.clocksMisled = c.clocks.outvoted != 0
+	if c.witness.void[state.ID] {
 		c.witness.haunted = c.witness.haunted || index > c.witness.log(state.ID).last
 		return
 	}

@@ -20,6 +20,8 @@ type losses struct {
 	// unproved has the keys that a recovery may have set back.
 	unproved map[object.Key]bool
 	horizon  object.Millis // the latest of any recovery
+	// clocksMisled is set if wrong clocks may have let IDs of any date run, which no recovery can know of.
+	clocksMisled bool
 }
 
 func (l *losses) isUnproved(key object.Key) bool { return l.unproved[key] }
@@ -61,6 +63,7 @@ func (w *witness) revive(s *shelf.State, c *shelf.Change) {
 			violate("shelf %d revived %s, and its findings are %s", s.ID, brief(o), brief(found))
 		}
 		w.mustOutdo(shelf.Floor{Version: o.Version, Moves: o.Moves, Dropped: o.Dropped}, o.Key)
+		w.mustRemember(o)
 	}
 	for i := range c.Revive.Buckets {
 		w.mustBeGone(c.Revive.Buckets[i].ID)
@@ -88,6 +91,19 @@ func (w *witness) mustOutdo(next shelf.Floor, key object.Key) {
 	}
 }
 
+// mustRemember insists that no operation that truly ran on an object can run on its revival.
+func (w *witness) mustRemember(next *object.Object) {
+	last := w.current[next.Key].Object
+	if last == nil {
+		return
+	}
+	for _, r := range last.Receipts {
+		if _, has := next.Receipt(r.ID); !has && !next.Dropped.Has(r.ID.Time()) && !w.clocksMisled {
+			violate("%s was recovered without a trace of operation %v, which could run again", next.Key, r.ID)
+		}
+	}
+}
+
 func (w *witness) mustBeGone(id object.BucketID) {
 	for _, at := range slices.Sorted(maps.Keys(w.logs)) {
 		s := w.logs[at].state
@@ -111,7 +127,9 @@ func (w *witness) writeOff(s *shelf.State, buckets []shelf.PackedBucket) {
 		if _, unused := s.Lead(key); unused && w.alive(key) {
 			violate("a rebuilt bucket does not know %s, which lives as %s", key, brief(w.current[key]))
 		} else if unused {
-			w.mustOutdo(s.Buckets[key.Bucket()].Floor, key)
+			floor := s.Buckets[key.Bucket()].Floor
+			w.mustOutdo(floor, key)
+			w.mustRemember(&object.Object{Key: key, Dropped: floor.Dropped})
 			w.retired[key], w.unproved[key] = w.current[key].Object, true
 			delete(w.current, key)
 		}

@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"fmt"
+	"bytes"
 	"slices"
 	"strconv"
 
@@ -9,7 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/world"
 )
 
-// workload makes operations on objects whose values are whole numbers.
+// workload makes operations on objects whose values are whole numbers, some of them padded.
 type workload struct {
 	Load
 	cluster *Cluster
@@ -21,8 +21,9 @@ type workload struct {
 	// a listing has something that it must show.
 	keys []object.Key
 	// seen has the latest version heard of, which conditions then guess at.
-	seen   map[object.Key]object.Version
-	serial int // makes values and fresh keys unique
+	seen    map[object.Key]object.Version
+	serial  int // makes values and fresh keys unique
+	deploys deploys
 }
 
 const keepPrefix = "keep/"
@@ -30,7 +31,7 @@ const keepPrefix = "keep/"
 func newWorkload(c *Cluster, plan Plan) *workload {
 	w := &workload{
 		Load: plan.Load, cluster: c, dice: newDice(plan.Seed, clientStream),
-		regions: world.Regions()[:plan.Regions], seen: map[object.Key]object.Version{},
+		regions: world.Regions()[:plan.Regions], seen: map[object.Key]object.Version{}, deploys: newDeploys(),
 	}
 	// Keys that share few regions meet in more operations.
 	homes := w.regions[:w.dice.count(1, len(w.regions))]
@@ -49,9 +50,37 @@ func (w *workload) newKey(prefix string, homes []world.Region) object.Key {
 	return object.Key(key)
 }
 
-func (w *workload) newValue() []byte {
+// keyBeside makes a name that has never been used, in the same bucket as a key.
+func (w *workload) keyBeside(key object.Key) object.Key {
+	for {
+		w.serial++
+		fresh := object.Key("fresh/" + strconv.Itoa(w.serial))
+		if key.Region() != "" {
+			fresh += object.Key("@" + key.Region())
+		}
+		if fresh.Bucket() == key.Bucket() {
+			return fresh
+		}
+	}
+}
+
+func (w *workload) newNumber() []byte {
 	w.serial++
 	return strconv.AppendInt(nil, int64(w.serial), 10)
+}
+
+// newValue may put text on both sides of its number. A log has only what has changed in a
+// value, so the texts of two values often begin and end alike.
+func (w *workload) newValue() []byte {
+	if w.Padding == 0 || w.dice.chance(0.2) {
+		return w.newNumber()
+	}
+	text := func() []byte {
+		const letters = "abcdefghijklmnopqrstuvwxyz"
+		size := pick(w.dice, 0, 40, w.Padding, w.dice.IntN(w.Padding))
+		return bytes.Repeat([]byte(letters), size/len(letters)+1)[:size]
+	}
+	return slices.Concat([]byte(`["`), text(), []byte(`",`), w.newNumber(), []byte(`,"`), text(), []byte(`"]`))
 }
 
 func (w *workload) key() object.Key {
@@ -91,11 +120,11 @@ func (w *workload) origin(key object.Key) *Machine {
 
 // operation draws a transaction or a call with a given first key.
 func (w *workload) operation(first object.Key) *object.Operation {
-	op := &object.Operation{ID: w.cluster.NewID(), Keys: w.company(first)}
+	op := &object.Operation{ID: w.newID(), Keys: w.company(first)}
 	op.Writes = uint8(w.dice.count(1, len(op.Keys)))
 	switch n := w.dice.IntN(10); {
 	case n < 3:
-		op.Call = &object.Call{Module: module, Function: "add", Args: w.newValue()}
+		op.Call = &object.Call{Module: module, Function: w.deploys.in(w.cluster.atlas).add, Args: w.newNumber()}
 	case n < 5:
 		op.Call = &object.Call{Module: module, Function: "spread", Args: strconv.AppendInt(nil, int64(op.Writes), 10)}
 	case n < 6:
@@ -131,61 +160,7 @@ func (w *workload) txn(op *object.Operation) *object.Txn {
 
 // put makes an operation that does nothing but write or delete one key.
 func (w *workload) put(key object.Key, value []byte) *object.Operation {
-	return w.cluster.Write(map[object.Key]string{key: string(value)})
-}
-
-const module = "sums"
-
-// source has the procedures. Each edition differs only in a comment, so a
-// deploy amid the faults changes no answer.
-func source(edition int) string {
-	return fmt.Sprintf(`# Edition %d
-
-def add(objects, amount):
-    total = amount
-    for o in objects:
-        total += o.value or 0
-    objects[0].value = (objects[0].value or 0) + 1 + total %% 1000
-    return total
-
-def spread(objects, writes):
-    if objects[0].value == None or objects[0].value %% 5 == 0:
-        reject("nothing to spread")
-    for o in objects[:writes]:
-        if o.value != None:
-            o.value += 1
-    return objects[-1].version
-`, edition)
-}
-
-// call is a model of the procedures for the checker, which so shares no code
-// with the interpreter.
-func call(op *object.Operation, values []object.Value) (effects object.Effects) {
-	number := func(json []byte) int64 {
-		n, _ := strconv.ParseInt(string(json), 10, 64)
-		return n
-	}
-	put := func(i int, n int64) {
-		effects.Puts = append(effects.Puts, object.Put{Key: uint8(i), Value: strconv.AppendInt(nil, n, 10)})
-	}
-	first := number(values[0].JSON)
-	switch {
-	case op.Call.Function == "add":
-		total := number(op.Call.Args)
-		for _, v := range values {
-			total += number(v.JSON)
-		}
-		put(0, first+1+total%1000)
-		effects.Outcome.Result = strconv.AppendInt(nil, total, 10)
-	case first%5 == 0:
-		effects.Outcome.Status = object.Rejected
-	default:
-		for i, v := range values[:op.Writes] {
-			if v.Version != 0 {
-				put(i, number(v.JSON)+1)
-			}
-		}
-		effects.Outcome.Result = strconv.AppendUint(nil, uint64(values[len(values)-1].Version), 10)
-	}
-	return effects
+	op := w.cluster.Write(map[object.Key]string{key: string(value)})
+	op.ID = w.newID()
+	return op
 }
