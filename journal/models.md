@@ -1,4 +1,4 @@
-# Modelling parcels and rejoining
+# Modelling parcels, rejoining and changes of voters
 
 ## The problem
 Express parcels and the "one larger quorum" rule are our own, so no published proof covers them. Their worst cases need a
@@ -42,3 +42,45 @@ So CI runs several smaller searches, each with one dimension raised, and `--deep
 Two shelves seemed enough, but `BREAK_SETTLED` did not fail: the retiring shelf could only empty itself into the giver,
 which takes nothing until its fence is answered. The model needed a third place, the heir. Without the demand that every
 broken rule fails, it would have passed and proved nothing about that rule.
+
+## Changes of voters
+A holder that had missed an atlas steered its shelf back to voters that then erased themselves. The repair has four parts:
+plans carry versions into the log, the atlas forgets a former voter only on a committed report, a replica goes only on its
+leader's answer, and the atlas knows which voters are constant. `voters.pml` was written beside the code, to check them.
+
+Raft could not be taken as given here, as it is for parcels, because erasing breaks its premise that a replica forgets
+nothing. So the model has real terms, votes and logs, and saves elsewhere. No proxy has an atlas: a leader may steer by any
+plan ever made, and any replica may ask or be created at any time. That is fewer states and more behaviours, and it shows
+that no rule depends on how fresh an atlas is. Replicas cannot be sorted as in `rejoin.pml`, since configurations name them.
+
+| Search | States | Seconds |
+|---|---|---|
+| 3 voters among 5 proxies, 1 plan, 1 election, 2 erasures | 181,338 | 1 |
+| 3 among 4, 3 plans, no election, 2 erasures | 189,371 | 2 |
+| 3 among 4, 2 plans, 1 election, 1 erasure | 1,442,060 | 10 |
+| 3 among 4, 1 plan, 2 elections, 1 erasure | 1,817,861 | 12 |
+| any voters among 3, 2 plans, 1 election, 1 erasure | 2,792,125 | 12 |
+
+The last four are in `--deep`. Two plans with two elections, among 3 proxies, were stopped at 27 million states.
+Most broken rules are tried on groups of one to three voters, where a majority is replaced in three entries.
+
+1. **A late snapshot revived erased voters.** Two of five voters are cut off, and the group moves on and lets two others
+   go. Those are listed again, and a snapshot from before their removal reaches them. They now vote in the old
+   configuration, and have forgotten that it ended. They are unsure, but with the two that were cut off they are four of
+   five, and elect a second leader (`BREAK_FLOOR`, also with `UNSURE`). This was noticed while deciding what an empty
+   replica may accept. The model confirmed it, and then so did a test of the real replicas.
+2. Keeping the term is not enough, because the snapshot can be from the very leader that gave the answer
+   (`BREAK_FLOOR_INDEX`). An erased replica must keep the answer's index, and refuse any snapshot from before it.
+3. Asking the group is what saves the data. With leaders that still steer by stale plans, nothing committed is lost. The
+   versions are needed so that the atlas knows whom the group may count on, and so when a proxy may leave.
+4. Both the answer and the report must wait for one more entry after the last change. Otherwise only the leader knows that
+   the joint configuration is over, and the next election needs voters that have gone (`BREAK_ANSWER_SETTLED`,
+   `BREAK_REPORT_SETTLED`).
+5. A rule could go. At first a question had a stamp, and hearing any leader voided it. Once the answer carried an index,
+   a comparison was enough: erase only with no later term and no later entry. An answer is then a lasting fact, and
+   repeats and restarts cannot matter.
+
+Two variants misled at first. Erasing on the atlas's word failed, but through the late snapshot and not through its own
+fault, which only reading the trace showed. And the comparison of terms seemed needless, since a voter that has caught up
+has later entries too. It matters when a learner is promoted without having caught up (`HASTY`), which the code rules out
+only by timing: the replica votes, is erased, and then acknowledges the leader that it helped to depose.
