@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 )
 
@@ -44,9 +45,25 @@ func (c *Client) Remove(ctx context.Context, proxy string) (Change, error) {
 
 // Recover revives a shelf whose majority is gone for good from its best survivor.
 // Acknowledged writes may be lost: calling it is the operator's word that they
-// accept this.
-func (c *Client) Recover(ctx context.Context, shelf uint32) (Change, error) {
-	return c.change(ctx, fmt.Sprintf("/v1/shelves/%d/recover?accept_data_loss=true", shelf))
+// accept this. With assumeStopped they also swear that the missing voters have
+// stopped, which is needed only if no voter is left by which to fence them.
+func (c *Client) Recover(ctx context.Context, shelf uint32, assumeStopped bool) (Change, error) {
+	return c.change(ctx, fmt.Sprintf("/v1/shelves/%d/recover?accept_data_loss=true&assume_stopped=%t", shelf, assumeStopped))
+}
+
+// RecoverAtlas gives an atlas that cannot elect a leader new voters. Stopped must
+// name all the proxies that cannot answer, which are removed.
+func (c *Client) RecoverAtlas(ctx context.Context, stopped []string) (Change, error) {
+	var change Change
+	path := "/v1/atlas/recover?assume_stopped=" + url.QueryEscape(strings.Join(stopped, ","))
+	err := c.do(ctx, &request{method: http.MethodPost, path: path, serial: true, once: true}, &change)
+	return change, err
+}
+
+// ConfirmDisk tells a proxy that it runs on its own disk, as it last left it. The
+// client must have that proxy's URL alone.
+func (c *Client) ConfirmDisk(ctx context.Context, proxy string) (Change, error) {
+	return c.change(ctx, "/v1/proxies/"+url.PathEscape(proxy)+"/confirm-disk")
 }
 
 // CreateToken makes a token, and tells its secret this once. After an Unknown

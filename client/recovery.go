@@ -16,6 +16,9 @@ type Recovery struct {
 	// AwaitedShelves and AwaitedProxies have kept the heir waiting for some seconds.
 	AwaitedShelves []uint32 `json:"awaited_shelves"`
 	AwaitedProxies []string `json:"awaited_proxies"`
+	// Unfenced shelves may still be serving. The recovery waits until one of their voters
+	// is started, or they are recovered again with assumeStopped.
+	Unfenced []uint32 `json:"unfenced,omitempty"`
 
 	// Revived objects have the best value that could be found, and Absent names were
 	// absent in the best state that could be found. Either may have been written since.

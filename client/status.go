@@ -24,6 +24,9 @@ type Status struct {
 	Modules []Module       `json:"modules"`
 	// Recovering lists the lost shelves whose objects are not back yet.
 	Recovering []uint32 `json:"recovering,omitempty"`
+	// RestartStrands lists the shelves that a restart of the proxy that answered would
+	// strand, because they have no voter to spare. 0 stands for the atlas.
+	RestartStrands []uint32 `json:"restart_strands,omitempty"`
 }
 
 // ProxyStatus describes one proxy.

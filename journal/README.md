@@ -34,6 +34,10 @@ A file tells what was known when it was written, and points forward where later 
 | [leaving](leaving.md) | why a planned leave stalled as long as a crash, and a handover to the dead longer |
 | [overload](overload.md) | rationing a hot object without feeding the rush |
 | [recovery](recovery.md) | reviving a shelf whose majority is gone, without making second copies |
+| [fencing-a-recovery](fencing-a-recovery.md) | stopping a majority that is only cut off, without depending on the atlas |
+| [ways-back](ways-back.md) | what an operator can do when the data exists but no quorum does |
+| [changing-voters](changing-voters.md) | how a write was lost, and who may erase a replica |
+| [wrong-clocks](wrong-clocks.md) | remembering which IDs are too old, when clocks have jumped |
 | [settled](settled.md) | when an operator may take the next proxy down |
 | [client-retries](client-retries.md) | when a client may say "refused" |
 

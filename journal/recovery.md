@@ -36,6 +36,8 @@ These were weighed on paper. Only the last design was built.
   simulated seconds, three rounds and 97 MB of questions and answers, and all 5,000 came back.
 
 ## What is not solved
+(Since then, [fencing-a-recovery.md](fencing-a-recovery.md) and [ways-back.md](ways-back.md) have solved most of this.)
+
 **A majority that is alive and cut off goes on serving its own clients.** No other shelf takes anything from it, and it erases
 itself when the cut ends, but until then there are two copies for clients to see. The test under load was tried with the
 majority cut off instead of destroyed. Of 64 seeds, 4 gave clients wrong answers: two stale reads, an ID that ran on both sides,

@@ -17,13 +17,13 @@ import (
 	"github.com/halden-market/fletch/client"
 )
 
-func init() { commands = append(commands, newRecover) }
+func init() { commands = append(commands, newSafeToStop, newConfirmDisk, newRecover, newRecoverAtlas) }
 
 const recoveryWarning = `Recovery revives a shelf from its best surviving replica. Nothing can prove that this
 replica had the shelf's last writes, so writes that were acknowledged may be lost. A
 neighbouring shelf that cannot finish a failover without it is recovered with it.
-If the missing voters can be brought back, do that instead: it loses nothing. If they
-are only cut off, stop them first: their own clients could go on using the old shelf.`
+If the missing voters can be brought back, do that instead: it loses nothing. So does
+"fletch confirm-disk", if most voters are up and one of them has merely restarted.`
 
 func newRecover() *cobra.Command {
 	cmd := &cobra.Command{
@@ -32,14 +32,16 @@ func newRecover() *cobra.Command {
 		Short:   "Revive shelves whose majority is gone for good, at the risk of losing writes",
 		Long: recoveryWarning + `
 
-"fletch status" names the stranded shelves; give them all at once. The command waits,
-and then says what could not be proved. It is safe to interrupt, and run again for a
+"fletch status" names the stranded shelves; give them all at once. The command waits
+about 80 seconds, and then says what could not be proved. It is safe to interrupt, and run again for a
 shelf that has been given up, it only reports.`,
 		Example: `  fletch recover 17
   fletch recover 17 21 --accept-data-loss --json > findings.json    # without being asked`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	accepted := cmd.Flags().Bool("accept-data-loss", false, "do not ask for confirmation")
+	stopped := cmd.Flags().Bool("assume-stopped", false,
+		"swear that the missing voters have stopped, if none is left to fence them by; if that is false, clients get wrong answers")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
 		status, err := c.Status(ctx)
 		if err != nil {
@@ -52,10 +54,15 @@ shelf that has been given up, it only reports.`,
 		if len(shelves) > 0 && !*accepted && !confirmRecovery(cmd, &status, shelves) {
 			return errors.New("not confirmed, so nothing was changed")
 		}
-		for _, shelf := range shelves {
-			if _, err := c.Recover(ctx, shelf.ID); err != nil {
-				return err
+		for _, id := range ids {
+			if *stopped || slices.ContainsFunc(shelves, func(s client.ShelfStatus) bool { return s.ID == id }) {
+				if _, err := c.Recover(ctx, id, *stopped); err != nil {
+					return err
+				}
 			}
+		}
+		if len(shelves) > 0 {
+			out.note("Objects can be read again in about 20 seconds, and written a minute after that.")
 		}
 		return reportRecoveries(ctx, c, out, ids)
 	})
@@ -126,10 +133,17 @@ func reportRecoveries(ctx context.Context, c *client.Client, out *printer, ids [
 }
 
 func awaitRecovery(ctx context.Context, c *client.Client, out *printer, id uint32) (client.Recovery, error) {
+	const unfencedTimeout = 20 * time.Second
+	began := time.Now()
 	for said := ""; ; {
 		r, err := c.Recovery(ctx, id)
 		if r.Done || err != nil && !unheardOf(err) { // another proxy may hear of it a moment later
 			return r, err
+		}
+		// The first few seconds may be no more than a voter's restart.
+		if len(r.Unfenced) > 0 && time.Since(began) > unfencedTimeout {
+			return r, hinted(fmt.Errorf("the recovery has begun, but shelves %v may still be serving, since none of their voters answers", r.Unfenced),
+				"start one of those voters, or make sure that all have stopped and run this again with --assume-stopped")
 		}
 		if news := fmt.Sprintf("Waiting for shelves %v and proxies %v.", r.AwaitedShelves, r.AwaitedProxies); len(r.AwaitedShelves)+len(r.AwaitedProxies) > 0 {
 			if err := obstacleToRecovery(ctx, c, &r); err != nil {
@@ -188,4 +202,77 @@ func describeKeyList(w io.Writer, fate string, list client.KeyList) {
 	if more := list.Count - len(list.Keys); more > 0 {
 		fmt.Fprintf(w, "%s\t(%d more, in the log of the heir's holder)\n", fate, more)
 	}
+}
+
+func newRecoverAtlas() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "recover-atlas",
+		GroupID: groupOperate,
+		Short:   "Give an atlas that cannot elect a leader new voters",
+		Long: `Give the atlas new voters, when too many of its own are gone for good. It goes on from the
+newest copy that any proxy has, so nothing is lost, and no object is touched.
+
+Every proxy must answer. Those that never will must be named, and are removed from the
+cluster: their disks can then no longer help a stranded shelf. If they are only cut off,
+they go on as a second cluster.`,
+		Example: `  fletch recover-atlas
+  fletch recover-atlas --assume-stopped tokyo-1,tokyo-2,seoul-3`,
+		Args: cobra.NoArgs,
+	}
+	stopped := cmd.Flags().StringSlice("assume-stopped", nil, "the `names` of all proxies that are gone for good")
+	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, _ []string) error {
+		change, err := c.RecoverAtlas(ctx, *stopped)
+		if err != nil {
+			return err
+		}
+		return out.line(change, "%s", change.Detail)
+	})
+	return cmd
+}
+
+func newConfirmDisk() *cobra.Command {
+	return newChange((*client.Client).ConfirmDisk, suggestProxies, &cobra.Command{
+		Use:   "confirm-disk PROXY",
+		Short: "Swear that a restarted proxy has its own, current disk",
+		Long: `A proxy that has restarted cannot know that its disk is not an old copy. Normally its
+fellow voters prove that within a second. Where too few of them are left, its groups stay
+stranded until you say so. Send this to the proxy itself.
+
+If the disk is a copy or was restored, acknowledged writes can be lost without any error.`,
+		Example: "  fletch confirm-disk osaka-3 --url https://osaka-3.example.net:7100",
+	})
+}
+
+func newSafeToStop() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "safe-to-stop",
+		GroupID: groupOperate,
+		Short:   "Fail if a restart of a proxy would strand a shelf or the atlas",
+		Long:    "Ask one proxy whether all its groups have a voter to spare. It works without the atlas.",
+		Example: "  fletch safe-to-stop --url https://osaka-3.example.net:7100 && systemctl restart fletch",
+		Args:    cobra.NoArgs,
+	}
+	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, _ []string) error {
+		status, err := c.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if len(status.RestartStrands) > 0 {
+			return hinted(fmt.Errorf("a restart of %s would strand %s", status.Proxy, describeGroups(status.RestartStrands)),
+				"bring their missing voters back first; or afterwards run `fletch confirm-disk "+status.Proxy+"`")
+		}
+		return out.line(map[string]string{"safe_to_stop": status.Proxy}, "%s can be restarted", status.Proxy)
+	})
+	return cmd
+}
+
+func describeGroups(ids []uint32) string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = fmt.Sprint("shelf ", id)
+		if id == 0 {
+			names[i] = "the atlas"
+		}
+	}
+	return strings.Join(names, ", ")
 }

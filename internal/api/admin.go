@@ -23,12 +23,16 @@ func isName(s string) bool {
 func (s *Server) command(x *exchange, c atlas.Command, verb, subject string) (proxy.Verdict, *problem) {
 	verdict := s.backend.Command(c, x.timeout)
 	p := fromCore(verdict.Status, verdict.Detail)
+	s.logCommand(x, verb, subject, p)
+	return verdict, p
+}
+
+func (s *Server) logCommand(x *exchange, verb, subject string, p *problem) {
 	result := "done"
 	if p != nil {
 		result = p.Code
 	}
 	s.config.Log.Info("command", "do", verb, "subject", subject, "by", x.token.Name, "result", result)
-	return verdict, p
 }
 
 // change answers with the core's account of a command, or else with detail.

@@ -154,7 +154,7 @@ func TestCommands(t *testing.T) {
 	must(t, err)
 	_, err = c.Drain(ctx, "virginia")
 	must(t, err)
-	_, err = c.Recover(ctx, 9)
+	_, err = c.Recover(ctx, 9, false)
 	must(t, err)
 	want := []atlas.Command{{Remove: "seoul-1"}, {Leave: []string{"virginia-1"}}, {Drain: "virginia"}, {Recover: 9}}
 	if _, commands := h.seen(); !reflect.DeepEqual(commands[1:], want) {

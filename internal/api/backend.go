@@ -23,10 +23,12 @@ type Backend interface {
 	Where(key object.Key, timeout time.Duration) proxy.Location
 	List(q proxy.Query, timeout time.Duration) proxy.Page
 	Command(c atlas.Command, timeout time.Duration) proxy.Verdict
+	RecoverAtlas(stopped []string) proxy.Verdict
+	ConfirmDisk() []object.ShelfID
 	// Survey is nil if the atlas's leader could not be reached.
 	Survey(timeout time.Duration) *atlas.Survey
 	Parents() map[object.ProxyID]object.ProxyID
-	// Stats is called for /readyz and /metrics, and at most once a second
+	// Stats is called for /readyz, /metrics and /v1/status, and at most once a second
 	// otherwise. It may be a few milliseconds old.
 	Stats() proxy.Stats
 	// Atlas is the newest version, and never nil. It is called for every request,

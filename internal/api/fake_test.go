@@ -202,3 +202,7 @@ func (f *fake) Stats() proxy.Stats {
 }
 
 func (f *fake) Atlas() *atlas.Atlas { return f.atlas.Load() }
+
+func (f *fake) RecoverAtlas([]string) proxy.Verdict { return proxy.Verdict{Atlas: f.Atlas()} }
+
+func (f *fake) ConfirmDisk() []object.ShelfID { return []object.ShelfID{0, 2} }

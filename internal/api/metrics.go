@@ -114,6 +114,7 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	gauge(MetricReady, ready, "1 if the proxy can take operations.")
 	gauge(MetricShelves, stats.Shelves, "Shelves led.")
 	gauge(MetricShortShelves, stats.ShortShelves, "Shelves led that are short of healthy voters.")
+	gauge("fletch_fragile_replicas", len(stats.Fragile), "Groups that a restart of this proxy would strand.")
 	gauge(MetricReplicas, stats.Replicas, "Replicas kept.")
 	gauge(MetricObjects, stats.Objects, "Objects on the shelves led.")
 	gauge(MetricPending, stats.Pending, "Clients' requests under way from here.")

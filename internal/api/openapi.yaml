@@ -309,6 +309,27 @@ paths:
       parameters:
         - {name: id, in: path, required: true, schema: {type: integer, minimum: 1}}
         - {name: accept_data_loss, in: query, required: true, schema: {type: boolean, enum: [true]}}
+        - name: assume_stopped
+          in: query
+          description: Swears that the missing voters have stopped. It is needed only if no voter is left by which to fence them.
+          schema: {type: boolean}
+      responses: *changed
+  /v1/atlas/recover:
+    post:
+      operationId: recoverAtlas
+      summary: Give an atlas that cannot elect a leader new voters, from the newest copy that any proxy has (scope admin)
+      parameters:
+        - name: assume_stopped
+          in: query
+          description: The names, with commas between, of all proxies that cannot answer. They are removed.
+          schema: {type: string}
+      responses: *changed
+  /v1/proxies/{name}/confirm-disk:
+    post:
+      operationId: confirmDisk
+      summary: Tell a proxy that it runs on its own disk, as it last left it. Send this to that proxy (scope admin)
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
       responses: *changed
   /v1/shelves/{id}/recovery:
     get:
@@ -539,6 +560,7 @@ components:
         heir: {type: integer, description: The new shelf. 0 until there is one.}
         done: {type: boolean}
         awaited_shelves: {type: array, items: {type: integer}}
+        unfenced: {type: array, items: {type: integer}, description: Lost shelves that may still be serving. Start one of their voters or recover them with assume_stopped.}
         awaited_proxies: {type: array, items: {type: string}}
         revived: {$ref: "#/components/schemas/KeyList"}
         absent: {$ref: "#/components/schemas/KeyList"}
@@ -580,6 +602,7 @@ components:
         surveyed: {type: boolean, description: "False if the atlas's leader was out of reach: then holders, counts and demand are missing."}
         settled: {type: boolean, description: Every proxy that is up has just answered and leads its own shelf and every shelf has all its voters.}
         atlas_leader: {type: string}
+        restart_strands: {type: array, items: {type: integer}, description: The shelves that a restart of the answering proxy would strand. 0 is the atlas.}
         recovering: {type: array, items: {type: integer}, description: The lost shelves whose objects are not back yet.}
         modules: {type: array, items: {$ref: "#/components/schemas/Module"}}
         proxies:

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/halden-market/fletch/client"
@@ -26,7 +28,7 @@ func (s *Server) recover(x *exchange) *problem {
 	if x.query("accept_data_loss") != "true" {
 		return invalid.because("recovery may lose acknowledged writes: say accept_data_loss=true if the shelf's majority is gone for good")
 	}
-	return s.change(x, atlas.Command{Recover: id}, "recover", x.name(),
+	return s.change(x, atlas.Command{Recover: id, AssumeStopped: x.query("assume_stopped") == "true"}, "recover", x.name(),
 		"shelf %s is being revived from its best survivor; nothing proves that the survivor had its last writes")
 }
 
@@ -57,6 +59,9 @@ func describeRecovery(n namer, lost *atlas.Shelf) client.Recovery {
 	for _, id := range holdup.Shelves {
 		r.AwaitedShelves = append(r.AwaitedShelves, uint32(id))
 	}
+	for _, id := range holdup.Unfenced {
+		r.Unfenced = append(r.Unfenced, uint32(id))
+	}
 	if r.Done {
 		r.Horizon = time.UnixMilli(int64(found.Horizon)).UTC()
 	}
@@ -80,4 +85,32 @@ func describeKeys(list atlas.KeyList) client.KeyList {
 	}
 	slices.Sort(keys)
 	return client.KeyList{Count: list.Count, Keys: keys}
+}
+
+func (s *Server) recoverAtlas(x *exchange) *problem {
+	stopped := strings.FieldsFunc(x.query("assume_stopped"), func(r rune) bool { return r == ',' })
+	verdict := s.backend.RecoverAtlas(stopped)
+	p := fromCore(verdict.Status, verdict.Detail)
+	s.logCommand(x, "recover", "the atlas", p)
+	if p != nil {
+		return p
+	}
+	voters := namer{verdict.Atlas}.proxies(verdict.Atlas.Stewards)
+	return x.answerWith(client.Change{
+		AtlasVersion: uint64(verdict.Atlas.Version), Detail: "the atlas has new voters: " + strings.Join(voters, ", "),
+	})
+}
+
+// confirmDisk takes the proxy's name, so that the word cannot reach another by mistake.
+func (s *Server) confirmDisk(x *exchange) *problem {
+	a := s.backend.Atlas()
+	self := a.Proxy(s.config.Self).Name
+	if x.name() != self {
+		return invalid.because("this is %s: only %.80s itself can be told that its disk is current", self, x.name())
+	}
+	groups := s.backend.ConfirmDisk()
+	s.logCommand(x, "confirm the disk of", self, nil)
+	return x.answerWith(client.Change{
+		AtlasVersion: uint64(a.Version), Detail: fmt.Sprintf("%d replicas of %s were unsure of their disk, and now count in full", len(groups), self),
+	})
 }

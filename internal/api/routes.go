@@ -56,6 +56,8 @@ func (s *Server) newRoutes() []route {
 		{"POST", "/v1/regions/{name}/drain", admin, other, 0, s.drain},
 		{"POST", "/v1/shelves/{id}/recover", admin, other, 0, s.recover},
 		{"GET", "/v1/shelves/{id}/recovery", admin, other, 0, s.recovery},
+		{"POST", "/v1/atlas/recover", admin, other, 0, s.recoverAtlas},
+		{"POST", "/v1/proxies/{name}/confirm-disk", admin, other, 0, s.confirmDisk},
 		{"GET", "/v1/tokens", admin, other, 0, s.listTokens},
 		{"POST", "/v1/tokens", admin, other, 0, s.createToken},
 		{"DELETE", "/v1/tokens/{name}", admin, other, 0, s.revokeToken},

@@ -20,6 +20,9 @@ const (
 func (s *Server) status(x *exchange) *problem {
 	survey := s.survey(x.timeout)
 	status := describe(s.backend.Atlas(), s.config.Self, s.backend.Parents(), survey)
+	for _, id := range s.backend.Stats().Fragile {
+		status.RestartStrands = append(status.RestartStrands, uint32(id))
+	}
 	mayRead := x.needs(atlas.ScopeRead) == nil
 	status.Hot = slices.DeleteFunc(status.Hot, func(hot client.HotObject) bool { return !mayRead || !x.covers(hot.Key) })
 	status.Hot = status.Hot[:min(len(status.Hot), maxHotObjects)]

@@ -23,6 +23,18 @@ type Version uint64
 // No shelf exists before it, and the jump puts every real version above such a history.
 const Secured Version = 1 << 20
 
+// Each recovery of the atlas begins a generation, whose versions are above all before it.
+const generationShift = 40
+
+// Generation counts the recoveries of the atlas up to a version.
+func (v Version) Generation() uint32 { return uint32(v >> generationShift) }
+
+// NextGeneration is the version that a recovery after this one begins with.
+func (v Version) NextGeneration() Version { return Version(v.Generation()+1) << generationShift }
+
+// First reports whether the atlas's own group is founded from this version.
+func (v Version) First() bool { return v == 1 || v == Version(v.Generation())<<generationShift }
+
 // RegionID is a position in Atlas.Regions.
 type RegionID uint16
 
@@ -150,11 +162,17 @@ type Shelf struct {
 	Voters []object.ProxyID
 	// Former are the other proxies that may still be in its Raft configuration.
 	Former []object.ProxyID
+	// Constant are those that vote in every configuration that the shelf has or can come to
+	// have. Outside a change of voters, that is all of them.
+	Constant []object.ProxyID
 	// Planned is the version in which Voters last changed.
 	Planned Version
 	// Stranded is set while the shelf has long been without a leader. A lost one
 	// stays so until it has been recovered.
 	Stranded bool
+	// AssumedStopped is set on a lost shelf if an operator has said that its missing voters
+	// have stopped, so that its recovery needs no proof of that.
+	AssumedStopped bool `msg:",omitempty"`
 	// Took has, for a retired shelf, the last number that it took on each lane.
 	Took []Mark
 	// Heir is the shelf that gets the objects of one that is retiring or lost.

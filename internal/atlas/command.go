@@ -19,6 +19,8 @@ type Command struct {
 	AddToken    *Token
 	RevokeToken string         // a token's name
 	Recover     object.ShelfID // a shelf whose majority is gone for good
+	// AssumeStopped goes with Recover: see Shelf.AssumedStopped.
+	AssumeStopped bool
 }
 
 // Applicant is a proxy that asks to join. Asking again with the same key
@@ -70,7 +72,7 @@ func (a *Atlas) Do(c Command) error {
 	case c.RevokeToken != "":
 		a.Tokens = slices.DeleteFunc(a.Tokens, func(t Token) bool { return t.Name == c.RevokeToken })
 	case c.Recover != 0:
-		return a.recover(c.Recover)
+		return a.recover(c.Recover, c.AssumeStopped)
 	default:
 		return errors.New("empty command")
 	}

@@ -583,9 +583,9 @@ func (z *Atlas) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 9
 	// string "Join"
-	o = append(o, 0x88, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
+	o = append(o, 0x89, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 	if z.Join == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -644,6 +644,9 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Recover")
 		return
 	}
+	// string "AssumeStopped"
+	o = append(o, 0xad, 0x41, 0x73, 0x73, 0x75, 0x6d, 0x65, 0x53, 0x74, 0x6f, 0x70, 0x70, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.AssumeStopped)
 	return
 }
 
@@ -794,6 +797,12 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Recover")
 				return
 			}
+		case "AssumeStopped":
+			z.AssumeStopped, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AssumeStopped")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -830,7 +839,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.AddToken.Msgsize()
 	}
-	s += 12 + msgp.StringPrefixSize + len(z.RevokeToken) + 8 + z.Recover.Msgsize()
+	s += 12 + msgp.StringPrefixSize + len(z.RevokeToken) + 8 + z.Recover.Msgsize() + 14 + msgp.BoolSize
 	return
 }
 
@@ -1204,9 +1213,9 @@ func (z *Findings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Holdup) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Shelves"
-	o = append(o, 0x82, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x73)
+	o = append(o, 0x83, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Shelves)))
 	for za0001 := range z.Shelves {
 		o, err = z.Shelves[za0001].MarshalMsg(o)
@@ -1222,6 +1231,16 @@ func (z *Holdup) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Proxies[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Proxies", za0002)
+			return
+		}
+	}
+	// string "Unfenced"
+	o = append(o, 0xa8, 0x55, 0x6e, 0x66, 0x65, 0x6e, 0x63, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unfenced)))
+	for za0003 := range z.Unfenced {
+		o, err = z.Unfenced[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unfenced", za0003)
 			return
 		}
 	}
@@ -1284,6 +1303,25 @@ func (z *Holdup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Unfenced":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unfenced")
+				return
+			}
+			if cap(z.Unfenced) >= int(zb0004) {
+				z.Unfenced = (z.Unfenced)[:zb0004]
+			} else {
+				z.Unfenced = make([]object.ShelfID, zb0004)
+			}
+			for za0003 := range z.Unfenced {
+				bts, err = z.Unfenced[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unfenced", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1305,6 +1343,10 @@ func (z *Holdup) Msgsize() (s int) {
 	s += 8 + msgp.ArrayHeaderSize
 	for za0002 := range z.Proxies {
 		s += z.Proxies[za0002].Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0003 := range z.Unfenced {
+		s += z.Unfenced[za0003].Msgsize()
 	}
 	return
 }
@@ -2372,16 +2414,20 @@ func (z *Settings) Msgsize() (s int) {
 func (z *Shelf) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
+	if z.AssumedStopped == false {
+		zb0001Len--
+		zb0001Mask |= 0x200
+	}
 	if z.Holdup == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400
+		zb0001Mask |= 0x1000
 	}
 	if z.Findings == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2428,30 +2474,45 @@ func (z *Shelf) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
+		// string "Constant"
+		o = append(o, 0xa8, 0x43, 0x6f, 0x6e, 0x73, 0x74, 0x61, 0x6e, 0x74)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Constant)))
+		for za0003 := range z.Constant {
+			o, err = z.Constant[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Constant", za0003)
+				return
+			}
+		}
 		// string "Planned"
 		o = append(o, 0xa7, 0x50, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x64)
 		o = msgp.AppendUint64(o, uint64(z.Planned))
 		// string "Stranded"
 		o = append(o, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x64, 0x65, 0x64)
 		o = msgp.AppendBool(o, z.Stranded)
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "AssumedStopped"
+			o = append(o, 0xae, 0x41, 0x73, 0x73, 0x75, 0x6d, 0x65, 0x64, 0x53, 0x74, 0x6f, 0x70, 0x70, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.AssumedStopped)
+		}
 		// string "Took"
 		o = append(o, 0xa4, 0x54, 0x6f, 0x6f, 0x6b)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Took)))
-		for za0003 := range z.Took {
+		for za0004 := range z.Took {
 			// map header, size 3
 			// string "Giver"
 			o = append(o, 0x83, 0xa5, 0x47, 0x69, 0x76, 0x65, 0x72)
-			o, err = z.Took[za0003].Giver.MarshalMsg(o)
+			o, err = z.Took[za0004].Giver.MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Took", za0003, "Giver")
+				err = msgp.WrapError(err, "Took", za0004, "Giver")
 				return
 			}
 			// string "Express"
 			o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x72, 0x65, 0x73, 0x73)
-			o = msgp.AppendBool(o, z.Took[za0003].Express)
+			o = msgp.AppendBool(o, z.Took[za0004].Express)
 			// string "Number"
 			o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
-			o = msgp.AppendUint64(o, z.Took[za0003].Number)
+			o = msgp.AppendUint64(o, z.Took[za0004].Number)
 		}
 		// string "Heir"
 		o = append(o, 0xa4, 0x48, 0x65, 0x69, 0x72)
@@ -2460,7 +2521,7 @@ func (z *Shelf) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Heir")
 			return
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Holdup"
 			o = append(o, 0xa6, 0x48, 0x6f, 0x6c, 0x64, 0x75, 0x70)
 			if z.Holdup == nil {
@@ -2473,7 +2534,7 @@ func (z *Shelf) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Findings"
 			o = append(o, 0xa8, 0x46, 0x69, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x73)
 			if z.Findings == nil {
@@ -2578,15 +2639,34 @@ func (z *Shelf) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Constant":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Constant")
+				return
+			}
+			if cap(z.Constant) >= int(zb0006) {
+				z.Constant = (z.Constant)[:zb0006]
+			} else {
+				z.Constant = make([]object.ProxyID, zb0006)
+			}
+			for za0003 := range z.Constant {
+				bts, err = z.Constant[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Constant", za0003)
+					return
+				}
+			}
 		case "Planned":
 			{
-				var zb0006 uint64
-				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0007 uint64
+				zb0007, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Planned")
 					return
 				}
-				z.Planned = Version(zb0006)
+				z.Planned = Version(zb0007)
 			}
 		case "Stranded":
 			z.Stranded, bts, err = msgp.ReadBoolBytes(bts)
@@ -2594,55 +2674,61 @@ func (z *Shelf) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Stranded")
 				return
 			}
+		case "AssumedStopped":
+			z.AssumedStopped, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AssumedStopped")
+				return
+			}
 		case "Took":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Took")
 				return
 			}
-			if cap(z.Took) >= int(zb0007) {
-				z.Took = (z.Took)[:zb0007]
+			if cap(z.Took) >= int(zb0008) {
+				z.Took = (z.Took)[:zb0008]
 			} else {
-				z.Took = make([]Mark, zb0007)
+				z.Took = make([]Mark, zb0008)
 			}
-			for za0003 := range z.Took {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0004 := range z.Took {
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Took", za0003)
+					err = msgp.WrapError(err, "Took", za0004)
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Took", za0003)
+						err = msgp.WrapError(err, "Took", za0004)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Giver":
-						bts, err = z.Took[za0003].Giver.UnmarshalMsg(bts)
+						bts, err = z.Took[za0004].Giver.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Took", za0003, "Giver")
+							err = msgp.WrapError(err, "Took", za0004, "Giver")
 							return
 						}
 					case "Express":
-						z.Took[za0003].Express, bts, err = msgp.ReadBoolBytes(bts)
+						z.Took[za0004].Express, bts, err = msgp.ReadBoolBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Took", za0003, "Express")
+							err = msgp.WrapError(err, "Took", za0004, "Express")
 							return
 						}
 					case "Number":
-						z.Took[za0003].Number, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Took[za0004].Number, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Took", za0003, "Number")
+							err = msgp.WrapError(err, "Took", za0004, "Number")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Took", za0003)
+							err = msgp.WrapError(err, "Took", za0004)
 							return
 						}
 					}
@@ -2710,9 +2796,13 @@ func (z *Shelf) Msgsize() (s int) {
 	for za0002 := range z.Former {
 		s += z.Former[za0002].Msgsize()
 	}
-	s += 8 + msgp.Uint64Size + 9 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
-	for za0003 := range z.Took {
-		s += 1 + 6 + z.Took[za0003].Giver.Msgsize() + 8 + msgp.BoolSize + 7 + msgp.Uint64Size
+	s += 9 + msgp.ArrayHeaderSize
+	for za0003 := range z.Constant {
+		s += z.Constant[za0003].Msgsize()
+	}
+	s += 8 + msgp.Uint64Size + 9 + msgp.BoolSize + 15 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
+	for za0004 := range z.Took {
+		s += 1 + 6 + z.Took[za0004].Giver.Msgsize() + 8 + msgp.BoolSize + 7 + msgp.Uint64Size
 	}
 	s += 5 + z.Heir.Msgsize() + 7
 	if z.Holdup == nil {

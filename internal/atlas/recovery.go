@@ -69,11 +69,16 @@ func (f *Findings) Covers(id object.ShelfID) bool {
 type Holdup struct {
 	Shelves []object.ShelfID
 	Proxies []object.ProxyID
+	// Unfenced are lost shelves that may still be serving, since no constant voter has frozen.
+	Unfenced []object.ShelfID
 }
 
 // Equal compares two holdups, either of which may be nil.
 func (h *Holdup) Equal(other *Holdup) bool {
-	return h == other || h != nil && other != nil && slices.Equal(h.Shelves, other.Shelves) && slices.Equal(h.Proxies, other.Proxies)
+	if h == nil || other == nil {
+		return h == other
+	}
+	return slices.Equal(h.Shelves, other.Shelves) && slices.Equal(h.Proxies, other.Proxies) && slices.Equal(h.Unfenced, other.Unfenced)
 }
 
 // Recovering reports whether the shelf is lost, and its objects are not back yet.
@@ -106,17 +111,30 @@ func (a *Atlas) Inherits(id object.ShelfID) bool {
 	return false
 }
 
-func (a *Atlas) recover(id object.ShelfID) error {
-	switch s := a.Shelf(id); {
+func (a *Atlas) recover(id object.ShelfID, assumeStopped bool) error {
+	s := a.Shelf(id)
+	switch {
 	case s == nil || s.State == Retired:
 		return fmt.Errorf("there is no shelf %d in use", id)
 	case s.State == Lost:
 	case !s.Stranded:
 		return fmt.Errorf("shelf %d is not stranded: it has a holder, or had one seconds ago", id)
+	case !assumeStopped && !a.CanFence(s):
+		return fmt.Errorf("shelf %d cannot be fenced, since none of the voters that it must have is up: "+
+			"start one of them, or make sure that all have stopped and say so with --assume-stopped", id)
 	default:
 		a.GiveUp(s)
 	}
+	s.AssumedStopped = s.AssumedStopped || assumeStopped
 	return nil
+}
+
+// CanFence reports whether a recovery could stop a shelf that is only cut off.
+func (a *Atlas) CanFence(s *Shelf) bool {
+	return slices.ContainsFunc(s.Constant, func(id object.ProxyID) bool {
+		state := a.Proxy(id).State
+		return state == Up || state == Leaving
+	})
 }
 
 // GiveUp declares a shelf lost, in an atlas that came from Edit. Its voters stay in

@@ -58,6 +58,7 @@ type Keeper struct {
 
 	router *route.Router
 	group  *replica.Group
+	permit *Permit
 
 	next   *batch
 	flying []*batch // proposed, oldest first
@@ -82,10 +83,10 @@ type Keeper struct {
 }
 
 // New starts a reign over the committed state of a shelf.
-func New(router *route.Router, group *replica.Group, committed *shelf.State) *Keeper {
+func New(router *route.Router, group *replica.Group, permit *Permit, committed *shelf.State) *Keeper {
 	k := &Keeper{
 		Committed: committed, Draft: committed.Draft(), Term: group.Reign(),
-		router: router, group: group, dirty: map[object.Key]*batch{},
+		router: router, group: group, permit: permit, dirty: map[object.Key]*batch{},
 		untouched: map[object.Key]bool{}, knots: map[object.Key]*knot{}, lanes: map[shelf.Lane]*lane{},
 	}
 	k.startFencing()
@@ -97,9 +98,9 @@ func New(router *route.Router, group *replica.Group, committed *shelf.State) *Ke
 func (k *Keeper) ID() object.ShelfID { return k.Draft.ID }
 
 // Open reports whether the keeper may serve: it knows all that earlier leaders
-// gave away, and is not handing over.
+// gave away, is not handing over, and cannot have been recovered.
 func (k *Keeper) Open() bool {
-	return len(k.fencing.partners) == 0 && k.group.Reign() == k.Term && k.group.Serving()
+	return len(k.fencing.partners) == 0 && k.group.Reign() == k.Term && k.group.Serving() && k.permit.Valid()
 }
 
 // Leased reports whether Committed is certainly the shelf's newest committed state,

@@ -121,6 +121,9 @@ type Stats struct {
 	// Wall is the cluster's time: the median of the clocks that this proxy hears.
 	Wall object.Millis
 
+	// Fragile lists the groups that a restart of this proxy would strand, with 0 for the atlas.
+	Fragile []object.ShelfID
+
 	Moves      uint64 // objects given
 	Express    uint64 // of those, sent without waiting for the give to commit
 	Visits     uint64 // operations that left for another region

@@ -85,6 +85,7 @@ func (p *Proxy) adopt(next *atlas.Atlas, from object.ProxyID) {
 		p.abdicate()
 	}
 	p.router.Adopt(atlas.NewView(next))
+	p.dropReplacedAtlas()
 	p.out.Atlas, p.lobby.due = next, true
 	p.pulse.reportAt = min(p.pulse.reportAt, p.router.Now+replica.TickEvery)
 	for _, neighbour := range p.router.Tree.Neighbours() {

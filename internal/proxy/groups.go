@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/custody"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/shelf"
@@ -48,6 +49,7 @@ func (p *Proxy) add(id object.ShelfID, start func(replica.Machine) (*replica.Gro
 	}
 	s := &shelfReplica{proxy: p, id: id, state: shelf.New(id)}
 	if s.group, err = start(s); err == nil {
+		s.permit = custody.NewPermit(id, p.router, s.group, p.host.Rand.Uint64())
 		p.shelves = append(p.shelves, s)
 		slices.SortFunc(p.shelves, func(a, b *shelfReplica) int { return cmp.Compare(a.id, b.id) })
 	}
@@ -62,20 +64,21 @@ func (p *Proxy) foundGroups() {
 		return
 	}
 	p.founded = view.Version
-	found := func(id object.ShelfID, state []byte) {
-		if plan := planOf(view, id); slices.Contains(plan.Voters, p.config.Self) && p.group(id) == nil {
+	found := func(id object.ShelfID, generation uint32, state []byte) {
+		genesis := replica.Genesis(planOf(view, id), generation, state)
+		if slices.Contains(genesis.Config.Voters, p.config.Self) && p.group(id) == nil && !p.host.Outlived(replica.GroupID(id), genesis) {
 			must(p.add(id, func(m replica.Machine) (*replica.Group, error) {
-				return replica.Found(p.host, replica.GroupID(id), replica.Genesis(plan, state), m)
+				return replica.Found(p.host, replica.GroupID(id), genesis, m)
 			}))
 		}
 	}
-	if view.Version == 1 {
+	if view.Version.First() {
 		first, _ := view.MarshalMsg(nil)
-		found(0, first)
+		found(0, view.Version.Generation(), first)
 	}
 	for i := range view.Shelves {
 		if view.Shelves[i].State == atlas.Founding {
-			found(view.Shelves[i].ID, nil)
+			found(view.Shelves[i].ID, 0, nil)
 		}
 	}
 }
@@ -94,8 +97,12 @@ func planOf(view *atlas.View, id object.ShelfID) replica.Plan {
 func (p *Proxy) dropGroups() {
 	view := p.router.View
 	drop := func(id object.ShelfID, group *replica.Group) bool {
-		if s := view.Shelf(id); group.Released() || s != nil && s.State == atlas.Retired {
+		if s := view.Shelf(id); s != nil && s.State == atlas.Retired {
 			group.Drop()
+			return true
+		}
+		if group.Released() {
+			group.Erase()
 			return true
 		}
 		if !slices.Contains(view.Members(id), p.config.Self) && group.AskRelease(p.router.Holder(id)) {
@@ -113,6 +120,10 @@ func (p *Proxy) dropGroups() {
 		}
 		return dropped
 	})
+	p.host.DropTombstones(func(id replica.GroupID) bool {
+		s := view.Shelf(object.ShelfID(id))
+		return s != nil && s.Ended() && !s.Recovering()
+	})
 }
 
 // onRaft hands a message to its group. A leader's message starts an empty replica
@@ -123,6 +134,9 @@ func (p *Proxy) onRaft(from object.ProxyID, m *replica.Message) {
 	p.pulse.noteClock(p, from, m.Wall)
 	if m.Early && p.router.View.Version >= atlas.Secured {
 		return // it may be from a history that an old disk has made up
+	}
+	if id == 0 && replica.Generation(m.Term) != p.router.View.Version.Generation() {
+		return // the atlas has been recovered, and one of us has not heard so
 	}
 	if !m.Early {
 		p.abdicate()

@@ -31,15 +31,16 @@ type Proxy struct {
 	relics  []*salvage.Relic // of shelves that are being recovered
 	atlas   *atlasReplica    // nil unless this proxy is a steward
 
-	modules  modules
-	catchUp  catchUp
-	intake   intake
-	throttle budget.Throttle
-	lobby    lobby
-	post     post
-	pulse    pulse
-	counts   Stats // of reigns that have ended
-	aside    bool  // it is about to stop
+	modules   modules
+	catchUp   catchUp
+	intake    intake
+	throttle  budget.Throttle
+	lobby     lobby
+	post      post
+	pulse     pulse
+	counts    Stats      // of reigns that have ended
+	aside     bool       // it is about to stop
+	atlasPoll *atlasPoll // while this proxy recovers the atlas
 	// founded is the newest version of the atlas whose new groups have been started.
 	founded atlas.Version
 
@@ -75,6 +76,9 @@ func New(config Config, now Clock) (*Proxy, error) {
 	p.startedAt = p.router.Now
 	p.pulse.start(p)
 	for _, saved := range config.Saved {
+		if p.host.Tombstone(saved) {
+			continue
+		}
 		if err := p.open(saved); err != nil {
 			return nil, err
 		}
@@ -83,6 +87,7 @@ func New(config Config, now Clock) (*Proxy, error) {
 	if p.atlas != nil {
 		p.atlas.group.Advance() // a founder that has not replayed its log would take itself for alone, and abdicate
 	}
+	p.dropReplacedAtlas()
 	p.foundGroups()
 	p.measureMemory()
 	p.catchUp.review(p)
@@ -187,6 +192,7 @@ func (p *Proxy) tick() {
 	}
 	p.measureMemory()
 	p.catchUp.tick(p)
+	p.tickAtlasPoll()
 	p.pulse.tick(p)
 	p.origin.Tick()
 	p.share.Tick(p.router.Now)

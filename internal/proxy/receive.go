@@ -45,6 +45,16 @@ func (p *Proxy) Receive(from object.ProxyID, m wire.Message) {
 		p.onPouch(m)
 	case *wire.Exhume:
 		p.onExhume(m)
+	case *wire.PermitRequest:
+		p.onPermitRequest(from, m)
+	case *wire.Permit:
+		if s := p.shelf(m.Request.Shelf); s != nil {
+			s.permit.Hear(m)
+		}
+	case *wire.AtlasRequest:
+		p.onAtlasRequest(from, m)
+	case *wire.AtlasCopy:
+		p.onAtlasCopy(from, m)
 	case *wire.Lead:
 		p.learn(m)
 	case *wire.WhoLeads:

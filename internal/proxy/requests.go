@@ -7,6 +7,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/wire"
 )
 
@@ -198,6 +199,7 @@ func (p *Proxy) Stats() Stats {
 	stats := p.counts
 	stats.Reason, stats.Wall = p.unready(), p.pulse.wall(p)
 	stats.Ready, stats.Gone = stats.Reason == "", p.router.View.Proxy(p.config.Self).State == atlas.Removed
+	stats.Fragile = p.groupsWhere((*replica.Group).Fragile)
 	stats.Resends, stats.Pending = p.origin.Resends, p.origin.Pending()
 	stats.Deferred, stats.Abandoned = p.share.Deferred, p.origin.Abandoned
 	stats.Replicas, stats.Arrows = len(p.shelves), p.router.Arrows.Len()

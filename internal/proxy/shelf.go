@@ -17,11 +17,12 @@ import (
 
 // shelfReplica is this proxy's copy of a shelf and, while it leads, the parts that serve it.
 type shelfReplica struct {
-	proxy *Proxy
-	id    object.ShelfID
-	group *replica.Group
-	state *shelf.State // committed
-	trail placement.Trail
+	proxy  *Proxy
+	id     object.ShelfID
+	group  *replica.Group
+	state  *shelf.State // committed
+	permit *custody.Permit
+	trail  placement.Trail
 	// pouches wait for their entries to reach this replica's disk, oldest first.
 	pouches []*wire.Pouch
 
@@ -87,6 +88,9 @@ func (s *shelfReplica) advance() bool {
 		s.announced = s.group.Term()
 		p.announce(s.id, s.group)
 	}
+	if !s.permit.Valid() && s.group.Leader() == p.config.Self {
+		s.permit.Renew()
+	}
 	if s.keeper == nil && s.group.Reign() != 0 && p.router.View.Shelf(s.id) != nil {
 		s.beginReign()
 	}
@@ -104,7 +108,7 @@ func (s *shelfReplica) advance() bool {
 
 func (s *shelfReplica) beginReign() {
 	p := s.proxy
-	s.keeper = custody.New(p.router, s.group, s.state)
+	s.keeper = custody.New(p.router, s.group, s.permit, s.state)
 	s.desk = gather.New(s.keeper, p.router, (*office)(p), p.share, &s.trail)
 	s.clerk = salvage.New(s.keeper, p.router)
 	p.crowned(s.id, s.group)
@@ -134,6 +138,7 @@ func (s *shelfReplica) propose() {
 
 func (s *shelfReplica) tick() {
 	if s.keeper != nil {
+		s.permit.Renew()
 		s.keeper.Tick()
 		s.desk.Tick()
 		s.clerk.Tick()

@@ -26,12 +26,13 @@ type Machine interface {
 
 // Group is this proxy's replica of one Raft group.
 type Group struct {
-	id      GroupID
-	host    *Host
-	machine Machine
-	log     *storage
-	raft    *raft.RawNode
-	dropped bool
+	id       GroupID
+	host     *Host
+	machine  Machine
+	log      *storage
+	raft     *raft.RawNode
+	dropped  bool
+	frozenAt uint64 // the serial of the write that froze it, in this run
 
 	vote    Vote // as last handed to the disk, but for Commit, which may be ahead
 	config  Config
@@ -46,9 +47,17 @@ type Group struct {
 	candidacies map[candidacy]Vouch
 }
 
+// A group that has lost its majority can be founded again under the same ID, as a new
+// generation. That is the upper half of its terms and indexes, so each outranks all before it.
+const generationShift = 32
+
+// Generation tells which founding of a group a term belongs to. The first is 0.
+func Generation(term uint64) uint32 { return uint32(term >> generationShift) }
+
 // Genesis is the snapshot from which all first voters of a group start.
-func Genesis(plan Plan, state []byte) *Snapshot {
-	return &Snapshot{Index: 1, Term: 1, Config: Config{Voters: plan.Voters, Plan: plan.Version}, Data: state}
+func Genesis(plan Plan, generation uint32, state []byte) *Snapshot {
+	first := uint64(generation)<<generationShift + 1
+	return &Snapshot{Index: first, Term: first, Config: Config{Voters: plan.Voters, Plan: plan.Version}, Data: state}
 }
 
 // Found starts a replica of a new group.
@@ -66,6 +75,7 @@ func Found(host *Host, id GroupID, genesis *Snapshot, machine Machine) (*Group, 
 // Until the first Advance, its state and members are those of the saved snapshot.
 func Open(host *Host, saved Saved, machine Machine) (*Group, error) {
 	g := &Group{id: saved.Group, host: host, machine: machine, vote: saved.Vote, candidacies: map[candidacy]Vouch{}}
+	g.vote.Erased = max(g.vote.Erased, host.erased[g.id])
 	g.log = &storage{MemoryStorage: raft.NewMemoryStorage(), group: g}
 	if saved.Snapshot != nil {
 		if err := g.restore(saved.Snapshot); err != nil {
@@ -158,6 +168,9 @@ func (g *Group) Propose(data []byte) {
 // Receive takes a message from another replica.
 func (g *Group) Receive(from object.ProxyID, m *Message) {
 	delete(g.host.suspects, from)
+	if g.vote.Frozen || m.Snapshot != nil && m.Snapshot.Index < g.vote.Erased {
+		return
+	}
 	kind := raftpb.MessageType(m.Type)
 	in := toRaftMessage(from, g.host.Self, m)
 	switch kind {
@@ -213,6 +226,9 @@ func (g *Group) stepDown() {
 
 // Tick runs the timers. Call it every TickEvery.
 func (g *Group) Tick() {
+	if g.vote.Frozen {
+		return
+	}
 	if g.lead != nil {
 		g.tickLeader()
 	} else {

@@ -98,7 +98,7 @@ func five(t *testing.T) *group {
 		g.nodes = append(g.nodes, &node{})
 	}
 	for _, n := range g.order {
-		g.node(n).disk = replica.Saved{Vote: replica.Vote{Term: 1, Commit: 1}, Snapshot: replica.Genesis(replica.Plan{Voters: g.order}, nil)}
+		g.node(n).disk = replica.Saved{Vote: replica.Vote{Term: 1, Commit: 1}, Snapshot: replica.Genesis(replica.Plan{Voters: g.order}, 0, nil)}
 	}
 	g.start(1, 2, 3, 4, 5, 6, 7)
 	g.await("the first leader", func() bool { return g.node(1).Leased() && len(g.node(1).Health().Healthy) == 5 })
@@ -285,6 +285,9 @@ func (n *node) sync() {
 		return
 	}
 	for _, w := range n.unsynced {
+		if w.Drop {
+			n.disk = replica.Saved{}
+		}
 		if w.Snapshot != nil {
 			n.disk.Snapshot, n.disk.Entries = w.Snapshot, nil
 		}

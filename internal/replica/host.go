@@ -43,6 +43,7 @@ type Host struct {
 	started     time.Duration
 	suspects    map[object.ProxyID]time.Duration // when each seemed dead, unless it has spoken since
 
+	erased      map[GroupID]uint64 // see Vote.Erased
 	writes      []Write
 	writeBy     time.Duration // when writes must go to the disk
 	drainedAt   time.Duration
@@ -64,7 +65,9 @@ type unsynced struct {
 // Start marks the beginning of the process's life. The exported fields must be set.
 func (h *Host) Start() {
 	h.incarnation = Incarnation(h.Rand.Uint64() | 1)
-	h.started, h.suspects = h.Now, map[object.ProxyID]time.Duration{}
+	h.started = h.Now
+	h.suspects = map[object.ProxyID]time.Duration{}
+	h.erased = map[GroupID]uint64{}
 }
 
 // Suspect takes a sign that a proxy has died. It may be wrong: it only keeps this

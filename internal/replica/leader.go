@@ -41,6 +41,7 @@ type leadership struct {
 	thrift thrift
 	// pressure is the highest among the followers that answer. It falls only at a heartbeat.
 	pressure budget.Pressure
+	fragile  bool // see Group.Fragile
 
 	configIndex uint64 // no earlier entry can change the members any more
 	// reconfigured is set from when a change of members is applied until the next
@@ -140,6 +141,7 @@ func (g *Group) addressFollower(to object.ProxyID, m *raftpb.Message, out *Messa
 		f.appendedAt = now
 	}
 	out.Stamp = now
+	out.Fragile = g.lead.fragile
 	if f.unsure != 0 && g.vote.Commit >= f.probation {
 		out.Vouch = Vouch{f.unsure, f.probation}
 	}
@@ -222,6 +224,7 @@ func (g *Group) tickLeader() {
 	for _, id := range g.config.Members() {
 		g.examine(id, l.follower(id))
 	}
+	l.fragile = g.lacksSpareVoter()
 	g.planThrift()
 	g.raft.Tick()
 	g.countUnsureAcks(0)

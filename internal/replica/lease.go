@@ -27,6 +27,7 @@ type grant struct {
 	// matched is how far our log is known, in this run, to agree with that leader's.
 	matched uint64
 	leisure time.Duration // that came with its latest entries
+	fragile bool          // what the leader last said of the group
 }
 
 func (g *grant) runs(now time.Duration) bool { return g.to != 0 && now < g.at+leaseTime }
@@ -70,7 +71,7 @@ func (g *Group) hearLeader(from object.ProxyID, m *Message, in *raftpb.Message) 
 			g.grant.leisure = min(m.Leisure, maxLeisure)
 		}
 		g.standing.reset(g.host)
-		g.release = release{}
+		g.grant.fragile = m.Fragile
 		g.hearVouch(m.Vouch)
 		if m.Snapshot != nil {
 			g.log.offered = append(g.log.offered, m.Snapshot)

@@ -47,6 +47,8 @@ type Message struct {
 	Lagging bool
 	// Pressure is that on the sender's memory.
 	Pressure budget.Pressure
+	// Fragile, from a leader, says that one more restart would strand the group.
+	Fragile bool
 	// Early is set while the sender's atlas is from before atlas.Secured.
 	Early bool
 }

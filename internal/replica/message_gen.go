@@ -38,8 +38,8 @@ func (z Incarnation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -85,6 +85,7 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Vouch.Index)
 	o = msgp.AppendBool(o, z.Lagging)
 	o = msgp.AppendUint8(o, uint8(z.Pressure))
+	o = msgp.AppendBool(o, z.Fragile)
 	o = msgp.AppendBool(o, z.Early)
 	return
 }
@@ -97,8 +98,8 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 20 {
-		err = msgp.ArrayError{Wanted: 20, Got: zb0001}
+	if zb0001 != 21 {
+		err = msgp.ArrayError{Wanted: 21, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -247,6 +248,11 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Pressure = budget.Pressure(zb0006)
 	}
+	z.Fragile, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Fragile")
+		return
+	}
 	z.Early, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Early")
@@ -267,7 +273,7 @@ func (z *Message) Msgsize() (s int) {
 	} else {
 		s += z.Snapshot.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + z.Wall.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + z.Wall.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

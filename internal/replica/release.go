@@ -14,9 +14,11 @@ import (
 // where replicas should be. So the replica asks its leader, and may be erased only on
 // the answer that a committed configuration does without it.
 //
-// The answer may be late, or from a deposed leader, and the replica may have been
-// taken back in since. It would then have heard from a leader, which voids its
-// question, or it would be in a later term than the answer.
+// The answer names the leader's term and commit index. It may be late, and the replica
+// may have been taken back in since, so it counts only while the replica has nothing
+// from after those. Erasing leaves the index behind. Without that, a late snapshot could
+// make the proxy a voter of some old configuration again, one that has forgotten its
+// votes. spec/voters.pml found this.
 
 // These types of Message are our own, and Raft never sees them.
 const (
@@ -27,10 +29,10 @@ const (
 // releaseAfter is how long a replica hears no leader before it asks, and between questions.
 const releaseAfter = 2 * patience
 
-// release is a replica's standing since it last heard from a leader.
+// release is a replica's last question, and the last answer.
 type release struct {
-	askedAt time.Duration // 0 if it has not asked
-	granted bool
+	askedAt     time.Duration
+	term, index uint64
 }
 
 // AskRelease asks the presumed leader whether the group still counts on this
@@ -41,10 +43,7 @@ func (g *Group) AskRelease(leader object.ProxyID) bool {
 		return false
 	}
 	g.release.askedAt = now
-	g.host.Send(leader, &Message{
-		Group: g.id, Type: uint8(msgAskRelease), Term: g.raft.BasicStatus().GetTerm(),
-		Stamp: now, Wall: g.host.Wall, Vouch: Vouch{For: g.host.incarnation},
-	})
+	g.host.Send(leader, &Message{Group: g.id, Type: uint8(msgAskRelease), Term: g.raft.BasicStatus().GetTerm(), Wall: g.host.Wall})
 	return true
 }
 
@@ -54,16 +53,59 @@ func (g *Group) hearReleaseRequest(from object.ProxyID, m *Message) {
 	case m.Term > g.lead.term:
 		g.standAgain() // it stood in vain before it was let go, and would ignore this term's word
 	default:
-		g.host.Send(from, &Message{Group: g.id, Type: uint8(msgRelease), Term: g.lead.term, Stamp: m.Stamp, Wall: g.host.Wall, Vouch: m.Vouch})
+		g.host.Send(from, &Message{Group: g.id, Type: uint8(msgRelease), Term: g.lead.term, Commit: g.applied, Wall: g.host.Wall})
 	}
 }
 
 func (g *Group) hearRelease(m *Message) {
-	asked := g.release.askedAt != 0 && m.Stamp == g.release.askedAt && m.Vouch.For == g.host.incarnation
-	if asked && m.Term >= g.raft.BasicStatus().GetTerm() {
-		g.release.granted = true
-	}
+	g.release.term = m.Term
+	g.release.index = m.Commit
 }
 
 // Released reports whether the group has given its word that this replica may be erased.
-func (g *Group) Released() bool { return g.release.granted }
+func (g *Group) Released() bool {
+	r := g.release
+	if r.term == 0 {
+		return false
+	}
+	g.Advance() // so that the log has all that Raft has been given
+	lastTerm, err := g.log.Term(g.log.last())
+	must(err)
+	return r.term >= g.vote.Term && (lastTerm < r.term || g.log.last() <= r.index)
+}
+
+// Erase is Drop for a replica that has been released, whose group lives on.
+func (g *Group) Erase() {
+	erased := max(g.vote.Erased, g.release.index)
+	g.dropped = true
+	g.host.erased[g.id] = erased
+	g.host.write(Write{Group: g.id, Drop: true, Vote: &Vote{Erased: erased}}, 0)
+}
+
+// Tombstone reports whether what was saved is only the trace of an erased replica, which
+// needs no opening. The host then keeps it in mind.
+func (h *Host) Tombstone(saved Saved) bool {
+	if saved.Snapshot != nil || saved.Vote.Erased == 0 {
+		return false
+	}
+	h.erased[saved.Group] = saved.Vote.Erased
+	return true
+}
+
+// Outlived reports whether a replica was erased here that was further on than a snapshot.
+func (h *Host) Outlived(id GroupID, s *Snapshot) bool { return s.Index < h.erased[id] }
+
+// DropTombstones forgets the erased replicas of groups that have ended.
+func (h *Host) DropTombstones(ended func(GroupID) bool) {
+	var ids []GroupID
+	for id := range h.erased {
+		if ended(id) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	for _, id := range ids {
+		delete(h.erased, id)
+		h.write(Write{Group: id, Drop: true}, 0)
+	}
+}

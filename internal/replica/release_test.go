@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/halden-market/fletch/internal/replica"
 )
 
@@ -25,6 +27,8 @@ func (g *group) follow(version uint64, voters []id) {
 		return g.consistsOf(voters)() && g.node(g.leader(voters...)).Health().Plan == version
 	})
 }
+
+func (l letter) isRaft() bool { return raftpb.MessageType_name[int32(l.Type)] != "" }
 
 // askRelease has a replica ask 1 once, and leaves time for the answer.
 func (g *group) askRelease(asker id) {
@@ -60,7 +64,7 @@ func TestASnapshotCarriesThePlan(t *testing.T) {
 
 func TestOnlyAReplicaThatWasLetGoIsReleased(t *testing.T) {
 	g := five(t)
-	deaf := g.intercept(func(l letter) bool { return l.to == 5 && l.Vouch.For == 0 })
+	deaf := g.intercept(func(l letter) bool { return l.to == 5 && l.isRaft() })
 	g.askRelease(5)
 	if g.node(5).Released() {
 		t.Fatal("a voter was released")
@@ -96,11 +100,41 @@ func TestADeposedLeaderReleasesNobody(t *testing.T) {
 	g.intercept(func(l letter) bool { return l.to == 1 && l.from != 5 })
 	g.leader(2, 3, 4, 6)
 	g.follow(3, []id{2, 3, 4, 5, 6})
-	g.intercept(func(l letter) bool { return (l.from == 5 || l.to == 5) && (l.Vouch.For == 0 || l.asksForVote()) })
+	g.intercept(func(l letter) bool { return (l.from == 5 || l.to == 5) && l.isRaft() })
 	g.askRelease(5)
 	g.node(1).paused = false
 	g.run(100 * time.Millisecond)
 	if g.node(5).Released() {
 		t.Fatal("a voter was released")
+	}
+}
+
+func TestALateSnapshotDoesNotBringBackAnErasedVoter(t *testing.T) {
+	g := five(t)
+	late := g.watch(func(l letter) bool { return l.to == 6 && l.Snapshot != nil })
+	g.follow(2, withSix)
+	late.end()
+	g.follow(3, withFive)
+	g.askRelease(6)
+	n := g.node(6)
+	n.Erase()
+	n.sync()
+	g.restart(6)
+	g.deliver(6, late.seen)
+	g.run(100 * time.Millisecond)
+	if len(late.seen) == 0 || n.disk.Snapshot != nil {
+		t.Fatalf("after %d late snapshots it has %+v", len(late.seen), n.disk.Snapshot)
+	}
+}
+
+func TestAFrozenReplicaStaysSilentAfterARestart(t *testing.T) {
+	g := five(t)
+	g.node(5).Freeze()
+	g.await("the disk", g.node(5).Frozen)
+	g.restart(5)
+	frozenAt := g.now
+	g.run(5 * time.Second)
+	if heard := g.node(1).HeardAll(func(id) bool { return false }); heard == 0 || heard > frozenAt {
+		t.Fatalf("the leader last heard all voters at %v, and one froze at %v", heard, frozenAt)
 	}
 }

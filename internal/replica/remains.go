@@ -24,3 +24,13 @@ func (g *Group) Remains() (term, index uint64, unapplied [][]byte) {
 	}
 	return term, index, unapplied
 }
+
+// Freeze takes the replica out of its group for good, also across restarts.
+func (g *Group) Freeze() {
+	g.vote.Frozen = true
+	g.host.write(Write{Group: g.id, Vote: new(g.vote)}, 0)
+	g.frozenAt = g.host.serial
+}
+
+// Frozen reports whether a call of Freeze has reached the disk.
+func (g *Group) Frozen() bool { return g.frozenAt != 0 && g.host.synced >= g.frozenAt }

@@ -21,6 +21,11 @@ type Vote struct {
 	Term   uint64
 	For    object.ProxyID
 	Commit uint64
+	// Erased is the commit index at which the group last let this proxy go. No earlier
+	// snapshot is ever accepted.
+	Erased uint64
+	// Frozen is set once the replica has sworn never to answer its group again.
+	Frozen bool
 }
 
 // Config lists a group's members. It is joint while Outgoing is not empty.

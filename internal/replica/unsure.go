@@ -74,6 +74,20 @@ func (g *Group) settleDoubt() {
 	if g.doubt.cleared || g.Reign() == 0 && (g.doubt.vouched == 0 || g.applied < g.doubt.vouched) {
 		return
 	}
+	g.clearDoubt()
+}
+
+// ConfirmDisk takes an operator's word that the disk has all that it ever stored, and
+// reports whether the replica was unsure of that.
+func (g *Group) ConfirmDisk() bool {
+	if g.doubt.cleared || g.applied == 0 {
+		return false
+	}
+	g.clearDoubt()
+	return true
+}
+
+func (g *Group) clearDoubt() {
 	g.doubt.cleared = true
 	if g.lead != nil {
 		self := g.lead.follower(g.host.Self)

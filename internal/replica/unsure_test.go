@@ -275,3 +275,19 @@ func TestEachRestartNeedsAnEntryOfItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestAConfirmedDiskCountsInFull(t *testing.T) {
+	g := five(t)
+	g.crash(4, 5)
+	g.run(2 * time.Second)
+	if !g.node(1).Fragile() || !g.node(3).Fragile() {
+		t.Fatal("three voters of five do not know that none of them may restart")
+	}
+	g.restart(3)
+	g.run(5 * time.Second)
+	g.staysLeaderless()
+	g.node(3).ConfirmDisk()
+	g.recovers(1, 2, 3)
+	g.start(4)
+	g.await("a spare voter", func() bool { return !g.node(3).Fragile() })
+}

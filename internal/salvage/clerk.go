@@ -3,8 +3,10 @@
 //
 //   - no object or bucket is revived that a live shelf has or will get;
 //   - no state is revived if any record shows that a later one existed;
-//   - no version or move count repeats, and no operation ID dated before the
-//     recovery runs on anything revived;
+//   - nothing is revived while the lost shelf may still be serving, unless an operator
+//     has sworn that it has stopped;
+//   - no version or move count repeats, and no operation ID that the lost shelf may have
+//     run runs on anything revived;
 //   - every name that anyone knows to be affected is in the findings.
 //
 // It cannot promise that what it revives had the last acknowledged write.
@@ -98,7 +100,12 @@ func (c *Clerk) Report(report atlas.ShelfReport) atlas.ShelfReport {
 	if c.inquest != nil {
 		report.Holdup = c.inquest.holdup()
 	}
-	if found := c.keeper.Committed.Findings; found != nil && len(found.Sources) > 0 && c.router.View.Inherits(c.keeper.ID()) {
+	found := c.keeper.Committed.Findings
+	if found == nil || len(found.Sources) == 0 || !c.router.View.Inherits(c.keeper.ID()) {
+		return report
+	}
+	// The recovery is over only when fresh IDs can run on what it revived.
+	if wall, known := c.keeper.Wall(); known && wall > found.Horizon {
 		report.Findings = found
 	}
 	return report

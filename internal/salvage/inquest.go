@@ -23,6 +23,9 @@ const (
 	// leastRounds are one after which every shelf shuns the lost, so that no object
 	// can die any more; one to start the watches; and one to hear what they saw.
 	leastRounds = 3
+	// fenceTime is how long after the first of those the lost shelves may still be serving.
+	// It allows for clocks that run at different rates.
+	fenceTime = custody.PermitTime * 5 / 4
 )
 
 // inquest is an heir's inquiry into the shelves that were lost by some era. Round
@@ -39,6 +42,8 @@ type inquest struct {
 	// last has the answers of the round before.
 	last map[object.ShelfID]*evidence
 	file *file
+	// fencedAt is when the lost shelves have certainly stopped, once that is known.
+	fencedAt time.Duration
 }
 
 // speaker is a live shelf, or a proxy that may have a replica of a lost one.
@@ -105,10 +110,36 @@ func (q *inquest) tick() []*shelf.Revival {
 			asks++
 		}
 	}
-	if wall, known := q.keeper.Wall(); len(silent) == 0 && known {
-		return q.endRound(wall)
+	if wall, known := q.keeper.Wall(); len(silent) == 0 && known && q.fenceHolds() {
+		return q.endRound(max(wall, q.router.Past()))
 	}
 	return nil
+}
+
+// fenceHolds reports whether a round that everybody has answered may end. Round 0 must have
+// frozen a voter of each lost shelf, and round 1 is followed by a wait. See custody.Permit.
+func (q *inquest) fenceHolds() bool {
+	if q.round.Number == 0 {
+		return len(q.unfenced()) == 0
+	}
+	if q.fencedAt == 0 {
+		q.fencedAt = q.router.Now + fenceTime
+	}
+	return q.router.Now >= q.fencedAt
+}
+
+// unfenced lists the lost shelves that could still hear from all their voters.
+func (q *inquest) unfenced() (ids []object.ShelfID) {
+	for _, id := range q.lost {
+		frozen := func(voter object.ProxyID) bool {
+			r := q.readings[speaker{id, voter}]
+			return r != nil && r.evidence != nil && r.evidence.Index > 0
+		}
+		if s := q.router.View.Shelf(id); !s.AssumedStopped && !slices.ContainsFunc(s.Constant, frozen) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 func (q *inquest) ask(s speaker, r *reading) {
@@ -143,7 +174,7 @@ func (q *inquest) endRound(wall object.Millis) []*shelf.Revival {
 	}
 	buckets := q.unclaimed(answers)
 	if q.conclusive(answers, buckets) {
-		return q.file.judge(ruling{heir: q.keeper.ID(), era: q.round.Era, atlas: q.router.View.Version, horizon: wall}, answers, buckets)
+		return q.file.judge(ruling{heir: q.keeper.ID(), era: q.round.Era, atlas: q.router.View.Version, horizon: wall + object.MaxLead}, answers, buckets)
 	}
 	q.round.Number++
 	q.began, q.last, q.readings = q.router.Now, answers, map[speaker]*reading{}
@@ -212,12 +243,18 @@ func (q *inquest) holdup() *atlas.Holdup {
 		return nil
 	}
 	late := &atlas.Holdup{}
+	if q.round.Number == 0 {
+		late.Unfenced = q.unfenced()
+	}
 	for _, s := range q.silent() {
 		if s.survivor == 0 {
 			late.Shelves = append(late.Shelves, s.shelf)
 		} else if !slices.Contains(late.Proxies, s.survivor) {
 			late.Proxies = append(late.Proxies, s.survivor)
 		}
+	}
+	if late.Equal(&atlas.Holdup{}) {
+		return nil // it only waits for time to pass
 	}
 	return late
 }

@@ -24,6 +24,7 @@ type Relic struct {
 // well have been acknowledged; and if they were not, their clients were told
 // "unknown", which allows for either.
 func Freeze(group *replica.Group, applied *shelf.State) *Relic {
+	group.Freeze()
 	state := applied.Draft()
 	term, index, unapplied := group.Remains()
 	for _, data := range unapplied {
@@ -68,9 +69,13 @@ func (r *Relic) Bury(view *atlas.View) bool {
 func Exhume(router *route.Router, relics []*Relic, m *wire.Exhume) {
 	found := encode(&evidence{})
 	for _, r := range relics {
-		if r.id == m.Lost {
-			found = r.answer
+		if r.id != m.Lost {
+			continue
 		}
+		if !r.group.Frozen() {
+			return // the heir takes an answer for a promise, which a restart must not undo
+		}
+		found = r.answer
 	}
 	router.Post(found.page(&wire.Testimony{Heir: m.Heir, Shelf: m.Lost, Survivor: router.Self, Round: m.Round, Offset: m.Offset}))
 }

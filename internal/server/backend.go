@@ -66,7 +66,20 @@ func (b backend) List(q proxy.Query, timeout time.Duration) proxy.Page {
 }
 
 func (b backend) Command(c atlas.Command, timeout time.Duration) proxy.Verdict {
-	verdict, status := askWithin(b.loop, unlimited, timeout, func(done func(proxy.Verdict)) { b.core.Command(c, timeout, done) })
+	return b.changeAtlas(timeout, func(done func(proxy.Verdict)) { b.core.Command(c, timeout, done) })
+}
+
+func (b backend) RecoverAtlas(stopped []string) proxy.Verdict {
+	return b.changeAtlas(0, func(done func(proxy.Verdict)) { b.core.RecoverAtlas(stopped, done) })
+}
+
+func (b backend) ConfirmDisk() []object.ShelfID {
+	groups, _ := ask(b.loop, unlimited, func(done func([]object.ShelfID)) { done(b.core.ConfirmDisk()) })
+	return groups
+}
+
+func (b backend) changeAtlas(timeout time.Duration, start func(done func(proxy.Verdict))) proxy.Verdict {
+	verdict, status := askWithin(b.loop, unlimited, timeout, start)
 	if status != object.Succeeded {
 		return proxy.Verdict{Status: object.TimedOut, Detail: heldUp}
 	}

@@ -263,6 +263,10 @@ func (s *server) gone() error {
 
 // stepAside hands over the shelves while the clients' last requests finish.
 func (s *server) stepAside() {
+	if fragile := s.Stats().Fragile; len(fragile) > 0 {
+		s.config.Log.Error("this stop strands groups that have no voter to spare; shelf 0 is the atlas. "+
+			"If their missing voters do not return, start this proxy on this same disk and run fletch confirm-disk", "shelves", fragile)
+	}
 	s.config.Log.Info("stepping aside")
 	ctx, cancel := context.WithTimeout(context.Background(), stepAsideLimit)
 	defer cancel()

@@ -116,15 +116,19 @@ func (p *plan) advance(s *atlas.Shelf) {
 		p.end(s)
 	case s.State != atlas.Founding:
 		set(p, &s.Stranded, !led && (s.Stranded || p.router.Now-news.heard > strandedAfter))
-		if len(s.Former) > 0 && led && news.Plan >= s.Planned && !news.Changing && sameSet(news.Members, s.Voters) {
-			s.Former, p.changed = nil, true
+		changing := len(s.Former) > 0 || len(s.Constant) < len(s.Voters)
+		if changing && led && news.Plan >= s.Planned && !news.Changing && sameSet(news.Members, s.Voters) {
+			s.Former = nil
+			s.Constant = s.Voters
+			p.changed = true
 		}
 	}
 }
 
 func (p *plan) end(s *atlas.Shelf) {
 	set(p, &s.State, atlas.Retired)
-	s.Voters, s.Former, s.Stranded = nil, nil, false
+	s.Voters, s.Former, s.Constant = nil, nil, nil
+	s.Stranded = false
 	p.disown(s)
 }
 
@@ -155,6 +159,7 @@ func (p *plan) house(layout *layout) {
 		}
 		s := atlas.Shelf{ID: object.ShelfID(len(p.next.Shelves) + 1), Region: proxy.Region, Home: proxy.ID, Planned: p.next.Version}
 		if s.Voters = layout.voters(&s); s.Voters != nil {
+			s.Constant = s.Voters
 			p.next.Shelves = append(p.next.Shelves, s)
 			set(p, &proxy.Shelf, s.ID)
 		}
@@ -222,6 +227,7 @@ func (p *plan) assign(s *atlas.Shelf, voters []object.ProxyID) {
 		return
 	}
 	s.Former = leftOut(p.next.Members(s.ID), voters)
+	s.Constant = leftOut(slices.Clone(s.Constant), s.Former)
 	s.Voters, s.Planned, p.changed = voters, p.next.Version, true
 }
 

@@ -60,6 +60,7 @@ func (p *plan) foundHeir(lost *atlas.Shelf, layout *layout) object.ShelfID {
 	if s.Voters = layout.voters(&s); s.Voters == nil {
 		return 0
 	}
+	s.Constant = s.Voters
 	p.next.Shelves = append(p.next.Shelves, s)
 	if home.Shelf == 0 {
 		home.Shelf = s.ID
@@ -79,7 +80,8 @@ func (p *plan) conclude(heir *atlas.Shelf, lost []object.ShelfID) {
 	heir.Findings, p.changed = news.Findings, true
 	for _, id := range lost {
 		s := p.next.Shelf(id)
-		s.Voters, s.Former, s.Stranded = nil, nil, false
+		s.Voters, s.Former, s.Constant = nil, nil, nil
+		s.Stranded = false
 	}
 }
 

@@ -60,6 +60,10 @@ var kinds = []func() Message{
 	kind[RollCall],
 	kind[Present],
 	kind[Pouch],
+	kind[PermitRequest],
+	kind[Permit],
+	kind[AtlasRequest],
+	kind[AtlasCopy],
 	kind[Deferred],
 }
 

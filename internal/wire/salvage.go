@@ -2,7 +2,9 @@ package wire
 
 import (
 	"cmp"
+	"time"
 
+	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
 )
 
@@ -56,3 +58,36 @@ func (m *Summons) Addressee() object.ShelfID { return m.To }
 
 // Addressee implements Mail.
 func (m *Testimony) Addressee() object.ShelfID { return m.Heir }
+
+// PermitRequest asks any proxy for time in which its sender may serve a shelf.
+type PermitRequest struct {
+	Shelf object.ShelfID
+	// Run tells one run of the sender from another, and Stamp is its monotonic clock.
+	Run   uint64
+	Stamp time.Duration
+}
+
+// Permit answers a PermitRequest. Its time counts from the request's stamp.
+type Permit struct {
+	Request PermitRequest
+	For     time.Duration
+}
+
+// AtlasRequest asks a proxy for the newest atlas that it can find, to recover the atlas from.
+type AtlasRequest struct {
+	Ticket uint64
+	Have   atlas.Version
+}
+
+// AtlasCopy answers an AtlasRequest.
+type AtlasCopy struct {
+	Ticket uint64
+	// Agreed is the proxy's own atlas, if that is newer than the asker's.
+	Agreed *atlas.Atlas
+	// Proposed is the last one in its replica's log, if it is not known to be committed, and
+	// Term that of the log.
+	Proposed *atlas.Atlas
+	Term     uint64
+	// Leader leads the atlas's group, if the proxy is a voter that has just heard from it.
+	Leader object.ProxyID
+}

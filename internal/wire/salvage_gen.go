@@ -3,9 +3,217 @@
 package wire
 
 import (
+	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/tinylib/msgp/msgp"
 )
+
+// MarshalMsg implements msgp.Marshaler
+func (z *AtlasCopy) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Ticket"
+	o = append(o, 0x85, 0xa6, 0x54, 0x69, 0x63, 0x6b, 0x65, 0x74)
+	o = msgp.AppendUint64(o, z.Ticket)
+	// string "Agreed"
+	o = append(o, 0xa6, 0x41, 0x67, 0x72, 0x65, 0x65, 0x64)
+	if z.Agreed == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Agreed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Agreed")
+			return
+		}
+	}
+	// string "Proposed"
+	o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x70, 0x6f, 0x73, 0x65, 0x64)
+	if z.Proposed == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Proposed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Proposed")
+			return
+		}
+	}
+	// string "Term"
+	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+	o = msgp.AppendUint64(o, z.Term)
+	// string "Leader"
+	o = append(o, 0xa6, 0x4c, 0x65, 0x61, 0x64, 0x65, 0x72)
+	o, err = z.Leader.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Leader")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AtlasCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Ticket":
+			z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ticket")
+				return
+			}
+		case "Agreed":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Agreed = nil
+			} else {
+				if z.Agreed == nil {
+					z.Agreed = new(atlas.Atlas)
+				}
+				bts, err = z.Agreed.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Agreed")
+					return
+				}
+			}
+		case "Proposed":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Proposed = nil
+			} else {
+				if z.Proposed == nil {
+					z.Proposed = new(atlas.Atlas)
+				}
+				bts, err = z.Proposed.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Proposed")
+					return
+				}
+			}
+		case "Term":
+			z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Term")
+				return
+			}
+		case "Leader":
+			bts, err = z.Leader.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leader")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AtlasCopy) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint64Size + 7
+	if z.Agreed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Agreed.Msgsize()
+	}
+	s += 9
+	if z.Proposed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Proposed.Msgsize()
+	}
+	s += 5 + msgp.Uint64Size + 7 + z.Leader.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *AtlasRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Ticket"
+	o = append(o, 0x82, 0xa6, 0x54, 0x69, 0x63, 0x6b, 0x65, 0x74)
+	o = msgp.AppendUint64(o, z.Ticket)
+	// string "Have"
+	o = append(o, 0xa4, 0x48, 0x61, 0x76, 0x65)
+	o, err = z.Have.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Have")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AtlasRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Ticket":
+			z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ticket")
+				return
+			}
+		case "Have":
+			bts, err = z.Have.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Have")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AtlasRequest) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint64Size + 5 + z.Have.Msgsize()
+	return
+}
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Exhume) MarshalMsg(b []byte) (o []byte, err error) {
@@ -135,6 +343,189 @@ func (z *Exhume) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Exhume) Msgsize() (s int) {
 	s = 1 + 5 + z.Heir.Msgsize() + 5 + z.Lost.Msgsize() + 6 + 1 + 4 + msgp.Uint32Size + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Permit) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Request"
+	o = append(o, 0x82, 0xa7, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74)
+	// map header, size 3
+	// string "Shelf"
+	o = append(o, 0x83, 0xa5, 0x53, 0x68, 0x65, 0x6c, 0x66)
+	o, err = z.Request.Shelf.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Request", "Shelf")
+		return
+	}
+	// string "Run"
+	o = append(o, 0xa3, 0x52, 0x75, 0x6e)
+	o = msgp.AppendUint64(o, z.Request.Run)
+	// string "Stamp"
+	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x6d, 0x70)
+	o = msgp.AppendDuration(o, z.Request.Stamp)
+	// string "For"
+	o = append(o, 0xa3, 0x46, 0x6f, 0x72)
+	o = msgp.AppendDuration(o, z.For)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Permit) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Request":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Request")
+				return
+			}
+			for zb0002 > 0 {
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Request")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Shelf":
+					bts, err = z.Request.Shelf.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Request", "Shelf")
+						return
+					}
+				case "Run":
+					z.Request.Run, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Request", "Run")
+						return
+					}
+				case "Stamp":
+					z.Request.Stamp, bts, err = msgp.ReadDurationBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Request", "Stamp")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Request")
+						return
+					}
+				}
+			}
+		case "For":
+			z.For, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "For")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Permit) Msgsize() (s int) {
+	s = 1 + 8 + 1 + 6 + z.Request.Shelf.Msgsize() + 4 + msgp.Uint64Size + 6 + msgp.DurationSize + 4 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PermitRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Shelf"
+	o = append(o, 0x83, 0xa5, 0x53, 0x68, 0x65, 0x6c, 0x66)
+	o, err = z.Shelf.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shelf")
+		return
+	}
+	// string "Run"
+	o = append(o, 0xa3, 0x52, 0x75, 0x6e)
+	o = msgp.AppendUint64(o, z.Run)
+	// string "Stamp"
+	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x6d, 0x70)
+	o = msgp.AppendDuration(o, z.Stamp)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PermitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Shelf":
+			bts, err = z.Shelf.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shelf")
+				return
+			}
+		case "Run":
+			z.Run, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Run")
+				return
+			}
+		case "Stamp":
+			z.Stamp, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stamp")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PermitRequest) Msgsize() (s int) {
+	s = 1 + 6 + z.Shelf.Msgsize() + 4 + msgp.Uint64Size + 6 + msgp.DurationSize
 	return
 }
 

@@ -67,3 +67,50 @@ func TestAStrandedShelfIsRecoveredAndItsVotersComeBackToNothing(t *testing.T) {
 		expect(t, c.at(p.Name), "kept@osaka", `"after"`)
 	}
 }
+
+func TestAClusterThatHasLostARegionOutlivesARestartAndItsAtlas(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Regions: 3, Proxies: 2})
+	check(t, c.WriteManifest())
+	fletch := func(via string, args ...string) (string, error) {
+		output, err := exec.CommandContext(within(t), binary, append(args, "--cluster", c.ManifestPath(), "--via", via)...).CombinedOutput()
+		return string(output), err
+	}
+	_, err := c.at("osaka-1").Put(within(t), "kept@osaka", "before")
+	check(t, err)
+	_, err = fletch("osaka-1", "safe-to-stop")
+	check(t, err)
+
+	// The atlas has one voter in Seoul, so it is left with three of five.
+	lost := []string{"tokyo-1", "tokyo-2"}
+	for _, name := range lost {
+		c.Process(name).Kill()
+	}
+	eventually(t, func() error {
+		if output, err := fletch("osaka-1", "safe-to-stop"); err == nil || !strings.Contains(output, "would strand the atlas, shelf") {
+			return fmt.Errorf("safe-to-stop says %q", output)
+		}
+		return nil
+	})
+	c.Process("osaka-1").Kill()
+	check(t, c.Process("osaka-1").Start())
+	eventually(t, func() error {
+		output, err := fletch("seoul-1", "recover-atlas", "--assume-stopped", strings.Join(lost, ","))
+		if err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		return nil
+	})
+	fails(t, "only osaka-1 itself", "confirm-disk", "osaka-1", "--cluster", c.ManifestPath(), "--via", "osaka-2")
+	_, err = fletch("osaka-1", "confirm-disk", "osaka-1")
+	check(t, err)
+	eventually(t, func() error {
+		_, err := c.at("seoul-2").Deploy(within(t), "after", "def f(objects, args): pass")
+		return err
+	})
+	eventually(t, func() error {
+		_, err := c.at("seoul-2").Get(within(t), "kept@osaka")
+		return err
+	})
+	expect(t, c.at("seoul-2"), "kept@osaka", `"before"`)
+}

@@ -54,6 +54,8 @@ func relay(listen, upstream string) error {
 }
 
 type fake struct {
+	api.Backend // for what the lab never asks
+
 	atlas  *atlas.Atlas
 	module *procedure.Module
 

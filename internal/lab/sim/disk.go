@@ -31,8 +31,8 @@ func (d disk) clone() disk {
 
 // lacks returns the groups that only the other disk has.
 func (d disk) lacks(other disk) (ids []replica.GroupID) {
-	for id := range other.groups {
-		if d.groups[id].Snapshot == nil {
+	for id, saved := range other.groups {
+		if saved.Snapshot != nil && d.groups[id].Snapshot == nil {
 			ids = append(ids, id)
 		}
 	}

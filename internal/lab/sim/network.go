@@ -98,6 +98,9 @@ func Kind(m wire.Message) string { return reflect.TypeOf(m).Elem().String() }
 func (c *Cluster) send(p *process, id object.ProxyID, m wire.Message) {
 	c.messages++
 	c.witness.sent(m)
+	if report, ok := m.(*atlas.Report); ok {
+		c.witness.reported(report, c.atlas)
+	}
 	to := c.lifeOf(id)
 	if to == nil || to == p.life || !reachable(p.atlas, id) {
 		return

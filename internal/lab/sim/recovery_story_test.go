@@ -79,14 +79,15 @@ func crashAll(machines []*Machine) {
 	}
 }
 
-// giveUp waits for the shelf to be stranded, and gives the word for all that are.
+// giveUp waits for the shelf to be stranded, and gives the word for all that are. It
+// swears that their voters have stopped only where Fletch cannot fence them.
 func (m *mishap) giveUp() {
 	m.t.Helper()
 	m.insist(m.Until(time.Minute, func() bool { return m.atlas.Shelf(m.shelf).Stranded }), "shelf %d is not stranded; its voters are %v and the atlas's %v", m.shelf, m.atlas.Members(m.shelf), m.atlas.Stewards)
 	m.Advance(2 * time.Second)
 	for _, s := range m.atlas.Shelves {
 		if s.Stranded {
-			verdict := m.Command(m.bystander, atlas.Command{Recover: s.ID})
+			verdict := m.Command(m.bystander, atlas.Command{Recover: s.ID, AssumeStopped: !m.atlas.CanFence(&s)})
 			m.insist(verdict.Status == object.Succeeded, "recovering shelf %d: %s", s.ID, verdict.Detail)
 		}
 	}
@@ -266,6 +267,17 @@ func TestRecoveryWaivesAParcelThatWillNeverCome(t *testing.T) {
 
 // The best survivor has a copy of each object, and the live ones are never at rest.
 func TestRecoverySeesObjectsThatKeepMoving(t *testing.T) {
+	t.Run("with parcels that pass now and then", func(t *testing.T) {
+		keepMoving(t, func(now, _ time.Duration) bool { return now%(8*time.Second) >= time.Second })
+	})
+	t.Run("with parcels held up over the last rounds", func(t *testing.T) {
+		keepMoving(t, func(now, lostAt time.Duration) bool {
+			return 10*time.Second < now-lostAt && now-lostAt < 20*time.Second
+		})
+	})
+}
+
+func keepMoving(t *testing.T, dawdles func(now, lostAt time.Duration) bool) {
 	m := newMishap(t, 8)
 	var keys []object.Key
 	for n := range 12 {
@@ -290,10 +302,15 @@ func TestRecoverySeesObjectsThatKeepMoving(t *testing.T) {
 	for _, key := range slices.Concat(keys, keys) {
 		move(key)
 	}
-	// One shelf's parcels dawdle for longer than the whole recovery would take.
+	// One shelf's parcels dawdle for longer than the rounds would take.
+	var lostAt time.Duration
 	m.Watch(func(_, _ *Machine, message wire.Message) bool {
+		if m.atlas.Era() == 0 {
+			lostAt = m.now
+			return true
+		}
 		parcel, ok := message.(*wire.Parcel)
-		return !ok || m.atlas.Era() == 0 || parcel.Parcel.Giver != m.atlas.Proxy(m.Machine("virginia-1").ID()).Shelf || m.now%(8*time.Second) < time.Second
+		return !ok || parcel.Parcel.Giver != m.atlas.Proxy(m.Machine("virginia-1").ID()).Shelf || !dawdles(m.now, lostAt)
 	})
 	m.giveUp()
 	found := m.findings()
@@ -306,30 +323,30 @@ func TestRecoveryShutsOutAMajorityThatWasOnlyCutOff(t *testing.T) {
 	m := newMishap(t, 6)
 	m.put("osaka-1", "a", "1")
 	m.Advance(time.Second)
+	var offers []*wire.Parcel
+	m.Watch(func(_, _ *Machine, message wire.Message) bool {
+		if offer, ok := message.(*wire.Parcel); ok && offer.Parcel.Giver == m.shelf {
+			offers = append(offers, offer)
+		}
+		return true
+	})
 	heal := m.Isolate(m.voters[:3]...)
+	taker := m.Machine("frankfurt-1")
+	m.Inject(taker, m.voters[0], &wire.Want{Seek: wire.Seek{Key: "a"}, Taker: m.atlas.Proxy(taker.ID()).Shelf, Age: wire.Age{ID: m.NewID(), Origin: 1}})
 	m.giveUp()
 	m.findings()
 	m.put(m.bystander, "a", "2")
 
-	// The cut ends, but at first the old shelf gets no news of the atlas, and hands out its copy.
+	// The cut ends, but at first the old shelf gets no news of the atlas. The parcel with its copy arrives.
 	hear := m.Watch(func(_, to *Machine, message wire.Message) bool {
 		_, news := message.(*atlas.Atlas)
 		return !news || !slices.Contains(m.voters[:3], to)
 	})
 	heal()
 	m.Advance(2 * time.Second)
-	taker := m.atlas.Proxy(m.Machine("frankfurt-1").ID()).Shelf
-	want := &wire.Want{Seek: wire.Seek{Key: "a"}, Taker: taker, Age: wire.Age{ID: m.NewID(), Origin: 1}}
-	m.send(m.Machine("frankfurt-1").process, m.voters[0].ID(), want)
-	offers := 0
-	m.Watch(func(_, _ *Machine, message wire.Message) bool {
-		if offer, ok := message.(*wire.Parcel); ok && offer.Parcel.Giver == m.shelf {
-			offers++
-		}
-		return true
-	})
+	m.insist(len(offers) > 0, "the old shelf offered nothing")
+	m.Inject(m.voters[0], taker, offers[0])
 	m.Advance(3 * time.Second)
-	m.insist(offers > 0, "the old shelf offered nothing")
 	m.expect("frankfurt-1", "a", "2")
 
 	hear()
@@ -413,4 +430,95 @@ func TestRecoveryPutsNothingOnAnHeirThatMayBeDiscarded(t *testing.T) {
 	m.findings()
 	m.expect(m.bystander, "a", "1")
 	m.end()
+}
+
+// Two shelves have their majorities on one island, so each could ask the other for time.
+func TestAMajorityThatIsCutOffStopsBeforeItIsRecovered(t *testing.T) {
+	m := newMishap(t, 6)
+	m.put("osaka-1", "a", "1")
+	m.Advance(time.Second)
+	island := slices.Clone(m.voters[:3])
+	for _, id := range m.atlas.Shelf(m.atlas.Proxy(m.voters[1].ID()).Shelf).Voters[:3] {
+		island = append(island, m.MachineOf(id))
+	}
+	m.bystander = "virginia-2"
+	// Until the shelf is given up, only its Raft traffic and its reports are cut, so it has a fresh permit then.
+	inside, given := setOf(island), false
+	m.Watch(func(from, to *Machine, message wire.Message) bool {
+		permits := strings.HasPrefix(Kind(message), "wire.Permit")
+		return inside.has(from) == inside.has(to) || permits && !given
+	})
+	m.insist(m.Until(time.Minute, func() bool { return m.atlas.Shelf(m.shelf).Stranded }), "the shelf is not stranded")
+	m.Advance(10 * time.Second)
+	m.expect("osaka-1", "a", "1")
+	m.giveUp()
+	given = true
+	m.insist(m.Until(recovery, func() bool { return m.witness.unproved["a"] }), "nothing is revived")
+	for range 3 {
+		outcome := m.Get("osaka-1", "a").Outcome
+		m.insist(outcome.Status.Refused(), "the old shelf answers %s", brief(outcome))
+	}
+	m.findings()
+	m.put(m.bystander, "a", "2")
+	m.insist(!m.Put("osaka-1", "a", "3").Outcome.Status.Ran(), "the old shelf takes writes")
+}
+
+func TestRecoveryWaitsForAVoterThatItCanFreeze(t *testing.T) {
+	m := newMishap(t, 2)
+	m.put("osaka-1", "a", "1")
+	m.Advance(time.Second)
+	crashAll(m.voters[:4])
+	m.insist(m.Until(time.Minute, func() bool { return m.atlas.Shelf(m.shelf).Stranded }), "the shelf is not stranded")
+	m.Advance(2 * time.Second)
+	// The last voter is cut off just as the shelf is given up. All five might be together now.
+	m.Watch(func(from, _ *Machine, message wire.Message) bool { return from != m.voters[4] || m.atlas.Era() == 0 })
+	m.giveUp()
+	m.Advance(time.Minute)
+	heir := m.atlas.Shelf(m.atlas.Shelf(m.shelf).Heir)
+	m.insist(len(m.witness.unproved) == 0 && slices.Contains(heir.Holdup.Unfenced, m.shelf), "%s", brief(heir))
+	for _, s := range m.atlas.Shelves {
+		if s.Stranded {
+			m.Command(m.bystander, atlas.Command{Recover: s.ID, AssumeStopped: true})
+		}
+	}
+	m.insist(slices.Contains(m.findings().Lost.Keys, "a"), "%s", brief(m.findings()))
+}
+
+func TestAShelfWithoutASurvivorNeedsTheOperatorsWord(t *testing.T) {
+	m := newMishap(t, 3)
+	m.Isolate(m.voters...)
+	m.insist(m.Until(time.Minute, func() bool { return m.atlas.Shelf(m.shelf).Stranded }), "the shelf is not stranded")
+	verdict := m.Command(m.bystander, atlas.Command{Recover: m.shelf})
+	m.insist(verdict.Status == object.Invalid && m.atlas.Era() == 0, "a shelf that has all its voters was given up: %s", verdict.Detail)
+}
+
+func TestAnIDDatedAheadDoesNotRunAgainAfterARecovery(t *testing.T) {
+	m := newMishap(t, 2)
+	m.put("osaka-1", "a", "1")
+	m.Advance(time.Second)
+	m.Cut(m.voters[:3], m.voters[3:])
+	early := m.Write(map[object.Key]string{"a": "2"})
+	early.ID = object.NewOpID(m.Wall()+object.MaxLead-1000, 1, 2)
+	m.insist(m.Do("osaka-1", early).Outcome.Status == object.Succeeded, "it did not run")
+	crashAll(m.voters[:3])
+	m.giveUp()
+	m.findings()
+	m.insist(m.Do(m.bystander, early).Outcome.Status == object.TooOld, "its retry is not too old")
+	m.put(m.bystander, "a", "3")
+}
+
+// The fence must not put the atlas on the way of every operation.
+func TestAShelfThatLacksAVoterServesOnWithoutTheAtlas(t *testing.T) {
+	m := newMishap(t, 1)
+	key := m.keyIn("a", true)
+	m.put("osaka-1", key, "1")
+	m.Watch(func(_, _ *Machine, message wire.Message) bool {
+		raft, ok := message.(*replica.Message)
+		return !ok || raft.Group != 0
+	})
+	m.voters[0].Crash()
+	m.Advance(time.Minute)
+	m.insist(m.Survey(m.bystander) == nil, "the atlas has a leader")
+	m.expect(m.bystander, key, "1")
+	m.put(m.bystander, key, "2")
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/proxy"
+	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/wire"
 )
 
@@ -25,7 +26,7 @@ var (
 // workload and of other faults. An operator who is far too eager then recovers
 // whatever is stranded, even if its voters are only cut off or about to restart.
 func TestRecoveryUnderLoad(t *testing.T) {
-	if lost := wreckAll(t, false); lost < *recoverySeeds {
+	if lost := wreckAll(t, destroyed); lost < *recoverySeeds {
 		t.Errorf("a shelf was lost in only %d of %d seeds", lost, *recoverySeeds)
 	}
 }
@@ -33,19 +34,35 @@ func TestRecoveryUnderLoad(t *testing.T) {
 // TestRecoveryOfAShelfInFlux aims at shelves that are being founded, retired or given
 // other voters. Their planned voters may not be their true ones, so a blow can miss.
 func TestRecoveryOfAShelfInFlux(t *testing.T) {
-	if wreckAll(t, true) == 0 {
+	if wreckAll(t, inFlux) == 0 {
 		t.Error("no shelf was lost")
 	}
 }
 
+// TestRecoveryOfAMajorityThatIsCutOff leaves the majorities alive, with their clients, for the whole storm.
+func TestRecoveryOfAMajorityThatIsCutOff(t *testing.T) {
+	if wreckAll(t, cutOff) == 0 {
+		t.Error("no shelf was lost")
+	}
+}
+
+// blow is what happens to a majority.
+type blow int
+
+const (
+	destroyed blow = iota
+	inFlux         // destroyed while its shelf changes
+	cutOff
+)
+
 // wreckAll plays the seeds, and returns in how many of them a shelf was lost.
-func wreckAll(t *testing.T, inFlux bool) uint64 {
+func wreckAll(t *testing.T, b blow) uint64 {
 	var lost atomic.Uint64
 	t.Run("seed", func(t *testing.T) {
 		for seed := *recoveryFirst; seed < *recoveryFirst+*recoverySeeds; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				w := newWreck(seed, inFlux)
+				w := newWreck(seed, b)
 				if err := w.guarded(w.play); err != nil {
 					t.Fatalf("%v\n%v", err, w.plan)
 				}
@@ -61,11 +78,11 @@ func wreckAll(t *testing.T, inFlux bool) uint64 {
 
 type wreck struct {
 	*trial
-	dice   dice
-	inFlux bool
+	dice dice
+	blow blow
 }
 
-func newWreck(seed uint64, inFlux bool) *wreck {
+func newWreck(seed uint64, b blow) *wreck {
 	plan, d := Draw(seed), newDice(seed, 99)
 	plan.Settings.Replicas = pick(d, 3, 5, 5)
 	plan.Resize(d.count(5, 6), d.count(3, 4))
@@ -79,11 +96,14 @@ func newWreck(seed uint64, inFlux bool) *wreck {
 		return !slices.Contains([]Fault{"crash", "ambush", "step-aside", "pause", "isolate", "cut", "noise", "slow-link", "slow-disk", "join", "waylay",
 			"lose-kind", "delay-kind", "late-copies", "split-group", "stale-atlas", "cut-region", "clock-jump"}, f)
 	})
+	if b == cutOff {
+		plan.Length *= 2 // so that clients see both sides after the recovery
+	}
 	if *recoveryTrace {
 		plan.Trace, plan.Detail = os.Stdout, Messages
 	}
 	c := New(plan.Options)
-	return &wreck{&trial{Cluster: c, plan: plan, clients: newClients(c, plan), nemesis: newNemesis(c, plan)}, d, inFlux}
+	return &wreck{&trial{Cluster: c, plan: plan, clients: newClients(c, plan), nemesis: newNemesis(c, plan)}, d, b}
 }
 
 func (w *wreck) play() error {
@@ -118,7 +138,11 @@ func (w *wreck) strike() {
 		heal, lag := w.Cut(voters[:doomed], voters[doomed:]), pick(w.dice, 0, w.dice.scale(time.Millisecond, 3*time.Second))
 		w.After(lag, func() {
 			heal()
-			w.destroy(voters[:doomed])
+			if w.blow == cutOff {
+				w.nemesis.hold(never, w.Isolate(voters[:doomed]...))
+			} else {
+				w.destroy(voters[:doomed])
+			}
 		})
 	}
 	stop = w.Watch(func(_, _ *Machine, m wire.Message) bool {
@@ -143,7 +167,7 @@ func (w *wreck) strike() {
 func (w *wreck) canLose(s *atlas.Shelf) bool {
 	stewards := slices.DeleteFunc(w.atlas.Members(0), func(id object.ProxyID) bool { return !slices.Contains(s.Voters, id) })
 	steady := s.State == atlas.Open && len(s.Former) == 0
-	return len(s.Voters) > 0 && steady != w.inFlux && len(stewards) <= 1
+	return len(s.Voters) > 0 && steady != (w.blow == inFlux) && len(stewards) <= 1
 }
 
 func (w *wreck) machinesOf(ids []object.ProxyID) (machines []*Machine) {
@@ -178,10 +202,17 @@ func (w *wreck) destroy(machines []*Machine) {
 func (w *wreck) operate() {
 	w.After(w.dice.between(200*time.Millisecond, 3*time.Second), w.operate)
 	for _, s := range w.atlas.Shelves {
-		if s.Stranded && !s.Ended() {
-			w.anyRunning().Command(atlas.Command{Recover: s.ID}, time.Second, func(proxy.Verdict) {})
+		if swear := w.mustSwear(&s); s.Stranded && (!s.Ended() || swear && !s.AssumedStopped) {
+			w.anyRunning().Command(atlas.Command{Recover: s.ID, AssumeStopped: swear}, time.Second, func(proxy.Verdict) {})
 		}
 	}
+}
+
+// mustSwear reports whether all voters that could fence a shelf are dead, or have no replica of it.
+func (w *wreck) mustSwear(s *atlas.Shelf) bool {
+	return !slices.ContainsFunc(w.machinesOf(s.Constant), func(m *Machine) bool {
+		return !w.nemesis.dead[m] && m.life.disk.groups[replica.GroupID(s.ID)].Snapshot != nil
+	})
 }
 
 // checkVersions holds the clients' view to what even a recovery promises: no version
@@ -191,8 +222,8 @@ func (w *wreck) checkVersions() error {
 		sent, answered time.Duration
 		object.Value
 	}
-	if w.witness.haunted {
-		return nil // voters that were cut off served on
+	if w.witness.haunted && slices.ContainsFunc(w.atlas.Shelves, func(s atlas.Shelf) bool { return s.AssumedStopped }) {
+		return nil // the operator's word was false
 	}
 	sights := map[object.Key][]sight{}
 	for _, e := range w.clients.errands {

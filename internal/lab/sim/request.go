@@ -122,3 +122,18 @@ func (m *Machine) Survey(timeout time.Duration, done func(*atlas.Survey)) {
 		core.Survey(timeout, reply)
 	})
 }
+
+// RecoverAtlas asks the machine to found the atlas's group anew.
+func (m *Machine) RecoverAtlas(stopped []string, done func(proxy.Verdict)) {
+	failed := proxy.Verdict{Status: object.TimedOut, Detail: "no connection"}
+	ask(m, Timeout, failed, failed, done, func(core *proxy.Proxy, reply func(proxy.Verdict)) {
+		core.RecoverAtlas(stopped, reply)
+	})
+}
+
+// ConfirmDisk tells the machine that its disk is current.
+func (m *Machine) ConfirmDisk() {
+	ask(m, Timeout, nil, nil, func([]object.ShelfID) {}, func(core *proxy.Proxy, reply func([]object.ShelfID)) {
+		reply(core.ConfirmDisk())
+	})
+}

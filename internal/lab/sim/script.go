@@ -91,3 +91,8 @@ func (c *Cluster) Call(module, function string, write, read []object.Key, args j
 		Call: &object.Call{Module: module, Function: function, Args: args},
 	}
 }
+
+// RecoverAtlas recovers the atlas through a machine, without some that have stopped.
+func (c *Cluster) RecoverAtlas(at string, stopped ...string) proxy.Verdict {
+	return await(c, func(done func(proxy.Verdict)) { c.Machine(at).RecoverAtlas(stopped, done) })
+}

@@ -19,6 +19,7 @@ type syncs struct {
 	copies map[slot][]syncedCopy
 	// fewest is the least number of voters that any atlas has given each shelf.
 	fewest map[object.ShelfID]int
+	terms  map[object.ShelfID]uint64 // the latest in which each shelf has had a leader
 }
 
 type slot struct {
@@ -32,7 +33,7 @@ type syncedCopy struct {
 }
 
 func newSyncs() syncs {
-	return syncs{copies: map[slot][]syncedCopy{}, fewest: map[object.ShelfID]int{}}
+	return syncs{copies: map[slot][]syncedCopy{}, fewest: map[object.ShelfID]int{}, terms: map[object.ShelfID]uint64{}}
 }
 
 func (s *syncs) planned(a *atlas.Atlas) {
@@ -71,6 +72,10 @@ func (s *syncs) mustBeSaved(at slot, digest uint64) {
 
 // sent checks that no ordinary parcel leaves, from its giver or from a courier, before its give is saved.
 func (w *witness) sent(m wire.Message) {
+	if raft, ok := m.(*replica.Message); ok && len(raft.Entries) > 0 {
+		id := object.ShelfID(raft.Group)
+		w.terms[id] = max(w.terms[id], raft.Term)
+	}
 	if relay, ok := m.(*wire.Relay); ok && relay.Hops == 0 {
 		m, _, _ = wire.Decode(relay.Message)
 	}
@@ -79,4 +84,22 @@ func (w *witness) sent(m wire.Message) {
 			violate("parcel %d of %v left shelf %d before its give had committed", p.Number, p.Keys(), p.Giver)
 		}
 	}
+}
+
+// reported checks a proxy's report against the newest atlas, which must list every member
+// of a shelf, and call no voter constant that is not.
+func (w *witness) reported(report *atlas.Report, newest *atlas.Atlas) {
+	for _, r := range report.Shelves {
+		planned := newest.Shelf(r.ID)
+		if r.Term < w.terms[r.ID] || planned.Ended() {
+			continue
+		}
+		if !subset(r.Members, newest.Members(r.ID)) || !subset(planned.Constant, r.Members) {
+			violate("shelf %d has the members %v, and is planned as %s", r.ID, r.Members, brief(planned))
+		}
+	}
+}
+
+func subset(some, all []object.ProxyID) bool {
+	return !slices.ContainsFunc(some, func(id object.ProxyID) bool { return !slices.Contains(all, id) })
 }

@@ -1,0 +1,43 @@
+package steward
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+)
+
+// Refound makes the first atlas of a new generation from the newest of the last, for a
+// cluster whose atlas has no leader and cannot elect one. All proxies must have just shown
+// their copies, but for some that are stopped for good. Those may know a later version,
+// so they are removed.
+func Refound(newest *atlas.Atlas, stopped []object.ProxyID) (*atlas.Atlas, error) {
+	next := newest.Edit()
+	next.Version = newest.Version.NextGeneration()
+	for i := range next.Proxies {
+		switch p := &next.Proxies[i]; {
+		case slices.Contains(stopped, p.ID):
+			p.State = atlas.Removed
+		case p.State < atlas.Leaving:
+			p.State = atlas.Up
+		}
+	}
+	for i := range next.Shelves {
+		// A version that is lost may have opened it, and a shelf that is being founded is
+		// discarded as empty if its voters are slow to turn up.
+		if s := &next.Shelves[i]; s.State == atlas.Founding {
+			s.State = atlas.Open
+		}
+	}
+	layout := newLayout(next)
+	next.FormerStewards = nil
+	if next.Stewards = layout.stewards(nil); next.Stewards == nil {
+		// Too few regions are left to outlive the loss of another. The voters move once there are more.
+		next.Stewards = layout.youngest(2)
+	}
+	if len(next.Stewards) < atlas.MinRegions {
+		return nil, errors.New("the atlas needs three proxies that are up, in at least two regions")
+	}
+	return next, nil
+}

@@ -1,0 +1,185 @@
+package story
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/lab/sim"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/proxy"
+)
+
+// Three regions. One is lost for good. Ten minutes later one surviving proxy is restarted,
+// gracefully and with its own disk. There are two ways back.
+func TestRegionLossThenOneRestartCanBeRecovered(t *testing.T) {
+	t.Run("by confirming the disk", func(t *testing.T) {
+		loseRegionAndRestart(t, func(s *stage, restarted *sim.Machine) {
+			restarted.ConfirmDisk()
+			s.Advance(10 * time.Second)
+			if i := slices.IndexFunc(s.Atlas().Shelves, func(s atlas.Shelf) bool { return s.Stranded }); i >= 0 {
+				t.Errorf("shelf %d is still stranded", i+1)
+			}
+		})
+	})
+	t.Run("by recovering the atlas", func(t *testing.T) {
+		loseRegionAndRestart(t, func(s *stage, restarted *sim.Machine) {
+			if v := s.RecoverAtlas(restarted.Name); v.Status != object.Succeeded {
+				t.Fatal(v.Detail)
+			}
+		})
+	})
+}
+
+func loseRegionAndRestart(t *testing.T, operate func(s *stage, restarted *sim.Machine)) {
+	t.Parallel()
+	s := sizedStage(t, 3, 3)
+	stewards := s.Atlas().Stewards
+	t.Log("stewards", s.names(stewards))
+	var lost string
+	for _, region := range []string{"osaka", "tokyo", "seoul"} {
+		if len(slices.DeleteFunc(slices.Clone(stewards), func(id object.ProxyID) bool { return s.MachineOf(id).Region != region })) == 2 {
+			lost = region
+		}
+	}
+	keys := map[object.Key]string{}
+	var alive []*sim.Machine
+	for _, m := range s.Machines() {
+		keys[s.create(m.Name)] = m.Name
+		if m.Region != lost {
+			alive = append(alive, m)
+		}
+	}
+	for _, m := range s.In(lost) {
+		m.Kill()
+	}
+	s.Advance(2 * time.Minute)
+	at := alive[0].Name
+	for _, m := range s.In(lost) {
+		if v := s.Command(at, atlas.Command{Remove: m.Name}); v.Status != object.Succeeded {
+			t.Fatal(v.Detail)
+		}
+	}
+	s.Advance(8 * time.Minute)
+	for key := range keys {
+		s.expect(at, key, "0") // P1 holds so far
+	}
+	var victim *sim.Machine
+	for _, m := range alive {
+		if slices.Contains(s.Atlas().Stewards, m.ID()) {
+			victim = m
+		}
+	}
+	t.Log("lost", lost, "; restarting", victim, "; stewards", s.names(s.Atlas().Stewards))
+	if fragile := victim.Core().Stats().Fragile; !slices.Contains(fragile, 0) {
+		t.Errorf("%s does not warn that its restart would strand the atlas, but only of %v", victim, fragile)
+	}
+	victim.StepAside()
+	s.Advance(3 * time.Second)
+	victim.Crash()
+	victim.Restart()
+	s.Advance(time.Minute)
+
+	// The operator then adds a new third region, and recovers what is still stranded.
+	operate(s, victim)
+	var fresh []*sim.Machine
+	for range 3 {
+		fresh = append(fresh, s.Add("frankfurt"))
+	}
+	s.Advance(5 * time.Minute)
+	for _, m := range fresh {
+		if !m.Running() {
+			t.Errorf("%s cannot join", m)
+		}
+	}
+	for _, shelf := range s.Atlas().Shelves {
+		if !shelf.Ended() {
+			if v := s.Command(at, atlas.Command{Recover: shelf.ID}); v.Status == object.TimedOut {
+				t.Errorf("recover %d: %s", shelf.ID, v.Detail)
+				break
+			}
+		}
+	}
+	s.Advance(10 * time.Minute)
+	dead := 0
+	for key := range keys {
+		a := s.Get(at, key)
+		if a.Outcome.Status != object.Succeeded {
+			dead++
+		}
+	}
+	if dead > 0 {
+		t.Errorf("%d of %d objects are out of reach for ever, with 6 of 9 proxies up on their own disks", dead, len(keys))
+	}
+}
+
+// loseAtlas crashes three of the atlas's voters, its leader first, and returns their names.
+func (s *stage) loseAtlas() (dead []string) {
+	voters := slices.Concat([]object.ProxyID{s.Survey("osaka-2").Leader}, s.Atlas().Stewards)
+	for _, name := range s.names(voters) {
+		if len(dead) < 3 && !slices.Contains(dead, name) {
+			dead = append(dead, name)
+			s.Machine(name).Crash()
+		}
+	}
+	s.Advance(5 * time.Second)
+	return dead
+}
+
+func TestTheAtlasIsRecoveredFromItsNewestCopy(t *testing.T) {
+	t.Parallel()
+	s := sizedStage(t, 5, 5)
+	const at = "virginia-2"
+	key := s.create(at)
+	if v := s.RecoverAtlas(at); v.Status != object.Invalid {
+		t.Fatal("an atlas that has a leader was recovered")
+	}
+	// The proxy that will recover the atlas misses its last version.
+	deaf := intercept(s, func(l letter[*atlas.Atlas]) bool { return l.to.Name == at && l.m.Version.Generation() == 0 })
+	s.Machine("osaka-2").Command(atlas.Command{AddToken: &atlas.Token{Name: "last", Hash: []byte("hash")}}, time.Second, func(proxy.Verdict) {})
+	s.Advance(2 * time.Second)
+	dead := s.loseAtlas()
+
+	if v := s.RecoverAtlas(at, dead[:2]...); v.Status != object.Invalid || !strings.Contains(v.Detail, dead[2]) {
+		t.Fatalf("with %s neither answering nor named: %q", dead[2], v.Detail)
+	}
+	if v := s.RecoverAtlas(at, append(dead[:3:3], "osaka-2")...); v.Status != object.Invalid {
+		t.Fatal("a proxy that answers was taken for stopped")
+	}
+	if v := s.RecoverAtlas(at, dead...); v.Status != object.Succeeded {
+		t.Fatal(v.Detail)
+	}
+	deaf.end()
+	s.settle()
+	if tokens := s.Atlas().Tokens; len(tokens) != 1 {
+		t.Errorf("the tokens are %v", tokens)
+	}
+
+	// The old majority comes back after all, and a new proxy joins.
+	for _, name := range dead {
+		s.Machine(name).Restart()
+	}
+	fresh := s.Add("osaka")
+	s.settle()
+	s.put(fresh.Name, key, "1")
+}
+
+func TestOfTwoRecoveriesOfTheAtlasAtMostOneSucceeds(t *testing.T) {
+	t.Parallel()
+	s := sizedStage(t, 5, 5)
+	dead, successes := s.loseAtlas(), 0
+	for _, at := range []string{"virginia-2", "tokyo-2"} {
+		s.Machine(at).RecoverAtlas(dead, func(v proxy.Verdict) {
+			if v.Status == object.Succeeded {
+				successes++
+			}
+		})
+		s.Advance(time.Second)
+	}
+	s.Advance(10 * time.Second)
+	if successes > 1 {
+		t.Fatal("there are two atlases of one version")
+	}
+}
