@@ -2107,9 +2107,9 @@ func (z RegionID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Proxy"
-	o = append(o, 0x84, 0xa5, 0x50, 0x72, 0x6f, 0x78, 0x79)
+	o = append(o, 0x85, 0xa5, 0x50, 0x72, 0x6f, 0x78, 0x79)
 	o, err = z.Proxy.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Proxy")
@@ -2118,6 +2118,9 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Atlas"
 	o = append(o, 0xa5, 0x41, 0x74, 0x6c, 0x61, 0x73)
 	o = msgp.AppendUint64(o, uint64(z.Atlas))
+	// string "Saved"
+	o = append(o, 0xa5, 0x53, 0x61, 0x76, 0x65, 0x64)
+	o = msgp.AppendUint64(o, uint64(z.Saved))
 	// string "Shelves"
 	o = append(o, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Shelves)))
@@ -2171,17 +2174,27 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Atlas = Version(zb0002)
 			}
+		case "Saved":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Saved")
+					return
+				}
+				z.Saved = Version(zb0003)
+			}
 		case "Shelves":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shelves")
 				return
 			}
-			if cap(z.Shelves) >= int(zb0003) {
-				z.Shelves = (z.Shelves)[:zb0003]
+			if cap(z.Shelves) >= int(zb0004) {
+				z.Shelves = (z.Shelves)[:zb0004]
 			} else {
-				z.Shelves = make([]ShelfReport, zb0003)
+				z.Shelves = make([]ShelfReport, zb0004)
 			}
 			for za0001 := range z.Shelves {
 				bts, err = z.Shelves[za0001].UnmarshalMsg(bts)
@@ -2191,16 +2204,16 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RoundTrips":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RoundTrips")
 				return
 			}
-			if cap(z.RoundTrips) >= int(zb0004) {
-				z.RoundTrips = (z.RoundTrips)[:zb0004]
+			if cap(z.RoundTrips) >= int(zb0005) {
+				z.RoundTrips = (z.RoundTrips)[:zb0005]
 			} else {
-				z.RoundTrips = make([]time.Duration, zb0004)
+				z.RoundTrips = make([]time.Duration, zb0005)
 			}
 			for za0002 := range z.RoundTrips {
 				z.RoundTrips[za0002], bts, err = msgp.ReadDurationBytes(bts)
@@ -2223,7 +2236,7 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() (s int) {
-	s = 1 + 6 + z.Proxy.Msgsize() + 6 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	s = 1 + 6 + z.Proxy.Msgsize() + 6 + msgp.Uint64Size + 6 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Shelves {
 		s += z.Shelves[za0001].Msgsize()
 	}

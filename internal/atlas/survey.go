@@ -10,6 +10,7 @@ import (
 type Report struct {
 	Proxy   object.ProxyID
 	Atlas   Version
+	Saved   Version       // the atlas that it would restart with
 	Shelves []ShelfReport // those that it leads
 	// RoundTrips has its best recent round trip to each region, 0 if unknown. Only
 	// hubs send it.

@@ -16,6 +16,7 @@ type chores struct {
 	checkpoints []*checkpoint // at most one for each group
 	garbage     []fileID
 	atlas       *atlas.Atlas
+	atlasSaved  func()
 }
 
 // checkpoint is a snapshot on its way to the disk.
@@ -62,16 +63,19 @@ func (s *Store) runCheckpointer() {
 	}
 }
 
-// writeCachedAtlas does not sync: an old atlas costs only time.
 func (s *Store) writeCachedAtlas() error {
 	s.mu.Lock()
-	a := s.chores.atlas
+	a, saved := s.chores.atlas, s.chores.atlasSaved
 	s.chores.atlas = nil
 	s.mu.Unlock()
 	if a == nil {
 		return nil
 	}
-	return s.writeAtlas(a)
+	if err := s.writeAtlas(a); err != nil {
+		return err
+	}
+	saved()
+	return nil
 }
 
 func (s *Store) deleteGarbage() error {

@@ -177,10 +177,12 @@ func (s *Store) Append(serial uint64, writes []replica.Write, checkpoints []repl
 	nudge(s.newInbox)
 }
 
-// CacheAtlas keeps an atlas for the next start, soon but not at once.
-func (s *Store) CacheAtlas(a *atlas.Atlas) {
+// CacheAtlas keeps an atlas for the next start, soon but not at once. It then calls
+// saved, unless a later atlas has taken this one's place.
+func (s *Store) CacheAtlas(a *atlas.Atlas, saved func()) {
 	s.mu.Lock()
 	s.chores.atlas = a
+	s.chores.atlasSaved = saved
 	s.mu.Unlock()
 	nudge(s.newChore)
 }

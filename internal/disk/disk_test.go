@@ -97,7 +97,7 @@ func TestTheAtlasSurvives(t *testing.T) {
 	if got := reopen(t, fs.CrashClone(vfs.CrashCloneCfg{})); got.Atlas.Version != 3 {
 		t.Errorf("after a power cut: %+v", got)
 	}
-	d.CacheAtlas(&atlas.Atlas{Version: 4})
+	d.CacheAtlas(&atlas.Atlas{Version: 4}, func() {})
 	d.close(t)
 	if got := reopen(t, fs); got.Atlas.Version != 4 {
 		t.Errorf("the cached atlas has version %d", got.Atlas.Version)

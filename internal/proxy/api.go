@@ -67,7 +67,7 @@ type Output struct {
 	// Checkpoints shorten logs in the background.
 	Checkpoints []replica.Checkpoint
 	// Atlas is set when a newer one has arrived. The shell caches it on disk, at
-	// its leisure, and tells its links and its API.
+	// its leisure, calls AtlasSaved, and tells its links and its API.
 	Atlas *atlas.Atlas
 	// Wake is when, on Clock.Mono, the core needs a round even without input.
 	Wake time.Duration

@@ -83,3 +83,20 @@ func TestALateCommandSparesANewProxyOfTheSameName(t *testing.T) {
 		})
 	}
 }
+
+func TestADeployOutlivesAPowerCutRightAfterItsAnswer(t *testing.T) {
+	for seed := range uint64(5) {
+		c := start(t, sim.Options{Seed: seed, Regions: 3})
+		if verdict := c.Deploy("osaka-1", "m", "def f(objects, args): pass"); verdict.Status != object.Succeeded {
+			t.Fatal(verdict.Detail)
+		}
+		for _, m := range c.Machines() {
+			m.Crash()
+		}
+		for _, m := range c.Machines() {
+			if m.SavedAtlas().Module("m") == nil {
+				t.Fatalf("%s would start without the module", m)
+			}
+		}
+	}
+}

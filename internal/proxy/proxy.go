@@ -116,6 +116,12 @@ func (p *Proxy) Begin(now Clock) {
 // Synced reports that the writes up to an Output's Serial are on disk.
 func (p *Proxy) Synced(serial uint64) { p.host.Synced(serial) }
 
+// AtlasSaved reports that a version of the atlas is on disk.
+func (p *Proxy) AtlasSaved(version atlas.Version) {
+	p.pulse.savedAtlas = max(p.pulse.savedAtlas, version)
+	p.pulse.reportAt = min(p.pulse.reportAt, p.router.Now+replica.TickEvery)
+}
+
 // Suspect reports a sign that a proxy has died: its port refuses connections. If
 // that is wrong, it costs an election at most.
 func (p *Proxy) Suspect(id object.ProxyID) {

@@ -30,6 +30,7 @@ type pulse struct {
 	soundKnownAt time.Duration
 	reportAt     time.Duration
 	reports      int
+	savedAtlas   atlas.Version
 	abroadAt     time.Duration // when another region was last heard
 	helpedAt     time.Duration // when the atlas was last sent to a proxy that lagged
 
@@ -47,6 +48,7 @@ type peerClock struct {
 }
 
 func (u *pulse) start(p *Proxy) {
+	u.savedAtlas = p.config.Atlas.Version
 	u.clocks, u.epoch = map[object.ProxyID]peerClock{}, p.host.Epoch(p.clock.Wall)
 	u.late = u.epoch
 }
@@ -164,7 +166,7 @@ func (u *pulse) report(p *Proxy) {
 		return
 	}
 	u.reportAt = p.router.Now + steward.ReportEvery
-	report := &atlas.Report{Proxy: p.config.Self, Atlas: p.router.View.Version}
+	report := &atlas.Report{Proxy: p.config.Self, Atlas: p.router.View.Version, Saved: u.savedAtlas}
 	for _, s := range p.shelves {
 		if s.reigns() {
 			report.Shelves = append(report.Shelves, s.report())

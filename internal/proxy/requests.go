@@ -145,7 +145,7 @@ func (p *Proxy) List(q Query, timeout time.Duration, done func(Page)) {
 }
 
 // Command asks the atlas's leader for a change. A deploy or a token's change is
-// answered once every proxy that is up has it.
+// answered once every proxy that is up has it on disk.
 func (p *Proxy) Command(c atlas.Command, timeout time.Duration, done func(Verdict)) {
 	if !p.catchUp.done && c.Join == nil {
 		done(Verdict{Status: object.Unavailable, Detail: catchingUp})

@@ -202,7 +202,8 @@ func (s *server) deliver(output *proxy.Output) {
 	s.warnIfSlow("round", clock.Mono()-s.loop.began)
 	if output.Atlas != nil {
 		s.links.SetAtlas(output.Atlas)
-		s.folder.store.CacheAtlas(output.Atlas)
+		version := output.Atlas.Version
+		s.folder.store.CacheAtlas(output.Atlas, func() { s.loop.enqueue(func() { s.core.AtlasSaved(version) }, unlimited) })
 	}
 	if len(output.Writes) > 0 || len(output.Checkpoints) > 0 || output.Serial > s.serial {
 		s.serial = max(s.serial, output.Serial)

@@ -97,7 +97,7 @@ func (s *Steward) rule(p *petition) bool {
 	if p.version == 0 || current.Version < p.version {
 		return false
 	}
-	lacks := func(q atlas.Proxy) bool { return s.answers(&q) && s.proxy(q.ID).atlas < p.version }
+	lacks := func(q atlas.Proxy) bool { return s.answers(&q) && s.proxy(q.ID).saved < p.version }
 	if p.problem == "" && p.amends() && slices.ContainsFunc(current.Proxies, lacks) {
 		return false
 	}

@@ -86,6 +86,7 @@ type proxyNews struct {
 	heard      time.Duration
 	present    time.Duration // the latest roll call that it answered
 	atlas      atlas.Version
+	saved      atlas.Version
 	roundTrips []time.Duration
 	leaving    time.Duration // since when it has been seen to
 }
@@ -133,7 +134,9 @@ func (s *Steward) Hear(report *atlas.Report) {
 	if report.Atlas < s.machine.Atlas.Version && report.Atlas == news.atlas {
 		s.router.Send(report.Proxy, s.machine.Atlas) // the tree has not brought it
 	}
-	news.heard, news.atlas = s.router.Now, report.Atlas
+	news.heard = s.router.Now
+	news.atlas = report.Atlas
+	news.saved = report.Saved
 	if report.RoundTrips != nil {
 		news.roundTrips = report.RoundTrips
 	}

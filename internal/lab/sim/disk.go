@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/proxy"
 	"github.com/halden-market/fletch/internal/replica"
 )
 
@@ -168,5 +169,6 @@ func (p *process) cacheLater(a *atlas.Atlas) {
 		if a.Version > p.life.disk.atlas.Version {
 			p.life.disk.atlas = a
 		}
+		p.accept(input{call: func(core *proxy.Proxy) { core.AtlasSaved(a.Version) }})
 	})
 }

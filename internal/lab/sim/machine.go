@@ -56,6 +56,9 @@ func (m *Machine) Core() *proxy.Proxy {
 	return m.process.core
 }
 
+// SavedAtlas is the atlas on the machine's disk.
+func (m *Machine) SavedAtlas() *atlas.Atlas { return m.life.disk.atlas }
+
 // Ready reports whether the proxy takes operations.
 func (m *Machine) Ready() bool { return m.process != nil && m.process.core.Stats().Ready }
 

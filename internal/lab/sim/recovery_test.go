@@ -90,7 +90,6 @@ func newWreck(seed uint64, b blow) *wreck {
 	plan.Load.Keys, plan.Load.Streak = pick(d, 12, 60, 200), min(plan.Load.Streak, 700)
 	plan.Load.Padding = min(plan.Load.Padding, 2000)
 	plan.First = ""
-	plan.Load.Skewed = 0 // a recovery forgets IDs from the future
 	// Nothing else may destroy a disk, since recovery cannot bring back the atlas.
 	plan.Faults = slices.DeleteFunc(plan.Faults, func(f Fault) bool {
 		return !slices.Contains([]Fault{"crash", "ambush", "step-aside", "pause", "isolate", "cut", "noise", "slow-link", "slow-disk", "join", "waylay",
