@@ -17,6 +17,8 @@ func TestCallersShareHalfAProcessorWhateverTheirConnections(t *testing.T) {
 		const cost = 100 * time.Microsecond
 		th, closed := &throttle{queues: map[caller]*queue{}}, make(chan struct{})
 		var all sync.WaitGroup
+		stop := sync.OnceFunc(func() { close(closed); all.Wait(); time.Sleep(time.Second) })
+		defer stop()
 		flood := func(token string, connections int) *atomic.Int64 {
 			done := new(atomic.Int64)
 			for range connections {
@@ -32,7 +34,7 @@ func TestCallersShareHalfAProcessorWhateverTheirConnections(t *testing.T) {
 		time.Sleep(time.Second)
 		for _, done := range []*atomic.Int64{many, few} {
 			if got := time.Duration(done.Load()); (got - time.Second/4).Abs() > burst {
-				t.Errorf("in a second, one of two callers got %v", got)
+				t.Fatalf("in a second, one of two callers got %v", got)
 			}
 		}
 		began := time.Now()
@@ -40,8 +42,7 @@ func TestCallersShareHalfAProcessorWhateverTheirConnections(t *testing.T) {
 		if wait := time.Since(began); wait > burst {
 			t.Errorf("a newcomer waited %v", wait)
 		}
-		close(closed)
-		all.Wait()
+		stop()
 		th.mu.Lock()
 		defer th.mu.Unlock()
 		if len(th.queues) > 0 || th.turns.Len() > 0 {
@@ -59,12 +60,12 @@ func (h *harness) choke() {
 
 func (h *harness) expectThrottled(t *testing.T) {
 	t.Helper()
+	defer h.server.conns.closeAll()
 	eventually(t, "the connection waited for the throttle", func() bool {
 		h.server.throttle.mu.Lock()
 		defer h.server.throttle.mu.Unlock()
 		return h.server.throttle.turns.Len() == 1
 	})
-	h.server.conns.closeAll()
 }
 
 func TestOrdinaryOperationsNeverWaitForTheThrottle(t *testing.T) {
@@ -90,6 +91,9 @@ func TestAllOtherWorkWaitsForTheThrottle(t *testing.T) {
 		"a listing":     head("GET /v1/objects"),
 		"a large body":  request("PUT /v1/objects/a", "", strings.Repeat("1", 40_000)),
 	} {
+		if t.Failed() {
+			break // each failure takes a minute
+		}
 		t.Run(name, func(t *testing.T) {
 			h := start(t, Config{})
 			w := h.dial(t)

@@ -70,6 +70,19 @@ func TestAPageCostsWhatItReturns(t *testing.T) {
 	}
 }
 
+// The shelves of Tokyo stop short long before the others, whose later names must wait.
+func TestAPageEndsWhereTheFirstShelfStoppedShort(t *testing.T) {
+	tell(t, func(s *stage) {
+		values := numbered("k/%04d@tokyo", 500, strconv.Itoa)
+		maps.Copy(values, numbered("k/%03d5", 150, strconv.Itoa))
+		keys := s.fill(values)
+		page := s.page("seoul-1", proxy.Query{Limit: 100})
+		if n := len(page.Keys); n == 0 || !slices.Equal(page.Keys, keys[:n]) || page.Next != keys[n-1] {
+			t.Errorf("the page has %v, and goes on after %q", page.Keys, page.Next)
+		}
+	})
+}
+
 func TestPagesWithValuesAreWholeAndBounded(t *testing.T) {
 	tell(t, func(s *stage) {
 		values := numbered("v/%02d", 60, func(i int) string {
