@@ -10,6 +10,9 @@ import (
 const (
 	samplesNeeded = 4
 	samplesKept   = 16
+	// longestRoundTrip bounds the timers that go by round trips. A pong that seems to have
+	// taken longer is a late copy, or has a stamp from the clock of an earlier run.
+	longestRoundTrip = 5 * time.Second
 )
 
 // Soundings turn pings into the round trips from which the tree and the shelves'
@@ -19,8 +22,11 @@ type Soundings struct {
 	samples [][]time.Duration // by region
 }
 
-// Add takes a sample.
+// Add takes a sample, if it can be one.
 func (s *Soundings) Add(region atlas.RegionID, roundTrip time.Duration) {
+	if roundTrip > longestRoundTrip {
+		return
+	}
 	for int(region) >= len(s.samples) {
 		s.samples = append(s.samples, nil)
 	}

@@ -157,7 +157,7 @@ func (w *witness) edit(s *shelf.State, c *shelf.Change) {
 		return
 	}
 	was := w.mustBeCurrent(s, key)
-	size := len(was.Value)
+	size, version := len(was.Value), was.Version
 	if c.Write != nil && c.Write.Version <= was.Version {
 		violate("shelf %d took %s from version %d to %d", s.ID, key, was.Version, c.Write.Version)
 	}
@@ -168,7 +168,9 @@ func (w *witness) edit(s *shelf.State, c *shelf.Change) {
 	s.Apply(c)
 	w.hold(s, key)
 	if c.Write != nil && len(s.Objects[key].Value) < size-20 {
-		w.shrank[written{key, c.Write.Version}] = true
+		for v := version + 1; v <= c.Write.Version; v++ { // an entry has only the last of several writes
+			w.shrank[written{key, v}] = true
+		}
 	}
 }
 
