@@ -103,6 +103,7 @@ var verbs = map[workload.Action]struct{ do, undo station.Verb }{
 	workload.Pause:    {station.Pause, station.Resume},
 	workload.Isolate:  {station.Isolate, station.Heal},
 	workload.Slow:     {station.Slow, station.Slow},
+	workload.Stutter:  {station.Stutter, station.Stutter},
 	workload.Leave:    {do: station.Leave},
 }
 
@@ -136,8 +137,7 @@ func (h *hit) do(ctx context.Context) (err error) {
 	if h.benches() {
 		h.repair = h.watch.begin(h.names(), h.at)
 	}
-	delay := time.Duration(h.Ms * float64(time.Millisecond))
-	return h.fleet.Do(ctx, station.Order{Verb: verbs[h.Do].do, Group: h.names(), Delay: delay}, h.victims...)
+	return h.fleet.Do(ctx, station.Order{Verb: verbs[h.Do].do, Group: h.names(), Delay: h.Delay()}, h.victims...)
 }
 
 // undo ends a fault. Those who joined leave, and those who left are replaced.

@@ -40,7 +40,9 @@ func (h *hit) choose(ctx context.Context) error {
 }
 
 // benches reports whether the fault keeps its victims from serving.
-func (h *hit) benches() bool { return h.Do != workload.Join && h.Do != workload.Slow }
+func (h *hit) benches() bool {
+	return h.Do != workload.Join && h.Do != workload.Slow && h.Do != workload.Stutter
+}
 
 // Find asks the cluster for the root or a holder. For other aims it returns nil.
 func (p *Player) Find(ctx context.Context, aim workload.Aim) (*fleet.Member, error) {

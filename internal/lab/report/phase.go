@@ -32,6 +32,7 @@ type tally struct {
 	start, end time.Duration
 	counts     Phase
 	late       series
+	over1s     int
 	classes    map[workload.Class]*classTally
 }
 
@@ -45,6 +46,7 @@ type classTally struct {
 func newTally(start, end time.Duration) *tally {
 	t := &tally{start: start, end: end, classes: map[workload.Class]*classTally{}}
 	t.counts.Timeline.Answered = make([]int, int(math.Ceil((end - start).Seconds())))
+	t.counts.Timeline.Offered = make([]int, len(t.counts.Timeline.Answered))
 	return t
 }
 
@@ -69,6 +71,10 @@ func (t *tally) add(s *Sample) {
 	second, within := t.second(s.Due)
 	if !within {
 		return
+	}
+	t.counts.Timeline.Offered[second]++
+	if s.Wait > MicrosOf(time.Second) {
+		t.over1s++
 	}
 	t.late = append(t.late, s.Late.ms())
 	t.counts.Retries += max(int(s.Attempts)-1, 0)
@@ -103,20 +109,25 @@ func (t *tally) phase() Phase {
 	p := t.counts
 	p.Seconds = (t.end - t.start).Seconds()
 	p.Classes, p.Timeline.P99Ms = map[string]Class{}, map[string][]Figure{}
-	var checkouts series
+	bySecond := make([]series, len(p.Timeline.Answered)) // of checkouts
 	for class, c := range t.classes {
-		p.Classes[class.String()], p.Timeline.P99Ms[class.String()] = c.class(p.Seconds), c.timeline()
+		p.Classes[class.String()], p.Timeline.P99Ms[class.String()] = c.class(p.Seconds), p99s(c.bySecond)
 		p.Unanswered += c.counts.Unanswered
 		if class.Activity == workload.Buying {
-			checkouts = append(checkouts, slices.Concat(c.bySecond...)...)
+			for second, waits := range c.bySecond {
+				bySecond[second] = append(bySecond[second], waits...)
+			}
 		}
 	}
-	p.CheckoutP99Ms, p.CheckoutMaxMs = checkouts.quantile(0.99), checkouts.quantile(1)
+	p.Timeline.CheckoutP99Ms = p99s(bySecond)
+	checkouts := slices.Concat(bySecond...)
+	p.CheckoutP50Ms, p.CheckoutP99Ms, p.CheckoutMaxMs = checkouts.quantile(0.5), checkouts.quantile(0.99), checkouts.quantile(1)
 	p.Lateness = Lateness{t.late.quantile(0.5), t.late.quantile(0.99), t.late.quantile(1)}
 
 	offered := float64(len(t.late))
 	p.OfferedPerS = Figure(offered / p.Seconds)
 	p.AnsweredShare = 1 - ratio(float64(p.Unanswered), offered)
+	p.Over1sShare = ratio(float64(t.over1s), offered)
 	for _, n := range p.Timeline.Answered {
 		p.AnsweredPerS += Figure(float64(n) / p.Seconds)
 	}
@@ -138,12 +149,12 @@ func (c *classTally) class(seconds float64) Class {
 	return out
 }
 
-func (c *classTally) timeline() []Figure {
-	p99s := make([]Figure, len(c.bySecond))
-	for second, waits := range c.bySecond {
-		p99s[second] = waits.quantile(0.99)
+func p99s(bySecond []series) []Figure {
+	figures := make([]Figure, len(bySecond))
+	for second, waits := range bySecond {
+		figures[second] = waits.quantile(0.99)
 	}
-	return p99s
+	return figures
 }
 
 // worstWindow is the highest p99 of any run of width seconds. Only the slowest

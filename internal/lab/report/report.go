@@ -103,11 +103,13 @@ type Phase struct {
 	// that is cleared later does not add to it.
 	AnsweredPerS  Figure  `json:"answered_per_s"`
 	AnsweredShare float64 `json:"answered_share"`
-	Unanswered    int     `json:"unanswered"`
-	Retries       int     `json:"retries"`
-	Throttled     int     `json:"throttled_429"`
-	CrowdedCarts  int     `json:"crowded_carts"`
-	HeldBack      int     `json:"held_back"`
+	// Over1sShare includes the operations that were never answered.
+	Over1sShare  float64 `json:"over_1s_share"`
+	Unanswered   int     `json:"unanswered"`
+	Retries      int     `json:"retries"`
+	Throttled    int     `json:"throttled_429"`
+	CrowdedCarts int     `json:"crowded_carts"`
+	HeldBack     int     `json:"held_back"`
 
 	CPUUsPerOp    Figure `json:"cpu_us_per_op"`
 	OpsPerCoreS   Figure `json:"ops_per_core_s"`
@@ -121,7 +123,9 @@ type Phase struct {
 	ProxyRSSMB    Spread `json:"proxy_rss_mb"`
 	ProxyDiskMB   Spread `json:"proxy_disk_mb"`
 
-	CheckoutP99Ms Figure           `json:"checkout_p99_ms"` // of all classes together
+	// These three are of all classes of checkout together.
+	CheckoutP50Ms Figure           `json:"checkout_p50_ms"`
+	CheckoutP99Ms Figure           `json:"checkout_p99_ms"`
 	CheckoutMaxMs Figure           `json:"checkout_max_ms"`
 	Classes       map[string]Class `json:"classes"`
 	Lateness      Lateness         `json:"generator_late_ms"`
@@ -163,10 +167,13 @@ type Lateness struct {
 	Max Figure `json:"max"`
 }
 
-// Timeline has one figure for each second of a phase.
+// Timeline has one figure for each second of a phase. Answers count in the second
+// in which they arrived, and all else in the one in which the operation was due.
 type Timeline struct {
-	Answered []int               `json:"answered"`
-	P99Ms    map[string][]Figure `json:"p99_ms"` // by class, of the operations due in that second
+	Offered       []int               `json:"offered"`
+	Answered      []int               `json:"answered"`
+	CheckoutP99Ms []Figure            `json:"checkout_p99_ms"` // of all classes together
+	P99Ms         map[string][]Figure `json:"p99_ms"`          // by class
 }
 
 // Fault is one fault as it was done.

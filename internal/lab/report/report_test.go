@@ -62,6 +62,20 @@ func TestABacklogCountsWhereItIsClearedButWaitsWhereItWasDue(t *testing.T) {
 	}
 }
 
+func TestCheckoutsOfAllClassesCountTogetherInTheSecondInWhichTheyWereDue(t *testing.T) {
+	onSale := workload.Class{Scope: workload.OnSale, Activity: workload.Buying}
+	read := workload.Class{Scope: workload.Regional, Activity: workload.Reading}
+	p := Phases(twoPhases, []Sample{
+		{Wait: 1e6, Class: checkout}, {Wait: 2e6, Class: onSale}, {Wait: Endless, Class: read}, {Due: time.Second, Wait: 5e3, Class: onSale},
+	})[0]
+	if p.CheckoutP50Ms != 1000 || p.CheckoutMaxMs != 2000 || p.Over1sShare != 0.5 {
+		t.Errorf("got %v", &p)
+	}
+	if !slices.Equal(p.Timeline.Offered[:3], []int{3, 1, 0}) || !slices.Equal(p.Timeline.CheckoutP99Ms[:3], []Figure{2000, 5, 0}) {
+		t.Errorf("got %+v", p.Timeline)
+	}
+}
+
 func TestStallCoversThePendingAndTheNextTenSeconds(t *testing.T) {
 	const s = time.Second
 	for _, c := range []struct {

@@ -45,8 +45,9 @@ func (p *Phase) String() string {
 		rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%.0f\t%v\t%v\t%v\t%v\t%.2f\t%.2f\t%v",
 			name, c.Count, c.Rejected, c.WritesPerS, c.P50Ms, c.P99Ms, c.P999Ms, c.MaxMs, c.P50Floors, c.P99Floors, c.Worst10sP99Ms))
 	}
-	return fmt.Sprintf("%g s, offered %.0f/s, answered %.0f/s, %d unanswered, %d retries, %d throttled, all checkouts' p99 %v ms\n",
-		p.Seconds, p.OfferedPerS, p.AnsweredPerS, p.Unanswered, p.Retries, p.Throttled, p.CheckoutP99Ms) +
+	return fmt.Sprintf("%g s, offered %.0f/s, answered %.0f/s, %d unanswered, %.2f%% over 1 s, %d retries, %d throttled\n",
+		p.Seconds, p.OfferedPerS, p.AnsweredPerS, p.Unanswered, 100*p.Over1sShare, p.Retries, p.Throttled) +
+		fmt.Sprintf("  all checkouts: p50 %v ms, p99 %v ms, max %v ms\n", p.CheckoutP50Ms, p.CheckoutP99Ms, p.CheckoutMaxMs) +
 		table(rows) +
 		fmt.Sprintf("  an operation: %v µs of CPU, %.0f wide-area bytes; %.0f moves/s, %.0f visits/s, %d migrations, %d elections\n",
 			p.CPUUsPerOp, p.WANBytesPerOp, p.MovesPerS, p.VisitsPerS, p.Migrations, p.Elections) +

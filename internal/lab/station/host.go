@@ -1,6 +1,7 @@
 package station
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -78,6 +79,9 @@ type proxy struct {
 	life    int
 	leaving atomic.Bool
 	meter   meter
+	// endStutter is guarded by orders.
+	endStutter context.CancelFunc
+	stuttering sync.WaitGroup
 }
 
 // Staff starts the roster's proxies that this host has not heard of, and reports

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/halden-market/fletch/internal/lab/workload"
 	"github.com/halden-market/fletch/internal/local"
 )
 
@@ -24,6 +25,7 @@ const (
 	Isolate  Verb = "isolate"
 	Heal     Verb = "heal"
 	Slow     Verb = "slow"
+	Stutter  Verb = "stutter"
 	Leave    Verb = "leave"
 )
 
@@ -32,7 +34,7 @@ type Order struct {
 	Verb  Verb
 	Proxy local.Spec
 	Group []string      // for Isolate
-	Delay time.Duration // for Slow
+	Delay time.Duration // for Slow and Stutter, which 0 ends
 }
 
 // Do carries out an order.
@@ -80,6 +82,8 @@ func (h *Host) do(ctx context.Context, p *proxy, order Order) error {
 		return p.Heal(ctx)
 	case Slow:
 		return p.Slow(ctx, order.Delay)
+	case Stutter:
+		p.stutter(h.station.ctx, order.Delay)
 	case Leave:
 		p.leaving.Store(true)
 		return p.Leave(ctx)
@@ -87,4 +91,17 @@ func (h *Host) do(ctx context.Context, p *proxy, order Order) error {
 		return fmt.Errorf("no verb %q", order.Verb)
 	}
 	return nil
+}
+
+// stutter replaces the proxy's stutter, if it has one. The host keeps the time, so
+// the network between it and the conductor does not matter.
+func (p *proxy) stutter(ctx context.Context, stopped time.Duration) {
+	if p.endStutter != nil {
+		p.endStutter()
+		p.stuttering.Wait()
+	}
+	if stopped > 0 {
+		ctx, p.endStutter = context.WithCancel(ctx)
+		p.stuttering.Go(func() { p.Stutter(ctx, stopped, workload.StutterPeriod) })
+	}
 }

@@ -31,22 +31,31 @@ const (
 	Pause    Action = "pause"
 	Isolate  Action = "isolate" // as a group, from other proxies
 	Slow     Action = "slow"    // adds Ms to all that it sends to proxies
+	Stutter  Action = "stutter" // is stopped for Ms of every StutterPeriod
 	Leave    Action = "leave"
 	Join     Action = "join"
 )
 
+// StutterPeriod is how often a target of Stutter is stopped.
+const StutterPeriod = 100 * time.Millisecond
+
 func (f Fault) check() error {
 	switch {
-	case !slices.Contains([]Action{Kill, Wipe, Rollback, Pause, Isolate, Slow, Leave, Join}, f.Do):
-		return fmt.Errorf("cannot do %q: try kill, wipe, rollback, pause, isolate, slow, leave or join", f.Do)
+	case !slices.Contains([]Action{Kill, Wipe, Rollback, Pause, Isolate, Slow, Stutter, Leave, Join}, f.Do):
+		return fmt.Errorf("cannot do %q: try kill, wipe, rollback, pause, isolate, slow, stutter, leave or join", f.Do)
 	case f.At < 0 || f.For != nil && *f.For < 0:
 		return errors.New("times cannot be negative")
 	case f.Do == Slow && f.Ms <= 0:
 		return errors.New("slow needs ms")
+	case f.Do == Stutter && (f.Ms <= 0 || f.Delay() >= StutterPeriod):
+		return errors.New("stutter needs ms, below 100")
 	}
 	_, err := f.Target.Parse()
 	return err
 }
+
+// Delay is Ms as a duration.
+func (f Fault) Delay() time.Duration { return seconds(f.Ms / 1000) }
 
 // Lasts is how long until the fault is undone, if it ever is.
 func (f Fault) Lasts() (time.Duration, bool) {
