@@ -3,6 +3,7 @@ package disk
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -67,8 +68,9 @@ func (m model) matches(loaded []replica.Saved) bool {
 
 // checkpointAt is inline for some entries and a file for others.
 func checkpointAt(e replica.Entry) *replica.Snapshot {
-	return &replica.Snapshot{Index: e.Index, Term: e.Term, Image: func() []byte {
-		return bytes.Repeat(fmt.Appendf(nil, "%d/%d", e.Index, e.Term), 1+int(e.Term%2)*maxInline/2)
+	return &replica.Snapshot{Index: e.Index, Term: e.Term, Image: func(w io.Writer) error {
+		_, err := w.Write(bytes.Repeat(fmt.Appendf(nil, "%d/%d", e.Index, e.Term), 1+int(e.Term%2)*maxInline/2))
+		return err
 	}}
 }
 

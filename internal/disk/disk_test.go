@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -124,7 +125,12 @@ func TestASlowCheckpointHoldsUpNoWriteAndYieldsToADrop(t *testing.T) {
 	d := start(t, Config{FS: fs})
 	check(t, d.write(entry(1, 10)))
 	encoding, release := make(chan struct{}), make(chan struct{})
-	slow := &replica.Snapshot{Index: 1, Image: func() []byte { close(encoding); <-release; return make([]byte, 3*chunk) }}
+	slow := &replica.Snapshot{Index: 1, Image: func(w io.Writer) error {
+		close(encoding)
+		<-release
+		_, err := w.Write(make([]byte, 3*chunk))
+		return err
+	}}
 	check(t, d.write(entry(2, 10), replica.Checkpoint{Group: 1, Snapshot: slow}))
 	<-encoding
 	check(t, d.write(replica.Write{Group: 1, Drop: true}))

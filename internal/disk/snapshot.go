@@ -1,14 +1,15 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"io/fs"
-	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -74,10 +75,13 @@ type snapshotFiles struct {
 	fs   vfs.FS
 	dir  string
 	last atomic.Uint64 // the highest fileID in use
+
+	mu     sync.Mutex
+	staged map[fileID]*snapshotRecord // files that no write has claimed yet
 }
 
 func openSnapshotFiles(fs vfs.FS, parent string) (*snapshotFiles, error) {
-	f := &snapshotFiles{fs: fs, dir: fs.PathJoin(parent, "snapshots")}
+	f := &snapshotFiles{fs: fs, dir: fs.PathJoin(parent, "snapshots"), staged: map[fileID]*snapshotRecord{}}
 	if err := fs.MkdirAll(f.dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -91,42 +95,81 @@ func (f *snapshotFiles) path(id fileID) string {
 // save makes a snapshot's data durable, unless it is small enough for the record.
 // It calls progress after each chunk, and gives up if that fails.
 func (f *snapshotFiles) save(snapshot *replica.Snapshot, progress func() error) (*snapshotRecord, error) {
-	// An image's size is known only once it has been encoded, which is most of the work.
-	if snapshot.Image != nil || len(snapshot.Data) > maxInline {
-		lean.BeginChore()
-		defer lean.EndChore()
+	record := f.claim(fileID(snapshot.Staged))
+	if record == nil {
+		// An image's size is known only once it has been encoded, which is most of the work.
+		if snapshot.Image != nil || len(snapshot.Data) > maxInline {
+			lean.BeginChore()
+			defer lean.EndChore()
+		}
+		w := &snapshotWriter{files: f, progress: progress}
+		if err := w.finish(snapshot.Encode(w)); err != nil {
+			return nil, err
+		}
+		record = &w.record
 	}
-	data := snapshot.Bytes()
-	record := &snapshotRecord{head: replica.Snapshot{Index: snapshot.Index, Term: snapshot.Term, Config: snapshot.Config}}
-	if len(data) <= maxInline {
-		record.head.Data = data
-		return record, nil
-	}
-	record.file, record.size = fileID(f.last.Add(1)), int64(len(data))
-	file, err := f.fs.Create(f.path(record.file), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
-	}
-	record.checksum, err = writeChunks(file, data, progress)
-	if err := errors.Join(err, file.Close()); err != nil {
-		return nil, err
-	}
-	return record, syncFolder(f.fs, f.dir)
+	record.head = replica.Snapshot{Index: snapshot.Index, Term: snapshot.Term, Config: snapshot.Config, Data: record.head.Data}
+	return record, nil
 }
 
-func writeChunks(file vfs.File, data []byte, progress func() error) (checksum uint32, err error) {
-	// A vfs.File may scribble on what it is given, and data is shared.
-	buf := make([]byte, min(chunk, len(data)))
-	for part := range slices.Chunk(data, chunk) {
-		checksum = crc32.Update(checksum, castagnoli, part)
-		if _, err := file.Write(buf[:copy(buf, part)]); err != nil {
-			return 0, err
-		}
-		if err := errors.Join(file.SyncData(), progress()); err != nil {
-			return 0, err
+// snapshotWriter takes a snapshot's data, and begins a file once that is too much for a record.
+type snapshotWriter struct {
+	files    *snapshotFiles
+	progress func() error
+	record   snapshotRecord
+	file     vfs.File
+	// buf is a copy, because a vfs.File may scribble on what it is given.
+	buf []byte
+	err error // the first of the disk's, or of progress
+}
+
+func (w *snapshotWriter) Write(p []byte) (int, error) {
+	for rest := p; len(rest) > 0 && w.err == nil; {
+		n := min(len(rest), chunk-len(w.buf))
+		w.buf = append(w.buf, rest[:n]...)
+		rest = rest[n:]
+		if len(w.buf) == chunk {
+			w.err = w.flush()
 		}
 	}
-	return checksum, nil
+	if w.err != nil {
+		return 0, w.err
+	}
+	return len(p), nil
+}
+
+func (w *snapshotWriter) flush() (err error) {
+	if w.file == nil {
+		w.record.file = fileID(w.files.last.Add(1))
+		if w.file, err = w.files.fs.Create(w.files.path(w.record.file), vfs.WriteCategoryUnspecified); err != nil {
+			return err
+		}
+	}
+	w.record.size += int64(len(w.buf))
+	w.record.checksum = crc32.Update(w.record.checksum, castagnoli, w.buf)
+	if _, err := w.file.Write(w.buf); err != nil {
+		return err
+	}
+	w.buf = w.buf[:0]
+	return errors.Join(w.file.SyncData(), w.progress())
+}
+
+// finish completes the record, unless whoever gave the data has failed.
+func (w *snapshotWriter) finish(failure error) error {
+	if failure == nil && w.file == nil && len(w.buf) <= maxInline {
+		w.record.head.Data = w.buf
+		return nil
+	}
+	if failure == nil {
+		w.err = w.flush()
+	}
+	if w.file != nil {
+		w.err = cmp.Or(w.err, w.file.Close())
+	}
+	if w.err == nil && failure == nil {
+		w.err = syncFolder(w.files.fs, w.files.dir)
+	}
+	return cmp.Or(w.err, failure)
 }
 
 func (f *snapshotFiles) load(record *snapshotRecord) (*replica.Snapshot, error) {

@@ -9,7 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/wire"
 )
 
-// An object spills the older half of its receipts when they outgrow either limit.
+// An object spills the older half of its receipts when they are too many, and all when they are too large.
 const (
 	carriedReceipts = 256
 	carriedBytes    = 256 << 10
@@ -157,11 +157,16 @@ func (d *Desk) spill(key object.Key) {
 	}
 	// Equal first receipts mean that the committed ones are still the draft's first.
 	old := committed.Receipts
-	if len(old) < 2 || old[0].ID != drafted.Receipts[0].ID || len(drafted.Receipts) < len(old) {
+	if len(old) == 0 || old[0].ID != drafted.Receipts[0].ID || len(drafted.Receipts) < len(old) {
 		return
 	}
-	if len(old) > carriedReceipts || object.ReceiptBytes(old) > carriedBytes {
-		count := max(len(old)/2, len(old)-carriedReceipts/2)
+	count := 0
+	if object.ReceiptBytes(old) > carriedBytes {
+		count = len(old)
+	} else if len(old) > carriedReceipts {
+		count = max(len(old)/2, len(old)-carriedReceipts/2)
+	}
+	if count > 0 {
 		d.keeper.Do(shelf.Change{Spill: &shelf.Spill{Key: key, Count: count, Past: d.router.Past()}})
 	}
 }

@@ -1,6 +1,8 @@
 package link
 
 import (
+	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -114,7 +116,80 @@ func (l *Links) shipOne(s *session, p *peer, m wire.Message) error {
 	defer func() { <-l.encoders }()
 	lean.BeginChore()
 	defer lean.EndChore()
-	return writeBulk(s, l.self, p.id, wire.Append(nil, m))
+	return writeSnapshot(s, l.self, p.id, m.(*replica.Message))
+}
+
+// writeSnapshot sends a message without its snapshot's state, and then that as it is
+// encoded: in frames of its own, of which the last is empty.
+func writeSnapshot(s *session, from, to object.ProxyID, m *replica.Message) error {
+	head := *m
+	head.Snapshot = &replica.Snapshot{Index: m.Snapshot.Index, Term: m.Snapshot.Term, Config: m.Snapshot.Config}
+	if err := writeBulk(s, from, to, wire.Append(nil, &head)); err != nil {
+		return err
+	}
+	state := bufio.NewWriterSize(stateWriter{s, from, to}, bulkChunk)
+	if err := cmp.Or(m.Snapshot.Encode(state), state.Flush()); err != nil {
+		return err
+	}
+	return writeBulk(s, from, to, nil)
+}
+
+type stateWriter struct {
+	session  *session
+	from, to object.ProxyID
+}
+
+func (w stateWriter) Write(p []byte) (int, error) {
+	for chunk := range slices.Chunk(p, bulkChunk) {
+		if err := writeBulk(w.session, w.from, w.to, chunk); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}
+
+// stateReader reads those frames. A connection that ends before the last is an error.
+type stateReader struct {
+	session *session
+	from    object.ProxyID
+	buf     []byte
+	unread  []byte
+	ended   bool
+}
+
+func (r *stateReader) Read(p []byte) (n int, err error) {
+	if len(r.unread) == 0 && !r.ended {
+		r.buf, err = readFrame(r.session, r.from, r.buf)
+		if err != nil {
+			return 0, fmt.Errorf("the snapshot broke off: %v", err) // not wrapped, or it might pass for io.EOF
+		}
+		r.unread, r.ended = r.buf, len(r.buf) == 0
+	}
+	if r.ended {
+		return 0, io.EOF
+	}
+	n = copy(p, r.unread)
+	r.unread = r.unread[n:]
+	return n, nil
+}
+
+// readState reads the state that follows a message with a snapshot.
+func (l *Links) readState(s *session, from object.ProxyID, m wire.Message) (err error) {
+	if !wire.Bulky(m) {
+		return errors.New("not a snapshot")
+	}
+	lean.BeginChore()
+	defer lean.EndChore()
+	state, raft := &stateReader{session: s, from: from}, m.(*replica.Message)
+	if l.config.ReadSnapshot == nil {
+		raft.Snapshot.Data, err = io.ReadAll(state)
+		return err
+	}
+	if err := l.config.ReadSnapshot(raft, state); err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, state) // up to the empty frame
+	return err
 }
 
 func writeBulk(s *session, from, to object.ProxyID, body []byte) error {
@@ -140,6 +215,9 @@ func writeBulk(s *session, from, to object.ProxyID, body []byte) error {
 func (l *Links) receiveBulk(s *session, p *peer) {
 	for {
 		batch, err := readBulk(s, p.id)
+		if err == nil && len(batch) == 1 {
+			err = l.readState(s, p.id, batch[0].Message)
+		}
 		l.mu.Lock()
 		deaf := p.removed || p.cut
 		l.mu.Unlock()
@@ -150,9 +228,17 @@ func (l *Links) receiveBulk(s *session, p *peer) {
 	}
 }
 
-// readBulk believes the length in the header, because growing into hundreds of
-// megabytes would double them, and the sender is trusted with far more.
 func readBulk(s *session, from object.ProxyID) ([]Envelope, error) {
+	body, err := readFrame(s, from, nil)
+	if err != nil {
+		return nil, err
+	}
+	return frame{from: from, body: body}.decode(nil)
+}
+
+// readFrame reads a frame's body, into buf if it fits. It believes the length in the
+// header, since the sender is trusted with far more.
+func readFrame(s *session, from object.ProxyID, buf []byte) ([]byte, error) {
 	read := func(chunk []byte, patience time.Duration) error {
 		if err := s.SetDeadline(time.Now().Add(patience)); err != nil {
 			return err
@@ -168,13 +254,11 @@ func readBulk(s *session, from object.ProxyID) ([]Envelope, error) {
 	if err != nil || f.kind != frameMessages || f.from != from {
 		return nil, errors.New("malformed bulk frame")
 	}
-	lean.BeginChore()
-	defer lean.EndChore()
-	f.body = make([]byte, size)
-	for chunk := range slices.Chunk(f.body, bulkChunk) {
+	buf = slices.Grow(buf[:0], size)[:size]
+	for chunk := range slices.Chunk(buf, bulkChunk) {
 		if err := read(chunk, bulkStall); err != nil {
 			return nil, err
 		}
 	}
-	return f.decode(nil)
+	return buf, nil
 }

@@ -2,6 +2,7 @@ package link
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -26,6 +27,7 @@ type cluster struct {
 }
 
 type node struct {
+	readSnapshot func(*replica.Message, io.Reader) error
 	*Links
 	id       object.ProxyID
 	key      *trust.Key
@@ -91,7 +93,7 @@ func (c *cluster) start(n *node, a *atlas.Atlas) {
 	}
 	n.Links = must(Start(Config{
 		Identity: must(trust.NewIdentity(n.key, a)), Atlas: a, Listener: n.listener, Emulate: c.emulate,
-		Deliver: deliver, Removed: func() { close(n.removed) }, Admit: n.admit,
+		Deliver: deliver, Removed: func() { close(n.removed) }, Admit: n.admit, ReadSnapshot: n.readSnapshot,
 		Refused: func(id object.ProxyID) { n.refused.Store(id, true) },
 	}))
 }

@@ -14,6 +14,7 @@ package link
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -24,6 +25,7 @@ import (
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/clock"
 	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/trust"
 	"github.com/halden-market/fletch/internal/wire"
 )
@@ -39,6 +41,9 @@ type Config struct {
 	// but not once Close has been called. Among the messages may be a newer
 	// *atlas.Atlas that the links asked for; it should come back by SetAtlas.
 	Deliver func([]Envelope)
+	// ReadSnapshot completes a message with the state of its snapshot, as that arrives,
+	// before it is delivered. Nil puts it in Snapshot.Data.
+	ReadSnapshot func(*replica.Message, io.Reader) error
 	// Removed is called, once, if a peer says that this proxy has been removed.
 	Removed func()
 	// Refused, if set, is told of each attempt to link that a peer's machine turns

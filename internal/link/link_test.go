@@ -3,6 +3,7 @@ package link
 import (
 	"bytes"
 	"crypto/rand"
+	"io"
 	"slices"
 	"sync"
 	"testing"
@@ -212,7 +213,8 @@ func TestSnapshotHoldsUpNothing(t *testing.T) {
 	from, to := c.node(1), c.node(4)
 	data, encoding, proceed := randomBytes(40<<20), make(chan struct{}), make(chan struct{})
 	snapshot := func(index uint64, image func() []byte) {
-		from.Send(to.id, &replica.Message{Group: 7, Index: index, Snapshot: &replica.Snapshot{Image: image}})
+		write := func(w io.Writer) error { _, err := w.Write(image()); return err }
+		from.Send(to.id, &replica.Message{Group: 7, Index: index, Snapshot: &replica.Snapshot{Image: write}})
 	}
 	snapshot(1, func() []byte { close(encoding); <-proceed; return data })
 	<-encoding
@@ -227,6 +229,34 @@ func TestSnapshotHoldsUpNothing(t *testing.T) {
 	}
 	if sent := from.Stats().WANBytes; sent < 40<<20 || sent > 41<<20 {
 		t.Errorf("%d bytes were counted as leaving the region", sent)
+	}
+}
+
+func TestASnapshotMayBeLargerThanAnyFrame(t *testing.T) {
+	const pieces, piece = 2050, 1 << 20
+	c := planCluster(t, "a", "a")
+	from, to := c.node(1), c.node(2)
+	to.readSnapshot = func(m *replica.Message, r io.Reader) error {
+		n, err := io.Copy(io.Discard, r)
+		m.Commit = uint64(n)
+		return err
+	}
+	c.run()
+	image := func(w io.Writer) (err error) {
+		zeros := make([]byte, piece)
+		for i := 0; i < pieces && err == nil; i++ {
+			_, err = w.Write(zeros)
+		}
+		return err
+	}
+	from.Send(to.id, &replica.Message{Index: 1, Snapshot: &replica.Snapshot{Image: image}})
+	for deadline := time.Now().Add(5 * time.Minute); !to.has(from, 1); time.Sleep(10 * time.Millisecond) {
+		if from.Stats().Dropped > 0 || time.Now().After(deadline) {
+			t.Fatal("it was not sent")
+		}
+	}
+	if got := to.from(from)[0].Commit; got != pieces*piece {
+		t.Errorf("%d bytes arrived", got)
 	}
 }
 

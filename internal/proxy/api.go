@@ -25,6 +25,7 @@ type Config struct {
 	Self object.ProxyID
 	// Atlas is the newest version on disk, or the one that admitted this proxy.
 	Atlas *atlas.Atlas
+	// Saved is emptied as it is decoded, so that a start does not need the memory for both forms of everything.
 	Saved []replica.Saved
 	// Seed must differ on every start. All randomness comes from it.
 	Seed uint64

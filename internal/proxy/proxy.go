@@ -75,7 +75,8 @@ func New(config Config, now Clock) (*Proxy, error) {
 	p.host.Start()
 	p.startedAt = p.router.Now
 	p.pulse.start(p)
-	for _, saved := range config.Saved {
+	for i, saved := range config.Saved {
+		config.Saved[i] = replica.Saved{}
 		if p.host.Tombstone(saved) {
 			continue
 		}

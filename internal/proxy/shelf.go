@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/halden-market/fletch/internal/atlas"
@@ -59,14 +60,32 @@ func (s *shelfReplica) Apply(index uint64, data []byte) {
 }
 
 // Restore implements replica.Machine.
-func (s *shelfReplica) Restore(data []byte) (err error) {
+func (s *shelfReplica) Restore(snapshot *replica.Snapshot) (err error) {
 	s.endReign()
-	s.state, err = shelf.Thaw(s.id, data)
+	if state, decoded := snapshot.Decoded.(*shelf.State); decoded {
+		s.state = state
+		return nil
+	}
+	s.state, err = shelf.Thaw(s.id, snapshot.Bytes())
+	return err
+}
+
+// ReadSnapshot completes a message's snapshot from its encoded state, as that arrives.
+// It may take minutes, and any goroutine may call it. The message can be received only once.
+func ReadSnapshot(m *replica.Message, r io.Reader) (err error) {
+	if m.Group == 0 {
+		m.Snapshot.Data, err = io.ReadAll(r)
+		return err
+	}
+	state, err := shelf.Read(object.ShelfID(m.Group), r)
+	if err == nil {
+		m.Snapshot.Decoded, m.Snapshot.Image = state, state.Freeze()
+	}
 	return err
 }
 
 // Freeze implements replica.Machine.
-func (s *shelfReplica) Freeze() func() []byte { return s.state.Freeze() }
+func (s *shelfReplica) Freeze() func(io.Writer) error { return s.state.Freeze() }
 
 // Size implements replica.Machine.
 func (s *shelfReplica) Size() int { return s.state.Size() }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"io"
 	"math"
 	"time"
 
@@ -16,11 +17,11 @@ type Machine interface {
 	// Apply takes the next committed entry. It may keep data.
 	Apply(index uint64, data []byte)
 	// Freeze captures the state cheaply. Any goroutine may encode it later.
-	Freeze() func() []byte
-	// Restore replaces the state with an encoded one. Empty data is the state
+	Freeze() func(io.Writer) error
+	// Restore replaces the state with a snapshot's. Empty data is the state
 	// before the first entry.
-	Restore(data []byte) error
-	// Size estimates the encoded state's bytes.
+	Restore(s *Snapshot) error
+	// Size estimates the state's bytes in memory.
 	Size() int
 }
 
@@ -112,7 +113,7 @@ func Open(host *Host, saved Saved, machine Machine) (*Group, error) {
 }
 
 func (g *Group) restore(s *Snapshot) error {
-	if err := g.machine.Restore(s.Bytes()); err != nil {
+	if err := g.machine.Restore(s); err != nil {
 		return fmt.Errorf("group %d: restoring snapshot %d: %w", g.id, s.Index, err)
 	}
 	g.log.reset(s)

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"encoding/json"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -78,12 +79,13 @@ type journal []string
 func (j *journal) Apply(_ uint64, data []byte) { *j = append(*j, string(data)) }
 func (j *journal) Size() int                   { return len(*j) }
 
-func (j *journal) Freeze() func() []byte {
+func (j *journal) Freeze() func(io.Writer) error {
 	data, _ := json.Marshal(j)
-	return func() []byte { return data }
+	return (&replica.Snapshot{Data: data}).Encode
 }
 
-func (j *journal) Restore(data []byte) error {
+func (j *journal) Restore(s *replica.Snapshot) error {
+	data := s.Bytes()
 	if *j = nil; len(data) == 0 {
 		return nil
 	}

@@ -18,8 +18,10 @@ const (
 	silence = time.Second
 	// abandonedAfter is how long a leader goes on without word from a quorum.
 	abandonedAfter = 2 * time.Second
-	// snapshotPatience is how long a first snapshot may take. Each repeat gets longer.
+	// snapshotPatience is how long a first snapshot may take, beyond the time of its
+	// bytes at snapshotRate a second. Each repeat gets longer.
 	snapshotPatience = 3 * time.Second
+	snapshotRate     = 16 << 20
 )
 
 // leadership is the state of one term as leader.
@@ -246,7 +248,8 @@ func (g *Group) examine(id object.ProxyID, f *follower) {
 	case f.goodSince == 0:
 		f.goodSince = now
 	}
-	if f.snapshotAt != 0 && now-f.snapshotAt > snapshotPatience*time.Duration(min(f.snapshots, 10)) {
+	allowed := snapshotPatience + time.Duration(g.machine.Size()/snapshotRate)*time.Second
+	if f.snapshotAt != 0 && now-f.snapshotAt > allowed*time.Duration(min(f.snapshots, 10)) {
 		f.snapshotAt = 0
 		g.raft.ReportSnapshot(uint64(id), raft.SnapshotFailure)
 	}

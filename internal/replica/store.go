@@ -1,6 +1,11 @@
 package replica
 
-import "github.com/halden-market/fletch/internal/object"
+import (
+	"bytes"
+	"io"
+
+	"github.com/halden-market/fletch/internal/object"
+)
 
 //go:generate go tool msgp -file store.go -o store_gen.go -io=false -tests=false
 //msgp:tuple Entry Vote Config Snapshot
@@ -40,19 +45,35 @@ type Config struct {
 type Snapshot struct {
 	Index, Term uint64
 	Config      Config
-	// Data is the encoded state. Read it through Bytes.
+	// Data is the encoded state. Read it through Encode or Bytes.
 	Data []byte
 	// Image, if set, stands for Data: a frozen state that any goroutine may
 	// encode, so that the core never spends its own time on that.
-	Image func() []byte `msg:"-"`
+	Image func(io.Writer) error `msg:"-"`
+	// Decoded, if set, is the state as the Machine wants it. The shell makes that
+	// of a snapshot as it arrives, for the same reason.
+	Decoded any `msg:"-"`
+	// Staged, unless it is 0, is the disk's number for a file that has the encoded state already.
+	Staged uint64 `msg:"-"`
 }
 
-// Bytes returns the encoded state, which may take long.
-func (s *Snapshot) Bytes() []byte {
+// Encode writes the encoded state, which may take long.
+func (s *Snapshot) Encode(w io.Writer) error {
 	if s.Image != nil {
-		return s.Image()
+		return s.Image(w)
 	}
-	return s.Data
+	_, err := w.Write(s.Data)
+	return err
+}
+
+// Bytes returns the encoded state all at once.
+func (s *Snapshot) Bytes() []byte {
+	if s.Image == nil {
+		return s.Data
+	}
+	var all bytes.Buffer
+	_ = s.Image(&all) // a buffer cannot fail
+	return all.Bytes()
 }
 
 // Write is a change to what a proxy's disk holds of one group. Its parts take

@@ -12,6 +12,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -25,6 +26,7 @@ import (
 	"github.com/halden-market/fletch/internal/link"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/proxy"
+	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/trust"
 )
 
@@ -164,6 +166,9 @@ func (s *server) startLinks(identity *trust.Identity, peers net.Listener) (err e
 	s.links, err = link.Start(link.Config{
 		Identity: identity, Atlas: s.folder.atlas, Listener: peers,
 		Deliver: s.loop.receive,
+		ReadSnapshot: func(m *replica.Message, r io.Reader) error {
+			return s.folder.store.Stage(m.Snapshot, r, func(r io.Reader) error { return proxy.ReadSnapshot(m, r) })
+		},
 		Removed: func() { close(s.removed) },
 		Refused: func(id object.ProxyID) { s.loop.enqueue(func() { s.core.Suspect(id) }, maxRequests) },
 		Admit:   s.admit,

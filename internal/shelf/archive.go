@@ -1,11 +1,13 @@
 package shelf
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/tinylib/msgp/msgp"
 
 	"github.com/halden-market/fletch/internal/object"
 )
@@ -24,10 +26,17 @@ type Archive struct {
 // generation has the receipts of one second. Its index is built on the first
 // lookup, which for most generations and on all followers never comes.
 type generation struct {
-	records []byte // only ever appended to
-	index   map[uint64]uint32
-	indexed int
+	// chunks are only ever appended to. One array would be copied whole as it grew.
+	chunks  [][]byte
+	index   map[uint64]position
+	indexed position
 }
+
+// chunkBytes is the size at which a chunk takes no more records.
+const chunkBytes = 64 << 10
+
+// position is where a record starts.
+type position struct{ chunk, offset uint32 }
 
 func second(at object.Millis) int64 { return int64(at) / 1000 }
 
@@ -36,9 +45,16 @@ func (a *Archive) add(r Record) {
 		return
 	}
 	g := a.generation(second(r.Receipt.ID.Time()))
-	before := len(g.records)
-	g.records, _ = r.MarshalMsg(g.records)
-	a.bytes += len(g.records) - before
+	if len(g.chunks) == 0 || len(g.chunks[len(g.chunks)-1]) >= chunkBytes {
+		g.chunks = append(g.chunks, nil)
+	}
+	last := &g.chunks[len(g.chunks)-1]
+	before := len(*last)
+	*last, _ = r.MarshalMsg(*last)
+	a.bytes += len(*last) - before
+	if len(*last) >= chunkBytes && cap(*last)-len(*last) > len(*last)/8 {
+		*last = slices.Clone(*last) // spare capacity would be memory that nobody counts
+	}
 }
 
 func (a *Archive) generation(second int64) *generation {
@@ -59,11 +75,12 @@ func (a *Archive) Find(key object.Key, id object.OpID) (object.Receipt, bool) {
 		return object.Receipt{}, false
 	}
 	g.catchUp()
-	offset, found := g.index[digest(key, id)]
+	at, found := g.index[digest(key, id)]
 	// The index has the first record with this digest. Almost always that is the one.
-	for at := int(offset); found && at < len(g.records); {
+	for found {
 		var r Record
-		if r, at = g.read(at); r.Key == key && r.Receipt.ID == id {
+		r, at, found = g.read(at)
+		if found && r.Key == key && r.Receipt.ID == id {
 			return r.Receipt, true
 		}
 	}
@@ -72,24 +89,39 @@ func (a *Archive) Find(key object.Key, id object.OpID) (object.Receipt, bool) {
 
 func (g *generation) catchUp() {
 	if g.index == nil {
-		g.index = map[uint64]uint32{}
+		g.index = map[uint64]position{}
 	}
-	for g.indexed < len(g.records) {
-		r, next := g.read(g.indexed)
+	for r, next, found := g.read(g.indexed); found; r, next, found = g.read(g.indexed) {
 		sum := digest(r.Key, r.Receipt.ID)
 		if _, taken := g.index[sum]; !taken {
-			g.index[sum] = uint32(g.indexed)
+			g.index[sum] = g.indexed
 		}
 		g.indexed = next
 	}
 }
 
-func (g *generation) read(at int) (r Record, next int) {
-	rest, err := r.UnmarshalMsg(g.records[at:])
-	if err != nil {
+// read decodes the record at a position, if there is one. Its outcome may have
+// megabytes, so it is not copied, as the generated decoder would.
+func (g *generation) read(at position) (r Record, next position, found bool) {
+	if int(at.offset) == len(g.chunks[at.chunk]) {
+		at = position{chunk: at.chunk + 1}
+	}
+	if int(at.chunk) == len(g.chunks) {
+		return r, at, false
+	}
+	chunk := g.chunks[at.chunk]
+	_, rest, err1 := msgp.ReadArrayHeaderBytes(chunk[at.offset:])
+	key, rest, err2 := msgp.ReadStringBytes(rest)
+	_, rest, err3 := msgp.ReadArrayHeaderBytes(rest)
+	rest, err4 := msgp.ReadExactBytes(rest, r.Receipt.ID[:])
+	fingerprint, rest, err5 := msgp.ReadUint64Bytes(rest)
+	outcome, rest, err6 := msgp.ReadBytesZC(rest)
+	if err := cmp.Or(err1, err2, err3, err4, err5, err6); err != nil {
 		panic("shelf: damaged archive: " + err.Error())
 	}
-	return r, len(g.records) - len(rest)
+	r.Key = object.Key(key)
+	r.Receipt.Fingerprint, r.Receipt.Outcome = object.Fingerprint(fingerprint), slices.Clip(outcome)
+	return r, position{at.chunk, uint32(len(chunk) - len(rest))}, true
 }
 
 func digest(key object.Key, id object.OpID) uint64 {
@@ -112,7 +144,9 @@ func (a *Archive) expire(e *Expire) {
 			return
 		}
 		a.Expired = a.Expired.With(object.Span{First: object.Millis(s * 1000), Last: object.Millis(s*1000 + 999)}, e.Past)
-		a.bytes -= len(a.generations[s].records)
+		for _, chunk := range a.generations[s].chunks {
+			a.bytes -= len(chunk)
+		}
 		delete(a.generations, s)
 	}
 }

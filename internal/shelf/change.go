@@ -8,7 +8,7 @@ import (
 //go:generate go tool msgp -file change.go -o change_gen.go -io=false -tests=false -unexported
 //msgp:replace object.Key with:string
 //msgp:tuple Lane Parcel PackedBucket Write Record Give Leaver Through Fence Partner Spill Expire Took Copy Concede
-//msgp:tuple image laneImage generationImage
+//msgp:tuple header piece laneImage archivedChunk
 
 // Entry is what one log entry holds: changes that take effect together.
 type Entry []Change
@@ -188,31 +188,35 @@ type Expire struct {
 	Past    object.Millis // a time that is known to have come
 }
 
-// image is a State as a snapshot holds it.
-type image struct {
-	Objects     []*object.Object
-	Notes       []object.Arrow
-	Buckets     []PackedBucket
-	Lanes       []laneImage
-	Partners    []object.ShelfID
-	Founded     []string
-	Passed      []Copy
-	Sealed      bool
-	Expired     object.Dates
-	Generations []generationImage
-	Findings    *atlas.Findings
+// header is the start of a snapshot: the parts of a State that stay small.
+type header struct {
+	Lanes    []laneImage
+	Partners []object.ShelfID
+	Founded  []string
+	Passed   []Copy
+	Sealed   bool
+	Expired  object.Dates
+	Findings *atlas.Findings
+}
+
+// piece is some of the rest.
+type piece struct {
+	Objects  []*object.Object
+	Notes    []object.Arrow
+	Buckets  []PackedBucket
+	Outbox   []*Parcel
+	Archived []archivedChunk
 }
 
 type laneImage struct {
 	Lane      Lane
 	Given     uint64
-	Outbox    []*Parcel
 	Taken     uint64
 	Fence     uint64
 	Unsettled []Took
 }
 
-type generationImage struct {
+type archivedChunk struct {
 	Second  int64
 	Records []byte
 }

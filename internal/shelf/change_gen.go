@@ -2379,7 +2379,7 @@ func (z *Write) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *generationImage) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *archivedChunk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
@@ -2389,7 +2389,7 @@ func (z *generationImage) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *generationImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *archivedChunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -2415,16 +2415,372 @@ func (z *generationImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *generationImage) Msgsize() (s int) {
+func (z *archivedChunk) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Records)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lanes)))
+	for za0001 := range z.Lanes {
+		o, err = z.Lanes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lanes", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Partners)))
+	for za0002 := range z.Partners {
+		o, err = z.Partners[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Partners", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Founded)))
+	for za0003 := range z.Founded {
+		o = msgp.AppendString(o, z.Founded[za0003])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Passed)))
+	for za0004 := range z.Passed {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, string(z.Passed[za0004].Key))
+		o, err = z.Passed[za0004].Moves.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Passed", za0004, "Moves")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Sealed)
+	o, err = z.Expired.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Expired")
+		return
+	}
+	if z.Findings == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Findings.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Findings")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lanes")
+		return
+	}
+	if cap(z.Lanes) >= int(zb0002) {
+		z.Lanes = (z.Lanes)[:zb0002]
+	} else {
+		z.Lanes = make([]laneImage, zb0002)
+	}
+	for za0001 := range z.Lanes {
+		bts, err = z.Lanes[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lanes", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Partners")
+		return
+	}
+	if cap(z.Partners) >= int(zb0003) {
+		z.Partners = (z.Partners)[:zb0003]
+	} else {
+		z.Partners = make([]object.ShelfID, zb0003)
+	}
+	for za0002 := range z.Partners {
+		bts, err = z.Partners[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Partners", za0002)
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Founded")
+		return
+	}
+	if cap(z.Founded) >= int(zb0004) {
+		z.Founded = (z.Founded)[:zb0004]
+	} else {
+		z.Founded = make([]string, zb0004)
+	}
+	for za0003 := range z.Founded {
+		z.Founded[za0003], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Founded", za0003)
+			return
+		}
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Passed")
+		return
+	}
+	if cap(z.Passed) >= int(zb0005) {
+		z.Passed = (z.Passed)[:zb0005]
+	} else {
+		z.Passed = make([]Copy, zb0005)
+	}
+	for za0004 := range z.Passed {
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Passed", za0004)
+			return
+		}
+		if zb0006 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+			return
+		}
+		{
+			var zb0007 string
+			zb0007, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Passed", za0004, "Key")
+				return
+			}
+			z.Passed[za0004].Key = object.Key(zb0007)
+		}
+		bts, err = z.Passed[za0004].Moves.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Passed", za0004, "Moves")
+			return
+		}
+	}
+	z.Sealed, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sealed")
+		return
+	}
+	bts, err = z.Expired.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Expired")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Findings = nil
+	} else {
+		if z.Findings == nil {
+			z.Findings = new(atlas.Findings)
+		}
+		bts, err = z.Findings.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Findings")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *header) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Lanes {
+		s += z.Lanes[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Partners {
+		s += z.Partners[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Founded {
+		s += msgp.StringPrefixSize + len(z.Founded[za0003])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Passed {
+		s += 1 + msgp.StringPrefixSize + len(string(z.Passed[za0004].Key)) + z.Passed[za0004].Moves.Msgsize()
+	}
+	s += msgp.BoolSize + z.Expired.Msgsize()
+	if z.Findings == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Findings.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *laneImage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Lane.Peer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lane", "Peer")
+		return
+	}
+	o = msgp.AppendBool(o, z.Lane.Express)
+	o = msgp.AppendUint64(o, z.Given)
+	o = msgp.AppendUint64(o, z.Taken)
+	o = msgp.AppendUint64(o, z.Fence)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unsettled)))
+	for za0001 := range z.Unsettled {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Unsettled[za0001].Number)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Unsettled[za0001].Arrows)))
+		for za0002 := range z.Unsettled[za0001].Arrows {
+			o, err = z.Unsettled[za0001].Arrows[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Unsettled", za0001, "Arrows", za0002)
+				return
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *laneImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lane")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	bts, err = z.Lane.Peer.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lane", "Peer")
+		return
+	}
+	z.Lane.Express, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lane", "Express")
+		return
+	}
+	z.Given, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Given")
+		return
+	}
+	z.Taken, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Taken")
+		return
+	}
+	z.Fence, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Fence")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Unsettled")
+		return
+	}
+	if cap(z.Unsettled) >= int(zb0003) {
+		z.Unsettled = (z.Unsettled)[:zb0003]
+	} else {
+		z.Unsettled = make([]Took, zb0003)
+	}
+	for za0001 := range z.Unsettled {
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unsettled", za0001)
+			return
+		}
+		if zb0004 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+			return
+		}
+		z.Unsettled[za0001].Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unsettled", za0001, "Number")
+			return
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unsettled", za0001, "Arrows")
+			return
+		}
+		if cap(z.Unsettled[za0001].Arrows) >= int(zb0005) {
+			z.Unsettled[za0001].Arrows = (z.Unsettled[za0001].Arrows)[:zb0005]
+		} else {
+			z.Unsettled[za0001].Arrows = make([]object.Arrow, zb0005)
+		}
+		for za0002 := range z.Unsettled[za0001].Arrows {
+			bts, err = z.Unsettled[za0001].Arrows[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unsettled", za0001, "Arrows", za0002)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *laneImage) Msgsize() (s int) {
+	s = 1 + 1 + z.Lane.Peer.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Unsettled {
+		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+		for za0002 := range z.Unsettled[za0001].Arrows {
+			s += z.Unsettled[za0001].Arrows[za0002].Msgsize()
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *piece) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Objects)))
 	for za0001 := range z.Objects {
 		if z.Objects[za0001] == nil {
@@ -2453,72 +2809,38 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Lanes)))
-	for za0004 := range z.Lanes {
-		o, err = z.Lanes[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Lanes", za0004)
-			return
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Outbox)))
+	for za0004 := range z.Outbox {
+		if z.Outbox[za0004] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Outbox[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Outbox", za0004)
+				return
+			}
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Partners)))
-	for za0005 := range z.Partners {
-		o, err = z.Partners[za0005].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Partners", za0005)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Founded)))
-	for za0006 := range z.Founded {
-		o = msgp.AppendString(o, z.Founded[za0006])
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Passed)))
-	for za0007 := range z.Passed {
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Archived)))
+	for za0005 := range z.Archived {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendString(o, string(z.Passed[za0007].Key))
-		o, err = z.Passed[za0007].Moves.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Passed", za0007, "Moves")
-			return
-		}
-	}
-	o = msgp.AppendBool(o, z.Sealed)
-	o, err = z.Expired.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Expired")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Generations)))
-	for za0008 := range z.Generations {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendInt64(o, z.Generations[za0008].Second)
-		o = msgp.AppendBytes(o, z.Generations[za0008].Records)
-	}
-	if z.Findings == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Findings.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Findings")
-			return
-		}
+		o = msgp.AppendInt64(o, z.Archived[za0005].Second)
+		o = msgp.AppendBytes(o, z.Archived[za0005].Records)
 	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *piece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -2589,150 +2911,62 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0005 uint32
 	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Lanes")
+		err = msgp.WrapError(err, "Outbox")
 		return
 	}
-	if cap(z.Lanes) >= int(zb0005) {
-		z.Lanes = (z.Lanes)[:zb0005]
+	if cap(z.Outbox) >= int(zb0005) {
+		z.Outbox = (z.Outbox)[:zb0005]
 	} else {
-		z.Lanes = make([]laneImage, zb0005)
+		z.Outbox = make([]*Parcel, zb0005)
 	}
-	for za0004 := range z.Lanes {
-		bts, err = z.Lanes[za0004].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Lanes", za0004)
-			return
+	for za0004 := range z.Outbox {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Outbox[za0004] = nil
+		} else {
+			if z.Outbox[za0004] == nil {
+				z.Outbox[za0004] = new(Parcel)
+			}
+			bts, err = z.Outbox[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Outbox", za0004)
+				return
+			}
 		}
 	}
 	var zb0006 uint32
 	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Partners")
+		err = msgp.WrapError(err, "Archived")
 		return
 	}
-	if cap(z.Partners) >= int(zb0006) {
-		z.Partners = (z.Partners)[:zb0006]
+	if cap(z.Archived) >= int(zb0006) {
+		z.Archived = (z.Archived)[:zb0006]
 	} else {
-		z.Partners = make([]object.ShelfID, zb0006)
+		z.Archived = make([]archivedChunk, zb0006)
 	}
-	for za0005 := range z.Partners {
-		bts, err = z.Partners[za0005].UnmarshalMsg(bts)
+	for za0005 := range z.Archived {
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Partners", za0005)
+			err = msgp.WrapError(err, "Archived", za0005)
 			return
 		}
-	}
-	var zb0007 uint32
-	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Founded")
-		return
-	}
-	if cap(z.Founded) >= int(zb0007) {
-		z.Founded = (z.Founded)[:zb0007]
-	} else {
-		z.Founded = make([]string, zb0007)
-	}
-	for za0006 := range z.Founded {
-		z.Founded[za0006], bts, err = msgp.ReadStringBytes(bts)
+		if zb0007 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0007}
+			return
+		}
+		z.Archived[za0005].Second, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Founded", za0006)
+			err = msgp.WrapError(err, "Archived", za0005, "Second")
 			return
 		}
-	}
-	var zb0008 uint32
-	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Passed")
-		return
-	}
-	if cap(z.Passed) >= int(zb0008) {
-		z.Passed = (z.Passed)[:zb0008]
-	} else {
-		z.Passed = make([]Copy, zb0008)
-	}
-	for za0007 := range z.Passed {
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		z.Archived[za0005].Records, bts, err = msgp.ReadBytesBytes(bts, z.Archived[za0005].Records)
 		if err != nil {
-			err = msgp.WrapError(err, "Passed", za0007)
-			return
-		}
-		if zb0009 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0009}
-			return
-		}
-		{
-			var zb0010 string
-			zb0010, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Passed", za0007, "Key")
-				return
-			}
-			z.Passed[za0007].Key = object.Key(zb0010)
-		}
-		bts, err = z.Passed[za0007].Moves.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Passed", za0007, "Moves")
-			return
-		}
-	}
-	z.Sealed, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sealed")
-		return
-	}
-	bts, err = z.Expired.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Expired")
-		return
-	}
-	var zb0011 uint32
-	zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Generations")
-		return
-	}
-	if cap(z.Generations) >= int(zb0011) {
-		z.Generations = (z.Generations)[:zb0011]
-	} else {
-		z.Generations = make([]generationImage, zb0011)
-	}
-	for za0008 := range z.Generations {
-		var zb0012 uint32
-		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Generations", za0008)
-			return
-		}
-		if zb0012 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0012}
-			return
-		}
-		z.Generations[za0008].Second, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Generations", za0008, "Second")
-			return
-		}
-		z.Generations[za0008].Records, bts, err = msgp.ReadBytesBytes(bts, z.Generations[za0008].Records)
-		if err != nil {
-			err = msgp.WrapError(err, "Generations", za0008, "Records")
-			return
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Findings = nil
-	} else {
-		if z.Findings == nil {
-			z.Findings = new(atlas.Findings)
-		}
-		bts, err = z.Findings.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Findings")
+			err = msgp.WrapError(err, "Archived", za0005, "Records")
 			return
 		}
 	}
@@ -2741,7 +2975,7 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *image) Msgsize() (s int) {
+func (z *piece) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Objects {
 		if z.Objects[za0001] == nil {
@@ -2759,220 +2993,16 @@ func (z *image) Msgsize() (s int) {
 		s += z.Buckets[za0003].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0004 := range z.Lanes {
-		s += z.Lanes[za0004].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0005 := range z.Partners {
-		s += z.Partners[za0005].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0006 := range z.Founded {
-		s += msgp.StringPrefixSize + len(z.Founded[za0006])
-	}
-	s += msgp.ArrayHeaderSize
-	for za0007 := range z.Passed {
-		s += 1 + msgp.StringPrefixSize + len(string(z.Passed[za0007].Key)) + z.Passed[za0007].Moves.Msgsize()
-	}
-	s += msgp.BoolSize + z.Expired.Msgsize() + msgp.ArrayHeaderSize
-	for za0008 := range z.Generations {
-		s += 1 + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Generations[za0008].Records)
-	}
-	if z.Findings == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Findings.Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *laneImage) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Lane.Peer.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Lane", "Peer")
-		return
-	}
-	o = msgp.AppendBool(o, z.Lane.Express)
-	o = msgp.AppendUint64(o, z.Given)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Outbox)))
-	for za0001 := range z.Outbox {
-		if z.Outbox[za0001] == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Outbox[za0001].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Outbox", za0001)
-				return
-			}
-		}
-	}
-	o = msgp.AppendUint64(o, z.Taken)
-	o = msgp.AppendUint64(o, z.Fence)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Unsettled)))
-	for za0002 := range z.Unsettled {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, z.Unsettled[za0002].Number)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Unsettled[za0002].Arrows)))
-		for za0003 := range z.Unsettled[za0002].Arrows {
-			o, err = z.Unsettled[za0002].Arrows[za0003].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Unsettled", za0002, "Arrows", za0003)
-				return
-			}
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *laneImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Lane")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.Lane.Peer.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Lane", "Peer")
-		return
-	}
-	z.Lane.Express, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Lane", "Express")
-		return
-	}
-	z.Given, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Given")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Outbox")
-		return
-	}
-	if cap(z.Outbox) >= int(zb0003) {
-		z.Outbox = (z.Outbox)[:zb0003]
-	} else {
-		z.Outbox = make([]*Parcel, zb0003)
-	}
-	for za0001 := range z.Outbox {
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Outbox[za0001] = nil
-		} else {
-			if z.Outbox[za0001] == nil {
-				z.Outbox[za0001] = new(Parcel)
-			}
-			bts, err = z.Outbox[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Outbox", za0001)
-				return
-			}
-		}
-	}
-	z.Taken, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Taken")
-		return
-	}
-	z.Fence, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence")
-		return
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Unsettled")
-		return
-	}
-	if cap(z.Unsettled) >= int(zb0004) {
-		z.Unsettled = (z.Unsettled)[:zb0004]
-	} else {
-		z.Unsettled = make([]Took, zb0004)
-	}
-	for za0002 := range z.Unsettled {
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Unsettled", za0002)
-			return
-		}
-		if zb0005 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0005}
-			return
-		}
-		z.Unsettled[za0002].Number, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Unsettled", za0002, "Number")
-			return
-		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Unsettled", za0002, "Arrows")
-			return
-		}
-		if cap(z.Unsettled[za0002].Arrows) >= int(zb0006) {
-			z.Unsettled[za0002].Arrows = (z.Unsettled[za0002].Arrows)[:zb0006]
-		} else {
-			z.Unsettled[za0002].Arrows = make([]object.Arrow, zb0006)
-		}
-		for za0003 := range z.Unsettled[za0002].Arrows {
-			bts, err = z.Unsettled[za0002].Arrows[za0003].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Unsettled", za0002, "Arrows", za0003)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *laneImage) Msgsize() (s int) {
-	s = 1 + 1 + z.Lane.Peer.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Outbox {
-		if z.Outbox[za0001] == nil {
+	for za0004 := range z.Outbox {
+		if z.Outbox[za0004] == nil {
 			s += msgp.NilSize
 		} else {
-			s += z.Outbox[za0001].Msgsize()
+			s += z.Outbox[za0004].Msgsize()
 		}
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0002 := range z.Unsettled {
-		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-		for za0003 := range z.Unsettled[za0002].Arrows {
-			s += z.Unsettled[za0002].Arrows[za0003].Msgsize()
-		}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Archived {
+		s += 1 + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Archived[za0005].Records)
 	}
 	return
 }

@@ -67,14 +67,14 @@ func TestADraftAndItsStateShareNothingThatChanges(t *testing.T) {
 	s := founded()
 	apply(s, shelf.Change{Lend: key}, record(key, receipt(1, 1)), record(key, receipt(1, 2)), record(key, receipt(1, 3)))
 	draft, frozen := s.Draft(), s.Freeze()
-	before := frozen()
+	before := frozen.Bytes()
 	apply(s, record(key, receipt(1, 4)))
-	after := s.Freeze()()
+	after := s.Freeze().Bytes()
 	apply(draft, record(key, receipt(1, 5)), shelf.Change{Lend: "b@osaka"}, give(key, 2))
-	if !bytes.Equal(s.Freeze()(), after) {
+	if !bytes.Equal(s.Freeze().Bytes(), after) {
 		t.Error("the draft changed the state")
 	}
-	if apply(s, give(key, 3), shelf.Change{Lend: "c@osaka"}); !bytes.Equal(frozen(), before) {
+	if apply(s, give(key, 3), shelf.Change{Lend: "c@osaka"}); !bytes.Equal(frozen.Bytes(), before) {
 		t.Error("the state changed its snapshot")
 	}
 }
@@ -87,12 +87,12 @@ func TestAWriteChangesNoCopyOfItsObject(t *testing.T) {
 	apply(giver, shelf.Change{Lend: key}, write(1))
 	move(key, giver, taker)
 	draft, frozen := taker.Draft(), taker.Freeze()
-	before := frozen()
+	before := frozen.Bytes()
 	apply(taker, write(2))
 	if packed := giver.Traffic(shelf.Lane{Peer: 2}).Outbox[0].Objects[0]; packed.Version != 1 {
 		t.Error("it changed the parcel")
 	}
-	if draft.Objects[key].Version != 1 || !bytes.Equal(frozen(), before) {
+	if draft.Objects[key].Version != 1 || !bytes.Equal(frozen.Bytes(), before) {
 		t.Error("it changed the draft or the snapshot")
 	}
 }
@@ -111,7 +111,7 @@ func TestTheArchiveFindsAMillionReceiptsUntilTheyExpire(t *testing.T) {
 		t.Fatalf("the object is %+v", o)
 	}
 	apply(s, shelf.Change{Expire: &shelf.Expire{Horizon: 50_500}})
-	s, err := shelf.Thaw(1, s.Freeze()())
+	s, err := shelf.Thaw(1, s.Freeze().Bytes())
 	if err != nil || s.Archive.Expired.Last() > 50_500 || s.Archive.Expired.Last() < 49_000 {
 		t.Fatalf("expired up to %d; %v", s.Archive.Expired.Last(), err)
 	}
@@ -182,8 +182,8 @@ func (tr *trade) File(t *rapid.T) {
 
 func (tr *trade) Restore(t *rapid.T) {
 	s, _, _, _ := tr.pair(t)
-	thawed, err := shelf.Thaw(s.ID, s.Freeze()())
-	if err != nil || !bytes.Equal(thawed.Freeze()(), s.Freeze()()) {
+	thawed, err := shelf.Thaw(s.ID, s.Freeze().Bytes())
+	if err != nil || !bytes.Equal(thawed.Freeze().Bytes(), s.Freeze().Bytes()) {
 		t.Fatalf("the snapshot does not come back: %v", err)
 	}
 	tr.shelves[s.ID-1] = thawed

@@ -9,6 +9,7 @@ package steward
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -34,22 +35,23 @@ type Machine struct {
 
 // Apply implements replica.Machine.
 func (m *Machine) Apply(index uint64, data []byte) {
-	if err := m.Restore(data); err != nil {
+	if err := m.decode(data); err != nil {
 		panic(fmt.Sprintf("atlas entry %d: %v", index, err))
 	}
 }
 
 // Restore implements replica.Machine.
-func (m *Machine) Restore(data []byte) error {
+func (m *Machine) Restore(s *replica.Snapshot) error { return m.decode(s.Bytes()) }
+
+func (m *Machine) decode(data []byte) error {
 	m.Atlas, m.data = &atlas.Atlas{}, data
 	_, err := m.Atlas.UnmarshalMsg(data)
 	return err
 }
 
 // Freeze implements replica.Machine.
-func (m *Machine) Freeze() func() []byte {
-	data := m.data
-	return func() []byte { return data }
+func (m *Machine) Freeze() func(io.Writer) error {
+	return (&replica.Snapshot{Data: m.data}).Encode
 }
 
 // Size implements replica.Machine.

@@ -108,7 +108,8 @@ func Append(buf []byte, m Message) []byte {
 }
 
 // Bulky reports whether m carries a snapshot, which is slow to encode and may
-// have hundreds of megabytes. It should not hold up other messages.
+// have gigabytes. It should not hold up other messages, and links stream its state
+// apart from it.
 func Bulky(m Message) bool {
 	raft, ok := m.(*replica.Message)
 	return ok && raft.Snapshot != nil

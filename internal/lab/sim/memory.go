@@ -62,7 +62,7 @@ func (f famine) judge(e *errand, outcome object.Outcome, now time.Duration, shra
 
 // mustBeCounted insists that a replica's running count of its bytes is what counting afresh gives.
 func mustBeCounted(state *shelf.State) {
-	fresh, err := shelf.Thaw(state.ID, state.Freeze()())
+	fresh, err := shelf.Thaw(state.ID, state.Freeze().Bytes())
 	if err != nil || fresh.Size() != state.Size() {
 		violate("shelf %d counts %d bytes, and not those that it has (%v)", state.ID, state.Size(), err)
 	}

@@ -45,7 +45,7 @@ func TestABackupIsUntouchedByLaterWrites(t *testing.T) {
 	d.write(replica.Write{Group: 1, Entries: entries(1, 1, 5)})
 	backup := d.clone()
 	d.write(replica.Write{Group: 1, Entries: entries(2, 3, 4)})
-	d.checkpoint(replica.Checkpoint{Group: 1, Snapshot: &replica.Snapshot{Index: 2, Image: func() []byte { return []byte("state") }}})
+	d.checkpoint(replica.Checkpoint{Group: 1, Snapshot: &replica.Snapshot{Index: 2, Image: (&replica.Snapshot{Data: []byte("state")}).Encode}})
 
 	now, then := d.load()[0], backup.load()[0]
 	if string(now.Snapshot.Data) != "state" || len(now.Entries) != 2 || now.Entries[0].Term != 2 {

@@ -382,7 +382,7 @@ func (c *Cluster) observe(index uint64, applied shelf.Entry, state *shelf.State)
 	if index%compareEvery == 0 {
 		mustBeCounted(state)
 	}
-	if log := c.witness.log(state.ID); index == log.last && index%compareEvery == 0 && !bytes.Equal(state.Freeze()(), log.state.Freeze()()) {
+	if log := c.witness.log(state.ID); index == log.last && index%compareEvery == 0 && !bytes.Equal(state.Freeze().Bytes(), log.state.Freeze().Bytes()) {
 		violate("%s's replica of shelf %d is not what its log says at %d", c.active, state.ID, index)
 	}
 }
