@@ -150,13 +150,13 @@ func (s *Server) submit(x *exchange, op *object.Operation, unmet kind) (object.O
 	op.Caller = x.caller()
 	x.beginOperation()
 	began := time.Now()
-	answer := s.backend.Submit(op, x.timeout)
+	answer := s.window.submit(s.backend, op, x.timeout)
 	if answer.Outcome.Status == object.Invalid && len(x.header("Idempotency-Key")) == 0 {
 		// Our own ID may be at fault, if the cluster's time has just stepped back.
 		s.clock.doubt()
 		s.invent(x)
 		op.ID = x.id
-		answer = s.backend.Submit(op, x.timeout)
+		answer = s.window.submit(s.backend, op, x.timeout)
 	}
 	wait := time.Since(began)
 	s.explainTime(x, &answer, wait)

@@ -102,6 +102,7 @@ type Server struct {
 	clock    clock
 	tokens   atomic.Pointer[tokenIndex]
 	uploads  uploads
+	window   window
 	answers  answers
 	throttle throttle
 	listings listings
@@ -125,6 +126,7 @@ func New(config Config) *Server {
 	s := &Server{config: config, backend: config.Backend}
 	s.uploads = uploads{free: config.Limits.BodyBytes, slow: config.Limits.SlowUpload, held: map[string]int64{}}
 	s.answers.free = config.Limits.AnswerBytes
+	s.window = newWindow()
 	s.throttle.queues = map[caller]*queue{}
 	s.listings.slots = map[string]chan struct{}{}
 	s.conns.awakeOf = map[string]int{}

@@ -11,15 +11,35 @@ const (
 	bulkBurst = 50 * time.Millisecond
 )
 
+// Throttled is the detail of an operation that could not wait for its turn.
+const Throttled = "the holder has too many large operations waiting"
+
 // Throttle spaces out a holder's large operations. A request of a few hundred bytes
 // can make megabytes of answer and log, so a handful of clients could otherwise fill
 // every queue between two rounds, and every replica before its pressure was heard of.
 //
 // Operations are classed by their size, and wait only for those of their own class.
 // Each closes its class for as long as its bytes take.
-type Throttle struct{ opensAt [3]time.Duration }
+type Throttle struct {
+	opensAt [Classes]time.Duration
+	extra   int // how many times longer than usual bytes take, less one
+}
 
-func class(bytes int) int {
+// Throttles are a proxy's. Writes have their own, since they also depend on the disk.
+type Throttles struct{ Reads, Writes Throttle }
+
+// NoteSync slows large writes down while the disk is slow to sync, which they are the
+// likeliest cause of, and which every small write has to wait for.
+func (t *Throttles) NoteSync(took time.Duration) {
+	const prompt, step, most = 10 * time.Millisecond, 3 * time.Millisecond, 15
+	t.Writes.extra = min(int(max(took-prompt, 0)/step), most)
+}
+
+// Classes is the number of classes of size.
+const Classes = 3
+
+// Class is that of an operation which moves some bytes.
+func Class(bytes int) int {
 	switch {
 	case bytes <= 192<<10:
 		return 0
@@ -31,15 +51,15 @@ func class(bytes int) int {
 
 // Open reports whether an operation may move some bytes now.
 func (t *Throttle) Open(bytes int, now time.Duration) bool {
-	return bytes <= Bulk || now >= t.opensAt[class(bytes)]
+	return bytes <= Bulk || now >= t.opensAt[Class(bytes)]
 }
 
 // Take is Open, and counts the bytes if they may be moved.
 func (t *Throttle) Take(bytes int, now time.Duration) bool {
 	open := t.Open(bytes, now)
 	if open && bytes > Bulk {
-		at := &t.opensAt[class(bytes)]
-		*at = max(*at, now-bulkBurst) + time.Duration(bytes)*time.Second/bulkRate
+		at := &t.opensAt[Class(bytes)]
+		*at = max(*at, now-bulkBurst) + time.Duration((1+t.extra)*bytes)*time.Second/bulkRate
 	}
 	return open
 }

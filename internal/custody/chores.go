@@ -18,6 +18,9 @@ const (
 	fileLimit = 4096 // notes in one message
 	// sweepStep is how many objects one tick looks over.
 	sweepStep = 200
+	// retireBytes is how much a retiring shelf has on the way to its heir at once.
+	// More would overflow the link, which its heartbeats share.
+	retireBytes = 8 << 20
 )
 
 // chores is the state of the work that nobody waits for.
@@ -29,6 +32,8 @@ type chores struct {
 	sweptAt  time.Duration // when the last sweep began
 	hub      object.ProxyID
 	announce bool // this sweep tells the tree where the objects are
+
+	unretired []object.Key // what a retiring shelf has yet to give, and some that it no longer has
 
 	bucketsAt atlas.Version // the version under which every bucket was last in its place
 	shunnedAt atlas.Version // and under which every lost shelf was shunned
@@ -126,11 +131,27 @@ func (k *Keeper) retire() {
 	if len(k.Draft.Objects) == 0 || !k.CanGive(self.Heir) {
 		return
 	}
+	c := &k.chores
+	if len(c.unretired) == 0 {
+		c.unretired = k.Draft.Keys()
+	}
 	var leavers []shelf.Leaver
-	for _, key := range k.Draft.Keys() {
-		leavers = append(leavers, k.Leaver(key, self.Heir, false))
+	for bytes := k.outboxBytes(self.Heir); bytes < retireBytes && len(c.unretired) > 0; c.unretired = c.unretired[1:] {
+		if o := k.Draft.Objects[c.unretired[0]]; o != nil {
+			leavers = append(leavers, k.Leaver(o.Key, self.Heir, false))
+			bytes += o.Size()
+		}
 	}
 	k.Give(self.Heir, leavers...)
+}
+
+func (k *Keeper) outboxBytes(to object.ShelfID) (bytes int) {
+	for _, lane := range []shelf.Lane{{Peer: to}, {Peer: to, Express: true}} {
+		for _, parcel := range k.Draft.Traffic(lane).Outbox {
+			bytes += parcel.Size()
+		}
+	}
+	return bytes
 }
 
 // Leaver describes an object's move to a shelf. A visitor remains one until it is

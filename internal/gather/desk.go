@@ -39,8 +39,8 @@ type Office interface {
 	Module(name string, version uint64) *procedure.Module
 	// Lag is how long the proxy's inputs have lately waited for their turn.
 	Lag() time.Duration
-	// Throttle is shared by all the desks of a proxy.
-	Throttle() *budget.Throttle
+	// Throttles are shared by all the desks of a proxy.
+	Throttles() *budget.Throttles
 	// Crowded reports whether so many messages are held that no more should be by choice.
 	Crowded() bool
 }
@@ -208,7 +208,7 @@ func (d *Desk) catch(m *wire.Read, passing *object.Object) bool {
 
 // show answers a read with a committed state, or with nil for an unused name.
 func (d *Desk) show(m *wire.Read, o *object.Object) {
-	if o != nil && !d.office.Throttle().Take(len(o.Value), d.router.Now) {
+	if o != nil && !d.office.Throttles().Reads.Take(len(o.Value), d.router.Now) {
 		d.putOff(m)
 		return
 	}

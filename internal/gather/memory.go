@@ -21,8 +21,6 @@ const (
 	throttlePatience = 2 * time.Second
 	// maxWaitingBytes bounds the large requests among a shelf's waiters.
 	maxWaitingBytes = 16 << 20
-
-	throttled = "the holder has too many large operations waiting"
 )
 
 // attemptID is the ID under which the refusal of an attempt is stored. It has the
@@ -48,7 +46,7 @@ func (d *Desk) weigh(op *object.Operation, before []object.Value, effects *objec
 		growth.Replace(len(old), len(put.Value))
 		logged += shelf.WriteSize(old, put.Value)
 	}
-	return growth, answer + 2*logged*(d.router.View.Settings.Replicas-1)
+	return growth, op.Size() + answer + 2*logged*(d.router.View.Settings.Replicas-1)
 }
 
 // fit decides whether effects may be stored now. If not, it refuses the errand
@@ -59,11 +57,18 @@ func (d *Desk) fit(e *wire.Errand, w *waiter, before []object.Value, effects *ob
 		d.refuse(e, budget.Refusal)
 		return false, true
 	}
-	if d.office.Throttle().Take(moved, d.router.Now) {
+	if d.throttle(e.Op).Take(moved, d.router.Now) {
 		return true, false
 	}
 	e.Throttled = moved
 	return false, d.giveUp(e, w)
+}
+
+func (d *Desk) throttle(op *object.Operation) *budget.Throttle {
+	if op.Writes > 0 {
+		return &d.office.Throttles().Writes
+	}
+	return &d.office.Throttles().Reads
 }
 
 // giveUp refuses an errand that cannot wait for the throttle any longer, and reports whether it did.
@@ -71,7 +76,7 @@ func (d *Desk) giveUp(e *wire.Errand, w *waiter) bool {
 	if w == nil && d.canKeep(e) || w != nil && d.router.Now-w.since < throttlePatience {
 		return false
 	}
-	d.refuse(e, throttled)
+	d.refuse(e, budget.Throttled)
 	return true
 }
 
@@ -104,7 +109,7 @@ func (d *Desk) refuse(e *wire.Errand, why string) {
 // has no effect, so refusing it needs no commit.
 func (d *Desk) putOff(m *wire.Read) {
 	if d.office.Crowded() {
-		d.router.Carry(m.Asker.Proxy, d.answer(m.Asker, m.Seek, object.Outcome{Status: object.Overloaded, Detail: throttled}))
+		d.router.Carry(m.Asker.Proxy, d.answer(m.Asker, m.Seek, object.Outcome{Status: object.Overloaded, Detail: budget.Throttled}))
 	} else {
 		d.office.Hold(m)
 	}

@@ -93,7 +93,7 @@ func (d *Desk) searched(o *object.Object, e *wire.Errand, w *waiter) bool {
 func (d *Desk) onLookup(m *wire.Lookup) {
 	attempt := attemptID(m.Age.ID, wire.Asker{Proxy: m.Age.Origin, Ticket: m.Ticket})
 	found := d.archived(m.Key, m.Age.ID).or(d.archived(m.Key, attempt))
-	if found.receipt != nil && !d.office.Throttle().Take(len(found.receipt.Outcome), d.router.Now) {
+	if found.receipt != nil && !d.office.Throttles().Reads.Take(len(found.receipt.Outcome), d.router.Now) {
 		return // it will be asked for again
 	}
 	d.prove(m, func() { // a deposed leader may lack the spill

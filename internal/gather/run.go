@@ -17,7 +17,7 @@ func (d *Desk) attempt(e *wire.Errand, w *waiter, complete bool) (ended bool) {
 			return false
 		}
 		switch found := d.recall(carrier, e); {
-		case found.receipt != nil && !d.office.Throttle().Take(len(found.receipt.Outcome), d.router.Now):
+		case found.receipt != nil && !d.office.Throttles().Reads.Take(len(found.receipt.Outcome), d.router.Now):
 			return false
 		case found.receipt != nil || found.tooOld:
 			d.repeat(e, found)
@@ -32,7 +32,7 @@ func (d *Desk) attempt(e *wire.Errand, w *waiter, complete bool) (ended bool) {
 			return false
 		}
 	}
-	if complete && !d.office.Throttle().Open(e.Throttled, d.router.Now) {
+	if complete && !d.throttle(e.Op).Open(e.Throttled, d.router.Now) {
 		return d.giveUp(e, w) // without running its procedure again
 	}
 	return complete && !d.share.RoundFull() && d.run(e, w)

@@ -78,7 +78,7 @@ func (f frame) decode(batch []Envelope) ([]Envelope, error) {
 		if err != nil {
 			return batch, err
 		}
-		batch, body = append(batch, Envelope{f.from, m}), rest
+		batch, body = append(batch, Envelope{f.from, m, len(body) - len(rest)}), rest
 	}
 	return batch, nil
 }

@@ -64,6 +64,7 @@ type Config struct {
 type Envelope struct {
 	From    object.ProxyID
 	Message wire.Message
+	Bytes   int // as it was encoded
 }
 
 // Stats is a reading of the gauges, and of the counts since the start.

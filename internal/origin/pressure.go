@@ -22,25 +22,30 @@ const pressureLife = 10 * time.Second
 // pressures is what an origin has lately heard of memory that is short.
 type pressures struct {
 	shelves   map[object.ShelfID]pressureNews // only those under pressure
-	refusedAt map[int]time.Duration           // by likeness
+	refusedAt map[likeness]time.Duration
 }
 
 func newPressures() pressures {
-	return pressures{map[object.ShelfID]pressureNews{}, map[int]time.Duration{}}
+	return pressures{map[object.ShelfID]pressureNews{}, map[likeness]time.Duration{}}
 }
 
-// likeness is equal for writes of about the same size.
-func likeness(op *object.Operation) int { return bits.Len(uint(op.Size())) }
+// likeness is equal for one caller's writes of about the same size.
+type likeness struct {
+	caller    object.Caller
+	magnitude int
+}
+
+func like(op *object.Operation) likeness { return likeness{op.Caller, bits.Len(uint(op.Size()))} }
 
 func (p *pressures) note(op *object.Operation, answer *wire.Answer, now time.Duration) {
 	if answer.Outcome.Status == object.Overloaded && answer.Outcome.Detail == budget.Refusal {
-		p.refusedAt[likeness(op)] = now
+		p.refusedAt[like(op)] = now
 	}
 }
 
 func (p *pressures) tick(now time.Duration) {
 	maps.DeleteFunc(p.shelves, func(_ object.ShelfID, news pressureNews) bool { return now-news.at > pressureLife })
-	maps.DeleteFunc(p.refusedAt, func(_ int, at time.Duration) bool { return now-at > pressureLife })
+	maps.DeleteFunc(p.refusedAt, func(_ likeness, at time.Duration) bool { return now-at > pressureLife })
 }
 
 type pressureNews struct {
@@ -71,7 +76,7 @@ func (o *Origin) pressureOn(op *object.Operation, comesHere bool) (highest budge
 
 // mayNotFit reports whether a write is worth a look first. A key without an arrow may be unused.
 func (o *Origin) mayNotFit(op *object.Operation) bool {
-	if len(o.pressures.shelves) == 0 || op.Writes == 0 || o.pressures.refusedAt[likeness(op)] == 0 {
+	if len(o.pressures.shelves) == 0 || op.Writes == 0 || o.pressures.refusedAt[like(op)] == 0 {
 		return false
 	}
 	worst := budget.Growth{

@@ -28,6 +28,7 @@ const (
 type intake struct {
 	room      int // left in this round
 	near, far []arrival
+	bulk      bulk
 	askers    map[wire.Asker]bool // of the requests that wait
 }
 
@@ -66,6 +67,9 @@ func (q *intake) enqueue(p *Proxy, a arrival) {
 	if q.len() >= intakeSize || asks && q.askers[asker] {
 		return
 	}
+	if !q.bulk.admit(a.message) {
+		return
+	}
 	if a.from != 0 && p.router.Near(a.from) {
 		q.near = append(q.near, a)
 	} else {
@@ -83,6 +87,7 @@ func (q *intake) enqueue(p *Proxy, a arrival) {
 func (q *intake) readmit(p *Proxy, crowd []held) {
 	later := slices.Concat(q.near, q.far)
 	q.near, q.far, q.askers = nil, nil, nil
+	q.bulk = 0
 	for _, h := range crowd {
 		if _, seeks := h.message.(wire.Seeker); seeks {
 			h.from = 0 // it may well have to turn back
@@ -113,6 +118,7 @@ func (q *intake) drain(p *Proxy) {
 		}
 		next := (*line)[0]
 		(*line)[0], *line = arrival{}, (*line)[1:]
+		q.bulk -= bulkOf(next.message)
 		if asker, asks := askerOf(next.message); asks {
 			delete(q.askers, asker)
 		}

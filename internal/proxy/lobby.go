@@ -18,6 +18,7 @@ const (
 // shelf's leader or the atlas that explains them.
 type lobby struct {
 	held     []held
+	bulk     bulk
 	stirred  bool  // there is news, which is reason enough to retry a small crowd
 	due      bool  // any crowd is to be retried
 	retrying *held // keeps its deadline if it is held again
@@ -34,7 +35,10 @@ func (l *lobby) hold(p *Proxy, from object.ProxyID, m wire.Message) {
 	if l.retrying != nil && l.retrying.message == m {
 		until = l.retrying.until
 	}
-	if len(l.held) < lobbySize && until > p.router.Now {
+	if len(l.held) >= lobbySize || until <= p.router.Now {
+		return
+	}
+	if l.bulk.admit(m) {
 		l.held = append(l.held, held{from, m, until})
 	}
 }
@@ -45,6 +49,7 @@ func (l *lobby) release(p *Proxy) {
 	if len(l.held) > lobbyRush {
 		p.intake.readmit(p, l.held)
 		l.held = nil
+		l.bulk = 0
 	}
 }
 
@@ -55,6 +60,7 @@ func (l *lobby) retry(p *Proxy) bool {
 		return false
 	}
 	l.held = nil
+	l.bulk = 0
 	for i := range held {
 		l.retrying = &held[i]
 		switch m := held[i].message.(type) {

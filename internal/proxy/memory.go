@@ -1,6 +1,9 @@
 package proxy
 
-import "github.com/halden-market/fletch/internal/budget"
+import (
+	"github.com/halden-market/fletch/internal/budget"
+	"github.com/halden-market/fletch/internal/wire"
+)
 
 // SetMemory changes Config.Memory.
 func (p *Proxy) SetMemory(bytes int) {
@@ -24,4 +27,34 @@ func (p *Proxy) measureMemory() {
 			p.origin.NotePressure(s.id, s.group.Pressure())
 		}
 	}
+}
+
+// bulk counts the bytes of the large messages in a queue, so that they can be bounded
+// apart from the small ones. Whoever sent one that is dropped sends it again.
+type bulk int
+
+const maxBulk = 16 << 20
+
+// admit reports whether a message may join the queue, and if so counts it.
+func (b *bulk) admit(m wire.Message) bool {
+	size := bulkOf(m)
+	if size > 0 && *b >= maxBulk {
+		return false
+	}
+	*b += size
+	return true
+}
+
+func bulkOf(m wire.Message) bulk {
+	size := 0
+	switch m := m.(type) {
+	case *wire.Errand:
+		size = m.Op.Size()
+	case *wire.Parcel:
+		size = m.Parcel.Size()
+	}
+	if size <= budget.Bulk {
+		return 0
+	}
+	return bulk(size)
 }

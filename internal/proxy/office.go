@@ -17,8 +17,8 @@ func (o *office) Hold(m wire.Message) { o.lobby.hold((*Proxy)(o), o.config.Self,
 func (o *office) Stir()               { o.lobby.stirred = true }
 func (o *office) Lag() time.Duration  { return max(o.clock.Lag, o.intake.lag(o.router.Now)) }
 
-func (o *office) Throttle() *budget.Throttle { return &o.throttle }
-func (o *office) Crowded() bool              { return len(o.lobby.held) >= lobbyRush }
+func (o *office) Throttles() *budget.Throttles { return &o.throttles }
+func (o *office) Crowded() bool                { return len(o.lobby.held) >= lobbyRush }
 
 func (o *office) Module(name string, version uint64) *procedure.Module {
 	if module, have := o.modules.find(o.router.View, name); have >= version {

@@ -34,7 +34,7 @@ type Proxy struct {
 	modules   modules
 	catchUp   catchUp
 	intake    intake
-	throttle  budget.Throttle
+	throttles budget.Throttles
 	lobby     lobby
 	post      post
 	pulse     pulse
@@ -198,6 +198,7 @@ func (p *Proxy) tick() {
 		s.tick()
 	}
 	p.measureMemory()
+	p.throttles.NoteSync(p.host.SyncTime())
 	p.catchUp.tick(p)
 	p.tickAtlasPoll()
 	p.pulse.tick(p)

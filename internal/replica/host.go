@@ -51,6 +51,7 @@ type Host struct {
 	serial      uint64 // of the latest write
 	synced      uint64
 	lagsUntil   time.Duration // 0 if the last sync that was waited for was prompt
+	syncTime    time.Duration // the longest that a write has lately waited; it fades with each sync
 	waiting     []unsynced    // in order of serial
 }
 
@@ -102,6 +103,7 @@ func (h *Host) Wake() (at time.Duration, needed bool) { return h.writeBy, len(h.
 // Synced releases whatever waited for the writes up to serial.
 func (h *Host) Synced(serial uint64) {
 	if len(h.waiting) > 0 && h.waiting[0].serial <= serial {
+		h.syncTime = max(h.Now-h.waiting[0].since, h.syncTime-h.syncTime/8)
 		h.lagsUntil = 0
 		if h.Now-h.waiting[0].since > slowSync {
 			h.lagsUntil = h.Now + lagMemory
@@ -131,6 +133,14 @@ func (h *Host) afterSync(g *Group, responses []*raftpb.Message) {
 	} else {
 		h.waiting = append(h.waiting, unsynced{h.serial, h.Now, g, responses})
 	}
+}
+
+// SyncTime is how long writes have lately waited for the disk, at worst.
+func (h *Host) SyncTime() time.Duration {
+	if len(h.waiting) > 0 {
+		return max(h.syncTime, h.Now-h.waiting[0].since)
+	}
+	return h.syncTime
 }
 
 // DiskLags reports whether the disk is too slow for this proxy to lead.

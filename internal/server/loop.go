@@ -16,8 +16,9 @@ import (
 
 // The bounds of the queue. Beyond them a peer is held back and a client refused.
 const (
-	maxMessages = 8192
-	maxRequests = 4096
+	maxMessages     = 8192
+	maxMessageBytes = 16 << 20
+	maxRequests     = 4096
 )
 
 // leeway is how long after a request's timeout the core may still answer it.
@@ -35,6 +36,7 @@ type core interface {
 type inputs struct {
 	synced   uint64
 	messages []link.Envelope
+	bytes    int // of the messages
 	calls    []func()
 }
 
@@ -87,11 +89,14 @@ func signal(c chan struct{}) {
 // receive queues messages, waiting for room.
 func (l *loop) receive(messages []link.Envelope) {
 	l.mu.Lock()
-	for len(l.queue.messages) >= maxMessages && !l.closed {
+	for (len(l.queue.messages) >= maxMessages || l.queue.bytes >= maxMessageBytes) && !l.closed {
 		l.room.Wait()
 	}
 	if !l.closed {
 		l.queue.messages = append(l.queue.messages, messages...)
+		for i := range messages {
+			l.queue.bytes += messages[i].Bytes
+		}
 	}
 	l.mu.Unlock()
 	l.nudge()

@@ -154,6 +154,14 @@ func (p *Parcel) Arrows() []object.Arrow {
 	return arrows
 }
 
+// Size estimates the encoded bytes of the parcel's objects.
+func (p *Parcel) Size() (bytes int) {
+	for _, o := range p.Objects {
+		bytes += o.Size()
+	}
+	return bytes
+}
+
 // Keys lists the keys of the parcel's objects.
 func (p *Parcel) Keys() []object.Key {
 	keys := make([]object.Key, len(p.Objects))

@@ -213,3 +213,41 @@ func TestRepairsGoOnWhileEveryProxyIsFull(t *testing.T) {
 		s.put("tokyo-1", other, "")
 	})
 }
+
+func TestALargeShelfRetiresAFewParcelsAtATime(t *testing.T) {
+	tell(t, func(s *stage) {
+		keys := slices.Concat(s.stock("osaka-2"), s.stock("osaka-2"), s.stock("osaka-2"), s.stock("osaka-2"), s.stock("osaka-2"))
+		id, sent := s.shelf("osaka-2"), map[time.Duration]int{}
+		watch(s, func(l letter[*wire.Parcel]) bool {
+			sent[s.Now()] += l.m.Parcel.Size()
+			if sent[s.Now()] > 10<<20 {
+				t.Errorf("%d bytes of parcels left at once", sent[s.Now()])
+			}
+			return false
+		})
+		s.Machine("osaka-2").Crash()
+		s.await("its objects to move", func() bool { return s.Atlas().Shelf(id).Ended() })
+		t.Log(sent)
+		s.expect("osaka-1", keys[0], filler("x", object.MaxValueBytes))
+	})
+}
+
+func TestLargeWritesSlowDownWithTheDisk(t *testing.T) {
+	tell(t, func(s *stage) {
+		key := s.create("osaka-2")
+		burst := func() time.Duration {
+			began, calls := s.Now(), []*call(nil)
+			for range 6 {
+				calls = append(calls, s.submit("osaka-2", s.write(s.name("osaka-2"), filler("x", object.MaxValueBytes))))
+			}
+			s.finish(calls...)
+			return s.Now() - began
+		}
+		usual := burst()
+		s.Machine("osaka-2").SetDiskDelay(30 * time.Millisecond)
+		s.demand(time.Second, []object.Key{key}, "osaka-2")
+		if slow := burst(); slow < 3*usual {
+			t.Errorf("six large writes took %v, and %v with a slow disk", usual, slow)
+		}
+	})
+}

@@ -1,10 +1,12 @@
 package attack
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -40,6 +42,9 @@ func init() {
 			return repeat(ctx, t, "/v1/txn", func(int) any { return map[string]any{"get": largest(t)} })
 		},
 	}, Attack{
+		Name: "large-overwrites", About: "SIZE clients, at all proxies, replace the same 15 objects with others of the largest size", Size: 1024,
+		Prepare: putLargest, Run: overwrite,
+	}, Attack{
 		Name: "unread-answers", About: "SIZE connections ask for the largest object over and over, and never read", Size: 4000,
 		Prepare: putLargest, Run: neverRead,
 	}, Attack{
@@ -51,7 +56,7 @@ func init() {
 	})
 }
 
-func text(bytes int) []byte { return []byte(`"` + strings.Repeat("x", bytes-2) + `"`) }
+func text(size int) []byte { return []byte(`"` + strings.Repeat("x", size-2) + `"`) }
 
 var largestValue = text(object.MaxValueBytes)
 
@@ -100,6 +105,15 @@ func repeat(ctx context.Context, t *Target, path string, request func(client int
 		body, err := json.Marshal(request(client))
 		attempt(ctx, t, client%len(t.Proxies), http.MethodPost, path, body)
 		return err
+	})
+}
+
+func overwrite(ctx context.Context, t *Target) error {
+	keys := largest(t)
+	values := [][]byte{largestValue, bytes.ReplaceAll(largestValue, []byte("x"), []byte("y"))}
+	return Swarm(ctx, t.Size, func(ctx context.Context, client int) error {
+		attempt(ctx, t, client%len(t.Proxies), http.MethodPut, "/v1/objects/"+keys[rand.IntN(len(keys))], values[rand.IntN(2)])
+		return nil
 	})
 }
 
