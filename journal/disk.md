@@ -19,6 +19,7 @@ them (two runs each):
 So a snapshot over 32 KiB is a file with a checksum, and Pebble holds only a record that names it. Chunks inside Pebble
 were not measured: they would go through the same log and memtables as the entries, and be copied by each compaction.
 
+(Since [the memory budget](memory.md#snapshots), one from another proxy is saved while it arrives, and this is only a fallback.)
 A snapshot that is *installed* (`Write.Snapshot`) takes the same road but cannot be in the background: the core hears of
 syncs by one serial number, so the other groups' writes wait behind it. That happens only while a replica is rebuilt.
 

@@ -45,3 +45,25 @@ version had every large write look first under pressure, which would have cost a
 Pressure takes up to a heartbeat and a round trip to reach a leader, and one round can run 64 txns of 4 MiB. So a holder also
 [throttles](../internal/budget/throttle.go) large operations by the bytes that they move. With a single throttle, one 4 MiB
 receipt closes it for half a second, and a neighbour's 32 KiB object waits behind that. It has three classes of size instead.
+
+The attacks of `fletch-lab attack` then showed three things that we had not expected. Each run had 15 proxies on eight cores and one
+disk, a budget of 512 MiB and 15 s of attack, while the machine had other work. The neighbour's local p99 is 96 ms without any attack.
+
+| Attack | What happened | Cause and cure | Afterwards |
+|---|---|---|---|
+| `large-receipts` | 700 MiB of RSS for 150 MiB of data; p99 199 ms | checkpoints and the archive made whole copies. Both now go in pieces, and the rate of large writes was halved | 432 MiB; 100 ms |
+| `large-results` | p99 425 ms, and 560 ms at half the rate | every holder wrote at its full rate, and syncs took up to 500 ms. No fixed rate suits every disk, so it now falls as syncs slow down | 106 ms |
+| `large-overwrites` | p99 333 ms, and one 504 | writing the same value again costs no log, so nothing was throttled, and one holder read 340 MB a second. The request's bytes now count, and [origins take turns](../internal/api/window.go) | 114 ms |
+
+The price is paid by honest bulk loads: a holder takes about 8 MiB of large values a second, and far less on a slow disk.
+
+## Snapshots
+A snapshot was one message, so the 31 bits of a frame's length were the largest shelf. A wider length would have cured only that. The
+sender still had the encoding beside the state, the receiver had it twice, its core stopped to decode it, and every other group's
+log waited while it was written. None of that fits in a budget, or lets a neighbour go on.
+
+So a snapshot is now a stream of pieces of about 256 KiB. The receiving link decodes it into a state and saves it to a file as it
+arrives, and the core is handed both. If Raft turns out not to want it, the file is deleted a minute later. Sending chunks through
+the core as messages would have let the simulator see them, but needs its own acknowledgements and resumption, which TCP has.
+
+Freezing a state still copies its maps on the core's thread, so a shelf of millions of small objects pauses for that.

@@ -6,7 +6,7 @@ replicas, beside its log entry. A cart that moves is five more deletes and puts.
 
 ## The choice
 A proxy has about 25,000 objects over all its replicas, some 15 MB. So the state is a Go map of objects, and Pebble has
-only Raft's logs; a snapshot replaces a log once that is twice the state's size. We did not build the other side: the decision
+only Raft's logs; a snapshot replaces a log once that is twice the state's size (since [the memory budget](memory.md), its size). We did not build the other side: the decision
 rests on that arithmetic. In the first profile on real machines the heap was 40 MB, and applying entries 3% of the CPU.
 
 - A snapshot is a copy of the maps, and is encoded on another goroutine. The core never serializes a shelf.

@@ -86,7 +86,7 @@ func (p *Proxy) onAtlasRequest(from object.ProxyID, m *wire.AtlasRequest) {
 		answer.Leader = p.atlas.group.Leader()
 		if term, _, unapplied := p.atlas.group.Remains(); len(unapplied) > 0 {
 			var last steward.Machine
-			must(last.Restore(unapplied[len(unapplied)-1]))
+			must(last.Restore(&replica.Snapshot{Data: unapplied[len(unapplied)-1]}))
 			answer.Proposed = last.Atlas
 			answer.Term = term
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/lab/sim"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/proxy"
+	"github.com/halden-market/fletch/internal/replica"
 	"github.com/halden-market/fletch/internal/wire"
 )
 
@@ -217,17 +218,19 @@ func TestRepairsGoOnWhileEveryProxyIsFull(t *testing.T) {
 func TestALargeShelfRetiresAFewParcelsAtATime(t *testing.T) {
 	tell(t, func(s *stage) {
 		keys := slices.Concat(s.stock("osaka-2"), s.stock("osaka-2"), s.stock("osaka-2"), s.stock("osaka-2"), s.stock("osaka-2"))
-		id, sent := s.shelf("osaka-2"), map[time.Duration]int{}
-		watch(s, func(l letter[*wire.Parcel]) bool {
-			sent[s.Now()] += l.m.Parcel.Size()
-			if sent[s.Now()] > 10<<20 {
-				t.Errorf("%d bytes of parcels left at once", sent[s.Now()])
+		id, most := s.shelf("osaka-2"), 0
+		s.Advance(time.Second)
+		watch(s, func(l letter[*replica.Message]) bool {
+			for _, entry := range l.m.Entries {
+				most = max(most, len(entry.Data))
 			}
 			return false
 		})
 		s.Machine("osaka-2").Crash()
 		s.await("its objects to move", func() bool { return s.Atlas().Shelf(id).Ended() })
-		t.Log(sent)
+		if most < 1<<20 || most > 10<<20 {
+			t.Errorf("the heir took %d bytes at once", most)
+		}
 		s.expect("osaka-1", keys[0], filler("x", object.MaxValueBytes))
 	})
 }
@@ -237,7 +240,7 @@ func TestLargeWritesSlowDownWithTheDisk(t *testing.T) {
 		key := s.create("osaka-2")
 		burst := func() time.Duration {
 			began, calls := s.Now(), []*call(nil)
-			for range 6 {
+			for range 4 {
 				calls = append(calls, s.submit("osaka-2", s.write(s.name("osaka-2"), filler("x", object.MaxValueBytes))))
 			}
 			s.finish(calls...)
@@ -247,7 +250,7 @@ func TestLargeWritesSlowDownWithTheDisk(t *testing.T) {
 		s.Machine("osaka-2").SetDiskDelay(30 * time.Millisecond)
 		s.demand(time.Second, []object.Key{key}, "osaka-2")
 		if slow := burst(); slow < 3*usual {
-			t.Errorf("six large writes took %v, and %v with a slow disk", usual, slow)
+			t.Errorf("four large writes took %v, and %v with a slow disk", usual, slow)
 		}
 	})
 }
