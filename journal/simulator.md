@@ -77,3 +77,52 @@ That was before [couriers](couriers.md). With them, 20,314 seeds passed at `e385
 did not finish: a rush under `pull` at 400 proxies, which uses no couriers. With that [mended](pull.md), 21,284 seeds passed at `9d020be`. The core
 then changed once more, for [leaves](leaving.md), and 101,000 passed and none failed: 60,000 from 90,000,000 at `8dbff00`, and 41,000 from
 91,000,000 at `ec5360e`, whose core differs only in the name of a constant.
+
+## What 100,000 clean seeds did not show
+A review of `423eff5` then found a lost write, and several ways to be stuck for good, all with faults that no seed drew. Only a fifth of
+the seeds ran the shipped settings, and even those had short timers. A clean campaign says nothing about what it never generates.
+
+**One kind of message.** A cut stops every protocol at once, and random loss stops none for long. The worst bug needed a proxy that was
+current in all but its atlas. So faults now lose or hold back one kind of message, for seconds. The first draft listed the kinds by hand, and so
+lacked 15 of 34. They are now drawn from `wire.Kinds` and Raft's own list. Most kinds are never sent in a given run, so a draw that has not been seen
+is drawn again, twice at most. Very late copies go by the same thought: the *n*th message of a step is copied with a chance of 3/*n* or 30/*n*, which
+favours the rare ones.
+
+**Shipped settings.** Three seeds in four run `atlas.DefaultSettings`, timers included, and a test counts them. We feared that a
+minute's wait for each dead proxy would double the cost, but an idle cluster is cheap. Receipts of five minutes would never expire in a run
+of twenty seconds, so some IDs are dated nearly five minutes back. An answer is judged by the date in its own ID, and the slack for that is still 2 s.
+
+**A generator is not enough.** Each known bug was put to the new seeds before its fix. Three were at first found seldom or never:
+
+| Bug | At first | What was changed | Then | Seeds |
+|---|---|---|---|---|
+| a voter erases its replica | 1 of 3,000, as a listing that never ended | the witness stops at the erasure, and does not wait for a second fault to make it matter | 7 of 1,500 | 21, 169, 479, 606 |
+| a late `Leave` evicts a new proxy | 0 of 3,000 | see below | 18 of 1,500 | 59, 135, 263, 330 |
+| an ID from the future runs again after `recover` | 0 of 120 recoveries | the witness stops at a revival that has no trace of some receipt, and does not wait for a retry | 3 of 400 recoveries | 102, 157; in flux 158 |
+| objects are unwritable after wrong clocks | 14 of 800 | | 25 of 1,500 | 32, 83, 92, 113 |
+| a retry after a rename gets 404 | 77 of 800 | | 143 of 1,500 | 10, 11, 23, 29 |
+| a restart after a region's loss stops groups for good | 16 of 800, in 6 of them the atlas | | 27 of 1,500 | 18, 47; the atlas in 138, 202, 203 |
+
+Those are the seeds of the simulator of `807258e`, with restarts during disasters switched on, against the core from before `3c3dd86`; the recoveries ran on `3c3dd86`.
+Plans have changed since, so the stories in `test/story` are what reproduces them.
+
+For the late `Leave` we guessed twice that the copies came at the wrong time, and sent more. The true reason was duller: the fault waited for the old
+proxy to exit before it reused the name, and in the simulator a removed proxy is seldom told. Nothing had ever been replaced. Look at a trace before tuning.
+
+A disaster waits for a whole cluster, which a storm seldom has. So 7% of the seeds begin with one. Others dwell on moving voters (3%), on reused names (2%)
+and on values of 256 KiB (1%).
+
+**What wrong clocks excuse.** One wrong clock excuses nothing. While several may be a majority, and for 5 s more, an ID may be refused or too old. Afterwards
+every object, and a fresh name in its bucket, must take any ID dated after those that clients had already used. Two exceptions are the product's
+own limits. Dates that wrong clocks gave to IDs get 410 when they truly come. And an object remembers only four ranges of such dates, so after more
+than three different errors the dates in between may get 410 too. One seed had an object shut from 73 s to 832 s in that way.
+
+**Deploys.** Each edition of the module computes something else and names itself in its outcome. The checker replays a call with the edition that the log
+names, and that must be no older than what the call's origins had. Values are padded with letters, since the checker takes any spacing of a value for the same.
+
+**What the new seeds found** besides is in `docs/bugs.md`: a 400 for a good ID after old messages, and a round trip of 70 hours. For the first we tried to believe the
+proxy's own clock whenever it agreed with the ID. An existing story rightly refused that: a clock that is a year ahead must not vouch for an ID from that year.
+Other failures were the simulator's. Its operator did not name a joiner that `recover-atlas` missed, its clients retried an ID from the future for ever,
+and its check of full memory did not know that a write may shrink a value. A listing was held to a write that a cut-off shelf had made after the operator had
+wrongly said `--assume-stopped`. And clocks that went a day wrong during a `recover` kept it from ending. [Recovery](../docs/recovery.md) assumes right clocks, so in those seeds
+they now go wrong only beforehand.

@@ -52,6 +52,7 @@ var faultKinds = []faultKind{
 	{"cut-region", 2, (*nemesis).cutRegion},
 	{"wrong-clocks", 2, (*nemesis).misleadClocks},
 	{"lose-region", 1, (*nemesis).loseRegion},
+	{"lose-atlas", 1, (*nemesis).loseAtlas},
 	{"replace", 1, (*nemesis).replace},
 }
 
@@ -64,7 +65,7 @@ func Faults() []Fault {
 	return names
 }
 
-func (n *nemesis) canRestart() bool { return n.damage != disaster }
+func (n *nemesis) canRestart() bool { return n.damage != disaster || n.plan.Restarts }
 
 func (n *nemesis) crash(machines ...*Machine) {
 	if !n.canRestart() {
@@ -83,10 +84,17 @@ func (n *nemesis) restartLater(m *Machine) {
 	n.disturb()
 	n.awhile(func() {
 		if !n.dead[m] && !m.gone {
-			m.Restart()
-			n.disturb()
+			n.restart(m)
 		}
 	})
+}
+
+func (n *nemesis) restart(m *Machine) {
+	m.Restart()
+	n.disturb()
+	if n.damage == disaster {
+		n.confirmLater(m)
+	}
 }
 
 // stepAside is a planned restart, which may lose patience.
@@ -104,8 +112,7 @@ func (n *nemesis) stepAside() {
 func (n *nemesis) reboot(p *process) {
 	if p.running() {
 		p.machine.Crash()
-		p.machine.Restart()
-		n.disturb()
+		n.restart(p.machine)
 	}
 }
 

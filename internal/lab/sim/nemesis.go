@@ -17,6 +17,8 @@ import (
 //   - A whole cluster may lose a region or any two proxies for good. Until it is
 //     whole again nothing else restarts, because three replicas of five are a
 //     quorum only while all three are sure of their disks.
+//   - If the plan has Restarts, others restart even then. And the atlas may lose its
+//     majority. Both stop groups until an operator steps in, and must lose nothing.
 type nemesis struct {
 	*Cluster
 	plan Plan

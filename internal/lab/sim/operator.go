@@ -3,9 +3,12 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/proxy"
 	"github.com/halden-market/fletch/internal/wire"
 	"github.com/halden-market/fletch/internal/world"
 )
@@ -61,6 +64,74 @@ func (n *nemesis) replaceRegion() {
 func (t *trial) rebuild() error {
 	t.nemesis.replaceRegion()
 	return nil
+}
+
+// confirmLater gives the operator's word for a disk, at once or when the faults have
+// stopped. It is true: no disk is rolled back during a disaster.
+func (n *nemesis) confirmLater(m *Machine) {
+	p := m.process
+	if p == nil {
+		return
+	}
+	delay := time.Second
+	if !n.stopped {
+		delay = n.dice.between(time.Second, n.plan.Length+time.Second)
+	}
+	p.after(delay, func() {
+		if n.damage == disaster {
+			n.tracef("the disk of %s is confirmed", m)
+			m.ConfirmDisk()
+		}
+	})
+}
+
+// loseAtlas destroys most of the atlas's voters, if every shelf keeps most of its own.
+func (n *nemesis) loseAtlas() {
+	ids := slices.Clone(n.atlas.Stewards)
+	n.dice.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	ids = ids[:len(ids)/2+1]
+	var doomed []*Machine
+	for _, id := range ids {
+		doomed = append(doomed, n.MachineOf(id))
+	}
+	stranded := func(s atlas.Shelf) bool {
+		left := slices.DeleteFunc(slices.Clone(s.Voters), func(id object.ProxyID) bool { return slices.Contains(ids, id) })
+		return !s.Ended() && (len(left) <= len(s.Voters)/2 || len(s.Former) > 0)
+	}
+	if !n.whole || !n.canSpare(doomed...) || slices.ContainsFunc(n.atlas.Shelves, stranded) {
+		return
+	}
+	n.damage = disaster
+	for _, m := range doomed {
+		n.bury(m)
+	}
+	lost := n.atlas.Version.Generation()
+	n.After(n.dice.between(0, n.plan.Length), func() { n.recoverAtlas(lost) })
+}
+
+// recoverAtlas tries until it succeeds, also after the faults have stopped. It names the
+// dead as stopped, and stops any joiner that is missed: the lost leader may have proposed to admit it.
+func (n *nemesis) recoverAtlas(generation uint32) {
+	if n.atlas.Version.Generation() > generation {
+		return
+	}
+	var stopped []string
+	for _, m := range n.machines {
+		if n.dead[m] {
+			stopped = append(stopped, m.Name)
+		}
+	}
+	at := n.anyRunning()
+	n.tracef("%s recovers the atlas without %v", at, stopped)
+	at.RecoverAtlas(stopped, func(v proxy.Verdict) {
+		n.tracef("the atlas's recovery ends: %q", v.Detail)
+		for _, m := range n.machines {
+			if m.joining && strings.Contains(v.Detail, m.Name) {
+				n.bury(m)
+			}
+		}
+		n.After(2*time.Second, func() { n.recoverAtlas(generation) })
+	})
 }
 
 // replace has a proxy leave, and a new one with an empty disk take its name. Copies of

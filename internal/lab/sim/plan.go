@@ -22,6 +22,8 @@ type Plan struct {
 	Gap, Longest time.Duration
 	// First, if set, is the first fault.
 	First Fault
+	// Restarts lets proxies restart during a disaster.
+	Restarts bool
 	// RoughStart has crashes and a bad network while the cluster is founded, too.
 	RoughStart bool
 	// Handicap, if set, strikes one proxy for good afterwards, or with Regional its whole region.
@@ -78,6 +80,7 @@ func Draw(seed uint64) Plan {
 	p.Faults = drawFaults(d)
 	p.Gap, p.Longest = d.scale(250*time.Millisecond, 4*time.Second), d.scale(time.Second, 16*time.Second)
 	p.RoughStart = d.chance(0.1)
+	p.Restarts = d.chance(0.5)
 	p.Drift = pick(d, 0, promisedDrift)
 	if d.chance(0.08) { // long enough to lose several disks in turn
 		p.Length *= 4
@@ -92,10 +95,14 @@ func Draw(seed uint64) Plan {
 	case n < 3:
 		p.moveVoters(d)
 	case n < 8:
-		p.loseRegion(d)
+		p.Resize(pick(d, 3, 3, 3, 4, 5), 3)
+		p.beginWith("lose-region")
 	case n < 10:
+		p.Resize(d.count(4, 6), d.count(3, 4))
+		p.beginWith("lose-atlas")
+	case n < 12:
 		p.replaceProxies(d)
-	case n < 11:
+	case n < 13:
 		p.Load.Padding = object.MaxValueBytes/2 - 20
 		p.Load.Operations, p.Load.Streak, p.Load.Rush, p.Load.Bystanders = 100, 0, 0, 0
 	}
@@ -120,10 +127,9 @@ func (p *Plan) moveVoters(d dice) {
 	}
 }
 
-// loseRegion begins with the disaster, which otherwise waits for a whole cluster and seldom finds one.
-func (p *Plan) loseRegion(d dice) {
-	p.Resize(pick(d, 3, 3, 3, 4, 5), 3)
-	p.First = "lose-region"
+// beginWith puts a disaster first. Later it would wait for a whole cluster, and seldom find one.
+func (p *Plan) beginWith(disaster Fault) {
+	p.First = disaster
 	p.Faults = append(p.Faults, "crash", "step-aside", "pause")
 }
 
@@ -219,7 +225,7 @@ func drawFaults(d dice) []Fault {
 }
 
 func (p Plan) String() string {
-	return fmt.Sprintf("%d regions of %d for %v, settings %s, load %s, faults %v every %v for up to %v, first %q, drift %d, handicap %q",
+	return fmt.Sprintf("%d regions of %d for %v, settings %s, load %s, faults %v every %v for up to %v, first %q, restarts %v, drift %d, handicap %q",
 		p.Regions, p.Proxies, p.Length.Round(time.Second), brief(p.Settings), brief(p.Load),
-		p.Faults, p.Gap.Round(time.Millisecond), p.Longest.Round(time.Millisecond), p.First, p.Drift, p.Handicap)
+		p.Faults, p.Gap.Round(time.Millisecond), p.Longest.Round(time.Millisecond), p.First, p.Restarts, p.Drift, p.Handicap)
 }

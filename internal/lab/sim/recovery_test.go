@@ -110,6 +110,9 @@ func (w *wreck) play() error {
 		return err
 	}
 	w.After(w.dice.between(2*time.Second, 6*time.Second), w.strike)
+	if w.dice.chance(0.25) { // now and never later, so that the operator can repair them before a recovery
+		w.nemesis.misleadClocks()
+	}
 	w.operate()
 	w.nemesis.caused++
 	for _, stage := range []func() error{w.storm, w.finish, w.settle, w.touchEverything, w.rest, w.checkVersions} {
@@ -200,6 +203,9 @@ func (w *wreck) destroy(machines []*Machine) {
 
 func (w *wreck) operate() {
 	w.After(w.dice.between(200*time.Millisecond, 3*time.Second), w.operate)
+	if w.clocks.misledSince(w.now) {
+		return // docs/recovery.md has wrong clocks repaired first
+	}
 	for _, s := range w.atlas.Shelves {
 		if swear := w.mustSwear(&s); s.Stranded && (!s.Ended() || swear && !s.AssumedStopped) {
 			w.anyRunning().Command(atlas.Command{Recover: s.ID, AssumeStopped: swear}, time.Second, func(proxy.Verdict) {})
@@ -221,7 +227,7 @@ func (w *wreck) checkVersions() error {
 		sent, answered time.Duration
 		object.Value
 	}
-	if w.witness.haunted && slices.ContainsFunc(w.atlas.Shelves, func(s atlas.Shelf) bool { return s.AssumedStopped }) {
+	if w.forked() {
 		return nil // the operator's word was false
 	}
 	sights := map[object.Key][]sight{}

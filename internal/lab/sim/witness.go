@@ -366,6 +366,11 @@ func (c *Cluster) observe(index uint64, applied shelf.Entry, state *shelf.State)
 	c.witness.clocksMisled = c.clocks.outvoted != 0
 	if c.witness.void[state.ID] {
 		c.witness.haunted = c.witness.haunted || index > c.witness.log(state.ID).last
+		for i := 0; i < len(applied) && c.forked(); i++ {
+			if write := applied[i].Write; write != nil {
+				c.witness.unproved[write.Key] = true
+			}
+		}
 		return
 	}
 	// The witness's copy shares no memory with the replica's.

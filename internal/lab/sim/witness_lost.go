@@ -31,6 +31,12 @@ func (c *Cluster) forgot(id object.OpID) bool {
 	return id.Time() <= c.witness.horizon || slices.ContainsFunc(c.atlas.Shelves, func(s atlas.Shelf) bool { return s.Recovering() })
 }
 
+// forked reports whether voters have served on that an operator said were stopped. Nothing
+// is promised of their answers.
+func (c *Cluster) forked() bool {
+	return c.witness.haunted && slices.ContainsFunc(c.atlas.Shelves, func(s atlas.Shelf) bool { return s.AssumedStopped })
+}
+
 // alive reports whether an object's current state is on a shelf that is not lost,
 // or on its way from one such to another.
 func (w *witness) alive(key object.Key) bool {
