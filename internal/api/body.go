@@ -79,15 +79,22 @@ type upload struct {
 	token  string
 	conn   *conn
 	began  time.Time
+	waited int64 // what its connection had waited for the throttle by then
 	size   int64
 	place  *list.Element // in arriving, until it has arrived or is cut off
 	cutOff bool
 }
 
+// age leaves out the waits for the throttle. Many uploads at once would otherwise
+// make each other slow, and cut each other off before any had arrived.
+func (up *upload) age() time.Duration {
+	return time.Since(up.began) - time.Duration(up.conn.socket.waited.Load()-up.waited)
+}
+
 func (u *uploads) begin(token string, c *conn) *upload {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	up := &upload{token: token, conn: c, began: time.Now()}
+	up := &upload{token: token, conn: c, began: time.Now(), waited: c.socket.waited.Load()}
 	up.place = u.arriving.PushBack(up)
 	return up
 }
@@ -112,10 +119,7 @@ func (u *uploads) grow(up *upload, size int64) bool {
 func (u *uploads) cutOffOneBefore(up *upload) bool {
 	for e := u.arriving.Front(); e != up.place; e = e.Next() {
 		older := e.Value.(*upload)
-		if time.Since(older.began) < u.slow {
-			break
-		}
-		if older.token == up.token {
+		if older.token == up.token && older.age() >= u.slow {
 			older.cutOff = true
 			u.arriving.Remove(e)
 			u.resize(older, 0)

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -50,12 +51,13 @@ func addressOf(c net.Conn) (address netip.Prefix) {
 }
 
 // account is what one connection may spend without waiting. Only the connection's
-// own goroutine uses it.
+// own goroutine changes it.
 type account struct {
 	throttle *throttle
 	closed   chan struct{} // closed with the connection
 	caller   caller
 	credit   time.Duration // negative for a debt, which the next spend settles
+	waited   atomic.Int64  // nanoseconds, in all
 }
 
 // spend returns when work of that cost may be done, or with net.ErrClosed.
@@ -66,7 +68,10 @@ func (a *account) spend(cost time.Duration) error {
 	}
 	debt := -a.credit
 	a.credit = 0
-	return a.throttle.wait(a.caller, debt, a.closed)
+	began := time.Now()
+	err := a.throttle.wait(a.caller, debt, a.closed)
+	a.waited.Add(int64(time.Since(began)))
+	return err
 }
 
 // throttle lets work have half of one processor, a millisecond at a time. Callers

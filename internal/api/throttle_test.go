@@ -120,3 +120,22 @@ func TestAHandshakePaysJustBeforeItsCryptography(t *testing.T) {
 		_ = near.Close()
 	}
 }
+
+func TestWaitingForTheThrottleDoesNotMakeAnUploadSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, _ := net.Pipe()
+		th := &throttle{queues: map[caller]*queue{}, busyUntil: time.Now().Add(time.Minute)}
+		c := &conn{Conn: near, socket: socket{account: account{throttle: th}}}
+		u := &uploads{free: 100, slow: time.Second, held: map[string]int64{}}
+		u.grow(u.begin("a", c), 50)
+		must(t, c.socket.spend(syscallCost))
+		later := u.begin("a", &conn{})
+		if u.grow(later, 50) {
+			t.Error("an upload was cut off for the throttle's delay")
+		}
+		time.Sleep(time.Second)
+		if !u.grow(later, 50) {
+			t.Error("an upload was not cut off for its own")
+		}
+	})
+}
