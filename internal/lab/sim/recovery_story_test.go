@@ -322,6 +322,7 @@ func keepMoving(t *testing.T, dawdles func(now, lostAt time.Duration) bool) {
 func TestRecoveryShutsOutAMajorityThatWasOnlyCutOff(t *testing.T) {
 	m := newMishap(t, 6)
 	m.put("osaka-1", "a", "1")
+	m.put("osaka-1", "b", "1")
 	m.Advance(time.Second)
 	var offers []*wire.Parcel
 	m.Watch(func(_, _ *Machine, message wire.Message) bool {
@@ -332,12 +333,17 @@ func TestRecoveryShutsOutAMajorityThatWasOnlyCutOff(t *testing.T) {
 	})
 	heal := m.Isolate(m.voters[:3]...)
 	taker := m.Machine("frankfurt-1")
-	m.Inject(taker, m.voters[0], &wire.Want{Seek: wire.Seek{Key: "a"}, Taker: m.atlas.Proxy(taker.ID()).Shelf, Age: wire.Age{ID: m.NewID(), Origin: 1}})
+	want := func(key object.Key) {
+		m.Inject(taker, m.voters[0], &wire.Want{Seek: wire.Seek{Key: key}, Taker: m.atlas.Proxy(taker.ID()).Shelf, Age: wire.Age{ID: m.NewID(), Origin: 1}})
+	}
+	want("a")
 	m.giveUp()
 	m.findings()
 	m.put(m.bystander, "a", "2")
+	m.put(m.bystander, "b", "2")
 
-	// The cut ends, but at first the old shelf gets no news of the atlas. The parcel with its copy arrives.
+	// The cut ends, but at first the old shelf gets no news of the atlas. The parcel with its copy
+	// of one object arrives, and it is asked for the other.
 	hear := m.Watch(func(_, to *Machine, message wire.Message) bool {
 		_, news := message.(*atlas.Atlas)
 		return !news || !slices.Contains(m.voters[:3], to)
@@ -346,13 +352,17 @@ func TestRecoveryShutsOutAMajorityThatWasOnlyCutOff(t *testing.T) {
 	m.Advance(2 * time.Second)
 	m.insist(len(offers) > 0, "the old shelf offered nothing")
 	m.Inject(m.voters[0], taker, offers[0])
+	want("b")
 	m.Advance(3 * time.Second)
+	m.insist(!slices.ContainsFunc(offers, func(o *wire.Parcel) bool { return slices.Contains(o.Parcel.Keys(), "b") }), "the old shelf still gives")
 	m.expect("frankfurt-1", "a", "2")
+	m.expect("frankfurt-1", "b", "2")
 
 	hear()
 	m.end()
 	for _, machine := range m.machines {
 		m.expect(machine.Name, "a", "2")
+		m.expect(machine.Name, "b", "2")
 		m.insist(!slices.ContainsFunc(machine.life.disk.load(), func(s replica.Saved) bool { return object.ShelfID(s.Group) == m.shelf }), "%s still has a replica", machine)
 	}
 }
