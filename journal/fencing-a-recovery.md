@@ -31,4 +31,7 @@ work during it, and the recovery is called done only afterwards.
 - Nothing while all voters answer. A shelf that has missed one for 2.5 s sends four small requests every few seconds.
 - A shelf that misses a voter, and reaches neither the atlas's leader nor any whole shelf, stops after 10 s. Before, it served on. That is a majority on an
   island, or a cluster of three regions that has lost one and then its atlas.
+- We had missed how little that takes in a small cluster. We crashed the atlas's leader and two more of its voters, one in each of three regions. With 3 regions
+  of 3 proxies, and 4 of 3, no shelf was whole, and all 9 and 12 stopped, though each had its quorum. With 3 of 5, 5 of 2, 5 of 3 and 5 of 5, at least three
+  were whole and none stopped. A permit from a majority of all proxies might close this, if a recovery waited for such a majority too. It is not built.
 - A recovery took some seconds. It now takes about 20 until objects can be read, and 80 until they can be written.

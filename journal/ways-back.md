@@ -21,6 +21,15 @@ acted on.
 The new group keeps its ID. Its versions, terms and indexes begin above any that the old could reach, so all that compares them goes on working, and
 old voters erase themselves when they see the new atlas. A proxy that is polling answers no other poll, which is all that two operators at once need.
 
+### An answer has to be a promise
+The first version asked once, and waited four seconds. A voter that had just said "no leader" could elect one in that time, and the old group then
+acknowledged commands that the new one never heard of. A story lost a leave that way. With a join, one ID would have gone to two proxies.
+
+- *Have a voter keep quiet for some seconds after it answers.* The asker may be paused for longer, or its result may be lost.
+- *Freeze at the first question.* Then a command that is mistyped, or run only to see who is silent, destroys a working atlas.
+- *Chosen: a second round, only after the first would have succeeded, in which each replica is frozen on disk before it answers.* A recovery that is
+  broken off leaves frozen voters, so one frozen voter lets the next go ahead even if the rest have a leader.
+
 ## Saying so first
 Only a leader knows how many voters answer, so it tells its followers in every message. `fletch safe-to-stop` asks one proxy, and works without the atlas. We
 thought of letting a proxy refuse SIGTERM. A supervisor would kill it a little later, with no handover, so it logs an error and stops.

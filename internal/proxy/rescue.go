@@ -34,15 +34,20 @@ func (p *Proxy) groupsWhere(holds func(*replica.Group) bool) (ids []object.Shelf
 }
 
 const (
-	// atlasPollTime is how long all proxies get to show their copies. It is waited out even
-	// if they are prompt, in case one answers that is said to have stopped.
+	// atlasPollTime is how long all proxies get to show their copies. The first round waits it out
+	// even if they are prompt, in case one answers that is said to have stopped.
 	atlasPollTime  = 4 * time.Second
 	atlasPollEvery = 500 * time.Millisecond
 )
 
 // atlasPoll is a search for the newest atlas that any proxy has acted on. Every proxy must
 // answer, and a proxy that polls answers nobody else, so of two at once at most one succeeds.
+//
+// It has two rounds. The first changes nothing, and shows that the recovery is needed and can
+// succeed. The second freezes each of the old group's replicas before it answers, since the
+// group could otherwise elect a leader after all, and decide what the new one never hears of.
 type atlasPoll struct {
+	freezing   bool // in the second round
 	ticket     uint64
 	generation uint32
 	stopped    []string
@@ -52,6 +57,7 @@ type atlasPoll struct {
 
 	answered []object.ProxyID
 	leader   object.ProxyID
+	frozen   bool // some replica is, so a recovery has begun and must be finished
 	// proposed is the newest version that is in some voter's log, and term that log's.
 	proposed *atlas.Atlas
 	term     uint64
@@ -83,7 +89,14 @@ func (p *Proxy) onAtlasRequest(from object.ProxyID, m *wire.AtlasRequest) {
 		answer.Agreed = p.router.View.Atlas
 	}
 	if p.atlas != nil {
+		if m.Freeze && p.router.View.Version.Generation() <= m.Generation {
+			p.atlas.group.Freeze()
+			if !p.atlas.group.Frozen() {
+				return // the answer is a promise, which a restart must not undo
+			}
+		}
 		answer.Leader = p.atlas.group.Leader()
+		answer.Frozen = p.atlas.group.Inert()
 		if term, _, unapplied := p.atlas.group.Remains(); len(unapplied) > 0 {
 			var last steward.Machine
 			must(last.Restore(&replica.Snapshot{Data: unapplied[len(unapplied)-1]}))
@@ -101,6 +114,7 @@ func (p *Proxy) onAtlasCopy(from object.ProxyID, m *wire.AtlasCopy) {
 	}
 	poll.answered = append(poll.answered, from)
 	poll.leader = max(poll.leader, m.Leader)
+	poll.frozen = poll.frozen || m.Frozen
 	if m.Agreed != nil {
 		p.adopt(m.Agreed, from)
 	}
@@ -113,34 +127,53 @@ func (p *Proxy) onAtlasCopy(from object.ProxyID, m *wire.AtlasCopy) {
 
 func (p *Proxy) tickAtlasPoll() {
 	poll, now := p.atlasPoll, p.router.Now
-	switch {
-	case poll == nil:
-	case now >= poll.endsAt:
-		p.atlasPoll = nil
+	if poll == nil {
+		return
+	}
+	if poll.freezing || now >= poll.endsAt {
 		next, err := poll.conclude(p.router.View.Atlas)
-		if err != nil {
+		switch {
+		case err == nil && poll.freezing:
+			p.refound(next)
+			return
+		case err == nil:
+			*poll = atlasPoll{
+				freezing: true, ticket: p.host.Rand.Uint64(), generation: poll.generation, stopped: poll.stopped,
+				done: poll.done, endsAt: now + atlasPollTime,
+			}
+		case now >= poll.endsAt:
+			p.atlasPoll = nil
 			poll.done(Verdict{Status: object.Invalid, Detail: err.Error()})
 			return
 		}
-		p.config.Log.Warn("recovered the atlas", "version", next.Version, "voters", next.Stewards, "removed", poll.stopped)
-		p.adopt(next, 0)
-		for _, id := range poll.answered {
-			p.send(id, next)
-		}
-		poll.done(Verdict{Atlas: next})
-	case now-poll.askedAt >= atlasPollEvery:
-		poll.askedAt = now
-		for _, other := range p.router.View.Proxies {
-			if other.State != atlas.Removed && !slices.Contains(poll.answered, other.ID) {
-				p.send(other.ID, &wire.AtlasRequest{Ticket: poll.ticket, Have: p.router.View.Version})
-			}
+	}
+	if now-poll.askedAt < atlasPollEvery {
+		return
+	}
+	poll.askedAt = now
+	request := &wire.AtlasRequest{Ticket: poll.ticket, Have: p.router.View.Version, Freeze: poll.freezing, Generation: poll.generation}
+	for _, other := range p.router.View.Proxies {
+		if other.State != atlas.Removed && !slices.Contains(poll.answered, other.ID) {
+			p.send(other.ID, request)
 		}
 	}
 }
 
+// refound ends a poll that has succeeded.
+func (p *Proxy) refound(next *atlas.Atlas) {
+	poll := p.atlasPoll
+	p.atlasPoll = nil
+	p.config.Log.Warn("recovered the atlas", "version", next.Version, "voters", next.Stewards, "removed", poll.stopped)
+	p.adopt(next, 0)
+	for _, id := range poll.answered {
+		p.send(id, next)
+	}
+	poll.done(Verdict{Atlas: next})
+}
+
 // conclude makes the new atlas, or says what the operator must see to first.
 func (poll *atlasPoll) conclude(agreed *atlas.Atlas) (*atlas.Atlas, error) {
-	if poll.leader != 0 || agreed.Version.Generation() != poll.generation {
+	if poll.leader != 0 && !poll.frozen || agreed.Version.Generation() != poll.generation {
 		return nil, errors.New("the atlas needs no recovery: it has a leader, or has just been recovered")
 	}
 	newest := agreed
@@ -165,7 +198,7 @@ func (poll *atlasPoll) conclude(agreed *atlas.Atlas) (*atlas.Atlas, error) {
 		return nil, fmt.Errorf("%d proxies did not answer, and may have a newer atlas. Start them or, if they are gone for good, say --assume-stopped %s",
 			len(silent), strings.Join(silent, ","))
 	}
-	return steward.Refound(newest, stopped)
+	return steward.Refound(agreed, newest, stopped)
 }
 
 // dropReplacedAtlas erases this proxy's replica of the atlas if a recovery has replaced its group.

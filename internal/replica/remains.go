@@ -27,10 +27,19 @@ func (g *Group) Remains() (term, index uint64, unapplied [][]byte) {
 
 // Freeze takes the replica out of its group for good, also across restarts.
 func (g *Group) Freeze() {
+	if g.frozenAt != 0 {
+		return
+	}
+	if g.lead != nil {
+		g.stepDown()
+	}
 	g.vote.Frozen = true
 	g.host.write(Write{Group: g.id, Vote: new(g.vote)}, 0)
 	g.frozenAt = g.host.serial
 }
+
+// Inert reports whether Freeze has been called, in this run or an earlier one.
+func (g *Group) Inert() bool { return g.vote.Frozen }
 
 // Frozen reports whether a call of Freeze has reached the disk.
 func (g *Group) Frozen() bool { return g.frozenAt != 0 && g.host.synced >= g.frozenAt }

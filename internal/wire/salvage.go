@@ -77,6 +77,9 @@ type Permit struct {
 type AtlasRequest struct {
 	Ticket uint64
 	Have   atlas.Version
+	// Freeze first takes the proxy's replica of that generation of the atlas out of its group, for good.
+	Freeze     bool
+	Generation uint32
 }
 
 // AtlasCopy answers an AtlasRequest.
@@ -90,4 +93,6 @@ type AtlasCopy struct {
 	Term     uint64
 	// Leader leads the atlas's group, if the proxy is a voter that has just heard from it.
 	Leader object.ProxyID
+	// Frozen is set if a recovery, this one or an earlier, has frozen the proxy's replica.
+	Frozen bool
 }

@@ -11,9 +11,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *AtlasCopy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Ticket"
-	o = append(o, 0x85, 0xa6, 0x54, 0x69, 0x63, 0x6b, 0x65, 0x74)
+	o = append(o, 0x86, 0xa6, 0x54, 0x69, 0x63, 0x6b, 0x65, 0x74)
 	o = msgp.AppendUint64(o, z.Ticket)
 	// string "Agreed"
 	o = append(o, 0xa6, 0x41, 0x67, 0x72, 0x65, 0x65, 0x64)
@@ -47,6 +47,9 @@ func (z *AtlasCopy) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Leader")
 		return
 	}
+	// string "Frozen"
+	o = append(o, 0xa6, 0x46, 0x72, 0x6f, 0x7a, 0x65, 0x6e)
+	o = msgp.AppendBool(o, z.Frozen)
 	return
 }
 
@@ -120,6 +123,12 @@ func (z *AtlasCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Leader")
 				return
 			}
+		case "Frozen":
+			z.Frozen, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Frozen")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -146,16 +155,16 @@ func (z *AtlasCopy) Msgsize() (s int) {
 	} else {
 		s += z.Proposed.Msgsize()
 	}
-	s += 5 + msgp.Uint64Size + 7 + z.Leader.Msgsize()
+	s += 5 + msgp.Uint64Size + 7 + z.Leader.Msgsize() + 7 + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *AtlasRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 4
 	// string "Ticket"
-	o = append(o, 0x82, 0xa6, 0x54, 0x69, 0x63, 0x6b, 0x65, 0x74)
+	o = append(o, 0x84, 0xa6, 0x54, 0x69, 0x63, 0x6b, 0x65, 0x74)
 	o = msgp.AppendUint64(o, z.Ticket)
 	// string "Have"
 	o = append(o, 0xa4, 0x48, 0x61, 0x76, 0x65)
@@ -164,6 +173,12 @@ func (z *AtlasRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Have")
 		return
 	}
+	// string "Freeze"
+	o = append(o, 0xa6, 0x46, 0x72, 0x65, 0x65, 0x7a, 0x65)
+	o = msgp.AppendBool(o, z.Freeze)
+	// string "Generation"
+	o = append(o, 0xaa, 0x47, 0x65, 0x6e, 0x65, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint32(o, z.Generation)
 	return
 }
 
@@ -197,6 +212,18 @@ func (z *AtlasRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Have")
 				return
 			}
+		case "Freeze":
+			z.Freeze, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Freeze")
+				return
+			}
+		case "Generation":
+			z.Generation, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -211,7 +238,7 @@ func (z *AtlasRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AtlasRequest) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint64Size + 5 + z.Have.Msgsize()
+	s = 1 + 7 + msgp.Uint64Size + 5 + z.Have.Msgsize() + 7 + msgp.BoolSize + 11 + msgp.Uint32Size
 	return
 }
 

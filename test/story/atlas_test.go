@@ -10,6 +10,8 @@ import (
 	"github.com/halden-market/fletch/internal/lab/sim"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/proxy"
+	"github.com/halden-market/fletch/internal/replica"
+	"github.com/halden-market/fletch/internal/wire"
 )
 
 // Three regions. One is lost for good. Ten minutes later one surviving proxy is restarted,
@@ -182,4 +184,104 @@ func TestOfTwoRecoveriesOfTheAtlasAtMostOneSucceeds(t *testing.T) {
 	if successes > 1 {
 		t.Fatal("there are two atlases of one version")
 	}
+}
+
+// The atlas's voters find each other again just after they have told a recovery that they have no
+// leader. The recovering proxy hears nothing of what they decide, and they hear late of its result.
+func TestARecoveryOfTheAtlasKeepsWhatTheOldGroupDecidesMeanwhile(t *testing.T) {
+	tell(t, func(s *stage) {
+		const at = "virginia-2"
+		split := s.splitAtlas()
+		deaf := intercept(s, func(l letter[*atlas.Atlas]) bool { return l.to.Name == at || l.from.Name == at })
+		var recovery *proxy.Verdict
+		s.Machine(at).RecoverAtlas(nil, func(v proxy.Verdict) { recovery = &v })
+		s.Advance(400 * time.Millisecond)
+		split.end()
+		leave := func(name string) bool {
+			return s.Command("osaka-2", atlas.Command{Leave: []string{name}}).Status == object.Succeeded
+		}
+		if !leave("frankfurt-2") {
+			t.Fatal("the old group decides nothing")
+		}
+		s.await("the recovery", func() bool { return recovery != nil })
+		if recovery.Status != object.Succeeded {
+			t.Fatal(recovery.Detail)
+		}
+		if recovery.Atlas.Proxy(s.Machine("frankfurt-2").ID()).State < atlas.Leaving {
+			t.Fatal("the recovery has undone a leave that was acknowledged")
+		}
+		if leave("tokyo-2") {
+			t.Fatal("the old group still decides")
+		}
+		deaf.end()
+		s.settle()
+	})
+}
+
+// The recovering proxy dies when it has frozen one voter, and the other four then elect a leader.
+func TestARecoveryOfTheAtlasThatWasBrokenOffCanBeFinished(t *testing.T) {
+	tell(t, func(s *stage) {
+		split, first := s.splitAtlas(), s.Atlas().Stewards[0]
+		spared := intercept(s, func(l letter[*wire.AtlasRequest]) bool { return l.m.Freeze && l.to.ID() != first })
+		s.Machine("virginia-2").RecoverAtlas(nil, func(proxy.Verdict) {})
+		s.await("the second round", spared.any)
+		s.Advance(time.Second)
+		s.Machine("virginia-2").Crash()
+		spared.end()
+		split.end()
+		s.Machine("virginia-2").Restart()
+		s.await("a leader", func() bool { return s.Survey("osaka-2") != nil })
+		if v := s.RecoverAtlas("tokyo-2"); v.Status != object.Succeeded {
+			t.Fatal(v.Detail)
+		}
+		s.settle()
+	})
+}
+
+// splitAtlas keeps the atlas's voters from hearing each other, and waits until they have no leader.
+func (s *stage) splitAtlas() *tap[*replica.Message] {
+	split := intercept(s, func(l letter[*replica.Message]) bool { return l.m.Group == 0 })
+	s.Advance(5 * time.Second)
+	return split
+}
+
+// With nine proxies, every shelf has one of the three that died, so none can give a permit.
+func TestShelvesThatStoppedWithTheAtlasResumeWhenItIsRecovered(t *testing.T) {
+	t.Parallel()
+	s := sizedStage(t, 3, 3)
+	const at = "osaka-2"
+	key := s.create(at)
+	dead := s.loseAtlas()
+	s.Advance(10 * time.Second)
+	if a := s.Get(at, key); a.Outcome.Status.Ran() {
+		t.Fatal("a shelf serves without a permit")
+	}
+	if v := s.RecoverAtlas(at, dead...); v.Status != object.Succeeded {
+		t.Fatal(v.Detail)
+	}
+	s.expect(at, key, "0")
+}
+
+// The atlas's leader is cut off just as it proposes a shelf for a newcomer, so no voter has founded that.
+func TestAShelfThatWasOnlyProposedIsFoundedAfterARecoveryOfTheAtlas(t *testing.T) {
+	tell(t, func(s *stage) {
+		shelves, proposed := len(s.Atlas().Shelves), false
+		split := intercept(s, func(l letter[*replica.Message]) bool {
+			for _, e := range l.m.Entries {
+				var next atlas.Atlas
+				if _, err := next.UnmarshalMsg(e.Data); l.m.Group == 0 && err == nil && len(next.Shelves) > shelves {
+					proposed = true
+				}
+			}
+			return proposed && l.m.Group == 0 && replica.Generation(l.m.Term) == 0
+		})
+		fresh := s.Add("osaka")
+		s.await("the proposal", split.any)
+		s.Advance(5 * time.Second)
+		if v := s.RecoverAtlas("virginia-2"); v.Status != object.Succeeded {
+			t.Fatal(v.Detail)
+		}
+		s.settle()
+		s.put(fresh.Name, "a", "1")
+	})
 }
