@@ -41,7 +41,8 @@ func (p *Process) flip(ctx context.Context, change func(*switches)) error {
 	if err != nil {
 		return err
 	}
-	return p.site.request(ctx, http.MethodPut, p.URL+server.SwitchesPath, body, nil)
+	// A proxy that has just been restarted may not be listening yet.
+	return p.retry(ctx, func() error { return p.site.request(ctx, http.MethodPut, p.URL+server.SwitchesPath, body, nil) })
 }
 
 // Leave asks the cluster, through this proxy, to let it go. The proxy exits by
