@@ -125,14 +125,21 @@ func (f *runFlags) layout(path string) (*workload.Layout, error) {
 }
 
 func (f *runFlags) bundle() (*local.Bundle, error) {
-	var known bool
-	if f.settings.Placement, known = map[string]atlas.Placement{"adaptive": atlas.Adaptive, "pull": atlas.Pull}[f.placement]; !known {
-		return nil, fmt.Errorf("no placement %q: try adaptive or pull", f.placement)
-	}
-	if f.settings.Routes, known = map[string]atlas.Routes{"shortcuts": atlas.Shortcuts, "tree": atlas.AlongTree}[f.routes]; !known {
-		return nil, fmt.Errorf("no routes %q: try shortcuts or tree", f.routes)
+	if err := f.parseSettings(); err != nil {
+		return nil, err
 	}
 	return local.NewBundle(f.settings)
+}
+
+func (f *runFlags) parseSettings() error {
+	var known bool
+	if f.settings.Placement, known = map[string]atlas.Placement{"adaptive": atlas.Adaptive, "pull": atlas.Pull}[f.placement]; !known {
+		return fmt.Errorf("no placement %q: try adaptive or pull", f.placement)
+	}
+	if f.settings.Routes, known = map[string]atlas.Routes{"shortcuts": atlas.Shortcuts, "tree": atlas.AlongTree}[f.routes]; !known {
+		return fmt.Errorf("no routes %q: try shortcuts or tree", f.routes)
+	}
+	return nil
 }
 
 func (f *runFlags) conduct(command *cobra.Command, config conduct.Config) error {

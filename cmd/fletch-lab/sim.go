@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,17 +46,32 @@ type campaign struct {
 
 func init() {
 	c := &campaign{}
+	var timed timedFlags
 	command := &cobra.Command{
 		Use:   "sim",
 		Short: "Run the production core under a simulated network, disk and clock",
 		Long: `Each seed draws a cluster, a workload and faults, plays them, and checks every
-promise. A seed replays exactly, on the same commit.`,
+promise. A seed replays exactly, on the same commit.
+
+With --workload it plays that file instead, on 40 regions of 10 proxies unless told
+otherwise. Work then takes time, and the report is the same as that of run.`,
 		Example: `  fletch-lab sim --seeds 1000
   fletch-lab sim --fresh --for 5m
   fletch-lab sim --seed 4711 -vv > trace.txt
-  fletch-lab sim --regions 40 --proxies 25 --faults crash,outage`,
+  fletch-lab sim --regions 40 --proxies 25 --faults crash,outage
+  fletch-lab sim --workload workloads/peak.json --report peak.json
+  fletch-lab sim --workload workloads/rolling-deploy.json --no-check --busiest 3 --trace 20,21 --until 30s`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if timed.workload != "" {
+				timed.run.regions = cmp.Or(c.regions, 40)
+				timed.run.proxies = cmp.Or(c.proxies, 10)
+				timed.config.Threads = c.workers
+				if cmd.Flags().Changed("seed") {
+					timed.run.adjust.Seed = c.first
+				}
+				return timed.play(cmd)
+			}
 			if c.limit > 0 && !cmd.Flags().Changed("seeds") {
 				c.seeds = 1 << 62
 			}
@@ -74,6 +90,8 @@ promise. A seed replays exactly, on the same commit.`,
 	flags.StringSliceVar(&c.faults, "faults", nil, fmt.Sprintf("kinds of fault, instead of what the seed draws: none, or some of %v", sim.Faults()))
 	flags.CountVarP(&c.verbosity, "verbose", "v", "trace faults, clients and logs; twice, messages too; three times, also Raft's")
 	flags.DurationVar(&c.since, "since", 0, "trace messages only from this simulated time on")
+	flags.SortFlags = false
+	timed.add(flags)
 	root.AddCommand(command)
 }
 

@@ -77,6 +77,8 @@ type Run struct {
 	ProxyMachines      []Fleet   `json:"proxy_machines,omitempty"`
 	Generators         int       `json:"generators"`
 	ClockUncertaintyMs Figure    `json:"clock_uncertainty_ms"`
+	// Simulated is set if no real proxy ran.
+	Simulated bool `json:"simulated,omitempty"`
 	// StageSeconds has the time that each step of the run took.
 	StageSeconds map[string]Figure `json:"stage_seconds"`
 }
