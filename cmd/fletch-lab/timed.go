@@ -12,7 +12,9 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/halden-market/fletch/internal/atlas"
+	"github.com/halden-market/fletch/internal/lab/report"
 	"github.com/halden-market/fletch/internal/lab/timed"
+	"github.com/halden-market/fletch/internal/lab/workload"
 	"github.com/halden-market/fletch/internal/lean"
 )
 
@@ -65,10 +67,7 @@ func (f *timedFlags) play(command *cobra.Command) error {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(100)
-	}
-	defer lean.KeepHugePages()()
+	fitHeap(f.config.Layout)
 	r, err := timed.Run(command.Context(), f.config)
 	if errors.Is(err, timed.ErrCutShort) {
 		return nil
@@ -99,4 +98,18 @@ func (f *timedFlags) prepare(command *cobra.Command) (err error) {
 	err = f.run.parseSettings()
 	f.config.Settings = f.run.settings
 	return err
+}
+
+// fitHeap spends memory on speed, up to two fifths of the machine's.
+func fitHeap(l *workload.Layout) {
+	const bytesPerObject = 24 << 10
+	limit := report.ThisMachine().MemoryGiB * 2 / 5
+	if limit == 0 {
+		return
+	}
+	lean.ReserveHugePages(min(limit, 4+l.Objects()*bytesPerObject>>30))
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetGCPercent(200)
+		debug.SetMemoryLimit(int64(limit) << 30)
+	}
 }

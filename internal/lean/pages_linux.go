@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"runtime/debug"
 
 	"golang.org/x/sys/unix"
 )
@@ -44,4 +45,16 @@ func (p *pages) isHeap(from, to uintptr) bool {
 	const reach = 1 << 36
 	landmark := reflect.ValueOf(p.asked).Pointer()
 	return (from|to)%hugePage == 0 && uint64(max(from, landmark)-min(from, landmark)) < reach
+}
+
+// ReserveHugePages puts the heap's next gigabytes on huge pages, for a program whose heap
+// grows faster than enlarge could follow. It uses addresses, and no memory.
+func ReserveHugePages(gigabytes int) {
+	blocks := make([][]byte, gigabytes)
+	for i := range blocks {
+		blocks[i] = make([]byte, 1<<30)
+		_ = unix.Madvise(blocks[i], unix.MADV_HUGEPAGE)
+	}
+	clear(blocks)
+	debug.FreeOSMemory()
 }

@@ -36,3 +36,6 @@ func (*Ring) Close() error { return nil }
 type pages struct{}
 
 func (pages) enlarge() {}
+
+// ReserveHugePages does nothing here.
+func ReserveHugePages(int) {}
