@@ -2,6 +2,7 @@ package books
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -34,6 +35,9 @@ func (b *books) balance() {
 	for _, a := range b.order {
 		b.close(a, &s)
 	}
+	for _, a := range b.order {
+		b.checkSeats(a)
+	}
 	events := map[int]sale{}
 	for i := range s.blocks {
 		block := &s.blocks[i]
@@ -64,14 +68,14 @@ func (b *books) balance() {
 // close puts an object's final value on the sheet.
 func (b *books) close(a *account, s *sheet) {
 	called := a.version > 0 || a.doubtful
-	if a.final == nil || a.final.Outcome.Got[0].Version == 0 {
+	if a.final == nil || a.final.Version == 0 {
 		if called && a.final == nil {
 			b.report.Add(Unread, "%s was written, and never read whole", a.key)
 		}
 		s.partial = s.partial || called
 		return
 	}
-	final := a.final.Outcome.Got[0]
+	final := a.final
 	if final.Version < a.version {
 		b.report.Add(Unread, "%s reached version %d, and its last whole read has version %d", a.key, a.version, final.Version)
 		s.partial = true
@@ -100,7 +104,7 @@ var emptyCart = shop.NewCart()
 
 func finalEntry[T any](b *books, a *account) entry[T] {
 	e := entry[T]{account: a}
-	b.decode(a.final.Outcome.Got[0].JSON, &e.value, a.key)
+	b.decode(a.final.JSON, &e.value, a.key)
 	return e
 }
 
@@ -112,8 +116,20 @@ func (b *books) balanceCart(cart entry[shop.Cart], s *sheet) {
 	s.carts = sale{s.carts.tickets + cart.value.Tickets, s.carts.money + cart.value.Spent}
 	for _, block := range slices.Sorted(maps.Keys(cart.value.Holds)) {
 		held := cart.value.Holds[block]
-		b.assign(block, held.Count, held.Seats, "the hold of "+string(cart.key))
-		b.account(object.Key(block)).held += held.Count
+		a := b.account(object.Key(block))
+		b.holders = append(b.holders, cart.key)
+		b.assign(a, held.Count, held.Seats, ^owner(len(b.holders)-1))
+		a.held += held.Count
+	}
+}
+
+func (b *books) checkSeats(block *account) {
+	seats := block.assigned
+	slices.SortStableFunc(seats, func(x, y seat) int { return cmp.Compare(x.number, y.number) })
+	for i := 1; i < len(seats); i++ {
+		if first, second := seats[i-1], seats[i]; first.number == second.number {
+			b.report.Add(SoldTwice, "seat %d of %s belongs to both %s and %s", first.number, block.key, b.name(first.owner), b.name(second.owner))
+		}
 	}
 }
 
@@ -134,9 +150,9 @@ func (b *books) balanceBlock(block *entry[shop.Block], partial bool) {
 	}
 	taken := v.Taken()
 	agree(b, block.key, "held + sold", v.Held+v.Sold, "its map", len(taken))
-	for _, number := range block.assigned {
-		if _, marked := slices.BinarySearch(taken, number); !marked {
-			b.report.Add(StillForSale, "seat %d of %s belongs to %s, and is free in the map", number, block.key, b.seats[seat{string(block.key), number}])
+	for _, s := range block.assigned {
+		if _, marked := slices.BinarySearch(taken, int(s.number)); !marked {
+			b.report.Add(StillForSale, "seat %d of %s belongs to %s, and is free in the map", s.number, block.key, b.name(s.owner))
 		}
 	}
 }

@@ -25,32 +25,51 @@ const (
 	Unread       history.Kind = "no final read"
 )
 
-// Audit checks a history of the shop in every way: with history.Check, replaying
-// the shop's procedures, and with Check. Its only error is a shop that does not
-// compile.
-func Audit(records []history.Record, options history.Options) (*history.Report, error) {
+// Options are those with which to check a history of the shop. Its only error is a
+// shop that does not compile.
+func Options(options history.Options) (history.Options, error) {
 	module, err := procedure.Compile(shop.Module, shop.Source)
 	if err != nil {
-		return nil, fmt.Errorf("compiling the shop: %w", err)
+		return options, fmt.Errorf("compiling the shop: %w", err)
 	}
 	options.Call = module.Run
+	options.CallsUpdate = true
+	return options, nil
+}
+
+// Audit is AuditHistory for records that fit in memory as they are.
+func Audit(records []history.Record, options history.Options) (*history.Report, error) {
+	options, err := Options(options)
+	if err != nil {
+		return nil, err
+	}
+	return AuditHistory(history.Pack(records, options)), nil
+}
+
+// AuditHistory checks a history of the shop in every way: it replays it, and
+// balances the books. The history must have been packed with Options.
+func AuditHistory(h *history.History) *history.Report {
 	balance := make(chan []history.Violation)
-	go func() { balance <- Check(records) }()
-	report := history.Check(records, options)
+	go func() { balance <- Check(h) }()
+	report := h.Check()
 	report.Violations = append(report.Violations, <-balance...)
-	return report, nil
+	return report
 }
 
 // Check balances the books. Once all writes have ended, every key that a call may
 // have changed must have been read, and that read recorded with its whole value.
-func Check(records []history.Record) []history.Violation {
-	b := &books{accounts: map[object.Key]*account{}, seats: map[seat]string{}, entered: map[object.OpID]bool{}}
-	for i := range records {
-		b.enterCall(&records[i])
-	}
-	for i := range records {
-		b.enterDoubt(&records[i])
-		b.enterRead(&records[i])
+func Check(h *history.History) []history.Violation {
+	b := &books{accounts: map[object.Key]*account{}}
+	for r := range h.Records() {
+		switch {
+		case r.IsRead():
+			b.enterRead(r)
+		case r.Op.Call == nil || r.Op.Call.Module != shop.Module:
+		case r.Outcome.Status == object.Succeeded:
+			b.enterCall(r)
+		case !r.Outcome.Status.Ran():
+			b.enterDoubt(r)
+		}
 	}
 	b.balance()
 	return b.report.Violations
@@ -59,14 +78,26 @@ func Check(records []history.Record) []history.Violation {
 type books struct {
 	report   history.Report
 	accounts map[object.Key]*account
-	order    []*account      // as first met, which keeps reports the same
-	seats    map[seat]string // who has bought or holds each
-	entered  map[object.OpID]bool
+	order    []*account // as first met, which keeps reports the same
+	orders   []object.OpID
+	holders  []object.Key // carts
 }
 
+// seat is a numbered seat of some block, and who has bought or holds it.
 type seat struct {
-	block  string
-	number int
+	number int32
+	owner  owner
+}
+
+// owner is a position in books.orders, or the complement of one in books.holders.
+// A run sells tens of millions of seats, so this is kept small.
+type owner int32
+
+func (b *books) name(o owner) string {
+	if o < 0 {
+		return "the hold of " + string(b.holders[^o])
+	}
+	return "order " + b.orders[o].String()
 }
 
 // account is what the clients know of one object.
@@ -76,13 +107,13 @@ type account struct {
 	// doubtful says that a call of unknown outcome may have added to the totals.
 	doubtful bool
 	totals
-	final *history.Record
+	final *object.Value // as last read whole
 
 	// The rest is about a block.
-	sold     int   // by the lines of all orders
-	takings  int64 // likewise
-	held     int   // by all carts, at the end
-	assigned []int // the numbers of those seats
+	sold     int    // by the lines of all orders
+	takings  int64  // likewise
+	held     int    // by all carts, at the end
+	assigned []seat // the numbered ones among those seats
 }
 
 // totals sum the results of the calls that wrote an object and succeeded.
@@ -101,16 +132,7 @@ func (b *books) account(key object.Key) *account {
 	return a
 }
 
-func isShopCall(r *history.Record) bool { return r.Op.Call != nil && r.Op.Call.Module == shop.Module }
-
 func (b *books) enterCall(r *history.Record) {
-	if !isShopCall(r) || !r.Outcome.Status.Ran() || b.entered[r.Op.ID] {
-		return
-	}
-	b.entered[r.Op.ID] = true
-	if r.Outcome.Status != object.Succeeded || len(r.Outcome.Versions) != len(r.Op.Keys) {
-		return
-	}
 	var order shop.Order
 	if r.Op.Call.Function == shop.Checkout && b.decode(r.Outcome.Result, &order, r.Op.ID) {
 		b.enterOrder(r.Op.ID, &order)
@@ -139,48 +161,43 @@ func (t *totals) add(function string, order *shop.Order) {
 
 func (b *books) enterOrder(id object.OpID, order *shop.Order) {
 	var total int64
-	buyer := "order " + id.String()
+	buyer := owner(len(b.orders))
+	b.orders = append(b.orders, id)
 	for _, line := range order.Lines {
 		block := b.account(object.Key(line.Block))
 		block.sold += line.Count
 		block.takings += int64(line.Count) * line.Price
 		total += int64(line.Count) * line.Price
-		b.assign(line.Block, line.Count, line.Seats, buyer)
+		b.assign(block, line.Count, line.Seats, buyer)
 	}
 	if total != order.Total {
-		b.report.Add(Unexplained, "%s has a total of %d, but its lines add up to %d", buyer, order.Total, total)
+		b.report.Add(Unexplained, "%s has a total of %d, but its lines add up to %d", b.name(buyer), order.Total, total)
 	}
 }
 
 // assign notes who has some seats.
-func (b *books) assign(block string, count int, numbers []int, owner string) {
+func (b *books) assign(block *account, count int, numbers []int, to owner) {
 	if len(numbers) != 0 && len(numbers) != count {
-		b.report.Add(Unexplained, "%s has %d seats of %s, but their numbers are %v", owner, count, block, numbers)
+		b.report.Add(Unexplained, "%s has %d seats of %s, but their numbers are %v", b.name(to), count, block.key, numbers)
 	}
 	for _, number := range numbers {
-		if other, taken := b.seats[seat{block, number}]; taken {
-			b.report.Add(SoldTwice, "seat %d of %s belongs to both %s and %s", number, block, other, owner)
+		if number != int(int32(number)) {
+			b.report.Add(Unexplained, "%s has seat %d of %s, which no block has", b.name(to), number, block.key)
 		}
-		b.seats[seat{block, number}] = owner
+		block.assigned = append(block.assigned, seat{int32(number), to})
 	}
-	a := b.account(object.Key(block))
-	a.assigned = append(a.assigned, numbers...)
 }
 
 func (b *books) enterDoubt(r *history.Record) {
-	if status := r.Outcome.Status; isShopCall(r) && !status.Ran() && !status.Refused() && !b.entered[r.Op.ID] {
-		for _, key := range r.Op.Keys[:r.Op.Writes] {
-			b.account(key).doubtful = true
-		}
+	for _, key := range r.Op.Keys[:r.Op.Writes] {
+		b.account(key).doubtful = true
 	}
 }
 
+// enterRead relies on the records coming in the order sent.
 func (b *books) enterRead(r *history.Record) {
-	if !r.IsRead() || r.Outcome.Status != object.Succeeded || len(r.Outcome.Got) != 1 || history.IsDigest(r.Outcome.Got[0].JSON) {
-		return
-	}
-	if a := b.account(r.Op.Keys[0]); a.final == nil || a.final.Sent < r.Sent {
-		a.final = r
+	if r.Outcome.Status == object.Succeeded {
+		b.account(r.Op.Keys[0]).final = &r.Outcome.Got[0]
 	}
 }
 

@@ -1,7 +1,6 @@
 package books
 
 import (
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -204,18 +203,12 @@ func TestCatchesADoctoredHistory(t *testing.T) {
 
 func expect(t *testing.T, records []history.Record, kind history.Kind, says string) {
 	t.Helper()
-	violations := Check(records)
+	options, err := Options(history.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	violations := Check(history.Pack(records, options))
 	if !slices.ContainsFunc(violations, func(v history.Violation) bool { return v.Kind == kind && strings.Contains(v.Message, says) }) {
 		t.Errorf("want %q saying %q, got %v", kind, says, violations)
 	}
-}
-
-var scale = flag.Float64("scale", 0.01, "the benchmark's share of 2 million objects and 11 million operations")
-
-func BenchmarkAudit(b *testing.B) {
-	records := play(b, shop.Source, int(*scale*20_000), int(*scale*1_760_000), int(*scale*11_000_000))
-	for b.Loop() {
-		audit(b, records)
-	}
-	b.ReportMetric(float64(len(records)), "records")
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/halden-market/fletch/internal/lab/history"
 	"github.com/halden-market/fletch/internal/lab/report"
 	"github.com/halden-market/fletch/internal/lab/station"
-	"github.com/halden-market/fletch/internal/object"
 )
 
 // generator is a station's generator, as the conductor sees it.
@@ -111,25 +110,15 @@ func (g *generator) samples(ctx context.Context) (all []report.Sample, err error
 	}
 }
 
-// records fetches the history, dated by the conductor's clock. It returns it in
-// pages, because one slice of gigabytes is costly to grow.
-func (g *generator) records(ctx context.Context) (pages [][]history.Record, err error) {
-	keys := map[object.Key]object.Key{}
-	var page []history.Record
-	err = history.Scan(&historyReader{ctx: ctx, from: g}, func(r history.Record) {
-		r.Sent, r.Answered = r.Sent-g.clock.middle(), r.Answered-g.clock.middle()
-		for i, key := range r.Op.Keys {
-			if keys[key] == "" {
-				keys[key] = key
-			}
-			r.Op.Keys[i] = keys[key]
-		}
-		if len(page) == cap(page) {
-			pages, page = append(pages, page), make([]history.Record, 0, 4096)
-		}
-		page = append(page, r)
+// history fetches the generator's part of the history, dated by the conductor's clock.
+func (g *generator) history(ctx context.Context, options history.Options) (*history.Part, error) {
+	part := history.NewPart(options)
+	err := history.Scan(&historyReader{ctx: ctx, from: g}, func(r history.Record) {
+		r.Sent -= g.clock.middle()
+		r.Answered -= g.clock.middle()
+		part.Add(&r)
 	})
-	return append(pages, page), err
+	return part, err
 }
 
 type historyReader struct {

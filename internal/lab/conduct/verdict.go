@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -85,17 +86,22 @@ func (c *conductor) doubt(number int, p *report.Phase) {
 func (c *conductor) check(ctx context.Context) error {
 	defer c.timed("check")()
 	c.display.say("checking the history")
-	pages, err := gather(c, func(g *generator) ([][]history.Record, error) { return g.records(ctx) })
-	if err != nil {
-		return fmt.Errorf("the history could not be checked: %w", err)
-	}
-	records := slices.Concat(pages...)
-	clear(pages)
+	// Nearly all that the check keeps is free of pointers, so frequent collections are
+	// cheap, and they nearly halve its memory.
+	defer debug.SetGCPercent(debug.SetGCPercent(20))
 	uncertainty := c.uncertainty()
-	verdict, err := books.Audit(records, history.Options{Uncertainty: uncertainty})
+	options, err := books.Options(history.Options{Uncertainty: uncertainty})
 	if err != nil {
 		return err
 	}
+	parts, err := gather(c, func(g *generator) ([]*history.Part, error) {
+		part, err := g.history(ctx, options)
+		return []*history.Part{part}, err
+	})
+	if err != nil {
+		return fmt.Errorf("the history could not be checked: %w", err)
+	}
+	verdict := books.AuditHistory(history.Merge(parts...))
 	c.report.CheckedOps, c.report.UnknownOps = verdict.Checked, verdict.Unknown
 	c.report.Run.ClockUncertaintyMs = report.Ms(uncertainty)
 	for _, v := range verdict.Violations {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/object"
@@ -12,6 +13,11 @@ type Options struct {
 	// Call runs a procedure on the values of the operation's keys. It must be
 	// safe for concurrent use. A history without calls needs none.
 	Call func(op *object.Operation, values []object.Value) object.Effects
+	// CallsUpdate promises that a call that succeeds changes every one of its write
+	// keys, and neither creates nor deletes any. Its answer then claims its versions,
+	// which leaves unknown outcomes few places to be. A false promise can raise a
+	// false alarm, and can never make a wrong history pass.
+	CallsUpdate bool
 	// Uncertainty is the most by which any two of the recording clocks disagreed.
 	Uncertainty time.Duration
 	// Hint, if set, ranks the writes in the order in which they probably ran. It
@@ -85,17 +91,30 @@ func (r *Report) full(kind Kind) bool {
 
 // Check checks a whole history, whose records may be in any order. It does not
 // change them.
-//
-// It first looks for a proof of guilt in versions and real time alone. Finding
-// none, it looks for a proof of innocence: one order of the operations that,
-// replayed from an empty store, gives every answer. Only that makes a report OK.
-func Check(records []Record, options Options) *Report {
-	report := &Report{}
-	x := newIndex(collect(records, options, report))
-	checkVersions(x, records, report)
-	checkGraph(x, report)
+func Check(records []Record, options Options) *Report { return Pack(records, options).Check() }
+
+// Check looks for a proof of innocence: one order of the operations that, replayed
+// from an empty store, gives every answer. Only that makes a report OK. Finding
+// none, it looks for a proof of guilt in versions and real time alone, which is
+// shorter to read than a dead end and holds even if the search gave up.
+func (h *History) Check() *Report {
+	report := h.report
+	report.Violations = slices.Clone(report.Violations)
+	x := newIndex(h)
+	checkVersions(x, &report)
+	var deadEnd Violation
 	if report.OK() {
-		newSearch(x, options).run(report)
+		var found bool
+		if deadEnd, found = findOrder(x); found {
+			return &report
+		}
 	}
-	return report
+	checkGraph(x, &report)
+	if report.OK() && deadEnd.Kind == Undecided {
+		checkGaps(x, &report)
+	}
+	if report.OK() {
+		report.Violations = append(report.Violations, deadEnd)
+	}
+	return &report
 }

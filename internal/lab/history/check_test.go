@@ -244,10 +244,9 @@ func TestGivingUpIsNotSuccess(t *testing.T) {
 	for i := range time.Duration(20) {
 		history = append(history, ending(object.TooOld, add(10+i, 50, "a", 1, "")))
 	}
-	var report Report
-	s := newSearch(newIndex(collect(history, testOptions, &report)), testOptions)
+	s := newSearch(newIndex(Pack(history, testOptions)))
 	s.patience = 1000
-	if s.run(&report); report.OK() || report.Violations[0].Kind != Undecided {
-		t.Errorf("got %v", report.Violations)
+	if deadEnd, found := s.run(); found || deadEnd.Kind != Undecided {
+		t.Errorf("got %v", deadEnd)
 	}
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-
-	"github.com/halden-market/fletch/internal/object"
 )
 
 // patience is how many steps the search spends on wrong guesses, without getting
@@ -13,14 +11,21 @@ import (
 // verdict the same on every run.
 const patience = 10_000_000
 
+// reach is how many moves the search can take back, which bounds its memory. At
+// peak that is about half a minute of the history.
+const reach = 4_000_000
+
 // chooser is the part of the search that guesses, and takes guesses back.
 type chooser struct {
-	hint    func(object.OpID) int
 	choices []choice
 	// trail has the moves since the first choice, and saved the cells that they
 	// overwrote. Without choices both stay empty.
 	trail []opNum
 	saved []cell
+	reach int
+	// hasty allows leaving out guesses, and skipped says that some were. forgot says
+	// that a choice fell out of reach. After either, running out of choices proves nothing.
+	hasty, skipped, forgot bool
 	// digest identifies the state, and hopeless has the states that led nowhere.
 	digest   uint64
 	hopeless map[uint64]keySet
@@ -31,6 +36,8 @@ type chooser struct {
 	// furthest describes the dead end that came after the most moves.
 	furthest      Violation
 	furthestMoves int
+	// proved says that no guess had a part in that dead end.
+	proved bool
 }
 
 // keySet is what a dead end is blamed on: no state can be completed that has
@@ -39,16 +46,21 @@ type keySet map[keyNum]struct{}
 
 // choice is a state with no safe move.
 type choice struct {
-	moves []move
-	tried int
-	// partial says that operations of unknown outcome have not been considered.
-	// Most never happened, so they are the last resort.
+	// candidates are yet to be replayed, the likeliest first, and moves are the
+	// untried ones of the last that was. considered has all that were ever candidates.
+	candidates []candidate
+	moves      []move
+	considered []opNum
+	tried      opNum
+	likeness   likeness
+	// partial says that operations of unknown outcome have been considered only if
+	// they fill gaps. Most others never happened, so they are the last resort.
 	partial bool
 	blame   keySet
 
-	trail, due int
-	admitted   opNum
-	digest     uint64
+	made, due int
+	admitted  opNum
+	digest    uint64
 }
 
 // choose makes a move that may be wrong. At a dead end it returns the blame.
@@ -56,14 +68,14 @@ func (s *search) choose() keySet {
 	if blame, known := s.hopeless[s.digest]; known {
 		return maps.Clone(blame)
 	}
-	c := choice{trail: len(s.trail), due: s.due, admitted: s.admitted, digest: s.digest}
+	c := choice{made: s.made, due: s.due, admitted: s.admitted, digest: s.digest, likeness: likeness{}}
 	s.survey(&c, false)
 	m, ok := s.nextMove(&c)
 	if !ok {
 		s.noteDeadEnd(c.blame)
 		return c.blame
 	}
-	if len(s.choices) > 0 || len(c.moves) > 1 || c.partial {
+	if len(s.choices) > 0 || len(c.moves)+len(c.candidates) > 0 || c.partial {
 		s.choices = append(s.choices, c)
 	}
 	s.make(m)
@@ -71,78 +83,119 @@ func (s *search) choose() keySet {
 }
 
 func (s *search) nextMove(c *choice) (move, bool) {
-	if c.tried == len(c.moves) && c.partial {
-		s.survey(c, true)
+	for len(c.moves) == 0 {
+		switch {
+		case len(c.candidates) > 0:
+			c.moves = s.movesOf(c.candidates[0].op, c)
+			c.candidates = c.candidates[1:]
+		case c.partial:
+			s.survey(c, true)
+		default:
+			return move{}, false
+		}
 	}
-	if c.tried == len(c.moves) {
-		return move{}, false
-	}
-	c.tried++
-	return c.moves[c.tried-1], true
+	m := c.moves[0]
+	c.moves = c.moves[1:]
+	c.tried = m.op
+	return m, true
 }
 
-// survey adds to a choice the moves that matter to the operation that is due:
+// survey adds to a choice the operations that matter to the one that is due:
 // those that could be the next on a key that it depends on, directly or through
-// one another. All other moves commute with these, and can wait.
-func (s *search) survey(c *choice, withUnknown bool) {
-	var found []move
-	keys, met := keySet{}, map[opNum]bool{s.byDeadline[s.due]: true}
+// one another. All other moves commute with theirs, and can wait.
+func (s *search) survey(c *choice, lastResort bool) {
+	var found []candidate
+	keys, met := keySet{}, map[opNum]bool{}
+	var queue []opNum
+	meet := func(o opNum) {
+		if !met[o] {
+			met[o] = true
+			queue = append(queue, o)
+		}
+	}
 	c.partial = false
-	for queue := []opNum{s.byDeadline[s.due]}; len(queue) > 0; queue = queue[1:] {
-		moves, depends := s.movesOf(queue[0])
-		found = append(found, moves...)
+	for meet(s.byDeadline[s.due]); len(queue) > 0; queue = queue[1:] {
+		o := queue[0]
+		depends := s.keys(o)
+		switch next, i := s.candidate(o); {
+		case i >= 0:
+			depends = depends[i : i+1]
+		case !s.known(o) && next.needed == nil && !lastResort:
+			c.partial = true
+			continue
+		default:
+			found = append(found, next)
+		}
 		for _, k := range depends {
 			if _, seen := keys[k]; seen {
 				continue
 			}
 			keys[k] = struct{}{}
-			for l := range lists {
+			for _, l := range []list{absent, present} {
 				for t := range s.next(k, l, s.admitted) {
-					if l == unknown && !withUnknown {
-						c.partial = true
-						break
-					}
-					if !met[t.op] {
-						met[t.op], queue = true, append(queue, t.op)
-					}
+					meet(t.op)
 				}
+			}
+			for t := range s.unknowns(k, s.horizon()) {
+				meet(t.op)
 			}
 		}
 	}
-	if withUnknown {
+	if len(s.earliest) > 0 {
 		s.wasted += len(met)
 	}
-	found = slices.DeleteFunc(found, func(m move) bool {
-		return slices.ContainsFunc(c.moves, func(tried move) bool { return tried.op == m.op })
+	found = slices.DeleteFunc(found, func(f candidate) bool {
+		_, before := slices.BinarySearch(c.considered, f.op)
+		return before
 	})
-	slices.SortStableFunc(found, s.compareMoves)
-	c.moves, c.blame = append(c.moves, found...), union(c.blame, keys)
+	if c.partial {
+		for _, f := range found {
+			c.considered = append(c.considered, f.op)
+		}
+		slices.Sort(c.considered)
+	}
+	slices.SortFunc(found, s.compareCandidates)
+	c.candidates = found
+	c.blame = union(c.blame, keys)
 }
 
-// compareMoves puts the likelier guess first.
-func (s *search) compareMoves(a, b move) int {
-	hinted := 0
-	if s.hint != nil {
-		hinted = cmp.Compare(s.hint(s.ops[a.op].ID), s.hint(s.ops[b.op].ID))
+// candidate returns the position of a key whose version keeps an operation from
+// running now, or else -1.
+func (s *search) candidate(o opNum) (candidate, int) {
+	if s.known(o) {
+		return candidate{op: o}, s.obstacle(o)
 	}
-	return cmp.Or(hinted, cmp.Compare(s.regrets[a.op], s.regrets[b.op]), s.compareDeadlines(a.op, b.op))
+	return s.fit(o)
 }
 
-// movesOf returns what an operation can do now, and the keys that this depends on.
-func (s *search) movesOf(o opNum) ([]move, []keyNum) {
-	keys := s.keys(o)
-	if s.ops[o].outcome == nil {
-		t := s.try(o)
-		return s.guesses(&t), keys
+// compareCandidates puts the likelier guess first.
+func (s *search) compareCandidates(a, b candidate) int {
+	if hint := s.options.Hint; hint != nil {
+		if c := cmp.Compare(hint(s.load(a.op).ID), hint(s.load(b.op).ID)); c != 0 {
+			return c
+		}
 	}
-	if i := s.obstacle(o); i >= 0 {
-		return nil, keys[i : i+1]
-	}
+	return cmp.Or(cmp.Compare(s.regrets[a.op], s.regrets[b.op]), compareNeeds(a, b), s.compareDeadlines(a.op, b.op))
+}
+
+// movesOf replays a candidate, and returns what it can do now.
+func (s *search) movesOf(o opNum, c *choice) []move {
 	t := s.try(o)
-	if m, ok := s.match(&t); ok {
-		return []move{m}, keys
+	if s.known(o) {
+		if m, ok := s.match(&t); ok {
+			return []move{m}
+		}
+		return nil
 	}
-	return nil, keys
+	s.wasted++
+	return slices.DeleteFunc(s.guesses(&t), func(m move) bool {
+		if s.refuted(m) {
+			return true
+		}
+		alike := s.hasty && c.likeness.add(s.keys(o), m)
+		s.skipped = s.skipped || alike
+		return alike
+	})
 }
 
 // backtrack goes back to the latest choice that has to do with a dead end and
@@ -151,15 +204,16 @@ func (s *search) backtrack(blame keySet) bool {
 	for len(s.choices) > 0 && s.wasted < s.patience {
 		c := &s.choices[len(s.choices)-1]
 		guilty := false
-		for len(s.trail) > c.trail {
+		for s.made > c.made {
 			guilty = s.takeBack(blame)
 		}
 		s.due, s.admitted, s.digest = c.due, c.admitted, c.digest
 		if guilty {
 			blame = union(blame, c.blame)
 			c.blame = blame
+			wrong := c.tried
 			if m, ok := s.nextMove(c); ok {
-				s.regrets[c.moves[c.tried-2].op]++
+				s.regrets[wrong]++
 				s.make(m)
 				return true
 			}
@@ -173,6 +227,9 @@ func (s *search) backtrack(blame keySet) bool {
 
 // remember prepares for taking back a move that is about to be made.
 func (s *search) remember(m move) {
+	if len(s.trail) == s.reach {
+		s.forget()
+	}
 	if len(s.choices) == 0 {
 		return
 	}
@@ -184,6 +241,22 @@ func (s *search) remember(m move) {
 		if after := m.after[i]; after.Version != c.value.Version {
 			s.digest ^= c.digest(k) ^ cell{value: after, high: max(c.high+1, after.Version)}.digest(k)
 		}
+	}
+}
+
+// forget gives up the oldest choice, and the moves up to the next.
+func (s *search) forget() {
+	s.forgot = true
+	s.choices[0] = choice{}
+	s.choices = s.choices[1:]
+	if len(s.choices) == 0 {
+		s.trail, s.saved = nil, nil
+		clear(s.hopeless) // the digest stands still without choices
+		return
+	}
+	for len(s.trail) > s.made-s.choices[0].made {
+		s.saved = s.saved[len(s.keys(s.trail[0])):]
+		s.trail = s.trail[1:]
 	}
 }
 

@@ -11,11 +11,17 @@ const stuckShown = 8
 // noteDeadEnd describes why nothing can move, if the search never got this far.
 // Wrong guesses tend to end early, so the furthest dead end is the telling one.
 func (s *search) noteDeadEnd(blame keySet) {
+	stuck := s.stuck(blame)
+	if i := slices.IndexFunc(stuck, func(o opNum) bool { return s.obstacle(o) < 0 && s.determined(o) }); i >= 0 {
+		s.proved = true
+		s.furthest = Violation{Mismatch, "in every order" + s.describeMismatch(stuck[i])}
+		return
+	}
 	if s.furthest.Kind != "" && s.made <= s.furthestMoves {
 		return
 	}
 	var wrong, waiting []string
-	for _, o := range s.stuck(blame) {
+	for _, o := range stuck {
 		if i := s.obstacle(o); i >= 0 {
 			waiting = append(waiting, s.describeWait(o, i))
 		} else {
@@ -54,12 +60,12 @@ func (s *search) describeWait(o opNum, i int) string {
 	if c.value.Version == 0 {
 		state = fmt.Sprintf("absent, with versions up to %d used", c.high)
 	}
-	text := fmt.Sprintf("\n    %s\n  finds %s %s", &s.ops[o], s.names[k], state)
-	if first, last, must := s.mustStayAbsent(k, s.lowest(k)); must && c.value.Version == 0 && s.ops[o].version(i) != 0 {
-		return text + fmt.Sprintf(", and once created it would have to be absent for\n      %s\n    and yet live on until\n      %s", &s.ops[first], &s.ops[last])
+	text := fmt.Sprintf("\n    %s\n  finds %s %s", s.load(o), s.names[k], state)
+	if first, last, must := s.mustStayAbsent(k, s.lowest(k)); must && c.value.Version == 0 && s.version(o, i) != 0 {
+		return text + fmt.Sprintf(", and once created it would have to be absent for\n      %s\n    and yet live on until\n      %s", s.load(first), s.load(last))
 	}
 	if rest := s.rest(k, present); len(rest) > 0 && rest[0].op != o {
-		text += fmt.Sprintf("; still to come is %s", &s.ops[rest[0].op])
+		text += fmt.Sprintf("; still to come is %s", s.load(rest[0].op))
 	}
 	return text
 }
@@ -67,21 +73,22 @@ func (s *search) describeWait(o opNum, i int) string {
 func (s *search) describeMismatch(o opNum) string {
 	t := s.try(o)
 	m, _ := s.match(&t)
-	replayed := t.effects.Outcome
+	op := s.load(o)
+	replayed := evaluate(op.Operation, t.before, s.options.Call).Outcome
 	var inputs strings.Builder
 	for i, value := range t.before {
-		fmt.Fprintf(&inputs, "\n      %s: %s (digest %016x)", s.ops[o].Keys[i], describeValue(value), hash(value.JSON))
+		fmt.Fprintf(&inputs, "\n      %s: %s (digest %016x)", op.Keys[i], describeValue(value), hash(value.JSON))
 		version := m.after[i].Version
 		if version == created {
 			version = s.cells[s.keys(o)[i]].high + 1
 		}
 		replayed.Versions = append(replayed.Versions, version)
 	}
-	return fmt.Sprintf("\n    %s\n  but its replay %s, from%s", &s.ops[o], describeOutcome(&replayed), &inputs)
+	return fmt.Sprintf("\n    %s\n  but its replay %s, from%s", op, describeOutcome(&replayed), &inputs)
 }
 
 func (s *search) verdict() Violation {
-	if len(s.choices) == 0 {
+	if s.proved || len(s.choices) == 0 && !s.forgot {
 		return s.furthest
 	}
 	return Violation{Undecided, "too many orders to try; in the best of them, " + s.furthest.Message}

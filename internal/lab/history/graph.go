@@ -34,7 +34,7 @@ func checkGraph(x *index, report *Report) {
 	}
 	var text strings.Builder
 	for i, o := range cycle {
-		fmt.Fprintf(&text, "\n    %s\n  comes before the next, because %s", &x.ops[o], g.reason(o, cycle[(i+1)%len(cycle)]))
+		fmt.Fprintf(&text, "\n    %s\n  comes before the next, because %s", x.load(o), g.reason(o, cycle[(i+1)%len(cycle)]))
 	}
 	report.Add(Cycle, "each of these %d operations must come before the next, and the last before the first%s", len(cycle), &text)
 }
@@ -184,7 +184,7 @@ func (g *graph) shortestCycle(origin opNum) []opNum {
 
 // reason says why the graph has a before b.
 func (g *graph) reason(a, b opNum) string {
-	first, second := &g.ops[a], &g.ops[b]
+	first, second := g.load(a), g.load(b)
 	if first.deadline < second.sent {
 		return fmt.Sprintf("it was answered %v before that was sent", second.sent-first.deadline)
 	}
@@ -197,7 +197,7 @@ func (g *graph) reason(a, b opNum) string {
 		switch v, w := first.version(i), second.version(j); {
 		case v < w:
 			reasons = append(reasons, fmt.Sprintf("it left %s at version %d and that at %d", key, v, w))
-		case v == w && v > 0 && first.role(i) != reads:
+		case v == w && v > 0 && g.role(a, i) != reads:
 			reasons = append(reasons, fmt.Sprintf("it made version %d of %s, which that saw", v, key))
 		}
 	}

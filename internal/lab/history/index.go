@@ -3,10 +3,7 @@ package history
 import (
 	"cmp"
 	"iter"
-	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"github.com/halden-market/fletch/internal/object"
 )
@@ -20,13 +17,16 @@ type (
 
 // index is a history sorted for checking. It does not change once built.
 type index struct {
-	ops        []operation // in the order sent
-	byDeadline []opNum     // those of known outcome
+	*History
+	gaps
+	byDeadline []opNum // the operations of known outcome
 
-	names []object.Key
-	// The keys of operation o are opKeys[opStart[o]:opStart[o+1]].
-	opKeys  []keyNum
-	opStart []int32
+	// The keys of operation o are opKeys[opStart[o]:opStart[o+1]], and likewise its
+	// roles and the versions that it left.
+	opKeys     []keyNum
+	opRoles    []role
+	opVersions []object.Version
+	opStart    []int32
 	// List l of key k is touches[listStart[lists*k+l]:listStart[lists*k+l+1]].
 	touches   []touch
 	listStart []int32
@@ -40,7 +40,7 @@ type touch struct {
 }
 
 // list names one of the three lists in which a key has its touches. Each is
-// sorted by version, and then in the order sent.
+// sorted by version and then in the order sent, but unknown by gaps.earliest.
 type list int
 
 const (
@@ -50,44 +50,42 @@ const (
 	lists
 )
 
-func newIndex(ops []operation) *index {
-	slices.SortFunc(ops, func(a, b operation) int { return cmp.Compare(a.sent, b.sent) })
-	x := &index{ops: ops}
+func newIndex(h *History) *index {
+	x := &index{History: h}
 	x.sortByDeadline()
-	x.numberKeys()
+	x.listKeys()
 	x.listTouches()
+	x.findGaps()
 	return x
 }
 
 func (x *index) sortByDeadline() {
 	x.byDeadline = make([]opNum, 0, len(x.ops))
-	for o := range x.ops {
-		if x.ops[o].outcome != nil {
-			x.byDeadline = append(x.byDeadline, opNum(o))
+	for o := range opNum(len(x.ops)) {
+		if x.known(o) {
+			x.byDeadline = append(x.byDeadline, o)
 		}
 	}
-	slices.SortFunc(x.byDeadline, x.compareDeadlines)
+	sortInParallel(x.byDeadline, x.compareDeadlines)
 }
 
 func (x *index) compareDeadlines(a, b opNum) int {
 	return cmp.Or(cmp.Compare(x.ops[a].deadline, x.ops[b].deadline), cmp.Compare(a, b))
 }
 
-func (x *index) numberKeys() {
-	numbers := map[object.Key]keyNum{}
+func (x *index) listKeys() {
 	x.opStart = make([]int32, len(x.ops)+1)
-	x.opKeys = make([]keyNum, 0, 2*len(x.ops))
 	for o := range x.ops {
-		for _, name := range x.ops[o].Keys {
-			k, seen := numbers[name]
-			if !seen {
-				k = keyNum(len(x.names))
-				numbers[name], x.names = k, append(x.names, name)
-			}
-			x.opKeys = append(x.opKeys, k)
-		}
-		x.opStart[o+1] = int32(len(x.opKeys))
+		x.opStart[o+1] = x.opStart[o] + int32(x.ops[o].keys)
 	}
+	n := x.opStart[len(x.ops)]
+	x.opKeys, x.opRoles, x.opVersions = make([]keyNum, n), make([]role, n), make([]object.Version, n)
+	inParallel(len(x.ops), 4096, func(o int) {
+		x.uses(&x.ops[o], func(i int, k keyNum, r role, v object.Version) {
+			at := int(x.opStart[o]) + i
+			x.opKeys[at], x.opRoles[at], x.opVersions[at] = k, r, v
+		})
+	})
 }
 
 func (x *index) listTouches() {
@@ -112,14 +110,13 @@ func (x *index) listTouches() {
 // allTouches yields every touch with the slot of its list in listStart.
 func (x *index) allTouches() iter.Seq2[int, touch] {
 	return func(yield func(int, touch) bool) {
-		for o := range x.ops {
-			op := &x.ops[o]
-			for i, k := range x.keys(opNum(o)) {
-				t, l := touch{op: opNum(o), role: op.role(i)}, unknown
-				if op.outcome != nil {
-					if t.version, l = op.version(i), present; t.version == 0 {
-						l = absent
-					}
+		for o := range opNum(len(x.ops)) {
+			for i, k := range x.keys(o) {
+				t, l := touch{x.version(o, i), o, x.role(o, i)}, present
+				if !x.known(o) {
+					l = unknown
+				} else if t.version == 0 {
+					l = absent
 				}
 				if !yield(slot(k, l), t) {
 					return
@@ -132,6 +129,15 @@ func (x *index) allTouches() iter.Seq2[int, touch] {
 func slot(k keyNum, l list) int { return int(lists)*int(k) + int(l) }
 
 func (x *index) keys(o opNum) []keyNum { return x.opKeys[x.opStart[o]:x.opStart[o+1]] }
+
+func (x *index) role(o opNum, i int) role { return x.opRoles[int(x.opStart[o])+i] }
+
+func (x *index) version(o opNum, i int) object.Version { return x.opVersions[int(x.opStart[o])+i] }
+
+func (x *index) known(o opNum) bool { return x.ops[o].is(isKnown) }
+
+// load decodes an operation, which takes as long as a small replay.
+func (x *index) load(o opNum) *operation { return x.decode(&x.ops[o]) }
 
 func (x *index) list(k keyNum, l list) []touch {
 	return x.touches[x.listStart[slot(k, l)]:x.listStart[slot(k, l)+1]]
@@ -163,28 +169,4 @@ func accumulate(counts []int32) {
 	for i := 1; i < len(counts); i++ {
 		counts[i] += counts[i-1]
 	}
-}
-
-// inParallel calls do(0) to do(n-1), handing the cores batch calls at a time.
-func inParallel(n, batch int, do func(i int)) {
-	var next atomic.Int64
-	work := func() {
-		for {
-			end := int(next.Add(int64(batch)))
-			for i := end - batch; i < min(end, n); i++ {
-				do(i)
-			}
-			if end >= n {
-				return
-			}
-		}
-	}
-	var helpers sync.WaitGroup
-	if n >= 4*batch {
-		for range min(runtime.GOMAXPROCS(0), n/(2*batch)) - 1 {
-			helpers.Go(work)
-		}
-	}
-	work()
-	helpers.Wait()
 }

@@ -22,67 +22,14 @@ type operation struct {
 	sent, deadline time.Duration
 }
 
-// collect turns records into operations: it joins the attempts of each ID, and
-// drops what cannot have had an effect and showed nothing.
-func collect(records []Record, options Options, report *Report) []operation {
-	c := collector{report: report, byID: map[object.OpID]int32{}, ops: make([]operation, 0, len(records))}
-	report.Checked = len(records)
-	for i := range records {
-		r := &records[i]
-		if err := r.validate(options); err != nil {
-			report.Add(Malformed, "%s: %v", describe(&r.Op), err)
-			continue
-		}
-		op := operation{Operation: &r.Op, sent: r.Sent, deadline: never}
-		switch status := r.Outcome.Status; {
-		case status.Ran():
-			op.outcome, op.deadline = &r.Outcome, r.Answered+options.Uncertainty
-		case status.Refused(), r.Op.Writes == 0:
-			continue
-		}
-		c.add(op)
-		for j := range r.Others {
-			c.add(operation{Operation: &r.Op, outcome: &r.Others[j], sent: r.Sent, deadline: never})
-		}
-	}
-	for i := range c.ops {
-		if c.ops[i].outcome == nil {
-			report.Unknown++
-		}
-	}
-	return c.ops
-}
-
-type collector struct {
-	report *Report
-	byID   map[object.OpID]int32
-	ops    []operation
-}
-
-// add keeps apart the attempts of what writes nothing: having no receipt, each
-// of them reads anew.
-func (c *collector) add(op operation) {
-	if op.Writes > 0 && op.ID != (object.OpID{}) {
-		i, seen := c.byID[op.ID]
-		if seen && (c.ops[i].Operation == op.Operation || c.ops[i].Fingerprint() == op.Fingerprint()) {
-			c.join(&c.ops[i], op)
-			return
-		}
-		c.byID[op.ID] = int32(len(c.ops))
-	}
-	c.ops = append(c.ops, op)
-}
-
-func (c *collector) join(op *operation, attempt operation) {
-	if op.Operation != attempt.Operation {
-		c.report.Checked--
-	}
+// join takes in another attempt of the operation.
+func (op *operation) join(attempt *operation, report *Report) {
 	op.sent, op.deadline = min(op.sent, attempt.sent), min(op.deadline, attempt.deadline)
 	switch {
 	case op.outcome == nil:
 		op.outcome = attempt.outcome
 	case attempt.outcome != nil && !sameOutcome(op.outcome, attempt.outcome):
-		c.report.Add(Disagreement, "%s was answered\n    %s\n  and also\n    %s",
+		report.Add(Disagreement, "%s was answered\n    %s\n  and also\n    %s",
 			describe(op.Operation), describeOutcome(op.outcome), describeOutcome(attempt.outcome))
 	}
 }
@@ -90,7 +37,7 @@ func (c *collector) join(op *operation, attempt operation) {
 func (r *Record) validate(options Options) error {
 	op := &r.Op
 	switch {
-	case int(op.Writes) > len(op.Keys), r.IsRead() && (len(op.Keys) != 1 || op.Writes != 0):
+	case len(op.Keys) > math.MaxUint8, int(op.Writes) > len(op.Keys), r.IsRead() && (len(op.Keys) != 1 || op.Writes != 0):
 		return errors.New("not a request that a client can make")
 	case op.Call != nil && options.Call == nil:
 		return errors.New("a call, but no procedures to replay it with")
@@ -125,18 +72,23 @@ func (op *operation) version(i int) object.Version {
 }
 
 // role is what an operation did to a key, as far as can be told without a replay.
+// If its outcome is unknown, it is what it did if it had any effect.
 type role uint8
 
 const (
 	reads    role = iota
 	mayWrite      // a procedure decides, or a deletion may find nothing to delete
 	writes
+
+	roleBits = 2
 )
 
-func (op *operation) role(i int) role {
+func (op *operation) role(i int, options Options) role {
 	switch {
 	case i >= int(op.Writes), op.outcome != nil && op.outcome.Status != object.Succeeded:
 		return reads
+	case op.Call != nil && options.CallsUpdate:
+		return writes
 	case op.Call != nil:
 		return mayWrite
 	}
@@ -144,7 +96,7 @@ func (op *operation) role(i int) role {
 	switch {
 	case put < 0:
 		return reads
-	case op.outcome == nil, len(op.Txn.Put[put].Value) == 0:
+	case len(op.Txn.Put[put].Value) == 0:
 		return mayWrite
 	}
 	return writes

@@ -14,10 +14,13 @@ import (
 // dozen overlapping operations with small versions. After the time limit, where
 // 0 is none, it answers porcupine.Unknown.
 func CrossCheck(records []Record, options Options, limit time.Duration) porcupine.CheckResult {
-	var report Report
-	ops := collect(records, options, &report)
-	if !report.OK() {
+	h := Pack(records, options)
+	if !h.report.OK() {
 		return porcupine.Illegal
+	}
+	var ops []operation
+	for i := range h.ops {
+		ops = append(ops, *h.decode(&h.ops[i]))
 	}
 	m := model{options: options}
 	calls := make([]porcupine.Operation, len(ops))

@@ -38,11 +38,9 @@ func TestNoFalseAlarm(t *testing.T) {
 func TestAHintTamesAPileOfDeletions(t *testing.T) {
 	for seed := range uint64(20) {
 		history := generate(seed, shape{ops: 500, keys: 3, overlap: 200, deletes: 30})
-		var report Report
-		options := Options{Call: testCall, Hint: trueOrder}
-		s := newSearch(newIndex(collect(history, options, &report)), options)
-		if s.run(&report); !report.OK() || len(s.regrets) > 0 {
-			t.Errorf("seed %d: %d wrong guesses, and %v", seed, len(s.regrets), report.Violations)
+		s := newSearch(newIndex(Pack(history, Options{Call: testCall, Hint: trueOrder})))
+		if deadEnd, found := s.run(); !found || len(s.regrets) > 0 {
+			t.Errorf("seed %d: %d wrong guesses, and %v", seed, len(s.regrets), deadEnd)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/halden-market/fletch/internal/object"
 )
@@ -12,7 +13,6 @@ import (
 // The others are pending.
 type store struct {
 	*index
-	call  func(*object.Operation, []object.Value) object.Effects
 	cells []cell
 	done  []bool
 	// ops[:admitted] may run now: no pending operation was answered before they
@@ -28,6 +28,8 @@ type cell struct {
 	high object.Version
 	// passed counts the touches on each list before its first pending one.
 	passed [lists]int32
+	// certain says that the key has this value at this version in every order.
+	certain bool
 }
 
 // trial is the replay of one operation on the store as it was.
@@ -35,6 +37,8 @@ type trial struct {
 	op      opNum
 	before  []object.Value
 	effects object.Effects
+	// answered says that it gave the client's answer, versions aside.
+	answered bool
 }
 
 // move is an operation that can run now, with its keys' values afterwards.
@@ -43,8 +47,8 @@ type move struct {
 	after []object.Value
 }
 
-func newStore(x *index, options Options) store {
-	return store{index: x, call: options.Call, cells: make([]cell, len(x.names)), done: make([]bool, len(x.ops))}
+func newStore(x *index) store {
+	return store{index: x, cells: make([]cell, len(x.names)), done: make([]bool, len(x.ops))}
 }
 
 // rest is a list from its first pending touch on.
@@ -59,8 +63,8 @@ func (s *store) lowest(k keyNum) object.Version {
 	return math.MaxUint64
 }
 
-// next yields the touches on a list that could be the key's next, among the
-// operations before limit.
+// next yields the touches of known outcome on a list that could be the key's next,
+// among the operations before limit.
 func (s *store) next(k keyNum, l list, limit opNum) iter.Seq[touch] {
 	return func(yield func(touch) bool) {
 		rest := s.rest(k, l)
@@ -72,13 +76,27 @@ func (s *store) next(k keyNum, l list, limit opNum) iter.Seq[touch] {
 	}
 }
 
+// unknowns yields a key's pending touches of unknown outcome that can have had an
+// effect by some time.
+func (s *store) unknowns(k keyNum, by time.Duration) iter.Seq[touch] {
+	return func(yield func(touch) bool) {
+		for _, t := range s.rest(k, unknown) {
+			if !s.done[t.op] && (s.earliest[t.op] > by || !yield(t)) {
+				return
+			}
+		}
+	}
+}
+
+// horizon is the time by which the next move has been made.
+func (s *store) horizon() time.Duration { return s.ops[s.byDeadline[s.due]].deadline }
+
 // obstacle finds a key whose version rules out that an operation of known
 // outcome runs now, which spares a replay. It returns the key's position, or -1.
 func (s *store) obstacle(o opNum) int {
-	op := &s.ops[o]
 	for i, k := range s.keys(o) {
-		have, want := s.cells[k].value.Version, op.version(i)
-		if have != want && (op.role(i) == reads || !s.canBecome(k, want)) {
+		have, want := s.cells[k].value.Version, s.version(o, i)
+		if have != want && (s.role(o, i) == reads || !s.canBecome(k, want)) {
 			return i
 		}
 	}
@@ -130,7 +148,13 @@ func (s *store) try(o opNum) trial {
 	for i, k := range keys {
 		t.before[i] = s.cells[k].value
 	}
-	t.effects = evaluate(s.ops[o].Operation, t.before, s.call)
+	if e := &s.ops[o]; e.is(isPlainRead) {
+		t.answered = sameJSON(s.seen(e), t.before[0].JSON)
+		return t
+	}
+	op := s.load(o)
+	t.effects = evaluate(op.Operation, t.before, s.options.Call)
+	t.answered = op.outcome != nil && sameVerdict(op.outcome, &t.effects.Outcome)
 	return t
 }
 
@@ -176,13 +200,13 @@ func (t *trial) after() []object.Value {
 // match returns the move of an operation of known outcome, and whether the trial
 // gives just the answer that the client got.
 func (s *store) match(t *trial) (move, bool) {
-	op, m := &s.ops[t.op], move{t.op, t.after()}
-	matches := sameVerdict(op.outcome, &t.effects.Outcome)
+	m, matches := move{t.op, t.after()}, t.answered
 	for i := range m.after {
-		if m.after[i].Version == created && op.version(i) != 0 {
-			m.after[i].Version = op.version(i)
+		want := s.version(t.op, i)
+		if m.after[i].Version == created && want != 0 {
+			m.after[i].Version = want
 		}
-		matches = matches && m.after[i].Version == op.version(i)
+		matches = matches && m.after[i].Version == want
 	}
 	return m, matches
 }
@@ -246,9 +270,9 @@ func (s *store) namedVersions(k keyNum) []object.Version {
 	if rest := s.rest(k, present); len(rest) > 0 {
 		named = append(named, rest[0].version)
 	}
-	for _, l := range []list{absent, unknown} {
-		for t := range s.next(k, l, opNum(len(s.ops))) {
-			named = s.ops[t.op].appendVersionsBefore(named, s.names[k])
+	for _, touches := range []iter.Seq[touch]{s.next(k, absent, opNum(len(s.ops))), s.unknowns(k, never)} {
+		for t := range touches {
+			named = s.load(t.op).appendVersionsBefore(named, s.names[k])
 		}
 	}
 	return named
@@ -272,9 +296,25 @@ func (op *operation) appendVersionsBefore(versions []object.Version, key object.
 	return versions
 }
 
+// determined reports whether an operation that is free to run finds its keys as it
+// would in every order.
+func (s *store) determined(o opNum) bool {
+	if !s.known(o) {
+		return false
+	}
+	for i, k := range s.keys(o) {
+		c, role := &s.cells[k], s.role(o, i)
+		if !c.certain || role == mayWrite || role == writes && (!s.ops[o].is(isCall) || s.version(o, i) != c.value.Version+1) {
+			return false
+		}
+	}
+	return true
+}
+
 // write finishes a key's part in a move, whose operation is already done.
-func (s *store) write(k keyNum, value object.Value) {
+func (s *store) write(k keyNum, value object.Value, certain bool) {
 	c := &s.cells[k]
+	c.certain = value.Version != 0 && (certain || c.certain && value.Version == c.value.Version)
 	if value.Version != c.value.Version {
 		c.value, c.high = value, max(c.high+1, value.Version)
 	}

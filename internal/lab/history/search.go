@@ -20,21 +20,32 @@ type search struct {
 	chooser
 }
 
-func newSearch(x *index, options Options) *search {
-	s := &search{store: newStore(x, options), queued: make([]bool, len(x.ops))}
-	s.chooser = chooser{hint: options.Hint, hopeless: map[uint64]keySet{}, regrets: map[opNum]int{}, patience: patience}
+// findOrder searches, and failing says where it got stuck. It first leaves out
+// guesses that are like ones that failed, and tries those only if it finds nothing.
+func findOrder(x *index) (deadEnd Violation, found bool) {
+	s := newSearch(x)
+	s.hasty = true
+	deadEnd, found = s.run()
+	if found || !s.skipped || deadEnd.Kind == Undecided || s.proved {
+		return deadEnd, found
+	}
+	return newSearch(x).run()
+}
+
+func newSearch(x *index) *search {
+	s := &search{store: newStore(x), queued: make([]bool, len(x.ops))}
+	s.chooser = chooser{hopeless: map[uint64]keySet{}, regrets: map[opNum]int{}, patience: patience, reach: reach}
 	return s
 }
 
-func (s *search) run(report *Report) {
+func (s *search) run() (deadEnd Violation, found bool) {
 	for s.admit(); ; {
 		s.makeSafeMoves()
 		if s.due == len(s.byDeadline) {
-			return
+			return Violation{}, true
 		}
-		if blame := s.choose(); blame != nil && !s.backtrack(blame) {
-			report.Violations = append(report.Violations, s.verdict())
-			return
+		if blame := s.choose(); blame != nil && (s.proved || !s.backtrack(blame)) {
+			return s.verdict(), false
 		}
 	}
 }
@@ -68,11 +79,10 @@ func (s *search) makeSafeMoves() {
 }
 
 func (s *search) enqueue(o opNum) {
-	op := &s.ops[o]
 	switch {
-	case s.queued[o], op.outcome == nil:
+	case s.queued[o], !s.known(o):
 		return
-	case op.Call != nil:
+	case s.ops[o].is(isCall):
 		s.calls = append(s.calls, o)
 	default:
 		s.quick = append(s.quick, o)
@@ -94,15 +104,14 @@ func (s *search) makeIfSafe(t *trial) {
 
 // safe reports whether no pending operation has a reason to go before a move.
 func (s *search) safe(m move) bool {
-	op := &s.ops[m.op]
 	for i, k := range s.keys(m.op) {
-		before, after, role := s.cells[k].value.Version, m.after[i].Version, op.role(i)
+		before, after, role := s.cells[k].value.Version, m.after[i].Version, s.role(m.op, i)
 		if role == reads || before == after && after != 0 {
 			continue
 		}
 		anyone := func(touch) bool { return true }
 		switch {
-		case s.rival(m.op, k, unknown, anyone): // it may have seen or changed the key first
+		case s.unknownRival(m.op, k, role == writes && before != 0): // it may have seen or changed the key first
 			return false
 		case before == 0 && after == 0: // the move may instead have ended a later life
 			if s.rival(m.op, k, present, changes) {
@@ -134,14 +143,30 @@ func (s *search) rival(o opNum, k keyNum, l list, counts func(touch) bool) bool 
 	return false
 }
 
+// unknownRival looks for an operation of unknown outcome that can use a key before o.
+// If o claims the key's next version, none that would have to write it can.
+func (s *search) unknownRival(o opNum, k keyNum, claimed bool) bool {
+	if claimed && !s.bystanders[k] {
+		return false
+	}
+	for t := range s.unknowns(k, s.ops[o].deadline) {
+		if !claimed || t.role != writes {
+			return true
+		}
+	}
+	return false
+}
+
 // make runs a move, and queues the operations that it may have helped.
 func (s *search) make(m move) {
 	s.remember(m)
+	determined := s.ops[m.op].is(isPlainRead) || s.determined(m.op)
 	s.done[m.op] = true
 	s.made++
 	for i, k := range s.keys(m.op) {
 		was := [2]object.Version{s.cells[k].high, s.lowest(k)}
-		s.write(k, m.after[i])
+		blind := s.known(m.op) && !s.ops[m.op].is(isCall) && s.role(m.op, i) == writes
+		s.write(k, m.after[i], determined || blind)
 		if was == [2]object.Version{s.cells[k].high, s.lowest(k)} {
 			continue
 		}
@@ -161,7 +186,7 @@ func (s *search) admit() {
 	if s.due == len(s.byDeadline) {
 		return
 	}
-	horizon := s.ops[s.byDeadline[s.due]].deadline
+	horizon := s.horizon()
 	for ; int(s.admitted) < len(s.ops) && s.ops[s.admitted].sent <= horizon; s.admitted++ {
 		s.enqueue(s.admitted)
 	}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,23 +12,23 @@ import (
 
 // checkVersions checks that each version of each key can have had exactly one
 // writer.
-func checkVersions(x *index, records []Record, report *Report) {
+func checkVersions(x *index, report *Report) {
 	for k := range keyNum(len(x.names)) {
 		accounted := !x.hasWriter(k, unknown)
 		unbroken := accounted && !x.hasWriter(k, absent)
 		var previous []touch
 		for group := range x.groups(k) {
 			checkFork(x, k, group, report)
-			version, witness := group[0].version, &x.ops[group[0].op]
+			version, witness := group[0].version, group[0].op
 			switch {
 			case report.full(Phantom):
 			case accounted && !slices.ContainsFunc(group, changes):
 				report.Add(Phantom, "no operation made version %d of %s, which was seen by\n    %s%s",
-					version, x.names[k], witness, suspects(records, x.names[k], witness.deadline))
+					version, x.names[k], x.load(witness), x.suspects(k, x.ops[witness].deadline))
 			case unbroken && previous != nil && version != previous[0].version+1:
 				report.Add(Phantom, "%s jumps from version %d to %d, between\n    %s\n    %s%s",
-					x.names[k], previous[0].version, version, &x.ops[previous[0].op], witness,
-					suspects(records, x.names[k], witness.deadline))
+					x.names[k], previous[0].version, version, x.load(previous[0].op), x.load(witness),
+					x.suspects(k, x.ops[witness].deadline))
 			}
 			previous = group
 		}
@@ -35,37 +36,47 @@ func checkVersions(x *index, records []Record, report *Report) {
 }
 
 func checkFork(x *index, k keyNum, group []touch, report *Report) {
-	var first *operation
+	first := opNum(-1)
 	for _, t := range group {
 		switch {
 		case t.role != writes:
-		case first == nil:
-			first = &x.ops[t.op]
-		default:
-			report.Add(Fork, "version %d of %s was made by both\n    %s\n    %s", t.version, x.names[k], first, &x.ops[t.op])
+		case first < 0:
+			first = t.op
+		case !report.full(Fork):
+			report.Add(Fork, "version %d of %s was made by both\n    %s\n    %s", t.version, x.names[k], x.load(first), x.load(t.op))
 		}
 	}
 }
 
 // suspects names the last writes to a key, up to some time, that were said to
 // have had no effect.
-func suspects(records []Record, key object.Key, until time.Duration) string {
-	var found []*Record
-	for i := range records {
-		r := &records[i]
-		written := r.Op.Keys[:min(int(r.Op.Writes), len(r.Op.Keys))]
-		if r.Outcome.Status != object.Succeeded && r.Sent <= until && slices.Contains(written, key) {
-			found = append(found, r)
+func (x *index) suspects(k keyNum, until time.Duration) string {
+	var found []*operation
+	consider := func(e *entry) {
+		if e.sent > until || e.is(isPlainRead) {
+			return
+		}
+		if op := x.decode(e); slices.Contains(op.Keys[:op.Writes], x.names[k]) {
+			found = append(found, op)
 		}
 	}
-	slices.SortStableFunc(found, func(a, b *Record) int { return int(b.Sent - a.Sent) })
+	for i := range x.refused {
+		consider(&x.refused[i])
+	}
+	for _, t := range slices.Concat(x.list(k, absent), x.list(k, present)) {
+		if t.role == reads {
+			consider(&x.ops[t.op])
+		}
+	}
+	found = slices.DeleteFunc(found, func(op *operation) bool { return op.outcome != nil && op.outcome.Status == object.Succeeded })
+	slices.SortStableFunc(found, func(a, b *operation) int { return cmp.Compare(b.sent, a.sent) })
 	var text strings.Builder
-	for _, r := range found[:min(len(found), 3)] {
+	for _, op := range found[:min(len(found), 3)] {
 		verdict := "refused"
-		if r.Outcome.Status.Ran() {
+		if op.outcome != nil {
 			verdict = "rejected"
 		}
-		fmt.Fprintf(&text, "\n  a suspect, %s: %s, sent at %s", verdict, describe(&r.Op), clock(r.Sent))
+		fmt.Fprintf(&text, "\n  a suspect, %s: %s, sent at %s", verdict, describe(op.Operation), clock(op.sent))
 	}
 	return text.String()
 }

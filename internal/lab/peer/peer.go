@@ -138,8 +138,7 @@ func check(path string, r *report.Report) error {
 	if err != nil {
 		return err
 	}
-	verdict := history.Check(records, history.Options{Call: callShop})
-	verdict.Violations = append(verdict.Violations, books.Check(records)...)
+	verdict := books.AuditHistory(history.Pack(records, history.Options{Call: callShop, CallsUpdate: true}))
 	r.OK, r.CheckedOps, r.UnknownOps = verdict.OK(), verdict.Checked, verdict.Unknown
 	for _, violation := range verdict.Violations {
 		r.Violations = append(r.Violations, violation.String())
