@@ -70,6 +70,8 @@ A file tells what was known when it was written, and points forward where later 
 | [models](models.md) | Spin models of parcels and rejoining, and the holes that they showed |
 | [breaking-the-rules](breaking-the-rules.md) | showing that the tests would notice a broken rule |
 | [load-generator](load-generator.md) | load that is on time and does not flatter |
+| [stuck-operations](stuck-operations.md) | how the generator turned one stranded shelf into everybody's wait |
+| [drawn-workloads](drawn-workloads.md) | random workloads, and a rule for having recovered |
 | [treating-the-peers-fairly](treating-the-peers-fairly.md) | setting up etcd and PostgreSQL as an expert would |
 
 ## Decisions without a file

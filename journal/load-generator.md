@@ -44,7 +44,8 @@ channels were late by 6 and 232 ms at p99 against the fake, in two runs alternat
 run at load average 83 still left the generator 0.8 cores and 14 s behind, so proxies that share its machine now run at a
 lower priority. The one run after that, at load average 40, had regional reads at 643 ms: overload had yet to be
 measured on a quiet machine, which [overload.md](overload.md) did later.
-A report warns of every phase in which the generator was late or held attempts back.
+A report warns of every phase in which the generator was late or held attempts back. Stranded shelves later broke it
+again: see [stuck-operations.md](stuck-operations.md).
 
 **Handshakes broke it too.** In two large runs over TLS a generator fell 2 s behind and used up its connections
 ([reports/fleet](../reports/fleet/README.md)). Every attempt that found no idle connection made one. We suspected a loop: handshakes

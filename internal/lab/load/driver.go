@@ -31,11 +31,21 @@ type System interface {
 	Attempt(address string, op *workload.Op) Reply
 }
 
+// Interruptible is a System whose attempts can be given up, to free their connections.
+type Interruptible interface {
+	System
+	// AttemptUntil is Attempt, but returns soon after the context has ended. An
+	// attempt that is overdue will probably hang, and should yield to others.
+	AttemptUntil(ctx context.Context, address string, op *workload.Op, overdue bool) Reply
+}
+
 // Reply is the answer to one attempt. A broken connection is object.TimedOut,
 // and one that could not be made is object.Unavailable.
 type Reply struct {
 	object.Outcome
 	RetryAfter time.Duration
+	// Queued is how long the attempt stood in line for the connection that it used.
+	Queued time.Duration
 }
 
 // Config is what a Driver starts from.
@@ -70,14 +80,18 @@ type Driver struct {
 	routes routes
 	budget *budget
 	crew   crew
-	// scribe notes measurements and records, and valve paces retries after a 429.
-	scribe, valve clerk
+	// scribe notes measurements and records.
+	scribe clerk
+	// These pace the retries after a 429, and the other late ones.
+	throttledValve, lateValve clerk
 	// lag is how late the newest first attempt was.
 	lag atomic.Int64
 	// flying counts the operations that have an attempt open or may make one.
 	flying sync.WaitGroup
 
 	offered, answered, chores atomic.Int64
+	// interrupted counts the attempts that lost their connections to others.
+	interrupted atomic.Int64
 
 	mu        sync.Mutex
 	samples   [][]report.Sample
@@ -93,7 +107,8 @@ func New(config Config) *Driver {
 	}
 	d := &Driver{config: config, origin: time.Now(), crew: newCrew(), budget: newBudget(config.Attempts, config.Shoppers)}
 	d.failures = map[object.Status]report.Failure{}
-	d.valve.pace = d.retryPace
+	d.throttledValve.pace = d.retryPace
+	d.lateValve.pace = d.retryPace
 	d.routes.avoid = config.Rules.Avoid
 	d.Route(config.Directory)
 	return d

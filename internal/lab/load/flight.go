@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,7 +24,8 @@ const (
 //
 // It has no goroutine of its own: an overloaded sale leaves hundreds of thousands
 // waiting. Each attempt borrows one, and one timer decides when the next starts.
-// Attempts are never cancelled, so that late answers are checked too.
+// Attempts stay open, so that late answers are checked too, unless another needs
+// the connection: see share.
 type flight struct {
 	*Driver
 	ctx   context.Context
@@ -40,11 +42,9 @@ type flight struct {
 	turns  int       // times that it turned to another proxy
 	stay   bool      // the next attempt goes to target again
 	// notBefore honours Retry-After.
-	notBefore time.Duration
-	left      time.Duration // when the first attempt did
-	// open counts the attempts that are not over, and queued those of them that
-	// have yet to depart.
-	open, queued        int
+	notBefore           time.Duration
+	left                time.Duration // when the first attempt did
+	open                []*try        // the attempts that are not over
 	attempts, throttled int
 	unsure              bool   // some attempt may have taken effect
 	detail              string // of the newest failure
@@ -72,16 +72,16 @@ func (d *Driver) fly(ctx context.Context, op *workload.Op, due time.Duration, ru
 	f.timer = time.AfterFunc(rules.Silence, f.wake)
 	first := f.aim(now)
 	if op.Duplicate {
-		second := d.routes.turn(op.Region, 1, first, now)
-		f.open, f.queued = f.open+1, f.queued+1
-		go f.attempt(second, now)
+		second := &try{to: d.routes.turn(op.Region, 1, first.to, now), ready: now}
+		f.open = append(f.open, second)
+		go f.start(second)
 	}
 	f.mu.Unlock()
-	f.attempt(first, now)
+	f.start(first)
 }
 
 // aim opens an attempt, and chooses its proxy.
-func (f *flight) aim(now time.Duration) *endpoint {
+func (f *flight) aim(now time.Duration) *try {
 	switch {
 	case f.target == nil:
 		f.target = f.routes.usual(f.op, f.rules.loyal, now)
@@ -90,71 +90,105 @@ func (f *flight) aim(now time.Duration) *endpoint {
 		f.target = f.routes.turn(f.op.Region, f.turns, f.target, now)
 	}
 	f.stay = false
-	f.open, f.queued, f.attempts = f.open+1, f.queued+1, f.attempts+1
-	return f.target
+	f.attempts++
+	t := &try{to: f.target, ready: now}
+	if f.attempts > 1 {
+		t.overdue = now-f.due >= f.rules.Silence
+		t.late = now-f.due >= stuckAfter
+	}
+	f.open = append(f.open, t)
+	return t
 }
 
-func (f *flight) attempt(to *endpoint, since time.Duration) {
-	slots := f.budget.slotsFor(f.op)
-	if slots.take(func() { f.depart(to, slots, since, true) }) {
-		f.depart(to, slots, since, false)
+// queued counts the open attempts that have yet to depart.
+func (f *flight) queued() (n int) {
+	for _, t := range f.open {
+		if !t.departed {
+			n++
+		}
+	}
+	return n
+}
+
+// supersede offers the connections of the attempts under way to any that lack one.
+func (f *flight) supersede() {
+	for _, t := range f.open {
+		if t.interrupt != nil {
+			t.share.supersede(t)
+		}
 	}
 }
 
-// depart makes an attempt that has its slot, and that has been ready since some time.
-func (f *flight) depart(to *endpoint, slots *slots, since time.Duration, waited bool) {
-	now := f.Now()
+// start sends an attempt as soon as it has a slot.
+func (f *flight) start(t *try) {
+	t.share = f.budget.shareFor(f.op)
+	t.share.admit(t, f.Now, func(waited bool) { f.depart(t, waited) })
+}
+
+// depart makes an attempt that has its slot.
+func (f *flight) depart(t *try, waited bool) {
+	now, ctx := f.Now(), context.Background()
 	f.mu.Lock()
-	f.queued--
 	needless := f.over && (waited || f.attempts > 1)
 	if !f.over {
 		f.wakeAt(now+f.rules.Silence, now)
-		f.heldBack = f.heldBack || now-since > breather
+		f.heldBack = f.heldBack || now-t.ready > breather
 	}
 	if waited && f.attempts == 1 {
 		f.left = now
 	}
+	if _, ok := f.config.System.(Interruptible); ok {
+		ctx, t.interrupt = context.WithCancel(ctx)
+	}
+	t.departed, t.left = true, now
 	f.mu.Unlock()
 
 	reply := Reply{Outcome: object.Outcome{Status: object.Unavailable}}
 	if !needless {
-		reply = f.send(to)
+		reply = f.send(ctx, t.to, t.overdue)
 	}
-	slots.give()
-	f.hear(to, reply)
+	f.hear(t, reply, ctx.Err() != nil && !reply.Status.Ran())
 }
 
-func (f *flight) send(to *endpoint) Reply {
+func (f *flight) send(ctx context.Context, to *endpoint, overdue bool) (reply Reply) {
 	var oneWay time.Duration
 	if f.config.Delays {
 		oneWay = world.RTT(f.op.Region, to.region) / 2
 	}
 	time.Sleep(oneWay)
-	reply := f.config.System.Attempt(to.address, f.op)
+	if system, ok := f.config.System.(Interruptible); ok {
+		reply = system.AttemptUntil(ctx, to.address, f.op, overdue)
+	} else {
+		reply = f.config.System.Attempt(to.address, f.op)
+	}
 	if status := reply.Status; status.Ran() || status == object.Overloaded {
 		to.trust(f.Now())
-	} else {
+	} else if ctx.Err() == nil {
 		f.routes.suspect(to, f.rules.Silence, f.Now())
 	}
 	time.Sleep(oneWay)
 	return reply
 }
 
-func (f *flight) hear(from *endpoint, reply Reply) {
+func (f *flight) hear(t *try, reply Reply, interrupted bool) {
 	now := f.Now()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.open--
+	t.share.release(t)
+	f.open = slices.DeleteFunc(f.open, func(other *try) bool { return other == t })
 	f.record.Answer(reply.Outcome, now)
 	f.unsure = f.unsure || !reply.Status.Refused()
+	f.heldBack = f.heldBack || interrupted || reply.Queued > breather
 	switch {
+	case interrupted: // no failure of the proxy's, so the next attempt comes no sooner
+		f.interrupted.Add(1)
 	case f.over:
 	case reply.Status.Ran() && now <= f.due+f.rules.Patience:
 		f.end(ending{reply.Status, reply.Detail, now})
 	case reply.Status.Ran():
 		f.end(ending{object.TimedOut, reply.Detail, now})
 	default:
-		f.fail(from, reply, now)
+		f.fail(t.to, reply, now)
 	}
 	f.landIfDone()
 }
@@ -187,28 +221,32 @@ func (f *flight) wake() {
 	switch {
 	case next == nil:
 	case throttled:
-		f.valve.add(func() { f.crew.do(func() { f.attempt(next, now) }) })
+		f.throttledValve.add(func() { f.crew.do(func() { f.start(next) }) })
+	case next.late:
+		f.lateValve.add(func() { f.crew.do(func() { f.start(next) }) })
 	default:
-		f.attempt(next, now)
+		f.start(next)
 	}
 }
 
 // next decides, after a failure or a silence, whether to try again and where.
-func (f *flight) next(now time.Duration) *endpoint {
+func (f *flight) next(now time.Duration) *try {
 	switch {
 	case f.over:
 	case now >= f.due+f.rules.Patience || f.ctx.Err() != nil:
 		f.giveUp(now)
 	case now < f.notBefore:
 		f.wakeAt(f.notBefore, now)
-	case f.queued > 0: // its departure sets the timer again
+	case f.queued() > 0: // its departure sets the timer again
 		f.wakeAt(f.due+f.rules.Patience, now)
-	case f.open >= maxOpen || f.open > 0 && f.rules.loyal:
+	case len(f.open) >= maxOpen || len(f.open) > 0 && f.rules.loyal:
 		f.wakeAt(now+f.rules.Silence, now)
+		f.supersede()
 	default:
 		f.wakeAt(f.due+f.rules.Patience, now)
-		if f.open > 0 {
+		if len(f.open) > 0 {
 			f.routes.suspect(f.target, f.rules.Silence, now)
+			f.supersede()
 		}
 		return f.aim(now)
 	}
@@ -217,7 +255,7 @@ func (f *flight) next(now time.Duration) *endpoint {
 
 func (f *flight) giveUp(now time.Duration) {
 	status := object.Unavailable
-	if f.unsure || f.open > f.queued {
+	if f.unsure || len(f.open) > f.queued() {
 		status = object.TimedOut
 	}
 	f.end(ending{status, f.detail, now})
@@ -227,11 +265,15 @@ func (f *flight) giveUp(now time.Duration) {
 func (f *flight) end(how ending) {
 	f.over = true
 	f.timer.Stop()
+	f.supersede()
+	for _, t := range f.open {
+		f.heldBack = f.heldBack || !t.departed && how.at-t.ready > breather
+	}
 	f.ended(f, how)
 }
 
 func (f *flight) landIfDone() {
-	if !f.over || f.open > 0 {
+	if !f.over || len(f.open) > 0 {
 		return
 	}
 	if !f.unsure {

@@ -52,15 +52,15 @@ func (s *slots) give() {
 // sale must not hold the others up inside the generator: each region's sales have
 // slots of their own.
 type budget struct {
-	usual   slots
-	sales   []slots // by region
+	usual   share
+	sales   []share // by region
 	reserve int64   // of the usual slots, which no sale borrows
 }
 
 // newBudget gives sales enough for three seconds without an answer, but no more
 // than two thirds of n. With n = 0 there is no limit.
 func newBudget(n int, shoppers *workload.Shoppers) *budget {
-	b := &budget{sales: make([]slots, shoppers.Regions)}
+	b := &budget{sales: make([]share, shoppers.Regions)}
 	rates, total := make([]float64, shoppers.Regions), 0.0
 	for _, region := range shoppers.Own() {
 		_, sales := shoppers.Demand(region)
@@ -75,17 +75,17 @@ func newBudget(n int, shoppers *workload.Shoppers) *budget {
 	}
 	for region, rate := range rates {
 		if rate > 0 {
-			b.sales[region].free.Store(int64(math.Ceil(rate * seconds)))
+			b.sales[region].allot(int64(math.Ceil(rate * seconds)))
 			n -= int(rate * seconds)
 		}
 	}
-	b.usual.free.Store(int64(n))
+	b.usual.allot(int64(n))
 	return b
 }
 
-// slotsFor chooses where an attempt takes its slot. Either side borrows what the
+// shareFor chooses where an attempt takes its slot. Either side borrows what the
 // other has free, but for a reserve.
-func (b *budget) slotsFor(op *workload.Op) *slots {
+func (b *budget) shareFor(op *workload.Op) *share {
 	sales := &b.sales[op.Region]
 	usualFree, salesFree := b.usual.free.Load(), sales.free.Load()
 	switch onSale := op.Class.Scope == workload.OnSale; {
@@ -96,7 +96,7 @@ func (b *budget) slotsFor(op *workload.Op) *slots {
 	}
 }
 
-// retryPace is how many retries after a 429 may start each millisecond. A backlog
+// retryPace is how many retries may pass a valve each millisecond. A backlog
 // that retries every second soon asks for more than any generator can send, and
 // the first attempts of all other shoppers would then queue behind it. So while
 // those are late, these trickle, which counts in their waits.

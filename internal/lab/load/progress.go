@@ -45,11 +45,16 @@ func (d *Driver) noteFailure(o object.Outcome) {
 	d.failures[o.Status] = report.Failure{Kind: failureNames[o.Status], Count: d.failures[o.Status].Count + 1, Example: o.Detail}
 }
 
-// Failures counts the attempts that failed while their shoppers were waiting.
+// Failures counts the attempts that failed while their shoppers were waiting, and
+// those that the generator interrupted.
 func (d *Driver) Failures() []report.Failure {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return slices.Collect(maps.Values(d.failures))
+	failures := slices.Collect(maps.Values(d.failures))
+	if n := d.interrupted.Load(); n > 0 {
+		failures = append(failures, report.Failure{Kind: "interrupted", Count: int(n), Example: "the generator needed its connection for another attempt"})
+	}
+	return failures
 }
 
 // Histogram counts waits roughly, for a live display: bucket i has those of up to

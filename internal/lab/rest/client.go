@@ -6,6 +6,7 @@
 package rest
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -42,29 +43,40 @@ func New(token string, trust *tls.Config, limit int) *Client {
 
 // Attempt implements load.System.
 func (c *Client) Attempt(url string, op *workload.Op) load.Reply {
+	return c.AttemptUntil(context.Background(), url, op, false)
+}
+
+// AttemptUntil implements load.Interruptible. HTTP/1.1 has no way to take a request
+// back, so that costs the connection.
+func (c *Client) AttemptUntil(ctx context.Context, url string, op *workload.Op, overdue bool) load.Reply {
 	p := c.pool(url)
 	line := &p.usual
-	if op.Class.Scope == workload.OnSale {
+	switch {
+	case overdue:
+		line = &p.overdue
+	case op.Class.Scope == workload.OnSale:
 		line = &p.sales
 	}
-	conn, err := p.get(line)
+	conn, err := p.get(ctx, line)
 	if err != nil {
 		return failure(object.Unavailable, err)
 	}
+	queued := conn.queued
 	response := fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseResponse(response)
 	conn.request = appendRequest(conn.request[:0], p.host, c.token, &op.Operation)
-	if err := conn.exchange(response); err != nil {
+	if err := conn.exchange(ctx, response); err != nil {
 		p.broke(conn)
 		return failure(object.TimedOut, err)
 	}
-	p.put(conn, response.ConnectionClose())
+	p.put(conn, response.ConnectionClose() || ctx.Err() != nil)
 	reply, err := parseReply(&op.Operation, response)
 	if err != nil {
 		text := fmt.Sprintf("%s answered %s with %d %.300q: %v", url, op.Keys[0], response.StatusCode(), response.Body(), err)
 		c.garbled.CompareAndSwap(nil, &text)
 		return failure(object.TimedOut, err)
 	}
+	reply.Queued = queued
 	return reply
 }
 

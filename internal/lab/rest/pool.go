@@ -2,11 +2,13 @@ package rest
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -27,6 +29,8 @@ const (
 	// one, a generator that is a little late would spend its cores on those, read no
 	// answers, and so find no connection for the next attempts either.
 	maxDials = 2
+	// spare is how many idle connections to a proxy overdue attempts leave to others.
+	spare = 8
 )
 
 // conn is an HTTP/1.1 connection.
@@ -35,12 +39,16 @@ type conn struct {
 	reader  *bufio.Reader
 	request []byte
 	used    time.Time
-	silent  bool // it failed by running out of time
+	queued  time.Duration // how long its present user stood in line
+	silent  bool          // it failed by running out of time
 }
 
-func (c *conn) exchange(response *fasthttp.Response) error {
+// exchange sends the request and reads its answer. If the context has ended by the
+// time that it returns, the connection must not be used again.
+func (c *conn) exchange(ctx context.Context, response *fasthttp.Response) error {
 	c.used = time.Now()
 	err := c.SetDeadline(c.used.Add(answerWithin))
+	defer context.AfterFunc(ctx, func() { _ = c.SetDeadline(time.Now()) })()
 	if err == nil {
 		_, err = c.Write(c.request)
 	}
@@ -59,12 +67,13 @@ type pool struct {
 
 	mu   sync.Mutex
 	idle []*conn // the most recently used last
-	// Sales have a line of their own, so that a stuck one holds nobody else up.
-	usual, sales line
+	// An attempt that hangs keeps its connection, and another must be made in its
+	// place. So sales and overdue attempts have lines of their own.
+	usual, sales, overdue line
 }
 
 // line is the attempts that found no idle connection. Some wait only while maxDials
-// others are dialing and no connection is idle.
+// others are dialing and no connection is idle but those that they must spare.
 type line struct {
 	dialing int
 	// waiting are each sent a connection that was freed, or nil for their turn to dial.
@@ -103,13 +112,16 @@ func (c *Client) pool(url string) *pool {
 
 // get returns an idle connection. Without one, it waits for one to be freed or for
 // its turn to make one, whichever comes first.
-func (p *pool) get(l *line) (*conn, error) {
+func (p *pool) get(ctx context.Context, l *line) (*conn, error) {
 	asked := time.Now()
 	for {
-		switch c := p.await(l); {
+		switch c, err := p.await(ctx, l); {
+		case err != nil:
+			return nil, err
 		case c == nil:
 			return p.useTurn(l, asked)
 		case asked.Sub(c.used) < idleLimit:
+			c.queued = time.Since(asked)
 			return c, nil
 		default:
 			p.close(c)
@@ -118,28 +130,58 @@ func (p *pool) get(l *line) (*conn, error) {
 }
 
 // await returns a connection, or nil for a turn to dial.
-func (p *pool) await(l *line) *conn {
+func (p *pool) await(ctx context.Context, l *line) (*conn, error) {
 	p.mu.Lock()
-	c := p.popLocked()
+	var c *conn
+	if l != &p.overdue || len(p.idle) > spare {
+		c = p.popLocked()
+	}
 	if c == nil && l.dialing == maxDials {
 		served := make(chan *conn, 1)
 		l.waiting = append(l.waiting, served)
 		p.mu.Unlock()
-		return <-served
+		select {
+		case c := <-served:
+			return c, nil
+		case <-ctx.Done():
+			p.leave(l, served)
+			return nil, ctx.Err()
+		}
 	}
 	defer p.mu.Unlock()
 	if c == nil {
 		l.dialing++
 	}
-	return c
+	return c, nil
+}
+
+// leave takes an attempt out of a line, and passes on what it has just been sent.
+func (p *pool) leave(l *line, served chan *conn) {
+	p.mu.Lock()
+	l.waiting = slices.DeleteFunc(l.waiting, func(other chan *conn) bool { return other == served })
+	p.mu.Unlock()
+	select {
+	case c := <-served:
+		if c == nil {
+			p.passTurn(l)
+		} else {
+			p.put(c, false)
+		}
+	default:
+	}
 }
 
 func (p *pool) useTurn(l *line, asked time.Time) (*conn, error) {
 	defer p.passTurn(l)
-	if time.Since(asked) > dialWithin {
+	queued := time.Since(asked)
+	if queued > dialWithin {
 		return nil, fmt.Errorf("%s has been too slow to take connections", p.host)
 	}
-	return p.dial()
+	c, err := p.dial()
+	if err == nil {
+		c.queued = queued
+	}
+	return c, err
 }
 
 func (p *pool) passTurn(l *line) {
@@ -153,12 +195,12 @@ func (p *pool) passTurn(l *line) {
 // getUsed shows the token on a connection, since a proxy soon closes one that has
 // not. It asks for a bad key, which costs the cluster nothing.
 func (p *pool) getUsed() (*conn, error) {
-	c, err := p.get(&p.usual)
+	c, err := p.get(context.Background(), &p.usual)
 	if err != nil {
 		return nil, err
 	}
 	c.request = appendRequest(c.request[:0], p.host, p.client.token, &object.Operation{Keys: []object.Key{"!"}})
-	if err := c.exchange(new(fasthttp.Response)); err != nil {
+	if err := c.exchange(context.Background(), new(fasthttp.Response)); err != nil {
 		p.close(c)
 		return nil, err
 	}
@@ -187,7 +229,8 @@ func (p *pool) put(c *conn, closing bool) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.usual.serve(c) && !p.sales.serve(c) {
+	served := p.usual.serve(c) || p.sales.serve(c) || len(p.idle) >= spare && p.overdue.serve(c)
+	if !served {
 		p.idle = append(p.idle, c)
 	}
 }

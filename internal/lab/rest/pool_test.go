@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/halden-market/fletch/internal/lab/workload"
 	"github.com/halden-market/fletch/internal/object"
@@ -27,7 +29,11 @@ type slowProxy struct {
 func startSlowProxy(t *testing.T) *slowProxy {
 	resumed := make(chan struct{})
 	p := &slowProxy{stalled: make(chan struct{}, 1000), resume: sync.OnceFunc(func() { close(resumed) })}
-	p.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	p.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/objects/stuck" {
+			p.stalled <- struct{}{}
+			<-resumed
+		}
 		_, _ = io.WriteString(w, `{"key":"k","version":1,"value":1}`)
 	}))
 	p.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
@@ -111,4 +117,48 @@ func TestAllWhoWaitForADeadProxyAreRefused(t *testing.T) {
 	if open := p.client.open.Load(); open != 0 {
 		t.Errorf("%d connections are counted as open", open)
 	}
+}
+
+func TestAnInterruptedAttemptIsUnknownAndCostsOnlyItsOwnConnection(t *testing.T) {
+	p := startSlowProxy(t)
+	if err := p.client.Warm(p.URL, 3); err != nil {
+		t.Fatal(err)
+	}
+	ctx, interrupt := context.WithCancel(t.Context())
+	go func() { <-p.stalled; interrupt() }()
+	start := time.Now()
+	reply := p.client.AttemptUntil(ctx, p.URL, &workload.Op{Operation: object.Operation{Keys: []object.Key{"stuck"}}}, false)
+	if open := p.client.open.Load(); reply.Status != object.TimedOut || open != 2 || time.Since(start) >= answerWithin {
+		t.Errorf("got %+v after %v, with %d connections left", reply, time.Since(start), open)
+	}
+}
+
+func TestAnAttemptThatIsInterruptedInLineIsRefused(t *testing.T) {
+	p := startSlowProxy(t)
+	stuck := p.stall(workload.Regional)
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	reply := p.client.AttemptUntil(ctx, p.URL, &workload.Op{Operation: object.Operation{Keys: []object.Key{"k"}}}, false)
+	p.resume()
+	expect(t, stuck, object.Succeeded)
+	if line := &p.client.pool(p.URL).usual; reply.Status != object.Unavailable || line.dialing != 0 {
+		t.Errorf("got %+v, and left %+v", reply, line)
+	}
+}
+
+func TestOverdueAttemptsLeaveTheLastConnectionsToOthers(t *testing.T) {
+	p := startSlowProxy(t)
+	if err := p.client.Warm(p.URL, 1); err != nil {
+		t.Fatal(err)
+	}
+	var stuck sync.WaitGroup
+	stuck.Go(func() {
+		p.client.AttemptUntil(t.Context(), p.URL, &workload.Op{Operation: object.Operation{Keys: []object.Key{"stuck"}}}, true)
+	})
+	<-p.stalled
+	if open := p.client.open.Load(); open != 2 {
+		t.Errorf("%d connections are open, so the overdue attempt took the idle one", open)
+	}
+	p.resume()
+	stuck.Wait()
 }
