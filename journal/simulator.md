@@ -112,7 +112,7 @@ proxy to exit before it reused the name, and in the simulator a removed proxy is
 A disaster waits for a whole cluster, which a storm seldom has. So 7% of the seeds begin with one. Others dwell on moving voters (3%), on reused names (2%)
 and on values of 256 KiB (1%).
 
-**What wrong clocks excuse.** One wrong clock excuses nothing. While several may be a majority, and for 5 s more, an ID may be refused or too old. Afterwards
+**What wrong clocks excuse.** One wrong clock excuses nothing. While several may be a majority, and for 5 s after any message from that time has arrived, an ID may be refused or too old. Afterwards
 every object, and a fresh name in its bucket, must take any ID dated after those that clients had already used. Two exceptions are the product's
 own limits. Dates that wrong clocks gave to IDs get 410 when they truly come. And an object remembers only four ranges of such dates, so after more
 than three different errors the dates in between may get 410 too. One seed had an object shut from 73 s to 832 s in that way.

@@ -11,7 +11,9 @@ type event struct {
 	from, to *life
 	message  wire.Message
 	encoded  []byte // what the message was when it left, if it was encoded
-	action   func()
+	// misleading is set if the message tells of a wall clock, from while many were wrong.
+	misleading bool
+	action     func()
 }
 
 // agenda orders events by their time, and equal times by their making. Its heap

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/replica"
+	"github.com/halden-market/fletch/internal/wire"
 )
 
 // promisedDrift, in millionths, is how far monotonic clocks may run fast or slow while
@@ -53,6 +55,18 @@ func (w *wallClocks) noteID(date, wall object.Millis, now time.Duration) {
 
 // misledSince reports whether a proxy may have gone by wrong clocks since some time.
 func (w *wallClocks) misledSince(at time.Duration) bool { return w.outvoted >= at }
+
+// misleads reports whether a message that leaves now may have one of the wrong clocks.
+func (w *wallClocks) misleads(m wire.Message) bool {
+	_, hasClock := m.(*replica.Message)
+	return hasClock && w.outvoted == never
+}
+
+// recall notes that such a message has arrived, which may be long after the repair.
+func (w *wallClocks) recall(now time.Duration) {
+	w.outvoted = max(w.outvoted, now+clockMemory)
+	w.exposed = w.latest
+}
 
 // jumpClock puts one clock wrong, by up to a year.
 func (n *nemesis) jumpClock() {

@@ -119,7 +119,7 @@ func (n *nemesis) delayKind() {
 // copyOf is the arrival of a message as it is now.
 func copyOf(from, to *Machine, m wire.Message) event {
 	copied, _, _ := wire.Decode(wire.Append(nil, m))
-	return event{from: from.life, to: to.life, message: copied}
+	return event{from: from.life, to: to.life, message: copied, misleading: from.cluster.clocks.misleads(m)}
 }
 
 // copyLate has messages arrive again up to a minute later. The more of a step have been

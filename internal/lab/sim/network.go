@@ -109,7 +109,7 @@ func (c *Cluster) send(p *process, id object.ProxyID, m wire.Message) {
 		c.traceMessage("lost", p.life, to, m)
 		return
 	}
-	e := event{from: p.life, to: to, message: m}
+	e := event{from: p.life, to: to, message: m, misleading: c.clocks.misleads(m)}
 	if c.options.Encode || wire.Bulky(m) {
 		e.encoded = wire.Append(nil, m)
 	}
@@ -170,6 +170,9 @@ func (c *Cluster) deliver(e event) {
 			p.inquire()
 		}
 		return
+	}
+	if e.misleading {
+		c.clocks.recall(c.now)
 	}
 	c.digest.add(uint64(c.now), uint64(e.from.id)<<32|uint64(e.to.id), uint64(len(e.encoded)))
 	c.traceMessage("", e.from, e.to, e.message)

@@ -91,7 +91,11 @@ func (w *witness) revive(s *shelf.State, c *shelf.Change) {
 // mustOutdo insists that a name goes on from beyond all that it ever truly was.
 func (w *witness) mustOutdo(next shelf.Floor, key object.Key) {
 	for _, last := range []*object.Object{w.current[key].Object, w.retired[key]} {
-		if last != nil && (next.Version <= last.Version || next.Moves <= last.Moves+1 || !next.Dropped.Covers(last.Dropped)) {
+		if last == nil {
+			continue
+		}
+		remembers := next.Dropped.Covers(last.Dropped) || w.clocksMisled && next.Dropped.Has(last.Dropped.Through)
+		if next.Version <= last.Version || next.Moves <= last.Moves+1 || !remembers {
 			violate("%s goes on from %s after %s", key, brief(next), brief(last))
 		}
 	}
