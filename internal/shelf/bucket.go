@@ -37,14 +37,6 @@ func Arrows(places map[object.Key]object.Place) []object.Arrow {
 	return arrows
 }
 
-func places(arrows []object.Arrow) map[object.Key]object.Place {
-	places := make(map[object.Key]object.Place, len(arrows))
-	for _, a := range arrows {
-		places[a.Key] = a.Place
-	}
-	return places
-}
-
 // Lead is what a shelf knows of an object that it does not hold: the newest place
 // among its notes and loans, or that the name is unused.
 func (s *State) Lead(key object.Key) (place object.Place, unused bool) {
