@@ -5,6 +5,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/atlas"
+	clocks "github.com/halden-market/fletch/internal/clock"
 	"github.com/halden-market/fletch/internal/procedure"
 	"github.com/halden-market/fletch/internal/proxy"
 )
@@ -60,7 +61,7 @@ func (s *Server) deploy(x *exchange) *problem {
 		return p
 	}
 	module := &atlas.Module{Name: name, Source: string(source)}
-	if _, err := procedure.Compile(name, module.Source); err != nil {
+	if err := checkModule(module); err != nil {
 		return invalid.because("%v", err)
 	}
 	verdict, p := s.command(x, atlas.Command{Deploy: module}, "deploy", name)
@@ -68,6 +69,12 @@ func (s *Server) deploy(x *exchange) *problem {
 		return p
 	}
 	return x.answerWith(client.Module{Name: name, Version: verdict.Atlas.Module(name).Version})
+}
+
+func checkModule(module *atlas.Module) error {
+	var cpu clocks.Stopwatch
+	defer cpu.Stop()
+	return procedure.Check(module.Name, module.Source, cpu.Read)
 }
 
 func (s *Server) leave(x *exchange) *problem {

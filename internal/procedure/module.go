@@ -67,6 +67,22 @@ func Compile(name, source string) (module *Module, err error) {
 	return module, nil
 }
 
+// maxCompileTime is how long a module may hold up each proxy when it is first used there.
+const maxCompileTime = 200 * time.Millisecond
+
+// Check reports why a module should not be deployed. Compile itself has no limit
+// on time, because what one proxy has accepted must compile on all.
+func Check(name, source string, clock Clock) error {
+	began := clock()
+	if _, err := Compile(name, source); err != nil {
+		return err
+	}
+	if took := clock() - began; took > maxCompileTime {
+		return fmt.Errorf("%s.star: compiling it and running its top level took %v, and may take %v", name, took.Round(time.Millisecond), maxCompileTime)
+	}
+	return nil
+}
+
 func compile(file, source string) (*starlark.Program, error) {
 	if len(source) > MaxSourceBytes {
 		return nil, fmt.Errorf("%s: a module has at most %d bytes, this one has %d", file, MaxSourceBytes, len(source))

@@ -64,3 +64,11 @@ func TestALowLimitBoundsTheStepsToo(t *testing.T) {
 		t.Errorf("the cost is %+v", cost)
 	}
 }
+
+func TestAModuleThatIsSlowToCompileIsNotDeployed(t *testing.T) {
+	for took, allowed := range map[time.Duration]bool{maxCompileTime: true, 2 * maxCompileTime: false} {
+		if err := Check("m", define("pass"), ticking(func(int) time.Duration { return took })); (err == nil) != allowed {
+			t.Errorf("after %v: %v", took, err)
+		}
+	}
+}

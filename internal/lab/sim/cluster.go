@@ -37,6 +37,9 @@ type Options struct {
 	// Effort is what each input adds to the time of a round, up to longestRound. With
 	// it a proxy can have more work than time.
 	Effort time.Duration
+	// CallLap is the most processor time that may seem to pass between two readings by
+	// the core. With it, calls become costly at random.
+	CallLap time.Duration
 	// Drift makes each monotonic clock run fast or slow by so many millionths. Without
 	// it they are as good as a poor crystal.
 	Drift int

@@ -19,6 +19,7 @@ const (
 	alarmStream
 	memoryStream
 	squeezeStream
+	processorStream
 )
 
 func newDice(seed, stream uint64) dice {

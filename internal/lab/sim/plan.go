@@ -114,6 +114,9 @@ func Draw(seed uint64) Plan {
 		p.huntCouriers(d)
 	}
 	p.Squeeze = newDice(seed, memoryStream).chance(0.2)
+	if d := newDice(seed, processorStream); d.chance(0.15) {
+		p.CallLap = d.scale(500*time.Microsecond, 8*time.Millisecond)
+	}
 	return p
 }
 

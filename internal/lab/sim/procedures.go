@@ -40,6 +40,8 @@ def store(o, n):
         o.value = n
 
 def %s(objects, amount):
+    for _ in range(150):  # long enough to be stopped by the clock
+        pass
     total = amount
     for o in objects:
         total += number(o)

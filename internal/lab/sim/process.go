@@ -13,11 +13,12 @@ import (
 // process is one run of a proxy, from a start to a crash. It stands in for
 // package server: it feeds the core in rounds and carries out what they ask.
 type process struct {
-	cluster *Cluster
-	machine *Machine
-	life    *life
-	core    *proxy.Proxy
-	atlas   *atlas.Atlas // the newest that the core has announced
+	cluster   *Cluster
+	machine   *Machine
+	life      *life
+	core      *proxy.Proxy
+	processor *processor   // may be nil
+	atlas     *atlas.Atlas // the newest that the core has announced
 	writer
 
 	// The monotonic clock showed origin at started, and runs fast by drift
@@ -69,9 +70,11 @@ func (m *Machine) launch() {
 			p.round()
 		}
 	}
+	p.processor = c.newProcessor()
 	config := proxy.Config{
 		Self: p.life.id, Atlas: p.atlas, Saved: p.life.disk.load(), Seed: c.dice.Uint64(),
 		Log: c.logger(m), Segment: c.options.Segment, Memory: cmp.Or(m.memory, c.memory), Witness: c.observe,
+		CPU: p.processor.clock(),
 	}
 	core, err := proxy.New(config, p.clock())
 	if err != nil {
@@ -143,6 +146,7 @@ func (p *process) round() {
 	p.lag = min(c.options.Effort*time.Duration(len(p.inbox)), longestRound)
 	c.rounds++
 	c.active = p.machine
+	p.processor.beginRound()
 	p.core.Begin(now)
 	for _, in := range p.inbox {
 		p.feed(in)

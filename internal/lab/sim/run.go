@@ -25,6 +25,8 @@ type Result struct {
 	Operations, Faults, Messages int
 	// Rationed counts the attempts that were refused for want of a holder's credit.
 	Rationed int
+	// Deferred counts the calls that waited for their turn, on the proxies that still run.
+	Deferred int
 }
 
 // recovery bounds each thing that must happen once the faults have stopped. It
@@ -52,6 +54,7 @@ func Run(plan Plan) Result {
 		Err:    errors.Join(t.guarded(t.checkHistory), err),
 		Digest: uint64(c.digest), Simulated: c.now, Stall: t.stall,
 		Operations: len(t.clients.errands), Faults: t.nemesis.caused, Messages: c.messages, Rationed: t.clients.rationed,
+		Deferred: c.deferred(),
 	}
 }
 

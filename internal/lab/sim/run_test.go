@@ -96,6 +96,23 @@ func TestARushIsRationedAndWhatIsRefusedDoesNotRun(t *testing.T) {
 	}
 }
 
+func TestDeferredCallsCostOnlyTime(t *testing.T) {
+	t.Parallel()
+	deferred := 0
+	for seed := range uint64(5) {
+		plan := small(seed)
+		plan.CallLap = 8 * time.Millisecond
+		result := Run(plan)
+		if result.Err != nil {
+			t.Errorf("seed %d: %v", seed, result.Err)
+		}
+		deferred += result.Deferred
+	}
+	if deferred == 0 {
+		t.Error("no call was deferred")
+	}
+}
+
 func TestWaylaidCouriersCostOnlyTime(t *testing.T) {
 	for _, replicas := range []int{3, 5, 7} {
 		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
