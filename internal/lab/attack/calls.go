@@ -18,6 +18,7 @@ func init() {
 		calls{function: "spin", body: ownKey, everywhere: true}.attack("spin-everywhere", "the same, dealt over all proxies", 120),
 		calls{function: "spin", body: neighboursKey, admin: true}.attack("spin-shared", "the same at one proxy, on the neighbour's objects", 32),
 		calls{function: "collide", body: ownKey}.attack("dear-steps", "SIZE callers of the procedure whose steps take longest", 32),
+		calls{function: "brief", body: ownKey}.attack("almost-costly", "SIZE callers of a procedure that is just short of costly", 256),
 		calls{function: "nothing", body: tinyFloatArgs}.attack("float-args", "SIZE callers send 256 KiB of 1e-330 as args", 32),
 		calls{function: "measure", body: tinyFloatValues, prepare: storeTinyFloats}.attack("float-values", "SIZE callers load ten such stored values", 32),
 		calls{function: "missing", body: manyNames}.attack("many-names", "SIZE callers send the args that take the API longest to check", 32),
@@ -33,6 +34,10 @@ def collide(objects, args):
     d = {}
     for i in range(5000):
         d[i << 32] = 0
+
+def brief(objects, args):
+    for _ in range(4500):
+        pass
 
 def nothing(objects, args):
     pass
