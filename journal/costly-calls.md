@@ -12,18 +12,21 @@ at the step limit, and sorted them by nanoseconds a step. An honest step takes 5
 
 | One call | Before: ms, MB of garbage | After |
 |---|---|---|
-| `float("1e-330")` in a loop | 951, 2 | under 13 ms |
-| args of `1e-330` | 517, 3 | under 13 ms |
-| `1 in [5e-324] * 1000` in a loop | 327, 814 | under 13 ms |
-| `sorted([1, 5e-324] * 50)` in a loop | 102, 216 | under 13 ms |
-| a big integer `in` a range, which prints it | 91, 49 | 13, 7 |
+| `float("1e-330")` in a loop | 951, 2 | 8, 0 |
+| args of `1e-330` | 517, 3 | 8, 0 |
+| `1 in [5e-324] * 1000` in a loop | 327, 814 | 2, 2 |
+| `sorted([1, 5e-324] * 50)` in a loop | 102, 216 | 2, 2 |
+| a big integer `in` a range, which prints it | 91, 49 | 12, 7 |
 | `"%f" % 1e308` | 86, 15 | 15, 2 |
-| a big integer `==` a float | 76, 138 | under 13 ms |
+| a big integer `==` a float | 76, 138 | 3, 3 |
 | integers that share a hash, as keys | 100, 1 | the same, so the time limit stops it |
 
 An older note blamed big integers for 143 MB of garbage. The cause was any comparison of an integer with a float, for which Starlark makes
 exact fractions of both. The first fix for that changed nothing in `x < 1`: comparisons with a literal had been left without a hook, as
 "constant time". The encoder had no meter either, since its output is bounded, but a call may encode 17 values of 10 ms each.
+
+The compiler parses floats too, and each proxy compiles a module in its core: 0.43 s for 256 KiB of such literals. That cannot have a limit
+there, or a module would exist on some proxies and not on others. So the proxy that takes the deploy times it, and refuses over 0.2 s.
 
 That a second look found a dozen more is the argument for the next section. A third look would find others.
 
@@ -34,7 +37,7 @@ though, because a rejection is final.
 | Option | |
 |---|---|
 | elapsed time | a stopped or starved process would reject whichever checkout was running |
-| a watchdog that cancels the interpreter | it bounds even a single slow instruction's successors, but needs a timer for each call or a ticker in an idle proxy, and cannot reach the decoder |
+| a watchdog that cancels the interpreter | it would stop a call sooner, but needs a timer for each call or a ticker in an idle proxy, and cannot reach the decoder |
 | procedures on other threads | the draft would have to be locked or copied, and waking a thread costs [more than a call](one-thread.md) |
 | **the thread's processor time, read every 256 steps** | chosen |
 
@@ -43,6 +46,9 @@ operation, and then once a millisecond. Readings in between add Go's monotonic c
 
 Even processor time can jump, when a hypervisor freezes a guest unseen or the collector makes a call help. So one lap of 256 steps counts for two
 fifths of the limit at most. The price is that a new wrong price can run for three laps: at the 14 µs a number that began this, 5 ms.
+
+We tried it on a process that shared one processor with four busy loops and was stopped for 70 ms of every 120. Of 38,000 checkouts none was
+stopped, even by a limit of 0.3 ms. Of 190 calls of 600,000 steps, 28 took over 50 ms of elapsed time, and none was rejected.
 
 The same clock now ends a round after 20 ms of operations, in place of two million steps. That also covers transactions, which have no steps.
 
@@ -64,10 +70,38 @@ share, every call is *tried* with a limit of 0.3 ms. A checkout takes 0.02 ms an
   would get the whole shop's checkouts refused. Only at 64 waiting calls does it refuse the whole account.
 
 **What it costs.** A procedure that honestly takes 1 ms now gets about 250 calls a second from one holder, where it could have had 900 by
-making everything else wait. Calls just under 0.3 ms are not shared out at all. A flood of those is like any flood, three or four times as heavy.
+making everything else wait (both by arithmetic). A checkout takes 13.7 µs without the clock, 13.9 with it, and 14.4 if it is alone in its round and pays
+for the system call. The new prices are within the noise: 9.5 and 13.0 µs before, 10.2 and 12.7 after, for two kinds of checkout. All are the best of 12 runs
+on a busy machine. `test/costs` shows the same allocations and messages. No call was deferred in 570,000 operations of `peak` and `hot-block` on 15 proxies.
 
 ## Operations that fell leaders
 With both limits we know of none. But the origin cannot tell a poisonous operation from the others that were under way, so what it does must be
 cheap for the innocent. After two leaders in a row have fallen silent with it, an attempt ends as unknown. Two, because five voters survive
 that even if the operation crashes them. The client may retry at once, and only a third loss gets the ID refused, for 10 s. Each origin counts
 for itself, so a client that goes from proxy to proxy can still do harm.
+
+## The result
+`fletch-lab attack`, 15 proxies on six cores of a busy machine, one run each: 8 s before, 20 s after. The neighbour's p99 is for its proxies' own
+objects, and is 96 to 107 ms without any attack. On remote objects it rose by 25 ms at most.
+
+| Attack | Before: elections, failed, p99 in ms | After |
+|---|---|---|
+| `spin`, 32 callers | 0, 0, 1,179 | 0, 0, 99 |
+| `spin-shared`, on the neighbour's objects | 0, 0, 703 | 0, 0, 97 |
+| `spin-everywhere`, 120 callers | 0, 0, 324 | 0, 0, 114 |
+| `dear-steps`, which only the time limit stops | 0, 3, 5,115 | 0, 0, 97 |
+| `float-args` | 10, 102, 10,353 | 0, 0, 97 |
+| `float-values` | 10, 231, 10,353 | 0, 0, 96 |
+| `many-names` | 0, 0, 130 | 0, 0, 99 |
+| `almost-costly`, 256 callers | | 0, 0, 98 |
+| `spin --size 2000` | | 0, 0, 128 |
+| `almost-costly --size 2000` | | 0, 0, **913** |
+
+`many-names` never reaches the core. It keeps the API busy checking JSON, and raised the remote p99 by 110 ms until the API got [its throttle](../internal/api/throttle.go).
+
+**The last line is a miss.** Calls just under 0.3 ms are not shared out at all, so 2,000 at once are a queue of 0.4 s or more. With an empty
+procedure the same callers left the p99 at 114 ms. A lower threshold only moves the line, and toward real checkouts, which must be able to use a whole
+holder. It needs a limit on each caller's rate.
+
+The simulator has a clock that runs fast in some rounds of 15% of its seeds (`sim/processor.go`). With it in every seed, 1,000 seeds deferred 12,000 calls
+and broke no promise.
