@@ -17,7 +17,7 @@ const (
 	requestCost      = 8 * us
 	entryCost        = 8 * us // to log and apply an entry, at any replica
 	entryByteCost    = 20 * time.Nanosecond
-	messageByteCost  = 3 * time.Nanosecond
+	encodeByteCost   = 1 * time.Nanosecond
 	clockReadingCost = 4 * us // see process.readCPU
 	packetOutCost    = 22 * us
 	backlogCost      = 300 * time.Nanosecond // at each upkeep, for each request or parcel that waits
@@ -30,10 +30,11 @@ const (
 	packetInCost    = 15 * us
 	httpCost        = 55 * us
 	syncCost        = 60 * us
-	networkByteCost = 3 * time.Nanosecond
+	networkByteCost = 2 * time.Nanosecond // at each end
+	decodeByteCost  = 4 * time.Nanosecond
 
 	// On a borrowed processor.
-	encodeByteCost = 5 * time.Nanosecond
+	saveByteCost = 5 * time.Nanosecond // to encode a snapshot or an atlas, and write it
 )
 
 // delay is a wait that is not for a processor.
@@ -67,6 +68,7 @@ const (
 	inRelaying
 	inBacklog
 	inSnapshots
+	inSavingAtlas
 	activities
 )
 
@@ -75,7 +77,7 @@ var activityNames = func() (names [activities]string) {
 		names[i] = reflect.TypeOf(m).Elem().Name()
 	}
 	names[0] = "Raft"
-	copy(names[inRounds:], []string{"rounds", "requests", "procedures", "entries", "syncs", "packets", "relaying", "backlog", "snapshots"})
+	copy(names[inRounds:], []string{"rounds", "requests", "procedures", "entries", "syncs", "packets", "relaying", "backlog", "snapshots", "saving the atlas"})
 	return names
 }()
 

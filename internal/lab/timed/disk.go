@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/atlas"
 	"github.com/halden-market/fletch/internal/proxy"
 	"github.com/halden-market/fletch/internal/replica"
+	"github.com/halden-market/fletch/internal/wire"
 )
 
 // disk is what survives a crash.
@@ -98,25 +99,28 @@ type batch struct {
 	writes []replica.Write
 	serial uint64
 	bytes  int
-	needed bool
+	atlas  *atlas.Atlas // to be cached, which shares the log
 }
 
 func (w *writer) add(out *proxy.Output) {
 	for _, write := range out.Writes {
 		bytes := dataBytes(write.Entries)
+		byteCost := entryByteCost
+		if write.Group == 0 { // an entry is a whole atlas, which is only decoded
+			byteCost = restoreByteCost
+		}
 		if len(write.Entries) > 0 {
-			w.processor.inLoop(inEntries, time.Duration(len(write.Entries))*entryCost+time.Duration(bytes)*entryByteCost)
+			w.processor.inLoop(inEntries, time.Duration(len(write.Entries))*entryCost+time.Duration(bytes)*byteCost)
 		}
 		if write.Snapshot != nil {
 			bytes += len(write.Snapshot.Data)
 		}
 		w.next.bytes += bytes
 		w.next.serial = out.Serial
-		w.next.needed = true
 	}
 	for _, c := range out.Checkpoints {
 		w.processor.inLoop(inSnapshots, time.Duration(w.stateSize())*stateByteCost)
-		w.processor.inBackground(inSnapshots, time.Duration(w.stateSize())*encodeByteCost, w.region.now)
+		w.processor.inBackground(inSnapshots, time.Duration(w.stateSize())*saveByteCost, w.region.now)
 		w.identity.disk.checkpoint(c)
 	}
 	if w.cluster.keepsDisks {
@@ -126,12 +130,17 @@ func (w *writer) add(out *proxy.Output) {
 
 // sync starts one, unless there is no need or one is under way.
 func (w *writer) sync(at time.Duration) {
-	if w.busy || !w.next.needed {
+	if w.busy || w.next.serial == 0 && w.next.atlas == nil {
 		return
 	}
 	w.busy = true
 	w.syncing, w.next = w.next, batch{writes: w.syncing.writes[:0]}
 	w.processor.inShell(inSyncs, syncCost)
+	if a := w.syncing.atlas; a != nil {
+		w.region.scratch = wire.Append(w.region.scratch[:0], a)
+		w.syncing.bytes += len(w.region.scratch)
+		w.processor.inShell(inSavingAtlas, time.Duration(len(w.region.scratch))*saveByteCost)
+	}
 	written := w.node.machine.disk.carry(w.region.now, w.syncing.bytes, diskBandwidth)
 	w.region.queue.push(max(at, written)+w.region.draw(syncDelay), (*synced)(w.process))
 }
@@ -147,18 +156,12 @@ func (s *synced) happen() {
 		p.identity.disk.write(write)
 	}
 	clear(w.syncing.writes)
-	p.synced = w.syncing.serial
+	p.synced = max(p.synced, w.syncing.serial)
+	if a := w.syncing.atlas; a != nil {
+		p.identity.disk.atlas = a
+		p.call(func(core *proxy.Proxy) { core.AtlasSaved(a.Version) })
+	}
 	w.busy = false
 	w.sync(p.processor.shellFreeAt(p.region.now))
 	p.nudge()
-}
-
-func (w *writer) saveAtlas(a *atlas.Atlas) {
-	p := w.process
-	p.region.queue.push(p.region.now+5*syncDelay.mean, action(func() {
-		if !p.exited {
-			p.identity.disk.atlas = a
-			p.call(func(core *proxy.Proxy) { core.AtlasSaved(a.Version) })
-		}
-	}))
 }

@@ -161,7 +161,7 @@ func (l *links) send(to object.ProxyID, m wire.Message) {
 	encoded := wire.Append(l.region.scratch[:0], m)
 	l.region.scratch = encoded
 	e := envelope{from: l.id, to: to, message: m, sent: l.region.now, bytes: int32(len(encoded)), kind: activity(encoded[0])}
-	l.processor.inLoop(e.kind, messageCost+time.Duration(e.bytes)*messageByteCost)
+	l.processor.inLoop(e.kind, messageCost+time.Duration(e.bytes)*encodeByteCost)
 	l.enqueue(l.route(target), e, target.node.region == l.region || wire.Hurried(m))
 }
 
@@ -181,8 +181,8 @@ func (l *links) enqueue(next *peer, e envelope, hurried bool) {
 	next.hurried = next.hurried || hurried
 }
 
-// seal closes the packets that may not linger for company.
-func (l *links) seal(now time.Duration) {
+// seal closes the packets that may not linger for company, and has them paid for.
+func (l *links) seal(now time.Duration, pay func(activity, time.Duration)) {
 	linger := min(max(time.Duration(len(l.dirty))*time.Millisecond, leastLinger), mostLinger)
 	lingering := l.dirty[:0]
 	for _, p := range l.dirty {
@@ -194,7 +194,7 @@ func (l *links) seal(now time.Duration) {
 		if !p.hurried {
 			p.lingeredAt = now
 		}
-		l.processor.inLoop(inPackets, packetOutCost+time.Duration(p.packet.bytes)*networkByteCost)
+		pay(inPackets, packetOutCost+time.Duration(p.packet.bytes)*networkByteCost)
 		l.sealed = append(l.sealed, p.packet)
 		p.packet = nil
 		p.hurried = false
@@ -218,7 +218,7 @@ func (f *flush) happen() {
 }
 
 func (l *links) flush() {
-	l.seal(l.region.now)
+	l.seal(l.region.now, l.processor.inShell)
 	l.transmit(l.processor.shellFreeAt(l.region.now))
 }
 
@@ -254,7 +254,7 @@ func (l *links) sendSnapshot(to *peer, m *replica.Message) {
 	size := len(snapshot.Data)
 	l.node.usage.snapshotBytes += size
 	l.processor.inLoop(inSnapshots, time.Duration(size)*stateByteCost)
-	ready := l.processor.inBackground(inSnapshots, time.Duration(size)*encodeByteCost, l.region.now)
+	ready := l.processor.inBackground(inSnapshots, time.Duration(size)*saveByteCost, l.region.now)
 	p := l.newPacket(to)
 	p.envelopes = append(p.envelopes, envelope{from: l.id, to: to.id, message: &encoded, sent: l.region.now, bytes: int32(size), kind: inSnapshots})
 	p.bytes += size
@@ -330,11 +330,12 @@ func (l *links) deliver(p *packet) {
 		} else if !l.reaches(sender) {
 			continue
 		}
-		byteCost := messageByteCost
+		l.processor.inLoop(e.kind, messageCost)
 		if e.kind == inSnapshots {
-			byteCost = restoreByteCost
+			l.processor.loop += l.processor.charge(e.kind, time.Duration(e.bytes)*restoreByteCost)
+		} else {
+			l.processor.shell += l.processor.charge(e.kind, time.Duration(e.bytes)*decodeByteCost)
 		}
-		l.processor.inLoop(e.kind, messageCost+time.Duration(e.bytes)*byteCost)
 		l.cluster.tracer.note(l.process, &e, p.arrived)
 		l.core.Receive(e.from, e.message)
 	}

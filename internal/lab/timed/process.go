@@ -146,14 +146,14 @@ func (p *process) round() {
 	p.processor.inLoop(inRounds, roundCost)
 	if out.Atlas != nil {
 		p.adopt(out.Atlas)
-		p.writer.saveAtlas(out.Atlas)
+		p.writer.next.atlas = out.Atlas
 	}
 	p.writer.add(out)
 	for _, s := range out.Sends {
 		p.chargeNewLeader(s.Message)
 		p.links.send(s.To, s.Message)
 	}
-	p.links.seal(now)
+	p.links.seal(now, p.processor.inLoop)
 	length, end := p.processor.run(now)
 	p.lag.advance(end-length, 0)
 	p.lag.advance(end, length)

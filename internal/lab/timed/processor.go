@@ -21,12 +21,18 @@ type processor struct {
 func (p *processor) charge(a activity, cost time.Duration) time.Duration {
 	cost = time.Duration(float64(cost) * p.factor)
 	p.node.usage.time[a] += cost
-	p.node.usage.count[a]++
 	return cost
 }
 
-func (p *processor) inLoop(a activity, cost time.Duration)  { p.loop += p.charge(a, cost) }
-func (p *processor) inShell(a activity, cost time.Duration) { p.shell += p.charge(a, cost) }
+func (p *processor) inLoop(a activity, cost time.Duration) {
+	p.loop += p.charge(a, cost)
+	p.node.usage.count[a]++
+}
+
+func (p *processor) inShell(a activity, cost time.Duration) {
+	p.shell += p.charge(a, cost)
+	p.node.usage.count[a]++
+}
 
 // inBackground does work on a borrowed processor, and returns when that ends.
 func (p *processor) inBackground(a activity, cost, now time.Duration) time.Duration {

@@ -13,6 +13,7 @@ import (
 	"github.com/halden-market/fletch/internal/lab/workload"
 	"github.com/halden-market/fletch/internal/object"
 	"github.com/halden-market/fletch/internal/proxy"
+	"github.com/halden-market/fletch/internal/wire"
 )
 
 // usage is what a node has used and done, over all its processes.
@@ -238,7 +239,7 @@ func describeAtlas(a *atlas.Atlas) string {
 			counts["stranded"]++
 		}
 	}
-	text := fmt.Sprintf("atlas %d", a.Version-atlas.Secured)
+	text := fmt.Sprintf("atlas %d of %d kB", a.Version-atlas.Secured, len(wire.Append(nil, a))>>10)
 	for _, state := range slices.Sorted(maps.Keys(counts)) {
 		text += fmt.Sprintf(", %d %s", counts[state], state)
 	}
