@@ -67,6 +67,7 @@ A file tells what was known when it was written, and points forward where later 
 |---|---|
 | [checking-histories](checking-histories.md) | checking millions of operations for one order |
 | [simulator](simulator.md) | which faults a seed draws, and what it checks |
+| [timed-simulator](timed-simulator.md) | a simulator in which work takes time, and the collapses that it shows |
 | [models](models.md) | Spin models of parcels and rejoining, and the holes that they showed |
 | [breaking-the-rules](breaking-the-rules.md) | showing that the tests would notice a broken rule |
 | [load-generator](load-generator.md) | load that is on time and does not flatter |
