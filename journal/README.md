@@ -52,6 +52,8 @@ A file tells what was known when it was written, and points forward where later 
 ## What an operation costs
 | | |
 |---|---|
+| [floods](floods.md) | sharing the API's processor, bodies and connections among clients |
+| [listing](listing.md) | pages that cost what they return |
 | [state-in-memory](state-in-memory.md) | shelves in memory, and plain structs on the wire |
 | [disk](disk.md) | logs in Pebble, and large snapshots beside it |
 | [links](links.md) | messages between proxies, and the relays that carry them |

@@ -45,6 +45,18 @@ the store and never return. A failed sync is never retried anyway, since the ker
 The watchdog counts its own ticks instead of reading a clock. Otherwise a proxy that was paused for 10 s during a sync
 would wake up and blame its disk.
 
+## Damage near the log's end
+We had trusted `FormatWALSyncChunks` to tell damage from a torn write: each chunk says how far the log was synced when it was written.
+But a flipped bit near the end passed for a tear, and the synced writes after it were dropped. Pebble 2.1.7's source shows two reasons. It
+looks for proof only from the next block of 32 KiB on. And its count of synced bytes leaves out the blocks that were flushed full, so
+it falls ever further behind.
+
+So that count is of no use to us either. We could have kept our own mark of what is synced, in a second file, at the cost of a second sync.
+Instead the store now syncs every record before it begins the next, which was already so for all but the atlas's. Then any record that
+begins after a bad one is proof of damage, and `checkTail` looks for one at every byte before Pebble opens the log. The price is some
+40 lines that know Pebble's chunk header; `TestDamageBeforeTheLastWriteIsNoTornEnd` fails if that changes. Damage to the very last record
+still looks like a tear, as it must.
+
 ## Over nine minutes
 `fletch-lab run workloads/peak.json --regions 3 --proxies 2 --scale 0.015 --seconds 7` gives each proxy its share of the peak,
 375 operations a second. One proxy's data folder, sampled twice a minute, grew to 79 MB in 210 s and then stayed between 78
