@@ -112,6 +112,8 @@ type Parcel struct {
 	Number       uint64
 	Objects      []*object.Object
 	Buckets      []PackedBucket
+
+	weight int `msg:"-"` // of the objects, in the state whose outbox has it
 }
 
 // PackedBucket is a bucket in a parcel or a snapshot.

@@ -29,6 +29,7 @@ func (s *State) give(g *Give) {
 	t.Given++
 	parcel := &Parcel{Giver: s.ID, Taker: g.Lane.Peer, Express: g.Lane.Express, Number: t.Given}
 	parcel.Objects = make([]*object.Object, len(g.Objects))
+	before := s.bytes
 	for i, leaver := range g.Objects {
 		o := new(*s.remove(leaver.Key))
 		o.Moves++
@@ -44,14 +45,8 @@ func (s *State) give(g *Give) {
 		delete(s.Buckets, id)
 	}
 	t.Outbox = append(t.Outbox, parcel)
-	s.bytes += parcel.weight()
-}
-
-func (p *Parcel) weight() (bytes int) {
-	for _, o := range p.Objects {
-		bytes += weight(o)
-	}
-	return bytes
+	parcel.weight = before - s.bytes
+	s.bytes = before // the objects count until the parcel is forgotten
 }
 
 func (s *State) take(p *Parcel) {
@@ -104,7 +99,7 @@ func own(o *object.Object) *object.Object {
 func (s *State) forget(through *Through) {
 	t := s.traffic(through.Lane)
 	for len(t.Outbox) > 0 && t.Outbox[0].Number <= through.Number {
-		s.bytes -= t.Outbox[0].weight()
+		s.bytes -= t.Outbox[0].weight
 		t.Outbox[0] = nil
 		t.Outbox = t.Outbox[1:]
 	}

@@ -161,7 +161,10 @@ func (s *State) addPiece(p *piece) {
 	for _, parcel := range p.Outbox {
 		t := s.traffic(Lane{parcel.Taker, parcel.Express})
 		t.Outbox = append(t.Outbox, parcel)
-		s.bytes += parcel.weight()
+		for _, o := range parcel.Objects {
+			parcel.weight += weight(o)
+		}
+		s.bytes += parcel.weight
 	}
 	for _, chunk := range p.Archived {
 		g := s.Archive.generation(chunk.Second)
