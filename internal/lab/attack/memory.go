@@ -51,8 +51,11 @@ func init() {
 		Name: "fill-large", About: "SIZE clients store new objects of the largest size", Size: 64,
 		Run: func(ctx context.Context, t *Target) error { return fill(ctx, t, largestValue) }, Check: deletesMakeRoom,
 	}, Attack{
-		Name: "fill-small", About: "SIZE clients store new objects of 3 KiB", Size: 64,
+		Name: "fill-small", About: "SIZE clients store new objects of 3 KiB", Size: 512,
 		Run: func(ctx context.Context, t *Target) error { return fill(ctx, t, text(3<<10)) },
+	}, Attack{
+		Name: "fill-tiny", About: "SIZE clients store new objects of one byte; it takes a minute or more to fill 512 MiB", Size: 256,
+		Run: func(ctx context.Context, t *Target) error { return fill(ctx, t, []byte("1")) },
 	})
 }
 
