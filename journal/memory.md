@@ -57,6 +57,27 @@ disk, a budget of 512 MiB and 15 s of attack, while the machine had other work. 
 
 The price is paid by honest bulk loads: a holder takes about 8 MiB of large values a second, and far less on a slow disk.
 
+## What it comes to
+One run each, on the same cluster and budget, with no election and no failed operation of the neighbour in any. "Before" is the
+commit before the budget, attacked for only 5 s so as not to fill the machine. "After" is 20 s, and 40 and 75 s for the last two.
+
+| Attack | Before: local p99, ms | RSS, MiB | After: local p99, ms | remote p99, ms | RSS, MiB |
+|---|---|---|---|---|---|
+| none | 96 to 100 | | 96 to 99 | 169 to 172 | |
+| `large-receipts` | not run | | 102 | 187 | 409 |
+| `large-results` | 618 | 867 | 108 | 189 | 268 |
+| `large-reads` | not run | | 98 | 172 | 157 |
+| `large-overwrites` | not run | | 101 | 179 | 199 |
+| `unread-answers` | 339 | 4,030 | 102 | 179 | 341 |
+| `fill-large` | 198 | 1,656 | 96 | 169 | 304 |
+| `fill-small` | not run | | 99 | 176 | 370 |
+| `fill-tiny` | not run | | 100 | 175 | 401 |
+
+The neighbour only reads and replaces objects. Under the last two attacks its new objects would have been refused.
+
+In `test/costs` an operation has the same allocations and messages as before, and 3 more bytes on the wire. The timings on a shared
+machine varied by more than any difference, so we went by a profile, in which the counting and the second look for a receipt took under 2%.
+
 ## Snapshots
 A snapshot was one message, so the 31 bits of a frame's length were the largest shelf. A wider length would have cured only that. The
 sender still had the encoding beside the state, the receiver had it twice, its core stopped to decode it, and every other group's
@@ -65,5 +86,7 @@ log waited while it was written. None of that fits in a budget, or lets a neighb
 So a snapshot is now a stream of pieces of about 256 KiB. The receiving link decodes it into a state and saves it to a file as it
 arrives, and the core is handed both. If Raft turns out not to want it, the file is deleted a minute later. Sending chunks through
 the core as messages would have let the simulator see them, but needs its own acknowledgements and resumption, which TCP has.
+
+A shelf of 2,200 MiB was rebuilt on three proxies in turn, in 9 to 10 s each, and each then had 2,250 MiB of RSS.
 
 Freezing a state still copies its maps on the core's thread, so a shelf of millions of small objects pauses for that.
