@@ -188,7 +188,7 @@ func (f *fault) heal(n *node) {
 	case workload.Pause:
 		n.pauses--
 		if n.process != nil {
-			n.process.resume()
+			n.process.nudge()
 		}
 	case workload.Isolate:
 		n.island = 0

@@ -37,7 +37,6 @@ type links struct {
 	dirty   []*peer   // those with a packet in the making
 	sealed  []*packet // until the round's end is known
 	flushAt time.Duration
-	held    []*packet // to be relayed once a pause ends
 }
 
 type peer struct {
@@ -277,20 +276,15 @@ func (l *links) receive(p *packet) {
 	switch {
 	case hungUp, sender != nil && (!l.reaches(sender) || sender.unread >= maxQueued):
 		n.usage.dropped += len(p.envelopes)
-	case n.pauses > 0:
-		l.held = append(l.held, p)
 	default:
-		l.sort(p)
+		if sender != nil {
+			sender.unread += p.bytes
+		}
+		l.arrive(p)
 	}
 }
 
-func (l *links) resume() {
-	for _, p := range l.held {
-		l.sort(p)
-	}
-	l.held = nil
-	l.flush()
-}
+func (p *packet) readBy(receiver *process) { receiver.links.sort(p) }
 
 // sort passes on what is for others, and queues the rest for a round.
 func (l *links) sort(p *packet) {
@@ -309,20 +303,22 @@ func (l *links) sort(p *packet) {
 	}
 	p.envelopes = own
 	if len(own) == 0 {
+		l.makeRoom(p)
 		return
-	}
-	if sender := l.peer(p.fromID); sender != nil {
-		sender.unread += p.bytes
 	}
 	l.packets = append(l.packets, p)
 	l.nudge()
 }
 
-// deliver hands a packet's messages to the core.
-func (l *links) deliver(p *packet) {
+func (l *links) makeRoom(p *packet) {
 	if sender := l.peer(p.fromID); sender != nil {
 		sender.unread = max(sender.unread-p.bytes, 0)
 	}
+}
+
+// deliver hands a packet's messages to the core.
+func (l *links) deliver(p *packet) {
+	l.makeRoom(p)
 	l.node.usage.longestWait = max(l.node.usage.longestWait, l.region.now-p.arrived)
 	for _, e := range p.envelopes {
 		if sender := l.peer(e.from); sender == nil && p.atlas.Proxy(e.from) != nil {

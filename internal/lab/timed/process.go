@@ -15,6 +15,8 @@ import (
 const (
 	maxMessages = 8192
 	maxRequests = 4096
+	// maxConnections is what a usual limit on open files leaves for clients.
+	maxConnections = 18000
 )
 
 const (
@@ -41,6 +43,8 @@ type process struct {
 	links     links
 	writer    writer
 	processor processor
+
+	sockets []arrival // not yet read, oldest first
 
 	// The inputs of the next round.
 	packets  []*packet
@@ -128,10 +132,13 @@ func (p *process) nudge() {
 }
 
 func (p *process) happen() {
-	p.planned = false
-	if !p.exited && p.node.pauses == 0 {
-		p.round()
+	if p.exited || p.node.pauses > 0 {
+		p.planned = false
+		return
 	}
+	p.readSockets()
+	p.planned = false
+	p.round()
 }
 
 func (p *process) round() {
@@ -204,7 +211,7 @@ func (p *process) stateSize() int { return p.stats.Memory / max(p.stats.Replicas
 
 func (p *process) setAlarm() {
 	switch {
-	case len(p.packets) > 0 || p.wakeAt <= p.region.now:
+	case len(p.packets)+len(p.sockets) > 0 || p.wakeAt <= p.region.now:
 		p.nudge()
 	case p.wakeAt < p.alarmAt:
 		p.alarmAt = p.wakeAt
@@ -240,11 +247,6 @@ func (u *upkeep) happen() {
 	p.links.redial()
 }
 
-func (p *process) resume() {
-	p.links.resume()
-	p.nudge()
-}
-
 func (p *process) exit() {
 	for _, a := range p.open {
 		a.fail(object.TimedOut, "connection broken")
@@ -252,17 +254,48 @@ func (p *process) exit() {
 	*p = process{exited: true, region: p.region, node: p.node}
 }
 
-// accept takes a client's request.
+// arrival is a packet or a request, in a socket.
+type arrival interface{ readBy(*process) }
+
+// arrive reads something at once, unless the shell is stopped or behind.
+func (p *process) arrive(a arrival) {
+	if len(p.sockets) == 0 && p.node.pauses == 0 && p.processor.shellKeepsUp(p.region.now) {
+		a.readBy(p)
+	} else {
+		p.sockets = append(p.sockets, a)
+		p.nudge()
+	}
+}
+
+// readSockets reads what the shell has had time for, oldest first, as a poller does.
+func (p *process) readSockets() {
+	for len(p.sockets) > 0 && p.processor.shellKeepsUp(p.region.now) {
+		a := p.sockets[0]
+		p.sockets[0] = nil
+		p.sockets = p.sockets[1:]
+		a.readBy(p)
+	}
+}
+
+// accept takes a client's connection.
 func (p *process) accept(a *attempt) {
-	p.processor.inShell(inRequests, httpCost)
-	if len(p.requests) >= maxRequests && p.node.pauses == 0 {
-		a.setAnswer(proxy.Answer{Outcome: object.Outcome{Status: object.Overloaded, Detail: "this proxy has too many requests waiting"}})
-		a.sendBack(p.node.runsAt(p.region.now))
+	if len(p.open) >= maxConnections {
+		a.fail(object.Unavailable, "no more connections")
 		return
 	}
 	a.position = len(p.open)
 	p.open = append(p.open, a)
-	p.requests = append(p.requests, a)
+	p.arrive(a)
+}
+
+func (a *attempt) readBy(p *process) {
+	p.processor.inShell(inRequests, httpCost)
+	if len(p.requests) < maxRequests {
+		p.requests = append(p.requests, a)
+	} else {
+		a.setAnswer(proxy.Answer{Outcome: object.Outcome{Status: object.Overloaded, Detail: "this proxy has too many requests waiting"}})
+		p.answered = append(p.answered, a)
+	}
 	p.nudge()
 }
 

@@ -11,11 +11,11 @@ type processor struct {
 	node   *node
 	factor float64 // on all costs
 
-	loop, shell time.Duration // owed
-	freeAt      time.Duration
-	second      bool    // the shell has a processor of its own
-	load        float64 // processors in use lately
-	loadAt      time.Duration
+	loop, shell   time.Duration // owed
+	ranAt, freeAt time.Duration // the last round's start and end
+	second        bool          // the shell has a processor of its own
+	load          float64       // processors in use lately
+	loadAt        time.Duration
 }
 
 func (p *processor) charge(a activity, cost time.Duration) time.Duration {
@@ -46,11 +46,14 @@ func (p *processor) run(now time.Duration) (length, end time.Duration) {
 		p.inShell(inRounds, wakeCost)
 	}
 	n := p.node
+	p.ranAt = now
 	if p.second {
-		start := n.machine.take(now, p.loop)
+		helped := min(p.shell, (p.loop+p.shell)/2) // the second processor's part
+		own := p.loop + p.shell - helped
+		start := n.machine.take(now, own)
 		end = n.finishes(start, p.loop)
 		length = end - now
-		p.freeAt = max(end, n.finishes(n.machine.take(now, p.shell), p.shell))
+		p.freeAt = max(n.finishes(start, own), n.finishes(n.machine.take(now, helped), helped))
 	} else {
 		start := n.finishes(n.machine.take(now, p.shell+p.loop), p.shell)
 		end = n.finishes(start, p.loop)
@@ -64,6 +67,15 @@ func (p *processor) run(now time.Duration) (length, end time.Duration) {
 	p.loop = 0
 	p.shell = 0
 	return length, end
+}
+
+// shellKeepsUp reports whether the shell has time to read more before the next round.
+func (p *processor) shellKeepsUp(now time.Duration) bool {
+	limit := 10 * time.Millisecond // about one batch of the poller's
+	if p.second {
+		limit = max(limit, min(now, p.freeAt)-p.ranAt)
+	}
+	return p.shell < limit
 }
 
 // shellFreeAt is when the shell can do something that needs no round.
