@@ -15,6 +15,8 @@ type Status struct {
 	// own shelf, and that every shelf has all its planned voters, healthy.
 	Settled     bool   `json:"settled"`
 	AtlasLeader string `json:"atlas_leader"`
+	// AtlasVoters are the proxies that should vote in the atlas's own group.
+	AtlasVoters []string `json:"atlas_voters"`
 
 	Proxies []ProxyStatus  `json:"proxies"` // all but the removed
 	Regions []RegionStatus `json:"regions"`

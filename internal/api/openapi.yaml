@@ -602,6 +602,7 @@ components:
         surveyed: {type: boolean, description: "False if the atlas's leader was out of reach: then holders, counts and demand are missing."}
         settled: {type: boolean, description: Every proxy that is up has just answered and leads its own shelf and every shelf has all its voters.}
         atlas_leader: {type: string}
+        atlas_voters: {type: array, items: {type: string}}
         restart_strands: {type: array, items: {type: integer}, description: The shelves that a restart of the answering proxy would strand. 0 is the atlas.}
         recovering: {type: array, items: {type: integer}, description: The lost shelves whose objects are not back yet.}
         modules: {type: array, items: {$ref: "#/components/schemas/Module"}}

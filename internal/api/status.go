@@ -93,7 +93,7 @@ func describe(a *atlas.Atlas, self object.ProxyID, parents map[object.ProxyID]ob
 	}
 	status := client.Status{
 		Proxy: v.proxy(self), AtlasVersion: uint64(a.Version), Placement: "adaptive",
-		Surveyed: v.surveyed, Settled: survey.Settled, AtlasLeader: v.proxy(survey.Leader),
+		Surveyed: v.surveyed, Settled: survey.Settled, AtlasLeader: v.proxy(survey.Leader), AtlasVoters: v.lives(a.Stewards),
 		Proxies: v.describeProxies(parents), Regions: v.describeRegions(), Shelves: v.describeShelves(),
 		Hot: v.describeHot(survey), Moves: v.describeMoves(survey), Modules: []client.Module{},
 	}

@@ -81,36 +81,42 @@ func TestAClusterThatHasLostARegionOutlivesARestartAndItsAtlas(t *testing.T) {
 	_, err = fletch("osaka-1", "safe-to-stop")
 	check(t, err)
 
-	// The atlas has one voter in Seoul, so it is left with three of five.
-	lost := []string{"tokyo-1", "tokyo-2"}
+	// Of the six proxies, five vote in the atlas. Losing a region with two leaves it three.
+	status, err := c.at("osaka-1").Status(within(t))
+	check(t, err)
+	lost, other := []string{"tokyo-1", "tokyo-2"}, "seoul-1"
+	if !slices.Contains(status.AtlasVoters, lost[0]) || !slices.Contains(status.AtlasVoters, lost[1]) {
+		lost, other = []string{"seoul-1", "seoul-2"}, "tokyo-1"
+	}
+	restarted := status.AtlasVoters[slices.IndexFunc(status.AtlasVoters, func(name string) bool { return strings.HasPrefix(name, "osaka") })]
 	for _, name := range lost {
 		c.Process(name).Kill()
 	}
 	eventually(t, func() error {
-		if output, err := fletch("osaka-1", "safe-to-stop"); err == nil || !strings.Contains(output, "would strand the atlas, shelf") {
+		if output, err := fletch(restarted, "safe-to-stop"); err == nil || !strings.Contains(output, "would strand the atlas, shelf") {
 			return fmt.Errorf("safe-to-stop says %q", output)
 		}
 		return nil
 	})
-	c.Process("osaka-1").Kill()
-	check(t, c.Process("osaka-1").Start())
+	c.Process(restarted).Kill()
+	check(t, c.Process(restarted).Start())
 	eventually(t, func() error {
-		output, err := fletch("seoul-1", "recover-atlas", "--assume-stopped", strings.Join(lost, ","))
+		output, err := fletch(other, "recover-atlas", "--assume-stopped", strings.Join(lost, ","))
 		if err != nil {
 			return fmt.Errorf("%w: %s", err, output)
 		}
 		return nil
 	})
-	fails(t, "only osaka-1 itself", "confirm-disk", "osaka-1", "--cluster", c.ManifestPath(), "--via", "osaka-2")
-	_, err = fletch("osaka-1", "confirm-disk", "osaka-1")
+	fails(t, "only "+restarted+" itself", "confirm-disk", restarted, "--cluster", c.ManifestPath(), "--via", other)
+	_, err = fletch(restarted, "confirm-disk", restarted)
 	check(t, err)
 	eventually(t, func() error {
-		_, err := c.at("seoul-2").Deploy(within(t), "after", "def f(objects, args): pass")
+		_, err := c.at(other).Deploy(within(t), "after", "def f(objects, args): pass")
 		return err
 	})
 	eventually(t, func() error {
-		_, err := c.at("seoul-2").Get(within(t), "kept@osaka")
+		_, err := c.at(other).Get(within(t), "kept@osaka")
 		return err
 	})
-	expect(t, c.at("seoul-2"), "kept@osaka", `"before"`)
+	expect(t, c.at(other), "kept@osaka", `"before"`)
 }
