@@ -126,3 +126,8 @@ Other failures were the simulator's. Its operator did not name a joiner that `re
 and its check of full memory did not know that a write may shrink a value. A listing was held to a write that a cut-off shelf had made after the operator had
 wrongly said `--assume-stopped`. And clocks that went a day wrong during a `recover` kept it from ending. [Recovery](../docs/recovery.md) assumes right clocks, so in those seeds
 they now go wrong only beforehand.
+
+**Cost and runs.** Seeds 1 to 400 took 0.37 core-seconds each at `423eff5`, and 0.45 at `4edd756`, side by side on a busy machine. While the fixes were landing,
+about 26,000 seeds ran on various commits, the last 6,801 of them (from 30,000) without a failure. Of 1,080 recoveries with skewed IDs and wrong clocks, seven failed: one on a false
+`--assume-stopped`, two with clocks that went wrong during the storm, and four on dates that wrong clocks had given to IDs, which no recovery can know. We have not tried whether
+seeds with 10% of drift would catch a lease that is trusted for too long.

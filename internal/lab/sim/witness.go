@@ -322,7 +322,7 @@ func (w *witness) lend(s *shelf.State, c *shelf.Change) {
 	}
 	s.Apply(c)
 	stub := s.Objects[c.Lend]
-	if last := w.retired[c.Lend]; last != nil && (stub.Version < last.Version || stub.Moves <= last.Moves || !stub.Dropped.Covers(last.Dropped)) {
+	if last := w.retired[c.Lend]; last != nil && (stub.Version < last.Version || stub.Moves <= last.Moves || !w.covers(stub.Dropped, last.Dropped, w.horizon != 0)) {
 		violate("shelf %d lent %s after %s", s.ID, brief(stub), brief(last))
 	}
 	w.hold(s, c.Lend)

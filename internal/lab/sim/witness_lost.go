@@ -91,14 +91,16 @@ func (w *witness) revive(s *shelf.State, c *shelf.Change) {
 // mustOutdo insists that a name goes on from beyond all that it ever truly was.
 func (w *witness) mustOutdo(next shelf.Floor, key object.Key) {
 	for _, last := range []*object.Object{w.current[key].Object, w.retired[key]} {
-		if last == nil {
-			continue
-		}
-		remembers := next.Dropped.Covers(last.Dropped) || w.clocksMisled && next.Dropped.Has(last.Dropped.Through)
-		if next.Version <= last.Version || next.Moves <= last.Moves+1 || !remembers {
+		if last != nil && (next.Version <= last.Version || next.Moves <= last.Moves+1 || !w.covers(next.Dropped, last.Dropped, true)) {
 			violate("%s goes on from %s after %s", key, brief(next), brief(last))
 		}
 	}
+}
+
+// covers reports whether a name still shuts out the IDs that it did. A recovery cannot
+// know of the dates that wrong clocks put far ahead.
+func (w *witness) covers(next, last object.Dates, recovered bool) bool {
+	return next.Covers(last) || recovered && w.clocksMisled && next.Has(last.Through)
 }
 
 // mustRemember insists that no operation that truly ran on an object can run on its revival.
