@@ -17,3 +17,7 @@ CPU was 1,938 µs an operation, and a proxy had 93 MiB.
 
 It is not a naive baseline: express parcels were there from the first commit, which is why its median is 1.1 floors and not 2.
 Its tail is what `pull` does to a region when one operation in twenty comes from abroad and takes the event with it.
+
+## Switches that have been taken out
+`--lavish` ([thrift](thrift.md)), `--no-express` ([express-parcels](express-parcels.md)) and `--routes tree` ([placement](placement.md)) each lost
+their comparison. The last commit that has all three is `0c6d465`.

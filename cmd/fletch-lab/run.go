@@ -58,16 +58,16 @@ func closeStation(command *cobra.Command, s *station.Station, failed bool) {
 
 // runFlags describe a run, on one machine or on many.
 type runFlags struct {
-	regions, proxies  int
-	adjust            workload.Adjustment
-	placement, routes string
-	settings          atlas.Settings
-	hotFirst          bool
-	tls, noDelays     bool
-	patience          time.Duration
-	report            string
-	profile           conduct.Profile
-	station           station.Config
+	regions, proxies int
+	adjust           workload.Adjustment
+	placement        string
+	settings         atlas.Settings
+	hotFirst         bool
+	tls, noDelays    bool
+	patience         time.Duration
+	report           string
+	profile          conduct.Profile
+	station          station.Config
 }
 
 func (f *runFlags) add(command *cobra.Command, tls bool) {
@@ -79,9 +79,6 @@ func (f *runFlags) add(command *cobra.Command, tls bool) {
 	addAdjustment(set, &f.adjust)
 	set.StringVar(&f.report, "report", "", "write the report to this JSON `file`")
 	set.StringVar(&f.placement, "placement", "adaptive", "adaptive or pull")
-	set.StringVar(&f.routes, "routes", "shortcuts", "shortcuts or tree")
-	set.BoolVar(&f.settings.Lavish, "lavish", false, "send every log entry to all replicas at once, and sync it at once")
-	set.BoolVar(&f.settings.NoExpress, "no-express", false, "make every parcel wait for its give to commit")
 	set.IntVar(&f.settings.Replicas, "replicas", f.settings.Replicas, "voters per shelf")
 	set.DurationVar(&f.settings.Receipts, "receipts", f.settings.Receipts, "how long receipts are kept")
 	set.BoolVar(&f.hotFirst, "hot-first", false, "name the seat block first, so that it carries the receipts")
@@ -135,9 +132,6 @@ func (f *runFlags) parseSettings() error {
 	var known bool
 	if f.settings.Placement, known = map[string]atlas.Placement{"adaptive": atlas.Adaptive, "pull": atlas.Pull}[f.placement]; !known {
 		return fmt.Errorf("no placement %q: try adaptive or pull", f.placement)
-	}
-	if f.settings.Routes, known = map[string]atlas.Routes{"shortcuts": atlas.Shortcuts, "tree": atlas.AlongTree}[f.routes]; !known {
-		return fmt.Errorf("no routes %q: try shortcuts or tree", f.routes)
 	}
 	return nil
 }

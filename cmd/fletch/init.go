@@ -110,8 +110,6 @@ Use it:
 func addSettingsFlags(flags *pflag.FlagSet, s *atlas.Settings) {
 	flags.Var(choice[atlas.Placement]{&s.Placement, map[string]atlas.Placement{"adaptive": atlas.Adaptive, "pull": atlas.Pull}},
 		"placement", "whether operations visit busy objects, or always pull them")
-	flags.Var(choice[atlas.Routes]{&s.Routes, map[string]atlas.Routes{"shortcuts": atlas.Shortcuts, "tree": atlas.AlongTree}},
-		"routes", "how requests travel between regions")
 	flags.IntVar(&s.Replicas, "replicas", s.Replicas, "voters for each shelf: 3, 5 or 7")
 	flags.DurationVar(&s.Receipts, "receipts", s.Receipts, "how long a retry gets its first outcome again")
 	flags.DurationVar(&s.Patience, "patience", s.Patience, "how long a proxy may be silent before its replicas are rebuilt elsewhere")

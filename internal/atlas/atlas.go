@@ -78,17 +78,12 @@ type AppliedCommand struct {
 // Settings are chosen when the cluster is founded.
 type Settings struct {
 	Placement Placement
-	Routes    Routes
 	Replicas  int           // voters per shelf: 3, 5 or 7
 	Receipts  time.Duration // how long receipts are kept
 	// Patience is how long a proxy may be silent before its replicas are rebuilt
 	// elsewhere, and Mourning how long before its own shelf is retired.
 	Patience time.Duration
 	Mourning time.Duration
-	// NoExpress makes every parcel wait for its give to commit.
-	NoExpress bool
-	// Lavish sends every log entry to all replicas at once, and syncs it at once.
-	Lavish bool
 }
 
 // DefaultSettings suit a production cluster.
@@ -103,15 +98,6 @@ type Placement uint8
 const (
 	Adaptive Placement = iota // operations visit busy objects, which follow their demand
 	Pull                      // every write brings its objects to its own proxy
-)
-
-// Routes says how visits, parcels and reads travel between regions.
-type Routes uint8
-
-// The routes.
-const (
-	Shortcuts Routes = iota // straight to the region that an arrow names
-	AlongTree               // from tree neighbour to tree neighbour
 )
 
 // Region is a group of proxies that are close together and may fail together.

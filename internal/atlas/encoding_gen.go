@@ -2245,34 +2245,6 @@ func (z *Report) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Routes) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Routes) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = Routes(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Routes) Msgsize() (s int) {
-	s = msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z Scopes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -2303,13 +2275,10 @@ func (z Scopes) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 5
 	// string "Placement"
-	o = append(o, 0x88, 0xa9, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74)
+	o = append(o, 0x85, 0xa9, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74)
 	o = msgp.AppendUint8(o, uint8(z.Placement))
-	// string "Routes"
-	o = append(o, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
-	o = msgp.AppendUint8(o, uint8(z.Routes))
 	// string "Replicas"
 	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x73)
 	o = msgp.AppendInt(o, z.Replicas)
@@ -2322,12 +2291,6 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Mourning"
 	o = append(o, 0xa8, 0x4d, 0x6f, 0x75, 0x72, 0x6e, 0x69, 0x6e, 0x67)
 	o = msgp.AppendDuration(o, z.Mourning)
-	// string "NoExpress"
-	o = append(o, 0xa9, 0x4e, 0x6f, 0x45, 0x78, 0x70, 0x72, 0x65, 0x73, 0x73)
-	o = msgp.AppendBool(o, z.NoExpress)
-	// string "Lavish"
-	o = append(o, 0xa6, 0x4c, 0x61, 0x76, 0x69, 0x73, 0x68)
-	o = msgp.AppendBool(o, z.Lavish)
 	return
 }
 
@@ -2359,16 +2322,6 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Placement = Placement(zb0002)
 			}
-		case "Routes":
-			{
-				var zb0003 uint8
-				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Routes")
-					return
-				}
-				z.Routes = Routes(zb0003)
-			}
 		case "Replicas":
 			z.Replicas, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -2393,18 +2346,6 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Mourning")
 				return
 			}
-		case "NoExpress":
-			z.NoExpress, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "NoExpress")
-				return
-			}
-		case "Lavish":
-			z.Lavish, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Lavish")
-				return
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2419,7 +2360,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + 10 + msgp.Uint8Size + 7 + msgp.Uint8Size + 9 + msgp.IntSize + 9 + msgp.DurationSize + 9 + msgp.DurationSize + 9 + msgp.DurationSize + 10 + msgp.BoolSize + 7 + msgp.BoolSize
+	s = 1 + 10 + msgp.Uint8Size + 9 + msgp.IntSize + 9 + msgp.DurationSize + 9 + msgp.DurationSize + 9 + msgp.DurationSize
 	return
 }
 

@@ -187,7 +187,7 @@ func (k *Keeper) Lend(key object.Key) {
 }
 
 func (k *Keeper) dispatch(offer *wire.Parcel) {
-	k.router.Carry(k.router.Holder(offer.Parcel.Taker), k.stamp(offer, k.router.Now))
+	k.router.Send(k.router.Holder(offer.Parcel.Taker), k.stamp(offer, k.router.Now))
 }
 
 // stamp completes a parcel's first offer, and waits for its taker from when it leaves.

@@ -135,7 +135,7 @@ func (k *Keeper) pouchFor(to object.ProxyID, size int) *pouch {
 func (k *Keeper) bestCourier(there atlas.RegionID) (best replica.Courier, gain time.Duration) {
 	view, here := k.router.View, k.router.Region
 	// Under pull, objects that tour would leave too soon for any read to catch them.
-	if there == here || view.Settings.Placement == atlas.Pull || view.Settings.Routes == atlas.AlongTree ||
+	if there == here || view.Settings.Placement == atlas.Pull ||
 		view.Version < atlas.Secured || k.router.Now < max(k.pouches.waryUntil, k.pouches.mistrusted[there]) {
 		return best, 0
 	}

@@ -224,9 +224,9 @@ func (d *Desk) show(m *wire.Read, o *object.Object) {
 		}
 	}
 	if d.keeper.Leased() { // as prove would, without allocating for every read
-		d.router.Carry(m.Asker.Proxy, answer)
+		d.router.Send(m.Asker.Proxy, answer)
 	} else {
-		d.prove(m, func() { d.router.Carry(m.Asker.Proxy, answer) })
+		d.prove(m, func() { d.router.Send(m.Asker.Proxy, answer) })
 	}
 }
 

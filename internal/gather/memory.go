@@ -109,7 +109,7 @@ func (d *Desk) refuse(e *wire.Errand, why string) {
 // has no effect, so refusing it needs no commit.
 func (d *Desk) putOff(m *wire.Read) {
 	if d.office.Crowded() {
-		d.router.Carry(m.Asker.Proxy, d.answer(m.Asker, m.Seek, object.Outcome{Status: object.Overloaded, Detail: budget.Throttled}))
+		d.router.Send(m.Asker.Proxy, d.answer(m.Asker, m.Seek, object.Outcome{Status: object.Overloaded, Detail: budget.Throttled}))
 	} else {
 		d.office.Hold(m)
 	}

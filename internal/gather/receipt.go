@@ -129,14 +129,14 @@ func (d *Desk) repeat(e *wire.Errand, found recollection) {
 	if e.Seek.Again && !e.Excused {
 		d.keeper.Mistrust(e.Asker.Proxy)
 	}
-	d.keeper.After(func() { d.router.Carry(e.Asker.Proxy, answer) })
+	d.keeper.After(func() { d.router.Send(e.Asker.Proxy, answer) })
 }
 
 // deny answers an errand that only came for its receipt, and has none. The commit
 // proves that this shelf still has the object, and so would have had the receipt.
 func (d *Desk) deny(e *wire.Errand) {
 	answer := d.answer(e.Asker, e.Seek, object.Outcome{Status: object.NoProcedure})
-	d.keeper.Confirm(func() { d.router.Carry(e.Asker.Proxy, answer) })
+	d.keeper.Confirm(func() { d.router.Send(e.Asker.Proxy, answer) })
 	d.stir(e.Op.Keys[0])
 }
 

@@ -53,7 +53,7 @@ func (d *Desk) run(e *wire.Errand, w *waiter) bool {
 	} else if module := d.office.Module(op.Call.Module, e.Module); module != nil {
 		var finished bool
 		if effects, finished = d.share.Run(e, module, values, now); !finished {
-			d.router.Carry(e.Asker.Proxy, &wire.Deferred{Ticket: e.Asker.Ticket})
+			d.router.Send(e.Asker.Proxy, &wire.Deferred{Ticket: e.Asker.Ticket})
 			return true
 		}
 	} else {
@@ -86,7 +86,7 @@ func (d *Desk) reply(e *wire.Errand, answer *wire.Answer) {
 	d.keeper.Confirm(func() {
 		answer.Commit, answer.Places = d.router.Now-ranAt, locate(e.Op, d.keeper.Committed)
 		// Behind any parcels of this entry, so that a visitor is home before its user's next step.
-		d.keeper.Last(func() { d.router.Carry(to, answer) })
+		d.keeper.Last(func() { d.router.Send(to, answer) })
 	})
 }
 

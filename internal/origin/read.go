@@ -61,7 +61,7 @@ func (o *Origin) Share(reads []*wire.Read) {
 			for _, read := range reads {
 				shared := *answer
 				shared.Ticket = read.Asker.Ticket
-				o.router.Carry(read.Asker.Proxy, &shared)
+				o.router.Send(read.Asker.Proxy, &shared)
 			}
 		}
 		return true

@@ -98,7 +98,6 @@ func New(config Config, now Clock) (*Proxy, error) {
 // setClock shifts monotonic time off zero, which the parts use for "never".
 func (p *Proxy) setClock(now Clock) {
 	p.clock = now
-	p.host.Lavish = p.router.View.Settings.Lavish
 	p.router.Now, p.host.Now, p.host.Wall = now.Mono+uptime, now.Mono+uptime, now.Wall
 }
 

@@ -40,7 +40,7 @@ func (p *Proxy) Receive(from object.ProxyID, m wire.Message) {
 	case *wire.Bulletin:
 		p.router.Note(m)
 	case *wire.Relay:
-		p.onRelay(from, m)
+		p.onRelay(m)
 	case *wire.Pouch:
 		p.onPouch(m)
 	case *wire.Exhume:
@@ -77,10 +77,8 @@ func (p *Proxy) Receive(from object.ProxyID, m wire.Message) {
 	}
 }
 
-func (p *Proxy) onRelay(from object.ProxyID, m *wire.Relay) {
-	if m.To != p.config.Self {
-		p.router.Relay(m, from)
-	} else if inner, _, err := wire.Decode(m.Message); err == nil {
+func (p *Proxy) onRelay(m *wire.Relay) {
+	if inner, _, err := wire.Decode(m.Message); err == nil {
 		p.Receive(m.From, inner)
 	}
 }

@@ -34,8 +34,6 @@ type Host struct {
 	Send func(to object.ProxyID, m *Message)
 	// Segment is the unit, in bytes, in which logs are shortened.
 	Segment int
-	// Lavish makes leaders send every entry to all replicas at once. See thrift.go.
-	Lavish bool
 	// Pressure is that on this proxy's memory. Its replicas tell their leaders.
 	Pressure budget.Pressure
 

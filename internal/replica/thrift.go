@@ -72,7 +72,7 @@ func (g *Group) planThrift() {
 	}
 	needed := len(g.config.Voters) / 2
 	l.thrift.usual = 0
-	if g.host.Lavish || needed == 0 || len(voters) < needed || len(g.config.Outgoing) > 0 || !g.doubt.cleared {
+	if needed == 0 || len(voters) < needed || len(g.config.Outgoing) > 0 || !g.doubt.cleared {
 		return
 	}
 	slices.SortStableFunc(voters, func(a, b object.ProxyID) int {

@@ -152,24 +152,6 @@ func (r *Router) Served(by object.ProxyID) {
 // Post sends mail straight to a shelf's holder.
 func (r *Router) Post(m wire.Mail) { r.Send(r.Holder(m.Addressee()), m) }
 
-// Carry sends a parcel or an answer by the cluster's routes.
-func (r *Router) Carry(to object.ProxyID, m wire.Message) {
-	if r.View.Settings.Routes == atlas.AlongTree && !r.Near(to) {
-		r.Relay(&wire.Relay{From: r.Self, To: to, Message: wire.Append(nil, m)}, 0)
-	} else {
-		r.Send(to, m)
-	}
-}
-
-// Relay passes a message one step along the tree.
-func (r *Router) Relay(m *wire.Relay, from object.ProxyID) {
-	if m.Hops < maxHops {
-		next := *m
-		next.Hops++
-		r.Send(r.onward(m.To, from), &next)
-	}
-}
-
 // onward is the neighbour that leads to a proxy or, if that is the one that a
 // message came from, the proxy itself.
 func (r *Router) onward(to, from object.ProxyID) object.ProxyID {

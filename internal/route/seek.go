@@ -41,7 +41,7 @@ func (r *Router) Forward(m wire.Seeker, shelf object.ShelfID, from object.ProxyI
 	next, abroad := holder, !r.Near(holder)
 	switch {
 	case seek.Again && !traced(m):
-	case r.keepsToTree(m, abroad):
+	case r.keepsToTree(m):
 		if next = r.Tree.Next(holder); next != from && r.queued(m, next) {
 			return true
 		}
@@ -75,10 +75,9 @@ func traced(m wire.Seeker) bool {
 	return ok && len(read.Path) > 0
 }
 
-func (r *Router) keepsToTree(m wire.Seeker, abroad bool) bool {
+func (r *Router) keepsToTree(m wire.Seeker) bool {
 	_, pulls := m.(*wire.Want)
-	settings := &r.View.Settings
-	return traced(m) || pulls && settings.Placement == atlas.Pull || abroad && settings.Routes == atlas.AlongTree
+	return traced(m) || pulls && r.View.Settings.Placement == atlas.Pull
 }
 
 // queued merges a request with others for its object, and reports whether it must wait here.

@@ -328,10 +328,9 @@ type WhoLeads struct {
 	Away bool
 }
 
-// Relay carries an encoded message along the tree, or from a courier.
+// Relay carries an encoded message that a courier sends on for a holder.
 type Relay struct {
 	From, To object.ProxyID
-	Hops     uint8
 	Message  []byte
 }
 

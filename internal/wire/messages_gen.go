@@ -1758,11 +1758,19 @@ func (z *Pouch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Letters)))
 	for za0001 := range z.Letters {
-		o, err = z.Letters[za0001].MarshalMsg(o)
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Letters[za0001].From.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Letters", za0001)
+			err = msgp.WrapError(err, "Letters", za0001, "From")
 			return
 		}
+		o, err = z.Letters[za0001].To.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Letters", za0001, "To")
+			return
+		}
+		o = msgp.AppendBytes(o, z.Letters[za0001].Message)
 	}
 	return
 }
@@ -1806,9 +1814,29 @@ func (z *Pouch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Letters = make([]Relay, zb0002)
 	}
 	for za0001 := range z.Letters {
-		bts, err = z.Letters[za0001].UnmarshalMsg(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Letters", za0001)
+			return
+		}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+			return
+		}
+		bts, err = z.Letters[za0001].From.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Letters", za0001, "From")
+			return
+		}
+		bts, err = z.Letters[za0001].To.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Letters", za0001, "To")
+			return
+		}
+		z.Letters[za0001].Message, bts, err = msgp.ReadBytesBytes(bts, z.Letters[za0001].Message)
+		if err != nil {
+			err = msgp.WrapError(err, "Letters", za0001, "Message")
 			return
 		}
 	}
@@ -1820,7 +1848,7 @@ func (z *Pouch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Pouch) Msgsize() (s int) {
 	s = 1 + z.Shelf.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Letters {
-		s += z.Letters[za0001].Msgsize()
+		s += 1 + z.Letters[za0001].From.Msgsize() + z.Letters[za0001].To.Msgsize() + msgp.BytesPrefixSize + len(z.Letters[za0001].Message)
 	}
 	return
 }
@@ -2133,8 +2161,8 @@ func (z *Read) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Relay) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.From.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "From")
@@ -2145,7 +2173,6 @@ func (z *Relay) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "To")
 		return
 	}
-	o = msgp.AppendUint8(o, z.Hops)
 	o = msgp.AppendBytes(o, z.Message)
 	return
 }
@@ -2158,8 +2185,8 @@ func (z *Relay) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.From.UnmarshalMsg(bts)
@@ -2170,11 +2197,6 @@ func (z *Relay) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	bts, err = z.To.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "To")
-		return
-	}
-	z.Hops, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Hops")
 		return
 	}
 	z.Message, bts, err = msgp.ReadBytesBytes(bts, z.Message)
@@ -2188,7 +2210,7 @@ func (z *Relay) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Relay) Msgsize() (s int) {
-	s = 1 + z.From.Msgsize() + z.To.Msgsize() + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Message)
+	s = 1 + z.From.Msgsize() + z.To.Msgsize() + msgp.BytesPrefixSize + len(z.Message)
 	return
 }
 

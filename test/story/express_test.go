@@ -20,18 +20,21 @@ func (s *stage) partners() object.Key {
 
 func TestExpressSavesACommit(t *testing.T) {
 	for name, c := range map[string]struct {
-		settings []setting
-		commits  time.Duration
-	}{"express": {[]setting{pull}, 1}, "ordinary": {[]setting{pull, noExpress}, 2}} {
+		create  func(*stage) object.Key
+		commits time.Duration
+	}{
+		"to a partner":     {(*stage).partners, 1},
+		"to another shelf": {func(s *stage) object.Key { return s.create(giver) }, 2},
+	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s *stage) {
 				const commit = 20 * time.Millisecond // from Osaka to Tokyo and back
-				key := s.partners()
+				key := c.create(s)
 				began := s.Now()
 				if s.put(taker, key, "1"); (s.Now()-began)/commit != c.commits {
 					t.Errorf("the write took %v", s.Now()-began)
 				}
-			}, c.settings...)
+			}, pull)
 		})
 	}
 }

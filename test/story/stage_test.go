@@ -29,8 +29,7 @@ var seed = flag.Uint64("seed", 0, "of the simulator's small delays, on which no 
 type setting func(*atlas.Settings)
 
 // pull lets a story move an object to any proxy, by writing it there.
-func pull(s *atlas.Settings)      { s.Placement = atlas.Pull }
-func noExpress(s *atlas.Settings) { s.NoExpress = true }
+func pull(s *atlas.Settings) { s.Placement = atlas.Pull }
 
 func receiptsFor(d time.Duration) setting { return func(s *atlas.Settings) { s.Receipts = d } }
 

@@ -21,7 +21,6 @@ func TestALastingFaultIsWorkedAround(t *testing.T) {
 			t.Parallel()
 			plan := small(seed)
 			plan.Settings = atlas.DefaultSettings()
-			plan.Settings.Routes = []atlas.Routes{atlas.AlongTree, atlas.AlongTree, atlas.Shortcuts}[i%3]
 			plan.Resize([]int{4, 5, 5}[i%3], []int{3, 2, 3}[i%3])
 			plan.Faults, plan.RoughStart, plan.Length = nil, false, 2*time.Second
 			plan.Load.Operations, plan.Load.Streak, plan.Load.Keys, plan.Load.Width, plan.Load.Hot = 80, 0, 60, 2, 0

@@ -110,7 +110,7 @@ func Draw(seed uint64) Plan {
 		p.Load.Bystanders /= 10
 		p.Load.Padding = min(p.Load.Padding, 200)
 	}
-	if s := p.Settings; s.Placement == atlas.Adaptive && s.Routes == atlas.Shortcuts && !s.Lavish {
+	if p.Settings.Placement == atlas.Adaptive {
 		p.huntCouriers(d)
 	}
 	p.Squeeze = newDice(seed, memoryStream).chance(0.2)
@@ -179,10 +179,7 @@ func drawSize(d dice) (regions, proxies int) {
 func drawSettings(d dice) atlas.Settings {
 	s := atlas.Settings{
 		Placement: pick(d, atlas.Adaptive, atlas.Pull),
-		Routes:    pick(d, atlas.Shortcuts, atlas.AlongTree),
-		NoExpress: d.chance(0.25),
 		Replicas:  pick(d, 5, 5, 5, 3, 7),
-		Lavish:    d.chance(0.2),
 		Receipts:  pick(d, 4*time.Second, 10*time.Second, 30*time.Second, 5*time.Minute),
 		Patience:  d.between(3*time.Second, 8*time.Second),
 	}

@@ -76,7 +76,7 @@ func (w *witness) sent(m wire.Message) {
 		id := object.ShelfID(raft.Group)
 		w.terms[id] = max(w.terms[id], raft.Term)
 	}
-	if relay, ok := m.(*wire.Relay); ok && relay.Hops == 0 {
+	if relay, ok := m.(*wire.Relay); ok {
 		m, _, _ = wire.Decode(relay.Message)
 	}
 	if offer, ok := m.(*wire.Parcel); ok && !offer.Parcel.Express && !w.void[offer.Parcel.Giver] {
