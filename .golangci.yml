@@ -26,7 +26,7 @@ linters:
       - std-error-handling
     rules:
       - linters: [depguard, forbidigo]
-        path-except: ^internal/(arrow|atlas|budget|custody|gather|object|origin|placement|procedure|proxy|replica|route|salvage|shelf|steward|timeshare|tree|wire|lab/sim)/
+        path-except: ^internal/(core|sim)/
       - linters: [depguard, forbidigo]
         path: _test\.go$
 

@@ -5,19 +5,24 @@ FUZZ_TIME ?= 1000000x
 SIM_SEEDS ?= 1000
 SIM_TIME ?= 3m
 
-.PHONY: build dev figures test audit bin/audit clients alerts race lint generate generated spec fuzz sim sabotage clean
+# The product, the Go client, the lab, and the tests that need several of them.
+MODULES := . client lab test
+each = @set -e; for module in $(MODULES); do echo "$(1) # in $$module"; (cd $$module && $(1)); done
+
+.PHONY: build dev figures test audit bin/audit clients alerts race lint generate generated spec fuzz sim mutation clean
 
 build:
 	go build -buildvcs=auto -o bin/ ./cmd/...
+	go build -C lab -buildvcs=auto -o ../bin/ ./cmd/...
 
 dev: build
 	bin/fletch dev
 
 test:
-	go test -timeout 10m ./...
+	$(call each,go test -timeout 10m ./...)
 
 race:
-	go test -race -timeout 20m ./...
+	$(call each,go test -race -timeout 20m ./...)
 
 # The audit has its own module, so that it can share no code with what it checks.
 bin/audit:
@@ -36,7 +41,7 @@ alerts:
 	promtool test rules deploy/alerts_test.yml
 
 lint: bin/golangci-lint
-	bin/golangci-lint run
+	$(call each,$(CURDIR)/bin/golangci-lint run)
 	cd audit && ../bin/golangci-lint run
 
 # The linter has its own module, to keep its dependencies out of the product's.
@@ -47,8 +52,8 @@ bin/golangci-lint: tools/go.mod
 bin/etcd: tools/etcd/go.mod
 	go build -C tools/etcd -o ../../bin/etcd go.etcd.io/etcd/server/v3
 
-figures:
-	go run ./cmd/fletch-lab figures
+figures: build
+	bin/fletch-lab figures
 
 generate:
 	go generate ./...
@@ -67,7 +72,7 @@ spec:
 fuzz:
 	@set -e; git grep -oE '^func Fuzz[A-Za-z0-9_]*' -- '*_test.go' | while IFS=': ' read -r file _ target; do \
 		echo "$$target in $$file"; \
-		go test -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZ_TIME) "./$$(dirname "$$file")"; \
+		go test -C "$$(dirname "$$file")" -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZ_TIME); \
 	done
 
 # Fixed seeds, then fresh ones. A seed that fails prints the command that replays it.
@@ -76,8 +81,8 @@ sim: build
 	bin/fletch-lab sim --fresh --for $(SIM_TIME)
 
 # Breaks each rule of the design in turn, and demands that a test notices. See docs/rules.md.
-sabotage:
-	go run ./test/sabotage
+mutation:
+	go run -C test ./mutation
 
 clean:
 	rm -rf bin out

@@ -50,10 +50,10 @@ func gateway(w http.ResponseWriter, _ *http.Request) {
 type fleet struct {
 	*client.Client
 	mu       sync.Mutex
-	requests []sighting
+	requests []objectHint
 }
 
-type sighting struct {
+type objectHint struct {
 	proxy    int
 	id, body string
 	at       time.Time
@@ -70,7 +70,7 @@ func newFleet(t *testing.T, patience time.Duration, scripts ...[]step) *fleet {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			body, _ := io.ReadAll(r.Body)
 			f.mu.Lock()
-			f.requests = append(f.requests, sighting{i, r.Header.Get("Idempotency-Key"), string(body), time.Now()})
+			f.requests = append(f.requests, objectHint{i, r.Header.Get("Idempotency-Key"), string(body), time.Now()})
 			next := script[0]
 			script = script[min(1, len(script)-1):]
 			f.mu.Unlock()
@@ -86,7 +86,7 @@ func newFleet(t *testing.T, patience time.Duration, scripts ...[]step) *fleet {
 	return f
 }
 
-func (f *fleet) seen() (requests []sighting, proxies []int) {
+func (f *fleet) seen() (requests []objectHint, proxies []int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, r := range f.requests {

@@ -10,9 +10,9 @@ import (
 // the same time are recovered together, and share one.
 type Recovery struct {
 	Shelves []LostShelf `json:"shelves"`
-	// Heir is the new shelf that gets their objects; 0 until there is one.
-	Heir uint32 `json:"heir"`
-	Done bool   `json:"done"`
+	// Successor is the new shelf that gets their objects; 0 until there is one.
+	Successor uint32 `json:"heir"`
+	Done      bool   `json:"done"`
 	// AwaitedShelves and AwaitedProxies have kept the heir waiting for some seconds.
 	AwaitedShelves []uint32 `json:"awaited_shelves"`
 	AwaitedProxies []string `json:"awaited_proxies"`

@@ -5,7 +5,7 @@ Nothing bounded a proxy's memory. A txn that writes one small object and gets 15
 of 450 bytes took 15 proxies to 19 GiB. Readers that never read took one proxy to 2.9 GiB. Stored objects had no limit at all.
 
 Limits on each of these would not add up to anything that an operator could size a machine by. So there is one number, `--memory`,
-which [package budget](../internal/budget/budget.go) divides. [The operator's view](../docs/operations.md#memory) has the shares.
+which [package budget](../internal/core/budget/budget.go) divides. [The operator's view](../docs/operations.md#memory) has the shares.
 
 ## Who is refused
 One threshold would refuse everybody at once, and the client that filled the memory would have stopped all the others. So the
@@ -43,7 +43,7 @@ version had every large write look first under pressure, which would have cost a
 
 ## Why a limit is not enough
 Pressure takes up to a heartbeat and a round trip to reach a leader, and one round can run 64 txns of 4 MiB. So a holder also
-[throttles](../internal/budget/throttle.go) large operations by the bytes that they move. With a single throttle, one 4 MiB
+[throttles](../internal/core/budget/throttle.go) large operations by the bytes that they move. With a single throttle, one 4 MiB
 receipt closes it for half a second, and a neighbour's 32 KiB object waits behind that. It has three classes of size instead.
 
 The attacks of `fletch-lab attack` then showed three things that we had not expected. Each run had 15 proxies on eight cores and one
@@ -53,7 +53,7 @@ disk, a budget of 512 MiB and 15 s of attack, while the machine had other work. 
 |---|---|---|---|
 | `large-receipts` | 700 MiB of RSS for 150 MiB of data; p99 199 ms | checkpoints and the archive made whole copies. Both now go in pieces, and the rate of large writes was halved | 432 MiB; 100 ms |
 | `large-results` | p99 425 ms, and 560 ms at half the rate | every holder wrote at its full rate, and syncs took up to 500 ms. No fixed rate suits every disk, so it now falls as syncs slow down | 106 ms |
-| `large-overwrites` | p99 333 ms, and one 504 | writing the same value again costs no log, so nothing was throttled, and one holder read 340 MB a second. The request's bytes now count, and [origins take turns](../internal/api/window.go) | 114 ms |
+| `large-overwrites` | p99 333 ms, and one 504 | writing the same value again costs no log, so nothing was throttled, and one holder read 340 MB a second. The request's bytes now count, and [origins take turns](../internal/shell/api/window.go) | 114 ms |
 
 The price is paid by honest bulk loads: a holder takes about 8 MiB of large values a second, and far less on a slow disk.
 

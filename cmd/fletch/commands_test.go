@@ -76,7 +76,7 @@ func strandedCluster(t *testing.T) *atomic.Int32 {
 			_ = json.NewEncoder(w).Encode(client.Change{Detail: "revived"})
 		case "GET /v1/shelves/7/recovery":
 			_ = json.NewEncoder(w).Encode(client.Recovery{
-				Done: true, Heir: 8, Shelves: []client.LostShelf{{ID: 7, Survivor: "a"}}, Lost: client.KeyList{Count: 3, Keys: []string{"gone"}},
+				Done: true, Successor: 8, Shelves: []client.LostShelf{{ID: 7, Survivor: "a"}}, Lost: client.KeyList{Count: 3, Keys: []string{"gone"}},
 			})
 		default:
 			panic(http.ErrAbortHandler)

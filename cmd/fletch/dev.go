@@ -13,15 +13,15 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/examples/shop/demo"
-	"github.com/halden-market/fletch/internal/atlas"
-	"github.com/halden-market/fletch/internal/budget"
-	"github.com/halden-market/fletch/internal/local"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/dev"
 )
 
 func init() { commands = append(commands, newDev) }
 
 func newDev() *cobra.Command {
-	options := local.Options{Settings: atlas.DefaultSettings()}
+	options := dev.Options{Settings: atlas.DefaultSettings()}
 	var traffic bool
 	var memory budget.Budget
 	cmd := &cobra.Command{
@@ -56,7 +56,7 @@ command that starts each proxy again.`,
 	return cmd
 }
 
-func runDev(ctx context.Context, out io.Writer, options local.Options, memory budget.Budget, traffic bool) (err error) {
+func runDev(ctx context.Context, out io.Writer, options dev.Options, memory budget.Budget, traffic bool) (err error) {
 	if memory == 0 {
 		if memory, err = defaultMemory(max(options.Regions*options.Proxies, 1)); err != nil {
 			return err
@@ -67,7 +67,7 @@ func runDev(ctx context.Context, out io.Writer, options local.Options, memory bu
 		return err
 	}
 	_, _ = fmt.Fprintf(out, "Starting %d proxies in %d regions...\n", options.Regions*options.Proxies, options.Regions)
-	cluster, err := local.Launch(options)
+	cluster, err := dev.Launch(options)
 	if err != nil {
 		return err
 	}
@@ -89,7 +89,7 @@ func runDev(ctx context.Context, out io.Writer, options local.Options, memory bu
 
 // openDev waits for the cluster, and puts a sale on it unless it cannot take
 // writes. cluster.json comes last, because scripts take it to mean "ready".
-func openDev(ctx context.Context, cluster *local.Cluster, options local.Options) (*demo.Sale, error) {
+func openDev(ctx context.Context, cluster *dev.Cluster, options dev.Options) (*demo.Sale, error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Minute)
 	defer cancel()
 	if options.Regions < atlas.MinRegions {
@@ -120,7 +120,7 @@ func openDev(ctx context.Context, cluster *local.Cluster, options local.Options)
 	return sale, cluster.WriteManifest()
 }
 
-func welcome(out io.Writer, cluster *local.Cluster, sale *demo.Sale) {
+func welcome(out io.Writer, cluster *dev.Cluster, sale *demo.Sale) {
 	url := cluster.Awake()[0].URL
 	invitation := fmt.Sprintf("With fewer than %d regions it refuses writes, because none could survive the loss of a region.", atlas.MinRegions)
 	if sale != nil {
@@ -135,7 +135,7 @@ Console:
 `, cluster.ManifestPath(), url, cluster.Token, invitation)
 }
 
-func reportExit(ctx context.Context, p *local.Process) {
+func reportExit(ctx context.Context, p *dev.Process) {
 	if _ = p.Wait(ctx); ctx.Err() == nil {
 		fmt.Fprintf(os.Stderr, "%s has stopped; see %s. Its argv in cluster.json starts it again.\n", p.Name, p.Log)
 	}

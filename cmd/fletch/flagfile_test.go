@@ -46,7 +46,7 @@ func TestTheExampleFileIsValid(t *testing.T) {
 	}
 	o, err := serveWith(t, string(example))
 	if err == nil {
-		_, err = o.Applicant()
+		_, err = o.JoinRequest()
 	}
 	if err != nil {
 		t.Error(err)

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/halden-market/fletch/internal/atlas"
-	"github.com/halden-market/fletch/internal/server"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/server"
 )
 
 func init() { commands = append(commands, newInit) }
@@ -70,18 +70,18 @@ func found(config *server.Config, settings atlas.Settings, joinFor time.Duration
 	if joinFor <= 0 {
 		return nil, fmt.Errorf("--join-token-ttl must be positive, not %v", joinFor)
 	}
-	who, err := config.Applicant()
+	who, err := config.JoinRequest()
 	if err != nil {
 		return nil, err
 	}
-	charter, err := server.NewCharter(settings, joinFor)
+	bootstrapConfig, err := server.NewBootstrapConfig(settings, joinFor)
 	if err != nil {
 		return nil, err
 	}
 	return &founding{
 		Data: config.Dir, URL: who.URL, PeerAddr: who.Addr, Authority: filepath.Join(config.Dir, server.AuthorityFile),
-		AdminToken: charter.AdminToken, JoinToken: charter.JoinToken,
-	}, server.Found(config.Dir, who, charter)
+		AdminToken: bootstrapConfig.AdminToken, JoinToken: bootstrapConfig.JoinToken,
+	}, server.Bootstrap(config.Dir, who, bootstrapConfig)
 }
 
 func (f *founding) explain(w io.Writer, plain bool) error {
@@ -112,8 +112,8 @@ func addSettingsFlags(flags *pflag.FlagSet, s *atlas.Settings) {
 		"placement", "whether operations visit busy objects, or always pull them")
 	flags.IntVar(&s.Replicas, "replicas", s.Replicas, "voters for each shelf: 3, 5 or 7")
 	flags.DurationVar(&s.Receipts, "receipts", s.Receipts, "how long a retry gets its first outcome again")
-	flags.DurationVar(&s.Patience, "patience", s.Patience, "how long a proxy may be silent before its replicas are rebuilt elsewhere")
-	flags.DurationVar(&s.Mourning, "mourning", s.Mourning, "how long before its own shelf is retired")
+	flags.DurationVar(&s.ReplaceAfter, "patience", s.ReplaceAfter, "how long a proxy may be silent before its replicas are rebuilt elsewhere")
+	flags.DurationVar(&s.RetireAfter, "mourning", s.RetireAfter, "how long before its own shelf is retired")
 }
 
 // choice is a flag with one of a few named values.

@@ -6,7 +6,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
 
-	"github.com/halden-market/fletch/internal/budget"
+	"github.com/halden-market/fletch/internal/core/budget"
 )
 
 // memoryFlag is a budget such as 4GiB. It is 0 until it is set.

@@ -121,8 +121,8 @@ func reportRecoveries(ctx context.Context, c *client.Client, out *printer, ids [
 	reported := map[uint32]bool{}
 	for _, id := range ids {
 		r, err := awaitRecovery(ctx, c, out, id)
-		if err == nil && !reported[r.Heir] {
-			reported[r.Heir] = true
+		if err == nil && !reported[r.Successor] {
+			reported[r.Successor] = true
 			err = out.print(r, func(w io.Writer) { describeRecovery(w, &r) })
 		}
 		if err != nil {
@@ -180,9 +180,9 @@ func describeRecovery(w io.Writer, r *client.Recovery) {
 	describeKeyList(w, "lost", r.Lost)
 	for _, s := range r.Shelves {
 		if s.Survivor == "" {
-			fmt.Fprintf(w, "Shelf %d had no surviving replica. Shelf %d is its heir.\n", s.ID, r.Heir)
+			fmt.Fprintf(w, "Shelf %d had no surviving replica. Shelf %d is its heir.\n", s.ID, r.Successor)
 		} else {
-			fmt.Fprintf(w, "Shelf %d was revived as shelf %d, from the log of %s up to entry %d of term %d.\n", s.ID, r.Heir, s.Survivor, s.Index, s.Term)
+			fmt.Fprintf(w, "Shelf %d was revived as shelf %d, from the log of %s up to entry %d of term %d.\n", s.ID, r.Successor, s.Survivor, s.Index, s.Term)
 		}
 	}
 	fmt.Fprintf(w, `

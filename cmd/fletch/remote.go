@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/local"
+	"github.com/halden-market/fletch/internal/dev"
 )
 
 // remote is how a command reaches a cluster: by its flags, else by the
@@ -84,7 +84,7 @@ func (r *remote) readManifest(config *client.Config) error {
 	if err != nil {
 		return hinted(fmt.Errorf("no cluster to talk to: %w", err), "start one with `fletch dev`, or set FLETCH_URL and FLETCH_TOKEN")
 	}
-	var manifest local.Manifest
+	var manifest dev.Manifest
 	if err := json.Unmarshal(text, &manifest); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/halden-market/fletch/internal/lean"
-	"github.com/halden-market/fletch/internal/server"
+	"github.com/halden-market/fletch/internal/shell/lean"
+	"github.com/halden-market/fletch/internal/shell/server"
 )
 
 func init() { commands = append(commands, newServe) }

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/object"
-	"github.com/halden-market/fletch/internal/procedure"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/procedure"
 )
 
 func init() { commands = append(commands, newTry) }

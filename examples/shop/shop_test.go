@@ -9,8 +9,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/halden-market/fletch/examples/shop"
-	"github.com/halden-market/fletch/internal/object"
-	"github.com/halden-market/fletch/internal/procedure"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/procedure"
 )
 
 type failer interface {

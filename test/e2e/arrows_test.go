@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/halden-market/fletch/internal/atlas"
-	"github.com/halden-market/fletch/internal/local"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/dev"
 )
 
 func pulling() atlas.Settings {
@@ -17,7 +17,7 @@ func pulling() atlas.Settings {
 
 func TestAnObjectFollowsItsWritersAndNotItsReaders(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Options{Regions: 5, Proxies: 2, Settings: pulling()})
+	c := start(t, dev.Options{Regions: 5, Proxies: 2, Settings: pulling()})
 	const key = "seat@osaka"
 
 	_, err := c.at("osaka-2").Put(within(t), key, "sold in Osaka")

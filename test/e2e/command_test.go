@@ -17,7 +17,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/examples/shop"
-	"github.com/halden-market/fletch/internal/local"
+	"github.com/halden-market/fletch/internal/dev"
 )
 
 // background runs a command until the test ends, with its output in a file.
@@ -27,7 +27,7 @@ func background(t *testing.T, log string, env []string, argv ...string) *exec.Cm
 	check(t, err)
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.Env = output, output, append(os.Environ(), env...)
-	cmd.SysProcAttr = local.Tether()
+	cmd.SysProcAttr = dev.Tether()
 	check(t, errors.Join(cmd.Start(), output.Close()))
 	t.Cleanup(func() { interrupt(cmd) })
 	return cmd
@@ -51,13 +51,13 @@ var curlLine = regexp.MustCompile(`(?m)^\s*curl -H 'Authorization: Bearer (\S+)'
 func TestDevPrintsALineThatBuysATicketAndResumes(t *testing.T) {
 	t.Parallel()
 	dir := folder(t)
-	var ports local.Ports
+	var ports dev.Ports
 	port, err := ports.Take()
 	check(t, err)
 	ports.Release()
 	for run := 1; run <= 2; run++ {
 		log := filepath.Join(dir, "dev.log")
-		dev := background(t, log, nil, binary, "dev", "--regions", "3", "--proxies", "2", "--demo", "--dir", dir, "--port", fmt.Sprint(port))
+		devCluster := background(t, log, nil, binary, "dev", "--regions", "3", "--proxies", "2", "--demo", "--dir", dir, "--port", fmt.Sprint(port))
 		var line []string
 		eventually(t, func() error {
 			printed, _ := os.ReadFile(log)
@@ -70,13 +70,13 @@ func TestDevPrintsALineThatBuysATicketAndResumes(t *testing.T) {
 			t.Errorf("run %d sold seat %d", run, seat)
 		}
 
-		var manifest local.Manifest
+		var manifest dev.Manifest
 		text, err := os.ReadFile(filepath.Join(dir, "cluster.json"))
 		check(t, errors.Join(err, json.Unmarshal(text, &manifest)))
 		if len(manifest.Proxies) != 6 || manifest.Token != line[1] {
 			t.Fatalf("cluster.json is:\n%s", text)
 		}
-		interrupt(dev)
+		interrupt(devCluster)
 		for _, p := range manifest.Proxies {
 			if syscall.Kill(p.PID, 0) == nil {
 				t.Errorf("%s outlived Ctrl-C", p.Name)
@@ -109,7 +109,7 @@ func buy(t *testing.T, token, url, body string) int {
 func TestAClusterIsSetUpByHandAndServesOnlyTLS(t *testing.T) {
 	t.Parallel()
 	dir := folder(t)
-	var ports local.Ports
+	var ports dev.Ports
 	t.Cleanup(ports.Release)
 	addr := func() string {
 		port, err := ports.Take()

@@ -11,14 +11,14 @@ import (
 	"testing"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/local"
+	"github.com/halden-market/fletch/internal/dev"
 )
 
 func TestStrangersCannotUseUpTheFilesThatTheDiskNeeds(t *testing.T) {
 	t.Parallel()
 	const files = 3000
 	dir := folder(t)
-	var ports local.Ports
+	var ports dev.Ports
 	t.Cleanup(ports.Release)
 	clients, peers := loopback(t, &ports), loopback(t, &ports)
 	flags := []string{"--data", filepath.Join(dir, "a"), "--name", "a", "--region", "north", "--plain-http", "--listen", clients, "--peer-listen", peers}
@@ -42,7 +42,7 @@ func TestStrangersCannotUseUpTheFilesThatTheDiskNeeds(t *testing.T) {
 	}
 }
 
-func loopback(t *testing.T, ports *local.Ports) string {
+func loopback(t *testing.T, ports *dev.Ports) string {
 	port, err := ports.Take()
 	check(t, err)
 	return fmt.Sprint("127.0.0.1:", port)

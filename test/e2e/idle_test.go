@@ -8,14 +8,14 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/halden-market/fletch/internal/lab/idle"
+	"github.com/halden-market/fletch/lab/idle"
 )
 
 func TestTheLabWeighsIdleConnections(t *testing.T) {
 	t.Parallel()
 	lab, file := filepath.Join(filepath.Dir(binary), "idle-lab"), filepath.Join(t.TempDir(), "idle.json")
 	for _, argv := range [][]string{
-		{"go", "build", "-o", lab, "../../cmd/fletch-lab"},
+		{"go", "build", "-C", "../../lab", "-o", lab, "./cmd/fletch-lab"},
 		{lab, "idle", "--connections", "1000", "--rate", "20", "--for", "1s", "--report", file},
 	} {
 		if output, err := exec.CommandContext(t.Context(), argv[0], argv[1:]...).CombinedOutput(); err != nil {

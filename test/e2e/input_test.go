@@ -6,12 +6,12 @@ import (
 	"testing"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/local"
+	"github.com/halden-market/fletch/internal/dev"
 )
 
 func TestBadInputChangesNothingAndHarmsNobody(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Options{Regions: 3, Proxies: 2})
+	c := start(t, dev.Options{Regions: 3, Proxies: 2})
 	check(t, c.Deploy(within(t), "bad", `
 def spin(objects, args):
     objects[0].value = "spun"

@@ -3,12 +3,12 @@ package e2e
 import (
 	"testing"
 
-	"github.com/halden-market/fletch/internal/atlas"
-	"github.com/halden-market/fletch/internal/lab/conduct"
-	"github.com/halden-market/fletch/internal/lab/fleet"
-	"github.com/halden-market/fletch/internal/lab/station"
-	"github.com/halden-market/fletch/internal/lab/workload"
-	"github.com/halden-market/fletch/internal/local"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/lab/agent"
+	"github.com/halden-market/fletch/lab/fleet"
+	"github.com/halden-market/fletch/lab/runner"
+	"github.com/halden-market/fletch/lab/workload"
 )
 
 func TestTheLabChecksASaleOverTLSThatLosesItsHolder(t *testing.T) {
@@ -20,17 +20,17 @@ func TestTheLabChecksASaleOverTLSThatLosesItsHolder(t *testing.T) {
 	check(t, err)
 	layout, err := w.Lay(3, 2)
 	check(t, err)
-	bundle, err := local.NewBundle(atlas.DefaultSettings())
+	bundle, err := dev.NewBundle(atlas.DefaultSettings())
 	check(t, err)
-	var ports local.Ports
+	var ports dev.Ports
 	defer ports.Release()
-	here := station.New(station.Config{Binary: binary, Dir: t.TempDir()})
+	here := agent.New(agent.Config{Binary: binary, Dir: t.TempDir()})
 	defer here.Close(false)
 
-	r, err := conduct.Run(t.Context(), conduct.Config{
-		Layout: layout, Access: station.Access{Bundle: *bundle, TLS: true}, Patience: patience,
+	r, err := runner.Run(t.Context(), runner.Config{
+		Layout: layout, Access: agent.Access{Bundle: *bundle, TLS: true}, Patience: patience,
 		Machines:   []*fleet.Machine{{Link: here.Link(), Host: "127.0.0.1", Port: ports.Take}},
-		Generators: []*station.Link{here.Link()},
+		Generators: []*agent.Link{here.Link()},
 	})
 	check(t, err)
 	p := r.Phases[0]

@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/local"
+	"github.com/halden-market/fletch/internal/dev"
 )
 
 // patience bounds every wait. It is there to end a test that is stuck, and says
@@ -33,7 +33,7 @@ func TestMain(m *testing.M) {
 	}
 	binary = filepath.Join(dir, "fletch")
 	status := 1
-	if output, err := exec.Command("go", "build", "-o", binary, "../../cmd/fletch").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-C", "../..", "-o", binary, "./cmd/fletch").CombinedOutput(); err != nil {
 		fmt.Printf("building fletch: %v\n%s", err, output)
 	} else {
 		status = m.Run()
@@ -69,23 +69,23 @@ func eventually(t *testing.T, attempt func() error) {
 
 // cluster is a local cluster that belongs to a test.
 type cluster struct {
-	*local.Cluster
+	*dev.Cluster
 	t       *testing.T
-	options local.Options
+	options dev.Options
 }
 
-func start(t *testing.T, options local.Options) *cluster {
+func start(t *testing.T, options dev.Options) *cluster {
 	t.Helper()
 	if options.Dir == "" {
 		options.Dir = folder(t)
 	}
 	options.Binary, options.Modules = binary, map[string]string{"tally": tallySource}
-	c, err := local.Start(within(t), options)
+	c, err := dev.Start(within(t), options)
 	// A child that another test is starting has all our sockets until it execs, so
 	// the ports of a cluster that has just stopped may look taken for an instant.
 	for tries := 0; errors.Is(err, syscall.EADDRINUSE) && tries < 20; tries++ {
 		time.Sleep(50 * time.Millisecond)
-		c, err = local.Start(within(t), options)
+		c, err = dev.Start(within(t), options)
 	}
 	check(t, err)
 	t.Cleanup(c.Stop)

@@ -5,12 +5,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/halden-market/fletch/internal/local"
+	"github.com/halden-market/fletch/internal/dev"
 )
 
 func TestProxiesAndRegionsComeAndGoUnderLoad(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Options{Regions: 3, Proxies: 2})
+	c := start(t, dev.Options{Regions: 3, Proxies: 2})
 	l, admin := c.load(), c.at("seoul-1")
 	_, err := admin.Put(within(t), "born@tokyo", "here")
 	check(t, err)
@@ -46,7 +46,7 @@ func TestProxiesAndRegionsComeAndGoUnderLoad(t *testing.T) {
 
 func TestTwoRegionsRefuseWritesUntilThereIsAThird(t *testing.T) {
 	t.Parallel()
-	launched, err := local.Launch(local.Options{Binary: binary, Dir: folder(t), Regions: 2, Proxies: 2})
+	launched, err := dev.Launch(dev.Options{Binary: binary, Dir: folder(t), Regions: 2, Proxies: 2})
 	check(t, err)
 	t.Cleanup(launched.Stop)
 	c := &cluster{Cluster: launched, t: t}

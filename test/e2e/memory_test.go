@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/halden-market/fletch/internal/local"
-	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/dev"
 )
 
 var shelfMiB = flag.Int("shelf", 16, "the `MiB` on the shelf that is rebuilt; the machine needs about eight times that")
@@ -22,7 +22,7 @@ func TestALargeShelfIsRebuiltAndSurvivesARestart(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience+time.Duration(*shelfMiB)*time.Second/2)
 	defer cancel()
 	// With three replicas in three regions, every proxy has one of every shelf.
-	options := local.Options{Regions: 3, Proxies: 1, Args: []string{"--memory", fmt.Sprintf("%dMiB", 1024+4**shelfMiB)}}
+	options := dev.Options{Regions: 3, Proxies: 1, Args: []string{"--memory", fmt.Sprintf("%dMiB", 1024+4**shelfMiB)}}
 	c := start(t, options)
 	key := func(i int) string { return fmt.Sprintf("large/%d@osaka", i) }
 	value := func(i int) string { return fmt.Sprintf(`"%9d%s"`, i, strings.Repeat("x", object.MaxValueBytes-11)) }

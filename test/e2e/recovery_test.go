@@ -10,15 +10,15 @@ import (
 	"testing"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/atlas"
-	"github.com/halden-market/fletch/internal/local"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/dev"
 )
 
 func TestAStrandedShelfIsRecoveredAndItsVotersComeBackToNothing(t *testing.T) {
 	t.Parallel()
 	settings := atlas.DefaultSettings()
 	settings.Replicas, settings.Placement = 3, atlas.Pull
-	c := start(t, local.Options{Regions: 3, Proxies: 3, Settings: settings})
+	c := start(t, dev.Options{Regions: 3, Proxies: 3, Settings: settings})
 	check(t, c.WriteManifest())
 	status, err := c.at("osaka-1").Status(within(t))
 	check(t, err)
@@ -48,7 +48,7 @@ func TestAStrandedShelfIsRecoveredAndItsVotersComeBackToNothing(t *testing.T) {
 		}
 		return errors.Join(err, json.Unmarshal(output, &findings))
 	})
-	if !findings.Done || findings.Heir <= uint32(len(status.Proxies)) || !slices.Contains(findings.Revived.Keys, "kept@osaka") || findings.Lost.Count > 0 {
+	if !findings.Done || findings.Successor <= uint32(len(status.Proxies)) || !slices.Contains(findings.Revived.Keys, "kept@osaka") || findings.Lost.Count > 0 {
 		t.Fatalf("the findings are %+v", findings)
 	}
 	report, err := exec.CommandContext(within(t), binary, "recover", fmt.Sprint(shelf.ID), "--cluster", c.ManifestPath(), "--via", survivor).Output()
@@ -70,7 +70,7 @@ func TestAStrandedShelfIsRecoveredAndItsVotersComeBackToNothing(t *testing.T) {
 
 func TestAClusterThatHasLostARegionOutlivesARestartAndItsAtlas(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Options{Regions: 3, Proxies: 2})
+	c := start(t, dev.Options{Regions: 3, Proxies: 2})
 	check(t, c.WriteManifest())
 	fletch := func(via string, args ...string) (string, error) {
 		output, err := exec.CommandContext(within(t), binary, append(args, "--cluster", c.ManifestPath(), "--via", via)...).CombinedOutput()

@@ -10,13 +10,13 @@ import (
 	"testing"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/local"
+	"github.com/halden-market/fletch/internal/dev"
 )
 
 // The founder is the hardest case: it must not found a second cluster.
 func TestAProxyReturnsWithItsOwnAnOldOrAnEmptyDisk(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Options{Regions: 3, Proxies: 2})
+	c := start(t, dev.Options{Regions: 3, Proxies: 2})
 	l, founder := c.load(), c.Process("osaka-1")
 	returns := func(sameID bool) {
 		t.Helper()
@@ -51,7 +51,7 @@ func TestAProxyReturnsWithItsOwnAnOldOrAnEmptyDisk(t *testing.T) {
 
 func TestACorruptDiskTakesItsProxyOutAndSaysWhatToDo(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Options{Regions: 3, Proxies: 2})
+	c := start(t, dev.Options{Regions: 3, Proxies: 2})
 	l, p := c.load(), c.Process("tokyo-1")
 	p.Kill()
 	manifests, _ := filepath.Glob(filepath.Join(p.Data, "store", "log", "MANIFEST-*"))
@@ -71,7 +71,7 @@ func TestACorruptDiskTakesItsProxyOutAndSaysWhatToDo(t *testing.T) {
 
 func TestAClusterThatIsKilledWholeResumes(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Options{Regions: 3, Proxies: 2})
+	c := start(t, dev.Options{Regions: 3, Proxies: 2})
 	l := c.load()
 	for _, p := range c.Processes() {
 		p.Pause() // so that all die at one instant, with nothing handed over
@@ -90,7 +90,7 @@ func TestAClusterThatIsKilledWholeResumes(t *testing.T) {
 
 func TestARollingRestartFailsNoOperation(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Options{Regions: 3, Proxies: 2})
+	c := start(t, dev.Options{Regions: 3, Proxies: 2})
 	l := c.load()
 	for _, p := range c.Processes() {
 		before := c.handoversBeside(p)
@@ -110,7 +110,7 @@ func TestARollingRestartFailsNoOperation(t *testing.T) {
 var handovers = regexp.MustCompile(`(?m)^fletch_handovers_total (\d+)$`)
 
 // handoversBeside counts the leaderships that all other proxies have been handed.
-func (c *cluster) handoversBeside(except *local.Process) (sum int) {
+func (c *cluster) handoversBeside(except *dev.Process) (sum int) {
 	for _, p := range c.Awake() {
 		if p != except {
 			count, err := strconv.Atoi(handovers.FindStringSubmatch(send(c.t, c.Token, "GET", p.URL+"/metrics", "").body)[1])
@@ -123,7 +123,7 @@ func (c *cluster) handoversBeside(except *local.Process) (sum int) {
 
 func TestAProxyThatWasPausedOrCutOffServesNothingStale(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Options{Regions: 3, Proxies: 2, Settings: pulling()})
+	c := start(t, dev.Options{Regions: 3, Proxies: 2, Settings: pulling()})
 	p, here, elsewhere := c.Process("osaka-2"), c.at("osaka-2"), c.at("seoul-1")
 	put := func(by *client.Client, value int) {
 		t.Helper()

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/local"
+	"github.com/halden-market/fletch/internal/dev"
 )
 
 // terminal is where someone types fletch commands.
@@ -42,7 +42,7 @@ func (u terminal) types(line string, code int, says string) string {
 
 func TestAnEngineerAtTheCommandLine(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Options{Regions: 4, Proxies: 2, TLS: true, NoDelays: true})
+	c := start(t, dev.Options{Regions: 4, Proxies: 2, TLS: true, NoDelays: true})
 	first, last := c.Processes()[0], c.Processes()[7]
 	admin := c.terminal(first.Name, c.Token)
 
@@ -102,7 +102,7 @@ func TestAnEngineerAtTheCommandLine(t *testing.T) {
 
 func TestAListingHasEveryKeyThatStaysWhileObjectsMove(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Options{Regions: 3, Proxies: 2, NoDelays: true, Settings: pulling()})
+	c := start(t, dev.Options{Regions: 3, Proxies: 2, NoDelays: true, Settings: pulling()})
 	var clients []*client.Client
 	for _, p := range c.Processes() {
 		clients = append(clients, c.at(p.Name))

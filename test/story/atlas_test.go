@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halden-market/fletch/internal/atlas"
-	"github.com/halden-market/fletch/internal/lab/sim"
-	"github.com/halden-market/fletch/internal/object"
-	"github.com/halden-market/fletch/internal/proxy"
-	"github.com/halden-market/fletch/internal/replica"
-	"github.com/halden-market/fletch/internal/wire"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
 )
 
 // Three regions. One is lost for good. Ten minutes later one surviving proxy is restarted,
@@ -38,11 +38,11 @@ func TestRegionLossThenOneRestartCanBeRecovered(t *testing.T) {
 func loseRegionAndRestart(t *testing.T, operate func(s *stage, restarted *sim.Machine)) {
 	t.Parallel()
 	s := sizedStage(t, 3, 3)
-	stewards := s.Atlas().Stewards
-	t.Log("stewards", s.names(stewards))
+	voters := s.Atlas().Voters
+	t.Log("stewards", s.names(voters))
 	var lost string
 	for _, region := range []string{"osaka", "tokyo", "seoul"} {
-		if len(slices.DeleteFunc(slices.Clone(stewards), func(id object.ProxyID) bool { return s.MachineOf(id).Region != region })) == 2 {
+		if len(slices.DeleteFunc(slices.Clone(voters), func(id object.ProxyID) bool { return s.MachineOf(id).Region != region })) == 2 {
 			lost = region
 		}
 	}
@@ -70,11 +70,11 @@ func loseRegionAndRestart(t *testing.T, operate func(s *stage, restarted *sim.Ma
 	}
 	var victim *sim.Machine
 	for _, m := range alive {
-		if slices.Contains(s.Atlas().Stewards, m.ID()) {
+		if slices.Contains(s.Atlas().Voters, m.ID()) {
 			victim = m
 		}
 	}
-	t.Log("lost", lost, "; restarting", victim, "; stewards", s.names(s.Atlas().Stewards))
+	t.Log("lost", lost, "; restarting", victim, "; stewards", s.names(s.Atlas().Voters))
 	if fragile := victim.Core().Stats().Fragile; !slices.Contains(fragile, 0) {
 		t.Errorf("%s does not warn that its restart would strand the atlas, but only of %v", victim, fragile)
 	}
@@ -119,7 +119,7 @@ func loseRegionAndRestart(t *testing.T, operate func(s *stage, restarted *sim.Ma
 
 // loseAtlas crashes three of the atlas's voters, its leader first, and returns their names.
 func (s *stage) loseAtlas() (dead []string) {
-	voters := slices.Concat([]object.ProxyID{s.Survey("osaka-2").Leader}, s.Atlas().Stewards)
+	voters := slices.Concat([]object.ProxyID{s.Status("osaka-2").Leader}, s.Atlas().Voters)
 	for _, name := range s.names(voters) {
 		if len(dead) < 3 && !slices.Contains(dead, name) {
 			dead = append(dead, name)
@@ -140,7 +140,7 @@ func TestTheAtlasIsRecoveredFromItsNewestCopy(t *testing.T) {
 	}
 	// The proxy that will recover the atlas misses its last version.
 	deaf := intercept(s, func(l letter[*atlas.Atlas]) bool { return l.to.Name == at && l.m.Version.Generation() == 0 })
-	s.Machine("osaka-2").Command(atlas.Command{AddToken: &atlas.Token{Name: "last", Hash: []byte("hash")}}, time.Second, func(proxy.Verdict) {})
+	s.Machine("osaka-2").Command(atlas.Command{AddToken: &atlas.Token{Name: "last", Hash: []byte("hash")}}, time.Second, func(node.CommandResult) {})
 	s.Advance(2 * time.Second)
 	dead := s.loseAtlas()
 
@@ -173,7 +173,7 @@ func TestOfTwoRecoveriesOfTheAtlasAtMostOneSucceeds(t *testing.T) {
 	s := sizedStage(t, 5, 5)
 	dead, successes := s.loseAtlas(), 0
 	for _, at := range []string{"virginia-2", "tokyo-2"} {
-		s.Machine(at).RecoverAtlas(dead, func(v proxy.Verdict) {
+		s.Machine(at).RecoverAtlas(dead, func(v node.CommandResult) {
 			if v.Status == object.Succeeded {
 				successes++
 			}
@@ -193,8 +193,8 @@ func TestARecoveryOfTheAtlasKeepsWhatTheOldGroupDecidesMeanwhile(t *testing.T) {
 		const at = "virginia-2"
 		split := s.splitAtlas()
 		deaf := intercept(s, func(l letter[*atlas.Atlas]) bool { return l.to.Name == at || l.from.Name == at })
-		var recovery *proxy.Verdict
-		s.Machine(at).RecoverAtlas(nil, func(v proxy.Verdict) { recovery = &v })
+		var recovery *node.CommandResult
+		s.Machine(at).RecoverAtlas(nil, func(v node.CommandResult) { recovery = &v })
 		s.Advance(400 * time.Millisecond)
 		split.end()
 		leave := func(name string) bool {
@@ -221,16 +221,16 @@ func TestARecoveryOfTheAtlasKeepsWhatTheOldGroupDecidesMeanwhile(t *testing.T) {
 // The recovering proxy dies when it has frozen one voter, and the other four then elect a leader.
 func TestARecoveryOfTheAtlasThatWasBrokenOffCanBeFinished(t *testing.T) {
 	tell(t, func(s *stage) {
-		split, first := s.splitAtlas(), s.Atlas().Stewards[0]
+		split, first := s.splitAtlas(), s.Atlas().Voters[0]
 		spared := intercept(s, func(l letter[*wire.AtlasRequest]) bool { return l.m.Freeze && l.to.ID() != first })
-		s.Machine("virginia-2").RecoverAtlas(nil, func(proxy.Verdict) {})
+		s.Machine("virginia-2").RecoverAtlas(nil, func(node.CommandResult) {})
 		s.await("the second round", spared.any)
 		s.Advance(time.Second)
 		s.Machine("virginia-2").Crash()
 		spared.end()
 		split.end()
 		s.Machine("virginia-2").Restart()
-		s.await("a leader", func() bool { return s.Survey("osaka-2") != nil })
+		s.await("a leader", func() bool { return s.Status("osaka-2") != nil })
 		if v := s.RecoverAtlas("tokyo-2"); v.Status != object.Succeeded {
 			t.Fatal(v.Detail)
 		}

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halden-market/fletch/internal/lab/sim"
-	"github.com/halden-market/fletch/internal/object"
-	"github.com/halden-market/fletch/internal/wire"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
 )
 
 // loop makes a call whose cost is in its argument. 200,000 turns use up the limit on steps.
@@ -73,7 +73,7 @@ func TestCostlyCallsBeyondTheirShareAreRefusedAtTheOrigin(t *testing.T) {
 		s.spin("osaka-3", 40, key)
 		s.Advance(700 * time.Millisecond)
 		op := s.loop("20000", key)
-		left := watch(s, func(l letter[*wire.Errand]) bool { return l.m.Op.ID == op.ID })
+		left := watch(s, func(l letter[*wire.OpRequest]) bool { return l.m.Op.ID == op.ID })
 		if a := s.Do("osaka-3", op); a.Outcome.Status != object.Overloaded || left.any() {
 			t.Fatalf("one more is %q, and has left: %v", describe(a.Outcome), left.any())
 		}
@@ -119,7 +119,7 @@ func TestAnOperationThatFellsLeadersIsNotSentToEverySuccessor(t *testing.T) {
 		s.expect(origin, key, "0")
 		op, felled := s.write(key, "1"), 0
 		down := map[*sim.Machine]bool{}
-		poison := intercept(s, func(l letter[*wire.Errand]) bool {
+		poison := intercept(s, func(l letter[*wire.OpRequest]) bool {
 			if l.m.Op.ID != op.ID || l.to.Region == "frankfurt" {
 				return false
 			}

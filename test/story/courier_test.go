@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halden-market/fletch/internal/lab/sim"
-	"github.com/halden-market/fletch/internal/object"
-	"github.com/halden-market/fletch/internal/proxy"
-	"github.com/halden-market/fletch/internal/replica"
-	"github.com/halden-market/fletch/internal/wire"
-	"github.com/halden-market/fletch/internal/world"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/dev/world"
+	"github.com/halden-market/fletch/internal/sim"
 )
 
 // A shopper in Frankfurt has a cart at home, and uses it with a block in Osaka.
@@ -65,9 +65,9 @@ func TestCouriersSaveTheWayBack(t *testing.T) {
 func TestACourierIsNotEntrustedWithoutTheRestOfAQuorum(t *testing.T) {
 	tell(t, func(s *stage) {
 		_, block := s.shopping()
-		pouches := watch(s, all[*wire.Pouch])
+		courierBatches := watch(s, all[*wire.CourierBatch])
 		s.put(home, block, "1")
-		courier, id := pouches.seen[0].to, replica.GroupID(s.shelf(venue))
+		courier, id := courierBatches.seen[0].to, replica.GroupID(s.shelf(venue))
 		intercept(s, func(l letter[*replica.Message]) bool {
 			return l.m.Group == id && l.to != courier && len(l.m.Entries) > 0
 		})
@@ -84,9 +84,9 @@ func TestACourierWaitsForItsOwnDisk(t *testing.T) {
 		for _, m := range slices.Concat(s.In("tokyo"), s.In("seoul")) {
 			m.SetDiskDelay(700 * time.Millisecond)
 		}
-		pouches, write := watch(s, all[*wire.Pouch]), s.submit(home, s.write(block, "1"))
-		if s.Advance(600 * time.Millisecond); !pouches.any() || write.answered {
-			t.Errorf("%d pouches were handed over; answered before any disk abroad had the entry: %v", len(pouches.seen), write.answered)
+		courierBatches, write := watch(s, all[*wire.CourierBatch]), s.submit(home, s.write(block, "1"))
+		if s.Advance(600 * time.Millisecond); !courierBatches.any() || write.answered {
+			t.Errorf("%d pouches were handed over; answered before any disk abroad had the entry: %v", len(courierBatches.seen), write.answered)
 		}
 		s.finish(write)
 	})
@@ -184,7 +184,7 @@ func TestANameThatACourierToldOfIsListed(t *testing.T) {
 		name, end := s.name(venue), s.deafen(venue)
 		s.succeeded(s.Do(home, s.Write(map[object.Key]string{block: "1", name: "1"})))
 		s.After(50*time.Millisecond, end)
-		if page := s.List(venue, proxy.Query{Prefix: string(name), Limit: 10}); !slices.Contains(page.Keys, name) {
+		if page := s.List(venue, node.Query{Prefix: string(name), Limit: 10}); !slices.Contains(page.Keys, name) {
 			t.Errorf("the listing has %v, after the creation of %s was answered", page.Keys, name)
 		}
 	})
@@ -203,7 +203,7 @@ func TestAnArchiveIsNotSearchedBehindACourier(t *testing.T) {
 		}
 		end := s.deafen(venue)
 		s.put(home, block, "-1")
-		found := watch(s, all[*wire.Found])
+		found := watch(s, all[*wire.LookupResponse])
 		s.Inject(s.Machine(home), s.Machine(venue), &wire.Lookup{
 			From: s.shelf(home), Spill: object.Spill{Shelf: s.shelf(venue)}, Key: block, Age: wire.Age{ID: first.ID},
 		})
@@ -218,13 +218,13 @@ func TestAnArchiveIsNotSearchedBehindACourier(t *testing.T) {
 func TestAHolderSendsWhatItsCourierDidNot(t *testing.T) {
 	tell(t, func(s *stage) {
 		_, block := s.shopping()
-		pouches := watch(s, all[*wire.Pouch])
+		courierBatches := watch(s, all[*wire.CourierBatch])
 		s.put(home, block, "1")
-		pouches.seen[0].to.Pause()
+		courierBatches.seen[0].to.Pause()
 		s.put(home, block, "2")
 		s.put(home, block, "3")
-		if resends := s.Machine(home).Core().Stats().Resends; len(pouches.seen) != 2 || resends > 0 {
-			t.Errorf("%d pouches went to a paused courier, and the origin asked again %d times", len(pouches.seen)-1, resends)
+		if resends := s.Machine(home).Core().Stats().Resends; len(courierBatches.seen) != 2 || resends > 0 {
+			t.Errorf("%d pouches went to a paused courier, and the origin asked again %d times", len(courierBatches.seen)-1, resends)
 		}
 	})
 }
@@ -254,7 +254,7 @@ func TestAPouchStaysSmall(t *testing.T) {
 			s.put(home, cart, large)
 			values[cart] = "1"
 		}
-		pouches := watch(s, all[*wire.Pouch])
+		courierBatches := watch(s, all[*wire.CourierBatch])
 		s.succeeded(s.Do(home, s.Write(values)))
 		s.put(venue, block, large)
 		var reads []*call
@@ -262,7 +262,7 @@ func TestAPouchStaysSmall(t *testing.T) {
 			reads = append(reads, s.submit(home, &object.Operation{ID: s.NewID(), Keys: []object.Key{block}, Txn: &object.Txn{Get: []uint8{0}}}))
 		}
 		s.finish(reads...)
-		for _, l := range pouches.seen {
+		for _, l := range courierBatches.seen {
 			if size := len(wire.Append(nil, l.m)); size > 1<<20 {
 				t.Errorf("a pouch from %s had %d bytes", l.from, size)
 			}
@@ -281,10 +281,10 @@ func TestACourierThatCannotGetThroughIsPassedOver(t *testing.T) {
 						writes[i][s.create(home)] = "1"
 					}
 				}
-				pouches := watch(s, func(l letter[*wire.Pouch]) bool { return l.from.Name == holder })
+				courierBatches := watch(s, func(l letter[*wire.CourierBatch]) bool { return l.from.Name == holder })
 				s.succeeded(s.Do(home, s.Write(writes[0])))
-				first := pouches.seen[0]
-				s.Cut([]*sim.Machine{first.to}, []*sim.Machine{s.MachineOf(first.m.Letters[0].To)})
+				first := courierBatches.seen[0]
+				s.Cut([]*sim.Machine{first.to}, []*sim.Machine{s.MachineOf(first.m.Messages[0].To)})
 				for _, values := range writes[1:] {
 					s.Advance(500 * time.Millisecond)
 					s.succeeded(s.Do(home, s.Write(values)))

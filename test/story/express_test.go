@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halden-market/fletch/internal/object"
-	"github.com/halden-market/fletch/internal/replica"
-	"github.com/halden-market/fletch/internal/wire"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 // The giver's next leader is osaka-1 or osaka-3. Either way the two shelves stay apart.
@@ -79,7 +79,7 @@ func TestTheGiverDoesNotReadWhatHasLeftByExpress(t *testing.T) {
 	tell(t, func(s *stage) {
 		key := s.partners()
 		s.stall(giver)
-		intercept(s, all[*wire.Turn])
+		intercept(s, all[*wire.ArrowUpdate])
 		s.put(taker, key, "1")
 		s.expect(giver, key, "1")
 	}, pull)
@@ -301,7 +301,7 @@ func (s *stage) relay(key object.Key) *call {
 	s.Advance(100 * time.Millisecond)
 	write := s.submit(taker, older)
 	s.Advance(time.Millisecond)
-	s.Inject(s.Machine(taker), s.Machine(giver), &wire.Want{Seek: wire.Seek{Key: key}, Taker: s.shelf(taker), Age: wire.Age{ID: older.ID}})
+	s.Inject(s.Machine(taker), s.Machine(giver), &wire.Want{Route: wire.Route{Key: key}, Taker: s.shelf(taker), Age: wire.Age{ID: older.ID}})
 	s.Advance(100 * time.Millisecond)
 	return write
 }

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halden-market/fletch/internal/lab/sim"
-	"github.com/halden-market/fletch/internal/object"
-	"github.com/halden-market/fletch/internal/replica"
-	"github.com/halden-market/fletch/internal/wire"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
 )
 
 func TestTheNewsOfASuccessorBringsALostRequestAgain(t *testing.T) {
@@ -17,7 +17,7 @@ func TestTheNewsOfASuccessorBringsALostRequestAgain(t *testing.T) {
 		s.expect("frankfurt-2", key, "0")
 		s.Machine("osaka-2").Kill()
 		s.Advance(500 * time.Millisecond)
-		news := watch(s, func(l letter[*wire.Lead]) bool {
+		news := watch(s, func(l letter[*wire.LeaderInfo]) bool {
 			return l.m.Shelf == s.shelf("osaka-2") && l.m.Proxy != s.Machine("osaka-2").ID()
 		})
 		read := s.read("frankfurt-2", key)

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halden-market/fletch/internal/lab/sim"
-	"github.com/halden-market/fletch/internal/object"
-	"github.com/halden-market/fletch/internal/proxy"
-	"github.com/halden-market/fletch/internal/wire"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
 )
 
 func TestWantsMergeOnTheirWay(t *testing.T) {
@@ -38,10 +38,10 @@ func TestMergedReadsAreNeverStale(t *testing.T) {
 		written, stale, answered := 0, 0, 0
 		for i := 1; i <= reads; i++ {
 			if i%10 == 0 {
-				s.Machine("osaka-2").Submit(s.write(key, strconv.Itoa(i)), sim.Timeout, func(proxy.Answer) { written = max(written, i) })
+				s.Machine("osaka-2").Submit(s.write(key, strconv.Itoa(i)), sim.Timeout, func(node.Answer) { written = max(written, i) })
 			}
 			known := written
-			s.Machine("frankfurt-2").Read(key, sim.Timeout, func(a proxy.Answer) {
+			s.Machine("frankfurt-2").Read(key, sim.Timeout, func(a node.Answer) {
 				answered++
 				if got, _ := strconv.Atoi(string(s.succeeded(a).Outcome.Got[0].JSON)); got < known {
 					stale++
@@ -102,7 +102,7 @@ func TestOperationsThatCrossAllFinish(t *testing.T) {
 func TestAnUnreachableObjectDoesNotHoldUpOthers(t *testing.T) {
 	tell(t, func(s *stage) {
 		near, far := s.create("osaka-2"), s.create("virginia-2")
-		intercept(s, func(l letter[*wire.Want]) bool { return l.m.Seek.Key == far })
+		intercept(s, func(l letter[*wire.Want]) bool { return l.m.Route.Key == far })
 		stuck := s.submit("osaka-2", s.Write(map[object.Key]string{near: "1", far: "1"}))
 		s.Advance(100 * time.Millisecond)
 		if s.put("tokyo-2", near, "2"); stuck.answered {
@@ -129,7 +129,7 @@ func (s *stage) demand(d time.Duration, keys []object.Key, from ...string) {
 func TestVisitsInQuickSuccessionDoNotAskTheHub(t *testing.T) {
 	tell(t, func(s *stage) {
 		keys := []object.Key{s.create("osaka-2")}
-		asked := watch(s, func(l letter[*wire.Errand]) bool { return l.from.Name == "tokyo-2" && l.to.Region == "tokyo" })
+		asked := watch(s, func(l letter[*wire.OpRequest]) bool { return l.from.Name == "tokyo-2" && l.to.Region == "tokyo" })
 		s.demand(time.Second, keys, "tokyo-2", "osaka-2", "osaka-3")
 		if n := len(asked.seen); n == 0 || n > 3 {
 			t.Errorf("%d of 34 errands went by way of the hub; only those before the first answer should", n)

@@ -7,9 +7,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/halden-market/fletch/internal/object"
-	"github.com/halden-market/fletch/internal/replica"
-	"github.com/halden-market/fletch/internal/wire"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 func TestNothingIsAnsweredBeforeItCommits(t *testing.T) {
@@ -57,7 +57,7 @@ func TestHeartbeatsPauseWhileEntriesKeepTheLease(t *testing.T) {
 
 // An entry has only the last write to an object, and of that only what differs from
 // the value before the entry. The holder keeps whole values, so only an heir can tell.
-func TestAnHeirHasTheValuesThatItsLogAbridged(t *testing.T) {
+func TestASuccessorHasTheValuesThatItsLogAbridged(t *testing.T) {
 	tell(t, func(s *stage) {
 		key, filler := s.create("osaka-2"), strings.Repeat("-", 100)
 		value := func(parts ...string) string { return `"` + strings.Join(parts, filler) + `"` }

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halden-market/fletch/internal/object"
-	"github.com/halden-market/fletch/internal/wire"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 // A proxy that wakes from a long pause first reads what its sockets held, with the

@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halden-market/fletch/internal/atlas"
-	"github.com/halden-market/fletch/internal/lab/sim"
-	"github.com/halden-market/fletch/internal/object"
-	"github.com/halden-market/fletch/internal/origin"
-	"github.com/halden-market/fletch/internal/proxy"
-	"github.com/halden-market/fletch/internal/replica"
-	"github.com/halden-market/fletch/internal/wire"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/origin"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
 )
 
 // fill creates objects, and returns their keys in order.
@@ -37,7 +37,7 @@ func numbered(format string, count int, value func(i int) string) map[object.Key
 	return values
 }
 
-func (s *stage) page(at string, q proxy.Query) proxy.Page {
+func (s *stage) page(at string, q node.Query) node.Page {
 	s.t.Helper()
 	page := s.List(at, q)
 	if page.Status != object.Succeeded {
@@ -52,9 +52,9 @@ func TestAPageCostsWhatItReturns(t *testing.T) {
 			tell(t, func(s *stage) {
 				const limit = 100
 				keys := s.fill(numbered(format, 1500, strconv.Itoa))
-				replies := watch(s, all[*wire.Named])
+				replies := watch(s, all[*wire.NamesResponse])
 				answers := watch(s, func(l letter[*wire.Answer]) bool { return len(l.m.Outcome.Got[0].JSON) > 0 })
-				page := s.page("seoul-1", proxy.Query{Prefix: "k/", After: keys[9], Limit: limit})
+				page := s.page("seoul-1", node.Query{Prefix: "k/", After: keys[9], Limit: limit})
 				if !slices.Equal(page.Keys, keys[10:10+limit]) || page.Next != keys[9+limit] {
 					t.Errorf("the page has %d keys, and goes on after %q", len(page.Keys), page.Next)
 				}
@@ -76,7 +76,7 @@ func TestAPageEndsWhereTheFirstShelfStoppedShort(t *testing.T) {
 		values := numbered("k/%04d@tokyo", 500, strconv.Itoa)
 		maps.Copy(values, numbered("k/%03d5", 150, strconv.Itoa))
 		keys := s.fill(values)
-		page := s.page("seoul-1", proxy.Query{Limit: 100})
+		page := s.page("seoul-1", node.Query{Limit: 100})
 		if n := len(page.Keys); n == 0 || !slices.Equal(page.Keys, keys[:n]) || page.Next != keys[n-1] {
 			t.Errorf("the page has %v, and goes on after %q", page.Keys, page.Next)
 		}
@@ -92,7 +92,7 @@ func TestPagesWithValuesAreWholeAndBounded(t *testing.T) {
 		s.put("osaka-1", keys[4], "") // leaves a stub
 		keys = slices.Delete(keys, 4, 5)
 		var listed []object.Key
-		for q := (proxy.Query{Limit: 1000, Values: true}); ; {
+		for q := (node.Query{Limit: 1000, Values: true}); ; {
 			answers := watch(s, all[*wire.Answer])
 			page := s.page("seoul-1", q)
 			answers.end()
@@ -128,7 +128,7 @@ func (s *stage) newRegion() object.Key {
 		s.stall(m.Name)
 	}
 	s.Add("london")
-	s.await("the new region", func() bool { return len(s.Atlas().Regions) == 6 && s.Atlas().Regions[5].Founder != 0 })
+	s.await("the new region", func() bool { return len(s.Atlas().Regions) == 6 && s.Atlas().Regions[5].BucketCreator != 0 })
 	s.Advance(time.Second)
 	s.put("london-1", "k@london", "1")
 	return "k@london"
@@ -138,7 +138,7 @@ func (s *stage) newRegion() object.Key {
 func (s *stage) outsider(region string) *sim.Machine {
 	machines := s.In(region)
 	slices.Reverse(machines) // the oldest is the hub
-	return machines[slices.IndexFunc(machines, func(m *sim.Machine) bool { return !slices.Contains(s.Atlas().Stewards, m.ID()) })]
+	return machines[slices.IndexFunc(machines, func(m *sim.Machine) bool { return !slices.Contains(s.Atlas().Voters, m.ID()) })]
 }
 
 func TestAListingByAnOldAtlasHasANewRegionsKeys(t *testing.T) {
@@ -146,11 +146,11 @@ func TestAListingByAnOldAtlasHasANewRegionsKeys(t *testing.T) {
 		late := s.outsider("seoul")
 		news := intercept(s, func(l letter[*atlas.Atlas]) bool { return l.to == late })
 		key := s.newRegion()
-		if page := s.List(late.Name, proxy.Query{Limit: 10}); page.Status == object.Succeeded {
+		if page := s.List(late.Name, node.Query{Limit: 10}); page.Status == object.Succeeded {
 			t.Errorf("a proxy that cannot learn of the region lists %v", page.Keys)
 		}
 		news.end()
-		if page := s.page(late.Name, proxy.Query{Limit: 10}); !slices.Contains(page.Keys, key) {
+		if page := s.page(late.Name, node.Query{Limit: 10}); !slices.Contains(page.Keys, key) {
 			t.Errorf("the listing has %v", page.Keys)
 		}
 	})
@@ -158,12 +158,12 @@ func TestAListingByAnOldAtlasHasANewRegionsKeys(t *testing.T) {
 
 func TestADeposedLeaderOfTheAtlasDoesNotSayWhichIsNewest(t *testing.T) {
 	tell(t, func(s *stage) {
-		leader := s.MachineOf(s.Survey("osaka-1").Leader)
+		leader := s.MachineOf(s.Status("osaka-1").Leader)
 		intercept(s, func(l letter[*replica.Message]) bool { return l.m.Group == 0 && (l.from == leader || l.to == leader) })
 		s.Advance(time.Second) // its lease is over, and it has not yet stepped down
-		rulings := watch(s, func(l letter[*wire.Ruling]) bool { return l.from == leader })
-		asker := s.outsider("seoul")
-		s.Inject(asker, leader, &wire.Petition{Asker: wire.Asker{Proxy: asker.ID(), Ticket: 1}, Newest: true})
+		rulings := watch(s, func(l letter[*wire.CommandResponse]) bool { return l.from == leader })
+		replyTo := s.outsider("seoul")
+		s.Inject(replyTo, leader, &wire.CommandRequest{ReplyTo: wire.ReplyTo{Proxy: replyTo.ID(), RequestID: 1}, Newest: true})
 		s.Advance(5 * time.Second)
 		if rulings.any() {
 			t.Errorf("it says that version %d is", rulings.seen[0].m.Atlas)
@@ -173,13 +173,13 @@ func TestADeposedLeaderOfTheAtlasDoesNotSayWhichIsNewest(t *testing.T) {
 
 func TestAnAtlasTooSlowForLeasesAllowsAListing(t *testing.T) {
 	tell(t, func(s *stage) {
-		key, leader := s.create("osaka-2"), s.MachineOf(s.Survey("osaka-1").Leader)
+		key, leader := s.create("osaka-2"), s.MachineOf(s.Status("osaka-1").Leader)
 		leader.SetSendDelay(700 * time.Millisecond)
 		s.Advance(3 * time.Second)
-		if page := s.page(leader.Name, proxy.Query{Limit: 10}); !slices.Contains(page.Keys, key) {
+		if page := s.page(leader.Name, node.Query{Limit: 10}); !slices.Contains(page.Keys, key) {
 			t.Errorf("the listing has %v", page.Keys)
 		}
-		if s.Survey(leader.Name).Leader != leader.ID() {
+		if s.Status(leader.Name).Leader != leader.ID() {
 			t.Fatal("the story needs a leader that stays")
 		}
 	})

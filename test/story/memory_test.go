@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halden-market/fletch/internal/budget"
-	"github.com/halden-market/fletch/internal/lab/sim"
-	"github.com/halden-market/fletch/internal/object"
-	"github.com/halden-market/fletch/internal/proxy"
-	"github.com/halden-market/fletch/internal/replica"
-	"github.com/halden-market/fletch/internal/wire"
+	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
 )
 
 // filler is a value of some size that shares no ends with one of another letter.
@@ -30,7 +30,7 @@ func (s *stage) fillTo(m *sim.Machine, percent int) {
 	s.Advance(500 * time.Millisecond)
 }
 
-func (s *stage) noRoom(what string, a proxy.Answer) {
+func (s *stage) noRoom(what string, a node.Answer) {
 	s.t.Helper()
 	if a.Outcome.Status != object.Overloaded || a.Outcome.Detail != budget.Refusal {
 		s.t.Fatalf("%s got %s: %s", what, describe(a.Outcome), a.Outcome.Detail)
@@ -109,7 +109,7 @@ func TestACopyOfARefusedAttemptNeverRunsAndARetryDoes(t *testing.T) {
 				key, follower := s.create("osaka-2"), s.follower("osaka-2")
 				s.fillTo(follower, 200)
 				op := s.write(key, "1")
-				copies := watch(s, func(l letter[*wire.Errand]) bool { return l.m.Op.ID == op.ID })
+				copies := watch(s, func(l letter[*wire.OpRequest]) bool { return l.m.Op.ID == op.ID })
 				s.noRoom("the write", s.Do("osaka-3", op))
 				copies.end()
 				follower.SetMemory(0)
@@ -117,8 +117,8 @@ func TestACopyOfARefusedAttemptNeverRunsAndARetryDoes(t *testing.T) {
 				meanwhile(s, key)
 
 				late := copies.seen[len(copies.seen)-1]
-				late.m = late.m.Copy().(*wire.Errand)
-				late.m.Seek.Serial = 0 // so that nothing on its way knows it for a copy
+				late.m = late.m.Copy().(*wire.OpRequest)
+				late.m.Route.Serial = 0 // so that nothing on its way knows it for a copy
 				s.Inject(late.from, late.to, late.m)
 				s.Advance(3 * time.Second)
 				s.expect("osaka-2", key, "0")

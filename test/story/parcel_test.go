@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halden-market/fletch/internal/atlas"
-	"github.com/halden-market/fletch/internal/object"
-	"github.com/halden-market/fletch/internal/wire"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 func TestAParcelWaitsForItsGive(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halden-market/fletch/internal/object"
-	"github.com/halden-market/fletch/internal/wire"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 // P3: "The same request with the same ID, at any proxy, gets the first outcome again".
@@ -92,13 +92,13 @@ func TestAnIDFromWrongClocksNeverRunsAgain(t *testing.T) {
 func TestACallOfAMissingProcedureNeverRuns(t *testing.T) {
 	tell(t, func(s *stage) {
 		key := s.create("osaka-2")
-		errands := watch(s, all[*wire.Errand])
+		opRequests := watch(s, all[*wire.OpRequest])
 		op := s.Call("m", "add", []object.Key{key}, nil, nil)
 		if a := s.Do("frankfurt-1", op); a.Outcome.Status != object.NoProcedure {
 			t.Fatalf("the answer is %q", describe(a.Outcome))
 		}
 		s.Deploy("osaka-1", "m", "def add(objects, args):\n    objects[0].value += 1\n")
-		errands.deliver(s)
+		opRequests.deliver(s)
 		s.Advance(2 * time.Second)
 		s.expect("osaka-1", key, "0")
 	})

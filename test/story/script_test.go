@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halden-market/fletch/internal/object"
+	"github.com/halden-market/fletch/internal/core/object"
 )
 
 var rewrite = flag.Bool("rewrite", false, "write what happens into the scripts, instead of comparing")

@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halden-market/fletch/internal/atlas"
-	"github.com/halden-market/fletch/internal/lab/sim"
-	"github.com/halden-market/fletch/internal/object"
-	"github.com/halden-market/fletch/internal/proxy"
-	"github.com/halden-market/fletch/internal/replica"
-	"github.com/halden-market/fletch/internal/wire"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
 )
 
 // stage has three proxies in each of Osaka, Tokyo, Seoul, Frankfurt and Virginia.
@@ -86,7 +86,7 @@ func (s *stage) put(at string, key object.Key, value string) {
 	s.succeeded(s.Put(at, key, value))
 }
 
-func (s *stage) succeeded(a proxy.Answer) proxy.Answer {
+func (s *stage) succeeded(a node.Answer) node.Answer {
 	s.t.Helper()
 	if a.Outcome.Status != object.Succeeded {
 		s.t.Fatalf("at %v the answer is %s", s.Now(), describe(a.Outcome))
@@ -124,14 +124,14 @@ func (s *stage) settle() {
 
 // call is a request that the story does not wait for.
 type call struct {
-	proxy.Answer
+	node.Answer
 	answered bool
 	at       time.Duration
 }
 
-func (s *stage) newCall() (*call, func(proxy.Answer)) {
+func (s *stage) newCall() (*call, func(node.Answer)) {
 	c := &call{}
-	return c, func(a proxy.Answer) { *c = call{a, true, s.Now()} }
+	return c, func(a node.Answer) { *c = call{a, true, s.Now()} }
 }
 
 func (s *stage) submit(at string, op *object.Operation) *call {
@@ -234,7 +234,7 @@ func describe(o object.Outcome) string {
 	}[o.Status]
 }
 
-func ignore(proxy.Answer) {}
+func ignore(node.Answer) {}
 
 func sizedStage(t *testing.T, regions, proxies int) *stage {
 	c, err := sim.Start(sim.Options{Seed: *seed, Regions: regions, Proxies: proxies, Settings: atlas.DefaultSettings()})

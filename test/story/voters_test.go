@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halden-market/fletch/internal/atlas"
-	"github.com/halden-market/fletch/internal/lab/sim"
-	"github.com/halden-market/fletch/internal/object"
-	"github.com/halden-market/fletch/internal/replica"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/sim"
 )
 
 // A holder that has missed an atlas still plans for voters that the newest atlas has let go.
@@ -22,7 +22,7 @@ func steerBack(t *testing.T, loseRegion bool) {
 	tell(t, func(s *stage) {
 		var home string // whose second voter is no steward, and so gets the atlas only as a message
 		for _, m := range s.In("frankfurt") {
-			if v := s.Atlas().Shelf(s.shelf(m.Name)).Voters; !slices.Contains(s.Atlas().Stewards, v[1]) {
+			if v := s.Atlas().Shelf(s.shelf(m.Name)).Voters; !slices.Contains(s.Atlas().Voters, v[1]) {
 				home = m.Name
 			}
 		}
@@ -102,7 +102,7 @@ func TestAVoterDoesNotEraseItsReplicaUnderPlainCuts(t *testing.T) {
 	for _, region := range []string{"frankfurt", "virginia"} {
 		for _, m := range s.In(region)[1:] {
 			v := s.Atlas().Shelf(s.shelf(m.Name)).Voters
-			if v[1] > v[0] && !slices.Contains(s.Atlas().Stewards, v[1]) && home == nil {
+			if v[1] > v[0] && !slices.Contains(s.Atlas().Voters, v[1]) && home == nil {
 				home, second, hub = m, s.MachineOf(v[1]), s.In(region)[0]
 			}
 		}
@@ -119,7 +119,7 @@ func TestAVoterDoesNotEraseItsReplicaUnderPlainCuts(t *testing.T) {
 	})
 	s.Advance(5 * time.Second)
 	interim := slices.Clone(plan().Voters)
-	leader := s.MachineOf(s.Survey(home.Name).Leader)
+	leader := s.MachineOf(s.Status(home.Name).Leader)
 	t.Log(s.Now(), "voters", s.names(first), "then", s.names(interim), "hub", hub, "atlas leader", leader)
 
 	// The hub reaches only the second voter, and that cannot reach the atlas's leader.

@@ -1,0 +1,287 @@
+// Package atlas describes the cluster: who is in it, where each shelf's
+// replicas belong, the shape of the tree, the procedures and the tokens.
+//
+// An Atlas is an immutable value. One Raft group agrees on each new version,
+// which then spreads from proxy to proxy. Operations and failovers work on any
+// recent version: an old atlas costs time and never a right answer.
+package atlas
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+//go:generate go tool -modfile=../../../tools/go.mod msgp -file . -o encoding_gen.go -io=false -tests=false
+
+// Version counts the changes to the atlas.
+type Version uint64
+
+// FirstReplicated is the first version that was agreed in several regions. Until then the
+// founder decides alone, so an old copy of its disk could make up a second history.
+// No shelf exists before it, and the jump puts every real version above such a history.
+const FirstReplicated Version = 1 << 20
+
+// Each recovery of the atlas begins a generation, whose versions are above all before it.
+const generationShift = 40
+
+// Generation counts the recoveries of the atlas up to a version.
+func (v Version) Generation() uint32 { return uint32(v >> generationShift) }
+
+// NextGeneration is the version that a recovery after this one begins with.
+func (v Version) NextGeneration() Version { return Version(v.Generation()+1) << generationShift }
+
+// First reports whether the atlas's own group is founded from this version.
+func (v Version) First() bool { return v == 1 || v == Version(v.Generation())<<generationShift }
+
+// RegionID is a position in Atlas.Regions.
+type RegionID uint16
+
+// Atlas is one version of the cluster's description. Never change one that has
+// been shared: Edit makes a copy.
+type Atlas struct {
+	Version  Version
+	Settings Settings
+	// Past is a time that had come when this version was made. It follows the wall
+	// clocks, but hardly faster than time passes, so clocks that jump ahead leave it behind.
+	Past    object.Millis
+	Regions []Region // never removed, because keys name them
+	Proxies []Proxy  // Proxies[i].ID is i+1
+	Shelves []Shelf  // Shelves[i].ID is i+1
+	// Voters are the proxies that should vote in the atlas's own Raft group.
+	Voters []object.ProxyID
+	// FormerVoters are the other proxies that may still be in that group.
+	FormerVoters []object.ProxyID
+	// BucketCreator is the shelf that creates the buckets of keys without a region, once.
+	BucketCreator object.ShelfID
+	Modules       []Module
+	Tokens        []Token
+	// Applied has the latest commands but joins, oldest first, so that a late copy of one
+	// changes nothing. Forgotten is the version of the newest that is no longer among them.
+	Applied   []AppliedCommand
+	Forgotten Version
+	// Authority is the cluster's certificate authority, opaque to the core.
+	Authority []byte
+}
+
+//msgp:tuple AppliedCommand
+
+// AppliedCommand names a request, and the version that carried it out or turned it down.
+type AppliedCommand struct {
+	Proxy     object.ProxyID
+	RequestID uint64
+	Version   Version
+	Problem   string
+}
+
+// Settings are chosen when the cluster is founded.
+type Settings struct {
+	Placement Placement
+	Replicas  int           // voters per shelf: 3, 5 or 7
+	Receipts  time.Duration // how long receipts are kept
+	// ReplaceAfter is how long a proxy may be silent before its replicas are rebuilt
+	// elsewhere, and Mourning how long before its own shelf is retired.
+	ReplaceAfter time.Duration
+	RetireAfter  time.Duration
+}
+
+// DefaultSettings suit a production cluster.
+func DefaultSettings() Settings {
+	return Settings{Replicas: 5, Receipts: 5 * time.Minute, ReplaceAfter: 9 * time.Second, RetireAfter: time.Minute}
+}
+
+// Placement says where operations run.
+type Placement uint8
+
+// The placements.
+const (
+	Adaptive Placement = iota // operations visit busy objects, which follow their demand
+	Pull                      // every write brings its objects to its own proxy
+)
+
+// Region is a group of proxies that are close together and may fail together.
+type Region struct {
+	Name string
+	// RoundTrips has the measured round trip to each region; 0 is not yet known.
+	RoundTrips []time.Duration
+	// Parent is the next region toward the root of the tree; the root's is itself.
+	Parent RegionID
+	// BucketCreator is the shelf that creates the region's name buckets, once.
+	BucketCreator object.ShelfID
+}
+
+// Proxy is one life of a proxy's disk.
+type Proxy struct {
+	ID     object.ProxyID
+	Name   string
+	Region RegionID
+	Addr   string // where other proxies reach it
+	URL    string // where clients reach it
+	// PublicKey is the only key that may speak as this proxy.
+	PublicKey []byte
+	Joined    Version // the version that admitted it
+	State     ProxyState
+	Shelf     object.ShelfID // the shelf that it normally leads, if any
+}
+
+// ProxyState is a proxy's standing in the cluster.
+type ProxyState uint8
+
+// The states of a proxy.
+const (
+	Up      ProxyState = iota
+	Down               // silent for some seconds
+	Absent             // silent beyond Settings.Patience: replaced in its shelves, but free to return
+	Leaving            // handing everything over
+	Removed            // gone for good; nobody listens to it any more
+)
+
+// Shelf says where a shelf should be. Its own Raft log says where it is.
+type Shelf struct {
+	ID     object.ShelfID
+	Region RegionID
+	Home   object.ProxyID // the proxy that should lead it
+	State  ShelfState
+	// Voters are the replicas that the shelf should have, in the order in which
+	// they should stand for election.
+	Voters []object.ProxyID
+	// Former are the other proxies that may still be in its Raft configuration.
+	Former []object.ProxyID
+	// Constant are those that vote in every configuration that the shelf has or can come to
+	// have. Outside a change of voters, that is all of them.
+	Constant []object.ProxyID
+	// Planned is the version in which Voters last changed.
+	Planned Version
+	// Stranded is set while the shelf has long been without a leader. A lost one
+	// stays so until it has been recovered.
+	Stranded bool
+	// AssumedStopped is set on a lost shelf if an operator has said that its missing voters
+	// have stopped, so that its recovery needs no proof of that.
+	AssumedStopped bool `msg:",omitempty"`
+	// Took has, for a retired shelf, the last number that it took on each lane.
+	Took []LaneMark
+	// Successor is the shelf that gets the objects of one that is retiring or lost.
+	Successor object.ShelfID
+	// WaitingOn and Findings, in the heir of lost shelves, say how their recovery goes
+	// and how it ended.
+	WaitingOn *WaitingOn      `msg:",omitempty"`
+	Recovery  *RecoveryReport `msg:",omitempty"`
+}
+
+// ShelfState is a stage in a shelf's life.
+type ShelfState uint8
+
+// The states of a shelf.
+const (
+	Creating ShelfState = iota // its first voters are creating it
+	Open
+	Retiring // sealed or about to be, and emptying
+	Retired
+	Lost // its majority is gone for good, and an operator has said so
+)
+
+// LaneMark is the number of the last parcel that a shelf took on one lane.
+type LaneMark struct {
+	Giver   object.ShelfID
+	Express bool
+	Number  uint64
+}
+
+// Module is deployed Starlark source.
+type Module struct {
+	Name    string
+	Version uint64
+	Source  string
+}
+
+// Token is a credential, known only by its hash.
+type Token struct {
+	Name     string
+	Hash     []byte // SHA-256 of the secret
+	Scopes   Scopes
+	Prefixes []string      // the keys that it may touch; empty means all
+	Expires  object.Millis // 0 means never
+}
+
+// Scopes is a set of things that a token may do.
+type Scopes uint8
+
+// The scopes.
+const (
+	ScopeRead Scopes = 1 << iota
+	ScopeWrite
+	ScopeCall
+	ScopeAdmin
+	ScopeJoin
+	ScopeMonitor // only what every client may: the status and the metrics
+)
+
+// Proxy finds a proxy, or returns nil if this version does not know it.
+func (a *Atlas) Proxy(id object.ProxyID) *Proxy {
+	if id == 0 || int(id) > len(a.Proxies) {
+		return nil
+	}
+	return &a.Proxies[id-1]
+}
+
+// Shelf finds a shelf, or returns nil if this version does not know it.
+func (a *Atlas) Shelf(id object.ShelfID) *Shelf {
+	if id == 0 || int(id) > len(a.Shelves) {
+		return nil
+	}
+	return &a.Shelves[id-1]
+}
+
+// Members lists the proxies that may hold a replica of a shelf, those that
+// should vote first. Shelf 0 stands for the atlas's own group.
+func (a *Atlas) Members(id object.ShelfID) []object.ProxyID {
+	if id == 0 {
+		return slices.Concat(a.Voters, a.FormerVoters)
+	}
+	if s := a.Shelf(id); s != nil {
+		return slices.Concat(s.Voters, s.Former)
+	}
+	return nil
+}
+
+// Ended reports whether the shelf will never serve again.
+func (s *Shelf) Ended() bool { return s.State >= Retired }
+
+// Named finds the current life of the proxy with a name, or returns nil.
+func (a *Atlas) Named(name string) *Proxy {
+	for i := range a.Proxies {
+		if p := &a.Proxies[i]; p.Name == name && p.State != Removed {
+			return p
+		}
+	}
+	return nil
+}
+
+// RegionNamed finds a region.
+func (a *Atlas) RegionNamed(name string) (RegionID, bool) {
+	for i := range a.Regions {
+		if a.Regions[i].Name == name {
+			return RegionID(i), true
+		}
+	}
+	return 0, false
+}
+
+// Module finds a deployed module, or returns nil.
+func (a *Atlas) Module(name string) *Module {
+	for i := range a.Modules {
+		if a.Modules[i].Name == name {
+			return &a.Modules[i]
+		}
+	}
+	return nil
+}
+
+func (s ProxyState) String() string {
+	return [...]string{"up", "down", "absent", "leaving", "removed"}[min(s, Removed)]
+}
+
+func (s ShelfState) String() string {
+	return [...]string{"founding", "open", "retiring", "retired", "lost"}[min(s, Lost)]
+}

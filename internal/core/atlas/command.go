@@ -1,0 +1,196 @@
+package atlas
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Command is a change that an operator or a joining proxy asks for. Exactly one
+// field is set. Carrying one out twice in a row does no more than once.
+type Command struct {
+	Join        *JoinRequest
+	Leave       []string // proxies that should hand everything over and go
+	Drain       string   // a region whose proxies should all leave
+	Remove      string   // a dead proxy that will never return
+	Deploy      *Module  // its Version is ignored
+	AddToken    *Token
+	RevokeToken string         // a token's name
+	Recover     object.ShelfID // a shelf whose majority is gone for good
+	// AssumeStopped goes with Recover: see Shelf.AssumedStopped.
+	AssumeStopped bool
+}
+
+// JoinRequest is a proxy that asks to join. Asking again with the same key
+// changes nothing; a new key under a known name replaces that proxy.
+type JoinRequest struct {
+	Name      string
+	Region    string
+	Addr      string
+	URL       string
+	PublicKey []byte
+}
+
+// Bootstrap makes the first atlas of a cluster, whose founder is proxy 1.
+func Bootstrap(founder JoinRequest, settings Settings, authority []byte, tokens ...Token) *Atlas {
+	a := &Atlas{Version: 1, Settings: settings, Authority: authority, Tokens: tokens, Voters: []object.ProxyID{1}}
+	a.admit(&founder)
+	return a
+}
+
+// Edit returns the next version, for the caller to change. Records may be
+// changed in place, but the slices inside them only replaced.
+func (a *Atlas) Edit() *Atlas {
+	next := *a
+	next.Version++
+	next.Regions = slices.Clone(a.Regions)
+	next.Proxies = slices.Clone(a.Proxies)
+	next.Shelves = slices.Clone(a.Shelves)
+	next.Modules = slices.Clone(a.Modules)
+	next.Tokens = slices.Clone(a.Tokens)
+	return &next
+}
+
+// Do carries out a command on an atlas that came from Edit. After an error the
+// atlas is unchanged.
+func (a *Atlas) Do(c Command) error {
+	switch {
+	case c.Join != nil:
+		a.admit(c.Join)
+	case len(c.Leave) > 0:
+		return a.leave(c.Leave)
+	case c.Drain != "":
+		return a.drain(c.Drain)
+	case c.Remove != "":
+		return a.remove(c.Remove)
+	case c.Deploy != nil:
+		a.deploy(*c.Deploy)
+	case c.AddToken != nil:
+		return a.addToken(*c.AddToken)
+	case c.RevokeToken != "":
+		a.Tokens = slices.DeleteFunc(a.Tokens, func(t Token) bool { return t.Name == c.RevokeToken })
+	case c.Recover != 0:
+		return a.recover(c.Recover, c.AssumeStopped)
+	default:
+		return errors.New("empty command")
+	}
+	return nil
+}
+
+// Outdates says why a command that was asked for under an earlier version must not be
+// carried out, or returns nil. A request may be delayed for any time, and must not
+// strike a later proxy of the same name.
+func (a *Atlas) Outdates(c Command, asked Version) error {
+	for i := range a.Proxies {
+		if p := &a.Proxies[i]; p.Joined > asked && p.State != Removed && a.evicts(c, p) {
+			return fmt.Errorf("%s has joined since this was asked; ask again if it is meant", p.Name)
+		}
+	}
+	return nil
+}
+
+// evicts reports whether a command would put a proxy out of the cluster.
+func (a *Atlas) evicts(c Command, p *Proxy) bool {
+	replaces := c.Join != nil && c.Join.Name == p.Name && !slices.Equal(c.Join.PublicKey, p.PublicKey)
+	return replaces || slices.Contains(c.Leave, p.Name) || c.Remove == p.Name || c.Drain == a.Regions[p.Region].Name
+}
+
+func (a *Atlas) admit(who *JoinRequest) {
+	if slices.ContainsFunc(a.Proxies, func(p Proxy) bool { return slices.Equal(p.PublicKey, who.PublicKey) }) {
+		return
+	}
+	region, known := a.RegionNamed(who.Region)
+	if !known {
+		region = RegionID(len(a.Regions))
+		a.Regions = append(a.Regions, Region{Name: who.Region})
+	}
+	if earlier := a.Named(who.Name); earlier != nil {
+		earlier.State = Removed
+	}
+	a.Proxies = append(a.Proxies, Proxy{
+		ID: object.ProxyID(len(a.Proxies) + 1), Name: who.Name, Region: region,
+		Addr: who.Addr, URL: who.URL, PublicKey: who.PublicKey, Joined: a.Version,
+	})
+}
+
+func (a *Atlas) known(name string) error {
+	if !slices.ContainsFunc(a.Proxies, func(p Proxy) bool { return p.Name == name }) {
+		return fmt.Errorf("there is no proxy named %q", name)
+	}
+	return nil
+}
+
+func (a *Atlas) leave(names []string) error {
+	for _, name := range names {
+		if err := a.known(name); err != nil {
+			return err
+		}
+	}
+	staying := map[RegionID]bool{}
+	for _, p := range a.Proxies {
+		if p.State <= Down && !slices.Contains(names, p.Name) {
+			staying[p.Region] = true
+		}
+	}
+	if len(staying) < MinRegions {
+		return fmt.Errorf("that would leave proxies in %d regions, and surviving the loss of one takes %d", len(staying), MinRegions)
+	}
+	for _, name := range names {
+		if p := a.Named(name); p != nil {
+			p.State = Leaving
+		}
+	}
+	return nil
+}
+
+// MinRegions is the fewest regions in which a shelf can outlive any one of them.
+const MinRegions = 3
+
+func (a *Atlas) drain(name string) error {
+	region, known := a.RegionNamed(name)
+	if !known {
+		return fmt.Errorf("there is no region named %q", name)
+	}
+	var names []string
+	for _, p := range a.Proxies {
+		if p.Region == region && p.State != Removed {
+			names = append(names, p.Name)
+		}
+	}
+	return a.leave(names)
+}
+
+func (a *Atlas) remove(name string) error {
+	p := a.Named(name)
+	if p == nil {
+		return a.known(name)
+	}
+	if p.State == Up {
+		return fmt.Errorf("%s is up: ask it to leave instead", name)
+	}
+	p.State = Removed
+	return nil
+}
+
+func (a *Atlas) deploy(m Module) {
+	switch old := a.Module(m.Name); {
+	case old == nil:
+		m.Version = 1
+		a.Modules = append(a.Modules, m)
+	case old.Source != m.Source:
+		old.Source = m.Source
+		old.Version++
+	}
+}
+
+func (a *Atlas) addToken(token Token) error {
+	i := slices.IndexFunc(a.Tokens, func(t Token) bool { return t.Name == token.Name })
+	if i < 0 {
+		a.Tokens = append(a.Tokens, token)
+	} else if !slices.Equal(a.Tokens[i].Hash, token.Hash) {
+		return fmt.Errorf("there is already a token named %q", token.Name)
+	}
+	return nil
+}

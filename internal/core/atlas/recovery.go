@@ -1,0 +1,147 @@
+package atlas
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// RecoveryReport is an heir's account of a recovery: all that it could not prove.
+type RecoveryReport struct {
+	// Sources has the lost shelves that have been dealt with in full.
+	Sources []Source
+	// Revived objects have the best value that could be found. Absent names were
+	// absent in the best state that could be found. Either may have been written since.
+	Revived, Absent KeyList
+	// Lost names are known to have had a later state than any that was found, and
+	// are now absent.
+	Lost KeyList
+	// Buckets counts the name buckets that were rebuilt. A name that one of them
+	// lent unknown to every survivor is lost, and cannot be listed.
+	Buckets int
+	// Horizon is the time up to which operation IDs can no longer run on any of these.
+	Horizon object.Millis
+}
+
+// Source is a lost shelf, and the replica whose log stood in for it.
+type Source struct {
+	Shelf       object.ShelfID
+	Survivor    object.ProxyID // 0 if there was none
+	Term, Index uint64         // of the survivor's last entry
+}
+
+// KeyList counts keys, and names as many of them as the atlas can bear.
+type KeyList struct {
+	Count int
+	Keys  []object.Key
+}
+
+// MaxListed bounds the keys in a KeyList.
+const MaxListed = 20_000
+
+// Add counts and names a key.
+func (l *KeyList) Add(key object.Key) { *l = KeyList{l.Count + 1, append(l.Keys, key)} }
+
+func (l KeyList) join(more KeyList) KeyList {
+	keys := slices.Concat(l.Keys, more.Keys)
+	return KeyList{l.Count + more.Count, keys[:min(len(keys), MaxListed)]}
+}
+
+// Join returns the sum of some findings, which may be nil, and later ones.
+func (f *RecoveryReport) Join(more *RecoveryReport) *RecoveryReport {
+	if f == nil {
+		f = &RecoveryReport{}
+	}
+	return &RecoveryReport{
+		Sources: slices.Concat(f.Sources, more.Sources),
+		Revived: f.Revived.join(more.Revived), Absent: f.Absent.join(more.Absent), Lost: f.Lost.join(more.Lost),
+		Buckets: f.Buckets + more.Buckets, Horizon: max(f.Horizon, more.Horizon),
+	}
+}
+
+// Covers reports whether the findings, which may be nil, finish with a lost shelf.
+func (f *RecoveryReport) Covers(id object.ShelfID) bool {
+	return f != nil && slices.ContainsFunc(f.Sources, func(s Source) bool { return s.Shelf == id })
+}
+
+// WaitingOn is who has kept an heir waiting for some seconds.
+type WaitingOn struct {
+	Shelves []object.ShelfID
+	Proxies []object.ProxyID
+	// Unfenced are lost shelves that may still be serving, since no constant voter has frozen.
+	Unfenced []object.ShelfID
+}
+
+// Equal compares two holdups, either of which may be nil.
+func (h *WaitingOn) Equal(other *WaitingOn) bool {
+	if h == nil || other == nil {
+		return h == other
+	}
+	return slices.Equal(h.Shelves, other.Shelves) && slices.Equal(h.Proxies, other.Proxies) && slices.Equal(h.Unfenced, other.Unfenced)
+}
+
+// Recovering reports whether the shelf is lost, and its objects are not back yet.
+func (s *Shelf) Recovering() bool { return s.State == Lost && s.Stranded }
+
+// IsLost reports whether a shelf is known to have been given up.
+func (a *Atlas) IsLost(id object.ShelfID) bool {
+	s := a.Shelf(id)
+	return s != nil && s.State == Lost
+}
+
+// RecoveryEpoch counts the shelves that were ever lost. No shelf comes back from that, so
+// two versions of one era agree on which they are.
+func (a *Atlas) RecoveryEpoch() (era uint32) {
+	for i := range a.Shelves {
+		if a.Shelves[i].State == Lost {
+			era++
+		}
+	}
+	return era
+}
+
+// IsRecovering reports whether a shelf is the heir of one that is being recovered.
+func (a *Atlas) IsRecovering(id object.ShelfID) bool {
+	for i := range a.Shelves {
+		if s := &a.Shelves[i]; s.Recovering() && s.Successor == id {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *Atlas) recover(id object.ShelfID, assumeStopped bool) error {
+	s := a.Shelf(id)
+	switch {
+	case s == nil || s.State == Retired:
+		return fmt.Errorf("there is no shelf %d in use", id)
+	case s.State == Lost:
+	case !s.Stranded:
+		return fmt.Errorf("shelf %d is not stranded: it has a holder, or had one seconds ago", id)
+	case !assumeStopped && !a.CanFence(s):
+		return fmt.Errorf("shelf %d cannot be fenced, since none of the voters that it must have is up: "+
+			"start one of them, or make sure that all have stopped and say so with --assume-stopped", id)
+	default:
+		a.DeclareLost(s)
+	}
+	s.AssumedStopped = s.AssumedStopped || assumeStopped
+	return nil
+}
+
+// CanFence reports whether a recovery could stop a shelf that is only cut off.
+func (a *Atlas) CanFence(s *Shelf) bool {
+	return slices.ContainsFunc(s.Constant, func(id object.ProxyID) bool {
+		state := a.Proxy(id).State
+		return state == Up || state == Leaving
+	})
+}
+
+// DeclareLost declares a shelf lost, in an atlas that came from Edit. Its voters stay in
+// the cluster: one that comes back must be able to hear that its replica is void.
+func (a *Atlas) DeclareLost(s *Shelf) {
+	s.State, s.Stranded, s.Successor = Lost, true, 0
+	if home := a.Proxy(s.Home); home.Shelf == s.ID {
+		home.Shelf = 0
+	}
+}

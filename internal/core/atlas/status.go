@@ -1,0 +1,84 @@
+package atlas
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Report is what a proxy tells the atlas's leader about itself, every second.
+type Report struct {
+	Proxy   object.ProxyID
+	Atlas   Version
+	Saved   Version       // the atlas that it would restart with
+	Shelves []ShelfReport // those that it leads
+	// RoundTrips has its best recent round trip to each region, 0 if unknown. Only
+	// hubs send it.
+	RoundTrips []time.Duration
+}
+
+// ShelfReport is a leader's account of its shelf.
+type ShelfReport struct {
+	ID   object.ShelfID
+	Term uint64
+	// Members are all proxies in the Raft configuration. Healthy are the voters
+	// that answer, are caught up and count toward a quorum.
+	Members []object.ProxyID
+	Healthy []object.ProxyID
+	// Changing is set while the configuration is joint or has learners.
+	Changing bool
+	// Plan is the newest Shelf.Planned that the shelf's log has committed to.
+	Plan    Version
+	Objects int
+	// Unsettled is set while the shelf cannot serve, or has buckets to hand on.
+	Unsettled bool
+	// Empty is set once a sealed shelf has nothing left. Took is then final.
+	Empty bool
+	Took  []LaneMark
+	// Hot lists the shelf's busiest objects.
+	Hot []HotObject
+	// Moves samples the objects that left the shelf in the last second.
+	Moves []Move
+	// FenceBlocked is set if it cannot serve without the word of a partner that is lost.
+	FenceBlocked bool `msg:",omitempty"`
+	// WaitingOn and Findings come from the heir of shelves that are being recovered.
+	WaitingOn *WaitingOn      `msg:",omitempty"`
+	Recovery  *RecoveryReport `msg:",omitempty"`
+}
+
+// HotObject is a busy object and the regions that want it.
+type HotObject struct {
+	Key    object.Key
+	Rate   float32 // operations a second
+	Demand []Demand
+}
+
+// Demand is one region's share of an object's use.
+type Demand struct {
+	Region RegionID
+	Rate   float32
+}
+
+// Move counts the objects given to one shelf.
+type Move struct {
+	To      object.ShelfID
+	Objects int
+}
+
+// ClusterStatus is the state of the whole cluster as the atlas's leader sees it.
+type ClusterStatus struct {
+	Leader  object.ProxyID
+	Shelves []ShelfStatus // all that are neither retired nor lost
+	// Settled means that every proxy that is up knows where all replicas belong, leads
+	// its own shelf, and was ready at some moment after the survey was asked for; and
+	// that every shelf has all its planned voters, healthy.
+	Settled bool
+}
+
+// ShelfStatus is the latest news of one shelf.
+type ShelfStatus struct {
+	ShelfReport
+	Holder object.ProxyID // 0 if no leader has reported lately
+	// Short is set while the shelf has fewer healthy voters than it should.
+	Short bool
+}

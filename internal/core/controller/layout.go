@@ -1,0 +1,168 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// layout chooses voters. Whatever it returns has fewer than half of its voters in
+// any one region, so every majority spans two regions and outlives any one.
+type layout struct {
+	atlas   *atlas.Atlas
+	proxies [][]object.ProxyID // by region: those that are up
+	load    []int              // by proxy: the shelves in which it should vote
+}
+
+func newLayout(a *atlas.Atlas) *layout {
+	l := &layout{atlas: a, proxies: make([][]object.ProxyID, len(a.Regions)), load: make([]int, len(a.Proxies)+1)}
+	for _, p := range a.Proxies {
+		if p.State == atlas.Up {
+			l.proxies[p.Region] = append(l.proxies[p.Region], p.ID)
+		}
+	}
+	for i := range a.Shelves {
+		l.weigh(a.Shelves[i].Voters, 1)
+	}
+	return l
+}
+
+func (l *layout) weigh(voters []object.ProxyID, by int) {
+	for _, id := range voters {
+		l.load[id] += by
+	}
+}
+
+// measured reports whether a region's distance to all live others is known.
+func (l *layout) measured(region atlas.RegionID) bool {
+	for other, roundTrip := range l.atlas.Regions[region].RoundTrips {
+		if roundTrip == 0 && other != int(region) && len(l.proxies[other]) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// voters fills the nearest regions first, each as far as the rule allows: of five,
+// two at home, two in the nearest other region and one in the next. A commit then
+// takes one round trip to the nearest region. Present voters keep their places.
+// The result is nil if too few regions are left.
+func (l *layout) voters(s *atlas.Shelf) []object.ProxyID {
+	staying := slices.DeleteFunc(slices.Clone(s.Voters), func(id object.ProxyID) bool { return l.atlas.Proxy(id).State > atlas.Down })
+	if home := l.atlas.Proxy(s.Home); home.State == atlas.Up || slices.Contains(staying, s.Home) {
+		staying = slices.Insert(slices.DeleteFunc(staying, func(id object.ProxyID) bool { return id == s.Home }), 0, s.Home)
+	}
+	regions := l.byDistance(s.Region, staying)
+	for size := l.atlas.Settings.Replicas; size >= atlas.MinRegions; size -= 2 {
+		var voters []object.ProxyID
+		for _, region := range regions {
+			if room := min((size-1)/2, size-len(voters)); room > 0 {
+				voters = append(voters, l.pick(region, staying, voters, room)...)
+			}
+		}
+		if len(voters) == size {
+			l.weigh(s.Voters, -1)
+			l.weigh(voters, 1)
+			return voters
+		}
+	}
+	return nil
+}
+
+// byDistance orders the regions for a shelf. Among about equally near ones, it
+// prefers where the shelf already is, and then the least loaded.
+func (l *layout) byDistance(home atlas.RegionID, staying []object.ProxyID) []atlas.RegionID {
+	regions, distance := make([]atlas.RegionID, len(l.proxies)), make([]time.Duration, len(l.proxies))
+	for region := range atlas.RegionID(len(regions)) {
+		regions[region], distance[region] = region, l.atlas.RoundTrip(home, region)
+		switch present := len(l.in(region, staying)); {
+		case region == home:
+			distance[region] = -time.Hour
+		case present > 0:
+			distance[region] -= time.Duration(present) * (distance[region]/50 + time.Millisecond/2)
+		case len(l.proxies[region]) > 0:
+			load := 0
+			for _, id := range l.proxies[region] {
+				load += l.load[id]
+			}
+			distance[region] += min(time.Duration(load)*time.Millisecond/4/time.Duration(len(l.proxies[region])), 2*time.Millisecond)
+		}
+	}
+	slices.SortStableFunc(regions, func(a, b atlas.RegionID) int { return cmp.Compare(distance[a], distance[b]) })
+	return regions
+}
+
+// in lists those of some proxies that are in a region.
+func (l *layout) in(region atlas.RegionID, ids []object.ProxyID) (found []object.ProxyID) {
+	for _, id := range ids {
+		if l.atlas.Proxy(id).Region == region {
+			found = append(found, id)
+		}
+	}
+	return found
+}
+
+// pick chooses up to count proxies of a region: those that are staying, then the least loaded.
+func (l *layout) pick(region atlas.RegionID, staying, chosen []object.ProxyID, count int) []object.ProxyID {
+	picked := l.in(region, staying)
+	if len(picked) < count {
+		others := leftOut(slices.Clone(l.proxies[region]), picked)
+		slices.Reverse(others) // the oldest is the hub, which has enough to do
+		slices.SortStableFunc(others, l.byLoad)
+		endangers := func(id object.ProxyID) bool { return l.endangersAtlas(slices.Concat(staying, chosen), id) }
+		safe := slices.DeleteFunc(slices.Clone(others), endangers)
+		picked = slices.Concat(picked, safe, leftOut(others, safe))
+	}
+	return picked[:min(count, len(picked))]
+}
+
+// endangersAtlas reports whether one more voter would put most of the atlas's voters
+// in a shelf. Whatever destroys that shelf could then take the means to recover it.
+func (l *layout) endangersAtlas(voters []object.ProxyID, newcomer object.ProxyID) bool {
+	spared := leftOut(slices.Clone(l.atlas.Voters), voters)
+	return slices.Contains(spared, newcomer) && len(spared)-1 <= len(l.atlas.Voters)/2
+}
+
+func (l *layout) byLoad(a, b object.ProxyID) int { return cmp.Compare(l.load[a], l.load[b]) }
+
+// uneven finds a region's fullest and emptiest proxies, if moving a replica between them would help.
+func (l *layout) uneven(region atlas.RegionID) (from, to object.ProxyID, uneven bool) {
+	if len(l.proxies[region]) == 0 {
+		return 0, 0, false
+	}
+	from, to = slices.MaxFunc(l.proxies[region], l.byLoad), slices.MinFunc(l.proxies[region], l.byLoad)
+	return from, to, l.load[from]-l.load[to] > 2
+}
+
+// atlasVoters chooses the atlas's voters: five, in as many regions as there are, or
+// three. It is nil if there are too few regions.
+func (l *layout) atlasVoters(present []object.ProxyID) []object.ProxyID {
+	staying := slices.DeleteFunc(slices.Clone(present), func(id object.ProxyID) bool { return l.atlas.Proxy(id).State > atlas.Down })
+	for _, size := range []int{5, 3} {
+		var voters []object.ProxyID
+		for perRegion := 1; perRegion <= (size-1)/2; perRegion++ {
+			for _, id := range slices.Concat(staying, l.youngest(perRegion)) {
+				if len(voters) < size && !slices.Contains(voters, id) && len(l.in(l.atlas.Proxy(id).Region, voters)) < perRegion {
+					voters = append(voters, id)
+				}
+			}
+		}
+		if sameSet(voters, present) && len(voters) == size {
+			return present
+		} else if len(voters) == size {
+			return voters
+		}
+	}
+	return nil
+}
+
+// youngest lists the last few proxies of each region.
+func (l *layout) youngest(count int) (ids []object.ProxyID) {
+	for _, proxies := range l.proxies {
+		ids = append(ids, proxies[max(0, len(proxies)-count):]...)
+	}
+	return ids
+}

@@ -1,0 +1,109 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/dev/world"
+)
+
+func joinRequest(name, region, key string) atlas.JoinRequest {
+	return atlas.JoinRequest{Name: name, Region: region, PublicKey: []byte(key)}
+}
+
+// cluster has some proxies in each of the world's first regions.
+func cluster(replicas int, sizes ...int) *atlas.Atlas {
+	a := &atlas.Atlas{Settings: atlas.Settings{Replicas: replicas}}
+	for i, size := range sizes {
+		region := atlas.Region{Name: world.Regions()[i].Name}
+		for other := range sizes {
+			region.RoundTrips = append(region.RoundTrips, world.RTT(i, other))
+		}
+		a.Regions = append(a.Regions, region)
+		for range size {
+			a.Proxies = append(a.Proxies, atlas.Proxy{ID: object.ProxyID(len(a.Proxies) + 1), Region: atlas.RegionID(i)})
+		}
+	}
+	return a
+}
+
+func survivesAnyRegion(a *atlas.Atlas, voters []object.ProxyID) error {
+	regions := map[atlas.RegionID]int{}
+	for i, id := range voters {
+		p := a.Proxy(id)
+		if regions[p.Region]++; 2*regions[p.Region] >= len(voters) || slices.Contains(voters[:i], id) || p.State > atlas.Down {
+			return fmt.Errorf("proxy %d (%v, in region %d) does not belong among the voters %v", id, p.State, p.Region, voters)
+		}
+	}
+	return nil
+}
+
+func TestNoRegionGetsHalfOfTheVoters(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		a := cluster(rapid.SampledFrom([]int{3, 5, 7}).Draw(t, "replicas"), rapid.SliceOfN(rapid.IntRange(1, 6), 1, 8).Draw(t, "sizes")...)
+		for _, p := range a.Proxies {
+			a.Shelves = append(a.Shelves, atlas.Shelf{Region: p.Region, Home: p.ID})
+		}
+		for range 10 {
+			l, regionsUp := newLayout(a), map[atlas.RegionID]bool{}
+			for _, p := range a.Proxies {
+				if p.State == atlas.Up {
+					regionsUp[p.Region] = true
+				}
+			}
+			replace := func(present *[]object.ProxyID, voters []object.ProxyID) {
+				if err := survivesAnyRegion(a, voters); err != nil {
+					t.Fatal(err)
+				} else if voters != nil {
+					*present = voters
+				} else if len(regionsUp) >= atlas.MinRegions {
+					t.Fatalf("no voters were found in %d regions", len(regionsUp))
+				}
+			}
+			for i := range a.Shelves {
+				replace(&a.Shelves[i].Voters, l.voters(&a.Shelves[i]))
+			}
+			replace(&a.Voters, l.atlasVoters(a.Voters))
+			a.Proxies[rapid.IntRange(0, len(a.Proxies)-1).Draw(t, "proxy")].State = atlas.ProxyState(rapid.IntRange(0, int(atlas.Removed)).Draw(t, "state"))
+		}
+	})
+}
+
+func TestACommitTakesOneTripToTheNearestRegion(t *testing.T) {
+	a := cluster(5, slices.Repeat([]int{4}, 20)...)
+	l := newLayout(a)
+	for _, p := range a.Proxies {
+		s := &atlas.Shelf{Region: p.Region, Home: p.ID}
+		s.Voters = l.voters(s)
+		var trips []time.Duration
+		for _, id := range s.Voters {
+			trips = append(trips, a.RoundTrip(p.Region, a.Proxy(id).Region))
+		}
+		slices.Sort(trips)
+		nearest := slices.Min(slices.Delete(slices.Clone(a.Regions[p.Region].RoundTrips), int(p.Region), int(p.Region)+1))
+		if len(s.Voters) != 5 || s.Voters[0] != p.ID || trips[1] != 0 || trips[2] > nearest+2*time.Millisecond {
+			t.Errorf("proxy %d gets voters %v at %v, and the nearest region is at %v", p.ID, s.Voters, trips, nearest)
+		}
+		if again := l.voters(s); !sameSet(again, s.Voters) {
+			t.Errorf("with nothing changed, the voters %v become %v", s.Voters, again)
+		}
+	}
+}
+
+func TestAnEmptyDiskJoinsUnderANewID(t *testing.T) {
+	a := atlas.Bootstrap(joinRequest("first", "osaka", "old key"), atlas.DefaultSettings(), nil).Edit()
+	for range 2 { // a repeat changes nothing
+		if err := a.Do(atlas.Command{Join: new(joinRequest("first", "osaka", "new key"))}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if id := a.Named("first").ID; id != 2 || a.Proxy(1).State != atlas.Removed {
+		t.Errorf("it is proxy %d, and proxy 1 is %v", id, a.Proxy(1).State)
+	}
+}

@@ -1,0 +1,49 @@
+package controller
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Rebootstrap makes the first atlas of a new generation from the newest of the last, for a
+// cluster whose atlas has no leader and cannot elect one. All proxies must have just shown
+// their copies, but for some that are stopped for good. Those may know a later version,
+// so they are removed. Agreed is the last version that the others know to be committed.
+func Rebootstrap(agreed, newest *atlas.Atlas, stopped []object.ProxyID) (*atlas.Atlas, error) {
+	next := newest.Edit()
+	next.Version = newest.Version.NextGeneration()
+	for i := range next.Proxies {
+		switch p := &next.Proxies[i]; {
+		case slices.Contains(stopped, p.ID):
+			p.State = atlas.Removed
+		case p.State < atlas.Leaving:
+			p.State = atlas.Up
+		}
+	}
+	for i := range next.Shelves {
+		// A version that is lost may have opened it, and a shelf that is being founded is
+		// discarded as empty if its voters are slow to turn up.
+		if s := &next.Shelves[i]; s.State == atlas.Creating && mayHaveOpened(s, agreed, stopped) {
+			s.State = atlas.Open
+		}
+	}
+	layout := newLayout(next)
+	next.FormerVoters = nil
+	if next.Voters = layout.atlasVoters(nil); next.Voters == nil {
+		// Too few regions are left to outlive the loss of another. The voters move once there are more.
+		next.Voters = layout.youngest(2)
+	}
+	if len(next.Voters) < atlas.MinRegions {
+		return nil, errors.New("the atlas needs three proxies that are up, in at least two regions")
+	}
+	return next, nil
+}
+
+// mayHaveOpened reports whether a new shelf can have had all but one of its voters. None
+// that still runs has founded a shelf that was only proposed, and none would if it were open.
+func mayHaveOpened(s *atlas.Shelf, agreed *atlas.Atlas, stopped []object.ProxyID) bool {
+	return agreed.Shelf(s.ID) != nil || len(leftOut(slices.Clone(s.Voters), stopped)) <= 1
+}

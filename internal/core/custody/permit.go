@@ -1,0 +1,118 @@
+package custody
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/locate"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// A majority that is cut off looks dead from outside, and an operator may recover its
+// shelf. It must then have stopped serving, or there would be two copies of its objects.
+// So a holder serves only until PermitTime after one of these:
+//
+//  1. All its voters answered it. This is the normal case, and costs nothing.
+//  2. All the voters of some other shelf answered theirs, and that shelf says so.
+//  3. A quorum answered the atlas's leader, which says so.
+//
+// A recovery ends all three: it freezes one of the shelf's voters, every other shelf
+// commits that it shuns it, and the atlas calls it lost. It then waits PermitTime out.
+// Time is only ever passed on and never renewed, so shelves that are cut off together
+// cannot keep each other going.
+
+// PermitTime outlasts the replacement of the atlas's leader several times over.
+const PermitTime = 10 * time.Second
+
+const (
+	// renewBelow is how little time must be left before a holder asks for more.
+	renewBelow = PermitTime * 3 / 4
+	// A holder asks every renewEvery, and every pleadEvery once it cannot serve.
+	renewEvery = 500 * time.Millisecond
+	retryEvery = 100 * time.Millisecond
+)
+
+// Permit is the time until which this proxy may serve a shelf that it leads. It belongs
+// to no term.
+type Permit struct {
+	shelf  object.ShelfID
+	router *locate.Router
+	group  *replica.Group
+	run    uint64
+
+	until   time.Duration
+	askedAt time.Duration
+	asks    int
+}
+
+// NewPermit returns one that has run out. Run must differ on every start of the proxy.
+func NewPermit(id object.ShelfID, router *locate.Router, group *replica.Group, run uint64) *Permit {
+	return &Permit{shelf: id, router: router, group: group, run: run}
+}
+
+// Valid reports whether the shelf may be served now.
+func (p *Permit) Valid() bool { return p.router.Now < p.until }
+
+// Renew is for a leader to call on every tick, and as often as it likes while it is not Valid.
+func (p *Permit) Renew() {
+	p.until = max(p.until, p.earned())
+	now, gap := p.router.Now, renewEvery
+	if !p.Valid() {
+		gap = retryEvery
+	}
+	if p.until-now > renewBelow || now-p.askedAt < gap {
+		return
+	}
+	p.askedAt = now
+	p.asks++
+	// The first two answer before a new leader has committed anything. The others are
+	// for when the whole neighbourhood has lost voters.
+	request := &wire.PermitRequest{Shelf: p.shelf, Run: p.run, Stamp: now}
+	view, turn := p.router.View, p.asks+int(p.shelf)
+	p.router.Send(p.router.Self, request)
+	if neighbours := view.ProxiesIn(p.router.Region); len(neighbours) > 0 {
+		p.router.Send(neighbours[turn%len(neighbours)], request)
+	}
+	p.router.Send(p.router.Holder(0), request)
+	const stride = 7919 // a prime, so that all proxies get their turn, and neighbours not in a row
+	p.router.Send(view.Proxies[turn*stride%len(view.Proxies)].ID, request)
+}
+
+// earned is until when the shelf may serve on the word of its own voters. A proxy that has been
+// removed cannot be the voter that a recovery freezes, since nobody listens to it.
+func (p *Permit) earned() time.Duration {
+	heard := p.group.HeardAll(func(id object.ProxyID) bool {
+		voter := p.router.View.Proxy(id)
+		return voter != nil && voter.State == atlas.Removed
+	})
+	return expiry(heard)
+}
+
+func expiry(heard time.Duration) time.Duration {
+	if heard == 0 {
+		return 0
+	}
+	return heard + PermitTime
+}
+
+// Hear takes the answer to a request.
+func (p *Permit) Hear(m *wire.Permit) {
+	if m.Request.Run == p.run {
+		p.until = max(p.until, m.Request.Stamp+m.For)
+	}
+}
+
+// Grant is until when this shelf, whose committed state is given, lets another serve.
+// One that is not open may end without being asked by a recovery, so it grants nothing.
+func (p *Permit) Grant(to object.ShelfID, committed *shelf.State) time.Duration {
+	if !p.router.View.IsOpen(p.shelf) || committed.Sealed || committed.FencedLost(to) {
+		return 0
+	}
+	return p.earned()
+}
+
+// AtlasGrant is until when the atlas's group lets a shelf serve that it has not called lost.
+func AtlasGrant(group *replica.Group) time.Duration { return expiry(group.HeardQuorum()) }

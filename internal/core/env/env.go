@@ -1,0 +1,56 @@
+// Package env is what every part of a proxy's core needs to know: which proxy this is,
+// the time, the atlas, and how to send. Package node keeps it current, and nothing else
+// changes it.
+package env
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// Env is shared by all parts of one core.
+type Env struct {
+	Self   object.ProxyID
+	Region atlas.RegionID
+	// Now is the monotonic time of the round under way. It is never 0, which the parts
+	// use for "never".
+	Now time.Duration
+	// View is the newest atlas that this proxy has. It may be out of date.
+	View *atlas.View
+	Log  *slog.Logger
+	// Send goes straight to a proxy, which may be this one.
+	Send func(to object.ProxyID, m wire.Message)
+
+	adoptedAt time.Duration // when View came
+}
+
+// New returns the environment of a proxy that the atlas knows.
+func New(self object.ProxyID, view *atlas.View, now time.Duration, log *slog.Logger, send func(object.ProxyID, wire.Message)) *Env {
+	return &Env{Self: self, Region: view.Proxy(self).Region, Now: now, View: view, Log: log, Send: send, adoptedAt: now}
+}
+
+// Adopt moves on to a newer atlas.
+func (e *Env) Adopt(view *atlas.View) {
+	e.View = view
+	e.adoptedAt = e.Now
+}
+
+// Past is a time that has come, whatever the wall clocks say.
+func (e *Env) Past() object.Millis {
+	return e.View.Past + object.Millis((e.Now - e.adoptedAt).Milliseconds())
+}
+
+// RegionOf is a proxy's region. One that the atlas does not know yet counts as a neighbour.
+func (e *Env) RegionOf(id object.ProxyID) atlas.RegionID {
+	if p := e.View.Proxy(id); p != nil {
+		return p.Region
+	}
+	return e.Region
+}
+
+// Near reports whether a proxy is in this one's region.
+func (e *Env) Near(id object.ProxyID) bool { return e.RegionOf(id) == e.Region }

@@ -1,0 +1,90 @@
+package locate_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/halden-market/fletch/internal/core/locate"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+func TestOldNewsNeverTurnsAnArrow(t *testing.T) {
+	table := locate.NewArrows(100)
+	table.Turn("a", object.Place{Shelf: 1, Moves: 5})
+	table.Turn("a", object.Place{Shelf: 2, Moves: 4})
+	if got := table.Place("a"); got.Shelf != 1 {
+		t.Errorf("it points to %v", got)
+	}
+}
+
+func TestAFullTableKeepsTheArrowsInUse(t *testing.T) {
+	table, place := locate.NewArrows(100), object.Place{Shelf: 1, Moves: 1}
+	table.Turn("used", place)
+	for i := range 10_000 {
+		table.Turn(object.Key(fmt.Sprint(i)), place)
+		if i%20 == 0 && table.Place("used") != place || table.Len() > 100 {
+			t.Fatalf("after %d arrows it has %d, and the one in use is %v", i, table.Len(), table.Place("used"))
+		}
+	}
+}
+
+func want(taker object.ShelfID, at object.Millis) *wire.Want {
+	return &wire.Want{Route: wire.Route{Key: "a"}, Taker: taker, Age: wire.Age{ID: object.NewOpID(at, 0, 0)}}
+}
+
+func TestOnlyAnOlderWantPassesAQueue(t *testing.T) {
+	var wants locate.WantMerger
+	first, youngest, younger, older := want(1, 20), want(2, 40), want(3, 30), want(4, 10)
+	for _, w := range []*wire.Want{first, youngest, younger, youngest, older} {
+		if passed := wants.Pass(w, time.Second); passed != (w == first || w == older) {
+			t.Errorf("the want of shelf %d passed: %v", w.Taker, passed)
+		}
+	}
+	if held := wants.Release("a"); !slices.Equal(held, []*wire.Want{younger, youngest}) {
+		t.Errorf("the queue had %v", held)
+	}
+}
+
+func TestWantsDoNotQueueForEver(t *testing.T) {
+	var wants locate.WantMerger
+	wants.Pass(want(1, 10), time.Second)
+	wants.Pass(want(2, 20), time.Second)
+	if early, late := wants.Expire(1100*time.Millisecond), wants.Expire(3*time.Second); len(early) != 0 || len(late) != 1 || !wants.Pass(late[0], 3*time.Second) {
+		t.Errorf("%d wants went on early, and %d late", len(early), len(late))
+	}
+}
+
+func TestEveryReadLeavesOnceAndSoon(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var reads locate.ReadMerger
+		now, waiting := time.Second, map[*wire.Read]time.Duration{}
+		sleep := func(until time.Duration) {
+			for at, needed := reads.Wake(); needed && at <= until; at, needed = reads.Wake() {
+				for _, batch := range reads.Due(at) {
+					for _, read := range batch {
+						if arrived, found := waiting[read]; !found || at < arrived || at-arrived > 10*time.Millisecond || read.Route.Key != batch[0].Route.Key {
+							t.Fatalf("a read of %s from %v left at %v, with one of %s", read.Route.Key, arrived, at, batch[0].Route.Key)
+						}
+						delete(waiting, read)
+					}
+				}
+			}
+			now = until
+		}
+		for _, gap := range rapid.SliceOfN(rapid.IntRange(0, 6), 1, 100).Draw(t, "gaps") {
+			sleep(now + time.Duration(gap)*time.Millisecond)
+			read := &wire.Read{Route: wire.Route{Key: rapid.SampledFrom([]object.Key{"a", "b"}).Draw(t, "key")}}
+			if !reads.Pass(read, now) {
+				waiting[read] = now
+			}
+		}
+		if sleep(now + time.Second); len(waiting) > 0 {
+			t.Fatalf("%d reads never left", len(waiting))
+		}
+	})
+}

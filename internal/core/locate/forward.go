@@ -1,0 +1,115 @@
+package locate
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// Aim brings a seek up to date with this proxy's arrows, and returns the shelf
+// that it should try next, or 0 if there is none.
+func (r *Router) Aim(route *wire.Route) object.ShelfID {
+	if !route.Durable {
+		if place := r.Arrows.Place(route.Key); place.Moves > route.Place.Moves {
+			route.Place = place
+		}
+	}
+	if s := r.View.Shelf(route.Place.Shelf); s != nil && s.Ended() {
+		route.Place, route.Durable = object.Place{}, true
+	}
+	if route.Place.Shelf != 0 || route.Key == "" {
+		return route.Place.Shelf
+	}
+	return r.View.BucketShelf(route.Key.Bucket())
+}
+
+// Forward sends a message, which the caller gives up, on its way to a shelf.
+// It never sends one back to the proxy that it came from, if one is named: the two
+// disagree, and would bounce it until they do not. It returns false instead, and
+// the caller should try again later.
+func (r *Router) Forward(m wire.KeyRouted, shelf object.ShelfID, from object.ProxyID) bool {
+	route := m.Routing()
+	if route.Retry {
+		r.RefreshLeader(shelf)
+	}
+	holder := r.Holder(shelf)
+	if holder == 0 || route.Hops >= maxHops {
+		return true
+	}
+	next, abroad := holder, !r.Near(holder)
+	switch {
+	case route.Retry && !traced(m):
+	case r.keepsToTree(m):
+		if next = r.Tree.Next(holder); next != from && r.queued(m, next) {
+			return true
+		}
+	case r.LedRemotely(shelf):
+	case abroad && !route.Consulted && !r.Tree.IsHub():
+		// Only the hub sees every object that enters or leaves the region.
+		next = r.Tree.Hub(r.Region)
+	case abroad && !route.Consulted && next != from && r.queued(m, next):
+		return true
+	}
+	if next == from {
+		if next = holder; next == from {
+			route.Hops += bounceHops
+			return false
+		}
+	}
+	r.Hop(route, next)
+	r.Send(next, m)
+	return true
+}
+
+// Hop marks a message for its next hop.
+func (r *Router) Hop(route *wire.Route, next object.ProxyID) {
+	route.Hops++
+	route.Serial = r.dedup.next(next, r.Now)
+	route.Consulted = route.Consulted || !r.Near(next)
+}
+
+func traced(m wire.KeyRouted) bool {
+	read, ok := m.(*wire.Read)
+	return ok && len(read.Path) > 0
+}
+
+func (r *Router) keepsToTree(m wire.KeyRouted) bool {
+	_, pulls := m.(*wire.Want)
+	return traced(m) || pulls && r.View.Settings.Placement == atlas.Pull
+}
+
+// queued merges a request with others for its object, and reports whether it must wait here.
+func (r *Router) queued(m wire.KeyRouted, next object.ProxyID) bool {
+	switch m := m.(type) {
+	case *wire.Want:
+		return r.View.Settings.Placement == atlas.Pull && r.Tree.IsHub() && !m.Waited && !r.wants.Pass(m, r.Now)
+	case *wire.Read:
+		ownMerge := m.ReplyTo.Proxy == r.Self && m.Route.Hops > 0
+		return !traced(m) && !ownMerge && !r.Near(next) && !r.reads.Pass(m, r.Now)
+	}
+	return false
+}
+
+// DueReads returns the batches of waiting reads that should now each share one request.
+func (r *Router) DueReads() [][]*wire.Read { return r.reads.Due(r.Now) }
+
+// Wake is when DueReads will next have something, if it will.
+func (r *Router) Wake() (at time.Duration, needed bool) { return r.reads.Wake() }
+
+// Tick lets go of the wants that have queued here too long, and sends the turns
+// that have gathered.
+func (r *Router) Tick() {
+	r.resume(r.wants.Expire(r.Now))
+	r.sendUpdates()
+	r.sendBroadcast()
+	r.forgetStale()
+}
+
+func (r *Router) resume(wants []*wire.Want) {
+	for _, want := range wants {
+		want.Waited = true
+		r.Send(r.Self, want)
+	}
+}

@@ -1,0 +1,34 @@
+package locate
+
+import (
+	"maps"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// freshFor is how long a holder's own word is as good as the hub's, which waits
+// about as long for the turn that tells it of a move.
+const freshFor = 50 * time.Millisecond
+
+// Answered turns the arrow of an object that a holder has just answered about.
+func (r *Router) Answered(holder object.ProxyID, a object.Arrow) {
+	r.Arrows.Turn(a.Key, a.Place)
+	if a.Place.Shelf != 0 && !r.Near(holder) && r.Holder(a.Place.Shelf) == holder {
+		r.fresh[a.Key] = r.Now
+	}
+}
+
+// MaybeRemote reports whether an object seems to be abroad, but has not just answered from there.
+func (r *Router) MaybeRemote(key object.Key) bool {
+	if at, heard := r.fresh[key]; heard && r.Now-at < freshFor {
+		return false
+	}
+	target := r.View.Shelf(r.Aim(&wire.Route{Key: key}))
+	return target == nil || target.Region != r.Region && !r.LedRemotely(target.ID)
+}
+
+func (r *Router) forgetStale() {
+	maps.DeleteFunc(r.fresh, func(_ object.Key, at time.Duration) bool { return r.Now-at >= freshFor })
+}

@@ -1,0 +1,68 @@
+package locate
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// readGap is the least time between two reads of one object that leave a proxy.
+// Waiting for the last one's answer instead would double the longest wait.
+const readGap = 4 * time.Millisecond
+
+// ReadMerger merges the reads that pass a proxy. A read only ever shares a request
+// that leaves after it arrived, so its answer is as fresh as its own would be.
+type ReadMerger struct {
+	gaps  map[object.Key]*readWindow
+	order []*readWindow // by end
+}
+
+type readWindow struct {
+	key  object.Key
+	end  time.Duration
+	held []*wire.Read
+}
+
+// Pass reports whether a read should go on. If not, Due will return it.
+func (r *ReadMerger) Pass(read *wire.Read, now time.Duration) bool {
+	if g := r.gaps[read.Route.Key]; g != nil && (now < g.end || len(g.held) > 0) {
+		g.held = append(g.held, read)
+		return false
+	}
+	r.open(read.Route.Key, now)
+	return true
+}
+
+func (r *ReadMerger) open(key object.Key, now time.Duration) {
+	if r.gaps == nil {
+		r.gaps = map[object.Key]*readWindow{}
+	}
+	g := &readWindow{key: key, end: now + readGap}
+	r.gaps[key], r.order = g, append(r.order, g)
+}
+
+// Due returns the batches of reads that should now each share one request.
+func (r *ReadMerger) Due(now time.Duration) (batches [][]*wire.Read) {
+	for len(r.order) > 0 && r.order[0].end <= now {
+		g := r.order[0]
+		r.order = r.order[1:]
+		if len(g.held) > 0 {
+			batches = append(batches, g.held)
+			r.open(g.key, now)
+		} else if r.gaps[g.key] == g {
+			delete(r.gaps, g.key)
+		}
+	}
+	return batches
+}
+
+// Wake is when Due will next have something, if it will.
+func (r *ReadMerger) Wake() (at time.Duration, needed bool) {
+	for _, g := range r.order {
+		if len(g.held) > 0 {
+			return g.end, true
+		}
+	}
+	return 0, false
+}

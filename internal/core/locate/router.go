@@ -1,0 +1,162 @@
+// Package locate decides where a proxy sends things: mail to whoever leads a
+// shelf, and requests along the arrows. All that it knows may be out of date, so
+// it promises nothing but that a sender who keeps trying gets through.
+package locate
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+const (
+	maxArrows = 160_000
+	// maxHops ends a message that goes in circles while proxies disagree.
+	maxHops = 64
+	// bounceHops is what it costs a message to be caught at that.
+	bounceHops = 8
+	// refreshGap is the least time between two inquiries after a shelf's leader.
+	refreshGap = 400 * time.Millisecond
+	// slowRefreshGap is the same while its holder is answering, and so more likely slow than gone.
+	slowRefreshGap = 3 * time.Second
+)
+
+// Router is a proxy's sense of direction, shared by the parts of its core.
+type Router struct {
+	*env.Env
+	Tree   *Tree
+	Arrows *Arrows
+	// BootstrapLeader leads the atlas as far as this proxy's own replica knows, until
+	// atlas.Secured. It is only a guess, since terms are not believed before that.
+	BootstrapLeader object.ProxyID
+
+	leaders []leaderInfo     // by shelf
+	led     []object.ShelfID // whose latest known leader is this proxy
+	served  []time.Duration  // by proxy: when it last answered a request
+	wants   WantMerger
+	reads   ReadMerger
+	updates arrowUpdates
+	dedup   hopDedup
+	fresh   map[object.Key]time.Duration // when objects last answered from abroad
+}
+
+type leaderInfo struct {
+	term        uint64
+	proxy       object.ProxyID
+	refreshedAt time.Duration
+}
+
+// NewRouter returns a router that knows only the atlas.
+func NewRouter(e *env.Env) *Router {
+	return &Router{Env: e, Tree: NewTree(e.Self, e.View), Arrows: NewArrows(maxArrows), fresh: map[object.Key]time.Duration{}}
+}
+
+// Adopt moves on to a newer atlas.
+func (r *Router) Adopt(view *atlas.View) {
+	r.Env.Adopt(view)
+	r.Tree.Adopt(view)
+}
+
+func (r *Router) leaderInfo(shelf object.ShelfID) *leaderInfo {
+	for int(shelf) >= len(r.leaders) {
+		r.leaders = append(r.leaders, leaderInfo{})
+	}
+	return &r.leaders[shelf]
+}
+
+// Holder is the proxy believed to lead a shelf, or for shelf 0 the atlas.
+func (r *Router) Holder(shelf object.ShelfID) object.ProxyID {
+	if l := r.leaderInfo(shelf); l.proxy != 0 {
+		return l.proxy
+	}
+	if shelf == 0 {
+		return cmp.Or(r.BootstrapLeader, r.View.Voters[0])
+	}
+	if s := r.View.Shelf(shelf); s != nil {
+		return s.Home
+	}
+	return 0
+}
+
+// LeaderInfo is what this proxy knows of a shelf's leader. Its term is 0 if that is only a guess.
+func (r *Router) LeaderInfo(shelf object.ShelfID) *wire.LeaderInfo {
+	return &wire.LeaderInfo{Shelf: shelf, Term: r.leaderInfo(shelf).term, Proxy: r.Holder(shelf)}
+}
+
+// LearnLeader takes news of a leader, and reports whether it was new.
+func (r *Router) LearnLeader(news *wire.LeaderInfo) bool {
+	l := r.leaderInfo(news.Shelf)
+	if news.Term <= l.term {
+		return false
+	}
+	l.term, l.proxy = news.Term, news.Proxy
+	r.led = slices.DeleteFunc(r.led, func(id object.ShelfID) bool {
+		s := r.View.Shelf(id)
+		return id == news.Shelf || s != nil && s.Ended()
+	})
+	if news.Proxy == r.Self {
+		r.led = append(r.led, news.Shelf)
+	}
+	return true
+}
+
+// RefreshLeader asks a shelf's replicas who leads it. The silence may instead be that of
+// answers which go astray, so it also tells the holder what this proxy leads.
+func (r *Router) RefreshLeader(shelf object.ShelfID) {
+	gap := refreshGap
+	if holder := int(r.Holder(shelf)); holder < len(r.served) && r.Now-r.served[holder] < refreshGap {
+		gap = slowRefreshGap
+	}
+	if l := r.leaderInfo(shelf); l.refreshedAt == 0 || r.Now-l.refreshedAt >= gap {
+		l.refreshedAt = r.Now
+		for _, id := range r.View.Members(shelf) {
+			r.Send(id, &wire.WhoLeads{Shelf: shelf})
+		}
+		for _, own := range r.led {
+			r.Send(r.Holder(shelf), r.LeaderInfo(own))
+		}
+	}
+}
+
+// Served notes that a proxy has answered a request.
+func (r *Router) Served(by object.ProxyID) {
+	for int(by) >= len(r.served) {
+		r.served = append(r.served, 0)
+	}
+	r.served[by] = r.Now
+}
+
+// SendToShelf sends mail straight to a shelf's holder.
+func (r *Router) SendToShelf(m wire.ShelfMessage) { r.Send(r.Holder(m.Addressee()), m) }
+
+// onward is the neighbour that leads to a proxy or, if that is the one that a
+// message came from, the proxy itself.
+func (r *Router) onward(to, from object.ProxyID) object.ProxyID {
+	if next := r.Tree.Next(to); next != from {
+		return next
+	}
+	return to
+}
+
+// LedRemotely reports whether a shelf is led outside its own region. The shoppers of a
+// region that is lost are too many to ask their way of one hub.
+func (r *Router) LedRemotely(shelf object.ShelfID) bool {
+	s := r.View.Shelf(shelf)
+	return s != nil && r.RegionOf(r.Holder(shelf)) != s.Region
+}
+
+// ShelfOf is the open shelf that stands for a proxy: its own, or else one nearby. It may be 0.
+func (r *Router) ShelfOf(id object.ProxyID) object.ShelfID {
+	if p := r.View.Proxy(id); p != nil && r.View.IsOpen(p.Shelf) && !r.View.Shelf(p.Shelf).Stranded {
+		return p.Shelf
+	}
+	if region, found := r.View.Nearest(r.RegionOf(id)); found {
+		return atlas.Rendezvous(r.View.OpenShelves(region), uint64(id))
+	}
+	return 0
+}

@@ -1,0 +1,176 @@
+package locate_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/locate"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/dev/world"
+)
+
+func roundTrip(a, b atlas.RegionID) time.Duration { return world.RTT(int(a), int(b)) }
+
+func cluster(sizes []int) *atlas.Atlas {
+	a := &atlas.Atlas{}
+	for region, parent := range locate.Shape(len(sizes), roundTrip) {
+		a.Regions = append(a.Regions, atlas.Region{Name: world.Regions()[region].Name, Parent: parent})
+		for range sizes[region] {
+			a.Proxies = append(a.Proxies, atlas.Proxy{ID: object.ProxyID(len(a.Proxies) + 1), Region: atlas.RegionID(region)})
+		}
+	}
+	return a
+}
+
+// forest is the views of the proxies that are alive.
+type forest map[object.ProxyID]*locate.Tree
+
+// path follows each proxy's own opinion. It is nil if that leads nowhere.
+func (f forest) path(from, to object.ProxyID) (path []object.ProxyID) {
+	for at := from; f[at] != nil && !slices.Contains(path, at); at = f[at].Next(to) {
+		if path = append(path, at); at == to {
+			return path
+		}
+	}
+	return nil
+}
+
+func (f forest) run(now *time.Duration, d time.Duration) {
+	for end := *now + d; *now < end; *now += 50 * time.Millisecond {
+		for _, view := range f {
+			var answered []object.ProxyID
+			view.Tick(*now, func(id object.ProxyID) { answered = append(answered, id) })
+			for _, id := range answered {
+				if f[id] != nil {
+					view.Heard(id, *now, *now)
+				}
+			}
+		}
+	}
+}
+
+func (f forest) connected(t *rapid.T) {
+	for from := range f {
+		for to := range f {
+			there, back := f.path(from, to), f.path(to, from)
+			if slices.Reverse(back); there == nil || !slices.Equal(there, back) {
+				t.Fatalf("from %d to %d the path is %v, and backward it is %v", from, to, there, back)
+			}
+		}
+	}
+}
+
+func TestTheAtlasGivesOnePathBetweenAnyTwoProxies(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		a, f := cluster(rapid.SliceOfN(rapid.IntRange(1, 3), 1, 12).Draw(t, "sizes")), forest{}
+		for i := range a.Proxies {
+			a.Proxies[i].State = rapid.SampledFrom([]atlas.ProxyState{atlas.Up, atlas.Up, atlas.Down, atlas.Removed}).Draw(t, "state")
+		}
+		for _, p := range a.Proxies {
+			if p.State == atlas.Up {
+				f[p.ID] = locate.NewTree(p.ID, atlas.NewView(a))
+			}
+		}
+		f.connected(t)
+	})
+}
+
+// The atlas never hears of the death, so neighbours alone must notice.
+func TestTheTreeHealsAroundAnyProxyAndTakesItBack(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		a, f, now := cluster(rapid.SliceOfN(rapid.IntRange(2, 3), 1, 10).Draw(t, "sizes")), forest{}, time.Minute
+		for _, p := range a.Proxies {
+			f[p.ID] = locate.NewTree(p.ID, atlas.NewView(a))
+		}
+		victim := rapid.SampledFrom(a.Proxies).Draw(t, "victim").ID
+		delete(f, victim)
+		f.run(&now, 3*time.Second)
+		f.connected(t)
+		f[victim] = locate.NewTree(victim, atlas.NewView(a))
+		f.run(&now, time.Second)
+		f.connected(t)
+	})
+}
+
+func TestAHubWhoseAnswersComeLateIsPassedOver(t *testing.T) {
+	const delay = 2 * time.Second
+	view, pings := locate.NewTree(3, atlas.NewView(cluster([]int{3}))), map[time.Duration]bool{}
+	for now := time.Minute; now < time.Minute+3*delay; now += 50 * time.Millisecond {
+		var prompt []object.ProxyID
+		view.Tick(now, func(id object.ProxyID) {
+			if id == 1 {
+				pings[now] = true
+			} else {
+				prompt = append(prompt, id)
+			}
+		})
+		for _, id := range prompt {
+			view.Heard(id, now, now)
+		}
+		if pings[now-delay] {
+			view.Heard(1, now-delay, now)
+		}
+		if now > time.Minute+delay && view.Hub(0) != 2 {
+			t.Fatalf("after %v the hub is %d", now-time.Minute, view.Hub(0))
+		}
+	}
+}
+
+// trips lists the round trips between all regions along a tree, shortest first.
+func trips(parents []atlas.RegionID) (trips []time.Duration) {
+	a, f := cluster(slices.Repeat([]int{1}, len(parents))), forest{}
+	for i, parent := range parents {
+		a.Regions[i].Parent = parent
+	}
+	for _, p := range a.Proxies {
+		f[p.ID] = locate.NewTree(p.ID, atlas.NewView(a))
+	}
+	for from := range f {
+		for to := range f {
+			path, trip := f.path(from, to), time.Duration(0)
+			for i := range path[1:] {
+				trip += roundTrip(a.Proxy(path[i]).Region, a.Proxy(path[i+1]).Region)
+			}
+			trips = append(trips, trip)
+		}
+	}
+	slices.Sort(trips)
+	return trips
+}
+
+func TestTheWorldsTreeBeatsEveryStar(t *testing.T) {
+	regions := len(world.Regions())
+	shaped := trips(locate.Shape(regions, roundTrip))
+	for centre := range atlas.RegionID(regions) {
+		star := trips(slices.Repeat([]atlas.RegionID{centre}, regions))
+		if median := len(star) / 2; star[median] <= shaped[median] {
+			t.Errorf("the median trip is %v, and %v in a star around region %d", shaped[median], star[median], centre)
+		}
+	}
+	// A star is hard to beat in the tail, so that is held to the best tree that the design knew.
+	if p99 := shaped[len(shaped)*99/100]; p99 > 442*time.Millisecond {
+		t.Errorf("the slowest 1%% of trips take %v", p99)
+	}
+}
+
+func TestSoundingsTakeTheLeastOfRecentSamples(t *testing.T) {
+	var s locate.RTTSamples
+	if s.Add(1, 20*time.Millisecond); s.Known(1) {
+		t.Error("one sample is enough")
+	}
+	for _, c := range []struct {
+		samples int
+		want    time.Duration
+	}{{5, 20 * time.Millisecond}, {50, 90 * time.Millisecond}} {
+		for range c.samples {
+			s.Add(1, 90*time.Millisecond)
+		}
+		if got := s.RoundTrips(); !slices.Equal(got, []time.Duration{0, c.want}) {
+			t.Errorf("after %d slow samples the round trips are %v", c.samples, got)
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package locate
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// arrowUpdates gathers news of moves by the proxy that it is for.
+type arrowUpdates struct {
+	pending []*wire.ArrowUpdate
+	index   map[object.ProxyID]*wire.ArrowUpdate
+	// broadcast has what a hub has heard since it last told its region.
+	broadcast   []object.Arrow
+	broadcastAt time.Duration
+}
+
+// Point turns this proxy's own arrow, after a committed move.
+func (r *Router) Point(a object.Arrow) {
+	r.Arrows.Turn(a.Key, a.Place)
+	r.resume(r.wants.Release(a.Key))
+}
+
+// Reverse turns the arrows for a committed move on the tree's path from here to a shelf.
+func (r *Router) Reverse(toward object.ShelfID, a object.Arrow) {
+	to := r.Holder(toward)
+	if r.publish(a); to == 0 || to == r.Self {
+		return
+	}
+	update := r.updates.index[to]
+	if update == nil {
+		if r.updates.index == nil {
+			r.updates.index = map[object.ProxyID]*wire.ArrowUpdate{}
+		}
+		update = &wire.ArrowUpdate{To: to}
+		r.updates.index[to], r.updates.pending = update, append(r.updates.pending, update)
+	}
+	update.Arrows = append(update.Arrows, a)
+}
+
+// Flush ends a round. Turns can wait for the next tick unless wants queue behind them.
+func (r *Router) Flush() {
+	if r.View.Settings.Placement == atlas.Pull {
+		r.sendUpdates()
+	}
+}
+
+func (r *Router) sendUpdates() {
+	for _, update := range r.updates.pending {
+		r.Send(r.Tree.Next(update.To), update)
+	}
+	r.updates.pending = nil
+	clear(r.updates.index)
+}
+
+// OnArrowUpdate takes a turn from a neighbour, and passes it on.
+func (r *Router) OnArrowUpdate(update *wire.ArrowUpdate, from object.ProxyID) {
+	for _, a := range update.Arrows {
+		r.Point(a)
+		r.publish(a)
+	}
+	if update.To != r.Self && update.Hops < maxHops {
+		r.Send(r.onward(update.To, from), &wire.ArrowUpdate{To: update.To, Hops: update.Hops + 1, Arrows: update.Arrows})
+	}
+}
+
+// broadcastEvery is how often a hub tells its region's proxies of the moves that it
+// has seen. With that they reach most objects of the region in one hop, not two.
+const broadcastEvery = 200 * time.Millisecond
+
+func (r *Router) publish(a object.Arrow) {
+	if r.Tree.IsHub() {
+		r.updates.broadcast = append(r.updates.broadcast, a)
+	}
+}
+
+func (r *Router) sendBroadcast() {
+	t := &r.updates
+	if len(t.broadcast) == 0 || r.Now-t.broadcastAt < broadcastEvery {
+		return
+	}
+	broadcast := &wire.ArrowBroadcast{Arrows: t.broadcast}
+	for _, id := range r.View.ProxiesIn(r.Region) {
+		if id != r.Self {
+			r.Send(id, broadcast)
+		}
+	}
+	t.broadcast, t.broadcastAt = nil, r.Now
+}
+
+// OnBroadcast takes the hub's bulletin.
+func (r *Router) OnBroadcast(broadcast *wire.ArrowBroadcast) {
+	for _, a := range broadcast.Arrows {
+		r.Arrows.Turn(a.Key, a.Place)
+	}
+}

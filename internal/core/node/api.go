@@ -1,0 +1,151 @@
+// Package node ties the parts of Fletch into one deterministic core.
+//
+// The core has no goroutines, clocks, sockets or files. Its shell (package
+// server in production, the simulator in tests) works it from one goroutine, in
+// rounds: Begin with the time, any number of inputs, then Finish, which returns
+// what to store and send. Callbacks run inside some round and must not block or
+// call the core.
+package node
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/origin"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// Config is what a core starts from.
+type Config struct {
+	Self object.ProxyID
+	// Atlas is the newest version on disk, or the one that admitted this proxy.
+	Atlas *atlas.Atlas
+	// Saved is emptied as it is decoded, so that a start does not need the memory for both forms of everything.
+	Saved []replica.Saved
+	// Seed must differ on every start. All randomness comes from it.
+	Seed uint64
+	Log  *slog.Logger
+	// Segment is the unit, in bytes, in which logs are shortened. 0 means 1 MiB.
+	Segment int
+	// Memory is the bytes that the replicas may keep before writes are refused. 0 means no limit.
+	Memory int
+	// CPU, if set, reads the processor time that the core has used. Only readings of
+	// one round are compared. Without it, a call's time is reckoned from its steps.
+	CPU func() time.Duration
+	// OnApply, if set, sees every committed entry of every shelf that this proxy
+	// has a replica of, with the state just after it. It must change and keep neither.
+	OnApply func(index uint64, entry shelf.Entry, state *shelf.State)
+}
+
+// Clock is a reading of the shell's clocks.
+type Clock struct {
+	// Mono never goes back and keeps counting while the process is suspended. It
+	// must be read after the inputs of its round have arrived: a read is
+	// linearized at that instant, and checked against the lease at that instant.
+	Mono time.Duration
+	Wall object.Millis
+	// Lag is the length of the round that was under way, averaged over the recent
+	// past, idle time included. It is about how long an input waits for its turn.
+	// It is 0 while the loop has time to spare: long rounds are then pauses, which
+	// less work would not cure.
+	Lag time.Duration
+}
+
+// Output is what one round asks of the shell. It is valid until the next Begin;
+// what its elements point to stays valid and unchanged.
+type Output struct {
+	// Sends may go out at once, without waiting for Writes.
+	Sends []Send
+	// Writes go to disk in order. Once they and all earlier ones are synced, the
+	// shell calls Synced(Serial).
+	Writes []replica.Write
+	Serial uint64
+	// Checkpoints shorten logs in the background.
+	Checkpoints []replica.Checkpoint
+	// Atlas is set when a newer one has arrived. The shell caches it on disk, at
+	// its leisure, calls AtlasSaved, and tells its links and its API.
+	Atlas *atlas.Atlas
+	// Wake is when, on Clock.Mono, the core needs a round even without input.
+	Wake time.Duration
+}
+
+// Send is a message for another proxy.
+type Send struct {
+	To      object.ProxyID
+	Message wire.Message
+}
+
+// Answer ends an operation or a read.
+type Answer struct {
+	// Outcome, for a read, has the value in Got[0] if it succeeded.
+	Outcome object.Outcome
+	Holder  object.ProxyID // who answered
+	// Gather is the time that the holder waited for the objects, and Commit the
+	// time that it then waited for its replicas.
+	Gather, Commit time.Duration
+	// RetryAfter, with Overloaded, is when there should be room, if that is known.
+	RetryAfter time.Duration
+}
+
+// Location is where an object is, and how the arrows lead there.
+type Location struct {
+	Status object.Status // Succeeded, Invalid or Unavailable
+	Exists bool
+	Moves  object.Moves
+	Path   []object.ProxyID // this proxy first, the holder last
+}
+
+// Query asks for a page of a listing.
+type Query = origin.Query
+
+// Page is part of a listing.
+type Page = origin.Page
+
+// CommandResult ends a command.
+type CommandResult struct {
+	Status object.Status // Succeeded, Invalid, Unavailable or TimedOut
+	Detail string
+	// Atlas, after success, is a version in which the command has taken effect.
+	Atlas *atlas.Atlas
+}
+
+// Stats is a reading of the core's gauges, and of its counts since it started.
+type Stats struct {
+	Ready  bool   // it can take operations
+	Reason string // why not
+	Gone   bool   // it has left or been removed, and should exit
+	// Wall is the cluster's time: the median of the clocks that this proxy hears.
+	Wall object.Millis
+
+	// Fragile lists the groups that a restart of this proxy would strand, with 0 for the atlas.
+	Fragile []object.ShelfID
+
+	Moves      uint64 // objects given
+	Express    uint64 // of those, sent without waiting for the give to commit
+	Visits     uint64 // operations that left for another region
+	Migrations uint64 // objects that followed their demand
+	Runs       uint64 // operations run here
+	Resends    uint64 // requests sent again by this origin
+	Deferred   uint64 // costly calls that had to wait for their turn here
+	Abandoned  uint64 // operations that this origin gave up, since their holders kept failing
+	Elections  uint64 // elections won, but for a group's first and planned handovers
+	Handovers  uint64 // planned handovers received
+
+	Shelves      int // led
+	ShortShelves int // led, and short of healthy voters
+	Replicas     int
+	Objects      int // on the shelves led
+	Pending      int // clients' requests under way from here
+	Gathering    int // operations waiting here for objects
+	Outbox       int // parcels not yet known to be taken
+	Arrows       int
+
+	// Memory is what the replicas keep, in bytes, out of Config.Memory, and Pressure follows from those.
+	Memory, MemoryLimit int
+	Pressure            budget.Pressure
+}

@@ -1,0 +1,102 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
+)
+
+func TestALateCopyOfACommandDoesNotUndoTheNext(t *testing.T) {
+	t.Run("at the same leader", func(t *testing.T) { lateCopy(t, false, 0) })
+	t.Run("at its successor", func(t *testing.T) { lateCopy(t, true, 0) })
+	t.Run("once the atlas has forgotten it", func(t *testing.T) { lateCopy(t, true, 256) })
+}
+
+func lateCopy(t *testing.T, failover bool, deploys int) {
+	c := start(t, sim.Options{Regions: 3})
+	replyTo := follower(c, "tokyo")
+	leader := c.MachineOf(c.Status(replyTo.Name).Leader)
+	var copied *wire.CommandRequest
+	c.Watch(func(_, _ *sim.Machine, m wire.Message) bool {
+		if command, ok := m.(*wire.CommandRequest); ok && command.Command != nil && command.Command.AddToken != nil {
+			copied = command
+		}
+		return true
+	})
+	before := len(c.Atlas().Tokens)
+	for _, command := range []atlas.Command{{AddToken: &atlas.Token{Name: "leaked", Hash: []byte("hash")}}, {RevokeToken: "leaked"}} {
+		if verdict := c.Command(replyTo.Name, command); verdict.Status != object.Succeeded {
+			t.Fatal(verdict.Detail)
+		}
+	}
+	for i := range deploys {
+		if verdict := c.Deploy(replyTo.Name, "noise", fmt.Sprintf("def f(objects, args): return %d", i)); verdict.Status != object.Succeeded {
+			t.Fatal(verdict.Detail)
+		}
+	}
+	if failover {
+		leader.Crash()
+		c.Advance(5 * time.Second)
+		leader = c.MachineOf(c.Status(replyTo.Name).Leader)
+	}
+	c.Inject(replyTo, leader, copied)
+	if c.Advance(3 * time.Second); len(c.Atlas().Tokens) != before {
+		t.Error("a revoked token is valid again")
+	}
+}
+
+func TestALateCommandSparesANewProxyOfTheSameName(t *testing.T) {
+	commands := map[string]atlas.Command{
+		"leave": {Leave: []string{"frankfurt-2"}},
+		"drain": {Drain: "frankfurt"},
+		"join":  {Join: &atlas.JoinRequest{Name: "frankfurt-2", Region: "frankfurt", PublicKey: []byte("of a disk that is long gone")}},
+	}
+	for name, command := range commands {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, sim.Options{})
+			replyTo, reborn := follower(c, "tokyo"), c.Machine("frankfurt-2")
+			var delayed *wire.CommandRequest
+			stop := c.Watch(func(_, _ *sim.Machine, m wire.Message) bool {
+				command, ok := m.(*wire.CommandRequest)
+				if ok && command.Command != nil {
+					delayed = command
+				}
+				return !ok
+			})
+			c.Command(replyTo.Name, command)
+			stop()
+			reborn.Wipe()
+			reborn.Restart()
+			if err := c.Settle(time.Minute); err != nil {
+				t.Fatal(err)
+			}
+			c.Inject(replyTo, c.MachineOf(c.Status(replyTo.Name).Leader), delayed)
+			c.Advance(3 * time.Second)
+			if state := c.Atlas().Proxy(reborn.ID()).State; state != atlas.Up {
+				t.Errorf("the new %s is %v", reborn, state)
+			}
+		})
+	}
+}
+
+func TestADeployOutlivesAPowerCutRightAfterItsAnswer(t *testing.T) {
+	for seed := range uint64(5) {
+		c := start(t, sim.Options{Seed: seed, Regions: 3})
+		if verdict := c.Deploy("osaka-1", "m", "def f(objects, args): pass"); verdict.Status != object.Succeeded {
+			t.Fatal(verdict.Detail)
+		}
+		for _, m := range c.Machines() {
+			m.Crash()
+		}
+		for _, m := range c.Machines() {
+			if m.SavedAtlas().Module("m") == nil {
+				t.Fatalf("%s would start without the module", m)
+			}
+		}
+	}
+}

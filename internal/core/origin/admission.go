@@ -1,0 +1,110 @@
+package origin
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+const (
+	// window bounds the operations under way from one proxy that write one object.
+	window = 512
+	// creditLife is how long a holder's credit binds without being renewed.
+	creditLife = 2 * time.Second
+	// creditBurst is how much unused credit can be saved up.
+	creditBurst = 50 * time.Millisecond
+	// longestLine is the furthest ahead that a refused client is told to come back.
+	longestLine = 20 * time.Second
+)
+
+// admission refuses operations on an overloaded object before they leave, which
+// costs its holder nothing and is the only refusal that needs no commit.
+type admission struct {
+	underWay map[object.Key]int
+	credits  map[object.Key]*credit
+	// refusedAt has the objects for which some refused client may yet come back.
+	refusedAt map[object.Key]time.Duration
+}
+
+func newAdmission() admission {
+	return admission{underWay: map[object.Key]int{}, credits: map[object.Key]*credit{}, refusedAt: map[object.Key]time.Duration{}}
+}
+
+// credit is a holder's limit on the rate of operations that write an object.
+type credit struct {
+	gap            time.Duration // between operations
+	nextAt         time.Duration
+	since, renewed time.Duration
+
+	// line counts the refused clients whose turn had not come at lineAt.
+	line    float64
+	lineAt  time.Duration
+	refused int
+}
+
+func (a *admission) admit(op *object.Operation, now time.Duration) (overloaded object.Key, admitted bool) {
+	writes := op.Keys[:op.Writes]
+	for _, key := range writes {
+		if c := a.credits[key]; a.underWay[key] >= window || c != nil && now < c.nextAt-creditBurst {
+			return key, false
+		}
+	}
+	for _, key := range writes {
+		a.underWay[key]++
+		if c := a.credits[key]; c != nil {
+			c.nextAt = max(c.nextAt, now) + c.gap
+		}
+	}
+	return "", true
+}
+
+// turnAway tells a refused client when to come back: after those refused before
+// it, at the pace of the credit. Were all told "in a second", a backlog would ask
+// again every second, and refusing it would take the time that serving it needs.
+//
+// The line is never much longer than the credit is old. The first credit after a
+// failover is the lowest, and a rush that is over in a second must not cost twenty.
+func (a *admission) turnAway(key object.Key, now time.Duration) (retryAfter time.Duration) {
+	a.refusedAt[key] = now
+	c := a.credits[key]
+	if c == nil {
+		return 0
+	}
+	gap := float64(max(c.gap, 1))
+	c.line, c.lineAt = max(c.line-float64(now-c.lineAt)/gap, 0), now
+	longest := min(time.Second+now-c.since, longestLine)
+	if wait := time.Duration(c.line * gap); wait < longest {
+		c.line++
+		return wait
+	}
+	// The line is full. The rest are dealt over its second half, so as not to return together.
+	c.refused++
+	return longest - longest/20*time.Duration(c.refused%10)
+}
+
+// deferred reports whether an operation may be back after a refusal.
+func (a *admission) deferred(op *object.Operation) bool {
+	return len(a.refusedAt) > 0 && slices.ContainsFunc(op.Keys, func(key object.Key) bool { return a.refusedAt[key] != 0 })
+}
+
+func (a *admission) release(op *object.Operation, answer *wire.Answer, now time.Duration) {
+	for i, key := range op.Keys[:op.Writes] {
+		if a.underWay[key]--; a.underWay[key] == 0 {
+			delete(a.underWay, key)
+		}
+		if answer.Credit > 0 && i == int(answer.CreditKey) {
+			if a.credits[key] == nil {
+				a.credits[key] = &credit{since: now}
+			}
+			a.credits[key].gap, a.credits[key].renewed = time.Duration(float32(time.Second)/answer.Credit), now
+		}
+	}
+}
+
+func (a *admission) tick(now time.Duration) {
+	maps.DeleteFunc(a.credits, func(_ object.Key, c *credit) bool { return now-c.renewed > creditLife })
+	maps.DeleteFunc(a.refusedAt, func(_ object.Key, at time.Duration) bool { return now-at > 2*longestLine })
+}

@@ -1,0 +1,53 @@
+package origin
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// Clients that do as they are told must not multiply the load, however long the
+// backlog, and must keep the credit in use until it is gone.
+func TestABacklogReturnsAtAboutThePaceOfTheCredit(t *testing.T) {
+	const perSecond, offered, seconds = 300, 1000, 20
+	op := &object.Operation{Keys: []object.Key{"hot"}, Writes: 1}
+	a := newAdmission()
+	a.credits["hot"] = &credit{gap: time.Second / perSecond}
+	due := map[time.Duration]int{}
+	for i := range time.Duration(offered * seconds) {
+		due[i*time.Millisecond]++
+	}
+	var attempts int
+	var now time.Duration
+	for ; len(due) > 0; now += time.Millisecond {
+		for range due[now] {
+			attempts++
+			if key, admitted := a.admit(op, now); !admitted {
+				due[now+a.turnAway(key, now).Truncate(time.Second)+time.Second]++
+			}
+			clear(a.underWay)
+		}
+		delete(due, now)
+	}
+	if attempts > 3*offered*seconds {
+		t.Errorf("%d attempts for %d operations", attempts, offered*seconds)
+	}
+	if least := offered * seconds * time.Second / perSecond; now > least*5/4 {
+		t.Errorf("the backlog was gone after %v, where the credit allows %v", now, least)
+	}
+	t.Log(attempts, "attempts in", now)
+}
+
+func TestAPassingRushSendsNobodyAwayForLong(t *testing.T) {
+	op := &object.Operation{Keys: []object.Key{"hot"}, Writes: 1}
+	a, began := newAdmission(), time.Hour
+	a.admit(op, began)
+	a.release(op, &wire.Answer{Credit: 2}, began)
+	for i := range time.Duration(1000) {
+		if wait := a.turnAway("hot", began+i*time.Millisecond); wait > 2*time.Second {
+			t.Fatalf("client %d of a one-second rush is sent away for %v", i, wait)
+		}
+	}
+}

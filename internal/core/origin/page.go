@@ -1,0 +1,131 @@
+package origin
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// MaxPageBytes bounds the values of one page. It has room for the largest.
+const MaxPageBytes = 4 * object.MaxValueBytes
+
+// Page is part of a listing.
+type Page struct {
+	Status object.Status  // Succeeded or Unavailable
+	Keys   []object.Key   // ascending; may be fewer than asked for even if more follow
+	Values []object.Value // one for each key, if they were asked for
+	Next   object.Key     // where to go on; "" at the end
+}
+
+// reading is the second step of a page. It reads every name, but lets each answer have
+// only an even share of the page's bytes. A larger value comes back as its size, and
+// is read again if it falls within the page.
+type reading struct {
+	*Origin
+	values   bool
+	deadline time.Duration
+	done     func(Page)
+
+	entries []entry
+	next    object.Key
+}
+
+type entry struct {
+	key   object.Key
+	value object.Value
+	// size is how large a value may be sent, and after an answer how large it is.
+	size    int
+	lacking bool // the entry is to be read
+}
+
+func (p *reading) begin(names []object.Key) {
+	p.entries = make([]entry, len(names))
+	for i, name := range names {
+		p.entries[i] = entry{key: name, lacking: true}
+		if p.values {
+			p.entries[i].size = MaxPageBytes / len(names)
+		}
+	}
+	p.readLacking(p.fetchLarge)
+}
+
+func (p *reading) fetchLarge() {
+	if !p.values {
+		p.finish()
+		return
+	}
+	// The first gets room to grow, so that the page cannot fail to get on.
+	if len(p.entries) > 0 && p.entries[0].lacking {
+		p.entries[0].size = object.MaxValueBytes
+	}
+	room := MaxPageBytes
+	p.endBefore(func(e entry) bool {
+		room -= e.size
+		return room < 0
+	})
+	p.readLacking(func() {
+		p.endBefore(func(e entry) bool { return e.lacking }) // it has grown meanwhile
+		p.finish()
+	})
+}
+
+// endBefore leaves an entry and all after it to the next page. It must not be the first.
+func (p *reading) endBefore(picks func(entry) bool) {
+	if i := slices.IndexFunc(p.entries, picks); i >= 0 {
+		p.entries = p.entries[:i]
+		p.next = p.entries[i-1].key
+	}
+}
+
+// readLacking calls then once all its reads have succeeded, or else fails the page.
+func (p *reading) readLacking(then func()) {
+	awaited, failed := 1, false
+	arrived := func() {
+		awaited--
+		switch {
+		case awaited > 0:
+		case failed:
+			p.done(Page{Status: object.Unavailable})
+		default:
+			then()
+		}
+	}
+	for i := range p.entries {
+		if e := &p.entries[i]; e.lacking {
+			awaited++
+			p.read(wire.Read{Listing: true, MaxBytes: e.size}, e.key, p.deadline-p.router.Now, func(answer *wire.Answer) {
+				if answer.Outcome.Status == object.Succeeded {
+					e.take(answer)
+				} else {
+					failed = true
+				}
+				arrived()
+			})
+		}
+	}
+	arrived()
+}
+
+// take goes by the value's size alone, since an answer that is shared with other reads withholds nothing.
+func (e *entry) take(answer *wire.Answer) {
+	e.value = answer.Outcome.Got[0]
+	size := len(e.value.JSON) + answer.Withheld
+	e.lacking = size > e.size
+	e.size = size
+}
+
+func (p *reading) finish() {
+	page := Page{Next: p.next}
+	for _, e := range p.entries {
+		if e.value.Version == 0 {
+			continue
+		}
+		page.Keys = append(page.Keys, e.key)
+		if p.values {
+			page.Values = append(page.Values, e.value)
+		}
+	}
+	p.done(page)
+}

@@ -1,0 +1,70 @@
+package origin
+
+import (
+	"maps"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// An operation that stalls or crashes its holder would do the same to each
+// successor that it is sent to. Its origin cannot tell it from the others that were
+// under way at the time, so the penalty starts small. After two lost leaders an
+// attempt ends as "unknown", and the client may try again at once. After each
+// further one, the ID is refused here for a while.
+
+const (
+	suspectAfter = 2
+	barTime      = 10 * time.Second
+	// fellingTime is the least time in which a leader can get an operation, fall
+	// silent and be replaced. A quicker change of leader has another cause.
+	fellingTime   = 500 * time.Millisecond
+	suspectMemory = time.Minute
+	maxSuspects   = 4 * maxPending
+)
+
+// losses counts the leaders that were replaced while an operation was with them.
+type losses struct {
+	count int
+	at    time.Duration // the last change of leader, or the start of the attempt
+}
+
+// add takes a change of leader, and reports whether the operation may have caused it.
+func (l *losses) add(now time.Duration) bool {
+	felled := now-l.at >= fellingTime
+	l.at = now
+	if felled {
+		l.count++
+	}
+	return felled
+}
+
+func (l *losses) suspect() bool { return l.count >= suspectAfter }
+
+// suspects remembers the losses of operations whose last attempt had no answer.
+type suspects map[object.OpID]losses
+
+func (s suspects) remember(id object.OpID, l losses) {
+	if l.count > 0 && len(s) < maxSuspects {
+		s[id] = l
+	}
+}
+
+// recall gives the losses that a new attempt starts with.
+func (s suspects) recall(id object.OpID, now time.Duration) losses {
+	earlier := s[id]
+	delete(s, id)
+	return losses{count: earlier.count, at: now}
+}
+
+// barred is how much longer an ID is refused, if that is positive.
+func (s suspects) barred(id object.OpID, now time.Duration) time.Duration {
+	if l := s[id]; l.count > suspectAfter {
+		return l.at + barTime - now
+	}
+	return 0
+}
+
+func (s suspects) tick(now time.Duration) {
+	maps.DeleteFunc(s, func(_ object.OpID, l losses) bool { return now-l.at > suspectMemory })
+}

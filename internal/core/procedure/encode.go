@@ -1,0 +1,188 @@
+package procedure
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"go.starlark.net/starlark"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+var errTooLarge = fmt.Errorf("more than %d bytes of JSON", object.MaxValueBytes)
+
+// encoder turns Starlark values into compact JSON, with a dict's keys in their
+// own order.
+type encoder struct {
+	meter *meter
+	out   []byte
+
+	// A loop over a dict allocates its body and all that this refers to. So the
+	// body is the method member, bound once, and these are its variables.
+	members func(key, value starlark.Value) bool
+	depth   int
+	failure error
+}
+
+// encode returns JSON that is valid until the next call.
+func (e *encoder) encode(v starlark.Value) ([]byte, error) {
+	e.out = e.out[:0]
+	if err := e.value(v, 0); err != nil {
+		e.out = nil
+		return nil, err
+	}
+	return e.out, e.meter.payCopies(1, len(e.out))
+}
+
+func (e *encoder) value(v starlark.Value, depth int) (err error) {
+	if depth > maxDepth {
+		return errDepth
+	}
+	if err := e.meter.pay(1); err != nil {
+		return err
+	}
+	switch v := v.(type) {
+	case starlark.NoneType:
+		e.out = append(e.out, "null"...)
+	case starlark.Bool:
+		e.out = strconv.AppendBool(e.out, bool(v))
+	case starlark.Int:
+		err = e.integer(v)
+	case starlark.Float:
+		err = e.float(float64(v))
+	case starlark.String:
+		err = e.string(string(v))
+	case *starlark.Dict:
+		err = e.dict(v, depth+1)
+	case *starlark.List:
+		err = e.list(v, depth+1)
+	case starlark.Tuple:
+		err = e.list(v, depth+1)
+	default:
+		err = fmt.Errorf("JSON cannot hold a value of type %s", v.Type())
+	}
+	if err == nil && len(e.out) > object.MaxValueBytes {
+		return errTooLarge
+	}
+	return err
+}
+
+func (e *encoder) integer(v starlark.Int) error {
+	if n, ok := v.Int64(); ok {
+		e.out = strconv.AppendInt(e.out, n, 10)
+		return nil
+	}
+	n := v.BigInt()
+	if n.BitLen() > maxIntBits { // it could not be read back
+		return errInt
+	}
+	e.out = n.Append(e.out, 10)
+	return e.meter.pay(stepsPerBigInt)
+}
+
+// float always writes a fraction or an exponent, so that it reads back as one.
+func (e *encoder) float(f float64) error {
+	if math.IsNaN(f) || math.IsInf(f, 0) {
+		return fmt.Errorf("JSON cannot hold %v", f)
+	}
+	format := byte('f')
+	if size := math.Abs(f); size != 0 && size < 1e-6 || size >= 1e21 {
+		format = 'e'
+	}
+	text := strconv.FormatFloat(f, format, -1, 64)
+	e.out = append(e.out, text...)
+	if !strings.ContainsAny(text, ".e") {
+		e.out = append(e.out, ".0"...)
+	}
+	return nil
+}
+
+func (e *encoder) list(list starlark.Indexable, depth int) error {
+	e.out = append(e.out, '[')
+	for i := range list.Len() {
+		if i > 0 {
+			e.out = append(e.out, ',')
+		}
+		if err := e.value(list.Index(i), depth); err != nil {
+			return err
+		}
+	}
+	e.out = append(e.out, ']')
+	return nil
+}
+
+func (e *encoder) dict(dict *starlark.Dict, depth int) (err error) {
+	e.out = append(e.out, '{')
+	if e.members == nil {
+		e.members = e.member
+	}
+	outer := e.depth
+	e.depth = depth
+	dict.Entries()(e.members)
+	err, e.failure, e.depth = e.failure, nil, outer
+	e.out = append(e.out, '}')
+	return err
+}
+
+// member writes an entry of the innermost dict, and reports whether it could.
+func (e *encoder) member(key, value starlark.Value) bool {
+	if e.out[len(e.out)-1] != '{' {
+		e.out = append(e.out, ',')
+	}
+	if name, ok := key.(starlark.String); !ok {
+		e.failure = fmt.Errorf("JSON cannot hold a key of type %s", key.Type())
+	} else if e.failure = e.string(string(name)); e.failure == nil {
+		e.out = append(e.out, ':')
+		e.failure = e.value(value, e.depth)
+	}
+	return e.failure == nil
+}
+
+func (e *encoder) string(s string) error {
+	if len(s) > object.MaxValueBytes {
+		return errTooLarge
+	}
+	e.out = append(e.out, '"')
+	for {
+		plain := plainPrefix(s)
+		e.out, s = append(e.out, s[:plain]...), s[plain:]
+		if s == "" {
+			break
+		}
+		r, size := utf8.DecodeRuneInString(s)
+		switch i := strings.IndexByte("\"\\\b\f\n\r\t", s[0]); {
+		case i >= 0:
+			e.out = append(e.out, '\\', `"\bfnrt`[i])
+		case r < ' ':
+			e.out = append(e.out, '\\', 'u', '0', '0', '0'+s[0]>>4, "0123456789abcdef"[s[0]&15])
+		case size == 1:
+			return errors.New("JSON cannot hold a string that is not UTF-8")
+		default:
+			e.out = append(e.out, s[:size]...)
+		}
+		s = s[size:]
+	}
+	e.out = append(e.out, '"')
+	return nil
+}
+
+// plainPrefix counts the leading bytes of s that are ASCII and need no escape.
+func plainPrefix(s string) int {
+	for i := range len(s) {
+		if !plain[s[i]] {
+			return i
+		}
+	}
+	return len(s)
+}
+
+var plain = func() (table [256]bool) {
+	for c := ' '; c < utf8.RuneSelf; c++ {
+		table[c] = c != '"' && c != '\\'
+	}
+	return table
+}()

@@ -1,0 +1,96 @@
+package procedure
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+
+	"go.starlark.net/starlark"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// machine runs a module's calls, one at a time. It has its own copy of the
+// module's globals, because their code refers to its meter. The globals are
+// frozen, so nothing that a call makes or is given can outlive the call, and
+// the buffers here can be used again.
+type machine struct {
+	meter      meter
+	decoder    decoder
+	encoder    encoder
+	procedures map[string]*starlark.Function
+	widest     int // the meter's, once the top level has run
+	handles    [object.MaxKeys]handle
+}
+
+func newMachine(program *starlark.Program) (*machine, error) {
+	m := &machine{procedures: map[string]*starlark.Function{}}
+	m.decoder.meter = &m.meter
+	m.encoder.meter = &m.meter
+	m.meter.thread.OnMaxSteps = m.meter.interrupt
+	m.meter.reset(0, nil, MaxTime)
+	globals, err := program.Init(&m.meter.thread, m.meter.environment())
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range globals.Keys() {
+		// Freezing walks a value once for each path to it.
+		if err := m.meter.deep(globals[name]); err != nil {
+			return nil, fmt.Errorf("%s: global %s: %w", program.Filename(), name, err)
+		}
+		if function, ok := globals[name].(*starlark.Function); ok && !strings.ContainsAny(name[:1], "_"+hidden) {
+			m.procedures[name] = function
+		}
+	}
+	globals.Freeze()
+	m.widest, m.meter.pool = m.meter.widest, dictPool{} // what the top level made is the module's
+	return m, nil
+}
+
+func (m *machine) run(op *object.Operation, values []object.Value) (object.Effects, error) {
+	handles := m.handles[:len(op.Keys)]
+	defer clear(handles)
+	defer func() { m.meter.pool.reclaim(m.meter.widest) }()
+	objects := make([]starlark.Value, len(handles))
+	for i, key := range op.Keys {
+		handles[i] = handle{machine: m, name: key, stored: values[i], writable: i < int(op.Writes)}
+		objects[i] = &handles[i]
+	}
+
+	function := m.procedures[op.Call.Function]
+	args, _, err := m.decoder.decode(op.Call.Args)
+	if err != nil {
+		return object.Effects{}, fmt.Errorf("%s: args: %w", function.Position(), err)
+	}
+	result, err := starlark.Call(&m.meter.thread, function, starlark.Tuple{starlark.NewList(objects), args}, nil)
+	if err != nil {
+		return object.Effects{}, err
+	}
+	effects, err := m.effects(result, handles[:op.Writes])
+	if err != nil {
+		return object.Effects{}, fmt.Errorf("%s: %w", function.Position(), err)
+	}
+	return effects, nil
+}
+
+func (m *machine) effects(result starlark.Value, written []handle) (effects object.Effects, err error) {
+	encoded, err := m.encoder.encode(result)
+	if err != nil {
+		return effects, fmt.Errorf("the result: %w", err)
+	}
+	effects.Outcome.Result = bytes.Clone(encoded)
+	for i := range written {
+		value, changed, err := written[i].change()
+		if err != nil {
+			return effects, fmt.Errorf("the value of %s: %w", written[i].name, err)
+		}
+		if !changed {
+			continue
+		}
+		if effects.Puts == nil {
+			effects.Puts = make([]object.Put, 0, len(written)-i)
+		}
+		effects.Puts = append(effects.Puts, object.Put{Key: uint8(i), Value: value})
+	}
+	return effects, nil
+}

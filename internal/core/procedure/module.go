@@ -1,0 +1,217 @@
+// Package procedure compiles and runs the Starlark procedures that clients
+// deploy.
+//
+// A call is a pure function of the module's source, the operation and the
+// values of its objects: it has no I/O, clock or randomness, and leaves nothing
+// behind for the next call. It never panics, and whatever the source and the
+// arguments, it stops within MaxSteps. Steps pay for memory as well as time, so
+// they bound both (see meter). A caller that has a clock can bound real time too.
+package procedure
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"go.starlark.net/resolve"
+	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// MaxSourceBytes is the size of the largest module.
+const MaxSourceBytes = 256 << 10
+
+// dialect is standard Starlark with while loops, which the step limit makes as
+// safe as any other.
+var dialect = &syntax.FileOptions{While: true}
+
+// Module is a compiled source file. Its procedures are its top-level functions
+// whose names do not start with an underscore.
+//
+// A Module is safe for concurrent use: each call borrows a machine for itself,
+// so there are only ever as many machines as there were calls at one time.
+type Module struct {
+	name       string
+	program    *starlark.Program
+	procedures map[string]bool
+
+	mu   sync.Mutex
+	idle []*machine
+}
+
+// Compile checks a module and runs its top level. Errors start with the file,
+// which is name + ".star", and the line.
+func Compile(name, source string) (module *Module, err error) {
+	file := name + ".star"
+	defer func() {
+		if p := recover(); p != nil {
+			module, err = nil, fmt.Errorf("%s: internal error: %v", file, p)
+		}
+	}()
+	program, err := compile(file, source)
+	if err != nil {
+		return nil, err
+	}
+	first, err := newMachine(program)
+	if err != nil {
+		return nil, errors.New(describe(err))
+	}
+	module = &Module{name: name, program: program, procedures: map[string]bool{}, idle: []*machine{first}}
+	for function := range first.procedures {
+		module.procedures[function] = true
+	}
+	return module, nil
+}
+
+// maxCompileTime is how long a module may hold up each proxy when it is first used there.
+const maxCompileTime = 200 * time.Millisecond
+
+// Check reports why a module should not be deployed. Compile itself has no limit
+// on time, because what one proxy has accepted must compile on all.
+func Check(name, source string, clock Clock) error {
+	began := clock()
+	if _, err := Compile(name, source); err != nil {
+		return err
+	}
+	if took := clock() - began; took > maxCompileTime {
+		return fmt.Errorf("%s.star: compiling it and running its top level took %v, and may take %v", name, took.Round(time.Millisecond), maxCompileTime)
+	}
+	return nil
+}
+
+func compile(file, source string) (*starlark.Program, error) {
+	if len(source) > MaxSourceBytes {
+		return nil, fmt.Errorf("%s: a module has at most %d bytes, this one has %d", file, MaxSourceBytes, len(source))
+	}
+	tree, err := dialect.Parse(file, source, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := instrument(tree); err != nil {
+		return nil, err
+	}
+	// The resolver's search for a likely spelling of each undefined name is
+	// quadratic, so it is told that all names exist.
+	program, err := starlark.FileProgram(tree, func(string) bool { return true })
+	if err != nil {
+		return nil, err
+	}
+	return program, checkDefined(tree, new(meter).environment())
+}
+
+func checkDefined(tree *syntax.File, predeclared starlark.StringDict) (err error) {
+	syntax.Walk(tree, func(node syntax.Node) bool {
+		if id, ok := node.(*syntax.Ident); ok && err == nil {
+			binding, _ := id.Binding.(*resolve.Binding)
+			if binding != nil && binding.Scope == resolve.Predeclared && !predeclared.Has(id.Name) {
+				err = syntax.Error{Pos: id.NamePos, Msg: "undefined: " + id.Name}
+			}
+		}
+		return err == nil
+	})
+	return err
+}
+
+// Has reports whether the module has a procedure of that name.
+func (m *Module) Has(function string) bool { return m.procedures[function] }
+
+// Run calls op.Call.Function on values, which are those of op.Keys. Whatever
+// goes wrong is a rejection: its Detail is the reason given to reject, or else
+// the error with its file and line.
+func (m *Module) Run(op *object.Operation, values []object.Value) object.Effects {
+	effects, _ := m.RunWithin(op, values, nil, MaxTime)
+	return effects
+}
+
+// Cost is what a call has used.
+type Cost struct {
+	// Time is by the clock, but at least StepTime for each step.
+	Time time.Duration
+	// Exhausted is set if the call was stopped because it had used all that it was given.
+	Exhausted bool
+}
+
+// RunWithin is Run with a limit on time, of at most MaxTime. The clock may be nil.
+// A call that exhausts a lower limit has no outcome yet, and must be run again.
+func (m *Module) RunWithin(op *object.Operation, values []object.Value, clock Clock, limit time.Duration) (effects object.Effects, cost Cost) {
+	defer func() {
+		// The machine is in an unknown state, and is not given back.
+		if p := recover(); p != nil {
+			effects = rejected(fmt.Errorf("%s.star: internal error: %v", m.name, p))
+			cost = Cost{Time: limit}
+		}
+	}()
+	if !m.Has(op.Call.Function) {
+		return rejected(fmt.Errorf("module %s has no procedure %s", m.name, op.Call.Function)), cost
+	}
+	machine, err := m.borrow()
+	if err != nil {
+		return rejected(err), cost
+	}
+	machine.meter.reset(machine.widest, clock, limit)
+	if effects, err = machine.run(op, values); err != nil {
+		effects = rejected(err)
+	}
+	cost = Cost{Time: machine.meter.stop(), Exhausted: machine.meter.exhausted != nil}
+	m.giveBack(machine)
+	return effects, cost
+}
+
+func (m *Module) borrow() (*machine, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	last := len(m.idle) - 1
+	if last < 0 {
+		return newMachine(m.program)
+	}
+	machine := m.idle[last]
+	m.idle = m.idle[:last]
+	return machine, nil
+}
+
+func (m *Module) giveBack(machine *machine) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.idle = append(m.idle, machine)
+}
+
+// rejection is the error that reject(reason) raises.
+type rejection string
+
+func (r rejection) Error() string { return string(r) }
+
+func rejected(err error) object.Effects {
+	return object.Effects{Outcome: object.Outcome{Status: object.Rejected, Detail: describe(err)}}
+}
+
+// maxDetailBytes keeps the receipts of rejections small.
+const maxDetailBytes = 1024
+
+func describe(err error) string {
+	detail := err.Error()
+	if _, deliberate := errors.AsType[rejection](err); !deliberate {
+		detail = locate(err) + strings.TrimPrefix(detail, "Starlark computation cancelled: ")
+	}
+	if len(detail) > maxDetailBytes {
+		detail = detail[:maxDetailBytes] + "…"
+	}
+	return strings.ToValidUTF8(detail, "\uFFFD")
+}
+
+// locate names the innermost line of source that was running when err arose.
+func locate(err error) string {
+	failure, ok := errors.AsType[*starlark.EvalError](err)
+	if !ok {
+		return ""
+	}
+	for depth := range failure.CallStack {
+		if pos := failure.CallStack.At(depth).Pos; pos.Line > 0 {
+			return pos.String() + ": "
+		}
+	}
+	return ""
+}

@@ -1,0 +1,74 @@
+package procedure
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// ticking is a clock that moves on by lap(n) at its nth reading.
+func ticking(lap func(n int) time.Duration) Clock {
+	var now time.Duration
+	var readings int
+	return func() time.Duration {
+		readings++
+		now += lap(readings)
+		return now
+	}
+}
+
+func runWithin(module *Module, args string, clock Clock, limit time.Duration) (object.Effects, Cost) {
+	op := &object.Operation{Keys: []object.Key{"a"}, Writes: 1, Call: &object.Call{Function: "f", Args: []byte(args)}}
+	return module.RunWithin(op, make([]object.Value, 1), clock, limit)
+}
+
+// Each call is far below the limit on steps, but its steps take a hundred times too long.
+func TestTimeStopsWhatStepsDoNot(t *testing.T) {
+	for name, c := range map[string]struct{ body, args string }{
+		"running":  {body: "for i in range(20000):\n  objects[0].value = i"},
+		"decoding": {body: "pass", args: "[" + strings.Repeat("0,", 50000) + "0]"},
+		"encoding": {body: "objects[0].value = [0] * 100000"},
+	} {
+		module := mustCompile(t, define(c.body))
+		const lap = 100 * lapSteps * StepTime
+		effects, cost := runWithin(module, c.args, ticking(func(int) time.Duration { return lap }), MaxTime)
+		if !strings.Contains(effects.Outcome.Detail, errTime.Error()) || effects.Puts != nil || !cost.Exhausted || cost.Time > MaxTime+3*lap {
+			t.Errorf("%s: after %v: %.100s", name, cost.Time, show(effects))
+		}
+		if effects, _ := runWithin(module, c.args, nil, MaxTime); effects.Outcome.Status != object.Succeeded {
+			t.Errorf("%s, the next call, without a clock: %.100s", name, show(effects))
+		}
+	}
+}
+
+func TestAJumpOfTheClockStopsNoCall(t *testing.T) {
+	module := mustCompile(t, define("for i in range(1000):\n  objects[0].value = i"))
+	for _, limit := range []time.Duration{MaxTime, 300 * time.Microsecond} {
+		frozenTwice := ticking(func(n int) time.Duration {
+			if n == 2 || n == 5 {
+				return time.Hour
+			}
+			return time.Microsecond
+		})
+		if effects, cost := runWithin(module, "", frozenTwice, limit); show(effects) != "null a=999" || cost.Exhausted {
+			t.Errorf("within %v: %s", limit, show(effects))
+		}
+	}
+}
+
+func TestALowLimitBoundsTheStepsToo(t *testing.T) {
+	const limit = 300 * time.Microsecond
+	if _, cost := runWithin(mustCompile(t, define("while True:\n  pass")), "", nil, limit); cost != (Cost{Time: limit, Exhausted: true}) {
+		t.Errorf("the cost is %+v", cost)
+	}
+}
+
+func TestAModuleThatIsSlowToCompileIsNotDeployed(t *testing.T) {
+	for took, allowed := range map[time.Duration]bool{maxCompileTime: true, 2 * maxCompileTime: false} {
+		if err := Check("m", define("pass"), ticking(func(int) time.Duration { return took })); (err == nil) != allowed {
+			t.Errorf("after %v: %v", took, err)
+		}
+	}
+}

@@ -1,0 +1,37 @@
+package recovery
+
+import (
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+//go:generate go tool -modfile=../../../tools/go.mod msgp -file evidence.go -o evidence_gen.go -io=false -tests=false -unexported
+
+// remains is what is left of the contents of lost shelves: on a survivor, or in
+// the parcels that a live shelf had for them.
+type remains struct {
+	Objects  []*object.Object
+	Buckets  []shelf.PackedBucket
+	Forwards []object.Arrow
+}
+
+// inventory is one answer to the heir.
+type inventory struct {
+	Remains remains
+	// Term and Index, from a survivor, are those of its log's last entry. The rest is
+	// from a live shelf.
+	Term, Index uint64
+
+	// Since is the round whose summons the shelf got last, if it has watched every
+	// object leave since then, no bucket has come or gone, and it has no passed objects.
+	Since wire.Round
+	// Newest is the highest ID among the shelves that it has dealt with.
+	Newest         object.ShelfID
+	Buckets        []object.BucketID
+	CreatedBuckets []string
+	// Held has the names in question that it has held at any time since.
+	Held []object.Arrow
+	// Directory and Notes have those in question, and all that point to a lost shelf.
+	Directory, Forwards []object.Arrow
+}

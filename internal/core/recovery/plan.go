@@ -1,0 +1,166 @@
+package recovery
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
+)
+
+// partBytes bounds the log entries of a verdict.
+const partBytes = 256 << 10
+
+// evidence is all that an inquest has learned of the past.
+type evidence struct {
+	sources []atlas.Source
+	// names has every name that may have been on a lost shelf, or whose trail may lead there.
+	names     map[object.Key]*name
+	highWater map[object.BucketID]shelf.HighWater
+}
+
+type name struct {
+	best  *object.Object // the latest state that was found, if any
+	moves object.Moves   // the highest count in any record
+}
+
+func newEvidence() *evidence {
+	return &evidence{names: map[object.Key]*name{}, highWater: map[object.BucketID]shelf.HighWater{}}
+}
+
+func (f *evidence) keys() []object.Key { return slices.Sorted(maps.Keys(f.names)) }
+
+func (f *evidence) note(key object.Key, moves object.Moves) *name {
+	if f.names[key] == nil {
+		f.names[key] = &name{}
+	}
+	n := f.names[key]
+	n.moves = max(n.moves, moves)
+	return n
+}
+
+func (f *evidence) noteAll(arrows []object.Arrow) {
+	for _, a := range arrows {
+		f.note(a.Key, a.Place.Moves)
+	}
+}
+
+// addRemains keeps the first of two equal states. Survivors come first, and may
+// have added receipts to what a parcel brought them.
+func (f *evidence) addRemains(r *remains) {
+	for _, o := range r.Objects {
+		if n := f.note(o.Key, o.Moves); n.best == nil || cmp.Or(cmp.Compare(o.Moves, n.best.Moves), cmp.Compare(o.Version, n.best.Version)) > 0 {
+			n.best = o
+		}
+	}
+	for _, b := range r.Buckets {
+		f.highWater[b.ID] = f.highWater[b.ID].Max(b.HighWater)
+		f.noteAll(b.Directory)
+	}
+	f.noteAll(r.Forwards)
+}
+
+func (f *evidence) addInventory(e *inventory) {
+	f.addRemains(&e.Remains)
+	f.noteAll(e.Directory)
+	f.noteAll(e.Forwards)
+}
+
+// plan is a verdict in the making.
+type plan struct {
+	successor object.ShelfID
+	epoch     uint32
+	atlas     atlas.Version
+	horizon   object.Millis
+
+	parts []*shelf.Revival
+	bytes int // of the last part
+}
+
+// leap returns a version or move count above any that a lost shelf can have reached
+// unseen. Each era has its own range, in case nothing at all is known of a name, or
+// an earlier heir's leap was itself lost. Clients' floats stay exact for 8,191 eras.
+func leap[T ~uint64](known T, era uint32) T { return max(known+1<<32, T(era)<<40) }
+
+// decide decides on every name, by the answers of a conclusive round. Objects come
+// before buckets, so that no bucket ever points to an object that is not there.
+func (f *evidence) decide(r plan, answers map[object.ShelfID]*inventory, buckets []object.BucketID) []*shelf.Revival {
+	alive, lent := map[object.Key]object.Place{}, map[object.Key]bool{}
+	for _, e := range answers {
+		for _, a := range e.Held {
+			if a.Place.Moves > alive[a.Key].Moves {
+				alive[a.Key] = a.Place
+			}
+		}
+		for _, a := range e.Directory {
+			lent[a.Key] = true
+		}
+	}
+	rebuilt := setOf(buckets)
+	for _, key := range f.keys() {
+		// A name that a live bucket has not lent was deleted, and its stub reclaimed.
+		switch place, lives := alive[key]; {
+		case lives && lent[key]:
+			part := r.part(len(key))
+			part.Forwards = append(part.Forwards, object.Arrow{Key: key, Place: place})
+		case !lives && (lent[key] || rebuilt[key.Bucket()]):
+			alive[key] = r.revive(key, f.names[key])
+		}
+	}
+	loans := map[object.BucketID][]object.Arrow{}
+	for _, a := range shelf.Arrows(alive) {
+		loans[a.Key.Bucket()] = append(loans[a.Key.Bucket()], a)
+	}
+	for _, id := range buckets {
+		r.rebuild(id, f.highWater[id], loans[id])
+	}
+	r.part(0).Report.Sources = f.sources
+	return r.parts
+}
+
+func (r *plan) part(bytes int) *shelf.Revival {
+	if r.parts == nil || r.bytes > partBytes {
+		r.parts, r.bytes = append(r.parts, &shelf.Revival{Report: atlas.RecoveryReport{Horizon: r.horizon}}), 0
+	}
+	r.bytes += bytes
+	return r.parts[len(r.parts)-1]
+}
+
+func (r *plan) revive(key object.Key, n *name) object.Place {
+	o := &object.Object{Key: key}
+	if n.best != nil {
+		*o = *n.best
+	}
+	found := &r.part(o.Size()).Report
+	switch {
+	case n.best == nil || n.best.Moves < n.moves:
+		o.Value = nil
+		found.Lost.Add(key)
+	case o.Exists():
+		found.Revived.Add(key)
+	default:
+		found.Absent.Add(key)
+	}
+	o.Version = leap(o.Version, r.epoch)
+	o.Moves = leap(n.moves, r.epoch)
+	o.Dropped = r.forget(o.Dropped)
+	o.Home = 0
+	part := r.parts[len(r.parts)-1]
+	part.Objects = append(part.Objects, o)
+	return object.Place{Shelf: r.successor, Moves: o.Moves}
+}
+
+// forget adds the times of all IDs that may have run on the lost shelves.
+func (r *plan) forget(dropped object.Dates) object.Dates {
+	return dropped.Union(object.Dates{Through: r.horizon}, 0)
+}
+
+func (r *plan) rebuild(id object.BucketID, floor shelf.HighWater, loans []object.Arrow) {
+	const loanBytes = 48
+	part := r.part(loanBytes * (1 + len(loans)))
+	floor = shelf.HighWater{Version: leap(floor.Version, r.epoch), Moves: leap(floor.Moves, r.epoch), Dropped: r.forget(floor.Dropped)}
+	part.Buckets = append(part.Buckets, shelf.PackedBucket{ID: id, Moves: leap(object.Moves(0), r.epoch), Atlas: r.atlas, HighWater: floor, Directory: loans})
+	part.Report.Buckets++
+}

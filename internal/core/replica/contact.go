@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// HeardQuorum is the latest time since which a quorum has answered this leader. It is 0
+// if the replica does not reign.
+func (g *Group) HeardQuorum() time.Duration {
+	if g.LeaderTerm() == 0 {
+		return 0
+	}
+	g.renewLease()
+	return max(g.lead.leaseUntil-leaseTrusted, 0)
+}
+
+// HeardAll is the same for all voters, but those that are gone for good.
+func (g *Group) HeardAll(gone func(object.ProxyID) bool) time.Duration {
+	heard := g.HeardQuorum()
+	for _, voters := range g.config.halves() {
+		for _, id := range voters {
+			if heard != 0 && !gone(id) {
+				heard = min(heard, time.Duration(g.lead.follower(id).stamp.any))
+			}
+		}
+	}
+	return heard
+}
+
+// Fragile reports whether so many voters are missing that the group would be stranded
+// if one more restarted: with that one unsure, the rest are too few to outvote it. A
+// follower goes by the last word of its leader.
+func (g *Group) Fragile() bool {
+	if g.lead == nil {
+		return g.promise.fragile && g.config.votes(g.host.Self)
+	}
+	return g.lead.fragile
+}
+
+func (g *Group) lacksSpareVoter() bool {
+	answers := func(id object.ProxyID) bool {
+		return g.host.Now-max(g.lead.follower(id).heard, g.lead.since) < silence
+	}
+	return slices.ContainsFunc(g.config.halves(), func(voters []object.ProxyID) bool {
+		return count(voters, answers) < wideQuorum(len(voters), false)
+	})
+}

@@ -1,0 +1,233 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+const (
+	// electionTimeout is how long a leader may be silent before its replicas stand. It
+	// outlasts the pauses of a healthy machine. For a leader that is suspected of
+	// being dead, they wait only until their leases have run out.
+	electionTimeout = time.Second
+	// rankDelay separates the turns of the replicas to stand, so that the most
+	// preferred one that is alive usually wins unopposed.
+	rankDelay = 200 * time.Millisecond
+	// ballotTime is enough for a request and its answer between any two regions.
+	ballotTime = 400 * time.Millisecond
+	// vetoTime is how long a group without a leader waits for a better log that
+	// has shown itself to stand.
+	vetoTime = 10 * time.Second
+)
+
+// transferContext marks the candidacy that a leader has invited.
+const transferContext = "CampaignTransfer"
+
+// candidacy is a replica's plan to stand for election.
+type candidacy struct {
+	ahead         []object.ProxyID // those that are preferred to it
+	since         time.Duration    // when it last had a leader
+	retryAt       time.Duration
+	votedAt       time.Duration // when it last voted for itself
+	invited       uint64        // a term that it was asked to take
+	abandonedTerm uint64        // the last term in which it gave up on a dead candidate
+	terms         int           // that have begun since it last had a leader
+	ballot        ballot
+	early         deferredPreVote
+	// withdrawn makes it ignore pre-votes until it next stands.
+	withdrawn bool
+}
+
+// deferredPreVote is a request for a pre-vote that came while a lease forbade it. Leases end
+// at slightly different times, and its sender would not ask again for long.
+type deferredPreVote struct {
+	from    object.ProxyID
+	message *Message
+	at      time.Duration
+}
+
+// ballot collects the answers to one request for votes.
+type ballot struct {
+	kind     raftpb.MessageType
+	term     uint64
+	opened   time.Duration
+	granted  []object.ProxyID
+	withheld []*raftpb.Message // the grants of replicas that are unsure
+	vetoed   bool
+}
+
+// ballotLength doubles once several terms have elected nobody. A vote waits for its
+// disk, so with slow disks each would otherwise come a term too late, for ever.
+func (s *candidacy) ballotLength() time.Duration {
+	const prompt, doublings = 2, 3
+	return ballotTime << min(max(s.terms-prompt, 0), doublings)
+}
+
+func (s *candidacy) reset(host *Host) {
+	s.since, s.retryAt, s.terms, s.ballot, s.early = host.Now, 0, 0, ballot{}, deferredPreVote{}
+}
+
+// Prefer sets the order in which replicas should stand. It keeps the slice.
+func (g *Group) Prefer(order []object.ProxyID) { g.candidacy.ahead = before(order, g.host.Self) }
+
+// before is the part of an order that precedes a proxy: all of it, if that is not in it.
+func before(order []object.ProxyID, id object.ProxyID) []object.ProxyID {
+	if i := slices.Index(order, id); i >= 0 {
+		return order[:i]
+	}
+	return order
+}
+
+func (g *Group) tickFollower() {
+	g.countUnsureVotes()
+	g.answerDeferredPreVote()
+	s := &g.candidacy
+	if g.host.suspected(g.vote.For) && g.vote.Term > g.promise.term && s.abandonedTerm != g.vote.Term {
+		s.abandonedTerm, s.retryAt = g.vote.Term, 0 // its candidate has died before it could win
+	}
+	if g.lead == nil && g.host.Now > max(g.campaignAt(), s.retryAt) && g.config.votes(g.host.Self) {
+		g.campaign()
+	}
+}
+
+// campaignAt is when this replica should stand, if no leader is heard until then.
+func (g *Group) campaignAt() time.Duration {
+	if g.Alone() {
+		return 0
+	}
+	s, wait := &g.candidacy, electionTimeout
+	if g.host.suspected(g.promise.to) {
+		wait = leaseTime
+	}
+	rank := count(s.ahead, func(id object.ProxyID) bool { return id != g.promise.to && !g.host.suspected(id) })
+	if g.host.DiskLags() {
+		rank += 2 * len(g.config.Voters) // it would win, and then serve nobody
+	}
+	return max(s.since, g.host.started) + wait + time.Duration(rank)*rankDelay
+}
+
+func (g *Group) answerDeferredPreVote() {
+	if early := g.candidacy.early; early.message != nil && !g.bound(early.from) {
+		g.candidacy.early = deferredPreVote{}
+		if g.host.Now-early.at < ballotTime {
+			g.hearCandidate(early.from, early.message, toRaftMessage(early.from, g.host.Self, early.message))
+		}
+	}
+}
+
+func (g *Group) campaign() {
+	g.postpone()
+	g.candidacy.ballot, g.candidacy.withdrawn = ballot{}, false
+	_ = g.raft.Campaign() // it can only decline, and we try again
+}
+
+// campaignAgain ends a leadership and asks for the next at once, which no lease forbids.
+func (g *Group) campaignAgain() {
+	g.stepDown()
+	g.candidacy.invited = g.raft.BasicStatus().GetTerm() + 1
+	g.campaign()
+}
+
+// postpone leaves time for a ballot, this replica's own or another's, before it stands.
+func (g *Group) postpone() {
+	s := &g.candidacy
+	s.retryAt = g.host.Now + s.ballotLength() + rankDelay/2*time.Duration(1+len(s.ahead)) + g.host.jitter(s.ballotLength())
+}
+
+func (g *Group) hearCandidate(from object.ProxyID, m *Message, in *raftpb.Message) {
+	// A replica without even a snapshot has no idea what it once acknowledged.
+	if g.applied == 0 || g.bound(from) && string(m.Context) != transferContext {
+		if in.GetType() == raftpb.MsgPreVote && g.lead == nil {
+			g.candidacy.early = deferredPreVote{from, m, g.host.Now}
+		}
+		return
+	}
+	g.learnCommit(from, m)
+	if term := g.raft.BasicStatus().GetTerm(); m.Unsure != 0 && m.Term <= term {
+		// It may have won this term before, and forgotten. Raft would vote for it again.
+		g.host.Send(from, &Message{Group: g.id, Type: m.Type + 1, Term: term, Reject: true, Wall: g.host.Wall})
+		return
+	}
+	g.voteRequests[voteRequest{from, m.Type}] = Rejoin{For: m.Unsure, Index: m.Term}
+	g.step(in)
+	if in.GetType() == raftpb.MsgVote {
+		g.postpone()
+	} else {
+		g.giveWay(from, m)
+	}
+}
+
+// giveWay leaves the field for a moment to a candidate that is preferred and no
+// worse. Replicas that suspect different proxies can think that it is their turn at
+// the same instant, and would split the vote.
+func (g *Group) giveWay(to object.ProxyID, m *Message) {
+	if s := &g.candidacy; slices.Contains(s.ahead, to) && m.Index >= g.log.last() && m.Term > g.vote.Term {
+		s.withdrawn, s.retryAt = true, max(s.retryAt, g.host.Now+rankDelay)
+	}
+}
+
+// voteRequest is a proxy's requests for votes, or for pre-votes. In Raft's
+// numbering, the type of each answer follows that of its request.
+type voteRequest struct {
+	candidate object.ProxyID
+	request   uint8
+}
+
+// addressCandidate names the incarnation that a vote is for. The next one may
+// have a shorter log than the one that earned it.
+func (g *Group) addressCandidate(to object.ProxyID, out *Message) {
+	if asked := g.voteRequests[voteRequest{to, out.Type - 1}]; asked.Index == out.Term {
+		out.Rejoin.For = asked.For
+	}
+}
+
+// learnCommit takes the commit index from a candidate. Without that, a new voter
+// with the best log may never learn that it is one, and block every election.
+func (g *Group) learnCommit(from object.ProxyID, m *Message) {
+	status := g.raft.BasicStatus()
+	if status.RaftState != raft.StateFollower || m.Commit <= status.GetCommit() || g.config.votes(g.host.Self) {
+		return
+	}
+	g.Advance() // so that the log has all that Raft has been given
+	if m.Commit > g.log.last() {
+		return
+	}
+	if term, err := g.log.Term(m.Commit); err == nil && term == m.CommitTerm {
+		g.commitTo(m.Commit, from, status.GetTerm())
+		_ = g.raft.ForgetLeader()
+	}
+}
+
+// hearVoter takes an answer to this replica's candidacy. Raft sees the vote of a
+// sure replica at once, and any other only as part of a wide quorum.
+func (g *Group) hearVoter(in *raftpb.Message, sure bool) {
+	b := &g.candidacy.ballot
+	if in.GetReject() {
+		b.vetoed = true
+		g.step(in)
+		return
+	}
+	status := g.raft.BasicStatus()
+	switch kind, term := in.GetType(), in.GetTerm(); {
+	case kind == raftpb.MsgPreVoteResp && (g.candidacy.withdrawn || status.RaftState != raft.StatePreCandidate || term != status.GetTerm()+1),
+		kind == raftpb.MsgVoteResp && (status.RaftState != raft.StateCandidate || term != status.GetTerm()):
+		return
+	case b.kind != kind || b.term != term:
+		*b = ballot{kind: kind, term: term, opened: g.host.Now, vetoed: b.vetoed && b.term == 0}
+		g.postpone()
+	}
+	if from := object.ProxyID(in.GetFrom()); !slices.Contains(b.granted, from) {
+		b.granted = append(b.granted, from)
+	}
+	if sure {
+		g.step(in)
+	} else {
+		b.withheld = append(b.withheld, in)
+	}
+	g.countUnsureVotes()
+}

@@ -1,0 +1,94 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func (g *group) suspect(dead id, by ...id) {
+	for _, n := range by {
+		g.node(n).host.Suspect(dead)
+	}
+}
+
+func TestAPauseIsNoReasonForAnElection(t *testing.T) {
+	g := five(t)
+	g.suspect(1, 2, 3, 4, 5)
+	g.run(time.Second) // it has spoken since
+	asked := g.watch(letter.asksForVote)
+	g.node(1).paused = true
+	g.run(750 * time.Millisecond)
+	g.node(1).paused = false
+	if g.run(2 * time.Second); len(asked.seen) > 0 {
+		t.Fatalf("%d stood", asked.seen[0].from)
+	}
+}
+
+func TestASuspectIsReplacedOnceItsLeaseIsOver(t *testing.T) {
+	g := five(t)
+	g.crash(1, 2)
+	g.suspect(1, 3, 4, 5)
+	g.suspect(2, 3, 4, 5)
+	if g.run(750 * time.Millisecond); g.node(3).LeaderTerm() == 0 {
+		t.Fatal("the first replica that is alive does not lead")
+	}
+}
+
+func TestAFalseSuspicionBreaksNoLease(t *testing.T) {
+	g := five(t)
+	g.isolate(1)
+	g.run(2 * hop)
+	g.suspect(1, 2, 3, 4, 5)
+	asked := g.watch(letter.asksForVote)
+	g.await("the lease's end", func() bool { return !g.node(1).Leased() })
+	if len(asked.seen) > 0 {
+		t.Fatalf("%d stood against its own promise", asked.seen[0].from)
+	}
+	g.commit(g.leader(2, 3, 4, 5), "x")
+}
+
+func TestAnEarlyCandidateIsAnsweredWhenTheLeaseEnds(t *testing.T) {
+	g := five(t)
+	g.intercept(func(l letter) bool { return l.from == 1 && l.to == 2 })
+	g.run(300 * time.Millisecond)
+	g.crash(1)
+	g.suspect(1, 2)
+	asked := g.watch(func(l letter) bool { return l.is(raftpb.MsgPreVote) && l.to == 3 })
+	if g.leader(2); len(asked.seen) != 1 {
+		t.Fatalf("it took %d requests", len(asked.seen))
+	}
+}
+
+func TestSlowDisksStillElectALeader(t *testing.T) {
+	const syncTime = 2 * time.Second
+	g := five(t)
+	g.crash(1)
+	g.await("a leader", func() bool {
+		leads := false
+		for _, n := range g.nodes[1:] {
+			n.diskStalls = g.now%syncTime != 0
+			leads = leads || n.LeaderTerm() != 0
+		}
+		return leads
+	})
+}
+
+func TestCandidatesThatStandTogetherDoNotSplitTheVote(t *testing.T) {
+	g := five(t)
+	term := g.node(1).Term()
+	g.crash(1, 5)
+	g.suspect(1, 2, 3, 4)
+	g.suspect(2, 3) // so that both think that they are first
+	if leader := g.leader(2, 3, 4); g.node(leader).LeaderTerm() != term+1 {
+		t.Fatalf("it took %d terms", g.node(leader).LeaderTerm()-term)
+	}
+}
+
+func TestADeafCandidateDoesNotBlockTheOthers(t *testing.T) {
+	g := five(t)
+	g.intercept(func(l letter) bool { return l.to == 2 })
+	g.crash(1)
+	g.commit(g.leader(3, 4, 5), "x")
+}

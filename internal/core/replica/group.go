@@ -1,0 +1,382 @@
+package replica
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Machine is the state that a group's log describes.
+type Machine interface {
+	// Apply takes the next committed entry. It may keep data.
+	Apply(index uint64, data []byte)
+	// Snapshot captures the state cheaply. Any goroutine may encode it later.
+	Snapshot() func(io.Writer) error
+	// Restore replaces the state with a snapshot's. Empty data is the state
+	// before the first entry.
+	Restore(s *Snapshot) error
+	// Size estimates the state's bytes in memory.
+	Size() int
+}
+
+// Group is this proxy's replica of one Raft group.
+type Group struct {
+	id       GroupID
+	host     *Host
+	machine  Machine
+	log      *storage
+	raft     *raft.RawNode
+	dropped  bool
+	frozenAt uint64 // the serial of the write that froze it, in this run
+
+	vote    Vote // as last handed to the disk, but for Commit, which may be ahead
+	config  Config
+	applied uint64
+
+	lead        *leadership // nil unless Raft says that this replica leads
+	promise     leasePromise
+	candidacy   candidacy
+	unsureState unsureState
+	release     release
+	// voteRequests has the incarnation and term of each candidate's latest request.
+	voteRequests map[voteRequest]Rejoin
+}
+
+// A group that has lost its majority can be founded again under the same ID, as a new
+// generation. That is the upper half of its terms and indexes, so each outranks all before it.
+const generationShift = 32
+
+// Generation tells which founding of a group a term belongs to. The first is 0.
+func Generation(term uint64) uint32 { return uint32(term >> generationShift) }
+
+// Genesis is the snapshot from which all first voters of a group start.
+func Genesis(plan Plan, generation uint32, state []byte) *Snapshot {
+	first := uint64(generation)<<generationShift + 1
+	return &Snapshot{Index: first, Term: first, Config: Config{Voters: plan.Voters, Plan: plan.Version}, Data: state}
+}
+
+// Create starts a replica of a new group.
+func Create(host *Host, id GroupID, genesis *Snapshot, machine Machine) (*Group, error) {
+	vote := Vote{Term: genesis.Term, Commit: genesis.Index}
+	host.write(Write{Group: id, Snapshot: genesis, Vote: &vote}, 0)
+	g, err := Open(host, Saved{Group: id, Vote: vote, Snapshot: genesis}, machine)
+	if err == nil {
+		g.candidacy.since = host.Now - electionTimeout // there is no earlier leader to wait for
+	}
+	return g, err
+}
+
+// Open resumes a replica from disk. With nothing saved, it waits for a snapshot.
+// Until the first Advance, its state and members are those of the saved snapshot.
+func Open(host *Host, saved Saved, machine Machine) (*Group, error) {
+	g := &Group{id: saved.Group, host: host, machine: machine, vote: saved.Vote, voteRequests: map[voteRequest]Rejoin{}}
+	g.vote.Erased = max(g.vote.Erased, host.erased[g.id])
+	g.log = &storage{MemoryStorage: raft.NewMemoryStorage(), group: g}
+	if saved.Snapshot != nil {
+		if err := g.restore(saved.Snapshot); err != nil {
+			return nil, err
+		}
+	}
+	g.log.append(toRaftEntries(saved.Entries))
+	g.vote.Commit = min(max(g.vote.Commit, g.applied), g.log.last())
+	must(g.log.SetHardState(&raftpb.HardState{Term: new(g.vote.Term), Vote: new(uint64(g.vote.For)), Commit: new(g.vote.Commit)}))
+
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:      uint64(host.Self),
+		Storage: g.log,
+		Applied: g.applied,
+		Logger:  quietLogger,
+		// Only leaders tick, once a heartbeat. Elections run on our own timers.
+		HeartbeatTick:             1,
+		ElectionTick:              math.MaxInt32 / 2,
+		PreVote:                   true,
+		AsyncStorageWrites:        true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		MaxSizePerMsg:             256 << 10,
+		MaxCommittedSizePerReady:  16 << 20,
+		MaxInflightMsgs:           1024,
+		MaxInflightBytes:          16 << 20,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("group %d: %w", g.id, err)
+	}
+	g.raft = node
+	g.candidacy.reset(host)
+	return g, nil
+}
+
+func (g *Group) restore(s *Snapshot) error {
+	if err := g.machine.Restore(s); err != nil {
+		return fmt.Errorf("group %d: restoring snapshot %d: %w", g.id, s.Index, err)
+	}
+	g.log.reset(s)
+	g.config, g.applied = s.Config, s.Index
+	return nil
+}
+
+// Drop erases the replica. The group must not be used again.
+func (g *Group) Drop() {
+	g.dropped = true
+	g.host.write(Write{Group: g.id, Drop: true}, 0)
+}
+
+// Alone reports whether this replica is the group's only voter.
+func (g *Group) Alone() bool {
+	return len(g.config.Voters) == 1 && len(g.config.Outgoing) == 0 && g.config.votes(g.host.Self)
+}
+
+// Term is the newest term that this replica knows.
+func (g *Group) Term() uint64 { return g.vote.Term }
+
+// Leader is the proxy last known to lead in this term, unless it has fallen silent.
+func (g *Group) Leader() object.ProxyID {
+	switch {
+	case g.lead != nil:
+		return g.host.Self
+	case g.promise.term == g.vote.Term && g.host.Now < g.promise.at+electionTimeout:
+		return g.promise.to
+	}
+	return 0
+}
+
+// LeaderTerm is the term in which this replica leads, once it has applied all that
+// earlier leaders left behind. Otherwise it is 0.
+func (g *Group) LeaderTerm() uint64 {
+	if g.lead == nil || g.applied < g.lead.first {
+		return 0
+	}
+	return g.lead.term
+}
+
+// Serving reports whether the replica reigns and is not about to hand over.
+func (g *Group) Serving() bool { return g.LeaderTerm() != 0 && g.lead.transferee == 0 }
+
+// Propose appends a copy of an entry, so the caller may reuse data. While the reign
+// lasts, entries are applied in the order proposed; if one cannot be, the reign ends.
+func (g *Group) Propose(data []byte) {
+	if g.lead != nil && g.raft.Propose(data) != nil {
+		g.stepDown()
+	}
+}
+
+// Receive takes a message from another replica.
+func (g *Group) Receive(from object.ProxyID, m *Message) {
+	delete(g.host.suspects, from)
+	if g.vote.Frozen || m.Snapshot != nil && m.Snapshot.Index < g.vote.Erased {
+		return
+	}
+	kind := raftpb.MessageType(m.Type)
+	in := toRaftMessage(from, g.host.Self, m)
+	switch kind {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		g.hearLeader(from, m, in)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		g.hearFollower(from, m, in)
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		g.hearCandidate(from, m, in)
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		if m.Reject || m.Rejoin.For == g.unsure() { // a vote for an earlier run is void
+			g.hearVoter(in, m.Unsure == 0)
+		}
+	case raftpb.MsgTimeoutNow:
+		g.candidacy.invited = m.Term + 1
+		g.step(in)
+	case msgAskRelease:
+		g.hearReleaseRequest(from, m)
+	case msgRelease:
+		g.hearRelease(m)
+	default:
+	}
+}
+
+// step feeds Raft, and notices at once if that began or ended a leadership.
+func (g *Group) step(m *raftpb.Message) {
+	_ = g.raft.Step(m) // the only errors are about messages that deserve to be ignored
+	if g.lead == nil && m.GetType() != raftpb.MsgVoteResp {
+		return
+	}
+	status := g.raft.BasicStatus()
+	if g.lead != nil && (status.RaftState != raft.StateLeader || status.GetTerm() != g.lead.term) {
+		g.lead = nil
+		g.candidacy.reset(g.host)
+	}
+	if g.lead == nil && status.RaftState == raft.StateLeader {
+		g.lead = newLeadership(g, status.GetTerm())
+	}
+}
+
+// commitTo raises a follower's commit index the only way that Raft offers: a heartbeat from a leader.
+func (g *Group) commitTo(index uint64, leader object.ProxyID, term uint64) {
+	g.step(toRaftMessage(leader, g.host.Self, &Message{Type: uint8(raftpb.MsgHeartbeat), Term: term, Commit: index}))
+}
+
+// stepDown ends a leadership the only way that Raft offers: news of a later term.
+func (g *Group) stepDown() {
+	g.step(&raftpb.Message{
+		Type: raftpb.MsgHeartbeatResp.Enum(), Term: new(g.lead.term + 1),
+		From: new(raft.LocalAppendThread), To: new(uint64(g.host.Self)),
+	})
+}
+
+// Tick runs the timers. Call it every TickEvery.
+func (g *Group) Tick() {
+	if g.vote.Frozen {
+		return
+	}
+	if g.lead != nil {
+		g.tickLeader()
+	} else {
+		g.tickFollower()
+	}
+	g.log.shorten()
+	g.probeDisk()
+}
+
+// TickEvery is how often Tick should be called.
+const TickEvery = 50 * time.Millisecond
+
+// Advance sends, stores and applies all that has become ready, and reports
+// whether there was anything.
+func (g *Group) Advance() (progressed bool) {
+	for g.raft.HasReady() {
+		progressed = true
+		ready := g.raft.Ready()
+		changed := g.noteVote(ready.HardState)
+		for _, m := range ready.Messages {
+			switch m.GetType() {
+			case raftpb.MsgStorageAppend:
+				g.store(m, changed)
+			case raftpb.MsgStorageApply:
+				g.apply(m.GetEntries())
+				g.respond(m.GetResponses())
+			default:
+				g.send(m)
+			}
+		}
+	}
+	g.log.outgoing, g.log.offered = nil, nil
+	if g.lead != nil {
+		g.hedge(false)
+	}
+	return progressed
+}
+
+// noteVote reports whether the hard state changed in a way that must be synced.
+func (g *Group) noteVote(hard *raftpb.HardState) bool {
+	if raft.IsEmptyHardState(hard) {
+		return false
+	}
+	was := g.vote
+	g.vote.Term, g.vote.For, g.vote.Commit = hard.GetTerm(), object.ProxyID(hard.GetVote()), hard.GetCommit()
+	changed := was.Term != g.vote.Term || was.For != g.vote.For
+	if was.Term != g.vote.Term && g.promise.term != g.vote.Term {
+		g.candidacy.terms++
+	}
+	if changed && g.vote.For == g.host.Self {
+		g.candidacy.votedAt = g.host.Now
+	}
+	return changed
+}
+
+func (g *Group) store(m *raftpb.Message, voteChanged bool) {
+	write := Write{Group: g.id, Entries: fromRaftEntries(m.GetEntries())}
+	if s := m.GetSnapshot(); !raft.IsEmptySnap(s) {
+		write.Snapshot = snapshotAt(g.log.offered, s.GetMetadata().GetIndex())
+		must(g.restore(write.Snapshot))
+	}
+	g.log.append(m.GetEntries())
+	if voteChanged || write.Snapshot != nil || len(write.Entries) > 0 {
+		write.Vote = new(g.vote)
+		syncDelay := g.syncDelay()
+		if voteChanged {
+			syncDelay = 0
+		}
+		g.host.write(write, syncDelay)
+	}
+	if n := len(write.Entries); n > 0 && g.lead != nil {
+		g.lead.pacer.noteSent(write.Entries[n-1].Index, g.host.Now)
+	}
+	if len(m.GetResponses()) > 0 {
+		g.host.afterSync(g, m.GetResponses())
+	}
+}
+
+// respond delivers what Raft held back for the disk. This replica's own votes
+// and acknowledgements pass the same scrutiny as anyone's.
+func (g *Group) respond(responses []*raftpb.Message) {
+	if g.dropped {
+		return
+	}
+	for _, m := range responses {
+		switch kind := m.GetType(); {
+		case m.GetTo() != uint64(g.host.Self):
+			g.send(m)
+		case kind == raftpb.MsgAppResp:
+			g.hearFollower(g.host.Self, &Message{Term: m.GetTerm(), Index: m.GetIndex(), Wall: g.host.Wall, Unsure: g.unsure()}, m)
+		case kind == raftpb.MsgVoteResp, kind == raftpb.MsgPreVoteResp:
+			g.hearVoter(m, g.unsureState.cleared)
+		default:
+			g.step(m)
+		}
+	}
+}
+
+func (g *Group) apply(entries []*raftpb.Entry) {
+	for _, e := range entries {
+		if e.GetIndex() <= g.applied {
+			continue
+		}
+		if e.GetType() == raftpb.EntryNormal {
+			if len(e.GetData()) > 0 {
+				g.machine.Apply(e.GetIndex(), e.GetData())
+			}
+			g.applied = e.GetIndex()
+		} else {
+			g.applyConfig(e)
+		}
+		g.log.applied(len(e.GetData()))
+	}
+	g.checkRejoined()
+}
+
+func (g *Group) send(m *raftpb.Message) {
+	if g.redundant(m) {
+		return
+	}
+	to, out := object.ProxyID(m.GetTo()), fromRaftMessage(g.id, m)
+	out.Wall, out.Unsure, out.Lagging = g.host.Wall, g.unsure(), g.host.DiskLags()
+	out.Pressure = g.host.Pressure
+	switch m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if g.lead == nil || g.lead.term != out.Term {
+			return
+		}
+		g.addressFollower(to, m, out)
+		if m.GetType() == raftpb.MsgApp {
+			g.sendAppend(to, out)
+			return
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		g.addressLeader(to, m, out)
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		g.addressCandidate(to, out)
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		out.Commit = g.vote.Commit
+		out.CommitTerm, _ = g.log.Term(out.Commit)
+	default:
+	}
+	g.host.Send(to, out)
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

@@ -1,0 +1,179 @@
+// Package replica keeps one proxy's copy of a replicated log. It wraps
+// etcd/raft, and adds what Raft leaves out:
+//
+//   - Elections started by our own timers, in an order of preference (election.go).
+//   - Leases on a monotonic clock, for reads without a round trip (lease.go).
+//   - Safety when a replica returns with an old disk (unsure.go).
+//   - Moving the group to other proxies, by joint consensus (steer.go).
+//   - Erasing a replica only when its group has let it go (release.go).
+//   - Commits that a follower learns of before its leader (courier.go).
+//   - Fewer packets and syncs, by hurrying only the fastest quorum (thrift.go).
+//
+// It does no I/O and reads no clock.
+package replica
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Host is what the groups of one proxy share: its clocks, network and disk.
+type Host struct {
+	Self object.ProxyID
+	Now  time.Duration
+	Wall object.Millis
+	Rand *rand.Rand
+	Log  *slog.Logger
+	Send func(to object.ProxyID, m *Message)
+	// Segment is the unit, in bytes, in which logs are shortened.
+	Segment int
+	// Pressure is that on this proxy's memory. Its replicas tell their leaders.
+	Pressure budget.Pressure
+
+	incarnation Incarnation
+	started     time.Duration
+	suspects    map[object.ProxyID]time.Duration // when each seemed dead, unless it has spoken since
+
+	erased      map[GroupID]uint64 // see Vote.Erased
+	writes      []Write
+	writeBy     time.Duration // when writes must go to the disk
+	drainedAt   time.Duration
+	checkpoints []Checkpoint
+	serial      uint64 // of the latest write
+	synced      uint64
+	lagsUntil   time.Duration // 0 if the last sync that was waited for was prompt
+	syncTime    time.Duration // the longest that a write has lately waited; it fades with each sync
+	waiting     []unsynced    // in order of serial
+}
+
+// unsynced is what Raft may say only once a write is on disk.
+type unsynced struct {
+	serial    uint64
+	since     time.Duration
+	group     *Group
+	responses []*raftpb.Message
+}
+
+// Start marks the beginning of the process's life. The exported fields must be set.
+func (h *Host) Start() {
+	h.incarnation = Incarnation(h.Rand.Uint64() | 1)
+	h.started = h.Now
+	h.suspects = map[object.ProxyID]time.Duration{}
+	h.erased = map[GroupID]uint64{}
+}
+
+// Suspect takes a sign that a proxy has died. It may be wrong: it only keeps this
+// proxy's replicas from waiting any longer than they have promised to.
+func (h *Host) Suspect(id object.ProxyID) { h.suspects[id] = h.Now }
+
+// suspicionLife bounds a suspicion, since a follower that returns has nothing to say to other followers.
+const suspicionLife = 10 * time.Second
+
+func (h *Host) suspected(id object.ProxyID) bool {
+	at, found := h.suspects[id]
+	return found && h.Now-at < suspicionLife
+}
+
+// Drain returns what the groups have asked of the disk since the last call, and
+// the serial number to pass to Synced when the writes are safe.
+func (h *Host) Drain() ([]Write, uint64, []Checkpoint) {
+	if len(h.writes) > 0 && h.Now < h.writeBy {
+		return nil, h.serial - uint64(len(h.writes)), nil
+	}
+	writes, checkpoints := h.writes, h.checkpoints
+	h.writes, h.checkpoints = nil, nil
+	if len(writes) > 0 {
+		h.drainedAt = h.Now
+	}
+	return writes, h.serial, checkpoints
+}
+
+// Wake is when Drain will next have something, if it will.
+func (h *Host) Wake() (at time.Duration, needed bool) { return h.writeBy, len(h.writes) > 0 }
+
+// Synced releases whatever waited for the writes up to serial.
+func (h *Host) Synced(serial uint64) {
+	if len(h.waiting) > 0 && h.waiting[0].serial <= serial {
+		h.syncTime = max(h.Now-h.waiting[0].since, h.syncTime-h.syncTime/8)
+		h.lagsUntil = 0
+		if h.Now-h.waiting[0].since > slowSync {
+			h.lagsUntil = h.Now + lagMemory
+		}
+	}
+	h.synced = max(h.synced, serial)
+	for len(h.waiting) > 0 && h.waiting[0].serial <= h.synced {
+		next := h.waiting[0]
+		h.waiting[0] = unsynced{}
+		h.waiting = h.waiting[1:]
+		next.group.respond(next.responses)
+	}
+}
+
+// write queues a write that may wait for others, for up to leisure.
+func (h *Host) write(w Write, syncDelay time.Duration) {
+	if by := h.Now + syncDelay; len(h.writes) == 0 || by < h.writeBy {
+		h.writeBy = by
+	}
+	h.writes = append(h.writes, w)
+	h.serial++
+}
+
+func (h *Host) afterSync(g *Group, responses []*raftpb.Message) {
+	if h.synced == h.serial {
+		g.respond(responses)
+	} else {
+		h.waiting = append(h.waiting, unsynced{h.serial, h.Now, g, responses})
+	}
+}
+
+// SyncTime is how long writes have lately waited for the disk, at worst.
+func (h *Host) SyncTime() time.Duration {
+	if len(h.waiting) > 0 {
+		return max(h.syncTime, h.Now-h.waiting[0].since)
+	}
+	return h.syncTime
+}
+
+// DiskLags reports whether the disk is too slow for this proxy to lead.
+func (h *Host) DiskLags() bool {
+	return h.Now < h.lagsUntil || len(h.waiting) > 0 && h.Now-h.waiting[0].since > slowSync
+}
+
+const (
+	slowSync = time.Second
+	// lagMemory is how long a slow sync counts if no other follows, as on a proxy
+	// that has lost all its replicas.
+	lagMemory = 10 * time.Second
+)
+
+// probeDisk writes something needless to a disk that was slow and is now idle, as
+// it is once it has been relieved. Nothing else would tell when it has recovered.
+func (g *Group) probeDisk() {
+	if h := g.host; h.Now < h.lagsUntil && h.synced == h.serial {
+		h.write(Write{Group: g.id, Vote: new(g.vote)}, 0)
+		h.afterSync(g, nil)
+	}
+}
+
+// Epoch turns a wall clock's reading, taken now, into one that keeps: what that
+// clock showed when our monotonic clock showed zero.
+func (h *Host) Epoch(wall object.Millis) object.Millis {
+	return wall - object.Millis(h.Now.Milliseconds())
+}
+
+// Median is the present time on the middle one of some clocks. It sorts epochs.
+func (h *Host) Median(epochs []object.Millis) object.Millis {
+	slices.Sort(epochs)
+	return epochs[(len(epochs)-1)/2] + object.Millis(h.Now.Milliseconds())
+}
+
+func (h *Host) jitter(upTo time.Duration) time.Duration {
+	return time.Duration(h.Rand.Int64N(int64(upTo)))
+}

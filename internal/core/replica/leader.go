@@ -1,0 +1,315 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+const (
+	heartbeatEvery = 200 * time.Millisecond
+	// silence is how long a follower may not answer and still count as healthy.
+	silence = time.Second
+	// abandonedAfter is how long a leader goes on without word from a quorum.
+	abandonedAfter = 2 * time.Second
+	// snapshotTimeout is how long a first snapshot may take, beyond the time of its
+	// bytes at snapshotRate a second. Each repeat gets longer.
+	snapshotTimeout = 3 * time.Second
+	snapshotRate    = 16 << 20
+)
+
+// leadership is the state of one term as leader.
+type leadership struct {
+	term  uint64
+	first uint64 // the index of the term's first entry
+	since time.Duration
+	// planned is set if the term did not come from a leader's failure.
+	planned bool
+
+	followers   map[object.ProxyID]*follower // this replica too
+	heartbeatAt time.Duration
+	leaseUntil  time.Duration
+	// lastUnsure is when an incarnation that is unsure was last discovered.
+	lastUnsure time.Duration
+	// commits holds the commit index at the last few heartbeats, oldest first.
+	commits [5]uint64
+
+	pacer pacer
+	// pressure is the highest among the followers that answer. It falls only at a heartbeat.
+	pressure budget.Pressure
+	fragile  bool // see Group.Fragile
+
+	configIndex uint64 // no earlier entry can change the members any more
+	// reconfigured is set from when a change of members is applied until the next
+	// entry is proposed. Replicas store the commit index only along with entries,
+	// so without one a power cut would bring back the old members.
+	reconfigured bool
+
+	// transferee is the voter that is being asked to take over. Setting it gives up
+	// the lease for the rest of the term.
+	transferee        object.ProxyID
+	transferSince     time.Duration
+	transfereeInvited bool
+}
+
+// follower is what a leader knows of one replica.
+type follower struct {
+	heard     time.Duration
+	goodSince time.Duration // since when it has been sure, prompt and caught up; 0 if it is not
+	epoch     object.Millis // what its wall clock showed when our monotonic one showed zero
+
+	lagging  bool // its disk is slow
+	pressure budget.Pressure
+
+	acked watermark // how far its log agrees
+	stamp watermark // the latest stamp on which it granted a lease
+
+	// unsure is the incarnation in which it last said so, or 0. It is sure once it
+	// holds the committed entry at probation.
+	unsure      Incarnation
+	rejoinIndex uint64
+
+	pace          pace
+	appendedAt    time.Duration
+	snapshotAt    time.Duration // when one that is still unanswered was sent
+	snapshotIndex uint64
+	snapshots     int
+}
+
+func newLeadership(g *Group, term uint64) *leadership {
+	const afterGenesis = 2
+	first := g.progress(g.host.Self).Next
+	return &leadership{
+		term: term, first: first, configIndex: first, since: g.host.Now,
+		planned:   g.candidacy.invited == term || first == afterGenesis,
+		followers: map[object.ProxyID]*follower{},
+	}
+}
+
+// Planned reports whether the reign is a group's first or began with a handover.
+func (g *Group) Planned() bool { return g.lead != nil && g.lead.planned }
+
+func (l *leadership) follower(id object.ProxyID) *follower {
+	f := l.followers[id]
+	if f == nil {
+		f = &follower{}
+		l.followers[id] = f
+	}
+	return f
+}
+
+func (g *Group) progress(id object.ProxyID) (found tracker.Progress) {
+	g.raft.WithProgress(func(member uint64, _ raft.ProgressType, p tracker.Progress) {
+		if member == uint64(id) {
+			found = p
+		}
+	})
+	return found
+}
+
+// redundant reports whether a message of Raft's is not worth its packet.
+func (g *Group) redundant(m *raftpb.Message) bool {
+	kind := m.GetType()
+	if kind != raftpb.MsgHeartbeat && (kind != raftpb.MsgApp || len(m.GetEntries()) > 0) || g.lead == nil {
+		return false
+	}
+	switch now, f := g.host.Now, g.lead.follower(object.ProxyID(m.GetTo())); {
+	case f.unsure != 0:
+		return false
+	case kind == raftpb.MsgHeartbeat:
+		return now-time.Duration(f.stamp.sure) < heartbeatEvery/2 // entries have just done its work
+	default:
+		// Raft would double the traffic just to tell of each commit. The next
+		// entry or heartbeat does that soon enough.
+		return now-f.appendedAt < heartbeatEvery/2
+	}
+}
+
+// addressFollower completes a leader's message.
+func (g *Group) addressFollower(to object.ProxyID, m *raftpb.Message, out *Message) {
+	now, f := g.host.Now, g.lead.follower(to)
+	switch {
+	case m.GetType() == raftpb.MsgSnap:
+		out.Snapshot = snapshotAt(g.log.outgoing, m.GetSnapshot().GetMetadata().GetIndex())
+		f.snapshotAt, f.snapshotIndex = now, out.Snapshot.Index
+		f.snapshots++
+	case len(out.Entries) > 0:
+		f.appendedAt = now
+	}
+	out.Stamp = now
+	out.Fragile = g.lead.fragile
+	if f.unsure != 0 && g.vote.Commit >= f.rejoinIndex {
+		out.Rejoin = Rejoin{f.unsure, f.rejoinIndex}
+	}
+}
+
+func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message) {
+	if g.lead == nil || m.Term != g.lead.term {
+		g.step(in)
+		return
+	}
+	if !g.config.has(from) {
+		return
+	}
+	f, sure := g.lead.follower(from), m.Unsure == 0
+	f.heard, f.epoch = g.host.Now, g.host.Epoch(m.Wall)
+	f.lagging = m.Lagging
+	f.pressure = m.Pressure
+	g.lead.pressure = max(g.lead.pressure, m.Pressure)
+	g.noteIncarnation(from, f, m.Unsure)
+	if g.lead == nil {
+		return
+	}
+	f.stamp.raise(uint64(m.Stamp), sure)
+
+	switch {
+	case in.GetType() != raftpb.MsgAppResp:
+		g.step(in)
+	case m.Reject && !sure && g.disowns(from, m):
+		// Raft forgets an acknowledgement only when a new term begins.
+		g.host.Log.Warn("a replica came back with an old disk", "group", g.id, "proxy", from)
+		g.campaignAgain()
+	case m.Reject:
+		g.step(in)
+	default:
+		g.hearAcknowledgement(from, f, m, in)
+	}
+}
+
+// disowns reports whether a rejection shows that a follower has lost entries that it
+// acknowledged, or has older ones in their place.
+func (g *Group) disowns(from object.ProxyID, rejection *Message) bool {
+	match := g.progress(from).Match
+	return rejection.RejectHint < match || rejection.Index == match
+}
+
+func (g *Group) hearAcknowledgement(from object.ProxyID, f *follower, m *Message, in *raftpb.Message) {
+	if f.snapshots > 0 && m.Index >= f.snapshotIndex {
+		// Raft sees that for itself only if the log still goes on from there.
+		f.snapshotAt, f.snapshots = 0, 0
+		g.raft.ReportSnapshot(uint64(from), raft.SnapshotFinish)
+	}
+	if m.Stamp != 0 && uint64(m.Stamp) == f.stamp.any {
+		f.pace.sample(max(g.host.Now-m.Stamp-m.SyncDelay, 1))
+	}
+	sure := m.Unsure == 0
+	f.acked.raise(m.Index, sure)
+	if sure {
+		g.step(in)
+	}
+	g.countUnsureAcks(from)
+}
+
+func (g *Group) tickLeader() {
+	l, now := g.lead, g.host.Now
+	g.hedge(true)
+	if now < l.heartbeatAt {
+		g.continueHandover()
+		return
+	}
+	l.heartbeatAt = now + heartbeatEvery - TickEvery/2
+	g.renewLease()
+	if now > max(l.leaseUntil-leaseTrusted, l.since)+abandonedAfter {
+		g.host.Log.Warn("lost the quorum", "group", g.id, "term", l.term)
+		g.stepDown()
+		return
+	}
+	copy(l.commits[:], l.commits[1:])
+	l.commits[len(l.commits)-1] = g.vote.Commit
+	l.pressure = budget.None
+	for _, id := range g.config.Members() {
+		g.examine(id, l.follower(id))
+	}
+	l.fragile = g.lacksSpareVoter()
+	g.planPacing()
+	g.raft.Tick()
+	g.countUnsureAcks(0)
+	g.continueHandover()
+}
+
+// examine judges a follower's health, and gives up on a snapshot that is overdue.
+func (g *Group) examine(id object.ProxyID, f *follower) {
+	now := g.host.Now
+	if id == g.host.Self {
+		f.heard = now
+	}
+	if now-f.heard < silence {
+		g.lead.pressure = max(g.lead.pressure, f.pressure)
+	}
+	switch good := f.heard != 0 && now-f.heard < silence && f.unsure == 0 && !f.lagging && f.acked.any >= g.lead.commits[0]; {
+	case !good:
+		f.goodSince = 0
+	case f.goodSince == 0:
+		f.goodSince = now
+	}
+	allowed := snapshotTimeout + time.Duration(g.machine.Size()/snapshotRate)*time.Second
+	if f.snapshotAt != 0 && now-f.snapshotAt > allowed*time.Duration(min(f.snapshots, 10)) {
+		f.snapshotAt = 0
+		g.raft.ReportSnapshot(uint64(id), raft.SnapshotFailure)
+	}
+}
+
+func (g *Group) healthy(id object.ProxyID) bool {
+	f := g.lead.followers[id]
+	return f != nil && f.goodSince != 0 && f.unsure == 0 && !f.lagging
+}
+
+// Pressure is that on the memory of the group's fullest replica, as far as this one knows.
+func (g *Group) Pressure() budget.Pressure {
+	if g.lead == nil {
+		return g.host.Pressure
+	}
+	return max(g.host.Pressure, g.lead.pressure)
+}
+
+// followerNeeds reports whether a live follower still lacks the entry at index.
+func (g *Group) followerNeeds(index uint64) bool {
+	return g.lead != nil && slices.ContainsFunc(g.config.Members(), func(id object.ProxyID) bool {
+		f := g.lead.follower(id)
+		return f.heard != 0 && g.host.Now-f.heard < silence && f.acked.any < index
+	})
+}
+
+// Health is a leader's view of its group.
+type Health struct {
+	Members  []object.ProxyID
+	Healthy  []object.ProxyID // voters that are sure, prompt and caught up
+	Changing bool
+	Plan     uint64 // the version of the newest plan that the group has followed
+}
+
+// Health must only be called during a reign.
+func (g *Group) Health() Health {
+	return Health{
+		Members:  g.config.Members(),
+		Healthy:  slices.DeleteFunc(slices.Clone(g.config.Voters), func(id object.ProxyID) bool { return !g.healthy(id) }),
+		Changing: len(g.config.Outgoing)+len(g.config.Learners) > 0 || !g.configSettled(),
+		Plan:     g.config.Plan,
+	}
+}
+
+// Wall is the median of the voters' wall clocks, which no one clock can move far.
+// Only a leader that has lately heard most of them knows it.
+func (g *Group) Wall() (wall object.Millis, known bool) {
+	if g.lead == nil {
+		return 0, false
+	}
+	var epochs []object.Millis
+	for _, id := range g.config.Voters {
+		if id == g.host.Self {
+			epochs = append(epochs, g.host.Epoch(g.host.Wall))
+		} else if f := g.lead.followers[id]; f != nil && f.heard != 0 && g.host.Now-f.heard < silence {
+			epochs = append(epochs, f.epoch)
+		}
+	}
+	if len(epochs) <= len(g.config.Voters)/2 {
+		return 0, false
+	}
+	return g.host.Median(epochs), true
+}

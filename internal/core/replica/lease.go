@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// A follower that hears from its leader promises to vote for nobody else for
+// leaseTime. The leader counts that promise from when it sent the message, and
+// only for leaseTrusted, in case the two clocks run at different rates.
+// That leaves room for a heartbeat's interval and the longest round trip on Earth.
+// Proxies that disagree on these must not meet: see wire.Format.
+const (
+	leaseTime    = 600 * time.Millisecond
+	leaseTrusted = leaseTime * 9 / 10
+)
+
+// leasePromise is a follower's promise to a leader.
+type leasePromise struct {
+	to    object.ProxyID
+	term  uint64
+	at    time.Duration // on our clock
+	stamp time.Duration // on the leader's
+	// matched is how far our log is known, in this run, to agree with that leader's.
+	matched   uint64
+	syncDelay time.Duration // that came with its latest entries
+	fragile   bool          // what the leader last said of the group
+}
+
+func (g *leasePromise) runs(now time.Duration) bool { return g.to != 0 && now < g.at+leaseTime }
+
+// Leased reports whether no other replica can lead at this instant.
+func (g *Group) Leased() bool {
+	if !g.Serving() {
+		return false
+	}
+	if g.host.Now >= g.lead.leaseUntil {
+		g.renewLease()
+	}
+	return g.host.Now < g.lead.leaseUntil
+}
+
+func (g *Group) renewLease() {
+	g.lead.follower(g.host.Self).stamp.raise(uint64(g.host.Now), g.unsureState.cleared)
+	if stamp := g.agreed(func(f *follower) watermark { return f.stamp }); stamp != 0 {
+		g.lead.leaseUntil = time.Duration(stamp) + leaseTrusted
+	}
+}
+
+// bound reports whether a lease forbids voting for a candidate. A leader that
+// stands again has given up its own. A process that has just started may have
+// granted one that it does not remember.
+func (g *Group) bound(candidate object.ProxyID) bool {
+	now := g.host.Now
+	return now < g.host.started+leaseTime || g.promise.runs(now) && g.promise.to != candidate || g.Leased()
+}
+
+func (g *Group) hearLeader(from object.ProxyID, m *Message, in *raftpb.Message) {
+	if m.Term >= g.raft.BasicStatus().GetTerm() {
+		if g.promise.term != m.Term {
+			if last := g.promise; last.to != 0 && last.to != from && g.host.Now-last.at >= electionTimeout {
+				g.host.Suspect(last.to) // the next election need not wait for it to stand
+			}
+			g.promise = leasePromise{to: from, term: m.Term}
+		}
+		g.promise.at, g.promise.stamp = g.host.Now, max(g.promise.stamp, m.Stamp)
+		if len(m.Entries) > 0 {
+			g.promise.syncDelay = min(m.SyncDelay, maxSyncDelay)
+		}
+		g.candidacy.reset(g.host)
+		g.promise.fragile = m.Fragile
+		g.hearRejoin(m.Rejoin)
+		if m.Snapshot != nil {
+			g.log.offered = append(g.log.offered, m.Snapshot)
+		}
+		if in.GetType() == raftpb.MsgHeartbeat {
+			// The leader goes by what we once acknowledged, which an old disk may lack.
+			in.Commit = new(min(m.Commit, g.promise.matched))
+		}
+	}
+	g.step(in)
+}
+
+// addressLeader completes a follower's answer.
+func (g *Group) addressLeader(to object.ProxyID, m *raftpb.Message, out *Message) {
+	if to != g.promise.to || out.Term != g.promise.term {
+		return
+	}
+	out.Stamp = g.promise.stamp
+	if g.promise.syncDelay > 0 {
+		out.SyncDelay = max(g.host.drainedAt-g.promise.at, 0)
+	}
+	if m.GetType() == raftpb.MsgAppResp && !out.Reject {
+		g.promise.matched = max(g.promise.matched, out.Index)
+	}
+}

@@ -1,0 +1,114 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// The harness checks every lease after every hop, so most of these stories only
+// have to bring about a commit behind the old leader's back.
+
+func TestALeaseRunsOutDuringAPause(t *testing.T) {
+	g := five(t)
+	g.node(1).paused = true
+	g.commit(g.leader(2, 3, 4, 5), "x")
+	g.node(1).paused = false
+	g.recovers(1, 2, 3, 4, 5)
+}
+
+func TestALeaseIsDatedFromSending(t *testing.T) {
+	g := five(t)
+	late := g.intercept(func(l letter) bool { return l.to == 1 })
+	g.await("answers to a heartbeat", func() bool { return len(late.seen) >= 4 })
+	g.isolate(1)
+	g.run(time.Second)
+	g.deliver(1, late.seen)
+	g.commit(g.leader(2, 3, 4, 5), "x")
+}
+
+func TestNobodyVotesWhileItsLeaseRuns(t *testing.T) {
+	g := five(t)
+	term := g.node(1).Term()
+	g.intercept(func(l letter) bool { return l.from == 1 && l.to == 2 || l.from == 2 && l.to == 1 })
+	asked := g.watch(letter.asksForVote)
+	if g.run(10 * time.Second); len(asked.seen) == 0 || g.node(1).LeaderTerm() != term {
+		t.Fatalf("after %d requests for votes, the leader's reign went from %d to %d", len(asked.seen), term, g.node(1).LeaderTerm())
+	}
+}
+
+func TestNobodyStandsWhileItsLeaseRuns(t *testing.T) {
+	g := five(t)
+	g.isolate(1)
+	asked := g.watch(letter.asksForVote)
+	g.await("the lease's end", func() bool { return !g.node(1).Leased() })
+	if len(asked.seen) > 0 {
+		t.Fatalf("%d stood against its own promise", asked.seen[0].from)
+	}
+}
+
+func TestAPromiseOutlivesARestart(t *testing.T) {
+	g := five(t)
+	// 4 and 5 cannot hear the leader, and keep standing. Its lease rests on 2 and 3.
+	g.intercept(func(l letter) bool { return l.from == 1 && l.to >= 4 })
+	asked := g.watch(letter.asksForVote)
+	g.run(5 * time.Second)
+	g.isolate(1)
+	g.restart(2, 3)
+	g.deliver(2, asked.seen)
+	broken := g.watch(func(l letter) bool { return (l.from == 2 || l.from == 3) && (l.grantsVote() || l.asksForVote()) })
+	g.await("the lease's end", func() bool { return !g.node(1).Leased() })
+	if len(broken.seen) > 0 {
+		t.Fatalf("%d forgot its promise, and sent a %v", broken.seen[0].from, raftpb.MessageType(broken.seen[0].Type))
+	}
+	g.recovers(2, 3, 4, 5)
+}
+
+func TestAHandoverGivesUpTheLeaseFirst(t *testing.T) {
+	g := five(t)
+	invitation := g.watch(func(l letter) bool { return l.is(raftpb.MsgTimeoutNow) })
+	g.node(1).Yield([]id{3}, 0)
+	g.await("the invitation", func() bool { return len(invitation.seen) > 0 })
+	g.isolate(1)
+	invited := g.now
+	if g.commit(g.leader(3), "x"); g.now-invited > 500*time.Millisecond || !g.node(3).Planned() {
+		t.Fatalf("the heir took %v; planned: %v", g.now-invited, g.node(3).Planned())
+	}
+}
+
+func TestALateInvitationBreaksNoLease(t *testing.T) {
+	g := five(t)
+	invitation := g.intercept(func(l letter) bool { return l.is(raftpb.MsgTimeoutNow) })
+	g.node(1).Yield([]id{3}, 0)
+	g.await("the invitation", func() bool { return len(invitation.seen) > 0 })
+	away := g.isolate(3)
+	leader := g.leader(1, 2, 4, 5)
+	g.run(time.Second)
+	term := g.node(leader).LeaderTerm()
+	g.deliver(3, invitation.seen)
+	away.end()
+	if g.recovers(1, 2, 3, 4, 5); g.node(leader).LeaderTerm() != term {
+		t.Fatal("an invitation from an earlier term deposed the leader")
+	}
+}
+
+func TestALeaderWhoseSuccessorHasDiedSoonServesAgain(t *testing.T) {
+	for name, c := range map[string]struct {
+		noticed bool
+		limit   time.Duration
+	}{"silently": {false, time.Second}, "with a refused connection": {true, 300 * time.Millisecond}} {
+		t.Run(name, func(t *testing.T) {
+			g := five(t)
+			g.node(1).Yield([]id{3}, 0)
+			if g.crash(3); c.noticed {
+				g.node(1).host.Suspect(3)
+			}
+			died := g.now
+			if g.await("a leader that serves", g.node(1).Serving); g.now-died > c.limit {
+				t.Fatalf("nobody served for %v", g.now-died)
+			}
+			g.commit(1, "x")
+		})
+	}
+}

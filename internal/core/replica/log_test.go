@@ -1,0 +1,168 @@
+package replica_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+)
+
+func TestACommitNeedsAMajorityOfDisks(t *testing.T) {
+	g := five(t)
+	g.crash(4, 5)
+	g.node(3).diskStalls = true
+	g.node(1).Propose([]byte("x"))
+	if g.run(500 * time.Millisecond); g.has(1, "x") {
+		t.Fatal("an entry that is on two disks has committed")
+	}
+	g.node(3).diskStalls = false
+	g.await("the commit", func() bool { return g.has(1, "x") })
+}
+
+func TestProposalsAreNeverForwarded(t *testing.T) {
+	g := five(t)
+	g.node(2).Propose([]byte("x"))
+	if g.recovers(1, 2, 3, 4, 5); g.has(1, "x") {
+		t.Fatal("a follower's proposal has committed")
+	}
+}
+
+func TestThePreferredSurvivorTakesOver(t *testing.T) {
+	g := five(t)
+	g.prefer(1, 4, 5, 2, 3)
+	g.crash(1)
+	crashed := g.now
+	if next := g.leader(2, 3, 4, 5); next != 4 || g.now-crashed > 2*time.Second {
+		t.Fatalf("%d took over after %v", next, g.now-crashed)
+	}
+}
+
+func TestANewLeaderAppliesItsWholeLogFirst(t *testing.T) {
+	g := five(t)
+	g.commit(1, "x")
+	g.crash(1) // before anyone else knows of the commit
+	g.await("a reign", func() bool { return g.node(2).LeaderTerm() != 0 })
+	if !g.has(2, "x") {
+		t.Fatal("the new leader reigns without a committed entry")
+	}
+}
+
+func TestAFollowerFarBehindGetsASnapshot(t *testing.T) {
+	g := five(t)
+	g.crash(5)
+	g.run(2 * time.Second)
+	for i := range 500 {
+		g.commit(1, fmt.Sprint(i))
+	}
+	if kept := len(g.node(1).disk.Entries); kept >= 500 {
+		t.Errorf("the disk still has %d entries", kept)
+	}
+	snapshots := g.watch(func(l letter) bool { return l.is(raftpb.MsgSnap) })
+	g.start(5)
+	if g.recovers(1, 2, 3, 4, 5); len(snapshots.seen) != 1 {
+		t.Errorf("%d snapshots were sent", len(snapshots.seen))
+	}
+	g.restart(1, 2, 3, 4, 5)
+	g.recovers(1, 2, 3, 4, 5)
+}
+
+func TestWallIsTheMedianOfTheClocks(t *testing.T) {
+	g := five(t)
+	const year = 365 * 24 * time.Hour
+	g.node(1).wallError, g.node(2).wallError, g.node(3).wallError = year, year, -year
+	g.run(time.Second)
+	if wall, known := g.node(1).Wall(); !known || (time.Duration(wall-object.Millis(g.now.Milliseconds()))*time.Millisecond).Abs() > time.Second {
+		t.Errorf("Wall() = %v, %v at %v", wall, known, g.now)
+	}
+	g.isolate(1, 2)
+	g.run(1500 * time.Millisecond)
+	if wall, known := g.node(1).Wall(); known {
+		t.Errorf("two clocks of five were enough for %v", wall)
+	}
+}
+
+// votersOverTime replays the changes of members on a disk.
+func (g *group) votersOverTime(n id) (sets [][]id, joint bool) {
+	sets = [][]id{g.node(n).disk.Snapshot.Config.Voters}
+	for _, e := range g.node(n).disk.Entries {
+		var change raftpb.ConfChangeV2
+		if !e.Config {
+			continue
+		} else if err := proto.Unmarshal(e.Data, &change); err != nil {
+			g.Fatal(err)
+		}
+		voters := slices.Clone(sets[len(sets)-1])
+		for _, c := range change.GetChanges() {
+			voters = slices.DeleteFunc(voters, func(v id) bool { return v == id(c.GetNodeId()) })
+			if c.GetType() == raftpb.ConfChangeAddNode {
+				voters = append(voters, id(c.GetNodeId()))
+			}
+		}
+		slices.Sort(voters)
+		sets, joint = append(sets, voters), change.GetTransition() == raftpb.ConfChangeTransitionJointExplicit
+	}
+	return slices.CompactFunc(sets, slices.Equal), joint
+}
+
+// steer has whoever leads work toward some voters, until it is done.
+func (g *group) steer(voters []id, done func() bool) {
+	g.Helper()
+	g.await("the change of voters", func() bool {
+		for _, n := range g.nodes {
+			if n.Group != nil && !done() {
+				n.Reconfigure(replica.Plan{Voters: voters})
+			}
+		}
+		return done()
+	})
+}
+
+func (g *group) consistsOf(voters []id) func() bool {
+	return func() bool {
+		return slices.ContainsFunc(g.nodes, func(n *node) bool {
+			return n.Group != nil && n.Leased() && !n.Health().Changing && slices.Equal(n.Health().Members, voters)
+		})
+	}
+}
+
+func TestVotersAreSwappedInOneStep(t *testing.T) {
+	g := five(t)
+	next := []id{2, 3, 4, 6, 7} // without the leader
+	g.steer(next, g.consistsOf(next))
+	if sets, _ := g.votersOverTime(2); len(sets) != 2 {
+		t.Fatalf("the voters were %v in turn", sets)
+	}
+	g.crash(1, 5, 2, 3)
+	g.recovers(4, 6, 7)
+}
+
+func TestANewcomerThatIsSilentNeverVotes(t *testing.T) {
+	g := five(t)
+	g.crash(6)
+	end := g.now + 10*time.Second
+	g.steer([]id{1, 2, 3, 4, 6}, func() bool { return g.now > end })
+	if sets, _ := g.votersOverTime(1); len(sets) != 1 {
+		t.Fatalf("the voters were %v in turn", sets)
+	}
+	g.steer([]id{1, 2, 3, 4, 7}, g.consistsOf([]id{1, 2, 3, 4, 7}))
+}
+
+// A shelf's keeper encodes every entry into one buffer, and Raft does not promise to copy it.
+func TestAProposalsBufferMayBeUsedAgainAtOnce(t *testing.T) {
+	g := five(t)
+	buffer := []byte("one")
+	g.node(1).Propose(buffer)
+	copy(buffer, "two")
+	g.node(1).Propose(buffer)
+	clear(buffer)
+	g.restart(5)
+	if g.recovers(1, 2, 3, 4, 5); !slices.Equal(g.history, []string{"first", "one", "two", "last"}) {
+		t.Fatalf("the log has %q", g.history)
+	}
+}

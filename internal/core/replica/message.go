@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+//go:generate go tool -modfile=../../../tools/go.mod msgp -file message.go -o message_gen.go -io=false -tests=false
+//msgp:replace budget.Pressure with:uint8
+//msgp:tuple Message Rejoin
+
+// Incarnation tells one run of a proxy's process from all others. It is random
+// and never zero.
+type Incarnation uint64
+
+// Message is a Raft message, with what leases and rejoining add to it.
+type Message struct {
+	Group GroupID
+
+	Type       uint8 // a raftpb.MessageType
+	Term       uint64
+	LogTerm    uint64
+	Index      uint64
+	Commit     uint64
+	Reject     bool
+	RejectHint uint64
+	Context    []byte
+	Entries    []Entry
+	Snapshot   *Snapshot
+
+	// CommitTerm, in a request for a vote, is the term of the entry at Commit.
+	CommitTerm uint64
+	// Stamp, from a leader, is its monotonic clock. From a follower, it is the
+	// latest stamp that it has had in this term, on which it granted a lease.
+	Stamp time.Duration
+	// SyncDelay, from a leader, is how long the follower may put off its sync. From
+	// a follower, it is how long that was put off since it got Stamp.
+	SyncDelay time.Duration
+	// Wall is the sender's wall clock.
+	Wall object.Millis
+	// Unsure is set while the sender cannot know that its disk is current.
+	Unsure Incarnation
+	Rejoin Rejoin
+	// Lagging is set while the sender's disk is too slow for it to lead.
+	Lagging bool
+	// Pressure is that on the sender's memory.
+	Pressure budget.Pressure
+	// Fragile, from a leader, says that one more restart would strand the group.
+	Fragile bool
+	// Early is set while the sender's atlas is from before atlas.Secured.
+	Early bool
+}
+
+// Rejoin tells a restarted replica that it is current once it holds the
+// committed entry at Index. In a vote, For names the candidate's incarnation.
+type Rejoin struct {
+	For   Incarnation
+	Index uint64
+}

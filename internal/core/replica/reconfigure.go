@@ -1,0 +1,195 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+const (
+	// handoverTime bounds a handover. After it the leader steps down regardless.
+	handoverTime = 1500 * time.Millisecond
+	// transfereeTimeout is how long a voter may be silent and still be handed anything.
+	transfereeTimeout = heartbeatEvery + ballotTime
+	// steadiness is how long a preferred voter must have been healthy before
+	// leadership returns to it.
+	steadiness = 2 * time.Second
+)
+
+// Members lists every proxy in the configuration, in ascending order.
+func (c *Config) Members() []object.ProxyID {
+	members := slices.Concat(c.Voters, c.Outgoing, c.Learners)
+	slices.Sort(members)
+	return slices.Compact(members)
+}
+
+func (c *Config) votes(id object.ProxyID) bool {
+	return slices.Contains(c.Voters, id) || slices.Contains(c.Outgoing, id)
+}
+
+func (c *Config) has(id object.ProxyID) bool { return c.votes(id) || slices.Contains(c.Learners, id) }
+
+// halves lists the sets of voters that must each agree.
+func (c *Config) halves() [][]object.ProxyID {
+	if len(c.Outgoing) == 0 {
+		return [][]object.ProxyID{c.Voters}
+	}
+	return [][]object.ProxyID{c.Voters, c.Outgoing}
+}
+
+// Plan is the voters that a group should have. A later plan has a higher version.
+type Plan struct {
+	Version uint64
+	Voters  []object.ProxyID
+}
+
+// Outdated reports whether the group has already followed a later plan.
+func (g *Group) Outdated(plan Plan) bool { return plan.Version < g.config.Plan }
+
+// configSettled reports whether a leader has no change of members under way, and a
+// majority has stored that the last one is committed.
+func (g *Group) configSettled() bool { return !g.lead.reconfigured && g.applied >= g.lead.configIndex }
+
+// Reconfigure takes a leader's next step toward a plan: newcomers catch up as learners,
+// and then all swaps happen in one joint change. No other set of voters ever
+// exists, so a rule that the old and new sets keep is always kept.
+//
+// Each step records the plan's version in the log, so that a later leader who has
+// missed that plan cannot take the group back to voters that have been let go.
+func (g *Group) Reconfigure(plan Plan) {
+	if !g.Serving() || g.applied < g.lead.configIndex || len(plan.Voters) == 0 {
+		return
+	}
+	switch {
+	case g.lead.reconfigured:
+		g.Advance()
+		if g.lead != nil {
+			g.lead.reconfigured, g.lead.configIndex = false, g.log.last()+1
+			g.Propose(nil)
+		}
+	case len(g.config.Outgoing) == 0:
+		g.approach(plan)
+	case slices.Contains(g.config.Voters, g.host.Self):
+		g.proposeConfig(g.config.Plan, raftpb.ConfChangeTransitionAuto, nil) // which ends the joint configuration
+	default: // it is on its way out, and leaves that to one that stays
+		g.Yield(slices.Concat(plan.Voters, g.config.Voters), 0)
+	}
+}
+
+// approach proposes the next change to a configuration that is not joint, if one is due.
+func (g *Group) approach(plan Plan) {
+	if g.Outdated(plan) {
+		return
+	}
+	voters := plan.Voters
+	newcomers, transfers := without(voters, g.config.Voters), without(g.config.Voters, voters)
+	strangers, unwanted := without(newcomers, g.config.Learners), without(g.config.Learners, voters)
+	switch {
+	case len(strangers) > 0:
+		g.proposeConfig(plan.Version, raftpb.ConfChangeTransitionAuto, changes(raftpb.ConfChangeAddLearnerNode, strangers[:1]))
+	case len(unwanted) > 0:
+		g.proposeConfig(plan.Version, raftpb.ConfChangeTransitionAuto, changes(raftpb.ConfChangeRemoveNode, unwanted[:1]))
+	case len(newcomers)+len(transfers) > 0 && count(newcomers, g.healthy) == len(newcomers) && count(voters, g.healthy) > len(voters)/2:
+		g.proposeConfig(plan.Version, raftpb.ConfChangeTransitionJointExplicit,
+			append(changes(raftpb.ConfChangeAddNode, newcomers), changes(raftpb.ConfChangeRemoveNode, transfers)...))
+	case plan.Version > g.config.Plan:
+		// This changes no member. It shuts out the plans in between, which were never begun.
+		g.proposeConfig(plan.Version, raftpb.ConfChangeTransitionAuto, changes(raftpb.ConfChangeUpdateNode, []object.ProxyID{g.host.Self}))
+	}
+}
+
+func without(ids, unwanted []object.ProxyID) []object.ProxyID {
+	var rest []object.ProxyID
+	for _, id := range ids {
+		if !slices.Contains(unwanted, id) {
+			rest = append(rest, id)
+		}
+	}
+	return rest
+}
+
+func changes(kind raftpb.ConfChangeType, ids []object.ProxyID) []*raftpb.ConfChangeSingle {
+	var out []*raftpb.ConfChangeSingle
+	for _, id := range ids {
+		out = append(out, &raftpb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(uint64(id))})
+	}
+	return out
+}
+
+func (g *Group) proposeConfig(plan uint64, transition raftpb.ConfChangeTransition, changes []*raftpb.ConfChangeSingle) {
+	g.Advance()
+	if g.lead != nil {
+		g.lead.configIndex = g.log.last() + 1
+		change := &raftpb.ConfChangeV2{Transition: transition.Enum(), Changes: changes, Context: binary.BigEndian.AppendUint64(nil, plan)}
+		if g.raft.ProposeConfChange(change) != nil {
+			g.stepDown()
+		}
+	}
+}
+
+func (g *Group) applyConfig(e *raftpb.Entry) {
+	var change raftpb.ConfChangeV2
+	must(proto.Unmarshal(e.GetData(), &change))
+	g.config = fromRaftConfig(g.raft.ApplyConfChange(&change), binary.BigEndian.Uint64(change.GetContext()))
+	g.applied = e.GetIndex()
+	if g.lead == nil {
+		return
+	}
+	g.lead.reconfigured = true
+	for id := range g.lead.followers {
+		if !g.config.has(id) {
+			delete(g.lead.followers, id)
+		}
+	}
+	if !g.config.votes(g.host.Self) {
+		g.lead = nil
+		g.candidacy.reset(g.host)
+	}
+}
+
+// Return hands leadership to the first steady voter that is preferred to this one.
+func (g *Group) Return(order []object.ProxyID) {
+	g.Yield(before(order, g.host.Self), steadiness)
+}
+
+// Yield hands leadership to the first of some proxies that is a voter and has
+// been healthy for a while. The lease is given up at once.
+func (g *Group) Yield(order []object.ProxyID, steady time.Duration) {
+	if g.lead == nil || g.lead.transferee != 0 {
+		return
+	}
+	for _, id := range order {
+		if id != g.host.Self && slices.Contains(g.config.Voters, id) && g.healthy(id) && !g.missing(id) && g.host.Now-g.lead.followers[id].goodSince >= steady {
+			g.lead.transferee, g.lead.transferSince = id, g.host.Now
+			return
+		}
+	}
+}
+
+// missing reports whether a follower has probably just died.
+func (g *Group) missing(id object.ProxyID) bool {
+	return g.host.suspected(id) || g.host.Now-g.lead.follower(id).heard > transfereeTimeout
+}
+
+// continueHandover invites the heir once what was under way has been answered. An
+// invitation cannot be taken back, so only a new term makes up for an heir that is missing.
+func (g *Group) continueHandover() {
+	l := g.lead
+	if l == nil || l.transferee == 0 {
+		return
+	}
+	switch waited := g.host.Now - l.transferSince; {
+	case waited > handoverTime:
+		g.stepDown()
+	case g.missing(l.transferee) && !g.host.DiskLags():
+		g.campaignAgain()
+	case !l.transfereeInvited && waited > 0 && (g.applied == g.log.last() || waited > ballotTime):
+		l.transfereeInvited = true
+		g.raft.TransferLeader(uint64(l.transferee))
+	}
+}

@@ -1,0 +1,140 @@
+package replica_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/halden-market/fletch/internal/core/replica"
+)
+
+var (
+	withFive = []id{1, 2, 3, 4, 5}
+	withSix  = []id{1, 2, 3, 4, 6}
+)
+
+// follow has the group carry out a plan in full.
+func (g *group) follow(version uint64, voters []id) {
+	g.Helper()
+	g.await("the plan", func() bool {
+		for _, n := range g.nodes {
+			if n.Group != nil && !n.paused {
+				n.Reconfigure(replica.Plan{Version: version, Voters: voters})
+			}
+		}
+		return g.consistsOf(voters)() && g.node(g.leader(voters...)).Health().Plan == version
+	})
+}
+
+func (l letter) isRaft() bool { return raftpb.MessageType_name[int32(l.Type)] != "" }
+
+// askRelease has a replica ask 1 once, and leaves time for the answer.
+func (g *group) askRelease(replyTo id) {
+	g.Helper()
+	g.await("the question", func() bool { return g.node(replyTo).AskRelease(1) })
+	g.run(100 * time.Millisecond)
+}
+
+func TestAGroupNeverGoesBackToAnOlderPlan(t *testing.T) {
+	g := five(t)
+	g.follow(3, withFive) // the second plan, with 6, was never begun
+	g.restart(2, 3)
+	g.run(3 * time.Second)
+	g.crash(1)
+	leader := g.node(g.leader(2, 3, 4, 5))
+	for range 1000 {
+		leader.Reconfigure(replica.Plan{Version: 2, Voters: withSix})
+		g.step()
+	}
+	if members := leader.Health().Members; !slices.Equal(members, withFive) {
+		t.Fatalf("the members are %v", members)
+	}
+}
+
+func TestASnapshotCarriesThePlan(t *testing.T) {
+	g := five(t)
+	g.follow(3, withFive)
+	g.follow(4, withSix)
+	if plan := g.node(6).disk.Snapshot.Config.Plan; plan < 3 {
+		t.Fatalf("a newcomer's snapshot has plan %d", plan)
+	}
+}
+
+func TestOnlyAReplicaThatWasLetGoIsReleased(t *testing.T) {
+	g := five(t)
+	deaf := g.intercept(func(l letter) bool { return l.to == 5 && l.isRaft() })
+	g.askRelease(5)
+	if g.node(5).Released() {
+		t.Fatal("a voter was released")
+	}
+	deaf.end()
+	g.follow(2, withSix)
+	g.askRelease(5)
+	if !g.node(5).Released() {
+		t.Fatal("a former voter was not released")
+	}
+}
+
+func TestALateReleaseIsVoid(t *testing.T) {
+	g := five(t)
+	g.follow(2, withSix)
+	g.run(time.Second)
+	late := g.intercept(func(l letter) bool { return l.to == 5 })
+	g.askRelease(5)
+	late.end()
+	g.follow(3, withFive)
+	g.isolate(5)
+	g.deliver(5, late.seen)
+	g.run(100 * time.Millisecond)
+	if len(late.seen) == 0 || g.node(5).Released() {
+		t.Fatalf("after %d late answers, a voter was released", len(late.seen))
+	}
+}
+
+func TestADeposedLeaderReleasesNobody(t *testing.T) {
+	g := five(t)
+	g.follow(2, withSix)
+	g.node(1).paused = true
+	g.intercept(func(l letter) bool { return l.to == 1 && l.from != 5 })
+	g.leader(2, 3, 4, 6)
+	g.follow(3, []id{2, 3, 4, 5, 6})
+	g.intercept(func(l letter) bool { return (l.from == 5 || l.to == 5) && l.isRaft() })
+	g.askRelease(5)
+	g.node(1).paused = false
+	g.run(100 * time.Millisecond)
+	if g.node(5).Released() {
+		t.Fatal("a voter was released")
+	}
+}
+
+func TestALateSnapshotDoesNotBringBackAnErasedVoter(t *testing.T) {
+	g := five(t)
+	late := g.watch(func(l letter) bool { return l.to == 6 && l.Snapshot != nil })
+	g.follow(2, withSix)
+	late.end()
+	g.follow(3, withFive)
+	g.askRelease(6)
+	n := g.node(6)
+	n.Erase()
+	n.sync()
+	g.restart(6)
+	g.deliver(6, late.seen)
+	g.run(100 * time.Millisecond)
+	if len(late.seen) == 0 || n.disk.Snapshot != nil {
+		t.Fatalf("after %d late snapshots it has %+v", len(late.seen), n.disk.Snapshot)
+	}
+}
+
+func TestAFrozenReplicaStaysSilentAfterARestart(t *testing.T) {
+	g := five(t)
+	g.node(5).Freeze()
+	g.await("the disk", g.node(5).Frozen)
+	g.restart(5)
+	frozenAt := g.now
+	g.run(5 * time.Second)
+	if heard := g.node(1).HeardAll(func(id) bool { return false }); heard == 0 || heard > frozenAt {
+		t.Fatalf("the leader last heard all voters at %v, and one froze at %v", heard, frozenAt)
+	}
+}

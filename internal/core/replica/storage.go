@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"io"
+	"log"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// How many segments' worth of applied log stays in memory: always, and at most for
+// a follower that is catching up.
+const (
+	segmentsKept     = 3
+	segmentsForPeers = 64
+)
+
+// entryOverhead is roughly what an entry costs in memory beyond its data.
+const entryOverhead = 160
+
+// storage is the recent log, in memory. The disk is only read at a restart.
+type storage struct {
+	*raft.MemoryStorage
+	group *Group
+
+	// outgoing has the snapshots that Raft has asked for and not yet sent.
+	outgoing []*Snapshot
+	// offered has those that leaders have sent, until Raft has accepted or ignored them.
+	offered []*Snapshot
+
+	segments        []segment // the full ones in memory
+	inSegment       int       // bytes applied since the last of those
+	sinceCheckpoint int
+	bytes           int // of all the entries in memory, applied or not
+}
+
+// segment is a stretch of applied log. One large entry can make it many times Host.Segment.
+type segment struct {
+	last  uint64
+	bytes int
+}
+
+var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+// Snapshot freezes the state for a follower that is too far behind.
+func (s *storage) Snapshot() (*raftpb.Snapshot, error) {
+	snapshot := s.snapshot()
+	s.outgoing = append(s.outgoing, snapshot)
+	return toRaftSnapshot(snapshot), nil
+}
+
+func (s *storage) snapshot() *Snapshot {
+	g := s.group
+	term, err := s.Term(g.applied)
+	must(err)
+	return &Snapshot{Index: g.applied, Term: term, Config: g.config, Image: g.machine.Snapshot()}
+}
+
+func snapshotAt(snapshots []*Snapshot, index uint64) *Snapshot {
+	return snapshots[slices.IndexFunc(snapshots, func(s *Snapshot) bool { return s.Index == index })]
+}
+
+func (s *storage) reset(snapshot *Snapshot) {
+	must(s.ApplySnapshot(toRaftSnapshot(snapshot)))
+	s.segments, s.inSegment, s.sinceCheckpoint, s.bytes = nil, 0, 0, 0
+}
+
+func (s *storage) append(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	if first := entries[0].GetIndex(); first <= s.last() {
+		replaced, err := s.Entries(first, s.last()+1, math.MaxUint64)
+		must(err)
+		s.bytes -= entryBytes(replaced)
+	}
+	must(s.Append(entries))
+	s.bytes += entryBytes(entries)
+}
+
+func entryBytes(entries []*raftpb.Entry) (bytes int) {
+	for _, e := range entries {
+		bytes += len(e.GetData()) + entryOverhead
+	}
+	return bytes
+}
+
+// Memory estimates the bytes that the replica keeps: its state and its recent log.
+func (g *Group) Memory() int { return g.machine.Size() + g.log.bytes }
+
+func (s *storage) last() uint64 {
+	last, err := s.LastIndex()
+	must(err)
+	return last
+}
+
+func (s *storage) applied(bytes int) {
+	s.inSegment += bytes + entryOverhead
+	s.sinceCheckpoint += bytes + entryOverhead
+	if s.inSegment >= s.group.host.Segment {
+		s.segments, s.inSegment = append(s.segments, segment{s.group.applied, s.inSegment}), 0
+	}
+}
+
+// shorten bounds the log in memory and on disk. A checkpoint waits until the log
+// has outgrown the state, so that its cost per entry is constant.
+func (s *storage) shorten() {
+	g := s.group
+	kept := s.inSegment
+	for _, full := range s.segments {
+		kept += full.bytes
+	}
+	// A large state takes long to send, and its follower then needs all that came meanwhile.
+	forPeers := segmentsForPeers*g.host.Segment + g.machine.Size()/8
+	for kept > segmentsKept*g.host.Segment && (kept > forPeers || !g.followerNeeds(s.segments[0].last)) {
+		must(s.Compact(s.segments[0].last))
+		kept -= s.segments[0].bytes
+		s.bytes -= s.segments[0].bytes
+		s.segments = s.segments[1:]
+	}
+	// The ID staggers the groups of one proxy, whose logs grow at similar rates.
+	// A restart has this much log in memory beside the state.
+	if s.sinceCheckpoint > (8+int(g.id%8))*g.host.Segment+g.machine.Size() {
+		s.sinceCheckpoint = 0
+		g.host.checkpoints = append(g.host.checkpoints, Checkpoint{g.id, s.snapshot()})
+	}
+}

@@ -1,0 +1,213 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// A replica that has just started cannot know that its disk is current. It may
+// have forgotten entries that it acknowledged, and votes that are still in
+// flight. So it says in every message that it is unsure, and
+//
+//	an unsure replica's word counts only in a quorum that is one larger.
+//
+// Three sure voters of five, or any four, share a voter that has forgotten
+// nothing with every earlier quorum, even if one disk is stale. The one rule
+// covers votes, acknowledgements and leases, a single restart and a power cut
+// everywhere. Before it settles for four, a group waits a moment for the fifth,
+// since all five outvote two stale disks.
+//
+// A replica is sure again once it holds a committed entry that the leader
+// proposed after hearing of its restart. That entry follows all that it can have
+// forgotten, and defeats any candidate that still carries its forgotten vote.
+//
+// "One disk is stale" means one at a time. So an unsure word soon expires: a
+// paused leader could otherwise collect one from each replica in turn.
+
+// grace is how long a group waits for all its voters before it relies on some
+// that are unsure.
+const grace = time.Second
+
+// unsureLife is how long an unsure word counts, from when it was asked for.
+const unsureLife = 2 * time.Second
+
+// unsureState is a replica's standing since its process started.
+type unsureState struct {
+	cleared     bool
+	rejoinIndex uint64 // it is cleared on applying this index; 0 until a leader names one
+}
+
+// watermark is the highest value that a replica has asserted: while it was sure, and at all.
+type watermark struct{ sure, any uint64 }
+
+func (w *watermark) raise(value uint64, sure bool) {
+	w.any = max(w.any, value)
+	if sure {
+		w.sure = max(w.sure, value)
+	}
+}
+
+// Sure reports whether the replica's word counts in full.
+func (g *Group) Sure() bool { return g.unsureState.cleared }
+
+func (g *Group) unsure() Incarnation {
+	if g.unsureState.cleared {
+		return 0
+	}
+	return g.host.incarnation
+}
+
+func (g *Group) hearRejoin(v Rejoin) {
+	if v.For == g.host.incarnation && !g.unsureState.cleared {
+		g.unsureState.rejoinIndex = v.Index
+		g.checkRejoined()
+	}
+}
+
+// checkRejoined makes the replica sure once it has applied an entry from after its
+// start: the one that a leader vouched with, or the first of its own reign.
+func (g *Group) checkRejoined() {
+	if g.unsureState.cleared || g.LeaderTerm() == 0 && (g.unsureState.rejoinIndex == 0 || g.applied < g.unsureState.rejoinIndex) {
+		return
+	}
+	g.becomeSure()
+}
+
+// ConfirmDisk takes an operator's word that the disk has all that it ever stored, and
+// reports whether the replica was unsure of that.
+func (g *Group) ConfirmDisk() bool {
+	if g.unsureState.cleared || g.applied == 0 {
+		return false
+	}
+	g.becomeSure()
+	return true
+}
+
+func (g *Group) becomeSure() {
+	g.unsureState.cleared = true
+	if g.lead != nil {
+		self := g.lead.follower(g.host.Self)
+		self.unsure, self.acked.sure = 0, self.acked.any
+		g.acknowledge(g.host.Self, self.acked.any)
+	}
+}
+
+// noteIncarnation puts a follower on probation when it turns out to have restarted.
+func (g *Group) noteIncarnation(id object.ProxyID, f *follower, unsure Incarnation) {
+	if unsure == f.unsure {
+		return
+	}
+	f.unsure = unsure
+	if unsure == 0 {
+		return
+	}
+	f.goodSince, f.acked.any = 0, f.acked.sure
+	g.lead.lastUnsure = g.host.Now
+	if id != g.host.Self {
+		// What Advance sends must not vouch for this incarnation with the last one's entry.
+		f.rejoinIndex = ^uint64(0)
+		g.Advance()
+		if g.lead != nil && !g.lead.transfereeInvited { // otherwise the next leader will see to it
+			f.rejoinIndex = g.log.last() + 1
+			g.Propose(nil)
+		}
+	}
+}
+
+// wideQuorum is how many of n voters must agree when some of them are unsure.
+func wideQuorum(n int, patient bool) int {
+	if patient {
+		return n
+	}
+	return min(n/2+2, n)
+}
+
+// agreed is the highest value that a quorum has asserted, in both halves of a
+// joint configuration.
+func (g *Group) agreed(of func(*follower) watermark) uint64 {
+	patient := g.host.Now-g.lead.lastUnsure < grace
+	agreed := ^uint64(0)
+	for _, voters := range g.config.halves() {
+		sure, all := make([]uint64, 0, 8), make([]uint64, 0, 8)
+		for _, id := range voters {
+			f := g.lead.follower(id)
+			w := of(f)
+			if id != g.host.Self && g.host.Now-time.Duration(f.stamp.any) > unsureLife {
+				w.any = w.sure
+			}
+			sure, all = append(sure, w.sure), append(all, w.any)
+		}
+		slices.Sort(sure)
+		slices.Sort(all)
+		n := len(voters)
+		agreed = min(agreed, max(sure[n-(n/2+1)], all[n-wideQuorum(n, patient)]))
+	}
+	return agreed
+}
+
+// countUnsureAcks shows Raft the acknowledgements of unsure replicas, but only
+// as far as entries are committed by our rule: so far, counting them is harmless.
+// It takes the follower that has just spoken, if any.
+func (g *Group) countUnsureAcks(speaker object.ProxyID) {
+	if g.lead == nil || !g.anyUnsure() {
+		return
+	}
+	committed := g.raft.BasicStatus().GetCommit()
+	safe := max(committed, g.agreed(func(f *follower) watermark { return f.acked }))
+	for _, id := range g.config.Members() {
+		if g.lead == nil {
+			return
+		}
+		if f := g.lead.follower(id); f.acked.any > f.acked.sure && (id == speaker || safe > committed) {
+			g.acknowledge(id, min(f.acked.any, safe))
+		}
+	}
+}
+
+func (g *Group) anyUnsure() bool {
+	for _, f := range g.lead.followers {
+		if f.acked.any > f.acked.sure {
+			return true
+		}
+	}
+	return false
+}
+
+func (g *Group) acknowledge(from object.ProxyID, index uint64) {
+	g.step(toRaftMessage(from, g.host.Self, &Message{Type: uint8(raftpb.MsgAppResp), Term: g.lead.term, Index: index}))
+}
+
+// countUnsureVotes shows Raft the votes of unsure replicas once they are part of
+// a wide quorum. The waiting for all voters is done in the pre-vote.
+func (g *Group) countUnsureVotes() {
+	b, now := &g.candidacy.ballot, g.host.Now
+	if len(b.withheld) == 0 || b.kind == raftpb.MsgVoteResp && now-g.candidacy.votedAt > unsureLife {
+		return
+	}
+	leaderless := now - max(g.candidacy.since, g.host.started) - electionTimeout
+	patient := b.kind == raftpb.MsgPreVoteResp &&
+		(leaderless < grace || now-b.opened < ballotTime || b.vetoed && leaderless < vetoTime)
+	for _, voters := range g.config.halves() {
+		if count(voters, func(id object.ProxyID) bool { return slices.Contains(b.granted, id) }) < wideQuorum(len(voters), patient) {
+			return
+		}
+	}
+	withheld := b.withheld
+	b.withheld = nil
+	for _, vote := range withheld {
+		g.step(vote)
+	}
+}
+
+func count[T any](items []T, counts func(T) bool) (n int) {
+	for _, item := range items {
+		if counts(item) {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,293 @@
+package replica_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func (g *group) whole(leader id) {
+	g.Helper()
+	g.await("five healthy voters", func() bool { return g.node(leader).Leased() && len(g.node(leader).Health().Healthy) == 5 })
+}
+
+func TestARestartCostsNoElection(t *testing.T) {
+	g := five(t)
+	term := g.node(1).LeaderTerm()
+	g.restart(2, 3)
+	g.run(time.Second)
+	g.whole(1)
+	g.crash(4, 5)
+	if g.commit(1, "x"); g.node(1).LeaderTerm() != term {
+		t.Fatal("there was an election")
+	}
+}
+
+func TestAnOldDiskCatchesUp(t *testing.T) {
+	g := five(t)
+	rollBack := g.backup(3)
+	g.commit(1, "x")
+	g.run(time.Second)
+	rollBack() // the next heartbeat commits beyond its log
+	g.recovers(1, 2, 3, 4, 5)
+}
+
+func TestAnOldDiskCannotElectALeader(t *testing.T) {
+	g := five(t)
+	rollBack := g.backup(3)
+	cut := g.isolate(4, 5)
+	g.commit(1, "x")
+	g.crash(1, 2)
+	rollBack()
+	cut.end()
+	g.staysLeaderless() // none of 3, 4 and 5 has x
+	g.start(2)
+	g.recovers(2, 3, 4, 5)
+}
+
+func TestAnOldDiskCannotReviveADeposedLeader(t *testing.T) {
+	g := five(t)
+	g.prefer(1, 3, 4, 5, 2)
+	rollBack := g.backup(4)
+	cut := g.isolate(1, 2)
+	g.commit(g.leader(3), "x")
+	rollBack()
+	cut.end()
+	cut = g.isolate(1, 2, 4)
+	if g.node(1).LeaderTerm() == 0 {
+		t.Fatal("the story needs a leader that does not know that it is deposed")
+	}
+	g.node(1).Propose([]byte("lost"))
+	g.run(5 * time.Second)
+	cut.end()
+	g.recovers(1, 2, 3, 4, 5)
+}
+
+// The replica has lost no entry here, so a round of heartbeats finds nothing amiss.
+func TestAForgottenVoteIsStillInFlight(t *testing.T) {
+	g := five(t)
+	rollBack := g.backup(4)
+	cut := g.isolate(1, 3)
+	votes := g.intercept(func(l letter) bool { return l.is(raftpb.MsgVoteResp) })
+	g.await("the votes of 4 and 5 for 2", func() bool { return len(votes.seen) == 2 })
+	g.node(2).paused = true
+	rollBack()
+	cut.end()
+	cut = g.isolate(1, 3, 4)
+	g.run(400 * time.Millisecond)
+	if g.node(1).LeaderTerm() == 0 {
+		t.Fatal("the story needs the old leader to go on")
+	}
+	g.node(1).Propose([]byte("x"))
+	if g.run(100 * time.Millisecond); g.has(1, "x") {
+		t.Fatal("an entry has committed, though 2 is about to win without it")
+	}
+	g.deliver(2, votes.seen)
+	g.node(2).paused = false
+	votes.end()
+	cut.end()
+	g.recovers(1, 2, 3, 4, 5)
+}
+
+func TestAnOldDiskCannotWinATermTwice(t *testing.T) {
+	g := five(t)
+	rollBack := g.backup(2)
+	g.intercept(func(l letter) bool { return l.asksForVote() && l.from != 2 })
+	away := g.isolate(1)
+	onlyTo5 := g.intercept(func(l letter) bool { return l.from == 2 && l.to != 5 && !l.asksForVote() })
+	g.await("2 to win", func() bool { return g.node(2).Leader() == 2 })
+	g.node(2).Propose([]byte("lost"))
+	g.run(100 * time.Millisecond)
+
+	rollBack()
+	g.isolate(5)
+	onlyTo5.end()
+	g.run(1100 * time.Millisecond) // until 1 has given up
+	away.end()
+	g.recovers(1, 2, 3, 4)
+}
+
+func TestVotesForAnEarlierRunDoNotCount(t *testing.T) {
+	g := five(t)
+	rollBack := g.backup(2)
+	g.commit(1, "x")
+	g.crash(1)
+	preVotes := g.watch(func(l letter) bool { return l.is(raftpb.MsgPreVoteResp) })
+	votes := g.intercept(func(l letter) bool { return l.is(raftpb.MsgVoteResp) })
+	g.await("three votes for 2", func() bool { return len(votes.seen) == 3 })
+
+	rollBack()
+	g.isolate(2)
+	earned := slices.Concat(preVotes.seen, votes.seen)
+	for range 1000 {
+		g.deliver(2, earned)
+		if g.step(); g.node(2).Leader() == 2 {
+			t.Fatal("2 leads without x, on votes that it earned with x")
+		}
+	}
+}
+
+func TestAnEmptyReplicaDoesNotVote(t *testing.T) {
+	g := five(t)
+	asked := g.watch(letter.asksForVote)
+	g.crash(1)
+	g.leader(2)
+	granted := g.watch(func(l letter) bool { return l.from == 6 && l.grantsVote() })
+	for _, l := range asked.seen {
+		g.deliver(6, []letter{{l.from, 6, l.Message}})
+	}
+	if g.run(time.Second); len(granted.seen) > 0 {
+		t.Fatal("it voted")
+	}
+}
+
+// oneAtATime rolls back each replica, lets it hear only some old messages, and
+// then has it catch up and serve for a good while before the next.
+func (g *group) oneAtATime(rollBacks map[id]func(), old []letter, awake ...id) {
+	for _, n := range awake {
+		if rollBacks[n] == nil {
+			continue
+		}
+		rollBacks[n]()
+		deaf := g.intercept(func(l letter) bool { return l.to == n || l.from == n && slices.Contains(awake, l.to) })
+		g.run(1300 * time.Millisecond)
+		g.deliver(n, old)
+		g.run(50 * time.Millisecond)
+		deaf.end()
+		g.run(10 * time.Second)
+		g.await("it to be sure", func() bool { return len(g.node(g.leader(awake...)).Health().Healthy) == len(awake) })
+	}
+}
+
+func TestUnsureAcknowledgementsExpire(t *testing.T) {
+	g := five(t)
+	g.prefer(1, 3, 4, 5, 2)
+	rollBacks := map[id]func(){3: g.backup(3), 4: g.backup(4), 5: g.backup(5)}
+	cut := g.isolate(1, 2)
+	g.node(1).Propose([]byte("lost"))
+	g.run(20 * time.Millisecond)
+	old := slices.DeleteFunc(slices.Clone(cut.seen), func(l letter) bool { return l.from != 1 })
+	g.node(1).paused = true
+	g.commit(g.leader(3), "x")
+	cut.end()
+
+	// All that waits for 1 when it wakes is five acknowledgements of its entry.
+	term := g.node(1).Term()
+	news := g.intercept(func(l letter) bool { return l.to == 1 && l.Term > term })
+	g.oneAtATime(rollBacks, old, 2, 3, 4, 5)
+	g.node(1).paused = false
+	g.run(time.Second)
+	news.end()
+	g.recovers(1, 2, 3, 4, 5)
+}
+
+func TestUnsureVotesExpire(t *testing.T) {
+	g := five(t)
+	rollBacks := map[id]func(){3: g.backup(3), 4: g.backup(4), 5: g.backup(5)}
+	requests := g.intercept(func(l letter) bool { return l.from == 2 && l.is(raftpb.MsgVote) })
+	g.restart(1)
+	g.prefer(2, 3, 4, 5, 1)
+	g.await("2 to stand", func() bool { return len(requests.seen) > 0 })
+	g.node(2).paused = true
+	news := g.intercept(func(l letter) bool { return l.to == 2 && !l.grantsVote() })
+	g.commit(g.leader(3, 4, 5), "x")
+	g.run(time.Second)
+
+	g.oneAtATime(rollBacks, requests.seen, 1, 3, 4, 5)
+	g.node(2).paused = false
+	g.run(time.Second)
+	news.end()
+	g.recovers(1, 2, 3, 4, 5)
+}
+
+// blackout commits x on 1, 2 and 3 alone, and cuts all power. The disks of some
+// of them go back to before x.
+func (g *group) blackout(stale ...id) {
+	var rollBacks []func()
+	for _, n := range stale {
+		rollBacks = append(rollBacks, g.backup(n))
+	}
+	g.crash(4, 5)
+	g.commit(1, "x")
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	g.crash(1, 2, 3)
+	g.prefer(5, 4, 3, 2, 1) // the worst logs stand first
+}
+
+func TestAfterAPowerCutFourOutvoteOneOldDisk(t *testing.T) {
+	g := five(t)
+	g.blackout(3)
+	g.start(3, 4, 5)
+	g.staysLeaderless()
+	g.start(2)
+	g.recovers(2, 3, 4, 5)
+}
+
+func TestAfterAPowerCutFiveOutvoteTwoOldDisks(t *testing.T) {
+	g := five(t)
+	g.blackout(2, 3)
+	g.start(1, 2, 3, 4, 5)
+	g.recovers(1, 2, 3, 4, 5)
+}
+
+func TestAfterAPowerCutBothHalvesOfAJointGroupCount(t *testing.T) {
+	for name, back := range map[string][]id{"old voters first": {1, 2, 3, 4, 5, 6}, "new voters first": {1, 2, 3, 6, 7, 4}} {
+		t.Run(name, func(t *testing.T) {
+			g := five(t)
+			g.steer([]id{1, 2, 3, 6, 7}, func() bool { _, joint := g.votersOverTime(1); return joint })
+			g.commit(1, "x")
+			g.commit(1, "y") // with which all disks learn of the commit
+			g.run(time.Second)
+			g.crash(1, 2, 3, 4, 5, 6, 7)
+			g.start(back[:5]...)
+			g.staysLeaderless() // the other half has only three
+			g.start(back[5])
+			g.recovers(back...)
+		})
+	}
+}
+
+func TestEachRestartNeedsAnEntryOfItsOwn(t *testing.T) {
+	g := five(t)
+	g.restart(3)
+	g.run(time.Second)
+	g.whole(1)
+	vouches := g.watch(func(l letter) bool { return l.to == 3 && l.Rejoin.For != 0 })
+	g.restart(3)
+	g.run(time.Second)
+	g.whole(1)
+	earlier := vouches.seen[len(vouches.seen)-1].Rejoin
+
+	vouches.seen = nil
+	g.restart(3)
+	for range 200 { // so that an append is waiting whenever the leader hears of the restart
+		g.node(1).Propose([]byte("x"))
+		g.step()
+	}
+	g.whole(1)
+	for _, l := range vouches.seen {
+		if l.Rejoin.For != earlier.For && l.Rejoin.Index <= earlier.Index {
+			t.Fatalf("entry %d, from before the restart, was named as proof", l.Rejoin.Index)
+		}
+	}
+}
+
+func TestAConfirmedDiskCountsInFull(t *testing.T) {
+	g := five(t)
+	g.crash(4, 5)
+	g.run(2 * time.Second)
+	if !g.node(1).Fragile() || !g.node(3).Fragile() {
+		t.Fatal("three voters of five do not know that none of them may restart")
+	}
+	g.restart(3)
+	g.run(5 * time.Second)
+	g.staysLeaderless()
+	g.node(3).ConfirmDisk()
+	g.recovers(1, 2, 3)
+	g.start(4)
+	g.await("a spare voter", func() bool { return !g.node(3).Fragile() })
+}

@@ -1,0 +1,152 @@
+package shelf
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Archive keeps the receipts that objects have spilled on a shelf. It stores them
+// encoded, by the second of their IDs: the garbage collector has nothing to
+// trace, a snapshot nothing to copy, and expiry drops a second at a time.
+type Archive struct {
+	// Expired has the ID times whose receipts may have been dropped.
+	Expired object.Dates
+
+	generations map[int64]*generation
+	bytes       int
+}
+
+// generation has the receipts of one second. Its index is built on the first
+// lookup, which for most generations and on all followers never comes.
+type generation struct {
+	// chunks are only ever appended to. One array would be copied whole as it grew.
+	chunks  [][]byte
+	index   map[uint64]position
+	indexed position
+}
+
+// chunkBytes is the size at which a chunk takes no more records.
+const chunkBytes = 64 << 10
+
+// position is where a record starts.
+type position struct{ chunk, offset uint32 }
+
+func second(at object.Millis) int64 { return int64(at) / 1000 }
+
+func (a *Archive) add(r Record) {
+	if a.Expired.Has(r.Receipt.ID.Time()) {
+		return
+	}
+	g := a.generation(second(r.Receipt.ID.Time()))
+	if len(g.chunks) == 0 || len(g.chunks[len(g.chunks)-1]) >= chunkBytes {
+		g.chunks = append(g.chunks, nil)
+	}
+	last := &g.chunks[len(g.chunks)-1]
+	before := len(*last)
+	*last, _ = r.MarshalMsg(*last)
+	a.bytes += len(*last) - before
+	if len(*last) >= chunkBytes && cap(*last)-len(*last) > len(*last)/8 {
+		*last = slices.Clone(*last) // spare capacity would be memory that nobody counts
+	}
+}
+
+func (a *Archive) generation(second int64) *generation {
+	if a.generations == nil {
+		a.generations = map[int64]*generation{}
+	}
+	if a.generations[second] == nil {
+		a.generations[second] = &generation{}
+	}
+	return a.generations[second]
+}
+
+// Find looks for an object's receipt. The answer means nothing for an ID whose
+// time is in Expired.
+func (a *Archive) Find(key object.Key, id object.OpID) (object.Receipt, bool) {
+	g := a.generations[second(id.Time())]
+	if g == nil {
+		return object.Receipt{}, false
+	}
+	g.catchUp()
+	at, found := g.index[digest(key, id)]
+	// The index has the first record with this digest. Almost always that is the one.
+	for found {
+		var r Record
+		r, at, found = g.read(at)
+		if found && r.Key == key && r.Receipt.ID == id {
+			return r.Receipt, true
+		}
+	}
+	return object.Receipt{}, false
+}
+
+func (g *generation) catchUp() {
+	if g.index == nil {
+		g.index = map[uint64]position{}
+	}
+	for r, next, found := g.read(g.indexed); found; r, next, found = g.read(g.indexed) {
+		sum := digest(r.Key, r.Receipt.ID)
+		if _, taken := g.index[sum]; !taken {
+			g.index[sum] = g.indexed
+		}
+		g.indexed = next
+	}
+}
+
+// read decodes the record at a position, if there is one. Its outcome may have
+// megabytes, so it is not copied, as the generated decoder would.
+func (g *generation) read(at position) (r Record, next position, found bool) {
+	if int(at.offset) == len(g.chunks[at.chunk]) {
+		at = position{chunk: at.chunk + 1}
+	}
+	if int(at.chunk) == len(g.chunks) {
+		return r, at, false
+	}
+	chunk := g.chunks[at.chunk]
+	_, rest, err1 := msgp.ReadArrayHeaderBytes(chunk[at.offset:])
+	key, rest, err2 := msgp.ReadStringBytes(rest)
+	_, rest, err3 := msgp.ReadArrayHeaderBytes(rest)
+	rest, err4 := msgp.ReadExactBytes(rest, r.Receipt.ID[:])
+	fingerprint, rest, err5 := msgp.ReadUint64Bytes(rest)
+	outcome, rest, err6 := msgp.ReadBytesZC(rest)
+	if err := cmp.Or(err1, err2, err3, err4, err5, err6); err != nil {
+		panic("shelf: damaged archive: " + err.Error())
+	}
+	r.Key = object.Key(key)
+	r.Receipt.Fingerprint, r.Receipt.Outcome = object.Fingerprint(fingerprint), slices.Clip(outcome)
+	return r, position{at.chunk, uint32(len(chunk) - len(rest))}, true
+}
+
+func digest(key object.Key, id object.OpID) uint64 {
+	return xxhash.Sum64String(string(key)) ^ binary.BigEndian.Uint64(id[:8])*0x9e3779b97f4a7c15 ^ binary.BigEndian.Uint64(id[8:])
+}
+
+// Expires reports whether a horizon would drop anything.
+func (a *Archive) Expires(horizon object.Millis) bool {
+	for s := range a.generations {
+		if s < second(horizon) {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *Archive) expire(e *Expire) {
+	for _, s := range slices.Sorted(maps.Keys(a.generations)) {
+		if s >= second(e.Horizon) {
+			return
+		}
+		a.Expired = a.Expired.With(object.Span{First: object.Millis(s * 1000), Last: object.Millis(s*1000 + 999)}, e.Past)
+		for _, chunk := range a.generations[s].chunks {
+			a.bytes -= len(chunk)
+		}
+		delete(a.generations, s)
+	}
+}

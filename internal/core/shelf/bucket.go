@@ -1,0 +1,92 @@
+package shelf
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Bucket owns a share of all names, so that no two shelves can create one key.
+type Bucket struct {
+	Moves object.Moves
+	// Atlas is the version under which it last moved. No older one moves it back.
+	Atlas     atlas.Version
+	HighWater HighWater
+	// Directory has every name that is in use, and a place where it has been. From
+	// there, notes lead to where it is.
+	Directory Directory
+}
+
+func (b *Bucket) pack(id object.BucketID) PackedBucket {
+	return PackedBucket{ID: id, Moves: b.Moves, Atlas: b.Atlas, HighWater: b.HighWater, Directory: b.Directory.Arrows()}
+}
+
+func (p *PackedBucket) unpack() *Bucket {
+	return &Bucket{Moves: p.Moves, Atlas: p.Atlas, HighWater: p.HighWater, Directory: directoryOf(p.Directory)}
+}
+
+// Arrows lists some places in ascending order of key.
+func Arrows(places map[object.Key]object.Place) []object.Arrow {
+	arrows := make([]object.Arrow, 0, len(places))
+	for key, place := range places {
+		arrows = append(arrows, object.Arrow{Key: key, Place: place})
+	}
+	slices.SortFunc(arrows, func(a, b object.Arrow) int { return cmp.Compare(a.Key, b.Key) })
+	return arrows
+}
+
+// Hint is what a shelf knows of an object that it does not hold: the newest place
+// among its notes and loans, or that the name is unused.
+func (s *State) Hint(key object.Key) (place object.Place, unused bool) {
+	place = s.Forwards[key]
+	if bucket := s.Buckets[key.Bucket()]; bucket != nil {
+		loan, lent := bucket.Directory.tree.Get(key)
+		if !lent {
+			return object.Place{}, true
+		}
+		if loan.Moves > place.Moves {
+			place = loan
+		}
+	}
+	return place, false
+}
+
+func (s *State) createBuckets(region string) {
+	s.CreatedBuckets = append(s.CreatedBuckets, region)
+	for n := range object.BucketCount(region) {
+		s.Buckets[object.BucketID{Region: region, Number: uint16(n)}] = &Bucket{}
+	}
+}
+
+func (s *State) allocate(key object.Key) {
+	bucket := s.Buckets[key.Bucket()]
+	stub := &object.Object{Key: key, Version: bucket.HighWater.Version, Moves: bucket.HighWater.Moves + 1, Dropped: bucket.HighWater.Dropped}
+	bucket.Directory.tree.Set(key, object.Place{Shelf: s.ID, Moves: stub.Moves})
+	delete(s.Forwards, key)
+	s.add(stub)
+}
+
+func (s *State) reclaim(key object.Key) {
+	bucket, stub := s.Buckets[key.Bucket()], s.remove(key)
+	bucket.HighWater = bucket.HighWater.Max(HighWater{stub.Version, stub.Moves, stub.Dropped})
+	bucket.Directory.tree.Delete(key)
+}
+
+func (s *State) updateDirectory(arrows []object.Arrow) {
+	for _, a := range arrows {
+		loans := &s.Buckets[a.Key.Bucket()].Directory.tree
+		if loan, lent := loans.Get(a.Key); lent && loan.Moves < a.Place.Moves {
+			loans.Set(a.Key, a.Place)
+		}
+	}
+}
+
+func (s *State) dropForwards(arrows []object.Arrow) {
+	for _, a := range arrows {
+		if s.Forwards[a.Key] == a.Place {
+			delete(s.Forwards, a.Key)
+		}
+	}
+}

@@ -1,0 +1,224 @@
+package shelf
+
+import (
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+//go:generate go tool -modfile=../../../tools/go.mod msgp -file change.go -o change_gen.go -io=false -tests=false -unexported
+//msgp:replace object.Key with:string
+//msgp:tuple Lane Parcel PackedBucket Write Record Give Transfer Through Fence Partner Spill Expire Took Copy AdoptGive
+//msgp:tuple header piece laneImage archivedChunk
+
+// Entry is what one log entry holds: changes that take effect together.
+type Entry []Change
+
+// Change is one step of a shelf's state. Exactly one field is set. The leader has
+// checked that the step is possible, so applying it cannot fail.
+type Change struct {
+	Write  *Write  `msg:"w,omitempty"`
+	Record *Record `msg:"r,omitempty"`
+
+	Give *Give   `msg:"g,omitempty"`
+	Take *Parcel `msg:"t,omitempty"`
+	// Forget drops parcels that their taker has committed.
+	Forget *Through `msg:"f,omitempty"`
+	// Retrieve unpacks the parcels after a number, which will never be taken.
+	Retrieve *Through `msg:"retrieve,omitempty"`
+	// Stay ends an object's visit: it is at home here from now on.
+	Stay object.Key `msg:"stay,omitempty"`
+
+	Partner *Partner `msg:"partner,omitempty"`
+	Fence   *Fence   `msg:"fence,omitempty"`
+	// AdoptGive makes up for an express give that an earlier leader failed to commit.
+	AdoptGive *AdoptGive `msg:"concede,omitempty"`
+	// GiveCommitted drops the memory of express parcels whose gives have committed.
+	GiveCommitted *Through `msg:"s,omitempty"`
+
+	// CreateBuckets creates the buckets of a region, or of no region.
+	CreateBuckets *string `msg:"found,omitempty"`
+	// Allocate puts a stub for an unused name on the shelf of its bucket.
+	Allocate object.Key `msg:"l,omitempty"`
+	// Reclaim gives a stub without receipts back to its bucket, on the same shelf.
+	Reclaim object.Key `msg:"reclaim,omitempty"`
+	// UpdateDirectory tells a bucket where its objects have gone.
+	UpdateDirectory []object.Arrow `msg:"i,omitempty"`
+	// DropForwards drops notes that their buckets have filed.
+	DropForwards []object.Arrow `msg:"m,omitempty"`
+
+	Spill  *Spill  `msg:"spill,omitempty"`
+	Expire *Expire `msg:"x,omitempty"`
+
+	// Seal makes the shelf decline all parcels from now on.
+	Seal bool `msg:"seal,omitempty"`
+
+	Revive *Revival `msg:"revive,omitempty"`
+	// DropPassed gives up on passed objects whose parcel was lost with its giver.
+	DropPassed []Copy `msg:"waive,omitempty"`
+}
+
+// Revival is a part of what an heir gets from lost shelves.
+type Revival struct {
+	Objects []*object.Object
+	Buckets []PackedBucket
+	// Forwards replace those of the lost shelves, for objects that had left them.
+	Forwards []object.Arrow
+	Report   atlas.RecoveryReport
+}
+
+// Write gives an object a new value, or with an empty one makes it a stub.
+type Write struct {
+	Key     object.Key
+	Value   []byte
+	Version object.Version
+	// The new value is Value, between the first Head and the last Tail bytes of the old.
+	Head, Tail int
+
+	whole []byte `msg:"-"` // the new value, if Abridge has seen it
+}
+
+// Record adds a receipt to an object.
+type Record struct {
+	Key     object.Key
+	Receipt object.Receipt
+}
+
+// Lane is one of the two numbered streams of parcels to or from another shelf.
+type Lane struct {
+	Peer object.ShelfID
+	// Express parcels leave before their give has committed.
+	Express bool
+}
+
+// Give packs objects and buckets into the next parcel of a lane.
+type Give struct {
+	Lane    Lane
+	Objects []Transfer
+	Buckets []object.BucketID
+	// Atlas is the version that calls for the buckets to move.
+	Atlas atlas.Version
+}
+
+// Transfer is an object that is given, and the shelf that it should return to, if any.
+type Transfer struct {
+	Key  object.Key
+	Home object.ShelfID
+}
+
+// Parcel is objects on their way from one shelf to another.
+type Parcel struct {
+	Giver, Taker object.ShelfID
+	Express      bool
+	Number       uint64
+	Objects      []*object.Object
+	Buckets      []PackedBucket
+
+	weight int `msg:"-"` // of the objects, in the state whose outbox has it
+}
+
+// PackedBucket is a bucket in a parcel or a snapshot.
+type PackedBucket struct {
+	ID        object.BucketID
+	Moves     object.Moves
+	Atlas     atlas.Version
+	HighWater HighWater
+	Directory []object.Arrow
+}
+
+// HighWater is where the counts of a bucket's future stubs start: at the highest
+// values among the stubs that it has taken back.
+type HighWater struct {
+	Version object.Version
+	Moves   object.Moves
+	Dropped object.Dates
+}
+
+// Max returns a floor that is at least as high as two.
+func (f HighWater) Max(other HighWater) HighWater {
+	return HighWater{max(f.Version, other.Version), max(f.Moves, other.Moves), f.Dropped.Union(other.Dropped, 0)}
+}
+
+// Through names the parcels of a lane up to a number.
+type Through struct {
+	Lane   Lane
+	Number uint64
+}
+
+// Partner adds or removes a shelf that express parcels may be sent to.
+type Partner struct {
+	Shelf  object.ShelfID
+	Remove bool
+}
+
+// Fence shuts out the express parcels of a giver's leaders before Term.
+type Fence struct {
+	Giver object.ShelfID
+	Term  uint64
+}
+
+// Took is a taker's memory of an express parcel whose give may yet be lost.
+type Took struct {
+	Number uint64
+	// Arrows has each object's key, and its move count in that parcel.
+	Arrows []object.Arrow
+}
+
+// Copy is one state of an object, known by its move count.
+type Copy struct {
+	Key   object.Key
+	Moves object.Moves
+}
+
+// AdoptGive records that a partner took the next parcel of its express lane.
+type AdoptGive struct {
+	Taker object.ShelfID
+	Took  Took
+}
+
+// Spill moves an object's first Count receipts to the shelf's archive.
+type Spill struct {
+	Key   object.Key
+	Count int
+	Past  object.Millis // a time that is known to have come
+}
+
+// Expire drops the receipts whose IDs are dated up to Horizon, from one object
+// or, without a key, from the archive.
+type Expire struct {
+	Key     object.Key
+	Horizon object.Millis
+	Past    object.Millis // a time that is known to have come
+}
+
+// header is the start of a snapshot: the parts of a State that stay small.
+type header struct {
+	Lanes    []laneImage
+	Partners []object.ShelfID
+	Founded  []string
+	Passed   []Copy
+	Sealed   bool
+	Expired  object.Dates
+	Findings *atlas.RecoveryReport
+}
+
+// piece is some of the rest.
+type piece struct {
+	Objects  []*object.Object
+	Notes    []object.Arrow
+	Buckets  []PackedBucket
+	Outbox   []*Parcel
+	Archived []archivedChunk
+}
+
+type laneImage struct {
+	Lane        Lane
+	Given       uint64
+	Taken       uint64
+	Fence       uint64
+	Unconfirmed []Took
+}
+
+type archivedChunk struct {
+	Second  int64
+	Records []byte
+}

@@ -1,0 +1,199 @@
+package shelf
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// A snapshot is a stream of frames, each after its length: a header, any number of
+// pieces, and an empty one. So neither end needs the whole encoding in memory, and
+// nothing limits its size.
+
+const (
+	pieceBytes = 256 << 10 // a piece is closed once it has this much
+	pieceNotes = 4096
+)
+
+// Image writes a frozen state. Any goroutine may call it, and equal states give equal bytes.
+type Image func(io.Writer) error
+
+// Bytes is the whole encoding at once.
+func (write Image) Bytes() []byte {
+	var all bytes.Buffer
+	_ = write(&all) // a buffer cannot fail
+	return all.Bytes()
+}
+
+// Snapshot captures the state without encoding it.
+func (s *State) Snapshot() Image {
+	frozen, expired := s.withoutObjects(), s.Archive.Expired
+	objects := make([]object.Object, 0, len(s.Objects))
+	for _, o := range s.Objects {
+		objects = append(objects, *o)
+	}
+	var archived []archivedChunk
+	for _, second := range slices.Sorted(maps.Keys(s.Archive.generations)) {
+		for _, chunk := range s.Archive.generations[second].chunks {
+			archived = append(archived, archivedChunk{second, chunk})
+		}
+	}
+	return func(w io.Writer) error {
+		out := &frameWriter{w: w}
+		out.write(frozen.header(expired))
+		out.writeObjects(objects)
+		for notes := range slices.Chunk(Arrows(frozen.Forwards), pieceNotes) {
+			out.write(&piece{Notes: notes})
+		}
+		for _, id := range frozen.BucketIDs() {
+			out.write(&piece{Buckets: []PackedBucket{frozen.Buckets[id].pack(id)}})
+		}
+		for _, lane := range frozen.LaneIDs() {
+			for parcel := range slices.Chunk(frozen.Lanes[lane].Outbox, 1) {
+				out.write(&piece{Outbox: parcel})
+			}
+		}
+		for chunk := range slices.Chunk(archived, 1) {
+			out.write(&piece{Archived: chunk})
+		}
+		return out.end()
+	}
+}
+
+func (s *State) header(expired object.Dates) *header {
+	h := &header{Partners: s.Partners, Founded: s.CreatedBuckets, Passed: s.Passed, Sealed: s.Sealed, Expired: expired, Findings: s.Recovery}
+	for _, lane := range s.LaneIDs() {
+		t := s.Lanes[lane]
+		h.Lanes = append(h.Lanes, laneImage{lane, t.Given, t.Taken, t.Fence, t.Unconfirmed})
+	}
+	return h
+}
+
+// frameWriter does nothing more after its first error.
+type frameWriter struct {
+	w   io.Writer
+	buf []byte
+	err error
+}
+
+const lengthBytes = 4
+
+func (f *frameWriter) write(frame msgp.Marshaler) {
+	if f.err == nil {
+		f.buf, _ = frame.MarshalMsg(append(f.buf[:0], make([]byte, lengthBytes)...))
+		binary.BigEndian.PutUint32(f.buf, uint32(len(f.buf)-lengthBytes))
+		_, f.err = f.w.Write(f.buf)
+	}
+}
+
+func (f *frameWriter) end() error {
+	if f.err == nil {
+		_, f.err = f.w.Write(make([]byte, lengthBytes))
+	}
+	return f.err
+}
+
+func (f *frameWriter) writeObjects(objects []object.Object) {
+	sorted := make([]*object.Object, len(objects))
+	for i := range objects {
+		sorted[i] = &objects[i]
+	}
+	slices.SortFunc(sorted, func(a, b *object.Object) int { return cmp.Compare(a.Key, b.Key) })
+	for len(sorted) > 0 {
+		n := 0
+		for size := 0; n < len(sorted) && size < pieceBytes; n++ {
+			size += sorted[n].Size()
+		}
+		f.write(&piece{Objects: sorted[:n]})
+		sorted = sorted[n:]
+	}
+}
+
+// Restore decodes a snapshot. Empty data is an empty shelf.
+func Restore(id object.ShelfID, data []byte) (*State, error) {
+	if len(data) == 0 {
+		return New(id), nil
+	}
+	return Read(id, bytes.NewReader(data))
+}
+
+// Read decodes a snapshot as it arrives. Any goroutine may call it.
+func Read(id object.ShelfID, r io.Reader) (*State, error) {
+	s, in := New(id), &frameReader{r: r}
+	var h header
+	more := in.read(&h)
+	s.Partners, s.CreatedBuckets, s.Passed = h.Partners, h.Founded, h.Passed
+	s.Sealed, s.Archive.Expired, s.Recovery = h.Sealed, h.Expired, h.Findings
+	for _, l := range h.Lanes {
+		s.Lanes[l.Lane] = &LaneState{Given: l.Given, Taken: l.Taken, Fence: l.Fence, Unconfirmed: l.Unconfirmed}
+	}
+	for more {
+		var p piece
+		more = in.read(&p)
+		if more {
+			s.addPiece(&p)
+		}
+	}
+	if in.err != nil {
+		return nil, fmt.Errorf("shelf %d: %w", id, in.err)
+	}
+	return s, nil
+}
+
+func (s *State) addPiece(p *piece) {
+	for _, o := range p.Objects {
+		s.add(o)
+	}
+	for _, a := range p.Notes {
+		s.Forwards[a.Key] = a.Place
+	}
+	for i := range p.Buckets {
+		s.Buckets[p.Buckets[i].ID] = p.Buckets[i].unpack()
+	}
+	for _, parcel := range p.Outbox {
+		t := s.lane(Lane{parcel.Taker, parcel.Express})
+		t.Outbox = append(t.Outbox, parcel)
+		for _, o := range parcel.Objects {
+			parcel.weight += weight(o)
+		}
+		s.bytes += parcel.weight
+	}
+	for _, chunk := range p.Archived {
+		g := s.Archive.generation(chunk.Second)
+		g.chunks = append(g.chunks, chunk.Records)
+		s.Archive.bytes += len(chunk.Records)
+	}
+}
+
+type frameReader struct {
+	r   io.Reader
+	buf []byte
+	err error
+}
+
+// read decodes the next frame. It returns false at the end, or after an error.
+func (f *frameReader) read(frame msgp.Unmarshaler) bool {
+	if !f.fill(lengthBytes) {
+		return false
+	}
+	length := int(binary.BigEndian.Uint32(f.buf))
+	if length == 0 || !f.fill(length) {
+		return false
+	}
+	_, f.err = frame.UnmarshalMsg(f.buf)
+	return f.err == nil
+}
+
+func (f *frameReader) fill(length int) bool {
+	f.buf = slices.Grow(f.buf[:0], length)[:length]
+	_, f.err = io.ReadFull(f.r, f.buf)
+	return f.err == nil
+}

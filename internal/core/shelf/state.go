@@ -1,0 +1,238 @@
+// Package shelf is the custody state machine: what one shelf holds, and the
+// changes to it that a log can record. It promises that
+//
+//   - an object is on exactly one shelf or in exactly one untaken parcel;
+//   - every object can be found from its bucket by following notes;
+//   - a key's version and move count never repeat, even across deletion.
+//
+// It makes no decisions and does no I/O. Package custody decides what to change.
+package shelf
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// State is the contents of a shelf. Read its fields freely, and change them only
+// through Apply.
+//
+// A state owns the objects that it holds, and changes their fields in place, so
+// whoever needs one as it was must copy it. What the fields point to never changes,
+// and neither do parcels and the objects in them.
+type State struct {
+	ID      object.ShelfID
+	Objects map[object.Key]*object.Object
+	// Forwards say where objects went, until their buckets know.
+	Forwards map[object.Key]object.Place
+	Buckets  map[object.BucketID]*Bucket
+	Lanes    map[Lane]*LaneState
+	// Partners, in ascending order, are the shelves that may have taken express
+	// parcels which this log does not show.
+	Partners       []object.ShelfID
+	CreatedBuckets []string // the regions whose buckets were created here
+	// Passed lists objects that are still to arrive here in some parcel, but have
+	// already gone on by express. They are left out when that parcel is taken.
+	Passed []Copy
+	Sealed bool
+	// Recovery, in the heir of lost shelves, is immutable too.
+	Recovery *atlas.RecoveryReport
+	// Archive is nil in a draft.
+	Archive *Archive
+
+	bytes   int // of the objects, here and in the outboxes
+	decoded decodeBuffer
+	// order has the keys of Objects. Only a draft keeps it, since only a leader walks over them.
+	order *btree.Set[object.Key]
+}
+
+// LaneState is the state of the lanes to and from one peer.
+type LaneState struct {
+	Given  uint64    // the last number given
+	Outbox []*Parcel // consecutive numbers up to Given, not yet known to be taken
+
+	Taken       uint64 // the last number taken; parcels are taken in order
+	Fence       uint64 // express parcels from earlier terms are not taken
+	Unconfirmed []Took
+}
+
+// New returns an empty shelf.
+func New(id object.ShelfID) *State {
+	return &State{
+		ID: id, Objects: map[object.Key]*object.Object{}, Forwards: map[object.Key]object.Place{},
+		Buckets: map[object.BucketID]*Bucket{}, Lanes: map[Lane]*LaneState{}, Archive: &Archive{},
+	}
+}
+
+// Draft returns a copy that can run ahead of the log. It has no archive.
+func (s *State) Draft() *State {
+	draft := s.withoutObjects()
+	draft.Objects = make(map[object.Key]*object.Object, len(s.Objects))
+	for key, o := range s.Objects {
+		draft.Objects[key] = own(o)
+	}
+	draft.order = new(btree.Set[object.Key])
+	for _, key := range s.Keys() {
+		draft.order.Load(key)
+	}
+	return draft
+}
+
+// withoutObjects is a copy that shares only what is immutable, and has no archive either.
+func (s *State) withoutObjects() *State {
+	c := *s
+	c.Objects, c.Forwards, c.Archive, c.decoded = nil, maps.Clone(s.Forwards), nil, decodeBuffer{}
+	c.order = nil
+	c.Partners, c.CreatedBuckets, c.Passed = slices.Clone(s.Partners), slices.Clone(s.CreatedBuckets), slices.Clone(s.Passed)
+	c.Buckets, c.Lanes = maps.Clone(s.Buckets), maps.Clone(s.Lanes)
+	for id, b := range s.Buckets {
+		bucket := *b
+		bucket.Directory = b.Directory.clone()
+		c.Buckets[id] = &bucket
+	}
+	for lane, t := range s.Lanes {
+		traffic := *t
+		traffic.Outbox, traffic.Unconfirmed = slices.Clone(t.Outbox), slices.Clone(t.Unconfirmed)
+		c.Lanes[lane] = &traffic
+	}
+	return &c
+}
+
+// Apply makes one change.
+func (s *State) Apply(c *Change) {
+	switch {
+	case c.Write != nil:
+		s.write(c.Write)
+	case c.Record != nil:
+		s.record(c.Record)
+	case c.Give != nil:
+		s.give(c.Give)
+	case c.Take != nil:
+		s.take(c.Take)
+	case c.Forget != nil:
+		s.forget(c.Forget)
+	case c.Retrieve != nil:
+		s.retrieve(c.Retrieve)
+	case c.Stay != "":
+		s.held(c.Stay).Home = 0
+	case c.Partner != nil:
+		s.partner(c.Partner)
+	case c.Fence != nil:
+		t := s.lane(Lane{c.Fence.Giver, true})
+		t.Fence = max(t.Fence, c.Fence.Term)
+	case c.AdoptGive != nil:
+		s.adoptGive(c.AdoptGive)
+	case c.GiveCommitted != nil:
+		t := s.lane(c.GiveCommitted.Lane)
+		t.Unconfirmed = slices.DeleteFunc(t.Unconfirmed, func(took Took) bool { return took.Number <= c.GiveCommitted.Number })
+	case c.CreateBuckets != nil:
+		s.createBuckets(*c.CreateBuckets)
+	case c.Allocate != "":
+		s.allocate(c.Allocate)
+	case c.Reclaim != "":
+		s.reclaim(c.Reclaim)
+	case c.UpdateDirectory != nil:
+		s.updateDirectory(c.UpdateDirectory)
+	case c.DropForwards != nil:
+		s.dropForwards(c.DropForwards)
+	case c.Spill != nil:
+		s.spill(c.Spill)
+	case c.Expire != nil:
+		s.expire(c.Expire)
+	case c.Seal:
+		s.Sealed = true
+	case c.Revive != nil:
+		s.revive(c.Revive)
+	case c.DropPassed != nil:
+		s.Passed = slices.DeleteFunc(s.Passed, func(p Copy) bool { return slices.Contains(c.DropPassed, p) })
+	}
+}
+
+func (s *State) held(key object.Key) *object.Object {
+	o := s.Objects[key]
+	if o == nil {
+		panic(fmt.Sprintf("shelf %d does not hold %s", s.ID, key))
+	}
+	return o
+}
+
+func (s *State) add(o *object.Object) {
+	if s.Objects[o.Key] != nil {
+		panic(fmt.Sprintf("shelf %d already holds %s", s.ID, o.Key))
+	}
+	s.Objects[o.Key] = o
+	if s.order != nil {
+		s.order.Insert(o.Key)
+	}
+	s.bytes += weight(o)
+}
+
+func (s *State) remove(key object.Key) *object.Object {
+	o := s.held(key)
+	delete(s.Objects, key)
+	if s.order != nil {
+		s.order.Delete(key)
+	}
+	s.bytes -= weight(o)
+	return o
+}
+
+// What things take in memory beyond their bytes. An object also answers for its
+// loan in some bucket, and for a share of what its holder alone keeps of it.
+const (
+	objectOverhead  = 400
+	receiptOverhead = 80
+	forwardOverhead = 150
+)
+
+func weight(o *object.Object) int {
+	return objectOverhead + 2*len(o.Key) + len(o.Value) + receiptsWeight(o.Receipts)
+}
+
+func receiptsWeight(receipts []object.Receipt) (bytes int) {
+	for i := range receipts {
+		bytes += receiptOverhead + len(receipts[i].Outcome)
+	}
+	return bytes
+}
+
+// Size estimates the bytes that a committed state takes in memory. It costs nothing to ask.
+func (s *State) Size() int { return s.bytes + forwardOverhead*len(s.Forwards) + s.Archive.bytes }
+
+// Keys lists the objects' keys in ascending order.
+func (s *State) Keys() []object.Key {
+	if s.order != nil {
+		return s.order.Keys()
+	}
+	return slices.Sorted(maps.Keys(s.Objects))
+}
+
+// BucketIDs lists the buckets in ascending order.
+func (s *State) BucketIDs() []object.BucketID {
+	return slices.SortedFunc(maps.Keys(s.Buckets), object.BucketID.Compare)
+}
+
+// LaneIDs lists the lanes that have been used, in ascending order.
+func (s *State) LaneIDs() []Lane { return slices.SortedFunc(maps.Keys(s.Lanes), Lane.Compare) }
+
+// Compare orders lanes.
+func (l Lane) Compare(other Lane) int {
+	rank := func(l Lane) uint64 {
+		if l.Express {
+			return uint64(l.Peer)<<1 | 1
+		}
+		return uint64(l.Peer) << 1
+	}
+	return cmp.Compare(rank(l), rank(other))
+}
+
+// Empty reports whether the shelf has nothing that anyone could ever need.
+func (s *State) Empty() bool {
+	return len(s.Objects)+len(s.Forwards)+len(s.Buckets)+len(s.BusyLanes())+s.Archive.bytes == 0
+}

@@ -1,0 +1,305 @@
+package shelf_test
+
+import (
+	"bytes"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
+)
+
+const key = object.Key("a@osaka")
+
+func apply(s *shelf.State, changes ...shelf.Change) {
+	for i := range changes {
+		s.Apply(&changes[i])
+	}
+}
+
+func founded() *shelf.State {
+	s := shelf.New(1)
+	apply(s, shelf.Change{CreateBuckets: new("osaka")})
+	return s
+}
+
+func receipt(at object.Millis, n uint64) object.Receipt {
+	return object.Receipt{ID: object.NewOpID(at, 0, n<<2), Outcome: fmt.Append(nil, n)}
+}
+
+func record(key object.Key, r object.Receipt) shelf.Change {
+	return shelf.Change{Record: &shelf.Record{Key: key, Receipt: r}}
+}
+
+func give(key object.Key, to object.ShelfID) shelf.Change {
+	return shelf.Change{Give: &shelf.Give{Lane: shelf.Lane{Peer: to}, Objects: []shelf.Transfer{{Key: key}}}}
+}
+
+func move(key object.Key, from, to *shelf.State) {
+	apply(from, give(key, to.ID))
+	outbox := from.Lane(shelf.Lane{Peer: to.ID}).Outbox
+	apply(to, shelf.Change{Take: outbox[len(outbox)-1]})
+}
+
+func TestANameStartsAboveAllThatItWas(t *testing.T) {
+	s, other := founded(), shelf.New(2)
+	apply(s, shelf.Change{Allocate: key}, shelf.Change{Write: &shelf.Write{Key: key, Version: 7}}, record(key, receipt(1000, 1)))
+	move(key, s, other)
+	move(key, other, s)
+	apply(s, shelf.Change{Expire: &shelf.Expire{Key: key, Horizon: 2000}})
+	last := s.Objects[key]
+	apply(s, shelf.Change{Reclaim: key})
+	if _, unused := s.Hint(key); !unused {
+		t.Fatal("the name is still in use")
+	}
+	apply(s, shelf.Change{Allocate: key})
+	if next := s.Objects[key]; next.Version != 7 || next.Moves <= last.Moves || next.Dropped.Last() != 1000 {
+		t.Errorf("%+v is followed by %+v", last, next)
+	}
+}
+
+func TestADraftAndItsStateShareNothingThatChanges(t *testing.T) {
+	s := founded()
+	apply(s, shelf.Change{Allocate: key}, record(key, receipt(1, 1)), record(key, receipt(1, 2)), record(key, receipt(1, 3)))
+	draft, frozen := s.Draft(), s.Snapshot()
+	before := frozen.Bytes()
+	apply(s, record(key, receipt(1, 4)))
+	after := s.Snapshot().Bytes()
+	apply(draft, record(key, receipt(1, 5)), shelf.Change{Allocate: "b@osaka"}, give(key, 2))
+	if !bytes.Equal(s.Snapshot().Bytes(), after) {
+		t.Error("the draft changed the state")
+	}
+	if apply(s, give(key, 3), shelf.Change{Allocate: "c@osaka"}); !bytes.Equal(frozen.Bytes(), before) {
+		t.Error("the state changed its snapshot")
+	}
+}
+
+func TestAWriteChangesNoCopyOfItsObject(t *testing.T) {
+	giver, taker := founded(), shelf.New(2)
+	write := func(version object.Version) shelf.Change {
+		return shelf.Change{Write: &shelf.Write{Key: key, Version: version}}
+	}
+	apply(giver, shelf.Change{Allocate: key}, write(1))
+	move(key, giver, taker)
+	draft, frozen := taker.Draft(), taker.Snapshot()
+	before := frozen.Bytes()
+	apply(taker, write(2))
+	if packed := giver.Lane(shelf.Lane{Peer: 2}).Outbox[0].Objects[0]; packed.Version != 1 {
+		t.Error("it changed the parcel")
+	}
+	if draft.Objects[key].Version != 1 || !bytes.Equal(frozen.Bytes(), before) {
+		t.Error("it changed the draft or the snapshot")
+	}
+}
+
+func TestTheArchiveFindsAMillionReceiptsUntilTheyExpire(t *testing.T) {
+	const count, perSecond = 1_000_000, 10_000
+	nth := func(n int) object.Receipt { return receipt(object.Millis(1000+n*1000/perSecond), uint64(n)) }
+	s := founded()
+	apply(s, shelf.Change{Allocate: key})
+	for n := range count {
+		if apply(s, record(key, nth(n))); n%100 == 99 {
+			apply(s, shelf.Change{Spill: &shelf.Spill{Key: key, Count: 100}})
+		}
+	}
+	if o := s.Objects[key]; o.Size() > 100 || len(o.Spills) != 1 || o.Spills[0].Dates.Last() != nth(count-1).ID.Time() {
+		t.Fatalf("the object is %+v", o)
+	}
+	apply(s, shelf.Change{Expire: &shelf.Expire{Horizon: 50_500}})
+	s, err := shelf.Restore(1, s.Snapshot().Bytes())
+	if err != nil || s.Archive.Expired.Last() > 50_500 || s.Archive.Expired.Last() < 49_000 {
+		t.Fatalf("expired up to %d; %v", s.Archive.Expired.Last(), err)
+	}
+	for n := 0; n < count; n += 49_999 {
+		want := nth(n)
+		got, found := s.Archive.Find(key, want.ID)
+		if found != (want.ID.Time() > s.Archive.Expired.Last()) || found && !bytes.Equal(got.Outcome, want.Outcome) {
+			t.Errorf("receipt %d: found is %v, with %q", n, found, got.Outcome)
+		}
+		if _, found := s.Archive.Find("b@osaka", want.ID); found {
+			t.Errorf("receipt %d is found under another key", n)
+		}
+	}
+}
+
+// trade is three shelves that pass objects around. The first has all buckets.
+type trade struct {
+	shelves []*shelf.State
+	keys    []object.Key
+}
+
+func (tr *trade) shelf(id object.ShelfID) *shelf.State { return tr.shelves[id-1] }
+
+func (tr *trade) pair(t *rapid.T) (giver, taker *shelf.State, lane shelf.Lane, taken uint64) {
+	order := rapid.Permutation([]int{0, 1, 2}).Draw(t, "shelves")
+	giver, taker = tr.shelves[order[0]], tr.shelves[order[1]]
+	return giver, taker, shelf.Lane{Peer: taker.ID}, taker.Lane(shelf.Lane{Peer: giver.ID}).Taken
+}
+
+func (tr *trade) Give(t *rapid.T) {
+	giver, taker, _, _ := tr.pair(t)
+	for _, key := range giver.Keys()[:min(len(giver.Objects), rapid.IntRange(1, 2).Draw(t, "count"))] {
+		apply(giver, give(key, taker.ID))
+	}
+}
+
+func (tr *trade) Take(t *rapid.T) {
+	_, taker, lane, _ := tr.pair(t)
+	for _, giver := range tr.shelves {
+		for _, p := range giver.Lane(lane).Outbox {
+			if p.Number == taker.Lane(shelf.Lane{Peer: giver.ID}).Taken+1 && !taker.Sealed {
+				apply(taker, shelf.Change{Take: p})
+			}
+		}
+	}
+}
+
+func (tr *trade) Confirm(t *rapid.T) {
+	if giver, taker, lane, taken := tr.pair(t); taker.Sealed {
+		apply(giver, shelf.Change{Retrieve: &shelf.Through{Lane: lane, Number: taken}})
+	} else {
+		apply(giver, shelf.Change{Forget: &shelf.Through{Lane: lane, Number: taken}})
+	}
+}
+
+func (tr *trade) Seal(t *rapid.T) {
+	if rapid.IntRange(0, 3).Draw(t, "chance") == 3 {
+		apply(tr.shelf(3), shelf.Change{Seal: true})
+	}
+}
+
+func (tr *trade) File(t *rapid.T) {
+	s, _, _, _ := tr.pair(t)
+	notes := shelf.Arrows(s.Forwards)
+	apply(tr.shelf(1), shelf.Change{UpdateDirectory: notes})
+	apply(s, shelf.Change{DropForwards: notes})
+}
+
+func (tr *trade) Restore(t *rapid.T) {
+	s, _, _, _ := tr.pair(t)
+	thawed, err := shelf.Restore(s.ID, s.Snapshot().Bytes())
+	if err != nil || !bytes.Equal(thawed.Snapshot().Bytes(), s.Snapshot().Bytes()) {
+		t.Fatalf("the snapshot does not come back: %v", err)
+	}
+	tr.shelves[s.ID-1] = thawed
+}
+
+// places lists the shelves that have an object, or are still to take it.
+func (tr *trade) places(key object.Key) (places []object.Place) {
+	for _, s := range tr.shelves {
+		if o := s.Objects[key]; o != nil {
+			places = append(places, object.Place{Shelf: s.ID, Moves: o.Moves})
+		}
+		for _, traffic := range s.Lanes {
+			for _, p := range traffic.Outbox {
+				if p.Objects[0].Key == key && p.Number > tr.shelf(p.Taker).Lane(shelf.Lane{Peer: s.ID}).Taken {
+					places = append(places, object.Place{Shelf: p.Taker, Moves: p.Objects[0].Moves})
+				}
+			}
+		}
+	}
+	return places
+}
+
+// Check finds each object once. Notes lead there from its bucket, or else to a
+// sealed shelf, whose giver has a note for the bucket.
+func (tr *trade) Check(t *rapid.T) {
+	for _, key := range tr.keys {
+		places := tr.places(key)
+		if len(places) != 1 {
+			t.Fatalf("%s is at %v", key, places)
+		}
+		var trail object.Place
+		for next, _ := tr.shelf(1).Hint(key); next.Moves > trail.Moves; next, _ = tr.shelf(trail.Shelf).Hint(key) {
+			trail = next
+		}
+		// An object that has come back is found by the older note that leads there.
+		if trail != places[0] && tr.shelf(trail.Shelf).Objects[key] == nil && (!tr.shelf(trail.Shelf).Sealed || !tr.noted(key, trail)) {
+			t.Fatalf("%s is at %v, and its trail ends at %v", key, places[0], trail)
+		}
+	}
+}
+
+func (tr *trade) noted(key object.Key, beyond object.Place) bool {
+	for _, s := range tr.shelves {
+		if s.Forwards[key].Moves > beyond.Moves {
+			return true
+		}
+	}
+	return false
+}
+
+func TestEveryObjectIsInOnePlaceAndCanBeFound(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		tr := &trade{[]*shelf.State{founded(), shelf.New(2), shelf.New(3)}, []object.Key{"a@osaka", "b@osaka", "c@osaka"}}
+		for _, key := range tr.keys {
+			apply(tr.shelf(1), shelf.Change{Allocate: key})
+		}
+		t.Repeat(rapid.StateMachineActions(tr))
+	})
+}
+
+func TestNamesAreThoseOfASortedList(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		text := rapid.StringOfN(rapid.RuneFrom([]rune("ab/")), 0, 4, -1)
+		s := founded()
+		var lent []object.Key
+		for _, name := range rapid.SliceOfDistinct(text, rapid.ID).Draw(t, "names") {
+			lent = append(lent, object.Key("k"+name+"@osaka"))
+			apply(s, shelf.Change{Allocate: lent[len(lent)-1]})
+		}
+		draft := s.Draft()
+		for _, name := range lent {
+			apply(draft, shelf.Change{Reclaim: name}) // which the state must not see
+		}
+		prefix, limit := "k"+text.Draw(t, "prefix"), rapid.IntRange(1, 5).Draw(t, "limit")
+		after := rapid.SampledFrom(append([]object.Key{"", "ka"}, lent...)).Draw(t, "after")
+		want := slices.DeleteFunc(lent, func(k object.Key) bool { return k <= after || !strings.HasPrefix(string(k), prefix) })
+		slices.Sort(want)
+		got, more := s.Names(prefix, after, limit)
+		if !slices.Equal(got, want[:min(limit, len(want))]) || more != (len(want) > limit) {
+			t.Fatalf("got %v and %v, want the first of %v", got, more, want)
+		}
+	})
+}
+
+func TestAWalkHasTheKeysOfItsBeginning(t *testing.T) {
+	s := founded()
+	apply(s, shelf.Change{Allocate: "c@osaka"}, shelf.Change{Allocate: "b@osaka"})
+	draft := s.Draft()
+	apply(draft, shelf.Change{Allocate: "a@osaka"}, shelf.Change{Reclaim: "b@osaka"})
+	walk := draft.Walk()
+	apply(draft, shelf.Change{Allocate: "d@osaka"})
+	var got []object.Key
+	for !walk.Done() {
+		got = append(got, walk.Next())
+	}
+	if !slices.Equal(got, []object.Key{"a@osaka", "c@osaka"}) || len(draft.Keys()) != 3 {
+		t.Errorf("walked over %v, and left %v", got, draft.Keys())
+	}
+}
+
+// BenchmarkNames has the share of one shelf in fifteen of two million names.
+func BenchmarkNames(b *testing.B) {
+	live := func() uint64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return stats.HeapAlloc
+	}
+	const count = 133_000
+	before, s := live(), founded()
+	for i := range count {
+		apply(s, shelf.Change{Allocate: object.Key(fmt.Sprintf("cart/%07d@osaka", i*7919%count))})
+	}
+	perName := float64(live()-before) / count
+	for b.Loop() {
+		s.Names("cart/", "cart/0050000", 137)
+	}
+	b.ReportMetric(perName, "B/object")
+}

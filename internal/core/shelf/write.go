@@ -1,0 +1,72 @@
+package shelf
+
+import (
+	"bytes"
+	"slices"
+)
+
+// Most writes change a small part of a value, and every byte of an entry is sent
+// four times and stored five. So a write leaves out the ends that stay the same.
+
+// worthKeeping is the fewest bytes that are worth a replica's look at the old value.
+const worthKeeping = 32
+
+// Shorten shortens a write of a whole value, given the value that it will replace.
+func (w *Write) Shorten(old []byte) {
+	head := commonHead(old, w.Value)
+	tail := commonTail(old[head:], w.Value[head:])
+	if w.whole = w.Value; head+tail >= worthKeeping {
+		w.Value, w.Head, w.Tail = w.Value[head:len(w.Value)-tail], head, tail
+	}
+}
+
+// WriteSize is about how many bytes of log it takes to replace a value. Small values
+// are not worth comparing for that.
+func WriteSize(old, value []byte) int {
+	const small = 1 << 10
+	w := Write{Value: value}
+	if len(value) > small {
+		w.Shorten(old)
+	}
+	return len(w.Value)
+}
+
+func (s *State) write(w *Write) {
+	o := s.held(w.Key)
+	value := w.over(o.Value)
+	s.bytes += len(value) - len(o.Value)
+	o.Value, o.Version = value, w.Version
+}
+
+// over returns the value that the write makes of another. It shares no memory with
+// a decoded write.
+func (w *Write) over(old []byte) []byte {
+	if w.whole != nil {
+		return w.whole
+	}
+	return slices.Concat(old[:w.Head], w.Value, old[len(old)-w.Tail:])
+}
+
+const stride = 32 // bytes compared at once
+
+func commonHead(a, b []byte) (n int) {
+	most := min(len(a), len(b))
+	for n+stride <= most && bytes.Equal(a[n:n+stride], b[n:n+stride]) {
+		n += stride
+	}
+	for n < most && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+func commonTail(a, b []byte) (n int) {
+	most := min(len(a), len(b))
+	for n+stride <= most && bytes.Equal(a[len(a)-n-stride:len(a)-n], b[len(b)-n-stride:len(b)-n]) {
+		n += stride
+	}
+	for n < most && a[len(a)-n-1] == b[len(b)-n-1] {
+		n++
+	}
+	return n
+}

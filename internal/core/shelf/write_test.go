@@ -1,0 +1,46 @@
+package shelf_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/halden-market/fletch/internal/core/shelf"
+)
+
+// replicate applies an abridged write as a follower does, and returns the entry's size.
+func replicate(t rapid.TB, old, next []byte) int {
+	s, write := founded(), &shelf.Write{Key: key, Value: next, Version: 2}
+	apply(s, shelf.Change{Allocate: key}, shelf.Change{Write: &shelf.Write{Key: key, Value: old, Version: 1}})
+	write.Shorten(old)
+	data, _ := shelf.Entry{{Write: write}}.MarshalMsg(nil)
+	if err := s.Replay(data); err != nil {
+		t.Fatal(err)
+	}
+	// The next entry is decoded in the same room.
+	later, _ := shelf.Entry{{Allocate: "b@osaka"}, {Write: &shelf.Write{Key: "b@osaka", Value: []byte("?"), Version: 1}}}.MarshalMsg(nil)
+	if err := s.Replay(later); err != nil || !bytes.Equal(s.Objects[key].Value, next) {
+		t.Fatalf("%q became %q instead of %q (%v)", old, s.Objects[key].Value, next, err)
+	}
+	return len(data)
+}
+
+func TestAnAbridgedWriteGivesTheWholeValue(t *testing.T) {
+	// Long runs of few letters make the common head and tail overlap.
+	piece := rapid.Custom(func(t *rapid.T) []byte {
+		return bytes.Repeat([]byte{rapid.ByteRange('a', 'b').Draw(t, "letter")}, rapid.IntRange(0, 100).Draw(t, "times"))
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		head, tail := piece.Draw(t, "head"), piece.Draw(t, "tail")
+		replicate(t, slices.Concat(head, piece.Draw(t, "old"), tail), slices.Concat(head, piece.Draw(t, "new"), tail))
+	})
+}
+
+func TestASmallChangeToALargeValueMakesASmallEntry(t *testing.T) {
+	half := bytes.Repeat([]byte("x"), 100_000)
+	if size := replicate(t, slices.Concat(half, []byte("9"), half), slices.Concat(half, []byte("10"), half)); size > 50 {
+		t.Errorf("the entry has %d bytes", size)
+	}
+}

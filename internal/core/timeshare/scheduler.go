@@ -1,0 +1,230 @@
+// Package timeshare shares out the time of a proxy's one thread among the
+// operations that run on it.
+//
+// A call is cheap if it ends within CheapTime, and costly otherwise. Cheap calls
+// never wait for their turn. Costly ones get a quarter of the time between them,
+// and their accounts take turns.
+//
+// Nobody knows beforehand which a call will be. But a call is a pure function, so
+// it can be stopped and run again. While there is no time for costly calls, each
+// call is tried with a limit of CheapTime, and deferred if that is not enough. So a
+// cheap call is served whatever it shares with the costly ones: a token, a
+// procedure or an object.
+//
+// None of this matters to a right answer. If a deferred call is lost, its origin
+// sends it again.
+package timeshare
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/procedure"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+const (
+	// CheapTime is more than ten checkouts take.
+	CheapTime = 300 * time.Microsecond
+	// roundTime ends a round, so that heartbeats and answers get through.
+	roundTime = 20 * time.Millisecond
+
+	// costlyShare is the inverse of the share of the time that costly calls get.
+	costlyShare = 4
+	// savings is how far back unused time can be made up for.
+	savings = 40 * time.Millisecond
+	// firstGuess is what an account's call is expected to take, until one has run.
+	firstGuess = procedure.MaxSteps * procedure.StepTime
+
+	// The bytes of deferred calls, for one account and for all. Calls beyond them are dropped.
+	maxAccountBytes = 4 << 20
+	maxBytes        = 16 << 20
+)
+
+// Account is what costly time is charged to: one caller's calls of one procedure.
+type Account struct {
+	Caller           object.Caller
+	Module, Function string
+}
+
+// AccountOf returns an operation's account. That of a transaction is never charged.
+func AccountOf(op *object.Operation) Account {
+	if op.Call == nil {
+		return Account{}
+	}
+	return Account{op.Caller, op.Call.Module, op.Call.Function}
+}
+
+// account exists only while it has calls waiting or has lately used costly time, so
+// ordinary callers cost nothing, however many they are.
+type account struct {
+	pace  pace
+	guess time.Duration // what its last call took
+	calls []deferredCall
+	bytes int
+}
+
+type deferredCall struct {
+	opRequest *wire.OpRequest
+	until     time.Duration // when its origin stops waiting
+}
+
+// pace is the time from which more work may start. Each piece of work moves it on.
+type pace time.Duration
+
+func (p pace) allows(now time.Duration) bool { return time.Duration(p) <= now }
+
+func (p *pace) delay(by, now time.Duration) { *p = pace(max(time.Duration(*p), now-savings) + by) }
+
+// Scheduler decides when calls run, for all the shelves that a proxy leads.
+type Scheduler struct {
+	// Deferred counts the calls that have had to wait.
+	Deferred uint64
+
+	round    round
+	pace     pace // of all costly calls
+	accounts map[Account]*account
+	// queue has exactly the accounts with calls waiting, the one served last at its end.
+	queue  []*account
+	askers map[wire.ReplyTo]bool // of those calls
+	bytes  int
+}
+
+// New returns a scheduler. Without a clock, it reckons time from steps.
+func New(clock procedure.Clock) *Scheduler {
+	return &Scheduler{round: round{clock: clock}, accounts: map[Account]*account{}, askers: map[wire.ReplyTo]bool{}}
+}
+
+// Run runs an errand's call. If that turns out to be costly and must wait, it has
+// no effects yet, and the scheduler keeps the errand for Next.
+func (s *Scheduler) Run(e *wire.OpRequest, module *procedure.Module, values []object.Value, now time.Duration) (effects object.Effects, finished bool) {
+	if e.Prepaid > 0 || s.hasTime(e.Op, now) {
+		effects, cost := module.RunWithin(e.Op, values, s.round.clock, procedure.MaxTime)
+		s.round.used += cost.Time
+		if e.Prepaid > 0 || cost.Time > CheapTime {
+			s.charge(s.account(e.Op), cost.Time, e.Prepaid, now)
+		}
+		e.Prepaid = 0 // should it have to run again, that is another turn
+		return effects, true
+	}
+	effects, cost := module.RunWithin(e.Op, values, s.round.clock, CheapTime)
+	s.round.used += cost.Time
+	if cost.Exhausted {
+		s.enqueue(e, now)
+		return object.Effects{}, false
+	}
+	return effects, true
+}
+
+// hasTime reports whether a call may run to its end at once, should it be costly.
+func (s *Scheduler) hasTime(op *object.Operation, now time.Duration) bool {
+	if len(s.queue) > 0 || !s.pace.allows(now) {
+		return false
+	}
+	a := s.accounts[AccountOf(op)]
+	return a == nil || a.pace.allows(now)
+}
+
+func (s *Scheduler) account(op *object.Operation) *account {
+	name := AccountOf(op)
+	if s.accounts[name] == nil {
+		s.accounts[name] = &account{guess: firstGuess}
+	}
+	return s.accounts[name]
+}
+
+// charge makes costly calls wait for the time that one of them took, less what it has paid already.
+func (s *Scheduler) charge(a *account, took, prepaid, now time.Duration) {
+	s.pace.delay(costlyShare*(took-prepaid), now)
+	a.pace.delay(harm(took)-harm(prepaid), now)
+	a.guess = max(took, CheapTime)
+}
+
+// harm is how long an account waits after a call. A call that is twice as long holds
+// up twice as many others for twice as long, so the wait grows with the square: 50 ms
+// after a call of 10 ms, and over a second after one of 50 ms.
+func harm(took time.Duration) time.Duration { return took * took / (2 * time.Millisecond) }
+
+func (s *Scheduler) enqueue(e *wire.OpRequest, now time.Duration) {
+	if s.askers[e.ReplyTo] || s.bytes+e.Msgsize() > maxBytes {
+		return
+	}
+	a := s.account(e.Op)
+	if a.bytes+e.Msgsize() > maxAccountBytes {
+		return
+	}
+	if len(a.calls) == 0 {
+		s.queue = append(s.queue, a)
+	}
+	a.calls = append(a.calls, deferredCall{e, now + e.Left})
+	a.bytes += e.Msgsize()
+	s.bytes += e.Msgsize()
+	s.askers[e.ReplyTo] = true
+	s.Deferred++
+}
+
+func (s *Scheduler) release(a *account, e *wire.OpRequest) {
+	a.bytes -= e.Msgsize()
+	s.bytes -= e.Msgsize()
+	delete(s.askers, e.ReplyTo)
+}
+
+// Next returns a deferred errand whose turn has come, or nil.
+//
+// Its objects may have moved on, and it must not lose its turn while it gathers
+// them again. So it pays now, by a guess, and may then run to its end anywhere.
+func (s *Scheduler) Next(now time.Duration) *wire.OpRequest {
+	if len(s.queue) == 0 || !s.pace.allows(now) || s.RoundFull() {
+		return nil
+	}
+	i := slices.IndexFunc(s.queue, func(a *account) bool { return a.pace.allows(now) })
+	if i < 0 {
+		return nil
+	}
+	a := s.queue[i]
+	call := a.calls[0]
+	a.calls[0] = deferredCall{}
+	a.calls = a.calls[1:]
+	s.queue = slices.Delete(s.queue, i, i+1)
+	if len(a.calls) > 0 {
+		s.queue = append(s.queue, a)
+	}
+	e := call.opRequest
+	s.release(a, e)
+	e.Left = call.until - now
+	e.Prepaid = a.guess
+	s.charge(a, e.Prepaid, 0, now)
+	return e
+}
+
+// Wake is when Next will have an errand, if it will.
+func (s *Scheduler) Wake() (at time.Duration, needed bool) {
+	if len(s.queue) == 0 {
+		return 0, false
+	}
+	soonest := s.queue[0].pace
+	for _, a := range s.queue {
+		soonest = min(soonest, a.pace)
+	}
+	return time.Duration(max(soonest, s.pace)), true
+}
+
+// Tick forgets the calls that nobody waits for any more, and the accounts that owe nothing.
+func (s *Scheduler) Tick(now time.Duration) {
+	for _, a := range s.queue {
+		waiting := a.calls[:0]
+		for _, call := range a.calls {
+			if now < call.until {
+				waiting = append(waiting, call)
+			} else {
+				s.release(a, call.opRequest)
+			}
+		}
+		clear(a.calls[len(waiting):])
+		a.calls = waiting
+	}
+	s.queue = slices.DeleteFunc(s.queue, func(a *account) bool { return len(a.calls) == 0 })
+	maps.DeleteFunc(s.accounts, func(_ Account, a *account) bool { return len(a.calls) == 0 && a.pace.allows(now-savings) })
+}

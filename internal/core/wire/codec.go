@@ -1,0 +1,151 @@
+// Package wire lists the messages that proxies send each other, and encodes
+// them. A message may be lost, repeated, delayed or overtaken at no cost but
+// time, and is never changed once it has been sent.
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/replica"
+)
+
+// Format is the version of the encoding, and of what messages promise, such as
+// the length of a lease. Proxies compare it when they connect.
+const Format = 7
+
+// Message is a pointer to one of the types in kinds.
+type Message interface {
+	msgp.Marshaler
+	msgp.Unmarshaler
+}
+
+// kinds gives each type of message its first byte, so only append to it.
+var kinds = []func() Message{
+	kind[replica.Message],
+	kind[atlas.Atlas],
+	kind[atlas.Report],
+	kind[Read],
+	kind[OpRequest],
+	kind[Want],
+	kind[WantAck],
+	kind[Answer],
+	kind[ArrowUpdate],
+	kind[Parcel],
+	kind[Taken],
+	kind[GiveCommitted],
+	kind[Fence],
+	kind[Fenced],
+	kind[UpdateDirectory],
+	kind[DirectoryUpdated],
+	kind[Lookup],
+	kind[LookupResponse],
+	kind[NamesRequest],
+	kind[NamesResponse],
+	kind[Ping],
+	kind[Pong],
+	kind[LeaderInfo],
+	kind[WhoLeads],
+	kind[Relay],
+	kind[CommandRequest],
+	kind[CommandResponse],
+	kind[ArrowBroadcast],
+	kind[FetchReplica],
+	kind[InventoryRequest],
+	kind[InventoryPage],
+	kind[ReadyProbe],
+	kind[ReadyAck],
+	kind[CourierBatch],
+	kind[PermitRequest],
+	kind[Permit],
+	kind[AtlasRequest],
+	kind[AtlasCopy],
+	kind[Deferred],
+}
+
+// Kinds returns an empty message of each type.
+func Kinds() []Message {
+	all := make([]Message, len(kinds))
+	for i, fresh := range kinds {
+		all[i] = fresh()
+	}
+	return all
+}
+
+func kind[T any, P interface {
+	*T
+	Message
+}]() Message {
+	return P(new(T))
+}
+
+var kindOf = func() map[reflect.Type]byte {
+	index := map[reflect.Type]byte{}
+	for i, fresh := range kinds {
+		index[reflect.TypeOf(fresh())] = byte(i)
+	}
+	return index
+}()
+
+// Append encodes m after buf. Any goroutine may call it.
+func Append(buf []byte, m Message) []byte {
+	k, known := kindOf[reflect.TypeOf(m)]
+	if !known {
+		panic(fmt.Sprintf("wire: %T is not a message", m))
+	}
+	if Bulky(m) {
+		m = withData(m.(*replica.Message))
+	}
+	buf, err := m.MarshalMsg(append(buf, k))
+	if err != nil {
+		panic(fmt.Sprintf("wire: encoding %T: %v", m, err))
+	}
+	return buf
+}
+
+// Bulky reports whether m carries a snapshot, which is slow to encode and may
+// have gigabytes. It should not hold up other messages, and links stream its state
+// apart from it.
+func Bulky(m Message) bool {
+	raft, ok := m.(*replica.Message)
+	return ok && raft.Snapshot != nil
+}
+
+// Hurried reports whether m must not wait for company, even on a long journey:
+// it belongs to a commit, or it measures the way.
+func Hurried(m Message) bool {
+	switch m.(type) {
+	case *replica.Message, *CourierBatch, *Ping, *Pong:
+		return true
+	}
+	return false
+}
+
+func withData(m *replica.Message) Message {
+	encoded, snapshot := *m, *m.Snapshot
+	snapshot.Data = snapshot.Bytes()
+	encoded.Snapshot = &snapshot
+	return &encoded
+}
+
+// Decode reads one message from buf and returns what follows it. The message
+// shares no memory with buf.
+func Decode(buf []byte) (Message, []byte, error) {
+	if len(buf) == 0 || int(buf[0]) >= len(kinds) {
+		return nil, nil, errors.New("wire: unknown kind of message")
+	}
+	// Skipping proves that the bytes are there, before any length is believed.
+	if _, err := msgp.Skip(buf[1:]); err != nil {
+		return nil, nil, fmt.Errorf("wire: %w", err)
+	}
+	m := kinds[buf[0]]()
+	rest, err := m.UnmarshalMsg(buf[1:])
+	if err != nil {
+		return nil, nil, fmt.Errorf("wire: decoding %T: %w", m, err)
+	}
+	return m, rest, nil
+}

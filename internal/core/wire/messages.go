@@ -1,0 +1,371 @@
+package wire
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
+)
+
+//go:generate go tool -modfile=../../../tools/go.mod msgp -file messages.go -o messages_gen.go -io=false -tests=false
+//msgp:replace budget.Pressure with:uint8
+//msgp:tuple Route ReplyTo Read OpRequest Deferred ObjectHint Age Want Queue WantAck Answer ArrowUpdate Parcel Usage Taken GiveCommitted
+//msgp:tuple Fence Fenced UpdateDirectory DirectoryUpdated Lookup LookupResponse Ping Pong LeaderInfo WhoLeads Relay CourierBatch ReadyProbe ReadyAck
+
+// Messages that follow the arrows.
+
+// Route is the progress of a message toward an object.
+type Route struct {
+	Key object.Key
+	// Place is the newest news of the object so far. With none, the message heads
+	// for the key's bucket.
+	Place object.Place
+	Hops  uint8
+	// Serial, unless it is 0, numbers the latest hop among all between its two proxies.
+	Serial uint64
+	// Consulted is set once the hub of the sender's region has had its say.
+	Consulted bool
+	// Retry marks a repeat: it bypasses the tree, and doubts who leads.
+	Retry bool
+	// Durable makes it ignore arrows, and follow only loans and notes.
+	Durable bool
+}
+
+// ReplyTo says where an Answer should go.
+type ReplyTo struct {
+	Proxy     object.ProxyID
+	RequestID uint64
+}
+
+// Read asks for an object's last committed value.
+type Read struct {
+	Route   Route
+	ReplyTo ReplyTo
+	// Path, if not empty, makes the read keep to the tree and list its stops.
+	Path []object.ProxyID
+	// Listing is set for the reads that make a page. They say nothing of where the
+	// object is wanted, and get a value only if it has at most MaxBytes.
+	Listing  bool
+	MaxBytes int
+}
+
+// OpRequest is an operation on its way to where it will run.
+type OpRequest struct {
+	Route   Route
+	ReplyTo ReplyTo
+	Op      *object.Operation
+	// Module is the least version of the procedure that may run it.
+	Module uint64
+	// Recall, unless it is 0, makes the errand fetch a receipt and never run. It is the
+	// request's fingerprint, since Op then has only the ID and the first key.
+	Recall object.Fingerprint
+	// ObjectHints has an element for each key.
+	ObjectHints []ObjectHint
+	// Host is the shelf chosen to gather the objects, or 0 while it still looks.
+	Host  object.ShelfID
+	Stops uint8
+	// BenignRetry says that its age is no sign that its objects are hard to gather: its
+	// origin has lately refused operations like it, or heard of a lost leader.
+	BenignRetry bool
+	// Left is how much longer its origin would wait when it sent it.
+	Left time.Duration
+	// Throttled is the bytes that it would have moved when a holder last made it wait. It never travels.
+	Throttled int `msg:"-"`
+	// Prepaid, unless it is 0, says that the call has waited for its turn, and is
+	// the time that was set aside for it. See package timeshare.
+	Prepaid time.Duration
+}
+
+// Deferred tells an origin that its call is costly, and waits for its turn.
+type Deferred struct {
+	RequestID uint64
+}
+
+// ObjectHint is what an errand knows of one of its objects.
+type ObjectHint struct {
+	Place object.Place
+	// Seen is set if the errand was there itself. Only then is the rest known.
+	Seen bool
+	// Counted is set once the errand has been entered in the object's demand.
+	Counted    bool
+	Absent     bool    // an unused name or a stub
+	Rate       float32 // uses of the object a second
+	RemoteRate float32 // operations from other regions a second, on its shelf
+}
+
+// Age orders operations that compete for an object: the lesser is the older.
+// Retries keep it, and duplicates at different proxies differ in it.
+type Age struct {
+	ID     object.OpID
+	Origin object.ProxyID
+}
+
+// Compare orders ages, oldest first.
+func (a Age) Compare(b Age) int { return cmp.Or(a.ID.Compare(b.ID), cmp.Compare(a.Origin, b.Origin)) }
+
+// Fingerprint is that of the client's request.
+func (e *OpRequest) Fingerprint() object.Fingerprint {
+	if e.Recall != 0 {
+		return e.Recall
+	}
+	return e.Op.Fingerprint()
+}
+
+// Age is the errand's place in every queue.
+func (e *OpRequest) Age() Age { return Age{e.Op.ID, e.ReplyTo.Proxy} }
+
+// Want pulls an object to a shelf, for the oldest operation that waits there.
+type Want struct {
+	Route Route
+	Taker object.ShelfID
+	Age   Age
+	// TakerLoad, if it has been seen, is the operation's busiest object at the taker. A
+	// want with a rival is declined if the operation had better come here.
+	TakerLoad ObjectHint
+
+	// The rest is only used under pull.
+
+	// With lists the other objects that the operation lacks.
+	With []object.Key
+	// Knew is the object's move count as the taker last heard it. If the object has
+	// been there since, the want has been met.
+	Knew object.Moves
+	// Passed counts the times that the object has gone elsewhere first.
+	Passed uint16
+	// Heard is when it last reached the object, by the clocks of the shelf that had that.
+	Heard object.Millis
+	// Waited is set once it has queued at a hub. Were it to queue again, a hub would
+	// let one want go at a time, long after their operations have ended.
+	Waited bool
+}
+
+// Queue is those who wait for an object that is being pulled about. It travels
+// with the object, and is only a guide: they repeat their wants.
+type Queue struct {
+	Wants []Want
+	// Stops has the object's last stay on each shelf, since it last had a long rest.
+	Stops []object.Place
+}
+
+// WantAck tells a taker that an object is within reach, though it has not come.
+type WantAck struct {
+	Taker object.ShelfID
+	Key   object.Key
+	// Declined, if it has been seen, is where the object is and would rather stay.
+	Declined ObjectHint
+	// LastSeen, if set, is how far a want has got that is still chasing the object.
+	LastSeen object.Place
+}
+
+// Answer ends a Read or an Errand.
+type Answer struct {
+	RequestID uint64
+	Outcome   object.Outcome
+	// Places has each key's place afterwards, where known.
+	Places []object.Place
+	Path   []object.ProxyID
+	Holder object.ProxyID
+	// Shelf is the one that answers, and Pressure that on its fullest replica.
+	Shelf    object.ShelfID
+	Pressure budget.Pressure
+	// Gather and Commit are the holder's waits, for objects and for its replicas.
+	Gather, Commit time.Duration
+	// Credit, unless it is 0, is how many operations a second the asker may send
+	// for the key at position Rationed.
+	Credit    float32
+	CreditKey uint8
+	// Retry is set if it was a repeat of the request that brought this answer.
+	Retry bool
+	// Withheld is the size of a value that was too large for a listing's read.
+	Withheld int
+	// RetryAfter goes with a refusal by the origin itself, so it never travels.
+	RetryAfter time.Duration `msg:"-"`
+}
+
+// ArrowUpdate reverses the arrows on the tree's path to a proxy.
+type ArrowUpdate struct {
+	To     object.ProxyID
+	Hops   uint8
+	Arrows []object.Arrow
+}
+
+// ArrowBroadcast tells a region's proxies of the turns that their hub has seen.
+type ArrowBroadcast struct {
+	Arrows []object.Arrow
+}
+
+// Messages between shelves.
+
+// Parcel offers a parcel to its taker.
+type Parcel struct {
+	Parcel *shelf.Parcel
+	// Term is the sender's, and Settled the last give on this lane that it has committed.
+	Term, Committed uint64
+	Usage           []Usage
+}
+
+// Usage is the recent demand for an object in a parcel. It is only a guide.
+type Usage struct {
+	Key        object.Key
+	Rate       float32
+	Demand     []atlas.Demand
+	CoAccessed []object.Key
+	Queue      *Queue
+}
+
+// Taken is a taker's committed word that it has the parcels of a lane up to Number.
+type Taken struct {
+	Giver, Taker object.ShelfID
+	Express      bool
+	Number       uint64
+	// Final means that it will never take another.
+	Final bool
+	// Gap means that it has been offered a later parcel than the next.
+	Gap bool
+	// Unconfirmed asks for a Settled in return.
+	Unconfirmed bool
+}
+
+// GiveCommitted tells a taker that the express gives up to Number have committed.
+type GiveCommitted struct {
+	Giver, Taker object.ShelfID
+	Number       uint64
+}
+
+// Fence is a new leader's question to a partner: what did you take beyond the
+// express parcels in my log? And take nothing more from earlier terms.
+type Fence struct {
+	Giver, Taker object.ShelfID
+	Term, Given  uint64
+}
+
+// Fenced is the partner's committed answer.
+type Fenced struct {
+	Giver, Taker object.ShelfID
+	Term         uint64
+	Took         []shelf.Took
+}
+
+// UpdateDirectory passes a shelf's notes on to the shelf of their buckets.
+type UpdateDirectory struct {
+	From, To object.ShelfID
+	Arrows   []object.Arrow
+}
+
+// DirectoryUpdated lists the notes that buckets have committed.
+type DirectoryUpdated struct {
+	From, To object.ShelfID
+	Arrows   []object.Arrow
+}
+
+// Lookup asks a shelf's archive for an operation's receipt, or for that of the
+// attempt which its origin knows by Ticket.
+type Lookup struct {
+	From      object.ShelfID
+	Spill     object.Spill
+	Key       object.Key
+	Age       Age
+	RequestID uint64
+}
+
+// LookupResponse answers a Lookup.
+type LookupResponse struct {
+	To        object.ShelfID
+	Spill     object.Spill
+	Key       object.Key
+	Age       Age
+	RequestID uint64
+	Receipt   *object.Receipt // nil if there is none
+	TooOld    bool
+}
+
+// NamesRequest asks a shelf for the first names with a prefix that its buckets have lent.
+type NamesRequest struct {
+	To      object.ShelfID
+	ReplyTo ReplyTo
+	Prefix  string
+	After   object.Key
+	Limit   int
+}
+
+// NamesResponse answers Names.
+type NamesResponse struct {
+	From      object.ShelfID
+	RequestID uint64
+	Buckets   []object.BucketID
+	Keys      []object.Key
+	More      bool // Keys has as many as were asked for, and more follow
+}
+
+// Messages between proxies.
+
+// Ping asks for a sign of life.
+type Ping struct {
+	Stamp time.Duration
+	Atlas atlas.Version
+}
+
+// Pong returns a Ping's stamp.
+type Pong struct {
+	Stamp time.Duration
+	Atlas atlas.Version
+}
+
+// LeaderInfo says who leads a shelf, or for shelf 0 the atlas.
+type LeaderInfo struct {
+	Shelf object.ShelfID
+	Term  uint64
+	Proxy object.ProxyID
+}
+
+// WhoLeads asks a replica for a Lead.
+type WhoLeads struct {
+	Shelf object.ShelfID
+	// Away asks any proxy instead, about every shelf that is not led at its home.
+	Away bool
+}
+
+// Relay carries an encoded message that a courier sends on for a holder.
+type Relay struct {
+	From, To object.ProxyID
+	Message  []byte
+}
+
+// CourierBatch tells a replica that the entry at Index lacks only its acknowledgement, and
+// gives it the letters to send once it has made that.
+type CourierBatch struct {
+	Shelf       object.ShelfID
+	Term, Index uint64
+	Messages    []Relay
+}
+
+// CommandRequest asks the atlas's leader for a change or, without one, for a survey.
+type CommandRequest struct {
+	ReplyTo ReplyTo
+	Command *atlas.Command
+	// Since is the asker's atlas when it first asked. Only a later one can have carried it out.
+	Since atlas.Version
+	// Newest asks only for the version of the newest atlas, and for that atlas if it is after Since.
+	Newest bool
+}
+
+// ReadyProbe, from the atlas's leader, asks for a Present from a proxy that is ready.
+type ReadyProbe struct {
+	Stamp time.Duration
+}
+
+// ReadyAck returns a RollCall's stamp.
+type ReadyAck struct {
+	Stamp time.Duration
+}
+
+// CommandResponse answers a Petition.
+type CommandResponse struct {
+	RequestID uint64
+	Problem   string
+	Atlas     atlas.Version // in which the command has taken effect, or the newest
+	Status    *atlas.ClusterStatus
+}

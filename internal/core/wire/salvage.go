@@ -1,0 +1,98 @@
+package wire
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+//go:generate go tool -modfile=../../../tools/go.mod msgp -file salvage.go -o salvage_gen.go -io=false -tests=false
+
+// Messages about a lost shelf. Package salvage explains them.
+
+// Round names one round of an heir's questions.
+type Round struct {
+	Epoch        uint32 // the atlas's
+	Term, Number uint64 // the heir's term, and a count within it
+}
+
+// Compare orders rounds, earliest first. A new heir comes with a new era.
+func (r Round) Compare(other Round) int {
+	return cmp.Or(cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.Term, other.Term), cmp.Compare(r.Number, other.Number))
+}
+
+// FetchReplica asks a proxy for what its replica of a lost shelf holds, from a byte on.
+type FetchReplica struct {
+	Successor, Lost object.ShelfID
+	Round           Round
+	Offset          int
+}
+
+// InventoryRequest asks a live shelf for its evidence, from a byte on.
+type InventoryRequest struct {
+	Successor, To object.ShelfID
+	Round         Round
+	Offset        int
+	// Keys and Buckets say which names the heir wants to hear about.
+	Keys    []object.Key
+	Buckets []object.BucketID
+	// WithParcels asks for the parcels to lost shelves too.
+	WithParcels bool
+}
+
+// InventoryPage is a page of the answer to an Exhume or a Summons.
+type InventoryPage struct {
+	Successor, Shelf object.ShelfID
+	Survivor         object.ProxyID // who answers an Exhume
+	Round            Round
+	// Digest and Size are of the whole answer.
+	Digest       uint64
+	Size, Offset int
+	Data         []byte
+}
+
+// Addressee implements Mail.
+func (m *InventoryRequest) Addressee() object.ShelfID { return m.To }
+
+// Addressee implements Mail.
+func (m *InventoryPage) Addressee() object.ShelfID { return m.Successor }
+
+// PermitRequest asks any proxy for time in which its sender may serve a shelf.
+type PermitRequest struct {
+	Shelf object.ShelfID
+	// Run tells one run of the sender from another, and Stamp is its monotonic clock.
+	Run   uint64
+	Stamp time.Duration
+}
+
+// Permit answers a PermitRequest. Its time counts from the request's stamp.
+type Permit struct {
+	Request PermitRequest
+	For     time.Duration
+}
+
+// AtlasRequest asks a proxy for the newest atlas that it can find, to recover the atlas from.
+type AtlasRequest struct {
+	RequestID uint64
+	Have      atlas.Version
+	// Freeze first takes the proxy's replica of that generation of the atlas out of its group, for good.
+	Freeze     bool
+	Generation uint32
+}
+
+// AtlasCopy answers an AtlasRequest.
+type AtlasCopy struct {
+	RequestID uint64
+	// Agreed is the proxy's own atlas, if that is newer than the asker's.
+	Agreed *atlas.Atlas
+	// Proposed is the last one in its replica's log, if it is not known to be committed, and
+	// Term that of the log.
+	Proposed *atlas.Atlas
+	Term     uint64
+	// Leader leads the atlas's group, if the proxy is a voter that has just heard from it.
+	Leader object.ProxyID
+	// Frozen is set if a recovery, this one or an earlier, has frozen the proxy's replica.
+	Frozen bool
+}

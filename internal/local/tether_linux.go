@@ -1,8 +1,0 @@
-package local
-
-import "syscall"
-
-// Tether makes a child die with this program, and keeps the terminal's Ctrl-C from it.
-func Tether() *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-}

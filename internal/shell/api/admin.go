@@ -1,0 +1,93 @@
+package api
+
+import (
+	"fmt"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/procedure"
+	clocks "github.com/halden-market/fletch/internal/shell/clock"
+)
+
+// isName checks the name of a module or a token.
+func isName(s string) bool {
+	for _, c := range []byte(s) {
+		if (c < 'a' || c > 'z') && (c < 'A' || c > 'Z') && (c < '0' || c > '9') && c != '_' && c != '-' {
+			return false
+		}
+	}
+	return s != "" && len(s) <= 64
+}
+
+// command changes the atlas, and logs who did. subject never holds a secret.
+func (s *Server) command(x *exchange, c atlas.Command, verb, subject string) (node.CommandResult, *problem) {
+	verdict := s.backend.Command(c, x.timeout)
+	p := fromCore(verdict.Status, verdict.Detail)
+	s.logCommand(x, verb, subject, p)
+	return verdict, p
+}
+
+func (s *Server) logCommand(x *exchange, verb, subject string, p *problem) {
+	result := "done"
+	if p != nil {
+		result = p.Code
+	}
+	s.config.Log.Info("command", "do", verb, "subject", subject, "by", x.token.Name, "result", result)
+}
+
+// change answers with the core's account of a command, or else with detail.
+func (s *Server) change(x *exchange, c atlas.Command, verb, subject, detail string) *problem {
+	if subject == "" {
+		return invalid.because("say what to %s", verb)
+	}
+	verdict, p := s.command(x, c, verb, subject)
+	if p != nil {
+		return p
+	}
+	if verdict.Detail == "" {
+		verdict.Detail = fmt.Sprintf(detail, subject)
+	}
+	return x.answerWith(client.Change{AtlasVersion: uint64(verdict.Atlas.Version), Detail: verdict.Detail})
+}
+
+func (s *Server) deploy(x *exchange) *problem {
+	name := x.name()
+	if !isName(name) {
+		return invalid.because("a module's name has up to 64 of A-Z a-z 0-9 _ -, unlike %.80q", name)
+	}
+	source, p := s.body(x, procedure.MaxSourceBytes)
+	if p != nil {
+		return p
+	}
+	module := &atlas.Module{Name: name, Source: string(source)}
+	if err := checkModule(module); err != nil {
+		return invalid.because("%v", err)
+	}
+	verdict, p := s.command(x, atlas.Command{Deploy: module}, "deploy", name)
+	if p != nil {
+		return p
+	}
+	return x.answerWith(client.Module{Name: name, Version: verdict.Atlas.Module(name).Version})
+}
+
+func checkModule(module *atlas.Module) error {
+	var cpu clocks.Stopwatch
+	defer cpu.Stop()
+	return procedure.Check(module.Name, module.Source, cpu.Read)
+}
+
+func (s *Server) leave(x *exchange) *problem {
+	name := x.name()
+	return s.change(x, atlas.Command{Leave: []string{name}}, "leave", name, "%s is handing everything over, and will then exit")
+}
+
+func (s *Server) drain(x *exchange) *problem {
+	name := x.name()
+	return s.change(x, atlas.Command{Drain: name}, "drain", name, "the proxies of %s are handing everything over, and will then exit")
+}
+
+func (s *Server) remove(x *exchange) *problem {
+	name := x.name()
+	return s.change(x, atlas.Command{Remove: name}, "remove", name, "%s is removed, and no proxy listens to it any more")
+}

@@ -1,0 +1,37 @@
+// Package api serves Fletch's HTTP API, as openapi.yaml describes it.
+//
+// It promises that only well-formed, authorized requests reach the core, that
+// the same request always becomes the identical object.Operation, and that an
+// error's outcome is true: "refused" only for an attempt that can never take
+// effect. The shapes of its larger answers are the types of package client.
+package api
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Backend is a running proxy: the blocking counterparts of proxy.Proxy's
+// methods. All are called from many goroutines at once, and must return soon
+// after their timeout. Arguments are never changed or reused by the API.
+type Backend interface {
+	Submit(op *object.Operation, timeout time.Duration) node.Answer
+	Read(key object.Key, timeout time.Duration) node.Answer
+	Where(key object.Key, timeout time.Duration) node.Location
+	List(q node.Query, timeout time.Duration) node.Page
+	Command(c atlas.Command, timeout time.Duration) node.CommandResult
+	RecoverAtlas(stopped []string) node.CommandResult
+	ConfirmDisk() []object.ShelfID
+	// Status is nil if the atlas's leader could not be reached.
+	Status(timeout time.Duration) *atlas.ClusterStatus
+	Parents() map[object.ProxyID]object.ProxyID
+	// Stats is called for /readyz, /metrics and /v1/status, and at most once a second
+	// otherwise. It may be a few milliseconds old.
+	Stats() node.Stats
+	// Atlas is the newest version, and never nil. It is called for every request,
+	// so it must cost no more than an atomic load.
+	Atlas() *atlas.Atlas
+}

@@ -1,0 +1,67 @@
+package api
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// clock tells the cluster's time, so that a proxy whose own wall clock has jumped
+// neither makes up IDs that others refuse nor honours expired tokens. It asks the
+// core about once a second, and counts on from there with the monotonic clock.
+type clock struct {
+	backend Backend
+	last    atomic.Pointer[reading]
+	asking  singleflight.Group
+}
+
+type reading struct {
+	wall    object.Millis
+	at      time.Time
+	doubted bool
+}
+
+// clockPatience is the longest that a request waits for a fresh reading. That wait
+// comes on top of the request's own timeout.
+const clockPatience = 100 * time.Millisecond
+
+func (c *clock) now() object.Millis {
+	last := c.latest()
+	if last.doubted || time.Since(last.at) > time.Second {
+		select {
+		case <-c.asking.DoChan("", c.read):
+			last = c.latest()
+		case <-time.After(clockPatience):
+		}
+	}
+	return last.wall + object.Millis(time.Since(last.at).Milliseconds())
+}
+
+// latest goes by the machine's own clock until the core has told the time.
+func (c *clock) latest() reading {
+	if last := c.last.Load(); last != nil {
+		return *last
+	}
+	now := time.Now()
+	return reading{wall: object.Millis(now.UnixMilli()), at: now, doubted: true}
+}
+
+func (c *clock) read() (any, error) {
+	if wall := c.backend.Stats().Wall; wall != 0 {
+		c.last.Store(&reading{wall: wall, at: time.Now()})
+	}
+	return nil, nil
+}
+
+// doubt makes the next request ask the core again.
+func (c *clock) doubt() {
+	last := c.latest()
+	last.doubted = true
+	c.last.Store(&last)
+}
+
+func (c *clock) newID() object.OpID { return object.NewOpID(c.now(), rand.Uint64(), rand.Uint64()) }

@@ -1,0 +1,195 @@
+package api
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/halden-market/fletch/internal/shell/lean"
+)
+
+// conn is a client's connection, as fasthttp sees it.
+//
+// Most connections are idle, and an idle one in fasthttp keeps two buffers, a
+// request and the deepest stack that it ever needed. So after Limits.Doze of
+// silence, conn tells fasthttp that the client has gone, and waits for the next
+// byte in a fresh goroutine whose stack stays at the minimum. One goroutine at a
+// time owns a conn; others only use state and close the socket.
+type conn struct {
+	net.Conn // the socket, or TLS over it
+	socket   socket
+	state    atomic.Int32
+	// running is set while the core has the connection's operation.
+	running atomic.Bool
+	// token names the first valid token that was seen, if any.
+	token   string
+	address netip.Prefix
+	// dozing is set when the end of input that fasthttp saw was only silence.
+	dozing bool
+	place  place
+	// answering is set while it may have a share of Server.answers.
+	answering bool
+	unsent    unsent
+}
+
+// The states of a conn. Only a waiting one may be closed without cutting off a
+// request, and whoever changes it from waiting decides which happens.
+const (
+	waiting int32 = iota
+	serving
+	condemned
+)
+
+// socket can wait for input without a buffer, beneath TLS, and pays for its traffic.
+type socket struct {
+	net.Conn
+	account
+	first [1]byte
+	held  bool
+}
+
+// longestRead keeps the cost of one read within a burst of the throttle.
+const longestRead = 64 << 10
+
+func (s *socket) await() error {
+	n, err := s.Conn.Read(s.first[:])
+	s.held = n == 1
+	return err
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	if s.held && len(p) > 0 {
+		p[0], s.held = s.first[0], false
+		return 1, nil
+	}
+	n, err := s.Conn.Read(p[:min(len(p), longestRead)])
+	if err != nil {
+		return n, err
+	}
+	return n, s.spend(syscallCost + time.Duration(n)*byteInCost)
+}
+
+// Write never waits for the throttle, since the answer has been made already.
+func (s *socket) Write(p []byte) (int, error) {
+	s.credit -= syscallCost + time.Duration(len(p))*byteOutCost
+	return s.Conn.Write(p)
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if err != nil && n == 0 && c.state.Load() != serving {
+		c.dozing = errors.Is(err, os.ErrDeadlineExceeded)
+		return 0, io.EOF
+	}
+	if !c.state.CompareAndSwap(waiting, serving) && c.state.Load() == condemned {
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+// Close leaves it to attend, which knows whether the connection is only dozing.
+func (c *conn) Close() error { return nil }
+
+func (s *Server) trackState(c net.Conn, state fasthttp.ConnState) {
+	switch state {
+	case fasthttp.StateIdle:
+		s.answers.release(c.(*conn))
+		c.(*conn).state.CompareAndSwap(serving, waiting)
+	case fasthttp.StateActive:
+		c.(*conn).state.CompareAndSwap(waiting, serving)
+	}
+}
+
+func (s *Server) accept(raw net.Conn) {
+	c := &conn{socket: socket{Conn: lean.Conn(raw)}, address: addressOf(raw)}
+	c.socket.account = account{
+		throttle: &s.throttle, closed: make(chan struct{}),
+		caller: caller{address: c.address, fresh: true}, credit: -connectionCost,
+	}
+	c.Conn = &c.socket
+	if !s.conns.admit(c) {
+		_ = raw.Close()
+		return
+	}
+	go func() {
+		if s.handshake(c) != nil {
+			s.conns.close(c)
+			return
+		}
+		s.attend(c)
+	}()
+}
+
+func (s *Server) handshake(c *conn) error {
+	if s.config.TLS == nil {
+		return nil
+	}
+	secure := tls.Server(&c.socket, s.config.TLS)
+	c.Conn = secure
+	_ = secure.SetDeadline(time.Now().Add(s.config.Limits.Read))
+	return secure.Handshake()
+}
+
+// payForHandshakes makes a handshake wait for the throttle just before its
+// cryptography. Any sooner, and a client could pay slowly for many and spring them at once.
+func payForHandshakes(config *tls.Config) {
+	next := config.GetConfigForClient
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if err := hello.Conn.(*socket).spend(handshakeCost); err != nil || next == nil {
+			return nil, err
+		}
+		return next(hello)
+	}
+}
+
+// attend serves requests until the connection ends or falls silent.
+func (s *Server) attend(c *conn) {
+	c.dozing = false
+	_ = s.http.ServeConn(c)
+	s.answers.release(c)
+	if c.dozing {
+		go s.doze(c)
+		return
+	}
+	if c.state.Load() == serving {
+		linger(c)
+	}
+	s.conns.close(c)
+}
+
+func (s *Server) doze(c *conn) {
+	patience := s.config.Limits.Read
+	if c.token != "" {
+		patience = s.config.Limits.Idle
+		s.conns.move(c, asleep)
+	}
+	_ = c.SetReadDeadline(time.Now().Add(patience))
+	if c.socket.await() != nil {
+		s.conns.close(c)
+		return
+	}
+	if c.token != "" {
+		s.conns.move(c, awake)
+	}
+	s.attend(c)
+}
+
+// linger lets a client that is still sending see its answer: closing a socket
+// with unread input resets the connection, and may destroy what was written.
+func linger(c *conn) {
+	const patience, most = 500 * time.Millisecond, 64 << 20
+	_ = c.SetDeadline(time.Now().Add(patience))
+	for _, layer := range []net.Conn{c.Conn, c.socket.Conn} {
+		if half, ok := layer.(interface{ CloseWrite() error }); ok {
+			_ = half.CloseWrite()
+		}
+	}
+	_, _ = io.CopyN(io.Discard, &c.socket, most)
+}

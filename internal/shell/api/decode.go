@@ -1,0 +1,157 @@
+package api
+
+import (
+	"bytes"
+	"io"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// reader walks a JSON body without reflection. It keeps its first problem, after
+// which every step does nothing. Repeated names and bad UTF-8 are malformed.
+type reader struct {
+	decoder *jsontext.Decoder
+	problem *problem
+}
+
+func (x *exchange) decode(body []byte) reader {
+	x.scratch.source = *bytes.NewBuffer(body)
+	x.scratch.decoder.Reset(&x.scratch.source)
+	return reader{decoder: &x.scratch.decoder}
+}
+
+func (r *reader) fail(p *problem) {
+	if r.problem == nil {
+		r.problem = p
+	}
+}
+
+func (r *reader) check(err error) bool {
+	switch err {
+	case nil:
+	case io.EOF:
+		r.fail(invalid.because("the body is empty, and should be JSON"))
+	default:
+		r.fail(invalid.because("malformed JSON: %v", err))
+	}
+	return r.problem == nil
+}
+
+// end returns the problem, if any, with the whole body.
+func (r *reader) end() *problem {
+	if r.problem == nil {
+		if _, err := r.decoder.ReadToken(); err != io.EOF {
+			r.fail(invalid.because("malformed JSON: more follows the first value"))
+		}
+	}
+	return r.problem
+}
+
+// raw reads the next value, which is valid until the next step.
+func (r *reader) raw() jsontext.Value {
+	if r.problem != nil {
+		return nil
+	}
+	value, err := r.decoder.ReadValue()
+	if !r.check(err) {
+		return nil
+	}
+	return value
+}
+
+// open enters an object ('{') or an array ('['). A null is an empty one, for
+// which it returns false.
+func (r *reader) open(want jsontext.Kind, what string) bool {
+	if r.problem != nil {
+		return false
+	}
+	token, err := r.decoder.ReadToken()
+	if !r.check(err) || token.Kind() == 'n' {
+		return false
+	}
+	if token.Kind() != want {
+		r.fail(invalid.because("%s", what))
+	}
+	return r.problem == nil
+}
+
+// more reports whether the open object or array goes on, and else leaves it.
+func (r *reader) more() bool {
+	if r.problem != nil {
+		return false
+	}
+	if next := r.decoder.PeekKind(); next != '}' && next != ']' {
+		return true
+	}
+	_, err := r.decoder.ReadToken()
+	r.check(err)
+	return false
+}
+
+// text reads a string or a name, which is valid until the next step.
+func (r *reader) text() []byte {
+	quoted := r.raw()
+	if quoted.Kind() != '"' {
+		r.fail(invalid.because("a key is a string, not %.40s", []byte(quoted)))
+		return nil
+	}
+	if bytes.IndexByte(quoted, '\\') < 0 {
+		return quoted[1 : len(quoted)-1]
+	}
+	text, err := jsontext.AppendUnquote(nil, quoted)
+	r.check(err)
+	return text
+}
+
+func (r *reader) key() object.Key {
+	key, err := object.ParseKey(string(r.text()))
+	if err != nil {
+		r.fail(invalid.because("%v", err))
+	}
+	return key
+}
+
+// keys appends an array of keys to a list.
+func (r *reader) keys(list []object.Key, what string) []object.Key {
+	if r.open('[', what) {
+		for r.more() && r.room(len(list)) {
+			list = append(list, r.key())
+		}
+	}
+	return list
+}
+
+// room checks that one more key can join so many.
+func (r *reader) room(keys int) bool {
+	if keys >= object.MaxKeys {
+		r.fail(invalid.because("an operation names at most %d keys", object.MaxKeys))
+	}
+	return r.problem == nil
+}
+
+// compact reads any JSON into bytes of its own, without white space and otherwise
+// as it was written, so that numbers stay exact. It is nil for null.
+func (r *reader) compact(what string) []byte {
+	raw := r.raw()
+	if raw == nil || raw.Kind() == 'n' {
+		return nil
+	}
+	value := raw.Clone()
+	if bytes.ContainsAny(value, " \t\r\n") && r.check(value.Compact()) {
+		value = value.Clone() // the stored value must not keep the room of its padding
+	}
+	if len(value) > object.MaxValueBytes {
+		r.fail(tooLarge.because("%s has at most %d bytes, not %d", what, object.MaxValueBytes, len(value)))
+	}
+	return value
+}
+
+func (r *reader) value() []byte {
+	value := r.compact("a value")
+	if value == nil {
+		r.fail(invalid.because("a value is any JSON but null; delete the key instead"))
+	}
+	return value
+}

@@ -1,0 +1,21 @@
+package api
+
+import "github.com/halden-market/fletch/internal/core/atlas"
+
+func (s *Server) emulationRoutes() []route {
+	if s.config.Emulate == nil {
+		return nil
+	}
+	return []route{{"PUT", "/v1/emulation", atlas.ScopeAdmin, s.metrics.other, 0, s.emulate}}
+}
+
+func (s *Server) emulate(x *exchange) *problem {
+	body, p := s.body(x, smallBody)
+	if p != nil {
+		return p
+	}
+	if err := s.config.Emulate(body); err != nil {
+		return invalid.because("malformed switches: %v", err)
+	}
+	return healthy(x)
+}

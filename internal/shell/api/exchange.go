@@ -1,0 +1,176 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"net/url"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/valyala/fasthttp"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+const (
+	defaultTimeout = 10 * time.Second
+	maxTimeout     = time.Minute
+)
+
+// exchange is one request and its answer. Exchanges are pooled with their scratch
+// space, so nothing that outlives the request may point into one.
+type exchange struct {
+	*fasthttp.RequestCtx
+	conn    *conn
+	param   []byte // what stands for the variable part of the route, still escaped
+	token   *atlas.Token
+	timeout time.Duration
+	id      object.OpID
+	// readOnly is set for an operation that can have no effect.
+	readOnly bool
+	upload   *upload // nil unless the body is large
+
+	scratch *scratch
+}
+
+type scratch struct {
+	in      [smallBody]byte
+	out     [1024]byte
+	source  bytes.Buffer
+	decoder jsontext.Decoder
+}
+
+var exchanges = sync.Pool{New: func() any { return &exchange{scratch: new(scratch)} }}
+
+func (s *Server) release(x *exchange) {
+	x.conn.running.Store(false)
+	if x.upload != nil {
+		s.uploads.release(x.upload)
+		x.decode(nil) // lets go of the large body
+	}
+	*x = exchange{scratch: x.scratch}
+	exchanges.Put(x)
+}
+
+// name is the variable part of the path, which is never cleaned: "a//b" and ".."
+// are keys like any other.
+func (x *exchange) name() string {
+	name, err := url.PathUnescape(string(x.param))
+	if err != nil {
+		return string(x.param) // nothing has a name with % in it
+	}
+	return name
+}
+
+// key is the key in the path. Clients that cannot help cleaning paths leave it
+// out there and send ?key=.
+func (x *exchange) key() (object.Key, *problem) {
+	name := x.name()
+	if name == "" {
+		name = x.query("key")
+	}
+	key, err := object.ParseKey(name)
+	if err != nil {
+		return "", invalid.because("%v", err)
+	}
+	return key, x.mayTouch(key)
+}
+
+func (x *exchange) query(name string) string { return string(x.QueryArgs().Peek(name)) }
+
+func (x *exchange) header(name string) []byte { return x.Request.Header.Peek(name) }
+
+func (x *exchange) parseTimeout() *problem {
+	x.timeout = defaultTimeout
+	if text := x.header("Fletch-Timeout"); len(text) > 0 {
+		timeout, err := time.ParseDuration(string(text))
+		if err != nil || timeout <= 0 {
+			return invalid.because("Fletch-Timeout is a duration like 2s or 500ms, not %q", text)
+		}
+		x.timeout = min(timeout, maxTimeout)
+	}
+	return nil
+}
+
+// identify finds or makes up the operation ID, and tells it in the answer.
+func (s *Server) identify(x *exchange) *problem {
+	text := x.header("Idempotency-Key")
+	if len(text) == 0 {
+		s.invent(x)
+		return nil
+	}
+	id, err := object.ParseOpID(strings.Trim(string(text), `"`))
+	if err != nil {
+		return invalid.because("Idempotency-Key: %v", err)
+	}
+	x.id = id
+	x.Response.Header.SetBytesV("Idempotency-Key", text)
+	return nil
+}
+
+// invent makes up an operation ID for a client that has sent none.
+func (s *Server) invent(x *exchange) {
+	x.id = s.clock.newID()
+	x.Response.Header.Set("Idempotency-Key", x.id.String())
+}
+
+// pay returns when work of that cost may be done.
+func (x *exchange) pay(cost time.Duration) *problem {
+	if x.conn.socket.spend(cost) != nil {
+		return overloaded.because("this connection has been closed")
+	}
+	return nil
+}
+
+// beginOperation notes that the request is about to wait for the core.
+func (x *exchange) beginOperation() {
+	x.conn.socket.credit = operationCredit
+	x.conn.running.Store(true)
+}
+
+// unread explains why a request could not be read. It never quotes the error,
+// which may quote the request.
+func unread(err error) *problem {
+	_, largeHeader := errors.AsType[*fasthttp.ErrSmallBuffer](err)
+	switch {
+	case err == nil:
+		return nil
+	case largeHeader:
+		return tooLarge.because("a request's line and headers have at most 4096 bytes")
+	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, fasthttp.ErrTimeout):
+		return tooSlow.because("the request did not arrive in time")
+	default:
+		return invalid.because("this is not a whole, well-formed HTTP/1.1 request")
+	}
+}
+
+// answer sends JSON that was built by hand.
+func (x *exchange) answer(body []byte) {
+	x.SetContentType("application/json")
+	x.setBody(append(body, '\n'))
+}
+
+// setBody copies a small body, which may be in scratch space. A large one is handed
+// over, since the connection would keep the buffer of a copy.
+func (x *exchange) setBody(body []byte) {
+	if len(body) > smallAnswer {
+		x.Response.SetBodyRaw(body)
+	} else {
+		x.SetBody(body)
+	}
+}
+
+// answerWith encodes a value, by reflection, which is too slow for hot paths.
+func (x *exchange) answerWith(value any) *problem {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return broken.because("encoding the answer: %v", err)
+	}
+	x.answer(body)
+	return nil
+}

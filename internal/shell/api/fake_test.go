@@ -1,0 +1,208 @@
+package api
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/procedure"
+	"github.com/halden-market/fletch/internal/shell/pki"
+)
+
+const (
+	adminSecret = "the-admin-secret"
+	counterCode = `
+def add(objects, args):
+    if args["n"] < 0:
+        reject("only upward")
+    objects[0].value = (objects[0].value or 0) + args["n"]
+    return [o.key for o in objects]
+`
+)
+
+// fake is a cluster in one map, with receipts.
+type fake struct {
+	atlas atomic.Pointer[atlas.Atlas]
+
+	mu       sync.Mutex
+	values   map[object.Key]object.Value
+	receipts map[object.OpID]receipt
+	ops      []*object.Operation
+	commands []atlas.Command
+	timeout  time.Duration // of the last operation
+	script   script
+}
+
+// script is what a test can make the fake do.
+type script struct {
+	fail     object.Status // the answer to every read and operation
+	detail   string        // that goes with it, for an operation
+	before   func()        // runs ahead of every operation
+	survey   *atlas.ClusterStatus
+	notReady string
+	skew     time.Duration // of the cluster's clock
+}
+
+type receipt struct {
+	fingerprint object.Fingerprint
+	outcome     object.Outcome
+}
+
+func newFake(t testing.TB) *fake {
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	a := &atlas.Atlas{Version: 1, Authority: authority, Modules: []atlas.Module{{Name: "counter", Version: 1, Source: counterCode}}}
+	a.Tokens = []atlas.Token{{Name: "admin", Hash: pki.Hash(adminSecret), Scopes: atlas.ScopeAdmin}}
+	for i, region := range []string{"osaka", "seoul", "frankfurt", "virginia"} {
+		a.Regions = append(a.Regions, atlas.Region{Name: region})
+		a.Proxies = append(a.Proxies, atlas.Proxy{ID: object.ProxyID(i + 1), Name: region + "-1", Region: atlas.RegionID(i)})
+	}
+	f := &fake{values: map[object.Key]object.Value{}, receipts: map[object.OpID]receipt{}}
+	f.atlas.Store(a)
+	return f
+}
+
+func (f *fake) play(s script) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.script = s
+}
+
+func (f *fake) playing() script {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.script
+}
+
+func (f *fake) edit(change func(*atlas.Atlas)) {
+	next := f.Atlas().Edit()
+	change(next)
+	f.atlas.Store(next)
+}
+
+// seen returns the operations and commands that have reached the fake.
+func (f *fake) seen() ([]*object.Operation, []atlas.Command) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clone(f.ops), slices.Clone(f.commands)
+}
+
+func (f *fake) Submit(op *object.Operation, timeout time.Duration) node.Answer {
+	if before := f.playing().before; before != nil {
+		before()
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.ops, f.timeout = append(f.ops, op), timeout
+	answer := node.Answer{Holder: 2, Gather: 3 * time.Millisecond, Commit: 20 * time.Millisecond}
+	switch r, repeated := f.receipts[op.ID]; {
+	case f.script.fail != object.Succeeded:
+		answer.Outcome.Status, answer.Outcome.Detail = f.script.fail, f.script.detail
+	case repeated && r.fingerprint != op.Fingerprint():
+		answer.Outcome.Status = object.IDReused
+	case repeated:
+		answer.Outcome = r.outcome
+	default:
+		answer.Outcome = f.run(op)
+		f.receipts[op.ID] = receipt{op.Fingerprint(), answer.Outcome}
+	}
+	return answer
+}
+
+func (f *fake) run(op *object.Operation) object.Outcome {
+	var values []object.Value
+	for _, key := range op.Keys {
+		values = append(values, f.values[key])
+	}
+	var effects object.Effects
+	if op.Txn != nil {
+		effects = op.Txn.Run(op.Keys, values)
+	} else if source := f.Atlas().Module(op.Call.Module); source == nil {
+		return object.Outcome{Status: object.NoProcedure}
+	} else {
+		module, _ := procedure.Compile(source.Name, source.Source)
+		effects = module.Run(op, values)
+	}
+	for _, put := range effects.Puts {
+		if key := op.Keys[put.Key]; len(put.Value) == 0 {
+			delete(f.values, key)
+		} else {
+			f.values[key] = object.Value{Version: f.values[key].Version + 1, JSON: put.Value}
+		}
+	}
+	for _, key := range op.Keys {
+		effects.Outcome.Versions = append(effects.Outcome.Versions, f.values[key].Version)
+	}
+	return effects.Outcome
+}
+
+func (f *fake) Read(key object.Key, _ time.Duration) node.Answer {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return node.Answer{Outcome: object.Outcome{Status: f.script.fail, Got: []object.Value{f.values[key]}}}
+}
+
+func (f *fake) Where(object.Key, time.Duration) node.Location {
+	return node.Location{Status: f.playing().fail, Exists: true, Moves: 4, Path: []object.ProxyID{1, 2, 3}}
+}
+
+// List returns short pages, as the core may.
+func (f *fake) List(q node.Query, _ time.Duration) node.Page {
+	page := node.Page{Status: f.playing().fail}
+	if before := f.playing().before; before != nil {
+		before()
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, key := range slices.Sorted(maps.Keys(f.values)) {
+		if key > q.After && strings.HasPrefix(string(key), q.Prefix) {
+			page.Keys = append(page.Keys, key)
+			page.Values = append(page.Values, f.values[key])
+			if len(page.Keys) == min(q.Limit, 3) {
+				page.Next = key
+				break
+			}
+		}
+	}
+	return page
+}
+
+func (f *fake) Command(c atlas.Command, _ time.Duration) node.CommandResult {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.commands = append(f.commands, c)
+	next := f.Atlas().Edit()
+	if c.Recover == 0 {
+		if err := next.Do(c); err != nil {
+			return node.CommandResult{Status: object.Invalid, Detail: err.Error()}
+		}
+	}
+	f.atlas.Store(next)
+	return node.CommandResult{Atlas: next}
+}
+
+func (f *fake) Status(time.Duration) *atlas.ClusterStatus { return f.playing().survey }
+
+func (f *fake) Parents() map[object.ProxyID]object.ProxyID {
+	return map[object.ProxyID]object.ProxyID{2: 1, 3: 2}
+}
+
+func (f *fake) Stats() node.Stats {
+	s := f.playing()
+	return node.Stats{Ready: s.notReady == "", Reason: s.notReady, Wall: object.Millis(time.Now().Add(s.skew).UnixMilli()), Moves: 42}
+}
+
+func (f *fake) Atlas() *atlas.Atlas { return f.atlas.Load() }
+
+func (f *fake) RecoverAtlas([]string) node.CommandResult { return node.CommandResult{Atlas: f.Atlas()} }
+
+func (f *fake) ConfirmDisk() []object.ShelfID { return []object.ShelfID{0, 2} }

@@ -1,0 +1,101 @@
+package api
+
+import (
+	"cmp"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// maxPage is the most keys in a page of a listing, and the default.
+const maxPage = 1000
+
+func (s *Server) list(x *exchange) *problem {
+	query, p := parseQuery(x)
+	if p != nil {
+		return p
+	}
+	began, slots := time.Now(), s.listings.of(x.token.Name)
+	select {
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
+	case <-time.After(x.timeout / 2):
+		return overloaded.because("a token gets %d pages at a time from a proxy, and too many are waiting", pagesAtOnce)
+	}
+	page := s.backend.List(query, x.timeout-time.Since(began))
+	if p := fromCore(page.Status, ""); p != nil {
+		return p
+	}
+	x.answer(appendPage(nil, &page, query.Values))
+	return nil
+}
+
+func parseQuery(x *exchange) (node.Query, *problem) {
+	q := node.Query{Prefix: x.query("prefix"), After: object.Key(x.query("after"))}
+	var badLimit, badValues error
+	q.Limit, badLimit = strconv.Atoi(cmp.Or(x.query("limit"), strconv.Itoa(maxPage)))
+	q.Values, badValues = strconv.ParseBool(cmp.Or(x.query("values"), "false"))
+	switch {
+	case badLimit != nil || q.Limit < 1 || q.Limit > maxPage:
+		return q, invalid.because("limit is a number from 1 to %d", maxPage)
+	case badValues != nil:
+		return q, invalid.because("values is true or false")
+	case !isPrefix(q.Prefix):
+		return q, invalid.because("no key starts with %q", q.Prefix)
+	case len(q.After) > object.MaxKeyBytes:
+		return q, invalid.because("after has at most %d bytes", object.MaxKeyBytes)
+	case !x.covers(q.Prefix):
+		return q, forbidden.because("the token may list only within %q", x.token.Prefixes)
+	}
+	return q, nil
+}
+
+// isPrefix reports whether some key starts with s.
+func isPrefix(s string) bool {
+	_, whole := object.ParseKey(s)
+	_, continued := object.ParseKey(s + "a")
+	return whole == nil || continued == nil
+}
+
+func appendPage(b []byte, page *node.Page, withValues bool) []byte {
+	b = append(b, `{"keys":[`...)
+	for i, key := range page.Keys {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = strconv.AppendQuote(b, string(key)) // no key needs an escape
+	}
+	if withValues {
+		b = append(b, `],"objects":[`...)
+		for i, value := range page.Values {
+			if i > 0 {
+				b = append(b, ',')
+			}
+			b = append(appendValue(appendKey(b, page.Keys[i]), value), '}')
+		}
+	}
+	b = strconv.AppendQuote(append(b, `],"next":`...), string(page.Next))
+	return append(b, '}')
+}
+
+// pagesAtOnce is how many pages one token may have under way. Each is up to a thousand
+// reads, which would otherwise fill the queues that other clients' operations need.
+const pagesAtOnce = 2
+
+// listings has a semaphore for each token that has listed.
+type listings struct {
+	mu    sync.Mutex
+	slots map[string]chan struct{}
+}
+
+func (l *listings) of(token string) chan struct{} {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.slots[token] == nil {
+		l.slots[token] = make(chan struct{}, pagesAtOnce)
+	}
+	return l.slots[token]
+}

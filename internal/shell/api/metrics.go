@@ -1,0 +1,143 @@
+package api
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+)
+
+// waitBuckets are finest where commits and ocean crossings lie.
+var waitBuckets = []float64{.0005, .001, .0025, .005, .01, .02, .03, .045, .065, .1, .15, .25, .35, .5, 1, 3, 10}
+
+type metrics struct {
+	requests *prometheus.CounterVec
+	waits    *prometheus.HistogramVec
+	// other measures all requests that are not operations on objects.
+	other                  *meter
+	travel, gather, commit prometheus.Observer
+	outOfMemory            prometheus.Counter
+}
+
+func newMetrics(s *Server) *metrics {
+	r := s.config.Registry
+	r.MustRegister(coreCollector{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	factory := promauto.With(r)
+	phases := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "fletch_phase_seconds", Buckets: waitBuckets,
+		Help: "Where the waits of writes went: travel to the holder and back, gather of their objects, commit.",
+	}, []string{"phase"})
+	m := &metrics{
+		requests: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "fletch_requests_total", Help: "Requests answered, by kind and HTTP status.",
+		}, []string{"kind", "code"}),
+		waits: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "fletch_request_seconds", Help: "The time from a request's arrival to its answer.", Buckets: waitBuckets,
+		}, []string{"kind"}),
+		outOfMemory: factory.NewCounter(prometheus.CounterOpts{
+			Name: "fletch_memory_refusals_total", Help: "Writes refused to this proxy's clients because some replica was short of memory.",
+		}),
+		travel: phases.WithLabelValues("travel"), gather: phases.WithLabelValues("gather"), commit: phases.WithLabelValues("commit"),
+	}
+	m.other = m.meter("other")
+	return m
+}
+
+func (m *metrics) observePhases(answer *node.Answer, wait time.Duration) {
+	m.travel.Observe(travel(answer, wait).Seconds())
+	m.gather.Observe(answer.Gather.Seconds())
+	m.commit.Observe(answer.Commit.Seconds())
+}
+
+// meter measures one kind of request, with no look-up of labels for a success.
+type meter struct {
+	requests  *prometheus.CounterVec
+	successes prometheus.Counter
+	waits     prometheus.Observer
+}
+
+func (m *metrics) meter(kind string) *meter {
+	requests := m.requests.MustCurryWith(prometheus.Labels{"kind": kind})
+	return &meter{requests, requests.WithLabelValues("200"), m.waits.WithLabelValues(kind)}
+}
+
+func (m *meter) observe(status int, wait time.Duration) {
+	m.waits.Observe(wait.Seconds())
+	if status == http.StatusOK {
+		m.successes.Inc()
+	} else {
+		m.requests.WithLabelValues(strconv.Itoa(status)).Inc()
+	}
+}
+
+// coreCollector reads the core once for each scrape.
+type coreCollector struct{ server *Server }
+
+// Describe says nothing, which Prometheus allows, so that registering the
+// collector does not call a core that may not run yet.
+func (coreCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c coreCollector) Collect(out chan<- prometheus.Metric) {
+	emit := func(kind prometheus.ValueType, name string, value float64, help string) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), kind, value)
+	}
+	counter := func(name string, value uint64, help string) {
+		emit(prometheus.CounterValue, name, float64(value), help)
+	}
+	gauge := func(name string, value int, help string) { emit(prometheus.GaugeValue, name, float64(value), help) }
+	stats, current, conns := c.server.backend.Stats(), c.server.backend.Atlas(), &c.server.conns
+
+	counter(MetricMoves, stats.Moves, "Objects given to another shelf.")
+	counter(MetricExpress, stats.Express, "Objects that left without waiting for their give to commit.")
+	counter(MetricVisits, stats.Visits, "Operations that left for another region.")
+	counter(MetricMigrations, stats.Migrations, "Objects that followed their demand.")
+	counter(MetricRuns, stats.Runs, "Operations run here.")
+	counter(MetricResends, stats.Resends, "Requests that this proxy had to send again.")
+	counter("fletch_deferred_calls_total", stats.Deferred, "Costly calls that had to wait for their turn here.")
+	counter("fletch_abandoned_operations_total", stats.Abandoned, "Operations given up because one holder after another failed while it had them.")
+	counter(MetricElections, stats.Elections, "Elections won, other than a group's first and planned handovers.")
+	counter(MetricHandovers, stats.Handovers, "Planned handovers received.")
+	counter("fletch_evicted_connections_total", conns.evicted.Load(), "Connections closed to make room.")
+	counter("fletch_refused_connections_total", conns.turnedAway.Load(), "Connections turned away for want of room.")
+	counter("fletch_throttled_total", c.server.throttle.delays(), "Times that a connection waited its turn for work other than an ordinary operation.")
+
+	ready := 0
+	if stats.Ready {
+		ready = 1
+	}
+	gauge(MetricReady, ready, "1 if the proxy can take operations.")
+	gauge(MetricShelves, stats.Shelves, "Shelves led.")
+	gauge(MetricShortShelves, stats.ShortShelves, "Shelves led that are short of healthy voters.")
+	gauge("fletch_fragile_replicas", len(stats.Fragile), "Groups that a restart of this proxy would strand.")
+	gauge(MetricReplicas, stats.Replicas, "Replicas kept.")
+	gauge(MetricObjects, stats.Objects, "Objects on the shelves led.")
+	gauge(MetricPending, stats.Pending, "Clients' requests under way from here.")
+	gauge(MetricGathering, stats.Gathering, "Operations waiting here for their objects.")
+	gauge(MetricOutbox, stats.Outbox, "Parcels not yet known to be taken.")
+	gauge(MetricArrows, stats.Arrows, "Arrows kept.")
+	gauge(MetricData, stats.Memory, "Memory that replicas keep: objects, receipts, outboxes and logs.")
+	gauge("fletch_memory_data_limit_bytes", stats.MemoryLimit, "The share of the memory budget for that.")
+	gauge("fletch_memory_pressure", int(stats.Pressure), "0 none; 1 large writes are refused; 2 new objects too; 3 all but deletes.")
+	gauge(MetricConnections, conns.count(), "Open connections of clients.")
+	gauge(MetricConnectionLimit, conns.limit, "The most connections of clients that may be open.")
+	gauge("fletch_atlas_version", int(current.Version), "The version of this proxy's atlas.")
+	gauge("fletch_planned_shelves", liveShelves(current), "Shelves in the whole cluster that should have a holder.")
+	emit(prometheus.GaugeValue, "fletch_clock_offset_seconds", time.Since(time.UnixMilli(int64(stats.Wall))).Seconds(),
+		"How far this machine's wall clock is ahead of the cluster's.")
+}
+
+func liveShelves(a *atlas.Atlas) int {
+	live := 0
+	for i := range a.Shelves {
+		if a.Shelves[i].State <= atlas.Retiring {
+			live++
+		}
+	}
+	return live
+}

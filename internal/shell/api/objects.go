@@ -1,0 +1,207 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// The largest bodies leave room for white space and keys around their values.
+const (
+	maxValueBody = 2 * object.MaxValueBytes
+	maxTxnBody   = (object.MaxKeys + 1) * object.MaxValueBytes
+)
+
+func (s *Server) get(x *exchange) *problem {
+	key, p := x.key()
+	if p != nil {
+		return p
+	}
+	x.beginOperation()
+	began := time.Now()
+	answer := s.backend.Read(key, x.timeout)
+	s.explainTime(x, &answer, time.Since(began))
+	if p := fromCore(answer.Outcome.Status, answer.Outcome.Detail); p != nil {
+		return p
+	}
+	value := answer.Outcome.Got[0]
+	if value.Version == 0 {
+		return absent.because("there is no object %q", key)
+	}
+	x.setETag(value.Version)
+	x.answer(append(appendValue(appendKey(x.scratch.out[:0], key), value), '}'))
+	return nil
+}
+
+func (s *Server) put(x *exchange) *problem {
+	return s.writeOne(x, func() ([]byte, *problem) {
+		body, p := s.body(x, maxValueBody)
+		if p != nil {
+			return nil, p
+		}
+		r := x.decode(body)
+		value := r.value()
+		return value, r.end()
+	})
+}
+
+func (s *Server) delete(x *exchange) *problem {
+	return s.writeOne(x, func() ([]byte, *problem) { return nil, nil })
+}
+
+func (s *Server) writeOne(x *exchange, readValue func() ([]byte, *problem)) *problem {
+	key, p := x.key()
+	if p != nil {
+		return p
+	}
+	conditions, p := parseConditions(x)
+	if p != nil {
+		return p
+	}
+	value, p := readValue()
+	if p != nil {
+		return p
+	}
+	txn := &object.Txn{If: conditions, Put: []object.Put{{Value: value}}}
+	outcome, p := s.submit(x, &object.Operation{Keys: []object.Key{key}, Writes: 1, Txn: txn}, preconditionFailed)
+	if p != nil {
+		return p
+	}
+	if value != nil {
+		x.setETag(outcome.Versions[0])
+	}
+	x.answer(append(appendVersion(appendKey(x.scratch.out[:0], key), outcome.Versions[0]), '}'))
+	return nil
+}
+
+func (s *Server) txn(x *exchange) *problem {
+	body, p := s.body(x, maxTxnBody)
+	if p != nil {
+		return p
+	}
+	r := x.decode(body)
+	op := parseTxn(&r)
+	if p := r.end(); p != nil {
+		return p
+	}
+	if p := x.mayRun(op); p != nil {
+		return p
+	}
+	outcome, p := s.submit(x, op, conditionFailed)
+	if p != nil {
+		return p
+	}
+	x.answer(appendTxnAnswer(slices.Grow(x.scratch.out[:0], outcome.Size()+outcome.Size()/16), op, &outcome))
+	return nil
+}
+
+// mayRun checks a txn's scopes. A condition on a key that it writes is part of
+// that write, but one on any other key is a read.
+func (x *exchange) mayRun(op *object.Operation) *problem {
+	if op.Writes > 0 {
+		if p := x.needs(atlas.ScopeWrite); p != nil {
+			return p
+		}
+	}
+	if len(op.Txn.Get) > 0 || len(op.Keys) > int(op.Writes) {
+		return x.needs(atlas.ScopeRead)
+	}
+	return nil
+}
+
+func (s *Server) call(x *exchange) *problem {
+	module, function, _ := strings.Cut(x.name(), ".")
+	if !isName(module) || function == "" {
+		return noProcedure.because("a procedure is named like module.function, not %.80q", x.name())
+	}
+	body, p := s.body(x, maxValueBody)
+	if p != nil {
+		return p
+	}
+	r := x.decode(body)
+	op := parseCall(&r, &object.Call{Module: module, Function: function})
+	if p := r.end(); p != nil {
+		return p
+	}
+	outcome, p := s.submit(x, op, conditionFailed)
+	if p != nil {
+		return p
+	}
+	x.answer(appendCallAnswer(x.scratch.out[:0], op, &outcome))
+	return nil
+}
+
+// submit gives an operation its ID and runs it.
+func (s *Server) submit(x *exchange, op *object.Operation, unmet kind) (object.Outcome, *problem) {
+	if p := x.mayTouch(op.Keys...); p != nil {
+		return object.Outcome{}, p
+	}
+	if p := s.identify(x); p != nil {
+		return object.Outcome{}, p
+	}
+	op.ID = x.id
+	x.readOnly = op.Writes == 0
+	op.Caller = x.caller()
+	x.beginOperation()
+	began := time.Now()
+	answer := s.window.submit(s.backend, op, x.timeout)
+	if answer.Outcome.Status == object.Invalid && len(x.header("Idempotency-Key")) == 0 {
+		// Our own ID may be at fault, if the cluster's time has just stepped back.
+		s.clock.doubt()
+		s.invent(x)
+		op.ID = x.id
+		answer = s.window.submit(s.backend, op, x.timeout)
+	}
+	wait := time.Since(began)
+	s.explainTime(x, &answer, wait)
+
+	outcome := answer.Outcome
+	p := fromCore(outcome.Status, outcome.Detail)
+	if outcome.Status == object.ConditionFailed {
+		p = unmet.because("%s", p.Detail)
+	}
+	if outcome.Status == object.Overloaded {
+		p.retryAfter = answer.RetryAfter
+		if p.Code == outOfMemory.code {
+			s.metrics.outOfMemory.Inc()
+		}
+	}
+	if outcome.Status.Ran() {
+		s.metrics.observePhases(&answer, wait)
+		if p != nil {
+			p.Versions = appendVersions(nil, op.Keys, outcome.Versions)
+		}
+	}
+	return outcome, p
+}
+
+func (x *exchange) setETag(version object.Version) {
+	tag := strconv.AppendUint(append(x.scratch.out[:0], '"'), uint64(version), 10)
+	x.Response.Header.SetBytesV("ETag", append(tag, '"'))
+}
+
+// travel is the part of a wait that was not spent at the holder.
+func travel(answer *node.Answer, wait time.Duration) time.Duration {
+	return max(wait-answer.Gather-answer.Commit, 0)
+}
+
+// explainTime adds Server-Timing for a client that asks.
+func (s *Server) explainTime(x *exchange, answer *node.Answer, wait time.Duration) {
+	if len(x.header("Fletch-Timing")) == 0 {
+		return
+	}
+	timing := fmt.Sprintf("travel;dur=%.3f, gather;dur=%.3f, commit;dur=%.3f, total;dur=%.3f",
+		millis(travel(answer, wait)), millis(answer.Gather), millis(answer.Commit), millis(time.Since(x.Time())))
+	if holder := s.backend.Atlas().Proxy(answer.Holder); holder != nil {
+		timing += fmt.Sprintf(", holder;desc=%q", holder.Name)
+	}
+	x.Response.Header.Set("Server-Timing", timing)
+}
+
+func millis(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }

@@ -1,0 +1,124 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// problem is an answer other than 200, as RFC 9457 shapes it.
+type problem struct {
+	Title    string          `json:"title"`
+	Status   int             `json:"status"`
+	Code     string          `json:"code"`
+	Outcome  client.Outcome  `json:"outcome"`
+	Detail   string          `json:"detail"`
+	ID       string          `json:"id,omitempty"`
+	Versions json.RawMessage `json:"versions,omitempty"`
+
+	retryAfter time.Duration // 0 if nobody knows
+}
+
+// kind is a class of problems.
+type kind struct {
+	status  int
+	code    string
+	outcome client.Outcome
+}
+
+var (
+	rejected           = kind{http.StatusConflict, "rejected", client.Rejected}
+	conditionFailed    = kind{http.StatusConflict, "condition_failed", client.Rejected}
+	preconditionFailed = kind{http.StatusPreconditionFailed, "condition_failed", client.Rejected}
+
+	invalid      = kind{http.StatusBadRequest, "invalid", client.Refused}
+	unauthorized = kind{http.StatusUnauthorized, "unauthorized", client.Refused}
+	forbidden    = kind{http.StatusForbidden, "forbidden", client.Refused}
+	absent       = kind{http.StatusNotFound, "absent", client.Refused}
+	noProcedure  = kind{http.StatusNotFound, "no_procedure", client.Refused}
+	notFound     = kind{http.StatusNotFound, "not_found", client.Refused}
+	wrongMethod  = kind{http.StatusMethodNotAllowed, "wrong_method", client.Refused}
+	tooSlow      = kind{http.StatusRequestTimeout, "too_slow", client.Refused}
+	tooLarge     = kind{http.StatusRequestEntityTooLarge, "too_large", client.Refused}
+	idReused     = kind{http.StatusUnprocessableEntity, "id_reused", client.Refused}
+	overloaded   = kind{http.StatusTooManyRequests, "overloaded", client.Refused}
+	outOfMemory  = kind{http.StatusTooManyRequests, "out_of_memory", client.Refused}
+	unavailable  = kind{http.StatusServiceUnavailable, "unavailable", client.Refused}
+
+	tooOld   = kind{http.StatusGone, "too_old", client.Unknown}
+	broken   = kind{http.StatusInternalServerError, "internal", client.Unknown}
+	timedOut = kind{http.StatusGatewayTimeout, "timed_out", client.Unknown}
+)
+
+func (k kind) because(format string, args ...any) *problem {
+	return &problem{
+		Title: http.StatusText(k.status), Status: k.status, Code: k.code, Outcome: k.outcome,
+		Detail: fmt.Sprintf(format, args...),
+	}
+}
+
+// coreProblems has each failure of the core, and what to say if the core does not.
+var coreProblems = map[object.Status]struct {
+	kind
+	detail string
+}{
+	object.Rejected:        {rejected, "the procedure said no"},
+	object.ConditionFailed: {conditionFailed, "a condition does not hold"},
+	object.Invalid:         {invalid, "the request names a region that the cluster does not have"},
+	object.NoProcedure:     {noProcedure, "no such procedure is deployed"},
+	object.IDReused:        {idReused, "this ID was used for a different request"},
+	object.Overloaded:      {overloaded, "too many requests are waiting"},
+	object.Unavailable:     {unavailable, "what the request needs cannot be reached just now"},
+	object.TimedOut:        {timedOut, "no answer came in time; send the same request again"},
+	object.TooOld:          {tooOld, "this ID is too old to tell what became of it"},
+}
+
+// fromCore explains a status of the core. It is nil for success.
+func fromCore(status object.Status, detail string) *problem {
+	if status == object.Succeeded {
+		return nil
+	}
+	known, ok := coreProblems[status]
+	if !ok {
+		return broken.because("unexpected status %d: %s", status, detail)
+	}
+	if status == object.Overloaded && detail == budget.Refusal {
+		return outOfMemory.because("%s", detail)
+	}
+	if detail == "" {
+		detail = known.detail
+	}
+	return known.because("%s", detail)
+}
+
+// pause is how many seconds a client should wait. When a proxy stops, there is nothing
+// to wait for: the next attempt, even through the same balancer, belongs at another.
+func (p *problem) pause() int {
+	if p.Detail == node.Stopping {
+		return 0
+	}
+	return int(p.retryAfter/time.Second) + 1
+}
+
+func (x *exchange) fail(p *problem) {
+	if x.id != (object.OpID{}) {
+		p.ID = x.id.String()
+	}
+	switch p.Status {
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		x.Response.Header.Set("Retry-After", strconv.Itoa(p.pause()))
+	case http.StatusUnauthorized:
+		x.Response.Header.Set("WWW-Authenticate", "Bearer")
+	}
+	x.SetStatusCode(p.Status)
+	x.SetContentType("application/problem+json")
+	body, _ := json.Marshal(p) // strings, numbers and JSON of our own making
+	x.setBody(append(body, '\n'))
+}

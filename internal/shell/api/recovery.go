@@ -1,0 +1,116 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+func (x *exchange) shelf() (object.ShelfID, *problem) {
+	id, err := strconv.ParseUint(x.name(), 10, 32)
+	if err != nil || id == 0 {
+		return 0, invalid.because("a shelf is named by its number, not by %.40q", x.name())
+	}
+	return object.ShelfID(id), nil
+}
+
+func (s *Server) recover(x *exchange) *problem {
+	id, p := x.shelf()
+	if p != nil {
+		return p
+	}
+	if x.query("accept_data_loss") != "true" {
+		return invalid.because("recovery may lose acknowledged writes: say accept_data_loss=true if the shelf's majority is gone for good")
+	}
+	return s.change(x, atlas.Command{Recover: id, AssumeStopped: x.query("assume_stopped") == "true"}, "recover", x.name(),
+		"shelf %s is being revived from its best survivor; nothing proves that the survivor had its last writes")
+}
+
+func (s *Server) recovery(x *exchange) *problem {
+	id, p := x.shelf()
+	if p != nil {
+		return p
+	}
+	a := s.backend.Atlas()
+	if !a.IsLost(id) {
+		return notFound.because("this proxy knows of no recovery of shelf %d", id)
+	}
+	return x.answerWith(describeRecovery(namer{a}, a.Shelf(id)))
+}
+
+func describeRecovery(n namer, lost *atlas.Shelf) client.Recovery {
+	var waitingOn atlas.WaitingOn
+	var found atlas.RecoveryReport
+	if successor := n.Shelf(lost.Successor); successor != nil && successor.Recovery != nil {
+		found = *successor.Recovery
+	} else if successor != nil && successor.WaitingOn != nil {
+		waitingOn = *successor.WaitingOn
+	}
+	r := client.Recovery{
+		Successor: uint32(lost.Successor), Done: !lost.Recovering(), AwaitedShelves: []uint32{}, AwaitedProxies: n.proxies(waitingOn.Proxies),
+		Revived: describeKeys(found.Revived), Absent: describeKeys(found.Absent), Lost: describeKeys(found.Lost), Buckets: found.Buckets,
+	}
+	for _, id := range waitingOn.Shelves {
+		r.AwaitedShelves = append(r.AwaitedShelves, uint32(id))
+	}
+	for _, id := range waitingOn.Unfenced {
+		r.Unfenced = append(r.Unfenced, uint32(id))
+	}
+	if r.Done {
+		r.Horizon = time.UnixMilli(int64(found.Horizon)).UTC()
+	}
+	for _, s := range n.Shelves {
+		if s.State != atlas.Lost || s.Successor != lost.Successor {
+			continue
+		}
+		shelf := client.LostShelf{ID: uint32(s.ID)}
+		if i := slices.IndexFunc(found.Sources, func(source atlas.Source) bool { return source.Shelf == s.ID }); i >= 0 {
+			shelf.Survivor, shelf.Term, shelf.Index = n.proxy(found.Sources[i].Survivor), found.Sources[i].Term, found.Sources[i].Index
+		}
+		r.Shelves = append(r.Shelves, shelf)
+	}
+	return r
+}
+
+func describeKeys(list atlas.KeyList) client.KeyList {
+	keys := make([]string, len(list.Keys))
+	for i, key := range list.Keys {
+		keys[i] = string(key)
+	}
+	slices.Sort(keys)
+	return client.KeyList{Count: list.Count, Keys: keys}
+}
+
+func (s *Server) recoverAtlas(x *exchange) *problem {
+	stopped := strings.FieldsFunc(x.query("assume_stopped"), func(r rune) bool { return r == ',' })
+	verdict := s.backend.RecoverAtlas(stopped)
+	p := fromCore(verdict.Status, verdict.Detail)
+	s.logCommand(x, "recover", "the atlas", p)
+	if p != nil {
+		return p
+	}
+	voters := namer{verdict.Atlas}.proxies(verdict.Atlas.Voters)
+	return x.answerWith(client.Change{
+		AtlasVersion: uint64(verdict.Atlas.Version), Detail: "the atlas has new voters: " + strings.Join(voters, ", "),
+	})
+}
+
+// confirmDisk takes the proxy's name, so that the word cannot reach another by mistake.
+func (s *Server) confirmDisk(x *exchange) *problem {
+	a := s.backend.Atlas()
+	self := a.Proxy(s.config.Self).Name
+	if x.name() != self {
+		return invalid.because("this is %s: only %.80s itself can be told that its disk is current", self, x.name())
+	}
+	groups := s.backend.ConfirmDisk()
+	s.logCommand(x, "confirm the disk of", self, nil)
+	return x.answerWith(client.Change{
+		AtlasVersion: uint64(a.Version), Detail: fmt.Sprintf("%d replicas of %s were unsure of their disk, and now count in full", len(groups), self),
+	})
+}

@@ -1,0 +1,48 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+	"reflect"
+	"testing"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+func TestRecoveryIsDescribedFromStartToEnd(t *testing.T) {
+	h := start(t, Config{})
+	c, ctx := h.client(adminSecret), t.Context()
+	_, err := c.Recovery(ctx, 1)
+	if e, ok := errors.AsType[*client.Error](err); !ok || e.Status != http.StatusNotFound {
+		t.Fatalf("before any recovery: %v", err)
+	}
+
+	next := h.Atlas().Edit()
+	next.Shelves = []atlas.Shelf{
+		{ID: 1, Home: 1, State: atlas.Lost, Stranded: true, Successor: 3},
+		{ID: 2, Home: 2, State: atlas.Open, Stranded: true},
+		{ID: 3, Home: 1, State: atlas.Open, WaitingOn: &atlas.WaitingOn{Shelves: []object.ShelfID{2}}},
+	}
+	h.atlas.Store(next)
+	r, err := c.Recovery(ctx, 1)
+	if must(t, err); r.Done || r.Successor != 3 || !reflect.DeepEqual(r.AwaitedShelves, []uint32{2}) {
+		t.Errorf("while it waits: %+v", r)
+	}
+
+	next = next.Edit()
+	next.Shelves[0].Stranded = false
+	next.Shelves[2].Recovery = &atlas.RecoveryReport{
+		Sources: []atlas.Source{{Shelf: 1, Survivor: 1, Term: 2, Index: 40}},
+		Lost:    atlas.KeyList{Count: 3, Keys: []object.Key{"b", "a"}}, Horizon: 1000,
+	}
+	h.atlas.Store(next)
+	r, err = c.Recovery(ctx, 1)
+	must(t, err)
+	source := client.LostShelf{ID: 1, Survivor: next.Proxy(1).Name, Term: 2, Index: 40}
+	if !r.Done || !reflect.DeepEqual(r.Shelves, []client.LostShelf{source}) || r.Horizon.UnixMilli() != 1000 ||
+		!reflect.DeepEqual(r.Lost, client.KeyList{Count: 3, Keys: []string{"a", "b"}}) {
+		t.Errorf("at the end: %+v", r)
+	}
+}

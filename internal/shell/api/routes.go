@@ -1,0 +1,224 @@
+package api
+
+import (
+	"bytes"
+	_ "embed"
+	"net/http"
+	"net/http/pprof"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/valyala/fasthttp"
+	"github.com/valyala/fasthttp/fasthttpadaptor"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+)
+
+//go:embed openapi.yaml
+var openAPI []byte
+
+// handler answers a request, or says why not.
+type handler func(*exchange) *problem
+
+// route is one method on one pattern, in which {...} stands for anything.
+type route struct {
+	method, pattern string
+	// scopes are those of which the token needs one; public if it needs no token.
+	scopes atlas.Scopes
+	meter  *meter
+	// cost is the processor time that it takes beyond requestCost and its bytes.
+	cost   time.Duration
+	handle handler
+}
+
+const public atlas.Scopes = 0
+
+// newRoutes lists the busiest first, since they are tried in order.
+func (s *Server) newRoutes() []route {
+	const read, write, call, admin = atlas.ScopeRead, atlas.ScopeWrite, atlas.ScopeCall, atlas.ScopeAdmin
+	m := s.metrics.meter
+	other := s.metrics.other
+	return []route{
+		{"GET", "/v1/objects/{key}", read, m("get"), 0, s.get},
+		{"POST", "/v1/call/{procedure}", call, m("call"), 0, s.call},
+		{"POST", "/v1/txn", read | write, m("txn"), 0, s.txn},
+		{"PUT", "/v1/objects/{key}", write, m("put"), 0, s.put},
+		{"DELETE", "/v1/objects/{key}", write, m("delete"), 0, s.delete},
+		{"GET", "/v1/objects", read, other, reportCost, s.list},
+		{"GET", "/v1/where/{key}", read, other, questionCost, s.where},
+		{"GET", "/v1/status", clientScopes, other, reportCost, s.status},
+
+		{"PUT", "/v1/procedures/{module}", admin, other, 0, s.deploy},
+		{"POST", "/v1/proxies/{name}/leave", admin, other, 0, s.leave},
+		{"POST", "/v1/proxies/{name}/remove", admin, other, 0, s.remove},
+		{"POST", "/v1/regions/{name}/drain", admin, other, 0, s.drain},
+		{"POST", "/v1/shelves/{id}/recover", admin, other, 0, s.recover},
+		{"GET", "/v1/shelves/{id}/recovery", admin, other, 0, s.recovery},
+		{"POST", "/v1/atlas/recover", admin, other, 0, s.recoverAtlas},
+		{"POST", "/v1/proxies/{name}/confirm-disk", admin, other, 0, s.confirmDisk},
+		{"GET", "/v1/tokens", admin, other, 0, s.listTokens},
+		{"POST", "/v1/tokens", admin, other, 0, s.createToken},
+		{"DELETE", "/v1/tokens/{name}", admin, other, 0, s.revokeToken},
+		{"POST", "/v1/join-tokens", admin, other, 0, s.createJoinToken},
+
+		{"GET", "/healthz", public, other, 0, healthy},
+		{"GET", "/readyz", public, other, questionCost, s.ready},
+		{"GET", "/openapi.yaml", public, other, 0, serveOpenAPI},
+		{"GET", "/metrics", clientScopes, other, reportCost, adapt(promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{DisableCompression: true}))},
+		{"GET", "/debug/pprof/{profile}", admin, other, 0, adapt(profiles())},
+		{"GET", "/console/{file}", public, other, questionCost, adapt(s.config.Console)},
+		{"GET", "/console", public, other, 0, s.toConsole},
+		{"GET", "/", public, other, 0, s.toConsole},
+	}
+}
+
+func (r *route) match(path []byte) (param []byte, ok bool) {
+	before, rest, variable := strings.Cut(r.pattern, "{")
+	if !variable {
+		return nil, string(path) == r.pattern
+	}
+	_, after, _ := strings.Cut(rest, "}")
+	if path, ok = bytes.CutPrefix(path, []byte(before)); !ok {
+		return nil, false
+	}
+	return bytes.CutSuffix(path, []byte(after))
+}
+
+func (s *Server) handle(ctx *fasthttp.RequestCtx) {
+	x := exchanges.Get().(*exchange)
+	x.RequestCtx = ctx
+	x.conn = ctx.Conn().(*conn)
+	meter := s.metrics.other
+	r, p := s.route(x)
+	if p == nil {
+		meter, p = r.meter, s.dispatch(x, r)
+	}
+	if p != nil {
+		x.fail(p)
+	}
+	s.boundAnswer(x)
+	if x.token == nil {
+		x.conn.socket.caller = caller{address: x.conn.address}
+	}
+	if s.conns.closing.Load() {
+		ctx.SetConnectionClose()
+	}
+	meter.observe(ctx.Response.StatusCode(), time.Since(ctx.Time()))
+	s.release(x)
+}
+
+func (s *Server) route(x *exchange) (*route, *problem) {
+	if p := x.pay(requestCost); p != nil {
+		return nil, p
+	}
+	path, method := x.URI().PathOriginal(), x.Method()
+	for i := range s.routes {
+		if r := &s.routes[i]; r.method == string(method) {
+			if param, ok := r.match(path); ok {
+				x.param = param
+				return r, nil
+			}
+		}
+	}
+	var allowed []string
+	for i := range s.routes {
+		if _, ok := s.routes[i].match(path); ok {
+			allowed = append(allowed, s.routes[i].method)
+		}
+	}
+	if len(allowed) == 0 {
+		return nil, notFound.because("the API has no such path; /openapi.yaml describes it")
+	}
+	x.Response.Header.Set("Allow", strings.Join(allowed, ", "))
+	return nil, wrongMethod.because("this path takes %s", strings.Join(allowed, " or "))
+}
+
+func (s *Server) dispatch(x *exchange, r *route) (p *problem) {
+	// A proxy votes in many shelves, and must not fall over one request.
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.config.Log.Error("a request panicked", "route", r.pattern, "panic", cause, "stack", string(debug.Stack()))
+			p = broken.because("the proxy failed on this request, and has logged why")
+		}
+	}()
+	if p := s.authorize(x, r); p != nil {
+		return p
+	}
+	if p := x.pay(r.cost); p != nil {
+		return p
+	}
+	return r.handle(x)
+}
+
+func (s *Server) authorize(x *exchange, r *route) *problem {
+	if r.scopes == public {
+		return nil
+	}
+	if p := s.authenticate(x); p != nil {
+		return p
+	}
+	if p := x.needs(r.scopes); p != nil {
+		return p
+	}
+	return x.parseTimeout()
+}
+
+func (s *Server) handleMalformed(ctx *fasthttp.RequestCtx, err error) {
+	p := unread(err)
+	(&exchange{RequestCtx: ctx}).fail(p)
+	s.metrics.other.observe(p.Status, 0)
+}
+
+func healthy(x *exchange) *problem {
+	x.answer([]byte(`{"ok":true}`))
+	return nil
+}
+
+func (s *Server) ready(x *exchange) *problem {
+	if stats := s.backend.Stats(); !stats.Ready {
+		return unavailable.because("not ready: %s", stats.Reason)
+	}
+	return healthy(x)
+}
+
+func serveOpenAPI(x *exchange) *problem {
+	x.SetContentType("application/yaml")
+	x.Response.SetBodyRaw(openAPI)
+	return nil
+}
+
+func (s *Server) toConsole(x *exchange) *problem {
+	if s.config.Console == nil {
+		return notFound.because("this proxy has no console; /openapi.yaml describes its API")
+	}
+	x.Response.Header.Set("Location", "/console/")
+	x.SetStatusCode(http.StatusFound)
+	return nil
+}
+
+// profiles leaves out pprof's cmdline, since a command line may hold a token.
+func profiles() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return mux
+}
+
+// adapt mounts a handler of net/http, or nothing if it is nil.
+func adapt(h http.Handler) handler {
+	if h == nil {
+		return func(*exchange) *problem { return notFound.because("this proxy does not serve that") }
+	}
+	adapted := fasthttpadaptor.NewFastHTTPHandler(h)
+	return func(x *exchange) *problem {
+		// The adaptor would read a body of any size.
+		if length := x.Request.Header.ContentLength(); length > 0 || length == -1 {
+			return tooLarge.because("this request takes no body")
+		}
+		adapted(x.RequestCtx)
+		return nil
+	}
+}

@@ -1,0 +1,198 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/valyala/fasthttp"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Config is what a Server starts from. Only Backend and Self are required.
+type Config struct {
+	Backend Backend
+	Self    object.ProxyID
+	// TLS is nil for plain HTTP.
+	TLS    *tls.Config
+	Limits Limits
+	// Registry has the caller's own metrics. The server adds the core's, its own,
+	// and those of the process and the Go runtime.
+	Registry *prometheus.Registry
+	// Console serves /console/ and below, with that prefix, and without a token.
+	Console http.Handler
+	// Emulate, if set, takes the body of an admin's PUT /v1/emulation. Only a proxy
+	// that was started for emulation has that route.
+	Emulate func(switches []byte) error
+	Log     *slog.Logger
+}
+
+// Limits bound what clients can cost. A zero field means its default.
+type Limits struct {
+	// Connections is the most that may be open at once. The default is 100,000.
+	// It is lowered if it would leave too few open files for the disk and the peers.
+	Connections int
+	// Read is the time for a TLS handshake, for a whole request once it has begun,
+	// and between the requests of a connection that has shown no token. Write is
+	// the time for a client to take an answer. Both default to 10 s.
+	Read, Write time.Duration
+	// Idle is how long a connection may wait between requests; 15 minutes.
+	Idle time.Duration
+	// Doze is the idle time after which a connection gives back its buffers; 1 s.
+	Doze time.Duration
+	// BodyBytes bounds the large bodies of all requests under way; 32 MiB. One token
+	// gets half of it at most.
+	BodyBytes int64
+	// AnswerBytes bounds the large answers that clients have yet to take; 64 MiB.
+	AnswerBytes int
+	// SlowUpload is the time after which a large body that is still arriving gives way
+	// to another of its token's, if there is no room for both; 500 ms.
+	SlowUpload time.Duration
+}
+
+// MostConnections is the default of Limits.Connections.
+const MostConnections = 100_000
+
+func (l Limits) withDefaults() Limits {
+	return Limits{
+		Connections: min(cmp.Or(l.Connections, MostConnections), spareFiles()),
+		Read:        cmp.Or(l.Read, 10*time.Second),
+		Write:       cmp.Or(l.Write, 10*time.Second),
+		Idle:        cmp.Or(l.Idle, 15*time.Minute),
+		Doze:        cmp.Or(l.Doze, time.Second),
+		BodyBytes:   cmp.Or(l.BodyBytes, 32<<20),
+		AnswerBytes: cmp.Or(l.AnswerBytes, 64<<20),
+		SlowUpload:  cmp.Or(l.SlowUpload, 500*time.Millisecond),
+	}
+}
+
+// keptFiles are not for clients, because a proxy that cannot open its next file has
+// to stop. They allow for the 1,024 strangers that the peer port lets in, for the
+// links and for the disk.
+const keptFiles = 1500
+
+// spareFiles is how many open files clients can have.
+func spareFiles() int {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return math.MaxInt
+	}
+	return int(min(limit.Cur-min(limit.Cur/2, keptFiles), math.MaxInt32))
+}
+
+// Server serves the API.
+type Server struct {
+	config   Config
+	backend  Backend
+	http     fasthttp.Server
+	routes   []route
+	metrics  *metrics
+	clock    clock
+	tokens   atomic.Pointer[tokenIndex]
+	uploads  uploads
+	window   window
+	answers  answers
+	throttle throttle
+	listings listings
+	surveys  singleflight.Group
+	conns    registry
+
+	mu        sync.Mutex
+	listeners []net.Listener
+}
+
+// New makes a server.
+func New(config Config) *Server {
+	config.Limits = config.Limits.withDefaults()
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	config.Registry = cmp.Or(config.Registry, prometheus.NewRegistry())
+	if config.TLS != nil {
+		config.TLS = config.TLS.Clone()
+		config.TLS.NextProtos = []string{"http/1.1"}
+		payForHandshakes(config.TLS)
+	}
+	s := &Server{config: config, backend: config.Backend}
+	s.uploads = uploads{free: config.Limits.BodyBytes, slow: config.Limits.SlowUpload, held: map[string]int64{}}
+	s.answers.free = config.Limits.AnswerBytes
+	s.window = newWindow()
+	s.throttle.queues = map[caller]*queue{}
+	s.listings.slots = map[string]chan struct{}{}
+	s.conns.awakeOf = map[string]int{}
+	s.clock.backend = config.Backend
+	s.conns.limit = config.Limits.Connections
+	s.metrics = newMetrics(s)
+	s.routes = append(s.newRoutes(), s.emulationRoutes()...)
+	s.http = fasthttp.Server{
+		Handler:      s.handle,
+		ErrorHandler: s.handleMalformed,
+		ConnState:    s.trackState,
+		Concurrency:  2 * config.Limits.Connections,
+		ReadTimeout:  config.Limits.Read,
+		WriteTimeout: config.Limits.Write,
+		IdleTimeout:  config.Limits.Doze,
+		// A body is read only once its token and its size have been accepted.
+		StreamRequestBody:            true,
+		DisablePreParseMultipartForm: true,
+		NoDefaultServerHeader:        true,
+		// fasthttp's messages quote requests, and requests carry tokens.
+		SecureErrorLogMessage: true,
+		Logger:                slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
+	}
+	return s
+}
+
+// Serve answers on a plain TCP listener until Shutdown, and then returns nil.
+func (s *Server) Serve(l net.Listener) error {
+	s.mu.Lock()
+	s.listeners = append(s.listeners, l)
+	s.mu.Unlock()
+	if s.conns.closing.Load() {
+		_ = l.Close()
+	}
+	for {
+		socket, err := l.Accept()
+		switch {
+		case err == nil:
+			s.accept(socket)
+		case s.conns.closing.Load():
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			s.config.Log.Warn("cannot accept a client", "error", err)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}
+
+// Shutdown stops listening, lets the requests under way finish, and closes every
+// connection. The Backend must keep working until it returns.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.conns.closing.Store(true)
+	s.mu.Lock()
+	for _, l := range s.listeners {
+		_ = l.Close()
+	}
+	s.mu.Unlock()
+	for s.conns.closeIdle() > 0 {
+		select {
+		case <-ctx.Done():
+			s.conns.closeAll()
+			return ctx.Err()
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	return nil
+}

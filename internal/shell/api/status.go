@@ -1,0 +1,210 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+const (
+	// surveyPatience is short because status is wanted most when the leader is gone.
+	surveyPatience = 2 * time.Second
+	maxHotObjects  = 50
+)
+
+func (s *Server) status(x *exchange) *problem {
+	survey := s.survey(x.timeout)
+	status := describe(s.backend.Atlas(), s.config.Self, s.backend.Parents(), survey)
+	for _, id := range s.backend.Stats().Fragile {
+		status.RestartStrands = append(status.RestartStrands, uint32(id))
+	}
+	mayRead := x.needs(atlas.ScopeRead) == nil
+	status.Hot = slices.DeleteFunc(status.Hot, func(hot client.HotObject) bool { return !mayRead || !x.covers(hot.Key) })
+	status.Hot = status.Hot[:min(len(status.Hot), maxHotObjects)]
+	return x.answerWith(status)
+}
+
+// survey keeps this proxy to one question at a time for the atlas's leader.
+func (s *Server) survey(timeout time.Duration) *atlas.ClusterStatus {
+	select {
+	case result := <-s.surveys.DoChan("", func() (any, error) { return s.backend.Status(surveyPatience), nil }):
+		return result.Val.(*atlas.ClusterStatus)
+	case <-time.After(timeout):
+		return nil
+	}
+}
+
+// namer turns IDs into names, also those that are newer than its atlas.
+type namer struct{ *atlas.Atlas }
+
+func (n namer) proxy(id object.ProxyID) string {
+	if p := n.Proxy(id); p != nil {
+		return p.Name
+	}
+	if id == 0 {
+		return ""
+	}
+	return fmt.Sprintf("#%d", id)
+}
+
+func (n namer) proxies(ids []object.ProxyID) []string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = n.proxy(id)
+	}
+	return names
+}
+
+// lives is proxies, but sets apart one whose name has passed to a new disk.
+func (n namer) lives(ids []object.ProxyID) []string {
+	names := n.proxies(ids)
+	for i, id := range ids {
+		if current := n.Named(names[i]); current != nil && current.ID != id {
+			names[i] += fmt.Sprintf("#%d", id)
+		}
+	}
+	return names
+}
+
+func (n namer) region(id atlas.RegionID) string {
+	if int(id) < len(n.Regions) {
+		return n.Regions[id].Name
+	}
+	return fmt.Sprintf("#%d", id)
+}
+
+// view is an atlas with what a survey, if there is one, adds to it.
+type view struct {
+	namer
+	surveyed bool
+	reports  map[object.ShelfID]atlas.ShelfStatus
+}
+
+func describe(a *atlas.Atlas, self object.ProxyID, parents map[object.ProxyID]object.ProxyID, survey *atlas.ClusterStatus) client.Status {
+	v := view{namer{a}, survey != nil, map[object.ShelfID]atlas.ShelfStatus{}}
+	survey = cmp.Or(survey, &atlas.ClusterStatus{})
+	for _, report := range survey.Shelves {
+		v.reports[report.ID] = report
+	}
+	status := client.Status{
+		Proxy: v.proxy(self), AtlasVersion: uint64(a.Version), Placement: "adaptive",
+		Surveyed: v.surveyed, Settled: survey.Settled, AtlasLeader: v.proxy(survey.Leader), AtlasVoters: v.lives(a.Voters),
+		Proxies: v.describeProxies(parents), Regions: v.describeRegions(), Shelves: v.describeShelves(),
+		Hot: v.describeHot(survey), Moves: v.describeMoves(survey), Modules: []client.Module{},
+	}
+	if a.Settings.Placement == atlas.Pull {
+		status.Placement = "pull"
+	}
+	for _, s := range a.Shelves {
+		if s.Recovering() {
+			status.Recovering = append(status.Recovering, uint32(s.ID))
+		}
+	}
+	for _, m := range a.Modules {
+		status.Modules = append(status.Modules, client.Module{Name: m.Name, Version: m.Version})
+	}
+	return status
+}
+
+func (v view) describeProxies(parents map[object.ProxyID]object.ProxyID) []client.ProxyStatus {
+	objects := map[object.ProxyID]int{}
+	for _, report := range v.reports {
+		objects[report.Holder] += report.Objects
+	}
+	proxies := []client.ProxyStatus{}
+	for _, p := range v.Proxies {
+		if p.State != atlas.Removed {
+			proxies = append(proxies, client.ProxyStatus{
+				Name: p.Name, Region: v.region(p.Region), Up: v.up(p.ID), Parent: v.proxy(parents[p.ID]),
+				Objects: objects[p.ID], ID: uint32(p.ID), State: p.State.String(), URL: p.URL, Shelf: uint32(p.Shelf),
+			})
+		}
+	}
+	return proxies
+}
+
+func (v view) up(id object.ProxyID) bool {
+	p := v.Proxy(id)
+	return p != nil && (p.State == atlas.Up || p.State == atlas.Leaving)
+}
+
+func (v view) describeRegions() []client.RegionStatus {
+	regions := make([]client.RegionStatus, len(v.Regions))
+	for i, r := range v.Regions {
+		regions[i] = client.RegionStatus{Name: r.Name, RoundTripsMs: map[string]float64{}}
+		if int(r.Parent) != i {
+			regions[i].Parent = v.region(r.Parent)
+		}
+		for to, trip := range r.RoundTrips {
+			if trip > 0 && to != i {
+				regions[i].RoundTripsMs[v.region(atlas.RegionID(to))] = millis(trip.Round(10 * time.Microsecond))
+			}
+		}
+	}
+	return regions
+}
+
+func (v view) describeShelves() []client.ShelfStatus {
+	shelves := []client.ShelfStatus{}
+	for i := range v.Shelves {
+		shelf := &v.Shelves[i]
+		if shelf.State == atlas.Retired || shelf.State == atlas.Lost {
+			continue
+		}
+		report := v.reports[shelf.ID]
+		shelves = append(shelves, client.ShelfStatus{
+			ID: uint32(shelf.ID), Region: v.region(shelf.Region), State: shelf.State.String(),
+			Home: v.proxy(shelf.Home), Holder: v.proxy(report.Holder), Term: report.Term,
+			Voters: v.lives(shelf.Voters), Healthy: v.proxies(report.Healthy), Objects: report.Objects,
+			Short: report.Short, Stranded: report.Holder == 0 && (shelf.Stranded || v.lacksQuorum(shelf, report.Members)),
+		})
+	}
+	return shelves
+}
+
+// lacksQuorum judges by the members that the shelf's last leader reported. The
+// planned voters are a poorer guide: a shelf without a leader cannot adopt them.
+func (v view) lacksQuorum(shelf *atlas.Shelf, members []object.ProxyID) bool {
+	if len(members) == 0 {
+		members = shelf.Voters
+	}
+	up := 0
+	for _, id := range members {
+		if v.up(id) {
+			up++
+		}
+	}
+	return len(members) > 0 && 2*up <= len(members)
+}
+
+func (v view) describeHot(survey *atlas.ClusterStatus) []client.HotObject {
+	objects := []client.HotObject{}
+	for _, report := range survey.Shelves {
+		for _, hot := range report.Hot {
+			demand := map[string]float64{}
+			for _, d := range hot.Demand {
+				demand[v.region(d.Region)] += float64(d.Rate)
+			}
+			objects = append(objects, client.HotObject{Key: string(hot.Key), Holder: v.proxy(report.Holder), Rate: float64(hot.Rate), Demand: demand})
+		}
+	}
+	slices.SortStableFunc(objects, func(a, b client.HotObject) int { return cmp.Compare(b.Rate, a.Rate) })
+	return objects
+}
+
+func (v view) describeMoves(survey *atlas.ClusterStatus) []client.Move {
+	moves := []client.Move{}
+	for _, report := range survey.Shelves {
+		for _, m := range report.Moves {
+			if to := v.reports[m.To].Holder; to != 0 && report.Holder != 0 {
+				moves = append(moves, client.Move{From: v.proxy(report.Holder), To: v.proxy(to), Objects: m.Objects})
+			}
+		}
+	}
+	return moves
+}

@@ -1,0 +1,151 @@
+package api
+
+import (
+	"cmp"
+	"crypto/rand"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/pki"
+)
+
+// maxJoinTTL is short because whoever has a join token can become a proxy.
+const maxJoinTTL = 7 * 24 * time.Hour
+
+func (s *Server) listTokens(x *exchange) *problem {
+	tokens := []client.Token{}
+	for _, token := range s.backend.Atlas().Tokens {
+		tokens = append(tokens, describeToken(token))
+	}
+	return x.answerWith(map[string]any{"tokens": tokens})
+}
+
+func describeToken(token atlas.Token) client.Token {
+	described := client.Token{Name: token.Name, Scopes: namesOf(token.Scopes), Prefixes: token.Prefixes}
+	if token.Expires != 0 {
+		described.Expires = time.UnixMilli(int64(token.Expires)).UTC()
+	}
+	return described
+}
+
+func (s *Server) createToken(x *exchange) *problem {
+	var spec client.TokenSpec
+	if p := s.readSpec(x, &spec); p != nil {
+		return p
+	}
+	scopes, p := checkSpec(spec)
+	if p != nil {
+		return p
+	}
+	ttl, p := parseTTL(spec.TTL)
+	if p != nil {
+		return p
+	}
+	secret, token := pki.NewToken(spec.Name, scopes, spec.Prefixes, s.expiry(ttl))
+	return s.addToken(x, secret, token)
+}
+
+func checkSpec(spec client.TokenSpec) (atlas.Scopes, *problem) {
+	var scopes atlas.Scopes
+	for _, name := range spec.Scopes {
+		bit := slices.Index(scopeNames, name)
+		if bit < 0 || clientScopes&(1<<bit) == 0 {
+			return 0, invalid.because("the scopes are read, write, call, monitor and admin, not %.40q", name)
+		}
+		scopes |= 1 << bit
+	}
+	switch {
+	case !isName(spec.Name):
+		return 0, invalid.because("a token's name has up to 64 of A-Z a-z 0-9 _ -")
+	case scopes == 0:
+		return 0, invalid.because("a token needs a scope: read, write, call, monitor or admin")
+	case scopes&atlas.ScopeAdmin != 0 && len(spec.Prefixes) > 0:
+		return 0, invalid.because("prefixes cannot bind an admin, who can make other tokens")
+	case slices.ContainsFunc(spec.Prefixes, func(p string) bool { return p == "" || !isPrefix(p) }):
+		return 0, invalid.because("each of the prefixes %q must be the beginning of a key", spec.Prefixes)
+	}
+	return scopes, nil
+}
+
+func (s *Server) createJoinToken(x *exchange) *problem {
+	var spec struct {
+		TTL string `json:"ttl"`
+	}
+	if p := s.readSpec(x, &spec); p != nil {
+		return p
+	}
+	ttl, p := parseTTL(cmp.Or(spec.TTL, "1h"))
+	if p != nil {
+		return p
+	}
+	if ttl > maxJoinTTL {
+		return invalid.because("a join token lasts at most %v", maxJoinTTL)
+	}
+	secret, token, err := pki.NewJoinToken("join-"+strings.ToLower(rand.Text()[:10]), s.backend.Atlas().Authority, s.expiry(ttl))
+	if err != nil {
+		return broken.because("%v", err)
+	}
+	return s.addToken(x, secret, token)
+}
+
+func (s *Server) readSpec(x *exchange, spec any) *problem {
+	body, p := s.body(x, smallBody)
+	if p != nil || len(body) == 0 {
+		return p
+	}
+	if err := json.Unmarshal(body, spec, json.RejectUnknownMembers(true)); err != nil {
+		return invalid.because("malformed request: %v", err)
+	}
+	return nil
+}
+
+// parseTTL returns 0 for none.
+func parseTTL(text string) (time.Duration, *problem) {
+	if text == "" {
+		return 0, nil
+	}
+	ttl, err := time.ParseDuration(text)
+	if err != nil || ttl <= 0 {
+		return 0, invalid.because("ttl is a duration like 90m or 720h, not %.40q", text)
+	}
+	return ttl, nil
+}
+
+// expiry is 0, for never, if ttl is.
+func (s *Server) expiry(ttl time.Duration) object.Millis {
+	if ttl == 0 {
+		return 0
+	}
+	return s.clock.now() + object.Millis(ttl.Milliseconds())
+}
+
+// addToken stores a token's hash, and tells its secret this once.
+func (s *Server) addToken(x *exchange, secret string, token atlas.Token) *problem {
+	if _, p := s.command(x, atlas.Command{AddToken: &token}, "create token", token.Name); p != nil {
+		return p
+	}
+	x.Response.Header.Set("Cache-Control", "no-store")
+	described := describeToken(token)
+	described.Secret = secret
+	return x.answerWith(described)
+}
+
+func (s *Server) revokeToken(x *exchange) *problem {
+	name := x.name()
+	if s.findToken([]byte(name)) != nil {
+		return invalid.because("that is a token's secret; give its name")
+	}
+	lasting := slices.DeleteFunc(slices.Clone(s.backend.Atlas().Tokens), func(t atlas.Token) bool {
+		return t.Scopes&atlas.ScopeAdmin == 0 || t.Expires != 0
+	})
+	if len(lasting) == 1 && lasting[0].Name == name {
+		return invalid.because("that would leave no lasting admin token: create another first")
+	}
+	return s.change(x, atlas.Command{RevokeToken: name}, "revoke", name, "there is now no token named %s")
+}

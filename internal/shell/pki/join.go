@@ -1,0 +1,167 @@
+package pki
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// ErrRefused marks a failure to join that asking again will not cure.
+var ErrRefused = errors.New("refused")
+
+const (
+	joinTimeout = 30 * time.Second
+	maxCommand  = 8 << 10
+	maxRuling   = 256 << 20
+)
+
+// command and ruling are the two halves of the join exchange. They are JSON so
+// that proxies of any two formats can tell each other that they differ. The
+// applicant's key is the one with which it shook hands.
+type command struct {
+	Format                  int
+	Token                   string
+	Name, Region, Addr, URL string
+}
+
+type ruling struct {
+	Atlas []byte
+	Error string
+	Final bool
+}
+
+// Join asks the proxy at addr, once, to admit the owner of key, and returns an
+// atlas with which NewIdentity succeeds. Asking again is safe, and worthwhile
+// unless the error is ErrRefused.
+func Join(ctx context.Context, addr, token string, key *Key, who atlas.JoinRequest) (*atlas.Atlas, error) {
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	config, err := joinConfig(token, key)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := plead(ctx, addr, config, command{wire.Format, token, who.Name, who.Region, who.Addr, who.URL})
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("joining through %s: %w", addr, err)
+	case answer.Final:
+		return nil, fmt.Errorf("joining through %s: %w: %s", addr, ErrRefused, answer.Error)
+	case answer.Error != "":
+		return nil, fmt.Errorf("joining through %s: %s", addr, answer.Error)
+	}
+	m, _, err := wire.Decode(answer.Atlas)
+	if a, ok := m.(*atlas.Atlas); ok && err == nil && pinned(a, key.public) != nil {
+		return a, nil
+	}
+	return nil, fmt.Errorf("joining through %s: the answer is no atlas with this proxy in it", addr)
+}
+
+func plead(ctx context.Context, addr string, config *tls.Config, p command) (answer ruling, err error) {
+	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return answer, err
+	}
+	hangUp := func() { _ = conn.Close() }
+	defer hangUp()
+	defer context.AfterFunc(ctx, hangUp)()
+	if err := json.NewEncoder(conn).Encode(p); err != nil {
+		return answer, err
+	}
+	err = json.NewDecoder(io.LimitReader(conn, maxRuling)).Decode(&answer)
+	return answer, err
+}
+
+func joinConfig(token string, key *Key) (*tls.Config, error) {
+	pin, ok := pinOf(token)
+	if !ok {
+		return nil, fmt.Errorf("%w: that is not a join token, which starts with %q", ErrRefused, joinPrefix)
+	}
+	template := &x509.Certificate{NotBefore: dawn, NotAfter: forever}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.private.Public(), key.private)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		NextProtos:         []string{JoinProtocol},
+		Certificates:       []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key.private}},
+		InsecureSkipVerify: true, // the pin stands in for names and dates
+		VerifyConnection:   func(s tls.ConnectionState) error { return checkPin(s.PeerCertificates, pin) },
+	}, nil
+}
+
+func checkPin(chain []*x509.Certificate, pin [sha256.Size]byte) error {
+	if len(chain) != 2 || fingerprint(chain[1]) != pin || chain[0].CheckSignatureFrom(chain[1]) != nil || claimedID(chain[0]) == 0 {
+		return fmt.Errorf("%w: that is not a proxy of the cluster that made the join token", ErrRefused)
+	}
+	return nil
+}
+
+// Admit runs atlas.Command{Join: who} for an applicant whose token is good, and
+// returns an atlas in which that has taken effect.
+type Admit func(ctx context.Context, who *atlas.JoinRequest) (*atlas.Atlas, error)
+
+// ServeJoin is the other half of Join, on a connection that has negotiated
+// JoinProtocol. The caller's deadline bounds the wait for the petition. The
+// error says why the applicant was not admitted, and never includes its token.
+func ServeJoin(ctx context.Context, conn *tls.Conn, a *atlas.Atlas, now object.Millis, admit Admit) error {
+	var p command
+	if err := json.NewDecoder(io.LimitReader(conn, maxCommand)).Decode(&p); err != nil {
+		return errors.New("no petition could be read")
+	}
+	if err := p.check(a, now); err != nil {
+		return pronounce(conn, ruling{Error: err.Error(), Final: true})
+	}
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	if err := conn.SetDeadline(time.Now().Add(joinTimeout)); err != nil {
+		return err
+	}
+	key := conn.ConnectionState().PeerCertificates[0].RawSubjectPublicKeyInfo
+	next, err := admit(ctx, &atlas.JoinRequest{Name: p.Name, Region: p.Region, Addr: p.Addr, URL: p.URL, PublicKey: key})
+	if err != nil {
+		return pronounce(conn, ruling{Error: err.Error()})
+	}
+	if self := pinned(next, key); self == nil || self.State == atlas.Removed {
+		return pronounce(conn, ruling{Error: "this key's proxy was removed: empty its data folder to join afresh", Final: true})
+	}
+	return pronounce(conn, ruling{Atlas: wire.Append(nil, next)})
+}
+
+func (p *command) check(a *atlas.Atlas, now object.Millis) error {
+	token, err := Authenticate(a, p.Token, now)
+	switch {
+	case err != nil:
+		return err
+	case token.Scopes&atlas.ScopeJoin == 0:
+		return errors.New("that is a client's token, not a join token")
+	case p.Format != wire.Format:
+		return fmt.Errorf("the cluster speaks wire format %d and the joining proxy %d: run the same release on both", wire.Format, p.Format)
+	case p.Name == "" || p.Region == "":
+		return errors.New("a proxy needs a name and a region")
+	}
+	if _, _, err := net.SplitHostPort(p.Addr); err != nil {
+		return fmt.Errorf("the joining proxy's peer address: %w", err)
+	}
+	return nil
+}
+
+func pronounce(conn net.Conn, r ruling) error {
+	err := json.NewEncoder(conn).Encode(r)
+	if r.Error != "" {
+		return errors.New(r.Error)
+	}
+	return err
+}

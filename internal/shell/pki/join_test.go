@@ -1,0 +1,137 @@
+package pki
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+const today object.Millis = 1000
+
+var joinRequest = atlas.JoinRequest{Name: "b-1", Region: "b", Addr: "127.0.0.1:7000", URL: "https://127.0.0.1:7100"}
+
+// door serves joins one at a time.
+type door struct {
+	addr string
+
+	mu      sync.Mutex
+	atlas   *atlas.Atlas
+	failure error    // of the atlas's leader
+	errors  []string // as they would be logged
+}
+
+func openDoor(t *testing.T, a *atlas.Atlas, config *tls.Config) *door {
+	listener := must(tls.Listen("tcp", "127.0.0.1:0", config))
+	t.Cleanup(func() { _ = listener.Close() })
+	d := &door{addr: listener.Addr().String(), atlas: a}
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			d.with(func() {
+				if err := ServeJoin(t.Context(), conn.(*tls.Conn), d.atlas, today, d.admit); err != nil {
+					d.errors = append(d.errors, err.Error())
+				}
+			})
+			_ = conn.Close()
+		}
+	}()
+	return d
+}
+
+func (d *door) with(f func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f()
+}
+
+func (d *door) admit(_ context.Context, who *atlas.JoinRequest) (*atlas.Atlas, error) {
+	if d.failure != nil {
+		return nil, d.failure
+	}
+	d.atlas = d.atlas.Edit()
+	return d.atlas, d.atlas.Do(atlas.Command{Join: who})
+}
+
+func joinToken(a *atlas.Atlas, expires object.Millis) string {
+	secret, token, _ := NewJoinToken("join", a.Authority, expires)
+	a.Tokens = append(a.Tokens, token)
+	return secret
+}
+
+func TestJoinIsRepeatableUntilRemoval(t *testing.T) {
+	a, self := found()
+	secret, key := joinToken(a, today+1), must(NewKey())
+	d := openDoor(t, a, self.PeerConfig())
+	d.with(func() { d.failure = errors.New("no leader") })
+	if _, err := Join(t.Context(), d.addr, secret, key, joinRequest); err == nil || errors.Is(err, ErrRefused) {
+		t.Fatalf("without a leader: %v", err)
+	}
+	d.with(func() { d.failure = nil })
+	for range 2 {
+		joined := must(Join(t.Context(), d.addr, secret, key, joinRequest))
+		if id := must(NewIdentity(key, joined)).ID(); id != 2 || joined.Proxy(id).URL != joinRequest.URL {
+			t.Fatalf("joined as %+v", joined.Proxy(id))
+		}
+	}
+	must(Join(t.Context(), d.addr, secret, must(NewKey()), joinRequest))
+	if _, err := Join(t.Context(), d.addr, secret, key, joinRequest); !errors.Is(err, ErrRefused) {
+		t.Errorf("with the key of a removed proxy: %v", err)
+	}
+}
+
+func TestBadCommandsAreRefused(t *testing.T) {
+	a, self := found()
+	good, expired := joinToken(a, 0), joinToken(a, today)
+	admin, token := NewToken("admin", ^atlas.Scopes(0), nil, 0)
+	a.Tokens = append(a.Tokens, token)
+	d := openDoor(t, a, self.PeerConfig())
+	for why, change := range map[string]func(*command){
+		"unknown or has been revoked": func(p *command) { p.Token += "A" },
+		"expired":                     func(p *command) { p.Token = expired },
+		"not a join token":            func(p *command) { p.Token = admin },
+		"same release":                func(p *command) { p.Format++ },
+		"needs a name":                func(p *command) { p.Name = "" },
+		"peer address":                func(p *command) { p.Addr = "nowhere" },
+		"no petition":                 func(p *command) { p.URL = strings.Repeat("x", maxCommand) },
+	} {
+		p := command{wire.Format, good, joinRequest.Name, joinRequest.Region, joinRequest.Addr, joinRequest.URL}
+		change(&p)
+		answer, _ := plead(t.Context(), d.addr, must(joinConfig(good, must(NewKey()))), p)
+		d.with(func() {
+			logged := strings.Join(d.errors, "\n")
+			if answer.Atlas != nil || d.atlas != a || !strings.Contains(logged, why) || strings.Contains(logged, p.Token) {
+				t.Errorf("want %q; the answer is %q and the log %q", why, answer.Error, logged)
+			}
+			d.errors = nil
+		})
+	}
+}
+
+func TestJoinerNeverShowsItsTokenToAnImpostor(t *testing.T) {
+	a, self := found()
+	secret := joinToken(a, 0)
+	_, foreigner := found()
+	borrowedRoot := foreigner.PeerConfig()
+	borrowedRoot.Certificates[0].Certificate = [][]byte{foreigner.cert.Certificate[0], self.ca.cert.Raw}
+	serving := must(self.APIConfig("127.0.0.1").GetCertificate(nil))
+	leakedServingKey := self.PeerConfig()
+	leakedServingKey.Certificates = []tls.Certificate{{Certificate: append(serving.Certificate, self.ca.cert.Raw), PrivateKey: serving.PrivateKey}}
+	for name, config := range map[string]*tls.Config{
+		"another cluster": foreigner.PeerConfig(), "a borrowed root": borrowedRoot, "the API's certificate": leakedServingKey,
+	} {
+		// The impostor would admit the joiner if it were shown the token.
+		d := openDoor(t, a, config)
+		_, err := Join(t.Context(), d.addr, secret, must(NewKey()), joinRequest)
+		d.with(func() {
+			if !errors.Is(err, ErrRefused) || d.atlas != a {
+				t.Errorf("%s: %v", name, err)
+			}
+		})
+	}
+}

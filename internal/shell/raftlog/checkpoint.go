@@ -1,0 +1,131 @@
+package raftlog
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/replica"
+)
+
+// errClosing ends a checkpoint that nobody needs any more.
+var errClosing = errors.New("the store is closing")
+
+// chores is the work that waits for the checkpointer.
+type chores struct {
+	checkpoints []*checkpoint // at most one for each group
+	garbage     []fileID
+	atlas       *atlas.Atlas
+	atlasSaved  func()
+}
+
+// checkpoint is a snapshot on its way to the disk.
+type checkpoint struct {
+	id       replica.GroupID
+	group    *group            // as it was when asked for; only the committer looks inside
+	snapshot *replica.Snapshot // until it has been saved
+	record   *snapshotRecord   // from then on
+}
+
+func (s *Store) requestCheckpoint(id replica.GroupID, snapshot *replica.Snapshot) {
+	g := s.groups[id]
+	if g == nil || snapshot.Index <= g.base {
+		return
+	}
+	request := &checkpoint{id: id, group: g, snapshot: snapshot}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i := slices.IndexFunc(s.chores.checkpoints, func(c *checkpoint) bool { return c.id == id }); i >= 0 {
+		s.chores.checkpoints[i] = request
+	} else {
+		s.chores.checkpoints = append(s.chores.checkpoints, request)
+	}
+	nudge(s.newChore)
+}
+
+// discard leaves deleting to the checkpointer, because a large file takes long.
+func (s *Store) discard(files []fileID) {
+	if len(files) > 0 {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.chores.garbage = append(s.chores.garbage, files...)
+		nudge(s.newChore)
+	}
+}
+
+func (s *Store) runCheckpointer() {
+	for s.sleep(s.newChore) {
+		err := errors.Join(s.writeCachedAtlas(), s.deleteGarbage(), s.saveCheckpoint())
+		if err != nil {
+			s.fail(err)
+			return
+		}
+	}
+}
+
+func (s *Store) writeCachedAtlas() error {
+	s.mu.Lock()
+	a, saved := s.chores.atlas, s.chores.atlasSaved
+	s.chores.atlas = nil
+	s.mu.Unlock()
+	if a == nil {
+		return nil
+	}
+	if err := s.writeAtlas(a); err != nil {
+		return err
+	}
+	saved()
+	return nil
+}
+
+func (s *Store) deleteGarbage() error {
+	s.mu.Lock()
+	files := s.chores.garbage
+	s.chores.garbage = nil
+	s.mu.Unlock()
+	for _, file := range files {
+		if err := s.snapshots.remove(file); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// saveCheckpoint saves the checkpoint that has waited longest.
+func (s *Store) saveCheckpoint() error {
+	c := s.nextCheckpoint()
+	if c == nil {
+		return nil
+	}
+	record, err := s.snapshots.save(c.snapshot, func() error {
+		select {
+		case <-s.closing:
+			return errClosing
+		default:
+			return nil
+		}
+	})
+	if errors.Is(err, errClosing) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	c.snapshot, c.record = nil, record
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.inbox.finished = append(s.inbox.finished, c)
+	nudge(s.newInbox)
+	return nil
+}
+
+func (s *Store) nextCheckpoint() *checkpoint {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.chores.checkpoints) == 0 {
+		return nil
+	}
+	c := s.chores.checkpoints[0]
+	s.chores.checkpoints = slices.Delete(s.chores.checkpoints, 0, 1)
+	nudge(s.newChore)
+	return c
+}

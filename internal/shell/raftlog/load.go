@@ -1,0 +1,107 @@
+package raftlog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/replica"
+)
+
+func (s *Store) load() (contents *Contents, err error) {
+	if err := s.checkFormat(); err != nil {
+		return nil, err
+	}
+	if s.snapshots, err = openSnapshotFiles(s.config.FS, s.config.Dir); err != nil {
+		return nil, err
+	}
+	records, err := s.db.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	contents = &Contents{}
+	for ok := records.First(); ok && err == nil; ok = records.Next() {
+		var value []byte
+		if value, err = records.ValueAndErr(); err == nil {
+			err = s.loadRecord(contents, records.Key(), value)
+		}
+	}
+	if err := errors.Join(err, records.Close()); err != nil {
+		return nil, err
+	}
+	inUse := map[fileID]bool{}
+	for i := range contents.Saved {
+		saved := &contents.Saved[i]
+		g := s.groups[saved.Group]
+		// A checkpoint can overtake the commit index, and that the end of the log.
+		saved.Vote.Commit = min(max(saved.Vote.Commit, g.base), g.last)
+		inUse[g.file] = true
+	}
+	return contents, s.snapshots.sweep(inUse)
+}
+
+func (s *Store) checkFormat() error {
+	format, closer, err := s.db.Get(formatKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return s.db.Set(formatKey, []byte(Format), pebble.Sync)
+	} else if err != nil {
+		return err
+	}
+	defer func() { _ = closer.Close() }()
+	if string(format) != Format {
+		return fmt.Errorf("%w: it is version %s, and this program reads version %s", ErrFormat, format, Format)
+	}
+	return nil
+}
+
+func (s *Store) loadRecord(contents *Contents, name, value []byte) error {
+	switch {
+	case bytes.Equal(name, formatKey):
+		return nil
+	case bytes.Equal(name, atlasKey):
+		contents.Atlas = new(atlas.Atlas)
+		_, err := contents.Atlas.UnmarshalMsg(value)
+		return undecodable(name, err)
+	case len(name) != len(key{}) || name[0] != groupPrefix:
+		return undecodable(name, errors.New("no such key is known"))
+	}
+	k := key(name)
+	if s.groups[k.group()] == nil {
+		contents.Saved = append(contents.Saved, replica.Saved{Group: k.group()})
+	}
+	return s.loadPart(&contents.Saved[len(contents.Saved)-1], k, value)
+}
+
+func (s *Store) loadPart(saved *replica.Saved, k key, value []byte) (err error) {
+	g := s.group(saved.Group)
+	switch k.part() {
+	case votePart:
+		_, err = saved.Vote.UnmarshalMsg(value)
+	case snapshotPart:
+		var record snapshotRecord
+		if err = record.decode(value); err == nil {
+			*g = group{base: record.head.Index, last: record.head.Index, file: record.file}
+			saved.Snapshot, err = s.snapshots.load(&record)
+			return err
+		}
+	case entryPart:
+		var entry replica.Entry
+		if _, err = entry.UnmarshalMsg(value); err == nil && entry.Index != g.last+1 {
+			err = fmt.Errorf("entry %d follows entry %d", entry.Index, g.last)
+		}
+		saved.Entries, g.last = append(saved.Entries, entry), entry.Index
+	default:
+		err = errors.New("no such part is known")
+	}
+	return undecodable(k[:], err)
+}
+
+func undecodable(key []byte, err error) error {
+	if err != nil {
+		return fmt.Errorf("%w: record %q: %w", ErrCorrupt, key, err)
+	}
+	return nil
+}

@@ -1,0 +1,280 @@
+// Package raftlog keeps a proxy's Raft logs and snapshots, and its copy of the atlas.
+//
+// It promises that writes take effect in order, each whole or not at all; that
+// one which has been reported synced survives a power cut; and that no caller of
+// Append ever waits for the disk. All groups share one Pebble store, and so one
+// fsync. A disk that fails, fills up or hangs is never retried: the store reports
+// it once and syncs nothing more, and the proxy is expected to exit.
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/replica"
+)
+
+// The ways in which a disk can be unusable, beside the file system's own errors.
+var (
+	ErrCorrupt = errors.New("the data is corrupt")
+	ErrFormat  = errors.New("the data is in another format")
+	ErrStuck   = errors.New("the disk is stuck")
+)
+
+// Config is what a store is opened with. Only Dir is required.
+type Config struct {
+	Dir string
+	FS  vfs.FS
+	// Patience is how long a sync may take before the disk counts as failed.
+	Patience time.Duration
+	Log      *slog.Logger
+}
+
+// Contents is what a disk held when it was opened.
+type Contents struct {
+	Atlas *atlas.Atlas // nil until the proxy has been admitted
+	Saved []replica.Saved
+}
+
+// Store is an open disk.
+//
+// Callers put work in the inbox. The committer takes all that is there, makes one
+// batch of it, and syncs that; so the slower the disk, the larger the batches.
+// The checkpointer writes snapshots to files of their own, and gives the finished
+// ones back through the inbox, so only the committer ever changes a group.
+type Store struct {
+	config    Config
+	db        *pebble.DB
+	writing   sync.Mutex // held while a record is written to the log
+	snapshots *snapshotFiles
+
+	mu       sync.Mutex
+	inbox    inbox
+	chores   chores
+	newInbox chan struct{}
+	newChore chan struct{}
+
+	groups map[replica.GroupID]*group // the committer's own
+	// beat is odd while a commit is under way, and never goes back.
+	beat atomic.Uint64
+
+	workers sync.WaitGroup
+	closing chan struct{}
+	closed  chan struct{}
+	failure sync.Once
+	failed  chan struct{}
+	err     error // set before failed is closed
+}
+
+// Open opens a disk, making it if need be, and reads all that it holds.
+func Open(config Config) (*Store, *Contents, error) {
+	if config.FS == nil {
+		config.FS = vfs.Default
+	}
+	if config.Patience == 0 {
+		config.Patience = 10 * time.Second
+	}
+	if config.Log == nil {
+		config.Log = slog.New(slog.DiscardHandler)
+	}
+	s := &Store{
+		config:   config,
+		groups:   map[replica.GroupID]*group{},
+		newInbox: make(chan struct{}, 1), newChore: make(chan struct{}, 1),
+		closing: make(chan struct{}), closed: make(chan struct{}), failed: make(chan struct{}),
+	}
+	var contents *Contents
+	if err := s.await(func() (err error) { contents, err = s.open(); return err }); err != nil {
+		return nil, nil, err
+	}
+	return s, contents, nil
+}
+
+func (s *Store) open() (*Contents, error) {
+	fs, dir := s.config.FS, s.config.Dir
+	if err := makeFolder(fs, dir); err != nil {
+		return nil, err
+	}
+	if err := checkTail(fs, fs.PathJoin(dir, "log")); err != nil {
+		return nil, err
+	}
+	var err error
+	if s.db, err = pebble.Open(fs.PathJoin(dir, "log"), s.pebbleOptions()); err != nil {
+		return nil, whyNotOpen(err)
+	}
+	contents, err := s.load()
+	if err != nil {
+		_ = s.db.Close()
+	}
+	return contents, err
+}
+
+// makeFolder makes a folder that survives a power cut. It syncs all the folders above,
+// since any of them may be new, if only to an earlier start that got no further.
+func makeFolder(fs vfs.FS, dir string) error {
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	for parent := fs.PathDir(dir); parent != dir; dir, parent = parent, fs.PathDir(parent) {
+		// One that cannot be read, or is on a read-only file system, is none that a proxy has made.
+		err := syncFolder(fs, parent)
+		if err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EINVAL) {
+			return err
+		}
+	}
+	return nil
+}
+
+// SaveAtlas durably replaces the atlas. It waits for the disk.
+func (s *Store) SaveAtlas(a *atlas.Atlas) error {
+	return s.await(func() error { return s.writeAtlas(a) })
+}
+
+func (s *Store) writeAtlas(a *atlas.Atlas) error {
+	batch := s.db.NewBatch()
+	set(batch, atlasKey, encode(nil, a))
+	return errors.Join(s.sync(batch), batch.Close())
+}
+
+// sync writes one record to the log. Each is synced before the next begins, as checkTail requires.
+func (s *Store) sync(batch *pebble.Batch) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	return batch.Commit(pebble.Sync)
+}
+
+// Start sets the store to work. It calls synced, on a goroutine of its own, with
+// the serial of the last Append that is durable, and how long its sync took.
+func (s *Store) Start(synced func(serial uint64, took time.Duration)) {
+	s.workers.Go(func() { s.runCommitter(synced) })
+	s.workers.Go(s.runCheckpointer)
+	go s.runWatchdog()
+}
+
+// Append queues the output of one round, and returns at once. The slices may then
+// be reused, but not what their elements point to.
+func (s *Store) Append(serial uint64, writes []replica.Write, checkpoints []replica.Checkpoint) {
+	s.mu.Lock()
+	// Checkpoints go first, so that a drop in the same round cancels them.
+	for _, c := range checkpoints {
+		s.inbox.steps = append(s.inbox.steps, step{Write: replica.Write{Group: c.Group}, checkpoint: c.Snapshot})
+	}
+	for _, w := range writes {
+		s.inbox.steps = append(s.inbox.steps, step{Write: w})
+	}
+	s.inbox.serial = serial
+	s.mu.Unlock()
+	nudge(s.newInbox)
+}
+
+// CacheAtlas keeps an atlas for the next start, soon but not at once. It then calls
+// saved, unless a later atlas has taken this one's place.
+func (s *Store) CacheAtlas(a *atlas.Atlas, saved func()) {
+	s.mu.Lock()
+	s.chores.atlas = a
+	s.chores.atlasSaved = saved
+	s.mu.Unlock()
+	nudge(s.newChore)
+}
+
+// Failed is closed when the disk has failed. Err then says how.
+func (s *Store) Failed() <-chan struct{} { return s.failed }
+
+// Err is nil until the disk has failed.
+func (s *Store) Err() error {
+	select {
+	case <-s.failed:
+		return s.err
+	default:
+		return nil
+	}
+}
+
+// Close stops the store. What has not been reported synced may be lost. A store
+// that has failed is abandoned as it is, since touching it might hang.
+func (s *Store) Close() error {
+	close(s.closing)
+	defer close(s.closed)
+	return s.await(func() error {
+		s.workers.Wait()
+		if err := s.Err(); err != nil {
+			return err
+		}
+		return errors.Join(s.writeCachedAtlas(), s.db.Close())
+	})
+}
+
+// await runs work that may never return if the disk fails under it.
+func (s *Store) await(work func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- work() }()
+	select {
+	case err := <-done:
+		if err != nil {
+			s.fail(err)
+		}
+	case <-s.failed:
+	}
+	return s.Err()
+}
+
+func (s *Store) fail(err error) {
+	s.failure.Do(func() {
+		if pebble.IsCorruptionError(err) && !errors.Is(err, ErrCorrupt) {
+			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+		s.err = fmt.Errorf("%s: %w", s.config.Dir, err)
+		close(s.failed)
+	})
+}
+
+// runWatchdog fails the disk when one commit outlasts the patience. It counts its
+// own ticks and not the time, so a process that was paused does not blame its disk.
+func (s *Store) runWatchdog() {
+	const ticks = 10
+	ticker := time.NewTicker(s.config.Patience / ticks)
+	defer ticker.Stop()
+	var seen uint64
+	for same := 0; same < ticks; {
+		select {
+		case <-ticker.C:
+		case <-s.failed:
+			return
+		case <-s.closed:
+			return
+		}
+		if beat := s.beat.Load(); beat%2 == 1 && beat == seen {
+			same++
+		} else {
+			seen, same = beat, 0
+		}
+	}
+	s.fail(fmt.Errorf("%w: a sync has taken over %v", ErrStuck, s.config.Patience))
+}
+
+func nudge(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// sleep waits for a nudge, and reports false if the store should stop instead.
+func (s *Store) sleep(c chan struct{}) bool {
+	select {
+	case <-c:
+		return s.Err() == nil
+	case <-s.closing:
+		return false
+	}
+}

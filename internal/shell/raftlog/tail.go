@@ -1,0 +1,107 @@
+package raftlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Pebble takes a bad record in its newest log for a write that a power cut tore, and
+// drops it with all that follows. It misses the proof to the contrary in the log's
+// last part (journal/disk.md). A store begins each record only when the one before
+// is synced, so a record that begins after a bad one proves that one damaged.
+
+// The layout of Pebble's log, as of pebble.FormatWALSyncChunks. A record is one or
+// more chunks, and no chunk crosses the end of a block.
+const (
+	walBlock = 32 << 10
+	// A chunk's header has a checksum (4 bytes), a length (2), a type (1), the log's number (4) and an offset (8).
+	walHeader = 19
+
+	wholeChunk, firstChunk, lastChunk = 9, 10, 12
+)
+
+// checkTail fails if the newest log in a folder is damaged before its last record.
+// It must come before pebble.Open, which would destroy the evidence.
+func checkTail(fs vfs.FS, dir string) error {
+	lock, err := fs.Lock(fs.PathJoin(dir, "LOCK"))
+	if err != nil {
+		return nil // the folder is new, or pebble.Open will say what is wrong
+	}
+	defer func() { _ = lock.Close() }()
+	path, log, err := readNewestLog(fs, dir)
+	if err != nil {
+		return err
+	}
+	end := log.validEnd()
+	for at := end + 1; at < len(log.data); at++ {
+		if kind, _ := log.chunkAt(at); kind == wholeChunk || kind == firstChunk {
+			return fmt.Errorf("%w: %s is damaged at byte %d, and has later writes from byte %d on", ErrCorrupt, path, end, at)
+		}
+	}
+	return nil
+}
+
+// walImage is a log's file, which may end in the remains of an older log.
+type walImage struct {
+	number uint64
+	data   []byte
+}
+
+func readNewestLog(fs vfs.FS, dir string) (path string, log walImage, err error) {
+	names, err := fs.List(dir)
+	for _, name := range names {
+		digits, isLog := strings.CutSuffix(name, ".log")
+		if number, err := strconv.ParseUint(digits, 10, 64); isLog && err == nil && number >= log.number {
+			path = fs.PathJoin(dir, name)
+			log.number = number
+		}
+	}
+	if err != nil || path == "" {
+		return "", log, err
+	}
+	file, err := fs.Open(path)
+	if err != nil {
+		return "", log, err
+	}
+	log.data, err = io.ReadAll(file)
+	return path, log, errors.Join(err, file.Close())
+}
+
+// validEnd is where the unbroken run of chunks from the start ends.
+func (w walImage) validEnd() (at int) {
+	for {
+		if left := walBlock - at%walBlock; left < walHeader {
+			at += left
+		}
+		kind, size := w.chunkAt(at)
+		if kind == 0 {
+			return at
+		}
+		at += size
+	}
+}
+
+// chunkAt returns the type and the size of an intact chunk of this log, or zeros.
+func (w walImage) chunkAt(at int) (kind byte, size int) {
+	if at+walHeader > len(w.data) {
+		return 0, 0
+	}
+	chunk := w.data[at:]
+	kind = chunk[6]
+	size = walHeader + int(binary.LittleEndian.Uint16(chunk[4:]))
+	if kind < wholeChunk || kind > lastChunk || size > len(chunk) || binary.LittleEndian.Uint32(chunk[7:]) != uint32(w.number) {
+		return 0, 0
+	}
+	// Pebble masks its checksums as LevelDB does.
+	if sum := crc32.Checksum(chunk[6:size], castagnoli); (sum>>15|sum<<17)+0xa282ead8 != binary.LittleEndian.Uint32(chunk) {
+		return 0, 0
+	}
+	return kind, size
+}

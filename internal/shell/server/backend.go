@@ -1,0 +1,123 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// unlimited is for the few calls that must get through an overload.
+const unlimited = math.MaxInt
+
+const heldUp = "this proxy is too busy to answer in time, or is stopping"
+
+// backend is api.Backend: the core's methods, made to block.
+type backend struct {
+	core *node.Node
+	loop *loop
+}
+
+func unanswered(status object.Status) node.Answer {
+	detail := heldUp
+	if status == object.Overloaded {
+		detail = "this proxy has too many requests waiting"
+	}
+	return node.Answer{Outcome: object.Outcome{Status: status, Detail: detail}}
+}
+
+func (b backend) Submit(op *object.Operation, timeout time.Duration) node.Answer {
+	answer, status := askWithin(b.loop, maxRequests, timeout, func(done func(node.Answer)) { b.core.Submit(op, timeout, done) })
+	if status != object.Succeeded {
+		return unanswered(status)
+	}
+	return answer
+}
+
+func (b backend) Read(key object.Key, timeout time.Duration) node.Answer {
+	answer, status := askWithin(b.loop, maxRequests, timeout, func(done func(node.Answer)) { b.core.Read(key, timeout, done) })
+	if status == object.TimedOut {
+		status = object.Unavailable // a read has no effect to be unsure of
+	}
+	if status != object.Succeeded {
+		return unanswered(status)
+	}
+	return answer
+}
+
+func (b backend) Where(key object.Key, timeout time.Duration) node.Location {
+	location, status := askWithin(b.loop, maxRequests, timeout, func(done func(node.Location)) { b.core.Where(key, timeout, done) })
+	if status != object.Succeeded {
+		location.Status = object.Unavailable
+	}
+	return location
+}
+
+func (b backend) List(q node.Query, timeout time.Duration) node.Page {
+	page, status := askWithin(b.loop, maxRequests, timeout, func(done func(node.Page)) { b.core.List(q, timeout, done) })
+	if status != object.Succeeded {
+		page.Status = object.Unavailable
+	}
+	return page
+}
+
+func (b backend) Command(c atlas.Command, timeout time.Duration) node.CommandResult {
+	return b.changeAtlas(timeout, func(done func(node.CommandResult)) { b.core.Command(c, timeout, done) })
+}
+
+func (b backend) RecoverAtlas(stopped []string) node.CommandResult {
+	return b.changeAtlas(0, func(done func(node.CommandResult)) { b.core.RecoverAtlas(stopped, done) })
+}
+
+func (b backend) ConfirmDisk() []object.ShelfID {
+	groups, _ := ask(b.loop, unlimited, func(done func([]object.ShelfID)) { done(b.core.ConfirmDisk()) })
+	return groups
+}
+
+func (b backend) changeAtlas(timeout time.Duration, start func(done func(node.CommandResult))) node.CommandResult {
+	verdict, status := askWithin(b.loop, unlimited, timeout, start)
+	if status != object.Succeeded {
+		return node.CommandResult{Status: object.TimedOut, Detail: heldUp}
+	}
+	if verdict.Atlas != nil {
+		b.loop.awaitAtlas(verdict.Atlas.Version)
+	}
+	return verdict
+}
+
+func (b backend) Status(timeout time.Duration) *atlas.ClusterStatus {
+	survey, _ := ask(b.loop, unlimited, func(done func(*atlas.ClusterStatus)) { b.core.Status(timeout, done) })
+	return survey
+}
+
+func (b backend) Parents() map[object.ProxyID]object.ProxyID {
+	parents, _ := ask(b.loop, unlimited, func(done func(map[object.ProxyID]object.ProxyID)) { done(b.core.Parents()) })
+	return parents
+}
+
+func (b backend) Stats() node.Stats {
+	stats, status := ask(b.loop, unlimited, func(done func(node.Stats)) { done(b.core.Stats()) })
+	if status != object.Succeeded {
+		return node.Stats{Reason: "this proxy is stopping", Wall: b.loop.wall.now()}
+	}
+	return stats
+}
+
+func (b backend) Atlas() *atlas.Atlas { return b.loop.atlas.Load() }
+
+// admit is trust.Admit.
+func (b backend) admit(ctx context.Context, who *atlas.JoinRequest) (*atlas.Atlas, error) {
+	timeout := 10 * time.Second
+	if deadline, set := ctx.Deadline(); set {
+		timeout = min(timeout, time.Until(deadline))
+	}
+	verdict := b.Command(atlas.Command{Join: who}, timeout)
+	if verdict.Status != object.Succeeded {
+		return nil, fmt.Errorf("the atlas did not take %s in: %s", who.Name, verdict.Detail)
+	}
+	return verdict.Atlas, nil
+}

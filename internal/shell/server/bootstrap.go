@@ -1,0 +1,80 @@
+package server
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/pki"
+)
+
+// BootstrapConfig is what a cluster is founded from. All of it is secret.
+type BootstrapConfig struct {
+	Settings   atlas.Settings `json:"settings"`
+	Authority  []byte         `json:"authority"`
+	AdminToken string         `json:"admin_token"`
+	JoinToken  string         `json:"join_token"`
+	Tokens     []atlas.Token  `json:"tokens"` // the atlas's records of those two
+}
+
+// NewBootstrapConfig makes a new cluster's authority and tokens. The join token is good
+// for joinFor, or for ever if that is 0.
+func NewBootstrapConfig(settings atlas.Settings, joinFor time.Duration) (*BootstrapConfig, error) {
+	if n := settings.Replicas; n != 3 && n != 5 && n != 7 {
+		return nil, fmt.Errorf("a shelf has 3, 5 or 7 replicas, not %d", n)
+	}
+	if settings.Receipts <= 0 || settings.ReplaceAfter <= 0 || settings.RetireAfter < settings.ReplaceAfter {
+		return nil, errors.New("receipts and patience must be positive, and mourning no shorter than patience")
+	}
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		return nil, err
+	}
+	var expires object.Millis
+	if joinFor != 0 {
+		expires = object.Millis(time.Now().Add(joinFor).UnixMilli())
+	}
+	joinSecret, join, err := pki.NewJoinToken("first-join", authority, expires)
+	if err != nil {
+		return nil, err
+	}
+	adminSecret, admin := pki.NewToken("admin", atlas.ScopeRead|atlas.ScopeWrite|atlas.ScopeCall|atlas.ScopeAdmin, nil, 0)
+	return &BootstrapConfig{settings, authority, adminSecret, joinSecret, []atlas.Token{admin, join}}, nil
+}
+
+// ClientTLS is what a client needs to trust the cluster's proxies.
+func (c *BootstrapConfig) ClientTLS() (*tls.Config, error) {
+	certificate, err := pki.CertificatePEM(c.Authority)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(certificate)
+	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}, nil
+}
+
+// Bootstrap lays down the data folder of a cluster's first proxy, which Run then
+// brings to life. Run itself never founds, so a lost disk cannot split a cluster.
+func Bootstrap(dir string, founder atlas.JoinRequest, bootstrapConfig *BootstrapConfig) (err error) {
+	if err := checkJoinRequest(founder); err != nil {
+		return err
+	}
+	f, err := openFolder(dir, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, f.store.Close()) }()
+	if f.atlas != nil {
+		return fmt.Errorf("%s already belongs to a cluster: start it with fletch serve, or choose an empty folder", dir)
+	}
+	founder.PublicKey = f.key.Public()
+	if err := f.adopt(atlas.Bootstrap(founder, bootstrapConfig.Settings, bootstrapConfig.Authority, bootstrapConfig.Tokens...)); err != nil {
+		return err
+	}
+	return f.publishAuthority()
+}

@@ -1,0 +1,67 @@
+package server
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/halden-market/fletch/internal/shell/pki"
+)
+
+// clientTLS is how clients are served at a URL; nil means plain HTTP.
+func (c *Config) clientTLS(identity *pki.Identity, clientURL string) (*tls.Config, error) {
+	own := c.CertFile != "" || c.KeyFile != ""
+	switch {
+	case c.PlainHTTP && own:
+		return nil, errors.New("--plain-http and --tls-cert rule each other out")
+	case c.PlainHTTP:
+		return nil, nil
+	case own && (c.CertFile == "" || c.KeyFile == ""):
+		return nil, errors.New("--tls-cert and --tls-key go together")
+	case own:
+		files := &certificateFiles{config: c}
+		if _, err := files.current(nil); err != nil {
+			return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
+		}
+		return &tls.Config{GetCertificate: files.current, MinVersion: tls.VersionTLS12}, nil
+	}
+	u, err := url.Parse(clientURL)
+	if err != nil {
+		return nil, err
+	}
+	return identity.APIConfig(append([]string{u.Hostname(), "localhost", "127.0.0.1", "::1"}, c.TLSNames...)...), nil
+}
+
+const rereadEvery = 10 * time.Second
+
+// certificateFiles rereads an operator's certificate, so that it can be renewed
+// without a stop.
+type certificateFiles struct {
+	config *Config
+
+	mu   sync.Mutex
+	good *tls.Certificate
+	read time.Time
+}
+
+func (f *certificateFiles) current(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Since(f.read) < rereadEvery {
+		return f.good, nil
+	}
+	f.read = time.Now()
+	certificate, err := tls.LoadX509KeyPair(f.config.CertFile, f.config.KeyFile)
+	switch {
+	case err == nil:
+		f.good = &certificate
+	case f.good == nil:
+		return nil, err
+	default:
+		f.config.Log.Warn("keeping the old certificate", "error", err)
+	}
+	return f.good, nil
+}

@@ -1,0 +1,76 @@
+package server
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/clock"
+)
+
+// wallClock is the system's, but for the skew that an emulation puts on it.
+type wallClock struct{ skew atomic.Int64 }
+
+func (w *wallClock) now() object.Millis { return object.Millis(time.Now().UnixMilli() + w.skew.Load()) }
+
+// alarm wakes the loop when the core asks for it.
+type alarm struct {
+	*clock.Alarm
+	due time.Duration // what it was last set to
+}
+
+// ringBy makes sure of a ring no later than due. One that comes too soon costs
+// an empty round, which is cheaper than a system call in every round.
+func (a *alarm) ringBy(due, now time.Duration) {
+	if a.due <= now || due < a.due {
+		a.due = due
+		a.At(due)
+	}
+}
+
+// memory is about how far back the meters look.
+const memory = 100 * time.Millisecond
+
+// fade is what is left of a reading after some time.
+func fade(age time.Duration) float64 { return math.Exp(-float64(age) / float64(memory)) }
+
+// lagMeter averages the length of the round under way over the recent past.
+type lagMeter struct {
+	lag  time.Duration
+	busy float64 // the share of the time that was in rounds
+	at   time.Duration
+}
+
+// advance accounts for the time up to now, all of which was one round, or idle (0).
+func (m *lagMeter) advance(now, round time.Duration) time.Duration {
+	m.lag = round + time.Duration(float64(m.lag-round)*fade(now-m.at))
+	// This looks further back, so that a pause counts only by its share of the time.
+	left := fade((now - m.at) / 4)
+	if m.busy *= left; round > 0 {
+		m.busy += 1 - left
+	}
+	m.at = now
+	return m.lag
+}
+
+// backlog is as much of the lag as comes from having too much to do.
+func (m *lagMeter) backlog() time.Duration {
+	const spare, full = 0.75, 0.95
+	return time.Duration(float64(m.lag) * min(max(m.busy-spare, 0)/(full-spare), 1))
+}
+
+// pacer spaces out the rounds of a proxy that has very many clients, so that more
+// requests share each message and each sync. At an ordinary load it does nothing.
+// journal/rounds.md has what that costs and saves.
+type pacer struct {
+	rate float64 // requests a second
+	at   time.Duration
+}
+
+// gap counts a round's requests, and returns the least time to the next round.
+func (p *pacer) gap(now time.Duration, requests int) time.Duration {
+	const from, full, longest = 750, 2500, 4 * time.Millisecond
+	p.rate, p.at = p.rate*fade(now-p.at)+float64(requests)/memory.Seconds(), now
+	return time.Duration(float64(longest) * min(max(p.rate-from, 0)/(full-from), 1))
+}

@@ -1,0 +1,95 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/shell/pki"
+	"github.com/halden-market/fletch/internal/shell/raftlog"
+)
+
+// What a data folder holds, beside trust.KeyFile.
+const (
+	// AuthorityFile has the certificate by which clients know the cluster.
+	AuthorityFile = "ca.pem"
+	storeFolder   = "store"
+	formerFolder  = "store.removed"
+)
+
+// folder is an open data folder.
+type folder struct {
+	dir   string
+	key   *pki.Key
+	store *raftlog.Store
+	atlas *atlas.Atlas // nil until the proxy has been admitted
+	saved []replica.Saved
+}
+
+func openFolder(dir string, log *slog.Logger) (*folder, error) {
+	store, contents, err := raftlog.Open(raftlog.Config{Dir: filepath.Join(dir, storeFolder), Log: log})
+	if err != nil {
+		return nil, explainDisk(dir, err)
+	}
+	f := &folder{dir: dir, store: store, atlas: contents.Atlas, saved: contents.Saved}
+	if err := f.loadKey(); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return f, nil
+}
+
+func (f *folder) loadKey() (err error) {
+	path := filepath.Join(f.dir, pki.KeyFile)
+	if f.atlas == nil {
+		// A key must not outlive its store, or an empty disk would pass for the old one.
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	} else if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return explainDisk(f.dir, fmt.Errorf("%w: %s is missing", raftlog.ErrCorrupt, path))
+	}
+	f.key, err = pki.LoadKey(f.dir)
+	return err
+}
+
+// adopt makes the folder a member of the cluster that an atlas describes.
+func (f *folder) adopt(a *atlas.Atlas) error {
+	f.atlas = a
+	return explainDisk(f.dir, f.store.SaveAtlas(a))
+}
+
+func (f *folder) publishAuthority() error {
+	certificate, err := pki.CertificatePEM(f.atlas.Authority)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(f.dir, AuthorityFile), certificate, 0o644)
+}
+
+// setAside empties a closed data folder, keeping its store in case it is missed.
+func setAside(dir string) error {
+	former := filepath.Join(dir, formerFolder)
+	if err := os.RemoveAll(former); err != nil {
+		return err
+	}
+	return os.Rename(filepath.Join(dir, storeFolder), former)
+}
+
+// explainDisk adds what an operator should do about a disk's error.
+func explainDisk(dir string, err error) error {
+	const rejoin = "start the proxy again with --join and a join token: it returns empty and catches up from the other replicas"
+	switch {
+	case errors.Is(err, raftlog.ErrCorrupt):
+		return fmt.Errorf("%w\nMove %s away and %s", err, dir, rejoin)
+	case errors.Is(err, raftlog.ErrFormat):
+		return fmt.Errorf("%w\nRun the release that wrote it, or move %s away and %s", err, dir, rejoin)
+	case err != nil:
+		return fmt.Errorf("cannot use the disk: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,95 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/pki"
+)
+
+const (
+	joinAttempt = 15 * time.Second
+	// joinHedge is how long a seed may be silent before the next is asked as well.
+	joinHedge = 2 * time.Second
+	// joinPause is the time between rounds of seeds that have all failed.
+	joinPause = 200 * time.Millisecond
+)
+
+func (c *Config) canJoin() bool { return len(c.Seeds) > 0 && c.JoinToken != "" }
+
+// join gets an empty folder admitted.
+func join(ctx context.Context, c *Config, f *folder) error {
+	if !c.canJoin() {
+		return fmt.Errorf("%s belongs to no cluster: join one with --join and --join-token, or found one with fletch init", c.Dir)
+	}
+	who, err := c.JoinRequest()
+	if err != nil {
+		return err
+	}
+	who.PublicKey = f.key.Public()
+	// Admission removes any earlier proxy of this name, so be sure of the ports first.
+	if err := probe(c.listenAddrs(who.Addr, who.URL)); err != nil {
+		return err
+	}
+	a, err := askSeeds(ctx, c, func(ctx context.Context, seed string) (*atlas.Atlas, error) {
+		return pki.Join(ctx, seed, c.JoinToken, f.key, who)
+	})
+	if err != nil {
+		return err
+	}
+	return f.adopt(a)
+}
+
+func probe(addrs ...string) error {
+	for _, addr := range addrs {
+		l, err := net.Listen("tcp", addr)
+		if err != nil {
+			return err
+		}
+		_ = l.Close()
+	}
+	return nil
+}
+
+// askSeeds goes round the seeds until one admits or refuses the proxy. Admission
+// can safely be repeated, so attempts may overlap.
+func askSeeds(ctx context.Context, c *Config, ask func(context.Context, string) (*atlas.Atlas, error)) (*atlas.Atlas, error) {
+	type reply struct {
+		atlas *atlas.Atlas
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replies := make(chan reply)
+	first, complained := rand.IntN(len(c.Seeds)), time.Now()
+	for turn := 1; ; turn++ {
+		go func() {
+			attempt, cancel := context.WithTimeout(ctx, joinAttempt)
+			defer cancel()
+			a, err := ask(attempt, c.Seeds[(first+turn)%len(c.Seeds)])
+			select {
+			case replies <- reply{a, err}:
+			case <-ctx.Done():
+			}
+		}()
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(joinHedge):
+		case r := <-replies:
+			if r.err == nil || errors.Is(r.err, pki.ErrRefused) {
+				return r.atlas, r.err
+			}
+			if time.Since(complained) > 5*time.Second {
+				complained = time.Now()
+				c.Log.Warn("still trying to join", "error", r.err)
+			}
+			time.Sleep(joinPause / time.Duration(len(c.Seeds)))
+		}
+	}
+}

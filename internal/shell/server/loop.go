@@ -1,0 +1,245 @@
+package server
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/shell/clock"
+	"github.com/halden-market/fletch/internal/shell/transport"
+)
+
+// The bounds of the queue. Beyond them a peer is held back and a client refused.
+const (
+	maxMessages     = 8192
+	maxMessageBytes = 16 << 20
+	maxRequests     = 4096
+)
+
+// leeway is how long after a request's timeout the core may still answer it.
+const leeway = 250 * time.Millisecond
+
+// core is the part of proxy.Proxy that rounds are made of.
+type core interface {
+	Begin(node.Clock)
+	Receive(object.ProxyID, wire.Message)
+	Synced(serial uint64)
+	Finish() *node.Output
+}
+
+// inputs are what has arrived since the last round began.
+type inputs struct {
+	synced   uint64
+	messages []transport.Envelope
+	bytes    int // of the messages
+	calls    []func()
+}
+
+// loop works the core, which only its goroutine touches. All that arrives during
+// one round makes up the next, so batches grow with the load.
+type loop struct {
+	core    core
+	deliver func(*node.Output)
+	wall    *wallClock
+	cpu     *clock.Stopwatch // which the core may start
+
+	mu     sync.Mutex
+	room   sync.Cond // signalled when the queue has been taken
+	queue  inputs
+	closed bool
+
+	wake    chan struct{} // something has arrived, or the alarm has rung
+	rang    chan struct{} // the alarm has rung
+	stopped chan struct{}
+	atlas   atomic.Pointer[atlas.Atlas]
+	heard   atomic.Bool // some proxy has spoken to this one
+
+	alarm alarm
+	began time.Duration // the round under way
+	taken inputs
+	lag   lagMeter
+	pacer pacer
+}
+
+func newLoop(c core, a *atlas.Atlas, wall *wallClock, cpu *clock.Stopwatch) (l *loop, err error) {
+	l = &loop{core: c, wall: wall, cpu: cpu, wake: make(chan struct{}, 1), rang: make(chan struct{}, 1), stopped: make(chan struct{})}
+	l.room.L = &l.mu
+	l.atlas.Store(a)
+	if l.alarm.Alarm, err = clock.NewAlarm(); err != nil {
+		return nil, err
+	}
+	go l.alarm.Run(func() { signal(l.rang); l.nudge() })
+	return l, nil
+}
+
+func (l *loop) nudge() { signal(l.wake) }
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// receive queues messages, waiting for room.
+func (l *loop) receive(messages []transport.Envelope) {
+	l.mu.Lock()
+	for (len(l.queue.messages) >= maxMessages || l.queue.bytes >= maxMessageBytes) && !l.closed {
+		l.room.Wait()
+	}
+	if !l.closed {
+		l.queue.messages = append(l.queue.messages, messages...)
+		for i := range messages {
+			l.queue.bytes += messages[i].Bytes
+		}
+	}
+	l.mu.Unlock()
+	l.nudge()
+}
+
+func (l *loop) synced(serial uint64) {
+	l.mu.Lock()
+	l.queue.synced = serial
+	l.mu.Unlock()
+	l.nudge()
+}
+
+// enqueue has a function called in the next round, unless the loop has stopped
+// or limit calls are waiting already.
+func (l *loop) enqueue(call func(), limit int) object.Status {
+	l.mu.Lock()
+	defer l.nudge()
+	defer l.mu.Unlock()
+	switch {
+	case l.closed:
+		return object.Unavailable
+	case len(l.queue.calls) >= limit:
+		return object.Overloaded
+	}
+	l.queue.calls = append(l.queue.calls, call)
+	return object.Succeeded
+}
+
+// run makes rounds until stop, and hands their output to deliver.
+func (l *loop) run(deliver func(*node.Output)) {
+	defer close(l.stopped)
+	defer l.alarm.Close()
+	l.deliver = deliver
+	for l.take() {
+		// Only now that the inputs are taken may the clock be read: see proxy.Clock.
+		l.began = clock.Mono()
+		l.round(l.began)
+		if gap := l.pacer.gap(l.began, len(l.taken.calls)); gap > 0 {
+			l.sleepUntil(l.began + gap)
+		}
+		<-l.wake
+		runtime.Gosched() // what arrived together should share a round
+	}
+}
+
+// sleepUntil may use up the core's alarm, but each ring also brings a round, which
+// sets that again.
+func (l *loop) sleepUntil(due time.Duration) {
+	for now := clock.Mono(); now < due; now = clock.Mono() {
+		l.alarm.ringBy(due, now)
+		<-l.rang
+	}
+}
+
+func (l *loop) take() bool {
+	clear(l.taken.messages)
+	clear(l.taken.calls)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.taken, l.queue = l.queue, inputs{messages: l.taken.messages[:0], calls: l.taken.calls[:0]}
+	l.room.Broadcast()
+	return !l.closed
+}
+
+func (l *loop) round(now time.Duration) {
+	l.lag.advance(now, 0)
+	l.core.Begin(node.Clock{Mono: now, Wall: l.wall.now(), Lag: l.lag.backlog()})
+	if l.taken.synced != 0 {
+		l.core.Synced(l.taken.synced)
+	}
+	for _, m := range l.taken.messages {
+		l.core.Receive(m.From, m.Message)
+	}
+	if len(l.taken.messages) > 0 && !l.heard.Load() {
+		l.heard.Store(true)
+	}
+	for _, call := range l.taken.calls {
+		call()
+	}
+	output := l.core.Finish()
+	l.cpu.Stop()
+	if output.Atlas != nil {
+		l.atlas.Store(output.Atlas)
+	}
+	l.deliver(output)
+	l.alarm.ringBy(output.Wake, now)
+	end := clock.Mono()
+	l.lag.advance(end, end-now)
+}
+
+// stop returns once the last round is over.
+func (l *loop) stop() {
+	l.mu.Lock()
+	l.closed = true
+	l.room.Broadcast()
+	l.mu.Unlock()
+	l.nudge()
+	<-l.stopped
+}
+
+// ask is askWithin, for as long as it takes.
+func ask[T any](l *loop, limit int, start func(done func(T))) (T, object.Status) {
+	return askWithin(l, limit, 0, start)
+}
+
+// askWithin starts something in the next round and waits for its answer. Without
+// one, the status is a refusal only if the core never hears of the request.
+//
+// The core keeps the timeout too, and explains it better, but cannot while a long
+// round holds it up. A timeout of 0 is none.
+func askWithin[T any](l *loop, limit int, timeout time.Duration, start func(done func(T))) (answer T, status object.Status) {
+	answers := make(chan T, 1)
+	var claimed atomic.Bool // by the round that starts it, or by the caller who gives up
+	call := func() {
+		if claimed.CompareAndSwap(false, true) {
+			start(func(a T) { answers <- a })
+		}
+	}
+	if status := l.enqueue(call, limit); status != object.Succeeded {
+		return answer, status
+	}
+	var overdue <-chan time.Time
+	if timeout > 0 {
+		timer := time.NewTimer(timeout + leeway)
+		defer timer.Stop()
+		overdue = timer.C
+	}
+	select {
+	case answer = <-answers:
+		return answer, object.Succeeded
+	case <-l.stopped:
+	case <-overdue:
+	}
+	if claimed.CompareAndSwap(false, true) {
+		return answer, object.Unavailable
+	}
+	return answer, object.TimedOut
+}
+
+// awaitAtlas gives the round that produced a version time to publish it, because
+// a callback runs before its round ends.
+func (l *loop) awaitAtlas(version atlas.Version) {
+	for deadline := time.Now().Add(time.Second); l.atlas.Load().Version < version && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+}

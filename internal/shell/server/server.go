@@ -1,0 +1,299 @@
+// Package server is the shell around a proxy's core: its clocks, its data folder,
+// its links, its API, and the one goroutine that works it in rounds.
+//
+// It promises that the core hears of a sync only after it happened, that the
+// clock of a round is read after its inputs arrived, that no round waits for the
+// disk or the network, and that a proxy whose disk has failed stops at once.
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/shell/api"
+	"github.com/halden-market/fletch/internal/shell/clock"
+	"github.com/halden-market/fletch/internal/shell/console"
+	"github.com/halden-market/fletch/internal/shell/pki"
+	"github.com/halden-market/fletch/internal/shell/transport"
+)
+
+// ErrStepAside, as the cause that ends Run's context, makes the proxy hand over
+// its shelves and finish its clients' requests before it stops.
+var ErrStepAside = errors.New("asked to step aside")
+
+// errOutlived says that a disk belongs to a proxy that had been removed already.
+var errOutlived = errors.New("this disk's proxy has been removed from the cluster")
+
+const (
+	// stepAsideLimit outlasts a request with the default timeout.
+	stepAsideLimit = 15 * time.Second
+	// shutdownGrace is the time that clients get to hear that the core has stopped.
+	shutdownGrace = time.Second
+)
+
+// Run runs a proxy until its context ends, it has left its cluster, or it fails.
+func Run(ctx context.Context, config Config) error {
+	err := live(ctx, &config)
+	if errors.Is(err, errOutlived) {
+		if !config.canJoin() {
+			return fmt.Errorf("%w: give --join and --join-token to join again as a new one", err)
+		}
+		config.Log.Warn("joining again, empty", "reason", err, "old_store", formerFolder)
+		if err = setAside(config.Dir); err == nil {
+			err = live(ctx, &config)
+		}
+	}
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+// server is a running proxy.
+type server struct {
+	backend
+	config *Config
+	folder *folder
+	self   object.ProxyID
+
+	links   *transport.Links
+	api     *api.Server
+	metrics *shellMetrics
+
+	serial   uint64        // the last one given to the disk
+	removed  chan struct{} // closed when a peer says so
+	apiError chan error
+}
+
+// live runs one life of the data folder.
+func live(ctx context.Context, config *Config) error {
+	f, err := openFolder(config.Dir, config.Log)
+	if err != nil {
+		return err
+	}
+	if f.atlas == nil {
+		err = join(ctx, config, f)
+	}
+	if err == nil {
+		s := &server{config: config, folder: f, removed: make(chan struct{}), apiError: make(chan error, 1)}
+		if err = s.start(); err == nil {
+			err = s.supervise(ctx)
+			s.stop()
+		}
+	}
+	if failure := f.store.Close(); failure != nil {
+		return explainDisk(config.Dir, failure)
+	}
+	return err
+}
+
+func (s *server) start() (err error) {
+	a := s.folder.atlas
+	identity, err := pki.NewIdentity(s.folder.key, a)
+	if err != nil {
+		return err
+	}
+	s.self = identity.ID()
+	self := a.Proxy(s.self)
+	if err := errors.Join(s.config.agreesWith(a, self), s.folder.publishAuthority()); err != nil {
+		return err
+	}
+	// Should this life turn out to be over, the next one has the same name and place.
+	s.config.Self = atlas.JoinRequest{Name: self.Name, Region: a.Regions[self.Region].Name, Addr: self.Addr, URL: cmp.Or(s.config.Self.URL, self.URL)}
+	tlsConfig, err := s.config.clientTLS(identity, s.config.Self.URL)
+	if err != nil {
+		return err
+	}
+	if err := s.startCore(); err != nil {
+		return err
+	}
+	clients, peers, err := listen(s.config.listenAddrs(self.Addr, self.URL))
+	if err != nil {
+		return err
+	}
+	if err := s.startLinks(identity, peers); err != nil {
+		return errors.Join(err, clients.Close())
+	}
+	s.metrics = newMetrics(s.links, s.config.Memory)
+	s.folder.store.Start(func(serial uint64, took time.Duration) {
+		s.loop.synced(serial)
+		s.metrics.syncs.Observe(took.Seconds())
+		s.warnIfSlow("sync", took)
+	})
+	go s.loop.run(s.deliver)
+	s.startAPI(tlsConfig, clients)
+	s.config.Log.Info("started", "name", self.Name, "id", s.self, "url", self.URL, "peer_addr", self.Addr, "atlas", a.Version, "memory_bytes", s.config.Memory)
+	return nil
+}
+
+func listen(clientAddr, peerAddr string) (clients, peers net.Listener, err error) {
+	if clients, err = net.Listen("tcp", clientAddr); err != nil {
+		return nil, nil, err
+	}
+	if peers, err = net.Listen("tcp", peerAddr); err != nil {
+		return nil, nil, errors.Join(err, clients.Close())
+	}
+	return clients, peers, nil
+}
+
+func (s *server) startCore() (err error) {
+	wall := new(wallClock)
+	cpu := new(clock.Stopwatch)
+	config := node.Config{Self: s.self, Atlas: s.folder.atlas, Saved: s.folder.saved, Seed: rand.Uint64(), Log: s.config.Log, CPU: cpu.Read}
+	config.Memory = s.config.Memory.Data()
+	s.folder.saved = nil // the core keeps what it needs of it
+	if s.core, err = node.New(config, node.Clock{Mono: clock.Mono(), Wall: wall.now()}); err != nil {
+		return err
+	}
+	s.loop, err = newLoop(s.core, s.folder.atlas, wall, cpu)
+	return err
+}
+
+func (s *server) startLinks(identity *pki.Identity, peers net.Listener) (err error) {
+	s.links, err = transport.Start(transport.Config{
+		Identity: identity, Atlas: s.folder.atlas, Listener: peers,
+		Deliver: s.loop.receive,
+		ReadSnapshot: func(m *replica.Message, r io.Reader) error {
+			return s.folder.store.Stage(m.Snapshot, r, func(r io.Reader) error { return node.ReadSnapshot(m, r) })
+		},
+		Removed: func() { close(s.removed) },
+		Refused: func(id object.ProxyID) { s.loop.enqueue(func() { s.core.Suspect(id) }, maxRequests) },
+		Admit:   s.admit,
+		Wall:    func() object.Millis { return s.Stats().Wall },
+		Emulate: s.config.Emulate, NoDelays: s.config.NoDelays,
+		Log: s.config.Log,
+	})
+	return err
+}
+
+func (s *server) startAPI(tlsConfig *tls.Config, clients net.Listener) {
+	config := api.Config{
+		Backend: s.backend, Self: s.self, TLS: tlsConfig, Limits: s.config.limits(),
+		Registry: s.metrics.registry, Console: console.Handler(), Log: s.config.Log,
+	}
+	if s.config.Emulate {
+		config.Emulate = s.setSwitches
+	}
+	s.api = api.New(config)
+	go func() {
+		if err := s.api.Serve(clients); err != nil {
+			s.apiError <- err
+		}
+	}()
+}
+
+// warnIfSlow leaves a trace of what can hold up every operation of a proxy.
+func (s *server) warnIfSlow(what string, took time.Duration) {
+	if took > 100*time.Millisecond {
+		s.config.Log.Warn("a "+what+" was slow", "ms", took.Milliseconds())
+	}
+}
+
+// deliver carries out what a round asks for, without waiting for anything.
+func (s *server) deliver(output *node.Output) {
+	s.warnIfSlow("round", clock.Mono()-s.loop.began)
+	if output.Atlas != nil {
+		s.links.SetAtlas(output.Atlas)
+		version := output.Atlas.Version
+		s.folder.store.CacheAtlas(output.Atlas, func() { s.loop.enqueue(func() { s.core.AtlasSaved(version) }, unlimited) })
+	}
+	if len(output.Writes) > 0 || len(output.Checkpoints) > 0 || output.Serial > s.serial {
+		s.serial = max(s.serial, output.Serial)
+		s.folder.store.Append(s.serial, output.Writes, output.Checkpoints)
+	}
+	if len(output.Sends) > 0 {
+		for _, send := range output.Sends {
+			s.links.Send(send.To, send.Message)
+		}
+		s.links.Flush()
+	}
+}
+
+// supervise returns when the proxy should stop.
+func (s *server) supervise(ctx context.Context) error {
+	ticker := time.NewTicker(250 * time.Millisecond)
+	defer ticker.Stop()
+	pressure := budget.None
+	for ready := false; ; {
+		select {
+		case <-ctx.Done():
+			if errors.Is(context.Cause(ctx), ErrStepAside) {
+				s.stepAside()
+			}
+			return nil
+		case <-s.folder.store.Failed():
+			return s.folder.store.Err()
+		case err := <-s.apiError:
+			return fmt.Errorf("serving clients: %w", err)
+		case <-s.removed:
+			return s.gone()
+		case <-ticker.C:
+		}
+		stats := s.Stats()
+		if stats.Gone {
+			return s.gone()
+		}
+		if stats.Pressure != pressure {
+			pressure = stats.Pressure
+			s.config.Log.Warn("the pressure on memory changed", "pressure", pressure, "data_bytes", stats.Memory, "limit_bytes", stats.MemoryLimit)
+		}
+		if stats.Ready != ready {
+			ready = stats.Ready
+			s.config.Log.Info("readiness changed", "ready", ready, "reason", stats.Reason)
+		}
+	}
+}
+
+// gone tells a removal that this run lived through, which is final, from one that
+// it found on starting: whoever starts a proxy wants it in the cluster.
+func (s *server) gone() error {
+	if !s.loop.heard.Load() {
+		return errOutlived
+	}
+	s.config.Log.Info("this proxy is no longer in the cluster")
+	return nil
+}
+
+// stepAside hands over the shelves while the clients' last requests finish.
+func (s *server) stepAside() {
+	if fragile := s.Stats().Fragile; len(fragile) > 0 {
+		s.config.Log.Error("this stop strands groups that have no voter to spare; shelf 0 is the atlas. "+
+			"If their missing voters do not return, start this proxy on this same disk and run fletch confirm-disk", "shelves", fragile)
+	}
+	s.config.Log.Info("stepping aside")
+	ctx, cancel := context.WithTimeout(context.Background(), stepAsideLimit)
+	defer cancel()
+	s.loop.enqueue(s.core.StepAside, unlimited)
+	_ = s.api.Shutdown(ctx)
+	for stats := s.Stats(); stats.Shelves > 0 || stats.Pending > 0; stats = s.Stats() {
+		if ctx.Err() != nil || s.folder.store.Err() != nil {
+			s.config.Log.Warn("stopping without a full handover", "shelves", stats.Shelves, "pending", stats.Pending)
+			return
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func (s *server) stop() {
+	s.loop.stop()
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownGrace)
+	defer cancel()
+	var both sync.WaitGroup
+	both.Go(func() { _ = s.api.Shutdown(ctx) })
+	both.Go(func() { _ = s.links.Close() })
+	both.Wait()
+	s.config.Log.Info("stopped")
+}

@@ -1,0 +1,178 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/shell/pki"
+)
+
+// forge makes an identity for a fresh key under any ID, signed by an authority.
+func forge(authority []byte, id object.ProxyID) *pki.Identity {
+	key := must(pki.NewKey())
+	a := &atlas.Atlas{Authority: authority, Proxies: []atlas.Proxy{{ID: id, PublicKey: key.Public()}}}
+	return must(pki.NewIdentity(key, a))
+}
+
+// intrude says hello and sends bytes without waiting for leave. It returns all
+// that the victim said before it hung up.
+func intrude(t *testing.T, victim *node, config *tls.Config, h hello, payload []byte) []byte {
+	t.Helper()
+	conn, err := tls.Dial("tcp", victim.addr, config)
+	if err != nil {
+		return nil
+	}
+	defer func() { _ = conn.Close() }()
+	_ = conn.SetDeadline(time.Now().Add(patience))
+	_, _ = conn.Write(append(must(binary.Append(nil, binary.BigEndian, h)), payload...))
+	said, err := io.ReadAll(conn)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatal("the victim never hung up")
+	}
+	return said
+}
+
+func messageFrom(from object.ProxyID) []byte {
+	var o outbox
+	o.message(from, 1, &replica.Message{Index: 666})
+	return o.buf
+}
+
+func TestOnlyMembersCanSpeakOrListen(t *testing.T) {
+	c := planCluster(t, "a", "a", "a")
+	c.edit(func(a *atlas.Atlas) { a.Proxies[2].State = atlas.Removed })
+	victim := c.node(1)
+	c.start(victim, c.atlas)
+	old := must(pki.NewIdentity(c.node(2).key, c.atlas)).PeerConfig()
+	old.MinVersion, old.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
+	stolen := must(pki.NewIdentity(c.node(2).key, c.atlas)).PeerConfig()
+	stolen.Certificates = []tls.Certificate{{
+		Certificate: stolen.Certificates[0].Certificate,
+		PrivateKey:  forge(c.atlas.Authority, 2).PeerConfig().Certificates[0].PrivateKey,
+	}}
+	for name, config := range map[string]*tls.Config{
+		"no certificate":                  {InsecureSkipVerify: true, NextProtos: []string{pki.PeerProtocol}},
+		"another cluster's proxy":         forge(must(pki.NewAuthority()), 2).PeerConfig(),
+		"a removed proxy":                 must(pki.NewIdentity(c.node(3).key, c.atlas)).PeerConfig(),
+		"a member's ID and a stolen CA":   forge(c.atlas.Authority, 2).PeerConfig(),
+		"a future ID and a stolen CA":     forge(c.atlas.Authority, 4).PeerConfig(),
+		"a member's certificate, not key": stolen,
+		"TLS 1.2":                         old,
+	} {
+		for _, want := range []word{wantLink, wantBulk, wantAtlas} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				said := intrude(t, victim, config, hello{wire.Format, want, 1 << 40, 1}, messageFrom(2))
+				var answer hello
+				if n, _ := binary.Decode(said, binary.BigEndian, &answer); answer.Word == sayWelcome || len(said) > n {
+					t.Errorf("the victim answered %+v and said %d bytes", answer, len(said))
+				}
+				if victim.Stats().Received > 0 {
+					t.Error("a message was delivered")
+				}
+			})
+		}
+	}
+}
+
+// This is the control for the test above: the same steps work for a member.
+func TestMemberIsHeardUntilItTalksNonsense(t *testing.T) {
+	c := planCluster(t, "a", "a")
+	victim, member := c.node(1), c.node(2)
+	c.start(victim, c.atlas)
+	config := must(pki.NewIdentity(member.key, c.atlas)).PeerConfig()
+	intrude(t, victim, config, hello{wire.Format, wantLink, 0, 1}, append(messageFrom(2), bytes.Repeat([]byte{0xff}, 64)...))
+	if !victim.has(member, 666) {
+		t.Error("the member's message was not delivered")
+	}
+}
+
+func TestImpostorAtAMembersAddressHearsNothing(t *testing.T) {
+	c := planCluster(t, "a", "a")
+	victim, member := c.node(1), c.node(2)
+	c.start(victim, c.atlas)
+	victim.tell(member, 1)
+	conn := tls.Server(must(member.listener.Accept()), forge(c.atlas.Authority, 2).PeerConfig())
+	defer func() { _ = conn.Close() }()
+	_ = conn.SetDeadline(time.Now().Add(patience))
+	if heard, err := io.ReadAll(conn); len(heard) > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the impostor heard %d bytes (%v)", len(heard), err)
+	}
+}
+
+func TestDifferentFormatsAreAClearError(t *testing.T) {
+	c := planCluster(t, "a", "a")
+	c.start(c.node(1), c.atlas)
+	config := must(pki.NewIdentity(c.node(2).key, c.atlas)).PeerConfig()
+	future := hello{wire.Format + 1, wantLink, 0, 1}
+	var answer hello
+	_, _ = binary.Decode(intrude(t, c.node(1), config, future, nil), binary.BigEndian, &answer)
+	if answer.Word != sayRefused || answer.Format != wire.Format {
+		t.Errorf("the answer is %+v", answer)
+	}
+	if err := future.checkFormat(); err == nil || !strings.Contains(err.Error(), "same release") {
+		t.Errorf("the error is %v", err)
+	}
+}
+
+func TestStalledHandshakesCannotLockThePort(t *testing.T) {
+	t.Parallel()
+	c := planCluster(t, "a", "b")
+	victim, member := c.node(1), c.node(2)
+	c.edit(func(a *atlas.Atlas) { a.Proxies[1].Addr = "127.0.0.1:1" }) // so the member must get in
+	c.start(victim, c.atlas)
+	var stalled []net.Conn
+	for range maxGuests + 100 {
+		conn := must(net.Dial("tcp", victim.addr))
+		t.Cleanup(func() { _ = conn.Close() })
+		_, _ = conn.Write([]byte{22, 3, 1})
+		stalled = append(stalled, conn)
+	}
+	c.start(member, c.atlas)
+	c.reach(member, victim, 1)
+	victim.lobby.mu.Lock()
+	if waiting := len(victim.lobby.guests); waiting > maxGuests {
+		t.Errorf("%d handshakes are under way", waiting)
+	}
+	victim.lobby.mu.Unlock()
+	for _, conn := range stalled {
+		_ = conn.SetDeadline(time.Now().Add(patience))
+		if _, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatal("a stalled handshake was never ended")
+		}
+	}
+}
+
+type remote struct {
+	net.Conn
+	ip     net.IP
+	closed bool
+}
+
+func (r *remote) RemoteAddr() net.Addr { return &net.TCPAddr{IP: r.ip} }
+func (r *remote) Close() error         { r.closed = true; return nil }
+
+func TestFullLobbyEvictsTheGreediestHost(t *testing.T) {
+	var b lobby
+	honest, first := &remote{ip: net.IPv4(192, 0, 2, 1)}, &remote{ip: net.IPv4(192, 0, 2, 2)}
+	b.enter(honest)
+	b.enter(first)
+	for range maxGuests - 1 {
+		b.enter(&remote{ip: first.ip})
+	}
+	if honest.closed || !first.closed {
+		t.Errorf("evicted: the honest host %v, the greedy one %v", honest.closed, first.closed)
+	}
+}

@@ -1,0 +1,264 @@
+package transport
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/shell/lean"
+)
+
+const (
+	maxBulkQueue = 32 // for each peer
+	maxEncoders  = 3
+	// A transfer may take any time, as long as each chunk arrives within bulkStall.
+	bulkChunk = 256 << 10
+	bulkStall = 5 * time.Second
+	// bulkIdle is how long a receiver waits for the sender to encode.
+	bulkIdle = 2 * time.Minute
+)
+
+// bulkQueue is the snapshots that wait for one peer. It exists exactly while a
+// goroutine is sending them.
+type bulkQueue struct{ waiting []wire.Message }
+
+func (l *Links) sendBulky(p *peer, m wire.Message) {
+	if p.bulk == nil {
+		p.bulk = &bulkQueue{}
+		l.spawn(func() { l.ship(p) })
+	}
+	q := p.bulk
+	if i := slices.IndexFunc(q.waiting, func(old wire.Message) bool { return supersedes(m, old) }); i >= 0 {
+		q.waiting[i] = m
+	} else if len(q.waiting) < maxBulkQueue {
+		q.waiting = append(q.waiting, m)
+	} else {
+		l.counts.Dropped++
+	}
+}
+
+// supersedes keeps a leader that grows impatient from piling up snapshots.
+func supersedes(newer, older wire.Message) bool {
+	a, okA := newer.(*replica.Message)
+	b, okB := older.(*replica.Message)
+	return okA && okB && a.Group == b.Group
+}
+
+// ship sends a peer's snapshots until none is left.
+func (l *Links) ship(p *peer) {
+	var s *session
+	for m := l.nextBulky(p); m != nil; m = l.nextBulky(p) {
+		var err error
+		if s == nil {
+			s, err = l.dialBulk(p)
+		}
+		if err == nil {
+			if err = l.shipOne(s, p, m); err != nil {
+				s.end()
+				s = nil
+			}
+		}
+		if err != nil {
+			l.config.Log.Info("a snapshot was not sent", "peer", p.name, "reason", err)
+			l.mu.Lock()
+			l.counts.Dropped++
+			l.mu.Unlock()
+		}
+	}
+	if s != nil {
+		s.end()
+	}
+}
+
+func (l *Links) nextBulky(p *peer) wire.Message {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(p.bulk.waiting) == 0 || p.cut || p.removed || l.ctx.Err() != nil {
+		l.counts.Dropped += uint64(len(p.bulk.waiting))
+		p.bulk = nil
+		return nil
+	}
+	m := p.bulk.waiting[0]
+	p.bulk.waiting = slices.Delete(p.bulk.waiting, 0, 1)
+	return m
+}
+
+func (l *Links) dialBulk(p *peer) (*session, error) {
+	s, err := l.dial(p)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.greet(s, wantBulk); err != nil {
+		s.end()
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.meter(s, p)
+	return s, nil
+}
+
+func (l *Links) shipOne(s *session, p *peer, m wire.Message) error {
+	l.mu.Lock()
+	lag := l.lag(p)
+	l.mu.Unlock()
+	if !l.sleep(lag) {
+		return errAborted
+	}
+	l.encoders <- struct{}{}
+	defer func() { <-l.encoders }()
+	lean.BeginChore()
+	defer lean.EndChore()
+	return writeSnapshot(s, l.self, p.id, m.(*replica.Message))
+}
+
+// writeSnapshot sends a message without its snapshot's state, and then that as it is
+// encoded: in frames of its own, of which the last is empty.
+func writeSnapshot(s *session, from, to object.ProxyID, m *replica.Message) error {
+	head := *m
+	head.Snapshot = &replica.Snapshot{Index: m.Snapshot.Index, Term: m.Snapshot.Term, Config: m.Snapshot.Config}
+	if err := writeBulk(s, from, to, wire.Append(nil, &head)); err != nil {
+		return err
+	}
+	state := bufio.NewWriterSize(stateWriter{s, from, to}, bulkChunk)
+	if err := cmp.Or(m.Snapshot.Encode(state), state.Flush()); err != nil {
+		return err
+	}
+	return writeBulk(s, from, to, nil)
+}
+
+type stateWriter struct {
+	session  *session
+	from, to object.ProxyID
+}
+
+func (w stateWriter) Write(p []byte) (int, error) {
+	for chunk := range slices.Chunk(p, bulkChunk) {
+		if err := writeBulk(w.session, w.from, w.to, chunk); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}
+
+// stateReader reads those frames. A connection that ends before the last is an error.
+type stateReader struct {
+	session *session
+	from    object.ProxyID
+	buf     []byte
+	unread  []byte
+	ended   bool
+}
+
+func (r *stateReader) Read(p []byte) (n int, err error) {
+	if len(r.unread) == 0 && !r.ended {
+		r.buf, err = readFrame(r.session, r.from, r.buf)
+		if err != nil {
+			return 0, fmt.Errorf("the snapshot broke off: %v", err) // not wrapped, or it might pass for io.EOF
+		}
+		r.unread, r.ended = r.buf, len(r.buf) == 0
+	}
+	if r.ended {
+		return 0, io.EOF
+	}
+	n = copy(p, r.unread)
+	r.unread = r.unread[n:]
+	return n, nil
+}
+
+// readState reads the state that follows a message with a snapshot.
+func (l *Links) readState(s *session, from object.ProxyID, m wire.Message) (err error) {
+	if !wire.Bulky(m) {
+		return errors.New("not a snapshot")
+	}
+	lean.BeginChore()
+	defer lean.EndChore()
+	state, raft := &stateReader{session: s, from: from}, m.(*replica.Message)
+	if l.config.ReadSnapshot == nil {
+		raft.Snapshot.Data, err = io.ReadAll(state)
+		return err
+	}
+	if err := l.config.ReadSnapshot(raft, state); err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, state) // up to the empty frame
+	return err
+}
+
+func writeBulk(s *session, from, to object.ProxyID, body []byte) error {
+	if len(body) > maxBody {
+		return fmt.Errorf("%d bytes are too many for one message", len(body))
+	}
+	write := func(chunk []byte) error {
+		if err := s.SetDeadline(time.Now().Add(bulkStall)); err != nil {
+			return err
+		}
+		_, err := s.Write(chunk)
+		return err
+	}
+	err := write(appendHeader(nil, frameMessages, len(body), from, to))
+	for chunk := range slices.Chunk(body, bulkChunk) {
+		if err == nil {
+			err = write(chunk)
+		}
+	}
+	return err
+}
+
+func (l *Links) receiveBulk(s *session, p *peer) {
+	for {
+		batch, err := readBulk(s, p.id)
+		if err == nil && len(batch) == 1 {
+			err = l.readState(s, p.id, batch[0].Message)
+		}
+		l.mu.Lock()
+		deaf := p.removed || p.cut
+		l.mu.Unlock()
+		if err != nil || deaf {
+			return
+		}
+		l.deliver(batch)
+	}
+}
+
+func readBulk(s *session, from object.ProxyID) ([]Envelope, error) {
+	body, err := readFrame(s, from, nil)
+	if err != nil {
+		return nil, err
+	}
+	return frame{from: from, body: body}.decode(nil)
+}
+
+// readFrame reads a frame's body, into buf if it fits. It believes the length in the
+// header, since the sender is trusted with far more.
+func readFrame(s *session, from object.ProxyID, buf []byte) ([]byte, error) {
+	read := func(chunk []byte, patience time.Duration) error {
+		if err := s.SetDeadline(time.Now().Add(patience)); err != nil {
+			return err
+		}
+		_, err := io.ReadFull(s, chunk)
+		return err
+	}
+	header := make([]byte, headerSize)
+	if err := read(header, bulkIdle); err != nil {
+		return nil, err
+	}
+	f, size, err := parseHeader(header)
+	if err != nil || f.kind != frameMessages || f.from != from {
+		return nil, errors.New("malformed bulk frame")
+	}
+	buf = slices.Grow(buf[:0], size)[:size]
+	for chunk := range slices.Chunk(buf, bulkChunk) {
+		if err := read(chunk, bulkStall); err != nil {
+			return nil, err
+		}
+	}
+	return buf, nil
+}

@@ -1,0 +1,121 @@
+package transport
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/pki"
+)
+
+func awaitRemoved(t *testing.T, n *node) {
+	t.Helper()
+	select {
+	case <-n.removed:
+	case <-time.After(patience):
+		t.Fatal("the proxy was never told that it was removed")
+	}
+}
+
+func TestJoinOnThePeerPort(t *testing.T) {
+	c := planCluster(t, "a")
+	secret, token, _ := pki.NewJoinToken("join", c.atlas.Authority, 0)
+	c.edit(func(a *atlas.Atlas) { a.Tokens = append(a.Tokens, token) })
+	founder := c.node(1)
+	founder.admit = func(_ context.Context, who *atlas.JoinRequest) (*atlas.Atlas, error) {
+		a, _ := founder.currentAtlas()
+		a = a.Edit()
+		err := a.Do(atlas.Command{Join: who})
+		founder.SetAtlas(a)
+		return a, err
+	}
+	c.run()
+	joiner := c.enlist("b", "127.0.0.1:0")
+	c.start(joiner, must(pki.Join(t.Context(), founder.addr, secret, joiner.key, atlas.JoinRequest{Name: "b-1", Region: "b", Addr: joiner.addr})))
+	c.reach(joiner, founder, 1)
+	c.reach(founder, joiner, 1)
+}
+
+func TestNewcomerAheadOfItsPeersConverges(t *testing.T) {
+	c := planCluster(t, "a", "a", "b", "b").run()
+	newcomer := c.enlist("b", "127.0.0.1:0")
+	c.node(2).SetAtlas(c.atlas)
+	c.start(newcomer, c.atlas)
+	for _, n := range c.nodes[:4] {
+		t.Log("converged in", c.reach(newcomer, n, 1), c.reach(n, newcomer, 1))
+	}
+}
+
+func TestAbsenteeFarBehindConverges(t *testing.T) {
+	c := planCluster(t, "a", "b")
+	old := c.atlas
+	absentee, later := c.node(1), c.enlist("c", "127.0.0.1:0")
+	c.start(c.node(2), c.atlas)
+	c.start(later, c.atlas)
+	c.start(absentee, old)
+	c.reach(absentee, later, 1)
+}
+
+func TestOrphanLearnsFromASuccessor(t *testing.T) {
+	for name, state := range map[string]atlas.ProxyState{"and returns": atlas.Absent, "that it was removed": atlas.Removed} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := planCluster(t, "a", "b")
+			old, orphan, gone := c.atlas, c.node(1), c.node(2)
+			gone.kill()
+			successor := c.enlist("b", gone.addr)
+			c.edit(func(a *atlas.Atlas) { a.Proxies[0].State, a.Proxies[1].State = state, atlas.Removed })
+			c.start(successor, c.atlas)
+			c.start(orphan, old)
+			if state == atlas.Removed {
+				awaitRemoved(t, orphan)
+			} else {
+				c.reach(orphan, successor, 1)
+			}
+		})
+	}
+}
+
+func TestRemovedProxyIsToldSoAndNotHeard(t *testing.T) {
+	c := planCluster(t, "a", "a", "a", "b", "b").run()
+	removed, neighbour, far := c.node(1), c.node(2), c.node(5)
+	c.edit(func(a *atlas.Atlas) { a.Proxies[0].State = atlas.Removed })
+	neighbour.SetAtlas(c.atlas)
+	far.SetAtlas(c.atlas)
+	awaitRemoved(t, removed)
+	// Proxies 3 and 4 have not heard, and still relay for it.
+	eventually(t, "relayed messages are dropped", func() bool {
+		removed.tell(neighbour, 1)
+		removed.tell(far, 1)
+		return far.Stats().Dropped > 0 && neighbour.Stats().Dropped > 0
+	})
+	if heard := len(neighbour.from(removed)) + len(far.from(removed)); heard > 0 {
+		t.Errorf("%d messages of a removed proxy were delivered", heard)
+	}
+}
+
+func TestADeadPeerIsReported(t *testing.T) {
+	c := planCluster(t, "osaka", "osaka", "osaka").run()
+	c.node(2).kill()
+	eventually(t, "its port refuses", func() bool { _, told := c.node(1).refused.Load(c.node(2).id); return told })
+	if _, told := c.node(1).refused.Load(c.node(3).id); told {
+		t.Error("a live peer was reported")
+	}
+}
+
+func TestALeavingRelayIsReplacedWhileItStillWorks(t *testing.T) {
+	c := planCluster(t, "a", "a", "a", "b").run()
+	origin, relay := c.node(4), c.node(1)
+	way := func() *peer {
+		origin.mu.Lock()
+		defer origin.mu.Unlock()
+		return origin.wayInto(&origin.regions[0])
+	}
+	eventually(t, "the first relay is in use", func() bool { p := way(); return p != nil && p.id == relay.id })
+	c.edit(func(a *atlas.Atlas) { a.Proxies[0].State = atlas.Leaving })
+	origin.SetAtlas(c.atlas)
+	eventually(t, "another is in use", func() bool { p := way(); return p != nil && p.id != relay.id })
+	c.reach(origin, c.node(3), 1)
+	c.reach(origin, relay, 1)
+}

@@ -1,0 +1,80 @@
+package transport
+
+import (
+	"runtime"
+	"time"
+)
+
+const (
+	// A link that carries frames for others is pinged along with them, at most
+	// every probeEvery, and bypassed once the pong is late by grace. So an idle
+	// relay costs nothing, and a busy one is never trusted for long.
+	probeEvery = 100 * time.Millisecond
+	grace      = 200 * time.Millisecond
+	// A relay lags once all its pongs for lagFor have been slower, by lagBy, than
+	// the best from its region. A passing burst is no reason to change relays.
+	lagBy  = 50 * time.Millisecond
+	lagFor = 3 * time.Second
+	// assumedRTT stands in until the first pong.
+	assumedRTT = 300 * time.Millisecond
+)
+
+func (l *Links) ping(c *conn, now time.Duration) {
+	if c.pinged == 0 {
+		c.pinged = now
+		if c.watch == nil {
+			c.watch = time.AfterFunc(c.rtt+grace/2, func() { l.doubt(c) })
+		} else {
+			c.watch.Reset(c.rtt + grace/2)
+		}
+	}
+	l.signal(c, framePing, uint64(now), now)
+}
+
+// pong lets the estimate of the round trip fall at once but rise only slowly,
+// so that one stall does not blunt the detection of the next.
+func (l *Links) pong(c *conn, sent, now time.Duration) {
+	if c.pinged == 0 {
+		return
+	}
+	c.watch.Stop()
+	sample, r := max(1, now-sent), &l.regions[c.peer.region]
+	r.observe(sample, now)
+	if sample <= r.best+lagBy {
+		c.slowSince, c.lags = 0, false
+	} else if c.slowSince == 0 {
+		c.slowSince = now
+	} else if now-c.slowSince > lagFor {
+		c.lags = true
+	}
+	c.rtt = min(sample, c.rtt+grace/8)
+	c.pinged, c.ponged, c.overdue = 0, now, false
+}
+
+// doubt spends the second half of the grace making sure that this proxy would
+// have heard the pong. One that is short of CPU must not blame its relays: going
+// around them would reorder its messages and add to everybody's work.
+func (l *Links) doubt(c *conn) {
+	for settled := false; !settled; {
+		began := l.now()
+		attentive := l.attentiveFor(grace / 2)
+		l.mu.Lock()
+		settled = c.peer.conn != c || c.pinged == 0 || c.pinged > began
+		if !settled && attentive {
+			settled, c.overdue, c.lags = true, true, true
+			l.wake()
+		}
+		l.mu.Unlock()
+	}
+}
+
+// attentiveFor waits, and reports whether goroutines ran promptly all the while.
+func (l *Links) attentiveFor(d time.Duration) bool {
+	const naps = 10
+	began := l.now()
+	for range naps {
+		time.Sleep(d / naps)
+		runtime.Gosched() // to the back of the queue, where readers wait too
+	}
+	return l.now()-began < d*3/2
+}

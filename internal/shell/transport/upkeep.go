@@ -1,0 +1,99 @@
+package transport
+
+import (
+	"errors"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+)
+
+const (
+	upkeepEvery = 500 * time.Millisecond
+	// A quiet link is pinged soon if it was used lately, and otherwise often
+	// enough to keep firewalls from forgetting it.
+	pingBusyAfter = time.Second
+	pingIdleAfter = 5 * time.Second
+	// A link is redialed long before TCP, with its growing pauses, would recover.
+	deadAfter = 3 * time.Second
+	// A link that neither end wants is pinged by neither, and so falls silent.
+	unwantedAfter = 15 * time.Second
+)
+
+var (
+	errSilent   = errors.New("it does not answer")
+	errUnwanted = errors.New("the link is no longer needed")
+)
+
+// wake asks for a round of upkeep now.
+func (l *Links) wake() {
+	select {
+	case l.nudge <- struct{}{}:
+	default:
+	}
+}
+
+func (l *Links) keepUp() {
+	ticker := time.NewTicker(upkeepEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-l.nudge:
+		case <-l.ctx.Done():
+			return
+		}
+		l.upkeep()
+	}
+}
+
+func (l *Links) upkeep() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := l.now()
+	for i := range l.regions {
+		if r := &l.regions[i]; atlas.RegionID(i) != l.home {
+			l.reviewRelay(r, now)
+		}
+	}
+	for _, p := range l.peers {
+		if p.conn != nil {
+			l.lastLink = now
+			l.tend(p.conn, now)
+		} else if l.wants(p) && p.dialing == 0 && !p.cut {
+			p.dialing = now
+			l.spawn(func() { l.redial(p) })
+		}
+	}
+	l.retryStrays(now)
+	l.flush()
+}
+
+// tend ends a link that is dead or unwanted, and pings one that has been quiet.
+func (l *Links) tend(c *conn, now time.Duration) {
+	silence, quiet := now-c.heard, now-min(c.heard, c.spoke)
+	busy := now-c.used < pingIdleAfter
+	switch {
+	case c.pinged != 0 && min(now-c.pinged, silence) > deadAfter:
+		c.peer.failed = now
+		l.hangUp(c.peer, errSilent)
+	case silence > unwantedAfter:
+		l.hangUp(c.peer, errUnwanted)
+	case c.overdue, busy && quiet > pingBusyAfter, quiet > pingIdleAfter && l.wants(c.peer):
+		l.ping(c, now)
+	case !busy:
+		c.out.shrink(0)
+	}
+}
+
+// hangUp ends the link to a peer, if there is one.
+func (l *Links) hangUp(p *peer, why error) {
+	if p.conn == nil {
+		return
+	}
+	if l.ctx.Err() == nil && !errors.Is(why, errUnwanted) {
+		l.config.Log.Info("link lost", "peer", p.name, "reason", why)
+	}
+	p.conn.socket.abort()
+	p.conn = nil
+	l.wake()
+}

@@ -1,0 +1,116 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// candidate is an operation whose versions let it run now.
+type candidate struct {
+	op opNum
+	// needed is set for an operation of unknown outcome that would fill a gap on
+	// every key that it must write. It has the times by which those gaps close,
+	// soonest first.
+	needed []time.Duration
+}
+
+// fit says whether the versions of its keys let an operation of unknown outcome
+// have an effect now. If not, it returns the position of a key at fault, else -1.
+func (s *store) fit(o opNum) (candidate, int) {
+	c, sure := candidate{op: o}, true
+	for i, k := range s.keys(o) {
+		if s.role(o, i) != writes {
+			continue
+		}
+		if s.cells[k].value.Version == 0 {
+			sure = false
+			continue
+		}
+		version := s.cells[k].high + 1
+		g, free := s.gapAt(k, version)
+		if !free || !s.canBecome(k, version) {
+			return c, i
+		}
+		sure = sure && g.until != never
+		c.needed = append(c.needed, g.until)
+	}
+	if !sure {
+		c.needed = nil
+	}
+	slices.Sort(c.needed)
+	return c, -1
+}
+
+// compareNeeds puts what fills gaps first, and of that the most urgent.
+func compareNeeds(a, b candidate) int {
+	for i := range min(len(a.needed), len(b.needed)) {
+		if c := cmp.Compare(a.needed[i], b.needed[i]); c != 0 {
+			return c
+		}
+	}
+	return cmp.Compare(len(b.needed), len(a.needed))
+}
+
+// refuted reports whether the operations that come next on a guess's keys refute
+// it. Otherwise a wrong guess would show only when they are due, which for a key
+// that is seldom used is millions of moves later.
+func (s *store) refuted(m move) bool {
+	for i, k := range s.keys(m.op) {
+		if value := m.after[i]; value.Version != s.cells[k].value.Version && value.Version != 0 && !s.canFollow(k, value) {
+			return true
+		}
+	}
+	return false
+}
+
+// canFollow replays a key from a value on, for as long as nothing else has a say
+// in it, until a read confirms the value or some answer differs.
+func (s *store) canFollow(k keyNum, value object.Value) bool {
+	const furthest = 64
+	rest := s.rest(k, present)
+	for _, t := range rest[:min(len(rest), furthest)] {
+		if t.version == value.Version && s.ops[t.op].is(isPlainRead) {
+			return sameJSON(s.seen(&s.ops[t.op]), value.JSON)
+		}
+		if t.version <= value.Version || t.role != writes && t.version == value.Version+1 {
+			continue
+		}
+		if t.version > value.Version+1 || len(s.keys(t.op)) > 1 || !s.ops[t.op].is(isCall) {
+			break
+		}
+		op := s.load(t.op)
+		effects := s.options.Call(op.Operation, []object.Value{value})
+		if !sameVerdict(op.outcome, &effects.Outcome) || len(effects.Puts) != 1 {
+			return false
+		}
+		value = object.Value{Version: t.version, JSON: effects.Puts[0].Value}
+	}
+	return true
+}
+
+// likeness remembers the guesses of one choice, to spot those that are alike: they
+// differ in one key, and leave all the others the same. A hundred shoppers who each
+// buy two seats of one block are alike, and where one fails the rest almost surely do.
+type likeness map[uint64]struct{}
+
+// add notes a guess, and reports whether it is like an earlier one.
+func (l likeness) add(keys []keyNum, m move) (alike bool) {
+	if len(keys) < 2 {
+		return false
+	}
+	var all uint64
+	each := make([]uint64, len(keys))
+	for i, k := range keys {
+		each[i] = cell{value: m.after[i], high: m.after[i].Version}.digest(k)
+		all ^= each[i]
+	}
+	for _, one := range each {
+		_, seen := l[all^one]
+		alike = alike || seen
+		l[all^one] = struct{}{}
+	}
+	return alike
+}

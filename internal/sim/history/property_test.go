@@ -1,0 +1,123 @@
+package history
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+	"pgregory.net/rapid"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+var crossChecks = flag.Int("cross-checks", 3000, "histories to compare with Porcupine")
+
+func TestNoFalseAlarm(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := shape{
+			ops:     rapid.IntRange(1, 400).Draw(t, "ops"),
+			keys:    rapid.IntRange(1, 30).Draw(t, "keys"),
+			overlap: rapid.IntRange(0, 12).Draw(t, "overlap"),
+			deletes: rapid.IntRange(0, 50).Draw(t, "deletes"),
+			skew:    time.Duration(rapid.IntRange(0, 3).Draw(t, "skew")) * time.Millisecond,
+		}
+		// Each unknown outcome multiplies the orders to try, so keep to a few.
+		s.unknown = rapid.IntRange(0, min(200/s.ops, 20)).Draw(t, "unknown")
+		history := generate(rapid.Uint64().Draw(t, "seed"), s)
+		if report := Check(history, Options{Call: testCall, Uncertainty: s.skew}); !report.OK() {
+			t.Fatal(report.Violations)
+		}
+	})
+}
+
+func TestAHintTamesAPileOfDeletions(t *testing.T) {
+	for seed := range uint64(20) {
+		history := generate(seed, shape{ops: 500, keys: 3, overlap: 200, deletes: 30})
+		s := newSearch(newIndex(Pack(history, Options{Call: testCall, Hint: trueOrder})))
+		if deadEnd, found := s.run(); !found || len(s.regrets) > 0 {
+			t.Errorf("seed %d: %d wrong guesses, and %v", seed, len(s.regrets), deadEnd)
+		}
+	}
+}
+
+// doctor changes one record, which may or may not leave the history legal.
+func doctor(rng *rand.Rand, history []Record) {
+	r := &history[rng.IntN(len(history))]
+	shift := time.Duration(rng.IntN(17)-8) * time.Millisecond
+	r.Outcome.Versions, r.Outcome.Got = slices.Clone(r.Outcome.Versions), slices.Clone(r.Outcome.Got)
+	switch rng.IntN(7) {
+	case 0:
+		r.Outcome = object.Outcome{Status: object.Unavailable}
+	case 1:
+		r.Outcome = object.Outcome{Status: object.TimedOut}
+	case 2:
+		if n := len(r.Outcome.Versions); n > 0 {
+			r.Outcome.Versions[rng.IntN(n)] = object.Version(rng.IntN(6))
+		}
+	case 3:
+		if other := history[rng.IntN(len(history))].Outcome.Got; len(other) == len(r.Outcome.Got) {
+			r.Outcome.Got = other
+		}
+	case 4:
+		r.Answered = r.Sent
+	default:
+		r.Sent, r.Answered = r.Sent+shift, r.Answered+shift
+	}
+}
+
+func TestAgreesWithPorcupine(t *testing.T) {
+	verdicts := map[bool]int{}
+	for seed := range uint64(*crossChecks) {
+		rng := rand.New(rand.NewPCG(seed, 2))
+		history := generate(seed, shape{
+			ops: 3 + rng.IntN(14), keys: 1 + rng.IntN(4), overlap: rng.IntN(6), deletes: rng.IntN(60), unknown: rng.IntN(12),
+		})
+		for range rng.IntN(4) {
+			doctor(rng, history)
+		}
+		report := Check(history, testOptions)
+		if verdict := CrossCheck(history, testOptions, 0); report.OK() != (verdict == porcupine.Ok) {
+			t.Fatalf("seed %d: Porcupine says %s, and Check %v", seed, verdict, report.Violations)
+		}
+		misled := Options{Call: testCall, Hint: func(id object.OpID) int { return int(id[15]) }}
+		if Check(history, misled).OK() != report.OK() {
+			t.Fatalf("seed %d: a hint changed the verdict", seed)
+		}
+		verdicts[report.OK()]++
+	}
+	t.Logf("%d legal, %d illegal", verdicts[true], verdicts[false])
+	if min(verdicts[true], verdicts[false]) < *crossChecks/5 {
+		t.Error("too one-sided to prove much")
+	}
+}
+
+func TestFindsOneWrongAnswerAmongMany(t *testing.T) {
+	history := generate(1, shape{ops: 30_000, keys: 3000, overlap: 100, deletes: 5})
+	if report := Check(history, testOptions); !report.OK() {
+		t.Fatal(report.Violations)
+	}
+	i := slices.IndexFunc(history, func(r Record) bool { return len(r.Outcome.Result) > 0 })
+	history[i].Outcome.Result = []byte(`"wrong"`)
+	report := Check(history, testOptions)
+	if report.OK() || !strings.Contains(report.Violations[0].Message, history[i].Op.ID.String()) {
+		t.Errorf("want a violation that names %s, got %v", history[i].Op.ID, report.Violations)
+	}
+}
+
+func BenchmarkCheck(b *testing.B) {
+	for _, s := range []shape{{ops: 300, keys: 10, overlap: 10, deletes: 10}, {ops: 1_000_000, keys: 200_000, overlap: 3000}} {
+		b.Run(fmt.Sprint(s.ops), func(b *testing.B) {
+			history := generate(1, s)
+			for b.Loop() {
+				if report := Check(history, testOptions); !report.OK() {
+					b.Fatal(report.Violations)
+				}
+			}
+		})
+	}
+}

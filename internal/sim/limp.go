@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A fault that ends proves little about working around it. So after the storm,
+// one proxy or region of the whole cluster is struck and stays so, while the
+// clients of all others must still get every answer.
+
+// Handicap names a fault that lasts.
+type Handicap string
+
+// handicaps has, for each, what it does to some machines and how that is undone.
+var handicaps = []struct {
+	name  Handicap
+	cause func(c *Cluster, victims []*Machine) (undo func())
+}{
+	{"crashed", each((*Machine).Crash, (*Machine).Restart)},
+	{"paused", each((*Machine).Pause, (*Machine).Resume)},
+	{"isolated", func(c *Cluster, victims []*Machine) func() { return c.Isolate(victims...) }},
+	{"mute", func(c *Cluster, victims []*Machine) func() { return c.Cut(victims, c.but(victims)) }},
+	{"deaf", func(c *Cluster, victims []*Machine) func() { return c.Cut(c.but(victims), victims) }},
+	{"stuck-disk", each(func(m *Machine) { m.SetDiskDelay(forever) }, func(m *Machine) {
+		m.SetDiskDelay(0)
+		m.Crash()
+		m.Restart()
+	})},
+	{"slow-disk", setting((*Machine).SetDiskDelay, 2*time.Second)},
+	{"slow-link", setting((*Machine).SetSendDelay, 2*time.Second)},
+	{"fast-clock", setting((*Machine).SetWallError, year)},
+	{"slow-clock", setting((*Machine).SetWallError, -year)},
+}
+
+const (
+	year    = 365 * 24 * time.Hour
+	forever = 10 * year
+)
+
+func each(cause, undo func(*Machine)) func(*Cluster, []*Machine) func() {
+	return func(_ *Cluster, victims []*Machine) func() {
+		for _, m := range victims {
+			cause(m)
+		}
+		return func() {
+			for _, m := range victims {
+				undo(m)
+			}
+		}
+	}
+}
+
+func setting(set func(*Machine, time.Duration), to time.Duration) func(*Cluster, []*Machine) func() {
+	return each(func(m *Machine) { set(m, to) }, func(m *Machine) { set(m, 0) })
+}
+
+func (c *Cluster) but(some []*Machine) []*Machine {
+	return c.where(func(m *Machine) bool { return !slices.Contains(some, m) })
+}
+
+func (t *trial) limp() error {
+	const operations, length = 60, 3 * time.Second
+	if t.plan.Handicap == "" {
+		return nil
+	}
+	cs, victims := t.clients, []*Machine{pick(t.nemesis.rng, t.where(t.member)...)}
+	if t.plan.Regional {
+		victims = slices.DeleteFunc(t.In(victims[0].Region), func(m *Machine) bool { return !t.member(m) })
+	}
+	cs.origins = slices.DeleteFunc(t.but(victims), func(m *Machine) bool { return !t.member(m) })
+	first := len(cs.clientOps)
+	for range operations {
+		t.After(cs.rng.between(0, length), cs.plain)
+	}
+	t.Advance(length / 3)
+	var undo func()
+	for _, h := range handicaps {
+		if h.name == t.plan.Handicap {
+			undo = h.cause(t.Cluster, victims)
+		}
+	}
+	t.Advance(length - length/3)
+	if err := t.finish(); err != nil {
+		return fmt.Errorf("with %v %s: %w", victims, t.plan.Handicap, err)
+	}
+	for _, e := range cs.clientOps[first:] {
+		t.stall = max(t.stall, e.Answered-e.Sent)
+	}
+	undo()
+	cs.origins = nil
+	return t.settle()
+}

@@ -1,0 +1,241 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Machine is a name in a region, such as osaka-1. It outlives its processes and
+// its disks. Its methods that cause faults take effect at once and pass no time.
+type Machine struct {
+	Name, Region string
+
+	cluster *Cluster
+	index   int // in Cluster.machines
+	region  int // in the world
+	life    *life
+	process *process // nil while it is down or joining
+	joining bool     // it is switched on, and asking to be admitted
+	memory  int
+	gone    bool // it has left or been removed, and exited
+
+	wallError, diskDelay, sendDelay time.Duration
+	arrivals                        []time.Duration // of its latest message to each machine
+}
+
+// life is one disk of a machine, with the identity that it holds.
+type life struct {
+	machine *Machine
+	key     []byte
+	id      object.ProxyID // 0 until an atlas has admitted it
+	disk    disk           // has no atlas until the machine has heard of that
+}
+
+func (m *Machine) String() string { return m.Name }
+
+// ID is the identity of the machine's present disk, or 0 before it has one.
+func (m *Machine) ID() object.ProxyID { return m.life.id }
+
+// Running reports whether the machine has a process, even a paused one.
+func (m *Machine) Running() bool { return m.process != nil }
+
+// Gone reports whether the proxy has exited because it left or was removed.
+func (m *Machine) Gone() bool { return m.gone }
+
+// Core is the running core, to look at, or nil.
+func (m *Machine) Core() *node.Node {
+	if m.process == nil {
+		return nil
+	}
+	return m.process.core
+}
+
+// SavedAtlas is the atlas on the machine's disk.
+func (m *Machine) SavedAtlas() *atlas.Atlas { return m.life.disk.atlas }
+
+// Ready reports whether the proxy takes operations.
+func (m *Machine) Ready() bool { return m.process != nil && m.process.core.Stats().Ready }
+
+// Crash cuts the power. Of the unsynced writes, only some first ones survive.
+func (m *Machine) Crash() {
+	m.cluster.tracef("crash %s", m)
+	if p := m.process; p != nil {
+		p.persist(pick(m.cluster.rng, 0, m.cluster.rng.count(0, len(p.unsynced))))
+	}
+	m.stop()
+}
+
+// Kill is a crash that the others notice, because the machine's port refuses them.
+func (m *Machine) Kill() {
+	m.Crash()
+	m.RaiseSuspicion()
+}
+
+// RaiseSuspicion gives every other proxy a sign that this one has died, true or not.
+func (m *Machine) RaiseSuspicion() {
+	c, id := m.cluster, m.ID()
+	c.tracef("%s seems dead", m)
+	for _, other := range c.machines {
+		if p := other.process; p != nil && other != m && id != 0 {
+			// The reset of its link comes behind its last message, and a redial follows.
+			p.after(m.inOrder(other, c.now+c.delay(m, other))-c.now+2*c.delay(other, m), func() {
+				p.accept(input{call: func(core *node.Node) { core.Suspect(id) }})
+			})
+		}
+	}
+}
+
+func (m *Machine) stop() {
+	p := m.process
+	m.process, m.joining = nil, false
+	if p != nil {
+		p.hangUp()
+	}
+}
+
+func (m *Machine) exit() {
+	m.cluster.tracef("%s is gone", m)
+	m.gone = true
+	m.stop()
+}
+
+// Restart starts a machine that is down, from whatever its disk holds.
+func (m *Machine) Restart() {
+	if m.process != nil || m.joining {
+		return
+	}
+	m.cluster.tracef("start %s", m)
+	m.gone = false
+	if m.life.disk.atlas != nil {
+		m.launch()
+		return
+	}
+	m.joining = true
+	m.apply(m.life)
+}
+
+// Wipe crashes the machine and empties its disk. When restarted, it joins anew.
+func (m *Machine) Wipe() {
+	m.cluster.tracef("wipe %s", m)
+	m.stop()
+	m.life = m.cluster.newLife(m)
+}
+
+// Backup copies the disk. Restore crashes the machine and puts the copy back.
+func (m *Machine) Backup() (restore func()) {
+	l, copied := m.life, m.life.disk.clone()
+	m.cluster.tracef("back up %s", m)
+	return func() {
+		m.cluster.tracef("roll back %s", m)
+		m.stop()
+		m.life, l.disk = l, copied.clone()
+	}
+}
+
+// Pause freezes the process. Its clocks run on, and its inputs pile up.
+func (m *Machine) Pause() {
+	if m.process != nil {
+		m.cluster.tracef("pause %s", m)
+		m.process.paused = true
+	}
+}
+
+// Resume ends a pause.
+func (m *Machine) Resume() {
+	if p := m.process; p != nil && p.paused {
+		m.cluster.tracef("resume %s", m)
+		p.paused, p.resumed = false, m.cluster.now
+		p.wakeAt(m.cluster.now)
+	}
+}
+
+// StepAside tells the proxy that it is about to be stopped.
+func (m *Machine) StepAside() {
+	if p := m.process; p != nil {
+		m.cluster.tracef("%s steps aside", m)
+		p.after(0, func() { p.accept(input{call: (*node.Node).StepAside}) })
+	}
+}
+
+// SetWallError puts the machine's wall clock ahead of the true time, or behind.
+func (m *Machine) SetWallError(d time.Duration) {
+	m.cluster.tracef("%s's wall clock is off by %v", m, d)
+	m.wallError = d
+}
+
+// SetDiskDelay adds to the time of each sync.
+func (m *Machine) SetDiskDelay(d time.Duration) {
+	m.cluster.tracef("%s's syncs take an extra %v", m, d)
+	m.diskDelay = d
+}
+
+// SetSendDelay adds to the time of all that the machine sends to proxies.
+func (m *Machine) SetSendDelay(d time.Duration) {
+	m.cluster.tracef("%s's messages take an extra %v", m, d)
+	m.sendDelay = d
+}
+
+func (m *Machine) joinRequest() atlas.JoinRequest {
+	return atlas.JoinRequest{Name: m.Name, Region: m.Region, Addr: m.Name, URL: "http://" + m.Name, PublicKey: m.life.key}
+}
+
+// apply asks one proxy after another to admit a new disk.
+func (m *Machine) apply(l *life) {
+	const patience, pause = 3 * time.Second, 100 * time.Millisecond
+	wanted := func() bool { return m.joining && m.life == l }
+	if !wanted() {
+		return
+	}
+	who := m.joinRequest()
+	m.cluster.anyRunning().Command(atlas.Command{Join: &who}, patience, func(v node.CommandResult) {
+		switch {
+		case !wanted():
+		case v.Status != object.Succeeded:
+			m.cluster.After(pause, func() { m.apply(l) })
+		case !slices.ContainsFunc(v.Atlas.Proxies, func(p atlas.Proxy) bool { return bytes.Equal(p.PublicKey, l.key) }):
+			violate("%s was admitted by an atlas that does not list it", m)
+		default:
+			m.admit(v.Atlas)
+		}
+	})
+}
+
+func (m *Machine) admit(a *atlas.Atlas) {
+	m.cluster.learn(a)
+	m.cluster.tracef("%s is proxy %d", m, m.life.id)
+	m.life.disk, m.joining = newDisk(a), false
+	m.launch()
+}
+
+func (c *Cluster) newLife(m *Machine) *life {
+	l := &life{machine: m, key: fmt.Appendf(nil, "%032d", len(c.keys))}
+	c.keys[string(l.key)] = l
+	return l
+}
+
+// learn notes an atlas that some proxy has, and the identities in it.
+func (c *Cluster) learn(a *atlas.Atlas) {
+	c.witness.planned(a)
+	if c.atlas != nil && a.Version <= c.atlas.Version {
+		return
+	}
+	c.atlas = a
+	for _, p := range a.Proxies[len(c.lives):] {
+		l := c.keys[string(p.PublicKey)]
+		l.id = p.ID
+		c.lives = append(c.lives, l)
+	}
+}
+
+func (c *Cluster) lifeOf(id object.ProxyID) *life {
+	if id == 0 || int(id) > len(c.lives) {
+		return nil
+	}
+	return c.lives[id-1]
+}

@@ -1,0 +1,183 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/dev/world"
+)
+
+// operator is what the cluster's operator has done, and has yet to do.
+type operator struct {
+	asking  int      // commands that may be sent again
+	drained []string // regions, whose new proxies may be sent away with the old
+	// lost is a region whose proxies must be replaced before the cluster can be whole.
+	lost      string
+	replacing bool // a proxy is leaving, whose name will be used again
+	// successors have taken the names of proxies that left.
+	successors []*life
+}
+
+// loseRegion destroys a region, even one of only three.
+func (n *nemesis) loseRegion() {
+	if !n.whole || !n.canSpare() {
+		return
+	}
+	region := n.victim().Region
+	n.damage = disaster
+	for _, m := range n.In(region) {
+		n.bury(m)
+	}
+	if n.canSpare() {
+		return
+	}
+	n.operator.lost = region
+	if n.rng.chance(0.5) {
+		n.later(n.rng.between(0, n.plan.Length), n.replaceRegion)
+	}
+}
+
+// replaceRegion adds as many proxies as a region may have voters, in the lost region or a new one.
+func (n *nemesis) replaceRegion() {
+	region := n.operator.lost
+	if region == "" {
+		return
+	}
+	n.operator.lost = ""
+	regions := world.Regions()
+	if i := slices.IndexFunc(regions, func(r world.Region) bool { return len(n.In(r.Name)) == 0 }); i >= 0 && n.rng.chance(0.5) {
+		region = regions[i].Name
+	}
+	for range max(n.plan.Settings.Replicas/2, 2) {
+		n.Add(region)
+	}
+	n.disturb()
+}
+
+// rebuild comes after all operations have finished, which they must without the lost region.
+func (t *trial) rebuild() error {
+	t.nemesis.replaceRegion()
+	return nil
+}
+
+// confirmLater gives the operator's word for a disk, at once or when the faults have
+// stopped. It is true: no disk is rolled back during a disaster.
+func (n *nemesis) confirmLater(m *Machine) {
+	p := m.process
+	if p == nil {
+		return
+	}
+	delay := time.Second
+	if !n.stopped {
+		delay = n.rng.between(time.Second, n.plan.Length+time.Second)
+	}
+	p.after(delay, func() {
+		if n.damage == disaster {
+			n.tracef("the disk of %s is confirmed", m)
+			m.ConfirmDisk()
+		}
+	})
+}
+
+// loseAtlas destroys most of the atlas's voters, if every shelf keeps most of its own.
+func (n *nemesis) loseAtlas() {
+	ids := slices.Clone(n.atlas.Voters)
+	n.rng.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	ids = ids[:len(ids)/2+1]
+	var doomed []*Machine
+	for _, id := range ids {
+		doomed = append(doomed, n.MachineOf(id))
+	}
+	stranded := func(s atlas.Shelf) bool {
+		left := slices.DeleteFunc(slices.Clone(s.Voters), func(id object.ProxyID) bool { return slices.Contains(ids, id) })
+		return !s.Ended() && (len(left) <= len(s.Voters)/2 || len(s.Former) > 0)
+	}
+	if !n.whole || !n.canSpare(doomed...) || slices.ContainsFunc(n.atlas.Shelves, stranded) {
+		return
+	}
+	n.damage = disaster
+	for _, m := range doomed {
+		n.bury(m)
+	}
+	lost := n.atlas.Version.Generation()
+	n.After(n.rng.between(0, n.plan.Length), func() { n.recoverAtlas(lost) })
+}
+
+// recoverAtlas tries until it succeeds, also after the faults have stopped. It names the
+// dead as stopped, and stops any joiner that is missed: the lost leader may have proposed to admit it.
+func (n *nemesis) recoverAtlas(generation uint32) {
+	if n.atlas.Version.Generation() > generation {
+		return
+	}
+	var stopped []string
+	for _, m := range n.machines {
+		if n.dead[m] {
+			stopped = append(stopped, m.Name)
+		}
+	}
+	at := n.anyRunning()
+	n.tracef("%s recovers the atlas without %v", at, stopped)
+	at.RecoverAtlas(stopped, func(v node.CommandResult) {
+		n.tracef("the atlas's recovery ends: %q", v.Detail)
+		for _, m := range n.machines {
+			if m.joining && strings.Contains(v.Detail, m.Name) {
+				n.bury(m)
+			}
+		}
+		n.After(2*time.Second, func() { n.recoverAtlas(generation) })
+	})
+}
+
+// replace has a proxy leave, and a new one with an empty disk take its name. Copies of
+// the command then keep arriving, in the hope of a leader that has not seen it before.
+func (n *nemesis) replace() {
+	m := n.victim()
+	if n.operator.replacing || n.unwanted[m] || !n.dismiss(atlas.Command{Leave: []string{m.Name}}, m) {
+		return
+	}
+	n.operator.replacing = true
+	var copies []event
+	stop := n.Watch(func(from, to *Machine, message wire.Message) bool {
+		if p, ok := message.(*wire.CommandRequest); ok && p.Command != nil && len(copies) < 8 {
+			copies = append(copies, copyOf(from, to, message))
+		}
+		return true
+	})
+	n.hold(never, stop)
+	id := m.ID()
+	n.when(func() bool { return n.atlas.Proxy(id).State == atlas.Removed && n.operator.asking == 0 }, func() {
+		stop()
+		n.operator.replacing = false
+		if n.dead[m] || slices.Contains(n.operator.drained, m.Region) {
+			return
+		}
+		m.Wipe()
+		m.Restart()
+		delete(n.unwanted, m)
+		n.operator.successors = append(n.operator.successors, m.life)
+		n.disturb()
+		for _, e := range copies {
+			for range 5 {
+				n.eventQueue.add(n.now+n.rng.between(0, 20*time.Second), e)
+			}
+		}
+	})
+}
+
+// checkSuccessors insists that no command for a proxy has hit a later one of the same name.
+func (t *trial) checkSuccessors() error {
+	n := t.nemesis
+	for _, l := range n.operator.successors {
+		m := l.machine
+		if m.life == l && !n.unwanted[m] && !slices.Contains(n.operator.drained, m.Region) && !t.member(m) {
+			return fmt.Errorf("the new %s was sent away, and only the old one was asked to leave", m)
+		}
+	}
+	return nil
+}

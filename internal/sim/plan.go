@@ -1,0 +1,231 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Plan is all that a seed decides in advance. It may be changed before it is run.
+type Plan struct {
+	Options
+	// Length is how long clients and faults go on.
+	Length time.Duration
+	Load   Load
+	// Faults are drawn from this list, in which a kind may be repeated, with Gap
+	// between them on average. None lasts beyond Longest.
+	Faults       []Fault
+	Gap, Longest time.Duration
+	// First, if set, is the first fault.
+	First Fault
+	// Restarts lets proxies restart during a disaster.
+	Restarts bool
+	// RoughStart has crashes and a bad network while the cluster is founded, too.
+	RoughStart bool
+	// Handicap, if set, strikes one proxy for good afterwards, or with Regional its whole region.
+	Handicap Handicap
+	Regional bool
+	// Squeeze makes memory run short during the faults.
+	Squeeze bool
+}
+
+// Load describes the clients.
+type Load struct {
+	Operations int
+	Keys       int     // that are used again and again
+	Hot        float64 // the share of uses that go to the first two
+	Local      float64 // the share of operations that come from their first key's own region
+	Width      int     // the most keys in one operation
+	Reads      float64
+	// Streak is a number of further writes, close together, with one first key:
+	// enough to make its receipts spill.
+	Streak int
+	// Rush is a number of writes to one key within rushTime: enough to have it rationed.
+	Rush int
+	// Impatient clients make one attempt, which puts a refusal to the test. Twins
+	// go to two proxies at once. Echoes are sent again long after their answer.
+	Impatient, Twins, Echoes float64
+	// Chasers is the share of writes that are read the instant that they are answered.
+	Chasers float64
+	// Bystanders is the share of answers that are followed at once by reads of other objects.
+	Bystanders float64
+	// Padding is the most text on either side of a value's number.
+	Padding int
+	// Skewed is the share of IDs that are dated by a wrong clock.
+	Skewed float64
+	// Renames lets a deploy rename and remove functions.
+	Renames bool
+}
+
+// shippedShare of all seeds run atlas.DefaultSettings. The others try the options, and
+// shorten the timers so that a short run sees receipts expire and shelves retire.
+const shippedShare = 0.75
+
+// Draw makes the plan of a seed.
+func Draw(seed uint64) Plan {
+	d := newRng(seed, planStream)
+	p := Plan{Options: Options{Seed: seed}, Length: d.between(4*time.Second, 20*time.Second)}
+	p.Settings = atlas.DefaultSettings()
+	if !d.chance(shippedShare) {
+		p.Settings = drawSettings(d)
+	}
+	p.Resize(drawSize(d))
+	p.Round, p.Jitter = d.scale(10*time.Microsecond, 2*time.Millisecond), d.scale(10*time.Microsecond, 5*time.Millisecond)
+	p.Encode, p.Segment = d.chance(0.1), pick(d, 512, 4<<10, 32<<10, 0)
+	p.Load = drawLoad(d)
+	p.Faults = drawFaults(d)
+	p.Gap, p.Longest = d.scale(250*time.Millisecond, 4*time.Second), d.scale(time.Second, 16*time.Second)
+	p.RoughStart = d.chance(0.1)
+	p.Restarts = d.chance(0.5)
+	p.Drift = pick(d, 0, promisedDrift)
+	if d.chance(0.08) { // long enough to lose several disks in turn
+		p.Length *= 4
+	}
+	if d.chance(0.3) {
+		p.Handicap, p.Regional = pick(d, handicaps...).name, d.chance(0.4)
+	}
+	if d.chance(0.02) {
+		p.Load.Rush, p.Effort = d.count(2000, 4000), d.between(500*time.Microsecond, 2*time.Millisecond)
+	}
+	switch n := d.IntN(100); {
+	case n < 3:
+		p.moveVoters(d)
+	case n < 8:
+		p.Resize(pick(d, 3, 3, 3, 4, 5), 3)
+		p.beginWith("lose-region")
+	case n < 10:
+		p.Resize(d.count(4, 6), d.count(3, 4))
+		p.beginWith("lose-atlas")
+	case n < 12:
+		p.replaceProxies(d)
+	case n < 13:
+		p.Load.Padding = object.MaxValueBytes/2 - 20
+		p.Load.Operations, p.Load.Streak, p.Load.Rush, p.Load.Bystanders = 100, 0, 0, 0
+	}
+	if p.Load.Streak+p.Load.Rush > 0 {
+		p.Load.Bystanders /= 10
+		p.Load.Padding = min(p.Load.Padding, 200)
+	}
+	if p.Settings.Placement == atlas.Adaptive {
+		p.huntCouriers(d)
+	}
+	p.Squeeze = newRng(seed, memoryStream).chance(0.2)
+	if d := newRng(seed, processorStream); d.chance(0.15) {
+		p.CallLap = d.scale(500*time.Microsecond, 8*time.Millisecond)
+	}
+	return p
+}
+
+// moveVoters has replicas rebuilt elsewhere again and again, while some proxies miss the news.
+func (p *Plan) moveVoters(d rng) {
+	p.Resize(d.count(4, 6), d.count(2, 3))
+	p.Length, p.Gap, p.Longest = time.Minute, d.between(time.Second, 3*time.Second), 12*time.Second
+	p.Faults = []Fault{"stale-atlas", "stale-atlas", "stale-atlas", "cut-region", "cut-region", "crash", "crash", "step-aside", "pause"}
+	if d.chance(0.5) {
+		p.Faults = append(p.Faults, "leave", "join", "join")
+	}
+}
+
+// beginWith puts a disaster first. Later it would wait for a whole cluster, and seldom find one.
+func (p *Plan) beginWith(disaster Fault) {
+	p.First = disaster
+	p.Faults = append(p.Faults, "crash", "step-aside", "pause")
+}
+
+// replaceProxies reuses names while old commands are still under way, and the atlas changes leaders.
+func (p *Plan) replaceProxies(d rng) {
+	p.Resize(d.count(3, 4), 3)
+	p.Length, p.Gap = 30*time.Second, d.between(2*time.Second, 5*time.Second)
+	p.First = "replace"
+	p.Faults = []Fault{"replace", "replace", "late-copies", "step-aside", "crash", "blackout"}
+	p.Longest = 3 * time.Second
+}
+
+// huntCouriers adds to a plan whose cluster uses couriers. Its other faults stay as frequent.
+func (p *Plan) huntCouriers(d rng) {
+	p.Load.Chasers = pick(d, 0, 0.2, 0.6)
+	if others := len(p.Faults); others > 0 && d.chance(0.6) {
+		p.Faults, p.Gap = append(p.Faults, slices.Repeat([]Fault{"waylay"}, others)...), p.Gap/2
+	}
+}
+
+// Resize changes the size of the cluster, where 0 leaves a number as it is.
+func (p *Plan) Resize(regions, proxies int) {
+	p.Regions, p.Proxies = cmp.Or(regions, p.Regions), cmp.Or(proxies, p.Proxies)
+	for r := &p.Settings.Replicas; *r > 3 && p.Regions*min(p.Proxies, *r/2) < *r; {
+		*r -= 2
+	}
+}
+
+// drawSize prefers small clusters, in which faults meet more often and a second
+// of the processor buys more of them.
+func drawSize(d rng) (regions, proxies int) {
+	switch n := d.IntN(10_000); {
+	case n < 2:
+		return 40, pick(d, 10, 25)
+	case n < 30:
+		return d.count(10, 20), d.count(4, 6)
+	case n < 500:
+		return d.count(5, 10), d.count(2, 4)
+	}
+	size := pick(d, [][2]int{{3, 3}, {3, 3}, {3, 4}, {3, 5}, {4, 3}, {4, 3}, {5, 2}, {5, 2}, {5, 3}, {6, 2}, {9, 1}}...)
+	return size[0], size[1]
+}
+
+func drawSettings(d rng) atlas.Settings {
+	s := atlas.Settings{
+		Placement:    pick(d, atlas.Adaptive, atlas.Pull),
+		Replicas:     pick(d, 5, 5, 5, 3, 7),
+		Receipts:     pick(d, 4*time.Second, 10*time.Second, 30*time.Second, 5*time.Minute),
+		ReplaceAfter: d.between(3*time.Second, 8*time.Second),
+	}
+	s.RetireAfter = s.ReplaceAfter + d.between(time.Second, 8*time.Second)
+	return s
+}
+
+func drawLoad(d rng) Load {
+	l := Load{
+		Operations: d.count(100, 800),
+		Keys:       pick(d, 3, 6, 12, 24, 60),
+		Hot:        pick(d, 0, 0.3, 0.7),
+		Local:      pick(d, 0, 0.6, 0.9, 1),
+		Width:      pick(d, 1, 2, 3, 3, 5, 5, 16),
+		Reads:      pick(d, 0.1, 0.3, 0.6),
+		Impatient:  pick(d, 0, 0.1, 0.5),
+		Twins:      pick(d, 0, 0.05, 0.3),
+		Echoes:     pick(d, 0, 0.05, 0.3),
+		Bystanders: pick(d, 0, 0, 0.1, 0.4),
+		Padding:    pick(d, 0, 0, 200, 200, 2000),
+		Skewed:     pick(d, 0, 0.05, 0.3),
+		Renames:    d.chance(0.4),
+	}
+	if d.chance(0.15) {
+		l.Streak = d.count(650, 1500)
+	}
+	return l
+}
+
+// drawFaults leaves out most kinds, so that each of the others gets its turn in
+// depth, and now and then all of them.
+func drawFaults(d rng) []Fault {
+	var faults []Fault
+	share := pick(d, 0.15, 0.15, 0.3, 0.3, 0.6, 1)
+	for _, kind := range faultKinds {
+		if kind.weight > 0 && d.chance(share) {
+			for range d.count(1, kind.weight) {
+				faults = append(faults, kind.name)
+			}
+		}
+	}
+	return faults
+}
+
+func (p Plan) String() string {
+	return fmt.Sprintf("%d regions of %d for %v, settings %s, load %s, faults %v every %v for up to %v, first %q, restarts %v, drift %d, handicap %q",
+		p.Regions, p.Proxies, p.Length.Round(time.Second), brief(p.Settings), brief(p.Load),
+		p.Faults, p.Gap.Round(time.Millisecond), p.Longest.Round(time.Millisecond), p.First, p.Restarts, p.Drift, p.Handicap)
+}

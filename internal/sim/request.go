@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// request is a client's connection to a process.
+type request struct {
+	hangUp   func()
+	answered bool
+}
+
+const (
+	clientDelay = 100 * time.Microsecond
+	// grace is how long after its timeout a request may go unanswered.
+	grace = time.Second
+)
+
+// ask carries a call to a machine and its answer back. The answer is refused if
+// nothing runs there, and broken if the process ends first. It holds the core
+// to answering each call once, and in time.
+func ask[T any](m *Machine, timeout time.Duration, refused, broken T, done func(T), call func(*node.Node, func(T))) {
+	c := m.cluster
+	reply := func(answer T) { c.After(clientDelay, func() { done(answer) }) }
+	c.After(clientDelay, func() {
+		p := m.process
+		if p == nil {
+			reply(refused)
+			return
+		}
+		r := &request{hangUp: func() { reply(broken) }}
+		p.requests = append(p.requests, r)
+		p.accept(input{call: func(core *node.Node) {
+			p.after(timeout+grace, func() { p.expect(r) })
+			call(core, func(answer T) {
+				p.close(r)
+				reply(answer)
+			})
+		}})
+	})
+}
+
+func (p *process) close(r *request) {
+	if r.answered {
+		violate("%s answered a request twice", p.machine)
+	}
+	r.answered = true
+	i := slices.Index(p.requests, r)
+	p.requests = slices.Delete(p.requests, i, i+1)
+}
+
+// expect insists on the answer to an overdue request, once the process has been
+// awake for long enough to give it.
+func (p *process) expect(r *request) {
+	switch {
+	case r.answered:
+	case p.paused || p.cluster.now < p.resumed+grace:
+		p.after(grace, func() { p.expect(r) })
+	default:
+		violate("%s left a request unanswered beyond its timeout", p.machine)
+	}
+}
+
+func (p *process) hangUp() {
+	for _, r := range p.requests {
+		r.hangUp()
+	}
+}
+
+var (
+	refusedAnswer = node.Answer{Outcome: object.Outcome{Status: object.Unavailable, Detail: "connection refused"}}
+	brokenAnswer  = node.Answer{Outcome: object.Outcome{Status: object.TimedOut, Detail: "connection broken"}}
+)
+
+// Submit sends an operation to the machine. As with all requests, done is
+// called once, some time later, whatever happens to the machine.
+func (m *Machine) Submit(op *object.Operation, timeout time.Duration, done func(node.Answer)) {
+	ask(m, timeout, refusedAnswer, brokenAnswer, done, func(core *node.Node, reply func(node.Answer)) {
+		core.Submit(op, timeout, reply)
+	})
+}
+
+// Read asks the machine for one object.
+func (m *Machine) Read(key object.Key, timeout time.Duration, done func(node.Answer)) {
+	ask(m, timeout, refusedAnswer, brokenAnswer, done, func(core *node.Node, reply func(node.Answer)) {
+		core.Read(key, timeout, reply)
+	})
+}
+
+// Where asks the machine to follow its arrows.
+func (m *Machine) Where(key object.Key, timeout time.Duration, done func(node.Location)) {
+	failed := node.Location{Status: object.Unavailable}
+	ask(m, timeout, failed, failed, done, func(core *node.Node, reply func(node.Location)) {
+		core.Where(key, timeout, reply)
+	})
+}
+
+// List asks the machine for a page of keys.
+func (m *Machine) List(q node.Query, timeout time.Duration, done func(node.Page)) {
+	failed := node.Page{Status: object.Unavailable}
+	ask(m, timeout, failed, failed, done, func(core *node.Node, reply func(node.Page)) {
+		core.List(q, timeout, reply)
+	})
+}
+
+// Command asks the machine for a change to the atlas.
+func (m *Machine) Command(c atlas.Command, timeout time.Duration, done func(node.CommandResult)) {
+	failed := node.CommandResult{Status: object.TimedOut, Detail: "no connection"}
+	ask(m, timeout, failed, failed, done, func(core *node.Node, reply func(node.CommandResult)) {
+		core.Command(c, timeout, reply)
+	})
+}
+
+// Status asks the machine how the cluster is.
+func (m *Machine) Status(timeout time.Duration, done func(*atlas.ClusterStatus)) {
+	ask(m, timeout, nil, nil, done, func(core *node.Node, reply func(*atlas.ClusterStatus)) {
+		core.Status(timeout, reply)
+	})
+}
+
+// RecoverAtlas asks the machine to found the atlas's group anew.
+func (m *Machine) RecoverAtlas(stopped []string, done func(node.CommandResult)) {
+	failed := node.CommandResult{Status: object.TimedOut, Detail: "no connection"}
+	ask(m, Timeout, failed, failed, done, func(core *node.Node, reply func(node.CommandResult)) {
+		core.RecoverAtlas(stopped, reply)
+	})
+}
+
+// ConfirmDisk tells the machine that its disk is current.
+func (m *Machine) ConfirmDisk() {
+	ask(m, Timeout, nil, nil, func([]object.ShelfID) {}, func(core *node.Node, reply func([]object.ShelfID)) {
+		reply(core.ConfirmDisk())
+	})
+}

@@ -1,0 +1,200 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/sim/history"
+)
+
+// Result is what became of a plan.
+type Result struct {
+	// Err is nil if every promise held.
+	Err error
+	// Digest sums up every delivery and every answer, with their times.
+	Digest    uint64
+	Simulated time.Duration
+	// Stall is the longest wait under the plan's handicap.
+	Stall                        time.Duration
+	Operations, Faults, Messages int
+	// Throttled counts the attempts that were refused for want of a holder's credit.
+	Throttled int
+	// Deferred counts the calls that waited for their turn, on the proxies that still run.
+	Deferred int
+}
+
+// settleLimit bounds each thing that must happen once the faults have stopped. It
+// is far beyond what a user would accept: a miss means stuck, and not slow.
+const settleLimit = 90 * time.Second
+
+// trial is one run of a plan.
+type trial struct {
+	*Cluster
+	plan    Plan
+	clients *clients
+	nemesis *nemesis
+	stall   time.Duration
+}
+
+// Run plays a plan and checks it: rules that the simulator can see at once, then
+// that everything finishes once the faults stop, and then the whole history.
+func Run(plan Plan) Result {
+	c := New(plan.Options)
+	t := &trial{Cluster: c, plan: plan, clients: newClients(c, plan), nemesis: newNemesis(c, plan)}
+	c.tracef("seed %d: %v", plan.Seed, plan)
+	err := t.guarded(t.play)
+	return Result{
+		// A wrong answer comes first: it may be why the rest went wrong.
+		Err:    errors.Join(t.guarded(t.checkHistory), err),
+		Digest: uint64(c.digest), Simulated: c.now, Stall: t.stall,
+		Operations: len(t.clients.clientOps), Faults: t.nemesis.caused, Messages: c.messages, Throttled: t.clients.rationed,
+		Deferred: c.deferred(),
+	}
+}
+
+// guarded turns a violation or a panic of the core into an error.
+func (t *trial) guarded(step func() error) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case Violation:
+			err = fmt.Errorf("%w (at %v)", cause, t.now)
+		default:
+			err = fmt.Errorf("panic: %v (in %v at %v)\n%s", cause, t.active, t.now, debug.Stack())
+		}
+	}()
+	return step()
+}
+
+func (t *trial) play() error {
+	for _, stage := range []func() error{t.found, t.storm, t.finish, t.rebuild, t.settle, t.limp, t.touchEverything, t.rest, t.checkSuccessors} {
+		if err := stage(); err != nil && t.excusablyStranded() {
+			t.tracef("only right answers are promised now: %v", err)
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// excusablyStranded reports whether a shelf has no leader, and is one of three voters that lost a replica.
+func (t *trial) excusablyStranded() bool {
+	return slices.ContainsFunc(t.atlas.Shelves, func(s atlas.Shelf) bool {
+		return s.Stranded && slices.Contains(t.nemesis.overdrawn, replica.GroupID(s.ID))
+	})
+}
+
+func (t *trial) found() error {
+	t.populate()
+	if t.plan.RoughStart {
+		t.roughen()
+	}
+	if err := t.settle(); err != nil {
+		return fmt.Errorf("founding: %w", err)
+	}
+	if v := t.Deploy(t.anyRunning().Name, module, firstEdition.source()); v.Status != object.Succeeded {
+		return fmt.Errorf("the first deploy failed: %s", v.Detail)
+	}
+	return nil
+}
+
+// roughen disturbs the founding, with faults that lose no disk.
+func (t *trial) roughen() {
+	plan := t.plan
+	plan.First = ""
+	plan.Faults, plan.Gap = []Fault{"crash", "ambush", "blackout", "pause", "isolate", "cut", "noise"}, 400*time.Millisecond
+	early := newNemesis(t.Cluster, plan)
+	early.start()
+	t.Advance(early.rng.between(time.Second, 8*time.Second))
+	early.stop()
+}
+
+func (t *trial) storm() error {
+	before := t.elections()
+	t.clients.start(t.plan.Length)
+	if t.plan.Squeeze {
+		t.squeeze()
+	}
+	t.nemesis.start()
+	t.Advance(t.plan.Length)
+	t.clients.stopped = true
+	t.clients.Skewed = 0
+	t.nemesis.stop()
+	if t.nemesis.caused == 0 && t.elections() > before {
+		return errors.New("there were elections without a fault")
+	}
+	return nil
+}
+
+func (t *trial) elections() (count uint64) {
+	for _, m := range t.where((*Machine).Running) {
+		count += m.Core().Stats().Elections
+	}
+	return count
+}
+
+func (t *trial) finish() error {
+	if !t.Until(settleLimit, func() bool { return t.clients.busy == 0 }) {
+		return errors.Join(fmt.Errorf("unfinished after the faults: %d, such as %s", t.clients.busy, t.clients.unfinished()), t.unsettled())
+	}
+	return nil
+}
+
+func (t *trial) settle() error { return t.Settle(settleLimit) }
+
+// touchEverything reads each key that was ever written, so that a lost write
+// shows, and then writes it, so that an object that is stuck shows too.
+func (t *trial) touchEverything() error {
+	cs := t.clients
+	misled := t.clocks.outvoted != 0
+	if misled { // an ID that is dated after all whose receipts may have expired early must run
+		t.Until(settleLimit, func() bool { return !t.clocks.misledSince(t.now) && t.Wall() > t.clocks.exposed })
+	}
+	cs.list("")
+	if err := t.finish(); err != nil {
+		return err
+	}
+	for _, key := range cs.census.keys() {
+		cs.read(key).then = func() { cs.send(cs.put(key, cs.newValue())) }
+		if misled {
+			cs.send(cs.put(cs.keyBeside(key), cs.newValue()))
+		}
+	}
+	return t.finish()
+}
+
+// rest insists that no work is left behind.
+func (t *trial) rest() error {
+	var err error
+	t.Until(settleLimit, func() bool {
+		err = t.witness.audit(t.atlas)
+		for _, m := range t.where(t.member) {
+			if s := m.Core().Stats(); s.Pending+s.Gathering+s.Outbox > 0 {
+				err = fmt.Errorf("work is left behind: %s has %d requests, %d gatherings and %d parcels", m, s.Pending, s.Gathering, s.Outbox)
+				break
+			}
+		}
+		return err == nil
+	})
+	return err
+}
+
+func (t *trial) checkHistory() error {
+	var errs []error
+	call := func(op *object.Operation, values []object.Value) object.Effects {
+		outcome, _ := t.witness.outcome(op.ID)
+		return t.clients.deploys.behind(op.Call, outcome).run(op, values)
+	}
+	options := history.Options{Call: call, Hint: func(id object.OpID) int { return t.witness.ranks[id] }}
+	for _, v := range history.Check(t.clients.records(), options).Violations {
+		errs = append(errs, Violation(v.String()))
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,148 @@
+// A simulation has one goroutine, so the race detector would only make it slow.
+
+//go:build !race
+
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+)
+
+// small keeps a seed to a size that suits a test.
+func small(seed uint64) Plan {
+	plan := Draw(seed)
+	plan.Resize(min(plan.Regions, 5), min(plan.Proxies, 3))
+	return plan
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
+	traced := func(seed uint64) (Result, []byte) {
+		var trace bytes.Buffer
+		plan := small(seed)
+		plan.Faults, plan.Trace, plan.Detail = Faults(), &trace, Messages
+		return Run(plan), trace.Bytes()
+	}
+	digests := map[uint64]bool{}
+	for seed := range uint64(3) {
+		first, firstTrace := traced(seed)
+		second, secondTrace := traced(seed)
+		if first.Digest != second.Digest || !bytes.Equal(firstTrace, secondTrace) {
+			t.Errorf("seed %d ran in two different ways", seed)
+		}
+		if digests[first.Digest] {
+			t.Errorf("seed %d has the digest of another", seed)
+		}
+		digests[first.Digest] = true
+	}
+}
+
+func TestMostSeedsRunTheShippedSettings(t *testing.T) {
+	const seeds = 10_000
+	shipped := 0
+	for seed := range uint64(seeds) {
+		if Draw(seed).Settings == atlas.DefaultSettings() {
+			shipped++
+		}
+	}
+	if shipped < seeds*70/100 {
+		t.Errorf("only %d of %d seeds run the shipped settings", shipped, seeds)
+	}
+}
+
+func TestSomeSeedsDrawEachKindOfFault(t *testing.T) {
+	drawn := map[Fault]int{}
+	for seed := range uint64(1000) {
+		for _, fault := range slices.Compact(slices.Sorted(slices.Values(Draw(seed).Faults))) {
+			drawn[fault]++
+		}
+	}
+	for _, fault := range Faults() {
+		if drawn[fault] < 100 {
+			t.Errorf("only %d of 1000 seeds have %s", drawn[fault], fault)
+		}
+	}
+}
+
+func TestEachKindOfFaultCostsOnlyTime(t *testing.T) {
+	for i, fault := range Faults() {
+		t.Run(string(fault), func(t *testing.T) {
+			t.Parallel()
+			plan := small(uint64(i))
+			plan.Faults, plan.Gap = []Fault{fault}, plan.Length/8
+			plan.First = ""
+			if result := Run(plan); result.Err != nil {
+				t.Error(result.Err)
+			}
+		})
+	}
+}
+
+// Half of the clients give up at their first refusal, and Run finds it if their operation ran.
+func TestARushIsRationedAndWhatIsRefusedDoesNotRun(t *testing.T) {
+	t.Parallel()
+	plan := small(1)
+	plan.Faults, plan.RoughStart, plan.Handicap, plan.Length = nil, false, "", 4*time.Second
+	plan.Settings.Placement, plan.Effort = atlas.Adaptive, time.Millisecond
+	plan.Load = Load{Operations: 50, Keys: 6, Width: 2, Local: 1, Impatient: 0.5, Rush: 3000}
+	if result := Run(plan); result.Err != nil || result.Throttled == 0 {
+		t.Errorf("%d attempts were rationed; error: %v", result.Throttled, result.Err)
+	}
+}
+
+func TestDeferredCallsCostOnlyTime(t *testing.T) {
+	t.Parallel()
+	deferred := 0
+	for seed := range uint64(5) {
+		plan := small(seed)
+		plan.CallLap = 8 * time.Millisecond
+		result := Run(plan)
+		if result.Err != nil {
+			t.Errorf("seed %d: %v", seed, result.Err)
+		}
+		deferred += result.Deferred
+	}
+	if deferred == 0 {
+		t.Error("no call was deferred")
+	}
+}
+
+func TestWaylaidCouriersCostOnlyTime(t *testing.T) {
+	for _, replicas := range []int{3, 5, 7} {
+		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
+			t.Parallel()
+			plan := Plan{
+				Options: Options{Seed: uint64(replicas), Regions: 5, Proxies: 2, Settings: atlas.DefaultSettings()},
+				Load:    Load{Operations: 300, Keys: 24, Width: 2, Reads: 0.1, Chasers: 1},
+				Length:  8 * time.Second, Faults: []Fault{"waylay"}, Gap: 500 * time.Millisecond, Longest: 3 * time.Second,
+			}
+			plan.Settings.Replicas = replicas
+			if result := Run(plan); result.Err != nil {
+				t.Error(result.Err)
+			}
+		})
+	}
+}
+
+func TestSeeds(t *testing.T) {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if result := Run(Draw(seed)); result.Err != nil {
+				t.Errorf("%v\nreplay: fletch-lab sim --seed %d -v", result.Err, seed)
+			}
+		})
+	}
+}
+
+func BenchmarkSeed(b *testing.B) {
+	for seed := uint64(1); b.Loop(); seed++ {
+		Run(Draw(seed))
+	}
+}

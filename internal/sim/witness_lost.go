@@ -1,0 +1,164 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
+)
+
+// losses is what the witness knows of recoveries. It has the lost shelves' true
+// logs, so it can hold a verdict to what the heir could only guess at.
+type losses struct {
+	atlas *atlas.Atlas // the newest
+	// void has the lost shelves that have been recovered. Voters that are cut off
+	// from that news may go on, but nothing that they commit counts.
+	void    map[object.ShelfID]bool
+	haunted bool // some did
+	// unproved has the keys that a recovery may have set back.
+	unproved map[object.Key]bool
+	horizon  object.Millis // the latest of any recovery
+	// clocksMisled is set if wrong clocks may have let IDs of any date run, which no recovery can know of.
+	clocksMisled bool
+}
+
+func (l *losses) isUnproved(key object.Key) bool { return l.unproved[key] }
+
+// forgot reports whether a recovery may have taken an operation's receipt with it.
+func (c *Cluster) forgot(id object.OpID) bool {
+	return id.Time() <= c.witness.horizon || slices.ContainsFunc(c.atlas.Shelves, func(s atlas.Shelf) bool { return s.Recovering() })
+}
+
+// forked reports whether voters have served on that an operator said were stopped. Nothing
+// is promised of their answers.
+func (c *Cluster) forked() bool {
+	return c.witness.haunted && slices.ContainsFunc(c.atlas.Shelves, func(s atlas.Shelf) bool { return s.AssumedStopped })
+}
+
+// alive reports whether an object's current state is on a shelf that is not lost,
+// or on its way from one such to another.
+func (w *witness) alive(key object.Key) bool {
+	now, lent := w.current[key]
+	if !lent || w.atlas.IsLost(now.shelf) {
+		return false
+	}
+	return w.log(now.shelf).state.Objects[key] != nil || w.underWay(w.log(now.shelf).state, func(p *shelf.Parcel) bool {
+		return slices.ContainsFunc(p.Objects, func(o *object.Object) bool { return o.Key == key && o.Moves > now.Moves })
+	})
+}
+
+// underWay looks for a parcel that a shelf which is not lost has yet to take.
+func (w *witness) underWay(s *shelf.State, wanted func(*shelf.Parcel) bool) bool {
+	return slices.ContainsFunc(s.BusyLanes(), func(lane shelf.Lane) bool {
+		return !w.atlas.IsLost(lane.Peer) && slices.ContainsFunc(s.Lane(lane).Outbox, func(p *shelf.Parcel) bool {
+			return p.Number > w.taken(s.ID, lane) && wanted(p)
+		})
+	})
+}
+
+func (w *witness) revive(s *shelf.State, c *shelf.Change) {
+	found := &c.Revive.Report
+	listed := slices.Concat(found.Revived.Keys, found.Absent.Keys, found.Lost.Keys)
+	for _, o := range c.Revive.Objects {
+		if w.alive(o.Key) {
+			violate("shelf %d revived %s, which lives as %s", s.ID, o.Key, brief(w.current[o.Key]))
+		}
+		if !slices.Contains(listed, o.Key) || o.Exists() != slices.Contains(found.Revived.Keys, o.Key) {
+			violate("shelf %d revived %s, and its findings are %s", s.ID, brief(o), brief(found))
+		}
+		w.mustOutdo(shelf.HighWater{Version: o.Version, Moves: o.Moves, Dropped: o.Dropped}, o.Key)
+		w.mustRemember(o)
+	}
+	for i := range c.Revive.Buckets {
+		w.mustBeGone(c.Revive.Buckets[i].ID)
+	}
+	s.Apply(c)
+	for _, o := range c.Revive.Objects {
+		w.hold(s, o.Key)
+		w.unproved[o.Key] = true
+	}
+	w.writeOff(s, c.Revive.Buckets)
+	w.horizon = max(w.horizon, found.Horizon)
+	for _, source := range found.Sources {
+		w.void[source.Shelf] = true
+	}
+	maps.DeleteFunc(w.early, func(id parcelID, _ []object.Key) bool { return w.void[id.giver] || w.void[id.taker] })
+	maps.DeleteFunc(w.skipped, func(stop stopover, _ bool) bool { return w.void[stop.at] })
+}
+
+// mustOutdo insists that a name goes on from beyond all that it ever truly was.
+func (w *witness) mustOutdo(next shelf.HighWater, key object.Key) {
+	for _, last := range []*object.Object{w.current[key].Object, w.retired[key]} {
+		if last != nil && (next.Version <= last.Version || next.Moves <= last.Moves+1 || !w.covers(next.Dropped, last.Dropped, true)) {
+			violate("%s goes on from %s after %s", key, brief(next), brief(last))
+		}
+	}
+}
+
+// covers reports whether a name still shuts out the IDs that it did. A recovery cannot
+// know of the dates that wrong clocks put far ahead.
+func (w *witness) covers(next, last object.Dates, recovered bool) bool {
+	return next.Covers(last) || recovered && w.clocksMisled && next.Has(last.Through)
+}
+
+// mustRemember insists that no operation that truly ran on an object can run on its revival.
+func (w *witness) mustRemember(next *object.Object) {
+	last := w.current[next.Key].Object
+	if last == nil {
+		return
+	}
+	for _, r := range last.Receipts {
+		if _, has := next.Receipt(r.ID); !has && !next.Dropped.Has(r.ID.Time()) && !w.clocksMisled {
+			violate("%s was recovered without a trace of operation %v, which could run again", next.Key, r.ID)
+		}
+	}
+}
+
+func (w *witness) mustBeGone(id object.BucketID) {
+	for _, at := range slices.Sorted(maps.Keys(w.logs)) {
+		s := w.logs[at].state
+		if !w.atlas.IsLost(at) && (s.Buckets[id] != nil || w.underWay(s, func(p *shelf.Parcel) bool {
+			return slices.ContainsFunc(p.Buckets, func(b shelf.PackedBucket) bool { return b.ID == id })
+		})) {
+			violate("bucket %v was rebuilt, and shelf %d has it", id, at)
+		}
+	}
+}
+
+// writeOff forgets the names that rebuilt buckets do not know, which must be dead.
+func (w *witness) writeOff(s *shelf.State, buckets []shelf.PackedBucket) {
+	for _, b := range buckets {
+		w.founded[b.ID.Region] = true
+	}
+	for _, key := range slices.Sorted(maps.Keys(w.current)) {
+		if !slices.ContainsFunc(buckets, func(b shelf.PackedBucket) bool { return b.ID == key.Bucket() }) {
+			continue
+		}
+		if _, unused := s.Hint(key); unused && w.alive(key) {
+			violate("a rebuilt bucket does not know %s, which lives as %s", key, brief(w.current[key]))
+		} else if unused {
+			floor := s.Buckets[key.Bucket()].HighWater
+			w.mustOutdo(floor, key)
+			w.mustRemember(&object.Object{Key: key, Dropped: floor.Dropped})
+			w.retired[key], w.unproved[key] = w.current[key].Object, true
+			delete(w.current, key)
+		}
+	}
+}
+
+// waive checks that no parcel from a live shelf still has a passed object.
+func (w *witness) waive(s *shelf.State, c *shelf.Change) {
+	for _, passed := range c.DropPassed {
+		for _, at := range slices.Sorted(maps.Keys(w.logs)) {
+			if !w.atlas.IsLost(at) && w.underWay(w.logs[at].state, func(p *shelf.Parcel) bool {
+				return slices.ContainsFunc(p.Objects, func(o *object.Object) bool { return passed == shelf.Copy{Key: o.Key, Moves: o.Moves} })
+			}) {
+				violate("shelf %d waived %s, which shelf %d is still sending", s.ID, brief(passed), at)
+			}
+		}
+		delete(w.skipped, stopover{s.ID, passed})
+	}
+	s.Apply(c)
+}

@@ -1,0 +1,253 @@
+package agent
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halden-market/fletch/internal/sim/history"
+	"github.com/halden-market/fletch/lab/load"
+	"github.com/halden-market/fletch/lab/report"
+	"github.com/halden-market/fletch/lab/rest"
+	"github.com/halden-market/fletch/lab/workload"
+)
+
+// Plan is a generator's share of a run.
+type Plan struct {
+	Run string
+	Access
+	// Layout is a workload.Layout as JSON, which unlike gob tells 0 from nothing.
+	Layout    []byte
+	Regions   []int
+	Directory load.Directory
+	NoDelays  bool
+	Rules     load.Rules
+}
+
+// Generator plays some regions' shoppers, and keeps their history in a file.
+type Generator struct {
+	agent *Agent
+
+	mu   sync.Mutex
+	work *work // nil until Prepare
+}
+
+// work is a generator that has its plan.
+type work struct {
+	plan    Plan
+	layout  *workload.Layout
+	client  *rest.Client
+	driver  *load.Driver
+	history *history.Writer
+	file    string
+	limit   int // of connections
+	tune    bool
+
+	mu      sync.Mutex
+	state   State
+	running sync.WaitGroup
+}
+
+// Stage is a step of a run. All generators finish one before any starts the next.
+type Stage int
+
+// The stages, in order.
+const (
+	Load Stage = iota + 1
+	Warm
+	Play
+	Resolve
+	Audit
+	Seal // closes the history
+)
+
+func (s Stage) String() string {
+	return [...]string{"idle", "load", "warm", "play", "resolve", "audit", "seal"}[s]
+}
+
+// Cue starts a stage.
+type Cue struct {
+	Stage Stage
+	At    time.Duration // when Play starts, on the generator's clock
+}
+
+// State is how far a generator has come.
+type State struct {
+	Stage Stage
+	Done  bool
+	Error string
+	load.Progress
+	Failures []report.Failure
+}
+
+// Prepare takes the plan. It does nothing the second time.
+func (g *Generator) Prepare(plan Plan, _ *None) error {
+	dir, err := g.agent.folder(plan.Run)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if err == nil && g.work == nil {
+		g.work, err = newWork(plan, filepath.Join(dir, "history"), g.agent.config.Tune)
+	}
+	return err
+}
+
+func newWork(plan Plan, file string, tune bool) (*work, error) {
+	w := &work{plan: plan, file: file, limit: connectionLimit(), tune: tune}
+	trust, err := plan.Trust()
+	if err == nil {
+		err = json.Unmarshal(plan.Layout, &w.layout)
+	}
+	if err == nil {
+		w.history, err = history.Create(file)
+	}
+	if err != nil {
+		return nil, err
+	}
+	w.client = rest.New(plan.Bundle.AdminToken, trust, w.limit)
+	// Some connections are always idle at the wrong proxy.
+	w.driver = load.New(load.Config{
+		System: w.client, Shoppers: w.layout.Shoppers(plan.Regions), Directory: plan.Directory,
+		History: w.history, Attempts: w.limit * 3 / 4, Delays: !plan.NoDelays, Rules: plan.Rules,
+	})
+	return w, nil
+}
+
+// connectionLimit leaves a tenth of the process's files for everything else.
+func connectionLimit() int {
+	files := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
+	return int(min(files.Cur, 1<<17)) * 9 / 10
+}
+
+// with runs a call that needs the plan.
+func (g *Generator) with(call func(*work) error) error {
+	g.mu.Lock()
+	w := g.work
+	g.mu.Unlock()
+	if w == nil {
+		return errors.New("this generator has no plan: if it has restarted, its history is lost")
+	}
+	return call(w)
+}
+
+// Now reads the clock of the generator's history.
+func (g *Generator) Now(_ None, now *time.Duration) error {
+	return g.with(func(w *work) error { *now = w.driver.Now(); return nil })
+}
+
+// Route tells the shoppers that proxies have come or gone.
+func (g *Generator) Route(directory load.Directory, _ *None) error {
+	return g.with(func(w *work) error { w.driver.Route(directory); return nil })
+}
+
+// Begin starts a stage, unless it has been started already.
+func (g *Generator) Begin(cue Cue, _ *None) error {
+	return g.with(func(w *work) error {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if cue.Stage > w.state.Stage {
+			w.state = State{Stage: cue.Stage}
+			w.running.Go(func() { w.finish(w.perform(g.agent.ctx, cue)) })
+		}
+		return nil
+	})
+}
+
+func (w *work) perform(ctx context.Context, cue Cue) error {
+	switch cue.Stage {
+	case Load:
+		return w.driver.Load(ctx)
+	case Warm:
+		return w.warm()
+	case Play:
+		if w.tune {
+			defer w.driver.Tune()()
+		}
+		return w.driver.Play(ctx, cue.At)
+	case Resolve:
+		return w.driver.Resolve(ctx)
+	case Audit:
+		return w.driver.Audit(ctx)
+	case Seal:
+		return errors.Join(w.history.Close(), w.client.Garbled())
+	}
+	return fmt.Errorf("no stage %d", int(cue.Stage))
+}
+
+func (w *work) finish(err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.state.Done = true; err != nil {
+		w.state.Error = err.Error()
+	}
+}
+
+// warm opens as many connections as each proxy's shoppers will use if a usual
+// operation takes 50 ms, and one of a sale 300 ms. With TLS a new one is costly, so
+// there are enough for a hiccup of 200 ms as well.
+func (w *work) warm() error {
+	seconds := 0.05
+	if w.plan.TLS {
+		seconds += 0.2
+	}
+	most := w.limit * 3 / 4 / (len(w.plan.Regions) * w.layout.Proxies)
+	var all errgroup.Group
+	for _, region := range w.plan.Regions {
+		usual, sales := w.layout.Demand(region)
+		for proxy, url := range w.plan.Directory[region] {
+			all.Go(func() error { return w.client.Warm(url, min(most, 8+int(seconds*usual+0.3*sales[proxy]))) })
+		}
+	}
+	return all.Wait()
+}
+
+// Poll says how far the generator has come.
+func (g *Generator) Poll(_ None, state *State) error {
+	return g.with(func(w *work) error {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		*state = w.state
+		state.Progress, state.Failures = w.driver.Progress(), w.driver.Failures()
+		return nil
+	})
+}
+
+// Samples returns a page of measurements, which is empty after the last.
+func (g *Generator) Samples(page int, samples *[]report.Sample) error {
+	return g.with(func(w *work) error {
+		if pages := w.driver.Samples(); 0 <= page && page < len(pages) {
+			*samples = pages[page]
+		}
+		return nil
+	})
+}
+
+// History returns a piece of the sealed history, which is empty after the last.
+func (g *Generator) History(offset int64, piece *[]byte) error {
+	return g.with(func(w *work) error {
+		file, err := os.Open(w.file)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Close() }()
+		*piece, err = io.ReadAll(io.NewSectionReader(file, offset, 2<<20))
+		return err
+	})
+}
+
+func (g *Generator) close() {
+	_ = g.with(func(w *work) error {
+		w.running.Wait()
+		w.client.Close()
+		return w.history.Close()
+	})
+}

@@ -1,0 +1,120 @@
+package agent
+
+import (
+	"context"
+	"io/fs"
+	"net/http"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/shell/api"
+	"github.com/halden-market/fletch/lab/report"
+	"github.com/halden-market/fletch/lab/rest"
+)
+
+// meter adds up what a proxy costs between readings, across its restarts.
+type meter struct {
+	mu   sync.Mutex
+	cost report.Cost
+	cpu  time.Duration // at the last reading
+	// counters are as the process pid last showed them.
+	pid      int
+	counters map[string]float64
+}
+
+// Measure reports what each proxy has cost since the last call.
+func (h *Host) Measure(_ None, costs *[]report.Cost) error {
+	proxies := h.all()
+	*costs = make([]report.Cost, len(proxies))
+	var all sync.WaitGroup
+	for i, p := range proxies {
+		all.Go(func() {
+			usage := p.Usage()
+			p.meter.scrape(h.agent.ctx, h.admin, p.Process, 3*time.Second)
+			(*costs)[i] = p.meter.read(p.Process, usage)
+		})
+	}
+	all.Wait()
+	return nil
+}
+
+func (h *Host) watchMemory() {
+	for tick := time.Tick(500 * time.Millisecond); h.agent.ctx.Err() == nil; <-tick {
+		for _, p := range h.all() {
+			rss := p.Usage().RSS
+			p.meter.mu.Lock()
+			p.meter.cost.PeakRSS = max(p.meter.cost.PeakRSS, rss)
+			p.meter.mu.Unlock()
+		}
+	}
+}
+
+func (m *meter) read(p *dev.Process, usage dev.Usage) report.Cost {
+	disk := sizeOf(p.Data)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	usage.CPU = max(usage.CPU, m.cpu) // a reading that failed is made up for by the next
+	cost := m.cost
+	cost.Proxy, cost.CPU, cost.PeakRSS, cost.Disk = p.Name, usage.CPU-m.cpu, max(cost.PeakRSS, usage.RSS), disk
+	m.cost, m.cpu = report.Cost{}, usage.CPU
+	return cost
+}
+
+// scrape reads the proxy's counters. If it cannot, what they have counted is
+// added at the next try, or lost with the process.
+func (m *meter) scrape(ctx context.Context, admin *rest.Admin, p *dev.Process, within time.Duration) {
+	pid := p.PID()
+	if pid == 0 || p.Paused() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	if text, err := admin.Do(ctx, http.MethodGet, p.URL+"/metrics", ""); err == nil {
+		m.count(pid, string(text))
+	}
+}
+
+func (m *meter) count(pid int, metrics string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if pid != m.pid {
+		m.pid, m.counters = pid, map[string]float64{}
+	}
+	for name, total := range map[string]*float64{
+		api.MetricWANBytes: &m.cost.WANBytes, api.MetricMoves: &m.cost.Moves, api.MetricVisits: &m.cost.Visits,
+		api.MetricMigrations: &m.cost.Migrations, api.MetricElections: &m.cost.Elections,
+	} {
+		if now := sumOf(metrics, name); now > m.counters[name] {
+			*total += now - m.counters[name]
+			m.counters[name] = now
+		}
+	}
+}
+
+// sumOf adds up a metric, over all its labels, in Prometheus's text format.
+func sumOf(metrics, name string) (sum float64) {
+	for line := range strings.Lines(metrics) {
+		if strings.HasPrefix(line, name+" ") || strings.HasPrefix(line, name+"{") {
+			fields := strings.Fields(line)
+			value, _ := strconv.ParseFloat(fields[len(fields)-1], 64)
+			sum += value
+		}
+	}
+	return sum
+}
+
+func sizeOf(dir string) (bytes int64) {
+	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil {
+			if info, err := entry.Info(); err == nil {
+				bytes += info.Size()
+			}
+		}
+		return nil // files come and go under a running proxy
+	})
+	return bytes
+}

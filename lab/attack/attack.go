@@ -1,0 +1,183 @@
+// Package attack shows whether one client can hurt the others. It starts a real
+// cluster on this machine, measures a well-behaved neighbour alone and then beside
+// an attacker, and judges the difference.
+//
+// An attack is one entry in a table, which the file of its family adds with register.
+package attack
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/lab/report"
+)
+
+// Attack is one way of misbehaving.
+type Attack struct {
+	Name  string
+	About string // one line, for the list
+	TLS   bool   // the proxies serve clients over TLS
+	// Size is the default of Target.Size. About says what it counts.
+	Size int
+	// Prepare, if set, runs before the neighbour is first measured.
+	Prepare func(context.Context, *Target) error
+	// Run attacks until its context ends, and tells Target.Count what it gets. An
+	// error before then fails the attack.
+	Run func(context.Context, *Target) error
+	// Check, if set, runs afterwards. Its error is a violation.
+	Check func(context.Context, *Target) error
+}
+
+var table []Attack
+
+func register(attacks ...Attack) { table = append(table, attacks...) }
+
+// Find returns the attacks with these names, or all if there are no names.
+func Find(names ...string) ([]Attack, error) {
+	if len(names) == 0 {
+		return slices.SortedFunc(slices.Values(table), func(a, b Attack) int { return strings.Compare(a.Name, b.Name) }), nil
+	}
+	var found []Attack
+	for _, name := range names {
+		i := slices.IndexFunc(table, func(a Attack) bool { return a.Name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("there is no attack called %q; --list shows them", name)
+		}
+		found = append(found, table[i])
+	}
+	return found, nil
+}
+
+// Options describe how an attack is played.
+type Options struct {
+	Binary, Dir      string // as for a local.Cluster
+	Regions, Proxies int
+	Rate             int           // the neighbour's operations a second, over all proxies
+	Duration         time.Duration // of each of the two measurements
+	Size             int           // replaces Attack.Size, unless 0
+	MemoryMiB        int64         // each proxy's budget
+	Progress         io.Writer
+}
+
+// aftermath is how long an election that the attack's last moment caused may take.
+const aftermath = 3 * time.Second
+
+// Play runs an attack on a new cluster. An error means that nothing could be judged.
+func Play(ctx context.Context, a Attack, o Options) (*Result, error) {
+	step := func(name string) { fmt.Fprintf(o.Progress, "%s: %s\n", a.Name, name) }
+	step("starting the cluster")
+	starting, cancel := context.WithTimeout(ctx, 3*time.Minute)
+	defer cancel()
+	cluster, err := dev.Start(starting, dev.Options{
+		Binary: o.Binary, Dir: o.Dir, Regions: o.Regions, Proxies: o.Proxies, TLS: a.TLS,
+		Args: []string{"--memory", fmt.Sprintf("%dMiB", o.MemoryMiB)},
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer cluster.Stop()
+	t, err := newTarget(cluster, a, o)
+	if err != nil {
+		return nil, err
+	}
+	defer t.Admin.Close()
+	n, err := newNeighbour(ctx, t, o.Rate)
+	if err != nil {
+		return nil, fmt.Errorf("making the neighbour's objects: %w", err)
+	}
+	defer n.close()
+	if a.Prepare != nil {
+		step("preparing")
+		if err := a.Prepare(ctx, t); err != nil {
+			return nil, fmt.Errorf("preparing: %w", err)
+		}
+	}
+
+	step("the neighbour alone")
+	r := &Result{Name: a.Name, Size: t.Size, BudgetMiB: o.MemoryMiB}
+	n.play(ctx, o.Duration/4) // opens its connections, and teaches the proxies where its objects are
+	r.Before = n.play(ctx, o.Duration)
+	step("under attack")
+	if err := r.measure(ctx, a, t, func() { r.During = n.play(ctx, o.Duration) }); err != nil {
+		return nil, err
+	}
+	if a.Check != nil {
+		if err := a.Check(ctx, t); err != nil {
+			r.violate("afterwards: %v", err)
+		}
+	}
+	r.judge()
+	return r, ctx.Err()
+}
+
+// measure runs the attack for as long as neighbour takes, and watches the proxies.
+func (r *Result) measure(ctx context.Context, a Attack, t *Target, neighbour func()) error {
+	before, err := t.Metric(ctx, elections)
+	if err != nil {
+		return err
+	}
+	stopWatching := watchMemory(t.Proxies)
+	attacking, stop := context.WithCancel(ctx)
+	defer stop()
+	ended := make(chan error, 1)
+	go func() {
+		err := a.Run(attacking, t)
+		if attacking.Err() != nil {
+			err = nil
+		}
+		ended <- err
+	}()
+	neighbour()
+	stop()
+	if err := <-ended; err != nil {
+		r.violate("the attack could not be played: %v", err)
+	}
+	time.Sleep(aftermath)
+	r.PeakRSSMiB = stopWatching() >> 20
+	r.Attacker = t.counted()
+
+	for _, p := range t.Proxies {
+		if !p.Running() {
+			r.violate("%s has died:\n%s", p.Name, p.LogTail())
+		}
+	}
+	after, err := t.Metric(ctx, elections)
+	if err != nil {
+		r.violate("the elections cannot be counted: %v", err)
+		return nil
+	}
+	r.Elections = int(after - before)
+	return nil
+}
+
+// watchMemory finds the highest RSS of any proxy until stop is called.
+func watchMemory(proxies []*dev.Process) (stop func() int64) {
+	peak := make(chan int64)
+	go func() {
+		var highest int64
+		for {
+			for _, p := range proxies {
+				highest = max(highest, p.Usage().RSS)
+			}
+			select {
+			case peak <- highest:
+				return
+			case <-time.After(100 * time.Millisecond):
+			}
+		}
+	}()
+	return func() int64 { return <-peak }
+}
+
+// NewReport begins the report of some attacks.
+func NewReport(o Options) *Report {
+	return &Report{
+		OK: true, Commit: report.Commit(), Machine: report.ThisMachine(),
+		Regions: o.Regions, Proxies: o.Proxies, Rate: o.Rate, Seconds: o.Duration.Seconds(),
+	}
+}

@@ -1,0 +1,114 @@
+package attack
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/halden-market/fletch/lab/report"
+)
+
+// tolerance is how many milliseconds an attack may add to the neighbour's p99.
+const tolerance = 100
+
+// Report has the results of some attacks.
+type Report struct {
+	OK      bool           `json:"ok"`
+	Commit  string         `json:"commit"`
+	Machine report.Machine `json:"machine"`
+	Regions int            `json:"regions"`
+	Proxies int            `json:"proxies_per_region"`
+	Rate    int            `json:"neighbour_per_s"`
+	Seconds float64        `json:"seconds"`
+	Attacks []*Result      `json:"attacks"`
+}
+
+// Result is what one attack did.
+type Result struct {
+	Name       string         `json:"name"`
+	Size       int            `json:"size,omitempty"`
+	Violations []string       `json:"violations"`
+	Elections  int            `json:"elections"`
+	Before     Spell          `json:"before"`
+	During     Spell          `json:"during"`
+	PeakRSSMiB int64          `json:"max_rss_mb"`
+	BudgetMiB  int64          `json:"budget_mb"`
+	Attacker   map[string]int `json:"attacker_got"`
+}
+
+// Spell is how the neighbour fared for a while. Operations within a region
+// are kept apart, because the long waits of remote ones would hide a delay in them.
+type Spell struct {
+	Local   Waits  `json:"local"`
+	Remote  Waits  `json:"remote"`
+	Failed  int    `json:"failed"`
+	Example string `json:"example_of_failure,omitempty"`
+}
+
+// Waits sums up some operations, each timed from when it was due.
+type Waits struct {
+	Count int           `json:"count"`
+	P50   report.Figure `json:"p50_ms"`
+	P99   report.Figure `json:"p99_ms"`
+	Max   report.Figure `json:"max_ms"`
+}
+
+func (r *Result) violate(format string, args ...any) {
+	r.Violations = append(r.Violations, fmt.Sprintf(format, args...))
+}
+
+func (r *Result) judge() {
+	if r.Elections > 0 {
+		r.violate("there were %d elections", r.Elections)
+	}
+	if r.Before.Failed > 0 {
+		r.violate("%d of the neighbour's operations failed before the attack, such as %s", r.Before.Failed, r.Before.Example)
+	}
+	if r.During.Failed > 0 {
+		r.violate("%d of the neighbour's operations failed, such as %s", r.During.Failed, r.During.Example)
+	}
+	r.compare("local", r.Before.Local, r.During.Local)
+	r.compare("remote", r.Before.Remote, r.During.Remote)
+	if r.PeakRSSMiB > r.BudgetMiB {
+		r.violate("a proxy took %d MiB, with a budget of %d", r.PeakRSSMiB, r.BudgetMiB)
+	}
+	if len(r.Attacker) == 0 {
+		r.violate("the attacker counted nothing, so it may never have reached a proxy")
+	}
+}
+
+func (r *Result) compare(class string, before, during Waits) {
+	if during.P99 > before.P99+tolerance {
+		r.violate("the p99 of the neighbour's %s operations went from %v to %v ms", class, before.P99, during.P99)
+	}
+}
+
+// Add puts a result in the report.
+func (r *Report) Add(result *Result) {
+	r.Attacks = append(r.Attacks, result)
+	r.OK = r.OK && len(result.Violations) == 0
+}
+
+func (r *Report) String() string {
+	var text strings.Builder
+	w := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, "ATTACK\tELECTIONS\tFAILED\tLOCAL P99 MS\tREMOTE P99 MS\tRSS MiB\tTHE ATTACKER GOT")
+	for _, a := range r.Attacks {
+		var got []string
+		for _, what := range slices.Sorted(maps.Keys(a.Attacker)) {
+			got = append(got, fmt.Sprintf("%s: %d", what, a.Attacker[what]))
+		}
+		fmt.Fprintf(w, "%s\t%d\t%d\t%v → %v\t%v → %v\t%d of %d\t%s\n", a.Name, a.Elections, a.During.Failed,
+			a.Before.Local.P99, a.During.Local.P99, a.Before.Remote.P99, a.During.Remote.P99,
+			a.PeakRSSMiB, a.BudgetMiB, strings.Join(got, ", "))
+	}
+	_ = w.Flush()
+	for _, a := range r.Attacks {
+		for _, violation := range a.Violations {
+			fmt.Fprintf(&text, "%s: %s\n", a.Name, violation)
+		}
+	}
+	return text.String()
+}

@@ -1,0 +1,187 @@
+// Package baselines plays Fletch's workloads against the systems that Halden could
+// use in its place: etcd and PostgreSQL.
+//
+// A peer gets the same shoppers, load driver and wide-area delays as Fletch, and
+// its history passes the same checker. It keeps the same promises: it answers
+// only what is on disks in two regions, and stores a receipt with each write.
+// Where there is a choice, the peer is favoured. docs/peers.md lists the choices.
+package baselines
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/sim/history"
+	"github.com/halden-market/fletch/lab/invariants"
+	"github.com/halden-market/fletch/lab/load"
+	"github.com/halden-market/fletch/lab/report"
+	"github.com/halden-market/fletch/lab/workload"
+)
+
+// The peers.
+const (
+	Etcd             = "etcd"
+	Postgres         = "postgres"          // one primary for the world
+	PostgresRegional = "postgres-regional" // one primary in each region
+)
+
+// ErrUnsuited says that a peer cannot play a workload and keep the promises.
+var ErrUnsuited = errors.New("unsuited to the workload")
+
+// Config says what to play, and with which programs.
+type Config struct {
+	Layout *workload.Layout
+	// Leader is the region of etcd's leader, and of the only PostgreSQL primary.
+	Leader int
+	// Etcd is etcd's program, and Postgres the folder of PostgreSQL's.
+	Etcd, Postgres string
+	// Dir is where a folder for the data is made; empty for the system's default.
+	Dir string
+}
+
+// database is a running peer, together with the application in front of it.
+type database interface {
+	// serve takes an operation from a shopper's region to the application and
+	// the answer back, delays included.
+	serve(from int, op *workload.Op) object.Outcome
+	// loaded lets it prepare for the load, once it has all the objects.
+	loaded(ctx context.Context) error
+}
+
+// Run starts a peer, plays the workload without its faults, and checks the history.
+func Run(ctx context.Context, name string, config Config) (*report.Report, error) {
+	site, err := newSite(config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	defer site.close()
+	db, err := start(ctx, name, site, config)
+	if err != nil {
+		return nil, err
+	}
+	return measure(ctx, site, db, config.Layout)
+}
+
+func start(ctx context.Context, name string, site *site, config Config) (database, error) {
+	if config.Layout.Regions < 3 {
+		return nil, errors.New("surviving the loss of a region takes at least 3")
+	}
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Minute)
+	defer cancel()
+	switch name {
+	case Etcd:
+		return startEtcd(ctx, site, config)
+	case Postgres:
+		return startPostgres(ctx, site, config, []int{config.Leader})
+	case PostgresRegional:
+		for _, phase := range config.Layout.Phases {
+			if phase.CrossEvent > 0 {
+				return nil, fmt.Errorf("%w: its checkouts span the events of two primaries", ErrUnsuited)
+			}
+		}
+		return startPostgres(ctx, site, config, allRegions(config.Layout))
+	}
+	return nil, fmt.Errorf("there is no peer %q", name)
+}
+
+func measure(ctx context.Context, site *site, db database, layout *workload.Layout) (*report.Report, error) {
+	path := filepath.Join(site.dir, "history")
+	writer, err := history.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	r := report.Begin(layout, 1)
+	driver := load.New(load.Config{
+		System: front{db}, Shoppers: layout.Shoppers(allRegions(layout)), Directory: directory(layout), History: writer, Delays: true,
+	})
+	r.Phases, err = play(ctx, driver, site, db, layout)
+	if err = errors.Join(err, writer.Close(), site.casualties()); err != nil {
+		return nil, err
+	}
+	return r, check(path, r)
+}
+
+func play(ctx context.Context, driver *load.Driver, site *site, db database, layout *workload.Layout) ([]report.Phase, error) {
+	if err := driver.Load(ctx); err != nil {
+		return nil, err
+	}
+	if err := db.loaded(ctx); err != nil {
+		return nil, err
+	}
+	const lead = 200 * time.Millisecond
+	start, costs := driver.Now()+lead, make(chan [][]report.Cost, 1)
+	go func() { costs <- site.costs(ctx, time.Now().Add(lead), &layout.Workload) }()
+	if err := driver.Play(ctx, start); err != nil {
+		return nil, err
+	}
+	phases := report.Phases(&layout.Workload, slices.Concat(driver.Samples()...))
+	for i, cost := range <-costs {
+		phases[i].Charge(cost)
+	}
+	if err := driver.Resolve(ctx); err != nil {
+		return nil, err
+	}
+	return phases, driver.Audit(ctx)
+}
+
+// check replays the history with the shop's own procedures, so it also shows
+// that those written in SQL do the same. Then it balances the books.
+func check(path string, r *report.Report) error {
+	records, err := history.Load(path)
+	if err != nil {
+		return err
+	}
+	verdict := invariants.AuditHistory(history.Pack(records, history.Options{Call: callShop, CallsUpdate: true}))
+	r.OK, r.CheckedOps, r.UnknownOps = verdict.OK(), verdict.Checked, verdict.Unknown
+	for _, violation := range verdict.Violations {
+		r.Violations = append(r.Violations, violation.String())
+	}
+	return nil
+}
+
+func allRegions(layout *workload.Layout) []int {
+	regions := make([]int, layout.Regions)
+	for i := range regions {
+		regions[i] = i
+	}
+	return regions
+}
+
+// front stands in for the proxies, as what forwards shoppers' requests at no cost.
+// Its addresses are "region/number".
+type front struct{ database }
+
+func directory(layout *workload.Layout) load.Directory {
+	addresses := make(load.Directory, layout.Regions)
+	for region := range addresses {
+		for proxy := range layout.Proxies {
+			addresses[region] = append(addresses[region], fmt.Sprintf("%d/%d", region, proxy))
+		}
+	}
+	return addresses
+}
+
+func (f front) Attempt(address string, op *workload.Op) load.Reply {
+	number, _, _ := strings.Cut(address, "/")
+	region, _ := strconv.Atoi(number)
+	reply := load.Reply{Outcome: f.serve(region, op)}
+	if reply.Status == object.Overloaded {
+		reply.RetryAfter = time.Second
+	}
+	return reply
+}
+
+// patience bounds one request to a database. It is long, because one that is cut
+// short has an unknown outcome.
+const patience = time.Minute
+
+func unknown(err error) object.Outcome {
+	return object.Outcome{Status: object.TimedOut, Detail: err.Error()}
+}

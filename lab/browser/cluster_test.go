@@ -1,0 +1,80 @@
+package browser
+
+import (
+	"context"
+	"flag"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/halden-market/fletch/examples/shop"
+	"github.com/halden-market/fletch/examples/shop/demo"
+	"github.com/halden-market/fletch/internal/dev"
+)
+
+// go test ./internal/shell/console -run RealCluster -screenshot "$PWD/docs/console.png"
+var screenshot = flag.String("screenshot", "", "run a larger cluster for longer, and save a picture of its console here")
+
+// startSale runs real proxies with the traffic of fletch dev --demo.
+func startSale(t *testing.T, regions, proxies int) *dev.Cluster {
+	binary := filepath.Join(t.TempDir(), "fletch")
+	if out, err := exec.Command("go", "build", "-o", binary, "../../../cmd/fletch").CombinedOutput(); err != nil {
+		t.Fatalf("building: %v\n%s", err, out)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+	defer cancel()
+	cluster, err := dev.Start(ctx, dev.Options{
+		Binary: binary, Dir: t.TempDir(), Regions: regions, Proxies: proxies, Modules: map[string]string{shop.Module: shop.Source},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(cluster.Stop)
+	var offices []demo.Office
+	for _, p := range cluster.Awake() {
+		offices = append(offices, demo.Office{Region: p.Region, URL: p.URL})
+	}
+	sale, err := demo.Open(ctx, cluster.Token, offices)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var playing sync.WaitGroup
+	playing.Go(func() { sale.Play(t.Context()) })
+	t.Cleanup(playing.Wait)
+	return cluster
+}
+
+func TestRealCluster(t *testing.T) {
+	findBrowser(t)
+	regions, proxies, viewer := 3, 2, "tokyo-2"
+	if *screenshot != "" {
+		regions, proxies, viewer = 14, 3, "paris-2"
+	}
+	cluster := startSale(t, regions, proxies)
+	b := openTab(t, cluster.Process(viewer).URL+"/console/#token="+cluster.Token)
+	b.awaitText("#health", "Healthy")
+	b.awaitCount("#chart .proxy", regions*proxies)
+	b.awaitCount("#chart .edge", regions*proxies-1)
+	b.awaitSparks()
+	if *screenshot != "" {
+		b.do(chromedp.EmulateViewport(1680, 980, chromedp.EmulateScale(1.25)), chromedp.Reload())
+		time.Sleep(10 * time.Second)
+	}
+	b.await(`document.querySelector("#hot button")`)
+	b.do(chromedp.Click(chromedp.CSS("#hot button")))
+	b.awaitText("#found", "Held by")
+	b.awaitText("#found li", viewer)
+	b.awaitCount("#chart .holder", 1)
+	if *screenshot != "" {
+		b.photograph(*screenshot)
+	}
+
+	victim := cluster.Process("seoul-2")
+	victim.Kill()
+	b.awaitText("#trouble", victim.Name+" is")
+	b.awaitCount("#chart .proxy.down", 1)
+}

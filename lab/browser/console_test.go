@@ -1,0 +1,141 @@
+package browser
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/dev/world"
+	"github.com/halden-market/fletch/internal/shell/api"
+	"github.com/halden-market/fletch/internal/shell/console"
+	"github.com/halden-market/fletch/internal/shell/pki"
+)
+
+// stage stands behind the real API, to show the console states that a real
+// cluster passes through too quickly, or is too large to reach in a test.
+type stage struct {
+	api.Backend
+	atlas      *atlas.Atlas
+	survey     *atlas.ClusterStatus
+	parents    map[object.ProxyID]object.ProxyID
+	token      string
+	leaderless atomic.Bool
+}
+
+func newStage(regions []string, size int) *stage {
+	s := &stage{atlas: &atlas.Atlas{Version: 1}, survey: &atlas.ClusterStatus{Leader: 1, Settled: true}, parents: map[object.ProxyID]object.ProxyID{}}
+	secret, token := pki.NewToken("viewer", atlas.ScopeRead, nil, 0)
+	s.token, s.atlas.Tokens = secret, []atlas.Token{token}
+	for r, region := range regions {
+		first, parent := object.ProxyID(r*size+1), 0
+		for earlier := range r {
+			if world.Between(region, regions[earlier]) < world.Between(region, regions[parent]) {
+				parent = earlier
+			}
+		}
+		for i := range object.ProxyID(size) {
+			s.add(fmt.Sprint(region, "-", i+1), region, object.ShelfID(len(regions)*size))
+			s.parents[first+i] = first
+		}
+		s.atlas.Regions[r].Parent, s.parents[first] = atlas.RegionID(parent), object.ProxyID(parent*size+1)
+	}
+	delete(s.parents, 1)
+	s.survey.Shelves[size].Hot = []atlas.HotObject{{Key: "stock/1", Rate: 400, Demand: []atlas.Demand{{Region: 0, Rate: 300}, {Region: 2, Rate: 100}}}}
+	return s
+}
+
+func (s *stage) add(name, region string, shelves object.ShelfID) {
+	_ = s.atlas.Do(atlas.Command{Join: &atlas.JoinRequest{Name: name, Region: region, PublicKey: []byte(name)}})
+	p := s.atlas.Named(name)
+	id, voters := object.ShelfID(p.ID), []object.ProxyID{p.ID}
+	s.atlas.Shelves = append(s.atlas.Shelves, atlas.Shelf{ID: id, Region: p.Region, Home: p.ID, State: atlas.Open, Voters: voters})
+	s.survey.Shelves = append(s.survey.Shelves, atlas.ShelfStatus{Holder: p.ID, ShelfReport: atlas.ShelfReport{
+		ID: id, Healthy: voters, Objects: 100, Moves: []atlas.Move{{To: id%shelves + 1, Objects: 2}},
+	}})
+}
+
+func (s *stage) Atlas() *atlas.Atlas                        { return s.atlas }
+func (s *stage) Parents() map[object.ProxyID]object.ProxyID { return s.parents }
+func (s *stage) Stats() node.Stats                          { return node.Stats{Ready: true} }
+
+func (s *stage) Status(time.Duration) *atlas.ClusterStatus {
+	if s.leaderless.Load() {
+		return nil
+	}
+	return s.survey
+}
+
+func (s *stage) Where(key object.Key, _ time.Duration) node.Location {
+	return node.Location{Status: object.Succeeded, Exists: key == "stock/1", Moves: 7, Path: []object.ProxyID{2, 1, 4}}
+}
+
+func (s *stage) serve(t *testing.T) (url string, stop func()) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := api.New(api.Config{Backend: s, Self: 2, Console: console.Handler()})
+	go func() { _ = server.Serve(listener) }()
+	stop = func() { _ = server.Shutdown(context.Background()) }
+	t.Cleanup(stop)
+	return "http://" + listener.Addr().String(), stop
+}
+
+func TestSignInAndFollowArrows(t *testing.T) {
+	s := newStage([]string{"osaka", "frankfurt", "<img src=x>"}, 3)
+	url, _ := s.serve(t)
+	b := openTab(t, url)
+	b.await("signin.open")
+	b.enter("#token", "fletch_wrong")
+	b.await("signin.open && refusal.textContent")
+	b.enter("#token", s.token)
+	b.awaitText("#health", "Healthy")
+	b.awaitCount("#chart .proxy", 9)
+	b.awaitCount("#chart .edge", 8)
+	b.awaitText("#regions", "<img src=x>")
+	b.awaitSparks()
+
+	b.awaitText("#hot", "osaka 75%")
+	b.do(chromedp.Click(chromedp.CSS("#hot button")))
+	b.awaitText("#found", "Held by frankfurt-1 after 7 moves")
+	b.awaitCount("#chart .arrow", 2)
+	b.awaitCount("#chart .want", 2)
+
+	b.enter("#key", "cart/9@osaka")
+	b.awaitText("#found", "no such object")
+	b.enter("#key", "not a key?")
+	b.awaitCount("#found .bad", 1)
+	b.awaitCount("#chart .arrow", 0)
+}
+
+func TestTroubleInTheWholeWorld(t *testing.T) {
+	var regions []string
+	for _, region := range world.Regions() {
+		regions = append(regions, region.Name)
+	}
+	s := newStage(regions, 10)
+	s.atlas.Named("paris-2").State = atlas.Down
+	s.survey.Shelves[71].Holder = 0
+	s.survey.Shelves[4].Short, s.survey.Shelves[4].Healthy = true, nil
+	url, stop := s.serve(t)
+	b := openTab(t, url+"/console/#token="+s.token)
+	b.awaitText("#health", "In trouble")
+	b.await(`!location.href.includes("token")`)
+	b.awaitCount("#chart .proxy", 400)
+	b.awaitCount("#chart .proxy.down", 1)
+	for _, trouble := range []string{"paris-2 is down", "Shelf 72 in paris is stranded", "Shelf 5 in osaka has 0 of 1 replicas"} {
+		b.awaitText("#trouble", trouble)
+	}
+	s.leaderless.Store(true)
+	b.awaitText("#trouble", "out of reach")
+	stop()
+	b.awaitText("#health", "No answer")
+}

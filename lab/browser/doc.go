@@ -1,0 +1,2 @@
+// Package browser tests the pages that Fletch serves, in a real browser.
+package browser

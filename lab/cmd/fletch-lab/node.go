@@ -1,0 +1,86 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halden-market/fletch/lab/agent"
+	"github.com/halden-market/fletch/lab/split"
+)
+
+const secretVariable = "FLETCH_LAB_SECRET"
+
+type nodeFlags struct {
+	runFlags
+	split.Plan
+	index int
+}
+
+func init() {
+	var flags nodeFlags
+	command := &cobra.Command{
+		Use:   "node WORKLOAD.json --index I --machines N --hosts PATTERN",
+		Short: "Be one machine of a run that is split over many",
+		Long: `Node is run split over machines. Give every machine the same command but for
+--index, in any order, with one secret in ` + secretVariable + `.
+
+Machine 0 conducts: it checks the history, writes the report, and needs the most
+memory. The next --generators machines make the load, and the rest run the
+proxies. All of them exit when the run is over. A proxies' machine may be cut
+off, restarted with the same command, or lost. See docs/lab.md.`,
+		Example: `  # 1 conductor, 10 generators, and 400 machines of one proxy each, named lab-0 to lab-410
+  export ` + secretVariable + `=...
+  fletch-lab node workloads/peak.json --index $I --machines 411 --generators 10 --hosts lab-%d --report peak.json`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error { return flags.run(command, args[0]) },
+	}
+	set := command.Flags()
+	set.IntVar(&flags.index, "index", 0, "this machine's number, from 0")
+	set.IntVar(&flags.Machines, "machines", 0, "number of machines in all")
+	set.StringVar(&flags.Hosts, "hosts", "", "the machines' names: a pattern with %d for the index, or a list of HOST[:PORT] with commas")
+	set.IntVar(&flags.Generators, "generators", 0, "machines that only make load; with 0, each region's first machine makes its load")
+	set.IntVar(&flags.Port, "port", 7000, "the lab's port on each machine; its proxies take the ports after it")
+	flags.add(command, true)
+	_ = command.MarkFlagRequired("index")
+	_ = command.MarkFlagRequired("hosts")
+	root.AddCommand(command)
+}
+
+func (f *nodeFlags) run(command *cobra.Command, path string) (err error) {
+	secret, err := agent.NewSecret(os.Getenv(secretVariable))
+	if err != nil {
+		return fmt.Errorf("%s: %w", secretVariable, err)
+	}
+	cast, err := f.Cast(f.regions, f.proxies)
+	switch {
+	case err != nil:
+		return err
+	case f.index < 0 || f.index >= cast.Size():
+		return fmt.Errorf("--index must be from 0 to %d", cast.Size()-1)
+	case f.index > 0:
+		return f.serve(command, cast, secret)
+	}
+	troupe := cast.Dial(secret)
+	defer func() { troupe.Dismiss(err != nil) }()
+	troupe.Reassure(command.Context())
+	config, err := f.config(command, path)
+	if err != nil {
+		return err
+	}
+	config.Machines, config.Generators = troupe.Machines, troupe.Generators
+	return f.conduct(command, config)
+}
+
+func (f *nodeFlags) serve(command *cobra.Command, cast *split.Cast, secret *agent.Secret) (err error) {
+	listener, err := secret.Listen(cast.ListenAddr(f.index))
+	if err != nil {
+		return errors.Join(err, errors.New("is an earlier run's fletch-lab still there?"))
+	}
+	f.station.Shared = cast.Generates(f.index)
+	here := agent.New(f.station)
+	defer func() { closeStation(command, here, err != nil) }()
+	return here.Serve(command.Context(), listener, f.patience)
+}

@@ -1,0 +1,156 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/lab/agent"
+	"github.com/halden-market/fletch/lab/fleet"
+	"github.com/halden-market/fletch/lab/report"
+	"github.com/halden-market/fletch/lab/runner"
+	"github.com/halden-market/fletch/lab/workload"
+)
+
+func init() {
+	var flags runFlags
+	command := &cobra.Command{
+		Use:   "run WORKLOAD.json",
+		Short: "Play a workload against a cluster on this machine, and check every answer",
+		Long: `Run starts a cluster of real proxies, loads the workload's objects, plays its
+phases and faults through the public API, reads everything back and checks the
+whole history. It exits with 0 only if every promise held. See docs/lab.md.`,
+		Example: `  fletch-lab run workloads/peak.json --regions 10 --proxies 4 --scale 0.1 --report peak.json
+  fletch-lab run workloads/hot-block.json --regions 10 --proxies 4 --scale 0.1 --profile holder-of-event:19960`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error { return runHere(command, args[0], &flags) },
+	}
+	flags.add(command, false)
+	root.AddCommand(command)
+}
+
+func runHere(command *cobra.Command, path string, flags *runFlags) (err error) {
+	config, err := flags.config(command, path)
+	if err != nil {
+		return err
+	}
+	var ports dev.Ports
+	defer ports.Release()
+	flags.station.Shared = true
+	here := agent.New(flags.station)
+	defer func() { closeStation(command, here, err != nil && command.Context().Err() == nil) }()
+	config.Machines = []*fleet.Machine{{Link: here.Link(), Host: "127.0.0.1", Port: ports.Take}}
+	config.Generators = []*agent.Link{here.Link()}
+	return flags.conduct(command, config)
+}
+
+func closeStation(command *cobra.Command, s *agent.Agent, failed bool) {
+	if dir := s.Close(failed); dir != "" {
+		command.PrintErrln("the logs and the history are in", dir)
+	}
+}
+
+// runFlags describe a run, on one machine or on many.
+type runFlags struct {
+	regions, proxies int
+	adjust           workload.Adjustment
+	placement        string
+	settings         atlas.Settings
+	hotFirst         bool
+	tls, noDelays    bool
+	patience         time.Duration
+	report           string
+	profile          runner.Profile
+	station          agent.Config
+}
+
+func (f *runFlags) add(command *cobra.Command, tls bool) {
+	f.settings, f.station.Tune = atlas.DefaultSettings(), true
+	set := command.Flags()
+	set.SortFlags = false
+	set.IntVar(&f.regions, "regions", 40, "number of regions, from the start of world.json")
+	set.IntVar(&f.proxies, "proxies", 10, "proxies in each region")
+	addAdjustment(set, &f.adjust)
+	set.StringVar(&f.report, "report", "", "write the report to this JSON `file`")
+	set.StringVar(&f.placement, "placement", "adaptive", "adaptive or pull")
+	set.IntVar(&f.settings.Replicas, "replicas", f.settings.Replicas, "voters per shelf")
+	set.DurationVar(&f.settings.Receipts, "receipts", f.settings.Receipts, "how long receipts are kept")
+	set.BoolVar(&f.hotFirst, "hot-first", false, "name the seat block first, so that it carries the receipts")
+	set.BoolVar(&f.tls, "tls", tls, "use TLS between shoppers and proxies too")
+	set.BoolVar(&f.noDelays, "no-delays", false, "add none of the world's delays, for a network that has its own")
+	set.StringVar(&f.profile.Proxy, "profile", "", "profile this `proxy` (a name, root or holder-of-event:E), into files beside the report")
+	set.IntVar(&f.profile.Phase, "profile-phase", 0, "the phase to profile, from 1 (default the last)")
+	set.DurationVar(&f.patience, "patience", 5*time.Minute, "how long to wait for machines to appear, and for the cluster to settle")
+	set.StringVar(&f.station.Binary, "fletch", "", "the fletch `program` (default the one beside this program, or in PATH)")
+	set.StringVar(&f.station.Dir, "dir", "", "make the run's folder in this one (default the temporary folder)")
+	set.BoolVar(&f.station.Keep, "keep", false, "leave the run's folder behind, with data, logs and history")
+}
+
+// config lacks only the machines.
+func (f *runFlags) config(command *cobra.Command, path string) (config runner.Config, err error) {
+	layout, err := f.layout(path)
+	if err != nil {
+		return config, err
+	}
+	bundle, err := f.bundle()
+	if err != nil {
+		return config, err
+	}
+	f.profile.Files = strings.TrimSuffix(cmp.Or(f.report, "profile"), ".json")
+	return runner.Config{
+		Layout: layout, Access: agent.Access{Bundle: *bundle, TLS: f.tls}, NoDelays: f.noDelays,
+		Patience: f.patience, Profile: f.profile, Progress: command.ErrOrStderr(),
+	}, nil
+}
+
+func (f *runFlags) layout(path string) (*workload.Layout, error) {
+	w, err := readAdjusted(path, f.adjust)
+	if err != nil {
+		return nil, err
+	}
+	layout, err := w.Lay(f.regions, f.proxies)
+	if err == nil {
+		layout.HotFirst = f.hotFirst
+	}
+	return layout, err
+}
+
+func (f *runFlags) bundle() (*dev.Bundle, error) {
+	if err := f.parseSettings(); err != nil {
+		return nil, err
+	}
+	return dev.NewBundle(f.settings)
+}
+
+func (f *runFlags) parseSettings() error {
+	var known bool
+	if f.settings.Placement, known = map[string]atlas.Placement{"adaptive": atlas.Adaptive, "pull": atlas.Pull}[f.placement]; !known {
+		return fmt.Errorf("no placement %q: try adaptive or pull", f.placement)
+	}
+	return nil
+}
+
+func (f *runFlags) conduct(command *cobra.Command, config runner.Config) error {
+	r, err := runner.Run(command.Context(), config)
+	if err != nil {
+		return err
+	}
+	return f.deliver(command, r)
+}
+
+func (f *runFlags) deliver(command *cobra.Command, r *report.Report) error {
+	_, err := fmt.Fprint(command.OutOrStdout(), r)
+	if f.report != "" {
+		err = errors.Join(err, r.Write(f.report))
+	}
+	if !r.OK {
+		err = errors.Join(err, fmt.Errorf("the run failed, with %d violations", len(r.Violations)))
+	}
+	return err
+}

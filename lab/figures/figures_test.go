@@ -1,0 +1,100 @@
+package figures
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"encoding/xml"
+	"io/fs"
+	"os"
+	"strings"
+	"testing"
+	"testing/fstest"
+
+	"github.com/halden-market/fletch/lab/baselines"
+	"github.com/halden-market/fletch/lab/report"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestThePageIsUpToDate(t *testing.T) {
+	repository := os.DirFS("../..")
+	made, err := Make(repository)
+	check(t, err)
+	committed, err := fs.Glob(repository, PlotsPath+"/*")
+	check(t, err)
+	for name := range made {
+		committed = append(committed, name)
+	}
+	for _, name := range committed {
+		if text, _ := fs.ReadFile(repository, name); !bytes.Equal(text, made[name]) {
+			t.Fatalf("%s is out of date: run `make figures`", name)
+		}
+	}
+}
+
+func run(proxies int, cpu, p99 report.Figure) *report.Report {
+	return &report.Report{OK: true, Run: report.Run{Workload: "peak", Regions: 10, Proxies: proxies / 10}, Phases: []report.Phase{{
+		CPUUsPerOp: cpu, Classes: map[string]report.Class{"regional_checkout": {Count: 1, P99Ms: p99}},
+	}}}
+}
+
+func file(t *testing.T, content any) *fstest.MapFile {
+	data, err := json.Marshal(content)
+	check(t, err)
+	return &fstest.MapFile{Data: data}
+}
+
+func packed(t *testing.T, f *fstest.MapFile) *fstest.MapFile {
+	var out bytes.Buffer
+	w := gzip.NewWriter(&out)
+	_, err := w.Write(f.Data)
+	check(t, err)
+	check(t, w.Close())
+	return &fstest.MapFile{Data: out.Bytes()}
+}
+
+func TestEveryReportShowsAndAWrongOneHasNoSpeed(t *testing.T) {
+	wrong := run(100, 777, 888)
+	wrong.OK, wrong.Violations = false, []string{"a seat was sold twice"}
+	made, err := Make(fstest.MapFS{
+		TemplatePath:                           {Data: []byte(`{{.Scaling "m" "peak"}}{{.Show "m"}} Quoted: {{(.Run "m/peak-40").Last.CPUUsPerOp}}`)},
+		"reports/m/README.md":                  {Data: []byte("# Title\nSee [that](peak-40.json).")},
+		"reports/m/peak-40.json":               file(t, run(40, 100, 31)),
+		"reports/m/peak-100.json":              file(t, wrong),
+		"reports/m/peak-1000-1.json.gz":        packed(t, file(t, run(1000, 200, report.Never()))),
+		"reports/m/peak-1000-2.json":           file(t, run(1000, 300, 1234)),
+		"reports/m/peak-1000-no-express-2.txt": {Data: []byte("a summary\n")},
+		"reports/m/peak-400-no-express-2.json": file(t, run(400, 150, 50)),
+		"reports/m/peak-40-no-express.json":    file(t, run(40, 150, 50)),
+		"reports/m/peak-40-pull.json":          file(t, run(40, 900, 50)),
+		"reports/forgotten/peak.json": file(t, baselines.Compare([]baselines.Entry{
+			{System: baselines.Fletch, Report: run(40, 100, 30)}, {System: "rival", Report: run(40, 50, 60)},
+		})),
+	})
+	check(t, err)
+	page := string(made[PagePath])
+	for _, want := range []string{
+		"[that](../reports/m/peak-40.json)", "**31.0**", "**endless**", "**1,234**", "a seat was sold twice", "a summary",
+		"Quoted: 100", "## More: reports/forgotten", "**50.0 (0.50×)**", "| 60.0 (2.00×) |",
+	} {
+		if !strings.Contains(page, want) {
+			t.Errorf("the page lacks %q:\n%s", want, page)
+		}
+	}
+	if strings.Contains(page, "777") || strings.Contains(page, "888") {
+		t.Error("a run that failed has figures")
+	}
+
+	// The axis goes up to 300, and the line through the worse of the runs at 1,000.
+	plot := made[PlotsPath+"/m-cpu-by-size.svg"]
+	check(t, xml.Unmarshal(plot, new(struct{})))
+	if bytes.Count(plot, []byte("<circle")) != 5 || !bytes.Contains(plot, []byte(`"60,182 620,34"`)) || !bytes.Contains(plot, []byte(">peak no-express<")) {
+		t.Errorf("the plot is:\n%s", plot)
+	}
+}

@@ -1,0 +1,253 @@
+// Package load sends shoppers' operations to a system under test, and measures
+// and records every one of them.
+//
+// The load is open loop: an operation is sent when it is due, whatever became of
+// the earlier ones, and its wait runs from then until its final answer. Retries,
+// waits for a connection and the generator's own lateness are all part of it.
+package load
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/sim/history"
+	"github.com/halden-market/fletch/lab/report"
+	"github.com/halden-market/fletch/lab/workload"
+)
+
+// System is what is being tested: Fletch, or a peer.
+type System interface {
+	// Attempt sends an operation once, to one address of the Directory, and waits
+	// for the answer. It is called from many goroutines, also for the same
+	// operation, must not change the operation, and must return in the end.
+	Attempt(address string, op *workload.Op) Reply
+}
+
+// Interruptible is a System whose attempts can be given up, to free their connections.
+type Interruptible interface {
+	System
+	// AttemptUntil is Attempt, but returns soon after the context has ended. An
+	// attempt that is overdue will probably hang, and should yield to others.
+	AttemptUntil(ctx context.Context, address string, op *workload.Op, overdue bool) Reply
+}
+
+// Reply is the answer to one attempt. A broken connection is object.TimedOut,
+// and one that could not be made is object.Unavailable.
+type Reply struct {
+	object.Outcome
+	RetryAfter time.Duration
+	// Queued is how long the attempt stood in line for the connection that it used.
+	Queued time.Duration
+}
+
+// Config is what a Driver starts from.
+type Config struct {
+	System    System
+	Shoppers  *workload.Shoppers
+	Directory Directory
+	// History gets a record of every operation, unless it is nil.
+	History *history.Writer
+	// Attempts is the most that may be under way at once; 0 means no limit.
+	Attempts int
+	// Delays adds the world's round trip when a shopper turns to another region.
+	Delays bool
+	// Rules are those of the contract if zero.
+	Rules Rules
+}
+
+// Rules say how a shopper retries.
+type Rules struct {
+	Silence  time.Duration // before another proxy is tried as well
+	Avoid    time.Duration // how long a failed proxy is left alone
+	Patience time.Duration // before giving up
+
+	loyal bool // never turn to another proxy
+}
+
+// Driver plays some regions' shoppers. Call Load, Play, Resolve and Audit in that
+// order, and each on all drivers of a run before the next on any.
+type Driver struct {
+	config     Config
+	origin     time.Time
+	routes     routes
+	budget     *budget
+	workerPool workerPool
+	// scribe notes measurements and records.
+	scribe participant
+	// These pace the retries after a 429, and the other late ones.
+	throttledValve, lateValve participant
+	// lag is how late the newest first attempt was.
+	lag atomic.Int64
+	// flying counts the operations that have an attempt open or may make one.
+	flying sync.WaitGroup
+
+	offered, answered, chores atomic.Int64
+	// interrupted counts the attempts that lost their connections to others.
+	interrupted atomic.Int64
+
+	mu        sync.Mutex
+	samples   [][]report.Sample
+	checkouts Histogram
+	unknown   []*workload.Op
+	failures  map[object.Status]report.Failure
+}
+
+// New makes a driver.
+func New(config Config) *Driver {
+	if config.Rules == (Rules{}) {
+		config.Rules = Rules{Silence: time.Second, Avoid: 2 * time.Second, Patience: report.Patience}
+	}
+	d := &Driver{config: config, origin: time.Now(), workerPool: newWorkerPool(), budget: newBudget(config.Attempts, config.Shoppers)}
+	d.failures = map[object.Status]report.Failure{}
+	d.throttledValve.pace = d.retryPace
+	d.lateValve.pace = d.retryPace
+	d.routes.avoid = config.Rules.Avoid
+	d.Route(config.Directory)
+	return d
+}
+
+// Now reads the monotonic clock that dates the driver's records.
+func (d *Driver) Now() time.Duration { return time.Since(d.origin) }
+
+// Route tells the shoppers of a new directory.
+func (d *Driver) Route(directory Directory) { d.routes.set(directory) }
+
+// Load creates the shoppers' objects, each through its own proxy.
+func (d *Driver) Load(ctx context.Context) error {
+	rules := d.choreRules()
+	rules.loyal = true
+	return d.atEveryProxy(ctx, 16, rules, d.config.Shoppers.Stock)
+}
+
+// Audit reads every object that the shoppers' regions have.
+func (d *Driver) Audit(ctx context.Context) error {
+	return d.atEveryProxy(ctx, 16, d.choreRules(), d.config.Shoppers.Inventory)
+}
+
+func (d *Driver) choreRules() Rules {
+	rules := d.config.Rules
+	rules.Patience *= 2
+	return rules
+}
+
+// atEveryProxy sends each proxy its operations, some at a time. All must succeed.
+func (d *Driver) atEveryProxy(ctx context.Context, width int, rules Rules, ops func(region, proxy int) iter.Seq[*workload.Op]) error {
+	all, ctx := errgroup.WithContext(ctx)
+	for _, region := range d.config.Shoppers.Own() {
+		for proxy := range d.config.Shoppers.Proxies {
+			queue := make(chan *workload.Op, width)
+			all.Go(func() error { return feed(ctx, queue, ops(region, proxy)) })
+			for range width {
+				all.Go(func() error { return d.work(ctx, queue, rules) })
+			}
+		}
+	}
+	defer d.flying.Wait()
+	return all.Wait()
+}
+
+func feed(ctx context.Context, queue chan<- *workload.Op, ops iter.Seq[*workload.Op]) error {
+	defer close(queue)
+	for op := range ops {
+		select {
+		case queue <- op:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (d *Driver) work(ctx context.Context, queue <-chan *workload.Op, rules Rules) error {
+	for op := range queue {
+		if end := d.await(ctx, op, rules); end.status != object.Succeeded {
+			return fmt.Errorf("could not %v %s; the last answer was %q", op.Kind, op.Keys[0], end.detail)
+		}
+		d.chores.Add(int64(len(op.Keys)))
+	}
+	return nil
+}
+
+func (d *Driver) await(ctx context.Context, op *workload.Op, rules Rules) ending {
+	ended := make(chan ending, 1)
+	d.fly(ctx, op, d.Now(), rules, func(_ *flight, end ending) { ended <- end })
+	return <-ended
+}
+
+// stragglerTime is how long after its last attempt a write may still take effect: a
+// proxy's default timeout of 10 s, and the life of what it has sent by then.
+const stragglerTime = 15 * time.Second
+
+// Resolve sends each write whose outcome is unknown again, with its ID, to learn
+// that outcome, for as long as that teaches it anything. What stays unknown is left
+// to the checker, and given time to end first: the final read takes seconds, and its
+// sums only agree if nothing is written meanwhile.
+func (d *Driver) Resolve(ctx context.Context) error {
+	unknown := d.takeUnknown()
+	for width := 2048; len(unknown) > 0; width = max(width/8, 32) {
+		before := len(unknown)
+		if unknown = d.resend(ctx, unknown, width); len(unknown) == before {
+			select {
+			case <-time.After(stragglerTime):
+			case <-ctx.Done():
+			}
+			break
+		}
+	}
+	return ctx.Err()
+}
+
+// resend tries writes again, some at a time, and returns those that are still unknown.
+func (d *Driver) resend(ctx context.Context, ops []*workload.Op, width int) (unknown []*workload.Op) {
+	limited, cancel := context.WithTimeout(ctx, d.choreRules().Patience)
+	defer cancel()
+	var all errgroup.Group
+	all.SetLimit(width)
+	for _, op := range ops {
+		if limited.Err() != nil {
+			unknown = append(unknown, op)
+		} else {
+			all.Go(func() error { d.await(limited, op, d.config.Rules); return nil })
+		}
+	}
+	_ = all.Wait()
+	return append(unknown, d.takeUnknown()...)
+}
+
+// takeUnknown waits for all attempts to end, and hands over the writes that none settled.
+func (d *Driver) takeUnknown() (unknown []*workload.Op) {
+	d.flying.Wait()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	unknown, d.unknown = d.unknown, nil
+	return unknown
+}
+
+// land takes the record of an operation that will get no more answers.
+func (d *Driver) land(op *workload.Op, record *history.Record) {
+	defer d.flying.Done()
+	if status := record.Outcome.Status; !op.IsRead() && !status.Ran() && !status.Refused() {
+		d.mu.Lock()
+		d.unknown = append(d.unknown, op)
+		d.mu.Unlock()
+	}
+	if d.config.History == nil {
+		return
+	}
+	if op.Kind != workload.Audit {
+		record.Shrink()
+	}
+	d.config.History.Write(record)
+}
+
+func newID() object.OpID {
+	return object.NewOpID(object.Millis(time.Now().UnixMilli()), rand.Uint64(), rand.Uint64())
+}

@@ -1,0 +1,283 @@
+package load
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/dev/world"
+	"github.com/halden-market/fletch/internal/sim/history"
+	"github.com/halden-market/fletch/lab/workload"
+)
+
+const (
+	// maxOpen bounds one operation's attempts that are waiting for an answer.
+	maxOpen = 4
+	// The first quickTries follow a failure at once, and later ones after breather.
+	quickTries = 4
+	breather   = 100 * time.Millisecond
+)
+
+// flight is one operation, from when it is due until its last attempt is over.
+//
+// It has no goroutine of its own: an overloaded sale leaves hundreds of thousands
+// waiting. Each attempt borrows one, and one timer decides when the next starts.
+// Attempts stay open, so that late answers are checked too, unless another needs
+// the connection: see share.
+type flight struct {
+	*Driver
+	ctx   context.Context
+	op    *workload.Op
+	rules Rules
+	due   time.Duration
+	// ended is called once, under mu, when the shopper stops waiting.
+	ended func(*flight, ending)
+
+	mu     sync.Mutex
+	record history.Record
+	timer  *time.Timer
+	target *endpoint // of the newest attempt
+	turns  int       // times that it turned to another proxy
+	stay   bool      // the next attempt goes to target again
+	// notBefore honours Retry-After.
+	notBefore           time.Duration
+	left                time.Duration // when the first attempt did
+	open                []*try        // the attempts that are not over
+	attempts, throttled int
+	unsure              bool   // some attempt may have taken effect
+	detail              string // of the newest failure
+	heldBack            bool   // the generator kept some attempt waiting
+	over                bool
+}
+
+// ending is how the wait for an operation ended.
+type ending struct {
+	status object.Status // a refusal only if every attempt was refused
+	detail string
+	at     time.Duration
+}
+
+// fly starts an operation, and lends its goroutine to the first attempt.
+func (d *Driver) fly(ctx context.Context, op *workload.Op, due time.Duration, rules Rules, ended func(*flight, ending)) {
+	f := &flight{Driver: d, ctx: ctx, op: op, rules: rules, due: due, ended: ended}
+	if f.unsure = op.ID != (object.OpID{}); !f.unsure && !op.IsRead() {
+		op.ID = newID()
+	}
+	d.flying.Add(1)
+	now := d.Now()
+	f.mu.Lock()
+	f.record, f.left = history.Begin(&op.Operation, now), now
+	f.timer = time.AfterFunc(rules.Silence, f.wake)
+	first := f.aim(now)
+	if op.Duplicate {
+		second := &try{to: d.routes.turn(op.Region, 1, first.to, now), ready: now}
+		f.open = append(f.open, second)
+		go f.start(second)
+	}
+	f.mu.Unlock()
+	f.start(first)
+}
+
+// aim opens an attempt, and chooses its proxy.
+func (f *flight) aim(now time.Duration) *try {
+	switch {
+	case f.target == nil:
+		f.target = f.routes.usual(f.op, f.rules.loyal, now)
+	case !f.stay && !f.rules.loyal:
+		f.turns++
+		f.target = f.routes.turn(f.op.Region, f.turns, f.target, now)
+	}
+	f.stay = false
+	f.attempts++
+	t := &try{to: f.target, ready: now}
+	if f.attempts > 1 {
+		t.overdue = now-f.due >= f.rules.Silence
+		t.late = now-f.due >= stuckAfter
+	}
+	f.open = append(f.open, t)
+	return t
+}
+
+// queued counts the open attempts that have yet to depart.
+func (f *flight) queued() (n int) {
+	for _, t := range f.open {
+		if !t.departed {
+			n++
+		}
+	}
+	return n
+}
+
+// supersede offers the connections of the attempts under way to any that lack one.
+func (f *flight) supersede() {
+	for _, t := range f.open {
+		if t.interrupt != nil {
+			t.share.supersede(t)
+		}
+	}
+}
+
+// start sends an attempt as soon as it has a slot.
+func (f *flight) start(t *try) {
+	t.share = f.budget.shareFor(f.op)
+	t.share.admit(t, f.Now, func(waited bool) { f.depart(t, waited) })
+}
+
+// depart makes an attempt that has its slot.
+func (f *flight) depart(t *try, waited bool) {
+	now, ctx := f.Now(), context.Background()
+	f.mu.Lock()
+	needless := f.over && (waited || f.attempts > 1)
+	if !f.over {
+		f.wakeAt(now+f.rules.Silence, now)
+		f.heldBack = f.heldBack || now-t.ready > breather
+	}
+	if waited && f.attempts == 1 {
+		f.left = now
+	}
+	if _, ok := f.config.System.(Interruptible); ok {
+		ctx, t.interrupt = context.WithCancel(ctx)
+	}
+	t.departed, t.left = true, now
+	f.mu.Unlock()
+
+	reply := Reply{Outcome: object.Outcome{Status: object.Unavailable}}
+	if !needless {
+		reply = f.send(ctx, t.to, t.overdue)
+	}
+	f.hear(t, reply, ctx.Err() != nil && !reply.Status.Ran())
+}
+
+func (f *flight) send(ctx context.Context, to *endpoint, overdue bool) (reply Reply) {
+	var oneWay time.Duration
+	if f.config.Delays {
+		oneWay = world.RTT(f.op.Region, to.region) / 2
+	}
+	time.Sleep(oneWay)
+	if system, ok := f.config.System.(Interruptible); ok {
+		reply = system.AttemptUntil(ctx, to.address, f.op, overdue)
+	} else {
+		reply = f.config.System.Attempt(to.address, f.op)
+	}
+	if status := reply.Status; status.Ran() || status == object.Overloaded {
+		to.trust(f.Now())
+	} else if ctx.Err() == nil {
+		f.routes.suspect(to, f.rules.Silence, f.Now())
+	}
+	time.Sleep(oneWay)
+	return reply
+}
+
+func (f *flight) hear(t *try, reply Reply, interrupted bool) {
+	now := f.Now()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	t.share.release(t)
+	f.open = slices.DeleteFunc(f.open, func(other *try) bool { return other == t })
+	f.record.Answer(reply.Outcome, now)
+	f.unsure = f.unsure || !reply.Status.Refused()
+	f.heldBack = f.heldBack || interrupted || reply.Queued > breather
+	switch {
+	case interrupted: // no failure of the proxy's, so the next attempt comes no sooner
+		f.interrupted.Add(1)
+	case f.over:
+	case reply.Status.Ran() && now <= f.due+f.rules.Patience:
+		f.end(ending{reply.Status, reply.Detail, now})
+	case reply.Status.Ran():
+		f.end(ending{object.TimedOut, reply.Detail, now})
+	default:
+		f.fail(t.to, reply, now)
+	}
+	f.landIfDone()
+}
+
+// fail sets the time of the next attempt. A 429 is about the objects and not the
+// proxy, so the shopper stays.
+func (f *flight) fail(from *endpoint, reply Reply, now time.Duration) {
+	f.detail = reply.Detail
+	f.scribe.add(func() { f.noteFailure(reply.Outcome) })
+	if reply.Status == object.Overloaded {
+		f.throttled++
+		f.stay = from == f.target
+	}
+	pause := reply.RetryAfter
+	if f.attempts >= quickTries {
+		pause = max(pause, breather)
+	}
+	f.notBefore = max(f.notBefore, now+pause)
+	f.wakeAt(f.notBefore, now)
+}
+
+func (f *flight) wakeAt(at, now time.Duration) { f.timer.Reset(min(at, f.due+f.rules.Patience) - now) }
+
+func (f *flight) wake() {
+	now := f.Now()
+	f.mu.Lock()
+	throttled := f.stay
+	next := f.next(now)
+	f.mu.Unlock()
+	switch {
+	case next == nil:
+	case throttled:
+		f.throttledValve.add(func() { f.workerPool.do(func() { f.start(next) }) })
+	case next.late:
+		f.lateValve.add(func() { f.workerPool.do(func() { f.start(next) }) })
+	default:
+		f.start(next)
+	}
+}
+
+// next decides, after a failure or a silence, whether to try again and where.
+func (f *flight) next(now time.Duration) *try {
+	switch {
+	case f.over:
+	case now >= f.due+f.rules.Patience || f.ctx.Err() != nil:
+		f.giveUp(now)
+	case now < f.notBefore:
+		f.wakeAt(f.notBefore, now)
+	case f.queued() > 0: // its departure sets the timer again
+		f.wakeAt(f.due+f.rules.Patience, now)
+	case len(f.open) >= maxOpen || len(f.open) > 0 && f.rules.loyal:
+		f.wakeAt(now+f.rules.Silence, now)
+		f.supersede()
+	default:
+		f.wakeAt(f.due+f.rules.Patience, now)
+		if len(f.open) > 0 {
+			f.routes.suspect(f.target, f.rules.Silence, now)
+			f.supersede()
+		}
+		return f.aim(now)
+	}
+	return nil
+}
+
+func (f *flight) giveUp(now time.Duration) {
+	status := object.Unavailable
+	if f.unsure || len(f.open) > f.queued() {
+		status = object.TimedOut
+	}
+	f.end(ending{status, f.detail, now})
+	f.landIfDone()
+}
+
+func (f *flight) end(how ending) {
+	f.over = true
+	f.timer.Stop()
+	f.supersede()
+	for _, t := range f.open {
+		f.heldBack = f.heldBack || !t.departed && how.at-t.ready > breather
+	}
+	f.ended(f, how)
+}
+
+func (f *flight) landIfDone() {
+	if !f.over || len(f.open) > 0 {
+		return
+	}
+	if !f.unsure {
+		f.record.Refuse(object.Unavailable)
+	}
+	f.scribe.add(func() { f.land(f.op, &f.record) })
+}

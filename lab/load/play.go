@@ -1,0 +1,109 @@
+package load
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/clock"
+	"github.com/halden-market/fletch/lab/report"
+	"github.com/halden-market/fletch/lab/workload"
+)
+
+// shortestSleep lets arrivals that are very close together share one waking.
+const shortestSleep = 50 * time.Microsecond
+
+// Play plays all phases, starting at a time of Now, and returns when every
+// operation has been answered or given up.
+func (d *Driver) Play(ctx context.Context, start time.Duration) error {
+	sleeper, err := clock.NewSleeper()
+	if err != nil {
+		return err
+	}
+	defer sleeper.Close()
+	p := &play{Driver: d, start: start}
+	for arrival := range d.config.Shoppers.Arrivals() {
+		due := start + arrival.Due
+		for now := d.Now(); now < due && ctx.Err() == nil; now = d.Now() {
+			sleeper.Sleep(min(max(due-now, shortestSleep), time.Second))
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		p.offer(ctx, arrival)
+	}
+	d.lag.Store(0)
+	p.waiting.Wait()
+	return ctx.Err()
+}
+
+// play is Play under way. Only Play's own goroutine deals with the shoppers, so
+// that it never waits for their locks.
+type play struct {
+	*Driver
+	start   time.Duration
+	news    inbox // for the shoppers
+	waiting sync.WaitGroup
+}
+
+func (p *play) offer(ctx context.Context, arrival workload.Arrival) {
+	for _, tell := range p.news.takeAll() {
+		tell()
+	}
+	op, due := p.config.Shoppers.Ask(arrival), p.start+arrival.Due
+	p.offered.Add(1)
+	p.waiting.Add(1)
+	p.workerPool.do(func() {
+		p.lag.Store(int64(p.Now() - due))
+		p.fly(ctx, op, due, p.config.Rules, p.ended)
+	})
+}
+
+func (p *play) ended(f *flight, end ending) {
+	sample := f.sample(end, p.start)
+	p.news.put(func() { p.config.Shoppers.Done(f.op, end.status, end.at-p.start) })
+	p.scribe.add(func() {
+		p.note(sample)
+		p.waiting.Done()
+	})
+}
+
+func (f *flight) sample(end ending, start time.Duration) report.Sample {
+	op := f.op
+	s := report.Sample{
+		Due: f.due - start, Wait: report.Endless, Late: report.MicrosOf(f.left - f.due),
+		FloorMs: uint16(op.Floor.Milliseconds()), Class: op.Class, Region: uint8(op.Region),
+		Attempts: uint8(min(f.attempts, 255)), Throttled: uint8(min(f.throttled, 255)), Crowded: op.Crowded, HeldBack: f.heldBack,
+	}
+	if end.status.Ran() {
+		s.Wait, s.Rejected = report.MicrosOf(end.at-f.due), end.status != object.Succeeded
+	}
+	return s
+}
+
+func (d *Driver) note(s report.Sample) {
+	if s.Wait != report.Endless {
+		d.answered.Add(1)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if n := len(d.samples); n == 0 || len(d.samples[n-1]) == samplesPerPage {
+		d.samples = append(d.samples, make([]report.Sample, 0, samplesPerPage))
+	}
+	page := &d.samples[len(d.samples)-1]
+	*page = append(*page, s)
+	if s.Class.Activity == workload.Buying && !s.Rejected {
+		d.checkouts.add(s.Wait)
+	}
+}
+
+// Samples are kept in pages, so that the list never pauses the load to grow.
+const samplesPerPage = 1 << 15
+
+// Samples returns the measurements of Play, in pages.
+func (d *Driver) Samples() [][]report.Sample {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.samples
+}

@@ -1,0 +1,90 @@
+package load
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/lab/workload"
+)
+
+// stranded answers in 10 ms, except that it keeps attempts on the key "stuck" for 10 s.
+type stranded struct{ open, most atomic.Int64 }
+
+func (s *stranded) Attempt(address string, op *workload.Op) Reply {
+	return s.AttemptUntil(context.Background(), address, op, false)
+}
+
+func (s *stranded) AttemptUntil(ctx context.Context, _ string, op *workload.Op, _ bool) Reply {
+	open := s.open.Add(1)
+	defer s.open.Add(-1)
+	for most := s.most.Load(); open > most && !s.most.CompareAndSwap(most, open); {
+		most = s.most.Load()
+	}
+	if op.Keys[0] != "stuck" {
+		return after(10*ms, object.Succeeded)
+	}
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	<-ctx.Done()
+	return after(0, object.TimedOut)
+}
+
+// strand plays 100 operations a second for 40 s, a quarter of them stuck. It returns
+// the longest wait of the others, and how many of the stuck were counted as held back.
+func strand(t *testing.T, slots int) (s *stage, longest time.Duration, heldBack int) {
+	// The race detector can crash when fake timers fire on two threads at once.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	s = newStage(t, slots, nil)
+	system := new(stranded)
+	s.config.System, s.config.Delays = system, false
+	var mu sync.Mutex
+	for i := range 4000 {
+		op := write()
+		if i%4 == 0 {
+			op.Keys[0] = "stuck"
+		}
+		go s.fly(t.Context(), op, s.Now(), s.config.Rules, func(f *flight, end ending) {
+			mu.Lock()
+			defer mu.Unlock()
+			if op.Keys[0] != "stuck" {
+				longest = max(longest, end.at-f.due)
+			} else if f.heldBack {
+				heldBack++
+			}
+		})
+		time.Sleep(10 * ms)
+	}
+	for _, r := range s.records(t) {
+		if r.Op.Keys[0] == "stuck" && r.Outcome.Status != object.TimedOut {
+			t.Fatalf("an operation that was sent and never answered was recorded as %v", r.Outcome.Status)
+		}
+	}
+	if most := system.most.Load(); most > int64(slots) {
+		t.Errorf("%d attempts were open at once", most)
+	}
+	return s, longest, heldBack
+}
+
+// A real generator has about as many slots as it plays operations in a second.
+func TestStuckOperationsDelayNoOthersAndCountAsHeldBack(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
+		s, longest, heldBack := strand(t, 90)
+		if longest > 20*ms || heldBack != 1000 || s.interrupted.Load() == 0 {
+			t.Errorf("others waited up to %v, with %d stuck ones held back and %d attempts interrupted", longest, heldBack, s.interrupted.Load())
+		}
+	})
+}
+
+func TestWithEnoughSlotsNothingIsHeldBackOrInterrupted(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
+		s, longest, heldBack := strand(t, 6000)
+		if longest != 10*ms || heldBack != 0 || s.interrupted.Load() != 0 {
+			t.Errorf("others waited up to %v, with %d stuck ones held back and %d attempts interrupted", longest, heldBack, s.interrupted.Load())
+		}
+	})
+}

@@ -1,0 +1,242 @@
+// Package report turns the measurements of a run into its report. Percentiles
+// are exact, over every operation, and one that was never answered counts as an
+// endless wait.
+package report
+
+import (
+	"cmp"
+	"encoding/json"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/halden-market/fletch/lab/workload"
+)
+
+// Report is the outcome of a run. docs/lab.md explains each field.
+type Report struct {
+	OK         bool     `json:"ok"`
+	Violations []string `json:"violations"`
+	CheckedOps int      `json:"checked_ops"`
+	UnknownOps int      `json:"unknown_ops"`
+	// Warnings say where the measurement fell short. They break no promise.
+	Warnings []string `json:"warnings"`
+	Run      Run      `json:"run"`
+	Phases   []Phase  `json:"phases"`
+	Faults   []Fault  `json:"faults"`
+	// Failures are the attempts of the whole run that had to be made again.
+	Failures []Failure `json:"failed_attempts"`
+}
+
+// Begin makes the report of a run that starts now.
+func Begin(l *workload.Layout, generators int) *Report {
+	return &Report{
+		Violations: []string{}, Warnings: []string{}, Faults: []Fault{}, Failures: []Failure{},
+		Run: Run{
+			Workload: l.Name, Seed: l.Seed, Regions: l.Regions, Proxies: l.Proxies, Objects: l.Objects(),
+			Started: time.Now().UTC().Truncate(time.Second), Commit: Commit(), Args: os.Args[1:], Machine: ThisMachine(),
+			Generators: generators, StageSeconds: map[string]Figure{},
+		},
+	}
+}
+
+// Failure counts the attempts that failed in one way.
+type Failure struct {
+	Kind    string `json:"kind"`
+	Count   int    `json:"count"`
+	Example string `json:"example"`
+}
+
+// AddFailures merges one generator's counts into the report.
+func (r *Report) AddFailures(failures []Failure) {
+	for _, f := range failures {
+		i, found := slices.BinarySearchFunc(r.Failures, f, func(a, b Failure) int { return cmp.Compare(a.Kind, b.Kind) })
+		if found {
+			r.Failures[i].Count += f.Count
+		} else {
+			r.Failures = slices.Insert(r.Failures, i, f)
+		}
+	}
+}
+
+// Run says what was measured, and on what.
+type Run struct {
+	Workload           string    `json:"workload"`
+	Seed               uint64    `json:"seed"`
+	Regions            int       `json:"regions"`
+	Proxies            int       `json:"proxies_per_region"`
+	Objects            int       `json:"objects"`
+	Started            time.Time `json:"started"`
+	Commit             string    `json:"commit"`
+	Args               []string  `json:"args"`
+	Machine            Machine   `json:"machine"`
+	ProxyMachines      []Fleet   `json:"proxy_machines,omitempty"`
+	Generators         int       `json:"generators"`
+	ClockUncertaintyMs Figure    `json:"clock_uncertainty_ms"`
+	// Simulated is set if no real proxy ran.
+	Simulated bool `json:"simulated,omitempty"`
+	// StageSeconds has the time that each step of the run took.
+	StageSeconds map[string]Figure `json:"stage_seconds"`
+}
+
+// Machine describes a computer.
+type Machine struct {
+	CPU       string `json:"cpu"`
+	Cores     int    `json:"cores"`
+	MemoryGiB int    `json:"memory_gib"`
+	Go        string `json:"go"`
+}
+
+// Fleet is some machines that are alike.
+type Fleet struct {
+	Count int `json:"count"`
+	Machine
+}
+
+// Phase has the figures of the operations that were due in one phase.
+type Phase struct {
+	Seconds     float64 `json:"seconds"`
+	OfferedPerS Figure  `json:"offered_per_s"`
+	// AnsweredPerS counts the answers that arrived during the phase, so a backlog
+	// that is cleared later does not add to it.
+	AnsweredPerS  Figure  `json:"answered_per_s"`
+	AnsweredShare float64 `json:"answered_share"`
+	// Over1sShare includes the operations that were never answered.
+	Over1sShare  float64 `json:"over_1s_share"`
+	Unanswered   int     `json:"unanswered"`
+	Retries      int     `json:"retries"`
+	Throttled    int     `json:"throttled_429"`
+	CrowdedCarts int     `json:"crowded_carts"`
+	HeldBack     int     `json:"held_back"`
+
+	CPUUsPerOp    Figure `json:"cpu_us_per_op"`
+	OpsPerCoreS   Figure `json:"ops_per_core_s"`
+	MaxRSSMB      Figure `json:"max_rss_mb"`
+	WANBytesPerOp Figure `json:"wan_bytes_per_op"`
+	MovesPerS     Figure `json:"moves_per_s"`
+	VisitsPerS    Figure `json:"visits_per_s"`
+	Migrations    int    `json:"migrations"`
+	Elections     int    `json:"elections"`
+	ProxyCores    Spread `json:"proxy_cores"`
+	ProxyRSSMB    Spread `json:"proxy_rss_mb"`
+	ProxyDiskMB   Spread `json:"proxy_disk_mb"`
+
+	// These three are of all classes of checkout together.
+	CheckoutP50Ms Figure           `json:"checkout_p50_ms"`
+	CheckoutP99Ms Figure           `json:"checkout_p99_ms"`
+	CheckoutMaxMs Figure           `json:"checkout_max_ms"`
+	Classes       map[string]Class `json:"classes"`
+	Lateness      Lateness         `json:"generator_late_ms"`
+	Timeline      Timeline         `json:"timeline"`
+}
+
+// Spread sets the busiest proxy beside the median one.
+type Spread struct {
+	Median  Figure `json:"median"`
+	Max     Figure `json:"max"`
+	Busiest string `json:"busiest"`
+}
+
+// Class has the waits of one class of operations.
+type Class struct {
+	// Count is the number of operations in the percentiles. For checkouts and holds
+	// that leaves out the rejected.
+	Count            int    `json:"count"`
+	Rejected         int    `json:"rejected"`
+	Unanswered       int    `json:"unanswered"`
+	WritesPerS       Figure `json:"successful_writes_per_s"` // answered during the phase
+	P50Ms            Figure `json:"p50_ms"`
+	P99Ms            Figure `json:"p99_ms"`
+	P999Ms           Figure `json:"p999_ms"`
+	MaxMs            Figure `json:"max_ms"`
+	P50Floors        Figure `json:"p50_floors"`
+	P99Floors        Figure `json:"p99_floors"`
+	Worst10sP99Ms    Figure `json:"worst_10s_p99_ms"`
+	WorstRegionP99Ms Figure `json:"worst_region_p99_ms"`
+	WorstRegion      string `json:"worst_region"`
+	RejectedP99Ms    Figure `json:"rejected_p99_ms"`
+}
+
+// Lateness is how long after they were due operations were first sent. It is
+// part of their waits.
+type Lateness struct {
+	P50 Figure `json:"p50"`
+	P99 Figure `json:"p99"`
+	Max Figure `json:"max"`
+}
+
+// Timeline has one figure for each second of a phase. Answers count in the second
+// in which they arrived, and all else in the one in which the operation was due.
+type Timeline struct {
+	Offered       []int               `json:"offered"`
+	Answered      []int               `json:"answered"`
+	CheckoutP99Ms []Figure            `json:"checkout_p99_ms"` // of all classes together
+	P99Ms         map[string][]Figure `json:"p99_ms"`          // by class
+}
+
+// Fault is one fault as it was done.
+type Fault struct {
+	Do      string `json:"do"`
+	Target  string `json:"target"` // the proxies that it hit, with commas between
+	Aim     string `json:"aim"`    // the target as the workload gives it
+	AtMs    Figure `json:"at_ms"`
+	StallMs Figure `json:"stall_ms"`
+	// RedundancyRestoredMs is the time until every shelf that had a replica on a
+	// target had all its replicas healthy again.
+	RedundancyRestoredMs Figure `json:"redundancy_restored_ms"`
+}
+
+// Write saves the report as JSON.
+func (r *Report) Write(path string) error {
+	text, err := json.MarshalIndent(r, "", " ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
+}
+
+// Read reads a saved report.
+func Read(path string) (*Report, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	r := new(Report)
+	return r, json.Unmarshal(text, r)
+}
+
+// Commit is the commit that this program was built from, if Go recorded it.
+func Commit() string {
+	commit, dirty := "unknown", ""
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, s := range info.Settings {
+			switch {
+			case s.Key == "vcs.revision":
+				commit = s.Value
+			case s.Key == "vcs.modified" && s.Value == "true":
+				dirty = "+changes"
+			}
+		}
+	}
+	return commit + dirty
+}
+
+// ThisMachine describes the computer, as far as it will tell.
+func ThisMachine() Machine {
+	m := Machine{Cores: runtime.NumCPU(), Go: runtime.Version() + " " + runtime.GOOS + "/" + runtime.GOARCH}
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return m
+	}
+	if cpus, err := proc.CPUInfo(); err == nil && len(cpus) > 0 {
+		m.CPU = cpus[0].ModelName
+	}
+	if memory, err := proc.Meminfo(); err == nil && memory.MemTotal != nil {
+		m.MemoryGiB = int((*memory.MemTotal + 1<<19) >> 20)
+	}
+	return m
+}

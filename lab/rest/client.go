@@ -1,0 +1,122 @@
+// Package rest makes Fletch a load.System, through its public HTTP API.
+//
+// It is not the product's client, for two reasons: the lab must see and time
+// every single attempt, and it must cost little, because it shares machines with
+// the proxies. An attempt is one write and one read on a standing connection.
+package rest
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/lab/load"
+	"github.com/halden-market/fletch/lab/workload"
+)
+
+// answerWithin is a little more than the API's default timeout.
+const answerWithin = 11 * time.Second
+
+// Client sends operations to any proxy of one cluster, named by its URL.
+type Client struct {
+	token string
+	tls   *tls.Config
+	limit int64
+	open  atomic.Int64
+	pools sync.Map // by URL
+
+	garbled atomic.Pointer[string]
+}
+
+// New makes a client that keeps about limit connections open at most.
+func New(token string, trust *tls.Config, limit int) *Client {
+	return &Client{token: token, tls: trust, limit: int64(limit)}
+}
+
+// Attempt implements load.System.
+func (c *Client) Attempt(url string, op *workload.Op) load.Reply {
+	return c.AttemptUntil(context.Background(), url, op, false)
+}
+
+// AttemptUntil implements load.Interruptible. HTTP/1.1 has no way to take a request
+// back, so that costs the connection.
+func (c *Client) AttemptUntil(ctx context.Context, url string, op *workload.Op, overdue bool) load.Reply {
+	p := c.pool(url)
+	line := &p.usual
+	switch {
+	case overdue:
+		line = &p.overdue
+	case op.Class.Scope == workload.OnSale:
+		line = &p.sales
+	}
+	conn, err := p.get(ctx, line)
+	if err != nil {
+		return failure(object.Unavailable, err)
+	}
+	queued := conn.queued
+	response := fasthttp.AcquireResponse()
+	defer fasthttp.ReleaseResponse(response)
+	conn.request = appendRequest(conn.request[:0], p.host, c.token, &op.Operation)
+	if err := conn.exchange(ctx, response); err != nil {
+		p.broke(conn)
+		return failure(object.TimedOut, err)
+	}
+	p.put(conn, response.ConnectionClose() || ctx.Err() != nil)
+	reply, err := parseReply(&op.Operation, response)
+	if err != nil {
+		text := fmt.Sprintf("%s answered %s with %d %.300q: %v", url, op.Keys[0], response.StatusCode(), response.Body(), err)
+		c.garbled.CompareAndSwap(nil, &text)
+		return failure(object.TimedOut, err)
+	}
+	reply.Queued = queued
+	return reply
+}
+
+func failure(status object.Status, err error) load.Reply {
+	return load.Reply{Outcome: object.Outcome{Status: status, Detail: err.Error()}}
+}
+
+// Garbled reports the first answer that was not as the API promises, if any.
+func (c *Client) Garbled() error {
+	if text := c.garbled.Load(); text != nil {
+		return errors.New(*text)
+	}
+	return nil
+}
+
+// Warm makes sure of n connections to a proxy, each of which has been used.
+func (c *Client) Warm(url string, n int) error {
+	p := c.pool(url)
+	conns := make([]*conn, n)
+	var all errgroup.Group
+	all.SetLimit(maxDials)
+	for i := range conns {
+		all.Go(func() (err error) {
+			conns[i], err = p.getUsed()
+			return err
+		})
+	}
+	err := all.Wait()
+	for _, conn := range conns {
+		if conn != nil {
+			p.put(conn, false)
+		}
+	}
+	return err
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() {
+	c.pools.Range(func(_, p any) bool {
+		p.(*pool).drain()
+		return true
+	})
+}

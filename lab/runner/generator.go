@@ -1,0 +1,144 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/halden-market/fletch/internal/sim/history"
+	"github.com/halden-market/fletch/lab/agent"
+	"github.com/halden-market/fletch/lab/fleet"
+	"github.com/halden-market/fletch/lab/report"
+)
+
+// generator is a station's generator, as the conductor sees it.
+type generator struct {
+	link    *agent.Link
+	regions []int
+	origin  time.Time // of the conductor's clock
+	clock   offset
+	latest  atomic.Pointer[agent.State]
+}
+
+// ask makes a call, all of which are safe to repeat, and outlasts a short partition.
+func ask[Reply any](ctx context.Context, g *generator, method string, args any) (Reply, error) {
+	return agent.Insist[Reply](ctx, g.link, 2*time.Minute, "Generator."+method, args)
+}
+
+func (g *generator) state() *agent.State {
+	if state := g.latest.Load(); state != nil {
+		return state
+	}
+	return new(agent.State)
+}
+
+func (g *generator) perform(ctx context.Context, stage agent.Stage, start time.Time) error {
+	cue := agent.Cue{Stage: stage}
+	if stage == agent.Play {
+		cue.At = start.Sub(g.origin) + g.clock.middle()
+	}
+	if _, err := ask[agent.None](ctx, g, "Begin", cue); err != nil {
+		return err
+	}
+	for fleet.Sleep(ctx, 100*time.Millisecond) {
+		state, err := ask[agent.State](ctx, g, "Poll", agent.None{})
+		if err != nil {
+			return err
+		}
+		if g.latest.Store(&state); state.Error != "" {
+			return errors.New(state.Error)
+		}
+		if state.Done {
+			return nil
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// offset bounds how far another monotonic clock was ahead of the conductor's, at
+// any time between the first comparison and the last. Between two comparisons a
+// clock is taken to drift evenly, so the bounds of all of them together cover it.
+type offset struct {
+	least, most time.Duration
+	known       bool
+}
+
+func (o offset) middle() time.Duration { return o.least + o.width()/2 }
+func (o offset) width() time.Duration  { return o.most - o.least }
+
+// reading is the other clock's time, read between two times of the conductor's.
+type reading struct{ asked, read, answered time.Duration }
+
+// cover widens the bounds for one comparison, made of readings close together.
+// They assume nothing about which way the network is slower.
+func (o *offset) cover(readings []reading) {
+	least, most := readings[0].read-readings[0].answered, readings[0].read-readings[0].asked
+	for _, r := range readings[1:] {
+		least, most = max(least, r.read-r.answered), min(most, r.read-r.asked)
+	}
+	least, most = min(least, most), max(least, most) // crossed by drift during the comparison
+	if o.known {
+		least, most = min(least, o.least), max(most, o.most)
+	}
+	*o = offset{least, most, true}
+}
+
+func (g *generator) compareClocks(ctx context.Context) error {
+	var readings []reading
+	for began := time.Now(); len(readings) < 5 || len(readings) < 100 && time.Since(began) < time.Second; {
+		asked := time.Since(g.origin)
+		read, err := ask[time.Duration](ctx, g, "Now", agent.None{})
+		if err != nil {
+			return err
+		}
+		readings = append(readings, reading{asked, read, time.Since(g.origin)})
+	}
+	g.clock.cover(readings)
+	return nil
+}
+
+func (g *generator) samples(ctx context.Context) (all []report.Sample, err error) {
+	all = make([]report.Sample, 0, g.state().Offered)
+	for page := 0; ; page++ {
+		samples, err := ask[[]report.Sample](ctx, g, "Samples", page)
+		if len(samples) == 0 {
+			return all, err
+		}
+		all = append(all, samples...)
+	}
+}
+
+// history fetches the generator's part of the history, dated by the conductor's clock.
+func (g *generator) history(ctx context.Context, options history.Options) (*history.Part, error) {
+	part := history.NewPart(options)
+	err := history.Scan(&historyReader{ctx: ctx, from: g}, func(r history.Record) {
+		r.Sent -= g.clock.middle()
+		r.Answered -= g.clock.middle()
+		part.Add(&r)
+	})
+	return part, err
+}
+
+type historyReader struct {
+	ctx    context.Context
+	from   *generator
+	offset int64
+	piece  []byte
+}
+
+func (h *historyReader) Read(p []byte) (n int, err error) {
+	if len(h.piece) == 0 {
+		if h.piece, err = ask[[]byte](h.ctx, h.from, "History", h.offset); err != nil {
+			return 0, err
+		}
+		if len(h.piece) == 0 {
+			return 0, io.EOF
+		}
+		h.offset += int64(len(h.piece))
+	}
+	n = copy(p, h.piece)
+	h.piece = h.piece[n:]
+	return n, nil
+}

@@ -1,0 +1,252 @@
+// Package runner takes a run of the lab from start to finish: it starts the
+// cluster, loads the objects, plays the workload and its faults, reads everything
+// back, checks the merged history and writes the report.
+//
+// It works the same with one station in its own process as with hundreds over
+// the network. A report is ok only if every one of those steps was completed.
+package runner
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halden-market/fletch/examples/shop"
+	"github.com/halden-market/fletch/lab/agent"
+	"github.com/halden-market/fletch/lab/fault"
+	"github.com/halden-market/fletch/lab/fleet"
+	"github.com/halden-market/fletch/lab/load"
+	"github.com/halden-market/fletch/lab/report"
+	"github.com/halden-market/fletch/lab/workload"
+)
+
+// Config describes a run.
+type Config struct {
+	Layout *workload.Layout
+	agent.Access
+	// NoDelays leaves the world's delays to the network.
+	NoDelays bool
+	Machines []*fleet.Machine
+	// Generators take the regions in turn. There must be no more than regions.
+	Generators []*agent.Link
+	// Patience bounds each wait for machines to appear or the cluster to settle.
+	Patience time.Duration
+	// Rules, if zero, are those that docs/lab.md describes.
+	Rules   load.Rules
+	Profile Profile
+	// Progress gets a running account, unless it is nil.
+	Progress io.Writer
+}
+
+type runner struct {
+	Config
+	run        string
+	origin     time.Time
+	display    *display
+	fleet      *fleet.Fleet
+	faults     *fault.Player
+	generators []*generator
+	// abort ends the run early. It is nil once the first phase has begun.
+	abort context.CancelCauseFunc
+	costs [][]report.Cost // by phase
+
+	mu     sync.Mutex
+	report report.Report
+}
+
+// Run does a run. It returns an error if the first phase could not begin, or if
+// it was interrupted; whatever goes wrong later is a violation in the report.
+func Run(ctx context.Context, config Config) (*report.Report, error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	c := newRunner(config, stop)
+	defer c.display.clear()
+	if err := c.setUp(ctx); err != nil {
+		return nil, err
+	}
+	c.play(ctx)
+	c.wrapUp(ctx)
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r := c.report
+	r.OK = len(r.Violations) == 0
+	return &r, nil
+}
+
+func newRunner(config Config, abort context.CancelCauseFunc) *runner {
+	l, now := config.Layout, time.Now()
+	c := &runner{Config: config, origin: now, abort: abort, display: newDisplay(config.Progress)}
+	c.run = "fletch-lab-" + now.Format("20060102-150405-") + strings.ToLower(rand.Text()[:6])
+	c.report = *report.Begin(l, len(config.Generators))
+	for _, link := range config.Generators {
+		c.generators = append(c.generators, &generator{link: link, origin: now})
+	}
+	for region := range l.Regions {
+		g := c.generators[region%len(c.generators)]
+		g.regions = append(g.regions, region)
+	}
+	return c
+}
+
+func (c *runner) setUp(ctx context.Context) (err error) {
+	c.fleet, err = fleet.New(fleet.Config{
+		Run: c.run, Access: c.Access, NoDelays: c.NoDelays, Regions: c.Layout.Regions, Proxies: c.Layout.Proxies,
+		Machines: c.Machines, Died: c.died, Rerouted: func(d load.Directory) { c.reroute(ctx, d) },
+	})
+	if err != nil {
+		return err
+	}
+	c.faults = fault.NewPlayer(c.fleet, c.Layout, c.display.say)
+	for _, step := range []func(context.Context) error{c.start, c.prepare, c.load, c.warm} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.abort = nil
+	return context.Cause(ctx)
+}
+
+func (c *runner) start(ctx context.Context) error {
+	defer c.timed("start")()
+	c.display.say("starting %d proxies in %d regions", c.fleet.Size(), c.Layout.Regions)
+	if err := c.fleet.Start(ctx, c.Patience); err != nil {
+		return err
+	}
+	c.describeMachines(ctx)
+	ctx, cancel := context.WithTimeout(ctx, c.Patience)
+	defer cancel()
+	if err := c.settle(ctx); err != nil {
+		return err
+	}
+	if err := c.fleet.Await(ctx, c.fleet.Serving()...); err != nil {
+		return err
+	}
+	return c.fleet.Deploy(ctx, shop.Module, shop.Source)
+}
+
+func (c *runner) settle(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.Patience)
+	defer cancel()
+	err := c.fleet.Settle(ctx, func(up int) { c.display.show("%d of %d proxies are up; settling", up, c.fleet.Size()) })
+	if err != nil {
+		return fmt.Errorf("the cluster did not settle: %w", err)
+	}
+	return nil
+}
+
+func (c *runner) describeMachines(ctx context.Context) {
+	alike := map[report.Machine]int{}
+	var all sync.WaitGroup
+	for _, m := range c.Machines {
+		all.Go(func() {
+			machine, _ := agent.Call[report.Machine](ctx, m.Link, "Desk.Describe", agent.None{})
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			alike[machine]++
+		})
+	}
+	all.Wait()
+	for machine, count := range alike {
+		c.report.Run.ProxyMachines = append(c.report.Run.ProxyMachines, report.Fleet{Count: count, Machine: machine})
+	}
+}
+
+func (c *runner) prepare(ctx context.Context) error {
+	layout, err := json.Marshal(c.Layout)
+	if err != nil {
+		return err
+	}
+	plan := agent.Plan{Run: c.run, Access: c.Access, Layout: layout, Directory: c.fleet.Directory(), NoDelays: c.NoDelays, Rules: c.Rules}
+	return c.each(func(g *generator) error {
+		plan := plan
+		plan.Regions = g.regions
+		if _, err := agent.Insist[agent.None](ctx, g.link, c.Patience, "Generator.Prepare", plan); err != nil {
+			return err
+		}
+		return g.compareClocks(ctx)
+	})
+}
+
+func (c *runner) load(ctx context.Context) error {
+	c.display.say("loading %d objects", c.Layout.Objects())
+	if err := c.stage(ctx, agent.Load, time.Time{}); err != nil {
+		return err
+	}
+	return c.faults.Prepare(ctx, c.fleet.Serving()...)
+}
+
+func (c *runner) warm(ctx context.Context) error {
+	if err := c.settle(ctx); err != nil {
+		return err
+	}
+	if err := c.stage(ctx, agent.Warm, time.Time{}); err != nil {
+		return err
+	}
+	return c.each(func(g *generator) error { return g.compareClocks(ctx) })
+}
+
+func (c *runner) reroute(ctx context.Context, directory load.Directory) {
+	c.fail(c.each(func(g *generator) error {
+		_, err := ask[agent.None](ctx, g, "Route", directory)
+		return err
+	}))
+}
+
+func (c *runner) each(do func(*generator) error) error {
+	var all errgroup.Group
+	for _, g := range c.generators {
+		all.Go(func() error { return do(g) })
+	}
+	return all.Wait()
+}
+
+// died notes the end of a proxy that nobody ordered. A crash fails the run, even
+// though the promises may have held.
+func (c *runner) died(death agent.Death) {
+	err := fmt.Errorf("%s died: %s", death.Proxy, death.Detail)
+	c.mu.Lock()
+	abort := c.abort
+	c.mu.Unlock()
+	switch {
+	case abort != nil:
+		abort(err)
+	case death.Crashed:
+		c.fail(err)
+	default:
+		c.warn("%v", err)
+	}
+}
+
+func (c *runner) fail(err error) {
+	if err == nil {
+		return
+	}
+	c.display.say("%v", err)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.report.Violations = append(c.report.Violations, err.Error())
+}
+
+func (c *runner) warn(format string, args ...any) {
+	c.display.say(format, args...)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.report.Warnings = append(c.report.Warnings, fmt.Sprintf(format, args...))
+}
+
+func (c *runner) timed(step string) (done func()) {
+	began := time.Now()
+	return func() { c.report.Run.StageSeconds[step] = report.Figure(time.Since(began).Seconds()) }
+}

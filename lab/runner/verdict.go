@@ -1,0 +1,122 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halden-market/fletch/internal/sim/history"
+	"github.com/halden-market/fletch/lab/agent"
+	"github.com/halden-market/fletch/lab/invariants"
+	"github.com/halden-market/fletch/lab/report"
+)
+
+// wrapUp goes on after a failed step, so that the report has all there is to know.
+func (c *runner) wrapUp(ctx context.Context) {
+	compareClocks := func(g *generator) error { return g.compareClocks(ctx) }
+	c.display.say("resolving unknown outcomes, and reading everything back")
+	steps := []func() error{
+		func() error { return c.each(compareClocks) },
+		func() error { return c.stage(ctx, agent.Resolve, time.Time{}) },
+		func() error { return c.stage(ctx, agent.Audit, time.Time{}) },
+		func() error { return c.each(compareClocks) },
+		func() error { c.fleet.Roll(ctx); return c.stage(ctx, agent.Seal, time.Time{}) },
+		func() error { return c.tally(ctx) },
+		func() error { return c.check(ctx) },
+	}
+	for _, step := range steps {
+		if ctx.Err() == nil {
+			c.fail(step())
+		}
+	}
+}
+
+// gather asks every generator for something, and joins the answers.
+func gather[T any](c *runner, get func(*generator) ([]T, error)) ([]T, error) {
+	var mu sync.Mutex
+	var parts [][]T
+	err := c.each(func(g *generator) error {
+		part, err := get(g)
+		mu.Lock()
+		defer mu.Unlock()
+		parts = append(parts, part)
+		return err
+	})
+	return slices.Concat(parts...), err
+}
+
+func (c *runner) tally(ctx context.Context) error {
+	defer c.timed("tally")()
+	samples, err := gather(c, func(g *generator) ([]report.Sample, error) { return g.samples(ctx) })
+	r := &c.report
+	r.Phases = report.Phases(&c.Layout.Workload, samples)
+	for i := range r.Phases {
+		r.Phases[i].Charge(c.costs[i])
+		c.doubt(i+1, &r.Phases[i])
+	}
+	for i, f := range r.Faults {
+		r.Faults[i].StallMs = report.Stall(samples, time.Duration(float64(f.AtMs)*float64(time.Millisecond)))
+	}
+	for _, g := range c.generators {
+		r.AddFailures(g.state().Failures)
+	}
+	if offered := c.progress().Offered; err == nil && int64(len(samples)) != offered {
+		err = fmt.Errorf("%d operations were offered, but %d were measured", offered, len(samples))
+	}
+	return err
+}
+
+// doubt warns of a phase whose load was not quite the workload's.
+func (c *runner) doubt(number int, p *report.Phase) {
+	if p.Lateness.P99 > 10 {
+		c.warn("phase %d: the generator was late by %v ms at p99, for want of cores or connections", number, p.Lateness.P99)
+	}
+	if p.HeldBack > 0 {
+		c.warn("phase %d: the generator could not keep up with the attempts of %d operations, and held them back", number, p.HeldBack)
+	}
+	if p.CrowdedCarts > 0 {
+		c.warn("phase %d: %d operations found no fresh cart, and shared one", number, p.CrowdedCarts)
+	}
+}
+
+func (c *runner) check(ctx context.Context) error {
+	defer c.timed("check")()
+	c.display.say("checking the history")
+	// Nearly all that the check keeps is free of pointers, so frequent collections are
+	// cheap, and they nearly halve its memory.
+	defer debug.SetGCPercent(debug.SetGCPercent(20))
+	uncertainty := c.uncertainty()
+	options, err := invariants.Options(history.Options{Uncertainty: uncertainty})
+	if err != nil {
+		return err
+	}
+	parts, err := gather(c, func(g *generator) ([]*history.Part, error) {
+		part, err := g.history(ctx, options)
+		return []*history.Part{part}, err
+	})
+	if err != nil {
+		return fmt.Errorf("the history could not be checked: %w", err)
+	}
+	verdict := invariants.AuditHistory(history.Merge(parts...))
+	c.report.CheckedOps, c.report.UnknownOps = verdict.Checked, verdict.Unknown
+	c.report.Run.ClockUncertaintyMs = report.Ms(uncertainty)
+	for _, v := range verdict.Violations {
+		c.fail(errors.New(v.String()))
+	}
+	return nil
+}
+
+// uncertainty is the most by which two generators' clocks, once corrected, can
+// have disagreed. Each is within half of its bounds' width of the conductor's.
+func (c *runner) uncertainty() (most time.Duration) {
+	if len(c.generators) > 1 {
+		for _, g := range c.generators {
+			most = max(most, g.clock.width()+1)
+		}
+	}
+	return most
+}

@@ -1,0 +1,326 @@
+package timed
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// The bounds of the shell's queue. Beyond them a peer is held back and a client refused.
+const (
+	maxMessages = 8192
+	maxRequests = 4096
+	// maxConnections is what a usual limit on open files leaves for clients.
+	maxConnections = 18000
+)
+
+const (
+	upkeepEvery = 100 * time.Millisecond
+	// epoch is the wall time at which every simulation starts.
+	epoch = object.Millis(1_800_000_000_000)
+)
+
+// process is one run of a proxy. It stands in for package server.
+//
+// A round happens at the instant at which it begins. What it cost is known only then, and
+// decides when its messages, writes and answers leave, and when the next round may begin.
+type process struct {
+	cluster  *cluster
+	node     *member
+	region   *region
+	identity *identity
+	id       object.ProxyID
+	core     *node.Node
+	atlas    *atlas.Atlas // the newest that the core has announced
+	stats    node.Stats   // as of the last upkeep
+	exited   bool
+
+	links     links
+	writer    writer
+	processor processor
+
+	sockets []arrival // not yet read, oldest first
+
+	// The inputs of the next round.
+	packets  []*packet
+	requests []*attempt
+	calls    []func(*node.Node)
+	synced   uint64
+
+	open     []*attempt // clients' requests that await an answer
+	answered []*attempt // in the round under way
+	led      map[object.ShelfID]uint64
+
+	planned   bool          // a round is in the region's queue
+	wakeAt    time.Duration // when the core wants a round
+	alarmAt   time.Duration // the earliest alarm in the region's queue
+	notBefore time.Duration // by the pacer
+	lag       lagMeter
+	pacer     pacer
+}
+
+func (c *cluster) launch(n *member) {
+	saved := &n.identity.disk
+	p := &process{
+		cluster: c, node: n, region: n.region, identity: n.identity, id: n.identity.idIn(saved.atlas),
+		alarmAt: never, led: map[object.ShelfID]uint64{},
+	}
+	p.links.process = p
+	p.writer.process = p
+	p.processor = processor{node: n, factor: c.config.Slowdown}
+	p.adopt(saved.atlas)
+	groups, bytes := saved.load()
+	config := node.Config{Self: p.id, Atlas: p.atlas, Saved: groups, Seed: c.rand.Uint64(), CPU: p.readCPU}
+	if c.config.Logs {
+		config.Log = slog.New(slog.NewTextHandler(&n.region.log, &slog.HandlerOptions{ReplaceAttr: p.dateLog})).With("proxy", n.name)
+	}
+	var err error
+	if p.core, err = node.New(config, p.clock()); err != nil {
+		panic(fmt.Sprintf("timed: %s cannot start: %v", n.name, err))
+	}
+	p.processor.inLoop(inSnapshots, time.Duration(bytes)*restoreByteCost)
+	n.process = p
+	c.listStopped()
+	p.nudge()
+	p.region.queue.push(p.region.now+time.Duration(c.rand.Int64N(int64(upkeepEvery))), (*upkeep)(p))
+}
+
+func (p *process) dateLog(_ []string, a slog.Attr) slog.Attr {
+	if a.Key == slog.TimeKey {
+		return slog.String("at", p.cluster.date(p.region.now))
+	}
+	return a
+}
+
+func (p *process) clock() node.Clock {
+	return node.Clock{Mono: p.region.now, Wall: wall(p.region.now), Lag: p.lag.backlog()}
+}
+
+func wall(now time.Duration) object.Millis { return epoch + object.Millis(now.Milliseconds()) }
+
+// readCPU is the core's processor clock. The core reads it before and after each operation,
+// and every 256 steps of a procedure, so the readings themselves measure that work.
+func (p *process) readCPU() time.Duration {
+	p.processor.inLoop(inProcedures, clockReadingCost)
+	return p.processor.loop
+}
+
+func (p *process) adopt(a *atlas.Atlas) {
+	p.atlas = a
+	p.links.plan()
+	p.processor.inLoop(inRounds, time.Duration(len(a.Proxies))*atlasEntryCost)
+	p.region.tellControl(func() { p.cluster.learn(a) })
+}
+
+// call has a function called in the next round.
+func (p *process) call(f func(*node.Node)) {
+	p.calls = append(p.calls, f)
+	p.nudge()
+}
+
+// nudge asks for a round as soon as can be.
+func (p *process) nudge() {
+	if !p.planned && p.node.pauses == 0 {
+		p.planned = true
+		p.region.queue.push(p.node.runsAt(max(p.region.now, p.processor.freeAt, p.notBefore)), p)
+	}
+}
+
+func (p *process) happen() {
+	if p.exited || p.node.pauses > 0 {
+		p.planned = false
+		return
+	}
+	p.readSockets()
+	p.planned = false
+	p.round()
+}
+
+func (p *process) round() {
+	now, requests := p.region.now, len(p.requests)
+	p.lag.advance(now, 0)
+	began := time.Now()
+	p.core.Begin(p.clock())
+	p.feed()
+	out := p.core.Finish()
+	p.node.usage.hostTime += time.Since(began)
+
+	p.processor.inLoop(inRounds, roundCost)
+	if out.Atlas != nil {
+		p.adopt(out.Atlas)
+		p.writer.next.atlas = out.Atlas
+	}
+	p.writer.add(out)
+	for _, s := range out.Sends {
+		p.chargeNewLeader(s.Message)
+		p.links.send(s.To, s.Message)
+	}
+	p.links.seal(now, p.processor.inLoop)
+	length, end := p.processor.run(now)
+	p.lag.advance(end-length, 0)
+	p.lag.advance(end, length)
+	p.node.usage.longestRound = max(p.node.usage.longestRound, end-now)
+
+	p.links.transmit(end)
+	p.writer.sync(end)
+	p.sendAnswers(end)
+	p.notBefore = now + p.pacer.gap(now, requests)
+	p.wakeAt = out.Wake
+	p.setAlarm()
+}
+
+func (p *process) feed() {
+	if p.synced != 0 {
+		p.core.Synced(p.synced)
+		p.synced = 0
+	}
+	taken := 0
+	for messages := 0; taken < len(p.packets) && messages < maxMessages; taken++ {
+		messages += len(p.packets[taken].envelopes)
+		p.links.deliver(p.packets[taken])
+	}
+	left := copy(p.packets, p.packets[taken:])
+	clear(p.packets[left:])
+	p.packets = p.packets[:left]
+	for _, a := range p.requests {
+		p.submit(a)
+	}
+	clear(p.requests)
+	p.requests = p.requests[:0]
+	for _, call := range p.calls {
+		call(p.core)
+	}
+	p.calls = nil
+}
+
+// chargeNewLeader charges for beginning to lead a shelf, which shows in the news of it.
+func (p *process) chargeNewLeader(m wire.Message) {
+	if news, ok := m.(*wire.LeaderInfo); ok && news.Proxy == p.id && news.Term > p.led[news.Shelf] {
+		p.led[news.Shelf] = news.Term
+		p.processor.inLoop(inSnapshots, time.Duration(p.stateSize())*stateByteCost)
+	}
+}
+
+// stateSize estimates the bytes of one replica.
+func (p *process) stateSize() int { return p.stats.Memory / max(p.stats.Replicas, 1) }
+
+func (p *process) setAlarm() {
+	switch {
+	case len(p.packets)+len(p.sockets) > 0 || p.wakeAt <= p.region.now:
+		p.nudge()
+	case p.wakeAt < p.alarmAt:
+		p.alarmAt = p.wakeAt
+		p.region.queue.push(p.alarmAt, (*alarm)(p))
+	}
+}
+
+type alarm process
+
+func (a *alarm) happen() {
+	if p := (*process)(a); !p.exited && p.alarmAt == p.region.now {
+		p.alarmAt = never
+		p.setAlarm()
+	}
+}
+
+// upkeep is a process's routine: reading the core's counts, and dialing the dead.
+type upkeep process
+
+func (u *upkeep) happen() {
+	p := (*process)(u)
+	if p.exited {
+		return
+	}
+	p.region.queue.push(p.region.now+upkeepEvery, u)
+	if p.node.pauses > 0 {
+		return
+	}
+	stats := p.core.Stats()
+	p.node.usage.add(&p.stats, &stats)
+	p.stats = stats
+	p.processor.inLoop(inBacklog, time.Duration(stats.Pending+stats.Gathering+stats.Outbox)*backlogCost)
+	p.links.redial()
+}
+
+func (p *process) exit() {
+	for _, a := range p.open {
+		a.fail(object.TimedOut, "connection broken")
+	}
+	*p = process{exited: true, region: p.region, node: p.node}
+}
+
+// arrival is a packet or a request, in a socket.
+type arrival interface{ readBy(*process) }
+
+// arrive reads something at once, unless the shell is stopped or behind.
+func (p *process) arrive(a arrival) {
+	if len(p.sockets) == 0 && p.node.pauses == 0 && p.processor.shellKeepsUp(p.region.now) {
+		a.readBy(p)
+	} else {
+		p.sockets = append(p.sockets, a)
+		p.nudge()
+	}
+}
+
+// readSockets reads what the shell has had time for, oldest first, as a poller does.
+func (p *process) readSockets() {
+	for len(p.sockets) > 0 && p.processor.shellKeepsUp(p.region.now) {
+		a := p.sockets[0]
+		p.sockets[0] = nil
+		p.sockets = p.sockets[1:]
+		a.readBy(p)
+	}
+}
+
+// accept takes a client's connection.
+func (p *process) accept(a *attempt) {
+	if len(p.open) >= maxConnections {
+		a.fail(object.Unavailable, "no more connections")
+		return
+	}
+	a.position = len(p.open)
+	p.open = append(p.open, a)
+	p.arrive(a)
+}
+
+func (a *attempt) readBy(p *process) {
+	p.processor.inShell(inRequests, httpCost)
+	if len(p.requests) < maxRequests {
+		p.requests = append(p.requests, a)
+	} else {
+		a.setAnswer(node.Answer{Outcome: object.Outcome{Status: object.Overloaded, Detail: "this proxy has too many requests waiting"}})
+		p.answered = append(p.answered, a)
+	}
+	p.nudge()
+}
+
+func (p *process) submit(a *attempt) {
+	const timeout = 10 * time.Second // the API's default
+	p.processor.inLoop(inRequests, requestCost)
+	done := func(answer node.Answer) {
+		a.setAnswer(answer)
+		p.answered = append(p.answered, a)
+	}
+	if op := a.flight.op; op.IsRead() {
+		p.core.Read(op.Keys[0], timeout, done)
+	} else {
+		p.core.Submit(&op.Operation, timeout, done)
+	}
+}
+
+func (p *process) sendAnswers(at time.Duration) {
+	for _, a := range p.answered {
+		last := p.open[len(p.open)-1]
+		last.position = a.position
+		p.open[a.position] = last
+		p.open = p.open[:len(p.open)-1]
+		a.sendBack(at)
+	}
+	clear(p.answered)
+	p.answered = p.answered[:0]
+}

@@ -1,0 +1,89 @@
+package timed
+
+import (
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/lab/report"
+	"github.com/halden-market/fletch/lab/workload"
+)
+
+// play runs one phase on 5 regions of 3. The fields are added to the phase.
+func play(t *testing.T, config Config, fields string) *report.Report {
+	t.Helper()
+	w, err := workload.Parse(fmt.Appendf(nil, `{"seed": 1, "events": 50, "blocks_per_event": 4, "seats_per_block": 5000000, "carts": 3000,
+		"phases": [{"remote": 0.1, "duplicate": 0.02, "mix": {"read_block": 5, "edit_cart": 2, "hold_seats": 1, "checkout": 2}, %s}]}`, fields))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if config.Layout, err = w.Lay(5, 3); err != nil {
+		t.Fatal(err)
+	}
+	r, err := Run(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !r.OK {
+		t.Fatal(r)
+	}
+	return r
+}
+
+func TestEveryFaultIsFeltAndSurvived(t *testing.T) {
+	for _, do := range []string{"kill", "wipe", "rollback", "pause", "isolate", "slow", "stutter"} {
+		t.Run(do, func(t *testing.T) {
+			t.Parallel()
+			r := play(t, Config{}, fmt.Sprintf(`"seconds": 4, "rate": 500, "faults": [{"at": 1, "do": %q, "target": "holder-of-event:0", "for": 2, "ms": 90}]`, do))
+			reads, f := r.Phases[0].Timeline.P99Ms["regional_read"], r.Faults[0]
+			if reads[0] > 20 || reads[1] < 50 || r.Phases[0].Unanswered > 0 || f.RedundancyRestoredMs.IsEndless() {
+				t.Errorf("regional reads took %v ms, second by second:\n%v", reads, r)
+			}
+		})
+	}
+}
+
+func TestProxiesThatLeaveAreReplaced(t *testing.T) {
+	var progress strings.Builder
+	r := play(t, Config{Progress: &progress}, `"seconds": 12, "rate": 200, "faults": [{"at": 1, "do": "leave", "target": "root", "for": 2}]`)
+	if !strings.Contains(progress.String(), r.Faults[0].Target+" has left") || r.Faults[0].RedundancyRestoredMs.IsEndless() {
+		t.Errorf("%s%v", &progress, r)
+	}
+}
+
+func TestThreadsChangeNothing(t *testing.T) {
+	const fields = `"seconds": 4, "rate": 1000, "faults": [{"at": 0.5, "do": "kill", "target": "region:random", "for": 2}, {"at": 1, "do": "join", "target": "random:2"}]`
+	var texts []string
+	for _, threads := range []int{1, 5} {
+		r := play(t, Config{Threads: threads}, fields)
+		r.Run = report.Run{}
+		text, _ := json.Marshal(r)
+		texts = append(texts, string(text))
+	}
+	if texts[0] != texts[1] {
+		t.Errorf("one thread gave\n%s\nand five\n%s", texts[0], texts[1])
+	}
+}
+
+func TestWorkTakesTime(t *testing.T) {
+	const fields = `"seconds": 2, "rate": 3000`
+	wait := func(config Config) report.Figure {
+		return play(t, config, fields).Phases[0].Classes["regional_read"].P50Ms
+	}
+	usual, slow, crowded := wait(Config{}), wait(Config{Slowdown: 8}), wait(Config{Slowdown: 8, Cores: 1})
+	if slow < 1.5*usual || crowded < 1.5*slow {
+		t.Errorf("a read took %v ms, %v on slow cores, and %v on one slow core for three proxies", usual, slow, crowded)
+	}
+}
+
+func TestATraceShowsTheWayOfTheSlowest(t *testing.T) {
+	var progress strings.Builder
+	r := play(t, Config{Progress: &progress, Busiest: 1, Trace: Trace{To: time.Minute, Count: 1, Class: "checkout"}}, `"seconds": 1, "rate": 1000`)
+	way := fmt.Sprintf(`(?s)took %d ms\n.*shopper > .*: request of .*: answer of shelf .* > shopper: ran`, int(r.Phases[0].CheckoutMaxMs))
+	if !regexp.MustCompile(way).MatchString(progress.String()) {
+		t.Errorf("no %s in\n%s", way, &progress)
+	}
+}

@@ -1,0 +1,136 @@
+package workload
+
+import (
+	"iter"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Shoppers are the people of some regions. No region's shoppers depend on
+// another's, so a workload can be split by region over many machines. Any
+// goroutine may call any method.
+type Shoppers struct {
+	*Layout
+	towns    []*town
+	byRegion []*town    // nil for the regions of others
+	sources  [][]source // by phase
+}
+
+// town is the shoppers of one region.
+type town struct {
+	*Layout
+	region int
+	floors []time.Duration // by an event's home
+
+	mu    sync.Mutex
+	rand  *rand.Rand
+	carts *carts
+	// held has the holds that wait for a checkout or a release, oldest first.
+	held map[till]*queue[hold]
+	// waiting has those same holds. A shared cart may hold seats of one block twice,
+	// but one checkout buys them all.
+	waiting map[claim]bool
+	// visitors are the carts made by OpenCart that still exist. They are numbered
+	// from len(carts.uses) up to nextVisitor.
+	visitors    queue[int32]
+	nextVisitor int32
+}
+
+// till says who may go on with a hold: a sale at one proxy, through all the
+// phases that have it, or with the zero value the region's usual traffic.
+type till struct{ event, blocks, proxy int }
+
+// Shoppers makes the shoppers of at least one region.
+func (l *Layout) Shoppers(regions []int) *Shoppers {
+	s := &Shoppers{Layout: l, byRegion: make([]*town, l.Regions)}
+	for _, region := range regions {
+		t := &town{
+			Layout: l, region: region, held: map[till]*queue[hold]{}, waiting: map[claim]bool{},
+			rand:  rand.New(rand.NewPCG(l.Seed, 2<<32|uint64(region))),
+			carts: newCarts(l.share(l.Carts, region), l.Proxies),
+		}
+		t.nextVisitor = int32(len(t.carts.uses))
+		for home := range l.Regions {
+			t.floors = append(t.floors, l.floor(region, home))
+		}
+		s.towns, s.byRegion[region] = append(s.towns, t), t
+	}
+	for i := range l.Phases {
+		s.sources = append(s.sources, s.sourcesOf(&l.Phases[i]))
+	}
+	return s
+}
+
+// Own lists the regions that these shoppers are in.
+func (s *Shoppers) Own() (regions []int) {
+	for _, t := range s.towns {
+		regions = append(regions, t.region)
+	}
+	return regions
+}
+
+// Ask draws an arrival's operation. Done must follow.
+func (s *Shoppers) Ask(a Arrival) *Op {
+	t := a.source.town
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return visit{t, a.source, &Op{Region: t.region, cart: noCart}, a.Due}.draw()
+}
+
+// Done tells a shopper how their operation ended, and when. A refusal means
+// that every attempt was refused.
+func (s *Shoppers) Done(op *Op, status object.Status, now time.Duration) {
+	if op.cart == noCart {
+		return
+	}
+	t := s.byRegion[op.Region]
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case op.Kind == OpenCart && status == object.Succeeded, op.Kind == AbandonCart && status.Refused():
+		t.visitors.push(op.cart)
+	case op.Kind == OpenCart, op.Kind == AbandonCart:
+	case op.Kind == HoldSeats && status == object.Succeeded, op.continues && status.Refused():
+		t.keep(op, now)
+	case status.Ran(), status.Refused(), op.IsRead():
+		t.carts.release(op.cart)
+	default: // it may still be under way, so the cart is never fresh again
+	}
+}
+
+// keep passes an operation's use of its cart on to its hold.
+func (t *town) keep(op *Op, now time.Duration) {
+	if t.waiting[op.claim] {
+		t.carts.release(op.cart)
+		return
+	}
+	t.waiting[op.claim] = true
+	op.queue.push(hold{op.claim, now})
+}
+
+// Inventory yields a read of every object of a region that starts at a proxy or
+// was ever written for one of its visitors.
+func (s *Shoppers) Inventory(region, proxy int) iter.Seq[*Op] {
+	t := s.byRegion[region]
+	read := func(key string) *Op {
+		return &Op{Operation: readOf(key), Kind: Audit, Class: Class{Regional, Reading}, Region: region, Proxy: proxy, cart: noCart}
+	}
+	return func(yield func(*Op) bool) {
+		for key := range s.objectsAt(region, proxy) {
+			if !yield(read(key)) {
+				return
+			}
+		}
+		t.mu.Lock()
+		first, end := int32(len(t.carts.uses)), t.nextVisitor
+		t.mu.Unlock()
+		for cart := first; cart < end; cart++ {
+			if t.carts.proxyOf(cart) == proxy && !yield(read(s.cartKey(region, cart))) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const root = "../.."
+
+func TestEveryBreakageStillApplies(t *testing.T) {
+	breakages, err := parse(catalogue)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, b := range breakages {
+		if broken, err := b.apply(root); err != nil || len(broken) == 0 {
+			t.Errorf("%q: %v", b.what, err)
+		}
+		function, _, _ := strings.Cut(b.test, "/")
+		files, _ := filepath.Glob(filepath.Join(root, b.pkg, "*_test.go"))
+		if !slices.ContainsFunc(files, func(file string) bool {
+			source, _ := os.ReadFile(file)
+			return strings.Contains(string(source), "func "+function+"(")
+		}) {
+			t.Errorf("%q: %s has no test %q", b.what, b.pkg, function)
+		}
+	}
+	if text, _ := os.ReadFile(filepath.Join(root, document)); !strings.HasSuffix(string(text), marker+table(breakages)) {
+		t.Errorf("%s is out of date: run `go run -C test ./mutation -table`", document)
+	}
+}
