@@ -10,94 +10,6 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *JoinRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Name"
-	o = append(o, 0x85, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Region"
-	o = append(o, 0xa6, 0x52, 0x65, 0x67, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendString(o, z.Region)
-	// string "Addr"
-	o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
-	o = msgp.AppendString(o, z.Addr)
-	// string "URL"
-	o = append(o, 0xa3, 0x55, 0x52, 0x4c)
-	o = msgp.AppendString(o, z.URL)
-	// string "PublicKey"
-	o = append(o, 0xa9, 0x50, 0x75, 0x62, 0x6c, 0x69, 0x63, 0x4b, 0x65, 0x79)
-	o = msgp.AppendBytes(o, z.PublicKey)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *JoinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Name":
-			z.Name, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Name")
-				return
-			}
-		case "Region":
-			z.Region, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Region")
-				return
-			}
-		case "Addr":
-			z.Addr, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Addr")
-				return
-			}
-		case "URL":
-			z.URL, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "URL")
-				return
-			}
-		case "PublicKey":
-			z.PublicKey, bts, err = msgp.ReadBytesBytes(bts, z.PublicKey)
-			if err != nil {
-				err = msgp.WrapError(err, "PublicKey")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *JoinRequest) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.StringPrefixSize + len(z.Region) + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 10 + msgp.BytesPrefixSize + len(z.PublicKey)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *AppliedCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -132,7 +44,7 @@ func (z *AppliedCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Ticket")
+		err = msgp.WrapError(err, "RequestID")
 		return
 	}
 	{
@@ -210,31 +122,31 @@ func (z *Atlas) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// string "Stewards"
-	o = append(o, 0xa8, 0x53, 0x74, 0x65, 0x77, 0x61, 0x72, 0x64, 0x73)
+	// string "Voters"
+	o = append(o, 0xa6, 0x56, 0x6f, 0x74, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
 	for za0004 := range z.Voters {
 		o, err = z.Voters[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Stewards", za0004)
+			err = msgp.WrapError(err, "Voters", za0004)
 			return
 		}
 	}
-	// string "FormerStewards"
-	o = append(o, 0xae, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x53, 0x74, 0x65, 0x77, 0x61, 0x72, 0x64, 0x73)
+	// string "FormerVoters"
+	o = append(o, 0xac, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x56, 0x6f, 0x74, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerVoters)))
 	for za0005 := range z.FormerVoters {
 		o, err = z.FormerVoters[za0005].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "FormerStewards", za0005)
+			err = msgp.WrapError(err, "FormerVoters", za0005)
 			return
 		}
 	}
-	// string "Founder"
-	o = append(o, 0xa7, 0x46, 0x6f, 0x75, 0x6e, 0x64, 0x65, 0x72)
+	// string "BucketCreator"
+	o = append(o, 0xad, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x43, 0x72, 0x65, 0x61, 0x74, 0x6f, 0x72)
 	o, err = z.BucketCreator.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Founder")
+		err = msgp.WrapError(err, "BucketCreator")
 		return
 	}
 	// string "Modules"
@@ -378,11 +290,11 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Stewards":
+		case "Voters":
 			var zb0006 uint32
 			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Stewards")
+				err = msgp.WrapError(err, "Voters")
 				return
 			}
 			if cap(z.Voters) >= int(zb0006) {
@@ -393,15 +305,15 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			for za0004 := range z.Voters {
 				bts, err = z.Voters[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Stewards", za0004)
+					err = msgp.WrapError(err, "Voters", za0004)
 					return
 				}
 			}
-		case "FormerStewards":
+		case "FormerVoters":
 			var zb0007 uint32
 			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "FormerStewards")
+				err = msgp.WrapError(err, "FormerVoters")
 				return
 			}
 			if cap(z.FormerVoters) >= int(zb0007) {
@@ -412,14 +324,14 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			for za0005 := range z.FormerVoters {
 				bts, err = z.FormerVoters[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "FormerStewards", za0005)
+					err = msgp.WrapError(err, "FormerVoters", za0005)
 					return
 				}
 			}
-		case "Founder":
+		case "BucketCreator":
 			bts, err = z.BucketCreator.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Founder")
+				err = msgp.WrapError(err, "BucketCreator")
 				return
 			}
 		case "Modules":
@@ -556,15 +468,15 @@ func (z *Atlas) Msgsize() (s int) {
 	for za0003 := range z.Shelves {
 		s += z.Shelves[za0003].Msgsize()
 	}
-	s += 9 + msgp.ArrayHeaderSize
+	s += 7 + msgp.ArrayHeaderSize
 	for za0004 := range z.Voters {
 		s += z.Voters[za0004].Msgsize()
 	}
-	s += 15 + msgp.ArrayHeaderSize
+	s += 13 + msgp.ArrayHeaderSize
 	for za0005 := range z.FormerVoters {
 		s += z.FormerVoters[za0005].Msgsize()
 	}
-	s += 8 + z.BucketCreator.Msgsize() + 8 + msgp.ArrayHeaderSize
+	s += 14 + z.BucketCreator.Msgsize() + 8 + msgp.ArrayHeaderSize
 	for za0006 := range z.Modules {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Modules[za0006].Name) + 8 + msgp.Uint64Size + 7 + msgp.StringPrefixSize + len(z.Modules[za0006].Source)
 	}
@@ -577,6 +489,152 @@ func (z *Atlas) Msgsize() (s int) {
 		s += z.Applied[za0008].Msgsize()
 	}
 	s += 10 + msgp.Uint64Size + 10 + msgp.BytesPrefixSize + len(z.Authority)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ClusterStatus) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Leader"
+	o = append(o, 0x83, 0xa6, 0x4c, 0x65, 0x61, 0x64, 0x65, 0x72)
+	o, err = z.Leader.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Leader")
+		return
+	}
+	// string "Shelves"
+	o = append(o, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shelves)))
+	for za0001 := range z.Shelves {
+		// map header, size 3
+		// string "ShelfReport"
+		o = append(o, 0x83, 0xab, 0x53, 0x68, 0x65, 0x6c, 0x66, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
+		o, err = z.Shelves[za0001].ShelfReport.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shelves", za0001, "ShelfReport")
+			return
+		}
+		// string "Holder"
+		o = append(o, 0xa6, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72)
+		o, err = z.Shelves[za0001].Holder.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shelves", za0001, "Holder")
+			return
+		}
+		// string "Short"
+		o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x72, 0x74)
+		o = msgp.AppendBool(o, z.Shelves[za0001].Short)
+	}
+	// string "Settled"
+	o = append(o, 0xa7, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Settled)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ClusterStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Leader":
+			bts, err = z.Leader.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leader")
+				return
+			}
+		case "Shelves":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shelves")
+				return
+			}
+			if cap(z.Shelves) >= int(zb0002) {
+				z.Shelves = (z.Shelves)[:zb0002]
+			} else {
+				z.Shelves = make([]ShelfStatus, zb0002)
+			}
+			for za0001 := range z.Shelves {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shelves", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Shelves", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "ShelfReport":
+						bts, err = z.Shelves[za0001].ShelfReport.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shelves", za0001, "ShelfReport")
+							return
+						}
+					case "Holder":
+						bts, err = z.Shelves[za0001].Holder.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shelves", za0001, "Holder")
+							return
+						}
+					case "Short":
+						z.Shelves[za0001].Short, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shelves", za0001, "Short")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shelves", za0001)
+							return
+						}
+					}
+				}
+			}
+		case "Settled":
+			z.Settled, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settled")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ClusterStatus) Msgsize() (s int) {
+	s = 1 + 7 + z.Leader.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Shelves {
+		s += 1 + 12 + z.Shelves[za0001].ShelfReport.Msgsize() + 7 + z.Shelves[za0001].Holder.Msgsize() + 6 + msgp.BoolSize
+	}
+	s += 8 + msgp.BoolSize
 	return
 }
 
@@ -909,449 +967,6 @@ func (z Demand) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "Sources"
-	o = append(o, 0x86, 0xa7, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Sources)))
-	for za0001 := range z.Sources {
-		o, err = z.Sources[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Sources", za0001)
-			return
-		}
-	}
-	// string "Revived"
-	o = append(o, 0xa7, 0x52, 0x65, 0x76, 0x69, 0x76, 0x65, 0x64)
-	// map header, size 2
-	// string "Count"
-	o = append(o, 0x82, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.Revived.Count)
-	// string "Keys"
-	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Revived.Keys)))
-	for za0002 := range z.Revived.Keys {
-		o, err = z.Revived.Keys[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Revived", "Keys", za0002)
-			return
-		}
-	}
-	// string "Absent"
-	o = append(o, 0xa6, 0x41, 0x62, 0x73, 0x65, 0x6e, 0x74)
-	// map header, size 2
-	// string "Count"
-	o = append(o, 0x82, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.Absent.Count)
-	// string "Keys"
-	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Absent.Keys)))
-	for za0003 := range z.Absent.Keys {
-		o, err = z.Absent.Keys[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Absent", "Keys", za0003)
-			return
-		}
-	}
-	// string "Lost"
-	o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
-	// map header, size 2
-	// string "Count"
-	o = append(o, 0x82, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.Lost.Count)
-	// string "Keys"
-	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost.Keys)))
-	for za0004 := range z.Lost.Keys {
-		o, err = z.Lost.Keys[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Lost", "Keys", za0004)
-			return
-		}
-	}
-	// string "Buckets"
-	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-	o = msgp.AppendInt(o, z.Buckets)
-	// string "Horizon"
-	o = append(o, 0xa7, 0x48, 0x6f, 0x72, 0x69, 0x7a, 0x6f, 0x6e)
-	o, err = z.Horizon.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Horizon")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *RecoveryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Sources":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Sources")
-				return
-			}
-			if cap(z.Sources) >= int(zb0002) {
-				z.Sources = (z.Sources)[:zb0002]
-			} else {
-				z.Sources = make([]Source, zb0002)
-			}
-			for za0001 := range z.Sources {
-				bts, err = z.Sources[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Sources", za0001)
-					return
-				}
-			}
-		case "Revived":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Revived")
-				return
-			}
-			for zb0003 > 0 {
-				zb0003--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Revived")
-					return
-				}
-				switch msgp.UnsafeString(field) {
-				case "Count":
-					z.Revived.Count, bts, err = msgp.ReadIntBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Revived", "Count")
-						return
-					}
-				case "Keys":
-					var zb0004 uint32
-					zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Revived", "Keys")
-						return
-					}
-					if cap(z.Revived.Keys) >= int(zb0004) {
-						z.Revived.Keys = (z.Revived.Keys)[:zb0004]
-					} else {
-						z.Revived.Keys = make([]object.Key, zb0004)
-					}
-					for za0002 := range z.Revived.Keys {
-						bts, err = z.Revived.Keys[za0002].UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Revived", "Keys", za0002)
-							return
-						}
-					}
-				default:
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Revived")
-						return
-					}
-				}
-			}
-		case "Absent":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Absent")
-				return
-			}
-			for zb0005 > 0 {
-				zb0005--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Absent")
-					return
-				}
-				switch msgp.UnsafeString(field) {
-				case "Count":
-					z.Absent.Count, bts, err = msgp.ReadIntBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Absent", "Count")
-						return
-					}
-				case "Keys":
-					var zb0006 uint32
-					zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Absent", "Keys")
-						return
-					}
-					if cap(z.Absent.Keys) >= int(zb0006) {
-						z.Absent.Keys = (z.Absent.Keys)[:zb0006]
-					} else {
-						z.Absent.Keys = make([]object.Key, zb0006)
-					}
-					for za0003 := range z.Absent.Keys {
-						bts, err = z.Absent.Keys[za0003].UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Absent", "Keys", za0003)
-							return
-						}
-					}
-				default:
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Absent")
-						return
-					}
-				}
-			}
-		case "Lost":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Lost")
-				return
-			}
-			for zb0007 > 0 {
-				zb0007--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lost")
-					return
-				}
-				switch msgp.UnsafeString(field) {
-				case "Count":
-					z.Lost.Count, bts, err = msgp.ReadIntBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Lost", "Count")
-						return
-					}
-				case "Keys":
-					var zb0008 uint32
-					zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Lost", "Keys")
-						return
-					}
-					if cap(z.Lost.Keys) >= int(zb0008) {
-						z.Lost.Keys = (z.Lost.Keys)[:zb0008]
-					} else {
-						z.Lost.Keys = make([]object.Key, zb0008)
-					}
-					for za0004 := range z.Lost.Keys {
-						bts, err = z.Lost.Keys[za0004].UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Lost", "Keys", za0004)
-							return
-						}
-					}
-				default:
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Lost")
-						return
-					}
-				}
-			}
-		case "Buckets":
-			z.Buckets, bts, err = msgp.ReadIntBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Buckets")
-				return
-			}
-		case "Horizon":
-			bts, err = z.Horizon.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Horizon")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *RecoveryReport) Msgsize() (s int) {
-	s = 1 + 8 + msgp.ArrayHeaderSize
-	for za0001 := range z.Sources {
-		s += z.Sources[za0001].Msgsize()
-	}
-	s += 8 + 1 + 6 + msgp.IntSize + 5 + msgp.ArrayHeaderSize
-	for za0002 := range z.Revived.Keys {
-		s += z.Revived.Keys[za0002].Msgsize()
-	}
-	s += 7 + 1 + 6 + msgp.IntSize + 5 + msgp.ArrayHeaderSize
-	for za0003 := range z.Absent.Keys {
-		s += z.Absent.Keys[za0003].Msgsize()
-	}
-	s += 5 + 1 + 6 + msgp.IntSize + 5 + msgp.ArrayHeaderSize
-	for za0004 := range z.Lost.Keys {
-		s += z.Lost.Keys[za0004].Msgsize()
-	}
-	s += 8 + msgp.IntSize + 8 + z.Horizon.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *WaitingOn) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Shelves"
-	o = append(o, 0x83, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Shelves)))
-	for za0001 := range z.Shelves {
-		o, err = z.Shelves[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Shelves", za0001)
-			return
-		}
-	}
-	// string "Proxies"
-	o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x78, 0x69, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Proxies)))
-	for za0002 := range z.Proxies {
-		o, err = z.Proxies[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Proxies", za0002)
-			return
-		}
-	}
-	// string "Unfenced"
-	o = append(o, 0xa8, 0x55, 0x6e, 0x66, 0x65, 0x6e, 0x63, 0x65, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Unfenced)))
-	for za0003 := range z.Unfenced {
-		o, err = z.Unfenced[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Unfenced", za0003)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *WaitingOn) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Shelves":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Shelves")
-				return
-			}
-			if cap(z.Shelves) >= int(zb0002) {
-				z.Shelves = (z.Shelves)[:zb0002]
-			} else {
-				z.Shelves = make([]object.ShelfID, zb0002)
-			}
-			for za0001 := range z.Shelves {
-				bts, err = z.Shelves[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Shelves", za0001)
-					return
-				}
-			}
-		case "Proxies":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Proxies")
-				return
-			}
-			if cap(z.Proxies) >= int(zb0003) {
-				z.Proxies = (z.Proxies)[:zb0003]
-			} else {
-				z.Proxies = make([]object.ProxyID, zb0003)
-			}
-			for za0002 := range z.Proxies {
-				bts, err = z.Proxies[za0002].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Proxies", za0002)
-					return
-				}
-			}
-		case "Unfenced":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Unfenced")
-				return
-			}
-			if cap(z.Unfenced) >= int(zb0004) {
-				z.Unfenced = (z.Unfenced)[:zb0004]
-			} else {
-				z.Unfenced = make([]object.ShelfID, zb0004)
-			}
-			for za0003 := range z.Unfenced {
-				bts, err = z.Unfenced[za0003].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Unfenced", za0003)
-					return
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *WaitingOn) Msgsize() (s int) {
-	s = 1 + 8 + msgp.ArrayHeaderSize
-	for za0001 := range z.Shelves {
-		s += z.Shelves[za0001].Msgsize()
-	}
-	s += 8 + msgp.ArrayHeaderSize
-	for za0002 := range z.Proxies {
-		s += z.Proxies[za0002].Msgsize()
-	}
-	s += 9 + msgp.ArrayHeaderSize
-	for za0003 := range z.Unfenced {
-		s += z.Unfenced[za0003].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *HotObject) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -1477,6 +1092,94 @@ func (z *HotObject) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HotObject) Msgsize() (s int) {
 	s = 1 + 4 + z.Key.Msgsize() + 5 + msgp.Float32Size + 7 + msgp.ArrayHeaderSize + (len(z.Demand) * (13 + msgp.Uint16Size + msgp.Float32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *JoinRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Name"
+	o = append(o, 0x85, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "Region"
+	o = append(o, 0xa6, 0x52, 0x65, 0x67, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendString(o, z.Region)
+	// string "Addr"
+	o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
+	o = msgp.AppendString(o, z.Addr)
+	// string "URL"
+	o = append(o, 0xa3, 0x55, 0x52, 0x4c)
+	o = msgp.AppendString(o, z.URL)
+	// string "PublicKey"
+	o = append(o, 0xa9, 0x50, 0x75, 0x62, 0x6c, 0x69, 0x63, 0x4b, 0x65, 0x79)
+	o = msgp.AppendBytes(o, z.PublicKey)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *JoinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Region":
+			z.Region, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Region")
+				return
+			}
+		case "Addr":
+			z.Addr, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Addr")
+				return
+			}
+		case "URL":
+			z.URL, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "URL")
+				return
+			}
+		case "PublicKey":
+			z.PublicKey, bts, err = msgp.ReadBytesBytes(bts, z.PublicKey)
+			if err != nil {
+				err = msgp.WrapError(err, "PublicKey")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *JoinRequest) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.StringPrefixSize + len(z.Region) + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 10 + msgp.BytesPrefixSize + len(z.PublicKey)
 	return
 }
 
@@ -1974,6 +1677,308 @@ func (z ProxyState) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 6
+	// string "Sources"
+	o = append(o, 0x86, 0xa7, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sources)))
+	for za0001 := range z.Sources {
+		o, err = z.Sources[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sources", za0001)
+			return
+		}
+	}
+	// string "Revived"
+	o = append(o, 0xa7, 0x52, 0x65, 0x76, 0x69, 0x76, 0x65, 0x64)
+	// map header, size 2
+	// string "Count"
+	o = append(o, 0x82, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.Revived.Count)
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Revived.Keys)))
+	for za0002 := range z.Revived.Keys {
+		o, err = z.Revived.Keys[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Revived", "Keys", za0002)
+			return
+		}
+	}
+	// string "Absent"
+	o = append(o, 0xa6, 0x41, 0x62, 0x73, 0x65, 0x6e, 0x74)
+	// map header, size 2
+	// string "Count"
+	o = append(o, 0x82, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.Absent.Count)
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Absent.Keys)))
+	for za0003 := range z.Absent.Keys {
+		o, err = z.Absent.Keys[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Absent", "Keys", za0003)
+			return
+		}
+	}
+	// string "Lost"
+	o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
+	// map header, size 2
+	// string "Count"
+	o = append(o, 0x82, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.Lost.Count)
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost.Keys)))
+	for za0004 := range z.Lost.Keys {
+		o, err = z.Lost.Keys[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost", "Keys", za0004)
+			return
+		}
+	}
+	// string "Buckets"
+	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+	o = msgp.AppendInt(o, z.Buckets)
+	// string "Horizon"
+	o = append(o, 0xa7, 0x48, 0x6f, 0x72, 0x69, 0x7a, 0x6f, 0x6e)
+	o, err = z.Horizon.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Horizon")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RecoveryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Sources":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sources")
+				return
+			}
+			if cap(z.Sources) >= int(zb0002) {
+				z.Sources = (z.Sources)[:zb0002]
+			} else {
+				z.Sources = make([]Source, zb0002)
+			}
+			for za0001 := range z.Sources {
+				bts, err = z.Sources[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sources", za0001)
+					return
+				}
+			}
+		case "Revived":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revived")
+				return
+			}
+			for zb0003 > 0 {
+				zb0003--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Revived")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Count":
+					z.Revived.Count, bts, err = msgp.ReadIntBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Revived", "Count")
+						return
+					}
+				case "Keys":
+					var zb0004 uint32
+					zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Revived", "Keys")
+						return
+					}
+					if cap(z.Revived.Keys) >= int(zb0004) {
+						z.Revived.Keys = (z.Revived.Keys)[:zb0004]
+					} else {
+						z.Revived.Keys = make([]object.Key, zb0004)
+					}
+					for za0002 := range z.Revived.Keys {
+						bts, err = z.Revived.Keys[za0002].UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Revived", "Keys", za0002)
+							return
+						}
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Revived")
+						return
+					}
+				}
+			}
+		case "Absent":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Absent")
+				return
+			}
+			for zb0005 > 0 {
+				zb0005--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Absent")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Count":
+					z.Absent.Count, bts, err = msgp.ReadIntBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Absent", "Count")
+						return
+					}
+				case "Keys":
+					var zb0006 uint32
+					zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Absent", "Keys")
+						return
+					}
+					if cap(z.Absent.Keys) >= int(zb0006) {
+						z.Absent.Keys = (z.Absent.Keys)[:zb0006]
+					} else {
+						z.Absent.Keys = make([]object.Key, zb0006)
+					}
+					for za0003 := range z.Absent.Keys {
+						bts, err = z.Absent.Keys[za0003].UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Absent", "Keys", za0003)
+							return
+						}
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Absent")
+						return
+					}
+				}
+			}
+		case "Lost":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost")
+				return
+			}
+			for zb0007 > 0 {
+				zb0007--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lost")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Count":
+					z.Lost.Count, bts, err = msgp.ReadIntBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Lost", "Count")
+						return
+					}
+				case "Keys":
+					var zb0008 uint32
+					zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Lost", "Keys")
+						return
+					}
+					if cap(z.Lost.Keys) >= int(zb0008) {
+						z.Lost.Keys = (z.Lost.Keys)[:zb0008]
+					} else {
+						z.Lost.Keys = make([]object.Key, zb0008)
+					}
+					for za0004 := range z.Lost.Keys {
+						bts, err = z.Lost.Keys[za0004].UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Lost", "Keys", za0004)
+							return
+						}
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Lost")
+						return
+					}
+				}
+			}
+		case "Buckets":
+			z.Buckets, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Buckets")
+				return
+			}
+		case "Horizon":
+			bts, err = z.Horizon.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Horizon")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RecoveryReport) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Sources {
+		s += z.Sources[za0001].Msgsize()
+	}
+	s += 8 + 1 + 6 + msgp.IntSize + 5 + msgp.ArrayHeaderSize
+	for za0002 := range z.Revived.Keys {
+		s += z.Revived.Keys[za0002].Msgsize()
+	}
+	s += 7 + 1 + 6 + msgp.IntSize + 5 + msgp.ArrayHeaderSize
+	for za0003 := range z.Absent.Keys {
+		s += z.Absent.Keys[za0003].Msgsize()
+	}
+	s += 5 + 1 + 6 + msgp.IntSize + 5 + msgp.ArrayHeaderSize
+	for za0004 := range z.Lost.Keys {
+		s += z.Lost.Keys[za0004].Msgsize()
+	}
+	s += 8 + msgp.IntSize + 8 + z.Horizon.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Region) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 4
@@ -1989,11 +1994,11 @@ func (z *Region) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Parent"
 	o = append(o, 0xa6, 0x50, 0x61, 0x72, 0x65, 0x6e, 0x74)
 	o = msgp.AppendUint16(o, uint16(z.Parent))
-	// string "Founder"
-	o = append(o, 0xa7, 0x46, 0x6f, 0x75, 0x6e, 0x64, 0x65, 0x72)
+	// string "BucketCreator"
+	o = append(o, 0xad, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x43, 0x72, 0x65, 0x61, 0x74, 0x6f, 0x72)
 	o, err = z.BucketCreator.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Founder")
+		err = msgp.WrapError(err, "BucketCreator")
 		return
 	}
 	return
@@ -2052,10 +2057,10 @@ func (z *Region) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Parent = RegionID(zb0003)
 			}
-		case "Founder":
+		case "BucketCreator":
 			bts, err = z.BucketCreator.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Founder")
+				err = msgp.WrapError(err, "BucketCreator")
 				return
 			}
 		default:
@@ -2072,7 +2077,7 @@ func (z *Region) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Region) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 11 + msgp.ArrayHeaderSize + (len(z.RoundTrips) * (msgp.DurationSize)) + 7 + msgp.Uint16Size + 8 + z.BucketCreator.Msgsize()
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 11 + msgp.ArrayHeaderSize + (len(z.RoundTrips) * (msgp.DurationSize)) + 7 + msgp.Uint16Size + 14 + z.BucketCreator.Msgsize()
 	return
 }
 
@@ -2285,11 +2290,11 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Receipts"
 	o = append(o, 0xa8, 0x52, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74, 0x73)
 	o = msgp.AppendDuration(o, z.Receipts)
-	// string "Patience"
-	o = append(o, 0xa8, 0x50, 0x61, 0x74, 0x69, 0x65, 0x6e, 0x63, 0x65)
+	// string "ReplaceAfter"
+	o = append(o, 0xac, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x41, 0x66, 0x74, 0x65, 0x72)
 	o = msgp.AppendDuration(o, z.ReplaceAfter)
-	// string "Mourning"
-	o = append(o, 0xa8, 0x4d, 0x6f, 0x75, 0x72, 0x6e, 0x69, 0x6e, 0x67)
+	// string "RetireAfter"
+	o = append(o, 0xab, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65, 0x41, 0x66, 0x74, 0x65, 0x72)
 	o = msgp.AppendDuration(o, z.RetireAfter)
 	return
 }
@@ -2334,16 +2339,16 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Receipts")
 				return
 			}
-		case "Patience":
+		case "ReplaceAfter":
 			z.ReplaceAfter, bts, err = msgp.ReadDurationBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Patience")
+				err = msgp.WrapError(err, "ReplaceAfter")
 				return
 			}
-		case "Mourning":
+		case "RetireAfter":
 			z.RetireAfter, bts, err = msgp.ReadDurationBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Mourning")
+				err = msgp.WrapError(err, "RetireAfter")
 				return
 			}
 		default:
@@ -2360,7 +2365,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + 10 + msgp.Uint8Size + 9 + msgp.IntSize + 9 + msgp.DurationSize + 9 + msgp.DurationSize + 9 + msgp.DurationSize
+	s = 1 + 10 + msgp.Uint8Size + 9 + msgp.IntSize + 9 + msgp.DurationSize + 13 + msgp.DurationSize + 12 + msgp.DurationSize
 	return
 }
 
@@ -2468,35 +2473,35 @@ func (z *Shelf) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
 			o = msgp.AppendUint64(o, z.Took[za0004].Number)
 		}
-		// string "Heir"
-		o = append(o, 0xa4, 0x48, 0x65, 0x69, 0x72)
+		// string "Successor"
+		o = append(o, 0xa9, 0x53, 0x75, 0x63, 0x63, 0x65, 0x73, 0x73, 0x6f, 0x72)
 		o, err = z.Successor.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Heir")
+			err = msgp.WrapError(err, "Successor")
 			return
 		}
 		if (zb0001Mask & 0x1000) == 0 { // if not omitted
-			// string "Holdup"
-			o = append(o, 0xa6, 0x48, 0x6f, 0x6c, 0x64, 0x75, 0x70)
+			// string "WaitingOn"
+			o = append(o, 0xa9, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67, 0x4f, 0x6e)
 			if z.WaitingOn == nil {
 				o = msgp.AppendNil(o)
 			} else {
 				o, err = z.WaitingOn.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Holdup")
+					err = msgp.WrapError(err, "WaitingOn")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
-			// string "Findings"
-			o = append(o, 0xa8, 0x46, 0x69, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x73)
+			// string "Recovery"
+			o = append(o, 0xa8, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
 			if z.Recovery == nil {
 				o = msgp.AppendNil(o)
 			} else {
 				o, err = z.Recovery.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Findings")
+					err = msgp.WrapError(err, "Recovery")
 					return
 				}
 			}
@@ -2688,13 +2693,13 @@ func (z *Shelf) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Heir":
+		case "Successor":
 			bts, err = z.Successor.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Heir")
+				err = msgp.WrapError(err, "Successor")
 				return
 			}
-		case "Holdup":
+		case "WaitingOn":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
 				if err != nil {
@@ -2707,11 +2712,11 @@ func (z *Shelf) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				bts, err = z.WaitingOn.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Holdup")
+					err = msgp.WrapError(err, "WaitingOn")
 					return
 				}
 			}
-		case "Findings":
+		case "Recovery":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
 				if err != nil {
@@ -2724,7 +2729,7 @@ func (z *Shelf) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				bts, err = z.Recovery.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Findings")
+					err = msgp.WrapError(err, "Recovery")
 					return
 				}
 			}
@@ -2758,7 +2763,7 @@ func (z *Shelf) Msgsize() (s int) {
 	for za0004 := range z.Took {
 		s += 1 + 6 + z.Took[za0004].Giver.Msgsize() + 8 + msgp.BoolSize + 7 + msgp.Uint64Size
 	}
-	s += 5 + z.Successor.Msgsize() + 7
+	s += 10 + z.Successor.Msgsize() + 10
 	if z.WaitingOn == nil {
 		s += msgp.NilSize
 	} else {
@@ -2888,32 +2893,32 @@ func (z *ShelfReport) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendInt(o, z.Moves[za0005].Objects)
 		}
 		if (zb0001Mask & 0x1000) == 0 { // if not omitted
-			// string "Bereft"
-			o = append(o, 0xa6, 0x42, 0x65, 0x72, 0x65, 0x66, 0x74)
+			// string "FenceBlocked"
+			o = append(o, 0xac, 0x46, 0x65, 0x6e, 0x63, 0x65, 0x42, 0x6c, 0x6f, 0x63, 0x6b, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.FenceBlocked)
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
-			// string "Holdup"
-			o = append(o, 0xa6, 0x48, 0x6f, 0x6c, 0x64, 0x75, 0x70)
+			// string "WaitingOn"
+			o = append(o, 0xa9, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67, 0x4f, 0x6e)
 			if z.WaitingOn == nil {
 				o = msgp.AppendNil(o)
 			} else {
 				o, err = z.WaitingOn.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Holdup")
+					err = msgp.WrapError(err, "WaitingOn")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
-			// string "Findings"
-			o = append(o, 0xa8, 0x46, 0x69, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x73)
+			// string "Recovery"
+			o = append(o, 0xa8, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
 			if z.Recovery == nil {
 				o = msgp.AppendNil(o)
 			} else {
 				o, err = z.Recovery.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Findings")
+					err = msgp.WrapError(err, "Recovery")
 					return
 				}
 			}
@@ -3145,13 +3150,13 @@ func (z *ShelfReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Bereft":
+		case "FenceBlocked":
 			z.FenceBlocked, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Bereft")
+				err = msgp.WrapError(err, "FenceBlocked")
 				return
 			}
-		case "Holdup":
+		case "WaitingOn":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
 				if err != nil {
@@ -3164,11 +3169,11 @@ func (z *ShelfReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				bts, err = z.WaitingOn.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Holdup")
+					err = msgp.WrapError(err, "WaitingOn")
 					return
 				}
 			}
-		case "Findings":
+		case "Recovery":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
 				if err != nil {
@@ -3181,7 +3186,7 @@ func (z *ShelfReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				bts, err = z.Recovery.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Findings")
+					err = msgp.WrapError(err, "Recovery")
 					return
 				}
 			}
@@ -3219,7 +3224,7 @@ func (z *ShelfReport) Msgsize() (s int) {
 	for za0005 := range z.Moves {
 		s += 1 + 3 + z.Moves[za0005].To.Msgsize() + 8 + msgp.IntSize
 	}
-	s += 7 + msgp.BoolSize + 7
+	s += 13 + msgp.BoolSize + 10
 	if z.WaitingOn == nil {
 		s += msgp.NilSize
 	} else {
@@ -3428,152 +3433,6 @@ func (z *Source) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *ClusterStatus) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Leader"
-	o = append(o, 0x83, 0xa6, 0x4c, 0x65, 0x61, 0x64, 0x65, 0x72)
-	o, err = z.Leader.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Leader")
-		return
-	}
-	// string "Shelves"
-	o = append(o, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Shelves)))
-	for za0001 := range z.Shelves {
-		// map header, size 3
-		// string "ShelfReport"
-		o = append(o, 0x83, 0xab, 0x53, 0x68, 0x65, 0x6c, 0x66, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
-		o, err = z.Shelves[za0001].ShelfReport.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Shelves", za0001, "ShelfReport")
-			return
-		}
-		// string "Holder"
-		o = append(o, 0xa6, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72)
-		o, err = z.Shelves[za0001].Holder.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Shelves", za0001, "Holder")
-			return
-		}
-		// string "Short"
-		o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x72, 0x74)
-		o = msgp.AppendBool(o, z.Shelves[za0001].Short)
-	}
-	// string "Settled"
-	o = append(o, 0xa7, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Settled)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ClusterStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Leader":
-			bts, err = z.Leader.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Leader")
-				return
-			}
-		case "Shelves":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Shelves")
-				return
-			}
-			if cap(z.Shelves) >= int(zb0002) {
-				z.Shelves = (z.Shelves)[:zb0002]
-			} else {
-				z.Shelves = make([]ShelfStatus, zb0002)
-			}
-			for za0001 := range z.Shelves {
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Shelves", za0001)
-					return
-				}
-				for zb0003 > 0 {
-					zb0003--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Shelves", za0001)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "ShelfReport":
-						bts, err = z.Shelves[za0001].ShelfReport.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Shelves", za0001, "ShelfReport")
-							return
-						}
-					case "Holder":
-						bts, err = z.Shelves[za0001].Holder.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Shelves", za0001, "Holder")
-							return
-						}
-					case "Short":
-						z.Shelves[za0001].Short, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Shelves", za0001, "Short")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Shelves", za0001)
-							return
-						}
-					}
-				}
-			}
-		case "Settled":
-			z.Settled, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Settled")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ClusterStatus) Msgsize() (s int) {
-	s = 1 + 7 + z.Leader.Msgsize() + 8 + msgp.ArrayHeaderSize
-	for za0001 := range z.Shelves {
-		s += 1 + 12 + z.Shelves[za0001].ShelfReport.Msgsize() + 7 + z.Shelves[za0001].Holder.Msgsize() + 6 + msgp.BoolSize
-	}
-	s += 8 + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Token) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 5
@@ -3714,5 +3573,146 @@ func (z *Version) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Version) Msgsize() (s int) {
 	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *WaitingOn) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Shelves"
+	o = append(o, 0x83, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shelves)))
+	for za0001 := range z.Shelves {
+		o, err = z.Shelves[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shelves", za0001)
+			return
+		}
+	}
+	// string "Proxies"
+	o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x78, 0x69, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Proxies)))
+	for za0002 := range z.Proxies {
+		o, err = z.Proxies[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Proxies", za0002)
+			return
+		}
+	}
+	// string "Unfenced"
+	o = append(o, 0xa8, 0x55, 0x6e, 0x66, 0x65, 0x6e, 0x63, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unfenced)))
+	for za0003 := range z.Unfenced {
+		o, err = z.Unfenced[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unfenced", za0003)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WaitingOn) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Shelves":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shelves")
+				return
+			}
+			if cap(z.Shelves) >= int(zb0002) {
+				z.Shelves = (z.Shelves)[:zb0002]
+			} else {
+				z.Shelves = make([]object.ShelfID, zb0002)
+			}
+			for za0001 := range z.Shelves {
+				bts, err = z.Shelves[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shelves", za0001)
+					return
+				}
+			}
+		case "Proxies":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Proxies")
+				return
+			}
+			if cap(z.Proxies) >= int(zb0003) {
+				z.Proxies = (z.Proxies)[:zb0003]
+			} else {
+				z.Proxies = make([]object.ProxyID, zb0003)
+			}
+			for za0002 := range z.Proxies {
+				bts, err = z.Proxies[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Proxies", za0002)
+					return
+				}
+			}
+		case "Unfenced":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unfenced")
+				return
+			}
+			if cap(z.Unfenced) >= int(zb0004) {
+				z.Unfenced = (z.Unfenced)[:zb0004]
+			} else {
+				z.Unfenced = make([]object.ShelfID, zb0004)
+			}
+			for za0003 := range z.Unfenced {
+				bts, err = z.Unfenced[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unfenced", za0003)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *WaitingOn) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Shelves {
+		s += z.Shelves[za0001].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Proxies {
+		s += z.Proxies[za0002].Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0003 := range z.Unfenced {
+		s += z.Unfenced[za0003].Msgsize()
+	}
 	return
 }

@@ -49,8 +49,8 @@ func (z *inventory) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// string "Founded"
-	o = append(o, 0xa7, 0x46, 0x6f, 0x75, 0x6e, 0x64, 0x65, 0x64)
+	// string "CreatedBuckets"
+	o = append(o, 0xae, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.CreatedBuckets)))
 	for za0002 := range z.CreatedBuckets {
 		o = msgp.AppendString(o, z.CreatedBuckets[za0002])
@@ -65,23 +65,23 @@ func (z *inventory) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// string "Loans"
-	o = append(o, 0xa5, 0x4c, 0x6f, 0x61, 0x6e, 0x73)
+	// string "Directory"
+	o = append(o, 0xa9, 0x44, 0x69, 0x72, 0x65, 0x63, 0x74, 0x6f, 0x72, 0x79)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Directory)))
 	for za0004 := range z.Directory {
 		o, err = z.Directory[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Loans", za0004)
+			err = msgp.WrapError(err, "Directory", za0004)
 			return
 		}
 	}
-	// string "Notes"
-	o = append(o, 0xa5, 0x4e, 0x6f, 0x74, 0x65, 0x73)
+	// string "Forwards"
+	o = append(o, 0xa8, 0x46, 0x6f, 0x72, 0x77, 0x61, 0x72, 0x64, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Forwards)))
 	for za0005 := range z.Forwards {
 		o, err = z.Forwards[za0005].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Notes", za0005)
+			err = msgp.WrapError(err, "Forwards", za0005)
 			return
 		}
 	}
@@ -155,11 +155,11 @@ func (z *inventory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Founded":
+		case "CreatedBuckets":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Founded")
+				err = msgp.WrapError(err, "CreatedBuckets")
 				return
 			}
 			if cap(z.CreatedBuckets) >= int(zb0003) {
@@ -170,7 +170,7 @@ func (z *inventory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			for za0002 := range z.CreatedBuckets {
 				z.CreatedBuckets[za0002], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Founded", za0002)
+					err = msgp.WrapError(err, "CreatedBuckets", za0002)
 					return
 				}
 			}
@@ -193,11 +193,11 @@ func (z *inventory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Loans":
+		case "Directory":
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Loans")
+				err = msgp.WrapError(err, "Directory")
 				return
 			}
 			if cap(z.Directory) >= int(zb0005) {
@@ -208,15 +208,15 @@ func (z *inventory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			for za0004 := range z.Directory {
 				bts, err = z.Directory[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Loans", za0004)
+					err = msgp.WrapError(err, "Directory", za0004)
 					return
 				}
 			}
-		case "Notes":
+		case "Forwards":
 			var zb0006 uint32
 			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Notes")
+				err = msgp.WrapError(err, "Forwards")
 				return
 			}
 			if cap(z.Forwards) >= int(zb0006) {
@@ -227,7 +227,7 @@ func (z *inventory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			for za0005 := range z.Forwards {
 				bts, err = z.Forwards[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Notes", za0005)
+					err = msgp.WrapError(err, "Forwards", za0005)
 					return
 				}
 			}
@@ -249,7 +249,7 @@ func (z *inventory) Msgsize() (s int) {
 	for za0001 := range z.Buckets {
 		s += z.Buckets[za0001].Msgsize()
 	}
-	s += 8 + msgp.ArrayHeaderSize
+	s += 15 + msgp.ArrayHeaderSize
 	for za0002 := range z.CreatedBuckets {
 		s += msgp.StringPrefixSize + len(z.CreatedBuckets[za0002])
 	}
@@ -257,11 +257,11 @@ func (z *inventory) Msgsize() (s int) {
 	for za0003 := range z.Held {
 		s += z.Held[za0003].Msgsize()
 	}
-	s += 6 + msgp.ArrayHeaderSize
+	s += 10 + msgp.ArrayHeaderSize
 	for za0004 := range z.Directory {
 		s += z.Directory[za0004].Msgsize()
 	}
-	s += 6 + msgp.ArrayHeaderSize
+	s += 9 + msgp.ArrayHeaderSize
 	for za0005 := range z.Forwards {
 		s += z.Forwards[za0005].Msgsize()
 	}
@@ -296,13 +296,13 @@ func (z *remains) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// string "Notes"
-	o = append(o, 0xa5, 0x4e, 0x6f, 0x74, 0x65, 0x73)
+	// string "Forwards"
+	o = append(o, 0xa8, 0x46, 0x6f, 0x72, 0x77, 0x61, 0x72, 0x64, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Forwards)))
 	for za0003 := range z.Forwards {
 		o, err = z.Forwards[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Notes", za0003)
+			err = msgp.WrapError(err, "Forwards", za0003)
 			return
 		}
 	}
@@ -376,11 +376,11 @@ func (z *remains) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Notes":
+		case "Forwards":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Notes")
+				err = msgp.WrapError(err, "Forwards")
 				return
 			}
 			if cap(z.Forwards) >= int(zb0004) {
@@ -391,7 +391,7 @@ func (z *remains) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			for za0003 := range z.Forwards {
 				bts, err = z.Forwards[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Notes", za0003)
+					err = msgp.WrapError(err, "Forwards", za0003)
 					return
 				}
 			}
@@ -421,7 +421,7 @@ func (z *remains) Msgsize() (s int) {
 	for za0002 := range z.Buckets {
 		s += z.Buckets[za0002].Msgsize()
 	}
-	s += 6 + msgp.ArrayHeaderSize
+	s += 9 + msgp.ArrayHeaderSize
 	for za0003 := range z.Forwards {
 		s += z.Forwards[za0003].Msgsize()
 	}

@@ -193,7 +193,7 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	z.SyncDelay, bts, err = msgp.ReadDurationBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Leisure")
+		err = msgp.WrapError(err, "SyncDelay")
 		return
 	}
 	bts, err = z.Wall.UnmarshalMsg(bts)
@@ -213,7 +213,7 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0004 uint32
 	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Vouch")
+		err = msgp.WrapError(err, "Rejoin")
 		return
 	}
 	if zb0004 != 2 {
@@ -224,14 +224,14 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0005 uint64
 		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Vouch", "For")
+			err = msgp.WrapError(err, "Rejoin", "For")
 			return
 		}
 		z.Rejoin.For = Incarnation(zb0005)
 	}
 	z.Rejoin.Index, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Vouch", "Index")
+		err = msgp.WrapError(err, "Rejoin", "Index")
 		return
 	}
 	z.Lagging, bts, err = msgp.ReadBoolBytes(bts)

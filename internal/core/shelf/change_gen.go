@@ -9,6 +9,93 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AdoptGive) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Taker.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Taker")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Took.Number)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Took.Arrows)))
+	for za0001 := range z.Took.Arrows {
+		o, err = z.Took.Arrows[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Took", "Arrows", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AdoptGive) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Taker.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Taker")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Took")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Took.Number, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Took", "Number")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Took", "Arrows")
+		return
+	}
+	if cap(z.Took.Arrows) >= int(zb0003) {
+		z.Took.Arrows = (z.Took.Arrows)[:zb0003]
+	} else {
+		z.Took.Arrows = make([]object.Arrow, zb0003)
+	}
+	for za0001 := range z.Took.Arrows {
+		bts, err = z.Took.Arrows[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Took", "Arrows", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AdoptGive) Msgsize() (s int) {
+	s = 1 + z.Taker.Msgsize() + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Took.Arrows {
+		s += z.Took.Arrows[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -230,7 +317,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			} else {
 				o, err = z.AdoptGive.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Concede")
+					err = msgp.WrapError(err, "AdoptGive")
 					return
 				}
 			}
@@ -243,7 +330,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			} else {
 				o, err = z.GiveCommitted.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Settle")
+					err = msgp.WrapError(err, "GiveCommitted")
 					return
 				}
 			}
@@ -274,7 +361,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			for za0001 := range z.UpdateDirectory {
 				o, err = z.UpdateDirectory[za0001].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "File", za0001)
+					err = msgp.WrapError(err, "UpdateDirectory", za0001)
 					return
 				}
 			}
@@ -286,7 +373,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			for za0002 := range z.DropForwards {
 				o, err = z.DropForwards[za0002].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Trim", za0002)
+					err = msgp.WrapError(err, "DropForwards", za0002)
 					return
 				}
 			}
@@ -357,7 +444,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, string(z.DropPassed[za0003].Key))
 				o, err = z.DropPassed[za0003].Moves.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Waive", za0003, "Moves")
+					err = msgp.WrapError(err, "DropPassed", za0003, "Moves")
 					return
 				}
 			}
@@ -592,7 +679,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				bts, err = z.AdoptGive.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Concede")
+					err = msgp.WrapError(err, "AdoptGive")
 					return
 				}
 			}
@@ -609,7 +696,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				bts, err = z.GiveCommitted.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Settle")
+					err = msgp.WrapError(err, "GiveCommitted")
 					return
 				}
 			}
@@ -626,7 +713,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				*z.CreateBuckets, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Found")
+					err = msgp.WrapError(err, "CreateBuckets")
 					return
 				}
 			}
@@ -635,7 +722,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				var zb0007 string
 				zb0007, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Lend")
+					err = msgp.WrapError(err, "Allocate")
 					return
 				}
 				z.Allocate = object.Key(zb0007)
@@ -654,7 +741,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0009 uint32
 			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "File")
+				err = msgp.WrapError(err, "UpdateDirectory")
 				return
 			}
 			if cap(z.UpdateDirectory) >= int(zb0009) {
@@ -665,7 +752,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			for za0001 := range z.UpdateDirectory {
 				bts, err = z.UpdateDirectory[za0001].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "File", za0001)
+					err = msgp.WrapError(err, "UpdateDirectory", za0001)
 					return
 				}
 			}
@@ -673,7 +760,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0010 uint32
 			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Trim")
+				err = msgp.WrapError(err, "DropForwards")
 				return
 			}
 			if cap(z.DropForwards) >= int(zb0010) {
@@ -684,7 +771,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			for za0002 := range z.DropForwards {
 				bts, err = z.DropForwards[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Trim", za0002)
+					err = msgp.WrapError(err, "DropForwards", za0002)
 					return
 				}
 			}
@@ -797,7 +884,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0015 uint32
 			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Waive")
+				err = msgp.WrapError(err, "DropPassed")
 				return
 			}
 			if cap(z.DropPassed) >= int(zb0015) {
@@ -809,7 +896,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				var zb0016 uint32
 				zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Waive", za0003)
+					err = msgp.WrapError(err, "DropPassed", za0003)
 					return
 				}
 				if zb0016 != 2 {
@@ -820,14 +907,14 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					var zb0017 string
 					zb0017, bts, err = msgp.ReadStringBytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Waive", za0003, "Key")
+						err = msgp.WrapError(err, "DropPassed", za0003, "Key")
 						return
 					}
 					z.DropPassed[za0003].Key = object.Key(zb0017)
 				}
 				bts, err = z.DropPassed[za0003].Moves.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Waive", za0003, "Moves")
+					err = msgp.WrapError(err, "DropPassed", za0003, "Moves")
 					return
 				}
 			}
@@ -940,93 +1027,6 @@ func (z *Change) Msgsize() (s int) {
 	s += 6 + msgp.ArrayHeaderSize
 	for za0003 := range z.DropPassed {
 		s += 1 + msgp.StringPrefixSize + len(string(z.DropPassed[za0003].Key)) + z.DropPassed[za0003].Moves.Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *AdoptGive) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Taker.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Taker")
-		return
-	}
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Took.Number)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Took.Arrows)))
-	for za0001 := range z.Took.Arrows {
-		o, err = z.Took.Arrows[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Took", "Arrows", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *AdoptGive) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Taker.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Taker")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Took")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.Took.Number, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Took", "Number")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Took", "Arrows")
-		return
-	}
-	if cap(z.Took.Arrows) >= int(zb0003) {
-		z.Took.Arrows = (z.Took.Arrows)[:zb0003]
-	} else {
-		z.Took.Arrows = make([]object.Arrow, zb0003)
-	}
-	for za0001 := range z.Took.Arrows {
-		bts, err = z.Took.Arrows[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Took", "Arrows", za0001)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *AdoptGive) Msgsize() (s int) {
-	s = 1 + z.Taker.Msgsize() + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Took.Arrows {
-		s += z.Took.Arrows[za0001].Msgsize()
 	}
 	return
 }
@@ -1235,88 +1235,6 @@ func (z *Fence) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *HighWater) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Version"
-	o = append(o, 0x83, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o, err = z.Version.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	// string "Moves"
-	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
-	o, err = z.Moves.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Moves")
-		return
-	}
-	// string "Dropped"
-	o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
-	o, err = z.Dropped.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Dropped")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *HighWater) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Version":
-			bts, err = z.Version.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Version")
-				return
-			}
-		case "Moves":
-			bts, err = z.Moves.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Moves")
-				return
-			}
-		case "Dropped":
-			bts, err = z.Dropped.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Dropped")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *HighWater) Msgsize() (s int) {
-	s = 1 + 8 + z.Version.Msgsize() + 6 + z.Moves.Msgsize() + 8 + z.Dropped.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Give) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -1467,6 +1385,88 @@ func (z *Give) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *HighWater) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Version"
+	o = append(o, 0x83, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	// string "Moves"
+	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
+	o, err = z.Moves.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Moves")
+		return
+	}
+	// string "Dropped"
+	o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
+	o, err = z.Dropped.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Dropped")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HighWater) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Version":
+			bts, err = z.Version.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+		case "Moves":
+			bts, err = z.Moves.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Moves")
+				return
+			}
+		case "Dropped":
+			bts, err = z.Dropped.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dropped")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HighWater) Msgsize() (s int) {
+	s = 1 + 8 + z.Version.Msgsize() + 6 + z.Moves.Msgsize() + 8 + z.Dropped.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Lane) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1513,56 +1513,6 @@ func (z *Lane) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Transfer) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendString(o, string(z.Key))
-	o, err = z.Home.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Home")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Transfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 string
-		zb0002, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Key")
-			return
-		}
-		z.Key = object.Key(zb0002)
-	}
-	bts, err = z.Home.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Home")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Transfer) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.Key)) + z.Home.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *PackedBucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -1587,28 +1537,28 @@ func (z *PackedBucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x83, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o, err = z.HighWater.Version.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Floor", "Version")
+		err = msgp.WrapError(err, "HighWater", "Version")
 		return
 	}
 	// string "Moves"
 	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 	o, err = z.HighWater.Moves.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Floor", "Moves")
+		err = msgp.WrapError(err, "HighWater", "Moves")
 		return
 	}
 	// string "Dropped"
 	o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
 	o, err = z.HighWater.Dropped.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Floor", "Dropped")
+		err = msgp.WrapError(err, "HighWater", "Dropped")
 		return
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Directory)))
 	for za0001 := range z.Directory {
 		o, err = z.Directory[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Loans", za0001)
+			err = msgp.WrapError(err, "Directory", za0001)
 			return
 		}
 	}
@@ -1647,39 +1597,39 @@ func (z *PackedBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Floor")
+		err = msgp.WrapError(err, "HighWater")
 		return
 	}
 	for zb0002 > 0 {
 		zb0002--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Floor")
+			err = msgp.WrapError(err, "HighWater")
 			return
 		}
 		switch msgp.UnsafeString(field) {
 		case "Version":
 			bts, err = z.HighWater.Version.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Floor", "Version")
+				err = msgp.WrapError(err, "HighWater", "Version")
 				return
 			}
 		case "Moves":
 			bts, err = z.HighWater.Moves.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Floor", "Moves")
+				err = msgp.WrapError(err, "HighWater", "Moves")
 				return
 			}
 		case "Dropped":
 			bts, err = z.HighWater.Dropped.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Floor", "Dropped")
+				err = msgp.WrapError(err, "HighWater", "Dropped")
 				return
 			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Floor")
+				err = msgp.WrapError(err, "HighWater")
 				return
 			}
 		}
@@ -1687,7 +1637,7 @@ func (z *PackedBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Loans")
+		err = msgp.WrapError(err, "Directory")
 		return
 	}
 	if cap(z.Directory) >= int(zb0003) {
@@ -1698,7 +1648,7 @@ func (z *PackedBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	for za0001 := range z.Directory {
 		bts, err = z.Directory[za0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Loans", za0001)
+			err = msgp.WrapError(err, "Directory", za0001)
 			return
 		}
 	}
@@ -1979,21 +1929,21 @@ func (z *Revival) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// string "Notes"
-	o = append(o, 0xa5, 0x4e, 0x6f, 0x74, 0x65, 0x73)
+	// string "Forwards"
+	o = append(o, 0xa8, 0x46, 0x6f, 0x72, 0x77, 0x61, 0x72, 0x64, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Forwards)))
 	for za0003 := range z.Forwards {
 		o, err = z.Forwards[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Notes", za0003)
+			err = msgp.WrapError(err, "Forwards", za0003)
 			return
 		}
 	}
-	// string "Findings"
-	o = append(o, 0xa8, 0x46, 0x69, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x73)
+	// string "Report"
+	o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 	o, err = z.Report.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Findings")
+		err = msgp.WrapError(err, "Report")
 		return
 	}
 	return
@@ -2066,11 +2016,11 @@ func (z *Revival) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Notes":
+		case "Forwards":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Notes")
+				err = msgp.WrapError(err, "Forwards")
 				return
 			}
 			if cap(z.Forwards) >= int(zb0004) {
@@ -2081,14 +2031,14 @@ func (z *Revival) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			for za0003 := range z.Forwards {
 				bts, err = z.Forwards[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Notes", za0003)
+					err = msgp.WrapError(err, "Forwards", za0003)
 					return
 				}
 			}
-		case "Findings":
+		case "Report":
 			bts, err = z.Report.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Findings")
+				err = msgp.WrapError(err, "Report")
 				return
 			}
 		default:
@@ -2117,11 +2067,11 @@ func (z *Revival) Msgsize() (s int) {
 	for za0002 := range z.Buckets {
 		s += z.Buckets[za0002].Msgsize()
 	}
-	s += 6 + msgp.ArrayHeaderSize
+	s += 9 + msgp.ArrayHeaderSize
 	for za0003 := range z.Forwards {
 		s += z.Forwards[za0003].Msgsize()
 	}
-	s += 9 + z.Report.Msgsize()
+	s += 7 + z.Report.Msgsize()
 	return
 }
 
@@ -2307,6 +2257,56 @@ func (z *Took) Msgsize() (s int) {
 	for za0001 := range z.Arrows {
 		s += z.Arrows[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Transfer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, string(z.Key))
+	o, err = z.Home.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Home")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Transfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 string
+		zb0002, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		z.Key = object.Key(zb0002)
+	}
+	bts, err = z.Home.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Home")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Transfer) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(string(z.Key)) + z.Home.Msgsize()
 	return
 }
 
@@ -2659,7 +2659,7 @@ func (z *laneImage) MarshalMsg(b []byte) (o []byte, err error) {
 		for za0002 := range z.Unconfirmed[za0001].Arrows {
 			o, err = z.Unconfirmed[za0001].Arrows[za0002].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Unsettled", za0001, "Arrows", za0002)
+				err = msgp.WrapError(err, "Unconfirmed", za0001, "Arrows", za0002)
 				return
 			}
 		}
@@ -2717,7 +2717,7 @@ func (z *laneImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Unsettled")
+		err = msgp.WrapError(err, "Unconfirmed")
 		return
 	}
 	if cap(z.Unconfirmed) >= int(zb0003) {
@@ -2729,7 +2729,7 @@ func (z *laneImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0004 uint32
 		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Unsettled", za0001)
+			err = msgp.WrapError(err, "Unconfirmed", za0001)
 			return
 		}
 		if zb0004 != 2 {
@@ -2738,13 +2738,13 @@ func (z *laneImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Unconfirmed[za0001].Number, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Unsettled", za0001, "Number")
+			err = msgp.WrapError(err, "Unconfirmed", za0001, "Number")
 			return
 		}
 		var zb0005 uint32
 		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Unsettled", za0001, "Arrows")
+			err = msgp.WrapError(err, "Unconfirmed", za0001, "Arrows")
 			return
 		}
 		if cap(z.Unconfirmed[za0001].Arrows) >= int(zb0005) {
@@ -2755,7 +2755,7 @@ func (z *laneImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		for za0002 := range z.Unconfirmed[za0001].Arrows {
 			bts, err = z.Unconfirmed[za0001].Arrows[za0002].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Unsettled", za0001, "Arrows", za0002)
+				err = msgp.WrapError(err, "Unconfirmed", za0001, "Arrows", za0002)
 				return
 			}
 		}

@@ -121,7 +121,7 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Ticket")
+		err = msgp.WrapError(err, "RequestID")
 		return
 	}
 	bts, err = z.Outcome.UnmarshalMsg(bts)
@@ -201,12 +201,12 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	z.CreditKey, bts, err = msgp.ReadUint8Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Rationed")
+		err = msgp.WrapError(err, "CreditKey")
 		return
 	}
 	z.Retry, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Again")
+		err = msgp.WrapError(err, "Retry")
 		return
 	}
 	z.Withheld, bts, err = msgp.ReadIntBytes(bts)
@@ -229,52 +229,6 @@ func (z *Answer) Msgsize() (s int) {
 		s += z.Path[za0002].Msgsize()
 	}
 	s += z.Holder.Msgsize() + z.Shelf.Msgsize() + msgp.Uint8Size + msgp.DurationSize + msgp.DurationSize + msgp.Float32Size + msgp.Uint8Size + msgp.BoolSize + msgp.IntSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ReplyTo) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Proxy.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Proxy")
-		return
-	}
-	o = msgp.AppendUint64(o, z.RequestID)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ReplyTo) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Proxy.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Proxy")
-		return
-	}
-	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ticket")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ReplyTo) Msgsize() (s int) {
-	s = 1 + z.Proxy.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -354,6 +308,427 @@ func (z *ArrowBroadcast) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ArrowUpdate) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.To.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	o = msgp.AppendUint8(o, z.Hops)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Arrows)))
+	for za0001 := range z.Arrows {
+		o, err = z.Arrows[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Arrows", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ArrowUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.To.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	z.Hops, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hops")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Arrows")
+		return
+	}
+	if cap(z.Arrows) >= int(zb0002) {
+		z.Arrows = (z.Arrows)[:zb0002]
+	} else {
+		z.Arrows = make([]object.Arrow, zb0002)
+	}
+	for za0001 := range z.Arrows {
+		bts, err = z.Arrows[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Arrows", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ArrowUpdate) Msgsize() (s int) {
+	s = 1 + z.To.Msgsize() + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Arrows {
+		s += z.Arrows[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CommandRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "ReplyTo"
+	o = append(o, 0x84, 0xa7, 0x52, 0x65, 0x70, 0x6c, 0x79, 0x54, 0x6f)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.ReplyTo.Proxy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ReplyTo", "Proxy")
+		return
+	}
+	o = msgp.AppendUint64(o, z.ReplyTo.RequestID)
+	// string "Command"
+	o = append(o, 0xa7, 0x43, 0x6f, 0x6d, 0x6d, 0x61, 0x6e, 0x64)
+	if z.Command == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Command.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Command")
+			return
+		}
+	}
+	// string "Since"
+	o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
+	o, err = z.Since.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
+	}
+	// string "Newest"
+	o = append(o, 0xa6, 0x4e, 0x65, 0x77, 0x65, 0x73, 0x74)
+	o = msgp.AppendBool(o, z.Newest)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CommandRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ReplyTo":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplyTo")
+				return
+			}
+			if zb0002 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+				return
+			}
+			bts, err = z.ReplyTo.Proxy.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplyTo", "Proxy")
+				return
+			}
+			z.ReplyTo.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplyTo", "RequestID")
+				return
+			}
+		case "Command":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Command = nil
+			} else {
+				if z.Command == nil {
+					z.Command = new(atlas.Command)
+				}
+				bts, err = z.Command.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Command")
+					return
+				}
+			}
+		case "Since":
+			bts, err = z.Since.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Since")
+				return
+			}
+		case "Newest":
+			z.Newest, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Newest")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CommandRequest) Msgsize() (s int) {
+	s = 1 + 8 + 1 + z.ReplyTo.Proxy.Msgsize() + msgp.Uint64Size + 8
+	if z.Command == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Command.Msgsize()
+	}
+	s += 6 + z.Since.Msgsize() + 7 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CommandResponse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "RequestID"
+	o = append(o, 0x84, 0xa9, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.RequestID)
+	// string "Problem"
+	o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x62, 0x6c, 0x65, 0x6d)
+	o = msgp.AppendString(o, z.Problem)
+	// string "Atlas"
+	o = append(o, 0xa5, 0x41, 0x74, 0x6c, 0x61, 0x73)
+	o, err = z.Atlas.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Atlas")
+		return
+	}
+	// string "Status"
+	o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x74, 0x75, 0x73)
+	if z.Status == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Status.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Status")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CommandResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "RequestID":
+			z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RequestID")
+				return
+			}
+		case "Problem":
+			z.Problem, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Problem")
+				return
+			}
+		case "Atlas":
+			bts, err = z.Atlas.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Atlas")
+				return
+			}
+		case "Status":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Status = nil
+			} else {
+				if z.Status == nil {
+					z.Status = new(atlas.ClusterStatus)
+				}
+				bts, err = z.Status.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Status")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CommandResponse) Msgsize() (s int) {
+	s = 1 + 10 + msgp.Uint64Size + 8 + msgp.StringPrefixSize + len(z.Problem) + 6 + z.Atlas.Msgsize() + 7
+	if z.Status == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Status.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CourierBatch) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Shelf.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shelf")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Messages)))
+	for za0001 := range z.Messages {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Messages[za0001].From.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Messages", za0001, "From")
+			return
+		}
+		o, err = z.Messages[za0001].To.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Messages", za0001, "To")
+			return
+		}
+		o = msgp.AppendBytes(o, z.Messages[za0001].Message)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CourierBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	bts, err = z.Shelf.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shelf")
+		return
+	}
+	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Term")
+		return
+	}
+	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Index")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Messages")
+		return
+	}
+	if cap(z.Messages) >= int(zb0002) {
+		z.Messages = (z.Messages)[:zb0002]
+	} else {
+		z.Messages = make([]Relay, zb0002)
+	}
+	for za0001 := range z.Messages {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Messages", za0001)
+			return
+		}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+			return
+		}
+		bts, err = z.Messages[za0001].From.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Messages", za0001, "From")
+			return
+		}
+		bts, err = z.Messages[za0001].To.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Messages", za0001, "To")
+			return
+		}
+		z.Messages[za0001].Message, bts, err = msgp.ReadBytesBytes(bts, z.Messages[za0001].Message)
+		if err != nil {
+			err = msgp.WrapError(err, "Messages", za0001, "Message")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CourierBatch) Msgsize() (s int) {
+	s = 1 + z.Shelf.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Messages {
+		s += 1 + z.Messages[za0001].From.Msgsize() + z.Messages[za0001].To.Msgsize() + msgp.BytesPrefixSize + len(z.Messages[za0001].Message)
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Deferred) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -376,7 +751,7 @@ func (z *Deferred) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Ticket")
+		err = msgp.WrapError(err, "RequestID")
 		return
 	}
 	o = bts
@@ -390,181 +765,81 @@ func (z Deferred) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *OpRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *DirectoryUpdated) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
-	o, err = z.Route.MarshalMsg(o)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.From.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Seek")
+		err = msgp.WrapError(err, "From")
 		return
 	}
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.ReplyTo.Proxy.MarshalMsg(o)
+	o, err = z.To.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Asker", "Proxy")
+		err = msgp.WrapError(err, "To")
 		return
 	}
-	o = msgp.AppendUint64(o, z.ReplyTo.RequestID)
-	if z.Op == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Op.MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Arrows)))
+	for za0001 := range z.Arrows {
+		o, err = z.Arrows[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Op")
+			err = msgp.WrapError(err, "Arrows", za0001)
 			return
 		}
 	}
-	o = msgp.AppendUint64(o, z.Module)
-	o, err = z.Recall.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Recall")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.ObjectHints)))
-	for za0001 := range z.ObjectHints {
-		o, err = z.ObjectHints[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Sightings", za0001)
-			return
-		}
-	}
-	o, err = z.Host.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Host")
-		return
-	}
-	o = msgp.AppendUint8(o, z.Stops)
-	o = msgp.AppendBool(o, z.BenignRetry)
-	o = msgp.AppendDuration(o, z.Left)
-	o = msgp.AppendDuration(o, z.Prepaid)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *OpRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *DirectoryUpdated) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
-	bts, err = z.Route.UnmarshalMsg(bts)
+	bts, err = z.From.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Seek")
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	bts, err = z.To.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
 		return
 	}
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Asker")
+		err = msgp.WrapError(err, "Arrows")
 		return
 	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.ReplyTo.Proxy.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Asker", "Proxy")
-		return
-	}
-	z.ReplyTo.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Asker", "Ticket")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Op = nil
+	if cap(z.Arrows) >= int(zb0002) {
+		z.Arrows = (z.Arrows)[:zb0002]
 	} else {
-		if z.Op == nil {
-			z.Op = new(object.Operation)
-		}
-		bts, err = z.Op.UnmarshalMsg(bts)
+		z.Arrows = make([]object.Arrow, zb0002)
+	}
+	for za0001 := range z.Arrows {
+		bts, err = z.Arrows[za0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Op")
+			err = msgp.WrapError(err, "Arrows", za0001)
 			return
 		}
-	}
-	z.Module, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Module")
-		return
-	}
-	bts, err = z.Recall.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Recall")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sightings")
-		return
-	}
-	if cap(z.ObjectHints) >= int(zb0003) {
-		z.ObjectHints = (z.ObjectHints)[:zb0003]
-	} else {
-		z.ObjectHints = make([]ObjectHint, zb0003)
-	}
-	for za0001 := range z.ObjectHints {
-		bts, err = z.ObjectHints[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Sightings", za0001)
-			return
-		}
-	}
-	bts, err = z.Host.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Host")
-		return
-	}
-	z.Stops, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Stops")
-		return
-	}
-	z.BenignRetry, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Excused")
-		return
-	}
-	z.Left, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Left")
-		return
-	}
-	z.Prepaid, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Prepaid")
-		return
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *OpRequest) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + 1 + z.ReplyTo.Proxy.Msgsize() + msgp.Uint64Size
-	if z.Op == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Op.Msgsize()
+func (z *DirectoryUpdated) Msgsize() (s int) {
+	s = 1 + z.From.Msgsize() + z.To.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Arrows {
+		s += z.Arrows[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + z.Recall.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.ObjectHints {
-		s += z.ObjectHints[za0001].Msgsize()
-	}
-	s += z.Host.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize
 	return
 }
 
@@ -716,33 +991,26 @@ func (z *Fenced) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *UpdateDirectory) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *GiveCommitted) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.From.MarshalMsg(o)
+	o, err = z.Giver.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "From")
+		err = msgp.WrapError(err, "Giver")
 		return
 	}
-	o, err = z.To.MarshalMsg(o)
+	o, err = z.Taker.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "To")
+		err = msgp.WrapError(err, "Taker")
 		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Arrows)))
-	for za0001 := range z.Arrows {
-		o, err = z.Arrows[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Arrows", za0001)
-			return
-		}
-	}
+	o = msgp.AppendUint64(o, z.Number)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *UpdateDirectory) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *GiveCommitted) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -753,243 +1021,19 @@ func (z *UpdateDirectory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
-	bts, err = z.From.UnmarshalMsg(bts)
+	bts, err = z.Giver.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "From")
+		err = msgp.WrapError(err, "Giver")
 		return
 	}
-	bts, err = z.To.UnmarshalMsg(bts)
+	bts, err = z.Taker.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "To")
+		err = msgp.WrapError(err, "Taker")
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	z.Number, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Arrows")
-		return
-	}
-	if cap(z.Arrows) >= int(zb0002) {
-		z.Arrows = (z.Arrows)[:zb0002]
-	} else {
-		z.Arrows = make([]object.Arrow, zb0002)
-	}
-	for za0001 := range z.Arrows {
-		bts, err = z.Arrows[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Arrows", za0001)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *UpdateDirectory) Msgsize() (s int) {
-	s = 1 + z.From.Msgsize() + z.To.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Arrows {
-		s += z.Arrows[za0001].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *DirectoryUpdated) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.From.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "From")
-		return
-	}
-	o, err = z.To.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Arrows)))
-	for za0001 := range z.Arrows {
-		o, err = z.Arrows[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Arrows", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *DirectoryUpdated) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.From.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "From")
-		return
-	}
-	bts, err = z.To.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Arrows")
-		return
-	}
-	if cap(z.Arrows) >= int(zb0002) {
-		z.Arrows = (z.Arrows)[:zb0002]
-	} else {
-		z.Arrows = make([]object.Arrow, zb0002)
-	}
-	for za0001 := range z.Arrows {
-		bts, err = z.Arrows[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Arrows", za0001)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *DirectoryUpdated) Msgsize() (s int) {
-	s = 1 + z.From.Msgsize() + z.To.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Arrows {
-		s += z.Arrows[za0001].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *LookupResponse) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
-	o, err = z.To.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
-	o, err = z.Spill.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Spill")
-		return
-	}
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Age.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Age", "ID")
-		return
-	}
-	o, err = z.Age.Origin.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Age", "Origin")
-		return
-	}
-	o = msgp.AppendUint64(o, z.RequestID)
-	if z.Receipt == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Receipt.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Receipt")
-			return
-		}
-	}
-	o = msgp.AppendBool(o, z.TooOld)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *LookupResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	bts, err = z.To.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
-	bts, err = z.Spill.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Spill")
-		return
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Age")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.Age.ID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Age", "ID")
-		return
-	}
-	bts, err = z.Age.Origin.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Age", "Origin")
-		return
-	}
-	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ticket")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Receipt = nil
-	} else {
-		if z.Receipt == nil {
-			z.Receipt = new(object.Receipt)
-		}
-		bts, err = z.Receipt.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Receipt")
-			return
-		}
-	}
-	z.TooOld, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "TooOld")
+		err = msgp.WrapError(err, "Number")
 		return
 	}
 	o = bts
@@ -997,14 +1041,8 @@ func (z *LookupResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *LookupResponse) Msgsize() (s int) {
-	s = 1 + z.To.Msgsize() + z.Spill.Msgsize() + z.Key.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + msgp.Uint64Size
-	if z.Receipt == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Receipt.Msgsize()
-	}
-	s += msgp.BoolSize
+func (z *GiveCommitted) Msgsize() (s int) {
+	s = 1 + z.Giver.Msgsize() + z.Taker.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -1149,7 +1187,7 @@ func (z *Lookup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Ticket")
+		err = msgp.WrapError(err, "RequestID")
 		return
 	}
 	o = bts
@@ -1159,6 +1197,259 @@ func (z *Lookup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lookup) Msgsize() (s int) {
 	s = 1 + z.From.Msgsize() + z.Spill.Msgsize() + z.Key.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *LookupResponse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o, err = z.To.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	o, err = z.Spill.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Spill")
+		return
+	}
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Age.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Age", "ID")
+		return
+	}
+	o, err = z.Age.Origin.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Age", "Origin")
+		return
+	}
+	o = msgp.AppendUint64(o, z.RequestID)
+	if z.Receipt == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Receipt.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Receipt")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.TooOld)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LookupResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+		return
+	}
+	bts, err = z.To.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	bts, err = z.Spill.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Spill")
+		return
+	}
+	bts, err = z.Key.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Age")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	bts, err = z.Age.ID.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Age", "ID")
+		return
+	}
+	bts, err = z.Age.Origin.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Age", "Origin")
+		return
+	}
+	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestID")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Receipt = nil
+	} else {
+		if z.Receipt == nil {
+			z.Receipt = new(object.Receipt)
+		}
+		bts, err = z.Receipt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Receipt")
+			return
+		}
+	}
+	z.TooOld, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "TooOld")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LookupResponse) Msgsize() (s int) {
+	s = 1 + z.To.Msgsize() + z.Spill.Msgsize() + z.Key.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + msgp.Uint64Size
+	if z.Receipt == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Receipt.Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *NamesRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "To"
+	o = append(o, 0x85, 0xa2, 0x54, 0x6f)
+	o, err = z.To.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	// string "ReplyTo"
+	o = append(o, 0xa7, 0x52, 0x65, 0x70, 0x6c, 0x79, 0x54, 0x6f)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.ReplyTo.Proxy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ReplyTo", "Proxy")
+		return
+	}
+	o = msgp.AppendUint64(o, z.ReplyTo.RequestID)
+	// string "Prefix"
+	o = append(o, 0xa6, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
+	o = msgp.AppendString(o, z.Prefix)
+	// string "After"
+	o = append(o, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o, err = z.After.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	// string "Limit"
+	o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+	o = msgp.AppendInt(o, z.Limit)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NamesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "To":
+			bts, err = z.To.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "To")
+				return
+			}
+		case "ReplyTo":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplyTo")
+				return
+			}
+			if zb0002 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+				return
+			}
+			bts, err = z.ReplyTo.Proxy.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplyTo", "Proxy")
+				return
+			}
+			z.ReplyTo.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplyTo", "RequestID")
+				return
+			}
+		case "Prefix":
+			z.Prefix, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Prefix")
+				return
+			}
+		case "After":
+			bts, err = z.After.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "After")
+				return
+			}
+		case "Limit":
+			z.Limit, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Limit")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *NamesRequest) Msgsize() (s int) {
+	s = 1 + 3 + z.To.Msgsize() + 8 + 1 + z.ReplyTo.Proxy.Msgsize() + msgp.Uint64Size + 7 + msgp.StringPrefixSize + len(z.Prefix) + 6 + z.After.Msgsize() + 6 + msgp.IntSize
 	return
 }
 
@@ -1173,8 +1464,8 @@ func (z *NamesResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "From")
 		return
 	}
-	// string "Ticket"
-	o = append(o, 0xa6, 0x54, 0x69, 0x63, 0x6b, 0x65, 0x74)
+	// string "RequestID"
+	o = append(o, 0xa9, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.RequestID)
 	// string "Buckets"
 	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
@@ -1226,10 +1517,10 @@ func (z *NamesResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "From")
 				return
 			}
-		case "Ticket":
+		case "RequestID":
 			z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Ticket")
+				err = msgp.WrapError(err, "RequestID")
 				return
 			}
 		case "Buckets":
@@ -1290,7 +1581,7 @@ func (z *NamesResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NamesResponse) Msgsize() (s int) {
-	s = 1 + 5 + z.From.Msgsize() + 7 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	s = 1 + 5 + z.From.Msgsize() + 10 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Buckets {
 		s += z.Buckets[za0001].Msgsize()
 	}
@@ -1303,120 +1594,251 @@ func (z *NamesResponse) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *NamesRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ObjectHint) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "To"
-	o = append(o, 0x85, 0xa2, 0x54, 0x6f)
-	o, err = z.To.MarshalMsg(o)
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = z.Place.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "To")
+		err = msgp.WrapError(err, "Place")
 		return
 	}
-	// string "Asker"
-	o = append(o, 0xa5, 0x41, 0x73, 0x6b, 0x65, 0x72)
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.ReplyTo.Proxy.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Asker", "Proxy")
-		return
-	}
-	o = msgp.AppendUint64(o, z.ReplyTo.RequestID)
-	// string "Prefix"
-	o = append(o, 0xa6, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
-	o = msgp.AppendString(o, z.Prefix)
-	// string "After"
-	o = append(o, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
-	o, err = z.After.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "After")
-		return
-	}
-	// string "Limit"
-	o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
-	o = msgp.AppendInt(o, z.Limit)
+	o = msgp.AppendBool(o, z.Seen)
+	o = msgp.AppendBool(o, z.Counted)
+	o = msgp.AppendBool(o, z.Absent)
+	o = msgp.AppendFloat32(o, z.Rate)
+	o = msgp.AppendFloat32(o, z.RemoteRate)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *NamesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
+func (z *ObjectHint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "To":
-			bts, err = z.To.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "To")
-				return
-			}
-		case "Asker":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Asker")
-				return
-			}
-			if zb0002 != 2 {
-				err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-				return
-			}
-			bts, err = z.ReplyTo.Proxy.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Asker", "Proxy")
-				return
-			}
-			z.ReplyTo.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Asker", "Ticket")
-				return
-			}
-		case "Prefix":
-			z.Prefix, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Prefix")
-				return
-			}
-		case "After":
-			bts, err = z.After.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "After")
-				return
-			}
-		case "Limit":
-			z.Limit, bts, err = msgp.ReadIntBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Limit")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	bts, err = z.Place.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Place")
+		return
+	}
+	z.Seen, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seen")
+		return
+	}
+	z.Counted, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Counted")
+		return
+	}
+	z.Absent, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Absent")
+		return
+	}
+	z.Rate, bts, err = msgp.ReadFloat32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rate")
+		return
+	}
+	z.RemoteRate, bts, err = msgp.ReadFloat32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RemoteRate")
+		return
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *NamesRequest) Msgsize() (s int) {
-	s = 1 + 3 + z.To.Msgsize() + 6 + 1 + z.ReplyTo.Proxy.Msgsize() + msgp.Uint64Size + 7 + msgp.StringPrefixSize + len(z.Prefix) + 6 + z.After.Msgsize() + 6 + msgp.IntSize
+func (z *ObjectHint) Msgsize() (s int) {
+	s = 1 + z.Place.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Float32Size + msgp.Float32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OpRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 11
+	o = append(o, 0x9b)
+	o, err = z.Route.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Route")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.ReplyTo.Proxy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ReplyTo", "Proxy")
+		return
+	}
+	o = msgp.AppendUint64(o, z.ReplyTo.RequestID)
+	if z.Op == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Op.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Op")
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.Module)
+	o, err = z.Recall.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Recall")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ObjectHints)))
+	for za0001 := range z.ObjectHints {
+		o, err = z.ObjectHints[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ObjectHints", za0001)
+			return
+		}
+	}
+	o, err = z.Host.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Host")
+		return
+	}
+	o = msgp.AppendUint8(o, z.Stops)
+	o = msgp.AppendBool(o, z.BenignRetry)
+	o = msgp.AppendDuration(o, z.Left)
+	o = msgp.AppendDuration(o, z.Prepaid)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OpRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+		return
+	}
+	bts, err = z.Route.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Route")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ReplyTo")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	bts, err = z.ReplyTo.Proxy.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ReplyTo", "Proxy")
+		return
+	}
+	z.ReplyTo.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ReplyTo", "RequestID")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Op = nil
+	} else {
+		if z.Op == nil {
+			z.Op = new(object.Operation)
+		}
+		bts, err = z.Op.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Op")
+			return
+		}
+	}
+	z.Module, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Module")
+		return
+	}
+	bts, err = z.Recall.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Recall")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ObjectHints")
+		return
+	}
+	if cap(z.ObjectHints) >= int(zb0003) {
+		z.ObjectHints = (z.ObjectHints)[:zb0003]
+	} else {
+		z.ObjectHints = make([]ObjectHint, zb0003)
+	}
+	for za0001 := range z.ObjectHints {
+		bts, err = z.ObjectHints[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ObjectHints", za0001)
+			return
+		}
+	}
+	bts, err = z.Host.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Host")
+		return
+	}
+	z.Stops, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stops")
+		return
+	}
+	z.BenignRetry, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "BenignRetry")
+		return
+	}
+	z.Left, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Left")
+		return
+	}
+	z.Prepaid, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Prepaid")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OpRequest) Msgsize() (s int) {
+	s = 1 + z.Route.Msgsize() + 1 + z.ReplyTo.Proxy.Msgsize() + msgp.Uint64Size
+	if z.Op == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Op.Msgsize()
+	}
+	s += msgp.Uint64Size + z.Recall.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.ObjectHints {
+		s += z.ObjectHints[za0001].Msgsize()
+	}
+	s += z.Host.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize
 	return
 }
 
@@ -1482,7 +1904,7 @@ func (z *Parcel) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	z.Committed, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Settled")
+		err = msgp.WrapError(err, "Committed")
 		return
 	}
 	var zb0002 uint32
@@ -1519,136 +1941,6 @@ func (z *Parcel) Msgsize() (s int) {
 	for za0001 := range z.Usage {
 		s += z.Usage[za0001].Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *CommandRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Asker"
-	o = append(o, 0x84, 0xa5, 0x41, 0x73, 0x6b, 0x65, 0x72)
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.ReplyTo.Proxy.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Asker", "Proxy")
-		return
-	}
-	o = msgp.AppendUint64(o, z.ReplyTo.RequestID)
-	// string "Command"
-	o = append(o, 0xa7, 0x43, 0x6f, 0x6d, 0x6d, 0x61, 0x6e, 0x64)
-	if z.Command == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Command.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Command")
-			return
-		}
-	}
-	// string "Since"
-	o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
-	o, err = z.Since.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Since")
-		return
-	}
-	// string "Newest"
-	o = append(o, 0xa6, 0x4e, 0x65, 0x77, 0x65, 0x73, 0x74)
-	o = msgp.AppendBool(o, z.Newest)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *CommandRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Asker":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Asker")
-				return
-			}
-			if zb0002 != 2 {
-				err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-				return
-			}
-			bts, err = z.ReplyTo.Proxy.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Asker", "Proxy")
-				return
-			}
-			z.ReplyTo.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Asker", "Ticket")
-				return
-			}
-		case "Command":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Command = nil
-			} else {
-				if z.Command == nil {
-					z.Command = new(atlas.Command)
-				}
-				bts, err = z.Command.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Command")
-					return
-				}
-			}
-		case "Since":
-			bts, err = z.Since.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Since")
-				return
-			}
-		case "Newest":
-			z.Newest, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Newest")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *CommandRequest) Msgsize() (s int) {
-	s = 1 + 6 + 1 + z.ReplyTo.Proxy.Msgsize() + msgp.Uint64Size + 8
-	if z.Command == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Command.Msgsize()
-	}
-	s += 6 + z.Since.Msgsize() + 7 + msgp.BoolSize
 	return
 }
 
@@ -1745,151 +2037,6 @@ func (z *Pong) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *CourierBatch) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o, err = z.Shelf.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Shelf")
-		return
-	}
-	o = msgp.AppendUint64(o, z.Term)
-	o = msgp.AppendUint64(o, z.Index)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Messages)))
-	for za0001 := range z.Messages {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Messages[za0001].From.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Letters", za0001, "From")
-			return
-		}
-		o, err = z.Messages[za0001].To.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Letters", za0001, "To")
-			return
-		}
-		o = msgp.AppendBytes(o, z.Messages[za0001].Message)
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *CourierBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	bts, err = z.Shelf.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Shelf")
-		return
-	}
-	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Term")
-		return
-	}
-	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Index")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Letters")
-		return
-	}
-	if cap(z.Messages) >= int(zb0002) {
-		z.Messages = (z.Messages)[:zb0002]
-	} else {
-		z.Messages = make([]Relay, zb0002)
-	}
-	for za0001 := range z.Messages {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Letters", za0001)
-			return
-		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-			return
-		}
-		bts, err = z.Messages[za0001].From.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Letters", za0001, "From")
-			return
-		}
-		bts, err = z.Messages[za0001].To.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Letters", za0001, "To")
-			return
-		}
-		z.Messages[za0001].Message, bts, err = msgp.ReadBytesBytes(bts, z.Messages[za0001].Message)
-		if err != nil {
-			err = msgp.WrapError(err, "Letters", za0001, "Message")
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *CourierBatch) Msgsize() (s int) {
-	s = 1 + z.Shelf.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Messages {
-		s += 1 + z.Messages[za0001].From.Msgsize() + z.Messages[za0001].To.Msgsize() + msgp.BytesPrefixSize + len(z.Messages[za0001].Message)
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z ReadyAck) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendDuration(o, z.Stamp)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ReadyAck) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	z.Stamp, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Stamp")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ReadyAck) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Queue) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1979,90 +2126,20 @@ func (z *Queue) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *WantAck) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o, err = z.Taker.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Taker")
-		return
-	}
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	o, err = z.Declined.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Declined")
-		return
-	}
-	o, err = z.LastSeen.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Trail")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *WantAck) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	bts, err = z.Taker.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Taker")
-		return
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	bts, err = z.Declined.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Declined")
-		return
-	}
-	bts, err = z.LastSeen.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Trail")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *WantAck) Msgsize() (s int) {
-	s = 1 + z.Taker.Msgsize() + z.Key.Msgsize() + z.Declined.Msgsize() + z.LastSeen.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Read) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
 	o = append(o, 0x95)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Seek")
+		err = msgp.WrapError(err, "Route")
 		return
 	}
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.ReplyTo.Proxy.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Asker", "Proxy")
+		err = msgp.WrapError(err, "ReplyTo", "Proxy")
 		return
 	}
 	o = msgp.AppendUint64(o, z.ReplyTo.RequestID)
@@ -2093,13 +2170,13 @@ func (z *Read) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	bts, err = z.Route.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Seek")
+		err = msgp.WrapError(err, "Route")
 		return
 	}
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Asker")
+		err = msgp.WrapError(err, "ReplyTo")
 		return
 	}
 	if zb0002 != 2 {
@@ -2108,12 +2185,12 @@ func (z *Read) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	bts, err = z.ReplyTo.Proxy.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Asker", "Proxy")
+		err = msgp.WrapError(err, "ReplyTo", "Proxy")
 		return
 	}
 	z.ReplyTo.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Asker", "Ticket")
+		err = msgp.WrapError(err, "ReplyTo", "RequestID")
 		return
 	}
 	var zb0003 uint32
@@ -2155,6 +2232,78 @@ func (z *Read) Msgsize() (s int) {
 		s += z.Path[za0001].Msgsize()
 	}
 	s += msgp.BoolSize + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ReadyAck) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendDuration(o, z.Stamp)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReadyAck) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	z.Stamp, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stamp")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ReadyAck) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ReadyProbe) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendDuration(o, z.Stamp)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReadyProbe) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	z.Stamp, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stamp")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ReadyProbe) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize
 	return
 }
 
@@ -2215,29 +2364,39 @@ func (z *Relay) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ReadyProbe) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ReplyTo) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendDuration(o, z.Stamp)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Proxy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Proxy")
+		return
+	}
+	o = msgp.AppendUint64(o, z.RequestID)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *ReadyProbe) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *ReplyTo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
-	z.Stamp, bts, err = msgp.ReadDurationBytes(bts)
+	bts, err = z.Proxy.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Stamp")
+		err = msgp.WrapError(err, "Proxy")
+		return
+	}
+	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestID")
 		return
 	}
 	o = bts
@@ -2245,115 +2404,8 @@ func (z *ReadyProbe) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ReadyProbe) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *CommandResponse) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Ticket"
-	o = append(o, 0x84, 0xa6, 0x54, 0x69, 0x63, 0x6b, 0x65, 0x74)
-	o = msgp.AppendUint64(o, z.RequestID)
-	// string "Problem"
-	o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x62, 0x6c, 0x65, 0x6d)
-	o = msgp.AppendString(o, z.Problem)
-	// string "Atlas"
-	o = append(o, 0xa5, 0x41, 0x74, 0x6c, 0x61, 0x73)
-	o, err = z.Atlas.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Atlas")
-		return
-	}
-	// string "Survey"
-	o = append(o, 0xa6, 0x53, 0x75, 0x72, 0x76, 0x65, 0x79)
-	if z.Status == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Status.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Survey")
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *CommandResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Ticket":
-			z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Ticket")
-				return
-			}
-		case "Problem":
-			z.Problem, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Problem")
-				return
-			}
-		case "Atlas":
-			bts, err = z.Atlas.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Atlas")
-				return
-			}
-		case "Survey":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Status = nil
-			} else {
-				if z.Status == nil {
-					z.Status = new(atlas.ClusterStatus)
-				}
-				bts, err = z.Status.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Survey")
-					return
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *CommandResponse) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint64Size + 8 + msgp.StringPrefixSize + len(z.Problem) + 6 + z.Atlas.Msgsize() + 7
-	if z.Status == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Status.Msgsize()
-	}
+func (z *ReplyTo) Msgsize() (s int) {
+	s = 1 + z.Proxy.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -2419,7 +2471,7 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	z.Retry, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Again")
+		err = msgp.WrapError(err, "Retry")
 		return
 	}
 	z.Durable, bts, err = msgp.ReadBoolBytes(bts)
@@ -2434,132 +2486,6 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Route) Msgsize() (s int) {
 	s = 1 + z.Key.Msgsize() + z.Place.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *GiveCommitted) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Giver.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Giver")
-		return
-	}
-	o, err = z.Taker.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Taker")
-		return
-	}
-	o = msgp.AppendUint64(o, z.Number)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *GiveCommitted) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.Giver.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Giver")
-		return
-	}
-	bts, err = z.Taker.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Taker")
-		return
-	}
-	z.Number, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Number")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *GiveCommitted) Msgsize() (s int) {
-	s = 1 + z.Giver.Msgsize() + z.Taker.Msgsize() + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ObjectHint) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o, err = z.Place.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Place")
-		return
-	}
-	o = msgp.AppendBool(o, z.Seen)
-	o = msgp.AppendBool(o, z.Counted)
-	o = msgp.AppendBool(o, z.Absent)
-	o = msgp.AppendFloat32(o, z.Rate)
-	o = msgp.AppendFloat32(o, z.RemoteRate)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ObjectHint) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	bts, err = z.Place.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Place")
-		return
-	}
-	z.Seen, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Seen")
-		return
-	}
-	z.Counted, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Counted")
-		return
-	}
-	z.Absent, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Absent")
-		return
-	}
-	z.Rate, bts, err = msgp.ReadFloat32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rate")
-		return
-	}
-	z.RemoteRate, bts, err = msgp.ReadFloat32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Mass")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ObjectHint) Msgsize() (s int) {
-	s = 1 + z.Place.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Float32Size + msgp.Float32Size
 	return
 }
 
@@ -2630,7 +2556,7 @@ func (z *Taken) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	z.Unconfirmed, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Unsettled")
+		err = msgp.WrapError(err, "Unconfirmed")
 		return
 	}
 	o = bts
@@ -2644,16 +2570,20 @@ func (z *Taken) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *ArrowUpdate) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *UpdateDirectory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
+	o, err = z.From.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
 	o, err = z.To.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "To")
 		return
 	}
-	o = msgp.AppendUint8(o, z.Hops)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Arrows)))
 	for za0001 := range z.Arrows {
 		o, err = z.Arrows[za0001].MarshalMsg(o)
@@ -2666,7 +2596,7 @@ func (z *ArrowUpdate) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *ArrowUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *UpdateDirectory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -2677,14 +2607,14 @@ func (z *ArrowUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
+	bts, err = z.From.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
 	bts, err = z.To.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "To")
-		return
-	}
-	z.Hops, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Hops")
 		return
 	}
 	var zb0002 uint32
@@ -2710,8 +2640,8 @@ func (z *ArrowUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ArrowUpdate) Msgsize() (s int) {
-	s = 1 + z.To.Msgsize() + msgp.Uint8Size + msgp.ArrayHeaderSize
+func (z *UpdateDirectory) Msgsize() (s int) {
+	s = 1 + z.From.Msgsize() + z.To.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Arrows {
 		s += z.Arrows[za0001].Msgsize()
 	}
@@ -2741,7 +2671,7 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.CoAccessed {
 		o, err = z.CoAccessed[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Mates", za0002)
+			err = msgp.WrapError(err, "CoAccessed", za0002)
 			return
 		}
 	}
@@ -2800,7 +2730,7 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Mates")
+		err = msgp.WrapError(err, "CoAccessed")
 		return
 	}
 	if cap(z.CoAccessed) >= int(zb0003) {
@@ -2811,7 +2741,7 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	for za0002 := range z.CoAccessed {
 		bts, err = z.CoAccessed[za0002].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Mates", za0002)
+			err = msgp.WrapError(err, "CoAccessed", za0002)
 			return
 		}
 	}
@@ -2860,7 +2790,7 @@ func (z *Want) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x99)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Seek")
+		err = msgp.WrapError(err, "Route")
 		return
 	}
 	o, err = z.Taker.MarshalMsg(o)
@@ -2882,7 +2812,7 @@ func (z *Want) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o, err = z.TakerLoad.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Rival")
+		err = msgp.WrapError(err, "TakerLoad")
 		return
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.With)))
@@ -2922,7 +2852,7 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	bts, err = z.Route.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Seek")
+		err = msgp.WrapError(err, "Route")
 		return
 	}
 	bts, err = z.Taker.UnmarshalMsg(bts)
@@ -2952,7 +2882,7 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	bts, err = z.TakerLoad.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Rival")
+		err = msgp.WrapError(err, "TakerLoad")
 		return
 	}
 	var zb0003 uint32
@@ -3004,6 +2934,76 @@ func (z *Want) Msgsize() (s int) {
 		s += z.With[za0001].Msgsize()
 	}
 	s += z.Knew.Msgsize() + msgp.Uint16Size + z.Heard.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *WantAck) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Taker.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Taker")
+		return
+	}
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o, err = z.Declined.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Declined")
+		return
+	}
+	o, err = z.LastSeen.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastSeen")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WantAck) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	bts, err = z.Taker.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Taker")
+		return
+	}
+	bts, err = z.Key.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	bts, err = z.Declined.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Declined")
+		return
+	}
+	bts, err = z.LastSeen.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LastSeen")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *WantAck) Msgsize() (s int) {
+	s = 1 + z.Taker.Msgsize() + z.Key.Msgsize() + z.Declined.Msgsize() + z.LastSeen.Msgsize()
 	return
 }
 

@@ -12,8 +12,8 @@ import (
 func (z *AtlasCopy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 6
-	// string "Ticket"
-	o = append(o, 0x86, 0xa6, 0x54, 0x69, 0x63, 0x6b, 0x65, 0x74)
+	// string "RequestID"
+	o = append(o, 0x86, 0xa9, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.RequestID)
 	// string "Agreed"
 	o = append(o, 0xa6, 0x41, 0x67, 0x72, 0x65, 0x65, 0x64)
@@ -71,10 +71,10 @@ func (z *AtlasCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "Ticket":
+		case "RequestID":
 			z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Ticket")
+				err = msgp.WrapError(err, "RequestID")
 				return
 			}
 		case "Agreed":
@@ -143,7 +143,7 @@ func (z *AtlasCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AtlasCopy) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint64Size + 7
+	s = 1 + 10 + msgp.Uint64Size + 7
 	if z.Agreed == nil {
 		s += msgp.NilSize
 	} else {
@@ -163,8 +163,8 @@ func (z *AtlasCopy) Msgsize() (s int) {
 func (z *AtlasRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 4
-	// string "Ticket"
-	o = append(o, 0x84, 0xa6, 0x54, 0x69, 0x63, 0x6b, 0x65, 0x74)
+	// string "RequestID"
+	o = append(o, 0x84, 0xa9, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.RequestID)
 	// string "Have"
 	o = append(o, 0xa4, 0x48, 0x61, 0x76, 0x65)
@@ -200,10 +200,10 @@ func (z *AtlasRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "Ticket":
+		case "RequestID":
 			z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Ticket")
+				err = msgp.WrapError(err, "RequestID")
 				return
 			}
 		case "Have":
@@ -238,7 +238,7 @@ func (z *AtlasRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AtlasRequest) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint64Size + 5 + z.Have.Msgsize() + 7 + msgp.BoolSize + 11 + msgp.Uint32Size
+	s = 1 + 10 + msgp.Uint64Size + 5 + z.Have.Msgsize() + 7 + msgp.BoolSize + 11 + msgp.Uint32Size
 	return
 }
 
@@ -246,11 +246,11 @@ func (z *AtlasRequest) Msgsize() (s int) {
 func (z *FetchReplica) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 4
-	// string "Heir"
-	o = append(o, 0x84, 0xa4, 0x48, 0x65, 0x69, 0x72)
+	// string "Successor"
+	o = append(o, 0x84, 0xa9, 0x53, 0x75, 0x63, 0x63, 0x65, 0x73, 0x73, 0x6f, 0x72)
 	o, err = z.Successor.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Heir")
+		err = msgp.WrapError(err, "Successor")
 		return
 	}
 	// string "Lost"
@@ -263,8 +263,8 @@ func (z *FetchReplica) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Round"
 	o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x6e, 0x64)
 	// map header, size 3
-	// string "Era"
-	o = append(o, 0x83, 0xa3, 0x45, 0x72, 0x61)
+	// string "Epoch"
+	o = append(o, 0x83, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
 	o = msgp.AppendUint32(o, z.Round.Epoch)
 	// string "Term"
 	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
@@ -296,10 +296,10 @@ func (z *FetchReplica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "Heir":
+		case "Successor":
 			bts, err = z.Successor.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Heir")
+				err = msgp.WrapError(err, "Successor")
 				return
 			}
 		case "Lost":
@@ -323,10 +323,10 @@ func (z *FetchReplica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 				switch msgp.UnsafeString(field) {
-				case "Era":
+				case "Epoch":
 					z.Round.Epoch, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Round", "Era")
+						err = msgp.WrapError(err, "Round", "Epoch")
 						return
 					}
 				case "Term":
@@ -369,7 +369,384 @@ func (z *FetchReplica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchReplica) Msgsize() (s int) {
-	s = 1 + 5 + z.Successor.Msgsize() + 5 + z.Lost.Msgsize() + 6 + 1 + 4 + msgp.Uint32Size + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.IntSize
+	s = 1 + 10 + z.Successor.Msgsize() + 5 + z.Lost.Msgsize() + 6 + 1 + 6 + msgp.Uint32Size + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *InventoryPage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 8
+	// string "Successor"
+	o = append(o, 0x88, 0xa9, 0x53, 0x75, 0x63, 0x63, 0x65, 0x73, 0x73, 0x6f, 0x72)
+	o, err = z.Successor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Successor")
+		return
+	}
+	// string "Shelf"
+	o = append(o, 0xa5, 0x53, 0x68, 0x65, 0x6c, 0x66)
+	o, err = z.Shelf.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shelf")
+		return
+	}
+	// string "Survivor"
+	o = append(o, 0xa8, 0x53, 0x75, 0x72, 0x76, 0x69, 0x76, 0x6f, 0x72)
+	o, err = z.Survivor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Survivor")
+		return
+	}
+	// string "Round"
+	o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x6e, 0x64)
+	// map header, size 3
+	// string "Epoch"
+	o = append(o, 0x83, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o = msgp.AppendUint32(o, z.Round.Epoch)
+	// string "Term"
+	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+	o = msgp.AppendUint64(o, z.Round.Term)
+	// string "Number"
+	o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
+	o = msgp.AppendUint64(o, z.Round.Number)
+	// string "Digest"
+	o = append(o, 0xa6, 0x44, 0x69, 0x67, 0x65, 0x73, 0x74)
+	o = msgp.AppendUint64(o, z.Digest)
+	// string "Size"
+	o = append(o, 0xa4, 0x53, 0x69, 0x7a, 0x65)
+	o = msgp.AppendInt(o, z.Size)
+	// string "Offset"
+	o = append(o, 0xa6, 0x4f, 0x66, 0x66, 0x73, 0x65, 0x74)
+	o = msgp.AppendInt(o, z.Offset)
+	// string "Data"
+	o = append(o, 0xa4, 0x44, 0x61, 0x74, 0x61)
+	o = msgp.AppendBytes(o, z.Data)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *InventoryPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Successor":
+			bts, err = z.Successor.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Successor")
+				return
+			}
+		case "Shelf":
+			bts, err = z.Shelf.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shelf")
+				return
+			}
+		case "Survivor":
+			bts, err = z.Survivor.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Survivor")
+				return
+			}
+		case "Round":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Round")
+				return
+			}
+			for zb0002 > 0 {
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Round")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Epoch":
+					z.Round.Epoch, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Round", "Epoch")
+						return
+					}
+				case "Term":
+					z.Round.Term, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Round", "Term")
+						return
+					}
+				case "Number":
+					z.Round.Number, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Round", "Number")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Round")
+						return
+					}
+				}
+			}
+		case "Digest":
+			z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Digest")
+				return
+			}
+		case "Size":
+			z.Size, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Size")
+				return
+			}
+		case "Offset":
+			z.Offset, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Offset")
+				return
+			}
+		case "Data":
+			z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
+			if err != nil {
+				err = msgp.WrapError(err, "Data")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *InventoryPage) Msgsize() (s int) {
+	s = 1 + 10 + z.Successor.Msgsize() + 6 + z.Shelf.Msgsize() + 9 + z.Survivor.Msgsize() + 6 + 1 + 6 + msgp.Uint32Size + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 5 + msgp.IntSize + 7 + msgp.IntSize + 5 + msgp.BytesPrefixSize + len(z.Data)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *InventoryRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 7
+	// string "Successor"
+	o = append(o, 0x87, 0xa9, 0x53, 0x75, 0x63, 0x63, 0x65, 0x73, 0x73, 0x6f, 0x72)
+	o, err = z.Successor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Successor")
+		return
+	}
+	// string "To"
+	o = append(o, 0xa2, 0x54, 0x6f)
+	o, err = z.To.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	// string "Round"
+	o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x6e, 0x64)
+	// map header, size 3
+	// string "Epoch"
+	o = append(o, 0x83, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o = msgp.AppendUint32(o, z.Round.Epoch)
+	// string "Term"
+	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+	o = msgp.AppendUint64(o, z.Round.Term)
+	// string "Number"
+	o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
+	o = msgp.AppendUint64(o, z.Round.Number)
+	// string "Offset"
+	o = append(o, 0xa6, 0x4f, 0x66, 0x66, 0x73, 0x65, 0x74)
+	o = msgp.AppendInt(o, z.Offset)
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0001 := range z.Keys {
+		o, err = z.Keys[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0001)
+			return
+		}
+	}
+	// string "Buckets"
+	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
+	for za0002 := range z.Buckets {
+		o, err = z.Buckets[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Buckets", za0002)
+			return
+		}
+	}
+	// string "WithParcels"
+	o = append(o, 0xab, 0x57, 0x69, 0x74, 0x68, 0x50, 0x61, 0x72, 0x63, 0x65, 0x6c, 0x73)
+	o = msgp.AppendBool(o, z.WithParcels)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *InventoryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Successor":
+			bts, err = z.Successor.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Successor")
+				return
+			}
+		case "To":
+			bts, err = z.To.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "To")
+				return
+			}
+		case "Round":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Round")
+				return
+			}
+			for zb0002 > 0 {
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Round")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Epoch":
+					z.Round.Epoch, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Round", "Epoch")
+						return
+					}
+				case "Term":
+					z.Round.Term, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Round", "Term")
+						return
+					}
+				case "Number":
+					z.Round.Number, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Round", "Number")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Round")
+						return
+					}
+				}
+			}
+		case "Offset":
+			z.Offset, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Offset")
+				return
+			}
+		case "Keys":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys")
+				return
+			}
+			if cap(z.Keys) >= int(zb0003) {
+				z.Keys = (z.Keys)[:zb0003]
+			} else {
+				z.Keys = make([]object.Key, zb0003)
+			}
+			for za0001 := range z.Keys {
+				bts, err = z.Keys[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Keys", za0001)
+					return
+				}
+			}
+		case "Buckets":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Buckets")
+				return
+			}
+			if cap(z.Buckets) >= int(zb0004) {
+				z.Buckets = (z.Buckets)[:zb0004]
+			} else {
+				z.Buckets = make([]object.BucketID, zb0004)
+			}
+			for za0002 := range z.Buckets {
+				bts, err = z.Buckets[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Buckets", za0002)
+					return
+				}
+			}
+		case "WithParcels":
+			z.WithParcels, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WithParcels")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *InventoryRequest) Msgsize() (s int) {
+	s = 1 + 10 + z.Successor.Msgsize() + 3 + z.To.Msgsize() + 6 + 1 + 6 + msgp.Uint32Size + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.IntSize + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.Keys {
+		s += z.Keys[za0001].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Buckets {
+		s += z.Buckets[za0002].Msgsize()
+	}
+	s += 12 + msgp.BoolSize
 	return
 }
 
@@ -560,8 +937,8 @@ func (z *PermitRequest) Msgsize() (s int) {
 func (z Round) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
-	// string "Era"
-	o = append(o, 0x83, 0xa3, 0x45, 0x72, 0x61)
+	// string "Epoch"
+	o = append(o, 0x83, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
 	o = msgp.AppendUint32(o, z.Epoch)
 	// string "Term"
 	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
@@ -590,10 +967,10 @@ func (z *Round) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "Era":
+		case "Epoch":
 			z.Epoch, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Era")
+				err = msgp.WrapError(err, "Epoch")
 				return
 			}
 		case "Term":
@@ -622,383 +999,6 @@ func (z *Round) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Round) Msgsize() (s int) {
-	s = 1 + 4 + msgp.Uint32Size + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *InventoryRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
-	// string "Heir"
-	o = append(o, 0x87, 0xa4, 0x48, 0x65, 0x69, 0x72)
-	o, err = z.Successor.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Heir")
-		return
-	}
-	// string "To"
-	o = append(o, 0xa2, 0x54, 0x6f)
-	o, err = z.To.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
-	// string "Round"
-	o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x6e, 0x64)
-	// map header, size 3
-	// string "Era"
-	o = append(o, 0x83, 0xa3, 0x45, 0x72, 0x61)
-	o = msgp.AppendUint32(o, z.Round.Epoch)
-	// string "Term"
-	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
-	o = msgp.AppendUint64(o, z.Round.Term)
-	// string "Number"
-	o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
-	o = msgp.AppendUint64(o, z.Round.Number)
-	// string "Offset"
-	o = append(o, 0xa6, 0x4f, 0x66, 0x66, 0x73, 0x65, 0x74)
-	o = msgp.AppendInt(o, z.Offset)
-	// string "Keys"
-	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0001 := range z.Keys {
-		o, err = z.Keys[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0001)
-			return
-		}
-	}
-	// string "Buckets"
-	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
-	for za0002 := range z.Buckets {
-		o, err = z.Buckets[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Buckets", za0002)
-			return
-		}
-	}
-	// string "Exhibits"
-	o = append(o, 0xa8, 0x45, 0x78, 0x68, 0x69, 0x62, 0x69, 0x74, 0x73)
-	o = msgp.AppendBool(o, z.WithParcels)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *InventoryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Heir":
-			bts, err = z.Successor.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Heir")
-				return
-			}
-		case "To":
-			bts, err = z.To.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "To")
-				return
-			}
-		case "Round":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Round")
-				return
-			}
-			for zb0002 > 0 {
-				zb0002--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Round")
-					return
-				}
-				switch msgp.UnsafeString(field) {
-				case "Era":
-					z.Round.Epoch, bts, err = msgp.ReadUint32Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Round", "Era")
-						return
-					}
-				case "Term":
-					z.Round.Term, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Round", "Term")
-						return
-					}
-				case "Number":
-					z.Round.Number, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Round", "Number")
-						return
-					}
-				default:
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Round")
-						return
-					}
-				}
-			}
-		case "Offset":
-			z.Offset, bts, err = msgp.ReadIntBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Offset")
-				return
-			}
-		case "Keys":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Keys")
-				return
-			}
-			if cap(z.Keys) >= int(zb0003) {
-				z.Keys = (z.Keys)[:zb0003]
-			} else {
-				z.Keys = make([]object.Key, zb0003)
-			}
-			for za0001 := range z.Keys {
-				bts, err = z.Keys[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Keys", za0001)
-					return
-				}
-			}
-		case "Buckets":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Buckets")
-				return
-			}
-			if cap(z.Buckets) >= int(zb0004) {
-				z.Buckets = (z.Buckets)[:zb0004]
-			} else {
-				z.Buckets = make([]object.BucketID, zb0004)
-			}
-			for za0002 := range z.Buckets {
-				bts, err = z.Buckets[za0002].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Buckets", za0002)
-					return
-				}
-			}
-		case "Exhibits":
-			z.WithParcels, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Exhibits")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *InventoryRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Successor.Msgsize() + 3 + z.To.Msgsize() + 6 + 1 + 4 + msgp.Uint32Size + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.IntSize + 5 + msgp.ArrayHeaderSize
-	for za0001 := range z.Keys {
-		s += z.Keys[za0001].Msgsize()
-	}
-	s += 8 + msgp.ArrayHeaderSize
-	for za0002 := range z.Buckets {
-		s += z.Buckets[za0002].Msgsize()
-	}
-	s += 9 + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *InventoryPage) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
-	// string "Heir"
-	o = append(o, 0x88, 0xa4, 0x48, 0x65, 0x69, 0x72)
-	o, err = z.Successor.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Heir")
-		return
-	}
-	// string "Shelf"
-	o = append(o, 0xa5, 0x53, 0x68, 0x65, 0x6c, 0x66)
-	o, err = z.Shelf.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Shelf")
-		return
-	}
-	// string "Survivor"
-	o = append(o, 0xa8, 0x53, 0x75, 0x72, 0x76, 0x69, 0x76, 0x6f, 0x72)
-	o, err = z.Survivor.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Survivor")
-		return
-	}
-	// string "Round"
-	o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x6e, 0x64)
-	// map header, size 3
-	// string "Era"
-	o = append(o, 0x83, 0xa3, 0x45, 0x72, 0x61)
-	o = msgp.AppendUint32(o, z.Round.Epoch)
-	// string "Term"
-	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
-	o = msgp.AppendUint64(o, z.Round.Term)
-	// string "Number"
-	o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
-	o = msgp.AppendUint64(o, z.Round.Number)
-	// string "Digest"
-	o = append(o, 0xa6, 0x44, 0x69, 0x67, 0x65, 0x73, 0x74)
-	o = msgp.AppendUint64(o, z.Digest)
-	// string "Size"
-	o = append(o, 0xa4, 0x53, 0x69, 0x7a, 0x65)
-	o = msgp.AppendInt(o, z.Size)
-	// string "Offset"
-	o = append(o, 0xa6, 0x4f, 0x66, 0x66, 0x73, 0x65, 0x74)
-	o = msgp.AppendInt(o, z.Offset)
-	// string "Data"
-	o = append(o, 0xa4, 0x44, 0x61, 0x74, 0x61)
-	o = msgp.AppendBytes(o, z.Data)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *InventoryPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Heir":
-			bts, err = z.Successor.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Heir")
-				return
-			}
-		case "Shelf":
-			bts, err = z.Shelf.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Shelf")
-				return
-			}
-		case "Survivor":
-			bts, err = z.Survivor.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Survivor")
-				return
-			}
-		case "Round":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Round")
-				return
-			}
-			for zb0002 > 0 {
-				zb0002--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Round")
-					return
-				}
-				switch msgp.UnsafeString(field) {
-				case "Era":
-					z.Round.Epoch, bts, err = msgp.ReadUint32Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Round", "Era")
-						return
-					}
-				case "Term":
-					z.Round.Term, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Round", "Term")
-						return
-					}
-				case "Number":
-					z.Round.Number, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Round", "Number")
-						return
-					}
-				default:
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Round")
-						return
-					}
-				}
-			}
-		case "Digest":
-			z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Digest")
-				return
-			}
-		case "Size":
-			z.Size, bts, err = msgp.ReadIntBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Size")
-				return
-			}
-		case "Offset":
-			z.Offset, bts, err = msgp.ReadIntBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Offset")
-				return
-			}
-		case "Data":
-			z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
-			if err != nil {
-				err = msgp.WrapError(err, "Data")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *InventoryPage) Msgsize() (s int) {
-	s = 1 + 5 + z.Successor.Msgsize() + 6 + z.Shelf.Msgsize() + 9 + z.Survivor.Msgsize() + 6 + 1 + 4 + msgp.Uint32Size + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 5 + msgp.IntSize + 7 + msgp.IntSize + 5 + msgp.BytesPrefixSize + len(z.Data)
+	s = 1 + 6 + msgp.Uint32Size + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size
 	return
 }
