@@ -91,7 +91,7 @@ func (k *Leader) parcelViaCourier(offer *wire.Parcel) bool {
 	for _, o := range offer.Parcel.Objects {
 		p.depSets = append(p.depSets, k.depSetOf(o.Key))
 	}
-	k.Confirm(func() {
+	k.OnCommit(NewEntry, func() {
 		if k.router.Holder(taker) != to {
 			k.Resend(taker)
 		}

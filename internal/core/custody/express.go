@@ -110,7 +110,7 @@ func (k *Leader) onFence(m *wire.Fence) {
 		}
 	}
 	k.Do(shelf.Change{Fence: &shelf.Fence{Giver: m.Giver, Term: m.Term}})
-	k.After(func() { k.router.SendToShelf(answer) })
+	k.OnCommit(Urgent, func() { k.router.SendToShelf(answer) })
 }
 
 func (k *Leader) onFenced(m *wire.Fenced) {
@@ -121,7 +121,7 @@ func (k *Leader) onFenced(m *wire.Fenced) {
 	k.fencing.partners = slices.Delete(k.fencing.partners, i, i+1)
 	for _, took := range m.Took {
 		k.Do(shelf.Change{AdoptGive: &shelf.AdoptGive{Taker: m.Taker, Took: took}})
-		k.After(func() {
+		k.OnCommit(Urgent, func() {
 			for _, a := range took.Arrows {
 				k.maintenance.addForward(a, k.router.Now)
 			}

@@ -115,10 +115,10 @@ func (k *Leader) give(g *shelf.Give) {
 			k.Touch(transfer.Key)
 		}
 		if len(g.Buckets) > 0 || !k.parcelViaCourier(offer) {
-			k.Confirm(func() { k.dispatch(offer) })
+			k.OnCommit(NewEntry, func() { k.dispatch(offer) })
 		}
 	}
-	k.eventually(func() { k.gone(parcel, returning) })
+	k.OnCommit(Lazy, func() { k.gone(parcel, returning) })
 }
 
 // pack makes the give in the draft. It also tells which objects are on their way home.
@@ -174,7 +174,7 @@ func (k *Leader) Stay(key object.Key) {
 	home, a := o.Home, object.Arrow{Key: key, Place: object.Place{Shelf: k.ID(), Moves: o.Moves}}
 	k.applyLazy(shelf.Change{Stay: key})
 	k.Touch(key)
-	k.After(func() {
+	k.OnCommit(Urgent, func() {
 		k.router.Point(a)
 		k.router.Reverse(home, a)
 	})
@@ -240,7 +240,7 @@ func (k *Leader) retrieve(id shelf.Lane, taken uint64) {
 	for _, key := range keys {
 		k.Touch(key)
 		a := object.Arrow{Key: key, Place: k.Draft.Forwards[key]}
-		k.After(func() {
+		k.OnCommit(Urgent, func() {
 			k.router.Point(a)
 			k.maintenance.addForward(a, 0)
 		})

@@ -116,7 +116,7 @@ func (k *Leader) ReadBarrier(then func()) bool {
 	case k.Leased():
 		then()
 	case k.Open():
-		k.Confirm(then)
+		k.OnCommit(NewEntry, then)
 	default:
 		return false
 	}
@@ -167,38 +167,39 @@ func (k *Leader) Touch(key object.Key) {
 	}
 }
 
-// Confirm calls then once a new entry, with all changes so far, has committed.
-func (k *Leader) Confirm(then func()) {
-	b := k.batch()
-	b.then, b.urgent = append(b.then, then), true
-}
+// Urgency says how soon OnCommit needs its commit.
+type Urgency uint8
 
-// After calls then once all changes so far have committed, which may be at once.
-func (k *Leader) After(then func()) {
-	if k.next != nil {
-		k.next.urgent = true
-	}
-	k.eventually(then)
-}
+const (
+	// Lazy lets the changes wait for lazyDelay, or until something else needs an entry.
+	Lazy Urgency = iota
+	// Soon lets them wait for takeDelay at most.
+	Soon
+	// Urgent proposes them as early as pacing allows.
+	Urgent
+	// NewEntry is Urgent, and commits a new entry even if nothing has changed.
+	// That proves that this leader still led when OnCommit was called.
+	NewEntry
+)
 
-// shortly is After with the patience of a take.
-func (k *Leader) shortly(then func()) {
-	if k.next != nil {
-		k.next.latest = min(k.next.latest, k.router.Now+takeDelay)
+// OnCommit calls then once all changes so far have committed. It is Release that makes the call.
+func (k *Leader) OnCommit(urgency Urgency, then func()) {
+	if urgency == NewEntry {
+		k.batch()
 	}
-	k.eventually(then)
-}
-
-// eventually is After without hurry.
-func (k *Leader) eventually(then func()) {
-	b := k.next
-	if b == nil && len(k.flying) > 0 {
-		b = k.flying[len(k.flying)-1]
-	}
-	if b == nil {
-		k.due = append(k.due, then)
-	} else {
+	switch b := k.next; {
+	case b != nil:
+		if urgency >= Urgent {
+			b.urgent = true
+		} else if urgency == Soon {
+			b.latest = min(b.latest, k.router.Now+takeDelay)
+		}
 		b.then = append(b.then, then)
+	case len(k.flying) > 0:
+		last := k.flying[len(k.flying)-1]
+		last.then = append(last.then, then)
+	default:
+		k.due = append(k.due, then)
 	}
 }
 

@@ -80,7 +80,7 @@ func (k *Leader) Revive(r *shelf.Revival) {
 		keys[i], notes = o.Key, append(notes, object.Arrow{Key: o.Key, Place: k.Draft.Forwards[o.Key]})
 		k.Touch(o.Key)
 	}
-	k.After(func() {
+	k.OnCommit(Urgent, func() {
 		for _, a := range notes {
 			k.router.Point(a)
 			k.maintenance.addForward(a, 0)

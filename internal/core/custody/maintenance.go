@@ -219,7 +219,7 @@ func (k *Leader) onUpdateDirectory(m *wire.UpdateDirectory) {
 	}
 	if ours != nil {
 		k.applyLazy(shelf.Change{UpdateDirectory: ours})
-		k.eventually(func() { k.router.SendToShelf(&wire.DirectoryUpdated{From: k.ID(), To: m.From, Arrows: ours}) })
+		k.OnCommit(Lazy, func() { k.router.SendToShelf(&wire.DirectoryUpdated{From: k.ID(), To: m.From, Arrows: ours}) })
 	}
 }
 

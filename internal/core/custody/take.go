@@ -81,7 +81,7 @@ func (k *Leader) take(m *wire.Parcel) {
 			}
 		}
 	}
-	k.shortly(func() {
+	k.OnCommit(Soon, func() {
 		for _, o := range m.Parcel.Objects {
 			if o.Home == 0 {
 				k.router.Point(object.Arrow{Key: o.Key, Place: object.Place{Shelf: k.ID(), Moves: o.Moves}})
@@ -98,7 +98,7 @@ func (k *Leader) confirm(id shelf.Lane, unsettled bool) {
 		return
 	}
 	l.confirming = true
-	k.shortly(func() {
+	k.OnCommit(Soon, func() {
 		l.confirming = false
 		taken := k.Committed.Lane(id).Taken
 		k.router.SendToShelf(&wire.Taken{

@@ -192,7 +192,7 @@ func (x *Executor) read(m *wire.Read) {
 	} else if _, unused := x.leader.Committed.Hint(key); unused {
 		x.show(m, nil)
 	} else if !x.catch(m, drafted) {
-		x.leader.After(func() { x.node.Route(m) })
+		x.leader.OnCommit(custody.Urgent, func() { x.node.Route(m) })
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/halden-market/fletch/internal/core/custody"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -129,14 +130,14 @@ func (x *Executor) replayReceipt(e *wire.OpRequest, found receiptLookup) {
 	if e.Route.Retry && !e.BenignRetry {
 		x.leader.BackOffCouriers(e.ReplyTo.Proxy)
 	}
-	x.leader.After(func() { x.router.Send(e.ReplyTo.Proxy, answer) })
+	x.leader.OnCommit(custody.Urgent, func() { x.router.Send(e.ReplyTo.Proxy, answer) })
 }
 
 // deny answers an errand that only came for its receipt, and has none. The commit
 // proves that this shelf still has the object, and so would have had the receipt.
 func (x *Executor) deny(e *wire.OpRequest) {
 	answer := x.answer(e.ReplyTo, e.Route, object.Outcome{Status: object.NoProcedure})
-	x.leader.Confirm(func() { x.router.Send(e.ReplyTo.Proxy, answer) })
+	x.leader.OnCommit(custody.NewEntry, func() { x.router.Send(e.ReplyTo.Proxy, answer) })
 	x.markDirty(e.Op.Keys[0])
 }
 

@@ -3,6 +3,7 @@ package exec
 import (
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/custody"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -83,7 +84,7 @@ func (x *Executor) reply(e *wire.OpRequest, answer *wire.Answer) {
 	}) {
 		return
 	}
-	x.leader.Confirm(func() {
+	x.leader.OnCommit(custody.NewEntry, func() {
 		answer.Commit, answer.Places = x.router.Now-ranAt, placesOf(e.Op, x.leader.Committed)
 		// Behind any parcels of this entry, so that a visitor is home before its user's next step.
 		x.leader.AfterCallbacks(func() { x.router.Send(to, answer) })

@@ -86,7 +86,7 @@ func (c *Participant) commitPart() {
 	part := c.plan[0]
 	c.plan, c.committing = c.plan[1:], true
 	c.leader.Revive(part)
-	c.leader.After(func() {
+	c.leader.OnCommit(custody.Urgent, func() {
 		c.committing = false
 		// The atlas lists only so many keys, and not for ever.
 		f := &part.Report

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/custody"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -90,7 +91,7 @@ func (c *Participant) takeInventory(m *wire.InventoryRequest) {
 		}
 	}
 	w.answer, c.watch, c.leader.Gave = encode(e), w, w.gave
-	c.leader.Confirm(func() { w.committed = true })
+	c.leader.OnCommit(custody.NewEntry, func() { w.committed = true })
 }
 
 // dropPassed stops expecting the passed objects that a whole round has not brought, whose
