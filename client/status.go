@@ -57,7 +57,7 @@ type RegionStatus struct {
 type ShelfStatus struct {
 	ID      uint32   `json:"id"`
 	Region  string   `json:"region"`
-	State   string   `json:"state"`  // founding, open or retiring
+	State   string   `json:"state"`  // creating, open or retiring
 	Home    string   `json:"home"`   // the proxy that should lead it
 	Holder  string   `json:"holder"` // the proxy that does; "" if none is known
 	Term    uint64   `json:"term"`

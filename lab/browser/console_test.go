@@ -54,7 +54,7 @@ func newStage(regions []string, size int) *stage {
 
 func (s *stage) add(name, region string, shelves object.ShelfID) {
 	_ = s.atlas.Do(atlas.Command{Join: &atlas.JoinRequest{Name: name, Region: region, PublicKey: []byte(name)}})
-	p := s.atlas.Named(name)
+	p := s.atlas.ProxyNamed(name)
 	id, voters := object.ShelfID(p.ID), []object.ProxyID{p.ID}
 	s.atlas.Shelves = append(s.atlas.Shelves, atlas.Shelf{ID: id, Region: p.Region, Home: p.ID, State: atlas.Open, Voters: voters})
 	s.survey.Shelves = append(s.survey.Shelves, atlas.ShelfStatus{Holder: p.ID, ShelfReport: atlas.ShelfReport{
@@ -122,7 +122,7 @@ func TestTroubleInTheWholeWorld(t *testing.T) {
 		regions = append(regions, region.Name)
 	}
 	s := newStage(regions, 10)
-	s.atlas.Named("paris-2").State = atlas.Down
+	s.atlas.ProxyNamed("paris-2").State = atlas.Down
 	s.survey.Shelves[71].Holder = 0
 	s.survey.Shelves[4].Short, s.survey.Shelves[4].Healthy = true, nil
 	url, stop := s.serve(t)

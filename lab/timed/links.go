@@ -161,7 +161,7 @@ func (l *links) send(to object.ProxyID, m wire.Message) {
 	l.region.scratch = encoded
 	e := envelope{from: l.id, to: to, message: m, sent: l.region.now, bytes: int32(len(encoded)), kind: activity(encoded[0])}
 	l.processor.inLoop(e.kind, messageCost+time.Duration(e.bytes)*encodeByteCost)
-	l.enqueue(l.route(target), e, target.node.region == l.region || wire.Hurried(m))
+	l.enqueue(l.route(target), e, target.node.region == l.region || wire.Urgent(m))
 }
 
 func (l *links) newPacket(to *peer) *packet {

@@ -248,8 +248,8 @@ func (a *Atlas) Members(id object.ShelfID) []object.ProxyID {
 // Ended reports whether the shelf will never serve again.
 func (s *Shelf) Ended() bool { return s.State >= Retired }
 
-// Named finds the current life of the proxy with a name, or returns nil.
-func (a *Atlas) Named(name string) *Proxy {
+// ProxyNamed finds the current life of the proxy with a name, or returns nil.
+func (a *Atlas) ProxyNamed(name string) *Proxy {
 	for i := range a.Proxies {
 		if p := &a.Proxies[i]; p.Name == name && p.State != Removed {
 			return p
@@ -283,5 +283,5 @@ func (s ProxyState) String() string {
 }
 
 func (s ShelfState) String() string {
-	return [...]string{"founding", "open", "retiring", "retired", "lost"}[min(s, Lost)]
+	return [...]string{"creating", "open", "retiring", "retired", "lost"}[min(s, Lost)]
 }

@@ -79,10 +79,10 @@ func (a *Atlas) Do(c Command) error {
 	return nil
 }
 
-// Outdates says why a command that was asked for under an earlier version must not be
+// CheckStale says why a command that was asked for under an earlier version must not be
 // carried out, or returns nil. A request may be delayed for any time, and must not
 // strike a later proxy of the same name.
-func (a *Atlas) Outdates(c Command, asked Version) error {
+func (a *Atlas) CheckStale(c Command, asked Version) error {
 	for i := range a.Proxies {
 		if p := &a.Proxies[i]; p.Joined > asked && p.State != Removed && a.evicts(c, p) {
 			return fmt.Errorf("%s has joined since this was asked; ask again if it is meant", p.Name)
@@ -106,7 +106,7 @@ func (a *Atlas) admit(who *JoinRequest) {
 		region = RegionID(len(a.Regions))
 		a.Regions = append(a.Regions, Region{Name: who.Region})
 	}
-	if earlier := a.Named(who.Name); earlier != nil {
+	if earlier := a.ProxyNamed(who.Name); earlier != nil {
 		earlier.State = Removed
 	}
 	a.Proxies = append(a.Proxies, Proxy{
@@ -138,7 +138,7 @@ func (a *Atlas) leave(names []string) error {
 		return fmt.Errorf("that would leave proxies in %d regions, and surviving the loss of one takes %d", len(staying), MinRegions)
 	}
 	for _, name := range names {
-		if p := a.Named(name); p != nil {
+		if p := a.ProxyNamed(name); p != nil {
 			p.State = Leaving
 		}
 	}
@@ -163,7 +163,7 @@ func (a *Atlas) drain(name string) error {
 }
 
 func (a *Atlas) remove(name string) error {
-	p := a.Named(name)
+	p := a.ProxyNamed(name)
 	if p == nil {
 		return a.known(name)
 	}

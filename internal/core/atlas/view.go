@@ -82,8 +82,8 @@ func (v *View) Successor(id object.ShelfID) object.ShelfID {
 	return 0
 }
 
-// Together reports whether two shelves are known to belong to one region.
-func (v *View) Together(a, b object.ShelfID) bool {
+// SameRegion reports whether two shelves are known to belong to one region.
+func (v *View) SameRegion(a, b object.ShelfID) bool {
 	first, second := v.Shelf(a), v.Shelf(b)
 	return first != nil && second != nil && first.Region == second.Region
 }
@@ -99,8 +99,8 @@ func (a *Atlas) RoundTrip(from, to RegionID) time.Duration {
 	return unmeasured
 }
 
-// Between is the round trip between the regions of two shelves.
-func (a *Atlas) Between(from, to object.ShelfID) time.Duration {
+// ShelfRoundTrip is the round trip between the regions of two shelves.
+func (a *Atlas) ShelfRoundTrip(from, to object.ShelfID) time.Duration {
 	first, second := a.Shelf(from), a.Shelf(to)
 	if first == nil || second == nil {
 		return unmeasured

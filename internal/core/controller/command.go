@@ -54,7 +54,7 @@ func (p *plan) carryOut(cmd *command) (dropped bool) {
 	}
 	cmd.version = p.next.Version
 	p.amended = true
-	err := p.next.Outdates(*cmd.Command, cmd.Since)
+	err := p.next.CheckStale(*cmd.Command, cmd.Since)
 	if err == nil {
 		err = p.next.Do(*cmd.Command)
 	}

@@ -103,7 +103,7 @@ func TestAnEmptyDiskJoinsUnderANewID(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if id := a.Named("first").ID; id != 2 || a.Proxy(1).State != atlas.Removed {
+	if id := a.ProxyNamed("first").ID; id != 2 || a.Proxy(1).State != atlas.Removed {
 		t.Errorf("it is proxy %d, and proxy 1 is %v", id, a.Proxy(1).State)
 	}
 }

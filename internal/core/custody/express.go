@@ -47,7 +47,7 @@ type fencing struct {
 // for later ones to. Only one change to a partnership is under way at a time, so
 // if the draft and the committed state both have it, so does every log between.
 func (k *Leader) partnered(to object.ShelfID) bool {
-	if k.Draft.Sealed || k.Draft.FencedLost(to) || !k.router.View.Together(k.ID(), to) {
+	if k.Draft.Sealed || k.Draft.FencedLost(to) || !k.router.View.SameRegion(k.ID(), to) {
 		return false
 	}
 	drafted, committed := k.Draft.HasPartner(to), k.Committed.HasPartner(to)

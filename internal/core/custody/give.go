@@ -224,7 +224,7 @@ func (k *Leader) onTaken(m *wire.Taken) {
 
 // laneTimeout is how long a lane's taker may take to answer.
 func (k *Leader) laneTimeout(id shelf.Lane) time.Duration {
-	return resendAfter + k.router.View.Between(k.ID(), id.Peer)
+	return resendAfter + k.router.View.ShelfRoundTrip(k.ID(), id.Peer)
 }
 
 // retrieve takes back the parcels after the last one that a sealed shelf took.

@@ -163,7 +163,7 @@ func (k *Leader) Transfer(key object.Key, to object.ShelfID, lend bool) shelf.Tr
 	if home == 0 && lend {
 		home = k.ID()
 	}
-	if home == to || k.router.View.Together(home, to) {
+	if home == to || k.router.View.SameRegion(home, to) {
 		home = 0
 	}
 	return shelf.Transfer{Key: key, Home: home}

@@ -180,7 +180,7 @@ func (x *Executor) sendWithObjects(e *wire.OpRequest, to object.ShelfID) {
 // sendViaCourier sends an errand by the courier of its luggage, if that has one. A repeat
 // goes straight, since the first try may have been lost that way.
 func (x *Executor) sendViaCourier(e *wire.OpRequest, carried object.Key, to object.ShelfID) bool {
-	if e.Route.Retry || x.router.View.Together(x.id, to) {
+	if e.Route.Retry || x.router.View.SameRegion(x.id, to) {
 		return false
 	}
 	holder := x.router.Holder(to)
@@ -204,7 +204,7 @@ func (x *Executor) transfer(key object.Key, to object.ShelfID, origin object.Pro
 	if x.pulls() || x.object(key).Exists() {
 		return x.leader.Transfer(key, to, !x.pulls() && !x.stats.ShouldStay(key, x.router.View.Shelf(x.id).Region, x.router.Now))
 	}
-	if home := x.router.ShelfOf(origin); !x.router.View.Together(home, to) {
+	if home := x.router.ShelfOf(origin); !x.router.View.SameRegion(home, to) {
 		return shelf.Transfer{Key: key, Home: home}
 	}
 	return shelf.Transfer{Key: key}

@@ -25,7 +25,7 @@ func (x *Executor) attempt(e *wire.OpRequest, w *waiter, complete bool) (ended b
 			return true
 		case !complete || !x.searched(carrier, e, w):
 			return false
-		case e.Recall != 0:
+		case e.ReceiptFor != 0:
 			x.deny(e)
 			return true
 		}

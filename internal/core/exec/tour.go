@@ -68,7 +68,7 @@ func (x *Executor) alsoLacks(w *waiter, but object.Key) (keys []object.Key) {
 // standing of the want that it replaces.
 func (x *Executor) admit(c *keyQueue, want *wire.Want) bool {
 	key := want.Route.Key
-	if slices.ContainsFunc(c.stops, func(stop object.Place) bool { return stop.Shelf == want.Taker && stop.Moves > want.Knew }) {
+	if slices.ContainsFunc(c.stops, func(stop object.Place) bool { return stop.Shelf == want.Taker && stop.Moves > want.KnownMoves }) {
 		// Should the taker have forgotten that stay, its next want will know better.
 		x.router.SendToShelf(&wire.WantAck{Taker: want.Taker, Key: key, LastSeen: object.Place{Shelf: x.id, Moves: x.object(key).Moves}})
 		return false
@@ -230,5 +230,5 @@ func (x *Executor) halts(w *waiter, key object.Key) bool {
 }
 
 func (x *Executor) remoteness(want *wire.Want) time.Duration {
-	return x.router.View.Between(x.id, want.Taker) - time.Duration(want.Passed)*passWorth
+	return x.router.View.ShelfRoundTrip(x.id, want.Taker) - time.Duration(want.Passed)*passWorth
 }

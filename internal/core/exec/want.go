@@ -151,7 +151,7 @@ func (x *Executor) nextTaker(key object.Key, c *keyQueue) (next *wire.Want) {
 		if oldest != nil && (next != nil || x.precedes(oldest, want)) {
 			break
 		}
-		due := want.Age.ID.Time() + detourWeight*object.Millis(x.router.View.Between(x.id, want.Taker).Milliseconds())
+		due := want.Age.ID.Time() + detourWeight*object.Millis(x.router.View.ShelfRoundTrip(x.id, want.Taker).Milliseconds())
 		if x.leader.CanGive(want.Taker) && (next == nil || due < soonest) {
 			next, soonest = want, due
 		}
@@ -245,7 +245,7 @@ func (x *Executor) ask(key object.Key, c *keyQueue, again bool) {
 	}
 	want := &wire.Want{Route: wire.Route{Key: key, Place: c.place, Consulted: true, Retry: again}, Taker: x.id, Age: c.askedFor, TakerLoad: x.takerLoad(c.waiters[0])}
 	if x.pulls() {
-		want.With, want.Knew = x.alsoLacks(c.waiters[0], key), max(c.place.Moves, x.router.Arrows.Place(key).Moves)
+		want.With, want.KnownMoves = x.alsoLacks(c.waiters[0], key), max(c.place.Moves, x.router.Arrows.Place(key).Moves)
 	}
 	if again && x.router.Now-c.heardAt > unreachableAfter {
 		want.Route.Place, want.Route.Durable = object.Place{}, true

@@ -152,7 +152,7 @@ func (o *Origin) Recall(op *object.Operation, refusal object.Outcome, timeout ti
 	}
 	carrier := &object.Operation{ID: op.ID, Keys: op.Keys[:1], Writes: 1}
 	o.start(carrier.Keys, timeout, func(r *request) {
-		o.dispatch(r, &wire.OpRequest{Op: carrier, Recall: op.Fingerprint()})
+		o.dispatch(r, &wire.OpRequest{Op: carrier, ReceiptFor: op.Fingerprint()})
 	}, func(reply wire.Message) bool {
 		switch answer, answered := reply.(*wire.Answer); {
 		case !answered:

@@ -115,9 +115,9 @@ func Bulky(m Message) bool {
 	return ok && raft.Snapshot != nil
 }
 
-// Hurried reports whether m must not wait for company, even on a long journey:
+// Urgent reports whether m must not wait for company, even on a long journey:
 // it belongs to a commit, or it measures the way.
-func Hurried(m Message) bool {
+func Urgent(m Message) bool {
 	switch m.(type) {
 	case *replica.Message, *CourierBatch, *Ping, *Pong:
 		return true

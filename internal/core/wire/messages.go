@@ -59,9 +59,9 @@ type OpRequest struct {
 	Op      *object.Operation
 	// Module is the least version of the procedure that may run it.
 	Module uint64
-	// Recall, unless it is 0, makes the errand fetch a receipt and never run. It is the
+	// ReceiptFor, unless it is 0, makes the errand fetch a receipt and never run. It is the
 	// request's fingerprint, since Op then has only the ID and the first key.
-	Recall object.Fingerprint
+	ReceiptFor object.Fingerprint
 	// ObjectHints has an element for each key.
 	ObjectHints []ObjectHint
 	// Host is the shelf chosen to gather the objects, or 0 while it still looks.
@@ -108,8 +108,8 @@ func (a Age) Compare(b Age) int { return cmp.Or(a.ID.Compare(b.ID), cmp.Compare(
 
 // Fingerprint is that of the client's request.
 func (e *OpRequest) Fingerprint() object.Fingerprint {
-	if e.Recall != 0 {
-		return e.Recall
+	if e.ReceiptFor != 0 {
+		return e.ReceiptFor
 	}
 	return e.Op.Fingerprint()
 }
@@ -130,9 +130,9 @@ type Want struct {
 
 	// With lists the other objects that the operation lacks.
 	With []object.Key
-	// Knew is the object's move count as the taker last heard it. If the object has
+	// KnownMoves is the object's move count as the taker last heard it. If the object has
 	// been there since, the want has been met.
-	Knew object.Moves
+	KnownMoves object.Moves
 	// Passed counts the times that the object has gone elsewhere first.
 	Passed uint16
 	// Heard is when it last reached the object, by the clocks of the shelf that had that.

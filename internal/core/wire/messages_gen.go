@@ -1691,9 +1691,9 @@ func (z *OpRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Module)
-	o, err = z.Recall.MarshalMsg(o)
+	o, err = z.ReceiptFor.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Recall")
+		err = msgp.WrapError(err, "ReceiptFor")
 		return
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ObjectHints)))
@@ -1774,9 +1774,9 @@ func (z *OpRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Module")
 		return
 	}
-	bts, err = z.Recall.UnmarshalMsg(bts)
+	bts, err = z.ReceiptFor.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Recall")
+		err = msgp.WrapError(err, "ReceiptFor")
 		return
 	}
 	var zb0003 uint32
@@ -1834,7 +1834,7 @@ func (z *OpRequest) Msgsize() (s int) {
 	} else {
 		s += z.Op.Msgsize()
 	}
-	s += msgp.Uint64Size + z.Recall.Msgsize() + msgp.ArrayHeaderSize
+	s += msgp.Uint64Size + z.ReceiptFor.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.ObjectHints {
 		s += z.ObjectHints[za0001].Msgsize()
 	}
@@ -2823,9 +2823,9 @@ func (z *Want) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o, err = z.Knew.MarshalMsg(o)
+	o, err = z.KnownMoves.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Knew")
+		err = msgp.WrapError(err, "KnownMoves")
 		return
 	}
 	o = msgp.AppendUint16(o, z.Passed)
@@ -2903,9 +2903,9 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	bts, err = z.Knew.UnmarshalMsg(bts)
+	bts, err = z.KnownMoves.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Knew")
+		err = msgp.WrapError(err, "KnownMoves")
 		return
 	}
 	z.Passed, bts, err = msgp.ReadUint16Bytes(bts)
@@ -2933,7 +2933,7 @@ func (z *Want) Msgsize() (s int) {
 	for za0001 := range z.With {
 		s += z.With[za0001].Msgsize()
 	}
-	s += z.Knew.Msgsize() + msgp.Uint16Size + z.Heard.Msgsize() + msgp.BoolSize
+	s += z.KnownMoves.Msgsize() + msgp.Uint16Size + z.Heard.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -641,7 +641,7 @@ components:
             properties:
               id: {type: integer}
               region: {type: string}
-              state: {type: string, enum: [founding, open, retiring]}
+              state: {type: string, enum: [creating, open, retiring]}
               home: {type: string}
               holder: {type: string}
               term: {type: integer}

@@ -64,7 +64,7 @@ func (n namer) proxies(ids []object.ProxyID) []string {
 func (n namer) lives(ids []object.ProxyID) []string {
 	names := n.proxies(ids)
 	for i, id := range ids {
-		if current := n.Named(names[i]); current != nil && current.ID != id {
+		if current := n.ProxyNamed(names[i]); current != nil && current.ID != id {
 			names[i] += fmt.Sprintf("#%d", id)
 		}
 	}

@@ -166,7 +166,7 @@ func (l *Links) Send(to object.ProxyID, m wire.Message) {
 			l.hold(frame{frameMessages, l.self, to, wire.Append(nil, m)}, nil, now)
 		} else if l.prepare(c, target, now) {
 			c.out.message(l.self, to, m)
-			c.hurried = c.hurried || target.region == l.home || wire.Hurried(m)
+			c.hurried = c.hurried || target.region == l.home || wire.Urgent(m)
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-//go:generate go tool -modfile=../../../tools/go.mod msgp -file salvage.go -o salvage_gen.go -io=false -tests=false
+//go:generate go tool -modfile=../../../tools/go.mod msgp -file recovery.go -o recovery_gen.go -io=false -tests=false
 
 // Messages about a lost shelf. Package salvage explains them.
 
