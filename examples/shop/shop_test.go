@@ -6,11 +6,10 @@ import (
 	"slices"
 	"testing"
 
-	"pgregory.net/rapid"
-
 	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
+	"github.com/halden-market/fletch/internal/sim/property"
 )
 
 type failer interface {
@@ -119,14 +118,14 @@ func TestADayInTheShop(t *testing.T) {
 
 // TestTheBooksBalance checks README.md's "What always holds" after any calls.
 func TestTheBooksBalance(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		s := newStore(t, rapid.SampledFrom([]int{1, 7, 30, 1000, 1001}).Draw(t, "seats"))
+	property.Check(t, func(r *property.Rand) {
+		s := newStore(t, property.Pick(r, 1, 7, 30, 1000, 1001))
 		var orders []shop.Order
-		for range rapid.IntRange(1, 80).Draw(t, "calls") {
-			c, e := cart(rapid.IntRange(0, carts-1).Draw(t, "cart")), rapid.IntRange(0, events-1).Draw(t, "event")
-			b, args := block(e, rapid.IntRange(0, blocks-1).Draw(t, "block")), shop.Args{Seats: rapid.IntRange(1, 4).Draw(t, "seats")}
+		for range r.Between(1, 80) {
+			c, e := cart(r.Between(0, carts-1)), r.Between(0, events-1)
+			b, args := block(e, r.Between(0, blocks-1)), shop.Args{Seats: r.Between(1, 4)}
 			var outcome object.Outcome
-			switch rapid.IntRange(0, 4).Draw(t, "call") {
+			switch r.Between(0, 4) {
 			case 0:
 				outcome = s.call(shop.Hold, args, keys(c, b))
 			case 1:

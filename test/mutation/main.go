@@ -105,7 +105,6 @@ func runTest(b breakage, flags ...string) string {
 	args := slices.Concat([]string{"test", "-v", "-vet=off", "-timeout=2m", "-run", pattern}, flags)
 	cmd := exec.Command("go", args...)
 	cmd.Dir = b.pkg // whose module may be any
-	cmd.Env = append(os.Environ(), "RAPID_NOFAILFILE=true") // a property that fails would leave a file behind
 	output, err := cmd.CombinedOutput()
 	return fmt.Sprintln(string(output), err)
 }

@@ -6,11 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"pgregory.net/rapid"
-
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/dev/world"
+	"github.com/halden-market/fletch/internal/sim/property"
 )
 
 func joinRequest(name, region, key string) atlas.JoinRequest {
@@ -45,8 +44,8 @@ func survivesAnyRegion(a *atlas.Atlas, voters []object.ProxyID) error {
 }
 
 func TestNoRegionGetsHalfOfTheVoters(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		a := cluster(rapid.SampledFrom([]int{3, 5, 7}).Draw(t, "replicas"), rapid.SliceOfN(rapid.IntRange(1, 6), 1, 8).Draw(t, "sizes")...)
+	property.Check(t, func(r *property.Rand) {
+		a := cluster(property.Pick(r, 3, 5, 7), r.Ints(1, 8, 1, 6)...)
 		for _, p := range a.Proxies {
 			a.Shelves = append(a.Shelves, atlas.Shelf{Region: p.Region, Home: p.ID})
 		}
@@ -70,7 +69,7 @@ func TestNoRegionGetsHalfOfTheVoters(t *testing.T) {
 				replace(&a.Shelves[i].Voters, l.voters(&a.Shelves[i]))
 			}
 			replace(&a.Voters, l.atlasVoters(a.Voters))
-			a.Proxies[rapid.IntRange(0, len(a.Proxies)-1).Draw(t, "proxy")].State = atlas.ProxyState(rapid.IntRange(0, int(atlas.Removed)).Draw(t, "state"))
+			a.Proxies[r.Between(0, len(a.Proxies)-1)].State = atlas.ProxyState(r.Between(0, int(atlas.Removed)))
 		}
 	})
 }

@@ -6,11 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"pgregory.net/rapid"
-
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim/property"
 )
 
 func TestOldNewsNeverTurnsAnArrow(t *testing.T) {
@@ -60,7 +59,7 @@ func TestWantsDoNotQueueForEver(t *testing.T) {
 }
 
 func TestEveryReadLeavesOnceAndSoon(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(r *property.Rand) {
 		var reads locate.ReadMerger
 		now, waiting := time.Second, map[*wire.Read]time.Duration{}
 		sleep := func(until time.Duration) {
@@ -76,9 +75,9 @@ func TestEveryReadLeavesOnceAndSoon(t *testing.T) {
 			}
 			now = until
 		}
-		for _, gap := range rapid.SliceOfN(rapid.IntRange(0, 6), 1, 100).Draw(t, "gaps") {
+		for _, gap := range r.Ints(1, 100, 0, 6) {
 			sleep(now + time.Duration(gap)*time.Millisecond)
-			read := &wire.Read{Route: wire.Route{Key: rapid.SampledFrom([]object.Key{"a", "b"}).Draw(t, "key")}}
+			read := &wire.Read{Route: wire.Route{Key: property.Pick[object.Key](r, "a", "b")}}
 			if !reads.Pass(read, now) {
 				waiting[read] = now
 			}

@@ -5,12 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"pgregory.net/rapid"
-
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/dev/world"
+	"github.com/halden-market/fletch/internal/sim/property"
 )
 
 func roundTrip(a, b atlas.RegionID) time.Duration { return world.RTT(int(a), int(b)) }
@@ -53,7 +52,7 @@ func (f forest) run(now *time.Duration, d time.Duration) {
 	}
 }
 
-func (f forest) connected(t *rapid.T) {
+func (f forest) connected(t *testing.T) {
 	for from := range f {
 		for to := range f {
 			there, back := f.path(from, to), f.path(to, from)
@@ -65,10 +64,10 @@ func (f forest) connected(t *rapid.T) {
 }
 
 func TestTheAtlasGivesOnePathBetweenAnyTwoProxies(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		a, f := cluster(rapid.SliceOfN(rapid.IntRange(1, 3), 1, 12).Draw(t, "sizes")), forest{}
+	property.Check(t, func(r *property.Rand) {
+		a, f := cluster(r.Ints(1, 12, 1, 3)), forest{}
 		for i := range a.Proxies {
-			a.Proxies[i].State = rapid.SampledFrom([]atlas.ProxyState{atlas.Up, atlas.Up, atlas.Down, atlas.Removed}).Draw(t, "state")
+			a.Proxies[i].State = property.Pick(r, atlas.Up, atlas.Up, atlas.Down, atlas.Removed)
 		}
 		for _, p := range a.Proxies {
 			if p.State == atlas.Up {
@@ -81,12 +80,12 @@ func TestTheAtlasGivesOnePathBetweenAnyTwoProxies(t *testing.T) {
 
 // The atlas never hears of the death, so neighbours alone must notice.
 func TestTheTreeHealsAroundAnyProxyAndTakesItBack(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		a, f, now := cluster(rapid.SliceOfN(rapid.IntRange(2, 3), 1, 10).Draw(t, "sizes")), forest{}, time.Minute
+	property.Check(t, func(r *property.Rand) {
+		a, f, now := cluster(r.Ints(1, 10, 2, 3)), forest{}, time.Minute
 		for _, p := range a.Proxies {
 			f[p.ID] = locate.NewTree(p.ID, atlas.NewView(a))
 		}
-		victim := rapid.SampledFrom(a.Proxies).Draw(t, "victim").ID
+		victim := property.Pick(r, a.Proxies...).ID
 		delete(f, victim)
 		f.run(&now, 3*time.Second)
 		f.connected(t)

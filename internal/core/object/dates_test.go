@@ -3,20 +3,20 @@ package object
 import (
 	"testing"
 
-	"pgregory.net/rapid"
+	"github.com/halden-market/fletch/internal/sim/property"
 )
 
 func TestDatesKeepAllThatWasPutIn(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		times := rapid.Int64Range(1, 1_000_000)
+	property.Check(t, func(r *property.Rand) {
+		date := func() Millis { return Millis(r.Between(1, 1_000_000)) }
 		var sets [2]Dates
 		var put []Millis
-		for range rapid.IntRange(1, 20).Draw(t, "count") {
-			at, set := Millis(times.Draw(t, "at")), &sets[rapid.IntRange(0, 1).Draw(t, "set")]
-			*set = set.With(Span{at, at}, Millis(times.Draw(t, "past")))
+		for range r.Between(1, 20) {
+			at, set := date(), &sets[r.Between(0, 1)]
+			*set = set.With(Span{at, at}, date())
 			put = append(put, at)
 		}
-		sum := sets[0].Union(sets[1], Millis(times.Draw(t, "past")))
+		sum := sets[0].Union(sets[1], date())
 		for _, at := range put {
 			if !sum.Has(at) || at > sum.Last() {
 				t.Fatalf("%v lacks %d", sum, at)

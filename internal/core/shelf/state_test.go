@@ -8,10 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"pgregory.net/rapid"
-
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/sim/property"
 )
 
 const key = object.Key("a@osaka")
@@ -129,27 +128,28 @@ func TestTheArchiveFindsAMillionReceiptsUntilTheyExpire(t *testing.T) {
 
 // trade is three shelves that pass objects around. The first has all buckets.
 type trade struct {
+	r       *property.Rand
 	shelves []*shelf.State
 	keys    []object.Key
 }
 
 func (tr *trade) shelf(id object.ShelfID) *shelf.State { return tr.shelves[id-1] }
 
-func (tr *trade) pair(t *rapid.T) (giver, taker *shelf.State, lane shelf.Lane, taken uint64) {
-	order := rapid.Permutation([]int{0, 1, 2}).Draw(t, "shelves")
+func (tr *trade) pair() (giver, taker *shelf.State, lane shelf.Lane, taken uint64) {
+	order := tr.r.Perm(3)
 	giver, taker = tr.shelves[order[0]], tr.shelves[order[1]]
 	return giver, taker, shelf.Lane{Peer: taker.ID}, taker.Lane(shelf.Lane{Peer: giver.ID}).Taken
 }
 
-func (tr *trade) Give(t *rapid.T) {
-	giver, taker, _, _ := tr.pair(t)
-	for _, key := range giver.Keys()[:min(len(giver.Objects), rapid.IntRange(1, 2).Draw(t, "count"))] {
+func (tr *trade) Give(t *testing.T) {
+	giver, taker, _, _ := tr.pair()
+	for _, key := range giver.Keys()[:min(len(giver.Objects), tr.r.Between(1, 2))] {
 		apply(giver, give(key, taker.ID))
 	}
 }
 
-func (tr *trade) Take(t *rapid.T) {
-	_, taker, lane, _ := tr.pair(t)
+func (tr *trade) Take(t *testing.T) {
+	_, taker, lane, _ := tr.pair()
 	for _, giver := range tr.shelves {
 		for _, p := range giver.Lane(lane).Outbox {
 			if p.Number == taker.Lane(shelf.Lane{Peer: giver.ID}).Taken+1 && !taker.Sealed {
@@ -159,29 +159,29 @@ func (tr *trade) Take(t *rapid.T) {
 	}
 }
 
-func (tr *trade) Confirm(t *rapid.T) {
-	if giver, taker, lane, taken := tr.pair(t); taker.Sealed {
+func (tr *trade) Confirm(t *testing.T) {
+	if giver, taker, lane, taken := tr.pair(); taker.Sealed {
 		apply(giver, shelf.Change{Retrieve: &shelf.Through{Lane: lane, Number: taken}})
 	} else {
 		apply(giver, shelf.Change{Forget: &shelf.Through{Lane: lane, Number: taken}})
 	}
 }
 
-func (tr *trade) Seal(t *rapid.T) {
-	if rapid.IntRange(0, 3).Draw(t, "chance") == 3 {
+func (tr *trade) Seal(t *testing.T) {
+	if tr.r.IntN(4) == 3 {
 		apply(tr.shelf(3), shelf.Change{Seal: true})
 	}
 }
 
-func (tr *trade) File(t *rapid.T) {
-	s, _, _, _ := tr.pair(t)
+func (tr *trade) File(t *testing.T) {
+	s, _, _, _ := tr.pair()
 	notes := shelf.Arrows(s.Forwards)
 	apply(tr.shelf(1), shelf.Change{UpdateDirectory: notes})
 	apply(s, shelf.Change{DropForwards: notes})
 }
 
-func (tr *trade) Restore(t *rapid.T) {
-	s, _, _, _ := tr.pair(t)
+func (tr *trade) Restore(t *testing.T) {
+	s, _, _, _ := tr.pair()
 	thawed, err := shelf.Restore(s.ID, s.Snapshot().Bytes())
 	if err != nil || !bytes.Equal(thawed.Snapshot().Bytes(), s.Snapshot().Bytes()) {
 		t.Fatalf("the snapshot does not come back: %v", err)
@@ -208,7 +208,7 @@ func (tr *trade) places(key object.Key) (places []object.Place) {
 
 // Check finds each object once. Notes lead there from its bucket, or else to a
 // sealed shelf, whose giver has a note for the bucket.
-func (tr *trade) Check(t *rapid.T) {
+func (tr *trade) Check(t *testing.T) {
 	for _, key := range tr.keys {
 		places := tr.places(key)
 		if len(places) != 1 {
@@ -235,30 +235,41 @@ func (tr *trade) noted(key object.Key, beyond object.Place) bool {
 }
 
 func TestEveryObjectIsInOnePlaceAndCanBeFound(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		tr := &trade{[]*shelf.State{founded(), shelf.New(2), shelf.New(3)}, []object.Key{"a@osaka", "b@osaka", "c@osaka"}}
+	property.Check(t, func(r *property.Rand) {
+		tr := &trade{r, []*shelf.State{founded(), shelf.New(2), shelf.New(3)}, []object.Key{"a@osaka", "b@osaka", "c@osaka"}}
 		for _, key := range tr.keys {
 			apply(tr.shelf(1), shelf.Change{Allocate: key})
 		}
-		t.Repeat(rapid.StateMachineActions(tr))
+		for range r.Between(0, 150) {
+			tr.Check(t)
+			property.Pick(r, tr.Give, tr.Take, tr.Confirm, tr.Seal, tr.File, tr.Restore)(t)
+		}
+		tr.Check(t)
 	})
 }
 
 func TestNamesAreThoseOfASortedList(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		text := rapid.StringOfN(rapid.RuneFrom([]rune("ab/")), 0, 4, -1)
+	property.Check(t, func(r *property.Rand) {
+		text := func() (s string) {
+			for range r.Between(0, 4) {
+				s += property.Pick(r, "a", "b", "/")
+			}
+			return s
+		}
 		s := founded()
 		var lent []object.Key
-		for _, name := range rapid.SliceOfDistinct(text, rapid.ID).Draw(t, "names") {
-			lent = append(lent, object.Key("k"+name+"@osaka"))
-			apply(s, shelf.Change{Allocate: lent[len(lent)-1]})
+		for range r.Between(0, 40) {
+			if name := object.Key("k" + text() + "@osaka"); !slices.Contains(lent, name) {
+				lent = append(lent, name)
+				apply(s, shelf.Change{Allocate: name})
+			}
 		}
 		draft := s.Draft()
 		for _, name := range lent {
 			apply(draft, shelf.Change{Reclaim: name}) // which the state must not see
 		}
-		prefix, limit := "k"+text.Draw(t, "prefix"), rapid.IntRange(1, 5).Draw(t, "limit")
-		after := rapid.SampledFrom(append([]object.Key{"", "ka"}, lent...)).Draw(t, "after")
+		prefix, limit := "k"+text(), r.Between(1, 5)
+		after := property.Pick(r, append([]object.Key{"", "ka"}, lent...)...)
 		want := slices.DeleteFunc(lent, func(k object.Key) bool { return k <= after || !strings.HasPrefix(string(k), prefix) })
 		slices.Sort(want)
 		got, more := s.Names(prefix, after, limit)

@@ -5,13 +5,12 @@ import (
 	"slices"
 	"testing"
 
-	"pgregory.net/rapid"
-
 	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/sim/property"
 )
 
 // replicate applies an abridged write as a follower does, and returns the entry's size.
-func replicate(t rapid.TB, old, next []byte) int {
+func replicate(t testing.TB, old, next []byte) int {
 	s, write := founded(), &shelf.Write{Key: key, Value: next, Version: 2}
 	apply(s, shelf.Change{Allocate: key}, shelf.Change{Write: &shelf.Write{Key: key, Value: old, Version: 1}})
 	write.Shorten(old)
@@ -29,12 +28,10 @@ func replicate(t rapid.TB, old, next []byte) int {
 
 func TestAnAbridgedWriteGivesTheWholeValue(t *testing.T) {
 	// Long runs of few letters make the common head and tail overlap.
-	piece := rapid.Custom(func(t *rapid.T) []byte {
-		return bytes.Repeat([]byte{rapid.ByteRange('a', 'b').Draw(t, "letter")}, rapid.IntRange(0, 100).Draw(t, "times"))
-	})
-	rapid.Check(t, func(t *rapid.T) {
-		head, tail := piece.Draw(t, "head"), piece.Draw(t, "tail")
-		replicate(t, slices.Concat(head, piece.Draw(t, "old"), tail), slices.Concat(head, piece.Draw(t, "new"), tail))
+	property.Check(t, func(r *property.Rand) {
+		piece := func() []byte { return bytes.Repeat([]byte{property.Pick[byte](r, 'a', 'b')}, r.Between(0, 100)) }
+		head, tail := piece(), piece()
+		replicate(t, slices.Concat(head, piece(), tail), slices.Concat(head, piece(), tail))
 	})
 }
 

@@ -5,18 +5,17 @@ import (
 	"runtime"
 	"testing"
 
-	"pgregory.net/rapid"
-
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim/property"
 )
 
 // The outbox is sealed and drained at any moments, as under emulation, and what
 // comes out must be the messages that went in.
 func TestOutboxKeepsWhatItIsGiven(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(r *property.Rand) {
 		var o outbox
 		var stream []byte
 		var batches []int
@@ -26,20 +25,22 @@ func TestOutboxKeepsWhatItIsGiven(t *testing.T) {
 			o.discard(batches[0])
 			batches = batches[1:]
 		}
-		t.Repeat(map[string]func(*rapid.T){
-			"send": func(t *rapid.T) {
-				to, size := rapid.Uint32Range(1, 2).Draw(t, "to"), rapid.IntRange(0, 2*fullFrame).Draw(t, "size")
+		for range r.Between(0, 80) {
+			switch property.Pick(r, "send", "ping", "seal", "write") {
+			case "send":
+				to, size := r.Between(1, 2), r.Between(0, 2*fullFrame)
 				o.message(9, object.ProxyID(to), &replica.Message{Index: uint64(len(targets)), Context: make([]byte, size)})
 				targets = append(targets, object.ProxyID(to))
-			},
-			"ping": func(*rapid.T) { o.signal(framePing, 1) },
-			"seal": func(*rapid.T) { batches = append(batches, o.seal()) },
-			"write": func(*rapid.T) {
+			case "ping":
+				o.signal(framePing, 1)
+			case "seal":
+				batches = append(batches, o.seal())
+			case "write":
 				if len(batches) > 0 {
 					write()
 				}
-			},
-		})
+			}
+		}
 		for batches = append(batches, o.seal()); len(batches) > 0; {
 			write()
 		}

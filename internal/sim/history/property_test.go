@@ -10,25 +10,25 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
-	"pgregory.net/rapid"
 
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/sim/property"
 )
 
 var crossChecks = flag.Int("cross-checks", 3000, "histories to compare with Porcupine")
 
 func TestNoFalseAlarm(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(r *property.Rand) {
 		s := shape{
-			ops:     rapid.IntRange(1, 400).Draw(t, "ops"),
-			keys:    rapid.IntRange(1, 30).Draw(t, "keys"),
-			overlap: rapid.IntRange(0, 12).Draw(t, "overlap"),
-			deletes: rapid.IntRange(0, 50).Draw(t, "deletes"),
-			skew:    time.Duration(rapid.IntRange(0, 3).Draw(t, "skew")) * time.Millisecond,
+			ops:     r.Between(1, 400),
+			keys:    r.Between(1, 30),
+			overlap: r.Between(0, 12),
+			deletes: r.Between(0, 50),
+			skew:    time.Duration(r.Between(0, 3)) * time.Millisecond,
 		}
 		// Each unknown outcome multiplies the orders to try, so keep to a few.
-		s.unknown = rapid.IntRange(0, min(200/s.ops, 20)).Draw(t, "unknown")
-		history := generate(rapid.Uint64().Draw(t, "seed"), s)
+		s.unknown = r.Between(0, min(200/s.ops, 20))
+		history := generate(r.Uint64(), s)
 		if report := Check(history, Options{Call: testCall, Uncertainty: s.skew}); !report.OK() {
 			t.Fatal(report.Violations)
 		}
