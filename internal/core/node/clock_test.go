@@ -1,11 +1,14 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
 )
 
@@ -28,5 +31,34 @@ func TestOneSlowClockInASmallIslandRefusesNoGoodID(t *testing.T) {
 	}
 	if c.Advance(3 * time.Second); answers != len(island) {
 		t.Errorf("%d of %d operations ended", answers, len(island))
+	}
+}
+
+func TestLateMessagesMakeNoGoodIDInvalid(t *testing.T) {
+	c := start(t, sim.Options{Regions: 3})
+	victim := c.Machine("osaka-2")
+	var late []func()
+	stop := c.Watch(func(from, to *sim.Machine, m wire.Message) bool {
+		if _, raft := m.(*replica.Message); raft && to == victim && from.Region != "osaka" {
+			late = append(late, func() { c.Inject(from, to, m) })
+		}
+		return true
+	})
+	c.Advance(time.Second)
+	stop()
+	c.Advance(70 * time.Second)
+	victim.Crash()
+	victim.Restart() // and so knows the time only from messages
+	c.Advance(10 * time.Second)
+	c.Cut(slices.Concat(c.In("tokyo"), c.In("seoul")), []*sim.Machine{victim})
+	c.Advance(200 * time.Millisecond)
+	for _, deliver := range late {
+		deliver()
+	}
+	c.Advance(100 * time.Millisecond)
+	op := c.Write(map[object.Key]string{"k@osaka": "1"})
+	op.ID = object.NewOpID(c.Wall()+10_000, 1, 2)
+	if outcome := c.Do(victim.Name, op).Outcome; outcome.Status == object.Invalid {
+		t.Error(outcome.Detail)
 	}
 }

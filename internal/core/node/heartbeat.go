@@ -67,13 +67,17 @@ func (u *heartbeat) noteClock(n *Node, from object.ProxyID, wall object.Millis) 
 func (u *heartbeat) wall(n *Node) object.Millis { return n.host.Median([]object.Millis{u.epoch}) }
 
 // vetDate refuses an ID from the future. Clients do not retry a 400, so that is
-// only said when no one slow clock can be the reason. Nor may old messages be, such as
-// those that waited out a pause: they make other clocks seem slow, but Past keeps time without them.
+// only said when no one slow clock can be the reason. Nor may late messages be, which
+// make other clocks seem slow. Only a leader can tell that its followers' are not late.
 func (u *heartbeat) vetDate(n *Node, id object.OpID) *object.Outcome {
+	tooEarly := func(s *shelfReplica) bool {
+		wall, known := s.group.Wall()
+		return known && id.Time() > wall+object.MaxLead
+	}
 	switch {
 	case id.Time() <= max(n.host.Median([]object.Millis{u.late}), n.router.Past())+object.MaxLead:
 		return nil
-	case u.regionsHeard < atlas.MinRegions:
+	case u.regionsHeard < atlas.MinRegions || !slices.ContainsFunc(n.shelves, tooEarly):
 		return refusal(object.Unavailable, "the operation ID seems dated in the future, but this proxy hears too few clocks to tell")
 	}
 	return refusal(object.Invalid, "the operation ID is dated in the future; check the client's clock")

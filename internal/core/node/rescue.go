@@ -52,7 +52,8 @@ type atlasPoll struct {
 	generation uint32
 	stopped    []string
 	done       func(CommandResult)
-	endsAt     time.Duration
+	deadline   time.Duration // of the request
+	endsAt     time.Duration // of the round
 	askedAt    time.Duration
 
 	answered []object.ProxyID
@@ -65,7 +66,7 @@ type atlasPoll struct {
 
 // RecoverAtlas founds the atlas's group anew, from the newest copy that any proxy has.
 // Stopped names all the proxies that cannot answer. They are removed.
-func (n *Node) RecoverAtlas(stopped []string, done func(CommandResult)) {
+func (n *Node) RecoverAtlas(stopped []string, timeout time.Duration, done func(CommandResult)) {
 	version := n.router.View.Version
 	switch {
 	case n.atlasPoll != nil:
@@ -75,7 +76,7 @@ func (n *Node) RecoverAtlas(stopped []string, done func(CommandResult)) {
 	default:
 		n.atlasPoll = &atlasPoll{
 			requestID: n.host.Rand.Uint64(), generation: version.Generation(), stopped: stopped,
-			done: done, endsAt: n.router.Now + atlasPollTime,
+			done: done, deadline: n.router.Now + timeout, endsAt: n.router.Now + atlasPollTime,
 		}
 	}
 }
@@ -130,6 +131,11 @@ func (n *Node) tickAtlasPoll() {
 	if poll == nil {
 		return
 	}
+	if now >= poll.deadline {
+		n.atlasPoll = nil
+		poll.done(CommandResult{Status: object.TimedOut, Detail: "the recovery of the atlas takes up to 8 s and ran out of time; run it again"})
+		return
+	}
 	if poll.freezing || now >= poll.endsAt {
 		next, err := poll.conclude(n.router.View.Atlas)
 		switch {
@@ -139,7 +145,7 @@ func (n *Node) tickAtlasPoll() {
 		case err == nil:
 			*poll = atlasPoll{
 				freezing: true, requestID: n.host.Rand.Uint64(), generation: poll.generation, stopped: poll.stopped,
-				done: poll.done, endsAt: now + atlasPollTime,
+				done: poll.done, deadline: poll.deadline, endsAt: now + atlasPollTime,
 			}
 		case now >= poll.endsAt:
 			n.atlasPoll = nil

@@ -16,6 +16,8 @@ const (
 	heartbeatEvery = 200 * time.Millisecond
 	// silence is how long a follower may not answer and still count as healthy.
 	silence = time.Second
+	// clockAge is the longest round trip after which a follower's wall clock is believed.
+	clockAge = 10 * time.Second
 	// abandonedAfter is how long a leader goes on without word from a quorum.
 	abandonedAfter = 2 * time.Second
 	// snapshotTimeout is how long a first snapshot may take, beyond the time of its
@@ -158,7 +160,10 @@ func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message
 		return
 	}
 	f, sure := g.lead.follower(from), m.Unsure == 0
-	f.heard, f.epoch = g.host.Now, g.host.Epoch(m.Wall)
+	f.heard = g.host.Now
+	if g.host.Now-m.Stamp < clockAge {
+		f.epoch = g.host.Epoch(m.Wall)
+	}
 	f.lagging = m.Lagging
 	f.pressure = m.Pressure
 	g.lead.pressure = max(g.lead.pressure, m.Pressure)
@@ -304,7 +309,7 @@ func (g *Group) Wall() (wall object.Millis, known bool) {
 	for _, id := range g.config.Voters {
 		if id == g.host.Self {
 			epochs = append(epochs, g.host.Epoch(g.host.Wall))
-		} else if f := g.lead.followers[id]; f != nil && f.heard != 0 && g.host.Now-f.heard < silence {
+		} else if f := g.lead.followers[id]; f != nil && f.epoch != 0 && g.host.Now-f.heard < silence {
 			epochs = append(epochs, f.epoch)
 		}
 	}

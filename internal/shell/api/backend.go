@@ -23,7 +23,7 @@ type Backend interface {
 	Where(key object.Key, timeout time.Duration) node.Location
 	List(q node.Query, timeout time.Duration) node.Page
 	Command(c atlas.Command, timeout time.Duration) node.CommandResult
-	RecoverAtlas(stopped []string) node.CommandResult
+	RecoverAtlas(stopped []string, timeout time.Duration) node.CommandResult
 	ConfirmDisk() []object.ShelfID
 	// Status is nil if the atlas's leader could not be reached.
 	Status(timeout time.Duration) *atlas.ClusterStatus

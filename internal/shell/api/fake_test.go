@@ -203,6 +203,8 @@ func (f *fake) Stats() node.Stats {
 
 func (f *fake) Atlas() *atlas.Atlas { return f.atlas.Load() }
 
-func (f *fake) RecoverAtlas([]string) node.CommandResult { return node.CommandResult{Atlas: f.Atlas()} }
+func (f *fake) RecoverAtlas([]string, time.Duration) node.CommandResult {
+	return node.CommandResult{Atlas: f.Atlas()}
+}
 
 func (f *fake) ConfirmDisk() []object.ShelfID { return []object.ShelfID{0, 2} }

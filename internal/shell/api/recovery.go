@@ -89,7 +89,7 @@ func describeKeys(list atlas.KeyList) client.KeyList {
 
 func (s *Server) recoverAtlas(x *exchange) *problem {
 	stopped := strings.FieldsFunc(x.query("assume_stopped"), func(r rune) bool { return r == ',' })
-	verdict := s.backend.RecoverAtlas(stopped)
+	verdict := s.backend.RecoverAtlas(stopped, x.timeout)
 	p := fromCore(verdict.Status, verdict.Detail)
 	s.logCommand(x, "recover", "the atlas", p)
 	if p != nil {
