@@ -3,13 +3,14 @@ package node
 import (
 	"testing"
 
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 func TestQueuesBoundLargeMessagesAndStillTakeSmallOnes(t *testing.T) {
-	n, large := &Node{router: &locate.Router{}}, make([]byte, object.MaxValueBytes)
+	n, large := &Node{router: &locate.Router{Env: &env.Env{}}}, make([]byte, object.MaxValueBytes)
 	queue := func(requestID uint64, args []byte) {
 		e := &wire.OpRequest{ReplyTo: wire.ReplyTo{RequestID: requestID}, Op: &object.Operation{Call: &object.Call{Args: args}}}
 		n.parked.park(n, 0, e)
