@@ -94,7 +94,7 @@ func (p *pipe) carry(from time.Duration, bytes int, bandwidth float64) time.Dura
 type machine struct {
 	cores                    []time.Duration // when each is free
 	network, snapshots, disk pipe
-	nodes                    int
+	members                  int
 }
 
 // take occupies the first core to come free, and returns when the work starts.

@@ -141,7 +141,7 @@ func (w *writer) sync(at time.Duration) {
 		w.syncing.bytes += len(w.region.scratch)
 		w.processor.inShell(inSavingAtlas, time.Duration(len(w.region.scratch))*saveByteCost)
 	}
-	written := w.node.machine.disk.carry(w.region.now, w.syncing.bytes, diskBandwidth)
+	written := w.member.machine.disk.carry(w.region.now, w.syncing.bytes, diskBandwidth)
 	w.region.queue.push(max(at, written)+w.region.draw(syncDelay), (*synced)(w.process))
 }
 

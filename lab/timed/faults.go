@@ -48,8 +48,8 @@ func (f *fault) choose() {
 	aim, _ := f.Target.Parse() // the workload has been checked
 	found := func(id object.ProxyID) {
 		switch record := f.atlas.Proxy(id); {
-		case record != nil && f.identityOf(record).node.serving():
-			f.do([]*member{f.identityOf(record).node})
+		case record != nil && f.identityOf(record).member.serving():
+			f.do([]*member{f.identityOf(record).member})
 		case f.now > f.playAt+f.When+faultPatience:
 			f.do(nil)
 		default:
@@ -89,7 +89,7 @@ func (c *cluster) findHolder(key object.Key, found func(object.ProxyID)) {
 }
 
 func (f *fault) draw(aim workload.Aim) []*member {
-	serving := f.nodesWhere((*member).serving)
+	serving := f.membersWhere((*member).serving)
 	if len(serving) == 0 {
 		return nil
 	}
@@ -212,14 +212,14 @@ func (c *cluster) leave(n *member) {
 	})
 }
 
-// recruit starts a node in the region that is shortest of them. Once it is ready, it takes
+// recruit starts a member in the region that is shortest of them. Once it is ready, it takes
 // over the shoppers of one that is gone, if there is one.
 func (c *cluster) recruit() *member {
 	inRegion := make([]int, len(c.regions))
-	for _, n := range c.nodesWhere(func(n *member) bool { return !n.gone }) {
+	for _, n := range c.membersWhere(func(n *member) bool { return !n.gone }) {
 		inRegion[n.region.index]++
 	}
-	n := c.addNode(c.regions[slices.Index(inRegion, slices.Min(inRegion))])
+	n := c.addMember(c.regions[slices.Index(inRegion, slices.Min(inRegion))])
 	n.benched = 1
 	c.start(n)
 	c.joining++

@@ -42,7 +42,7 @@ type links struct {
 type peer struct {
 	id       object.ProxyID
 	identity *identity
-	node     *member
+	member   *member
 	state    atlas.ProxyState
 	fellow   bool
 
@@ -80,13 +80,13 @@ func (l *links) plan() {
 	for i := range a.Proxies {
 		if i == len(l.peers) {
 			identity := l.cluster.identityOf(&a.Proxies[i])
-			l.peers = append(l.peers, &peer{id: a.Proxies[i].ID, identity: identity, node: identity.node})
+			l.peers = append(l.peers, &peer{id: a.Proxies[i].ID, identity: identity, member: identity.member})
 		}
 		p := l.peers[i]
 		p.state = a.Proxies[i].State
-		p.fellow = p.node.region == l.region
+		p.fellow = p.member.region == l.region
 		if p.state != atlas.Removed {
-			l.members[p.node.region.index] = append(l.members[p.node.region.index], p)
+			l.members[p.member.region.index] = append(l.members[p.member.region.index], p)
 		}
 	}
 	l.befriend(a.Voters, nil)
@@ -114,7 +114,7 @@ func (l *links) peer(id object.ProxyID) *peer {
 }
 
 func (l *links) reaches(p *peer) bool {
-	return p != nil && p.state != atlas.Removed && p.node.island == l.node.island
+	return p != nil && p.state != atlas.Removed && p.member.island == l.member.island
 }
 
 // route picks the next hop toward a proxy.
@@ -122,7 +122,7 @@ func (l *links) route(target *peer) *peer {
 	if target.fellow {
 		return target
 	}
-	members := l.members[target.node.region.index]
+	members := l.members[target.member.region.index]
 	for i := range members {
 		if p := members[(l.rank+i)%len(members)]; l.trustsAsRelay(p) {
 			return p
@@ -132,14 +132,14 @@ func (l *links) route(target *peer) *peer {
 }
 
 func (l *links) trustsAsRelay(p *peer) bool {
-	n := p.node
+	n := p.member
 	oneWay, troubled := l.region.oneWay[n.region.index], l.region.now-n.troubleAt
 	switch {
 	case p.state != atlas.Up:
 		return false
 	case n.process == nil || n.identity != p.identity:
 		return troubled < oneWay
-	case n.pauses > 0 || n.island != l.node.island:
+	case n.pauses > 0 || n.island != l.member.island:
 		return troubled < 2*oneWay+relayGrace
 	case n.slowBy > relayLagBy:
 		return troubled < relayLagFor
@@ -150,7 +150,7 @@ func (l *links) trustsAsRelay(p *peer) bool {
 func (l *links) send(to object.ProxyID, m wire.Message) {
 	target := l.peer(to)
 	if !l.reaches(target) {
-		l.node.usage.dropped++
+		l.member.usage.dropped++
 		return
 	}
 	if wire.Bulky(m) {
@@ -161,7 +161,7 @@ func (l *links) send(to object.ProxyID, m wire.Message) {
 	l.region.scratch = encoded
 	e := envelope{from: l.id, to: to, message: m, sent: l.region.now, bytes: int32(len(encoded)), kind: activity(encoded[0])}
 	l.processor.inLoop(e.kind, messageCost+time.Duration(e.bytes)*encodeByteCost)
-	l.enqueue(l.route(target), e, target.node.region == l.region || wire.Urgent(m))
+	l.enqueue(l.route(target), e, target.member.region == l.region || wire.Urgent(m))
 }
 
 func (l *links) newPacket(to *peer) *packet {
@@ -211,7 +211,7 @@ func (l *links) flushBy(due time.Duration) {
 type flush process
 
 func (f *flush) happen() {
-	if !f.exited && f.node.pauses == 0 && f.links.flushAt == f.region.now {
+	if !f.exited && f.member.pauses == 0 && f.links.flushAt == f.region.now {
 		f.links.flush()
 	}
 }
@@ -224,24 +224,24 @@ func (l *links) flush() {
 // transmit puts the sealed packets on the network.
 func (l *links) transmit(at time.Duration) {
 	for _, p := range l.sealed {
-		p.to.lastArrival = max(p.to.lastArrival, l.arrival(p, at, &l.node.machine.network, networkBandwidth))
-		l.region.schedule(p.to.node.region, p.to.lastArrival, p)
+		p.to.lastArrival = max(p.to.lastArrival, l.arrival(p, at, &l.member.machine.network, networkBandwidth))
+		l.region.schedule(p.to.member.region, p.to.lastArrival, p)
 	}
 	clear(l.sealed)
 	l.sealed = l.sealed[:0]
 }
 
 func (l *links) arrival(p *packet, at time.Duration, through *pipe, bandwidth float64) time.Duration {
-	to := p.to.node
-	if to.machine == l.node.machine {
-		return at + l.node.slowBy + l.region.draw(loopbackDelay)
+	to := p.to.member
+	if to.machine == l.member.machine {
+		return at + l.member.slowBy + l.region.draw(loopbackDelay)
 	}
 	if to.region != l.region {
-		l.node.usage.wanBytes += p.bytes
+		l.member.usage.wanBytes += p.bytes
 	}
 	// The pipe is booked now, since booking it for later would hold up those who send in between.
 	passed := through.carry(l.region.now, p.bytes, bandwidth)
-	return max(at, passed) + l.node.slowBy + l.region.oneWay[to.region.index] + l.region.draw(hopDelay)
+	return max(at, passed) + l.member.slowBy + l.region.oneWay[to.region.index] + l.region.draw(hopDelay)
 }
 
 // sendSnapshot sends one on a connection of its own.
@@ -251,19 +251,19 @@ func (l *links) sendSnapshot(to *peer, m *replica.Message) {
 	snapshot.Image = nil
 	encoded.Snapshot = &snapshot
 	size := len(snapshot.Data)
-	l.node.usage.snapshotBytes += size
+	l.member.usage.snapshotBytes += size
 	l.processor.inLoop(inSnapshots, time.Duration(size)*stateByteCost)
 	ready := l.processor.inBackground(inSnapshots, time.Duration(size)*saveByteCost, l.region.now)
 	p := l.newPacket(to)
 	p.envelopes = append(p.envelopes, envelope{from: l.id, to: to.id, message: &encoded, sent: l.region.now, bytes: int32(size), kind: inSnapshots})
 	p.bytes += size
-	handshake := 6 * l.region.oneWay[to.node.region.index]
-	l.region.schedule(to.node.region, l.arrival(p, l.region.now, &l.node.machine.snapshots, snapshotBandwidth)+handshake+ready-l.region.now, p)
+	handshake := 6 * l.region.oneWay[to.member.region.index]
+	l.region.schedule(to.member.region, l.arrival(p, l.region.now, &l.member.machine.snapshots, snapshotBandwidth)+handshake+ready-l.region.now, p)
 }
 
 // happen is the packet's arrival.
 func (p *packet) happen() {
-	n := p.to.node
+	n := p.to.member
 	if receiver := n.process; receiver != nil && receiver.identity == p.to.identity {
 		receiver.links.receive(p)
 	}
@@ -271,7 +271,7 @@ func (p *packet) happen() {
 
 func (l *links) receive(p *packet) {
 	p.arrived = l.region.now
-	sender, n := l.peer(p.fromID), l.node
+	sender, n := l.peer(p.fromID), l.member
 	hungUp := n.pauses > 0 && p.arrived-n.troubleAt > linkDeadAfter
 	switch {
 	case hungUp, sender != nil && (!l.reaches(sender) || sender.unread >= maxQueued):
@@ -319,7 +319,7 @@ func (l *links) makeRoom(p *packet) {
 // deliver hands a packet's messages to the core.
 func (l *links) deliver(p *packet) {
 	l.makeRoom(p)
-	l.node.usage.longestWait = max(l.node.usage.longestWait, l.region.now-p.arrived)
+	l.member.usage.longestWait = max(l.member.usage.longestWait, l.region.now-p.arrived)
 	for _, e := range p.envelopes {
 		if sender := l.peer(e.from); sender == nil && p.atlas.Proxy(e.from) != nil {
 			l.core.Receive(l.id, p.atlas)
@@ -342,7 +342,7 @@ func (l *links) redial() {
 	now := l.region.now
 	for _, n := range l.cluster.stopped {
 		members := l.members[n.region.index]
-		i := slices.IndexFunc(members, func(p *peer) bool { return p.node == n })
+		i := slices.IndexFunc(members, func(p *peer) bool { return p.member == n })
 		if i < 0 {
 			continue
 		}

@@ -22,7 +22,7 @@ const (
 // member is a name in a region, such as osaka-1. It outlives its processes and its disks.
 type member struct {
 	name    string
-	index   int // in cluster.nodes
+	index   int // in cluster.members
 	region  *region
 	machine *machine
 	usage   usage
@@ -44,14 +44,14 @@ type member struct {
 	troubleAt time.Duration // when it last stopped, or was paused, isolated or slowed
 }
 
-// identity is one disk of a node, with the key on it.
+// identity is one disk of a member, with the key on it.
 type identity struct {
-	node *member
-	key  []byte // starts with a position in cluster.identities
-	disk disk   // has no atlas until the node has joined
+	member *member
+	key    []byte // starts with a position in cluster.identities
+	disk   disk   // has no atlas until the member has joined
 }
 
-// runsAt is the first time from t on at which a stutter lets the node run.
+// runsAt is the first time from t on at which a stutter lets the member run.
 func (n *member) runsAt(t time.Duration) time.Duration {
 	return max(t, t-t%workload.StutterPeriod+n.stutter)
 }
@@ -70,18 +70,18 @@ func (n *member) finishes(t, work time.Duration) time.Duration {
 	return t + work
 }
 
-// addNode plans a node on the emptiest machine of a region.
-func (c *cluster) addNode(r *region) *member {
+// addMember plans a member on the emptiest machine of a region.
+func (c *cluster) addMember(r *region) *member {
 	number := 1
-	for _, other := range c.nodes {
+	for _, other := range c.members {
 		if other.region == r {
 			number++
 		}
 	}
-	n := &member{name: fmt.Sprintf("%s-%d", workload.RegionName(r.index), number), index: len(c.nodes), region: r}
-	n.machine = slices.MinFunc(r.machines, func(a, b *machine) int { return a.nodes - b.nodes })
-	n.machine.nodes++
-	c.nodes = append(c.nodes, n)
+	n := &member{name: fmt.Sprintf("%s-%d", workload.RegionName(r.index), number), index: len(c.members), region: r}
+	n.machine = slices.MinFunc(r.machines, func(a, b *machine) int { return a.members - b.members })
+	n.machine.members++
+	c.members = append(c.members, n)
 	c.wipe(n)
 	return n
 }
@@ -89,7 +89,7 @@ func (c *cluster) addNode(r *region) *member {
 func (c *cluster) wipe(n *member) {
 	key := make([]byte, 32)
 	binary.BigEndian.PutUint32(key, uint32(len(c.identities)))
-	n.identity = &identity{node: n, key: key}
+	n.identity = &identity{member: n, key: key}
 	c.identities = append(c.identities, n.identity)
 }
 
@@ -111,7 +111,7 @@ func (c *cluster) removed(i *identity) bool {
 	return record != nil && record.State == atlas.Removed
 }
 
-// start runs a node from its disk. With an empty or an outlived one, it joins first.
+// start runs a member from its disk. With an empty or an outlived one, it joins first.
 func (c *cluster) start(n *member) {
 	n.starts++
 	start := n.starts
@@ -149,12 +149,12 @@ func (c *cluster) stop(n *member) {
 }
 
 func (c *cluster) listStopped() {
-	c.stopped = c.nodesWhere(func(n *member) bool { return n.process == nil && n.troubleAt != 0 })
+	c.stopped = c.membersWhere(func(n *member) bool { return n.process == nil && n.troubleAt != 0 })
 }
 
 // stopRemoved ends the proxies that have left, once they can have heard so.
 func (c *cluster) stopRemoved() bool {
-	for _, n := range c.nodes {
+	for _, n := range c.members {
 		if p := n.process; p != nil && n.island == 0 && n.pauses == 0 && c.atlas.Proxy(p.id) != nil && c.atlas.Proxy(p.id).State == atlas.Removed {
 			c.say("%s has left", n.name)
 			c.stop(n)
@@ -163,8 +163,8 @@ func (c *cluster) stopRemoved() bool {
 	return true
 }
 
-func (c *cluster) nodesWhere(wanted func(*member) bool) (found []*member) {
-	for _, n := range c.nodes {
+func (c *cluster) membersWhere(wanted func(*member) bool) (found []*member) {
+	for _, n := range c.members {
 		if wanted(n) {
 			found = append(found, n)
 		}
@@ -176,15 +176,15 @@ func (n *member) serving() bool { return !n.gone && n.benched == 0 }
 
 func (n *member) ready() bool { return n.process != nil && n.process.stats.Ready }
 
-// anyRunning draws a node that should be able to answer, if there is any.
+// anyRunning draws a member that should be able to answer, if there is any.
 func (c *cluster) anyRunning() *member {
-	first := c.rand.IntN(len(c.nodes))
-	for i := range c.nodes {
-		if n := c.nodes[(first+i)%len(c.nodes)]; n.process != nil && n.serving() {
+	first := c.rand.IntN(len(c.members))
+	for i := range c.members {
+		if n := c.members[(first+i)%len(c.members)]; n.process != nil && n.serving() {
 			return n
 		}
 	}
-	return c.nodes[first]
+	return c.members[first]
 }
 
 // ask puts the control's question to a core. Done gets the zero value if no answer comes in time.

@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/shell/server"
 )
 
 // The bounds of the shell's queue. Beyond them a peer is held back and a client refused.
@@ -31,7 +32,7 @@ const (
 // decides when its messages, writes and answers leave, and when the next round may begin.
 type process struct {
 	cluster  *cluster
-	node     *member
+	member   *member
 	region   *region
 	identity *identity
 	id       object.ProxyID
@@ -60,19 +61,19 @@ type process struct {
 	wakeAt    time.Duration // when the core wants a round
 	alarmAt   time.Duration // the earliest alarm in the region's queue
 	notBefore time.Duration // by the pacer
-	lag       lagMeter
-	pacer     pacer
+	lag       server.LagMeter
+	pacer     server.Pacer
 }
 
 func (c *cluster) launch(n *member) {
 	saved := &n.identity.disk
 	p := &process{
-		cluster: c, node: n, region: n.region, identity: n.identity, id: n.identity.idIn(saved.atlas),
+		cluster: c, member: n, region: n.region, identity: n.identity, id: n.identity.idIn(saved.atlas),
 		alarmAt: never, led: map[object.ShelfID]uint64{},
 	}
 	p.links.process = p
 	p.writer.process = p
-	p.processor = processor{node: n, factor: c.config.Slowdown}
+	p.processor = processor{member: n, factor: c.config.Slowdown}
 	p.adopt(saved.atlas)
 	groups, bytes := saved.load()
 	config := node.Config{Self: p.id, Atlas: p.atlas, Saved: groups, Seed: c.rand.Uint64(), CPU: p.readCPU}
@@ -98,7 +99,7 @@ func (p *process) dateLog(_ []string, a slog.Attr) slog.Attr {
 }
 
 func (p *process) clock() node.Clock {
-	return node.Clock{Mono: p.region.now, Wall: wall(p.region.now), Lag: p.lag.backlog()}
+	return node.Clock{Mono: p.region.now, Wall: wall(p.region.now), Lag: p.lag.Backlog()}
 }
 
 func wall(now time.Duration) object.Millis { return epoch + object.Millis(now.Milliseconds()) }
@@ -125,14 +126,14 @@ func (p *process) call(f func(*node.Node)) {
 
 // nudge asks for a round as soon as can be.
 func (p *process) nudge() {
-	if !p.planned && p.node.pauses == 0 {
+	if !p.planned && p.member.pauses == 0 {
 		p.planned = true
-		p.region.queue.push(p.node.runsAt(max(p.region.now, p.processor.freeAt, p.notBefore)), p)
+		p.region.queue.push(p.member.runsAt(max(p.region.now, p.processor.freeAt, p.notBefore)), p)
 	}
 }
 
 func (p *process) happen() {
-	if p.exited || p.node.pauses > 0 {
+	if p.exited || p.member.pauses > 0 {
 		p.planned = false
 		return
 	}
@@ -143,12 +144,12 @@ func (p *process) happen() {
 
 func (p *process) round() {
 	now, requests := p.region.now, len(p.requests)
-	p.lag.advance(now, 0)
+	p.lag.Advance(now, 0)
 	began := time.Now()
 	p.core.Begin(p.clock())
 	p.feed()
 	out := p.core.Finish()
-	p.node.usage.hostTime += time.Since(began)
+	p.member.usage.hostTime += time.Since(began)
 
 	p.processor.inLoop(inRounds, roundCost)
 	if out.Atlas != nil {
@@ -162,14 +163,14 @@ func (p *process) round() {
 	}
 	p.links.seal(now, p.processor.inLoop)
 	length, end := p.processor.run(now)
-	p.lag.advance(end-length, 0)
-	p.lag.advance(end, length)
-	p.node.usage.longestRound = max(p.node.usage.longestRound, end-now)
+	p.lag.Advance(end-length, 0)
+	p.lag.Advance(end, length)
+	p.member.usage.longestRound = max(p.member.usage.longestRound, end-now)
 
 	p.links.transmit(end)
 	p.writer.sync(end)
 	p.sendAnswers(end)
-	p.notBefore = now + p.pacer.gap(now, requests)
+	p.notBefore = now + p.pacer.Gap(now, requests)
 	p.wakeAt = out.Wake
 	p.setAlarm()
 }
@@ -237,11 +238,11 @@ func (u *upkeep) happen() {
 		return
 	}
 	p.region.queue.push(p.region.now+upkeepEvery, u)
-	if p.node.pauses > 0 {
+	if p.member.pauses > 0 {
 		return
 	}
 	stats := p.core.Stats()
-	p.node.usage.add(&p.stats, &stats)
+	p.member.usage.add(&p.stats, &stats)
 	p.stats = stats
 	p.processor.inLoop(inBacklog, time.Duration(stats.Pending+stats.Gathering+stats.Outbox)*backlogCost)
 	p.links.redial()
@@ -251,7 +252,7 @@ func (p *process) exit() {
 	for _, a := range p.open {
 		a.fail(object.TimedOut, "connection broken")
 	}
-	*p = process{exited: true, region: p.region, node: p.node}
+	*p = process{exited: true, region: p.region, member: p.member}
 }
 
 // arrival is a packet or a request, in a socket.
@@ -259,7 +260,7 @@ type arrival interface{ readBy(*process) }
 
 // arrive reads something at once, unless the shell is stopped or behind.
 func (p *process) arrive(a arrival) {
-	if len(p.sockets) == 0 && p.node.pauses == 0 && p.processor.shellKeepsUp(p.region.now) {
+	if len(p.sockets) == 0 && p.member.pauses == 0 && p.processor.shellKeepsUp(p.region.now) {
 		a.readBy(p)
 	} else {
 		p.sockets = append(p.sockets, a)

@@ -14,7 +14,7 @@ type routes struct {
 	region  *region
 	seats   [][]*member // the cluster's directory, which only the control changes
 	nearest []int       // this region, then the others by distance
-	known   []opinion   // by node
+	known   []opinion   // by member
 }
 
 type opinion struct {

@@ -67,17 +67,17 @@ type cluster struct {
 	rand       *rand.Rand
 	keepsDisks bool // some proxy will restart from its disk
 
-	nodes      []*member
+	members    []*member
 	identities []*identity
 	stopped    []*member    // whose ports refuse connections
-	seats      [][]*member  // by region, the nodes that shoppers know
+	seats      [][]*member  // by region, the members that shoppers know
 	atlas      *atlas.Atlas // the newest that any proxy has had
 
 	playAt  time.Duration // never, until the first phase is in sight
 	faults  []*fault
 	joining int
 	tracer  tracer
-	costs   [][]report.Cost // of each node so far, at the start and at the end of each phase
+	costs   [][]report.Cost // of each member so far, at the start and at the end of each phase
 	report  *report.Report
 }
 
@@ -127,7 +127,7 @@ func newCluster(config Config) *cluster {
 			r.machines = append(r.machines, &machine{cores: make([]time.Duration, config.Cores)})
 		}
 		for range l.Proxies {
-			c.seats[r.index] = append(c.seats[r.index], c.addNode(r))
+			c.seats[r.index] = append(c.seats[r.index], c.addMember(r))
 		}
 	}
 	c.inParallel(func(r *region) { r.shoppers = newShoppers(c, r) })
@@ -187,11 +187,11 @@ func (c *cluster) runUntil(ctx context.Context, limit time.Duration, what string
 }
 
 func (c *cluster) found(ctx context.Context) error {
-	founder := c.nodes[0]
+	founder := c.members[0]
 	c.atlas = atlas.Bootstrap(*founder.joinRequest(), c.config.Settings, nil)
 	founder.identity.disk.atlas = c.atlas
 	c.launch(founder)
-	for _, n := range c.nodes[1:] {
+	for _, n := range c.members[1:] {
 		c.start(n)
 	}
 	c.every(250*time.Millisecond, c.stopRemoved)
@@ -207,7 +207,7 @@ func (c *cluster) settle(ctx context.Context) error {
 	settled := false
 	var look func()
 	look = func() {
-		if slices.ContainsFunc(c.nodes, func(n *member) bool { return !n.ready() }) {
+		if slices.ContainsFunc(c.members, func(n *member) bool { return !n.ready() }) {
 			c.after(retryEvery, look)
 			return
 		}
@@ -252,7 +252,7 @@ func (c *cluster) load(ctx context.Context) error {
 		return err
 	}
 	if slices.ContainsFunc(c.layout.Faults(), func(f workload.Timed) bool { return f.Do == workload.Rollback }) {
-		for _, n := range c.nodes {
+		for _, n := range c.members {
 			n.backUp()
 		}
 	}
@@ -291,7 +291,7 @@ func (c *cluster) played() bool {
 
 func (c *cluster) readCosts() {
 	var costs []report.Cost
-	for _, n := range c.nodes {
+	for _, n := range c.members {
 		u := &n.usage
 		cost := report.Cost{
 			Proxy: n.name, CPU: u.cpu(), WANBytes: float64(u.wanBytes),
@@ -372,7 +372,7 @@ func (c *cluster) audit(ctx context.Context) error {
 }
 
 func (c *cluster) check(context.Context) error {
-	for _, n := range c.nodes { // to make room
+	for _, n := range c.members { // to make room
 		c.stop(n)
 		n.identity.disk = disk{}
 		n.backupDisk = disk{}

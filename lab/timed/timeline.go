@@ -16,7 +16,7 @@ import (
 	"github.com/halden-market/fletch/lab/workload"
 )
 
-// usage is what a node has used and done, over all its processes.
+// usage is what a member has used and done, over all its processes.
 type usage struct {
 	time  [activities]time.Duration
 	count [activities]int
@@ -128,12 +128,12 @@ func (t *traffic) checkoutMs(share float64) string {
 // timeline tells Config.Progress of each second of the play.
 type timeline struct {
 	*cluster
-	earlier []usage // by node, a second ago
+	earlier []usage // by member, a second ago
 	stopped bool
 }
 
-// nodeSecond is one node's last second.
-type nodeSecond struct {
+// memberSecond is one member's last second.
+type memberSecond struct {
 	*member
 	usage
 	cpu time.Duration
@@ -153,23 +153,23 @@ func (t *timeline) start() {
 
 func (t *timeline) stop() { t.stopped = true }
 
-// read returns what the nodes did since the last reading, the busiest first, and the sum.
-func (t *timeline) read() (nodes []*nodeSecond, sum usage) {
-	for i, n := range t.nodes {
+// read returns what the members did since the last reading, the busiest first, and the sum.
+func (t *timeline) read() (members []*memberSecond, sum usage) {
+	for i, n := range t.members {
 		if i == len(t.earlier) {
 			t.earlier = append(t.earlier, usage{})
 		}
-		s := &nodeSecond{member: n, usage: n.usage}
+		s := &memberSecond{member: n, usage: n.usage}
 		s.merge(&t.earlier[i], -1)
 		s.cpu = s.usage.cpu()
 		sum.merge(&s.usage, 1)
-		nodes = append(nodes, s)
+		members = append(members, s)
 		n.usage.longestRound = 0
 		n.usage.longestWait = 0
 		t.earlier[i] = n.usage
 	}
-	slices.SortStableFunc(nodes, func(a, b *nodeSecond) int { return cmp.Compare(b.cpu, a.cpu) })
-	return nodes, sum
+	slices.SortStableFunc(members, func(a, b *memberSecond) int { return cmp.Compare(b.cpu, a.cpu) })
+	return members, sum
 }
 
 func (t *timeline) print() {
@@ -179,26 +179,26 @@ func (t *timeline) print() {
 		r.shoppers.second = traffic{}
 		backlog += r.shoppers.waiting
 	}
-	nodes, sum := t.read()
+	members, sum := t.read()
 	second := int((t.now - t.playAt) / time.Second)
 	if second%30 == 1 {
 		t.printf(timelineRow, "s", "offered", "answered", "backlog", "gave-up", "retries", "refused", "p50", "p99", "elect", "hand", "moves", "resends", "dropped", "snap-MB", "cores", "busiest")
 	}
 	t.printf(timelineRow, second, seen.offered, seen.answered, backlog, seen.givenUp, seen.retries, seen.refusals, seen.checkoutMs(0.5), seen.checkoutMs(0.99),
 		sum.elections, sum.handovers, sum.moves, sum.resends, sum.dropped, sum.snapshotBytes>>20,
-		fmt.Sprintf("%.1f", sum.cpu().Seconds()), fmt.Sprintf("%s %.2f", nodes[0].name, nodes[0].cpu.Seconds()))
+		fmt.Sprintf("%.1f", sum.cpu().Seconds()), fmt.Sprintf("%s %.2f", members[0].name, members[0].cpu.Seconds()))
 	if t.config.Busiest > 0 {
-		t.printDetails(nodes, &sum, seen.retried)
+		t.printDetails(members, &sum, seen.retried)
 	}
 }
 
-func (t *timeline) printDetails(nodes []*nodeSecond, sum *usage, retried map[object.Key]int) {
+func (t *timeline) printDetails(members []*memberSecond, sum *usage, retried map[object.Key]int) {
 	t.printf("       all: %s; host %.2f: %s\n", describeAtlas(t.atlas), sum.hostTime.Seconds(), sum.breakdown(16))
-	nodes = slices.DeleteFunc(nodes, func(s *nodeSecond) bool { return s.process == nil })
-	shown := slices.Clone(nodes[:min(t.config.Busiest, len(nodes))])
+	members = slices.DeleteFunc(members, func(s *memberSecond) bool { return s.process == nil })
+	shown := slices.Clone(members[:min(t.config.Busiest, len(members))])
 	// A proxy that is stuck may well be idle.
 	for _, stuck := range []func(*node.Stats) int{func(s *node.Stats) int { return s.Gathering }, func(s *node.Stats) int { return s.Outbox }} {
-		for _, s := range nodes {
+		for _, s := range members {
 			if stuck(&s.process.stats) >= 500 && !slices.Contains(shown, s) && len(shown) < 2*t.config.Busiest+2 {
 				shown = append(shown, s)
 			}

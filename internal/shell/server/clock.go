@@ -35,15 +35,15 @@ const memory = 100 * time.Millisecond
 // fade is what is left of a reading after some time.
 func fade(age time.Duration) float64 { return math.Exp(-float64(age) / float64(memory)) }
 
-// lagMeter averages the length of the round under way over the recent past.
-type lagMeter struct {
+// LagMeter averages the length of the round under way over the recent past.
+type LagMeter struct {
 	lag  time.Duration
 	busy float64 // the share of the time that was in rounds
 	at   time.Duration
 }
 
-// advance accounts for the time up to now, all of which was one round, or idle (0).
-func (m *lagMeter) advance(now, round time.Duration) time.Duration {
+// Advance accounts for the time up to now, all of which was one round, or idle (0).
+func (m *LagMeter) Advance(now, round time.Duration) time.Duration {
 	m.lag = round + time.Duration(float64(m.lag-round)*fade(now-m.at))
 	// This looks further back, so that a pause counts only by its share of the time.
 	left := fade((now - m.at) / 4)
@@ -54,22 +54,22 @@ func (m *lagMeter) advance(now, round time.Duration) time.Duration {
 	return m.lag
 }
 
-// backlog is as much of the lag as comes from having too much to do.
-func (m *lagMeter) backlog() time.Duration {
+// Backlog is as much of the lag as comes from having too much to do.
+func (m *LagMeter) Backlog() time.Duration {
 	const spare, full = 0.75, 0.95
 	return time.Duration(float64(m.lag) * min(max(m.busy-spare, 0)/(full-spare), 1))
 }
 
-// pacer spaces out the rounds of a proxy that has very many clients, so that more
+// Pacer spaces out the rounds of a proxy that has very many clients, so that more
 // requests share each message and each sync. At an ordinary load it does nothing.
 // journal/rounds.md has what that costs and saves.
-type pacer struct {
+type Pacer struct {
 	rate float64 // requests a second
 	at   time.Duration
 }
 
-// gap counts a round's requests, and returns the least time to the next round.
-func (p *pacer) gap(now time.Duration, requests int) time.Duration {
+// Gap counts a round's requests, and returns the least time to the next round.
+func (p *Pacer) Gap(now time.Duration, requests int) time.Duration {
 	const from, full, longest = 750, 2500, 4 * time.Millisecond
 	p.rate, p.at = p.rate*fade(now-p.at)+float64(requests)/memory.Seconds(), now
 	return time.Duration(float64(longest) * min(max(p.rate-from, 0)/(full-from), 1))

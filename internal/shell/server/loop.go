@@ -62,8 +62,8 @@ type loop struct {
 	alarm alarm
 	began time.Duration // the round under way
 	taken inputs
-	lag   lagMeter
-	pacer pacer
+	lag   LagMeter
+	pacer Pacer
 }
 
 func newLoop(c core, a *atlas.Atlas, wall *wallClock, cpu *clock.Stopwatch) (l *loop, err error) {
@@ -134,7 +134,7 @@ func (l *loop) run(deliver func(*node.Output)) {
 		// Only now that the inputs are taken may the clock be read: see proxy.Clock.
 		l.began = clock.Mono()
 		l.round(l.began)
-		if gap := l.pacer.gap(l.began, len(l.taken.calls)); gap > 0 {
+		if gap := l.pacer.Gap(l.began, len(l.taken.calls)); gap > 0 {
 			l.sleepUntil(l.began + gap)
 		}
 		<-l.wake
@@ -162,8 +162,8 @@ func (l *loop) take() bool {
 }
 
 func (l *loop) round(now time.Duration) {
-	l.lag.advance(now, 0)
-	l.core.Begin(node.Clock{Mono: now, Wall: l.wall.now(), Lag: l.lag.backlog()})
+	l.lag.Advance(now, 0)
+	l.core.Begin(node.Clock{Mono: now, Wall: l.wall.now(), Lag: l.lag.Backlog()})
 	if l.taken.synced != 0 {
 		l.core.Synced(l.taken.synced)
 	}
@@ -184,7 +184,7 @@ func (l *loop) round(now time.Duration) {
 	l.deliver(output)
 	l.alarm.ringBy(output.Wake, now)
 	end := clock.Mono()
-	l.lag.advance(end, end-now)
+	l.lag.Advance(end, end-now)
 }
 
 // stop returns once the last round is over.

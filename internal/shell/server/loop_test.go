@@ -162,11 +162,11 @@ func TestLagWeighsRoundsByTheirLength(t *testing.T) {
 		{4 * time.Millisecond, 0, 4 * time.Millisecond},
 		{time.Millisecond, 3 * time.Millisecond, 250 * time.Microsecond},
 	} {
-		var meter lagMeter
+		var meter LagMeter
 		var lag time.Duration
 		for now := time.Duration(0); now < time.Second; now += c.idle + c.round {
-			meter.advance(now+c.idle, 0)
-			lag = meter.advance(now+c.idle+c.round, c.round)
+			meter.Advance(now+c.idle, 0)
+			lag = meter.Advance(now+c.idle+c.round, c.round)
 		}
 		if (lag - c.want).Abs() > c.want/20 {
 			t.Errorf("rounds of %v with pauses of %v: lag %v, want %v", c.round, c.idle, lag, c.want)
@@ -202,12 +202,12 @@ func TestJoiningGetsPastDeadAndSilentSeedsButNotARefusal(t *testing.T) {
 
 func TestRoundsAreSpacedOnlyUnderAHeavyLoad(t *testing.T) {
 	for every, want := range map[time.Duration]time.Duration{1400 * time.Microsecond: 0, 100 * time.Microsecond: 4 * time.Millisecond} {
-		var p pacer
+		var p Pacer
 		var gap time.Duration
 		for now := every; now < time.Second; now += every {
-			gap = p.gap(now, 1)
+			gap = p.Gap(now, 1)
 		}
-		if gap != want || p.gap(2*time.Second, 1) != 0 {
+		if gap != want || p.Gap(2*time.Second, 1) != 0 {
 			t.Errorf("a request every %v gave a gap of %v", every, gap)
 		}
 	}
@@ -226,17 +226,17 @@ func TestSpacingRoundsDoesNotLoseTheCoresAlarm(t *testing.T) {
 }
 
 func TestPausesAreNoBacklog(t *testing.T) {
-	var pausing, saturated lagMeter
+	var pausing, saturated LagMeter
 	for now := time.Duration(0); now < 3*time.Second; now += 100 * time.Millisecond {
-		pausing.advance(now+50*time.Millisecond, 0)
-		pausing.advance(now+100*time.Millisecond, 50*time.Millisecond)
-		saturated.advance(now+50*time.Millisecond, 50*time.Millisecond)
-		saturated.advance(now+100*time.Millisecond, 50*time.Millisecond)
+		pausing.Advance(now+50*time.Millisecond, 0)
+		pausing.Advance(now+100*time.Millisecond, 50*time.Millisecond)
+		saturated.Advance(now+50*time.Millisecond, 50*time.Millisecond)
+		saturated.Advance(now+100*time.Millisecond, 50*time.Millisecond)
 	}
-	if got := pausing.backlog(); got != 0 {
+	if got := pausing.Backlog(); got != 0 {
 		t.Errorf("a loop that is idle half of the time has a backlog of %v", got)
 	}
-	if got := saturated.backlog(); got < 45*time.Millisecond {
+	if got := saturated.Backlog(); got < 45*time.Millisecond {
 		t.Errorf("a loop with nothing but rounds of 50 ms has a backlog of %v", got)
 	}
 }
