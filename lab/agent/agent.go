@@ -58,7 +58,7 @@ func New(config Config) *Agent {
 	s := &Agent{config: config, server: rpc.NewServer()}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.host, s.generator = &Host{agent: s, proxies: map[string]*proxy{}}, &Generator{agent: s}
-	if err := errors.Join(s.server.Register(s.host), s.server.Register(s.generator), s.server.Register(&Executor{s})); err != nil {
+	if err := errors.Join(s.server.Register(s.host), s.server.Register(s.generator), s.server.Register(&Control{s})); err != nil {
 		panic(err) // a method of the wrong shape
 	}
 	return s
@@ -151,20 +151,20 @@ func (s *Agent) Close(failed bool) (left string) {
 	return s.dir()
 }
 
-// Executor has the calls that concern a whole station.
-type Executor struct{ agent *Agent }
+// Control has the calls that concern a whole station.
+type Control struct{ agent *Agent }
 
 // Ping shows that the conductor is still there.
-func (d *Executor) Ping(None, *None) error { return nil }
+func (d *Control) Ping(None, *None) error { return nil }
 
 // Describe says what the machine is.
-func (d *Executor) Describe(_ None, machine *report.Machine) error {
+func (d *Control) Describe(_ None, machine *report.Machine) error {
 	*machine = report.ThisMachine()
 	return nil
 }
 
 // Finish ends the run, a moment after the reply has left.
-func (d *Executor) Finish(failed bool, _ *None) error {
+func (d *Control) Finish(failed bool, _ *None) error {
 	d.agent.failed.Store(failed)
 	time.AfterFunc(200*time.Millisecond, d.agent.stop)
 	return nil

@@ -151,7 +151,7 @@ func (c *runner) describeMachines(ctx context.Context) {
 	var all sync.WaitGroup
 	for _, m := range c.Machines {
 		all.Go(func() {
-			machine, _ := agent.Call[report.Machine](ctx, m.Link, "Desk.Describe", agent.None{})
+			machine, _ := agent.Call[report.Machine](ctx, m.Link, "Control.Describe", agent.None{})
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			alike[machine]++

@@ -137,7 +137,7 @@ func (t *Agents) Reassure(ctx context.Context) {
 	for _, link := range t.Generators {
 		go func() {
 			for fleet.Sleep(ctx, 5*time.Second) {
-				_, _ = agent.Call[agent.None](ctx, link, "Desk.Ping", agent.None{})
+				_, _ = agent.Call[agent.None](ctx, link, "Control.Ping", agent.None{})
 			}
 		}()
 	}
@@ -150,7 +150,7 @@ func (t *Agents) Dismiss(failed bool) {
 	defer cancel()
 	var all sync.WaitGroup
 	for _, link := range t.all {
-		all.Go(func() { _, _ = agent.Insist[agent.None](ctx, link, 2*time.Second, "Desk.Finish", failed) })
+		all.Go(func() { _, _ = agent.Insist[agent.None](ctx, link, 2*time.Second, "Control.Finish", failed) })
 	}
 	all.Wait()
 }

@@ -23,11 +23,11 @@ func TestOnlyHoldersOfTheSecretAreHeard(t *testing.T) {
 	trusting := &Secret{theirs.config.Clone()}
 	trusting.config.VerifyConnection = nil
 	for _, stranger := range []*Secret{theirs, trusting} {
-		if _, err := Call[report.Machine](t.Context(), Dial(l.Addr().String(), stranger), "Desk.Describe", None{}); err == nil {
+		if _, err := Call[report.Machine](t.Context(), Dial(l.Addr().String(), stranger), "Control.Describe", None{}); err == nil {
 			t.Error("a stranger was answered")
 		}
 	}
-	if _, err := Call[None](t.Context(), Dial(l.Addr().String(), ours), "Desk.Finish", false); err != nil {
+	if _, err := Call[None](t.Context(), Dial(l.Addr().String(), ours), "Control.Finish", false); err != nil {
 		t.Fatal(err)
 	}
 	if err := <-served; err != nil {
