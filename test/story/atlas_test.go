@@ -1,4 +1,4 @@
-package story
+package story_test
 
 import (
 	"slices"
@@ -12,13 +12,14 @@ import (
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
 )
 
 // Three regions. One is lost for good. Ten minutes later one surviving proxy is restarted,
 // gracefully and with its own disk. There are two ways back.
 func TestRegionLossThenOneRestartCanBeRecovered(t *testing.T) {
 	t.Run("by confirming the disk", func(t *testing.T) {
-		loseRegionAndRestart(t, func(s *stage, restarted *sim.Machine) {
+		loseRegionAndRestart(t, func(s *story.Stage, restarted *sim.Machine) {
 			restarted.ConfirmDisk()
 			s.Advance(10 * time.Second)
 			if i := slices.IndexFunc(s.Atlas().Shelves, func(s atlas.Shelf) bool { return s.Stranded }); i >= 0 {
@@ -27,7 +28,7 @@ func TestRegionLossThenOneRestartCanBeRecovered(t *testing.T) {
 		})
 	})
 	t.Run("by recovering the atlas", func(t *testing.T) {
-		loseRegionAndRestart(t, func(s *stage, restarted *sim.Machine) {
+		loseRegionAndRestart(t, func(s *story.Stage, restarted *sim.Machine) {
 			if v := s.RecoverAtlas(restarted.Name); v.Status != object.Succeeded {
 				t.Fatal(v.Detail)
 			}
@@ -35,11 +36,11 @@ func TestRegionLossThenOneRestartCanBeRecovered(t *testing.T) {
 	})
 }
 
-func loseRegionAndRestart(t *testing.T, operate func(s *stage, restarted *sim.Machine)) {
+func loseRegionAndRestart(t *testing.T, operate func(s *story.Stage, restarted *sim.Machine)) {
 	t.Parallel()
-	s := sizedStage(t, 3, 3)
+	s := story.Sized(t, 3, 3)
 	voters := s.Atlas().Voters
-	t.Log("stewards", s.names(voters))
+	t.Log("stewards", s.Names(voters))
 	var lost string
 	for _, region := range []string{"osaka", "tokyo", "seoul"} {
 		if len(slices.DeleteFunc(slices.Clone(voters), func(id object.ProxyID) bool { return s.MachineOf(id).Region != region })) == 2 {
@@ -49,7 +50,7 @@ func loseRegionAndRestart(t *testing.T, operate func(s *stage, restarted *sim.Ma
 	keys := map[object.Key]string{}
 	var alive []*sim.Machine
 	for _, m := range s.Machines() {
-		keys[s.create(m.Name)] = m.Name
+		keys[s.Create(m.Name)] = m.Name
 		if m.Region != lost {
 			alive = append(alive, m)
 		}
@@ -66,7 +67,7 @@ func loseRegionAndRestart(t *testing.T, operate func(s *stage, restarted *sim.Ma
 	}
 	s.Advance(8 * time.Minute)
 	for key := range keys {
-		s.expect(at, key, "0") // P1 holds so far
+		s.Expect(at, key, "0") // P1 holds so far
 	}
 	var victim *sim.Machine
 	for _, m := range alive {
@@ -74,7 +75,7 @@ func loseRegionAndRestart(t *testing.T, operate func(s *stage, restarted *sim.Ma
 			victim = m
 		}
 	}
-	t.Log("lost", lost, "; restarting", victim, "; stewards", s.names(s.Atlas().Voters))
+	t.Log("lost", lost, "; restarting", victim, "; stewards", s.Names(s.Atlas().Voters))
 	if fragile := victim.Core().Stats().Fragile; !slices.Contains(fragile, 0) {
 		t.Errorf("%s does not warn that its restart would strand the atlas, but only of %v", victim, fragile)
 	}
@@ -118,9 +119,9 @@ func loseRegionAndRestart(t *testing.T, operate func(s *stage, restarted *sim.Ma
 }
 
 // loseAtlas crashes three of the atlas's voters, its leader first, and returns their names.
-func (s *stage) loseAtlas() (dead []string) {
+func loseAtlas(s *story.Stage) (dead []string) {
 	voters := slices.Concat([]object.ProxyID{s.Status("osaka-2").Leader}, s.Atlas().Voters)
-	for _, name := range s.names(voters) {
+	for _, name := range s.Names(voters) {
 		if len(dead) < 3 && !slices.Contains(dead, name) {
 			dead = append(dead, name)
 			s.Machine(name).Crash()
@@ -132,17 +133,17 @@ func (s *stage) loseAtlas() (dead []string) {
 
 func TestTheAtlasIsRecoveredFromItsNewestCopy(t *testing.T) {
 	t.Parallel()
-	s := sizedStage(t, 5, 5)
+	s := story.Sized(t, 5, 5)
 	const at = "virginia-2"
-	key := s.create(at)
+	key := s.Create(at)
 	if v := s.RecoverAtlas(at); v.Status != object.Invalid {
 		t.Fatal("an atlas that has a leader was recovered")
 	}
 	// The proxy that will recover the atlas misses its last version.
-	deaf := intercept(s, func(l letter[*atlas.Atlas]) bool { return l.to.Name == at && l.m.Version.Generation() == 0 })
+	deaf := story.Intercept(s, func(l story.Sent[*atlas.Atlas]) bool { return l.To.Name == at && l.Message.Version.Generation() == 0 })
 	s.Machine("osaka-2").Command(atlas.Command{AddToken: &atlas.Token{Name: "last", Hash: []byte("hash")}}, time.Second, func(node.CommandResult) {})
 	s.Advance(2 * time.Second)
-	dead := s.loseAtlas()
+	dead := loseAtlas(s)
 
 	if v := s.RecoverAtlas(at, dead[:2]...); v.Status != object.Invalid || !strings.Contains(v.Detail, dead[2]) {
 		t.Fatalf("with %s neither answering nor named: %q", dead[2], v.Detail)
@@ -153,8 +154,8 @@ func TestTheAtlasIsRecoveredFromItsNewestCopy(t *testing.T) {
 	if v := s.RecoverAtlas(at, dead...); v.Status != object.Succeeded {
 		t.Fatal(v.Detail)
 	}
-	deaf.end()
-	s.settle()
+	deaf.End()
+	s.MustSettle()
 	if tokens := s.Atlas().Tokens; len(tokens) != 1 {
 		t.Errorf("the tokens are %v", tokens)
 	}
@@ -164,14 +165,14 @@ func TestTheAtlasIsRecoveredFromItsNewestCopy(t *testing.T) {
 		s.Machine(name).Restart()
 	}
 	fresh := s.Add("osaka")
-	s.settle()
-	s.put(fresh.Name, key, "1")
+	s.MustSettle()
+	s.MustPut(fresh.Name, key, "1")
 }
 
 func TestOfTwoRecoveriesOfTheAtlasAtMostOneSucceeds(t *testing.T) {
 	t.Parallel()
-	s := sizedStage(t, 5, 5)
-	dead, successes := s.loseAtlas(), 0
+	s := story.Sized(t, 5, 5)
+	dead, successes := loseAtlas(s), 0
 	for _, at := range []string{"virginia-2", "tokyo-2"} {
 		s.Machine(at).RecoverAtlas(dead, func(v node.CommandResult) {
 			if v.Status == object.Succeeded {
@@ -189,21 +190,21 @@ func TestOfTwoRecoveriesOfTheAtlasAtMostOneSucceeds(t *testing.T) {
 // The atlas's voters find each other again just after they have told a recovery that they have no
 // leader. The recovering proxy hears nothing of what they decide, and they hear late of its result.
 func TestARecoveryOfTheAtlasKeepsWhatTheOldGroupDecidesMeanwhile(t *testing.T) {
-	tell(t, func(s *stage) {
+	story.Run(t, func(s *story.Stage) {
 		const at = "virginia-2"
-		split := s.splitAtlas()
-		deaf := intercept(s, func(l letter[*atlas.Atlas]) bool { return l.to.Name == at || l.from.Name == at })
+		split := splitAtlas(s)
+		deaf := story.Intercept(s, func(l story.Sent[*atlas.Atlas]) bool { return l.To.Name == at || l.From.Name == at })
 		var recovery *node.CommandResult
 		s.Machine(at).RecoverAtlas(nil, func(v node.CommandResult) { recovery = &v })
 		s.Advance(400 * time.Millisecond)
-		split.end()
+		split.End()
 		leave := func(name string) bool {
 			return s.Command("osaka-2", atlas.Command{Leave: []string{name}}).Status == object.Succeeded
 		}
 		if !leave("frankfurt-2") {
 			t.Fatal("the old group decides nothing")
 		}
-		s.await("the recovery", func() bool { return recovery != nil })
+		s.Await("the recovery", func() bool { return recovery != nil })
 		if recovery.Status != object.Succeeded {
 			t.Fatal(recovery.Detail)
 		}
@@ -213,34 +214,34 @@ func TestARecoveryOfTheAtlasKeepsWhatTheOldGroupDecidesMeanwhile(t *testing.T) {
 		if leave("tokyo-2") {
 			t.Fatal("the old group still decides")
 		}
-		deaf.end()
-		s.settle()
+		deaf.End()
+		s.MustSettle()
 	})
 }
 
 // The recovering proxy dies when it has frozen one voter, and the other four then elect a leader.
 func TestARecoveryOfTheAtlasThatWasBrokenOffCanBeFinished(t *testing.T) {
-	tell(t, func(s *stage) {
-		split, first := s.splitAtlas(), s.Atlas().Voters[0]
-		spared := intercept(s, func(l letter[*wire.AtlasRequest]) bool { return l.m.Freeze && l.to.ID() != first })
+	story.Run(t, func(s *story.Stage) {
+		split, first := splitAtlas(s), s.Atlas().Voters[0]
+		spared := story.Intercept(s, func(l story.Sent[*wire.AtlasRequest]) bool { return l.Message.Freeze && l.To.ID() != first })
 		s.Machine("virginia-2").RecoverAtlas(nil, func(node.CommandResult) {})
-		s.await("the second round", spared.any)
+		s.Await("the second round", spared.Any)
 		s.Advance(time.Second)
 		s.Machine("virginia-2").Crash()
-		spared.end()
-		split.end()
+		spared.End()
+		split.End()
 		s.Machine("virginia-2").Restart()
-		s.await("a leader", func() bool { return s.Status("osaka-2") != nil })
+		s.Await("a leader", func() bool { return s.Status("osaka-2") != nil })
 		if v := s.RecoverAtlas("tokyo-2"); v.Status != object.Succeeded {
 			t.Fatal(v.Detail)
 		}
-		s.settle()
+		s.MustSettle()
 	})
 }
 
 // splitAtlas keeps the atlas's voters from hearing each other, and waits until they have no leader.
-func (s *stage) splitAtlas() *tap[*replica.Message] {
-	split := intercept(s, func(l letter[*replica.Message]) bool { return l.m.Group == 0 })
+func splitAtlas(s *story.Stage) *story.Tap[*replica.Message] {
+	split := story.Intercept(s, func(l story.Sent[*replica.Message]) bool { return l.Message.Group == 0 })
 	s.Advance(5 * time.Second)
 	return split
 }
@@ -248,10 +249,10 @@ func (s *stage) splitAtlas() *tap[*replica.Message] {
 // With nine proxies, every shelf has one of the three that died, so none can give a permit.
 func TestShelvesThatStoppedWithTheAtlasResumeWhenItIsRecovered(t *testing.T) {
 	t.Parallel()
-	s := sizedStage(t, 3, 3)
+	s := story.Sized(t, 3, 3)
 	const at = "osaka-2"
-	key := s.create(at)
-	dead := s.loseAtlas()
+	key := s.Create(at)
+	dead := loseAtlas(s)
 	s.Advance(10 * time.Second)
 	if a := s.Get(at, key); a.Outcome.Status.Ran() {
 		t.Fatal("a shelf serves without a permit")
@@ -259,29 +260,29 @@ func TestShelvesThatStoppedWithTheAtlasResumeWhenItIsRecovered(t *testing.T) {
 	if v := s.RecoverAtlas(at, dead...); v.Status != object.Succeeded {
 		t.Fatal(v.Detail)
 	}
-	s.expect(at, key, "0")
+	s.Expect(at, key, "0")
 }
 
 // The atlas's leader is cut off just as it proposes a shelf for a newcomer, so no voter has founded that.
 func TestAShelfThatWasOnlyProposedIsFoundedAfterARecoveryOfTheAtlas(t *testing.T) {
-	tell(t, func(s *stage) {
+	story.Run(t, func(s *story.Stage) {
 		shelves, proposed := len(s.Atlas().Shelves), false
-		split := intercept(s, func(l letter[*replica.Message]) bool {
-			for _, e := range l.m.Entries {
+		split := story.Intercept(s, func(l story.Sent[*replica.Message]) bool {
+			for _, e := range l.Message.Entries {
 				var next atlas.Atlas
-				if _, err := next.UnmarshalMsg(e.Data); l.m.Group == 0 && err == nil && len(next.Shelves) > shelves {
+				if _, err := next.UnmarshalMsg(e.Data); l.Message.Group == 0 && err == nil && len(next.Shelves) > shelves {
 					proposed = true
 				}
 			}
-			return proposed && l.m.Group == 0 && replica.Generation(l.m.Term) == 0
+			return proposed && l.Message.Group == 0 && replica.Generation(l.Message.Term) == 0
 		})
 		fresh := s.Add("osaka")
-		s.await("the proposal", split.any)
+		s.Await("the proposal", split.Any)
 		s.Advance(5 * time.Second)
 		if v := s.RecoverAtlas("virginia-2"); v.Status != object.Succeeded {
 			t.Fatal(v.Detail)
 		}
-		s.settle()
-		s.put(fresh.Name, "a", "1")
+		s.MustSettle()
+		s.MustPut(fresh.Name, "a", "1")
 	})
 }

@@ -1,4 +1,4 @@
-package story
+package story_test
 
 import (
 	"testing"
@@ -7,27 +7,28 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
 )
 
 // loop makes a call whose cost is in its argument. 200,000 turns use up the limit on steps.
-func (s *stage) loop(turns string, keys ...object.Key) *object.Operation {
+func loop(s *story.Stage, turns string, keys ...object.Key) *object.Operation {
 	return s.Call("m", "loop", keys, nil, []byte(turns))
 }
 
 const loopSource = "def loop(objects, turns):\n    for _ in range(turns):\n        pass\n    objects[0].value += 1\n"
 
 // spin submits calls that never end, each of which is reckoned at 10 ms.
-func (s *stage) spin(at string, calls int, key object.Key) (all []*call) {
+func spin(s *story.Stage, at string, calls int, key object.Key) (all []*story.Pending) {
 	s.Deploy(at, "m", loopSource)
 	for range calls {
-		all = append(all, s.submit(at, s.loop("1000000000", key)))
+		all = append(all, s.Submit(at, loop(s, "1000000000", key)))
 	}
 	return all
 }
 
-func answered(calls []*call) (n int) {
+func answered(calls []*story.Pending) (n int) {
 	for _, c := range calls {
-		if c.answered {
+		if c.Answered {
 			n++
 		}
 	}
@@ -35,55 +36,55 @@ func answered(calls []*call) (n int) {
 }
 
 func TestACheapCallPassesCostlyOnesOnItsObject(t *testing.T) {
-	tell(t, func(s *stage) {
-		key := s.create("osaka-2")
-		costly := s.spin("osaka-2", 32, key)
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		costly := spin(s, "osaka-2", 32, key)
 		s.Advance(100 * time.Millisecond)
-		s.succeeded(s.Do("osaka-2", s.loop("10", key)))
+		s.Succeeded(s.Do("osaka-2", loop(s, "10", key)))
 		if n := answered(costly); n > 6 {
 			t.Errorf("%d costly calls came first", n)
 		}
 		s.Advance(2 * time.Second)
 		for _, c := range costly {
 			if c.Outcome.Status != object.Rejected {
-				t.Fatalf("a costly call ended as %q", describe(c.Outcome))
+				t.Fatalf("a costly call ended as %q", story.Describe(c.Outcome))
 			}
 		}
 	})
 }
 
 func TestADeferredCallKeepsNoObjectAndStillRunsOnce(t *testing.T) {
-	tell(t, func(s *stage) {
-		key := s.create("osaka-2")
-		s.spin("osaka-2", 32, s.create("osaka-2"))
-		deferred := s.submit("osaka-2", s.loop("20000", key))
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		spin(s, "osaka-2", 32, s.Create("osaka-2"))
+		deferred := s.Submit("osaka-2", loop(s, "20000", key))
 		s.Advance(50 * time.Millisecond)
-		s.put("tokyo-1", key, "10")
-		if deferred.answered {
+		s.MustPut("tokyo-1", key, "10")
+		if deferred.Answered {
 			t.Fatal("the costly call did not wait, or a younger write waited for it")
 		}
-		s.finish(deferred)
-		s.expect("seoul-1", key, "11")
-	}, pull)
+		s.Finish(deferred)
+		s.Expect("seoul-1", key, "11")
+	}, story.Pull)
 }
 
 func TestCostlyCallsBeyondTheirShareAreRefusedAtTheOrigin(t *testing.T) {
-	tell(t, func(s *stage) {
-		key, other := s.create("osaka-2"), s.create("osaka-2")
-		s.spin("osaka-3", 40, key)
+	story.Run(t, func(s *story.Stage) {
+		key, other := s.Create("osaka-2"), s.Create("osaka-2")
+		spin(s, "osaka-3", 40, key)
 		s.Advance(700 * time.Millisecond)
-		op := s.loop("20000", key)
-		left := watch(s, func(l letter[*wire.OpRequest]) bool { return l.m.Op.ID == op.ID })
-		if a := s.Do("osaka-3", op); a.Outcome.Status != object.Overloaded || left.any() {
-			t.Fatalf("one more is %q, and has left: %v", describe(a.Outcome), left.any())
+		op := loop(s, "20000", key)
+		left := story.Watch(s, func(l story.Sent[*wire.OpRequest]) bool { return l.Message.Op.ID == op.ID })
+		if a := s.Do("osaka-3", op); a.Outcome.Status != object.Overloaded || left.Any() {
+			t.Fatalf("one more is %q, and has left: %v", story.Describe(a.Outcome), left.Any())
 		}
-		s.succeeded(s.Do("osaka-3", s.loop("10", other)))
-		stranger := s.loop("10", key)
+		s.Succeeded(s.Do("osaka-3", loop(s, "10", other)))
+		stranger := loop(s, "10", key)
 		stranger.Caller = 7
-		s.succeeded(s.Do("osaka-3", stranger))
+		s.Succeeded(s.Do("osaka-3", stranger))
 
 		s.Advance(2 * time.Second)
-		s.succeeded(s.Do("osaka-3", op))
+		s.Succeeded(s.Do("osaka-3", op))
 		if resends := s.Machine("osaka-3").Core().Stats().Resends; resends > 0 {
 			t.Errorf("%d calls were sent again while they waited for their turn", resends)
 		}
@@ -91,39 +92,39 @@ func TestCostlyCallsBeyondTheirShareAreRefusedAtTheOrigin(t *testing.T) {
 }
 
 func TestAFloodOfCostlyCallsIsRefusedWhateverItsKeys(t *testing.T) {
-	tell(t, func(s *stage) {
-		key, other := s.create("osaka-2"), s.create("osaka-2")
-		s.spin("osaka-2", 80, key)
+	story.Run(t, func(s *story.Stage) {
+		key, other := s.Create("osaka-2"), s.Create("osaka-2")
+		spin(s, "osaka-2", 80, key)
 		s.Advance(20 * time.Millisecond)
-		if a := s.Do("osaka-2", s.loop("20000", other)); a.Outcome.Status != object.Overloaded {
-			t.Errorf("one more is %q", describe(a.Outcome))
+		if a := s.Do("osaka-2", loop(s, "20000", other)); a.Outcome.Status != object.Overloaded {
+			t.Errorf("one more is %q", story.Describe(a.Outcome))
 		}
 	})
 }
 
 func TestARetryWithANewTokenGetsItsReceipt(t *testing.T) {
-	tell(t, func(s *stage) {
-		op := s.write(s.create("osaka-2"), "1")
-		s.succeeded(s.Do("osaka-2", op))
+	story.Run(t, func(s *story.Stage) {
+		op := s.WriteOp(s.Create("osaka-2"), "1")
+		s.Succeeded(s.Do("osaka-2", op))
 		retry := *op
 		retry.Caller++
-		s.succeeded(s.Do("osaka-2", &retry))
+		s.Succeeded(s.Do("osaka-2", &retry))
 	})
 }
 
 // The operation is made to crash each leader that gets it. They come back two seconds later.
 func TestAnOperationThatFellsLeadersIsNotSentToEverySuccessor(t *testing.T) {
-	tell(t, func(s *stage) {
+	story.Run(t, func(s *story.Stage) {
 		const origin = "frankfurt-1"
-		key := s.create("osaka-2")
-		s.expect(origin, key, "0")
-		op, felled := s.write(key, "1"), 0
+		key := s.Create("osaka-2")
+		s.Expect(origin, key, "0")
+		op, felled := s.WriteOp(key, "1"), 0
 		down := map[*sim.Machine]bool{}
-		poison := intercept(s, func(l letter[*wire.OpRequest]) bool {
-			if l.m.Op.ID != op.ID || l.to.Region == "frankfurt" {
+		poison := story.Intercept(s, func(l story.Sent[*wire.OpRequest]) bool {
+			if l.Message.Op.ID != op.ID || l.To.Region == "frankfurt" {
 				return false
 			}
-			if victim := l.to; !down[victim] {
+			if victim := l.To; !down[victim] {
 				felled++
 				down[victim] = true
 				s.After(0, victim.Crash)
@@ -132,19 +133,19 @@ func TestAnOperationThatFellsLeadersIsNotSentToEverySuccessor(t *testing.T) {
 			return true
 		})
 		if a := s.Do(origin, op); a.Outcome.Status != object.TimedOut || felled != 2 {
-			t.Fatalf("the first attempt is %q, and felled %d leaders", describe(a.Outcome), felled)
+			t.Fatalf("the first attempt is %q, and felled %d leaders", story.Describe(a.Outcome), felled)
 		}
-		s.settle()
-		s.expect(origin, key, "0")
+		s.MustSettle()
+		s.Expect(origin, key, "0")
 		clear(down)
 		if a := s.Do(origin, op); a.Outcome.Status != object.TimedOut || felled != 3 {
-			t.Fatalf("the second attempt is %q, and %d leaders have fallen", describe(a.Outcome), felled)
+			t.Fatalf("the second attempt is %q, and %d leaders have fallen", story.Describe(a.Outcome), felled)
 		}
 		if a := s.Do(origin, op); a.Outcome.Status != object.Overloaded || a.RetryAfter == 0 {
-			t.Fatalf("the third attempt is %q", describe(a.Outcome))
+			t.Fatalf("the third attempt is %q", story.Describe(a.Outcome))
 		}
-		poison.end()
+		poison.End()
 		s.Advance(10 * time.Second)
-		s.succeeded(s.Do(origin, op))
+		s.Succeeded(s.Do(origin, op))
 	})
 }

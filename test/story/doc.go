@@ -1,5 +1,6 @@
 // Package story tells what the core does in one situation after another, on the
 // simulator. Random seeds find what nobody thought of; each story here pins down
 // one thing that somebody did. Those that need only a client are text files in
-// testdata. Those that pick out single messages are Go.
+// testdata. Those that pick out single messages are Go. The harness is
+// internal/sim/story.
 package story

@@ -1,4 +1,4 @@
-package story
+package story_test
 
 import (
 	"testing"
@@ -7,368 +7,371 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim/story"
 )
 
 // The giver's next leader is osaka-1 or osaka-3. Either way the two shelves stay apart.
 const giver, taker = "osaka-2", "osaka-3"
 
 // partners returns an object on the giver's shelf, which has the taker's as a partner.
-func (s *stage) partners() object.Key {
-	s.put(taker, s.create(giver), "1")
-	return s.create(giver)
+func partners(s *story.Stage) object.Key {
+	s.MustPut(taker, s.Create(giver), "1")
+	return s.Create(giver)
 }
 
 func TestExpressSavesACommit(t *testing.T) {
 	for name, c := range map[string]struct {
-		create  func(*stage) object.Key
+		create  func(*story.Stage) object.Key
 		commits time.Duration
 	}{
-		"to a partner":     {(*stage).partners, 1},
-		"to another shelf": {func(s *stage) object.Key { return s.create(giver) }, 2},
+		"to a partner":     {partners, 1},
+		"to another shelf": {func(s *story.Stage) object.Key { return s.Create(giver) }, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
-			tell(t, func(s *stage) {
+			story.Run(t, func(s *story.Stage) {
 				const commit = 20 * time.Millisecond // from Osaka to Tokyo and back
 				key := c.create(s)
 				began := s.Now()
-				if s.put(taker, key, "1"); (s.Now()-began)/commit != c.commits {
+				if s.MustPut(taker, key, "1"); (s.Now()-began)/commit != c.commits {
 					t.Errorf("the write took %v", s.Now()-began)
 				}
-			}, pull)
+			}, story.Pull)
 		})
 	}
 }
 
 func TestTheGiverDiesBeforeItsExpressGiveCommits(t *testing.T) {
-	tell(t, func(s *stage) {
-		key := s.partners()
-		s.stall(giver)
-		s.put(taker, key, "1")
+	story.Run(t, func(s *story.Stage) {
+		key := partners(s)
+		s.Stall(giver)
+		s.MustPut(taker, key, "1")
 		s.Machine(giver).Crash()
 		s.Advance(3 * time.Second)
 		for _, at := range []string{"osaka-1", taker, "frankfurt-1"} {
-			s.expect(at, key, "1")
+			s.Expect(at, key, "1")
 		}
-		s.put("osaka-1", key, "2")
-		s.expect(taker, key, "2")
-	}, pull)
+		s.MustPut("osaka-1", key, "2")
+		s.Expect(taker, key, "2")
+	}, story.Pull)
 }
 
 func TestANewLeaderLearnsOfEveryExpressGiveThatWasLost(t *testing.T) {
-	tell(t, func(s *stage) {
-		keys := []object.Key{s.partners()}
+	story.Run(t, func(s *story.Stage) {
+		keys := []object.Key{partners(s)}
 		for range 19 {
-			keys = append(keys, s.create(giver))
+			keys = append(keys, s.Create(giver))
 		}
-		s.stall(giver)
+		s.Stall(giver)
 		for _, key := range keys {
-			s.put(taker, key, "1") // in a parcel of its own
+			s.MustPut(taker, key, "1") // in a parcel of its own
 		}
 		s.Machine(giver).Crash()
 		s.Advance(3 * time.Second)
 		for _, key := range keys {
 			for _, at := range []string{"osaka-1", taker, "frankfurt-1"} {
-				s.expect(at, key, "1")
+				s.Expect(at, key, "1")
 			}
-			s.put("osaka-1", key, "2")
+			s.MustPut("osaka-1", key, "2")
 		}
-	}, pull)
+	}, story.Pull)
 }
 
 func TestTheGiverDoesNotReadWhatHasLeftByExpress(t *testing.T) {
-	tell(t, func(s *stage) {
-		key := s.partners()
-		s.stall(giver)
-		intercept(s, all[*wire.ArrowUpdate])
-		s.put(taker, key, "1")
-		s.expect(giver, key, "1")
-	}, pull)
+	story.Run(t, func(s *story.Stage) {
+		key := partners(s)
+		s.Stall(giver)
+		story.Intercept(s, story.All[*wire.ArrowUpdate])
+		s.MustPut(taker, key, "1")
+		s.Expect(giver, key, "1")
+	}, story.Pull)
 }
 
 func TestAReadOfANewArrivalSeesNoLaterWrite(t *testing.T) {
-	tell(t, func(s *stage) {
-		key := s.partners()
-		first := s.submit(taker, s.write(key, "1"))
+	story.Run(t, func(s *story.Stage) {
+		key := partners(s)
+		first := s.Submit(taker, s.WriteOp(key, "1"))
 		s.Advance(5 * time.Millisecond)
-		read := s.read(taker, key)
+		read := s.Read(taker, key)
 		s.Advance(5 * time.Millisecond)
-		second := s.submit(taker, s.write(key, "2"))
-		if s.finish(first, read, second); !read.saw("1") {
+		second := s.Submit(taker, s.WriteOp(key, "2"))
+		if s.Finish(first, read, second); !read.Saw("1") {
 			t.Errorf("the read waited for the first write, and saw %s", read.Outcome.Got[0].JSON)
 		}
-	}, pull)
+	}, story.Pull)
 }
 
 func TestAnUncommittedWriteDoesNotGoByExpress(t *testing.T) {
-	tell(t, func(s *stage) {
-		key := s.partners()
-		s.stall(giver)
-		s.submit(giver, s.write(key, "1"))
+	story.Run(t, func(s *story.Stage) {
+		key := partners(s)
+		s.Stall(giver)
+		s.Submit(giver, s.WriteOp(key, "1"))
 		s.Advance(10 * time.Millisecond)
-		write := s.submit(taker, s.write(key, "2"))
+		write := s.Submit(taker, s.WriteOp(key, "2"))
 		s.Advance(500 * time.Millisecond)
 		s.Machine(giver).Crash()
-		if s.finish(write); !write.saw("0") {
+		if s.Finish(write); !write.Saw("0") {
 			t.Errorf("the taker saw %s, which never committed", write.Outcome.Got[0].JSON)
 		}
-	}, pull)
+	}, story.Pull)
 }
 
 // Were a to leave, a client could change it and then see b unchanged: it would
 // come both after the copy and before it.
 func TestWhatAnUncommittedOperationReadDoesNotGoByExpress(t *testing.T) {
-	tell(t, func(s *stage) {
-		a, b := s.partners(), s.create(giver)
-		end := s.stall(giver)
-		copyAToB := s.write(b, "1")
+	story.Run(t, func(s *story.Stage) {
+		a, b := partners(s), s.Create(giver)
+		end := s.Stall(giver)
+		copyAToB := s.WriteOp(b, "1")
 		copyAToB.Keys, copyAToB.Txn.Get = []object.Key{b, a}, []uint8{1}
-		first := s.submit(giver, copyAToB)
+		first := s.Submit(giver, copyAToB)
 		s.Advance(10 * time.Millisecond)
-		second := s.submit(taker, s.write(a, "1"))
+		second := s.Submit(taker, s.WriteOp(a, "1"))
 		s.Advance(500 * time.Millisecond)
-		overtook := second.answered
-		s.expect(giver, b, "0")
+		overtook := second.Answered
+		s.Expect(giver, b, "0")
 		end()
-		if s.finish(first, second); overtook && first.saw("0") {
+		if s.Finish(first, second); overtook && first.Saw("0") {
 			t.Error("the history has a cycle")
 		}
-	}, pull)
+	}, story.Pull)
 }
 
 func TestExpressGoesOnlyToACommittedPartner(t *testing.T) {
-	tell(t, func(s *stage) {
-		first, second := s.create(giver), s.create(giver)
-		end := s.stall(giver)
-		writes := []*call{s.submit(taker, s.write(first, "1"))}
+	story.Run(t, func(s *story.Stage) {
+		first, second := s.Create(giver), s.Create(giver)
+		end := s.Stall(giver)
+		writes := []*story.Pending{s.Submit(taker, s.WriteOp(first, "1"))}
 		s.Advance(100 * time.Millisecond)
-		writes = append(writes, s.submit(taker, s.write(second, "1")))
+		writes = append(writes, s.Submit(taker, s.WriteOp(second, "1")))
 		s.Advance(400 * time.Millisecond)
 		s.Machine(giver).Crash()
 		end()
-		s.finish(writes...)
+		s.Finish(writes...)
 		s.Advance(3 * time.Second)
 		for _, key := range []object.Key{first, second} {
-			s.expect("osaka-1", key, "1")
-			s.expect("frankfurt-1", key, "1")
-			s.put("osaka-1", key, "2")
+			s.Expect("osaka-1", key, "1")
+			s.Expect("frankfurt-1", key, "1")
+			s.MustPut("osaka-1", key, "2")
 		}
 		s.Machine(giver).Restart()
-		s.settle()
-		s.expect(giver, second, "2")
-	}, pull)
+		s.MustSettle()
+		s.Expect(giver, second, "2")
+	}, story.Pull)
 }
 
 func TestANewLeaderServesNothingUntilItsPartnersAnswer(t *testing.T) {
-	tell(t, func(s *stage) {
-		key := s.partners()
-		end := s.stall(giver)
-		s.put(taker, key, "1")
-		answers := intercept(s, all[*wire.Fenced])
-		fences := intercept(s, all[*wire.Fence])
+	story.Run(t, func(s *story.Stage) {
+		key := partners(s)
+		end := s.Stall(giver)
+		s.MustPut(taker, key, "1")
+		answers := story.Intercept(s, story.All[*wire.Fenced])
+		fences := story.Intercept(s, story.All[*wire.Fence])
 		s.Machine(giver).Crash()
 		end()
 		s.Machine(giver).Restart()
 		s.Advance(8 * time.Second)
-		read := s.read(giver, key)
+		read := s.Read(giver, key)
 		s.Advance(time.Second)
-		answers.end()
-		fences.end()
-		if s.finish(read); !read.saw("1") {
+		answers.End()
+		fences.End()
+		if s.Finish(read); !read.Saw("1") {
 			t.Errorf("the read saw %s", read.Outcome.Got[0].JSON)
 		}
-	}, pull)
+	}, story.Pull)
 }
 
 func TestAFenceShutsOutALateExpressParcel(t *testing.T) {
-	tell(t, func(s *stage) {
-		key := s.partners()
-		s.stall(giver)
-		late := s.strand(key, taker)
+	story.Run(t, func(s *story.Stage) {
+		key := partners(s)
+		s.Stall(giver)
+		late := strand(s, key, taker)
 		s.Machine(giver).Crash()
-		intercept(s, func(l letter[*wire.Want]) bool { return l.m.Taker == s.shelf(taker) }) // no other parcel gets its number
+		story.Intercept(s, func(l story.Sent[*wire.Want]) bool { return l.Message.Taker == s.Shelf(taker) }) // no other parcel gets its number
 		s.Advance(5 * time.Second)
-		s.put("tokyo-1", key, "2")
-		late.deliver(s)
+		s.MustPut("tokyo-1", key, "2")
+		late.Deliver(s)
 		s.Advance(time.Second)
-		s.expect(taker, key, "2")
-	}, pull)
+		s.Expect(taker, key, "2")
+	}, story.Pull)
 }
 
 // The taker has only drafted the take when it is asked, and then loses it.
 func TestAFenceIsAnsweredOnceItHasCommitted(t *testing.T) {
-	tell(t, func(s *stage) {
-		key := s.partners()
-		s.stall(giver)
-		s.stall(taker)
-		parcels, fences := watch(s, carries(key)), watch(s, all[*wire.Fence])
-		s.submit(taker, s.write(key, "1"))
-		s.await("the parcel", parcels.any)
+	story.Run(t, func(s *story.Stage) {
+		key := partners(s)
+		s.Stall(giver)
+		s.Stall(taker)
+		parcels, fences := story.Watch(s, story.Carries(key)), story.Watch(s, story.All[*wire.Fence])
+		s.Submit(taker, s.WriteOp(key, "1"))
+		s.Await("the parcel", parcels.Any)
 		s.Machine(giver).Crash()
 		s.Advance(4 * time.Second)
-		if !fences.any() && s.Machine(taker).Core().Stats().Shelves < 2 {
+		if !fences.Any() && s.Machine(taker).Core().Stats().Shelves < 2 {
 			t.Fatal("nobody has fenced the taker")
 		}
 		s.Machine(taker).Crash()
 		s.Advance(4 * time.Second)
-		s.expect("tokyo-1", key, "0")
-	}, pull)
+		s.Expect("tokyo-1", key, "0")
+	}, story.Pull)
 }
 
 // bounce restarts a proxy, and waits until it leads its shelf again.
-func (s *stage) bounce(name string) {
+func bounce(s *story.Stage, name string) {
 	s.Machine(name).Crash()
 	s.Machine(name).Restart()
 	s.Advance(5 * time.Second) // until the survey has noticed
-	s.settle()
+	s.MustSettle()
 }
 
 func TestAnAnswerToAnEarlierFenceDoesNotCount(t *testing.T) {
-	tell(t, func(s *stage) {
-		key := s.partners()
-		old := watch(s, func(l letter[*wire.Fenced]) bool { return l.to.Name == giver })
-		s.bounce(giver)
-		old.end()
+	story.Run(t, func(s *story.Stage) {
+		key := partners(s)
+		old := story.Watch(s, func(l story.Sent[*wire.Fenced]) bool { return l.To.Name == giver })
+		bounce(s, giver)
+		old.End()
 
-		end := s.stall(giver)
-		s.put(taker, key, "1")
+		end := s.Stall(giver)
+		s.MustPut(taker, key, "1")
 		s.Machine(giver).Crash()
 		end()
 		// Whoever leads next hears the old answer before the new one.
-		id := s.shelf(giver)
-		fences := intercept(s, func(l letter[*wire.Fence]) bool { return l.m.Giver == id })
-		s.await("a fence", fences.any)
-		leader := fences.seen[0].from
-		s.Inject(s.Machine(taker), leader, old.seen[0].m)
-		read := s.read(leader.Name, key)
+		id := s.Shelf(giver)
+		fences := story.Intercept(s, func(l story.Sent[*wire.Fence]) bool { return l.Message.Giver == id })
+		s.Await("a fence", fences.Any)
+		leader := fences.Seen[0].From
+		s.Inject(s.Machine(taker), leader, old.Seen[0].Message)
+		read := s.Read(leader.Name, key)
 		s.Advance(200 * time.Millisecond)
-		fences.end()
-		if s.finish(read); !read.saw("1") {
+		fences.End()
+		if s.Finish(read); !read.Saw("1") {
 			t.Errorf("the read saw %s", read.Outcome.Got[0].JSON)
 		}
-	}, pull)
+	}, story.Pull)
 }
 
 // The atlas keeps a retired shelf's numbers, but not the keys that a new leader would need.
 func TestATakerDoesNotRetireBeforeTheGiveCommits(t *testing.T) {
-	tell(t, func(s *stage) {
+	story.Run(t, func(s *story.Stage) {
 		// Their buckets are in Seoul, so that the taker's notes do not wait for the giver.
-		key, earlier := s.create("seoul-2"), s.create("seoul-2")
-		s.put(giver, key, "0")
-		s.put(giver, earlier, "0")
-		s.put(taker, earlier, "1")
+		key, earlier := s.Create("seoul-2"), s.Create("seoul-2")
+		s.MustPut(giver, key, "0")
+		s.MustPut(giver, earlier, "0")
+		s.MustPut(taker, earlier, "1")
 		s.Advance(time.Second)
-		end := s.stall(giver)
-		s.put(taker, key, "1")
-		id, silent := s.shelf(taker), replica.GroupID(s.shelf(giver))
-		leaderless := intercept(s, func(l letter[*replica.Message]) bool { return l.m.Group == silent })
-		s.leave(giver) // or some of the taker's buckets would wait for it
-		s.leave(taker)
-		if s.Until(20*time.Second, s.retired(id)) {
+		end := s.Stall(giver)
+		s.MustPut(taker, key, "1")
+		id, silent := s.Shelf(taker), replica.GroupID(s.Shelf(giver))
+		leaderless := story.Intercept(s, func(l story.Sent[*replica.Message]) bool { return l.Message.Group == silent })
+		leave(s, giver) // or some of the taker's buckets would wait for it
+		leave(s, taker)
+		if s.Until(20*time.Second, retired(s, id)) {
 			t.Error("the taker retired, and took the only record of the move with it")
 		}
 		end()
-		leaderless.end()
-		s.await("the retirement", s.retired(id))
-		s.expect("osaka-1", key, "1")
-	}, pull)
+		leaderless.End()
+		s.Await("the retirement", retired(s, id))
+		s.Expect("osaka-1", key, "1")
+	}, story.Pull)
 }
 
 func TestPartnersFailOverTogether(t *testing.T) {
-	tell(t, func(s *stage) {
-		there, back := s.partners(), s.create(taker)
-		s.put(giver, s.create(taker), "1")
+	story.Run(t, func(s *story.Stage) {
+		there, back := partners(s), s.Create(taker)
+		s.MustPut(giver, s.Create(taker), "1")
 		s.Advance(time.Second)
-		s.stall(giver)
-		s.put(taker, there, "1")
+		s.Stall(giver)
+		s.MustPut(taker, there, "1")
 		s.Machine(giver).Crash()
 		s.Machine(taker).Crash()
-		s.expect("tokyo-1", there, "1")
-		s.expect("tokyo-1", back, "0")
-	}, pull)
+		s.Expect("tokyo-1", there, "1")
+		s.Expect("tokyo-1", back, "0")
+	}, story.Pull)
 }
 
 // relay brings an object to the giver, which cannot commit, and has the taker ask
 // for it there. It returns the taker's write.
-func (s *stage) relay(key object.Key) *call {
-	s.stall(giver)
-	older := s.write(key, "1")
+func relay(s *story.Stage, key object.Key) *story.Pending {
+	s.Stall(giver)
+	older := s.WriteOp(key, "1")
 	s.Advance(time.Millisecond)
 	// The giver's own operation never runs, for want of its other object.
-	intercept(s, func(l letter[*wire.Parcel]) bool { return l.from.Region == "virginia" })
-	arriving := watch(s, carries(key))
-	s.Machine(giver).Submit(s.Write(map[object.Key]string{key: "9", s.name("virginia-2"): "9"}), 100*time.Millisecond, ignore)
-	s.await("the parcel", arriving.any)
+	story.Intercept(s, func(l story.Sent[*wire.Parcel]) bool { return l.From.Region == "virginia" })
+	arriving := story.Watch(s, story.Carries(key))
+	s.Machine(giver).Submit(s.Write(map[object.Key]string{key: "9", s.UnusedKey("virginia-2"): "9"}), 100*time.Millisecond, story.Ignore)
+	s.Await("the parcel", arriving.Any)
 	s.Advance(100 * time.Millisecond)
-	write := s.submit(taker, older)
+	write := s.Submit(taker, older)
 	s.Advance(time.Millisecond)
-	s.Inject(s.Machine(taker), s.Machine(giver), &wire.Want{Route: wire.Route{Key: key}, Taker: s.shelf(taker), Age: wire.Age{ID: older.ID}})
+	s.Inject(s.Machine(taker), s.Machine(giver), &wire.Want{Route: wire.Route{Key: key}, Taker: s.Shelf(taker), Age: wire.Age{ID: older.ID}})
 	s.Advance(100 * time.Millisecond)
 	return write
 }
 
 // relayed returns a visitor from Frankfurt that has passed straight on.
-func (s *stage) relayed() object.Key {
-	s.partners()
-	visitor := s.create("frankfurt-2")
-	if !s.relay(visitor).answered {
-		s.t.Fatal("the visitor did not pass straight on")
+func relayed(s *story.Stage) object.Key {
+	partners(s)
+	visitor := s.Create("frankfurt-2")
+	if !relay(s, visitor).Answered {
+		s.T.Fatal("the visitor did not pass straight on")
 	}
 	return visitor
 }
 
 func TestAnObjectThatWasUsedDoesNotPassStraightOn(t *testing.T) {
-	tell(t, func(s *stage) {
-		s.partners()
-		key := s.create("tokyo-2")
-		s.stall(giver)
-		s.submit(giver, s.write(key, "1"))
+	story.Run(t, func(s *story.Stage) {
+		partners(s)
+		key := s.Create("tokyo-2")
+		s.Stall(giver)
+		s.Submit(giver, s.WriteOp(key, "1"))
 		s.Advance(200 * time.Millisecond)
-		write := s.submit(taker, s.write(key, "2"))
+		write := s.Submit(taker, s.WriteOp(key, "2"))
 		s.Advance(500 * time.Millisecond)
 		s.Machine(giver).Crash()
-		if s.finish(write); !write.saw("0") {
+		if s.Finish(write); !write.Saw("0") {
 			t.Errorf("the taker saw %s, which never committed", write.Outcome.Got[0].JSON)
 		}
-	}, pull)
+	}, story.Pull)
 }
 
 // If the shelf in the middle lost its take, nobody would tell the first of the move.
 func TestExpressParcelsDoNotFormChains(t *testing.T) {
-	tell(t, func(s *stage) {
+	story.Run(t, func(s *story.Stage) {
 		const first = "osaka-1"
-		s.partners()
-		s.put(giver, s.create(first), "1")
-		key := s.create(first)
-		s.stall(first)
-		write := s.relay(key)
+		partners(s)
+		s.MustPut(giver, s.Create(first), "1")
+		key := s.Create(first)
+		s.Stall(first)
+		write := relay(s, key)
 		s.Machine(first).Crash()
 		s.Machine(giver).Crash()
-		s.finish(write)
+		s.Finish(write)
 		s.Advance(5 * time.Second)
-		s.expect("frankfurt-1", key, "1")
-	}, pull)
+		s.Expect("frankfurt-1", key, "1")
+	}, story.Pull)
 }
 
 func TestAnObjectThatPassedOnIsNotTakenAgain(t *testing.T) {
-	tell(t, func(s *stage) {
-		visitor := s.relayed()
+	story.Run(t, func(s *story.Stage) {
+		visitor := relayed(s)
 		s.Machine(giver).Crash()
-		s.await("the sender to hear of its parcel", func() bool { return s.Machine("frankfurt-2").Core().Stats().Outbox == 0 })
-		s.expect("osaka-1", visitor, "1")
-		s.put("osaka-1", visitor, "2")
-	}, pull)
+		s.Await("the sender to hear of its parcel", func() bool { return s.Machine("frankfurt-2").Core().Stats().Outbox == 0 })
+		s.Expect("osaka-1", visitor, "1")
+		s.MustPut("osaka-1", visitor, "2")
+	}, story.Pull)
 }
 
 func TestAShelfDoesNotDeclineAnObjectThatPassedOn(t *testing.T) {
-	tell(t, func(s *stage) {
-		visitor := s.relayed()
-		late := intercept(s, func(l letter[*wire.Parcel]) bool { return carries(visitor)(l) && l.from.Region == "frankfurt" })
+	story.Run(t, func(s *story.Stage) {
+		visitor := relayed(s)
+		late := story.Intercept(s, func(l story.Sent[*wire.Parcel]) bool {
+			return story.Carries(visitor)(l) && l.From.Region == "frankfurt"
+		})
 		s.Machine(giver).Crash()
-		id := s.leave(giver)
+		id := leave(s, giver)
 		s.Advance(20 * time.Second)
-		late.end()
-		s.await("the retirement", s.retired(id))
+		late.End()
+		s.Await("the retirement", retired(s, id))
 		s.Advance(2 * time.Second)
-		s.expect("frankfurt-2", visitor, "1")
-	}, pull)
+		s.Expect("frankfurt-2", visitor, "1")
+	}, story.Pull)
 }

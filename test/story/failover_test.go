@@ -1,4 +1,4 @@
-package story
+package story_test
 
 import (
 	"strconv"
@@ -9,77 +9,78 @@ import (
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
 )
 
 func TestTheNewsOfASuccessorBringsALostRequestAgain(t *testing.T) {
-	tell(t, func(s *stage) {
-		key := s.create("osaka-2")
-		s.expect("frankfurt-2", key, "0")
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		s.Expect("frankfurt-2", key, "0")
 		s.Machine("osaka-2").Kill()
 		s.Advance(500 * time.Millisecond)
-		news := watch(s, func(l letter[*wire.LeaderInfo]) bool {
-			return l.m.Shelf == s.shelf("osaka-2") && l.m.Proxy != s.Machine("osaka-2").ID()
+		news := story.Watch(s, func(l story.Sent[*wire.LeaderInfo]) bool {
+			return l.Message.Shelf == s.Shelf("osaka-2") && l.Message.Proxy != s.Machine("osaka-2").ID()
 		})
-		read := s.read("frankfurt-2", key)
-		s.await("a successor", news.any)
+		read := s.Read("frankfurt-2", key)
+		s.Await("a successor", news.Any)
 		// That is the way of the news, of the repeat and of its answer.
-		if s.Advance(450 * time.Millisecond); !read.saw("0") {
+		if s.Advance(450 * time.Millisecond); !read.Saw("0") {
 			t.Error("the read waited for its timer")
 		}
 	})
 }
 
 // flood sends many reads of an object at once.
-func (s *stage) flood(at string, key object.Key, count int) (reads []*call) {
+func flood(s *story.Stage, at string, key object.Key, count int) (reads []*story.Pending) {
 	for range count {
-		reads = append(reads, s.read(at, key))
+		reads = append(reads, s.Read(at, key))
 	}
 	return reads
 }
 
 func TestRepeatsAreRationedUntilTheyHelp(t *testing.T) {
-	tell(t, func(s *stage) {
+	story.Run(t, func(s *story.Stage) {
 		const count = 2000
-		key := s.create("osaka-2")
-		s.expect("osaka-3", key, "0")
-		lost := intercept(s, all[*wire.Read])
-		reads := s.flood("osaka-3", key, count)
-		if s.Advance(4 * time.Second); len(lost.seen) > count*5/4 {
-			t.Errorf("%d reads were sent %d times", count, len(lost.seen))
+		key := s.Create("osaka-2")
+		s.Expect("osaka-3", key, "0")
+		lost := story.Intercept(s, story.All[*wire.Read])
+		reads := flood(s, "osaka-3", key, count)
+		if s.Advance(4 * time.Second); len(lost.Seen) > count*5/4 {
+			t.Errorf("%d reads were sent %d times", count, len(lost.Seen))
 		}
-		lost.end()
-		s.finish(reads...)
+		lost.End()
+		s.Finish(reads...)
 	})
 }
 
 func TestASilentTakerIsProbedAndSaysWhatItLacks(t *testing.T) {
-	tell(t, func(s *stage) {
+	story.Run(t, func(s *story.Stage) {
 		var keys []object.Key
 		for range 40 {
-			keys = append(keys, s.create("osaka-2"))
+			keys = append(keys, s.Create("osaka-2"))
 		}
-		lost := intercept(s, all[*wire.Parcel])
-		var writes []*call
+		lost := story.Intercept(s, story.All[*wire.Parcel])
+		var writes []*story.Pending
 		for _, key := range keys {
-			writes = append(writes, s.submit("tokyo-1", s.write(key, "1")))
+			writes = append(writes, s.Submit("tokyo-1", s.WriteOp(key, "1")))
 			s.Advance(10 * time.Millisecond)
 		}
-		if s.Advance(3 * time.Second); len(lost.seen) > 2*len(keys) {
-			t.Errorf("%d objects were offered in %d parcels", len(keys), len(lost.seen))
+		if s.Advance(3 * time.Second); len(lost.Seen) > 2*len(keys) {
+			t.Errorf("%d objects were offered in %d parcels", len(keys), len(lost.Seen))
 		}
-		lost.end()
-		s.finish(writes...)
-	}, pull)
+		lost.End()
+		s.Finish(writes...)
+	}, story.Pull)
 }
 
 func TestAFloodDoesNotHoldUpReplication(t *testing.T) {
-	tell(t, func(s *stage) {
+	story.Run(t, func(s *story.Stage) {
 		const count = 500
-		key, holder := s.create("osaka-2"), s.Machine("osaka-2")
+		key, holder := s.Create("osaka-2"), s.Machine("osaka-2")
 		holder.Pause()
-		var writes []*call
+		var writes []*story.Pending
 		for i := range count {
-			writes = append(writes, s.submit("osaka-1", s.write(key, strconv.Itoa(i))), s.submit("osaka-3", s.write(key, strconv.Itoa(i))))
+			writes = append(writes, s.Submit("osaka-1", s.WriteOp(key, strconv.Itoa(i))), s.Submit("osaka-3", s.WriteOp(key, strconv.Itoa(i))))
 		}
 		s.Advance(100 * time.Millisecond)
 		var ran uint64
@@ -91,24 +92,24 @@ func TestAFloodDoesNotHoldUpReplication(t *testing.T) {
 			return true
 		})
 		holder.Resume()
-		if s.finish(writes...); ran > count {
+		if s.Finish(writes...); ran > count {
 			t.Errorf("it ran %d operations before it spoke to its replicas", ran)
 		}
 	})
 }
 
 func TestASuccessorKnowsWhatIsBusy(t *testing.T) {
-	tell(t, func(s *stage) {
-		light, busy := s.create("osaka-1"), s.create("osaka-2")
+	story.Run(t, func(s *story.Stage) {
+		light, busy := s.Create("osaka-1"), s.Create("osaka-2")
 		for i := range 50 {
-			s.put("osaka-2", busy, strconv.Itoa(i))
+			s.MustPut("osaka-2", busy, strconv.Itoa(i))
 		}
-		moves := s.moves(busy)
+		moves := s.Moves(busy)
 		s.Machine("osaka-2").Kill()
 		s.Advance(900 * time.Millisecond)
 		op := s.Write(map[object.Key]string{light: "1", busy: "1"})
 		op.Keys[0], op.Keys[1] = busy, light
-		if s.succeeded(s.Do("osaka-1", op)); s.moves(busy) != moves {
+		if s.Succeeded(s.Do("osaka-1", op)); s.Moves(busy) != moves {
 			t.Error("the busy object went to the light one")
 		}
 	})
@@ -116,14 +117,14 @@ func TestASuccessorKnowsWhatIsBusy(t *testing.T) {
 
 // Were they all run in one round, the holder would miss its heartbeats, and lose them with its quorum.
 func TestDearCallsAreSpreadOverRounds(t *testing.T) {
-	tell(t, func(s *stage) {
+	story.Run(t, func(s *story.Stage) {
 		const calls, fit = 40, 10
-		key := s.create("osaka-2")
+		key := s.Create("osaka-2")
 		s.Deploy("osaka-2", "dear", "def spin(objects, args):\n    for i in range(40000):\n        objects[0].value = i\n")
 		core := s.Machine("osaka-2").Core()
-		var all []*call
+		var all []*story.Pending
 		for range calls {
-			all = append(all, s.submit("osaka-2", s.Call("dear", "spin", []object.Key{key}, nil, nil)))
+			all = append(all, s.Submit("osaka-2", s.Call("dear", "spin", []object.Key{key}, nil, nil)))
 		}
 		for end := s.Now() + 10*time.Millisecond; s.Now() < end; {
 			before := core.Stats().Runs
@@ -131,20 +132,20 @@ func TestDearCallsAreSpreadOverRounds(t *testing.T) {
 				t.Fatalf("one round ran %d calls", core.Stats().Runs-before)
 			}
 		}
-		s.finish(all...)
+		s.Finish(all...)
 	})
 }
 
 func TestANewcomerKnowsOfEarlierFailovers(t *testing.T) {
-	tell(t, func(s *stage) {
-		key := s.create("osaka-3")
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-3")
 		s.Machine("osaka-3").Crash()
 		s.Advance(3 * time.Second)
 		newcomer := s.Add("osaka")
-		s.await("the newcomer", newcomer.Ready)
+		s.Await("the newcomer", newcomer.Ready)
 		s.Advance(300 * time.Millisecond)
-		lost := watch(s, func(l letter[*wire.Read]) bool { return l.to.Name == "osaka-3" })
-		if s.expect(newcomer.Name, key, "0"); lost.any() {
+		lost := story.Watch(s, func(l story.Sent[*wire.Read]) bool { return l.To.Name == "osaka-3" })
+		if s.Expect(newcomer.Name, key, "0"); lost.Any() {
 			t.Error("the newcomer sent a read to the holder that had died before it came")
 		}
 	})

@@ -1,4 +1,4 @@
-package story
+package story_test
 
 import (
 	"strings"
@@ -10,45 +10,46 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim/story"
 )
 
 func TestNothingIsAnsweredBeforeItCommits(t *testing.T) {
-	tell(t, func(s *stage) {
-		key := s.create("osaka-2")
-		end := s.stall("osaka-2")
-		op, refused := s.write(key, "1"), s.write(key, "2")
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		end := s.Stall("osaka-2")
+		op, refused := s.WriteOp(key, "1"), s.WriteOp(key, "2")
 		refused.Txn.If = []object.Condition{{Version: s.Get("osaka-2", key).Outcome.Got[0].Version}}
-		calls := []*call{s.submit("osaka-2", op)}
+		calls := []*story.Pending{s.Submit("osaka-2", op)}
 		s.Advance(10 * time.Millisecond)
-		calls = append(calls, s.submit("tokyo-1", op), s.submit("osaka-2", refused))
+		calls = append(calls, s.Submit("tokyo-1", op), s.Submit("osaka-2", refused))
 		s.Advance(500 * time.Millisecond)
 		for i, what := range []string{"a result", "a receipt", "a rejection"} {
-			if calls[i].answered {
+			if calls[i].Answered {
 				t.Errorf("%s left the holder before its commit", what)
 			}
 		}
 		asked := s.Now()
-		if s.expect("osaka-2", key, "0"); s.Now()-asked > 5*time.Millisecond {
+		if s.Expect("osaka-2", key, "0"); s.Now()-asked > 5*time.Millisecond {
 			t.Error("a read waited for the writes under way")
 		}
 		end()
-		s.finish(calls[:2]...)
+		s.Finish(calls[:2]...)
 	})
 }
 
 func TestHeartbeatsPauseWhileEntriesKeepTheLease(t *testing.T) {
-	tell(t, func(s *stage) {
-		key := s.create("osaka-2")
-		beats := watch(s, func(l letter[*replica.Message]) bool {
-			return raftpb.MessageType(l.m.Type) == raftpb.MsgHeartbeat && l.m.Group == replica.GroupID(s.shelf("osaka-2")) && l.to.Region == "osaka"
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		beats := story.Watch(s, func(l story.Sent[*replica.Message]) bool {
+			return raftpb.MessageType(l.Message.Type) == raftpb.MsgHeartbeat && l.Message.Group == replica.GroupID(s.Shelf("osaka-2")) && l.To.Region == "osaka"
 		})
-		if s.demand(2*time.Second, []object.Key{key}, "osaka-2"); len(beats.seen) > 1 {
-			t.Errorf("%d heartbeats went to a replica that had entries to answer", len(beats.seen))
+		if demand(s, 2*time.Second, []object.Key{key}, "osaka-2"); len(beats.Seen) > 1 {
+			t.Errorf("%d heartbeats went to a replica that had entries to answer", len(beats.Seen))
 		}
 		for range 200 {
 			s.Advance(10 * time.Millisecond)
 			asked := s.Now()
-			if s.expect("osaka-2", key, "1"); s.Now()-asked > 5*time.Millisecond {
+			if s.Expect("osaka-2", key, "1"); s.Now()-asked > 5*time.Millisecond {
 				t.Fatal("a read waited for the lease after the last entry")
 			}
 		}
@@ -58,32 +59,32 @@ func TestHeartbeatsPauseWhileEntriesKeepTheLease(t *testing.T) {
 // An entry has only the last write to an object, and of that only what differs from
 // the value before the entry. The holder keeps whole values, so only an heir can tell.
 func TestASuccessorHasTheValuesThatItsLogAbridged(t *testing.T) {
-	tell(t, func(s *stage) {
-		key, filler := s.create("osaka-2"), strings.Repeat("-", 100)
+	story.Run(t, func(s *story.Stage) {
+		key, filler := s.Create("osaka-2"), strings.Repeat("-", 100)
 		value := func(parts ...string) string { return `"` + strings.Join(parts, filler) + `"` }
-		s.put("osaka-2", key, value("a", "b", "c"))
-		var calls []*call // more than can have an entry each
+		s.MustPut("osaka-2", key, value("a", "b", "c"))
+		var calls []*story.Pending // more than can have an entry each
 		parts := []string{"a", "b", "c"}
 		for i := range 30 {
 			parts[i%3] += "+"
-			calls = append(calls, s.submit("osaka-2", s.write(key, value(parts...))))
+			calls = append(calls, s.Submit("osaka-2", s.WriteOp(key, value(parts...))))
 		}
-		s.finish(calls...)
-		want := string(s.succeeded(s.Get("osaka-2", key)).Outcome.Got[0].JSON)
+		s.Finish(calls...)
+		want := string(s.Succeeded(s.Get("osaka-2", key)).Outcome.Got[0].JSON)
 		s.Machine("osaka-2").Crash()
-		s.expect("tokyo-1", key, want)
+		s.Expect("tokyo-1", key, want)
 	})
 }
 
 func TestADeposedHolderDropsWhatItDidNotCommit(t *testing.T) {
-	tell(t, func(s *stage) {
-		key := s.create("osaka-2")
-		end := s.depose("osaka-2")
-		s.Machine("osaka-2").Submit(s.write(key, "1"), 100*time.Millisecond, ignore)
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		end := s.Depose("osaka-2")
+		s.Machine("osaka-2").Submit(s.WriteOp(key, "1"), 100*time.Millisecond, story.Ignore)
 		s.Advance(5 * time.Second)
 		end()
-		s.settle()
-		if s.expect("osaka-2", key, "0"); s.holder(key).Name != "osaka-2" {
+		s.MustSettle()
+		if s.Expect("osaka-2", key, "0"); s.Holder(key).Name != "osaka-2" {
 			t.Error("the shelf has not gone home")
 		}
 	})
@@ -92,26 +93,26 @@ func TestADeposedHolderDropsWhatItDidNotCommit(t *testing.T) {
 func TestADeposedHolderServesNothingStale(t *testing.T) {
 	for name, jump := range map[string]time.Duration{"true clock": 0, "clock set back": -time.Hour} {
 		t.Run(name, func(t *testing.T) {
-			tell(t, func(s *stage) {
-				key, old := s.create("osaka-2"), s.Machine("osaka-2")
-				s.depose("osaka-2")
+			story.Run(t, func(s *story.Stage) {
+				key, old := s.Create("osaka-2"), s.Machine("osaka-2")
+				s.Depose("osaka-2")
 				old.SetWallError(jump)
-				s.put("tokyo-1", key, "1")
+				s.MustPut("tokyo-1", key, "1")
 				if old.Core().Stats().Shelves != 1 {
 					t.Fatal("the story needs a holder that does not know that it is deposed")
 				}
-				s.expect("osaka-2", key, "1")
+				s.Expect("osaka-2", key, "1")
 			})
 		})
 	}
 }
 
 func TestAHolderTooSlowForLeasesCanBeRead(t *testing.T) {
-	tell(t, func(s *stage) {
-		key := s.create("osaka-2")
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
 		s.Machine("osaka-2").SetSendDelay(700 * time.Millisecond)
 		s.Advance(3 * time.Second)
-		if answer := s.succeeded(s.Get("osaka-2", key)); answer.Holder != s.Machine("osaka-2").ID() {
+		if answer := s.Succeeded(s.Get("osaka-2", key)); answer.Holder != s.Machine("osaka-2").ID() {
 			t.Fatal("the story needs a holder that keeps its shelf")
 		}
 		s.Machine("osaka-2").SetSendDelay(0)
@@ -119,41 +120,41 @@ func TestAHolderTooSlowForLeasesCanBeRead(t *testing.T) {
 }
 
 func TestSilenceIsUnknownAndNotRefused(t *testing.T) {
-	tell(t, func(s *stage) {
-		key := s.create("osaka-2")
-		lost := intercept(s, all[*wire.Answer])
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		lost := story.Intercept(s, story.All[*wire.Answer])
 		answer := s.Put("frankfurt-1", key, "1")
-		lost.end()
-		if s.expect("frankfurt-1", key, "1"); answer.Outcome.Status != object.TimedOut {
-			t.Errorf("the write took effect, and its answer was %q", describe(answer.Outcome))
+		lost.End()
+		if s.Expect("frankfurt-1", key, "1"); answer.Outcome.Status != object.TimedOut {
+			t.Errorf("the write took effect, and its answer was %q", story.Describe(answer.Outcome))
 		}
 	})
 }
 
 func TestARefusalLeavesNoTrace(t *testing.T) {
-	tell(t, func(s *stage) {
-		key := s.create("osaka-2")
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
 		heal := s.Isolate(s.In("osaka")...)
 		s.Advance(5 * time.Second)
 		if status := s.Put("osaka-2", key, "1").Outcome.Status; !status.Refused() {
 			t.Errorf("a region that is cut off answers with status %d", status)
 		}
-		s.expect("tokyo-1", key, "0")
+		s.Expect("tokyo-1", key, "0")
 		heal()
-		s.settle()
-		s.expect("osaka-2", key, "0")
+		s.MustSettle()
+		s.Expect("osaka-2", key, "0")
 	})
 }
 
 func TestAnEmptyDiskGetsANewIdentity(t *testing.T) {
-	tell(t, func(s *stage) {
-		key, m := s.create("osaka-2"), s.Machine("osaka-2")
+	story.Run(t, func(s *story.Stage) {
+		key, m := s.Create("osaka-2"), s.Machine("osaka-2")
 		before := m.ID()
 		m.Wipe()
 		m.Restart()
-		s.settle()
-		if s.expect("osaka-2", key, "0"); m.ID() == before || s.holder(key) != m {
-			t.Errorf("it was proxy %d and is %d; its object is at %s", before, m.ID(), s.holder(key))
+		s.MustSettle()
+		if s.Expect("osaka-2", key, "0"); m.ID() == before || s.Holder(key) != m {
+			t.Errorf("it was proxy %d and is %d; its object is at %s", before, m.ID(), s.Holder(key))
 		}
 	})
 }

@@ -1,4 +1,4 @@
-package story
+package story_test
 
 import (
 	"testing"
@@ -6,13 +6,14 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim/story"
 )
 
 // A proxy that wakes from a long pause first reads what its sockets held, with the
 // clocks of two minutes ago. Clients do not retry a 400, so it must not blame theirs.
 func TestOldMessagesDoNotMakeAFreshIDInvalid(t *testing.T) {
-	tell(t, func(s *stage) {
-		key, sleeper := s.create("tokyo-1"), s.Machine("osaka-2")
+	story.Run(t, func(s *story.Stage) {
+		key, sleeper := s.Create("tokyo-1"), s.Machine("osaka-2")
 		sleeper.Pause()
 		s.Advance(time.Second)
 		heal := s.Isolate(sleeper) // its sockets are full
@@ -20,26 +21,26 @@ func TestOldMessagesDoNotMakeAFreshIDInvalid(t *testing.T) {
 		sleeper.Resume()
 		s.Advance(200 * time.Millisecond)
 		heal()
-		op := s.write(key, "1")
+		op := s.WriteOp(key, "1")
 		if a := s.Do(sleeper.Name, op); a.Outcome.Status == object.Invalid {
 			t.Fatal(a.Outcome.Detail)
 		}
-		s.succeeded(s.Do("osaka-1", op))
+		s.Succeeded(s.Do("osaka-1", op))
 	})
 }
 
 // Parcels are sent again after a round trip, and a region that is gone is never measured
 // again. So its last measure must not be that of some very late pongs.
 func TestLatePongsAreNotTakenForARoundTrip(t *testing.T) {
-	tell(t, func(s *stage) {
-		pongs := watch(s, func(l letter[*wire.Pong]) bool { return l.from.Region == "frankfurt" && l.to.Region == "osaka" })
-		s.await("a pong", pongs.any)
+	story.Run(t, func(s *story.Stage) {
+		pongs := story.Watch(s, func(l story.Sent[*wire.Pong]) bool { return l.From.Region == "frankfurt" && l.To.Region == "osaka" })
+		s.Await("a pong", pongs.Any)
 		for _, m := range s.In("frankfurt") {
 			m.Kill()
 		}
 		s.Advance(time.Minute)
 		for range 20 {
-			pongs.deliver(s)
+			pongs.Deliver(s)
 		}
 		s.Advance(5 * time.Second)
 		osaka, _ := s.Atlas().RegionNamed("osaka")

@@ -1,4 +1,4 @@
-package story
+package story_test
 
 import (
 	"fmt"
@@ -16,16 +16,17 @@ import (
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
 )
 
 // fill creates objects, and returns their keys in order.
-func (s *stage) fill(values map[object.Key]string) []object.Key {
+func fill(s *story.Stage, values map[object.Key]string) []object.Key {
 	keys := slices.Sorted(maps.Keys(values))
-	var calls []*call
+	var calls []*story.Pending
 	for _, key := range keys {
-		calls = append(calls, s.submit("osaka-1", s.write(key, values[key])))
+		calls = append(calls, s.Submit("osaka-1", s.WriteOp(key, values[key])))
 	}
-	s.finish(calls...)
+	s.Finish(calls...)
 	return keys
 }
 
@@ -37,11 +38,11 @@ func numbered(format string, count int, value func(i int) string) map[object.Key
 	return values
 }
 
-func (s *stage) page(at string, q node.Query) node.Page {
-	s.t.Helper()
+func page(s *story.Stage, at string, q node.Query) node.Page {
+	s.T.Helper()
 	page := s.List(at, q)
 	if page.Status != object.Succeeded {
-		s.t.Fatalf("the page after %q is %s", q.After, describe(object.Outcome{Status: page.Status}))
+		s.T.Fatalf("the page after %q is %s", q.After, story.Describe(object.Outcome{Status: page.Status}))
 	}
 	return page
 }
@@ -49,21 +50,21 @@ func (s *stage) page(at string, q node.Query) node.Page {
 func TestAPageCostsWhatItReturns(t *testing.T) {
 	for name, format := range map[string]string{"from all shelves": "k/%04d", "from those of one region": "k/%04d@tokyo"} {
 		t.Run(name, func(t *testing.T) {
-			tell(t, func(s *stage) {
+			story.Run(t, func(s *story.Stage) {
 				const limit = 100
-				keys := s.fill(numbered(format, 1500, strconv.Itoa))
-				replies := watch(s, all[*wire.NamesResponse])
-				answers := watch(s, func(l letter[*wire.Answer]) bool { return len(l.m.Outcome.Got[0].JSON) > 0 })
-				page := s.page("seoul-1", node.Query{Prefix: "k/", After: keys[9], Limit: limit})
+				keys := fill(s, numbered(format, 1500, strconv.Itoa))
+				replies := story.Watch(s, story.All[*wire.NamesResponse])
+				answers := story.Watch(s, func(l story.Sent[*wire.Answer]) bool { return len(l.Message.Outcome.Got[0].JSON) > 0 })
+				page := page(s, "seoul-1", node.Query{Prefix: "k/", After: keys[9], Limit: limit})
 				if !slices.Equal(page.Keys, keys[10:10+limit]) || page.Next != keys[9+limit] {
 					t.Errorf("the page has %d keys, and goes on after %q", len(page.Keys), page.Next)
 				}
 				names := 0
-				for _, l := range replies.seen {
-					names += len(l.m.Keys)
+				for _, l := range replies.Seen {
+					names += len(l.Message.Keys)
 				}
-				if names > 3*limit || answers.any() {
-					t.Errorf("%d names and %d values travelled", names, len(answers.seen))
+				if names > 3*limit || answers.Any() {
+					t.Errorf("%d names and %d values travelled", names, len(answers.Seen))
 				}
 			})
 		})
@@ -72,11 +73,11 @@ func TestAPageCostsWhatItReturns(t *testing.T) {
 
 // The shelves of Tokyo stop short long before the others, whose later names must wait.
 func TestAPageEndsWhereTheFirstShelfStoppedShort(t *testing.T) {
-	tell(t, func(s *stage) {
+	story.Run(t, func(s *story.Stage) {
 		values := numbered("k/%04d@tokyo", 500, strconv.Itoa)
 		maps.Copy(values, numbered("k/%03d5", 150, strconv.Itoa))
-		keys := s.fill(values)
-		page := s.page("seoul-1", node.Query{Limit: 100})
+		keys := fill(s, values)
+		page := page(s, "seoul-1", node.Query{Limit: 100})
 		if n := len(page.Keys); n == 0 || !slices.Equal(page.Keys, keys[:n]) || page.Next != keys[n-1] {
 			t.Errorf("the page has %v, and goes on after %q", page.Keys, page.Next)
 		}
@@ -84,18 +85,18 @@ func TestAPageEndsWhereTheFirstShelfStoppedShort(t *testing.T) {
 }
 
 func TestPagesWithValuesAreWholeAndBounded(t *testing.T) {
-	tell(t, func(s *stage) {
+	story.Run(t, func(s *story.Stage) {
 		values := numbered("v/%02d", 60, func(i int) string {
 			return strings.Repeat(strconv.Itoa(1+i%9), []int{object.MaxValueBytes, 1, 30_000, 100}[i%4])
 		})
-		keys := s.fill(values)
-		s.put("osaka-1", keys[4], "") // leaves a stub
+		keys := fill(s, values)
+		s.MustPut("osaka-1", keys[4], "") // leaves a stub
 		keys = slices.Delete(keys, 4, 5)
 		var listed []object.Key
 		for q := (node.Query{Limit: 1000, Values: true}); ; {
-			answers := watch(s, all[*wire.Answer])
-			page := s.page("seoul-1", q)
-			answers.end()
+			answers := story.Watch(s, story.All[*wire.Answer])
+			page := page(s, "seoul-1", q)
+			answers.End()
 			size, travelled := 0, 0
 			for i, key := range page.Keys {
 				size += len(page.Values[i].JSON)
@@ -103,8 +104,8 @@ func TestPagesWithValuesAreWholeAndBounded(t *testing.T) {
 					t.Errorf("%s is listed with %d bytes, and has %d", key, len(page.Values[i].JSON), len(values[key]))
 				}
 			}
-			for _, l := range answers.seen {
-				travelled += len(l.m.Outcome.Got[0].JSON)
+			for _, l := range answers.Seen {
+				travelled += len(l.Message.Outcome.Got[0].JSON)
 			}
 			if size > origin.MaxPageBytes || travelled > 2*origin.MaxPageBytes {
 				t.Errorf("a page has %d bytes, for which %d travelled", size, travelled)
@@ -123,60 +124,62 @@ func TestPagesWithValuesAreWholeAndBounded(t *testing.T) {
 
 // newRegion founds London and creates a key there. The old shelves are kept from
 // handing it any bucket, whose absence would make a listing wait.
-func (s *stage) newRegion() object.Key {
+func newRegion(s *story.Stage) object.Key {
 	for _, m := range s.Machines() {
-		s.stall(m.Name)
+		s.Stall(m.Name)
 	}
 	s.Add("london")
-	s.await("the new region", func() bool { return len(s.Atlas().Regions) == 6 && s.Atlas().Regions[5].BucketCreator != 0 })
+	s.Await("the new region", func() bool { return len(s.Atlas().Regions) == 6 && s.Atlas().Regions[5].BucketCreator != 0 })
 	s.Advance(time.Second)
-	s.put("london-1", "k@london", "1")
+	s.MustPut("london-1", "k@london", "1")
 	return "k@london"
 }
 
 // outsider is a proxy that has no replica of the atlas.
-func (s *stage) outsider(region string) *sim.Machine {
+func outsider(s *story.Stage, region string) *sim.Machine {
 	machines := s.In(region)
 	slices.Reverse(machines) // the oldest is the hub
 	return machines[slices.IndexFunc(machines, func(m *sim.Machine) bool { return !slices.Contains(s.Atlas().Voters, m.ID()) })]
 }
 
 func TestAListingByAnOldAtlasHasANewRegionsKeys(t *testing.T) {
-	tell(t, func(s *stage) {
-		late := s.outsider("seoul")
-		news := intercept(s, func(l letter[*atlas.Atlas]) bool { return l.to == late })
-		key := s.newRegion()
+	story.Run(t, func(s *story.Stage) {
+		late := outsider(s, "seoul")
+		news := story.Intercept(s, func(l story.Sent[*atlas.Atlas]) bool { return l.To == late })
+		key := newRegion(s)
 		if page := s.List(late.Name, node.Query{Limit: 10}); page.Status == object.Succeeded {
 			t.Errorf("a proxy that cannot learn of the region lists %v", page.Keys)
 		}
-		news.end()
-		if page := s.page(late.Name, node.Query{Limit: 10}); !slices.Contains(page.Keys, key) {
+		news.End()
+		if page := page(s, late.Name, node.Query{Limit: 10}); !slices.Contains(page.Keys, key) {
 			t.Errorf("the listing has %v", page.Keys)
 		}
 	})
 }
 
 func TestADeposedLeaderOfTheAtlasDoesNotSayWhichIsNewest(t *testing.T) {
-	tell(t, func(s *stage) {
+	story.Run(t, func(s *story.Stage) {
 		leader := s.MachineOf(s.Status("osaka-1").Leader)
-		intercept(s, func(l letter[*replica.Message]) bool { return l.m.Group == 0 && (l.from == leader || l.to == leader) })
+		story.Intercept(s, func(l story.Sent[*replica.Message]) bool {
+			return l.Message.Group == 0 && (l.From == leader || l.To == leader)
+		})
 		s.Advance(time.Second) // its lease is over, and it has not yet stepped down
-		rulings := watch(s, func(l letter[*wire.CommandResponse]) bool { return l.from == leader })
-		replyTo := s.outsider("seoul")
+		rulings := story.Watch(s, func(l story.Sent[*wire.CommandResponse]) bool { return l.From == leader })
+		replyTo := outsider(s, "seoul")
 		s.Inject(replyTo, leader, &wire.CommandRequest{ReplyTo: wire.ReplyTo{Proxy: replyTo.ID(), RequestID: 1}, Newest: true})
 		s.Advance(5 * time.Second)
-		if rulings.any() {
-			t.Errorf("it says that version %d is", rulings.seen[0].m.Atlas)
+		if rulings.Any() {
+			t.Errorf("it says that version %d is", rulings.Seen[0].Message.Atlas)
 		}
 	})
 }
 
 func TestAnAtlasTooSlowForLeasesAllowsAListing(t *testing.T) {
-	tell(t, func(s *stage) {
-		key, leader := s.create("osaka-2"), s.MachineOf(s.Status("osaka-1").Leader)
+	story.Run(t, func(s *story.Stage) {
+		key, leader := s.Create("osaka-2"), s.MachineOf(s.Status("osaka-1").Leader)
 		leader.SetSendDelay(700 * time.Millisecond)
 		s.Advance(3 * time.Second)
-		if page := s.page(leader.Name, node.Query{Limit: 10}); !slices.Contains(page.Keys, key) {
+		if page := page(s, leader.Name, node.Query{Limit: 10}); !slices.Contains(page.Keys, key) {
 			t.Errorf("the listing has %v", page.Keys)
 		}
 		if s.Status(leader.Name).Leader != leader.ID() {

@@ -1,4 +1,4 @@
-package story
+package story_test
 
 import (
 	"fmt"
@@ -7,18 +7,19 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim/story"
 )
 
 // P3: "The same request with the same ID, at any proxy, gets the first outcome again".
 func TestARetryAfterADeployGetsItsFirstOutcome(t *testing.T) {
-	tell(t, func(s *stage) {
-		key := s.create("osaka-2")
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
 		s.Deploy("osaka-1", "m", "def add(objects, args):\n    objects[0].value += 1\n    return objects[0].value\n")
 		op := s.Call("m", "add", []object.Key{key}, nil, nil)
-		s.succeeded(s.Do("osaka-1", op))
+		s.Succeeded(s.Do("osaka-1", op))
 		s.Deploy("osaka-1", "m", "def increment(objects, args):\n    objects[0].value += 1\n")
 		if a := s.Do("osaka-1", op); a.Outcome.Status != object.Succeeded {
-			t.Errorf("the retry of a write that took effect is answered %q: %s", describe(a.Outcome), a.Outcome.Detail)
+			t.Errorf("the retry of a write that took effect is answered %q: %s", story.Describe(a.Outcome), a.Outcome.Detail)
 		}
 	})
 }
@@ -27,8 +28,8 @@ func TestARetryAfterADeployGetsItsFirstOutcome(t *testing.T) {
 func TestObjectsCanBeWrittenOnceClocksAreRepaired(t *testing.T) {
 	for name, regions := range map[string][]string{"all": {"osaka", "tokyo", "seoul", "frankfurt", "virginia"}, "two regions": {"osaka", "tokyo"}} {
 		t.Run(name, func(t *testing.T) {
-			tell(t, func(s *stage) {
-				key, deleted := s.create("osaka-2"), s.create("osaka-2")
+			story.Run(t, func(s *story.Stage) {
+				key, deleted := s.Create("osaka-2"), s.Create("osaka-2")
 				skew := func(d time.Duration) {
 					for _, region := range regions {
 						for _, m := range s.In(region) {
@@ -40,20 +41,20 @@ func TestObjectsCanBeWrittenOnceClocksAreRepaired(t *testing.T) {
 				skew(24 * time.Hour)
 				for k, v := range map[object.Key]string{key: "1", deleted: ""} {
 					// The ID that the API makes for a request without an Idempotency-Key.
-					op := s.write(k, v)
+					op := s.WriteOp(k, v)
 					op.ID = object.NewOpID(s.Machine("osaka-2").Core().Stats().Wall, uint64(len(v)), 7)
-					s.succeeded(s.Do("osaka-2", op))
+					s.Succeeded(s.Do("osaka-2", op))
 				}
 				s.Advance(7 * time.Minute)
 				skew(0)
 				s.Advance(20 * time.Minute)
 				if a := s.Put("osaka-2", key, "2"); a.Outcome.Status != object.Succeeded {
-					t.Errorf("20 min after the repair, a write with a fresh ID is %q", describe(a.Outcome))
+					t.Errorf("20 min after the repair, a write with a fresh ID is %q", story.Describe(a.Outcome))
 				}
 				for i := 0; ; i++ {
 					if fresh := object.Key(fmt.Sprintf("never-used-%d@osaka", i)); fresh.Bucket() == deleted.Bucket() {
 						if a := s.Put("osaka-2", fresh, "2"); a.Outcome.Status != object.Succeeded {
-							t.Errorf("and creating %s, which nobody has ever named, is %q", fresh, describe(a.Outcome))
+							t.Errorf("and creating %s, which nobody has ever named, is %q", fresh, story.Describe(a.Outcome))
 						}
 						break
 					}
@@ -66,8 +67,8 @@ func TestObjectsCanBeWrittenOnceClocksAreRepaired(t *testing.T) {
 // The IDs that ran while the clocks were ahead must not run again when their time truly comes.
 func TestAnIDFromWrongClocksNeverRunsAgain(t *testing.T) {
 	const jump = 10 * time.Minute
-	tell(t, func(s *stage) {
-		key := s.create("osaka-2")
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
 		skew := func(d time.Duration) {
 			for _, m := range s.Machines() {
 				m.SetWallError(d)
@@ -75,31 +76,31 @@ func TestAnIDFromWrongClocksNeverRunsAgain(t *testing.T) {
 			s.Advance(5 * time.Second)
 		}
 		skew(jump)
-		early := s.write(key, "1")
+		early := s.WriteOp(key, "1")
 		early.ID = object.NewOpID(s.Machine("osaka-2").Core().Stats().Wall, 1, 7)
-		s.succeeded(s.Do("osaka-2", early))
+		s.Succeeded(s.Do("osaka-2", early))
 		s.Advance(time.Minute)
 		skew(0)
-		s.put("osaka-2", key, "2")
+		s.MustPut("osaka-2", key, "2")
 		s.Advance(jump - 90*time.Second)
 		if a := s.Do("osaka-2", early); a.Outcome.Status != object.TooOld {
-			t.Errorf("the retry is answered %q", describe(a.Outcome))
+			t.Errorf("the retry is answered %q", story.Describe(a.Outcome))
 		}
-		s.put("osaka-2", key, "3")
-	}, receiptsFor(20*time.Second))
+		s.MustPut("osaka-2", key, "3")
+	}, story.ReceiptsFor(20*time.Second))
 }
 
 func TestACallOfAMissingProcedureNeverRuns(t *testing.T) {
-	tell(t, func(s *stage) {
-		key := s.create("osaka-2")
-		opRequests := watch(s, all[*wire.OpRequest])
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		opRequests := story.Watch(s, story.All[*wire.OpRequest])
 		op := s.Call("m", "add", []object.Key{key}, nil, nil)
 		if a := s.Do("frankfurt-1", op); a.Outcome.Status != object.NoProcedure {
-			t.Fatalf("the answer is %q", describe(a.Outcome))
+			t.Fatalf("the answer is %q", story.Describe(a.Outcome))
 		}
 		s.Deploy("osaka-1", "m", "def add(objects, args):\n    objects[0].value += 1\n")
-		opRequests.deliver(s)
+		opRequests.Deliver(s)
 		s.Advance(2 * time.Second)
-		s.expect("osaka-1", key, "0")
+		s.Expect("osaka-1", key, "0")
 	})
 }

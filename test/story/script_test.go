@@ -1,4 +1,4 @@
-package story
+package story_test
 
 import (
 	"flag"
@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/sim/story"
 )
 
 var rewrite = flag.Bool("rewrite", false, "write what happens into the scripts, instead of comparing")
@@ -38,19 +39,19 @@ func TestScripts(t *testing.T) {
 				t.Fatal(err)
 			}
 			lines := strings.Split(string(text), "\n")
-			tell(t, func(s *stage) { play(s, file, lines) }, settingsOf(lines)...)
+			story.Run(t, func(s *story.Stage) { play(s, file, lines) }, settingsOf(lines)...)
 		})
 	}
 }
 
-func settingsOf(lines []string) (settings []setting) {
+func settingsOf(lines []string) (settings []story.Setting) {
 	for _, line := range lines {
 		if words, found := strings.CutPrefix(line, "settings"); found {
 			if strings.Contains(words, "pull") {
-				settings = append(settings, pull)
+				settings = append(settings, story.Pull)
 			}
 			if _, keep, found := strings.Cut(words, "receipts="); found {
-				settings = append(settings, receiptsFor(must(time.ParseDuration(keep))))
+				settings = append(settings, story.ReceiptsFor(must(time.ParseDuration(keep))))
 			}
 		}
 	}
@@ -58,11 +59,11 @@ func settingsOf(lines []string) (settings []setting) {
 }
 
 type script struct {
-	*stage
+	*story.Stage
 	labelled map[string]*object.Operation
 }
 
-func play(s *stage, file string, lines []string) {
+func play(s *story.Stage, file string, lines []string) {
 	sc := &script{s, map[string]*object.Operation{}}
 	for i, line := range lines {
 		if line == "" || line[0] == '#' {
@@ -72,7 +73,7 @@ func play(s *stage, file string, lines []string) {
 		command, want = strings.TrimSpace(command), strings.TrimSpace(want)
 		got := sc.do(strings.Fields(command))
 		if got != want && !*rewrite {
-			s.t.Fatalf("%s:%d: %s -> %s, want %s", file, i+1, command, got, want)
+			s.T.Fatalf("%s:%d: %s -> %s, want %s", file, i+1, command, got, want)
 		}
 		if got != "" {
 			lines[i] = fmt.Sprintf("%-44s -> %s", command, got)
@@ -80,7 +81,7 @@ func play(s *stage, file string, lines []string) {
 	}
 	if *rewrite {
 		if err := os.WriteFile(file, []byte(strings.Join(lines, "\n")), 0o644); err != nil {
-			s.t.Fatal(err)
+			s.T.Fatal(err)
 		}
 	}
 }
@@ -116,18 +117,18 @@ func (s *script) do(words []string) string {
 			m.Crash()
 			m.Restart()
 		}
-		s.settle()
+		s.MustSettle()
 	case "clock":
 		s.Machine(args[0]).SetWallError(must(time.ParseDuration(args[1])))
 	case "settings":
 	default:
-		s.t.Fatalf("there is no command %q", words[0])
+		s.T.Fatalf("there is no command %q", words[0])
 	}
 	return ""
 }
 
 func (s *script) operation(key, value string, options []string) *object.Operation {
-	op := s.write(object.Key(key), value)
+	op := s.WriteOp(object.Key(key), value)
 	for _, option := range options {
 		switch name, value, _ := strings.Cut(option, "="); name {
 		case "if":
@@ -141,7 +142,7 @@ func (s *script) operation(key, value string, options []string) *object.Operatio
 
 func (s *script) retry(at string, op *object.Operation, value []string) string {
 	if len(value) > 0 {
-		other := s.write(op.Keys[0], value[0])
+		other := s.WriteOp(op.Keys[0], value[0])
 		other.ID, op = op.ID, other
 	}
 	return s.run(at, op)
@@ -150,16 +151,16 @@ func (s *script) retry(at string, op *object.Operation, value []string) string {
 func (s *script) run(at string, op *object.Operation) string {
 	outcome := s.Do(at, op).Outcome
 	if !outcome.Status.Ran() {
-		return describe(outcome)
+		return story.Describe(outcome)
 	}
-	return fmt.Sprintf("%s, version %d", describe(outcome), outcome.Versions[0])
+	return fmt.Sprintf("%s, version %d", story.Describe(outcome), outcome.Versions[0])
 }
 
 func (s *script) get(at string, key object.Key) string {
 	answer := s.Get(at, key)
 	switch got := answer.Outcome.Got; {
 	case answer.Outcome.Status != object.Succeeded:
-		return describe(answer.Outcome)
+		return story.Describe(answer.Outcome)
 	case got[0].Version == 0:
 		return "not found"
 	default:

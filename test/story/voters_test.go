@@ -1,4 +1,4 @@
-package story
+package story_test
 
 import (
 	"slices"
@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
 )
 
 // A holder that has missed an atlas still plans for voters that the newest atlas has let go.
@@ -19,57 +20,59 @@ func TestAVoterDoesNotEraseItsReplica(t *testing.T) { steerBack(t, false) }
 func TestAnAcknowledgedWriteSurvivesTheLossOfOneRegion(t *testing.T) { steerBack(t, true) }
 
 func steerBack(t *testing.T, loseRegion bool) {
-	tell(t, func(s *stage) {
+	story.Run(t, func(s *story.Stage) {
 		var home string // whose second voter is no steward, and so gets the atlas only as a message
 		for _, m := range s.In("frankfurt") {
-			if v := s.Atlas().Shelf(s.shelf(m.Name)).Voters; !slices.Contains(s.Atlas().Voters, v[1]) {
+			if v := s.Atlas().Shelf(s.Shelf(m.Name)).Voters; !slices.Contains(s.Atlas().Voters, v[1]) {
 				home = m.Name
 			}
 		}
-		key, id := s.create(home), s.shelf(home)
+		key, id := s.Create(home), s.Shelf(home)
 		plan := func() *atlas.Shelf { return s.Atlas().Shelf(id) }
 		first := slices.Clone(plan().Voters)
 		second := s.MachineOf(first[1])
 		near := s.MachineOf(first[2]).Region
-		t.Log("voters", s.names(first))
+		t.Log("voters", s.Names(first))
 
 		heal := s.Isolate(s.In(near)...)
-		s.await("other voters", func() bool {
+		s.Await("other voters", func() bool {
 			return !slices.Contains(plan().Voters, first[2]) && !slices.Contains(plan().Voters, first[3]) && len(plan().Former) == 0
 		})
 		interim := slices.Clone(plan().Voters)
 		s.Advance(2 * time.Second)
-		t.Log(s.Now(), "while", near, "is cut off", s.names(interim))
+		t.Log(s.Now(), "while", near, "is cut off", s.Names(interim))
 
-		deaf := intercept(s, func(l letter[*atlas.Atlas]) bool { return l.to == second })
+		deaf := story.Intercept(s, func(l story.Sent[*atlas.Atlas]) bool { return l.To == second })
 		deafAt := s.Now()
 		heal()
 		released := func() []object.ProxyID {
 			return slices.DeleteFunc(slices.Clone(interim), func(p object.ProxyID) bool { return slices.Contains(s.Atlas().Members(id), p) })
 		}
-		s.await("the voters to move back", func() bool { return len(released()) == 2 })
-		t.Log(s.Now(), "afterwards", s.names(plan().Voters), "released", s.names(released()))
+		s.Await("the voters to move back", func() bool { return len(released()) == 2 })
+		t.Log(s.Now(), "afterwards", s.Names(plan().Voters), "released", s.Names(released()))
 		s.Machine(home).Kill()
 		s.Advance(6 * time.Second)
 
 		kept := interim[2+slices.IndexFunc(interim[2:], func(p object.ProxyID) bool { return slices.Contains(s.Atlas().Members(id), p) })]
-		slow := intercept(s, func(l letter[*replica.Message]) bool { return loseRegion && l.to.ID() == kept && len(l.m.Entries) > 0 })
-		acks := watch(s, func(l letter[*replica.Message]) bool {
-			return l.m.Group == replica.GroupID(id) && len(l.m.Entries) > 0
+		slow := story.Intercept(s, func(l story.Sent[*replica.Message]) bool {
+			return loseRegion && l.To.ID() == kept && len(l.Message.Entries) > 0
 		})
-		s.put(second.Name, key, "1")
+		acks := story.Watch(s, func(l story.Sent[*replica.Message]) bool {
+			return l.Message.Group == replica.GroupID(id) && len(l.Message.Entries) > 0
+		})
+		s.MustPut(second.Name, key, "1")
 		s.Advance(200 * time.Millisecond)
-		acks.end()
+		acks.End()
 		got := map[string]bool{}
-		for _, l := range acks.seen {
-			got[l.from.Name+"->"+l.to.Name] = true
+		for _, l := range acks.Seen {
+			got[l.From.Name+"->"+l.To.Name] = true
 		}
-		t.Log(s.Now(), "the write went", got, "; the atlas has", s.names(s.Atlas().Members(id)))
+		t.Log(s.Now(), "the write went", got, "; the atlas has", s.Names(s.Atlas().Members(id)))
 
 		// One region is cut off for 8 s. Then every fault ends.
 		heal = s.Isolate(s.In(s.MachineOf(kept).Region)...)
-		deaf.end()
-		slow.end()
+		deaf.End()
+		slow.End()
 		t.Log(second, "missed atlases for", s.Now()-deafAt)
 		s.Advance(8 * time.Second)
 		if loseRegion {
@@ -78,7 +81,7 @@ func steerBack(t *testing.T, loseRegion bool) {
 			}
 			heal()
 			s.Advance(time.Minute)
-			s.expect("osaka-1", key, "1")
+			s.Expect("osaka-1", key, "1")
 			return
 		}
 		heal()
@@ -90,18 +93,18 @@ func steerBack(t *testing.T, loseRegion bool) {
 			}
 		}
 		if a := s.Get(second.Name, key); a.Outcome.Status != object.Succeeded {
-			t.Errorf("10 min after all faults ended, with all 15 proxies up on their own disks, the read is %q; stranded: %v", describe(a.Outcome), plan().Stranded)
+			t.Errorf("10 min after all faults ended, with all 15 proxies up on their own disks, the read is %q; stranded: %v", story.Describe(a.Outcome), plan().Stranded)
 		}
 	})
 }
 
 // The same with no filter on kinds of message: only whole links are cut, as the simulator's `cut` does.
 func TestAVoterDoesNotEraseItsReplicaUnderPlainCuts(t *testing.T) {
-	s := sizedStage(t, 5, 5)
+	s := story.Sized(t, 5, 5)
 	var home, second, hub *sim.Machine
 	for _, region := range []string{"frankfurt", "virginia"} {
 		for _, m := range s.In(region)[1:] {
-			v := s.Atlas().Shelf(s.shelf(m.Name)).Voters
+			v := s.Atlas().Shelf(s.Shelf(m.Name)).Voters
 			if v[1] > v[0] && !slices.Contains(s.Atlas().Voters, v[1]) && home == nil {
 				home, second, hub = m, s.MachineOf(v[1]), s.In(region)[0]
 			}
@@ -110,30 +113,30 @@ func TestAVoterDoesNotEraseItsReplicaUnderPlainCuts(t *testing.T) {
 	if home == nil {
 		t.Skip("no such layout")
 	}
-	key, id := s.create(home.Name), s.shelf(home.Name)
+	key, id := s.Create(home.Name), s.Shelf(home.Name)
 	plan := func() *atlas.Shelf { return s.Atlas().Shelf(id) }
 	first := slices.Clone(plan().Voters)
 	heal := s.Isolate(s.In(s.MachineOf(first[2]).Region)...)
-	s.await("other voters", func() bool {
+	s.Await("other voters", func() bool {
 		return !slices.Contains(plan().Voters, first[2]) && !slices.Contains(plan().Voters, first[3]) && len(plan().Former) == 0
 	})
 	s.Advance(5 * time.Second)
 	interim := slices.Clone(plan().Voters)
 	leader := s.MachineOf(s.Status(home.Name).Leader)
-	t.Log(s.Now(), "voters", s.names(first), "then", s.names(interim), "hub", hub, "atlas leader", leader)
+	t.Log(s.Now(), "voters", s.Names(first), "then", s.Names(interim), "hub", hub, "atlas leader", leader)
 
 	// The hub reaches only the second voter, and that cannot reach the atlas's leader.
 	others := slices.DeleteFunc(s.Machines(), func(m *sim.Machine) bool { return m == hub || m == second })
 	cuts := []func(){s.Cut([]*sim.Machine{second}, []*sim.Machine{leader}), s.Cut([]*sim.Machine{leader}, []*sim.Machine{second})}
-	s.await("the second voter to be called down", func() bool { return s.Atlas().Proxy(second.ID()).State == atlas.Down })
+	s.Await("the second voter to be called down", func() bool { return s.Atlas().Proxy(second.ID()).State == atlas.Down })
 	s.Advance(300 * time.Millisecond)
 	cuts = append(cuts, s.Cut([]*sim.Machine{hub}, others), s.Cut(others, []*sim.Machine{hub}))
 	heal()
 	released := func() []object.ProxyID {
 		return slices.DeleteFunc(slices.Clone(interim), func(p object.ProxyID) bool { return slices.Contains(s.Atlas().Members(id), p) })
 	}
-	s.await("the voters to move back", func() bool { return len(released()) >= 2 })
-	t.Log(s.Now(), "afterwards", s.names(plan().Voters), "released", s.names(released()))
+	s.Await("the voters to move back", func() bool { return len(released()) >= 2 })
+	t.Log(s.Now(), "afterwards", s.Names(plan().Voters), "released", s.Names(released()))
 	home.Kill()
 	s.Advance(6 * time.Second)
 	kept := interim[2+slices.IndexFunc(interim[2:], func(p object.ProxyID) bool { return slices.Contains(s.Atlas().Members(id), p) })]
@@ -146,6 +149,6 @@ func TestAVoterDoesNotEraseItsReplicaUnderPlainCuts(t *testing.T) {
 	home.Restart()
 	s.Advance(5 * time.Minute)
 	if a := s.Get(second.Name, key); a.Outcome.Status != object.Succeeded {
-		t.Errorf("5 min after all faults ended the read is %q; stranded: %v", describe(a.Outcome), plan().Stranded)
+		t.Errorf("5 min after all faults ended the read is %q; stranded: %v", story.Describe(a.Outcome), plan().Stranded)
 	}
 }

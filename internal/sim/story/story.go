@@ -1,3 +1,5 @@
+// Package story is the harness for stories: tests that play one situation on the
+// simulator, message by message. Any package's external tests can use it.
 package story
 
 import (
@@ -15,25 +17,27 @@ import (
 	"github.com/halden-market/fletch/internal/sim"
 )
 
-// stage has three proxies in each of Osaka, Tokyo, Seoul, Frankfurt and Virginia.
+// Stage has three proxies in each of Osaka, Tokyo, Seoul, Frankfurt and Virginia.
 // The simulator checks at every commit that each object has one current state and
 // that no operation runs twice, so the stories need not.
-type stage struct {
+type Stage struct {
 	*sim.Cluster
-	t    *testing.T
+	T    *testing.T
 	keys int
 }
 
 var seed = flag.Uint64("seed", 0, "of the simulator's small delays, on which no story should depend")
 
-type setting func(*atlas.Settings)
+// Setting changes the cluster that Run starts.
+type Setting func(*atlas.Settings)
 
-// pull lets a story move an object to any proxy, by writing it there.
-func pull(s *atlas.Settings) { s.Placement = atlas.Pull }
+// Pull lets a story move an object to any proxy, by writing it there.
+func Pull(s *atlas.Settings) { s.Placement = atlas.Pull }
 
-func receiptsFor(d time.Duration) setting { return func(s *atlas.Settings) { s.Receipts = d } }
+func ReceiptsFor(d time.Duration) Setting { return func(s *atlas.Settings) { s.Receipts = d } }
 
-func tell(t *testing.T, story func(s *stage), settings ...setting) {
+// Run starts a cluster and plays a story on it, in parallel with other tests.
+func Run(t *testing.T, story func(s *Stage), settings ...Setting) {
 	t.Helper()
 	t.Parallel()
 	defer func() {
@@ -53,152 +57,156 @@ func tell(t *testing.T, story func(s *stage), settings ...setting) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	story(&stage{Cluster: c, t: t})
+	story(&Stage{Cluster: c, T: t})
 }
 
-func (s *stage) shelf(name string) object.ShelfID { return s.Atlas().Proxy(s.Machine(name).ID()).Shelf }
+func (s *Stage) Shelf(name string) object.ShelfID { return s.Atlas().Proxy(s.Machine(name).ID()).Shelf }
 
-// name finds an unused key whose bucket is on a proxy's shelf.
-func (s *stage) name(at string) object.Key {
+// UnusedKey finds an unused key whose bucket is on a proxy's shelf.
+func (s *Stage) UnusedKey(at string) object.Key {
 	for view := atlas.NewView(s.Atlas()); ; {
 		s.keys++
-		if key := object.Key(fmt.Sprintf("k%03d@%s", s.keys, s.Machine(at).Region)); view.BucketShelf(key.Bucket()) == s.shelf(at) {
+		if key := object.Key(fmt.Sprintf("k%03d@%s", s.keys, s.Machine(at).Region)); view.BucketShelf(key.Bucket()) == s.Shelf(at) {
 			return key
 		}
 	}
 }
 
-// create makes an object with the value 0 on a proxy's shelf, which also has its bucket.
-func (s *stage) create(at string) object.Key {
-	s.t.Helper()
-	key := s.name(at)
-	s.put(at, key, "0")
+// Create makes an object with the value 0 on a proxy's shelf, which also has its bucket.
+func (s *Stage) Create(at string) object.Key {
+	s.T.Helper()
+	key := s.UnusedKey(at)
+	s.MustPut(at, key, "0")
 	s.Advance(time.Second)
 	return key
 }
 
-func (s *stage) write(key object.Key, value string) *object.Operation {
+func (s *Stage) WriteOp(key object.Key, value string) *object.Operation {
 	return s.Write(map[object.Key]string{key: value})
 }
 
-func (s *stage) put(at string, key object.Key, value string) {
-	s.t.Helper()
-	s.succeeded(s.Put(at, key, value))
+func (s *Stage) MustPut(at string, key object.Key, value string) {
+	s.T.Helper()
+	s.Succeeded(s.Put(at, key, value))
 }
 
-func (s *stage) succeeded(a node.Answer) node.Answer {
-	s.t.Helper()
+func (s *Stage) Succeeded(a node.Answer) node.Answer {
+	s.T.Helper()
 	if a.Outcome.Status != object.Succeeded {
-		s.t.Fatalf("at %v the answer is %s", s.Now(), describe(a.Outcome))
+		s.T.Fatalf("at %v the answer is %s", s.Now(), Describe(a.Outcome))
 	}
 	return a
 }
 
-func (s *stage) expect(at string, key object.Key, want string) {
-	s.t.Helper()
-	if got := string(s.succeeded(s.Get(at, key)).Outcome.Got[0].JSON); got != want {
-		s.t.Fatalf("%s reads %s as %q, want %q", at, key, got, want)
+func (s *Stage) Expect(at string, key object.Key, want string) {
+	s.T.Helper()
+	if got := string(s.Succeeded(s.Get(at, key)).Outcome.Got[0].JSON); got != want {
+		s.T.Fatalf("%s reads %s as %q, want %q", at, key, got, want)
 	}
 }
 
-func (s *stage) holder(key object.Key) *sim.Machine {
-	s.t.Helper()
-	return s.MachineOf(s.succeeded(s.Get("seoul-3", key)).Holder)
+func (s *Stage) Holder(key object.Key) *sim.Machine {
+	s.T.Helper()
+	return s.MachineOf(s.Succeeded(s.Get("seoul-3", key)).Holder)
 }
 
-func (s *stage) moves(key object.Key) object.Moves { return s.Where("seoul-3", key).Moves }
+func (s *Stage) Moves(key object.Key) object.Moves { return s.Where("seoul-3", key).Moves }
 
-func (s *stage) await(what string, holds func() bool) {
-	s.t.Helper()
+// Await lets time pass until a condition holds, and fails the test if it never does.
+func (s *Stage) Await(what string, holds func() bool) {
+	s.T.Helper()
 	if !s.Until(3*time.Minute, holds) {
-		s.t.Fatalf("waited in vain for %s", what)
+		s.T.Fatalf("waited in vain for %s", what)
 	}
 }
 
-func (s *stage) settle() {
-	s.t.Helper()
+func (s *Stage) MustSettle() {
+	s.T.Helper()
 	if err := s.Settle(2 * time.Minute); err != nil {
-		s.t.Fatal(err)
+		s.T.Fatal(err)
 	}
 }
 
-// call is a request that the story does not wait for.
-type call struct {
+// Pending is a request that the story does not wait for.
+type Pending struct {
 	node.Answer
-	answered bool
-	at       time.Duration
+	Answered bool
+	At       time.Duration
 }
 
-func (s *stage) newCall() (*call, func(node.Answer)) {
-	c := &call{}
-	return c, func(a node.Answer) { *c = call{a, true, s.Now()} }
+func (s *Stage) NewPending() (*Pending, func(node.Answer)) {
+	c := &Pending{}
+	return c, func(a node.Answer) { *c = Pending{a, true, s.Now()} }
 }
 
-func (s *stage) submit(at string, op *object.Operation) *call {
-	c, done := s.newCall()
+func (s *Stage) Submit(at string, op *object.Operation) *Pending {
+	c, done := s.NewPending()
 	s.Machine(at).Submit(op, sim.Timeout, done)
 	return c
 }
 
-func (s *stage) read(at string, key object.Key) *call {
-	c, done := s.newCall()
+func (s *Stage) Read(at string, key object.Key) *Pending {
+	c, done := s.NewPending()
 	s.Machine(at).Read(key, sim.Timeout, done)
 	return c
 }
 
-// finish waits for some calls, which must all succeed.
-func (s *stage) finish(calls ...*call) {
-	s.t.Helper()
+// Finish waits for some calls, which must all succeed.
+func (s *Stage) Finish(calls ...*Pending) {
+	s.T.Helper()
 	for _, c := range calls {
-		s.await("an answer", func() bool { return c.answered })
-		s.succeeded(c.Answer)
+		s.Await("an answer", func() bool { return c.Answered })
+		s.Succeeded(c.Answer)
 	}
 }
 
-// saw reports whether a read has been answered with a value.
-func (c *call) saw(value string) bool {
+// Saw reports whether a read has been answered with a value.
+func (c *Pending) Saw(value string) bool {
 	return len(c.Outcome.Got) > 0 && string(c.Outcome.Got[0].JSON) == value
 }
 
-type letter[M wire.Message] struct {
-	from, to *sim.Machine
-	m        M
+// Sent is a message with its two ends.
+type Sent[M wire.Message] struct {
+	From, To *sim.Machine
+	Message  M
 }
 
-// tap has the messages that a watcher has picked out.
-type tap[M wire.Message] struct {
-	seen []letter[M]
-	end  func()
+// Tap has the messages that a watcher has picked out.
+type Tap[M wire.Message] struct {
+	Seen []Sent[M]
+	End  func()
 }
 
-func (t *tap[M]) any() bool { return len(t.seen) > 0 }
+func (t *Tap[M]) Any() bool { return len(t.Seen) > 0 }
 
-func (t *tap[M]) deliver(s *stage) {
-	for _, l := range t.seen {
-		s.Inject(l.from, l.to, l.m)
+// Deliver sends the recorded messages again.
+func (t *Tap[M]) Deliver(s *Stage) {
+	for _, l := range t.Seen {
+		s.Inject(l.From, l.To, l.Message)
 	}
 }
 
-func watch[M wire.Message](s *stage, picks func(letter[M]) bool) *tap[M] {
+// Watch records the messages of one type that picks chooses.
+func Watch[M wire.Message](s *Stage, picks func(Sent[M]) bool) *Tap[M] {
 	return newTap(s, picks, true)
 }
 
-// intercept is watch, but what it picks does not arrive.
-func intercept[M wire.Message](s *stage, picks func(letter[M]) bool) *tap[M] {
+// Intercept is Watch, but what it picks does not arrive.
+func Intercept[M wire.Message](s *Stage, picks func(Sent[M]) bool) *Tap[M] {
 	return newTap(s, picks, false)
 }
 
-func all[M wire.Message](letter[M]) bool { return true }
+func All[M wire.Message](Sent[M]) bool { return true }
 
-func newTap[M wire.Message](s *stage, picks func(letter[M]) bool, passes bool) *tap[M] {
-	t := &tap[M]{}
-	t.end = s.Watch(func(from, to *sim.Machine, any wire.Message) bool {
+func newTap[M wire.Message](s *Stage, picks func(Sent[M]) bool, passes bool) *Tap[M] {
+	t := &Tap[M]{}
+	t.End = s.Watch(func(from, to *sim.Machine, any wire.Message) bool {
 		if relay, ok := any.(*wire.Relay); ok { // from a courier
 			from = s.MachineOf(relay.From)
 			any, _, _ = wire.Decode(relay.Message)
 		}
-		if m, ok := any.(M); ok && picks(letter[M]{from, to, m}) {
-			t.seen = append(t.seen, letter[M]{from, to, m})
+		if m, ok := any.(M); ok && picks(Sent[M]{from, to, m}) {
+			t.Seen = append(t.Seen, Sent[M]{from, to, m})
 			return passes
 		}
 		return true
@@ -206,27 +214,28 @@ func newTap[M wire.Message](s *stage, picks func(letter[M]) bool, passes bool) *
 	return t
 }
 
-// stall keeps a proxy's shelf from committing. Heartbeats pass, so it keeps its lease.
-func (s *stage) stall(name string) (end func()) {
-	id := replica.GroupID(s.shelf(name))
-	return intercept(s, func(l letter[*replica.Message]) bool {
-		return l.m.Group == id && l.from.Name == name && len(l.m.Entries) > 0
-	}).end
+// Stall keeps a proxy's shelf from committing. Heartbeats pass, so it keeps its lease.
+func (s *Stage) Stall(name string) (end func()) {
+	id := replica.GroupID(s.Shelf(name))
+	return Intercept(s, func(l Sent[*replica.Message]) bool {
+		return l.Message.Group == id && l.From.Name == name && len(l.Message.Entries) > 0
+	}).End
 }
 
-// depose cuts a proxy off from the other replicas of its shelf, and from nothing else.
-func (s *stage) depose(name string) (end func()) {
-	id := replica.GroupID(s.shelf(name))
-	return intercept(s, func(l letter[*replica.Message]) bool {
-		return l.m.Group == id && (l.from.Name == name || l.to.Name == name)
-	}).end
+// Depose cuts a proxy off from the other replicas of its shelf, and from nothing else.
+func (s *Stage) Depose(name string) (end func()) {
+	id := replica.GroupID(s.Shelf(name))
+	return Intercept(s, func(l Sent[*replica.Message]) bool {
+		return l.Message.Group == id && (l.From.Name == name || l.To.Name == name)
+	}).End
 }
 
-func carries(key object.Key) func(letter[*wire.Parcel]) bool {
-	return func(l letter[*wire.Parcel]) bool { return slices.Contains(l.m.Parcel.Keys(), key) }
+// Carries picks the parcels that have an object.
+func Carries(key object.Key) func(Sent[*wire.Parcel]) bool {
+	return func(l Sent[*wire.Parcel]) bool { return slices.Contains(l.Message.Parcel.Keys(), key) }
 }
 
-func describe(o object.Outcome) string {
+func Describe(o object.Outcome) string {
 	return map[object.Status]string{
 		object.Succeeded: "ok", object.Rejected: "rejected", object.ConditionFailed: "condition failed",
 		object.Invalid: "invalid", object.NoProcedure: "no procedure", object.IDReused: "ID reused",
@@ -234,17 +243,18 @@ func describe(o object.Outcome) string {
 	}[o.Status]
 }
 
-func ignore(node.Answer) {}
+func Ignore(node.Answer) {}
 
-func sizedStage(t *testing.T, regions, proxies int) *stage {
+// Sized starts a cluster with some number of regions, and of proxies in each.
+func Sized(t *testing.T, regions, proxies int) *Stage {
 	c, err := sim.Start(sim.Options{Seed: *seed, Regions: regions, Proxies: proxies, Settings: atlas.DefaultSettings()})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &stage{Cluster: c, t: t}
+	return &Stage{Cluster: c, T: t}
 }
 
-func (s *stage) names(ids []object.ProxyID) (names []string) {
+func (s *Stage) Names(ids []object.ProxyID) (names []string) {
 	for _, id := range ids {
 		names = append(names, s.MachineOf(id).Name)
 	}
