@@ -40,8 +40,8 @@ func TestNoMessageCanNameAPathOrAFlag(t *testing.T) {
 	s := New(Config{Dir: dir + "/runs", Binary: "/nowhere"})
 	defer s.Close(false)
 	for _, roster := range []Roster{
-		{Run: "elsewhere"},
-		{Run: "run", Proxies: []dev.Spec{{Name: "../a", Region: "osaka", Host: "h"}}},
+		{Run: "../elsewhere"},
+		{Run: "run", Proxies: []dev.Spec{{Name: "../../a", Region: "osaka", Host: "h"}}},
 		{Run: "run", Proxies: []dev.Spec{{Name: "a", Region: "--config=x", Host: "h"}}},
 	} {
 		if _, err := Call[[]Death](t.Context(), s.Link(), "Host.Staff", roster); err == nil || !strings.Contains(err.Error(), "bad ") {
