@@ -1,7 +1,7 @@
 /*
  * Two shelves that give each other two objects, by ordinary and express parcel,
  * while their leaders fail and shelf 1 retires. It may empty itself into shelf 0,
- * or into an heir that is never in doubt. An object that has just come in an ordinary
+ * or into a successor whose identity is certain. An object that has just come in an ordinary
  * parcel may be relayed: passed on by express before its take has committed.
  *
  * Checked: each object is on exactly one shelf or in exactly one untaken parcel;
@@ -40,7 +40,7 @@
 #define ORDINARY 0
 #define EXPRESS  1
 
-mtype = { Give, Take, Forget, Retrieve, Write, Read, Partner, Fence, Settle, Seal, Bequeath, Concede };
+mtype = { Give, Take, Forget, Retrieve, Write, Read, Partner, Fence, GiveCommitted, Seal, HandOver, AdoptGive };
 
 /* A version is one byte, with the object's count of moves above its count of writes. */
 #define WRITES(version) ((version) % 16)
@@ -64,8 +64,8 @@ typedef View {
 
 	/* As a taker. */
 	byte taken[2];
-	byte unsettled[NUMBERS]; /* the keys of express parcels whose gives may yet be lost */
-	byte unsettledMoves[NUMBERS];
+	byte unconfirmed[NUMBERS]; /* the keys of express parcels whose gives may yet be lost */
+	byte unconfirmedMoves[NUMBERS];
 	byte fence, fencedAt;
 	bool sealed;
 }
@@ -108,7 +108,7 @@ hidden byte i, j, k, homes;
 #define SERVING (MAY_PROPOSE && !me.fencing)
 
 #define ANY_PENDING(s, test, k) (shelf[s].pending > 0 && test(shelf[s].log[0], k) || shelf[s].pending > 1 && test(shelf[s].log[1], k))
-#define SENDS_AWAY(c, k) ((c.kind == Give || c.kind == Concede) && c.lane == EXPRESS && c.key == k)
+#define SENDS_AWAY(c, k) ((c.kind == Give || c.kind == AdoptGive) && c.lane == EXPRESS && c.key == k)
 #define PASSED(s, key, version) ((s.passed[key] >> MOVES(version)) & 1)
 
 /* The take of an ordinary parcel is not history: that is the relay. */
@@ -202,7 +202,7 @@ inline apply(s, c) {
 		s.outbox[AT(c.lane, s.given[c.lane])] = c.key + 1;
 		s.boxed[AT(c.lane, s.given[c.lane])] = MOVED(s.version[c.key]);
 		s.version[c.key] = 0
-	:: c.kind == Concede -> /* c.number is the count of moves in the parcel that the partner took */
+	:: c.kind == AdoptGive -> /* c.number is the count of moves in the parcel that the partner took */
 		s.given[EXPRESS]++;
 		for (i : 1 .. GIVES) {
 			s.outbox[AT(EXPRESS, i)] = 0; s.boxed[AT(EXPRESS, i)] = 0
@@ -222,7 +222,7 @@ inline apply(s, c) {
 		fi;
 		s.taken[c.lane] = c.number;
 		if
-		:: c.lane == EXPRESS -> s.unsettled[c.number] = c.key + 1; s.unsettledMoves[c.number] = MOVES(c.version)
+		:: c.lane == EXPRESS -> s.unconfirmed[c.number] = c.key + 1; s.unconfirmedMoves[c.number] = MOVES(c.version)
 		:: else
 		fi
 	:: c.kind == Forget || c.kind == Retrieve ->
@@ -245,8 +245,8 @@ inline apply(s, c) {
 #ifdef BREAK_ANSWER_TERM
 		s.fencedAt = s.taken[EXPRESS]
 #endif
-	:: c.kind == Settle -> s.unsettled[c.number] = 0; s.unsettledMoves[c.number] = 0
-	:: c.kind == Bequeath -> s.has[c.key]--; s.version[c.key] = 0
+	:: c.kind == GiveCommitted -> s.unconfirmed[c.number] = 0; s.unconfirmedMoves[c.number] = 0
+	:: c.kind == HandOver -> s.has[c.key]--; s.version[c.key] = 0
 	:: c.kind == Seal -> s.sealed = true
 	fi;
 	skip
@@ -277,7 +277,7 @@ inline commit() {
 		:: first.kind == Write || first.kind == Read ->
 			assert(WRITES(first.version) == latest[first.key]);
 			latest[first.key] = WRITES(committed(self).version[first.key])
-		:: first.kind == Bequeath -> inherited[first.key]++
+		:: first.kind == HandOver -> inherited[first.key]++
 		:: first.kind == Take && first.lane == EXPRESS -> shelf[peer].lost[first.number] = first.key + 1
 		:: else
 		fi;
@@ -461,13 +461,13 @@ inline fenceOut() {
 
 #define NEXT_EXPRESS (newest(self).given[EXPRESS] + 1)
 /* A retired partner has no keys to tell. */
-#define UNRECORDED (REPORTED > newest(self).given[EXPRESS] && ANSWER.unsettled[NEXT_EXPRESS])
+#define UNRECORDED (REPORTED > newest(self).given[EXPRESS] && ANSWER.unconfirmed[NEXT_EXPRESS])
 
 inline recover() {
 	if
 	:: d_step {
 		me.fencing && MAY_PROPOSE && ANSWERED && UNRECORDED;
-		propose(Concede, ANSWER.unsettled[NEXT_EXPRESS] - 1, EXPRESS, ANSWER.unsettledMoves[NEXT_EXPRESS], 0)
+		propose(AdoptGive, ANSWER.unconfirmed[NEXT_EXPRESS] - 1, EXPRESS, ANSWER.unconfirmedMoves[NEXT_EXPRESS], 0)
 	}
 	:: d_step {
 		me.fencing && ANSWERED && !UNRECORDED;
@@ -482,10 +482,10 @@ inline recover() {
 #define GIVEN committed(peer).given[EXPRESS]
 #endif
 
-inline settle(n) {
+inline giveCommitted(n) {
 	d_step {
-		SERVING && n <= GIVEN && newest(self).unsettled[n];
-		propose(Settle, 0, 0, n, 0)
+		SERVING && n <= GIVEN && newest(self).unconfirmed[n];
+		propose(GiveCommitted, 0, 0, n, 0)
 	}
 }
 
@@ -497,23 +497,23 @@ inline settle(n) {
 #define MAY_SEAL (!newest(self).passed[0] && !newest(self).passed[1])
 #endif
 
-inline bequeath(key_) {
+inline handOver(key_) {
 	d_step {
 		SERVING && newest(self).sealed && newest(self).has[key_];
-		propose(Bequeath, key_, 0, 0, 0)
+		propose(HandOver, key_, 0, 0, 0)
 	}
 }
 
 #define SOME(test) (test(1) || test(2) || test(3))
 #define IN_OUTBOX(n) (n <= GIVES && (committed(1).outbox[AT(ORDINARY, n % NUMBERS)] || committed(1).outbox[AT(EXPRESS, n % NUMBERS)]))
-#define UNSETTLED(n) (n <= GIVES && committed(1).unsettled[n % NUMBERS])
+#define UNCONFIRMED(n) (n <= GIVES && committed(1).unconfirmed[n % NUMBERS])
 
 #if defined(BREAK_EMPTY_OUTBOX) /* it retires with parcels not yet taken */
-#define BUSY SOME(UNSETTLED)
+#define BUSY SOME(UNCONFIRMED)
 #elif defined(BREAK_SETTLED) /* it retires while only it knows what an express parcel held */
 #define BUSY SOME(IN_OUTBOX)
 #else
-#define BUSY (SOME(IN_OUTBOX) || SOME(UNSETTLED))
+#define BUSY (SOME(IN_OUTBOX) || SOME(UNCONFIRMED))
 #endif
 
 inline retire() {
@@ -522,8 +522,8 @@ inline retire() {
 		retired = true;
 		for (i : 0 .. 2 * NUMBERS - 1) {
 			committed(1).outbox[i] = 0;
-			committed(1).unsettled[i / 2] = 0;
-			committed(1).unsettledMoves[i / 2] = 0
+			committed(1).unconfirmed[i / 2] = 0;
+			committed(1).unconfirmedMoves[i / 2] = 0
 		}
 		me.fencing = false;
 		dropProposals();
@@ -540,8 +540,8 @@ proctype Run() {
 	:: forget(EXPRESS, 1) :: forget(EXPRESS, 2) :: forget(EXPRESS, 3)
 	:: retrieve(ORDINARY) :: retrieve(EXPRESS)
 	:: failOver() :: fenceOut() :: recover()
-	:: settle(1) :: settle(2) :: settle(3)
-	:: bequeath(0) :: bequeath(1) :: retire()
+	:: giveCommitted(1) :: giveCommitted(2) :: giveCommitted(3)
+	:: handOver(0) :: handOver(1) :: retire()
 	:: d_step { /* Read stands for an operation that reads the object, and writes some other. */
 		SERVING && uses < USES && newest(self).has[0];
 		uses++;

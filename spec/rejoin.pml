@@ -39,7 +39,7 @@
 #define POWER_CUTS 0 /* restarts of everyone at once */
 #endif
 #ifndef COURIERS
-#define COURIERS 0  /* pouches */
+#define COURIERS 0  /* batches */
 #endif
 #ifndef WIDE
 #define WIDE 4      /* the quorum in which unsure replicas count */
@@ -68,7 +68,7 @@ typedef Replica {
 	byte acked[4];
 	byte stood; /* a bit for each of its ballots */
 	byte stale;
-	byte pouches; /* a bit for each entry that it has been found decisive for */
+	byte batches; /* a bit for each entry that it has been found decisive for */
 }
 
 typedef Ballot {
@@ -90,7 +90,7 @@ typedef Entry {
 Replica replica[N];
 Ballot ballot[4];
 Entry entry[4];
-byte ballots, entries, rollbacks, restarts, powerCuts, pouches;
+byte ballots, entries, rollbacks, restarts, powerCuts, batches;
 
 hidden byte i, j;
 
@@ -259,19 +259,19 @@ inline append(e) {
 }
 
 /* The leader's step, which stands here because replicas have no names. */
-inline entrust(e) {
+inline sendViaCourier(e) {
 	d_step {
-		pouches < COURIERS && e <= entries && AWAITED(e) && me.acked[e] < COUNTED && COUNT(acked[e], COUNTED) >= N / 2;
-		pouches++;
-		me.pouches = me.pouches | BIT(e);
+		batches < COURIERS && e <= entries && AWAITED(e) && me.acked[e] < COUNTED && COUNT(acked[e], COUNTED) >= N / 2;
+		batches++;
+		me.batches = me.batches | BIT(e);
 		finish()
 	}
 }
 
 inline decide(e) {
 	d_step {
-		(me.pouches & BIT(e)) && MAY_DECIDE && ACKNOWLEDGES(e);
-		me.pouches = me.pouches & ~BIT(e);
+		(me.batches & BIT(e)) && MAY_DECIDE && ACKNOWLEDGES(e);
+		me.batches = me.batches & ~BIT(e);
 		entry[e].committed = true;
 		finish()
 	}
@@ -334,7 +334,7 @@ end:
 	:: answer(1) :: answer(2) :: answer(3)
 	:: propose(0) :: propose(1) :: propose(2) :: propose(3)
 	:: append(1) :: append(2) :: append(3)
-	:: entrust(1) :: entrust(2) :: entrust(3)
+	:: sendViaCourier(1) :: sendViaCourier(2) :: sendViaCourier(3)
 	:: decide(1) :: decide(2) :: decide(3)
 	:: becomeSure(0) :: becomeSure(1) :: becomeSure(2) :: becomeSure(3)
 	:: fade()

@@ -2,7 +2,7 @@
  * One Raft group whose voters follow the atlas's plans, and whose replicas are erased
  * once they have left it.
  *
- * Every change of configuration records the plan that it serves, and no leader steers
+ * Every change of configuration records the plan that it serves, and no leader reconfigures
  * by an older one. The atlas lists the planned voters and the former ones, until a leader
  * reports that the plan is carried out. A replica is erased only on a leader's answer that
  * it is no member, and only if it has no later term or entry than the answer. It keeps the
@@ -17,7 +17,7 @@
  *
  * As in etcd's Raft, a change takes effect when it is applied, and a replica stores the
  * commit index only with entries. What is abstracted:
- *   - Proxies have no atlas of their own. A leader steers by any plan ever made, and any
+ *   - Proxies have no atlas of their own. A leader follows any plan ever made, and any
  *     replica may ask, or be created, at any time. There are no clocks.
  *   - Nothing in flight is lost, and nothing need arrive. Any entry, snapshot, report or
  *     answer can arrive at any later time, and votes and acknowledgements count for ever.
@@ -55,7 +55,7 @@
 #define ERASURES 1
 #endif
 
-/* Any leader steers by the atlas that it has, and any replica goes when an atlas has dropped it. */
+/* Any leader follows the atlas that it has, and any replica goes when an atlas has dropped it. */
 #ifdef OLD_DESIGN
 #define BREAK_STALE_PLAN
 #define BREAK_REPORT_PLAN
@@ -84,7 +84,7 @@ typedef Replica {
 	/* On disk. The term of an empty replica is 0, and a log is named by its last entry. */
 	byte term;
 	byte last;
-	byte floor; /* the entry on whose word it was last erased */
+	byte tombstone; /* the entry that last allowed it to be erased */
 
 	/* In memory. */
 	byte votes; /* while it stands */
@@ -125,7 +125,7 @@ hidden byte i, j, holders, present, best;
 #define SETTLED(e) (entry[e].committed && entry[e].under == entry[e].config)
 
 #ifdef UNSURE /* a replica that was ever erased counts only in a quorum one larger, which is stricter than rejoin.pml */
-#define ERASED(r) (r < N && replica[r % N].floor != 0 -> BIT(r) : 0)
+#define ERASED(r) (r < N && replica[r % N].tombstone != 0 -> BIT(r) : 0)
 #define SURE(s) ((s) & ~(ERASED(0) | ERASED(1) | ERASED(2) | ERASED(3) | ERASED(4)))
 #define WIDE(s, half) (WITHIN(half, s) || SIZE((s) & half) >= SIZE(half) / 2 + 2)
 #define AGREED(s, c) (QUORUM(SURE(s), c) || WIDE(s, entry[c].voters) && WIDE(s, entry[c].outgoing))
@@ -133,12 +133,12 @@ hidden byte i, j, holders, present, best;
 #define AGREED(s, c) QUORUM(s, c)
 #endif
 
-/* Steering. */
+/* Reconfiguration. */
 
-#ifdef BREAK_STALE_PLAN /* a leader steers by a plan older than its configuration's */
-#define MAY_STEER(p) true
+#ifdef BREAK_STALE_PLAN /* a leader follows a plan older than its configuration's */
+#define MAY_FOLLOW(p) true
 #else
-#define MAY_STEER(p) (p >= NOW.plan)
+#define MAY_FOLLOW(p) (p >= NOW.plan)
 #endif
 
 #ifdef BREAK_PLAN_KEPT /* a leader that leaves a joint configuration records its own plan, even if that is older */
@@ -219,18 +219,18 @@ hidden byte i, j, holders, present, best;
 #define NO_LATER_ENTRY(e) AS_GOOD(e, me.last)
 #endif
 
-#ifdef BREAK_GROUPS_WORD /* the word of an atlas is enough, even a stale one; it leaves the best floor there is */
+#ifdef BREAK_GROUPS_WORD /* an atlas is enough, even a stale one; it leaves the best tombstone there is */
 #define MAY_GO(e) (e == newest && (dropped & BIT(ME)) && !me.leads)
 #else
 #define MAY_GO(e) (MAY_ANSWER(e) && !(KEPT(entry[e].config) & BIT(ME)) && NO_LATER_TERM(e) && NO_LATER_ENTRY(e))
 #endif
 
-#if defined(BREAK_FLOOR) /* an erased replica keeps nothing */
+#if defined(BREAK_TOMBSTONE) /* an erased replica keeps nothing */
 #define MAY_RESTORE(e) true
-#elif defined(BREAK_FLOOR_INDEX) /* it keeps only the term */
-#define MAY_RESTORE(e) (entry[e].term >= entry[me.floor].term)
+#elif defined(BREAK_TOMBSTONE_INDEX) /* it keeps only the term */
+#define MAY_RESTORE(e) (entry[e].term >= entry[me.tombstone].term)
 #else
-#define MAY_RESTORE(e) HOLDS(e, me.floor)
+#define MAY_RESTORE(e) HOLDS(e, me.tombstone)
 #endif
 
 inline check() {
@@ -266,7 +266,7 @@ inline check() {
 #endif
 #ifdef REACH_RETURN /* meant to fail: a replica is erased, and votes again once the last plan is carried out */
 	for (i : 0 .. N - 1) {
-		assert(!(planned == PLANS && former == 0 && (constant & BIT(i)) && replica[i].floor != 0))
+		assert(!(planned == PLANS && former == 0 && (constant & BIT(i)) && replica[i].tombstone != 0))
 	}
 #endif
 	assert(!QUORUM(~holders, entry[newest].config))
@@ -304,7 +304,7 @@ inline change(newVoters, newOutgoing, newLearners, newPlan) {
 	entry[entries + 1].outgoing = newOutgoing;
 	entry[entries + 1].learners = newLearners;
 	entry[entries + 1].plan = newPlan;
-	printf("%d steers by plan %d: voters %x, outgoing %x, learners %x\n", ME, newPlan, newVoters, newOutgoing, newLearners);
+	printf("%d follows plan %d: voters %x, outgoing %x, learners %x\n", ME, newPlan, newVoters, newOutgoing, newLearners);
 	propose(entry[me.last].config);
 	entry[entries].config = entries
 }
@@ -319,10 +319,10 @@ inline change(newVoters, newOutgoing, newLearners, newPlan) {
 #endif
 #define CAUGHT_UP (HAS_CAUGHT_UP(0) | HAS_CAUGHT_UP(1) | HAS_CAUGHT_UP(2) | HAS_CAUGHT_UP(3) | HAS_CAUGHT_UP(4))
 
-#define APPROACHES(p) (IDLE && p <= planned && NOW.outgoing == 0 && MAY_STEER(p))
+#define APPROACHES(p) (IDLE && p <= planned && NOW.outgoing == 0 && MAY_FOLLOW(p))
 
 /* One step toward a plan. Its version may be recorded by itself at any point, as when a newcomer is slow. */
-inline steer(p) {
+inline reconfigure(p) {
 	if
 	:: d_step {
 		APPROACHES(p) && NOW.learners != NEWCOMERS(p);
@@ -426,7 +426,7 @@ inline erase(e) {
 		erasures++;
 		follow(0);
 		me.last = 0;
-		me.floor = (HOLDS(me.floor, e) -> me.floor : e);
+		me.tombstone = (HOLDS(me.tombstone, e) -> me.tombstone : e);
 		dropped = dropped & ~BIT(ME)
 	}
 }
@@ -463,7 +463,7 @@ inline hearReport(e) {
 proctype Run() {
 end:
 	do
-	:: steer(0) :: steer(1) :: steer(2) :: steer(3)
+	:: reconfigure(0) :: reconfigure(1) :: reconfigure(2) :: reconfigure(3)
 	:: settle()
 	:: ANY_ENTRY(append)
 	:: ANY_ENTRY(restore)

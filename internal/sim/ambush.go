@@ -19,7 +19,7 @@ type target struct {
 	// Parcels differ in their lane, in having buckets, and in having an object
 	// whose arrival their giver has not committed.
 	express, buckets, relay bool
-	// A petition is a command, or only asks for a survey.
+	// A CommandRequest has a command, or only asks for the status.
 	command bool
 }
 
@@ -32,9 +32,10 @@ func (n *nemesis) targetOf(m wire.Message) target {
 	case *wire.CommandRequest:
 		t.command = m.Command != nil
 	case *wire.Parcel:
-		t.express, t.buckets = m.Parcel.Express, len(m.Parcel.Buckets) > 0
+		t.express = m.Parcel.Express
+		t.buckets = len(m.Parcel.Buckets) > 0
 		t.relay = slices.ContainsFunc(m.Parcel.Objects, func(o *object.Object) bool {
-			now := n.witness.current[o.Key]
+			now := n.checker.current[o.Key]
 			return now.Object != nil && now.Moves+1 < o.Moves
 		})
 	}

@@ -15,30 +15,30 @@ import (
 type clients struct {
 	*workload
 	clientOps []*clientOp // all, in the order of their first attempts
-	busy      int         // errands and listings under way
-	census    census
-	stopped   bool // no new errands
-	// rationed counts the attempts that were refused for want of a holder's credit.
-	rationed int
-	// givers has the last machine to have entrusted each object to a courier.
+	busy      int         // operations and listings under way
+	knownKeys knownKeys
+	stopped   bool // no new operations
+	// throttled counts the attempts that were refused for want of a holder's credit.
+	throttled int
+	// givers has the last machine to have handed each object to a courier.
 	givers map[object.Key]*Machine
 }
 
 // clientOp is one operation or read, over all of its attempts.
 type clientOp struct {
 	history.Record
-	number   int
-	patient  bool // it tries until it has an outcome
-	attempts int  // under way
-	doubtful bool // some attempt may have taken effect unseen
-	over     bool
+	number     int
+	patient    bool // it tries until it has an outcome
+	attempts   int  // under way
+	mayHaveRun bool // some attempt may have taken effect unseen
+	over       bool
 	// oldestCode is the lowest version of the module that any of its origins had.
 	oldestCode uint64
 	then       func() // is called if it succeeds
 }
 
 func newClients(c *Cluster, plan Plan) *clients {
-	return &clients{workload: newWorkload(c, plan), census: census{}}
+	return &clients{workload: newWorkload(c, plan), knownKeys: knownKeys{}}
 }
 
 // start schedules the whole load. Some of it comes in clumps, because
@@ -66,7 +66,7 @@ func (cs *clients) start(length time.Duration) {
 
 const rushTime = 2 * time.Second
 
-// rush mostly writes the one key alone. Operations with company would set the pace otherwise.
+// rush mostly writes the one key alone. Operations with several keys are slower, and would keep the rate too low.
 func (cs *clients) rush(begin time.Duration) {
 	key := cs.keys[1]
 	for range cs.Rush {
@@ -118,7 +118,7 @@ func (cs *clients) comeAndGo(key object.Key) {
 	cs.send(cs.put(key, cs.newValue())).then = func() {
 		soon(func() {
 			cs.send(cs.put(key, nil)).then = func() {
-				cs.census.vanished(key, cs.cluster.now)
+				cs.knownKeys.vanished(key, cs.cluster.now)
 				soon(func() { cs.read(key) })
 			}
 		})
@@ -134,7 +134,7 @@ func (cs *clients) readAt(key object.Key, m *Machine) *clientOp {
 }
 
 func (cs *clients) send(op *object.Operation) *clientOp {
-	cs.census.sent(op)
+	cs.knownKeys.sent(op)
 	e := cs.begin(history.Begin(op, cs.cluster.now), nil)
 	if cs.rng.chance(cs.Twins) {
 		cs.attempt(e, cs.origin(op.Keys[0]))
@@ -142,7 +142,7 @@ func (cs *clients) send(op *object.Operation) *clientOp {
 	return e
 }
 
-// begin makes an errand's first attempt, at a machine that it draws if none is given.
+// begin makes an operation's first attempt, at a machine that it draws if none is given.
 func (cs *clients) begin(record history.Record, m *Machine) *clientOp {
 	e := &clientOp{Record: record, number: len(cs.clientOps), oldestCode: math.MaxUint64, patient: cs.stopped || !cs.rng.chance(cs.Impatient)}
 	cs.clientOps = append(cs.clientOps, e)
@@ -166,8 +166,9 @@ func (cs *clients) attempt(e *clientOp, m *Machine) {
 		if c.options.Trace != nil {
 			c.tracef("#%d from p%d %s: %s", e.number, m.ID(), m, brief(a))
 		}
-		if e.attempts--; a.RetryAfter > 0 {
-			cs.rationed++
+		e.attempts--
+		if a.RetryAfter > 0 {
+			cs.throttled++
 		}
 		if !e.over && e.Op.Writes > 0 && a.Outcome.Status == object.Succeeded && cs.rng.chance(cs.Chasers) {
 			cs.chase(pick(cs.rng, e.Op.Keys[:e.Op.Writes]...), c.MachineOf(a.Holder))
@@ -187,9 +188,9 @@ func (cs *clients) attempt(e *clientOp, m *Machine) {
 
 func (cs *clients) answered(e *clientOp, outcome object.Outcome) {
 	cs.cluster.digest.add(uint64(cs.cluster.now), uint64(e.number), uint64(outcome.Status))
-	cs.cluster.famine.judge(e, outcome, cs.cluster.now, cs.cluster.witness.shrank)
+	cs.cluster.memoryShortage.judge(e, outcome, cs.cluster.now, cs.cluster.checker.shrank)
 	e.Answer(outcome, cs.cluster.now)
-	e.doubtful = e.doubtful || !outcome.Status.Refused()
+	e.mayHaveRun = e.mayHaveRun || !outcome.Status.Refused()
 	switch {
 	case e.over:
 	case outcome.Status.Ran():
@@ -199,7 +200,7 @@ func (cs *clients) answered(e *clientOp, outcome object.Outcome) {
 	case e.patient && !cs.hopeless(e, outcome.Status):
 		cs.cluster.After(cs.rng.scale(10*time.Millisecond, 500*time.Millisecond), func() { cs.attempt(e, cs.origin("")) })
 	default:
-		if !e.doubtful {
+		if !e.mayHaveRun {
 			e.Refuse(outcome.Status)
 		}
 		cs.finish(e)
@@ -221,7 +222,7 @@ func (cs *clients) followUp(e *clientOp) {
 	for i, version := range e.Outcome.Versions {
 		cs.seen[e.Op.Keys[i]] = version
 	}
-	cs.census.ran(&e.Record)
+	cs.knownKeys.ran(&e.Record)
 	if e.then != nil && e.Outcome.Status == object.Succeeded {
 		e.then()
 	}
@@ -246,7 +247,7 @@ func (cs *clients) echo(e *clientOp) {
 	})
 }
 
-// unfinished describes one errand that is still under way.
+// unfinished describes one operation that is still under way.
 func (cs *clients) unfinished() string {
 	i := slices.IndexFunc(cs.clientOps, func(e *clientOp) bool { return !e.over })
 	if i < 0 {
@@ -266,7 +267,7 @@ func (cs *clients) records() []history.Record {
 		if e.Op.Writes == 0 {
 			continue
 		}
-		switch outcome, ran := cs.cluster.witness.outcome(e.Op.ID); {
+		switch outcome, ran := cs.cluster.checker.outcome(e.Op.ID); {
 		case ran && e.Outcome.Status.Refused():
 			violate("#%d was refused, and ran", i)
 		case !ran && e.Outcome.Status.Ran():

@@ -32,9 +32,10 @@ type wallClocks struct {
 	errors int
 }
 
-// mayShutOut reports whether IDs of wrong dates, whose receipts have expired, may stand in
-// the way of a date. They do when their time truly comes. An object remembers only a few
-// ranges of dates, so after many different errors they also do in between.
+// mayShutOut reports whether a new ID of some date may be refused as too old because of
+// earlier IDs that wrong clocks dated far ahead. That happens when the true time reaches their
+// dates. An object remembers only a few ranges of dates, so after many different errors it
+// also happens between them.
 func (w *wallClocks) mayShutOut(date object.Millis) bool {
 	const errorsKeptApart = 3
 	return date <= w.farthest && (date >= w.nearest-millis(2*futureLimit) || w.errors > errorsKeptApart)

@@ -43,7 +43,7 @@ type Options struct {
 	// Drift makes each monotonic clock run fast or slow by so many millionths. Without
 	// it they are as good as a poor crystal.
 	Drift int
-	// Segment is proxy.Config's. A small one brings snapshots into a short run.
+	// Segment is node.Config's. A small one brings snapshots into a short run.
 	Segment int
 	// Encode sends every message through the wire format. Otherwise proxies share
 	// them, which is faster.
@@ -81,11 +81,11 @@ type Cluster struct {
 	atlas    *atlas.Atlas     // the newest that any proxy has had
 	active   *Machine         // the one that is in a round
 
-	memory int // of a machine that is added
-	famine famine
-	clocks wallClocks
+	memory         int // of a machine that is added
+	memoryShortage memoryShortage
+	clocks         wallClocks
 
-	witness          *witness
+	checker          *checker
 	scratch          []byte
 	digest           digest
 	rounds, messages int
@@ -94,7 +94,7 @@ type Cluster struct {
 // epoch is the true time at which every simulation starts.
 const epoch = object.Millis(1_800_000_000_000)
 
-// Start founds a cluster, lets its proxies join, and waits until it has settled.
+// Start bootstraps a cluster, lets its proxies join, and waits until it has settled.
 func Start(options Options) (*Cluster, error) {
 	c := New(options)
 	c.populate()
@@ -114,10 +114,10 @@ func New(o Options) *Cluster {
 	o.Regions, o.Proxies = cmp.Or(o.Regions, 5), cmp.Or(o.Proxies, 3)
 	o.Round, o.Jitter = cmp.Or(o.Round, 50*time.Microsecond), cmp.Or(o.Jitter, 50*time.Microsecond)
 	o.Settings = cmp.Or(o.Settings, atlas.DefaultSettings())
-	return &Cluster{options: o, rng: newRng(o.Seed, clusterStream), keys: map[string]*life{}, witness: newWitness()}
+	return &Cluster{options: o, rng: newRng(o.Seed, clusterStream), keys: map[string]*life{}, checker: newChecker()}
 }
 
-// Add switches on a new machine in a region of the world. The first founds the
+// Add switches on a new machine in a region of the world. The first bootstraps the
 // cluster, and the others ask to join it.
 func (c *Cluster) Add(region string) *Machine {
 	position, known := world.Index(region)
@@ -204,7 +204,8 @@ func (c *Cluster) After(d time.Duration, action func()) {
 
 func (c *Cluster) step() {
 	var e event
-	if c.now, e = c.eventQueue.next(); e.action != nil {
+	c.now, e = c.eventQueue.next()
+	if e.action != nil {
 		e.action()
 	} else {
 		c.deliver(e)

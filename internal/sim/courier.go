@@ -12,7 +12,7 @@ import (
 // told about the other replicas is nearly always true by then. Faults and requests at
 // random times seldom meet either moment, so these seek them out.
 
-// waylay waits for a pouch, and then spoils some of the Raft traffic of its shelf.
+// waylay waits for a courier's batch, and then spoils some of the Raft traffic of its shelf.
 func (n *nemesis) waylay() {
 	var stop func()
 	stop = n.Watch(func(holder, courier *Machine, m wire.Message) bool {
@@ -39,7 +39,7 @@ func (n *nemesis) spoil(group replica.GroupID, holder, courier *Machine) {
 		lose("gets entries to nobody else", func(from, to *Machine, m *replica.Message) bool {
 			return from == holder && to != courier && len(m.Entries) > 0
 		})
-	case 1: // its pouches wait for entries that the next leader will not have
+	case 1: // its batches wait for entries that the next leader will not have
 		lose("gets no entries out of its region", func(from, to *Machine, m *replica.Message) bool {
 			return from == holder && to.Region != holder.Region && len(m.Entries) > 0
 		})
@@ -56,7 +56,7 @@ func (cs *clients) startChasing(length time.Duration) {
 	cs.givers = map[object.Key]*Machine{}
 	cs.cluster.Watch(func(from, _ *Machine, m wire.Message) bool {
 		if courierBatch, ok := m.(*wire.CourierBatch); ok {
-			for _, key := range luggage(courierBatch) {
+			for _, key := range carriedKeys(courierBatch) {
 				cs.givers[key] = from
 			}
 		}
@@ -70,9 +70,9 @@ func (cs *clients) startChasing(length time.Duration) {
 	}
 }
 
-func luggage(courierBatch *wire.CourierBatch) (keys []object.Key) {
-	for _, letter := range courierBatch.Messages {
-		m, _, _ := wire.Decode(letter.Message)
+func carriedKeys(courierBatch *wire.CourierBatch) (keys []object.Key) {
+	for _, deferred := range courierBatch.Messages {
+		m, _, _ := wire.Decode(deferred.Message)
 		if offer, ok := m.(*wire.Parcel); ok {
 			keys = append(keys, offer.Parcel.Keys()...)
 		}
@@ -87,7 +87,7 @@ func (cs *clients) readOthers() {
 		c := cs.cluster
 		for range 3 {
 			key := cs.key()
-			if s := c.atlas.Shelf(c.witness.current[key].shelf); s != nil {
+			if s := c.atlas.Shelf(c.checker.current[key].shelf); s != nil {
 				cs.readAt(key, c.MachineOf(s.Home))
 			}
 			if giver := cs.givers[key]; giver != nil {

@@ -65,7 +65,8 @@ func (d disk) write(w replica.Write) {
 	saved := d.groups[w.Group]
 	saved.Group = w.Group
 	if w.Snapshot != nil {
-		saved.Snapshot, saved.Entries = w.Snapshot, nil
+		saved.Snapshot = w.Snapshot
+		saved.Entries = nil
 	}
 	if len(w.Entries) > 0 {
 		first, base := w.Entries[0].Index, snapshotIndex(saved)
@@ -146,7 +147,7 @@ func (p *process) sync() {
 func (p *process) persist(count int) {
 	for _, w := range p.unsynced[:count] {
 		p.life.disk.write(w)
-		p.cluster.witness.synced(p.life, w)
+		p.cluster.checker.synced(p.life, w)
 		if w.Drop {
 			p.checkpoints = slices.DeleteFunc(p.checkpoints, func(c replica.Checkpoint) bool { return c.Group == w.Group })
 		}

@@ -20,25 +20,25 @@ type event struct {
 // holds no pointers, which spares the simulator's busiest loop the garbage
 // collector's write barriers.
 type eventQueue struct {
-	heap   []appointment
+	heap   []heapEntry
 	events []event
 	free   []int32 // unused positions in events
 	made   uint64
 }
 
-type appointment struct {
+type heapEntry struct {
 	at    time.Duration
 	order uint64
 	event int32
 }
 
-func (a appointment) before(b appointment) bool {
+func (a heapEntry) before(b heapEntry) bool {
 	return a.at < b.at || a.at == b.at && a.order < b.order
 }
 
 func (a *eventQueue) add(at time.Duration, e event) {
 	a.made++
-	added := appointment{at, a.made, a.keep(e)}
+	added := heapEntry{at, a.made, a.keep(e)}
 	a.heap = append(a.heap, added)
 	i := len(a.heap) - 1
 	for ; i > 0 && added.before(a.heap[(i-1)/2]); i = (i - 1) / 2 {
@@ -74,8 +74,8 @@ func (a *eventQueue) next() (time.Duration, event) {
 	return first.at, e
 }
 
-// sink puts an appointment where it belongs, starting from the vacant root.
-func (a *eventQueue) sink(x appointment) {
+// sink puts an heapEntry where it belongs, starting from the vacant root.
+func (a *eventQueue) sink(x heapEntry) {
 	i := 0
 	for child := 1; child < len(a.heap); child = 2*i + 1 {
 		if child+1 < len(a.heap) && a.heap[child+1].before(a.heap[child]) {
@@ -84,7 +84,8 @@ func (a *eventQueue) sink(x appointment) {
 		if !a.heap[child].before(x) {
 			break
 		}
-		a.heap[i], i = a.heap[child], child
+		a.heap[i] = a.heap[child]
+		i = child
 	}
 	a.heap[i] = x
 }

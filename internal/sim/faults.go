@@ -97,7 +97,7 @@ func (n *nemesis) restart(m *Machine) {
 	}
 }
 
-// stepAside is a planned restart, which may lose patience.
+// stepAside is a planned restart, which may time out.
 func (n *nemesis) stepAside() {
 	m := n.victim()
 	if !n.canRestart() || !m.Running() {
@@ -249,7 +249,8 @@ func (n *nemesis) bury(m *Machine) {
 	m.Crash()
 	n.mayAlarm(m)
 	n.tracef("%s is dead", m)
-	n.dead[m], n.unwanted[m] = true, true
+	n.dead[m] = true
+	n.unwanted[m] = true
 	n.disturb()
 	if n.rng.chance(0.5) {
 		n.later(n.rng.between(0, n.plan.Longest), func() { n.command(atlas.Command{Remove: m.Name}) })

@@ -22,10 +22,19 @@ func TestALastingFaultIsWorkedAround(t *testing.T) {
 			plan := small(seed)
 			plan.Settings = atlas.DefaultSettings()
 			plan.Resize([]int{4, 5, 5}[i%3], []int{3, 2, 3}[i%3])
-			plan.Faults, plan.RoughStart, plan.Length = nil, false, 2*time.Second
-			plan.Load.Operations, plan.Load.Streak, plan.Load.Keys, plan.Load.Width, plan.Load.Hot = 80, 0, 60, 2, 0
-			plan.Settings.Receipts, plan.Settings.ReplaceAfter, plan.Settings.RetireAfter = 5*time.Minute, 12*time.Second, time.Minute
-			plan.Handicap, plan.Regional = handicap.name, true
+			plan.Faults = nil
+			plan.RoughStart = false
+			plan.Length = 2 * time.Second
+			plan.Load.Operations = 80
+			plan.Load.Streak = 0
+			plan.Load.Keys = 60
+			plan.Load.Width = 2
+			plan.Load.Hot = 0
+			plan.Settings.Receipts = 5 * time.Minute
+			plan.Settings.ReplaceAfter = 12 * time.Second
+			plan.Settings.RetireAfter = time.Minute
+			plan.Handicap = handicap.name
+			plan.Regional = true
 			if result := Run(plan); result.Err != nil || result.Stall > plan.Settings.ReplaceAfter {
 				t.Errorf("the longest wait was %v; error: %v", result.Stall, result.Err)
 			}

@@ -11,9 +11,9 @@ import (
 	"github.com/halden-market/fletch/internal/sim/history"
 )
 
-// census has what clients know for certain about when keys existed, which is
+// knownKeys has what clients know for certain about when keys existed, which is
 // what a listing can be held to. A key that is not in it was never written.
-type census map[object.Key]*existence
+type knownKeys map[object.Key]*existence
 
 type existence struct {
 	since time.Duration // from then on it has always existed
@@ -22,7 +22,7 @@ type existence struct {
 
 func kept(key object.Key) bool { return strings.HasPrefix(string(key), keepPrefix) }
 
-func (c census) sent(op *object.Operation) {
+func (c knownKeys) sent(op *object.Operation) {
 	for _, key := range op.Keys[:op.Writes] {
 		if c[key] == nil {
 			c[key] = &existence{since: never, until: never}
@@ -30,7 +30,7 @@ func (c census) sent(op *object.Operation) {
 	}
 }
 
-func (c census) ran(r *history.Record) {
+func (c knownKeys) ran(r *history.Record) {
 	for i, version := range r.Outcome.Versions {
 		if key := r.Op.Keys[i]; version != 0 && kept(key) && c[key] != nil {
 			c[key].since = min(c[key].since, r.Answered)
@@ -38,18 +38,18 @@ func (c census) ran(r *history.Record) {
 	}
 }
 
-func (c census) vanished(key object.Key, at time.Duration) { c[key].until = at }
+func (c knownKeys) vanished(key object.Key, at time.Duration) { c[key].until = at }
 
-func (c census) keys() []object.Key { return slices.Sorted(maps.Keys(c)) }
+func (c knownKeys) keys() []object.Key { return slices.Sorted(maps.Keys(c)) }
 
-func (c census) without(keys map[object.Key]bool) census {
+func (c knownKeys) without(keys map[object.Key]bool) knownKeys {
 	rest := maps.Clone(c)
 	maps.DeleteFunc(rest, func(key object.Key, _ *existence) bool { return keys[key] })
 	return rest
 }
 
 // check judges a full listing that began at some time and has just ended.
-func (c census) check(prefix string, began time.Duration, listed []object.Key) {
+func (c knownKeys) check(prefix string, began time.Duration, listed []object.Key) {
 	for i, key := range listed {
 		switch known := c[key]; {
 		case i > 0 && key <= listed[i-1]:
@@ -80,11 +80,12 @@ func (cs *clients) list(prefix string) {
 				c.After(500*time.Millisecond, func() { fetch(after) })
 				return
 			}
-			if listed = append(listed, page.Keys...); page.Next != "" {
+			listed = append(listed, page.Keys...)
+			if page.Next != "" {
 				fetch(page.Next)
 				return
 			}
-			cs.census.without(c.witness.unproved).check(prefix, began, slices.DeleteFunc(listed, c.witness.isUnproved))
+			cs.knownKeys.without(c.checker.unproved).check(prefix, began, slices.DeleteFunc(listed, c.checker.isUnproved))
 			cs.busy--
 		})
 	}

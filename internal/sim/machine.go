@@ -93,7 +93,8 @@ func (m *Machine) RaiseSuspicion() {
 
 func (m *Machine) stop() {
 	p := m.process
-	m.process, m.joining = nil, false
+	m.process = nil
+	m.joining = false
 	if p != nil {
 		p.hangUp()
 	}
@@ -150,7 +151,8 @@ func (m *Machine) Pause() {
 func (m *Machine) Resume() {
 	if p := m.process; p != nil && p.paused {
 		m.cluster.tracef("resume %s", m)
-		p.paused, p.resumed = false, m.cluster.now
+		p.paused = false
+		p.resumed = m.cluster.now
 		p.wakeAt(m.cluster.now)
 	}
 }
@@ -187,13 +189,13 @@ func (m *Machine) joinRequest() atlas.JoinRequest {
 
 // apply asks one proxy after another to admit a new disk.
 func (m *Machine) apply(l *life) {
-	const patience, pause = 3 * time.Second, 100 * time.Millisecond
+	const timeout, pause = 3 * time.Second, 100 * time.Millisecond
 	wanted := func() bool { return m.joining && m.life == l }
 	if !wanted() {
 		return
 	}
 	who := m.joinRequest()
-	m.cluster.anyRunning().Command(atlas.Command{Join: &who}, patience, func(v node.CommandResult) {
+	m.cluster.anyRunning().Command(atlas.Command{Join: &who}, timeout, func(v node.CommandResult) {
 		switch {
 		case !wanted():
 		case v.Status != object.Succeeded:
@@ -209,7 +211,8 @@ func (m *Machine) apply(l *life) {
 func (m *Machine) admit(a *atlas.Atlas) {
 	m.cluster.learn(a)
 	m.cluster.tracef("%s is proxy %d", m, m.life.id)
-	m.life.disk, m.joining = newDisk(a), false
+	m.life.disk = newDisk(a)
+	m.joining = false
 	m.launch()
 }
 
@@ -221,7 +224,7 @@ func (c *Cluster) newLife(m *Machine) *life {
 
 // learn notes an atlas that some proxy has, and the identities in it.
 func (c *Cluster) learn(a *atlas.Atlas) {
-	c.witness.planned(a)
+	c.checker.planned(a)
 	if c.atlas != nil && a.Version <= c.atlas.Version {
 		return
 	}

@@ -17,8 +17,8 @@ func (m *Machine) SetMemory(bytes int) {
 	}
 }
 
-// famine is a stretch of time in which every proxy's memory is full.
-type famine struct{ from, to time.Duration }
+// memoryShortage is a stretch of time in which every proxy's memory is full.
+type memoryShortage struct{ from, to time.Duration }
 
 // squeeze keeps changing the machines' memory until the storm is over: a machine's
 // to about what it uses, and once everybody's to nothing.
@@ -26,7 +26,7 @@ func (t *trial) squeeze() {
 	d := newRng(t.plan.Seed, squeezeStream)
 	end := t.now + t.plan.Length
 	from := t.now + d.between(0, t.plan.Length)
-	t.famine = famine{from, min(from+d.between(time.Second, 4*time.Second), end)}
+	t.memoryShortage = memoryShortage{from, min(from+d.between(time.Second, 4*time.Second), end)}
 	setAll := func(at time.Duration, bytes int) {
 		t.After(at-t.now, func() {
 			t.memory = bytes
@@ -36,7 +36,7 @@ func (t *trial) squeeze() {
 		})
 	}
 	setAll(from, 1)
-	setAll(t.famine.to, 0)
+	setAll(t.memoryShortage.to, 0)
 	setAll(end, 0)
 	for range d.count(2, 20) {
 		t.After(d.between(0, t.plan.Length-time.Millisecond), func() {
@@ -48,8 +48,8 @@ func (t *trial) squeeze() {
 	}
 }
 
-// judge insists that nothing is born and runs within a famine, unless it deletes a value or shrinks one.
-func (f famine) judge(e *clientOp, outcome object.Outcome, now time.Duration, shrank map[written]bool) {
+// judge checks that no operation both starts and runs within a shortage, unless it deletes a value or shrinks one.
+func (f memoryShortage) judge(e *clientOp, outcome object.Outcome, now time.Duration, shrank map[written]bool) {
 	deletes := e.Op.Txn != nil && slices.ContainsFunc(e.Op.Txn.Put, func(p object.Put) bool { return len(p.Value) == 0 })
 	shrinks := false
 	for i, version := range outcome.Versions {
@@ -60,7 +60,7 @@ func (f famine) judge(e *clientOp, outcome object.Outcome, now time.Duration, sh
 	}
 }
 
-// mustBeCounted insists that a replica's running count of its bytes is what counting afresh gives.
+// mustBeCounted checks that a replica's running count of its bytes is what counting afresh gives.
 func mustBeCounted(state *shelf.State) {
 	fresh, err := shelf.Restore(state.ID, state.Snapshot().Bytes())
 	if err != nil || fresh.Size() != state.Size() {

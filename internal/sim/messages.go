@@ -163,6 +163,6 @@ func (n *nemesis) withholdAtlas() {
 
 // cutRegion lasts about as long as the atlas's leader waits before it replaces voters.
 func (n *nemesis) cutRegion() {
-	patience := n.plan.Settings.ReplaceAfter
-	n.hold(n.rng.between(patience*2/3, patience+6*time.Second), n.Isolate(n.In(n.victim().Region)...))
+	replaceAfter := n.plan.Settings.ReplaceAfter
+	n.hold(n.rng.between(replaceAfter*2/3, replaceAfter+6*time.Second), n.Isolate(n.In(n.victim().Region)...))
 }

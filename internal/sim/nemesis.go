@@ -13,7 +13,7 @@ import (
 //
 //   - Whatever is only stopped or cut off comes back.
 //   - One disk may be lost or stale at a time, amid any other faults. The next
-//     waits until a survey finds the cluster whole again.
+//     waits until the status finds the cluster whole again.
 //   - A whole cluster may lose a region or any two proxies for good. Until it is
 //     whole again nothing else restarts, because three replicas of five are a
 //     quorum only while all three are sure of their disks.
@@ -32,7 +32,7 @@ type nemesis struct {
 
 	damage    damage
 	disturbed time.Duration // when a process last stopped or started, or a member came or went
-	whole     bool          // a survey has been settled since
+	whole     bool          // the status has said "settled" since then
 	owed      int           // restarts that stuck disks will need
 	unwanted  map[*Machine]bool
 	dead      map[*Machine]bool
@@ -126,7 +126,7 @@ func (n *nemesis) stop() {
 
 func (n *nemesis) disturb() { n.disturbed, n.whole = n.now, false }
 
-// inspect keeps asking whether the cluster is whole. A survey is made of
+// inspect keeps asking whether the cluster is whole. The status is made of
 // reports, so it is believed only when those from before the last disturbance
 // are long out of date.
 func (n *nemesis) inspect() {
@@ -139,7 +139,8 @@ func (n *nemesis) inspect() {
 	n.anyRunning().Status(time.Second, func(s *atlas.ClusterStatus) {
 		if s != nil && s.Settled && n.disturbed < asked && !n.whole {
 			n.tracef("the cluster is whole")
-			n.whole, n.damage = true, unharmed
+			n.whole = true
+			n.damage = unharmed
 		}
 	})
 }
@@ -178,7 +179,8 @@ func (n *nemesis) canSpare(machines ...*Machine) bool {
 		if m.ID() == 0 || n.unwanted[m] || slices.Contains(machines, m) {
 			continue
 		}
-		if inRegion[m.Region]++; inRegion[m.Region] <= replicas/2 {
+		inRegion[m.Region]++
+		if inRegion[m.Region] <= replicas/2 {
 			seats++
 		}
 	}

@@ -97,9 +97,9 @@ func Kind(m wire.Message) string { return reflect.TypeOf(m).Elem().String() }
 
 func (c *Cluster) send(p *process, id object.ProxyID, m wire.Message) {
 	c.messages++
-	c.witness.sent(m)
+	c.checker.sent(m)
 	if report, ok := m.(*atlas.Report); ok {
-		c.witness.reported(report, c.atlas)
+		c.checker.reported(report, c.atlas)
 	}
 	to := c.lifeOf(id)
 	if to == nil || to == p.life || !reachable(p.atlas, id) {
@@ -179,7 +179,7 @@ func (c *Cluster) deliver(e event) {
 	p.accept(input{from: e.from.id, message: e.decoded()})
 }
 
-// inquire does what package link does on hearing from a stranger: it believes
+// inquire does what package transport does on hearing from a stranger: it believes
 // nothing, but asks a proxy that it knows for a newer atlas.
 func (p *process) inquire() {
 	if p.inquiring {

@@ -66,7 +66,7 @@ func (t *trial) rebuild() error {
 	return nil
 }
 
-// confirmLater gives the operator's word for a disk, at once or when the faults have
+// confirmLater has the operator confirm a disk, at once or when the faults have
 // stopped. It is true: no disk is rolled back during a disaster.
 func (n *nemesis) confirmLater(m *Machine) {
 	p := m.process
@@ -170,7 +170,7 @@ func (n *nemesis) replace() {
 	})
 }
 
-// checkSuccessors insists that no command for a proxy has hit a later one of the same name.
+// checkSuccessors checks that no command for a proxy has hit a later one of the same name.
 func (t *trial) checkSuccessors() error {
 	n := t.nemesis
 	for _, l := range n.operator.successors {

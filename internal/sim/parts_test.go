@@ -79,7 +79,7 @@ func TestAnEntryMustBeOnAMajorityOfDisksInTwoRegions(t *testing.T) {
 		"one disk twice": {[]*life{a, a, abroad}, true},
 		"one region":     {[]*life{a, b, c}, true},
 	} {
-		w := newWitness()
+		w := newChecker()
 		w.fewest[1] = 5
 		data, _ := shelf.Entry{}.MarshalMsg(nil)
 		for _, on := range want.disks {
@@ -93,7 +93,7 @@ func TestAnEntryMustBeOnAMajorityOfDisksInTwoRegions(t *testing.T) {
 }
 
 func TestListingsAreHeldToWhatIsCertain(t *testing.T) {
-	known := census{
+	known := knownKeys{
 		"keep/a": {since: 1, until: never},
 		"keep/b": {since: 9, until: never},
 		"once/c": {since: never, until: 2},

@@ -24,7 +24,7 @@ type Plan struct {
 	First Fault
 	// Restarts lets proxies restart during a disaster.
 	Restarts bool
-	// RoughStart has crashes and a bad network while the cluster is founded, too.
+	// RoughStart has crashes and a bad network while the cluster bootstraps, too.
 	RoughStart bool
 	// Handicap, if set, strikes one proxy for good afterwards, or with Regional its whole region.
 	Handicap Handicap
@@ -44,7 +44,7 @@ type Load struct {
 	// Streak is a number of further writes, close together, with one first key:
 	// enough to make its receipts spill.
 	Streak int
-	// Rush is a number of writes to one key within rushTime: enough to have it rationed.
+	// Rush is a number of writes to one key within rushTime: enough to have it throttled.
 	Rush int
 	// Impatient clients make one attempt, which puts a refusal to the test. Twins
 	// go to two proxies at once. Echoes are sent again long after their answer.
@@ -104,7 +104,10 @@ func Draw(seed uint64) Plan {
 		p.replaceProxies(d)
 	case n < 13:
 		p.Load.Padding = object.MaxValueBytes/2 - 20
-		p.Load.Operations, p.Load.Streak, p.Load.Rush, p.Load.Bystanders = 100, 0, 0, 0
+		p.Load.Operations = 100
+		p.Load.Streak = 0
+		p.Load.Rush = 0
+		p.Load.Bystanders = 0
 	}
 	if p.Load.Streak+p.Load.Rush > 0 {
 		p.Load.Bystanders /= 10
@@ -145,11 +148,12 @@ func (p *Plan) replaceProxies(d rng) {
 	p.Longest = 3 * time.Second
 }
 
-// huntCouriers adds to a plan whose cluster uses couriers. Its other faults stay as frequent.
+// huntCouriers adds to a plan whose cluster uses couriers. The plan's other faults keep their frequency.
 func (p *Plan) huntCouriers(d rng) {
 	p.Load.Chasers = pick(d, 0, 0.2, 0.6)
 	if others := len(p.Faults); others > 0 && d.chance(0.6) {
-		p.Faults, p.Gap = append(p.Faults, slices.Repeat([]Fault{"waylay"}, others)...), p.Gap/2
+		p.Faults = append(p.Faults, slices.Repeat([]Fault{"waylay"}, others)...)
+		p.Gap = p.Gap / 2
 	}
 }
 
@@ -209,8 +213,8 @@ func drawLoad(d rng) Load {
 	return l
 }
 
-// drawFaults leaves out most kinds, so that each of the others gets its turn in
-// depth, and now and then all of them.
+// drawFaults leaves out most kinds, so that the rest are tested in depth.
+// Now and then it leaves out all of them.
 func drawFaults(d rng) []Fault {
 	var faults []Fault
 	share := pick(d, 0.15, 0.15, 0.3, 0.3, 0.6, 1)

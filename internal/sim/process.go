@@ -26,16 +26,16 @@ type process struct {
 	started, origin time.Duration
 	drift           int64
 
-	inbox     []input
-	requests  []*request // clients' connections that await an answer
-	inquiring bool       // it is about to ask for a newer atlas
-	paused    bool
-	resumed   time.Duration // when the latest pause ended
-	busyUntil time.Duration // when the latest round ends
-	lag       time.Duration // how long that round takes for its inputs
-	alarm     time.Duration // when the next round begins; never if none is planned
-	ring      func()        // the action of an alarm
-	restless  int           // rounds in a row after which the core wanted another at once
+	inbox      []input
+	requests   []*request // clients' connections that await an answer
+	inquiring  bool       // it is about to ask for a newer atlas
+	paused     bool
+	resumed    time.Duration // when the latest pause ended
+	busyUntil  time.Duration // when the latest round ends
+	lag        time.Duration // how long that round takes for its inputs
+	alarm      time.Duration // when the next round begins; never if none is planned
+	ring       func()        // the action of an alarm
+	busyRounds int           // rounds in a row after which the core wanted another at once
 }
 
 // input is a message, a client's call, or else the end of a sync.
@@ -49,8 +49,8 @@ type input struct {
 const (
 	never    = time.Duration(1 << 62)
 	maxDrift = 200 // millionths: twice what a poor crystal does
-	// A core that is restless for this many rounds would burn a real processor.
-	maxRestless = 10_000
+	// A core that asks for this many rounds in a row would burn a real processor.
+	maxBusyRounds = 10_000
 	// longestRound is long enough to count as overload, and too short to cost a lease.
 	longestRound = 50 * time.Millisecond
 )
@@ -80,7 +80,8 @@ func (m *Machine) launch() {
 	if err != nil {
 		violate("%s cannot start: %v", m, err)
 	}
-	p.core, m.process = core, p
+	p.core = core
+	m.process = p
 	p.wakeAt(c.now)
 	p.exitOnceGone()
 }
@@ -126,7 +127,8 @@ func (p *process) accept(in input) {
 }
 
 func (p *process) wakeAt(at time.Duration) {
-	if at = max(at, p.busyUntil, p.cluster.now); at < p.alarm || p.alarm < p.cluster.now {
+	at = max(at, p.busyUntil, p.cluster.now)
+	if at < p.alarm || p.alarm < p.cluster.now {
 		p.alarm = at
 		p.cluster.eventQueue.add(at, event{action: p.ring})
 	}
@@ -176,9 +178,12 @@ func (p *process) feed(in input) {
 // sleep sets the alarm for d ahead on the process's own clock.
 func (p *process) sleep(d time.Duration, idle bool) {
 	if d > 0 || !idle {
-		p.restless = 0
-	} else if p.restless++; p.restless > maxRestless {
-		violate("%s never rests", p.machine)
+		p.busyRounds = 0
+	} else {
+		p.busyRounds++
+		if p.busyRounds > maxBusyRounds {
+			violate("%s never rests", p.machine)
+		}
 	}
 	d = min(d, time.Hour)
 	// Like a real timer it rings a little late, at a tick of its own. That also

@@ -14,9 +14,9 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// mishap is a story in which the shelf of osaka-1 is lost. Every write pulls its
+// lostShelf is a story in which the shelf of osaka-1 is lost. Every write pulls its
 // objects to its own proxy, so the story decides where they are.
-type mishap struct {
+type lostShelf struct {
 	*Cluster
 	t      *testing.T
 	shelf  object.ShelfID
@@ -25,7 +25,7 @@ type mishap struct {
 	bystander string
 }
 
-func newMishap(t *testing.T, seed uint64) *mishap {
+func newLostShelf(t *testing.T, seed uint64) *lostShelf {
 	t.Parallel()
 	settings := atlas.DefaultSettings()
 	settings.Placement = atlas.Pull
@@ -33,7 +33,7 @@ func newMishap(t *testing.T, seed uint64) *mishap {
 	if err != nil {
 		t.Fatal(err)
 	}
-	m := &mishap{Cluster: c, t: t, shelf: c.atlas.Proxy(c.Machine("osaka-1").ID()).Shelf}
+	m := &lostShelf{Cluster: c, t: t, shelf: c.atlas.Proxy(c.Machine("osaka-1").ID()).Shelf}
 	for _, id := range c.atlas.Shelf(m.shelf).Voters {
 		m.voters = append(m.voters, c.MachineOf(id))
 	}
@@ -43,28 +43,28 @@ func newMishap(t *testing.T, seed uint64) *mishap {
 	return m
 }
 
-func (m *mishap) insist(holds bool, format string, args ...any) {
+func (m *lostShelf) require(holds bool, format string, args ...any) {
 	m.t.Helper()
 	if !holds {
 		m.t.Fatalf(format, args...)
 	}
 }
 
-func (m *mishap) put(at string, key object.Key, value string) object.Version {
+func (m *lostShelf) put(at string, key object.Key, value string) object.Version {
 	m.t.Helper()
 	outcome := m.Put(at, key, value).Outcome
-	m.insist(outcome.Status == object.Succeeded, "writing %s: %s", key, brief(outcome))
+	m.require(outcome.Status == object.Succeeded, "writing %s: %s", key, brief(outcome))
 	return outcome.Versions[0]
 }
 
-func (m *mishap) expect(at string, key object.Key, value string) {
+func (m *lostShelf) expect(at string, key object.Key, value string) {
 	m.t.Helper()
 	outcome := m.Get(at, key).Outcome
-	m.insist(outcome.Status == object.Succeeded && string(outcome.Got[0].JSON) == value, "%s should be %.20q: %.200s", key, value, brief(outcome))
+	m.require(outcome.Status == object.Succeeded && string(outcome.Got[0].JSON) == value, "%s should be %.20q: %.200s", key, value, brief(outcome))
 }
 
 // keyIn makes up a key whose bucket is on the shelf, or is not.
-func (m *mishap) keyIn(prefix string, onShelf bool) object.Key {
+func (m *lostShelf) keyIn(prefix string, onShelf bool) object.Key {
 	for view, n := atlas.NewView(m.atlas), 0; ; n++ {
 		key := object.Key(fmt.Sprintf("%s%d", prefix, n))
 		if at := m.atlas.Shelf(view.BucketShelf(key.Bucket())); at.ID == m.shelf && onShelf || !onShelf && m.MachineOf(at.Home).Region == "virginia" {
@@ -79,41 +79,41 @@ func crashAll(machines []*Machine) {
 	}
 }
 
-// giveUp waits for the shelf to be stranded, and gives the word for all that are. It
-// swears that their voters have stopped only where Fletch cannot fence them.
-func (m *mishap) giveUp() {
+// declareLost waits for the shelf to be stranded, and orders the recovery of all that are. It
+// assumes that their voters have stopped only where Fletch cannot fence them.
+func (m *lostShelf) declareLost() {
 	m.t.Helper()
-	m.insist(m.Until(time.Minute, func() bool { return m.atlas.Shelf(m.shelf).Stranded }), "shelf %d is not stranded; its voters are %v and the atlas's %v", m.shelf, m.atlas.Members(m.shelf), m.atlas.Voters)
+	m.require(m.Until(time.Minute, func() bool { return m.atlas.Shelf(m.shelf).Stranded }), "shelf %d is not stranded; its voters are %v and the atlas's %v", m.shelf, m.atlas.Members(m.shelf), m.atlas.Voters)
 	m.Advance(2 * time.Second)
 	for _, s := range m.atlas.Shelves {
 		if s.Stranded {
-			verdict := m.Command(m.bystander, atlas.Command{Recover: s.ID, AssumeStopped: !m.atlas.CanFence(&s)})
-			m.insist(verdict.Status == object.Succeeded, "recovering shelf %d: %s", s.ID, verdict.Detail)
+			result := m.Command(m.bystander, atlas.Command{Recover: s.ID, AssumeStopped: !m.atlas.CanFence(&s)})
+			m.require(result.Status == object.Succeeded, "recovering shelf %d: %s", s.ID, result.Detail)
 		}
 	}
 }
 
-func (m *mishap) findings() *atlas.RecoveryReport {
+func (m *lostShelf) recoveryReport() *atlas.RecoveryReport {
 	m.t.Helper()
-	m.insist(m.Until(settleLimit, func() bool { return !m.atlas.Shelf(m.shelf).Recovering() }), "the recovery does not end: %v", m.unsettled())
+	m.require(m.Until(settleLimit, func() bool { return !m.atlas.Shelf(m.shelf).Recovering() }), "the recovery does not end: %v", m.unsettled())
 	return m.atlas.Shelf(m.atlas.Shelf(m.shelf).Successor).Recovery
 }
 
-func (m *mishap) end() {
+func (m *lostShelf) end() {
 	m.t.Helper()
-	m.insist(m.Settle(settleLimit) == nil, "%v", m.unsettled())
-	m.insist(m.Until(settleLimit, func() bool { return m.witness.audit(m.atlas) == nil }), "%v", m.witness.audit(m.atlas))
+	m.require(m.Settle(settleLimit) == nil, "%v", m.unsettled())
+	m.require(m.Until(settleLimit, func() bool { return m.checker.audit(m.atlas) == nil }), "%v", m.checker.audit(m.atlas))
 }
 
 func TestRecoveryNeedsAStrandedShelfAndTheWord(t *testing.T) {
-	m := newMishap(t, 1)
+	m := newLostShelf(t, 1)
 	m.put("osaka-1", "a", "1")
 	for _, id := range []object.ShelfID{m.shelf, 999} {
-		m.insist(m.Command(m.bystander, atlas.Command{Recover: id}).Status == object.Invalid, "shelf %d was given up", id)
+		m.require(m.Command(m.bystander, atlas.Command{Recover: id}).Status == object.Invalid, "shelf %d was given up", id)
 	}
 	crashAll(m.voters[:3])
 	m.Advance(2 * m.atlas.Settings.RetireAfter)
-	m.insist(m.atlas.RecoveryEpoch() == 0 && m.Get(m.bystander, "a").Outcome.Status.Refused(), "the shelf was recovered unasked")
+	m.require(m.atlas.RecoveryEpoch() == 0 && m.Get(m.bystander, "a").Outcome.Status.Refused(), "the shelf was recovered unasked")
 	for _, voter := range m.voters {
 		voter.Restart()
 	}
@@ -122,24 +122,24 @@ func TestRecoveryNeedsAStrandedShelfAndTheWord(t *testing.T) {
 }
 
 func TestRecoveryUsesTheWholeLogOfTheBestSurvivor(t *testing.T) {
-	m := newMishap(t, 2)
+	m := newLostShelf(t, 2)
 	m.put("osaka-1", "a", "1")
 	m.Advance(time.Second)
 	m.Cut(m.voters[:1], m.voters[3:4])
 	acknowledged, unsent := m.Write(map[object.Key]string{"a": "2"}), m.Write(map[object.Key]string{"a": "3"})
 	heal := m.Cut(m.voters[:1], m.voters[2:3]) // so that the last voter must have it, and hears of no commit
 	first := m.Do("osaka-1", acknowledged).Outcome
-	m.insist(first.Status == object.Succeeded, "%s", brief(first))
+	m.require(first.Status == object.Succeeded, "%s", brief(first))
 	crashAll(m.voters[:3])
 	heal()
-	m.giveUp()
+	m.declareLost()
 
-	found := m.findings()
-	m.insist(slices.Equal(found.Revived.Keys, []object.Key{"a"}) && found.Lost.Count == 0 && found.Buckets > 0, "%s", brief(found))
-	m.insist(slices.Contains(found.Sources, atlas.Source{Shelf: m.shelf, Survivor: m.voters[4].ID(), Term: 2, Index: m.witness.log(m.shelf).last}), "%s", brief(found))
+	found := m.recoveryReport()
+	m.require(slices.Equal(found.Revived.Keys, []object.Key{"a"}) && found.Lost.Count == 0 && found.Buckets > 0, "%s", brief(found))
+	m.require(slices.Contains(found.Sources, atlas.Source{Shelf: m.shelf, Survivor: m.voters[4].ID(), Term: 2, Index: m.checker.log(m.shelf).last}), "%s", brief(found))
 	again := m.Do(m.bystander, acknowledged).Outcome
-	m.insist(slices.Equal(again.Versions, first.Versions), "a repeat got %s", brief(again))
-	m.insist(m.Do(m.bystander, unsent).Outcome.Status == object.TooOld, "an ID from before the recovery ran")
+	m.require(slices.Equal(again.Versions, first.Versions), "a repeat got %s", brief(again))
+	m.require(m.Do(m.bystander, unsent).Outcome.Status == object.TooOld, "an ID from before the recovery ran")
 	m.expect(m.bystander, "a", "2")
 	m.end()
 }
@@ -147,7 +147,7 @@ func TestRecoveryUsesTheWholeLogOfTheBestSurvivor(t *testing.T) {
 func TestRecoveryFromAStaleSurvivorOrNone(t *testing.T) {
 	for _, survivors := range []int{1, 0} {
 		t.Run(fmt.Sprint(survivors), func(t *testing.T) {
-			m := newMishap(t, 3)
+			m := newLostShelf(t, 3)
 			stayed, left, toured, moved := m.keyIn("stayed", false), m.keyIn("left", false), m.keyIn("toured", false), m.keyIn("moved", true)
 			unheard := m.keyIn("unheard", true)
 			for _, key := range []object.Key{stayed, left, toured, moved} {
@@ -161,20 +161,21 @@ func TestRecoveryFromAStaleSurvivorOrNone(t *testing.T) {
 				m.put("frankfurt-1", key, "2")
 			}
 			m.put("osaka-1", toured, "3")
-			m.Advance(300 * time.Millisecond) // parcels are forgotten, and notes not yet filed
+			m.Advance(300 * time.Millisecond) // parcels are forgotten, and the directory is not yet updated
 			crashAll(m.voters[:5-survivors])
-			m.giveUp()
+			m.declareLost()
 
-			found, revived, lost := m.findings(), []object.Key{stayed}, []object.Key{toured}
+			found, revived, lost := m.recoveryReport(), []object.Key{stayed}, []object.Key{toured}
 			if survivors == 0 {
-				revived, lost = nil, []object.Key{stayed, toured}
+				revived = nil
+				lost = []object.Key{stayed, toured}
 			}
-			m.insist(slices.Equal(found.Revived.Keys, revived) && slices.Equal(found.Lost.Keys, lost), "%s", brief(found))
+			m.require(slices.Equal(found.Revived.Keys, revived) && slices.Equal(found.Lost.Keys, lost), "%s", brief(found))
 			for key, value := range map[object.Key]string{stayed: strings.Repeat("1", survivors), left: "2", moved: "2", toured: "", unheard: ""} {
 				m.expect("virginia-2", key, value)
 			}
 			for _, key := range []object.Key{stayed, toured, unheard} {
-				m.insist(m.put(m.bystander, key, "4") > last+1000, "a version of %s may have been seen before", key)
+				m.require(m.put(m.bystander, key, "4") > last+1000, "a version of %s may have been seen before", key)
 			}
 			m.end()
 		})
@@ -183,24 +184,24 @@ func TestRecoveryFromAStaleSurvivorOrNone(t *testing.T) {
 
 // A bucket that has heard of a move whose parcel never arrived shows no sign of the lost shelf.
 func TestRecoveryFindsAnObjectThatWasLostInTheOutbox(t *testing.T) {
-	m := newMishap(t, 4)
+	m := newLostShelf(t, 4)
 	key := m.keyIn("a", false)
 	m.put("osaka-1", key, "1")
 	m.Watch(func(from, _ *Machine, message wire.Message) bool {
 		_, parcel := message.(*wire.Parcel)
 		return !parcel || from != m.voters[0]
 	})
-	m.insist(!m.Put("frankfurt-1", key, "2").Outcome.Status.Ran(), "the parcel got through")
+	m.require(!m.Put("frankfurt-1", key, "2").Outcome.Status.Ran(), "the parcel got through")
 	crashAll(m.voters)
-	m.giveUp()
-	m.insist(slices.Equal(m.findings().Lost.Keys, []object.Key{key}), "%s", brief(m.findings()))
+	m.declareLost()
+	m.require(slices.Equal(m.recoveryReport().Lost.Keys, []object.Key{key}), "%s", brief(m.recoveryReport()))
 	m.expect(m.bystander, key, "")
 	m.end()
 }
 
 // The giver's log still has the object, and only the lost shelf knew that it went on.
 func TestRecoveryLeavesNoCopyWithAnExpressGiver(t *testing.T) {
-	m := newMishap(t, 5)
+	m := newLostShelf(t, 5)
 	giver := m.Machine(m.bystander)
 	neighbour := m.atlas.Proxy(giver.ID()).Shelf
 	m.bystander = "virginia-2"
@@ -216,7 +217,7 @@ func TestRecoveryLeavesNoCopyWithAnExpressGiver(t *testing.T) {
 	})
 	m.put("osaka-1", "a", "2")
 	m.put("tokyo-1", "a", "3")
-	m.insist(m.witness.log(neighbour).state.Objects["a"] != nil, "the give has committed")
+	m.require(m.checker.log(neighbour).state.Objects["a"] != nil, "the give has committed")
 	// Neighbours share voters. Those die last, or the giver would simply be stranded too.
 	var own, shared []*Machine
 	for _, voter := range m.voters {
@@ -229,11 +230,11 @@ func TestRecoveryLeavesNoCopyWithAnExpressGiver(t *testing.T) {
 	crashAll(append(slices.Concat(own, shared)[:3], giver))
 	m.Until(time.Minute, func() bool { return m.atlas.Shelf(m.shelf).Stranded })
 	m.Advance(5 * time.Second)
-	m.insist(!m.atlas.Shelf(neighbour).Stranded, "the giver has lost its own majority")
-	m.giveUp()
+	m.require(!m.atlas.Shelf(neighbour).Stranded, "the giver has lost its own majority")
+	m.declareLost()
 
-	found := m.findings()
-	m.insist(found.Covers(neighbour) && slices.Equal(found.Revived.Keys, []object.Key{"b"}), "%s", brief(found))
+	found := m.recoveryReport()
+	m.require(found.Covers(neighbour) && slices.Equal(found.Revived.Keys, []object.Key{"b"}), "%s", brief(found))
 	for _, machine := range m.where((*Machine).Running) {
 		m.expect(machine.Name, "a", "3")
 	}
@@ -242,8 +243,8 @@ func TestRecoveryLeavesNoCopyWithAnExpressGiver(t *testing.T) {
 }
 
 // A shelf that has passed an object on by express expects its parcel, and cannot retire before.
-func TestRecoveryWaivesAParcelThatWillNeverCome(t *testing.T) {
-	m := newMishap(t, 7)
+func TestRecoveryStopsExpectingAParcelThatWillNeverCome(t *testing.T) {
+	m := newLostShelf(t, 7)
 	stop := m.Machine("frankfurt-2")
 	via := m.atlas.Proxy(stop.ID()).Shelf
 	m.put(stop.Name, "b", "1")
@@ -258,9 +259,9 @@ func TestRecoveryWaivesAParcelThatWillNeverCome(t *testing.T) {
 	m.put("frankfurt-3", "a", "2")
 	crashAll(append(m.voters[:3:3], stop))
 	m.Advance(5 * time.Second)
-	m.insist(len(m.witness.log(via).state.Passed) == 1, "nothing has passed")
-	m.giveUp()
-	m.insist(m.findings().Revived.Count == 0 && len(m.witness.log(via).state.Passed) == 0, "%s", brief(m.findings()))
+	m.require(len(m.checker.log(via).state.Passed) == 1, "nothing has passed")
+	m.declareLost()
+	m.require(m.recoveryReport().Revived.Count == 0 && len(m.checker.log(via).state.Passed) == 0, "%s", brief(m.recoveryReport()))
 	m.expect(m.bystander, "a", "2")
 	m.end()
 }
@@ -278,7 +279,7 @@ func TestRecoverySeesObjectsThatKeepMoving(t *testing.T) {
 }
 
 func keepMoving(t *testing.T, dawdles func(now, lostAt time.Duration) bool) {
-	m := newMishap(t, 8)
+	m := newLostShelf(t, 8)
 	var keys []object.Key
 	for n := range 12 {
 		keys = append(keys, m.keyIn(fmt.Sprintf("k%d-", n), false))
@@ -291,10 +292,10 @@ func keepMoving(t *testing.T, dawdles func(now, lostAt time.Duration) bool) {
 	}
 	m.Advance(3 * time.Second)
 	crashAll(m.voters[:4])
-	restless := true
+	moving := true
 	var move func(key object.Key)
 	move = func(key object.Key) {
-		if restless {
+		if moving {
 			at := pick(m.rng, m.In(pick(m.rng, "frankfurt", "virginia"))...)
 			at.Submit(m.Write(map[object.Key]string{key: "2"}), time.Second, func(node.Answer) { move(key) })
 		}
@@ -312,15 +313,15 @@ func keepMoving(t *testing.T, dawdles func(now, lostAt time.Duration) bool) {
 		parcel, ok := message.(*wire.Parcel)
 		return !ok || parcel.Parcel.Giver != m.atlas.Proxy(m.Machine("virginia-1").ID()).Shelf || !dawdles(m.now, lostAt)
 	})
-	m.giveUp()
-	found := m.findings()
-	restless = false
-	m.insist(found.Revived.Count+found.Lost.Count == 0, "%s", brief(found))
+	m.declareLost()
+	found := m.recoveryReport()
+	moving = false
+	m.require(found.Revived.Count+found.Lost.Count == 0, "%s", brief(found))
 	m.end()
 }
 
 func TestRecoveryShutsOutAMajorityThatWasOnlyCutOff(t *testing.T) {
-	m := newMishap(t, 6)
+	m := newLostShelf(t, 6)
 	m.put("osaka-1", "a", "1")
 	m.put("osaka-1", "b", "1")
 	m.Advance(time.Second)
@@ -337,8 +338,8 @@ func TestRecoveryShutsOutAMajorityThatWasOnlyCutOff(t *testing.T) {
 		m.Inject(taker, m.voters[0], &wire.Want{Route: wire.Route{Key: key}, Taker: m.atlas.Proxy(taker.ID()).Shelf, Age: wire.Age{ID: m.NewID(), Origin: 1}})
 	}
 	want("a")
-	m.giveUp()
-	m.findings()
+	m.declareLost()
+	m.recoveryReport()
 	m.put(m.bystander, "a", "2")
 	m.put(m.bystander, "b", "2")
 
@@ -350,11 +351,11 @@ func TestRecoveryShutsOutAMajorityThatWasOnlyCutOff(t *testing.T) {
 	})
 	heal()
 	m.Advance(2 * time.Second)
-	m.insist(len(offers) > 0, "the old shelf offered nothing")
+	m.require(len(offers) > 0, "the old shelf offered nothing")
 	m.Inject(m.voters[0], taker, offers[0])
 	want("b")
 	m.Advance(3 * time.Second)
-	m.insist(!slices.ContainsFunc(offers, func(o *wire.Parcel) bool { return slices.Contains(o.Parcel.Keys(), "b") }), "the old shelf still gives")
+	m.require(!slices.ContainsFunc(offers, func(o *wire.Parcel) bool { return slices.Contains(o.Parcel.Keys(), "b") }), "the old shelf still gives")
 	m.expect("frankfurt-1", "a", "2")
 	m.expect("frankfurt-1", "b", "2")
 
@@ -363,17 +364,17 @@ func TestRecoveryShutsOutAMajorityThatWasOnlyCutOff(t *testing.T) {
 	for _, machine := range m.machines {
 		m.expect(machine.Name, "a", "2")
 		m.expect(machine.Name, "b", "2")
-		m.insist(!slices.ContainsFunc(machine.life.disk.load(), func(s replica.Saved) bool { return object.ShelfID(s.Group) == m.shelf }), "%s still has a replica", machine)
+		m.require(!slices.ContainsFunc(machine.life.disk.load(), func(s replica.Saved) bool { return object.ShelfID(s.Group) == m.shelf }), "%s still has a replica", machine)
 	}
 }
 
-// TestRecoveryOutlivesItsLeaders strikes when the verdict, which takes several
+// TestRecoveryOutlivesItsLeaders strikes when the recovery plan, which takes several
 // entries, is half made, or at some message before that.
 func TestRecoveryOutlivesItsLeaders(t *testing.T) {
 	value := `"` + strings.Repeat("x", 60_000) + `"`
-	for i, victim := range []string{"heir", "heir", "steward", "steward", "all of the heir", "all of the heir"} {
+	for i, victim := range []string{"successor", "successor", "controller", "controller", "all of the successor", "all of the successor"} {
 		t.Run(fmt.Sprint(victim, " ", i%2), func(t *testing.T) {
-			m := newMishap(t, uint64(10+i))
+			m := newLostShelf(t, uint64(10+i))
 			var keys []object.Key
 			for n := range 16 {
 				keys = append(keys, m.keyIn(fmt.Sprintf("k%02d-", n), n%2 == 0))
@@ -381,22 +382,22 @@ func TestRecoveryOutlivesItsLeaders(t *testing.T) {
 			}
 			m.Advance(time.Second)
 			crashAll(m.voters[:3])
-			m.giveUp()
-			testimonies, controller := 0, m.MachineOf(m.Status(m.bystander).Leader)
+			m.declareLost()
+			pages, controller := 0, m.MachineOf(m.Status(m.bystander).Leader)
 			m.Watch(func(_, _ *Machine, message wire.Message) bool {
 				if page, ok := message.(*wire.InventoryPage); ok && page.Round.Number == 2 {
-					testimonies++
+					pages++
 				}
 				return true
 			})
-			m.insist(m.Until(settleLimit, func() bool { return i%2 == 0 && testimonies > 5 || len(m.witness.unproved) > 0 }), "nothing happens")
-			m.insist(!m.witness.void[m.shelf], "it is over already")
+			m.require(m.Until(settleLimit, func() bool { return i%2 == 0 && pages > 5 || len(m.checker.unproved) > 0 }), "nothing happens")
+			m.require(!m.checker.void[m.shelf], "it is over already")
 
 			switch successor := m.atlas.Shelf(m.atlas.Shelf(m.shelf).Successor); victim {
-			case "heir":
+			case "successor":
 				m.MachineOf(successor.Home).Pause()
 				m.After(5*time.Second, m.MachineOf(successor.Home).Resume)
-			case "steward":
+			case "controller":
 				controller.Pause()
 				m.After(5*time.Second, controller.Resume)
 			default:
@@ -405,10 +406,10 @@ func TestRecoveryOutlivesItsLeaders(t *testing.T) {
 				}
 				m.bystander = "virginia-2"
 				m.Advance(10 * time.Second)
-				m.giveUp()
+				m.declareLost()
 			}
-			found := m.findings()
-			m.insist(slices.Equal(slices.Sorted(slices.Values(found.Revived.Keys)), keys) && found.Lost.Count == 0, "%s", brief(found))
+			found := m.recoveryReport()
+			m.require(slices.Equal(slices.Sorted(slices.Values(found.Revived.Keys)), keys) && found.Lost.Count == 0, "%s", brief(found))
 			m.end()
 			for _, key := range keys {
 				m.expect(m.bystander, key, value)
@@ -419,12 +420,12 @@ func TestRecoveryOutlivesItsLeaders(t *testing.T) {
 
 // A new shelf whose first voters do not all turn up is discarded, as one that holds nothing.
 func TestRecoveryPutsNothingOnASuccessorThatMayBeDiscarded(t *testing.T) {
-	m := newMishap(t, 9)
+	m := newLostShelf(t, 9)
 	m.put("osaka-1", "a", "1")
 	m.Advance(time.Second)
 	crashAll(m.voters[:3])
 	var successor object.ShelfID
-	deaf := 1 // of the first heir's voters
+	deaf := 1 // of the first successor's voters
 	m.Watch(func(_, to *Machine, message wire.Message) bool {
 		if successor == 0 {
 			successor = m.atlas.Shelf(m.shelf).Successor
@@ -432,19 +433,19 @@ func TestRecoveryPutsNothingOnASuccessorThatMayBeDiscarded(t *testing.T) {
 		raft, ok := message.(*replica.Message)
 		return !ok || successor == 0 || object.ShelfID(raft.Group) != successor || slices.Index(m.atlas.Shelf(successor).Voters, to.ID()) < len(m.voters)-deaf
 	})
-	m.giveUp()
+	m.declareLost()
 	m.Advance(10 * time.Second)
 	deaf = 2
-	m.insist(m.Until(time.Minute, func() bool { return m.atlas.Shelf(successor).Ended() }), "the first heir was not discarded")
+	m.require(m.Until(time.Minute, func() bool { return m.atlas.Shelf(successor).Ended() }), "the first successor was not discarded")
 	m.Advance(5 * time.Second)
-	m.findings()
+	m.recoveryReport()
 	m.expect(m.bystander, "a", "1")
 	m.end()
 }
 
 // Two shelves have their majorities on one island, so each could ask the other for time.
 func TestAMajorityThatIsCutOffStopsBeforeItIsRecovered(t *testing.T) {
-	m := newMishap(t, 6)
+	m := newLostShelf(t, 6)
 	m.put("osaka-1", "a", "1")
 	m.Advance(time.Second)
 	island := slices.Clone(m.voters[:3])
@@ -458,70 +459,70 @@ func TestAMajorityThatIsCutOffStopsBeforeItIsRecovered(t *testing.T) {
 		permits := strings.HasPrefix(Kind(message), "wire.Permit")
 		return inside.has(from) == inside.has(to) || permits && !given
 	})
-	m.insist(m.Until(time.Minute, func() bool { return m.atlas.Shelf(m.shelf).Stranded }), "the shelf is not stranded")
+	m.require(m.Until(time.Minute, func() bool { return m.atlas.Shelf(m.shelf).Stranded }), "the shelf is not stranded")
 	m.Advance(10 * time.Second)
 	m.expect("osaka-1", "a", "1")
-	m.giveUp()
+	m.declareLost()
 	given = true
-	m.insist(m.Until(settleLimit, func() bool { return m.witness.unproved["a"] }), "nothing is revived")
+	m.require(m.Until(settleLimit, func() bool { return m.checker.unproved["a"] }), "nothing is revived")
 	for range 3 {
 		outcome := m.Get("osaka-1", "a").Outcome
-		m.insist(outcome.Status.Refused(), "the old shelf answers %s", brief(outcome))
+		m.require(outcome.Status.Refused(), "the old shelf answers %s", brief(outcome))
 	}
-	m.findings()
+	m.recoveryReport()
 	m.put(m.bystander, "a", "2")
-	m.insist(!m.Put("osaka-1", "a", "3").Outcome.Status.Ran(), "the old shelf takes writes")
+	m.require(!m.Put("osaka-1", "a", "3").Outcome.Status.Ran(), "the old shelf takes writes")
 }
 
 func TestRecoveryWaitsForAVoterThatItCanFreeze(t *testing.T) {
-	m := newMishap(t, 2)
+	m := newLostShelf(t, 2)
 	m.put("osaka-1", "a", "1")
 	m.Advance(time.Second)
 	crashAll(m.voters[:4])
-	m.insist(m.Until(time.Minute, func() bool { return m.atlas.Shelf(m.shelf).Stranded }), "the shelf is not stranded")
+	m.require(m.Until(time.Minute, func() bool { return m.atlas.Shelf(m.shelf).Stranded }), "the shelf is not stranded")
 	m.Advance(2 * time.Second)
 	// The last voter is cut off just as the shelf is given up. All five might be together now.
 	m.Watch(func(from, _ *Machine, message wire.Message) bool {
 		return from != m.voters[4] || m.atlas.RecoveryEpoch() == 0
 	})
-	m.giveUp()
+	m.declareLost()
 	m.Advance(time.Minute)
 	successor := m.atlas.Shelf(m.atlas.Shelf(m.shelf).Successor)
-	m.insist(len(m.witness.unproved) == 0 && slices.Contains(successor.WaitingOn.Unfenced, m.shelf), "%s", brief(successor))
+	m.require(len(m.checker.unproved) == 0 && slices.Contains(successor.WaitingOn.Unfenced, m.shelf), "%s", brief(successor))
 	for _, s := range m.atlas.Shelves {
 		if s.Stranded {
 			m.Command(m.bystander, atlas.Command{Recover: s.ID, AssumeStopped: true})
 		}
 	}
-	m.insist(slices.Contains(m.findings().Lost.Keys, "a"), "%s", brief(m.findings()))
+	m.require(slices.Contains(m.recoveryReport().Lost.Keys, "a"), "%s", brief(m.recoveryReport()))
 }
 
 func TestAShelfWithoutASurvivorNeedsTheOperatorsWord(t *testing.T) {
-	m := newMishap(t, 3)
+	m := newLostShelf(t, 3)
 	m.Isolate(m.voters...)
-	m.insist(m.Until(time.Minute, func() bool { return m.atlas.Shelf(m.shelf).Stranded }), "the shelf is not stranded")
-	verdict := m.Command(m.bystander, atlas.Command{Recover: m.shelf})
-	m.insist(verdict.Status == object.Invalid && m.atlas.RecoveryEpoch() == 0, "a shelf that has all its voters was given up: %s", verdict.Detail)
+	m.require(m.Until(time.Minute, func() bool { return m.atlas.Shelf(m.shelf).Stranded }), "the shelf is not stranded")
+	result := m.Command(m.bystander, atlas.Command{Recover: m.shelf})
+	m.require(result.Status == object.Invalid && m.atlas.RecoveryEpoch() == 0, "a shelf that has all its voters was given up: %s", result.Detail)
 }
 
 func TestAnIDDatedAheadDoesNotRunAgainAfterARecovery(t *testing.T) {
-	m := newMishap(t, 2)
+	m := newLostShelf(t, 2)
 	m.put("osaka-1", "a", "1")
 	m.Advance(time.Second)
 	m.Cut(m.voters[:3], m.voters[3:])
 	early := m.Write(map[object.Key]string{"a": "2"})
 	early.ID = object.NewOpID(m.Wall()+object.MaxLead-1000, 1, 2)
-	m.insist(m.Do("osaka-1", early).Outcome.Status == object.Succeeded, "it did not run")
+	m.require(m.Do("osaka-1", early).Outcome.Status == object.Succeeded, "it did not run")
 	crashAll(m.voters[:3])
-	m.giveUp()
-	m.findings()
-	m.insist(m.Do(m.bystander, early).Outcome.Status == object.TooOld, "its retry is not too old")
+	m.declareLost()
+	m.recoveryReport()
+	m.require(m.Do(m.bystander, early).Outcome.Status == object.TooOld, "its retry is not too old")
 	m.put(m.bystander, "a", "3")
 }
 
 // The fence must not put the atlas on the way of every operation.
 func TestAShelfThatLacksAVoterServesOnWithoutTheAtlas(t *testing.T) {
-	m := newMishap(t, 1)
+	m := newLostShelf(t, 1)
 	key := m.keyIn("a", true)
 	m.put("osaka-1", key, "1")
 	m.Watch(func(_, _ *Machine, message wire.Message) bool {
@@ -530,7 +531,7 @@ func TestAShelfThatLacksAVoterServesOnWithoutTheAtlas(t *testing.T) {
 	})
 	m.voters[0].Crash()
 	m.Advance(time.Minute)
-	m.insist(m.Status(m.bystander) == nil, "the atlas has a leader")
+	m.require(m.Status(m.bystander) == nil, "the atlas has a leader")
 	m.expect(m.bystander, key, "1")
 	m.put(m.bystander, key, "2")
 }

@@ -26,22 +26,22 @@ var (
 // workload and of other faults. An operator who is far too eager then recovers
 // whatever is stranded, even if its voters are only cut off or about to restart.
 func TestRecoveryUnderLoad(t *testing.T) {
-	if lost := wreckAll(t, destroyed); lost < *recoverySeeds {
+	if lost := recoverAll(t, destroyed); lost < *recoverySeeds {
 		t.Errorf("a shelf was lost in only %d of %d seeds", lost, *recoverySeeds)
 	}
 }
 
-// TestRecoveryOfAShelfInFlux aims at shelves that are being founded, retired or given
+// TestRecoveryOfAShelfInFlux aims at shelves that are being created, retired or given
 // other voters. Their planned voters may not be their true ones, so a blow can miss.
 func TestRecoveryOfAShelfInFlux(t *testing.T) {
-	if wreckAll(t, inFlux) == 0 {
+	if recoverAll(t, inFlux) == 0 {
 		t.Error("no shelf was lost")
 	}
 }
 
 // TestRecoveryOfAMajorityThatIsCutOff leaves the majorities alive, with their clients, for the whole storm.
 func TestRecoveryOfAMajorityThatIsCutOff(t *testing.T) {
-	if wreckAll(t, cutOff) == 0 {
+	if recoverAll(t, cutOff) == 0 {
 		t.Error("no shelf was lost")
 	}
 }
@@ -55,14 +55,14 @@ const (
 	cutOff
 )
 
-// wreckAll plays the seeds, and returns in how many of them a shelf was lost.
-func wreckAll(t *testing.T, b blow) uint64 {
+// recoverAll plays the seeds, and returns in how many of them a shelf was lost.
+func recoverAll(t *testing.T, b blow) uint64 {
 	var lost atomic.Uint64
 	t.Run("seed", func(t *testing.T) {
 		for seed := *recoveryFirst; seed < *recoveryFirst+*recoverySeeds; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				w := newWreck(seed, b)
+				w := newRecoveryTrial(seed, b)
 				if err := w.guarded(w.play); err != nil {
 					t.Fatalf("%v\n%v", err, w.plan)
 				}
@@ -76,18 +76,19 @@ func wreckAll(t *testing.T, b blow) uint64 {
 	return lost.Load()
 }
 
-type wreck struct {
+type recoveryTrial struct {
 	*trial
 	rng  rng
 	blow blow
 }
 
-func newWreck(seed uint64, b blow) *wreck {
+func newRecoveryTrial(seed uint64, b blow) *recoveryTrial {
 	plan, d := Draw(seed), newRng(seed, 99)
 	plan.Settings.Replicas = pick(d, 3, 5, 5)
 	plan.Resize(d.count(5, 6), d.count(3, 4))
 	plan.Length, plan.Load.Operations = 25*time.Second, d.count(1000, 3000)
-	plan.Load.Keys, plan.Load.Streak = pick(d, 12, 60, 200), min(plan.Load.Streak, 700)
+	plan.Load.Keys = pick(d, 12, 60, 200)
+	plan.Load.Streak = min(plan.Load.Streak, 700)
 	plan.Load.Padding = min(plan.Load.Padding, 2000)
 	plan.First = ""
 	// Nothing else may destroy a disk, since recovery cannot bring back the atlas.
@@ -99,13 +100,14 @@ func newWreck(seed uint64, b blow) *wreck {
 		plan.Length *= 2 // so that clients see both sides after the recovery
 	}
 	if *recoveryTrace {
-		plan.Trace, plan.Detail = os.Stdout, Messages
+		plan.Trace = os.Stdout
+		plan.Detail = Messages
 	}
 	c := New(plan.Options)
-	return &wreck{&trial{Cluster: c, plan: plan, clients: newClients(c, plan), nemesis: newNemesis(c, plan)}, d, b}
+	return &recoveryTrial{&trial{Cluster: c, plan: plan, clients: newClients(c, plan), nemesis: newNemesis(c, plan)}, d, b}
 }
 
-func (w *wreck) play() error {
+func (w *recoveryTrial) play() error {
 	if err := w.found(); err != nil {
 		return err
 	}
@@ -125,7 +127,7 @@ func (w *wreck) play() error {
 
 // strike picks a shelf that is in the middle of a move, if any moves soon. It cuts
 // off some voters first, so that the survivors lag, and then destroys the others.
-func (w *wreck) strike() {
+func (w *recoveryTrial) strike() {
 	var stop func()
 	struck := false
 	hit := func(id object.ShelfID) {
@@ -166,13 +168,13 @@ func (w *wreck) strike() {
 }
 
 // canLose keeps the atlas alive, and aims either at shelves in flux or at those whose planned voters are their true ones.
-func (w *wreck) canLose(s *atlas.Shelf) bool {
+func (w *recoveryTrial) canLose(s *atlas.Shelf) bool {
 	voters := slices.DeleteFunc(w.atlas.Members(0), func(id object.ProxyID) bool { return !slices.Contains(s.Voters, id) })
 	steady := s.State == atlas.Open && len(s.Former) == 0
 	return len(s.Voters) > 0 && steady != (w.blow == inFlux) && len(voters) <= 1
 }
 
-func (w *wreck) machinesOf(ids []object.ProxyID) (machines []*Machine) {
+func (w *recoveryTrial) machinesOf(ids []object.ProxyID) (machines []*Machine) {
 	for _, id := range ids {
 		machines = append(machines, w.MachineOf(id))
 	}
@@ -180,7 +182,7 @@ func (w *wreck) machinesOf(ids []object.ProxyID) (machines []*Machine) {
 }
 
 // destroy leaves some machines dead. The others come back, with their disks, after the recovery has begun.
-func (w *wreck) destroy(machines []*Machine) {
+func (w *recoveryTrial) destroy(machines []*Machine) {
 	returning := w.rng.chance(0.3)
 	for _, m := range machines {
 		m.Crash()
@@ -201,20 +203,20 @@ func (w *wreck) destroy(machines []*Machine) {
 	}
 }
 
-func (w *wreck) operate() {
+func (w *recoveryTrial) operate() {
 	w.After(w.rng.between(200*time.Millisecond, 3*time.Second), w.operate)
 	if w.clocks.misledSince(w.now) {
 		return // docs/recovery.md has wrong clocks repaired first
 	}
 	for _, s := range w.atlas.Shelves {
-		if swear := w.mustSwear(&s); s.Stranded && (!s.Ended() || swear && !s.AssumedStopped) {
-			w.anyRunning().Command(atlas.Command{Recover: s.ID, AssumeStopped: swear}, time.Second, func(node.CommandResult) {})
+		if assume := w.mustAssumeStopped(&s); s.Stranded && (!s.Ended() || assume && !s.AssumedStopped) {
+			w.anyRunning().Command(atlas.Command{Recover: s.ID, AssumeStopped: assume}, time.Second, func(node.CommandResult) {})
 		}
 	}
 }
 
-// mustSwear reports whether all voters that could fence a shelf are dead, or have no replica of it.
-func (w *wreck) mustSwear(s *atlas.Shelf) bool {
+// mustAssumeStopped reports whether all voters that could fence a shelf are dead, or have no replica of it.
+func (w *recoveryTrial) mustAssumeStopped(s *atlas.Shelf) bool {
 	return !slices.ContainsFunc(w.machinesOf(s.Constant), func(m *Machine) bool {
 		return !w.nemesis.dead[m] && m.life.disk.groups[replica.GroupID(s.ID)].Snapshot != nil
 	})
@@ -222,13 +224,13 @@ func (w *wreck) mustSwear(s *atlas.Shelf) bool {
 
 // checkVersions holds the clients' view to what even a recovery promises: no version
 // is older than one that was seen before, and none has two values.
-func (w *wreck) checkVersions() error {
+func (w *recoveryTrial) checkVersions() error {
 	type sight struct {
 		sent, answered time.Duration
 		object.Value
 	}
 	if w.forked() {
-		return nil // the operator's word was false
+		return nil // the operator was wrong to say that the voters had stopped
 	}
 	sights := map[object.Key][]sight{}
 	for _, e := range w.clients.clientOps {
@@ -252,12 +254,12 @@ func (w *wreck) checkVersions() error {
 	return nil
 }
 
-func (w *wreck) summary() string {
-	var heirs, unsurvived int
+func (w *recoveryTrial) summary() string {
+	var successors, unsurvived int
 	var all *atlas.RecoveryReport
 	for _, s := range w.atlas.Shelves {
 		if s.Recovery != nil {
-			heirs, all = heirs+1, all.Join(s.Recovery)
+			successors, all = successors+1, all.Join(s.Recovery)
 		}
 	}
 	for _, source := range all.Sources {
@@ -265,6 +267,6 @@ func (w *wreck) summary() string {
 			unsurvived++
 		}
 	}
-	return fmt.Sprintf("shelves=%d heirs=%d unsurvived=%d revived=%d absent=%d lost=%d buckets=%d haunted=%v",
-		w.atlas.RecoveryEpoch(), heirs, unsurvived, all.Revived.Count, all.Absent.Count, all.Lost.Count, all.Buckets, w.witness.haunted)
+	return fmt.Sprintf("shelves=%d successors=%d unsurvived=%d revived=%d absent=%d lost=%d buckets=%d zombies=%v",
+		w.atlas.RecoveryEpoch(), successors, unsurvived, all.Revived.Count, all.Absent.Count, all.Lost.Count, all.Buckets, w.checker.zombies)
 }

@@ -54,7 +54,7 @@ func (p *process) close(r *request) {
 	p.requests = slices.Delete(p.requests, i, i+1)
 }
 
-// expect insists on the answer to an overdue request, once the process has been
+// expect checks on the answer to an overdue request, once the process has been
 // awake for long enough to give it.
 func (p *process) expect(r *request) {
 	switch {
@@ -123,7 +123,7 @@ func (m *Machine) Status(timeout time.Duration, done func(*atlas.ClusterStatus))
 	})
 }
 
-// RecoverAtlas asks the machine to found the atlas's group anew.
+// RecoverAtlas asks the machine to create the atlas's group anew.
 func (m *Machine) RecoverAtlas(stopped []string, done func(node.CommandResult)) {
 	failed := node.CommandResult{Status: object.TimedOut, Detail: "no connection"}
 	ask(m, Timeout, failed, failed, done, func(core *node.Node, reply func(node.CommandResult)) {

@@ -53,7 +53,7 @@ func Run(plan Plan) Result {
 		// A wrong answer comes first: it may be why the rest went wrong.
 		Err:    errors.Join(t.guarded(t.checkHistory), err),
 		Digest: uint64(c.digest), Simulated: c.now, Stall: t.stall,
-		Operations: len(t.clients.clientOps), Faults: t.nemesis.caused, Messages: c.messages, Throttled: t.clients.rationed,
+		Operations: len(t.clients.clientOps), Faults: t.nemesis.caused, Messages: c.messages, Throttled: t.clients.throttled,
 		Deferred: c.deferred(),
 	}
 }
@@ -97,7 +97,7 @@ func (t *trial) found() error {
 		t.roughen()
 	}
 	if err := t.settle(); err != nil {
-		return fmt.Errorf("founding: %w", err)
+		return fmt.Errorf("bootstrap: %w", err)
 	}
 	if v := t.Deploy(t.anyRunning().Name, module, firstEdition.source()); v.Status != object.Succeeded {
 		return fmt.Errorf("the first deploy failed: %s", v.Detail)
@@ -105,11 +105,12 @@ func (t *trial) found() error {
 	return nil
 }
 
-// roughen disturbs the founding, with faults that lose no disk.
+// roughen disturbs the bootstrap, with faults that lose no disk.
 func (t *trial) roughen() {
 	plan := t.plan
 	plan.First = ""
-	plan.Faults, plan.Gap = []Fault{"crash", "ambush", "blackout", "pause", "isolate", "cut", "noise"}, 400*time.Millisecond
+	plan.Faults = []Fault{"crash", "ambush", "blackout", "pause", "isolate", "cut", "noise"}
+	plan.Gap = 400 * time.Millisecond
 	early := newNemesis(t.Cluster, plan)
 	early.start()
 	t.Advance(early.rng.between(time.Second, 8*time.Second))
@@ -161,7 +162,7 @@ func (t *trial) touchEverything() error {
 	if err := t.finish(); err != nil {
 		return err
 	}
-	for _, key := range cs.census.keys() {
+	for _, key := range cs.knownKeys.keys() {
 		cs.read(key).then = func() { cs.send(cs.put(key, cs.newValue())) }
 		if misled {
 			cs.send(cs.put(cs.keyBeside(key), cs.newValue()))
@@ -170,11 +171,11 @@ func (t *trial) touchEverything() error {
 	return t.finish()
 }
 
-// rest insists that no work is left behind.
+// rest checks that, once the cluster is idle, no work is left behind.
 func (t *trial) rest() error {
 	var err error
 	t.Until(settleLimit, func() bool {
-		err = t.witness.audit(t.atlas)
+		err = t.checker.audit(t.atlas)
 		for _, m := range t.where(t.member) {
 			if s := m.Core().Stats(); s.Pending+s.Gathering+s.Outbox > 0 {
 				err = fmt.Errorf("work is left behind: %s has %d requests, %d gatherings and %d parcels", m, s.Pending, s.Gathering, s.Outbox)
@@ -189,10 +190,10 @@ func (t *trial) rest() error {
 func (t *trial) checkHistory() error {
 	var errs []error
 	call := func(op *object.Operation, values []object.Value) object.Effects {
-		outcome, _ := t.witness.outcome(op.ID)
+		outcome, _ := t.checker.outcome(op.ID)
 		return t.clients.deploys.behind(op.Call, outcome).run(op, values)
 	}
-	options := history.Options{Call: call, Hint: func(id object.OpID) int { return t.witness.ranks[id] }}
+	options := history.Options{Call: call, Hint: func(id object.OpID) int { return t.checker.ranks[id] }}
 	for _, v := range history.Check(t.clients.records(), options).Violations {
 		errs = append(errs, Violation(v.String()))
 	}

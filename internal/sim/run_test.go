@@ -26,7 +26,9 @@ func TestASeedReplaysExactly(t *testing.T) {
 	traced := func(seed uint64) (Result, []byte) {
 		var trace bytes.Buffer
 		plan := small(seed)
-		plan.Faults, plan.Trace, plan.Detail = Faults(), &trace, Messages
+		plan.Faults = Faults()
+		plan.Trace = &trace
+		plan.Detail = Messages
 		return Run(plan), trace.Bytes()
 	}
 	digests := map[uint64]bool{}
@@ -75,7 +77,8 @@ func TestEachKindOfFaultCostsOnlyTime(t *testing.T) {
 		t.Run(string(fault), func(t *testing.T) {
 			t.Parallel()
 			plan := small(uint64(i))
-			plan.Faults, plan.Gap = []Fault{fault}, plan.Length/8
+			plan.Faults = []Fault{fault}
+			plan.Gap = plan.Length / 8
 			plan.First = ""
 			if result := Run(plan); result.Err != nil {
 				t.Error(result.Err)
@@ -88,11 +91,15 @@ func TestEachKindOfFaultCostsOnlyTime(t *testing.T) {
 func TestARushIsRationedAndWhatIsRefusedDoesNotRun(t *testing.T) {
 	t.Parallel()
 	plan := small(1)
-	plan.Faults, plan.RoughStart, plan.Handicap, plan.Length = nil, false, "", 4*time.Second
-	plan.Settings.Placement, plan.Effort = atlas.Adaptive, time.Millisecond
+	plan.Faults = nil
+	plan.RoughStart = false
+	plan.Handicap = ""
+	plan.Length = 4 * time.Second
+	plan.Settings.Placement = atlas.Adaptive
+	plan.Effort = time.Millisecond
 	plan.Load = Load{Operations: 50, Keys: 6, Width: 2, Local: 1, Impatient: 0.5, Rush: 3000}
 	if result := Run(plan); result.Err != nil || result.Throttled == 0 {
-		t.Errorf("%d attempts were rationed; error: %v", result.Throttled, result.Err)
+		t.Errorf("%d attempts were throttled; error: %v", result.Throttled, result.Err)
 	}
 }
 

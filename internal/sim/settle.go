@@ -9,7 +9,7 @@ import (
 )
 
 // Settle lets time pass until every machine that is switched on is ready and a
-// survey finds the cluster settled. Otherwise it says what is missing.
+// status query finds the cluster settled. Otherwise it says what is missing.
 func (c *Cluster) Settle(limit time.Duration) error {
 	for end := c.now + limit; ; c.Advance(250 * time.Millisecond) {
 		err := c.unsettled()
@@ -47,11 +47,12 @@ func (c *Cluster) unsettled() error {
 
 // troubles lists the shelves that are not as the atlas wants them.
 func (c *Cluster) troubles(status *atlas.ClusterStatus) error {
-	troubles := []error{fmt.Errorf("the survey of p%d is unsettled at atlas %d", status.Leader, c.atlas.Version)}
+	troubles := []error{fmt.Errorf("the status of p%d is unsettled at atlas %d", status.Leader, c.atlas.Version)}
 	for _, s := range status.Shelves {
 		plan := c.atlas.Shelf(s.ID)
 		if plan == nil || plan.State != atlas.Open || s.Holder != plan.Home || s.Short || s.Changing || s.Unsettled || len(plan.Former) > 0 {
-			s.Hot, s.Moves = nil, nil
+			s.Hot = nil
+			s.Moves = nil
 			troubles = append(troubles, fmt.Errorf("shelf %d is planned as %s and reported as %s", s.ID, brief(plan), brief(s)))
 		}
 	}

@@ -1,9 +1,9 @@
 // Package agent is one machine's part in a run of the lab. Its Host keeps the
-// machine's proxies, and its Generator plays some regions' shoppers. A conductor
+// machine's proxies, and its Generator plays some regions' shoppers. A runner
 // drives both through a Link, whether in the same process or over the network.
 //
 // The protocol is the exported methods of those two, and nothing else. No message
-// names a program, an argument or a path: a station runs only the fletch program
+// names a program, an argument or a path: an agent runs only the fletch program
 // that its own command line gave it, and touches only its own folder.
 package agent
 
@@ -29,7 +29,7 @@ type Config struct {
 	Binary string // the fletch program; local.FindBinary's if empty
 	Dir    string // each run gets a folder in it; the system's temporary one if empty
 	Keep   bool   // leave that folder behind
-	Tune   bool   // the process is the station's own, so Play may tune the runtime
+	Tune   bool   // the process is the agent's own, so Play may tune the runtime
 	// Shared says that the machine makes load too. Its proxies then run at a lower
 	// priority, so that they cannot ease their load by starving the generator.
 	Shared bool
@@ -47,32 +47,33 @@ type Agent struct {
 	// ctx ends with the run.
 	ctx    context.Context
 	stop   context.CancelFunc
-	failed atomic.Bool // says the conductor
+	failed atomic.Bool // says the runner
 
 	mu  sync.Mutex
 	run string // the first that it heard of
 }
 
-// New makes a station. Close must follow.
+// New makes an agent. Close must follow.
 func New(config Config) *Agent {
 	s := &Agent{config: config, server: rpc.NewServer()}
 	s.ctx, s.stop = context.WithCancel(context.Background())
-	s.host, s.generator = &Host{agent: s, proxies: map[string]*proxy{}}, &Generator{agent: s}
+	s.host = &Host{agent: s, proxies: map[string]*proxy{}}
+	s.generator = &Generator{agent: s}
 	if err := errors.Join(s.server.Register(s.host), s.server.Register(s.generator), s.server.Register(&Control{s})); err != nil {
 		panic(err) // a method of the wrong shape
 	}
 	return s
 }
 
-// Link connects a conductor in the same process.
+// Link connects a runner in the same process.
 func (s *Agent) Link() *Link { return Pipe(s.server) }
 
-// Serve answers conductors until one of them ends the run, or none has been
+// Serve answers runners until one of them ends the run, or none has been
 // connected for some time.
-func (s *Agent) Serve(ctx context.Context, l net.Listener, patience time.Duration) error {
+func (s *Agent) Serve(ctx context.Context, l net.Listener, waitLimit time.Duration) error {
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
-	lonely := time.AfterFunc(patience, func() { abandon(fmt.Errorf("no word from the conductor for %v", patience)) })
+	lonely := time.AfterFunc(waitLimit, func() { abandon(fmt.Errorf("nothing heard from the runner for %v", waitLimit)) })
 	defer lonely.Stop()
 	defer func() { _ = l.Close() }()
 	go func() {
@@ -83,7 +84,7 @@ func (s *Agent) Serve(ctx context.Context, l net.Listener, patience time.Duratio
 				return
 			}
 			context.AfterFunc(ctx, func() { _ = conn.Close() })
-			go s.server.ServeConn(watched{conn, func() { lonely.Reset(patience) }})
+			go s.server.ServeConn(watched{conn, func() { lonely.Reset(waitLimit) }})
 		}
 	}()
 	select {
@@ -112,14 +113,15 @@ func (w watched) Read(p []byte) (int, error) {
 // that none can pass for a path or a flag.
 var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9.:_-]*$`)
 
-// folder makes the folder of the station's run.
+// folder makes the folder of the agent's run.
 func (s *Agent) folder(run string) (string, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !plainName.MatchString(run) {
 		return "", fmt.Errorf("bad name for a run: %q", run)
 	}
-	if s.run = cmp.Or(s.run, run); s.run != run {
+	s.run = cmp.Or(s.run, run)
+	if s.run != run {
 		return "", fmt.Errorf("this machine is still serving the run %s: stop its fletch-lab", s.run)
 	}
 	return s.dir(), os.MkdirAll(s.dir(), 0o700)
@@ -151,10 +153,10 @@ func (s *Agent) Close(failed bool) (left string) {
 	return s.dir()
 }
 
-// Control has the calls that concern a whole station.
+// Control has the calls that concern a whole agent.
 type Control struct{ agent *Agent }
 
-// Ping shows that the conductor is still there.
+// Ping shows that the runner is still there.
 func (d *Control) Ping(None, *None) error { return nil }
 
 // Describe says what the machine is.

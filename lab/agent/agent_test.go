@@ -49,7 +49,7 @@ func TestNoMessageCanNameAPathOrAFlag(t *testing.T) {
 		}
 	}
 	if made, _ := os.ReadDir(dir); len(made) != 1 {
-		t.Errorf("the station made %v", made)
+		t.Errorf("the agent made %v", made)
 	}
 }
 

@@ -186,7 +186,8 @@ func (w *work) perform(ctx context.Context, cue Cue) error {
 func (w *work) finish(err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.state.Done = true; err != nil {
+	w.state.Done = true
+	if err != nil {
 		w.state.Error = err.Error()
 	}
 }

@@ -45,10 +45,10 @@ type Roster struct {
 	Access
 	NoDelays bool
 	Seeds    []dev.Spec
-	// Proxies are those that should be running here. Founder is the name of the one
-	// that founds the cluster, until it has done so.
+	// Proxies are those that should be running here. First is the name of the one
+	// that bootstraps the cluster, until it has done so.
 	Proxies []dev.Spec
-	Founder string
+	First   string
 }
 
 // Death is a proxy's end that nobody ordered.
@@ -93,7 +93,7 @@ func (h *Host) Staff(roster Roster, deaths *[]Death) error {
 	for _, spec := range roster.Proxies {
 		p, isNew, err := h.proxy(spec)
 		if err == nil && isNew {
-			err = h.launch(p, spec.Name == roster.Founder)
+			err = h.launch(p, spec.Name == roster.First)
 		}
 		if err != nil {
 			return err
@@ -157,10 +157,10 @@ func (h *Host) proxy(spec dev.Spec) (p *proxy, isNew bool, err error) {
 	return h.proxies[spec.Name], true, nil
 }
 
-func (h *Host) launch(p *proxy, founder bool) error {
+func (h *Host) launch(p *proxy, first bool) error {
 	p.orders.Lock()
 	defer p.orders.Unlock()
-	if founder {
+	if first {
 		if err := p.Found(); err != nil {
 			return err
 		}
@@ -180,7 +180,7 @@ func (h *Host) start(p *proxy) error {
 	if pid := p.PID(); pid != 0 && h.agent.config.Shared {
 		_ = syscall.Setpriority(syscall.PRIO_PGRP, pid, niceness) // fails only if it has exited, or is nicer already
 	}
-	go h.mourn(p, h.nextLife(p))
+	go h.awaitExit(p, h.nextLife(p))
 	return h.writeManifest()
 }
 
@@ -191,8 +191,8 @@ func (h *Host) nextLife(p *proxy) int {
 	return p.life
 }
 
-// mourn waits for a life to end, and notes it if no order explains it.
-func (h *Host) mourn(p *proxy, life int) {
+// awaitExit waits for a life to end, and notes it if no order explains it.
+func (h *Host) awaitExit(p *proxy, life int) {
 	err := p.Wait(h.agent.ctx)
 	h.mu.Lock()
 	defer h.mu.Unlock()

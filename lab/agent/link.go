@@ -16,8 +16,8 @@ import (
 	"time"
 )
 
-// Link is a conductor's connection to a station. It connects again when it has
-// to, so a station may start late, be cut off, or restart.
+// Link is a runner's connection to an agent. It connects again when it has
+// to, so an agent may start late, be cut off, or restart.
 type Link struct {
 	Name string
 	dial func(context.Context) (net.Conn, error)
@@ -35,13 +35,13 @@ func Pipe(server *rpc.Server) *Link {
 	}}
 }
 
-// Dial links to a station at an address. It connects when first used.
+// Dial links to an agent at an address. It connects when first used.
 func Dial(addr string, secret *Secret) *Link {
 	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: 10 * time.Second}, Config: secret.config}
 	return &Link{Name: addr, dial: func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", addr) }}
 }
 
-// answerWithin is how long a station may be silent before the link is renewed.
+// answerWithin is how long an agent may be silent before the link is renewed.
 const answerWithin = 20 * time.Second
 
 // Call makes one call, such as "Host.Do".
@@ -69,15 +69,15 @@ func Call[Reply any](ctx context.Context, l *Link, method string, args any) (Rep
 	return none, fmt.Errorf("%s: %w", l.Name, err)
 }
 
-// Refused tells a station's own error from a failure to reach it.
+// Refused tells an agent's own error from a failure to reach it.
 func Refused(err error) bool { return errors.As(err, new(rpc.ServerError)) }
 
-// Insist repeats a call that is safe to repeat, until the station has answered or
+// Retry repeats a call that is safe to repeat, until the agent has answered or
 // has been out of reach for some time.
-func Insist[Reply any](ctx context.Context, l *Link, patience time.Duration, method string, args any) (Reply, error) {
+func Retry[Reply any](ctx context.Context, l *Link, waitLimit time.Duration, method string, args any) (Reply, error) {
 	for start := time.Now(); ; time.Sleep(250 * time.Millisecond) {
 		reply, err := Call[Reply](ctx, l, method, args)
-		if err == nil || Refused(err) || ctx.Err() != nil || time.Since(start) > patience {
+		if err == nil || Refused(err) || ctx.Err() != nil || time.Since(start) > waitLimit {
 			return reply, err
 		}
 	}
@@ -125,7 +125,7 @@ func NewSecret(secret string) (*Secret, error) {
 	if len(secret) < MinSecretBytes {
 		return nil, fmt.Errorf("the secret needs at least %d random characters", MinSecretBytes)
 	}
-	seed, err := hkdf.Key(sha256.New, []byte(secret), nil, "fletch-lab station", ed25519.SeedSize)
+	seed, err := hkdf.Key(sha256.New, []byte(secret), nil, "fletch-lab agent", ed25519.SeedSize)
 	if err != nil {
 		return nil, err
 	}

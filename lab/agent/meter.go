@@ -59,8 +59,12 @@ func (m *meter) read(p *dev.Process, usage dev.Usage) report.Cost {
 	defer m.mu.Unlock()
 	usage.CPU = max(usage.CPU, m.cpu) // a reading that failed is made up for by the next
 	cost := m.cost
-	cost.Proxy, cost.CPU, cost.PeakRSS, cost.Disk = p.Name, usage.CPU-m.cpu, max(cost.PeakRSS, usage.RSS), disk
-	m.cost, m.cpu = report.Cost{}, usage.CPU
+	cost.Proxy = p.Name
+	cost.CPU = usage.CPU - m.cpu
+	cost.PeakRSS = max(cost.PeakRSS, usage.RSS)
+	cost.Disk = disk
+	m.cost = report.Cost{}
+	m.cpu = usage.CPU
 	return cost
 }
 
@@ -82,7 +86,8 @@ func (m *meter) count(pid int, metrics string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if pid != m.pid {
-		m.pid, m.counters = pid, map[string]float64{}
+		m.pid = pid
+		m.counters = map[string]float64{}
 	}
 	for name, total := range map[string]*float64{
 		api.MetricWANBytes: &m.cost.WANBytes, api.MetricMoves: &m.cost.Moves, api.MetricVisits: &m.cost.Visits,

@@ -94,7 +94,7 @@ func (h *Host) do(ctx context.Context, p *proxy, order Order) error {
 }
 
 // stutter replaces the proxy's stutter, if it has one. The host keeps the time, so
-// the network between it and the conductor does not matter.
+// the network between it and the runner does not matter.
 func (p *proxy) stutter(ctx context.Context, stopped time.Duration) {
 	if p.endStutter != nil {
 		p.endStutter()

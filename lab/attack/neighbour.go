@@ -81,7 +81,8 @@ func (n *neighbour) play(ctx context.Context, duration time.Duration) Spell {
 		through := i % len(n.proxies)
 		owner, waits, c := through, &local, n.pooled
 		if n.random.IntN(remoteOneIn) == 0 {
-			owner, waits = n.random.IntN(len(n.proxies)), &remote
+			owner = n.random.IntN(len(n.proxies))
+			waits = &remote
 		}
 		if n.random.IntN(newConnectionOneIn) == 0 {
 			c = n.oneShot

@@ -101,7 +101,8 @@ func (c *Comparison) judge(row Row) {
 			continue
 		}
 		const shownAsOne = 0.995
-		if row.Ratios[system] = ratio; ratio < shownAsOne {
+		row.Ratios[system] = ratio
+		if ratio < shownAsOne {
 			c.Losses = append(c.Losses, fmt.Sprintf("phase %d, %s: %v against %v for %s", row.Phase, row.Name, ours, theirs, system))
 		}
 	}

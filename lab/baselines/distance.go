@@ -25,7 +25,8 @@ func BestLeader(n int) int {
 		p := place{region: leader}
 		for from := range n {
 			wait := world.RTT(from, leader) + commitTime(leader, n)
-			p.worst, p.sum = max(p.worst, wait), p.sum+wait
+			p.worst = max(p.worst, wait)
+			p.sum = p.sum + wait
 		}
 		places = append(places, p)
 	}

@@ -35,7 +35,7 @@ func newEtcd(site *site, leader member) (*etcd, error) {
 func (e *etcd) loaded(context.Context) error { return nil }
 
 func (e *etcd) serve(from int, op *workload.Op) object.Outcome {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), waitLimit)
 	defer cancel()
 	kv := e.clients[rand.IntN(len(e.clients))]
 	return travel(from, e.region, func() object.Outcome {
@@ -111,7 +111,8 @@ func propose(op *object.Operation, keys [][]byte, found []*mvccpb.KeyValue) (obj
 	}
 	for _, put := range effects.Puts {
 		txn.Success = append(txn.Success, store(keys[put.Key], put.Value))
-		if versions[put.Key]++; len(put.Value) == 0 {
+		versions[put.Key]++
+		if len(put.Value) == 0 {
 			versions[put.Key] = 0
 		}
 	}

@@ -63,7 +63,8 @@ func (g *gate) join(key object.Key) (q *queue, room bool) {
 	if g.queues == nil {
 		g.queues = map[object.Key]*queue{}
 	}
-	if q = g.queues[key]; q == nil {
+	q = g.queues[key]
+	if q == nil {
 		q = &queue{turn: make(chan struct{}, 1)}
 		g.queues[key] = q
 	}
@@ -77,7 +78,8 @@ func (g *gate) join(key object.Key) (q *queue, room bool) {
 func (g *gate) leave(key object.Key, q *queue) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if q.users--; q.users == 0 {
+	q.users--
+	if q.users == 0 {
 		delete(g.queues, key)
 	}
 }

@@ -53,7 +53,7 @@ func (p *postgres) loaded(ctx context.Context) error {
 }
 
 func (p *postgres) serve(from int, op *workload.Op) object.Outcome {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), waitLimit)
 	defer cancel()
 	first, last := p.home(op.Keys[0]), p.home(op.Keys[len(op.Keys)-1])
 	return travel(from, first.region, func() object.Outcome {
@@ -83,7 +83,8 @@ func (p *primary) call(ctx context.Context, op *workload.Op, guest []byte) (outc
 		return unknown(err), nil
 	}
 	if rejection != nil {
-		outcome.Status, outcome.Detail = object.Rejected, *rejection
+		outcome.Status = object.Rejected
+		outcome.Detail = *rejection
 	}
 	return outcome, cart
 }
@@ -181,7 +182,8 @@ func (p *primary) row(ctx context.Context, key object.Key) (version object.Versi
 	default:
 		c, lent := shop.Cart{Kind: shop.KindCart}, false
 		err = scan("holds, orders, tickets, spent, edits, note, loan IS NOT NULL", "carts", &c.Holds, &c.Orders, &c.Tickets, &c.Spent, &c.Edits, &c.Note, &lent)
-		if value = c; lent {
+		value = c
+		if lent {
 			err = errLent
 		}
 	}

@@ -96,7 +96,8 @@ func (in *installer) makeTemplate(ctx context.Context) error {
 
 func (in *installer) run(ctx context.Context, argv ...string) error {
 	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
-	cmd.Dir, cmd.SysProcAttr = in.dir, &syscall.SysProcAttr{Credential: in.user}
+	cmd.Dir = in.dir
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: in.user}
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("%s: %w\n%s", argv[0], err, output)
 	}

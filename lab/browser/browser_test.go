@@ -12,8 +12,8 @@ import (
 	"github.com/chromedp/chromedp"
 )
 
-// patience is how long a test waits for what should take a second.
-const patience = time.Minute
+// waitLimit is how long a test waits for what should take a second.
+const waitLimit = time.Minute
 
 // tab is a page in a real browser.
 type tab struct {
@@ -61,7 +61,7 @@ func (b *tab) do(steps ...chromedp.Action[chromedp.Void]) {
 // await waits for a JavaScript expression to be true.
 func (b *tab) await(condition string) {
 	b.t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(waitLimit); ; time.Sleep(50 * time.Millisecond) {
 		holds, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("Boolean("+condition+")"))
 		if holds {
 			return

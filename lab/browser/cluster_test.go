@@ -25,7 +25,7 @@ func startSale(t *testing.T, regions, proxies int) *dev.Cluster {
 	if out, err := exec.Command("go", "build", "-o", binary, "../../../cmd/fletch").CombinedOutput(); err != nil {
 		t.Fatalf("building: %v\n%s", err, out)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*waitLimit)
 	defer cancel()
 	cluster, err := dev.Start(ctx, dev.Options{
 		Binary: binary, Dir: t.TempDir(), Regions: regions, Proxies: proxies, Modules: map[string]string{shop.Module: shop.Source},
@@ -52,7 +52,9 @@ func TestRealCluster(t *testing.T) {
 	findBrowser(t)
 	regions, proxies, viewer := 3, 2, "tokyo-2"
 	if *screenshot != "" {
-		regions, proxies, viewer = 14, 3, "paris-2"
+		regions = 14
+		proxies = 3
+		viewer = "paris-2"
 	}
 	cluster := startSale(t, regions, proxies)
 	b := openTab(t, cluster.Process(viewer).URL+"/console/#token="+cluster.Token)

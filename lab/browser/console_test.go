@@ -23,17 +23,18 @@ import (
 // cluster passes through too quickly, or is too large to reach in a test.
 type stage struct {
 	api.Backend
-	atlas      *atlas.Atlas
-	survey     *atlas.ClusterStatus
-	parents    map[object.ProxyID]object.ProxyID
-	token      string
-	leaderless atomic.Bool
+	atlas         *atlas.Atlas
+	clusterStatus *atlas.ClusterStatus
+	parents       map[object.ProxyID]object.ProxyID
+	token         string
+	leaderless    atomic.Bool
 }
 
 func newStage(regions []string, size int) *stage {
-	s := &stage{atlas: &atlas.Atlas{Version: 1}, survey: &atlas.ClusterStatus{Leader: 1, Settled: true}, parents: map[object.ProxyID]object.ProxyID{}}
+	s := &stage{atlas: &atlas.Atlas{Version: 1}, clusterStatus: &atlas.ClusterStatus{Leader: 1, Settled: true}, parents: map[object.ProxyID]object.ProxyID{}}
 	secret, token := pki.NewToken("viewer", atlas.ScopeRead, nil, 0)
-	s.token, s.atlas.Tokens = secret, []atlas.Token{token}
+	s.token = secret
+	s.atlas.Tokens = []atlas.Token{token}
 	for r, region := range regions {
 		first, parent := object.ProxyID(r*size+1), 0
 		for earlier := range r {
@@ -48,7 +49,7 @@ func newStage(regions []string, size int) *stage {
 		s.atlas.Regions[r].Parent, s.parents[first] = atlas.RegionID(parent), object.ProxyID(parent*size+1)
 	}
 	delete(s.parents, 1)
-	s.survey.Shelves[size].Hot = []atlas.HotObject{{Key: "stock/1", Rate: 400, Demand: []atlas.Demand{{Region: 0, Rate: 300}, {Region: 2, Rate: 100}}}}
+	s.clusterStatus.Shelves[size].Hot = []atlas.HotObject{{Key: "stock/1", Rate: 400, Demand: []atlas.Demand{{Region: 0, Rate: 300}, {Region: 2, Rate: 100}}}}
 	return s
 }
 
@@ -57,7 +58,7 @@ func (s *stage) add(name, region string, shelves object.ShelfID) {
 	p := s.atlas.ProxyNamed(name)
 	id, voters := object.ShelfID(p.ID), []object.ProxyID{p.ID}
 	s.atlas.Shelves = append(s.atlas.Shelves, atlas.Shelf{ID: id, Region: p.Region, Home: p.ID, State: atlas.Open, Voters: voters})
-	s.survey.Shelves = append(s.survey.Shelves, atlas.ShelfStatus{Holder: p.ID, ShelfReport: atlas.ShelfReport{
+	s.clusterStatus.Shelves = append(s.clusterStatus.Shelves, atlas.ShelfStatus{Holder: p.ID, ShelfReport: atlas.ShelfReport{
 		ID: id, Healthy: voters, Objects: 100, Moves: []atlas.Move{{To: id%shelves + 1, Objects: 2}},
 	}})
 }
@@ -70,7 +71,7 @@ func (s *stage) Status(time.Duration) *atlas.ClusterStatus {
 	if s.leaderless.Load() {
 		return nil
 	}
-	return s.survey
+	return s.clusterStatus
 }
 
 func (s *stage) Where(key object.Key, _ time.Duration) node.Location {
@@ -123,8 +124,8 @@ func TestTroubleInTheWholeWorld(t *testing.T) {
 	}
 	s := newStage(regions, 10)
 	s.atlas.ProxyNamed("paris-2").State = atlas.Down
-	s.survey.Shelves[71].Holder = 0
-	s.survey.Shelves[4].Short, s.survey.Shelves[4].Healthy = true, nil
+	s.clusterStatus.Shelves[71].Holder = 0
+	s.clusterStatus.Shelves[4].Short, s.clusterStatus.Shelves[4].Healthy = true, nil
 	url, stop := s.serve(t)
 	b := openTab(t, url+"/console/#token="+s.token)
 	b.awaitText("#health", "In trouble")

@@ -119,7 +119,8 @@ func (c *cluster) deliver(due *arrivals) {
 		}
 		d.to.inbox = append(d.to.inbox, d)
 	}
-	due.deliveries, due.encoded = due.deliveries[:0], due.encoded[:0]
+	due.deliveries = due.deliveries[:0]
+	due.encoded = due.encoded[:0]
 }
 
 func (c *cluster) round(n *member) {
@@ -140,7 +141,10 @@ func (c *cluster) round(n *member) {
 
 	clear(n.inbox)
 	clear(n.calls)
-	n.inbox, n.calls, n.wake, n.rested = n.inbox[:0], n.calls[:0], out.Wake, c.now+c.gap
+	n.inbox = n.inbox[:0]
+	n.calls = n.calls[:0]
+	n.wake = out.Wake
+	n.rested = c.now + c.gap
 	c.rounds++
 	c.carryOut(n, out)
 }

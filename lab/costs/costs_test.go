@@ -89,16 +89,20 @@ func (c *cluster) play(b *testing.B, layout *workload.Layout) {
 	var before reading
 	var reads, writes waits
 	for arrival := range shoppers.Arrivals() {
-		if c.advanceTo(began + arrival.Due); arrival.Due >= warmUp && before.cpu == 0 {
+		c.advanceTo(began + arrival.Due)
+		if arrival.Due >= warmUp && before.cpu == 0 {
 			runtime.GC()
-			before, reads, writes = c.restart(), nil, nil
+			before = c.restart()
+			reads = nil
+			writes = nil
 		}
 		op, kind := shoppers.Ask(arrival), &writes
 		if op.IsRead() {
 			kind = &reads
 		}
 		c.submit(op, func(a node.Answer) {
-			if shoppers.Done(op, a.Outcome.Status, c.now-began); a.Outcome.Status.Ran() {
+			shoppers.Done(op, a.Outcome.Status, c.now-began)
+			if a.Outcome.Status.Ran() {
 				*kind = append(*kind, c.now-began-arrival.Due)
 			}
 		})

@@ -29,13 +29,15 @@ func New(seed uint64, seconds int) (Pair, error) {
 	if seconds < MinSeconds {
 		return Pair{}, fmt.Errorf("a drawn workload needs at least %d seconds", MinSeconds)
 	}
-	d := dice{rand.New(rand.NewPCG(seed, 0))}
+	d := rng{rand.New(rand.NewPCG(seed, 0))}
 	calm := d.shop()
-	calm.Name, calm.Seed = fmt.Sprintf("draw-%d%s", seed, undisturbedSuffix), seed
+	calm.Name = fmt.Sprintf("draw-%d%s", seed, undisturbedSuffix)
+	calm.Seed = seed
 	calm.Phases = d.phases(calm, seconds)
 
 	rough := *calm
-	rough.Name, rough.Phases = fmt.Sprintf("draw-%d", seed), slices.Clone(calm.Phases)
+	rough.Name = fmt.Sprintf("draw-%d", seed)
+	rough.Phases = slices.Clone(calm.Phases)
 	trouble := newTrouble(d, calm)
 	for i := 1; i < len(rough.Phases)-2; i++ {
 		trouble.disturb(&rough.Phases[i])
@@ -47,7 +49,7 @@ const undisturbedSuffix = "-undisturbed"
 
 // phases draws the undisturbed traffic. It may change with each phase that will be
 // disturbed, and is steady from then on.
-func (d dice) phases(w *workload.Workload, seconds int) []workload.Phase {
+func (d rng) phases(w *workload.Workload, seconds int) []workload.Phase {
 	warm, judged := max(5, seconds/9), max(5, seconds/6)
 	rough := seconds - warm - Grace - judged
 	n := 1 + d.IntN(min(3, rough/10))
@@ -73,26 +75,26 @@ func lasting(p workload.Phase, seconds int) workload.Phase {
 	return p
 }
 
-// dice draws numbers that are short enough to read.
-type dice struct{ *rand.Rand }
+// rng draws numbers that are short enough to read.
+type rng struct{ *rand.Rand }
 
-func (d dice) chance(p float64) bool { return d.Float64() < p }
+func (d rng) chance(p float64) bool { return d.Float64() < p }
 
-func (d dice) between(least, most float64) float64 {
+func (d rng) between(least, most float64) float64 {
 	return math.Round((least+(most-least)*d.Float64())*1000) / 1000
 }
 
 // magnitude draws a whole number, of which each order of magnitude is as likely.
-func (d dice) magnitude(least, most float64) float64 {
+func (d rng) magnitude(least, most float64) float64 {
 	return math.Round(least * math.Pow(most/least, d.Float64()))
 }
 
 // share is 0 for a fifth of the draws, and more often small than large.
-func (d dice) share(most float64) float64 {
+func (d rng) share(most float64) float64 {
 	if d.chance(0.2) {
 		return 0
 	}
 	return d.between(0, most*d.Float64())
 }
 
-func oneOf[T any](d dice, choices ...T) T { return choices[d.IntN(len(choices))] }
+func oneOf[T any](d rng, choices ...T) T { return choices[d.IntN(len(choices))] }

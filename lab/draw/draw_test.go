@@ -17,7 +17,8 @@ func eachDraw(t *testing.T, check func(pair Pair, seconds int)) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if check(pair, seconds); t.Failed() {
+		check(pair, seconds)
+		if t.Failed() {
 			t.Fatalf("with seed %d and %d seconds", seed, seconds)
 		}
 	}

@@ -17,7 +17,7 @@ const (
 )
 
 // shop draws the objects.
-func (d dice) shop() *workload.Workload {
+func (d rng) shop() *workload.Workload {
 	events := d.magnitude(3000, 100_000)
 	if d.chance(0.15) {
 		events = d.magnitude(40, 3000)
@@ -34,7 +34,7 @@ func (d dice) shop() *workload.Workload {
 }
 
 // traffic draws all of a phase but its length and its faults.
-func (d dice) traffic(w *workload.Workload) workload.Phase {
+func (d rng) traffic(w *workload.Workload) workload.Phase {
 	least := 1 + d.IntN(2)
 	p := workload.Phase{
 		Mix: d.mix(), CheckoutBlocks: []int{least, least + oneOf(d, 0, 0, 1, 1, 2, 4, workload.MaxCheckoutBlocks-least)},
@@ -51,13 +51,14 @@ func (d dice) traffic(w *workload.Workload) workload.Phase {
 	}
 	if sales > 0 && d.chance(0.25) {
 		onlookers := d.sale(w, d.magnitude(2000, 10_000))
-		onlookers.Event, onlookers.Mix = p.Sales[0].Event, workload.Mix{workload.ReadBlock: 55, workload.ReadPrice: 45}
+		onlookers.Event = p.Sales[0].Event
+		onlookers.Mix = workload.Mix{workload.ReadBlock: 55, workload.ReadPrice: 45}
 		p.Sales = append(p.Sales, onlookers)
 	}
 	return p
 }
 
-func (d dice) mix() workload.Mix {
+func (d rng) mix() workload.Mix {
 	mix := workload.Mix{
 		workload.ReadBlock: d.magnitude(10, 60), workload.ReadPrice: d.magnitude(3, 25), workload.ReadCart: d.magnitude(3, 25),
 		workload.EditCart: d.magnitude(4, 30), workload.HoldSeats: d.magnitude(3, 15), workload.ReleaseSeats: d.magnitude(1, 5),
@@ -78,7 +79,7 @@ func writeShare(mix workload.Mix) float64 {
 	return 1 - (mix[workload.ReadBlock]+mix[workload.ReadPrice]+mix[workload.ReadCart])/all
 }
 
-func (d dice) sale(w *workload.Workload, rate float64) workload.Sale {
+func (d rng) sale(w *workload.Workload, rate float64) workload.Sale {
 	return workload.Sale{
 		Rate: rate, Event: oneOf(d, d.IntN(min(w.Events, 40)), d.IntN(w.Events)),
 		Blocks: int(d.magnitude(1, float64(w.BlocksPerEvent))), From: d.places(),
@@ -92,7 +93,7 @@ func (d dice) sale(w *workload.Workload, rate float64) workload.Sale {
 }
 
 // places always has one of the first ten regions, so that a small fleet can play it too.
-func (d dice) places() []string {
+func (d rng) places() []string {
 	if d.chance(0.15) {
 		return []string{workload.RegionName(d.IntN(10))}
 	}

@@ -21,13 +21,13 @@ const mostExcessRate = 250_000
 //
 // Shelves may well be stranded until a fault ends.
 type trouble struct {
-	dice
+	rng
 	shop *workload.Workload
 
 	lostData, killed, wipedRegion bool
 }
 
-func newTrouble(d dice, shop *workload.Workload) *trouble { return &trouble{dice: d, shop: shop} }
+func newTrouble(d rng, shop *workload.Workload) *trouble { return &trouble{rng: d, shop: shop} }
 
 // disturb gives a phase excess load, faults or both.
 func (t *trouble) disturb(p *workload.Phase) {
@@ -58,7 +58,8 @@ func (t *trouble) overload(p *workload.Phase) {
 	}
 	p.RampTo = new(math.Round(min(usual*t.between(1.5, 3), mostExcessRate)))
 	if t.chance(0.5) {
-		p.Rate, p.RampTo = *p.RampTo, nil
+		p.Rate = *p.RampTo
+		p.RampTo = nil
 	}
 }
 
@@ -69,7 +70,7 @@ func (t *trouble) episode(p *workload.Phase, start, length float64) []workload.F
 		return t.loss(p, start, length)
 	}
 	f := t.fault(p)
-	waves := min(oneOf(t.dice, 1, 1, 2, 4, 8), int(length/4))
+	waves := min(oneOf(t.rng, 1, 1, 2, 4, 8), int(length/4))
 	period := length / float64(waves)
 	var faults []workload.Fault
 	for i := range waves {
@@ -98,11 +99,11 @@ func (t *trouble) fault(p *workload.Phase) workload.Fault {
 	case f.Do == workload.Join:
 		f.Target = t.percent(5)
 	case f.Do == workload.Leave:
-		f.Target = oneOf(t.dice, t.proxy(p), t.percent(5), t.percent(5))
+		f.Target = oneOf(t.rng, t.proxy(p), t.percent(5), t.percent(5))
 	case f.Do == workload.Kill && t.chance(0.1):
 		f.Target = everyone
 	default:
-		f.Target = oneOf(t.dice, t.proxy(p), t.region(p), t.percent(10))
+		f.Target = oneOf(t.rng, t.proxy(p), t.region(p), t.percent(10))
 	}
 	return f
 }
@@ -119,7 +120,7 @@ func (t *trouble) second(first workload.Fault) workload.Fault {
 }
 
 func (t *trouble) action(choices ...workload.Action) workload.Fault {
-	f := workload.Fault{Do: oneOf(t.dice, choices...)}
+	f := workload.Fault{Do: oneOf(t.rng, choices...)}
 	if f.Do == workload.Kill && t.wipedRegion {
 		f.Do = workload.Pause
 	}
@@ -137,25 +138,26 @@ func (t *trouble) action(choices ...workload.Action) workload.Fault {
 // loss draws the one fault that costs data.
 func (t *trouble) loss(p *workload.Phase, start, length float64) []workload.Fault {
 	t.lostData = true
-	f := t.timed(workload.Fault{Do: oneOf(t.dice, workload.Wipe, workload.Rollback, workload.Kill), Target: t.proxy(p)}, start, length-1)
+	f := t.timed(workload.Fault{Do: oneOf(t.rng, workload.Wipe, workload.Rollback, workload.Kill), Target: t.proxy(p)}, start, length-1)
 	switch {
 	case f.Do == workload.Kill:
 		replacement := workload.Fault{At: tenths(f.At + *f.For), Do: workload.Join, Target: "random:1"}
 		f.For = nil
 		return []workload.Fault{f, replacement}
 	case f.Do == workload.Wipe && !t.killed && t.chance(0.4):
-		f.Target, t.wipedRegion = t.region(p), true
+		f.Target = t.region(p)
+		t.wipedRegion = true
 	}
 	return []workload.Fault{f}
 }
 
 func (t *trouble) proxy(p *workload.Phase) workload.Target {
 	holder := workload.Target(fmt.Sprint("holder-of-event:", t.busyEvent(p)))
-	return oneOf(t.dice, holder, holder, "root", "random:1")
+	return oneOf(t.rng, holder, holder, "root", "random:1")
 }
 
 func (t *trouble) region(p *workload.Phase) workload.Target {
-	return oneOf(t.dice, workload.Target(fmt.Sprint("region-of-event:", t.busyEvent(p))), "region:random")
+	return oneOf(t.rng, workload.Target(fmt.Sprint("region-of-event:", t.busyEvent(p))), "region:random")
 }
 
 func (t *trouble) percent(most int) workload.Target {
@@ -167,5 +169,5 @@ func (t *trouble) busyEvent(p *workload.Phase) int {
 	if len(p.Sales) == 0 {
 		return 0
 	}
-	return oneOf(t.dice, p.Sales...).Event
+	return oneOf(t.rng, p.Sales...).Event
 }

@@ -20,8 +20,8 @@ import (
 	"github.com/halden-market/fletch/lab/workload"
 )
 
-// patience bounds the waits for a target to be found, and for a recruit to be ready.
-const patience = time.Minute
+// waitLimit bounds the waits for a target to be found, and for a recruit to be ready.
+const waitLimit = time.Minute
 
 // Player plays the faults of one run.
 type Player struct {
@@ -160,7 +160,7 @@ func (h *hit) undo(ctx context.Context) error {
 }
 
 func (h *hit) recruit(ctx context.Context, n int) ([]*fleet.Member, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, waitLimit)
 	defer cancel()
 	var recruits []*fleet.Member
 	var all errgroup.Group

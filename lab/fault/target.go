@@ -27,7 +27,8 @@ func (h *hit) choose(ctx context.Context) error {
 	}
 	h.choosing.Lock()
 	defer h.choosing.Unlock()
-	if h.victims = []*fleet.Member{found}; found == nil {
+	h.victims = []*fleet.Member{found}
+	if found == nil {
 		h.victims = h.draw(aim, h.rand)
 	}
 	if len(h.victims) == 0 {
@@ -46,7 +47,7 @@ func (h *hit) benches() bool {
 
 // Find asks the cluster for the root or a holder. For other aims it returns nil.
 func (p *Player) Find(ctx context.Context, aim workload.Aim) (*fleet.Member, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, waitLimit)
 	defer cancel()
 	switch aim.By {
 	case workload.Root:

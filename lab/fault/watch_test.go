@@ -29,11 +29,13 @@ func TestARepairOutlastsStaleNewsAndIgnoresOtherShelves(t *testing.T) {
 		status("a B c", "B c d", "d e f"),
 		status("a e c", "F c d", "d e f"),
 	} {
-		if w.see(s, at(2+i), at(2+i)); !w.took(r).IsEndless() {
+		w.see(s, at(2+i), at(2+i))
+		if !w.took(r).IsEndless() {
 			t.Fatalf("status %d ended the repair", i)
 		}
 	}
-	if w.see(status("a E c", "f c d", "d E f"), at(5), at(6)); w.took(r) != 5000 {
+	w.see(status("a E c", "f c d", "d E f"), at(5), at(6))
+	if w.took(r) != 5000 {
 		t.Errorf("the repair took %v ms", w.took(r))
 	}
 }
@@ -46,7 +48,8 @@ func TestAVictimThatIsBackCountsOnceTheNewsIsFresh(t *testing.T) {
 	r.back = at(2)
 	w.see(whole, at(3), at(3))
 	w.see(status("a B c"), at(5), at(5))
-	if w.see(whole, at(6), at(6)); w.took(r) != 5000 {
+	w.see(whole, at(6), at(6))
+	if w.took(r) != 5000 {
 		t.Errorf("the repair took %v ms", w.took(r))
 	}
 }

@@ -61,7 +61,8 @@ func packed(t *testing.T, f *fstest.MapFile) *fstest.MapFile {
 
 func TestEveryReportShowsAndAWrongOneHasNoSpeed(t *testing.T) {
 	wrong := run(100, 777, 888)
-	wrong.OK, wrong.Violations = false, []string{"a seat was sold twice"}
+	wrong.OK = false
+	wrong.Violations = []string{"a seat was sold twice"}
 	made, err := Make(fstest.MapFS{
 		TemplatePath:                           {Data: []byte(`{{.Scaling "m" "peak"}}{{.Show "m"}} Quoted: {{(.Run "m/peak-40").Last.CPUUsPerOp}}`)},
 		"reports/m/README.md":                  {Data: []byte("# Title\nSee [that](peak-40.json).")},

@@ -70,7 +70,8 @@ func (p *page) folder(name string) *Folder {
 // Show is everything in a folder.
 func (p *page) Show(name string) string {
 	f := p.folders[name]
-	if p.shown[name] = true; f == nil {
+	p.shown[name] = true
+	if f == nil {
 		return "No reports yet.\n"
 	}
 	parts := []string{quote(f.Readme, path.Join("reports", name))}

@@ -43,7 +43,8 @@ func (p *plot) add(name string, at point) {
 		i, p.series = len(p.series), append(p.series, series{name: name})
 	}
 	p.series[i].points = append(p.series[i].points, at)
-	p.x.values, p.y.values = append(p.x.values, at.x), append(p.y.values, at.y)
+	p.x.values = append(p.x.values, at.x)
+	p.y.values = append(p.y.values, at.y)
 }
 
 // axis is linear from zero, or logarithmic.
@@ -67,7 +68,8 @@ func (a *axis) fit() {
 			a.ticks = append(a.ticks, i*step)
 		}
 	}
-	a.low, a.high = min(a.ticks[0], least), max(a.ticks[len(a.ticks)-1], most)
+	a.low = min(a.ticks[0], least)
+	a.high = max(a.ticks[len(a.ticks)-1], most)
 }
 
 // roundNumbers lists those with some first digits, from the last up to least to the first above most.
@@ -78,7 +80,8 @@ func roundNumbers(least, most float64, digits ...float64) (numbers []float64) {
 			if n <= least {
 				numbers = nil
 			}
-			if numbers = append(numbers, n); n > most {
+			numbers = append(numbers, n)
+			if n > most {
 				return numbers
 			}
 		}
@@ -143,8 +146,10 @@ func (p *plot) trace(c *canvas, points []point) {
 		if !p.dense {
 			c.put(`<circle cx="%d" cy="%d" r="4"/>`, x, y)
 		}
-		if highest = min(highest, y); i+1 == len(points) || points[i+1].x != at.x {
-			line, highest = fmt.Appendf(line, " %d,%d", x, highest), bottom
+		highest = min(highest, y)
+		if i+1 == len(points) || points[i+1].x != at.x {
+			line = fmt.Appendf(line, " %d,%d", x, highest)
+			highest = bottom
 		}
 	}
 	c.put(`<polyline points="%s"/>`, line[1:])

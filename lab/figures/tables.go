@@ -11,7 +11,7 @@ import (
 )
 
 // endlessMs is where a plot shows a wait that had no end.
-var endlessMs = float64(report.Patience.Milliseconds())
+var endlessMs = float64(report.Timeout.Milliseconds())
 
 // table is Markdown, or nothing without rows.
 func table(header []string, rows [][]string) string {
@@ -57,7 +57,8 @@ func (rs Runs) byPhase(header []string, cells func(*report.Phase) []string) stri
 		}
 		for i := range r.Phases {
 			row := append([]string{"", strconv.Itoa(i + 1)}, cells(&r.Phases[i])...)
-			if rows = append(rows, row); i == 0 {
+			rows = append(rows, row)
+			if i == 0 {
 				row[0] = r.Link()
 			}
 		}
@@ -147,7 +148,8 @@ func (rs Runs) provenance() string {
 
 func commit(recorded string) string {
 	hash, _, changed := strings.Cut(recorded, "+")
-	if hash = hash[:min(len(hash), 7)]; changed {
+	hash = hash[:min(len(hash), 7)]
+	if changed {
 		return hash + " with changes"
 	}
 	return hash

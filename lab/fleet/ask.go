@@ -63,7 +63,7 @@ func (f *Fleet) ask(ctx context.Context, within time.Duration, question func(ctx
 	return err
 }
 
-// Status asks once how the cluster is. Only a fresh survey counts as an answer.
+// Status asks once how the cluster is. Only a fresh status counts as an answer.
 func (f *Fleet) Status(ctx context.Context) (*client.Status, error) {
 	status := new(client.Status)
 	return status, f.ask(ctx, 3*time.Second, func(ctx context.Context, url string) error {
@@ -83,7 +83,8 @@ func (f *Fleet) Settle(ctx context.Context, progress func(up int)) error {
 			return err
 		}
 		up := len(slices.DeleteFunc(status.Proxies, func(p client.ProxyStatus) bool { return !p.Up }))
-		if progress(up); up != f.Size() || !status.Settled {
+		progress(up)
+		if up != f.Size() || !status.Settled {
 			return fmt.Errorf("%d of %d proxies are up, and settled is %t", up, f.Size(), status.Settled)
 		}
 		return nil

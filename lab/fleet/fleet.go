@@ -1,4 +1,4 @@
-// Package fleet is a conductor's view of the proxies of a run: which machine each
+// Package fleet is a runner's view of the proxies of a run: which machine each
 // is on, which should be running, and what the cluster says about itself.
 package fleet
 
@@ -20,7 +20,7 @@ import (
 	"github.com/halden-market/fletch/lab/workload"
 )
 
-// Machine is a station that can run proxies.
+// Machine is an agent that can run proxies.
 type Machine struct {
 	Link *agent.Link
 	Host string              // how others reach its proxies
@@ -60,13 +60,13 @@ type Fleet struct {
 	// rerouting keeps an older directory from overtaking a newer one.
 	rerouting sync.Mutex
 
-	mu      sync.Mutex
-	members []*Member
-	seeds   []dev.Spec
-	founded bool
+	mu           sync.Mutex
+	members      []*Member
+	seeds        []dev.Spec
+	bootstrapped bool
 	// seats has, by region, the members that the shoppers know.
-	seats   [][]*Member
-	mourned map[agent.Death]bool
+	seats      [][]*Member
+	seenDeaths map[agent.Death]bool
 	// informant is the last member to have answered a question.
 	informant *Member
 }
@@ -78,7 +78,7 @@ func New(config Config) (*Fleet, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Fleet{config: config, admin: rest.NewAdmin(config.Bundle.AdminToken, trust), mourned: map[agent.Death]bool{}}
+	f := &Fleet{config: config, admin: rest.NewAdmin(config.Bundle.AdminToken, trust), seenDeaths: map[agent.Death]bool{}}
 	f.seats = make([][]*Member, config.Regions)
 	for i := range f.Size() {
 		region := i / config.Proxies
@@ -122,16 +122,16 @@ func (f *Fleet) add(region int, on *Machine) (m *Member, err error) {
 
 // Start starts every proxy, waiting some time for machines that are not up yet.
 // Until the context ends, it keeps reminding the machines of their proxies.
-func (f *Fleet) Start(ctx context.Context, patience time.Duration) error {
+func (f *Fleet) Start(ctx context.Context, waitLimit time.Duration) error {
 	all, starting := errgroup.WithContext(ctx)
 	for _, machine := range f.config.Machines {
-		all.Go(func() error { return f.staff(starting, machine, patience) })
+		all.Go(func() error { return f.staff(starting, machine, waitLimit) })
 	}
 	if err := all.Wait(); err != nil {
 		return err
 	}
 	f.mu.Lock()
-	f.founded = true
+	f.bootstrapped = true
 	f.mu.Unlock()
 	for _, machine := range f.config.Machines {
 		go func() {
@@ -143,12 +143,12 @@ func (f *Fleet) Start(ctx context.Context, patience time.Duration) error {
 	return nil
 }
 
-func (f *Fleet) staff(ctx context.Context, machine *Machine, patience time.Duration) error {
-	deaths, err := agent.Insist[[]agent.Death](ctx, machine.Link, patience, "Host.Staff", f.roster(machine))
+func (f *Fleet) staff(ctx context.Context, machine *Machine, waitLimit time.Duration) error {
+	deaths, err := agent.Retry[[]agent.Death](ctx, machine.Link, waitLimit, "Host.Staff", f.roster(machine))
 	for _, death := range deaths {
 		f.mu.Lock()
-		known := f.mourned[death]
-		f.mourned[death] = true
+		known := f.seenDeaths[death]
+		f.seenDeaths[death] = true
 		f.mu.Unlock()
 		if !known {
 			f.config.Died(death)
@@ -172,8 +172,8 @@ func (f *Fleet) roster(machine *Machine) agent.Roster {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	roster := agent.Roster{Run: f.config.Run, Access: f.config.Access, NoDelays: f.config.NoDelays, Seeds: f.seeds}
-	if !f.founded {
-		roster.Founder = f.members[0].Name
+	if !f.bootstrapped {
+		roster.First = f.members[0].Name
 	}
 	for _, m := range f.members {
 		if m.machine == machine && !m.stopped {
@@ -266,7 +266,8 @@ func (f *Fleet) Recruit() (*Member, error) {
 	neighbour := slices.MinFunc(f.seats[region], func(a, b *Member) int { return cmp.Compare(onMachine[a.machine], onMachine[b.machine]) })
 	m, err := f.add(region, neighbour.machine)
 	if err == nil {
-		m.stopped, m.faults = true, 1
+		m.stopped = true
+		m.faults = 1
 	}
 	return m, err
 }
@@ -301,7 +302,8 @@ func (f *Fleet) Measure(ctx context.Context) (costs []report.Cost, silent int) {
 			some, err := agent.Call[[]report.Cost](ctx, machine.Link, "Host.Measure", agent.None{})
 			mu.Lock()
 			defer mu.Unlock()
-			if costs = append(costs, some...); err != nil {
+			costs = append(costs, some...)
+			if err != nil {
 				silent++
 			}
 		})

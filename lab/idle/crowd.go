@@ -103,7 +103,8 @@ func browse(c net.Conn, o order) error {
 func gather(ctx context.Context, running *sync.WaitGroup, argv []string, all order) error {
 	for i := 0; i*perCrowd < all.Connections; i++ {
 		part := all
-		part.From, part.Connections = fmt.Sprintf("127.0.0.%d", i+1), min(perCrowd, all.Connections-i*perCrowd)
+		part.From = fmt.Sprintf("127.0.0.%d", i+1)
+		part.Connections = min(perCrowd, all.Connections-i*perCrowd)
 		if err := startCrowd(ctx, running, argv, part); err != nil {
 			return fmt.Errorf("opening connections from %s: %w", part.From, err)
 		}

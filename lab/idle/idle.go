@@ -161,7 +161,7 @@ func (s *subject) spell(ctx context.Context, spell *Spell) error {
 	return err
 }
 
-// weigh finds the proxy's live heap and stacks, once its connections have dozed off.
+// weigh finds the proxy's live heap and stacks, once its connections are parked.
 func (s *subject) weigh(ctx context.Context, bytes *int64) error {
 	time.Sleep(2 * time.Second)
 	for range 2 { // the second collection empties the pools

@@ -42,7 +42,8 @@ type participant struct {
 }
 
 func (c *participant) add(run func()) {
-	if c.put(run); c.busy.CompareAndSwap(false, true) {
+	c.put(run)
+	if c.busy.CompareAndSwap(false, true) {
 		go c.work()
 	}
 }

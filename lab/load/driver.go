@@ -65,9 +65,9 @@ type Config struct {
 
 // Rules say how a shopper retries.
 type Rules struct {
-	Silence  time.Duration // before another proxy is tried as well
-	Avoid    time.Duration // how long a failed proxy is left alone
-	Patience time.Duration // before giving up
+	Silence time.Duration // before another proxy is tried as well
+	Avoid   time.Duration // how long a failed proxy is left alone
+	Timeout time.Duration // before giving up
 
 	loyal bool // never turn to another proxy
 }
@@ -80,8 +80,8 @@ type Driver struct {
 	routes     routes
 	budget     *budget
 	workerPool workerPool
-	// scribe notes measurements and records.
-	scribe participant
+	// recorder notes measurements and records.
+	recorder participant
 	// These pace the retries after a 429, and the other late ones.
 	throttledValve, lateValve participant
 	// lag is how late the newest first attempt was.
@@ -89,7 +89,7 @@ type Driver struct {
 	// flying counts the operations that have an attempt open or may make one.
 	flying sync.WaitGroup
 
-	offered, answered, chores atomic.Int64
+	offered, answered, setupKeys atomic.Int64
 	// interrupted counts the attempts that lost their connections to others.
 	interrupted atomic.Int64
 
@@ -103,7 +103,7 @@ type Driver struct {
 // New makes a driver.
 func New(config Config) *Driver {
 	if config.Rules == (Rules{}) {
-		config.Rules = Rules{Silence: time.Second, Avoid: 2 * time.Second, Patience: report.Patience}
+		config.Rules = Rules{Silence: time.Second, Avoid: 2 * time.Second, Timeout: report.Timeout}
 	}
 	d := &Driver{config: config, origin: time.Now(), workerPool: newWorkerPool(), budget: newBudget(config.Attempts, config.Shoppers)}
 	d.failures = map[object.Status]report.Failure{}
@@ -122,19 +122,19 @@ func (d *Driver) Route(directory Directory) { d.routes.set(directory) }
 
 // Load creates the shoppers' objects, each through its own proxy.
 func (d *Driver) Load(ctx context.Context) error {
-	rules := d.choreRules()
+	rules := d.setupRules()
 	rules.loyal = true
 	return d.atEveryProxy(ctx, 16, rules, d.config.Shoppers.Stock)
 }
 
 // Audit reads every object that the shoppers' regions have.
 func (d *Driver) Audit(ctx context.Context) error {
-	return d.atEveryProxy(ctx, 16, d.choreRules(), d.config.Shoppers.Inventory)
+	return d.atEveryProxy(ctx, 16, d.setupRules(), d.config.Shoppers.Inventory)
 }
 
-func (d *Driver) choreRules() Rules {
+func (d *Driver) setupRules() Rules {
 	rules := d.config.Rules
-	rules.Patience *= 2
+	rules.Timeout *= 2
 	return rules
 }
 
@@ -171,7 +171,7 @@ func (d *Driver) work(ctx context.Context, queue <-chan *workload.Op, rules Rule
 		if end := d.await(ctx, op, rules); end.status != object.Succeeded {
 			return fmt.Errorf("could not %v %s; the last answer was %q", op.Kind, op.Keys[0], end.detail)
 		}
-		d.chores.Add(int64(len(op.Keys)))
+		d.setupKeys.Add(int64(len(op.Keys)))
 	}
 	return nil
 }
@@ -194,7 +194,8 @@ func (d *Driver) Resolve(ctx context.Context) error {
 	unknown := d.takeUnknown()
 	for width := 2048; len(unknown) > 0; width = max(width/8, 32) {
 		before := len(unknown)
-		if unknown = d.resend(ctx, unknown, width); len(unknown) == before {
+		unknown = d.resend(ctx, unknown, width)
+		if len(unknown) == before {
 			select {
 			case <-time.After(stragglerTime):
 			case <-ctx.Done():
@@ -207,7 +208,7 @@ func (d *Driver) Resolve(ctx context.Context) error {
 
 // resend tries writes again, some at a time, and returns those that are still unknown.
 func (d *Driver) resend(ctx context.Context, ops []*workload.Op, width int) (unknown []*workload.Op) {
-	limited, cancel := context.WithTimeout(ctx, d.choreRules().Patience)
+	limited, cancel := context.WithTimeout(ctx, d.setupRules().Timeout)
 	defer cancel()
 	var all errgroup.Group
 	all.SetLimit(width)

@@ -62,13 +62,15 @@ type ending struct {
 // fly starts an operation, and lends its goroutine to the first attempt.
 func (d *Driver) fly(ctx context.Context, op *workload.Op, due time.Duration, rules Rules, ended func(*flight, ending)) {
 	f := &flight{Driver: d, ctx: ctx, op: op, rules: rules, due: due, ended: ended}
-	if f.unsure = op.ID != (object.OpID{}); !f.unsure && !op.IsRead() {
+	f.unsure = op.ID != (object.OpID{})
+	if !f.unsure && !op.IsRead() {
 		op.ID = newID()
 	}
 	d.flying.Add(1)
 	now := d.Now()
 	f.mu.Lock()
-	f.record, f.left = history.Begin(&op.Operation, now), now
+	f.record = history.Begin(&op.Operation, now)
+	f.left = now
 	f.timer = time.AfterFunc(rules.Silence, f.wake)
 	first := f.aim(now)
 	if op.Duplicate {
@@ -140,7 +142,8 @@ func (f *flight) depart(t *try, waited bool) {
 	if _, ok := f.config.System.(Interruptible); ok {
 		ctx, t.interrupt = context.WithCancel(ctx)
 	}
-	t.departed, t.left = true, now
+	t.departed = true
+	t.left = now
 	f.mu.Unlock()
 
 	reply := Reply{Outcome: object.Outcome{Status: object.Unavailable}}
@@ -183,7 +186,7 @@ func (f *flight) hear(t *try, reply Reply, interrupted bool) {
 	case interrupted: // no failure of the proxy's, so the next attempt comes no sooner
 		f.interrupted.Add(1)
 	case f.over:
-	case reply.Status.Ran() && now <= f.due+f.rules.Patience:
+	case reply.Status.Ran() && now <= f.due+f.rules.Timeout:
 		f.end(ending{reply.Status, reply.Detail, now})
 	case reply.Status.Ran():
 		f.end(ending{object.TimedOut, reply.Detail, now})
@@ -197,7 +200,7 @@ func (f *flight) hear(t *try, reply Reply, interrupted bool) {
 // proxy, so the shopper stays.
 func (f *flight) fail(from *endpoint, reply Reply, now time.Duration) {
 	f.detail = reply.Detail
-	f.scribe.add(func() { f.noteFailure(reply.Outcome) })
+	f.recorder.add(func() { f.noteFailure(reply.Outcome) })
 	if reply.Status == object.Overloaded {
 		f.throttled++
 		f.stay = from == f.target
@@ -210,7 +213,7 @@ func (f *flight) fail(from *endpoint, reply Reply, now time.Duration) {
 	f.wakeAt(f.notBefore, now)
 }
 
-func (f *flight) wakeAt(at, now time.Duration) { f.timer.Reset(min(at, f.due+f.rules.Patience) - now) }
+func (f *flight) wakeAt(at, now time.Duration) { f.timer.Reset(min(at, f.due+f.rules.Timeout) - now) }
 
 func (f *flight) wake() {
 	now := f.Now()
@@ -233,17 +236,17 @@ func (f *flight) wake() {
 func (f *flight) next(now time.Duration) *try {
 	switch {
 	case f.over:
-	case now >= f.due+f.rules.Patience || f.ctx.Err() != nil:
+	case now >= f.due+f.rules.Timeout || f.ctx.Err() != nil:
 		f.giveUp(now)
 	case now < f.notBefore:
 		f.wakeAt(f.notBefore, now)
 	case f.queued() > 0: // its departure sets the timer again
-		f.wakeAt(f.due+f.rules.Patience, now)
+		f.wakeAt(f.due+f.rules.Timeout, now)
 	case len(f.open) >= maxOpen || len(f.open) > 0 && f.rules.loyal:
 		f.wakeAt(now+f.rules.Silence, now)
 		f.supersede()
 	default:
-		f.wakeAt(f.due+f.rules.Patience, now)
+		f.wakeAt(f.due+f.rules.Timeout, now)
 		if len(f.open) > 0 {
 			f.routes.suspect(f.target, f.rules.Silence, now)
 			f.supersede()
@@ -279,5 +282,5 @@ func (f *flight) landIfDone() {
 	if !f.unsure {
 		f.record.Refuse(object.Unavailable)
 	}
-	f.scribe.add(func() { f.land(f.op, &f.record) })
+	f.recorder.add(func() { f.land(f.op, &f.record) })
 }

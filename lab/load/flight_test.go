@@ -137,7 +137,7 @@ func TestAFailedProxyIsAvoidedForAWhile(t *testing.T) {
 	})
 }
 
-func TestRetryAfterIsHonouredUntilPatienceEnds(t *testing.T) {
+func TestRetryAfterIsHonouredUntilTheTimeout(t *testing.T) {
 	inFakeTime(t, func(t *testing.T) {
 		s := newStage(t, 0, func(int, string) Reply {
 			return Reply{Outcome: object.Outcome{Status: object.Overloaded}, RetryAfter: 4 * time.Second}

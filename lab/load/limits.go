@@ -65,7 +65,8 @@ func newBudget(n int, shoppers *workload.Shoppers) *budget {
 	for _, region := range shoppers.Own() {
 		_, sales := shoppers.Demand(region)
 		for _, rate := range sales {
-			rates[region], total = rates[region]+rate, total+rate
+			rates[region] = rates[region] + rate
+			total = total + rate
 		}
 	}
 	b.reserve = int64(n / 3)

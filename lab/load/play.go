@@ -63,7 +63,7 @@ func (p *play) offer(ctx context.Context, arrival workload.Arrival) {
 func (p *play) ended(f *flight, end ending) {
 	sample := f.sample(end, p.start)
 	p.news.put(func() { p.config.Shoppers.Done(f.op, end.status, end.at-p.start) })
-	p.scribe.add(func() {
+	p.recorder.add(func() {
 		p.note(sample)
 		p.waiting.Done()
 	})
@@ -77,7 +77,8 @@ func (f *flight) sample(end ending, start time.Duration) report.Sample {
 		Attempts: uint8(min(f.attempts, 255)), Throttled: uint8(min(f.throttled, 255)), Crowded: op.Crowded, HeldBack: f.heldBack,
 	}
 	if end.status.Ran() {
-		s.Wait, s.Rejected = report.MicrosOf(end.at-f.due), end.status != object.Succeeded
+		s.Wait = report.MicrosOf(end.at - f.due)
+		s.Rejected = end.status != object.Succeeded
 	}
 	return s
 }

@@ -20,7 +20,7 @@ type Progress struct {
 func (d *Driver) Progress() Progress {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return Progress{d.offered.Load(), d.answered.Load(), d.chores.Load(), d.checkouts}
+	return Progress{d.offered.Load(), d.answered.Load(), d.setupKeys.Load(), d.checkouts}
 }
 
 // Add adds another driver's progress to p, or with sign -1 takes an earlier
@@ -73,7 +73,8 @@ func (h *Histogram) P99Ms() float64 {
 		total += n
 	}
 	for i := len(h) - 1; i >= 0; i-- {
-		if above += h[i]; above > total/100 {
+		above += h[i]
+		if above > total/100 {
 			return math.Exp2(float64(i) / 8)
 		}
 	}

@@ -58,7 +58,8 @@ func (r *routes) set(directory Directory) {
 			if e == nil || e.region != region {
 				e = &endpoint{address: address, region: region}
 			}
-			c.regions[region], known[address] = append(c.regions[region], e), e
+			c.regions[region] = append(c.regions[region], e)
+			known[address] = e
 		}
 		c.nearest = append(c.nearest, append([]int{region}, world.ByDistance(region, len(directory))...))
 	}

@@ -41,7 +41,8 @@ func strand(t *testing.T, slots int) (s *stage, longest time.Duration, heldBack 
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	s = newStage(t, slots, nil)
 	system := new(stranded)
-	s.config.System, s.config.Delays = system, false
+	s.config.System = system
+	s.config.Delays = false
 	var mu sync.Mutex
 	for i := range 4000 {
 		op := write()

@@ -108,7 +108,8 @@ func (c *classTally) add(s *Sample, second int) {
 func (t *tally) phase() Phase {
 	p := t.counts
 	p.Seconds = (t.end - t.start).Seconds()
-	p.Classes, p.Timeline.P99Ms = map[string]Class{}, map[string][]Figure{}
+	p.Classes = map[string]Class{}
+	p.Timeline.P99Ms = map[string][]Figure{}
 	bySecond := make([]series, len(p.Timeline.Answered)) // of checkouts
 	for class, c := range t.classes {
 		p.Classes[class.String()], p.Timeline.P99Ms[class.String()] = c.class(p.Seconds), p99s(c.bySecond)
@@ -173,7 +174,8 @@ func worstWindow(bySecond []series, width int) (worst Figure) {
 		for _, waits := range window {
 			tails = append(tails, waits[max(len(waits)-keep, 0):]...)
 		}
-		if slices.Sort(tails); n > 0 {
+		slices.Sort(tails)
+		if n > 0 {
 			worst = max(worst, Figure(tails[len(tails)-keep]))
 		}
 	}

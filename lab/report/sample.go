@@ -48,13 +48,13 @@ func (s *Sample) answered() bool { return s.Wait != Endless }
 // end is when the shopper stopped waiting.
 func (s *Sample) end() time.Duration {
 	if !s.answered() {
-		return s.Due + Patience
+		return s.Due + Timeout
 	}
 	return s.Due + time.Duration(s.Wait)*time.Microsecond
 }
 
-// Patience is how long a shopper waits for a final answer.
-const Patience = 30 * time.Second
+// Timeout is how long a shopper waits for a final answer.
+const Timeout = 30 * time.Second
 
 // Figure is a measurement. One that is endless is null in JSON.
 type Figure float64

@@ -273,7 +273,8 @@ func (p *pool) connect() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if plain = lean.Conn(plain); p.tls == nil {
+	plain = lean.Conn(plain)
+	if p.tls == nil {
 		return plain, nil
 	}
 	secure := tls.Client(plain, p.tls)
@@ -293,7 +294,8 @@ func (c *Client) evict() bool {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if len(p.idle) > most {
-			fullest, most = p, len(p.idle)
+			fullest = p
+			most = len(p.idle)
 		}
 		return true
 	})
@@ -310,7 +312,8 @@ func (p *pool) popOldest() (c *conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.idle) > 0 {
-		c, p.idle = p.idle[0], p.idle[1:]
+		c = p.idle[0]
+		p.idle = p.idle[1:]
 	}
 	return c
 }

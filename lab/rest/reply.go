@@ -58,7 +58,8 @@ func parseReply(op *object.Operation, response *fasthttp.Response) (reply load.R
 	if !known || meaning.outcome != a.Outcome {
 		return reply, errors.New("the API has no such status and outcome")
 	}
-	reply.Status, reply.Detail = meaning.status, a.Detail
+	reply.Status = meaning.status
+	reply.Detail = a.Detail
 	switch isRead := op.Writes == 0; {
 	case code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable:
 		reply.RetryAfter, err = retryAfter(response)

@@ -111,9 +111,12 @@ func (f *fake) Submit(op *object.Operation, _ time.Duration) node.Answer {
 	lost := false
 	if op.Txn != nil {
 		effects = op.Txn.Run(op.Keys, values)
-	} else if effects = f.module.Run(op, values); f.meddle != nil {
-		f.calls++
-		lost = f.meddle(f.calls, op, &effects)
+	} else {
+		effects = f.module.Run(op, values)
+		if f.meddle != nil {
+			f.calls++
+			lost = f.meddle(f.calls, op, &effects)
+		}
 	}
 	f.receipts[op.ID] = f.apply(op, effects)
 	if lost {

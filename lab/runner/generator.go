@@ -13,18 +13,18 @@ import (
 	"github.com/halden-market/fletch/lab/report"
 )
 
-// generator is a station's generator, as the conductor sees it.
+// generator is an agent's generator, as the runner sees it.
 type generator struct {
 	link    *agent.Link
 	regions []int
-	origin  time.Time // of the conductor's clock
+	origin  time.Time // of the runner's clock
 	clock   offset
 	latest  atomic.Pointer[agent.State]
 }
 
 // ask makes a call, all of which are safe to repeat, and outlasts a short partition.
 func ask[Reply any](ctx context.Context, g *generator, method string, args any) (Reply, error) {
-	return agent.Insist[Reply](ctx, g.link, 2*time.Minute, "Generator."+method, args)
+	return agent.Retry[Reply](ctx, g.link, 2*time.Minute, "Generator."+method, args)
 }
 
 func (g *generator) state() *agent.State {
@@ -47,7 +47,8 @@ func (g *generator) perform(ctx context.Context, stage agent.Stage, start time.T
 		if err != nil {
 			return err
 		}
-		if g.latest.Store(&state); state.Error != "" {
+		g.latest.Store(&state)
+		if state.Error != "" {
 			return errors.New(state.Error)
 		}
 		if state.Done {
@@ -57,7 +58,7 @@ func (g *generator) perform(ctx context.Context, stage agent.Stage, start time.T
 	return context.Cause(ctx)
 }
 
-// offset bounds how far another monotonic clock was ahead of the conductor's, at
+// offset bounds how far another monotonic clock was ahead of the runner's, at
 // any time between the first comparison and the last. Between two comparisons a
 // clock is taken to drift evenly, so the bounds of all of them together cover it.
 type offset struct {
@@ -68,7 +69,7 @@ type offset struct {
 func (o offset) middle() time.Duration { return o.least + o.width()/2 }
 func (o offset) width() time.Duration  { return o.most - o.least }
 
-// reading is the other clock's time, read between two times of the conductor's.
+// reading is the other clock's time, read between two times of the runner's.
 type reading struct{ asked, read, answered time.Duration }
 
 // cover widens the bounds for one comparison, made of readings close together.
@@ -76,11 +77,13 @@ type reading struct{ asked, read, answered time.Duration }
 func (o *offset) cover(readings []reading) {
 	least, most := readings[0].read-readings[0].answered, readings[0].read-readings[0].asked
 	for _, r := range readings[1:] {
-		least, most = max(least, r.read-r.answered), min(most, r.read-r.asked)
+		least = max(least, r.read-r.answered)
+		most = min(most, r.read-r.asked)
 	}
 	least, most = min(least, most), max(least, most) // crossed by drift during the comparison
 	if o.known {
-		least, most = min(least, o.least), max(most, o.most)
+		least = min(least, o.least)
+		most = max(most, o.most)
 	}
 	*o = offset{least, most, true}
 }
@@ -110,7 +113,7 @@ func (g *generator) samples(ctx context.Context) (all []report.Sample, err error
 	}
 }
 
-// history fetches the generator's part of the history, dated by the conductor's clock.
+// history fetches the generator's part of the history, dated by the runner's clock.
 func (g *generator) history(ctx context.Context, options history.Options) (*history.Part, error) {
 	part := history.NewPart(options)
 	err := history.Scan(&historyReader{ctx: ctx, from: g}, func(r history.Record) {

@@ -53,7 +53,8 @@ func (c *runner) measure(ctx context.Context, start time.Time) {
 		}
 		all.Go(func() {
 			var silent int
-			if readings[i], silent = c.fleet.Measure(ctx); silent > 0 {
+			readings[i], silent = c.fleet.Measure(ctx)
+			if silent > 0 {
 				c.warn("%d machines did not report their costs at %v", silent, c.Layout.Start(i))
 			}
 		})
@@ -76,7 +77,8 @@ func (c *runner) stage(ctx context.Context, stage agent.Stage, start time.Time) 
 		case now := <-tick:
 			total := c.progress()
 			c.showStage(stage, now.Sub(start), total, since(first, total), since(last, total), now.Sub(then))
-			last, then = total, now
+			last = total
+			then = now
 		}
 	}
 }

@@ -2,7 +2,7 @@
 // cluster, loads the objects, plays the workload and its faults, reads everything
 // back, checks the merged history and writes the report.
 //
-// It works the same with one station in its own process as with hundreds over
+// It works the same with one agent in its own process as with hundreds over
 // the network. A report is ok only if every one of those steps was completed.
 package runner
 
@@ -36,8 +36,8 @@ type Config struct {
 	Machines []*fleet.Machine
 	// Generators take the regions in turn. There must be no more than regions.
 	Generators []*agent.Link
-	// Patience bounds each wait for machines to appear or the cluster to settle.
-	Patience time.Duration
+	// WaitLimit bounds each wait for machines to appear or the cluster to settle.
+	WaitLimit time.Duration
 	// Rules, if zero, are those that docs/lab.md describes.
 	Rules   load.Rules
 	Profile Profile
@@ -121,11 +121,11 @@ func (c *runner) setUp(ctx context.Context) (err error) {
 func (c *runner) start(ctx context.Context) error {
 	defer c.timed("start")()
 	c.display.say("starting %d proxies in %d regions", c.fleet.Size(), c.Layout.Regions)
-	if err := c.fleet.Start(ctx, c.Patience); err != nil {
+	if err := c.fleet.Start(ctx, c.WaitLimit); err != nil {
 		return err
 	}
 	c.describeMachines(ctx)
-	ctx, cancel := context.WithTimeout(ctx, c.Patience)
+	ctx, cancel := context.WithTimeout(ctx, c.WaitLimit)
 	defer cancel()
 	if err := c.settle(ctx); err != nil {
 		return err
@@ -137,7 +137,7 @@ func (c *runner) start(ctx context.Context) error {
 }
 
 func (c *runner) settle(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, c.Patience)
+	ctx, cancel := context.WithTimeout(ctx, c.WaitLimit)
 	defer cancel()
 	err := c.fleet.Settle(ctx, func(up int) { c.display.show("%d of %d proxies are up; settling", up, c.fleet.Size()) })
 	if err != nil {
@@ -172,7 +172,7 @@ func (c *runner) prepare(ctx context.Context) error {
 	return c.each(func(g *generator) error {
 		plan := plan
 		plan.Regions = g.regions
-		if _, err := agent.Insist[agent.None](ctx, g.link, c.Patience, "Generator.Prepare", plan); err != nil {
+		if _, err := agent.Retry[agent.None](ctx, g.link, c.WaitLimit, "Generator.Prepare", plan); err != nil {
 			return err
 		}
 		return g.compareClocks(ctx)

@@ -48,7 +48,7 @@ func newTrial(t *testing.T, seconds float64, faults string) *trial {
 	must(t, err)
 	bundle, err := dev.NewBundle(atlas.DefaultSettings())
 	must(t, err)
-	tr := &trial{Config: Config{Layout: layout, Access: agent.Access{Bundle: *bundle}, Patience: time.Minute}, dir: t.TempDir()}
+	tr := &trial{Config: Config{Layout: layout, Access: agent.Access{Bundle: *bundle}, WaitLimit: time.Minute}, dir: t.TempDir()}
 	tr.fake = startFake(t, layout, bundle)
 	t.Cleanup(tr.ports.Release)
 	return tr
@@ -129,7 +129,8 @@ func TestALostUpdateFailsTheRun(t *testing.T) {
 	done := false
 	tr.meddle = func(_ int, op *object.Operation, effects *object.Effects) bool {
 		if !done && op.Call.Function == shop.Checkout && len(effects.Puts) > 0 {
-			done, effects.Puts = true, effects.Puts[:len(effects.Puts)-1]
+			done = true
+			effects.Puts = effects.Puts[:len(effects.Puts)-1]
 		}
 		return false
 	}
@@ -158,7 +159,7 @@ func (tr *trial) crashOne(t *testing.T) {
 	}
 }
 
-// machine is a station behind a port, which can lose its power.
+// machine is an agent behind a port, which can lose its power.
 type machine struct {
 	*agent.Agent
 	addr string
@@ -187,7 +188,8 @@ func TestASplitRunOutlastsItsMachines(t *testing.T) {
 		port, err := tr.ports.Take()
 		must(t, err)
 		m := tr.boot(t, secret, fmt.Sprint(i), fmt.Sprint("127.0.0.1:", port))
-		if machines = append(machines, m); i < 3 {
+		machines = append(machines, m)
+		if i < 3 {
 			tr.Machines = append(tr.Machines, &fleet.Machine{Link: agent.Dial(m.addr, secret), Host: "127.0.0.1", Port: tr.ports.Take})
 		} else {
 			tr.Generators = append(tr.Generators, agent.Dial(m.addr, secret))

@@ -56,7 +56,7 @@ func (c *runner) tally(ctx context.Context) error {
 	r.Phases = report.Phases(&c.Layout.Workload, samples)
 	for i := range r.Phases {
 		r.Phases[i].Charge(c.costs[i])
-		c.doubt(i+1, &r.Phases[i])
+		c.warnOfLoad(i+1, &r.Phases[i])
 	}
 	for i, f := range r.Faults {
 		r.Faults[i].StallMs = report.Stall(samples, time.Duration(float64(f.AtMs)*float64(time.Millisecond)))
@@ -70,8 +70,8 @@ func (c *runner) tally(ctx context.Context) error {
 	return err
 }
 
-// doubt warns of a phase whose load was not quite the workload's.
-func (c *runner) doubt(number int, p *report.Phase) {
+// warnOfLoad warns of a phase whose load was not quite the workload's.
+func (c *runner) warnOfLoad(number int, p *report.Phase) {
 	if p.Lateness.P99 > 10 {
 		c.warn("phase %d: the generator was late by %v ms at p99, for want of cores or connections", number, p.Lateness.P99)
 	}
@@ -102,7 +102,8 @@ func (c *runner) check(ctx context.Context) error {
 		return fmt.Errorf("the history could not be checked: %w", err)
 	}
 	verdict := invariants.AuditHistory(history.Merge(parts...))
-	c.report.CheckedOps, c.report.UnknownOps = verdict.Checked, verdict.Unknown
+	c.report.CheckedOps = verdict.Checked
+	c.report.UnknownOps = verdict.Unknown
 	c.report.Run.ClockUncertaintyMs = report.Ms(uncertainty)
 	for _, v := range verdict.Violations {
 		c.fail(errors.New(v.String()))
@@ -111,7 +112,7 @@ func (c *runner) check(ctx context.Context) error {
 }
 
 // uncertainty is the most by which two generators' clocks, once corrected, can
-// have disagreed. Each is within half of its bounds' width of the conductor's.
+// have disagreed. Each is within half of its bounds' width of the runner's.
 func (c *runner) uncertainty() (most time.Duration) {
 	if len(c.generators) > 1 {
 		for _, g := range c.generators {

@@ -1,5 +1,5 @@
 // Package split deals the parts of a run out to numbered machines. Every machine
-// works out the same cast from the same arguments, so they need no shared disk.
+// works out the same roles from the same arguments, so they need no shared disk.
 package split
 
 import (
@@ -28,9 +28,9 @@ type Plan struct {
 	Generators int
 }
 
-// Cast says which machine does what. Machine 0 conducts, the generators come
+// Roles says which machine does what. Machine 0 is the runner, the generators come
 // next, and the rest run proxies.
-type Cast struct {
+type Roles struct {
 	addrs      []addr
 	generators []int
 	firstHost  int
@@ -43,19 +43,19 @@ type addr struct {
 
 func (a addr) String() string { return net.JoinHostPort(a.host, strconv.Itoa(a.port)) }
 
-// Cast deals out the parts for a fleet of regions, with some proxies in each.
-func (p Plan) Cast(regions, proxies int) (*Cast, error) {
+// Roles deals out the parts for a fleet of regions, with some proxies in each.
+func (p Plan) Roles(regions, proxies int) (*Roles, error) {
 	addrs, err := p.addrs()
 	if err != nil {
 		return nil, err
 	}
-	c := &Cast{addrs: addrs, firstHost: 1 + p.Generators}
+	c := &Roles{addrs: addrs, firstHost: 1 + p.Generators}
 	hosts := len(addrs) - c.firstHost
 	switch {
 	case p.Generators < 0 || p.Generators > regions:
 		return nil, fmt.Errorf("the load is split by region, so there can be 0 to %d generators", regions)
 	case hosts < 1 || hosts > regions*proxies:
-		return nil, fmt.Errorf("%d machines, less a conductor and %d generators, leave %d for %d proxies", len(addrs), p.Generators, hosts, regions*proxies)
+		return nil, fmt.Errorf("%d machines, less a runner and %d generators, leave %d for %d proxies", len(addrs), p.Generators, hosts, regions*proxies)
 	case p.Generators == 0 && hosts < regions:
 		return nil, fmt.Errorf("%d machines cannot make the load of %d regions themselves: add a generator", hosts, regions)
 	}
@@ -93,14 +93,14 @@ func (p Plan) addrs() (addrs []addr, err error) {
 }
 
 // Size is the number of machines.
-func (c *Cast) Size() int { return len(c.addrs) }
+func (c *Roles) Size() int { return len(c.addrs) }
 
 // Generates reports whether a machine makes load.
-func (c *Cast) Generates(index int) bool { return slices.Contains(c.generators, index) }
+func (c *Roles) Generates(index int) bool { return slices.Contains(c.generators, index) }
 
 // ListenAddr is where a machine listens: on all its addresses, unless it was named
 // by a loopback address.
-func (c *Cast) ListenAddr(index int) string {
+func (c *Roles) ListenAddr(index int) string {
 	a := c.addrs[index]
 	if !net.ParseIP(a.host).IsLoopback() {
 		a.host = ""
@@ -108,7 +108,7 @@ func (c *Cast) ListenAddr(index int) string {
 	return a.String()
 }
 
-// Agents is the conductor's links to all other machines.
+// Agents is the runner's links to all other machines.
 type Agents struct {
 	Machines   []*fleet.Machine
 	Generators []*agent.Link
@@ -116,7 +116,7 @@ type Agents struct {
 }
 
 // Dial makes the links. They connect when they are first used.
-func (c *Cast) Dial(secret *agent.Secret) *Agents {
+func (c *Roles) Dial(secret *agent.Secret) *Agents {
 	t := new(Agents)
 	for _, a := range c.addrs[1:] {
 		t.all = append(t.all, agent.Dial(a.String(), secret))
@@ -131,9 +131,9 @@ func (c *Cast) Dial(secret *agent.Secret) *Agents {
 	return t
 }
 
-// Reassure keeps machines that have nothing to do from giving up on the conductor,
+// KeepAlive keeps machines that have nothing to do from giving up on the runner,
 // until the context ends.
-func (t *Agents) Reassure(ctx context.Context) {
+func (t *Agents) KeepAlive(ctx context.Context) {
 	for _, link := range t.Generators {
 		go func() {
 			for fleet.Sleep(ctx, 5*time.Second) {
@@ -150,7 +150,7 @@ func (t *Agents) Dismiss(failed bool) {
 	defer cancel()
 	var all sync.WaitGroup
 	for _, link := range t.all {
-		all.Go(func() { _, _ = agent.Insist[agent.None](ctx, link, 2*time.Second, "Control.Finish", failed) })
+		all.Go(func() { _, _ = agent.Retry[agent.None](ctx, link, 2*time.Second, "Control.Finish", failed) })
 	}
 	all.Wait()
 }

@@ -158,7 +158,7 @@ func (f *flight) fail(at *member, outcome object.Outcome, pause time.Duration) {
 }
 
 func (f *flight) setAlarm(at time.Duration) {
-	f.wakeAt = min(at, f.due+report.Patience)
+	f.wakeAt = min(at, f.due+report.Timeout)
 	f.region.queue.push(f.wakeAt, f)
 }
 
@@ -167,7 +167,7 @@ func (f *flight) happen() {
 	f.watchAttempts()
 	switch now := f.region.now; {
 	case f.over || now != f.wakeAt:
-	case now >= f.due+report.Patience:
+	case now >= f.due+report.Timeout:
 		f.giveUp()
 	case now < f.notBefore:
 		f.setAlarm(f.notBefore)

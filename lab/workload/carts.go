@@ -27,22 +27,26 @@ func (c *carts) proxyOf(cart int32) int { return int(cart) % len(c.fresh) }
 
 func (c *carts) shelve(cart int32) {
 	list := &c.fresh[c.proxyOf(cart)]
-	c.place[cart], c.inSale[cart] = int32(len(*list)), false
+	c.place[cart] = int32(len(*list))
+	c.inSale[cart] = false
 	*list = append(*list, cart)
 }
 
 func (c *carts) use(cart int32) {
-	if c.uses[cart]++; c.uses[cart] > 1 {
+	c.uses[cart]++
+	if c.uses[cart] > 1 {
 		return
 	}
 	list := &c.fresh[c.proxyOf(cart)]
 	last := (*list)[len(*list)-1]
-	(*list)[c.place[cart]], c.place[last] = last, c.place[cart]
+	(*list)[c.place[cart]] = last
+	c.place[last] = c.place[cart]
 	*list = (*list)[:len(*list)-1]
 }
 
 func (c *carts) release(cart int32) {
-	if c.uses[cart]--; c.uses[cart] == 0 {
+	c.uses[cart]--
+	if c.uses[cart] == 0 {
 		c.shelve(cart)
 	}
 }
@@ -68,7 +72,8 @@ const saleReserve = 0.25
 // cart that is in use: the load must not ease off just because earlier operations are stuck.
 func (c *carts) drawFresh(r *rand.Rand, proxy int, forSale bool) (cart int32, crowded bool) {
 	list := c.fresh[proxy]
-	if crowded = len(list) == 0 || forSale && float64(len(list)) <= saleReserve*float64(c.count(proxy)); crowded {
+	crowded = len(list) == 0 || forSale && float64(len(list)) <= saleReserve*float64(c.count(proxy))
+	if crowded {
 		cart = c.share(r, proxy, forSale)
 	} else {
 		cart = list[r.IntN(len(list))]

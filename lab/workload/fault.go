@@ -101,7 +101,8 @@ func (t Target) Parse() (Aim, error) {
 			rest, aim.Percent = strings.CutSuffix(rest, "%")
 		}
 		n, err := strconv.ParseFloat(rest, 64)
-		if aim.Number = n; err == nil && n >= 0 && n <= math.MaxInt32 && (aim.Percent || n == math.Trunc(n)) {
+		aim.Number = n
+		if err == nil && n >= 0 && n <= math.MaxInt32 && (aim.Percent || n == math.Trunc(n)) {
 			return aim, nil
 		}
 	}

@@ -35,7 +35,8 @@ func (w *Workload) Lay(regions, proxies int) (*Layout, error) {
 		return nil, fmt.Errorf("a fleet has 1 to %d regions, each of at least one proxy", len(places))
 	}
 	l := &Layout{Workload: *w, Regions: regions, Proxies: proxies}
-	l.Events, l.Carts = max(w.Events, regions), max(w.Carts, regions*proxies)
+	l.Events = max(w.Events, regions)
+	l.Carts = max(w.Carts, regions*proxies)
 	for i, p := range w.Phases {
 		for _, sale := range p.Sales {
 			if len(l.outlets(sale)) == 0 {
@@ -160,7 +161,8 @@ func (l *Layout) Stock(region, proxy int) iter.Seq[*Op] {
 			}
 			op.Txn.Put = append(op.Txn.Put, object.Put{Key: op.Writes, Value: value()})
 			op.Keys = append(op.Keys, object.Key(key))
-			if op.Writes++; op.Writes == object.MaxKeys {
+			op.Writes++
+			if op.Writes == object.MaxKeys {
 				if !yield(op) {
 					return
 				}

@@ -56,7 +56,8 @@ func (l *Layout) Shoppers(regions []int) *Shoppers {
 		for home := range l.Regions {
 			t.floors = append(t.floors, l.floor(region, home))
 		}
-		s.towns, s.byRegion[region] = append(s.towns, t), t
+		s.towns = append(s.towns, t)
+		s.byRegion[region] = t
 	}
 	for i := range l.Phases {
 		s.sources = append(s.sources, s.sourcesOf(&l.Phases[i]))

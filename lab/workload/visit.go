@@ -112,13 +112,16 @@ func (v visit) buy(args []byte, cart string, event int, blocks ...int) {
 func (v visit) passBy() {
 	op := v.op
 	if op.Kind == AbandonCart && len(v.visitors) > 0 {
-		op.cart, op.Txn = v.visitors.pop(), &object.Txn{Put: []object.Put{{}}}
+		op.cart = v.visitors.pop()
+		op.Txn = &object.Txn{Put: []object.Put{{}}}
 	} else {
-		op.Kind, op.cart = OpenCart, v.nextVisitor
+		op.Kind = OpenCart
+		op.cart = v.nextVisitor
 		op.Txn = &object.Txn{If: []object.Condition{{}}, Put: []object.Put{{Value: emptyCart}}}
 		v.nextVisitor++
 	}
-	op.Keys, op.Writes = []object.Key{object.Key(v.cartKey(v.region, op.cart))}, 1
+	op.Keys = []object.Key{object.Key(v.cartKey(v.region, op.cart))}
+	op.Writes = 1
 	if v.from.sale == nil {
 		op.Proxy = v.carts.proxyOf(op.cart)
 	}
@@ -145,7 +148,9 @@ func (v visit) resume() bool {
 	}
 	h := holds.pop()
 	delete(v.waiting, h.claim)
-	v.op.claim, v.op.queue, v.op.continues = h.claim, holds, true
+	v.op.claim = h.claim
+	v.op.queue = holds
+	v.op.continues = true
 	v.op.cart, v.op.Proxy = h.cart, v.carts.proxyOf(h.cart)
 	v.about(h.event)
 	return true
@@ -175,7 +180,8 @@ func (v visit) freshCart() string {
 // about notes that the operation concerns an event. Of two, the farther counts.
 func (v visit) about(event int) int {
 	if home := v.Home(event); home != v.region {
-		v.op.Class.Scope, v.op.Floor = Remote, max(v.op.Floor, v.floors[home])
+		v.op.Class.Scope = Remote
+		v.op.Floor = max(v.op.Floor, v.floors[home])
 	}
 	return event
 }
@@ -224,7 +230,8 @@ func (v visit) someBlocks() []int {
 	for i := range chosen {
 		block := v.block()
 		for try := 0; slices.Contains(chosen[:i], block); try++ {
-			if block = (block + 1) % all; try < redraws {
+			block = (block + 1) % all
+			if try < redraws {
 				block = v.block()
 			}
 		}

@@ -61,7 +61,8 @@ func TestDevPrintsALineThatBuysATicketAndResumes(t *testing.T) {
 		var line []string
 		eventually(t, func() error {
 			printed, _ := os.ReadFile(log)
-			if line = curlLine.FindStringSubmatch(string(printed)); line == nil {
+			line = curlLine.FindStringSubmatch(string(printed))
+			if line == nil {
 				return fmt.Errorf("fletch dev has printed only:\n%s", printed)
 			}
 			return nil
@@ -119,19 +120,19 @@ func TestAClusterIsSetUpByHandAndServesOnlyTLS(t *testing.T) {
 	in := func(name string) string { return filepath.Join(dir, name) }
 
 	listen, seed := addr(), addr()
-	founding := []string{"init", "--json", "--data", in("a"), "--name", "a", "--region", "north", "--listen", listen, "--peer-listen", seed}
-	printed, err := exec.Command(binary, founding...).Output()
-	var founded map[string]string
-	check(t, errors.Join(err, json.Unmarshal(printed, &founded)))
-	fails(t, "already belongs to a cluster", founding...)
+	initArgs := []string{"init", "--json", "--data", in("a"), "--name", "a", "--region", "north", "--listen", listen, "--peer-listen", seed}
+	printed, err := exec.Command(binary, initArgs...).Output()
+	var created map[string]string
+	check(t, errors.Join(err, json.Unmarshal(printed, &created)))
+	fails(t, "already belongs to a cluster", initArgs...)
 	fails(t, "belongs to no cluster", "serve", "--data", in("x"), "--name", "x", "--region", "south")
 	fails(t, "joined with --name a", "serve", "--data", in("a"), "--name", "b")
 	background(t, in("a.log"), nil, binary, "serve", "--data", in("a"), "--listen", listen, "--peer-listen", seed)
 
-	background(t, in("b.log"), []string{"FLETCH_JOIN_TOKEN=" + founded["join_token"], "FLETCH_REGION=south"},
+	background(t, in("b.log"), []string{"FLETCH_JOIN_TOKEN=" + created["join_token"], "FLETCH_REGION=south"},
 		binary, "serve", "--data", in("b"), "--name", "b", "--listen", addr(), "--peer-listen", addr(), "--join", addr()+","+seed)
-	admin := connect(t, client.Config{URLs: []string{founded["url"]}, Token: founded["admin_token"], TLS: trusting(t, founded["ca_file"]), Timeout: patience})
-	token, err := admin.CreateJoinToken(within(t), patience)
+	admin := connect(t, client.Config{URLs: []string{created["url"]}, Token: created["admin_token"], TLS: trusting(t, created["ca_file"]), Timeout: longestWait})
+	token, err := admin.CreateJoinToken(within(t), longestWait)
 	check(t, err)
 	last := addr()
 	check(t, os.WriteFile(in("c.toml"), fmt.Appendf(nil,
@@ -141,9 +142,9 @@ func TestAClusterIsSetUpByHandAndServesOnlyTLS(t *testing.T) {
 
 	_, err = admin.Put(within(t), "k@south", "safe")
 	check(t, err)
-	expect(t, connect(t, client.Config{URLs: []string{"https://" + last}, Token: founded["admin_token"], TLS: trusting(t, founded["ca_file"])}), "k@south", `"safe"`)
+	expect(t, connect(t, client.Config{URLs: []string{"https://" + last}, Token: created["admin_token"], TLS: trusting(t, created["ca_file"])}), "k@south", `"safe"`)
 
-	for _, wrong := range []string{founded["join_token"] + "x", founded["admin_token"]} {
+	for _, wrong := range []string{created["join_token"] + "x", created["admin_token"]} {
 		fails(t, "token", "serve", "--data", in("x"), "--name", "x", "--region", "south", "--listen", addr(), "--peer-listen", addr(), "--join", seed, "--join-token", wrong)
 	}
 	if response, err := http.Get("http://" + listen + "/healthz"); err == nil {
@@ -152,7 +153,7 @@ func TestAClusterIsSetUpByHandAndServesOnlyTLS(t *testing.T) {
 			t.Error("the proxy answers without TLS")
 		}
 	}
-	refusesSwitches(t, founded["url"], founded["admin_token"], trusting(t, founded["ca_file"]))
+	refusesSwitches(t, created["url"], created["admin_token"], trusting(t, created["ca_file"]))
 	for _, name := range []string{"a.log", "b.log", "c.log"} {
 		if log, _ := os.ReadFile(in(name)); regexp.MustCompile(`fletch(join)?_\w{20}`).Match(log) {
 			t.Errorf("%s shows a token", name)

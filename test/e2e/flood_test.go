@@ -23,11 +23,11 @@ func TestStrangersCannotUseUpTheFilesThatTheDiskNeeds(t *testing.T) {
 	clients, peers := loopback(t, &ports), loopback(t, &ports)
 	flags := []string{"--data", filepath.Join(dir, "a"), "--name", "a", "--region", "north", "--plain-http", "--listen", clients, "--peer-listen", peers}
 	printed, err := exec.Command(binary, append([]string{"init", "--json"}, flags...)...).Output()
-	var founded map[string]string
-	check(t, errors.Join(err, json.Unmarshal(printed, &founded)))
+	var created map[string]string
+	check(t, errors.Join(err, json.Unmarshal(printed, &created)))
 	serve := []string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, files), "sh", binary, "serve", "--max-connections", "100000"}
 	background(t, filepath.Join(dir, "a.log"), nil, append(serve, flags...)...)
-	admin := connect(t, client.Config{URLs: []string{founded["url"]}, Token: founded["admin_token"]})
+	admin := connect(t, client.Config{URLs: []string{created["url"]}, Token: created["admin_token"]})
 	deploy := func(padding int) {
 		_, err := admin.Deploy(t.Context(), "tally", tallySource+"\n#"+strings.Repeat("x", padding))
 		check(t, err)

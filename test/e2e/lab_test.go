@@ -28,7 +28,7 @@ func TestTheLabChecksASaleOverTLSThatLosesItsHolder(t *testing.T) {
 	defer here.Close(false)
 
 	r, err := runner.Run(t.Context(), runner.Config{
-		Layout: layout, Access: agent.Access{Bundle: *bundle, TLS: true}, Patience: patience,
+		Layout: layout, Access: agent.Access{Bundle: *bundle, TLS: true}, WaitLimit: longestWait,
 		Machines:   []*fleet.Machine{{Link: here.Link(), Host: "127.0.0.1", Port: ports.Take}},
 		Generators: []*agent.Link{here.Link()},
 	})

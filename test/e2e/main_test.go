@@ -20,9 +20,9 @@ import (
 	"github.com/halden-market/fletch/internal/dev"
 )
 
-// patience bounds every wait. It is there to end a test that is stuck, and says
+// longestWait bounds every wait. It is there to end a test that is stuck, and says
 // nothing about how fast Fletch should be.
-const patience = 90 * time.Second
+const longestWait = 90 * time.Second
 
 var binary string
 
@@ -43,7 +43,7 @@ func TestMain(m *testing.M) {
 }
 
 func within(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), longestWait)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -58,7 +58,7 @@ func check(t *testing.T, err error) {
 // eventually repeats an attempt until it works.
 func eventually(t *testing.T, attempt func() error) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+	for deadline := time.Now().Add(longestWait); ; time.Sleep(100 * time.Millisecond) {
 		if err := attempt(); err == nil {
 			return
 		} else if time.Now().After(deadline) {
@@ -79,7 +79,8 @@ func start(t *testing.T, options dev.Options) *cluster {
 	if options.Dir == "" {
 		options.Dir = folder(t)
 	}
-	options.Binary, options.Modules = binary, map[string]string{"tally": tallySource}
+	options.Binary = binary
+	options.Modules = map[string]string{"tally": tallySource}
 	c, err := dev.Start(within(t), options)
 	// A child that another test is starting has all our sockets until it execs, so
 	// the ports of a cluster that has just stopped may look taken for an instant.
@@ -119,7 +120,7 @@ func folder(t *testing.T) string {
 // at makes a client of the named proxies, in that order of preference.
 func (c *cluster) at(names ...string) *client.Client {
 	c.t.Helper()
-	config := client.Config{Token: c.Token, Timeout: patience}
+	config := client.Config{Token: c.Token, Timeout: longestWait}
 	for _, name := range names {
 		config.URLs = append(config.URLs, c.Process(name).URL)
 	}

@@ -26,9 +26,9 @@ func TestProxiesAndRegionsComeAndGoUnderLoad(t *testing.T) {
 	_, err = c.at("frankfurt-1").Put(within(t), "born@frankfurt", "there")
 	check(t, err)
 
-	founder := c.Process("osaka-1")
-	check(t, founder.Leave(within(t)))
-	check(t, founder.Wait(within(t)))
+	first := c.Process("osaka-1")
+	check(t, first.Leave(within(t)))
+	check(t, first.Wait(within(t)))
 	l.progress()
 
 	_, err = admin.Drain(within(t), "tokyo")

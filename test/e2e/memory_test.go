@@ -19,7 +19,7 @@ var shelfMiB = flag.Int("shelf", 16, "the `MiB` on the shelf that is rebuilt; th
 
 func TestALargeShelfIsRebuiltAndSurvivesARestart(t *testing.T) {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), patience+time.Duration(*shelfMiB)*time.Second/2)
+	ctx, cancel := context.WithTimeout(t.Context(), longestWait+time.Duration(*shelfMiB)*time.Second/2)
 	defer cancel()
 	// With three replicas in three regions, every proxy has one of every shelf.
 	options := dev.Options{Regions: 3, Proxies: 1, Args: []string{"--memory", fmt.Sprintf("%dMiB", 1024+4**shelfMiB)}}

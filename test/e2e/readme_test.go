@@ -31,7 +31,8 @@ func TestTheReadmesCommandsWork(t *testing.T) {
 	var curl string
 	eventually(t, func() error {
 		printed, _ := os.ReadFile(log)
-		if curl = curlLine.FindString(string(printed)); curl == "" {
+		curl = curlLine.FindString(string(printed))
+		if curl == "" {
 			return fmt.Errorf("make dev has printed only:\n%s", printed)
 		}
 		return nil

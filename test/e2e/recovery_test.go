@@ -17,7 +17,8 @@ import (
 func TestAStrandedShelfIsRecoveredAndItsVotersComeBackToNothing(t *testing.T) {
 	t.Parallel()
 	settings := atlas.DefaultSettings()
-	settings.Replicas, settings.Placement = 3, atlas.Pull
+	settings.Replicas = 3
+	settings.Placement = atlas.Pull
 	c := start(t, dev.Options{Regions: 3, Proxies: 3, Settings: settings})
 	check(t, c.WriteManifest())
 	status, err := c.at("osaka-1").Status(within(t))
@@ -52,7 +53,8 @@ func TestAStrandedShelfIsRecoveredAndItsVotersComeBackToNothing(t *testing.T) {
 		t.Fatalf("the findings are %+v", findings)
 	}
 	report, err := exec.CommandContext(within(t), binary, "recover", fmt.Sprint(shelf.ID), "--cluster", c.ManifestPath(), "--via", survivor).Output()
-	if check(t, err); !strings.Contains(string(report), "revived  kept@osaka") || !strings.Contains(string(report), "the log of "+survivor) {
+	check(t, err)
+	if !strings.Contains(string(report), "revived  kept@osaka") || !strings.Contains(string(report), "the log of "+survivor) {
 		t.Errorf("asked again, it says:\n%s", report)
 	}
 	expect(t, c.at(survivor), "kept@osaka", `"before"`)
@@ -86,7 +88,8 @@ func TestAClusterThatHasLostARegionOutlivesARestartAndItsAtlas(t *testing.T) {
 	check(t, err)
 	lost, other := []string{"tokyo-1", "tokyo-2"}, "seoul-1"
 	if !slices.Contains(status.AtlasVoters, lost[0]) || !slices.Contains(status.AtlasVoters, lost[1]) {
-		lost, other = []string{"seoul-1", "seoul-2"}, "tokyo-1"
+		lost = []string{"seoul-1", "seoul-2"}
+		other = "tokyo-1"
 	}
 	restarted := status.AtlasVoters[slices.IndexFunc(status.AtlasVoters, func(name string) bool { return strings.HasPrefix(name, "osaka") })]
 	for _, name := range lost {

@@ -13,38 +13,38 @@ import (
 	"github.com/halden-market/fletch/internal/dev"
 )
 
-// The founder is the hardest case: it must not found a second cluster.
+// The first proxy is the hardest case: it must not bootstrap a second cluster.
 func TestAProxyReturnsWithItsOwnAnOldOrAnEmptyDisk(t *testing.T) {
 	t.Parallel()
 	c := start(t, dev.Options{Regions: 3, Proxies: 2})
-	l, founder := c.load(), c.Process("osaka-1")
+	l, first := c.load(), c.Process("osaka-1")
 	returns := func(sameID bool) {
 		t.Helper()
-		before := c.idOf(founder.Name)
-		check(t, founder.Start())
+		before := c.idOf(first.Name)
+		check(t, first.Start())
 		c.settle()
-		if after := c.idOf(founder.Name); (after == before) != sameID {
-			t.Fatalf("%s went as proxy %d and came back as %d", founder.Name, before, after)
+		if after := c.idOf(first.Name); (after == before) != sameID {
+			t.Fatalf("%s went as proxy %d and came back as %d", first.Name, before, after)
 		}
 		l.progress()
 	}
-	check(t, founder.CopyData())
+	check(t, first.CopyData())
 
-	founder.Kill()
+	first.Kill()
 	l.progress()
 	returns(true)
 
-	check(t, founder.RollBack())
+	check(t, first.RollBack())
 	returns(true)
 
-	check(t, founder.Wipe())
+	check(t, first.Wipe())
 	returns(false)
 
 	// The copy is now of a life that the cluster has ended.
-	check(t, founder.RollBack())
-	before := c.idOf(founder.Name)
-	check(t, founder.Start())
-	eventually(t, func() error { return c.hasNewID(founder.Name, before) })
+	check(t, first.RollBack())
+	before := c.idOf(first.Name)
+	check(t, first.Start())
+	eventually(t, func() error { return c.hasNewID(first.Name, before) })
 	c.settle()
 	l.finish()
 }

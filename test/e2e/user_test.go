@@ -32,7 +32,8 @@ func (u terminal) types(line string, code int, says string) string {
 	u.t.Helper()
 	var complaints strings.Builder
 	cmd := exec.CommandContext(within(u.t), binary, strings.Fields(line)...)
-	cmd.Env, cmd.Stderr = append(os.Environ(), u.env...), &complaints
+	cmd.Env = append(os.Environ(), u.env...)
+	cmd.Stderr = &complaints
 	output, _ := cmd.Output()
 	if all := string(output) + complaints.String(); cmd.ProcessState.ExitCode() != code || !strings.Contains(all, says) {
 		u.t.Errorf("fletch %s: %v with\n%s\nwant %d with %q", line, cmd.ProcessState, all, code, says)
@@ -140,7 +141,8 @@ func TestAListingHasEveryKeyThatStaysWhileObjectsMove(t *testing.T) {
 			var err error
 			page, err = clients[round%6].List(within(t), "l/", page.Next, 1+2*round)
 			check(t, err)
-			if listed = append(listed, page.Keys...); page.Next == "" {
+			listed = append(listed, page.Keys...)
+			if page.Next == "" {
 				break
 			}
 		}

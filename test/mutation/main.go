@@ -1,4 +1,4 @@
-// Sabotage proves that the tests can fail. It breaks each rule of the design in
+// Mutation proves that the tests can fail. It breaks each rule of the design in
 // turn, as breakages.txt says, and demands that the test named there notices.
 // The broken source exists only in an overlay for `go test`, so none of it can
 // reach a build of the product.
@@ -37,7 +37,7 @@ func main() {
 		err = tryAll(slices.DeleteFunc(breakages, func(b breakage) bool { return !strings.Contains(b.rule+b.what+b.test, *only) }))
 	}
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "sabotage:", err)
+		fmt.Fprintln(os.Stderr, "mutation:", err)
 		os.Exit(1)
 	}
 }
@@ -78,7 +78,7 @@ func try(b breakage) (complaint string, err error) {
 	if output := runTest(b); !strings.Contains(output, "--- PASS: "+b.test+" ") {
 		return "", fmt.Errorf("%s does not pass on the intact code:\n%s", b.test, output)
 	}
-	dir, err := os.MkdirTemp("", "sabotage")
+	dir, err := os.MkdirTemp("", "mutation")
 	if err != nil {
 		return "", err
 	}

@@ -40,7 +40,7 @@ func loseRegionAndRestart(t *testing.T, operate func(s *story.Stage, restarted *
 	t.Parallel()
 	s := story.Sized(t, 3, 3)
 	voters := s.Atlas().Voters
-	t.Log("stewards", s.Names(voters))
+	t.Log("atlas voters", s.Names(voters))
 	var lost string
 	for _, region := range []string{"osaka", "tokyo", "seoul"} {
 		if len(slices.DeleteFunc(slices.Clone(voters), func(id object.ProxyID) bool { return s.MachineOf(id).Region != region })) == 2 {
@@ -75,7 +75,7 @@ func loseRegionAndRestart(t *testing.T, operate func(s *story.Stage, restarted *
 			victim = m
 		}
 	}
-	t.Log("lost", lost, "; restarting", victim, "; stewards", s.Names(s.Atlas().Voters))
+	t.Log("lost", lost, "; restarting", victim, "; atlas voters", s.Names(s.Atlas().Voters))
 	if fragile := victim.Core().Stats().Fragile; !slices.Contains(fragile, 0) {
 		t.Errorf("%s does not warn that its restart would strand the atlas, but only of %v", victim, fragile)
 	}
@@ -263,8 +263,8 @@ func TestShelvesThatStoppedWithTheAtlasResumeWhenItIsRecovered(t *testing.T) {
 	s.Expect(at, key, "0")
 }
 
-// The atlas's leader is cut off just as it proposes a shelf for a newcomer, so no voter has founded that.
-func TestAShelfThatWasOnlyProposedIsFoundedAfterARecoveryOfTheAtlas(t *testing.T) {
+// The atlas's leader is cut off just as it proposes a shelf for a newcomer, so no voter has created that.
+func TestAShelfThatWasOnlyProposedIsCreatedAfterARecoveryOfTheAtlas(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		shelves, proposed := len(s.Atlas().Shelves), false
 		split := story.Intercept(s, func(l story.Sent[*replica.Message]) bool {

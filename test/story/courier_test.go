@@ -56,14 +56,15 @@ func TestCouriersSaveTheWayBack(t *testing.T) {
 		if took := bought.At - began; took > plain-50*time.Millisecond {
 			t.Errorf("a visit took %v, where two commits and a round trip take %v", took, plain)
 		}
-		if s.Advance(time.Millisecond); s.Holder(cart).Name != home {
+		s.Advance(time.Millisecond)
+		if s.Holder(cart).Name != home {
 			t.Error("the cart did not come home")
 		}
 	})
 }
 
 // The courier and the holder are only two of five.
-func TestACourierIsNotEntrustedWithoutTheRestOfAQuorum(t *testing.T) {
+func TestACourierIsNotUsedWithoutTheRestOfAQuorum(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		_, block := shopping(s)
 		courierBatches := story.Watch(s, story.All[*wire.CourierBatch])
@@ -73,7 +74,8 @@ func TestACourierIsNotEntrustedWithoutTheRestOfAQuorum(t *testing.T) {
 			return l.Message.Group == id && l.To != courier && len(l.Message.Entries) > 0
 		})
 		write := s.Submit(home, s.WriteOp(block, "2"))
-		if s.Advance(700 * time.Millisecond); write.Answered {
+		s.Advance(700 * time.Millisecond)
+		if write.Answered {
 			t.Error("an answer left when its entry was on two disks")
 		}
 	})
@@ -86,8 +88,9 @@ func TestACourierWaitsForItsOwnDisk(t *testing.T) {
 			m.SetDiskDelay(700 * time.Millisecond)
 		}
 		courierBatches, write := story.Watch(s, story.All[*wire.CourierBatch]), s.Submit(home, s.WriteOp(block, "1"))
-		if s.Advance(600 * time.Millisecond); !courierBatches.Any() || write.Answered {
-			t.Errorf("%d pouches were handed over; answered before any disk abroad had the entry: %v", len(courierBatches.Seen), write.Answered)
+		s.Advance(600 * time.Millisecond)
+		if !courierBatches.Any() || write.Answered {
+			t.Errorf("%d batches were handed over; answered before any disk abroad had the entry: %v", len(courierBatches.Seen), write.Answered)
 		}
 		s.Finish(write)
 	})
@@ -101,7 +104,8 @@ func TestAHolderDoesNotReadBehindItsCourier(t *testing.T) {
 		read := s.Read(venue, block)
 		s.Advance(10 * time.Millisecond)
 		end()
-		if s.Finish(read); !read.Saw("1") {
+		s.Finish(read)
+		if !read.Saw("1") {
 			t.Errorf("a read after an answered write saw %s", read.Outcome.Got[0].JSON)
 		}
 	})
@@ -117,14 +121,16 @@ func TestWhatACouriersAnswerImpliesIsNotReadBehindIt(t *testing.T) {
 		s.Submit(venue, s.WriteOp(block, "1"))
 		s.Advance(10 * time.Millisecond)
 		op := s.Write(map[object.Key]string{block: "2", implied: "2"})
-		slices.Reverse(op.Keys) // so that the knot of the first write is the one that merges
+		slices.Reverse(op.Keys) // so that the dependency set of the first write is the one that merges
 		s.Succeeded(s.Do(home, op))
 		read, unrelated := s.Read(venue, first), s.Read(venue, apart)
-		if s.Advance(10 * time.Millisecond); !unrelated.Answered {
+		s.Advance(10 * time.Millisecond)
+		if !unrelated.Answered {
 			t.Error("a read waited for a write that nobody could know of")
 		}
 		end()
-		if s.Finish(read); !read.Saw("1") {
+		s.Finish(read)
+		if !read.Saw("1") {
 			t.Errorf("a read saw %s, after an answer that followed its write", read.Outcome.Got[0].JSON)
 		}
 	})
@@ -140,14 +146,15 @@ func TestALaterOperationDoesNotHideWhatACourierToldOf(t *testing.T) {
 		read := s.Read(venue, block)
 		s.Advance(10 * time.Millisecond)
 		end()
-		if s.Finish(read); read.Saw("0") {
+		s.Finish(read)
+		if read.Saw("0") {
 			t.Error("a read missed an answered write, because a later one was under way")
 		}
 	})
 }
 
-// An errand tells of its first piece of luggage, and only the parcel of the rest.
-func TestAGiverReadsNoneOfTheLuggageThatHasLeft(t *testing.T) {
+// A request names only the first object that travels with it. Only the parcel names the rest.
+func TestAGiverReadsNoneOfTheObjectsThatLeftWithARequest(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		first, second, block, other := s.Create(venue), s.Create(venue), s.Create(home), s.Create(home)
 		s.Advance(5 * time.Second)
@@ -157,7 +164,8 @@ func TestAGiverReadsNoneOfTheLuggageThatHasLeft(t *testing.T) {
 		read := s.Read(venue, second)
 		s.Advance(10 * time.Millisecond)
 		end()
-		if s.Advance(time.Second); read.Saw("0") {
+		s.Advance(time.Second)
+		if read.Saw("0") {
 			t.Error("a read saw an object as it left, after a write to it was answered")
 		}
 	})
@@ -173,7 +181,8 @@ func TestAGiverDoesNotReadWhatHasLeftByCourier(t *testing.T) {
 		read := s.Read(venue, cart)
 		s.Advance(10 * time.Millisecond)
 		end()
-		if s.Advance(time.Second); read.Saw("0") {
+		s.Advance(time.Second)
+		if read.Saw("0") {
 			t.Error("a read saw the cart as it left, after its purchase was answered")
 		}
 	})
@@ -198,7 +207,8 @@ func TestAnArchiveIsNotSearchedBehindACourier(t *testing.T) {
 		var first *object.Operation
 		for i := range 256 { // with that of its creation, one more than an object carries
 			op := s.WriteOp(block, strconv.Itoa(i))
-			if s.Succeeded(s.Do(venue, op)); i == 0 {
+			s.Succeeded(s.Do(venue, op))
+			if i == 0 {
 				first = op
 			}
 		}
@@ -210,7 +220,8 @@ func TestAnArchiveIsNotSearchedBehindACourier(t *testing.T) {
 		})
 		s.Advance(150 * time.Millisecond)
 		end()
-		if s.Await("the archive's answer", found.Any); found.Seen[0].Message.Receipt == nil {
+		s.Await("the archive's answer", found.Any)
+		if found.Seen[0].Message.Receipt == nil {
 			t.Error("the archive denied a receipt whose spill was committed")
 		}
 	})
@@ -225,7 +236,7 @@ func TestAHolderSendsWhatItsCourierDidNot(t *testing.T) {
 		s.MustPut(home, block, "2")
 		s.MustPut(home, block, "3")
 		if resends := s.Machine(home).Core().Stats().Resends; len(courierBatches.Seen) != 2 || resends > 0 {
-			t.Errorf("%d pouches went to a paused courier, and the origin asked again %d times", len(courierBatches.Seen)-1, resends)
+			t.Errorf("%d batches went to a paused courier, and the origin asked again %d times", len(courierBatches.Seen)-1, resends)
 		}
 	})
 }
@@ -246,7 +257,7 @@ func TestAParcelThatOvertakesIsKeptForItsTurn(t *testing.T) {
 }
 
 // A link lets in a message of any size, and then drops what follows it. On a courier's link that is the log.
-func TestAPouchStaysSmall(t *testing.T) {
+func TestACourierBatchStaysSmall(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		_, block := shopping(s)
 		large, values := strconv.Quote(strings.Repeat("x", 200<<10)), map[object.Key]string{block: "1"}
@@ -265,20 +276,21 @@ func TestAPouchStaysSmall(t *testing.T) {
 		s.Finish(reads...)
 		for _, l := range courierBatches.Seen {
 			if size := len(wire.Append(nil, l.Message)); size > 1<<20 {
-				t.Errorf("a pouch from %s had %d bytes", l.From, size)
+				t.Errorf("a courier's batch from %s had %d bytes", l.From, size)
 			}
 		}
 	})
 }
 
-// A courier's acknowledgement says that it sent its letters, and not that they arrived.
+// A courier's acknowledgement says that it sent its messages, and not that they arrived.
 func TestACourierThatCannotGetThroughIsPassedOver(t *testing.T) {
 	for lost, holder := range map[string]string{"parcels": home, "answers": venue} {
 		t.Run(lost, func(t *testing.T) {
 			story.Run(t, func(s *story.Stage) {
 				var writes []map[object.Key]string
 				for i := range 5 {
-					if writes = append(writes, map[object.Key]string{s.Create(venue): "1"}); holder == home {
+					writes = append(writes, map[object.Key]string{s.Create(venue): "1"})
+					if holder == home {
 						writes[i][s.Create(home)] = "1"
 					}
 				}

@@ -32,7 +32,8 @@ func TestExpressSavesACommit(t *testing.T) {
 				const commit = 20 * time.Millisecond // from Osaka to Tokyo and back
 				key := c.create(s)
 				began := s.Now()
-				if s.MustPut(taker, key, "1"); (s.Now()-began)/commit != c.commits {
+				s.MustPut(taker, key, "1")
+				if (s.Now()-began)/commit != c.commits {
 					t.Errorf("the write took %v", s.Now()-began)
 				}
 			}, story.Pull)
@@ -94,7 +95,8 @@ func TestAReadOfANewArrivalSeesNoLaterWrite(t *testing.T) {
 		read := s.Read(taker, key)
 		s.Advance(5 * time.Millisecond)
 		second := s.Submit(taker, s.WriteOp(key, "2"))
-		if s.Finish(first, read, second); !read.Saw("1") {
+		s.Finish(first, read, second)
+		if !read.Saw("1") {
 			t.Errorf("the read waited for the first write, and saw %s", read.Outcome.Got[0].JSON)
 		}
 	}, story.Pull)
@@ -109,7 +111,8 @@ func TestAnUncommittedWriteDoesNotGoByExpress(t *testing.T) {
 		write := s.Submit(taker, s.WriteOp(key, "2"))
 		s.Advance(500 * time.Millisecond)
 		s.Machine(giver).Crash()
-		if s.Finish(write); !write.Saw("0") {
+		s.Finish(write)
+		if !write.Saw("0") {
 			t.Errorf("the taker saw %s, which never committed", write.Outcome.Got[0].JSON)
 		}
 	}, story.Pull)
@@ -122,7 +125,8 @@ func TestWhatAnUncommittedOperationReadDoesNotGoByExpress(t *testing.T) {
 		a, b := partners(s), s.Create(giver)
 		end := s.Stall(giver)
 		copyAToB := s.WriteOp(b, "1")
-		copyAToB.Keys, copyAToB.Txn.Get = []object.Key{b, a}, []uint8{1}
+		copyAToB.Keys = []object.Key{b, a}
+		copyAToB.Txn.Get = []uint8{1}
 		first := s.Submit(giver, copyAToB)
 		s.Advance(10 * time.Millisecond)
 		second := s.Submit(taker, s.WriteOp(a, "1"))
@@ -130,7 +134,8 @@ func TestWhatAnUncommittedOperationReadDoesNotGoByExpress(t *testing.T) {
 		overtook := second.Answered
 		s.Expect(giver, b, "0")
 		end()
-		if s.Finish(first, second); overtook && first.Saw("0") {
+		s.Finish(first, second)
+		if overtook && first.Saw("0") {
 			t.Error("the history has a cycle")
 		}
 	}, story.Pull)
@@ -174,7 +179,8 @@ func TestANewLeaderServesNothingUntilItsPartnersAnswer(t *testing.T) {
 		s.Advance(time.Second)
 		answers.End()
 		fences.End()
-		if s.Finish(read); !read.Saw("1") {
+		s.Finish(read)
+		if !read.Saw("1") {
 			t.Errorf("the read saw %s", read.Outcome.Got[0].JSON)
 		}
 	}, story.Pull)
@@ -219,7 +225,7 @@ func TestAFenceIsAnsweredOnceItHasCommitted(t *testing.T) {
 func bounce(s *story.Stage, name string) {
 	s.Machine(name).Crash()
 	s.Machine(name).Restart()
-	s.Advance(5 * time.Second) // until the survey has noticed
+	s.Advance(5 * time.Second) // until the status has noticed
 	s.MustSettle()
 }
 
@@ -243,7 +249,8 @@ func TestAnAnswerToAnEarlierFenceDoesNotCount(t *testing.T) {
 		read := s.Read(leader.Name, key)
 		s.Advance(200 * time.Millisecond)
 		fences.End()
-		if s.Finish(read); !read.Saw("1") {
+		s.Finish(read)
+		if !read.Saw("1") {
 			t.Errorf("the read saw %s", read.Outcome.Got[0].JSON)
 		}
 	}, story.Pull)
@@ -252,7 +259,7 @@ func TestAnAnswerToAnEarlierFenceDoesNotCount(t *testing.T) {
 // The atlas keeps a retired shelf's numbers, but not the keys that a new leader would need.
 func TestATakerDoesNotRetireBeforeTheGiveCommits(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
-		// Their buckets are in Seoul, so that the taker's notes do not wait for the giver.
+		// Their buckets are in Seoul, so that the taker's forwards do not wait for the giver.
 		key, earlier := s.Create("seoul-2"), s.Create("seoul-2")
 		s.MustPut(giver, key, "0")
 		s.MustPut(giver, earlier, "0")
@@ -327,7 +334,8 @@ func TestAnObjectThatWasUsedDoesNotPassStraightOn(t *testing.T) {
 		write := s.Submit(taker, s.WriteOp(key, "2"))
 		s.Advance(500 * time.Millisecond)
 		s.Machine(giver).Crash()
-		if s.Finish(write); !write.Saw("0") {
+		s.Finish(write)
+		if !write.Saw("0") {
 			t.Errorf("the taker saw %s, which never committed", write.Outcome.Got[0].JSON)
 		}
 	}, story.Pull)

@@ -24,7 +24,8 @@ func TestTheNewsOfASuccessorBringsALostRequestAgain(t *testing.T) {
 		read := s.Read("frankfurt-2", key)
 		s.Await("a successor", news.Any)
 		// That is the way of the news, of the repeat and of its answer.
-		if s.Advance(450 * time.Millisecond); !read.Saw("0") {
+		s.Advance(450 * time.Millisecond)
+		if !read.Saw("0") {
 			t.Error("the read waited for its timer")
 		}
 	})
@@ -45,7 +46,8 @@ func TestRepeatsAreRationedUntilTheyHelp(t *testing.T) {
 		s.Expect("osaka-3", key, "0")
 		lost := story.Intercept(s, story.All[*wire.Read])
 		reads := flood(s, "osaka-3", key, count)
-		if s.Advance(4 * time.Second); len(lost.Seen) > count*5/4 {
+		s.Advance(4 * time.Second)
+		if len(lost.Seen) > count*5/4 {
 			t.Errorf("%d reads were sent %d times", count, len(lost.Seen))
 		}
 		lost.End()
@@ -65,7 +67,8 @@ func TestASilentTakerIsProbedAndSaysWhatItLacks(t *testing.T) {
 			writes = append(writes, s.Submit("tokyo-1", s.WriteOp(key, "1")))
 			s.Advance(10 * time.Millisecond)
 		}
-		if s.Advance(3 * time.Second); len(lost.Seen) > 2*len(keys) {
+		s.Advance(3 * time.Second)
+		if len(lost.Seen) > 2*len(keys) {
 			t.Errorf("%d objects were offered in %d parcels", len(keys), len(lost.Seen))
 		}
 		lost.End()
@@ -92,7 +95,8 @@ func TestAFloodDoesNotHoldUpReplication(t *testing.T) {
 			return true
 		})
 		holder.Resume()
-		if s.Finish(writes...); ran > count {
+		s.Finish(writes...)
+		if ran > count {
 			t.Errorf("it ran %d operations before it spoke to its replicas", ran)
 		}
 	})
@@ -109,7 +113,8 @@ func TestASuccessorKnowsWhatIsBusy(t *testing.T) {
 		s.Advance(900 * time.Millisecond)
 		op := s.Write(map[object.Key]string{light: "1", busy: "1"})
 		op.Keys[0], op.Keys[1] = busy, light
-		if s.Succeeded(s.Do("osaka-1", op)); s.Moves(busy) != moves {
+		s.Succeeded(s.Do("osaka-1", op))
+		if s.Moves(busy) != moves {
 			t.Error("the busy object went to the light one")
 		}
 	})
@@ -128,7 +133,8 @@ func TestDearCallsAreSpreadOverRounds(t *testing.T) {
 		}
 		for end := s.Now() + 10*time.Millisecond; s.Now() < end; {
 			before := core.Stats().Runs
-			if s.Advance(time.Microsecond); core.Stats().Runs-before > fit {
+			s.Advance(time.Microsecond)
+			if core.Stats().Runs-before > fit {
 				t.Fatalf("one round ran %d calls", core.Stats().Runs-before)
 			}
 		}
@@ -145,7 +151,8 @@ func TestANewcomerKnowsOfEarlierFailovers(t *testing.T) {
 		s.Await("the newcomer", newcomer.Ready)
 		s.Advance(300 * time.Millisecond)
 		lost := story.Watch(s, func(l story.Sent[*wire.Read]) bool { return l.To.Name == "osaka-3" })
-		if s.Expect(newcomer.Name, key, "0"); lost.Any() {
+		s.Expect(newcomer.Name, key, "0")
+		if lost.Any() {
 			t.Error("the newcomer sent a read to the holder that had died before it came")
 		}
 	})

@@ -29,7 +29,8 @@ func TestNothingIsAnsweredBeforeItCommits(t *testing.T) {
 			}
 		}
 		asked := s.Now()
-		if s.Expect("osaka-2", key, "0"); s.Now()-asked > 5*time.Millisecond {
+		s.Expect("osaka-2", key, "0")
+		if s.Now()-asked > 5*time.Millisecond {
 			t.Error("a read waited for the writes under way")
 		}
 		end()
@@ -43,13 +44,15 @@ func TestHeartbeatsPauseWhileEntriesKeepTheLease(t *testing.T) {
 		beats := story.Watch(s, func(l story.Sent[*replica.Message]) bool {
 			return raftpb.MessageType(l.Message.Type) == raftpb.MsgHeartbeat && l.Message.Group == replica.GroupID(s.Shelf("osaka-2")) && l.To.Region == "osaka"
 		})
-		if demand(s, 2*time.Second, []object.Key{key}, "osaka-2"); len(beats.Seen) > 1 {
+		demand(s, 2*time.Second, []object.Key{key}, "osaka-2")
+		if len(beats.Seen) > 1 {
 			t.Errorf("%d heartbeats went to a replica that had entries to answer", len(beats.Seen))
 		}
 		for range 200 {
 			s.Advance(10 * time.Millisecond)
 			asked := s.Now()
-			if s.Expect("osaka-2", key, "1"); s.Now()-asked > 5*time.Millisecond {
+			s.Expect("osaka-2", key, "1")
+			if s.Now()-asked > 5*time.Millisecond {
 				t.Fatal("a read waited for the lease after the last entry")
 			}
 		}
@@ -57,7 +60,7 @@ func TestHeartbeatsPauseWhileEntriesKeepTheLease(t *testing.T) {
 }
 
 // An entry has only the last write to an object, and of that only what differs from
-// the value before the entry. The holder keeps whole values, so only an heir can tell.
+// the value before the entry. The holder keeps whole values, so only a successor can tell.
 func TestASuccessorHasTheValuesThatItsLogAbridged(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		key, filler := s.Create("osaka-2"), strings.Repeat("-", 100)
@@ -84,7 +87,8 @@ func TestADeposedHolderDropsWhatItDidNotCommit(t *testing.T) {
 		s.Advance(5 * time.Second)
 		end()
 		s.MustSettle()
-		if s.Expect("osaka-2", key, "0"); s.Holder(key).Name != "osaka-2" {
+		s.Expect("osaka-2", key, "0")
+		if s.Holder(key).Name != "osaka-2" {
 			t.Error("the shelf has not gone home")
 		}
 	})
@@ -125,7 +129,8 @@ func TestSilenceIsUnknownAndNotRefused(t *testing.T) {
 		lost := story.Intercept(s, story.All[*wire.Answer])
 		answer := s.Put("frankfurt-1", key, "1")
 		lost.End()
-		if s.Expect("frankfurt-1", key, "1"); answer.Outcome.Status != object.TimedOut {
+		s.Expect("frankfurt-1", key, "1")
+		if answer.Outcome.Status != object.TimedOut {
 			t.Errorf("the write took effect, and its answer was %q", story.Describe(answer.Outcome))
 		}
 	})
@@ -153,7 +158,8 @@ func TestAnEmptyDiskGetsANewIdentity(t *testing.T) {
 		m.Wipe()
 		m.Restart()
 		s.MustSettle()
-		if s.Expect("osaka-2", key, "0"); m.ID() == before || s.Holder(key) != m {
+		s.Expect("osaka-2", key, "0")
+		if m.ID() == before || s.Holder(key) != m {
 			t.Errorf("it was proxy %d and is %d; its object is at %s", before, m.ID(), s.Holder(key))
 		}
 	})

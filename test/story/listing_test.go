@@ -122,7 +122,7 @@ func TestPagesWithValuesAreWholeAndBounded(t *testing.T) {
 	})
 }
 
-// newRegion founds London and creates a key there. The old shelves are kept from
+// newRegion adds London and creates a key there. The old shelves are kept from
 // handing it any bucket, whose absence would make a listing wait.
 func newRegion(s *story.Stage) object.Key {
 	for _, m := range s.Machines() {
@@ -164,12 +164,12 @@ func TestADeposedLeaderOfTheAtlasDoesNotSayWhichIsNewest(t *testing.T) {
 			return l.Message.Group == 0 && (l.From == leader || l.To == leader)
 		})
 		s.Advance(time.Second) // its lease is over, and it has not yet stepped down
-		rulings := story.Watch(s, func(l story.Sent[*wire.CommandResponse]) bool { return l.From == leader })
+		responses := story.Watch(s, func(l story.Sent[*wire.CommandResponse]) bool { return l.From == leader })
 		replyTo := outsider(s, "seoul")
 		s.Inject(replyTo, leader, &wire.CommandRequest{ReplyTo: wire.ReplyTo{Proxy: replyTo.ID(), RequestID: 1}, Newest: true})
 		s.Advance(5 * time.Second)
-		if rulings.Any() {
-			t.Errorf("it says that version %d is", rulings.Seen[0].Message.Atlas)
+		if responses.Any() {
+			t.Errorf("it says that version %d is", responses.Seen[0].Message.Atlas)
 		}
 	})
 }

@@ -230,7 +230,7 @@ func TestALargeShelfRetiresAFewParcelsAtATime(t *testing.T) {
 		s.Machine("osaka-2").Crash()
 		s.Await("its objects to move", func() bool { return s.Atlas().Shelf(id).Ended() })
 		if most < 1<<20 || most > 10<<20 {
-			t.Errorf("the heir took %d bytes at once", most)
+			t.Errorf("the successor took %d bytes at once", most)
 		}
 		s.Expect("osaka-1", keys[0], filler("x", object.MaxValueBytes))
 	})

@@ -16,7 +16,8 @@ func TestAParcelWaitsForItsGive(t *testing.T) {
 		key := s.Create("osaka-2")
 		parcels, end := story.Watch(s, story.Carries(key)), s.Stall("osaka-2")
 		write := s.Submit("tokyo-2", s.WriteOp(key, "1"))
-		if s.Advance(2 * time.Second); parcels.Any() {
+		s.Advance(2 * time.Second)
+		if parcels.Any() {
 			t.Fatal("the parcel left before its give committed")
 		}
 		end()
@@ -30,7 +31,8 @@ func TestATakeIsConfirmedOnceItHasCommitted(t *testing.T) {
 		s.Stall("tokyo-2")
 		parcels := story.Watch(s, story.Carries(key))
 		s.Submit("tokyo-2", s.WriteOp(key, "1"))
-		if s.Advance(time.Second); !parcels.Any() {
+		s.Advance(time.Second)
+		if !parcels.Any() {
 			t.Fatal("no parcel was sent")
 		}
 		s.Machine("tokyo-2").Crash()
@@ -110,7 +112,8 @@ func TestASealedShelfDeclinesParcels(t *testing.T) {
 		})
 		s.Await("the shelf to empty", emptying.Any)
 		lost.End()
-		if s.Expect("osaka-2", key, "0"); s.Holder(key).Name != "osaka-2" || retired(s, id)() {
+		s.Expect("osaka-2", key, "0")
+		if s.Holder(key).Name != "osaka-2" || retired(s, id)() {
 			t.Errorf("the object is at %s, and the shelf is %v", s.Holder(key), s.Atlas().Shelf(id).State)
 		}
 		emptying.End()

@@ -143,7 +143,8 @@ func (s *script) operation(key, value string, options []string) *object.Operatio
 func (s *script) retry(at string, op *object.Operation, value []string) string {
 	if len(value) > 0 {
 		other := s.WriteOp(op.Keys[0], value[0])
-		other.ID, op = op.ID, other
+		other.ID = op.ID
+		op = other
 	}
 	return s.run(at, op)
 }

@@ -13,15 +13,15 @@ import (
 )
 
 // A holder that has missed an atlas still plans for voters that the newest atlas has let go.
-// It must not steer its shelf back to them. No disk is ever lost or rolled back.
-func TestAVoterDoesNotEraseItsReplica(t *testing.T) { steerBack(t, false) }
+// It must not reconfigure its shelf back to them. No disk is ever lost or rolled back.
+func TestAVoterDoesNotEraseItsReplica(t *testing.T) { revertVoters(t, false) }
 
 // The same, but one voter misses the write, and afterwards one region is lost: P1.
-func TestAnAcknowledgedWriteSurvivesTheLossOfOneRegion(t *testing.T) { steerBack(t, true) }
+func TestAnAcknowledgedWriteSurvivesTheLossOfOneRegion(t *testing.T) { revertVoters(t, true) }
 
-func steerBack(t *testing.T, loseRegion bool) {
+func revertVoters(t *testing.T, loseRegion bool) {
 	story.Run(t, func(s *story.Stage) {
-		var home string // whose second voter is no steward, and so gets the atlas only as a message
+		var home string // whose second voter is no voter of the atlas, and so gets the atlas only as a message
 		for _, m := range s.In("frankfurt") {
 			if v := s.Atlas().Shelf(s.Shelf(m.Name)).Voters; !slices.Contains(s.Atlas().Voters, v[1]) {
 				home = m.Name

@@ -76,7 +76,8 @@ func (c *contest) prepare(ctx context.Context, path string) (err error) {
 		c.leader = workload.RegionName(baselines.BestLeader(c.regions))
 	}
 	var known bool
-	if c.peers.Leader, known = world.Index(c.leader); !known || c.peers.Leader >= c.regions {
+	c.peers.Leader, known = world.Index(c.leader)
+	if !known || c.peers.Leader >= c.regions {
 		return fmt.Errorf("%s is none of the first %d regions of world.json", c.leader, c.regions)
 	}
 	for _, system := range c.systems {

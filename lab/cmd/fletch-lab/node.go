@@ -27,11 +27,11 @@ func init() {
 		Long: `Node is run split over machines. Give every machine the same command but for
 --index, in any order, with one secret in ` + secretVariable + `.
 
-Machine 0 conducts: it checks the history, writes the report, and needs the most
+Machine 0 is the runner: it checks the history, writes the report, and needs the most
 memory. The next --generators machines make the load, and the rest run the
 proxies. All of them exit when the run is over. A proxies' machine may be cut
 off, restarted with the same command, or lost. See docs/lab.md.`,
-		Example: `  # 1 conductor, 10 generators, and 400 machines of one proxy each, named lab-0 to lab-410
+		Example: `  # 1 runner, 10 generators, and 400 machines of one proxy each, named lab-0 to lab-410
   export ` + secretVariable + `=...
   fletch-lab node workloads/peak.json --index $I --machines 411 --generators 10 --hosts lab-%d --report peak.json`,
 		Args: cobra.ExactArgs(1),
@@ -54,33 +54,34 @@ func (f *nodeFlags) run(command *cobra.Command, path string) (err error) {
 	if err != nil {
 		return fmt.Errorf("%s: %w", secretVariable, err)
 	}
-	cast, err := f.Cast(f.regions, f.proxies)
+	roles, err := f.Roles(f.regions, f.proxies)
 	switch {
 	case err != nil:
 		return err
-	case f.index < 0 || f.index >= cast.Size():
-		return fmt.Errorf("--index must be from 0 to %d", cast.Size()-1)
+	case f.index < 0 || f.index >= roles.Size():
+		return fmt.Errorf("--index must be from 0 to %d", roles.Size()-1)
 	case f.index > 0:
-		return f.serve(command, cast, secret)
+		return f.serve(command, roles, secret)
 	}
-	troupe := cast.Dial(secret)
-	defer func() { troupe.Dismiss(err != nil) }()
-	troupe.Reassure(command.Context())
+	agents := roles.Dial(secret)
+	defer func() { agents.Dismiss(err != nil) }()
+	agents.KeepAlive(command.Context())
 	config, err := f.config(command, path)
 	if err != nil {
 		return err
 	}
-	config.Machines, config.Generators = troupe.Machines, troupe.Generators
-	return f.conduct(command, config)
+	config.Machines = agents.Machines
+	config.Generators = agents.Generators
+	return f.execute(command, config)
 }
 
-func (f *nodeFlags) serve(command *cobra.Command, cast *split.Cast, secret *agent.Secret) (err error) {
-	listener, err := secret.Listen(cast.ListenAddr(f.index))
+func (f *nodeFlags) serve(command *cobra.Command, roles *split.Roles, secret *agent.Secret) (err error) {
+	listener, err := secret.Listen(roles.ListenAddr(f.index))
 	if err != nil {
 		return errors.Join(err, errors.New("is an earlier run's fletch-lab still there?"))
 	}
-	f.station.Shared = cast.Generates(f.index)
-	here := agent.New(f.station)
-	defer func() { closeStation(command, here, err != nil) }()
-	return here.Serve(command.Context(), listener, f.patience)
+	f.agent.Shared = roles.Generates(f.index)
+	here := agent.New(f.agent)
+	defer func() { closeAgent(command, here, err != nil) }()
+	return here.Serve(command.Context(), listener, f.waitLimit)
 }

@@ -42,15 +42,15 @@ func runHere(command *cobra.Command, path string, flags *runFlags) (err error) {
 	}
 	var ports dev.Ports
 	defer ports.Release()
-	flags.station.Shared = true
-	here := agent.New(flags.station)
-	defer func() { closeStation(command, here, err != nil && command.Context().Err() == nil) }()
+	flags.agent.Shared = true
+	here := agent.New(flags.agent)
+	defer func() { closeAgent(command, here, err != nil && command.Context().Err() == nil) }()
 	config.Machines = []*fleet.Machine{{Link: here.Link(), Host: "127.0.0.1", Port: ports.Take}}
 	config.Generators = []*agent.Link{here.Link()}
-	return flags.conduct(command, config)
+	return flags.execute(command, config)
 }
 
-func closeStation(command *cobra.Command, s *agent.Agent, failed bool) {
+func closeAgent(command *cobra.Command, s *agent.Agent, failed bool) {
 	if dir := s.Close(failed); dir != "" {
 		command.PrintErrln("the logs and the history are in", dir)
 	}
@@ -64,14 +64,15 @@ type runFlags struct {
 	settings         atlas.Settings
 	hotFirst         bool
 	tls, noDelays    bool
-	patience         time.Duration
+	waitLimit        time.Duration
 	report           string
 	profile          runner.Profile
-	station          agent.Config
+	agent            agent.Config
 }
 
 func (f *runFlags) add(command *cobra.Command, tls bool) {
-	f.settings, f.station.Tune = atlas.DefaultSettings(), true
+	f.settings = atlas.DefaultSettings()
+	f.agent.Tune = true
 	set := command.Flags()
 	set.SortFlags = false
 	set.IntVar(&f.regions, "regions", 40, "number of regions, from the start of world.json")
@@ -86,10 +87,10 @@ func (f *runFlags) add(command *cobra.Command, tls bool) {
 	set.BoolVar(&f.noDelays, "no-delays", false, "add none of the world's delays, for a network that has its own")
 	set.StringVar(&f.profile.Proxy, "profile", "", "profile this `proxy` (a name, root or holder-of-event:E), into files beside the report")
 	set.IntVar(&f.profile.Phase, "profile-phase", 0, "the phase to profile, from 1 (default the last)")
-	set.DurationVar(&f.patience, "patience", 5*time.Minute, "how long to wait for machines to appear, and for the cluster to settle")
-	set.StringVar(&f.station.Binary, "fletch", "", "the fletch `program` (default the one beside this program, or in PATH)")
-	set.StringVar(&f.station.Dir, "dir", "", "make the run's folder in this one (default the temporary folder)")
-	set.BoolVar(&f.station.Keep, "keep", false, "leave the run's folder behind, with data, logs and history")
+	set.DurationVar(&f.waitLimit, "wait-limit", 5*time.Minute, "how long to wait for machines to appear, and for the cluster to settle")
+	set.StringVar(&f.agent.Binary, "fletch", "", "the fletch `program` (default the one beside this program, or in PATH)")
+	set.StringVar(&f.agent.Dir, "dir", "", "make the run's folder in this one (default the temporary folder)")
+	set.BoolVar(&f.agent.Keep, "keep", false, "leave the run's folder behind, with data, logs and history")
 }
 
 // config lacks only the machines.
@@ -105,7 +106,7 @@ func (f *runFlags) config(command *cobra.Command, path string) (config runner.Co
 	f.profile.Files = strings.TrimSuffix(cmp.Or(f.report, "profile"), ".json")
 	return runner.Config{
 		Layout: layout, Access: agent.Access{Bundle: *bundle, TLS: f.tls}, NoDelays: f.noDelays,
-		Patience: f.patience, Profile: f.profile, Progress: command.ErrOrStderr(),
+		WaitLimit: f.waitLimit, Profile: f.profile, Progress: command.ErrOrStderr(),
 	}, nil
 }
 
@@ -130,13 +131,14 @@ func (f *runFlags) bundle() (*dev.Bundle, error) {
 
 func (f *runFlags) parseSettings() error {
 	var known bool
-	if f.settings.Placement, known = map[string]atlas.Placement{"adaptive": atlas.Adaptive, "pull": atlas.Pull}[f.placement]; !known {
+	f.settings.Placement, known = map[string]atlas.Placement{"adaptive": atlas.Adaptive, "pull": atlas.Pull}[f.placement]
+	if !known {
 		return fmt.Errorf("no placement %q: try adaptive or pull", f.placement)
 	}
 	return nil
 }
 
-func (f *runFlags) conduct(command *cobra.Command, config runner.Config) error {
+func (f *runFlags) execute(command *cobra.Command, config runner.Config) error {
 	r, err := runner.Run(command.Context(), config)
 	if err != nil {
 		return err

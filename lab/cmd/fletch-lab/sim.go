@@ -168,11 +168,13 @@ func (c *campaign) plan(seed uint64) sim.Plan {
 	plan := sim.Draw(seed)
 	plan.Resize(c.regions, c.proxies)
 	if c.faults != nil {
-		plan.Faults, plan.First = nil, ""
+		plan.Faults = nil
+		plan.First = ""
 	}
 	for _, name := range c.faults {
 		if name == "none" {
-			plan.RoughStart, plan.Handicap = false, ""
+			plan.RoughStart = false
+			plan.Handicap = ""
 		} else {
 			plan.Faults = append(plan.Faults, sim.Fault(name))
 		}
@@ -230,7 +232,7 @@ func (c *campaign) replay(seed uint64) string {
 }
 
 func (c *campaign) summarize(took time.Duration) {
-	c.printf("from seed %d: %d operations (%d attempts rationed), %d faults and %d messages in %v, simulated in %v; digest %016x\n",
+	c.printf("from seed %d: %d operations (%d attempts throttled), %d faults and %d messages in %v, simulated in %v; digest %016x\n",
 		c.first, c.total.Operations, c.total.Throttled, c.total.Faults, c.total.Messages,
 		c.total.Simulated.Round(time.Second), took.Round(time.Millisecond), c.total.Digest)
 	c.printf("seeds: %d passed, %d failed\n", c.ran-c.failed, c.failed)

@@ -41,7 +41,7 @@ var placements = []struct {
 	name string
 	lay  func(*fleet) layout
 }{
-	{"steward", (*fleet).byController},
+	{"controller", (*fleet).byController},
 	{"random", (*fleet).atRandom},
 	{"aligned", (*fleet).aligned},
 	{"copysets", (*fleet).inCopysets},

@@ -132,14 +132,16 @@ func play(ctx context.Context, driver *load.Driver, site *site, db database, lay
 }
 
 // check replays the history with the shop's own procedures, so it also shows
-// that those written in SQL do the same. Then it balances the books.
+// that those written in SQL do the same. Then it checks the shop's invariants.
 func check(path string, r *report.Report) error {
 	records, err := history.Load(path)
 	if err != nil {
 		return err
 	}
 	verdict := invariants.AuditHistory(history.Pack(records, history.Options{Call: callShop, CallsUpdate: true}))
-	r.OK, r.CheckedOps, r.UnknownOps = verdict.OK(), verdict.Checked, verdict.Unknown
+	r.OK = verdict.OK()
+	r.CheckedOps = verdict.Checked
+	r.UnknownOps = verdict.Unknown
 	for _, violation := range verdict.Violations {
 		r.Violations = append(r.Violations, violation.String())
 	}
@@ -178,9 +180,9 @@ func (f front) Attempt(address string, op *workload.Op) load.Reply {
 	return reply
 }
 
-// patience bounds one request to a database. It is long, because one that is cut
+// waitLimit bounds one request to a database. It is long, because one that is cut
 // short has an unknown outcome.
-const patience = time.Minute
+const waitLimit = time.Minute
 
 func unknown(err error) object.Outcome {
 	return object.Outcome{Status: object.TimedOut, Detail: err.Error()}

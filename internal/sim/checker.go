@@ -14,13 +14,13 @@ import (
 	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
-// witness sees every entry that any replica applies, and checks at each that all
+// checker sees every entry that any replica applies, and checks at each that all
 // replicas agree and that every object has exactly one current state.
 //
 // An express parcel may be taken before its give commits. For that moment two
 // logs show the object, so the rule is that only the copy with the most moves
 // may change, and that each copy starts as exactly what the last one was.
-type witness struct {
+type checker struct {
 	losses
 	syncs
 	// ranks numbers the writes in the order of their commits.
@@ -32,8 +32,8 @@ type witness struct {
 	// early has the keys of the express parcels that were taken before they were given.
 	early map[parcelID][]object.Key
 	// skipped has the objects that went on by express before their stop had committed their arrival.
-	skipped map[stopover]bool
-	founded map[string]bool
+	skipped        map[stopover]bool
+	createdBuckets map[string]bool
 	// receipts has the outcome of every write that has committed.
 	receipts map[object.OpID][]byte
 	// shrank has the writes that made a value smaller by more than the digits of a number.
@@ -68,19 +68,19 @@ type parcelID struct {
 	number       uint64
 }
 
-func newWitness() *witness {
-	return &witness{
+func newChecker() *checker {
+	return &checker{
 		losses: losses{void: map[object.ShelfID]bool{}, unproved: map[object.Key]bool{}},
 		syncs:  newSyncs(),
 		ranks:  map[object.OpID]int{},
 
 		logs: map[object.ShelfID]*committed{}, current: map[object.Key]holding{},
-		retired: map[object.Key]*object.Object{}, early: map[parcelID][]object.Key{}, founded: map[string]bool{},
+		retired: map[object.Key]*object.Object{}, early: map[parcelID][]object.Key{}, createdBuckets: map[string]bool{},
 		receipts: map[object.OpID][]byte{}, skipped: map[stopover]bool{}, shrank: map[written]bool{},
 	}
 }
 
-func (w *witness) log(id object.ShelfID) *committed {
+func (w *checker) log(id object.ShelfID) *committed {
 	if w.logs[id] == nil {
 		w.logs[id] = &committed{state: shelf.New(id), digests: map[uint64]uint64{}}
 	}
@@ -88,7 +88,7 @@ func (w *witness) log(id object.ShelfID) *committed {
 }
 
 // see takes an applied entry, and returns its changes if it is news.
-func (w *witness) see(id object.ShelfID, index uint64, data []byte) (entry shelf.Entry) {
+func (w *checker) see(id object.ShelfID, index uint64, data []byte) (entry shelf.Entry) {
 	log, sum := w.log(id), xxhash.Sum64(data)
 	if index <= log.last {
 		if log.digests[index] != sum {
@@ -97,14 +97,15 @@ func (w *witness) see(id object.ShelfID, index uint64, data []byte) (entry shelf
 		return nil
 	}
 	w.mustBeSaved(slot{id, index}, sum)
-	log.last, log.digests[index] = index, sum
+	log.last = index
+	log.digests[index] = sum
 	if _, err := entry.UnmarshalMsg(data); err != nil {
 		violate("entry %d of shelf %d does not decode: %v", index, id, err)
 	}
 	return entry
 }
 
-func (w *witness) apply(id object.ShelfID, c *shelf.Change) {
+func (w *checker) apply(id object.ShelfID, c *shelf.Change) {
 	s := w.log(id).state
 	switch {
 	case c.Give != nil:
@@ -112,24 +113,24 @@ func (w *witness) apply(id object.ShelfID, c *shelf.Change) {
 	case c.Take != nil:
 		w.take(s, c)
 	case c.AdoptGive != nil:
-		w.concede(s, c)
+		w.adoptGive(s, c)
 	case c.Retrieve != nil:
 		w.retrieve(s, c)
 	case c.Forget != nil:
 		w.forget(s, c)
 	case c.Allocate != "":
-		w.lend(s, c)
+		w.allocate(s, c)
 	case c.Reclaim != "":
 		w.reclaim(s, c)
 	case c.Revive != nil:
 		w.revive(s, c)
 	case c.DropPassed != nil:
-		w.waive(s, c)
+		w.dropPassed(s, c)
 	case c.CreateBuckets != nil:
-		if w.founded[*c.CreateBuckets] {
-			violate("the buckets of %q were founded twice", *c.CreateBuckets)
+		if w.createdBuckets[*c.CreateBuckets] {
+			violate("the buckets of %q were created twice", *c.CreateBuckets)
 		}
-		w.founded[*c.CreateBuckets] = true
+		w.createdBuckets[*c.CreateBuckets] = true
 		s.Apply(c)
 	default:
 		w.edit(s, c)
@@ -150,7 +151,7 @@ func edited(c *shelf.Change) object.Key {
 	return c.Stay
 }
 
-func (w *witness) edit(s *shelf.State, c *shelf.Change) {
+func (w *checker) edit(s *shelf.State, c *shelf.Change) {
 	key := edited(c)
 	if key == "" {
 		s.Apply(c)
@@ -174,7 +175,7 @@ func (w *witness) edit(s *shelf.State, c *shelf.Change) {
 	}
 }
 
-func (w *witness) record(r object.Receipt) {
+func (w *checker) record(r object.Receipt) {
 	if _, ran := w.receipts[r.ID]; ran {
 		violate("operation %v ran twice", r.ID)
 	}
@@ -182,7 +183,7 @@ func (w *witness) record(r object.Receipt) {
 }
 
 // outcome is what became of a write, if it ran.
-func (w *witness) outcome(id object.OpID) (outcome object.Outcome, ran bool) {
+func (w *checker) outcome(id object.OpID) (outcome object.Outcome, ran bool) {
 	encoded, ran := w.receipts[id]
 	if _, err := outcome.UnmarshalMsg(encoded); ran && err != nil {
 		violate("the receipt of %v does not decode: %v", id, err)
@@ -190,7 +191,7 @@ func (w *witness) outcome(id object.OpID) (outcome object.Outcome, ran bool) {
 	return outcome, ran
 }
 
-func (w *witness) mustBeCurrent(s *shelf.State, key object.Key) *object.Object {
+func (w *checker) mustBeCurrent(s *shelf.State, key object.Key) *object.Object {
 	now := w.current[key]
 	if o := s.Objects[key]; o == nil || o != now.Object {
 		violate("shelf %d changed %s, whose current state is %s", s.ID, key, brief(now))
@@ -198,11 +199,11 @@ func (w *witness) mustBeCurrent(s *shelf.State, key object.Key) *object.Object {
 	return now.Object
 }
 
-func (w *witness) hold(s *shelf.State, key object.Key) {
+func (w *checker) hold(s *shelf.State, key object.Key) {
 	w.current[key] = holding{s.ID, s.Objects[key]}
 }
 
-func (w *witness) give(s *shelf.State, c *shelf.Change) {
+func (w *checker) give(s *shelf.State, c *shelf.Change) {
 	lane := c.Give.Lane
 	var keys []object.Key
 	for _, transfer := range c.Give.Objects {
@@ -222,7 +223,7 @@ func (w *witness) give(s *shelf.State, c *shelf.Change) {
 	s.Apply(c)
 }
 
-func (w *witness) take(s *shelf.State, c *shelf.Change) {
+func (w *checker) take(s *shelf.State, c *shelf.Change) {
 	p := c.Take
 	sent := w.log(p.Giver).state.Lane(shelf.Lane{Peer: s.ID, Express: p.Express})
 	switch i := slices.IndexFunc(sent.Outbox, func(given *shelf.Parcel) bool { return given.Number == p.Number }); {
@@ -238,7 +239,7 @@ func (w *witness) take(s *shelf.State, c *shelf.Change) {
 }
 
 // arrive checks one object of a parcel that has been taken.
-func (w *witness) arrive(s *shelf.State, p *shelf.Parcel, o *object.Object) {
+func (w *checker) arrive(s *shelf.State, p *shelf.Parcel, o *object.Object) {
 	was, stop := w.current[o.Key], stopover{s.ID, shelf.Copy{Key: o.Key, Moves: o.Moves}}
 	switch held := s.Objects[o.Key]; {
 	case w.skipped[stop]:
@@ -258,7 +259,7 @@ func (w *witness) arrive(s *shelf.State, p *shelf.Parcel, o *object.Object) {
 
 // boundFor reports whether an object's current state is in a committed, ordinary
 // parcel for a shelf, and next is that state one move later.
-func (w *witness) boundFor(via object.ShelfID, was holding, next *object.Object) bool {
+func (w *checker) boundFor(via object.ShelfID, was holding, next *object.Object) bool {
 	return was.Object != nil && slices.ContainsFunc(w.log(was.shelf).state.Lane(shelf.Lane{Peer: via}).Outbox, func(p *shelf.Parcel) bool {
 		return slices.ContainsFunc(p.Objects, func(o *object.Object) bool {
 			return o.Key == next.Key && succeeds(o, was.Object) && succeeds(next, o)
@@ -266,10 +267,10 @@ func (w *witness) boundFor(via object.ShelfID, was holding, next *object.Object)
 	})
 }
 
-func (w *witness) concede(s *shelf.State, c *shelf.Change) {
+func (w *checker) adoptGive(s *shelf.State, c *shelf.Change) {
 	id := parcelID{s.ID, c.AdoptGive.Taker, c.AdoptGive.Took.Number}
 	if !slices.EqualFunc(w.early[id], c.AdoptGive.Took.Arrows, func(key object.Key, a object.Arrow) bool { return key == a.Key }) {
-		violate("express parcel %s was taken with %v and conceded with %v", brief(id), w.early[id], c.AdoptGive.Took.Arrows)
+		violate("express parcel %s was taken with %v and adopted with %v", brief(id), w.early[id], c.AdoptGive.Took.Arrows)
 	}
 	delete(w.early, id)
 	s.Apply(c)
@@ -283,18 +284,18 @@ func succeeds(next, last *object.Object) bool {
 }
 
 // taken is the number of the last parcel on a lane that its taker has committed.
-func (w *witness) taken(giver object.ShelfID, lane shelf.Lane) uint64 {
+func (w *checker) taken(giver object.ShelfID, lane shelf.Lane) uint64 {
 	return w.log(lane.Peer).state.Lane(shelf.Lane{Peer: giver, Express: lane.Express}).Taken
 }
 
-func (w *witness) forget(s *shelf.State, c *shelf.Change) {
+func (w *checker) forget(s *shelf.State, c *shelf.Change) {
 	if taken := w.taken(s.ID, c.Forget.Lane); c.Forget.Number > taken && !w.void[c.Forget.Lane.Peer] {
 		violate("shelf %d forgot %s, but only %d were taken", s.ID, brief(c.Forget), taken)
 	}
 	s.Apply(c)
 }
 
-func (w *witness) retrieve(s *shelf.State, c *shelf.Change) {
+func (w *checker) retrieve(s *shelf.State, c *shelf.Change) {
 	lane := c.Retrieve.Lane
 	if taken := w.taken(s.ID, lane); c.Retrieve.Number != taken || !w.log(lane.Peer).state.Sealed {
 		violate("shelf %d retrieved %s, but %d were taken or more may be", s.ID, brief(c.Retrieve), taken)
@@ -316,19 +317,19 @@ func (w *witness) retrieve(s *shelf.State, c *shelf.Change) {
 	}
 }
 
-func (w *witness) lend(s *shelf.State, c *shelf.Change) {
-	if now, lent := w.current[c.Allocate]; lent {
-		violate("shelf %d lent %s, whose current state is %s", s.ID, c.Allocate, brief(now))
+func (w *checker) allocate(s *shelf.State, c *shelf.Change) {
+	if now, allocated := w.current[c.Allocate]; allocated {
+		violate("shelf %d allocated %s, whose current state is %s", s.ID, c.Allocate, brief(now))
 	}
 	s.Apply(c)
 	stub := s.Objects[c.Allocate]
 	if last := w.retired[c.Allocate]; last != nil && (stub.Version < last.Version || stub.Moves <= last.Moves || !w.covers(stub.Dropped, last.Dropped, w.horizon != 0)) {
-		violate("shelf %d lent %s after %s", s.ID, brief(stub), brief(last))
+		violate("shelf %d allocated %s after %s", s.ID, brief(stub), brief(last))
 	}
 	w.hold(s, c.Allocate)
 }
 
-func (w *witness) reclaim(s *shelf.State, c *shelf.Change) {
+func (w *checker) reclaim(s *shelf.State, c *shelf.Change) {
 	stub := w.mustBeCurrent(s, c.Reclaim)
 	if stub.Exists() || len(stub.Receipts)+len(stub.Spills) > 0 {
 		violate("shelf %d reclaimed %s", s.ID, brief(stub))
@@ -340,7 +341,7 @@ func (w *witness) reclaim(s *shelf.State, c *shelf.Change) {
 
 // audit reports an object that is not simply on a shelf that serves, which at
 // rest all must be.
-func (w *witness) audit(a *atlas.Atlas) error {
+func (w *checker) audit(a *atlas.Atlas) error {
 	for _, key := range slices.Sorted(maps.Keys(w.current)) {
 		now := w.current[key]
 		if w.log(now.shelf).state.Objects[key] != now.Object || a.Shelf(now.shelf).Ended() {
@@ -362,32 +363,32 @@ func (w *witness) audit(a *atlas.Atlas) error {
 
 // observe is told of every entry that any replica of a shelf applies.
 func (c *Cluster) observe(index uint64, applied shelf.Entry, state *shelf.State) {
-	c.witness.atlas = c.atlas
-	c.witness.clocksMisled = c.clocks.outvoted != 0
-	if c.witness.void[state.ID] {
-		c.witness.haunted = c.witness.haunted || index > c.witness.log(state.ID).last
+	c.checker.atlas = c.atlas
+	c.checker.clocksMisled = c.clocks.outvoted != 0
+	if c.checker.void[state.ID] {
+		c.checker.zombies = c.checker.zombies || index > c.checker.log(state.ID).last
 		for i := 0; i < len(applied) && c.forked(); i++ {
 			if write := applied[i].Write; write != nil {
-				c.witness.unproved[write.Key] = true
+				c.checker.unproved[write.Key] = true
 			}
 		}
 		return
 	}
-	// The witness's copy shares no memory with the replica's.
+	// The checker's copy shares no memory with the replica's.
 	c.scratch, _ = applied.MarshalMsg(c.scratch[:0])
-	entry := c.witness.see(state.ID, index, c.scratch)
+	entry := c.checker.see(state.ID, index, c.scratch)
 	for i := range entry {
 		if c.traces(Messages) {
 			c.tracef("shelf %d commits %d: %s", state.ID, index, brief(entry[i]))
 		}
-		c.witness.apply(state.ID, &entry[i])
+		c.checker.apply(state.ID, &entry[i])
 	}
 	// Comparing whole states is slow, but a difference lasts.
 	const compareEvery = 64
 	if index%compareEvery == 0 {
 		mustBeCounted(state)
 	}
-	if log := c.witness.log(state.ID); index == log.last && index%compareEvery == 0 && !bytes.Equal(state.Snapshot().Bytes(), log.state.Snapshot().Bytes()) {
+	if log := c.checker.log(state.ID); index == log.last && index%compareEvery == 0 && !bytes.Equal(state.Snapshot().Bytes(), log.state.Snapshot().Bytes()) {
 		violate("%s's replica of shelf %d is not what its log says at %d", c.active, state.ID, index)
 	}
 }

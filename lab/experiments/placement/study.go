@@ -1,6 +1,6 @@
 // Package placement compares numbers and placements of replicas by what is left when
 // many proxies vanish at one instant. Every layout meets the same losses, and the
-// one called "steward" is made by the code that runs in production.
+// one called "controller" is made by the code that runs in production.
 package placement
 
 import (
@@ -102,7 +102,9 @@ func (f *fleet) toll(l layout, gone []bool) (t toll) {
 	for _, voters := range l {
 		switch left, region := survivors(voters, gone), f.Proxy(voters[0]).Region; {
 		case left <= len(voters)/2:
-			t.stranded, t.destroyed, struck[region] = t.stranded+1, t.destroyed+1-min(left, 1), true
+			t.stranded = t.stranded + 1
+			t.destroyed = t.destroyed + 1 - min(left, 1)
+			struck[region] = true
 		case gone[voters[0]-1]:
 			electing[region]++
 		}

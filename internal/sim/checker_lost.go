@@ -9,14 +9,14 @@ import (
 	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
-// losses is what the witness knows of recoveries. It has the lost shelves' true
-// logs, so it can hold a verdict to what the heir could only guess at.
+// losses is what the checker knows of recoveries. It has the lost shelves' true
+// logs, so it can check a recovery plan against what the successor could only guess at.
 type losses struct {
 	atlas *atlas.Atlas // the newest
 	// void has the lost shelves that have been recovered. Voters that are cut off
 	// from that news may go on, but nothing that they commit counts.
 	void    map[object.ShelfID]bool
-	haunted bool // some did
+	zombies bool // some did
 	// unproved has the keys that a recovery may have set back.
 	unproved map[object.Key]bool
 	horizon  object.Millis // the latest of any recovery
@@ -28,20 +28,20 @@ func (l *losses) isUnproved(key object.Key) bool { return l.unproved[key] }
 
 // forgot reports whether a recovery may have taken an operation's receipt with it.
 func (c *Cluster) forgot(id object.OpID) bool {
-	return id.Time() <= c.witness.horizon || slices.ContainsFunc(c.atlas.Shelves, func(s atlas.Shelf) bool { return s.Recovering() })
+	return id.Time() <= c.checker.horizon || slices.ContainsFunc(c.atlas.Shelves, func(s atlas.Shelf) bool { return s.Recovering() })
 }
 
 // forked reports whether voters have served on that an operator said were stopped. Nothing
 // is promised of their answers.
 func (c *Cluster) forked() bool {
-	return c.witness.haunted && slices.ContainsFunc(c.atlas.Shelves, func(s atlas.Shelf) bool { return s.AssumedStopped })
+	return c.checker.zombies && slices.ContainsFunc(c.atlas.Shelves, func(s atlas.Shelf) bool { return s.AssumedStopped })
 }
 
 // alive reports whether an object's current state is on a shelf that is not lost,
 // or on its way from one such to another.
-func (w *witness) alive(key object.Key) bool {
-	now, lent := w.current[key]
-	if !lent || w.atlas.IsLost(now.shelf) {
+func (w *checker) alive(key object.Key) bool {
+	now, allocated := w.current[key]
+	if !allocated || w.atlas.IsLost(now.shelf) {
 		return false
 	}
 	return w.log(now.shelf).state.Objects[key] != nil || w.underWay(w.log(now.shelf).state, func(p *shelf.Parcel) bool {
@@ -50,7 +50,7 @@ func (w *witness) alive(key object.Key) bool {
 }
 
 // underWay looks for a parcel that a shelf which is not lost has yet to take.
-func (w *witness) underWay(s *shelf.State, wanted func(*shelf.Parcel) bool) bool {
+func (w *checker) underWay(s *shelf.State, wanted func(*shelf.Parcel) bool) bool {
 	return slices.ContainsFunc(s.BusyLanes(), func(lane shelf.Lane) bool {
 		return !w.atlas.IsLost(lane.Peer) && slices.ContainsFunc(s.Lane(lane).Outbox, func(p *shelf.Parcel) bool {
 			return p.Number > w.taken(s.ID, lane) && wanted(p)
@@ -58,7 +58,7 @@ func (w *witness) underWay(s *shelf.State, wanted func(*shelf.Parcel) bool) bool
 	})
 }
 
-func (w *witness) revive(s *shelf.State, c *shelf.Change) {
+func (w *checker) revive(s *shelf.State, c *shelf.Change) {
 	found := &c.Revive.Report
 	listed := slices.Concat(found.Revived.Keys, found.Absent.Keys, found.Lost.Keys)
 	for _, o := range c.Revive.Objects {
@@ -66,7 +66,7 @@ func (w *witness) revive(s *shelf.State, c *shelf.Change) {
 			violate("shelf %d revived %s, which lives as %s", s.ID, o.Key, brief(w.current[o.Key]))
 		}
 		if !slices.Contains(listed, o.Key) || o.Exists() != slices.Contains(found.Revived.Keys, o.Key) {
-			violate("shelf %d revived %s, and its findings are %s", s.ID, brief(o), brief(found))
+			violate("shelf %d revived %s, and its recoveryReport are %s", s.ID, brief(o), brief(found))
 		}
 		w.mustOutdo(shelf.HighWater{Version: o.Version, Moves: o.Moves, Dropped: o.Dropped}, o.Key)
 		w.mustRemember(o)
@@ -88,8 +88,8 @@ func (w *witness) revive(s *shelf.State, c *shelf.Change) {
 	maps.DeleteFunc(w.skipped, func(stop stopover, _ bool) bool { return w.void[stop.at] })
 }
 
-// mustOutdo insists that a name goes on from beyond all that it ever truly was.
-func (w *witness) mustOutdo(next shelf.HighWater, key object.Key) {
+// mustOutdo checks that a name continues from higher counts than it has ever had.
+func (w *checker) mustOutdo(next shelf.HighWater, key object.Key) {
 	for _, last := range []*object.Object{w.current[key].Object, w.retired[key]} {
 		if last != nil && (next.Version <= last.Version || next.Moves <= last.Moves+1 || !w.covers(next.Dropped, last.Dropped, true)) {
 			violate("%s goes on from %s after %s", key, brief(next), brief(last))
@@ -99,12 +99,12 @@ func (w *witness) mustOutdo(next shelf.HighWater, key object.Key) {
 
 // covers reports whether a name still shuts out the IDs that it did. A recovery cannot
 // know of the dates that wrong clocks put far ahead.
-func (w *witness) covers(next, last object.Dates, recovered bool) bool {
+func (w *checker) covers(next, last object.Dates, recovered bool) bool {
 	return next.Covers(last) || recovered && w.clocksMisled && next.Has(last.Through)
 }
 
-// mustRemember insists that no operation that truly ran on an object can run on its revival.
-func (w *witness) mustRemember(next *object.Object) {
+// mustRemember checks that no operation that truly ran on an object can run on its revival.
+func (w *checker) mustRemember(next *object.Object) {
 	last := w.current[next.Key].Object
 	if last == nil {
 		return
@@ -116,7 +116,7 @@ func (w *witness) mustRemember(next *object.Object) {
 	}
 }
 
-func (w *witness) mustBeGone(id object.BucketID) {
+func (w *checker) mustBeGone(id object.BucketID) {
 	for _, at := range slices.Sorted(maps.Keys(w.logs)) {
 		s := w.logs[at].state
 		if !w.atlas.IsLost(at) && (s.Buckets[id] != nil || w.underWay(s, func(p *shelf.Parcel) bool {
@@ -128,9 +128,9 @@ func (w *witness) mustBeGone(id object.BucketID) {
 }
 
 // writeOff forgets the names that rebuilt buckets do not know, which must be dead.
-func (w *witness) writeOff(s *shelf.State, buckets []shelf.PackedBucket) {
+func (w *checker) writeOff(s *shelf.State, buckets []shelf.PackedBucket) {
 	for _, b := range buckets {
-		w.founded[b.ID.Region] = true
+		w.createdBuckets[b.ID.Region] = true
 	}
 	for _, key := range slices.Sorted(maps.Keys(w.current)) {
 		if !slices.ContainsFunc(buckets, func(b shelf.PackedBucket) bool { return b.ID == key.Bucket() }) {
@@ -142,20 +142,21 @@ func (w *witness) writeOff(s *shelf.State, buckets []shelf.PackedBucket) {
 			floor := s.Buckets[key.Bucket()].HighWater
 			w.mustOutdo(floor, key)
 			w.mustRemember(&object.Object{Key: key, Dropped: floor.Dropped})
-			w.retired[key], w.unproved[key] = w.current[key].Object, true
+			w.retired[key] = w.current[key].Object
+			w.unproved[key] = true
 			delete(w.current, key)
 		}
 	}
 }
 
-// waive checks that no parcel from a live shelf still has a passed object.
-func (w *witness) waive(s *shelf.State, c *shelf.Change) {
+// dropPassed checks that no parcel from a live shelf still has a passed object.
+func (w *checker) dropPassed(s *shelf.State, c *shelf.Change) {
 	for _, passed := range c.DropPassed {
 		for _, at := range slices.Sorted(maps.Keys(w.logs)) {
 			if !w.atlas.IsLost(at) && w.underWay(w.logs[at].state, func(p *shelf.Parcel) bool {
 				return slices.ContainsFunc(p.Objects, func(o *object.Object) bool { return passed == shelf.Copy{Key: o.Key, Moves: o.Moves} })
 			}) {
-				violate("shelf %d waived %s, which shelf %d is still sending", s.ID, brief(passed), at)
+				violate("shelf %d dropped %s, which shelf %d is still sending", s.ID, brief(passed), at)
 			}
 		}
 		delete(w.skipped, stopover{s.ID, passed})

@@ -46,7 +46,7 @@ func (s *syncs) planned(a *atlas.Atlas) {
 }
 
 // synced is told of every write that reaches a disk.
-func (w *witness) synced(on *life, write replica.Write) {
+func (w *checker) synced(on *life, write replica.Write) {
 	id := object.ShelfID(write.Group)
 	for _, e := range write.Entries {
 		if id == 0 || len(e.Data) == 0 || e.Index <= w.log(id).last {
@@ -71,7 +71,7 @@ func (s *syncs) mustBeSaved(at slot, digest uint64) {
 }
 
 // sent checks that no ordinary parcel leaves, from its giver or from a courier, before its give is saved.
-func (w *witness) sent(m wire.Message) {
+func (w *checker) sent(m wire.Message) {
 	if raft, ok := m.(*replica.Message); ok && len(raft.Entries) > 0 {
 		id := object.ShelfID(raft.Group)
 		w.terms[id] = max(w.terms[id], raft.Term)
@@ -88,7 +88,7 @@ func (w *witness) sent(m wire.Message) {
 
 // reported checks a proxy's report against the newest atlas, which must list every member
 // of a shelf, and call no voter constant that is not.
-func (w *witness) reported(report *atlas.Report, newest *atlas.Atlas) {
+func (w *checker) reported(report *atlas.Report, newest *atlas.Atlas) {
 	for _, r := range report.Shelves {
 		planned := newest.Shelf(r.ID)
 		if r.Term < w.terms[r.ID] || planned.Ended() {

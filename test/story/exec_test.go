@@ -25,7 +25,8 @@ func TestWantsMergeOnTheirWay(t *testing.T) {
 			writes = append(writes, s.Submit(fmt.Sprintf("frankfurt-%d", 1+i%3), s.WriteOp(key, "1")))
 			s.Advance(time.Millisecond)
 		}
-		if s.Finish(writes...); len(leaving.Seen) != 1 || len(oceans.Seen) != 1 {
+		s.Finish(writes...)
+		if len(leaving.Seen) != 1 || len(oceans.Seen) != 1 {
 			t.Errorf("30 writes at 3 proxies sent %d wants abroad, and %d parcels came back", len(leaving.Seen), len(oceans.Seen))
 		}
 	}, story.Pull)
@@ -50,7 +51,8 @@ func TestMergedReadsAreNeverStale(t *testing.T) {
 			})
 			s.Advance(250 * time.Microsecond)
 		}
-		if s.Await("all reads", func() bool { return answered == reads }); stale > 0 || len(leaving.Seen) > reads/4 {
+		s.Await("all reads", func() bool { return answered == reads })
+		if stale > 0 || len(leaving.Seen) > reads/4 {
 			t.Errorf("of %d reads, %d went abroad and %d were stale", reads, len(leaving.Seen), stale)
 		}
 	})
@@ -68,9 +70,11 @@ func TestAKeptObjectGoesOnlyToAnOlderOperation(t *testing.T) {
 				rival := s.Submit("tokyo-2", op)
 				before, last := "1", "2"
 				if age > 0 {
-					before, last = "0", "1"
+					before = "0"
+					last = "1"
 				}
-				if s.Finish(waiting, rival); !rival.Saw(before) {
+				s.Finish(waiting, rival)
+				if !rival.Saw(before) {
 					t.Errorf("the %s operation saw %s", name, rival.Outcome.Got[0].JSON)
 				}
 				s.Expect("frankfurt-1", near, last)
@@ -106,7 +110,8 @@ func TestAnUnreachableObjectDoesNotHoldUpOthers(t *testing.T) {
 		story.Intercept(s, func(l story.Sent[*wire.Want]) bool { return l.Message.Route.Key == far })
 		stuck := s.Submit("osaka-2", s.Write(map[object.Key]string{near: "1", far: "1"}))
 		s.Advance(100 * time.Millisecond)
-		if s.MustPut("tokyo-2", near, "2"); stuck.Answered {
+		s.MustPut("tokyo-2", near, "2")
+		if stuck.Answered {
 			t.Error("a younger operation had to wait until the stuck one gave up")
 		}
 	}, story.Pull)
@@ -133,7 +138,7 @@ func TestVisitsInQuickSuccessionDoNotAskTheHub(t *testing.T) {
 		asked := story.Watch(s, func(l story.Sent[*wire.OpRequest]) bool { return l.From.Name == "tokyo-2" && l.To.Region == "tokyo" })
 		demand(s, time.Second, keys, "tokyo-2", "osaka-2", "osaka-3")
 		if n := len(asked.Seen); n == 0 || n > 3 {
-			t.Errorf("%d of 34 errands went by way of the hub; only those before the first answer should", n)
+			t.Errorf("%d of 34 requests went by way of the hub; only those before the first answer should", n)
 		}
 	})
 }
@@ -155,7 +160,8 @@ func TestSplitDemandCausesNoThrashing(t *testing.T) {
 		keys := []object.Key{s.Create("osaka-2")}
 		demand(s, 5*time.Second, keys, "osaka-1", "frankfurt-1", "virginia-1")
 		before := s.Moves(keys[0])
-		if demand(s, 20*time.Second, keys, "osaka-1", "frankfurt-1", "virginia-1"); s.Moves(keys[0]) != before {
+		demand(s, 20*time.Second, keys, "osaka-1", "frankfurt-1", "virginia-1")
+		if s.Moves(keys[0]) != before {
 			t.Errorf("the object moved %d times under steady demand", s.Moves(keys[0])-before)
 		}
 	})
@@ -179,12 +185,12 @@ func TestAnOriginKeepsWithinItsCredit(t *testing.T) {
 		hot, other := s.Create("osaka-2"), s.Create("osaka-2")
 		// Simulated proxies are never short of time, so the story speaks for the holder.
 		const credit = 50
-		rationing := s.Watch(func(from, to *sim.Machine, m wire.Message) bool {
+		stopThrottling := s.Watch(func(from, to *sim.Machine, m wire.Message) bool {
 			answer, ok := m.(*wire.Answer)
 			if ok {
-				rationed := *answer
-				rationed.Credit = credit
-				s.Inject(from, to, &rationed)
+				throttled := *answer
+				throttled.Credit = credit
+				s.Inject(from, to, &throttled)
 			}
 			return !ok
 		})
@@ -196,7 +202,7 @@ func TestAnOriginKeepsWithinItsCredit(t *testing.T) {
 			s.Advance(time.Millisecond)
 		}
 		s.MustPut("osaka-1", other, "1")
-		rationing()
+		stopThrottling()
 		s.Advance(3 * time.Second)
 		admitted := len(slices.DeleteFunc(writes, func(c *story.Pending) bool { return c.Outcome.Status == object.Overloaded }))
 		if ran := int(s.Get("osaka-2", hot).Outcome.Got[0].Version - before); ran != admitted || admitted < credit*4/5 || admitted > credit*6/5 {
@@ -232,7 +238,8 @@ func TestAHotObjectMovesWithoutItsReceipts(t *testing.T) {
 			}
 		}
 		s.Expect("osaka-1", key, `"moved"`)
-		if t.Logf("with %d receipts it moved in %v, in a parcel of %d bytes", *receipts, took, size); took > time.Second || size > 64<<10 {
+		t.Logf("with %d receipts it moved in %v, in a parcel of %d bytes", *receipts, took, size)
+		if took > time.Second || size > 64<<10 {
 			t.Fail()
 		}
 	}, story.Pull)
