@@ -30,18 +30,18 @@ type Config struct {
 	// Timeout bounds an operation, retries included, whose context has no
 	// deadline. The default is 30 s.
 	Timeout time.Duration
-	// Patience is the silence after which the next proxy is tried as well. The
+	// HedgeAfter is the silence after which the next proxy is tried as well. The
 	// default is 1 s.
-	Patience time.Duration
+	HedgeAfter time.Duration
 }
 
 // Client talks to a cluster. It is safe for concurrent use.
 type Client struct {
-	proxies  *roster
-	bearer   string
-	http     *http.Client
-	timeout  time.Duration
-	patience time.Duration
+	proxies    *roster
+	bearer     string
+	http       *http.Client
+	timeout    time.Duration
+	hedgeAfter time.Duration
 }
 
 // New makes a client. It opens no connection yet.
@@ -56,8 +56,8 @@ func New(config Config) (*Client, error) {
 	if config.Timeout <= 0 {
 		config.Timeout = 30 * time.Second
 	}
-	if config.Patience <= 0 {
-		config.Patience = time.Second
+	if config.HedgeAfter <= 0 {
+		config.HedgeAfter = time.Second
 	}
 	return &Client{
 		proxies: newRoster(proxies),
@@ -66,8 +66,8 @@ func New(config Config) (*Client, error) {
 			Transport:     config.Transport,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
-		timeout:  config.Timeout,
-		patience: config.Patience,
+		timeout:    config.Timeout,
+		hedgeAfter: config.HedgeAfter,
 	}, nil
 }
 

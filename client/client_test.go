@@ -59,9 +59,9 @@ type objectHint struct {
 	at       time.Time
 }
 
-func newFleet(t *testing.T, patience time.Duration, scripts ...[]step) *fleet {
+func newFleet(t *testing.T, hedgeAfter time.Duration, scripts ...[]step) *fleet {
 	f := &fleet{}
-	config := client.Config{Token: "t", Patience: patience}
+	config := client.Config{Token: "t", HedgeAfter: hedgeAfter}
 	for i, script := range scripts {
 		if len(script) == 0 {
 			config.URLs = append(config.URLs, "http://127.0.0.1:1")
@@ -102,19 +102,19 @@ func TestOutcomes(t *testing.T) {
 		want    client.Outcome
 		asked   []int // nil if it goes on until its time is up
 	}{
-		"a rejection is final":           {[][]step{{reject}, {succeed}}, client.Rejected, []int{0}},
-		"a bad request is not repeated":  {[][]step{{forbid}, {succeed}}, client.Refused, []int{0}},
-		"too old is not repeated":        {[][]step{{tooOld}, {succeed}}, client.Unknown, []int{0}},
-		"failover":                       {[][]step{{}, {hangUp}, {unavailable}, {timeOut}, {succeed}}, success, []int{1, 2, 3, 4}},
-		"the only proxy is asked again":  {[][]step{{timeOut, hangUp, succeed}}, success, []int{0, 0, 0}},
-		"a rejection ends the doubt":     {[][]step{{timeOut}, {reject}}, client.Rejected, []int{0, 1}},
-		"a refusal after a timeout":      {[][]step{{timeOut}, {forbid}}, client.Unknown, []int{0, 1}},
-		"a refusal after a hang-up":      {[][]step{{hangUp}, {forbid}}, client.Unknown, []int{0, 1}},
-		"a refusal after a gateway":      {[][]step{{gateway}, {forbid}}, client.Unknown, []int{0, 1}},
-		"a refusal after refusals":       {[][]step{{}, {unavailable}, {forbid}}, client.Refused, []int{1, 2}},
-		"nobody could be reached":        {[][]step{{}, {}}, client.Refused, nil},
-		"a doubt outlasts many refusals": {[][]step{{timeOut, unavailable}, {}}, client.Unknown, nil},
-		"silence":                        {[][]step{{staySilent}}, client.Unknown, nil},
+		"a rejection is final":              {[][]step{{reject}, {succeed}}, client.Rejected, []int{0}},
+		"a bad request is not repeated":     {[][]step{{forbid}, {succeed}}, client.Refused, []int{0}},
+		"too old is not repeated":           {[][]step{{tooOld}, {succeed}}, client.Unknown, []int{0}},
+		"failover":                          {[][]step{{}, {hangUp}, {unavailable}, {timeOut}, {succeed}}, success, []int{1, 2, 3, 4}},
+		"the only proxy is asked again":     {[][]step{{timeOut, hangUp, succeed}}, success, []int{0, 0, 0}},
+		"a rejection ends the uncertainty":  {[][]step{{timeOut}, {reject}}, client.Rejected, []int{0, 1}},
+		"a refusal after a timeout":         {[][]step{{timeOut}, {forbid}}, client.Unknown, []int{0, 1}},
+		"a refusal after a hang-up":         {[][]step{{hangUp}, {forbid}}, client.Unknown, []int{0, 1}},
+		"a refusal after a gateway":         {[][]step{{gateway}, {forbid}}, client.Unknown, []int{0, 1}},
+		"a refusal after refusals":          {[][]step{{}, {unavailable}, {forbid}}, client.Refused, []int{1, 2}},
+		"nobody could be reached":           {[][]step{{}, {}}, client.Refused, nil},
+		"an unknown outlasts many refusals": {[][]step{{timeOut, unavailable}, {}}, client.Unknown, nil},
+		"silence":                           {[][]step{{staySilent}}, client.Unknown, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

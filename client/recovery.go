@@ -11,9 +11,9 @@ import (
 type Recovery struct {
 	Shelves []LostShelf `json:"shelves"`
 	// Successor is the new shelf that gets their objects; 0 until there is one.
-	Successor uint32 `json:"heir"`
+	Successor uint32 `json:"successor"`
 	Done      bool   `json:"done"`
-	// AwaitedShelves and AwaitedProxies have kept the heir waiting for some seconds.
+	// AwaitedShelves and AwaitedProxies have kept the successor waiting for some seconds.
 	AwaitedShelves []uint32 `json:"awaited_shelves"`
 	AwaitedProxies []string `json:"awaited_proxies"`
 	// Unfenced shelves may still be serving. The recovery waits until one of their voters
@@ -43,7 +43,7 @@ type LostShelf struct {
 }
 
 // KeyList counts keys. It names at most 20,000 of them, and none after an hour;
-// the log of the heir's holder has them all.
+// the log of the successor's holder has them all.
 type KeyList struct {
 	Count int      `json:"count"`
 	Keys  []string `json:"keys"`

@@ -28,8 +28,8 @@ type operation struct {
 	next     time.Time // no attempt starts earlier
 	hold     time.Time // nor before this, which an overloaded object asked for
 	last     *Error
-	// doubt is set for good once an attempt has ended unknown.
-	doubt bool
+	// uncertain is set for good once an attempt has ended unknown.
+	uncertain bool
 	// hopeless is set once more attempts would get the same answer.
 	hopeless bool
 }
@@ -76,13 +76,13 @@ func (op *operation) run(ctx context.Context) ([]byte, *Error) {
 				return r.body, r.err
 			}
 			if op.failed(ctx, r); op.hopeless && op.request.reads() {
-				return nil, op.verdict(ctx)
+				return nil, op.finalError(ctx)
 			}
 		case <-again:
 		case <-done:
 		}
 	}
-	return nil, op.verdict(ctx)
+	return nil, op.finalError(ctx)
 }
 
 // advance starts an attempt if one is due, and returns when to look again.
@@ -101,9 +101,9 @@ func (op *operation) advance(ctx context.Context) <-chan time.Time {
 	}
 	op.proxies[proxy].busy = true
 	op.underWay++
-	op.next = now.Add(op.client.patience)
+	op.next = now.Add(op.client.hedgeAfter)
 	go func() { op.results <- op.client.attempt(ctx, proxy, op.request) }()
-	return time.After(op.client.patience)
+	return time.After(op.client.hedgeAfter)
 }
 
 func (op *operation) avoidSilent() {
@@ -116,7 +116,7 @@ func (op *operation) avoidSilent() {
 
 func (op *operation) failed(ctx context.Context, r result) {
 	op.underWay--
-	op.doubt = op.doubt || r.err.Outcome == Unknown
+	op.uncertain = op.uncertain || r.err.Outcome == Unknown
 	cutShort := r.err.Status == 0 && ctx.Err() != nil
 	if op.last == nil || !cutShort && !op.hopeless {
 		op.last = r.err
@@ -128,7 +128,7 @@ func (op *operation) failed(ctx context.Context, r result) {
 	op.next = now
 	switch {
 	case cutShort:
-	case permanent(r.err), op.request.once && op.doubt:
+	case permanent(r.err), op.request.once && op.uncertain:
 		op.hopeless = true
 	case r.err.Status == http.StatusTooManyRequests:
 		// The object is overloaded, not the proxy: going elsewhere would add to it.
@@ -143,7 +143,7 @@ func permanent(e *Error) bool {
 	return e.Code != "" && e.Status < 500 && e.Status != http.StatusTooManyRequests && e.Status != http.StatusRequestTimeout
 }
 
-func (op *operation) verdict(ctx context.Context) *Error {
+func (op *operation) finalError(ctx context.Context) *Error {
 	if op.last == nil {
 		return failure(Refused, context.Cause(ctx))
 	}
@@ -153,7 +153,7 @@ func (op *operation) verdict(ctx context.Context) *Error {
 	}
 	if op.request.reads() {
 		e.Outcome = Refused
-	} else if op.doubt && e.Outcome == Refused {
+	} else if op.uncertain && e.Outcome == Refused {
 		e.Outcome = Unknown
 		e.Detail += "; an earlier attempt may have taken effect"
 	}

@@ -8,9 +8,9 @@ type Status struct {
 	Proxy        string `json:"proxy"`
 	AtlasVersion uint64 `json:"atlas_version"`
 	Placement    string `json:"placement"`
-	// Surveyed is false if the atlas's leader could not be reached. Only what the
+	// Complete is false if the atlas's leader could not be reached. Only what the
 	// proxy's own atlas knows is then filled in: no holders, counts or demand.
-	Surveyed bool `json:"surveyed"`
+	Complete bool `json:"complete"`
 	// Settled means that every proxy that is up has just answered, and leads its
 	// own shelf, and that every shelf has all its planned voters, healthy.
 	Settled     bool   `json:"settled"`
@@ -99,7 +99,7 @@ type Location struct {
 	Moves  uint64 `json:"moves"`
 	// Path is what the arrows give: the proxy that was asked first, the holder last.
 	Path []string `json:"path"`
-	// Exists is false for an absent name, whose holder is the keeper of that name.
+	// Exists is false for an absent name, whose holder is the leader of the shelf that owns that name.
 	Exists bool `json:"exists"`
 }
 

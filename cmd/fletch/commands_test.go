@@ -67,7 +67,7 @@ func strandedCluster(t *testing.T) *atomic.Int32 {
 		switch r.Method + " " + r.URL.Path {
 		case "GET /v1/status":
 			_ = json.NewEncoder(w).Encode(client.Status{
-				Surveyed: true,
+				Complete: true,
 				Proxies:  []client.ProxyStatus{{Name: "a", State: "up", Up: true}, {Name: "b", State: "absent"}},
 				Shelves:  []client.ShelfStatus{{ID: 1, Holder: "a"}, {ID: 7, Region: "osaka", Stranded: true, Voters: []string{"a", "b", "c"}}},
 			})

@@ -19,8 +19,8 @@ import (
 
 func init() { commands = append(commands, newInit) }
 
-// founding is what fletch init tells, once.
-type founding struct {
+// initResult is what fletch init tells, once.
+type initResult struct {
 	Data       string `json:"data"`
 	URL        string `json:"url"`
 	PeerAddr   string `json:"peer_addr"`
@@ -49,7 +49,7 @@ has proxies in three regions.`,
 			if err := fillFlags(cmd.Flags(), newServe().Flags()); err != nil {
 				return err
 			}
-			f, err := found(&o.Config, settings, joinFor)
+			f, err := initCluster(&o.Config, settings, joinFor)
 			if err != nil {
 				return err
 			}
@@ -66,7 +66,7 @@ has proxies in three regions.`,
 	return cmd
 }
 
-func found(config *server.Config, settings atlas.Settings, joinFor time.Duration) (*founding, error) {
+func initCluster(config *server.Config, settings atlas.Settings, joinFor time.Duration) (*initResult, error) {
 	if joinFor <= 0 {
 		return nil, fmt.Errorf("--join-token-ttl must be positive, not %v", joinFor)
 	}
@@ -78,18 +78,18 @@ func found(config *server.Config, settings atlas.Settings, joinFor time.Duration
 	if err != nil {
 		return nil, err
 	}
-	return &founding{
+	return &initResult{
 		Data: config.Dir, URL: who.URL, PeerAddr: who.Addr, Authority: filepath.Join(config.Dir, server.AuthorityFile),
 		AdminToken: bootstrapConfig.AdminToken, JoinToken: bootstrapConfig.JoinToken,
 	}, server.Bootstrap(config.Dir, who, bootstrapConfig)
 }
 
-func (f *founding) explain(w io.Writer, plain bool) error {
+func (f *initResult) explain(w io.Writer, plain bool) error {
 	more := ""
 	if plain {
 		more = " --plain-http"
 	}
-	_, err := fmt.Fprintf(w, `Founded a cluster in %[1]s. Its tokens are shown only now.
+	_, err := fmt.Fprintf(w, `Created a cluster in %[1]s. Its tokens are shown only now.
 
 Start this proxy:
   fletch serve --data %[1]s%[7]s
@@ -106,14 +106,14 @@ Use it:
 	return err
 }
 
-// addSettingsFlags adds what is chosen once, when a cluster is founded.
+// addSettingsFlags adds what is chosen once, when a cluster is created.
 func addSettingsFlags(flags *pflag.FlagSet, s *atlas.Settings) {
 	flags.Var(choice[atlas.Placement]{&s.Placement, map[string]atlas.Placement{"adaptive": atlas.Adaptive, "pull": atlas.Pull}},
 		"placement", "whether operations visit busy objects, or always pull them")
 	flags.IntVar(&s.Replicas, "replicas", s.Replicas, "voters for each shelf: 3, 5 or 7")
 	flags.DurationVar(&s.Receipts, "receipts", s.Receipts, "how long a retry gets its first outcome again")
-	flags.DurationVar(&s.ReplaceAfter, "patience", s.ReplaceAfter, "how long a proxy may be silent before its replicas are rebuilt elsewhere")
-	flags.DurationVar(&s.RetireAfter, "mourning", s.RetireAfter, "how long before its own shelf is retired")
+	flags.DurationVar(&s.ReplaceAfter, "replace-after", s.ReplaceAfter, "how long a proxy may be silent before its replicas are rebuilt elsewhere")
+	flags.DurationVar(&s.RetireAfter, "retire-after", s.RetireAfter, "how long a proxy may be silent before its objects move to another proxy for good")
 }
 
 // choice is a flag with one of a few named values.

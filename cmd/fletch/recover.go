@@ -116,7 +116,7 @@ func confirmRecovery(cmd *cobra.Command, status *client.Status, shelves []client
 	}
 }
 
-// reportRecoveries prints one report for each heir, which is usually one in all.
+// reportRecoveries prints one report for each successor, which is usually one in all.
 func reportRecoveries(ctx context.Context, c *client.Client, out *printer, ids []uint32) error {
 	reported := map[uint32]bool{}
 	for _, id := range ids {
@@ -162,7 +162,7 @@ func awaitRecovery(ctx context.Context, c *client.Client, out *printer, id uint3
 	}
 }
 
-// obstacleToRecovery finds a stranded shelf that the heir waits for, since only the operator can end that wait.
+// obstacleToRecovery finds a stranded shelf that the successor waits for, since only the operator can end that wait.
 func obstacleToRecovery(ctx context.Context, c *client.Client, r *client.Recovery) error {
 	status, _ := c.Status(ctx)
 	for _, shelf := range status.Shelves {
@@ -180,7 +180,7 @@ func describeRecovery(w io.Writer, r *client.Recovery) {
 	describeKeyList(w, "lost", r.Lost)
 	for _, s := range r.Shelves {
 		if s.Survivor == "" {
-			fmt.Fprintf(w, "Shelf %d had no surviving replica. Shelf %d is its heir.\n", s.ID, r.Successor)
+			fmt.Fprintf(w, "Shelf %d had no surviving replica. Shelf %d is its successor.\n", s.ID, r.Successor)
 		} else {
 			fmt.Fprintf(w, "Shelf %d was revived as shelf %d, from the log of %s up to entry %d of term %d.\n", s.ID, r.Successor, s.Survivor, s.Index, s.Term)
 		}
@@ -200,7 +200,7 @@ func describeKeyList(w io.Writer, fate string, list client.KeyList) {
 		fmt.Fprintf(w, "%s\t%s\n", fate, key)
 	}
 	if more := list.Count - len(list.Keys); more > 0 {
-		fmt.Fprintf(w, "%s\t(%d more, in the log of the heir's holder)\n", fate, more)
+		fmt.Fprintf(w, "%s\t(%d more, in the log of the successor's holder)\n", fate, more)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/halden-market/fletch/internal/shell/lean"
+	"github.com/halden-market/fletch/internal/shell/runtimetune"
 	"github.com/halden-market/fletch/internal/shell/server"
 )
 
@@ -47,7 +47,7 @@ or from a TOML file (join-token = "..."), in that order.`,
 			if err := o.complete(cmd.Flags()); err != nil {
 				return err
 			}
-			lean.Steer(o.Memory.Heap())
+			runtimetune.Tune(o.Memory.Heap())
 			return server.Run(untilSignal(), o.Config)
 		},
 	}

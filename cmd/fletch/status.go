@@ -65,7 +65,7 @@ func byRegionAndName(a, b client.ProxyStatus) int {
 
 func describeHealth(s *client.Status) string {
 	switch {
-	case !s.Surveyed:
+	case !s.Complete:
 		return "The atlas's leader did not answer, so this is only what " + s.Proxy + " last heard."
 	case s.Settled:
 		return "Every shelf has its holder and all its voters."
@@ -82,7 +82,7 @@ func describeTrouble(w io.Writer, s *client.Status) {
 		case shelf.Stranded:
 			stranded = true
 			fmt.Fprintf(w, "%s is STRANDED, and its objects are refused. Its voters: %s.\n", name, describeVoters(s, &shelf))
-		case s.Surveyed && shelf.Holder == "":
+		case s.Complete && shelf.Holder == "":
 			fmt.Fprintf(w, "%s has no holder just now. Its voters: %s.\n", name, describeVoters(s, &shelf))
 		case shelf.Short:
 			fmt.Fprintf(w, "%s has %d healthy voters of %d.\n", name, len(shelf.Healthy), len(shelf.Voters))

@@ -100,7 +100,7 @@ func (c *Cluster) launch(options Options) (err error) {
 		c.processes = append(c.processes, p)
 	}
 	if !c.Resumed {
-		if err := c.processes[0].Found(); err != nil {
+		if err := c.processes[0].Bootstrap(); err != nil {
 			return err
 		}
 		if err := c.plan.save(options.Dir); err != nil {

@@ -93,7 +93,7 @@ func (p *plan) add(region string, ports *Ports) (spec Spec, err error) {
 	return spec, nil
 }
 
-// seeds picks the founder and some more proxies, spread over the regions so that
+// seeds picks the first proxy and some more proxies, spread over the regions so that
 // few faults can take them all.
 func (p *plan) seeds() []Spec {
 	const most = 16

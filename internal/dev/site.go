@@ -96,10 +96,10 @@ func (s *Site) seedsOf(spec Spec) string {
 	return strings.Join(addrs, ",")
 }
 
-// Found makes this proxy the cluster's founder, by laying down its data folder
+// Bootstrap makes this proxy the cluster's first, by laying down its data folder
 // as fletch init does. Call it for one seed, once in a cluster's life, before
-// Start. Nothing in Argv founds a cluster, so an empty disk can only join.
-func (p *Process) Found() error {
+// Start. Nothing in Argv creates a cluster, so an empty disk can only join.
+func (p *Process) Bootstrap() error {
 	who := atlas.JoinRequest{Name: p.Name, Region: p.Region, Addr: p.PeerAddr(), URL: p.URL}
 	return server.Bootstrap(p.Data, who, p.site.Bundle)
 }

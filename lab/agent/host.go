@@ -161,7 +161,7 @@ func (h *Host) launch(p *proxy, first bool) error {
 	p.orders.Lock()
 	defer p.orders.Unlock()
 	if first {
-		if err := p.Found(); err != nil {
+		if err := p.Bootstrap(); err != nil {
 			return err
 		}
 	}

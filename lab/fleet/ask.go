@@ -67,7 +67,7 @@ func (f *Fleet) ask(ctx context.Context, within time.Duration, question func(ctx
 func (f *Fleet) Status(ctx context.Context) (*client.Status, error) {
 	status := new(client.Status)
 	return status, f.ask(ctx, 3*time.Second, func(ctx context.Context, url string) error {
-		if err := f.admin.Get(ctx, url+"/v1/status", status); err != nil || status.Surveyed {
+		if err := f.admin.Get(ctx, url+"/v1/status", status); err != nil || status.Complete {
 			return err
 		}
 		return fmt.Errorf("%s cannot reach the atlas's leader", status.Proxy)

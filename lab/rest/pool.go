@@ -16,7 +16,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/shell/lean"
+	"github.com/halden-market/fletch/internal/shell/rawio"
 )
 
 const (
@@ -273,7 +273,7 @@ func (p *pool) connect() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	plain = lean.Conn(plain)
+	plain = rawio.Conn(plain)
 	if p.tls == nil {
 		return plain, nil
 	}

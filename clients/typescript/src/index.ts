@@ -22,7 +22,7 @@ export interface Config {
   /** Bounds an operation, retries included. The default is 30 s. */
   timeoutMs?: number;
   /** The silence after which the next proxy is tried as well. The default is 1 s. */
-  patienceMs?: number;
+  hedgeAfterMs?: number;
 }
 
 export interface Options {
@@ -184,7 +184,7 @@ export class Client {
     request.headers.set("Authorization", `Bearer ${this.#config.token}`);
     const body = await new Operation(this.#proxies, request, {
       timeoutMs: options.timeoutMs ?? this.#config.timeoutMs ?? 30_000,
-      patienceMs: this.#config.patienceMs ?? 1_000,
+      hedgeAfterMs: this.#config.hedgeAfterMs ?? 1_000,
       signal: options.signal,
     }).run();
     try {

@@ -25,7 +25,7 @@ interface Standing {
 
 export interface Limits {
   timeoutMs: number;
-  patienceMs: number;
+  hedgeAfterMs: number;
   signal?: AbortSignal;
 }
 
@@ -45,7 +45,7 @@ export class Operation {
   #hold = 0;
   #last?: Problem;
   /** Set for good once an attempt has ended unknown. */
-  #doubt = false;
+  #uncertain = false;
   /** Set once more attempts would get the same answer. */
   #hopeless = false;
 
@@ -88,14 +88,14 @@ export class Operation {
       this.#failed(standing, result.problem, result.retryAfterMs);
       if (this.#hopeless && this.#reads) break;
     }
-    throw this.#error(this.#verdict());
+    throw this.#error(this.#finalError());
   }
 
   get #finished(): boolean {
     return this.#hopeless || this.#stop.signal.aborted;
   }
 
-  /** A read has no effect to be in doubt about. */
+  /** A read has no effect, so that its outcome is never unknown. */
   get #reads(): boolean {
     return this.#request.method === "GET";
   }
@@ -119,12 +119,12 @@ export class Operation {
 
     standing.busy = true;
     this.#underWay++;
-    this.#next = now + this.#limits.patienceMs;
+    this.#next = now + this.#limits.hedgeAfterMs;
     void attempt(standing.proxy.url, this.#request, this.#deadline - now, this.#stop.signal).then((result) => {
       this.#ended.push([standing, result]);
       this.#wake();
     });
-    return this.#limits.patienceMs;
+    return this.#limits.hedgeAfterMs;
   }
 
   /** The first proxy that is not being avoided, or else the one whose failure is the oldest. */
@@ -137,7 +137,7 @@ export class Operation {
     const now = performance.now();
     const cutShort = problem.status === undefined && this.#stop.signal.aborted;
     this.#underWay--;
-    this.#doubt ||= problem.outcome === "unknown";
+    this.#uncertain ||= problem.outcome === "unknown";
     if (!this.#last || (!cutShort && !this.#hopeless)) this.#last = problem;
     standing.busy = false;
     standing.pauseMs = Math.min(Math.max(2 * standing.pauseMs, firstPauseMs), longestPauseMs);
@@ -153,11 +153,11 @@ export class Operation {
     }
   }
 
-  #verdict(): Problem {
+  #finalError(): Problem {
     const cause: unknown = this.#stop.signal.reason;
     const last = this.#last ?? { outcome: "refused", detail: String(cause), cause };
     if (this.#reads) return { ...last, outcome: "refused" };
-    if (this.#doubt && last.outcome === "refused") {
+    if (this.#uncertain && last.outcome === "refused") {
       return { ...last, outcome: "unknown", detail: `${last.detail}; an earlier attempt may have taken effect` };
     }
     return last;

@@ -21,7 +21,7 @@ const unavailable = fail(503, "refused", "unavailable");
 const timeOut = fail(504, "unknown", "timed_out");
 
 /** Starts scripted proxies. Each repeats its last step; one without steps is dead. */
-async function fleet(t: TestContext, patienceMs: number, ...scripts: Step[][]) {
+async function fleet(t: TestContext, hedgeAfterMs: number, ...scripts: Step[][]) {
   const seen: { proxy: number; id: unknown; at: number }[] = [];
   const urls: string[] = [];
   for (const [proxy, script] of scripts.entries()) {
@@ -37,7 +37,7 @@ async function fleet(t: TestContext, patienceMs: number, ...scripts: Step[][]) {
     urls.push(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
     t.after(() => server.close().closeAllConnections());
   }
-  return { client: new Client({ urls, token: "t", patienceMs }), seen };
+  return { client: new Client({ urls, token: "t", hedgeAfterMs }), seen };
 }
 
 const never = 3_600_000;
@@ -50,12 +50,12 @@ describe("outcomes", { concurrency: true }, () => {
     ["too old is not repeated", [[fail(410, "unknown", "too_old")], [succeed]], "unknown", [0]],
     ["failover", [[], [hangUp], [unavailable], [timeOut], [succeed]], 7, [1, 2, 3, 4]],
     ["the only proxy is asked again", [[timeOut, hangUp, succeed]], 7, [0, 0, 0]],
-    ["a rejection ends the doubt", [[timeOut], [reject]], "rejected", [0, 1]],
+    ["a rejection ends the uncertainty", [[timeOut], [reject]], "rejected", [0, 1]],
     ["a refusal after a timeout", [[timeOut], [forbid]], "unknown", [0, 1]],
     ["a refusal after a hang-up", [[hangUp], [forbid]], "unknown", [0, 1]],
     ["a refusal after a gateway", [[gateway], [forbid]], "unknown", [0, 1]],
     ["a refusal after refusals", [[], [unavailable], [forbid]], "refused", [1, 2]],
-    ["a doubt outlasts many refusals", [[timeOut, unavailable], []], "unknown"],
+    ["an unknown outlasts many refusals", [[timeOut, unavailable], []], "unknown"],
     ["silence", [[staySilent]], "unknown"],
   ];
   for (const [name, scripts, want, asked] of cases) {
@@ -70,7 +70,7 @@ describe("outcomes", { concurrency: true }, () => {
   }
 });
 
-test("a connection that breaks after use is a doubt", async (t) => {
+test("a connection that breaks after use ends unknown", async (t) => {
   const { client } = await fleet(t, never, [succeed, hangUp, forbid]);
   await client.put("k", 1);
   await assert.rejects(client.put("k", 2), { outcome: "unknown" });

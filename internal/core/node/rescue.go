@@ -72,7 +72,7 @@ func (n *Node) RecoverAtlas(stopped []string, timeout time.Duration, done func(C
 	case n.atlasPoll != nil:
 		done(CommandResult{Status: object.Unavailable, Detail: "this proxy is already recovering the atlas"})
 	case version < atlas.FirstReplicated:
-		done(CommandResult{Status: object.Invalid, Detail: "the cluster has never started, so it has no data: found it again"})
+		done(CommandResult{Status: object.Invalid, Detail: "the cluster has never started, so it has no data: create it again with fletch init"})
 	default:
 		n.atlasPoll = &atlasPoll{
 			requestID: n.host.Rand.Uint64(), generation: version.Generation(), stopped: stopped,

@@ -22,10 +22,10 @@ func isName(s string) bool {
 
 // command changes the atlas, and logs who did. subject never holds a secret.
 func (s *Server) command(x *exchange, c atlas.Command, verb, subject string) (node.CommandResult, *problem) {
-	verdict := s.backend.Command(c, x.timeout)
-	p := fromCore(verdict.Status, verdict.Detail)
+	result := s.backend.Command(c, x.timeout)
+	p := fromCore(result.Status, result.Detail)
 	s.logCommand(x, verb, subject, p)
-	return verdict, p
+	return result, p
 }
 
 func (s *Server) logCommand(x *exchange, verb, subject string, p *problem) {
@@ -41,14 +41,14 @@ func (s *Server) change(x *exchange, c atlas.Command, verb, subject, detail stri
 	if subject == "" {
 		return invalid.because("say what to %s", verb)
 	}
-	verdict, p := s.command(x, c, verb, subject)
+	result, p := s.command(x, c, verb, subject)
 	if p != nil {
 		return p
 	}
-	if verdict.Detail == "" {
-		verdict.Detail = fmt.Sprintf(detail, subject)
+	if result.Detail == "" {
+		result.Detail = fmt.Sprintf(detail, subject)
 	}
-	return x.answerWith(client.Change{AtlasVersion: uint64(verdict.Atlas.Version), Detail: verdict.Detail})
+	return x.answerWith(client.Change{AtlasVersion: uint64(result.Atlas.Version), Detail: result.Detail})
 }
 
 func (s *Server) deploy(x *exchange) *problem {
@@ -64,11 +64,11 @@ func (s *Server) deploy(x *exchange) *problem {
 	if err := checkModule(module); err != nil {
 		return invalid.because("%v", err)
 	}
-	verdict, p := s.command(x, atlas.Command{Deploy: module}, "deploy", name)
+	result, p := s.command(x, atlas.Command{Deploy: module}, "deploy", name)
 	if p != nil {
 		return p
 	}
-	return x.answerWith(client.Module{Name: name, Version: verdict.Atlas.Module(name).Version})
+	return x.answerWith(client.Module{Name: name, Version: result.Atlas.Module(name).Version})
 }
 
 func checkModule(module *atlas.Module) error {

@@ -176,19 +176,19 @@ func TestStatus(t *testing.T) {
 	})
 	status, err := h.client(adminSecret).Status(t.Context())
 	must(t, err)
-	if status.Surveyed || status.Settled || len(status.Proxies) != 3 || status.Proxies[2].Up || status.Proxies[1].Parent != "osaka-1" ||
+	if status.Complete || status.Settled || len(status.Proxies) != 3 || status.Proxies[2].Up || status.Proxies[1].Parent != "osaka-1" ||
 		len(status.Shelves) != 3 || status.Shelves[1].Stranded || !status.Shelves[2].Stranded {
-		t.Errorf("without a survey: %+v", status)
+		t.Errorf("without the controller: %+v", status)
 	}
 
 	hot := []atlas.HotObject{{Key: "cart/1", Rate: 5}, {Key: "block", Rate: 9, Demand: []atlas.Demand{{Region: 1, Rate: 9}}}}
-	h.play(script{survey: &atlas.ClusterStatus{Leader: 2, Settled: true, Shelves: []atlas.ShelfStatus{
+	h.play(script{cluster: &atlas.ClusterStatus{Leader: 2, Settled: true, Shelves: []atlas.ShelfStatus{
 		{Holder: 1, Short: true, ShelfReport: atlas.ShelfReport{ID: 1, Objects: 7, Hot: hot, Moves: []atlas.Move{{To: 2, Objects: 3}}}},
 		{Holder: 2, ShelfReport: atlas.ShelfReport{ID: 2}},
 	}}})
 	r := h.send("GET /v1/status", "")
 	for _, want := range []string{
-		`"surveyed":true,"settled":true,"atlas_leader":"seoul-1"`,
+		`"complete":true,"settled":true,"atlas_leader":"seoul-1"`,
 		`{"name":"osaka-1","region":"osaka","up":true,"parent":"","objects":7,`,
 		`{"name":"seoul","parent":"osaka","round_trips_ms":{"osaka":21.5}}`,
 		`"objects":7,"short":true,"stranded":false`,

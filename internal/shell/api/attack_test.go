@@ -85,7 +85,7 @@ func selfSigned() (server, client *tls.Config) {
 }
 
 func TestSlowSendersAreCutOff(t *testing.T) {
-	h := start(t, Config{Limits: Limits{Read: 200 * time.Millisecond, Doze: 50 * time.Millisecond}})
+	h := start(t, Config{Limits: Limits{Read: 200 * time.Millisecond, Park: 50 * time.Millisecond}})
 	for name, opening := range map[string]string{
 		"headers":    "PUT /v1/objects/a HTTP/1.1\r\nX-Slow: ",
 		"small body": head("PUT /v1/objects/a", "Content-Length: 5000"),
@@ -224,7 +224,7 @@ func TestASlowUploadGivesWayToALaterOneOfItsToken(t *testing.T) {
 }
 
 func TestOneTokenCannotTakeAllTheConnections(t *testing.T) {
-	h := start(t, Config{Limits: Limits{Connections: 10, Read: time.Hour, Doze: time.Hour}})
+	h := start(t, Config{Limits: Limits{Connections: 10, Read: time.Hour, Park: time.Hour}})
 	secret, _ := h.mint(client.TokenSpec{Name: "hog", Scopes: []string{"read"}})
 	h.transport.CloseIdleConnections()
 	h.await(t, 0, awake)
@@ -238,7 +238,7 @@ func TestOneTokenCannotTakeAllTheConnections(t *testing.T) {
 }
 
 func TestAFloodOfConnectionsDisplacesOnlyItself(t *testing.T) {
-	h := start(t, Config{Limits: Limits{Connections: 10, Read: time.Hour, Doze: 10 * time.Millisecond}})
+	h := start(t, Config{Limits: Limits{Connections: 10, Read: time.Hour, Park: 10 * time.Millisecond}})
 	shopper := h.dial(t)
 	h.expect(shopper.say(head("GET /v1/objects/a")).reply(), 404, "")
 	h.await(t, 1, asleep)
@@ -257,7 +257,7 @@ func TestAFloodOfConnectionsDisplacesOnlyItself(t *testing.T) {
 }
 
 func TestWhenFullSleepersGoAndBusyConnectionsStay(t *testing.T) {
-	h := start(t, Config{Limits: Limits{Connections: 1, Doze: 10 * time.Millisecond}})
+	h := start(t, Config{Limits: Limits{Connections: 1, Park: 10 * time.Millisecond}})
 	sleeper := h.dial(t)
 	sleeper.say(head("GET /v1/objects/a")).reply()
 	h.await(t, 1, asleep)
@@ -272,14 +272,14 @@ func TestWhenFullSleepersGoAndBusyConnectionsStay(t *testing.T) {
 	h.expect(busy.reply(), 200, "")
 }
 
-func TestAConnectionDozesAndWakesOverTLS(t *testing.T) {
+func TestAConnectionParksAndWakesOverTLS(t *testing.T) {
 	server, client := selfSigned()
-	h := start(t, Config{TLS: server, Limits: Limits{Doze: 5 * time.Millisecond, Idle: 2 * time.Second}})
+	h := start(t, Config{TLS: server, Limits: Limits{Park: 5 * time.Millisecond, Idle: 2 * time.Second}})
 	secure := tls.Client(h.dial(t).Conn, client)
 	w := &wire{secure, t, bufio.NewReader(secure)}
 	for i := range 200 {
 		h.expect(w.say(head("PUT /v1/objects/a", "Content-Length: 1")+"1").reply(), 200, fmt.Sprintf(`"version":%d}`, i+1))
-		time.Sleep(4*time.Millisecond + time.Duration(i)*10*time.Microsecond) // around the moment of dozing
+		time.Sleep(4*time.Millisecond + time.Duration(i)*10*time.Microsecond) // around the moment of parking
 	}
 	h.await(t, 1, asleep)
 	w.expectClosed()

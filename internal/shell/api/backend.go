@@ -14,7 +14,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// Backend is a running proxy: the blocking counterparts of proxy.Proxy's
+// Backend is a running proxy: the blocking counterparts of node.Node's
 // methods. All are called from many goroutines at once, and must return soon
 // after their timeout. Arguments are never changed or reused by the API.
 type Backend interface {

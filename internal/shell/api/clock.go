@@ -20,22 +20,22 @@ type clock struct {
 }
 
 type reading struct {
-	wall    object.Millis
-	at      time.Time
-	doubted bool
+	wall  object.Millis
+	at    time.Time
+	stale bool
 }
 
-// clockPatience is the longest that a request waits for a fresh reading. That wait
+// clockTimeout is the longest that a request waits for a fresh reading. That wait
 // comes on top of the request's own timeout.
-const clockPatience = 100 * time.Millisecond
+const clockTimeout = 100 * time.Millisecond
 
 func (c *clock) now() object.Millis {
 	last := c.latest()
-	if last.doubted || time.Since(last.at) > time.Second {
+	if last.stale || time.Since(last.at) > time.Second {
 		select {
 		case <-c.asking.DoChan("", c.read):
 			last = c.latest()
-		case <-time.After(clockPatience):
+		case <-time.After(clockTimeout):
 		}
 	}
 	return last.wall + object.Millis(time.Since(last.at).Milliseconds())
@@ -47,7 +47,7 @@ func (c *clock) latest() reading {
 		return *last
 	}
 	now := time.Now()
-	return reading{wall: object.Millis(now.UnixMilli()), at: now, doubted: true}
+	return reading{wall: object.Millis(now.UnixMilli()), at: now, stale: true}
 }
 
 func (c *clock) read() (any, error) {
@@ -57,10 +57,10 @@ func (c *clock) read() (any, error) {
 	return nil, nil
 }
 
-// doubt makes the next request ask the core again.
-func (c *clock) doubt() {
+// invalidate makes the next request ask the core again.
+func (c *clock) invalidate() {
 	last := c.latest()
-	last.doubted = true
+	last.stale = true
 	c.last.Store(&last)
 }
 

@@ -27,7 +27,7 @@ func TestTheClockCountsOnWhileTheCoreIsHeldUp(t *testing.T) {
 		core.walls <- 5000
 		synctest.Wait()
 		time.Sleep(2 * time.Second)
-		if got, want := c.now(), 7000+object.Millis(clockPatience.Milliseconds()); got != want {
+		if got, want := c.now(), 7000+object.Millis(clockTimeout.Milliseconds()); got != want {
 			t.Errorf("without the core it is %d, want %d", got, want)
 		}
 		core.walls <- 90_000

@@ -12,13 +12,13 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/halden-market/fletch/internal/shell/lean"
+	"github.com/halden-market/fletch/internal/shell/rawio"
 )
 
 // conn is a client's connection, as fasthttp sees it.
 //
 // Most connections are idle, and an idle one in fasthttp keeps two buffers, a
-// request and the deepest stack that it ever needed. So after Limits.Doze of
+// request and the deepest stack that it ever needed. So after Limits.Park of
 // silence, conn tells fasthttp that the client has gone, and waits for the next
 // byte in a fresh goroutine whose stack stays at the minimum. One goroutine at a
 // time owns a conn; others only use state and close the socket.
@@ -31,8 +31,8 @@ type conn struct {
 	// token names the first valid token that was seen, if any.
 	token   string
 	address netip.Prefix
-	// dozing is set when the end of input that fasthttp saw was only silence.
-	dozing bool
+	// parked is set when the end of input that fasthttp saw was only silence.
+	parked bool
 	place  place
 	// answering is set while it may have a share of Server.answers.
 	answering bool
@@ -85,7 +85,7 @@ func (s *socket) Write(p []byte) (int, error) {
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if err != nil && n == 0 && c.state.Load() != serving {
-		c.dozing = errors.Is(err, os.ErrDeadlineExceeded)
+		c.parked = errors.Is(err, os.ErrDeadlineExceeded)
 		return 0, io.EOF
 	}
 	if !c.state.CompareAndSwap(waiting, serving) && c.state.Load() == condemned {
@@ -94,7 +94,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// Close leaves it to attend, which knows whether the connection is only dozing.
+// Close leaves it to attend, which knows whether the connection is only parked.
 func (c *conn) Close() error { return nil }
 
 func (s *Server) trackState(c net.Conn, state fasthttp.ConnState) {
@@ -108,7 +108,7 @@ func (s *Server) trackState(c net.Conn, state fasthttp.ConnState) {
 }
 
 func (s *Server) accept(raw net.Conn) {
-	c := &conn{socket: socket{Conn: lean.Conn(raw)}, address: addressOf(raw)}
+	c := &conn{socket: socket{Conn: rawio.Conn(raw)}, address: addressOf(raw)}
 	c.socket.account = account{
 		throttle: &s.throttle, closed: make(chan struct{}),
 		caller: caller{address: c.address, fresh: true}, credit: -connectionCost,
@@ -151,11 +151,11 @@ func payForHandshakes(config *tls.Config) {
 
 // attend serves requests until the connection ends or falls silent.
 func (s *Server) attend(c *conn) {
-	c.dozing = false
+	c.parked = false
 	_ = s.http.ServeConn(c)
 	s.answers.release(c)
-	if c.dozing {
-		go s.doze(c)
+	if c.parked {
+		go s.park(c)
 		return
 	}
 	if c.state.Load() == serving {
@@ -164,13 +164,13 @@ func (s *Server) attend(c *conn) {
 	s.conns.close(c)
 }
 
-func (s *Server) doze(c *conn) {
-	patience := s.config.Limits.Read
+func (s *Server) park(c *conn) {
+	timeout := s.config.Limits.Read
 	if c.token != "" {
-		patience = s.config.Limits.Idle
+		timeout = s.config.Limits.Idle
 		s.conns.move(c, asleep)
 	}
-	_ = c.SetReadDeadline(time.Now().Add(patience))
+	_ = c.SetReadDeadline(time.Now().Add(timeout))
 	if c.socket.await() != nil {
 		s.conns.close(c)
 		return
@@ -184,8 +184,8 @@ func (s *Server) doze(c *conn) {
 // linger lets a client that is still sending see its answer: closing a socket
 // with unread input resets the connection, and may destroy what was written.
 func linger(c *conn) {
-	const patience, most = 500 * time.Millisecond, 64 << 20
-	_ = c.SetDeadline(time.Now().Add(patience))
+	const timeout, most = 500 * time.Millisecond, 64 << 20
+	_ = c.SetDeadline(time.Now().Add(timeout))
 	for _, layer := range []net.Conn{c.Conn, c.socket.Conn} {
 		if half, ok := layer.(interface{ CloseWrite() error }); ok {
 			_ = half.CloseWrite()

@@ -45,7 +45,7 @@ type script struct {
 	fail     object.Status // the answer to every read and operation
 	detail   string        // that goes with it, for an operation
 	before   func()        // runs ahead of every operation
-	survey   *atlas.ClusterStatus
+	cluster  *atlas.ClusterStatus
 	notReady string
 	skew     time.Duration // of the cluster's clock
 }
@@ -190,7 +190,7 @@ func (f *fake) Command(c atlas.Command, _ time.Duration) node.CommandResult {
 	return node.CommandResult{Atlas: next}
 }
 
-func (f *fake) Status(time.Duration) *atlas.ClusterStatus { return f.playing().survey }
+func (f *fake) Status(time.Duration) *atlas.ClusterStatus { return f.playing().cluster }
 
 func (f *fake) Parents() map[object.ProxyID]object.ProxyID {
 	return map[object.ProxyID]object.ProxyID{2: 1, 3: 2}

@@ -153,7 +153,7 @@ func (s *Server) submit(x *exchange, op *object.Operation, unmet kind) (object.O
 	answer := s.window.submit(s.backend, op, x.timeout)
 	if answer.Outcome.Status == object.Invalid && len(x.header("Idempotency-Key")) == 0 {
 		// Our own ID may be at fault, if the cluster's time has just stepped back.
-		s.clock.doubt()
+		s.clock.invalidate()
 		s.invent(x)
 		op.ID = x.id
 		answer = s.window.submit(s.backend, op, x.timeout)

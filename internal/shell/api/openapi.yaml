@@ -544,7 +544,7 @@ components:
     Recovery:
       type: object
       additionalProperties: false
-      required: [shelves, heir, done, awaited_shelves, awaited_proxies, revived, absent, lost, rebuilt_buckets]
+      required: [shelves, successor, done, awaited_shelves, awaited_proxies, revived, absent, lost, rebuilt_buckets]
       properties:
         shelves:
           type: array
@@ -557,7 +557,7 @@ components:
               survivor: {type: string, description: The proxy whose log stood in for the shelf. Empty if there was none.}
               term: {type: integer}
               index: {type: integer}
-        heir: {type: integer, description: The new shelf. 0 until there is one.}
+        successor: {type: integer, description: The new shelf. 0 until there is one.}
         done: {type: boolean}
         awaited_shelves: {type: array, items: {type: integer}}
         unfenced: {type: array, items: {type: integer}, description: Lost shelves that may still be serving. Start one of their voters or recover them with assume_stopped.}
@@ -594,12 +594,12 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [proxy, atlas_version, placement, surveyed, settled, atlas_leader, proxies, regions, shelves, hot, moves, modules]
+      required: [proxy, atlas_version, placement, complete, settled, atlas_leader, proxies, regions, shelves, hot, moves, modules]
       properties:
         proxy: {type: string, description: The proxy that answered.}
         atlas_version: {type: integer}
         placement: {type: string, enum: [adaptive, pull]}
-        surveyed: {type: boolean, description: "False if the atlas's leader was out of reach: then holders, counts and demand are missing."}
+        complete: {type: boolean, description: "False if the atlas's leader was out of reach: then holders, counts and demand are missing."}
         settled: {type: boolean, description: Every proxy that is up has just answered and leads its own shelf and every shelf has all its voters.}
         atlas_leader: {type: string}
         atlas_voters: {type: array, items: {type: string}}

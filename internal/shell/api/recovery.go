@@ -89,15 +89,15 @@ func describeKeys(list atlas.KeyList) client.KeyList {
 
 func (s *Server) recoverAtlas(x *exchange) *problem {
 	stopped := strings.FieldsFunc(x.query("assume_stopped"), func(r rune) bool { return r == ',' })
-	verdict := s.backend.RecoverAtlas(stopped, x.timeout)
-	p := fromCore(verdict.Status, verdict.Detail)
+	result := s.backend.RecoverAtlas(stopped, x.timeout)
+	p := fromCore(result.Status, result.Detail)
 	s.logCommand(x, "recover", "the atlas", p)
 	if p != nil {
 		return p
 	}
-	voters := namer{verdict.Atlas}.proxies(verdict.Atlas.Voters)
+	voters := namer{result.Atlas}.proxies(result.Atlas.Voters)
 	return x.answerWith(client.Change{
-		AtlasVersion: uint64(verdict.Atlas.Version), Detail: "the atlas has new voters: " + strings.Join(voters, ", "),
+		AtlasVersion: uint64(result.Atlas.Version), Detail: "the atlas has new voters: " + strings.Join(voters, ", "),
 	})
 }
 

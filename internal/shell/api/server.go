@@ -50,8 +50,8 @@ type Limits struct {
 	Read, Write time.Duration
 	// Idle is how long a connection may wait between requests; 15 minutes.
 	Idle time.Duration
-	// Doze is the idle time after which a connection gives back its buffers; 1 s.
-	Doze time.Duration
+	// Park is the idle time after which a connection gives back its buffers; 1 s.
+	Park time.Duration
 	// BodyBytes bounds the large bodies of all requests under way; 32 MiB. One token
 	// gets half of it at most.
 	BodyBytes int64
@@ -71,7 +71,7 @@ func (l Limits) withDefaults() Limits {
 		Read:        cmp.Or(l.Read, 10*time.Second),
 		Write:       cmp.Or(l.Write, 10*time.Second),
 		Idle:        cmp.Or(l.Idle, 15*time.Minute),
-		Doze:        cmp.Or(l.Doze, time.Second),
+		Park:        cmp.Or(l.Park, time.Second),
 		BodyBytes:   cmp.Or(l.BodyBytes, 32<<20),
 		AnswerBytes: cmp.Or(l.AnswerBytes, 64<<20),
 		SlowUpload:  cmp.Or(l.SlowUpload, 500*time.Millisecond),
@@ -94,20 +94,20 @@ func spareFiles() int {
 
 // Server serves the API.
 type Server struct {
-	config   Config
-	backend  Backend
-	http     fasthttp.Server
-	routes   []route
-	metrics  *metrics
-	clock    clock
-	tokens   atomic.Pointer[tokenIndex]
-	uploads  uploads
-	window   window
-	answers  answers
-	throttle throttle
-	listings listings
-	surveys  singleflight.Group
-	conns    registry
+	config      Config
+	backend     Backend
+	http        fasthttp.Server
+	routes      []route
+	metrics     *metrics
+	clock       clock
+	tokens      atomic.Pointer[tokenIndex]
+	uploads     uploads
+	window      window
+	answers     answers
+	throttle    throttle
+	listings    listings
+	statusCalls singleflight.Group
+	conns       registry
 
 	mu        sync.Mutex
 	listeners []net.Listener
@@ -141,7 +141,7 @@ func New(config Config) *Server {
 		Concurrency:  2 * config.Limits.Connections,
 		ReadTimeout:  config.Limits.Read,
 		WriteTimeout: config.Limits.Write,
-		IdleTimeout:  config.Limits.Doze,
+		IdleTimeout:  config.Limits.Park,
 		// A body is read only once its token and its size have been accepted.
 		StreamRequestBody:            true,
 		DisablePreParseMultipartForm: true,

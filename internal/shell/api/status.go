@@ -12,14 +12,14 @@ import (
 )
 
 const (
-	// surveyPatience is short because status is wanted most when the leader is gone.
-	surveyPatience = 2 * time.Second
-	maxHotObjects  = 50
+	// statusTimeout is short because status is wanted most when the leader is gone.
+	statusTimeout = 2 * time.Second
+	maxHotObjects = 50
 )
 
 func (s *Server) status(x *exchange) *problem {
-	survey := s.survey(x.timeout)
-	status := describe(s.backend.Atlas(), s.config.Self, s.backend.Parents(), survey)
+	cluster := s.clusterStatus(x.timeout)
+	status := describe(s.backend.Atlas(), s.config.Self, s.backend.Parents(), cluster)
 	for _, id := range s.backend.Stats().Fragile {
 		status.RestartStrands = append(status.RestartStrands, uint32(id))
 	}
@@ -29,10 +29,10 @@ func (s *Server) status(x *exchange) *problem {
 	return x.answerWith(status)
 }
 
-// survey keeps this proxy to one question at a time for the atlas's leader.
-func (s *Server) survey(timeout time.Duration) *atlas.ClusterStatus {
+// clusterStatus keeps this proxy to one question at a time for the atlas's leader.
+func (s *Server) clusterStatus(timeout time.Duration) *atlas.ClusterStatus {
 	select {
-	case result := <-s.surveys.DoChan("", func() (any, error) { return s.backend.Status(surveyPatience), nil }):
+	case result := <-s.statusCalls.DoChan("", func() (any, error) { return s.backend.Status(statusTimeout), nil }):
 		return result.Val.(*atlas.ClusterStatus)
 	case <-time.After(timeout):
 		return nil
@@ -78,24 +78,24 @@ func (n namer) region(id atlas.RegionID) string {
 	return fmt.Sprintf("#%d", id)
 }
 
-// view is an atlas with what a survey, if there is one, adds to it.
+// view is an atlas with what the controller's status, if it came, adds to it.
 type view struct {
 	namer
-	surveyed bool
+	complete bool
 	reports  map[object.ShelfID]atlas.ShelfStatus
 }
 
-func describe(a *atlas.Atlas, self object.ProxyID, parents map[object.ProxyID]object.ProxyID, survey *atlas.ClusterStatus) client.Status {
-	v := view{namer{a}, survey != nil, map[object.ShelfID]atlas.ShelfStatus{}}
-	survey = cmp.Or(survey, &atlas.ClusterStatus{})
-	for _, report := range survey.Shelves {
+func describe(a *atlas.Atlas, self object.ProxyID, parents map[object.ProxyID]object.ProxyID, cluster *atlas.ClusterStatus) client.Status {
+	v := view{namer{a}, cluster != nil, map[object.ShelfID]atlas.ShelfStatus{}}
+	cluster = cmp.Or(cluster, &atlas.ClusterStatus{})
+	for _, report := range cluster.Shelves {
 		v.reports[report.ID] = report
 	}
 	status := client.Status{
 		Proxy: v.proxy(self), AtlasVersion: uint64(a.Version), Placement: "adaptive",
-		Surveyed: v.surveyed, Settled: survey.Settled, AtlasLeader: v.proxy(survey.Leader), AtlasVoters: v.lives(a.Voters),
+		Complete: v.complete, Settled: cluster.Settled, AtlasLeader: v.proxy(cluster.Leader), AtlasVoters: v.lives(a.Voters),
 		Proxies: v.describeProxies(parents), Regions: v.describeRegions(), Shelves: v.describeShelves(),
-		Hot: v.describeHot(survey), Moves: v.describeMoves(survey), Modules: []client.Module{},
+		Hot: v.describeHot(cluster), Moves: v.describeMoves(cluster), Modules: []client.Module{},
 	}
 	if a.Settings.Placement == atlas.Pull {
 		status.Placement = "pull"
@@ -182,9 +182,9 @@ func (v view) lacksQuorum(shelf *atlas.Shelf, members []object.ProxyID) bool {
 	return len(members) > 0 && 2*up <= len(members)
 }
 
-func (v view) describeHot(survey *atlas.ClusterStatus) []client.HotObject {
+func (v view) describeHot(cluster *atlas.ClusterStatus) []client.HotObject {
 	objects := []client.HotObject{}
-	for _, report := range survey.Shelves {
+	for _, report := range cluster.Shelves {
 		for _, hot := range report.Hot {
 			demand := map[string]float64{}
 			for _, d := range hot.Demand {
@@ -197,9 +197,9 @@ func (v view) describeHot(survey *atlas.ClusterStatus) []client.HotObject {
 	return objects
 }
 
-func (v view) describeMoves(survey *atlas.ClusterStatus) []client.Move {
+func (v view) describeMoves(cluster *atlas.ClusterStatus) []client.Move {
 	moves := []client.Move{}
-	for _, report := range survey.Shelves {
+	for _, report := range cluster.Shelves {
 		for _, m := range report.Moves {
 			if to := v.reports[m.To].Holder; to != 0 && report.Holder != 0 {
 				moves = append(moves, client.Move{From: v.proxy(report.Holder), To: v.proxy(to), Objects: m.Objects})

@@ -14,9 +14,9 @@ import (
 
 const (
 	windowBytes = 1 << 20
-	// windowPatience is how long a request waits for its turn, and how long it keeps
+	// windowTimeout is how long a request waits for its turn, and how long it keeps
 	// it, so that a shelf which is out of reach stops no others for good.
-	windowPatience = 2 * time.Second
+	windowTimeout = 2 * time.Second
 	// windowPause is how much longer a request that was refused keeps its turn.
 	windowPause = 500 * time.Millisecond
 )
@@ -40,13 +40,13 @@ func (w *window) submit(backend Backend, op *object.Operation, timeout time.Dura
 		return backend.Submit(op, timeout)
 	}
 	began, turns, share := time.Now(), w[budget.Class(size)], int64(min(size, windowBytes))
-	ctx, cancel := context.WithTimeout(context.Background(), min(timeout/2, windowPatience))
+	ctx, cancel := context.WithTimeout(context.Background(), min(timeout/2, windowTimeout))
 	defer cancel()
 	if turns.Acquire(ctx, share) != nil {
 		return node.Answer{Outcome: object.Outcome{Status: object.Overloaded, Detail: "too many large requests are under way"}}
 	}
 	release := sync.OnceFunc(func() { turns.Release(share) })
-	overdue := time.AfterFunc(windowPatience, release)
+	overdue := time.AfterFunc(windowTimeout, release)
 	answer := backend.Submit(op, max(timeout-time.Since(began), timeout/2))
 	if answer.Outcome.Status == object.Overloaded && answer.Outcome.Detail == budget.Throttled {
 		overdue.Reset(windowPause)

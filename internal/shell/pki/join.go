@@ -22,21 +22,21 @@ import (
 var ErrRefused = errors.New("refused")
 
 const (
-	joinTimeout = 30 * time.Second
-	maxCommand  = 8 << 10
-	maxRuling   = 256 << 20
+	joinTimeout     = 30 * time.Second
+	maxJoinRequest  = 8 << 10
+	maxJoinResponse = 256 << 20
 )
 
-// command and ruling are the two halves of the join exchange. They are JSON so
+// joinRequest and joinResponse are the two halves of the join exchange. They are JSON so
 // that proxies of any two formats can tell each other that they differ. The
-// applicant's key is the one with which it shook hands.
-type command struct {
+// joining proxy's key is the one with which it shook hands.
+type joinRequest struct {
 	Format                  int
 	Token                   string
 	Name, Region, Addr, URL string
 }
 
-type ruling struct {
+type joinResponse struct {
 	Atlas []byte
 	Error string
 	Final bool
@@ -52,7 +52,7 @@ func Join(ctx context.Context, addr, token string, key *Key, who atlas.JoinReque
 	if err != nil {
 		return nil, err
 	}
-	answer, err := plead(ctx, addr, config, command{wire.Format, token, who.Name, who.Region, who.Addr, who.URL})
+	answer, err := sendJoinRequest(ctx, addr, config, joinRequest{wire.Format, token, who.Name, who.Region, who.Addr, who.URL})
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("joining through %s: %w", addr, err)
@@ -68,7 +68,7 @@ func Join(ctx context.Context, addr, token string, key *Key, who atlas.JoinReque
 	return nil, fmt.Errorf("joining through %s: the answer is no atlas with this proxy in it", addr)
 }
 
-func plead(ctx context.Context, addr string, config *tls.Config, p command) (answer ruling, err error) {
+func sendJoinRequest(ctx context.Context, addr string, config *tls.Config, p joinRequest) (answer joinResponse, err error) {
 	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return answer, err
@@ -79,7 +79,7 @@ func plead(ctx context.Context, addr string, config *tls.Config, p command) (ans
 	if err := json.NewEncoder(conn).Encode(p); err != nil {
 		return answer, err
 	}
-	err = json.NewDecoder(io.LimitReader(conn, maxRuling)).Decode(&answer)
+	err = json.NewDecoder(io.LimitReader(conn, maxJoinResponse)).Decode(&answer)
 	return answer, err
 }
 
@@ -109,20 +109,20 @@ func checkPin(chain []*x509.Certificate, pin [sha256.Size]byte) error {
 	return nil
 }
 
-// Admit runs atlas.Command{Join: who} for an applicant whose token is good, and
+// Admit runs atlas.Command{Join: who} for a joining proxy whose token is good, and
 // returns an atlas in which that has taken effect.
 type Admit func(ctx context.Context, who *atlas.JoinRequest) (*atlas.Atlas, error)
 
 // ServeJoin is the other half of Join, on a connection that has negotiated
-// JoinProtocol. The caller's deadline bounds the wait for the petition. The
-// error says why the applicant was not admitted, and never includes its token.
+// JoinProtocol. The caller's deadline bounds the wait for the join request. The
+// error says why the joining proxy was not admitted, and never includes its token.
 func ServeJoin(ctx context.Context, conn *tls.Conn, a *atlas.Atlas, now object.Millis, admit Admit) error {
-	var p command
-	if err := json.NewDecoder(io.LimitReader(conn, maxCommand)).Decode(&p); err != nil {
-		return errors.New("no petition could be read")
+	var p joinRequest
+	if err := json.NewDecoder(io.LimitReader(conn, maxJoinRequest)).Decode(&p); err != nil {
+		return errors.New("no join request could be read")
 	}
 	if err := p.check(a, now); err != nil {
-		return pronounce(conn, ruling{Error: err.Error(), Final: true})
+		return respond(conn, joinResponse{Error: err.Error(), Final: true})
 	}
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
@@ -132,15 +132,15 @@ func ServeJoin(ctx context.Context, conn *tls.Conn, a *atlas.Atlas, now object.M
 	key := conn.ConnectionState().PeerCertificates[0].RawSubjectPublicKeyInfo
 	next, err := admit(ctx, &atlas.JoinRequest{Name: p.Name, Region: p.Region, Addr: p.Addr, URL: p.URL, PublicKey: key})
 	if err != nil {
-		return pronounce(conn, ruling{Error: err.Error()})
+		return respond(conn, joinResponse{Error: err.Error()})
 	}
 	if self := pinned(next, key); self == nil || self.State == atlas.Removed {
-		return pronounce(conn, ruling{Error: "this key's proxy was removed: empty its data folder to join afresh", Final: true})
+		return respond(conn, joinResponse{Error: "this key's proxy was removed: empty its data folder to join afresh", Final: true})
 	}
-	return pronounce(conn, ruling{Atlas: wire.Append(nil, next)})
+	return respond(conn, joinResponse{Atlas: wire.Append(nil, next)})
 }
 
-func (p *command) check(a *atlas.Atlas, now object.Millis) error {
+func (p *joinRequest) check(a *atlas.Atlas, now object.Millis) error {
 	token, err := Authenticate(a, p.Token, now)
 	switch {
 	case err != nil:
@@ -158,7 +158,7 @@ func (p *command) check(a *atlas.Atlas, now object.Millis) error {
 	return nil
 }
 
-func pronounce(conn net.Conn, r ruling) error {
+func respond(conn net.Conn, r joinResponse) error {
 	err := json.NewEncoder(conn).Encode(r)
 	if r.Error != "" {
 		return errors.New(r.Error)

@@ -15,7 +15,7 @@ import (
 
 const today object.Millis = 1000
 
-var joinRequest = atlas.JoinRequest{Name: "b-1", Region: "b", Addr: "127.0.0.1:7000", URL: "https://127.0.0.1:7100"}
+var newcomer = atlas.JoinRequest{Name: "b-1", Region: "b", Addr: "127.0.0.1:7000", URL: "https://127.0.0.1:7100"}
 
 // door serves joins one at a time.
 type door struct {
@@ -65,44 +65,44 @@ func joinToken(a *atlas.Atlas, expires object.Millis) string {
 }
 
 func TestJoinIsRepeatableUntilRemoval(t *testing.T) {
-	a, self := found()
+	a, self := bootstrap()
 	secret, key := joinToken(a, today+1), must(NewKey())
 	d := openDoor(t, a, self.PeerConfig())
 	d.with(func() { d.failure = errors.New("no leader") })
-	if _, err := Join(t.Context(), d.addr, secret, key, joinRequest); err == nil || errors.Is(err, ErrRefused) {
+	if _, err := Join(t.Context(), d.addr, secret, key, newcomer); err == nil || errors.Is(err, ErrRefused) {
 		t.Fatalf("without a leader: %v", err)
 	}
 	d.with(func() { d.failure = nil })
 	for range 2 {
-		joined := must(Join(t.Context(), d.addr, secret, key, joinRequest))
-		if id := must(NewIdentity(key, joined)).ID(); id != 2 || joined.Proxy(id).URL != joinRequest.URL {
+		joined := must(Join(t.Context(), d.addr, secret, key, newcomer))
+		if id := must(NewIdentity(key, joined)).ID(); id != 2 || joined.Proxy(id).URL != newcomer.URL {
 			t.Fatalf("joined as %+v", joined.Proxy(id))
 		}
 	}
-	must(Join(t.Context(), d.addr, secret, must(NewKey()), joinRequest))
-	if _, err := Join(t.Context(), d.addr, secret, key, joinRequest); !errors.Is(err, ErrRefused) {
+	must(Join(t.Context(), d.addr, secret, must(NewKey()), newcomer))
+	if _, err := Join(t.Context(), d.addr, secret, key, newcomer); !errors.Is(err, ErrRefused) {
 		t.Errorf("with the key of a removed proxy: %v", err)
 	}
 }
 
 func TestBadCommandsAreRefused(t *testing.T) {
-	a, self := found()
+	a, self := bootstrap()
 	good, expired := joinToken(a, 0), joinToken(a, today)
 	admin, token := NewToken("admin", ^atlas.Scopes(0), nil, 0)
 	a.Tokens = append(a.Tokens, token)
 	d := openDoor(t, a, self.PeerConfig())
-	for why, change := range map[string]func(*command){
-		"unknown or has been revoked": func(p *command) { p.Token += "A" },
-		"expired":                     func(p *command) { p.Token = expired },
-		"not a join token":            func(p *command) { p.Token = admin },
-		"same release":                func(p *command) { p.Format++ },
-		"needs a name":                func(p *command) { p.Name = "" },
-		"peer address":                func(p *command) { p.Addr = "nowhere" },
-		"no petition":                 func(p *command) { p.URL = strings.Repeat("x", maxCommand) },
+	for why, change := range map[string]func(*joinRequest){
+		"unknown or has been revoked": func(p *joinRequest) { p.Token += "A" },
+		"expired":                     func(p *joinRequest) { p.Token = expired },
+		"not a join token":            func(p *joinRequest) { p.Token = admin },
+		"same release":                func(p *joinRequest) { p.Format++ },
+		"needs a name":                func(p *joinRequest) { p.Name = "" },
+		"peer address":                func(p *joinRequest) { p.Addr = "nowhere" },
+		"no join request":             func(p *joinRequest) { p.URL = strings.Repeat("x", maxJoinRequest) },
 	} {
-		p := command{wire.Format, good, joinRequest.Name, joinRequest.Region, joinRequest.Addr, joinRequest.URL}
+		p := joinRequest{wire.Format, good, newcomer.Name, newcomer.Region, newcomer.Addr, newcomer.URL}
 		change(&p)
-		answer, _ := plead(t.Context(), d.addr, must(joinConfig(good, must(NewKey()))), p)
+		answer, _ := sendJoinRequest(t.Context(), d.addr, must(joinConfig(good, must(NewKey()))), p)
 		d.with(func() {
 			logged := strings.Join(d.errors, "\n")
 			if answer.Atlas != nil || d.atlas != a || !strings.Contains(logged, why) || strings.Contains(logged, p.Token) {
@@ -114,9 +114,9 @@ func TestBadCommandsAreRefused(t *testing.T) {
 }
 
 func TestJoinerNeverShowsItsTokenToAnImpostor(t *testing.T) {
-	a, self := found()
+	a, self := bootstrap()
 	secret := joinToken(a, 0)
-	_, foreigner := found()
+	_, foreigner := bootstrap()
 	borrowedRoot := foreigner.PeerConfig()
 	borrowedRoot.Certificates[0].Certificate = [][]byte{foreigner.cert.Certificate[0], self.ca.cert.Raw}
 	serving := must(self.APIConfig("127.0.0.1").GetCertificate(nil))
@@ -127,7 +127,7 @@ func TestJoinerNeverShowsItsTokenToAnImpostor(t *testing.T) {
 	} {
 		// The impostor would admit the joiner if it were shown the token.
 		d := openDoor(t, a, config)
-		_, err := Join(t.Context(), d.addr, secret, must(NewKey()), joinRequest)
+		_, err := Join(t.Context(), d.addr, secret, must(NewKey()), newcomer)
 		d.with(func() {
 			if !errors.Is(err, ErrRefused) || d.atlas != a {
 				t.Errorf("%s: %v", name, err)

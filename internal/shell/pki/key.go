@@ -52,7 +52,7 @@ func LoadKey(dir string) (*Key, error) {
 	return key, nil
 }
 
-// Public is the key's public half, for atlas.Applicant.
+// Public is the key's public half, for atlas.JoinRequest.
 func (k *Key) Public() []byte { return k.public }
 
 func parseKey(encoded []byte) (*Key, error) {

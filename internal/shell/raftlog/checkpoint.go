@@ -11,8 +11,8 @@ import (
 // errClosing ends a checkpoint that nobody needs any more.
 var errClosing = errors.New("the store is closing")
 
-// chores is the work that waits for the checkpointer.
-type chores struct {
+// pendingWork is the work that waits for the checkpointer.
+type pendingWork struct {
 	checkpoints []*checkpoint // at most one for each group
 	garbage     []fileID
 	atlas       *atlas.Atlas
@@ -35,12 +35,12 @@ func (s *Store) requestCheckpoint(id replica.GroupID, snapshot *replica.Snapshot
 	request := &checkpoint{id: id, group: g, snapshot: snapshot}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if i := slices.IndexFunc(s.chores.checkpoints, func(c *checkpoint) bool { return c.id == id }); i >= 0 {
-		s.chores.checkpoints[i] = request
+	if i := slices.IndexFunc(s.pendingWork.checkpoints, func(c *checkpoint) bool { return c.id == id }); i >= 0 {
+		s.pendingWork.checkpoints[i] = request
 	} else {
-		s.chores.checkpoints = append(s.chores.checkpoints, request)
+		s.pendingWork.checkpoints = append(s.pendingWork.checkpoints, request)
 	}
-	nudge(s.newChore)
+	nudge(s.newWork)
 }
 
 // discard leaves deleting to the checkpointer, because a large file takes long.
@@ -48,13 +48,13 @@ func (s *Store) discard(files []fileID) {
 	if len(files) > 0 {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.chores.garbage = append(s.chores.garbage, files...)
-		nudge(s.newChore)
+		s.pendingWork.garbage = append(s.pendingWork.garbage, files...)
+		nudge(s.newWork)
 	}
 }
 
 func (s *Store) runCheckpointer() {
-	for s.sleep(s.newChore) {
+	for s.sleep(s.newWork) {
 		err := errors.Join(s.writeCachedAtlas(), s.deleteGarbage(), s.saveCheckpoint())
 		if err != nil {
 			s.fail(err)
@@ -65,8 +65,8 @@ func (s *Store) runCheckpointer() {
 
 func (s *Store) writeCachedAtlas() error {
 	s.mu.Lock()
-	a, saved := s.chores.atlas, s.chores.atlasSaved
-	s.chores.atlas = nil
+	a, saved := s.pendingWork.atlas, s.pendingWork.atlasSaved
+	s.pendingWork.atlas = nil
 	s.mu.Unlock()
 	if a == nil {
 		return nil
@@ -80,8 +80,8 @@ func (s *Store) writeCachedAtlas() error {
 
 func (s *Store) deleteGarbage() error {
 	s.mu.Lock()
-	files := s.chores.garbage
-	s.chores.garbage = nil
+	files := s.pendingWork.garbage
+	s.pendingWork.garbage = nil
 	s.mu.Unlock()
 	for _, file := range files {
 		if err := s.snapshots.remove(file); err != nil {
@@ -121,11 +121,11 @@ func (s *Store) saveCheckpoint() error {
 func (s *Store) nextCheckpoint() *checkpoint {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.chores.checkpoints) == 0 {
+	if len(s.pendingWork.checkpoints) == 0 {
 		return nil
 	}
-	c := s.chores.checkpoints[0]
-	s.chores.checkpoints = slices.Delete(s.chores.checkpoints, 0, 1)
-	nudge(s.newChore)
+	c := s.pendingWork.checkpoints[0]
+	s.pendingWork.checkpoints = slices.Delete(s.pendingWork.checkpoints, 0, 1)
+	nudge(s.newWork)
 	return c
 }

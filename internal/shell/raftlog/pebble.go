@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/halden-market/fletch/internal/shell/lean"
+	"github.com/halden-market/fletch/internal/shell/runtimetune"
 )
 
 // pebbleOptions suit data that is read only at a start and is deleted within
@@ -33,10 +33,10 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		EventListener: &pebble.EventListener{
 			BackgroundError: s.fail,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(info.Details) },
-			FlushBegin:      func(pebble.FlushInfo) { lean.BeginChore() },
-			FlushEnd:        func(pebble.FlushInfo) { lean.EndChore() },
-			CompactionBegin: func(pebble.CompactionInfo) { lean.BeginChore() },
-			CompactionEnd:   func(pebble.CompactionInfo) { lean.EndChore() },
+			FlushBegin:      func(pebble.FlushInfo) { runtimetune.BorrowProc() },
+			FlushEnd:        func(pebble.FlushInfo) { runtimetune.ReturnProc() },
+			CompactionBegin: func(pebble.CompactionInfo) { runtimetune.BorrowProc() },
+			CompactionEnd:   func(pebble.CompactionInfo) { runtimetune.ReturnProc() },
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				s.config.Log.Warn("the disk cannot keep up", "reason", info.Reason)
 			},

@@ -16,7 +16,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/halden-market/fletch/internal/core/replica"
-	"github.com/halden-market/fletch/internal/shell/lean"
+	"github.com/halden-market/fletch/internal/shell/runtimetune"
 )
 
 const (
@@ -99,8 +99,8 @@ func (f *snapshotFiles) save(snapshot *replica.Snapshot, progress func() error) 
 	if record == nil {
 		// An image's size is known only once it has been encoded, which is most of the work.
 		if snapshot.Image != nil || len(snapshot.Data) > maxInline {
-			lean.BeginChore()
-			defer lean.EndChore()
+			runtimetune.BorrowProc()
+			defer runtimetune.ReturnProc()
 		}
 		w := &snapshotWriter{files: f, progress: progress}
 		if err := w.finish(snapshot.Encode(w)); err != nil {

@@ -35,9 +35,9 @@ var (
 type Config struct {
 	Dir string
 	FS  vfs.FS
-	// Patience is how long a sync may take before the disk counts as failed.
-	Patience time.Duration
-	Log      *slog.Logger
+	// SyncTimeout is how long a sync may take before the disk counts as failed.
+	SyncTimeout time.Duration
+	Log         *slog.Logger
 }
 
 // Contents is what a disk held when it was opened.
@@ -58,11 +58,11 @@ type Store struct {
 	writing   sync.Mutex // held while a record is written to the log
 	snapshots *snapshotFiles
 
-	mu       sync.Mutex
-	inbox    inbox
-	chores   chores
-	newInbox chan struct{}
-	newChore chan struct{}
+	mu          sync.Mutex
+	inbox       inbox
+	pendingWork pendingWork
+	newInbox    chan struct{}
+	newWork     chan struct{}
 
 	groups map[replica.GroupID]*group // the committer's own
 	// beat is odd while a commit is under way, and never goes back.
@@ -81,8 +81,8 @@ func Open(config Config) (*Store, *Contents, error) {
 	if config.FS == nil {
 		config.FS = vfs.Default
 	}
-	if config.Patience == 0 {
-		config.Patience = 10 * time.Second
+	if config.SyncTimeout == 0 {
+		config.SyncTimeout = 10 * time.Second
 	}
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
@@ -90,7 +90,7 @@ func Open(config Config) (*Store, *Contents, error) {
 	s := &Store{
 		config:   config,
 		groups:   map[replica.GroupID]*group{},
-		newInbox: make(chan struct{}, 1), newChore: make(chan struct{}, 1),
+		newInbox: make(chan struct{}, 1), newWork: make(chan struct{}, 1),
 		closing: make(chan struct{}), closed: make(chan struct{}), failed: make(chan struct{}),
 	}
 	var contents *Contents
@@ -181,10 +181,10 @@ func (s *Store) Append(serial uint64, writes []replica.Write, checkpoints []repl
 // saved, unless a later atlas has taken this one's place.
 func (s *Store) CacheAtlas(a *atlas.Atlas, saved func()) {
 	s.mu.Lock()
-	s.chores.atlas = a
-	s.chores.atlasSaved = saved
+	s.pendingWork.atlas = a
+	s.pendingWork.atlasSaved = saved
 	s.mu.Unlock()
-	nudge(s.newChore)
+	nudge(s.newWork)
 }
 
 // Failed is closed when the disk has failed. Err then says how.
@@ -238,11 +238,11 @@ func (s *Store) fail(err error) {
 	})
 }
 
-// runWatchdog fails the disk when one commit outlasts the patience. It counts its
+// runWatchdog fails the disk when one commit outlasts SyncTimeout. It counts its
 // own ticks and not the time, so a process that was paused does not blame its disk.
 func (s *Store) runWatchdog() {
 	const ticks = 10
-	ticker := time.NewTicker(s.config.Patience / ticks)
+	ticker := time.NewTicker(s.config.SyncTimeout / ticks)
 	defer ticker.Stop()
 	var seen uint64
 	for same := 0; same < ticks; {
@@ -259,7 +259,7 @@ func (s *Store) runWatchdog() {
 			seen, same = beat, 0
 		}
 	}
-	s.fail(fmt.Errorf("%w: a sync has taken over %v", ErrStuck, s.config.Patience))
+	s.fail(fmt.Errorf("%w: a sync has taken over %v", ErrStuck, s.config.SyncTimeout))
 }
 
 func nudge(c chan struct{}) {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/halden-market/fletch/internal/shell/lean"
+	"github.com/halden-market/fletch/internal/shell/rawio"
 )
 
 // walCategory is how Pebble marks its write-ahead log.
@@ -18,7 +18,7 @@ const keptBuffer = 1 << 20
 // sync become one request to the kernel, for which no thread waits.
 type walFile struct {
 	vfs.File
-	ring     *lean.Ring
+	ring     *rawio.Ring
 	synced   int64
 	unsynced []byte
 }
@@ -28,7 +28,7 @@ func throughRing(file vfs.File) vfs.File {
 	if file.Fd() == vfs.InvalidFd {
 		return file
 	}
-	ring, err := lean.NewRing()
+	ring, err := rawio.NewRing()
 	if err != nil {
 		return file
 	}

@@ -79,19 +79,19 @@ func (b backend) ConfirmDisk() []object.ShelfID {
 }
 
 func (b backend) changeAtlas(timeout time.Duration, start func(done func(node.CommandResult))) node.CommandResult {
-	verdict, status := askWithin(b.loop, unlimited, timeout, start)
+	result, status := askWithin(b.loop, unlimited, timeout, start)
 	if status != object.Succeeded {
 		return node.CommandResult{Status: object.TimedOut, Detail: heldUp}
 	}
-	if verdict.Atlas != nil {
-		b.loop.awaitAtlas(verdict.Atlas.Version)
+	if result.Atlas != nil {
+		b.loop.awaitAtlas(result.Atlas.Version)
 	}
-	return verdict
+	return result
 }
 
 func (b backend) Status(timeout time.Duration) *atlas.ClusterStatus {
-	survey, _ := ask(b.loop, unlimited, func(done func(*atlas.ClusterStatus)) { b.core.Status(timeout, done) })
-	return survey
+	status, _ := ask(b.loop, unlimited, func(done func(*atlas.ClusterStatus)) { b.core.Status(timeout, done) })
+	return status
 }
 
 func (b backend) Parents() map[object.ProxyID]object.ProxyID {
@@ -109,15 +109,15 @@ func (b backend) Stats() node.Stats {
 
 func (b backend) Atlas() *atlas.Atlas { return b.loop.atlas.Load() }
 
-// admit is trust.Admit.
+// admit is pki.Admit.
 func (b backend) admit(ctx context.Context, who *atlas.JoinRequest) (*atlas.Atlas, error) {
 	timeout := 10 * time.Second
 	if deadline, set := ctx.Deadline(); set {
 		timeout = min(timeout, time.Until(deadline))
 	}
-	verdict := b.Command(atlas.Command{Join: who}, timeout)
-	if verdict.Status != object.Succeeded {
-		return nil, fmt.Errorf("the atlas did not take %s in: %s", who.Name, verdict.Detail)
+	result := b.Command(atlas.Command{Join: who}, timeout)
+	if result.Status != object.Succeeded {
+		return nil, fmt.Errorf("the atlas did not take %s in: %s", who.Name, result.Detail)
 	}
-	return verdict.Atlas, nil
+	return result.Atlas, nil
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
 
-// BootstrapConfig is what a cluster is founded from. All of it is secret.
+// BootstrapConfig is what a cluster is created from. All of it is secret.
 type BootstrapConfig struct {
 	Settings   atlas.Settings `json:"settings"`
 	Authority  []byte         `json:"authority"`
@@ -29,7 +29,7 @@ func NewBootstrapConfig(settings atlas.Settings, joinFor time.Duration) (*Bootst
 		return nil, fmt.Errorf("a shelf has 3, 5 or 7 replicas, not %d", n)
 	}
 	if settings.Receipts <= 0 || settings.ReplaceAfter <= 0 || settings.RetireAfter < settings.ReplaceAfter {
-		return nil, errors.New("receipts and patience must be positive, and mourning no shorter than patience")
+		return nil, errors.New("--receipts and --replace-after must be positive, and --retire-after no shorter than --replace-after")
 	}
 	authority, err := pki.NewAuthority()
 	if err != nil {
@@ -59,9 +59,9 @@ func (c *BootstrapConfig) ClientTLS() (*tls.Config, error) {
 }
 
 // Bootstrap lays down the data folder of a cluster's first proxy, which Run then
-// brings to life. Run itself never founds, so a lost disk cannot split a cluster.
-func Bootstrap(dir string, founder atlas.JoinRequest, bootstrapConfig *BootstrapConfig) (err error) {
-	if err := checkJoinRequest(founder); err != nil {
+// brings to life. Run itself never creates a cluster, so a lost disk cannot split a cluster.
+func Bootstrap(dir string, first atlas.JoinRequest, bootstrapConfig *BootstrapConfig) (err error) {
+	if err := checkJoinRequest(first); err != nil {
 		return err
 	}
 	f, err := openFolder(dir, slog.New(slog.DiscardHandler))
@@ -72,8 +72,8 @@ func Bootstrap(dir string, founder atlas.JoinRequest, bootstrapConfig *Bootstrap
 	if f.atlas != nil {
 		return fmt.Errorf("%s already belongs to a cluster: start it with fletch serve, or choose an empty folder", dir)
 	}
-	founder.PublicKey = f.key.Public()
-	if err := f.adopt(atlas.Bootstrap(founder, bootstrapConfig.Settings, bootstrapConfig.Authority, bootstrapConfig.Tokens...)); err != nil {
+	first.PublicKey = f.key.Public()
+	if err := f.adopt(atlas.Bootstrap(first, bootstrapConfig.Settings, bootstrapConfig.Authority, bootstrapConfig.Tokens...)); err != nil {
 		return err
 	}
 	return f.publishAuthority()

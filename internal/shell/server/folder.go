@@ -14,7 +14,7 @@ import (
 	"github.com/halden-market/fletch/internal/shell/raftlog"
 )
 
-// What a data folder holds, beside trust.KeyFile.
+// What a data folder holds, beside pki.KeyFile.
 const (
 	// AuthorityFile has the certificate by which clients know the cluster.
 	AuthorityFile = "ca.pem"

@@ -25,7 +25,7 @@ func (c *Config) canJoin() bool { return len(c.Seeds) > 0 && c.JoinToken != "" }
 // join gets an empty folder admitted.
 func join(ctx context.Context, c *Config, f *folder) error {
 	if !c.canJoin() {
-		return fmt.Errorf("%s belongs to no cluster: join one with --join and --join-token, or found one with fletch init", c.Dir)
+		return fmt.Errorf("%s belongs to no cluster: join one with --join and --join-token, or create one with fletch init", c.Dir)
 	}
 	who, err := c.JoinRequest()
 	if err != nil {

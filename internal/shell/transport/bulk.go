@@ -12,7 +12,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/shell/lean"
+	"github.com/halden-market/fletch/internal/shell/runtimetune"
 )
 
 const (
@@ -114,8 +114,8 @@ func (l *Links) shipOne(s *session, p *peer, m wire.Message) error {
 	}
 	l.encoders <- struct{}{}
 	defer func() { <-l.encoders }()
-	lean.BeginChore()
-	defer lean.EndChore()
+	runtimetune.BorrowProc()
+	defer runtimetune.ReturnProc()
 	return writeSnapshot(s, l.self, p.id, m.(*replica.Message))
 }
 
@@ -178,8 +178,8 @@ func (l *Links) readState(s *session, from object.ProxyID, m wire.Message) (err 
 	if !wire.Bulky(m) {
 		return errors.New("not a snapshot")
 	}
-	lean.BeginChore()
-	defer lean.EndChore()
+	runtimetune.BorrowProc()
+	defer runtimetune.ReturnProc()
 	state, raft := &stateReader{session: s, from: from}, m.(*replica.Message)
 	if l.config.ReadSnapshot == nil {
 		raft.Snapshot.Data, err = io.ReadAll(state)

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/halden-market/fletch/internal/shell/lean"
+	"github.com/halden-market/fletch/internal/shell/rawio"
 )
 
 var errAborted = errors.New("the link was closed")
@@ -63,7 +63,7 @@ func (s *socket) unblock() {
 	s.unblocked = true
 	s.tryWrite = func(fd uintptr) bool {
 		// Any error is left for catchUp to meet again.
-		if n, err := lean.Write(fd, s.unwritten); err == nil {
+		if n, err := rawio.Write(fd, s.unwritten); err == nil {
 			s.unwritten = s.unwritten[n:]
 		}
 		return true
@@ -145,7 +145,7 @@ func (s *socket) Read(p []byte) (int, error) {
 		if s.aborted.Load() {
 			return 0, errAborted
 		}
-		switch n, err := lean.Read(s.fd, p); {
+		switch n, err := rawio.Read(s.fd, p); {
 		case errors.Is(err, syscall.EAGAIN):
 			s.drained = true
 		case err != nil:

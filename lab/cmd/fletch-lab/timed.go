@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/shell/lean"
+	"github.com/halden-market/fletch/internal/shell/runtimetune"
 	"github.com/halden-market/fletch/lab/report"
 	"github.com/halden-market/fletch/lab/timed"
 	"github.com/halden-market/fletch/lab/workload"
@@ -106,7 +106,7 @@ func fitHeap(l *workload.Layout) {
 	if limit == 0 {
 		return
 	}
-	lean.ReserveHugePages(min(limit, 4+l.Objects()*bytesPerObject>>30))
+	runtimetune.ReserveHugePages(min(limit, 4+l.Objects()*bytesPerObject>>30))
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetGCPercent(200)
 		debug.SetMemoryLimit(int64(limit) << 30)

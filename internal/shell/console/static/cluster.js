@@ -32,9 +32,9 @@ export class Cluster {
 
   // troubles lists what an operator should look at, worst first.
   troubles() {
-    const { surveyed, proxies, shelves } = this.status;
-    const found = [...proxies.map(proxyTrouble), ...shelves.map((shelf) => shelfTrouble(shelf, surveyed))].filter(Boolean);
-    if (!surveyed) found.unshift({ tone: "bad", who: "The atlas's leader", what: "is out of reach, so holders and demand are unknown" });
+    const { complete, proxies, shelves } = this.status;
+    const found = [...proxies.map(proxyTrouble), ...shelves.map((shelf) => shelfTrouble(shelf, complete))].filter(Boolean);
+    if (!complete) found.unshift({ tone: "bad", who: "The atlas's leader", what: "is out of reach, so holders and demand are unknown" });
     return found.sort((a, b) => (b.tone === "bad") - (a.tone === "bad"));
   }
 }
@@ -45,11 +45,11 @@ function proxyTrouble({ name: who, state }) {
   if (state === "leaving") return { tone: "warn", who, what: "is leaving" };
 }
 
-function shelfTrouble(shelf, surveyed) {
+function shelfTrouble(shelf, complete) {
   const who = `Shelf ${shelf.id}`;
   const at = `in ${shelf.region}`;
   if (shelf.stranded) return { tone: "bad", who, what: `${at} is stranded: too few of its replicas are up` };
-  if (!surveyed) return;
+  if (!complete) return;
   if (shelf.state !== "open") return { tone: "warn", who, what: `${at} is ${shelf.state}` };
   if (!shelf.holder) return { tone: "bad", who, what: `${at} has no holder` };
   if (shelf.short) return { tone: "warn", who, what: `${at} has ${shelf.healthy.length} of ${shelf.voters.length} replicas` };

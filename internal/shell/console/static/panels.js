@@ -32,13 +32,13 @@ export function showPanels(cluster, followed) {
 
 function figures({ status, regions }) {
   const { proxies, shelves, moves } = status;
-  const surveyed = (text) => (status.surveyed ? text : "?");
+  const ifComplete = (text) => (status.complete ? text : "?");
   return Object.entries({
     regions: number(regions.length),
     "proxies up": `${proxies.filter((proxy) => proxy.up).length} / ${proxies.length}`,
-    "shelves whole": surveyed(`${shelves.filter((shelf) => shelf.holder && !shelf.short).length} / ${shelves.length}`),
-    objects: surveyed(number(sum(proxies.map((proxy) => proxy.objects)))),
-    "moves a second": surveyed(number(sum(moves.map((move) => move.objects)))),
+    "shelves whole": ifComplete(`${shelves.filter((shelf) => shelf.holder && !shelf.short).length} / ${shelves.length}`),
+    objects: ifComplete(number(sum(proxies.map((proxy) => proxy.objects)))),
+    "moves a second": ifComplete(number(sum(moves.map((move) => move.objects)))),
   }).map(([name, value]) => html("div", {}, html("dt", {}, name), html("dd", {}, value)));
 }
 

@@ -1,4 +1,10 @@
-package lean
+// Package runtimetune sets up Go's runtime for a process that is one proxy: how many
+// processors it uses, when it collects garbage, and the size of the heap's pages.
+//
+// A proxy usually runs on one processor, so that passing work from one goroutine
+// to another wakes no thread. It takes a second while it is very busy. Background
+// work borrows more, because it would otherwise hold up requests for 10 ms at a time.
+package runtimetune
 
 import (
 	"os"
@@ -8,29 +14,27 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/halden-market/fletch/internal/shell/rawio"
 )
 
-// A proxy usually runs on one processor, so that passing work from one goroutine
-// to another wakes no thread. It takes more while it is very busy, and for chores,
-// which would otherwise hold up requests for 10 ms at a time.
-
-// gear is how much of the machine Go's runtime may use.
-type gear struct {
+// profile is how much of the machine Go's runtime may use.
+type profile struct {
 	processors int
 	// The heap may grow by ample between collections, as far as that stays within budget.
 	ample, budget uint64
 }
 
 var (
-	usualGear = gear{processors: 1, ample: 48 << 20, budget: 160 << 20}
-	busyGear  = gear{processors: 2, ample: 112 << 20, budget: 340 << 20}
+	usualProfile = profile{processors: 1, ample: 48 << 20, budget: 160 << 20}
+	busyProfile  = profile{processors: 2, ample: 112 << 20, budget: 340 << 20}
 )
 
 const (
-	// The gear changes when the process uses this many cores. The same work takes a
+	// The profile changes when the process uses this many cores. The same work takes a
 	// quarter more on two processors, so the second must be given back early.
-	shiftUp, shiftDown = 0.95, 0.9
-	steerEvery         = 100 * time.Millisecond
+	busyAbove, usualBelow = 0.95, 0.9
+	tuneEvery             = 100 * time.Millisecond
 	// backstop is how many times its room the heap may grow before Go itself collects.
 	backstop = 4
 	// collectors are the processors added for a collection. From four in all, Go
@@ -38,11 +42,11 @@ const (
 	collectors = 3
 )
 
-// processors is the one setting of GOMAXPROCS that gears and chores share.
+// processors is the one setting of GOMAXPROCS that the profile and the borrowers share.
 var processors struct {
 	sync.Mutex
-	most         int // 0 unless they are steered
-	gear, chores int
+	most              int // 0 unless they are tuned
+	profile, borrowed int
 }
 
 // adjust makes a change to processors, and tells the runtime if that alters the setting.
@@ -50,53 +54,53 @@ func adjust(change func()) {
 	p := &processors
 	p.Lock()
 	defer p.Unlock()
-	before := min(p.gear+p.chores, p.most)
+	before := min(p.profile+p.borrowed, p.most)
 	change()
-	if after := min(p.gear+p.chores, p.most); after != before && after > 0 {
+	if after := min(p.profile+p.borrowed, p.most); after != before && after > 0 {
 		runtime.GOMAXPROCS(after)
 	}
 }
 
-// BeginChore adds a processor for work that takes milliseconds, until EndChore.
-func BeginChore() { adjust(func() { processors.chores++ }) }
+// BorrowProc adds a processor for work that takes milliseconds, until ReturnProc.
+func BorrowProc() { adjust(func() { processors.borrowed++ }) }
 
-// EndChore undoes one BeginChore.
-func EndChore() { adjust(func() { processors.chores-- }) }
+// ReturnProc undoes one BorrowProc.
+func ReturnProc() { adjust(func() { processors.borrowed-- }) }
 
-// Steer sets Go's runtime up for a process that is one proxy, and may hold limit bytes.
+// Tune sets Go's runtime up for a process that is one proxy, and may hold limit bytes.
 // GOMAXPROCS, GOGC and GOMEMLIMIT in the environment take precedence.
-func Steer(limit int) {
+func Tune(limit int) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(limit))
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		adjust(func() { processors.most, processors.gear = max(runtime.GOMAXPROCS(0), 2), usualGear.processors })
+		adjust(func() { processors.most, processors.profile = max(runtime.GOMAXPROCS(0), 2), usualProfile.processors })
 	}
-	if ring, err := NewRing(); err != nil {
-		BeginChore() // for good, since every sync will hold a thread
+	if ring, err := rawio.NewRing(); err != nil {
+		BorrowProc() // for good, since every sync will hold a thread
 	} else {
 		_ = ring.Close()
 	}
-	go steer(os.Getenv("GOGC") == "")
+	go tune(os.Getenv("GOGC") == "")
 }
 
-func steer(collects bool) {
+func tune(collects bool) {
 	var use cpuMeter
 	heap := newCollector()
-	for g := usualGear; ; time.Sleep(steerEvery) {
-		if cores := use.read(); cores > shiftUp {
-			g = busyGear
-		} else if cores < shiftDown {
-			g = usualGear
+	for p := usualProfile; ; time.Sleep(tuneEvery) {
+		if cores := use.read(); cores > busyAbove {
+			p = busyProfile
+		} else if cores < usualBelow {
+			p = usualProfile
 		}
-		adjust(func() { processors.gear = g.processors })
+		adjust(func() { processors.profile = p.processors })
 		if collects {
-			heap.review(g)
+			heap.review(p)
 		}
 	}
 }
 
-// collector starts collections as chores, long before Go would. Go starts each as
+// collector starts collections on borrowed processors, long before Go would. Go starts each as
 // late as it dares, and makes whoever allocates help to finish in time.
 type collector struct {
 	samples []metrics.Sample
@@ -114,21 +118,21 @@ func newCollector() *collector {
 	go func() {
 		var heap pages
 		for range c.due {
-			adjust(func() { processors.chores += collectors })
+			adjust(func() { processors.borrowed += collectors })
 			runtime.GC()
 			heap.enlarge()
-			adjust(func() { processors.chores -= collectors })
+			adjust(func() { processors.borrowed -= collectors })
 		}
 	}()
 	return c
 }
 
-func (c *collector) review(g gear) {
+func (c *collector) review(p profile) {
 	const least = 8 << 20
 	metrics.Read(c.samples)
 	live, used := max(c.samples[0].Value.Uint64(), least), c.samples[1].Value.Uint64()
 	// Collections are rare while the heap is small, and give that up as memory gets short.
-	room := max(min(g.ample, g.budget-min(live, g.budget)), live/2)
+	room := max(min(p.ample, p.budget-min(live, p.budget)), live/2)
 	room = min(room, max((c.limit-min(live, c.limit))/2, least))
 	// Each change stops the world for a moment, so small ones are not made.
 	if next := int(backstop * room * 100 / live); next*10 > c.percent*11 || next*10 < c.percent*9 {
@@ -155,7 +159,7 @@ func (m *cpuMeter) read() float64 {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for bad arguments
 	used, now := time.Duration(usage.Utime.Nano()+usage.Stime.Nano()), time.Now()
 	if !m.at.IsZero() {
-		// One reading counts for little more than one core, or each chore would shift the gear.
+		// One reading counts for little more than one core, or each piece of background work would change the profile.
 		m.cores += (min(float64(used-m.used)/float64(now.Sub(m.at)), 1.1) - m.cores) / 3
 	}
 	m.used, m.at = used, now

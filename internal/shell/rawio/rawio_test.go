@@ -1,4 +1,4 @@
-package lean
+package rawio
 
 import (
 	"bytes"
@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"runtime"
 	"testing"
 	"time"
 )
@@ -67,19 +66,5 @@ func TestConnReportsAPeerThatHasGone(t *testing.T) {
 	_ = near.SetDeadline(time.Now().Add(time.Minute))
 	if _, err := near.Write(make([]byte, 64<<20)); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("the write gave %v", err)
-	}
-}
-
-func TestChoresBorrowProcessors(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	defer adjust(func() { processors.most = 0 })
-	adjust(func() { processors.most, processors.gear = 3, 1 })
-	for i, step := range []struct {
-		do   func()
-		want int
-	}{{BeginChore, 2}, {BeginChore, 3}, {BeginChore, 3}, {EndChore, 3}, {EndChore, 2}, {EndChore, 1}} {
-		if step.do(); runtime.GOMAXPROCS(0) != step.want {
-			t.Errorf("step %d leaves %d processors, want %d", i, runtime.GOMAXPROCS(0), step.want)
-		}
 	}
 }

@@ -1,11 +1,11 @@
-// Package lean does a proxy's routine input and output without disturbing Go's
+// Package rawio does a proxy's routine input and output without disturbing Go's
 // scheduler, so that one thread can do all the work and sleep in between.
 //
 // An ordinary system call tells the scheduler that it may block. That wakes the
 // runtime's monitor, and may hand the work to another thread, each of which costs
 // more than the call. The calls here never block: what has to wait does so in
 // Go's poller. journal/one-thread.md has the measurements.
-package lean
+package rawio
 
 import (
 	"errors"
@@ -15,7 +15,7 @@ import (
 	"syscall"
 )
 
-// conn is a socket whose reads and writes are lean. One goroutine may read while
+// conn is a socket whose reads and writes are raw system calls. One goroutine may read while
 // another writes.
 type conn struct {
 	*net.TCPConn
@@ -31,7 +31,7 @@ type transfer struct {
 	err  error
 }
 
-// Conn makes a TCP connection lean, and leaves any other as it is.
+// Conn makes a TCP connection use raw system calls, and leaves any other kind as it is.
 func Conn(plain net.Conn) net.Conn {
 	tcp, ok := plain.(*net.TCPConn)
 	if !ok {
@@ -47,7 +47,8 @@ func Conn(plain net.Conn) net.Conn {
 }
 
 func (t *transfer) read(fd uintptr) bool {
-	if t.done, t.err = Read(fd, t.buf); t.done == 0 && t.err == nil {
+	t.done, t.err = Read(fd, t.buf)
+	if t.done == 0 && t.err == nil {
 		t.err = io.EOF
 	}
 	return !errors.Is(t.err, syscall.EAGAIN)
@@ -66,9 +67,11 @@ func (t *transfer) run(name string, await func(func(uintptr) bool) error, p []by
 	if len(p) == 0 {
 		return 0, nil
 	}
-	t.buf, t.done = p, 0
+	t.buf = p
+	t.done = 0
 	err := await(t.try)
-	if t.buf = nil; err == nil {
+	t.buf = nil
+	if err == nil {
 		err = t.err
 	}
 	if errno, ok := errors.AsType[syscall.Errno](err); ok {

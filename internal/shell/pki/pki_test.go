@@ -25,7 +25,7 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func found() (*atlas.Atlas, *Identity) {
+func bootstrap() (*atlas.Atlas, *Identity) {
 	key := must(NewKey())
 	a := atlas.Bootstrap(atlas.JoinRequest{Name: "a-1", Region: "a", PublicKey: key.Public()}, atlas.DefaultSettings(), must(NewAuthority()))
 	return a, must(NewIdentity(key, a))
@@ -71,12 +71,12 @@ func TestKeyIsKeptPrivatelyAndDamageIsReported(t *testing.T) {
 }
 
 func TestRecognizeWhateverTheClocksSay(t *testing.T) {
-	first, self := found()
+	first, self := bootstrap()
 	second, wiped := admitted(first, "a-2")
 	third, member := admitted(second, "a-2")
 	_, newcomer := admitted(third, "a-3")
 	_, forged := admitted(second, "a-2")
-	elsewhere, foreigner := found()
+	elsewhere, foreigner := bootstrap()
 	for range 4 {
 		elsewhere, foreigner = admitted(elsewhere, "b")
 	}
@@ -110,8 +110,8 @@ func clientOf(a *atlas.Atlas, host string, now *time.Time) *tls.Config {
 }
 
 func TestClientsVerifyTheAPI(t *testing.T) {
-	a, self := found()
-	other, _ := found()
+	a, self := bootstrap()
+	other, _ := bootstrap()
 	now, server := time.Now(), self.APIConfig("127.0.0.1", "shop.example")
 	for host, good := range map[string]bool{"127.0.0.1": true, "shop.example": true, "bank.example": false} {
 		if _, err := shake(t, clientOf(a, host, &now), server); (err == nil) != good {
@@ -127,7 +127,7 @@ func TestClientsVerifyTheAPI(t *testing.T) {
 }
 
 func TestServingCertificateRenewsWithoutAStop(t *testing.T) {
-	a, self := found()
+	a, self := bootstrap()
 	now, jump := time.Now(), time.Duration(0)
 	r := &renewer{identity: self, hosts: []string{"shop.example"}, now: func() time.Time { return now.Add(jump) }}
 	client, server := clientOf(a, "shop.example", &now), &tls.Config{GetCertificate: r.certificate}
@@ -145,7 +145,7 @@ func TestServingCertificateRenewsWithoutAStop(t *testing.T) {
 }
 
 func TestTokens(t *testing.T) {
-	a, _ := found()
+	a, _ := bootstrap()
 	secret, token := NewToken("shop", atlas.ScopeRead|atlas.ScopeJoin, []string{"cart/"}, 1000)
 	a.Tokens = append(a.Tokens, token)
 	if got, err := Authenticate(a, secret, 999); err != nil || got.Name != "shop" || got.Scopes != atlas.ScopeRead {

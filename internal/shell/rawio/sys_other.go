@@ -1,6 +1,6 @@
 //go:build unix && !linux
 
-package lean
+package rawio
 
 import (
 	"errors"
@@ -32,10 +32,3 @@ func (*Ring) WriteDurably(uintptr, []byte, int64) error { return errors.ErrUnsup
 
 // Close does nothing.
 func (*Ring) Close() error { return nil }
-
-type pages struct{}
-
-func (pages) enlarge() {}
-
-// ReserveHugePages does nothing here.
-func ReserveHugePages(int) {}

@@ -187,7 +187,7 @@ func TestAStuckSyncFailsTheStore(t *testing.T) {
 	var stuck atomic.Bool
 	release := make(chan struct{})
 	defer close(release)
-	d := start(t, Config{Patience: 50 * time.Millisecond, FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+	d := start(t, Config{SyncTimeout: 50 * time.Millisecond, FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if stuck.Load() && op.Kind == errorfs.OpFileSyncData {
 			<-release
 		}
