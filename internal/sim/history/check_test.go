@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/anishathalye/porcupine"
-
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -212,8 +210,8 @@ func TestCatchesEachFault(t *testing.T) {
 			if first.Kind != story.kind || !strings.Contains(first.Message, story.says) {
 				t.Errorf("want %q, saying %q", story.kind, story.says)
 			}
-			if CrossCheck(history(story.honest), testOptions, 0) != porcupine.Ok || CrossCheck(history(story.doctored), testOptions, 0) != porcupine.Illegal {
-				t.Error("Porcupine disagrees")
+			if !serializable(history(story.honest), testOptions) || serializable(history(story.doctored), testOptions) {
+				t.Error("the exhaustive search disagrees")
 			}
 		})
 	}

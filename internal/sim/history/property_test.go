@@ -9,13 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/anishathalye/porcupine"
-
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/sim/property"
 )
 
-var crossChecks = flag.Int("cross-checks", 3000, "histories to compare with Porcupine")
+var crossChecks = flag.Int("cross-checks", 3000, "histories to compare with an exhaustive search")
 
 func TestNoFalseAlarm(t *testing.T) {
 	property.Check(t, func(r *property.Rand) {
@@ -70,7 +68,7 @@ func doctor(rng *rand.Rand, history []Record) {
 	}
 }
 
-func TestAgreesWithPorcupine(t *testing.T) {
+func TestAgreesWithAnExhaustiveSearch(t *testing.T) {
 	verdicts := map[bool]int{}
 	for seed := range uint64(*crossChecks) {
 		rng := rand.New(rand.NewPCG(seed, 2))
@@ -81,8 +79,8 @@ func TestAgreesWithPorcupine(t *testing.T) {
 			doctor(rng, history)
 		}
 		report := Check(history, testOptions)
-		if verdict := CrossCheck(history, testOptions, 0); report.OK() != (verdict == porcupine.Ok) {
-			t.Fatalf("seed %d: Porcupine says %s, and Check %v", seed, verdict, report.Violations)
+		if legal := serializable(history, testOptions); report.OK() != legal {
+			t.Fatalf("seed %d: the exhaustive search says %v, and Check %v", seed, legal, report.Violations)
 		}
 		misled := Options{Call: testCall, Hint: func(id object.OpID) int { return int(id[15]) }}
 		if Check(history, misled).OK() != report.OK() {

@@ -1,39 +1,57 @@
 package history
 
 import (
+	"fmt"
 	"maps"
-	"time"
-
-	"github.com/anishathalye/porcupine"
+	"slices"
 
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// CrossCheck asks Porcupine whether a history is strictly serializable. It
-// shares none of Check's reasoning and takes exponential time, so it suits a few
-// dozen overlapping operations with small versions. After the time limit, where
-// 0 is none, it answers porcupine.Unknown.
-func CrossCheck(records []Record, options Options, limit time.Duration) porcupine.CheckResult {
+// serializable tries every order that real time allows, and reports whether one of
+// them explains the history. It shares none of Check's reasoning and takes exponential
+// time, so it suits a few dozen operations with small versions.
+func serializable(records []Record, options Options) bool {
 	h := Pack(records, options)
 	if !h.report.OK() {
-		return porcupine.Illegal
-	}
-	var ops []operation
-	for i := range h.ops {
-		ops = append(ops, *h.decode(&h.ops[i]))
+		return false
 	}
 	m := model{options: options}
-	calls := make([]porcupine.Operation, len(ops))
-	for i := range ops {
-		calls[i] = porcupine.Operation{Input: &ops[i], Call: int64(ops[i].sent), Return: int64(ops[i].deadline)}
-		m.ceiling = max(m.ceiling, ops[i].highestVersion()+1)
+	var ops []*operation
+	for i := range h.ops {
+		op := *h.decode(&h.ops[i])
+		ops = append(ops, &op)
+		m.ceiling = max(m.ceiling, op.highestVersion()+1)
 	}
-	spec := porcupine.NondeterministicModel{
-		Init:  func() []any { return []any{modelState{}} },
-		Step:  func(state, input, _ any) []any { return m.step(state.(modelState), input.(*operation)) },
-		Equal: func(a, b any) bool { return maps.Equal(a.(modelState), b.(modelState)) },
+	return m.explains(modelState{}, ops, map[string]bool{})
+}
+
+// explains reports whether the remaining operations can follow a state in some order.
+func (m *model) explains(state modelState, remaining []*operation, tried map[string]bool) bool {
+	if len(remaining) == 0 {
+		return true
 	}
-	return porcupine.CheckOperationsTimeout(spec.ToModel(), calls, limit)
+	position, firstDeadline := fmt.Sprintf("%#v", state), never
+	for _, op := range remaining {
+		position += fmt.Sprintf(" %p", op)
+		firstDeadline = min(firstDeadline, op.deadline)
+	}
+	if tried[position] {
+		return false
+	}
+	tried[position] = true
+	for i, op := range remaining {
+		if op.sent > firstDeadline {
+			continue
+		}
+		rest := slices.Concat(remaining[:i], remaining[i+1:])
+		for _, next := range m.step(state, op) {
+			if m.explains(next, rest, tried) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // model is the whole store as one sequential object.
@@ -55,7 +73,7 @@ func (o modelObject) visible() object.Value {
 
 // step returns the states that an operation can lead to. One of unknown outcome
 // that never happened is placed after all others, where it does no harm.
-func (m *model) step(state modelState, op *operation) []any {
+func (m *model) step(state modelState, op *operation) []modelState {
 	values := make([]object.Value, len(op.Keys))
 	for i, key := range op.Keys {
 		values[i] = state[key].visible()
@@ -68,7 +86,7 @@ func (m *model) step(state modelState, op *operation) []any {
 	for _, put := range effects.Puts {
 		states = m.put(states, op, put)
 	}
-	var legal []any
+	var legal []modelState
 	for _, next := range states {
 		if op.outcome == nil || next.agrees(op) {
 			legal = append(legal, next)
