@@ -9,11 +9,15 @@ linters:
     - nolintlint
     - unconvert
   settings:
-    # The core stays deterministic: its time, randomness and I/O come from its shell.
+    # internal/core is deterministic and imports no shell: its time, randomness and I/O are handed to it.
+    # The same holds for the simulator, so that a seed replays.
     depguard:
       rules:
         core:
           deny:
+            - { pkg: github.com/halden-market/fletch/internal/shell, desc: imports point from the shell to the core }
+            - { pkg: syscall, desc: the core makes no system calls }
+            - { pkg: golang.org/x/sys, desc: the core makes no system calls }
             - { pkg: net, desc: the core has no sockets }
             - { pkg: os, desc: the core has no files }
             - { pkg: crypto/rand, desc: the core's randomness comes from its seed }
@@ -21,6 +25,8 @@ linters:
       forbid:
         - pattern: ^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$
           msg: the core's time comes from its shell
+        - pattern: ^rand\.(N|Int.*|Uint.*|Float.*|NormFloat64|ExpFloat64|Perm|Shuffle)$
+          msg: the core's randomness comes from its seed
   exclusions:
     presets:
       - std-error-handling

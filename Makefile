@@ -9,7 +9,11 @@ SIM_TIME ?= 3m
 MODULES := . client lab test
 each = @set -e; for module in $(MODULES); do echo "$(1) # in $$module"; (cd $$module && $(1)); done
 
-.PHONY: build dev figures test audit bin/audit clients alerts race lint generate generated spec fuzz sim mutation clean
+# The modules are tested side by side, one for every four processors. Go already runs a module's packages in parallel.
+TEST_JOBS ?= $(shell n=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? 1 : n / 4)))
+MODULE_TESTS := $(addprefix test-,$(MODULES))
+
+.PHONY: build dev figures test $(MODULE_TESTS) audit bin/audit clients alerts race lint generate generated spec fuzz sim mutation clean
 
 build:
 	go build -buildvcs=auto -o bin/ ./cmd/...
@@ -19,7 +23,10 @@ dev: build
 	bin/fletch dev
 
 test:
-	$(call each,go test -timeout 10m ./...)
+	@$(MAKE) --no-print-directory --keep-going -j $(TEST_JOBS) $(MODULE_TESTS)
+
+$(MODULE_TESTS): test-%:
+	go test -C $* -timeout 10m ./...
 
 race:
 	$(call each,go test -race -timeout 20m ./...)
@@ -48,7 +55,7 @@ lint: bin/golangci-lint
 bin/golangci-lint: tools/go.mod
 	go build -C tools -o ../bin/ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
 
-# The peer that `fletch-lab compare` and its tests run. It too has its own module.
+# The baseline that `fletch-lab compare` and its tests run. It too has its own module.
 bin/etcd: tools/etcd/go.mod
 	go build -C tools/etcd -o ../../bin/etcd go.etcd.io/etcd/server/v3
 

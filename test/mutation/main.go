@@ -5,7 +5,7 @@
 //
 // Run it from the repository's root:
 //
-//	go run -C test ./mutation [-only TEXT] [-table]
+//	go run -C test ./mutation [-only TEXT] [-jobs N] [-table]
 package main
 
 import (
@@ -17,13 +17,16 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 )
 
 func main() {
 	only := flag.String("only", "", "try only the breakages whose rule, description or test has this text")
 	table := flag.Bool("table", false, "update the table in "+document+", and try nothing")
+	jobs := flag.Int("jobs", max(1, runtime.GOMAXPROCS(0)/2), "how many breakages to try at once")
 	flag.Parse()
 	breakages, err := parse(catalogue)
 	if err == nil {
@@ -34,7 +37,7 @@ func main() {
 	case *table:
 		err = updateDocument(breakages)
 	default:
-		err = tryAll(slices.DeleteFunc(breakages, func(b breakage) bool { return !strings.Contains(b.rule+b.what+b.test, *only) }))
+		err = tryAll(slices.DeleteFunc(breakages, func(b breakage) bool { return !strings.Contains(b.rule+b.what+b.test, *only) }), max(1, *jobs))
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "mutation:", err)
@@ -42,21 +45,54 @@ func main() {
 	}
 }
 
-func tryAll(breakages []breakage) error {
+// result is what became of one breakage.
+type result struct {
+	complaint string
+	err       error
+}
+
+// start tries the breakages, some at a time. Each result arrives on a channel of its own.
+func start(breakages []breakage, jobs int) []chan result {
+	results := make([]chan result, len(breakages))
+	queue := make(chan int, len(breakages))
+	for i := range breakages {
+		results[i] = make(chan result, 1)
+		queue <- i
+	}
+	close(queue)
+	intact := map[string]func() string{} // a test runs on the intact code only once
+	for _, b := range breakages {
+		intact[b.pkg+b.test] = sync.OnceValue(func() string { return runTest(b) })
+	}
+	for range jobs {
+		go func() {
+			for i := range queue {
+				b := breakages[i]
+				complaint, err := try(b, intact[b.pkg+b.test]())
+				results[i] <- result{complaint, err}
+			}
+		}()
+	}
+	return results
+}
+
+// tryAll prints the results in the catalogue's order.
+func tryAll(breakages []breakage, jobs int) error {
 	if len(breakages) == 0 {
 		return errors.New("no breakage matches")
 	}
+	results := start(breakages, jobs)
 	failed, rule := 0, ""
-	for _, b := range breakages {
+	for i, b := range breakages {
 		if b.rule != rule {
 			rule = b.rule
 			fmt.Printf("\n%s\n", rule)
 		}
-		if complaint, err := try(b); err != nil {
+		if r := <-results[i]; r.err != nil {
 			failed++
-			fmt.Printf("  FAILED  %s\n          %v\n", b.what, err)
+			fmt.Printf("  FAILED  %s\n          %v\n", b.what, r.err)
 		} else {
-			fmt.Printf("  caught  %s\n          %s: %.140s\n", b.what, b.test, complaint)
+			fmt.Printf("  caught  %s\n          %s: %.140s\n", b.what, b.test, r.complaint)
 		}
 	}
 	if failed > 0 {
@@ -70,13 +106,13 @@ var complaints = regexp.MustCompile(`(?m)^(?:\s+\w+\.go:\d+: |panic: )(.*)`)
 
 // try returns what the test says of a breakage. A test that fails anyway proves
 // nothing, and neither does a breakage that does not compile.
-func try(b breakage) (complaint string, err error) {
+func try(b breakage, intactOutput string) (complaint string, err error) {
 	broken, err := b.apply(".")
 	if err != nil {
 		return "", err
 	}
-	if output := runTest(b); !strings.Contains(output, "--- PASS: "+b.test+" ") {
-		return "", fmt.Errorf("%s does not pass on the intact code:\n%s", b.test, output)
+	if !strings.Contains(intactOutput, "--- PASS: "+b.test+" ") {
+		return "", fmt.Errorf("%s does not pass on the intact code:\n%s", b.test, intactOutput)
 	}
 	dir, err := os.MkdirTemp("", "mutation")
 	if err != nil {
@@ -91,7 +127,7 @@ func try(b breakage) (complaint string, err error) {
 	case strings.Contains(output, "--- PASS: "+b.test+" "):
 		return "", fmt.Errorf("it survived %s", b.test)
 	case !strings.Contains(output, "--- FAIL: "+b.test+" "):
-		return "", fmt.Errorf("%s came to no verdict:\n%.2000s", b.test, output)
+		return "", fmt.Errorf("%s neither passed nor failed:\n%.2000s", b.test, output)
 	default:
 		if found := complaints.FindStringSubmatch(output); found != nil {
 			complaint = found[1]
