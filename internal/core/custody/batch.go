@@ -9,15 +9,13 @@ import (
 
 // batch is a log entry and what waits for it.
 type batch struct {
-	changes        shelf.Entry
-	writes         map[object.Key]rewrite // that a later value may still replace
-	keys           []object.Key
-	then           []func()
-	courierBatches []*courierBatch
-	courierBytes   int // bytes that couriers have been asked to take
-	urgent         bool
-	latest         time.Duration // when to propose it even if it is not urgent
-	size           int           // encoded
+	changes shelf.Entry
+	writes  map[object.Key]rewrite // that a later value may still replace
+	keys    []object.Key           // that it has touched
+	then    []func()
+	urgent  bool
+	latest  time.Duration // when to propose it even if it is not urgent
+	size    int           // encoded
 }
 
 // rewrite is a write, and the value that it replaces.
@@ -31,14 +29,15 @@ func (b *batch) write(w shelf.Write, old []byte) *shelf.Write {
 	r, replaces := b.writes[w.Key]
 	if !replaces {
 		r = rewrite{new(shelf.Write), old}
-		b.writes[w.Key], b.changes = r, append(b.changes, shelf.Change{Write: r.Write})
+		b.writes[w.Key] = r
+		b.changes = append(b.changes, shelf.Change{Write: r.Write})
 	}
 	*r.Write = w
 	r.Shorten(r.old)
 	return r.Write
 }
 
-// spares are batches that have committed, kept for their room. Growing each batch
+// spares are batches that have committed, kept so that their memory is used again. Growing each batch
 // from nothing would make a tenth of a busy proxy's garbage.
 type spares []*batch
 

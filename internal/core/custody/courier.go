@@ -5,35 +5,84 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// A visitor or an answer that is bound for another region must wait for a commit.
+// A parcel or an answer that is bound for another region must wait for a commit.
 // The entry goes to the next region, its acknowledgement comes back, and only then
-// does the journey begin. A courier saves the way back. Once an entry lacks only the
-// word of one replica abroad, the keeper hands that replica a pouch of the letters
-// that wait for it. The replica sends them on as soon as it has the entry on disk,
-// for that is the commit. Any replica that is more or less on the way will do.
+// does the message set out. A courier saves the way back. Once an entry lacks only the
+// acknowledgement of one replica in another region, the leader hands that replica a
+// batch of the messages that wait for the entry. The replica sends them on as soon as
+// it has the entry on disk, for that is the commit. Any replica that is more or less
+// on the way will do.
 //
 // Nothing leaves before it is committed, so a failover has nothing new to find out.
-// But the world may now hear of a commit before this keeper does. From the moment
-// that a pouch is handed over, whoever would answer from Committed must first let
-// it catch up: see knot.go.
+// But others may now hear of a commit before this leader does. From the moment that
+// a batch is handed over, whoever would answer from Committed must first let it catch
+// up: see Exposed.
 
 const (
 	// leastGain is what a courier must save to be worth its message.
 	leastGain = 3 * time.Millisecond
-	// courierTimeout is how late a courier's acknowledgement may be before the keeper
-	// sends the letters itself. It then does without couriers for warinessLasts.
+	// courierTimeout is how late a courier's acknowledgement may be before the leader
+	// sends the messages itself. It then does without couriers for courierBackoff.
 	courierTimeout = 25 * time.Millisecond
 	courierBackoff = time.Second
-	// regionBackoff is how long letters to a region go straight once one seems lost.
+	// regionBackoff is how long messages to a region go directly once one seems lost.
 	regionBackoff = 10 * time.Second
-	// courierBytes bounds the letters of one entry, which share a link with the log.
+	// courierBytes bounds the messages of one entry, which share a link with the log.
 	courierBytes = 256 << 10
 )
+
+// followers is what the courier needs of the Raft group.
+type followers interface {
+	LeaderTerm() uint64
+	Couriers() (couriers []replica.Courier, commit time.Duration)
+	SendNow(to []object.ProxyID) (index uint64)
+	Acknowledged(id object.ProxyID, index uint64) bool
+	Decisive(id object.ProxyID, index uint64) bool
+}
+
+// courier is the leader's side of sending by courier.
+//
+// Invariants:
+//   - Each message is sent by its courier, or by the leader after the commit, or both.
+//   - A batch is handed over only when its courier's copy of the entry completes a quorum.
+//   - No dependency set is exposed at a later entry than exposed.
+type courier struct {
+	env      *env.Env
+	group    followers
+	pipeline *pipeline
+
+	next      []*courierBatch // of the next entry
+	nextBytes int             // of all messages offered for it, even those that found no room
+	open      []*courierBatch // of proposed entries, oldest first, until their messages have left
+
+	depSets depSets
+	// exposed is the last entry that a courier may have committed.
+	exposed      uint64
+	backoffUntil time.Duration
+	// regionBackoff has the time until which no courier is used toward a region.
+	regionBackoff map[atlas.RegionID]time.Duration
+}
+
+// courierBatch is the messages of one entry for one courier.
+type courierBatch struct {
+	courier replica.Courier
+	// Parcels go first: a request needs the objects that travel with it, and an object
+	// should be back from its visit before its user's next request.
+	parcels, others []deferredMessage
+	depSets         []*depSet     // of the objects that the messages reveal
+	gain            time.Duration // the least for any message
+
+	entry      uint64 // the entry's number in the pipeline
+	index      uint64 // and in the log
+	proposedAt time.Duration
+	handed     bool
+}
 
 // deferredMessage is a message that waits for the next entry.
 type deferredMessage struct {
@@ -43,161 +92,165 @@ type deferredMessage struct {
 	message wire.Message
 }
 
-// courierBatch is the letters of one entry for one courier.
-type courierBatch struct {
-	courier replica.Courier
-	// Parcels go first: an errand needs its luggage, and a visitor should be home
-	// before its user's next step.
-	parcels, others []deferredMessage
-	depSets         []*depSet     // of the objects that they tell of
-	gain            time.Duration // the least for any letter
-
-	entry      uint64 // its number in this reign
-	index      uint64 // and in the log
-	proposedAt time.Duration
-	handed     bool
+func newCourier(e *env.Env, group followers, p *pipeline) courier {
+	return courier{env: e, group: group, pipeline: p, depSets: depSets{}, regionBackoff: map[atlas.RegionID]time.Duration{}}
 }
 
-// courierBatches are those whose entries have been proposed, until their letters have left.
-type courierBatches struct {
-	open []*courierBatch // oldest first
-	// exposed is the last entry of this reign that a courier may have committed.
-	exposed      uint64
-	backoffUntil time.Duration
-	// regionBackoff has the time until which no courier is used toward a region.
-	regionBackoff map[atlas.RegionID]time.Duration
+// Union records that the next entry has an operation on some objects. It touches them all.
+func (c *courier) Union(keys []object.Key) {
+	for _, key := range keys {
+		c.pipeline.Touch(key)
+	}
+	c.depSets.union(keys)
+}
+
+// inDepSet reports whether an uncommitted operation or a courier's message involves an object.
+func (c *courier) inDepSet(key object.Key) bool { return c.depSets[key] != nil }
+
+// Exposed reports whether others may know of commits to an object that Committed lacks.
+func (c *courier) Exposed(key object.Key) bool {
+	return !c.pipeline.hasCommitted(c.exposed) && !c.pipeline.hasCommitted(c.depSets.exposed(key))
+}
+
+// AwaitExposed calls then once Committed has all that others may know of now, which may be at once.
+func (c *courier) AwaitExposed(then func()) {
+	if c.pipeline.hasCommitted(c.exposed) {
+		then()
+	} else {
+		c.pipeline.onEntryCommit(c.exposed, then)
+	}
 }
 
 // SendViaCourier sends a message by courier once a new entry, with all changes so far, has
-// committed. The message is about an object that the entry touches, or others tied to it.
-// Entrust does nothing, and returns false, if no courier would be faster or has room.
-func (k *Leader) SendViaCourier(to object.ProxyID, about object.Key, size int, write func(commitAt time.Duration) wire.Message) bool {
-	p := k.courierBatchFor(to, size)
-	if p != nil {
-		p.others, p.depSets = append(p.others, deferredMessage{to: to, write: write}), append(p.depSets, k.depSetOf(about))
-	}
-	return p != nil
-}
-
-// parcelViaCourier is Entrust for an ordinary parcel.
-func (k *Leader) parcelViaCourier(offer *wire.Parcel) bool {
-	taker := offer.Parcel.Taker
-	to := k.router.Holder(taker)
-	p := k.courierBatchFor(to, offer.Msgsize())
-	if p == nil {
+// committed. The message may reveal one object that the entry touches, and its dependency set.
+// It does nothing, and returns false, if no courier would be faster or has room.
+func (c *courier) SendViaCourier(to object.ProxyID, about object.Key, size int, write func(commitAt time.Duration) wire.Message) bool {
+	b := c.batchFor(to, size)
+	if b == nil {
 		return false
 	}
-	p.parcels = append(p.parcels, deferredMessage{to: to, write: func(at time.Duration) wire.Message { return k.stamp(offer, at) }})
-	for _, o := range offer.Parcel.Objects {
-		p.depSets = append(p.depSets, k.depSetOf(o.Key))
-	}
-	k.OnCommit(NewEntry, func() {
-		if k.router.Holder(taker) != to {
-			k.Resend(taker)
-		}
-	})
+	b.others = append(b.others, deferredMessage{to: to, write: write})
+	b.depSets = append(b.depSets, c.depSets.find(about))
 	return true
 }
 
-// BackOffCouriers takes a sign that a letter to a proxy was lost. A courier that cannot
-// reach it still acknowledges its entries, so nothing else would show that.
-func (k *Leader) BackOffCouriers(to object.ProxyID) {
-	if k.courierBatches.regionBackoff == nil {
-		k.courierBatches.regionBackoff = map[atlas.RegionID]time.Duration{}
+// addParcel puts an ordinary parcel with some objects into a batch from batchFor.
+func (c *courier) addParcel(b *courierBatch, objects []*object.Object, m deferredMessage) {
+	b.parcels = append(b.parcels, m)
+	for _, o := range objects {
+		b.depSets = append(b.depSets, c.depSets.find(o.Key))
 	}
-	k.courierBatches.regionBackoff[k.router.RegionOf(to)] = k.router.Now + regionBackoff
 }
 
-// courierBatchFor finds the next entry's pouch for a letter to a proxy, or nil. Once a letter
-// has found no room none does, so that no errand overtakes its luggage.
-func (k *Leader) courierBatchFor(to object.ProxyID, size int) *courierBatch {
-	courier, gain := k.bestCourier(k.router.RegionOf(to))
+// BackOffCouriers takes a sign that a message to a proxy was lost. A courier that cannot
+// reach it still acknowledges its entries, so nothing else would show that.
+func (c *courier) BackOffCouriers(to object.ProxyID) {
+	c.regionBackoff[c.env.RegionOf(to)] = c.env.Now + regionBackoff
+}
+
+// batchFor finds the next entry's batch for a message to a proxy, or nil. Once one message has
+// found no room, no later one does, so that no request overtakes the objects that travel with it.
+func (c *courier) batchFor(to object.ProxyID, size int) *courierBatch {
+	best, gain := c.bestCourier(c.env.RegionOf(to))
 	if gain < leastGain {
 		return nil
 	}
-	b := k.batch()
-	if b.courierBytes += size; b.courierBytes > courierBytes {
+	c.pipeline.batch() // nextBytes lasts as long as this entry
+	c.nextBytes += size
+	if c.nextBytes > courierBytes {
 		return nil
 	}
-	b.urgent = true
-	for _, p := range b.courierBatches {
-		if p.courier.ID == courier.ID {
-			p.gain = min(p.gain, gain)
-			return p
+	c.pipeline.hurry()
+	for _, b := range c.next {
+		if b.courier.ID == best.ID {
+			b.gain = min(b.gain, gain)
+			return b
 		}
 	}
-	p := &courierBatch{courier: courier, gain: gain}
-	b.courierBatches = append(b.courierBatches, p)
-	return p
+	b := &courierBatch{courier: best, gain: gain}
+	c.next = append(c.next, b)
+	return b
 }
 
-// bestCourier finds the replica that would get a letter to a region soonest, and by how much.
-func (k *Leader) bestCourier(there atlas.RegionID) (best replica.Courier, gain time.Duration) {
-	view, here := k.router.View, k.router.Region
+// bestCourier finds the replica that would get a message to a region soonest, and by how much.
+func (c *courier) bestCourier(there atlas.RegionID) (best replica.Courier, gain time.Duration) {
+	view, here := c.env.View, c.env.Region
 	// Under pull, objects that tour would leave too soon for any read to catch them.
 	if there == here || view.Settings.Placement == atlas.Pull ||
-		view.Version < atlas.FirstReplicated || k.router.Now < max(k.courierBatches.backoffUntil, k.courierBatches.regionBackoff[there]) {
+		view.Version < atlas.FirstReplicated || c.env.Now < max(c.backoffUntil, c.regionBackoff[there]) {
 		return best, 0
 	}
-	couriers, commit := k.group.Couriers()
-	for _, c := range couriers {
-		via := k.router.RegionOf(c.ID)
-		if saved := commit + (view.RoundTrip(here, there)-c.RoundTrip-view.RoundTrip(via, there))/2; via != here && saved > gain {
-			best, gain = c, saved
+	candidates, commit := c.group.Couriers()
+	for _, candidate := range candidates {
+		via := c.env.RegionOf(candidate.ID)
+		saved := commit + (view.RoundTrip(here, there)-candidate.RoundTrip-view.RoundTrip(via, there))/2
+		if via != here && saved > gain {
+			best, gain = candidate, saved
 		}
 	}
 	return best, gain
 }
 
-// seal writes the letters of an entry that has just been proposed.
-func (k *Leader) seal(courierBatches []*courierBatch) {
+// seal writes the messages of an entry that has just been proposed, and sends the entry to their couriers.
+func (c *courier) seal() {
+	batches := c.next
+	c.next = nil
+	c.nextBytes = 0
+	if len(batches) == 0 {
+		return
+	}
 	var couriers []object.ProxyID
-	for _, p := range courierBatches {
-		couriers = append(couriers, p.courier.ID)
-		p.entry, p.proposedAt = k.recognized+uint64(len(k.flying)), k.router.Now
-		for _, letters := range [][]deferredMessage{p.parcels, p.others} {
-			for i := range letters {
-				letters[i].message = letters[i].write(k.router.Now + p.courier.RoundTrip/2)
+	for _, b := range batches {
+		couriers = append(couriers, b.courier.ID)
+		b.entry = c.pipeline.proposed()
+		b.proposedAt = c.env.Now
+		for _, messages := range [][]deferredMessage{b.parcels, b.others} {
+			for i := range messages {
+				messages[i].message = messages[i].write(c.env.Now + b.courier.RoundTrip/2)
 			}
 		}
 	}
-	k.courierBatches.open = append(k.courierBatches.open, courierBatches...)
-	index := k.group.SendNow(couriers)
-	for _, p := range courierBatches {
-		p.index = index
+	c.open = append(c.open, batches...)
+	index := c.group.SendNow(couriers)
+	for _, b := range batches {
+		b.index = index
 	}
 }
 
-// tendCourierBatch takes a pouch's next step, and reports whether its letters have left.
-func (k *Leader) tendCourierBatch(p *courierBatch) (left bool) {
-	waited, committed := k.router.Now-p.proposedAt, p.entry <= k.recognized
+// advance takes the next step of every open batch.
+func (c *courier) advance() { c.open = slices.DeleteFunc(c.open, c.step) }
+
+// step takes a batch's next step, and reports whether its messages have left.
+func (c *courier) step(b *courierBatch) (left bool) {
+	waited, committed := c.env.Now-b.proposedAt, c.pipeline.hasCommitted(b.entry)
 	switch {
-	case p.handed && k.group.Acknowledged(p.courier.ID, p.index):
+	case b.handed && c.group.Acknowledged(b.courier.ID, b.index):
 		return true
-	case p.handed && (!committed || waited < p.courier.RoundTrip+courierTimeout):
+	case b.handed && (!committed || waited < b.courier.RoundTrip+courierTimeout):
 		return false
 	case committed:
-		if p.handed {
-			k.courierBatches.backoffUntil = k.router.Now + courierBackoff
+		if b.handed {
+			c.backoffUntil = c.env.Now + courierBackoff
 		}
-		for _, l := range slices.Concat(p.parcels, p.others) {
-			k.router.Send(l.to, l.message)
+		for _, m := range slices.Concat(b.parcels, b.others) {
+			c.env.Send(m.to, m.message)
 		}
 		return true
-	case waited < p.gain && k.group.LeaderTerm() == k.Term && k.group.Decisive(p.courier.ID, p.index):
-		k.hand(p)
+	case waited < b.gain && c.group.LeaderTerm() == c.pipeline.Term && c.group.Decisive(b.courier.ID, b.index):
+		c.handOver(b)
 	}
 	return false
 }
 
-func (k *Leader) hand(p *courierBatch) {
-	p.handed, k.courierBatches.exposed = true, max(k.courierBatches.exposed, p.entry)
-	for _, n := range p.depSets {
-		n.root().exposed = max(n.root().exposed, p.entry)
+func (c *courier) handOver(b *courierBatch) {
+	b.handed = true
+	c.exposed = max(c.exposed, b.entry)
+	for _, set := range b.depSets {
+		set.expose(b.entry)
 	}
-	m := &wire.CourierBatch{Shelf: k.ID(), Term: k.Term, Index: p.index}
-	for _, l := range slices.Concat(p.parcels, p.others) {
-		m.Messages = append(m.Messages, wire.Relay{From: k.router.Self, To: l.to, Message: wire.Append(nil, l.message)})
+	batch := &wire.CourierBatch{Shelf: c.pipeline.ID(), Term: c.pipeline.Term, Index: b.index}
+	for _, m := range slices.Concat(b.parcels, b.others) {
+		batch.Messages = append(batch.Messages, wire.Relay{From: c.env.Self, To: m.to, Message: wire.Append(nil, m.message)})
 	}
-	k.router.Send(p.courier.ID, m)
+	c.env.Send(b.courier.ID, batch)
 }

@@ -2,61 +2,61 @@ package custody
 
 import "github.com/halden-market/fletch/internal/core/object"
 
-// depSet is objects that uncommitted operations have tied together, directly or
-// through others. A letter that tells of one of them implies all those operations,
-// and no others: the rest of its entry is committed too, but nobody can know that
-// yet. So only reads of a knot's objects need wait for what a courier has told.
-//
-// Knots merge, and never split. An object leaves its knot when its last operation commits.
+// depSet is a dependency set: objects that uncommitted operations have used together,
+// directly or through others. A message about one of them reveals all those operations,
+// and no others. The rest of its entry has committed too, but nobody can know that yet.
+// So only reads of the set's objects need wait for what a courier has sent.
 type depSet struct {
-	merged *depSet
-	// exposed is the last entry in which a courier may have told of it.
+	parent *depSet // nil in a root
+	// exposed, in a root, is the last entry in which a courier may have revealed the set.
 	exposed uint64
 }
 
-func (n *depSet) root() *depSet {
-	for n.merged != nil {
-		n = n.merged
+func (s *depSet) root() *depSet {
+	for s.parent != nil {
+		s = s.parent
 	}
-	return n
+	return s
 }
 
-// Union notes that the next entry has an operation on some objects. It touches them all.
-func (k *Leader) Union(keys []object.Key) {
-	tied := k.depSetOf(keys[0])
+// expose records that a courier may reveal the set as it is in an entry.
+func (s *depSet) expose(entry uint64) {
+	root := s.root()
+	root.exposed = max(root.exposed, entry)
+}
+
+// depSets is a union-find over the objects of uncommitted operations and courier
+// messages. Sets merge and never split. An object leaves its set when the last entry
+// that touched it commits.
+type depSets map[object.Key]*depSet
+
+// find returns the root of an object's set, and makes a set if it has none.
+func (d depSets) find(key object.Key) *depSet {
+	if d[key] == nil {
+		d[key] = &depSet{}
+	}
+	return d[key].root()
+}
+
+// union merges the sets of some objects.
+func (d depSets) union(keys []object.Key) {
+	merged := d.find(keys[0])
 	for _, key := range keys {
-		k.Touch(key)
-		if n := k.depSets[key]; n != nil && n.root() != tied {
-			n = n.root()
-			n.merged, tied.exposed = tied, max(tied.exposed, n.exposed)
+		if s := d[key]; s != nil && s.root() != merged {
+			s = s.root()
+			s.parent = merged
+			merged.exposed = max(merged.exposed, s.exposed)
 		}
-		k.depSets[key] = tied
+		d[key] = merged
 	}
 }
 
-// depSetOf finds or begins the knot of an object that the next entry touches.
-func (k *Leader) depSetOf(key object.Key) *depSet {
-	if k.depSets[key] == nil {
-		k.depSets[key] = &depSet{}
+// exposed is the last entry in which a courier may have revealed an object, or 0.
+func (d depSets) exposed(key object.Key) uint64 {
+	if s := d[key]; s != nil {
+		return s.root().exposed
 	}
-	return k.depSets[key].root()
+	return 0
 }
 
-// Exposed reports whether others may know of commits to an object that Committed lacks.
-func (k *Leader) Exposed(key object.Key) bool {
-	if k.courierBatches.exposed <= k.recognized {
-		return false
-	}
-	n := k.depSets[key]
-	return n != nil && n.root().exposed > k.recognized
-}
-
-// AwaitExposed calls then once Committed has all that others may know of now, which may be at once.
-func (k *Leader) AwaitExposed(then func()) {
-	if k.courierBatches.exposed <= k.recognized {
-		then()
-		return
-	}
-	b := k.flying[k.courierBatches.exposed-k.recognized-1]
-	b.then = append(b.then, then)
-}
+func (d depSets) remove(key object.Key) { delete(d, key) }

@@ -25,7 +25,7 @@ import (
 //     gives itself.
 //
 // One kind of history is allowed: an object that has only just come in an ordinary
-// parcel may pass straight on, as a visitor does that was sent to the wrong shelf
+// parcel may pass straight on, as one does that was sent on a visit to the wrong shelf
 // of the right region. Its sender keeps offering that same state until the take
 // commits, so if the take is lost too, the new leader just leaves the object out.
 //
@@ -33,97 +33,108 @@ import (
 // leader. So partners are only neighbours, and only while parcels flow.
 
 const (
-	fenceEvery   = 250 * time.Millisecond
-	partnerIdles = 2 * time.Minute
+	fenceEvery         = 250 * time.Millisecond
+	partnerIdleTimeout = 2 * time.Minute
 )
-
-// fencing is a new leader's inquiry among the partners.
-type fencing struct {
-	partners []object.ShelfID // that have not answered yet
-	askedAt  time.Duration
-}
 
 // partnered reports whether express parcels may go to a shelf now, and arranges
 // for later ones to. Only one change to a partnership is under way at a time, so
 // if the draft and the committed state both have it, so does every log between.
-func (k *Leader) partnered(to object.ShelfID) bool {
-	if k.Draft.Sealed || k.Draft.FencedLost(to) || !k.router.View.SameRegion(k.ID(), to) {
+func (g *giver) partnered(to object.ShelfID) bool {
+	if g.pipeline.Draft.Sealed || g.pipeline.Draft.FencedLost(to) || !g.env.View.SameRegion(g.pipeline.ID(), to) {
 		return false
 	}
-	drafted, committed := k.Draft.HasPartner(to), k.Committed.HasPartner(to)
+	drafted, committed := g.pipeline.Draft.HasPartner(to), g.pipeline.Committed.HasPartner(to)
 	if !drafted && !committed {
-		k.Do(shelf.Change{Partner: &shelf.Partner{Shelf: to}})
-		k.lane(shelf.Lane{Peer: to, Express: true}).usedAt = k.router.Now
+		g.pipeline.Do(shelf.Change{Partner: &shelf.Partner{Shelf: to}})
+		g.lane(shelf.Lane{Peer: to, Express: true}).usedAt = g.env.Now
 	}
 	return drafted && committed
 }
 
-// dropPartners ends the partnerships that are not worth their risk. Every give
-// is earlier in the log, so a leader that sees the end has nothing to ask.
-func (k *Leader) dropPartners() {
-	for _, id := range k.Committed.Partners {
+// dropIdlePartners ends the partnerships that are not worth their risk. Every give to the
+// partner is earlier in the log, so a leader that sees the end has nothing to ask it.
+func (g *giver) dropIdlePartners() {
+	for _, id := range g.pipeline.Committed.Partners {
 		lane := shelf.Lane{Peer: id, Express: true}
-		if k.Draft.HasPartner(id) && (!k.CanGive(id) || k.router.Now-k.lane(lane).usedAt > partnerIdles) {
-			k.Do(shelf.Change{Partner: &shelf.Partner{Shelf: id, Remove: true}})
+		if g.pipeline.Draft.HasPartner(id) && (!g.CanGive(id) || g.env.Now-g.lane(lane).usedAt > partnerIdleTimeout) {
+			g.pipeline.Do(shelf.Change{Partner: &shelf.Partner{Shelf: id, Remove: true}})
 		}
 	}
 }
 
-func (k *Leader) startFencing() {
-	k.fencing.partners = slices.Clone(k.Committed.Partners)
-	k.tickFencing()
-}
-
-func (k *Leader) tickFencing() {
-	// A shelf retires only when all the express gives that it took have committed.
-	k.fencing.partners = slices.DeleteFunc(k.fencing.partners, func(id object.ShelfID) bool {
-		partner := k.router.View.Shelf(id)
-		return partner != nil && partner.State == atlas.Retired
-	})
-	if k.fencing.askedAt != 0 && k.router.Now-k.fencing.askedAt < fenceEvery {
+// onFence commits a fence for a partner's new leader, and then tells it of the takes that its log lacks.
+func (t *taker) onFence(m *wire.Fence) {
+	lane := t.pipeline.Draft.Lane(shelf.Lane{Peer: m.Giver, Express: true})
+	if m.Term < lane.Fence {
 		return
 	}
-	for _, id := range k.fencing.partners {
-		if k.fence(id); k.fencing.askedAt != 0 {
-			k.router.RefreshLeader(id)
-		}
-	}
-	k.fencing.askedAt = k.router.Now
-}
-
-func (k *Leader) fence(partner object.ShelfID) {
-	if slices.Contains(k.fencing.partners, partner) {
-		given := k.Committed.Lane(shelf.Lane{Peer: partner, Express: true}).Given
-		k.router.SendToShelf(&wire.Fence{Giver: k.ID(), Taker: partner, Term: k.Term, Given: given})
-	}
-}
-
-func (k *Leader) onFence(m *wire.Fence) {
-	traffic := k.Draft.Lane(shelf.Lane{Peer: m.Giver, Express: true})
-	if m.Term < traffic.Fence {
-		return
-	}
-	answer := &wire.Fenced{Giver: m.Giver, Taker: k.ID(), Term: m.Term}
-	for _, took := range traffic.Unconfirmed {
+	answer := &wire.Fenced{Giver: m.Giver, Taker: t.pipeline.ID(), Term: m.Term}
+	for _, took := range lane.Unconfirmed {
 		if took.Number > m.Given {
 			answer.Took = append(answer.Took, took)
 		}
 	}
-	k.Do(shelf.Change{Fence: &shelf.Fence{Giver: m.Giver, Term: m.Term}})
-	k.OnCommit(Urgent, func() { k.router.SendToShelf(answer) })
+	t.pipeline.Do(shelf.Change{Fence: &shelf.Fence{Giver: m.Giver, Term: m.Term}})
+	t.pipeline.OnCommit(Urgent, func() { t.router.SendToShelf(answer) })
 }
 
-func (k *Leader) onFenced(m *wire.Fenced) {
-	i := slices.Index(k.fencing.partners, m.Taker)
-	if m.Term != k.Term || i < 0 {
+// fencing is a new leader's wait for its partners: rule 3 above. The list only shrinks,
+// and the leader is not open until it is empty.
+type fencing struct {
+	neighbours
+	waiting []object.ShelfID // the partners that have not answered yet
+	askedAt time.Duration
+}
+
+func newFencing(n neighbours) fencing {
+	return fencing{neighbours: n, waiting: slices.Clone(n.pipeline.Committed.Partners)}
+}
+
+func (f *fencing) done() bool { return len(f.waiting) == 0 }
+
+// waitsFor reports whether a partner of some kind has yet to answer.
+func (f *fencing) waitsFor(kind func(object.ShelfID) bool) bool {
+	return slices.ContainsFunc(f.waiting, kind)
+}
+
+func (f *fencing) tick() {
+	// A shelf retires only when all the express gives that it took have committed.
+	f.waiting = slices.DeleteFunc(f.waiting, func(id object.ShelfID) bool {
+		partner := f.env.View.Shelf(id)
+		return partner != nil && partner.State == atlas.Retired
+	})
+	if f.askedAt != 0 && f.env.Now-f.askedAt < fenceEvery {
 		return
 	}
-	k.fencing.partners = slices.Delete(k.fencing.partners, i, i+1)
+	for _, id := range f.waiting {
+		f.ask(id)
+		if f.askedAt != 0 {
+			f.router.RefreshLeader(id)
+		}
+	}
+	f.askedAt = f.env.Now
+}
+
+// ask sends the fence to a shelf, if it is a partner that has not answered.
+func (f *fencing) ask(partner object.ShelfID) {
+	if slices.Contains(f.waiting, partner) {
+		given := f.pipeline.Committed.Lane(shelf.Lane{Peer: partner, Express: true}).Given
+		f.router.SendToShelf(&wire.Fence{Giver: f.pipeline.ID(), Taker: partner, Term: f.pipeline.Term, Given: given})
+	}
+}
+
+func (f *fencing) onFenced(m *wire.Fenced) {
+	i := slices.Index(f.waiting, m.Taker)
+	if m.Term != f.pipeline.Term || i < 0 {
+		return
+	}
+	f.waiting = slices.Delete(f.waiting, i, i+1)
 	for _, took := range m.Took {
-		k.Do(shelf.Change{AdoptGive: &shelf.AdoptGive{Taker: m.Taker, Took: took}})
-		k.OnCommit(Urgent, func() {
+		f.pipeline.Do(shelf.Change{AdoptGive: &shelf.AdoptGive{Taker: m.Taker, Took: took}})
+		f.pipeline.OnCommit(Urgent, func() {
 			for _, a := range took.Arrows {
-				k.maintenance.addForward(a, k.router.Now)
+				f.backlog.addForward(a, f.env.Now)
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -14,140 +15,181 @@ const (
 	parcelBytes = 1 << 20 // a parcel is closed once it has this much
 	outboxLimit = 8192    // parcels on one lane
 	resendLimit = 512     // parcels sent again at once
-	probeLimit  = 8       // and on mere silence
+	probeLimit  = 8       // the same, when the taker is merely silent
 	// resendAfter, plus a round trip, is how long a taker may stay silent before
 	// parcels are sent again, and stalledAfter before it is given no more.
 	resendAfter  = 400 * time.Millisecond
 	stalledAfter = time.Second
 )
 
-// lane is what a reign knows of a lane beyond the shelf's state.
-type lane struct {
-	waitingSince time.Duration // for the taker's next word; 0 if no parcel is out
-	sentAt       time.Duration
-	usedAt       time.Duration
-	rewoundAt    time.Duration // when all its parcels were last sent again
+// giver is the sending end of the shelf's lanes.
+//
+// Invariants:
+//   - An ordinary parcel is sent only once its give has committed. For express, see express.go.
+//   - A parcel stays in its outbox, and is offered again, until its taker confirms or declines it.
+//   - Silence never takes a parcel back: it only stops more from being given.
+type giver struct {
+	neighbours
+	// Moves counts the objects given, and Express those of them that went by express.
+	Moves, Express uint64
 
-	gap        bool           // a parcel has come out of turn since the last that was taken
-	early      []*wire.Parcel // ordinary parcels that have overtaken the next, in order
-	confirming bool           // a Taken is waiting for the next entry
-	takenAt    time.Duration  // when one was last sent
+	open  func() bool // whether the leader may serve
+	lanes map[shelf.Lane]*outbound
+	moves map[object.ShelfID]int // objects given since DrainMoves, by taker
 }
 
-func (k *Leader) lane(id shelf.Lane) *lane {
-	l := k.lanes[id]
+// outbound is what a giver knows of a lane beyond the shelf's state.
+type outbound struct {
+	waitingSince time.Duration // for the taker's next answer; 0 if no parcel is out
+	sentAt       time.Duration // from when laneTimeout runs
+	usedAt       time.Duration // when a new parcel last left
+	rewoundAt    time.Duration // when all its parcels were last sent again
+}
+
+func newGiver(n neighbours, open func() bool) giver {
+	return giver{neighbours: n, open: open, lanes: map[shelf.Lane]*outbound{}, moves: map[object.ShelfID]int{}}
+}
+
+func (g *giver) lane(id shelf.Lane) *outbound {
+	l := g.lanes[id]
 	if l == nil {
-		l = &lane{usedAt: k.router.Now}
-		k.lanes[id] = l
+		l = &outbound{usedAt: g.env.Now}
+		g.lanes[id] = l
 	}
 	return l
 }
 
 // CanGive reports whether a shelf seems able to take a parcel soon. Giving to one
 // that is not is safe, but the objects are out of reach until it is.
-func (k *Leader) CanGive(to object.ShelfID) bool {
-	return to != k.ID() && k.router.View.IsOpen(to) && !k.router.View.Shelf(to).Stranded && !k.Draft.FencedLost(to) &&
-		!k.stalled(shelf.Lane{Peer: to}) && !k.stalled(shelf.Lane{Peer: to, Express: true})
+func (g *giver) CanGive(to object.ShelfID) bool {
+	return to != g.pipeline.ID() && g.env.View.IsOpen(to) && !g.env.View.Shelf(to).Stranded && !g.pipeline.Draft.FencedLost(to) &&
+		!g.stalled(shelf.Lane{Peer: to}) && !g.stalled(shelf.Lane{Peer: to, Express: true})
 }
 
-func (k *Leader) stalled(id shelf.Lane) bool {
-	l := k.lanes[id]
+func (g *giver) stalled(id shelf.Lane) bool {
+	l := g.lanes[id]
 	return l != nil && l.waitingSince != 0 &&
-		(k.router.Now-l.waitingSince > stalledAfter || len(k.Draft.Lane(id).Outbox) >= outboxLimit)
+		(g.env.Now-l.waitingSince > stalledAfter || len(g.pipeline.Draft.Lane(id).Outbox) >= outboxLimit)
+}
+
+// Transfer describes an object's move to a shelf. With visit, an object that leaves its
+// region begins a visit. A visit lasts until the object is back in its own region.
+func (g *giver) Transfer(key object.Key, to object.ShelfID, visit bool) shelf.Transfer {
+	home := g.pipeline.Draft.Objects[key].Home
+	if home == 0 && visit {
+		home = g.pipeline.ID()
+	}
+	if home == to || g.env.View.SameRegion(home, to) {
+		home = 0
+	}
+	return shelf.Transfer{Key: key, Home: home}
 }
 
 // Give sends objects to another shelf, by express as far as they can go that way.
-func (k *Leader) Give(to object.ShelfID, transfers ...shelf.Transfer) {
-	partner := k.partnered(to)
+func (g *giver) Give(to object.ShelfID, transfers ...shelf.Transfer) {
+	partner := g.partnered(to)
 	var express, ordinary []shelf.Transfer
 	for _, transfer := range transfers {
-		if partner && k.clean(transfer.Key) {
-			delete(k.dirty, transfer.Key)
-			delete(k.untouched, transfer.Key)
+		if partner && g.pipeline.fitForExpress(transfer.Key) {
+			g.pipeline.markClean(transfer.Key)
 			express = append(express, transfer)
 		} else {
 			ordinary = append(ordinary, transfer)
 		}
 	}
-	k.giveAll(shelf.Lane{Peer: to, Express: true}, express)
-	k.giveAll(shelf.Lane{Peer: to}, ordinary)
+	g.giveAll(shelf.Lane{Peer: to, Express: true}, express)
+	g.giveAll(shelf.Lane{Peer: to}, ordinary)
 }
 
 // GiveTogether is Give for objects that should arrive at once: none goes by
 // express unless all can.
-func (k *Leader) GiveTogether(to object.ShelfID, transfers ...shelf.Transfer) {
-	if slices.ContainsFunc(transfers, func(l shelf.Transfer) bool { return !k.clean(l.Key) }) {
-		k.giveAll(shelf.Lane{Peer: to}, transfers)
+func (g *giver) GiveTogether(to object.ShelfID, transfers ...shelf.Transfer) {
+	if slices.ContainsFunc(transfers, func(t shelf.Transfer) bool { return !g.pipeline.fitForExpress(t.Key) }) {
+		g.giveAll(shelf.Lane{Peer: to}, transfers)
 	} else {
-		k.Give(to, transfers...)
+		g.Give(to, transfers...)
 	}
 }
 
-// clean reports whether an object has no history that rules out an express parcel.
-func (k *Leader) clean(key object.Key) bool { return k.dirty[key] == nil || k.untouched[key] }
-
-func (k *Leader) giveAll(id shelf.Lane, transfers []shelf.Transfer) {
+func (g *giver) giveAll(id shelf.Lane, transfers []shelf.Transfer) {
 	for len(transfers) > 0 {
 		n := 0
 		for bytes := 0; n < len(transfers) && bytes < parcelBytes; n++ {
-			bytes += k.Draft.Objects[transfers[n].Key].Size()
+			bytes += g.pipeline.Draft.Objects[transfers[n].Key].Size()
 		}
-		k.give(&shelf.Give{Lane: id, Objects: transfers[:n:n]})
+		g.give(&shelf.Give{Lane: id, Objects: transfers[:n:n]})
 		transfers = transfers[n:]
 	}
 }
 
-func (k *Leader) give(g *shelf.Give) {
-	parcel, returning := k.pack(g)
+func (g *giver) give(change *shelf.Give) {
+	parcel, returning := g.pack(change)
 	offer := &wire.Parcel{Parcel: parcel}
 	for _, o := range parcel.Objects {
-		if usage, worthSending := k.Listener.Left(o.Key); worthSending {
+		if usage, worthSending := g.hooks.Listener.Left(o.Key); worthSending {
 			offer.Usage = append(offer.Usage, usage)
 		}
 	}
-	k.Moves += uint64(len(g.Objects))
-	k.maintenance.moved(g.Lane.Peer, len(g.Objects))
-	if g.Lane.Express {
-		k.Express += uint64(len(g.Objects))
-		k.dispatch(offer)
+	g.Moves += uint64(len(change.Objects))
+	g.moves[change.Lane.Peer] += len(change.Objects)
+	if change.Lane.Express {
+		g.Express += uint64(len(change.Objects))
+		g.dispatch(offer)
 	} else {
-		for _, transfer := range g.Objects {
-			k.Touch(transfer.Key)
+		for _, transfer := range change.Objects {
+			g.pipeline.Touch(transfer.Key)
 		}
-		if len(g.Buckets) > 0 || !k.parcelViaCourier(offer) {
-			k.OnCommit(NewEntry, func() { k.dispatch(offer) })
+		if len(change.Buckets) > 0 || !g.viaCourier(offer) {
+			g.pipeline.OnCommit(NewEntry, func() { g.dispatch(offer) })
 		}
 	}
-	k.OnCommit(Lazy, func() { k.gone(parcel, returning) })
+	g.pipeline.OnCommit(Lazy, func() { g.announce(parcel, returning) })
+}
+
+// viaCourier sends an ordinary parcel by courier, and reports whether there is one for it.
+func (g *giver) viaCourier(offer *wire.Parcel) bool {
+	taker := offer.Parcel.Taker
+	to := g.router.Holder(taker)
+	b := g.courier.batchFor(to, offer.Msgsize())
+	if b == nil {
+		return false
+	}
+	g.courier.addParcel(b, offer.Parcel.Objects, deferredMessage{to: to, write: func(at time.Duration) wire.Message { return g.stamp(offer, at) }})
+	g.pipeline.OnCommit(NewEntry, func() {
+		if g.router.Holder(taker) != to && g.open() {
+			g.resendTo(taker)
+		}
+	})
+	return true
 }
 
 // pack makes the give in the draft. It also tells which objects are on their way home.
-func (k *Leader) pack(g *shelf.Give) (parcel *shelf.Parcel, returning []bool) {
-	returning = make([]bool, len(g.Objects))
-	for i, transfer := range g.Objects {
-		returning[i] = k.Draft.Objects[transfer.Key].Home == g.Lane.Peer
-		delete(k.batch().writes, transfer.Key)
+func (g *giver) pack(change *shelf.Give) (parcel *shelf.Parcel, returning []bool) {
+	returning = make([]bool, len(change.Objects))
+	for i, transfer := range change.Objects {
+		returning[i] = g.pipeline.Draft.Objects[transfer.Key].Home == change.Lane.Peer
+		g.pipeline.keepWrite(transfer.Key)
 	}
 	// Nobody waits for an express give to commit, so it can share a later entry.
-	k.applyLazy(shelf.Change{Give: g})
-	outbox := k.Draft.Lane(g.Lane).Outbox
-	if k.Gave != nil {
-		k.Gave(outbox[len(outbox)-1])
+	g.pipeline.applyLazy(shelf.Change{Give: change})
+	outbox := g.pipeline.Draft.Lane(change.Lane).Outbox
+	if g.hooks.Gave != nil {
+		g.hooks.Gave(outbox[len(outbox)-1])
 	}
 	return outbox[len(outbox)-1], returning
 }
 
 // Departing finds an object that has been given, in a parcel that cannot leave
 // until that commits.
-func (k *Leader) Departing(key object.Key) *object.Object {
-	if k.Exposed(key) {
+func (g *giver) Departing(key object.Key) *object.Object {
+	if g.courier.Exposed(key) {
 		return nil // it may have left, and changed since
 	}
-	note := k.Draft.Forwards[key]
-	id := shelf.Lane{Peer: note.Shelf}
-	for _, parcel := range k.Draft.Lane(id).Outbox[len(k.sendable(id)):] {
+	forward := g.pipeline.Draft.Forwards[key]
+	id := shelf.Lane{Peer: forward.Shelf}
+	for _, parcel := range g.pipeline.Draft.Lane(id).Outbox[len(g.sendable(id)):] {
 		for _, o := range parcel.Objects {
-			if o.Key == key && o.Moves == note.Moves {
+			if o.Key == key && o.Moves == forward.Moves {
 				return o
 			}
 		}
@@ -155,183 +197,166 @@ func (k *Leader) Departing(key object.Key) *object.Object {
 	return nil
 }
 
-// gone spreads the news of a committed give. The tree does not hear of visits:
-// its arrows lead to the object's home, whose note leads on.
-func (k *Leader) gone(parcel *shelf.Parcel, returning []bool) {
+// announce spreads the news of a committed give. The tree does not hear of visits:
+// its arrows lead to the object's home, whose forward leads on.
+func (g *giver) announce(parcel *shelf.Parcel, returning []bool) {
 	for i, o := range parcel.Objects {
 		a := object.Arrow{Key: o.Key, Place: object.Place{Shelf: parcel.Taker, Moves: o.Moves}}
-		k.maintenance.addForward(a, k.router.Now)
+		g.backlog.addForward(a, g.env.Now)
 		if o.Home == 0 && !returning[i] {
-			k.router.Point(a)
-			k.router.Reverse(parcel.Taker, a)
+			g.router.Point(a)
+			g.router.Reverse(parcel.Taker, a)
 		}
 	}
 }
 
 // Stay ends the visit of an object that will not go home.
-func (k *Leader) Stay(key object.Key) {
-	o := k.Draft.Objects[key]
-	home, a := o.Home, object.Arrow{Key: key, Place: object.Place{Shelf: k.ID(), Moves: o.Moves}}
-	k.applyLazy(shelf.Change{Stay: key})
-	k.Touch(key)
-	k.OnCommit(Urgent, func() {
-		k.router.Point(a)
-		k.router.Reverse(home, a)
+func (g *giver) Stay(key object.Key) {
+	o := g.pipeline.Draft.Objects[key]
+	home := o.Home
+	a := object.Arrow{Key: key, Place: object.Place{Shelf: g.pipeline.ID(), Moves: o.Moves}}
+	g.pipeline.applyLazy(shelf.Change{Stay: key})
+	g.pipeline.Touch(key)
+	g.pipeline.OnCommit(Urgent, func() {
+		g.router.Point(a)
+		g.router.Reverse(home, a)
 	})
 }
 
-// Allocate creates a stub for a name that a bucket on this shelf has not lent.
-func (k *Leader) Allocate(key object.Key) {
-	k.Do(shelf.Change{Allocate: key})
-	k.Touch(key)
+func (g *giver) dispatch(offer *wire.Parcel) {
+	g.env.Send(g.router.Holder(offer.Parcel.Taker), g.stamp(offer, g.env.Now))
 }
 
-func (k *Leader) dispatch(offer *wire.Parcel) {
-	k.router.Send(k.router.Holder(offer.Parcel.Taker), k.stamp(offer, k.router.Now))
-}
-
-// stamp completes a parcel's first offer, and waits for its taker from when it leaves.
-func (k *Leader) stamp(offer *wire.Parcel, leavesAt time.Duration) *wire.Parcel {
+// stamp completes a parcel's first offer, and starts the lane's timeout from when it leaves.
+func (g *giver) stamp(offer *wire.Parcel, leavesAt time.Duration) *wire.Parcel {
 	id := shelf.Lane{Peer: offer.Parcel.Taker, Express: offer.Parcel.Express}
-	l := k.lane(id)
-	if l.usedAt = k.router.Now; l.waitingSince == 0 {
-		l.waitingSince, l.sentAt = leavesAt, leavesAt
+	l := g.lane(id)
+	l.usedAt = g.env.Now
+	if l.waitingSince == 0 {
+		l.waitingSince = leavesAt
+		l.sentAt = leavesAt
 	}
-	offer.Term, offer.Committed = k.Term, k.Committed.Lane(id).Given
+	offer.Term = g.pipeline.Term
+	offer.Committed = g.pipeline.Committed.Lane(id).Given
 	return offer
 }
 
-func (k *Leader) onTaken(m *wire.Taken) {
+func (g *giver) onTaken(m *wire.Taken) {
 	id := shelf.Lane{Peer: m.Taker, Express: m.Express}
 	if m.Unconfirmed {
-		k.router.SendToShelf(&wire.GiveCommitted{Giver: k.ID(), Taker: m.Taker, Number: k.Committed.Lane(id).Given})
+		g.router.SendToShelf(&wire.GiveCommitted{Giver: g.pipeline.ID(), Taker: m.Taker, Number: g.pipeline.Committed.Lane(id).Given})
 	}
-	if outbox := k.Draft.Lane(id).Outbox; len(outbox) == 0 {
+	outbox := g.pipeline.Draft.Lane(id).Outbox
+	if len(outbox) == 0 {
 		return
-	} else if m.Final {
-		k.retrieve(id, m.Number)
-	} else if m.Number >= outbox[0].Number {
-		k.applyLazy(shelf.Change{Forget: &shelf.Through{Lane: id, Number: m.Number}})
-		l := k.lane(id)
-		if l.waitingSince, l.sentAt = k.router.Now, k.router.Now; len(k.sendable(id)) == 0 {
+	}
+	if m.Final {
+		g.retrieve(id, m.Number)
+		return
+	}
+	if m.Number >= outbox[0].Number {
+		g.pipeline.applyLazy(shelf.Change{Forget: &shelf.Through{Lane: id, Number: m.Number}})
+		l := g.lane(id)
+		l.waitingSince = g.env.Now
+		l.sentAt = g.env.Now
+		if len(g.sendable(id)) == 0 {
 			l.waitingSince = 0
 		}
 	}
-	if m.Gap && !m.Final && k.router.Now-k.lane(id).rewoundAt > k.laneTimeout(id) {
-		k.resend(id)
+	if m.Gap && g.env.Now-g.lane(id).rewoundAt > g.laneTimeout(id) {
+		g.resend(id)
 	}
 }
 
 // laneTimeout is how long a lane's taker may take to answer.
-func (k *Leader) laneTimeout(id shelf.Lane) time.Duration {
-	return resendAfter + k.router.View.ShelfRoundTrip(k.ID(), id.Peer)
+func (g *giver) laneTimeout(id shelf.Lane) time.Duration {
+	return resendAfter + g.env.View.ShelfRoundTrip(g.pipeline.ID(), id.Peer)
 }
 
 // retrieve takes back the parcels after the last one that a sealed shelf took.
-func (k *Leader) retrieve(id shelf.Lane, taken uint64) {
+func (g *giver) retrieve(id shelf.Lane, taken uint64) {
 	var keys []object.Key
-	for _, parcel := range k.Draft.Lane(id).Outbox {
+	for _, parcel := range g.pipeline.Draft.Lane(id).Outbox {
 		if parcel.Number > taken {
 			keys = append(keys, parcel.Keys()...)
 		}
 	}
-	k.Do(shelf.Change{Retrieve: &shelf.Through{Lane: id, Number: taken}})
-	k.lane(id).waitingSince, k.maintenance.bucketsAt = 0, 0
+	g.pipeline.Do(shelf.Change{Retrieve: &shelf.Through{Lane: id, Number: taken}})
+	g.lane(id).waitingSince = 0
+	g.backlog.checkBuckets()
 	for _, key := range keys {
-		k.Touch(key)
-		a := object.Arrow{Key: key, Place: k.Draft.Forwards[key]}
-		k.OnCommit(Urgent, func() {
-			k.router.Point(a)
-			k.maintenance.addForward(a, 0)
+		g.pipeline.Touch(key)
+		a := object.Arrow{Key: key, Place: g.pipeline.Draft.Forwards[key]}
+		g.pipeline.OnCommit(Urgent, func() {
+			g.router.Point(a)
+			g.backlog.addForward(a, 0)
 		})
 	}
-	k.Listener.Arrived(keys, nil)
+	g.hooks.Listener.Arrived(keys, nil)
 }
 
-// sendable lists the parcels of a lane that are out, or could be.
-func (k *Leader) sendable(id shelf.Lane) []*shelf.Parcel {
-	outbox := k.Draft.Lane(id).Outbox
-	for committed := k.Committed.Lane(id).Given; !id.Express && len(outbox) > 0 && outbox[len(outbox)-1].Number > committed; {
+// sendable lists the parcels of a lane that may be sent: all express ones, and those whose gives have committed.
+func (g *giver) sendable(id shelf.Lane) []*shelf.Parcel {
+	outbox := g.pipeline.Draft.Lane(id).Outbox
+	for committed := g.pipeline.Committed.Lane(id).Given; !id.Express && len(outbox) > 0 && outbox[len(outbox)-1].Number > committed; {
 		outbox = outbox[:len(outbox)-1]
 	}
 	return outbox
 }
 
-// Resend offers a shelf all the parcels that it has not confirmed, as when it has
-// a new leader.
-func (k *Leader) Resend(to object.ShelfID) {
-	if !k.Open() {
-		k.fence(to)
-		return
-	}
+// resendTo offers a shelf all the parcels that it has not confirmed.
+func (g *giver) resendTo(to object.ShelfID) {
 	for _, id := range []shelf.Lane{{Peer: to}, {Peer: to, Express: true}} {
-		if l := k.lanes[id]; l != nil {
+		if l := g.lanes[id]; l != nil {
 			l.waitingSince = 0 // the new leader has not kept us waiting
 		}
-		k.resend(id)
+		g.resend(id)
 	}
 }
 
-func (k *Leader) resend(id shelf.Lane) {
-	if parcels := k.sendable(id); len(parcels) > 0 {
-		k.lane(id).rewoundAt = k.router.Now
-		k.offer(id, parcels[:min(len(parcels), resendLimit)])
+func (g *giver) resend(id shelf.Lane) {
+	if parcels := g.sendable(id); len(parcels) > 0 {
+		g.lane(id).rewoundAt = g.env.Now
+		g.offer(id, parcels[:min(len(parcels), resendLimit)])
 	}
 }
 
-// probe answers a taker's silence. That may be the silence of one with too much to
-// do, so of many parcels it gets only the last. If it lacks the others, it will say so.
-func (k *Leader) probe(id shelf.Lane) {
-	parcels := k.sendable(id)
+// probe offers parcels again to a silent taker. It may be silent because it is overloaded,
+// so of many parcels it gets only the last. If it lacks the others, it will say so.
+func (g *giver) probe(id shelf.Lane) {
+	parcels := g.sendable(id)
 	if len(parcels) > probeLimit {
 		parcels = parcels[len(parcels)-1:]
 	}
-	k.offer(id, parcels)
+	g.offer(id, parcels)
 }
 
-func (k *Leader) offer(id shelf.Lane, parcels []*shelf.Parcel) {
-	l := k.lane(id)
-	if l.sentAt = k.router.Now; l.waitingSince == 0 {
-		l.waitingSince = k.router.Now
+func (g *giver) offer(id shelf.Lane, parcels []*shelf.Parcel) {
+	l := g.lane(id)
+	l.sentAt = g.env.Now
+	if l.waitingSince == 0 {
+		l.waitingSince = g.env.Now
 	}
 	for _, parcel := range parcels {
-		k.router.SendToShelf(&wire.Parcel{Parcel: parcel, Term: k.Term, Committed: k.Committed.Lane(id).Given})
+		g.router.SendToShelf(&wire.Parcel{Parcel: parcel, Term: g.pipeline.Term, Committed: g.pipeline.Committed.Lane(id).Given})
 	}
 }
 
-func (k *Leader) tickLanes() {
-	for _, id := range k.Draft.BusyLanes() {
-		peer, l := k.router.View.Shelf(id.Peer), k.lane(id)
-		if k.Draft.FencedLost(id.Peer) {
-			k.abandonLane(id, peer)
-			continue
-		}
-		if peer != nil && peer.State == atlas.Retired {
-			k.closeLane(id, peer)
-			continue
-		}
-		if len(k.sendable(id)) > 0 && k.router.Now-l.sentAt > k.laneTimeout(id) {
-			k.router.RefreshLeader(id.Peer)
-			k.BackOffCouriers(k.router.Holder(id.Peer))
-			k.probe(id)
-		}
-		if len(k.Draft.Lane(id).Unconfirmed) > 0 && k.router.Now-l.takenAt > confirmTimeout {
-			k.router.RefreshLeader(id.Peer)
-			k.confirm(id, true)
-		}
+// tickLane probes a taker whose answer is overdue.
+func (g *giver) tickLane(id shelf.Lane) {
+	l := g.lane(id)
+	if len(g.sendable(id)) > 0 && g.env.Now-l.sentAt > g.laneTimeout(id) {
+		g.router.RefreshLeader(id.Peer)
+		g.courier.BackOffCouriers(g.router.Holder(id.Peer))
+		g.probe(id)
 	}
 }
 
-// closeLane goes by the numbers that a retired shelf left in the atlas.
-func (k *Leader) closeLane(id shelf.Lane, peer *atlas.Shelf) {
-	var taken uint64
-	for _, mark := range peer.Took {
-		if mark.Giver == k.ID() && mark.Express == id.Express {
-			taken = mark.Number
-		}
+// DrainMoves counts the objects given since the last call.
+func (g *giver) DrainMoves() (moves []atlas.Move) {
+	for _, to := range slices.Sorted(maps.Keys(g.moves)) {
+		moves = append(moves, atlas.Move{To: to, Objects: g.moves[to]})
 	}
-	if len(k.Draft.Lane(id).Outbox) > 0 {
-		k.retrieve(id, taken)
-	}
-	k.giveCommitted(id.Peer, ^uint64(0))
+	clear(g.moves)
+	return moves
 }

@@ -9,83 +9,68 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// Every shelf shuns a lost one in its own log, so that a later leader with an
-// older atlas does too. Parcels to it stay in the outbox, as evidence for its
-// heir, until the atlas says that the recovery is over. See package salvage.
+// Every shelf fences a lost one in its own log, so that the fence also binds a later
+// leader with an older atlas. Parcels to the lost shelf stay in the outbox, as evidence for
+// its successor, until the atlas says that the recovery is over. See package recovery.
 
-// fenceLost fences the shelves that the atlas has given up. The keeper is open, so
-// its log has every express give, and no later leader will have anything to ask them.
-func (k *Leader) fenceLost() {
-	view := k.router.View
-	if k.maintenance.fencedAt == view.Version {
+// fenceLost fences the shelves that the atlas calls lost. The leader is open, so its log
+// has every express give, and no later leader will have anything to ask them.
+func (h *handoff) fenceLost() {
+	view := h.env.View
+	if h.fencedAt == view.Version {
 		return
 	}
-	k.maintenance.fencedAt = view.Version
+	h.fencedAt = view.Version
 	for i := range view.Shelves {
-		if id := view.Shelves[i].ID; view.IsLost(id) && !k.Draft.FencedLost(id) {
-			k.Do(shelf.Change{Partner: &shelf.Partner{Shelf: id, Remove: true}})
-			k.Do(shelf.FenceLost(id))
-			k.giveCommitted(id, ^uint64(0))
+		if id := view.Shelves[i].ID; view.IsLost(id) && !h.pipeline.Draft.FencedLost(id) {
+			h.pipeline.Do(shelf.Change{Partner: &shelf.Partner{Shelf: id, Remove: true}})
+			h.pipeline.Do(shelf.FenceLost(id))
+			h.taker.giveCommitted(id, everyParcel)
 		}
 	}
 }
 
-// FenceBlocked reports whether the keeper awaits the word of a partner that is lost. It
+// FenceBlocked reports whether the leader waits for the answer of a partner that is lost. It
 // will never learn what went there by express, and perhaps onward. Any object on the
 // shelf or on its way here may be a stale copy, so the shelf has to be recovered too.
-func (k *Leader) FenceBlocked() bool {
-	return slices.ContainsFunc(k.fencing.partners, k.router.View.IsLost)
-}
+func (h *handoff) FenceBlocked() bool { return h.fencing.waitsFor(h.env.View.IsLost) }
 
-// fromLost reports whether mail comes from a lost shelf whose voters have not heard so.
-func (k *Leader) fromLost(m wire.ShelfMessage) bool {
+// fromLost reports whether a message comes from a lost shelf, whose voters have not heard that it is.
+func fromLost(draft *shelf.State, m wire.ShelfMessage) bool {
 	switch m := m.(type) {
 	case *wire.Parcel:
-		return k.Draft.FencedLost(m.Parcel.Giver)
+		return draft.FencedLost(m.Parcel.Giver)
 	case *wire.Taken:
-		return k.Draft.FencedLost(m.Taker)
+		return draft.FencedLost(m.Taker)
 	case *wire.DirectoryUpdated:
-		return k.Draft.FencedLost(m.From)
+		return draft.FencedLost(m.From)
 	}
 	return false
 }
 
-// abandonLane drops the parcels to a lost shelf once its heir has used them.
-func (k *Leader) abandonLane(id shelf.Lane, peer *atlas.Shelf) {
-	if t := k.Draft.Lane(id); len(t.Outbox) > 0 && peer != nil && peer.State == atlas.Lost && !peer.Recovering() {
-		k.Do(shelf.Change{Forget: &shelf.Through{Lane: id, Number: t.Given}})
+// abandonLane drops the parcels to a lost shelf once its successor has used them.
+func (h *handoff) abandonLane(id shelf.Lane, peer *atlas.Shelf) {
+	if lane := h.pipeline.Draft.Lane(id); len(lane.Outbox) > 0 && peer != nil && peer.State == atlas.Lost && !peer.Recovering() {
+		h.pipeline.Do(shelf.Change{Forget: &shelf.Through{Lane: id, Number: lane.Given}})
 	}
 }
 
-// underWay has the keys in parcels that may not have been taken. Their notes are
-// not filed yet: if this shelf were lost, a bucket would point to a live shelf that
-// never gets the object, and nothing would show that it is missing.
-func (k *Leader) underWay() map[object.Key]bool {
-	keys := map[object.Key]bool{}
-	for _, traffic := range k.Draft.Lanes {
-		for _, parcel := range traffic.Outbox {
-			for _, o := range parcel.Objects {
-				keys[o.Key] = true
-			}
-		}
-	}
-	return keys
-}
-
-// Revive puts a part of a recovery's verdict on the shelf.
-func (k *Leader) Revive(r *shelf.Revival) {
-	k.Do(shelf.Change{Revive: r})
-	keys, notes := make([]object.Key, len(r.Objects)), slices.Clone(r.Forwards)
+// Revive puts a part of a recovery's plan on the shelf.
+func (h *handoff) Revive(r *shelf.Revival) {
+	h.pipeline.Do(shelf.Change{Revive: r})
+	keys := make([]object.Key, len(r.Objects))
+	forwards := slices.Clone(r.Forwards)
 	for i, o := range r.Objects {
-		keys[i], notes = o.Key, append(notes, object.Arrow{Key: o.Key, Place: k.Draft.Forwards[o.Key]})
-		k.Touch(o.Key)
+		keys[i] = o.Key
+		forwards = append(forwards, object.Arrow{Key: o.Key, Place: h.pipeline.Draft.Forwards[o.Key]})
+		h.pipeline.Touch(o.Key)
 	}
-	k.OnCommit(Urgent, func() {
-		for _, a := range notes {
-			k.router.Point(a)
-			k.maintenance.addForward(a, 0)
+	h.pipeline.OnCommit(Urgent, func() {
+		for _, a := range forwards {
+			h.router.Point(a)
+			h.backlog.addForward(a, 0)
 		}
 	})
-	k.maintenance.bucketsAt = 0
-	k.Listener.Arrived(keys, nil)
+	h.backlog.checkBuckets()
+	h.hooks.Listener.Arrived(keys, nil)
 }

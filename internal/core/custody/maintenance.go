@@ -6,38 +6,57 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 const (
-	// directoryEvery is how often notes are passed to their buckets. A note waits at
+	// directoryEvery is how often forwards are passed to their buckets. A forward waits at
 	// least that long, since most are for visits and are obsolete by then.
 	directoryEvery = time.Second
-	directoryLimit = 4096 // notes in one message
+	directoryLimit = 4096 // forwards in one message
 	// sweepStep is how many objects one tick looks over.
 	sweepStep = 200
-	// retireBytes is how much a retiring shelf has on the way to its heir at once.
+	// retireBytes is how much a retiring shelf has on the way to its successor at once.
 	// More would overflow the link, which its heartbeats share.
 	retireBytes = 8 << 20
 )
 
-// maintenance is the state of the work that nobody waits for.
+// sender is what maintenance needs of the handoff.
+type sender interface {
+	CanGive(to object.ShelfID) bool
+	Transfer(key object.Key, to object.ShelfID, visit bool) shelf.Transfer
+	Give(to object.ShelfID, transfers ...shelf.Transfer)
+	give(change *shelf.Give)
+	dropIdlePartners()
+}
+
+// maintenance is the work that nobody waits for: placing buckets, emptying a shelf that
+// retires, passing forwards to their buckets, and sweeping up. It runs only while the leader is open.
+//
+// Invariants:
+//   - None of its state need outlive the term. A new leader finds all the work again in the shelf's state.
+//   - A forward is offered to its bucket until the draft no longer has it.
 type maintenance struct {
-	forwards  []forward // to be filed, oldest first
-	updatedAt time.Duration
-
-	unswept  shelf.Walk
-	sweptAt  time.Duration // when the last sweep began
-	hub      object.ProxyID
-	announce bool // this sweep tells the tree where the objects are
-
-	unretired []object.Key // what a retiring shelf has yet to give, and some that it no longer has
+	env      *env.Env
+	router   *locate.Router
+	pipeline *pipeline
+	hooks    *hooks
+	sender   sender
 
 	bucketsAt atlas.Version // the version under which every bucket was last in its place
-	fencedAt  atlas.Version // and under which every lost shelf was shunned
-	moves     map[object.ShelfID]int
+	unretired []object.Key  // what a retiring shelf has yet to give, and some that it no longer has
+
+	forwards  []forward     // that their buckets have not confirmed, oldest first
+	updatedAt time.Duration // when they were last sent
+
+	unswept  shelf.Walk
+	sweptAt  time.Duration  // when the last sweep began
+	hub      object.ProxyID // the region's, at that time
+	announce bool           // this sweep tells the tree where the objects are
 }
 
 type forward struct {
@@ -45,222 +64,213 @@ type forward struct {
 	at    time.Duration
 }
 
-func (c *maintenance) start(k *Leader) {
-	for _, a := range shelf.Arrows(k.Committed.Forwards) {
-		c.addForward(a, 0)
+func newMaintenance(e *env.Env, router *locate.Router, p *pipeline, hooks *hooks, sender sender) maintenance {
+	m := maintenance{env: e, router: router, pipeline: p, hooks: hooks, sender: sender, sweptAt: e.Now, hub: router.Tree.Hub(e.Region)}
+	for _, a := range shelf.Arrows(p.Committed.Forwards) {
+		m.addForward(a, 0)
 	}
-	c.sweptAt, c.hub, c.moves = k.router.Now, k.router.Tree.Hub(k.router.Region), map[object.ShelfID]int{}
+	return m
 }
 
-func (c *maintenance) addForward(a object.Arrow, at time.Duration) {
-	c.forwards = append(c.forwards, forward{a, at})
+func (m *maintenance) addForward(a object.Arrow, at time.Duration) {
+	m.forwards = append(m.forwards, forward{a, at})
 }
 
-func (c *maintenance) moved(to object.ShelfID, objects int) { c.moves[to] += objects }
+func (m *maintenance) checkBuckets() { m.bucketsAt = 0 }
 
-// DrainMoves counts the objects given since the last call.
-func (k *Leader) DrainMoves() (moves []atlas.Move) {
-	for _, to := range slices.Sorted(maps.Keys(k.maintenance.moves)) {
-		moves = append(moves, atlas.Move{To: to, Objects: k.maintenance.moves[to]})
+// tick does a step of every job. Wall is the time by which receipts expire, if that is known.
+func (m *maintenance) tick(wall object.Millis, known bool) {
+	m.createBuckets()
+	m.retire()
+	m.placeBuckets()
+	m.sender.dropIdlePartners()
+	m.updateDirectories()
+	if known {
+		m.sweep(wall)
 	}
-	clear(k.maintenance.moves)
-	return moves
-}
-
-func (k *Leader) tickMaintenance() {
-	k.createBuckets()
-	k.retire()
-	k.placeBuckets()
-	k.dropPartners()
-	k.updateDirectories()
-	k.sweep()
 }
 
 // createBuckets creates the buckets that the atlas asks of this shelf.
-func (k *Leader) createBuckets() {
-	found := func(founder object.ShelfID, region string) {
-		if founder == k.ID() && !slices.Contains(k.Draft.CreatedBuckets, region) {
-			k.Do(shelf.Change{CreateBuckets: &region})
-			k.maintenance.bucketsAt = 0
-			k.Listener.Arrived(nil, nil)
+func (m *maintenance) createBuckets() {
+	create := func(creator object.ShelfID, region string) {
+		if creator == m.pipeline.ID() && !slices.Contains(m.pipeline.Draft.CreatedBuckets, region) {
+			m.pipeline.Do(shelf.Change{CreateBuckets: &region})
+			m.checkBuckets()
+			m.hooks.Listener.Arrived(nil, nil)
 		}
 	}
-	found(k.router.View.BucketCreator, "")
-	for i := range k.router.View.Regions {
-		found(k.router.View.Regions[i].BucketCreator, k.router.View.Regions[i].Name)
+	create(m.env.View.BucketCreator, "")
+	for i := range m.env.View.Regions {
+		create(m.env.View.Regions[i].BucketCreator, m.env.View.Regions[i].Name)
 	}
 }
 
 // placeBuckets gives away the buckets that belong elsewhere.
-func (k *Leader) placeBuckets() {
-	view, misplaced := k.router.View, map[object.ShelfID][]object.BucketID{}
-	if k.maintenance.bucketsAt == view.Version {
+func (m *maintenance) placeBuckets() {
+	view, misplaced := m.env.View, map[object.ShelfID][]object.BucketID{}
+	if m.bucketsAt == view.Version {
 		return
 	}
-	k.maintenance.bucketsAt = view.Version
-	for _, id := range k.Draft.BucketIDs() {
+	m.bucketsAt = view.Version
+	for _, id := range m.pipeline.Draft.BucketIDs() {
 		switch to := view.BucketShelf(id); {
-		case to == k.ID():
-		case k.Draft.Buckets[id].Atlas <= view.Version && k.CanGive(to):
+		case to == m.pipeline.ID():
+		case m.pipeline.Draft.Buckets[id].Atlas <= view.Version && m.sender.CanGive(to):
 			misplaced[to] = append(misplaced[to], id)
 		default:
-			k.maintenance.bucketsAt = 0
+			m.checkBuckets()
 		}
 	}
 	for _, to := range slices.Sorted(maps.Keys(misplaced)) {
-		k.give(&shelf.Give{Lane: shelf.Lane{Peer: to}, Buckets: misplaced[to], Atlas: view.Version})
+		m.sender.give(&shelf.Give{Lane: shelf.Lane{Peer: to}, Buckets: misplaced[to], Atlas: view.Version})
 	}
 }
 
-// Unsettled reports whether the shelf cannot serve, or has buckets to hand on.
-func (k *Leader) Unsettled() bool {
-	return !k.Open() || k.maintenance.bucketsAt != k.router.View.Version || slices.ContainsFunc(k.Draft.BusyLanes(), func(id shelf.Lane) bool {
-		return slices.ContainsFunc(k.Draft.Lane(id).Outbox, func(p *shelf.Parcel) bool { return len(p.Buckets) > 0 })
+// bucketsPlaced reports whether every bucket that belongs elsewhere has been given and taken.
+func (m *maintenance) bucketsPlaced() bool {
+	draft := m.pipeline.Draft
+	return m.bucketsAt == m.env.View.Version && !slices.ContainsFunc(draft.BusyLanes(), func(id shelf.Lane) bool {
+		return slices.ContainsFunc(draft.Lane(id).Outbox, func(p *shelf.Parcel) bool { return len(p.Buckets) > 0 })
 	})
 }
 
 // retire seals a shelf that the atlas is retiring, and gives all its objects to
-// one heir, so that those which are used together stay together.
-func (k *Leader) retire() {
-	self := k.router.View.Shelf(k.ID())
-	// Were a sealed shelf to decline a parcel with an object that has passed on, there would be two.
-	if self.State != atlas.Retiring || len(k.Draft.Passed) > 0 {
+// one successor, so that those which are used together stay together.
+func (m *maintenance) retire() {
+	self := m.env.View.Shelf(m.pipeline.ID())
+	// A sealed shelf declines parcels, and their givers take them back. If one had an object
+	// that has already passed on from here, there would then be two of it.
+	if self.State != atlas.Retiring || len(m.pipeline.Draft.Passed) > 0 {
 		return
 	}
-	if !k.Draft.Sealed {
-		k.Do(shelf.Change{Seal: true})
+	if !m.pipeline.Draft.Sealed {
+		m.pipeline.Do(shelf.Change{Seal: true})
 	}
-	if len(k.Draft.Objects) == 0 || !k.CanGive(self.Successor) {
+	if len(m.pipeline.Draft.Objects) == 0 || !m.sender.CanGive(self.Successor) {
 		return
 	}
-	c := &k.maintenance
-	if len(c.unretired) == 0 {
-		c.unretired = k.Draft.Keys()
+	if len(m.unretired) == 0 {
+		m.unretired = m.pipeline.Draft.Keys()
 	}
 	var transfers []shelf.Transfer
-	for bytes := k.outboxBytes(self.Successor); bytes < retireBytes && len(c.unretired) > 0; c.unretired = c.unretired[1:] {
-		if o := k.Draft.Objects[c.unretired[0]]; o != nil {
-			transfers = append(transfers, k.Transfer(o.Key, self.Successor, false))
+	for bytes := m.outboxBytes(self.Successor); bytes < retireBytes && len(m.unretired) > 0; m.unretired = m.unretired[1:] {
+		if o := m.pipeline.Draft.Objects[m.unretired[0]]; o != nil {
+			transfers = append(transfers, m.sender.Transfer(o.Key, self.Successor, false))
 			bytes += o.Size()
 		}
 	}
-	k.Give(self.Successor, transfers...)
+	m.sender.Give(self.Successor, transfers...)
 }
 
-func (k *Leader) outboxBytes(to object.ShelfID) (bytes int) {
+func (m *maintenance) outboxBytes(to object.ShelfID) (bytes int) {
 	for _, lane := range []shelf.Lane{{Peer: to}, {Peer: to, Express: true}} {
-		for _, parcel := range k.Draft.Lane(lane).Outbox {
+		for _, parcel := range m.pipeline.Draft.Lane(lane).Outbox {
 			bytes += parcel.Size()
 		}
 	}
 	return bytes
 }
 
-// Transfer describes an object's move to a shelf. A visitor remains one until it is
-// back in its own region; with lend, an object that leaves its region becomes one.
-func (k *Leader) Transfer(key object.Key, to object.ShelfID, lend bool) shelf.Transfer {
-	home := k.Draft.Objects[key].Home
-	if home == 0 && lend {
-		home = k.ID()
-	}
-	if home == to || k.router.View.SameRegion(home, to) {
-		home = 0
-	}
-	return shelf.Transfer{Key: key, Home: home}
-}
-
-// Emptied returns the last numbers that the shelf took, once it is sealed and has
-// nothing left.
-func (k *Leader) Emptied() (took []atlas.LaneMark, emptied bool) {
-	state := k.Committed
-	if !state.Sealed || !state.Empty() || k.Unsettled() || len(k.Draft.CreatedBuckets) != len(state.CreatedBuckets) {
-		return nil, false
-	}
-	for _, id := range state.LaneIDs() {
-		if taken := state.Lane(id).Taken; taken > 0 {
-			took = append(took, atlas.LaneMark{Giver: id.Peer, Express: id.Express, Number: taken})
-		}
-	}
-	return took, true
-}
-
-// updateDirectories passes notes to their buckets, again and again until they are trimmed.
-func (k *Leader) updateDirectories() {
-	c, now := &k.maintenance, k.router.Now
-	if now-c.updatedAt < directoryEvery {
+// updateDirectories passes forwards to their buckets, again and again until they are dropped.
+func (m *maintenance) updateDirectories() {
+	now := m.env.Now
+	if now-m.updatedAt < directoryEvery {
 		return
 	}
-	c.updatedAt = now
-	notes, files := c.forwards, map[object.ShelfID][]object.Arrow{}
-	c.forwards = nil
-	underWay := k.underWay()
-	for _, n := range notes {
-		if k.Draft.Forwards[n.arrow.Key] != n.arrow.Place {
+	m.updatedAt = now
+	forwards := m.forwards
+	m.forwards = nil
+	updates := map[object.ShelfID][]object.Arrow{}
+	underWay := m.underWay()
+	for _, f := range forwards {
+		if m.pipeline.Draft.Forwards[f.arrow.Key] != f.arrow.Place {
 			continue
 		}
-		if to := k.router.View.BucketShelf(n.arrow.Key.Bucket()); to != 0 && now-n.at >= directoryEvery && len(files[to]) < directoryLimit && !underWay[n.arrow.Key] {
-			if files[to] = append(files[to], n.arrow); now-n.at > 3*directoryEvery {
-				k.router.RefreshLeader(to)
+		m.forwards = append(m.forwards, f)
+		to := m.env.View.BucketShelf(f.arrow.Key.Bucket())
+		if to != 0 && now-f.at >= directoryEvery && len(updates[to]) < directoryLimit && !underWay[f.arrow.Key] {
+			updates[to] = append(updates[to], f.arrow)
+			if now-f.at > 3*directoryEvery {
+				m.router.RefreshLeader(to)
 			}
 		}
-		c.forwards = append(c.forwards, n)
 	}
-	for _, to := range slices.Sorted(maps.Keys(files)) {
-		k.router.SendToShelf(&wire.UpdateDirectory{From: k.ID(), To: to, Arrows: files[to]})
+	for _, to := range slices.Sorted(maps.Keys(updates)) {
+		m.router.SendToShelf(&wire.UpdateDirectory{From: m.pipeline.ID(), To: to, Arrows: updates[to]})
 	}
 }
 
-func (k *Leader) onUpdateDirectory(m *wire.UpdateDirectory) {
+// underWay has the keys in parcels that may not have been taken. Their buckets must not
+// hear of them yet: if this shelf were lost, a bucket would point to a live shelf that
+// never gets the object, and nothing would show that it is missing.
+func (m *maintenance) underWay() map[object.Key]bool {
+	keys := map[object.Key]bool{}
+	for _, lane := range m.pipeline.Draft.Lanes {
+		for _, parcel := range lane.Outbox {
+			for _, o := range parcel.Objects {
+				keys[o.Key] = true
+			}
+		}
+	}
+	return keys
+}
+
+func (m *maintenance) onDirectoryUpdated(updated *wire.DirectoryUpdated) {
+	m.pipeline.applyLazy(shelf.Change{DropForwards: updated.Arrows})
+}
+
+func (m *maintenance) onUpdateDirectory(update *wire.UpdateDirectory) {
 	var ours []object.Arrow
-	for _, a := range m.Arrows {
-		if k.Draft.Buckets[a.Key.Bucket()] != nil {
+	for _, a := range update.Arrows {
+		if m.pipeline.Draft.Buckets[a.Key.Bucket()] != nil {
 			ours = append(ours, a)
 		}
 	}
 	if ours != nil {
-		k.applyLazy(shelf.Change{UpdateDirectory: ours})
-		k.OnCommit(Lazy, func() { k.router.SendToShelf(&wire.DirectoryUpdated{From: k.ID(), To: m.From, Arrows: ours}) })
+		m.pipeline.applyLazy(shelf.Change{UpdateDirectory: ours})
+		m.pipeline.OnCommit(Lazy, func() {
+			m.router.SendToShelf(&wire.DirectoryUpdated{From: m.pipeline.ID(), To: update.From, Arrows: ours})
+		})
 	}
 }
 
 // sweep goes over the objects a few at a time. It expires receipts, returns stubs
 // to their buckets and, after the region's hub has changed, rebuilds the arrows.
-func (k *Leader) sweep() {
-	c, keep := &k.maintenance, k.router.View.Settings.Receipts
-	wall, known := k.Wall()
-	if !known {
-		return
-	}
+func (m *maintenance) sweep(wall object.Millis) {
+	keep := m.env.View.Settings.Receipts
 	horizon := wall - object.Millis(keep.Milliseconds())
-	if hub := k.router.Tree.Hub(k.router.Region); hub != c.hub || c.unswept.Done() && k.router.Now-c.sweptAt > keep/10 {
-		c.unswept, c.sweptAt, c.announce, c.hub = k.Draft.Walk(), k.router.Now, hub != c.hub, hub
-		if k.Committed.Archive.Expires(horizon) {
-			k.applyLazy(shelf.Change{Expire: &shelf.Expire{Horizon: horizon, Past: k.router.Past()}})
+	if hub := m.router.Tree.Hub(m.env.Region); hub != m.hub || m.unswept.Done() && m.env.Now-m.sweptAt > keep/10 {
+		m.unswept = m.pipeline.Draft.Walk()
+		m.sweptAt = m.env.Now
+		m.announce = hub != m.hub
+		m.hub = hub
+		if m.pipeline.Committed.Archive.Expires(horizon) {
+			m.pipeline.applyLazy(shelf.Change{Expire: &shelf.Expire{Horizon: horizon, Past: m.env.Past()}})
 		}
 	}
-	for step := 0; step < sweepStep && !c.unswept.Done(); step++ {
-		key := c.unswept.Next()
-		if k.Committed.Objects[key] != nil && k.Draft.Objects[key] != nil && k.dirty[key] == nil {
-			k.tend(k.Draft.Objects[key], horizon)
+	for step := 0; step < sweepStep && !m.unswept.Done(); step++ {
+		key := m.unswept.Next()
+		if m.pipeline.Committed.Objects[key] != nil && m.pipeline.Draft.Objects[key] != nil && !m.pipeline.isDirty(key) {
+			m.sweepObject(m.pipeline.Draft.Objects[key], horizon)
 		}
 	}
 }
 
-func (k *Leader) tend(o *object.Object, horizon object.Millis) {
-	bucket := k.router.View.BucketShelf(o.Key.Bucket())
-	if k.maintenance.announce && o.Home == 0 {
-		k.router.Reverse(bucket, object.Arrow{Key: o.Key, Place: object.Place{Shelf: k.ID(), Moves: o.Moves}})
+func (m *maintenance) sweepObject(o *object.Object, horizon object.Millis) {
+	bucket := m.env.View.BucketShelf(o.Key.Bucket())
+	if m.announce && o.Home == 0 {
+		m.router.Reverse(bucket, object.Arrow{Key: o.Key, Place: object.Place{Shelf: m.pipeline.ID(), Moves: o.Moves}})
 	}
 	switch {
 	case shelf.Expires(o, horizon):
-		k.Do(shelf.Change{Expire: &shelf.Expire{Key: o.Key, Horizon: horizon, Past: k.router.Past()}})
-		k.Touch(o.Key)
-	case o.Exists() || len(o.Receipts)+len(o.Spills) > 0 || k.Listener.Needs(o.Key):
-	case k.Draft.Buckets[o.Key.Bucket()] != nil:
-		k.Do(shelf.Change{Reclaim: o.Key})
-		k.Touch(o.Key)
-		k.Listener.Left(o.Key)
-	case k.CanGive(bucket):
-		k.Give(bucket, shelf.Transfer{Key: o.Key})
+		m.pipeline.Do(shelf.Change{Expire: &shelf.Expire{Key: o.Key, Horizon: horizon, Past: m.env.Past()}})
+		m.pipeline.Touch(o.Key)
+	case o.Exists() || len(o.Receipts)+len(o.Spills) > 0 || m.hooks.Listener.Needs(o.Key):
+	case m.pipeline.Draft.Buckets[o.Key.Bucket()] != nil:
+		m.pipeline.Do(shelf.Change{Reclaim: o.Key})
+		m.pipeline.Touch(o.Key)
+		m.hooks.Listener.Left(o.Key)
+	case m.sender.CanGive(bucket):
+		m.sender.Give(bucket, shelf.Transfer{Key: o.Key})
 	}
 }

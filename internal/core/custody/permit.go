@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
@@ -20,7 +21,7 @@ import (
 //  3. A quorum answered the atlas's leader, which says so.
 //
 // A recovery ends all three: it freezes one of the shelf's voters, every other shelf
-// commits that it shuns it, and the atlas calls it lost. It then waits PermitTime out.
+// commits that it has fenced it, and the atlas calls it lost. It then waits PermitTime out.
 // Time is only ever passed on and never renewed, so shelves that are cut off together
 // cannot keep each other going.
 
@@ -30,7 +31,7 @@ const PermitTime = 10 * time.Second
 const (
 	// renewBelow is how little time must be left before a holder asks for more.
 	renewBelow = PermitTime * 3 / 4
-	// A holder asks every renewEvery, and every pleadEvery once it cannot serve.
+	// A holder asks every renewEvery, and every retryEvery once it cannot serve.
 	renewEvery = 500 * time.Millisecond
 	retryEvery = 100 * time.Millisecond
 )
@@ -39,6 +40,7 @@ const (
 // to no term.
 type Permit struct {
 	shelf  object.ShelfID
+	env    *env.Env
 	router *locate.Router
 	group  *replica.Group
 	run    uint64
@@ -49,17 +51,18 @@ type Permit struct {
 }
 
 // NewPermit returns one that has run out. Run must differ on every start of the proxy.
-func NewPermit(id object.ShelfID, router *locate.Router, group *replica.Group, run uint64) *Permit {
-	return &Permit{shelf: id, router: router, group: group, run: run}
+func NewPermit(id object.ShelfID, e *env.Env, router *locate.Router, group *replica.Group, run uint64) *Permit {
+	return &Permit{shelf: id, env: e, router: router, group: group, run: run}
 }
 
 // Valid reports whether the shelf may be served now.
-func (p *Permit) Valid() bool { return p.router.Now < p.until }
+func (p *Permit) Valid() bool { return p.env.Now < p.until }
 
 // Renew is for a leader to call on every tick, and as often as it likes while it is not Valid.
 func (p *Permit) Renew() {
 	p.until = max(p.until, p.earned())
-	now, gap := p.router.Now, renewEvery
+	now := p.env.Now
+	gap := renewEvery
 	if !p.Valid() {
 		gap = retryEvery
 	}
@@ -68,24 +71,25 @@ func (p *Permit) Renew() {
 	}
 	p.askedAt = now
 	p.asks++
-	// The first two answer before a new leader has committed anything. The others are
-	// for when the whole neighbourhood has lost voters.
+	// This proxy and a neighbour are asked because they answer before a new leader has committed
+	// anything. The atlas and a proxy anywhere are for when all nearby shelves have lost voters.
 	request := &wire.PermitRequest{Shelf: p.shelf, Run: p.run, Stamp: now}
-	view, turn := p.router.View, p.asks+int(p.shelf)
-	p.router.Send(p.router.Self, request)
-	if neighbours := view.ProxiesIn(p.router.Region); len(neighbours) > 0 {
-		p.router.Send(neighbours[turn%len(neighbours)], request)
+	view := p.env.View
+	turn := p.asks + int(p.shelf)
+	p.env.Send(p.env.Self, request)
+	if neighbours := view.ProxiesIn(p.env.Region); len(neighbours) > 0 {
+		p.env.Send(neighbours[turn%len(neighbours)], request)
 	}
-	p.router.Send(p.router.Holder(0), request)
+	p.env.Send(p.router.Holder(0), request)
 	const stride = 7919 // a prime, so that all proxies get their turn, and neighbours not in a row
-	p.router.Send(view.Proxies[turn*stride%len(view.Proxies)].ID, request)
+	p.env.Send(view.Proxies[turn*stride%len(view.Proxies)].ID, request)
 }
 
-// earned is until when the shelf may serve on the word of its own voters. A proxy that has been
+// earned is until when the shelf may serve because its own voters answered. A proxy that has been
 // removed cannot be the voter that a recovery freezes, since nobody listens to it.
 func (p *Permit) earned() time.Duration {
 	heard := p.group.HeardAll(func(id object.ProxyID) bool {
-		voter := p.router.View.Proxy(id)
+		voter := p.env.View.Proxy(id)
 		return voter != nil && voter.State == atlas.Removed
 	})
 	return expiry(heard)
@@ -106,9 +110,9 @@ func (p *Permit) Hear(m *wire.Permit) {
 }
 
 // Grant is until when this shelf, whose committed state is given, lets another serve.
-// One that is not open may end without being asked by a recovery, so it grants nothing.
+// A shelf that is not open grants nothing, since it may be gone before a recovery can ask it to stop.
 func (p *Permit) Grant(to object.ShelfID, committed *shelf.State) time.Duration {
-	if !p.router.View.IsOpen(p.shelf) || committed.Sealed || committed.FencedLost(to) {
+	if !p.env.View.IsOpen(p.shelf) || committed.Sealed || committed.FencedLost(to) {
 		return 0
 	}
 	return p.earned()

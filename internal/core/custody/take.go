@@ -18,102 +18,144 @@ const confirmTimeout = 2 * time.Second
 // Parcels overtake each other when one goes by courier and another does not.
 const earlyLimit = 64
 
-func (k *Leader) onParcel(m *wire.Parcel) {
+// taker is the receiving end of the shelf's lanes.
+//
+// Invariants:
+//   - A lane's parcels are taken in the order of their numbers, each once.
+//   - A giver is told only of takes that have committed.
+//   - No express parcel is taken from a term behind its lane's fence.
+type taker struct {
+	neighbours
+	lanes map[shelf.Lane]*inbound
+}
+
+// inbound is what a taker knows of a lane beyond the shelf's state.
+type inbound struct {
+	gap        bool           // a parcel has come out of turn since the last that was taken
+	early      []*wire.Parcel // ordinary parcels that have overtaken the next, in order
+	confirming bool           // a Taken is waiting for the next entry
+	takenAt    time.Duration  // when one was last asked for
+}
+
+func newTaker(n neighbours) taker { return taker{neighbours: n, lanes: map[shelf.Lane]*inbound{}} }
+
+func (t *taker) lane(id shelf.Lane) *inbound {
+	l := t.lanes[id]
+	if l == nil {
+		l = &inbound{}
+		t.lanes[id] = l
+	}
+	return l
+}
+
+func (t *taker) onParcel(m *wire.Parcel) {
 	id := shelf.Lane{Peer: m.Parcel.Giver, Express: m.Parcel.Express}
-	l := k.lane(id)
-	if !id.Express && m.Parcel.Number > k.Draft.Lane(id).Taken+1 && len(l.early) < earlyLimit {
+	l := t.lane(id)
+	if !id.Express && m.Parcel.Number > t.pipeline.Draft.Lane(id).Taken+1 && len(l.early) < earlyLimit {
 		if at, kept := slices.BinarySearchFunc(l.early, m, byNumber); !kept {
 			l.early = slices.Insert(l.early, at, m)
 		}
 	}
-	k.consider(id, m)
-	for len(l.early) > 0 && l.early[0].Parcel.Number <= k.Draft.Lane(id).Taken+1 {
+	t.consider(id, m)
+	for len(l.early) > 0 && l.early[0].Parcel.Number <= t.pipeline.Draft.Lane(id).Taken+1 {
 		next := l.early[0]
 		l.early = slices.Delete(l.early, 0, 1)
-		k.consider(id, next)
+		t.consider(id, next)
 	}
 }
 
 func byNumber(a, b *wire.Parcel) int { return cmp.Compare(a.Parcel.Number, b.Parcel.Number) }
 
 // consider takes a parcel if it is the next of its lane, and answers its giver.
-func (k *Leader) consider(id shelf.Lane, m *wire.Parcel) {
+func (t *taker) consider(id shelf.Lane, m *wire.Parcel) {
 	parcel := m.Parcel
-	traffic := k.Draft.Lane(id)
-	if parcel.Number == traffic.Taken+1 && slices.ContainsFunc(parcel.Objects, k.outdates) {
+	state := t.pipeline.Draft.Lane(id)
+	if parcel.Number == state.Taken+1 && slices.ContainsFunc(parcel.Objects, t.outdates) {
 		return
 	}
 	if parcel.Express {
-		if m.Term < traffic.Fence {
+		if m.Term < state.Fence {
 			return
 		}
-		k.giveCommitted(parcel.Giver, m.Committed)
+		t.giveCommitted(parcel.Giver, m.Committed)
 	}
-	if parcel.Number > traffic.Taken {
-		k.lane(id).gap = parcel.Number > traffic.Taken+1
+	if parcel.Number > state.Taken {
+		t.lane(id).gap = parcel.Number > state.Taken+1
 	}
-	if !k.Draft.Sealed && parcel.Number == traffic.Taken+1 {
-		k.take(m)
+	if !t.pipeline.Draft.Sealed && parcel.Number == state.Taken+1 {
+		t.take(m)
 	}
-	k.confirm(id, false)
+	t.confirm(id, false)
 }
 
 // outdates reports whether an object that is offered is a later state of one in
 // the draft. Then a later leader has given it away, and this one can commit nothing.
-func (k *Leader) outdates(o *object.Object) bool {
-	held := k.Draft.Objects[o.Key]
+func (t *taker) outdates(o *object.Object) bool {
+	held := t.pipeline.Draft.Objects[o.Key]
 	return held != nil && held.Moves < o.Moves
 }
 
-func (k *Leader) take(m *wire.Parcel) {
-	k.applyLazy(shelf.Change{Take: m.Parcel})
+func (t *taker) take(m *wire.Parcel) {
+	t.pipeline.applyLazy(shelf.Change{Take: m.Parcel})
 	if len(m.Parcel.Buckets) > 0 {
-		k.maintenance.bucketsAt = 0
+		t.backlog.checkBuckets()
 	}
 	var keys []object.Key
 	for _, o := range m.Parcel.Objects {
-		if held := k.Draft.Objects[o.Key]; held != nil && held.Moves == o.Moves {
-			k.Touch(o.Key)
-			// One that is back before its give is known to have committed is still in its
-			// knot, which an express give would never let it leave.
-			if keys = append(keys, o.Key); !m.Parcel.Express && k.depSets[o.Key] == nil {
-				k.untouched[o.Key] = true
+		if held := t.pipeline.Draft.Objects[o.Key]; held != nil && held.Moves == o.Moves {
+			t.pipeline.Touch(o.Key)
+			keys = append(keys, o.Key)
+			// An object that is back before its give is known to have committed is still in a
+			// dependency set. If it left by express, no commit would ever remove it from there.
+			if !m.Parcel.Express && !t.courier.inDepSet(o.Key) {
+				t.pipeline.markUntouched(o.Key)
 			}
 		}
 	}
-	k.OnCommit(Soon, func() {
+	t.pipeline.OnCommit(Soon, func() {
 		for _, o := range m.Parcel.Objects {
 			if o.Home == 0 {
-				k.router.Point(object.Arrow{Key: o.Key, Place: object.Place{Shelf: k.ID(), Moves: o.Moves}})
+				t.router.Point(object.Arrow{Key: o.Key, Place: object.Place{Shelf: t.pipeline.ID(), Moves: o.Moves}})
 			}
 		}
 	})
-	k.Listener.Arrived(keys, m.Usage)
+	t.hooks.Listener.Arrived(keys, m.Usage)
 }
 
 // confirm tells a giver how far its lane has been taken, once that is committed.
-func (k *Leader) confirm(id shelf.Lane, unsettled bool) {
-	l := k.lane(id)
-	if l.takenAt = k.router.Now; l.confirming {
+// With unconfirmed, it also asks which of its express gives have committed.
+func (t *taker) confirm(id shelf.Lane, unconfirmed bool) {
+	l := t.lane(id)
+	l.takenAt = t.env.Now
+	if l.confirming {
 		return
 	}
 	l.confirming = true
-	k.OnCommit(Soon, func() {
+	t.pipeline.OnCommit(Soon, func() {
 		l.confirming = false
-		taken := k.Committed.Lane(id).Taken
-		k.router.SendToShelf(&wire.Taken{
-			Giver: id.Peer, Taker: k.ID(), Express: id.Express,
-			Number: taken, Final: k.Committed.Sealed, Gap: l.gap, Unconfirmed: unsettled,
+		taken := t.pipeline.Committed.Lane(id).Taken
+		t.router.SendToShelf(&wire.Taken{
+			Giver: id.Peer, Taker: t.pipeline.ID(), Express: id.Express,
+			Number: taken, Final: t.pipeline.Committed.Sealed, Gap: l.gap, Unconfirmed: unconfirmed,
 		})
-		if k.Draft.Lane(id).Taken > taken {
-			k.confirm(id, false)
+		if t.pipeline.Draft.Lane(id).Taken > taken {
+			t.confirm(id, false)
 		}
 	})
 }
 
-func (k *Leader) giveCommitted(giver object.ShelfID, number uint64) {
+// giveCommitted forgets a giver's express parcels up to a number, since its log now has them.
+func (t *taker) giveCommitted(giver object.ShelfID, number uint64) {
 	id := shelf.Lane{Peer: giver, Express: true}
-	if unsettled := k.Draft.Lane(id).Unconfirmed; len(unsettled) > 0 && unsettled[0].Number <= number {
-		k.applyLazy(shelf.Change{GiveCommitted: &shelf.Through{Lane: id, Number: number}})
+	if unconfirmed := t.pipeline.Draft.Lane(id).Unconfirmed; len(unconfirmed) > 0 && unconfirmed[0].Number <= number {
+		t.pipeline.applyLazy(shelf.Change{GiveCommitted: &shelf.Through{Lane: id, Number: number}})
+	}
+}
+
+// tickLane asks a giver that has gone quiet about its express gives.
+func (t *taker) tickLane(id shelf.Lane) {
+	if len(t.pipeline.Draft.Lane(id).Unconfirmed) > 0 && t.env.Now-t.lane(id).takenAt > confirmTimeout {
+		t.router.RefreshLeader(id.Peer)
+		t.confirm(id, true)
 	}
 }

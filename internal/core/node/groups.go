@@ -49,7 +49,7 @@ func (n *Node) add(id object.ShelfID, start func(replica.Machine) (*replica.Grou
 	}
 	s := &shelfReplica{node: n, id: id, state: shelf.New(id)}
 	if s.group, err = start(s); err == nil {
-		s.permit = custody.NewPermit(id, n.router, s.group, n.host.Rand.Uint64())
+		s.permit = custody.NewPermit(id, n.router.Env, n.router, s.group, n.host.Rand.Uint64())
 		n.shelves = append(n.shelves, s)
 		slices.SortFunc(n.shelves, func(a, b *shelfReplica) int { return cmp.Compare(a.id, b.id) })
 	}
