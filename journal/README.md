@@ -1,7 +1,8 @@
 # The journal
 
 Each file is one decision: the problem and how we knew, the options with their numbers, the wrong guesses, and the choice. Read
-[the architecture](../docs/architecture.md) first, for the words.
+[the architecture](../docs/architecture.md) first. The files keep the words and the paths of their day:
+[words.md](words.md) translates them.
 
 A file tells what was known when it was written, and points forward where later work overturned it. Figures that name a folder of
 [reports/](../reports) can be checked there. Most others are from trials whose output was not kept, so quote
