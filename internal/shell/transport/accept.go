@@ -16,130 +16,146 @@ import (
 // run of the same peer is taken for a crossed attempt, not for a replacement.
 const crossingWindow = 2 * time.Second
 
-func (l *Links) listen() {
+// acceptor serves the peer port. A connection counts against the limiter until it proves
+// to be a member's, and until then it can only ask to join. Its methods block, and take
+// the mutex as they need it.
+type acceptor struct {
+	*base
+	table       *peerTable
+	handshaker  *handshaker
+	fetcher     *atlasFetcher
+	install     func(*session, *peer) // called with the mutex held
+	receiveBulk func(*session, *peer)
+	listener    net.Listener
+	admit       pki.Admit
+	wall        func() object.Millis
+	limiter     handshakeLimiter
+}
+
+func (ac *acceptor) listen() {
 	for {
-		tcp, err := l.config.Listener.Accept()
+		tcp, err := ac.listener.Accept()
 		if err == nil {
-			leave := l.lobby.enter(tcp)
-			l.tasks.Go(func() { l.accept(tcp, leave) })
+			leave := ac.limiter.enter(tcp)
+			ac.tasks.Go(func() { ac.accept(tcp, leave) })
 			continue
 		}
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		l.config.Log.Warn("accepting a peer's connection", "error", err)
-		if !l.sleep(eagerPause) {
+		ac.log.Warn("accepting a peer's connection", "error", err)
+		if !ac.sleep(eagerPause) {
 			return
 		}
 	}
 }
 
-func (l *Links) accept(tcp net.Conn, leaveLobby func()) {
-	defer leaveLobby()
-	s, err := l.secure(tcp, tls.Server)
+func (ac *acceptor) accept(tcp net.Conn, leaveLimiter func()) {
+	defer leaveLimiter()
+	s, err := ac.handshaker.secure(tcp, tls.Server)
 	if err != nil {
-		l.refused.Add(1)
+		ac.refused.Add(1)
 		return
 	}
 	if s.ConnectionState().NegotiatedProtocol == pki.JoinProtocol {
-		l.serveJoin(s)
-	} else if p := l.identify(s); p != nil {
-		leaveLobby()
-		if l.serve(s, p) {
+		ac.serveJoin(s)
+	} else if p := ac.identify(s); p != nil {
+		leaveLimiter()
+		if ac.serve(s, p) {
 			return
 		}
 	}
 	s.end()
 }
 
-func (l *Links) serveJoin(s *session) {
+func (ac *acceptor) serveJoin(s *session) {
 	err := errors.New("this proxy admits nobody")
-	if a, _ := l.currentAtlas(); l.config.Admit != nil {
-		err = pki.ServeJoin(l.ctx, s.Conn, a, l.config.Wall(), l.config.Admit)
+	if a, _ := ac.table.currentAtlas(); ac.admit != nil {
+		err = pki.ServeJoin(ac.ctx, s.Conn, a, ac.wall(), ac.admit)
 	}
 	if err != nil {
-		l.refused.Add(1)
-		l.config.Log.Warn("a proxy could not join", "from", s.RemoteAddr(), "reason", err)
+		ac.refused.Add(1)
+		ac.log.Warn("a proxy could not join", "from", s.RemoteAddr(), "reason", err)
 	}
 }
 
 // identify hears a member's hello. Anybody else is told why not, if they have a
 // right to know, and the result is nil.
-func (l *Links) identify(s *session) *peer {
-	a, _ := l.currentAtlas()
-	id, standing := l.config.Identity.Recognize(a, s.ConnectionState())
+func (ac *acceptor) identify(s *session) *peer {
+	a, _ := ac.table.currentAtlas()
+	id, standing := ac.handshaker.identity.Recognize(a, s.ConnectionState())
 	if standing == pki.Stranger {
-		l.refused.Add(1)
+		ac.refused.Add(1)
 		return nil
 	}
 	if s.hear() != nil {
 		return nil
 	}
 	if err := s.theirs.checkFormat(); err != nil {
-		l.config.Log.Error("cannot link", "from", s.RemoteAddr(), "reason", err)
-		_ = l.say(s, sayRefused, 0)
+		ac.log.Error("cannot link", "from", s.RemoteAddr(), "reason", err)
+		_ = ac.handshaker.say(s, sayRefused, 0)
 		return nil
 	}
 	if standing == pki.Newcomer {
-		a = l.awaitProxy(id)
-		id, standing = l.config.Identity.Recognize(a, s.ConnectionState())
+		a = ac.fetcher.awaitProxy(id)
+		id, standing = ac.handshaker.identity.Recognize(a, s.ConnectionState())
 	}
-	return l.member(s, a, id, standing)
+	return ac.member(s, a, id, standing)
 }
 
 // member returns the peer that a recognized session belongs to, or else tells it why there is none.
-func (l *Links) member(s *session, a *atlas.Atlas, id object.ProxyID, standing pki.Standing) *peer {
+func (ac *acceptor) member(s *session, a *atlas.Atlas, id object.ProxyID, standing pki.Standing) *peer {
 	answer := sayUnknown
 	if standing == pki.Removed {
 		answer = sayRemoved
-	} else if standing == pki.Member && id != l.self {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if p := l.peer(id); !p.cut {
+	} else if standing == pki.Member && id != ac.self {
+		ac.mu.Lock()
+		defer ac.mu.Unlock()
+		if p := ac.table.peer(id); !p.cut {
 			return p
 		}
 		return nil
 	}
-	l.refused.Add(1)
-	_ = l.say(s, answer, a.Version)
+	ac.refused.Add(1)
+	_ = ac.handshaker.say(s, answer, a.Version)
 	return nil
 }
 
 // serve gives a member what it asked for, and reports whether the session has
 // become a link.
-func (l *Links) serve(s *session, p *peer) (linked bool) {
-	a, _ := l.currentAtlas()
-	switch s.theirs.Word {
+func (ac *acceptor) serve(s *session, p *peer) (linked bool) {
+	a, _ := ac.table.currentAtlas()
+	switch s.theirs.Kind {
 	case wantLink:
-		return l.acceptLink(s, p)
+		return ac.acceptLink(s, p)
 	case wantBulk:
-		if l.say(s, sayWelcome, a.Version) == nil {
-			l.receiveBulk(s, p)
+		if ac.handshaker.say(s, sayWelcome, a.Version) == nil {
+			ac.receiveBulk(s, p)
 		}
 	case wantAtlas:
-		if l.say(s, sayWelcome, a.Version) == nil {
-			_ = writeBulk(s, l.self, p.id, wire.Append(nil, a))
+		if ac.handshaker.say(s, sayWelcome, a.Version) == nil {
+			_ = writeBulk(s, ac.self, p.id, wire.Append(nil, a))
 		}
 	default:
-		_ = l.say(s, sayRefused, a.Version)
+		_ = ac.handshaker.say(s, sayRefused, a.Version)
 	}
 	return false
 }
 
 // acceptLink lets the lower ID decide when two proxies dial each other, so that
 // both keep the same connection and nothing is ever sent on the other.
-func (l *Links) acceptLink(s *session, p *peer) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+func (ac *acceptor) acceptLink(s *session, p *peer) bool {
+	ac.mu.Lock()
+	defer ac.mu.Unlock()
 	s.socket.unblock()
-	fresh := p.conn != nil && p.conn.incarnation == s.theirs.Incarnation && l.now()-p.conn.born < crossingWindow
-	if l.self < p.id && (p.greeting || fresh) {
-		_ = l.say(s, sayCrossed, l.atlas.Version)
+	fresh := p.conn != nil && p.conn.incarnation == s.theirs.Incarnation && ac.now()-p.conn.born < crossingWindow
+	if ac.self < p.id && (p.greeting || fresh) {
+		_ = ac.handshaker.say(s, sayCrossed, ac.table.atlas.Version)
 		return false
 	}
-	if l.say(s, sayWelcome, l.atlas.Version) != nil {
+	if ac.handshaker.say(s, sayWelcome, ac.table.atlas.Version) != nil {
 		return false
 	}
-	l.install(s, p)
+	ac.install(s, p)
 	return true
 }

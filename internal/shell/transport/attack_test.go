@@ -35,7 +35,7 @@ func intrude(t *testing.T, victim *node, config *tls.Config, h hello, payload []
 		return nil
 	}
 	defer func() { _ = conn.Close() }()
-	_ = conn.SetDeadline(time.Now().Add(patience))
+	_ = conn.SetDeadline(time.Now().Add(timeout))
 	_, _ = conn.Write(append(must(binary.Append(nil, binary.BigEndian, h)), payload...))
 	said, err := io.ReadAll(conn)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -71,12 +71,12 @@ func TestOnlyMembersCanSpeakOrListen(t *testing.T) {
 		"a member's certificate, not key": stolen,
 		"TLS 1.2":                         old,
 	} {
-		for _, want := range []word{wantLink, wantBulk, wantAtlas} {
+		for _, want := range []helloKind{wantLink, wantBulk, wantAtlas} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				said := intrude(t, victim, config, hello{wire.Format, want, 1 << 40, 1}, messageFrom(2))
 				var answer hello
-				if n, _ := binary.Decode(said, binary.BigEndian, &answer); answer.Word == sayWelcome || len(said) > n {
+				if n, _ := binary.Decode(said, binary.BigEndian, &answer); answer.Kind == sayWelcome || len(said) > n {
 					t.Errorf("the victim answered %+v and said %d bytes", answer, len(said))
 				}
 				if victim.Stats().Received > 0 {
@@ -106,7 +106,7 @@ func TestImpostorAtAMembersAddressHearsNothing(t *testing.T) {
 	victim.tell(member, 1)
 	conn := tls.Server(must(member.listener.Accept()), forge(c.atlas.Authority, 2).PeerConfig())
 	defer func() { _ = conn.Close() }()
-	_ = conn.SetDeadline(time.Now().Add(patience))
+	_ = conn.SetDeadline(time.Now().Add(timeout))
 	if heard, err := io.ReadAll(conn); len(heard) > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("the impostor heard %d bytes (%v)", len(heard), err)
 	}
@@ -119,7 +119,7 @@ func TestDifferentFormatsAreAClearError(t *testing.T) {
 	future := hello{wire.Format + 1, wantLink, 0, 1}
 	var answer hello
 	_, _ = binary.Decode(intrude(t, c.node(1), config, future, nil), binary.BigEndian, &answer)
-	if answer.Word != sayRefused || answer.Format != wire.Format {
+	if answer.Kind != sayRefused || answer.Format != wire.Format {
 		t.Errorf("the answer is %+v", answer)
 	}
 	if err := future.checkFormat(); err == nil || !strings.Contains(err.Error(), "same release") {
@@ -134,7 +134,7 @@ func TestStalledHandshakesCannotLockThePort(t *testing.T) {
 	c.edit(func(a *atlas.Atlas) { a.Proxies[1].Addr = "127.0.0.1:1" }) // so the member must get in
 	c.start(victim, c.atlas)
 	var stalled []net.Conn
-	for range maxGuests + 100 {
+	for range maxHandshakes + 100 {
 		conn := must(net.Dial("tcp", victim.addr))
 		t.Cleanup(func() { _ = conn.Close() })
 		_, _ = conn.Write([]byte{22, 3, 1})
@@ -142,13 +142,13 @@ func TestStalledHandshakesCannotLockThePort(t *testing.T) {
 	}
 	c.start(member, c.atlas)
 	c.reach(member, victim, 1)
-	victim.lobby.mu.Lock()
-	if waiting := len(victim.lobby.guests); waiting > maxGuests {
+	victim.acceptor.limiter.mu.Lock()
+	if waiting := len(victim.acceptor.limiter.pending); waiting > maxHandshakes {
 		t.Errorf("%d handshakes are under way", waiting)
 	}
-	victim.lobby.mu.Unlock()
+	victim.acceptor.limiter.mu.Unlock()
 	for _, conn := range stalled {
-		_ = conn.SetDeadline(time.Now().Add(patience))
+		_ = conn.SetDeadline(time.Now().Add(timeout))
 		if _, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Fatal("a stalled handshake was never ended")
 		}
@@ -164,12 +164,12 @@ type remote struct {
 func (r *remote) RemoteAddr() net.Addr { return &net.TCPAddr{IP: r.ip} }
 func (r *remote) Close() error         { r.closed = true; return nil }
 
-func TestFullLobbyEvictsTheGreediestHost(t *testing.T) {
-	var b lobby
+func TestFullLimiterEvictsTheGreediestHost(t *testing.T) {
+	var b handshakeLimiter
 	honest, first := &remote{ip: net.IPv4(192, 0, 2, 1)}, &remote{ip: net.IPv4(192, 0, 2, 2)}
 	b.enter(honest)
 	b.enter(first)
-	for range maxGuests - 1 {
+	for range maxHandshakes - 1 {
 		b.enter(&remote{ip: first.ip})
 	}
 	if honest.closed || !first.closed {

@@ -25,14 +25,26 @@ const (
 	bulkIdle = 2 * time.Minute
 )
 
+// bulk sends and receives snapshots, on connections of their own so that they hold up no
+// other message. Each peer gets one at a time, and at most maxEncoders are encoded at once.
+type bulk struct {
+	*base
+	dialBulk     func(*peer) (*session, error)
+	lag          func(*peer) time.Duration // called with the mutex held
+	deliver      func([]Envelope)
+	readSnapshot func(*replica.Message, io.Reader) error
+	encoders     chan struct{} // a semaphore
+}
+
 // bulkQueue is the snapshots that wait for one peer. It exists exactly while a
 // goroutine is sending them.
 type bulkQueue struct{ waiting []wire.Message }
 
-func (l *Links) sendBulky(p *peer, m wire.Message) {
+// sendBulky queues a snapshot. The caller holds the mutex.
+func (b *bulk) sendBulky(p *peer, m wire.Message) {
 	if p.bulk == nil {
 		p.bulk = &bulkQueue{}
-		l.spawn(func() { l.ship(p) })
+		b.spawn(func() { b.ship(p) })
 	}
 	q := p.bulk
 	if i := slices.IndexFunc(q.waiting, func(old wire.Message) bool { return supersedes(m, old) }); i >= 0 {
@@ -40,11 +52,11 @@ func (l *Links) sendBulky(p *peer, m wire.Message) {
 	} else if len(q.waiting) < maxBulkQueue {
 		q.waiting = append(q.waiting, m)
 	} else {
-		l.counts.Dropped++
+		b.counts.Dropped++
 	}
 }
 
-// supersedes keeps a leader that grows impatient from piling up snapshots.
+// supersedes lets a group's newer snapshot replace one that still waits.
 func supersedes(newer, older wire.Message) bool {
 	a, okA := newer.(*replica.Message)
 	b, okB := older.(*replica.Message)
@@ -52,24 +64,24 @@ func supersedes(newer, older wire.Message) bool {
 }
 
 // ship sends a peer's snapshots until none is left.
-func (l *Links) ship(p *peer) {
+func (b *bulk) ship(p *peer) {
 	var s *session
-	for m := l.nextBulky(p); m != nil; m = l.nextBulky(p) {
+	for m := b.nextBulky(p); m != nil; m = b.nextBulky(p) {
 		var err error
 		if s == nil {
-			s, err = l.dialBulk(p)
+			s, err = b.dialBulk(p)
 		}
 		if err == nil {
-			if err = l.shipOne(s, p, m); err != nil {
+			if err = b.shipOne(s, p, m); err != nil {
 				s.end()
 				s = nil
 			}
 		}
 		if err != nil {
-			l.config.Log.Info("a snapshot was not sent", "peer", p.name, "reason", err)
-			l.mu.Lock()
-			l.counts.Dropped++
-			l.mu.Unlock()
+			b.log.Info("a snapshot was not sent", "peer", p.name, "reason", err)
+			b.mu.Lock()
+			b.counts.Dropped++
+			b.mu.Unlock()
 		}
 	}
 	if s != nil {
@@ -77,11 +89,11 @@ func (l *Links) ship(p *peer) {
 	}
 }
 
-func (l *Links) nextBulky(p *peer) wire.Message {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(p.bulk.waiting) == 0 || p.cut || p.removed || l.ctx.Err() != nil {
-		l.counts.Dropped += uint64(len(p.bulk.waiting))
+func (b *bulk) nextBulky(p *peer) wire.Message {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(p.bulk.waiting) == 0 || p.cut || p.removed() || b.ctx.Err() != nil {
+		b.counts.Dropped += uint64(len(p.bulk.waiting))
 		p.bulk = nil
 		return nil
 	}
@@ -90,33 +102,18 @@ func (l *Links) nextBulky(p *peer) wire.Message {
 	return m
 }
 
-func (l *Links) dialBulk(p *peer) (*session, error) {
-	s, err := l.dial(p)
-	if err != nil {
-		return nil, err
-	}
-	if err := l.greet(s, wantBulk); err != nil {
-		s.end()
-		return nil, err
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.meter(s, p)
-	return s, nil
-}
-
-func (l *Links) shipOne(s *session, p *peer, m wire.Message) error {
-	l.mu.Lock()
-	lag := l.lag(p)
-	l.mu.Unlock()
-	if !l.sleep(lag) {
+func (b *bulk) shipOne(s *session, p *peer, m wire.Message) error {
+	b.mu.Lock()
+	lag := b.lag(p)
+	b.mu.Unlock()
+	if !b.sleep(lag) {
 		return errAborted
 	}
-	l.encoders <- struct{}{}
-	defer func() { <-l.encoders }()
+	b.encoders <- struct{}{}
+	defer func() { <-b.encoders }()
 	runtimetune.BorrowProc()
 	defer runtimetune.ReturnProc()
-	return writeSnapshot(s, l.self, p.id, m.(*replica.Message))
+	return writeSnapshot(s, b.self, p.id, m.(*replica.Message))
 }
 
 // writeSnapshot sends a message without its snapshot's state, and then that as it is
@@ -163,7 +160,8 @@ func (r *stateReader) Read(p []byte) (n int, err error) {
 		if err != nil {
 			return 0, fmt.Errorf("the snapshot broke off: %v", err) // not wrapped, or it might pass for io.EOF
 		}
-		r.unread, r.ended = r.buf, len(r.buf) == 0
+		r.unread = r.buf
+		r.ended = len(r.buf) == 0
 	}
 	if r.ended {
 		return 0, io.EOF
@@ -174,18 +172,18 @@ func (r *stateReader) Read(p []byte) (n int, err error) {
 }
 
 // readState reads the state that follows a message with a snapshot.
-func (l *Links) readState(s *session, from object.ProxyID, m wire.Message) (err error) {
+func (b *bulk) readState(s *session, from object.ProxyID, m wire.Message) (err error) {
 	if !wire.Bulky(m) {
 		return errors.New("not a snapshot")
 	}
 	runtimetune.BorrowProc()
 	defer runtimetune.ReturnProc()
 	state, raft := &stateReader{session: s, from: from}, m.(*replica.Message)
-	if l.config.ReadSnapshot == nil {
+	if b.readSnapshot == nil {
 		raft.Snapshot.Data, err = io.ReadAll(state)
 		return err
 	}
-	if err := l.config.ReadSnapshot(raft, state); err != nil {
+	if err := b.readSnapshot(raft, state); err != nil {
 		return err
 	}
 	_, err = io.Copy(io.Discard, state) // up to the empty frame
@@ -212,19 +210,19 @@ func writeBulk(s *session, from, to object.ProxyID, body []byte) error {
 	return err
 }
 
-func (l *Links) receiveBulk(s *session, p *peer) {
+func (b *bulk) receiveBulk(s *session, p *peer) {
 	for {
 		batch, err := readBulk(s, p.id)
 		if err == nil && len(batch) == 1 {
-			err = l.readState(s, p.id, batch[0].Message)
+			err = b.readState(s, p.id, batch[0].Message)
 		}
-		l.mu.Lock()
-		deaf := p.removed || p.cut
-		l.mu.Unlock()
+		b.mu.Lock()
+		deaf := p.removed() || p.cut
+		b.mu.Unlock()
 		if err != nil || deaf {
 			return
 		}
-		l.deliver(batch)
+		b.deliver(batch)
 	}
 }
 
@@ -239,8 +237,8 @@ func readBulk(s *session, from object.ProxyID) ([]Envelope, error) {
 // readFrame reads a frame's body, into buf if it fits. It believes the length in the
 // header, since the sender is trusted with far more.
 func readFrame(s *session, from object.ProxyID, buf []byte) ([]byte, error) {
-	read := func(chunk []byte, patience time.Duration) error {
-		if err := s.SetDeadline(time.Now().Add(patience)); err != nil {
+	read := func(chunk []byte, timeout time.Duration) error {
+		if err := s.SetDeadline(time.Now().Add(timeout)); err != nil {
 			return err
 		}
 		_, err := io.ReadFull(s, chunk)

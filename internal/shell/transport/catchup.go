@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -14,87 +13,63 @@ import (
 const (
 	// inquiryDelay gives the core's own spreading of the atlas a head start.
 	inquiryDelay = 100 * time.Millisecond
-	// newcomerPatience is how long a newcomer's connection waits for that atlas.
-	newcomerPatience = 2 * time.Second
+	// newcomerTimeout is how long a newcomer's connection waits for that atlas.
+	newcomerTimeout = 2 * time.Second
 	// orphanedAfter is how long without any link makes a proxy an orphan.
 	orphanedAfter = 2 * time.Second
 )
 
+// atlasFetcher asks a linked peer for a newer atlas when there are signs of one.
+// At most one question is scheduled at a time.
+type atlasFetcher struct {
+	*base
+	table   *peerTable
+	sender  *sender
+	inquiry bool // a question is scheduled
+}
+
 // suspectNewerAtlas arranges to ask source for its atlas, or anybody if source
 // is nil. The caller holds the mutex.
-func (l *Links) suspectNewerAtlas(source *peer) {
-	if l.inquiry {
+func (f *atlasFetcher) suspectNewerAtlas(source *peer) {
+	if f.inquiry {
 		return
 	}
-	l.inquiry = true
-	had := l.atlas.Version
-	l.spawn(func() {
-		if l.sleep(inquiryDelay) {
-			l.inquire(source, had)
+	f.inquiry = true
+	had := f.table.atlas.Version
+	f.spawn(func() {
+		if f.sleep(inquiryDelay) {
+			f.inquire(source, had)
 		}
 	})
 }
 
-func (l *Links) inquire(source *peer, had atlas.Version) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.inquiry = false
-	now := l.now()
+func (f *atlasFetcher) inquire(source *peer, had atlas.Version) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.inquiry = false
+	now := f.now()
 	if source == nil || !source.healthy() {
-		source = l.anyHealthy()
+		source = f.table.anyHealthy()
 	}
-	if source != nil && l.atlas.Version == had {
-		l.signal(source.conn, frameInquiry, uint64(had), now)
-		l.flush()
+	if source != nil && f.table.atlas.Version == had {
+		f.sender.signal(source.conn, frameInquiry, uint64(had), now)
+		f.sender.flush()
 	}
-}
-
-func (l *Links) anyHealthy() (chosen *peer) {
-	seen := 0
-	for _, p := range l.peers {
-		if p.healthy() {
-			if seen++; rand.IntN(seen) == 0 {
-				chosen = p
-			}
-		}
-	}
-	return chosen
 }
 
 // awaitProxy returns an atlas that knows a proxy, or after a while the newest.
-func (l *Links) awaitProxy(id object.ProxyID) *atlas.Atlas {
-	for deadline := l.now() + newcomerPatience; ; {
-		a, replaced := l.currentAtlas()
-		if a.Proxy(id) != nil || l.now() > deadline || l.ctx.Err() != nil {
+func (f *atlasFetcher) awaitProxy(id object.ProxyID) *atlas.Atlas {
+	for deadline := f.now() + newcomerTimeout; ; {
+		a, replaced := f.table.currentAtlas()
+		if a.Proxy(id) != nil || f.now() > deadline || f.ctx.Err() != nil {
 			return a
 		}
-		l.mu.Lock()
-		l.suspectNewerAtlas(nil)
-		l.mu.Unlock()
+		f.mu.Lock()
+		f.suspectNewerAtlas(nil)
+		f.mu.Unlock()
 		select {
 		case <-replaced:
 		case <-time.After(2 * inquiryDelay):
-		}
-	}
-}
-
-// meetSuccessor deals with a newcomer that answered at a known proxy's address.
-//
-// An orphan, which has been away so long that nobody it knows is left, has only
-// the authority's word to go by. It takes an atlas from the newcomer, and
-// nothing else. To abuse that takes the authority's key, a member's address and
-// cutting the orphan off from all others.
-func (l *Links) meetSuccessor(s *session, id object.ProxyID) {
-	l.mu.Lock()
-	l.suspectNewerAtlas(nil)
-	orphan := l.now()-l.lastLink > orphanedAfter
-	l.mu.Unlock()
-	if !orphan || l.greet(s, wantAtlas) != nil {
-		return
-	}
-	if batch, err := readBulk(s, id); err == nil && len(batch) == 1 {
-		if _, ok := batch[0].Message.(*atlas.Atlas); ok {
-			l.deliver(batch)
 		}
 	}
 }

@@ -15,8 +15,8 @@ import (
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
 
-// patience is how long a test waits for what should take milliseconds.
-const patience = 30 * time.Second
+// timeout is how long a test waits for what should take milliseconds.
+const timeout = 30 * time.Second
 
 // cluster is real links on loopback, with a test in place of the cores.
 type cluster struct {
@@ -112,12 +112,12 @@ func (c *cluster) run() *cluster {
 func (n *node) linked() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for i := range n.regions {
-		if atlas.RegionID(i) != n.home && n.regions[i].relay == nil {
+	for i := range n.table.regions {
+		if atlas.RegionID(i) != n.table.home && n.table.regions[i].relay == nil {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(n.peers, func(p *peer) bool { return n.wants(p) && (p.conn == nil || p.conn.ponged == 0) })
+	return !slices.ContainsFunc(n.table.peers, func(p *peer) bool { return n.table.wants(p) && (p.conn == nil || p.conn.ponged == 0) })
 }
 
 func (n *node) kill() {
@@ -173,7 +173,7 @@ func (c *cluster) reach(from, to *node, index uint64) time.Duration {
 func (n *node) linksTo() (ids []object.ProxyID) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for _, p := range n.peers {
+	for _, p := range n.table.peers {
 		if p.conn != nil {
 			ids = append(ids, p.id)
 		}
@@ -183,7 +183,7 @@ func (n *node) linksTo() (ids []object.ProxyID) {
 
 func eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(2 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !holds(); time.Sleep(2 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("never happened: %s", what)
 		}

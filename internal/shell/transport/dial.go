@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
 
@@ -26,124 +28,145 @@ var (
 	errCrossed     = errors.New("it is already connecting to this proxy")
 )
 
+// dialer makes outgoing connections, and links only if the atlas pins the key that
+// answers. For each peer, redial runs while peer.dialing is set. Its methods block,
+// and take the mutex as they need it.
+type dialer struct {
+	*base
+	table      *peerTable
+	handshaker *handshaker
+	fetcher    *atlasFetcher
+	install    func(*session, *peer) // called with the mutex held
+	deliver    func([]Envelope)
+	onRefused  func(object.ProxyID)
+}
+
 // redial connects to a peer, for as long as that is wanted and has not happened.
-func (l *Links) redial(p *peer) {
-	began, pause, warned := l.now(), eagerPause/2, false
-	for l.stillDialing(p) {
-		err := l.dialLink(p)
-		if errors.Is(err, syscall.ECONNREFUSED) && l.config.Refused != nil {
-			l.config.Refused(p.id)
+func (d *dialer) redial(p *peer) {
+	began, pause, warned := d.now(), eagerPause/2, false
+	for d.stillDialing(p) {
+		err := d.dialLink(p)
+		if errors.Is(err, syscall.ECONNREFUSED) && d.onRefused != nil {
+			d.onRefused(p.id)
 		}
 		switch {
-		case err == nil, errors.Is(err, errCrossed), errors.Is(err, errUnreachable) && l.now()-began < eagerFor:
+		case err == nil, errors.Is(err, errCrossed), errors.Is(err, errUnreachable) && d.now()-began < eagerFor:
 			pause = eagerPause
 		default:
 			pause = min(2*pause, longPause)
 		}
 		if errors.Is(err, errFormat) && !warned {
 			warned = true
-			l.config.Log.Error("cannot link", "peer", p.name, "reason", err)
+			d.log.Error("cannot link", "peer", p.name, "reason", err)
 		} else if err != nil {
-			l.config.Log.Debug("cannot link", "peer", p.name, "reason", err)
+			d.log.Debug("cannot link", "peer", p.name, "reason", err)
 		}
-		if !l.sleep(pause) {
+		if !d.sleep(pause) {
 			return
 		}
 	}
 }
 
-func (l *Links) stillDialing(p *peer) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if p.conn != nil || !l.wants(p) || p.cut {
+func (d *dialer) stillDialing(p *peer) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if p.conn != nil || !d.table.wants(p) || p.cut {
 		p.dialing = 0
 	}
 	return p.dialing != 0
 }
 
-func (l *Links) dialLink(p *peer) error {
-	s, err := l.dial(p)
+func (d *dialer) dialLink(p *peer) error {
+	s, err := d.dial(p)
 	if err == nil {
-		if err = l.offerLink(s, p); err != nil {
+		if err = d.offerLink(s, p); err != nil {
 			s.end()
 		}
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	p.greeting, p.sought = false, false
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	p.greeting = false
+	p.dialOnce = false
 	if err == nil {
-		l.install(s, p)
+		d.install(s, p)
 	} else if !errors.Is(err, errCrossed) {
 		// A region that is all gone is searched at the pace of upkeep, not faster.
-		if l.regions[p.region].relay == p && !p.shunned(l.now()) {
-			l.wake()
+		if d.table.regions[p.region].relay == p && !p.recentlyFailed(d.now()) {
+			d.wake()
 		}
-		p.failed = l.now()
+		p.failed = d.now()
 	}
 	return err
 }
 
-func (l *Links) offerLink(s *session, p *peer) error {
-	l.mu.Lock()
+func (d *dialer) offerLink(s *session, p *peer) error {
+	d.mu.Lock()
 	linked := p.conn != nil
 	p.greeting = !linked
-	l.mu.Unlock()
+	d.mu.Unlock()
 	if linked {
 		return errCrossed
 	}
-	return l.greet(s, wantLink)
+	return d.handshaker.greet(s, wantLink)
 }
 
 // dial connects to a peer and checks that it is who the atlas says.
-func (l *Links) dial(p *peer) (*session, error) {
-	l.mu.Lock()
+func (d *dialer) dial(p *peer) (*session, error) {
+	d.mu.Lock()
 	addr := p.addr
-	l.mu.Unlock()
-	tcp, err := (&net.Dialer{Timeout: dialTimeout, KeepAlive: -1}).DialContext(l.ctx, "tcp", addr)
+	d.mu.Unlock()
+	tcp, err := (&net.Dialer{Timeout: dialTimeout, KeepAlive: -1}).DialContext(d.ctx, "tcp", addr)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errUnreachable, err)
 	}
-	s, err := l.secure(tcp, tls.Client)
+	s, err := d.handshaker.secure(tcp, tls.Client)
 	if err != nil {
 		return nil, err
 	}
-	a, _ := l.currentAtlas()
-	id, standing := l.config.Identity.Recognize(a, s.ConnectionState())
+	a, _ := d.table.currentAtlas()
+	id, standing := d.handshaker.identity.Recognize(a, s.ConnectionState())
 	if id == p.id && standing == pki.Member {
 		return s, nil
 	}
 	defer s.end()
 	if standing == pki.Newcomer {
-		l.meetSuccessor(s, id)
+		d.meetNewcomer(s, id)
 	}
 	return nil, fmt.Errorf("somebody else answers at %s", addr)
 }
 
-// greet says what this proxy wants of a session, and succeeds if it is welcome.
-func (l *Links) greet(s *session, want word) error {
-	a, _ := l.currentAtlas()
-	if err := l.say(s, want, a.Version); err != nil {
-		return err
+func (d *dialer) dialBulk(p *peer) (*session, error) {
+	s, err := d.dial(p)
+	if err != nil {
+		return nil, err
 	}
-	if err := s.hear(); err != nil {
-		return err
+	if err := d.handshaker.greet(s, wantBulk); err != nil {
+		s.end()
+		return nil, err
 	}
-	if err := s.theirs.checkFormat(); err != nil {
-		return err
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.table.meter(s, p)
+	return s, nil
+}
+
+// meetNewcomer deals with a newcomer that answered at a known proxy's address.
+//
+// An orphan, which has been away so long that nobody it knows is left, has only
+// the authority's signature to go by. It takes an atlas from the newcomer, and
+// nothing else. To abuse that takes the authority's key, a member's address and
+// cutting the orphan off from all others.
+func (d *dialer) meetNewcomer(s *session, id object.ProxyID) {
+	d.mu.Lock()
+	d.fetcher.suspectNewerAtlas(nil)
+	orphan := d.now()-d.table.lastLink > orphanedAfter
+	d.mu.Unlock()
+	if !orphan || d.handshaker.greet(s, wantAtlas) != nil {
+		return
 	}
-	switch s.theirs.Word {
-	case sayWelcome:
-		return nil
-	case sayCrossed:
-		return errCrossed
-	case sayUnknown:
-		return errors.New("it does not know this proxy yet")
-	case sayRemoved:
-		if l.config.Removed != nil {
-			l.sayRemoved.Do(l.config.Removed)
+	if batch, err := readBulk(s, id); err == nil && len(batch) == 1 {
+		if _, ok := batch[0].Message.(*atlas.Atlas); ok {
+			d.deliver(batch)
 		}
-		return errors.New("this proxy has been removed from the cluster")
-	default:
-		return errors.New("it refused the connection")
 	}
 }

@@ -18,14 +18,23 @@ var ErrNotEmulated = errors.New("this proxy was not started for emulation")
 // is about what a wake-up is late by.
 const early = 80 * time.Microsecond
 
-// emulator holds batches back at their sender. Only one hop of any route goes
+// emulator wraps another output, and holds each batch back for as long as a real
+// network would take to carry it. A link's batches stay in order.
+//
+// Only one hop of any route goes
 // between regions, so a message is delayed once however it is relayed.
-// Handshakes are not delayed. Links.mu guards it.
+// Handshakes are not delayed. base.mu guards it.
 type emulator struct {
-	alarm *clock.Alarm
-	slow  time.Duration
-	cut   func(*atlas.Proxy) bool
-	line  []delayed // soonest first
+	*base
+	table    *peerTable
+	next     output
+	alarm    *clock.Alarm
+	noDelays bool
+
+	distances []time.Duration // from here to each region
+	slow      time.Duration
+	cut       func(*atlas.Proxy) bool
+	line      []delayed // soonest first
 }
 
 // delayed stands for the oldest bytes in a link's outbox.
@@ -55,71 +64,65 @@ func (l *Links) Isolate(cut func(*atlas.Proxy) bool) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.emulator.cut = cut
-	l.applyCuts()
+	l.emulator.refresh()
 	l.wake()
 	return nil
 }
 
-func (l *Links) applyCuts() {
-	if l.emulator == nil {
+// refresh works out the distances and the cuts again, after a change of the atlas or of cut.
+func (e *emulator) refresh() {
+	a := e.table.atlas
+	for _, r := range a.Regions[len(e.distances):] {
+		var distance time.Duration
+		if !e.noDelays {
+			distance = world.Between(a.Regions[e.table.home].Name, r.Name) / 2
+		}
+		e.distances = append(e.distances, distance)
+	}
+	for _, p := range e.table.peers {
+		p.cut = e.cut != nil && p.id != e.self && e.cut(a.Proxy(p.id))
+	}
+}
+
+func (e *emulator) lag(p *peer) time.Duration { return e.distances[p.region] + e.slow }
+
+// write puts a link's newest batch on the line, unless it should leave now.
+func (e *emulator) write(c *conn, size int) {
+	lag := e.lag(c.peer)
+	if lag == 0 && c.out.size() == size {
+		e.next.write(c, size)
 		return
 	}
-	for _, p := range l.peers {
-		p.cut = l.emulator.cut != nil && p.id != l.self && l.emulator.cut(l.atlas.Proxy(p.id))
-	}
-}
-
-// distance is the emulated time from here to a region.
-func (l *Links) distance(region string) time.Duration {
-	if l.emulator == nil || l.config.NoDelays {
-		return 0
-	}
-	return world.Between(l.atlas.Regions[l.home].Name, region) / 2
-}
-
-func (l *Links) lag(p *peer) time.Duration {
-	if l.emulator == nil {
-		return 0
-	}
-	return l.regions[p.region].delay + l.emulator.slow
-}
-
-// delay puts a link's newest batch on the line, unless it should leave now.
-func (l *Links) delay(c *conn, size int) bool {
-	lag := l.lag(c.peer)
-	if lag == 0 && c.out.size() == size {
-		return false
-	}
-	e, now := l.emulator, l.now()
+	now := e.now()
 	c.lastDue = max(c.lastDue, now+lag)
 	at := sort.Search(len(e.line), func(i int) bool { return e.line[i].due > c.lastDue })
 	e.line = slices.Insert(e.line, at, delayed{c.lastDue, c, size})
 	if at == 0 {
 		e.alarm.After(c.lastDue - now - early/2)
 	}
-	return true
 }
 
 // release writes the batches that are due.
-func (l *Links) release() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	e, n := l.emulator, 0
-	for ; n < len(e.line) && e.line[n].due <= l.now()+early; n++ {
-		l.write(e.line[n].conn, e.line[n].size)
+func (e *emulator) release() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	n := 0
+	for ; n < len(e.line) && e.line[n].due <= e.now()+early; n++ {
+		e.next.write(e.line[n].conn, e.line[n].size)
 	}
-	if e.line = slices.Delete(e.line, 0, n); len(e.line) > 0 {
-		e.alarm.After(e.line[0].due - l.now() - early/2)
+	e.line = slices.Delete(e.line, 0, n)
+	if len(e.line) > 0 {
+		e.alarm.After(e.line[0].due - e.now() - early/2)
 	}
 }
 
-// awaitDelayed lets out what a real network would already have in hand.
-func (l *Links) awaitDelayed() {
+// awaitDelayed waits for the batches on the line, which a real network would still deliver.
+func (e *emulator) awaitDelayed() {
 	var last time.Duration
-	l.mu.Lock()
-	if e := l.emulator; e != nil && len(e.line) > 0 {
+	e.mu.Lock()
+	if len(e.line) > 0 {
 		last = e.line[len(e.line)-1].due + time.Millisecond
 	}
-	l.mu.Unlock()
-	time.Sleep(min(last-l.now(), time.Second))
+	e.mu.Unlock()
+	time.Sleep(min(last-e.now(), time.Second))
 }

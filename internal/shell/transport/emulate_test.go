@@ -18,7 +18,7 @@ func TestRelayedMessageIsDelayedOnce(t *testing.T) {
 	}
 	relay.mu.Lock()
 	defer relay.mu.Unlock()
-	if relay.counts.Relayed == 0 || relay.lag(relay.peer(to.id)) != 0 {
+	if relay.counts.Relayed == 0 || relay.sender.output.lag(relay.table.peer(to.id)) != 0 {
 		t.Error("the second hop was not taken, or is delayed too")
 	}
 }
@@ -63,7 +63,7 @@ func TestIsolationHoldsBothWaysThroughRelaysAndHeals(t *testing.T) {
 			eventually(t, "the snapshot is given up", func() bool {
 				other.mu.Lock()
 				defer other.mu.Unlock()
-				return other.peer(one.id).bulk == nil
+				return other.table.peer(one.id).bulk == nil
 			})
 			if crossed := len(one.from(other)) + len(other.from(one)); crossed > 0 {
 				t.Errorf("%d messages crossed the cut", crossed)
@@ -81,7 +81,7 @@ func TestProductionHasNoSwitchesAndNoDelays(t *testing.T) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if lag := n.lag(n.peer(2)); lag != 0 {
+	if lag := n.sender.output.lag(n.table.peer(2)); lag != 0 {
 		t.Errorf("messages are delayed by %v", lag)
 	}
 }

@@ -104,7 +104,8 @@ func (o *outbox) message(from, to object.ProxyID, m wire.Message) {
 		o.buf = appendHeader(o.buf, frameMessages, 0, from, to)
 	}
 	o.buf = wire.Append(o.buf, m)
-	o.open, o.openTo = len(o.buf)-start, to
+	o.open = len(o.buf) - start
+	o.openTo = to
 	binary.BigEndian.PutUint32(o.buf[start+1:], uint32(o.open-headerSize))
 }
 
@@ -121,7 +122,8 @@ func (o *outbox) signal(kind frameKind, number uint64) {
 // seal ends a batch and returns its size.
 func (o *outbox) seal() int {
 	n := len(o.buf) - o.sealed
-	o.sealed, o.open = len(o.buf), 0
+	o.sealed = len(o.buf)
+	o.open = 0
 	return n
 }
 
@@ -129,9 +131,11 @@ func (o *outbox) seal() int {
 func (o *outbox) peek(n int) []byte { return o.buf[o.head : o.head+n] }
 
 func (o *outbox) discard(n int) {
-	if o.head += n; o.head >= o.size() {
+	o.head += n
+	if o.head >= o.size() {
 		o.buf = o.buf[:copy(o.buf, o.buf[o.head:])]
-		o.head, o.sealed = 0, o.sealed-o.head
+		o.sealed -= o.head
+		o.head = 0
 		o.shrink(keepBuffer)
 	}
 }

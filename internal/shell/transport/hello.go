@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/shell/pki"
 )
 
 // handshakeTimeout bounds TLS and the hellos together.
@@ -20,16 +22,16 @@ const handshakeTimeout = 10 * time.Second
 // fixed, so that proxies of any two formats can tell that they differ.
 type hello struct {
 	Format      uint32
-	Word        word
+	Kind        helloKind
 	Atlas       atlas.Version
 	Incarnation uint64
 }
 
-// word is what the dialer wants, or the answer.
-type word uint8
+// helloKind is what the dialer wants, or the answer.
+type helloKind uint8
 
 const (
-	wantLink word = iota + 1
+	wantLink helloKind = iota + 1
 	wantBulk
 	wantAtlas
 
@@ -57,14 +59,25 @@ type session struct {
 	keep   func() bool // stops the closing of the links from closing the socket
 }
 
+// handshaker turns TCP connections into sessions, for the dialer and the acceptor.
+type handshaker struct {
+	*base
+	table       *peerTable
+	tls         *tls.Config
+	identity    *pki.Identity
+	incarnation uint64 // tells this run of the proxy from earlier ones
+	onRemoved   func() // called at most once
+	sayRemoved  sync.Once
+}
+
 // secure shakes hands, with tls.Client or tls.Server. It closes tcp if it fails.
-func (l *Links) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (*session, error) {
+func (h *handshaker) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (*session, error) {
 	socket, err := newSocket(tcp)
 	if err != nil {
 		return nil, errors.Join(err, tcp.Close())
 	}
-	s := &session{Conn: side(socket, l.tls), socket: socket}
-	s.keep = context.AfterFunc(l.ctx, func() { _ = tcp.Close() })
+	s := &session{Conn: side(socket, h.tls), socket: socket}
+	s.keep = context.AfterFunc(h.ctx, func() { _ = tcp.Close() })
 	if err = s.SetDeadline(time.Now().Add(handshakeTimeout)); err == nil {
 		err = s.Handshake()
 	}
@@ -75,43 +88,43 @@ func (l *Links) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn)
 	return s, nil
 }
 
-// end skips TLS's farewell, which could wait on a peer that does not read.
+// end skips TLS's closing alert, which could wait on a peer that does not read.
 func (s *session) end() {
 	s.keep()
 	_ = s.socket.Close()
 }
 
-func (l *Links) say(s *session, w word, version atlas.Version) error {
-	return binary.Write(s, binary.BigEndian, hello{wire.Format, w, version, l.incarnation})
+func (h *handshaker) say(s *session, w helloKind, version atlas.Version) error {
+	return binary.Write(s, binary.BigEndian, hello{wire.Format, w, version, h.incarnation})
 }
 
 func (s *session) hear() error { return binary.Read(s, binary.BigEndian, &s.theirs) }
 
-// meter counts what a session sends if it leaves the region.
-func (l *Links) meter(s *session, p *peer) {
-	if p.region != l.home {
-		s.socket.meter = &l.wanBytes
+// greet says what this proxy wants of a session, and succeeds if it is welcome.
+func (h *handshaker) greet(s *session, want helloKind) error {
+	a, _ := h.table.currentAtlas()
+	if err := h.say(s, want, a.Version); err != nil {
+		return err
 	}
-}
-
-// install makes a session the link to a peer. The caller holds the mutex.
-func (l *Links) install(s *session, p *peer) {
-	if !s.keep() || l.ctx.Err() != nil || p.removed || s.SetDeadline(time.Time{}) != nil {
-		s.end()
-		return
+	if err := s.hear(); err != nil {
+		return err
 	}
-	l.hangUp(p, errors.New("it has connected anew"))
-	l.meter(s, p)
-	s.socket.unblock()
-	now := l.now()
-	c := &conn{peer: p, tls: s.Conn, socket: s.socket, incarnation: s.theirs.Incarnation, born: now, heard: now, rtt: assumedRTT}
-	p.conn, p.failed, p.sought, l.lastLink = c, 0, false, now
-	l.config.Log.Debug("link made", "peer", p.name)
-	l.spawn(func() { l.receive(c) })
-	if s.theirs.Atlas > l.atlas.Version {
-		l.suspectNewerAtlas(p)
+	if err := s.theirs.checkFormat(); err != nil {
+		return err
 	}
-	l.ping(c, now)
-	l.retryStrays(now)
-	l.flush()
+	switch s.theirs.Kind {
+	case sayWelcome:
+		return nil
+	case sayCrossed:
+		return errCrossed
+	case sayUnknown:
+		return errors.New("it does not know this proxy yet")
+	case sayRemoved:
+		if h.onRemoved != nil {
+			h.sayRemoved.Do(h.onRemoved)
+		}
+		return errors.New("this proxy has been removed from the cluster")
+	default:
+		return errors.New("it refused the connection")
+	}
 }

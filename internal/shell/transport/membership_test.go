@@ -13,7 +13,7 @@ func awaitRemoved(t *testing.T, n *node) {
 	t.Helper()
 	select {
 	case <-n.removed:
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		t.Fatal("the proxy was never told that it was removed")
 	}
 }
@@ -22,19 +22,19 @@ func TestJoinOnThePeerPort(t *testing.T) {
 	c := planCluster(t, "a")
 	secret, token, _ := pki.NewJoinToken("join", c.atlas.Authority, 0)
 	c.edit(func(a *atlas.Atlas) { a.Tokens = append(a.Tokens, token) })
-	founder := c.node(1)
-	founder.admit = func(_ context.Context, who *atlas.JoinRequest) (*atlas.Atlas, error) {
-		a, _ := founder.currentAtlas()
+	first := c.node(1)
+	first.admit = func(_ context.Context, who *atlas.JoinRequest) (*atlas.Atlas, error) {
+		a, _ := first.table.currentAtlas()
 		a = a.Edit()
 		err := a.Do(atlas.Command{Join: who})
-		founder.SetAtlas(a)
+		first.SetAtlas(a)
 		return a, err
 	}
 	c.run()
 	joiner := c.enlist("b", "127.0.0.1:0")
-	c.start(joiner, must(pki.Join(t.Context(), founder.addr, secret, joiner.key, atlas.JoinRequest{Name: "b-1", Region: "b", Addr: joiner.addr})))
-	c.reach(joiner, founder, 1)
-	c.reach(founder, joiner, 1)
+	c.start(joiner, must(pki.Join(t.Context(), first.addr, secret, joiner.key, atlas.JoinRequest{Name: "b-1", Region: "b", Addr: joiner.addr})))
+	c.reach(joiner, first, 1)
+	c.reach(first, joiner, 1)
 }
 
 func TestNewcomerAheadOfItsPeersConverges(t *testing.T) {
@@ -110,7 +110,7 @@ func TestALeavingRelayIsReplacedWhileItStillWorks(t *testing.T) {
 	way := func() *peer {
 		origin.mu.Lock()
 		defer origin.mu.Unlock()
-		return origin.wayInto(&origin.regions[0])
+		return origin.table.wayInto(&origin.table.regions[0])
 	}
 	eventually(t, "the first relay is in use", func() bool { p := way(); return p != nil && p.id == relay.id })
 	c.edit(func(a *atlas.Atlas) { a.Proxies[0].State = atlas.Leaving })

@@ -19,62 +19,67 @@ const (
 	assumedRTT = 300 * time.Millisecond
 )
 
-func (l *Links) ping(c *conn, now time.Duration) {
+func (s *sender) ping(c *conn, now time.Duration) {
 	if c.pinged == 0 {
 		c.pinged = now
 		if c.watch == nil {
-			c.watch = time.AfterFunc(c.rtt+grace/2, func() { l.doubt(c) })
+			c.watch = time.AfterFunc(c.rtt+grace/2, func() { s.checkOverdue(c) })
 		} else {
 			c.watch.Reset(c.rtt + grace/2)
 		}
 	}
-	l.signal(c, framePing, uint64(now), now)
+	s.signal(c, framePing, uint64(now), now)
 }
 
 // pong lets the estimate of the round trip fall at once but rise only slowly,
 // so that one stall does not blunt the detection of the next.
-func (l *Links) pong(c *conn, sent, now time.Duration) {
+func (s *sender) pong(c *conn, sent, now time.Duration) {
 	if c.pinged == 0 {
 		return
 	}
 	c.watch.Stop()
-	sample, r := max(1, now-sent), &l.regions[c.peer.region]
+	sample, r := max(1, now-sent), &s.table.regions[c.peer.region]
 	r.observe(sample, now)
 	if sample <= r.best+lagBy {
-		c.slowSince, c.lags = 0, false
+		c.slowSince = 0
+		c.lags = false
 	} else if c.slowSince == 0 {
 		c.slowSince = now
 	} else if now-c.slowSince > lagFor {
 		c.lags = true
 	}
 	c.rtt = min(sample, c.rtt+grace/8)
-	c.pinged, c.ponged, c.overdue = 0, now, false
+	c.pinged = 0
+	c.ponged = now
+	c.overdue = false
 }
 
-// doubt spends the second half of the grace making sure that this proxy would
+// checkOverdue spends the second half of the grace making sure that this proxy would
 // have heard the pong. One that is short of CPU must not blame its relays: going
 // around them would reorder its messages and add to everybody's work.
-func (l *Links) doubt(c *conn) {
+func (s *sender) checkOverdue(c *conn) {
 	for settled := false; !settled; {
-		began := l.now()
-		attentive := l.attentiveFor(grace / 2)
-		l.mu.Lock()
+		began := s.now()
+		attentive := s.attentiveFor(grace / 2)
+		s.mu.Lock()
 		settled = c.peer.conn != c || c.pinged == 0 || c.pinged > began
 		if !settled && attentive {
-			settled, c.overdue, c.lags = true, true, true
-			l.wake()
+			settled = true
+			c.overdue = true
+			c.lags = true
+			s.wake()
 		}
-		l.mu.Unlock()
+		s.mu.Unlock()
 	}
 }
 
 // attentiveFor waits, and reports whether goroutines ran promptly all the while.
-func (l *Links) attentiveFor(d time.Duration) bool {
+func (s *sender) attentiveFor(d time.Duration) bool {
 	const naps = 10
-	began := l.now()
+	began := s.now()
 	for range naps {
 		time.Sleep(d / naps)
 		runtime.Gosched() // to the back of the queue, where readers wait too
 	}
-	return l.now()-began < d*3/2
+	return s.now()-began < d*3/2
 }

@@ -22,12 +22,12 @@ var readBuffers = sync.Pool{New: func() any { return new([maxRead + minRead]byte
 
 // reader turns the bytes of one link into deliveries and relayed frames.
 type reader struct {
-	links *Links
-	conn  *conn
-	buf   []byte                   // grows only as bytes arrive, whatever a header claims
-	lent  *[maxRead + minRead]byte // from readBuffers, until buf is empty again
-	mine  []frame
-	batch []Envelope
+	links  *Links
+	conn   *conn
+	buf    []byte                   // grows only as bytes arrive, whatever a header claims
+	pooled *[maxRead + minRead]byte // from readBuffers, until buf is empty again
+	mine   []frame
+	batch  []Envelope
 }
 
 // receive reads a link until it ends.
@@ -36,7 +36,7 @@ func (l *Links) receive(c *conn) {
 	err := c.socket.whenReadable(r.drain)
 	l.mu.Lock()
 	if c.peer.conn == c {
-		l.hangUp(c.peer, err)
+		l.table.hangUp(c.peer, err)
 	}
 	l.mu.Unlock()
 	_ = c.socket.Close()
@@ -52,8 +52,9 @@ func (r *reader) drain() error {
 			}
 		}
 		if len(r.buf) == 0 {
-			readBuffers.Put(r.lent)
-			r.buf, r.lent = nil, nil
+			readBuffers.Put(r.pooled)
+			r.buf = nil
+			r.pooled = nil
 		}
 		if errors.Is(readErr, errWouldBlock) {
 			return nil
@@ -64,9 +65,9 @@ func (r *reader) drain() error {
 }
 
 func (r *reader) fill() (total int, err error) {
-	if r.lent == nil {
-		r.lent = readBuffers.Get().(*[maxRead + minRead]byte)
-		r.buf = r.lent[:0]
+	if r.pooled == nil {
+		r.pooled = readBuffers.Get().(*[maxRead + minRead]byte)
+		r.buf = r.pooled[:0]
 	}
 	for total < maxRead && err == nil {
 		if cap(r.buf)-len(r.buf) < minRead/2 {
@@ -74,7 +75,8 @@ func (r *reader) fill() (total int, err error) {
 		}
 		var n int
 		n, err = r.conn.tls.Read(r.buf[len(r.buf):cap(r.buf)])
-		r.buf, total = r.buf[:len(r.buf)+n], total+n
+		r.buf = r.buf[:len(r.buf)+n]
+		total = total + n
 	}
 	return total, err
 }
@@ -90,7 +92,8 @@ func (r *reader) handle() error {
 	}
 	clear(r.mine)
 	clear(r.batch)
-	r.mine, r.batch = r.mine[:0], r.batch[:0]
+	r.mine = r.mine[:0]
+	r.batch = r.batch[:0]
 	if len(rest) < len(r.buf) {
 		r.buf = r.buf[:copy(r.buf, rest)]
 	}
@@ -109,7 +112,8 @@ func (r *reader) sort() (rest []byte, err error) {
 	now := l.now()
 	for rest = r.buf; ; {
 		var f frame
-		if f, rest, err = cutFrame(rest); f.kind == 0 {
+		f, rest, err = cutFrame(rest)
+		if f.kind == 0 {
 			break
 		}
 		if !c.peer.cut && l.dispatch(c, f, now) {
@@ -122,7 +126,7 @@ func (r *reader) sort() (rest []byte, err error) {
 	if len(rest) > 0 {
 		c.used = now // so that the sender of a very long frame hears pings meanwhile
 	}
-	l.flush()
+	l.sender.flush()
 	return rest, err
 }
 
@@ -130,29 +134,29 @@ func (r *reader) sort() (rest []byte, err error) {
 func (l *Links) dispatch(c *conn, f frame, now time.Duration) (mine bool) {
 	switch f.kind {
 	case framePing:
-		l.signal(c, framePong, f.number(), now)
+		l.sender.signal(c, framePong, f.number(), now)
 	case framePong:
-		l.pong(c, time.Duration(f.number()), now)
+		l.sender.pong(c, time.Duration(f.number()), now)
 	case frameInquiry:
-		if l.atlas.Version > atlas.Version(f.number()) && l.prepare(c, c.peer, now) {
-			c.out.message(l.self, c.peer.id, l.atlas)
+		if l.table.atlas.Version > atlas.Version(f.number()) && l.sender.prepare(c, c.peer, now) {
+			c.out.message(l.self, c.peer.id, l.table.atlas)
 		}
 	case frameNoWay:
-		if p := l.peer(object.ProxyID(f.number())); p != nil && !p.sought && !p.silent && !p.shunned(now) {
-			p.sought = true
+		if p := l.table.peer(object.ProxyID(f.number())); p != nil && !p.dialOnce && !p.silent() && !p.recentlyFailed(now) {
+			p.dialOnce = true
 			l.wake()
 		}
 	case frameMessages:
 		c.used = now
-		switch origin := l.peer(f.from); {
-		case origin != nil && origin.removed:
+		switch origin := l.table.peer(f.from); {
+		case origin != nil && origin.removed():
 			l.counts.Dropped++
 		case f.to != l.self:
 			l.counts.Relayed++
-			l.forward(f, c.peer, now)
+			l.sender.forward(f, c.peer, now)
 		case origin == nil:
 			l.counts.Dropped++
-			l.suspectNewerAtlas(c.peer)
+			l.fetcher.suspectNewerAtlas(c.peer)
 		default:
 			return !origin.cut
 		}

@@ -127,7 +127,8 @@ func (s *socket) catchUp() {
 func (s *socket) whenReadable(drain func() error) (err error) {
 	s.polling = true
 	waitErr := s.raw.Read(func(fd uintptr) bool {
-		s.fd, s.drained = fd, false
+		s.fd = fd
+		s.drained = false
 		err = drain()
 		return err != nil
 	})

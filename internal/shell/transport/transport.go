@@ -5,21 +5,18 @@
 // may be lost or overtaken, which costs the core time and nothing else. Only
 // proxies that the atlas pins are listened to.
 //
-// A proxy keeps standing links to its own region, to its fellow replicas and to
-// one relay in each other region, which passes messages on without decoding
+// A proxy keeps standing links to its own region, to the members of its Raft groups and
+// to one relay in each other region, which passes messages on without decoding
 // them. So any proxy is two hops away, with no full mesh and no handshake on a
 // request's path. Snapshots travel apart, on connections of their own.
 package transport
 
 import (
-	"context"
-	"crypto/tls"
+	"errors"
 	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -86,39 +83,19 @@ type Stats struct {
 // never blocks. One mutex therefore guards all routing and sending. Each
 // connection has a goroutine that reads, and takes the mutex only briefly and
 // never while it decodes or delivers.
+//
+// Links itself only joins the parts, reads the links (receive.go) and runs their
+// periodic upkeep (upkeep.go).
 type Links struct {
-	config      Config
-	self        object.ProxyID
-	tls         *tls.Config
-	incarnation uint64
-	started     time.Time
-	ctx         context.Context
-	stop        context.CancelFunc
-	tasks       sync.WaitGroup
-	nudge       chan struct{} // asks for an early round of upkeep
-	lobby       lobby
-	encoders    chan struct{} // a semaphore on the snapshots in memory
-	sayRemoved  sync.Once
-
-	received, refused, wanBytes atomic.Uint64
-
-	mu       sync.Mutex
-	atlas    *atlas.Atlas
-	replaced chan struct{} // closed when the atlas is
-	peers    []*peer       // peers[i].id is i+1
-	regions  []region
-	home     atlas.RegionID
-	rank     int     // this proxy's position among its region's members
-	dirty    []*conn // those with bytes that await a flush
-	strays   strays
-	inquiry  bool          // a question about a newer atlas is due
-	lastLink time.Duration // when there last was one
-	lastSwap time.Duration // when a relay was last given up without having failed
-	emulator *emulator     // nil in production
-	counts   Stats
-
-	lingerer    *time.Timer   // flushes the links that linger
-	lingerUntil time.Duration // when it is set to do that
+	*base
+	table    *peerTable
+	sender   *sender
+	fetcher  *atlasFetcher
+	dialer   *dialer
+	acceptor *acceptor
+	bulk     *bulk
+	emulator *emulator // nil in production
+	onBatch  func([]Envelope)
 }
 
 // Start listens and begins to connect.
@@ -129,22 +106,41 @@ func Start(config Config) (*Links, error) {
 	if config.Wall == nil {
 		config.Wall = func() object.Millis { return object.Millis(time.Now().UnixMilli()) }
 	}
-	l := &Links{
-		config: config, self: config.Identity.ID(), tls: config.Identity.PeerConfig(),
-		incarnation: rand.Uint64(), started: time.Now(),
-		nudge: make(chan struct{}, 1), encoders: make(chan struct{}, maxEncoders), replaced: make(chan struct{}),
-	}
+	b := newBase(config.Identity.ID(), config.Log)
+	table := newPeerTable(b)
+	l := &Links{base: b, table: table, onBatch: config.Deliver}
+	var out output = socketOutput{table}
 	if config.Emulate {
 		alarm, err := clock.NewAlarm()
 		if err != nil {
+			b.stop()
 			return nil, err
 		}
-		l.emulator = &emulator{alarm: alarm}
-		l.tasks.Go(func() { alarm.Run(l.release) })
+		l.emulator = &emulator{base: b, table: table, next: out, alarm: alarm, noDelays: config.NoDelays}
+		b.tasks.Go(func() { alarm.Run(l.emulator.release) })
+		out = l.emulator
 	}
-	l.ctx, l.stop = context.WithCancel(context.Background())
+	l.sender = &sender{base: b, table: table, output: out}
+	l.fetcher = &atlasFetcher{base: b, table: table, sender: l.sender}
+	l.sender.unknownTarget = l.fetcher.suspectNewerAtlas
+	shaker := &handshaker{
+		base: b, table: table, tls: config.Identity.PeerConfig(), identity: config.Identity,
+		incarnation: rand.Uint64(), onRemoved: config.Removed,
+	}
+	l.dialer = &dialer{
+		base: b, table: table, handshaker: shaker, fetcher: l.fetcher,
+		install: l.install, deliver: l.deliver, onRefused: config.Refused,
+	}
+	l.bulk = &bulk{
+		base: b, dialBulk: l.dialer.dialBulk, lag: out.lag, deliver: l.deliver, readSnapshot: config.ReadSnapshot,
+		encoders: make(chan struct{}, maxEncoders),
+	}
+	l.acceptor = &acceptor{
+		base: b, table: table, handshaker: shaker, fetcher: l.fetcher, install: l.install, receiveBulk: l.bulk.receiveBulk,
+		listener: config.Listener, admit: config.Admit, wall: config.Wall,
+	}
 	l.SetAtlas(config.Atlas)
-	l.tasks.Go(l.listen)
+	l.tasks.Go(l.acceptor.listen)
 	l.tasks.Go(l.keepUp)
 	return l, nil
 }
@@ -155,19 +151,13 @@ func (l *Links) Send(to object.ProxyID, m wire.Message) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.counts.Sent++
-	now, target := l.now(), l.peer(to)
-	switch {
-	case target == nil || target.removed || target.cut || to == l.self:
+	switch target := l.table.peer(to); {
+	case target == nil || target.removed() || target.cut || to == l.self:
 		l.counts.Dropped++
 	case wire.Bulky(m):
-		l.sendBulky(target, m)
+		l.bulk.sendBulky(target, m)
 	default:
-		if c := l.route(target, nil); c == nil {
-			l.hold(frame{frameMessages, l.self, to, wire.Append(nil, m)}, nil, now)
-		} else if l.prepare(c, target, now) {
-			c.out.message(l.self, to, m)
-			c.hurried = c.hurried || target.region == l.home || wire.Urgent(m)
-		}
+		l.sender.send(target, m)
 	}
 }
 
@@ -175,7 +165,7 @@ func (l *Links) Send(to object.ProxyID, m wire.Message) {
 func (l *Links) Flush() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.flush()
+	l.sender.flush()
 }
 
 // SetAtlas changes who is listened to and which links stand. Older versions are
@@ -183,13 +173,13 @@ func (l *Links) Flush() {
 func (l *Links) SetAtlas(a *atlas.Atlas) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.atlas != nil && a.Version <= l.atlas.Version {
+	if l.table.atlas != nil && a.Version <= l.table.atlas.Version {
 		return
 	}
-	l.atlas = a
-	l.plan()
-	close(l.replaced)
-	l.replaced = make(chan struct{})
+	l.table.setAtlas(a)
+	if l.emulator != nil {
+		l.emulator.refresh()
+	}
 	l.wake()
 }
 
@@ -199,8 +189,8 @@ func (l *Links) Stats() Stats {
 	defer l.mu.Unlock()
 	s := l.counts
 	s.Received, s.Refused, s.WANBytes = l.received.Load(), l.refused.Load(), l.wanBytes.Load()
-	for _, p := range l.peers {
-		if l.wants(p) {
+	for _, p := range l.table.peers {
+		if l.table.wants(p) {
 			s.Standing++
 			if p.healthy() {
 				s.Connected++
@@ -212,55 +202,49 @@ func (l *Links) Stats() Stats {
 
 // Close ends all connections. Nothing is delivered after it returns.
 func (l *Links) Close() error {
-	l.awaitDelayed()
+	if l.emulator != nil {
+		l.emulator.awaitDelayed()
+	}
 	l.mu.Lock()
 	l.stop()
-	for _, p := range l.peers {
-		l.hangUp(p, net.ErrClosed)
+	for _, p := range l.table.peers {
+		l.table.hangUp(p, net.ErrClosed)
 	}
 	if l.emulator != nil {
 		l.emulator.alarm.Close()
 	}
 	l.mu.Unlock()
-	err := l.config.Listener.Close()
+	err := l.acceptor.listener.Close()
 	l.tasks.Wait()
 	return err
 }
 
-// now is monotonic and never 0, which stands for "never".
-func (l *Links) now() time.Duration { return time.Since(l.started) + 1 }
-
-func (l *Links) peer(id object.ProxyID) *peer {
-	if id == 0 || int(id) > len(l.peers) {
-		return nil
-	}
-	return l.peers[id-1]
-}
-
-func (l *Links) currentAtlas() (a *atlas.Atlas, replaced <-chan struct{}) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.atlas, l.replaced
-}
-
-// spawn starts a task unless the links are closing. The caller holds the mutex.
-func (l *Links) spawn(task func()) {
-	if l.ctx.Err() == nil {
-		l.tasks.Go(task)
-	}
-}
-
-// sleep reports false if the links were closed meanwhile.
-func (l *Links) sleep(d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-l.ctx.Done():
-		return false
-	}
-}
-
 func (l *Links) deliver(batch []Envelope) {
 	l.received.Add(uint64(len(batch)))
-	l.config.Deliver(batch)
+	l.onBatch(batch)
+}
+
+// install makes a session the link to a peer. The caller holds the mutex.
+func (l *Links) install(s *session, p *peer) {
+	if !s.keep() || l.ctx.Err() != nil || p.removed() || s.SetDeadline(time.Time{}) != nil {
+		s.end()
+		return
+	}
+	l.table.hangUp(p, errors.New("it has connected anew"))
+	l.table.meter(s, p)
+	s.socket.unblock()
+	now := l.now()
+	c := &conn{peer: p, tls: s.Conn, socket: s.socket, incarnation: s.theirs.Incarnation, born: now, heard: now, rtt: assumedRTT}
+	p.conn = c
+	p.failed = 0
+	p.dialOnce = false
+	l.table.lastLink = now
+	l.log.Debug("link made", "peer", p.name)
+	l.spawn(func() { l.receive(c) })
+	if s.theirs.Atlas > l.table.atlas.Version {
+		l.fetcher.suspectNewerAtlas(p)
+	}
+	l.sender.ping(c, now)
+	l.sender.retryParked(now)
+	l.sender.flush()
 }

@@ -24,14 +24,6 @@ var (
 	errUnwanted = errors.New("the link is no longer needed")
 )
 
-// wake asks for a round of upkeep now.
-func (l *Links) wake() {
-	select {
-	case l.nudge <- struct{}{}:
-	default:
-	}
-}
-
 func (l *Links) keepUp() {
 	ticker := time.NewTicker(upkeepEvery)
 	defer ticker.Stop()
@@ -50,22 +42,22 @@ func (l *Links) upkeep() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := l.now()
-	for i := range l.regions {
-		if r := &l.regions[i]; atlas.RegionID(i) != l.home {
-			l.reviewRelay(r, now)
+	for i := range l.table.regions {
+		if r := &l.table.regions[i]; atlas.RegionID(i) != l.table.home {
+			l.table.reviewRelay(r, now)
 		}
 	}
-	for _, p := range l.peers {
+	for _, p := range l.table.peers {
 		if p.conn != nil {
-			l.lastLink = now
+			l.table.lastLink = now
 			l.tend(p.conn, now)
-		} else if l.wants(p) && p.dialing == 0 && !p.cut {
+		} else if l.table.wants(p) && p.dialing == 0 && !p.cut {
 			p.dialing = now
-			l.spawn(func() { l.redial(p) })
+			l.spawn(func() { l.dialer.redial(p) })
 		}
 	}
-	l.retryStrays(now)
-	l.flush()
+	l.sender.retryParked(now)
+	l.sender.flush()
 }
 
 // tend ends a link that is dead or unwanted, and pings one that has been quiet.
@@ -75,25 +67,12 @@ func (l *Links) tend(c *conn, now time.Duration) {
 	switch {
 	case c.pinged != 0 && min(now-c.pinged, silence) > deadAfter:
 		c.peer.failed = now
-		l.hangUp(c.peer, errSilent)
+		l.table.hangUp(c.peer, errSilent)
 	case silence > unwantedAfter:
-		l.hangUp(c.peer, errUnwanted)
-	case c.overdue, busy && quiet > pingBusyAfter, quiet > pingIdleAfter && l.wants(c.peer):
-		l.ping(c, now)
+		l.table.hangUp(c.peer, errUnwanted)
+	case c.overdue, busy && quiet > pingBusyAfter, quiet > pingIdleAfter && l.table.wants(c.peer):
+		l.sender.ping(c, now)
 	case !busy:
 		c.out.shrink(0)
 	}
-}
-
-// hangUp ends the link to a peer, if there is one.
-func (l *Links) hangUp(p *peer, why error) {
-	if p.conn == nil {
-		return
-	}
-	if l.ctx.Err() == nil && !errors.Is(why, errUnwanted) {
-		l.config.Log.Info("link lost", "peer", p.name, "reason", why)
-	}
-	p.conn.socket.abort()
-	p.conn = nil
-	l.wake()
 }

@@ -101,7 +101,7 @@ func TestFailedRelayIsBypassedAndReplaced(t *testing.T) {
 				eventually(t, "another relay is chosen", func() bool {
 					origin.mu.Lock()
 					defer origin.mu.Unlock()
-					chosen := origin.regions[0].relay
+					chosen := origin.table.regions[0].relay
 					return chosen.id != relay.id && chosen.conn != nil
 				})
 			})
@@ -129,7 +129,7 @@ func TestNeighbourCarriesWhatNoOwnLinkCan(t *testing.T) {
 	origin, neighbour, relay, target := c.node(1), c.node(2), c.node(3), c.node(4)
 	// The origin's own dialing would find the target in the end, so forbid it.
 	origin.mu.Lock()
-	origin.peer(target.id).addr = "127.0.0.1:1"
+	origin.table.peer(target.id).addr = "127.0.0.1:1"
 	origin.mu.Unlock()
 	relay.kill()
 	c.reach(origin, target, 1)
@@ -158,10 +158,10 @@ func TestIdleLinksArePingedAndUnwantedOnesClosed(t *testing.T) {
 	n.SetAtlas(c.atlas)
 	c.node(4).SetAtlas(c.atlas)
 	n.mu.Lock()
-	standing := n.peer(2).conn
+	standing := n.table.peer(2).conn
 	pongs := standing.ponged
 	standing.heard -= pingIdleAfter
-	n.peer(4).conn.heard -= unwantedAfter
+	n.table.peer(4).conn.heard -= unwantedAfter
 	n.mu.Unlock()
 	eventually(t, "the unwanted link closes", func() bool { return slices.Equal(n.linksTo(), []object.ProxyID{2, 3}) })
 	eventually(t, "the idle link is pinged", func() bool {
@@ -183,7 +183,7 @@ func TestSendingToAStuckPeerNeitherBlocksNorGrows(t *testing.T) {
 		sender.Flush()
 	}
 	sender.mu.Lock()
-	if link := sender.peer(stuck.id).conn; link != nil && link.socket.backlogged() > maxQueued+(300<<10) {
+	if link := sender.table.peer(stuck.id).conn; link != nil && link.socket.backlogged() > maxQueued+(300<<10) {
 		t.Errorf("%d bytes are queued", link.socket.backlogged())
 	}
 	sender.mu.Unlock()

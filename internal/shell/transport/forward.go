@@ -1,0 +1,77 @@
+package transport
+
+import (
+	"slices"
+	"time"
+)
+
+// forward passes on a frame of messages without decoding them.
+func (s *sender) forward(f frame, came *peer, now time.Duration) {
+	if !s.tryForward(f, came, now) {
+		f.body = slices.Clone(f.body)
+		s.park(f, came, now)
+		if came.region != s.table.home {
+			// This relay answers pings, so nothing else would make the origin bypass it.
+			s.signal(came.conn, frameNoWay, uint64(f.to), now)
+		}
+	}
+}
+
+// tryForward reports false if it is worth trying again later.
+func (s *sender) tryForward(f frame, came *peer, now time.Duration) bool {
+	target := s.table.peer(f.to)
+	if target == nil {
+		s.unknownTarget(came)
+		return false
+	}
+	if target.removed() {
+		s.counts.Dropped++
+		return true
+	}
+	c := s.table.route(target, came)
+	if c != nil && s.prepare(c, target, now) {
+		c.out.frame(f)
+		c.hurried = c.hurried || came != nil && came.region == target.region
+	}
+	return c != nil
+}
+
+const (
+	maxParkedBytes = 1 << 20
+	maxParked      = 4096
+	parkedLife     = time.Second
+)
+
+// parkedFrames are frames that wait a moment for a link or for a newer atlas, which
+// saves the core a timeout whenever a proxy starts or joins.
+type parkedFrames struct {
+	frames []parkedFrame
+	bytes  int
+}
+
+type parkedFrame struct {
+	frame
+	came  *peer
+	since time.Duration
+}
+
+func (s *sender) park(f frame, came *peer, now time.Duration) {
+	if s.parked.bytes+len(f.body) > maxParkedBytes || len(s.parked.frames) == maxParked {
+		s.counts.Dropped++
+		return
+	}
+	s.parked.frames = append(s.parked.frames, parkedFrame{f, came, now})
+	s.parked.bytes += len(f.body)
+}
+
+func (s *sender) retryParked(now time.Duration) {
+	waiting := s.parked.frames
+	s.parked = parkedFrames{}
+	for _, w := range waiting {
+		if now-w.since > parkedLife {
+			s.counts.Dropped++
+		} else if !s.tryForward(w.frame, w.came, now) {
+			s.park(w.frame, w.came, w.since)
+		}
+	}
+}

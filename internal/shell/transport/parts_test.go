@@ -1,0 +1,114 @@
+package transport
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/shell/clock"
+)
+
+// newTable is proxy 1's table. Proxies 1 and 2 are in Osaka, and 3 to 5 in São Paulo.
+func newTable(states map[object.ProxyID]atlas.ProxyState, linked ...object.ProxyID) *peerTable {
+	a := &atlas.Atlas{Regions: []atlas.Region{{Name: "osaka"}, {Name: "sao-paulo"}}}
+	for i, region := range []atlas.RegionID{0, 0, 1, 1, 1} {
+		id := object.ProxyID(i + 1)
+		a.Proxies = append(a.Proxies, atlas.Proxy{ID: id, Region: region, State: states[id]})
+	}
+	table := newPeerTable(newBase(1, slog.New(slog.DiscardHandler)))
+	table.setAtlas(a)
+	for _, id := range linked {
+		p := table.peer(id)
+		p.conn = &conn{peer: p, socket: &socket{}}
+	}
+	return table
+}
+
+// recorder is an output that keeps the sizes of its batches.
+type recorder struct{ sizes []int }
+
+func (r *recorder) lag(*peer) time.Duration { return 0 }
+
+func (r *recorder) write(c *conn, size int) {
+	r.sizes = append(r.sizes, size)
+	c.out.discard(size)
+}
+
+func TestOnlyAProxyThatIsUpIsChosenAsRelay(t *testing.T) {
+	for state, want := range map[atlas.ProxyState]object.ProxyID{atlas.Up: 3, atlas.Down: 4, atlas.Absent: 4, atlas.Leaving: 4, atlas.Removed: 4} {
+		table := newTable(map[object.ProxyID]atlas.ProxyState{3: state})
+		if got := table.chooseRelay(&table.regions[1], table.now()); got.id != want {
+			t.Errorf("with proxy 3 %v, the relay is %d, want %d", state, got.id, want)
+		}
+	}
+}
+
+func TestAFrameFromANeighbourIsNotPassedToANeighbour(t *testing.T) {
+	table := newTable(nil, 2)
+	neighbour, target := table.peer(2), table.peer(5)
+	if table.route(target, nil) != neighbour.conn {
+		t.Error("this proxy's own frame does not go through its neighbour")
+	}
+	if table.route(target, neighbour) != nil {
+		t.Error("the neighbour's frame could loop")
+	}
+}
+
+func TestOnlyABusyLinkToAnotherRegionLingers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, out := newTable(nil, 3), &recorder{}
+		s := &sender{base: table.base, table: table, output: out}
+		written := func(frames int) int {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			for range frames {
+				s.tryForward(frame{frameMessages, 2, 3, nil}, table.peer(2), s.now())
+				s.flush()
+			}
+			return len(out.sizes)
+		}
+		time.Sleep(time.Second)
+		if n := written(3); n != 1 {
+			t.Errorf("%d batches left at once, want only the first", n)
+		}
+		time.Sleep(mostLinger)
+		if n := written(0); n != 2 {
+			t.Errorf("%d batches left in all, want the last two frames in one", n)
+		}
+	})
+}
+
+func TestAMessageWithNoWayWaitsBrieflyForALink(t *testing.T) {
+	for wait, wantDropped := range map[time.Duration]uint64{parkedLife / 2: 0, 2 * parkedLife: 1} {
+		table := newTable(nil)
+		s, target := &sender{base: table.base, table: table}, table.peer(2)
+		s.send(target, &replica.Message{})
+		target.conn = &conn{peer: target, socket: &socket{}}
+		s.retryParked(s.parked.frames[0].since + wait)
+		if queued := target.conn.out.size() > 0; s.counts.Dropped != wantDropped || queued != (wantDropped == 0) {
+			t.Errorf("after %v: %d dropped, queued %v", wait, s.counts.Dropped, queued)
+		}
+	}
+}
+
+func TestTheEmulatorHoldsBackOnlyWhatLeavesTheRegion(t *testing.T) {
+	table, out := newTable(nil, 2, 3), &recorder{}
+	e := &emulator{base: table.base, table: table, next: out, alarm: must(clock.NewAlarm())}
+	defer e.alarm.Close()
+	e.refresh()
+	for _, id := range []object.ProxyID{3, 2} {
+		c := table.peer(id).conn
+		c.out.frame(frame{body: make([]byte, id)})
+		e.write(c, c.out.seal())
+	}
+	e.awaitDelayed()
+	e.release()
+	if want := []int{headerSize + 2, headerSize + 3}; !slices.Equal(out.sizes, want) {
+		t.Errorf("the batches left as %v, want %v", out.sizes, want)
+	}
+}

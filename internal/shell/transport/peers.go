@@ -1,0 +1,228 @@
+package transport
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// peerTable knows who the other proxies are, which links to them should stand, and
+// which link a frame should take (route.go). It does no I/O, except to end a link.
+//
+// It has a peer for every proxy of the atlas, this one included, and never forgets one.
+// A removed peer has no link and is in no region's members. Callers hold the mutex.
+type peerTable struct {
+	*base
+	atlas    *atlas.Atlas
+	replaced chan struct{} // closed when a newer atlas replaces this one
+	peers    []*peer       // peers[i].id is i+1
+	regions  []region
+	home     atlas.RegionID
+	rank     int           // this proxy's position among its region's members
+	lastLink time.Duration // when this proxy last had any link
+	lastSwap time.Duration // when a relay was last given up without having failed
+}
+
+func newPeerTable(b *base) *peerTable { return &peerTable{base: b, replaced: make(chan struct{})} }
+
+// peer is another proxy, with or without a link. Its id, name and region never
+// change; base.mu guards the rest.
+type peer struct {
+	id     object.ProxyID
+	name   string
+	region atlas.RegionID
+
+	addr     string
+	state    atlas.ProxyState
+	direct   bool // in this proxy's region or one of its Raft groups
+	dialOnce bool // a relay could not reach it, so it is worth one attempt to dial
+	cut      bool // by emulation
+
+	conn     *conn
+	dialing  time.Duration // since when, or 0
+	greeting bool          // a hello is out on a connection that this proxy dialed
+	failed   time.Duration // when it last failed to connect or to answer
+	bulk     *bulkQueue
+}
+
+// region is the members of one region, and this proxy's ways to them.
+type region struct {
+	members []*peer // by ID
+	relay   *peer   // the standing link that is wanted; nil at home
+	via     *peer   // the link that is in use, which differs from relay until that is connected
+	// best is the shortest round trip lately, or 0. It creeps up, so that a
+	// lasting change in the network is accepted in the end.
+	best, observed time.Duration
+}
+
+func (r *region) observe(rtt, now time.Duration) {
+	if r.best == 0 {
+		r.best = rtt
+	}
+	r.best = min(rtt, r.best+(now-r.observed)/creep)
+	r.observed = now
+}
+
+func (p *peer) removed() bool { return p.state == atlas.Removed }
+
+// silent reports whether the controller has not heard from the peer lately.
+func (p *peer) silent() bool { return p.state == atlas.Down || p.state == atlas.Absent }
+
+func (p *peer) healthy() bool { return p.conn != nil && !p.conn.overdue }
+
+func (t *peerTable) wants(p *peer) bool {
+	return p.id != t.self && !p.removed() && (p.direct || p.dialOnce || t.regions[p.region].relay == p)
+}
+
+// setAtlas works out who the members are, and which of them need a direct link.
+func (t *peerTable) setAtlas(a *atlas.Atlas) {
+	t.atlas = a
+	t.home = a.Proxy(t.self).Region
+	for i := range a.Regions {
+		if i == len(t.regions) {
+			t.regions = append(t.regions, region{})
+		}
+		t.regions[i].members = t.regions[i].members[:0]
+	}
+	for i := range a.Proxies {
+		t.enrol(&a.Proxies[i])
+	}
+	t.linkGroup(a.Voters, nil)
+	for i := range a.Shelves {
+		if s := &a.Shelves[i]; s.State < atlas.Retired {
+			t.linkGroup(s.Voters, s.Former)
+		}
+	}
+	t.rank = max(0, slices.Index(t.regions[t.home].members, t.peer(t.self)))
+	close(t.replaced)
+	t.replaced = make(chan struct{})
+}
+
+func (t *peerTable) enrol(record *atlas.Proxy) {
+	p := t.peer(record.ID)
+	if p == nil {
+		p = &peer{id: record.ID, name: record.Name, region: record.Region}
+		t.peers = append(t.peers, p)
+	}
+	p.addr = record.Addr
+	p.direct = p.region == t.home
+	p.state = record.State
+	if p.removed() {
+		t.hangUp(p, errors.New("it has been removed"))
+		return
+	}
+	t.regions[p.region].members = append(t.regions[p.region].members, p)
+}
+
+// linkGroup asks for direct links to a Raft group's members, if this proxy is one.
+func (t *peerTable) linkGroup(voters, former []object.ProxyID) {
+	if !slices.Contains(voters, t.self) && !slices.Contains(former, t.self) {
+		return
+	}
+	for _, id := range slices.Concat(voters, former) {
+		if p := t.peer(id); p != nil {
+			p.direct = true
+		}
+	}
+}
+
+const (
+	// avoidFor is how long a proxy that failed is passed over as a relay.
+	avoidFor = 10 * time.Second
+	// slowDial is more than connecting to a live proxy takes from anywhere.
+	slowDial = 2 * time.Second
+	creep    = 500 // region.best rises by 1 ms in this many
+)
+
+func (p *peer) recentlyFailed(now time.Duration) bool {
+	return p.failed != 0 && now-p.failed < avoidFor
+}
+
+// promising reports whether a link to p is likely to come up soon.
+func (p *peer) promising(now time.Duration) bool {
+	stuck := p.dialing != 0 && now-p.dialing > slowDial
+	return p.conn == nil && !p.silent() && !p.cut && !p.recentlyFailed(now) && !stuck
+}
+
+// reviewRelay replaces a relay that has failed at once, and one that is only
+// slow at a measured pace. To a proxy that is short of CPU all relays look slow,
+// and a handshake with every other proxy is the last thing that it needs.
+func (t *peerTable) reviewRelay(r *region, now time.Duration) {
+	old, next := r.relay, t.chooseRelay(r, now)
+	failed := old == nil || old.removed() || old.cut || old.conn == nil && (old.silent() || old.recentlyFailed(now))
+	if !failed && next != old && next.conn == nil {
+		if now-t.lastSwap < upkeepEvery {
+			return
+		}
+		t.lastSwap = now
+	}
+	r.relay = next
+}
+
+// chooseRelay prefers the member that has this proxy's rank. That spreads the
+// work evenly, and between regions of one size both ends choose the same link.
+func (t *peerTable) chooseRelay(r *region, now time.Duration) *peer {
+	var fallback *peer
+	for i := range r.members {
+		p := r.members[(t.rank+i)%len(r.members)]
+		// A leaving relay would soon stop, and lose the frames that it has in hand.
+		if p.state != atlas.Leaving && (p.healthy() && !p.conn.lags || p.promising(now)) {
+			return p
+		}
+		if fallback == nil || !fallback.healthy() && (p.healthy() || p.failed < fallback.failed) {
+			fallback = p
+		}
+	}
+	return fallback
+}
+
+func (t *peerTable) peer(id object.ProxyID) *peer {
+	if id == 0 || int(id) > len(t.peers) {
+		return nil
+	}
+	return t.peers[id-1]
+}
+
+// currentAtlas takes the mutex itself.
+func (t *peerTable) currentAtlas() (a *atlas.Atlas, replaced <-chan struct{}) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.atlas, t.replaced
+}
+
+func (t *peerTable) anyHealthy() (chosen *peer) {
+	seen := 0
+	for _, p := range t.peers {
+		if p.healthy() {
+			seen++
+			if rand.IntN(seen) == 0 {
+				chosen = p
+			}
+		}
+	}
+	return chosen
+}
+
+// hangUp ends the link to a peer, if there is one.
+func (t *peerTable) hangUp(p *peer, why error) {
+	if p.conn == nil {
+		return
+	}
+	if t.ctx.Err() == nil && !errors.Is(why, errUnwanted) {
+		t.log.Info("link lost", "peer", p.name, "reason", why)
+	}
+	p.conn.socket.abort()
+	p.conn = nil
+	t.wake()
+}
+
+// meter counts what a session sends if it leaves the region.
+func (t *peerTable) meter(s *session, p *peer) {
+	if p.region != t.home {
+		s.socket.meter = &t.wanBytes
+	}
+}

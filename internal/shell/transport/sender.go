@@ -1,0 +1,167 @@
+package transport
+
+import (
+	"crypto/tls"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// maxQueued bounds the bytes that wait on one link. A message of any size is
+// let in below it, so that none is too large ever to be sent.
+const maxQueued = 16 << 20
+
+// conn is a link to one peer. base.mu guards all that changes.
+type conn struct {
+	peer        *peer
+	tls         *tls.Conn
+	socket      *socket
+	incarnation uint64 // the peer's
+
+	out     outbox
+	dirty   bool          // it is in sender.dirty
+	hurried bool          // it has bytes that must not linger
+	sealed  time.Duration // when a batch that could have lingered was last closed
+	lastDue time.Duration // when its last delayed batch leaves
+
+	born, heard, spoke time.Duration
+	used               time.Duration // for anything but pings
+	pinged             time.Duration // the oldest unanswered ping, or 0
+	ponged             time.Duration
+	rtt                time.Duration
+	watch              *time.Timer // runs while a ping is unanswered
+	slowSince          time.Duration
+	overdue            bool // until the next pong
+	lags               bool // until the next prompt one
+}
+
+// output takes the batches that a sender has sealed. The caller holds the mutex.
+type output interface {
+	// write sends the next size bytes of a link's outbox, now or later, and in order.
+	write(c *conn, size int)
+	// lag is the delay that the output adds on the way to a peer.
+	lag(p *peer) time.Duration
+}
+
+// socketOutput writes at once. It is the only output in production.
+type socketOutput struct{ table *peerTable }
+
+func (o socketOutput) write(c *conn, size int) {
+	if c.peer.conn == c && !c.peer.cut {
+		if _, err := c.tls.Write(c.out.peek(size)); err != nil {
+			o.table.hangUp(c.peer, err)
+		}
+	}
+	c.out.discard(size)
+}
+
+func (socketOutput) lag(*peer) time.Duration { return 0 }
+
+// sender queues frames on links and decides when each link is written. It also pings
+// the links (probe.go) and passes on the frames of others (forward.go).
+//
+// It never blocks: a frame that finds no room is dropped and counted. A link is in
+// dirty exactly while it has bytes that no flush has sealed. Callers hold the mutex.
+type sender struct {
+	*base
+	table  *peerTable
+	output output
+	// unknownTarget is called when a peer passes on a frame for a proxy that the atlas lacks.
+	unknownTarget func(came *peer)
+
+	dirty       []*conn
+	parked      parkedFrames
+	lingerer    *time.Timer   // flushes the links that linger
+	lingerUntil time.Duration // when it is set to do that
+}
+
+// send queues one of this proxy's own messages.
+func (s *sender) send(target *peer, m wire.Message) {
+	now, to := s.now(), target.id
+	if c := s.table.route(target, nil); c == nil {
+		s.park(frame{frameMessages, s.self, to, wire.Append(nil, m)}, nil, now)
+	} else if s.prepare(c, target, now) {
+		c.out.message(s.self, to, m)
+		c.hurried = c.hurried || target.region == s.table.home || wire.Urgent(m)
+	}
+}
+
+// prepare readies a link to take a frame for target, if it has room.
+func (s *sender) prepare(c *conn, target *peer, now time.Duration) bool {
+	if c.out.size()+c.socket.backlogged() >= maxQueued {
+		s.counts.Dropped++
+		return false
+	}
+	if c.peer != target && c.pinged == 0 && now-c.ponged > probeEvery {
+		s.ping(c, now)
+	}
+	c.used = now
+	s.touch(c, now)
+	return true
+}
+
+// touch puts a link on the list for the next flush.
+func (s *sender) touch(c *conn, now time.Duration) {
+	c.spoke = now
+	if !c.dirty {
+		c.dirty = true
+		s.dirty = append(s.dirty, c)
+	}
+}
+
+// signal queues a control frame. These may exceed maxQueued, within reason, or
+// a link that is merely full would pass for dead.
+func (s *sender) signal(c *conn, kind frameKind, number uint64, now time.Duration) {
+	if c.out.size()+c.socket.backlogged() < 2*maxQueued {
+		c.out.signal(kind, number)
+		c.hurried = true
+		s.touch(c, now)
+	}
+}
+
+// Requests that cross between regions have a long way to go anyhow, so on a link
+// that has just been written they linger, to share a packet with later ones.
+// A quiet link never waits,
+// and the holder of a hot object gets a few large packets from each relay, not
+// thousands of small ones. The more links are that busy, the longer they linger.
+const (
+	leastLinger = 8 * time.Millisecond
+	mostLinger  = 20 * time.Millisecond
+)
+
+func (s *sender) flush() {
+	now, lingering := s.now(), s.dirty[:0]
+	linger := min(max(time.Duration(len(s.dirty))*time.Millisecond, leastLinger), mostLinger)
+	for _, c := range s.dirty {
+		if due := c.sealed + linger; !c.hurried && now < due {
+			lingering = append(lingering, c)
+			s.flushBy(due, now)
+			continue
+		}
+		if !c.hurried {
+			c.sealed = now
+		}
+		c.dirty = false
+		c.hurried = false
+		s.output.write(c, c.out.seal())
+	}
+	clear(s.dirty[len(lingering):])
+	s.dirty = lingering
+}
+
+// flushBy makes sure of another flush no later than due.
+func (s *sender) flushBy(due, now time.Duration) {
+	switch {
+	case s.lingerUntil > now && s.lingerUntil <= due:
+		return
+	case s.lingerer == nil:
+		s.lingerer = time.AfterFunc(due-now, func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.flush()
+		})
+	default:
+		s.lingerer.Reset(due - now)
+	}
+	s.lingerUntil = due
+}
