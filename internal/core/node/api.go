@@ -90,6 +90,8 @@ type Answer struct {
 	Gather, Commit time.Duration
 	// RetryAfter, with Overloaded, is when there should be room, if that is known.
 	RetryAfter time.Duration
+	// Stopping is set if this proxy refused because it is about to stop. Another may accept at once.
+	Stopping bool
 }
 
 // Location is where an object is, and how the arrows lead there.
@@ -98,6 +100,8 @@ type Location struct {
 	Exists bool
 	Moves  object.Moves
 	Path   []object.ProxyID // this proxy first, the holder last
+	// Stopping is set if this proxy refused because it is about to stop. Another may accept at once.
+	Stopping bool
 }
 
 // Query asks for a page of a listing.

@@ -20,11 +20,16 @@ func refusal(status object.Status, format string, args ...any) *object.Outcome {
 	return &object.Outcome{Status: status, Detail: fmt.Sprintf(format, args...)}
 }
 
+// stopping reports whether this proxy is handing over ahead of a stop, or has left.
+func (n *Node) stopping() bool {
+	return n.aside || n.router.View.Proxy(n.config.Self).State >= atlas.Leaving
+}
+
 // obstacle says why this proxy can take no requests now, or returns "".
 func (n *Node) obstacle() string {
 	view := n.router.View
 	switch {
-	case n.aside || view.Proxy(n.config.Self).State >= atlas.Leaving:
+	case n.stopping():
 		return Stopping
 	case !n.catchUp.done && len(view.Regions) < atlas.MinRegions:
 		// Waiting may not be enough, so the operator should hear of both at once.
@@ -90,14 +95,14 @@ func (n *Node) Submit(op *object.Operation, timeout time.Duration, done func(Ans
 	case refused.Status == object.NoProcedure && op.Writes > 0:
 		n.origin.Recall(op, *refused, timeout, answering(done))
 	default:
-		done(Answer{Outcome: *refused})
+		done(Answer{Outcome: *refused, Stopping: n.stopping()})
 	}
 }
 
 // Read reads one object without moving it.
 func (n *Node) Read(key object.Key, timeout time.Duration, done func(Answer)) {
 	if refused := n.vet(key); refused != nil {
-		done(Answer{Outcome: *refused})
+		done(Answer{Outcome: *refused, Stopping: n.stopping()})
 	} else {
 		n.origin.Read(key, false, timeout, answering(done))
 	}
@@ -106,7 +111,7 @@ func (n *Node) Read(key object.Key, timeout time.Duration, done func(Answer)) {
 // Where follows the arrows to an object.
 func (n *Node) Where(key object.Key, timeout time.Duration, done func(Location)) {
 	if refused := n.vet(key); refused != nil {
-		done(Location{Status: refused.Status})
+		done(Location{Status: refused.Status, Stopping: n.stopping()})
 		return
 	}
 	n.origin.Read(key, true, timeout, func(a *wire.Answer) {
@@ -138,7 +143,7 @@ func straighten(stops []object.ProxyID) (path []object.ProxyID) {
 // absent throughout it.
 func (n *Node) List(q Query, timeout time.Duration, done func(Page)) {
 	if n.vet() != nil {
-		done(Page{Status: object.Unavailable})
+		done(Page{Status: object.Unavailable, Stopping: n.stopping()})
 	} else {
 		n.origin.List(q, timeout, done)
 	}

@@ -27,7 +27,7 @@ func (s *Server) get(x *exchange) *problem {
 	began := time.Now()
 	answer := s.backend.Read(key, x.timeout)
 	s.explainTime(x, &answer, time.Since(began))
-	if p := fromCore(answer.Outcome.Status, answer.Outcome.Detail); p != nil {
+	if p := fromRequest(answer.Outcome.Status, answer.Outcome.Detail, answer.Stopping); p != nil {
 		return p
 	}
 	value := answer.Outcome.Got[0]
@@ -162,7 +162,7 @@ func (s *Server) submit(x *exchange, op *object.Operation, unmet kind) (object.O
 	s.explainTime(x, &answer, wait)
 
 	outcome := answer.Outcome
-	p := fromCore(outcome.Status, outcome.Detail)
+	p := fromRequest(outcome.Status, outcome.Detail, answer.Stopping)
 	if outcome.Status == object.ConditionFailed {
 		p = unmet.because("%s", p.Detail)
 	}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -128,10 +127,12 @@ func TestEveryStatusHasItsOutcome(t *testing.T) {
 
 func TestOnlyAProxyThatIsStoppingInvitesARetryAtOnce(t *testing.T) {
 	h := start(t, Config{})
-	for detail, want := range map[string]string{node.Stopping: "0", "no majority": "1"} {
-		h.play(script{fail: object.Unavailable, detail: detail})
-		if got := h.expect(h.send("PUT /v1/objects/a", "1"), 503, `"refused"`).Header.Get("Retry-After"); got != want {
-			t.Errorf("%q came with Retry-After %q", detail, got)
+	for stopping, want := range map[bool]string{true: "0", false: "1"} {
+		h.play(script{fail: object.Unavailable, stopping: stopping})
+		for line, body := range map[string]string{"PUT /v1/objects/a": "1", "GET /v1/objects/a": "", "GET /v1/where/a": "", "GET /v1/objects": ""} {
+			if got := h.expect(h.send(line, body), 503, `"refused"`).Header.Get("Retry-After"); got != want {
+				t.Errorf("%s, stopping %v: Retry-After is %q", line, stopping, got)
+			}
 		}
 	}
 }

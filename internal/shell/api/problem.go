@@ -9,7 +9,6 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/budget"
-	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -24,6 +23,7 @@ type problem struct {
 	Versions json.RawMessage `json:"versions,omitempty"`
 
 	retryAfter time.Duration // 0 if nobody knows
+	stopping   bool          // this proxy is about to stop
 }
 
 // kind is a class of problems.
@@ -98,10 +98,19 @@ func fromCore(status object.Status, detail string) *problem {
 	return known.because("%s", detail)
 }
 
+// fromRequest is fromCore for the requests that a proxy refuses when it is stopping.
+func fromRequest(status object.Status, detail string, stopping bool) *problem {
+	p := fromCore(status, detail)
+	if p != nil {
+		p.stopping = stopping
+	}
+	return p
+}
+
 // pause is how many seconds a client should wait. When a proxy stops, there is nothing
 // to wait for: the next attempt, even through the same balancer, belongs at another.
 func (p *problem) pause() int {
-	if p.Detail == node.Stopping {
+	if p.stopping {
 		return 0
 	}
 	return int(p.retryAfter/time.Second) + 1
