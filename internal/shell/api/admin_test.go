@@ -16,24 +16,6 @@ import (
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
 
-func TestTheDocumentHasEveryRouteAndNoOther(t *testing.T) {
-	must(t, document().Validate(t.Context()))
-	served, documented := map[string]bool{}, map[string]bool{}
-	for _, r := range start(t, Config{}).server.routes {
-		if r.pattern != "/" && !strings.HasPrefix(r.pattern, "/console") {
-			served[r.method+" "+r.pattern] = r.scopes == public
-		}
-	}
-	for pattern, item := range document().Paths.Map() {
-		for method, operation := range item.Operations() {
-			documented[method+" "+pattern] = operation.Security != nil
-		}
-	}
-	if !reflect.DeepEqual(served, documented) {
-		t.Errorf("served, and whether public: %v\ndocumented: %v", served, documented)
-	}
-}
-
 func (h *harness) mint(spec client.TokenSpec) (secret, header string) {
 	token, err := h.client(adminSecret).CreateToken(h.t.Context(), spec)
 	must(h.t, err)
@@ -48,19 +30,19 @@ func TestEveryRouteWantsItsToken(t *testing.T) {
 			atlas.Token{Name: "e", Hash: pki.Hash("expired"), Scopes: atlas.ScopeAdmin, Expires: 1},
 			atlas.Token{Name: "u", Hash: pki.Hash("user"), Scopes: atlas.ScopeRead | atlas.ScopeWrite | atlas.ScopeCall})
 	})
-	for pattern, item := range document().Paths.Map() {
-		for method, operation := range item.Operations() {
-			if operation.Security != nil {
-				h.expect(h.send(method+" "+pattern, "", "Authorization: "), 200, "")
-				continue
-			}
-			line := method + " " + regexp.MustCompile(`\{.*\}`).ReplaceAllString(pattern, "1")
-			for _, credential := range []string{"", "Bearer", "Bearer wrong", "Basic " + adminSecret, "Bearer joiner", "Bearer expired"} {
-				h.expect(h.send(line, "1", "Authorization: "+credential), 401, `"refused"`)
-			}
-			if strings.Contains(operation.Summary, "scope admin") {
-				h.expect(h.send(line, "1", "Authorization: Bearer user"), 403, "admin")
-			}
+	routes := h.server.access()
+	record(t, "routes", func() any { return routes })
+	for route, access := range routes {
+		if access == "public" {
+			h.expect(h.send(route, "", "Authorization: "), 200, "")
+			continue
+		}
+		line := regexp.MustCompile(`\{.*\}`).ReplaceAllString(route, "1")
+		for _, credential := range []string{"", "Bearer", "Bearer wrong", "Basic " + adminSecret, "Bearer joiner", "Bearer expired"} {
+			h.expect(h.send(line, "1", "Authorization: "+credential), 401, `"refused"`)
+		}
+		if access == "admin" {
+			h.expect(h.send(line, "1", "Authorization: Bearer user"), 403, "admin")
 		}
 	}
 	h.expectUntouched()

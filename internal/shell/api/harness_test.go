@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -13,22 +14,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/getkin/kin-openapi/openapi3"
-	"github.com/getkin/kin-openapi/openapi3filter"
-	"github.com/getkin/kin-openapi/routers"
-
 	"github.com/halden-market/fletch/client"
 )
 
-var document = sync.OnceValue(func() *openapi3.T {
-	doc, err := openapi3.NewLoader().LoadFromData(openAPI)
-	if err != nil {
-		panic(err)
-	}
-	return doc
-})
-
-// harness is a server on a fake, whose every exchange is held to openapi.yaml.
+// harness is a server on a fake. It records its exchanges for test/openapi.
 type harness struct {
 	*fake
 	t         testing.TB
@@ -88,49 +77,19 @@ func (h *harness) client(secret string) *client.Client {
 	return c
 }
 
-// RoundTrip checks every answer against the document, and also every request
-// that the server accepted.
+// RoundTrip reads the whole answer, and records the exchange.
 func (h *harness) RoundTrip(req *http.Request) (*http.Response, error) {
 	resp, err := h.transport.RoundTrip(req)
 	if err != nil {
 		return nil, err
 	}
-	input := h.documented(req)
-	if input == nil {
-		return resp, nil
+	body, err := io.ReadAll(resp.Body)
+	if err := errors.Join(err, resp.Body.Close()); err != nil {
+		return nil, err
 	}
-	if resp.StatusCode == http.StatusOK {
-		if req.GetBody != nil {
-			input.Request.Body, _ = req.GetBody()
-		}
-		if err := openapi3filter.ValidateRequest(req.Context(), input); err != nil {
-			h.t.Errorf("%s %s was accepted against the document: %v", req.Method, req.URL.Path, err)
-		}
-	}
-	answer := &openapi3filter.ResponseValidationInput{
-		RequestValidationInput: input, Status: resp.StatusCode, Header: resp.Header, Body: resp.Body, Options: input.Options,
-	}
-	if err := openapi3filter.ValidateResponse(req.Context(), answer); err != nil {
-		h.t.Errorf("%s %s was answered against the document: %v", req.Method, req.URL.Path, err)
-	}
-	resp.Body = answer.Body
+	resp.Body = io.NopCloser(bytes.NewReader(body))
+	record(h.t, "exchange", func() any { return newRecordedExchange(h.t, req, resp, body) })
 	return resp, nil
-}
-
-func (h *harness) documented(req *http.Request) *openapi3filter.RequestValidationInput {
-	for pattern, item := range document().Paths.Map() {
-		param, ok := (&route{pattern: pattern}).match([]byte(req.URL.Path))
-		if operation := item.GetOperation(req.Method); ok && operation != nil {
-			_, rest, _ := strings.Cut(pattern, "{")
-			name, _, _ := strings.Cut(rest, "}")
-			return &openapi3filter.RequestValidationInput{
-				Request: req.Clone(req.Context()), PathParams: map[string]string{name: string(param) + req.URL.Query().Get("key")},
-				Route:   &routers.Route{Spec: document(), Path: pattern, PathItem: item, Method: req.Method, Operation: operation},
-				Options: &openapi3filter.Options{IncludeResponseStatus: true, AuthenticationFunc: openapi3filter.NoopAuthenticationFunc},
-			}
-		}
-	}
-	return nil
 }
 
 type reply struct {
