@@ -1,11 +1,11 @@
 // Package budget divides a proxy's memory, and says which writes still fit.
 //
 // It promises that as memory fills, the writes that would take the most are the
-// first to be refused, and that a write which frees memory never is. Nothing else
-// asks it: reads, moves, failovers and the rebuilding of replicas go on regardless.
+// first to be refused, and that a write which frees memory never is. Only writes
+// are refused: reads, moves, failovers and the rebuilding of replicas go on regardless.
 package budget
 
-// Budget is the bytes that a proxy's process may have. All shares of 0 are 0, which means no limit.
+// Budget is the bytes that a proxy's process may have. A budget of 0 means no limit, and all its shares are 0 too.
 type Budget int
 
 // Least is the smallest budget that leaves a useful share for data.

@@ -58,7 +58,7 @@ func (p Pressure) Admits(g Growth) bool {
 	case Severe:
 		return small
 	}
-	// A write that frees less than its receipt takes is no relief. A delete is let
+	// A write that frees less than its receipt takes does not help. A delete is let
 	// in even so, since each object can be deleted only once.
 	return small && (g.Deletes || g.Bytes < -smallGrowth)
 }

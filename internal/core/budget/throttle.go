@@ -7,7 +7,7 @@ const (
 	Bulk = 32 << 10
 	// bulkRate is the bytes a second that the larger ones of each class may move.
 	bulkRate = 64 << 20
-	// bulkBurst is how much unused time can be saved up. Those who wait try again about that often.
+	// bulkBurst is how much unused time can be saved up. Waiting operations try again about that often.
 	bulkBurst = 50 * time.Millisecond
 )
 
@@ -19,17 +19,17 @@ const Throttled = "the holder has too many large operations waiting"
 // every queue between two rounds, and every replica before its pressure was heard of.
 //
 // Operations are classed by their size, and wait only for those of their own class.
-// Each closes its class for as long as its bytes take.
+// After each one, its class is closed for as long as its bytes take at bulkRate.
 type Throttle struct {
 	opensAt [Classes]time.Duration
-	extra   int // how many times longer than usual bytes take, less one
+	extra   int // the rate is bulkRate / (1 + extra)
 }
 
 // Throttles are a proxy's. Writes have their own, since they also depend on the disk.
 type Throttles struct{ Reads, Writes Throttle }
 
-// NoteSync slows large writes down while the disk is slow to sync, which they are the
-// likeliest cause of, and which every small write has to wait for.
+// NoteSync slows large writes down while the disk is slow to sync. They are the
+// likeliest cause, and every small write has to wait for the same syncs.
 func (t *Throttles) NoteSync(took time.Duration) {
 	const prompt, step, most = 10 * time.Millisecond, 3 * time.Millisecond, 15
 	t.Writes.extra = min(int(max(took-prompt, 0)/step), most)
@@ -38,7 +38,7 @@ func (t *Throttles) NoteSync(took time.Duration) {
 // Classes is the number of classes of size.
 const Classes = 3
 
-// Class is that of an operation which moves some bytes.
+// Class is the size class of an operation that moves some bytes.
 func Class(bytes int) int {
 	switch {
 	case bytes <= 192<<10:

@@ -26,7 +26,7 @@ func (n *Node) freezeLost() {
 
 func (n *Node) onFetchReplica(m *wire.FetchReplica) {
 	if n.router.View.IsLost(m.Lost) && n.shelf(m.Lost) == nil {
-		recovery.AnswerFetch(n.router, n.frozenReplicas, m)
+		recovery.AnswerFetch(n.router.Env, n.router, n.frozenReplicas, m)
 	}
 }
 

@@ -129,7 +129,7 @@ func (s *shelfReplica) beginTerm() {
 	n := s.node
 	s.leader = custody.New(n.router.Env, n.router, s.group, s.permit, s.state)
 	s.executor = exec.New(s.leader, n.router, (*callbacks)(n), n.share, &s.recentWrites)
-	s.participant = recovery.New(s.leader, n.router)
+	s.participant = recovery.New(n.router.Env, s.leader, n.router)
 	n.onLeader(s.id, s.group)
 }
 

@@ -134,8 +134,8 @@ func (o *Outcome) Size() int {
 	return size
 }
 
-// Effects is what an operation would do: the verdict of a Txn or a Call, before
-// anything is stored. Only a verdict that succeeded has puts.
+// Effects is what an operation would do: the result of a Txn or a Call, before
+// anything is stored. It has puts only if it succeeded.
 //
 //msgp:ignore Effects
 type Effects struct {

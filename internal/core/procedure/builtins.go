@@ -130,7 +130,8 @@ func (m *meter) payFunction(name string, args starlark.Tuple) error {
 func (m *meter) payElements(args starlark.Tuple, extra int) error {
 	for _, arg := range args {
 		count, err := m.each(arg)
-		if err = cmp.Or(err, m.payEach(count, extra)); err != nil {
+		err = cmp.Or(err, m.payEach(count, extra))
+		if err != nil {
 			return err
 		}
 	}

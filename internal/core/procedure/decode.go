@@ -35,8 +35,11 @@ func (d *decoder) decode(data []byte) (value starlark.Value, canonical bool, err
 	if len(data) == 0 {
 		return starlark.None, true, nil
 	}
-	d.text, d.at, d.canonical = string(data), 0, true
-	if err = d.meter.payCopies(1, len(data)); err == nil {
+	d.text = string(data)
+	d.at = 0
+	d.canonical = true
+	err = d.meter.payCopies(1, len(data))
+	if err == nil {
 		value, err = d.value(0)
 	}
 	d.peek()
@@ -198,7 +201,8 @@ func (d *decoder) rune() (r rune, ok bool) {
 			return rune("\"\\/\b\f\n\r\t"[i]), true
 		}
 	}
-	if r, ok = unicodeEscape(rest); !ok {
+	r, ok = unicodeEscape(rest)
+	if !ok {
 		return 0, false
 	}
 	d.at += 6
@@ -206,7 +210,8 @@ func (d *decoder) rune() (r rune, ok bool) {
 		return r, true
 	}
 	low, _ := unicodeEscape(rest[6:])
-	if r = utf16.DecodeRune(r, low); r != utf8.RuneError {
+	r = utf16.DecodeRune(r, low)
+	if r != utf8.RuneError {
 		d.at += 6
 	}
 	return r, true

@@ -5,30 +5,30 @@ import "go.starlark.net/starlark"
 // dictPool saves allocating half a kilobyte for each of the first few dicts of a call.
 type dictPool struct {
 	dicts [32]*starlark.Dict
-	lent  int // dicts[:lent] belong to the call under way
+	used  int // dicts[:used] belong to the call under way
 }
 
 func (p *dictPool) borrow(size int) *starlark.Dict {
-	if p.lent == len(p.dicts) {
+	if p.used == len(p.dicts) {
 		return starlark.NewDict(size)
 	}
-	if p.dicts[p.lent] == nil {
-		p.dicts[p.lent] = starlark.NewDict(size)
+	if p.dicts[p.used] == nil {
+		p.dicts[p.used] = starlark.NewDict(size)
 	}
-	p.lent++
-	return p.dicts[p.lent-1]
+	p.used++
+	return p.dicts[p.used-1]
 }
 
 // reclaim empties the dicts of a call that is over, for the next one. It drops
 // those that are frozen, and all if any may have grown large.
 func (p *dictPool) reclaim(widest int) {
 	const maxEntries = 32
-	for i, dict := range p.dicts[:p.lent] {
+	for i, dict := range p.dicts[:p.used] {
 		if widest > maxEntries || dict.Clear() != nil {
 			p.dicts[i] = nil
 		}
 	}
-	p.lent = 0
+	p.used = 0
 }
 
 // dict pays for a dict and builds it, from strings and their values in turn.

@@ -21,8 +21,8 @@ type encoder struct {
 	meter *meter
 	out   []byte
 
-	// A loop over a dict allocates its body and all that this refers to. So the
-	// body is the method member, bound once, and these are its variables.
+	// A range over a dict would allocate its loop body as a closure, with all the variables
+	// that it uses. So the body is the method member, bound once, and these are its variables.
 	members func(key, value starlark.Value) bool
 	depth   int
 	failure error
@@ -123,7 +123,9 @@ func (e *encoder) dict(dict *starlark.Dict, depth int) (err error) {
 	outer := e.depth
 	e.depth = depth
 	dict.Entries()(e.members)
-	err, e.failure, e.depth = e.failure, nil, outer
+	err = e.failure
+	e.failure = nil
+	e.depth = outer
 	e.out = append(e.out, '}')
 	return err
 }
@@ -133,9 +135,13 @@ func (e *encoder) member(key, value starlark.Value) bool {
 	if e.out[len(e.out)-1] != '{' {
 		e.out = append(e.out, ',')
 	}
-	if name, ok := key.(starlark.String); !ok {
+	name, ok := key.(starlark.String)
+	if !ok {
 		e.failure = fmt.Errorf("JSON cannot hold a key of type %s", key.Type())
-	} else if e.failure = e.string(string(name)); e.failure == nil {
+		return false
+	}
+	e.failure = e.string(string(name))
+	if e.failure == nil {
 		e.out = append(e.out, ':')
 		e.failure = e.value(value, e.depth)
 	}
@@ -149,7 +155,8 @@ func (e *encoder) string(s string) error {
 	e.out = append(e.out, '"')
 	for {
 		plain := plainPrefix(s)
-		e.out, s = append(e.out, s[:plain]...), s[plain:]
+		e.out = append(e.out, s[:plain]...)
+		s = s[plain:]
 		if s == "" {
 			break
 		}

@@ -60,7 +60,8 @@ func (h *handle) SetField(name string, value starlark.Value) error {
 	if !h.writable {
 		return fmt.Errorf("cannot change %s: the call only reads it", h.name)
 	}
-	h.value, h.assigned = value, true
+	h.value = value
+	h.assigned = true
 	return nil
 }
 
@@ -69,7 +70,8 @@ func (h *handle) load() error {
 	if err != nil {
 		return err
 	}
-	h.value, h.pristine = value, h.stored.JSON
+	h.value = value
+	h.pristine = h.stored.JSON
 	if !h.writable {
 		value.Freeze()
 	} else if !canonical {

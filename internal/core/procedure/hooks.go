@@ -78,7 +78,8 @@ func (m *meter) operator(op syntax.Token) hook {
 	right := hook(func(y starlark.Value) (starlark.Value, error) {
 		last := len(m.operands) - 1
 		x := m.operands[last]
-		m.operands[last], m.operands = nil, m.operands[:last]
+		m.operands[last] = nil
+		m.operands = m.operands[:last]
 		return m.apply(op, x, y)
 	})
 	return func(x starlark.Value) (starlark.Value, error) {

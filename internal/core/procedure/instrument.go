@@ -77,11 +77,14 @@ func (r *rewriter) stmt(stmt syntax.Stmt) {
 		s.X = r.expr(s.X)
 	case *syntax.ForStmt:
 		r.target(s.Vars)
-		s.X, s.Body = r.expr(s.X), r.block(s.Body)
+		s.X = r.expr(s.X)
+		s.Body = r.block(s.Body)
 	case *syntax.WhileStmt:
-		s.Cond, s.Body = r.expr(s.Cond), r.block(s.Body)
+		s.Cond = r.expr(s.Cond)
+		s.Body = r.block(s.Body)
 	case *syntax.IfStmt:
-		s.Cond, s.True, s.False = r.expr(s.Cond), r.block(s.True), r.block(s.False)
+		s.Cond = r.expr(s.Cond)
+		s.True, s.False = r.block(s.True), r.block(s.False)
 	case *syntax.ReturnStmt:
 		s.Result = r.expr(s.Result)
 	case *syntax.LoadStmt:
@@ -90,9 +93,10 @@ func (r *rewriter) stmt(stmt syntax.Stmt) {
 }
 
 // function rewrites a def or a lambda. Its frame may need a slot for each node,
-// so if it is large, this returns an expression for it to start with that pays.
+// so for a large one this returns an expression that pays for the frame, to be run first.
 func (r *rewriter) function(pos syntax.Position, params []syntax.Expr, rewriteBody func()) syntax.Expr {
-	if r.functions++; r.functions > maxFunctions {
+	r.functions++
+	if r.functions > maxFunctions {
 		r.fail(pos, "a module has at most %d functions", maxFunctions)
 	}
 	if len(params) > maxParameters {
@@ -325,7 +329,8 @@ func record(e *syntax.DictExpr) (members []syntax.Expr, ok bool) {
 		if !literal || name.Token != syntax.STRING || names[name.Value] {
 			return nil, false
 		}
-		names[name.Value], members = true, append(members, name, entry.Value)
+		names[name.Value] = true
+		members = append(members, name, entry.Value)
 	}
 	return members, true
 }
@@ -347,7 +352,8 @@ func (r *rewriter) comprehension(e *syntax.Comprehension) syntax.Expr {
 		e.Body = r.expr(e.Body)
 		return e
 	}
-	e.Curly, e.Body = false, &syntax.TupleExpr{List: []syntax.Expr{r.expr(entry.Key), r.expr(entry.Value)}}
+	e.Curly = false
+	e.Body = &syntax.TupleExpr{List: []syntax.Expr{r.expr(entry.Key), r.expr(entry.Value)}}
 	return r.hook(hookDict, e.Lbrack, e)
 }
 

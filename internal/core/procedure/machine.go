@@ -43,7 +43,8 @@ func newMachine(program *starlark.Program) (*machine, error) {
 		}
 	}
 	globals.Freeze()
-	m.widest, m.meter.pool = m.meter.widest, dictPool{} // what the top level made is the module's
+	m.widest = m.meter.widest
+	m.meter.pool = dictPool{} // what the top level made is the module's
 	return m, nil
 }
 

@@ -45,7 +45,7 @@ type meter struct {
 	timer  timer
 	// The limits are looked at when the steps reach checkAt, which is at most maxSteps.
 	checkAt, maxSteps uint64
-	// exhausted is the limit that has struck. Every later payment fails too.
+	// exhausted is the limit that was reached. Every later payment fails too.
 	exhausted error
 	// widest is at least the size of the largest dict so far. A dict's own size
 	// would not do: its chains stay as long when keys are removed.
@@ -187,13 +187,15 @@ func (m *meter) each(v starlark.Value) (count int, err error) {
 		return 0, nil
 	}
 	if sequence, ok := v.(starlark.Sequence); ok {
-		if count = sequence.Len(); count < 0 { // a range whose length overflows
+		count = sequence.Len()
+		if count < 0 { // a range whose length overflows
 			count = MaxSteps
 		}
 		return count, m.payEach(count, 2)
 	}
 	for range starlark.Elements(iterable) {
-		if count++; count > MaxSteps {
+		count++
+		if count > MaxSteps {
 			break
 		}
 	}

@@ -153,7 +153,8 @@ func (m *Module) RunWithin(op *object.Operation, values []object.Value, clock Cl
 		return rejected(err), cost
 	}
 	machine.meter.reset(machine.widest, clock, limit)
-	if effects, err = machine.run(op, values); err != nil {
+	effects, err = machine.run(op, values)
+	if err != nil {
 		effects = rejected(err)
 	}
 	cost = Cost{Time: machine.meter.stop(), Exhausted: machine.meter.exhausted != nil}

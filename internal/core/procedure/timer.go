@@ -7,9 +7,9 @@ import (
 
 const (
 	// MaxTime is the processor time that one call may use. It stops a call whose
-	// steps are much dearer than the meter believes.
+	// steps are much slower than the meter charges for.
 	MaxTime = 50 * time.Millisecond
-	// StepTime is about what an honestly priced step takes.
+	// StepTime is about what a correctly priced step takes.
 	StepTime = 10 * time.Nanosecond
 	// lapSteps is how many steps pass between readings of the clock.
 	lapSteps = 256

@@ -8,6 +8,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/custody"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
@@ -20,17 +21,23 @@ const (
 	asksPerTick = 8
 	// waitingOnAfter is how long a round may last before the operator is told who is late.
 	waitingOnAfter = 5 * time.Second
-	// leastRounds are one after which every shelf shuns the lost, so that no object
-	// can die any more; one to start the watches; and one to hear what they saw.
+	// leastRounds is three. After the first, every live shelf has fenced the lost ones, so no more
+	// objects can go there. The second starts the watches, and the third hears what they saw.
 	leastRounds = 3
 	// fenceTime is how long after the first of those the lost shelves may still be serving.
 	// It allows for clocks that run at different rates.
 	fenceTime = custody.PermitTime * 5 / 4
 )
 
-// coordinator is an heir's inquiry into the shelves that were lost by some era. Round
-// 0 asks their replicas, and each later one all live shelves.
+// coordinator finds out, for a successor, what its lost shelves had. Round 0 asks their
+// replicas, and each later one all live shelves.
+//
+// Invariants:
+//   - It serves one recovery epoch and one term, and is thrown away when either ends.
+//   - A round ends only when all its responders have answered in full.
+//   - Evidence only grows.
 type coordinator struct {
+	env    *env.Env
 	leader *custody.Leader
 	router *locate.Router
 	lost   []object.ShelfID
@@ -52,35 +59,35 @@ type responder struct {
 	survivor object.ProxyID
 }
 
-// newCoordinator returns nil if the shelf has nothing to inherit, or may not have
+// newCoordinator returns nil if the shelf has nothing to recover, or may not have
 // anything yet: until the atlas calls it open, it can be discarded as empty.
-func newCoordinator(leader *custody.Leader, router *locate.Router) *coordinator {
-	if !router.View.IsOpen(leader.ID()) {
+func newCoordinator(e *env.Env, leader *custody.Leader, router *locate.Router) *coordinator {
+	if !e.View.IsOpen(leader.ID()) {
 		return nil
 	}
-	q := &coordinator{
-		leader: leader, router: router, round: wire.Round{Epoch: router.View.RecoveryEpoch(), Term: leader.Term},
-		began: router.Now, readings: map[responder]*reading{}, evidence: newEvidence(),
+	c := &coordinator{
+		env: e, leader: leader, router: router, round: wire.Round{Epoch: e.View.RecoveryEpoch(), Term: leader.Term},
+		began: e.Now, readings: map[responder]*reading{}, evidence: newEvidence(),
 	}
-	for _, s := range router.View.Shelves {
+	for _, s := range e.View.Shelves {
 		if s.Recovering() && s.Successor == leader.ID() && !leader.Draft.Recovery.Covers(s.ID) {
-			q.lost = append(q.lost, s.ID)
+			c.lost = append(c.lost, s.ID)
 		}
 	}
-	if q.lost == nil {
+	if c.lost == nil {
 		return nil
 	}
-	return q
+	return c
 }
 
 // responders lists those who must answer the round. No live shelf can be left out,
 // since any might have an object; a silent replica only costs writes.
-func (q *coordinator) responders() (all []responder) {
-	view := q.router.View
+func (c *coordinator) responders() (all []responder) {
+	view := c.env.View
 	for _, s := range view.Shelves {
-		if q.round.Number > 0 && !s.Ended() {
+		if c.round.Number > 0 && !s.Ended() {
 			all = append(all, responder{shelf: s.ID})
-		} else if q.round.Number == 0 && slices.Contains(q.lost, s.ID) {
+		} else if c.round.Number == 0 && slices.Contains(c.lost, s.ID) {
 			for _, id := range view.Members(s.ID) {
 				if state := view.Proxy(id).State; state != atlas.Absent && state != atlas.Removed {
 					all = append(all, responder{s.ID, id})
@@ -91,114 +98,119 @@ func (q *coordinator) responders() (all []responder) {
 	return all
 }
 
-func (q *coordinator) silent() []responder {
-	return slices.DeleteFunc(q.responders(), func(s responder) bool { return q.readings[s] != nil && q.readings[s].inventory != nil })
+func (c *coordinator) silent() []responder {
+	return slices.DeleteFunc(c.responders(), func(s responder) bool { return c.readings[s] != nil && c.readings[s].inventory != nil })
 }
 
-// tick asks those who have not answered, and returns the verdict once there is one.
-func (q *coordinator) tick() []*shelf.Revival {
-	silent, asks := q.silent(), 0
+// tick asks those who have not answered, and returns the plan once there is one.
+func (c *coordinator) tick() []*shelf.Revival {
+	silent := c.silent()
+	asks := 0
 	for _, s := range silent {
-		if q.readings[s] == nil {
-			q.readings[s] = &reading{}
+		if c.readings[s] == nil {
+			c.readings[s] = &reading{}
 		}
 	}
-	slices.SortStableFunc(silent, func(a, b responder) int { return cmp.Compare(q.readings[a].askedAt, q.readings[b].askedAt) })
+	slices.SortStableFunc(silent, func(a, b responder) int { return cmp.Compare(c.readings[a].askedAt, c.readings[b].askedAt) })
 	for _, s := range silent {
-		if r := q.readings[s]; asks < asksPerTick && (r.askedAt == 0 || q.router.Now-r.askedAt > askAgainAfter) {
-			q.ask(s, r)
+		if r := c.readings[s]; asks < asksPerTick && (r.askedAt == 0 || c.env.Now-r.askedAt > askAgainAfter) {
+			c.ask(s, r)
 			asks++
 		}
 	}
-	if wall, known := q.leader.Wall(); len(silent) == 0 && known && q.fenceHolds() {
-		return q.endRound(max(wall, q.router.Past()))
+	if wall, known := c.leader.Wall(); len(silent) == 0 && known && c.fenceHolds() {
+		return c.endRound(max(wall, c.env.Past()))
 	}
 	return nil
 }
 
 // fenceHolds reports whether a round that everybody has answered may end. Round 0 must have
 // frozen a voter of each lost shelf, and round 1 is followed by a wait. See custody.Permit.
-func (q *coordinator) fenceHolds() bool {
-	if q.round.Number == 0 {
-		return len(q.unfenced()) == 0
+func (c *coordinator) fenceHolds() bool {
+	if c.round.Number == 0 {
+		return len(c.unfenced()) == 0
 	}
-	if q.fencedAt == 0 {
-		q.fencedAt = q.router.Now + fenceTime
+	if c.fencedAt == 0 {
+		c.fencedAt = c.env.Now + fenceTime
 	}
-	return q.router.Now >= q.fencedAt
+	return c.env.Now >= c.fencedAt
 }
 
 // unfenced lists the lost shelves that could still hear from all their voters.
-func (q *coordinator) unfenced() (ids []object.ShelfID) {
-	for _, id := range q.lost {
+func (c *coordinator) unfenced() (ids []object.ShelfID) {
+	for _, id := range c.lost {
 		frozen := func(voter object.ProxyID) bool {
-			r := q.readings[responder{id, voter}]
+			r := c.readings[responder{id, voter}]
 			return r != nil && r.inventory != nil && r.inventory.Index > 0
 		}
-		if s := q.router.View.Shelf(id); !s.AssumedStopped && !slices.ContainsFunc(s.Constant, frozen) {
+		if s := c.env.View.Shelf(id); !s.AssumedStopped && !slices.ContainsFunc(s.Constant, frozen) {
 			ids = append(ids, id)
 		}
 	}
 	return ids
 }
 
-func (q *coordinator) ask(s responder, r *reading) {
+func (c *coordinator) ask(s responder, r *reading) {
 	if s.survivor != 0 {
-		q.router.Send(s.survivor, &wire.FetchReplica{Successor: q.leader.ID(), Lost: s.shelf, Round: q.round, Offset: len(r.data)})
+		c.env.Send(s.survivor, &wire.FetchReplica{Successor: c.leader.ID(), Lost: s.shelf, Round: c.round, Offset: len(r.data)})
 	} else {
 		if r.askedAt != 0 {
-			q.router.RefreshLeader(s.shelf)
+			c.router.RefreshLeader(s.shelf)
 		}
-		m := q.request
-		m.To, m.Offset, m.WithParcels = s.shelf, len(r.data), q.last[s.shelf] == nil
-		q.router.SendToShelf(&m)
+		m := c.request
+		m.To = s.shelf
+		m.Offset = len(r.data)
+		m.WithParcels = c.last[s.shelf] == nil
+		c.router.SendToShelf(&m)
 	}
-	r.askedAt = q.router.Now
+	r.askedAt = c.env.Now
 }
 
-func (q *coordinator) hear(t *wire.InventoryPage) {
-	if r := q.readings[responder{t.Shelf, t.Survivor}]; r != nil && r.inventory == nil && t.Round == q.round {
-		r.add(t)
+func (c *coordinator) onPage(page *wire.InventoryPage) {
+	if r := c.readings[responder{page.Shelf, page.Survivor}]; r != nil && r.inventory == nil && page.Round == c.round {
+		r.add(page)
 	}
 }
 
-func (q *coordinator) endRound(wall object.Millis) []*shelf.Revival {
+func (c *coordinator) endRound(wall object.Millis) []*shelf.Revival {
 	answers := map[object.ShelfID]*inventory{}
-	if q.round.Number == 0 {
-		q.chooseSurvivors()
+	if c.round.Number == 0 {
+		c.chooseSurvivors()
 	} else {
-		for _, s := range q.responders() {
-			answers[s.shelf] = q.readings[s].inventory
-			q.evidence.addInventory(answers[s.shelf])
+		for _, s := range c.responders() {
+			answers[s.shelf] = c.readings[s].inventory
+			c.evidence.addInventory(answers[s.shelf])
 		}
 	}
-	buckets := q.unclaimed(answers)
-	if q.conclusive(answers, buckets) {
-		return q.evidence.decide(plan{successor: q.leader.ID(), epoch: q.round.Epoch, atlas: q.router.View.Version, horizon: wall + object.MaxLead}, answers, buckets)
+	buckets := c.unclaimed(answers)
+	if c.conclusive(answers, buckets) {
+		return c.evidence.decide(plan{successor: c.leader.ID(), epoch: c.round.Epoch, atlas: c.env.View.Version, horizon: wall + object.MaxLead}, answers, buckets)
 	}
-	q.round.Number++
-	q.began, q.last, q.readings = q.router.Now, answers, map[responder]*reading{}
-	q.request = wire.InventoryRequest{Successor: q.leader.ID(), Round: q.round, Keys: q.evidence.keys(), Buckets: buckets}
+	c.round.Number++
+	c.began = c.env.Now
+	c.last = answers
+	c.readings = map[responder]*reading{}
+	c.request = wire.InventoryRequest{Successor: c.leader.ID(), Round: c.round, Keys: c.evidence.keys(), Buckets: buckets}
 	return nil
 }
 
 // chooseSurvivors takes for each lost shelf the log that Raft would prefer.
-func (q *coordinator) chooseSurvivors() {
-	for _, id := range q.lost {
+func (c *coordinator) chooseSurvivors() {
+	for _, id := range c.lost {
 		best, left := atlas.Source{Shelf: id}, &remains{}
-		for _, member := range q.router.View.Members(id) {
-			if r := q.readings[responder{id, member}]; r != nil && r.inventory != nil &&
+		for _, member := range c.env.View.Members(id) {
+			if r := c.readings[responder{id, member}]; r != nil && r.inventory != nil &&
 				cmp.Or(cmp.Compare(r.inventory.Term, best.Term), cmp.Compare(r.inventory.Index, best.Index)) > 0 {
 				best, left = atlas.Source{Shelf: id, Survivor: member, Term: r.inventory.Term, Index: r.inventory.Index}, &r.inventory.Remains
 			}
 		}
-		q.evidence.sources = append(q.evidence.sources, best)
-		q.evidence.addRemains(left)
+		c.evidence.sources = append(c.evidence.sources, best)
+		c.evidence.addRemains(left)
 	}
 }
 
 // unclaimed lists the buckets that no live shelf has, and none is yet to create.
-func (q *coordinator) unclaimed(answers map[object.ShelfID]*inventory) (buckets []object.BucketID) {
+func (c *coordinator) unclaimed(answers map[object.ShelfID]*inventory) (buckets []object.BucketID) {
 	if len(answers) == 0 {
 		return nil
 	}
@@ -206,8 +218,8 @@ func (q *coordinator) unclaimed(answers map[object.ShelfID]*inventory) (buckets 
 	for _, e := range answers {
 		maps.Copy(claimed, setOf(e.Buckets))
 	}
-	add := func(founder object.ShelfID, region string) {
-		if e := answers[founder]; founder == 0 || e != nil && !slices.Contains(e.CreatedBuckets, region) {
+	add := func(creator object.ShelfID, region string) {
+		if e := answers[creator]; creator == 0 || e != nil && !slices.Contains(e.CreatedBuckets, region) {
 			return
 		}
 		for n := range object.BucketCount(region) {
@@ -216,8 +228,8 @@ func (q *coordinator) unclaimed(answers map[object.ShelfID]*inventory) (buckets 
 			}
 		}
 	}
-	add(q.router.View.BucketCreator, "")
-	for _, region := range q.router.View.Regions {
+	add(c.env.View.BucketCreator, "")
+	for _, region := range c.env.View.Regions {
 		add(region.BucketCreator, region.Name)
 	}
 	return buckets
@@ -225,28 +237,28 @@ func (q *coordinator) unclaimed(answers map[object.ShelfID]*inventory) (buckets 
 
 // conclusive reports whether this round and the last show all that is alive: the
 // same shelves answered both, they know of no others, each watched from one to the
-// next, and they were asked about every name that is now in doubt.
-func (q *coordinator) conclusive(answers map[object.ShelfID]*inventory, buckets []object.BucketID) bool {
-	previous := q.round
+// next, and they were asked about every name that is now in question.
+func (c *coordinator) conclusive(answers map[object.ShelfID]*inventory, buckets []object.BucketID) bool {
+	previous := c.round
 	previous.Number--
 	for id, e := range answers {
-		if q.last[id] == nil || e.Since != previous || int(e.Newest) > len(q.router.View.Shelves) {
+		if c.last[id] == nil || e.Since != previous || int(e.Newest) > len(c.env.View.Shelves) {
 			return false
 		}
 	}
-	return q.round.Number >= leastRounds && len(answers) == len(q.last) &&
-		slices.Equal(buckets, q.request.Buckets) && len(q.evidence.names) == len(q.request.Keys)
+	return c.round.Number >= leastRounds && len(answers) == len(c.last) &&
+		slices.Equal(buckets, c.request.Buckets) && len(c.evidence.names) == len(c.request.Keys)
 }
 
-func (q *coordinator) waitingOn() *atlas.WaitingOn {
-	if q.router.Now-q.began < waitingOnAfter {
+func (c *coordinator) waitingOn() *atlas.WaitingOn {
+	if c.env.Now-c.began < waitingOnAfter {
 		return nil
 	}
 	late := &atlas.WaitingOn{}
-	if q.round.Number == 0 {
-		late.Unfenced = q.unfenced()
+	if c.round.Number == 0 {
+		late.Unfenced = c.unfenced()
 	}
-	for _, s := range q.silent() {
+	for _, s := range c.silent() {
 		if s.survivor == 0 {
 			late.Shelves = append(late.Shelves, s.shelf)
 		} else if !slices.Contains(late.Proxies, s.survivor) {

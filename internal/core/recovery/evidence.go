@@ -16,15 +16,15 @@ type remains struct {
 	Forwards []object.Arrow
 }
 
-// inventory is one answer to the heir.
+// inventory is one answer to the successor.
 type inventory struct {
 	Remains remains
 	// Term and Index, from a survivor, are those of its log's last entry. The rest is
 	// from a live shelf.
 	Term, Index uint64
 
-	// Since is the round whose summons the shelf got last, if it has watched every
-	// object leave since then, no bucket has come or gone, and it has no passed objects.
+	// Since is the round of the shelf's previous request. It is set only if the shelf has watched
+	// every object leave since then, no bucket has come or gone, and it has no passed objects.
 	Since wire.Round
 	// Newest is the highest ID among the shelves that it has dealt with.
 	Newest         object.ShelfID
@@ -32,6 +32,6 @@ type inventory struct {
 	CreatedBuckets []string
 	// Held has the names in question that it has held at any time since.
 	Held []object.Arrow
-	// Directory and Notes have those in question, and all that point to a lost shelf.
+	// Directory and Forwards have those in question, and all that point to a lost shelf.
 	Directory, Forwards []object.Arrow
 }

@@ -4,32 +4,40 @@ import (
 	"fmt"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// FrozenReplica is a replica of a lost shelf. It neither votes nor hears any more.
+// Group is what a FrozenReplica needs of its Raft group. See replica.Group.
+type Group interface {
+	Freeze()
+	Frozen() bool
+	Remains() (term, index uint64, unapplied [][]byte)
+	Drop()
+}
+
+// FrozenReplica is a replica of a lost shelf. It no longer votes or takes entries.
 type FrozenReplica struct {
 	id     object.ShelfID
-	group  *replica.Group
+	group  Group
 	answer *answer
 }
 
-// Freeze makes a relic of a replica that will get no more ticks or messages.
+// Freeze stops a replica for good, and records what it has. It must get no more ticks or messages.
 //
 // Its whole log counts. A follower hears of commits late, so the last entries may
 // well have been acknowledged; and if they were not, their clients were told
 // "unknown", which allows for either.
-func Freeze(group *replica.Group, applied *shelf.State) *FrozenReplica {
+func Freeze(group Group, applied *shelf.State) *FrozenReplica {
 	group.Freeze()
 	state := applied.Draft()
 	term, index, unapplied := group.Remains()
 	for _, data := range unapplied {
 		if err := state.Replay(data); err != nil {
-			panic(fmt.Sprintf("salvage: an entry of shelf %d: %v", state.ID, err))
+			panic(fmt.Sprintf("recovery: an entry of shelf %d: %v", state.ID, err))
 		}
 	}
 	return &FrozenReplica{state.ID, group, encode(&inventory{Remains: contents(state), Term: term, Index: index})}
@@ -52,11 +60,12 @@ func contents(state *shelf.State) (r remains) {
 
 func (r *remains) unpack(parcels []*shelf.Parcel) {
 	for _, parcel := range parcels {
-		r.Objects, r.Buckets = append(r.Objects, parcel.Objects...), append(r.Buckets, parcel.Buckets...)
+		r.Objects = append(r.Objects, parcel.Objects...)
+		r.Buckets = append(r.Buckets, parcel.Buckets...)
 	}
 }
 
-// EraseIfDone erases the relic if its recovery is over, and reports whether it did.
+// EraseIfDone erases the replica if its recovery is over, and reports whether it did.
 func (r *FrozenReplica) EraseIfDone(view *atlas.View) bool {
 	over := !view.Shelf(r.id).Recovering()
 	if over {
@@ -65,17 +74,17 @@ func (r *FrozenReplica) EraseIfDone(view *atlas.View) bool {
 	return over
 }
 
-// AnswerFetch answers an heir from a proxy's relics, which may have none of the shelf.
-func AnswerFetch(router *locate.Router, frozenReplicas []*FrozenReplica, m *wire.FetchReplica) {
+// AnswerFetch answers a successor from a proxy's frozen replicas. If none is of the lost shelf, the answer is empty.
+func AnswerFetch(e *env.Env, router *locate.Router, frozenReplicas []*FrozenReplica, m *wire.FetchReplica) {
 	found := encode(&inventory{})
 	for _, r := range frozenReplicas {
 		if r.id != m.Lost {
 			continue
 		}
 		if !r.group.Frozen() {
-			return // the heir takes an answer for a promise, which a restart must not undo
+			return // an answer promises that the replica stays frozen, so that must be on disk first
 		}
 		found = r.answer
 	}
-	router.SendToShelf(found.page(&wire.InventoryPage{Successor: m.Successor, Shelf: m.Lost, Survivor: router.Self, Round: m.Round, Offset: m.Offset}))
+	router.SendToShelf(found.page(&wire.InventoryPage{Successor: m.Successor, Shelf: m.Lost, Survivor: e.Self, Round: m.Round, Offset: m.Offset}))
 }

@@ -11,7 +11,7 @@ import (
 // pageBytes keeps an answer with a whole shelf in it from holding up a link.
 const pageBytes = 256 << 10
 
-// answer is encoded evidence, to be fetched a page at a time.
+// answer is an encoded inventory, to be fetched a page at a time.
 type answer struct {
 	data   []byte
 	digest uint64
@@ -22,15 +22,17 @@ func encode(e *inventory) *answer {
 	return &answer{data, xxhash.Sum64(data)}
 }
 
-// page completes a testimony that has its Offset. If that is beyond the end, the
-// heir has been reading another answer, and the digest tells it so.
-func (a *answer) page(t *wire.InventoryPage) *wire.InventoryPage {
-	from := min(t.Offset, len(a.data))
-	t.Digest, t.Size, t.Data = a.digest, len(a.data), a.data[from:min(from+pageBytes, len(a.data))]
-	return t
+// page completes a page that has its Offset. If that is beyond the end, the
+// successor has been reading another answer, and the digest tells it so.
+func (a *answer) page(p *wire.InventoryPage) *wire.InventoryPage {
+	from := min(p.Offset, len(a.data))
+	p.Digest = a.digest
+	p.Size = len(a.data)
+	p.Data = a.data[from:min(from+pageBytes, len(a.data))]
+	return p
 }
 
-// reading is an answer that the heir is fetching.
+// reading is an answer that the successor is fetching.
 type reading struct {
 	answer
 	askedAt   time.Duration // 0 if the next page has not been asked for
@@ -38,18 +40,19 @@ type reading struct {
 }
 
 // add takes a page. It starts again if the answer has changed, as after a failover.
-func (r *reading) add(t *wire.InventoryPage) {
-	if t.Digest != r.digest {
-		*r = reading{answer: answer{digest: t.Digest}}
+func (r *reading) add(p *wire.InventoryPage) {
+	if p.Digest != r.digest {
+		*r = reading{answer: answer{digest: p.Digest}}
 	}
-	if t.Offset != len(r.data) {
+	if p.Offset != len(r.data) {
 		return
 	}
-	r.data, r.askedAt = append(r.data, t.Data...), 0
-	if len(r.data) == t.Size {
+	r.data = append(r.data, p.Data...)
+	r.askedAt = 0
+	if len(r.data) == p.Size {
 		r.inventory = &inventory{}
 		if _, err := r.inventory.UnmarshalMsg(r.data); err != nil {
-			panic("salvage: damaged evidence: " + err.Error())
+			panic("recovery: damaged inventory: " + err.Error())
 		}
 		r.data = nil
 	}

@@ -4,56 +4,58 @@
 //   - no object or bucket is revived that a live shelf has or will get;
 //   - no state is revived if any record shows that a later one existed;
 //   - nothing is revived while the lost shelf may still be serving, unless an operator
-//     has sworn that it has stopped;
+//     has said that it has stopped;
 //   - no version or move count repeats, and no operation ID that the lost shelf may have
 //     run runs on anything revived;
-//   - every name that anyone knows to be affected is in the findings.
+//   - every name that anyone knows to be affected is in the report.
 //
 // It cannot promise that what it revives had the last acknowledged write.
 //
-// The lost shelf's replicas freeze (relic.go), and every live shelf shuns it in its
-// own log (package custody). A new shelf, the heir, fetches the best frozen log and
-// questions all live shelves (inquest.go), which go on working meanwhile
-// (witness.go). It then revives what is nowhere else (verdict.go). Only the verdict
-// is durable, and each part of it makes its objects live like any others, so a new
-// leader or a new heir simply starts again.
+// The lost shelf's replicas freeze (frozen.go), and every live shelf fences it in its
+// own log (package custody). A new shelf, the successor, fetches the best frozen log and
+// asks all live shelves for their inventories (coordinator.go). They go on working
+// meanwhile (responder.go). The successor then revives what is nowhere else (plan.go).
+// Only the plan's parts are durable, and each makes its objects live like any others,
+// so a new leader or a new successor simply starts again.
 package recovery
 
 import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/custody"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// Participant is a shelf's part in recoveries, during one reign: as a witness, and
-// perhaps as the heir.
+// Participant is a shelf's part in recoveries, during one term. It answers for a live
+// shelf, and in a successor it also runs the coordinator and commits its plan.
 type Participant struct {
+	env    *env.Env
 	leader *custody.Leader
 	router *locate.Router
 
 	watch       *watch
 	coordinator *coordinator
-	idleAt      atlas.Version // a version under which the shelf has no inquest to hold
-	// plan has the parts that are still to be made, one in each entry.
+	idleAt      atlas.Version // a version under which the shelf has nothing to recover
+	// plan has the parts that are still to be committed, one in each entry.
 	plan       []*shelf.Revival
 	committing bool
 }
 
-// New returns the clerk of a reign.
-func New(leader *custody.Leader, router *locate.Router) *Participant {
-	return &Participant{leader: leader, router: router}
+// New returns the participant for a leader's term.
+func New(e *env.Env, leader *custody.Leader, router *locate.Router) *Participant {
+	return &Participant{env: e, leader: leader, router: router}
 }
 
-// Receive takes mail for a keeper that is open, and reports whether it was about a recovery.
-func (c *Participant) Receive(m wire.ShelfMessage) bool {
+// Receive takes a message for a leader that is open, and reports whether it was about a recovery.
+func (p *Participant) Receive(m wire.ShelfMessage) bool {
 	switch m := m.(type) {
 	case *wire.InventoryRequest:
-		c.onInventoryRequest(m)
+		p.onInventoryRequest(m)
 	case *wire.InventoryPage:
-		if c.coordinator != nil {
-			c.coordinator.hear(m)
+		if p.coordinator != nil {
+			p.coordinator.onPage(m)
 		}
 	default:
 		return false
@@ -62,51 +64,54 @@ func (c *Participant) Receive(m wire.ShelfMessage) bool {
 }
 
 // Tick runs the timers.
-func (c *Participant) Tick() {
-	if !c.leader.Open() {
+func (p *Participant) Tick() {
+	if !p.leader.Open() {
 		return
 	}
-	c.tickWatch()
-	switch view := c.router.View; {
-	case c.committing:
-	case len(c.plan) > 0:
-		c.commitPart()
-	case c.coordinator != nil && c.coordinator.round.Epoch == view.RecoveryEpoch():
-		if c.plan = c.coordinator.tick(); c.plan != nil {
-			c.coordinator = nil
+	p.tickWatch()
+	switch view := p.env.View; {
+	case p.committing:
+	case len(p.plan) > 0:
+		p.commitPart()
+	case p.coordinator != nil && p.coordinator.round.Epoch == view.RecoveryEpoch():
+		p.plan = p.coordinator.tick()
+		if p.plan != nil {
+			p.coordinator = nil
 		}
-	case c.idleAt != view.Version:
-		if c.coordinator = newCoordinator(c.leader, c.router); c.coordinator == nil {
-			c.idleAt = view.Version
+	case p.idleAt != view.Version:
+		p.coordinator = newCoordinator(p.env, p.leader, p.router)
+		if p.coordinator == nil {
+			p.idleAt = view.Version
 		}
 	}
 }
 
-func (c *Participant) commitPart() {
-	part := c.plan[0]
-	c.plan, c.committing = c.plan[1:], true
-	c.leader.Revive(part)
-	c.leader.OnCommit(custody.Urgent, func() {
-		c.committing = false
-		// The atlas lists only so many keys, and not for ever.
+func (p *Participant) commitPart() {
+	part := p.plan[0]
+	p.plan = p.plan[1:]
+	p.committing = true
+	p.leader.Revive(part)
+	p.leader.OnCommit(custody.Urgent, func() {
+		p.committing = false
+		// The log gets all the keys, because the atlas lists only so many, and not for ever.
 		f := &part.Report
-		c.router.Log.Warn("recovered", "heir", c.leader.ID(), "revived", f.Revived.Keys, "absent", f.Absent.Keys, "lost", f.Lost.Keys, "buckets", f.Buckets)
+		p.env.Log.Warn("recovered", "successor", p.leader.ID(), "revived", f.Revived.Keys, "absent", f.Absent.Keys, "lost", f.Lost.Keys, "buckets", f.Buckets)
 	})
 }
 
 // Report adds what concerns recoveries to the shelf's report.
-func (c *Participant) Report(report atlas.ShelfReport) atlas.ShelfReport {
-	report.FenceBlocked = c.leader.FenceBlocked()
-	if c.coordinator != nil {
-		report.WaitingOn = c.coordinator.waitingOn()
+func (p *Participant) Report(report atlas.ShelfReport) atlas.ShelfReport {
+	report.FenceBlocked = p.leader.FenceBlocked()
+	if p.coordinator != nil {
+		report.WaitingOn = p.coordinator.waitingOn()
 	}
-	found := c.leader.Committed.Recovery
-	if found == nil || len(found.Sources) == 0 || !c.router.View.IsRecovering(c.leader.ID()) {
+	recovered := p.leader.Committed.Recovery
+	if recovered == nil || len(recovered.Sources) == 0 || !p.env.View.IsRecovering(p.leader.ID()) {
 		return report
 	}
 	// The recovery is over only when fresh IDs can run on what it revived.
-	if wall, known := c.leader.Wall(); known && wall > found.Horizon {
-		report.Recovery = found
+	if wall, known := p.leader.Wall(); known && wall > recovered.Horizon {
+		report.Recovery = recovered
 	}
 	return report
 }

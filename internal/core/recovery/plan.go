@@ -10,13 +10,13 @@ import (
 	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
-// partBytes bounds the log entries of a verdict.
+// partBytes bounds the log entries of a plan.
 const partBytes = 256 << 10
 
-// evidence is all that an inquest has learned of the past.
+// evidence is all that a coordinator has learned of the past.
 type evidence struct {
 	sources []atlas.Source
-	// names has every name that may have been on a lost shelf, or whose trail may lead there.
+	// names has every name that may have been on a lost shelf, or whose forwards may lead there.
 	names     map[object.Key]*name
 	highWater map[object.BucketID]shelf.HighWater
 }
@@ -32,7 +32,7 @@ func newEvidence() *evidence {
 
 func (f *evidence) keys() []object.Key { return slices.Sorted(maps.Keys(f.names)) }
 
-func (f *evidence) note(key object.Key, moves object.Moves) *name {
+func (f *evidence) record(key object.Key, moves object.Moves) *name {
 	if f.names[key] == nil {
 		f.names[key] = &name{}
 	}
@@ -41,9 +41,9 @@ func (f *evidence) note(key object.Key, moves object.Moves) *name {
 	return n
 }
 
-func (f *evidence) noteAll(arrows []object.Arrow) {
+func (f *evidence) recordAll(arrows []object.Arrow) {
 	for _, a := range arrows {
-		f.note(a.Key, a.Place.Moves)
+		f.record(a.Key, a.Place.Moves)
 	}
 }
 
@@ -51,24 +51,24 @@ func (f *evidence) noteAll(arrows []object.Arrow) {
 // have added receipts to what a parcel brought them.
 func (f *evidence) addRemains(r *remains) {
 	for _, o := range r.Objects {
-		if n := f.note(o.Key, o.Moves); n.best == nil || cmp.Or(cmp.Compare(o.Moves, n.best.Moves), cmp.Compare(o.Version, n.best.Version)) > 0 {
+		if n := f.record(o.Key, o.Moves); n.best == nil || cmp.Or(cmp.Compare(o.Moves, n.best.Moves), cmp.Compare(o.Version, n.best.Version)) > 0 {
 			n.best = o
 		}
 	}
 	for _, b := range r.Buckets {
 		f.highWater[b.ID] = f.highWater[b.ID].Max(b.HighWater)
-		f.noteAll(b.Directory)
+		f.recordAll(b.Directory)
 	}
-	f.noteAll(r.Forwards)
+	f.recordAll(r.Forwards)
 }
 
 func (f *evidence) addInventory(e *inventory) {
 	f.addRemains(&e.Remains)
-	f.noteAll(e.Directory)
-	f.noteAll(e.Forwards)
+	f.recordAll(e.Directory)
+	f.recordAll(e.Forwards)
 }
 
-// plan is a verdict in the making.
+// plan collects the parts of a recovery, each of which fits into one log entry.
 type plan struct {
 	successor object.ShelfID
 	epoch     uint32
@@ -80,14 +80,14 @@ type plan struct {
 }
 
 // leap returns a version or move count above any that a lost shelf can have reached
-// unseen. Each era has its own range, in case nothing at all is known of a name, or
-// an earlier heir's leap was itself lost. Clients' floats stay exact for 8,191 eras.
-func leap[T ~uint64](known T, era uint32) T { return max(known+1<<32, T(era)<<40) }
+// unseen. Each recovery epoch has its own range, in case nothing at all is known of a name,
+// or an earlier successor's leap was itself lost. Clients' floats stay exact for 8,191 epochs.
+func leap[T ~uint64](known T, epoch uint32) T { return max(known+1<<32, T(epoch)<<40) }
 
-// decide decides on every name, by the answers of a conclusive round. Objects come
+// decide makes the plan for every name, by the answers of a conclusive round. Objects come
 // before buckets, so that no bucket ever points to an object that is not there.
 func (f *evidence) decide(r plan, answers map[object.ShelfID]*inventory, buckets []object.BucketID) []*shelf.Revival {
-	alive, lent := map[object.Key]object.Place{}, map[object.Key]bool{}
+	alive, allocated := map[object.Key]object.Place{}, map[object.Key]bool{}
 	for _, e := range answers {
 		for _, a := range e.Held {
 			if a.Place.Moves > alive[a.Key].Moves {
@@ -95,26 +95,26 @@ func (f *evidence) decide(r plan, answers map[object.ShelfID]*inventory, buckets
 			}
 		}
 		for _, a := range e.Directory {
-			lent[a.Key] = true
+			allocated[a.Key] = true
 		}
 	}
 	rebuilt := setOf(buckets)
 	for _, key := range f.keys() {
-		// A name that a live bucket has not lent was deleted, and its stub reclaimed.
+		// A name that a live bucket does not list was deleted, and its stub reclaimed.
 		switch place, lives := alive[key]; {
-		case lives && lent[key]:
+		case lives && allocated[key]:
 			part := r.part(len(key))
 			part.Forwards = append(part.Forwards, object.Arrow{Key: key, Place: place})
-		case !lives && (lent[key] || rebuilt[key.Bucket()]):
+		case !lives && (allocated[key] || rebuilt[key.Bucket()]):
 			alive[key] = r.revive(key, f.names[key])
 		}
 	}
-	loans := map[object.BucketID][]object.Arrow{}
+	directories := map[object.BucketID][]object.Arrow{}
 	for _, a := range shelf.Arrows(alive) {
-		loans[a.Key.Bucket()] = append(loans[a.Key.Bucket()], a)
+		directories[a.Key.Bucket()] = append(directories[a.Key.Bucket()], a)
 	}
 	for _, id := range buckets {
-		r.rebuild(id, f.highWater[id], loans[id])
+		r.rebuild(id, f.highWater[id], directories[id])
 	}
 	r.part(0).Report.Sources = f.sources
 	return r.parts
@@ -122,7 +122,8 @@ func (f *evidence) decide(r plan, answers map[object.ShelfID]*inventory, buckets
 
 func (r *plan) part(bytes int) *shelf.Revival {
 	if r.parts == nil || r.bytes > partBytes {
-		r.parts, r.bytes = append(r.parts, &shelf.Revival{Report: atlas.RecoveryReport{Horizon: r.horizon}}), 0
+		r.parts = append(r.parts, &shelf.Revival{Report: atlas.RecoveryReport{Horizon: r.horizon}})
+		r.bytes = 0
 	}
 	r.bytes += bytes
 	return r.parts[len(r.parts)-1]
@@ -133,15 +134,15 @@ func (r *plan) revive(key object.Key, n *name) object.Place {
 	if n.best != nil {
 		*o = *n.best
 	}
-	found := &r.part(o.Size()).Report
+	report := &r.part(o.Size()).Report
 	switch {
 	case n.best == nil || n.best.Moves < n.moves:
 		o.Value = nil
-		found.Lost.Add(key)
+		report.Lost.Add(key)
 	case o.Exists():
-		found.Revived.Add(key)
+		report.Revived.Add(key)
 	default:
-		found.Absent.Add(key)
+		report.Absent.Add(key)
 	}
 	o.Version = leap(o.Version, r.epoch)
 	o.Moves = leap(n.moves, r.epoch)
@@ -157,10 +158,10 @@ func (r *plan) forget(dropped object.Dates) object.Dates {
 	return dropped.Union(object.Dates{Through: r.horizon}, 0)
 }
 
-func (r *plan) rebuild(id object.BucketID, floor shelf.HighWater, loans []object.Arrow) {
-	const loanBytes = 48
-	part := r.part(loanBytes * (1 + len(loans)))
-	floor = shelf.HighWater{Version: leap(floor.Version, r.epoch), Moves: leap(floor.Moves, r.epoch), Dropped: r.forget(floor.Dropped)}
-	part.Buckets = append(part.Buckets, shelf.PackedBucket{ID: id, Moves: leap(object.Moves(0), r.epoch), Atlas: r.atlas, HighWater: floor, Directory: loans})
+func (r *plan) rebuild(id object.BucketID, highWater shelf.HighWater, directory []object.Arrow) {
+	const entryBytes = 48
+	part := r.part(entryBytes * (1 + len(directory)))
+	highWater = shelf.HighWater{Version: leap(highWater.Version, r.epoch), Moves: leap(highWater.Moves, r.epoch), Dropped: r.forget(highWater.Dropped)}
+	part.Buckets = append(part.Buckets, shelf.PackedBucket{ID: id, Moves: leap(object.Moves(0), r.epoch), Atlas: r.atlas, HighWater: highWater, Directory: directory})
 	part.Report.Buckets++
 }

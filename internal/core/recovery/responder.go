@@ -16,17 +16,17 @@ import (
 // Shelves answer at different instants, so an object that moves could slip between
 // their answers and be revived a second time. Two things prevent that:
 //
-//  1. A shelf tells of all that it has held since its previous summons.
-//  2. It answers a summons only when the parcels that were out have been taken.
+//  1. A shelf tells of all that it has held since its previous request.
+//  2. It answers a request only when the parcels that were out have been taken.
 //
-// Take any live object, and two rounds in a row. If its last give before the second
-// began came after its giver's first summons, the giver tells of it. Otherwise it was
-// taken before the first round ended, and its holder tells of it.
+// Consider any live object, two rounds in a row, and the object's last give before the
+// second round began. If that came after the giver was asked in the first round, the giver
+// tells of it. Otherwise it was taken before the first round ended, and its holder tells of it.
 
-// watchTime is how long a shelf watches without a summons, which bounds the memory.
+// watchTime is how long a shelf watches without a request, which bounds the memory.
 const watchTime = time.Minute
 
-// watch is a live shelf's state since its latest summons.
+// watch is a live shelf's state since its latest request.
 type watch struct {
 	round   wire.Round
 	askedAt time.Duration
@@ -51,57 +51,60 @@ func (w *watch) gave(parcel *shelf.Parcel) {
 	w.bucketsMoved = w.bucketsMoved || len(parcel.Buckets) > 0
 }
 
-func (c *Participant) onInventoryRequest(m *wire.InventoryRequest) {
-	if m.Round.Epoch != c.router.View.RecoveryEpoch() || !c.fencedAllLost() {
+func (p *Participant) onInventoryRequest(m *wire.InventoryRequest) {
+	if m.Round.Epoch != p.env.View.RecoveryEpoch() || !p.fencedAllLost() {
 		return
 	}
-	if c.watch == nil || m.Round.Compare(c.watch.round) > 0 {
-		c.takeInventory(m)
+	if p.watch == nil || m.Round.Compare(p.watch.round) > 0 {
+		p.takeInventory(m)
 	}
-	if w := c.watch; m.Round == w.round {
-		w.askedAt, w.owed = c.router.Now, &wire.InventoryPage{Successor: m.Successor, Shelf: c.leader.ID(), Round: m.Round, Offset: m.Offset}
-		c.tickWatch()
+	if w := p.watch; m.Round == w.round {
+		w.askedAt = p.env.Now
+		w.owed = &wire.InventoryPage{Successor: m.Successor, Shelf: p.leader.ID(), Round: m.Round, Offset: m.Offset}
+		p.tickWatch()
 	}
 }
 
-func (c *Participant) fencedAllLost() bool {
-	return !slices.ContainsFunc(c.router.View.Shelves, func(s atlas.Shelf) bool { return s.State == atlas.Lost && !c.leader.Draft.FencedLost(s.ID) })
+func (p *Participant) fencedAllLost() bool {
+	return !slices.ContainsFunc(p.env.View.Shelves, func(s atlas.Shelf) bool { return s.State == atlas.Lost && !p.leader.Draft.FencedLost(s.ID) })
 }
 
 // takeInventory goes by the draft. The entry that it then waits for proves that the draft
 // was the shelf's true state.
-func (c *Participant) takeInventory(m *wire.InventoryRequest) {
-	state := c.leader.Draft
+func (p *Participant) takeInventory(m *wire.InventoryRequest) {
+	state := p.leader.Draft
 	e := &inventory{Buckets: state.BucketIDs(), CreatedBuckets: state.CreatedBuckets}
 	w := &watch{round: m.Round, buckets: e.Buckets, left: map[object.Key]object.Moves{}}
 	var left map[object.Key]object.Moves
-	w.passed = c.dropPassed(m.Round)
-	if last := c.watch; last != nil && len(w.passed) == 0 && !last.bucketsMoved && slices.Equal(last.buckets, e.Buckets) {
+	w.passed = p.dropPassed(m.Round)
+	if last := p.watch; last != nil && len(w.passed) == 0 && !last.bucketsMoved && slices.Equal(last.buckets, e.Buckets) {
 		e.Since, left = last.round, last.left
 	}
-	c.recall(e, m, left)
+	p.listNames(e, m, left)
 	for _, lane := range state.LaneIDs() {
-		traffic := state.Lane(lane)
+		laneState := state.Lane(lane)
 		e.Newest = max(e.Newest, lane.Peer)
 		switch {
-		case !c.router.View.IsLost(lane.Peer):
-			w.out = append(w.out, shelf.Through{Lane: lane, Number: traffic.Given})
+		case !p.env.View.IsLost(lane.Peer):
+			w.out = append(w.out, shelf.Through{Lane: lane, Number: laneState.Given})
 		case m.WithParcels:
-			e.Remains.unpack(traffic.Outbox)
+			e.Remains.unpack(laneState.Outbox)
 		}
 	}
-	w.answer, c.watch, c.leader.Gave = encode(e), w, w.gave
-	c.leader.OnCommit(custody.NewEntry, func() { w.committed = true })
+	w.answer = encode(e)
+	p.watch = w
+	p.leader.Gave = w.gave
+	p.leader.OnCommit(custody.NewEntry, func() { w.committed = true })
 }
 
-// dropPassed stops expecting the passed objects that a whole round has not brought, whose
-// givers must be lost. It returns those that are still expected.
-func (c *Participant) dropPassed(round wire.Round) map[shelf.Copy]wire.Round {
+// dropPassed stops expecting the passed objects that have not arrived in a whole round,
+// since their givers must be lost. It returns those that are still expected.
+func (p *Participant) dropPassed(round wire.Round) map[shelf.Copy]wire.Round {
 	expected := map[shelf.Copy]wire.Round{}
-	for _, passed := range slices.Clone(c.leader.Draft.Passed) {
+	for _, passed := range slices.Clone(p.leader.Draft.Passed) {
 		var noticed wire.Round
-		if c.watch != nil {
-			noticed = c.watch.passed[passed]
+		if p.watch != nil {
+			noticed = p.watch.passed[passed]
 		}
 		switch {
 		case noticed.Epoch != round.Epoch || noticed.Term != round.Term:
@@ -109,25 +112,25 @@ func (c *Participant) dropPassed(round wire.Round) map[shelf.Copy]wire.Round {
 		case round.Number < noticed.Number+2:
 			expected[passed] = noticed
 		default:
-			c.leader.Do(shelf.Change{DropPassed: []shelf.Copy{passed}})
+			p.leader.Do(shelf.Change{DropPassed: []shelf.Copy{passed}})
 		}
 	}
 	return expected
 }
 
-// recall lists what the shelf knows of the names in question.
-func (c *Participant) recall(e *inventory, m *wire.InventoryRequest, left map[object.Key]object.Moves) {
-	state, keys, buckets := c.leader.Draft, setOf(m.Keys), setOf(m.Buckets)
+// listNames lists what the shelf knows of the names in question.
+func (p *Participant) listNames(e *inventory, m *wire.InventoryRequest, left map[object.Key]object.Moves) {
+	state, keys, buckets := p.leader.Draft, setOf(m.Keys), setOf(m.Buckets)
 	asked := func(key object.Key) bool { return keys[key] || buckets[key.Bucket()] }
 	relevant := func(into map[object.Key]object.Place, places iter.Seq2[object.Key, object.Place]) map[object.Key]object.Place {
 		for key, place := range places {
-			if c.router.View.IsLost(place.Shelf) || asked(key) {
+			if p.env.View.IsLost(place.Shelf) || asked(key) {
 				into[key] = place
 			}
 		}
 		return into
 	}
-	held, loans := map[object.Key]object.Place{}, map[object.Key]object.Place{}
+	held, directory := map[object.Key]object.Place{}, map[object.Key]object.Place{}
 	for key, moves := range left {
 		held[key] = object.Place{Shelf: state.ID, Moves: moves}
 	}
@@ -136,27 +139,28 @@ func (c *Participant) recall(e *inventory, m *wire.InventoryRequest, left map[ob
 	}
 	maps.DeleteFunc(held, func(key object.Key, _ object.Place) bool { return !asked(key) })
 	for _, bucket := range state.Buckets {
-		relevant(loans, bucket.Directory.All)
+		relevant(directory, bucket.Directory.All)
 	}
-	e.Held, e.Directory = shelf.Arrows(held), shelf.Arrows(loans)
+	e.Held, e.Directory = shelf.Arrows(held), shelf.Arrows(directory)
 	e.Forwards = shelf.Arrows(relevant(map[object.Key]object.Place{}, maps.All(state.Forwards)))
 }
 
-func (c *Participant) tickWatch() {
-	w := c.watch
+func (p *Participant) tickWatch() {
+	w := p.watch
 	if w == nil {
 		return
 	}
 	w.out = slices.DeleteFunc(w.out, func(out shelf.Through) bool {
-		outbox := c.leader.Committed.Lane(out.Lane).Outbox
+		outbox := p.leader.Committed.Lane(out.Lane).Outbox
 		return w.committed && (len(outbox) == 0 || outbox[0].Number > out.Number)
 	})
 	if w.owed != nil && w.committed && len(w.out) == 0 {
-		c.router.SendToShelf(w.answer.page(w.owed))
+		p.router.SendToShelf(w.answer.page(w.owed))
 		w.owed = nil
 	}
-	if c.router.Now-w.askedAt > watchTime {
-		c.watch, c.leader.Gave = nil, nil
+	if p.env.Now-w.askedAt > watchTime {
+		p.watch = nil
+		p.leader.Gave = nil
 	}
 }
 

@@ -120,7 +120,8 @@ func (g *generation) read(at position) (r Record, next position, found bool) {
 		panic("shelf: damaged archive: " + err.Error())
 	}
 	r.Key = object.Key(key)
-	r.Receipt.Fingerprint, r.Receipt.Outcome = object.Fingerprint(fingerprint), slices.Clip(outcome)
+	r.Receipt.Fingerprint = object.Fingerprint(fingerprint)
+	r.Receipt.Outcome = slices.Clip(outcome)
 	return r, position{at.chunk, uint32(len(chunk) - len(rest))}, true
 }
 

@@ -15,7 +15,7 @@ type Bucket struct {
 	Atlas     atlas.Version
 	HighWater HighWater
 	// Directory has every name that is in use, and a place where it has been. From
-	// there, notes lead to where it is.
+	// there, forwards lead to where it is.
 	Directory Directory
 }
 
@@ -38,16 +38,16 @@ func Arrows(places map[object.Key]object.Place) []object.Arrow {
 }
 
 // Hint is what a shelf knows of an object that it does not hold: the newest place
-// among its notes and loans, or that the name is unused.
+// among its forwards and directory entries, or that the name is unused.
 func (s *State) Hint(key object.Key) (place object.Place, unused bool) {
 	place = s.Forwards[key]
 	if bucket := s.Buckets[key.Bucket()]; bucket != nil {
-		loan, lent := bucket.Directory.tree.Get(key)
-		if !lent {
+		entry, allocated := bucket.Directory.tree.Get(key)
+		if !allocated {
 			return object.Place{}, true
 		}
-		if loan.Moves > place.Moves {
-			place = loan
+		if entry.Moves > place.Moves {
+			place = entry
 		}
 	}
 	return place, false
@@ -76,9 +76,9 @@ func (s *State) reclaim(key object.Key) {
 
 func (s *State) updateDirectory(arrows []object.Arrow) {
 	for _, a := range arrows {
-		loans := &s.Buckets[a.Key.Bucket()].Directory.tree
-		if loan, lent := loans.Get(a.Key); lent && loan.Moves < a.Place.Moves {
-			loans.Set(a.Key, a.Place)
+		directory := &s.Buckets[a.Key.Bucket()].Directory.tree
+		if entry, allocated := directory.Get(a.Key); allocated && entry.Moves < a.Place.Moves {
+			directory.Set(a.Key, a.Place)
 		}
 	}
 }

@@ -43,7 +43,7 @@ type Change struct {
 	Reclaim object.Key `msg:"reclaim,omitempty"`
 	// UpdateDirectory tells a bucket where its objects have gone.
 	UpdateDirectory []object.Arrow `msg:"i,omitempty"`
-	// DropForwards drops notes that their buckets have filed.
+	// DropForwards drops forwards that their buckets have recorded.
 	DropForwards []object.Arrow `msg:"m,omitempty"`
 
 	Spill  *Spill  `msg:"spill,omitempty"`
@@ -57,7 +57,7 @@ type Change struct {
 	DropPassed []Copy `msg:"waive,omitempty"`
 }
 
-// Revival is a part of what an heir gets from lost shelves.
+// Revival is a part of what a successor gets from lost shelves.
 type Revival struct {
 	Objects []*object.Object
 	Buckets []PackedBucket
@@ -74,7 +74,7 @@ type Write struct {
 	// The new value is Value, between the first Head and the last Tail bytes of the old.
 	Head, Tail int
 
-	whole []byte `msg:"-"` // the new value, if Abridge has seen it
+	whole []byte `msg:"-"` // the new value, if Shorten has seen it
 }
 
 // Record adds a receipt to an object.
@@ -133,9 +133,9 @@ type HighWater struct {
 	Dropped object.Dates
 }
 
-// Max returns a floor that is at least as high as two.
-func (f HighWater) Max(other HighWater) HighWater {
-	return HighWater{max(f.Version, other.Version), max(f.Moves, other.Moves), f.Dropped.Union(other.Dropped, 0)}
+// Max returns the higher of each count, and the dropped times of both.
+func (h HighWater) Max(other HighWater) HighWater {
+	return HighWater{max(h.Version, other.Version), max(h.Moves, other.Moves), h.Dropped.Union(other.Dropped, 0)}
 }
 
 // Through names the parcels of a lane up to a number.
@@ -192,19 +192,19 @@ type Expire struct {
 
 // header is the start of a snapshot: the parts of a State that stay small.
 type header struct {
-	Lanes    []laneImage
-	Partners []object.ShelfID
-	Founded  []string
-	Passed   []Copy
-	Sealed   bool
-	Expired  object.Dates
-	Findings *atlas.RecoveryReport
+	Lanes          []laneImage
+	Partners       []object.ShelfID
+	CreatedBuckets []string
+	Passed         []Copy
+	Sealed         bool
+	Expired        object.Dates
+	Recovery       *atlas.RecoveryReport
 }
 
 // piece is some of the rest.
 type piece struct {
 	Objects  []*object.Object
-	Notes    []object.Arrow
+	Forwards []object.Arrow
 	Buckets  []PackedBucket
 	Outbox   []*Parcel
 	Archived []archivedChunk

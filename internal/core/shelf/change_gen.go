@@ -2441,9 +2441,9 @@ func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Founded)))
-	for za0003 := range z.Founded {
-		o = msgp.AppendString(o, z.Founded[za0003])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CreatedBuckets)))
+	for za0003 := range z.CreatedBuckets {
+		o = msgp.AppendString(o, z.CreatedBuckets[za0003])
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Passed)))
 	for za0004 := range z.Passed {
@@ -2462,12 +2462,12 @@ func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Expired")
 		return
 	}
-	if z.Findings == nil {
+	if z.Recovery == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		o, err = z.Findings.MarshalMsg(o)
+		o, err = z.Recovery.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Findings")
+			err = msgp.WrapError(err, "Recovery")
 			return
 		}
 	}
@@ -2525,18 +2525,18 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0004 uint32
 	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Founded")
+		err = msgp.WrapError(err, "CreatedBuckets")
 		return
 	}
-	if cap(z.Founded) >= int(zb0004) {
-		z.Founded = (z.Founded)[:zb0004]
+	if cap(z.CreatedBuckets) >= int(zb0004) {
+		z.CreatedBuckets = (z.CreatedBuckets)[:zb0004]
 	} else {
-		z.Founded = make([]string, zb0004)
+		z.CreatedBuckets = make([]string, zb0004)
 	}
-	for za0003 := range z.Founded {
-		z.Founded[za0003], bts, err = msgp.ReadStringBytes(bts)
+	for za0003 := range z.CreatedBuckets {
+		z.CreatedBuckets[za0003], bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Founded", za0003)
+			err = msgp.WrapError(err, "CreatedBuckets", za0003)
 			return
 		}
 	}
@@ -2592,14 +2592,14 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if err != nil {
 			return
 		}
-		z.Findings = nil
+		z.Recovery = nil
 	} else {
-		if z.Findings == nil {
-			z.Findings = new(atlas.RecoveryReport)
+		if z.Recovery == nil {
+			z.Recovery = new(atlas.RecoveryReport)
 		}
-		bts, err = z.Findings.UnmarshalMsg(bts)
+		bts, err = z.Recovery.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Findings")
+			err = msgp.WrapError(err, "Recovery")
 			return
 		}
 	}
@@ -2618,18 +2618,18 @@ func (z *header) Msgsize() (s int) {
 		s += z.Partners[za0002].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0003 := range z.Founded {
-		s += msgp.StringPrefixSize + len(z.Founded[za0003])
+	for za0003 := range z.CreatedBuckets {
+		s += msgp.StringPrefixSize + len(z.CreatedBuckets[za0003])
 	}
 	s += msgp.ArrayHeaderSize
 	for za0004 := range z.Passed {
 		s += 1 + msgp.StringPrefixSize + len(string(z.Passed[za0004].Key)) + z.Passed[za0004].Moves.Msgsize()
 	}
 	s += msgp.BoolSize + z.Expired.Msgsize()
-	if z.Findings == nil {
+	if z.Recovery == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.Findings.Msgsize()
+		s += z.Recovery.Msgsize()
 	}
 	return
 }
@@ -2793,11 +2793,11 @@ func (z *piece) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Notes)))
-	for za0002 := range z.Notes {
-		o, err = z.Notes[za0002].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Forwards)))
+	for za0002 := range z.Forwards {
+		o, err = z.Forwards[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Notes", za0002)
+			err = msgp.WrapError(err, "Forwards", za0002)
 			return
 		}
 	}
@@ -2875,18 +2875,18 @@ func (z *piece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Notes")
+		err = msgp.WrapError(err, "Forwards")
 		return
 	}
-	if cap(z.Notes) >= int(zb0003) {
-		z.Notes = (z.Notes)[:zb0003]
+	if cap(z.Forwards) >= int(zb0003) {
+		z.Forwards = (z.Forwards)[:zb0003]
 	} else {
-		z.Notes = make([]object.Arrow, zb0003)
+		z.Forwards = make([]object.Arrow, zb0003)
 	}
-	for za0002 := range z.Notes {
-		bts, err = z.Notes[za0002].UnmarshalMsg(bts)
+	for za0002 := range z.Forwards {
+		bts, err = z.Forwards[za0002].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Notes", za0002)
+			err = msgp.WrapError(err, "Forwards", za0002)
 			return
 		}
 	}
@@ -2985,8 +2985,8 @@ func (z *piece) Msgsize() (s int) {
 		}
 	}
 	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Notes {
-		s += z.Notes[za0002].Msgsize()
+	for za0002 := range z.Forwards {
+		s += z.Forwards[za0002].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Buckets {

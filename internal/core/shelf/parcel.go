@@ -73,7 +73,8 @@ func (s *State) take(p *Parcel) {
 
 func (s *State) adoptGive(c *AdoptGive) {
 	t := s.lane(Lane{c.Taker, true})
-	if t.Given++; t.Given != c.Took.Number {
+	t.Given++
+	if t.Given != c.Took.Number {
 		panic(fmt.Sprintf("shelf %d: express parcel %d taken by %d does not continue the log", s.ID, c.Took.Number, c.Taker))
 	}
 	s.forget(&Through{Lane{c.Taker, true}, t.Given}) // parcels are taken in order

@@ -39,7 +39,8 @@ func (s *State) spill(spill *Spill) {
 		}
 	}
 	s.bytes -= receiptsWeight(o.Receipts[:spill.Count])
-	o.Receipts, o.Spills = slices.Clone(o.Receipts[spill.Count:]), append(others, mark)
+	o.Receipts = slices.Clone(o.Receipts[spill.Count:])
+	o.Spills = append(others, mark)
 }
 
 func (s *State) expire(e *Expire) {

@@ -22,7 +22,8 @@ func (s *State) Follow(data []byte, wrote func(object.Key)) error {
 	count, data, err := msgp.ReadArrayHeaderBytes(data)
 	for ; count > 0 && err == nil; count-- {
 		if data, err = s.decoded.decode(data); err == nil {
-			if s.Apply(&s.decoded.change); s.decoded.change.Write != nil {
+			s.Apply(&s.decoded.change)
+			if s.decoded.change.Write != nil {
 				wrote(s.decoded.write.Key)
 			}
 		}
@@ -32,7 +33,8 @@ func (s *State) Follow(data []byte, wrote func(object.Key)) error {
 
 func (r *decodeBuffer) decode(data []byte) (rest []byte, err error) {
 	// The decoder fills what it finds. A state keeps a record's outcome, but copies a write's value.
-	r.write, r.record = Write{Value: r.write.Value[:0]}, Record{}
+	r.write = Write{Value: r.write.Value[:0]}
+	r.record = Record{}
 	r.change = Change{Write: &r.write, Record: &r.record}
 	rest, err = r.change.UnmarshalMsg(data)
 	if r.write.Key == "" {

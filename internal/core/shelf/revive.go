@@ -11,13 +11,13 @@ func FenceLost(lost object.ShelfID) Change {
 	return Change{Fence: &Fence{Giver: lost, Term: math.MaxUint64}}
 }
 
-// FencedLost reports whether the shelf has sworn to believe nothing more from another.
+// FencedLost reports whether the shelf has fenced another as lost, and so ignores its messages.
 func (s *State) FencedLost(id object.ShelfID) bool {
 	t := s.Lanes[Lane{id, true}]
 	return t != nil && t.Fence == math.MaxUint64
 }
 
-// revive leaves a note for each object, since its bucket still points to the lost shelf.
+// revive leaves a forward for each object, since its bucket still points to the lost shelf.
 func (s *State) revive(r *Revival) {
 	for _, o := range r.Objects {
 		s.add(own(o))

@@ -19,11 +19,11 @@ import (
 // nothing limits its size.
 
 const (
-	pieceBytes = 256 << 10 // a piece is closed once it has this much
-	pieceNotes = 4096
+	pieceBytes    = 256 << 10 // a piece is closed once it has this much
+	pieceForwards = 4096
 )
 
-// Image writes a frozen state. Any goroutine may call it, and equal states give equal bytes.
+// Image writes a state as it was when captured. Any goroutine may call it, and equal states give equal bytes.
 type Image func(io.Writer) error
 
 // Bytes is the whole encoding at once.
@@ -35,7 +35,7 @@ func (write Image) Bytes() []byte {
 
 // Snapshot captures the state without encoding it.
 func (s *State) Snapshot() Image {
-	frozen, expired := s.withoutObjects(), s.Archive.Expired
+	captured, expired := s.withoutObjects(), s.Archive.Expired
 	objects := make([]object.Object, 0, len(s.Objects))
 	for _, o := range s.Objects {
 		objects = append(objects, *o)
@@ -48,16 +48,16 @@ func (s *State) Snapshot() Image {
 	}
 	return func(w io.Writer) error {
 		out := &frameWriter{w: w}
-		out.write(frozen.header(expired))
+		out.write(captured.header(expired))
 		out.writeObjects(objects)
-		for notes := range slices.Chunk(Arrows(frozen.Forwards), pieceNotes) {
-			out.write(&piece{Notes: notes})
+		for forwards := range slices.Chunk(Arrows(captured.Forwards), pieceForwards) {
+			out.write(&piece{Forwards: forwards})
 		}
-		for _, id := range frozen.BucketIDs() {
-			out.write(&piece{Buckets: []PackedBucket{frozen.Buckets[id].pack(id)}})
+		for _, id := range captured.BucketIDs() {
+			out.write(&piece{Buckets: []PackedBucket{captured.Buckets[id].pack(id)}})
 		}
-		for _, lane := range frozen.LaneIDs() {
-			for parcel := range slices.Chunk(frozen.Lanes[lane].Outbox, 1) {
+		for _, lane := range captured.LaneIDs() {
+			for parcel := range slices.Chunk(captured.Lanes[lane].Outbox, 1) {
 				out.write(&piece{Outbox: parcel})
 			}
 		}
@@ -69,7 +69,7 @@ func (s *State) Snapshot() Image {
 }
 
 func (s *State) header(expired object.Dates) *header {
-	h := &header{Partners: s.Partners, Founded: s.CreatedBuckets, Passed: s.Passed, Sealed: s.Sealed, Expired: expired, Findings: s.Recovery}
+	h := &header{Partners: s.Partners, CreatedBuckets: s.CreatedBuckets, Passed: s.Passed, Sealed: s.Sealed, Expired: expired, Recovery: s.Recovery}
 	for _, lane := range s.LaneIDs() {
 		t := s.Lanes[lane]
 		h.Lanes = append(h.Lanes, laneImage{lane, t.Given, t.Taken, t.Fence, t.Unconfirmed})
@@ -130,8 +130,12 @@ func Read(id object.ShelfID, r io.Reader) (*State, error) {
 	s, in := New(id), &frameReader{r: r}
 	var h header
 	more := in.read(&h)
-	s.Partners, s.CreatedBuckets, s.Passed = h.Partners, h.Founded, h.Passed
-	s.Sealed, s.Archive.Expired, s.Recovery = h.Sealed, h.Expired, h.Findings
+	s.Partners = h.Partners
+	s.CreatedBuckets = h.CreatedBuckets
+	s.Passed = h.Passed
+	s.Sealed = h.Sealed
+	s.Archive.Expired = h.Expired
+	s.Recovery = h.Recovery
 	for _, l := range h.Lanes {
 		s.Lanes[l.Lane] = &LaneState{Given: l.Given, Taken: l.Taken, Fence: l.Fence, Unconfirmed: l.Unconfirmed}
 	}
@@ -152,7 +156,7 @@ func (s *State) addPiece(p *piece) {
 	for _, o := range p.Objects {
 		s.add(o)
 	}
-	for _, a := range p.Notes {
+	for _, a := range p.Forwards {
 		s.Forwards[a.Key] = a.Place
 	}
 	for i := range p.Buckets {

@@ -21,7 +21,7 @@ func (w *largestWrite) Write(p []byte) (int, error) {
 }
 
 func TestASnapshotComesInPiecesAndOnlyAllOfThemMakeAState(t *testing.T) {
-	s, large := founded(), make([]byte, object.MaxValueBytes)
+	s, large := withBuckets(), make([]byte, object.MaxValueBytes)
 	for n := range 30 {
 		name := object.Key(fmt.Sprintf("%d@osaka", n))
 		r := receipt(1000, uint64(n))
@@ -37,11 +37,11 @@ func TestASnapshotComesInPiecesAndOnlyAllOfThemMakeAState(t *testing.T) {
 		t.Fatalf("%d of %d bytes came at once; %v", out.most, out.Len(), err)
 	}
 	whole := out.Bytes()
-	thawed, err := shelf.Restore(1, whole)
-	if err != nil || thawed.Size() != s.Size() || s.Size() < len(whole) || !bytes.Equal(thawed.Snapshot().Bytes(), whole) {
+	restored, err := shelf.Restore(1, whole)
+	if err != nil || restored.Size() != s.Size() || s.Size() < len(whole) || !bytes.Equal(restored.Snapshot().Bytes(), whole) {
 		t.Fatalf("the state has changed on the way; %v", err)
 	}
-	if r, found := thawed.Archive.Find("29@osaka", receipt(1000, 29).ID); !found || len(r.Outcome) != len(large) {
+	if r, found := restored.Archive.Find("29@osaka", receipt(1000, 29).ID); !found || len(r.Outcome) != len(large) {
 		t.Error("a receipt in the archive's last chunk is lost")
 	}
 	for _, missing := range []int{1, 4, len(whole) / 2} {

@@ -2,7 +2,7 @@
 // changes to it that a log can record. It promises that
 //
 //   - an object is on exactly one shelf or in exactly one untaken parcel;
-//   - every object can be found from its bucket by following notes;
+//   - every object can be found from its bucket by following forwards;
 //   - a key's version and move count never repeat, even across deletion.
 //
 // It makes no decisions and does no I/O. Package custody decides what to change.
@@ -41,7 +41,7 @@ type State struct {
 	// already gone on by express. They are left out when that parcel is taken.
 	Passed []Copy
 	Sealed bool
-	// Recovery, in the heir of lost shelves, is immutable too.
+	// Recovery, is set in the successor of lost shelves. What it points to never changes.
 	Recovery *atlas.RecoveryReport
 	// Archive is nil in a draft.
 	Archive *Archive
@@ -59,7 +59,7 @@ type LaneState struct {
 
 	Taken       uint64 // the last number taken; parcels are taken in order
 	Fence       uint64 // express parcels from earlier terms are not taken
-	Unconfirmed []Took
+	Unconfirmed []Took // express parcels taken, whose gives are not known to have committed
 }
 
 // New returns an empty shelf.
@@ -87,19 +87,26 @@ func (s *State) Draft() *State {
 // withoutObjects is a copy that shares only what is immutable, and has no archive either.
 func (s *State) withoutObjects() *State {
 	c := *s
-	c.Objects, c.Forwards, c.Archive, c.decoded = nil, maps.Clone(s.Forwards), nil, decodeBuffer{}
+	c.Objects = nil
+	c.Archive = nil
+	c.decoded = decodeBuffer{}
 	c.order = nil
-	c.Partners, c.CreatedBuckets, c.Passed = slices.Clone(s.Partners), slices.Clone(s.CreatedBuckets), slices.Clone(s.Passed)
-	c.Buckets, c.Lanes = maps.Clone(s.Buckets), maps.Clone(s.Lanes)
+	c.Forwards = maps.Clone(s.Forwards)
+	c.Partners = slices.Clone(s.Partners)
+	c.CreatedBuckets = slices.Clone(s.CreatedBuckets)
+	c.Passed = slices.Clone(s.Passed)
+	c.Buckets = maps.Clone(s.Buckets)
+	c.Lanes = maps.Clone(s.Lanes)
 	for id, b := range s.Buckets {
 		bucket := *b
 		bucket.Directory = b.Directory.clone()
 		c.Buckets[id] = &bucket
 	}
 	for lane, t := range s.Lanes {
-		traffic := *t
-		traffic.Outbox, traffic.Unconfirmed = slices.Clone(t.Outbox), slices.Clone(t.Unconfirmed)
-		c.Lanes[lane] = &traffic
+		copied := *t
+		copied.Outbox = slices.Clone(t.Outbox)
+		copied.Unconfirmed = slices.Clone(t.Unconfirmed)
+		c.Lanes[lane] = &copied
 	}
 	return &c
 }
@@ -183,8 +190,8 @@ func (s *State) remove(key object.Key) *object.Object {
 	return o
 }
 
-// What things take in memory beyond their bytes. An object also answers for its
-// loan in some bucket, and for a share of what its holder alone keeps of it.
+// What things take in memory beyond their bytes. An object's share includes its
+// directory entry in some bucket, and a part of what only its holder keeps for it.
 const (
 	objectOverhead  = 400
 	receiptOverhead = 80

@@ -21,7 +21,7 @@ func apply(s *shelf.State, changes ...shelf.Change) {
 	}
 }
 
-func founded() *shelf.State {
+func withBuckets() *shelf.State {
 	s := shelf.New(1)
 	apply(s, shelf.Change{CreateBuckets: new("osaka")})
 	return s
@@ -46,7 +46,7 @@ func move(key object.Key, from, to *shelf.State) {
 }
 
 func TestANameStartsAboveAllThatItWas(t *testing.T) {
-	s, other := founded(), shelf.New(2)
+	s, other := withBuckets(), shelf.New(2)
 	apply(s, shelf.Change{Allocate: key}, shelf.Change{Write: &shelf.Write{Key: key, Version: 7}}, record(key, receipt(1000, 1)))
 	move(key, s, other)
 	move(key, other, s)
@@ -63,35 +63,36 @@ func TestANameStartsAboveAllThatItWas(t *testing.T) {
 }
 
 func TestADraftAndItsStateShareNothingThatChanges(t *testing.T) {
-	s := founded()
+	s := withBuckets()
 	apply(s, shelf.Change{Allocate: key}, record(key, receipt(1, 1)), record(key, receipt(1, 2)), record(key, receipt(1, 3)))
-	draft, frozen := s.Draft(), s.Snapshot()
-	before := frozen.Bytes()
+	draft, captured := s.Draft(), s.Snapshot()
+	before := captured.Bytes()
 	apply(s, record(key, receipt(1, 4)))
 	after := s.Snapshot().Bytes()
 	apply(draft, record(key, receipt(1, 5)), shelf.Change{Allocate: "b@osaka"}, give(key, 2))
 	if !bytes.Equal(s.Snapshot().Bytes(), after) {
 		t.Error("the draft changed the state")
 	}
-	if apply(s, give(key, 3), shelf.Change{Allocate: "c@osaka"}); !bytes.Equal(frozen.Bytes(), before) {
+	apply(s, give(key, 3), shelf.Change{Allocate: "c@osaka"})
+	if !bytes.Equal(captured.Bytes(), before) {
 		t.Error("the state changed its snapshot")
 	}
 }
 
 func TestAWriteChangesNoCopyOfItsObject(t *testing.T) {
-	giver, taker := founded(), shelf.New(2)
+	giver, taker := withBuckets(), shelf.New(2)
 	write := func(version object.Version) shelf.Change {
 		return shelf.Change{Write: &shelf.Write{Key: key, Version: version}}
 	}
 	apply(giver, shelf.Change{Allocate: key}, write(1))
 	move(key, giver, taker)
-	draft, frozen := taker.Draft(), taker.Snapshot()
-	before := frozen.Bytes()
+	draft, captured := taker.Draft(), taker.Snapshot()
+	before := captured.Bytes()
 	apply(taker, write(2))
 	if packed := giver.Lane(shelf.Lane{Peer: 2}).Outbox[0].Objects[0]; packed.Version != 1 {
 		t.Error("it changed the parcel")
 	}
-	if draft.Objects[key].Version != 1 || !bytes.Equal(frozen.Bytes(), before) {
+	if draft.Objects[key].Version != 1 || !bytes.Equal(captured.Bytes(), before) {
 		t.Error("it changed the draft or the snapshot")
 	}
 }
@@ -99,10 +100,11 @@ func TestAWriteChangesNoCopyOfItsObject(t *testing.T) {
 func TestTheArchiveFindsAMillionReceiptsUntilTheyExpire(t *testing.T) {
 	const count, perSecond = 1_000_000, 10_000
 	nth := func(n int) object.Receipt { return receipt(object.Millis(1000+n*1000/perSecond), uint64(n)) }
-	s := founded()
+	s := withBuckets()
 	apply(s, shelf.Change{Allocate: key})
 	for n := range count {
-		if apply(s, record(key, nth(n))); n%100 == 99 {
+		apply(s, record(key, nth(n)))
+		if n%100 == 99 {
 			apply(s, shelf.Change{Spill: &shelf.Spill{Key: key, Count: 100}})
 		}
 	}
@@ -173,20 +175,20 @@ func (tr *trade) Seal(t *testing.T) {
 	}
 }
 
-func (tr *trade) File(t *testing.T) {
+func (tr *trade) UpdateDirectory(t *testing.T) {
 	s, _, _, _ := tr.pair()
-	notes := shelf.Arrows(s.Forwards)
-	apply(tr.shelf(1), shelf.Change{UpdateDirectory: notes})
-	apply(s, shelf.Change{DropForwards: notes})
+	forwards := shelf.Arrows(s.Forwards)
+	apply(tr.shelf(1), shelf.Change{UpdateDirectory: forwards})
+	apply(s, shelf.Change{DropForwards: forwards})
 }
 
 func (tr *trade) Restore(t *testing.T) {
 	s, _, _, _ := tr.pair()
-	thawed, err := shelf.Restore(s.ID, s.Snapshot().Bytes())
-	if err != nil || !bytes.Equal(thawed.Snapshot().Bytes(), s.Snapshot().Bytes()) {
+	restored, err := shelf.Restore(s.ID, s.Snapshot().Bytes())
+	if err != nil || !bytes.Equal(restored.Snapshot().Bytes(), s.Snapshot().Bytes()) {
 		t.Fatalf("the snapshot does not come back: %v", err)
 	}
-	tr.shelves[s.ID-1] = thawed
+	tr.shelves[s.ID-1] = restored
 }
 
 // places lists the shelves that have an object, or are still to take it.
@@ -206,8 +208,8 @@ func (tr *trade) places(key object.Key) (places []object.Place) {
 	return places
 }
 
-// Check finds each object once. Notes lead there from its bucket, or else to a
-// sealed shelf, whose giver has a note for the bucket.
+// Check finds each object once. Forwards lead there from its bucket, or else to a
+// sealed shelf, whose giver has a forward for the bucket.
 func (tr *trade) Check(t *testing.T) {
 	for _, key := range tr.keys {
 		places := tr.places(key)
@@ -218,14 +220,14 @@ func (tr *trade) Check(t *testing.T) {
 		for next, _ := tr.shelf(1).Hint(key); next.Moves > trail.Moves; next, _ = tr.shelf(trail.Shelf).Hint(key) {
 			trail = next
 		}
-		// An object that has come back is found by the older note that leads there.
-		if trail != places[0] && tr.shelf(trail.Shelf).Objects[key] == nil && (!tr.shelf(trail.Shelf).Sealed || !tr.noted(key, trail)) {
+		// An object that has come back is found by the older forward that leads there.
+		if trail != places[0] && tr.shelf(trail.Shelf).Objects[key] == nil && (!tr.shelf(trail.Shelf).Sealed || !tr.forwarded(key, trail)) {
 			t.Fatalf("%s is at %v, and its trail ends at %v", key, places[0], trail)
 		}
 	}
 }
 
-func (tr *trade) noted(key object.Key, beyond object.Place) bool {
+func (tr *trade) forwarded(key object.Key, beyond object.Place) bool {
 	for _, s := range tr.shelves {
 		if s.Forwards[key].Moves > beyond.Moves {
 			return true
@@ -236,13 +238,13 @@ func (tr *trade) noted(key object.Key, beyond object.Place) bool {
 
 func TestEveryObjectIsInOnePlaceAndCanBeFound(t *testing.T) {
 	property.Check(t, func(r *property.Rand) {
-		tr := &trade{r, []*shelf.State{founded(), shelf.New(2), shelf.New(3)}, []object.Key{"a@osaka", "b@osaka", "c@osaka"}}
+		tr := &trade{r, []*shelf.State{withBuckets(), shelf.New(2), shelf.New(3)}, []object.Key{"a@osaka", "b@osaka", "c@osaka"}}
 		for _, key := range tr.keys {
 			apply(tr.shelf(1), shelf.Change{Allocate: key})
 		}
 		for range r.Between(0, 150) {
 			tr.Check(t)
-			property.Pick(r, tr.Give, tr.Take, tr.Confirm, tr.Seal, tr.File, tr.Restore)(t)
+			property.Pick(r, tr.Give, tr.Take, tr.Confirm, tr.Seal, tr.UpdateDirectory, tr.Restore)(t)
 		}
 		tr.Check(t)
 	})
@@ -256,21 +258,21 @@ func TestNamesAreThoseOfASortedList(t *testing.T) {
 			}
 			return s
 		}
-		s := founded()
-		var lent []object.Key
+		s := withBuckets()
+		var allocated []object.Key
 		for range r.Between(0, 40) {
-			if name := object.Key("k" + text() + "@osaka"); !slices.Contains(lent, name) {
-				lent = append(lent, name)
+			if name := object.Key("k" + text() + "@osaka"); !slices.Contains(allocated, name) {
+				allocated = append(allocated, name)
 				apply(s, shelf.Change{Allocate: name})
 			}
 		}
 		draft := s.Draft()
-		for _, name := range lent {
+		for _, name := range allocated {
 			apply(draft, shelf.Change{Reclaim: name}) // which the state must not see
 		}
 		prefix, limit := "k"+text(), r.Between(1, 5)
-		after := property.Pick(r, append([]object.Key{"", "ka"}, lent...)...)
-		want := slices.DeleteFunc(lent, func(k object.Key) bool { return k <= after || !strings.HasPrefix(string(k), prefix) })
+		after := property.Pick(r, append([]object.Key{"", "ka"}, allocated...)...)
+		want := slices.DeleteFunc(allocated, func(k object.Key) bool { return k <= after || !strings.HasPrefix(string(k), prefix) })
 		slices.Sort(want)
 		got, more := s.Names(prefix, after, limit)
 		if !slices.Equal(got, want[:min(limit, len(want))]) || more != (len(want) > limit) {
@@ -280,7 +282,7 @@ func TestNamesAreThoseOfASortedList(t *testing.T) {
 }
 
 func TestAWalkHasTheKeysOfItsBeginning(t *testing.T) {
-	s := founded()
+	s := withBuckets()
 	apply(s, shelf.Change{Allocate: "c@osaka"}, shelf.Change{Allocate: "b@osaka"})
 	draft := s.Draft()
 	apply(draft, shelf.Change{Allocate: "a@osaka"}, shelf.Change{Reclaim: "b@osaka"})
@@ -304,7 +306,7 @@ func BenchmarkNames(b *testing.B) {
 		return stats.HeapAlloc
 	}
 	const count = 133_000
-	before, s := live(), founded()
+	before, s := live(), withBuckets()
 	for i := range count {
 		apply(s, shelf.Change{Allocate: object.Key(fmt.Sprintf("cart/%07d@osaka", i*7919%count))})
 	}

@@ -8,15 +8,17 @@ import (
 // Most writes change a small part of a value, and every byte of an entry is sent
 // four times and stored five. So a write leaves out the ends that stay the same.
 
-// worthKeeping is the fewest bytes that are worth a replica's look at the old value.
+// worthKeeping is the fewest bytes that are worth leaving out, since a replica must then read the old value.
 const worthKeeping = 32
 
-// Shorten shortens a write of a whole value, given the value that it will replace.
+// Shorten cuts from a write of a whole value the ends that it shares with the old one.
 func (w *Write) Shorten(old []byte) {
 	head := commonHead(old, w.Value)
 	tail := commonTail(old[head:], w.Value[head:])
-	if w.whole = w.Value; head+tail >= worthKeeping {
-		w.Value, w.Head, w.Tail = w.Value[head:len(w.Value)-tail], head, tail
+	w.whole = w.Value
+	if head+tail >= worthKeeping {
+		w.Value = w.Value[head : len(w.Value)-tail]
+		w.Head, w.Tail = head, tail
 	}
 }
 

@@ -9,16 +9,16 @@ import (
 	"github.com/halden-market/fletch/internal/sim/property"
 )
 
-// replicate applies an abridged write as a follower does, and returns the entry's size.
+// replicate applies a shortened write as a follower does, and returns the entry's size.
 func replicate(t testing.TB, old, next []byte) int {
-	s, write := founded(), &shelf.Write{Key: key, Value: next, Version: 2}
+	s, write := withBuckets(), &shelf.Write{Key: key, Value: next, Version: 2}
 	apply(s, shelf.Change{Allocate: key}, shelf.Change{Write: &shelf.Write{Key: key, Value: old, Version: 1}})
 	write.Shorten(old)
 	data, _ := shelf.Entry{{Write: write}}.MarshalMsg(nil)
 	if err := s.Replay(data); err != nil {
 		t.Fatal(err)
 	}
-	// The next entry is decoded in the same room.
+	// The next entry is decoded in the same buffer.
 	later, _ := shelf.Entry{{Allocate: "b@osaka"}, {Write: &shelf.Write{Key: "b@osaka", Value: []byte("?"), Version: 1}}}.MarshalMsg(nil)
 	if err := s.Replay(later); err != nil || !bytes.Equal(s.Objects[key].Value, next) {
 		t.Fatalf("%q became %q instead of %q (%v)", old, s.Objects[key].Value, next, err)
@@ -26,7 +26,7 @@ func replicate(t testing.TB, old, next []byte) int {
 	return len(data)
 }
 
-func TestAnAbridgedWriteGivesTheWholeValue(t *testing.T) {
+func TestAShortenedWriteGivesTheWholeValue(t *testing.T) {
 	// Long runs of few letters make the common head and tail overlap.
 	property.Check(t, func(r *property.Rand) {
 		piece := func() []byte { return bytes.Repeat([]byte{property.Pick[byte](r, 'a', 'b')}, r.Between(0, 100)) }

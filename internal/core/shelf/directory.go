@@ -9,7 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// Names lists the first lent names that have a prefix and sort after a key, and
+// Names lists the first allocated names that have a prefix and sort after a key, and
 // reports whether more follow. It costs one search in each bucket, and then only
 // what it returns.
 func (s *State) Names(prefix string, after object.Key, limit int) (names []object.Key, more bool) {
@@ -55,26 +55,26 @@ type Directory struct {
 	tree btree.Map[object.Key, object.Place]
 }
 
-// All yields the loans in ascending order of name.
-func (l *Directory) All(yield func(object.Key, object.Place) bool) { l.tree.Scan(yield) }
+// All yields the entries in ascending order of name.
+func (d *Directory) All(yield func(object.Key, object.Place) bool) { d.tree.Scan(yield) }
 
-// Arrows lists the loans in ascending order of name.
-func (l *Directory) Arrows() []object.Arrow {
-	arrows := make([]object.Arrow, 0, l.tree.Len())
-	for key, place := range l.All {
+// Arrows lists the entries in ascending order of name.
+func (d *Directory) Arrows() []object.Arrow {
+	arrows := make([]object.Arrow, 0, d.tree.Len())
+	for key, place := range d.All {
 		arrows = append(arrows, object.Arrow{Key: key, Place: place})
 	}
 	return arrows
 }
 
 // clone takes constant time. The two share their nodes, and each copies one before it changes it.
-func (l *Directory) clone() Directory { return Directory{*l.tree.Copy()} }
+func (d *Directory) clone() Directory { return Directory{*d.tree.Copy()} }
 
-func directoryOf(arrows []object.Arrow) (l Directory) {
+func directoryOf(arrows []object.Arrow) (d Directory) {
 	for _, a := range arrows {
-		l.tree.Load(a.Key, a.Place)
+		d.tree.Load(a.Key, a.Place)
 	}
-	return l
+	return d
 }
 
 // Walk goes over the keys that a draft held at one moment, in ascending order.
