@@ -27,6 +27,9 @@ linters:
           msg: the core's time comes from its shell
         - pattern: ^rand\.(N|Int.*|Uint.*|Float.*|NormFloat64|ExpFloat64|Perm|Shuffle)$
           msg: the core's randomness comes from its seed
+    staticcheck:
+      # The defaults, less QF1008: naming an embedded part shows who does the work.
+      checks: [all, -ST1000, -ST1003, -ST1016, -ST1020, -ST1021, -ST1022, -QF1008]
   exclusions:
     presets:
       - std-error-handling
@@ -34,7 +37,7 @@ linters:
       - linters: [depguard, forbidigo]
         path-except: ^internal/(core|sim)/
       - linters: [depguard, forbidigo]
-        path: _test\.go$
+        path: (_test|^internal/sim/history/file)\.go$
 
 formatters:
   enable:

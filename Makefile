@@ -7,7 +7,7 @@ SIM_TIME ?= 3m
 
 # The product, the Go client, the lab, and the tests that need several of them.
 MODULES := . client lab test
-each = @set -e; for module in $(MODULES); do echo "$(1) # in $$module"; (cd $$module && $(1)); done
+each = @set -e; for module in $(MODULES); do echo "$$module: $(1)"; (cd $$module && $(1)); done
 
 # The modules are tested side by side, one for every four processors. Go already runs a module's packages in parallel.
 TEST_JOBS ?= $(shell n=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? 1 : n / 4)))

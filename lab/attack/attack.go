@@ -64,8 +64,8 @@ type Options struct {
 	Progress         io.Writer
 }
 
-// aftermath is how long an election that the attack's last moment caused may take.
-const aftermath = 3 * time.Second
+// electionGrace is how long an election that the attack's last moment caused may take.
+const electionGrace = 3 * time.Second
 
 // Play runs an attack on a new cluster. An error means that nothing could be judged.
 func Play(ctx context.Context, a Attack, o Options) (*Result, error) {
@@ -137,7 +137,7 @@ func (r *Result) measure(ctx context.Context, a Attack, t *Target, neighbour fun
 	if err := <-ended; err != nil {
 		r.violate("the attack could not be played: %v", err)
 	}
-	time.Sleep(aftermath)
+	time.Sleep(electionGrace)
 	r.PeakRSSMiB = stopWatching() >> 20
 	r.Attacker = t.counted()
 

@@ -137,7 +137,7 @@ func (t *Target) Dial(ctx context.Context, p *dev.Process) (net.Conn, error) {
 	}
 	// Thousands of full buffers would exhaust the kernel's memory for sockets, which the neighbour shares only here.
 	_ = socket.(*net.TCPConn).SetWriteBuffer(32 << 10)
-	var c net.Conn = &tethered{socket, context.AfterFunc(ctx, func() { _ = socket.Close() })}
+	var c net.Conn = &contextConn{socket, context.AfterFunc(ctx, func() { _ = socket.Close() })}
 	if t.tls != nil {
 		config := t.tls.Clone()
 		config.ServerName = cmp.Or(config.ServerName, p.Host)
@@ -155,13 +155,13 @@ func attackerDialer() *net.Dialer {
 	return &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
 }
 
-// tethered is a socket that a context will close.
-type tethered struct {
+// contextConn is a socket that a context will close.
+type contextConn struct {
 	net.Conn
 	release func() bool
 }
 
-func (c *tethered) Close() error {
+func (c *contextConn) Close() error {
 	c.release()
 	return c.Conn.Close()
 }

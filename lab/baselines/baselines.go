@@ -1,10 +1,10 @@
 // Package baselines plays Fletch's workloads against the systems that Halden could
 // use in its place: etcd and PostgreSQL.
 //
-// A peer gets the same shoppers, load driver and wide-area delays as Fletch, and
+// A baseline gets the same shoppers, load driver and wide-area delays as Fletch, and
 // its history passes the same checker. It keeps the same promises: it answers
 // only what is on disks in two regions, and stores a receipt with each write.
-// Where there is a choice, the peer is favoured. docs/peers.md lists the choices.
+// Where there is a choice, the baseline is favoured. docs/peers.md lists the choices.
 package baselines
 
 import (
@@ -25,14 +25,14 @@ import (
 	"github.com/halden-market/fletch/lab/workload"
 )
 
-// The peers.
+// The baselines.
 const (
 	Etcd             = "etcd"
 	Postgres         = "postgres"          // one primary for the world
 	PostgresRegional = "postgres-regional" // one primary in each region
 )
 
-// ErrUnsuited says that a peer cannot play a workload and keep the promises.
+// ErrUnsuited says that a baseline cannot play a workload and keep the promises.
 var ErrUnsuited = errors.New("unsuited to the workload")
 
 // Config says what to play, and with which programs.
@@ -46,7 +46,7 @@ type Config struct {
 	Dir string
 }
 
-// database is a running peer, together with the application in front of it.
+// database is a running baseline, together with the application in front of it.
 type database interface {
 	// serve takes an operation from a shopper's region to the application and
 	// the answer back, delays included.
@@ -55,7 +55,7 @@ type database interface {
 	loaded(ctx context.Context) error
 }
 
-// Run starts a peer, plays the workload without its faults, and checks the history.
+// Run starts a baseline, plays the workload without its faults, and checks the history.
 func Run(ctx context.Context, name string, config Config) (*report.Report, error) {
 	site, err := newSite(config.Dir)
 	if err != nil {
@@ -102,7 +102,7 @@ func measure(ctx context.Context, site *site, db database, layout *workload.Layo
 		System: front{db}, Shoppers: layout.Shoppers(allRegions(layout)), Directory: directory(layout), History: writer, Delays: true,
 	})
 	r.Phases, err = play(ctx, driver, site, db, layout)
-	if err = errors.Join(err, writer.Close(), site.casualties()); err != nil {
+	if err = errors.Join(err, writer.Close(), site.checkAlive()); err != nil {
 		return nil, err
 	}
 	return r, check(path, r)

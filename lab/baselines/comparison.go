@@ -11,7 +11,7 @@ import (
 	"github.com/halden-market/fletch/lab/report"
 )
 
-// Fletch is the system that the peers are compared with.
+// Fletch is the system that the baselines are compared with.
 const Fletch = "fletch"
 
 // Entry is how one system fared. It has either a report or the reason for none.
@@ -27,7 +27,7 @@ type Entry struct {
 type Comparison struct {
 	// OK is whether every system that could play the workload kept every promise.
 	OK bool `json:"ok"`
-	// Losses are the rows in which a peer did better than Fletch.
+	// Losses are the rows in which a baseline did better than Fletch.
 	Losses  []string `json:"fletch_loses"`
 	Rows    []Row    `json:"rows"`
 	Entries []Entry  `json:"systems"`

@@ -54,7 +54,7 @@ func travel(from, to int, there func() object.Outcome) object.Outcome {
 }
 
 // sleepUntil leaves the last millisecond to the kernel, since Go's timers can be
-// that late, which would count against the peer.
+// that late, which would count against the baseline.
 func sleepUntil(t time.Time) {
 	time.Sleep(time.Until(t) - time.Millisecond)
 	for left := time.Until(t); left > 0; left = time.Until(t) {

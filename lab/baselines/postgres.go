@@ -60,7 +60,7 @@ func (p *postgres) serve(from int, op *workload.Op) object.Outcome {
 		switch {
 		case op.IsRead():
 			return first.read(ctx, op.Keys[0])
-		case first != last && first.spares(op.Keys[1]):
+		case first != last && first.refusedLately(op.Keys[1]):
 			return object.Outcome{Status: object.Overloaded, Detail: "too many wait for " + string(op.Keys[1])}
 		case first != last:
 			return first.gate.pass(op.Keys[:1], func() object.Outcome { return first.lend(ctx, last, op) })
@@ -134,9 +134,9 @@ func (p *primary) lend(ctx context.Context, host *primary, op *workload.Op) obje
 	return outcome
 }
 
-// spares reports whether a block was refused just now. Its queue then has work for
+// refusedLately reports whether a block was refused just now. Its queue then has work for
 // some seconds, and lending carts to it would only keep this primary busy.
-func (p *primary) spares(block object.Key) bool {
+func (p *primary) refusedLately(block object.Key) bool {
 	refused, ok := p.crowded.Load(block)
 	return ok && time.Since(refused.(time.Time)) < time.Second
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/halden-market/fletch/lab/workload"
 )
 
-// site owns all that a peer uses on this machine: a folder, ports and processes.
+// site owns all that a baseline uses on this machine: a folder, ports and processes.
 type site struct {
 	dir string
 
@@ -107,8 +107,8 @@ func (s *site) launch(name string, user *syscall.Credential, stop syscall.Signal
 	return nil
 }
 
-// casualties is an error if any server has exited.
-func (s *site) casualties() (err error) {
+// checkAlive is an error if any server has exited.
+func (s *site) checkAlive() (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, server := range s.servers {
@@ -129,7 +129,7 @@ func (s *site) await(ctx context.Context, what string, try func() error) error {
 		if err == nil {
 			return nil
 		}
-		if fatal := errors.Join(ctx.Err(), s.casualties()); fatal != nil {
+		if fatal := errors.Join(ctx.Err(), s.checkAlive()); fatal != nil {
 			return fmt.Errorf("waiting for %s: %w", what, errors.Join(err, fatal))
 		}
 		time.Sleep(50 * time.Millisecond)

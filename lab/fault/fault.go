@@ -134,7 +134,7 @@ func (h *hit) do(ctx context.Context) (err error) {
 		return err
 	}
 	h.say("%s %s", h.Do, h.brief())
-	if h.benches() {
+	if h.stopsServing() {
 		h.repair = h.watch.begin(h.names(), h.at)
 	}
 	return h.fleet.Do(ctx, agent.Order{Verb: verbs[h.Do].do, Group: h.names(), Delay: h.Delay()}, h.victims...)
@@ -145,14 +145,14 @@ func (h *hit) undo(ctx context.Context) error {
 	h.say("undo %s %s", h.Do, h.brief())
 	switch h.Do {
 	case workload.Join:
-		h.fleet.Bench(h.victims, true)
+		h.fleet.MarkDown(h.victims, true)
 		return h.fleet.Do(ctx, agent.Order{Verb: agent.Leave}, h.victims...)
 	case workload.Leave:
 		_, err := h.recruit(ctx, len(h.victims))
 		return err
 	}
 	err := h.fleet.Do(ctx, agent.Order{Verb: verbs[h.Do].undo}, h.victims...)
-	if h.benches() {
+	if h.stopsServing() {
 		h.fleet.Restore(h.victims)
 		h.watch.undone(h.repair)
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // choose resolves the fault's target among the proxies that are serving, and
-// benches them. For a join, only their number matters.
+// marks them as down. For a join, only their number matters.
 func (h *hit) choose(ctx context.Context) error {
 	aim, err := h.Target.Parse()
 	if err != nil {
@@ -34,14 +34,14 @@ func (h *hit) choose(ctx context.Context) error {
 	if len(h.victims) == 0 {
 		return errors.New("no such proxy is serving")
 	}
-	if _, ends := h.Lasts(); h.benches() {
-		h.fleet.Bench(h.victims, h.Do == workload.Leave || !ends)
+	if _, ends := h.Lasts(); h.stopsServing() {
+		h.fleet.MarkDown(h.victims, h.Do == workload.Leave || !ends)
 	}
 	return nil
 }
 
-// benches reports whether the fault keeps its victims from serving.
-func (h *hit) benches() bool {
+// stopsServing reports whether the fault keeps its victims from serving.
+func (h *hit) stopsServing() bool {
 	return h.Do != workload.Join && h.Do != workload.Slow && h.Do != workload.Stutter
 }
 

@@ -13,11 +13,11 @@ import (
 )
 
 const (
-	// glance is the pause between two looks at the cluster's status.
-	glance = 250 * time.Millisecond
-	// hearsay is how old the news in a status may be. For that long after a fault
+	// pollEvery is the pause between two looks at the cluster's status.
+	pollEvery = 250 * time.Millisecond
+	// statusAge is how old the news in a status may be. For that long after a fault
 	// has ended, a victim's good health may be what it was before the fault.
-	hearsay = 2 * time.Second
+	statusAge = 2 * time.Second
 )
 
 // watch follows the cluster's status, to time repairs.
@@ -45,7 +45,7 @@ func (w *watch) run(ctx context.Context, f *fleet.Fleet) {
 		if status, err := f.Status(ctx); err == nil {
 			w.see(status, asked, time.Now())
 		}
-		fleet.Sleep(ctx, glance)
+		fleet.Sleep(ctx, pollEvery)
 	}
 }
 
@@ -91,7 +91,7 @@ func (r *repair) touches(shelf *client.ShelfStatus) bool {
 // complete does not take the cluster's word for a victim's health: it takes the
 // cluster some time to notice a fault, and redundancy is gone meanwhile.
 func (r *repair) complete(status *client.Status, asked time.Time) bool {
-	out := r.back.IsZero() || asked.Sub(r.back) < hearsay
+	out := r.back.IsZero() || asked.Sub(r.back) < statusAge
 	wanting := map[uint32]bool{}
 	for _, shelf := range status.Shelves {
 		if shelf.Short || shelf.Holder == "" || out && r.touches(&shelf) {
@@ -108,7 +108,7 @@ func (r *repair) complete(status *client.Status, asked time.Time) bool {
 // await returns when all repairs are done, or have had their time.
 func (w *watch) await(ctx context.Context, linger time.Duration) {
 	for deadline := time.Now().Add(linger); w.repairing() && time.Now().Before(deadline); {
-		if !fleet.Sleep(ctx, glance) {
+		if !fleet.Sleep(ctx, pollEvery) {
 			return
 		}
 	}

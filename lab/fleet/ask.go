@@ -46,7 +46,7 @@ func (f *Fleet) ask(ctx context.Context, within time.Duration, question func(ctx
 		return errors.New("no proxy is serving")
 	}
 	f.mu.Lock()
-	m := f.informant
+	m := f.lastAnswered
 	f.mu.Unlock()
 	if !slices.Contains(serving, m) {
 		m = serving[rand.IntN(len(serving))]
@@ -59,7 +59,7 @@ func (f *Fleet) ask(ctx context.Context, within time.Duration, question func(ctx
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.informant = m
+	f.lastAnswered = m
 	return err
 }
 

@@ -67,8 +67,8 @@ type Fleet struct {
 	// seats has, by region, the members that the shoppers know.
 	seats      [][]*Member
 	seenDeaths map[agent.Death]bool
-	// informant is the last member to have answered a question.
-	informant *Member
+	// lastAnswered is the last member to have answered a question.
+	lastAnswered *Member
 }
 
 // New plans a fleet. Each machine gets a run of neighbours, so that as few
@@ -157,8 +157,8 @@ func (f *Fleet) staff(ctx context.Context, machine *Machine, waitLimit time.Dura
 	return err
 }
 
-// Roll asks every machine once more whether any proxy has died.
-func (f *Fleet) Roll(ctx context.Context) {
+// CollectDeaths asks every machine once more whether any proxy has died.
+func (f *Fleet) CollectDeaths(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	var all sync.WaitGroup
@@ -204,8 +204,8 @@ func (f *Fleet) Serving() []*Member {
 	return slices.DeleteFunc(slices.Clone(f.members), func(m *Member) bool { return m.gone || m.faults > 0 })
 }
 
-// Bench marks members as not serving, until Restore or for good.
-func (f *Fleet) Bench(members []*Member, forGood bool) {
+// MarkDown marks members as not serving, until Restore or for good.
+func (f *Fleet) MarkDown(members []*Member, forGood bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, m := range members {
@@ -214,7 +214,7 @@ func (f *Fleet) Bench(members []*Member, forGood bool) {
 	}
 }
 
-// Restore undoes Bench.
+// Restore undoes MarkDown.
 func (f *Fleet) Restore(members []*Member) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -251,7 +251,7 @@ func (f *Fleet) Await(ctx context.Context, members ...*Member) error {
 }
 
 // Recruit plans a new member in the region that is shortest of them, on the least
-// busy of that region's machines. It is benched until Seat.
+// busy of that region's machines. It is marked as down until Seat.
 func (f *Fleet) Recruit() (*Member, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -32,23 +32,23 @@ func (in *inbox) takeAll() (jobs []func()) {
 	return jobs
 }
 
-// participant runs jobs one at a time, in order, on a goroutine that exists while there
+// jobQueue runs jobs one at a time, in order, on a goroutine that exists while there
 // are any.
-type participant struct {
+type jobQueue struct {
 	inbox
 	// pace is how many jobs to run each millisecond; nil means all.
 	pace func() int
 	busy atomic.Bool
 }
 
-func (c *participant) add(run func()) {
+func (c *jobQueue) add(run func()) {
 	c.put(run)
 	if c.busy.CompareAndSwap(false, true) {
 		go c.work()
 	}
 }
 
-func (c *participant) work() {
+func (c *jobQueue) work() {
 	for {
 		for jobs := c.takeAll(); len(jobs) > 0; jobs = c.takeAll() {
 			c.run(jobs)
@@ -60,7 +60,7 @@ func (c *participant) work() {
 	}
 }
 
-func (c *participant) run(jobs []func()) {
+func (c *jobQueue) run(jobs []func()) {
 	for len(jobs) > 0 {
 		n := len(jobs)
 		if c.pace != nil {

@@ -23,7 +23,7 @@ import (
 	"github.com/halden-market/fletch/lab/workload"
 )
 
-// System is what is being tested: Fletch, or a peer.
+// System is what is being tested: Fletch, or a baseline.
 type System interface {
 	// Attempt sends an operation once, to one address of the Directory, and waits
 	// for the answer. It is called from many goroutines, also for the same
@@ -81,9 +81,9 @@ type Driver struct {
 	budget     *budget
 	workerPool workerPool
 	// recorder notes measurements and records.
-	recorder participant
+	recorder jobQueue
 	// These pace the retries after a 429, and the other late ones.
-	throttledValve, lateValve participant
+	throttledValve, lateValve jobQueue
 	// lag is how late the newest first attempt was.
 	lag atomic.Int64
 	// flying counts the operations that have an attempt open or may make one.
@@ -187,7 +187,7 @@ func (d *Driver) await(ctx context.Context, op *workload.Op, rules Rules) ending
 const stragglerTime = 15 * time.Second
 
 // Resolve sends each write whose outcome is unknown again, with its ID, to learn
-// that outcome, for as long as that teaches it anything. What stays unknown is left
+// that outcome, for as long as each round resolves some. What stays unknown is left
 // to the checker, and given time to end first: the final read takes seconds, and its
 // sums only agree if nothing is written meanwhile.
 func (d *Driver) Resolve(ctx context.Context) error {

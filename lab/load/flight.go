@@ -15,9 +15,9 @@ import (
 const (
 	// maxOpen bounds one operation's attempts that are waiting for an answer.
 	maxOpen = 4
-	// The first quickTries follow a failure at once, and later ones after breather.
+	// The first quickTries follow a failure at once, and later ones after retryPause.
 	quickTries = 4
-	breather   = 100 * time.Millisecond
+	retryPause = 100 * time.Millisecond
 )
 
 // flight is one operation, from when it is due until its last attempt is over.
@@ -134,7 +134,7 @@ func (f *flight) depart(t *try, waited bool) {
 	needless := f.over && (waited || f.attempts > 1)
 	if !f.over {
 		f.wakeAt(now+f.rules.Silence, now)
-		f.heldBack = f.heldBack || now-t.ready > breather
+		f.heldBack = f.heldBack || now-t.ready > retryPause
 	}
 	if waited && f.attempts == 1 {
 		f.left = now
@@ -181,7 +181,7 @@ func (f *flight) hear(t *try, reply Reply, interrupted bool) {
 	f.open = slices.DeleteFunc(f.open, func(other *try) bool { return other == t })
 	f.record.Answer(reply.Outcome, now)
 	f.unsure = f.unsure || !reply.Status.Refused()
-	f.heldBack = f.heldBack || interrupted || reply.Queued > breather
+	f.heldBack = f.heldBack || interrupted || reply.Queued > retryPause
 	switch {
 	case interrupted: // no failure of the proxy's, so the next attempt comes no sooner
 		f.interrupted.Add(1)
@@ -207,7 +207,7 @@ func (f *flight) fail(from *endpoint, reply Reply, now time.Duration) {
 	}
 	pause := reply.RetryAfter
 	if f.attempts >= quickTries {
-		pause = max(pause, breather)
+		pause = max(pause, retryPause)
 	}
 	f.notBefore = max(f.notBefore, now+pause)
 	f.wakeAt(f.notBefore, now)
@@ -270,7 +270,7 @@ func (f *flight) end(how ending) {
 	f.timer.Stop()
 	f.supersede()
 	for _, t := range f.open {
-		f.heldBack = f.heldBack || !t.departed && how.at-t.ready > breather
+		f.heldBack = f.heldBack || !t.departed && how.at-t.ready > retryPause
 	}
 	f.ended(f, how)
 }

@@ -100,7 +100,7 @@ func (b *budget) shareFor(op *workload.Op) *share {
 // retryPace is how many retries may pass a valve each millisecond. A backlog
 // that retries every second soon asks for more than any generator can send, and
 // the first attempts of all other shoppers would then queue behind it. So while
-// those are late, these trickle, which counts in their waits.
+// first attempts are late, retries are slowed down, and the delay counts in their waits.
 func (d *Driver) retryPace() int {
 	if time.Duration(d.lag.Load()) > 2*time.Millisecond {
 		return 20

@@ -35,8 +35,8 @@ type try struct {
 	interrupted bool
 }
 
-// share is the slots of some shoppers, of which the stuck must leave the others
-// enough. Nobody knows beforehand which operation will be stuck, so it goes by age:
+// share is the slots of some shoppers. Operations that are stuck must leave enough of them
+// for the others. Nobody knows beforehand which operation will be stuck, so it goes by age:
 //
 //   - An attempt that finds no slot takes that of the oldest superseded one, if
 //     that has been silent for interruptAfter.

@@ -6,8 +6,8 @@ import (
 )
 
 // workerPool runs each job at once, on an idle goroutine if it finds one. A new one
-// would grow its stack again, under a lock of the runtime's. The idle wait at
-// many doors, because a single channel is a shared lock too.
+// would grow its stack again, under a lock of the runtime's. Idle goroutines
+// wait on many channels, because a single channel is a shared lock too.
 type workerPool []chan func()
 
 func newWorkerPool() workerPool {

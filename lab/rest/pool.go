@@ -72,8 +72,8 @@ type pool struct {
 	usual, sales, overdue line
 }
 
-// line is the attempts that found no idle connection. Some wait only while maxDials
-// others are dialing and no connection is idle but those that they must spare.
+// line is the attempts that found no idle connection. An attempt waits only while
+// maxDials others are dialing, and the only idle connections are those that it must leave to others.
 type line struct {
 	dialing int
 	// waiting are each sent a connection that was freed, or nil for their turn to dial.

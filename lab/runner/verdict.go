@@ -24,7 +24,7 @@ func (c *runner) wrapUp(ctx context.Context) {
 		func() error { return c.stage(ctx, agent.Resolve, time.Time{}) },
 		func() error { return c.stage(ctx, agent.Audit, time.Time{}) },
 		func() error { return c.each(compareClocks) },
-		func() error { c.fleet.Roll(ctx); return c.stage(ctx, agent.Seal, time.Time{}) },
+		func() error { c.fleet.CollectDeaths(ctx); return c.stage(ctx, agent.Seal, time.Time{}) },
 		func() error { return c.tally(ctx) },
 		func() error { return c.check(ctx) },
 	}
@@ -112,7 +112,7 @@ func (c *runner) check(ctx context.Context) error {
 }
 
 // uncertainty is the most by which two generators' clocks, once corrected, can
-// have disagreed. Each is within half of its bounds' width of the runner's.
+// have disagreed. Each differs from the runner's by at most half the width of its bounds.
 func (c *runner) uncertainty() (most time.Duration) {
 	if len(c.generators) > 1 {
 		for _, g := range c.generators {

@@ -39,7 +39,7 @@ type town struct {
 	nextVisitor int32
 }
 
-// till says who may go on with a hold: a sale at one proxy, through all the
+// till identifies the traffic that made a hold, and that alone may check it out: a sale at one proxy, through all the
 // phases that have it, or with the zero value the region's usual traffic.
 type till struct{ event, blocks, proxy int }
 

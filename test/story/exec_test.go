@@ -183,7 +183,7 @@ func TestAVisitorGoesHomeAndTheBusyObjectStays(t *testing.T) {
 func TestAnOriginKeepsWithinItsCredit(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		hot, other := s.Create("osaka-2"), s.Create("osaka-2")
-		// Simulated proxies are never short of time, so the story speaks for the holder.
+		// Simulated proxies are never short of time, so the story forges the holder's throttling.
 		const credit = 50
 		stopThrottling := s.Watch(func(from, to *sim.Machine, m wire.Message) bool {
 			answer, ok := m.(*wire.Answer)

@@ -118,8 +118,8 @@ func TestAnUncommittedWriteDoesNotGoByExpress(t *testing.T) {
 	}, story.Pull)
 }
 
-// Were a to leave, a client could change it and then see b unchanged: it would
-// come both after the copy and before it.
+// If a left now, a client could change it and then see b unchanged. That client would
+// be ordered both after the copy and before it.
 func TestWhatAnUncommittedOperationReadDoesNotGoByExpress(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		a, b := partners(s), s.Create(giver)

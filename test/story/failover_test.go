@@ -23,7 +23,7 @@ func TestTheNewsOfASuccessorBringsALostRequestAgain(t *testing.T) {
 		})
 		read := s.Read("frankfurt-2", key)
 		s.Await("a successor", news.Any)
-		// That is the way of the news, of the repeat and of its answer.
+		// That is the time for the news of the leader, the retry and its answer to travel.
 		s.Advance(450 * time.Millisecond)
 		if !read.Saw("0") {
 			t.Error("the read waited for its timer")

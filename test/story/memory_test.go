@@ -38,7 +38,7 @@ func noRoom(s *story.Stage, what string, a node.Answer) {
 	}
 }
 
-// overwrite is put without a get, which would keep the old value in its receipt.
+// overwrite is MustPut without a get, which would keep the old value in its receipt.
 func overwrite(s *story.Stage, at string, key object.Key, value string) {
 	s.T.Helper()
 	op := s.WriteOp(key, value)
