@@ -175,8 +175,7 @@ func (c *courier) batchFor(to object.ProxyID, size int) *courierBatch {
 // bestCourier finds the replica that would get a message to a region soonest, and by how much.
 func (c *courier) bestCourier(there atlas.RegionID) (best replica.Courier, gain time.Duration) {
 	view, here := c.env.View, c.env.Region
-	// Under pull, objects that tour would leave too soon for any read to catch them.
-	if there == here || view.Settings.Placement == atlas.Pull ||
+	if there == here || c.env.NoCouriers ||
 		view.Version < atlas.FirstReplicated || c.env.Now < max(c.backoffUntil, c.regionBackoff[there]) {
 		return best, 0
 	}

@@ -24,6 +24,8 @@ type Env struct {
 	Log  *slog.Logger
 	// Send goes straight to a proxy, which may be this one.
 	Send func(to object.ProxyID, m wire.Message)
+	// NoCouriers is set if the placement forbids couriers.
+	NoCouriers bool
 
 	adoptedAt time.Duration // when View came
 }

@@ -3,133 +3,159 @@ package exec
 import (
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/custody"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/core/timeshare"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// attempt ends an errand if it can: from its receipt or, if all its objects are
-// here, by running it. The waiter is nil for an errand that has just arrived.
-func (x *Executor) attempt(e *wire.OpRequest, w *waiter, complete bool) (ended bool) {
-	if e.Op.Writes > 0 {
-		carrier := x.object(e.Op.Keys[0])
-		if carrier == nil {
-			return false
-		}
-		switch found := x.findReceipt(carrier, e); {
-		case found.receipt != nil && !x.node.Throttles().Reads.Take(len(found.receipt.Outcome), x.router.Now):
-			return false
-		case found.receipt != nil || found.tooOld:
-			x.replayReceipt(e, found)
-			return true
-		case !complete || !x.searched(carrier, e, w):
-			return false
-		case e.ReceiptFor != 0:
-			x.deny(e)
-			return true
-		}
-		if wall, known := x.leader.Wall(); !known || e.Op.ID.Time() > wall+object.MaxLead {
-			return false
-		}
-	}
-	if complete && !x.throttle(e.Op).Open(e.Throttled, x.router.Now) {
-		return x.giveUp(e, w) // without running its procedure again
-	}
-	return complete && !x.share.RoundFull() && x.run(e, w)
+// throttleTimeout is how long an operation waits for the throttle before it is refused.
+const throttleTimeout = 2 * time.Second
+
+// runner runs operations on the draft.
+//
+// Invariants:
+//   - A write runs only with all its objects here, and only once it is certain to have no receipt.
+//   - Its changes and its receipt go into one log entry.
+//   - No answer leaves before that entry has committed, or a courier is about to commit it.
+type runner struct {
+	*Shelf
+	scheduler *timeshare.Scheduler
+	receipts  *receipts
+	limits    limits
 }
 
-// run executes an operation on the draft, and answers once that has committed.
-// A costly call may instead be left with the scheduler. It then keeps no object
-// from others, and comes back like a new arrival.
-func (x *Executor) run(e *wire.OpRequest, w *waiter) bool {
-	op, now := e.Op, x.router.Now
+// attempt ends a request if it can: from its receipt or, if all its objects are here, by
+// running it. The waiter is nil for a request that has just arrived.
+func (x *runner) attempt(r *wire.OpRequest, w *Waiter, complete bool) (ended bool) {
+	if r.Op.Writes > 0 {
+		first := x.Object(r.Op.Keys[0]) // which has the receipts
+		if first == nil {
+			return false
+		}
+		switch found := findReceipt(x.Leader.Committed, first, r); {
+		case !x.receipts.maySend(found):
+			return false
+		case found.receipt != nil || found.tooOld:
+			x.receipts.replay(r, found)
+			return true
+		case !complete || !x.receipts.searchSpills(first, r, w):
+			return false
+		case r.ReceiptFor != 0:
+			x.answerNoReceipt(r)
+			return true
+		}
+		if wall, known := x.Leader.Wall(); !known || r.Op.ID.Time() > wall+object.MaxLead {
+			return false
+		}
+	}
+	if complete && x.limits.stillThrottled(r) {
+		return x.refuseUnlessItCanWait(r, w)
+	}
+	return complete && !x.scheduler.RoundFull() && x.run(r, w)
+}
+
+// run executes an operation on the draft, and answers once that has committed. A costly call
+// may instead be left with the scheduler. It then keeps no object from others, and comes back
+// like a new arrival.
+func (x *runner) run(r *wire.OpRequest, w *Waiter) (ended bool) {
+	op, now := r.Op, x.Env.Now
 	values := make([]object.Value, 0, object.MaxKeys)
 	for _, key := range op.Keys {
-		values = append(values, x.object(key).Visible())
+		values = append(values, x.Object(key).Visible())
 	}
 	var effects object.Effects
 	if op.Txn != nil {
 		effects = op.Txn.Run(op.Keys, values)
-	} else if module := x.node.Module(op.Call.Module, e.Module); module != nil {
+	} else if module := x.Node.Module(op.Call.Module, r.Module); module != nil {
 		var finished bool
-		if effects, finished = x.share.Run(e, module, values, now); !finished {
-			x.router.Send(e.ReplyTo.Proxy, &wire.Deferred{RequestID: e.ReplyTo.RequestID})
+		effects, finished = x.scheduler.Run(r, module, values, now)
+		if !finished {
+			x.Env.Send(r.ReplyTo.Proxy, &wire.Deferred{RequestID: r.ReplyTo.RequestID})
 			return true
 		}
 	} else {
 		return false
 	}
-	if fits, refused := x.fit(e, w, values, &effects); !fits {
-		return refused
+	switch x.limits.admit(r, values, &effects, x.Leader.Pressure()) {
+	case noMemory:
+		x.refuse(r, budget.Refusal)
+		return true
+	case throttled:
+		return x.refuseUnlessItCanWait(r, w)
 	}
 
 	x.Counts.Runs++
-	answer := x.answer(e.ReplyTo, e.Route, x.store(op, effects))
+	answer := x.answer(r, x.store(op, effects))
 	if w != nil {
-		answer.Gather = now - w.since
+		answer.Gather = now - w.Since
 	}
-	x.account(e, answer)
-	x.reply(e, answer)
-	x.share.Worked()
+	x.account(r, answer)
+	x.Queues.release(op.Keys)
+	x.reply(r, answer)
+	x.scheduler.Worked()
 	return true
 }
 
-// reply sends the answer to an operation that has just run, once that has committed.
-func (x *Executor) reply(e *wire.OpRequest, answer *wire.Answer) {
-	to, ranAt := e.ReplyTo.Proxy, x.router.Now
-	if !x.router.Near(to) && !e.Route.Retry && x.leader.SendViaCourier(to, e.Op.Keys[0], answer.Msgsize(), func(commitAt time.Duration) wire.Message {
-		answer.Commit, answer.Places = commitAt-ranAt, placesOf(e.Op, x.leader.Draft)
-		return answer
-	}) {
-		return
-	}
-	x.leader.OnCommit(custody.NewEntry, func() {
-		answer.Commit, answer.Places = x.router.Now-ranAt, placesOf(e.Op, x.leader.Committed)
-		// Behind any parcels of this entry, so that a visitor is home before its user's next step.
-		x.leader.AfterCallbacks(func() { x.router.Send(to, answer) })
-	})
-}
-
 // store makes an operation's changes, and returns its outcome.
-func (x *Executor) store(op *object.Operation, effects object.Effects) object.Outcome {
+func (x *runner) store(op *object.Operation, effects object.Effects) object.Outcome {
 	for _, put := range effects.Puts {
-		if o := x.object(op.Keys[put.Key]); o.Exists() || len(put.Value) > 0 {
-			x.leader.Write(o, put.Value)
+		if o := x.Object(op.Keys[put.Key]); o.Exists() || len(put.Value) > 0 {
+			x.Leader.Write(o, put.Value)
 		}
 	}
 	outcome := effects.Outcome
 	outcome.Versions = make([]object.Version, len(op.Keys))
 	for i, key := range op.Keys {
-		outcome.Versions[i] = x.object(key).Visible().Version
+		outcome.Versions[i] = x.Object(key).Visible().Version
 	}
-	x.leader.Union(op.Keys)
+	x.Leader.Union(op.Keys)
 	if op.Writes > 0 {
-		x.record(op, op.ID, &outcome)
+		x.receipts.record(op, op.ID, &outcome)
 	}
 	return outcome
 }
 
-// account tells placement of an operation, and lets go of its objects.
-func (x *Executor) account(e *wire.OpRequest, answer *wire.Answer) {
-	now, origin := x.router.Now, e.ReplyTo.Proxy
-	x.stats.Ran(e.Op.Keys, origin, x.router.RegionOf(origin), now)
-	x.release(e.Op)
-	for i, key := range e.Op.Keys[:e.Op.Writes] {
+// account adds an operation to the access statistics. If it wrote an overloaded object, the
+// answer tells its origin how many more it may send.
+func (x *runner) account(r *wire.OpRequest, answer *wire.Answer) {
+	now, origin := x.Env.Now, r.ReplyTo.Proxy
+	x.Stats.Ran(r.Op.Keys, origin, x.Env.RegionOf(origin), now)
+	for i, key := range r.Op.Keys[:r.Op.Writes] {
 		if answer.Credit == 0 {
-			answer.Credit, answer.CreditKey = x.stats.Credit(key, origin, x.node.Lag(), now), uint8(i)
+			answer.Credit = x.Stats.Credit(key, origin, x.Node.Lag(), now)
+			answer.CreditKey = uint8(i)
 		}
 	}
 }
 
-// release lets an operation's objects go on to others, or home.
-func (x *Executor) release(op *object.Operation) {
-	for _, key := range op.Keys {
-		if c := x.queues[key]; c != nil {
-			c.awaited, c.served = 0, true
-		}
-		x.markDirty(key)
+func (x *runner) answer(r *wire.OpRequest, outcome object.Outcome) *wire.Answer {
+	return newAnswer(x.Env, x.Leader, r.ReplyTo, r.Route, outcome)
+}
+
+// reply sends the answer to an operation that has just run, once that has committed.
+func (x *runner) reply(r *wire.OpRequest, answer *wire.Answer) {
+	to, ranAt := r.ReplyTo.Proxy, x.Env.Now
+	if !x.Env.Near(to) && !r.Route.Retry && x.replyViaCourier(r, answer) {
+		return
 	}
+	x.Leader.OnCommit(custody.NewEntry, func() {
+		answer.Commit = x.Env.Now - ranAt
+		answer.Places = placesOf(r.Op, x.Leader.Committed)
+		// The entry's parcels go first, so that a lent object is home before its client's next request.
+		x.Leader.AfterCallbacks(func() { x.Env.Send(to, answer) })
+	})
+}
+
+func (x *runner) replyViaCourier(r *wire.OpRequest, answer *wire.Answer) bool {
+	ranAt := x.Env.Now
+	return x.Leader.SendViaCourier(r.ReplyTo.Proxy, r.Op.Keys[0], answer.Msgsize(), func(commitAt time.Duration) wire.Message {
+		answer.Commit = commitAt - ranAt
+		answer.Places = placesOf(r.Op, x.Leader.Draft)
+		return answer
+	})
 }
 
 // placesOf tells where an operation's objects are, by a state that is committed when its answer leaves.
@@ -145,9 +171,37 @@ func placesOf(op *object.Operation, state *shelf.State) []object.Place {
 	return places
 }
 
-// onNames lists what the shelf's buckets have lent.
-func (x *Executor) onNames(m *wire.NamesRequest) {
-	answer := &wire.NamesResponse{From: x.id, RequestID: m.ReplyTo.RequestID, Buckets: x.leader.Committed.BucketIDs()}
-	answer.Keys, answer.More = x.leader.Committed.Names(m.Prefix, m.After, m.Limit)
-	x.readBarrier(m, func() { x.router.Send(m.ReplyTo.Proxy, answer) })
+// answerNoReceipt answers a request that came only for its receipt, and has none. The commit
+// proves that this shelf still has the object, and so would have had the receipt.
+func (x *runner) answerNoReceipt(r *wire.OpRequest) {
+	answer := x.answer(r, object.Outcome{Status: object.NoProcedure})
+	send := func() { x.Env.Send(r.ReplyTo.Proxy, answer) }
+	x.Leader.OnCommit(custody.NewEntry, send)
+	x.Queues.MarkDirty(r.Op.Keys[0])
+}
+
+// refuseUnlessItCanWait deals with a throttled request, and reports whether it refused it.
+func (x *runner) refuseUnlessItCanWait(r *wire.OpRequest, w *Waiter) bool {
+	if w == nil && x.Queues.hasRoom(r) || w != nil && x.Env.Now-w.Since < throttleTimeout {
+		return false
+	}
+	x.refuse(r, budget.Throttled)
+	return true
+}
+
+// refuse ends an attempt for good. It must have got as far as running, because only then is
+// it certain that no copy of it has run before.
+//
+// What an operation costs is known only here. By now its origin may have sent it again, or the
+// network may have copied it, so turning down this copy would not stop the next. A refusal is
+// therefore committed as a receipt, like any outcome. That receipt is for this attempt alone,
+// so the client's retry under the same ID can still run.
+func (x *runner) refuse(r *wire.OpRequest, why string) {
+	answer := x.answer(r, object.Outcome{Status: object.Overloaded, Detail: why})
+	if r.Op.Writes > 0 {
+		x.Leader.Union(r.Op.Keys)
+		x.receipts.record(r.Op, attemptID(r.Op.ID, r.ReplyTo), &answer.Outcome)
+	}
+	x.Queues.release(r.Op.Keys)
+	x.reply(r, answer)
 }

@@ -3,12 +3,21 @@ package locate
 import (
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// Aim brings a seek up to date with this proxy's arrows, and returns the shelf
+// HubQueue holds back wants at a hub, so that one stands for several.
+type HubQueue interface {
+	// Pass reports whether a want should go on. If not, it has been queued.
+	Pass(want *wire.Want, now time.Duration) bool
+	// Release returns the wants that waited for an object that has now come by.
+	Release(key object.Key) []*wire.Want
+	// Expire returns the wants that have waited too long.
+	Expire(now time.Duration) []*wire.Want
+}
+
+// Aim brings a route up to date with this proxy's arrows, and returns the shelf
 // that it should try next, or 0 if there is none.
 func (r *Router) Aim(route *wire.Route) object.ShelfID {
 	if !route.Durable {
@@ -76,15 +85,15 @@ func traced(m wire.KeyRouted) bool {
 }
 
 func (r *Router) keepsToTree(m wire.KeyRouted) bool {
-	_, pulls := m.(*wire.Want)
-	return traced(m) || pulls && r.View.Settings.Placement == atlas.Pull
+	_, isWant := m.(*wire.Want)
+	return traced(m) || isWant && r.HubQueue != nil
 }
 
 // queued merges a request with others for its object, and reports whether it must wait here.
 func (r *Router) queued(m wire.KeyRouted, next object.ProxyID) bool {
 	switch m := m.(type) {
 	case *wire.Want:
-		return r.View.Settings.Placement == atlas.Pull && r.Tree.IsHub() && !m.Waited && !r.wants.Pass(m, r.Now)
+		return r.HubQueue != nil && r.Tree.IsHub() && !m.Waited && !r.HubQueue.Pass(m, r.Now)
 	case *wire.Read:
 		ownMerge := m.ReplyTo.Proxy == r.Self && m.Route.Hops > 0
 		return !traced(m) && !ownMerge && !r.Near(next) && !r.reads.Pass(m, r.Now)
@@ -101,7 +110,9 @@ func (r *Router) Wake() (at time.Duration, needed bool) { return r.reads.Wake() 
 // Tick lets go of the wants that have queued here too long, and sends the turns
 // that have gathered.
 func (r *Router) Tick() {
-	r.resume(r.wants.Expire(r.Now))
+	if r.HubQueue != nil {
+		r.resume(r.HubQueue.Expire(r.Now))
+	}
 	r.sendUpdates()
 	r.sendBroadcast()
 	r.forgetStale()

@@ -31,6 +31,8 @@ type Router struct {
 	*env.Env
 	Tree   *Tree
 	Arrows *Arrows
+	// HubQueue is the placement's. If there is one, wants travel along the tree and may wait at hubs.
+	HubQueue HubQueue
 	// BootstrapLeader leads the atlas as far as this proxy's own replica knows, until
 	// atlas.Secured. It is only a guess, since terms are not believed before that.
 	BootstrapLeader object.ProxyID
@@ -38,7 +40,6 @@ type Router struct {
 	leaders []leaderInfo     // by shelf
 	led     []object.ShelfID // whose latest known leader is this proxy
 	served  []time.Duration  // by proxy: when it last answered a request
-	wants   WantMerger
 	reads   ReadMerger
 	updates arrowUpdates
 	dedup   hopDedup

@@ -3,7 +3,6 @@ package locate
 import (
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -20,7 +19,9 @@ type arrowUpdates struct {
 // Point turns this proxy's own arrow, after a committed move.
 func (r *Router) Point(a object.Arrow) {
 	r.Arrows.Turn(a.Key, a.Place)
-	r.resume(r.wants.Release(a.Key))
+	if r.HubQueue != nil {
+		r.resume(r.HubQueue.Release(a.Key))
+	}
 }
 
 // Reverse turns the arrows for a committed move on the tree's path from here to a shelf.
@@ -42,7 +43,7 @@ func (r *Router) Reverse(toward object.ShelfID, a object.Arrow) {
 
 // Flush ends a round. Turns can wait for the next tick unless wants queue behind them.
 func (r *Router) Flush() {
-	if r.View.Settings.Placement == atlas.Pull {
+	if r.HubQueue != nil {
 		r.sendUpdates()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/exec"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/origin"
@@ -21,12 +22,13 @@ import (
 // Node is the core of one proxy. It only connects the parts, each of which has
 // its own state.
 type Node struct {
-	config Config
-	clock  Clock
-	host   *replica.Host
-	router *locate.Router
-	origin *origin.Origin
-	share  *timeshare.Scheduler
+	config    Config
+	clock     Clock
+	host      *replica.Host
+	router    *locate.Router
+	placement exec.Placement
+	origin    *origin.Origin
+	share     *timeshare.Scheduler
 
 	shelves        []*shelfReplica           // by ascending ID
 	frozenReplicas []*recovery.FrozenReplica // of shelves that are being recovered
@@ -64,7 +66,8 @@ func New(config Config, now Clock) (*Node, error) {
 	random := rand.New(rand.NewPCG(config.Seed, uint64(config.Self)))
 	n := &Node{config: config, share: timeshare.New(config.CPU)}
 	n.router = locate.NewRouter(env.New(config.Self, atlas.NewView(config.Atlas), now.Mono+uptime, config.Log, n.send))
-	n.origin = origin.New(n.router, (*callbacks)(n), random.Uint64()>>1)
+	n.choosePlacement()
+	n.origin = origin.New(n.router, (*callbacks)(n), n.placement, random.Uint64()>>1)
 	n.host = &replica.Host{
 		Self: config.Self, Rand: random, Log: config.Log, Segment: config.Segment,
 		Send: func(to object.ProxyID, m *replica.Message) {

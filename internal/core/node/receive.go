@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/exec"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -87,7 +86,7 @@ func (n *Node) onKeyRouted(from object.ProxyID, m wire.KeyRouted) {
 	switch m := m.(type) {
 	case *wire.OpRequest:
 		if m.Route.Key == "" && m.Route.Place.Shelf == 0 { // sent to us as its origin's hub
-			exec.Dispatch(n.router, m)
+			n.placement.Dispatch(m)
 			from = 0
 		}
 	case *wire.Read:

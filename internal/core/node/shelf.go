@@ -8,7 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/custody"
 	"github.com/halden-market/fletch/internal/core/exec"
-	"github.com/halden-market/fletch/internal/core/exec/adaptive"
+	"github.com/halden-market/fletch/internal/core/exec/access"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/recovery"
 	"github.com/halden-market/fletch/internal/core/replica"
@@ -23,7 +23,7 @@ type shelfReplica struct {
 	group        *replica.Group
 	state        *shelf.State // committed
 	permit       *custody.Permit
-	recentWrites adaptive.RecentWrites
+	recentWrites access.RecentWrites
 	// courierBatches wait for their entries to reach this replica's disk, oldest first.
 	courierBatches []*wire.CourierBatch
 
@@ -128,7 +128,8 @@ func (s *shelfReplica) advance() bool {
 func (s *shelfReplica) beginTerm() {
 	n := s.node
 	s.leader = custody.New(n.router.Env, n.router, s.group, s.permit, s.state)
-	s.executor = exec.New(s.leader, n.router, (*callbacks)(n), n.share, &s.recentWrites)
+	proxy := exec.Proxy{Env: n.router.Env, Router: n.router, Node: (*callbacks)(n), Scheduler: n.share, Placement: n.placement}
+	s.executor = exec.New(proxy, s.leader, &s.recentWrites)
 	s.participant = recovery.New(n.router.Env, s.leader, n.router)
 	n.onLeader(s.id, s.group)
 }
@@ -144,9 +145,9 @@ func (s *shelfReplica) endTerm() {
 func (s *shelfReplica) count(stats *Stats) {
 	stats.Moves += s.leader.Moves
 	stats.Express += s.leader.Express
-	stats.Runs += s.executor.Counts.Runs
-	stats.Visits += s.executor.Counts.Visits
-	stats.Migrations += s.executor.Counts.Migrations
+	stats.Runs += s.executor.Counts().Runs
+	stats.Visits += s.executor.Counts().Visits
+	stats.Migrations += s.executor.Counts().Migrations
 }
 
 func (s *shelfReplica) propose() {

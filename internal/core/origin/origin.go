@@ -23,6 +23,12 @@ type Node interface {
 	Route(m wire.KeyRouted)
 }
 
+// Placement is what an origin needs of exec.Placement, which describes the methods.
+type Placement interface {
+	Dispatch(r *wire.OpRequest) bool
+	GathersAtOrigin() bool
+}
+
 // Origin is the requests under way from one proxy.
 type Origin struct {
 	// Resends counts the requests that were sent again.
@@ -30,11 +36,12 @@ type Origin struct {
 	// Abandoned counts the operations that were given up as suspects.
 	Abandoned uint64
 
-	router  *locate.Router
-	node    Node
-	lastID  uint64 // the last one issued
-	pending map[uint64]*request
-	order   []*request // by ticket; includes some that have ended
+	router    *locate.Router
+	node      Node
+	placement Placement
+	lastID    uint64 // the last one issued
+	pending   map[uint64]*request
+	order     []*request // by ticket; includes some that have ended
 
 	operations map[object.OpID]*operation
 	admission  admission
@@ -64,9 +71,9 @@ type request struct {
 
 // New returns an origin. The first ticket must be random, so that no answer
 // meant for an earlier run of the proxy is taken for one of its own.
-func New(router *locate.Router, office Node, firstRequestID uint64) *Origin {
+func New(router *locate.Router, node Node, placement Placement, firstRequestID uint64) *Origin {
 	return &Origin{
-		router: router, node: office, lastID: firstRequestID,
+		router: router, node: node, placement: placement, lastID: firstRequestID,
 		pending: map[uint64]*request{}, operations: map[object.OpID]*operation{},
 		admission: newAdmission(), pressures: newPressures(), backlog: backlog{}, suspects: suspects{},
 		retries: retryBudget{allowance: maxRetryBudget},
@@ -117,8 +124,6 @@ func (o *Origin) Tick() {
 	o.pressures.tick(o.router.Now)
 	o.suspects.tick(o.router.Now)
 }
-
-func (o *Origin) pulls() bool { return o.router.View.Settings.Placement == atlas.Pull }
 
 // Failure is an answer made up by the origin.
 func Failure(status object.Status, detail string) *wire.Answer {

@@ -83,7 +83,7 @@ func (o *Origin) mayNotFit(op *object.Operation) bool {
 		Bytes:   op.Size(),
 		Creates: slices.ContainsFunc(op.Keys[:op.Writes], func(key object.Key) bool { return o.router.Arrows.Place(key).Shelf == 0 }),
 	}
-	return !o.pressureOn(op, worst.Creates || o.pulls()).Admits(worst)
+	return !o.pressureOn(op, worst.Creates || o.placement.GathersAtOrigin()).Admits(worst)
 }
 
 // cannotFit judges a write by a read of each of its keys. What a procedure will
@@ -97,7 +97,7 @@ func (o *Origin) cannotFit(op *object.Operation, reads []*wire.Answer) bool {
 	} else {
 		growth.Creates = slices.ContainsFunc(reads[:op.Writes], func(a *wire.Answer) bool { return a.Outcome.Got[0].Version == 0 })
 	}
-	return !o.pressureOn(op, growth.Creates || o.pulls()).Admits(growth)
+	return !o.pressureOn(op, growth.Creates || o.placement.GathersAtOrigin()).Admits(growth)
 }
 
 // turnDown refuses a write that cannot fit, given a read of its first key. If that

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/exec"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -135,7 +134,7 @@ func (o *Origin) dispatch(r *request, e *wire.OpRequest) {
 	e.ObjectHints = make([]wire.ObjectHint, len(e.Op.Keys))
 	e.BenignRetry = r.benignRetry() || r.sends == 1 && o.admission.deferred(e.Op)
 	e.Left = r.deadline - o.router.Now
-	if exec.Dispatch(o.router, e) {
+	if o.placement.Dispatch(e) {
 		o.node.Route(e)
 	} else {
 		o.router.Send(o.router.Tree.Hub(o.router.Region), e)

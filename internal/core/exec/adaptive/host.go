@@ -2,6 +2,7 @@ package adaptive
 
 import (
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/exec/access"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -25,26 +26,27 @@ type side struct {
 // none of them exists.
 //
 // The lighter goes to the heavier. Between sides that are both busy, a shelf with
-// far more visitors wins, and otherwise the one that the atlas ranks first. All
+// far more remote operations wins, and otherwise the one that the atlas ranks first. All
 // operations agree on that order, so objects that keep being needed together
 // climb it and end up on one shelf, instead of trading places for ever. Where
 // nothing is busy the fewest objects move, and in a tie the earlier keys.
-func Host(objectHints []wire.ObjectHint, view *atlas.View) object.ShelfID {
+func Host(hints []wire.ObjectHint, view *atlas.View) object.ShelfID {
 	var best side
-	for _, s := range objectHints {
-		if candidate := sideOf(s.Place.Shelf, objectHints); s.Seen && !s.Absent && !best.beats(candidate, view) {
+	for _, s := range hints {
+		if candidate := sideOf(s.Place.Shelf, hints); s.Seen && !s.Absent && !best.beats(candidate, view) {
 			best = candidate
 		}
 	}
 	return best.shelf
 }
 
-func sideOf(shelf object.ShelfID, objectHints []wire.ObjectHint) side {
+func sideOf(shelf object.ShelfID, hints []wire.ObjectHint) side {
 	sum := side{shelf: shelf}
-	for _, s := range objectHints {
+	for _, s := range hints {
 		if s.Seen && !s.Absent && s.Place.Shelf == shelf {
 			sum.objects++
-			if sum.remoteRate = max(sum.remoteRate, s.RemoteRate); s.Rate >= Busy {
+			sum.remoteRate = max(sum.remoteRate, s.RemoteRate)
+			if s.Rate >= access.Busy {
 				sum.rate = max(sum.rate, s.Rate)
 			}
 		}
@@ -64,16 +66,16 @@ func (s side) beats(other side, view *atlas.View) bool {
 	return view.Outranks(s.shelf, other.shelf)
 }
 
-// Portable reports whether the objects that an errand has seen should go along
+// portable reports whether the objects that a request has seen should go along
 // to another region, unasked, to meet those that it has not. That saves a round
 // trip if the guess is right, so it is done when they are light and few.
-func Portable(objectHints []wire.ObjectHint) bool {
+func portable(hints []wire.ObjectHint) bool {
 	balance := 0
-	for _, s := range objectHints {
+	for _, s := range hints {
 		switch {
 		case !s.Seen:
 			balance++
-		case s.Rate >= Busy:
+		case s.Rate >= access.Busy:
 			return false
 		case !s.Absent:
 			balance--

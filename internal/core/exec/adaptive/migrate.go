@@ -2,16 +2,14 @@ package adaptive
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/exec/access"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
 const (
-	// evidence is how many remembered uses it takes to judge an object's demand.
-	evidence = 12
 	// A light object follows a user after this many operations in a row, with no
 	// use at home in between. One or two are a stray visit.
 	regionStreak = 4
@@ -23,24 +21,24 @@ const (
 	maxGroup   = 1024
 )
 
-// Follows names the proxy that a light object should move to, if it has been that
+// soleUser names the proxy that a light object should move to, if it has been that
 // proxy's alone for a while.
-func (l *AccessStats) Follows(key object.Key, now time.Duration) (origin object.ProxyID, follows bool) {
-	u := l.uses[key]
-	if u == nil || u.total() >= evidence && u.region != l.region || u.rate.read(now) >= Busy*2 {
+func soleUser(stats *access.Stats, key object.Key, now time.Duration) (origin object.ProxyID, found bool) {
+	u := stats.Of(key)
+	if u == nil || u.Total() >= access.Evidence && u.Region != stats.Region() || u.Rate(now) >= access.Busy*2 {
 		return 0, false
 	}
-	if u.region == l.region {
-		return u.origin, u.proxyStreak >= proxyStreak
+	if u.Region == stats.Region() {
+		return u.Origin, u.ProxyStreak >= proxyStreak
 	}
-	return u.origin, u.regionStreak >= regionStreak
+	return u.Origin, u.RegionStreak >= regionStreak
 }
 
-// ShouldStay reports whether a visiting object should stay rather than go home:
+// shouldStay reports whether a lent object should stay rather than go home:
 // it is busy, and its home is not where most of its demand is.
-func (l *AccessStats) ShouldStay(key object.Key, home atlas.RegionID, now time.Duration) bool {
-	u := l.uses[key]
-	return u != nil && u.rate.read(now) >= Busy && u.total() >= evidence && u.share(home) < 0.5
+func shouldStay(stats *access.Stats, key object.Key, home atlas.RegionID, now time.Duration) bool {
+	u := stats.Of(key)
+	return u != nil && u.Rate(now) >= access.Busy && u.Total() >= access.Evidence && u.Share(home) < 0.5
 }
 
 // Migration is a group of objects that would serve their users better elsewhere.
@@ -49,50 +47,46 @@ type Migration struct {
 	To   atlas.RegionID
 }
 
-// Review looks for groups that should migrate. Call it a few times a second.
-func (l *AccessStats) Review(view *atlas.View, now time.Duration) (migrations []Migration) {
-	l.busy = slices.DeleteFunc(l.busy, func(u *use) bool {
-		u.listedBusy = l.uses[u.key] == u && u.rate.read(now) >= Busy
-		return !u.listedBusy
-	})
-	reviewed := map[*use]bool{}
-	for _, u := range l.candidates {
-		if u.listedCandidate = false; l.uses[u.key] != u || reviewed[u] || now-u.since < residence {
+// Migrations finds the groups that should migrate, starting from some candidates.
+func Migrations(stats *access.Stats, candidates []*access.Use, view *atlas.View, now time.Duration) (migrations []Migration) {
+	reviewed := map[*access.Use]bool{}
+	for _, u := range candidates {
+		if reviewed[u] || now-u.Since < residence {
 			continue
 		}
-		group := l.group(u, reviewed)
-		if to, better := l.centre(group, view, now); better {
+		group := groupOf(stats, u, reviewed)
+		if to, better := centre(stats.Region(), group, view, now); better {
 			migration := Migration{To: to}
 			for _, member := range group {
-				migration.Keys = append(migration.Keys, member.key)
+				migration.Keys = append(migration.Keys, member.Key)
 			}
 			migrations = append(migrations, migration)
 		}
 	}
-	l.candidates = nil
 	return migrations
 }
 
-// group finds the objects that are used with one, directly or through others.
-func (l *AccessStats) group(first *use, reviewed map[*use]bool) []*use {
-	matedBy := map[object.Key][]*use{}
-	for _, u := range l.busy {
-		for _, mate := range u.coAccessed {
-			matedBy[mate] = append(matedBy[mate], u)
+// groupOf finds the objects that are used with one, directly or through others.
+func groupOf(stats *access.Stats, first *access.Use, reviewed map[*access.Use]bool) []*access.Use {
+	namedBy := map[object.Key][]*access.Use{}
+	for _, u := range stats.BusyObjects() {
+		for _, other := range u.CoAccessed {
+			namedBy[other] = append(namedBy[other], u)
 		}
 	}
-	var group []*use
-	join := func(u *use) {
+	var group []*access.Use
+	join := func(u *access.Use) {
 		if u != nil && !reviewed[u] && len(group) < maxGroup {
-			reviewed[u], group = true, append(group, u)
+			reviewed[u] = true
+			group = append(group, u)
 		}
 	}
 	join(first)
 	for i := 0; i < len(group); i++ {
-		for _, mate := range group[i].coAccessed {
-			join(l.uses[mate])
+		for _, other := range group[i].CoAccessed {
+			join(stats.Of(other))
 		}
-		for _, u := range matedBy[group[i].key] {
+		for _, u := range namedBy[group[i].Key] {
 			join(u)
 		}
 	}
@@ -100,20 +94,21 @@ func (l *AccessStats) group(first *use, reviewed map[*use]bool) []*use {
 }
 
 // centre finds the region with the least waits for a group's users.
-func (l *AccessStats) centre(group []*use, view *atlas.View, now time.Duration) (best atlas.RegionID, better bool) {
+func centre(here atlas.RegionID, group []*access.Use, view *atlas.View, now time.Duration) (best atlas.RegionID, better bool) {
 	demand := make([]float64, len(view.Regions))
 	for _, u := range group {
-		weight := u.rate.read(now) / u.total()
-		for _, d := range u.demand {
+		weight := u.Rate(now) / u.Total()
+		for _, d := range u.Demand {
 			if int(d.Region) < len(demand) {
 				demand[d.Region] += float64(d.Rate * weight)
 			}
 		}
 	}
-	least := worthwhile * waits(l.region, demand, view)
+	least := worthwhile * waits(here, demand, view)
 	for region := range atlas.RegionID(len(view.Regions)) {
 		if wait := waits(region, demand, view); wait < least && len(view.OpenShelves(region)) > 0 {
-			best, least, better = region, wait, true
+			best, least = region, wait
+			better = true
 		}
 	}
 	return best, better

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/exec/access"
 	"github.com/halden-market/fletch/internal/core/exec/adaptive"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -43,8 +44,8 @@ func seen(shelf object.ShelfID, rate float32) wire.ObjectHint {
 func TestHost(t *testing.T) {
 	absent := wire.ObjectHint{Place: object.Place{Shelf: 1}, Seen: true, Absent: true}
 	for name, c := range map[string]struct {
-		objectHints []wire.ObjectHint
-		want        object.ShelfID
+		hints []wire.ObjectHint
+		want  object.ShelfID
 	}{
 		"the fewest idle objects move":    {[]wire.ObjectHint{seen(1, 0), seen(2, 0), seen(2, 0)}, 2},
 		"idle objects go to a busy one":   {[]wire.ObjectHint{seen(1, 0), seen(1, 0), seen(2, 100)}, 2},
@@ -52,7 +53,7 @@ func TestHost(t *testing.T) {
 		"absent names weigh nothing":      {[]wire.ObjectHint{absent, absent, seen(2, 0)}, 2},
 		"with nothing there, any will do": {[]wire.ObjectHint{absent}, 0},
 	} {
-		if got := adaptive.Host(c.objectHints, view()); got != c.want {
+		if got := adaptive.Host(c.hints, view()); got != c.want {
 			t.Errorf("%s: the host is %d, want %d", name, got, c.want)
 		}
 	}
@@ -65,7 +66,7 @@ func TestOperationsAgreeOnTheHostOfTwoBusyObjects(t *testing.T) {
 	}
 }
 
-func run(stats *adaptive.AccessStats, keys []object.Key, origin object.ProxyID, from atlas.RegionID, now time.Duration) {
+func run(stats *access.Stats, keys []object.Key, origin object.ProxyID, from atlas.RegionID, now time.Duration) {
 	for _, key := range keys {
 		stats.Call(key, from, now)
 	}
@@ -80,66 +81,24 @@ func TestWhereDemandTakesAnObject(t *testing.T) {
 		"spread over Asia":     {[]atlas.RegionID{osaka, tokyo, seoul}, nil},
 		"mostly in Europe":     {[]atlas.RegionID{london, london, frankfurt, london, virginia}, []atlas.RegionID{london}},
 	} {
-		stats, keys := adaptive.NewAccessStats(osaka), []object.Key{"a", "b"}
+		stats, keys := access.NewStats(osaka), []object.Key{"a", "b"}
 		var got []atlas.RegionID
 		for i := range 1000 {
 			now, from := time.Minute+time.Duration(i)*10*time.Millisecond, c.demand[i%len(c.demand)]
-			if run(stats, keys, object.ProxyID(from+1), from, now); i%25 != 24 || i < 100 {
+			run(stats, keys, object.ProxyID(from+1), from, now)
+			if i%25 != 24 || i < 100 {
 				continue
 			}
-			for _, m := range stats.Review(view(), now) {
-				if got = append(got, m.To); len(m.Keys) != len(keys) {
-					t.Errorf("%s: %v go without their mates", name, m.Keys)
+			for _, m := range adaptive.Migrations(stats, stats.Review(now), view(), now) {
+				got = append(got, m.To)
+				if len(m.Keys) != len(keys) {
+					t.Errorf("%s: %v go without the objects that they are used with", name, m.Keys)
 				}
 			}
 		}
-		if got = slices.Compact(got); !slices.Equal(got, c.want) {
+		got = slices.Compact(got)
+		if !slices.Equal(got, c.want) {
 			t.Errorf("%s: it goes to %v, want %v", name, got, c.want)
 		}
-	}
-}
-
-func TestCreditComesWithOverloadAndGoesWithIt(t *testing.T) {
-	stats, now := adaptive.NewAccessStats(osaka), time.Minute
-	// load runs 5,000 operations a second from ten origins, and returns the last credit.
-	load := func(d, lag time.Duration) (credit float32) {
-		for i := range int(d / (200 * time.Microsecond)) {
-			now += 200 * time.Microsecond
-			origin := object.ProxyID(1 + i%10)
-			run(stats, []object.Key{"hot"}, origin, osaka, now)
-			credit = stats.Credit("hot", origin, lag, now)
-		}
-		return credit
-	}
-	if credit := load(2*time.Second, 0); credit != 0 {
-		t.Errorf("a holder that keeps up gives a credit of %v", credit)
-	}
-	if credit := load(2*time.Second, 100*time.Millisecond); credit <= 0 || credit >= 500 {
-		t.Errorf("a holder that lags gives a credit of %v to origins that send 500", credit)
-	}
-	run(stats, []object.Key{"cold"}, 1, osaka, now)
-	if credit := stats.Credit("cold", 1, 100*time.Millisecond, now); credit != 0 {
-		t.Errorf("a neighbour of the hot object is rationed to %v", credit)
-	}
-	if credit := load(20*time.Second, 0); credit != 0 {
-		t.Errorf("long after the overload, the credit is %v", credit)
-	}
-}
-
-func TestOriginsThatSendLittleDoNotThinTheCredit(t *testing.T) {
-	stats, now := adaptive.NewAccessStats(osaka), time.Minute
-	// Ten origins send 450 a second each, and two hundred share another 500.
-	var credit float32
-	for i := 0; credit == 0; i++ {
-		now += 200 * time.Microsecond
-		origin := object.ProxyID(1 + i%11%10)
-		if i%10 == 0 {
-			origin = object.ProxyID(11 + i/10%200)
-		}
-		run(stats, []object.Key{"hot"}, origin, osaka, now)
-		credit = stats.Credit("hot", origin, 100*time.Millisecond, now)
-	}
-	if credit < 150 {
-		t.Errorf("the first credit is %v", credit)
 	}
 }

@@ -1,4 +1,4 @@
-package exec_test
+package pull_test
 
 import (
 	"fmt"
@@ -38,13 +38,15 @@ func TestPulledObjectsTourTogetherAndStopWhenNobodyWaits(t *testing.T) {
 	}
 	slices.Sort(waits)
 	median, longest := waits[len(waits)/2], waits[len(waits)-1]
-	if t.Logf("p50 %v, longest %v", median, longest); median > 1500*time.Millisecond || longest > 6*time.Second {
+	t.Logf("p50 %v, longest %v", median, longest)
+	if median > 1500*time.Millisecond || longest > 6*time.Second {
 		t.Error("a lap takes about 2 s, so the objects did not tour well")
 	}
 
 	c.Advance(2 * time.Second)
 	before := moves(c)
-	if c.Advance(10 * time.Second); moves(c) != before {
+	c.Advance(10 * time.Second)
+	if moves(c) != before {
 		t.Errorf("%d moves were made when nobody had waited for 2 s", moves(c)-before)
 	}
 }
@@ -58,7 +60,8 @@ func TestATourSkipsShelvesThatHaveGivenUp(t *testing.T) {
 	}
 	c.Advance(6 * time.Second)
 	before := moves(c)
-	if c.Advance(10 * time.Second); before < 10 || moves(c) != before {
+	c.Advance(10 * time.Second)
+	if before < 10 || moves(c) != before {
 		t.Errorf("%d moves were made in the first 6 s, and %d when nobody had waited for 5 s", before, moves(c)-before)
 	}
 }

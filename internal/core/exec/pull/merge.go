@@ -1,9 +1,9 @@
-package locate
+package pull
 
 import (
-	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/exec"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -11,9 +11,9 @@ import (
 // queueTime is how long one want stands for those queued behind it.
 const queueTime = 500 * time.Millisecond
 
-// WantMerger merges the wants that pass a proxy. The oldest goes on, and the rest
-// wait here for the object to come their way, which it must to reach the oldest.
-type WantMerger struct {
+// wantMerger implements locate.HubQueue. Of the wants for one object that pass a hub, the
+// oldest goes on. The rest wait here, since the object must come this way to reach the oldest.
+type wantMerger struct {
 	queues map[object.Key]*wantQueue
 	order  []*wantQueue // by age of the queue
 }
@@ -26,7 +26,7 @@ type wantQueue struct {
 }
 
 // Pass reports whether a want should go on. If not, it has been queued.
-func (w *WantMerger) Pass(want *wire.Want, now time.Duration) bool {
+func (w *wantMerger) Pass(want *wire.Want, now time.Duration) bool {
 	q := w.queues[want.Route.Key]
 	switch {
 	case q == nil:
@@ -34,36 +34,30 @@ func (w *WantMerger) Pass(want *wire.Want, now time.Duration) bool {
 			w.queues = map[object.Key]*wantQueue{}
 		}
 		q = &wantQueue{key: want.Route.Key, opened: now, passed: want.Age}
-		w.queues[q.key], w.order = q, append(w.order, q)
+		w.queues[q.key] = q
+		w.order = append(w.order, q)
 	case want.Age.Compare(q.passed) <= 0:
 		q.passed = want.Age
 	default:
-		q.held = EnqueueWant(q.held, want)
+		q.held = exec.EnqueueWant(q.held, want)
 		return false
 	}
 	return true
 }
 
-// EnqueueWant adds a want to a list that is sorted oldest first and has one want for
-// each taker.
-func EnqueueWant(wants []*wire.Want, want *wire.Want) []*wire.Want {
-	wants = slices.DeleteFunc(wants, func(other *wire.Want) bool { return other.Taker == want.Taker })
-	at, _ := slices.BinarySearchFunc(wants, want, func(a, b *wire.Want) int { return a.Age.Compare(b.Age) })
-	return slices.Insert(wants, at, want)
-}
-
 // Release ends the queue for an object that has come by, and returns its wants,
 // oldest first.
-func (w *WantMerger) Release(key object.Key) (held []*wire.Want) {
+func (w *wantMerger) Release(key object.Key) (held []*wire.Want) {
 	if q := w.queues[key]; q != nil {
 		delete(w.queues, key)
-		held, q.held = q.held, nil
+		held = q.held
+		q.held = nil
 	}
 	return held
 }
 
 // Expire ends the queues whose object has not come by in time.
-func (w *WantMerger) Expire(now time.Duration) (held []*wire.Want) {
+func (w *wantMerger) Expire(now time.Duration) (held []*wire.Want) {
 	for len(w.order) > 0 && now-w.order[0].opened > queueTime {
 		if q := w.order[0]; w.queues[q.key] == q {
 			held = append(held, w.Release(q.key)...)

@@ -1,4 +1,4 @@
-package exec_test
+package adaptive_test
 
 import (
 	"fmt"
@@ -58,7 +58,8 @@ func TestBusyObjectsThatAreNeededTogetherEndUpTogether(t *testing.T) {
 	c.Advance(10 * time.Second)
 
 	for second, w := range waits {
-		if slices.Sort(w); len(w) < rate {
+		slices.Sort(w)
+		if len(w) < rate {
 			t.Fatalf("second %d: only %d of %d operations succeeded", second, len(w), rate)
 		}
 		t.Logf("second %d: p50 %v, p99 %v, longest %v", second, w[rate/2], w[rate*99/100], w[rate-1])

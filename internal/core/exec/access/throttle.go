@@ -1,4 +1,4 @@
-package adaptive
+package access
 
 import (
 	"time"
@@ -6,18 +6,18 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// A holder that has more work than time rations its hottest objects. It tells each
+// A holder that has more work than time throttles its hottest objects. It tells each
 // origin how many operations a second it may send, and the origin refuses the rest
 // before they leave. So the holder keeps some slack, its queues stay short, and
 // the other objects on its shelves do not notice.
 const (
 	// leastThrottled is the least rate at which an object can be the cause of overload.
 	leastThrottled = 500
-	// comfortable is the lag that a holder aims for. How busy it is would not do
-	// alone: the busier it is, the larger and cheaper its batches.
+	// comfortable is the lag that a holder aims for. Its use of the processor would be a poor
+	// guide, because the busier it is, the larger and cheaper its batches.
 	comfortable = 12 * time.Millisecond
 	// strainLimit is how many periods in a row must be far above that before
-	// rationing begins. One long pause is not overload.
+	// throttling begins. One long pause is not overload.
 	strainLimit    = 4
 	throttleEvery  = 100 * time.Millisecond
 	throttleMemory = 400 * time.Millisecond
@@ -35,8 +35,8 @@ type throttle struct {
 
 // Credit records an operation on an object, and returns the rate at which its
 // origin may send more, or 0 for any rate. Lag is the holder's.
-func (l *AccessStats) Credit(key object.Key, origin object.ProxyID, lag, now time.Duration) float32 {
-	u := l.uses[key]
+func (s *Stats) Credit(key object.Key, origin object.ProxyID, lag, now time.Duration) float32 {
+	u := s.uses[key]
 	if u == nil || u.rate.rate < leastThrottled {
 		return 0
 	}
@@ -45,7 +45,8 @@ func (l *AccessStats) Credit(key object.Key, origin object.ProxyID, lag, now tim
 	}
 	r := u.throttle
 	r.ran++
-	if r.origins[origin]++; now-r.since >= throttleEvery {
+	r.origins[origin]++
+	if now-r.since >= throttleEvery {
 		r.adjust(lag, now)
 	}
 	return r.credit
@@ -55,10 +56,12 @@ func (r *throttle) adjust(lag, now time.Duration) {
 	period := now - r.since
 	weight := 1 - decay(period, throttleMemory)
 	r.rate += (float32(r.ran)/float32(period.Seconds()) - r.rate) * weight
-	r.since, r.ran = now, 0
-	share := r.rate / r.crowd(1-weight)
+	r.since = now
+	r.ran = 0
+	share := r.rate / r.equalOrigins(1-weight)
 	excess := min(float32(lag-comfortable)/float32(comfortable), 2)
-	if r.strain++; excess < 1 {
+	r.strain++
+	if excess < 1 {
 		r.strain = 0
 	}
 	switch {
@@ -68,22 +71,24 @@ func (r *throttle) adjust(lag, now time.Duration) {
 	case r.credit > 2*r.rate || r.credit > 4*share && excess < 0:
 		r.credit = 0
 	case excess < -0.5:
-		r.credit *= 1.15 // it was a passing strain, and every refusal costs a shopper seconds
+		r.credit *= 1.15 // it was a passing strain, and every refusal costs a client seconds
 	default:
 		// The lag of a backlog outlasts its cause, so credit never falls far below what gets done.
 		r.credit = max(r.credit*(1-excess/25), min(r.credit, 0.75*share), leastCredit)
 	}
 }
 
-// crowd is how many equal origins the present ones amount to, and lets their counts
+// equalOrigins is how many equal origins the present ones amount to, and lets their counts
 // fade. Clients that wait try other proxies too, so in trouble many origins send a
 // little. An equal share for each of those would starve the few that send the most.
-func (r *throttle) crowd(fade float32) float32 {
+func (r *throttle) equalOrigins(fade float32) float32 {
 	var sum, squares int64 // whole numbers, whose sums do not depend on the map's order
 	for origin, count := range r.origins {
 		n := int64(count * 16)
-		sum, squares = sum+n, squares+n*n
-		if r.origins[origin] = count * fade; count*fade < 0.1 {
+		sum += n
+		squares += n * n
+		r.origins[origin] = count * fade
+		if count*fade < 0.1 {
 			delete(r.origins, origin)
 		}
 	}

@@ -1,0 +1,36 @@
+package access
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// RecentWrites is a replica's memory of its shelf's latest writes. Should it come to lead,
+// it then knows the busiest objects from the start. Otherwise the first operation
+// could take one away, and all that had piled up for it would have to give chase.
+type RecentWrites struct {
+	writes [512]write // a ring
+	next   int
+}
+
+type write struct {
+	key object.Key
+	at  time.Duration
+}
+
+// Wrote records a write.
+func (t *RecentWrites) Wrote(key object.Key, now time.Duration) {
+	t.writes[t.next] = write{key, now}
+	t.next = (t.next + 1) % len(t.writes)
+}
+
+// Inherit counts the last of the recent writes as present demand, for the objects that are still held.
+func (s *Stats) Inherit(t *RecentWrites, held func(object.Key) bool, now time.Duration) {
+	last := t.writes[(t.next+len(t.writes)-1)%len(t.writes)].at
+	for _, w := range t.writes {
+		if last-w.at < rateMemory && now-w.at < 4*rateMemory && held(w.key) {
+			s.count(w.key, s.region, now)
+		}
+	}
+}

@@ -1,0 +1,264 @@
+// Package access measures how the objects of a shelf are used: how often, from where, and with
+// which others. Placements decide by it, operators see the busiest objects, and overloaded
+// objects are throttled by it. All of it is estimates, and may be lost at any time.
+package access
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+const (
+	// Busy is the rate, in uses a second, from which an object counts as busy.
+	// Below it, rates are too noisy to compare.
+	Busy = 4
+	// Evidence is how many remembered uses it takes to judge an object's demand.
+	Evidence = 12
+	// rateMemory is the time constant of rates.
+	rateMemory = 2 * time.Second
+	// Demand by region is remembered for demandMemory or demandUses, whichever is longer.
+	demandMemory = time.Second
+	demandUses   = 32
+	// maxCoAccessed is how many of the objects that it is used with an object remembers.
+	maxCoAccessed = 4
+)
+
+// Stats records the use of the objects on one shelf.
+type Stats struct {
+	region atlas.RegionID
+	uses   map[object.Key]*Use
+	remote meter // operations from other regions
+	// busy lists the objects that were busy at or since the last review.
+	busy []*Use
+	// candidates lists those that were used mostly by other regions since then.
+	candidates []*Use
+}
+
+// Use is the record of one object. Only this package changes it.
+type Use struct {
+	Key object.Key
+	// Demand has decaying counts of uses, by region.
+	Demand []atlas.Demand
+	// CoAccessed lists some objects that are regularly used with this one.
+	CoAccessed []object.Key
+	// Since is when the record came to this shelf, or 0 if it began here.
+	Since time.Duration
+
+	// Origin and Region are where the last operation came from. The streaks count the
+	// operations in a row that came from there.
+	Origin                    object.ProxyID
+	Region                    atlas.RegionID
+	RegionStreak, ProxyStreak uint8
+
+	rate                        meter
+	listedBusy, listedCandidate bool
+	throttle                    *throttle
+}
+
+// Rate is the object's uses a second.
+func (u *Use) Rate(now time.Duration) float32 { return u.rate.read(now) }
+
+// meter is a rate that decays.
+type meter struct {
+	at   time.Duration
+	rate float32
+}
+
+func decay(elapsed, memory time.Duration) float32 {
+	if elapsed <= 0 {
+		return 1
+	}
+	return float32(math.Exp(-float64(elapsed) / float64(memory)))
+}
+
+func (m *meter) read(now time.Duration) float32 { return m.rate * decay(now-m.at, rateMemory) }
+
+func (m *meter) count(now time.Duration) {
+	m.rate = m.read(now) + float32(time.Second)/float32(rateMemory)
+	m.at = now
+}
+
+// NewStats returns empty statistics for a shelf of a region.
+func NewStats(region atlas.RegionID) *Stats {
+	return &Stats{region: region, uses: map[object.Key]*Use{}}
+}
+
+func (s *Stats) count(key object.Key, from atlas.RegionID, now time.Duration) *Use {
+	u := s.uses[key]
+	if u == nil {
+		u = &Use{Key: key, rate: meter{at: now}}
+		s.uses[key] = u
+	}
+	fade := max(decay(now-u.rate.at, demandMemory), 1-1.0/demandUses)
+	counted := false
+	for i := range u.Demand {
+		u.Demand[i].Rate *= fade
+		if u.Demand[i].Region == from {
+			u.Demand[i].Rate++
+			counted = true
+		}
+	}
+	if !counted {
+		u.Demand = append(slices.DeleteFunc(u.Demand, func(d atlas.Demand) bool { return d.Rate < 0.05 }), atlas.Demand{Region: from, Rate: 1})
+	}
+	u.rate.count(now)
+	if u.rate.rate >= Busy && !u.listedBusy {
+		u.listedBusy = true
+		s.busy = append(s.busy, u)
+	}
+	return u
+}
+
+// Read records a read. Reads count as demand, but never set an object moving.
+func (s *Stats) Read(key object.Key, from atlas.RegionID, now time.Duration) {
+	u := s.count(key, from, now)
+	if from == s.region && u.Region != s.region {
+		u.RegionStreak = 0
+	}
+}
+
+// Call records that an operation has come for an object. Counting only those that run
+// would make an object look idle just when it is fought over.
+func (s *Stats) Call(key object.Key, from atlas.RegionID, now time.Duration) {
+	s.count(key, from, now)
+}
+
+// Ran records that an operation has run. Call has already counted it as demand.
+func (s *Stats) Ran(keys []object.Key, origin object.ProxyID, from atlas.RegionID, now time.Duration) {
+	if from != s.region {
+		s.remote.count(now)
+	}
+	uses := make([]*Use, 0, object.MaxKeys)
+	for _, key := range keys {
+		u := s.uses[key]
+		if u == nil { // a light object's record does not travel with it
+			u = s.count(key, from, now)
+		}
+		u.streak(origin, from, len(keys) == 1)
+		if from != s.region && !u.listedCandidate && u.Total() >= Evidence && u.Share(s.region) < 0.5 {
+			u.listedCandidate = true
+			s.candidates = append(s.candidates, u)
+		}
+		uses = append(uses, u)
+	}
+	// Objects that are used about as often as the busiest one belong with it. One
+	// that merely passes by, out of thousands like it, does not.
+	busiest := slices.MaxFunc(uses, func(a, b *Use) int { return cmp.Compare(a.rate.rate, b.rate.rate) })
+	for _, u := range uses {
+		if u != busiest && (u.rate.rate >= Busy || u.Total() >= Evidence/2 && u.rate.rate*4 >= busiest.rate.rate) {
+			u.coAccess(busiest.Key)
+			busiest.coAccess(u.Key)
+		}
+	}
+}
+
+func (u *Use) streak(origin object.ProxyID, from atlas.RegionID, alone bool) {
+	if from != u.Region {
+		u.RegionStreak = 0
+	}
+	if origin != u.Origin || !alone {
+		u.ProxyStreak = 0
+	}
+	u.Origin, u.Region = origin, from
+	u.RegionStreak = min(u.RegionStreak, 100) + 1
+	u.ProxyStreak = min(u.ProxyStreak, 100) + 1
+}
+
+func (u *Use) coAccess(key object.Key) {
+	if !slices.Contains(u.CoAccessed, key) {
+		u.CoAccessed = append(u.CoAccessed[max(0, len(u.CoAccessed)+1-maxCoAccessed):], key)
+	}
+}
+
+// Total is how many uses are remembered.
+func (u *Use) Total() (total float32) {
+	for _, d := range u.Demand {
+		total += d.Rate
+	}
+	return total
+}
+
+// Share is the part of the remembered uses that came from a region.
+func (u *Use) Share(region atlas.RegionID) float32 {
+	for _, d := range u.Demand {
+		if d.Region == region {
+			return d.Rate / u.Total()
+		}
+	}
+	return 0
+}
+
+// Region is the shelf's region.
+func (s *Stats) Region() atlas.RegionID { return s.region }
+
+// Of returns an object's record, or nil if it has none.
+func (s *Stats) Of(key object.Key) *Use { return s.uses[key] }
+
+// BusyObjects lists the objects that were busy at or since the last review.
+func (s *Stats) BusyObjects() []*Use { return s.busy }
+
+// Review prunes the list of busy objects. It returns the objects that other regions have used
+// more than this one since the last review. Call it a few times a second.
+func (s *Stats) Review(now time.Duration) (candidates []*Use) {
+	for _, u := range s.busy {
+		u.listedBusy = s.uses[u.Key] == u && u.Rate(now) >= Busy
+	}
+	s.busy = slices.DeleteFunc(s.busy, func(u *Use) bool { return !u.listedBusy })
+	for _, u := range s.candidates {
+		u.listedCandidate = false
+	}
+	candidates = slices.DeleteFunc(s.candidates, func(u *Use) bool { return s.uses[u.Key] != u })
+	s.candidates = nil
+	return candidates
+}
+
+// Rate is an object's uses a second.
+func (s *Stats) Rate(key object.Key, now time.Duration) float32 {
+	if u := s.uses[key]; u != nil {
+		return u.Rate(now)
+	}
+	return 0
+}
+
+// RemoteRate is the rate of the shelf's operations that come from other regions.
+func (s *Stats) RemoteRate(now time.Duration) float32 { return s.remote.read(now) }
+
+// Export forgets an object that leaves, and returns its use if the next shelf should know.
+func (s *Stats) Export(key object.Key, now time.Duration) (usage wire.Usage, worthSending bool) {
+	u := s.uses[key]
+	if u == nil {
+		return usage, false
+	}
+	delete(s.uses, key)
+	usage = wire.Usage{Key: key, Rate: u.Rate(now), Demand: u.Demand, CoAccessed: u.CoAccessed}
+	return usage, usage.Rate >= Busy/2 || u.Total() >= Evidence
+}
+
+// Import takes over the use of an object that arrives.
+func (s *Stats) Import(usage wire.Usage, now time.Duration) {
+	s.uses[usage.Key] = &Use{
+		Key: usage.Key, rate: meter{now, usage.Rate}, Since: now,
+		Demand: slices.Clone(usage.Demand), CoAccessed: slices.Clone(usage.CoAccessed),
+	}
+}
+
+// Hottest describes the busiest objects.
+func (s *Stats) Hottest(most int, now time.Duration) []atlas.HotObject {
+	busy := slices.Clone(s.busy)
+	slices.SortStableFunc(busy, func(a, b *Use) int { return cmp.Compare(b.rate.rate, a.rate.rate) })
+	var hottest []atlas.HotObject
+	for _, u := range busy[:min(most, len(busy))] {
+		hot := atlas.HotObject{Key: u.Key, Rate: u.Rate(now)}
+		for _, d := range u.Demand {
+			hot.Demand = append(hot.Demand, atlas.Demand{Region: d.Region, Rate: hot.Rate * d.Rate / u.Total()})
+		}
+		hottest = append(hottest, hot)
+	}
+	return hottest
+}

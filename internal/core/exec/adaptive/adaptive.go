@@ -1,0 +1,75 @@
+// Package adaptive is the placement that moves whichever is lighter, the operation or its
+// objects, going by how the objects have lately been used.
+//
+// A request visits its objects, nearest first, and picks as its host the shelf where least has
+// to move (request.go, host.go). Light objects go along with it or are wanted there. A busy
+// object stays, and the operations come to it (wants.go). An object that leaves its region for
+// an operation is only lent, and goes home afterwards (home.go), unless its demand has moved
+// for good (migrate.go).
+//
+// The package knows nothing of what keys or values mean, and a wrong decision costs only time.
+package adaptive
+
+import (
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/exec"
+	"github.com/halden-market/fletch/internal/core/locate"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// Placement implements exec.Placement.
+type Placement struct {
+	env    *env.Env
+	router *locate.Router
+}
+
+// New returns the placement of one proxy.
+func New(e *env.Env, router *locate.Router) *Placement { return &Placement{e, router} }
+
+// GathersAtOrigin implements exec.Placement.
+func (*Placement) GathersAtOrigin() bool { return false }
+
+// HubQueue implements exec.Placement. Wants go straight to the holder.
+func (*Placement) HubQueue() locate.HubQueue { return nil }
+
+// UsesCouriers implements exec.Placement.
+func (*Placement) UsesCouriers() bool { return true }
+
+// Lead implements exec.Placement.
+func (p *Placement) Lead(s *exec.Shelf) exec.Policy {
+	var lent []object.Key
+	for key, o := range s.Leader.Draft.Objects {
+		if o.Home != 0 {
+			lent = append(lent, key)
+		}
+	}
+	slices.Sort(lent)
+	return &policy{Shelf: s, placement: p, stuck: lent}
+}
+
+// policy implements exec.Policy.
+type policy struct {
+	*exec.Shelf
+	placement *Placement
+	// stuck lists the lent objects that could not go home yet. The next tick tries again.
+	stuck []object.Key
+}
+
+func (p *policy) SendOn(m wire.KeyRouted, hint object.Place) { p.Chase(m, hint) }
+
+func (p *policy) Tick() {
+	for _, key := range p.stuck {
+		p.Queues.MarkDirty(key)
+	}
+	p.stuck = nil
+}
+
+// Waiters leave only when a busy object does, each object moves by itself, and no queue travels.
+
+func (*policy) Recheck(*exec.Waiter) bool                { return true }
+func (*policy) BeginMoves([]object.Key)                  {}
+func (*policy) Pack(object.Key, *exec.Queue) *wire.Queue { return nil }
+func (*policy) Unpack(object.Key, *wire.Queue)           {}

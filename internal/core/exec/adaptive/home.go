@@ -1,0 +1,104 @@
+package adaptive
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/exec"
+	"github.com/halden-market/fletch/internal/core/exec/access"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// requestLag is how long a lent object waits for the request that it was sent ahead of.
+const requestLag = 400 * time.Millisecond
+
+// transfer describes an object's move for an operation from some origin. An object is only
+// lent to another region. A name that is about to be used for the first time has its home at
+// the origin.
+func (p *policy) transfer(key object.Key, to object.ShelfID, origin object.ProxyID) shelf.Transfer {
+	if p.Object(key).Exists() {
+		return p.Leader.Transfer(key, to, !shouldStay(p.Stats, key, p.Env.View.Shelf(p.ID).Region, p.Env.Now))
+	}
+	if home := p.Router.ShelfOf(origin); !p.Env.View.SameRegion(home, to) {
+		return shelf.Transfer{Key: key, Home: home}
+	}
+	return shelf.Transfer{Key: key}
+}
+
+// Unclaimed keeps a lent object from going home before its request has come.
+func (p *policy) Unclaimed(key object.Key) {
+	if p.Object(key).Home != 0 {
+		p.Queues.Open(key).KeepUntil = p.Env.Now + requestLag
+	}
+}
+
+// Dispose gives an object to the next taker. If nobody needs it, it goes where it belongs.
+func (p *policy) Dispose(key object.Key, leaving *exec.Departures) {
+	if home := p.Env.View.Shelf(p.Object(key).Home); home != nil && shouldStay(p.Stats, key, home.Region, p.Env.Now) {
+		p.Leader.Stay(key)
+	}
+	if q := p.Queues.Get(key); q != nil {
+		if want := p.nextTaker(key, q); want != nil {
+			q.Wants = slices.DeleteFunc(q.Wants, func(w *wire.Want) bool { return w == want })
+			leaving.Add(want.Taker, p.transfer(key, want.Taker, want.Age.Origin))
+			return
+		}
+		if !p.Queues.DropIfIdle(key) {
+			return
+		}
+	}
+	if home := p.Env.View.Shelf(p.Object(key).Home); home != nil {
+		p.goHome(key, home.ID, leaving)
+	} else {
+		p.followUser(key, leaving)
+	}
+}
+
+// goHome returns a lent object to its home, or to the shelf that has succeeded that.
+func (p *policy) goHome(key object.Key, home object.ShelfID, leaving *exec.Departures) {
+	switch to := p.Env.View.Successor(home); {
+	case to == p.ID || to == 0:
+		p.Leader.Stay(key)
+	case p.Leader.CanGive(to):
+		leaving.Add(to, shelf.Transfer{Key: key})
+	case !slices.Contains(p.stuck, key):
+		p.stuck = append(p.stuck, key)
+	}
+}
+
+// followUser moves a light object to the one proxy that has lately used it.
+func (p *policy) followUser(key object.Key, leaving *exec.Departures) {
+	origin, found := soleUser(p.Stats, key, p.Env.Now)
+	if !found {
+		return
+	}
+	if to := p.Router.ShelfOf(origin); p.Leader.CanGive(to) {
+		p.Counts.Migrations++
+		leaving.Add(to, shelf.Transfer{Key: key})
+	}
+}
+
+// Migrate moves the groups of objects that would serve their users better in another region.
+func (p *policy) Migrate(candidates []*access.Use) {
+	for _, m := range Migrations(p.Stats, candidates, p.Env.View, p.Env.Now) {
+		p.migrate(m)
+	}
+}
+
+func (p *policy) migrate(m Migration) {
+	to := atlas.Rendezvous(p.Env.View.OpenShelves(m.To), uint64(m.Keys[0].Bucket().Number))
+	if !p.Leader.CanGive(to) {
+		return
+	}
+	var transfers []shelf.Transfer
+	for _, key := range m.Keys {
+		if o := p.Object(key); o != nil && o.Home == 0 {
+			transfers = append(transfers, shelf.Transfer{Key: key})
+		}
+	}
+	p.Counts.Migrations += uint64(len(transfers))
+	p.Leader.Give(to, transfers...)
+}

@@ -1,0 +1,168 @@
+package adaptive
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/exec"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// spareStops is how many shelves a request may visit, beyond one for each key, before it
+// stops chasing objects and has them brought.
+const spareStops = 12
+
+// Dispatch aims a new request at one of its objects, in this region if possible. It leaves
+// the choice to the hub if some object seems to be remote, because only the hub sees every
+// object that enters the region.
+func (p *Placement) Dispatch(r *wire.OpRequest) bool {
+	near, far := p.unseen(r, p.env.Region)
+	askHub := far >= 0 && !r.Route.Consulted && !r.Route.Retry && !p.router.Tree.IsHub() && slices.ContainsFunc(r.Op.Keys, p.router.MaybeRemote)
+	r.Route.Consulted = true
+	switch {
+	case askHub:
+		return false
+	case near >= 0:
+		routeTo(r, near)
+	default:
+		routeTo(r, far)
+	}
+	return true
+}
+
+// unseen updates a request's hints from the arrows. Of the objects that it has not seen, it
+// returns the index of the first in a region and of the last elsewhere, or -1 for none.
+func (p *Placement) unseen(r *wire.OpRequest, region atlas.RegionID) (near, far int) {
+	near, far = -1, -1
+	for i := range r.ObjectHints {
+		hint := &r.ObjectHints[i]
+		if hint.Seen {
+			continue
+		}
+		guess := wire.Route{Key: r.Op.Keys[i], Place: hint.Place, Durable: r.Route.Durable && r.Route.Retry}
+		target := p.env.View.Shelf(p.router.Aim(&guess))
+		hint.Place = guess.Place
+		if target == nil || target.Region != region {
+			far = i
+		} else if near < 0 {
+			near = i
+		}
+	}
+	return near, far
+}
+
+// routeTo addresses a request to one of its objects.
+func routeTo(r *wire.OpRequest, i int) {
+	r.Route.Key = r.Op.Keys[i]
+	r.Route.Place = r.ObjectHints[i].Place
+	r.Route.Hops = 0
+	r.Route.Durable = r.Route.Durable && r.Route.Retry
+}
+
+// Place sends a request to an object that it has not seen yet, or else to its host.
+func (p *policy) Place(r *wire.OpRequest, found exec.Found) (wait bool) {
+	if found.Lost {
+		r.Host = 0 // it was chosen for objects that have left
+	}
+	if found.All || r.Host == p.ID || chasedEnough(r) {
+		return true
+	}
+	switch near, far := p.placement.unseen(r, p.Env.View.Shelf(p.ID).Region); {
+	case near >= 0:
+		routeTo(r, near)
+		if far < 0 && portable(r.ObjectHints) && expectedTogether(r, r.Route.Place.Shelf, p.ID) {
+			p.sendWithObjects(r, r.Route.Place.Shelf)
+		} else {
+			p.Node.Route(r)
+		}
+	case far >= 0:
+		routeTo(r, far)
+		p.Counts.Visits++
+		to := p.Router.Aim(&r.Route)
+		if portable(r.ObjectHints) {
+			p.sendWithObjects(r, to)
+		} else {
+			p.Node.Route(r)
+		}
+	default:
+		return p.goToHost(r)
+	}
+	return false
+}
+
+// goToHost chooses the host of a request that has seen all its objects, and sends it there
+// unless that is this shelf.
+func (p *policy) goToHost(r *wire.OpRequest) (here bool) {
+	host := p.Env.View.Successor(Host(r.ObjectHints, p.Env.View))
+	if host == 0 {
+		host = p.Router.ShelfOf(r.ReplyTo.Proxy)
+	}
+	exec.SetHost(r, host)
+	if host != p.ID && host != 0 {
+		p.sendWithObjects(r, host)
+	}
+	return host == p.ID
+}
+
+// chasedEnough reports whether a request has chased its objects long enough.
+func chasedEnough(r *wire.OpRequest) bool { return int(r.Stops) > len(r.Op.Keys)+spareStops }
+
+// expectedTogether reports whether the arrows put all of a request's objects that are not
+// here on one other shelf. Visiting that shelf first would then tell nothing new.
+func expectedTogether(r *wire.OpRequest, there, here object.ShelfID) bool {
+	return there != 0 && !slices.ContainsFunc(r.ObjectHints, func(hint wire.ObjectHint) bool {
+		return hint.Place.Shelf != there && (hint.Place.Shelf != here || !hint.Seen)
+	})
+}
+
+// sendWithObjects sends a request on, just behind a parcel with its objects from this shelf.
+func (p *policy) sendWithObjects(r *wire.OpRequest, to object.ShelfID) {
+	var carried []shelf.Transfer
+	overdue := p.overdue(r)
+	for i, key := range r.Op.Keys {
+		if o := p.Object(key); o != nil && !overdue && !p.keptFrom(key, r.Age()) && p.Leader.CanGive(to) {
+			carried = append(carried, p.transfer(key, to, r.ReplyTo.Proxy))
+			r.ObjectHints[i].Place = object.Place{Shelf: to, Moves: o.Moves + 1}
+		}
+	}
+	p.Leader.Give(to, carried...)
+	if len(carried) > 0 && p.sendViaCourier(r, carried[0].Key, to) {
+		return
+	}
+	goOn := func() { p.Node.Route(r) }
+	for _, transfer := range carried {
+		if p.Leader.OnKeyCommit(transfer.Key, goOn) {
+			return
+		}
+	}
+	goOn()
+}
+
+// keptFrom reports whether an object must stay for an operation older than age.
+func (p *policy) keptFrom(key object.Key, age wire.Age) bool {
+	w := p.Queues.KeptFor(key)
+	return w != nil && w.Rank.Compare(age) < 0
+}
+
+// sendViaCourier sends a request by the courier of the parcel that it follows, if that has
+// one. A retry goes straight, since the first try may have been lost by a courier.
+func (p *policy) sendViaCourier(r *wire.OpRequest, carried object.Key, to object.ShelfID) bool {
+	if r.Route.Retry || p.Env.View.SameRegion(p.ID, to) {
+		return false
+	}
+	holder := p.Router.Holder(to)
+	return p.Leader.SendViaCourier(holder, carried, r.Msgsize(), func(time.Duration) wire.Message {
+		p.Router.Hop(&r.Route, holder)
+		return r
+	})
+}
+
+// overdue reports whether a request should carry nothing, and get its objects by wants alone.
+// Wants are served by age, whereas two requests that carry objects toward each other can
+// trade places for ever.
+func (p *policy) overdue(r *wire.OpRequest) bool {
+	return !r.BenignRetry && (r.Route.Retry || p.Elapsed(r.Op.ID.Time(), 2*pinAfter))
+}

@@ -1,0 +1,104 @@
+package adaptive
+
+import (
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/exec"
+	"github.com/halden-market/fletch/internal/core/exec/access"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+const (
+	// pinAfter is the wait after which an operation that has a busy object has its others
+	// brought to it, instead of going after them.
+	pinAfter = exec.LongWait
+	// detourWeight is how much longer a want must have waited than a nearer one, for each
+	// unit of extra distance, to be served first.
+	detourWeight = 8
+)
+
+// Ask tells the holder how busy this side is, so that it can decline.
+func (p *policy) Ask(want wire.Want, q *exec.Queue) *wire.Want {
+	if q.Place.Shelf == p.ID && !want.Route.Retry {
+		return nil // the object was sent here ahead of its request
+	}
+	if w := q.Waiters[0]; !p.pinned(w) {
+		want.TakerLoad = wire.ObjectHint{Place: object.Place{Shelf: p.ID}, Seen: true, Rate: p.busiest(w), RemoteRate: p.Stats.RemoteRate(p.Env.Now)}
+	}
+	return new(want)
+}
+
+// AdmitWant declines a want for a busy object if the operation had better come here.
+func (p *policy) AdmitWant(want *wire.Want) bool {
+	here := p.Hint(p.Object(want.Route.Key))
+	if want.TakerLoad.Seen && here.Rate >= access.Busy && Host([]wire.ObjectHint{here, want.TakerLoad}, p.Env.View) == p.ID {
+		p.Router.SendToShelf(&wire.WantAck{Taker: want.Taker, Key: want.Route.Key, Declined: here})
+		return false
+	}
+	return true
+}
+
+// Declined sends the waiters to the object.
+func (p *policy) Declined(key object.Key, q *exec.Queue, hint wire.ObjectHint) {
+	p.follow(key, q, hint)
+}
+
+// Missing sends the waiters after an object that has just left, if it is busy.
+func (p *policy) Missing(key object.Key, q *exec.Queue) {
+	if q.LeftAtRate >= access.Busy {
+		q.LeftAtRate = 0
+		p.follow(key, q, wire.ObjectHint{Place: p.Leader.Draft.Forwards[key], Counted: true})
+	}
+}
+
+// follow has the waiters for a busy object choose their host again, with what is now known
+// of the object. Otherwise they would drag it back.
+func (p *policy) follow(key object.Key, q *exec.Queue, news wire.ObjectHint) {
+	for _, w := range slices.Clone(q.Waiters) {
+		if p.pinned(w) {
+			continue
+		}
+		p.Queues.Dismiss(w)
+		r := w.Request
+		if hint := &r.ObjectHints[slices.Index(r.Op.Keys, key)]; news.Place.Moves >= hint.Place.Moves {
+			*hint = news
+		}
+		r.Host = 0
+		p.Readmit(r)
+	}
+}
+
+// pinned reports whether a waiter has even busy objects brought to it. A long wait alone is
+// no reason: behind a backlog all waits are long, and each light operation would drag the
+// busy object away from thousands of others.
+func (p *policy) pinned(w *exec.Waiter) bool {
+	return chasedEnough(w.Request) || p.Env.Now-w.Since >= pinAfter && p.busiest(w) >= access.Busy
+}
+
+// busiest is the highest rate among a waiter's objects here.
+func (p *policy) busiest(w *exec.Waiter) (rate float32) {
+	for _, key := range w.Request.Op.Keys {
+		rate = max(rate, p.Stats.Rate(key, p.Env.Now))
+	}
+	return rate
+}
+
+// nextTaker picks the want to satisfy now, if any. Near takers come first, so that an object
+// serves a region before it crosses an ocean, but every want gains on them as it ages.
+//
+// Going by distance seldom brings several objects to one shelf at once. So age alone decides
+// while a waiter here needs the object, and once the oldest want starves.
+func (p *policy) nextTaker(key object.Key, q *exec.Queue) *wire.Want {
+	if len(q.Wants) == 0 {
+		return nil
+	}
+	if w := p.Queues.KeptFor(key); w != nil {
+		return p.NextTaker(q.Wants, []*exec.Waiter{w}, func(_, _ *wire.Want) bool { return false })
+	}
+	return p.NextTaker(q.Wants, nil, func(want, best *wire.Want) bool { return p.due(want) < p.due(best) && !p.Starves(best.Age) })
+}
+
+func (p *policy) due(want *wire.Want) object.Millis {
+	return want.Age.ID.Time() + detourWeight*object.Millis(p.Env.View.ShelfRoundTrip(p.ID, want.Taker).Milliseconds())
+}

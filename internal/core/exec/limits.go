@@ -1,0 +1,68 @@
+package exec
+
+import (
+	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// limits keeps operations within the memory of the shelf's replicas, and within the bytes a
+// second that the proxy may move. An operation is charged to a throttle only if it is admitted.
+type limits struct {
+	env       *env.Env
+	throttles *budget.Throttles
+}
+
+// decision is what limits says of an operation's effects.
+type decision int
+
+const (
+	admitted  decision = iota
+	noMemory           // waiting would not help
+	throttled          // it may fit later
+)
+
+// admit decides whether effects may be stored now. Before has the values that they replace.
+func (l *limits) admit(r *wire.OpRequest, before []object.Value, effects *object.Effects, pressure budget.Pressure) decision {
+	growth, moved := weigh(r.Op, before, effects, l.env.View.Settings.Replicas)
+	if r.Op.Writes > 0 && !pressure.Admits(growth) {
+		return noMemory
+	}
+	if !l.throttle(r.Op).Take(moved, l.env.Now) {
+		r.Throttled = moved
+		return throttled
+	}
+	return admitted
+}
+
+// stillThrottled reports whether a request that was throttled would be so again. That saves
+// running its procedure to find out.
+func (l *limits) stillThrottled(r *wire.OpRequest) bool {
+	return !l.throttle(r.Op).Open(r.Throttled, l.env.Now)
+}
+
+func (l *limits) throttle(op *object.Operation) *budget.Throttle {
+	if op.Writes > 0 {
+		return &l.throttles.Writes
+	}
+	return &l.throttles.Reads
+}
+
+// weigh tells what an operation's effects would add to a replica, and how many bytes they
+// would move. Each byte of the log is sent to every follower, and written there.
+func weigh(op *object.Operation, before []object.Value, effects *object.Effects, replicas int) (growth budget.Growth, moved int) {
+	answer := effects.Outcome.Size()
+	if op.Writes == 0 {
+		return growth, answer
+	}
+	growth.Bytes = answer // in its receipt
+	logged := answer
+	for _, put := range effects.Puts {
+		old := before[put.Key].JSON
+		growth.Replace(len(old), len(put.Value))
+		logged += shelf.WriteSize(old, put.Value)
+	}
+	return growth, op.Size() + answer + 2*logged*(replicas-1)
+}

@@ -1,0 +1,261 @@
+package exec
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+const (
+	maxWaiters = 16384
+	// maxWaitingBytes bounds the large requests among a shelf's waiters.
+	maxWaitingBytes = 16 << 20
+	// unreachableAfter is how long nothing may be heard of a wanted object before the
+	// operations that need it stop keeping their other objects.
+	unreachableAfter = 1500 * time.Millisecond
+)
+
+// Waiter is a request that waits on this shelf for its objects.
+type Waiter struct {
+	Request *wire.OpRequest
+	// Rank orders it in queues. It is its age, or an older one that it has inherited.
+	Rank  wire.Age
+	Since time.Duration
+	// Until is when its origin may have stopped waiting, and it is dropped. The client's retry
+	// has the same age, so the objects would otherwise go back and forth between the attempts.
+	Until time.Duration
+
+	age    wire.Age
+	search spillSearch
+}
+
+// Queue is everyone who needs one object, as far as this shelf knows.
+type Queue struct {
+	// Waiters are the requests here, by rank.
+	Waiters []*Waiter
+	// Wants are those of other shelves, oldest first. They are sent on when the object leaves.
+	Wants []*wire.Want
+	// WantedAt is when the last of them came.
+	WantedAt time.Duration
+	// KeepUntil keeps an empty queue from counting as idle. It is reset when an operation
+	// runs on the object, or the object leaves.
+	KeepUntil time.Duration
+	// Served is set once an operation has run on the object during this stay.
+	Served bool
+	// LeftAtRate is the object's uses a second when it last left.
+	LeftAtRate float32
+	// Place is the best guess at where the object is, while it is elsewhere.
+	Place object.Place
+
+	tried   bool          // the waiters have had their chance in this round
+	triedAt time.Duration // when they last had it, or 0 if the object has arrived since
+
+	// This shelf's own want, while the object is elsewhere.
+	askedFor wire.Age
+	askedAt  time.Duration // 0 if no want is out
+	heardAt  time.Duration // when the object last proved to be within reach
+}
+
+// Queues is the wait queues of one shelf.
+//
+// Invariants:
+//   - There is at most one waiter of each age, and it is in the queue of each of its keys.
+//   - Every queue is sorted by rank, and all queues use the same ranks. So the oldest waiter
+//     is first everywhere, and waiters cannot block each other in a cycle.
+//   - A key is marked dirty whenever a waiter joins or leaves its queue.
+type Queues struct {
+	env   *env.Env
+	holds func(object.Key) bool
+
+	byKey   map[object.Key]*Queue
+	waiters map[wire.Age]*Waiter
+	bytes   int // the sum of the waiters' bulk
+
+	dirty     []object.Key // keys whose situation changed in this round; may repeat
+	spare     []object.Key // the previous such list, kept for its memory
+	postponed []object.Key // keys whose waiters did not fit into the last round
+}
+
+// NewQueues returns empty queues. Holds reports whether an object is on the shelf.
+func NewQueues(e *env.Env, holds func(object.Key) bool) *Queues {
+	return &Queues{env: e, holds: holds, byKey: map[object.Key]*Queue{}, waiters: map[wire.Age]*Waiter{}}
+}
+
+// Get returns a key's queue, or nil if it has none.
+func (qs *Queues) Get(key object.Key) *Queue { return qs.byKey[key] }
+
+// Open returns a key's queue, and makes one if it has none.
+func (qs *Queues) Open(key object.Key) *Queue {
+	q := qs.byKey[key]
+	if q == nil {
+		q = &Queue{}
+		qs.byKey[key] = q
+	}
+	return q
+}
+
+// DropIfIdle drops a key's queue unless someone still needs the object. It reports whether
+// the key is now without a queue.
+func (qs *Queues) DropIfIdle(key object.Key) bool {
+	q := qs.byKey[key]
+	if q == nil {
+		return true
+	}
+	if len(q.Waiters)+len(q.Wants) > 0 || qs.env.Now < q.KeepUntil {
+		return false
+	}
+	delete(qs.byKey, key)
+	return true
+}
+
+// MarkDirty has the next Flush look at a key.
+func (qs *Queues) MarkDirty(key object.Key) { qs.dirty = append(qs.dirty, key) }
+
+// takeDirty empties the list of dirty keys. The result is valid until the next call.
+func (qs *Queues) takeDirty() []object.Key {
+	qs.dirty, qs.spare = qs.spare[:0], qs.dirty
+	return qs.spare
+}
+
+func (qs *Queues) postpone(key object.Key) { qs.postponed = append(qs.postponed, key) }
+
+func (qs *Queues) resumePostponed() {
+	qs.dirty = append(qs.dirty, qs.postponed...)
+	qs.postponed = nil
+}
+
+// hasRoom reports whether there is room for a request to wait.
+func (qs *Queues) hasRoom(r *wire.OpRequest) bool {
+	return len(qs.waiters) < maxWaiters && (qs.bytes < maxWaitingBytes || bulk(r) == 0)
+}
+
+// bulk is the size of a large request, or 0.
+func bulk(r *wire.OpRequest) int {
+	if size := r.Op.Size(); size > budget.Bulk {
+		return size
+	}
+	return 0
+}
+
+// add makes a request wait. Without room it is dropped, and its origin will send it again.
+func (qs *Queues) add(r *wire.OpRequest) {
+	if !qs.hasRoom(r) {
+		return
+	}
+	now := qs.env.Now
+	w := &Waiter{Request: r, age: r.Age(), Rank: r.Age(), Since: now, Until: now + min(r.Left, WaiterLife)}
+	if earlier := qs.waiters[w.age]; earlier != nil {
+		qs.Dismiss(earlier) // its origin sends it again if it still cares
+	}
+	qs.waiters[w.age] = w
+	qs.bytes += bulk(r)
+	for i, key := range r.Op.Keys {
+		q := qs.Open(key)
+		at, _ := slices.BinarySearchFunc(q.Waiters, w, compareRanks)
+		q.Waiters = slices.Insert(q.Waiters, at, w)
+		if place := r.ObjectHints[i].Place; place.Moves > q.Place.Moves {
+			q.Place = place
+		}
+		qs.MarkDirty(key)
+	}
+}
+
+// renew reports whether a request is a retry of one that waits here, and if so extends that
+// one's life. Another attempt under the same operation ID is not such a retry.
+func (qs *Queues) renew(r *wire.OpRequest) bool {
+	w := qs.waiters[r.Age()]
+	if w == nil || w.Request.ReplyTo != r.ReplyTo {
+		return false
+	}
+	w.Until = qs.env.Now + min(r.Left, WaiterLife)
+	return true
+}
+
+func (qs *Queues) has(w *Waiter) bool { return qs.waiters[w.age] == w }
+
+// Dismiss takes a waiter out of all its queues.
+func (qs *Queues) Dismiss(w *Waiter) {
+	if qs.has(w) {
+		qs.bytes -= bulk(w.Request)
+	}
+	delete(qs.waiters, w.age)
+	for _, key := range w.Request.Op.Keys {
+		q := qs.byKey[key]
+		if at, found := slices.BinarySearchFunc(q.Waiters, w, compareRanks); found {
+			q.Waiters = slices.Delete(q.Waiters, at, at+1)
+		}
+		qs.MarkDirty(key)
+	}
+}
+
+// release records that an operation has run and no longer needs its objects.
+func (qs *Queues) release(keys []object.Key) {
+	for _, key := range keys {
+		if q := qs.byKey[key]; q != nil {
+			q.KeepUntil = 0
+			q.Served = true
+		}
+		qs.MarkDirty(key)
+	}
+}
+
+func compareRanks(a, b *Waiter) int { return cmp.Or(a.Rank.Compare(b.Rank), a.age.Compare(b.age)) }
+
+// byRank lists all waiters.
+func (qs *Queues) byRank() []*Waiter { return slices.SortedFunc(maps.Values(qs.waiters), compareRanks) }
+
+// KeptFor returns the waiter for which an object is kept, or nil. That is the oldest one that
+// needs it and can hope to get all its other objects.
+func (qs *Queues) KeptFor(key object.Key) *Waiter {
+	if q := qs.byKey[key]; q != nil {
+		for _, w := range q.Waiters {
+			if !slices.ContainsFunc(w.Request.Op.Keys, qs.unreachable) {
+				return w
+			}
+		}
+	}
+	return nil
+}
+
+func (qs *Queues) unreachable(key object.Key) bool {
+	q := qs.byKey[key]
+	return q.askedAt != 0 && qs.env.Now-q.heardAt > unreachableAfter && !qs.holds(key)
+}
+
+// inheritPriority gives all waiters that have waited long the age of the oldest among them.
+// When many need the same objects, these then cross an ocean once for a shelf's whole backlog,
+// and not once for each operation. A rank is inherited only from a waiter's own age, and
+// that waiter finishes, so no other shelf waits for ever.
+func (qs *Queues) inheritPriority() {
+	var overdue []*Waiter
+	for _, w := range qs.waiters {
+		if qs.env.Now-w.Since > LongWait {
+			overdue = append(overdue, w)
+		}
+	}
+	if len(overdue) < 2 {
+		return
+	}
+	oldest := slices.MinFunc(overdue, func(a, b *Waiter) int { return a.age.Compare(b.age) }).age
+	for _, w := range overdue {
+		if oldest.Compare(w.Rank) < 0 {
+			w.Rank = oldest
+		}
+	}
+	for _, q := range qs.byKey {
+		slices.SortFunc(q.Waiters, compareRanks)
+	}
+}
+
+// EnqueueWant adds a want to a list that is sorted oldest first and has one want for each taker.
+func EnqueueWant(wants []*wire.Want, want *wire.Want) []*wire.Want {
+	wants = slices.DeleteFunc(wants, func(other *wire.Want) bool { return other.Taker == want.Taker })
+	at, _ := slices.BinarySearchFunc(wants, want, func(a, b *wire.Want) int { return a.Age.Compare(b.Age) })
+	return slices.Insert(wants, at, want)
+}

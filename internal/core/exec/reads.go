@@ -1,0 +1,130 @@
+package exec
+
+import (
+	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/custody"
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/exec/access"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// reads answers reads and listings. It keeps no state, and a read never joins a queue.
+//
+// A read takes three steps, each with one rule.
+//
+//  1. When (serve). A courier may already have told a client of a write that this leader has
+//     not seen commit. A read of such an object waits until it has.
+//  2. What (choose). The answer is a committed state. For an object at rest that is the last
+//     one, whatever writes are under way. For one that is arriving or departing it is the
+//     state that its next commit makes true: a read that chased a busy object instead might
+//     never catch up.
+//  3. Proof (send). The answer leaves only under the lease or behind a read barrier, so a
+//     deposed leader never answers.
+type reads struct {
+	env    *env.Env
+	leader *custody.Leader
+	node   Node
+	stats  *access.Stats
+}
+
+// serve takes a read of an object in the draft, or of an unused name.
+func (s *reads) serve(m *wire.Read) {
+	if s.leader.Exposed(m.Route.Key) && s.changing(m.Route.Key) {
+		s.leader.AwaitExposed(func() { s.choose(m) })
+	} else {
+		s.choose(m)
+	}
+}
+
+// changing reports whether the draft has another state of an object than the committed one.
+func (s *reads) changing(key object.Key) bool {
+	drafted, committed := s.leader.Draft.Objects[key], s.leader.Committed.Objects[key]
+	return drafted == nil || committed == nil || drafted.Version != committed.Version || drafted.Moves != committed.Moves
+}
+
+func (s *reads) choose(m *wire.Read) {
+	key := m.Route.Key
+	drafted, committed := s.leader.Draft.Objects[key], s.leader.Committed.Objects[key]
+	if atRest := committed != nil && drafted != nil && committed.Moves == drafted.Moves; atRest {
+		if !m.Listing {
+			s.stats.Read(key, s.env.RegionOf(m.ReplyTo.Proxy), s.env.Now)
+		}
+		s.send(m, committed)
+		return
+	}
+	if _, unused := s.leader.Committed.Hint(key); unused {
+		s.send(m, nil)
+		return
+	}
+	if !s.sendOnCommit(m, drafted) {
+		s.leader.OnCommit(custody.Urgent, func() { s.node.Route(m) }) // start over once the draft has committed
+	}
+}
+
+// serveDeparting takes a read of an object that has left the draft, if its give has yet to
+// commit. It reports whether it did. A traced read follows the object instead, to show the way.
+func (s *reads) serveDeparting(m *wire.Read) bool {
+	return len(m.Path) == 0 && s.sendOnCommit(m, s.leader.Departing(m.Route.Key))
+}
+
+// sendOnCommit answers with an object's present state once that has committed. It returns
+// false if there is no object, or no commit to wait for.
+func (s *reads) sendOnCommit(m *wire.Read, passing *object.Object) bool {
+	if passing == nil {
+		return false
+	}
+	seen := *passing // the draft may run further ahead meanwhile
+	return s.leader.OnKeyCommit(m.Route.Key, func() { s.send(m, &seen) })
+}
+
+// send answers a read with a committed state, or with nil for an unused name.
+func (s *reads) send(m *wire.Read, o *object.Object) {
+	if o != nil && !s.node.Throttles().Reads.Take(len(o.Value), s.env.Now) {
+		s.throttled(m)
+		return
+	}
+	answer := s.answer(m, o)
+	if s.leader.Leased() { // the barrier would do the same, but its closure costs an allocation
+		s.env.Send(m.ReplyTo.Proxy, answer)
+	} else if !s.leader.ReadBarrier(func() { s.env.Send(m.ReplyTo.Proxy, answer) }) {
+		s.node.Park(m)
+	}
+}
+
+func (s *reads) answer(m *wire.Read, o *object.Object) *wire.Answer {
+	answer := newAnswer(s.env, s.leader, m.ReplyTo, m.Route, object.Outcome{Got: []object.Value{{}}})
+	answer.Path = m.Path
+	if o == nil {
+		return answer
+	}
+	answer.Outcome.Got[0] = o.Visible()
+	if m.Listing && len(o.Value) > m.MaxBytes {
+		answer.Outcome.Got[0].JSON = nil
+		answer.Withheld = len(o.Value)
+	}
+	if held := s.leader.Committed.Objects[o.Key]; held != nil {
+		answer.Places = []object.Place{{Shelf: s.leader.ID(), Moves: held.Moves}}
+	}
+	return answer
+}
+
+// throttled parks a large read if there is room, and otherwise refuses it. A read has no
+// effect, so refusing it needs no commit.
+func (s *reads) throttled(m *wire.Read) {
+	if s.node.Crowded() {
+		refusal := object.Outcome{Status: object.Overloaded, Detail: budget.Throttled}
+		s.env.Send(m.ReplyTo.Proxy, newAnswer(s.env, s.leader, m.ReplyTo, m.Route, refusal))
+	} else {
+		s.node.Park(m)
+	}
+}
+
+// listNames answers with the names that the shelf's buckets have allocated.
+func (s *reads) listNames(m *wire.NamesRequest) {
+	answer := &wire.NamesResponse{From: s.leader.ID(), RequestID: m.ReplyTo.RequestID, Buckets: s.leader.Committed.BucketIDs()}
+	answer.Keys, answer.More = s.leader.Committed.Names(m.Prefix, m.After, m.Limit)
+	if !s.leader.ReadBarrier(func() { s.env.Send(m.ReplyTo.Proxy, answer) }) {
+		s.node.Park(m)
+	}
+}

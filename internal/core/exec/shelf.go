@@ -1,0 +1,115 @@
+package exec
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/custody"
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/exec/access"
+	"github.com/halden-market/fletch/internal/core/locate"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// Shelf is what an executor shares with its policy: the shelf's objects, who waits for
+// them, and how they have been used.
+type Shelf struct {
+	ID     object.ShelfID
+	Env    *env.Env
+	Router *locate.Router
+	Leader *custody.Leader
+	Node   Node
+	Stats  *access.Stats
+	Queues *Queues
+	Counts Counts
+	// Readmit treats a request that has been dismissed as if it had just arrived.
+	Readmit func(r *wire.OpRequest)
+}
+
+// Counts tell what an executor has done.
+type Counts struct {
+	Runs, Visits, Migrations uint64
+}
+
+// Object returns an object of the draft, or nil if it is not on the shelf.
+func (s *Shelf) Object(key object.Key) *object.Object { return s.Leader.Draft.Objects[key] }
+
+// Holds reports whether an object is on the shelf.
+func (s *Shelf) Holds(key object.Key) bool { return s.Object(key) != nil }
+
+// Lacks is the opposite of Holds.
+func (s *Shelf) Lacks(key object.Key) bool { return s.Object(key) == nil }
+
+// Hint describes an object of this shelf for a request that needs it.
+func (s *Shelf) Hint(o *object.Object) wire.ObjectHint {
+	return wire.ObjectHint{
+		Place: object.Place{Shelf: s.ID, Moves: o.Moves}, Seen: true, Counted: true, Absent: !o.Exists(),
+		Rate: s.Stats.Rate(o.Key, s.Env.Now), RemoteRate: s.Stats.RemoteRate(s.Env.Now),
+	}
+}
+
+// Elapsed reports whether a moment is known to be more than some time ago, by the replicas' clocks.
+func (s *Shelf) Elapsed(since object.Millis, span time.Duration) bool {
+	wall, known := s.Leader.Wall()
+	return known && wall-since > object.Millis(span.Milliseconds())
+}
+
+// Starves reports whether an operation is so old that its progress matters more than
+// the distance that objects travel.
+func (s *Shelf) Starves(age wire.Age) bool { return s.Elapsed(age.ID.Time(), StarveAfter) }
+
+// NextTaker picks the want to satisfy now, or nil. It considers only wants whose shelves can
+// take a parcel, and that are older than all of the waiters for which the objects are kept.
+// Among those it picks the first, unless better prefers a later one.
+func (s *Shelf) NextTaker(wants []*wire.Want, keptFor []*Waiter, better func(want, best *wire.Want) bool) (best *wire.Want) {
+	for _, want := range wants {
+		kept := slices.ContainsFunc(keptFor, func(w *Waiter) bool { return s.precedes(w, want) })
+		if !kept && s.Leader.CanGive(want.Taker) && (best == nil || better(want, best)) {
+			best = want
+		}
+	}
+	return best
+}
+
+// precedes reports whether a waiter here goes before a want. Retries of one request may
+// wait on two shelves, and must not each give way to the other, so shelf IDs break the tie.
+func (s *Shelf) precedes(w *Waiter, want *wire.Want) bool {
+	return cmp.Or(w.Rank.Compare(want.Age), cmp.Compare(s.ID, want.Taker)) < 0
+}
+
+// Chase sends a message after an object that has left, to the place that this shelf
+// believes it to be.
+func (s *Shelf) Chase(m wire.KeyRouted, hint object.Place) {
+	route := m.Routing()
+	if there := s.Env.View.Shelf(hint.Shelf); there != nil && there.Ended() {
+		hint = object.Place{} // that shelf told the key's bucket where its objects went
+	}
+	switch {
+	case hint.Moves > route.Place.Moves:
+		route.Place = hint
+		if want, ok := m.(*wire.Want); ok && route.Retry {
+			// Tell the taker that the chase goes on. Otherwise it would take the object for
+			// unreachable, and the oldest operation would give up its others and never finish.
+			s.Router.SendToShelf(&wire.WantAck{Taker: want.Taker, Key: route.Key, LastSeen: hint})
+		}
+	case route.Place.Shelf != 0 && !route.Durable:
+		// This shelf has dropped its forward, which it does only once the bucket knows more.
+		route.Place = object.Place{}
+		route.Durable = true
+	default:
+		// Durable records lead here, so the object or its bucket is on its way.
+		if s.Leader.Draft.Sealed {
+			route.Place = object.Place{} // a sealed shelf will not take it, so ask the records again
+		}
+		s.Node.Park(m)
+		return
+	}
+	s.Node.Route(m)
+}
+
+// newAnswer makes this holder's answer to a read or an operation.
+func newAnswer(e *env.Env, leader *custody.Leader, to wire.ReplyTo, route wire.Route, outcome object.Outcome) *wire.Answer {
+	return &wire.Answer{RequestID: to.RequestID, Retry: route.Retry, Holder: e.Self, Shelf: leader.ID(), Pressure: leader.Pressure(), Outcome: outcome}
+}
