@@ -44,8 +44,8 @@ func (c *Client) Remove(ctx context.Context, proxy string) (Change, error) {
 }
 
 // Recover revives a shelf whose majority is gone for good from its best survivor.
-// Acknowledged writes may be lost: calling it is the operator's word that they
-// accept this. With assumeStopped they also swear that the missing voters have
+// Acknowledged writes may be lost: by calling it, the operator
+// accepts this. With assumeStopped they also assert that the missing voters have
 // stopped, which is needed only if no voter is left by which to fence them.
 func (c *Client) Recover(ctx context.Context, shelf uint32, assumeStopped bool) (Change, error) {
 	return c.change(ctx, fmt.Sprintf("/v1/shelves/%d/recover?accept_data_loss=true&assume_stopped=%t", shelf, assumeStopped))

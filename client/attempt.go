@@ -31,7 +31,7 @@ type request struct {
 	serial, once bool
 }
 
-// reads reports whether the request has no effect, so that its outcome is never unknown.
+// reads reports whether the request only reads, so that its outcome is never unknown.
 func (r *request) reads() bool { return r.method == http.MethodGet }
 
 // result is the end of one attempt: a body, or an error.

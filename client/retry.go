@@ -22,7 +22,7 @@ type operation struct {
 	client  *Client
 	request *request
 	results chan result
-	proxies []standing
+	proxies []proxyState
 
 	underWay int
 	next     time.Time // no attempt starts earlier
@@ -34,8 +34,8 @@ type operation struct {
 	hopeless bool
 }
 
-// standing is what one operation knows of one proxy.
-type standing struct {
+// proxyState is what one operation knows of one proxy.
+type proxyState struct {
 	busy      bool
 	pause     time.Duration
 	notBefore time.Time
@@ -49,7 +49,7 @@ func (c *Client) do(ctx context.Context, r *request, out any) error {
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	op := operation{client: c, request: r, results: make(chan result, maxUnderWay), proxies: make([]standing, len(c.proxies.urls))}
+	op := operation{client: c, request: r, results: make(chan result, maxUnderWay), proxies: make([]proxyState, len(c.proxies.urls))}
 	body, failed := op.run(ctx)
 	if failed == nil {
 		err := json.Unmarshal(body, out)
@@ -64,7 +64,7 @@ func (c *Client) do(ctx context.Context, r *request, out any) error {
 
 func (op *operation) run(ctx context.Context) ([]byte, *Error) {
 	for op.underWay > 0 || !op.hopeless && ctx.Err() == nil {
-		// Attempts end with the context, and only they know whether they left.
+		// Wait for the attempts, which end with the context: only they know whether they were sent.
 		var done <-chan struct{}
 		var again <-chan time.Time
 		if ctx.Err() == nil {
@@ -75,7 +75,8 @@ func (op *operation) run(ctx context.Context) ([]byte, *Error) {
 			if r.err == nil || r.err.Outcome == Rejected {
 				return r.body, r.err
 			}
-			if op.failed(ctx, r); op.hopeless && op.request.reads() {
+			op.failed(ctx, r)
+			if op.hopeless && op.request.reads() {
 				return nil, op.finalError(ctx)
 			}
 		case <-again:
@@ -123,7 +124,8 @@ func (op *operation) failed(ctx context.Context, r result) {
 	}
 	now := time.Now()
 	p := &op.proxies[r.proxy]
-	p.busy, p.pause = false, min(max(2*p.pause, firstPause), longestPause)
+	p.busy = false
+	p.pause = min(max(2*p.pause, firstPause), longestPause)
 	p.notBefore = now.Add(max(r.retryAfter, p.pause/2) + rand.N(p.pause/2))
 	op.next = now
 	switch {

@@ -136,7 +136,8 @@ Console:
 }
 
 func reportExit(ctx context.Context, p *dev.Process) {
-	if _ = p.Wait(ctx); ctx.Err() == nil {
+	_ = p.Wait(ctx)
+	if ctx.Err() == nil {
 		fmt.Fprintf(os.Stderr, "%s has stopped; see %s. Its argv in cluster.json starts it again.\n", p.Name, p.Log)
 	}
 }

@@ -39,8 +39,8 @@ func newInit() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "init",
 		GroupID: groupRun,
-		Short:   "Found a cluster and its certificate authority",
-		Long: `Found a cluster: prepare its first proxy's data folder, and print the admin token and
+		Short:   "Create a cluster and its certificate authority",
+		Long: `Create a cluster: prepare its first proxy's data folder, and print the admin token and
 a join token. Run it once, on one machine. The cluster takes writes as soon as it
 has proxies in three regions.`,
 		Example: `  fletch init --name osaka-1 --region osaka --advertise-addr osaka-1.example.net:7200`,

@@ -40,7 +40,8 @@ disk can no longer help a stranded shelf. Its replicas are rebuilt without this.
 }
 
 func newChange(do func(*client.Client, context.Context, string) (client.Change, error), suggest suggester, cmd *cobra.Command) *cobra.Command {
-	cmd.GroupID, cmd.Args = groupOperate, exactly(1)
+	cmd.GroupID = groupOperate
+	cmd.Args = exactly(1)
 	r := withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
 		change, err := do(c, ctx, args[0])
 		if err != nil {

@@ -84,7 +84,7 @@ func newTokenRevoke() *cobra.Command {
 		Args:    exactly(1),
 	}
 	r := withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
-		// Revoking nothing succeeds, which must not let a slip leave a token alive.
+		// The API accepts an unknown name, so a typing error would silently leave the token valid.
 		tokens, err := c.Tokens(ctx)
 		if err != nil {
 			return err

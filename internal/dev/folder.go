@@ -29,7 +29,7 @@ func (p *Process) CopyData() error {
 		p.Pause()
 		defer p.Resume()
 	}
-	for deadline := time.Now().Add(10 * time.Second); p.stirring(); time.Sleep(200 * time.Microsecond) {
+	for deadline := time.Now().Add(10 * time.Second); p.hasRunningThread(); time.Sleep(200 * time.Microsecond) {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("%s does not hold still for a copy", p.Name)
 		}
@@ -37,8 +37,8 @@ func (p *Process) CopyData() error {
 	return copyFolder(p.Data, p.copyPath())
 }
 
-// stirring reports whether any of the proxy's threads has yet to stop.
-func (p *Process) stirring() bool {
+// hasRunningThread reports whether any of the proxy's threads has yet to stop.
+func (p *Process) hasRunningThread() bool {
 	threads, _ := procfs.AllThreads(p.PID())
 	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
 		stat, err := thread.Stat()

@@ -27,7 +27,8 @@ func (p *Ports) Take() (int, error) {
 	}
 	for range highestPort - lowestPort {
 		port := p.next
-		if p.next++; p.next >= highestPort {
+		p.next++
+		if p.next >= highestPort {
 			p.next = lowestPort
 		}
 		if p.reserve(port) == nil {

@@ -85,7 +85,9 @@ func (p *Process) Start() error {
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("starting %s: %w", p.Name, err)
 	}
-	p.life, p.paused, p.switches = &life{cmd: cmd, ended: make(chan struct{})}, false, switches{}
+	p.life = &life{cmd: cmd, ended: make(chan struct{})}
+	p.paused = false
+	p.switches = switches{}
 	go p.reap(p.life)
 	return nil
 }

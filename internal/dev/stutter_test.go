@@ -14,11 +14,11 @@ func TestAStutterStopsAndWakesButLeavesAPauseAlone(t *testing.T) {
 	}
 	t.Cleanup(func() { _ = cmd.Wait() })
 	p := &Process{life: &life{cmd: cmd, ended: make(chan struct{})}}
-	await := func(stirring bool) {
+	await := func(hasRunningThread bool) {
 		t.Helper()
-		for deadline := time.Now().Add(10 * time.Second); p.stirring() != stirring; time.Sleep(time.Millisecond) {
+		for deadline := time.Now().Add(10 * time.Second); p.hasRunningThread() != hasRunningThread; time.Sleep(time.Millisecond) {
 			if time.Now().After(deadline) {
-				t.Fatalf("stirring never became %v", stirring)
+				t.Fatalf("hasRunningThread never became %v", hasRunningThread)
 			}
 		}
 	}

@@ -16,7 +16,8 @@ const (
 // answers bounds the memory of large answers that their clients have yet to take.
 //
 // An answer may have half of the room that is left, so the larger ones are turned
-// away first. Before any is, those who have had their time lose their connections.
+// away first. Before any is refused, clients that have left an answer unread for
+// answerGrace lose their connections.
 type answers struct {
 	mu     sync.Mutex
 	free   int

@@ -67,9 +67,9 @@ func eventually(t *testing.T, what string, holds func() bool) {
 	}
 }
 
-func (h *harness) await(t *testing.T, n int, s standing) {
+func (h *harness) await(t *testing.T, n int, s class) {
 	t.Helper()
-	eventually(t, fmt.Sprintf("%d connections had standing %d", n, s), func() bool {
+	eventually(t, fmt.Sprintf("%d connections had class %d", n, s), func() bool {
 		h.server.conns.mu.Lock()
 		defer h.server.conns.mu.Unlock()
 		return h.server.conns.queues[s].Len() == n
@@ -142,8 +142,8 @@ func TestHugeBodiesAreRefusedUnread(t *testing.T) {
 	h := start(t, Config{})
 	start := strings.Repeat("1", smallBody)
 	h.expect(h.dial(t).say(head("POST /v1/txn", "Content-Length: 1000000000000")+start).reply(), 413, `"refused"`)
-	stranger := strings.Replace(head("POST /v1/txn", "Content-Length: 4000000"), adminSecret, "wrong", 1)
-	h.expect(h.dial(t).say(stranger+start).reply(), 401, `"refused"`)
+	anonymous := strings.Replace(head("POST /v1/txn", "Content-Length: 4000000"), adminSecret, "wrong", 1)
+	h.expect(h.dial(t).say(anonymous+start).reply(), 401, `"refused"`)
 
 	w := h.dial(t).say(head("PUT /v1/objects/a", "Transfer-Encoding: chunked"))
 	go func() {

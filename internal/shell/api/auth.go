@@ -11,7 +11,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// clientScopes are those of which any lets a token use this API at all.
+// clientScopes are the scopes of clients. A token needs one of them to use this API.
 const clientScopes = atlas.ScopeRead | atlas.ScopeWrite | atlas.ScopeCall | atlas.ScopeAdmin | atlas.ScopeMonitor
 
 // scopeNames are in the order of the scopes' bits.

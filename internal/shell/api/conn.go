@@ -94,7 +94,8 @@ func (c *conn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// Close leaves it to attend, which knows whether the connection is only parked.
+// Close does nothing, because fasthttp also calls it on a connection that is only being
+// parked. attend closes the socket when the connection has really ended.
 func (c *conn) Close() error { return nil }
 
 func (s *Server) trackState(c net.Conn, state fasthttp.ConnState) {
@@ -138,7 +139,8 @@ func (s *Server) handshake(c *conn) error {
 }
 
 // payForHandshakes makes a handshake wait for the throttle just before its
-// cryptography. Any sooner, and a client could pay slowly for many and spring them at once.
+// cryptography. If it paid sooner, a client could pay for many over time and then
+// complete them all at once.
 func payForHandshakes(config *tls.Config) {
 	next := config.GetConfigForClient
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {

@@ -123,7 +123,7 @@ func (r *reader) keys(list []object.Key, what string) []object.Key {
 	return list
 }
 
-// room checks that one more key can join so many.
+// room checks that a request with so many keys may have one more.
 func (r *reader) room(keys int) bool {
 	if keys >= object.MaxKeys {
 		r.fail(invalid.because("an operation names at most %d keys", object.MaxKeys))

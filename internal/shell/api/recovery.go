@@ -101,7 +101,7 @@ func (s *Server) recoverAtlas(x *exchange) *problem {
 	})
 }
 
-// confirmDisk takes the proxy's name, so that the word cannot reach another by mistake.
+// confirmDisk takes the proxy's name, so that another proxy cannot be confirmed by mistake.
 func (s *Server) confirmDisk(x *exchange) *problem {
 	a := s.backend.Atlas()
 	self := a.Proxy(s.config.Self).Name

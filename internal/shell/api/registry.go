@@ -8,8 +8,8 @@ import (
 )
 
 // registry holds the open connections within their limit. When it is full, a
-// newcomer takes the place of a connection of a token that keeps over half of them
-// awake, or else of the oldest stranger, or else of the longest sleeper. So neither
+// new connection replaces an old one: one of a token that keeps over half of them
+// active, or else the oldest that has shown no token, or else the longest parked. So neither
 // one token nor connections that do nothing can lock clients out. A connection is
 // never closed for another while the core has its operation.
 type registry struct {
@@ -19,24 +19,24 @@ type registry struct {
 	evicted, turnedAway atomic.Uint64
 
 	mu      sync.Mutex
-	queues  [3]list.List   // by standing, oldest first
+	queues  [3]list.List   // by class, oldest first
 	awakeOf map[string]int // how many each token has awake; never 0
 }
 
-// standing ranks connections by how readily they are given up.
-type standing uint8
+// class ranks connections by how readily they are given up.
+type class uint8
 
 const (
-	stranger standing = iota // has shown no valid token
+	anonymous class = iota // has shown no valid token
 	asleep
 	awake
 )
 
 // place is where a conn is in the registry, whose lock guards it.
 type place struct {
-	standing standing
-	token    string        // which it counts for, while it is awake
-	element  *list.Element // nil once it is out
+	class   class
+	token   string        // which it counts for, while it is awake
+	element *list.Element // nil once it is out
 }
 
 func (r *registry) admit(c *conn) bool {
@@ -49,12 +49,12 @@ func (r *registry) admit(c *conn) bool {
 		r.turnedAway.Add(1)
 		return false
 	}
-	r.enter(c, stranger)
+	r.enter(c, anonymous)
 	return true
 }
 
 func (r *registry) evict() bool {
-	victim := cmp.Or(r.ofGreedyToken(), r.queues[stranger].Front(), r.queues[asleep].Front())
+	victim := cmp.Or(r.ofGreedyToken(), r.queues[anonymous].Front(), r.queues[asleep].Front())
 	if victim == nil {
 		return false
 	}
@@ -78,7 +78,7 @@ func (r *registry) ofGreedyToken() *list.Element {
 	return nil
 }
 
-func (r *registry) enter(c *conn, s standing) {
+func (r *registry) enter(c *conn, s class) {
 	c.place = place{s, c.token, r.queues[s].PushBack(c)}
 	if s == awake {
 		r.awakeOf[c.token]++
@@ -86,9 +86,9 @@ func (r *registry) enter(c *conn, s standing) {
 }
 
 func (r *registry) leave(c *conn) {
-	r.queues[c.place.standing].Remove(c.place.element)
+	r.queues[c.place.class].Remove(c.place.element)
 	c.place.element = nil
-	if token := c.place.token; c.place.standing == awake {
+	if token := c.place.token; c.place.class == awake {
 		r.awakeOf[token]--
 		if r.awakeOf[token] == 0 {
 			delete(r.awakeOf, token)
@@ -96,7 +96,7 @@ func (r *registry) leave(c *conn) {
 	}
 }
 
-func (r *registry) move(c *conn, to standing) {
+func (r *registry) move(c *conn, to class) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if c.place.element != nil {
@@ -125,7 +125,8 @@ func (r *registry) sweep(chosen func(*conn) bool) int {
 	for i := range r.queues {
 		for e := r.queues[i].Front(); e != nil; {
 			c := e.Value.(*conn)
-			if e = e.Next(); chosen(c) {
+			e = e.Next()
+			if chosen(c) {
 				r.drop(c)
 			}
 		}
@@ -150,5 +151,5 @@ func (r *registry) count() int {
 }
 
 func (r *registry) size() int {
-	return r.queues[stranger].Len() + r.queues[asleep].Len() + r.queues[awake].Len()
+	return r.queues[anonymous].Len() + r.queues[asleep].Len() + r.queues[awake].Len()
 }

@@ -93,7 +93,8 @@ func (s *Server) handle(ctx *fasthttp.RequestCtx) {
 	meter := s.metrics.other
 	r, p := s.route(x)
 	if p == nil {
-		meter, p = r.meter, s.dispatch(x, r)
+		meter = r.meter
+		p = s.dispatch(x, r)
 	}
 	if p != nil {
 		x.fail(p)

@@ -79,7 +79,7 @@ func (l Limits) withDefaults() Limits {
 }
 
 // keptFiles are not for clients, because a proxy that cannot open its next file has
-// to stop. They allow for the 1,024 strangers that the peer port lets in, for the
+// to stop. They allow for the 1,024 handshakes that the peer port allows, for the
 // links and for the disk.
 const keptFiles = 1500
 

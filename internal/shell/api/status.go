@@ -60,7 +60,7 @@ func (n namer) proxies(ids []object.ProxyID) []string {
 	return names
 }
 
-// lives is proxies, but sets apart one whose name has passed to a new disk.
+// lives names proxies as proxies does, but marks one whose name a newer proxy has taken.
 func (n namer) lives(ids []object.ProxyID) []string {
 	names := n.proxies(ids)
 	for i, id := range ids {

@@ -78,7 +78,7 @@ func (a *account) spend(cost time.Duration) error {
 // that have to wait take turns, however many connections each has.
 type throttle struct {
 	mu sync.Mutex
-	// busyUntil is when the work that was let through has had its rest.
+	// busyUntil is when the work that was let through will have been paid for.
 	busyUntil time.Time
 	// turns has a *queue for each caller with work waiting, and so has queues.
 	turns     list.List
@@ -125,7 +125,7 @@ func (t *throttle) wait(who caller, cost time.Duration, closed <-chan struct{}) 
 	}
 }
 
-// admit charges for some work, unless a whole burst has gone before it.
+// admit charges for some work and lets it through, unless a whole burst is still unpaid.
 func (t *throttle) admit(cost time.Duration, now time.Time) bool {
 	ahead := max(t.busyUntil.Sub(now), 0)
 	if ahead >= burst {

@@ -14,8 +14,8 @@ import (
 
 const (
 	windowBytes = 1 << 20
-	// windowTimeout is how long a request waits for its turn, and how long it keeps
-	// it, so that a shelf which is out of reach stops no others for good.
+	// windowTimeout bounds both the wait for a turn and the turn itself, so that requests
+	// for an unreachable shelf cannot block all others.
 	windowTimeout = 2 * time.Second
 	// windowPause is how much longer a request that was refused keeps its turn.
 	windowPause = 500 * time.Millisecond

@@ -42,7 +42,7 @@ type authority struct {
 	key  *Key
 }
 
-// NewAuthority makes the certificate authority of a new cluster, for atlas.Found.
+// NewAuthority makes the certificate authority of a new cluster, for atlas.Bootstrap.
 func NewAuthority() ([]byte, error) {
 	key, err := NewKey()
 	if err != nil {

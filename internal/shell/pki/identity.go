@@ -77,7 +77,7 @@ const (
 	Stranger Standing = iota
 	Member
 	Removed
-	// Newcomer has the authority's word that it joined after this atlas was made.
+	// Newcomer has a certificate from the authority which says that it joined after this atlas was made.
 	// That is a reason to look for a newer atlas but no proof, because a removed
 	// proxy may have kept the authority's key.
 	Newcomer

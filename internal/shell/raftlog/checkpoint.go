@@ -110,7 +110,8 @@ func (s *Store) saveCheckpoint() error {
 	} else if err != nil {
 		return err
 	}
-	c.snapshot, c.record = nil, record
+	c.snapshot = nil
+	c.record = record
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.inbox.finished = append(s.inbox.finished, c)

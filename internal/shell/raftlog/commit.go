@@ -124,8 +124,8 @@ func (s *Store) drop(c *commit, id replica.GroupID) {
 	}
 }
 
-// install replaces a group's whole log. Later writes must wait for it, so its
-// time is the watchdog's business, chunk by chunk.
+// install replaces a group's whole log. Later writes must wait for it, so the
+// watchdog times each of its chunks.
 func (s *Store) install(c *commit, id replica.GroupID, snapshot *replica.Snapshot) error {
 	record, err := s.snapshots.save(snapshot, func() error { s.beat.Add(2); return nil })
 	if err != nil {
@@ -163,7 +163,9 @@ func (s *Store) shorten(c *commit, finished *checkpoint) {
 	c.release(g.file)
 	c.setSnapshot(id, finished.record)
 	erase(c.batch, keyOf(id, entryPart, g.base+1), keyOf(id, entryPart, index+1))
-	g.base, g.last, g.file = index, max(g.last, index), finished.record.file
+	g.base = index
+	g.last = max(g.last, index)
+	g.file = finished.record.file
 }
 
 func (c *commit) setSnapshot(id replica.GroupID, record *snapshotRecord) {

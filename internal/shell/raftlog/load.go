@@ -36,7 +36,7 @@ func (s *Store) load() (contents *Contents, err error) {
 	for i := range contents.Saved {
 		saved := &contents.Saved[i]
 		g := s.groups[saved.Group]
-		// A checkpoint can overtake the commit index, and that the end of the log.
+		// A checkpoint can be ahead of the stored commit index, and that index ahead of the log's end.
 		saved.Vote.Commit = min(max(saved.Vote.Commit, g.base), g.last)
 		inUse[g.file] = true
 	}

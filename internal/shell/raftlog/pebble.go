@@ -95,7 +95,8 @@ type guardedFS struct {
 }
 
 func (fs guardedFS) guarded(category vfs.DiskWriteCategory, file vfs.File, err error) (vfs.File, error) {
-	if fs.store.guard(err); category == walCategory {
+	fs.store.guard(err)
+	if category == walCategory {
 		file = throughRing(file)
 	}
 	return guardedFile{file, fs.store}, nil

@@ -126,7 +126,7 @@ func makeFolder(fs vfs.FS, dir string) error {
 		return err
 	}
 	for parent := fs.PathDir(dir); parent != dir; dir, parent = parent, fs.PathDir(parent) {
-		// One that cannot be read, or is on a read-only file system, is none that a proxy has made.
+		// It skips those that are unreadable or read-only, since no proxy can have made them.
 		err := syncFolder(fs, parent)
 		if err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EINVAL) {
 			return err
@@ -256,7 +256,8 @@ func (s *Store) runWatchdog() {
 		if beat := s.beat.Load(); beat%2 == 1 && beat == seen {
 			same++
 		} else {
-			seen, same = beat, 0
+			seen = beat
+			same = 0
 		}
 	}
 	s.fail(fmt.Errorf("%w: a sync has taken over %v", ErrStuck, s.config.SyncTimeout))

@@ -13,8 +13,8 @@ import (
 )
 
 // Pebble takes a bad record in its newest log for a write that a power cut tore, and
-// drops it with all that follows. It misses the proof to the contrary in the log's
-// last part (journal/disk.md). A store begins each record only when the one before
+// drops it with all that follows. In the log's last part it cannot tell that from
+// damage (journal/disk.md). A store begins each record only when the one before
 // is synced, so a record that begins after a bad one proves that one damaged.
 
 // The layout of Pebble's log, as of pebble.FormatWALSyncChunks. A record is one or

@@ -23,7 +23,7 @@ type walFile struct {
 	unsynced []byte
 }
 
-// throughRing returns a new log as it is where there can be no ring.
+// throughRing makes a new log write through a ring, or returns it unchanged if there can be none.
 func throughRing(file vfs.File) vfs.File {
 	if file.Fd() == vfs.InvalidFd {
 		return file
@@ -45,7 +45,8 @@ func (f *walFile) SyncData() error {
 		return err
 	}
 	f.synced += int64(len(f.unsynced))
-	if f.unsynced = f.unsynced[:0]; cap(f.unsynced) > keptBuffer {
+	f.unsynced = f.unsynced[:0]
+	if cap(f.unsynced) > keptBuffer {
 		f.unsynced = nil
 	}
 	return nil

@@ -68,7 +68,8 @@ func NewRing() (*Ring, error) {
 		return nil, os.NewSyscallError("io_uring_setup", errno)
 	}
 	err := unix.SetNonblock(int(fd), true) // which makes os.NewFile use the poller
-	r.fd, r.file = fd, os.NewFile(fd, "io_uring")
+	r.fd = fd
+	r.file = os.NewFile(fd, "io_uring")
 	if err = errors.Join(err, r.share()); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
@@ -133,7 +134,8 @@ func (r *Ring) write(fd uintptr, data []byte, offset int64) (int, error) {
 	}
 	at := r.layout.complete.entries + head.Load()%r.layout.completions*uint32(unsafe.Sizeof(completion{}))
 	result := (*completion)(unsafe.Pointer(&r.queues[at])).result
-	if head.Add(1); result < 0 {
+	head.Add(1)
+	if result < 0 {
 		return 0, os.NewSyscallError("write", syscall.Errno(-result))
 	}
 	return int(result), nil

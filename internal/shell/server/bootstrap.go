@@ -59,7 +59,7 @@ func (c *BootstrapConfig) ClientTLS() (*tls.Config, error) {
 }
 
 // Bootstrap lays down the data folder of a cluster's first proxy, which Run then
-// brings to life. Run itself never creates a cluster, so a lost disk cannot split a cluster.
+// starts. Run itself never creates a cluster, so a lost disk cannot split one in two.
 func Bootstrap(dir string, first atlas.JoinRequest, bootstrapConfig *BootstrapConfig) (err error) {
 	if err := checkJoinRequest(first); err != nil {
 		return err

@@ -47,7 +47,8 @@ func (m *LagMeter) Advance(now, round time.Duration) time.Duration {
 	m.lag = round + time.Duration(float64(m.lag-round)*fade(now-m.at))
 	// This looks further back, so that a pause counts only by its share of the time.
 	left := fade((now - m.at) / 4)
-	if m.busy *= left; round > 0 {
+	m.busy *= left
+	if round > 0 {
 		m.busy += 1 - left
 	}
 	m.at = now

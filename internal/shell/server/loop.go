@@ -24,7 +24,7 @@ const (
 // leeway is how long after a request's timeout the core may still answer it.
 const leeway = 250 * time.Millisecond
 
-// core is the part of proxy.Proxy that rounds are made of.
+// core is the part of node.Node that rounds are made of.
 type core interface {
 	Begin(node.Clock)
 	Receive(object.ProxyID, wire.Message)
@@ -131,7 +131,7 @@ func (l *loop) run(deliver func(*node.Output)) {
 	defer l.alarm.Close()
 	l.deliver = deliver
 	for l.take() {
-		// Only now that the inputs are taken may the clock be read: see proxy.Clock.
+		// Only now that the inputs are taken may the clock be read: see node.Clock.
 		l.began = clock.Mono()
 		l.round(l.began)
 		if gap := l.pacer.Gap(l.began, len(l.taken.calls)); gap > 0 {

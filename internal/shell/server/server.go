@@ -78,7 +78,7 @@ type server struct {
 	apiError chan error
 }
 
-// live runs one life of the data folder.
+// live runs the proxy under the identity that its data folder has now.
 func live(ctx context.Context, config *Config) error {
 	f, err := openFolder(config.Dir, config.Log)
 	if err != nil {
@@ -111,7 +111,7 @@ func (s *server) start() (err error) {
 	if err := errors.Join(s.config.agreesWith(a, self), s.folder.publishAuthority()); err != nil {
 		return err
 	}
-	// Should this life turn out to be over, the next one has the same name and place.
+	// If this identity turns out to be removed, the proxy rejoins with the same name and addresses.
 	s.config.Self = atlas.JoinRequest{Name: self.Name, Region: a.Regions[self.Region].Name, Addr: self.Addr, URL: cmp.Or(s.config.Self.URL, self.URL)}
 	tlsConfig, err := s.config.clientTLS(identity, s.config.Self.URL)
 	if err != nil {
@@ -257,8 +257,8 @@ func (s *server) supervise(ctx context.Context) error {
 	}
 }
 
-// gone tells a removal that this run lived through, which is final, from one that
-// it found on starting: whoever starts a proxy wants it in the cluster.
+// gone handles this proxy's removal. One that happens while it runs is final. After an
+// earlier one it joins afresh, because whoever starts a proxy wants it in the cluster.
 func (s *server) gone() error {
 	if !s.loop.heard.Load() {
 		return errOutlived
