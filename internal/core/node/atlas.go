@@ -72,7 +72,7 @@ func (n *Node) bootstrapLeader() object.ProxyID {
 // decides alone, when the cluster has moved on: its disk must be an old copy.
 func (n *Node) dropBootstrapReplica() {
 	if n.atlas != nil && n.atlas.group.Alone() {
-		n.config.Log.Warn("this disk is from before the cluster had several stewards; dropping its atlas log")
+		n.config.Log.Warn("this disk is from before the cluster had several atlas voters; dropping its atlas log")
 		n.atlas.group.Drop()
 		n.atlas = nil
 	}

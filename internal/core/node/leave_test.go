@@ -144,3 +144,18 @@ func TestAReadFindsAnObjectThatASealedShelfHasDeclined(t *testing.T) {
 		t.Errorf("the read got %v while the parcel was held up, and %v in the end", early, read.Got)
 	}
 }
+
+func TestAStoppingProxySaysSoInEveryRefusal(t *testing.T) {
+	c := start(t, sim.Options{Regions: 3, Proxies: 1})
+	n := c.Machine("osaka-1").Core()
+	n.StepAside()
+	var stopping []bool
+	answered := func(a node.Answer) { stopping = append(stopping, a.Stopping) }
+	n.Submit(c.Write(map[object.Key]string{"a": "1"}), time.Second, answered)
+	n.Read("a", time.Second, answered)
+	n.Where("a", time.Second, func(l node.Location) { stopping = append(stopping, l.Stopping) })
+	n.List(node.Query{Limit: 1}, time.Second, func(p node.Page) { stopping = append(stopping, p.Stopping) })
+	if !slices.Equal(stopping, []bool{true, true, true, true}) {
+		t.Errorf("a write, a read, a where and a listing were marked %v", stopping)
+	}
+}
