@@ -25,6 +25,10 @@ type Options struct {
 	// make a wrong history pass. It pays when hundreds of operations that delete a
 	// few keys are under way at once.
 	Hint func(id object.OpID) int
+	// Patience is how many steps the search spends on wrong guesses, without getting
+	// further than before, until it gives up; 0 means ten million. Counting steps, not
+	// time, makes its verdict the same on every run.
+	Patience int
 }
 
 // Kind sorts violations.
@@ -93,27 +97,32 @@ func (r *Report) full(kind Kind) bool {
 // change them.
 func Check(records []Record, options Options) *Report { return Pack(records, options).Check() }
 
-// Check looks for a proof of innocence: one order of the operations that, replayed
-// from an empty store, gives every answer. Only that makes a report OK. Finding
-// none, it looks for a proof of guilt in versions and real time alone, which is
-// shorter to read than a dead end and holds even if the search gave up.
+// longHistory is the length from which the graph costs more than a search that fails.
+const longHistory = 5_000_000
+
+// Check first looks for a proof of guilt in versions and real time alone. Finding
+// none, it looks for a proof of innocence: one order of the operations that,
+// replayed from an empty store, gives every answer. Only that makes a report OK.
+//
+// Such an order also shows that there is no cycle, so a long history is searched
+// for cycles only if it has failed.
 func (h *History) Check() *Report {
 	report := h.report
 	report.Violations = slices.Clone(report.Violations)
 	x := newIndex(h)
 	checkVersions(x, &report)
-	var deadEnd Violation
-	if report.OK() {
-		var found bool
-		if deadEnd, found = findOrder(x); found {
-			return &report
+	checkGaps(x, &report)
+	graphFirst := len(h.ops) < longHistory || !report.OK()
+	if graphFirst {
+		checkGraph(x, &report)
+	}
+	if !report.OK() {
+		return &report
+	}
+	if deadEnd, found := newSearch(x).run(); !found {
+		if !graphFirst {
+			checkGraph(x, &report)
 		}
-	}
-	checkGraph(x, &report)
-	if report.OK() && deadEnd.Kind == Undecided {
-		checkGaps(x, &report)
-	}
-	if report.OK() {
 		report.Violations = append(report.Violations, deadEnd)
 	}
 	return &report

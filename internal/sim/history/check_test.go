@@ -237,14 +237,52 @@ func TestCountsOperationsAndNotAttempts(t *testing.T) {
 	}
 }
 
+func TestAttemptsInDifferentPartsAreOneOperation(t *testing.T) {
+	first := ending(object.TimedOut, put(10, 11, "a", 0, "11"))
+	check := func(records ...Record) *Report {
+		var parts []*Part
+		for i := range records {
+			parts = append(parts, NewPart(Options{}))
+			parts[i].Add(&records[i])
+		}
+		return Merge(parts...).Check()
+	}
+	history := []Record{put(0, 1, "b", 1, "20"), put(0, 2, "a", 1, "10"), first, read(20, 30, "a", 2, "11"), resent(first, put(50, 60, "a", 2, "11"))}
+	if report := check(history...); !report.OK() || report.Checked != 4 || report.Unknown != 0 {
+		t.Errorf("got %+v, want OK with 4 checked and none unknown", report)
+	}
+	if report := check(append(history, resent(first, put(70, 80, "a", 3, "11")))...); report.OK() || report.Violations[0].Kind != Disagreement {
+		t.Errorf("got %v, want a disagreement", report.Violations)
+	}
+}
+
+func TestTooFewUnknownOutcomesForAGap(t *testing.T) {
+	history := []Record{put(0, 1, "a", 1, "0"), read(90, 99, "a", 22, "1"), ending(object.TimedOut, put(100, 110, "a", 0, "1"))}
+	for i := range time.Duration(20) {
+		history = append(history, ending(object.TimedOut, put(10+i, 50, "a", 0, "1")))
+	}
+	if report := Check(history, Options{}); report.OK() || !strings.Contains(report.Violations[0].Message, "21 versions of a") {
+		t.Errorf("got %v", report.Violations)
+	}
+}
+
+func TestAWrongValueIsProvedWithoutTryingEveryOrder(t *testing.T) {
+	history := []Record{put(0, 1, "a", 1, "0"), read(60, 70, "a", 21, "20"), add(80, 90, "a", 1, "21", 22)}
+	for i := range time.Duration(20) {
+		history = append(history, ending(object.TooOld, add(10+i, 50, "a", 1, "")))
+	}
+	report := Check(history, Options{Call: testCall, CallsUpdate: true, Patience: 1000})
+	if report.OK() || report.Violations[0].Kind != Mismatch {
+		t.Errorf("got %v", report.Violations)
+	}
+}
+
 func TestGivingUpIsNotSuccess(t *testing.T) {
 	history := []Record{put(0, 1, "a", 1, "0"), read(90, 99, "a", 21, "-1")}
 	for i := range time.Duration(20) {
 		history = append(history, ending(object.TooOld, add(10+i, 50, "a", 1, "")))
 	}
-	s := newSearch(newIndex(Pack(history, testOptions)))
-	s.patience = 1000
-	if deadEnd, found := s.run(); found || deadEnd.Kind != Undecided {
-		t.Errorf("got %v", deadEnd)
+	if report := Check(history, Options{Call: testCall, Patience: 1000}); report.OK() || report.Violations[0].Kind != Undecided {
+		t.Errorf("got %v", report.Violations)
 	}
 }

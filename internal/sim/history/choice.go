@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 )
 
-// patience is how many steps the search spends on wrong guesses, without getting
-// further than before, until it gives up. Counting steps, not time, makes its
-// verdict the same on every run.
-const patience = 10_000_000
+const defaultPatience = 10_000_000
 
 // reach is how many moves the search can take back, which bounds its memory. At
 // peak that is about half a minute of the history.
@@ -23,9 +21,8 @@ type chooser struct {
 	trail []opNum
 	saved []cell
 	reach int
-	// hasty allows leaving out guesses, and skipped says that some were. forgot says
-	// that a choice fell out of reach. After either, running out of choices proves nothing.
-	hasty, skipped, forgot bool
+	// forgot says that a choice fell out of reach, so running out of choices proves nothing.
+	forgot bool
 	// digest identifies the state, and hopeless has the states that led nowhere.
 	digest   uint64
 	hopeless map[uint64]keySet
@@ -68,6 +65,9 @@ func (s *search) choose() keySet {
 	if blame, known := s.hopeless[s.digest]; known {
 		return maps.Clone(blame)
 	}
+	if s.made > s.furthestMoves+calmAfter {
+		s.salt = 0
+	}
 	c := choice{made: s.made, due: s.due, admitted: s.admitted, digest: s.digest, likeness: likeness{}}
 	s.survey(&c, false)
 	m, ok := s.nextMove(&c)
@@ -75,7 +75,7 @@ func (s *search) choose() keySet {
 		s.noteDeadEnd(c.blame)
 		return c.blame
 	}
-	if len(s.choices) > 0 || len(c.moves)+len(c.candidates) > 0 || c.partial {
+	if len(s.choices) > 0 || len(c.moves)+len(c.candidates) > 0 || c.partial || s.skipped {
 		s.choices = append(s.choices, c)
 	}
 	s.make(m)
@@ -163,7 +163,10 @@ func (s *search) survey(c *choice, lastResort bool) {
 // running now, or else -1.
 func (s *search) candidate(o opNum) (candidate, int) {
 	if s.known(o) {
-		return candidate{op: o}, s.obstacle(o)
+		if i := s.obstacle(o); i >= 0 {
+			return candidate{}, i
+		}
+		return candidate{op: o, needed: []time.Duration{s.urgencyOfAnswered(o)}}, -1
 	}
 	return s.fit(o)
 }
@@ -175,7 +178,14 @@ func (s *search) compareCandidates(a, b candidate) int {
 			return c
 		}
 	}
-	return cmp.Or(cmp.Compare(s.regrets[a.op], s.regrets[b.op]), compareNeeds(a, b), s.compareDeadlines(a.op, b.op))
+	return cmp.Or(cmp.Compare(s.handicap(a), s.handicap(b)), compareNeeds(a, b), s.compareDeadlines(a.op, b.op))
+}
+
+func (s *search) handicap(c candidate) int {
+	if s.hurried() {
+		return s.demoted(c.op, s.made)
+	}
+	return s.regrets[c.op]
 }
 
 // movesOf replays a candidate, and returns what it can do now.
@@ -192,10 +202,42 @@ func (s *search) movesOf(o opNum, c *choice) []move {
 		if s.refuted(m) {
 			return true
 		}
-		alike := s.hasty && c.likeness.add(s.keys(o), m)
-		s.skipped = s.skipped || alike
-		return alike
+		skip := s.hurried() && (c.likeness.add(s.keys(o), m) || !s.promising(m))
+		s.skipped = s.skipped || skip
+		return skip
 	})
+}
+
+// recover gets out of a dead end, and reports whether the search can go on.
+func (s *search) recover(blame keySet) bool {
+	if s.proved || s.wasted >= s.patience {
+		return false
+	}
+	if depth := s.stumble(); depth > 0 && len(s.choices) > 0 {
+		s.restart(max(len(s.choices)-depth, 0))
+		return true
+	}
+	if s.backtrack(blame) {
+		return true
+	}
+	if len(s.choices) > 0 || !s.nextRound() {
+		return false
+	}
+	clear(s.hopeless)
+	return true
+}
+
+// restart goes back to the state of a choice, which is then made anew.
+func (s *search) restart(to int) {
+	c := &s.choices[to]
+	for s.made > c.made {
+		s.takeBack(nil)
+	}
+	s.due, s.admitted, s.digest = c.due, c.admitted, c.digest
+	s.choices = s.choices[:to]
+	if to == 0 || s.skipped {
+		clear(s.hopeless)
+	}
 }
 
 // backtrack goes back to the latest choice that has to do with a dead end and

@@ -34,6 +34,7 @@ func (s *search) noteDeadEnd(blame keySet) {
 	}
 	lines := slices.Concat(wrong, waiting)
 	s.furthestMoves, s.wasted = s.made, 0
+	s.advance()
 	s.furthest = Violation{kind, fmt.Sprintf("after %d operations in order, none of these can be next%s",
 		s.made, strings.Join(lines[:min(len(lines), stuckShown)], ""))}
 }
@@ -88,7 +89,7 @@ func (s *search) describeMismatch(o opNum) string {
 }
 
 func (s *search) verdict() Violation {
-	if s.proved || len(s.choices) == 0 && !s.forgot {
+	if s.proved || len(s.choices) == 0 && !s.forgot && !s.skipped {
 		return s.furthest
 	}
 	return Violation{Undecided, "too many orders to try; in the best of them, " + s.furthest.Message}

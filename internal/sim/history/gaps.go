@@ -20,6 +20,10 @@ type gaps struct {
 	byKey map[keyNum][]gap
 	// earliest is the first time at which each such operation can have had an effect.
 	earliest map[opNum]time.Duration
+	// latest is the last time at which it can have, if that effect was seen on all its keys.
+	latest map[opNum]time.Duration
+	// urgencies has the deadlines of the writes that follow gaps, brought forward.
+	urgencies map[opNum]time.Duration
 	// bystanders says of each key whether one may have had an effect without writing it.
 	bystanders []bool
 }
@@ -29,10 +33,14 @@ type gaps struct {
 type gap struct {
 	first, last object.Version
 	from, until time.Duration
+	// urgency is until, brought forward by what must follow the gap on other keys.
+	urgency time.Duration
+	// closing is the urgency of the last gap before the key is next read.
+	closing time.Duration
 }
 
 func (x *index) findGaps() {
-	x.gaps = gaps{byKey: map[keyNum][]gap{}, earliest: map[opNum]time.Duration{}, bystanders: make([]bool, len(x.names))}
+	x.gaps = gaps{byKey: map[keyNum][]gap{}, earliest: map[opNum]time.Duration{}, latest: map[opNum]time.Duration{}, bystanders: make([]bool, len(x.names))}
 	var keys []keyNum
 	for k := range keyNum(len(x.names)) {
 		if list := x.list(k, unknown); len(list) > 0 {
@@ -43,9 +51,11 @@ func (x *index) findGaps() {
 			}
 		}
 	}
+	x.rankGaps(keys)
 	for o := range opNum(len(x.ops)) {
 		if !x.known(o) {
 			x.earliest[o] = x.firstChance(o)
+			x.latest[o] = x.lastChance(o)
 		}
 	}
 	for _, k := range keys {
@@ -82,6 +92,44 @@ func (x *index) gapsOf(k keyNum) []gap {
 	return append(found, open)
 }
 
+// rankGaps works out each gap's urgency. After a failover a thousand operations may
+// be answered at one instant, and only their versions tell which had to be first. So
+// each write passes its deadline, less a nanosecond, back to those before it.
+func (x *index) rankGaps(keys []keyNum) {
+	const rounds, beyond = 3, 256
+	x.urgencies = map[opNum]time.Duration{}
+	for range rounds {
+		for _, k := range keys {
+			all, touches := x.byKey[k], x.list(k, present)
+			for i := len(all) - 2; i >= 0; i-- {
+				first := sort.Search(len(touches), func(j int) bool { return touches[j].version >= all[i].last+1 })
+				end := first
+				for end < min(first+beyond, len(touches)) && touches[end].version < all[i+1].first {
+					end++
+				}
+				bound := never
+				if i+2 < len(all) {
+					bound = all[i+1].urgency - 1
+				}
+				for _, t := range slices.Backward(touches[first:end]) {
+					bound = min(bound, x.urgency(t.op))
+					if t.role == writes {
+						x.urgencies[t.op] = bound
+						bound--
+					}
+				}
+				all[i].urgency = min(bound, all[i].until)
+				all[i].closing = all[i].urgency
+				if i+2 < len(all) && !slices.ContainsFunc(touches[max(first-1, 0):end], func(t touch) bool { return x.ops[t.op].is(isPlainRead) }) {
+					all[i].closing = all[i+1].closing
+				}
+			}
+		}
+	}
+}
+
+func (x *index) urgency(o opNum) time.Duration { return cmp.Or(x.urgencies[o], x.ops[o].deadline) }
+
 // firstChance is the first time, since an operation was sent, at which every key
 // that it must write has a gap.
 func (x *index) firstChance(o opNum) time.Duration {
@@ -99,6 +147,16 @@ func (x *index) firstChance(o opNum) time.Duration {
 	return at
 }
 
+func (x *index) lastChance(o opNum) time.Duration {
+	last := never
+	for i, k := range x.keys(o) {
+		if all := x.byKey[k]; x.role(o, i) == writes && len(all) > 1 && all[len(all)-2].until >= x.earliest[o] {
+			last = min(last, all[len(all)-2].until)
+		}
+	}
+	return last
+}
+
 // gapAt finds the gap that has a version.
 func (g *gaps) gapAt(k keyNum, version object.Version) (gap, bool) {
 	all := g.byKey[k]
@@ -110,12 +168,11 @@ func (g *gaps) gapAt(k keyNum, version object.Version) (gap, bool) {
 }
 
 // checkGaps checks that enough operations of unknown outcome were sent in time to
-// fill the gaps. That holds only for keys that nothing can have deleted, because a
-// creation may skip versions.
+// fill the gaps. A creation may skip versions, so the first gap does not count.
 func checkGaps(x *index, report *Report) {
 	for k := range keyNum(len(x.names)) {
 		all := x.byKey[k]
-		if len(all) == 0 || x.mayBeDeleted(k) {
+		if len(all) == 0 || x.uncountable(k) {
 			continue
 		}
 		rest := x.list(k, unknown)
@@ -138,8 +195,9 @@ func checkGaps(x *index, report *Report) {
 	}
 }
 
-// mayBeDeleted is also true if an answered call may have made a version in a gap.
-func (x *index) mayBeDeleted(k keyNum) bool {
+// uncountable reports whether a key may have been deleted, or an answered call may
+// have made a version in one of its gaps.
+func (x *index) uncountable(k keyNum) bool {
 	for l := range lists {
 		if slices.ContainsFunc(x.list(k, l), func(t touch) bool { return t.role == mayWrite || l == absent && changes(t) }) {
 			return true

@@ -56,6 +56,9 @@ type shape struct {
 	overlap          int // an operation spans about this many others
 	deletes, unknown int
 	skew             time.Duration
+	// updates keeps to the promise of Options.CallsUpdate. The history then starts with
+	// the creation of each key, and is not shuffled.
+	updates bool
 }
 
 // generator runs random operations one at a time, and widens each instant into
@@ -70,6 +73,12 @@ type generator struct {
 
 func generate(seed uint64, s shape) []Record {
 	g := generator{shape: s, rng: rand.New(rand.NewPCG(seed, 1)), objects: map[object.Key]object.Object{}}
+	for k := 0; s.updates && k < s.keys; k++ {
+		g.records = append(g.records, g.run(put(time.Duration(k), 0, keyName(k), 0, "0").Op))
+	}
+	if s.updates {
+		g.now += time.Second
+	}
 	for range s.ops {
 		g.now += time.Millisecond
 		g.play(g.request())
@@ -77,6 +86,9 @@ func generate(seed uint64, s shape) []Record {
 	g.now += time.Hour
 	for k := range s.keys {
 		g.records = append(g.records, g.run(object.Operation{Keys: []object.Key{keyName(k)}}))
+	}
+	if s.updates {
+		return g.records
 	}
 	g.rng.Shuffle(len(g.records), func(i, j int) { g.records[i], g.records[j] = g.records[j], g.records[i] })
 	return g.records
@@ -105,7 +117,7 @@ func (g *generator) request() object.Operation {
 	op.Call = &object.Call{Module: "test", Function: "add", Args: text(g.rng.IntN(1000))}
 	if g.chance(g.deletes) {
 		op.Call.Function = "drain"
-	} else if g.chance(30) {
+	} else if !g.updates && g.chance(30) {
 		op.Call.Function = "raise"
 	}
 	return op

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -91,6 +92,56 @@ func TestAgreesWithAnExhaustiveSearch(t *testing.T) {
 	t.Logf("%d legal, %d illegal", verdicts[true], verdicts[false])
 	if min(verdicts[true], verdicts[false]) < *crossChecks/5 {
 		t.Error("too one-sided to prove much")
+	}
+}
+
+// Here up to half of the outcomes are unknown, and the search may take every short cut.
+func TestAgreesWithAnExhaustiveSearchWhenCallsUpdate(t *testing.T) {
+	options := Options{Call: testCall, CallsUpdate: true}
+	verdicts := map[bool]int{}
+	for seed := range uint64(*crossChecks) {
+		rng := rand.New(rand.NewPCG(seed, 3))
+		s := shape{ops: 3 + rng.IntN(12), keys: 1 + rng.IntN(4), overlap: rng.IntN(6), unknown: rng.IntN(50), updates: true}
+		history := generate(seed, s)
+		for range rng.IntN(4) {
+			doctor(rng, history[s.keys:])
+		}
+		report := Check(history, options)
+		if legal := serializable(history, testOptions); report.OK() != legal {
+			t.Fatalf("seed %d: the exhaustive search says %v, and Check %v", seed, legal, report.Violations)
+		}
+		verdicts[report.OK()]++
+	}
+	t.Logf("%d legal, %d illegal", verdicts[true], verdicts[false])
+	if min(verdicts[true], verdicts[false]) < *crossChecks/5 {
+		t.Error("too one-sided to prove much")
+	}
+}
+
+func TestAShortReachNeverConvicts(t *testing.T) {
+	gaveUp := 0
+	for seed := range uint64(300) {
+		s := newSearch(newIndex(Pack(generate(seed, shape{ops: 60, keys: 4, overlap: 6, deletes: 20, unknown: 5}), testOptions)))
+		s.reach = 4
+		if deadEnd, found := s.run(); !found {
+			gaveUp++
+			if deadEnd.Kind != Undecided {
+				t.Fatalf("seed %d: %v", seed, deadEnd)
+			}
+		}
+	}
+	if gaveUp == 0 || gaveUp == 300 {
+		t.Errorf("gave up on %d of 300 histories", gaveUp)
+	}
+}
+
+func TestSortsInParallel(t *testing.T) {
+	numbers := rand.Perm(300_000)
+	sortInParallel(numbers, cmp.Compare)
+	for i, n := range numbers {
+		if n != i {
+			t.Fatalf("%d is at %d", n, i)
+		}
 	}
 }
 

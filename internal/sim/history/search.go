@@ -1,6 +1,8 @@
 package history
 
 import (
+	"cmp"
+
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -18,33 +20,26 @@ type search struct {
 	queued       []bool
 	made         int // moves, less those taken back
 	chooser
-}
-
-// findOrder searches, and failing says where it got stuck. It first leaves out
-// guesses that are like ones that failed, and tries those only if it finds nothing.
-func findOrder(x *index) (deadEnd Violation, found bool) {
-	s := newSearch(x)
-	s.hasty = true
-	deadEnd, found = s.run()
-	if found || !s.skipped || deadEnd.Kind == Undecided || s.proved {
-		return deadEnd, found
-	}
-	return newSearch(x).run()
+	hurry
 }
 
 func newSearch(x *index) *search {
 	s := &search{store: newStore(x), queued: make([]bool, len(x.ops))}
-	s.chooser = chooser{hopeless: map[uint64]keySet{}, regrets: map[opNum]int{}, patience: patience, reach: reach}
+	s.chooser = chooser{hopeless: map[uint64]keySet{}, regrets: map[opNum]int{}, patience: cmp.Or(x.options.Patience, defaultPatience), reach: reach}
+	if len(x.earliest) > 0 {
+		s.hurry = hurry{rounds: hurriedRounds, rehearsed: map[uint64]bool{}}
+	}
 	return s
 }
 
+// run searches, and failing says where it got stuck.
 func (s *search) run() (deadEnd Violation, found bool) {
 	for s.admit(); ; {
 		s.makeSafeMoves()
 		if s.due == len(s.byDeadline) {
 			return Violation{}, true
 		}
-		if blame := s.choose(); blame != nil && (s.proved || !s.backtrack(blame)) {
+		if blame := s.choose(); blame != nil && !s.recover(blame) {
 			return s.verdict(), false
 		}
 	}
