@@ -64,7 +64,7 @@ func (p *plan) carryOut(cmd *command) (dropped bool) {
 		p.changed = true
 	}
 	if joins {
-		p.joinedAt = p.router.Now
+		p.joinedAt = p.env.Now
 	} else {
 		p.remember(cmd)
 	}
@@ -101,7 +101,7 @@ func (c *Controller) answer(p *command) bool {
 	if p.problem == "" && p.amends() && slices.ContainsFunc(current.Proxies, lacks) {
 		return false
 	}
-	c.router.Send(p.ReplyTo.Proxy, current)
-	c.router.Send(p.ReplyTo.Proxy, &wire.CommandResponse{RequestID: p.ReplyTo.RequestID, Atlas: p.version, Problem: p.problem})
+	c.env.Send(p.ReplyTo.Proxy, current)
+	c.env.Send(p.ReplyTo.Proxy, &wire.CommandResponse{RequestID: p.ReplyTo.RequestID, Atlas: p.version, Problem: p.problem})
 	return true
 }

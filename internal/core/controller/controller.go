@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/locate"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 )
@@ -61,7 +61,7 @@ func (m *Machine) Size() int { return len(m.data) }
 type Controller struct {
 	Term uint64
 
-	router  *locate.Router
+	env     *env.Env
 	group   *replica.Group
 	machine *Machine
 	since   time.Duration
@@ -101,9 +101,9 @@ type shelfNews struct {
 }
 
 // New starts a reign.
-func New(router *locate.Router, group *replica.Group, machine *Machine) *Controller {
+func New(e *env.Env, group *replica.Group, machine *Machine) *Controller {
 	return &Controller{
-		Term: group.LeaderTerm(), router: router, group: group, machine: machine, since: router.Now, joinedAt: router.Now,
+		Term: group.LeaderTerm(), env: e, group: group, machine: machine, since: e.Now, joinedAt: e.Now,
 		proxies: map[object.ProxyID]*proxyNews{}, shelves: map[object.ShelfID]*shelfNews{},
 		reportedAt: map[object.ShelfID]time.Duration{}, arranged: machine.Atlas.Version,
 	}
@@ -112,14 +112,14 @@ func New(router *locate.Router, group *replica.Group, machine *Machine) *Control
 // proxy returns the news of a proxy. One that has not reported yet gets the benefit of the doubt.
 func (c *Controller) proxy(id object.ProxyID) *proxyNews {
 	if c.proxies[id] == nil {
-		c.proxies[id] = &proxyNews{heard: c.router.Now}
+		c.proxies[id] = &proxyNews{heard: c.env.Now}
 	}
 	return c.proxies[id]
 }
 
 func (c *Controller) shelf(id object.ShelfID) *shelfNews {
 	if c.shelves[id] == nil {
-		c.shelves[id] = &shelfNews{heard: c.router.Now, since: c.router.Now}
+		c.shelves[id] = &shelfNews{heard: c.env.Now, since: c.env.Now}
 	}
 	return c.shelves[id]
 }
@@ -127,16 +127,16 @@ func (c *Controller) shelf(id object.ShelfID) *shelfNews {
 // led reports whether a shelf's leader has reported lately.
 func (c *Controller) led(id object.ShelfID) bool {
 	news := c.shelf(id)
-	return news.holder != 0 && c.router.Now-news.heard < downAfter
+	return news.holder != 0 && c.env.Now-news.heard < downAfter
 }
 
 // Hear takes a proxy's report.
 func (c *Controller) Hear(report *atlas.Report) {
 	news := c.proxy(report.Proxy)
 	if report.Atlas < c.machine.Atlas.Version && report.Atlas == news.atlas {
-		c.router.Send(report.Proxy, c.machine.Atlas) // the tree has not brought it
+		c.env.Send(report.Proxy, c.machine.Atlas) // the tree has not brought it
 	}
-	news.heard = c.router.Now
+	news.heard = c.env.Now
 	news.atlas = report.Atlas
 	news.saved = report.Saved
 	if report.RoundTrips != nil {
@@ -144,7 +144,7 @@ func (c *Controller) Hear(report *atlas.Report) {
 	}
 	for _, r := range report.Shelves {
 		if known := c.shelf(r.ID); r.Term >= known.Term {
-			*known = shelfNews{r, c.router.Now, report.Proxy, known.since}
+			*known = shelfNews{r, c.env.Now, report.Proxy, known.since}
 		}
 	}
 }
@@ -154,10 +154,10 @@ func (c *Controller) Tick() {
 	c.commands = slices.DeleteFunc(c.commands, c.answer)
 	c.inquiries = slices.DeleteFunc(c.inquiries, c.answerInquiry)
 	c.tickStatus()
-	if c.machine.Atlas.Version < c.proposed || !c.group.Serving() || c.router.Now-c.plannedAt < planEvery {
+	if c.machine.Atlas.Version < c.proposed || !c.group.Serving() || c.env.Now-c.plannedAt < planEvery {
 		return
 	}
-	c.plannedAt = c.router.Now
+	c.plannedAt = c.env.Now
 	p := &plan{Controller: c, next: c.machine.Atlas.Edit()}
 	c.commands = slices.DeleteFunc(c.commands, p.carryOut)
 	p.proveInquiries()
@@ -175,7 +175,7 @@ func (c *Controller) Tick() {
 
 // answers reports whether a proxy has reported lately.
 func (c *Controller) answers(p *atlas.Proxy) bool {
-	return p.State != atlas.Removed && c.router.Now-c.proxy(p.ID).heard < downAfter
+	return p.State != atlas.Removed && c.env.Now-c.proxy(p.ID).heard < downAfter
 }
 
 func sameSet(a, b []object.ProxyID) bool {

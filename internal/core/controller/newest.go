@@ -25,9 +25,9 @@ func (c *Controller) answerInquiry(q inquiry) bool {
 		return false
 	}
 	if q.Since < current.Version {
-		c.router.Send(q.ReplyTo.Proxy, current)
+		c.env.Send(q.ReplyTo.Proxy, current)
 	}
-	c.router.Send(q.ReplyTo.Proxy, &wire.CommandResponse{RequestID: q.ReplyTo.RequestID, Atlas: current.Version})
+	c.env.Send(q.ReplyTo.Proxy, &wire.CommandResponse{RequestID: q.ReplyTo.RequestID, Atlas: current.Version})
 	return true
 }
 

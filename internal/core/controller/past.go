@@ -22,7 +22,7 @@ func (p *plan) keepTime() {
 		p.next.Past = wall
 		return
 	}
-	elapsed := max(p.router.Past()-was, 0)
+	elapsed := max(p.env.Past()-was, 0)
 	p.next.Past = max(was, min(wall, was+elapsed+elapsed/4))
 	if p.next.Past-was > pastEvery {
 		p.amended = true

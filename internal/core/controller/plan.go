@@ -70,13 +70,13 @@ func (p *plan) make() {
 // updateState sets a proxy's state by its silence.
 func (p *plan) updateState(proxy *atlas.Proxy) {
 	news := p.proxy(proxy.ID)
-	switch silence := p.router.Now - news.heard; {
+	switch silence := p.env.Now - news.heard; {
 	case proxy.State == atlas.Removed:
 	case proxy.State == atlas.Leaving:
 		if news.leaving == 0 {
-			news.leaving = p.router.Now
+			news.leaving = p.env.Now
 		}
-		if p.router.Now-news.leaving > minDrainTime && !p.needs(proxy.ID) {
+		if p.env.Now-news.leaving > minDrainTime && !p.needs(proxy.ID) {
 			set(p, &proxy.State, atlas.Removed)
 		}
 	case silence > p.next.Settings.ReplaceAfter:
@@ -105,7 +105,7 @@ func (p *plan) advance(s *atlas.Shelf) {
 	}
 	news, led := p.shelf(s.ID), p.led(s.ID)
 	// A first voter that has never stored the shelf is as good as a lost disk.
-	missing, overdue := len(s.Voters)-len(news.Healthy), p.router.Now-news.since > creationTimeout
+	missing, overdue := len(s.Voters)-len(news.Healthy), p.env.Now-news.since > creationTimeout
 	switch {
 	case s.State == atlas.Creating && led && (missing == 0 || missing == 1 && overdue):
 		set(p, &s.State, atlas.Open)
@@ -115,7 +115,7 @@ func (p *plan) advance(s *atlas.Shelf) {
 		s.Took = news.Took
 		p.end(s)
 	case s.State != atlas.Creating:
-		set(p, &s.Stranded, !led && (s.Stranded || p.router.Now-news.heard > strandedAfter))
+		set(p, &s.Stranded, !led && (s.Stranded || p.env.Now-news.heard > strandedAfter))
 		changing := len(s.Former) > 0 || len(s.Constant) < len(s.Voters)
 		if changing && led && news.Plan >= s.Planned && !news.Changing && sameSet(news.Members, s.Voters) {
 			s.Former = nil
@@ -154,7 +154,7 @@ func (p *plan) assignShelves(layout *layout) {
 			set(p, &proxy.Shelf, p.next.Shelves[j].ID)
 			continue
 		}
-		if p.proxy(proxy.ID).atlas == 0 || !layout.measured(proxy.Region) || p.next.BucketCreator == 0 && p.router.Now-p.joinedAt < joinLull {
+		if p.proxy(proxy.ID).atlas == 0 || !layout.measured(proxy.Region) || p.next.BucketCreator == 0 && p.env.Now-p.joinedAt < joinLull {
 			continue
 		}
 		s := atlas.Shelf{ID: object.ShelfID(len(p.next.Shelves) + 1), Region: proxy.Region, Home: proxy.ID, Planned: p.next.Version}
@@ -203,7 +203,7 @@ func (p *plan) retireOrphan(s *atlas.Shelf) {
 // gone reports whether a proxy is leaving, has left, or has been mourned.
 func (p *plan) gone(id object.ProxyID) bool {
 	state := p.next.Proxy(id).State
-	return state >= atlas.Leaving || state == atlas.Absent && p.router.Now-p.proxy(id).heard > p.next.Settings.RetireAfter
+	return state >= atlas.Leaving || state == atlas.Absent && p.env.Now-p.proxy(id).heard > p.next.Settings.RetireAfter
 }
 
 func (p *plan) fit(successor *atlas.Shelf) bool {

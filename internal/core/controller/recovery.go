@@ -91,8 +91,8 @@ func (p *plan) abridge(s *atlas.Shelf) {
 		return
 	}
 	if p.reportedAt[s.ID] == 0 {
-		p.reportedAt[s.ID] = p.router.Now
-	} else if p.router.Now-p.reportedAt[s.ID] > reportKeysTime {
+		p.reportedAt[s.ID] = p.env.Now
+	} else if p.env.Now-p.reportedAt[s.ID] > reportKeysTime {
 		short := *s.Recovery
 		short.Revived.Keys, short.Absent.Keys, short.Lost.Keys = nil, nil, nil
 		s.Recovery, p.changed = &short, true

@@ -27,21 +27,21 @@ type statusRequest struct {
 
 func (c *Controller) ask(replyTo wire.ReplyTo) {
 	if survey := c.status(); !survey.Settled {
-		c.router.Send(replyTo.Proxy, &wire.CommandResponse{RequestID: replyTo.RequestID, Status: survey})
+		c.env.Send(replyTo.Proxy, &wire.CommandResponse{RequestID: replyTo.RequestID, Status: survey})
 	} else if len(c.statusRequests) < maxCommands {
-		c.statusRequests = append(c.statusRequests, statusRequest{replyTo, c.router.Now})
+		c.statusRequests = append(c.statusRequests, statusRequest{replyTo, c.env.Now})
 		c.probe()
 	}
 }
 
 // probe serves all questions at once, so that its cost does not grow with their number.
 func (c *Controller) probe() {
-	if len(c.statusRequests) == 0 || c.router.Now-c.probedAt < probeEvery {
+	if len(c.statusRequests) == 0 || c.env.Now-c.probedAt < probeEvery {
 		return
 	}
-	c.probedAt = c.router.Now
+	c.probedAt = c.env.Now
 	for _, id := range c.unheard(c.statusRequests[len(c.statusRequests)-1].since) {
-		c.router.Send(id, &wire.ReadyProbe{Stamp: c.router.Now})
+		c.env.Send(id, &wire.ReadyProbe{Stamp: c.env.Now})
 	}
 }
 
@@ -66,12 +66,12 @@ func (c *Controller) OnReadyAck(from object.ProxyID, m *wire.ReadyAck) {
 // reply answers a question whose roll call is over, and reports whether it did.
 func (c *Controller) reply(q statusRequest) bool {
 	complete := len(c.unheard(q.since)) == 0
-	if !complete && c.router.Now-q.since < probeTimeout {
+	if !complete && c.env.Now-q.since < probeTimeout {
 		return false
 	}
 	survey := c.status()
 	survey.Settled = survey.Settled && complete
-	c.router.Send(q.replyTo.Proxy, &wire.CommandResponse{RequestID: q.replyTo.RequestID, Status: survey})
+	c.env.Send(q.replyTo.Proxy, &wire.CommandResponse{RequestID: q.replyTo.RequestID, Status: survey})
 	return true
 }
 
@@ -83,7 +83,7 @@ func (c *Controller) tickStatus() {
 func (c *Controller) status() *atlas.ClusterStatus {
 	current := c.machine.Atlas
 	health := c.group.Health()
-	survey := &atlas.ClusterStatus{Leader: c.router.Self}
+	survey := &atlas.ClusterStatus{Leader: c.env.Self}
 	survey.Settled = c.quiet && current.BucketCreator != 0 && len(current.FormerVoters) == 0 && !health.Changing && sameSet(health.Healthy, current.Voters)
 	for i := range current.Shelves {
 		planned := &current.Shelves[i]

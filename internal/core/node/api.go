@@ -5,6 +5,10 @@
 // rounds: Begin with the time, any number of inputs, then Finish, which returns
 // what to store and send. Callbacks run inside some round and must not block or
 // call the core.
+//
+// It promises that the same inputs and seed give the same outputs. To follow an input, start
+// at Node.Receive or Node.Submit. Messages for objects and shelves go on to the dispatcher,
+// and Raft's to the replicaSet.
 package node
 
 import (
@@ -49,10 +53,10 @@ type Clock struct {
 	// linearized at that instant, and checked against the lease at that instant.
 	Mono time.Duration
 	Wall object.Millis
-	// Lag is the length of the round that was under way, averaged over the recent
-	// past, idle time included. It is about how long an input waits for its turn.
-	// It is 0 while the loop has time to spare: long rounds are then pauses, which
-	// less work would not cure.
+	// Lag is about how long an input has lately waited for its round: the average
+	// length of the round under way, with idle time counting as 0. It is 0 while the
+	// loop has time to spare, because a long round is then a pause of the process,
+	// which shedding load would not cure.
 	Lag time.Duration
 }
 
@@ -67,8 +71,8 @@ type Output struct {
 	Serial uint64
 	// Checkpoints shorten logs in the background.
 	Checkpoints []replica.Checkpoint
-	// Atlas is set when a newer one has arrived. The shell caches it on disk, at
-	// its leisure, calls AtlasSaved, and tells its links and its API.
+	// Atlas is set when a newer one has arrived. The shell saves it in the
+	// background, then calls AtlasSaved, and passes it to the transport and the API.
 	Atlas *atlas.Atlas
 	// Wake is when, on Clock.Mono, the core needs a round even without input.
 	Wake time.Duration
@@ -137,7 +141,7 @@ type Stats struct {
 	Resends    uint64 // requests sent again by this origin
 	Deferred   uint64 // costly calls that had to wait for their turn here
 	Abandoned  uint64 // operations that this origin gave up, since their holders kept failing
-	Elections  uint64 // elections won, but for a group's first and planned handovers
+	Elections  uint64 // elections won, except for a group's first and planned handovers
 	Handovers  uint64 // planned handovers received
 
 	Shelves      int // led

@@ -10,7 +10,7 @@ import (
 
 // atlasReplica is this proxy's part in the atlas's own Raft group.
 type atlasReplica struct {
-	node       *Node
+	set        *replicaSet
 	group      *replica.Group
 	machine    controller.Machine
 	controller *controller.Controller // while it leads
@@ -19,15 +19,15 @@ type atlasReplica struct {
 func (a *atlasReplica) advance() bool {
 	progressed := a.group.Advance()
 	if a.machine.Atlas != nil {
-		a.node.adopt(a.machine.Atlas, 0)
+		a.set.hooks.adopt(a.machine.Atlas, 0)
 	}
-	switch reign := a.group.LeaderTerm(); {
-	case reign == 0:
+	switch term := a.group.LeaderTerm(); {
+	case term == 0:
 		a.controller = nil
-	case a.controller == nil || a.controller.Term != reign:
-		a.controller = controller.New(a.node.router, a.group, &a.machine)
-		a.node.onLeader(0, a.group)
-		a.node.announce(0, a.group)
+	case !a.leads():
+		a.controller = controller.New(a.set.env, a.group, &a.machine)
+		a.set.onLeader(0, a.group)
+		a.set.announce(0, a.group)
 	}
 	return progressed
 }
@@ -38,17 +38,15 @@ func (a *atlasReplica) leads() bool {
 
 func (a *atlasReplica) tick() {
 	if a.leads() {
-		a.node.learn(&wire.LeaderInfo{Term: a.controller.Term, Proxy: a.node.config.Self})
+		a.set.hooks.learn(&wire.LeaderInfo{Term: a.controller.Term, Proxy: a.set.env.Self})
 		a.controller.Tick()
 	}
-	a.node.reconfigure(a.group, planOf(a.node.router.View, 0), nil)
+	a.set.reconfigure(a.group, planOf(a.set.env.View, 0), nil)
 	a.group.Tick()
 }
 
-func (a *atlasReplica) receive(from object.ProxyID, m wire.Message) bool {
-	if !a.leads() {
-		return false
-	}
+// receive takes a message for the controller. The replica must lead.
+func (a *atlasReplica) receive(from object.ProxyID, m wire.Message) {
 	switch m := m.(type) {
 	case *atlas.Report:
 		a.controller.Hear(m)
@@ -57,42 +55,30 @@ func (a *atlasReplica) receive(from object.ProxyID, m wire.Message) bool {
 	case *wire.ReadyAck:
 		a.controller.OnReadyAck(from, m)
 	}
-	return true
 }
 
-// bootstrapLeader is who leads an atlas that is not yet secured, or 0 if that is not known here.
-func (n *Node) bootstrapLeader() object.ProxyID {
-	if n.atlas == nil || n.router.View.Version >= atlas.FirstReplicated {
+// bootstrapLeader is who leads an atlas from before atlas.FirstReplicated, or 0 if that is not known here.
+func (r *replicaSet) bootstrapLeader() object.ProxyID {
+	if r.atlas == nil || r.env.View.Version >= atlas.FirstReplicated {
 		return 0
 	}
-	return n.atlas.group.Leader()
+	return r.atlas.group.Leader()
 }
 
-// dropBootstrapReplica erases a founder's replica of the atlas if it still believes that it
-// decides alone, when the cluster has moved on: its disk must be an old copy.
-func (n *Node) dropBootstrapReplica() {
-	if n.atlas != nil && n.atlas.group.Alone() {
-		n.config.Log.Warn("this disk is from before the cluster had several atlas voters; dropping its atlas log")
-		n.atlas.group.Drop()
-		n.atlas = nil
+// dropBootstrapReplica is called on proof that the atlas has several voters. A replica that
+// still takes itself for the only one comes from an old copy of the first proxy's disk.
+func (r *replicaSet) dropBootstrapReplica() {
+	if r.atlas != nil && r.atlas.group.Alone() {
+		r.env.Log.Warn("this disk is from before the atlas had several voters; dropping its atlas log")
+		r.atlas.group.Drop()
+		r.atlas = nil
 	}
 }
 
-// adopt moves on to a newer atlas and passes it along the tree.
-func (n *Node) adopt(next *atlas.Atlas, from object.ProxyID) {
-	if next.Version <= n.router.View.Version {
-		return
-	}
-	if next.Version >= atlas.FirstReplicated {
-		n.dropBootstrapReplica()
-	}
-	n.router.Adopt(atlas.NewView(next))
-	n.dropReplacedAtlas()
-	n.out.Atlas, n.parked.due = next, true
-	n.heartbeat.reportAt = min(n.heartbeat.reportAt, n.router.Now+replica.TickEvery)
-	for _, neighbour := range n.router.Tree.Neighbours() {
-		if neighbour != from {
-			n.send(neighbour, next)
-		}
+// dropReplacedAtlas erases this proxy's replica of the atlas if a recovery has replaced its group.
+func (r *replicaSet) dropReplacedAtlas() {
+	if r.atlas != nil && replica.Generation(r.atlas.group.Term()) < r.env.View.Version.Generation() {
+		r.atlas.group.Drop()
+		r.atlas = nil
 	}
 }

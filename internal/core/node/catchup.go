@@ -1,9 +1,11 @@
 package node
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -15,41 +17,45 @@ const catchUpPeers = 2
 // its old procedures and revoked tokens. It asks its peers and not the atlas's
 // leader, so that a restart does not depend on that.
 type catchUp struct {
-	done   bool
+	env  *env.Env
+	rand *rand.Rand
+
+	done   bool // never goes back to false
 	heard  []object.ProxyID
 	newest atlas.Version // that they have shown
 }
 
-func (c *catchUp) onPong(n *Node, from object.ProxyID, m *wire.Pong) {
+func (c *catchUp) onPong(from object.ProxyID, m *wire.Pong) {
 	if c.done {
 		return
 	}
 	c.newest = max(c.newest, m.Atlas)
 	if !slices.Contains(c.heard, from) {
 		c.heard = append(c.heard, from)
-		// It has missed all news of leaders, and would find out each by a timeout.
-		n.send(from, &wire.WhoLeads{Away: true})
+		// This proxy missed the news of leaders while it was down, and would otherwise
+		// learn of each by a timeout.
+		c.env.Send(from, &wire.WhoLeads{Away: true})
 	}
-	c.review(n)
+	c.review()
 }
 
 // review decides whether the proxy has caught up, and returns those that it could ask.
-func (c *catchUp) review(n *Node) (others []object.ProxyID) {
-	for _, other := range n.router.View.Proxies {
-		if other.ID != n.config.Self && other.State == atlas.Up {
+func (c *catchUp) review() (others []object.ProxyID) {
+	for _, other := range c.env.View.Proxies {
+		if other.ID != c.env.Self && other.State == atlas.Up {
 			others = append(others, other.ID)
 		}
 	}
-	c.done = len(c.heard) >= min(catchUpPeers, len(others)) && n.router.View.Version >= c.newest
+	c.done = len(c.heard) >= min(catchUpPeers, len(others)) && c.env.View.Version >= c.newest
 	return others
 }
 
-func (c *catchUp) tick(n *Node) {
+func (c *catchUp) tick() {
 	if c.done {
 		return
 	}
-	others := c.review(n)
+	others := c.review()
 	for i := 0; !c.done && len(others) > 0 && i < catchUpPeers+1; i++ {
-		n.ping(others[n.host.Rand.IntN(len(others))])
+		ping(c.env, others[c.rand.IntN(len(others))])
 	}
 }

@@ -1,53 +1,28 @@
-package node_test
+package node
 
 import (
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/node"
-	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-func TestAnOldDiskServesNothingByItsOldAtlas(t *testing.T) {
-	for _, name := range []string{"osaka-2", "tokyo-1", "tokyo-2", "frankfurt-1", "virginia-2"} {
-		c, err := sim.Start(sim.Options{})
-		if err != nil {
-			t.Fatal(err)
-		}
-		m := c.Machine(name)
-		restore := m.Backup()
-		c.Deploy("seoul-1", "late", "def ping(objects, args):\n    return 1\n")
-		restore()
-		m.SetSendDelay(200 * time.Millisecond) // so that it hears others well before they hear it
-		m.Restart()
-		ran := false
-		for range 2000 {
-			m.Submit(c.Call("late", "ping", nil, []object.Key{"k"}, nil), time.Second, func(a node.Answer) {
-				if ran = ran || a.Outcome.Status == object.Succeeded; a.Outcome.Status == object.NoProcedure {
-					t.Fatalf("%s denies a procedure that was deployed", name)
-				}
-			})
-			c.Advance(time.Millisecond)
-		}
-		if !ran {
-			t.Errorf("%s never ran it", name)
-		}
+func TestCatchingUpTakesTwoPeersAndTheirNewestAtlas(t *testing.T) {
+	f := newFixture()
+	c := catchUp{env: f.Env, rand: fixedRand()}
+	c.onPong(2, &wire.Pong{Atlas: f.View.Version})
+	c.onPong(2, &wire.Pong{Atlas: f.View.Version})
+	if c.done {
+		t.Fatal("one peer was enough")
 	}
-}
-
-func TestAProxyThatIsCatchingUpAlsoTellsOfTooFewRegions(t *testing.T) {
-	few := atlas.Bootstrap(atlas.JoinRequest{Name: "osaka-1", Region: "osaka"}, atlas.DefaultSettings(), nil)
-	other := few.Proxies[0]
-	other.ID, other.Name, other.State = 2, "osaka-2", atlas.Up
-	few.Proxies = append(few.Proxies, other)
-	n, err := node.New(node.Config{Self: 2, Atlas: few}, node.Clock{})
-	if err != nil {
-		t.Fatal(err)
+	newer := f.View.Edit()
+	c.onPong(3, &wire.Pong{Atlas: newer.Version})
+	if c.done {
+		t.Fatal("it is done without the atlas that a peer has")
 	}
-	if why := n.Stats().Reason; !strings.Contains(why, "catching up") || !strings.Contains(why, "regions") {
-		t.Errorf("it is not ready because %q", why)
+	f.Adopt(atlas.NewView(newer))
+	c.tick()
+	if !c.done {
+		t.Error("it is not done")
 	}
 }

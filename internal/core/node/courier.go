@@ -1,28 +1,31 @@
 package node
 
-import "github.com/halden-market/fletch/internal/core/wire"
+import (
+	"github.com/halden-market/fletch/internal/core/wire"
+)
 
 // maxCourierBatches is about a second's worth from the busiest shelf.
 const maxCourierBatches = 512
 
-// onCourierBatch takes letters from a shelf's leader, to send on when their entry commits here.
-func (n *Node) onCourierBatch(m *wire.CourierBatch) {
-	if s := n.shelf(m.Shelf); s != nil && len(s.courierBatches) < maxCourierBatches {
+// onCourierBatch takes messages from a shelf's leader, to send on when their entry commits here.
+func (r *replicaSet) onCourierBatch(m *wire.CourierBatch) {
+	if s := r.shelf(m.Shelf); s != nil && len(s.courierBatches) < maxCourierBatches {
 		s.courierBatches = append(s.courierBatches, m)
 	}
 }
 
-// deliver sends the letters whose entries have committed, and reports whether there were any.
+// deliver sends the messages whose entries have committed, and reports whether there were any.
 func (s *shelfReplica) deliver() (delivered bool) {
 	for len(s.courierBatches) > 0 {
-		courierBatch := s.courierBatches[0]
-		committed, possible := s.group.Decide(courierBatch.Term, courierBatch.Index)
+		batch := s.courierBatches[0]
+		committed, possible := s.group.Decide(batch.Term, batch.Index)
 		if !committed && possible {
 			break
 		}
-		s.courierBatches[0], s.courierBatches = nil, s.courierBatches[1:]
-		for i := 0; committed && i < len(courierBatch.Messages); i++ {
-			s.node.send(courierBatch.Messages[i].To, &courierBatch.Messages[i])
+		s.courierBatches[0] = nil
+		s.courierBatches = s.courierBatches[1:]
+		for i := 0; committed && i < len(batch.Messages); i++ {
+			s.set.env.Send(batch.Messages[i].To, &batch.Messages[i])
 			delivered = true
 		}
 	}

@@ -1,193 +1,138 @@
 package node
 
 import (
-	"cmp"
-	"maps"
-	"slices"
+	"math/rand/v2"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/controller"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 const (
-	// A hub sounds the other regions often until it knows them, and then rarely.
+	// A hub pings another region often until it knows the round trip, and then rarely.
 	sampleNewEvery   = 200 * time.Millisecond
 	sampleKnownEvery = 3 * time.Second
 	// cutOffAfter is how long no other region may be heard before operations are refused.
 	cutOffAfter = 2 * time.Second
-	// clockLife is how long another proxy's clock counts after it was last heard.
-	clockLife = 2 * time.Second
 )
 
-// heartbeat is a proxy's routine traffic: pings, soundings and reports.
+// heartbeat is a proxy's routine traffic. Its pings keep the tree alive, measure the round
+// trips between regions, and show whether the proxy is cut off. Its reports tell the
+// controller how the proxy and its shelves are.
 type heartbeat struct {
+	env    *env.Env
+	router *locate.Router
+	rand   *rand.Rand
+
 	rtts          locate.RTTSamples
 	sampleAt      time.Duration
 	sampleKnownAt time.Duration
-	reportAt      time.Duration
-	reports       int
-	savedAtlas    atlas.Version
-	abroadAt      time.Duration // when another region was last heard
+	abroadAt      time.Duration // when another region was last heard; 0 if never
 	helpedAt      time.Duration // when the atlas was last sent to a proxy that lagged
 
-	clocks map[object.ProxyID]peerClock // of fellow replicas
-	epoch  object.Millis                // their median, as of the last tick
-	// late is the same, with ties going to the later clock.
-	late         object.Millis
-	regionsHeard int
+	reportAt   time.Duration
+	reports    int           // made so far
+	savedAtlas atlas.Version // the newest on disk
 }
 
-type peerClock struct {
-	epoch  object.Millis
-	heard  time.Duration
-	region atlas.RegionID
+func ping(e *env.Env, id object.ProxyID) {
+	e.Send(id, &wire.Ping{Stamp: e.Now, Atlas: e.View.Version})
 }
 
-func (u *heartbeat) start(n *Node) {
-	u.savedAtlas = n.config.Atlas.Version
-	u.clocks, u.epoch = map[object.ProxyID]peerClock{}, n.host.Epoch(n.clock.Wall)
-	u.late = u.epoch
-}
-
-func (u *heartbeat) heard(n *Node, from object.ProxyID) {
-	if !n.router.Near(from) {
-		u.abroadAt = n.router.Now
+// heard takes note of any message from another proxy.
+func (h *heartbeat) heard(from object.ProxyID) {
+	if !h.env.Near(from) {
+		h.abroadAt = h.env.Now
 	}
 }
 
-func (u *heartbeat) noteClock(n *Node, from object.ProxyID, wall object.Millis) {
-	u.clocks[from] = peerClock{n.host.Epoch(wall), n.router.Now, n.router.RegionOf(from)}
-}
+// cutOff reports whether no other region has been heard lately.
+func (h *heartbeat) cutOff() bool { return h.abroadAt == 0 || h.env.Now-h.abroadAt > cutOffAfter }
 
-// wall is the cluster's time, which this proxy's own clock cannot move far.
-func (u *heartbeat) wall(n *Node) object.Millis { return n.host.Median([]object.Millis{u.epoch}) }
-
-// vetDate refuses an ID from the future. Clients do not retry a 400, so that is
-// only said when no one slow clock can be the reason. Nor may late messages be, which
-// make other clocks seem slow. Only a leader can tell that its followers' are not late.
-func (u *heartbeat) vetDate(n *Node, id object.OpID) *object.Outcome {
-	tooEarly := func(s *shelfReplica) bool {
-		wall, known := s.group.Wall()
-		return known && id.Time() > wall+object.MaxLead
-	}
-	switch {
-	case id.Time() <= max(n.host.Median([]object.Millis{u.late}), n.router.Past())+object.MaxLead:
-		return nil
-	case u.regionsHeard < atlas.MinRegions || !slices.ContainsFunc(n.shelves, tooEarly):
-		return refusal(object.Unavailable, "the operation ID seems dated in the future, but this proxy hears too few clocks to tell")
-	}
-	return refusal(object.Invalid, "the operation ID is dated in the future; check the client's clock")
-}
-
-func (u *heartbeat) tick(n *Node) {
-	n.router.Tree.Tick(n.router.Now, n.ping)
-	u.sampleRTTs(n)
-	u.report(n)
-	maps.DeleteFunc(u.clocks, func(_ object.ProxyID, c peerClock) bool { return n.router.Now-c.heard > clockLife })
-	u.compareClocks(n)
-}
-
-// compareClocks finds the median of the clocks, once with ties going to the earlier
-// and once to the later. Each region has one voice, since its clocks may go wrong together.
-func (u *heartbeat) compareClocks(n *Node) {
-	clocks := append(make([]peerClock, 0, 32), peerClock{epoch: n.host.Epoch(n.clock.Wall), region: n.router.Region})
-	clocks = slices.AppendSeq(clocks, maps.Values(u.clocks))
-	slices.SortFunc(clocks, func(a, b peerClock) int {
-		return cmp.Or(cmp.Compare(a.region, b.region), cmp.Compare(a.epoch, b.epoch))
-	})
-	early, late := make([]object.Millis, 0, 32), make([]object.Millis, 0, 32)
-	for first, i := 0, 1; i <= len(clocks); i++ {
-		if i == len(clocks) || clocks[i].region != clocks[first].region {
-			early, late = append(early, clocks[(first+i-1)/2].epoch), append(late, clocks[(first+i)/2].epoch)
-			first = i
-		}
-	}
-	slices.Sort(early)
-	slices.Sort(late)
-	u.epoch, u.late, u.regionsHeard = early[(len(early)-1)/2], late[len(late)/2], len(late)
-}
-
-func (n *Node) ping(id object.ProxyID) {
-	n.send(id, &wire.Ping{Stamp: n.router.Now, Atlas: n.router.View.Version})
-}
-
-// sampleRTTs measures the round trips to other regions, if this proxy is a hub.
-func (u *heartbeat) sampleRTTs(n *Node) {
-	now := n.router.Now
-	if now < u.sampleAt {
+// sendPings pings the neighbours in the tree, and those other regions that are due.
+func (h *heartbeat) sendPings() {
+	now, tree := h.env.Now, h.router.Tree
+	tree.Tick(now, func(id object.ProxyID) { ping(h.env, id) })
+	if now < h.sampleAt {
 		return
 	}
-	all := now >= u.sampleKnownAt
-	u.sampleAt = now + sampleNewEvery
+	all := now >= h.sampleKnownAt
+	h.sampleAt = now + sampleNewEvery
 	if all {
-		u.sampleKnownAt = now + sampleKnownEvery
+		h.sampleKnownAt = now + sampleKnownEvery
 	}
 	// A proxy that hears no other region checks whether it is cut off or just idle. It
 	// asks a quarter of the hubs, and any one proxy in case its atlas is too old to name them.
-	lonely := now-u.abroadAt > cutOffAfter/4
-	if lonely {
-		proxies := n.router.View.Proxies
-		if other := &proxies[n.host.Rand.IntN(len(proxies))]; other.ID != n.config.Self && other.State != atlas.Removed {
-			n.ping(other.ID)
+	quiet := now-h.abroadAt > cutOffAfter/4
+	if quiet {
+		proxies := h.env.View.Proxies
+		if other := &proxies[h.rand.IntN(len(proxies))]; other.ID != h.env.Self && other.State != atlas.Removed {
+			ping(h.env, other.ID)
 		}
 	}
-	for region := range atlas.RegionID(len(n.router.View.Regions)) {
-		measures := n.router.Tree.IsHub() && (all || !u.rtts.Known(region))
-		checks := lonely && (int(region)+u.reports)%4 == 0
-		if region != n.router.Region && (measures || checks) {
-			n.ping(n.router.Tree.Hub(region))
+	for region := range atlas.RegionID(len(h.env.View.Regions)) {
+		measures := tree.IsHub() && (all || !h.rtts.Known(region))
+		checks := quiet && (int(region)+h.reports)%4 == 0
+		if region != h.env.Region && (measures || checks) {
+			ping(h.env, tree.Hub(region))
 		}
 	}
 }
 
-func (u *heartbeat) onPing(n *Node, from object.ProxyID, m *wire.Ping) {
-	n.send(from, &wire.Pong{Stamp: m.Stamp, Atlas: n.router.View.Version})
-	u.help(n, from, m.Atlas)
+func (h *heartbeat) onPing(from object.ProxyID, m *wire.Ping) {
+	h.env.Send(from, &wire.Pong{Stamp: m.Stamp, Atlas: h.env.View.Version})
+	h.offerAtlas(from, m.Atlas)
 }
 
-func (u *heartbeat) onPong(n *Node, from object.ProxyID, m *wire.Pong) {
-	n.router.Tree.Heard(from, m.Stamp, n.router.Now)
-	if !n.router.Near(from) && m.Stamp <= n.router.Now {
-		u.rtts.Add(n.router.RegionOf(from), n.router.Now-m.Stamp)
+func (h *heartbeat) onPong(from object.ProxyID, m *wire.Pong) {
+	h.router.Tree.Heard(from, m.Stamp, h.env.Now)
+	if !h.env.Near(from) && m.Stamp <= h.env.Now {
+		h.rtts.Add(h.env.RegionOf(from), h.env.Now-m.Stamp)
 	}
-	u.help(n, from, m.Atlas)
+	h.offerAtlas(from, m.Atlas)
 }
 
-// help sends the atlas to a proxy that is so far behind that it may not know whom to ask.
-func (u *heartbeat) help(n *Node, to object.ProxyID, has atlas.Version) {
-	if has < n.router.View.Version && n.router.Now-u.helpedAt > controller.ReportEvery/2 {
-		u.helpedAt = n.router.Now
-		n.send(to, n.router.View.Atlas)
+// offerAtlas sends the atlas to a proxy that has an older one, since that may not know
+// whom to ask. An atlas is large, so this is rate limited.
+func (h *heartbeat) offerAtlas(to object.ProxyID, has atlas.Version) {
+	if has < h.env.View.Version && h.env.Now-h.helpedAt > controller.ReportEvery/2 {
+		h.helpedAt = h.env.Now
+		h.env.Send(to, h.env.View.Atlas)
 	}
 }
 
-func (u *heartbeat) report(n *Node) {
-	if n.router.Now < u.reportAt {
-		return
+// reportNow makes the next tick send a report, and reportSoon the one after at the latest.
+func (h *heartbeat) reportNow()  { h.reportAt = 0 }
+func (h *heartbeat) reportSoon() { h.reportAt = min(h.reportAt, h.env.Now+replica.TickEvery) }
+
+func (h *heartbeat) atlasSaved(version atlas.Version) {
+	h.savedAtlas = max(h.savedAtlas, version)
+	h.reportSoon()
+}
+
+func (h *heartbeat) reportDue() bool { return h.env.Now >= h.reportAt }
+
+// report tells the controller of this proxy and of the shelves that it leads.
+func (h *heartbeat) report(shelves []atlas.ShelfReport, diskLags bool) {
+	h.reportAt = h.env.Now + controller.ReportEvery
+	report := &atlas.Report{Proxy: h.env.Self, Atlas: h.env.View.Version, Saved: h.savedAtlas, Shelves: shelves}
+	if h.router.Tree.IsHub() {
+		report.RoundTrips = h.rtts.RoundTrips()
 	}
-	u.reportAt = n.router.Now + controller.ReportEvery
-	report := &atlas.Report{Proxy: n.config.Self, Atlas: n.router.View.Version, Saved: u.savedAtlas}
-	for _, s := range n.shelves {
-		if s.leads() {
-			report.Shelves = append(report.Shelves, s.report())
-		}
-	}
-	if n.router.Tree.IsHub() {
-		report.RoundTrips = u.rtts.RoundTrips()
-	}
-	// A proxy that can send, but neither hear nor store, had better be replaced.
-	useless := n.host.DiskLags() || u.abroadAt != 0 && n.router.Now-u.abroadAt > cutOffAfter
-	if leader := n.router.Holder(0); !useless || len(report.Shelves) > 0 || leader == n.config.Self {
-		n.send(leader, report)
+	// A proxy that cannot store, or can no longer hear, stays silent so that it is replaced.
+	useless := diskLags || h.abroadAt != 0 && h.cutOff()
+	if leader := h.router.Holder(0); !useless || len(shelves) > 0 || leader == h.env.Self {
+		h.env.Send(leader, report)
 	}
 	// Reports get no answer, so nothing else would show that the leader has changed.
-	u.reports++
-	if u.reports%2 == 1 {
-		voters := n.router.View.Voters
-		n.send(voters[u.reports/2%len(voters)], &wire.WhoLeads{})
+	h.reports++
+	if h.reports%2 == 1 {
+		voters := h.env.View.Voters
+		h.env.Send(voters[h.reports/2%len(voters)], &wire.WhoLeads{})
 	}
 }

@@ -11,39 +11,39 @@ import (
 )
 
 // freezeLost takes the replicas of lost shelves out of their groups, and erases
-// them once their heirs have what they need.
-func (n *Node) freezeLost() {
-	n.shelves = slices.DeleteFunc(n.shelves, func(s *shelfReplica) bool {
-		lost := n.router.View.IsLost(s.id)
+// them once their successors have what they need.
+func (r *replicaSet) freezeLost() {
+	r.shelves = slices.DeleteFunc(r.shelves, func(s *shelfReplica) bool {
+		lost := r.env.View.IsLost(s.id)
 		if lost {
 			s.endTerm()
-			n.frozenReplicas = append(n.frozenReplicas, recovery.Freeze(s.group, s.state))
+			r.frozen = append(r.frozen, recovery.Freeze(s.group, s.state))
 		}
 		return lost
 	})
-	n.frozenReplicas = slices.DeleteFunc(n.frozenReplicas, func(r *recovery.FrozenReplica) bool { return r.EraseIfDone(n.router.View) })
+	r.frozen = slices.DeleteFunc(r.frozen, func(f *recovery.FrozenReplica) bool { return f.EraseIfDone(r.env.View) })
 }
 
-func (n *Node) onFetchReplica(m *wire.FetchReplica) {
-	if n.router.View.IsLost(m.Lost) && n.shelf(m.Lost) == nil {
-		recovery.AnswerFetch(n.router.Env, n.router, n.frozenReplicas, m)
+func (r *replicaSet) onFetchReplica(m *wire.FetchReplica) {
+	if r.env.View.IsLost(m.Lost) && r.shelf(m.Lost) == nil {
+		recovery.AnswerFetch(r.env, r.router, r.frozen, m)
 	}
 }
 
 // onPermitRequest answers with the most time that any group led here can grant.
-func (n *Node) onPermitRequest(from object.ProxyID, m *wire.PermitRequest) {
-	if n.router.View.IsLost(m.Shelf) {
+func (r *replicaSet) onPermitRequest(from object.ProxyID, m *wire.PermitRequest) {
+	if r.env.View.IsLost(m.Shelf) {
 		return
 	}
 	var until time.Duration
 	// An atlas that has just been committed may not have been adopted yet.
-	if n.atlas != nil && n.atlas.leads() && !n.atlas.machine.Atlas.IsLost(m.Shelf) {
-		until = custody.AtlasGrant(n.atlas.group)
+	if r.atlas != nil && r.atlas.leads() && !r.atlas.machine.Atlas.IsLost(m.Shelf) {
+		until = custody.AtlasGrant(r.atlas.group)
 	}
-	for _, s := range n.shelves {
+	for _, s := range r.shelves {
 		until = max(until, s.permit.Grant(m.Shelf, s.state))
 	}
-	if until > n.router.Now {
-		n.send(from, &wire.Permit{Request: *m, For: until - n.router.Now})
+	if until > r.env.Now {
+		r.env.Send(from, &wire.Permit{Request: *m, For: until - r.env.Now})
 	}
 }

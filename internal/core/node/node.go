@@ -8,51 +8,46 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/custody"
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/exec"
+	"github.com/halden-market/fletch/internal/core/exec/access"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/origin"
-	"github.com/halden-market/fletch/internal/core/recovery"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/timeshare"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// Node is the core of one proxy. It only connects the parts, each of which has
-// its own state.
+// Node is the core of one proxy. It runs the rounds and hands each input to the part that it
+// is for. Each part has its own state, and none of them knows the Node.
 type Node struct {
-	config    Config
-	clock     Clock
-	host      *replica.Host
-	router    *locate.Router
-	placement exec.Placement
-	origin    *origin.Origin
-	share     *timeshare.Scheduler
+	env    *env.Env
+	host   *replica.Host
+	router *locate.Router
+	origin *origin.Origin
+	share  *timeshare.Scheduler
 
-	shelves        []*shelfReplica           // by ascending ID
-	frozenReplicas []*recovery.FrozenReplica // of shelves that are being recovered
-	atlas          *atlasReplica             // nil unless this proxy is a steward
+	replicas      *replicaSet
+	dispatcher    *dispatcher
+	heartbeat     *heartbeat
+	clocks        *clockSync
+	catchUp       catchUp
+	atlasRecovery atlasRecovery
+	piggyback     piggyback
+	modules       modules
+	throttles     budget.Throttles
+	memoryLimit   int
 
-	modules   modules
-	catchUp   catchUp
-	workQueue workQueue
-	throttles budget.Throttles
-	parked    parked
-	piggyback piggyback
-	heartbeat heartbeat
-	counts    Stats      // of reigns that have ended
-	aside     bool       // it is about to stop
-	atlasPoll *atlasPoll // while this proxy recovers the atlas
-	// created is the newest version of the atlas whose new groups have been started.
-	created atlas.Version
-
-	own               []wire.Message // sent to itself in this round
-	out               Output
-	startedAt, tickAt time.Duration
+	// The round under way.
+	clock  Clock
+	own    []wire.Message // sent to itself, and not yet received
+	out    Output
+	tickAt time.Duration
 }
 
-// New starts a core. Proxy 1 of an atlas fresh from atlas.Found founds the cluster.
+// New starts a core. Proxy 1 of an atlas fresh from atlas.Bootstrap creates the cluster.
 func New(config Config, now Clock) (*Node, error) {
 	if config.Atlas.Proxy(config.Self) == nil {
 		return nil, errors.New("the atlas does not know this proxy")
@@ -64,54 +59,62 @@ func New(config Config, now Clock) (*Node, error) {
 		config.Segment = 1 << 20
 	}
 	random := rand.New(rand.NewPCG(config.Seed, uint64(config.Self)))
-	n := &Node{config: config, share: timeshare.New(config.CPU)}
-	n.router = locate.NewRouter(env.New(config.Self, atlas.NewView(config.Atlas), now.Mono+uptime, config.Log, n.send))
-	n.choosePlacement()
-	n.origin = origin.New(n.router, (*callbacks)(n), n.placement, random.Uint64()>>1)
+	n := &Node{share: timeshare.New(config.CPU), modules: modules{}, memoryLimit: config.Memory}
+	n.env = env.New(config.Self, atlas.NewView(config.Atlas), now.Mono+uptime, config.Log, n.send)
+	n.router = locate.NewRouter(n.env)
 	n.host = &replica.Host{
 		Self: config.Self, Rand: random, Log: config.Log, Segment: config.Segment,
 		Send: func(to object.ProxyID, m *replica.Message) {
-			m.Early = n.router.View.Version < atlas.FirstReplicated
+			m.Early = n.env.View.Version < atlas.FirstReplicated
 			n.send(to, m)
 		},
 	}
 	n.setClock(now)
+	n.connect(config, random)
 	n.host.Start()
-	n.startedAt = n.router.Now
-	n.heartbeat.start(n)
-	for i, saved := range config.Saved {
-		config.Saved[i] = replica.Saved{}
-		if n.host.Tombstone(saved) {
-			continue
-		}
-		if err := n.open(saved); err != nil {
-			return nil, err
-		}
+	if err := n.replicas.load(config.Saved); err != nil {
+		return nil, err
 	}
-	n.config.Saved = nil
-	if n.atlas != nil {
-		n.atlas.group.Advance() // a founder that has not replayed its log would take itself for alone, and abdicate
-	}
-	n.dropReplacedAtlas()
-	n.createGroups()
 	n.measureMemory()
-	n.catchUp.review(n)
+	n.catchUp.review()
 	return n, nil
 }
 
-// setClock shifts monotonic time off zero, which the parts use for "never".
-func (n *Node) setClock(now Clock) {
-	n.clock = now
-	n.router.Now, n.host.Now, n.host.Wall = now.Mono+uptime, now.Mono+uptime, now.Wall
+// connect makes the parts, and gives each what it needs of the others.
+func (n *Node) connect(config Config, random *rand.Rand) {
+	placement := choosePlacement(n.env, n.router)
+	n.replicas = &replicaSet{env: n.env, router: n.router, host: n.host}
+	n.dispatcher = newDispatcher(n.env, n.router, placement, n.replicas, n.share)
+	n.origin = origin.New(n.router, n.dispatcher, placement, random.Uint64()>>1)
+	n.heartbeat = &heartbeat{env: n.env, router: n.router, rand: random, savedAtlas: config.Atlas.Version}
+	n.clocks = newClockSync(n.env, n.clock.Wall)
+	n.catchUp = catchUp{env: n.env, rand: random}
+	n.atlasRecovery = atlasRecovery{env: n.env, rand: random, adopt: n.adopt}
+	services := &execServices{dispatcher: n.dispatcher, clock: &n.clock, modules: n.modules, throttles: &n.throttles}
+	proxy := exec.Proxy{Env: n.env, Router: n.router, Node: services, Scheduler: n.share, Placement: placement}
+	n.replicas.hooks = replicaHooks{
+		adopt: n.adopt, learn: n.learn, onApply: config.OnApply,
+		termBegun: n.heartbeat.reportNow, openedOrClosed: n.dispatcher.onShelfOpenedOrClosed,
+		newExecutor: func(leader *custody.Leader, recent *access.RecentWrites) *exec.Executor {
+			return exec.New(proxy, leader, recent)
+		},
+	}
 }
 
-// uptime is that shift.
+// uptime is added to monotonic time, because the parts use 0 for "never".
 const uptime = time.Minute
+
+func (n *Node) setClock(now Clock) {
+	n.clock = now
+	n.env.Now = now.Mono + uptime
+	n.host.Now = n.env.Now
+	n.host.Wall = now.Wall
+}
 
 // Begin starts a round.
 func (n *Node) Begin(now Clock) {
 	n.setClock(now)
-	n.workQueue.room = roundWork
+	n.dispatcher.queue.beginRound()
 	n.share.BeginRound()
 	clear(n.out.Sends)
 	n.out = Output{Sends: n.out.Sends[:0]}
@@ -121,9 +124,12 @@ func (n *Node) Begin(now Clock) {
 func (n *Node) Synced(serial uint64) { n.host.Synced(serial) }
 
 // AtlasSaved reports that a version of the atlas is on disk.
-func (n *Node) AtlasSaved(version atlas.Version) {
-	n.heartbeat.savedAtlas = max(n.heartbeat.savedAtlas, version)
-	n.heartbeat.reportAt = min(n.heartbeat.reportAt, n.router.Now+replica.TickEvery)
+func (n *Node) AtlasSaved(version atlas.Version) { n.heartbeat.atlasSaved(version) }
+
+// SetMemory changes Config.Memory.
+func (n *Node) SetMemory(bytes int) {
+	n.memoryLimit = bytes
+	n.measureMemory()
 }
 
 // Suspect reports a sign that a proxy has died: its port refuses connections. If
@@ -135,11 +141,11 @@ func (n *Node) Suspect(id object.ProxyID) {
 
 // Finish ends a round.
 func (n *Node) Finish() *Output {
-	n.workQueue.drain(n)
+	n.dispatcher.queue.drain()
 	n.quiesce()
-	n.resumeCostly()
-	if n.router.Now >= n.tickAt {
-		n.tickAt = n.router.Now + replica.TickEvery
+	n.dispatcher.resumeCostly()
+	if n.env.Now >= n.tickAt {
+		n.tickAt = n.env.Now + replica.TickEvery
 		n.tick()
 	}
 	n.origin.Resend()
@@ -149,7 +155,7 @@ func (n *Node) Finish() *Output {
 	for again := true; again; {
 		n.quiesce()
 		n.router.Flush()
-		for _, s := range n.shelves {
+		for _, s := range n.replicas.shelves {
 			s.propose()
 		}
 		again = n.step()
@@ -157,14 +163,6 @@ func (n *Node) Finish() *Output {
 	n.out.Writes, n.out.Serial, n.out.Checkpoints = n.host.Drain()
 	n.out.Wake = n.wake() - uptime
 	return &n.out
-}
-
-// resumeCostly sends the deferred calls whose turn has come after their objects,
-// which are most likely still here.
-func (n *Node) resumeCostly() {
-	for e := n.share.Next(n.router.Now); e != nil; e = n.share.Next(n.router.Now) {
-		n.route(0, e)
-	}
 }
 
 // quiesce lets the parts react to each other until none has anything left to do.
@@ -175,43 +173,45 @@ func (n *Node) quiesce() {
 
 func (n *Node) step() (progressed bool) {
 	for i := 0; i < len(n.own); i++ {
-		n.Receive(n.config.Self, n.own[i])
+		n.Receive(n.env.Self, n.own[i])
 		progressed = true
 	}
 	clear(n.own)
 	n.own = n.own[:0]
-	if n.atlas != nil && n.atlas.advance() {
-		progressed = true
-	}
-	for _, s := range n.shelves {
-		progressed = s.advance() || progressed
-	}
-	return n.parked.retry(n) || progressed || len(n.own) > 0
+	progressed = n.replicas.advance() || progressed
+	progressed = n.dispatcher.parked.retry(n.dispatcher.redeliver) || progressed
+	return progressed || len(n.own) > 0
 }
 
 func (n *Node) tick() {
-	n.createGroups()
-	n.freezeLost()
-	n.dropGroups()
-	n.router.BootstrapLeader = n.bootstrapLeader()
-	if n.atlas != nil {
-		n.atlas.tick()
-	}
-	for _, s := range n.shelves {
-		s.tick()
-	}
+	n.replicas.tick()
 	n.measureMemory()
 	n.throttles.NoteSync(n.host.SyncTime())
-	n.catchUp.tick(n)
-	n.tickAtlasPoll()
-	n.heartbeat.tick(n)
+	n.catchUp.tick()
+	n.atlasRecovery.tick()
+	n.heartbeat.sendPings()
+	if n.heartbeat.reportDue() {
+		n.heartbeat.report(n.replicas.reports(), n.host.DiskLags())
+	}
+	n.clocks.tick(n.clock.Wall)
 	n.origin.Tick()
-	n.share.Tick(n.router.Now)
+	n.share.Tick(n.env.Now)
 	n.router.Tick()
 	n.out.Sends = n.piggyback.tick(n.out.Sends)
-	n.parked.due = true
+	n.dispatcher.parked.retryAll()
 }
 
+// measureMemory sets the pressure that this proxy's replicas report to their leaders.
+func (n *Node) measureMemory() {
+	n.host.Pressure = budget.Measure(n.replicas.memory(), n.memoryLimit)
+	for _, s := range n.replicas.shelves {
+		if s.leads() {
+			n.origin.NotePressure(s.id, s.group.Pressure())
+		}
+	}
+}
+
+// wake is when the next round is needed, even without input.
 func (n *Node) wake() time.Duration {
 	wake := n.tickAt
 	sooner := func(at time.Duration, needed bool) {
@@ -220,15 +220,15 @@ func (n *Node) wake() time.Duration {
 		}
 	}
 	sooner(n.router.Wake())
-	sooner(n.router.Now, n.workQueue.len() > 0)
+	sooner(n.env.Now, n.dispatcher.queue.len() > 0)
 	sooner(n.origin.Wake())
 	sooner(n.share.Wake())
 	sooner(n.host.Wake())
-	for _, s := range n.shelves {
+	for _, s := range n.replicas.shelves {
 		if s.leader != nil {
 			sooner(s.leader.Wake())
 			sooner(s.group.Wake())
-			sooner(n.router.Now, s.executor.Busy())
+			sooner(n.env.Now, s.executor.Busy())
 		}
 	}
 	return wake
@@ -237,7 +237,7 @@ func (n *Node) wake() time.Duration {
 func (n *Node) send(to object.ProxyID, m wire.Message) {
 	switch to {
 	case 0:
-	case n.config.Self:
+	case n.env.Self:
 		n.own = append(n.own, m)
 	default:
 		if !n.piggyback.defers(to, m) {

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -10,18 +11,20 @@ import (
 const (
 	parkedLimit = 16384
 	parkedTime  = 1500 * time.Millisecond
-	// parkedFew is the size up to which the lobby is retried on any news, and not just each tick.
+	// parkedFew is how many messages are retried on any news. More are retried once a tick.
 	parkedFew = 256
 )
 
-// parked keeps messages that have come too early: before their object, their
-// shelf's leader or the atlas that explains them.
+// parked keeps messages that have come too early: before their object, their shelf's
+// leader or the atlas that explains them. It is bounded in number, bytes and time, and
+// drops what exceeds a bound, since every sender retries.
 type parked struct {
-	held     []parkedMessage
-	bulk     bulk
-	news     bool           // there is news, which is reason enough to retry a small crowd
-	due      bool           // any crowd is to be retried
-	retrying *parkedMessage // keeps its deadline if it is held again
+	env      *env.Env
+	held     []parkedMessage // in order of arrival
+	bulk     bulk            // of held
+	news     bool            // something has changed, so a few are worth retrying
+	due      bool            // all are to be retried, however many
+	retrying *parkedMessage  // keeps its deadline if it is parked again
 }
 
 type parkedMessage struct {
@@ -30,46 +33,47 @@ type parkedMessage struct {
 	until   time.Duration
 }
 
-func (l *parked) park(n *Node, from object.ProxyID, m wire.Message) {
-	until := n.router.Now + parkedTime
-	if l.retrying != nil && l.retrying.message == m {
-		until = l.retrying.until
+func (p *parked) park(from object.ProxyID, m wire.Message) {
+	until := p.env.Now + parkedTime
+	if p.retrying != nil && p.retrying.message == m {
+		until = p.retrying.until
 	}
-	if len(l.held) >= parkedLimit || until <= n.router.Now {
+	if len(p.held) >= parkedLimit || until <= p.env.Now {
 		return
 	}
-	if l.bulk.admit(m) {
-		l.held = append(l.held, parkedMessage{from, m, until})
+	if p.bulk.admit(m) {
+		p.held = append(p.held, parkedMessage{from, m, until})
 	}
 }
 
-// release retries everything, now that a shelf has opened or closed. A crowd has to queue.
-func (l *parked) release(n *Node) {
-	l.due = true
-	if len(l.held) > parkedFew {
-		n.workQueue.readmit(n, l.held)
-		l.held = nil
-		l.bulk = 0
-	}
+// retryIfFew and retryAll ask for a retry later in this round.
+func (p *parked) retryIfFew() { p.news = true }
+func (p *parked) retryAll()   { p.due = true }
+
+func (p *parked) len() int { return len(p.held) }
+
+// removeAll hands over all the messages.
+func (p *parked) removeAll() []parkedMessage {
+	held := p.held
+	p.held = nil
+	p.bulk = 0
+	return held
 }
 
-func (l *parked) retry(n *Node) bool {
-	held, now := l.held, l.due || l.news && len(l.held) <= parkedFew
-	l.news, l.due = false, false
-	if !now || len(held) == 0 {
+// retry delivers the messages again if that was asked for, and reports whether it did.
+// Deliver may park them again.
+func (p *parked) retry(deliver func(from object.ProxyID, m wire.Message)) bool {
+	asked := p.due || p.news && len(p.held) <= parkedFew
+	p.news = false
+	p.due = false
+	if !asked || len(p.held) == 0 {
 		return false
 	}
-	l.held = nil
-	l.bulk = 0
+	held := p.removeAll()
 	for i := range held {
-		l.retrying = &held[i]
-		switch m := held[i].message.(type) {
-		case wire.KeyRouted:
-			n.route(0, m)
-		case wire.ShelfMessage:
-			n.onShelfMessage(held[i].from, m)
-		}
+		p.retrying = &held[i]
+		deliver(held[i].from, held[i].message)
 	}
-	l.retrying = nil
+	p.retrying = nil
 	return true
 }

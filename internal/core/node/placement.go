@@ -2,18 +2,22 @@ package node
 
 import (
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/exec"
 	"github.com/halden-market/fletch/internal/core/exec/adaptive"
 	"github.com/halden-market/fletch/internal/core/exec/pull"
+	"github.com/halden-market/fletch/internal/core/locate"
 )
 
 // choosePlacement is the only place in the core that looks at the placement setting, which
 // is fixed when the cluster is created.
-func (n *Node) choosePlacement() {
-	if n.router.Env.View.Settings.Placement == atlas.Pull {
-		n.placement = pull.New(n.router)
+func choosePlacement(e *env.Env, router *locate.Router) (placement exec.Placement) {
+	if e.View.Settings.Placement == atlas.Pull {
+		placement = pull.New(router)
 	} else {
-		n.placement = adaptive.New(n.router.Env, n.router)
+		placement = adaptive.New(e, router)
 	}
-	n.router.HubQueue = n.placement.HubQueue()
-	n.router.Env.NoCouriers = !n.placement.UsesCouriers()
+	router.HubQueue = placement.HubQueue()
+	e.NoCouriers = !placement.UsesCouriers()
+	return placement
 }

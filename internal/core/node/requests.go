@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -11,63 +10,21 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// Stopping is the detail of a refusal that says nothing of the rest of the cluster.
-const Stopping = "this proxy is stopping; use another"
-
-const catchingUp = "this proxy has just started, and is catching up"
-
-func refusal(status object.Status, format string, args ...any) *object.Outcome {
-	return &object.Outcome{Status: status, Detail: fmt.Sprintf(format, args...)}
-}
-
-// stopping reports whether this proxy is handing over ahead of a stop, or has left.
-func (n *Node) stopping() bool {
-	return n.aside || n.router.View.Proxy(n.config.Self).State >= atlas.Leaving
-}
-
-// obstacle says why this proxy can take no requests now, or returns "".
-func (n *Node) obstacle() string {
-	view := n.router.View
-	switch {
-	case n.stopping():
-		return Stopping
-	case !n.catchUp.done && len(view.Regions) < atlas.MinRegions:
-		// Waiting may not be enough, so the operator should hear of both at once.
-		return fmt.Sprintf("%s; it knows of %d regions so far, and the cluster needs %d", catchingUp, len(view.Regions), atlas.MinRegions)
-	case !n.catchUp.done:
-		return catchingUp
-	case len(view.Regions) < atlas.MinRegions:
-		return fmt.Sprintf("the cluster has proxies in %d regions, and it takes %d to keep data safe from the loss of one", len(view.Regions), atlas.MinRegions)
-	case view.BucketCreator == 0:
-		return "the cluster is still starting"
-	case n.heartbeat.abroadAt == 0 || n.router.Now-n.heartbeat.abroadAt > cutOffAfter:
-		return "this proxy cannot reach any other region"
+func (n *Node) readiness() readiness {
+	view := n.env.View
+	return readiness{
+		view: view, stopping: n.replicas.stopping || view.Proxy(n.env.Self).State >= atlas.Leaving,
+		caughtUp: n.catchUp.done, cutOff: n.heartbeat.cutOff(),
 	}
-	return ""
 }
 
 // unready says why this proxy should not be counted on yet, or returns "".
 func (n *Node) unready() string {
-	why := n.obstacle()
-	if why == "" && n.rejoining() {
+	why := n.readiness().obstacle()
+	if why == "" && n.replicas.rejoining() {
 		return "this proxy has just started, and its replicas are catching up"
 	}
 	return why
-}
-
-// vet refuses a request that cannot be served, or returns nil.
-func (n *Node) vet(keys ...object.Key) *object.Outcome {
-	if why := n.obstacle(); why != "" {
-		return refusal(object.Unavailable, "%s", why)
-	}
-	for _, key := range keys {
-		if known, founded := n.router.View.RegionReady(key); !known {
-			return refusal(object.Invalid, "the cluster has no region %q", key.Region())
-		} else if !founded {
-			return refusal(object.Unavailable, "region %q is still starting", key.Region())
-		}
-	}
-	return nil
 }
 
 func answering(done func(Answer)) func(*wire.Answer) {
@@ -78,12 +35,13 @@ func answering(done func(Answer)) func(*wire.Answer) {
 
 // Submit runs a well-formed operation, which has an ID and at least one key.
 func (n *Node) Submit(op *object.Operation, timeout time.Duration, done func(Answer)) {
-	refused, version := n.vet(op.Keys...), uint64(0)
+	var version uint64
+	refused := n.readiness().vet(op.Keys...)
 	if refused == nil {
-		refused = n.heartbeat.vetDate(n, op.ID)
+		refused = vetDate(op.ID, n.clocks, n.replicas.aheadOfVoters)
 	}
 	if refused == nil && op.Call != nil {
-		module, deployed := n.modules.find(n.router.View, op.Call.Module)
+		module, deployed := n.modules.find(n.env.View, op.Call.Module)
 		version = deployed
 		if module == nil || !module.Has(op.Call.Function) {
 			refused = refusal(object.NoProcedure, "there is no procedure %s.%s", op.Call.Module, op.Call.Function)
@@ -95,14 +53,14 @@ func (n *Node) Submit(op *object.Operation, timeout time.Duration, done func(Ans
 	case refused.Status == object.NoProcedure && op.Writes > 0:
 		n.origin.Recall(op, *refused, timeout, answering(done))
 	default:
-		done(Answer{Outcome: *refused, Stopping: n.stopping()})
+		done(Answer{Outcome: *refused, Stopping: n.readiness().stopping})
 	}
 }
 
 // Read reads one object without moving it.
 func (n *Node) Read(key object.Key, timeout time.Duration, done func(Answer)) {
-	if refused := n.vet(key); refused != nil {
-		done(Answer{Outcome: *refused, Stopping: n.stopping()})
+	if refused := n.readiness().vet(key); refused != nil {
+		done(Answer{Outcome: *refused, Stopping: n.readiness().stopping})
 	} else {
 		n.origin.Read(key, false, timeout, answering(done))
 	}
@@ -110,8 +68,8 @@ func (n *Node) Read(key object.Key, timeout time.Duration, done func(Answer)) {
 
 // Where follows the arrows to an object.
 func (n *Node) Where(key object.Key, timeout time.Duration, done func(Location)) {
-	if refused := n.vet(key); refused != nil {
-		done(Location{Status: refused.Status, Stopping: n.stopping()})
+	if refused := n.readiness().vet(key); refused != nil {
+		done(Location{Status: refused.Status, Stopping: n.readiness().stopping})
 		return
 	}
 	n.origin.Read(key, true, timeout, func(a *wire.Answer) {
@@ -127,7 +85,7 @@ func (n *Node) Where(key object.Key, timeout time.Duration, done func(Location))
 	})
 }
 
-// straighten drops the detours that a trace makes while arrows are still turning.
+// straighten drops the detours that a traced read makes while arrows are being updated.
 func straighten(stops []object.ProxyID) (path []object.ProxyID) {
 	for _, stop := range stops {
 		if i := slices.Index(path, stop); i >= 0 {
@@ -142,8 +100,8 @@ func straighten(stops []object.ProxyID) (path []object.ProxyID) {
 // listing has every key that existed throughout it, once, and no key that was
 // absent throughout it.
 func (n *Node) List(q Query, timeout time.Duration, done func(Page)) {
-	if n.vet() != nil {
-		done(Page{Status: object.Unavailable, Stopping: n.stopping()})
+	if n.readiness().vet() != nil {
+		done(Page{Status: object.Unavailable, Stopping: n.readiness().stopping})
 	} else {
 		n.origin.List(q, timeout, done)
 	}
@@ -162,10 +120,10 @@ func (n *Node) Command(c atlas.Command, timeout time.Duration, done func(Command
 			done(CommandResult{Status: object.TimedOut, Detail: "the atlas's leader did not answer in time"})
 		case response.Problem != "":
 			done(CommandResult{Status: object.Invalid, Detail: response.Problem})
-		case response.Atlas > n.router.View.Version:
+		case response.Atlas > n.env.View.Version:
 			return false
 		default:
-			done(CommandResult{Atlas: n.router.View.Atlas})
+			done(CommandResult{Atlas: n.env.View.Atlas})
 		}
 		return true
 	})
@@ -187,7 +145,7 @@ func (n *Node) Status(timeout time.Duration, done func(*atlas.ClusterStatus)) {
 // and proxies that are out of the tree, have none.
 func (n *Node) Parents() map[object.ProxyID]object.ProxyID {
 	parents := map[object.ProxyID]object.ProxyID{}
-	for _, proxy := range n.router.View.Proxies {
+	for _, proxy := range n.env.View.Proxies {
 		if parent := n.router.Tree.Parent(proxy.ID); parent != 0 {
 			parents[proxy.ID] = parent
 		}
@@ -197,35 +155,32 @@ func (n *Node) Parents() map[object.ProxyID]object.ProxyID {
 
 // StepAside hands over every leadership and takes no more, ahead of a stop. It
 // is done when Stats shows no shelves and nothing pending.
-func (n *Node) StepAside() { n.aside = true }
+func (n *Node) StepAside() { n.replicas.stopping = true }
+
+// ConfirmDisk takes an operator's assurance that this proxy runs on its own disk, as it last
+// left it. Its replicas then count in full, also in groups that have too few voters left to
+// prove that. It returns the groups that were unsure, with 0 for the atlas.
+func (n *Node) ConfirmDisk() []object.ShelfID { return n.replicas.where((*replica.Group).ConfirmDisk) }
+
+// RecoverAtlas creates the atlas's group anew, from the newest copy that any proxy has.
+// Stopped names all the proxies that cannot answer. They are removed.
+func (n *Node) RecoverAtlas(stopped []string, timeout time.Duration, done func(CommandResult)) {
+	n.atlasRecovery.start(stopped, timeout, done)
+}
 
 // Stats reads the core's gauges and counts.
 func (n *Node) Stats() Stats {
-	stats := n.counts
-	stats.Reason, stats.Wall = n.unready(), n.heartbeat.wall(n)
-	stats.Ready, stats.Gone = stats.Reason == "", n.router.View.Proxy(n.config.Self).State == atlas.Removed
-	stats.Fragile = n.groupsWhere((*replica.Group).Fragile)
-	stats.Resends, stats.Pending = n.origin.Resends, n.origin.Pending()
-	stats.Deferred, stats.Abandoned = n.share.Deferred, n.origin.Abandoned
-	stats.Replicas, stats.Arrows = len(n.shelves), n.router.Arrows.Len()
-	stats.Memory, stats.MemoryLimit, stats.Pressure = n.memory(), n.config.Memory, n.host.Pressure
-	if n.aside && n.atlas != nil && n.atlas.leads() {
-		stats.Pending++
-	}
-	for _, s := range n.shelves {
-		if !s.leads() {
-			continue
-		}
-		s.count(&stats)
-		stats.Shelves++
-		stats.Objects += len(s.state.Objects)
-		stats.Gathering += s.executor.Waiting()
-		for _, traffic := range s.state.Lanes {
-			stats.Outbox += len(traffic.Outbox)
-		}
-		if len(s.group.Health().Healthy) < len(n.router.View.Shelf(s.id).Voters) {
-			stats.ShortShelves++
-		}
-	}
+	stats := n.replicas.stats()
+	stats.Reason = n.unready()
+	stats.Ready = stats.Reason == ""
+	stats.Gone = n.env.View.Proxy(n.env.Self).State == atlas.Removed
+	stats.Wall = n.clocks.wall()
+	stats.Resends = n.origin.Resends
+	stats.Abandoned = n.origin.Abandoned
+	stats.Pending += n.origin.Pending()
+	stats.Deferred = n.share.Deferred
+	stats.Arrows = n.router.Arrows.Len()
+	stats.MemoryLimit = n.memoryLimit
+	stats.Pressure = n.host.Pressure
 	return stats
 }

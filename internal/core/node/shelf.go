@@ -18,7 +18,7 @@ import (
 
 // shelfReplica is this proxy's copy of a shelf and, while it leads, the parts that serve it.
 type shelfReplica struct {
-	node         *Node
+	set          *replicaSet
 	id           object.ShelfID
 	group        *replica.Group
 	state        *shelf.State // committed
@@ -27,11 +27,13 @@ type shelfReplica struct {
 	// courierBatches wait for their entries to reach this replica's disk, oldest first.
 	courierBatches []*wire.CourierBatch
 
+	// These three are set together, for one term as leader.
 	leader      *custody.Leader
 	executor    *exec.Executor
 	participant *recovery.Participant
-	opened      bool   // the keeper was open when last seen
-	announced   uint64 // the last term in which it told of leading
+
+	opened    bool   // the leader was open when last seen
+	announced uint64 // the last term in which it announced that it leads
 }
 
 // Apply implements replica.Machine.
@@ -47,15 +49,15 @@ func (s *shelfReplica) Apply(index uint64, data []byte) {
 		}
 	} else {
 		s.endTerm()
-		if err := s.state.Follow(data, func(key object.Key) { s.recentWrites.Wrote(key, s.node.router.Now) }); err != nil {
+		if err := s.state.Follow(data, func(key object.Key) { s.recentWrites.Wrote(key, s.set.env.Now) }); err != nil {
 			panic(fmt.Sprintf("shelf %d, entry %d: %v", s.id, index, err))
 		}
 	}
-	if witness := s.node.config.OnApply; witness != nil {
+	if onApply := s.set.hooks.onApply; onApply != nil {
 		if !own {
 			_, _ = entry.UnmarshalMsg(data) // Follow has decoded it once
 		}
-		witness(index, entry, s.state)
+		onApply(index, entry, s.state)
 	}
 }
 
@@ -92,25 +94,27 @@ func (s *shelfReplica) Size() int { return s.state.Size() }
 
 func (s *shelfReplica) open() bool { return s.leader != nil && s.leader.Open() }
 
-// leads reports whether the keeper's reign still lasts. One that has ended is
-// only cleared away by the next advance.
+// leads reports whether s.leader's term still lasts. After it has ended, s.leader stays
+// set until the next advance.
 func (s *shelfReplica) leads() bool { return s.leader != nil && s.leader.Term == s.group.LeaderTerm() }
 
 func (s *shelfReplica) advance() bool {
-	n, progressed := s.node, s.group.Advance()
+	r := s.set
+	progressed := s.group.Advance()
 	progressed = s.deliver() || progressed
 	if !s.leads() {
 		s.endTerm()
 	}
-	// The news need not wait for the reign. What it brings waits in the lobby.
-	if s.announced != s.group.Term() && s.group.Leader() == n.config.Self && n.router.View.Shelf(s.id) != nil {
+	// A new leader announces itself before it has applied its log. The messages that
+	// this attracts are parked until it has.
+	if s.announced != s.group.Term() && s.group.Leader() == r.env.Self && r.env.View.Shelf(s.id) != nil {
 		s.announced = s.group.Term()
-		n.announce(s.id, s.group)
+		r.announce(s.id, s.group)
 	}
-	if !s.permit.Valid() && s.group.Leader() == n.config.Self {
+	if !s.permit.Valid() && s.group.Leader() == r.env.Self {
 		s.permit.Renew()
 	}
-	if s.leader == nil && s.group.LeaderTerm() != 0 && n.router.View.Shelf(s.id) != nil {
+	if s.leader == nil && s.group.LeaderTerm() != 0 && r.env.View.Shelf(s.id) != nil {
 		s.beginTerm()
 	}
 	if s.leader == nil {
@@ -118,7 +122,7 @@ func (s *shelfReplica) advance() bool {
 	}
 	if open := s.open(); open != s.opened {
 		s.opened = open
-		n.parked.release(n)
+		r.hooks.openedOrClosed()
 		s.leader.Tick()
 	}
 	progressed = s.leader.Release() || progressed
@@ -126,19 +130,19 @@ func (s *shelfReplica) advance() bool {
 }
 
 func (s *shelfReplica) beginTerm() {
-	n := s.node
-	s.leader = custody.New(n.router.Env, n.router, s.group, s.permit, s.state)
-	proxy := exec.Proxy{Env: n.router.Env, Router: n.router, Node: (*callbacks)(n), Scheduler: n.share, Placement: n.placement}
-	s.executor = exec.New(proxy, s.leader, &s.recentWrites)
-	s.participant = recovery.New(n.router.Env, s.leader, n.router)
-	n.onLeader(s.id, s.group)
+	r := s.set
+	s.leader = custody.New(r.env, r.router, s.group, s.permit, s.state)
+	s.executor = r.hooks.newExecutor(s.leader, &s.recentWrites)
+	s.participant = recovery.New(r.env, s.leader, r.router)
+	r.onLeader(s.id, s.group)
 }
 
 // endTerm drops all that was not committed.
 func (s *shelfReplica) endTerm() {
 	if s.leader != nil {
-		s.count(&s.node.counts)
-		s.leader, s.executor, s.participant, s.opened = nil, nil, nil, false
+		s.count(&s.set.counts)
+		s.leader, s.executor, s.participant = nil, nil, nil
+		s.opened = false
 	}
 }
 
@@ -148,6 +152,14 @@ func (s *shelfReplica) count(stats *Stats) {
 	stats.Runs += s.executor.Counts().Runs
 	stats.Visits += s.executor.Counts().Visits
 	stats.Migrations += s.executor.Counts().Migrations
+}
+
+// receive offers a message to the parts that serve the shelf, and reports whether one took it.
+func (s *shelfReplica) receive(m wire.ShelfMessage) bool {
+	if s.open() && (s.executor.Receive(m) || s.participant.Receive(m)) {
+		return true
+	}
+	return s.leader != nil && s.leader.Receive(m)
 }
 
 func (s *shelfReplica) propose() {
@@ -163,17 +175,17 @@ func (s *shelfReplica) tick() {
 		s.executor.Tick()
 		s.participant.Tick()
 	}
-	view := s.node.router.View
+	view := s.set.env.View
 	if planned := view.Shelf(s.id); planned != nil {
 		// Leadership belongs at home, and failing that in the home's region.
 		preferred := slices.DeleteFunc(slices.Clone(planned.Voters), func(id object.ProxyID) bool {
 			voter := view.Proxy(id)
-			return voter.State != atlas.Up || id != planned.Home && (voter.Region != planned.Region || s.node.router.Region == planned.Region)
+			return voter.State != atlas.Up || id != planned.Home && (voter.Region != planned.Region || s.set.env.Region == planned.Region)
 		})
-		if planned.Home == s.node.config.Self {
+		if planned.Home == s.set.env.Self {
 			preferred = nil
 		}
-		s.node.reconfigure(s.group, planOf(view, s.id), preferred)
+		s.set.reconfigure(s.group, planOf(view, s.id), preferred)
 	}
 	s.group.Tick()
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -13,8 +14,8 @@ const (
 	roundWork = 256
 	// workQueueSize is seconds' worth of work. What comes beyond it is lost.
 	workQueueSize = 32768
-	// farFactor is how much longer work from other regions may wait, for the same
-	// lag. It has far to go anyhow, and a holder with none in hand would idle.
+	// farFactor discounts the wait of work from other regions when the lag is measured.
+	// That work has a long way to go anyhow, and a holder with none queued would idle.
 	farFactor = 4
 )
 
@@ -23,13 +24,25 @@ const (
 // acknowledgements and answers pass it. In one long round they would all wait, and
 // the holder would lose its quorum and with it all that it had done.
 //
-// The proxy's own region has a line of its own, so that its operations do not
-// queue behind those of the whole world.
+// The proxy's own region has a queue of its own, so that its operations do not
+// wait behind those of the whole world.
 type workQueue struct {
-	room      int // left in this round
-	near, far []arrival
-	bulk      bulk
-	askers    map[wire.ReplyTo]bool // of the requests that wait
+	env    *env.Env
+	worker worker
+
+	room      int                   // left in this round
+	near, far []arrival             // each in order of arrival
+	bulk      bulk                  // of both
+	queued    map[wire.ReplyTo]bool // exactly the requests in near and far
+}
+
+// worker does what a workQueue lets through.
+type worker interface {
+	work(from object.ProxyID, m wire.Message)
+	// answersAtOnce reports whether a message costs less to answer than to queue.
+	answersAtOnce(m wire.Message) bool
+	// roundFull reports whether procedures have used up the round's time.
+	roundFull() bool
 }
 
 type arrival struct {
@@ -38,66 +51,62 @@ type arrival struct {
 	at      time.Duration
 }
 
+func (q *workQueue) beginRound() { q.room = roundWork }
+
 // take does some work now, or queues it. It drops a request that is queued already.
-func (q *workQueue) take(n *Node, from object.ProxyID, m wire.Message) {
+func (q *workQueue) take(from object.ProxyID, m wire.Message) {
 	switch {
-	case from == n.config.Self:
-	case q.hasRoom(n) && q.len() == 0:
+	case from == q.env.Self:
+	case q.hasRoom() && q.len() == 0:
 		q.room--
-	case !n.readsHere(m):
-		q.enqueue(n, arrival{from, m, n.router.Now})
+	case !q.worker.answersAtOnce(m):
+		q.enqueue(arrival{from, m, q.env.Now})
 		return
 	}
-	n.work(from, m)
+	q.worker.work(from, m)
 }
 
-// readsHere reports whether a message is a read that can be answered on the spot.
-// That costs less than keeping it, and then hearing its client ask again.
-func (n *Node) readsHere(m wire.Message) bool {
-	read, reads := m.(*wire.Read)
-	return reads && slices.ContainsFunc(n.shelves, func(s *shelfReplica) bool { return s.open() && s.executor.Holds(read.Route.Key) })
-}
-
-func (q *workQueue) hasRoom(n *Node) bool { return q.room > 0 && !n.share.RoundFull() }
+func (q *workQueue) hasRoom() bool { return q.room > 0 && !q.worker.roundFull() }
 
 func (q *workQueue) len() int { return len(q.near) + len(q.far) }
 
-func (q *workQueue) enqueue(n *Node, a arrival) {
+func (q *workQueue) enqueue(a arrival) {
 	replyTo, asks := replyToOf(a.message)
-	if q.len() >= workQueueSize || asks && q.askers[replyTo] {
+	if q.len() >= workQueueSize || asks && q.queued[replyTo] {
 		return
 	}
 	if !q.bulk.admit(a.message) {
 		return
 	}
-	if a.from != 0 && n.router.Near(a.from) {
+	if a.from != 0 && q.env.Near(a.from) {
 		q.near = append(q.near, a)
 	} else {
 		q.far = append(q.far, a)
 	}
 	if asks {
-		if q.askers == nil {
-			q.askers = map[wire.ReplyTo]bool{}
+		if q.queued == nil {
+			q.queued = map[wire.ReplyTo]bool{}
 		}
-		q.askers[replyTo] = true
+		q.queued[replyTo] = true
 	}
 }
 
-// readmit puts the crowd of a lobby ahead of all that came later.
-func (q *workQueue) readmit(n *Node, crowd []parkedMessage) {
+// readmit puts messages that were parked ahead of all that came later.
+func (q *workQueue) readmit(earlier []parkedMessage) {
 	later := slices.Concat(q.near, q.far)
-	q.near, q.far, q.askers = nil, nil, nil
-	q.bulk = 0
-	for _, h := range crowd {
-		if _, seeks := h.message.(wire.KeyRouted); seeks {
-			h.from = 0 // it may well have to turn back
+	q.reset()
+	for _, h := range earlier {
+		if _, routed := h.message.(wire.KeyRouted); routed {
+			h.from = 0 // so that it may go back the way it came
 		}
-		q.enqueue(n, arrival{h.from, h.message, n.router.Now})
+		q.enqueue(arrival{h.from, h.message, q.env.Now})
 	}
 	for _, a := range later {
-		q.enqueue(n, a)
+		q.enqueue(a)
 	}
 }
+
+func (q *workQueue) reset() { *q = workQueue{env: q.env, worker: q.worker, room: q.room} }
 
 func replyToOf(m wire.Message) (replyTo wire.ReplyTo, asks bool) {
 	switch m := m.(type) {
@@ -110,22 +119,23 @@ func replyToOf(m wire.Message) (replyTo wire.ReplyTo, asks bool) {
 }
 
 // drain does as much of the waiting work as the round has room for.
-func (q *workQueue) drain(n *Node) {
-	for ; q.hasRoom(n) && q.len() > 0; q.room-- {
+func (q *workQueue) drain() {
+	for ; q.hasRoom() && q.len() > 0; q.room-- {
 		line := &q.far
 		if len(q.far) == 0 || len(q.near) > 0 && q.room%2 == 0 {
 			line = &q.near
 		}
 		next := (*line)[0]
-		(*line)[0], *line = arrival{}, (*line)[1:]
+		(*line)[0] = arrival{}
+		*line = (*line)[1:]
 		q.bulk -= bulkOf(next.message)
 		if replyTo, asks := replyToOf(next.message); asks {
-			delete(q.askers, replyTo)
+			delete(q.queued, replyTo)
 		}
-		n.work(next.from, next.message)
+		q.worker.work(next.from, next.message)
 	}
 	if q.len() == 0 {
-		q.near, q.far, q.askers = nil, nil, nil
+		q.reset()
 	}
 }
 
@@ -139,13 +149,4 @@ func longestWait(line []arrival, now time.Duration) time.Duration {
 		return 0
 	}
 	return now - line[0].at
-}
-
-func (n *Node) work(from object.ProxyID, m wire.Message) {
-	switch m := m.(type) {
-	case wire.KeyRouted:
-		n.onKeyRouted(from, m.Copy())
-	case wire.ShelfMessage:
-		n.onShelfMessage(from, m)
-	}
 }

@@ -15,7 +15,6 @@ package replica
 import (
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -160,18 +159,6 @@ func (g *Group) probeDisk() {
 		h.write(Write{Group: g.id, Vote: new(g.vote)}, 0)
 		h.afterSync(g, nil)
 	}
-}
-
-// Epoch turns a wall clock's reading, taken now, into one that keeps: what that
-// clock showed when our monotonic clock showed zero.
-func (h *Host) Epoch(wall object.Millis) object.Millis {
-	return wall - object.Millis(h.Now.Milliseconds())
-}
-
-// Median is the present time on the middle one of some clocks. It sorts epochs.
-func (h *Host) Median(epochs []object.Millis) object.Millis {
-	slices.Sort(epochs)
-	return epochs[(len(epochs)-1)/2] + object.Millis(h.Now.Milliseconds())
 }
 
 func (h *Host) jitter(upTo time.Duration) time.Duration {

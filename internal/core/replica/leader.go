@@ -64,7 +64,7 @@ type leadership struct {
 type follower struct {
 	heard     time.Duration
 	goodSince time.Duration // since when it has been sure, prompt and caught up; 0 if it is not
-	epoch     object.Millis // what its wall clock showed when our monotonic one showed zero
+	epoch     Epoch         // of its wall clock; 0 until it is known
 
 	lagging  bool // its disk is slow
 	pressure budget.Pressure
@@ -162,7 +162,7 @@ func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message
 	f, sure := g.lead.follower(from), m.Unsure == 0
 	f.heard = g.host.Now
 	if g.host.Now-m.Stamp < clockAge {
-		f.epoch = g.host.Epoch(m.Wall)
+		f.epoch = EpochOf(m.Wall, g.host.Now)
 	}
 	f.lagging = m.Lagging
 	f.pressure = m.Pressure
@@ -305,10 +305,10 @@ func (g *Group) Wall() (wall object.Millis, known bool) {
 	if g.lead == nil {
 		return 0, false
 	}
-	var epochs []object.Millis
+	var epochs []Epoch
 	for _, id := range g.config.Voters {
 		if id == g.host.Self {
-			epochs = append(epochs, g.host.Epoch(g.host.Wall))
+			epochs = append(epochs, EpochOf(g.host.Wall, g.host.Now))
 		} else if f := g.lead.followers[id]; f != nil && f.epoch != 0 && g.host.Now-f.heard < silence {
 			epochs = append(epochs, f.epoch)
 		}
@@ -316,5 +316,6 @@ func (g *Group) Wall() (wall object.Millis, known bool) {
 	if len(epochs) <= len(g.config.Voters)/2 {
 		return 0, false
 	}
-	return g.host.Median(epochs), true
+	median, _ := Median(epochs)
+	return median.At(g.host.Now), true
 }

@@ -3,42 +3,34 @@ package node
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/controller"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// This file has what an operator can ask of one proxy when the atlas has no leader to ask.
-
-// ConfirmDisk takes an operator's word that this proxy runs on its own disk, as it last
-// left it. Its replicas then count in full, also in groups that have too few voters left to
-// prove that. It returns the groups that were unsure, with 0 for the atlas.
-func (n *Node) ConfirmDisk() []object.ShelfID { return n.groupsWhere((*replica.Group).ConfirmDisk) }
-
-func (n *Node) groupsWhere(holds func(*replica.Group) bool) (ids []object.ShelfID) {
-	if n.atlas != nil && holds(n.atlas.group) {
-		ids = append(ids, 0)
-	}
-	for _, s := range n.shelves {
-		if holds(s.group) {
-			ids = append(ids, s.id)
-		}
-	}
-	return ids
-}
-
 const (
-	// atlasPollTime is how long all proxies get to show their copies. The first round waits it out
-	// even if they are prompt, in case one answers that is said to have stopped.
+	// atlasPollTime is how long all proxies get to show their copies. The first round always
+	// lasts that long, to catch a proxy that still answers though the operator says it has stopped.
 	atlasPollTime  = 4 * time.Second
 	atlasPollEvery = 500 * time.Millisecond
 )
+
+// atlasRecovery gives the atlas a new Raft group when the old one cannot elect a leader.
+// An operator starts it on one proxy, and all the others answer.
+type atlasRecovery struct {
+	env   *env.Env
+	rand  *rand.Rand
+	adopt func(next *atlas.Atlas, from object.ProxyID)
+	poll  *atlasPoll // nil unless this proxy is recovering the atlas
+}
 
 // atlasPoll is a search for the newest atlas that any proxy has acted on. Every proxy must
 // answer, and a proxy that polls answers nobody else, so of two at once at most one succeeds.
@@ -58,58 +50,57 @@ type atlasPoll struct {
 
 	answered []object.ProxyID
 	leader   object.ProxyID
-	frozen   bool // some replica is, so a recovery has begun and must be finished
+	frozen   bool // some replica is frozen, so a recovery has begun and must be finished
 	// proposed is the newest version that is in some voter's log, and term that log's.
 	proposed *atlas.Atlas
 	term     uint64
 }
 
-// RecoverAtlas founds the atlas's group anew, from the newest copy that any proxy has.
-// Stopped names all the proxies that cannot answer. They are removed.
-func (n *Node) RecoverAtlas(stopped []string, timeout time.Duration, done func(CommandResult)) {
-	version := n.router.View.Version
+func (r *atlasRecovery) start(stopped []string, timeout time.Duration, done func(CommandResult)) {
+	version := r.env.View.Version
 	switch {
-	case n.atlasPoll != nil:
+	case r.poll != nil:
 		done(CommandResult{Status: object.Unavailable, Detail: "this proxy is already recovering the atlas"})
 	case version < atlas.FirstReplicated:
 		done(CommandResult{Status: object.Invalid, Detail: "the cluster has never started, so it has no data: create it again with fletch init"})
 	default:
-		n.atlasPoll = &atlasPoll{
-			requestID: n.host.Rand.Uint64(), generation: version.Generation(), stopped: stopped,
-			done: done, deadline: n.router.Now + timeout, endsAt: n.router.Now + atlasPollTime,
+		r.poll = &atlasPoll{
+			requestID: r.rand.Uint64(), generation: version.Generation(), stopped: stopped,
+			done: done, deadline: r.env.Now + timeout, endsAt: r.env.Now + atlasPollTime,
 		}
 	}
 }
 
-func (n *Node) onAtlasRequest(from object.ProxyID, m *wire.AtlasRequest) {
-	if n.atlasPoll != nil && from != n.config.Self {
+// onRequest answers another proxy's poll, or this one's. Local is nil if the atlas has no replica here.
+func (r *atlasRecovery) onRequest(from object.ProxyID, m *wire.AtlasRequest, local *atlasReplica) {
+	if r.poll != nil && from != r.env.Self {
 		return
 	}
 	answer := &wire.AtlasCopy{RequestID: m.RequestID}
-	if n.router.View.Version > m.Have {
-		answer.Agreed = n.router.View.Atlas
+	if r.env.View.Version > m.Have {
+		answer.Agreed = r.env.View.Atlas
 	}
-	if n.atlas != nil {
-		if m.Freeze && n.router.View.Version.Generation() <= m.Generation {
-			n.atlas.group.Freeze()
-			if !n.atlas.group.Frozen() {
-				return // the answer is a promise, which a restart must not undo
+	if local != nil {
+		if m.Freeze && r.env.View.Version.Generation() <= m.Generation {
+			local.group.Freeze()
+			if !local.group.Frozen() {
+				return // not on disk yet; the answer promises a freeze that outlasts a restart
 			}
 		}
-		answer.Leader = n.atlas.group.Leader()
-		answer.Frozen = n.atlas.group.Inert()
-		if term, _, unapplied := n.atlas.group.Remains(); len(unapplied) > 0 {
+		answer.Leader = local.group.Leader()
+		answer.Frozen = local.group.Inert()
+		if term, _, unapplied := local.group.Remains(); len(unapplied) > 0 {
 			var last controller.Machine
 			must(last.Restore(&replica.Snapshot{Data: unapplied[len(unapplied)-1]}))
 			answer.Proposed = last.Atlas
 			answer.Term = term
 		}
 	}
-	n.send(from, answer)
+	r.env.Send(from, answer)
 }
 
-func (n *Node) onAtlasCopy(from object.ProxyID, m *wire.AtlasCopy) {
-	poll := n.atlasPoll
+func (r *atlasRecovery) onCopy(from object.ProxyID, m *wire.AtlasCopy) {
+	poll := r.poll
 	if poll == nil || m.RequestID != poll.requestID {
 		return
 	}
@@ -117,7 +108,7 @@ func (n *Node) onAtlasCopy(from object.ProxyID, m *wire.AtlasCopy) {
 	poll.leader = max(poll.leader, m.Leader)
 	poll.frozen = poll.frozen || m.Frozen
 	if m.Agreed != nil {
-		n.adopt(m.Agreed, from)
+		r.adopt(m.Agreed, from)
 	}
 	// As in Raft, the later term wins, and then the longer log.
 	if m.Proposed != nil && (m.Term > poll.term || m.Term == poll.term && m.Proposed.Version > poll.proposed.Version) {
@@ -126,29 +117,29 @@ func (n *Node) onAtlasCopy(from object.ProxyID, m *wire.AtlasCopy) {
 	}
 }
 
-func (n *Node) tickAtlasPoll() {
-	poll, now := n.atlasPoll, n.router.Now
+func (r *atlasRecovery) tick() {
+	poll, now := r.poll, r.env.Now
 	if poll == nil {
 		return
 	}
 	if now >= poll.deadline {
-		n.atlasPoll = nil
+		r.poll = nil
 		poll.done(CommandResult{Status: object.TimedOut, Detail: "the recovery of the atlas takes up to 8 s and ran out of time; run it again"})
 		return
 	}
 	if poll.freezing || now >= poll.endsAt {
-		next, err := poll.conclude(n.router.View.Atlas)
+		next, err := poll.conclude(r.env.View.Atlas)
 		switch {
 		case err == nil && poll.freezing:
-			n.refound(next)
+			r.finish(next)
 			return
 		case err == nil:
 			*poll = atlasPoll{
-				freezing: true, requestID: n.host.Rand.Uint64(), generation: poll.generation, stopped: poll.stopped,
+				freezing: true, requestID: r.rand.Uint64(), generation: poll.generation, stopped: poll.stopped,
 				done: poll.done, deadline: poll.deadline, endsAt: now + atlasPollTime,
 			}
 		case now >= poll.endsAt:
-			n.atlasPoll = nil
+			r.poll = nil
 			poll.done(CommandResult{Status: object.Invalid, Detail: err.Error()})
 			return
 		}
@@ -157,22 +148,22 @@ func (n *Node) tickAtlasPoll() {
 		return
 	}
 	poll.askedAt = now
-	request := &wire.AtlasRequest{RequestID: poll.requestID, Have: n.router.View.Version, Freeze: poll.freezing, Generation: poll.generation}
-	for _, other := range n.router.View.Proxies {
+	request := &wire.AtlasRequest{RequestID: poll.requestID, Have: r.env.View.Version, Freeze: poll.freezing, Generation: poll.generation}
+	for _, other := range r.env.View.Proxies {
 		if other.State != atlas.Removed && !slices.Contains(poll.answered, other.ID) {
-			n.send(other.ID, request)
+			r.env.Send(other.ID, request)
 		}
 	}
 }
 
-// refound ends a poll that has succeeded.
-func (n *Node) refound(next *atlas.Atlas) {
-	poll := n.atlasPoll
-	n.atlasPoll = nil
-	n.config.Log.Warn("recovered the atlas", "version", next.Version, "voters", next.Voters, "removed", poll.stopped)
-	n.adopt(next, 0)
+// finish ends a poll that has succeeded.
+func (r *atlasRecovery) finish(next *atlas.Atlas) {
+	poll := r.poll
+	r.poll = nil
+	r.env.Log.Warn("recovered the atlas", "version", next.Version, "voters", next.Voters, "removed", poll.stopped)
+	r.adopt(next, 0)
 	for _, id := range poll.answered {
-		n.send(id, next)
+		r.env.Send(id, next)
 	}
 	poll.done(CommandResult{Atlas: next})
 }
@@ -205,12 +196,4 @@ func (poll *atlasPoll) conclude(agreed *atlas.Atlas) (*atlas.Atlas, error) {
 			len(silent), strings.Join(silent, ","))
 	}
 	return controller.Rebootstrap(agreed, newest, stopped)
-}
-
-// dropReplacedAtlas erases this proxy's replica of the atlas if a recovery has replaced its group.
-func (n *Node) dropReplacedAtlas() {
-	if n.atlas != nil && replica.Generation(n.atlas.group.Term()) < n.router.View.Version.Generation() {
-		n.atlas.group.Drop()
-		n.atlas = nil
-	}
 }

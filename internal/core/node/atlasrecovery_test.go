@@ -1,0 +1,43 @@
+package node
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// recoverAtlas runs a recovery on proxy 1, which only some proxies answer. It returns the
+// result, and whether any replica was asked to freeze.
+func recoverAtlas(stopped []string, answering ...object.ProxyID) (result *CommandResult, froze bool) {
+	f := newFixture()
+	r := atlasRecovery{env: f.Env, rand: fixedRand(), adopt: func(*atlas.Atlas, object.ProxyID) {}}
+	r.start(stopped, time.Minute, func(got CommandResult) { result = &got })
+	for result == nil {
+		f.Now += atlasPollEvery
+		r.tick()
+		for _, m := range takeSent[*wire.AtlasRequest](f) {
+			froze = froze || m.Freeze
+			for _, id := range answering {
+				r.onCopy(id, &wire.AtlasCopy{RequestID: m.RequestID})
+			}
+		}
+	}
+	return result, froze
+}
+
+func TestARecoveryOfTheAtlasFreezesNothingUnlessItCanSucceed(t *testing.T) {
+	if result, froze := recoverAtlas(nil, 1, 2, 3, 4, 5); froze || !strings.Contains(result.Detail, "--assume-stopped c-2") {
+		t.Errorf("with a silent proxy: froze %v, %+v", froze, result)
+	}
+	if result, froze := recoverAtlas([]string{"c-2"}, 1, 2, 3, 4, 5, 6); froze || !strings.Contains(result.Detail, "has not stopped") {
+		t.Errorf("with a stopped proxy that answers: froze %v, %+v", froze, result)
+	}
+	result, froze := recoverAtlas([]string{"c-2"}, 1, 2, 3, 4, 5)
+	if !froze || result.Atlas == nil || result.Atlas.Version.Generation() != 1 || result.Atlas.Proxy(6).State != atlas.Removed {
+		t.Errorf("with all accounted for: froze %v, %+v", froze, result)
+	}
+}

@@ -1,0 +1,178 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/exec"
+	"github.com/halden-market/fletch/internal/core/locate"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/timeshare"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// dispatcher takes each message for an object or a shelf to where it belongs: to a shelf
+// that is led here, to another proxy, or for the time being into a queue.
+type dispatcher struct {
+	env       *env.Env
+	router    *locate.Router
+	placement exec.Placement
+	replicas  *replicaSet
+	share     *timeshare.Scheduler
+	queue     workQueue
+	parked    parked
+}
+
+func newDispatcher(e *env.Env, router *locate.Router, placement exec.Placement, replicas *replicaSet, share *timeshare.Scheduler) *dispatcher {
+	d := &dispatcher{env: e, router: router, placement: placement, replicas: replicas, share: share, parked: parked{env: e}}
+	d.queue = workQueue{env: e, worker: d}
+	return d
+}
+
+// Route implements origin.Node and exec.Node.
+func (d *dispatcher) Route(m wire.KeyRouted) { d.route(0, m) }
+
+// Park implements exec.Node.
+func (d *dispatcher) Park(m wire.Message) { d.parked.park(d.env.Self, m) }
+
+// RetryParked implements exec.Node.
+func (d *dispatcher) RetryParked() { d.parked.retryIfFew() }
+
+// Crowded implements exec.Node.
+func (d *dispatcher) Crowded() bool { return d.parked.len() >= parkedFew }
+
+func (d *dispatcher) work(from object.ProxyID, m wire.Message) {
+	switch m := m.(type) {
+	case wire.KeyRouted:
+		d.onKeyRouted(from, m.Copy())
+	case wire.ShelfMessage:
+		d.onShelfMessage(from, m)
+	}
+}
+
+// answersAtOnce is true of a read of an object that is held here.
+func (d *dispatcher) answersAtOnce(m wire.Message) bool {
+	read, isRead := m.(*wire.Read)
+	return isRead && slices.ContainsFunc(d.replicas.shelves, func(s *shelfReplica) bool { return s.open() && s.executor.Holds(read.Route.Key) })
+}
+
+func (d *dispatcher) roundFull() bool { return d.share.RoundFull() }
+
+// resumeCostly routes the costly calls whose turn has come. Their objects are most likely still here.
+func (d *dispatcher) resumeCostly() {
+	for e := d.share.Next(d.env.Now); e != nil; e = d.share.Next(d.env.Now) {
+		d.route(0, e)
+	}
+}
+
+// onShelfOpenedOrClosed retries all that is parked. Many messages go through the work
+// queue, so that they do not make one long round.
+func (d *dispatcher) onShelfOpenedOrClosed() {
+	d.parked.retryAll()
+	if d.parked.len() > parkedFew {
+		d.queue.readmit(d.parked.removeAll())
+	}
+}
+
+// redeliver takes a message that was parked.
+func (d *dispatcher) redeliver(from object.ProxyID, m wire.Message) {
+	switch m := m.(type) {
+	case wire.KeyRouted:
+		d.route(0, m)
+	case wire.ShelfMessage:
+		d.onShelfMessage(from, m)
+	}
+}
+
+func (d *dispatcher) onKeyRouted(from object.ProxyID, m wire.KeyRouted) {
+	switch m := m.(type) {
+	case *wire.OpRequest:
+		if m.Route.Key == "" && m.Route.Place.Shelf == 0 { // sent to us as its origin's hub
+			d.placement.Dispatch(m)
+			from = 0
+		}
+	case *wire.Read:
+		if len(m.Path) > 0 && m.Path[len(m.Path)-1] != d.env.Self {
+			m.Path = append(m.Path, d.env.Self)
+		}
+	}
+	d.route(from, m)
+}
+
+// route takes a message one step toward its object: to an executor here, or to another proxy.
+func (d *dispatcher) route(from object.ProxyID, m wire.KeyRouted) {
+	route := m.Routing()
+	for _, s := range d.replicas.shelves {
+		if s.open() && s.executor.Holds(route.Key) {
+			s.executor.Serve(m)
+			return
+		}
+	}
+	was := route.Place
+	target := d.router.Aim(route)
+	if route.Place != was {
+		from = 0 // with news of the object, it may go back the way it came
+	}
+	switch s := d.replicas.shelf(target); {
+	case s != nil && s.open():
+		s.executor.Serve(m)
+	case target == 0 && route.Key == "":
+	case target == 0 || d.env.View.Shelf(target) == nil || d.awaitsLeader(target):
+		d.parked.park(d.env.Self, m)
+	case !d.router.Forward(m, target, from):
+		d.tellLeader(from, target)
+		d.parked.park(d.env.Self, m)
+	}
+}
+
+// awaitsLeader reports whether messages for a shelf have nowhere better to be than here.
+func (d *dispatcher) awaitsLeader(id object.ShelfID) bool {
+	if d.router.Holder(id) != d.env.Self {
+		return false
+	}
+	if s := d.replicas.shelf(id); s == nil || s.leader == nil {
+		d.router.RefreshLeader(id)
+	}
+	return true
+}
+
+func (d *dispatcher) onShelfMessage(from object.ProxyID, m wire.ShelfMessage) {
+	id := m.Addressee()
+	if s := d.replicas.shelf(id); s != nil && s.receive(m) {
+		return
+	}
+	if d.awaitsLeader(id) {
+		d.parked.park(from, m)
+	} else {
+		d.tellLeader(from, id) // the sender will try again
+		d.passOn(from, m)
+	}
+}
+
+// passOn sends a parcel after a shelf that this proxy no longer leads. The request
+// that follows the parcel goes on too, and would otherwise not find its objects there.
+// A parcel from one of the shelf's replicas may have been passed on already, so it stops here.
+func (d *dispatcher) passOn(from object.ProxyID, m wire.ShelfMessage) {
+	_, parcel := m.(*wire.Parcel)
+	if members := d.env.View.Members(m.Addressee()); parcel && slices.Contains(members, d.env.Self) && !slices.Contains(members, from) {
+		d.router.SendToShelf(m)
+	}
+}
+
+func (d *dispatcher) onWhoLeads(from object.ProxyID, m *wire.WhoLeads) {
+	if !m.Away {
+		d.tellLeader(from, m.Shelf)
+		return
+	}
+	for i := range d.env.View.Shelves {
+		if s := &d.env.View.Shelves[i]; !s.Ended() && d.router.Holder(s.ID) != s.Home {
+			d.tellLeader(from, s.ID)
+		}
+	}
+}
+
+func (d *dispatcher) tellLeader(to object.ProxyID, id object.ShelfID) {
+	if lead := d.router.LeaderInfo(id); lead.Term != 0 && to != d.env.Self {
+		d.env.Send(to, lead)
+	}
+}

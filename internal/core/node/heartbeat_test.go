@@ -1,0 +1,55 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/locate"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+func newHeartbeat(f *fixture) *heartbeat {
+	return &heartbeat{env: f.Env, router: locate.NewRouter(f.Env), rand: fixedRand()}
+}
+
+func TestOnlyAnotherRegionShowsThatAProxyIsNotCutOff(t *testing.T) {
+	f := newFixture()
+	h := newHeartbeat(f)
+	h.heard(3)
+	if h.cutOff() {
+		t.Error("it is cut off just after hearing another region")
+	}
+	f.Now += cutOffAfter + time.Millisecond
+	h.heard(2)
+	if !h.cutOff() {
+		t.Error("a neighbour counted as another region")
+	}
+}
+
+func TestAProxyWithASlowDiskReportsOnlyWhileItLeads(t *testing.T) {
+	f := newFixture()
+	h := newHeartbeat(f)
+	h.report(nil, true)
+	if len(takeSent[*atlas.Report](f)) != 0 {
+		t.Error("it reported, and so will not be replaced")
+	}
+	h.report([]atlas.ShelfReport{{ID: 1}}, true)
+	if len(takeSent[*atlas.Report](f)) != 1 {
+		t.Error("its shelf was not reported")
+	}
+}
+
+func TestTheAtlasIsOfferedToProxiesThatLagButNotToAllAtOnce(t *testing.T) {
+	f := newFixture()
+	h := newHeartbeat(f)
+	h.onPing(2, &wire.Ping{Atlas: f.View.Version})
+	if len(takeSent[*atlas.Atlas](f)) != 0 {
+		t.Error("it went to a proxy that has it")
+	}
+	h.onPing(3, &wire.Ping{Atlas: 1})
+	h.onPing(4, &wire.Ping{Atlas: 1})
+	if n := len(takeSent[*atlas.Atlas](f)); n != 1 {
+		t.Errorf("it was sent %d times", n)
+	}
+}

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Stopping is the detail of a refusal that says nothing of the rest of the cluster.
+const Stopping = "this proxy is stopping; use another"
+
+const catchingUp = "this proxy has just started, and is catching up"
+
+func refusal(status object.Status, format string, args ...any) *object.Outcome {
+	return &object.Outcome{Status: status, Detail: fmt.Sprintf(format, args...)}
+}
+
+// readiness is all that decides whether this proxy takes requests, at one instant.
+type readiness struct {
+	view     *atlas.View
+	stopping bool
+	caughtUp bool // see catchUp
+	cutOff   bool // from all other regions
+}
+
+// obstacle says why this proxy can take no requests now, or returns "".
+func (r readiness) obstacle() string {
+	view := r.view
+	switch {
+	case r.stopping:
+		return Stopping
+	case !r.caughtUp && len(view.Regions) < atlas.MinRegions:
+		// Waiting may not be enough, so the operator should hear of both at once.
+		return fmt.Sprintf("%s; it knows of %d regions so far, and the cluster needs %d", catchingUp, len(view.Regions), atlas.MinRegions)
+	case !r.caughtUp:
+		return catchingUp
+	case len(view.Regions) < atlas.MinRegions:
+		return fmt.Sprintf("the cluster has proxies in %d regions, and it takes %d to keep data safe from the loss of one", len(view.Regions), atlas.MinRegions)
+	case view.BucketCreator == 0:
+		return "the cluster is still starting"
+	case r.cutOff:
+		return "this proxy cannot reach any other region"
+	}
+	return ""
+}
+
+// vet refuses a request that cannot be served, or returns nil.
+func (r readiness) vet(keys ...object.Key) *object.Outcome {
+	if why := r.obstacle(); why != "" {
+		return refusal(object.Unavailable, "%s", why)
+	}
+	for _, key := range keys {
+		if known, created := r.view.RegionReady(key); !known {
+			return refusal(object.Invalid, "the cluster has no region %q", key.Region())
+		} else if !created {
+			return refusal(object.Unavailable, "region %q is still starting", key.Region())
+		}
+	}
+	return nil
+}
+
+// vetDate refuses an operation whose ID is dated in the future, or returns nil.
+//
+// Clients do not retry Invalid, so that is said only if the client's clock is surely at fault.
+// Three regions must have been heard, so that one slow clock cannot be the reason. And late
+// messages make other clocks seem slow, which only a leader can rule out, for its followers.
+// So aheadOfVoters must also find the time to be ahead of a group that is led here.
+func vetDate(id object.OpID, clocks *clockSync, aheadOfVoters func(object.Millis) bool) *object.Outcome {
+	switch {
+	case id.Time() <= clocks.latest()+object.MaxLead:
+		return nil
+	case clocks.regions < atlas.MinRegions || !aheadOfVoters(id.Time()-object.MaxLead):
+		return refusal(object.Unavailable, "the operation ID seems dated in the future, but this proxy hears too few clocks to tell")
+	}
+	return refusal(object.Invalid, "the operation ID is dated in the future; check the client's clock")
+}

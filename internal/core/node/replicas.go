@@ -1,0 +1,360 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/custody"
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/exec"
+	"github.com/halden-market/fletch/internal/core/exec/access"
+	"github.com/halden-market/fletch/internal/core/locate"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/recovery"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// replicaSet is this proxy's replicas. It creates and erases them as the atlas and their
+// groups say, and keeps their voters and leaders where the atlas wants them.
+//
+// A shelf has at most one replica here, which is in shelves or in frozen.
+type replicaSet struct {
+	env    *env.Env
+	router *locate.Router
+	host   *replica.Host
+	hooks  replicaHooks
+
+	atlas   *atlasReplica             // nil unless this proxy is in the atlas's group
+	shelves []*shelfReplica           // by ascending ID
+	frozen  []*recovery.FrozenReplica // of shelves that are being recovered
+
+	created   atlas.Version // the newest atlas whose new groups have been started
+	startedAt time.Duration
+	stopping  bool  // the proxy is about to stop, so it hands over all that it leads
+	counts    Stats // of elections, and of the work of terms that have ended
+}
+
+// replicaHooks is all that the replicas need from the rest of the node.
+type replicaHooks struct {
+	adopt          func(next *atlas.Atlas, from object.ProxyID)
+	learn          func(*wire.LeaderInfo)
+	termBegun      func()
+	openedOrClosed func() // a shelf that is led here
+	newExecutor    func(*custody.Leader, *access.RecentWrites) *exec.Executor
+	onApply        func(index uint64, entry shelf.Entry, state *shelf.State) // see Config.OnApply
+}
+
+// load opens the replicas that are on disk, and empties saved as it goes.
+func (r *replicaSet) load(saved []replica.Saved) error {
+	r.startedAt = r.env.Now
+	for i, group := range saved {
+		saved[i] = replica.Saved{}
+		if r.host.Tombstone(group) {
+			continue
+		}
+		if err := r.open(group); err != nil {
+			return err
+		}
+	}
+	if r.atlas != nil {
+		// The first proxy's snapshot lists it as the only voter. Until the log has been
+		// replayed, dropBootstrapReplica would take a good disk for an old copy.
+		r.atlas.group.Advance()
+	}
+	r.dropReplacedAtlas()
+	r.createGroups()
+	return nil
+}
+
+// advance lets each replica do what has become ready, and reports whether there was anything.
+func (r *replicaSet) advance() (progressed bool) {
+	if r.atlas != nil {
+		progressed = r.atlas.advance()
+	}
+	for _, s := range r.shelves {
+		progressed = s.advance() || progressed
+	}
+	return progressed
+}
+
+func (r *replicaSet) tick() {
+	r.createGroups()
+	r.freezeLost()
+	r.dropGroups()
+	r.router.BootstrapLeader = r.bootstrapLeader()
+	if r.atlas != nil {
+		r.atlas.tick()
+	}
+	for _, s := range r.shelves {
+		s.tick()
+	}
+}
+
+// reports has one for each shelf that is led here.
+func (r *replicaSet) reports() (reports []atlas.ShelfReport) {
+	for _, s := range r.shelves {
+		if s.leads() {
+			reports = append(reports, s.report())
+		}
+	}
+	return reports
+}
+
+// stats fills in what the replicas know.
+func (r *replicaSet) stats() Stats {
+	stats := r.counts
+	stats.Fragile = r.where((*replica.Group).Fragile)
+	stats.Replicas = len(r.shelves)
+	stats.Memory = r.memory()
+	if r.stopping && r.atlas != nil && r.atlas.leads() {
+		stats.Pending++ // the stop must wait for this handover too
+	}
+	for _, s := range r.shelves {
+		if !s.leads() {
+			continue
+		}
+		s.count(&stats)
+		stats.Shelves++
+		stats.Objects += len(s.state.Objects)
+		stats.Gathering += s.executor.Waiting()
+		for _, lane := range s.state.Lanes {
+			stats.Outbox += len(lane.Outbox)
+		}
+		if len(s.group.Health().Healthy) < len(r.env.View.Shelf(s.id).Voters) {
+			stats.ShortShelves++
+		}
+	}
+	return stats
+}
+
+// memory estimates the bytes that the replicas keep.
+func (r *replicaSet) memory() (bytes int) {
+	for _, s := range r.shelves {
+		bytes += s.group.Memory()
+	}
+	return bytes
+}
+
+// aheadOfVoters reports whether some shelf that is led here has a median clock that is before a time.
+func (r *replicaSet) aheadOfVoters(t object.Millis) bool {
+	return slices.ContainsFunc(r.shelves, func(s *shelfReplica) bool {
+		wall, known := s.group.Wall()
+		return known && t > wall
+	})
+}
+
+// where lists the groups of which something holds, with 0 for the atlas.
+func (r *replicaSet) where(holds func(*replica.Group) bool) (ids []object.ShelfID) {
+	if r.atlas != nil && holds(r.atlas.group) {
+		ids = append(ids, 0)
+	}
+	for _, s := range r.shelves {
+		if holds(s.group) {
+			ids = append(ids, s.id)
+		}
+	}
+	return ids
+}
+
+func (r *replicaSet) shelf(id object.ShelfID) *shelfReplica {
+	for _, s := range r.shelves {
+		if s.id == id {
+			return s
+		}
+	}
+	return nil
+}
+
+// group finds this proxy's replica of a shelf, or for shelf 0 of the atlas.
+func (r *replicaSet) group(id object.ShelfID) *replica.Group {
+	if id == 0 && r.atlas != nil {
+		return r.atlas.group
+	}
+	if s := r.shelf(id); s != nil {
+		return s.group
+	}
+	return nil
+}
+
+func (r *replicaSet) open(saved replica.Saved) error {
+	return r.add(object.ShelfID(saved.Group), func(m replica.Machine) (*replica.Group, error) {
+		return replica.Open(r.host, saved, m)
+	})
+}
+
+func (r *replicaSet) add(id object.ShelfID, start func(replica.Machine) (*replica.Group, error)) (err error) {
+	if id == 0 {
+		r.atlas = &atlasReplica{set: r}
+		r.atlas.group, err = start(&r.atlas.machine)
+		return err
+	}
+	s := &shelfReplica{set: r, id: id, state: shelf.New(id)}
+	s.group, err = start(s)
+	if err == nil {
+		s.permit = custody.NewPermit(id, r.env, r.router, s.group, r.host.Rand.Uint64())
+		r.shelves = append(r.shelves, s)
+		slices.SortFunc(r.shelves, func(a, b *shelfReplica) int { return cmp.Compare(a.id, b.id) })
+	}
+	return err
+}
+
+// createGroups starts the new groups in which this proxy is a first voter. A group's
+// voters do not change while the atlas calls it new, so all start from one genesis.
+func (r *replicaSet) createGroups() {
+	view := r.env.View
+	if r.created == view.Version {
+		return
+	}
+	r.created = view.Version
+	create := func(id object.ShelfID, generation uint32, state []byte) {
+		genesis := replica.Genesis(planOf(view, id), generation, state)
+		if slices.Contains(genesis.Config.Voters, r.env.Self) && r.group(id) == nil && !r.host.Outlived(replica.GroupID(id), genesis) {
+			must(r.add(id, func(m replica.Machine) (*replica.Group, error) {
+				return replica.Create(r.host, replica.GroupID(id), genesis, m)
+			}))
+		}
+	}
+	if view.Version.First() {
+		first, _ := view.MarshalMsg(nil)
+		create(0, view.Version.Generation(), first)
+	}
+	for i := range view.Shelves {
+		if view.Shelves[i].State == atlas.Creating {
+			create(view.Shelves[i].ID, 0, nil)
+		}
+	}
+}
+
+// planOf is the voters that an atlas wants for a shelf, or for shelf 0 for itself. The
+// latter plan needs no version, because the group's leader always has the newest atlas.
+func planOf(view *atlas.View, id object.ShelfID) replica.Plan {
+	if id == 0 {
+		return replica.Plan{Voters: view.Voters}
+	}
+	return replica.Plan{Version: uint64(view.Shelf(id).Planned), Voters: view.Shelf(id).Voters}
+}
+
+// dropGroups erases the replicas that their groups have let go. An atlas that no longer
+// lists a replica is only a reason to ask its group, unless the whole shelf has retired.
+func (r *replicaSet) dropGroups() {
+	view := r.env.View
+	drop := func(id object.ShelfID, group *replica.Group) bool {
+		if s := view.Shelf(id); s != nil && s.State == atlas.Retired {
+			group.Drop()
+			return true
+		}
+		if group.Released() {
+			group.Erase()
+			return true
+		}
+		if !slices.Contains(view.Members(id), r.env.Self) && group.AskRelease(r.router.Holder(id)) {
+			r.router.RefreshLeader(id)
+		}
+		return false
+	}
+	if r.atlas != nil && drop(0, r.atlas.group) {
+		r.atlas = nil
+	}
+	r.shelves = slices.DeleteFunc(r.shelves, func(s *shelfReplica) bool {
+		dropped := drop(s.id, s.group)
+		if dropped {
+			s.endTerm()
+		}
+		return dropped
+	})
+	r.host.DropTombstones(func(id replica.GroupID) bool {
+		s := view.Shelf(object.ShelfID(id))
+		return s != nil && s.Ended() && !s.Recovering()
+	})
+}
+
+// onRaft hands a message to its group. A leader's message starts an empty replica
+// where the atlas wants one.
+func (r *replicaSet) onRaft(from object.ProxyID, m *replica.Message) {
+	id, kind := object.ShelfID(m.Group), raftpb.MessageType(m.Type)
+	fromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat
+	if m.Early && r.env.View.Version >= atlas.FirstReplicated {
+		return // it may come from an old copy of the first proxy's disk: see atlas.FirstReplicated
+	}
+	if id == 0 && replica.Generation(m.Term) != r.env.View.Version.Generation() {
+		return // the atlas has been recovered, and one of us has not heard so
+	}
+	if !m.Early {
+		r.dropBootstrapReplica()
+	}
+	if r.group(id) == nil {
+		if !fromLeader || r.env.View.IsLost(id) || !slices.Contains(r.env.View.Members(id), r.env.Self) {
+			return
+		}
+		must(r.open(replica.Saved{Group: m.Group}))
+	}
+	r.group(id).Receive(from, m)
+	if fromLeader {
+		r.hooks.learn(&wire.LeaderInfo{Shelf: id, Term: m.Term, Proxy: from})
+	}
+}
+
+// onLeader counts a term that this proxy begins to lead.
+func (r *replicaSet) onLeader(id object.ShelfID, group *replica.Group) {
+	if group.Planned() {
+		r.counts.Handovers++
+	} else {
+		r.counts.Elections++
+	}
+	r.env.Log.Info("leading", "shelf", id, "term", group.LeaderTerm(), "planned", group.Planned())
+	r.hooks.termBegun()
+}
+
+// announce tells of a new leadership to everyone who could not guess it.
+func (r *replicaSet) announce(id object.ShelfID, group *replica.Group) {
+	news := &wire.LeaderInfo{Shelf: id, Term: group.Term(), Proxy: r.env.Self}
+	r.env.Send(r.env.Self, news)
+	const firstTerm = 2 // after the genesis
+	view := r.env.View
+	s := view.Shelf(id)
+	expected := s != nil && s.State == atlas.Creating && s.Home == r.env.Self && group.Planned() && news.Term == firstTerm
+	if expected || view.Version < atlas.FirstReplicated {
+		return
+	}
+	for i := range view.Proxies {
+		if other := &view.Proxies[i]; other.State != atlas.Removed && other.State != atlas.Absent && other.ID != r.env.Self {
+			r.env.Send(other.ID, news)
+		}
+	}
+}
+
+// reconfigure keeps a group's voters and leader where the atlas wants them. Preferred
+// are the voters to which leadership should return.
+func (r *replicaSet) reconfigure(group *replica.Group, plan replica.Plan, preferred []object.ProxyID) {
+	group.Prefer(plan.Voters)
+	group.Reconfigure(plan)
+	unwanted := !group.Outdated(plan) && !slices.Contains(plan.Voters, r.env.Self)
+	if r.stopping || r.host.DiskLags() || unwanted {
+		group.Yield(plan.Voters, 0)
+	} else {
+		group.Return(preferred)
+	}
+}
+
+// rejoinTime bounds the wait for unsure replicas, whose groups may have no leader.
+const rejoinTime = 5 * time.Second
+
+// rejoining reports whether a proxy that has just started still has replicas that
+// are unsure. It serves meanwhile, but does not call itself ready: whoever restarts
+// proxies in turn would go on to the next, while this one's votes do not count in full.
+func (r *replicaSet) rejoining() bool {
+	return r.env.Now-r.startedAt < rejoinTime && (r.atlas != nil && !r.atlas.group.Sure() ||
+		slices.ContainsFunc(r.shelves, func(s *shelfReplica) bool { return !s.group.Sure() }))
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

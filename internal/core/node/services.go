@@ -1,0 +1,48 @@
+package node
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/procedure"
+)
+
+// execServices implements exec.Node: it is what the executors of one proxy share.
+type execServices struct {
+	*dispatcher
+	clock     *Clock // of the round under way
+	modules   modules
+	throttles *budget.Throttles
+}
+
+func (s *execServices) Lag() time.Duration { return max(s.clock.Lag, s.queue.lag(s.env.Now)) }
+
+func (s *execServices) Throttles() *budget.Throttles { return s.throttles }
+
+func (s *execServices) Module(name string, version uint64) *procedure.Module {
+	if module, have := s.modules.find(s.env.View, name); have >= version {
+		return module
+	}
+	return nil
+}
+
+// modules compiles the atlas's procedures as they are needed.
+type modules map[string]compiled
+
+type compiled struct {
+	version uint64
+	module  *procedure.Module // nil if it does not compile
+}
+
+func (m modules) find(view *atlas.View, name string) (module *procedure.Module, version uint64) {
+	deployed := view.Module(name)
+	if deployed == nil {
+		return nil, 0
+	}
+	if m[name].version != deployed.Version {
+		module, _ := procedure.Compile(name, deployed.Source) // the API has refused any that does not compile
+		m[name] = compiled{deployed.Version, module}
+	}
+	return m[name].module, deployed.Version
+}

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// recorder is a worker that lists the requests that it is given.
+type recorder struct{ done []uint64 }
+
+func (r *recorder) work(_ object.ProxyID, m wire.Message) {
+	replyTo, _ := replyToOf(m)
+	r.done = append(r.done, replyTo.RequestID)
+}
+func (*recorder) answersAtOnce(wire.Message) bool { return false }
+func (*recorder) roundFull() bool                 { return false }
+
+func TestAFloodIsSpreadOverRoundsInOrderAndWithoutDuplicates(t *testing.T) {
+	worker := &recorder{}
+	q := workQueue{env: newFixture().Env, worker: worker}
+	q.beginRound()
+	var want []uint64
+	for id := range uint64(roundWork + 10) {
+		q.take(3, request(id))
+		want = append(want, id)
+	}
+	q.take(3, request(roundWork)) // a retry of one that waits
+	q.drain()
+	if len(worker.done) != roundWork {
+		t.Errorf("the first round did %d", len(worker.done))
+	}
+	q.beginRound()
+	q.drain()
+	if !slices.Equal(worker.done, want) {
+		t.Errorf("the second round did %v", worker.done[roundWork:])
+	}
+}
+
+func TestTheOwnRegionDoesNotWaitBehindTheWorld(t *testing.T) {
+	worker := &recorder{}
+	q := workQueue{env: newFixture().Env, worker: worker}
+	for id := range uint64(2 * roundWork) {
+		q.take(3, request(id))
+	}
+	const local = 9999
+	q.take(2, request(local))
+	q.beginRound()
+	q.drain()
+	if !slices.Contains(worker.done[:2], local) {
+		t.Errorf("the round began with %v", worker.done[:2])
+	}
+}
+
+func TestMessagesThatWereParkedGoFirst(t *testing.T) {
+	worker := &recorder{}
+	q := workQueue{env: newFixture().Env, worker: worker}
+	q.take(3, request(2))
+	q.readmit([]parkedMessage{{from: 3, message: request(1)}})
+	q.beginRound()
+	q.drain()
+	if !slices.Equal(worker.done, []uint64{1, 2}) {
+		t.Errorf("the order was %v", worker.done)
+	}
+}
