@@ -2,16 +2,27 @@ package controller
 
 import (
 	"slices"
+	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// maxCommands bounds the commands and the surveys that wait.
-const maxCommands = 4096
+// maxWaiting bounds the requests of each kind that wait for an answer.
+const maxWaiting = 4096
 
 // maxApplied bounds the commands that the atlas remembers.
 const maxApplied = 256
+
+// commands are the changes that operators and joining proxies have asked for. Each is carried
+// out at most once, however often and late it arrives, and is answered only once it is agreed.
+type commands struct {
+	env      *env.Env
+	news     *news
+	waiting  []*command    // at most one for each ReplyTo
+	joinedAt time.Duration // when a proxy last joined, or the term began
+}
 
 // command is a command that has not been answered yet.
 type command struct {
@@ -20,26 +31,25 @@ type command struct {
 	problem string
 }
 
-// amends reports whether a petition is about procedures or tokens, and so moves nothing.
-func (p *command) amends() bool {
-	return p.Command.Deploy != nil || p.Command.AddToken != nil || p.Command.RevokeToken != ""
+// amends reports whether a command is about procedures or tokens, and so moves nothing.
+func (cmd *command) amends() bool {
+	return cmd.Command.Deploy != nil || cmd.Command.AddToken != nil || cmd.Command.RevokeToken != ""
 }
 
-// OnCommand takes a command, or a request for a survey or for the newest version.
-func (c *Controller) OnCommand(p *wire.CommandRequest) {
-	if p.Newest {
-		c.inquire(p)
-	} else if p.Command == nil {
-		c.ask(p.ReplyTo)
-	} else if len(c.commands) < maxCommands && !slices.ContainsFunc(c.commands, func(q *command) bool { return q.ReplyTo == p.ReplyTo }) {
-		c.commands = append(c.commands, &command{CommandRequest: p})
+func (c *commands) add(m *wire.CommandRequest) {
+	if len(c.waiting) < maxWaiting && !slices.ContainsFunc(c.waiting, func(cmd *command) bool { return cmd.ReplyTo == m.ReplyTo }) {
+		c.waiting = append(c.waiting, &command{CommandRequest: m})
 	}
 }
 
-// carryOut applies a new petition, and reports whether it had to be dropped. A late
+func (c *commands) carryOutNew(p *plan) {
+	c.waiting = slices.DeleteFunc(c.waiting, func(cmd *command) bool { return c.carryOut(p, cmd) })
+}
+
+// carryOut applies a new command, and reports whether it had to be dropped. A late
 // copy gets the first answer, since carrying it out again could undo a command that has
 // come in between. Joins need no such memory: a key is only ever admitted once.
-func (p *plan) carryOut(cmd *command) (dropped bool) {
+func (c *commands) carryOut(p *plan, cmd *command) (dropped bool) {
 	if cmd.version != 0 {
 		return false
 	}
@@ -50,7 +60,7 @@ func (p *plan) carryOut(cmd *command) (dropped bool) {
 		return false
 	}
 	if !joins && cmd.Since < p.next.Forgotten {
-		return true // nobody can tell any more, so its asker hears nothing and reports "unknown"
+		return true // it may have been carried out and forgotten, so its sender must time out
 	}
 	cmd.version = p.next.Version
 	p.amended = true
@@ -61,12 +71,12 @@ func (p *plan) carryOut(cmd *command) (dropped bool) {
 	if err != nil {
 		cmd.problem = err.Error()
 	} else if !cmd.amends() {
-		p.changed = true
+		p.rearranged = true
 	}
 	if joins {
-		p.joinedAt = p.env.Now
+		c.joinedAt = p.now
 	} else {
-		p.remember(cmd)
+		remember(p.next, cmd)
 	}
 	return false
 }
@@ -80,28 +90,32 @@ func appliedIn(a *atlas.Atlas, replyTo wire.ReplyTo) *atlas.AppliedCommand {
 	return nil
 }
 
-func (p *plan) remember(cmd *command) {
-	past := p.next.Applied
+func remember(a *atlas.Atlas, cmd *command) {
+	past := a.Applied
 	if len(past) >= maxApplied {
-		p.next.Forgotten = past[0].Version
+		a.Forgotten = past[0].Version
 		past = past[1:]
 	}
-	p.next.Applied = append(slices.Clip(past), atlas.AppliedCommand{
+	a.Applied = append(slices.Clip(past), atlas.AppliedCommand{
 		Proxy: cmd.ReplyTo.Proxy, RequestID: cmd.ReplyTo.RequestID, Version: cmd.version, Problem: cmd.problem,
 	})
 }
 
-// answer answers a petition whose version has been agreed, and reports whether it did.
-func (c *Controller) answer(p *command) bool {
-	current := c.machine.Atlas
-	if p.version == 0 || current.Version < p.version {
+// answerAgreed answers the commands whose versions have been agreed. A change of procedures
+// or tokens also waits until every proxy that reports has it on disk.
+func (c *commands) answerAgreed(current *atlas.Atlas) {
+	c.waiting = slices.DeleteFunc(c.waiting, func(cmd *command) bool { return c.answer(cmd, current) })
+}
+
+func (c *commands) answer(cmd *command, current *atlas.Atlas) (answered bool) {
+	if cmd.version == 0 || current.Version < cmd.version {
 		return false
 	}
-	lacks := func(q atlas.Proxy) bool { return c.answers(&q) && c.proxy(q.ID).saved < p.version }
-	if p.problem == "" && p.amends() && slices.ContainsFunc(current.Proxies, lacks) {
+	lacks := func(p atlas.Proxy) bool { return c.news.answers(&p) && c.news.proxy(p.ID).saved < cmd.version }
+	if cmd.problem == "" && cmd.amends() && slices.ContainsFunc(current.Proxies, lacks) {
 		return false
 	}
-	c.env.Send(p.ReplyTo.Proxy, current)
-	c.env.Send(p.ReplyTo.Proxy, &wire.CommandResponse{RequestID: p.ReplyTo.RequestID, Atlas: p.version, Problem: p.problem})
+	c.env.Send(cmd.ReplyTo.Proxy, current)
+	c.env.Send(cmd.ReplyTo.Proxy, &wire.CommandResponse{RequestID: cmd.ReplyTo.RequestID, Atlas: cmd.version, Problem: cmd.problem})
 	return true
 }

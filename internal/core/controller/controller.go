@@ -3,20 +3,18 @@
 // where replicas belong, which shelves open and retire.
 //
 // It only ever states intentions. Each shelf's own leader carries them out, so
-// operations and failovers go on without a steward, and a confused one cannot
+// operations and failovers go on without a controller, and a confused one cannot
 // make an answer wrong.
 package controller
 
 import (
-	"fmt"
-	"io"
-	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 const (
@@ -27,157 +25,116 @@ const (
 	planEvery = 250 * time.Millisecond
 )
 
-// Machine is the state of the atlas's Raft group. Each entry is a whole atlas.
-type Machine struct {
-	Atlas *atlas.Atlas // nil until the first snapshot
-	data  []byte
-}
-
-// Apply implements replica.Machine.
-func (m *Machine) Apply(index uint64, data []byte) {
-	if err := m.decode(data); err != nil {
-		panic(fmt.Sprintf("atlas entry %d: %v", index, err))
-	}
-}
-
-// Restore implements replica.Machine.
-func (m *Machine) Restore(s *replica.Snapshot) error { return m.decode(s.Bytes()) }
-
-func (m *Machine) decode(data []byte) error {
-	m.Atlas, m.data = &atlas.Atlas{}, data
-	_, err := m.Atlas.UnmarshalMsg(data)
-	return err
-}
-
-// Snapshot implements replica.Machine.
-func (m *Machine) Snapshot() func(io.Writer) error {
-	return (&replica.Snapshot{Data: m.data}).Encode
-}
-
-// Size implements replica.Machine.
-func (m *Machine) Size() int { return len(m.data) }
-
-// Controller leads the atlas for one term.
+// Controller leads the atlas for one term. All its state is soft: the next one starts from
+// the agreed atlas, and learns the rest from reports and retries.
 type Controller struct {
 	Term uint64
 
 	env     *env.Env
 	group   *replica.Group
 	machine *Machine
-	since   time.Duration
 
-	proxies    map[object.ProxyID]*proxyNews
-	shelves    map[object.ShelfID]*shelfNews
-	reportedAt map[object.ShelfID]time.Duration // when each heir's findings were first seen
+	news      *news
+	commands  commands
+	inquiries inquiries
+	probe     readyProbe
 
-	proposed  atlas.Version // one version is under way at a time
-	plannedAt time.Duration
-	joinedAt  time.Duration // when a proxy last joined
-	arranged  atlas.Version // the last that may have changed a proxy or a group
-	quiet     bool          // the last plan changed none
-
-	commands []*command // that await their rulings
-
-	inquiries []inquiry
-
-	statusRequests []statusRequest
-	probedAt       time.Duration // when the last roll call went out
+	proposed   atlas.Version // the next plan waits until this one is agreed
+	plannedAt  time.Duration
+	rearranged atlas.Version // the last version that may have changed a proxy or a group
+	quiet      bool          // the last plan changed none
 }
 
-type proxyNews struct {
-	heard      time.Duration
-	acked      time.Duration // the latest roll call that it answered
-	atlas      atlas.Version
-	saved      atlas.Version
-	roundTrips []time.Duration
-	leaving    time.Duration // since when it has been seen to
-}
-
-type shelfNews struct {
-	atlas.ShelfReport
-	heard  time.Duration
-	holder object.ProxyID
-	since  time.Duration // when this steward first knew of the shelf
-}
-
-// New starts a reign.
+// New starts a term. The group must have applied its whole log.
 func New(e *env.Env, group *replica.Group, machine *Machine) *Controller {
-	return &Controller{
-		Term: group.LeaderTerm(), env: e, group: group, machine: machine, since: e.Now, joinedAt: e.Now,
-		proxies: map[object.ProxyID]*proxyNews{}, shelves: map[object.ShelfID]*shelfNews{},
-		reportedAt: map[object.ShelfID]time.Duration{}, arranged: machine.Atlas.Version,
-	}
-}
-
-// proxy returns the news of a proxy. One that has not reported yet gets the benefit of the doubt.
-func (c *Controller) proxy(id object.ProxyID) *proxyNews {
-	if c.proxies[id] == nil {
-		c.proxies[id] = &proxyNews{heard: c.env.Now}
-	}
-	return c.proxies[id]
-}
-
-func (c *Controller) shelf(id object.ShelfID) *shelfNews {
-	if c.shelves[id] == nil {
-		c.shelves[id] = &shelfNews{heard: c.env.Now, since: c.env.Now}
-	}
-	return c.shelves[id]
-}
-
-// led reports whether a shelf's leader has reported lately.
-func (c *Controller) led(id object.ShelfID) bool {
-	news := c.shelf(id)
-	return news.holder != 0 && c.env.Now-news.heard < downAfter
+	c := &Controller{Term: group.LeaderTerm(), env: e, group: group, machine: machine, news: newNews(e), rearranged: machine.Atlas.Version}
+	c.commands = commands{env: e, news: c.news, joinedAt: e.Now}
+	c.inquiries = inquiries{env: e, machine: machine, leased: group.Leased}
+	c.probe = readyProbe{env: e, machine: machine, status: c.status, acked: map[object.ProxyID]time.Duration{}}
+	return c
 }
 
 // Hear takes a proxy's report.
 func (c *Controller) Hear(report *atlas.Report) {
-	news := c.proxy(report.Proxy)
-	if report.Atlas < c.machine.Atlas.Version && report.Atlas == news.atlas {
-		c.env.Send(report.Proxy, c.machine.Atlas) // the tree has not brought it
+	if report.Atlas < c.machine.Atlas.Version && report.Atlas == c.news.proxy(report.Proxy).atlas {
+		c.env.Send(report.Proxy, c.machine.Atlas) // the tree has not brought it since the last report
 	}
-	news.heard = c.env.Now
-	news.atlas = report.Atlas
-	news.saved = report.Saved
-	if report.RoundTrips != nil {
-		news.roundTrips = report.RoundTrips
-	}
-	for _, r := range report.Shelves {
-		if known := c.shelf(r.ID); r.Term >= known.Term {
-			*known = shelfNews{r, c.env.Now, report.Proxy, known.since}
-		}
+	c.news.hear(report)
+}
+
+// OnCommand takes a command, or a request for the cluster's status or for the newest version.
+func (c *Controller) OnCommand(m *wire.CommandRequest) {
+	switch {
+	case m.Newest:
+		c.inquiries.add(m)
+	case m.Command == nil:
+		c.probe.add(m.ReplyTo)
+	default:
+		c.commands.add(m)
 	}
 }
 
-// Tick answers petitions and proposes the next atlas.
+// OnReadyAck takes an answer to a probe.
+func (c *Controller) OnReadyAck(from object.ProxyID, m *wire.ReadyAck) { c.probe.onAck(from, m) }
+
+// Tick answers the requests that it can, and proposes the next atlas if one is due.
 func (c *Controller) Tick() {
-	c.commands = slices.DeleteFunc(c.commands, c.answer)
-	c.inquiries = slices.DeleteFunc(c.inquiries, c.answerInquiry)
-	c.tickStatus()
+	c.commands.answerAgreed(c.machine.Atlas)
+	c.inquiries.tick()
+	c.probe.tick()
 	if c.machine.Atlas.Version < c.proposed || !c.group.Serving() || c.env.Now-c.plannedAt < planEvery {
 		return
 	}
 	c.plannedAt = c.env.Now
-	p := &plan{Controller: c, next: c.machine.Atlas.Edit()}
-	c.commands = slices.DeleteFunc(c.commands, p.carryOut)
-	p.proveInquiries()
-	p.make()
-	c.quiet = !p.changed
-	if p.changed {
-		c.arranged = p.next.Version
+	p := c.plan()
+	c.quiet = !p.rearranged
+	if p.rearranged {
+		c.rearranged = p.next.Version
 	}
-	if p.changed || p.amended {
+	if p.rearranged || p.amended {
 		data, _ := p.next.MarshalMsg(nil)
 		c.proposed = p.next.Version
 		c.group.Propose(data)
 	}
 }
 
-// answers reports whether a proxy has reported lately.
-func (c *Controller) answers(p *atlas.Proxy) bool {
-	return p.State != atlas.Removed && c.env.Now-c.proxy(p.ID).heard < downAfter
-}
+// plan makes the next atlas. Each step sees what the earlier ones have changed.
+func (c *Controller) plan() *plan {
+	p := &plan{next: c.machine.Atlas.Edit(), news: c.news, now: c.env.Now}
+	c.commands.carryOutNew(p)
+	c.inquiries.prove(p)
+	updateProxies(p)
+	updateRoundTrips(p)
+	if wall, known := c.group.Wall(); known {
+		advancePast(p, wall, c.env.Past())
+	}
+	shelves := shelfPlanner{p}
+	for i := range p.next.Shelves {
+		shelves.advance(&p.next.Shelves[i])
+	}
 
-func sameSet(a, b []object.ProxyID) bool {
-	return len(a) == len(b) && !slices.ContainsFunc(a, func(id object.ProxyID) bool { return !slices.Contains(b, id) })
+	layout, health := newLayout(p.next), c.group.Health()
+	recoveryPlanner{p, layout}.recover()
+	if p.next.Version > atlas.FirstReplicated {
+		shelves.assignHomes(layout, c.commands.joinedAt)
+	} else if !health.Changing && len(health.Members) >= atlas.MinRegions {
+		set(p, &p.next.Version, atlas.FirstReplicated)
+	}
+	shelves.nameBucketCreators()
+
+	voters := voterPlanner{p, layout}
+	for i := range p.next.Shelves {
+		if s := &p.next.Shelves[i]; s.State == atlas.Open || s.State == atlas.Retiring {
+			shelves.retireOrphan(s)
+			// A stranded shelf could not adopt new voters, and the operator needs to see its true ones.
+			if !s.Stranded {
+				voters.assign(s, layout.voters(s))
+			}
+		}
+	}
+	if !p.rearranged {
+		voters.rebalance()
+	}
+	voters.chooseAtlasVoters(health)
+	return p
 }

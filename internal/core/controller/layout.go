@@ -77,7 +77,8 @@ func (l *layout) voters(s *atlas.Shelf) []object.ProxyID {
 func (l *layout) byDistance(home atlas.RegionID, staying []object.ProxyID) []atlas.RegionID {
 	regions, distance := make([]atlas.RegionID, len(l.proxies)), make([]time.Duration, len(l.proxies))
 	for region := range atlas.RegionID(len(regions)) {
-		regions[region], distance[region] = region, l.atlas.RoundTrip(home, region)
+		regions[region] = region
+		distance[region] = l.atlas.RoundTrip(home, region)
 		switch present := len(l.in(region, staying)); {
 		case region == home:
 			distance[region] = -time.Hour

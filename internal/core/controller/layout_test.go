@@ -36,7 +36,8 @@ func survivesAnyRegion(a *atlas.Atlas, voters []object.ProxyID) error {
 	regions := map[atlas.RegionID]int{}
 	for i, id := range voters {
 		p := a.Proxy(id)
-		if regions[p.Region]++; 2*regions[p.Region] >= len(voters) || slices.Contains(voters[:i], id) || p.State > atlas.Down {
+		regions[p.Region]++
+		if 2*regions[p.Region] >= len(voters) || slices.Contains(voters[:i], id) || p.State > atlas.Down {
 			return fmt.Errorf("proxy %d (%v, in region %d) does not belong among the voters %v", id, p.State, p.Region, voters)
 		}
 	}
@@ -97,7 +98,7 @@ func TestACommitTakesOneTripToTheNearestRegion(t *testing.T) {
 
 func TestAnEmptyDiskJoinsUnderANewID(t *testing.T) {
 	a := atlas.Bootstrap(joinRequest("first", "osaka", "old key"), atlas.DefaultSettings(), nil).Edit()
-	for range 2 { // a repeat changes nothing
+	for range 2 { // a retry changes nothing
 		if err := a.Do(atlas.Command{Join: new(joinRequest("first", "osaka", "new key"))}); err != nil {
 			t.Fatal(err)
 		}

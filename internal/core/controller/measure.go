@@ -6,15 +6,18 @@ import (
 	"github.com/halden-market/fletch/internal/core/locate"
 )
 
-// measure takes in round trips that differ enough to matter, and reshapes the tree.
-func (p *plan) measure() {
-	regions, measured, reshape := p.next.Regions, p.samples(), false
+// updateRoundTrips takes in reported round trips that differ enough to matter, and reshapes the tree.
+func updateRoundTrips(p *plan) {
+	regions := p.next.Regions
+	measured := samples(p)
+	reshape := false
 	for from := range regions {
 		row := make([]time.Duration, len(regions))
 		copy(row, regions[from].RoundTrips)
 		for to, sample := range measured[from] {
 			if sample != 0 && from != to && supersedes(sample, row[to]) {
-				row[to], reshape = sample, true
+				row[to] = sample
+				reshape = true
 			}
 		}
 		regions[from].RoundTrips = row
@@ -28,16 +31,16 @@ func (p *plan) measure() {
 }
 
 // samples has the least round trip that is reported for each pair of regions, or 0.
-func (p *plan) samples() [][]time.Duration {
+func samples(p *plan) [][]time.Duration {
 	regions := len(p.next.Regions)
 	least := make([][]time.Duration, regions)
 	for i := range least {
 		least[i] = make([]time.Duration, regions)
 	}
 	for _, proxy := range p.next.Proxies {
-		roundTrips := p.proxy(proxy.ID).roundTrips
+		roundTrips := p.news.proxy(proxy.ID).roundTrips
 		for to, sample := range roundTrips[:min(len(roundTrips), regions)] {
-			if known := least[proxy.Region][to]; sample != 0 && p.answers(&proxy) && (known == 0 || sample < known) {
+			if known := least[proxy.Region][to]; sample != 0 && p.news.answers(&proxy) && (known == 0 || sample < known) {
 				least[proxy.Region][to], least[to][proxy.Region] = sample, sample
 			}
 		}

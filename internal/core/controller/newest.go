@@ -1,40 +1,53 @@
 package controller
 
 import (
+	"slices"
+
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// inquiry asks which atlas is the newest. A leader can say so while its lease runs.
-// Without one, it must first commit a version that it proposed after the question.
-type inquiry struct {
-	*wire.CommandRequest
-	proof atlas.Version // that version; 0 until it is proposed
+// inquiries ask which atlas is the newest. A leader can say so while its lease runs. Without
+// a lease, it must first commit a version that it proposed after the question came.
+type inquiries struct {
+	env     *env.Env
+	machine *Machine
+	leased  func() bool
+	waiting []inquiry
 }
 
-func (c *Controller) inquire(p *wire.CommandRequest) {
-	if q := (inquiry{CommandRequest: p}); !c.answerInquiry(q) && len(c.inquiries) < maxCommands {
-		c.inquiries = append(c.inquiries, q)
+type inquiry struct {
+	*wire.CommandRequest
+	proof atlas.Version // the version that must commit; 0 until it is proposed
+}
+
+func (in *inquiries) add(m *wire.CommandRequest) {
+	q := inquiry{CommandRequest: m}
+	answered := in.answer(q)
+	if !answered && len(in.waiting) < maxWaiting {
+		in.waiting = append(in.waiting, q)
 	}
 }
 
-// answerInquiry reports whether it could.
-func (c *Controller) answerInquiry(q inquiry) bool {
-	current := c.machine.Atlas
-	if !c.group.Leased() && (q.proof == 0 || current.Version < q.proof) {
+func (in *inquiries) tick() { in.waiting = slices.DeleteFunc(in.waiting, in.answer) }
+
+func (in *inquiries) answer(q inquiry) (answered bool) {
+	current := in.machine.Atlas
+	if !in.leased() && (q.proof == 0 || current.Version < q.proof) {
 		return false
 	}
 	if q.Since < current.Version {
-		c.env.Send(q.ReplyTo.Proxy, current)
+		in.env.Send(q.ReplyTo.Proxy, current)
 	}
-	c.env.Send(q.ReplyTo.Proxy, &wire.CommandResponse{RequestID: q.ReplyTo.RequestID, Atlas: current.Version})
+	in.env.Send(q.ReplyTo.Proxy, &wire.CommandResponse{RequestID: q.ReplyTo.RequestID, Atlas: current.Version})
 	return true
 }
 
-// proveInquiries makes sure of a next version, if an inquiry needs one.
-func (p *plan) proveInquiries() {
-	for i := range p.inquiries {
-		if q := &p.inquiries[i]; q.proof == 0 {
+// prove makes sure that the plan is proposed, if an inquiry needs a proof.
+func (in *inquiries) prove(p *plan) {
+	for i := range in.waiting {
+		if q := &in.waiting[i]; q.proof == 0 {
 			q.proof = p.next.Version
 			p.amended = true
 		}

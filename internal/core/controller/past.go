@@ -10,19 +10,16 @@ import (
 // It is all that a proxy that has just started knows of the time for certain.
 const pastEvery = object.Millis(2 * time.Minute / time.Millisecond)
 
-// keepTime moves Atlas.Past toward the wall clocks. It may gain a quarter on the time
-// that has passed, so that it makes up for a cluster's outage in the end.
-func (p *plan) keepTime() {
-	wall, known := p.group.Wall()
-	if !known {
-		return
-	}
+// advancePast moves Atlas.Past toward wall, the median of the voters' clocks. Past is the old
+// value plus the monotonic time since. The new value may advance a quarter faster than that, so
+// clocks that jump ahead move it little, and yet it makes up for an outage in the end.
+func advancePast(p *plan, wall, past object.Millis) {
 	was := p.next.Past
 	if was == 0 {
 		p.next.Past = wall
 		return
 	}
-	elapsed := max(p.env.Past()-was, 0)
+	elapsed := max(past-was, 0)
 	p.next.Past = max(was, min(wall, was+elapsed+elapsed/4))
 	if p.next.Past-was > pastEvery {
 		p.amended = true

@@ -5,7 +5,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// Preview shows where a steward would put the voters of a cluster that has just
+// Preview shows where a controller would put the voters of a cluster that has just
 // started: the atlas's own, and those of each proxy's shelf. The atlas must have its
 // proxies and round trips, and no shelves.
 func Preview(a *atlas.Atlas) (voters []object.ProxyID, shelves [][]object.ProxyID) {

@@ -10,7 +10,7 @@ import (
 
 // Rebootstrap makes the first atlas of a new generation from the newest of the last, for a
 // cluster whose atlas has no leader and cannot elect one. All proxies must have just shown
-// their copies, but for some that are stopped for good. Those may know a later version,
+// their copies, except for some that are stopped for good. Those may know a later version,
 // so they are removed. Agreed is the last version that the others know to be committed.
 func Rebootstrap(agreed, newest *atlas.Atlas, stopped []object.ProxyID) (*atlas.Atlas, error) {
 	next := newest.Edit()
@@ -24,7 +24,7 @@ func Rebootstrap(agreed, newest *atlas.Atlas, stopped []object.ProxyID) (*atlas.
 		}
 	}
 	for i := range next.Shelves {
-		// A version that is lost may have opened it, and a shelf that is being founded is
+		// A version that is lost may have opened it, and a shelf that is being created is
 		// discarded as empty if its voters are slow to turn up.
 		if s := &next.Shelves[i]; s.State == atlas.Creating && mayHaveOpened(s, agreed, stopped) {
 			s.State = atlas.Open
@@ -32,7 +32,8 @@ func Rebootstrap(agreed, newest *atlas.Atlas, stopped []object.ProxyID) (*atlas.
 	}
 	layout := newLayout(next)
 	next.FormerVoters = nil
-	if next.Voters = layout.atlasVoters(nil); next.Voters == nil {
+	next.Voters = layout.atlasVoters(nil)
+	if next.Voters == nil {
 		// Too few regions are left to outlive the loss of another. The voters move once there are more.
 		next.Voters = layout.youngest(2)
 	}
@@ -42,8 +43,9 @@ func Rebootstrap(agreed, newest *atlas.Atlas, stopped []object.ProxyID) (*atlas.
 	return next, nil
 }
 
-// mayHaveOpened reports whether a new shelf can have had all but one of its voters. None
-// that still runs has founded a shelf that was only proposed, and none would if it were open.
+// mayHaveOpened reports whether a new shelf can have had all but one of its voters, which
+// it needs to open. The proxies that still run have not created a shelf that they never saw
+// agreed. Calling it open would keep them from ever doing so.
 func mayHaveOpened(s *atlas.Shelf, agreed *atlas.Atlas, stopped []object.ProxyID) bool {
 	return agreed.Shelf(s.ID) != nil || len(leftOut(slices.Clone(s.Voters), stopped)) <= 1
 }

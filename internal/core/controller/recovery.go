@@ -8,21 +8,27 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// reportKeysTime is how long the atlas keeps the keys in a recovery's findings. They
+// reportKeysTime is how long the atlas keeps the keys in a recovery report. They
 // travel with every version, so afterwards only their counts stay.
 const reportKeysTime = time.Hour
 
-// recover gives all the shelves that are being recovered one heir, since what each
+// recoveryPlanner names the shelf that recovers the lost ones, and publishes its report.
+type recoveryPlanner struct {
+	*plan
+	layout *layout
+}
+
+// recover gives all the shelves that are being recovered one successor, since what each
 // had can only be judged together, and ends their recovery together.
-func (p *plan) recover(layout *layout) {
+func (p recoveryPlanner) recover() {
 	var lost []object.ShelfID
 	for i := range p.next.Shelves {
 		s := &p.next.Shelves[i]
-		if !s.Ended() && p.led(s.ID) && p.shelf(s.ID).FenceBlocked {
+		if !s.Ended() && p.news.led(s.ID) && p.news.shelf(s.ID).FenceBlocked {
 			p.next.DeclareLost(s)
-			p.changed = true
+			p.rearranged = true
 		}
-		p.abridge(s)
+		p.dropOldKeys(s)
 		if s.Recovering() {
 			lost = append(lost, s.ID)
 		}
@@ -37,10 +43,10 @@ func (p *plan) recover(layout *layout) {
 		}
 	}
 	if successor == 0 {
-		successor = p.createSuccessor(p.next.Shelf(lost[0]), layout)
+		successor = p.createSuccessor(p.next.Shelf(lost[0]))
 	}
 	for _, id := range lost {
-		set(p, &p.next.Shelf(id).Successor, successor)
+		set(p.plan, &p.next.Shelf(id).Successor, successor)
 	}
 	if successor != 0 {
 		p.conclude(p.next.Shelf(successor), lost)
@@ -49,15 +55,16 @@ func (p *plan) recover(layout *layout) {
 
 // createSuccessor adds a shelf at the lost one's home, or as near as can be. It returns
 // 0 if too few proxies are up.
-func (p *plan) createSuccessor(lost *atlas.Shelf, layout *layout) object.ShelfID {
+func (p recoveryPlanner) createSuccessor(lost *atlas.Shelf) object.ShelfID {
 	home := p.next.Proxy(lost.Home)
-	for _, region := range layout.byDistance(lost.Region, nil) {
-		if home.State != atlas.Up && len(layout.proxies[region]) > 0 {
-			home = p.next.Proxy(slices.MinFunc(layout.proxies[region], layout.byLoad))
+	for _, region := range p.layout.byDistance(lost.Region, nil) {
+		if home.State != atlas.Up && len(p.layout.proxies[region]) > 0 {
+			home = p.next.Proxy(slices.MinFunc(p.layout.proxies[region], p.layout.byLoad))
 		}
 	}
 	s := atlas.Shelf{ID: object.ShelfID(len(p.next.Shelves) + 1), Region: home.Region, Home: home.ID, Planned: p.next.Version}
-	if s.Voters = layout.voters(&s); s.Voters == nil {
+	s.Voters = p.layout.voters(&s)
+	if s.Voters == nil {
 		return 0
 	}
 	s.Constant = s.Voters
@@ -68,16 +75,18 @@ func (p *plan) createSuccessor(lost *atlas.Shelf, layout *layout) object.ShelfID
 	return s.ID
 }
 
-// conclude ends the recoveries once the heir's findings cover all the lost shelves.
-func (p *plan) conclude(successor *atlas.Shelf, lost []object.ShelfID) {
-	news := p.shelf(successor.ID)
+// conclude ends the recoveries once the successor's report covers all the lost shelves.
+func (p recoveryPlanner) conclude(successor *atlas.Shelf, lost []object.ShelfID) {
+	news := p.news.shelf(successor.ID)
 	if !successor.WaitingOn.Equal(news.WaitingOn) {
-		successor.WaitingOn, p.changed = news.WaitingOn, true
+		successor.WaitingOn = news.WaitingOn
+		p.rearranged = true
 	}
 	if slices.ContainsFunc(lost, func(id object.ShelfID) bool { return !news.Recovery.Covers(id) }) {
 		return
 	}
-	successor.Recovery, p.changed = news.Recovery, true
+	successor.Recovery = news.Recovery
+	p.rearranged = true
 	for _, id := range lost {
 		s := p.next.Shelf(id)
 		s.Voters, s.Former, s.Constant = nil, nil, nil
@@ -85,16 +94,18 @@ func (p *plan) conclude(successor *atlas.Shelf, lost []object.ShelfID) {
 	}
 }
 
-// abridge drops the keys from findings that have had their time.
-func (p *plan) abridge(s *atlas.Shelf) {
+// dropOldKeys drops the keys from a report that is older than reportKeysTime.
+func (p recoveryPlanner) dropOldKeys(s *atlas.Shelf) {
 	if s.Recovery == nil || len(s.Recovery.Revived.Keys)+len(s.Recovery.Absent.Keys)+len(s.Recovery.Lost.Keys) == 0 {
 		return
 	}
-	if p.reportedAt[s.ID] == 0 {
-		p.reportedAt[s.ID] = p.env.Now
-	} else if p.env.Now-p.reportedAt[s.ID] > reportKeysTime {
+	news := p.news.shelf(s.ID)
+	if news.recoveredAt == 0 {
+		news.recoveredAt = p.now
+	} else if p.now-news.recoveredAt > reportKeysTime {
 		short := *s.Recovery
 		short.Revived.Keys, short.Absent.Keys, short.Lost.Keys = nil, nil, nil
-		s.Recovery, p.changed = &short, true
+		s.Recovery = &short
+		p.rearranged = true
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // HeardQuorum is the latest time since which a quorum has answered this leader. It is 0
-// if the replica does not reign.
+// if the replica does not lead.
 func (g *Group) HeardQuorum() time.Duration {
 	if g.LeaderTerm() == 0 {
 		return 0
@@ -17,7 +17,7 @@ func (g *Group) HeardQuorum() time.Duration {
 	return max(g.lead.leaseUntil-leaseTrusted, 0)
 }
 
-// HeardAll is the same for all voters, but those that are gone for good.
+// HeardAll is the same for all voters, except those that are gone for good.
 func (g *Group) HeardAll(gone func(object.ProxyID) bool) time.Duration {
 	heard := g.HeardQuorum()
 	for _, voters := range g.config.halves() {
@@ -32,7 +32,7 @@ func (g *Group) HeardAll(gone func(object.ProxyID) bool) time.Duration {
 
 // Fragile reports whether so many voters are missing that the group would be stranded
 // if one more restarted: with that one unsure, the rest are too few to outvote it. A
-// follower goes by the last word of its leader.
+// follower goes by what its leader last said.
 func (g *Group) Fragile() bool {
 	if g.lead == nil {
 		return g.promise.fragile && g.config.votes(g.host.Self)

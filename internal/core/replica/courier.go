@@ -49,15 +49,16 @@ func (g *Group) Acknowledged(id object.ProxyID, index uint64) bool {
 	return g.lead != nil && g.lead.followers[id] != nil && g.lead.followers[id].acked.sure >= index
 }
 
-// Decisive reports whether an entry of this reign lacks only one voter's acknowledgement.
+// Decisive reports whether an entry of this term lacks only one voter's acknowledgement.
 func (g *Group) Decisive(id object.ProxyID, index uint64) bool {
 	holds := func(voter object.ProxyID) bool { return g.Acknowledged(voter, index) }
 	voters := g.config.Voters
 	return g.steady() && slices.Contains(voters, id) && !holds(id) && count(voters, holds) >= len(voters)/2
 }
 
-// Decide is for a follower that the leader of a term has found decisive for an entry.
-// It commits the entry once it has acknowledged it. Until then it reports whether it still may.
+// Decide is called on a follower after the leader of a term has found it Decisive for an entry.
+// Once the follower has acknowledged that entry, Decide commits it here. Until then, possible
+// says whether that can still happen.
 func (g *Group) Decide(term, index uint64) (committed, possible bool) {
 	if !g.unsureState.cleared || g.promise.term != term || g.raft.BasicStatus().GetTerm() != term {
 		return false, false

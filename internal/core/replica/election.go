@@ -11,24 +11,24 @@ import (
 )
 
 const (
-	// electionTimeout is how long a leader may be silent before its replicas stand. It
+	// electionTimeout is how long a leader may be silent before its replicas campaign. It
 	// outlasts the pauses of a healthy machine. For a leader that is suspected of
 	// being dead, they wait only until their leases have run out.
 	electionTimeout = time.Second
-	// rankDelay separates the turns of the replicas to stand, so that the most
+	// rankDelay separates the turns of the replicas to campaign, so that the most
 	// preferred one that is alive usually wins unopposed.
 	rankDelay = 200 * time.Millisecond
 	// ballotTime is enough for a request and its answer between any two regions.
 	ballotTime = 400 * time.Millisecond
-	// vetoTime is how long a group without a leader waits for a better log that
-	// has shown itself to stand.
+	// vetoTime is how long a group without a leader waits for a replica to campaign,
+	// after that replica has rejected a candidate and so may have a better log.
 	vetoTime = 10 * time.Second
 )
 
 // transferContext marks the candidacy that a leader has invited.
 const transferContext = "CampaignTransfer"
 
-// candidacy is a replica's plan to stand for election.
+// candidacy is a replica's plan to campaign.
 type candidacy struct {
 	ahead         []object.ProxyID // those that are preferred to it
 	since         time.Duration    // when it last had a leader
@@ -39,12 +39,12 @@ type candidacy struct {
 	terms         int           // that have begun since it last had a leader
 	ballot        ballot
 	early         deferredPreVote
-	// withdrawn makes it ignore pre-votes until it next stands.
+	// withdrawn makes it ignore pre-votes until it next campaigns.
 	withdrawn bool
 }
 
 // deferredPreVote is a request for a pre-vote that came while a lease forbade it. Leases end
-// at slightly different times, and its sender would not ask again for long.
+// at slightly different times, and its sender would otherwise wait a whole ballot to ask again.
 type deferredPreVote struct {
 	from    object.ProxyID
 	message *Message
@@ -57,8 +57,8 @@ type ballot struct {
 	term     uint64
 	opened   time.Duration
 	granted  []object.ProxyID
-	withheld []*raftpb.Message // the grants of replicas that are unsure
-	vetoed   bool
+	withheld []*raftpb.Message // the votes of unsure replicas, which Raft has not seen yet
+	vetoed   bool              // some replica has rejected this candidate
 }
 
 // ballotLength doubles once several terms have elected nobody. A vote waits for its
@@ -69,10 +69,14 @@ func (s *candidacy) ballotLength() time.Duration {
 }
 
 func (s *candidacy) reset(host *Host) {
-	s.since, s.retryAt, s.terms, s.ballot, s.early = host.Now, 0, 0, ballot{}, deferredPreVote{}
+	s.since = host.Now
+	s.retryAt = 0
+	s.terms = 0
+	s.ballot = ballot{}
+	s.early = deferredPreVote{}
 }
 
-// Prefer sets the order in which replicas should stand. It keeps the slice.
+// Prefer sets the order in which replicas should campaign. It keeps the slice.
 func (g *Group) Prefer(order []object.ProxyID) { g.candidacy.ahead = before(order, g.host.Self) }
 
 // before is the part of an order that precedes a proxy: all of it, if that is not in it.
@@ -88,25 +92,28 @@ func (g *Group) tickFollower() {
 	g.answerDeferredPreVote()
 	s := &g.candidacy
 	if g.host.suspected(g.vote.For) && g.vote.Term > g.promise.term && s.abandonedTerm != g.vote.Term {
-		s.abandonedTerm, s.retryAt = g.vote.Term, 0 // its candidate has died before it could win
+		// The candidate that it voted for has died before it could win.
+		s.abandonedTerm = g.vote.Term
+		s.retryAt = 0
 	}
 	if g.lead == nil && g.host.Now > max(g.campaignAt(), s.retryAt) && g.config.votes(g.host.Self) {
 		g.campaign()
 	}
 }
 
-// campaignAt is when this replica should stand, if no leader is heard until then.
+// campaignAt is when this replica should campaign, if no leader is heard until then.
 func (g *Group) campaignAt() time.Duration {
 	if g.Alone() {
 		return 0
 	}
-	s, wait := &g.candidacy, electionTimeout
+	s := &g.candidacy
+	wait := electionTimeout
 	if g.host.suspected(g.promise.to) {
 		wait = leaseTime
 	}
 	rank := count(s.ahead, func(id object.ProxyID) bool { return id != g.promise.to && !g.host.suspected(id) })
 	if g.host.DiskLags() {
-		rank += 2 * len(g.config.Voters) // it would win, and then serve nobody
+		rank += 2 * len(g.config.Voters) // it goes last, because it could win but would be too slow to serve
 	}
 	return max(s.since, g.host.started) + wait + time.Duration(rank)*rankDelay
 }
@@ -122,7 +129,8 @@ func (g *Group) answerDeferredPreVote() {
 
 func (g *Group) campaign() {
 	g.postpone()
-	g.candidacy.ballot, g.candidacy.withdrawn = ballot{}, false
+	g.candidacy.ballot = ballot{}
+	g.candidacy.withdrawn = false
 	_ = g.raft.Campaign() // it can only decline, and we try again
 }
 
@@ -133,7 +141,7 @@ func (g *Group) campaignAgain() {
 	g.campaign()
 }
 
-// postpone leaves time for a ballot, this replica's own or another's, before it stands.
+// postpone leaves time for a ballot, this replica's own or another's, before it campaigns.
 func (g *Group) postpone() {
 	s := &g.candidacy
 	s.retryAt = g.host.Now + s.ballotLength() + rankDelay/2*time.Duration(1+len(s.ahead)) + g.host.jitter(s.ballotLength())
@@ -162,24 +170,25 @@ func (g *Group) hearCandidate(from object.ProxyID, m *Message, in *raftpb.Messag
 	}
 }
 
-// giveWay leaves the field for a moment to a candidate that is preferred and no
-// worse. Replicas that suspect different proxies can think that it is their turn at
+// giveWay withdraws for a moment in favour of a preferred candidate whose log is no
+// shorter. Replicas that suspect different proxies can think that it is their turn at
 // the same instant, and would split the vote.
 func (g *Group) giveWay(to object.ProxyID, m *Message) {
 	if s := &g.candidacy; slices.Contains(s.ahead, to) && m.Index >= g.log.last() && m.Term > g.vote.Term {
-		s.withdrawn, s.retryAt = true, max(s.retryAt, g.host.Now+rankDelay)
+		s.withdrawn = true
+		s.retryAt = max(s.retryAt, g.host.Now+rankDelay)
 	}
 }
 
-// voteRequest is a proxy's requests for votes, or for pre-votes. In Raft's
+// voteRequest names a candidate and a type of request: vote or pre-vote. In Raft's
 // numbering, the type of each answer follows that of its request.
 type voteRequest struct {
 	candidate object.ProxyID
 	request   uint8
 }
 
-// addressCandidate names the incarnation that a vote is for. The next one may
-// have a shorter log than the one that earned it.
+// addressCandidate names the incarnation that a vote is for. After a restart, the
+// candidate may have a shorter log than the one that earned the vote.
 func (g *Group) addressCandidate(to object.ProxyID, out *Message) {
 	if asked := g.voteRequests[voteRequest{to, out.Type - 1}]; asked.Index == out.Term {
 		out.Rejoin.For = asked.For

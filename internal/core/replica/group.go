@@ -48,11 +48,12 @@ type Group struct {
 	voteRequests map[voteRequest]Rejoin
 }
 
-// A group that has lost its majority can be founded again under the same ID, as a new
-// generation. That is the upper half of its terms and indexes, so each outranks all before it.
+// A group that has lost its majority can be created again under the same ID, as a new
+// generation. The generation is the upper half of every term and index, so those are
+// above all of earlier generations.
 const generationShift = 32
 
-// Generation tells which founding of a group a term belongs to. The first is 0.
+// Generation tells which generation of a group a term belongs to. The first is 0.
 func Generation(term uint64) uint32 { return uint32(term >> generationShift) }
 
 // Genesis is the snapshot from which all first voters of a group start.
@@ -117,7 +118,8 @@ func (g *Group) restore(s *Snapshot) error {
 		return fmt.Errorf("group %d: restoring snapshot %d: %w", g.id, s.Index, err)
 	}
 	g.log.reset(s)
-	g.config, g.applied = s.Config, s.Index
+	g.config = s.Config
+	g.applied = s.Index
 	return nil
 }
 
@@ -155,11 +157,11 @@ func (g *Group) LeaderTerm() uint64 {
 	return g.lead.term
 }
 
-// Serving reports whether the replica reigns and is not about to hand over.
+// Serving reports whether the replica leads, has applied its log, and is not about to hand over.
 func (g *Group) Serving() bool { return g.LeaderTerm() != 0 && g.lead.transferee == 0 }
 
-// Propose appends a copy of an entry, so the caller may reuse data. While the reign
-// lasts, entries are applied in the order proposed; if one cannot be, the reign ends.
+// Propose appends a copy of an entry, so the caller may reuse data. While the term
+// lasts, entries are applied in the order proposed; if one cannot be, the leader steps down.
 func (g *Group) Propose(data []byte) {
 	if g.lead != nil && g.raft.Propose(data) != nil {
 		g.stepDown()
@@ -263,7 +265,10 @@ func (g *Group) Advance() (progressed bool) {
 	}
 	g.log.outgoing, g.log.offered = nil, nil
 	if g.lead != nil {
-		g.hedge(false)
+		late := g.lead.pacer.noteCommitted(g.vote.Commit)
+		if late {
+			g.lead.pacer.sendDue(g.config.Members())
+		}
 	}
 	return progressed
 }
@@ -274,7 +279,9 @@ func (g *Group) noteVote(hard *raftpb.HardState) bool {
 		return false
 	}
 	was := g.vote
-	g.vote.Term, g.vote.For, g.vote.Commit = hard.GetTerm(), object.ProxyID(hard.GetVote()), hard.GetCommit()
+	g.vote.Term = hard.GetTerm()
+	g.vote.For = object.ProxyID(hard.GetVote())
+	g.vote.Commit = hard.GetCommit()
 	changed := was.Term != g.vote.Term || was.For != g.vote.For
 	if was.Term != g.vote.Term && g.promise.term != g.vote.Term {
 		g.candidacy.terms++
@@ -301,15 +308,23 @@ func (g *Group) store(m *raftpb.Message, voteChanged bool) {
 		g.host.write(write, syncDelay)
 	}
 	if n := len(write.Entries); n > 0 && g.lead != nil {
-		g.lead.pacer.noteSent(write.Entries[n-1].Index, g.host.Now)
+		g.lead.pacer.noteSent(write.Entries[n-1].Index)
 	}
 	if len(m.GetResponses()) > 0 {
 		g.host.afterSync(g, m.GetResponses())
 	}
 }
 
+// syncDelay is how long this replica may put off the sync of new entries.
+func (g *Group) syncDelay() time.Duration {
+	if g.lead == nil {
+		return g.promise.syncDelay
+	}
+	return g.lead.pacer.syncDelay(g.lead.pacer.of(g.host.Self))
+}
+
 // respond delivers what Raft held back for the disk. This replica's own votes
-// and acknowledgements pass the same scrutiny as anyone's.
+// and acknowledgements are counted by the same rules as any other's: see unsure.go.
 func (g *Group) respond(responses []*raftpb.Message) {
 	if g.dropped {
 		return
@@ -351,7 +366,9 @@ func (g *Group) send(m *raftpb.Message) {
 		return
 	}
 	to, out := object.ProxyID(m.GetTo()), fromRaftMessage(g.id, m)
-	out.Wall, out.Unsure, out.Lagging = g.host.Wall, g.unsure(), g.host.DiskLags()
+	out.Wall = g.host.Wall
+	out.Unsure = g.unsure()
+	out.Lagging = g.host.DiskLags()
 	out.Pressure = g.host.Pressure
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
@@ -360,7 +377,7 @@ func (g *Group) send(m *raftpb.Message) {
 		}
 		g.addressFollower(to, m, out)
 		if m.GetType() == raftpb.MsgApp {
-			g.sendAppend(to, out)
+			g.lead.pacer.send(to, out)
 			return
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:

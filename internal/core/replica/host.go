@@ -1,13 +1,15 @@
-// Package replica keeps one proxy's copy of a replicated log. It wraps
-// etcd/raft, and adds what Raft leaves out:
+// Package replica keeps one proxy's copy of a replicated log. It promises that all replicas
+// apply the same entries in the same order, that a committed entry outlasts any minority,
+// and that at most one replica has a lease at any instant. It wraps etcd/raft, and adds
+// what Raft leaves out:
 //
 //   - Elections started by our own timers, in an order of preference (election.go).
 //   - Leases on a monotonic clock, for reads without a round trip (lease.go).
 //   - Safety when a replica returns with an old disk (unsure.go).
-//   - Moving the group to other proxies, by joint consensus (steer.go).
+//   - Moving the group to other proxies, by joint consensus (reconfigure.go).
 //   - Erasing a replica only when its group has let it go (release.go).
 //   - Commits that a follower learns of before its leader (courier.go).
-//   - Fewer packets and syncs, by hurrying only the fastest quorum (thrift.go).
+//   - Fewer packets and syncs, by hurrying only the fastest quorum (pacer.go).
 //
 // It does no I/O and reads no clock.
 package replica
@@ -52,7 +54,7 @@ type Host struct {
 	waiting     []unsynced    // in order of serial
 }
 
-// unsynced is what Raft may say only once a write is on disk.
+// unsynced is messages that Raft may send only once a write is on disk.
 type unsynced struct {
 	serial    uint64
 	since     time.Duration
@@ -68,8 +70,8 @@ func (h *Host) Start() {
 	h.erased = map[GroupID]uint64{}
 }
 
-// Suspect takes a sign that a proxy has died. It may be wrong: it only keeps this
-// proxy's replicas from waiting any longer than they have promised to.
+// Suspect takes a sign that a proxy has died. It is safe to be wrong: this proxy's replicas
+// only campaign sooner, and never before the leases that they have promised run out.
 func (h *Host) Suspect(id object.ProxyID) { h.suspects[id] = h.Now }
 
 // suspicionLife bounds a suspicion, since a follower that returns has nothing to say to other followers.
@@ -115,7 +117,7 @@ func (h *Host) Synced(serial uint64) {
 	}
 }
 
-// write queues a write that may wait for others, for up to leisure.
+// write queues a write that may wait for others, for up to syncDelay.
 func (h *Host) write(w Write, syncDelay time.Duration) {
 	if by := h.Now + syncDelay; len(h.writes) == 0 || by < h.writeBy {
 		h.writeBy = by
@@ -152,8 +154,8 @@ const (
 	lagMemory = 10 * time.Second
 )
 
-// probeDisk writes something needless to a disk that was slow and is now idle, as
-// it is once it has been relieved. Nothing else would tell when it has recovered.
+// probeDisk rewrites the vote on a disk that was slow and is now idle. A slow proxy loses
+// its work to others, so nothing else would show when its disk has recovered.
 func (g *Group) probeDisk() {
 	if h := g.host; h.Now < h.lagsUntil && h.synced == h.serial {
 		h.write(Write{Group: g.id, Vote: new(g.vote)}, 0)

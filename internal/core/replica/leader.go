@@ -18,10 +18,10 @@ const (
 	silence = time.Second
 	// clockAge is the longest round trip after which a follower's wall clock is believed.
 	clockAge = 10 * time.Second
-	// abandonedAfter is how long a leader goes on without word from a quorum.
+	// abandonedAfter is how long a leader goes on without hearing a quorum.
 	abandonedAfter = 2 * time.Second
 	// snapshotTimeout is how long a first snapshot may take, beyond the time of its
-	// bytes at snapshotRate a second. Each repeat gets longer.
+	// bytes at snapshotRate a second. Each retry gets longer.
 	snapshotTimeout = 3 * time.Second
 	snapshotRate    = 16 << 20
 )
@@ -70,18 +70,17 @@ type follower struct {
 	pressure budget.Pressure
 
 	acked watermark // how far its log agrees
-	stamp watermark // the latest stamp on which it granted a lease
+	stamp watermark // the latest stamp on which it promised a lease
 
-	// unsure is the incarnation in which it last said so, or 0. It is sure once it
-	// holds the committed entry at probation.
+	// unsure is its incarnation while it says that it is unsure, and otherwise 0. It is sure once it
+	// holds the committed entry at rejoinIndex.
 	unsure      Incarnation
 	rejoinIndex uint64
 
-	pace          pace
 	appendedAt    time.Duration
 	snapshotAt    time.Duration // when one that is still unanswered was sent
 	snapshotIndex uint64
-	snapshots     int
+	snapshots     int // sent without an answer
 }
 
 func newLeadership(g *Group, term uint64) *leadership {
@@ -90,11 +89,11 @@ func newLeadership(g *Group, term uint64) *leadership {
 	return &leadership{
 		term: term, first: first, configIndex: first, since: g.host.Now,
 		planned:   g.candidacy.invited == term || first == afterGenesis,
-		followers: map[object.ProxyID]*follower{},
+		followers: map[object.ProxyID]*follower{}, pacer: newPacer(g.host),
 	}
 }
 
-// Planned reports whether the reign is a group's first or began with a handover.
+// Planned reports whether this term as leader is a group's first or began with a handover.
 func (g *Group) Planned() bool { return g.lead != nil && g.lead.planned }
 
 func (l *leadership) follower(id object.ProxyID) *follower {
@@ -125,7 +124,7 @@ func (g *Group) redundant(m *raftpb.Message) bool {
 	case f.unsure != 0:
 		return false
 	case kind == raftpb.MsgHeartbeat:
-		return now-time.Duration(f.stamp.sure) < heartbeatEvery/2 // entries have just done its work
+		return now-time.Duration(f.stamp.sure) < heartbeatEvery/2 // a recent append has renewed the lease already
 	default:
 		// Raft would double the traffic just to tell of each commit. The next
 		// entry or heartbeat does that soon enough.
@@ -139,7 +138,8 @@ func (g *Group) addressFollower(to object.ProxyID, m *raftpb.Message, out *Messa
 	switch {
 	case m.GetType() == raftpb.MsgSnap:
 		out.Snapshot = snapshotAt(g.log.outgoing, m.GetSnapshot().GetMetadata().GetIndex())
-		f.snapshotAt, f.snapshotIndex = now, out.Snapshot.Index
+		f.snapshotAt = now
+		f.snapshotIndex = out.Snapshot.Index
 		f.snapshots++
 	case len(out.Entries) > 0:
 		f.appendedAt = now
@@ -176,7 +176,7 @@ func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message
 	switch {
 	case in.GetType() != raftpb.MsgAppResp:
 		g.step(in)
-	case m.Reject && !sure && g.disowns(from, m):
+	case m.Reject && !sure && g.lostEntries(from, m):
 		// Raft forgets an acknowledgement only when a new term begins.
 		g.host.Log.Warn("a replica came back with an old disk", "group", g.id, "proxy", from)
 		g.campaignAgain()
@@ -187,21 +187,22 @@ func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message
 	}
 }
 
-// disowns reports whether a rejection shows that a follower has lost entries that it
+// lostEntries reports whether a rejection shows that a follower has lost entries that it
 // acknowledged, or has older ones in their place.
-func (g *Group) disowns(from object.ProxyID, rejection *Message) bool {
+func (g *Group) lostEntries(from object.ProxyID, rejection *Message) bool {
 	match := g.progress(from).Match
 	return rejection.RejectHint < match || rejection.Index == match
 }
 
 func (g *Group) hearAcknowledgement(from object.ProxyID, f *follower, m *Message, in *raftpb.Message) {
 	if f.snapshots > 0 && m.Index >= f.snapshotIndex {
-		// Raft sees that for itself only if the log still goes on from there.
-		f.snapshotAt, f.snapshots = 0, 0
+		// Raft notices that a snapshot has arrived only if its log has not been shortened beyond it.
+		f.snapshotAt = 0
+		f.snapshots = 0
 		g.raft.ReportSnapshot(uint64(from), raft.SnapshotFinish)
 	}
 	if m.Stamp != 0 && uint64(m.Stamp) == f.stamp.any {
-		f.pace.sample(max(g.host.Now-m.Stamp-m.SyncDelay, 1))
+		g.lead.pacer.sample(from, max(g.host.Now-m.Stamp-m.SyncDelay, 1))
 	}
 	sure := m.Unsure == 0
 	f.acked.raise(m.Index, sure)
@@ -213,7 +214,8 @@ func (g *Group) hearAcknowledgement(from object.ProxyID, f *follower, m *Message
 
 func (g *Group) tickLeader() {
 	l, now := g.lead, g.host.Now
-	g.hedge(true)
+	l.pacer.noteCommitted(g.vote.Commit)
+	l.pacer.sendDue(g.config.Members())
 	if now < l.heartbeatAt {
 		g.continueHandover()
 		return
@@ -236,6 +238,24 @@ func (g *Group) tickLeader() {
 	g.raft.Tick()
 	g.countUnsureAcks(0)
 	g.continueHandover()
+}
+
+// planPacing tells the pacer which followers it may rely on: none while a commit takes more
+// than a simple majority.
+func (g *Group) planPacing() {
+	var healthy []object.ProxyID
+	if len(g.config.Outgoing) == 0 && g.Sure() {
+		healthy = slices.DeleteFunc(slices.Clone(g.config.Voters), func(id object.ProxyID) bool { return id == g.host.Self || !g.healthy(id) })
+	}
+	g.lead.pacer.plan(healthy, len(g.config.Voters)/2)
+}
+
+// Wake is when the leader needs an Advance even without input, to notice an overdue commit.
+func (g *Group) Wake() (at time.Duration, needed bool) {
+	if g.lead == nil {
+		return 0, false
+	}
+	return g.lead.pacer.overdueAt()
 }
 
 // examine judges a follower's health, and gives up on a snapshot that is overdue.
@@ -289,7 +309,7 @@ type Health struct {
 	Plan     uint64 // the version of the newest plan that the group has followed
 }
 
-// Health must only be called during a reign.
+// Health must only be called while LeaderTerm is not 0.
 func (g *Group) Health() Health {
 	return Health{
 		Members:  g.config.Members(),

@@ -30,7 +30,7 @@ type leasePromise struct {
 	fragile   bool          // what the leader last said of the group
 }
 
-func (g *leasePromise) runs(now time.Duration) bool { return g.to != 0 && now < g.at+leaseTime }
+func (p *leasePromise) runs(now time.Duration) bool { return p.to != 0 && now < p.at+leaseTime }
 
 // Leased reports whether no other replica can lead at this instant.
 func (g *Group) Leased() bool {
@@ -51,8 +51,8 @@ func (g *Group) renewLease() {
 }
 
 // bound reports whether a lease forbids voting for a candidate. A leader that
-// stands again has given up its own. A process that has just started may have
-// granted one that it does not remember.
+// campaigns again has given up its own. A process that has just started may have
+// promised one that it does not remember.
 func (g *Group) bound(candidate object.ProxyID) bool {
 	now := g.host.Now
 	return now < g.host.started+leaseTime || g.promise.runs(now) && g.promise.to != candidate || g.Leased()
@@ -62,11 +62,12 @@ func (g *Group) hearLeader(from object.ProxyID, m *Message, in *raftpb.Message) 
 	if m.Term >= g.raft.BasicStatus().GetTerm() {
 		if g.promise.term != m.Term {
 			if last := g.promise; last.to != 0 && last.to != from && g.host.Now-last.at >= electionTimeout {
-				g.host.Suspect(last.to) // the next election need not wait for it to stand
+				g.host.Suspect(last.to) // the next election need not wait for it to campaign
 			}
 			g.promise = leasePromise{to: from, term: m.Term}
 		}
-		g.promise.at, g.promise.stamp = g.host.Now, max(g.promise.stamp, m.Stamp)
+		g.promise.at = g.host.Now
+		g.promise.stamp = max(g.promise.stamp, m.Stamp)
 		if len(m.Entries) > 0 {
 			g.promise.syncDelay = min(m.SyncDelay, maxSyncDelay)
 		}

@@ -33,7 +33,7 @@ type Message struct {
 	// CommitTerm, in a request for a vote, is the term of the entry at Commit.
 	CommitTerm uint64
 	// Stamp, from a leader, is its monotonic clock. From a follower, it is the
-	// latest stamp that it has had in this term, on which it granted a lease.
+	// latest stamp that it has had in this term, on which it promised a lease.
 	Stamp time.Duration
 	// SyncDelay, from a leader, is how long the follower may put off its sync. From
 	// a follower, it is how long that was put off since it got Stamp.
@@ -49,7 +49,7 @@ type Message struct {
 	Pressure budget.Pressure
 	// Fragile, from a leader, says that one more restart would strand the group.
 	Fragile bool
-	// Early is set while the sender's atlas is from before atlas.Secured.
+	// Early is set while the sender's atlas is from before atlas.FirstReplicated.
 	Early bool
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,8 +14,11 @@ import (
 // fastest quorum. So a leader sends each entry at once only to that quorum, and
 // to the other replicas in batches; and it tells every replica that is not the
 // slowest how long it may put off its sync, to share one with other groups.
+// Sending only to a quorum is what EPaxos calls "thrifty" (Moraru, Andersen and
+// Kaminsky, SOSP 2013).
 //
 // As soon as a commit is overdue, everything goes to everyone at once again.
+// The comment on node's piggyback compares this with the other kinds of batching.
 
 const (
 	// batchEvery is the least time between two appends to a replica outside the quorum.
@@ -29,14 +33,18 @@ const (
 	batchBytes = 64 << 10
 )
 
-// pacer is a leader's plan for sparing its replicas.
+// pacer decides when a leader's appends leave, and how long each replica may put off its sync.
+// It only delays: each follower gets its appends in the order in which Raft made them.
 type pacer struct {
-	// usual is the round trip to the slowest of the quorum; 0 while there is no plan.
+	host  *Host
+	paces map[object.ProxyID]*pace // of the leader too
+	// usual is the round trip to the slowest of the fastest quorum. While it is 0, nothing is delayed.
 	usual      time.Duration
 	hurryUntil time.Duration
+	stopped    bool             // for the rest of the term
 	sent       []sentEntry      // not yet committed, oldest first
 	ranked     []Courier        // the healthy followers, fastest first
-	sendNow    []object.ProxyID // set only during Rush
+	sendNow    []object.ProxyID // set only during Group.SendNow
 }
 
 type sentEntry struct {
@@ -44,133 +52,146 @@ type sentEntry struct {
 	at    time.Duration
 }
 
-// pace is a leader's treatment of one follower.
+// pace is how the leader treats one replica.
 type pace struct {
-	roundTrip time.Duration // smoothed, from append to acknowledgement, less any leisure
+	roundTrip time.Duration // smoothed, from append to acknowledgement, less the delay of the sync
 	spare     bool          // outside the fastest quorum
 	syncDelay time.Duration
-	held      *Message
+	held      *Message // the batch so far
 	heldBytes int
 	sentAt    time.Duration
 }
 
-func (p *pace) sample(roundTrip time.Duration) {
-	if p.roundTrip == 0 {
-		p.roundTrip = roundTrip
+func newPacer(host *Host) pacer { return pacer{host: host, paces: map[object.ProxyID]*pace{}} }
+
+func (p *pacer) of(id object.ProxyID) *pace {
+	f := p.paces[id]
+	if f == nil {
+		f = &pace{}
+		p.paces[id] = f
 	}
-	p.roundTrip += (roundTrip - p.roundTrip) / 8
+	return f
 }
 
-// planPacing picks the quorum anew.
-func (g *Group) planPacing() {
-	l := g.lead
-	voters := slices.DeleteFunc(slices.Clone(g.config.Voters), func(id object.ProxyID) bool {
-		return id == g.host.Self || !g.healthy(id) || l.follower(id).pace.roundTrip == 0
-	})
-	for _, f := range l.followers {
-		f.pace.spare, f.pace.syncDelay = false, 0
+// keepOnly forgets the replicas that are not in a configuration.
+func (p *pacer) keepOnly(config *Config) {
+	maps.DeleteFunc(p.paces, func(id object.ProxyID, _ *pace) bool { return !config.has(id) })
+}
+
+// sample takes a measured round trip to a follower.
+func (p *pacer) sample(id object.ProxyID, roundTrip time.Duration) {
+	f := p.of(id)
+	if f.roundTrip == 0 {
+		f.roundTrip = roundTrip
 	}
-	needed := len(g.config.Voters) / 2
-	l.pacer.usual = 0
-	if needed == 0 || len(voters) < needed || len(g.config.Outgoing) > 0 || !g.unsureState.cleared {
+	f.roundTrip += (roundTrip - f.roundTrip) / 8
+}
+
+// plan picks the fastest of the healthy followers, as many as a commit needs. If there are
+// too few, nothing is delayed until the next plan. It may change the slice.
+func (p *pacer) plan(healthy []object.ProxyID, needed int) {
+	for _, f := range p.paces {
+		f.spare = false
+		f.syncDelay = 0
+	}
+	p.usual = 0
+	healthy = slices.DeleteFunc(healthy, func(id object.ProxyID) bool { return p.of(id).roundTrip == 0 })
+	if needed == 0 || len(healthy) < needed {
 		return
 	}
-	slices.SortStableFunc(voters, func(a, b object.ProxyID) int {
-		return cmp.Compare(l.follower(a).pace.roundTrip, l.follower(b).pace.roundTrip)
-	})
-	l.pacer.usual = l.follower(voters[needed-1]).pace.roundTrip
-	l.pacer.ranked = l.pacer.ranked[:0]
-	for _, id := range voters {
-		l.pacer.ranked = append(l.pacer.ranked, Courier{id, l.follower(id).pace.roundTrip})
+	slices.SortStableFunc(healthy, func(a, b object.ProxyID) int { return cmp.Compare(p.of(a).roundTrip, p.of(b).roundTrip) })
+	p.usual = p.of(healthy[needed-1]).roundTrip
+	p.ranked = p.ranked[:0]
+	for _, id := range healthy {
+		p.ranked = append(p.ranked, Courier{id, p.of(id).roundTrip})
 	}
-	for i, id := range append(voters, g.host.Self) {
-		p := &l.follower(id).pace
-		p.spare = i >= needed && id != g.host.Self
-		if p.spare {
-			p.syncDelay = maxSyncDelay
+	for i, id := range append(healthy, p.host.Self) {
+		f := p.of(id)
+		f.spare = i >= needed && id != p.host.Self
+		if f.spare {
+			f.syncDelay = maxSyncDelay
 		} else {
-			p.syncDelay = min((l.pacer.usual-p.roundTrip)*2/5, maxSyncDelay)
+			f.syncDelay = min((p.usual-f.roundTrip)*2/5, maxSyncDelay)
 		}
 	}
 }
 
-func (g *Group) pacing() bool {
-	return g.lead != nil && g.lead.pacer.usual != 0 && g.lead.transferee == 0 && g.host.Now >= g.lead.pacer.hurryUntil
-}
+// active reports whether anything may be delayed now.
+func (p *pacer) active() bool { return p.usual != 0 && !p.stopped && p.host.Now >= p.hurryUntil }
 
-// delaysSyncs reports whether a leader lets the syncs of its new entries be put off.
-func (g *Group) delaysSyncs() bool { return g.pacing() && g.lead.pacer.sendNow == nil }
-
-// syncDelay is how long this replica may put off the sync of new entries.
-func (g *Group) syncDelay() time.Duration {
-	switch {
-	case g.lead == nil:
-		return g.promise.syncDelay
-	case g.delaysSyncs():
-		return g.lead.follower(g.host.Self).pace.syncDelay
+// syncDelay is how long a replica may put off the sync of the entries that are proposed now.
+func (p *pacer) syncDelay(f *pace) time.Duration {
+	if !p.active() || p.sendNow != nil {
+		return 0
 	}
-	return 0
+	return f.syncDelay
 }
 
-// sendAppend sends entries to a follower, or adds them to its batch.
-func (g *Group) sendAppend(to object.ProxyID, m *Message) {
-	p := &g.lead.follower(to).pace
-	if held := p.held; held != nil && held.Index+uint64(len(held.Entries)) == m.Index {
-		held.Entries, held.Commit = append(held.Entries, m.Entries...), m.Commit
+// send sends an append to a follower, or adds it to that follower's batch.
+func (p *pacer) send(to object.ProxyID, m *Message) {
+	f := p.of(to)
+	if held := f.held; held != nil && held.Index+uint64(len(held.Entries)) == m.Index {
+		held.Entries = append(held.Entries, m.Entries...)
+		held.Commit = m.Commit
 	} else {
-		g.sendHeld(to, p)
-		p.held = m
+		p.sendHeld(to, f)
+		f.held = m
 	}
 	for i := range m.Entries {
-		p.heldBytes += len(m.Entries[i].Data)
+		f.heldBytes += len(m.Entries[i].Data)
 	}
-	needed := !p.spare || slices.Contains(g.lead.pacer.sendNow, to)
-	if needed || !g.pacing() || len(m.Entries) == 0 || p.heldBytes > batchBytes || g.host.Now-p.sentAt >= batchEvery {
-		g.sendHeld(to, p)
+	needed := !f.spare || slices.Contains(p.sendNow, to)
+	if needed || len(m.Entries) == 0 || f.heldBytes > batchBytes || p.due(f) {
+		p.sendHeld(to, f)
 	}
 }
 
-func (g *Group) sendHeld(to object.ProxyID, p *pace) {
-	m := p.held
+func (p *pacer) due(f *pace) bool { return !p.active() || p.host.Now-f.sentAt >= batchEvery }
+
+// sendDue sends the batches whose time has come.
+func (p *pacer) sendDue(members []object.ProxyID) {
+	for _, id := range members {
+		if f := p.of(id); p.due(f) {
+			p.sendHeld(id, f)
+		}
+	}
+}
+
+func (p *pacer) sendHeld(to object.ProxyID, f *pace) {
+	m := f.held
 	if m == nil {
 		return
 	}
-	m.Stamp, m.Wall = g.host.Now, g.host.Wall
-	if g.delaysSyncs() {
-		m.SyncDelay = p.syncDelay
-	}
-	p.held, p.heldBytes, p.sentAt = nil, 0, g.host.Now
-	g.host.Send(to, m)
+	m.Stamp = p.host.Now
+	m.Wall = p.host.Wall
+	m.SyncDelay = p.syncDelay(f)
+	f.held = nil
+	f.heldBytes = 0
+	f.sentAt = p.host.Now
+	p.host.Send(to, m)
 }
 
 // noteSent starts the clock on the entries up to an index.
-func (t *pacer) noteSent(index uint64, now time.Duration) {
-	t.sent = append(t.sent, sentEntry{index, now})
+func (p *pacer) noteSent(index uint64) { p.sent = append(p.sent, sentEntry{index, p.host.Now}) }
+
+// noteCommitted stops the clock on the entries up to an index. If a later one is overdue, it stops
+// delaying anything for a while, the leader's own sync included. The caller must then call sendDue.
+func (p *pacer) noteCommitted(index uint64) (late bool) {
+	for len(p.sent) > 0 && p.sent[0].index <= index {
+		p.sent = p.sent[1:]
+	}
+	if at, waiting := p.overdueAt(); !waiting || p.host.Now < at {
+		return false
+	}
+	p.hurryUntil = p.host.Now + hurryTime
+	p.host.writeBy = 0
+	return true
 }
 
-// hedge hurries if a commit is overdue, and sends the batches whose time has come.
-func (g *Group) hedge(all bool) {
-	l := g.lead
-	for len(l.pacer.sent) > 0 && l.pacer.sent[0].index <= g.vote.Commit {
-		l.pacer.sent = l.pacer.sent[1:]
-	}
-	if at, needed := g.Wake(); needed && g.host.Now >= at {
-		l.pacer.hurryUntil, g.host.writeBy, all = g.host.Now+hurryTime, 0, true
-	}
-	if !all {
-		return
-	}
-	for _, id := range g.config.Members() {
-		if p := &l.follower(id).pace; !g.pacing() || g.host.Now-p.sentAt >= batchEvery {
-			g.sendHeld(id, p)
-		}
-	}
-}
-
-// Wake is when the oldest entry under way will be overdue, if there is one.
-func (g *Group) Wake() (at time.Duration, needed bool) {
-	if !g.pacing() || len(g.lead.pacer.sent) == 0 {
+// overdueAt is when the oldest entry under way will be overdue, if there is one.
+func (p *pacer) overdueAt() (at time.Duration, waiting bool) {
+	if !p.active() || len(p.sent) == 0 {
 		return 0, false
 	}
-	return g.lead.pacer.sent[0].at + g.lead.pacer.usual + overdue, true
+	return p.sent[0].at + p.usual + overdue, true
 }

@@ -57,7 +57,7 @@ func (g *Group) configSettled() bool { return !g.lead.reconfigured && g.applied 
 
 // Reconfigure takes a leader's next step toward a plan: newcomers catch up as learners,
 // and then all swaps happen in one joint change. No other set of voters ever
-// exists, so a rule that the old and new sets keep is always kept.
+// exists, so a rule that holds for the old and the new set holds throughout.
 //
 // Each step records the plan's version in the log, so that a later leader who has
 // missed that plan cannot take the group back to voters that have been let go.
@@ -69,14 +69,15 @@ func (g *Group) Reconfigure(plan Plan) {
 	case g.lead.reconfigured:
 		g.Advance()
 		if g.lead != nil {
-			g.lead.reconfigured, g.lead.configIndex = false, g.log.last()+1
+			g.lead.reconfigured = false
+			g.lead.configIndex = g.log.last() + 1
 			g.Propose(nil)
 		}
 	case len(g.config.Outgoing) == 0:
 		g.approach(plan)
 	case slices.Contains(g.config.Voters, g.host.Self):
 		g.proposeConfig(g.config.Plan, raftpb.ConfChangeTransitionAuto, nil) // which ends the joint configuration
-	default: // it is on its way out, and leaves that to one that stays
+	default: // a leader that is being removed leaves the last step to one that stays
 		g.Yield(slices.Concat(plan.Voters, g.config.Voters), 0)
 	}
 }
@@ -87,16 +88,16 @@ func (g *Group) approach(plan Plan) {
 		return
 	}
 	voters := plan.Voters
-	newcomers, transfers := without(voters, g.config.Voters), without(g.config.Voters, voters)
+	newcomers, leavers := without(voters, g.config.Voters), without(g.config.Voters, voters)
 	strangers, unwanted := without(newcomers, g.config.Learners), without(g.config.Learners, voters)
 	switch {
 	case len(strangers) > 0:
 		g.proposeConfig(plan.Version, raftpb.ConfChangeTransitionAuto, changes(raftpb.ConfChangeAddLearnerNode, strangers[:1]))
 	case len(unwanted) > 0:
 		g.proposeConfig(plan.Version, raftpb.ConfChangeTransitionAuto, changes(raftpb.ConfChangeRemoveNode, unwanted[:1]))
-	case len(newcomers)+len(transfers) > 0 && count(newcomers, g.healthy) == len(newcomers) && count(voters, g.healthy) > len(voters)/2:
+	case len(newcomers)+len(leavers) > 0 && count(newcomers, g.healthy) == len(newcomers) && count(voters, g.healthy) > len(voters)/2:
 		g.proposeConfig(plan.Version, raftpb.ConfChangeTransitionJointExplicit,
-			append(changes(raftpb.ConfChangeAddNode, newcomers), changes(raftpb.ConfChangeRemoveNode, transfers)...))
+			append(changes(raftpb.ConfChangeAddNode, newcomers), changes(raftpb.ConfChangeRemoveNode, leavers)...))
 	case plan.Version > g.config.Plan:
 		// This changes no member. It shuts out the plans in between, which were never begun.
 		g.proposeConfig(plan.Version, raftpb.ConfChangeTransitionAuto, changes(raftpb.ConfChangeUpdateNode, []object.ProxyID{g.host.Self}))
@@ -141,6 +142,7 @@ func (g *Group) applyConfig(e *raftpb.Entry) {
 		return
 	}
 	g.lead.reconfigured = true
+	g.lead.pacer.keepOnly(&g.config)
 	for id := range g.lead.followers {
 		if !g.config.has(id) {
 			delete(g.lead.followers, id)
@@ -165,7 +167,9 @@ func (g *Group) Yield(order []object.ProxyID, steady time.Duration) {
 	}
 	for _, id := range order {
 		if id != g.host.Self && slices.Contains(g.config.Voters, id) && g.healthy(id) && !g.missing(id) && g.host.Now-g.lead.followers[id].goodSince >= steady {
-			g.lead.transferee, g.lead.transferSince = id, g.host.Now
+			g.lead.transferee = id
+			g.lead.transferSince = g.host.Now
+			g.lead.pacer.stopped = true
 			return
 		}
 	}
@@ -176,8 +180,9 @@ func (g *Group) missing(id object.ProxyID) bool {
 	return g.host.suspected(id) || g.host.Now-g.lead.follower(id).heard > transfereeTimeout
 }
 
-// continueHandover invites the heir once what was under way has been answered. An
-// invitation cannot be taken back, so only a new term makes up for an heir that is missing.
+// continueHandover invites the transferee to campaign, once the entries under way are applied.
+// An invitation cannot be taken back, so if the transferee goes missing, this replica
+// needs a new term to serve again.
 func (g *Group) continueHandover() {
 	l := g.lead
 	if l == nil || l.transferee == 0 {

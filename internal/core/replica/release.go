@@ -16,7 +16,7 @@ import (
 //
 // The answer names the leader's term and commit index. It may be late, and the replica
 // may have been taken back in since, so it counts only while the replica has nothing
-// from after those. Erasing leaves the index behind. Without that, a late snapshot could
+// from after those. Erasing leaves that index on disk. Without that, a late snapshot could
 // make the proxy a voter of some old configuration again, one that has forgotten its
 // votes. spec/voters.pml found this.
 
@@ -51,7 +51,7 @@ func (g *Group) hearReleaseRequest(from object.ProxyID, m *Message) {
 	switch {
 	case !g.Serving() || !g.configSettled() || slices.Contains(g.config.Members(), from):
 	case m.Term > g.lead.term:
-		g.campaignAgain() // it stood in vain before it was let go, and would ignore this term's word
+		g.campaignAgain() // the replica reached a later term before it was let go, and would ignore an answer from this one
 	default:
 		g.host.Send(from, &Message{Group: g.id, Type: uint8(msgRelease), Term: g.lead.term, Commit: g.applied, Wall: g.host.Wall})
 	}
@@ -62,7 +62,7 @@ func (g *Group) hearRelease(m *Message) {
 	g.release.index = m.Commit
 }
 
-// Released reports whether the group has given its word that this replica may be erased.
+// Released reports whether the group has confirmed that this replica may be erased.
 func (g *Group) Released() bool {
 	r := g.release
 	if r.term == 0 {

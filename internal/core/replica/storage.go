@@ -44,7 +44,7 @@ type segment struct {
 
 var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
-// Snapshot freezes the state for a follower that is too far behind.
+// Snapshot captures the state for a follower that is too far behind.
 func (s *storage) Snapshot() (*raftpb.Snapshot, error) {
 	snapshot := s.snapshot()
 	s.outgoing = append(s.outgoing, snapshot)
@@ -64,7 +64,8 @@ func snapshotAt(snapshots []*Snapshot, index uint64) *Snapshot {
 
 func (s *storage) reset(snapshot *Snapshot) {
 	must(s.ApplySnapshot(toRaftSnapshot(snapshot)))
-	s.segments, s.inSegment, s.sinceCheckpoint, s.bytes = nil, 0, 0, 0
+	s.segments = nil
+	s.inSegment, s.sinceCheckpoint, s.bytes = 0, 0, 0
 }
 
 func (s *storage) append(entries []*raftpb.Entry) {
@@ -100,7 +101,8 @@ func (s *storage) applied(bytes int) {
 	s.inSegment += bytes + entryOverhead
 	s.sinceCheckpoint += bytes + entryOverhead
 	if s.inSegment >= s.group.host.Segment {
-		s.segments, s.inSegment = append(s.segments, segment{s.group.applied, s.inSegment}), 0
+		s.segments = append(s.segments, segment{s.group.applied, s.inSegment})
+		s.inSegment = 0
 	}
 }
 

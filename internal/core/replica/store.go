@@ -29,7 +29,7 @@ type Vote struct {
 	// Erased is the commit index at which the group last let this proxy go. No earlier
 	// snapshot is ever accepted.
 	Erased uint64
-	// Frozen is set once the replica has sworn never to answer its group again.
+	// Frozen is set once the replica has promised never to answer its group again.
 	Frozen bool
 }
 
@@ -47,7 +47,7 @@ type Snapshot struct {
 	Config      Config
 	// Data is the encoded state. Read it through Encode or Bytes.
 	Data []byte
-	// Image, if set, stands for Data: a frozen state that any goroutine may
+	// Image, if set, stands for Data: an immutable state that any goroutine may
 	// encode, so that the core never spends its own time on that.
 	Image func(io.Writer) error `msg:"-"`
 	// Decoded, if set, is the state as the Machine wants it. The shell makes that
@@ -91,7 +91,7 @@ type Write struct {
 }
 
 // Checkpoint lets the disk replace the log up to Snapshot.Index, which is
-// already synced, with Snapshot. The disk does that at its leisure, without
+// already synced, with Snapshot. The disk does that in the background, without
 // holding up writes, and not at all if the group has since been dropped or has
 // got a later snapshot.
 type Checkpoint struct {

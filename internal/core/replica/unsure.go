@@ -13,7 +13,7 @@ import (
 // have forgotten entries that it acknowledged, and votes that are still in
 // flight. So it says in every message that it is unsure, and
 //
-//	an unsure replica's word counts only in a quorum that is one larger.
+//	an unsure replica's answer counts only in a quorum that is one larger.
 //
 // Three sure voters of five, or any four, share a voter that has forgotten
 // nothing with every earlier quorum, even if one disk is stale. The one rule
@@ -25,19 +25,19 @@ import (
 // proposed after hearing of its restart. That entry follows all that it can have
 // forgotten, and defeats any candidate that still carries its forgotten vote.
 //
-// "One disk is stale" means one at a time. So an unsure word soon expires: a
+// "One disk is stale" means one at a time. So an unsure answer soon expires: a
 // paused leader could otherwise collect one from each replica in turn.
 
 // grace is how long a group waits for all its voters before it relies on some
 // that are unsure.
 const grace = time.Second
 
-// unsureLife is how long an unsure word counts, from when it was asked for.
+// unsureLife is how long an unsure answer counts, from when it was asked for.
 const unsureLife = 2 * time.Second
 
-// unsureState is a replica's standing since its process started.
+// unsureState is how far a replica has come in rejoining since its process started.
 type unsureState struct {
-	cleared     bool
+	cleared     bool   // it is sure, for the rest of this run
 	rejoinIndex uint64 // it is cleared on applying this index; 0 until a leader names one
 }
 
@@ -51,7 +51,7 @@ func (w *watermark) raise(value uint64, sure bool) {
 	}
 }
 
-// Sure reports whether the replica's word counts in full.
+// Sure reports whether the replica's answers count in full.
 func (g *Group) Sure() bool { return g.unsureState.cleared }
 
 func (g *Group) unsure() Incarnation {
@@ -69,7 +69,7 @@ func (g *Group) hearRejoin(v Rejoin) {
 }
 
 // checkRejoined makes the replica sure once it has applied an entry from after its
-// start: the one that a leader vouched with, or the first of its own reign.
+// start: the one that a leader named in a Rejoin, or the first of its own term.
 func (g *Group) checkRejoined() {
 	if g.unsureState.cleared || g.LeaderTerm() == 0 && (g.unsureState.rejoinIndex == 0 || g.applied < g.unsureState.rejoinIndex) {
 		return
@@ -77,7 +77,7 @@ func (g *Group) checkRejoined() {
 	g.becomeSure()
 }
 
-// ConfirmDisk takes an operator's word that the disk has all that it ever stored, and
+// ConfirmDisk takes an operator's assurance that the disk has all that it ever stored, and
 // reports whether the replica was unsure of that.
 func (g *Group) ConfirmDisk() bool {
 	if g.unsureState.cleared || g.applied == 0 {
@@ -91,12 +91,13 @@ func (g *Group) becomeSure() {
 	g.unsureState.cleared = true
 	if g.lead != nil {
 		self := g.lead.follower(g.host.Self)
-		self.unsure, self.acked.sure = 0, self.acked.any
+		self.unsure = 0
+		self.acked.sure = self.acked.any
 		g.acknowledge(g.host.Self, self.acked.any)
 	}
 }
 
-// noteIncarnation puts a follower on probation when it turns out to have restarted.
+// noteIncarnation proposes the entry that a follower must hold to be sure again, if it has restarted.
 func (g *Group) noteIncarnation(id object.ProxyID, f *follower, unsure Incarnation) {
 	if unsure == f.unsure {
 		return
@@ -105,10 +106,11 @@ func (g *Group) noteIncarnation(id object.ProxyID, f *follower, unsure Incarnati
 	if unsure == 0 {
 		return
 	}
-	f.goodSince, f.acked.any = 0, f.acked.sure
+	f.goodSince = 0
+	f.acked.any = f.acked.sure
 	g.lead.lastUnsure = g.host.Now
 	if id != g.host.Self {
-		// What Advance sends must not vouch for this incarnation with the last one's entry.
+		// The messages that Advance sends must not offer the new incarnation the old one's Rejoin.
 		f.rejoinIndex = ^uint64(0)
 		g.Advance()
 		if g.lead != nil && !g.lead.transfereeInvited { // otherwise the next leader will see to it
@@ -119,8 +121,8 @@ func (g *Group) noteIncarnation(id object.ProxyID, f *follower, unsure Incarnati
 }
 
 // wideQuorum is how many of n voters must agree when some of them are unsure.
-func wideQuorum(n int, patient bool) int {
-	if patient {
+func wideQuorum(n int, waitForAll bool) int {
+	if waitForAll {
 		return n
 	}
 	return min(n/2+2, n)
@@ -129,7 +131,7 @@ func wideQuorum(n int, patient bool) int {
 // agreed is the highest value that a quorum has asserted, in both halves of a
 // joint configuration.
 func (g *Group) agreed(of func(*follower) watermark) uint64 {
-	patient := g.host.Now-g.lead.lastUnsure < grace
+	waitForAll := g.host.Now-g.lead.lastUnsure < grace
 	agreed := ^uint64(0)
 	for _, voters := range g.config.halves() {
 		sure, all := make([]uint64, 0, 8), make([]uint64, 0, 8)
@@ -144,14 +146,14 @@ func (g *Group) agreed(of func(*follower) watermark) uint64 {
 		slices.Sort(sure)
 		slices.Sort(all)
 		n := len(voters)
-		agreed = min(agreed, max(sure[n-(n/2+1)], all[n-wideQuorum(n, patient)]))
+		agreed = min(agreed, max(sure[n-(n/2+1)], all[n-wideQuorum(n, waitForAll)]))
 	}
 	return agreed
 }
 
-// countUnsureAcks shows Raft the acknowledgements of unsure replicas, but only
-// as far as entries are committed by our rule: so far, counting them is harmless.
-// It takes the follower that has just spoken, if any.
+// countUnsureAcks shows Raft the acknowledgements of unsure replicas, but only up to the
+// index that our rule has committed, where Raft can do no harm by counting them.
+// Speaker is the follower that has just answered, or 0.
 func (g *Group) countUnsureAcks(speaker object.ProxyID) {
 	if g.lead == nil || !g.anyUnsure() {
 		return
@@ -189,10 +191,10 @@ func (g *Group) countUnsureVotes() {
 		return
 	}
 	leaderless := now - max(g.candidacy.since, g.host.started) - electionTimeout
-	patient := b.kind == raftpb.MsgPreVoteResp &&
+	waitForAll := b.kind == raftpb.MsgPreVoteResp &&
 		(leaderless < grace || now-b.opened < ballotTime || b.vetoed && leaderless < vetoTime)
 	for _, voters := range g.config.halves() {
-		if count(voters, func(id object.ProxyID) bool { return slices.Contains(b.granted, id) }) < wideQuorum(len(voters), patient) {
+		if count(voters, func(id object.ProxyID) bool { return slices.Contains(b.granted, id) }) < wideQuorum(len(voters), waitForAll) {
 			return
 		}
 	}

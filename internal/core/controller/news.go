@@ -1,0 +1,79 @@
+package controller
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// news is what the proxies have reported in this term. A proxy or shelf counts as heard when
+// it is first looked up, so that a new controller gives all of them time to report.
+type news struct {
+	env     *env.Env
+	proxies map[object.ProxyID]*proxyNews
+	shelves map[object.ShelfID]*shelfNews
+}
+
+type proxyNews struct {
+	heard      time.Duration
+	atlas      atlas.Version // 0 until it has reported
+	saved      atlas.Version
+	roundTrips []time.Duration
+	leaving    time.Duration // when it was first seen to be leaving
+}
+
+type shelfNews struct {
+	atlas.ShelfReport // from the highest term so far
+	heard             time.Duration
+	holder            object.ProxyID
+	since             time.Duration // when this controller first knew of the shelf
+	recoveredAt       time.Duration // when it first saw the shelf's recovery report in the atlas
+}
+
+func newNews(e *env.Env) *news {
+	return &news{env: e, proxies: map[object.ProxyID]*proxyNews{}, shelves: map[object.ShelfID]*shelfNews{}}
+}
+
+func (n *news) proxy(id object.ProxyID) *proxyNews {
+	if n.proxies[id] == nil {
+		n.proxies[id] = &proxyNews{heard: n.env.Now}
+	}
+	return n.proxies[id]
+}
+
+func (n *news) shelf(id object.ShelfID) *shelfNews {
+	if n.shelves[id] == nil {
+		n.shelves[id] = &shelfNews{heard: n.env.Now, since: n.env.Now}
+	}
+	return n.shelves[id]
+}
+
+// led reports whether a shelf's leader has reported lately.
+func (n *news) led(id object.ShelfID) bool {
+	shelf := n.shelf(id)
+	return shelf.holder != 0 && n.env.Now-shelf.heard < downAfter
+}
+
+// answers reports whether a proxy has reported lately.
+func (n *news) answers(p *atlas.Proxy) bool {
+	return p.State != atlas.Removed && n.env.Now-n.proxy(p.ID).heard < downAfter
+}
+
+func (n *news) hear(report *atlas.Report) {
+	proxy := n.proxy(report.Proxy)
+	proxy.heard = n.env.Now
+	proxy.atlas = report.Atlas
+	proxy.saved = report.Saved
+	if report.RoundTrips != nil {
+		proxy.roundTrips = report.RoundTrips
+	}
+	for _, r := range report.Shelves {
+		if known := n.shelf(r.ID); r.Term >= known.Term {
+			known.ShelfReport = r
+			known.heard = n.env.Now
+			known.holder = report.Proxy
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+const (
+	// joinLull is how long joins must pause before shelves are created, so that a
+	// cluster that starts all at once lays out its replicas once.
+	joinLull = time.Second
+	// strandedAfter is how long a shelf may be without a leader before operations
+	// on it are refused.
+	strandedAfter = 6 * time.Second
+	// creationTimeout is how long a shelf's first voters get to elect a leader and catch up.
+	creationTimeout = 15 * time.Second
+)
+
+// shelfPlanner takes shelves through their lives: Creating, Open, Retiring, Retired. Each
+// proxy that is up comes to be the home of one open shelf, and a shelf without a home retires.
+type shelfPlanner struct{ *plan }
+
+// advance moves a shelf through its life by what its leader reports.
+func (p shelfPlanner) advance(s *atlas.Shelf) {
+	if s.Ended() {
+		return
+	}
+	news, led := p.news.shelf(s.ID), p.news.led(s.ID)
+	// A first voter that has never stored the shelf counts as a lost disk, and a shelf can bear only one.
+	missing := len(s.Voters) - len(news.Healthy)
+	overdue := p.now-news.since > creationTimeout
+	switch {
+	case s.State == atlas.Creating && led && (missing == 0 || missing == 1 && overdue):
+		set(p.plan, &s.State, atlas.Open)
+	case s.State == atlas.Creating && overdue:
+		p.end(s) // it has never been open, so nothing was given to it or revived on it
+	case s.State == atlas.Retiring && news.Empty:
+		s.Took = news.Took
+		p.end(s)
+	case s.State != atlas.Creating:
+		set(p.plan, &s.Stranded, !led && (s.Stranded || p.now-news.heard > strandedAfter))
+		changing := len(s.Former) > 0 || len(s.Constant) < len(s.Voters)
+		if changing && led && news.Plan >= s.Planned && !news.Changing && sameSet(news.Members, s.Voters) {
+			s.Former = nil
+			s.Constant = s.Voters
+			p.rearranged = true
+		}
+	}
+}
+
+func (p shelfPlanner) end(s *atlas.Shelf) {
+	set(p.plan, &s.State, atlas.Retired)
+	s.Voters, s.Former, s.Constant = nil, nil, nil
+	s.Stranded = false
+	p.disown(s)
+}
+
+// disown frees a shelf's home to get another.
+func (p shelfPlanner) disown(s *atlas.Shelf) {
+	if home := p.next.Proxy(s.Home); home.Shelf == s.ID {
+		home.Shelf = 0
+	}
+}
+
+// assignHomes gives each proxy a shelf: the one that its name had before, or a new one.
+func (p shelfPlanner) assignHomes(layout *layout, joinedAt time.Duration) {
+	for i := range p.next.Proxies {
+		proxy := &p.next.Proxies[i]
+		if proxy.State != atlas.Up || proxy.Shelf != 0 {
+			continue
+		}
+		if j := slices.IndexFunc(p.next.Shelves, func(s atlas.Shelf) bool {
+			home := p.next.Proxy(s.Home)
+			return s.State == atlas.Open && s.Region == proxy.Region && home.State == atlas.Removed && home.Name == proxy.Name
+		}); j >= 0 {
+			p.disown(&p.next.Shelves[j])
+			p.next.Shelves[j].Home = proxy.ID
+			set(p.plan, &proxy.Shelf, p.next.Shelves[j].ID)
+			continue
+		}
+		if p.news.proxy(proxy.ID).atlas == 0 || !layout.measured(proxy.Region) || p.next.BucketCreator == 0 && p.now-joinedAt < joinLull {
+			continue
+		}
+		s := atlas.Shelf{ID: object.ShelfID(len(p.next.Shelves) + 1), Region: proxy.Region, Home: proxy.ID, Planned: p.next.Version}
+		s.Voters = layout.voters(&s)
+		if s.Voters != nil {
+			s.Constant = s.Voters
+			p.next.Shelves = append(p.next.Shelves, s)
+			set(p.plan, &proxy.Shelf, s.ID)
+		}
+	}
+}
+
+// nameBucketCreators picks the shelves that create the buckets: the first that are open.
+func (p shelfPlanner) nameBucketCreators() {
+	for _, s := range p.next.Shelves {
+		if s.State != atlas.Open {
+			continue
+		}
+		for _, creator := range []*object.ShelfID{&p.next.BucketCreator, &p.next.Regions[s.Region].BucketCreator} {
+			if *creator == 0 {
+				set(p.plan, creator, s.ID)
+			}
+		}
+	}
+}
+
+// retireOrphan retires a shelf whose proxy has gone or has another, and keeps a successor named for it.
+func (p shelfPlanner) retireOrphan(s *atlas.Shelf) {
+	wanted := !p.gone(s.Home) && p.next.Proxy(s.Home).Shelf == s.ID
+	if s.State == atlas.Open && (wanted || p.next.IsRecovering(s.ID)) || s.Successor != 0 && p.fit(p.next.Shelf(s.Successor)) {
+		return
+	}
+	// The nearest, and among those the emptiest, which is often the replacement's.
+	var successor *atlas.Shelf
+	for i := range p.next.Shelves {
+		if other := &p.next.Shelves[i]; other != s && p.fit(other) && (successor == nil || p.better(s, other, successor)) {
+			successor = other
+		}
+	}
+	if successor != nil {
+		set(p.plan, &s.State, atlas.Retiring)
+		set(p.plan, &s.Successor, successor.ID)
+		p.disown(s)
+	}
+}
+
+// fit reports whether a shelf could take over the objects of another.
+func (p shelfPlanner) fit(successor *atlas.Shelf) bool {
+	return successor.State == atlas.Open && !successor.Stranded && p.next.Proxy(successor.Home).State <= atlas.Down
+}
+
+// better compares two possible successors of s.
+func (p shelfPlanner) better(s, successor, than *atlas.Shelf) bool {
+	if a, b := p.next.RoundTrip(s.Region, successor.Region), p.next.RoundTrip(s.Region, than.Region); a != b {
+		return a < b
+	}
+	return p.news.shelf(successor.ID).Objects < p.news.shelf(than.ID).Objects
+}

@@ -1,0 +1,103 @@
+package controller
+
+import (
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+)
+
+// voterPlanner decides when a group gets the voters that the layout proposes. It keeps every
+// proxy that may still be in a group among that group's voters or former voters.
+type voterPlanner struct {
+	*plan
+	layout *layout
+}
+
+// assign changes a shelf's planned voters, and remembers those that it may still have.
+func (p voterPlanner) assign(s *atlas.Shelf, voters []object.ProxyID) {
+	if voters == nil || slices.Equal(voters, s.Voters) || p.shrinksNeedlessly(s.Voters, s.Former, voters) {
+		return
+	}
+	if sameSet(voters, s.Voters) { // only the order in which they campaign
+		s.Voters = voters
+		p.amended = true
+		return
+	}
+	s.Former = leftOut(p.next.Members(s.ID), voters)
+	s.Constant = leftOut(slices.Clone(s.Constant), s.Former)
+	s.Voters = voters
+	s.Planned = p.next.Version
+	p.rearranged = true
+}
+
+// shrinksNeedlessly reports whether a group would go down to three voters only
+// because some are absent. They may return, and a group of three that loses a
+// disk does not survive a restart.
+func (p voterPlanner) shrinksNeedlessly(present, former, voters []object.ProxyID) bool {
+	if len(voters) != 3 || len(present) <= 3 {
+		return false
+	}
+	going := func(id object.ProxyID) bool { return p.next.Proxy(id).State > atlas.Absent }
+	return p.maySeatFive() || !p.holdsUpLeave(present, former) && !slices.ContainsFunc(present, going)
+}
+
+// maySeatFive reports whether there would be room for five voters, two to a region,
+// if all proxies came back that are not gone.
+func (p voterPlanner) maySeatFive() bool {
+	inRegion := make([]int, len(p.next.Regions))
+	seats := 0
+	for _, proxy := range p.next.Proxies {
+		if !p.gone(proxy.ID) && inRegion[proxy.Region] < 2 {
+			inRegion[proxy.Region]++
+			seats++
+		}
+	}
+	return seats >= 5
+}
+
+// holdsUpLeave reports whether a leaving proxy is still in a group, whose planned
+// voters cannot take over because one of them is gone.
+func (p voterPlanner) holdsUpLeave(planned, former []object.ProxyID) bool {
+	return slices.ContainsFunc(planned, p.gone) &&
+		slices.ContainsFunc(former, func(id object.ProxyID) bool { return p.next.Proxy(id).State == atlas.Leaving })
+}
+
+// rebalance moves one replica in each region from its fullest proxy to its emptiest.
+func (p voterPlanner) rebalance() {
+	for region := range p.layout.proxies {
+		from, to, uneven := p.layout.uneven(atlas.RegionID(region))
+		for i := 0; uneven && i < len(p.next.Shelves); i++ {
+			s := &p.next.Shelves[i]
+			at := slices.Index(s.Voters, from)
+			if s.State == atlas.Open && at >= 0 && s.Home != from && !slices.Contains(s.Voters, to) && !p.layout.endangersAtlas(s.Voters, to) &&
+				len(s.Former) == 0 && p.news.led(s.ID) && sameSet(p.news.shelf(s.ID).Healthy, s.Voters) {
+				voters := slices.Clone(s.Voters)
+				voters[at] = to
+				p.assign(s, voters)
+				break
+			}
+		}
+	}
+}
+
+// chooseAtlasVoters plans the atlas's own group, whose health the controller knows at first hand.
+func (p voterPlanner) chooseAtlasVoters(health replica.Health) {
+	next := p.next
+	if voters := p.layout.atlasVoters(next.Voters); voters != nil && !slices.Equal(voters, next.Voters) &&
+		(!p.shrinksNeedlessly(next.Voters, next.FormerVoters, voters) || p.settlesForThree()) {
+		next.FormerVoters = leftOut(next.Members(0), voters)
+		next.Voters = voters
+		p.rearranged = true
+	} else if len(next.FormerVoters) > 0 && !health.Changing && sameSet(health.Members, next.Voters) {
+		next.FormerVoters = nil
+		p.rearranged = true
+	}
+}
+
+// settlesForThree reports whether the atlas should stop waiting for an absent voter:
+// it is gone, and the operator is content with three replicas of the data.
+func (p voterPlanner) settlesForThree() bool {
+	return p.next.Settings.Replicas == 3 && slices.ContainsFunc(p.next.Voters, p.gone)
+}
