@@ -133,12 +133,28 @@ rest. The journal and the reports stay as they were written, and these tables tr
 ## Smaller words
 | Was | Is |
 |---|---|
+| --patience, --mourning (fletch init) | --replace-after, --retire-after |
 | `--patience` (lab) | `--wait-limit` |
+| BeginChore / EndChore / Steer | runtimetune.BorrowProc / ReturnProc / Tune |
+| bench (lab) | MarkDown |
 | bequeath (spec/parcels.pml) | handOver |
 | census (simulator) | knownKeys |
+| chores (raftlog) | pendingWork |
+| clerk (lab/load) | jobQueue |
+| doubt (transport; API's clock; clients) | checkOverdue; stale; uncertain |
 | era | recovery epoch |
 | famine (simulator) | memoryShortage |
+| fellow (transport) | direct |
 | floor (spec/voters.pml) | tombstone |
+| guest | pending handshake |
+| hearsay, glance (lab) | statusAge, pollEvery |
 | mishap, wreck (simulator) | lostShelf, recoveryTrial |
+| Patience, patienceMs (clients) | HedgeAfter, hedgeAfterMs |
+| plead / pronounce (pki) | sendJoinRequest / respond |
 | scribe (lab) | recorder |
+| shunned (transport) | recentlyFailed |
+| sought (transport) | dialOnce |
 | stage, tell, tap (stories) | story.Stage, story.Run, story.Tap |
+| standing, stranger (API's connections) | class, anonymous |
+| strays (transport) | parked frames |
+| surveyed, heir (JSON) | complete, successor |
