@@ -216,7 +216,9 @@ func (m *maintenance) underWay() map[object.Key]bool {
 }
 
 func (m *maintenance) onDirectoryUpdated(updated *wire.DirectoryUpdated) {
-	m.pipeline.applyLazy(shelf.Change{DropForwards: updated.Arrows})
+	if len(updated.Arrows) > 0 {
+		m.pipeline.applyLazy(shelf.Change{DropForwards: updated.Arrows})
+	}
 }
 
 func (m *maintenance) onUpdateDirectory(update *wire.UpdateDirectory) {

@@ -13,8 +13,8 @@ import (
 // Entry is what one log entry holds: changes that take effect together.
 type Entry []Change
 
-// Change is one step of a shelf's state. Exactly one field is set. The leader has
-// checked that the step is possible, so applying it cannot fail.
+// Change is one step of a shelf's state. Exactly one field is set, and a list that is
+// set is not empty. The leader has checked that the step is possible, so applying it cannot fail.
 type Change struct {
 	Write  *Write  `msg:"w,omitempty"`
 	Record *Record `msg:"r,omitempty"`

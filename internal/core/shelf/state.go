@@ -111,8 +111,17 @@ func (s *State) withoutObjects() *State {
 	return &c
 }
 
-// Apply makes one change.
+// Apply makes one change. It panics if nothing is set in it, so that a leader stops
+// before it proposes a change that would stop all its followers.
 func (s *State) Apply(c *Change) {
+	if !s.apply(c) {
+		panic(fmt.Sprintf("shelf %d: %v", s.ID, ErrUnknownChange))
+	}
+}
+
+// apply makes a change, and reports whether anything was set in it. An empty list does
+// not count, since it is decoded as none.
+func (s *State) apply(c *Change) bool {
 	switch {
 	case c.Write != nil:
 		s.write(c.Write)
@@ -144,9 +153,9 @@ func (s *State) Apply(c *Change) {
 		s.allocate(c.Allocate)
 	case c.Reclaim != "":
 		s.reclaim(c.Reclaim)
-	case c.UpdateDirectory != nil:
+	case len(c.UpdateDirectory) > 0:
 		s.updateDirectory(c.UpdateDirectory)
-	case c.DropForwards != nil:
+	case len(c.DropForwards) > 0:
 		s.dropForwards(c.DropForwards)
 	case c.Spill != nil:
 		s.spill(c.Spill)
@@ -156,9 +165,12 @@ func (s *State) Apply(c *Change) {
 		s.Sealed = true
 	case c.Revive != nil:
 		s.revive(c.Revive)
-	case c.DropPassed != nil:
+	case len(c.DropPassed) > 0:
 		s.Passed = slices.DeleteFunc(s.Passed, func(p Copy) bool { return slices.Contains(c.DropPassed, p) })
+	default:
+		return false
 	}
+	return true
 }
 
 func (s *State) held(key object.Key) *object.Object {
