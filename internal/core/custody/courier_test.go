@@ -1,0 +1,109 @@
+package custody
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+func withCourier() *rig {
+	r := lead(stocked(), 1)
+	r.raft.couriers = []replica.Courier{{ID: halfway, RoundTrip: hop}}
+	return r
+}
+
+// answer sends a message about an object by courier, if it can.
+func (r *rig) answer(to object.ProxyID, about object.Key, size int) bool {
+	return r.SendViaCourier(to, about, size, func(time.Duration) wire.Message { return &wire.Ping{} })
+}
+
+func TestACourierGetsItsBatchOnlyOnceItCompletesTheQuorum(t *testing.T) {
+	r := withCourier()
+	r.write(keyA, keyB)
+	r.write(keyC)
+	if r.answer(near, keyA, 1) || !r.answer(far, keyA, 1) {
+		t.Fatal("a courier should be used for another region, and only for that")
+	}
+	r.propose()
+	if len(r.sent) > 0 || r.Exposed(keyA) {
+		t.Fatalf("too early: sent %v", r.sent)
+	}
+	r.raft.decisive = true
+	r.Release()
+	caughtUp := false
+	r.AwaitExposed(func() { caughtUp = true })
+	if len(sent[*wire.CourierBatch](r)) != 1 || caughtUp || !r.Exposed(keyA) || !r.Exposed(keyB) || r.Exposed(keyC) {
+		t.Fatal("the batch should have left, and exposed the objects of the first operation alone")
+	}
+	r.raft.acknowledged = true
+	r.commitOne()
+	if len(r.sent) > 0 || !caughtUp || r.Exposed(keyA) || len(r.depSets) > 0 {
+		t.Errorf("after the commit: sent %v, caught up %v, sets %v", r.sent, caughtUp, r.depSets)
+	}
+}
+
+func TestALateCourierIsReplacedAndThenAvoidedForAWhile(t *testing.T) {
+	r := withCourier()
+	r.raft.decisive = true
+	r.write(keyA)
+	r.answer(far, keyA, 1)
+	r.commitAll()
+	r.env.Now += hop + courierTimeout
+	r.Release()
+	if len(sent[*wire.Ping](r)) != 1 {
+		t.Fatal("the leader has not sent the message itself")
+	}
+	if r.answer(far, keyA, 1) || r.answer(halfway, keyA, 1) {
+		t.Error("it uses a courier again at once")
+	}
+	r.env.Now += courierBackoff
+	if !r.answer(far, keyA, 1) {
+		t.Error("it never uses a courier again")
+	}
+}
+
+func TestALostMessageStopsCouriersToItsRegionAlone(t *testing.T) {
+	r := withCourier()
+	r.raft.decisive = true
+	r.BackOffCouriers(far)
+	if r.answer(far, keyA, 1) || !r.answer(halfway, keyA, 1) {
+		t.Fatal("the wrong regions are avoided")
+	}
+	// The shorter backoff for a late courier must not end the longer one.
+	r.commitAll()
+	r.env.Now += hop + courierTimeout
+	r.Release()
+	r.env.Now += courierBackoff
+	if r.answer(far, keyA, 1) {
+		t.Error("the backoff has ended early")
+	}
+	r.env.Now += regionBackoff
+	if !r.answer(far, keyA, 1) {
+		t.Error("the backoff never ends")
+	}
+}
+
+func TestNoMessageOvertakesOneThatFoundNoRoom(t *testing.T) {
+	r := withCourier()
+	if r.answer(far, keyA, courierBytes+1) || r.answer(far, keyA, 1) {
+		t.Error("a message goes by courier in a full entry")
+	}
+	r.commitAll()
+	if !r.answer(far, keyA, 1) {
+		t.Error("the next entry has no room either")
+	}
+}
+
+func TestSetsThatMergeStayExposed(t *testing.T) {
+	sets := depSets{}
+	sets.union([]object.Key{keyA, keyB})
+	sets.find(keyA).expose(7)
+	sets.union([]object.Key{keyC, keyB})
+	sets.remove(keyB)
+	if a, b, c := sets.exposed(keyA), sets.exposed(keyB), sets.exposed(keyC); a != 7 || b != 0 || c != 7 {
+		t.Errorf("exposed at %d, %d and %d, want 7, 0 and 7", a, b, c)
+	}
+}

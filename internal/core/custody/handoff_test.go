@@ -1,0 +1,110 @@
+package custody
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+var partnered = shelf.Change{Partner: &shelf.Partner{Shelf: near}}
+
+// deliver hands one leader the messages of one kind that another has sent, and counts them.
+func deliver[M wire.ShelfMessage](from, to *rig) int {
+	messages := sent[M](from)
+	for _, m := range messages {
+		to.Receive(m)
+	}
+	return len(messages)
+}
+
+func TestEachStepOfAMoveWaitsForItsCommit(t *testing.T) {
+	giver, taker := lead(stocked(), 1), lead(shelf.New(far), 1)
+	giver.Give(far, shelf.Transfer{Key: keyA})
+	giver.propose()
+	giver.Resend(far)
+	if deliver[*wire.Parcel](giver, taker) > 0 || giver.Departing(keyA) == nil {
+		t.Fatal("the parcel has left before its give committed")
+	}
+	giver.commitAll()
+	deliver[*wire.Parcel](giver, taker)
+	taker.propose()
+	if taker.Draft.Objects[keyA] == nil || deliver[*wire.Taken](taker, giver) > 0 {
+		t.Fatal("the take should be in the draft, and not yet confirmed")
+	}
+	taker.commitAll()
+	deliver[*wire.Taken](taker, giver)
+	if busy := giver.Draft.BusyLanes(); len(busy) > 0 {
+		t.Errorf("the giver still has parcels on %v", busy)
+	}
+}
+
+func TestParcelsAreTakenInOrderAndOnce(t *testing.T) {
+	giver, taker := lead(stocked(), 1), lead(shelf.New(far), 1)
+	giver.Give(far, shelf.Transfer{Key: keyA})
+	giver.Give(far, shelf.Transfer{Key: keyB})
+	giver.commitAll()
+	parcels := sent[*wire.Parcel](giver)
+	taker.Receive(parcels[1])
+	if len(taker.Draft.Objects) > 0 {
+		t.Fatal("the second parcel is taken first")
+	}
+	taker.Receive(parcels[0])
+	taker.Receive(parcels[0])
+	if keys := taker.Draft.Keys(); !slices.Equal(keys, []object.Key{keyA, keyB}) {
+		t.Errorf("the taker has %v", keys)
+	}
+}
+
+func TestASilentTakerIsOfferedItsParcelAgainAndGivenNoMore(t *testing.T) {
+	r := lead(stocked(), 1)
+	r.Give(far, shelf.Transfer{Key: keyA})
+	r.commitAll()
+	r.env.Now += time.Minute
+	r.handoff.tick()
+	if offers := len(sent[*wire.Parcel](r)); offers != 2 || r.CanGive(far) || r.Draft.Objects[keyA] != nil {
+		t.Errorf("%d offers; can give: %v; taken back: %v", offers, r.CanGive(far), r.Draft.Objects[keyA] != nil)
+	}
+}
+
+// partners returns two leaders, of which the first may send express parcels to the second.
+func partners() (giver, taker *rig) {
+	giver, taker = lead(stocked(partnered), 1), lead(shelf.New(near), 1)
+	deliver[*wire.Fence](giver, taker)
+	taker.commitAll()
+	deliver[*wire.Fenced](taker, giver)
+	return giver, taker
+}
+
+func TestOnlyAnObjectWithoutUncommittedHistoryGoesByExpress(t *testing.T) {
+	giver, taker := partners()
+	giver.Touch(keyB)
+	giver.Give(near, shelf.Transfer{Key: keyA}, shelf.Transfer{Key: keyB})
+	deliver[*wire.Parcel](giver, taker)
+	if keys := taker.Draft.Keys(); !slices.Equal(keys, []object.Key{keyA}) {
+		t.Errorf("before any commit the taker has %v", keys)
+	}
+}
+
+func TestANewLeaderAdoptsTheExpressGivesThatItsPartnerTook(t *testing.T) {
+	old, taker := partners()
+	old.Give(near, shelf.Transfer{Key: keyA})
+	deliver[*wire.Parcel](old, taker)
+	old.Give(near, shelf.Transfer{Key: keyB}) // this parcel is late
+
+	next := lead(stocked(partnered), 2)
+	deliver[*wire.Fence](next, taker)
+	if deliver[*wire.Fenced](taker, next) > 0 || next.Open() {
+		t.Fatal("the new leader is answered, or open, before the fence has committed")
+	}
+	deliver[*wire.Parcel](old, taker)
+	taker.commitAll()
+	deliver[*wire.Fenced](taker, next)
+	kept, taken := next.Draft.Keys(), taker.Draft.Keys()
+	if !next.Open() || !slices.Equal(kept, []object.Key{keyB, keyC}) || !slices.Equal(taken, []object.Key{keyA}) {
+		t.Errorf("open: %v; it has %v, and its partner %v", next.Open(), kept, taken)
+	}
+}
