@@ -15,8 +15,8 @@ import (
 // Arrows is a bounded set of arrows. When it fills up, it forgets those that were
 // not used since it last did.
 //
-// It knows keys only by their digests, so it has nothing for the collector to
-// trace. Two keys with one digest would share an arrow, and an arrow may be wrong.
+// It knows keys only by their digests, so it has nothing for the garbage collector to
+// trace. Two keys with one digest would share an arrow, which is safe: any arrow may be wrong.
 type Arrows struct {
 	limit        int
 	young, older map[digest]object.Place

@@ -8,11 +8,11 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// dedupWindow is how many later hops may overtake one before it counts as a repeat.
+// dedupWindow is how many later hops may overtake one before it counts as a duplicate.
 const dedupWindow = 4096
 
-// hopDedup numbers the hops between this proxy and each other. Any one repeat is
-// harmless, but on a long chase each would be passed on and repeated in turn,
+// hopDedup numbers the hops between this proxy and each other. Any one duplicate is
+// harmless, but on a long chase each would be passed on and duplicated in turn,
 // until they fill the network.
 type hopDedup struct {
 	sent  map[object.ProxyID]uint64

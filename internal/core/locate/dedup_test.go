@@ -11,8 +11,8 @@ func TestEachHopPassesOnce(t *testing.T) {
 	const laterRun = 7 << 32
 	r := &Router{Env: &env.Env{Self: 1}}
 	for i, hop := range []struct {
-		serial   uint64
-		repeated bool
+		serial    uint64
+		duplicate bool
 	}{
 		{5, false}, {5, true},
 		{3, false}, {3, true}, // overtaken
@@ -21,8 +21,8 @@ func TestEachHopPassesOnce(t *testing.T) {
 		{2, true}, // too late to tell
 		{laterRun + 5, false}, {laterRun + 5, true},
 	} {
-		if got := r.Duplicate(2, &wire.Route{Serial: hop.serial}); got != hop.repeated {
-			t.Errorf("hop %d, with serial %d: repeated is %v", i, hop.serial, got)
+		if got := r.Duplicate(2, &wire.Route{Serial: hop.serial}); got != hop.duplicate {
+			t.Errorf("hop %d, with serial %d: duplicate is %v", i, hop.serial, got)
 		}
 	}
 }

@@ -26,7 +26,8 @@ func (r *Router) Aim(route *wire.Route) object.ShelfID {
 		}
 	}
 	if s := r.View.Shelf(route.Place.Shelf); s != nil && s.Ended() {
-		route.Place, route.Durable = object.Place{}, true
+		route.Place = object.Place{}
+		route.Durable = true
 	}
 	if route.Place.Shelf != 0 || route.Key == "" {
 		return route.Place.Shelf
@@ -34,7 +35,7 @@ func (r *Router) Aim(route *wire.Route) object.ShelfID {
 	return r.View.BucketShelf(route.Key.Bucket())
 }
 
-// Forward sends a message, which the caller gives up, on its way to a shelf.
+// Forward sends a message on its way to a shelf. The caller must not use it afterwards.
 // It never sends one back to the proxy that it came from, if one is named: the two
 // disagree, and would bounce it until they do not. It returns false instead, and
 // the caller should try again later.
@@ -47,22 +48,24 @@ func (r *Router) Forward(m wire.KeyRouted, shelf object.ShelfID, from object.Pro
 	if holder == 0 || route.Hops >= maxHops {
 		return true
 	}
-	next, abroad := holder, !r.Near(holder)
+	next, remote := holder, !r.Near(holder)
 	switch {
-	case route.Retry && !traced(m):
+	case route.Retry && !traced(m): // straight, since the first try may have been lost at a hub
 	case r.keepsToTree(m):
-		if next = r.Tree.Next(holder); next != from && r.queued(m, next) {
+		next = r.Tree.Next(holder)
+		if next != from && r.queued(m, next) {
 			return true
 		}
-	case r.LedRemotely(shelf):
-	case abroad && !route.Consulted && !r.Tree.IsHub():
+	case r.LedRemotely(shelf): // straight
+	case remote && !route.Consulted && !r.Tree.IsHub():
 		// Only the hub sees every object that enters or leaves the region.
 		next = r.Tree.Hub(r.Region)
-	case abroad && !route.Consulted && next != from && r.queued(m, next):
+	case remote && !route.Consulted && next != from && r.queued(m, next):
 		return true
 	}
 	if next == from {
-		if next = holder; next == from {
+		next = holder
+		if next == from {
 			route.Hops += bounceHops
 			return false
 		}
@@ -107,8 +110,8 @@ func (r *Router) DueReads() [][]*wire.Read { return r.reads.Due(r.Now) }
 // Wake is when DueReads will next have something, if it will.
 func (r *Router) Wake() (at time.Duration, needed bool) { return r.reads.Wake() }
 
-// Tick lets go of the wants that have queued here too long, and sends the turns
-// that have gathered.
+// Tick lets go of the wants that have queued here too long, and sends the arrow
+// updates that have gathered.
 func (r *Router) Tick() {
 	if r.HubQueue != nil {
 		r.resume(r.HubQueue.Expire(r.Now))

@@ -8,8 +8,8 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// freshFor is how long a holder's own word is as good as the hub's, which waits
-// about as long for the turn that tells it of a move.
+// freshFor is how long a holder's own answer is as new as the hub's arrow. The hub
+// takes about as long to hear of a move.
 const freshFor = 50 * time.Millisecond
 
 // Answered turns the arrow of an object that a holder has just answered about.
@@ -20,7 +20,7 @@ func (r *Router) Answered(holder object.ProxyID, a object.Arrow) {
 	}
 }
 
-// MaybeRemote reports whether an object seems to be abroad, but has not just answered from there.
+// MaybeRemote reports whether an object seems to be in another region, but has not just answered from there.
 func (r *Router) MaybeRemote(key object.Key) bool {
 	if at, heard := r.fresh[key]; heard && r.Now-at < freshFor {
 		return false

@@ -14,8 +14,8 @@ const readGap = 4 * time.Millisecond
 // ReadMerger merges the reads that pass a proxy. A read only ever shares a request
 // that leaves after it arrived, so its answer is as fresh as its own would be.
 type ReadMerger struct {
-	gaps  map[object.Key]*readWindow
-	order []*readWindow // by end
+	windows map[object.Key]*readWindow
+	order   []*readWindow // by end
 }
 
 type readWindow struct {
@@ -26,8 +26,8 @@ type readWindow struct {
 
 // Pass reports whether a read should go on. If not, Due will return it.
 func (r *ReadMerger) Pass(read *wire.Read, now time.Duration) bool {
-	if g := r.gaps[read.Route.Key]; g != nil && (now < g.end || len(g.held) > 0) {
-		g.held = append(g.held, read)
+	if w := r.windows[read.Route.Key]; w != nil && (now < w.end || len(w.held) > 0) {
+		w.held = append(w.held, read)
 		return false
 	}
 	r.open(read.Route.Key, now)
@@ -35,23 +35,24 @@ func (r *ReadMerger) Pass(read *wire.Read, now time.Duration) bool {
 }
 
 func (r *ReadMerger) open(key object.Key, now time.Duration) {
-	if r.gaps == nil {
-		r.gaps = map[object.Key]*readWindow{}
+	if r.windows == nil {
+		r.windows = map[object.Key]*readWindow{}
 	}
-	g := &readWindow{key: key, end: now + readGap}
-	r.gaps[key], r.order = g, append(r.order, g)
+	w := &readWindow{key: key, end: now + readGap}
+	r.windows[key] = w
+	r.order = append(r.order, w)
 }
 
 // Due returns the batches of reads that should now each share one request.
 func (r *ReadMerger) Due(now time.Duration) (batches [][]*wire.Read) {
 	for len(r.order) > 0 && r.order[0].end <= now {
-		g := r.order[0]
+		w := r.order[0]
 		r.order = r.order[1:]
-		if len(g.held) > 0 {
-			batches = append(batches, g.held)
-			r.open(g.key, now)
-		} else if r.gaps[g.key] == g {
-			delete(r.gaps, g.key)
+		if len(w.held) > 0 {
+			batches = append(batches, w.held)
+			r.open(w.key, now)
+		} else if r.windows[w.key] == w {
+			delete(r.windows, w.key)
 		}
 	}
 	return batches
@@ -59,9 +60,9 @@ func (r *ReadMerger) Due(now time.Duration) (batches [][]*wire.Read) {
 
 // Wake is when Due will next have something, if it will.
 func (r *ReadMerger) Wake() (at time.Duration, needed bool) {
-	for _, g := range r.order {
-		if len(g.held) > 0 {
-			return g.end, true
+	for _, w := range r.order {
+		if len(w.held) > 0 {
+			return w.end, true
 		}
 	}
 	return 0, false

@@ -1,6 +1,6 @@
-// Package locate decides where a proxy sends things: mail to whoever leads a
-// shelf, and requests along the arrows. All that it knows may be out of date, so
-// it promises nothing but that a sender who keeps trying gets through.
+// Package locate decides where a proxy sends things: a shelf's messages to its leader, and
+// requests for a key along the arrows. All that it knows may be out of date, so it promises
+// only that a sender who keeps trying gets through.
 package locate
 
 import (
@@ -18,15 +18,15 @@ const (
 	maxArrows = 160_000
 	// maxHops ends a message that goes in circles while proxies disagree.
 	maxHops = 64
-	// bounceHops is what it costs a message to be caught at that.
+	// bounceHops is added to the hops of a message that would go back to where it came from.
 	bounceHops = 8
-	// refreshGap is the least time between two inquiries after a shelf's leader.
+	// refreshGap is the least time between two questions about a shelf's leader.
 	refreshGap = 400 * time.Millisecond
 	// slowRefreshGap is the same while its holder is answering, and so more likely slow than gone.
 	slowRefreshGap = 3 * time.Second
 )
 
-// Router is a proxy's sense of direction, shared by the parts of its core.
+// Router knows the leaders of shelves, the arrows and the tree. The parts of a core share one.
 type Router struct {
 	*env.Env
 	Tree   *Tree
@@ -34,7 +34,7 @@ type Router struct {
 	// HubQueue is the placement's. If there is one, wants travel along the tree and may wait at hubs.
 	HubQueue HubQueue
 	// BootstrapLeader leads the atlas as far as this proxy's own replica knows, until
-	// atlas.Secured. It is only a guess, since terms are not believed before that.
+	// atlas.FirstReplicated. It is only a guess, since terms are not believed before that.
 	BootstrapLeader object.ProxyID
 
 	leaders []leaderInfo     // by shelf
@@ -43,7 +43,7 @@ type Router struct {
 	reads   ReadMerger
 	updates arrowUpdates
 	dedup   hopDedup
-	fresh   map[object.Key]time.Duration // when objects last answered from abroad
+	fresh   map[object.Key]time.Duration // when objects last answered from another region
 }
 
 type leaderInfo struct {
@@ -95,7 +95,8 @@ func (r *Router) LearnLeader(news *wire.LeaderInfo) bool {
 	if news.Term <= l.term {
 		return false
 	}
-	l.term, l.proxy = news.Term, news.Proxy
+	l.term = news.Term
+	l.proxy = news.Proxy
 	r.led = slices.DeleteFunc(r.led, func(id object.ShelfID) bool {
 		s := r.View.Shelf(id)
 		return id == news.Shelf || s != nil && s.Ended()
@@ -106,8 +107,8 @@ func (r *Router) LearnLeader(news *wire.LeaderInfo) bool {
 	return true
 }
 
-// RefreshLeader asks a shelf's replicas who leads it. The silence may instead be that of
-// answers which go astray, so it also tells the holder what this proxy leads.
+// RefreshLeader asks a shelf's replicas who leads it. The holder may instead be
+// answering to the wrong proxy, so it is also told which shelves this proxy leads.
 func (r *Router) RefreshLeader(shelf object.ShelfID) {
 	gap := refreshGap
 	if holder := int(r.Holder(shelf)); holder < len(r.served) && r.Now-r.served[holder] < refreshGap {
@@ -132,7 +133,7 @@ func (r *Router) Served(by object.ProxyID) {
 	r.served[by] = r.Now
 }
 
-// SendToShelf sends mail straight to a shelf's holder.
+// SendToShelf sends a message straight to a shelf's holder.
 func (r *Router) SendToShelf(m wire.ShelfMessage) { r.Send(r.Holder(m.Addressee()), m) }
 
 // onward is the neighbour that leads to a proxy or, if that is the one that a
@@ -144,8 +145,8 @@ func (r *Router) onward(to, from object.ProxyID) object.ProxyID {
 	return to
 }
 
-// LedRemotely reports whether a shelf is led outside its own region. The shoppers of a
-// region that is lost are too many to ask their way of one hub.
+// LedRemotely reports whether a shelf is led outside its own region. Requests for it skip the
+// hub, because the clients of a lost region would be too many for one.
 func (r *Router) LedRemotely(shelf object.ShelfID) bool {
 	s := r.View.Shelf(shelf)
 	return s != nil && r.RegionOf(r.Holder(shelf)) != s.Region

@@ -61,7 +61,8 @@ func (t *Tree) Heard(from object.ProxyID, pinged, now time.Duration) {
 		return
 	}
 	p := &t.peers[from]
-	p.heard, p.waiting = now, 0
+	p.heard = now
+	p.waiting = 0
 	if p.silent {
 		p.silent = false
 		t.rebuild()
@@ -82,7 +83,8 @@ func (t *Tree) Tick(now time.Duration, ping func(object.ProxyID)) {
 	for _, id := range t.watched {
 		p := &t.peers[id]
 		if p.waiting != 0 && now-p.waiting > suspectAfter && !p.silent {
-			p.silent, changed = true, true
+			p.silent = true
+			changed = true
 		}
 		if now-max(p.heard, p.pinged) >= pingAfter {
 			ping(id)
@@ -127,7 +129,8 @@ func (t *Tree) joinRegions() {
 				orphans = append(orphans, region)
 				break
 			}
-			if at = above; t.hubs[at] != 0 {
+			at = above
+			if t.hubs[at] != 0 {
 				t.parents[region] = at
 				break
 			}

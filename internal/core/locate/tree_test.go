@@ -31,7 +31,8 @@ type forest map[object.ProxyID]*locate.Tree
 // path follows each proxy's own opinion. It is nil if that leads nowhere.
 func (f forest) path(from, to object.ProxyID) (path []object.ProxyID) {
 	for at := from; f[at] != nil && !slices.Contains(path, at); at = f[at].Next(to) {
-		if path = append(path, at); at == to {
+		path = append(path, at)
+		if at == to {
 			return path
 		}
 	}
@@ -56,7 +57,8 @@ func (f forest) connected(t *testing.T) {
 	for from := range f {
 		for to := range f {
 			there, back := f.path(from, to), f.path(to, from)
-			if slices.Reverse(back); there == nil || !slices.Equal(there, back) {
+			slices.Reverse(back)
+			if there == nil || !slices.Equal(there, back) {
 				t.Fatalf("from %d to %d the path is %v, and backward it is %v", from, to, there, back)
 			}
 		}
@@ -158,7 +160,8 @@ func TestTheWorldsTreeBeatsEveryStar(t *testing.T) {
 
 func TestSoundingsTakeTheLeastOfRecentSamples(t *testing.T) {
 	var s locate.RTTSamples
-	if s.Add(1, 20*time.Millisecond); s.Known(1) {
+	s.Add(1, 20*time.Millisecond)
+	if s.Known(1) {
 		t.Error("one sample is enough")
 	}
 	for _, c := range []struct {

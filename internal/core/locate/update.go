@@ -27,7 +27,8 @@ func (r *Router) Point(a object.Arrow) {
 // Reverse turns the arrows for a committed move on the tree's path from here to a shelf.
 func (r *Router) Reverse(toward object.ShelfID, a object.Arrow) {
 	to := r.Holder(toward)
-	if r.publish(a); to == 0 || to == r.Self {
+	r.publish(a)
+	if to == 0 || to == r.Self {
 		return
 	}
 	update := r.updates.index[to]
@@ -36,12 +37,13 @@ func (r *Router) Reverse(toward object.ShelfID, a object.Arrow) {
 			r.updates.index = map[object.ProxyID]*wire.ArrowUpdate{}
 		}
 		update = &wire.ArrowUpdate{To: to}
-		r.updates.index[to], r.updates.pending = update, append(r.updates.pending, update)
+		r.updates.index[to] = update
+		r.updates.pending = append(r.updates.pending, update)
 	}
 	update.Arrows = append(update.Arrows, a)
 }
 
-// Flush ends a round. Turns can wait for the next tick unless wants queue behind them.
+// Flush ends a round. Arrow updates can wait for the next tick, unless wants at hubs wait for them.
 func (r *Router) Flush() {
 	if r.HubQueue != nil {
 		r.sendUpdates()
@@ -56,7 +58,7 @@ func (r *Router) sendUpdates() {
 	clear(r.updates.index)
 }
 
-// OnArrowUpdate takes a turn from a neighbour, and passes it on.
+// OnArrowUpdate takes an update from a neighbour, and passes it on.
 func (r *Router) OnArrowUpdate(update *wire.ArrowUpdate, from object.ProxyID) {
 	for _, a := range update.Arrows {
 		r.Point(a)
@@ -88,10 +90,11 @@ func (r *Router) sendBroadcast() {
 			r.Send(id, broadcast)
 		}
 	}
-	t.broadcast, t.broadcastAt = nil, r.Now
+	t.broadcast = nil
+	t.broadcastAt = r.Now
 }
 
-// OnBroadcast takes the hub's bulletin.
+// OnBroadcast takes the moves that the hub has seen.
 func (r *Router) OnBroadcast(broadcast *wire.ArrowBroadcast) {
 	for _, a := range broadcast.Arrows {
 		r.Arrows.Turn(a.Key, a.Place)

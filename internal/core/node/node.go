@@ -85,7 +85,7 @@ func (n *Node) connect(config Config, random *rand.Rand) {
 	placement := choosePlacement(n.env, n.router)
 	n.replicas = &replicaSet{env: n.env, router: n.router, host: n.host}
 	n.dispatcher = newDispatcher(n.env, n.router, placement, n.replicas, n.share)
-	n.origin = origin.New(n.router, n.dispatcher, placement, random.Uint64()>>1)
+	n.origin = origin.New(n.env, n.router, n.dispatcher, placement, random.Uint64()>>1)
 	n.heartbeat = &heartbeat{env: n.env, router: n.router, rand: random, savedAtlas: config.Atlas.Version}
 	n.clocks = newClockSync(n.env, n.clock.Wall)
 	n.catchUp = catchUp{env: n.env, rand: random}

@@ -66,7 +66,7 @@ func (a *admission) admit(op *object.Operation, now time.Duration) (overloaded o
 // again every second, and refusing it would take the time that serving it needs.
 //
 // The line is never much longer than the credit is old. The first credit after a
-// failover is the lowest, and a rush that is over in a second must not cost twenty.
+// failover is the lowest, and a rush that is over in a second must not send clients away for twenty.
 func (a *admission) turnAway(key object.Key, now time.Duration) (retryAfter time.Duration) {
 	a.refusedAt[key] = now
 	c := a.credits[key]
@@ -74,32 +74,35 @@ func (a *admission) turnAway(key object.Key, now time.Duration) (retryAfter time
 		return 0
 	}
 	gap := float64(max(c.gap, 1))
-	c.line, c.lineAt = max(c.line-float64(now-c.lineAt)/gap, 0), now
+	c.line = max(c.line-float64(now-c.lineAt)/gap, 0)
+	c.lineAt = now
 	longest := min(time.Second+now-c.since, longestLine)
 	if wait := time.Duration(c.line * gap); wait < longest {
 		c.line++
 		return wait
 	}
-	// The line is full. The rest are dealt over its second half, so as not to return together.
+	// The line is full. The rest are spread over its second half, so that they do not return together.
 	c.refused++
 	return longest - longest/20*time.Duration(c.refused%10)
 }
 
-// deferred reports whether an operation may be back after a refusal.
-func (a *admission) deferred(op *object.Operation) bool {
+// latelyRefused reports whether an operation may be back after a refusal.
+func (a *admission) latelyRefused(op *object.Operation) bool {
 	return len(a.refusedAt) > 0 && slices.ContainsFunc(op.Keys, func(key object.Key) bool { return a.refusedAt[key] != 0 })
 }
 
 func (a *admission) release(op *object.Operation, answer *wire.Answer, now time.Duration) {
 	for i, key := range op.Keys[:op.Writes] {
-		if a.underWay[key]--; a.underWay[key] == 0 {
+		a.underWay[key]--
+		if a.underWay[key] == 0 {
 			delete(a.underWay, key)
 		}
 		if answer.Credit > 0 && i == int(answer.CreditKey) {
 			if a.credits[key] == nil {
 				a.credits[key] = &credit{since: now}
 			}
-			a.credits[key].gap, a.credits[key].renewed = time.Duration(float32(time.Second)/answer.Credit), now
+			a.credits[key].gap = time.Duration(float32(time.Second) / answer.Credit)
+			a.credits[key].renewed = now
 		}
 	}
 }

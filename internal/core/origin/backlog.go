@@ -17,7 +17,7 @@ const (
 // backlog has the calls under way that their holders have deferred, and since when.
 // It refuses others like them, which would only join the queue.
 //
-// Many shoppers may share an account, through one service's token. So short of a
+// Many users may share an account, through one service's token. So short of a
 // flood, a call is like another only if it also has the same first key.
 type backlog map[timeshare.Account]map[*object.Operation]time.Duration
 

@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 // A page is made in two steps. First every bucket is asked for the first names that
-// it has lent. A key that exists all along is lent all along, wherever it moves, so it
+// it has allocated. A key that exists all along stays allocated, wherever it moves, so it
 // cannot be missed. Then the first of all those names are read, to leave out stubs (page.go).
 //
 // Which buckets there are depends on the regions, and this proxy may not have heard of
@@ -26,13 +28,16 @@ type Query struct {
 
 // listing is the first step of one page.
 type listing struct {
-	*Origin
 	Query
+	env      *env.Env
+	router   *locate.Router
+	requests *tracker
+	reads    *reader
 	deadline time.Duration
 	done     func(Page)
 
 	request *request
-	newest  atlas.Version // by the word of the atlas's leader; 0 until that has come
+	newest  atlas.Version // according to the atlas's leader; 0 until that has answered
 	quota   int           // of names, from each shelf that is asked
 	// asked has the shelves whose replies are here or awaited.
 	asked   map[object.ShelfID]bool
@@ -42,7 +47,7 @@ type listing struct {
 
 // List makes a page.
 func (o *Origin) List(q Query, timeout time.Duration, done func(Page)) {
-	l := &listing{Origin: o, Query: q, deadline: o.router.Now + timeout, done: done}
+	l := &listing{Query: q, env: o.env, router: o.router, requests: o.tracker, reads: o.reader, deadline: o.env.Now + timeout, done: done}
 	l.begin(l.quotaAmong(len(l.shelves())), nil)
 }
 
@@ -51,8 +56,8 @@ func (o *Origin) List(q Query, timeout time.Duration, done func(Page)) {
 func (l *listing) quotaAmong(shelves int) int { return min(l.Limit, 2*l.Limit/max(shelves, 1)+4) }
 
 func (l *listing) shelves() (ids []object.ShelfID) {
-	for i := range l.router.View.Shelves {
-		if s := &l.router.View.Shelves[i]; !s.Ended() {
+	for i := range l.env.View.Shelves {
+		if s := &l.env.View.Shelves[i]; !s.Ended() {
 			ids = append(ids, s.ID)
 		}
 	}
@@ -61,13 +66,15 @@ func (l *listing) shelves() (ids []object.ShelfID) {
 
 // begin asks the shelves whose replies are not among those that are kept.
 func (l *listing) begin(quota int, kept []*wire.NamesResponse) {
-	l.quota, l.replies = quota, nil
-	l.asked, l.heard = map[object.ShelfID]bool{}, map[object.BucketID]bool{}
-	for _, named := range kept {
-		l.asked[named.From] = true
-		l.note(named)
+	l.quota = quota
+	l.replies = nil
+	l.asked = map[object.ShelfID]bool{}
+	l.heard = map[object.BucketID]bool{}
+	for _, reply := range kept {
+		l.asked[reply.From] = true
+		l.add(reply)
 	}
-	l.start(nil, l.deadline-l.router.Now, l.send, l.hear)
+	l.requests.start(nil, l.deadline-l.env.Now, l.send, l.hear)
 }
 
 func (l *listing) send(r *request) {
@@ -79,12 +86,12 @@ func (l *listing) send(r *request) {
 		l.router.RefreshLeader(0)
 	}
 	if !l.upToDate() {
-		l.router.Send(l.router.Holder(0), &wire.CommandRequest{ReplyTo: l.replyTo(r), Newest: true, Since: l.router.View.Version})
+		l.env.Send(l.router.Holder(0), &wire.CommandRequest{ReplyTo: l.requests.replyTo(r), Newest: true, Since: l.env.View.Version})
 	}
 	l.askShelves()
 }
 
-func (l *listing) upToDate() bool { return l.newest != 0 && l.router.View.Version >= l.newest }
+func (l *listing) upToDate() bool { return l.newest != 0 && l.env.View.Version >= l.newest }
 
 func (l *listing) askShelves() {
 	for _, id := range l.shelves() {
@@ -95,13 +102,13 @@ func (l *listing) askShelves() {
 		if l.request.sends > 2 {
 			l.router.RefreshLeader(id)
 		}
-		l.router.SendToShelf(&wire.NamesRequest{To: id, ReplyTo: l.replyTo(l.request), Prefix: l.Prefix, After: l.After, Limit: l.quota})
+		l.router.SendToShelf(&wire.NamesRequest{To: id, ReplyTo: l.requests.replyTo(l.request), Prefix: l.Prefix, After: l.After, Limit: l.quota})
 	}
 }
 
-func (l *listing) note(named *wire.NamesResponse) {
-	l.replies = append(l.replies, named)
-	for _, id := range named.Buckets {
+func (l *listing) add(reply *wire.NamesResponse) {
+	l.replies = append(l.replies, reply)
+	for _, id := range reply.Buckets {
 		l.heard[id] = true
 	}
 }
@@ -109,12 +116,12 @@ func (l *listing) note(named *wire.NamesResponse) {
 func (l *listing) hear(reply wire.Message) (over bool) {
 	switch reply := reply.(type) {
 	case *wire.NamesResponse:
-		l.note(reply)
+		l.add(reply)
 	case *wire.CommandResponse:
 		if l.newest == 0 {
 			l.newest = reply.Atlas
 		}
-		l.askShelves() // a newer atlas came just ahead of the ruling
+		l.askShelves() // a newer atlas came just ahead of the response
 	default:
 		l.done(Page{Status: object.Unavailable})
 		return true
@@ -129,14 +136,14 @@ func (l *listing) hear(reply wire.Message) (over bool) {
 func (l *listing) heardAll() bool {
 	var regions []string
 	buckets := 0
-	add := func(founder object.ShelfID, region string) {
-		if founder != 0 {
+	add := func(creator object.ShelfID, region string) {
+		if creator != 0 {
 			regions = append(regions, region)
 			buckets += object.BucketCount(region)
 		}
 	}
-	add(l.router.View.BucketCreator, "")
-	for _, region := range l.router.View.Regions {
+	add(l.env.View.BucketCreator, "")
+	for _, region := range l.env.View.Regions {
 		add(region.BucketCreator, region.Name)
 	}
 	if len(l.heard) < buckets {
@@ -167,20 +174,20 @@ func (l *listing) conclude() {
 			return
 		}
 	}
-	p := &reading{Origin: l.Origin, values: l.Values, deadline: l.deadline, done: l.done, next: horizon}
+	p := &reading{env: l.env, reads: l.reads, values: l.Values, deadline: l.deadline, done: l.done, next: horizon}
 	p.begin(names)
 }
 
-// merge returns all lent names up to the horizon, which is the first place where a
+// merge returns all allocated names up to the horizon, which is the first place where a
 // shelf stopped short. It is "" if none did.
 func (l *listing) merge() (names []object.Key, horizon object.Key) {
-	for _, named := range l.replies {
-		if named.More && (horizon == "" || named.Keys[len(named.Keys)-1] < horizon) {
-			horizon = named.Keys[len(named.Keys)-1]
+	for _, reply := range l.replies {
+		if reply.More && (horizon == "" || reply.Keys[len(reply.Keys)-1] < horizon) {
+			horizon = reply.Keys[len(reply.Keys)-1]
 		}
 	}
-	for _, named := range l.replies {
-		for _, name := range named.Keys {
+	for _, reply := range l.replies {
+		for _, name := range reply.Keys {
 			if horizon == "" || name <= horizon {
 				names = append(names, name)
 			}

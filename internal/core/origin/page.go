@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -25,7 +26,8 @@ type Page struct {
 // only an even share of the page's bytes. A larger value comes back as its size, and
 // is read again if it falls within the page.
 type reading struct {
-	*Origin
+	env      *env.Env
+	reads    *reader
 	values   bool
 	deadline time.Duration
 	done     func(Page)
@@ -58,7 +60,7 @@ func (p *reading) fetchLarge() {
 		p.finish()
 		return
 	}
-	// The first gets room to grow, so that the page cannot fail to get on.
+	// The first gets room to grow, so that the page always makes progress.
 	if len(p.entries) > 0 && p.entries[0].lacking {
 		p.entries[0].size = object.MaxValueBytes
 	}
@@ -97,7 +99,7 @@ func (p *reading) readLacking(then func()) {
 	for i := range p.entries {
 		if e := &p.entries[i]; e.lacking {
 			awaited++
-			p.read(wire.Read{Listing: true, MaxBytes: e.size}, e.key, p.deadline-p.router.Now, func(answer *wire.Answer) {
+			p.reads.read(wire.Read{Listing: true, MaxBytes: e.size}, e.key, p.deadline-p.env.Now, func(answer *wire.Answer) {
 				if answer.Outcome.Status == object.Succeeded {
 					e.take(answer)
 				} else {

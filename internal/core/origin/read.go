@@ -4,64 +4,76 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// Read reads an object. With trace, it keeps to the tree and lists its stops.
-func (o *Origin) Read(key object.Key, trace bool, timeout time.Duration, done func(*wire.Answer)) {
-	var form wire.Read
-	if trace {
-		form.Path = []object.ProxyID{o.router.Self}
-	}
-	o.read(form, key, timeout, done)
+// reader makes reads, and learns from every answer where objects are and which shelves are
+// short of memory.
+type reader struct {
+	env       *env.Env
+	router    *locate.Router
+	node      Node
+	requests  *tracker
+	pressures *pressures
 }
 
-// read sends copies of a form, which lacks only its Seek and its Asker.
-func (o *Origin) read(form wire.Read, key object.Key, timeout time.Duration, done func(*wire.Answer)) {
-	if len(o.pending) >= maxPending {
-		done(Failure(object.Overloaded, "this proxy has too many requests under way"))
+// Read reads an object. With trace, it travels along the tree and lists the proxies that it passes.
+func (s *reader) Read(key object.Key, trace bool, timeout time.Duration, done func(*wire.Answer)) {
+	var template wire.Read
+	if trace {
+		template.Path = []object.ProxyID{s.env.Self}
+	}
+	s.read(template, key, timeout, done)
+}
+
+// read sends a copy of the template for each try, with its Route and ReplyTo filled in.
+func (s *reader) read(template wire.Read, key object.Key, timeout time.Duration, done func(*wire.Answer)) {
+	if s.requests.full() {
+		done(tooManyRequests())
 		return
 	}
 	keys := []object.Key{key}
-	o.start(keys, timeout, func(r *request) {
-		o.node.Route(&wire.Read{Route: r.route(key), ReplyTo: o.replyTo(r), Path: slices.Clone(form.Path), Listing: form.Listing, MaxBytes: form.MaxBytes})
+	s.requests.start(keys, timeout, func(r *request) {
+		s.node.Route(&wire.Read{Route: r.route(key), ReplyTo: s.requests.replyTo(r), Path: slices.Clone(template.Path), Listing: template.Listing, MaxBytes: template.MaxBytes})
 	}, func(reply wire.Message) bool {
 		answer, answered := reply.(*wire.Answer)
 		if !answered {
 			answer = Failure(object.Unavailable, "the object's holder could not be reached in time")
-		} else if !form.Listing { // which would push out the arrows that are in use
-			o.learn(keys, answer)
+		} else if !template.Listing { // a listing's arrows would push out those that are in use
+			s.learn(keys, answer)
 		}
 		done(answer)
 		return true
 	})
 }
 
-// learn turns this proxy's arrows by an answer, so that the next request goes straight.
-func (o *Origin) learn(keys []object.Key, answer *wire.Answer) {
-	o.NotePressure(answer.Shelf, answer.Pressure)
+// learn updates this proxy's arrows by an answer, so that the next request goes straight.
+func (s *reader) learn(keys []object.Key, answer *wire.Answer) {
+	s.pressures.set(answer.Shelf, answer.Pressure, s.env.Now)
 	for i, place := range answer.Places[:min(len(keys), len(answer.Places))] {
-		o.router.Answered(answer.Holder, object.Arrow{Key: keys[i], Place: place})
+		s.router.Answered(answer.Holder, object.Arrow{Key: keys[i], Place: place})
 	}
 }
 
 // Share sends one request on behalf of several reads of an object, and answers
-// them all. Their own origins repeat them if it is lost.
-func (o *Origin) Share(reads []*wire.Read) {
+// them all. Their own origins retry them if it is lost.
+func (s *reader) Share(reads []*wire.Read) {
 	route := reads[0].Route
 	route.Hops++
-	o.start(nil, resendAfter, func(r *request) {
+	s.requests.start(nil, resendAfter, func(r *request) {
 		if r.sends == 1 {
-			o.node.Route(&wire.Read{Route: route, ReplyTo: o.replyTo(r)})
+			s.node.Route(&wire.Read{Route: route, ReplyTo: s.requests.replyTo(r)})
 		}
 	}, func(reply wire.Message) bool {
 		if answer, answered := reply.(*wire.Answer); answered {
-			o.learn([]object.Key{route.Key}, answer)
+			s.learn([]object.Key{route.Key}, answer)
 			for _, read := range reads {
 				shared := *answer
 				shared.RequestID = read.ReplyTo.RequestID
-				o.router.Send(read.ReplyTo.Proxy, &shared)
+				s.env.Send(read.ReplyTo.Proxy, &shared)
 			}
 		}
 		return true
@@ -69,12 +81,13 @@ func (o *Origin) Share(reads []*wire.Read) {
 }
 
 // readAll reads several objects at once, and returns their answers in order.
-func (o *Origin) readAll(keys []object.Key, timeout time.Duration, done func([]*wire.Answer)) {
+func (s *reader) readAll(keys []object.Key, timeout time.Duration, done func([]*wire.Answer)) {
 	answers, missing := make([]*wire.Answer, len(keys)), len(keys)
 	for i, key := range keys {
-		o.Read(key, false, timeout, func(answer *wire.Answer) {
+		s.Read(key, false, timeout, func(answer *wire.Answer) {
 			answers[i] = answer
-			if missing--; missing == 0 {
+			missing--
+			if missing == 0 {
 				done(answers)
 			}
 		})

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -12,7 +14,35 @@ import (
 // reached, when that is in doubt.
 const probeTime = 1500 * time.Millisecond
 
-// operation is an errand under way, and the clients that wait for it.
+// submitter decides whether an operation may leave, and sends it.
+//
+// Invariants:
+//   - An operation is refused only before its first try. Afterwards it ends with the holder's
+//     answer, or as timed out.
+//   - From launch to end it is counted in admission, exactly once.
+type submitter struct {
+	env       *env.Env
+	router    *locate.Router
+	node      Node
+	placement Placement
+	requests  *tracker
+	reads     *reader
+
+	operations map[object.OpID]*operation // the latest attempt under each ID
+	// Each of these has one reason to refuse an operation.
+	admission admission
+	pressures *pressures
+	backlog   backlog
+	suspects  suspects
+}
+
+func (s *submitter) tick() {
+	s.admission.tick(s.env.Now)
+	s.pressures.tick(s.env.Now)
+	s.suspects.tick(s.env.Now)
+}
+
+// operation is an attempt that is under way, and the clients that wait for it.
 type operation struct {
 	op      *object.Operation
 	request *request
@@ -21,137 +51,137 @@ type operation struct {
 }
 
 // Submit runs an operation. Module is the version of its procedure, if it has one.
-func (o *Origin) Submit(op *object.Operation, module uint64, timeout time.Duration, done func(*wire.Answer)) {
-	// A client that tries again joins its first attempt, if that has no more time left than it has.
-	if first := o.operations[op.ID]; first != nil && op.Writes > 0 && first.op.Fingerprint() == op.Fingerprint() &&
-		first.request.deadline <= o.router.Now+timeout {
+func (s *submitter) Submit(op *object.Operation, module uint64, timeout time.Duration, done func(*wire.Answer)) {
+	// A client that tries again joins its first attempt, unless that would outlast its own timeout.
+	if first := s.operations[op.ID]; first != nil && op.Writes > 0 && first.op.Fingerprint() == op.Fingerprint() &&
+		first.request.deadline <= s.env.Now+timeout {
 		first.clients = append(first.clients, done)
 		return
 	}
-	if len(o.pending) >= maxPending {
-		done(Failure(object.Overloaded, "this proxy has too many requests under way"))
+	if s.requests.full() {
+		done(tooManyRequests())
 		return
 	}
-	doubtful := slices.ContainsFunc(op.Keys, o.doubtful)
-	if !doubtful && !o.mayNotFit(op) {
-		o.launch(op, module, timeout, done)
+	doubtful := slices.ContainsFunc(op.Keys, s.doubtful)
+	if !doubtful && !s.mayNotFit(op) {
+		s.launch(op, module, timeout, done)
 		return
 	}
-	// Looking first costs a round trip, but lets the answer be "refused" without anybody's commit.
-	deadline, keys := o.router.Now+timeout, op.Keys[:op.Writes]
+	// Reading its objects first costs a round trip, but lets the answer be "refused" without anybody's commit.
+	deadline, keys := s.env.Now+timeout, op.Keys[:op.Writes]
 	if doubtful {
 		keys = op.Keys
 	}
-	o.readAll(keys, min(timeout, probeTime), func(answers []*wire.Answer) {
+	s.reads.readAll(keys, min(timeout, probeTime), func(answers []*wire.Answer) {
 		switch seen := allSucceeded(answers); {
 		case doubtful && !seen:
 			done(Failure(object.Unavailable, "an object is on a shelf that has no majority; see `fletch status`"))
-		case seen && op.Writes > 0 && o.cannotFit(op, answers):
-			o.turnDown(op, answers[0], deadline-o.router.Now, done)
+		case seen && op.Writes > 0 && s.cannotFit(op, answers):
+			s.turnDown(op, answers[0], deadline-s.env.Now, done)
 		default:
-			o.launch(op, module, deadline-o.router.Now, done)
+			s.launch(op, module, deadline-s.env.Now, done)
 		}
 	})
 }
 
 // doubtful reports whether an object may be on a stranded shelf.
-func (o *Origin) doubtful(key object.Key) bool {
-	if !o.router.View.AnyStranded() {
+func (s *submitter) doubtful(key object.Key) bool {
+	if !s.env.View.AnyStranded() {
 		return false
 	}
-	s := o.router.View.Shelf(o.router.Aim(&wire.Route{Key: key}))
-	return s != nil && o.router.View.HasStranded(s.Region)
+	there := s.env.View.Shelf(s.router.Aim(&wire.Route{Key: key}))
+	return there != nil && s.env.View.HasStranded(there.Region)
 }
 
-func (o *Origin) launch(op *object.Operation, module uint64, timeout time.Duration, done func(*wire.Answer)) {
-	if refusal := o.admit(op); refusal != nil {
+func (s *submitter) launch(op *object.Operation, module uint64, timeout time.Duration, done func(*wire.Answer)) {
+	if refusal := s.admit(op); refusal != nil {
 		done(refusal)
 		return
 	}
-	running := &operation{op: op, losses: o.suspects.recall(op.ID, o.router.Now), clients: []func(*wire.Answer){done}}
-	o.operations[op.ID] = running
-	running.request = o.start(op.Keys, timeout, func(r *request) {
-		o.dispatch(r, &wire.OpRequest{Op: op, Module: module})
+	running := &operation{op: op, losses: s.suspects.resume(op.ID, s.env.Now), clients: []func(*wire.Answer){done}}
+	s.operations[op.ID] = running
+	running.request = s.requests.start(op.Keys, timeout, func(r *request) {
+		s.dispatch(r, &wire.OpRequest{Op: op, Module: module})
 	}, func(reply wire.Message) bool {
-		return o.hear(running, reply)
+		return s.hear(running, reply)
 	})
 	running.request.losses = &running.losses
 }
 
 // admit counts an operation as under way, or returns why it may not leave.
-func (o *Origin) admit(op *object.Operation) (refusal *wire.Answer) {
-	now := o.router.Now
-	if left := o.suspects.barred(op.ID, now); left > 0 {
+func (s *submitter) admit(op *object.Operation) (refusal *wire.Answer) {
+	now := s.env.Now
+	if left := s.suspects.barred(op.ID, now); left > 0 {
 		refusal = Failure(object.Overloaded, "one holder after another has failed while it had this operation")
 		refusal.RetryAfter = left
-	} else if o.backlog.blocks(op, now) {
+	} else if s.backlog.blocks(op, now) {
 		refusal = Failure(object.Overloaded, "this caller's earlier calls of the procedure are costly, and still wait for their turn")
-	} else if key, admitted := o.admission.admit(op, now); !admitted {
+	} else if key, admitted := s.admission.admit(op, now); !admitted {
 		refusal = Failure(object.Overloaded, string(key)+" has more operations than it can take")
-		refusal.RetryAfter = o.admission.turnAway(key, now)
+		refusal.RetryAfter = s.admission.turnAway(key, now)
 	}
 	return refusal
 }
 
 // hear takes a reply to an operation, or nil if there will be none, and reports whether that ends it.
-func (o *Origin) hear(running *operation, reply wire.Message) bool {
+func (s *submitter) hear(running *operation, reply wire.Message) bool {
 	switch reply := reply.(type) {
 	case *wire.Deferred:
-		o.backlog.add(running.op, o.router.Now)
-		running.request.resendAt = o.router.Now + resendDeferredAfter
+		s.backlog.add(running.op, s.env.Now)
+		running.request.resendAt = s.env.Now + resendDeferredAfter
 		return false
 	case *wire.Answer:
-		o.learn(running.op.Keys, reply)
-		o.pressures.note(running.op, reply, o.router.Now)
-		o.end(running, reply)
+		s.reads.learn(running.op.Keys, reply)
+		s.pressures.note(running.op, reply, s.env.Now)
+		s.end(running, reply)
 	default:
-		o.suspects.remember(running.op.ID, running.losses)
+		s.suspects.remember(running.op.ID, running.losses)
 		detail := "no answer in time; send it again with the same ID"
 		if running.losses.suspect() {
 			detail = "no answer, and one holder after another has failed while it had this operation; send it again with the same ID"
 		}
-		o.end(running, Failure(object.TimedOut, detail))
+		s.end(running, Failure(object.TimedOut, detail))
 	}
 	return true
 }
 
-func (o *Origin) end(running *operation, answer *wire.Answer) {
+func (s *submitter) end(running *operation, answer *wire.Answer) {
 	op := running.op
-	o.admission.release(op, answer, o.router.Now)
-	o.backlog.remove(op)
-	if o.operations[op.ID] == running {
-		delete(o.operations, op.ID)
+	s.admission.release(op, answer, s.env.Now)
+	s.backlog.remove(op)
+	if s.operations[op.ID] == running {
+		delete(s.operations, op.ID)
 	}
 	for _, done := range running.clients {
 		done(answer)
 	}
 }
 
-// dispatch completes an errand for a request's next try, and sends it.
-func (o *Origin) dispatch(r *request, e *wire.OpRequest) {
-	e.Route = r.route("")
-	e.ReplyTo = o.replyTo(r)
-	e.ObjectHints = make([]wire.ObjectHint, len(e.Op.Keys))
-	e.BenignRetry = r.benignRetry() || r.sends == 1 && o.admission.deferred(e.Op)
-	e.Left = r.deadline - o.router.Now
-	if o.placement.Dispatch(e) {
-		o.node.Route(e)
+// dispatch fills in the message for an operation's next try, and sends it.
+func (s *submitter) dispatch(r *request, m *wire.OpRequest) {
+	m.Route = r.route("")
+	m.ReplyTo = s.requests.replyTo(r)
+	m.ObjectHints = make([]wire.ObjectHint, len(m.Op.Keys))
+	m.BenignRetry = r.benignRetry() || r.sends == 1 && s.admission.latelyRefused(m.Op)
+	m.Left = r.deadline - s.env.Now
+	if s.placement.Dispatch(m) {
+		s.node.Route(m)
 	} else {
-		o.router.Send(o.router.Tree.Hub(o.router.Region), e)
+		s.env.Send(s.router.Tree.Hub(s.env.Region), m)
 	}
 }
 
 // Recall answers a write that can no longer run, because its procedure is gone or it has no room. An
 // earlier attempt may have run, so it gets that outcome if there is one, and otherwise
 // the refusal.
-func (o *Origin) Recall(op *object.Operation, refusal object.Outcome, timeout time.Duration, done func(*wire.Answer)) {
-	if len(o.pending) >= maxPending {
-		done(Failure(object.Overloaded, "this proxy has too many requests under way"))
+func (s *submitter) Recall(op *object.Operation, refusal object.Outcome, timeout time.Duration, done func(*wire.Answer)) {
+	if s.requests.full() {
+		done(tooManyRequests())
 		return
 	}
-	carrier := &object.Operation{ID: op.ID, Keys: op.Keys[:1], Writes: 1}
-	o.start(carrier.Keys, timeout, func(r *request) {
-		o.dispatch(r, &wire.OpRequest{Op: carrier, ReceiptFor: op.Fingerprint()})
+	lookup := &object.Operation{ID: op.ID, Keys: op.Keys[:1], Writes: 1}
+	s.requests.start(lookup.Keys, timeout, func(r *request) {
+		s.dispatch(r, &wire.OpRequest{Op: lookup, ReceiptFor: op.Fingerprint()})
 	}, func(reply wire.Message) bool {
 		switch answer, answered := reply.(*wire.Answer); {
 		case !answered:

@@ -7,8 +7,8 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// An operation that stalls or crashes its holder would do the same to each
-// successor that it is sent to. Its origin cannot tell it from the others that were
+// An operation that stalls or crashes its holder would do the same to each new
+// leader that it is sent to. Its origin cannot tell it from the others that were
 // under way at the time, so the penalty starts small. After two lost leaders an
 // attempt ends as "unknown", and the client may try again at once. After each
 // further one, the ID is refused here for a while.
@@ -16,9 +16,9 @@ import (
 const (
 	suspectAfter = 2
 	barTime      = 10 * time.Second
-	// fellingTime is the least time in which a leader can get an operation, fall
+	// failoverTime is the least time in which a leader can get an operation, fall
 	// silent and be replaced. A quicker change of leader has another cause.
-	fellingTime   = 500 * time.Millisecond
+	failoverTime  = 500 * time.Millisecond
 	suspectMemory = time.Minute
 	maxSuspects   = 4 * maxPending
 )
@@ -31,12 +31,12 @@ type losses struct {
 
 // add takes a change of leader, and reports whether the operation may have caused it.
 func (l *losses) add(now time.Duration) bool {
-	felled := now-l.at >= fellingTime
+	counted := now-l.at >= failoverTime
 	l.at = now
-	if felled {
+	if counted {
 		l.count++
 	}
-	return felled
+	return counted
 }
 
 func (l *losses) suspect() bool { return l.count >= suspectAfter }
@@ -50,8 +50,8 @@ func (s suspects) remember(id object.OpID, l losses) {
 	}
 }
 
-// recall gives the losses that a new attempt starts with.
-func (s suspects) recall(id object.OpID, now time.Duration) losses {
+// resume gives the losses that a new attempt starts with.
+func (s suspects) resume(id object.OpID, now time.Duration) losses {
 	earlier := s[id]
 	delete(s, id)
 	return losses{count: earlier.count, at: now}

@@ -67,8 +67,8 @@ type account struct {
 }
 
 type deferredCall struct {
-	opRequest *wire.OpRequest
-	until     time.Duration // when its origin stops waiting
+	request *wire.OpRequest
+	until   time.Duration // when its origin stops waiting
 }
 
 // pace is the time from which more work may start. Each piece of work moves it on.
@@ -87,32 +87,32 @@ type Scheduler struct {
 	pace     pace // of all costly calls
 	accounts map[Account]*account
 	// queue has exactly the accounts with calls waiting, the one served last at its end.
-	queue  []*account
-	askers map[wire.ReplyTo]bool // of those calls
-	bytes  int
+	queue    []*account
+	replyTos map[wire.ReplyTo]bool // of those calls, so that a retry is not queued twice
+	bytes    int
 }
 
 // New returns a scheduler. Without a clock, it reckons time from steps.
 func New(clock procedure.Clock) *Scheduler {
-	return &Scheduler{round: round{clock: clock}, accounts: map[Account]*account{}, askers: map[wire.ReplyTo]bool{}}
+	return &Scheduler{round: round{clock: clock}, accounts: map[Account]*account{}, replyTos: map[wire.ReplyTo]bool{}}
 }
 
-// Run runs an errand's call. If that turns out to be costly and must wait, it has
-// no effects yet, and the scheduler keeps the errand for Next.
-func (s *Scheduler) Run(e *wire.OpRequest, module *procedure.Module, values []object.Value, now time.Duration) (effects object.Effects, finished bool) {
-	if e.Prepaid > 0 || s.hasTime(e.Op, now) {
-		effects, cost := module.RunWithin(e.Op, values, s.round.clock, procedure.MaxTime)
+// Run runs a request's call. If that turns out to be costly and must wait, it has
+// no effects yet, and the scheduler keeps the request for Next.
+func (s *Scheduler) Run(r *wire.OpRequest, module *procedure.Module, values []object.Value, now time.Duration) (effects object.Effects, finished bool) {
+	if r.Prepaid > 0 || s.hasTime(r.Op, now) {
+		effects, cost := module.RunWithin(r.Op, values, s.round.clock, procedure.MaxTime)
 		s.round.used += cost.Time
-		if e.Prepaid > 0 || cost.Time > CheapTime {
-			s.charge(s.account(e.Op), cost.Time, e.Prepaid, now)
+		if r.Prepaid > 0 || cost.Time > CheapTime {
+			s.charge(s.account(r.Op), cost.Time, r.Prepaid, now)
 		}
-		e.Prepaid = 0 // should it have to run again, that is another turn
+		r.Prepaid = 0 // should it have to run again, that is another turn
 		return effects, true
 	}
-	effects, cost := module.RunWithin(e.Op, values, s.round.clock, CheapTime)
+	effects, cost := module.RunWithin(r.Op, values, s.round.clock, CheapTime)
 	s.round.used += cost.Time
 	if cost.Exhausted {
-		s.enqueue(e, now)
+		s.enqueue(r, now)
 		return object.Effects{}, false
 	}
 	return effects, true
@@ -147,31 +147,31 @@ func (s *Scheduler) charge(a *account, took, prepaid, now time.Duration) {
 // after a call of 10 ms, and over a second after one of 50 ms.
 func harm(took time.Duration) time.Duration { return took * took / (2 * time.Millisecond) }
 
-func (s *Scheduler) enqueue(e *wire.OpRequest, now time.Duration) {
-	if s.askers[e.ReplyTo] || s.bytes+e.Msgsize() > maxBytes {
+func (s *Scheduler) enqueue(r *wire.OpRequest, now time.Duration) {
+	if s.replyTos[r.ReplyTo] || s.bytes+r.Msgsize() > maxBytes {
 		return
 	}
-	a := s.account(e.Op)
-	if a.bytes+e.Msgsize() > maxAccountBytes {
+	a := s.account(r.Op)
+	if a.bytes+r.Msgsize() > maxAccountBytes {
 		return
 	}
 	if len(a.calls) == 0 {
 		s.queue = append(s.queue, a)
 	}
-	a.calls = append(a.calls, deferredCall{e, now + e.Left})
-	a.bytes += e.Msgsize()
-	s.bytes += e.Msgsize()
-	s.askers[e.ReplyTo] = true
+	a.calls = append(a.calls, deferredCall{r, now + r.Left})
+	a.bytes += r.Msgsize()
+	s.bytes += r.Msgsize()
+	s.replyTos[r.ReplyTo] = true
 	s.Deferred++
 }
 
-func (s *Scheduler) release(a *account, e *wire.OpRequest) {
-	a.bytes -= e.Msgsize()
-	s.bytes -= e.Msgsize()
-	delete(s.askers, e.ReplyTo)
+func (s *Scheduler) release(a *account, r *wire.OpRequest) {
+	a.bytes -= r.Msgsize()
+	s.bytes -= r.Msgsize()
+	delete(s.replyTos, r.ReplyTo)
 }
 
-// Next returns a deferred errand whose turn has come, or nil.
+// Next returns a deferred request whose turn has come, or nil.
 //
 // Its objects may have moved on, and it must not lose its turn while it gathers
 // them again. So it pays now, by a guess, and may then run to its end anywhere.
@@ -191,15 +191,15 @@ func (s *Scheduler) Next(now time.Duration) *wire.OpRequest {
 	if len(a.calls) > 0 {
 		s.queue = append(s.queue, a)
 	}
-	e := call.opRequest
-	s.release(a, e)
-	e.Left = call.until - now
-	e.Prepaid = a.guess
-	s.charge(a, e.Prepaid, 0, now)
-	return e
+	r := call.request
+	s.release(a, r)
+	r.Left = call.until - now
+	r.Prepaid = a.guess
+	s.charge(a, r.Prepaid, 0, now)
+	return r
 }
 
-// Wake is when Next will have an errand, if it will.
+// Wake is when Next will have a request, if it will.
 func (s *Scheduler) Wake() (at time.Duration, needed bool) {
 	if len(s.queue) == 0 {
 		return 0, false
@@ -219,7 +219,7 @@ func (s *Scheduler) Tick(now time.Duration) {
 			if now < call.until {
 				waiting = append(waiting, call)
 			} else {
-				s.release(a, call.opRequest)
+				s.release(a, call.request)
 			}
 		}
 		clear(a.calls[len(waiting):])

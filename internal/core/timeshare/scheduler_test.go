@@ -34,7 +34,7 @@ func newHolder(t *testing.T) *holder {
 
 const cheap, middling, endless = "100", "20000", "1000000000"
 
-func (h *holder) opRequest(caller object.Caller, args string) *wire.OpRequest {
+func (h *holder) request(caller object.Caller, args string) *wire.OpRequest {
 	h.tickets++
 	op := &object.Operation{Keys: []object.Key{"k"}, Caller: caller, Call: &object.Call{Module: "m", Function: "loop", Args: []byte(args)}}
 	return &wire.OpRequest{ReplyTo: wire.ReplyTo{RequestID: h.tickets}, Op: op, Left: 10 * time.Second}
@@ -50,11 +50,11 @@ func (h *holder) run(e *wire.OpRequest) bool {
 
 func (h *holder) flood(caller object.Caller, calls int) {
 	for range calls {
-		h.run(h.opRequest(caller, endless))
+		h.run(h.request(caller, endless))
 	}
 }
 
-// pass lets time go by, and hands serve each errand whose turn comes.
+// pass lets time go by, and calls serve for each request whose turn comes.
 func (h *holder) pass(d time.Duration, serve func(*wire.OpRequest) bool) {
 	for end := h.now + d; h.now < end; h.now += time.Millisecond {
 		h.BeginRound()
@@ -81,7 +81,7 @@ func TestCostlyCallsGetAQuarterAndTakeTurns(t *testing.T) {
 func TestACheapCallPassesItsCallersCostlyOnes(t *testing.T) {
 	h := newHolder(t)
 	h.flood(1, 10)
-	if !h.run(h.opRequest(1, cheap)) {
+	if !h.run(h.request(1, cheap)) {
 		t.Error("it was deferred")
 	}
 }
@@ -89,7 +89,7 @@ func TestACheapCallPassesItsCallersCostlyOnes(t *testing.T) {
 func TestCheapCallsLeaveNoAccounts(t *testing.T) {
 	h := newHolder(t)
 	for caller := range object.Caller(1000) {
-		h.run(h.opRequest(caller, cheap))
+		h.run(h.request(caller, cheap))
 	}
 	if len(h.accounts) > 0 || h.Deferred > 0 {
 		t.Errorf("%d accounts, and %d calls deferred", len(h.accounts), h.Deferred)
@@ -101,7 +101,7 @@ func TestLongCallsWaitLongerAndOthersPassThem(t *testing.T) {
 	h.lap = 100 * time.Microsecond
 	h.flood(1, 10)
 	h.lap = 0
-	h.run(h.opRequest(2, middling))
+	h.run(h.request(2, middling))
 	h.pass(time.Second, h.run)
 	if h.finished[1] != 1 || h.finished[2] != 1 {
 		t.Errorf("the callers have finished %v calls", h.finished)
@@ -121,7 +121,7 @@ func TestATurnIsPaidForEvenIfTheCallRunsElsewhere(t *testing.T) {
 func TestDeferredCallsAreBoundedAndForgotten(t *testing.T) {
 	h := newHolder(t)
 	h.flood(1, 3)
-	e, before := h.opRequest(1, endless), h.Deferred
+	e, before := h.request(1, endless), h.Deferred
 	h.run(e)
 	h.run(e)
 	if h.Deferred != before+1 {
@@ -130,14 +130,14 @@ func TestDeferredCallsAreBoundedAndForgotten(t *testing.T) {
 	large := string(make([]byte, 1<<20))
 	for caller := range object.Caller(10) {
 		for range 10 {
-			h.enqueue(h.opRequest(caller, large), h.now)
+			h.enqueue(h.request(caller, large), h.now)
 		}
-		if h.accounts[AccountOf(h.opRequest(0, "").Op)].bytes > maxAccountBytes || h.bytes > maxBytes {
+		if h.accounts[AccountOf(h.request(0, "").Op)].bytes > maxAccountBytes || h.bytes > maxBytes {
 			t.Fatalf("%d bytes are queued", h.bytes)
 		}
 	}
 	h.Tick(h.now + time.Minute)
-	if _, needed := h.Wake(); needed || h.bytes != 0 || len(h.accounts)+len(h.askers) > 0 {
+	if _, needed := h.Wake(); needed || h.bytes != 0 || len(h.accounts)+len(h.replyTos) > 0 {
 		t.Errorf("%d bytes and %d accounts are left", h.bytes, len(h.accounts))
 	}
 }

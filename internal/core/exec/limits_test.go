@@ -1,0 +1,34 @@
+package exec
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+func TestLimitsRefuseForMemoryAndDelayForTheThrottle(t *testing.T) {
+	e := &env.Env{Now: time.Minute, View: atlas.NewView(&atlas.Atlas{Settings: atlas.DefaultSettings()})}
+	l, r := limits{e, &budget.Throttles{}}, request(10, "a")
+	large := &object.Effects{Puts: []object.Put{{Value: make([]byte, object.MaxValueBytes)}}}
+	admit := func(pressure budget.Pressure) decision { return l.admit(r, []object.Value{{}}, large, pressure) }
+
+	if got := admit(budget.High); got != noMemory || *l.throttles != (budget.Throttles{}) {
+		t.Fatalf("under pressure the decision is %d, and the throttles are %+v", got, *l.throttles)
+	}
+	for n := 0; admit(budget.None) == admitted; n++ {
+		if n > 1000 {
+			t.Fatal("large writes are never throttled")
+		}
+	}
+	if !l.stillThrottled(r) {
+		t.Error("a throttled request would be run again at once")
+	}
+	e.Now += time.Minute
+	if l.stillThrottled(r) || admit(budget.None) != admitted {
+		t.Error("the throttle never opens")
+	}
+}

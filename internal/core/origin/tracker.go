@@ -1,0 +1,104 @@
+package origin
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/locate"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+const maxPending = 16384
+
+// tracker sends requests of every kind, and retries them (retry.go).
+//
+// Invariants:
+//   - A request ends exactly once: with a reply that it accepts, or with nil at its deadline.
+//   - No request ID is used twice, so a late reply cannot end another request.
+type tracker struct {
+	// Resends counts the requests that were sent again.
+	Resends uint64
+	// Abandoned counts the operations that were given up as suspects.
+	Abandoned uint64
+
+	env     *env.Env
+	router  *locate.Router
+	lastID  uint64 // the last one issued
+	pending map[uint64]*request
+	order   []*request // by ID; includes some that have ended
+	retries retryBudget
+}
+
+// request is something that has been sent and awaits a reply.
+type request struct {
+	id       uint64
+	keys     []object.Key // the objects that it is for, if any
+	deadline time.Duration
+	sentAt   time.Duration
+	resendAt time.Duration
+	sends    int
+	misses   int // sends since the last news of a new leader; earlier ones are put down to the old one
+	// leaderChanged is set from the news that one of its shelves has lost its leader until it is sent again.
+	leaderChanged bool
+	// losses is nil unless the request is an operation.
+	losses *losses
+	send   func(r *request)
+	// hear takes a reply, or nil at the deadline, and reports whether that ends the request.
+	hear func(reply wire.Message) bool
+}
+
+func newTracker(e *env.Env, router *locate.Router, firstID uint64) *tracker {
+	return &tracker{env: e, router: router, lastID: firstID, pending: map[uint64]*request{}, retries: retryBudget{allowance: maxRetryBudget}}
+}
+
+// full reports whether no more requests should be started.
+func (t *tracker) full() bool { return len(t.pending) >= maxPending }
+
+func tooManyRequests() *wire.Answer {
+	return Failure(object.Overloaded, "this proxy has too many requests under way")
+}
+
+// Pending counts the requests under way.
+func (t *tracker) Pending() int { return len(t.pending) }
+
+func (t *tracker) start(keys []object.Key, timeout time.Duration, send func(*request), hear func(wire.Message) bool) *request {
+	t.lastID++
+	r := &request{id: t.lastID, keys: keys, deadline: t.env.Now + timeout, send: send, hear: hear}
+	t.pending[r.id] = r
+	t.order = append(t.order, r)
+	t.transmit(r)
+	return r
+}
+
+func (t *tracker) replyTo(r *request) wire.ReplyTo {
+	return wire.ReplyTo{Proxy: t.env.Self, RequestID: r.id}
+}
+
+// route addresses the next try to a key. Every third try ignores the arrows, which may lead to a
+// shelf that is stuck and no longer has the object.
+func (r *request) route(key object.Key) wire.Route {
+	return wire.Route{Key: key, Retry: r.sends > 1, Durable: r.misses%3 == 0 || r.sends%8 == 0}
+}
+
+// Hear takes a reply.
+func (t *tracker) Hear(requestID uint64, reply wire.Message) {
+	if r := t.pending[requestID]; r != nil && r.hear(reply) {
+		delete(t.pending, requestID)
+		t.retries.heard(reply)
+	}
+}
+
+// tick ends the requests whose time is up, and retries those that are overdue.
+func (t *tracker) tick() {
+	t.order = slices.DeleteFunc(t.order, func(r *request) bool { return t.pending[r.id] == nil })
+	for _, r := range t.order {
+		if t.env.Now >= r.deadline && t.pending[r.id] != nil {
+			delete(t.pending, r.id)
+			r.hear(nil)
+		}
+	}
+	t.retries.tick(t.env.Now)
+	t.resend()
+}
