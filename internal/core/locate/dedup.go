@@ -37,7 +37,7 @@ func (r *hopDedup) next(to object.ProxyID, now time.Duration) uint64 {
 
 // Duplicate reports whether a message from another proxy has already been here.
 func (r *Router) Duplicate(from object.ProxyID, route *wire.Route) bool {
-	if route.Serial == 0 || from == r.Self {
+	if route.Serial == 0 || from == r.env.Self {
 		return false
 	}
 	if r.dedup.heard == nil {

@@ -9,7 +9,7 @@ import (
 
 func TestEachHopPassesOnce(t *testing.T) {
 	const laterRun = 7 << 32
-	r := &Router{Env: &env.Env{Self: 1}}
+	r := &Router{env: &env.Env{Self: 1}}
 	for i, hop := range []struct {
 		serial    uint64
 		duplicate bool

@@ -25,14 +25,14 @@ func (r *Router) Aim(route *wire.Route) object.ShelfID {
 			route.Place = place
 		}
 	}
-	if s := r.View.Shelf(route.Place.Shelf); s != nil && s.Ended() {
+	if s := r.env.View.Shelf(route.Place.Shelf); s != nil && s.Ended() {
 		route.Place = object.Place{}
 		route.Durable = true
 	}
 	if route.Place.Shelf != 0 || route.Key == "" {
 		return route.Place.Shelf
 	}
-	return r.View.BucketShelf(route.Key.Bucket())
+	return r.env.View.BucketShelf(route.Key.Bucket())
 }
 
 // Forward sends a message on its way to a shelf. The caller must not use it afterwards.
@@ -48,7 +48,7 @@ func (r *Router) Forward(m wire.KeyRouted, shelf object.ShelfID, from object.Pro
 	if holder == 0 || route.Hops >= maxHops {
 		return true
 	}
-	next, remote := holder, !r.Near(holder)
+	next, remote := holder, !r.env.Near(holder)
 	switch {
 	case route.Retry && !traced(m): // straight, since the first try may have been lost at a hub
 	case r.keepsToTree(m):
@@ -59,7 +59,7 @@ func (r *Router) Forward(m wire.KeyRouted, shelf object.ShelfID, from object.Pro
 	case r.LedRemotely(shelf): // straight
 	case remote && !route.Consulted && !r.Tree.IsHub():
 		// Only the hub sees every object that enters or leaves the region.
-		next = r.Tree.Hub(r.Region)
+		next = r.Tree.Hub(r.env.Region)
 	case remote && !route.Consulted && next != from && r.queued(m, next):
 		return true
 	}
@@ -71,15 +71,15 @@ func (r *Router) Forward(m wire.KeyRouted, shelf object.ShelfID, from object.Pro
 		}
 	}
 	r.Hop(route, next)
-	r.Send(next, m)
+	r.env.Send(next, m)
 	return true
 }
 
 // Hop marks a message for its next hop.
 func (r *Router) Hop(route *wire.Route, next object.ProxyID) {
 	route.Hops++
-	route.Serial = r.dedup.next(next, r.Now)
-	route.Consulted = route.Consulted || !r.Near(next)
+	route.Serial = r.dedup.next(next, r.env.Now)
+	route.Consulted = route.Consulted || !r.env.Near(next)
 }
 
 func traced(m wire.KeyRouted) bool {
@@ -96,16 +96,16 @@ func (r *Router) keepsToTree(m wire.KeyRouted) bool {
 func (r *Router) queued(m wire.KeyRouted, next object.ProxyID) bool {
 	switch m := m.(type) {
 	case *wire.Want:
-		return r.HubQueue != nil && r.Tree.IsHub() && !m.Waited && !r.HubQueue.Pass(m, r.Now)
+		return r.HubQueue != nil && r.Tree.IsHub() && !m.Waited && !r.HubQueue.Pass(m, r.env.Now)
 	case *wire.Read:
-		ownMerge := m.ReplyTo.Proxy == r.Self && m.Route.Hops > 0
-		return !traced(m) && !ownMerge && !r.Near(next) && !r.reads.Pass(m, r.Now)
+		ownMerge := m.ReplyTo.Proxy == r.env.Self && m.Route.Hops > 0
+		return !traced(m) && !ownMerge && !r.env.Near(next) && !r.reads.Pass(m, r.env.Now)
 	}
 	return false
 }
 
 // DueReads returns the batches of waiting reads that should now each share one request.
-func (r *Router) DueReads() [][]*wire.Read { return r.reads.Due(r.Now) }
+func (r *Router) DueReads() [][]*wire.Read { return r.reads.Due(r.env.Now) }
 
 // Wake is when DueReads will next have something, if it will.
 func (r *Router) Wake() (at time.Duration, needed bool) { return r.reads.Wake() }
@@ -114,7 +114,7 @@ func (r *Router) Wake() (at time.Duration, needed bool) { return r.reads.Wake() 
 // updates that have gathered.
 func (r *Router) Tick() {
 	if r.HubQueue != nil {
-		r.resume(r.HubQueue.Expire(r.Now))
+		r.resume(r.HubQueue.Expire(r.env.Now))
 	}
 	r.sendUpdates()
 	r.sendBroadcast()
@@ -124,6 +124,6 @@ func (r *Router) Tick() {
 func (r *Router) resume(wants []*wire.Want) {
 	for _, want := range wants {
 		want.Waited = true
-		r.Send(r.Self, want)
+		r.env.Send(r.env.Self, want)
 	}
 }

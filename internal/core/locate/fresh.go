@@ -15,20 +15,20 @@ const freshFor = 50 * time.Millisecond
 // Answered turns the arrow of an object that a holder has just answered about.
 func (r *Router) Answered(holder object.ProxyID, a object.Arrow) {
 	r.Arrows.Turn(a.Key, a.Place)
-	if a.Place.Shelf != 0 && !r.Near(holder) && r.Holder(a.Place.Shelf) == holder {
-		r.fresh[a.Key] = r.Now
+	if a.Place.Shelf != 0 && !r.env.Near(holder) && r.Holder(a.Place.Shelf) == holder {
+		r.fresh[a.Key] = r.env.Now
 	}
 }
 
 // MaybeRemote reports whether an object seems to be in another region, but has not just answered from there.
 func (r *Router) MaybeRemote(key object.Key) bool {
-	if at, heard := r.fresh[key]; heard && r.Now-at < freshFor {
+	if at, heard := r.fresh[key]; heard && r.env.Now-at < freshFor {
 		return false
 	}
-	target := r.View.Shelf(r.Aim(&wire.Route{Key: key}))
-	return target == nil || target.Region != r.Region && !r.LedRemotely(target.ID)
+	target := r.env.View.Shelf(r.Aim(&wire.Route{Key: key}))
+	return target == nil || target.Region != r.env.Region && !r.LedRemotely(target.ID)
 }
 
 func (r *Router) forgetStale() {
-	maps.DeleteFunc(r.fresh, func(_ object.Key, at time.Duration) bool { return r.Now-at >= freshFor })
+	maps.DeleteFunc(r.fresh, func(_ object.Key, at time.Duration) bool { return r.env.Now-at >= freshFor })
 }

@@ -28,7 +28,6 @@ const (
 
 // Router knows the leaders of shelves, the arrows and the tree. The parts of a core share one.
 type Router struct {
-	*env.Env
 	Tree   *Tree
 	Arrows *Arrows
 	// HubQueue is the placement's. If there is one, wants travel along the tree and may wait at hubs.
@@ -37,6 +36,7 @@ type Router struct {
 	// atlas.FirstReplicated. It is only a guess, since terms are not believed before that.
 	BootstrapLeader object.ProxyID
 
+	env     *env.Env
 	leaders []leaderInfo     // by shelf
 	led     []object.ShelfID // whose latest known leader is this proxy
 	served  []time.Duration  // by proxy: when it last answered a request
@@ -54,13 +54,7 @@ type leaderInfo struct {
 
 // NewRouter returns a router that knows only the atlas.
 func NewRouter(e *env.Env) *Router {
-	return &Router{Env: e, Tree: NewTree(e.Self, e.View), Arrows: NewArrows(maxArrows), fresh: map[object.Key]time.Duration{}}
-}
-
-// Adopt moves on to a newer atlas.
-func (r *Router) Adopt(view *atlas.View) {
-	r.Env.Adopt(view)
-	r.Tree.Adopt(view)
+	return &Router{env: e, Tree: NewTree(e.Self, e.View), Arrows: NewArrows(maxArrows), fresh: map[object.Key]time.Duration{}}
 }
 
 func (r *Router) leaderInfo(shelf object.ShelfID) *leaderInfo {
@@ -76,9 +70,9 @@ func (r *Router) Holder(shelf object.ShelfID) object.ProxyID {
 		return l.proxy
 	}
 	if shelf == 0 {
-		return cmp.Or(r.BootstrapLeader, r.View.Voters[0])
+		return cmp.Or(r.BootstrapLeader, r.env.View.Voters[0])
 	}
-	if s := r.View.Shelf(shelf); s != nil {
+	if s := r.env.View.Shelf(shelf); s != nil {
 		return s.Home
 	}
 	return 0
@@ -98,10 +92,10 @@ func (r *Router) LearnLeader(news *wire.LeaderInfo) bool {
 	l.term = news.Term
 	l.proxy = news.Proxy
 	r.led = slices.DeleteFunc(r.led, func(id object.ShelfID) bool {
-		s := r.View.Shelf(id)
+		s := r.env.View.Shelf(id)
 		return id == news.Shelf || s != nil && s.Ended()
 	})
-	if news.Proxy == r.Self {
+	if news.Proxy == r.env.Self {
 		r.led = append(r.led, news.Shelf)
 	}
 	return true
@@ -111,16 +105,16 @@ func (r *Router) LearnLeader(news *wire.LeaderInfo) bool {
 // answering to the wrong proxy, so it is also told which shelves this proxy leads.
 func (r *Router) RefreshLeader(shelf object.ShelfID) {
 	gap := refreshGap
-	if holder := int(r.Holder(shelf)); holder < len(r.served) && r.Now-r.served[holder] < refreshGap {
+	if holder := int(r.Holder(shelf)); holder < len(r.served) && r.env.Now-r.served[holder] < refreshGap {
 		gap = slowRefreshGap
 	}
-	if l := r.leaderInfo(shelf); l.refreshedAt == 0 || r.Now-l.refreshedAt >= gap {
-		l.refreshedAt = r.Now
-		for _, id := range r.View.Members(shelf) {
-			r.Send(id, &wire.WhoLeads{Shelf: shelf})
+	if l := r.leaderInfo(shelf); l.refreshedAt == 0 || r.env.Now-l.refreshedAt >= gap {
+		l.refreshedAt = r.env.Now
+		for _, id := range r.env.View.Members(shelf) {
+			r.env.Send(id, &wire.WhoLeads{Shelf: shelf})
 		}
 		for _, own := range r.led {
-			r.Send(r.Holder(shelf), r.LeaderInfo(own))
+			r.env.Send(r.Holder(shelf), r.LeaderInfo(own))
 		}
 	}
 }
@@ -130,11 +124,11 @@ func (r *Router) Served(by object.ProxyID) {
 	for int(by) >= len(r.served) {
 		r.served = append(r.served, 0)
 	}
-	r.served[by] = r.Now
+	r.served[by] = r.env.Now
 }
 
 // SendToShelf sends a message straight to a shelf's holder.
-func (r *Router) SendToShelf(m wire.ShelfMessage) { r.Send(r.Holder(m.Addressee()), m) }
+func (r *Router) SendToShelf(m wire.ShelfMessage) { r.env.Send(r.Holder(m.Addressee()), m) }
 
 // onward is the neighbour that leads to a proxy or, if that is the one that a
 // message came from, the proxy itself.
@@ -148,17 +142,17 @@ func (r *Router) onward(to, from object.ProxyID) object.ProxyID {
 // LedRemotely reports whether a shelf is led outside its own region. Requests for it skip the
 // hub, because the clients of a lost region would be too many for one.
 func (r *Router) LedRemotely(shelf object.ShelfID) bool {
-	s := r.View.Shelf(shelf)
-	return s != nil && r.RegionOf(r.Holder(shelf)) != s.Region
+	s := r.env.View.Shelf(shelf)
+	return s != nil && r.env.RegionOf(r.Holder(shelf)) != s.Region
 }
 
 // ShelfOf is the open shelf that stands for a proxy: its own, or else one nearby. It may be 0.
 func (r *Router) ShelfOf(id object.ProxyID) object.ShelfID {
-	if p := r.View.Proxy(id); p != nil && r.View.IsOpen(p.Shelf) && !r.View.Shelf(p.Shelf).Stranded {
+	if p := r.env.View.Proxy(id); p != nil && r.env.View.IsOpen(p.Shelf) && !r.env.View.Shelf(p.Shelf).Stranded {
 		return p.Shelf
 	}
-	if region, found := r.View.Nearest(r.RegionOf(id)); found {
-		return atlas.Rendezvous(r.View.OpenShelves(region), uint64(id))
+	if region, found := r.env.View.Nearest(r.env.RegionOf(id)); found {
+		return atlas.Rendezvous(r.env.View.OpenShelves(region), uint64(id))
 	}
 	return 0
 }

@@ -28,7 +28,7 @@ func (r *Router) Point(a object.Arrow) {
 func (r *Router) Reverse(toward object.ShelfID, a object.Arrow) {
 	to := r.Holder(toward)
 	r.publish(a)
-	if to == 0 || to == r.Self {
+	if to == 0 || to == r.env.Self {
 		return
 	}
 	update := r.updates.index[to]
@@ -52,7 +52,7 @@ func (r *Router) Flush() {
 
 func (r *Router) sendUpdates() {
 	for _, update := range r.updates.pending {
-		r.Send(r.Tree.Next(update.To), update)
+		r.env.Send(r.Tree.Next(update.To), update)
 	}
 	r.updates.pending = nil
 	clear(r.updates.index)
@@ -64,8 +64,8 @@ func (r *Router) OnArrowUpdate(update *wire.ArrowUpdate, from object.ProxyID) {
 		r.Point(a)
 		r.publish(a)
 	}
-	if update.To != r.Self && update.Hops < maxHops {
-		r.Send(r.onward(update.To, from), &wire.ArrowUpdate{To: update.To, Hops: update.Hops + 1, Arrows: update.Arrows})
+	if update.To != r.env.Self && update.Hops < maxHops {
+		r.env.Send(r.onward(update.To, from), &wire.ArrowUpdate{To: update.To, Hops: update.Hops + 1, Arrows: update.Arrows})
 	}
 }
 
@@ -81,17 +81,17 @@ func (r *Router) publish(a object.Arrow) {
 
 func (r *Router) sendBroadcast() {
 	t := &r.updates
-	if len(t.broadcast) == 0 || r.Now-t.broadcastAt < broadcastEvery {
+	if len(t.broadcast) == 0 || r.env.Now-t.broadcastAt < broadcastEvery {
 		return
 	}
 	broadcast := &wire.ArrowBroadcast{Arrows: t.broadcast}
-	for _, id := range r.View.ProxiesIn(r.Region) {
-		if id != r.Self {
-			r.Send(id, broadcast)
+	for _, id := range r.env.View.ProxiesIn(r.env.Region) {
+		if id != r.env.Self {
+			r.env.Send(id, broadcast)
 		}
 	}
 	t.broadcast = nil
-	t.broadcastAt = r.Now
+	t.broadcastAt = r.env.Now
 }
 
 // OnBroadcast takes the moves that the hub has seen.

@@ -110,7 +110,8 @@ func (n *Node) adopt(next *atlas.Atlas, from object.ProxyID) {
 	if next.Version >= atlas.FirstReplicated {
 		n.replicas.dropBootstrapReplica()
 	}
-	n.router.Adopt(atlas.NewView(next))
+	n.env.Adopt(atlas.NewView(next))
+	n.router.Tree.Adopt(n.env.View)
 	n.replicas.dropReplacedAtlas()
 	n.out.Atlas = next
 	n.dispatcher.parked.retryAll()
