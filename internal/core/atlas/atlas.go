@@ -3,7 +3,7 @@
 //
 // An Atlas is an immutable value. One Raft group agrees on each new version,
 // which then spreads from proxy to proxy. Operations and failovers work on any
-// recent version: an old atlas costs time and never a right answer.
+// recent version: an old atlas costs time but never makes an answer wrong.
 package atlas
 
 import (
@@ -19,8 +19,9 @@ import (
 type Version uint64
 
 // FirstReplicated is the first version that was agreed in several regions. Until then the
-// founder decides alone, so an old copy of its disk could make up a second history.
-// No shelf exists before it, and the jump puts every real version above such a history.
+// first proxy decides alone, so if it were started from an old copy of its disk, it could make
+// a second history. No shelf exists before this version, and the jump to it puts every real
+// version above any that such a history could reach.
 const FirstReplicated Version = 1 << 20
 
 // Each recovery of the atlas begins a generation, whose versions are above all before it.
@@ -32,7 +33,7 @@ func (v Version) Generation() uint32 { return uint32(v >> generationShift) }
 // NextGeneration is the version that a recovery after this one begins with.
 func (v Version) NextGeneration() Version { return Version(v.Generation()+1) << generationShift }
 
-// First reports whether the atlas's own group is founded from this version.
+// First reports whether the atlas's own group is created from this version.
 func (v Version) First() bool { return v == 1 || v == Version(v.Generation())<<generationShift }
 
 // RegionID is a position in Atlas.Regions.
@@ -43,8 +44,8 @@ type RegionID uint16
 type Atlas struct {
 	Version  Version
 	Settings Settings
-	// Past is a time that had come when this version was made. It follows the wall
-	// clocks, but hardly faster than time passes, so clocks that jump ahead leave it behind.
+	// Past is a time that had surely passed when this version was made. It follows the wall
+	// clocks, but only a little faster than time passes, so it ignores clocks that jump ahead.
 	Past    object.Millis
 	Regions []Region // never removed, because keys name them
 	Proxies []Proxy  // Proxies[i].ID is i+1
@@ -57,7 +58,7 @@ type Atlas struct {
 	BucketCreator object.ShelfID
 	Modules       []Module
 	Tokens        []Token
-	// Applied has the latest commands but joins, oldest first, so that a late copy of one
+	// Applied has the latest commands except joins, oldest first, so that a late copy of one
 	// changes nothing. Forgotten is the version of the newest that is no longer among them.
 	Applied   []AppliedCommand
 	Forgotten Version
@@ -75,13 +76,13 @@ type AppliedCommand struct {
 	Problem   string
 }
 
-// Settings are chosen when the cluster is founded.
+// Settings are chosen when the cluster is created.
 type Settings struct {
 	Placement Placement
 	Replicas  int           // voters per shelf: 3, 5 or 7
 	Receipts  time.Duration // how long receipts are kept
 	// ReplaceAfter is how long a proxy may be silent before its replicas are rebuilt
-	// elsewhere, and Mourning how long before its own shelf is retired.
+	// elsewhere, and RetireAfter how long before its own shelf is retired.
 	ReplaceAfter time.Duration
 	RetireAfter  time.Duration
 }
@@ -111,7 +112,7 @@ type Region struct {
 	BucketCreator object.ShelfID
 }
 
-// Proxy is one life of a proxy's disk.
+// Proxy is a proxy with one disk. If it joins again with an empty one, it gets a new ID.
 type Proxy struct {
 	ID     object.ProxyID
 	Name   string
@@ -125,14 +126,14 @@ type Proxy struct {
 	Shelf     object.ShelfID // the shelf that it normally leads, if any
 }
 
-// ProxyState is a proxy's standing in the cluster.
+// ProxyState is where a proxy stands in the cluster.
 type ProxyState uint8
 
 // The states of a proxy.
 const (
 	Up      ProxyState = iota
 	Down               // silent for some seconds
-	Absent             // silent beyond Settings.Patience: replaced in its shelves, but free to return
+	Absent             // silent beyond Settings.ReplaceAfter: replaced in its shelves, but free to return
 	Leaving            // handing everything over
 	Removed            // gone for good; nobody listens to it any more
 )
@@ -144,12 +145,12 @@ type Shelf struct {
 	Home   object.ProxyID // the proxy that should lead it
 	State  ShelfState
 	// Voters are the replicas that the shelf should have, in the order in which
-	// they should stand for election.
+	// they should campaign.
 	Voters []object.ProxyID
 	// Former are the other proxies that may still be in its Raft configuration.
 	Former []object.ProxyID
-	// Constant are those that vote in every configuration that the shelf has or can come to
-	// have. Outside a change of voters, that is all of them.
+	// Constant are the proxies that vote in every configuration that the shelf has or may
+	// yet get. Outside a change of voters, that is all of them.
 	Constant []object.ProxyID
 	// Planned is the version in which Voters last changed.
 	Planned Version
@@ -163,7 +164,7 @@ type Shelf struct {
 	Took []LaneMark
 	// Successor is the shelf that gets the objects of one that is retiring or lost.
 	Successor object.ShelfID
-	// WaitingOn and Findings, in the heir of lost shelves, say how their recovery goes
+	// WaitingOn and Recovery, in the successor of lost shelves, say how their recovery goes
 	// and how it ended.
 	WaitingOn *WaitingOn      `msg:",omitempty"`
 	Recovery  *RecoveryReport `msg:",omitempty"`
@@ -248,7 +249,7 @@ func (a *Atlas) Members(id object.ShelfID) []object.ProxyID {
 // Ended reports whether the shelf will never serve again.
 func (s *Shelf) Ended() bool { return s.State >= Retired }
 
-// ProxyNamed finds the current life of the proxy with a name, or returns nil.
+// ProxyNamed finds the proxy that has a name and is not removed, or returns nil.
 func (a *Atlas) ProxyNamed(name string) *Proxy {
 	for i := range a.Proxies {
 		if p := &a.Proxies[i]; p.Name == name && p.State != Removed {

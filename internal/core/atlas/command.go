@@ -33,10 +33,10 @@ type JoinRequest struct {
 	PublicKey []byte
 }
 
-// Bootstrap makes the first atlas of a cluster, whose founder is proxy 1.
-func Bootstrap(founder JoinRequest, settings Settings, authority []byte, tokens ...Token) *Atlas {
+// Bootstrap makes the first atlas of a cluster, whose only proxy is number 1.
+func Bootstrap(first JoinRequest, settings Settings, authority []byte, tokens ...Token) *Atlas {
 	a := &Atlas{Version: 1, Settings: settings, Authority: authority, Tokens: tokens, Voters: []object.ProxyID{1}}
-	a.admit(&founder)
+	a.admit(&first)
 	return a
 }
 
@@ -81,7 +81,7 @@ func (a *Atlas) Do(c Command) error {
 
 // CheckStale says why a command that was asked for under an earlier version must not be
 // carried out, or returns nil. A request may be delayed for any time, and must not
-// strike a later proxy of the same name.
+// remove a later proxy of the same name.
 func (a *Atlas) CheckStale(c Command, asked Version) error {
 	for i := range a.Proxies {
 		if p := &a.Proxies[i]; p.Joined > asked && p.State != Removed && a.evicts(c, p) {

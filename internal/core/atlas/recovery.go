@@ -7,7 +7,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// RecoveryReport is an heir's account of a recovery: all that it could not prove.
+// RecoveryReport is a successor's account of a recovery: all that it could not prove.
 type RecoveryReport struct {
 	// Sources has the lost shelves that have been dealt with in full.
 	Sources []Source
@@ -17,8 +17,8 @@ type RecoveryReport struct {
 	// Lost names are known to have had a later state than any that was found, and
 	// are now absent.
 	Lost KeyList
-	// Buckets counts the name buckets that were rebuilt. A name that one of them
-	// lent unknown to every survivor is lost, and cannot be listed.
+	// Buckets counts the name buckets that were rebuilt. If one of them had allocated
+	// a name that no survivor knows of, that name is lost, and cannot be listed.
 	Buckets int
 	// Horizon is the time up to which operation IDs can no longer run on any of these.
 	Horizon object.Millis
@@ -31,7 +31,7 @@ type Source struct {
 	Term, Index uint64         // of the survivor's last entry
 }
 
-// KeyList counts keys, and names as many of them as the atlas can bear.
+// KeyList counts keys, and names as many of them as MaxListed allows.
 type KeyList struct {
 	Count int
 	Keys  []object.Key
@@ -48,24 +48,24 @@ func (l KeyList) join(more KeyList) KeyList {
 	return KeyList{l.Count + more.Count, keys[:min(len(keys), MaxListed)]}
 }
 
-// Join returns the sum of some findings, which may be nil, and later ones.
-func (f *RecoveryReport) Join(more *RecoveryReport) *RecoveryReport {
-	if f == nil {
-		f = &RecoveryReport{}
+// Join returns the sum of a report, which may be nil, and a later one.
+func (r *RecoveryReport) Join(more *RecoveryReport) *RecoveryReport {
+	if r == nil {
+		r = &RecoveryReport{}
 	}
 	return &RecoveryReport{
-		Sources: slices.Concat(f.Sources, more.Sources),
-		Revived: f.Revived.join(more.Revived), Absent: f.Absent.join(more.Absent), Lost: f.Lost.join(more.Lost),
-		Buckets: f.Buckets + more.Buckets, Horizon: max(f.Horizon, more.Horizon),
+		Sources: slices.Concat(r.Sources, more.Sources),
+		Revived: r.Revived.join(more.Revived), Absent: r.Absent.join(more.Absent), Lost: r.Lost.join(more.Lost),
+		Buckets: r.Buckets + more.Buckets, Horizon: max(r.Horizon, more.Horizon),
 	}
 }
 
-// Covers reports whether the findings, which may be nil, finish with a lost shelf.
-func (f *RecoveryReport) Covers(id object.ShelfID) bool {
-	return f != nil && slices.ContainsFunc(f.Sources, func(s Source) bool { return s.Shelf == id })
+// Covers reports whether the report, which may be nil, has dealt with a lost shelf in full.
+func (r *RecoveryReport) Covers(id object.ShelfID) bool {
+	return r != nil && slices.ContainsFunc(r.Sources, func(s Source) bool { return s.Shelf == id })
 }
 
-// WaitingOn is who has kept an heir waiting for some seconds.
+// WaitingOn is who has kept a successor waiting for some seconds.
 type WaitingOn struct {
 	Shelves []object.ShelfID
 	Proxies []object.ProxyID
@@ -73,35 +73,35 @@ type WaitingOn struct {
 	Unfenced []object.ShelfID
 }
 
-// Equal compares two holdups, either of which may be nil.
-func (h *WaitingOn) Equal(other *WaitingOn) bool {
-	if h == nil || other == nil {
-		return h == other
+// Equal compares two of them, either of which may be nil.
+func (w *WaitingOn) Equal(other *WaitingOn) bool {
+	if w == nil || other == nil {
+		return w == other
 	}
-	return slices.Equal(h.Shelves, other.Shelves) && slices.Equal(h.Proxies, other.Proxies) && slices.Equal(h.Unfenced, other.Unfenced)
+	return slices.Equal(w.Shelves, other.Shelves) && slices.Equal(w.Proxies, other.Proxies) && slices.Equal(w.Unfenced, other.Unfenced)
 }
 
 // Recovering reports whether the shelf is lost, and its objects are not back yet.
 func (s *Shelf) Recovering() bool { return s.State == Lost && s.Stranded }
 
-// IsLost reports whether a shelf is known to have been given up.
+// IsLost reports whether a shelf is known to have been declared lost.
 func (a *Atlas) IsLost(id object.ShelfID) bool {
 	s := a.Shelf(id)
 	return s != nil && s.State == Lost
 }
 
 // RecoveryEpoch counts the shelves that were ever lost. No shelf comes back from that, so
-// two versions of one era agree on which they are.
-func (a *Atlas) RecoveryEpoch() (era uint32) {
+// two versions with the same epoch agree on which they are.
+func (a *Atlas) RecoveryEpoch() (epoch uint32) {
 	for i := range a.Shelves {
 		if a.Shelves[i].State == Lost {
-			era++
+			epoch++
 		}
 	}
-	return era
+	return epoch
 }
 
-// IsRecovering reports whether a shelf is the heir of one that is being recovered.
+// IsRecovering reports whether a shelf is the successor of one that is being recovered.
 func (a *Atlas) IsRecovering(id object.ShelfID) bool {
 	for i := range a.Shelves {
 		if s := &a.Shelves[i]; s.Recovering() && s.Successor == id {
@@ -129,7 +129,8 @@ func (a *Atlas) recover(id object.ShelfID, assumeStopped bool) error {
 	return nil
 }
 
-// CanFence reports whether a recovery could stop a shelf that is only cut off.
+// CanFence reports whether a recovery could stop the shelf from serving, in case it is
+// only cut off. That takes one of its constant voters.
 func (a *Atlas) CanFence(s *Shelf) bool {
 	return slices.ContainsFunc(s.Constant, func(id object.ProxyID) bool {
 		state := a.Proxy(id).State
@@ -140,7 +141,9 @@ func (a *Atlas) CanFence(s *Shelf) bool {
 // DeclareLost declares a shelf lost, in an atlas that came from Edit. Its voters stay in
 // the cluster: one that comes back must be able to hear that its replica is void.
 func (a *Atlas) DeclareLost(s *Shelf) {
-	s.State, s.Stranded, s.Successor = Lost, true, 0
+	s.State = Lost
+	s.Stranded = true
+	s.Successor = 0
 	if home := a.Proxy(s.Home); home.Shelf == s.ID {
 		home.Shelf = 0
 	}

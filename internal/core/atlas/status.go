@@ -39,9 +39,9 @@ type ShelfReport struct {
 	Hot []HotObject
 	// Moves samples the objects that left the shelf in the last second.
 	Moves []Move
-	// FenceBlocked is set if it cannot serve without the word of a partner that is lost.
+	// FenceBlocked is set if it cannot serve until a partner answers its Fence, and that partner is lost.
 	FenceBlocked bool `msg:",omitempty"`
-	// WaitingOn and Findings come from the heir of shelves that are being recovered.
+	// WaitingOn and Recovery come from the successor of shelves that are being recovered.
 	WaitingOn *WaitingOn      `msg:",omitempty"`
 	Recovery  *RecoveryReport `msg:",omitempty"`
 }
@@ -70,7 +70,7 @@ type ClusterStatus struct {
 	Leader  object.ProxyID
 	Shelves []ShelfStatus // all that are neither retired nor lost
 	// Settled means that every proxy that is up knows where all replicas belong, leads
-	// its own shelf, and was ready at some moment after the survey was asked for; and
+	// its own shelf, and was ready at some moment after the status was asked for; and
 	// that every shelf has all its planned voters, healthy.
 	Settled bool
 }

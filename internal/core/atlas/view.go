@@ -71,7 +71,7 @@ func (v *View) IsOpen(id object.ShelfID) bool {
 	return s != nil && s.State == Open
 }
 
-// Successor is a shelf itself while it is open, and otherwise its heir. It is 0 if neither is open.
+// Successor is a shelf itself while it is open, and otherwise its successor. It is 0 if neither is open.
 func (v *View) Successor(id object.ShelfID) object.ShelfID {
 	switch s := v.Shelf(id); {
 	case v.IsOpen(id):
@@ -126,8 +126,8 @@ func (v *View) remoteness(region RegionID) (sum time.Duration) {
 }
 
 // RegionReady reports whether the region that a key names is known, and whether its
-// buckets have a founder yet.
-func (v *View) RegionReady(key object.Key) (known, founded bool) {
+// buckets have a creator yet.
+func (v *View) RegionReady(key object.Key) (known, ready bool) {
 	name := key.Region()
 	if name == "" {
 		return true, v.BucketCreator != 0
@@ -140,7 +140,8 @@ func (v *View) RegionReady(key object.Key) (known, founded bool) {
 func (v *View) Nearest(region RegionID) (nearest RegionID, found bool) {
 	for i := range v.open {
 		if other := RegionID(i); len(v.open[i]) > 0 && (!found || v.RoundTrip(region, other) < v.RoundTrip(region, nearest)) {
-			nearest, found = other, true
+			nearest = other
+			found = true
 		}
 	}
 	return nearest, found

@@ -88,7 +88,7 @@ func (r *atlasRecovery) onRequest(from object.ProxyID, m *wire.AtlasRequest, loc
 			}
 		}
 		answer.Leader = local.group.Leader()
-		answer.Frozen = local.group.Inert()
+		answer.Frozen = local.group.FreezeBegun()
 		if term, _, unapplied := local.group.Remains(); len(unapplied) > 0 {
 			var last controller.Machine
 			must(last.Restore(&replica.Snapshot{Data: unapplied[len(unapplied)-1]}))

@@ -8,12 +8,12 @@ import (
 	"github.com/halden-market/fletch/internal/sim"
 )
 
-func TestFoundersDiskFromWhenItWasAloneCannotForkTheAtlas(t *testing.T) {
+func TestTheFirstProxysDiskFromWhenItWasAloneCannotForkTheAtlas(t *testing.T) {
 	c := sim.New(sim.Options{})
-	founder := c.Add("osaka")
+	first := c.Add("osaka")
 	c.Add("osaka")
 	c.Advance(2 * time.Second)
-	restore := founder.Backup()
+	restore := first.Backup()
 	for _, region := range []string{"tokyo", "seoul", "tokyo", "seoul", "osaka", "frankfurt"} {
 		c.Add(region)
 	}
@@ -23,30 +23,30 @@ func TestFoundersDiskFromWhenItWasAloneCannotForkTheAtlas(t *testing.T) {
 	c.Put("tokyo-1", "kept", "1")
 
 	restore()
-	heal := c.Isolate(founder)
-	founder.Restart()
-	c.Advance(20 * time.Second) // it rules a cluster of its own
+	heal := c.Isolate(first)
+	first.Restart()
+	c.Advance(20 * time.Second) // it leads a cluster of its own
 	heal()
 
 	if err := c.Settle(2 * time.Minute); err != nil {
 		t.Fatal(err)
 	}
 	if a := c.Get("osaka-1", "kept"); a.Outcome.Status != object.Succeeded || string(a.Outcome.Got[0].JSON) != "1" {
-		t.Fatalf("the founder reads %+v", a.Outcome)
+		t.Fatalf("the first proxy reads %+v", a.Outcome)
 	}
 }
 
-// The founder's snapshot of the atlas's group is from when it was alone, and only its log says otherwise.
-func TestAFounderKeepsAGoodDiskWhateverItHearsFirst(t *testing.T) {
+// The first proxy's snapshot of the atlas's group is from when it was alone, and only its log says otherwise.
+func TestTheFirstProxyKeepsAGoodDiskWhateverItHearsFirst(t *testing.T) {
 	c := start(t, sim.Options{Regions: 3, Proxies: 1, Segment: 1 << 20})
 	for _, m := range c.Machines() {
 		m.Crash()
 		m.Restart()
 	}
-	founder := c.MachineOf(1)
-	founder.Pause() // so that its first round has messages in it
+	first := c.MachineOf(1)
+	first.Pause() // so that its first round has messages in it
 	c.Advance(3 * time.Second)
-	founder.Resume()
+	first.Resume()
 	if err := c.Settle(time.Minute); err != nil {
 		t.Fatal(err)
 	}

@@ -24,12 +24,14 @@ func TestOneSlowClockInASmallIslandRefusesNoGoodID(t *testing.T) {
 	answers := 0
 	for _, m := range island {
 		m.Submit(c.Write(map[object.Key]string{"k@osaka": "1"}), time.Second, func(a node.Answer) {
-			if answers++; a.Outcome.Status == object.Invalid {
+			answers++
+			if a.Outcome.Status == object.Invalid {
 				t.Errorf("%s: %s", m, a.Outcome.Detail)
 			}
 		})
 	}
-	if c.Advance(3 * time.Second); answers != len(island) {
+	c.Advance(3 * time.Second)
+	if answers != len(island) {
 		t.Errorf("%d of %d operations ended", answers, len(island))
 	}
 }

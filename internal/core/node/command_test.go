@@ -19,8 +19,8 @@ func TestALateCopyOfACommandDoesNotUndoTheNext(t *testing.T) {
 
 func lateCopy(t *testing.T, failover bool, deploys int) {
 	c := start(t, sim.Options{Regions: 3})
-	replyTo := follower(c, "tokyo")
-	leader := c.MachineOf(c.Status(replyTo.Name).Leader)
+	sender := follower(c, "tokyo")
+	leader := c.MachineOf(c.Status(sender.Name).Leader)
 	var copied *wire.CommandRequest
 	c.Watch(func(_, _ *sim.Machine, m wire.Message) bool {
 		if command, ok := m.(*wire.CommandRequest); ok && command.Command != nil && command.Command.AddToken != nil {
@@ -30,22 +30,23 @@ func lateCopy(t *testing.T, failover bool, deploys int) {
 	})
 	before := len(c.Atlas().Tokens)
 	for _, command := range []atlas.Command{{AddToken: &atlas.Token{Name: "leaked", Hash: []byte("hash")}}, {RevokeToken: "leaked"}} {
-		if verdict := c.Command(replyTo.Name, command); verdict.Status != object.Succeeded {
-			t.Fatal(verdict.Detail)
+		if result := c.Command(sender.Name, command); result.Status != object.Succeeded {
+			t.Fatal(result.Detail)
 		}
 	}
 	for i := range deploys {
-		if verdict := c.Deploy(replyTo.Name, "noise", fmt.Sprintf("def f(objects, args): return %d", i)); verdict.Status != object.Succeeded {
-			t.Fatal(verdict.Detail)
+		if result := c.Deploy(sender.Name, "noise", fmt.Sprintf("def f(objects, args): return %d", i)); result.Status != object.Succeeded {
+			t.Fatal(result.Detail)
 		}
 	}
 	if failover {
 		leader.Crash()
 		c.Advance(5 * time.Second)
-		leader = c.MachineOf(c.Status(replyTo.Name).Leader)
+		leader = c.MachineOf(c.Status(sender.Name).Leader)
 	}
-	c.Inject(replyTo, leader, copied)
-	if c.Advance(3 * time.Second); len(c.Atlas().Tokens) != before {
+	c.Inject(sender, leader, copied)
+	c.Advance(3 * time.Second)
+	if len(c.Atlas().Tokens) != before {
 		t.Error("a revoked token is valid again")
 	}
 }
@@ -59,7 +60,7 @@ func TestALateCommandSparesANewProxyOfTheSameName(t *testing.T) {
 	for name, command := range commands {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, sim.Options{})
-			replyTo, reborn := follower(c, "tokyo"), c.Machine("frankfurt-2")
+			sender, reborn := follower(c, "tokyo"), c.Machine("frankfurt-2")
 			var delayed *wire.CommandRequest
 			stop := c.Watch(func(_, _ *sim.Machine, m wire.Message) bool {
 				command, ok := m.(*wire.CommandRequest)
@@ -68,14 +69,14 @@ func TestALateCommandSparesANewProxyOfTheSameName(t *testing.T) {
 				}
 				return !ok
 			})
-			c.Command(replyTo.Name, command)
+			c.Command(sender.Name, command)
 			stop()
 			reborn.Wipe()
 			reborn.Restart()
 			if err := c.Settle(time.Minute); err != nil {
 				t.Fatal(err)
 			}
-			c.Inject(replyTo, c.MachineOf(c.Status(replyTo.Name).Leader), delayed)
+			c.Inject(sender, c.MachineOf(c.Status(sender.Name).Leader), delayed)
 			c.Advance(3 * time.Second)
 			if state := c.Atlas().Proxy(reborn.ID()).State; state != atlas.Up {
 				t.Errorf("the new %s is %v", reborn, state)
@@ -87,8 +88,8 @@ func TestALateCommandSparesANewProxyOfTheSameName(t *testing.T) {
 func TestADeployOutlivesAPowerCutRightAfterItsAnswer(t *testing.T) {
 	for seed := range uint64(5) {
 		c := start(t, sim.Options{Seed: seed, Regions: 3})
-		if verdict := c.Deploy("osaka-1", "m", "def f(objects, args): pass"); verdict.Status != object.Succeeded {
-			t.Fatal(verdict.Detail)
+		if result := c.Deploy("osaka-1", "m", "def f(objects, args): pass"); result.Status != object.Succeeded {
+			t.Fatal(result.Detail)
 		}
 		for _, m := range c.Machines() {
 			m.Crash()

@@ -44,7 +44,7 @@ func ping(e *env.Env, id object.ProxyID) {
 	e.Send(id, &wire.Ping{Stamp: e.Now, Atlas: e.View.Version})
 }
 
-// heard takes note of any message from another proxy.
+// heard records the arrival of any message from another proxy.
 func (h *heartbeat) heard(from object.ProxyID) {
 	if !h.env.Near(from) {
 		h.abroadAt = h.env.Now

@@ -13,7 +13,7 @@ import (
 )
 
 // Of six proxies, each group has five. In those that lack the one that dies, it is
-// planned to take the leaver's place before anybody has missed it.
+// planned to take the leaving proxy's place before anybody has missed it.
 func TestALeaveDoesNotWaitForEverForADeadSuccessor(t *testing.T) {
 	settings := atlas.DefaultSettings()
 	settings.ReplaceAfter, settings.RetireAfter = 4*time.Second, 15*time.Second
@@ -76,7 +76,7 @@ func TestAParcelFollowsAShelfThatHasJustBeenHandedOver(t *testing.T) {
 	}
 }
 
-// The errand has too many objects to bring along, and finds the busy one on a shelf
+// The request has too many objects to bring along, and finds the busy one on a shelf
 // that has just learned that it retires.
 func TestABusyObjectGoesToTheSuccessorAndNotToAVisitor(t *testing.T) {
 	c := start(t, sim.Options{Regions: 5, Proxies: 3})
@@ -111,7 +111,7 @@ func TestABusyObjectGoesToTheSuccessorAndNotToAVisitor(t *testing.T) {
 	}
 }
 
-// A read follows an object to a shelf that was sealed before the parcel came. It is never repeated.
+// A read follows an object to a shelf that was sealed before the parcel came. It is never retried.
 func TestAReadFindsAnObjectThatASealedShelfHasDeclined(t *testing.T) {
 	c := start(t, sim.Options{Regions: 5, Proxies: 3})
 	giver, transfer := c.Machine("frankfurt-1"), c.Machine("virginia-2")
@@ -140,7 +140,8 @@ func TestAReadFindsAnObjectThatASealedShelfHasDeclined(t *testing.T) {
 	c.Advance(500 * time.Millisecond)
 	early := read.Got
 	parcels = true
-	if c.Advance(3 * time.Second); early != nil || read.Got == nil {
+	c.Advance(3 * time.Second)
+	if early != nil || read.Got == nil {
 		t.Errorf("the read got %v while the parcel was held up, and %v in the end", early, read.Got)
 	}
 }

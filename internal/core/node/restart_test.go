@@ -26,7 +26,8 @@ func TestAnOldDiskServesNothingByItsOldAtlas(t *testing.T) {
 		ran := false
 		for range 2000 {
 			m.Submit(c.Call("late", "ping", nil, []object.Key{"k"}, nil), time.Second, func(a node.Answer) {
-				if ran = ran || a.Outcome.Status == object.Succeeded; a.Outcome.Status == object.NoProcedure {
+				ran = ran || a.Outcome.Status == object.Succeeded
+				if a.Outcome.Status == object.NoProcedure {
 					t.Fatalf("%s denies a procedure that was deployed", name)
 				}
 			})

@@ -35,8 +35,8 @@ func TestAClusterIsUnsettledFromTheInstantOfAFault(t *testing.T) {
 	} {
 		c := start(t, sim.Options{Regions: 3})
 		fault(follower(c, "tokyo"))
-		if survey := c.Status("osaka-1"); survey == nil || survey.Settled {
-			t.Errorf("just after a %s, the survey is %+v", name, survey)
+		if status := c.Status("osaka-1"); status == nil || status.Settled {
+			t.Errorf("just after a %s, the status is %+v", name, status)
 		}
 	}
 }
@@ -48,9 +48,9 @@ func TestDeploysDoNotUnsettleACluster(t *testing.T) {
 			module := &atlas.Module{Name: "m", Source: fmt.Sprintf("def f(objects, args):\n    return %d\n", i)}
 			c.Machine("seoul-1").Command(atlas.Command{Deploy: module}, sim.Timeout, func(node.CommandResult) {})
 		}
-		c.Machine("osaka-1").Status(sim.Timeout, func(survey *atlas.ClusterStatus) {
-			if survey == nil || !survey.Settled {
-				t.Fatalf("survey %d is unsettled", i)
+		c.Machine("osaka-1").Status(sim.Timeout, func(status *atlas.ClusterStatus) {
+			if status == nil || !status.Settled {
+				t.Fatalf("status %d is unsettled", i)
 			}
 		})
 		c.Advance(100 * time.Millisecond)

@@ -9,9 +9,9 @@ import (
 	"github.com/halden-market/fletch/internal/core/replica"
 )
 
-// lastWord has 1 propose an entry that reaches 2 and 3, of which it hears only from 2.
-func (g *group) lastWord() (term, index uint64) {
-	g.intercept(func(l letter) bool { return l.from == 3 && l.is(raftpb.MsgAppResp) || l.to > 3 && len(l.Entries) > 0 })
+// lastVoter has 1 propose an entry that reaches 2 and 3, of which it hears only from 2.
+func (g *group) lastVoter() (term, index uint64) {
+	g.intercept(func(p packet) bool { return p.from == 3 && p.is(raftpb.MsgAppResp) || p.to > 3 && len(p.Entries) > 0 })
 	g.node(1).Propose([]byte("entry"))
 	index = g.node(1).SendNow([]id{2, 3})
 	g.run(50 * time.Millisecond)
@@ -20,7 +20,7 @@ func (g *group) lastWord() (term, index uint64) {
 
 func TestTheLastVoterOfAQuorumCanCommit(t *testing.T) {
 	g := five(t)
-	term, index := g.lastWord()
+	term, index := g.lastVoter()
 	if g.node(1).Decisive(2, index) || !g.node(1).Decisive(3, index) || g.node(1).Decisive(6, index) {
 		t.Fatal("only a voter that has not been counted is decisive")
 	}
@@ -38,8 +38,8 @@ func TestTheLastVoterOfAQuorumCanCommit(t *testing.T) {
 func TestAnUnsureVoterDecidesNothing(t *testing.T) {
 	g := five(t)
 	g.restart(3)
-	g.intercept(func(l letter) bool { return l.to == 3 && l.Rejoin.For != 0 })
-	term, index := g.lastWord()
+	g.intercept(func(p packet) bool { return p.to == 3 && p.Rejoin.For != 0 })
+	term, index := g.lastVoter()
 	if committed, _ := g.node(3).Decide(term, index); committed {
 		t.Fatal("two sure voters and an unsure one committed an entry")
 	}
@@ -48,8 +48,8 @@ func TestAnUnsureVoterDecidesNothing(t *testing.T) {
 func TestAnUnsureAcknowledgementMakesNobodyDecisive(t *testing.T) {
 	g := five(t)
 	g.restart(2)
-	g.intercept(func(l letter) bool { return l.to == 2 && l.Rejoin.For != 0 })
-	if _, index := g.lastWord(); g.node(1).Decisive(3, index) {
+	g.intercept(func(p packet) bool { return p.to == 2 && p.Rejoin.For != 0 })
+	if _, index := g.lastVoter(); g.node(1).Decisive(3, index) {
 		t.Fatal("an unsure voter was counted toward three")
 	}
 }
@@ -79,9 +79,9 @@ func TestNobodyIsDecisiveWhileVotersChange(t *testing.T) {
 	g.run(2 * time.Second)
 	g.node(1).Reconfigure(replica.Plan{Voters: wanted}) // an empty entry
 	g.run(time.Second)
-	g.intercept(func(l letter) bool { return l.from == 3 && l.is(raftpb.MsgAppResp) || l.to > 3 && len(l.Entries) > 0 })
+	g.intercept(func(p packet) bool { return p.from == 3 && p.is(raftpb.MsgAppResp) || p.to > 3 && len(p.Entries) > 0 })
 	g.node(1).Reconfigure(replica.Plan{Voters: wanted})
-	if _, index := g.lastWord(); g.node(1).Decisive(3, index) {
+	if _, index := g.lastVoter(); g.node(1).Decisive(3, index) {
 		t.Fatal("three of the old voters were to commit an entry that follows a change of voters")
 	}
 }

@@ -17,11 +17,12 @@ func TestAPauseIsNoReasonForAnElection(t *testing.T) {
 	g := five(t)
 	g.suspect(1, 2, 3, 4, 5)
 	g.run(time.Second) // it has spoken since
-	asked := g.watch(letter.asksForVote)
+	asked := g.watch(packet.asksForVote)
 	g.node(1).paused = true
 	g.run(750 * time.Millisecond)
 	g.node(1).paused = false
-	if g.run(2 * time.Second); len(asked.seen) > 0 {
+	g.run(2 * time.Second)
+	if len(asked.seen) > 0 {
 		t.Fatalf("%d stood", asked.seen[0].from)
 	}
 }
@@ -31,7 +32,8 @@ func TestASuspectIsReplacedOnceItsLeaseIsOver(t *testing.T) {
 	g.crash(1, 2)
 	g.suspect(1, 3, 4, 5)
 	g.suspect(2, 3, 4, 5)
-	if g.run(750 * time.Millisecond); g.node(3).LeaderTerm() == 0 {
+	g.run(750 * time.Millisecond)
+	if g.node(3).LeaderTerm() == 0 {
 		t.Fatal("the first replica that is alive does not lead")
 	}
 }
@@ -41,7 +43,7 @@ func TestAFalseSuspicionBreaksNoLease(t *testing.T) {
 	g.isolate(1)
 	g.run(2 * hop)
 	g.suspect(1, 2, 3, 4, 5)
-	asked := g.watch(letter.asksForVote)
+	asked := g.watch(packet.asksForVote)
 	g.await("the lease's end", func() bool { return !g.node(1).Leased() })
 	if len(asked.seen) > 0 {
 		t.Fatalf("%d stood against its own promise", asked.seen[0].from)
@@ -51,12 +53,13 @@ func TestAFalseSuspicionBreaksNoLease(t *testing.T) {
 
 func TestAnEarlyCandidateIsAnsweredWhenTheLeaseEnds(t *testing.T) {
 	g := five(t)
-	g.intercept(func(l letter) bool { return l.from == 1 && l.to == 2 })
+	g.intercept(func(p packet) bool { return p.from == 1 && p.to == 2 })
 	g.run(300 * time.Millisecond)
 	g.crash(1)
 	g.suspect(1, 2)
-	asked := g.watch(func(l letter) bool { return l.is(raftpb.MsgPreVote) && l.to == 3 })
-	if g.leader(2); len(asked.seen) != 1 {
+	asked := g.watch(func(p packet) bool { return p.is(raftpb.MsgPreVote) && p.to == 3 })
+	g.leader(2)
+	if len(asked.seen) != 1 {
 		t.Fatalf("it took %d requests", len(asked.seen))
 	}
 }
@@ -75,7 +78,7 @@ func TestSlowDisksStillElectALeader(t *testing.T) {
 	})
 }
 
-func TestCandidatesThatStandTogetherDoNotSplitTheVote(t *testing.T) {
+func TestCandidatesThatCampaignTogetherDoNotSplitTheVote(t *testing.T) {
 	g := five(t)
 	term := g.node(1).Term()
 	g.crash(1, 5)
@@ -88,7 +91,7 @@ func TestCandidatesThatStandTogetherDoNotSplitTheVote(t *testing.T) {
 
 func TestADeafCandidateDoesNotBlockTheOthers(t *testing.T) {
 	g := five(t)
-	g.intercept(func(l letter) bool { return l.to == 2 })
+	g.intercept(func(p packet) bool { return p.to == 2 })
 	g.crash(1)
 	g.commit(g.leader(3, 4, 5), "x")
 }

@@ -38,8 +38,8 @@ func (g *Group) Freeze() {
 	g.frozenAt = g.host.serial
 }
 
-// Inert reports whether Freeze has been called, in this run or an earlier one.
-func (g *Group) Inert() bool { return g.vote.Frozen }
+// FreezeBegun reports whether Freeze has been called, in this run or an earlier one.
+func (g *Group) FreezeBegun() bool { return g.vote.Frozen }
 
 // Frozen reports whether a call of Freeze has reached the disk.
 func (g *Group) Frozen() bool { return g.frozenAt != 0 && g.host.synced >= g.frozenAt }

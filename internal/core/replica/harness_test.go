@@ -30,7 +30,7 @@ type group struct {
 	now     time.Duration
 	nodes   []*node // nodes[i] is proxy i+1
 	order   []id    // of preference
-	flying  []letter
+	flying  []packet
 	filters []*filter
 	starts  uint64
 
@@ -43,35 +43,35 @@ type node struct {
 	host           *replica.Host
 	applied        *journal
 	disk           replica.Saved
-	inbox          []letter
+	inbox          []packet
 
 	paused, diskStalls bool
 	unsynced           []replica.Write
 	wallError          time.Duration
 }
 
-type letter struct {
+type packet struct {
 	from, to id
 	*replica.Message
 }
 
-func (l letter) is(kinds ...raftpb.MessageType) bool {
-	return slices.Contains(kinds, raftpb.MessageType(l.Type))
+func (p packet) is(kinds ...raftpb.MessageType) bool {
+	return slices.Contains(kinds, raftpb.MessageType(p.Type))
 }
 
-func (l letter) asksForVote() bool { return l.is(raftpb.MsgPreVote, raftpb.MsgVote) }
-func (l letter) grantsVote() bool {
-	return l.is(raftpb.MsgPreVoteResp, raftpb.MsgVoteResp) && !l.Reject
+func (p packet) asksForVote() bool { return p.is(raftpb.MsgPreVote, raftpb.MsgVote) }
+func (p packet) grantsVote() bool {
+	return p.is(raftpb.MsgPreVoteResp, raftpb.MsgVoteResp) && !p.Reject
 }
 
 type filter struct {
-	matches func(letter) bool
+	matches func(packet) bool
 	loses   bool
-	seen    []letter
+	seen    []packet
 }
 
 // end lets messages pass again.
-func (f *filter) end() { f.matches = func(letter) bool { return false } }
+func (f *filter) end() { f.matches = func(packet) bool { return false } }
 
 // journal is a state machine that lists its entries.
 type journal []string
@@ -86,7 +86,8 @@ func (j *journal) Snapshot() func(io.Writer) error {
 
 func (j *journal) Restore(s *replica.Snapshot) error {
 	data := s.Bytes()
-	if *j = nil; len(data) == 0 {
+	*j = nil
+	if len(data) == 0 {
 		return nil
 	}
 	return json.Unmarshal(data, j)
@@ -111,7 +112,7 @@ func five(t *testing.T) *group {
 
 func (g *group) node(n id) *node { return g.nodes[n-1] }
 
-// prefer sets the order in which the replicas stand.
+// prefer sets the order in which the replicas campaign.
 func (g *group) prefer(order ...id) { g.order = order }
 
 func (g *group) start(ids ...id) {
@@ -120,13 +121,14 @@ func (g *group) start(ids ...id) {
 		n := g.node(self)
 		n.applied, n.host = &journal{}, &replica.Host{
 			Self: self, Now: g.now, Rand: rand.New(rand.NewPCG(g.starts, 0)), Log: slog.New(slog.DiscardHandler), Segment: 4 << 10,
-			Send: func(to id, m *replica.Message) { g.send(letter{self, to, m}) },
+			Send: func(to id, m *replica.Message) { g.send(packet{self, to, m}) },
 		}
 		n.host.Start()
 		saved := n.disk
 		saved.Entries = slices.Clone(saved.Entries)
 		var err error
-		if n.Group, err = replica.Open(n.host, saved, n.applied); err != nil {
+		n.Group, err = replica.Open(n.host, saved, n.applied)
+		if err != nil {
 			g.Fatal(err)
 		}
 	}
@@ -154,13 +156,13 @@ func (g *group) backup(n id) (rollBack func()) {
 }
 
 // watch collects some messages.
-func (g *group) watch(matches func(letter) bool) *filter {
+func (g *group) watch(matches func(packet) bool) *filter {
 	g.filters = append(g.filters, &filter{matches: matches})
 	return g.filters[len(g.filters)-1]
 }
 
 // intercept collects some messages, and does not let them pass.
-func (g *group) intercept(matches func(letter) bool) *filter {
+func (g *group) intercept(matches func(packet) bool) *filter {
 	f := g.watch(matches)
 	f.loses = true
 	return f
@@ -168,30 +170,30 @@ func (g *group) intercept(matches func(letter) bool) *filter {
 
 // isolate cuts some replicas off from the others.
 func (g *group) isolate(ids ...id) *filter {
-	return g.intercept(func(l letter) bool { return slices.Contains(ids, l.from) != slices.Contains(ids, l.to) })
+	return g.intercept(func(p packet) bool { return slices.Contains(ids, p.from) != slices.Contains(ids, p.to) })
 }
 
-// deliver hands over, past all filters, those of some letters that are for one replica.
-func (g *group) deliver(to id, letters []letter) {
-	for _, l := range letters {
-		if l.to == to {
-			g.flying = append(g.flying, l)
+// deliver hands over, past all filters, those of some packets that are for one replica.
+func (g *group) deliver(to id, packets []packet) {
+	for _, p := range packets {
+		if p.to == to {
+			g.flying = append(g.flying, p)
 		}
 	}
 }
 
-func (g *group) send(l letter) {
-	if l.Snapshot != nil {
-		l.Snapshot.Data = l.Snapshot.Bytes()
+func (g *group) send(p packet) {
+	if p.Snapshot != nil {
+		p.Snapshot.Data = p.Snapshot.Bytes()
 	}
 	lost := false
 	for _, f := range g.filters {
-		if f.matches(l) {
-			f.seen, lost = append(f.seen, l), lost || f.loses
+		if f.matches(p) {
+			f.seen, lost = append(f.seen, p), lost || f.loses
 		}
 	}
 	if !lost {
-		g.flying = append(g.flying, l)
+		g.flying = append(g.flying, p)
 	}
 }
 
@@ -239,7 +241,8 @@ func (g *group) recovers(ids ...id) {
 func (g *group) staysLeaderless() {
 	g.Helper()
 	terms := len(g.leaders)
-	if g.run(20 * time.Second); len(g.leaders) > terms {
+	g.run(20 * time.Second)
+	if len(g.leaders) > terms {
 		g.Fatal("a leader was elected")
 	}
 }
@@ -247,9 +250,9 @@ func (g *group) staysLeaderless() {
 func (g *group) step() {
 	g.Helper()
 	g.now += hop
-	for _, l := range g.flying {
-		if n := g.node(l.to); n.Group != nil {
-			n.inbox = append(n.inbox, l)
+	for _, p := range g.flying {
+		if n := g.node(p.to); n.Group != nil {
+			n.inbox = append(n.inbox, p)
 		}
 	}
 	g.flying = nil
@@ -266,8 +269,8 @@ func (g *group) step() {
 
 // round does as a proxy does: messages first, then timers.
 func (g *group) round(n *node) {
-	for _, l := range n.inbox {
-		n.Receive(l.from, l.Message)
+	for _, p := range n.inbox {
+		n.Receive(p.from, p.Message)
 	}
 	n.inbox = nil
 	n.Advance()
@@ -283,7 +286,8 @@ func (g *group) round(n *node) {
 
 func (n *node) sync() {
 	writes, serial, checkpoints := n.host.Drain()
-	if n.unsynced = append(n.unsynced, writes...); n.diskStalls {
+	n.unsynced = append(n.unsynced, writes...)
+	if n.diskStalls {
 		return
 	}
 	for _, w := range n.unsynced {

@@ -20,7 +20,7 @@ func TestALeaseRunsOutDuringAPause(t *testing.T) {
 
 func TestALeaseIsDatedFromSending(t *testing.T) {
 	g := five(t)
-	late := g.intercept(func(l letter) bool { return l.to == 1 })
+	late := g.intercept(func(p packet) bool { return p.to == 1 })
 	g.await("answers to a heartbeat", func() bool { return len(late.seen) >= 4 })
 	g.isolate(1)
 	g.run(time.Second)
@@ -31,17 +31,18 @@ func TestALeaseIsDatedFromSending(t *testing.T) {
 func TestNobodyVotesWhileItsLeaseRuns(t *testing.T) {
 	g := five(t)
 	term := g.node(1).Term()
-	g.intercept(func(l letter) bool { return l.from == 1 && l.to == 2 || l.from == 2 && l.to == 1 })
-	asked := g.watch(letter.asksForVote)
-	if g.run(10 * time.Second); len(asked.seen) == 0 || g.node(1).LeaderTerm() != term {
-		t.Fatalf("after %d requests for votes, the leader's reign went from %d to %d", len(asked.seen), term, g.node(1).LeaderTerm())
+	g.intercept(func(p packet) bool { return p.from == 1 && p.to == 2 || p.from == 2 && p.to == 1 })
+	asked := g.watch(packet.asksForVote)
+	g.run(10 * time.Second)
+	if len(asked.seen) == 0 || g.node(1).LeaderTerm() != term {
+		t.Fatalf("after %d requests for votes, the leader's term went from %d to %d", len(asked.seen), term, g.node(1).LeaderTerm())
 	}
 }
 
-func TestNobodyStandsWhileItsLeaseRuns(t *testing.T) {
+func TestNobodyCampaignsWhileItsLeaseRuns(t *testing.T) {
 	g := five(t)
 	g.isolate(1)
-	asked := g.watch(letter.asksForVote)
+	asked := g.watch(packet.asksForVote)
 	g.await("the lease's end", func() bool { return !g.node(1).Leased() })
 	if len(asked.seen) > 0 {
 		t.Fatalf("%d stood against its own promise", asked.seen[0].from)
@@ -50,14 +51,14 @@ func TestNobodyStandsWhileItsLeaseRuns(t *testing.T) {
 
 func TestAPromiseOutlivesARestart(t *testing.T) {
 	g := five(t)
-	// 4 and 5 cannot hear the leader, and keep standing. Its lease rests on 2 and 3.
-	g.intercept(func(l letter) bool { return l.from == 1 && l.to >= 4 })
-	asked := g.watch(letter.asksForVote)
+	// 4 and 5 cannot hear the leader, and keep campaigning. Its lease rests on 2 and 3.
+	g.intercept(func(p packet) bool { return p.from == 1 && p.to >= 4 })
+	asked := g.watch(packet.asksForVote)
 	g.run(5 * time.Second)
 	g.isolate(1)
 	g.restart(2, 3)
 	g.deliver(2, asked.seen)
-	broken := g.watch(func(l letter) bool { return (l.from == 2 || l.from == 3) && (l.grantsVote() || l.asksForVote()) })
+	broken := g.watch(func(p packet) bool { return (p.from == 2 || p.from == 3) && (p.grantsVote() || p.asksForVote()) })
 	g.await("the lease's end", func() bool { return !g.node(1).Leased() })
 	if len(broken.seen) > 0 {
 		t.Fatalf("%d forgot its promise, and sent a %v", broken.seen[0].from, raftpb.MessageType(broken.seen[0].Type))
@@ -67,19 +68,20 @@ func TestAPromiseOutlivesARestart(t *testing.T) {
 
 func TestAHandoverGivesUpTheLeaseFirst(t *testing.T) {
 	g := five(t)
-	invitation := g.watch(func(l letter) bool { return l.is(raftpb.MsgTimeoutNow) })
+	invitation := g.watch(func(p packet) bool { return p.is(raftpb.MsgTimeoutNow) })
 	g.node(1).Yield([]id{3}, 0)
 	g.await("the invitation", func() bool { return len(invitation.seen) > 0 })
 	g.isolate(1)
 	invited := g.now
-	if g.commit(g.leader(3), "x"); g.now-invited > 500*time.Millisecond || !g.node(3).Planned() {
-		t.Fatalf("the heir took %v; planned: %v", g.now-invited, g.node(3).Planned())
+	g.commit(g.leader(3), "x")
+	if g.now-invited > 500*time.Millisecond || !g.node(3).Planned() {
+		t.Fatalf("the transferee took %v; planned: %v", g.now-invited, g.node(3).Planned())
 	}
 }
 
 func TestALateInvitationBreaksNoLease(t *testing.T) {
 	g := five(t)
-	invitation := g.intercept(func(l letter) bool { return l.is(raftpb.MsgTimeoutNow) })
+	invitation := g.intercept(func(p packet) bool { return p.is(raftpb.MsgTimeoutNow) })
 	g.node(1).Yield([]id{3}, 0)
 	g.await("the invitation", func() bool { return len(invitation.seen) > 0 })
 	away := g.isolate(3)
@@ -88,7 +90,8 @@ func TestALateInvitationBreaksNoLease(t *testing.T) {
 	term := g.node(leader).LeaderTerm()
 	g.deliver(3, invitation.seen)
 	away.end()
-	if g.recovers(1, 2, 3, 4, 5); g.node(leader).LeaderTerm() != term {
+	g.recovers(1, 2, 3, 4, 5)
+	if g.node(leader).LeaderTerm() != term {
 		t.Fatal("an invitation from an earlier term deposed the leader")
 	}
 }
@@ -101,11 +104,13 @@ func TestALeaderWhoseSuccessorHasDiedSoonServesAgain(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			g := five(t)
 			g.node(1).Yield([]id{3}, 0)
-			if g.crash(3); c.noticed {
+			g.crash(3)
+			if c.noticed {
 				g.node(1).host.Suspect(3)
 			}
 			died := g.now
-			if g.await("a leader that serves", g.node(1).Serving); g.now-died > c.limit {
+			g.await("a leader that serves", g.node(1).Serving)
+			if g.now-died > c.limit {
 				t.Fatalf("nobody served for %v", g.now-died)
 			}
 			g.commit(1, "x")

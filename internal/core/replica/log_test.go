@@ -18,7 +18,8 @@ func TestACommitNeedsAMajorityOfDisks(t *testing.T) {
 	g.crash(4, 5)
 	g.node(3).diskStalls = true
 	g.node(1).Propose([]byte("x"))
-	if g.run(500 * time.Millisecond); g.has(1, "x") {
+	g.run(500 * time.Millisecond)
+	if g.has(1, "x") {
 		t.Fatal("an entry that is on two disks has committed")
 	}
 	g.node(3).diskStalls = false
@@ -28,7 +29,8 @@ func TestACommitNeedsAMajorityOfDisks(t *testing.T) {
 func TestProposalsAreNeverForwarded(t *testing.T) {
 	g := five(t)
 	g.node(2).Propose([]byte("x"))
-	if g.recovers(1, 2, 3, 4, 5); g.has(1, "x") {
+	g.recovers(1, 2, 3, 4, 5)
+	if g.has(1, "x") {
 		t.Fatal("a follower's proposal has committed")
 	}
 }
@@ -47,9 +49,9 @@ func TestANewLeaderAppliesItsWholeLogFirst(t *testing.T) {
 	g := five(t)
 	g.commit(1, "x")
 	g.crash(1) // before anyone else knows of the commit
-	g.await("a reign", func() bool { return g.node(2).LeaderTerm() != 0 })
+	g.await("a leader with its log applied", func() bool { return g.node(2).LeaderTerm() != 0 })
 	if !g.has(2, "x") {
-		t.Fatal("the new leader reigns without a committed entry")
+		t.Fatal("the new leader serves without a committed entry")
 	}
 }
 
@@ -63,9 +65,10 @@ func TestAFollowerFarBehindGetsASnapshot(t *testing.T) {
 	if kept := len(g.node(1).disk.Entries); kept >= 500 {
 		t.Errorf("the disk still has %d entries", kept)
 	}
-	snapshots := g.watch(func(l letter) bool { return l.is(raftpb.MsgSnap) })
+	snapshots := g.watch(func(p packet) bool { return p.is(raftpb.MsgSnap) })
 	g.start(5)
-	if g.recovers(1, 2, 3, 4, 5); len(snapshots.seen) != 1 {
+	g.recovers(1, 2, 3, 4, 5)
+	if len(snapshots.seen) != 1 {
 		t.Errorf("%d snapshots were sent", len(snapshots.seen))
 	}
 	g.restart(1, 2, 3, 4, 5)
@@ -110,8 +113,8 @@ func (g *group) votersOverTime(n id) (sets [][]id, joint bool) {
 	return slices.CompactFunc(sets, slices.Equal), joint
 }
 
-// steer has whoever leads work toward some voters, until it is done.
-func (g *group) steer(voters []id, done func() bool) {
+// reconfigure has whoever leads work toward some voters, until it is done.
+func (g *group) reconfigure(voters []id, done func() bool) {
 	g.Helper()
 	g.await("the change of voters", func() bool {
 		for _, n := range g.nodes {
@@ -134,7 +137,7 @@ func (g *group) consistsOf(voters []id) func() bool {
 func TestVotersAreSwappedInOneStep(t *testing.T) {
 	g := five(t)
 	next := []id{2, 3, 4, 6, 7} // without the leader
-	g.steer(next, g.consistsOf(next))
+	g.reconfigure(next, g.consistsOf(next))
 	if sets, _ := g.votersOverTime(2); len(sets) != 2 {
 		t.Fatalf("the voters were %v in turn", sets)
 	}
@@ -146,14 +149,14 @@ func TestANewcomerThatIsSilentNeverVotes(t *testing.T) {
 	g := five(t)
 	g.crash(6)
 	end := g.now + 10*time.Second
-	g.steer([]id{1, 2, 3, 4, 6}, func() bool { return g.now > end })
+	g.reconfigure([]id{1, 2, 3, 4, 6}, func() bool { return g.now > end })
 	if sets, _ := g.votersOverTime(1); len(sets) != 1 {
 		t.Fatalf("the voters were %v in turn", sets)
 	}
-	g.steer([]id{1, 2, 3, 4, 7}, g.consistsOf([]id{1, 2, 3, 4, 7}))
+	g.reconfigure([]id{1, 2, 3, 4, 7}, g.consistsOf([]id{1, 2, 3, 4, 7}))
 }
 
-// A shelf's keeper encodes every entry into one buffer, and Raft does not promise to copy it.
+// A shelf's leader encodes every entry into one buffer, and Raft does not promise to copy it.
 func TestAProposalsBufferMayBeUsedAgainAtOnce(t *testing.T) {
 	g := five(t)
 	buffer := []byte("one")
@@ -162,7 +165,8 @@ func TestAProposalsBufferMayBeUsedAgainAtOnce(t *testing.T) {
 	g.node(1).Propose(buffer)
 	clear(buffer)
 	g.restart(5)
-	if g.recovers(1, 2, 3, 4, 5); !slices.Equal(g.history, []string{"first", "one", "two", "last"}) {
+	g.recovers(1, 2, 3, 4, 5)
+	if !slices.Equal(g.history, []string{"first", "one", "two", "last"}) {
 		t.Fatalf("the log has %q", g.history)
 	}
 }

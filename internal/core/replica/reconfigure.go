@@ -88,16 +88,16 @@ func (g *Group) approach(plan Plan) {
 		return
 	}
 	voters := plan.Voters
-	newcomers, leavers := without(voters, g.config.Voters), without(g.config.Voters, voters)
+	newcomers, removed := without(voters, g.config.Voters), without(g.config.Voters, voters)
 	strangers, unwanted := without(newcomers, g.config.Learners), without(g.config.Learners, voters)
 	switch {
 	case len(strangers) > 0:
 		g.proposeConfig(plan.Version, raftpb.ConfChangeTransitionAuto, changes(raftpb.ConfChangeAddLearnerNode, strangers[:1]))
 	case len(unwanted) > 0:
 		g.proposeConfig(plan.Version, raftpb.ConfChangeTransitionAuto, changes(raftpb.ConfChangeRemoveNode, unwanted[:1]))
-	case len(newcomers)+len(leavers) > 0 && count(newcomers, g.healthy) == len(newcomers) && count(voters, g.healthy) > len(voters)/2:
+	case len(newcomers)+len(removed) > 0 && count(newcomers, g.healthy) == len(newcomers) && count(voters, g.healthy) > len(voters)/2:
 		g.proposeConfig(plan.Version, raftpb.ConfChangeTransitionJointExplicit,
-			append(changes(raftpb.ConfChangeAddNode, newcomers), changes(raftpb.ConfChangeRemoveNode, leavers)...))
+			append(changes(raftpb.ConfChangeAddNode, newcomers), changes(raftpb.ConfChangeRemoveNode, removed)...))
 	case plan.Version > g.config.Plan:
 		// This changes no member. It shuts out the plans in between, which were never begun.
 		g.proposeConfig(plan.Version, raftpb.ConfChangeTransitionAuto, changes(raftpb.ConfChangeUpdateNode, []object.ProxyID{g.host.Self}))

@@ -28,7 +28,7 @@ func (g *group) follow(version uint64, voters []id) {
 	})
 }
 
-func (l letter) isRaft() bool { return raftpb.MessageType_name[int32(l.Type)] != "" }
+func (p packet) isRaft() bool { return raftpb.MessageType_name[int32(p.Type)] != "" }
 
 // askRelease has a replica ask 1 once, and leaves time for the answer.
 func (g *group) askRelease(replyTo id) {
@@ -64,7 +64,7 @@ func TestASnapshotCarriesThePlan(t *testing.T) {
 
 func TestOnlyAReplicaThatWasLetGoIsReleased(t *testing.T) {
 	g := five(t)
-	deaf := g.intercept(func(l letter) bool { return l.to == 5 && l.isRaft() })
+	deaf := g.intercept(func(p packet) bool { return p.to == 5 && p.isRaft() })
 	g.askRelease(5)
 	if g.node(5).Released() {
 		t.Fatal("a voter was released")
@@ -81,7 +81,7 @@ func TestALateReleaseIsVoid(t *testing.T) {
 	g := five(t)
 	g.follow(2, withSix)
 	g.run(time.Second)
-	late := g.intercept(func(l letter) bool { return l.to == 5 })
+	late := g.intercept(func(p packet) bool { return p.to == 5 })
 	g.askRelease(5)
 	late.end()
 	g.follow(3, withFive)
@@ -97,10 +97,10 @@ func TestADeposedLeaderReleasesNobody(t *testing.T) {
 	g := five(t)
 	g.follow(2, withSix)
 	g.node(1).paused = true
-	g.intercept(func(l letter) bool { return l.to == 1 && l.from != 5 })
+	g.intercept(func(p packet) bool { return p.to == 1 && p.from != 5 })
 	g.leader(2, 3, 4, 6)
 	g.follow(3, []id{2, 3, 4, 5, 6})
-	g.intercept(func(l letter) bool { return (l.from == 5 || l.to == 5) && l.isRaft() })
+	g.intercept(func(p packet) bool { return (p.from == 5 || p.to == 5) && p.isRaft() })
 	g.askRelease(5)
 	g.node(1).paused = false
 	g.run(100 * time.Millisecond)
@@ -111,7 +111,7 @@ func TestADeposedLeaderReleasesNobody(t *testing.T) {
 
 func TestALateSnapshotDoesNotBringBackAnErasedVoter(t *testing.T) {
 	g := five(t)
-	late := g.watch(func(l letter) bool { return l.to == 6 && l.Snapshot != nil })
+	late := g.watch(func(p packet) bool { return p.to == 6 && p.Snapshot != nil })
 	g.follow(2, withSix)
 	late.end()
 	g.follow(3, withFive)

@@ -20,7 +20,8 @@ func TestARestartCostsNoElection(t *testing.T) {
 	g.run(time.Second)
 	g.whole(1)
 	g.crash(4, 5)
-	if g.commit(1, "x"); g.node(1).LeaderTerm() != term {
+	g.commit(1, "x")
+	if g.node(1).LeaderTerm() != term {
 		t.Fatal("there was an election")
 	}
 }
@@ -70,7 +71,7 @@ func TestAForgottenVoteIsStillInFlight(t *testing.T) {
 	g := five(t)
 	rollBack := g.backup(4)
 	cut := g.isolate(1, 3)
-	votes := g.intercept(func(l letter) bool { return l.is(raftpb.MsgVoteResp) })
+	votes := g.intercept(func(p packet) bool { return p.is(raftpb.MsgVoteResp) })
 	g.await("the votes of 4 and 5 for 2", func() bool { return len(votes.seen) == 2 })
 	g.node(2).paused = true
 	rollBack()
@@ -81,7 +82,8 @@ func TestAForgottenVoteIsStillInFlight(t *testing.T) {
 		t.Fatal("the story needs the old leader to go on")
 	}
 	g.node(1).Propose([]byte("x"))
-	if g.run(100 * time.Millisecond); g.has(1, "x") {
+	g.run(100 * time.Millisecond)
+	if g.has(1, "x") {
 		t.Fatal("an entry has committed, though 2 is about to win without it")
 	}
 	g.deliver(2, votes.seen)
@@ -94,9 +96,9 @@ func TestAForgottenVoteIsStillInFlight(t *testing.T) {
 func TestAnOldDiskCannotWinATermTwice(t *testing.T) {
 	g := five(t)
 	rollBack := g.backup(2)
-	g.intercept(func(l letter) bool { return l.asksForVote() && l.from != 2 })
+	g.intercept(func(p packet) bool { return p.asksForVote() && p.from != 2 })
 	away := g.isolate(1)
-	onlyTo5 := g.intercept(func(l letter) bool { return l.from == 2 && l.to != 5 && !l.asksForVote() })
+	onlyTo5 := g.intercept(func(p packet) bool { return p.from == 2 && p.to != 5 && !p.asksForVote() })
 	g.await("2 to win", func() bool { return g.node(2).Leader() == 2 })
 	g.node(2).Propose([]byte("lost"))
 	g.run(100 * time.Millisecond)
@@ -114,8 +116,8 @@ func TestVotesForAnEarlierRunDoNotCount(t *testing.T) {
 	rollBack := g.backup(2)
 	g.commit(1, "x")
 	g.crash(1)
-	preVotes := g.watch(func(l letter) bool { return l.is(raftpb.MsgPreVoteResp) })
-	votes := g.intercept(func(l letter) bool { return l.is(raftpb.MsgVoteResp) })
+	preVotes := g.watch(func(p packet) bool { return p.is(raftpb.MsgPreVoteResp) })
+	votes := g.intercept(func(p packet) bool { return p.is(raftpb.MsgVoteResp) })
 	g.await("three votes for 2", func() bool { return len(votes.seen) == 3 })
 
 	rollBack()
@@ -123,7 +125,8 @@ func TestVotesForAnEarlierRunDoNotCount(t *testing.T) {
 	earned := slices.Concat(preVotes.seen, votes.seen)
 	for range 1000 {
 		g.deliver(2, earned)
-		if g.step(); g.node(2).Leader() == 2 {
+		g.step()
+		if g.node(2).Leader() == 2 {
 			t.Fatal("2 leads without x, on votes that it earned with x")
 		}
 	}
@@ -131,27 +134,28 @@ func TestVotesForAnEarlierRunDoNotCount(t *testing.T) {
 
 func TestAnEmptyReplicaDoesNotVote(t *testing.T) {
 	g := five(t)
-	asked := g.watch(letter.asksForVote)
+	asked := g.watch(packet.asksForVote)
 	g.crash(1)
 	g.leader(2)
-	granted := g.watch(func(l letter) bool { return l.from == 6 && l.grantsVote() })
-	for _, l := range asked.seen {
-		g.deliver(6, []letter{{l.from, 6, l.Message}})
+	granted := g.watch(func(p packet) bool { return p.from == 6 && p.grantsVote() })
+	for _, p := range asked.seen {
+		g.deliver(6, []packet{{p.from, 6, p.Message}})
 	}
-	if g.run(time.Second); len(granted.seen) > 0 {
+	g.run(time.Second)
+	if len(granted.seen) > 0 {
 		t.Fatal("it voted")
 	}
 }
 
 // oneAtATime rolls back each replica, lets it hear only some old messages, and
 // then has it catch up and serve for a good while before the next.
-func (g *group) oneAtATime(rollBacks map[id]func(), old []letter, awake ...id) {
+func (g *group) oneAtATime(rollBacks map[id]func(), old []packet, awake ...id) {
 	for _, n := range awake {
 		if rollBacks[n] == nil {
 			continue
 		}
 		rollBacks[n]()
-		deaf := g.intercept(func(l letter) bool { return l.to == n || l.from == n && slices.Contains(awake, l.to) })
+		deaf := g.intercept(func(p packet) bool { return p.to == n || p.from == n && slices.Contains(awake, p.to) })
 		g.run(1300 * time.Millisecond)
 		g.deliver(n, old)
 		g.run(50 * time.Millisecond)
@@ -168,14 +172,14 @@ func TestUnsureAcknowledgementsExpire(t *testing.T) {
 	cut := g.isolate(1, 2)
 	g.node(1).Propose([]byte("lost"))
 	g.run(20 * time.Millisecond)
-	old := slices.DeleteFunc(slices.Clone(cut.seen), func(l letter) bool { return l.from != 1 })
+	old := slices.DeleteFunc(slices.Clone(cut.seen), func(p packet) bool { return p.from != 1 })
 	g.node(1).paused = true
 	g.commit(g.leader(3), "x")
 	cut.end()
 
 	// All that waits for 1 when it wakes is five acknowledgements of its entry.
 	term := g.node(1).Term()
-	news := g.intercept(func(l letter) bool { return l.to == 1 && l.Term > term })
+	news := g.intercept(func(p packet) bool { return p.to == 1 && p.Term > term })
 	g.oneAtATime(rollBacks, old, 2, 3, 4, 5)
 	g.node(1).paused = false
 	g.run(time.Second)
@@ -186,12 +190,12 @@ func TestUnsureAcknowledgementsExpire(t *testing.T) {
 func TestUnsureVotesExpire(t *testing.T) {
 	g := five(t)
 	rollBacks := map[id]func(){3: g.backup(3), 4: g.backup(4), 5: g.backup(5)}
-	requests := g.intercept(func(l letter) bool { return l.from == 2 && l.is(raftpb.MsgVote) })
+	requests := g.intercept(func(p packet) bool { return p.from == 2 && p.is(raftpb.MsgVote) })
 	g.restart(1)
 	g.prefer(2, 3, 4, 5, 1)
-	g.await("2 to stand", func() bool { return len(requests.seen) > 0 })
+	g.await("2 to campaign", func() bool { return len(requests.seen) > 0 })
 	g.node(2).paused = true
-	news := g.intercept(func(l letter) bool { return l.to == 2 && !l.grantsVote() })
+	news := g.intercept(func(p packet) bool { return p.to == 2 && !p.grantsVote() })
 	g.commit(g.leader(3, 4, 5), "x")
 	g.run(time.Second)
 
@@ -215,7 +219,7 @@ func (g *group) blackout(stale ...id) {
 		rollBack()
 	}
 	g.crash(1, 2, 3)
-	g.prefer(5, 4, 3, 2, 1) // the worst logs stand first
+	g.prefer(5, 4, 3, 2, 1) // the worst logs campaign first
 }
 
 func TestAfterAPowerCutFourOutvoteOneOldDisk(t *testing.T) {
@@ -238,7 +242,7 @@ func TestAfterAPowerCutBothHalvesOfAJointGroupCount(t *testing.T) {
 	for name, back := range map[string][]id{"old voters first": {1, 2, 3, 4, 5, 6}, "new voters first": {1, 2, 3, 6, 7, 4}} {
 		t.Run(name, func(t *testing.T) {
 			g := five(t)
-			g.steer([]id{1, 2, 3, 6, 7}, func() bool { _, joint := g.votersOverTime(1); return joint })
+			g.reconfigure([]id{1, 2, 3, 6, 7}, func() bool { _, joint := g.votersOverTime(1); return joint })
 			g.commit(1, "x")
 			g.commit(1, "y") // with which all disks learn of the commit
 			g.run(time.Second)
@@ -256,22 +260,22 @@ func TestEachRestartNeedsAnEntryOfItsOwn(t *testing.T) {
 	g.restart(3)
 	g.run(time.Second)
 	g.whole(1)
-	vouches := g.watch(func(l letter) bool { return l.to == 3 && l.Rejoin.For != 0 })
+	rejoins := g.watch(func(p packet) bool { return p.to == 3 && p.Rejoin.For != 0 })
 	g.restart(3)
 	g.run(time.Second)
 	g.whole(1)
-	earlier := vouches.seen[len(vouches.seen)-1].Rejoin
+	earlier := rejoins.seen[len(rejoins.seen)-1].Rejoin
 
-	vouches.seen = nil
+	rejoins.seen = nil
 	g.restart(3)
 	for range 200 { // so that an append is waiting whenever the leader hears of the restart
 		g.node(1).Propose([]byte("x"))
 		g.step()
 	}
 	g.whole(1)
-	for _, l := range vouches.seen {
-		if l.Rejoin.For != earlier.For && l.Rejoin.Index <= earlier.Index {
-			t.Fatalf("entry %d, from before the restart, was named as proof", l.Rejoin.Index)
+	for _, p := range rejoins.seen {
+		if p.Rejoin.For != earlier.For && p.Rejoin.Index <= earlier.Index {
+			t.Fatalf("entry %d, from before the restart, was named as proof", p.Rejoin.Index)
 		}
 	}
 }

@@ -12,37 +12,37 @@ type ShelfMessage interface {
 	Addressee() object.ShelfID
 }
 
-// Addressee implements Mail.
+// Addressee implements ShelfMessage.
 func (m *Parcel) Addressee() object.ShelfID { return m.Parcel.Taker }
 
-// Addressee implements Mail.
+// Addressee implements ShelfMessage.
 func (m *Taken) Addressee() object.ShelfID { return m.Giver }
 
-// Addressee implements Mail.
+// Addressee implements ShelfMessage.
 func (m *GiveCommitted) Addressee() object.ShelfID { return m.Taker }
 
-// Addressee implements Mail.
+// Addressee implements ShelfMessage.
 func (m *Fence) Addressee() object.ShelfID { return m.Taker }
 
-// Addressee implements Mail.
+// Addressee implements ShelfMessage.
 func (m *Fenced) Addressee() object.ShelfID { return m.Giver }
 
-// Addressee implements Mail.
+// Addressee implements ShelfMessage.
 func (m *UpdateDirectory) Addressee() object.ShelfID { return m.To }
 
-// Addressee implements Mail.
+// Addressee implements ShelfMessage.
 func (m *DirectoryUpdated) Addressee() object.ShelfID { return m.To }
 
-// Addressee implements Mail.
+// Addressee implements ShelfMessage.
 func (m *WantAck) Addressee() object.ShelfID { return m.Taker }
 
-// Addressee implements Mail.
+// Addressee implements ShelfMessage.
 func (m *Lookup) Addressee() object.ShelfID { return m.Spill.Shelf }
 
-// Addressee implements Mail.
+// Addressee implements ShelfMessage.
 func (m *LookupResponse) Addressee() object.ShelfID { return m.To }
 
-// Addressee implements Mail.
+// Addressee implements ShelfMessage.
 func (m *NamesRequest) Addressee() object.ShelfID { return m.To }
 
 // KeyRouted is a message that follows the arrows to an object.
@@ -53,28 +53,28 @@ type KeyRouted interface {
 	Copy() KeyRouted
 }
 
-// Routing implements Seeker.
+// Routing implements KeyRouted.
 func (m *Read) Routing() *Route { return &m.Route }
 
-// Routing implements Seeker.
+// Routing implements KeyRouted.
 func (m *OpRequest) Routing() *Route { return &m.Route }
 
-// Routing implements Seeker.
+// Routing implements KeyRouted.
 func (m *Want) Routing() *Route { return &m.Route }
 
-// Copy implements Seeker.
+// Copy implements KeyRouted.
 func (m *Read) Copy() KeyRouted {
 	c := *m
 	c.Path = slices.Clip(m.Path)
 	return &c
 }
 
-// Copy implements Seeker.
+// Copy implements KeyRouted.
 func (m *OpRequest) Copy() KeyRouted {
 	c := *m
 	c.ObjectHints = slices.Clone(m.ObjectHints)
 	return &c
 }
 
-// Copy implements Seeker.
+// Copy implements KeyRouted.
 func (m *Want) Copy() KeyRouted { return new(*m) }

@@ -1,6 +1,6 @@
 // Package wire lists the messages that proxies send each other, and encodes
-// them. A message may be lost, repeated, delayed or overtaken at no cost but
-// time, and is never changed once it has been sent.
+// them. Losing, duplicating, delaying or reordering a message costs time, and never
+// makes an answer wrong. A message is never changed once it has been sent.
 package wire
 
 import (
@@ -108,15 +108,15 @@ func Append(buf []byte, m Message) []byte {
 }
 
 // Bulky reports whether m carries a snapshot, which is slow to encode and may
-// have gigabytes. It should not hold up other messages, and links stream its state
-// apart from it.
+// have gigabytes. It should not hold up other messages, and the transport
+// streams its state separately.
 func Bulky(m Message) bool {
 	raft, ok := m.(*replica.Message)
 	return ok && raft.Snapshot != nil
 }
 
-// Urgent reports whether m must not wait for company, even on a long journey:
-// it belongs to a commit, or it measures the way.
+// Urgent reports whether m must not be delayed for batching, even between regions:
+// a commit waits for it, or it measures a round trip.
 func Urgent(m Message) bool {
 	switch m.(type) {
 	case *replica.Message, *CourierBatch, *Ping, *Pong:
@@ -126,7 +126,8 @@ func Urgent(m Message) bool {
 }
 
 func withData(m *replica.Message) Message {
-	encoded, snapshot := *m, *m.Snapshot
+	encoded := *m
+	snapshot := *m.Snapshot
 	snapshot.Data = snapshot.Bytes()
 	encoded.Snapshot = &snapshot
 	return &encoded
@@ -138,7 +139,7 @@ func Decode(buf []byte) (Message, []byte, error) {
 	if len(buf) == 0 || int(buf[0]) >= len(kinds) {
 		return nil, nil, errors.New("wire: unknown kind of message")
 	}
-	// Skipping proves that the bytes are there, before any length is believed.
+	// Skipping checks that all the bytes are there, so that a false length allocates nothing.
 	if _, err := msgp.Skip(buf[1:]); err != nil {
 		return nil, nil, fmt.Errorf("wire: %w", err)
 	}

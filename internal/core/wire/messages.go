@@ -20,17 +20,17 @@ import (
 // Route is the progress of a message toward an object.
 type Route struct {
 	Key object.Key
-	// Place is the newest news of the object so far. With none, the message heads
+	// Place is the newest known location of the object. With none, the message heads
 	// for the key's bucket.
 	Place object.Place
 	Hops  uint8
 	// Serial, unless it is 0, numbers the latest hop among all between its two proxies.
 	Serial uint64
-	// Consulted is set once the hub of the sender's region has had its say.
+	// Consulted is set once the hub of the sender's region has checked its arrows.
 	Consulted bool
-	// Retry marks a repeat: it bypasses the tree, and doubts who leads.
+	// Retry marks a second attempt: it bypasses the tree, and makes proxies ask again who leads.
 	Retry bool
-	// Durable makes it ignore arrows, and follow only loans and notes.
+	// Durable makes it ignore arrows, and follow only directory entries and forwards.
 	Durable bool
 }
 
@@ -59,23 +59,24 @@ type OpRequest struct {
 	Op      *object.Operation
 	// Module is the least version of the procedure that may run it.
 	Module uint64
-	// ReceiptFor, unless it is 0, makes the errand fetch a receipt and never run. It is the
-	// request's fingerprint, since Op then has only the ID and the first key.
+	// ReceiptFor, unless it is 0, makes the request fetch a receipt and never run. It is the
+	// operation's fingerprint, since Op then has only the ID and the first key.
 	ReceiptFor object.Fingerprint
 	// ObjectHints has an element for each key.
 	ObjectHints []ObjectHint
 	// Host is the shelf chosen to gather the objects, or 0 while it still looks.
 	Host  object.ShelfID
 	Stops uint8
-	// BenignRetry says that its age is no sign that its objects are hard to gather: its
+	// BenignRetry says that the operation is old for a reason other than contention: its
 	// origin has lately refused operations like it, or heard of a lost leader.
 	BenignRetry bool
-	// Left is how much longer its origin would wait when it sent it.
+	// Left is what remained of the origin's timeout when it sent the request.
 	Left time.Duration
-	// Throttled is the bytes that it would have moved when a holder last made it wait. It never travels.
+	// Throttled is the bytes that the operation was about to move when a holder last
+	// throttled it. It is not encoded.
 	Throttled int `msg:"-"`
-	// Prepaid, unless it is 0, says that the call has waited for its turn, and is
-	// the time that was set aside for it. See package timeshare.
+	// Prepaid, unless it is 0, is the processor time that was set aside for a costly call
+	// that has waited for its turn. See package timeshare.
 	Prepaid time.Duration
 }
 
@@ -84,12 +85,12 @@ type Deferred struct {
 	RequestID uint64
 }
 
-// ObjectHint is what an errand knows of one of its objects.
+// ObjectHint is what a request knows of one of its objects.
 type ObjectHint struct {
 	Place object.Place
-	// Seen is set if the errand was there itself. Only then is the rest known.
+	// Seen is set if the request has been to the object itself. Only then is the rest known.
 	Seen bool
-	// Counted is set once the errand has been entered in the object's demand.
+	// Counted is set once the request has been counted in the object's demand.
 	Counted    bool
 	Absent     bool    // an unused name or a stub
 	Rate       float32 // uses of the object a second
@@ -106,7 +107,7 @@ type Age struct {
 // Compare orders ages, oldest first.
 func (a Age) Compare(b Age) int { return cmp.Or(a.ID.Compare(b.ID), cmp.Compare(a.Origin, b.Origin)) }
 
-// Fingerprint is that of the client's request.
+// Fingerprint is that of the client's operation.
 func (e *OpRequest) Fingerprint() object.Fingerprint {
 	if e.ReceiptFor != 0 {
 		return e.ReceiptFor
@@ -114,7 +115,7 @@ func (e *OpRequest) Fingerprint() object.Fingerprint {
 	return e.Op.Fingerprint()
 }
 
-// Age is the errand's place in every queue.
+// Age is the request's place in every queue.
 func (e *OpRequest) Age() Age { return Age{e.Op.ID, e.ReplyTo.Proxy} }
 
 // Want pulls an object to a shelf, for the oldest operation that waits there.
@@ -122,8 +123,8 @@ type Want struct {
 	Route Route
 	Taker object.ShelfID
 	Age   Age
-	// TakerLoad, if it has been seen, is the operation's busiest object at the taker. A
-	// want with a rival is declined if the operation had better come here.
+	// TakerLoad, if it has been seen, is the operation's busiest object at the taker. The
+	// holder then declines the want if it is cheaper for the operation to come to it.
 	TakerLoad ObjectHint
 
 	// The rest is only used under pull.
@@ -135,32 +136,32 @@ type Want struct {
 	KnownMoves object.Moves
 	// Passed counts the times that the object has gone elsewhere first.
 	Passed uint16
-	// Heard is when it last reached the object, by the clocks of the shelf that had that.
+	// Heard is when the want last reached the object, by the clocks of the shelf that held it.
 	Heard object.Millis
-	// Waited is set once it has queued at a hub. Were it to queue again, a hub would
-	// let one want go at a time, long after their operations have ended.
+	// Waited is set once the want has queued at a hub, and keeps it from queuing again. A hub
+	// would otherwise release such wants one at a time, long after their operations have ended.
 	Waited bool
 }
 
-// Queue is those who wait for an object that is being pulled about. It travels
-// with the object, and is only a guide: they repeat their wants.
+// Queue is the wants that wait for a contended object under pull. It travels with
+// the object. Losing it does no harm, because takers send their wants again.
 type Queue struct {
 	Wants []Want
 	// Stops has the object's last stay on each shelf, since it last had a long rest.
 	Stops []object.Place
 }
 
-// WantAck tells a taker that an object is within reach, though it has not come.
+// WantAck tells a taker that its want is being dealt with, though the object has not come.
 type WantAck struct {
 	Taker object.ShelfID
 	Key   object.Key
-	// Declined, if it has been seen, is where the object is and would rather stay.
+	// Declined, if it has been seen, is where the object is and will stay.
 	Declined ObjectHint
 	// LastSeen, if set, is how far a want has got that is still chasing the object.
 	LastSeen object.Place
 }
 
-// Answer ends a Read or an Errand.
+// Answer ends a Read or an OpRequest.
 type Answer struct {
 	RequestID uint64
 	Outcome   object.Outcome
@@ -173,15 +174,15 @@ type Answer struct {
 	Pressure budget.Pressure
 	// Gather and Commit are the holder's waits, for objects and for its replicas.
 	Gather, Commit time.Duration
-	// Credit, unless it is 0, is how many operations a second the asker may send
-	// for the key at position Rationed.
+	// Credit, unless it is 0, is how many operations a second the origin may send
+	// for the key at position CreditKey.
 	Credit    float32
 	CreditKey uint8
-	// Retry is set if it was a repeat of the request that brought this answer.
+	// Retry is set if this answers a retry, and not the first attempt.
 	Retry bool
 	// Withheld is the size of a value that was too large for a listing's read.
 	Withheld int
-	// RetryAfter goes with a refusal by the origin itself, so it never travels.
+	// RetryAfter goes with a refusal by the origin itself, so it is not encoded.
 	RetryAfter time.Duration `msg:"-"`
 }
 
@@ -192,7 +193,7 @@ type ArrowUpdate struct {
 	Arrows []object.Arrow
 }
 
-// ArrowBroadcast tells a region's proxies of the turns that their hub has seen.
+// ArrowBroadcast tells a region's proxies of the arrow updates that their hub has seen.
 type ArrowBroadcast struct {
 	Arrows []object.Arrow
 }
@@ -202,12 +203,12 @@ type ArrowBroadcast struct {
 // Parcel offers a parcel to its taker.
 type Parcel struct {
 	Parcel *shelf.Parcel
-	// Term is the sender's, and Settled the last give on this lane that it has committed.
+	// Term is the sender's, and Committed the last give on this lane that it has committed.
 	Term, Committed uint64
 	Usage           []Usage
 }
 
-// Usage is the recent demand for an object in a parcel. It is only a guide.
+// Usage is the recent demand for an object in a parcel. It only guides placement.
 type Usage struct {
 	Key        object.Key
 	Rate       float32
@@ -216,7 +217,7 @@ type Usage struct {
 	Queue      *Queue
 }
 
-// Taken is a taker's committed word that it has the parcels of a lane up to Number.
+// Taken tells a giver that the taker has committed the parcels of a lane up to Number.
 type Taken struct {
 	Giver, Taker object.ShelfID
 	Express      bool
@@ -225,7 +226,7 @@ type Taken struct {
 	Final bool
 	// Gap means that it has been offered a later parcel than the next.
 	Gap bool
-	// Unconfirmed asks for a Settled in return.
+	// Unconfirmed asks for a GiveCommitted in return.
 	Unconfirmed bool
 }
 
@@ -235,8 +236,9 @@ type GiveCommitted struct {
 	Number       uint64
 }
 
-// Fence is a new leader's question to a partner: what did you take beyond the
-// express parcels in my log? And take nothing more from earlier terms.
+// Fence is sent by a shelf's new leader to each partner. The partner must refuse express
+// parcels from earlier terms from now on, and list those that it took beyond Given,
+// the last one in the new leader's log.
 type Fence struct {
 	Giver, Taker object.ShelfID
 	Term, Given  uint64
@@ -249,20 +251,20 @@ type Fenced struct {
 	Took         []shelf.Took
 }
 
-// UpdateDirectory passes a shelf's notes on to the shelf of their buckets.
+// UpdateDirectory passes a shelf's forwards on to the shelf of their buckets.
 type UpdateDirectory struct {
 	From, To object.ShelfID
 	Arrows   []object.Arrow
 }
 
-// DirectoryUpdated lists the notes that buckets have committed.
+// DirectoryUpdated lists the forwards that buckets have committed.
 type DirectoryUpdated struct {
 	From, To object.ShelfID
 	Arrows   []object.Arrow
 }
 
 // Lookup asks a shelf's archive for an operation's receipt, or for that of the
-// attempt which its origin knows by Ticket.
+// attempt which its origin knows by RequestID.
 type Lookup struct {
 	From      object.ShelfID
 	Spill     object.Spill
@@ -282,7 +284,7 @@ type LookupResponse struct {
 	TooOld    bool
 }
 
-// NamesRequest asks a shelf for the first names with a prefix that its buckets have lent.
+// NamesRequest asks a shelf for the first names with a prefix that its buckets have allocated.
 type NamesRequest struct {
 	To      object.ShelfID
 	ReplyTo ReplyTo
@@ -291,7 +293,7 @@ type NamesRequest struct {
 	Limit   int
 }
 
-// NamesResponse answers Names.
+// NamesResponse answers a NamesRequest.
 type NamesResponse struct {
 	From      object.ShelfID
 	RequestID uint64
@@ -321,7 +323,7 @@ type LeaderInfo struct {
 	Proxy object.ProxyID
 }
 
-// WhoLeads asks a replica for a Lead.
+// WhoLeads asks a replica for a LeaderInfo.
 type WhoLeads struct {
 	Shelf object.ShelfID
 	// Away asks any proxy instead, about every shelf that is not led at its home.
@@ -334,35 +336,35 @@ type Relay struct {
 	Message  []byte
 }
 
-// CourierBatch tells a replica that the entry at Index lacks only its acknowledgement, and
-// gives it the letters to send once it has made that.
+// CourierBatch tells a replica that its acknowledgement is the last one that the entry at
+// Index needs to commit. The replica sends Messages on once it has the entry on disk.
 type CourierBatch struct {
 	Shelf       object.ShelfID
 	Term, Index uint64
 	Messages    []Relay
 }
 
-// CommandRequest asks the atlas's leader for a change or, without one, for a survey.
+// CommandRequest asks the atlas's leader for a change or, without one, for the cluster's status.
 type CommandRequest struct {
 	ReplyTo ReplyTo
 	Command *atlas.Command
-	// Since is the asker's atlas when it first asked. Only a later one can have carried it out.
+	// Since is the sender's atlas when it first asked. Only a later version can have carried the command out.
 	Since atlas.Version
 	// Newest asks only for the version of the newest atlas, and for that atlas if it is after Since.
 	Newest bool
 }
 
-// ReadyProbe, from the atlas's leader, asks for a Present from a proxy that is ready.
+// ReadyProbe, from the atlas's leader, asks for a ReadyAck from a proxy that is ready.
 type ReadyProbe struct {
 	Stamp time.Duration
 }
 
-// ReadyAck returns a RollCall's stamp.
+// ReadyAck returns a ReadyProbe's stamp.
 type ReadyAck struct {
 	Stamp time.Duration
 }
 
-// CommandResponse answers a Petition.
+// CommandResponse answers a CommandRequest.
 type CommandResponse struct {
 	RequestID uint64
 	Problem   string

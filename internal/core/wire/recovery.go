@@ -10,42 +10,42 @@ import (
 
 //go:generate go tool -modfile=../../../tools/go.mod msgp -file recovery.go -o recovery_gen.go -io=false -tests=false
 
-// Messages about a lost shelf. Package salvage explains them.
+// Messages about a lost shelf. Package recovery explains them.
 
-// Round names one round of an heir's questions.
+// Round names one round of the requests of a lost shelf's successor.
 type Round struct {
-	Epoch        uint32 // the atlas's
-	Term, Number uint64 // the heir's term, and a count within it
+	Epoch        uint32 // see atlas.Atlas.RecoveryEpoch
+	Term, Number uint64 // the successor's term, and a count within it
 }
 
-// Compare orders rounds, earliest first. A new heir comes with a new era.
+// Compare orders rounds, earliest first. A new successor always has a later epoch.
 func (r Round) Compare(other Round) int {
 	return cmp.Or(cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.Term, other.Term), cmp.Compare(r.Number, other.Number))
 }
 
-// FetchReplica asks a proxy for what its replica of a lost shelf holds, from a byte on.
+// FetchReplica asks a proxy for what its replica of a lost shelf holds, starting at byte Offset.
 type FetchReplica struct {
 	Successor, Lost object.ShelfID
 	Round           Round
 	Offset          int
 }
 
-// InventoryRequest asks a live shelf for its evidence, from a byte on.
+// InventoryRequest asks a live shelf for its inventory, starting at byte Offset.
 type InventoryRequest struct {
 	Successor, To object.ShelfID
 	Round         Round
 	Offset        int
-	// Keys and Buckets say which names the heir wants to hear about.
+	// Keys and Buckets say which names the successor wants to hear about.
 	Keys    []object.Key
 	Buckets []object.BucketID
 	// WithParcels asks for the parcels to lost shelves too.
 	WithParcels bool
 }
 
-// InventoryPage is a page of the answer to an Exhume or a Summons.
+// InventoryPage is a page of the answer to a FetchReplica or an InventoryRequest.
 type InventoryPage struct {
 	Successor, Shelf object.ShelfID
-	Survivor         object.ProxyID // who answers an Exhume
+	Survivor         object.ProxyID // who answers a FetchReplica
 	Round            Round
 	// Digest and Size are of the whole answer.
 	Digest       uint64
@@ -53,10 +53,10 @@ type InventoryPage struct {
 	Data         []byte
 }
 
-// Addressee implements Mail.
+// Addressee implements ShelfMessage.
 func (m *InventoryRequest) Addressee() object.ShelfID { return m.To }
 
-// Addressee implements Mail.
+// Addressee implements ShelfMessage.
 func (m *InventoryPage) Addressee() object.ShelfID { return m.Successor }
 
 // PermitRequest asks any proxy for time in which its sender may serve a shelf.
@@ -85,7 +85,7 @@ type AtlasRequest struct {
 // AtlasCopy answers an AtlasRequest.
 type AtlasCopy struct {
 	RequestID uint64
-	// Agreed is the proxy's own atlas, if that is newer than the asker's.
+	// Agreed is the proxy's own atlas, if that is newer than Have.
 	Agreed *atlas.Atlas
 	// Proposed is the last one in its replica's log, if it is not known to be committed, and
 	// Term that of the log.
