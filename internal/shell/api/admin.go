@@ -2,13 +2,26 @@ package api
 
 import (
 	"fmt"
+	"log/slog"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
 	clocks "github.com/halden-market/fletch/internal/shell/clock"
 )
+
+// adminHandlers serve the routes that change the atlas: procedures, membership, tokens
+// and recovery. They keep no state, and run only for an admin's token.
+type adminHandlers struct {
+	backend   Backend
+	self      object.ProxyID
+	log       *slog.Logger
+	clock     *clock
+	body      func(x *exchange, limit int) ([]byte, *problem)
+	findToken func(secret []byte) *atlas.Token
+}
 
 // isName checks the name of a module or a token.
 func isName(s string) bool {
@@ -21,23 +34,23 @@ func isName(s string) bool {
 }
 
 // command changes the atlas, and logs who did. subject never holds a secret.
-func (s *Server) command(x *exchange, c atlas.Command, verb, subject string) (node.CommandResult, *problem) {
+func (s *adminHandlers) command(x *exchange, c atlas.Command, verb, subject string) (node.CommandResult, *problem) {
 	result := s.backend.Command(c, x.timeout)
 	p := fromCore(result.Status, result.Detail)
 	s.logCommand(x, verb, subject, p)
 	return result, p
 }
 
-func (s *Server) logCommand(x *exchange, verb, subject string, p *problem) {
+func (s *adminHandlers) logCommand(x *exchange, verb, subject string, p *problem) {
 	result := "done"
 	if p != nil {
 		result = p.Code
 	}
-	s.config.Log.Info("command", "do", verb, "subject", subject, "by", x.token.Name, "result", result)
+	s.log.Info("command", "do", verb, "subject", subject, "by", x.token.Name, "result", result)
 }
 
 // change answers with the core's account of a command, or else with detail.
-func (s *Server) change(x *exchange, c atlas.Command, verb, subject, detail string) *problem {
+func (s *adminHandlers) change(x *exchange, c atlas.Command, verb, subject, detail string) *problem {
 	if subject == "" {
 		return invalid.because("say what to %s", verb)
 	}
@@ -51,7 +64,7 @@ func (s *Server) change(x *exchange, c atlas.Command, verb, subject, detail stri
 	return x.answerWith(client.Change{AtlasVersion: uint64(result.Atlas.Version), Detail: result.Detail})
 }
 
-func (s *Server) deploy(x *exchange) *problem {
+func (s *adminHandlers) deploy(x *exchange) *problem {
 	name := x.name()
 	if !isName(name) {
 		return invalid.because("a module's name has up to 64 of A-Z a-z 0-9 _ -, unlike %.80q", name)
@@ -77,17 +90,17 @@ func checkModule(module *atlas.Module) error {
 	return procedure.Check(module.Name, module.Source, cpu.Read)
 }
 
-func (s *Server) leave(x *exchange) *problem {
+func (s *adminHandlers) leave(x *exchange) *problem {
 	name := x.name()
 	return s.change(x, atlas.Command{Leave: []string{name}}, "leave", name, "%s is handing everything over, and will then exit")
 }
 
-func (s *Server) drain(x *exchange) *problem {
+func (s *adminHandlers) drain(x *exchange) *problem {
 	name := x.name()
 	return s.change(x, atlas.Command{Drain: name}, "drain", name, "the proxies of %s are handing everything over, and will then exit")
 }
 
-func (s *Server) remove(x *exchange) *problem {
+func (s *adminHandlers) remove(x *exchange) *problem {
 	name := x.name()
 	return s.change(x, atlas.Command{Remove: name}, "remove", name, "%s is removed, and no proxy listens to it any more")
 }

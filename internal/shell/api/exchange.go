@@ -98,7 +98,7 @@ func (x *exchange) parseTimeout() *problem {
 }
 
 // identify finds or makes up the operation ID, and tells it in the answer.
-func (s *Server) identify(x *exchange) *problem {
+func (s *objectHandlers) identify(x *exchange) *problem {
 	text := x.header("Idempotency-Key")
 	if len(text) == 0 {
 		s.invent(x)
@@ -114,7 +114,7 @@ func (s *Server) identify(x *exchange) *problem {
 }
 
 // invent makes up an operation ID for a client that has sent none.
-func (s *Server) invent(x *exchange) {
+func (s *objectHandlers) invent(x *exchange) {
 	x.id = s.clock.newID()
 	x.Response.Header.Set("Idempotency-Key", x.id.String())
 }

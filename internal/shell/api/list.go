@@ -13,7 +13,7 @@ import (
 // maxPage is the most keys in a page of a listing, and the default.
 const maxPage = 1000
 
-func (s *Server) list(x *exchange) *problem {
+func (s *objectHandlers) list(x *exchange) *problem {
 	query, p := parseQuery(x)
 	if p != nil {
 		return p

@@ -18,7 +18,19 @@ const (
 	maxTxnBody   = (object.MaxKeys + 1) * object.MaxValueBytes
 )
 
-func (s *Server) get(x *exchange) *problem {
+// objectHandlers serve the routes that read, write, list and locate objects. Every
+// operation passes the window, and every page of a listing takes a slot of its token's.
+type objectHandlers struct {
+	backend Backend
+	clock   *clock
+	metrics *metrics
+	body    func(x *exchange, limit int) ([]byte, *problem)
+
+	window   window
+	listings listings
+}
+
+func (s *objectHandlers) get(x *exchange) *problem {
 	key, p := x.key()
 	if p != nil {
 		return p
@@ -39,7 +51,7 @@ func (s *Server) get(x *exchange) *problem {
 	return nil
 }
 
-func (s *Server) put(x *exchange) *problem {
+func (s *objectHandlers) put(x *exchange) *problem {
 	return s.writeOne(x, func() ([]byte, *problem) {
 		body, p := s.body(x, maxValueBody)
 		if p != nil {
@@ -51,11 +63,11 @@ func (s *Server) put(x *exchange) *problem {
 	})
 }
 
-func (s *Server) delete(x *exchange) *problem {
+func (s *objectHandlers) delete(x *exchange) *problem {
 	return s.writeOne(x, func() ([]byte, *problem) { return nil, nil })
 }
 
-func (s *Server) writeOne(x *exchange, readValue func() ([]byte, *problem)) *problem {
+func (s *objectHandlers) writeOne(x *exchange, readValue func() ([]byte, *problem)) *problem {
 	key, p := x.key()
 	if p != nil {
 		return p
@@ -80,7 +92,7 @@ func (s *Server) writeOne(x *exchange, readValue func() ([]byte, *problem)) *pro
 	return nil
 }
 
-func (s *Server) txn(x *exchange) *problem {
+func (s *objectHandlers) txn(x *exchange) *problem {
 	body, p := s.body(x, maxTxnBody)
 	if p != nil {
 		return p
@@ -115,7 +127,7 @@ func (x *exchange) mayRun(op *object.Operation) *problem {
 	return nil
 }
 
-func (s *Server) call(x *exchange) *problem {
+func (s *objectHandlers) call(x *exchange) *problem {
 	module, function, _ := strings.Cut(x.name(), ".")
 	if !isName(module) || function == "" {
 		return noProcedure.because("a procedure is named like module.function, not %.80q", x.name())
@@ -138,7 +150,7 @@ func (s *Server) call(x *exchange) *problem {
 }
 
 // submit gives an operation its ID and runs it.
-func (s *Server) submit(x *exchange, op *object.Operation, unmet kind) (object.Outcome, *problem) {
+func (s *objectHandlers) submit(x *exchange, op *object.Operation, unmet kind) (object.Outcome, *problem) {
 	if p := x.mayTouch(op.Keys...); p != nil {
 		return object.Outcome{}, p
 	}
@@ -192,7 +204,7 @@ func travel(answer *node.Answer, wait time.Duration) time.Duration {
 }
 
 // explainTime adds Server-Timing for a client that asks.
-func (s *Server) explainTime(x *exchange, answer *node.Answer, wait time.Duration) {
+func (s *objectHandlers) explainTime(x *exchange, answer *node.Answer, wait time.Duration) {
 	if len(x.header("Fletch-Timing")) == 0 {
 		return
 	}

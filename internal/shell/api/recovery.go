@@ -20,7 +20,7 @@ func (x *exchange) shelf() (object.ShelfID, *problem) {
 	return object.ShelfID(id), nil
 }
 
-func (s *Server) recover(x *exchange) *problem {
+func (s *adminHandlers) recover(x *exchange) *problem {
 	id, p := x.shelf()
 	if p != nil {
 		return p
@@ -32,7 +32,7 @@ func (s *Server) recover(x *exchange) *problem {
 		"shelf %s is being revived from its best survivor; nothing proves that the survivor had its last writes")
 }
 
-func (s *Server) recovery(x *exchange) *problem {
+func (s *adminHandlers) recovery(x *exchange) *problem {
 	id, p := x.shelf()
 	if p != nil {
 		return p
@@ -87,7 +87,7 @@ func describeKeys(list atlas.KeyList) client.KeyList {
 	return client.KeyList{Count: list.Count, Keys: keys}
 }
 
-func (s *Server) recoverAtlas(x *exchange) *problem {
+func (s *adminHandlers) recoverAtlas(x *exchange) *problem {
 	stopped := strings.FieldsFunc(x.query("assume_stopped"), func(r rune) bool { return r == ',' })
 	result := s.backend.RecoverAtlas(stopped, x.timeout)
 	p := fromCore(result.Status, result.Detail)
@@ -102,9 +102,9 @@ func (s *Server) recoverAtlas(x *exchange) *problem {
 }
 
 // confirmDisk takes the proxy's name, so that another proxy cannot be confirmed by mistake.
-func (s *Server) confirmDisk(x *exchange) *problem {
+func (s *adminHandlers) confirmDisk(x *exchange) *problem {
 	a := s.backend.Atlas()
-	self := a.Proxy(s.config.Self).Name
+	self := a.Proxy(s.self).Name
 	if x.name() != self {
 		return invalid.because("this is %s: only %.80s itself can be told that its disk is current", self, x.name())
 	}

@@ -98,14 +98,14 @@ type Server struct {
 	backend     Backend
 	http        fasthttp.Server
 	routes      []route
+	objects     *objectHandlers
+	admin       *adminHandlers
 	metrics     *metrics
 	clock       clock
 	tokens      atomic.Pointer[tokenIndex]
 	uploads     uploads
-	window      window
 	answers     answers
 	throttle    throttle
-	listings    listings
 	statusCalls singleflight.Group
 	conns       registry
 
@@ -126,13 +126,18 @@ func New(config Config) *Server {
 	s := &Server{config: config, backend: config.Backend}
 	s.uploads = uploads{free: config.Limits.BodyBytes, slow: config.Limits.SlowUpload, held: map[string]int64{}}
 	s.answers.free = config.Limits.AnswerBytes
-	s.window = newWindow()
 	s.throttle.queues = map[caller]*queue{}
-	s.listings.slots = map[string]chan struct{}{}
 	s.conns.awakeOf = map[string]int{}
 	s.clock.backend = config.Backend
 	s.conns.limit = config.Limits.Connections
 	s.metrics = newMetrics(s)
+	s.objects = &objectHandlers{
+		backend: s.backend, clock: &s.clock, metrics: s.metrics, body: s.body,
+		window: newWindow(), listings: listings{slots: map[string]chan struct{}{}},
+	}
+	s.admin = &adminHandlers{
+		backend: s.backend, self: config.Self, log: config.Log, clock: &s.clock, body: s.body, findToken: s.findToken,
+	}
 	s.routes = append(s.newRoutes(), s.emulationRoutes()...)
 	s.http = fasthttp.Server{
 		Handler:      s.handle,

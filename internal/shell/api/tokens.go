@@ -18,7 +18,7 @@ import (
 // maxJoinTTL is short because whoever has a join token can become a proxy.
 const maxJoinTTL = 7 * 24 * time.Hour
 
-func (s *Server) listTokens(x *exchange) *problem {
+func (s *adminHandlers) listTokens(x *exchange) *problem {
 	tokens := []client.Token{}
 	for _, token := range s.backend.Atlas().Tokens {
 		tokens = append(tokens, describeToken(token))
@@ -34,7 +34,7 @@ func describeToken(token atlas.Token) client.Token {
 	return described
 }
 
-func (s *Server) createToken(x *exchange) *problem {
+func (s *adminHandlers) createToken(x *exchange) *problem {
 	var spec client.TokenSpec
 	if p := s.readSpec(x, &spec); p != nil {
 		return p
@@ -73,7 +73,7 @@ func checkSpec(spec client.TokenSpec) (atlas.Scopes, *problem) {
 	return scopes, nil
 }
 
-func (s *Server) createJoinToken(x *exchange) *problem {
+func (s *adminHandlers) createJoinToken(x *exchange) *problem {
 	var spec struct {
 		TTL string `json:"ttl"`
 	}
@@ -94,7 +94,7 @@ func (s *Server) createJoinToken(x *exchange) *problem {
 	return s.addToken(x, secret, token)
 }
 
-func (s *Server) readSpec(x *exchange, spec any) *problem {
+func (s *adminHandlers) readSpec(x *exchange, spec any) *problem {
 	body, p := s.body(x, smallBody)
 	if p != nil || len(body) == 0 {
 		return p
@@ -118,7 +118,7 @@ func parseTTL(text string) (time.Duration, *problem) {
 }
 
 // expiry is 0, for never, if ttl is.
-func (s *Server) expiry(ttl time.Duration) object.Millis {
+func (s *adminHandlers) expiry(ttl time.Duration) object.Millis {
 	if ttl == 0 {
 		return 0
 	}
@@ -126,7 +126,7 @@ func (s *Server) expiry(ttl time.Duration) object.Millis {
 }
 
 // addToken stores a token's hash, and tells its secret this once.
-func (s *Server) addToken(x *exchange, secret string, token atlas.Token) *problem {
+func (s *adminHandlers) addToken(x *exchange, secret string, token atlas.Token) *problem {
 	if _, p := s.command(x, atlas.Command{AddToken: &token}, "create token", token.Name); p != nil {
 		return p
 	}
@@ -136,7 +136,7 @@ func (s *Server) addToken(x *exchange, secret string, token atlas.Token) *proble
 	return x.answerWith(described)
 }
 
-func (s *Server) revokeToken(x *exchange) *problem {
+func (s *adminHandlers) revokeToken(x *exchange) *problem {
 	name := x.name()
 	if s.findToken([]byte(name)) != nil {
 		return invalid.because("that is a token's secret; give its name")

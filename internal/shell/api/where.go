@@ -2,7 +2,7 @@ package api
 
 import "github.com/halden-market/fletch/client"
 
-func (s *Server) where(x *exchange) *problem {
+func (s *objectHandlers) where(x *exchange) *problem {
 	key, p := x.key()
 	if p != nil {
 		return p
