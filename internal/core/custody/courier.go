@@ -63,10 +63,9 @@ type courier struct {
 
 	depSets depSets
 	// exposed is the last entry that a courier may have committed.
-	exposed      uint64
-	backoffUntil time.Duration
-	// regionBackoff has the time until which no courier is used toward a region.
-	regionBackoff map[atlas.RegionID]time.Duration
+	exposed uint64
+	// backoffUntil has the time until which no courier is used toward a region.
+	backoffUntil map[atlas.RegionID]time.Duration
 }
 
 // courierBatch is the messages of one entry for one courier.
@@ -93,7 +92,7 @@ type deferredMessage struct {
 }
 
 func newCourier(e *env.Env, group followers, p *pipeline) courier {
-	return courier{env: e, group: group, pipeline: p, depSets: depSets{}, regionBackoff: map[atlas.RegionID]time.Duration{}}
+	return courier{env: e, group: group, pipeline: p, depSets: depSets{}, backoffUntil: map[atlas.RegionID]time.Duration{}}
 }
 
 // Union records that the next entry has an operation on some objects. It touches them all.
@@ -145,7 +144,12 @@ func (c *courier) addParcel(b *courierBatch, objects []*object.Object, m deferre
 // BackOffCouriers takes a sign that a message to a proxy was lost. A courier that cannot
 // reach it still acknowledges its entries, so nothing else would show that.
 func (c *courier) BackOffCouriers(to object.ProxyID) {
-	c.regionBackoff[c.env.RegionOf(to)] = c.env.Now + regionBackoff
+	c.backOff(c.env.RegionOf(to), regionBackoff)
+}
+
+// backOff does without couriers toward a region for at least some time.
+func (c *courier) backOff(region atlas.RegionID, d time.Duration) {
+	c.backoffUntil[region] = max(c.backoffUntil[region], c.env.Now+d)
 }
 
 // batchFor finds the next entry's batch for a message to a proxy, or nil. Once one message has
@@ -176,7 +180,7 @@ func (c *courier) batchFor(to object.ProxyID, size int) *courierBatch {
 func (c *courier) bestCourier(there atlas.RegionID) (best replica.Courier, gain time.Duration) {
 	view, here := c.env.View, c.env.Region
 	if there == here || c.env.NoCouriers ||
-		view.Version < atlas.FirstReplicated || c.env.Now < max(c.backoffUntil, c.regionBackoff[there]) {
+		view.Version < atlas.FirstReplicated || c.env.Now < c.backoffUntil[there] {
 		return best, 0
 	}
 	candidates, commit := c.group.Couriers()
@@ -229,7 +233,9 @@ func (c *courier) step(b *courierBatch) (left bool) {
 		return false
 	case committed:
 		if b.handed {
-			c.backoffUntil = c.env.Now + courierBackoff
+			for region := range c.env.View.Regions {
+				c.backOff(atlas.RegionID(region), courierBackoff)
+			}
 		}
 		for _, m := range slices.Concat(b.parcels, b.others) {
 			c.env.Send(m.to, m.message)
