@@ -8,7 +8,7 @@ import (
 //go:generate go tool -modfile=../../../tools/go.mod msgp -file change.go -o change_gen.go -io=false -tests=false -unexported
 //msgp:replace object.Key with:string
 //msgp:tuple Lane Parcel PackedBucket Write Record Give Transfer Through Fence Partner Spill Expire Took Copy AdoptGive
-//msgp:tuple header piece laneImage archivedChunk
+//msgp:tuple Revival HighWater header piece laneImage archivedChunk
 
 // Entry is what one log entry holds: changes that take effect together.
 type Entry []Change
@@ -31,12 +31,12 @@ type Change struct {
 	Partner *Partner `msg:"partner,omitempty"`
 	Fence   *Fence   `msg:"fence,omitempty"`
 	// AdoptGive makes up for an express give that an earlier leader failed to commit.
-	AdoptGive *AdoptGive `msg:"concede,omitempty"`
+	AdoptGive *AdoptGive `msg:"adopt,omitempty"`
 	// GiveCommitted drops the memory of express parcels whose gives have committed.
 	GiveCommitted *Through `msg:"s,omitempty"`
 
 	// CreateBuckets creates the buckets of a region, or of no region.
-	CreateBuckets *string `msg:"found,omitempty"`
+	CreateBuckets *string `msg:"buckets,omitempty"`
 	// Allocate puts a stub for an unused name on the shelf of its bucket.
 	Allocate object.Key `msg:"l,omitempty"`
 	// Reclaim gives a stub without receipts back to its bucket, on the same shelf.
@@ -54,7 +54,7 @@ type Change struct {
 
 	Revive *Revival `msg:"revive,omitempty"`
 	// DropPassed gives up on passed objects whose parcel was lost with its giver.
-	DropPassed []Copy `msg:"waive,omitempty"`
+	DropPassed []Copy `msg:"passed,omitempty"`
 }
 
 // Revival is a part of what a successor gets from lost shelves.

@@ -310,8 +310,8 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
-			// string "concede"
-			o = append(o, 0xa7, 0x63, 0x6f, 0x6e, 0x63, 0x65, 0x64, 0x65)
+			// string "adopt"
+			o = append(o, 0xa5, 0x61, 0x64, 0x6f, 0x70, 0x74)
 			if z.AdoptGive == nil {
 				o = msgp.AppendNil(o)
 			} else {
@@ -336,8 +336,8 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x800) == 0 { // if not omitted
-			// string "found"
-			o = append(o, 0xa5, 0x66, 0x6f, 0x75, 0x6e, 0x64)
+			// string "buckets"
+			o = append(o, 0xa7, 0x62, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			if z.CreateBuckets == nil {
 				o = msgp.AppendNil(o)
 			} else {
@@ -435,8 +435,8 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x100000) == 0 { // if not omitted
-			// string "waive"
-			o = append(o, 0xa5, 0x77, 0x61, 0x69, 0x76, 0x65)
+			// string "passed"
+			o = append(o, 0xa6, 0x70, 0x61, 0x73, 0x73, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DropPassed)))
 			for za0003 := range z.DropPassed {
 				// array header, size 2
@@ -666,7 +666,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "concede":
+		case "adopt":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
 				if err != nil {
@@ -700,7 +700,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "found":
+		case "buckets":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
 				if err != nil {
@@ -880,7 +880,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "waive":
+		case "passed":
 			var zb0015 uint32
 			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
@@ -980,7 +980,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Fence.Giver.Msgsize() + msgp.Uint64Size
 	}
-	s += 8
+	s += 6
 	if z.AdoptGive == nil {
 		s += msgp.NilSize
 	} else {
@@ -992,7 +992,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += z.GiveCommitted.Msgsize()
 	}
-	s += 6
+	s += 8
 	if z.CreateBuckets == nil {
 		s += msgp.NilSize
 	} else {
@@ -1024,7 +1024,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += z.Revive.Msgsize()
 	}
-	s += 6 + msgp.ArrayHeaderSize
+	s += 7 + msgp.ArrayHeaderSize
 	for za0003 := range z.DropPassed {
 		s += 1 + msgp.StringPrefixSize + len(string(z.DropPassed[za0003].Key)) + z.DropPassed[za0003].Moves.Msgsize()
 	}
@@ -1387,23 +1387,18 @@ func (z *Give) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HighWater) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Version"
-	o = append(o, 0x83, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
 		return
 	}
-	// string "Moves"
-	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 	o, err = z.Moves.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Moves")
 		return
 	}
-	// string "Dropped"
-	o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
 	o, err = z.Dropped.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Dropped")
@@ -1414,47 +1409,30 @@ func (z *HighWater) MarshalMsg(b []byte) (o []byte, err error) {
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *HighWater) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
 	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Version":
-			bts, err = z.Version.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Version")
-				return
-			}
-		case "Moves":
-			bts, err = z.Moves.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Moves")
-				return
-			}
-		case "Dropped":
-			bts, err = z.Dropped.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Dropped")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Version.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	bts, err = z.Moves.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Moves")
+		return
+	}
+	bts, err = z.Dropped.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Dropped")
+		return
 	}
 	o = bts
 	return
@@ -1462,7 +1440,7 @@ func (z *HighWater) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HighWater) Msgsize() (s int) {
-	s = 1 + 8 + z.Version.Msgsize() + 6 + z.Moves.Msgsize() + 8 + z.Dropped.Msgsize()
+	s = 1 + z.Version.Msgsize() + z.Moves.Msgsize() + z.Dropped.Msgsize()
 	return
 }
 
@@ -1532,23 +1510,18 @@ func (z *PackedBucket) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Atlas")
 		return
 	}
-	// map header, size 3
-	// string "Version"
-	o = append(o, 0x83, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.HighWater.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "HighWater", "Version")
 		return
 	}
-	// string "Moves"
-	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 	o, err = z.HighWater.Moves.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "HighWater", "Moves")
 		return
 	}
-	// string "Dropped"
-	o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
 	o, err = z.HighWater.Dropped.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "HighWater", "Dropped")
@@ -1592,47 +1565,30 @@ func (z *PackedBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Atlas")
 		return
 	}
-	var field []byte
-	_ = field
 	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "HighWater")
 		return
 	}
-	for zb0002 > 0 {
-		zb0002--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HighWater")
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Version":
-			bts, err = z.HighWater.Version.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "HighWater", "Version")
-				return
-			}
-		case "Moves":
-			bts, err = z.HighWater.Moves.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "HighWater", "Moves")
-				return
-			}
-		case "Dropped":
-			bts, err = z.HighWater.Dropped.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "HighWater", "Dropped")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "HighWater")
-				return
-			}
-		}
+	if zb0002 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+		return
+	}
+	bts, err = z.HighWater.Version.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HighWater", "Version")
+		return
+	}
+	bts, err = z.HighWater.Moves.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HighWater", "Moves")
+		return
+	}
+	bts, err = z.HighWater.Dropped.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HighWater", "Dropped")
+		return
 	}
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -1658,7 +1614,7 @@ func (z *PackedBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PackedBucket) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.Moves.Msgsize() + z.Atlas.Msgsize() + 1 + 8 + z.HighWater.Version.Msgsize() + 6 + z.HighWater.Moves.Msgsize() + 8 + z.HighWater.Dropped.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + z.ID.Msgsize() + z.Moves.Msgsize() + z.Atlas.Msgsize() + 1 + z.HighWater.Version.Msgsize() + z.HighWater.Moves.Msgsize() + z.HighWater.Dropped.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Directory {
 		s += z.Directory[za0001].Msgsize()
 	}
@@ -1904,9 +1860,8 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Revival) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Objects"
-	o = append(o, 0x84, 0xa7, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Objects)))
 	for za0001 := range z.Objects {
 		if z.Objects[za0001] == nil {
@@ -1919,8 +1874,6 @@ func (z *Revival) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 	}
-	// string "Buckets"
-	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
 	for za0002 := range z.Buckets {
 		o, err = z.Buckets[za0002].MarshalMsg(o)
@@ -1929,8 +1882,6 @@ func (z *Revival) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// string "Forwards"
-	o = append(o, 0xa8, 0x46, 0x6f, 0x72, 0x77, 0x61, 0x72, 0x64, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Forwards)))
 	for za0003 := range z.Forwards {
 		o, err = z.Forwards[za0003].MarshalMsg(o)
@@ -1939,8 +1890,6 @@ func (z *Revival) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// string "Report"
-	o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 	o, err = z.Report.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Report")
@@ -1951,103 +1900,85 @@ func (z *Revival) MarshalMsg(b []byte) (o []byte, err error) {
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Revival) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
 	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Objects")
+		return
+	}
+	if cap(z.Objects) >= int(zb0002) {
+		z.Objects = (z.Objects)[:zb0002]
+	} else {
+		z.Objects = make([]*object.Object, zb0002)
+	}
+	for za0001 := range z.Objects {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Objects[za0001] = nil
+		} else {
+			if z.Objects[za0001] == nil {
+				z.Objects[za0001] = new(object.Object)
+			}
+			bts, err = z.Objects[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Objects", za0001)
+				return
+			}
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Buckets")
+		return
+	}
+	if cap(z.Buckets) >= int(zb0003) {
+		z.Buckets = (z.Buckets)[:zb0003]
+	} else {
+		z.Buckets = make([]PackedBucket, zb0003)
+	}
+	for za0002 := range z.Buckets {
+		bts, err = z.Buckets[za0002].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err)
+			err = msgp.WrapError(err, "Buckets", za0002)
 			return
 		}
-		switch msgp.UnsafeString(field) {
-		case "Objects":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Objects")
-				return
-			}
-			if cap(z.Objects) >= int(zb0002) {
-				z.Objects = (z.Objects)[:zb0002]
-			} else {
-				z.Objects = make([]*object.Object, zb0002)
-			}
-			for za0001 := range z.Objects {
-				if msgp.IsNil(bts) {
-					bts, err = msgp.ReadNilBytes(bts)
-					if err != nil {
-						return
-					}
-					z.Objects[za0001] = nil
-				} else {
-					if z.Objects[za0001] == nil {
-						z.Objects[za0001] = new(object.Object)
-					}
-					bts, err = z.Objects[za0001].UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Objects", za0001)
-						return
-					}
-				}
-			}
-		case "Buckets":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Buckets")
-				return
-			}
-			if cap(z.Buckets) >= int(zb0003) {
-				z.Buckets = (z.Buckets)[:zb0003]
-			} else {
-				z.Buckets = make([]PackedBucket, zb0003)
-			}
-			for za0002 := range z.Buckets {
-				bts, err = z.Buckets[za0002].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Buckets", za0002)
-					return
-				}
-			}
-		case "Forwards":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Forwards")
-				return
-			}
-			if cap(z.Forwards) >= int(zb0004) {
-				z.Forwards = (z.Forwards)[:zb0004]
-			} else {
-				z.Forwards = make([]object.Arrow, zb0004)
-			}
-			for za0003 := range z.Forwards {
-				bts, err = z.Forwards[za0003].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Forwards", za0003)
-					return
-				}
-			}
-		case "Report":
-			bts, err = z.Report.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Report")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Forwards")
+		return
+	}
+	if cap(z.Forwards) >= int(zb0004) {
+		z.Forwards = (z.Forwards)[:zb0004]
+	} else {
+		z.Forwards = make([]object.Arrow, zb0004)
+	}
+	for za0003 := range z.Forwards {
+		bts, err = z.Forwards[za0003].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Forwards", za0003)
+			return
 		}
+	}
+	bts, err = z.Report.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Report")
+		return
 	}
 	o = bts
 	return
@@ -2055,7 +1986,7 @@ func (z *Revival) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Revival) Msgsize() (s int) {
-	s = 1 + 8 + msgp.ArrayHeaderSize
+	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Objects {
 		if z.Objects[za0001] == nil {
 			s += msgp.NilSize
@@ -2063,15 +1994,15 @@ func (z *Revival) Msgsize() (s int) {
 			s += z.Objects[za0001].Msgsize()
 		}
 	}
-	s += 8 + msgp.ArrayHeaderSize
+	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Buckets {
 		s += z.Buckets[za0002].Msgsize()
 	}
-	s += 9 + msgp.ArrayHeaderSize
+	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Forwards {
 		s += z.Forwards[za0003].Msgsize()
 	}
-	s += 7 + z.Report.Msgsize()
+	s += z.Report.Msgsize()
 	return
 }
 
