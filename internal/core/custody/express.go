@@ -82,13 +82,13 @@ func (t *taker) onFence(m *wire.Fence) {
 // fencing is a new leader's wait for its partners: rule 3 above. The list only shrinks,
 // and the leader is not open until it is empty.
 type fencing struct {
-	neighbours
+	wiring
 	waiting []object.ShelfID // the partners that have not answered yet
 	askedAt time.Duration
 }
 
-func newFencing(n neighbours) fencing {
-	return fencing{neighbours: n, waiting: slices.Clone(n.pipeline.Committed.Partners)}
+func newFencing(w wiring) fencing {
+	return fencing{wiring: w, waiting: slices.Clone(w.pipeline.Committed.Partners)}
 }
 
 func (f *fencing) done() bool { return len(f.waiting) == 0 }

@@ -29,7 +29,7 @@ const (
 //   - A parcel stays in its outbox, and is offered again, until its taker confirms or declines it.
 //   - Silence never takes a parcel back: it only stops more from being given.
 type giver struct {
-	neighbours
+	wiring
 	// Moves counts the objects given, and Express those of them that went by express.
 	Moves, Express uint64
 
@@ -46,8 +46,8 @@ type outbound struct {
 	rewoundAt    time.Duration // when all its parcels were last sent again
 }
 
-func newGiver(n neighbours, open func() bool) giver {
-	return giver{neighbours: n, open: open, lanes: map[shelf.Lane]*outbound{}, moves: map[object.ShelfID]int{}}
+func newGiver(w wiring, open func() bool) giver {
+	return giver{wiring: w, open: open, lanes: map[shelf.Lane]*outbound{}, moves: map[object.ShelfID]int{}}
 }
 
 func (g *giver) lane(id shelf.Lane) *outbound {

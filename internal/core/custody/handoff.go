@@ -27,8 +27,8 @@ type backlog interface {
 	checkBuckets()
 }
 
-// neighbours are what the parts of the handoff work with.
-type neighbours struct {
+// wiring is what all parts of the handoff work with.
+type wiring struct {
 	env      *env.Env
 	router   *locate.Router
 	pipeline *pipeline
@@ -40,7 +40,7 @@ type neighbours struct {
 // handoff moves objects between this shelf and others. Its three parts share no state
 // but the shelf's. It adds what concerns both directions of a lane: a peer that retires or is lost.
 type handoff struct {
-	neighbours
+	wiring
 	giver
 	taker   taker
 	fencing fencing
@@ -48,8 +48,8 @@ type handoff struct {
 	fencedAt atlas.Version // the version under which every lost shelf was last fenced
 }
 
-func newHandoff(n neighbours, open func() bool) handoff {
-	return handoff{neighbours: n, giver: newGiver(n, open), taker: newTaker(n), fencing: newFencing(n)}
+func newHandoff(w wiring, open func() bool) handoff {
+	return handoff{wiring: w, giver: newGiver(w, open), taker: newTaker(w), fencing: newFencing(w)}
 }
 
 func (h *handoff) tick() {

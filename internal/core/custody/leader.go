@@ -69,7 +69,7 @@ func New(e *env.Env, router *locate.Router, group Group, permit *Permit, committ
 	l.pipeline = newPipeline(e, group, committed)
 	l.courier = newCourier(e, group, &l.pipeline)
 	l.maintenance = newMaintenance(e, router, &l.pipeline, &l.hooks, &l.handoff.giver)
-	l.handoff = newHandoff(neighbours{e, router, &l.pipeline, &l.courier, &l.hooks, &l.maintenance}, l.Open)
+	l.handoff = newHandoff(wiring{e, router, &l.pipeline, &l.courier, &l.hooks, &l.maintenance}, l.Open)
 	l.fencing.tick()
 	return l
 }

@@ -25,7 +25,7 @@ const earlyLimit = 64
 //   - A giver is told only of takes that have committed.
 //   - No express parcel is taken from a term behind its lane's fence.
 type taker struct {
-	neighbours
+	wiring
 	lanes map[shelf.Lane]*inbound
 }
 
@@ -37,7 +37,7 @@ type inbound struct {
 	takenAt    time.Duration  // when one was last asked for
 }
 
-func newTaker(n neighbours) taker { return taker{neighbours: n, lanes: map[shelf.Lane]*inbound{}} }
+func newTaker(w wiring) taker { return taker{wiring: w, lanes: map[shelf.Lane]*inbound{}} }
 
 func (t *taker) lane(id shelf.Lane) *inbound {
 	l := t.lanes[id]
