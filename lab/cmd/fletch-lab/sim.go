@@ -92,6 +92,9 @@ otherwise. Work then takes time, and the report is the same as that of run.`,
 	flags.DurationVar(&c.since, "since", 0, "trace messages only from this simulated time on")
 	flags.SortFlags = false
 	timed.add(flags)
+	for _, name := range []string{"seeds", "fresh", "for", "failures", "faults", "verbose", "since"} {
+		command.MarkFlagsMutuallyExclusive("workload", name)
+	}
 	root.AddCommand(command)
 }
 
