@@ -178,6 +178,9 @@ func (tr *trade) Seal(t *testing.T) {
 func (tr *trade) UpdateDirectory(t *testing.T) {
 	s, _, _, _ := tr.pair()
 	forwards := shelf.Arrows(s.Forwards)
+	if len(forwards) == 0 {
+		return // a change cannot be empty
+	}
 	apply(tr.shelf(1), shelf.Change{UpdateDirectory: forwards})
 	apply(s, shelf.Change{DropForwards: forwards})
 }
