@@ -49,6 +49,7 @@ type choice struct {
 	moves      []move
 	considered []opNum
 	tried      opNum
+	triedAt    uint64
 	likeness   likeness
 	// partial says that operations of unknown outcome have been considered only if
 	// they fill gaps. Most others never happened, so they are the last resort.
@@ -97,6 +98,7 @@ func (s *search) nextMove(c *choice) (move, bool) {
 	m := c.moves[0]
 	c.moves = c.moves[1:]
 	c.tried = m.op
+	c.triedAt = s.versionsOf(m.op)
 	return m, true
 }
 
@@ -183,9 +185,17 @@ func (s *search) compareCandidates(a, b candidate) int {
 
 func (s *search) handicap(c candidate) int {
 	if s.hurried() {
-		return s.demoted(c.op, s.made)
+		return s.rank(c.op, s.versionsOf(c.op))
 	}
 	return s.regrets[c.op]
+}
+
+// versionsOf digests the versions that an operation's keys have now.
+func (s *search) versionsOf(o opNum) (digest uint64) {
+	for _, k := range s.keys(o) {
+		digest = mix(digest + 1 + uint64(s.cells[k].high))
+	}
+	return digest
 }
 
 // movesOf replays a candidate, and returns what it can do now.
@@ -217,7 +227,10 @@ func (s *search) recover(blame keySet) bool {
 		s.restart(max(len(s.choices)-depth, 0))
 		return true
 	}
-	if s.backtrack(blame) {
+	if from := s.made; s.backtrack(blame) {
+		if s.made < from-calmAfter {
+			s.salt = 0
+		}
 		return true
 	}
 	if len(s.choices) > 0 || !s.nextRound() {

@@ -34,7 +34,7 @@ func (s *search) noteDeadEnd(blame keySet) {
 	}
 	lines := slices.Concat(wrong, waiting)
 	s.furthestMoves, s.wasted = s.made, 0
-	s.advance()
+	s.advance(s.choices)
 	s.furthest = Violation{kind, fmt.Sprintf("after %d operations in order, none of these can be next%s",
 		s.made, strings.Join(lines[:min(len(lines), stuckShown)], ""))}
 }

@@ -17,8 +17,11 @@ type hurry struct {
 	skipped bool
 	// deadEnds counts since the last restart, and restarts since the last advance.
 	deadEnds, restarts int
-	salt               uint64          // 0 unless it is restarting
-	rehearsed          map[uint64]bool // whether a rehearsal could go on from a state
+	salt               uint64 // 0 unless it is restarting
+	// best has, for each guess of the order that got furthest, the versions at which it
+	// was made. After going far back, the search makes those guesses again.
+	best      map[opNum]uint64
+	rehearsed map[uint64]bool // whether a rehearsal could go on from a state
 }
 
 const (
@@ -27,7 +30,7 @@ const (
 	// second one waits twice as long and goes further, every fourth more so, and so on.
 	restartAfter = 4
 	restartDepth = 8
-	// calmAfter is how many moves past its last dead end the search stops shuffling.
+	// calmAfter is how many moves away from its last dead end the search stops shuffling.
 	calmAfter = 500
 )
 
@@ -46,7 +49,11 @@ func (h *hurry) stumble() (depth int) {
 	return restartDepth * (scale + 1)
 }
 
-func (h *hurry) advance() {
+func (h *hurry) advance(choices []choice) {
+	h.best = map[opNum]uint64{}
+	for i := range choices {
+		h.best[choices[i].tried] = choices[i].triedAt
+	}
 	h.deadEnds = 0
 	h.restarts = 0
 }
@@ -63,10 +70,14 @@ func (h *hurry) nextRound() bool {
 	return true
 }
 
-// demoted picks a quarter of the guesses at some point of the search to be tried last.
-func (h *hurry) demoted(o opNum, made int) int {
-	if h.salt != 0 && mix(h.salt+uint64(o)+uint64(made)<<32)%4 == 0 {
+// rank puts first a guess that was part of the best order, and last a random
+// quarter of all guesses while the search is shuffling.
+func (h *hurry) rank(o opNum, versions uint64) int {
+	switch {
+	case h.salt != 0 && mix(h.salt+uint64(o)+versions)%4 == 0:
 		return 1
+	case h.best[o] == versions:
+		return -1
 	}
 	return 0
 }

@@ -43,11 +43,11 @@ const (
 	rehearsalReplays = 5000
 )
 
-// promising rehearses each key of a guess that other unknown outcomes may have written.
+// promising rehearses each key of a guess that other unknown outcomes compete for.
 func (s *search) promising(m move) bool {
 	keys := s.keys(m.op)
 	for i, k := range keys {
-		if s.role(m.op, i) != writes || len(s.list(k, unknown)) < 2 || !s.readSoon(k) {
+		if s.role(m.op, i) != writes || s.rehearsalDepth() == 0 || !s.contested(m.op, k) || !s.readSoon(k) {
 			continue
 		}
 		used := mix(uint64(m.op) + 1)
@@ -72,6 +72,15 @@ func (s *search) promising(m move) bool {
 	return true
 }
 
+func (s *store) contested(o opNum, k keyNum) bool {
+	for t := range s.unknowns(k, s.horizon()+rehearsalSpan) {
+		if t.op != o {
+			return true
+		}
+	}
+	return false
+}
+
 // readSoon does not count the final read, by which the other keys are too stale for a rehearsal.
 func (s *store) readSoon(k keyNum) bool {
 	rest := s.rest(k, present)
@@ -93,7 +102,7 @@ func (r *rehearsal) follow(value object.Value, at, guesses int, used uint64) boo
 			return g.until == never || g.from > r.horizon()+rehearsalSpan || guesses == 0 || r.fill(g, value, at, guesses, used)
 		}
 		i := slices.IndexFunc(r.touches[at:], func(t touch) bool { return t.role == writes })
-		if i < 0 {
+		if i < 0 || r.ops[r.touches[at+i].op].sent > r.horizon()+rehearsalSpan {
 			return true
 		}
 		var ok bool
