@@ -69,6 +69,7 @@ A file tells what was known when it was written, and points forward where later 
 | | |
 |---|---|
 | [checking-histories](checking-histories.md) | checking millions of operations for one order |
+| [unknown-outcomes](unknown-outcomes.md) | the run that ended undecided; checking hundreds of lost answers, and 90 million operations |
 | [simulator](simulator.md) | which faults a seed draws, and what it checks |
 | [timed-simulator](timed-simulator.md) | a simulator in which work takes time, and the collapses that it shows |
 | [models](models.md) | Spin models of parcels and rejoining, and the holes that they showed |

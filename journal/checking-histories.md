@@ -25,7 +25,7 @@ On a shared machine with 32 cores, so the times are rough.
 
 | History | Result |
 |---|---|
-| The shop, 2 million objects, 11 million operations, 15 million records, `GOMAXPROCS=8` (`go test ./internal/lab/books -run - -bench Audit -scale 1`) | 80 s with the books; 17 GiB at most, with the generator's own |
+| The shop, 2 million objects, 11 million operations, 15 million records, `GOMAXPROCS=8` | 80 s with the books; 17 GiB at most, with the generator's own |
 | The shop, 100,000 operations, 1,000 of them unknown, all or none of which had happened | OK in under 4 s |
 | 300 random operations on 10 keys, with deletions | 0.6 ms |
 | 235 histories of the simulator | median 1.0 ms, worst 96 ms |
@@ -43,6 +43,8 @@ On a shared machine with 32 cores, so the times are rough.
   it, those 235 histories took no wrong guess at all.
 
 ## Limits
+[Unknown-outcomes](unknown-outcomes.md) has what was done later about unknown outcomes and memory.
+
 - Without a hint, many overlapping deletions or unknown outcomes on few keys can end as `undecided`, which fails the run.
 - The search stops at the first answer that it cannot explain, and the graph shows one cycle.
 - It relies on a deletion using up a version.
