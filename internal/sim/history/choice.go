@@ -50,6 +50,7 @@ type choice struct {
 	considered []opNum
 	tried      opNum
 	triedAt    uint64
+	triedWith  uint64
 	likeness   likeness
 	// partial says that operations of unknown outcome have been considered only if
 	// they fill gaps. Most others never happened, so they are the last resort.
@@ -98,6 +99,7 @@ func (s *search) nextMove(c *choice) (move, bool) {
 	m := c.moves[0]
 	c.moves = c.moves[1:]
 	c.tried = m.op
+	c.triedWith = s.readsOf(m.op)
 	c.triedAt = s.versionsOf(m.op)
 	return m, true
 }
@@ -212,7 +214,7 @@ func (s *search) movesOf(o opNum, c *choice) []move {
 		if s.refuted(m) {
 			return true
 		}
-		skip := s.hurried() && (c.likeness.add(s.keys(o), m) || !s.promising(m))
+		skip := s.hurried() && (s.banned[s.readsOf(o)] || c.likeness.add(s.keys(o), m) || !s.promising(m))
 		s.skipped = s.skipped || skip
 		return skip
 	})
@@ -222,6 +224,13 @@ func (s *search) movesOf(o opNum, c *choice) []move {
 func (s *search) recover(blame keySet) bool {
 	if s.proved || s.wasted >= s.patience {
 		return false
+	}
+	if i := s.culprit(blame); i >= 0 {
+		s.banned[s.choices[i].triedWith] = true
+		s.skipped = true
+		s.salt = 0
+		s.restart(i)
+		return true
 	}
 	if depth := s.stumble(); depth > 0 && len(s.choices) > 0 {
 		s.restart(max(len(s.choices)-depth, 0))
@@ -238,6 +247,37 @@ func (s *search) recover(blame keySet) bool {
 	}
 	clear(s.hopeless)
 	return true
+}
+
+// culprit looks for the choice behind a dead end on one key: a guess long ago that
+// alone wrote the key, and may have read the wrong version of another. It returns its position, or -1.
+func (s *search) culprit(blame keySet) int {
+	if !s.hurried() || len(blame) != 1 {
+		return -1
+	}
+	for k := range blame {
+		touches := s.list(k, unknown)
+		if len(touches) > 3 {
+			break
+		}
+		for i, c := range slices.Backward(s.choices) {
+			wrote := slices.ContainsFunc(touches, func(t touch) bool { return t.op == c.tried && t.role == writes })
+			if wrote && c.triedWith != 0 && c.made < s.made-calmAfter {
+				return i
+			}
+		}
+	}
+	return -1
+}
+
+// readsOf digests an operation and the versions of the keys that it only reads, or is 0 if there are none.
+func (s *search) readsOf(o opNum) (digest uint64) {
+	for i, k := range s.keys(o) {
+		if s.role(o, i) == reads {
+			digest = mix(digest + mix(uint64(o)+1) + uint64(s.cells[k].high))
+		}
+	}
+	return digest
 }
 
 // restart goes back to the state of a choice, which is then made anew.

@@ -20,7 +20,9 @@ type hurry struct {
 	salt               uint64 // 0 unless it is restarting
 	// best has, for each guess of the order that got furthest, the versions at which it
 	// was made. After going far back, the search makes those guesses again.
-	best      map[opNum]uint64
+	best map[opNum]uint64
+	// banned has guesses, each with the versions that it read, that a much later answer refuted.
+	banned    map[uint64]bool
 	rehearsed map[uint64]bool // whether a rehearsal could go on from a state
 }
 
@@ -67,6 +69,7 @@ func (h *hurry) nextRound() bool {
 	h.skipped = false
 	h.salt = mix(h.salt + 1)
 	clear(h.rehearsed)
+	clear(h.banned)
 	return true
 }
 

@@ -27,7 +27,7 @@ func newSearch(x *index) *search {
 	s := &search{store: newStore(x), queued: make([]bool, len(x.ops))}
 	s.chooser = chooser{hopeless: map[uint64]keySet{}, regrets: map[opNum]int{}, patience: cmp.Or(x.options.Patience, defaultPatience), reach: reach}
 	if len(x.earliest) > 0 {
-		s.hurry = hurry{rounds: hurriedRounds, rehearsed: map[uint64]bool{}}
+		s.hurry = hurry{rounds: hurriedRounds, banned: map[uint64]bool{}, rehearsed: map[uint64]bool{}}
 	}
 	return s
 }
