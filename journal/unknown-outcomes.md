@@ -34,16 +34,19 @@ What was built, in the order of what it gained:
 - **A guess is checked at once against the next read of each key**, which for a cart may be minutes later.
 - **A guess is rehearsed on a contested key alone**, so that a mistake on one block is not paid for with all the orders of the others.
 - **The most urgent gap goes first.** After a failover a thousand answers arrive at once, so urgency is passed back along versions.
-- **Restarts**, with the best guesses remembered. A search that left guesses out convicts only after it has run again without doing so.
+- **Restarts**, with the best guesses remembered, and a jump straight back to a checkout that paid the wrong price. A search that left guesses out convicts only after it has run again without doing so.
 - **A wrong value is proved without a search** where a read has fixed all the inputs since the last guess.
 
 ## Numbers
 The real history above, with answers erased. All of these calls ran, most of them in three bursts on the sale, which is the hard case.
-The draws are fresh ones, not those that we tuned on, and each had 10 s.
+But for the first row the draws are fresh. Each had 10 s, and those that are not OK had no verdict by then.
 
 | Unknown outcomes | Old | New |
 |---|---|---|
-@@TABLE@@
+| 93, the six draws above (tuned on) | 0 of 6 OK | 6 of 6 OK |
+| 93 | not run | 11 of 12 OK, in under 3 s |
+| 200 | not run | 10 of 12 OK |
+| 300 | not run | 4 of 12 OK |
 
 Synthetic histories of 12 s, one for each cell (`lab/synthetic`; 12 s allowed). A sale makes 600 writes a second.
 
@@ -65,6 +68,7 @@ other two end `undecided`.
 
 ## Limits
 Which of many alike writes filled which gap is a packing problem, so some right histories still end `undecided`, which fails the run:
+- A hundred or more unanswered writes that *ran* in a few bursts on one sale, as in the first table.
 - Over about a hundred unanswered writes that *ran* on one unnumbered block, with dozens under way at once. Only sums are visible.
 - An unanswered checkout that ran beside a change of price. Which price it paid may show only in the final read, and the search can
   take back four million moves at most.
