@@ -1,4 +1,4 @@
-package story_test
+package custody_test
 
 import (
 	"slices"
@@ -78,16 +78,6 @@ func TestAParcelIsNeverTakenBackOnATimeout(t *testing.T) {
 	}, story.Pull)
 }
 
-// leave has a proxy leave the cluster, and returns its shelf.
-func leave(s *story.Stage, name string) object.ShelfID {
-	s.T.Helper()
-	id := s.Shelf(name)
-	if v := s.Command("seoul-1", atlas.Command{Leave: []string{name}}); v.Status != object.Succeeded {
-		s.T.Fatal(v.Detail)
-	}
-	return id
-}
-
 func retired(s *story.Stage, id object.ShelfID) func() bool {
 	return func() bool { return s.Atlas().Shelf(id).State == atlas.Retired }
 }
@@ -106,7 +96,7 @@ func TestASealedShelfDeclinesParcels(t *testing.T) {
 		key, resident := s.Create("osaka-2"), s.Create("tokyo-2")
 		lost := strand(s, key, "tokyo-2")
 		// The atlas does not hear that the shelf is empty, so the giver must hear it from the shelf.
-		id := leave(s, "tokyo-2")
+		id := s.Leave("tokyo-2")
 		emptying := story.Intercept(s, func(l story.Sent[*atlas.Report]) bool {
 			return slices.ContainsFunc(l.Message.Shelves, func(r atlas.ShelfReport) bool { return r.ID == id && r.Empty })
 		})
@@ -132,7 +122,7 @@ func TestOnlyParcelsThatARetiredShelfNeverTookGoBack(t *testing.T) {
 		story.Intercept(s, func(l story.Sent[*wire.Taken]) bool { return l.Message.Giver == giver && l.Message.Taker == taker })
 		s.MustPut("tokyo-2", taken, "1")
 		strand(s, untaken, "tokyo-2")
-		s.Await("the retirement", retired(s, leave(s, "tokyo-2")))
+		s.Await("the retirement", retired(s, s.Leave("tokyo-2")))
 		s.Advance(2 * time.Second)
 		s.Expect("osaka-2", taken, "1")
 		s.Expect("osaka-2", untaken, "0")
@@ -143,7 +133,7 @@ func TestAShelfEmptiesItsOutboxBeforeItRetires(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		key := s.Create("osaka-2")
 		lost := strand(s, key, "tokyo-2")
-		id := leave(s, "osaka-2")
+		id := s.Leave("osaka-2")
 		if s.Until(20*time.Second, retired(s, id)) {
 			t.Error("the shelf retired with the only copy of an object")
 		}

@@ -1,4 +1,4 @@
-package story_test
+package replica_test
 
 import (
 	"slices"

@@ -1,4 +1,4 @@
-package story_test
+package custody_test
 
 import (
 	"testing"
@@ -269,8 +269,8 @@ func TestATakerDoesNotRetireBeforeTheGiveCommits(t *testing.T) {
 		s.MustPut(taker, key, "1")
 		id, silent := s.Shelf(taker), replica.GroupID(s.Shelf(giver))
 		leaderless := story.Intercept(s, func(l story.Sent[*replica.Message]) bool { return l.Message.Group == silent })
-		leave(s, giver) // or some of the taker's buckets would wait for it
-		leave(s, taker)
+		s.Leave(giver) // or some of the taker's buckets would wait for it
+		s.Leave(taker)
 		if s.Until(20*time.Second, retired(s, id)) {
 			t.Error("the taker retired, and took the only record of the move with it")
 		}
@@ -375,7 +375,7 @@ func TestAShelfDoesNotDeclineAnObjectThatPassedOn(t *testing.T) {
 			return story.Carries(visitor)(l) && l.From.Region == "frankfurt"
 		})
 		s.Machine(giver).Crash()
-		id := leave(s, giver)
+		id := s.Leave(giver)
 		s.Advance(20 * time.Second)
 		late.End()
 		s.Await("the retirement", retired(s, id))

@@ -1,4 +1,4 @@
-package story_test
+package custody_test
 
 import (
 	"slices"
