@@ -135,26 +135,67 @@ rest. The journal and the reports stay as they were written, and these tables tr
 |---|---|
 | --patience, --mourning (fletch init) | --replace-after, --retire-after |
 | `--patience` (lab) | `--wait-limit` |
+| abridge | Shorten |
+| abroad | remote, in another region |
+| adaptive.AccessStats | access.Stats |
+| allowance | retry budget |
+| aside | stopping |
 | BeginChore / EndChore / Steer | runtimetune.BorrowProc / ReturnProc / Tune |
 | bench (lab) | MarkDown |
 | bequeath (spec/parcels.pml) | handOver |
+| carrier | the operation's first object |
+| catch (a read) | sendOnCommit, serveDeparting |
 | census (simulator) | knownKeys |
 | chores (raftlog) | pendingWork |
+| clean (custody) | fitForExpress |
 | clerk (lab/load) | jobQueue |
+| Confirm / After / shortly / eventually (custody) | OnCommit with NewEntry / Urgent / Soon / Lazy |
+| crowd (of waiters) | longQueue |
+| deny | answerNoReceipt |
+| disowns (a follower, its entries) | lostEntries |
 | doubt (transport; API's clock; clients) | checkOverdue; stale; uncertain |
+| drive (a train) | sendTrain |
 | era | recovery epoch |
 | famine (simulator) | memoryShortage |
+| fell (a leader) | cause a failover |
 | fellow (transport) | direct |
+| findings | RecoveryReport |
 | floor (spec/voters.pml) | tombstone |
+| founder (of buckets) | BucketCreator |
+| founding (a shelf's state) | creating |
+| gone (custody) | announce |
 | guest | pending handshake |
+| head (for a host) | exec.SetHost |
 | hearsay, glance (lab) | statusAge, pollEvery |
+| hedge | pacer.noteCommitted, sendDue |
+| Hurried (wire) | Urgent |
+| inert (replica) | FreezeBegun |
+| keeper's lanes | giver (outbound) and taker (inbound), in the handoff |
+| Knew (want) | KnownMoves |
+| lent (a name) | allocated |
+| letter (replica's tests) | packet |
+| likeness | writeClass |
 | mishap, wreck (simulator) | lostShelf, recoveryTrial |
+| Named (atlas) | ProxyNamed |
+| Outdates | CheckStale |
 | Patience, patienceMs (clients) | HedgeAfter, hedgeAfterMs |
+| patient (quorum) | waitForAll |
 | plead / pronounce (pki) | sendJoinRequest / respond |
+| probation | rejoinIndex |
+| Recall (field of a request) | ReceiptFor |
+| recall (recovery) | listNames |
+| recollection | receiptLookup |
+| rescue (of the atlas) | atlasRecovery |
 | scribe (lab) | recorder |
+| set out (a request) | Placement.Dispatch |
+| show (a read) | reads.send |
 | shunned (transport) | recentlyFailed |
 | sought (transport) | dialOnce |
 | stage, tell, tap (stories) | story.Stage, story.Run, story.Tap |
 | standing, stranger (API's connections) | class, anonymous |
 | strays (transport) | parked frames |
 | surveyed, heir (JSON) | complete, successor |
+| tend | step (a courier's batch); sweepObject |
+| Together / Between (atlas) | SameRegion / ShelfRoundTrip |
+| traffic | LaneState |
+| visitor (an object) | lent object |
