@@ -59,16 +59,16 @@ func (c *clockSync) tick(own object.Millis) {
 	slices.SortFunc(clocks, func(a, b peerClock) int { return cmp.Compare(a.region, b.region) })
 
 	inRegion := make([]replica.Epoch, 0, 32)
-	earlies, lates := make([]replica.Epoch, 0, 32), make([]replica.Epoch, 0, 32)
+	earlyOfEach, lateOfEach := make([]replica.Epoch, 0, 32), make([]replica.Epoch, 0, 32)
 	for i, clock := range clocks {
 		inRegion = append(inRegion, clock.epoch)
 		if i+1 == len(clocks) || clocks[i+1].region != clock.region {
 			early, late := replica.Median(inRegion)
-			earlies, lates = append(earlies, early), append(lates, late)
+			earlyOfEach, lateOfEach = append(earlyOfEach, early), append(lateOfEach, late)
 			inRegion = inRegion[:0]
 		}
 	}
-	c.early, _ = replica.Median(earlies)
-	_, c.late = replica.Median(lates)
-	c.regions = len(lates)
+	c.early, _ = replica.Median(earlyOfEach)
+	_, c.late = replica.Median(lateOfEach)
+	c.regions = len(lateOfEach)
 }
