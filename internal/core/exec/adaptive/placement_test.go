@@ -76,7 +76,7 @@ func run(stats *access.Stats, keys []object.Key, origin object.ProxyID, from atl
 func TestWhereDemandTakesAnObject(t *testing.T) {
 	for name, c := range map[string]struct{ demand, want []atlas.RegionID }{
 		"all at home":          {[]atlas.RegionID{osaka}, nil},
-		"all abroad":           {[]atlas.RegionID{frankfurt}, []atlas.RegionID{frankfurt}},
+		"all remote":           {[]atlas.RegionID{frankfurt}, []atlas.RegionID{frankfurt}},
 		"split with a far one": {[]atlas.RegionID{osaka, frankfurt}, nil},
 		"spread over Asia":     {[]atlas.RegionID{osaka, tokyo, seoul}, nil},
 		"mostly in Europe":     {[]atlas.RegionID{london, london, frankfurt, london, virginia}, []atlas.RegionID{london}},
