@@ -38,7 +38,7 @@ func (a *atlasReplica) leads() bool {
 
 func (a *atlasReplica) tick() {
 	if a.leads() {
-		a.set.hooks.learn(&wire.LeaderInfo{Term: a.controller.Term, Proxy: a.set.env.Self})
+		a.set.hooks.learn(wire.LeaderInfo{Term: a.controller.Term, Proxy: a.set.env.Self})
 		a.controller.Tick()
 	}
 	a.set.reconfigure(a.group, planOf(a.set.env.View, 0), nil)

@@ -56,7 +56,7 @@ func (n *Node) Receive(from object.ProxyID, m wire.Message) {
 	case *wire.AtlasCopy:
 		n.atlasRecovery.onCopy(from, m)
 	case *wire.LeaderInfo:
-		n.learn(m)
+		n.learn(*m)
 	case *wire.WhoLeads:
 		n.dispatcher.onWhoLeads(from, m)
 	case *wire.Ping:
@@ -80,12 +80,12 @@ func (n *Node) Receive(from object.ProxyID, m wire.Message) {
 }
 
 // learn takes news of a leader, and sends again what may have been lost with the last one.
-func (n *Node) learn(news *wire.LeaderInfo) {
+func (n *Node) learn(news wire.LeaderInfo) {
 	if news.Shelf == 0 && n.env.View.Version < atlas.FirstReplicated {
 		return // the terms of the first proxy may yet turn out to be from an old copy of its disk
 	}
 	before := n.router.LeaderInfo(news.Shelf)
-	changed := n.router.LearnLeader(news)
+	changed := n.router.LearnLeader(&news)
 	if !changed || before.Term == 0 && before.Proxy == news.Proxy {
 		return
 	}

@@ -43,7 +43,7 @@ type replicaSet struct {
 // replicaHooks is all that the replicas need from the rest of the node.
 type replicaHooks struct {
 	adopt          func(next *atlas.Atlas, from object.ProxyID)
-	learn          func(*wire.LeaderInfo)
+	learn          func(wire.LeaderInfo) // by value, because a pointer would cost an allocation for every append
 	termBegun      func()
 	openedOrClosed func() // a shelf that is led here
 	newExecutor    func(*custody.Leader, *access.RecentWrites) *exec.Executor
@@ -296,7 +296,7 @@ func (r *replicaSet) onRaft(from object.ProxyID, m *replica.Message) {
 	}
 	r.group(id).Receive(from, m)
 	if fromLeader {
-		r.hooks.learn(&wire.LeaderInfo{Shelf: id, Term: m.Term, Proxy: from})
+		r.hooks.learn(wire.LeaderInfo{Shelf: id, Term: m.Term, Proxy: from})
 	}
 }
 

@@ -325,7 +325,7 @@ func (g *Group) Wall() (wall object.Millis, known bool) {
 	if g.lead == nil {
 		return 0, false
 	}
-	var epochs []Epoch
+	epochs := make([]Epoch, 0, 8)
 	for _, id := range g.config.Voters {
 		if id == g.host.Self {
 			epochs = append(epochs, EpochOf(g.host.Wall, g.host.Now))
