@@ -87,7 +87,8 @@ of `peak` (4.3 GiB, 17 minutes). Run again, it measures only the percentiles, th
 | Operations | Unknown | Peak RSS | CPU | Time |
 |---|---|---|---|---|
 | 92,134,327 | 1,573 | 17.5 GiB | 1,359 s | 726 s, of which the percentiles 48 s |
+| the same, with restarts | 1,573 | 18.1 GiB | 1,272 s | 713 s, of which the percentiles 68 s |
 
-It got fewer than two of its six cores. About 250 s of the search runs on one core, so free cores should bring it to five or six minutes;
+Both runs came before the last tuning of the guesses, and got fewer than two of their six cores. About 250 s of the search runs on one core, so free cores should bring it to five or six minutes;
 that is not measured. The histories came from agents in the same process, and the samples were made in place, so no network is in these
 figures. Nor is the graph that explains a failure.
