@@ -3,21 +3,22 @@ package dev
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"strconv"
 )
 
-// Ports are taken from below the range that the kernel gives to outgoing
-// connections, or one of those could take a dead proxy's port.
+// Ports are taken from below the range that most kernels give to outgoing connections.
 const lowestPort, highestPort = 10000, 32000
 
 // Ports reserves TCP ports on the loopback address. It holds the UDP port of the
 // same number, so other clusters leave a port alone even while its proxy is dead.
+// Nor can an outgoing connection take it meanwhile.
 // The zero value starts at a random port.
 type Ports struct {
 	next int
-	held []net.PacketConn
+	held []io.Closer
 }
 
 // Take reserves a free port.
@@ -49,8 +50,14 @@ func (p *Ports) reserve(port int) error {
 		_ = claim.Close()
 		return fmt.Errorf("port %d is taken: %w", port, err)
 	}
-	p.held = append(p.held, claim)
-	return probe.Close()
+	_ = probe.Close()
+	socket, err := withhold(port)
+	if err != nil {
+		_ = claim.Close()
+		return fmt.Errorf("port %d is taken: %w", port, err)
+	}
+	p.held = append(p.held, claim, socket)
+	return nil
 }
 
 // Release gives all the ports back.
