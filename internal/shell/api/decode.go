@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"io"
+	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -12,14 +13,28 @@ import (
 // reader walks a JSON body without reflection. It keeps its first problem, after
 // which every step does nothing. Repeated names and bad UTF-8 are malformed.
 type reader struct {
-	decoder *jsontext.Decoder
+	decoder *decoder // nil after end
 	problem *problem
 }
 
-func (x *exchange) decode(body []byte) reader {
-	x.scratch.source = *bytes.NewBuffer(body)
-	x.scratch.decoder.Reset(&x.scratch.source)
-	return reader{decoder: &x.scratch.decoder}
+// decoder is held only while a body is parsed, and not while its request waits. It keeps
+// an index of the last object's names, which can take ten times the memory of the body.
+type decoder struct {
+	jsontext.Decoder
+	source bytes.Buffer
+}
+
+var decoders = sync.Pool{New: func() any { return new(decoder) }}
+
+func (d *decoder) reset(body []byte) {
+	d.source = *bytes.NewBuffer(body)
+	d.Reset(&d.source)
+}
+
+func decode(body []byte) reader {
+	d := decoders.Get().(*decoder)
+	d.reset(body)
+	return reader{decoder: d}
 }
 
 func (r *reader) fail(p *problem) {
@@ -39,13 +54,16 @@ func (r *reader) check(err error) bool {
 	return r.problem == nil
 }
 
-// end returns the problem, if any, with the whole body.
+// end returns the problem, if any, with the whole body. It is the reader's last step.
 func (r *reader) end() *problem {
 	if r.problem == nil {
 		if _, err := r.decoder.ReadToken(); err != io.EOF {
 			r.fail(invalid.because("malformed JSON: more follows the first value"))
 		}
 	}
+	r.decoder.reset(nil)
+	decoders.Put(r.decoder)
+	r.decoder = nil
 	return r.problem
 }
 

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"net/url"
@@ -10,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/valyala/fasthttp"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -39,10 +37,8 @@ type exchange struct {
 }
 
 type scratch struct {
-	in      [smallBody]byte
-	out     [1024]byte
-	source  bytes.Buffer
-	decoder jsontext.Decoder
+	in  [smallBody]byte
+	out [1024]byte
 }
 
 var exchanges = sync.Pool{New: func() any { return &exchange{scratch: new(scratch)} }}
@@ -51,7 +47,6 @@ func (s *Server) release(x *exchange) {
 	x.conn.running.Store(false)
 	if x.upload != nil {
 		s.uploads.release(x.upload)
-		x.decode(nil) // lets go of the large body
 	}
 	*x = exchange{scratch: x.scratch}
 	exchanges.Put(x)

@@ -57,7 +57,7 @@ func (s *objectHandlers) put(x *exchange) *problem {
 		if p != nil {
 			return nil, p
 		}
-		r := x.decode(body)
+		r := decode(body)
 		value := r.value()
 		return value, r.end()
 	})
@@ -97,7 +97,7 @@ func (s *objectHandlers) txn(x *exchange) *problem {
 	if p != nil {
 		return p
 	}
-	r := x.decode(body)
+	r := decode(body)
 	op := parseTxn(&r)
 	if p := r.end(); p != nil {
 		return p
@@ -136,7 +136,7 @@ func (s *objectHandlers) call(x *exchange) *problem {
 	if p != nil {
 		return p
 	}
-	r := x.decode(body)
+	r := decode(body)
 	op := parseCall(&r, &object.Call{Module: module, Function: function})
 	if p := r.end(); p != nil {
 		return p
