@@ -6,6 +6,7 @@ import (
 	"os"
 	"reflect"
 	"runtime/debug"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,9 +19,30 @@ type pages struct {
 	asked map[uintptr]bool
 }
 
+// rest is how many times as long as a page took to enlarge is left before the next. The
+// kernel copies the page, and stops any thread that touches it meanwhile. That takes up to
+// several milliseconds, and a heap grows just when its proxy has no time to spare.
+const rest = 20
+
 // enlarge deals with what has been mapped since the last call. Where the kernel
 // declines, nothing changes.
 func (p *pages) enlarge() {
+	fresh := p.fresh()
+	if len(fresh) == 0 {
+		return
+	}
+	BorrowProc()
+	defer ReturnProc()
+	for _, at := range fresh {
+		began := time.Now()
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_HUGEPAGE)
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_COLLAPSE)
+		time.Sleep(min(rest*time.Since(began), time.Second))
+	}
+}
+
+// fresh lists the heap's huge pages that no earlier call has.
+func (p *pages) fresh() (addresses []uintptr) {
 	if p.asked == nil {
 		p.asked = map[uintptr]bool{}
 	}
@@ -33,11 +55,11 @@ func (p *pages) enlarge() {
 		for at := from; at < to; at += hugePage {
 			if !p.asked[at] {
 				p.asked[at] = true
-				_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_HUGEPAGE)
-				_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_COLLAPSE)
+				addresses = append(addresses, at)
 			}
 		}
 	}
+	return addresses
 }
 
 // isHeap goes by a mapping's alignment, and its nearness to something on the heap.

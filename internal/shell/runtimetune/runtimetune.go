@@ -115,13 +115,20 @@ func newCollector() *collector {
 		due:     make(chan struct{}),
 		limit:   uint64(debug.SetMemoryLimit(-1)),
 	}
+	// Enlarging pages can take seconds, and the next collection must not wait for it.
+	collected := make(chan struct{}, 1)
 	go func() {
-		var heap pages
 		for range c.due {
 			adjust(func() { processors.borrowed += collectors })
 			runtime.GC()
-			heap.enlarge()
 			adjust(func() { processors.borrowed -= collectors })
+			offer(collected)
+		}
+	}()
+	go func() {
+		var heap pages
+		for range collected {
+			heap.enlarge()
 		}
 	}()
 	return c
@@ -140,10 +147,14 @@ func (c *collector) review(p profile) {
 		debug.SetGCPercent(next)
 	}
 	if used > live+room {
-		select {
-		case c.due <- struct{}{}:
-		default:
-		}
+		offer(c.due)
+	}
+}
+
+func offer(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
 }
 
