@@ -26,13 +26,24 @@ type Throttle struct {
 }
 
 // Throttles are a proxy's. Writes have their own, since they also depend on the disk.
-type Throttles struct{ Reads, Writes Throttle }
+type Throttles struct {
+	Reads, Writes Throttle
+	easesAt       time.Duration // when writes may next get one step faster
+}
 
 // NoteSync slows large writes down while the disk is slow to sync. They are the
 // likeliest cause, and every small write has to wait for the same syncs.
-func (t *Throttles) NoteSync(took time.Duration) {
+//
+// They slow down at once, and speed up in small steps. The disk gets most of a write's
+// work later, in flushes and checkpoints, so one prompt sync does not show that it has room.
+func (t *Throttles) NoteSync(took, now time.Duration) {
 	const prompt, step, most = 10 * time.Millisecond, 3 * time.Millisecond, 15
-	t.Writes.extra = min(int(max(took-prompt, 0)/step), most)
+	const easeEvery = 250 * time.Millisecond
+	needed := min(int(max(took-prompt, 0)/step), most)
+	if needed >= t.Writes.extra || now >= t.easesAt {
+		t.Writes.extra = max(needed, t.Writes.extra-1)
+		t.easesAt = now + easeEvery
+	}
 }
 
 // Classes is the number of classes of size.

@@ -186,7 +186,7 @@ func (n *Node) step() (progressed bool) {
 func (n *Node) tick() {
 	n.replicas.tick()
 	n.measureMemory()
-	n.throttles.NoteSync(n.host.SyncTime())
+	n.throttles.NoteSync(n.host.SyncTime(), n.host.Now)
 	n.catchUp.tick()
 	n.atlasRecovery.tick()
 	n.heartbeat.sendPings()
