@@ -27,7 +27,8 @@ type Attack struct {
 	// Prepare, if set, runs before the neighbour is first measured.
 	Prepare func(context.Context, *Target) error
 	// Run attacks until its context ends, and tells Target.Count what it gets. An
-	// error before then fails the attack.
+	// error before then fails the attack. It has a process of its own, and so shares
+	// no variables with Prepare and Check.
 	Run func(context.Context, *Target) error
 	// Check, if set, runs afterwards. Its error is a violation.
 	Check func(context.Context, *Target) error
@@ -55,7 +56,8 @@ func Find(names ...string) ([]Attack, error) {
 
 // Options describe how an attack is played.
 type Options struct {
-	Binary, Dir      string // as for a local.Cluster
+	Binary, Dir      string   // as for a dev.Cluster
+	Attacker         []string // the command line of a program that calls Obey
 	Regions, Proxies int
 	Rate             int           // the neighbour's operations a second, over all proxies
 	Duration         time.Duration // of each of the two measurements
@@ -103,7 +105,7 @@ func Play(ctx context.Context, a Attack, o Options) (*Result, error) {
 	n.play(ctx, o.Duration/4) // opens its connections, and teaches the proxies where its objects are
 	r.Before = n.play(ctx, o.Duration)
 	step("under attack")
-	if err := r.measure(ctx, a, t, func() { r.During = n.play(ctx, o.Duration) }); err != nil {
+	if err := r.measure(ctx, o.Attacker, t, func() { r.During = n.play(ctx, o.Duration) }); err != nil {
 		return nil, err
 	}
 	if a.Check != nil {
@@ -116,32 +118,25 @@ func Play(ctx context.Context, a Attack, o Options) (*Result, error) {
 }
 
 // measure runs the attack for as long as neighbour takes, and watches the proxies.
-func (r *Result) measure(ctx context.Context, a Attack, t *Target, neighbour func()) error {
+func (r *Result) measure(ctx context.Context, argv []string, t *Target, neighbour func()) error {
 	before, err := t.Metric(ctx, elections)
 	if err != nil {
 		return err
 	}
-	stopWatching := watchMemory(t.Proxies)
-	attacking, stop := context.WithCancel(ctx)
-	defer stop()
-	ended := make(chan error, 1)
-	go func() {
-		err := a.Run(attacking, t)
-		if attacking.Err() != nil {
-			err = nil
-		}
-		ended <- err
-	}()
-	neighbour()
-	stop()
-	if err := <-ended; err != nil {
-		r.violate("the attack could not be played: %v", err)
+	process, err := startAttacker(ctx, argv)
+	if err != nil {
+		return err
+	}
+	stopWatching := watchMemory(t.Cluster.Processes())
+	ended := process.attackDuring(orders{Attack: r.Name, Size: t.Size, Token: t.Token, Bundle: t.bundle, Proxies: t.Proxies}, neighbour)
+	if ended.Error != "" {
+		r.violate("the attack could not be played: %s", ended.Error)
 	}
 	time.Sleep(electionGrace)
 	r.PeakRSSMiB = stopWatching() >> 20
-	r.Attacker = t.counted()
+	r.Attacker = ended.Counts
 
-	for _, p := range t.Proxies {
+	for _, p := range t.Cluster.Processes() {
 		if !p.Running() {
 			r.violate("%s has died:\n%s", p.Name, p.LogTail())
 		}

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/dev"
 )
 
 // These attacks go for the holder's thread. Their callers never pause, whatever they are told.
@@ -49,7 +48,7 @@ def measure(objects, args):
 // calls is an attack in which each caller repeats one call.
 type calls struct {
 	function   string
-	body       func(p *dev.Process, caller int) string
+	body       func(p Proxy, caller int) string
 	prepare    func(context.Context, *Target) error
 	everywhere bool // and not only at the first proxy
 	admin      bool // with the cluster's token, which may touch any key
@@ -68,7 +67,7 @@ func (c calls) deploy(ctx context.Context, t *Target) error {
 
 func (c calls) run(ctx context.Context, t *Target) error {
 	if c.admin {
-		t.Token = t.Cluster.Token
+		t.Token = t.bundle.AdminToken
 	}
 	proxies := t.Proxies[:1]
 	if c.everywhere {
@@ -84,13 +83,13 @@ func (c calls) run(ctx context.Context, t *Target) error {
 	})
 }
 
-func attackersKey(p *dev.Process, n int) string { return fmt.Sprintf("%s%d@%s", Prefix, n, p.Region) }
+func attackersKey(p Proxy, n int) string { return fmt.Sprintf("%s%d@%s", Prefix, n, p.Region) }
 
-func ownKey(p *dev.Process, caller int) string {
+func ownKey(p Proxy, caller int) string {
 	return fmt.Sprintf(`{"write": [%q]}`, attackersKey(p, caller))
 }
 
-func neighboursKey(p *dev.Process, caller int) string {
+func neighboursKey(p Proxy, caller int) string {
 	return fmt.Sprintf(`{"write": ["neighbour/%s/%d@%s"]}`, p.Name, caller%objectsPerProxy, p.Region)
 }
 
@@ -100,7 +99,7 @@ func tinyFloats() string {
 	return "[" + strings.Repeat(one, object.MaxValueBytes/len(one)-1) + "0]"
 }
 
-func tinyFloatArgs(p *dev.Process, caller int) string {
+func tinyFloatArgs(p Proxy, caller int) string {
 	return fmt.Sprintf(`{"write": [%q], "args": %s}`, attackersKey(p, caller), tinyFloats())
 }
 
@@ -119,7 +118,7 @@ func storeTinyFloats(ctx context.Context, t *Target) error {
 	return nil
 }
 
-func tinyFloatValues(p *dev.Process, _ int) string {
+func tinyFloatValues(p Proxy, _ int) string {
 	keys := make([]string, storedValues)
 	for i := range keys {
 		keys[i] = fmt.Sprintf("%q", attackersKey(p, i))
@@ -129,7 +128,7 @@ func tinyFloatValues(p *dev.Process, _ int) string {
 
 // manyNames has an object whose names must all be compared, and white space, which
 // has it parsed a second time.
-func manyNames(p *dev.Process, caller int) string {
+func manyNames(p Proxy, caller int) string {
 	var args strings.Builder
 	for i := 0; args.Len() < object.MaxValueBytes-32; i++ {
 		fmt.Fprintf(&args, `"%x":0,`, i)

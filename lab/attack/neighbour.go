@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/halden-market/fletch/internal/dev"
 	"github.com/halden-market/fletch/lab/report"
 )
 
@@ -32,7 +31,7 @@ const (
 type neighbour struct {
 	token   string
 	rate    int
-	proxies []*dev.Process
+	proxies []Proxy
 	objects [][]*watched // by the proxy that made them; each region's are spread over its shelves
 	pooled  *http.Client
 	oneShot *http.Client
@@ -121,7 +120,7 @@ type value struct {
 }
 
 // operate reads or writes an object, and checks the answer.
-func (n *neighbour) operate(ctx context.Context, c *http.Client, p *dev.Process, o *watched, method string) (err error) {
+func (n *neighbour) operate(ctx context.Context, c *http.Client, p Proxy, o *watched, method string) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	var seen struct {

@@ -28,13 +28,15 @@ const elections = api.MetricElections
 
 // Target is the cluster as an attack sees it. It is safe for concurrent use.
 type Target struct {
+	// Cluster and Admin are nil in Attack.Run, which has a process of its own.
 	Cluster *dev.Cluster
-	Proxies []*dev.Process // region by region
 	Admin   *client.Client // may do anything, and retries
+	Proxies []Proxy        // region by region
 	// Token is the attacker's own. It may read, write and call, on keys that begin with Prefix.
 	Token string
 	Size  int
 
+	bundle *dev.Bundle
 	tls    *tls.Config // nil for plain HTTP
 	http   *http.Client
 	tokens atomic.Int32
@@ -43,17 +45,38 @@ type Target struct {
 	counts map[string]int
 }
 
+// Proxy is what a client knows of one.
+type Proxy struct {
+	dev.Spec
+	URL string
+}
+
 // Prefix begins all of the attacker's keys.
 const Prefix = "attacker/"
 
-func newTarget(cluster *dev.Cluster, a Attack, o Options) (t *Target, err error) {
-	t = &Target{Cluster: cluster, Proxies: cluster.Processes(), Size: cmp.Or(o.Size, a.Size), counts: map[string]int{}}
-	if a.TLS {
-		if t.tls, err = cluster.Site.ClientTLS(); err != nil {
+// reach makes a Target that can send requests.
+func reach(bundle *dev.Bundle, proxies []Proxy, secure bool) (t *Target, err error) {
+	t = &Target{Proxies: proxies, bundle: bundle, counts: map[string]int{}}
+	if secure {
+		if t.tls, err = bundle.ClientTLS(); err != nil {
 			return nil, err
 		}
 	}
 	t.http = t.newHTTPClient()
+	return t, nil
+}
+
+func newTarget(cluster *dev.Cluster, a Attack, o Options) (*Target, error) {
+	var proxies []Proxy
+	for _, p := range cluster.Processes() {
+		proxies = append(proxies, Proxy{p.Spec, p.URL})
+	}
+	t, err := reach(cluster.Site.Bundle, proxies, a.TLS)
+	if err != nil {
+		return nil, err
+	}
+	t.Cluster = cluster
+	t.Size = cmp.Or(o.Size, a.Size)
 	if t.Admin, err = client.New(client.Config{URLs: []string{t.Proxies[0].URL}, Token: cluster.Token, TLS: t.tls}); err != nil {
 		return nil, err
 	}
@@ -96,12 +119,12 @@ type Answer struct {
 }
 
 // Do makes one attempt at a request. An empty token sends none.
-func (t *Target) Do(ctx context.Context, p *dev.Process, token, method, path string, body []byte) (Answer, error) {
+func (t *Target) Do(ctx context.Context, p Proxy, token, method, path string, body []byte) (Answer, error) {
 	return send(ctx, t.http, token, method, p.URL+path, body)
 }
 
 // Hit is Do with the attacker's token, and counts the answer by its status.
-func (t *Target) Hit(ctx context.Context, p *dev.Process, method, path string, body []byte) Answer {
+func (t *Target) Hit(ctx context.Context, p Proxy, method, path string, body []byte) Answer {
 	answer, err := t.Do(ctx, p, t.Token, method, path, body)
 	switch {
 	case err == nil:
@@ -130,7 +153,7 @@ func send(ctx context.Context, c *http.Client, token, method, url string, body [
 }
 
 // Dial opens a connection, with TLS if the cluster has it, and closes it when the context ends.
-func (t *Target) Dial(ctx context.Context, p *dev.Process) (net.Conn, error) {
+func (t *Target) Dial(ctx context.Context, p Proxy) (net.Conn, error) {
 	socket, err := attackerDialer().DialContext(ctx, "tcp", net.JoinHostPort(p.Host, strconv.Itoa(p.Port)))
 	if err != nil {
 		return nil, err

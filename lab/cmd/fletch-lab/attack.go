@@ -14,6 +14,8 @@ import (
 	"github.com/halden-market/fletch/lab/attack"
 )
 
+const attackerCommand = "attacker"
+
 func init() {
 	var options attack.Options
 	var list bool
@@ -47,7 +49,14 @@ within 100 ms of what it was, and every proxy stayed within its memory budget.`,
 	set.Int64Var(&options.MemoryMiB, "memory", 1024, "each proxy's memory budget, in `MiB`")
 	set.StringVar(&options.Dir, "dir", "", "the `folder` in which each cluster's is made (default: the temporary one)")
 	set.StringVar(&reportFile, "report", "", "write the results to this `file` too, as JSON")
-	root.AddCommand(command)
+	root.AddCommand(command, &cobra.Command{
+		Use:    attackerCommand,
+		Short:  "Be the process that attack starts for its attacker",
+		Hidden: true,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return attack.Obey(command.Context(), command.InOrStdin(), command.OutOrStdout())
+		},
+	})
 }
 
 func listAttacks(out io.Writer, attacks []attack.Attack) error {
@@ -63,6 +72,11 @@ func playAttacks(command *cobra.Command, attacks []attack.Attack, options attack
 	if options.Rate < 1 || options.Duration < time.Second {
 		return errors.New("--rate must be positive, and --for at least a second")
 	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	options.Attacker = []string{self, attackerCommand}
 	options.Progress = command.ErrOrStderr()
 	report := attack.NewReport(options)
 	for _, a := range attacks {
