@@ -294,7 +294,7 @@ func (a *attempt) readBy(p *process) {
 	if len(p.requests) < maxRequests {
 		p.requests = append(p.requests, a)
 	} else {
-		a.setAnswer(node.Answer{Outcome: object.Outcome{Status: object.Overloaded, Detail: "this proxy has too many requests waiting"}})
+		a.setAnswer(node.Answer{Outcome: object.Outcome{Status: object.Unavailable, Detail: "this proxy is too busy"}})
 		p.answered = append(p.answered, a)
 	}
 	p.nudge()

@@ -62,6 +62,12 @@ func (v *View) OpenShelves(region RegionID) []object.ShelfID { return v.open[reg
 // HasStranded reports whether some shelf of a region has long been without a leader.
 func (v *View) HasStranded(region RegionID) bool { return v.stranded[region] }
 
+// IsStranded reports whether a shelf has long been without a leader.
+func (v *View) IsStranded(id object.ShelfID) bool {
+	s := v.Shelf(id)
+	return s != nil && s.Stranded
+}
+
 // AnyStranded reports whether any region has.
 func (v *View) AnyStranded() bool { return slices.Contains(v.stranded, true) }
 

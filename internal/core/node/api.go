@@ -92,7 +92,7 @@ type Answer struct {
 	// Gather is the time that the holder waited for the objects, and Commit the
 	// time that it then waited for its replicas.
 	Gather, Commit time.Duration
-	// RetryAfter, with Overloaded, is when there should be room, if that is known.
+	// RetryAfter, with a refusal, is when another attempt may fare better, if that is known.
 	RetryAfter time.Duration
 	// Stopping is set if this proxy refused because it is about to stop. Another may accept at once.
 	Stopping bool

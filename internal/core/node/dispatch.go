@@ -113,6 +113,7 @@ func (d *dispatcher) route(from object.ProxyID, m wire.KeyRouted) {
 	if route.Place != was {
 		from = 0 // with news of the object, it may go back the way it came
 	}
+	d.warnIfStranded(m, target)
 	switch s := d.replicas.shelf(target); {
 	case s != nil && s.open():
 		s.executor.Serve(m)
@@ -123,6 +124,24 @@ func (d *dispatcher) route(from object.ProxyID, m wire.KeyRouted) {
 		d.tellLeader(from, target)
 		d.parked.park(d.env.Self, m)
 	}
+}
+
+// warnIfStranded tells the origin of a request, once, that its next shelf is not worth a long wait.
+func (d *dispatcher) warnIfStranded(m wire.KeyRouted, target object.ShelfID) {
+	replyTo, asks := replyToOf(m)
+	if route := m.Routing(); asks && !route.Stranded && d.stranded(target) {
+		route.Stranded = true
+		d.env.Send(replyTo.Proxy, &wire.Stranded{RequestID: replyTo.RequestID})
+	}
+}
+
+// stranded reports whether a shelf has long had no leader, or has one here that cannot open
+// because a partner has none.
+func (d *dispatcher) stranded(id object.ShelfID) bool {
+	if s := d.replicas.shelf(id); s != nil && s.leader != nil {
+		return s.leader.WaitsForStranded()
+	}
+	return d.env.View.IsStranded(id)
 }
 
 // awaitsLeader reports whether messages for a shelf have nowhere better to be than here.

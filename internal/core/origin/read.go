@@ -36,13 +36,17 @@ func (s *reader) read(template wire.Read, key object.Key, timeout time.Duration,
 		return
 	}
 	keys := []object.Key{key}
-	s.requests.start(keys, timeout, func(r *request) {
+	var sent *request
+	sent = s.requests.start(keys, timeout, func(r *request) {
 		s.node.Route(&wire.Read{Route: r.route(key), ReplyTo: s.requests.replyTo(r), Path: slices.Clone(template.Path), Listing: template.Listing, MaxBytes: template.MaxBytes})
 	}, func(reply wire.Message) bool {
 		answer, answered := reply.(*wire.Answer)
-		if !answered {
+		switch {
+		case !answered && sent.stranded:
+			answer = strandedRefusal()
+		case !answered:
 			answer = Failure(object.Unavailable, "the object's holder could not be reached in time")
-		} else if !template.Listing { // a listing's arrows would push out those that are in use
+		case !template.Listing: // a listing's arrows would push out those that are in use
 			s.learn(keys, answer)
 		}
 		done(answer)
@@ -63,9 +67,14 @@ func (s *reader) learn(keys []object.Key, answer *wire.Answer) {
 func (s *reader) Share(reads []*wire.Read) {
 	route := reads[0].Route
 	route.Hops++
+	route.Stranded = false
 	s.requests.start(nil, resendAfter, func(r *request) {
 		if r.sends == 1 {
 			s.node.Route(&wire.Read{Route: route, ReplyTo: s.requests.replyTo(r)})
+		} else if r.stranded {
+			for _, read := range reads {
+				s.env.Send(read.ReplyTo.Proxy, &wire.Stranded{RequestID: read.ReplyTo.RequestID})
+			}
 		}
 	}, func(reply wire.Message) bool {
 		if answer, answered := reply.(*wire.Answer); answered {

@@ -10,10 +10,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// probeTime is how long the objects of an operation have to show that they can be
-// reached, when that is in doubt.
-const probeTime = 1500 * time.Millisecond
-
 // submitter decides whether an operation may leave, and sends it.
 //
 // Invariants:
@@ -75,22 +71,13 @@ func (s *submitter) Submit(op *object.Operation, module uint64, timeout time.Dur
 	s.reads.readAll(keys, min(timeout, probeTime), func(answers []*wire.Answer) {
 		switch seen := allSucceeded(answers); {
 		case doubtful && !seen:
-			done(Failure(object.Unavailable, "an object is on a shelf that has no majority; see `fletch status`"))
+			done(strandedRefusal())
 		case seen && op.Writes > 0 && s.cannotFit(op, answers):
 			s.turnDown(op, answers[0], deadline-s.env.Now, done)
 		default:
 			s.launch(op, module, deadline-s.env.Now, done)
 		}
 	})
-}
-
-// doubtful reports whether an object may be on a stranded shelf.
-func (s *submitter) doubtful(key object.Key) bool {
-	if !s.env.View.AnyStranded() {
-		return false
-	}
-	there := s.env.View.Shelf(s.router.Aim(&wire.Route{Key: key}))
-	return there != nil && s.env.View.HasStranded(there.Region)
 }
 
 func (s *submitter) launch(op *object.Operation, module uint64, timeout time.Duration, done func(*wire.Answer)) {
@@ -137,7 +124,9 @@ func (s *submitter) hear(running *operation, reply wire.Message) bool {
 	default:
 		s.suspects.remember(running.op.ID, running.losses)
 		detail := "no answer in time; send it again with the same ID"
-		if running.losses.suspect() {
+		if running.request.stranded {
+			detail = "no answer, and " + strandedDetail
+		} else if running.losses.suspect() {
 			detail = "no answer, and one holder after another has failed while it had this operation; send it again with the same ID"
 		}
 		s.end(running, Failure(object.TimedOut, detail))

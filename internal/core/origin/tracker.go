@@ -42,6 +42,8 @@ type request struct {
 	misses   int // sends since the last news of a new leader; earlier ones are put down to the old one
 	// leaderChanged is set from the news that one of its shelves has lost its leader until it is sent again.
 	leaderChanged bool
+	// stranded is set once it is known to be headed for a stranded shelf.
+	stranded bool
 	// losses is nil unless the request is an operation.
 	losses *losses
 	send   func(r *request)
@@ -56,8 +58,9 @@ func newTracker(e *env.Env, router *locate.Router, firstID uint64) *tracker {
 // full reports whether no more requests should be started.
 func (t *tracker) full() bool { return len(t.pending) >= maxPending }
 
+// tooManyRequests is not Overloaded. That is about the objects, and has the client stay with this proxy.
 func tooManyRequests() *wire.Answer {
-	return Failure(object.Overloaded, "this proxy has too many requests under way")
+	return Failure(object.Unavailable, "this proxy has too many requests under way")
 }
 
 // Pending counts the requests under way.
@@ -79,12 +82,15 @@ func (t *tracker) replyTo(r *request) wire.ReplyTo {
 // route addresses the next try to a key. Every third try ignores the arrows, which may lead to a
 // shelf that is stuck and no longer has the object.
 func (r *request) route(key object.Key) wire.Route {
-	return wire.Route{Key: key, Retry: r.sends > 1, Durable: r.misses%3 == 0 || r.sends%8 == 0}
+	return wire.Route{Key: key, Retry: r.sends > 1, Durable: r.stranded || r.misses%3 == 0 || r.sends%8 == 0}
 }
 
 // Hear takes a reply.
 func (t *tracker) Hear(requestID uint64, reply wire.Message) {
-	if r := t.pending[requestID]; r != nil && r.hear(reply) {
+	r := t.pending[requestID]
+	if _, stranded := reply.(*wire.Stranded); r != nil && stranded {
+		t.giveUpSoon(r)
+	} else if r != nil && r.hear(reply) {
 		delete(t.pending, requestID)
 		t.retries.heard(reply)
 	}

@@ -16,7 +16,7 @@ import (
 
 // Format is the version of the encoding, and of what messages promise, such as
 // the length of a lease. Proxies compare it when they connect.
-const Format = 7
+const Format = 8
 
 // Message is a pointer to one of the types in kinds.
 type Message interface {
@@ -65,6 +65,7 @@ var kinds = []func() Message{
 	kind[AtlasRequest],
 	kind[AtlasCopy],
 	kind[Deferred],
+	kind[Stranded],
 }
 
 // Kinds returns an empty message of each type.

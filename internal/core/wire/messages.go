@@ -12,7 +12,7 @@ import (
 
 //go:generate go tool -modfile=../../../tools/go.mod msgp -file messages.go -o messages_gen.go -io=false -tests=false
 //msgp:replace budget.Pressure with:uint8
-//msgp:tuple Route ReplyTo Read OpRequest Deferred ObjectHint Age Want Queue WantAck Answer ArrowUpdate Parcel Usage Taken GiveCommitted
+//msgp:tuple Route ReplyTo Read OpRequest Deferred Stranded ObjectHint Age Want Queue WantAck Answer ArrowUpdate Parcel Usage Taken GiveCommitted
 //msgp:tuple Fence Fenced UpdateDirectory DirectoryUpdated Lookup LookupResponse Ping Pong LeaderInfo WhoLeads Relay CourierBatch ReadyProbe ReadyAck
 
 // Messages that follow the arrows.
@@ -32,6 +32,8 @@ type Route struct {
 	Retry bool
 	// Durable makes it ignore arrows, and follow only directory entries and forwards.
 	Durable bool
+	// Stranded is set once the origin has been sent a Stranded for this try.
+	Stranded bool
 }
 
 // ReplyTo says where an Answer should go.
@@ -82,6 +84,12 @@ type OpRequest struct {
 
 // Deferred tells an origin that its call is costly, and waits for its turn.
 type Deferred struct {
+	RequestID uint64
+}
+
+// Stranded tells an origin that its request is headed for a shelf that has long been unable to
+// serve. The request goes on all the same, since that may be old news.
+type Stranded struct {
 	RequestID uint64
 }
 

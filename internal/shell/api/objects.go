@@ -40,6 +40,7 @@ func (s *objectHandlers) get(x *exchange) *problem {
 	answer := s.backend.Read(key, x.timeout)
 	s.explainTime(x, &answer, time.Since(began))
 	if p := fromRequest(answer.Outcome.Status, answer.Outcome.Detail, answer.Stopping); p != nil {
+		p.retryAfter = answer.RetryAfter
 		return p
 	}
 	value := answer.Outcome.Got[0]
@@ -178,7 +179,7 @@ func (s *objectHandlers) submit(x *exchange, op *object.Operation, unmet kind) (
 	if outcome.Status == object.ConditionFailed {
 		p = unmet.because("%s", p.Detail)
 	}
-	if outcome.Status == object.Overloaded {
+	if outcome.Status == object.Overloaded || outcome.Status == object.Unavailable {
 		p.retryAfter = answer.RetryAfter
 		if p.Code == outOfMemory.code {
 			s.metrics.outOfMemory.Inc()

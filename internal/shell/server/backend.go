@@ -23,11 +23,7 @@ type backend struct {
 }
 
 func unanswered(status object.Status) node.Answer {
-	detail := heldUp
-	if status == object.Overloaded {
-		detail = "this proxy has too many requests waiting"
-	}
-	return node.Answer{Outcome: object.Outcome{Status: status, Detail: detail}}
+	return node.Answer{Outcome: object.Outcome{Status: status, Detail: heldUp}}
 }
 
 func (b backend) Submit(op *object.Operation, timeout time.Duration) node.Answer {

@@ -115,11 +115,8 @@ func (l *loop) enqueue(call func(), limit int) object.Status {
 	l.mu.Lock()
 	defer l.nudge()
 	defer l.mu.Unlock()
-	switch {
-	case l.closed:
+	if l.closed || len(l.queue.calls) >= limit {
 		return object.Unavailable
-	case len(l.queue.calls) >= limit:
-		return object.Overloaded
 	}
 	l.queue.calls = append(l.queue.calls, call)
 	return object.Succeeded

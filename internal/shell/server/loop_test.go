@@ -110,7 +110,7 @@ func TestAFullQueueRefusesClientsAndHoldsPeersBack(t *testing.T) {
 	for range maxRequests {
 		l.enqueue(func() {}, maxRequests)
 	}
-	if _, status := ask(l, maxRequests, func(func(bool)) { t.Error("a refused request ran") }); status != object.Overloaded {
+	if _, status := ask(l, maxRequests, func(func(bool)) { t.Error("a refused request ran") }); status != object.Unavailable {
 		t.Errorf("got status %d", status)
 	}
 	l.receive(make([]transport.Envelope, maxMessages))
