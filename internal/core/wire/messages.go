@@ -144,7 +144,7 @@ type Want struct {
 	KnownMoves object.Moves
 	// Passed counts the times that the object has gone elsewhere first.
 	Passed uint16
-	// Heard is when the want last reached the object, by the clocks of the shelf that held it.
+	// Heard is when its taker was last known to want the object.
 	Heard object.Millis
 	// Waited is set once the want has queued at a hub, and keeps it from queuing again. A hub
 	// would otherwise release such wants one at a time, long after their operations have ended.

@@ -55,7 +55,10 @@ func (p *policy) AdmitWant(want *wire.Want) bool {
 		p.Router.SendToShelf(&wire.WantAck{Taker: want.Taker, Key: key, LastSeen: object.Place{Shelf: p.ID, Moves: p.Object(key).Moves}})
 		return false
 	}
-	want.Heard, _ = p.Leader.Wall()
+	// A want may have chased the object for seconds, so its life counts from when it was sent.
+	// In case its taker's clock is behind, it is still kept until its repeat can be here.
+	wall, _ := p.Leader.Wall()
+	want.Heard = min(max(want.Heard, wall-object.Millis(exec.WaiterLife.Milliseconds()/2)), wall)
 	queued := p.Queues.Open(key).Wants
 	if i := slices.IndexFunc(queued, func(w *wire.Want) bool { return w.Taker == want.Taker }); i >= 0 {
 		want.Passed = max(want.Passed, queued[i].Passed)
