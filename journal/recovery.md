@@ -24,7 +24,7 @@ These were weighed on paper. Only the last design was built.
 - A bucket used to hear of a move before its parcel was taken. If the giver is then lost with no survivor, the trail ends at a
   live shelf, and nothing shows that the object is missing. Notes are now filed only after the take.
 - *Refuse IDs up to two minutes ahead*, the most that can have run. Fresh operations would get 410 for that long after the
-  loss. The horizon is the time of the verdict instead, and the report says so.
+  loss. The horizon counts from the moment at which the lost shelves have surely stopped instead, and the report says so.
 
 ## What was measured
 - 749 seeds of `go test ./internal/lab/sim -run RecoveryUnderLoad -recovery.seeds N`, which destroys majorities in mid-move

@@ -51,6 +51,9 @@ type coordinator struct {
 	evidence *evidence
 	// fencedAt is when the lost shelves have certainly stopped, once that is known.
 	fencedAt time.Duration
+	// stoppedBy is the wall time at the end of the wait for fencedAt. No operation ID that the
+	// lost shelves can have run is dated more than object.MaxLead after it.
+	stoppedBy object.Millis
 }
 
 // responder is a live shelf, or a proxy that may have a replica of a lost one.
@@ -173,6 +176,9 @@ func (c *coordinator) onPage(page *wire.InventoryPage) {
 }
 
 func (c *coordinator) endRound(wall object.Millis) []*shelf.Revival {
+	if c.round.Number == 1 {
+		c.stoppedBy = wall
+	}
 	answers := map[object.ShelfID]*inventory{}
 	if c.round.Number == 0 {
 		c.chooseSurvivors()
@@ -184,7 +190,7 @@ func (c *coordinator) endRound(wall object.Millis) []*shelf.Revival {
 	}
 	buckets := c.unclaimed(answers)
 	if c.conclusive(answers, buckets) {
-		return c.evidence.decide(plan{successor: c.leader.ID(), epoch: c.round.Epoch, atlas: c.env.View.Version, horizon: wall + object.MaxLead}, answers, buckets)
+		return c.evidence.decide(plan{successor: c.leader.ID(), epoch: c.round.Epoch, atlas: c.env.View.Version, horizon: c.stoppedBy + object.MaxLead}, answers, buckets)
 	}
 	c.round.Number++
 	c.began = c.env.Now
