@@ -28,9 +28,15 @@ func (c *Client) Deploy(ctx context.Context, module, source string) (Module, err
 	return deployed, err
 }
 
-// Leave asks a proxy to hand everything over and exit.
+// Leave asks a proxy to hand everything over and exit. Its shelf waits for the next proxy
+// that joins its region.
 func (c *Client) Leave(ctx context.Context, proxy string) (Change, error) {
 	return c.change(ctx, "/v1/proxies/"+url.PathEscape(proxy)+"/leave")
+}
+
+// Retire is Leave for a proxy that will not be replaced. Its objects move to another shelf at once.
+func (c *Client) Retire(ctx context.Context, proxy string) (Change, error) {
+	return c.change(ctx, "/v1/proxies/"+url.PathEscape(proxy)+"/leave?retire=true")
 }
 
 // Drain asks every proxy of a region to leave.

@@ -33,6 +33,7 @@ A file tells what was known when it was written, and points forward where later 
 | [rejoining](rejoining.md) | one rule for restarts, old disks and power cuts |
 | [failover](failover.md) | shortening the stall when a holder or a whole region dies |
 | [leaving](leaving.md) | why a planned leave stalled as long as a crash, and a handover to the dead longer |
+| [rolling-deploys](rolling-deploys.md) | why a deploy collapsed 400 proxies; shelves that wait for a new proxy, and deltas of the atlas |
 | [overload](overload.md) | rationing a hot object without feeding the rush |
 | [recovery](recovery.md) | reviving a shelf whose majority is gone, without making second copies |
 | [fencing-a-recovery](fencing-a-recovery.md) | stopping a majority that is only cut off, without depending on the atlas |

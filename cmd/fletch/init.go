@@ -113,7 +113,7 @@ func addSettingsFlags(flags *pflag.FlagSet, s *atlas.Settings) {
 	flags.IntVar(&s.Replicas, "replicas", s.Replicas, "voters for each shelf: 3, 5 or 7")
 	flags.DurationVar(&s.Receipts, "receipts", s.Receipts, "how long a retry gets its first outcome again")
 	flags.DurationVar(&s.ReplaceAfter, "replace-after", s.ReplaceAfter, "how long a proxy may be silent before its replicas are rebuilt elsewhere")
-	flags.DurationVar(&s.RetireAfter, "retire-after", s.RetireAfter, "how long a proxy may be silent before its objects move to another proxy for good")
+	flags.DurationVar(&s.RetireAfter, "retire-after", s.RetireAfter, "how long the shelf of a proxy that is silent or has left waits for a new proxy, before its objects move to another shelf")
 }
 
 // choice is a flag with one of a few named values.

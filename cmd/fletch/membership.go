@@ -11,13 +11,23 @@ import (
 func init() { commands = append(commands, newLeave, newDrain, newRemove) }
 
 func newLeave() *cobra.Command {
-	return newChange((*client.Client).Leave, suggestProxies, &cobra.Command{
+	var retire bool
+	leave := func(c *client.Client, ctx context.Context, proxy string) (client.Change, error) {
+		if retire {
+			return c.Retire(ctx, proxy)
+		}
+		return c.Leave(ctx, proxy)
+	}
+	cmd := newChange(leave, suggestProxies, &cobra.Command{
 		Use:   "leave PROXY",
 		Short: "Let a running proxy hand everything over and go for good",
-		Long: `Let a running proxy hand its objects and replicas over, and then exit for good. No
-operation fails. A proxy that is only being restarted needs just a SIGTERM.`,
-		Example: "  fletch leave osaka-3",
+		Long: `Let a running proxy hand its shelf and replicas over, and then exit for good. No
+operation fails. The next proxy that joins its region adopts the shelf, with all its
+objects. A proxy that is only being restarted needs just a SIGTERM.`,
+		Example: "  fletch leave osaka-3\n  fletch leave osaka-3 --retire",
 	})
+	cmd.Flags().BoolVar(&retire, "retire", false, "no proxy will take its place, so move its objects to another shelf at once")
+	return cmd
 }
 
 func newDrain() *cobra.Command {

@@ -86,6 +86,7 @@ type Cluster struct {
 	clocks         wallClocks
 
 	checker          *checker
+	atlases          atlasCopies
 	scratch          []byte
 	digest           digest
 	rounds, messages int

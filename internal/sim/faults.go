@@ -266,7 +266,7 @@ func (n *nemesis) join() {
 
 func (n *nemesis) leave() {
 	m := n.victim()
-	n.dismiss(atlas.Command{Leave: []string{m.Name}}, m)
+	n.dismiss(atlas.Command{Leave: []string{m.Name}, Retire: m.ID()%2 == 0}, m)
 }
 
 func (n *nemesis) drain() {

@@ -225,6 +225,7 @@ func (c *Cluster) newLife(m *Machine) *life {
 // learn notes an atlas that some proxy has, and the identities in it.
 func (c *Cluster) learn(a *atlas.Atlas) {
 	c.checker.planned(a)
+	c.atlases.check(a)
 	if c.atlas != nil && a.Version <= c.atlas.Version {
 		return
 	}

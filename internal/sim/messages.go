@@ -156,7 +156,7 @@ func (n *nemesis) withholdAtlas() {
 	length := n.rng.between(5*time.Second, 25*time.Second)
 	n.tracef("%v get no atlas for %v", machines, length)
 	n.hold(length, n.Watch(func(_, to *Machine, m wire.Message) bool {
-		_, isAtlas := m.(*atlas.Atlas)
+		_, isAtlas := m.(atlas.Update)
 		return !isAtlas || !slices.Contains(machines, to)
 	}))
 }

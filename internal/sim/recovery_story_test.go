@@ -346,7 +346,7 @@ func TestRecoveryShutsOutAMajorityThatWasOnlyCutOff(t *testing.T) {
 	// The cut ends, but at first the old shelf gets no news of the atlas. The parcel with its copy
 	// of one object arrives, and it is asked for the other.
 	hear := m.Watch(func(_, to *Machine, message wire.Message) bool {
-		_, news := message.(*atlas.Atlas)
+		_, news := message.(atlas.Update)
 		return !news || !slices.Contains(m.voters[:3], to)
 	})
 	heal()

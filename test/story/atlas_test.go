@@ -140,7 +140,7 @@ func TestTheAtlasIsRecoveredFromItsNewestCopy(t *testing.T) {
 		t.Fatal("an atlas that has a leader was recovered")
 	}
 	// The proxy that will recover the atlas misses its last version.
-	deaf := story.Intercept(s, func(l story.Sent[*atlas.Atlas]) bool { return l.To.Name == at && l.Message.Version.Generation() == 0 })
+	deaf := story.Intercept(s, func(l story.Sent[atlas.Update]) bool { return l.To.Name == at && l.Message.LeadsTo().Generation() == 0 })
 	s.Machine("osaka-2").Command(atlas.Command{AddToken: &atlas.Token{Name: "last", Hash: []byte("hash")}}, time.Second, func(node.CommandResult) {})
 	s.Advance(2 * time.Second)
 	dead := loseAtlas(s)
@@ -193,7 +193,7 @@ func TestARecoveryOfTheAtlasKeepsWhatTheOldGroupDecidesMeanwhile(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		const at = "virginia-2"
 		split := splitAtlas(s)
-		deaf := story.Intercept(s, func(l story.Sent[*atlas.Atlas]) bool { return l.To.Name == at || l.From.Name == at })
+		deaf := story.Intercept(s, func(l story.Sent[atlas.Update]) bool { return l.To.Name == at || l.From.Name == at })
 		var recovery *node.CommandResult
 		s.Machine(at).RecoverAtlas(nil, func(v node.CommandResult) { recovery = &v })
 		s.Advance(400 * time.Millisecond)

@@ -145,7 +145,7 @@ func outsider(s *story.Stage, region string) *sim.Machine {
 func TestAListingByAnOldAtlasHasANewRegionsKeys(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		late := outsider(s, "seoul")
-		news := story.Intercept(s, func(l story.Sent[*atlas.Atlas]) bool { return l.To == late })
+		news := story.Intercept(s, func(l story.Sent[atlas.Update]) bool { return l.To == late })
 		key := newRegion(s)
 		if page := s.List(late.Name, node.Query{Limit: 10}); page.Status == object.Succeeded {
 			t.Errorf("a proxy that cannot learn of the region lists %v", page.Keys)

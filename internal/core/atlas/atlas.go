@@ -64,9 +64,16 @@ type Atlas struct {
 	Forgotten Version
 	// Authority is the cluster's certificate authority, opaque to the core.
 	Authority []byte
+	Changed   ListVersions
 }
 
-//msgp:tuple AppliedCommand
+//msgp:tuple AppliedCommand Region Proxy Shelf LaneMark ListVersions
+
+// ListVersions has the version in which each of the atlas's lists last changed. Proxies and
+// shelves have one for each record.
+type ListVersions struct {
+	Regions, Modules, Tokens, Applied Version
+}
 
 // AppliedCommand names a request, and the version that carried it out or turned it down.
 type AppliedCommand struct {
@@ -82,7 +89,8 @@ type Settings struct {
 	Replicas  int           // voters per shelf: 3, 5 or 7
 	Receipts  time.Duration // how long receipts are kept
 	// ReplaceAfter is how long a proxy may be silent before its replicas are rebuilt
-	// elsewhere, and RetireAfter how long before its own shelf is retired.
+	// elsewhere. RetireAfter is how long the shelf of a proxy that is silent or has left
+	// waits for another proxy to adopt it, before it is retired.
 	ReplaceAfter time.Duration
 	RetireAfter  time.Duration
 }
@@ -124,6 +132,7 @@ type Proxy struct {
 	Joined    Version // the version that admitted it
 	State     ProxyState
 	Shelf     object.ShelfID // the shelf that it normally leads, if any
+	Changed   Version        // the version in which this record last changed
 }
 
 // ProxyState is where a proxy stands in the cluster.
@@ -159,15 +168,17 @@ type Shelf struct {
 	Stranded bool
 	// AssumedStopped is set on a lost shelf if an operator has said that its missing voters
 	// have stopped, so that its recovery needs no proof of that.
-	AssumedStopped bool `msg:",omitempty"`
+	AssumedStopped bool
 	// Took has, for a retired shelf, the last number that it took on each lane.
 	Took []LaneMark
 	// Successor is the shelf that gets the objects of one that is retiring or lost.
 	Successor object.ShelfID
 	// WaitingOn and Recovery, in the successor of lost shelves, say how their recovery goes
 	// and how it ended.
-	WaitingOn *WaitingOn      `msg:",omitempty"`
-	Recovery  *RecoveryReport `msg:",omitempty"`
+	WaitingOn *WaitingOn
+	Recovery  *RecoveryReport
+	// Changed is the version in which this record last changed.
+	Changed Version
 }
 
 // ShelfState is a stage in a shelf's life.

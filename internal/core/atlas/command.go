@@ -21,6 +21,9 @@ type Command struct {
 	Recover     object.ShelfID // a shelf whose majority is gone for good
 	// AssumeStopped goes with Recover: see Shelf.AssumedStopped.
 	AssumeStopped bool
+	// Retire goes with Leave. No proxies will take the places of those that leave, so their
+	// shelves retire at once. A drain implies it.
+	Retire bool
 }
 
 // JoinRequest is a proxy that asks to join. Asking again with the same key
@@ -60,7 +63,7 @@ func (a *Atlas) Do(c Command) error {
 	case c.Join != nil:
 		a.admit(c.Join)
 	case len(c.Leave) > 0:
-		return a.leave(c.Leave)
+		return a.leave(c.Leave, c.Retire)
 	case c.Drain != "":
 		return a.drain(c.Drain)
 	case c.Remove != "":
@@ -122,7 +125,7 @@ func (a *Atlas) known(name string) error {
 	return nil
 }
 
-func (a *Atlas) leave(names []string) error {
+func (a *Atlas) leave(names []string, retire bool) error {
 	for _, name := range names {
 		if err := a.known(name); err != nil {
 			return err
@@ -140,6 +143,9 @@ func (a *Atlas) leave(names []string) error {
 	for _, name := range names {
 		if p := a.ProxyNamed(name); p != nil {
 			p.State = Leaving
+			if retire {
+				p.Shelf = 0
+			}
 		}
 	}
 	return nil
@@ -159,7 +165,7 @@ func (a *Atlas) drain(name string) error {
 			names = append(names, p.Name)
 		}
 	}
-	return a.leave(names)
+	return a.leave(names, true)
 }
 
 func (a *Atlas) remove(name string) error {

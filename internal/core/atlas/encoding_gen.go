@@ -74,9 +74,9 @@ func (z *AppliedCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Atlas) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 14
+	// map header, size 15
 	// string "Version"
-	o = append(o, 0x8e, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x8f, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	// string "Settings"
 	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
@@ -190,6 +190,13 @@ func (z *Atlas) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Authority"
 	o = append(o, 0xa9, 0x41, 0x75, 0x74, 0x68, 0x6f, 0x72, 0x69, 0x74, 0x79)
 	o = msgp.AppendBytes(o, z.Authority)
+	// string "Changed"
+	o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64)
+	o, err = z.Changed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Changed")
+		return
+	}
 	return
 }
 
@@ -442,6 +449,12 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Authority")
 				return
 			}
+		case "Changed":
+			bts, err = z.Changed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Changed")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -488,7 +501,7 @@ func (z *Atlas) Msgsize() (s int) {
 	for za0008 := range z.Applied {
 		s += z.Applied[za0008].Msgsize()
 	}
-	s += 10 + msgp.Uint64Size + 10 + msgp.BytesPrefixSize + len(z.Authority)
+	s += 10 + msgp.Uint64Size + 10 + msgp.BytesPrefixSize + len(z.Authority) + 8 + z.Changed.Msgsize()
 	return
 }
 
@@ -641,9 +654,9 @@ func (z *ClusterStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 10
 	// string "Join"
-	o = append(o, 0x89, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
+	o = append(o, 0x8a, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 	if z.Join == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -705,6 +718,9 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "AssumeStopped"
 	o = append(o, 0xad, 0x41, 0x73, 0x73, 0x75, 0x6d, 0x65, 0x53, 0x74, 0x6f, 0x70, 0x70, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.AssumeStopped)
+	// string "Retire"
+	o = append(o, 0xa6, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65)
+	o = msgp.AppendBool(o, z.Retire)
 	return
 }
 
@@ -861,6 +877,12 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AssumeStopped")
 				return
 			}
+		case "Retire":
+			z.Retire, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retire")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -897,7 +919,76 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.AddToken.Msgsize()
 	}
-	s += 12 + msgp.StringPrefixSize + len(z.RevokeToken) + 8 + z.Recover.Msgsize() + 14 + msgp.BoolSize
+	s += 12 + msgp.StringPrefixSize + len(z.RevokeToken) + 8 + z.Recover.Msgsize() + 14 + msgp.BoolSize + 7 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Base"
+	o = append(o, 0x82, 0xa4, 0x42, 0x61, 0x73, 0x65)
+	o = msgp.AppendUint64(o, uint64(z.Base))
+	// string "Changes"
+	o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x73)
+	o, err = z.Changes.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Changes")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Base":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Base")
+					return
+				}
+				z.Base = Version(zb0002)
+			}
+		case "Changes":
+			bts, err = z.Changes.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Changes")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Delta) Msgsize() (s int) {
+	s = 1 + 5 + msgp.Uint64Size + 8 + z.Changes.Msgsize()
 	return
 }
 
@@ -1270,66 +1361,44 @@ func (z *KeyList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LaneMark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Giver"
-	o = append(o, 0x83, 0xa5, 0x47, 0x69, 0x76, 0x65, 0x72)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Giver.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Giver")
 		return
 	}
-	// string "Express"
-	o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x72, 0x65, 0x73, 0x73)
 	o = msgp.AppendBool(o, z.Express)
-	// string "Number"
-	o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
 	o = msgp.AppendUint64(o, z.Number)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *LaneMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
 	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Giver":
-			bts, err = z.Giver.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Giver")
-				return
-			}
-		case "Express":
-			z.Express, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Express")
-				return
-			}
-		case "Number":
-			z.Number, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Number")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Giver.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Giver")
+		return
+	}
+	z.Express, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Express")
+		return
+	}
+	z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Number")
+		return
 	}
 	o = bts
 	return
@@ -1337,7 +1406,77 @@ func (z *LaneMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LaneMark) Msgsize() (s int) {
-	s = 1 + 6 + z.Giver.Msgsize() + 8 + msgp.BoolSize + 7 + msgp.Uint64Size
+	s = 1 + z.Giver.Msgsize() + msgp.BoolSize + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ListVersions) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, uint64(z.Regions))
+	o = msgp.AppendUint64(o, uint64(z.Modules))
+	o = msgp.AppendUint64(o, uint64(z.Tokens))
+	o = msgp.AppendUint64(o, uint64(z.Applied))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ListVersions) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Regions")
+			return
+		}
+		z.Regions = Version(zb0002)
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Modules")
+			return
+		}
+		z.Modules = Version(zb0003)
+	}
+	{
+		var zb0004 uint64
+		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tokens")
+			return
+		}
+		z.Tokens = Version(zb0004)
+	}
+	{
+		var zb0005 uint64
+		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied")
+			return
+		}
+		z.Applied = Version(zb0005)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ListVersions) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -1507,136 +1646,106 @@ func (z Placement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Proxy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
-	// string "ID"
-	o = append(o, 0x89, 0xa2, 0x49, 0x44)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
 		return
 	}
-	// string "Name"
-	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
-	// string "Region"
-	o = append(o, 0xa6, 0x52, 0x65, 0x67, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint16(o, uint16(z.Region))
-	// string "Addr"
-	o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
 	o = msgp.AppendString(o, z.Addr)
-	// string "URL"
-	o = append(o, 0xa3, 0x55, 0x52, 0x4c)
 	o = msgp.AppendString(o, z.URL)
-	// string "PublicKey"
-	o = append(o, 0xa9, 0x50, 0x75, 0x62, 0x6c, 0x69, 0x63, 0x4b, 0x65, 0x79)
 	o = msgp.AppendBytes(o, z.PublicKey)
-	// string "Joined"
-	o = append(o, 0xa6, 0x4a, 0x6f, 0x69, 0x6e, 0x65, 0x64)
 	o = msgp.AppendUint64(o, uint64(z.Joined))
-	// string "State"
-	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
 	o = msgp.AppendUint8(o, uint8(z.State))
-	// string "Shelf"
-	o = append(o, 0xa5, 0x53, 0x68, 0x65, 0x6c, 0x66)
 	o, err = z.Shelf.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shelf")
 		return
 	}
+	o = msgp.AppendUint64(o, uint64(z.Changed))
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Proxy) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
 	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+		return
+	}
+	bts, err = z.ID.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	z.Name, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Name")
+		return
+	}
+	{
+		var zb0002 uint16
+		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err)
+			err = msgp.WrapError(err, "Region")
 			return
 		}
-		switch msgp.UnsafeString(field) {
-		case "ID":
-			bts, err = z.ID.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ID")
-				return
-			}
-		case "Name":
-			z.Name, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Name")
-				return
-			}
-		case "Region":
-			{
-				var zb0002 uint16
-				zb0002, bts, err = msgp.ReadUint16Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Region")
-					return
-				}
-				z.Region = RegionID(zb0002)
-			}
-		case "Addr":
-			z.Addr, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Addr")
-				return
-			}
-		case "URL":
-			z.URL, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "URL")
-				return
-			}
-		case "PublicKey":
-			z.PublicKey, bts, err = msgp.ReadBytesBytes(bts, z.PublicKey)
-			if err != nil {
-				err = msgp.WrapError(err, "PublicKey")
-				return
-			}
-		case "Joined":
-			{
-				var zb0003 uint64
-				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Joined")
-					return
-				}
-				z.Joined = Version(zb0003)
-			}
-		case "State":
-			{
-				var zb0004 uint8
-				zb0004, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "State")
-					return
-				}
-				z.State = ProxyState(zb0004)
-			}
-		case "Shelf":
-			bts, err = z.Shelf.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Shelf")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
+		z.Region = RegionID(zb0002)
+	}
+	z.Addr, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Addr")
+		return
+	}
+	z.URL, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "URL")
+		return
+	}
+	z.PublicKey, bts, err = msgp.ReadBytesBytes(bts, z.PublicKey)
+	if err != nil {
+		err = msgp.WrapError(err, "PublicKey")
+		return
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Joined")
+			return
 		}
+		z.Joined = Version(zb0003)
+	}
+	{
+		var zb0004 uint8
+		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "State")
+			return
+		}
+		z.State = ProxyState(zb0004)
+	}
+	bts, err = z.Shelf.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shelf")
+		return
+	}
+	{
+		var zb0005 uint64
+		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Changed")
+			return
+		}
+		z.Changed = Version(zb0005)
 	}
 	o = bts
 	return
@@ -1644,7 +1753,7 @@ func (z *Proxy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Proxy) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint16Size + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 10 + msgp.BytesPrefixSize + len(z.PublicKey) + 7 + msgp.Uint64Size + 6 + msgp.Uint8Size + 6 + z.Shelf.Msgsize()
+	s = 1 + z.ID.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.Uint16Size + msgp.StringPrefixSize + len(z.Addr) + msgp.StringPrefixSize + len(z.URL) + msgp.BytesPrefixSize + len(z.PublicKey) + msgp.Uint64Size + msgp.Uint8Size + z.Shelf.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -1981,21 +2090,14 @@ func (z *RecoveryReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Region) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Name"
-	o = append(o, 0x84, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Name)
-	// string "RoundTrips"
-	o = append(o, 0xaa, 0x52, 0x6f, 0x75, 0x6e, 0x64, 0x54, 0x72, 0x69, 0x70, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.RoundTrips)))
 	for za0001 := range z.RoundTrips {
 		o = msgp.AppendDuration(o, z.RoundTrips[za0001])
 	}
-	// string "Parent"
-	o = append(o, 0xa6, 0x50, 0x61, 0x72, 0x65, 0x6e, 0x74)
 	o = msgp.AppendUint16(o, uint16(z.Parent))
-	// string "BucketCreator"
-	o = append(o, 0xad, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x43, 0x72, 0x65, 0x61, 0x74, 0x6f, 0x72)
 	o, err = z.BucketCreator.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "BucketCreator")
@@ -2006,70 +2108,52 @@ func (z *Region) MarshalMsg(b []byte) (o []byte, err error) {
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Region) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
 	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Name, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Name")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RoundTrips")
+		return
+	}
+	if cap(z.RoundTrips) >= int(zb0002) {
+		z.RoundTrips = (z.RoundTrips)[:zb0002]
+	} else {
+		z.RoundTrips = make([]time.Duration, zb0002)
+	}
+	for za0001 := range z.RoundTrips {
+		z.RoundTrips[za0001], bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err)
+			err = msgp.WrapError(err, "RoundTrips", za0001)
 			return
 		}
-		switch msgp.UnsafeString(field) {
-		case "Name":
-			z.Name, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Name")
-				return
-			}
-		case "RoundTrips":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RoundTrips")
-				return
-			}
-			if cap(z.RoundTrips) >= int(zb0002) {
-				z.RoundTrips = (z.RoundTrips)[:zb0002]
-			} else {
-				z.RoundTrips = make([]time.Duration, zb0002)
-			}
-			for za0001 := range z.RoundTrips {
-				z.RoundTrips[za0001], bts, err = msgp.ReadDurationBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "RoundTrips", za0001)
-					return
-				}
-			}
-		case "Parent":
-			{
-				var zb0003 uint16
-				zb0003, bts, err = msgp.ReadUint16Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Parent")
-					return
-				}
-				z.Parent = RegionID(zb0003)
-			}
-		case "BucketCreator":
-			bts, err = z.BucketCreator.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "BucketCreator")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
+	}
+	{
+		var zb0003 uint16
+		zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Parent")
+			return
 		}
+		z.Parent = RegionID(zb0003)
+	}
+	bts, err = z.BucketCreator.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "BucketCreator")
+		return
 	}
 	o = bts
 	return
@@ -2077,7 +2161,7 @@ func (z *Region) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Region) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 11 + msgp.ArrayHeaderSize + (len(z.RoundTrips) * (msgp.DurationSize)) + 7 + msgp.Uint16Size + 14 + z.BucketCreator.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.ArrayHeaderSize + (len(z.RoundTrips) * (msgp.DurationSize)) + msgp.Uint16Size + z.BucketCreator.Msgsize()
 	return
 }
 
@@ -2372,374 +2456,282 @@ func (z *Settings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Shelf) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
-	_ = zb0001Mask
-	if z.AssumedStopped == false {
-		zb0001Len--
-		zb0001Mask |= 0x200
+	// array header, size 15
+	o = append(o, 0x9f)
+	o, err = z.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	o = msgp.AppendUint16(o, uint16(z.Region))
+	o, err = z.Home.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Home")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.State))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
+	for za0001 := range z.Voters {
+		o, err = z.Voters[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Voters", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Former)))
+	for za0002 := range z.Former {
+		o, err = z.Former[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Former", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Constant)))
+	for za0003 := range z.Constant {
+		o, err = z.Constant[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Constant", za0003)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, uint64(z.Planned))
+	o = msgp.AppendBool(o, z.Stranded)
+	o = msgp.AppendBool(o, z.AssumedStopped)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Took)))
+	for za0004 := range z.Took {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Took[za0004].Giver.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Took", za0004, "Giver")
+			return
+		}
+		o = msgp.AppendBool(o, z.Took[za0004].Express)
+		o = msgp.AppendUint64(o, z.Took[za0004].Number)
+	}
+	o, err = z.Successor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Successor")
+		return
 	}
 	if z.WaitingOn == nil {
-		zb0001Len--
-		zb0001Mask |= 0x1000
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.WaitingOn.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "WaitingOn")
+			return
+		}
 	}
 	if z.Recovery == nil {
-		zb0001Len--
-		zb0001Mask |= 0x2000
-	}
-	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
-
-	// skip if no fields are to be emitted
-	if zb0001Len != 0 {
-		// string "ID"
-		o = append(o, 0xa2, 0x49, 0x44)
-		o, err = z.ID.MarshalMsg(o)
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Recovery.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "ID")
+			err = msgp.WrapError(err, "Recovery")
 			return
-		}
-		// string "Region"
-		o = append(o, 0xa6, 0x52, 0x65, 0x67, 0x69, 0x6f, 0x6e)
-		o = msgp.AppendUint16(o, uint16(z.Region))
-		// string "Home"
-		o = append(o, 0xa4, 0x48, 0x6f, 0x6d, 0x65)
-		o, err = z.Home.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Home")
-			return
-		}
-		// string "State"
-		o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
-		o = msgp.AppendUint8(o, uint8(z.State))
-		// string "Voters"
-		o = append(o, 0xa6, 0x56, 0x6f, 0x74, 0x65, 0x72, 0x73)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
-		for za0001 := range z.Voters {
-			o, err = z.Voters[za0001].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Voters", za0001)
-				return
-			}
-		}
-		// string "Former"
-		o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Former)))
-		for za0002 := range z.Former {
-			o, err = z.Former[za0002].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Former", za0002)
-				return
-			}
-		}
-		// string "Constant"
-		o = append(o, 0xa8, 0x43, 0x6f, 0x6e, 0x73, 0x74, 0x61, 0x6e, 0x74)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Constant)))
-		for za0003 := range z.Constant {
-			o, err = z.Constant[za0003].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Constant", za0003)
-				return
-			}
-		}
-		// string "Planned"
-		o = append(o, 0xa7, 0x50, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x64)
-		o = msgp.AppendUint64(o, uint64(z.Planned))
-		// string "Stranded"
-		o = append(o, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x64, 0x65, 0x64)
-		o = msgp.AppendBool(o, z.Stranded)
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
-			// string "AssumedStopped"
-			o = append(o, 0xae, 0x41, 0x73, 0x73, 0x75, 0x6d, 0x65, 0x64, 0x53, 0x74, 0x6f, 0x70, 0x70, 0x65, 0x64)
-			o = msgp.AppendBool(o, z.AssumedStopped)
-		}
-		// string "Took"
-		o = append(o, 0xa4, 0x54, 0x6f, 0x6f, 0x6b)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Took)))
-		for za0004 := range z.Took {
-			// map header, size 3
-			// string "Giver"
-			o = append(o, 0x83, 0xa5, 0x47, 0x69, 0x76, 0x65, 0x72)
-			o, err = z.Took[za0004].Giver.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Took", za0004, "Giver")
-				return
-			}
-			// string "Express"
-			o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x72, 0x65, 0x73, 0x73)
-			o = msgp.AppendBool(o, z.Took[za0004].Express)
-			// string "Number"
-			o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
-			o = msgp.AppendUint64(o, z.Took[za0004].Number)
-		}
-		// string "Successor"
-		o = append(o, 0xa9, 0x53, 0x75, 0x63, 0x63, 0x65, 0x73, 0x73, 0x6f, 0x72)
-		o, err = z.Successor.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Successor")
-			return
-		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
-			// string "WaitingOn"
-			o = append(o, 0xa9, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67, 0x4f, 0x6e)
-			if z.WaitingOn == nil {
-				o = msgp.AppendNil(o)
-			} else {
-				o, err = z.WaitingOn.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "WaitingOn")
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
-			// string "Recovery"
-			o = append(o, 0xa8, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
-			if z.Recovery == nil {
-				o = msgp.AppendNil(o)
-			} else {
-				o, err = z.Recovery.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Recovery")
-					return
-				}
-			}
 		}
 	}
+	o = msgp.AppendUint64(o, uint64(z.Changed))
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Shelf) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
 	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
+	if zb0001 != 15 {
+		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
+		return
+	}
+	bts, err = z.ID.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	{
+		var zb0002 uint16
+		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err)
+			err = msgp.WrapError(err, "Region")
 			return
 		}
-		switch msgp.UnsafeString(field) {
-		case "ID":
-			bts, err = z.ID.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ID")
-				return
-			}
-		case "Region":
-			{
-				var zb0002 uint16
-				zb0002, bts, err = msgp.ReadUint16Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Region")
-					return
-				}
-				z.Region = RegionID(zb0002)
-			}
-		case "Home":
-			bts, err = z.Home.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Home")
-				return
-			}
-		case "State":
-			{
-				var zb0003 uint8
-				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "State")
-					return
-				}
-				z.State = ShelfState(zb0003)
-			}
-		case "Voters":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Voters")
-				return
-			}
-			if cap(z.Voters) >= int(zb0004) {
-				z.Voters = (z.Voters)[:zb0004]
-			} else {
-				z.Voters = make([]object.ProxyID, zb0004)
-			}
-			for za0001 := range z.Voters {
-				bts, err = z.Voters[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Voters", za0001)
-					return
-				}
-			}
-		case "Former":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Former")
-				return
-			}
-			if cap(z.Former) >= int(zb0005) {
-				z.Former = (z.Former)[:zb0005]
-			} else {
-				z.Former = make([]object.ProxyID, zb0005)
-			}
-			for za0002 := range z.Former {
-				bts, err = z.Former[za0002].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Former", za0002)
-					return
-				}
-			}
-		case "Constant":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Constant")
-				return
-			}
-			if cap(z.Constant) >= int(zb0006) {
-				z.Constant = (z.Constant)[:zb0006]
-			} else {
-				z.Constant = make([]object.ProxyID, zb0006)
-			}
-			for za0003 := range z.Constant {
-				bts, err = z.Constant[za0003].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Constant", za0003)
-					return
-				}
-			}
-		case "Planned":
-			{
-				var zb0007 uint64
-				zb0007, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Planned")
-					return
-				}
-				z.Planned = Version(zb0007)
-			}
-		case "Stranded":
-			z.Stranded, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Stranded")
-				return
-			}
-		case "AssumedStopped":
-			z.AssumedStopped, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "AssumedStopped")
-				return
-			}
-		case "Took":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Took")
-				return
-			}
-			if cap(z.Took) >= int(zb0008) {
-				z.Took = (z.Took)[:zb0008]
-			} else {
-				z.Took = make([]LaneMark, zb0008)
-			}
-			for za0004 := range z.Took {
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Took", za0004)
-					return
-				}
-				for zb0009 > 0 {
-					zb0009--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Took", za0004)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Giver":
-						bts, err = z.Took[za0004].Giver.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Took", za0004, "Giver")
-							return
-						}
-					case "Express":
-						z.Took[za0004].Express, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Took", za0004, "Express")
-							return
-						}
-					case "Number":
-						z.Took[za0004].Number, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Took", za0004, "Number")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Took", za0004)
-							return
-						}
-					}
-				}
-			}
-		case "Successor":
-			bts, err = z.Successor.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Successor")
-				return
-			}
-		case "WaitingOn":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.WaitingOn = nil
-			} else {
-				if z.WaitingOn == nil {
-					z.WaitingOn = new(WaitingOn)
-				}
-				bts, err = z.WaitingOn.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "WaitingOn")
-					return
-				}
-			}
-		case "Recovery":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Recovery = nil
-			} else {
-				if z.Recovery == nil {
-					z.Recovery = new(RecoveryReport)
-				}
-				bts, err = z.Recovery.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Recovery")
-					return
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
+		z.Region = RegionID(zb0002)
+	}
+	bts, err = z.Home.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Home")
+		return
+	}
+	{
+		var zb0003 uint8
+		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "State")
+			return
 		}
+		z.State = ShelfState(zb0003)
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Voters")
+		return
+	}
+	if cap(z.Voters) >= int(zb0004) {
+		z.Voters = (z.Voters)[:zb0004]
+	} else {
+		z.Voters = make([]object.ProxyID, zb0004)
+	}
+	for za0001 := range z.Voters {
+		bts, err = z.Voters[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Voters", za0001)
+			return
+		}
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Former")
+		return
+	}
+	if cap(z.Former) >= int(zb0005) {
+		z.Former = (z.Former)[:zb0005]
+	} else {
+		z.Former = make([]object.ProxyID, zb0005)
+	}
+	for za0002 := range z.Former {
+		bts, err = z.Former[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Former", za0002)
+			return
+		}
+	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Constant")
+		return
+	}
+	if cap(z.Constant) >= int(zb0006) {
+		z.Constant = (z.Constant)[:zb0006]
+	} else {
+		z.Constant = make([]object.ProxyID, zb0006)
+	}
+	for za0003 := range z.Constant {
+		bts, err = z.Constant[za0003].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Constant", za0003)
+			return
+		}
+	}
+	{
+		var zb0007 uint64
+		zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Planned")
+			return
+		}
+		z.Planned = Version(zb0007)
+	}
+	z.Stranded, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stranded")
+		return
+	}
+	z.AssumedStopped, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "AssumedStopped")
+		return
+	}
+	var zb0008 uint32
+	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Took")
+		return
+	}
+	if cap(z.Took) >= int(zb0008) {
+		z.Took = (z.Took)[:zb0008]
+	} else {
+		z.Took = make([]LaneMark, zb0008)
+	}
+	for za0004 := range z.Took {
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Took", za0004)
+			return
+		}
+		if zb0009 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0009}
+			return
+		}
+		bts, err = z.Took[za0004].Giver.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Took", za0004, "Giver")
+			return
+		}
+		z.Took[za0004].Express, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Took", za0004, "Express")
+			return
+		}
+		z.Took[za0004].Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Took", za0004, "Number")
+			return
+		}
+	}
+	bts, err = z.Successor.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Successor")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.WaitingOn = nil
+	} else {
+		if z.WaitingOn == nil {
+			z.WaitingOn = new(WaitingOn)
+		}
+		bts, err = z.WaitingOn.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WaitingOn")
+			return
+		}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Recovery = nil
+	} else {
+		if z.Recovery == nil {
+			z.Recovery = new(RecoveryReport)
+		}
+		bts, err = z.Recovery.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recovery")
+			return
+		}
+	}
+	{
+		var zb0010 uint64
+		zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Changed")
+			return
+		}
+		z.Changed = Version(zb0010)
 	}
 	o = bts
 	return
@@ -2747,34 +2739,34 @@ func (z *Shelf) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Shelf) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 7 + msgp.Uint16Size + 5 + z.Home.Msgsize() + 6 + msgp.Uint8Size + 7 + msgp.ArrayHeaderSize
+	s = 1 + z.ID.Msgsize() + msgp.Uint16Size + z.Home.Msgsize() + msgp.Uint8Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Voters {
 		s += z.Voters[za0001].Msgsize()
 	}
-	s += 7 + msgp.ArrayHeaderSize
+	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Former {
 		s += z.Former[za0002].Msgsize()
 	}
-	s += 9 + msgp.ArrayHeaderSize
+	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Constant {
 		s += z.Constant[za0003].Msgsize()
 	}
-	s += 8 + msgp.Uint64Size + 9 + msgp.BoolSize + 15 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0004 := range z.Took {
-		s += 1 + 6 + z.Took[za0004].Giver.Msgsize() + 8 + msgp.BoolSize + 7 + msgp.Uint64Size
+		s += 1 + z.Took[za0004].Giver.Msgsize() + msgp.BoolSize + msgp.Uint64Size
 	}
-	s += 10 + z.Successor.Msgsize() + 10
+	s += z.Successor.Msgsize()
 	if z.WaitingOn == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.WaitingOn.Msgsize()
 	}
-	s += 9
 	if z.Recovery == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Recovery.Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -2851,19 +2843,14 @@ func (z *ShelfReport) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa4, 0x54, 0x6f, 0x6f, 0x6b)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Took)))
 		for za0003 := range z.Took {
-			// map header, size 3
-			// string "Giver"
-			o = append(o, 0x83, 0xa5, 0x47, 0x69, 0x76, 0x65, 0x72)
+			// array header, size 3
+			o = append(o, 0x93)
 			o, err = z.Took[za0003].Giver.MarshalMsg(o)
 			if err != nil {
 				err = msgp.WrapError(err, "Took", za0003, "Giver")
 				return
 			}
-			// string "Express"
-			o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x72, 0x65, 0x73, 0x73)
 			o = msgp.AppendBool(o, z.Took[za0003].Express)
-			// string "Number"
-			o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
 			o = msgp.AppendUint64(o, z.Took[za0003].Number)
 		}
 		// string "Hot"
@@ -3043,44 +3030,29 @@ func (z *ShelfReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 			for za0003 := range z.Took {
 				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Took", za0003)
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Took", za0003)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Giver":
-						bts, err = z.Took[za0003].Giver.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Took", za0003, "Giver")
-							return
-						}
-					case "Express":
-						z.Took[za0003].Express, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Took", za0003, "Express")
-							return
-						}
-					case "Number":
-						z.Took[za0003].Number, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Took", za0003, "Number")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Took", za0003)
-							return
-						}
-					}
+				if zb0006 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0006}
+					return
+				}
+				bts, err = z.Took[za0003].Giver.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Took", za0003, "Giver")
+					return
+				}
+				z.Took[za0003].Express, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Took", za0003, "Express")
+					return
+				}
+				z.Took[za0003].Number, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Took", za0003, "Number")
+					return
 				}
 			}
 		case "Hot":
@@ -3214,7 +3186,7 @@ func (z *ShelfReport) Msgsize() (s int) {
 	}
 	s += 9 + msgp.BoolSize + 5 + msgp.Uint64Size + 8 + msgp.IntSize + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
 	for za0003 := range z.Took {
-		s += 1 + 6 + z.Took[za0003].Giver.Msgsize() + 8 + msgp.BoolSize + 7 + msgp.Uint64Size
+		s += 1 + z.Took[za0003].Giver.Msgsize() + msgp.BoolSize + msgp.Uint64Size
 	}
 	s += 4 + msgp.ArrayHeaderSize
 	for za0004 := range z.Hot {

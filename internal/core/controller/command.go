@@ -115,7 +115,7 @@ func (c *commands) answer(cmd *command, current *atlas.Atlas) (answered bool) {
 	if cmd.problem == "" && cmd.amends() && slices.ContainsFunc(current.Proxies, lacks) {
 		return false
 	}
-	c.env.Send(cmd.ReplyTo.Proxy, current)
+	c.env.Send(cmd.ReplyTo.Proxy, current.Since(cmd.Since))
 	c.env.Send(cmd.ReplyTo.Proxy, &wire.CommandResponse{RequestID: cmd.ReplyTo.RequestID, Atlas: cmd.version, Problem: cmd.problem})
 	return true
 }

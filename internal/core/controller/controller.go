@@ -57,7 +57,7 @@ func New(e *env.Env, group *replica.Group, machine *Machine) *Controller {
 // Hear takes a proxy's report.
 func (c *Controller) Hear(report *atlas.Report) {
 	if report.Atlas < c.machine.Atlas.Version && report.Atlas == c.news.proxy(report.Proxy).atlas {
-		c.env.Send(report.Proxy, c.machine.Atlas) // the tree has not brought it since the last report
+		c.env.Send(report.Proxy, c.machine.Atlas.Since(report.Atlas)) // the tree has not brought it since the last report
 	}
 	c.news.hear(report)
 }
@@ -92,6 +92,7 @@ func (c *Controller) Tick() {
 		c.rearranged = p.next.Version
 	}
 	if p.rearranged || p.amended {
+		p.next.Stamp(c.machine.Atlas)
 		data, _ := p.next.MarshalMsg(nil)
 		c.proposed = p.next.Version
 		c.group.Propose(data)

@@ -38,7 +38,7 @@ func (in *inquiries) answer(q inquiry) (answered bool) {
 		return false
 	}
 	if q.Since < current.Version {
-		in.env.Send(q.ReplyTo.Proxy, current)
+		in.env.Send(q.ReplyTo.Proxy, current.Since(q.Since))
 	}
 	in.env.Send(q.ReplyTo.Proxy, &wire.CommandResponse{RequestID: q.ReplyTo.RequestID, Atlas: current.Version})
 	return true

@@ -21,7 +21,7 @@ type proxyNews struct {
 	atlas      atlas.Version // 0 until it has reported
 	saved      atlas.Version
 	roundTrips []time.Duration
-	leaving    time.Duration // when it was first seen to be leaving
+	leaving    time.Duration // when it was first seen to be leaving or removed
 }
 
 type shelfNews struct {
@@ -59,6 +59,18 @@ func (n *news) led(id object.ShelfID) bool {
 // answers reports whether a proxy has reported lately.
 func (n *news) answers(p *atlas.Proxy) bool {
 	return p.State != atlas.Removed && n.env.Now-n.proxy(p.ID).heard < downAfter
+}
+
+// away is how long a proxy has been absent, leaving or removed, counting the silence that led to that.
+func (n *news) away(p *atlas.Proxy) time.Duration {
+	if p.State < atlas.Absent {
+		return 0
+	}
+	proxy := n.proxy(p.ID)
+	if proxy.leaving != 0 {
+		return n.env.Now - min(proxy.heard, proxy.leaving)
+	}
+	return n.env.Now - proxy.heard
 }
 
 func (n *news) hear(report *atlas.Report) {

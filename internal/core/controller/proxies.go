@@ -21,12 +21,12 @@ func updateProxies(p *plan) {
 
 func updateProxy(p *plan, proxy *atlas.Proxy) {
 	news := p.news.proxy(proxy.ID)
+	if proxy.State >= atlas.Leaving && news.leaving == 0 {
+		news.leaving = p.now
+	}
 	switch silence := p.now - news.heard; {
 	case proxy.State == atlas.Removed:
 	case proxy.State == atlas.Leaving:
-		if news.leaving == 0 {
-			news.leaving = p.now
-		}
 		if p.now-news.leaving > minDrainTime && !inAnyGroup(p.next, proxy.ID) {
 			set(p, &proxy.State, atlas.Removed)
 		}

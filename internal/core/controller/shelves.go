@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -20,7 +19,8 @@ const (
 )
 
 // shelfPlanner takes shelves through their lives: Creating, Open, Retiring, Retired. Each
-// proxy that is up comes to be the home of one open shelf, and a shelf without a home retires.
+// proxy that is up comes to be the home of one open shelf. A shelf whose home has gone waits
+// for another proxy to adopt it, which moves none of its objects, and retires if none does.
 type shelfPlanner struct{ *plan }
 
 // advance moves a shelf through its life by what its leader reports.
@@ -65,20 +65,17 @@ func (p shelfPlanner) disown(s *atlas.Shelf) {
 	}
 }
 
-// assignHomes gives each proxy a shelf: the one that its name had before, or a new one.
+// assignHomes gives each proxy a shelf: one that has lost its home, or a new one.
 func (p shelfPlanner) assignHomes(layout *layout, joinedAt time.Duration) {
 	for i := range p.next.Proxies {
 		proxy := &p.next.Proxies[i]
 		if proxy.State != atlas.Up || proxy.Shelf != 0 {
 			continue
 		}
-		if j := slices.IndexFunc(p.next.Shelves, func(s atlas.Shelf) bool {
-			home := p.next.Proxy(s.Home)
-			return s.State == atlas.Open && s.Region == proxy.Region && home.State == atlas.Removed && home.Name == proxy.Name
-		}); j >= 0 {
-			p.disown(&p.next.Shelves[j])
-			p.next.Shelves[j].Home = proxy.ID
-			set(p.plan, &proxy.Shelf, p.next.Shelves[j].ID)
+		if orphan := p.orphanFor(proxy); orphan != nil {
+			p.disown(orphan)
+			orphan.Home = proxy.ID
+			set(p.plan, &proxy.Shelf, orphan.ID)
 			continue
 		}
 		if p.news.proxy(proxy.ID).atlas == 0 || !layout.measured(proxy.Region) || p.next.BucketCreator == 0 && p.now-joinedAt < joinLull {
@@ -92,6 +89,23 @@ func (p shelfPlanner) assignHomes(layout *layout, joinedAt time.Duration) {
 			set(p.plan, &proxy.Shelf, s.ID)
 		}
 	}
+}
+
+// orphanFor finds a shelf that a proxy should adopt, or returns nil. That is the one which its
+// name had before, or else the largest in its region whose home is absent, leaving or removed.
+func (p shelfPlanner) orphanFor(proxy *atlas.Proxy) (largest *atlas.Shelf) {
+	for i := range p.next.Shelves {
+		s := &p.next.Shelves[i]
+		switch home := p.next.Proxy(s.Home); {
+		case s.State != atlas.Open || s.Region != proxy.Region || home.State < atlas.Absent:
+		case home.Name == proxy.Name:
+			return s
+		case !p.news.led(s.ID): // it could not take in a new voter
+		case largest == nil || p.news.shelf(s.ID).Objects > p.news.shelf(largest.ID).Objects:
+			largest = s
+		}
+	}
+	return largest
 }
 
 // nameBucketCreators picks the shelves that create the buckets: the first that are open.
@@ -108,9 +122,9 @@ func (p shelfPlanner) nameBucketCreators() {
 	}
 }
 
-// retireOrphan retires a shelf whose proxy has gone or has another, and keeps a successor named for it.
+// retireOrphan retires a shelf whose home has given it up or has long been away, and keeps a successor named for it.
 func (p shelfPlanner) retireOrphan(s *atlas.Shelf) {
-	wanted := !p.gone(s.Home) && p.next.Proxy(s.Home).Shelf == s.ID
+	wanted := p.next.Proxy(s.Home).Shelf == s.ID && p.news.away(p.next.Proxy(s.Home)) <= p.next.Settings.RetireAfter
 	if s.State == atlas.Open && (wanted || p.next.IsRecovering(s.ID)) || s.Successor != 0 && p.fit(p.next.Shelf(s.Successor)) {
 		return
 	}
@@ -138,5 +152,16 @@ func (p shelfPlanner) better(s, successor, than *atlas.Shelf) bool {
 	if a, b := p.next.RoundTrip(s.Region, successor.Region), p.next.RoundTrip(s.Region, than.Region); a != b {
 		return a < b
 	}
-	return p.news.shelf(successor.ID).Objects < p.news.shelf(than.ID).Objects
+	return p.objectsDue(successor) < p.objectsDue(than)
+}
+
+// objectsDue counts a shelf's objects, and those that retiring shelves have yet to give it.
+func (p shelfPlanner) objectsDue(s *atlas.Shelf) int {
+	objects := p.news.shelf(s.ID).Objects
+	for i := range p.next.Shelves {
+		if giver := &p.next.Shelves[i]; giver.State == atlas.Retiring && giver.Successor == s.ID {
+			objects += p.news.shelf(giver.ID).Objects
+		}
+	}
+	return objects
 }

@@ -149,7 +149,7 @@ func TestAParcelAloneKeepsItsShelfFromRetiring(t *testing.T) {
 		east, west := s.Create("osaka-2"), s.Create("tokyo-2")
 		there, back := strand(s, east, "tokyo-2"), strand(s, west, "osaka-2")
 		first, second := retired(s, s.Shelf("osaka-2")), retired(s, s.Shelf("tokyo-2"))
-		if v := s.Command("seoul-1", atlas.Command{Leave: []string{"osaka-2", "tokyo-2"}}); v.Status != object.Succeeded {
+		if v := s.Command("seoul-1", atlas.Command{Leave: []string{"osaka-2", "tokyo-2"}, Retire: true}); v.Status != object.Succeeded {
 			t.Fatal(v.Detail)
 		}
 		if s.Until(20*time.Second, func() bool { return first() || second() }) {

@@ -19,6 +19,8 @@ const (
 	sampleKnownEvery = 3 * time.Second
 	// cutOffAfter is how long no other region may be heard before operations are refused.
 	cutOffAfter = 2 * time.Second
+	// wholeOfferPause is how long a proxy offers no atlas after it has sent a whole one.
+	wholeOfferPause = controller.ReportEvery / 2
 )
 
 // heartbeat is a proxy's routine traffic. Its pings keep the tree alive, measure the round
@@ -33,7 +35,7 @@ type heartbeat struct {
 	sampleAt      time.Duration
 	sampleKnownAt time.Duration
 	abroadAt      time.Duration // when another region was last heard; 0 if never
-	helpedAt      time.Duration // when the atlas was last sent to a proxy that lagged
+	offerAt       time.Duration // when the atlas may next be sent to a proxy that lags
 
 	reportAt   time.Duration
 	reports    int           // made so far
@@ -97,13 +99,15 @@ func (h *heartbeat) onPong(from object.ProxyID, m *wire.Pong) {
 	h.offerAtlas(from, m.Atlas)
 }
 
-// offerAtlas sends the atlas to a proxy that has an older one, since that may not know
-// whom to ask. An atlas is large, so this is rate limited.
+// offerAtlas brings a proxy's older atlas up to date, since that may not know whom to ask.
+// The pause until the next offer grows with the size of this one.
 func (h *heartbeat) offerAtlas(to object.ProxyID, has atlas.Version) {
-	if has < h.env.View.Version && h.env.Now-h.helpedAt > controller.ReportEvery/2 {
-		h.helpedAt = h.env.Now
-		h.env.Send(to, h.env.View.Atlas)
+	if has >= h.env.View.Version || h.env.Now < h.offerAt {
+		return
 	}
+	changes := h.env.View.Since(has)
+	h.env.Send(to, changes)
+	h.offerAt = h.env.Now + wholeOfferPause*time.Duration(changes.Records()+1)/time.Duration(h.env.View.Records()+1)
 }
 
 // reportNow makes the next tick send a report, and reportSoon the one after at the latest.

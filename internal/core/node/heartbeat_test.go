@@ -44,12 +44,12 @@ func TestTheAtlasIsOfferedToProxiesThatLagButNotToAllAtOnce(t *testing.T) {
 	f := newFixture()
 	h := newHeartbeat(f)
 	h.onPing(2, &wire.Ping{Atlas: f.View.Version})
-	if len(takeSent[*atlas.Atlas](f)) != 0 {
+	if len(takeSent[atlas.Update](f)) != 0 {
 		t.Error("it went to a proxy that has it")
 	}
 	h.onPing(3, &wire.Ping{Atlas: 1})
 	h.onPing(4, &wire.Ping{Atlas: 1})
-	if n := len(takeSent[*atlas.Atlas](f)); n != 1 {
+	if n := len(takeSent[atlas.Update](f)); n != 1 {
 		t.Errorf("it was sent %d times", n)
 	}
 }

@@ -89,12 +89,13 @@ func TestABusyObjectGoesToTheSuccessorAndNotToAVisitor(t *testing.T) {
 	var opRequest wire.Message
 	var sender *sim.Machine
 	shelf, told := c.Atlas().Proxy(transfer.ID()).Shelf, false
+	retiring := func(s atlas.Shelf) bool { return s.ID == shelf && s.State == atlas.Retiring }
 	c.Watch(func(from, to *sim.Machine, m wire.Message) bool {
 		if _, is := m.(*wire.OpRequest); is && to == transfer && !told {
 			opRequest, sender = m, from
 			return false
 		}
-		if a, is := m.(*atlas.Atlas); is && to == transfer && !told && a.Shelf(shelf).State == atlas.Retiring {
+		if d, is := m.(*atlas.Delta); is && to == transfer && !told && slices.ContainsFunc(d.Changes.Shelves, retiring) {
 			told = true
 			c.Inject(from, to, m)
 			c.Inject(sender, to, opRequest)
@@ -105,7 +106,7 @@ func TestABusyObjectGoesToTheSuccessorAndNotToAVisitor(t *testing.T) {
 	var holder *sim.Machine
 	visitor.Submit(c.Write(values), time.Minute, func(a node.Answer) { holder = c.MachineOf(a.Holder) })
 	c.Until(time.Second, func() bool { return opRequest != nil })
-	c.Command("tokyo-1", atlas.Command{Leave: []string{transfer.Name}})
+	c.Command("tokyo-1", atlas.Command{Leave: []string{transfer.Name}, Retire: true})
 	if !c.Until(time.Minute, func() bool { return holder != nil }) || holder.Region != transfer.Region {
 		t.Errorf("the operation ran at %v", holder)
 	}
@@ -133,7 +134,7 @@ func TestAReadFindsAnObjectThatASealedShelfHasDeclined(t *testing.T) {
 		return true
 	})
 	giver.Submit(c.Write(map[object.Key]string{"light@frankfurt": "2", "heavy@virginia": "2"}), 200*time.Millisecond, func(node.Answer) {})
-	c.Command("tokyo-1", atlas.Command{Leave: []string{transfer.Name}})
+	c.Command("tokyo-1", atlas.Command{Leave: []string{transfer.Name}, Retire: true})
 	c.Advance(time.Second)
 	var read object.Outcome
 	c.Machine("seoul-2").Read("light@frankfurt", 5*time.Second, func(a node.Answer) { read = a.Outcome })

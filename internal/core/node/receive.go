@@ -68,6 +68,8 @@ func (n *Node) Receive(from object.ProxyID, m wire.Message) {
 		n.catchUp.onPong(from, m)
 	case *atlas.Atlas:
 		n.adopt(m, from)
+	case *atlas.Delta:
+		n.onDelta(from, m)
 	case *wire.ReadyProbe:
 		if n.unready() == "" {
 			n.env.Send(from, &wire.ReadyAck{Stamp: m.Stamp})
@@ -104,7 +106,17 @@ func (n *Node) learn(news wire.LeaderInfo) {
 	}
 }
 
-// adopt moves on to a newer atlas and passes it along the tree.
+// onDelta takes the changes that lead to a newer atlas. If earlier ones are missing, a ping tells
+// the sender which version this proxy has.
+func (n *Node) onDelta(from object.ProxyID, delta *atlas.Delta) {
+	if next := n.env.View.Apply(delta); next != nil {
+		n.adopt(next, from)
+	} else if delta.LeadsTo() > n.env.View.Version {
+		ping(n.env, from)
+	}
+}
+
+// adopt moves on to a newer atlas and passes its changes along the tree.
 func (n *Node) adopt(next *atlas.Atlas, from object.ProxyID) {
 	if next.Version <= n.env.View.Version {
 		return
@@ -112,6 +124,7 @@ func (n *Node) adopt(next *atlas.Atlas, from object.ProxyID) {
 	if next.Version >= atlas.FirstReplicated {
 		n.replicas.dropBootstrapReplica()
 	}
+	changes := next.Since(n.env.View.Version)
 	n.env.Adopt(atlas.NewView(next))
 	n.router.Tree.Adopt(n.env.View)
 	n.replicas.dropReplacedAtlas()
@@ -120,7 +133,7 @@ func (n *Node) adopt(next *atlas.Atlas, from object.ProxyID) {
 	n.heartbeat.reportSoon()
 	for _, neighbour := range n.router.Tree.Neighbours() {
 		if neighbour != from {
-			n.send(neighbour, next)
+			n.send(neighbour, changes)
 		}
 	}
 }

@@ -42,7 +42,7 @@ func revertVoters(t *testing.T, loseRegion bool) {
 		s.Advance(2 * time.Second)
 		t.Log(s.Now(), "while", near, "is cut off", s.Names(interim))
 
-		deaf := story.Intercept(s, func(l story.Sent[*atlas.Atlas]) bool { return l.To == second })
+		deaf := story.Intercept(s, func(l story.Sent[atlas.Update]) bool { return l.To == second })
 		deafAt := s.Now()
 		heal()
 		released := func() []object.ProxyID {

@@ -16,7 +16,7 @@ import (
 
 // Format is the version of the encoding, and of what messages promise, such as
 // the length of a lease. Proxies compare it when they connect.
-const Format = 8
+const Format = 9
 
 // Message is a pointer to one of the types in kinds.
 type Message interface {
@@ -66,6 +66,7 @@ var kinds = []func() Message{
 	kind[AtlasCopy],
 	kind[Deferred],
 	kind[Stranded],
+	kind[atlas.Delta],
 }
 
 // Kinds returns an empty message of each type.

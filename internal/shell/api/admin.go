@@ -92,7 +92,7 @@ func checkModule(module *atlas.Module) error {
 
 func (s *adminHandlers) leave(x *exchange) *problem {
 	name := x.name()
-	return s.change(x, atlas.Command{Leave: []string{name}}, "leave", name, "%s is handing everything over, and will then exit")
+	return s.change(x, atlas.Command{Leave: []string{name}, Retire: x.query("retire") == "true"}, "leave", name, "%s is handing everything over, and will then exit")
 }
 
 func (s *adminHandlers) drain(x *exchange) *problem {

@@ -275,8 +275,12 @@ paths:
     post:
       operationId: leave
       summary: Ask a proxy to hand everything over and exit (scope admin)
-      parameters: &named
+      parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - name: retire
+          in: query
+          description: Says that no proxy will take its place, so that its objects move to another shelf at once.
+          schema: {type: boolean}
       responses: &changed
         "200":
           description: The change has been agreed, and is carried out in the background.
@@ -294,7 +298,8 @@ paths:
     post:
       operationId: remove
       summary: Shut a dead proxy out for good (scope admin)
-      parameters: *named
+      parameters: &named
+        - {name: name, in: path, required: true, schema: {type: string}}
       responses: *changed
   /v1/regions/{name}/drain:
     post:

@@ -261,11 +261,11 @@ func (s *Stage) Names(ids []object.ProxyID) (names []string) {
 	return names
 }
 
-// Leave has a proxy leave the cluster, and returns its shelf.
+// Leave has a proxy leave the cluster and retire its shelf, which it returns.
 func (s *Stage) Leave(name string) object.ShelfID {
 	s.T.Helper()
 	id := s.Shelf(name)
-	if v := s.Command("seoul-1", atlas.Command{Leave: []string{name}}); v.Status != object.Succeeded {
+	if v := s.Command("seoul-1", atlas.Command{Leave: []string{name}, Retire: true}); v.Status != object.Succeeded {
 		s.T.Fatal(v.Detail)
 	}
 	return id

@@ -1,0 +1,129 @@
+package atlas
+
+import (
+	"reflect"
+	"slices"
+
+	"github.com/tinylib/msgp/msgp"
+)
+
+// A version usually changes a few records of hundreds, so only those travel. Every record
+// names the version in which it last changed. Any proxy can therefore tell what any earlier
+// version lacks, without keeping a history.
+
+//msgp:ignore Update
+
+// Update is a message that brings a version of the atlas: a whole *Atlas, or a *Delta.
+type Update interface {
+	msgp.Marshaler
+	msgp.Unmarshaler
+	LeadsTo() Version
+	// Records counts the regions, proxies and shelves in it, as a measure of its size.
+	Records() int
+}
+
+// LeadsTo implements Update.
+func (a *Atlas) LeadsTo() Version { return a.Version }
+
+// Records implements Update.
+func (a *Atlas) Records() int { return len(a.Regions) + len(a.Proxies) + len(a.Shelves) }
+
+// Delta turns any atlas from version Base on into a later one.
+type Delta struct {
+	Base Version
+	// Changes is the later atlas without its authority, and without the lists, proxies and
+	// shelves that have not changed since Base.
+	Changes Atlas
+}
+
+// LeadsTo implements Update.
+func (d *Delta) LeadsTo() Version { return d.Changes.Version }
+
+// Records implements Update.
+func (d *Delta) Records() int { return d.Changes.Records() }
+
+// Stamp marks all that differs from the version that this one was edited from.
+func (a *Atlas) Stamp(previous *Atlas) {
+	stamp := func(changed *Version, now, before any) {
+		if !reflect.DeepEqual(now, before) {
+			*changed = a.Version
+		}
+	}
+	stamp(&a.Changed.Regions, a.Regions, previous.Regions)
+	stamp(&a.Changed.Modules, a.Modules, previous.Modules)
+	stamp(&a.Changed.Tokens, a.Tokens, previous.Tokens)
+	stamp(&a.Changed.Applied, a.Applied, previous.Applied)
+	for i := range a.Proxies {
+		p := &a.Proxies[i]
+		stamp(&p.Changed, p, previous.Proxy(p.ID))
+	}
+	for i := range a.Shelves {
+		s := &a.Shelves[i]
+		stamp(&s.Changed, s, previous.Shelf(s.ID))
+	}
+}
+
+// Since returns what has changed after a version. It returns the whole atlas if that may not descend
+// from the version: before FirstReplicated, and across a recovery, there can be several histories.
+func (a *Atlas) Since(base Version) Update {
+	if base < FirstReplicated || base.Generation() != a.Version.Generation() {
+		return a
+	}
+	changes := *a
+	changes.takeUnchanged(&Atlas{}, base)
+	changes.Proxies, changes.Shelves = nil, nil
+	for i := range a.Proxies {
+		if a.Proxies[i].Changed > base {
+			changes.Proxies = append(changes.Proxies, a.Proxies[i])
+		}
+	}
+	for i := range a.Shelves {
+		if a.Shelves[i].Changed > base {
+			changes.Shelves = append(changes.Shelves, a.Shelves[i])
+		}
+	}
+	return &Delta{Base: base, Changes: changes}
+}
+
+// Apply returns the atlas that a delta leads to. It returns nil if this one is too old for the
+// delta, or too new.
+func (a *Atlas) Apply(d *Delta) *Atlas {
+	if a.Version < d.Base || a.Version >= d.Changes.Version {
+		return nil
+	}
+	next := d.Changes
+	next.takeUnchanged(a, d.Base)
+	next.Proxies = merge(a.Proxies, d.Changes.Proxies, func(p *Proxy) int { return int(p.ID) })
+	next.Shelves = merge(a.Shelves, d.Changes.Shelves, func(s *Shelf) int { return int(s.ID) })
+	return &next
+}
+
+// takeUnchanged replaces the lists that have not changed since a version with those of another atlas.
+func (a *Atlas) takeUnchanged(other *Atlas, since Version) {
+	a.Authority = other.Authority
+	if a.Changed.Regions <= since {
+		a.Regions = other.Regions
+	}
+	if a.Changed.Modules <= since {
+		a.Modules = other.Modules
+	}
+	if a.Changed.Tokens <= since {
+		a.Tokens = other.Tokens
+	}
+	if a.Changed.Applied <= since {
+		a.Applied = other.Applied
+	}
+}
+
+// merge returns a list of records, whose IDs count from 1, with some replaced or added.
+func merge[T any](records, changed []T, id func(*T) int) []T {
+	merged := slices.Clone(records)
+	for i := range changed {
+		if at := id(&changed[i]) - 1; at >= 0 && at < len(merged) {
+			merged[at] = changed[i]
+		} else {
+			merged = append(merged, changed[i])
+		}
+	}
+	return merged
+}
