@@ -24,6 +24,7 @@ type View struct {
 	open     [][]object.ShelfID // by region
 	stranded []bool             // by region
 	allOpen  []object.ShelfID
+	centre object.ShelfID // 0 until it is first needed
 	buckets  map[string][]object.ShelfID
 }
 
@@ -122,6 +123,18 @@ func (v *View) Outranks(a, b object.ShelfID) bool {
 		return first != nil
 	}
 	return cmp.Or(cmp.Compare(v.remoteness(first.Region), v.remoteness(second.Region)), cmp.Compare(b, a)) < 0
+}
+
+// Centre is the open shelf that outranks all others, or 0 if none is open.
+func (v *View) Centre() object.ShelfID {
+	if v.centre == 0 {
+		for _, id := range v.allOpen {
+			if !v.Shelf(id).Stranded && v.Outranks(id, v.centre) {
+				v.centre = id
+			}
+		}
+	}
+	return v.centre
 }
 
 func (v *View) remoteness(region RegionID) (sum time.Duration) {

@@ -214,6 +214,8 @@ func (x *Executor) Receive(m wire.ShelfMessage) bool {
 		x.onLookupResponse(m)
 	case *wire.NamesRequest:
 		x.shelf.Leader.AwaitExposed(func() { x.reads.listNames(m) })
+	case *wire.Load:
+		x.policy.OnLoad(m)
 	default:
 		return false
 	}
@@ -248,9 +250,8 @@ func (x *Executor) Arrived(keys []object.Key, usage []wire.Usage) {
 			q.askedAt = 0
 			q.triedAt = 0
 			x.queues.MarkDirty(key)
-		} else {
-			x.policy.Unclaimed(key)
 		}
+		x.policy.Arrived(key)
 	}
 	x.shelf.Node.RetryParked()
 }

@@ -67,8 +67,10 @@ type Policy interface {
 	Pack(key object.Key, q *Queue) *wire.Queue
 	// Unpack takes what Pack returned on the giver.
 	Unpack(key object.Key, packed *wire.Queue)
-	// Unclaimed tells of an object that has arrived although nobody here waits for it.
-	Unclaimed(key object.Key)
+	// Arrived tells of an object that has come to the shelf.
+	Arrived(key object.Key)
+	// OnLoad takes a neighbour's word of how much work it has.
+	OnLoad(m *wire.Load)
 
 	// Tick runs the policy's timers.
 	Tick()

@@ -123,6 +123,7 @@ func (x *runner) store(op *object.Operation, effects object.Effects) object.Outc
 func (x *runner) account(r *wire.OpRequest, answer *wire.Answer) {
 	now, origin := x.Env.Now, r.ReplyTo.Proxy
 	x.Stats.Ran(r.Op.Keys, origin, x.Env.RegionOf(origin), now)
+	answer.Rates = x.Stats.RatesIfHot(r.Op.Keys, now)
 	for i, key := range r.Op.Keys[:r.Op.Writes] {
 		if answer.Credit == 0 {
 			answer.Credit = x.Stats.Credit(key, origin, x.Node.Lag(), now)

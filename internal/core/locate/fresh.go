@@ -29,6 +29,28 @@ func (r *Router) MaybeRemote(key object.Key) bool {
 	return target == nil || target.Region != r.env.Region && !r.LedRemotely(target.ID)
 }
 
+// hotFor is how long an object counts as hot after an answer has said so. A sale's buyers on
+// one proxy may be seconds apart.
+const hotFor = 10 * time.Second
+
+type heat struct {
+	rate float32
+	at   time.Duration
+}
+
+// NoteRate takes a holder's word of an object's operations a second, or 0 if it is not hot.
+func (r *Router) NoteRate(key object.Key, rate float32) {
+	if rate > 0 {
+		r.hot[key] = heat{rate, r.env.Now}
+	} else {
+		delete(r.hot, key)
+	}
+}
+
+// HotRate is an object's operations a second if it was lately said to be hot, and otherwise 0.
+func (r *Router) HotRate(key object.Key) float32 { return r.hot[key].rate }
+
 func (r *Router) forgetStale() {
+	maps.DeleteFunc(r.hot, func(_ object.Key, h heat) bool { return r.env.Now-h.at >= hotFor })
 	maps.DeleteFunc(r.fresh, func(_ object.Key, at time.Duration) bool { return r.env.Now-at >= freshFor })
 }

@@ -44,6 +44,7 @@ type Router struct {
 	updates arrowUpdates
 	dedup   hopDedup
 	fresh   map[object.Key]time.Duration // when objects last answered from another region
+	hot     map[object.Key]heat
 }
 
 type leaderInfo struct {
@@ -54,7 +55,7 @@ type leaderInfo struct {
 
 // NewRouter returns a router that knows only the atlas.
 func NewRouter(e *env.Env) *Router {
-	return &Router{env: e, Tree: NewTree(e.Self, e.View), Arrows: NewArrows(maxArrows), fresh: map[object.Key]time.Duration{}}
+	return &Router{env: e, Tree: NewTree(e.Self, e.View), Arrows: NewArrows(maxArrows), fresh: map[object.Key]time.Duration{}, hot: map[object.Key]heat{}}
 }
 
 func (r *Router) leaderInfo(shelf object.ShelfID) *leaderInfo {

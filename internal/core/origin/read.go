@@ -60,6 +60,9 @@ func (s *reader) learn(keys []object.Key, answer *wire.Answer) {
 	for i, place := range answer.Places[:min(len(keys), len(answer.Places))] {
 		s.router.Answered(answer.Holder, object.Arrow{Key: keys[i], Place: place})
 	}
+	for i, rate := range answer.Rates[:min(len(keys), len(answer.Rates))] {
+		s.router.NoteRate(keys[i], rate)
+	}
 }
 
 // Share sends one request on behalf of several reads of an object, and answers

@@ -45,6 +45,9 @@ func (m *LookupResponse) Addressee() object.ShelfID { return m.To }
 // Addressee implements ShelfMessage.
 func (m *NamesRequest) Addressee() object.ShelfID { return m.To }
 
+// Addressee implements ShelfMessage.
+func (m *Load) Addressee() object.ShelfID { return m.To }
+
 // KeyRouted is a message that follows the arrows to an object.
 type KeyRouted interface {
 	Message

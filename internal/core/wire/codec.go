@@ -67,6 +67,7 @@ var kinds = []func() Message{
 	kind[Deferred],
 	kind[Stranded],
 	kind[atlas.Delta],
+	kind[Load],
 }
 
 // Kinds returns an empty message of each type.

@@ -12,7 +12,7 @@ import (
 
 //go:generate go tool -modfile=../../../tools/go.mod msgp -file messages.go -o messages_gen.go -io=false -tests=false
 //msgp:replace budget.Pressure with:uint8
-//msgp:tuple Route ReplyTo Read OpRequest Deferred Stranded ObjectHint Age Want Queue WantAck Answer ArrowUpdate Parcel Usage Taken GiveCommitted
+//msgp:tuple Route ReplyTo Read OpRequest Deferred Stranded ObjectHint Age Want Queue WantAck Answer Load ArrowUpdate Parcel Usage Taken GiveCommitted
 //msgp:tuple Fence Fenced UpdateDirectory DirectoryUpdated Lookup LookupResponse Ping Pong LeaderInfo WhoLeads Relay CourierBatch ReadyProbe ReadyAck
 
 // Messages that follow the arrows.
@@ -102,6 +102,8 @@ type ObjectHint struct {
 	Counted    bool
 	Absent     bool    // an unused name or a stub
 	Rate       float32 // uses of the object a second
+	// Roams is set if it is busy, and mostly for other regions.
+	Roams bool
 	RemoteRate float32 // operations from other regions a second, on its shelf
 }
 
@@ -134,6 +136,8 @@ type Want struct {
 	// TakerLoad, if it has been seen, is the operation's busiest object at the taker. The
 	// holder then declines the want if it is cheaper for the operation to come to it.
 	TakerLoad ObjectHint
+	// Counted is set once its operation has been entered in the object's demand.
+	Counted bool
 
 	// The rest is only used under pull.
 
@@ -175,6 +179,8 @@ type Answer struct {
 	Outcome   object.Outcome
 	// Places has each key's place afterwards, where known.
 	Places []object.Place
+	// Rates has each key's operations a second, if one of them is hot.
+	Rates  []float32
 	Path   []object.ProxyID
 	Holder object.ProxyID
 	// Shelf is the one that answers, and Pressure that on its fullest replica.
@@ -192,6 +198,12 @@ type Answer struct {
 	Withheld int
 	// RetryAfter goes with a refusal by the origin itself, so it is not encoded.
 	RetryAfter time.Duration `msg:"-"`
+}
+
+// Load tells a neighbouring shelf how much work this one has.
+type Load struct {
+	From, To object.ShelfID
+	Load     float32 // operations a second
 }
 
 // ArrowUpdate reverses the arrows on the tree's path to a proxy.

@@ -63,8 +63,8 @@ func (z *Age) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, z.RequestID)
 	o, err = z.Outcome.MarshalMsg(o)
 	if err != nil {
@@ -79,11 +79,15 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Rates)))
+	for za0002 := range z.Rates {
+		o = msgp.AppendFloat32(o, z.Rates[za0002])
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Path)))
-	for za0002 := range z.Path {
-		o, err = z.Path[za0002].MarshalMsg(o)
+	for za0003 := range z.Path {
+		o, err = z.Path[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Path", za0002)
+			err = msgp.WrapError(err, "Path", za0003)
 			return
 		}
 	}
@@ -115,8 +119,8 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 13 {
-		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
+	if zb0001 != 14 {
+		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
 		return
 	}
 	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
@@ -150,18 +154,36 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
+		err = msgp.WrapError(err, "Rates")
+		return
+	}
+	if cap(z.Rates) >= int(zb0003) {
+		z.Rates = (z.Rates)[:zb0003]
+	} else {
+		z.Rates = make([]float32, zb0003)
+	}
+	for za0002 := range z.Rates {
+		z.Rates[za0002], bts, err = msgp.ReadFloat32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rates", za0002)
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
 		err = msgp.WrapError(err, "Path")
 		return
 	}
-	if cap(z.Path) >= int(zb0003) {
-		z.Path = (z.Path)[:zb0003]
+	if cap(z.Path) >= int(zb0004) {
+		z.Path = (z.Path)[:zb0004]
 	} else {
-		z.Path = make([]object.ProxyID, zb0003)
+		z.Path = make([]object.ProxyID, zb0004)
 	}
-	for za0002 := range z.Path {
-		bts, err = z.Path[za0002].UnmarshalMsg(bts)
+	for za0003 := range z.Path {
+		bts, err = z.Path[za0003].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Path", za0002)
+			err = msgp.WrapError(err, "Path", za0003)
 			return
 		}
 	}
@@ -176,13 +198,13 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	{
-		var zb0004 uint8
-		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+		var zb0005 uint8
+		zb0005, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Pressure")
 			return
 		}
-		z.Pressure = budget.Pressure(zb0004)
+		z.Pressure = budget.Pressure(zb0005)
 	}
 	z.Gather, bts, err = msgp.ReadDurationBytes(bts)
 	if err != nil {
@@ -224,9 +246,9 @@ func (z *Answer) Msgsize() (s int) {
 	for za0001 := range z.Places {
 		s += z.Places[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Path {
-		s += z.Path[za0002].Msgsize()
+	s += msgp.ArrayHeaderSize + (len(z.Rates) * (msgp.Float32Size)) + msgp.ArrayHeaderSize
+	for za0003 := range z.Path {
+		s += z.Path[za0003].Msgsize()
 	}
 	s += z.Holder.Msgsize() + z.Shelf.Msgsize() + msgp.Uint8Size + msgp.DurationSize + msgp.DurationSize + msgp.Float32Size + msgp.Uint8Size + msgp.BoolSize + msgp.IntSize
 	return
@@ -1103,6 +1125,62 @@ func (z *LeaderInfo) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.From.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	o, err = z.To.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	o = msgp.AppendFloat32(o, z.Load)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.From.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	bts, err = z.To.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	z.Load, bts, err = msgp.ReadFloat32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Load")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Load) Msgsize() (s int) {
+	s = 1 + z.From.Msgsize() + z.To.Msgsize() + msgp.Float32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Lookup) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -1596,8 +1674,8 @@ func (z *NamesResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ObjectHint) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Place.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Place")
@@ -1607,6 +1685,7 @@ func (z *ObjectHint) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Counted)
 	o = msgp.AppendBool(o, z.Absent)
 	o = msgp.AppendFloat32(o, z.Rate)
+	o = msgp.AppendBool(o, z.Roams)
 	o = msgp.AppendFloat32(o, z.RemoteRate)
 	return
 }
@@ -1619,8 +1698,8 @@ func (z *ObjectHint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Place.UnmarshalMsg(bts)
@@ -1648,6 +1727,11 @@ func (z *ObjectHint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Rate")
 		return
 	}
+	z.Roams, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Roams")
+		return
+	}
 	z.RemoteRate, bts, err = msgp.ReadFloat32Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "RemoteRate")
@@ -1659,7 +1743,7 @@ func (z *ObjectHint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ObjectHint) Msgsize() (s int) {
-	s = 1 + z.Place.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Float32Size + msgp.Float32Size
+	s = 1 + z.Place.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Float32Size + msgp.BoolSize + msgp.Float32Size
 	return
 }
 
@@ -2828,8 +2912,8 @@ func (z *Usage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Want) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -2857,6 +2941,7 @@ func (z *Want) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "TakerLoad")
 		return
 	}
+	o = msgp.AppendBool(o, z.Counted)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.With)))
 	for za0001 := range z.With {
 		o, err = z.With[za0001].MarshalMsg(o)
@@ -2888,8 +2973,8 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	bts, err = z.Route.UnmarshalMsg(bts)
@@ -2925,6 +3010,11 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	bts, err = z.TakerLoad.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "TakerLoad")
+		return
+	}
+	z.Counted, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Counted")
 		return
 	}
 	var zb0003 uint32
@@ -2971,7 +3061,7 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Want) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + z.Taker.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + z.TakerLoad.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + z.Route.Msgsize() + z.Taker.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + z.TakerLoad.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.With {
 		s += z.With[za0001].Msgsize()
 	}

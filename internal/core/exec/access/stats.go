@@ -6,7 +6,9 @@ package access
 import (
 	"cmp"
 	"math"
+	"os"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -18,6 +20,14 @@ const (
 	// Busy is the rate, in uses a second, from which an object counts as busy.
 	// Below it, rates are too noisy to compare.
 	Busy = 4
+	// Hot is the rate from which several operations come for an object while it crosses an
+	// ocean and returns. They would lose more by its absence than the one that moved it gains.
+	Hot = 32
+	// readWeight is what a read counts for beside an operation. Checkouts go before reads, and a
+	// region's reads of a far object share their trips.
+	readWeight = 1.0 / 32
+	// readWork is what a read costs its holder, beside an operation.
+	readWork = 0.2
 	// Evidence is how many remembered uses it takes to judge an object's demand.
 	Evidence = 12
 	// rateMemory is the time constant of rates.
@@ -34,6 +44,8 @@ type Stats struct {
 	region atlas.RegionID
 	uses   map[object.Key]*Use
 	remote meter // operations from other regions
+	work   meter
+	sample sample
 	// busy lists the objects that were busy at or since the last review.
 	busy []*Use
 	// candidates lists those that were used mostly by other regions since then.
@@ -43,7 +55,7 @@ type Stats struct {
 // Use is the record of one object. Only this package changes it.
 type Use struct {
 	Key object.Key
-	// Demand has decaying counts of uses, by region.
+	// Demand has decaying counts of uses, by region. A read counts for readWeight.
 	Demand []atlas.Demand
 	// CoAccessed lists some objects that are regularly used with this one.
 	CoAccessed []object.Key
@@ -56,13 +68,17 @@ type Use struct {
 	Region                    atlas.RegionID
 	RegionStreak, ProxyStreak uint8
 
-	rate                        meter
+	rate                        meter // a read counts for readWeight
+	requests                    meter // a read counts in full
 	listedBusy, listedCandidate bool
 	throttle                    *throttle
 }
 
-// Rate is the object's uses a second.
+// Rate is the object's operations a second, with a little for its reads.
 func (u *Use) Rate(now time.Duration) float32 { return u.rate.read(now) }
+
+// Requests is the object's operations and reads a second.
+func (u *Use) Requests(now time.Duration) float32 { return u.requests.read(now) }
 
 // meter is a rate that decays.
 type meter struct {
@@ -79,8 +95,8 @@ func decay(elapsed, memory time.Duration) float32 {
 
 func (m *meter) read(now time.Duration) float32 { return m.rate * decay(now-m.at, rateMemory) }
 
-func (m *meter) count(now time.Duration) {
-	m.rate = m.read(now) + float32(time.Second)/float32(rateMemory)
+func (m *meter) count(weight float32, now time.Duration) {
+	m.rate = m.read(now) + weight*float32(time.Second)/float32(rateMemory)
 	m.at = now
 }
 
@@ -89,26 +105,27 @@ func NewStats(region atlas.RegionID) *Stats {
 	return &Stats{region: region, uses: map[object.Key]*Use{}}
 }
 
-func (s *Stats) count(key object.Key, from atlas.RegionID, now time.Duration) *Use {
+func (s *Stats) count(key object.Key, from atlas.RegionID, weight float32, now time.Duration) *Use {
 	u := s.uses[key]
 	if u == nil {
 		u = &Use{Key: key, rate: meter{at: now}}
 		s.uses[key] = u
 	}
-	fade := max(decay(now-u.rate.at, demandMemory), 1-1.0/demandUses)
+	fade := max(decay(now-u.rate.at, demandMemory), 1-weight/demandUses)
 	counted := false
 	for i := range u.Demand {
 		u.Demand[i].Rate *= fade
 		if u.Demand[i].Region == from {
-			u.Demand[i].Rate++
+			u.Demand[i].Rate += weight
 			counted = true
 		}
 	}
 	if !counted {
-		u.Demand = append(slices.DeleteFunc(u.Demand, func(d atlas.Demand) bool { return d.Rate < 0.05 }), atlas.Demand{Region: from, Rate: 1})
+		u.Demand = append(slices.DeleteFunc(u.Demand, func(d atlas.Demand) bool { return d.Rate < readWeight/2 }), atlas.Demand{Region: from, Rate: weight})
 	}
-	u.rate.count(now)
-	if u.rate.rate >= Busy && !u.listedBusy {
+	u.rate.count(max(weight, rw), now)
+	u.requests.count(1, now)
+	if u.requests.rate >= Busy && !u.listedBusy {
 		u.listedBusy = true
 		s.busy = append(s.busy, u)
 	}
@@ -117,7 +134,8 @@ func (s *Stats) count(key object.Key, from atlas.RegionID, now time.Duration) *U
 
 // Read records a read. Reads count as demand, but never set an object moving.
 func (s *Stats) Read(key object.Key, from atlas.RegionID, now time.Duration) {
-	u := s.count(key, from, now)
+	s.work.count(readWork, now)
+	u := s.count(key, from, readWeight, now)
 	if from == s.region && u.Region != s.region {
 		u.RegionStreak = 0
 	}
@@ -126,19 +144,21 @@ func (s *Stats) Read(key object.Key, from atlas.RegionID, now time.Duration) {
 // Call records that an operation has come for an object. Counting only those that run
 // would make an object look idle just when it is fought over.
 func (s *Stats) Call(key object.Key, from atlas.RegionID, now time.Duration) {
-	s.count(key, from, now)
+	s.count(key, from, 1, now)
 }
 
 // Ran records that an operation has run. Call has already counted it as demand.
 func (s *Stats) Ran(keys []object.Key, origin object.ProxyID, from atlas.RegionID, now time.Duration) {
+	s.work.count(1, now)
+	s.sample.add(keys)
 	if from != s.region {
-		s.remote.count(now)
+		s.remote.count(1, now)
 	}
 	uses := make([]*Use, 0, object.MaxKeys)
 	for _, key := range keys {
 		u := s.uses[key]
 		if u == nil { // a light object's record does not travel with it
-			u = s.count(key, from, now)
+			u = s.count(key, from, 1, now)
 		}
 		u.streak(origin, from, len(keys) == 1)
 		if from != s.region && !u.listedCandidate && u.Total() >= Evidence && u.Share(s.region) < 0.5 {
@@ -207,7 +227,7 @@ func (s *Stats) BusyObjects() []*Use { return s.busy }
 // more than this one since the last review. Call it a few times a second.
 func (s *Stats) Review(now time.Duration) (candidates []*Use) {
 	for _, u := range s.busy {
-		u.listedBusy = s.uses[u.Key] == u && u.Rate(now) >= Busy
+		u.listedBusy = s.uses[u.Key] == u && u.Requests(now) >= Busy
 	}
 	s.busy = slices.DeleteFunc(s.busy, func(u *Use) bool { return !u.listedBusy })
 	for _, u := range s.candidates {
@@ -226,8 +246,31 @@ func (s *Stats) Rate(key object.Key, now time.Duration) float32 {
 	return 0
 }
 
+// Roams reports whether an object is busy, and mostly for other regions.
+func (s *Stats) Roams(key object.Key, now time.Duration) bool {
+	u := s.uses[key]
+	return u != nil && u.rate.rate >= Busy && u.Rate(now) >= Busy && u.Share(s.region) < 0.5
+}
+
+// RatesIfHot returns the rates of some objects, or nil if none of them is hot.
+func (s *Stats) RatesIfHot(keys []object.Key, now time.Duration) (rates []float32) {
+	for i, key := range keys {
+		// The last reading is an upper bound, and costs nothing.
+		if u := s.uses[key]; u != nil && u.rate.rate >= Hot {
+			if rates == nil {
+				rates = make([]float32, len(keys))
+			}
+			rates[i] = u.Rate(now)
+		}
+	}
+	return rates
+}
+
 // RemoteRate is the rate of the shelf's operations that come from other regions.
 func (s *Stats) RemoteRate(now time.Duration) float32 { return s.remote.read(now) }
+
+// Load is the shelf's operations a second, with its reads counted by what they cost.
+func (s *Stats) Load(now time.Duration) float32 { return s.work.read(now) }
 
 // Export forgets an object that leaves, and returns its use if the next shelf should know.
 func (s *Stats) Export(key object.Key, now time.Duration) (usage wire.Usage, worthSending bool) {
@@ -242,8 +285,9 @@ func (s *Stats) Export(key object.Key, now time.Duration) (usage wire.Usage, wor
 
 // Import takes over the use of an object that arrives.
 func (s *Stats) Import(usage wire.Usage, now time.Duration) {
+	usage.Rate += s.Rate(usage.Key, now) // of the operations that have waited for it here
 	s.uses[usage.Key] = &Use{
-		Key: usage.Key, rate: meter{now, usage.Rate}, Since: now,
+		Key: usage.Key, rate: meter{now, usage.Rate}, requests: meter{now, usage.Rate}, Since: now,
 		Demand: slices.Clone(usage.Demand), CoAccessed: slices.Clone(usage.CoAccessed),
 	}
 }
@@ -251,10 +295,10 @@ func (s *Stats) Import(usage wire.Usage, now time.Duration) {
 // Hottest describes the busiest objects.
 func (s *Stats) Hottest(most int, now time.Duration) []atlas.HotObject {
 	busy := slices.Clone(s.busy)
-	slices.SortStableFunc(busy, func(a, b *Use) int { return cmp.Compare(b.rate.rate, a.rate.rate) })
+	slices.SortStableFunc(busy, func(a, b *Use) int { return cmp.Compare(b.requests.rate, a.requests.rate) })
 	var hottest []atlas.HotObject
 	for _, u := range busy[:min(most, len(busy))] {
-		hot := atlas.HotObject{Key: u.Key, Rate: u.Rate(now)}
+		hot := atlas.HotObject{Key: u.Key, Rate: u.Requests(now)}
 		for _, d := range u.Demand {
 			hot.Demand = append(hot.Demand, atlas.Demand{Region: d.Region, Rate: hot.Rate * d.Rate / u.Total()})
 		}
@@ -262,3 +306,5 @@ func (s *Stats) Hottest(most int, now time.Duration) []atlas.HotObject {
 	}
 	return hottest
 }
+
+var rw = func() float32 { v, _ := strconv.ParseFloat(os.Getenv("RW"), 32); return float32(v) }()

@@ -47,7 +47,7 @@ func (p *Placement) Lead(s *exec.Shelf) exec.Policy {
 		}
 	}
 	slices.Sort(lent)
-	return &policy{Shelf: s, placement: p, stuck: lent}
+	return &policy{Shelf: s, placement: p, stuck: lent, loans: loans{}, balance: balance{loads: map[object.ShelfID]heardLoad{}}}
 }
 
 // policy implements exec.Policy.
@@ -55,16 +55,18 @@ type policy struct {
 	*exec.Shelf
 	placement *Placement
 	// stuck lists the lent objects that could not go home yet. The next tick tries again.
-	stuck []object.Key
+	stuck   []object.Key
+	loans   loans
+	balance balance
 }
-
-func (p *policy) SendOn(m wire.KeyRouted, hint object.Place) { p.Chase(m, hint) }
 
 func (p *policy) Tick() {
 	for _, key := range p.stuck {
 		p.Queues.MarkDirty(key)
 	}
 	p.stuck = nil
+	p.resume(p.loans.expire(p.Env.Now, p.Router.Arrows.Place))
+	p.rebalance()
 }
 
 // Waiters leave only when a busy object does, each object moves by itself, and no queue travels.

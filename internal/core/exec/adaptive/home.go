@@ -18,19 +18,25 @@ const requestLag = 400 * time.Millisecond
 // transfer describes an object's move for an operation from some origin. An object is only
 // lent to another region. A name that is about to be used for the first time has its home at
 // the origin.
-func (p *policy) transfer(key object.Key, to object.ShelfID, origin object.ProxyID) shelf.Transfer {
-	if p.Object(key).Exists() {
-		return p.Leader.Transfer(key, to, !shouldStay(p.Stats, key, p.Env.View.Shelf(p.ID).Region, p.Env.Now))
+func (p *policy) transfer(key object.Key, to object.ShelfID, age wire.Age) shelf.Transfer {
+	if o := p.Object(key); o.Exists() {
+		transfer := p.Leader.Transfer(key, to, !shouldStay(p.Stats, key, p.Stats.Region(), p.Env.Now))
+		if transfer.Home == p.ID && loansOn > 0 {
+			due := p.Env.Now + p.Env.View.ShelfRoundTrip(p.ID, to) + loanSlack
+			p.loans[key] = &loan{borrower: to, age: age, hint: p.Hint(o), due: due}
+		}
+		return transfer
 	}
-	if home := p.Router.ShelfOf(origin); !p.Env.View.SameRegion(home, to) {
+	if home := p.Router.ShelfOf(age.Origin); !p.Env.View.SameRegion(home, to) {
 		return shelf.Transfer{Key: key, Home: home}
 	}
 	return shelf.Transfer{Key: key}
 }
 
-// Unclaimed keeps a lent object from going home before its request has come.
-func (p *policy) Unclaimed(key object.Key) {
-	if p.Object(key).Home != 0 {
+// Arrived ends a loan of this shelf's, or keeps another's from going home before its request has come.
+func (p *policy) Arrived(key object.Key) {
+	p.resume(p.loans.end(key))
+	if p.Object(key).Home != 0 && p.Queues.Get(key) == nil {
 		p.Queues.Open(key).KeepUntil = p.Env.Now + requestLag
 	}
 }
@@ -43,7 +49,7 @@ func (p *policy) Dispose(key object.Key, leaving *exec.Departures) {
 	if q := p.Queues.Get(key); q != nil {
 		if want := p.nextTaker(key, q); want != nil {
 			q.Wants = slices.DeleteFunc(q.Wants, func(w *wire.Want) bool { return w == want })
-			leaving.Add(want.Taker, p.transfer(key, want.Taker, want.Age.Origin))
+			leaving.Add(want.Taker, p.transfer(key, want.Taker, want.Age))
 			return
 		}
 		if !p.Queues.DropIfIdle(key) {

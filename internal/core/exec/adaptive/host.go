@@ -1,6 +1,8 @@
 package adaptive
 
 import (
+	"cmp"
+
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/exec/access"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -20,6 +22,7 @@ type side struct {
 	objects    int
 	rate       float32 // of the busiest, if that is busy
 	remoteRate float32
+	roams      bool
 }
 
 // Host picks the shelf on which an operation should gather its objects, or 0 if
@@ -30,21 +33,34 @@ type side struct {
 // operations agree on that order, so objects that keep being needed together
 // climb it and end up on one shelf, instead of trading places for ever. Where
 // nothing is busy the fewest objects move, and in a tie the earlier keys.
-func Host(hints []wire.ObjectHint, view *atlas.View) object.ShelfID {
+func Host(hints []wire.ObjectHint, view *atlas.View, load func(object.ShelfID) (float32, bool)) object.ShelfID {
 	var best side
 	for _, s := range hints {
-		if candidate := sideOf(s.Place.Shelf, hints); s.Seen && !s.Absent && !best.beats(candidate, view) {
+		if candidate := sideOf(s.Place.Shelf, hints); located(s) && !best.beats(candidate, view, load) {
 			best = candidate
+		}
+	}
+	for _, s := range hints {
+		if other := sideOf(s.Place.Shelf, hints); centreOn > 0 && other.shelf != best.shelf && other.roams && best.roams && best.rate <= other.rate*factorK && other.rate <= best.rate*factorK &&
+			(roamsOn > 0 || best.remoteRate <= (other.remoteRate+remoteNoise)*remoteFactor) {
+			return view.Centre()
 		}
 	}
 	return best.shelf
 }
 
+// located reports whether a hint tells where an object is. One that is known to be hot
+// need not have been seen.
+func located(hint wire.ObjectHint) bool {
+	return hint.Seen && !hint.Absent || hint.Rate >= access.Hot && hint.Place.Shelf != 0
+}
+
 func sideOf(shelf object.ShelfID, hints []wire.ObjectHint) side {
 	sum := side{shelf: shelf}
 	for _, s := range hints {
-		if s.Seen && !s.Absent && s.Place.Shelf == shelf {
+		if located(s) && s.Place.Shelf == shelf {
 			sum.objects++
+			sum.roams = sum.roams || s.Roams
 			sum.remoteRate = max(sum.remoteRate, s.RemoteRate)
 			if s.Rate >= access.Busy {
 				sum.rate = max(sum.rate, s.Rate)
@@ -54,12 +70,21 @@ func sideOf(shelf object.ShelfID, hints []wire.ObjectHint) side {
 	return sum
 }
 
-func (s side) beats(other side, view *atlas.View) bool {
+func (s side) beats(other side, view *atlas.View, load func(object.ShelfID) (float32, bool)) bool {
 	switch {
 	case s.rate > other.rate*rateFactor || other.rate > s.rate*rateFactor:
 		return s.rate > other.rate
 	case s.rate == 0:
 		return s.objects > other.objects
+	case max(s.rate, other.rate) < access.Hot && view.SameRegion(s.shelf, other.shelf):
+		a, _ := load(s.shelf)
+		b, _ := load(other.shelf)
+		return cmp.Or(cmp.Compare(other.objects, s.objects), cmp.Compare(a, b)) < 0
+	case roamsOn > 0 && s.roams != other.roams:
+		return s.roams
+	case roamsOn > 0 && (s.rate > other.rate*factorK || other.rate > s.rate*factorK):
+		return s.rate > other.rate
+	case roamsOn > 0:
 	case s.remoteRate > (other.remoteRate+remoteNoise)*remoteFactor || other.remoteRate > (s.remoteRate+remoteNoise)*remoteFactor:
 		return s.remoteRate > other.remoteRate
 	}
@@ -83,3 +108,7 @@ func portable(hints []wire.ObjectHint) bool {
 	}
 	return balance >= 0
 }
+
+var centreOn = knob("CENTRE", 1)
+var roamsOn = knob("ROAMS", 0)
+var factorK = knob("FACTOR", 4)

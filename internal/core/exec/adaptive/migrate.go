@@ -25,7 +25,7 @@ const (
 // proxy's alone for a while.
 func soleUser(stats *access.Stats, key object.Key, now time.Duration) (origin object.ProxyID, found bool) {
 	u := stats.Of(key)
-	if u == nil || u.Total() >= access.Evidence && u.Region != stats.Region() || u.Rate(now) >= access.Busy*2 {
+	if u == nil || u.Total() >= access.Evidence && u.Region != stats.Region() || u.Requests(now) >= access.Busy*2 {
 		return 0, false
 	}
 	if u.Region == stats.Region() {
@@ -38,7 +38,7 @@ func soleUser(stats *access.Stats, key object.Key, now time.Duration) (origin ob
 // it is busy, and its home is not where most of its demand is.
 func shouldStay(stats *access.Stats, key object.Key, home atlas.RegionID, now time.Duration) bool {
 	u := stats.Of(key)
-	return u != nil && u.Rate(now) >= access.Busy && u.Total() >= access.Evidence && u.Share(home) < 0.5
+	return u != nil && u.Rate(now) >= stayFrom && u.Total() >= stayEv && u.Share(home) < stayShare
 }
 
 // Migration is a group of objects that would serve their users better elsewhere.
@@ -130,3 +130,8 @@ func waits(region atlas.RegionID, demand []float64, view *atlas.View) float64 {
 	}
 	return math.Sqrt(sum)
 }
+
+var stayFrom, stayEv = knob("STAY", 4), knob("EV", 0)
+var stayShare = knob("SHARE", .5)
+var pinK = knob("PIN", 1)
+var stopsK = knob("STOPS", 12)

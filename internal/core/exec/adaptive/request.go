@@ -1,7 +1,9 @@
 package adaptive
 
 import (
+	"os"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -19,6 +21,9 @@ const spareStops = 12
 // the choice to the hub if some object seems to be remote, because only the hub sees every
 // object that enters the region.
 func (p *Placement) Dispatch(r *wire.OpRequest) bool {
+	for i, key := range r.Op.Keys {
+		r.ObjectHints[i].Rate = max(r.ObjectHints[i].Rate, p.router.HotRate(key)*hintOn)
+	}
 	near, far := p.unseen(r, p.env.Region)
 	askHub := far >= 0 && !r.Route.Consulted && !r.Route.Retry && !p.router.Tree.IsHub() && slices.ContainsFunc(r.Op.Keys, p.router.MaybeRemote)
 	r.Route.Consulted = true
@@ -38,20 +43,26 @@ func (p *Placement) Dispatch(r *wire.OpRequest) bool {
 func (p *Placement) unseen(r *wire.OpRequest, region atlas.RegionID) (near, far int) {
 	near, far = -1, -1
 	for i := range r.ObjectHints {
-		hint := &r.ObjectHints[i]
-		if hint.Seen {
+		if r.ObjectHints[i].Seen {
 			continue
 		}
-		guess := wire.Route{Key: r.Op.Keys[i], Place: hint.Place, Durable: r.Route.Durable && r.Route.Retry}
-		target := p.env.View.Shelf(p.router.Aim(&guess))
-		hint.Place = guess.Place
-		if target == nil || target.Region != region {
+		if target := p.env.View.Shelf(p.guess(r, i)); target == nil || target.Region != region {
 			far = i
 		} else if near < 0 {
 			near = i
 		}
 	}
 	return near, far
+}
+
+// guess updates one of a request's hints from the arrows, and returns the shelf to try for that object.
+func (p *Placement) guess(r *wire.OpRequest, i int) object.ShelfID {
+	route := wire.Route{Key: r.Op.Keys[i], Place: r.ObjectHints[i].Place, Durable: r.Route.Durable && r.Route.Retry}
+	target := p.router.Aim(&route)
+	if !r.ObjectHints[i].Seen {
+		r.ObjectHints[i].Place = route.Place
+	}
+	return target
 }
 
 // routeTo addresses a request to one of its objects.
@@ -64,13 +75,14 @@ func routeTo(r *wire.OpRequest, i int) {
 
 // Place sends a request to an object that it has not seen yet, or else to its host.
 func (p *policy) Place(r *wire.OpRequest, found exec.Found) (wait bool) {
+	p.expectLoans(r)
 	if found.Lost {
 		r.Host = 0 // it was chosen for objects that have left
 	}
 	if found.All || r.Host == p.ID || chasedEnough(r) {
 		return true
 	}
-	switch near, far := p.placement.unseen(r, p.Env.View.Shelf(p.ID).Region); {
+	switch near, far := p.placement.unseen(r, p.Stats.Region()); {
 	case near >= 0:
 		routeTo(r, near)
 		if far < 0 && portable(r.ObjectHints) && expectedTogether(r, r.Route.Place.Shelf, p.ID) {
@@ -78,37 +90,71 @@ func (p *policy) Place(r *wire.OpRequest, found exec.Found) (wait bool) {
 		} else {
 			p.Node.Route(r)
 		}
-	case far >= 0:
+	case far >= 0 && p.canVisit(r):
 		routeTo(r, far)
 		p.Counts.Visits++
-		to := p.Router.Aim(&r.Route)
-		if portable(r.ObjectHints) {
-			p.sendWithObjects(r, to)
-		} else {
-			p.Node.Route(r)
-		}
+		p.sendWithObjects(r, p.Router.Aim(&r.Route))
 	default:
 		return p.goToHost(r)
 	}
 	return false
 }
 
-// goToHost chooses the host of a request that has seen all its objects, and sends it there
-// unless that is this shelf.
+// canVisit reports whether a request should cross to its unseen objects with all the others.
+// That needs those to be here and light, and the unseen ones to be in one region. Otherwise it
+// would cross with empty hands, and need a second round trip for what it left behind.
+func (p *policy) canVisit(r *wire.OpRequest) bool {
+	var there object.ShelfID
+	for i, hint := range r.ObjectHints {
+		if hint.Seen {
+			if !hint.Absent && (p.Lacks(r.Op.Keys[i]) || hint.Rate >= carryBelow) {
+				return false
+			}
+			continue
+		}
+		guess := p.placement.guess(r, i)
+		if multiOn > 0 && there != 0 && !p.Env.View.SameRegion(there, guess) {
+			return false
+		}
+		there = guess
+	}
+	return true
+}
+
+// goToHost chooses a request's host, and sends it there unless that is this shelf.
 func (p *policy) goToHost(r *wire.OpRequest) (here bool) {
-	host := p.Env.View.Successor(Host(r.ObjectHints, p.Env.View))
+	host := p.Env.View.Successor(Host(r.ObjectHints, p.Env.View, p.loadOf))
 	if host == 0 {
 		host = p.Router.ShelfOf(r.ReplyTo.Proxy)
 	}
 	exec.SetHost(r, host)
-	if host != p.ID && host != 0 {
-		p.sendWithObjects(r, host)
+	if host == p.ID || host == 0 {
+		return host == p.ID
 	}
-	return host == p.ID
+	if !p.Env.View.SameRegion(p.ID, host) {
+		p.Counts.Visits++
+		if wantOn > 0 {
+			p.wantFor(r, host)
+		}
+	}
+	p.sendWithObjects(r, host)
+	return false
+}
+
+// wantFor asks, on behalf of a host abroad, for a request's objects that are on neither shelf.
+// They then cross at the same time as the request, and not after it.
+func (p *policy) wantFor(r *wire.OpRequest, host object.ShelfID) {
+	for i, key := range r.Op.Keys {
+		hint := r.ObjectHints[i]
+		if p.Lacks(key) && !p.overdue(r) && !p.Env.View.SameRegion(p.placement.guess(r, i), host) {
+			p.Node.Route(&wire.Want{Route: wire.Route{Key: key, Place: hint.Place, Consulted: true}, Taker: host, Age: r.Age(), TakerLoad: p.claim(r, host, key), Counted: hint.Counted})
+			r.ObjectHints[i].Counted = true
+		}
+	}
 }
 
 // chasedEnough reports whether a request has chased its objects long enough.
-func chasedEnough(r *wire.OpRequest) bool { return int(r.Stops) > len(r.Op.Keys)+spareStops }
+func chasedEnough(r *wire.OpRequest) bool { return int(r.Stops) > len(r.Op.Keys)+int(stopsK) }
 
 // expectedTogether reports whether the arrows put all of a request's objects that are not
 // here on one other shelf. Visiting that shelf first would then tell nothing new.
@@ -124,7 +170,7 @@ func (p *policy) sendWithObjects(r *wire.OpRequest, to object.ShelfID) {
 	overdue := p.overdue(r)
 	for i, key := range r.Op.Keys {
 		if o := p.Object(key); o != nil && !overdue && !p.keptFrom(key, r.Age()) && p.Leader.CanGive(to) {
-			carried = append(carried, p.transfer(key, to, r.ReplyTo.Proxy))
+			carried = append(carried, p.transfer(key, to, r.Age()))
 			r.ObjectHints[i].Place = object.Place{Shelf: to, Moves: o.Moves + 1}
 		}
 	}
@@ -166,3 +212,16 @@ func (p *policy) sendViaCourier(r *wire.OpRequest, carried object.Key, to object
 func (p *policy) overdue(r *wire.OpRequest) bool {
 	return !r.BenignRetry && (r.Route.Retry || p.Elapsed(r.Op.ID.Time(), 2*pinAfter))
 }
+
+var carryBelow = knob("CARRY", 4)
+var declineFrom = knob("DECLINE", 4)
+var loansOn, hintOn, wantOn = knob("LOANS", 1), knob("HINT", 1), knob("WANT", 1)
+
+func knob(name string, value float32) float32 {
+	if v, err := strconv.ParseFloat(os.Getenv(name), 32); err == nil {
+		return float32(v)
+	}
+	return value
+}
+
+var multiOn = knob("MULTI", 1)

@@ -2,6 +2,7 @@ package adaptive
 
 import (
 	"slices"
+	"time"
 
 	"github.com/halden-market/fletch/internal/core/exec"
 	"github.com/halden-market/fletch/internal/core/exec/access"
@@ -24,15 +25,46 @@ func (p *policy) Ask(want wire.Want, q *exec.Queue) *wire.Want {
 		return nil // the object was sent here ahead of its request
 	}
 	if w := q.Waiters[0]; !p.pinned(w) {
-		want.TakerLoad = wire.ObjectHint{Place: object.Place{Shelf: p.ID}, Seen: true, Rate: p.busiest(w), RemoteRate: p.Stats.RemoteRate(p.Env.Now)}
+		want.TakerLoad = p.claim(w.Request, p.ID, want.Route.Key)
 	}
+	r := q.Waiters[0].Request
+	hint := &r.ObjectHints[slices.Index(r.Op.Keys, want.Route.Key)]
+	want.Counted = hint.Counted || r.Route.Retry
+	hint.Counted = true
 	return new(want)
+}
+
+func (p *policy) claim(r *wire.OpRequest, host object.ShelfID, wanted object.Key) wire.ObjectHint {
+	claim := wire.ObjectHint{Place: object.Place{Shelf: host}, Seen: true}
+	for i, key := range r.Op.Keys {
+		hint := r.ObjectHints[i]
+		if o := p.Object(key); o != nil {
+			hint = p.Hint(o)
+		}
+		if key != wanted && (hint.Place.Shelf == host || host == p.Env.View.Centre() && hint.Roams) {
+			claim.Rate = max(claim.Rate, hint.Rate)
+			claim.RemoteRate = max(claim.RemoteRate, hint.RemoteRate)
+			claim.Roams = claim.Roams || hint.Roams
+		}
+	}
+	return claim
+}
+
+// count enters a want in its object's demand, once. An object that many ask for from afar
+// would otherwise look idle, and be lent to each in turn.
+func (p *policy) count(want *wire.Want) {
+	if !want.Counted {
+		want.Counted = true
+		p.Stats.Call(want.Route.Key, p.Env.RegionOf(want.Age.Origin), p.Env.Now)
+	}
 }
 
 // AdmitWant declines a want for a busy object if the operation had better come here.
 func (p *policy) AdmitWant(want *wire.Want) bool {
-	here := p.Hint(p.Object(want.Route.Key))
-	if want.TakerLoad.Seen && here.Rate >= access.Busy && Host([]wire.ObjectHint{here, want.TakerLoad}, p.Env.View) == p.ID {
+	p.count(want)
+	o := p.Object(want.Route.Key)
+	here := p.Hint(o)
+	if want.TakerLoad.Seen && o.Home != want.Taker && here.Rate >= declineFrom && Host([]wire.ObjectHint{here, want.TakerLoad}, p.Env.View, p.loadOf) != want.Taker {
 		p.Router.SendToShelf(&wire.WantAck{Taker: want.Taker, Key: want.Route.Key, Declined: here})
 		return false
 	}
@@ -46,8 +78,9 @@ func (p *policy) Declined(key object.Key, q *exec.Queue, hint wire.ObjectHint) {
 
 // Missing sends the waiters after an object that has just left, if it is busy.
 func (p *policy) Missing(key object.Key, q *exec.Queue) {
-	if q.LeftAtRate >= access.Busy {
-		q.LeftAtRate = 0
+	rate := q.LeftAtRate
+	q.LeftAtRate = 0
+	if rate >= access.Busy && p.loans[key] == nil {
 		p.follow(key, q, wire.ObjectHint{Place: p.Leader.Draft.Forwards[key], Counted: true})
 	}
 }
@@ -73,7 +106,7 @@ func (p *policy) follow(key object.Key, q *exec.Queue, news wire.ObjectHint) {
 // no reason: behind a backlog all waits are long, and each light operation would drag the
 // busy object away from thousands of others.
 func (p *policy) pinned(w *exec.Waiter) bool {
-	return chasedEnough(w.Request) || p.Env.Now-w.Since >= pinAfter && p.busiest(w) >= access.Busy
+	return chasedEnough(w.Request) || p.Env.Now-w.Since >= pinAfter*time.Duration(pinK) && p.busiest(w) >= access.Busy
 }
 
 // busiest is the highest rate among a waiter's objects here.
