@@ -249,11 +249,25 @@ func (x *Executor) Arrived(keys []object.Key, usage []wire.Usage) {
 		if q := x.queues.Get(key); q != nil {
 			q.askedAt = 0
 			q.triedAt = 0
+			x.countWaiters(key, q)
 			x.queues.MarkDirty(key)
 		}
 		x.policy.Arrived(key)
 	}
 	x.shelf.Node.RetryParked()
+}
+
+// countWaiters enters the requests that have waited for an object in its demand. One want has
+// stood for them all, so it would otherwise look idle when it is needed most.
+func (x *Executor) countWaiters(key object.Key, q *Queue) {
+	s := x.shelf
+	for _, w := range q.Waiters {
+		r := w.Request
+		if hint := &r.ObjectHints[slices.Index(r.Op.Keys, key)]; !hint.Counted && (!r.Route.Retry || r.BenignRetry) {
+			hint.Counted = true
+			s.Stats.Call(key, s.Env.RegionOf(r.ReplyTo.Proxy), s.Env.Now)
+		}
+	}
 }
 
 // Left implements custody.Listener.

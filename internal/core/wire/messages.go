@@ -96,14 +96,15 @@ type Stranded struct {
 // ObjectHint is what a request knows of one of its objects.
 type ObjectHint struct {
 	Place object.Place
-	// Seen is set if the request has been to the object itself. Only then is the rest known.
+	// Seen is set if the request has been to the object itself. Only then is the rest known,
+	// except that the origin gives the Rate of an object that it remembers as hot.
 	Seen bool
 	// Counted is set once the request has been counted in the object's demand.
-	Counted    bool
-	Absent     bool    // an unused name or a stub
-	Rate       float32 // uses of the object a second
+	Counted bool
+	Absent  bool    // an unused name or a stub
+	Rate    float32 // uses of the object a second
 	// Roams is set if it is busy, and mostly for other regions.
-	Roams bool
+	Roams      bool
 	RemoteRate float32 // operations from other regions a second, on its shelf
 }
 
@@ -230,11 +231,11 @@ type Parcel struct {
 
 // Usage is the recent demand for an object in a parcel. It only guides placement.
 type Usage struct {
-	Key        object.Key
-	Rate       float32
-	Demand     []atlas.Demand
-	CoAccessed []object.Key
-	Queue      *Queue
+	Key       object.Key
+	Rate      float32
+	Demand    []atlas.Demand
+	Companion object.Key
+	Queue     *Queue
 }
 
 // Taken tells a giver that the taker has committed the parcels of a lane up to Number.

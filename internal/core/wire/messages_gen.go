@@ -2793,13 +2793,10 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.CoAccessed)))
-	for za0002 := range z.CoAccessed {
-		o, err = z.CoAccessed[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "CoAccessed", za0002)
-			return
-		}
+	o, err = z.Companion.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Companion")
+		return
 	}
 	if z.Queue == nil {
 		o = msgp.AppendNil(o)
@@ -2853,23 +2850,10 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Companion.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "CoAccessed")
+		err = msgp.WrapError(err, "Companion")
 		return
-	}
-	if cap(z.CoAccessed) >= int(zb0003) {
-		z.CoAccessed = (z.CoAccessed)[:zb0003]
-	} else {
-		z.CoAccessed = make([]object.Key, zb0003)
-	}
-	for za0002 := range z.CoAccessed {
-		bts, err = z.CoAccessed[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "CoAccessed", za0002)
-			return
-		}
 	}
 	if msgp.IsNil(bts) {
 		bts, err = msgp.ReadNilBytes(bts)
@@ -2897,10 +2881,7 @@ func (z *Usage) Msgsize() (s int) {
 	for za0001 := range z.Demand {
 		s += z.Demand[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.CoAccessed {
-		s += z.CoAccessed[za0002].Msgsize()
-	}
+	s += z.Companion.Msgsize()
 	if z.Queue == nil {
 		s += msgp.NilSize
 	} else {

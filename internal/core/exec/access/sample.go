@@ -69,7 +69,8 @@ func (s *Stats) Worksets(now time.Duration) []Workset {
 	return found
 }
 
-// anchors picks the objects of an operation that are busy, or nearly as busy as any.
+// anchors picks the objects of an operation that are busy, or nearly as busy as any, and
+// their companions.
 func (s *Stats) anchors(keys []object.Key, now time.Duration) (anchors []object.Key) {
 	var highest float32
 	for _, key := range keys {
@@ -78,6 +79,9 @@ func (s *Stats) anchors(keys []object.Key, now time.Duration) (anchors []object.
 	for _, key := range keys {
 		if rate := s.Rate(key, now); rate > 0 && rate >= min(highest/4, Busy) {
 			anchors = append(anchors, key)
+			if companion := s.uses[key].Companion(); s.uses[companion] != nil {
+				anchors = append(anchors, companion)
+			}
 		}
 	}
 	return anchors

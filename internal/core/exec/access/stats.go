@@ -6,9 +6,7 @@ package access
 import (
 	"cmp"
 	"math"
-	"os"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -20,11 +18,11 @@ const (
 	// Busy is the rate, in uses a second, from which an object counts as busy.
 	// Below it, rates are too noisy to compare.
 	Busy = 4
-	// Hot is the rate from which several operations come for an object while it crosses an
-	// ocean and returns. They would lose more by its absence than the one that moved it gains.
+	// Hot is the rate from which an object is nearly always in the middle of a commit, so that
+	// even a move within its region keeps others waiting. Origins remember which objects are hot.
 	Hot = 32
-	// readWeight is what a read counts for beside an operation. Checkouts go before reads, and a
-	// region's reads of a far object share their trips.
+	// readWeight is what a read counts for, beside an operation, in the demand that decides where
+	// an object lives. Checkouts go before reads, and a region's reads of a far object share their trips.
 	readWeight = 1.0 / 32
 	// readWork is what a read costs its holder, beside an operation.
 	readWork = 0.2
@@ -35,8 +33,9 @@ const (
 	// Demand by region is remembered for demandMemory or demandUses, whichever is longer.
 	demandMemory = time.Second
 	demandUses   = 32
-	// maxCoAccessed is how many of the objects that it is used with an object remembers.
-	maxCoAccessed = 4
+	// A companion counts from sureVotes, and is replaced after at most maxVotes operations without it.
+	sureVotes = 2
+	maxVotes  = 8
 )
 
 // Stats records the use of the objects on one shelf.
@@ -57,8 +56,6 @@ type Use struct {
 	Key object.Key
 	// Demand has decaying counts of uses, by region. A read counts for readWeight.
 	Demand []atlas.Demand
-	// CoAccessed lists some objects that are regularly used with this one.
-	CoAccessed []object.Key
 	// Since is when the record came to this shelf, or 0 if it began here.
 	Since time.Duration
 
@@ -68,17 +65,15 @@ type Use struct {
 	Region                    atlas.RegionID
 	RegionStreak, ProxyStreak uint8
 
-	rate                        meter // a read counts for readWeight
-	requests                    meter // a read counts in full
+	rate                        meter
 	listedBusy, listedCandidate bool
 	throttle                    *throttle
+	companion                   object.Key
+	votes                       uint8 // for the companion
 }
 
-// Rate is the object's operations a second, with a little for its reads.
+// Rate is the object's uses a second.
 func (u *Use) Rate(now time.Duration) float32 { return u.rate.read(now) }
-
-// Requests is the object's operations and reads a second.
-func (u *Use) Requests(now time.Duration) float32 { return u.requests.read(now) }
 
 // meter is a rate that decays.
 type meter struct {
@@ -123,9 +118,8 @@ func (s *Stats) count(key object.Key, from atlas.RegionID, weight float32, now t
 	if !counted {
 		u.Demand = append(slices.DeleteFunc(u.Demand, func(d atlas.Demand) bool { return d.Rate < readWeight/2 }), atlas.Demand{Region: from, Rate: weight})
 	}
-	u.rate.count(max(weight, rw), now)
-	u.requests.count(1, now)
-	if u.requests.rate >= Busy && !u.listedBusy {
+	u.rate.count(1, now)
+	if u.rate.rate >= Busy && !u.listedBusy {
 		u.listedBusy = true
 		s.busy = append(s.busy, u)
 	}
@@ -167,15 +161,49 @@ func (s *Stats) Ran(keys []object.Key, origin object.ProxyID, from atlas.RegionI
 		}
 		uses = append(uses, u)
 	}
-	// Objects that are used about as often as the busiest one belong with it. One
-	// that merely passes by, out of thousands like it, does not.
-	busiest := slices.MaxFunc(uses, func(a, b *Use) int { return cmp.Compare(a.rate.rate, b.rate.rate) })
 	for _, u := range uses {
-		if u != busiest && (u.rate.rate >= Busy || u.Total() >= Evidence/2 && u.rate.rate*4 >= busiest.rate.rate) {
-			u.coAccess(busiest.Key)
-			busiest.coAccess(u.Key)
+		u.vote(uses)
+	}
+}
+
+// Companion is an object that this one is nearly always used with, or "".
+func (u *Use) Companion() object.Key {
+	if u.votes < sureVotes {
+		return ""
+	}
+	return u.companion
+}
+
+// vote takes the objects of one operation as evidence of this one's companion, as in Boyer and
+// Moore's majority vote. An object that is often used with a hot one, but more often with some
+// other, so belongs with that other.
+func (u *Use) vote(uses []*Use) {
+	var busiest *Use
+	for _, other := range uses {
+		if other == u || !u.regularBeside(other) || !other.regularBeside(u) {
+			continue
+		}
+		if other.Key == u.companion {
+			u.votes = min(u.votes+1, maxVotes)
+			return
+		}
+		if busiest == nil || other.rate.rate > busiest.rate.rate {
+			busiest = other
 		}
 	}
+	switch {
+	case busiest == nil:
+	case u.votes > 1:
+		u.votes--
+	default:
+		u.companion = busiest.Key
+		u.votes = 1
+	}
+}
+
+// regularBeside is false of an object that merely passes by another, out of thousands like it.
+func (u *Use) regularBeside(other *Use) bool {
+	return u.rate.rate >= Busy || u.rate.rate*4 >= other.rate.rate && u.Total() >= Evidence/2
 }
 
 func (u *Use) streak(origin object.ProxyID, from atlas.RegionID, alone bool) {
@@ -188,12 +216,6 @@ func (u *Use) streak(origin object.ProxyID, from atlas.RegionID, alone bool) {
 	u.Origin, u.Region = origin, from
 	u.RegionStreak = min(u.RegionStreak, 100) + 1
 	u.ProxyStreak = min(u.ProxyStreak, 100) + 1
-}
-
-func (u *Use) coAccess(key object.Key) {
-	if !slices.Contains(u.CoAccessed, key) {
-		u.CoAccessed = append(u.CoAccessed[max(0, len(u.CoAccessed)+1-maxCoAccessed):], key)
-	}
 }
 
 // Total is how many uses are remembered.
@@ -227,7 +249,7 @@ func (s *Stats) BusyObjects() []*Use { return s.busy }
 // more than this one since the last review. Call it a few times a second.
 func (s *Stats) Review(now time.Duration) (candidates []*Use) {
 	for _, u := range s.busy {
-		u.listedBusy = s.uses[u.Key] == u && u.Requests(now) >= Busy
+		u.listedBusy = s.uses[u.Key] == u && u.Rate(now) >= Busy
 	}
 	s.busy = slices.DeleteFunc(s.busy, func(u *Use) bool { return !u.listedBusy })
 	for _, u := range s.candidates {
@@ -249,13 +271,12 @@ func (s *Stats) Rate(key object.Key, now time.Duration) float32 {
 // Roams reports whether an object is busy, and mostly for other regions.
 func (s *Stats) Roams(key object.Key, now time.Duration) bool {
 	u := s.uses[key]
-	return u != nil && u.rate.rate >= Busy && u.Rate(now) >= Busy && u.Share(s.region) < 0.5
+	return u != nil && u.Rate(now) >= Busy && u.Share(s.region) < 0.5
 }
 
-// RatesIfHot returns the rates of some objects, or nil if none of them is hot.
+// RatesIfHot has, for objects that have just been used, the rate of each that is hot. It is nil if none is.
 func (s *Stats) RatesIfHot(keys []object.Key, now time.Duration) (rates []float32) {
 	for i, key := range keys {
-		// The last reading is an upper bound, and costs nothing.
 		if u := s.uses[key]; u != nil && u.rate.rate >= Hot {
 			if rates == nil {
 				rates = make([]float32, len(keys))
@@ -279,26 +300,25 @@ func (s *Stats) Export(key object.Key, now time.Duration) (usage wire.Usage, wor
 		return usage, false
 	}
 	delete(s.uses, key)
-	usage = wire.Usage{Key: key, Rate: u.Rate(now), Demand: u.Demand, CoAccessed: u.CoAccessed}
+	usage = wire.Usage{Key: key, Rate: u.Rate(now), Demand: u.Demand, Companion: u.Companion()}
 	return usage, usage.Rate >= Busy/2 || u.Total() >= Evidence
 }
 
 // Import takes over the use of an object that arrives.
 func (s *Stats) Import(usage wire.Usage, now time.Duration) {
-	usage.Rate += s.Rate(usage.Key, now) // of the operations that have waited for it here
 	s.uses[usage.Key] = &Use{
-		Key: usage.Key, rate: meter{now, usage.Rate}, requests: meter{now, usage.Rate}, Since: now,
-		Demand: slices.Clone(usage.Demand), CoAccessed: slices.Clone(usage.CoAccessed),
+		Key: usage.Key, rate: meter{now, usage.Rate}, Since: now,
+		Demand: slices.Clone(usage.Demand), companion: usage.Companion, votes: sureVotes,
 	}
 }
 
 // Hottest describes the busiest objects.
 func (s *Stats) Hottest(most int, now time.Duration) []atlas.HotObject {
 	busy := slices.Clone(s.busy)
-	slices.SortStableFunc(busy, func(a, b *Use) int { return cmp.Compare(b.requests.rate, a.requests.rate) })
+	slices.SortStableFunc(busy, func(a, b *Use) int { return cmp.Compare(b.rate.rate, a.rate.rate) })
 	var hottest []atlas.HotObject
 	for _, u := range busy[:min(most, len(busy))] {
-		hot := atlas.HotObject{Key: u.Key, Rate: u.Requests(now)}
+		hot := atlas.HotObject{Key: u.Key, Rate: u.Rate(now)}
 		for _, d := range u.Demand {
 			hot.Demand = append(hot.Demand, atlas.Demand{Region: d.Region, Rate: hot.Rate * d.Rate / u.Total()})
 		}
@@ -306,5 +326,3 @@ func (s *Stats) Hottest(most int, now time.Duration) []atlas.HotObject {
 	}
 	return hottest
 }
-
-var rw = func() float32 { v, _ := strconv.ParseFloat(os.Getenv("RW"), 32); return float32(v) }()

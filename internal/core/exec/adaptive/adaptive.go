@@ -1,11 +1,12 @@
 // Package adaptive is the placement that moves whichever is lighter, the operation or its
 // objects, going by how the objects have lately been used.
 //
-// A request visits its objects, nearest first, and picks as its host the shelf where least has
-// to move (request.go, host.go). Light objects go along with it or are wanted there. A busy
-// object stays, and the operations come to it (wants.go). An object that leaves its region for
-// an operation is only lent, and goes home afterwards (home.go), unless its demand has moved
-// for good (migrate.go).
+// A request visits its objects in its own region, and then tries to cross to others only once:
+// with all that it has seen, or by asking for the rest at the same time (request.go). Its host is
+// the shelf where least has to move (host.go). A busy object stays, and the operations come to it
+// (wants.go). An object that leaves its region for an operation is only lent (loans.go), and goes
+// home afterwards (home.go), unless its demand has moved for good (migrate.go). The shelves of a
+// region even out their loads (balance.go).
 //
 // The package knows nothing of what keys or values mean, and a wrong decision costs only time.
 package adaptive

@@ -1,6 +1,7 @@
 package adaptive
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -16,8 +17,11 @@ const (
 	loadLife     = 5 * balanceEvery / 2
 	// A shelf sheds work to a neighbour if it has unevenFactor times that one's load, and
 	// unevenMargin more. Anything less may be noise, and is not worth stale arrows.
-	unevenFactor = 2
+	unevenFactor = 3
 	unevenMargin = 60
+	// evenSplit is the most that is shed, as a share of the difference between two loads. It is
+	// a little over a half, so that two equal sales on one shelf are parted.
+	evenSplit = 0.55
 )
 
 // balance is a shelf's knowledge of how loaded the other shelves of its region are.
@@ -37,13 +41,12 @@ type heardLoad struct {
 // OnLoad implements exec.Policy.
 func (p *policy) OnLoad(m *wire.Load) { p.balance.loads[m.From] = heardLoad{m.Load, p.Env.Now} }
 
-// loadOf is a neighbour's load, if it has lately told it.
-func (p *policy) loadOf(id object.ShelfID) (load float32, known bool) {
+// loadOf is the load that a shelf of this region last had, or 0.
+func (p *policy) loadOf(id object.ShelfID) float32 {
 	if id == p.ID {
-		return p.Stats.Load(p.Env.Now), true
+		return p.Stats.Load(p.Env.Now)
 	}
-	heard, known := p.balance.loads[id]
-	return heard.load, known && p.Env.Now-heard.at < loadLife
+	return p.balance.loads[id].load
 }
 
 // rebalance tells the neighbours this shelf's load, and sheds some if it has too much. A shelf
@@ -53,30 +56,36 @@ func (p *policy) rebalance() {
 		return
 	}
 	p.balance.at = p.Env.Now
-	own, _ := p.loadOf(p.ID)
-	sum, heard := own, 1
-	var lighter []object.ShelfID
+	own := p.loadOf(p.ID)
 	for _, id := range p.Env.View.OpenShelves(p.Stats.Region()) {
-		if id == p.ID {
-			continue
-		}
-		p.Router.SendToShelf(&wire.Load{From: p.ID, To: id, Load: own})
-		if load, known := p.loadOf(id); known {
-			sum += load
-			heard++
-			if own > load*unevenFactor+unevenMargin && p.Leader.CanGive(id) {
-				lighter = append(lighter, id)
-			}
+		if id != p.ID {
+			p.Router.SendToShelf(&wire.Load{From: p.ID, To: id, Load: own})
 		}
 	}
-	mean := sum / float32(heard)
-	lighter = slices.DeleteFunc(lighter, func(id object.ShelfID) bool { return p.balance.loads[id].load >= mean })
-	if own <= mean || shedding == 0 || len(lighter) == 0 {
+	mean, lighter := p.balance.compare(own, p.Env.Now)
+	lighter = slices.DeleteFunc(lighter, func(id object.ShelfID) bool { return !p.Leader.CanGive(id) })
+	if len(lighter) == 0 {
 		return
 	}
 	// Shelves that shed at the same time should not all pick the lightest.
 	to := atlas.Rendezvous(lighter, uint64(p.ID)<<32+uint64(p.Env.Now/balanceEvery))
-	p.shed(to, toShed(p.Stats.Worksets(p.Env.Now), own, p.balance.loads[to].load, mean))
+	p.shed(to, toShed(p.Stats.Worksets(p.Env.Now), own, p.loadOf(to), mean))
+}
+
+// compare forgets old loads, and returns the region's mean and the shelves to which one with
+// some load should shed work.
+func (b *balance) compare(own float32, now time.Duration) (mean float32, lighter []object.ShelfID) {
+	maps.DeleteFunc(b.loads, func(_ object.ShelfID, heard heardLoad) bool { return now-heard.at >= loadLife })
+	neighbours := slices.Sorted(maps.Keys(b.loads))
+	sum := own
+	for _, id := range neighbours {
+		sum += b.loads[id].load
+	}
+	mean = sum / float32(len(neighbours)+1)
+	return mean, slices.DeleteFunc(neighbours, func(id object.ShelfID) bool {
+		load := b.loads[id].load
+		return own <= mean || load >= mean || own <= load*unevenFactor+unevenMargin
+	})
 }
 
 // toShed picks objects for a shelf with some load to hand to a lighter one. It aims at half of
@@ -88,7 +97,7 @@ func toShed(sets []access.Workset, own, other, mean float32) (keys []object.Key)
 		if moved >= min(own-mean, mean-other)/2 {
 			break
 		}
-		if load := set.Share * own; moved+load <= (own-other)*0.55 {
+		if load := set.Share * own; moved+load <= (own-other)*evenSplit {
 			moved += load
 			keys = append(keys, set.Keys...)
 		}
@@ -109,5 +118,3 @@ func (p *policy) shed(to object.ShelfID, keys []object.Key) {
 		p.Leader.GiveTogether(to, transfers...)
 	}
 }
-
-var shedding = knob("SHED", 1)

@@ -15,13 +15,13 @@ import (
 // requestLag is how long a lent object waits for the request that it was sent ahead of.
 const requestLag = 400 * time.Millisecond
 
-// transfer describes an object's move for an operation from some origin. An object is only
+// transfer describes an object's move for an operation, and notes it if it is a loan. An object is only
 // lent to another region. A name that is about to be used for the first time has its home at
 // the origin.
 func (p *policy) transfer(key object.Key, to object.ShelfID, age wire.Age) shelf.Transfer {
 	if o := p.Object(key); o.Exists() {
 		transfer := p.Leader.Transfer(key, to, !shouldStay(p.Stats, key, p.Stats.Region(), p.Env.Now))
-		if transfer.Home == p.ID && loansOn > 0 {
+		if transfer.Home == p.ID {
 			due := p.Env.Now + p.Env.View.ShelfRoundTrip(p.ID, to) + loanSlack
 			p.loans[key] = &loan{borrower: to, age: age, hint: p.Hint(o), due: due}
 		}

@@ -2,6 +2,7 @@ package adaptive
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/exec/access"
@@ -14,6 +15,8 @@ const (
 	rateFactor   = 16
 	remoteFactor = 4
 	remoteNoise  = 25
+	// peerFactor is how far the rates of two roaming objects may differ for both to go to the centre.
+	peerFactor = 4
 )
 
 // side is the objects of an operation that are on one shelf.
@@ -22,29 +25,27 @@ type side struct {
 	objects    int
 	rate       float32 // of the busiest, if that is busy
 	remoteRate float32
-	roams      bool
+	roams      bool // one of them does
 }
 
-// Host picks the shelf on which an operation should gather its objects, or 0 if
-// none of them exists.
+// Host picks the shelf on which an operation should gather its objects, or 0 if none of them
+// is known to exist. Load tells the load of a shelf of this region.
 //
-// The lighter goes to the heavier. Between sides that are both busy, a shelf with
-// far more remote operations wins, and otherwise the one that the atlas ranks first. All
-// operations agree on that order, so objects that keep being needed together
-// climb it and end up on one shelf, instead of trading places for ever. Where
-// nothing is busy the fewest objects move, and in a tie the earlier keys.
-func Host(hints []wire.ObjectHint, view *atlas.View, load func(object.ShelfID) (float32, bool)) object.ShelfID {
+// The lighter goes to the heavier. Where nothing is busy the fewest objects move. Between busy
+// sides in one region that are not hot, the shelf with more room wins. Otherwise a shelf with far
+// more remote operations does, or else the one that the atlas ranks first. All operations agree
+// on that order, so objects that keep being needed together end up on one shelf, instead of
+// trading places for ever. Those that have no reason to stay where they are go straight to the
+// first shelf of all, since each step of the climb would cost a round trip.
+func Host(hints []wire.ObjectHint, view *atlas.View, load func(object.ShelfID) float32) object.ShelfID {
 	var best side
 	for _, s := range hints {
 		if candidate := sideOf(s.Place.Shelf, hints); located(s) && !best.beats(candidate, view, load) {
 			best = candidate
 		}
 	}
-	for _, s := range hints {
-		if other := sideOf(s.Place.Shelf, hints); centreOn > 0 && other.shelf != best.shelf && other.roams && best.roams && best.rate <= other.rate*factorK && other.rate <= best.rate*factorK &&
-			(roamsOn > 0 || best.remoteRate <= (other.remoteRate+remoteNoise)*remoteFactor) {
-			return view.Centre()
-		}
+	if best.roams && slices.ContainsFunc(hints, func(s wire.ObjectHint) bool { return best.isPeerOf(sideOf(s.Place.Shelf, hints)) }) {
+		return cmp.Or(view.Centre(), best.shelf)
 	}
 	return best.shelf
 }
@@ -70,30 +71,34 @@ func sideOf(shelf object.ShelfID, hints []wire.ObjectHint) side {
 	return sum
 }
 
-func (s side) beats(other side, view *atlas.View, load func(object.ShelfID) (float32, bool)) bool {
+func (s side) beats(other side, view *atlas.View, load func(object.ShelfID) float32) bool {
 	switch {
 	case s.rate > other.rate*rateFactor || other.rate > s.rate*rateFactor:
 		return s.rate > other.rate
 	case s.rate == 0:
 		return s.objects > other.objects
 	case max(s.rate, other.rate) < access.Hot && view.SameRegion(s.shelf, other.shelf):
-		a, _ := load(s.shelf)
-		b, _ := load(other.shelf)
-		return cmp.Or(cmp.Compare(other.objects, s.objects), cmp.Compare(a, b)) < 0
-	case roamsOn > 0 && s.roams != other.roams:
-		return s.roams
-	case roamsOn > 0 && (s.rate > other.rate*factorK || other.rate > s.rate*factorK):
-		return s.rate > other.rate
-	case roamsOn > 0:
-	case s.remoteRate > (other.remoteRate+remoteNoise)*remoteFactor || other.remoteRate > (s.remoteRate+remoteNoise)*remoteFactor:
+		return cmp.Or(cmp.Compare(other.objects, s.objects), cmp.Compare(load(s.shelf), load(other.shelf))) < 0
+	case s.outweighs(other) || other.outweighs(s):
 		return s.remoteRate > other.remoteRate
 	}
 	return view.Outranks(s.shelf, other.shelf)
 }
 
+// outweighs reports whether a side's shelf has far more operations from other regions.
+func (s side) outweighs(other side) bool {
+	return s.remoteRate > (other.remoteRate+remoteNoise)*remoteFactor
+}
+
+// isPeerOf reports whether another side roams too, and is about as heavy.
+func (s side) isPeerOf(other side) bool {
+	return other.shelf != s.shelf && other.roams && !s.outweighs(other) &&
+		s.rate <= other.rate*peerFactor && other.rate <= s.rate*peerFactor
+}
+
 // portable reports whether the objects that a request has seen should go along
-// to another region, unasked, to meet those that it has not. That saves a round
-// trip if the guess is right, so it is done when they are light and few.
+// to another shelf of the region, unasked, to meet those that it has not. That saves a
+// step if the guess is right, so it is done when they are light and few.
 func portable(hints []wire.ObjectHint) bool {
 	balance := 0
 	for _, s := range hints {
@@ -108,7 +113,3 @@ func portable(hints []wire.ObjectHint) bool {
 	}
 	return balance >= 0
 }
-
-var centreOn = knob("CENTRE", 1)
-var roamsOn = knob("ROAMS", 0)
-var factorK = knob("FACTOR", 4)

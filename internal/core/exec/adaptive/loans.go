@@ -11,7 +11,7 @@ import (
 
 // loanSlack is what a loan may take beyond the round trip to its borrower. The borrower may
 // need another round trip for some other object.
-var loanSlack = time.Duration(knob("SLACK", 350)) * time.Millisecond
+const loanSlack = 350 * time.Millisecond
 
 // loans lists the objects that this shelf has lent abroad, and expects back. A message that
 // went after one would pass it on its way home, and so arrive later than by waiting here.
@@ -65,7 +65,6 @@ func (p *policy) SendOn(m wire.KeyRouted, hint object.Place) {
 		if m.Taker == l.borrower && m.Route.Place.Moves <= hint.Moves && !m.Route.Retry {
 			return // the object is on its way there
 		}
-		p.count(m)
 		if m.Age == l.age { // nothing will send it home while its operation is elsewhere
 			p.Chase(m, hint)
 			return
@@ -83,11 +82,9 @@ func (p *policy) SendOn(m wire.KeyRouted, hint object.Place) {
 func (p *policy) expectLoans(r *wire.OpRequest) {
 	for i, key := range r.Op.Keys {
 		if l := p.loans[key]; l != nil && l.age != r.Age() && p.Lacks(key) {
-			if !r.ObjectHints[i].Counted {
-				p.Stats.Call(key, p.Env.RegionOf(r.ReplyTo.Proxy), p.Env.Now)
-			}
+			counted := r.ObjectHints[i].Counted
 			r.ObjectHints[i] = l.hint
-			r.ObjectHints[i].Rate += p.Stats.Rate(key, p.Env.Now)
+			r.ObjectHints[i].Counted = counted
 		}
 	}
 }

@@ -2,6 +2,7 @@ package adaptive
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -25,7 +26,7 @@ const (
 // proxy's alone for a while.
 func soleUser(stats *access.Stats, key object.Key, now time.Duration) (origin object.ProxyID, found bool) {
 	u := stats.Of(key)
-	if u == nil || u.Total() >= access.Evidence && u.Region != stats.Region() || u.Requests(now) >= access.Busy*2 {
+	if u == nil || u.Total() >= access.Evidence && u.Region != stats.Region() || u.Rate(now) >= access.Busy*2 {
 		return 0, false
 	}
 	if u.Region == stats.Region() {
@@ -38,7 +39,7 @@ func soleUser(stats *access.Stats, key object.Key, now time.Duration) (origin ob
 // it is busy, and its home is not where most of its demand is.
 func shouldStay(stats *access.Stats, key object.Key, home atlas.RegionID, now time.Duration) bool {
 	u := stats.Of(key)
-	return u != nil && u.Rate(now) >= stayFrom && u.Total() >= stayEv && u.Share(home) < stayShare
+	return u != nil && u.Rate(now) >= access.Busy && u.Share(home) < 0.5
 }
 
 // Migration is a group of objects that would serve their users better elsewhere.
@@ -49,12 +50,19 @@ type Migration struct {
 
 // Migrations finds the groups that should migrate, starting from some candidates.
 func Migrations(stats *access.Stats, candidates []*access.Use, view *atlas.View, now time.Duration) (migrations []Migration) {
+	if len(candidates) == 0 {
+		return nil
+	}
+	namedBy := map[object.Key][]*access.Use{}
+	for _, u := range slices.Concat(stats.BusyObjects(), candidates) {
+		namedBy[u.Companion()] = append(namedBy[u.Companion()], u)
+	}
 	reviewed := map[*access.Use]bool{}
 	for _, u := range candidates {
 		if reviewed[u] || now-u.Since < residence {
 			continue
 		}
-		group := groupOf(stats, u, reviewed)
+		group := groupOf(stats, u, namedBy, reviewed)
 		if to, better := centre(stats.Region(), group, view, now); better {
 			migration := Migration{To: to}
 			for _, member := range group {
@@ -66,14 +74,8 @@ func Migrations(stats *access.Stats, candidates []*access.Use, view *atlas.View,
 	return migrations
 }
 
-// groupOf finds the objects that are used with one, directly or through others.
-func groupOf(stats *access.Stats, first *access.Use, reviewed map[*access.Use]bool) []*access.Use {
-	namedBy := map[object.Key][]*access.Use{}
-	for _, u := range stats.BusyObjects() {
-		for _, other := range u.CoAccessed {
-			namedBy[other] = append(namedBy[other], u)
-		}
-	}
+// groupOf finds an object's companions, theirs, and so on in both directions.
+func groupOf(stats *access.Stats, first *access.Use, namedBy map[object.Key][]*access.Use, reviewed map[*access.Use]bool) []*access.Use {
 	var group []*access.Use
 	join := func(u *access.Use) {
 		if u != nil && !reviewed[u] && len(group) < maxGroup {
@@ -83,9 +85,7 @@ func groupOf(stats *access.Stats, first *access.Use, reviewed map[*access.Use]bo
 	}
 	join(first)
 	for i := 0; i < len(group); i++ {
-		for _, other := range group[i].CoAccessed {
-			join(stats.Of(other))
-		}
+		join(stats.Of(group[i].Companion()))
 		for _, u := range namedBy[group[i].Key] {
 			join(u)
 		}
@@ -130,8 +130,3 @@ func waits(region atlas.RegionID, demand []float64, view *atlas.View) float64 {
 	}
 	return math.Sqrt(sum)
 }
-
-var stayFrom, stayEv = knob("STAY", 4), knob("EV", 0)
-var stayShare = knob("SHARE", .5)
-var pinK = knob("PIN", 1)
-var stopsK = knob("STOPS", 12)

@@ -1,13 +1,12 @@
 package adaptive
 
 import (
-	"os"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/exec"
+	"github.com/halden-market/fletch/internal/core/exec/access"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -22,7 +21,7 @@ const spareStops = 12
 // object that enters the region.
 func (p *Placement) Dispatch(r *wire.OpRequest) bool {
 	for i, key := range r.Op.Keys {
-		r.ObjectHints[i].Rate = max(r.ObjectHints[i].Rate, p.router.HotRate(key)*hintOn)
+		r.ObjectHints[i].Rate = max(r.ObjectHints[i].Rate, p.router.HotRate(key))
 	}
 	near, far := p.unseen(r, p.env.Region)
 	askHub := far >= 0 && !r.Route.Consulted && !r.Route.Retry && !p.router.Tree.IsHub() && slices.ContainsFunc(r.Op.Keys, p.router.MaybeRemote)
@@ -73,7 +72,8 @@ func routeTo(r *wire.OpRequest, i int) {
 	r.Route.Durable = r.Route.Durable && r.Route.Retry
 }
 
-// Place sends a request to an object that it has not seen yet, or else to its host.
+// Place sends a request to an object in this region that it has not seen yet. Once it has seen
+// those, it goes abroad with all of them, or to its host, which asks for the rest.
 func (p *policy) Place(r *wire.OpRequest, found exec.Found) (wait bool) {
 	p.expectLoans(r)
 	if found.Lost {
@@ -88,7 +88,7 @@ func (p *policy) Place(r *wire.OpRequest, found exec.Found) (wait bool) {
 		if far < 0 && portable(r.ObjectHints) && expectedTogether(r, r.Route.Place.Shelf, p.ID) {
 			p.sendWithObjects(r, r.Route.Place.Shelf)
 		} else {
-			p.Node.Route(r)
+			p.routeBehind(r, r.Route.Key)
 		}
 	case far >= 0 && p.canVisit(r):
 		routeTo(r, far)
@@ -107,13 +107,13 @@ func (p *policy) canVisit(r *wire.OpRequest) bool {
 	var there object.ShelfID
 	for i, hint := range r.ObjectHints {
 		if hint.Seen {
-			if !hint.Absent && (p.Lacks(r.Op.Keys[i]) || hint.Rate >= carryBelow) {
+			if !hint.Absent && (p.Lacks(r.Op.Keys[i]) || hint.Rate >= access.Busy) {
 				return false
 			}
 			continue
 		}
 		guess := p.placement.guess(r, i)
-		if multiOn > 0 && there != 0 && !p.Env.View.SameRegion(there, guess) {
+		if there != 0 && !p.Env.View.SameRegion(there, guess) {
 			return false
 		}
 		there = guess
@@ -133,9 +133,7 @@ func (p *policy) goToHost(r *wire.OpRequest) (here bool) {
 	}
 	if !p.Env.View.SameRegion(p.ID, host) {
 		p.Counts.Visits++
-		if wantOn > 0 {
-			p.wantFor(r, host)
-		}
+		p.wantFor(r, host)
 	}
 	p.sendWithObjects(r, host)
 	return false
@@ -144,17 +142,22 @@ func (p *policy) goToHost(r *wire.OpRequest) (here bool) {
 // wantFor asks, on behalf of a host abroad, for a request's objects that are on neither shelf.
 // They then cross at the same time as the request, and not after it.
 func (p *policy) wantFor(r *wire.OpRequest, host object.ShelfID) {
+	if p.overdue(r) {
+		return
+	}
 	for i, key := range r.Op.Keys {
-		hint := r.ObjectHints[i]
-		if p.Lacks(key) && !p.overdue(r) && !p.Env.View.SameRegion(p.placement.guess(r, i), host) {
-			p.Node.Route(&wire.Want{Route: wire.Route{Key: key, Place: hint.Place, Consulted: true}, Taker: host, Age: r.Age(), TakerLoad: p.claim(r, host, key), Counted: hint.Counted})
-			r.ObjectHints[i].Counted = true
+		if p.Holds(key) || p.Env.View.SameRegion(p.placement.guess(r, i), host) {
+			continue
 		}
+		hint := &r.ObjectHints[i]
+		route := wire.Route{Key: key, Place: hint.Place, Consulted: true}
+		p.Node.Route(&wire.Want{Route: route, Taker: host, Age: r.Age(), TakerLoad: p.claim(r, host, key), Counted: hint.Counted})
+		hint.Counted = true
 	}
 }
 
 // chasedEnough reports whether a request has chased its objects long enough.
-func chasedEnough(r *wire.OpRequest) bool { return int(r.Stops) > len(r.Op.Keys)+int(stopsK) }
+func chasedEnough(r *wire.OpRequest) bool { return int(r.Stops) > len(r.Op.Keys)+spareStops }
 
 // expectedTogether reports whether the arrows put all of a request's objects that are not
 // here on one other shelf. Visiting that shelf first would then tell nothing new.
@@ -178,9 +181,14 @@ func (p *policy) sendWithObjects(r *wire.OpRequest, to object.ShelfID) {
 	if len(carried) > 0 && p.sendViaCourier(r, carried[0].Key, to) {
 		return
 	}
+	p.routeBehind(r, r.Op.Keys...)
+}
+
+// routeBehind sends a request on, but not ahead of a parcel with one of some objects that has yet to leave.
+func (p *policy) routeBehind(r *wire.OpRequest, keys ...object.Key) {
 	goOn := func() { p.Node.Route(r) }
-	for _, transfer := range carried {
-		if p.Leader.OnKeyCommit(transfer.Key, goOn) {
+	for _, key := range keys {
+		if p.Lacks(key) && p.Leader.OnKeyCommit(key, goOn) {
 			return
 		}
 	}
@@ -212,16 +220,3 @@ func (p *policy) sendViaCourier(r *wire.OpRequest, carried object.Key, to object
 func (p *policy) overdue(r *wire.OpRequest) bool {
 	return !r.BenignRetry && (r.Route.Retry || p.Elapsed(r.Op.ID.Time(), 2*pinAfter))
 }
-
-var carryBelow = knob("CARRY", 4)
-var declineFrom = knob("DECLINE", 4)
-var loansOn, hintOn, wantOn = knob("LOANS", 1), knob("HINT", 1), knob("WANT", 1)
-
-func knob(name string, value float32) float32 {
-	if v, err := strconv.ParseFloat(os.Getenv(name), 32); err == nil {
-		return float32(v)
-	}
-	return value
-}
-
-var multiOn = knob("MULTI", 1)

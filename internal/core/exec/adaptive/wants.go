@@ -2,7 +2,6 @@ package adaptive
 
 import (
 	"slices"
-	"time"
 
 	"github.com/halden-market/fletch/internal/core/exec"
 	"github.com/halden-market/fletch/internal/core/exec/access"
@@ -34,6 +33,8 @@ func (p *policy) Ask(want wire.Want, q *exec.Queue) *wire.Want {
 	return new(want)
 }
 
+// claim describes a host's side of an operation, for the holder of another of its objects to
+// weigh against its own. The centre's side includes the objects that are on their way there.
 func (p *policy) claim(r *wire.OpRequest, host object.ShelfID, wanted object.Key) wire.ObjectHint {
 	claim := wire.ObjectHint{Place: object.Place{Shelf: host}, Seen: true}
 	for i, key := range r.Op.Keys {
@@ -59,12 +60,13 @@ func (p *policy) count(want *wire.Want) {
 	}
 }
 
-// AdmitWant declines a want for a busy object if the operation had better come here.
+// AdmitWant declines a want for a busy object if the operation had better run elsewhere than
+// at the taker. A lent object's home is never declined.
 func (p *policy) AdmitWant(want *wire.Want) bool {
 	p.count(want)
 	o := p.Object(want.Route.Key)
 	here := p.Hint(o)
-	if want.TakerLoad.Seen && o.Home != want.Taker && here.Rate >= declineFrom && Host([]wire.ObjectHint{here, want.TakerLoad}, p.Env.View, p.loadOf) != want.Taker {
+	if want.TakerLoad.Seen && o.Home != want.Taker && here.Rate >= access.Busy && Host([]wire.ObjectHint{here, want.TakerLoad}, p.Env.View, p.loadOf) != want.Taker {
 		p.Router.SendToShelf(&wire.WantAck{Taker: want.Taker, Key: want.Route.Key, Declined: here})
 		return false
 	}
@@ -106,7 +108,7 @@ func (p *policy) follow(key object.Key, q *exec.Queue, news wire.ObjectHint) {
 // no reason: behind a backlog all waits are long, and each light operation would drag the
 // busy object away from thousands of others.
 func (p *policy) pinned(w *exec.Waiter) bool {
-	return chasedEnough(w.Request) || p.Env.Now-w.Since >= pinAfter*time.Duration(pinK) && p.busiest(w) >= access.Busy
+	return chasedEnough(w.Request) || p.Env.Now-w.Since >= pinAfter && p.busiest(w) >= access.Busy
 }
 
 // busiest is the highest rate among a waiter's objects here.

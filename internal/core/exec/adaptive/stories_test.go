@@ -1,0 +1,150 @@
+package adaptive_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/dev/world"
+	"github.com/halden-market/fletch/internal/sim"
+)
+
+// shop is a simulated cluster with helpers for placing objects and timing operations.
+// Times are simulated, so they repeat exactly.
+type shop struct {
+	*sim.Cluster
+	t *testing.T
+}
+
+func openShop(t *testing.T, proxies int) shop {
+	t.Helper()
+	c, err := sim.Start(sim.Options{Regions: int(regions), Proxies: proxies})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return shop{c, t}
+}
+
+// in lists the machines of one of the world's regions.
+func (s shop) in(region int) (machines []*sim.Machine) {
+	for _, m := range s.Machines() {
+		if a := s.Atlas(); a.Regions[a.Proxy(m.ID()).Region].Name == world.Regions()[region].Name {
+			machines = append(machines, m)
+		}
+	}
+	return machines
+}
+
+// create makes objects on the shelf of a machine, with names of its region.
+func (s shop) create(m *sim.Machine, names ...string) (keys []object.Key) {
+	a := s.Atlas()
+	for _, name := range names {
+		keys = append(keys, object.Key(name+"@"+a.Regions[a.Proxy(m.ID()).Region].Name))
+	}
+	s.write(m, keys...)
+	s.Advance(time.Second)
+	return keys
+}
+
+// write begins an operation. The result is filled in with its answer.
+func (s shop) write(m *sim.Machine, keys ...object.Key) *result {
+	values := map[object.Key]string{}
+	for _, key := range keys {
+		values[key] = "1"
+	}
+	r := &result{}
+	m.Submit(s.Write(values), 10*time.Second, s.timed(r))
+	return r
+}
+
+type result struct {
+	took   time.Duration
+	holder object.ProxyID
+}
+
+func (s shop) timed(r *result) func(node.Answer) {
+	began := s.Now()
+	return func(a node.Answer) {
+		if a.Outcome.Status != object.Succeeded {
+			s.t.Errorf("an operation failed: %+v", a.Outcome)
+		}
+		*r = result{s.Now() - began, a.Holder}
+	}
+}
+
+// commits is ample for the commits of one operation, and well below a second round trip.
+const commits = 70 * time.Millisecond
+
+func TestABasketCrossesTheOceanOnce(t *testing.T) {
+	for name, events := range map[string][2]int{
+		"one event at home and one abroad": {int(osaka), int(london)},
+		"two events on two continents":     {int(virginia), int(london)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := openShop(t, 3)
+			buyer := s.in(int(osaka))[0]
+			keys := s.create(buyer, "cart")
+			var farthest time.Duration
+			for i, region := range events {
+				farthest = max(farthest, world.RTT(int(osaka), region))
+				keys = append(keys, s.create(s.in(region)[1], fmt.Sprint("block", i), fmt.Sprint("counter", i))...)
+			}
+			r := s.write(buyer, keys...)
+			s.Advance(2 * time.Second)
+			if most := farthest + commits; r.took == 0 || r.took > most {
+				t.Errorf("it took %v, want at most %v", r.took, most)
+			}
+		})
+	}
+}
+
+func TestAReadWaitsAtHomeForALentObject(t *testing.T) {
+	s := openShop(t, 3)
+	buyer := s.in(int(osaka))[0]
+	cart := s.create(buyer, "cart")[0]
+	s.write(buyer, append(s.create(s.in(int(london))[1], "block", "counter"), cart)...)
+	roundTrip := world.RTT(int(osaka), int(london))
+	s.Advance(roundTrip)
+	var read result
+	buyer.Read(cart, 10*time.Second, s.timed(&read))
+	s.Advance(2 * time.Second)
+	if read.took == 0 || read.took > commits {
+		t.Errorf("the read took %v, though the cart was nearly home", read.took)
+	}
+}
+
+func TestASaleGetsItsShelfToItselfAndTheRestSpreadsOut(t *testing.T) {
+	const events, rate = 20, 500
+	s := openShop(t, 4)
+	machines := s.in(int(osaka))
+	sale := s.create(machines[1], "sale/block", "sale/counter")
+	var others [][]object.Key
+	for i := range events {
+		others = append(others, s.create(machines[1], fmt.Sprint("block", i), fmt.Sprint("counter", i)))
+	}
+	var saleResults, otherResults []*result
+	for n := range 10 * rate {
+		buyer := machines[n%len(machines)]
+		saleResults = append(saleResults, s.write(buyer, sale...))
+		if n%2 == 0 {
+			otherResults = append(otherResults, s.write(buyer, others[n/2%events]...))
+		}
+		s.Advance(time.Second / rate)
+	}
+	s.Advance(time.Second)
+
+	for i, r := range saleResults {
+		if r.holder != machines[1].ID() {
+			t.Fatalf("the sale has moved by its operation %d", i)
+		}
+	}
+	held := map[object.ProxyID]int{}
+	for _, r := range otherResults[len(otherResults)-events:] {
+		held[r.holder]++
+	}
+	if held[machines[1].ID()] > 0 || len(held) < 2 {
+		t.Errorf("the other events are held %v, and the sale by %d", held, machines[1].ID())
+	}
+}
