@@ -75,6 +75,8 @@ func (m *Machine) launch() {
 		Self: p.life.id, Atlas: p.atlas, Saved: p.life.disk.load(), Seed: c.rng.Uint64(),
 		Log: c.logger(m), Segment: c.options.Segment, Memory: cmp.Or(m.memory, c.memory), OnApply: c.observe,
 		CPU: p.processor.clock(),
+		// Rounds take no time here, so whatever makes one late has kept the process from running.
+		ProcessCPU: func() time.Duration { return 0 },
 	}
 	core, err := node.New(config, p.clock())
 	if err != nil {

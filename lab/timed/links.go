@@ -141,6 +141,8 @@ func (l *links) trustsAsRelay(p *peer) bool {
 		return troubled < oneWay
 	case n.pauses > 0 || n.island != l.member.island:
 		return troubled < 2*oneWay+relayGrace
+	case n.poorRelay:
+		return false
 	case n.slowBy > relayLagBy:
 		return troubled < relayLagFor
 	}

@@ -41,6 +41,7 @@ type member struct {
 	island    int // 0 unless it is isolated
 	slowBy    time.Duration
 	stutter   time.Duration
+	poorRelay bool          // as its process last said
 	troubleAt time.Duration // when it last stopped, or was paused, isolated or slowed
 }
 

@@ -31,15 +31,16 @@ const (
 // A round happens at the instant at which it begins. What it cost is known only then, and
 // decides when its messages, writes and answers leave, and when the next round may begin.
 type process struct {
-	cluster  *cluster
-	member   *member
-	region   *region
-	identity *identity
-	id       object.ProxyID
-	core     *node.Node
-	atlas    *atlas.Atlas // the newest that the core has announced
-	stats    node.Stats   // as of the last upkeep
-	exited   bool
+	cluster   *cluster
+	member    *member
+	region    *region
+	identity  *identity
+	id        object.ProxyID
+	core      *node.Node
+	atlas     *atlas.Atlas // the newest that the core has announced
+	stats     node.Stats   // as of the last upkeep
+	exited    bool
+	poorRelay bool
 
 	links     links
 	writer    writer
@@ -76,7 +77,7 @@ func (c *cluster) launch(n *member) {
 	p.processor = processor{member: n, factor: c.config.Slowdown}
 	p.adopt(saved.atlas)
 	groups, bytes := saved.load()
-	config := node.Config{Self: p.id, Atlas: p.atlas, Saved: groups, Seed: c.rand.Uint64(), CPU: p.readCPU}
+	config := node.Config{Self: p.id, Atlas: p.atlas, Saved: groups, Seed: c.rand.Uint64(), CPU: p.readCPU, ProcessCPU: p.processor.used}
 	if c.config.Logs {
 		config.Log = slog.New(slog.NewTextHandler(&n.region.log, &slog.HandlerOptions{ReplaceAttr: p.dateLog})).With("proxy", n.name)
 	}
@@ -86,6 +87,7 @@ func (c *cluster) launch(n *member) {
 	}
 	p.processor.inLoop(inSnapshots, time.Duration(bytes)*restoreByteCost)
 	n.process = p
+	n.poorRelay = false
 	c.listStopped()
 	p.nudge()
 	p.region.queue.push(p.region.now+time.Duration(c.rand.Int64N(int64(upkeepEvery))), (*upkeep)(p))
@@ -156,6 +158,7 @@ func (p *process) round() {
 		p.adopt(out.Atlas)
 		p.writer.next.atlas = out.Atlas
 	}
+	p.notePoorRelay(out.PoorRelay)
 	p.writer.add(out)
 	for _, s := range out.Sends {
 		p.chargeNewLeader(s.Message)
@@ -173,6 +176,14 @@ func (p *process) round() {
 	p.notBefore = now + p.pacer.Gap(now, requests)
 	p.wakeAt = out.Wake
 	p.setAlarm()
+}
+
+// notePoorRelay tells the other proxies' links, as pongs would.
+func (p *process) notePoorRelay(poor bool) {
+	if poor != p.poorRelay {
+		p.poorRelay = poor
+		p.region.tellControl(func() { p.member.poorRelay = poor && !p.exited })
+	}
 }
 
 func (p *process) feed() {

@@ -11,6 +11,7 @@ type processor struct {
 	member *member
 	factor float64 // on all costs
 
+	total         time.Duration // charged so far
 	loop, shell   time.Duration // owed
 	ranAt, freeAt time.Duration // the last round's start and end
 	second        bool          // the shell has a processor of its own
@@ -21,8 +22,11 @@ type processor struct {
 func (p *processor) charge(a activity, cost time.Duration) time.Duration {
 	cost = time.Duration(float64(cost) * p.factor)
 	p.member.usage.time[a] += cost
+	p.total += cost
 	return cost
 }
+
+func (p *processor) used() time.Duration { return p.total }
 
 func (p *processor) inLoop(a activity, cost time.Duration) {
 	p.loop += p.charge(a, cost)

@@ -9,8 +9,8 @@ import (
 )
 
 // The proxies of a region hang from its hub, and the hubs are joined as the atlas
-// says. Every fallback is known in advance: a silent hub is succeeded by the next
-// oldest proxy of its region, and a silent region's children attach to its
+// says. Every fallback is known in advance: a hub that is silent or not fit is succeeded
+// by the next oldest proxy of its region, and a silent region's children attach to its
 // parent. So the tree heals with nobody's agreement. Proxies may disagree for a
 // moment, which costs a detour and nothing else.
 
@@ -37,6 +37,7 @@ type peer struct {
 	pinged  time.Duration
 	waiting time.Duration // since the first ping that is unanswered; 0 if none is
 	silent  bool
+	unfit   bool // by its own word. Of others, it is known only while they are watched
 }
 
 // NewTree returns the tree that an atlas describes.
@@ -56,18 +57,30 @@ func (t *Tree) Adopt(view *atlas.View) {
 // Heard notes the answer to a ping. No other message is a sign of life: a proxy
 // that cannot hear goes on talking. Nor is a late answer: a hub that sends a steady
 // stream of those delays everything that passes it by as much.
-func (t *Tree) Heard(from object.ProxyID, pinged, now time.Duration) {
+func (t *Tree) Heard(from object.ProxyID, fit bool, pinged, now time.Duration) {
 	if int(from) >= len(t.peers) || now-pinged > suspectAfter {
 		return
 	}
 	p := &t.peers[from]
 	p.heard = now
 	p.waiting = 0
-	if p.silent {
+	if unfit := !fit && slices.Contains(t.watched, from); p.silent || p.unfit != unfit {
 		p.silent = false
+		p.unfit = unfit
 		t.rebuild()
 	}
 }
+
+// SetFit says whether this proxy is fit to be a hub.
+func (t *Tree) SetFit(fit bool) {
+	if fit != t.Fit() {
+		t.peers[t.self].unfit = !fit
+		t.rebuild()
+	}
+}
+
+// Fit is what SetFit last said.
+func (t *Tree) Fit() bool { return !t.peers[t.self].unfit }
 
 // Suspect takes a watched proxy for silent at once, until it answers a ping.
 func (t *Tree) Suspect(id object.ProxyID) {
@@ -106,16 +119,27 @@ func (t *Tree) live(id object.ProxyID) bool {
 func (t *Tree) rebuild() {
 	t.hubs = make([]object.ProxyID, len(t.view.Regions))
 	for region := range atlas.RegionID(len(t.hubs)) {
-		members := t.view.ProxiesIn(region)
-		if i := slices.IndexFunc(members, t.live); i >= 0 {
-			t.hubs[region] = members[i]
-		}
+		t.hubs[region] = t.chooseHub(region)
 	}
 	if t.hubs[t.region] == 0 {
 		t.hubs[t.region] = t.self
 	}
 	t.joinRegions()
 	t.watch()
+}
+
+// chooseHub is a region's oldest live proxy that is fit, or failing that its oldest live one.
+func (t *Tree) chooseHub(region atlas.RegionID) (hub object.ProxyID) {
+	for _, id := range t.view.ProxiesIn(region) {
+		switch {
+		case !t.live(id):
+		case !t.peers[id].unfit:
+			return id
+		case hub == 0:
+			hub = id
+		}
+	}
+	return hub
 }
 
 func (t *Tree) joinRegions() {
@@ -142,7 +166,7 @@ func (t *Tree) joinRegions() {
 }
 
 // watch picks this proxy's neighbouring hubs, and whoever would be one of them
-// if it were not silent.
+// if it were not silent or unfit.
 func (t *Tree) watch() {
 	before := t.watched
 	t.watched = nil
@@ -152,20 +176,23 @@ func (t *Tree) watch() {
 			if id != t.self && t.view.Proxy(id).State == atlas.Up && (region == t.region || neighbour || t.peers[id].silent) {
 				t.watched = append(t.watched, id)
 			}
-			if id == t.hubs[region] {
+			if id == t.hubs[region] && !t.peers[id].unfit {
 				break
 			}
 		}
 	}
 	for _, id := range before {
 		if !slices.Contains(t.watched, id) {
-			t.peers[id].waiting, t.peers[id].silent = 0, false
+			t.peers[id] = peer{heard: t.peers[id].heard, pinged: t.peers[id].pinged}
 		}
 	}
 }
 
 // Hub is the proxy that joins a region to the tree, or 0 if it has none alive.
 func (t *Tree) Hub(region atlas.RegionID) object.ProxyID { return t.hubs[region] }
+
+// HubFit reports whether this region's hub is fit, as it is unless none of its proxies are.
+func (t *Tree) HubFit() bool { return !t.peers[t.hubs[t.region]].unfit }
 
 // IsHub reports whether this proxy is its region's hub.
 func (t *Tree) IsHub() bool { return t.hubs[t.region] == t.self }

@@ -46,7 +46,7 @@ func (f forest) run(now *time.Duration, d time.Duration) {
 			view.Tick(*now, func(id object.ProxyID) { answered = append(answered, id) })
 			for _, id := range answered {
 				if f[id] != nil {
-					view.Heard(id, *now, *now)
+					view.Heard(id, true, *now, *now)
 				}
 			}
 		}
@@ -110,10 +110,10 @@ func TestAHubWhoseAnswersComeLateIsPassedOver(t *testing.T) {
 			}
 		})
 		for _, id := range prompt {
-			view.Heard(id, now, now)
+			view.Heard(id, true, now, now)
 		}
 		if pings[now-delay] {
-			view.Heard(1, now-delay, now)
+			view.Heard(1, true, now-delay, now)
 		}
 		if now > time.Minute+delay && view.Hub(0) != 2 {
 			t.Fatalf("after %v the hub is %d", now-time.Minute, view.Hub(0))

@@ -17,6 +17,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/origin"
 	"github.com/halden-market/fletch/internal/core/replica"
@@ -41,6 +42,9 @@ type Config struct {
 	// CPU, if set, reads the processor time that the core has used. Only readings of
 	// one round are compared. Without it, a call's time is reckoned from its steps.
 	CPU func() time.Duration
+	// ProcessCPU, if set, reads the processor time that the whole process has used. Without it,
+	// the proxy cannot tell that it is starved.
+	ProcessCPU func() time.Duration
 	// OnApply, if set, sees every committed entry of every shelf that this proxy
 	// has a replica of, with the state just after it. It must change and keep neither.
 	OnApply func(index uint64, entry shelf.Entry, state *shelf.State)
@@ -76,6 +80,9 @@ type Output struct {
 	Atlas *atlas.Atlas
 	// Wake is when, on Clock.Mono, the core needs a round even without input.
 	Wake time.Duration
+	// PoorRelay is set while this proxy is unfit and a neighbour is fit. Other regions should then
+	// relay through another. If no neighbour is better, that would only cost them handshakes.
+	PoorRelay bool
 }
 
 // Send is a message for another proxy.
@@ -129,6 +136,10 @@ type Stats struct {
 	Gone   bool   // it has left or been removed, and should exit
 	// Wall is the cluster's time: the median of the clocks that this proxy hears.
 	Wall object.Millis
+
+	// Fitness is the proxy's fitness to lead, and Symptom why that is not fitness.Fit.
+	Fitness fitness.Level
+	Symptom fitness.Symptom
 
 	// Fragile lists the groups that a restart of this proxy would strand, with 0 for the atlas.
 	Fragile []object.ShelfID

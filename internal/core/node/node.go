@@ -12,6 +12,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/exec"
 	"github.com/halden-market/fletch/internal/core/exec/access"
+	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/origin"
@@ -32,6 +33,7 @@ type Node struct {
 	replicas      *replicaSet
 	dispatcher    *dispatcher
 	heartbeat     *heartbeat
+	checkup       checkup
 	clocks        *clockSync
 	catchUp       catchUp
 	atlasRecovery atlasRecovery
@@ -68,6 +70,7 @@ func New(config Config, now Clock) (*Node, error) {
 			m.Early = n.env.View.Version < atlas.FirstReplicated
 			n.send(to, m)
 		},
+		Distance: func(to object.ProxyID) time.Duration { return n.env.View.RoundTrip(n.env.Region, n.env.RegionOf(to)) },
 	}
 	n.setClock(now)
 	n.connect(config, random)
@@ -83,7 +86,8 @@ func New(config Config, now Clock) (*Node, error) {
 // connect makes the parts, and gives each what it needs of the others.
 func (n *Node) connect(config Config, random *rand.Rand) {
 	placement := choosePlacement(n.env, n.router)
-	n.replicas = &replicaSet{env: n.env, router: n.router, host: n.host}
+	n.checkup = checkup{env: n.env, processor: fitness.Processor{Clock: config.ProcessCPU}, dueAt: n.env.Now}
+	n.replicas = &replicaSet{env: n.env, router: n.router, host: n.host, fitness: &n.checkup.record}
 	n.dispatcher = newDispatcher(n.env, n.router, placement, n.replicas, n.share)
 	n.origin = origin.New(n.env, n.router, n.dispatcher, placement, random.Uint64()>>1)
 	n.heartbeat = &heartbeat{env: n.env, router: n.router, rand: random, savedAtlas: config.Atlas.Version}
@@ -114,6 +118,7 @@ func (n *Node) setClock(now Clock) {
 // Begin starts a round.
 func (n *Node) Begin(now Clock) {
 	n.setClock(now)
+	n.checkup.beginRound(now.Lag)
 	n.dispatcher.queue.beginRound()
 	n.share.BeginRound()
 	clear(n.out.Sends)
@@ -161,7 +166,10 @@ func (n *Node) Finish() *Output {
 		again = n.step()
 	}
 	n.out.Writes, n.out.Serial, n.out.Checkpoints = n.host.Drain()
-	n.out.Wake = n.wake() - uptime
+	wake := n.wake()
+	n.checkup.dueAt = max(wake, n.env.Now)
+	n.out.Wake = wake - uptime
+	n.out.PoorRelay = n.host.Fitness == fitness.Unfit && n.router.Tree.HubFit()
 	return &n.out
 }
 
@@ -184,6 +192,7 @@ func (n *Node) step() (progressed bool) {
 }
 
 func (n *Node) tick() {
+	n.judgeFitness()
 	n.replicas.tick()
 	n.measureMemory()
 	n.throttles.NoteSync(n.host.SyncTime(), n.host.Now)
@@ -199,6 +208,14 @@ func (n *Node) tick() {
 	n.router.Tick()
 	n.out.Sends = n.piggyback.tick(n.out.Sends)
 	n.dispatcher.parked.retryAll()
+}
+
+// judgeFitness sets what this proxy tells those that might give it work.
+func (n *Node) judgeFitness() {
+	n.checkup.tick(n.host.DiskLags())
+	n.host.Fitness = n.checkup.record.Level()
+	n.host.Load = n.checkup.processor.Load()
+	n.router.Tree.SetFit(n.host.Fitness == fitness.Fit)
 }
 
 // measureMemory sets the pressure that this proxy's replicas report to their leaders.

@@ -65,6 +65,7 @@ func (n *Node) Receive(from object.ProxyID, m wire.Message) {
 		n.heartbeat.onPing(from, m)
 	case *wire.Pong:
 		n.heartbeat.onPong(from, m)
+		n.checkup.onPong(from, m)
 		n.catchUp.onPong(from, m)
 	case *atlas.Atlas:
 		n.adopt(m, from)

@@ -12,6 +12,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/exec"
 	"github.com/halden-market/fletch/internal/core/exec/access"
+	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/recovery"
@@ -25,10 +26,11 @@ import (
 //
 // A shelf has at most one replica here, which is in shelves or in frozen.
 type replicaSet struct {
-	env    *env.Env
-	router *locate.Router
-	host   *replica.Host
-	hooks  replicaHooks
+	env     *env.Env
+	router  *locate.Router
+	host    *replica.Host
+	fitness *fitness.Record
+	hooks   replicaHooks
 
 	atlas   *atlasReplica             // nil unless this proxy is in the atlas's group
 	shelves []*shelfReplica           // by ascending ID
@@ -110,6 +112,8 @@ func (r *replicaSet) reports() (reports []atlas.ShelfReport) {
 func (r *replicaSet) stats() Stats {
 	stats := r.counts
 	stats.Fragile = r.where((*replica.Group).Fragile)
+	stats.Fitness = r.fitness.Level()
+	stats.Symptom = r.fitness.Symptom()
 	stats.Replicas = len(r.shelves)
 	stats.Memory = r.memory()
 	if r.stopping && r.atlas != nil && r.atlas.leads() {
@@ -335,9 +339,13 @@ func (r *replicaSet) reconfigure(group *replica.Group, plan replica.Plan, prefer
 	group.Prefer(plan.Voters)
 	group.Reconfigure(plan)
 	unwanted := !group.Outdated(plan) && !slices.Contains(plan.Voters, r.env.Self)
-	if r.stopping || r.host.DiskLags() || unwanted {
-		group.Yield(plan.Voters, 0)
-	} else {
+	switch {
+	case group.Leader() != r.env.Self:
+	case r.stopping || unwanted || r.host.DiskLags():
+		group.Yield(plan.Voters, fitness.Unfit)
+	case r.fitness.MustYield(r.env.Now):
+		group.Yield(plan.Voters, fitness.Probation)
+	default:
 		group.Return(preferred)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -112,7 +113,7 @@ func (g *Group) campaignAt() time.Duration {
 		wait = leaseTime
 	}
 	rank := count(s.ahead, func(id object.ProxyID) bool { return id != g.promise.to && !g.host.suspected(id) })
-	if g.host.DiskLags() {
+	if g.host.DiskLags() || g.host.Fitness == fitness.Unfit {
 		rank += 2 * len(g.config.Voters) // it goes last, because it could win but would be too slow to serve
 	}
 	return max(s.since, g.host.started) + wait + time.Duration(rank)*rankDelay

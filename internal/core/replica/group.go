@@ -369,6 +369,8 @@ func (g *Group) send(m *raftpb.Message) {
 	out.Wall = g.host.Wall
 	out.Unsure = g.unsure()
 	out.Lagging = g.host.DiskLags()
+	out.Fitness = g.host.Fitness
+	out.Load = g.host.Load
 	out.Pressure = g.host.Pressure
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:

@@ -7,6 +7,7 @@
 //   - Leases on a monotonic clock, for reads without a round trip (lease.go).
 //   - Safety when a replica returns with an old disk (unsure.go).
 //   - Moving the group to other proxies, by joint consensus (reconfigure.go).
+//   - Handing leadership to the voter that is best placed to take it (handover.go).
 //   - Erasing a replica only when its group has let it go (release.go).
 //   - Commits that a follower learns of before its leader (courier.go).
 //   - Fewer packets and syncs, by hurrying only the fastest quorum (pacer.go).
@@ -22,6 +23,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -33,10 +35,15 @@ type Host struct {
 	Rand *rand.Rand
 	Log  *slog.Logger
 	Send func(to object.ProxyID, m *Message)
+	// Distance is the usual round trip to a proxy's region.
+	Distance func(to object.ProxyID) time.Duration
 	// Segment is the unit, in bytes, in which logs are shortened.
 	Segment int
 	// Pressure is that on this proxy's memory. Its replicas tell their leaders.
 	Pressure budget.Pressure
+	// Fitness and Load are this proxy's. They decide who takes over a group, and nothing else.
+	Fitness fitness.Level
+	Load    fitness.Load
 
 	incarnation Incarnation
 	started     time.Duration
@@ -142,7 +149,7 @@ func (h *Host) SyncTime() time.Duration {
 	return h.syncTime
 }
 
-// DiskLags reports whether the disk is too slow for this proxy to lead.
+// DiskLags reports whether the disk is too slow for commits to count on it.
 func (h *Host) DiskLags() bool {
 	return h.Now < h.lagsUntil || len(h.waiting) > 0 && h.Now-h.waiting[0].since > slowSync
 }

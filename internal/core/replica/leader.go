@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -68,6 +69,9 @@ type follower struct {
 
 	lagging  bool // its disk is slow
 	pressure budget.Pressure
+	fitness  fitness.Level
+	unfitAt  time.Duration // when it last said that it was not fit
+	load     fitness.Load
 
 	acked watermark // how far its log agrees
 	stamp watermark // the latest stamp on which it promised a lease
@@ -165,6 +169,11 @@ func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message
 		f.epoch = EpochOf(m.Wall, g.host.Now)
 	}
 	f.lagging = m.Lagging
+	f.fitness = m.Fitness
+	if m.Fitness != fitness.Fit {
+		f.unfitAt = g.host.Now
+	}
+	f.load = m.Load
 	f.pressure = m.Pressure
 	g.lead.pressure = max(g.lead.pressure, m.Pressure)
 	g.noteIncarnation(from, f, m.Unsure)
@@ -245,7 +254,9 @@ func (g *Group) tickLeader() {
 func (g *Group) planPacing() {
 	var healthy []object.ProxyID
 	if len(g.config.Outgoing) == 0 && g.Sure() {
-		healthy = slices.DeleteFunc(slices.Clone(g.config.Voters), func(id object.ProxyID) bool { return id == g.host.Self || !g.healthy(id) })
+		healthy = slices.DeleteFunc(slices.Clone(g.config.Voters), func(id object.ProxyID) bool {
+			return id == g.host.Self || !g.healthy(id) || g.lead.followers[id].fitness == fitness.Unfit
+		})
 	}
 	g.lead.pacer.plan(healthy, len(g.config.Voters)/2)
 }

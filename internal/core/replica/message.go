@@ -4,11 +4,14 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
 //go:generate go tool -modfile=../../../tools/go.mod msgp -file message.go -o message_gen.go -io=false -tests=false
 //msgp:replace budget.Pressure with:uint8
+//msgp:replace fitness.Level with:uint8
+//msgp:replace fitness.Load with:uint8
 //msgp:tuple Message Rejoin
 
 // Incarnation tells one run of a proxy's process from all others. It is random
@@ -43,8 +46,11 @@ type Message struct {
 	// Unsure is set while the sender cannot know that its disk is current.
 	Unsure Incarnation
 	Rejoin Rejoin
-	// Lagging is set while the sender's disk is too slow for it to lead.
+	// Lagging is set while the sender's disk is too slow for commits to count on it.
 	Lagging bool
+	// Fitness and Load say how good a leader the sender would be.
+	Fitness fitness.Level
+	Load    fitness.Load
 	// Pressure is that on the sender's memory.
 	Pressure budget.Pressure
 	// Fragile, from a leader, says that one more restart would strand the group.

@@ -4,6 +4,7 @@ package replica
 
 import (
 	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -38,8 +39,8 @@ func (z Incarnation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -84,6 +85,8 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Rejoin.For))
 	o = msgp.AppendUint64(o, z.Rejoin.Index)
 	o = msgp.AppendBool(o, z.Lagging)
+	o = msgp.AppendUint8(o, uint8(z.Fitness))
+	o = msgp.AppendUint8(o, uint8(z.Load))
 	o = msgp.AppendUint8(o, uint8(z.Pressure))
 	o = msgp.AppendBool(o, z.Fragile)
 	o = msgp.AppendBool(o, z.Early)
@@ -98,8 +101,8 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 21 {
-		err = msgp.ArrayError{Wanted: 21, Got: zb0001}
+	if zb0001 != 23 {
+		err = msgp.ArrayError{Wanted: 23, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -243,10 +246,28 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0006 uint8
 		zb0006, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Fitness")
+			return
+		}
+		z.Fitness = fitness.Level(zb0006)
+	}
+	{
+		var zb0007 uint8
+		zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Load")
+			return
+		}
+		z.Load = fitness.Load(zb0007)
+	}
+	{
+		var zb0008 uint8
+		zb0008, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
 			err = msgp.WrapError(err, "Pressure")
 			return
 		}
-		z.Pressure = budget.Pressure(zb0006)
+		z.Pressure = budget.Pressure(zb0008)
 	}
 	z.Fragile, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
@@ -273,7 +294,7 @@ func (z *Message) Msgsize() (s int) {
 	} else {
 		s += z.Snapshot.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + z.Wall.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + z.Wall.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -3,22 +3,12 @@ package replica
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/object"
-)
-
-const (
-	// handoverTime bounds a handover. After it the leader steps down regardless.
-	handoverTime = 1500 * time.Millisecond
-	// transfereeTimeout is how long a voter may be silent and still be handed anything.
-	transfereeTimeout = heartbeatEvery + ballotTime
-	// steadiness is how long a preferred voter must have been healthy before
-	// leadership returns to it.
-	steadiness = 2 * time.Second
 )
 
 // Members lists every proxy in the configuration, in ascending order.
@@ -78,7 +68,7 @@ func (g *Group) Reconfigure(plan Plan) {
 	case slices.Contains(g.config.Voters, g.host.Self):
 		g.proposeConfig(g.config.Plan, raftpb.ConfChangeTransitionAuto, nil) // which ends the joint configuration
 	default: // a leader that is being removed leaves the last step to one that stays
-		g.Yield(slices.Concat(plan.Voters, g.config.Voters), 0)
+		g.Yield(slices.Concat(plan.Voters, g.config.Voters), fitness.Unfit)
 	}
 }
 
@@ -151,50 +141,5 @@ func (g *Group) applyConfig(e *raftpb.Entry) {
 	if !g.config.votes(g.host.Self) {
 		g.lead = nil
 		g.candidacy.reset(g.host)
-	}
-}
-
-// Return hands leadership to the first steady voter that is preferred to this one.
-func (g *Group) Return(order []object.ProxyID) {
-	g.Yield(before(order, g.host.Self), steadiness)
-}
-
-// Yield hands leadership to the first of some proxies that is a voter and has
-// been healthy for a while. The lease is given up at once.
-func (g *Group) Yield(order []object.ProxyID, steady time.Duration) {
-	if g.lead == nil || g.lead.transferee != 0 {
-		return
-	}
-	for _, id := range order {
-		if id != g.host.Self && slices.Contains(g.config.Voters, id) && g.healthy(id) && !g.missing(id) && g.host.Now-g.lead.followers[id].goodSince >= steady {
-			g.lead.transferee = id
-			g.lead.transferSince = g.host.Now
-			g.lead.pacer.stopped = true
-			return
-		}
-	}
-}
-
-// missing reports whether a follower has probably just died.
-func (g *Group) missing(id object.ProxyID) bool {
-	return g.host.suspected(id) || g.host.Now-g.lead.follower(id).heard > transfereeTimeout
-}
-
-// continueHandover invites the transferee to campaign, once the entries under way are applied.
-// An invitation cannot be taken back, so if the transferee goes missing, this replica
-// needs a new term to serve again.
-func (g *Group) continueHandover() {
-	l := g.lead
-	if l == nil || l.transferee == 0 {
-		return
-	}
-	switch waited := g.host.Now - l.transferSince; {
-	case waited > handoverTime:
-		g.stepDown()
-	case g.missing(l.transferee) && !g.host.DiskLags():
-		g.campaignAgain()
-	case !l.transfereeInvited && waited > 0 && (g.applied == g.log.last() || waited > ballotTime):
-		l.transfereeInvited = true
-		g.raft.TransferLeader(uint64(l.transferee))
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/node"
 )
 
@@ -107,14 +108,15 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	counter("fletch_refused_connections_total", conns.turnedAway.Load(), "Connections turned away for want of room.")
 	counter("fletch_throttled_total", c.server.throttle.delays(), "Times that a connection waited its turn for work other than an ordinary operation.")
 
-	ready := 0
-	if stats.Ready {
-		ready = 1
-	}
-	gauge(MetricReady, ready, "1 if the proxy can take operations.")
+	gauge(MetricReady, oneIf(stats.Ready), "1 if the proxy can take operations.")
 	gauge(MetricShelves, stats.Shelves, "Shelves led.")
 	gauge(MetricShortShelves, stats.ShortShelves, "Shelves led that are short of healthy voters.")
 	gauge("fletch_fragile_replicas", len(stats.Fragile), "Raft groups that would lose their majority if this proxy restarted.")
+	gauge("fletch_fitness", int(stats.Fitness), "0 fit to lead; 1 on probation, so its shelves do not return yet; 2 unfit, so it hands them over.")
+	for _, symptom := range fitness.Symptoms {
+		desc := prometheus.NewDesc("fletch_unfit", "1 for the reason why the proxy is unfit or on probation.", nil, prometheus.Labels{"reason": string(symptom)})
+		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(oneIf(symptom == stats.Symptom)))
+	}
 	gauge(MetricReplicas, stats.Replicas, "Replicas kept.")
 	gauge(MetricObjects, stats.Objects, "Objects on the shelves led.")
 	gauge(MetricPending, stats.Pending, "Clients' requests under way from here.")
@@ -130,6 +132,13 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("fletch_planned_shelves", liveShelves(current), "Shelves in the whole cluster that should have a holder.")
 	emit(prometheus.GaugeValue, "fletch_clock_offset_seconds", time.Since(time.UnixMilli(int64(stats.Wall))).Seconds(),
 		"How far this machine's wall clock is ahead of the cluster's.")
+}
+
+func oneIf(holds bool) int {
+	if holds {
+		return 1
+	}
+	return 0
 }
 
 func liveShelves(a *atlas.Atlas) int {

@@ -61,9 +61,14 @@ func (Sleeper) Sleep(d time.Duration) { time.Sleep(d) }
 // Close does nothing.
 func (Sleeper) Close() {}
 
-func threadTime() time.Duration {
+// ProcessTime is the processor time that all threads of the process have used.
+func ProcessTime() time.Duration { return usedTime(unix.CLOCK_PROCESS_CPUTIME_ID) }
+
+func threadTime() time.Duration { return usedTime(unix.CLOCK_THREAD_CPUTIME_ID) }
+
+func usedTime(clock int32) time.Duration {
 	var used unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used); err != nil {
+	if err := unix.ClockGettime(clock, &used); err != nil {
 		panic(err)
 	}
 	return time.Duration(used.Nano())

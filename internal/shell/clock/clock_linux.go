@@ -16,6 +16,9 @@ import (
 // machine is suspended, which would stretch a lease.
 func Mono() time.Duration { return read(unix.CLOCK_BOOTTIME) }
 
+// ProcessTime is the processor time that all threads of the process have used.
+func ProcessTime() time.Duration { return read(unix.CLOCK_PROCESS_CPUTIME_ID) }
+
 func threadTime() time.Duration { return read(unix.CLOCK_THREAD_CPUTIME_ID) }
 
 func read(clock uintptr) time.Duration {

@@ -152,7 +152,7 @@ func listen(clientAddr, peerAddr string) (clients, peers net.Listener, err error
 func (s *server) startCore() (err error) {
 	wall := new(wallClock)
 	cpu := new(clock.Stopwatch)
-	config := node.Config{Self: s.self, Atlas: s.folder.atlas, Saved: s.folder.saved, Seed: rand.Uint64(), Log: s.config.Log, CPU: cpu.Read}
+	config := node.Config{Self: s.self, Atlas: s.folder.atlas, Saved: s.folder.saved, Seed: rand.Uint64(), Log: s.config.Log, CPU: cpu.Read, ProcessCPU: clock.ProcessTime}
 	config.Memory = s.config.Memory.Data()
 	s.folder.saved = nil // the core keeps what it needs of it
 	if s.core, err = node.New(config, node.Clock{Mono: clock.Mono(), Wall: wall.now()}); err != nil {
@@ -214,6 +214,7 @@ func (s *server) deliver(output *node.Output) {
 		s.serial = max(s.serial, output.Serial)
 		s.folder.store.Append(s.serial, output.Writes, output.Checkpoints)
 	}
+	s.links.SetPoorRelay(output.PoorRelay)
 	if len(output.Sends) > 0 {
 		for _, send := range output.Sends {
 			s.links.Send(send.To, send.Message)

@@ -26,6 +26,7 @@ const (
 	frameMessages frameKind = iota + 1 // wire messages, back to back
 	framePing                          // the sender's clock
 	framePong                          // the body of a ping
+	framePoorPong                      // the same, from a proxy that would rather not be a relay
 	frameInquiry                       // an atlas version: "send yours if it is newer"
 	frameNoWay                         // a proxy's ID: "I cannot reach it, so dial it yourself"
 )

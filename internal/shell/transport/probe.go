@@ -19,6 +19,17 @@ const (
 	assumedRTT = 300 * time.Millisecond
 )
 
+// SetPoorRelay says whether other regions should prefer another relay to this proxy. One that
+// stutters answers some pings promptly, so they could not tell for themselves.
+func (l *Links) SetPoorRelay(poor bool) { l.poorRelay.Store(poor) }
+
+func (l *Links) pongKind() frameKind {
+	if l.poorRelay.Load() {
+		return framePoorPong
+	}
+	return framePong
+}
+
 func (s *sender) ping(c *conn, now time.Duration) {
 	if c.pinged == 0 {
 		c.pinged = now

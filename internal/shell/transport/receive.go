@@ -134,9 +134,10 @@ func (r *reader) sort() (rest []byte, err error) {
 func (l *Links) dispatch(c *conn, f frame, now time.Duration) (mine bool) {
 	switch f.kind {
 	case framePing:
-		l.sender.signal(c, framePong, f.number(), now)
-	case framePong:
+		l.sender.signal(c, l.pongKind(), f.number(), now)
+	case framePong, framePoorPong:
 		l.sender.pong(c, time.Duration(f.number()), now)
+		c.lags = c.lags || f.kind == framePoorPong
 	case frameInquiry:
 		if l.table.atlas.Version > atlas.Version(f.number()) && l.sender.prepare(c, c.peer, now) {
 			c.out.message(l.self, c.peer.id, l.table.atlas)

@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -96,6 +97,8 @@ type Links struct {
 	bulk     *bulk
 	emulator *emulator // nil in production
 	onBatch  func([]Envelope)
+
+	poorRelay atomic.Bool
 }
 
 // Start listens and begins to connect.

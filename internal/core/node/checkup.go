@@ -1,0 +1,75 @@
+package node
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/fitness"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// checkup gathers the evidence of whether this proxy is fit to lead.
+type checkup struct {
+	env       *env.Env
+	links     fitness.Links
+	processor fitness.Processor
+	record    fitness.Record
+
+	dueAt time.Duration // when the next round should begin at the latest
+	lag   time.Duration // see Clock.Lag
+}
+
+func (c *checkup) beginRound(lag time.Duration) {
+	c.lag = lag
+	c.processor.BeginRound(c.env.Now, c.dueAt)
+}
+
+func (c *checkup) tick(diskLags bool) {
+	if turn, due := c.links.Probe(c.env.Now); due {
+		c.env.Send(c.witness(turn), &wire.Ping{Stamp: c.env.Now, Atlas: c.env.View.Version, Probe: true})
+	}
+	if !c.record.Note(c.symptom(diskLags), c.env.Now) {
+		return
+	}
+	switch c.record.Level() {
+	case fitness.Unfit:
+		c.env.Log.Warn("unfit to lead", "why", c.record.Symptom())
+	case fitness.Fit:
+		c.env.Log.Info("fit to lead again")
+	case fitness.Probation:
+	}
+}
+
+func (c *checkup) symptom(diskLags bool) fitness.Symptom {
+	switch {
+	case diskLags:
+		return fitness.SlowDisk
+	case c.processor.Starved():
+		return fitness.Starved
+	case c.links.Slow(c.env.Now):
+		return fitness.SlowLinks
+	}
+	return ""
+}
+
+// witness is the proxy to probe, or 0 if there is none. The other regions take turns, and so do their proxies.
+func (c *checkup) witness(turn int) object.ProxyID {
+	view := c.env.View
+	turn += int(c.env.Self)
+	for i := range view.Regions {
+		region := atlas.RegionID((turn + i) % len(view.Regions))
+		if proxies := view.ProxiesIn(region); region != c.env.Region && len(proxies) > 0 {
+			return proxies[turn/len(view.Regions)%len(proxies)]
+		}
+	}
+	return 0
+}
+
+// onPong does not blame the links for the rounds that the ping and the pong waited for here.
+func (c *checkup) onPong(from object.ProxyID, m *wire.Pong) {
+	if e := c.env; !e.Near(from) && m.Stamp <= e.Now {
+		c.links.Answered(e.Now-m.Stamp-2*c.lag, e.View.RoundTrip(e.Region, e.RegionOf(from)), e.Now)
+	}
+}

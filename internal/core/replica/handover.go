@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/fitness"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+const (
+	// handoverTime bounds a handover. After it the leader steps down regardless.
+	handoverTime = 1500 * time.Millisecond
+	// transfereeTimeout is how long a voter may be silent and still be handed anything.
+	transfereeTimeout = heartbeatEvery + ballotTime
+	// steadiness is how long a preferred voter must have been healthy before
+	// leadership returns to it.
+	steadiness = 2 * time.Second
+	// headStart is how much longer all but the most preferred voter must have been fit. A region's proxies
+	// recover at about the same time, and leadership should not go home by way of a neighbour.
+	headStart = time.Second
+	// loadStep is the least difference in load that decides between two successors.
+	loadStep = 20
+)
+
+// Return hands leadership to the first fit and steady voter that is preferred to this one.
+func (g *Group) Return(order []object.ProxyID) {
+	for i, id := range before(order, g.host.Self) {
+		if !g.canTakeOver(id) {
+			continue
+		}
+		f, now := g.lead.followers[id], g.host.Now
+		if f.fitness == fitness.Fit && now-f.goodSince >= steadiness && (i == 0 || now-f.unfitAt >= headStart) {
+			g.beginHandover(id)
+		}
+	}
+}
+
+// Yield hands leadership to the best of some proxies that is a healthy voter, and no worse
+// than a level. The best is the fittest, then the nearest, then the least loaded, then the first.
+func (g *Group) Yield(order []object.ProxyID, worst fitness.Level) {
+	able := slices.DeleteFunc(slices.Clone(order), func(id object.ProxyID) bool {
+		return !g.canTakeOver(id) || g.lead.followers[id].fitness > worst
+	})
+	if len(able) == 0 {
+		return
+	}
+	g.beginHandover(slices.MinFunc(able, func(a, b object.ProxyID) int {
+		first, second := g.lead.followers[a], g.lead.followers[b]
+		return cmp.Or(
+			cmp.Compare(first.fitness, second.fitness),
+			cmp.Compare(g.host.Distance(a), g.host.Distance(b)),
+			cmp.Compare(first.load/loadStep, second.load/loadStep))
+	}))
+}
+
+// canTakeOver reports whether this replica could now begin a handover to another.
+func (g *Group) canTakeOver(id object.ProxyID) bool {
+	return g.lead != nil && g.lead.transferee == 0 &&
+		id != g.host.Self && slices.Contains(g.config.Voters, id) && g.healthy(id) && !g.missing(id)
+}
+
+// beginHandover gives up the lease at once.
+func (g *Group) beginHandover(to object.ProxyID) {
+	g.lead.transferee = to
+	g.lead.transferSince = g.host.Now
+	g.lead.pacer.stopped = true
+}
+
+// missing reports whether a follower has probably just died.
+func (g *Group) missing(id object.ProxyID) bool {
+	return g.host.suspected(id) || g.host.Now-g.lead.follower(id).heard > transfereeTimeout
+}
+
+// continueHandover invites the transferee to campaign, once the entries under way are applied.
+// An invitation cannot be taken back, so if the transferee goes missing, this replica
+// needs a new term to serve again.
+func (g *Group) continueHandover() {
+	l := g.lead
+	if l == nil || l.transferee == 0 {
+		return
+	}
+	switch waited := g.host.Now - l.transferSince; {
+	case waited > handoverTime:
+		g.stepDown()
+	case g.missing(l.transferee) && !g.host.DiskLags():
+		g.campaignAgain()
+	case !l.transfereeInvited && waited > 0 && (g.applied == g.log.last() || waited > ballotTime):
+		l.transfereeInvited = true
+		g.raft.TransferLeader(uint64(l.transferee))
+	}
+}

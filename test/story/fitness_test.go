@@ -1,0 +1,109 @@
+package story_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/fitness"
+	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+func slowDown(machines []*sim.Machine, by time.Duration) {
+	for _, m := range machines {
+		m.SetSendDelay(by)
+	}
+}
+
+func handovers(s *story.Stage) (count uint64) {
+	for _, m := range s.Machines() {
+		count += m.Core().Stats().Handovers + m.Core().Stats().Elections
+	}
+	return count
+}
+
+func TestAHolderThatStuttersHandsOverToItsNeighbour(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key, holder := s.Create("osaka-2"), s.Machine("osaka-2")
+		for range 30 {
+			holder.Pause()
+			s.Advance(80 * time.Millisecond)
+			holder.Resume()
+			s.Advance(20 * time.Millisecond)
+		}
+		if stats := holder.Core().Stats(); stats.Shelves != 0 || stats.Symptom != fitness.Starved {
+			t.Fatalf("it leads %d shelves, and its symptom is %q", stats.Shelves, stats.Symptom)
+		}
+		if successor := s.Holder(key); successor.Region != holder.Region {
+			t.Errorf("%v took over", successor)
+		}
+		s.Await("its shelf's return", func() bool { return holder.Core().Stats().Shelves == 1 })
+	})
+}
+
+func TestASlowRegionHandsEachShelfAbroadInOneStep(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		osaka := s.In(s.Machine("osaka-2").Region)
+		before := handovers(s)
+		slowDown(osaka, 150*time.Millisecond)
+		s.Advance(4 * time.Second)
+		for _, m := range osaka {
+			if m.Core().Stats().Shelves != 0 {
+				t.Errorf("%v still leads", m)
+			}
+		}
+		if got := int(handovers(s) - before); got > len(osaka)+1 { // the atlas may be led there too
+			t.Errorf("%d shelves took %d handovers", len(osaka), got)
+		}
+		s.MustPut("osaka-1", key, "1")
+	})
+}
+
+func TestNothingMovesWhenEveryProxyIsSlow(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		before := handovers(s)
+		slowDown(s.Machines(), 60*time.Millisecond)
+		s.Advance(5 * time.Second)
+		if s.Machine("osaka-2").Core().Stats().Fitness != fitness.Unfit {
+			t.Error("the delay was not noticed")
+		}
+		slowDown(s.Machines(), 0)
+		s.Advance(10 * time.Second)
+		if got := handovers(s) - before; got != 0 {
+			t.Errorf("there were %d handovers", got)
+		}
+	})
+}
+
+func TestARegionThatFlapsFailsOverOnce(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		osaka := s.In(s.Machine("osaka-2").Region)
+		for flap := range 4 {
+			heal := s.Isolate(osaka...)
+			s.Advance(3 * time.Second)
+			heal()
+			s.Advance(4 * time.Second)
+			for _, m := range osaka {
+				if m.Core().Stats().Shelves != 0 {
+					t.Fatalf("%v leads after flap %d", m, flap)
+				}
+			}
+		}
+		s.MustSettle()
+	})
+}
+
+func TestASlowHubIsPassedOverUntilItIsFitAgain(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		hub, next, leaf := s.Machine("osaka-1"), s.Machine("osaka-2"), s.Machine("osaka-3")
+		hubIs := func(m *sim.Machine) bool { return leaf.Core().Parents()[leaf.ID()] == m.ID() }
+		hub.SetSendDelay(150 * time.Millisecond)
+		s.Advance(3 * time.Second)
+		if !hubIs(next) {
+			t.Fatal("the hub is the same")
+		}
+		hub.SetSendDelay(0)
+		s.Await("the hub's return", func() bool { return hubIs(hub) })
+	})
+}
