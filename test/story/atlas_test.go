@@ -55,7 +55,17 @@ func loseRegionAndRestart(t *testing.T, operate func(s *story.Stage, restarted *
 			alive = append(alive, m)
 		}
 	}
+	// Their last reports arrive together. Were one found absent before the other, it would be
+	// replaced, and the atlas would be left with four live voters instead of three.
+	leader := s.MachineOf(s.Status(alive[0].Name).Leader)
+	stop := s.Watch(func(from, _ *sim.Machine, m wire.Message) bool {
+		_, report := m.(*atlas.Report)
+		return !report || from.Region != lost
+	})
+	s.Advance(100 * time.Millisecond)
+	stop()
 	for _, m := range s.In(lost) {
+		s.Inject(m, leader, &atlas.Report{Proxy: m.ID(), Atlas: s.Atlas().Version, Saved: s.Atlas().Version})
 		m.Kill()
 	}
 	s.Advance(2 * time.Minute)

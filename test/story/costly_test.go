@@ -72,6 +72,7 @@ func TestCostlyCallsBeyondTheirShareAreRefusedAtTheOrigin(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		key, other := s.Create("osaka-2"), s.Create("osaka-2")
 		spin(s, "osaka-3", 40, key)
+		ofDeploy := s.Machine("osaka-3").Core().Stats().Resends // it may wait a second for the proxies' reports
 		s.Advance(700 * time.Millisecond)
 		op := loop(s, "20000", key)
 		left := story.Watch(s, func(l story.Sent[*wire.OpRequest]) bool { return l.Message.Op.ID == op.ID })
@@ -85,7 +86,7 @@ func TestCostlyCallsBeyondTheirShareAreRefusedAtTheOrigin(t *testing.T) {
 
 		s.Advance(2 * time.Second)
 		s.Succeeded(s.Do("osaka-3", op))
-		if resends := s.Machine("osaka-3").Core().Stats().Resends; resends > 0 {
+		if resends := s.Machine("osaka-3").Core().Stats().Resends - ofDeploy; resends > 0 {
 			t.Errorf("%d calls were sent again while they waited for their turn", resends)
 		}
 	})
