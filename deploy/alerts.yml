@@ -91,6 +91,14 @@ groups:
           summary: Shelves keep losing their holders.
           action: A healthy cluster has no elections. Look for a proxy that pauses, swaps or loses packets.
 
+      - alert: FletchProxyUnfit
+        expr: max_over_time(fletch_unfit[2m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has handed its shelves to others: {{ $labels.reason }}."
+          action: Cure its links, processor or disk, or let it leave. Its shelves return by themselves.
+
       - alert: FletchParcelsStuck
         expr: min_over_time(fletch_outbox_parcels[5m]) > 1000
         labels: {severity: ticket}

@@ -11,6 +11,7 @@ tests:
       - {series: 'fletch_shelves{instance="a"}', values: 2x240}
       - {series: 'fletch_planned_shelves{instance="a"}', values: 2x240}
       - {series: 'fletch_short_shelves{instance="a"}', values: 0x240}
+      - {series: 'fletch_unfit{instance="a",reason="starved"}', values: 0x230 1x4 0x5}
       - {series: 'fletch_elections_total{instance="a"}', values: 0x200 1x40}
       - {series: 'fletch_outbox_parcels{instance="a"}', values: 10x232 5000x8}
       - {series: 'fletch_client_connections{instance="a"}', values: 80x240}
@@ -36,6 +37,7 @@ tests:
       - {series: 'fletch_shelves{instance="a"}', values: 1x240}
       - {series: 'fletch_planned_shelves{instance="a"}', values: 2x240}
       - {series: 'fletch_short_shelves{instance="a"}', values: 1x240}
+      - {series: 'fletch_unfit{instance="a",reason="starved"}', values: 1x240}
       - {series: 'fletch_elections_total{instance="a"}', values: 0+1x240}
       - {series: 'fletch_outbox_parcels{instance="a"}', values: 5000x240}
       - {series: 'fletch_client_connections{instance="a"}', values: 95x240}
@@ -64,6 +66,7 @@ tests:
           - {labels: '{alertname="FletchSlowWrites"}', value: 1}
           - {labels: '{alertname="FletchOverloaded"}', value: 1}
           - {labels: '{alertname="FletchElectionsRecur"}', value: 1}
+          - {labels: '{alertname="FletchProxyUnfit"}', value: 1}
           - {labels: '{alertname="FletchParcelsStuck"}', value: 1}
           - {labels: '{alertname="FletchConnectionsNearLimit"}', value: 1}
           - {labels: '{alertname="FletchClockAdrift"}', value: 1}

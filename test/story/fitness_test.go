@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/fitness"
+	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -13,6 +14,11 @@ func slowDown(machines []*sim.Machine, by time.Duration) {
 	for _, m := range machines {
 		m.SetSendDelay(by)
 	}
+}
+
+// makeAllUnfit loses the answers to every proxy's probes. A slow leader then has nobody better to hand over to.
+func makeAllUnfit(s *story.Stage) (end func()) {
+	return story.Intercept(s, func(l story.Sent[*wire.Pong]) bool { return l.From.Region != l.To.Region }).End
 }
 
 func handovers(s *story.Stage) (count uint64) {

@@ -114,6 +114,7 @@ func TestADeposedHolderServesNothingStale(t *testing.T) {
 func TestAHolderTooSlowForLeasesCanBeRead(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		key := s.Create("osaka-2")
+		defer makeAllUnfit(s)()
 		s.Machine("osaka-2").SetSendDelay(700 * time.Millisecond)
 		s.Advance(3 * time.Second)
 		if answer := s.Succeeded(s.Get("osaka-2", key)); answer.Holder != s.Machine("osaka-2").ID() {

@@ -177,6 +177,7 @@ func TestADeposedLeaderOfTheAtlasDoesNotSayWhichIsNewest(t *testing.T) {
 func TestAnAtlasTooSlowForLeasesAllowsAListing(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		key, leader := s.Create("osaka-2"), s.MachineOf(s.Status("osaka-1").Leader)
+		defer makeAllUnfit(s)()
 		leader.SetSendDelay(700 * time.Millisecond)
 		s.Advance(3 * time.Second)
 		if page := page(s, leader.Name, node.Query{Limit: 10}); !slices.Contains(page.Keys, key) {

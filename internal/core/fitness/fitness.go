@@ -35,7 +35,7 @@ var Symptoms = []Symptom{SlowLinks, Starved, SlowDisk}
 const (
 	// notice is how long a proxy says that it is unfit before it acts on that. A fault that hits
 	// several proxies is by then known to all of them, so none hands its work to another.
-	notice = 600 * time.Millisecond
+	notice = 900 * time.Millisecond
 
 	minProbation = 5 * time.Second
 	maxProbation = 40 * time.Second

@@ -7,8 +7,8 @@ const (
 	probeEvery = 400 * time.Millisecond
 	doubtEvery = 50 * time.Millisecond
 	// Without a prompt answer, the links are in doubt after doubtAfter, and slow after slowAfter.
-	doubtAfter = 800 * time.Millisecond
-	slowAfter  = 1500 * time.Millisecond
+	doubtAfter = 700 * time.Millisecond
+	slowAfter  = 1300 * time.Millisecond
 	// margin is how much later than usual an answer may be and still be prompt, beside an eighth of the usual.
 	margin = 50 * time.Millisecond
 )

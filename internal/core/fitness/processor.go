@@ -7,7 +7,7 @@ const (
 	grain = 10 * time.Millisecond
 	// A proxy is starved when it has lost a fifth of each of the last few windows. One long
 	// pause falls into a single window, and so does not count.
-	window         = 400 * time.Millisecond
+	window         = 300 * time.Millisecond
 	starvedWindows = 3
 )
 

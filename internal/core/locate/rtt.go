@@ -1,7 +1,7 @@
 package locate
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -9,7 +9,9 @@ import (
 
 const (
 	samplesNeeded = 4
-	samplesKept   = 16
+	// A sample counts for one to two periods. So a region that is slow for a while does not
+	// seem to have moved, which would reshape the tree and send replicas elsewhere.
+	period = 5 * time.Minute
 	// longestRoundTrip bounds the timers that go by round trips. A pong that seems to have
 	// taken longer is a late copy, or has a stamp from the clock of an earlier run.
 	longestRoundTrip = 5 * time.Second
@@ -19,32 +21,46 @@ const (
 // replicas are laid out. Queues only ever add delay, so the least of several
 // samples is the network's own.
 type RTTSamples struct {
-	samples [][]time.Duration // by region
+	regions []leastSample
+}
+
+// leastSample is the least round trip to one region, in this period and in the last.
+type leastSample struct {
+	count         int
+	since         time.Duration
+	current, last time.Duration
 }
 
 // Add takes a sample, if it can be one.
-func (s *RTTSamples) Add(region atlas.RegionID, roundTrip time.Duration) {
+func (s *RTTSamples) Add(region atlas.RegionID, roundTrip, now time.Duration) {
 	if roundTrip > longestRoundTrip {
 		return
 	}
-	for int(region) >= len(s.samples) {
-		s.samples = append(s.samples, nil)
+	for int(region) >= len(s.regions) {
+		s.regions = append(s.regions, leastSample{})
 	}
-	recent := s.samples[region]
-	s.samples[region] = append(recent[max(0, len(recent)+1-samplesKept):], max(roundTrip, time.Microsecond))
+	roundTrip = max(roundTrip, time.Microsecond)
+	l := &s.regions[region]
+	if l.count == 0 || now-l.since >= period {
+		l.since = now
+		l.last = cmp.Or(l.current, roundTrip)
+		l.current = roundTrip
+	}
+	l.current = min(l.current, roundTrip)
+	l.count++
 }
 
 // Known reports whether a region has been sampled enough.
 func (s *RTTSamples) Known(region atlas.RegionID) bool {
-	return int(region) < len(s.samples) && len(s.samples[region]) >= samplesNeeded
+	return int(region) < len(s.regions) && s.regions[region].count >= samplesNeeded
 }
 
 // RoundTrips has an element for each region sampled so far, 0 where it is not known.
 func (s *RTTSamples) RoundTrips() []time.Duration {
-	roundTrips := make([]time.Duration, len(s.samples))
-	for region, samples := range s.samples {
-		if len(samples) >= samplesNeeded {
-			roundTrips[region] = slices.Min(samples)
+	roundTrips := make([]time.Duration, len(s.regions))
+	for region, l := range s.regions {
+		if l.count >= samplesNeeded {
+			roundTrips[region] = min(l.current, l.last)
 		}
 	}
 	return roundTrips

@@ -160,16 +160,18 @@ func TestTheWorldsTreeBeatsEveryStar(t *testing.T) {
 
 func TestSoundingsTakeTheLeastOfRecentSamples(t *testing.T) {
 	var s locate.RTTSamples
-	s.Add(1, 20*time.Millisecond)
+	now := time.Minute
+	s.Add(1, 20*time.Millisecond, now)
 	if s.Known(1) {
 		t.Error("one sample is enough")
 	}
 	for _, c := range []struct {
 		samples int
 		want    time.Duration
-	}{{5, 20 * time.Millisecond}, {50, 90 * time.Millisecond}} {
+	}{{5, 20 * time.Millisecond}, {290, 20 * time.Millisecond}, {310, 90 * time.Millisecond}} {
 		for range c.samples {
-			s.Add(1, 90*time.Millisecond)
+			now += time.Second
+			s.Add(1, 90*time.Millisecond, now)
 		}
 		if got := s.RoundTrips(); !slices.Equal(got, []time.Duration{0, c.want}) {
 			t.Errorf("after %d slow samples the round trips are %v", c.samples, got)

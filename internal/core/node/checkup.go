@@ -28,7 +28,7 @@ func (c *checkup) beginRound(lag time.Duration) {
 
 func (c *checkup) tick(diskLags bool) {
 	if turn, due := c.links.Probe(c.env.Now); due {
-		c.env.Send(c.witness(turn), &wire.Ping{Stamp: c.env.Now, Atlas: c.env.View.Version, Probe: true})
+		ping(c.env, c.witness(turn))
 	}
 	if !c.record.Note(c.symptom(diskLags), c.env.Now) {
 		return

@@ -87,14 +87,14 @@ func (h *heartbeat) sendPings() {
 }
 
 func (h *heartbeat) onPing(from object.ProxyID, m *wire.Ping) {
-	h.env.Send(from, &wire.Pong{Stamp: m.Stamp, Atlas: h.env.View.Version, Probe: m.Probe, Fit: h.router.Tree.Fit()})
+	h.env.Send(from, &wire.Pong{Stamp: m.Stamp, Atlas: h.env.View.Version, Fit: h.router.Tree.Fit()})
 	h.offerAtlas(from, m.Atlas)
 }
 
 func (h *heartbeat) onPong(from object.ProxyID, m *wire.Pong) {
 	h.router.Tree.Heard(from, m.Fit, m.Stamp, h.env.Now)
-	if !m.Probe && !h.env.Near(from) && m.Stamp <= h.env.Now {
-		h.rtts.Add(h.env.RegionOf(from), h.env.Now-m.Stamp)
+	if !h.env.Near(from) && m.Stamp <= h.env.Now {
+		h.rtts.Add(h.env.RegionOf(from), h.env.Now-m.Stamp, h.env.Now)
 	}
 	h.offerAtlas(from, m.Atlas)
 }

@@ -342,9 +342,9 @@ func (r *replicaSet) reconfigure(group *replica.Group, plan replica.Plan, prefer
 	switch {
 	case group.Leader() != r.env.Self:
 	case r.stopping || unwanted || r.host.DiskLags():
-		group.Yield(plan.Voters, fitness.Unfit)
+		group.Yield(plan.Voters)
 	case r.fitness.MustYield(r.env.Now):
-		group.Yield(plan.Voters, fitness.Probation)
+		group.YieldToFitter(plan.Voters)
 	default:
 		group.Return(preferred)
 	}

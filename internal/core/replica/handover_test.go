@@ -26,8 +26,8 @@ func TestTheSuccessorIsTheFittestThenTheNearestThenTheLeastLoaded(t *testing.T) 
 				n.host.Fitness = c.levels[i]
 				n.host.Load = c.loads[i]
 			}
-			g.run(time.Second)
-			g.node(1).Yield([]id{5, 4, 3, 2}, fitness.Probation)
+			g.run(2 * time.Second)
+			g.node(1).YieldToFitter([]id{5, 4, 3, 2})
 			g.run(time.Second)
 			if !g.node(c.want).Leased() {
 				t.Errorf("%d leads", g.node(1).Leader())

@@ -67,11 +67,11 @@ type follower struct {
 	goodSince time.Duration // since when it has been sure, prompt and caught up; 0 if it is not
 	epoch     Epoch         // of its wall clock; 0 until it is known
 
-	lagging  bool // its disk is slow
-	pressure budget.Pressure
-	fitness  fitness.Level
-	unfitAt  time.Duration // when it last said that it was not fit
-	load     fitness.Load
+	lagging   bool // its disk is slow
+	pressure  budget.Pressure
+	fitness   fitness.Level
+	fitnessAt time.Duration // when that last changed
+	load      fitness.Load
 
 	acked watermark // how far its log agrees
 	stamp watermark // the latest stamp on which it promised a lease
@@ -169,9 +169,9 @@ func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message
 		f.epoch = EpochOf(m.Wall, g.host.Now)
 	}
 	f.lagging = m.Lagging
-	f.fitness = m.Fitness
-	if m.Fitness != fitness.Fit {
-		f.unfitAt = g.host.Now
+	if f.fitness != m.Fitness {
+		f.fitness = m.Fitness
+		f.fitnessAt = g.host.Now
 	}
 	f.load = m.Load
 	f.pressure = m.Pressure

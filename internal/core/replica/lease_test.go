@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/halden-market/fletch/internal/core/fitness"
 )
 
 // The harness checks every lease after every hop, so most of these stories only
@@ -71,7 +69,7 @@ func TestAPromiseOutlivesARestart(t *testing.T) {
 func TestAHandoverGivesUpTheLeaseFirst(t *testing.T) {
 	g := five(t)
 	invitation := g.watch(func(p packet) bool { return p.is(raftpb.MsgTimeoutNow) })
-	g.node(1).Yield([]id{3}, fitness.Fit)
+	g.node(1).Yield([]id{3})
 	g.await("the invitation", func() bool { return len(invitation.seen) > 0 })
 	g.isolate(1)
 	invited := g.now
@@ -84,7 +82,7 @@ func TestAHandoverGivesUpTheLeaseFirst(t *testing.T) {
 func TestALateInvitationBreaksNoLease(t *testing.T) {
 	g := five(t)
 	invitation := g.intercept(func(p packet) bool { return p.is(raftpb.MsgTimeoutNow) })
-	g.node(1).Yield([]id{3}, fitness.Fit)
+	g.node(1).Yield([]id{3})
 	g.await("the invitation", func() bool { return len(invitation.seen) > 0 })
 	away := g.isolate(3)
 	leader := g.leader(1, 2, 4, 5)
@@ -105,7 +103,7 @@ func TestALeaderWhoseSuccessorHasDiedSoonServesAgain(t *testing.T) {
 	}{"silently": {false, time.Second}, "with a refused connection": {true, 300 * time.Millisecond}} {
 		t.Run(name, func(t *testing.T) {
 			g := five(t)
-			g.node(1).Yield([]id{3}, fitness.Fit)
+			g.node(1).Yield([]id{3})
 			g.crash(3)
 			if c.noticed {
 				g.node(1).host.Suspect(3)

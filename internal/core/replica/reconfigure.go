@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -68,7 +67,7 @@ func (g *Group) Reconfigure(plan Plan) {
 	case slices.Contains(g.config.Voters, g.host.Self):
 		g.proposeConfig(g.config.Plan, raftpb.ConfChangeTransitionAuto, nil) // which ends the joint configuration
 	default: // a leader that is being removed leaves the last step to one that stays
-		g.Yield(slices.Concat(plan.Voters, g.config.Voters), fitness.Unfit)
+		g.Yield(slices.Concat(plan.Voters, g.config.Voters))
 	}
 }
 

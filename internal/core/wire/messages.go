@@ -329,15 +329,12 @@ type NamesResponse struct {
 type Ping struct {
 	Stamp time.Duration
 	Atlas atlas.Version
-	// Probe is set if the sender is testing its own links, and not measuring a distance.
-	Probe bool
 }
 
-// Pong returns a Ping's Stamp and Probe.
+// Pong returns a Ping's stamp.
 type Pong struct {
 	Stamp time.Duration
 	Atlas atlas.Version
-	Probe bool
 	// Fit is whether the sender is fit to be a hub.
 	Fit bool
 }

@@ -2031,6 +2031,52 @@ func (z *Parcel) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Ping) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendDuration(o, z.Stamp)
+	o, err = z.Atlas.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Atlas")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Ping) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Stamp, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stamp")
+		return
+	}
+	bts, err = z.Atlas.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Atlas")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Ping) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize + z.Atlas.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Pong) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendDuration(o, z.Stamp)
@@ -2039,12 +2085,12 @@ func (z *Ping) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Atlas")
 		return
 	}
-	o = msgp.AppendBool(o, z.Probe)
+	o = msgp.AppendBool(o, z.Fit)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Ping) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Pong) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -2065,64 +2111,6 @@ func (z *Ping) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Atlas")
 		return
 	}
-	z.Probe, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Probe")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Ping) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize + z.Atlas.Msgsize() + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Pong) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendDuration(o, z.Stamp)
-	o, err = z.Atlas.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Atlas")
-		return
-	}
-	o = msgp.AppendBool(o, z.Probe)
-	o = msgp.AppendBool(o, z.Fit)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Pong) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.Stamp, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Stamp")
-		return
-	}
-	bts, err = z.Atlas.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Atlas")
-		return
-	}
-	z.Probe, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Probe")
-		return
-	}
 	z.Fit, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Fit")
@@ -2134,7 +2122,7 @@ func (z *Pong) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Pong) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize + z.Atlas.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.DurationSize + z.Atlas.Msgsize() + msgp.BoolSize
 	return
 }
 

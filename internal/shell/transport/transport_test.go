@@ -122,6 +122,17 @@ func TestSlowRelayIsReplaced(t *testing.T) {
 	})
 }
 
+func TestARelayThatSaysItIsPoorIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := planCluster(t, "a", "a", "b", "b").run()
+	origin, relay, target := c.node(1), c.node(3), c.node(4)
+	relay.SetPoorRelay(true)
+	eventually(t, "messages go around it", func() bool {
+		origin.tell(target, 1)
+		return slices.Contains(origin.linksTo(), target.id)
+	})
+}
+
 func TestNeighbourCarriesWhatNoOwnLinkCan(t *testing.T) {
 	c := planCluster(t, "a", "a", "b", "b")
 	c.emulate = true
