@@ -52,8 +52,27 @@ to 4 MiB each, on a kernel that it shared with the neighbour. With those held to
 `go test -bench Request ./internal/api`, three runs each, through the socket's wrapper: a read took 2.2 to 2.5 µs before and 2.5 to 2.9
 after, and a call 3.9 to 4.6 and 3.7 to 4.4, with the same allocations. A whole operation costs over 100 µs.
 
+## On rented machines
+On a virtual machine of eight cores, `healthz-crowd` took the neighbour's local p99 from 102 to 357 ms ([reports](../reports/attacks/README.md)).
+We first suspected the loop that accepts connections, which the throttle does not pace. But every slow operation began in the first half second,
+and they were at all 15 proxies, in regions that the attack never touched. The machine was mostly idle.
+
+What those operations had in common was the lab's process, in which 4,000 of the attacker's goroutines were starting. To test that, we timed an echo
+between two sockets of the neighbour's process, with no proxy involved. Its longest wait was 129, 143 and 179 ms in three runs. With the attacker in a process
+of its own it was 1 ms in each of three. So the attacker now has one, and the attacks and limits are as they were. Pacing the huge pages
+([memory.md](memory.md#on-rented-machines)) was not enough without that: one run in five of 10 s still had a p99 of 214 ms.
+
+| Attack | 1c7f7c2: local p99 ms, alone → attacked | remote | ead6d72: local | remote |
+|---|---|---|---|---|
+| `healthz-crowd` | 102 → 357 | 175 → 456 | 97 → 98 | 170 → 170 |
+| `readyz` | 97 → 137 | 170 → 213 | 99 → 100 | 173 → 177 |
+
+Each is one run of 20 s. In the second, no other flood added more than 7 ms to the local p99, or 11 to the remote one.
+
 ## The price, and what is left
 - A proxy now takes about 600 TLS connections a second, and about 60 MB a second of large bodies, even when it is otherwise idle.
 - Before its token, a connection is known only by its address. A flood of *new* connections from a client's own address, as behind a
   load balancer, or from very many addresses, delays that client's new connections. Those that it has are not touched.
+- A body is charged by its length. One that is all names takes about three times as long to parse as it pays for, so `many-names` keeps a proxy
+  on two processors. That added 6 ms to the neighbour's p99.
 - Ordinary operations are not shared out by token. Over 4,096 at once at one proxy can get a neighbour a 429.

@@ -78,6 +78,35 @@ The neighbour only reads and replaces objects. Under the last two attacks its ne
 In `test/costs` an operation has the same allocations and messages as before, and 3 more bytes on the wire. The timings on a shared
 machine varied by more than any difference, so we went by a profile, in which the counting and the second look for a receipt took under 2%.
 
+## On rented machines
+Virtual machines of eight cores showed three more things ([reports](../reports/attacks/README.md)). The trials below ran for 10 s.
+
+**Huge pages were made at the worst moment.** `large-overwrites` was slow only in its first second, while every proxy's heap grew. A third of the
+proxies' CPU then went to `MADV_COLLAPSE`, which copies each page of 2 MiB, on machines where fresh memory costs 1.4 s a GiB. Pages are now enlarged
+one at a time, with a rest of 20 times as long as each took. The local p99 went from 325 and 230 ms to between 102 and 113 in five runs. Giving the attacker
+[its own process](floods.md#on-rented-machines), and changing nothing else, came to 142 and still failed on remote operations. We kept huge pages, since they save
+a quarter of the core's CPU ([core-costs.md](core-costs.md)). The price is that a grown heap gets them some seconds later.
+
+**`many-names` took 580 MiB** with nothing stored. The live heap was only 108 MB, and 84 of those were indexes of names: the JSON decoder keeps
+one of ten times the body's size, and each waiting request had a decoder. The rest was garbage, made at 900 MB a second. The goroutine that starts
+collections was the one that enlarged pages, so it was busy, and Go's own backstop is four times as far off. A decoder is now held only while it parses, and
+collections wait for nothing. The backstop and Go's limit both follow the budget, so 580 MiB of 1,024 did not mean that 512 would be passed. With a budget of 512 it now takes 283.
+
+**`large-results` was close to its limit**, and over it in the trials: the remote p99 was 281 to 284 ms in three. Nearly all the slow operations were writes, in waves. The
+throttle forgot a slow sync after a dozen prompt ones, but the disk gets most of a write's work later, in flushes and checkpoints. It now speeds up by one step in 250 ms, which
+gave 211 and 220 ms. So one very slow sync slows bulk writes for up to four seconds. Halving the rate instead would have cost every disk, however fast.
+
+| Attack, one run of 20 s | 1c7f7c2: local p99, ms | remote | RSS, MiB | ead6d72: local | remote | RSS |
+|---|---|---|---|---|---|---|
+| none | 97 to 106 | 170 to 181 | | 97 to 122 | 170 to 235 | |
+| `large-overwrites` | 220 | 315 | 206 | 105 | 183 | 189 |
+| `large-results` | 145 | 259 | 583 | 124 | 201 | 421 |
+| `large-receipts` | 103 | 199 | 286 | 106 | 238 | 250 |
+| `many-names` | 99 | 176 | 579 | 107 | 186 | 246 |
+| `fill-small` | did not start | | | 115 | 203 | 743 |
+
+The budget was 1,024 MiB. `large-receipts` got worse, and is now the closest to the limit, with 67 ms added of the 100 allowed. We have not found out whether that is chance.
+
 ## Snapshots
 A snapshot was one message, so the 31 bits of a frame's length were the largest shelf. A wider length would have cured only that. The
 sender still had the encoding beside the state, the receiver had it twice, its core stopped to decode it, and every other group's

@@ -85,6 +85,9 @@ func (p *page) Show(name string) string {
 	for _, c := range f.Comparisons {
 		parts = append(parts, "### "+c.Link(), c.describe())
 	}
+	for _, a := range f.Attacks {
+		parts = append(parts, "### "+a.Link(), a.table())
+	}
 	parts = append(parts, idleTable(f.Idles))
 	for _, t := range f.Texts {
 		parts = append(parts, "### "+t.Link(), "```\n"+t.Text+"\n```")

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/halden-market/fletch/lab/attack"
 	"github.com/halden-market/fletch/lab/baselines"
 	"github.com/halden-market/fletch/lab/idle"
 	"github.com/halden-market/fletch/lab/report"
@@ -76,6 +77,12 @@ type Idle struct {
 	*idle.Report
 }
 
+// Attacks is a report of `fletch-lab attack`.
+type Attacks struct {
+	File
+	*attack.Report
+}
+
 // Text is any other file.
 type Text struct {
 	File
@@ -88,6 +95,7 @@ type Folder struct {
 	Runs        Runs
 	Comparisons []Comparison
 	Idles       []Idle
+	Attacks     []Attacks
 	Texts       []Text
 }
 
@@ -154,6 +162,9 @@ func (f *Folder) add(file File, extension string, data []byte) error {
 	case fields["connections"] != nil:
 		f.Idles = append(f.Idles, Idle{File: file})
 		return json.Unmarshal(data, &f.Idles[len(f.Idles)-1].Report)
+	case fields["attacks"] != nil:
+		f.Attacks = append(f.Attacks, Attacks{File: file})
+		return json.Unmarshal(data, &f.Attacks[len(f.Attacks)-1].Report)
 	default:
 		f.Texts = append(f.Texts, Text{file, strings.TrimRight(string(data), "\n")})
 	}

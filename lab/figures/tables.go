@@ -211,6 +211,22 @@ func peerCell(system string, figures, ratios map[string]report.Figure) string {
 	}
 }
 
+func (a Attacks) table() string {
+	var rows [][]string
+	for _, r := range a.Attacks {
+		verdict := "yes"
+		if len(r.Violations) > 0 {
+			first, _, _ := strings.Cut(r.Violations[0], ";")
+			verdict = "**no**: " + first
+		}
+		rows = append(rows, []string{
+			r.Name, whole(r.Size), whole(r.Elections), whole(r.During.Failed), pair(r.Before.Local.P99, r.During.Local.P99),
+			pair(r.Before.Remote.P99, r.During.Remote.P99), whole(int(r.PeakRSSMiB)) + " / " + whole(int(r.BudgetMiB)), verdict,
+		})
+	}
+	return table([]string{"Attack", "Size", "Elections", "Failed", "Local p99 ms: alone / attacked", "Remote p99 ms", "MiB: RSS / budget", "Withstood"}, rows)
+}
+
 func idleTable(idles []Idle) string {
 	const kib, mib = 1 << 10, 1 << 20
 	var rows [][]string
