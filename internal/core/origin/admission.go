@@ -16,6 +16,10 @@ const (
 	creditLife = 2 * time.Second
 	// creditBurst is how much unused credit can be saved up.
 	creditBurst = 50 * time.Millisecond
+	// An operation may draw its credit early by its age over seniorityFactor, up to maxSeniority.
+	// Those that were refused before thus go ahead of new ones, and none is unlucky for long.
+	seniorityFactor = 20
+	maxSeniority    = 200 * time.Millisecond
 	// longestLine is the furthest ahead that a refused client is told to come back.
 	longestLine = 20 * time.Second
 )
@@ -27,6 +31,7 @@ type admission struct {
 	credits  map[object.Key]*credit
 	// refusedAt has the objects for which some refused client may yet come back.
 	refusedAt map[object.Key]time.Duration
+	newest    object.Millis // the date of the newest operation, from which ages are reckoned
 }
 
 func newAdmission() admission {
@@ -47,8 +52,11 @@ type credit struct {
 
 func (a *admission) admit(op *object.Operation, now time.Duration) (overloaded object.Key, admitted bool) {
 	writes := op.Keys[:op.Writes]
+	a.newest = max(a.newest, op.ID.Time())
+	age := time.Duration(min(a.newest-op.ID.Time(), object.Millis(longestLine.Milliseconds()))) * time.Millisecond
+	early := creditBurst + min(age/seniorityFactor, maxSeniority)
 	for _, key := range writes {
-		if c := a.credits[key]; a.underWay[key] >= window || c != nil && now < c.nextAt-creditBurst {
+		if c := a.credits[key]; a.underWay[key] >= window || c != nil && now < c.nextAt-early {
 			return key, false
 		}
 	}

@@ -51,3 +51,24 @@ func TestAPassingRushSendsNobodyAwayForLong(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOlderOperationGetsCreditBeforeANewOne(t *testing.T) {
+	a, now := newAdmission(), time.Minute
+	a.credits["hot"] = &credit{gap: 10 * time.Millisecond}
+	admits := func(date object.Millis) bool {
+		_, admitted := a.admit(&object.Operation{ID: object.NewOpID(date, 0, 0), Keys: []object.Key{"hot"}, Writes: 1}, now)
+		return admitted
+	}
+	for admits(5000) {
+	}
+	if !admits(4000) {
+		t.Error("an operation that is back after a second is refused like a new one")
+	}
+	older := 0
+	for admits(0) {
+		older++
+	}
+	if limit := int(maxSeniority / (10 * time.Millisecond)); older > limit {
+		t.Errorf("%d old operations went beyond the credit", older)
+	}
+}

@@ -28,8 +28,9 @@ type throttle struct {
 	credit  float32 // for each origin; 0 while there is no limit
 	since   time.Duration
 	ran     int
-	rate    float32 // smoothed, or a pause would pass for what the holder can do
-	strain  int
+	rate    float32                    // smoothed, or a pause would pass for what the holder can do
+	strain  int                        // periods in a row with far too much lag
+	calm    int                        // periods in a row with time to spare
 	origins map[object.ProxyID]float32 // a fading count of the operations of each
 }
 
@@ -59,24 +60,33 @@ func (r *throttle) adjust(lag, now time.Duration) {
 	r.since = now
 	r.ran = 0
 	share := r.rate / r.equalOrigins(1-weight)
-	excess := min(float32(lag-comfortable)/float32(comfortable), 2)
+	excess := float32(lag-comfortable) / float32(comfortable)
 	r.strain++
 	if excess < 1 {
 		r.strain = 0
 	}
+	r.calm++
+	if excess >= -0.5 {
+		r.calm = 0
+	}
 	switch {
 	case r.credit == 0 && r.strain >= strainLimit:
-		r.credit = max(0.8*share, leastCredit)
+		r.credit = max(share*draining(excess), leastCredit)
 	case r.credit == 0:
 	case r.credit > 2*r.rate || r.credit > 4*share && excess < 0:
 		r.credit = 0
-	case excess < -0.5:
-		r.credit *= 1.15 // it was a passing strain, and every refusal costs a client seconds
+	case r.calm > 0:
+		// A credit shows in the lag only a round trip later, so it rises gently at first. If the
+		// calm lasts, the strain was a passing one, and every refusal costs a client seconds.
+		r.credit *= 1 + min(0.02*float32(r.calm), 0.15)
 	default:
-		// The lag of a backlog outlasts its cause, so credit never falls far below what gets done.
-		r.credit = max(r.credit*(1-excess/25), min(r.credit, 0.75*share), leastCredit)
+		r.credit = max(share*draining(excess), leastCredit)
 	}
 }
+
+// draining is the part of what gets done that origins may send. While work waits, what gets
+// done is all that the holder can do, so the rest goes to shortening the queue.
+func draining(excess float32) float32 { return max(1-0.08*excess, 0.6) }
 
 // equalOrigins is how many equal origins the present ones amount to, and lets their counts
 // fade. Clients that wait try other proxies too, so in trouble many origins send a

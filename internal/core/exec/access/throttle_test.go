@@ -62,3 +62,38 @@ func TestOriginsThatSendLittleDoNotThinTheCredit(t *testing.T) {
 		t.Errorf("the first credit is %v", credit)
 	}
 }
+
+// Ten origins, 200 ms away and back, offer twice what a holder can run. A long queue would keep
+// their carts abroad, and an empty one would waste the holder.
+func TestAThrottledHolderStaysBusyWithAShortQueue(t *testing.T) {
+	const capacity, offered, delay = 10, 20, 200 // in milliseconds
+	stats, now := access.NewStats(osaka), time.Minute
+	credits := make([]float32, delay) // by the millisecond in which they take effect
+	var queue, longest float32
+	ran := 0
+	for ms := range 20_000 {
+		now += time.Millisecond
+		credit := credits[ms]
+		if credit > 0 {
+			queue += min(credit*10/1000, offered)
+		} else {
+			queue += offered
+		}
+		wait := time.Duration(queue / capacity * float32(time.Millisecond))
+		if ms == 10_000 {
+			ran, longest = 0, 0
+		}
+		longest = max(longest, queue/capacity)
+		for range min(int(queue), capacity) {
+			queue--
+			ran++
+			origin := object.ProxyID(1 + ran%10)
+			run(stats, []object.Key{"hot"}, origin, osaka, now)
+			credit = stats.Credit("hot", origin, wait/4, now) // the wait of other regions is discounted
+		}
+		credits = append(credits, credit)
+	}
+	if longest > 100 || ran < 95_000 {
+		t.Errorf("in the last 10 s it ran %d, and the longest wait was %v ms", ran, longest)
+	}
+}
