@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
@@ -76,6 +77,96 @@ func TestAWriteThatIsWarnedOfAStrandedShelfEndsAsUnknown(t *testing.T) {
 		s.Advance(time.Second)
 		if write.Outcome.Status != object.TimedOut {
 			t.Errorf("after a second: %+v", write)
+		}
+	})
+}
+
+// silence keeps a shelf's replicas from hearing each other, so that it has no leader.
+func silence(s *story.Stage, name string) {
+	id := replica.GroupID(s.Shelf(name))
+	story.Intercept(s, func(l story.Sent[*replica.Message]) bool { return l.Message.Group == id })
+}
+
+func TestReadsThatAlreadyWaitEndOnceTheirShelfIsStranded(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-3")
+		silence(s, "osaka-3")
+		s.Advance(3 * time.Second)
+		var reads []*story.Pending
+		for range 1000 { // more than the budget for retries
+			reads = append(reads, s.Read("osaka-2", key))
+		}
+		s.Until(time.Minute, func() bool { return s.Atlas().Shelf(s.Shelf("osaka-3")).Stranded })
+		s.Advance(1200 * time.Millisecond)
+		if slices.ContainsFunc(reads, func(c *story.Pending) bool { return c.Outcome.Status != object.Unavailable || c.RetryAfter == 0 }) {
+			t.Error("some have not been refused because of the shelf")
+		}
+	})
+}
+
+func TestAShelfThatWaitsForAStrandedPartnerFailsFastToo(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		for range 2 { // the first move makes the shelves partners
+			op := s.WriteOp(s.Create("osaka-2"), "1")
+			op.Keys = append(op.Keys, s.Create("osaka-3"), s.Create("osaka-3"))
+			s.Succeeded(s.Do("osaka-2", op))
+		}
+		silence(s, "osaka-3")
+		s.Machine("osaka-2").Kill()
+		s.Until(time.Minute, func() bool { return s.Atlas().Shelf(s.Shelf("osaka-3")).Stranded })
+		s.Advance(time.Second)
+		read := s.Read("seoul-3", key)
+		s.Advance(1500 * time.Millisecond)
+		if read.Outcome.Status != object.Unavailable || s.Atlas().Shelf(s.Shelf("osaka-2")).Stranded {
+			t.Errorf("after 1.5 s: %+v", read)
+		}
+	})
+}
+
+func TestAProxyThatIsCutOffEndsItsRequests(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-3")
+		story.Intercept(s, func(l story.Sent[wire.Message]) bool { return l.To.Name == "seoul-3" })
+		write := s.Submit("seoul-3", s.WriteOp(key, "7"))
+		s.Advance(3 * time.Second)
+		if write.Outcome.Status != object.TimedOut {
+			t.Errorf("after 3 s: %+v", write)
+		}
+	})
+}
+
+// Writes that come while a holder is silent wait at their origin, and those that are refused there never run.
+func TestASilentHolderIsSpared(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-3")
+		s.MustPut("seoul-3", key, "0")
+		resume := s.Stall("osaka-3")
+		first := s.Submit("seoul-3", s.WriteOp(key, "1"))
+		s.Advance(800 * time.Millisecond)
+		left := story.Watch(s, story.All[*wire.OpRequest])
+		writes := map[object.OpID]*story.Pending{}
+		for range 100 {
+			op := s.WriteOp(key, "2")
+			writes[op.ID] = s.Submit("seoul-3", op)
+		}
+		s.Advance(time.Second)
+		resume()
+		s.Finish(first)
+		s.Advance(3 * time.Second)
+		for _, l := range left.Seen {
+			if c := writes[l.Message.Op.ID]; c != nil {
+				s.Succeeded(c.Answer)
+				delete(writes, l.Message.Op.ID)
+			}
+		}
+		if len(writes) < 80 {
+			t.Errorf("only %d were held back", len(writes))
+		}
+		for _, c := range writes {
+			if c.Outcome.Status != object.Unavailable {
+				t.Fatalf("one that never left: %+v", c)
+			}
 		}
 	})
 }

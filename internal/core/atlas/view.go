@@ -2,7 +2,6 @@ package atlas
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -26,6 +25,8 @@ type View struct {
 	allOpen  []object.ShelfID
 	centre object.ShelfID // 0 until it is first needed
 	buckets  map[string][]object.ShelfID
+
+	strandedShelves int
 }
 
 // NewView indexes an atlas.
@@ -50,6 +51,9 @@ func NewView(a *Atlas) *View {
 			v.allOpen = append(v.allOpen, s.ID)
 		}
 		v.stranded[s.Region] = v.stranded[s.Region] || s.Stranded
+		if s.Stranded {
+			v.strandedShelves++
+		}
 	}
 	return v
 }
@@ -69,8 +73,8 @@ func (v *View) IsStranded(id object.ShelfID) bool {
 	return s != nil && s.Stranded
 }
 
-// AnyStranded reports whether any region has.
-func (v *View) AnyStranded() bool { return slices.Contains(v.stranded, true) }
+// StrandedShelves counts the shelves that have.
+func (v *View) StrandedShelves() int { return v.strandedShelves }
 
 // IsOpen reports whether a shelf is known to take parcels.
 func (v *View) IsOpen(id object.ShelfID) bool {

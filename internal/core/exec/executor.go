@@ -46,6 +46,8 @@ type Node interface {
 	Module(name string, version uint64) *procedure.Module
 	// Lag is how long the proxy's inputs have lately waited for their turn.
 	Lag() time.Duration
+	// Behind reports whether requests from a proxy now wait long for their turn.
+	Behind(origin object.ProxyID) bool
 	// Throttles are shared by all the executors of a proxy.
 	Throttles() *budget.Throttles
 	// Crowded reports whether so many messages are parked that no more should be, if it can be helped.

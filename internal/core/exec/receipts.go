@@ -154,6 +154,7 @@ func (s *receipts) onLookup(m *wire.Lookup) {
 // replay answers a request whose ID has been seen before, or may have been.
 func (s *receipts) replay(r *wire.OpRequest, found receiptLookup) {
 	answer := newAnswer(s.env, s.leader, r.ReplyTo, r.Route, object.Outcome{})
+	answer.Behind = s.node.Behind(r.ReplyTo.Proxy)
 	switch {
 	case found.receipt == nil:
 		answer.Outcome = object.Outcome{Status: object.TooOld, Detail: "the operation ID is too old to tell whether it ran"}

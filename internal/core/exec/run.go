@@ -133,7 +133,9 @@ func (x *runner) account(r *wire.OpRequest, answer *wire.Answer) {
 }
 
 func (x *runner) answer(r *wire.OpRequest, outcome object.Outcome) *wire.Answer {
-	return newAnswer(x.Env, x.Leader, r.ReplyTo, r.Route, outcome)
+	answer := newAnswer(x.Env, x.Leader, r.ReplyTo, r.Route, outcome)
+	answer.Behind = x.Node.Behind(r.ReplyTo.Proxy)
+	return answer
 }
 
 // reply sends the answer to an operation that has just run, once that has committed.

@@ -38,6 +38,9 @@ func (d *dispatcher) Park(m wire.Message) { d.parked.park(d.env.Self, m) }
 // RetryParked implements exec.Node.
 func (d *dispatcher) RetryParked() { d.parked.retryIfFew() }
 
+// Behind implements exec.Node.
+func (d *dispatcher) Behind(origin object.ProxyID) bool { return d.queue.behind(origin) }
+
 // Crowded implements exec.Node.
 func (d *dispatcher) Crowded() bool { return d.parked.len() >= parkedFew }
 

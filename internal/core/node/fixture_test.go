@@ -3,6 +3,7 @@ package node
 import (
 	"log/slog"
 	"math/rand/v2"
+	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/env"
@@ -45,5 +46,5 @@ func takeSent[M wire.Message](f *fixture) (messages []M) {
 }
 
 func request(id uint64) *wire.OpRequest {
-	return &wire.OpRequest{ReplyTo: wire.ReplyTo{RequestID: id}, Op: &object.Operation{Call: &object.Call{}}}
+	return &wire.OpRequest{ReplyTo: wire.ReplyTo{RequestID: id}, Left: time.Minute, Op: &object.Operation{Call: &object.Call{}}}
 }

@@ -203,6 +203,9 @@ func (n *Node) tick() {
 		n.heartbeat.report(n.replicas.reports(), n.host.DiskLags())
 	}
 	n.clocks.tick(n.clock.Wall)
+	if n.heartbeat.cutOff() {
+		n.origin.CutOff()
+	}
 	n.origin.Tick()
 	n.share.Tick(n.env.Now)
 	n.router.Tick()

@@ -10,7 +10,6 @@ import (
 
 const (
 	parkedLimit = 16384
-	parkedTime  = 1500 * time.Millisecond
 	// parkedFew is how many messages are retried on any news. More are retried once a tick.
 	parkedFew = 256
 )
@@ -34,7 +33,7 @@ type parkedMessage struct {
 }
 
 func (p *parked) park(from object.ProxyID, m wire.Message) {
-	until := p.env.Now + parkedTime
+	until := p.env.Now + lifeOf(m)
 	if p.retrying != nil && p.retrying.message == m {
 		until = p.retrying.until
 	}

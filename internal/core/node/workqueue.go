@@ -14,9 +14,14 @@ const (
 	roundWork = 256
 	// workQueueSize is seconds' worth of work. What comes beyond it is lost.
 	workQueueSize = 32768
+	// requestLife is how long a request may wait in a queue. By then its origin has sent it
+	// again, and its client has tried another proxy.
+	requestLife = 1500 * time.Millisecond
 	// farFactor discounts the wait of work from other regions when the lag is measured.
 	// That work has a long way to go anyhow, and a holder with none queued would idle.
 	farFactor = 4
+	// behindAfter is the wait at which origins are told to send less than is answered.
+	behindAfter = 200 * time.Millisecond
 )
 
 // workQueue keeps rounds short when work comes in a flood, as it does to a hot shelf's
@@ -118,9 +123,18 @@ func replyToOf(m wire.Message) (replyTo wire.ReplyTo, asks bool) {
 	return replyTo, false
 }
 
-// drain does as much of the waiting work as the round has room for.
+// lifeOf is how long a message is worth keeping: no longer than its origin will wait.
+func lifeOf(m wire.Message) time.Duration {
+	if r, isOp := m.(*wire.OpRequest); isOp {
+		return min(r.Left, requestLife)
+	}
+	return requestLife
+}
+
+// drain does as much of the waiting work as the round has room for. It drops the requests that
+// have waited too long. Parcels are never late: their objects are out of reach until they are taken.
 func (q *workQueue) drain() {
-	for ; q.hasRoom() && q.len() > 0; q.room-- {
+	for q.hasRoom() && q.len() > 0 {
 		line := &q.far
 		if len(q.far) == 0 || len(q.near) > 0 && q.room%2 == 0 {
 			line = &q.near
@@ -131,7 +145,11 @@ func (q *workQueue) drain() {
 		q.bulk -= bulkOf(next.message)
 		if replyTo, asks := replyToOf(next.message); asks {
 			delete(q.queued, replyTo)
+			if q.env.Now-next.at > lifeOf(next.message) {
+				continue
+			}
 		}
+		q.room--
 		q.worker.work(next.from, next.message)
 	}
 	if q.len() == 0 {
@@ -142,6 +160,15 @@ func (q *workQueue) drain() {
 // lag is how long the oldest work has waited.
 func (q *workQueue) lag(now time.Duration) time.Duration {
 	return max(longestWait(q.near, now), longestWait(q.far, now)/farFactor)
+}
+
+// behind reports whether work from a proxy's side waits so long that it should send less.
+func (q *workQueue) behind(from object.ProxyID) bool {
+	line := q.far
+	if q.env.Near(from) {
+		line = q.near
+	}
+	return longestWait(line, q.env.Now) > behindAfter
 }
 
 func longestWait(line []arrival, now time.Duration) time.Duration {

@@ -3,8 +3,10 @@ package node
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
@@ -63,5 +65,26 @@ func TestMessagesThatWereParkedGoFirst(t *testing.T) {
 	q.drain()
 	if !slices.Equal(worker.done, []uint64{1, 2}) {
 		t.Errorf("the order was %v", worker.done)
+	}
+}
+
+func TestRequestsThatNobodyWaitsForAreDroppedButParcelsAreNot(t *testing.T) {
+	worker := &recorder{}
+	q := workQueue{env: newFixture().Env, worker: worker}
+	q.take(3, request(1))
+	q.take(3, &wire.Parcel{Parcel: &shelf.Parcel{}})
+	q.env.Now += requestLife
+	impatient := request(2)
+	impatient.Left = time.Millisecond
+	q.take(3, impatient)
+	q.take(3, request(3))
+	q.env.Now += 2 * time.Millisecond
+	if !q.behind(3) || q.behind(2) {
+		t.Errorf("it is behind for other regions: %t, and for its own: %t", q.behind(3), q.behind(2))
+	}
+	q.beginRound()
+	q.drain()
+	if !slices.Equal(worker.done, []uint64{0, 3}) {
+		t.Errorf("it did %v", worker.done)
 	}
 }

@@ -36,9 +36,10 @@ const (
 
 // retryBudget is a token bucket. It fills with time and with answers.
 type retryBudget struct {
-	allowance float64
-	at        time.Duration
-	dueAt     time.Duration // when the retries after a change of leader are due, or 0
+	allowance  float64
+	at         time.Duration
+	dueAt      time.Duration    // when the retries after a change of leader are due, or 0
+	newLeaders []object.ShelfID // the shelves whose changes of leader those are
 }
 
 func (r *retryBudget) earn(n float64) { r.allowance = min(r.allowance+n, maxRetryBudget) }
@@ -87,6 +88,7 @@ func (t *tracker) Hurry(shelf object.ShelfID) {
 		}
 	}
 	t.retries.dueAt = cmp.Or(t.retries.dueAt, soon)
+	t.retries.newLeaders = append(t.retries.newLeaders, shelf)
 }
 
 // blame counts a lost leader against an operation, and has the next tick end it
@@ -112,6 +114,10 @@ func (t *tracker) Resend() {
 	if at, needed := t.Wake(); needed && t.env.Now >= at {
 		t.retries.dueAt = 0
 		t.resend()
+		for _, shelf := range t.retries.newLeaders {
+			t.gates.newLeader(shelf, t.env.Now)
+		}
+		t.retries.newLeaders = nil
 	}
 }
 
@@ -122,6 +128,7 @@ func (t *tracker) resend() {
 		case t.env.Now < r.resendAt || t.env.Now >= r.deadline || t.pending[r.id] == nil:
 		case r.leaderChanged:
 			t.retry(r)
+		case t.gates.behind(r.shelves, t.env.Now): // it is most likely in the holder's queue
 		default:
 			overdue = append(overdue, r)
 		}

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
@@ -19,8 +20,8 @@ const (
 	strandedGrace = 700 * time.Millisecond
 	// probeTime bounds the reads that come before an operation.
 	probeTime = 1400 * time.Millisecond
-	// strandedPause is how long clients are asked to stay away.
-	strandedPause = 2 * time.Second
+	// strandedPause is the least time for which clients are asked to stay away.
+	strandedPause = time.Second
 
 	strandedDetail = "an object is on a shelf that has no majority; see `fletch status`"
 )
@@ -35,6 +36,31 @@ func (t *tracker) giveUpSoon(r *request) {
 	t.retry(r)
 }
 
+// CutOff takes the news that this proxy hears no other region. The clients of its requests have
+// turned to other proxies, so sending these when it is back would only add to the rush.
+func (t *tracker) CutOff() {
+	for _, r := range t.order {
+		if len(r.keys) > 0 {
+			r.deadline = min(r.deadline, t.env.Now+strandedGrace)
+		}
+	}
+}
+
+// retryIfNewlyStranded sends the requests again that may have gone to a shelf before it was
+// known to be stranded, so that they get their warnings.
+func (s *submitter) retryIfNewlyStranded() {
+	before := s.strandedShelves
+	s.strandedShelves = s.env.View.StrandedShelves()
+	if s.strandedShelves <= before {
+		return
+	}
+	for _, r := range s.requests.order {
+		if s.requests.pending[r.id] != nil && !r.stranded && s.env.Now-r.sentAt > inTransit && slices.ContainsFunc(r.keys, s.doubtful) {
+			s.requests.retry(r)
+		}
+	}
+}
+
 func strandedRefusal() *wire.Answer {
 	refusal := Failure(object.Unavailable, strandedDetail)
 	refusal.RetryAfter = strandedPause
@@ -44,7 +70,7 @@ func strandedRefusal() *wire.Answer {
 // doubtful reports whether an object may be on a stranded shelf. Objects move within their
 // region more often than arrows tell, so that is true of all in the region of one.
 func (s *submitter) doubtful(key object.Key) bool {
-	if !s.env.View.AnyStranded() {
+	if s.env.View.StrandedShelves() == 0 {
 		return false
 	}
 	there := s.env.View.Shelf(s.router.Aim(&wire.Route{Key: key}))

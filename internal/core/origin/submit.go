@@ -15,7 +15,7 @@ import (
 // Invariants:
 //   - An operation is refused only before its first try. Afterwards it ends with the holder's
 //     answer, or as timed out.
-//   - From launch to end it is counted in admission, exactly once.
+//   - From its admission to its end it is counted there, exactly once.
 type submitter struct {
 	env       *env.Env
 	router    *locate.Router
@@ -30,12 +30,15 @@ type submitter struct {
 	pressures *pressures
 	backlog   backlog
 	suspects  suspects
+
+	strandedShelves int // at the last tick
 }
 
 func (s *submitter) tick() {
 	s.admission.tick(s.env.Now)
 	s.pressures.tick(s.env.Now)
 	s.suspects.tick(s.env.Now)
+	s.retryIfNewlyStranded()
 }
 
 // operation is an attempt that is under way, and the clients that wait for it.
@@ -60,7 +63,7 @@ func (s *submitter) Submit(op *object.Operation, module uint64, timeout time.Dur
 	}
 	doubtful := slices.ContainsFunc(op.Keys, s.doubtful)
 	if !doubtful && !s.mayNotFit(op) {
-		s.launch(op, module, timeout, done)
+		s.pace(op, module, timeout, done)
 		return
 	}
 	// Reading its objects first costs a round trip, but lets the answer be "refused" without anybody's commit.
@@ -75,24 +78,55 @@ func (s *submitter) Submit(op *object.Operation, module uint64, timeout time.Dur
 		case seen && op.Writes > 0 && s.cannotFit(op, answers):
 			s.turnDown(op, answers[0], deadline-s.env.Now, done)
 		default:
-			s.launch(op, module, deadline-s.env.Now, done)
+			s.pace(op, module, deadline-s.env.Now, done)
 		}
 	})
 }
 
-func (s *submitter) launch(op *object.Operation, module uint64, timeout time.Duration, done func(*wire.Answer)) {
+// pace launches an operation if it is admitted, once it has passed the gates of its shelves.
+func (s *submitter) pace(op *object.Operation, module uint64, timeout time.Duration, done func(*wire.Answer)) {
 	if refusal := s.admit(op); refusal != nil {
 		done(refusal)
 		return
 	}
+	now, shelves := s.env.Now, s.shelvesOf(op)
+	if !s.requests.gates.anyClosed(shelves) {
+		s.launch(op, module, shelves, timeout, done)
+		return
+	}
+	s.requests.gates.apply(&applicant{id: op.ID, shelves: shelves, until: now + min(gateWait, timeout), done: func(turnedAway *wire.Answer) {
+		if turnedAway != nil {
+			s.admission.release(op, turnedAway, s.env.Now)
+			done(turnedAway)
+		} else {
+			s.launch(op, module, shelves, now+timeout-s.env.Now, done)
+		}
+	}}, now)
+}
+
+// shelvesOf lists the shelves to which an operation's keys lead from here.
+func (s *submitter) shelvesOf(op *object.Operation) []object.ShelfID {
+	shelves := make([]object.ShelfID, 0, 4)
+	for _, key := range op.Keys {
+		if id := s.router.Aim(&wire.Route{Key: key}); !slices.Contains(shelves, id) {
+			shelves = append(shelves, id)
+		}
+	}
+	return shelves
+}
+
+func (s *submitter) launch(op *object.Operation, module uint64, shelves []object.ShelfID, timeout time.Duration, done func(*wire.Answer)) {
 	running := &operation{op: op, losses: s.suspects.resume(op.ID, s.env.Now), clients: []func(*wire.Answer){done}}
 	s.operations[op.ID] = running
+	paced := s.requests.gates.anyClosed(shelves)
 	running.request = s.requests.start(op.Keys, timeout, func(r *request) {
-		s.dispatch(r, &wire.OpRequest{Op: op, Module: module})
+		s.dispatch(r, &wire.OpRequest{Op: op, Module: module, BenignRetry: paced && r.sends == 1})
 	}, func(reply wire.Message) bool {
 		return s.hear(running, reply)
 	})
 	running.request.losses = &running.losses
+	running.request.shelves = shelves
+	running.request.overdueAt = s.env.Now + silentAfter
 }
 
 // admit counts an operation as under way, or returns why it may not leave.
@@ -115,12 +149,14 @@ func (s *submitter) hear(running *operation, reply wire.Message) bool {
 	switch reply := reply.(type) {
 	case *wire.Deferred:
 		s.backlog.add(running.op, s.env.Now)
+		running.request.overdueAt = 0
 		running.request.resendAt = s.env.Now + resendDeferredAfter
 		return false
 	case *wire.Answer:
 		s.reads.learn(running.op.Keys, reply)
 		s.pressures.note(running.op, reply, s.env.Now)
 		s.end(running, reply)
+		s.requests.gates.answered(running.request.shelves, reply, s.env.Now)
 	default:
 		s.suspects.remember(running.op.ID, running.losses)
 		detail := "no answer in time; send it again with the same ID"
@@ -151,7 +187,7 @@ func (s *submitter) dispatch(r *request, m *wire.OpRequest) {
 	m.Route = r.route("")
 	m.ReplyTo = s.requests.replyTo(r)
 	m.ObjectHints = make([]wire.ObjectHint, len(m.Op.Keys))
-	m.BenignRetry = r.benignRetry() || r.sends == 1 && s.admission.latelyRefused(m.Op)
+	m.BenignRetry = m.BenignRetry || r.benignRetry() || r.sends == 1 && s.admission.latelyRefused(m.Op)
 	m.Left = r.deadline - s.env.Now
 	if s.placement.Dispatch(m) {
 		s.node.Route(m)

@@ -29,17 +29,20 @@ type tracker struct {
 	pending map[uint64]*request
 	order   []*request // by ID; includes some that have ended
 	retries retryBudget
+	gates   gates
 }
 
 // request is something that has been sent and awaits a reply.
 type request struct {
-	id       uint64
-	keys     []object.Key // the objects that it is for, if any
-	deadline time.Duration
-	sentAt   time.Duration
-	resendAt time.Duration
-	sends    int
-	misses   int // sends since the last news of a new leader; earlier ones are put down to the old one
+	id        uint64
+	keys      []object.Key     // the objects that it is for, if any
+	shelves   []object.ShelfID // where the arrows put an operation's objects when it left
+	deadline  time.Duration
+	overdueAt time.Duration // when its silence counts against its shelves; 0 if it has, or never will
+	sentAt    time.Duration
+	resendAt  time.Duration
+	sends     int
+	misses    int // sends since the last news of a new leader; earlier ones are put down to the old one
 	// leaderChanged is set from the news that one of its shelves has lost its leader until it is sent again.
 	leaderChanged bool
 	// stranded is set once it is known to be headed for a stranded shelf.
@@ -64,7 +67,7 @@ func tooManyRequests() *wire.Answer {
 }
 
 // Pending counts the requests under way.
-func (t *tracker) Pending() int { return len(t.pending) }
+func (t *tracker) Pending() int { return len(t.pending) + t.gates.waiting() }
 
 func (t *tracker) start(keys []object.Key, timeout time.Duration, send func(*request), hear func(wire.Message) bool) *request {
 	t.lastID++
@@ -103,8 +106,12 @@ func (t *tracker) tick() {
 		if t.env.Now >= r.deadline && t.pending[r.id] != nil {
 			delete(t.pending, r.id)
 			r.hear(nil)
+		} else if r.overdueAt != 0 && t.env.Now >= r.overdueAt {
+			r.overdueAt = 0
+			t.gates.overdue(r.shelves, t.env.Now)
 		}
 	}
+	t.gates.tick(t.env.Now)
 	t.retries.tick(t.env.Now)
 	t.resend()
 }

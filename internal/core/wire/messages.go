@@ -193,6 +193,8 @@ type Answer struct {
 	// for the key at position CreditKey.
 	Credit    float32
 	CreditKey uint8
+	// Behind is set if requests from the origin's side wait long in the holder's work queue.
+	Behind bool
 	// Retry is set if this answers a retry, and not the first attempt.
 	Retry bool
 	// Withheld is the size of a value that was too large for a listing's read.

@@ -106,6 +106,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.Commit)
 	o = msgp.AppendFloat32(o, z.Credit)
 	o = msgp.AppendUint8(o, z.CreditKey)
+	o = msgp.AppendBool(o, z.Behind)
 	o = msgp.AppendBool(o, z.Retry)
 	o = msgp.AppendInt(o, z.Withheld)
 	return
@@ -226,6 +227,11 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "CreditKey")
 		return
 	}
+	z.Behind, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Behind")
+		return
+	}
 	z.Retry, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Retry")
@@ -250,7 +256,7 @@ func (z *Answer) Msgsize() (s int) {
 	for za0003 := range z.Path {
 		s += z.Path[za0003].Msgsize()
 	}
-	s += z.Holder.Msgsize() + z.Shelf.Msgsize() + msgp.Uint8Size + msgp.DurationSize + msgp.DurationSize + msgp.Float32Size + msgp.Uint8Size + msgp.BoolSize + msgp.IntSize
+	s += z.Holder.Msgsize() + z.Shelf.Msgsize() + msgp.Uint8Size + msgp.DurationSize + msgp.DurationSize + msgp.Float32Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.IntSize
 	return
 }
 
