@@ -165,3 +165,32 @@ func TestAnEmptyDiskGetsANewIdentity(t *testing.T) {
 		}
 	})
 }
+
+func TestAReadThatPassesThroughDoesNotWaitBehindAFlood(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		hot, elsewhere := s.Create("osaka-3"), s.Create("osaka-2")
+		origin, holder := s.Machine("seoul-3"), s.Machine("osaka-3")
+		holder.Pause() // so that all comes in one round
+		const flood = 2000
+		for i := range uint64(flood) {
+			s.Inject(origin, holder, &wire.OpRequest{
+				Route: wire.Route{Key: hot}, ReplyTo: wire.ReplyTo{Proxy: origin.ID(), RequestID: i},
+				Op: s.WriteOp(hot, "1"), ObjectHints: make([]wire.ObjectHint, 1), Left: time.Second,
+			})
+		}
+		s.Inject(origin, holder, &wire.Read{Route: wire.Route{Key: elsewhere}, ReplyTo: wire.ReplyTo{Proxy: origin.ID(), RequestID: flood}})
+		s.Advance(time.Millisecond)
+		before, ranFirst := holder.Core().Stats().Runs, uint64(flood)
+		story.Watch(s, func(l story.Sent[*wire.Read]) bool {
+			if l.From == holder {
+				ranFirst = holder.Core().Stats().Runs - before
+			}
+			return false
+		})
+		holder.Resume()
+		s.Advance(time.Second)
+		if ranFirst > flood/2 {
+			t.Errorf("%d operations ran before the read went on", ranFirst)
+		}
+	})
+}

@@ -53,10 +53,24 @@ func (d *dispatcher) work(from object.ProxyID, m wire.Message) {
 	}
 }
 
-// answersAtOnce is true of a read of an object that is held here.
-func (d *dispatcher) answersAtOnce(m wire.Message) bool {
-	read, isRead := m.(*wire.Read)
-	return isRead && slices.ContainsFunc(d.replicas.shelves, func(s *shelfReplica) bool { return s.open() && s.executor.Holds(read.Route.Key) })
+// cheap is true of a read that can be answered here, and of any request that only passes through.
+// One whose object should be here but is not must queue, since the parcel may be in the queue.
+func (d *dispatcher) cheap(m wire.Message) bool {
+	routed, isRouted := m.(wire.KeyRouted)
+	if !isRouted || routed.Routing().Key == "" {
+		return false
+	}
+	_, isRead := m.(*wire.Read)
+	route := *routed.Routing()
+	if slices.ContainsFunc(d.replicas.shelves, func(s *shelfReplica) bool { return s.open() && s.executor.Holds(route.Key) }) {
+		return isRead
+	}
+	s := d.replicas.shelf(d.router.Aim(&route))
+	if s == nil || !s.open() {
+		return true
+	}
+	onward, unused := s.leader.Draft.Hint(route.Key)
+	return unused && isRead || onward.Moves > route.Place.Moves
 }
 
 func (d *dispatcher) roundFull() bool { return d.share.RoundFull() }

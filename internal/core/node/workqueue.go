@@ -44,8 +44,8 @@ type workQueue struct {
 // worker does what a workQueue lets through.
 type worker interface {
 	work(from object.ProxyID, m wire.Message)
-	// answersAtOnce reports whether a message costs less to answer than to queue.
-	answersAtOnce(m wire.Message) bool
+	// cheap reports whether a message costs less to deal with than to queue.
+	cheap(m wire.Message) bool
 	// roundFull reports whether procedures have used up the round's time.
 	roundFull() bool
 }
@@ -64,7 +64,7 @@ func (q *workQueue) take(from object.ProxyID, m wire.Message) {
 	case from == q.env.Self:
 	case q.hasRoom() && q.len() == 0:
 		q.room--
-	case !q.worker.answersAtOnce(m):
+	case !q.worker.cheap(m):
 		q.enqueue(arrival{from, m, q.env.Now})
 		return
 	}

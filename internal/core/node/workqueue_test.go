@@ -17,8 +17,8 @@ func (r *recorder) work(_ object.ProxyID, m wire.Message) {
 	replyTo, _ := replyToOf(m)
 	r.done = append(r.done, replyTo.RequestID)
 }
-func (*recorder) answersAtOnce(wire.Message) bool { return false }
-func (*recorder) roundFull() bool                 { return false }
+func (*recorder) cheap(wire.Message) bool { return false }
+func (*recorder) roundFull() bool         { return false }
 
 func TestAFloodIsSpreadOverRoundsInOrderAndWithoutDuplicates(t *testing.T) {
 	worker := &recorder{}

@@ -132,7 +132,7 @@ func (gs *gates) answered(shelves []object.ShelfID, answer *wire.Answer, now tim
 		gs.answeredAt[id] = now
 		switch g := gs.closed[id]; {
 		case g == nil:
-		case answer.Behind && id == answer.Shelf:
+		case answer.Behind && id == answer.Shelf, id != answer.Shelf && g.behind(now):
 			gs.grant(g, tokensPerBehindAnswer, now)
 		case len(g.waiting) == 0 && !g.behind(now):
 			delete(gs.closed, id)
