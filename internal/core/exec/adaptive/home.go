@@ -47,6 +47,7 @@ func (p *policy) Dispose(key object.Key, leaving *exec.Departures) {
 		p.Leader.Stay(key)
 	}
 	if q := p.Queues.Get(key); q != nil {
+		q.Wants = slices.DeleteFunc(q.Wants, p.decline) // it may have become busy since they came
 		if want := p.nextTaker(key, q); want != nil {
 			q.Wants = slices.DeleteFunc(q.Wants, func(w *wire.Want) bool { return w == want })
 			leaving.Add(want.Taker, p.transfer(key, want.Taker, want.Age))

@@ -156,7 +156,9 @@ func (p *policy) wantFor(r *wire.OpRequest, host object.ShelfID) {
 	}
 }
 
-// chasedEnough reports whether a request has chased its objects long enough.
+// chasedEnough reports whether a request has chased its objects long enough, and now has even
+// busy ones brought to it. A long wait is no such reason: after a failover all waits are long,
+// and each operation would drag a busy object away from thousands of others.
 func chasedEnough(r *wire.OpRequest) bool { return int(r.Stops) > len(r.Op.Keys)+spareStops }
 
 // expectedTogether reports whether the arrows put all of a request's objects that are not
@@ -218,5 +220,5 @@ func (p *policy) sendViaCourier(r *wire.OpRequest, carried object.Key, to object
 // Wants are served by age, whereas two requests that carry objects toward each other can
 // trade places for ever.
 func (p *policy) overdue(r *wire.OpRequest) bool {
-	return !r.BenignRetry && (r.Route.Retry || p.Elapsed(r.Op.ID.Time(), 2*pinAfter))
+	return !r.BenignRetry && (r.Route.Retry || p.Elapsed(r.Op.ID.Time(), 2*exec.LongWait))
 }

@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// pinAfter is the wait after which an operation that has a busy object has its others
-	// brought to it, instead of going after them.
-	pinAfter = exec.LongWait
 	// detourWeight is how much longer a want must have waited than a nearer one, for each
 	// unit of extra distance, to be served first.
 	detourWeight = 8
@@ -23,7 +20,7 @@ func (p *policy) Ask(want wire.Want, q *exec.Queue) *wire.Want {
 	if q.Place.Shelf == p.ID && !want.Route.Retry {
 		return nil // the object was sent here ahead of its request
 	}
-	if w := q.Waiters[0]; !p.pinned(w) {
+	if w := q.Waiters[0]; !chasedEnough(w.Request) {
 		want.TakerLoad = p.claim(w.Request, p.ID, want.Route.Key)
 	}
 	r := q.Waiters[0].Request
@@ -60,16 +57,22 @@ func (p *policy) count(want *wire.Want) {
 	}
 }
 
-// AdmitWant declines a want for a busy object if the operation had better run elsewhere than
-// at the taker. A lent object's home is never declined.
+// AdmitWant implements exec.Policy.
 func (p *policy) AdmitWant(want *wire.Want) bool {
 	p.count(want)
+	return !p.decline(want)
+}
+
+// decline turns down a want for a busy object if the operation had better run elsewhere than
+// at the taker, and reports whether it did. A lent object's home is never declined.
+func (p *policy) decline(want *wire.Want) bool {
 	o := p.Object(want.Route.Key)
 	here := p.Hint(o)
-	if want.TakerLoad.Seen && o.Home != want.Taker && here.Rate >= access.Busy && Host([]wire.ObjectHint{here, want.TakerLoad}, p.Env.View, p.loadOf) != want.Taker {
-		p.Router.SendToShelf(&wire.WantAck{Taker: want.Taker, Key: want.Route.Key, Declined: here})
+	if !want.TakerLoad.Seen || o.Home == want.Taker || here.Rate < access.Busy ||
+		Host([]wire.ObjectHint{here, want.TakerLoad}, p.Env.View, p.loadOf) == want.Taker {
 		return false
 	}
+	p.Router.SendToShelf(&wire.WantAck{Taker: want.Taker, Key: want.Route.Key, Declined: here})
 	return true
 }
 
@@ -91,7 +94,7 @@ func (p *policy) Missing(key object.Key, q *exec.Queue) {
 // of the object. Otherwise they would drag it back.
 func (p *policy) follow(key object.Key, q *exec.Queue, news wire.ObjectHint) {
 	for _, w := range slices.Clone(q.Waiters) {
-		if p.pinned(w) {
+		if chasedEnough(w.Request) {
 			continue
 		}
 		p.Queues.Dismiss(w)
@@ -102,21 +105,6 @@ func (p *policy) follow(key object.Key, q *exec.Queue, news wire.ObjectHint) {
 		r.Host = 0
 		p.Readmit(r)
 	}
-}
-
-// pinned reports whether a waiter has even busy objects brought to it. A long wait alone is
-// no reason: behind a backlog all waits are long, and each light operation would drag the
-// busy object away from thousands of others.
-func (p *policy) pinned(w *exec.Waiter) bool {
-	return chasedEnough(w.Request) || p.Env.Now-w.Since >= pinAfter && p.busiest(w) >= access.Busy
-}
-
-// busiest is the highest rate among a waiter's objects here.
-func (p *policy) busiest(w *exec.Waiter) (rate float32) {
-	for _, key := range w.Request.Op.Keys {
-		rate = max(rate, p.Stats.Rate(key, p.Env.Now))
-	}
-	return rate
 }
 
 // nextTaker picks the want to satisfy now, if any. Near takers come first, so that an object
