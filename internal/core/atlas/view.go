@@ -23,7 +23,7 @@ type View struct {
 	open     [][]object.ShelfID // by region
 	stranded []bool             // by region
 	allOpen  []object.ShelfID
-	centre object.ShelfID // 0 until it is first needed
+	centre   object.ShelfID // 0 until it is first needed
 	buckets  map[string][]object.ShelfID
 
 	strandedShelves int
