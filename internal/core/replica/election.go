@@ -12,10 +12,12 @@ import (
 )
 
 const (
-	// electionTimeout is how long a leader may be silent before its replicas campaign. It
+	// electionTimeout is the longest that a leader may be silent before its replicas campaign. It
 	// outlasts the pauses of a healthy machine. For a leader that is suspected of
 	// being dead, they wait only until their leases have run out.
 	electionTimeout = time.Second
+	// leastPatience is how long they wait for one that has been sending without a break: see cadence.
+	leastPatience = 700 * time.Millisecond
 	// rankDelay separates the turns of the replicas to campaign, so that the most
 	// preferred one that is alive usually wins unopposed.
 	rankDelay = 200 * time.Millisecond
@@ -28,6 +30,28 @@ const (
 
 // transferContext marks the candidacy that a leader has invited.
 const transferContext = "CampaignTransfer"
+
+// cadence is the longest recent gap between a leader's messages. The silence of a leader that is
+// busy and regular means more, and costs more, than that of one that is idle or has lately stalled.
+// The zero value, which a term begins with, has the most patience.
+type cadence struct {
+	below time.Duration // how much shorter than longestGap it is
+}
+
+const (
+	longestGap = 2 * heartbeatEvery
+	// A gap is forgotten in gapMemory times its length.
+	gapMemory = 16
+)
+
+func (c *cadence) note(gap time.Duration) {
+	c.below = max(min(c.below+gap/gapMemory, longestGap-gap), 0)
+}
+
+// patience is how long the leader may be silent.
+func (c *cadence) patience() time.Duration {
+	return min(leastPatience+(longestGap-c.below)*3/2, electionTimeout)
+}
 
 // candidacy is a replica's plan to campaign.
 type candidacy struct {
@@ -108,7 +132,7 @@ func (g *Group) campaignAt() time.Duration {
 		return 0
 	}
 	s := &g.candidacy
-	wait := electionTimeout
+	wait := g.promise.cadence.patience()
 	if g.host.suspected(g.promise.to) {
 		wait = leaseTime
 	}

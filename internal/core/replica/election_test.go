@@ -27,6 +27,39 @@ func TestAPauseIsNoReasonForAnElection(t *testing.T) {
 	}
 }
 
+// work has the leader propose in every step for a while.
+func (g *group) work(leader id, d time.Duration) {
+	for end := g.now + d; g.now < end; g.step() {
+		g.node(leader).Propose([]byte("x"))
+	}
+}
+
+func TestABusyLeaderIsMissedSooner(t *testing.T) {
+	g := five(t)
+	g.work(1, 8*time.Second)
+	g.crash(1)
+	g.run(900 * time.Millisecond)
+	if g.node(2).LeaderTerm() == 0 {
+		t.Fatal("it has no successor yet")
+	}
+}
+
+func TestABusyLeaderThatHasLatelyStalledIsWaitedFor(t *testing.T) {
+	g := five(t)
+	asked := g.watch(packet.asksForVote)
+	g.work(1, 5*time.Second)
+	for _, stall := range []time.Duration{400 * time.Millisecond, 850 * time.Millisecond} {
+		g.work(1, 3*time.Second)
+		g.node(1).paused = true
+		g.run(stall)
+		g.node(1).paused = false
+	}
+	g.run(time.Second)
+	if len(asked.seen) > 0 {
+		t.Fatalf("%d stood", asked.seen[0].from)
+	}
+}
+
 func TestASuspectIsReplacedOnceItsLeaseIsOver(t *testing.T) {
 	g := five(t)
 	g.crash(1, 2)

@@ -28,6 +28,7 @@ type leasePromise struct {
 	matched   uint64
 	syncDelay time.Duration // that came with its latest entries
 	fragile   bool          // what the leader last said of the group
+	cadence   cadence
 }
 
 func (p *leasePromise) runs(now time.Duration) bool { return p.to != 0 && now < p.at+leaseTime }
@@ -61,11 +62,12 @@ func (g *Group) bound(candidate object.ProxyID) bool {
 func (g *Group) hearLeader(from object.ProxyID, m *Message, in *raftpb.Message) {
 	if m.Term >= g.raft.BasicStatus().GetTerm() {
 		if g.promise.term != m.Term {
-			if last := g.promise; last.to != 0 && last.to != from && g.host.Now-last.at >= electionTimeout {
+			if last := g.promise; last.to != 0 && last.to != from && g.host.Now-last.at >= last.cadence.patience() {
 				g.host.Suspect(last.to) // the next election need not wait for it to campaign
 			}
 			g.promise = leasePromise{to: from, term: m.Term}
 		}
+		g.promise.cadence.note(g.host.Now - g.promise.at)
 		g.promise.at = g.host.Now
 		g.promise.stamp = max(g.promise.stamp, m.Stamp)
 		if len(m.Entries) > 0 {
