@@ -13,9 +13,9 @@ type Level uint8
 const (
 	// Fit proxies may be given any work.
 	Fit Level = iota
-	// Probation follows a symptom. The proxy keeps what it leads, and gets more only from one that must give it up.
+	// Probation follows a symptom. The proxy keeps what it leads, and gets more only from one that is stopping.
 	Probation
-	// Unfit proxies hand what they lead to any voter that is better.
+	// Unfit proxies hand what they lead to a voter that is fit.
 	Unfit
 )
 

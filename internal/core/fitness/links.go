@@ -14,7 +14,7 @@ const (
 )
 
 // Links judges a proxy's network by probes to other regions. One prompt answer clears it, since
-// a late one may be the other end's fault. The links are slow once a dozen or more in a row have been late or lost.
+// a late one may be the other end's fault. The links are slow once about a dozen in a row have been late or lost.
 type Links struct {
 	promptAt time.Duration // of the last prompt answer, or else of the first of any kind; 0 before that
 	probedAt time.Duration

@@ -5,7 +5,7 @@ import "time"
 const (
 	// grain is the least time between two readings of the processor's clock, and the least wait that counts.
 	grain = 10 * time.Millisecond
-	// A proxy is starved when it has lost a fifth of each of the last few windows. One long
+	// A proxy is starved when it has lost a quarter of each of the last few windows. One long
 	// pause falls into a single window, and so does not count.
 	window         = 300 * time.Millisecond
 	starvedWindows = 3
@@ -48,7 +48,7 @@ func (p *Processor) BeginRound(now, due time.Duration) {
 }
 
 func (p *Processor) endWindow(length time.Duration) {
-	if p.lost >= length/5 {
+	if p.lost >= length/4 {
 		p.windowsInRow++
 	} else {
 		p.windowsInRow = 0

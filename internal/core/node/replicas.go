@@ -344,7 +344,7 @@ func (r *replicaSet) reconfigure(group *replica.Group, plan replica.Plan, prefer
 	case r.stopping || unwanted || r.host.DiskLags():
 		group.Yield(plan.Voters)
 	case r.fitness.MustYield(r.env.Now):
-		group.YieldToFitter(plan.Voters)
+		group.YieldToFit(plan.Voters)
 	default:
 		group.Return(preferred)
 	}

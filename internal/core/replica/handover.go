@@ -17,9 +17,9 @@ const (
 	// steadiness is how long a preferred voter must have been healthy before
 	// leadership returns to it.
 	steadiness = 2 * time.Second
-	// settling is how long a voter's fitness must have been the same before it is compared with
-	// another's. Proxies that shared a fault recover at about the same time, and the first should not get all their work.
-	settling = time.Second
+	// headStart is how much longer all but the most preferred voter must have been fit. A region's proxies
+	// recover at about the same time, and leadership should not go home by way of a neighbour.
+	headStart = time.Second
 	// loadStep is the least difference in load that decides between two successors.
 	loadStep = 20
 )
@@ -31,20 +31,17 @@ func (g *Group) Return(order []object.ProxyID) {
 			continue
 		}
 		f, now := g.lead.followers[id], g.host.Now
-		if f.fitness == fitness.Fit && now-f.goodSince >= steadiness && (i == 0 || now-f.fitnessAt >= settling) {
+		if f.fitness == fitness.Fit && now-f.goodSince >= steadiness && (i == 0 || now-f.fitnessAt >= headStart) {
 			g.beginHandover(id)
 		}
 	}
 }
 
-// YieldToFitter is Yield, but not to a voter that is unfit too, or has only just stopped being so.
-func (g *Group) YieldToFitter(order []object.ProxyID) {
+// YieldToFit is Yield among the voters that are fit. Where all are short of processor time, whoever
+// leads becomes unfit, and without their probations the group would go round them for ever.
+func (g *Group) YieldToFit(order []object.ProxyID) {
 	g.Yield(slices.DeleteFunc(slices.Clone(order), func(id object.ProxyID) bool {
-		if !g.canTakeOver(id) {
-			return true
-		}
-		f := g.lead.followers[id]
-		return f.fitness == fitness.Unfit || g.host.Now-f.fitnessAt < settling
+		return !g.canTakeOver(id) || g.lead.followers[id].fitness != fitness.Fit
 	}))
 }
 

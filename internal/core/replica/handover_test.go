@@ -8,17 +8,16 @@ import (
 )
 
 // From 1, proxy 2 is nearest, and 3 and 4 are equally far.
-func TestTheSuccessorIsTheFittestThenTheNearestThenTheLeastLoaded(t *testing.T) {
+func TestTheSuccessorIsFitThenTheNearestThenTheLeastLoaded(t *testing.T) {
 	for name, c := range map[string]struct {
 		levels [5]fitness.Level
 		loads  [5]fitness.Load
 		want   id
 	}{
-		"nearest":           {loads: [5]fitness.Load{0, 90}, want: 2},
-		"fittest":           {levels: [5]fitness.Level{0, fitness.Probation}, want: 4},
-		"least loaded":      {levels: [5]fitness.Level{0, fitness.Unfit}, loads: [5]fitness.Load{0, 0, 30, 80}, want: 3},
-		"nobody is better":  {levels: [5]fitness.Level{0, fitness.Unfit, fitness.Unfit, fitness.Unfit, fitness.Unfit}, want: 1},
-		"probation will do": {levels: [5]fitness.Level{0, fitness.Unfit, fitness.Unfit, fitness.Unfit, fitness.Probation}, want: 5},
+		"nearest":       {loads: [5]fitness.Load{0, 90}, want: 2},
+		"fit":           {levels: [5]fitness.Level{0, fitness.Probation}, want: 4},
+		"least loaded":  {levels: [5]fitness.Level{0, fitness.Unfit}, loads: [5]fitness.Load{0, 0, 30, 80}, want: 3},
+		"nobody is fit": {levels: [5]fitness.Level{0, fitness.Probation, fitness.Unfit, fitness.Unfit, fitness.Unfit}, want: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := five(t)
@@ -27,7 +26,7 @@ func TestTheSuccessorIsTheFittestThenTheNearestThenTheLeastLoaded(t *testing.T) 
 				n.host.Load = c.loads[i]
 			}
 			g.run(2 * time.Second)
-			g.node(1).YieldToFitter([]id{5, 4, 3, 2})
+			g.node(1).YieldToFit([]id{5, 4, 3, 2})
 			g.run(time.Second)
 			if !g.node(c.want).Leased() {
 				t.Errorf("%d leads", g.node(1).Leader())
