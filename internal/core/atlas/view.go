@@ -76,6 +76,13 @@ func (v *View) IsStranded(id object.ShelfID) bool {
 // StrandedShelves counts the shelves that have.
 func (v *View) StrandedShelves() int { return v.strandedShelves }
 
+// NearStranded reports whether a shelf is stranded, or has a neighbour that is. It may then be
+// waiting for that partner, with a leader that takes no parcels.
+func (v *View) NearStranded(id object.ShelfID) bool {
+	s := v.Shelf(id)
+	return s != nil && v.stranded[s.Region]
+}
+
 // IsOpen reports whether a shelf is known to take parcels.
 func (v *View) IsOpen(id object.ShelfID) bool {
 	s := v.Shelf(id)
@@ -129,11 +136,11 @@ func (v *View) Outranks(a, b object.ShelfID) bool {
 	return cmp.Or(cmp.Compare(v.remoteness(first.Region), v.remoteness(second.Region)), cmp.Compare(b, a)) < 0
 }
 
-// Centre is the open shelf that outranks all others, or 0 if none is open.
+// Centre is the first in rank of the open shelves that are not NearStranded, or 0 if there is none.
 func (v *View) Centre() object.ShelfID {
 	if v.centre == 0 {
 		for _, id := range v.allOpen {
-			if !v.Shelf(id).Stranded && v.Outranks(id, v.centre) {
+			if !v.NearStranded(id) && v.Outranks(id, v.centre) {
 				v.centre = id
 			}
 		}

@@ -82,10 +82,16 @@ func (p *policy) followUser(key object.Key, leaving *exec.Departures) {
 	if !found {
 		return
 	}
-	if to := p.Router.ShelfOf(origin); p.Leader.CanGive(to) {
+	if to := p.Router.ShelfOf(origin); p.canMigrate(to) {
 		p.Counts.Migrations++
 		leaving.Add(to, shelf.Transfer{Key: key})
 	}
+}
+
+// canMigrate reports whether objects may go to a shelf that has not asked for them. A parcel
+// cannot be taken back, so they do not go to one that may be unable to serve for hours.
+func (p *policy) canMigrate(to object.ShelfID) bool {
+	return p.Leader.CanGive(to) && !p.Env.View.NearStranded(to)
 }
 
 // Migrate moves the groups of objects that would serve their users better in another region.
@@ -97,7 +103,7 @@ func (p *policy) Migrate(candidates []*access.Use) {
 
 func (p *policy) migrate(m Migration) {
 	to := atlas.Rendezvous(p.Env.View.OpenShelves(m.To), uint64(m.Keys[0].Bucket().Number))
-	if !p.Leader.CanGive(to) {
+	if !p.canMigrate(to) {
 		return
 	}
 	var transfers []shelf.Transfer

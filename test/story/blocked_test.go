@@ -1,0 +1,64 @@
+package story_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+// blockCentre makes the centre's shelf wait for a stranded partner, and returns its home. The
+// shelf has a leader, so it is not called stranded itself.
+func blockCentre(s *story.Stage) *sim.Machine {
+	view := atlas.NewView(s.Atlas())
+	centre, partner := s.MachineOf(view.Shelf(view.Centre()).Home), s.Shelf("seoul-1")
+	express := story.Watch(s, func(l story.Sent[*wire.Parcel]) bool { return l.From == centre && l.Message.Parcel.Express })
+	for range 3 {
+		s.Succeeded(s.Do(centre.Name, s.Write(map[object.Key]string{s.Create(centre.Name): "1", s.Create("seoul-1"): "1", s.Create("seoul-1"): "1"})))
+	}
+	if !express.Any() {
+		s.T.Fatal("the story needs a centre that is the partner of seoul-1")
+	}
+	for _, name := range []string{"seoul-1", "osaka-2", "tokyo-3", centre.Name} {
+		s.Machine(name).Kill()
+	}
+	s.Await("the partner to be stranded", func() bool { return s.Atlas().Shelf(partner).Stranded })
+	centre.Restart()
+	s.Advance(10 * time.Second)
+	if s.Get("frankfurt-1", s.UnusedKey(centre.Name)).Outcome.Status != object.Unavailable {
+		s.T.Fatal("the story needs a centre that does not serve")
+	}
+	return centre
+}
+
+func TestBusyObjectsDoNotMeetOnAShelfThatWaitsForAStrandedPartner(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		first, second := s.Create("frankfurt-2"), s.Create("virginia-2")
+		blockCentre(s)
+		users := []string{"frankfurt-1", "virginia-1", "tokyo-1"}
+		var calls []*story.Pending
+		for n := range 30 { // each becomes busy, and mostly for other regions
+			calls = append(calls, s.Submit(users[n%3], s.WriteOp(first, "1")), s.Submit(users[n%3], s.WriteOp(second, "1")))
+			s.Advance(30 * time.Millisecond)
+		}
+		for n := range 90 {
+			calls = append(calls, s.Submit(users[n%3], s.Write(map[object.Key]string{first: "2", second: "2"})))
+			s.Advance(30 * time.Millisecond)
+		}
+		s.Finish(calls...)
+	})
+}
+
+func TestAnObjectDoesNotFollowItsUserToAShelfThatWaitsForAStrandedPartner(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("frankfurt-2")
+		user := blockCentre(s)
+		for range 8 {
+			s.MustPut(user.Name, key, "1")
+		}
+	})
+}
