@@ -70,7 +70,7 @@ type parcelID struct {
 
 func newChecker() *checker {
 	return &checker{
-		losses: losses{void: map[object.ShelfID]bool{}, unproved: map[object.Key]bool{}},
+		losses: losses{void: map[object.ShelfID]bool{}, rebuilt: map[object.BucketID]bool{}, unproved: map[object.Key]bool{}},
 		syncs:  newSyncs(),
 		ranks:  map[object.OpID]int{},
 
@@ -323,7 +323,7 @@ func (w *checker) allocate(s *shelf.State, c *shelf.Change) {
 	}
 	s.Apply(c)
 	stub := s.Objects[c.Allocate]
-	if last := w.retired[c.Allocate]; last != nil && (stub.Version < last.Version || stub.Moves <= last.Moves || !w.covers(stub.Dropped, last.Dropped, w.horizon != 0)) {
+	if last := w.retired[c.Allocate]; last != nil && (stub.Version < last.Version || stub.Moves <= last.Moves || !w.covers(stub.Dropped, last.Dropped, w.rebuilt[c.Allocate.Bucket()])) {
 		violate("shelf %d allocated %s after %s", s.ID, brief(stub), brief(last))
 	}
 	w.hold(s, c.Allocate)
@@ -364,7 +364,7 @@ func (w *checker) audit(a *atlas.Atlas) error {
 // observe is told of every entry that any replica of a shelf applies.
 func (c *Cluster) observe(index uint64, applied shelf.Entry, state *shelf.State) {
 	c.checker.atlas = c.atlas
-	c.checker.clocksMisled = c.clocks.outvoted != 0
+	c.checker.noteClocks(c.Wall(), c.clocks.outvoted != 0)
 	if c.checker.void[state.ID] {
 		c.checker.zombies = c.checker.zombies || index > c.checker.log(state.ID).last
 		for i := 0; i < len(applied) && c.forked(); i++ {

@@ -22,7 +22,22 @@ type losses struct {
 	horizon  object.Millis // the latest of any recovery
 	// clocksMisled is set if wrong clocks may have let IDs of any date run, which no recovery can know of.
 	clocksMisled bool
+	// foreseeable is the latest date that right clocks allowed an ID when the first shelf was
+	// declared lost, or 0 before that. Every recovery must shut out the dates up to it.
+	foreseeable object.Millis
+	rebuilt     map[object.BucketID]bool
 }
+
+// noteClocks is called before each entry is checked.
+func (l *losses) noteClocks(wall object.Millis, misled bool) {
+	l.clocksMisled = misled
+	if l.foreseeable == 0 && l.atlas.RecoveryEpoch() > 0 {
+		l.foreseeable = wall + millis(futureLimit-clockSlack)
+	}
+}
+
+// unknowable reports whether only wrong clocks can have let an ID of some date run.
+func (l *losses) unknowable(date object.Millis) bool { return l.clocksMisled && date > l.foreseeable }
 
 func (l *losses) isUnproved(key object.Key) bool { return l.unproved[key] }
 
@@ -66,7 +81,7 @@ func (w *checker) revive(s *shelf.State, c *shelf.Change) {
 			violate("shelf %d revived %s, which lives as %s", s.ID, o.Key, brief(w.current[o.Key]))
 		}
 		if !slices.Contains(listed, o.Key) || o.Exists() != slices.Contains(found.Revived.Keys, o.Key) {
-			violate("shelf %d revived %s, and its recoveryReport are %s", s.ID, brief(o), brief(found))
+			violate("shelf %d revived %s, and its report is %s", s.ID, brief(o), brief(found))
 		}
 		w.mustOutdo(shelf.HighWater{Version: o.Version, Moves: o.Moves, Dropped: o.Dropped}, o.Key)
 		w.mustRemember(o)
@@ -100,7 +115,16 @@ func (w *checker) mustOutdo(next shelf.HighWater, key object.Key) {
 // covers reports whether a name still shuts out the IDs that it did. A recovery cannot
 // know of the dates that wrong clocks put far ahead.
 func (w *checker) covers(next, last object.Dates, recovered bool) bool {
-	return next.Covers(last) || recovered && w.clocksMisled && next.Has(last.Through)
+	if !recovered || !w.clocksMisled {
+		return next.Covers(last)
+	}
+	known := object.Dates{Through: last.Through}
+	for _, span := range last.Later {
+		if !w.unknowable(span.First) {
+			known.Later = append(known.Later, object.Span{First: span.First, Last: min(span.Last, w.foreseeable)})
+		}
+	}
+	return next.Covers(known)
 }
 
 // mustRemember checks that no operation that truly ran on an object can run on its revival.
@@ -110,7 +134,7 @@ func (w *checker) mustRemember(next *object.Object) {
 		return
 	}
 	for _, r := range last.Receipts {
-		if _, has := next.Receipt(r.ID); !has && !next.Dropped.Has(r.ID.Time()) && !w.clocksMisled {
+		if _, has := next.Receipt(r.ID); !has && !next.Dropped.Has(r.ID.Time()) && !w.unknowable(r.ID.Time()) {
 			violate("%s was recovered without a trace of operation %v, which could run again", next.Key, r.ID)
 		}
 	}
@@ -131,6 +155,7 @@ func (w *checker) mustBeGone(id object.BucketID) {
 func (w *checker) writeOff(s *shelf.State, buckets []shelf.PackedBucket) {
 	for _, b := range buckets {
 		w.createdBuckets[b.ID.Region] = true
+		w.rebuilt[b.ID] = true
 	}
 	for _, key := range slices.Sorted(maps.Keys(w.current)) {
 		if !slices.ContainsFunc(buckets, func(b shelf.PackedBucket) bool { return b.ID == key.Bucket() }) {
