@@ -21,6 +21,27 @@ func small(seed uint64) Plan {
 	return plan
 }
 
+// optionSeeds returns the first seeds that do not run the shipped settings. Only with
+// their short timers does a short run see receipts expire and shelves retire.
+func optionSeeds(count int) (seeds []uint64) {
+	for seed := uint64(0); len(seeds) < count; seed++ {
+		if Draw(seed).Settings != atlas.DefaultSettings() {
+			seeds = append(seeds, seed)
+		}
+	}
+	return seeds
+}
+
+// withOptionSeeds returns the seeds below count, and as many that try the options.
+func withOptionSeeds(count int) []uint64 {
+	seeds := optionSeeds(count)
+	for seed := range uint64(count) {
+		seeds = append(seeds, seed)
+	}
+	slices.Sort(seeds)
+	return slices.Compact(seeds)
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	traced := func(seed uint64) (Result, []byte) {
@@ -73,15 +94,18 @@ func TestSomeSeedsDrawEachKindOfFault(t *testing.T) {
 }
 
 func TestEachKindOfFaultCostsOnlyTime(t *testing.T) {
+	options := optionSeeds(len(Faults()))
 	for i, fault := range Faults() {
 		t.Run(string(fault), func(t *testing.T) {
 			t.Parallel()
-			plan := small(uint64(i))
-			plan.Faults = []Fault{fault}
-			plan.Gap = plan.Length / 8
-			plan.First = ""
-			if result := Run(plan); result.Err != nil {
-				t.Error(result.Err)
+			for _, seed := range []uint64{uint64(i), options[i]} {
+				plan := small(seed)
+				plan.Faults = []Fault{fault}
+				plan.Gap = plan.Length / 8
+				plan.First = ""
+				if result := Run(plan); result.Err != nil {
+					t.Errorf("seed %d: %v", seed, result.Err)
+				}
 			}
 		})
 	}
@@ -138,7 +162,7 @@ func TestWaylaidCouriersCostOnlyTime(t *testing.T) {
 }
 
 func TestSeeds(t *testing.T) {
-	for seed := range uint64(20) {
+	for _, seed := range withOptionSeeds(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if result := Run(Draw(seed)); result.Err != nil {
