@@ -255,3 +255,35 @@ func TestLargeWritesSlowDownWithTheDisk(t *testing.T) {
 		}
 	})
 }
+
+// Six are more than a slow disk takes in the two seconds that a write may wait for its turn.
+func TestLargeWritesOnASlowDiskAreRefusedOnlyAfterWaitingAndLeaveNothing(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key, value := s.Create("osaka-2"), filler("x", object.MaxValueBytes)
+		s.Machine("osaka-2").SetDiskDelay(30 * time.Millisecond)
+		demand(s, time.Second, []object.Key{key}, "osaka-2")
+		began := s.Now()
+		var keys []object.Key
+		var writes []*story.Pending
+		for i := range 6 {
+			keys = append(keys, s.UnusedKey("osaka-2"))
+			writes = append(writes, s.Submit("osaka-2", s.WriteOp(keys[i], value)))
+		}
+		refused := 0
+		for i, write := range writes {
+			s.Await("an answer", func() bool { return write.Answered })
+			if write.Outcome.Status == object.Succeeded {
+				s.Expect("osaka-2", keys[i], value)
+				continue
+			}
+			refused++
+			if waited := write.At - began; write.Outcome.Detail != budget.Throttled || waited < 2*time.Second {
+				t.Errorf("write %d got %v after %v", i, write.Outcome, waited)
+			}
+			s.Expect("osaka-2", keys[i], "")
+		}
+		if refused == 0 || refused > 2 {
+			t.Errorf("%d of six writes were refused", refused)
+		}
+	})
+}
