@@ -78,6 +78,7 @@ A file tells what was known when it was written, and points forward where later 
 | [load-generator](load-generator.md) | load that is on time and does not flatter |
 | [stuck-operations](stuck-operations.md) | how the generator turned one stranded shelf into everybody's wait |
 | [drawn-workloads](drawn-workloads.md) | random workloads, and a rule for having recovered |
+| [restructuring](restructuring.md) | whether splitting and renaming the code cost speed, or made any test less strict |
 | [treating-the-peers-fairly](treating-the-peers-fairly.md) | setting up etcd and PostgreSQL as an expert would |
 
 ## Decisions without a file
