@@ -55,7 +55,8 @@ type gate struct {
 // applicant is an operation that has gates to pass.
 type applicant struct {
 	id      object.OpID
-	shelves []object.ShelfID // whose gates it has yet to pass
+	shelves []object.ShelfID
+	passed  int // how many of their gates
 	until   time.Duration
 	// done is called with nil to let it leave.
 	done func(refusal *wire.Answer)
@@ -67,8 +68,8 @@ func (gs *gates) anyClosed(shelves []object.ShelfID) bool {
 
 // apply takes an operation through its gates, as far as it can go now.
 func (gs *gates) apply(a *applicant, now time.Duration) {
-	for ; len(a.shelves) > 0; a.shelves = a.shelves[1:] {
-		switch g := gs.closed[a.shelves[0]]; {
+	for ; a.passed < len(a.shelves); a.passed++ {
+		switch g := gs.closed[a.shelves[a.passed]]; {
 		case g == nil:
 		case g.tokens >= 1:
 			g.tokens--
@@ -153,10 +154,22 @@ func (gs *gates) newLeader(id object.ShelfID, now time.Duration) {
 func (gs *gates) grant(g *gate, tokens float64, now time.Duration) {
 	g.tokens = min(g.tokens+tokens, tokensPerLeader)
 	for g.tokens >= 1 && len(g.waiting) > 0 {
-		next := g.waiting[0]
+		i := gs.next(g, now)
+		next := g.waiting[i]
+		copy(g.waiting[1:], g.waiting[:i])
 		g.waiting = g.waiting[1:]
 		gs.apply(next, now)
 	}
+}
+
+// next picks who gets a gate's token: as a rule the oldest. But a shelf that seems silent may only share
+// its operations with one that is. An operation that no other gate stops goes first, since it can show that.
+func (gs *gates) next(g *gate, now time.Duration) int {
+	if g.behind(now) {
+		return 0
+	}
+	stopsToo := func(id object.ShelfID) bool { return gs.closed[id] != nil && gs.closed[id] != g }
+	return max(0, slices.IndexFunc(g.waiting, func(a *applicant) bool { return !slices.ContainsFunc(a.shelves, stopsToo) }))
 }
 
 // tick refuses those who have waited too long, and lets a few through to find out how their shelves are.
