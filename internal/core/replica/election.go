@@ -17,7 +17,8 @@ const (
 	// being dead, they wait only until their leases have run out.
 	electionTimeout = time.Second
 	// leastPatience is how long they wait for one that has been sending without a break: see cadence.
-	leastPatience = 700 * time.Millisecond
+	// It must not be less than their promise.
+	leastPatience = leaseTime + 100*time.Millisecond
 	// rankDelay separates the turns of the replicas to campaign, so that the most
 	// preferred one that is alive usually wins unopposed.
 	rankDelay = 200 * time.Millisecond
