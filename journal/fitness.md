@@ -1,0 +1,50 @@
+# Fitness: taking the work from a proxy that is slow but alive
+
+Unless it says otherwise, a figure is from [the timed simulator](timed-simulator.md). "100 proxies" is 10 regions of 10 at `--scale 0.2`, which leaves
+the sale at its full rate. The stutter and slow trials play the first phase of `flapping-region` for 40 s, with one fault from second 8 to second 28.
+
+## The problem
+Every fault that Fletch noticed was a silence. A holder that was stopped for 80 ms of every 100 still sent its heartbeats, so it kept the
+sale with a fifth of a processor: the backlog reached 30,000 operations, and only then, after 8 s, did it lose its quorum. A region whose
+links added 150 ms kept its shelves, and each of its commits paid that. And a region that was cut off got its shelves back 3 s after each heal, just in time for
+the next cut. At 400 proxies those repeated failovers never cleared their backlog: 709,000 operations and growing, 15 s after the last.
+
+## Who judges
+| | Why not, or why |
+|---|---|
+| The controller, from reports | It takes a report, a plan and an atlas for each decision, and failovers must work without the controller |
+| Followers, by deposing a slow leader | An election loses the draft and waits out a lease. A handover does neither. And a follower cannot tell a slow leader from a busy one |
+| **Each proxy, of itself** | It alone knows how much processor time it got. It already did this for its disk. If it is too ill to judge, it is silent, and timeouts find it |
+
+The first two were not built.
+
+**Links.** A proxy pings one proxy of another region every 0.4 s, each region in turn. One prompt answer clears it, since a late one may be the
+other end's fault. Only when 1.3 s pass without one are its links slow; it probes every 50 ms before it concludes that. Slow, cut off, deaf,
+mute and just back from a pause all look the same, so they need one rule.
+
+**Processor.** A late tick does not tell stutter from hard work, and nor does the shell's lag: a hot holder with a fifth of a processor is in a round all the time.
+The process's own clock does. What counts is how late a round began, less the processor time used meanwhile. A holder at 1.3 cores is never unfit, and `overload` had no symptom at all.
+
+## Not making it worse
+- **Notice.** A proxy says that it is unfit for 0.9 s before it acts. Without that, Osaka's proxies hand their shelves to each other, and a fault that hits everyone
+  moves everything to whoever notices last: 29 handovers among 15 proxies. With 0.6 s, 5 of 24 seeds still moved something; with 0.9 s, none of 48.
+- **Probation** is 5 s, and doubles up to 40 s if a symptom comes within a minute of its end. A symptom *during* probation only starts it again: that probation
+  was long enough. Doubling for every symptom would keep a region's shelves away for long after its last flap.
+- **Only the fit take over.** At first a proxy on probation would do. On real processes that shared too few cores, whoever led was starved, and shelves went round.
+- **Probation does not count in elections.** To matter it would have to cost three turns, 0.6 s, and after a fault that hit everyone, every failover would pay that.
+- **A relay is told to go away only if a neighbour is fit.** Otherwise 390 proxies would each try all ten of a starved region, with a handshake for each.
+
+## The wrong guess: that the atlas's round trips stand still
+With the first version, Osaka's shelves left after 3 s and came back after 18, while it was still slow. A round trip was the least of 16 samples, which we took
+for 48 s. But neighbouring hubs ping each other every 0.3 s. The atlas learned the slow round trips, so Osaka found itself prompt. The sale
+then moved to Frankfurt, and p99 stayed at 345 ms to the end. A sample now counts for five to ten minutes. So a region that stays slow for longer
+than that gets its shelves back, as one that is simply far away.
+
+## What it gained
+FIGURES
+
+## What is left
+- The first 2 to 3 s of a fault are as bad as before. Most of that is the evidence and the notice.
+- An unfit proxy is still the origin for its own shoppers, and their requests still pay for its faults.
+- A leader that has died leaves its shelf to the next voter in the atlas's order, whatever that one's load. Only handovers go by load.
+- A restart forgets the probation, so a proxy that crashes again and again gets its shelf back each time.

@@ -1,0 +1,26 @@
+# Patience: how long followers wait for a silent leader
+
+A holder whose port refuses connections is replaced when its lease ends, after 0.6 s. One that is paused, cut off or without power was
+given a second ([failover](failover.md)), and `holder-loss` at 400 proxies stalled for 1.9 s on real machines. The target is 1.5 s.
+
+[The timed simulator](timed-simulator.md) traced the worst checkout, from Madrid, at 1.72 s. It was 0.13 s old when the holder stopped. A second
+was patience, and the election took under 0.1 s. The rest was four crossings of the world: the news of the new leader, the cart, and a retry that chased the cart.
+Only the patience was long enough to matter.
+
+| | |
+|---|---|
+| 0.7 s for all | An idle leader speaks every 0.2 s, so a pause of 0.5 s could depose it. Healthy machines have [stalled for that long](capacity.md#the-stalls-of-200-to-500-ms) |
+| Ask other proxies whether they hear it | They tell a cut from a pause, but not a short pause from a long one |
+| **0.7 s, and one and a half times the longest recent gap, up to a second** | A leader that sends every few ms has no heartbeat's interval to allow for. It is also the one whose silence costs most |
+
+Only the last was built. A gap is forgotten in 16 times its length, and a new term begins with the full second. So a leader that is
+idle, new, or has stalled in the last seconds is given as long as before. It is the idea of the accrual failure detector (Hayashibara and others, 2004), without the statistics.
+Patience never falls below the lease, so it has no bearing on safety.
+
+| Stall of `holder-loss`'s pause | Before | After |
+|---|---|---|
+| 100 proxies | 1.52 s | 1.24 s |
+| 400 proxies | 1.72 s | P400 |
+
+The price is that a busy leader's first stall of 0.7 to 1 s is now an election. Simulated `flapping-region` at `--slowdown 1.4` and `overload` had none, but
+the simulator has no stalls of unknown cause. If `FletchElectionsRecur` fires on healthy machines, look here first.
