@@ -188,6 +188,7 @@ func (g *Group) Receive(from object.ProxyID, m *Message) {
 			g.hearVoter(in, m.Unsure == 0)
 		}
 	case raftpb.MsgTimeoutNow:
+		g.Advance() // Raft ignores the invitation while a committed change of members is not applied
 		g.candidacy.invited = m.Term + 1
 		g.step(in)
 	case msgAskRelease:

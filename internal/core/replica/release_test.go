@@ -138,3 +138,20 @@ func TestAFrozenReplicaStaysSilentAfterARestart(t *testing.T) {
 		t.Fatalf("the leader last heard all voters at %v, and one froze at %v", heard, frozenAt)
 	}
 }
+
+func TestAnInvitationIsTakenUpThoughAChangeOfMembersCommitsWithIt(t *testing.T) {
+	g := five(t)
+	g.isolate(6)
+	before := g.node(1).disk.Snapshot.Index + uint64(len(g.node(1).disk.Entries))
+	held := g.intercept(func(p packet) bool { return p.to == 2 && (p.Commit > before || p.is(raftpb.MsgTimeoutNow)) })
+	g.node(1).Reconfigure(replica.Plan{Version: 1, Voters: []id{2, 3, 4, 5, 6}})
+	g.await("word of the commit", func() bool { return len(held.seen) > 0 })
+	g.node(1).Return([]id{2})
+	g.await("the invitation", func() bool { return held.seen[len(held.seen)-1].is(raftpb.MsgTimeoutNow) })
+	held.end()
+	g.deliver(2, held.seen)
+	g.run(20 * hop)
+	if g.node(2).LeaderTerm() == 0 {
+		t.Fatal("the transferee does not lead")
+	}
+}
