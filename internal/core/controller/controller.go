@@ -123,7 +123,7 @@ func (c *Controller) plan() *plan {
 	}
 	shelves.nameBucketCreators()
 
-	voters := voterPlanner{p, layout}
+	voters := voterPlanner{p, layout, newMovePacer(p)}
 	for i := range p.next.Shelves {
 		if s := &p.next.Shelves[i]; s.State == atlas.Open || s.State == atlas.Retiring {
 			shelves.retireOrphan(s)

@@ -13,6 +13,7 @@ import (
 type voterPlanner struct {
 	*plan
 	layout *layout
+	pace   *movePacer
 }
 
 // assign changes a shelf's planned voters, and remembers those that it may still have.
@@ -23,6 +24,9 @@ func (p voterPlanner) assign(s *atlas.Shelf, voters []object.ProxyID) {
 	if sameSet(voters, s.Voters) { // only the order in which they campaign
 		s.Voters = voters
 		p.amended = true
+		return
+	}
+	if !p.pace.admit(s, voters) {
 		return
 	}
 	s.Former = leftOut(p.next.Members(s.ID), voters)
