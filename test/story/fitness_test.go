@@ -40,6 +40,9 @@ func TestAHolderThatStuttersHandsOverToItsNeighbour(t *testing.T) {
 		if stats := holder.Core().Stats(); stats.Shelves != 0 || stats.Symptom != fitness.Starved {
 			t.Fatalf("it leads %d shelves, and its symptom is %q", stats.Shelves, stats.Symptom)
 		}
+		if holder.Core().Stats().Ready {
+			t.Error("it still takes clients")
+		}
 		if successor := s.Holder(key); successor.Region != holder.Region {
 			t.Errorf("%v took over", successor)
 		}

@@ -5,10 +5,12 @@ import "time"
 const (
 	// grain is the least time between two readings of the processor's clock, and the least wait that counts.
 	grain = 10 * time.Millisecond
-	// A proxy is starved when it has lost a quarter of each of the last few windows. One long
+	// A proxy is starved when it has lost starvedShare of each of the last few windows. One long
 	// pause falls into a single window, and so does not count.
 	window         = 300 * time.Millisecond
 	starvedWindows = 3
+	starvedShare   = 0.25
+	severeShare    = 0.4
 )
 
 // Processor judges whether a proxy gets to run when it wants to. A round that begins late is not
@@ -25,6 +27,7 @@ type Processor struct {
 	usedBefore   time.Duration // by then
 	lost         time.Duration // since then
 	windowsInRow int           // that were starved
+	lostLast     float64       // the share of the last window
 	load         Load
 }
 
@@ -48,7 +51,8 @@ func (p *Processor) BeginRound(now, due time.Duration) {
 }
 
 func (p *Processor) endWindow(length time.Duration) {
-	if p.lost >= length/4 {
+	p.lostLast = float64(p.lost) / float64(length)
+	if p.lostLast >= starvedShare {
 		p.windowsInRow++
 	} else {
 		p.windowsInRow = 0
@@ -61,6 +65,9 @@ func (p *Processor) endWindow(length time.Duration) {
 
 // Starved reports whether the proxy has lately been kept from running, again and again.
 func (p *Processor) Starved() bool { return p.windowsInRow >= starvedWindows }
+
+// Severe reports whether it is starved so badly that its own clients would be better off elsewhere.
+func (p *Processor) Severe() bool { return p.Starved() && p.lostLast >= severeShare }
 
 // Load is that of the last window.
 func (p *Processor) Load() Load { return p.load }

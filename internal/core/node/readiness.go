@@ -22,6 +22,7 @@ type readiness struct {
 	stopping bool
 	caughtUp bool // see catchUp
 	cutOff   bool // from all other regions
+	starved  bool // severely, while a neighbour is fit
 }
 
 // obstacle says why this proxy can take no requests now, or returns "".
@@ -41,6 +42,8 @@ func (r readiness) obstacle() string {
 		return "the cluster is still starting"
 	case r.cutOff:
 		return "this proxy cannot reach any other region"
+	case r.starved:
+		return "this proxy is starved of processor time; use another"
 	}
 	return ""
 }

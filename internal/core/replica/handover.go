@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/object"
 )
@@ -95,5 +97,18 @@ func (g *Group) continueHandover() {
 	case !l.transfereeInvited && waited > 0 && (g.applied == g.log.last() || waited > ballotTime):
 		l.transfereeInvited = true
 		g.raft.TransferLeader(uint64(l.transferee))
+		if waited > ballotTime {
+			g.inviteUnacknowledged()
+		}
+	}
+}
+
+// inviteUnacknowledged invites a transferee that has been sent the whole log. Raft would wait for
+// its acknowledgement, but a leader that is seconds behind with its input hears that too late.
+// Should the transferee lack an entry after all, it loses the election, like any other candidate.
+func (g *Group) inviteUnacknowledged() {
+	to, last := g.lead.transferee, g.log.last()
+	if p := g.progress(to); p.Match < last && p.Next > last {
+		g.host.Send(to, &Message{Group: g.id, Type: uint8(raftpb.MsgTimeoutNow), Term: g.lead.term, Wall: g.host.Wall})
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/halden-market/fletch/internal/core/fitness"
 )
 
@@ -55,5 +57,16 @@ func TestAnUnfitReplicaCampaignsLast(t *testing.T) {
 	g.crash(1)
 	if leader := g.leader(2, 3, 4, 5); leader != 3 {
 		t.Errorf("%d leads", leader)
+	}
+}
+
+func TestALeaderThatHearsAcknowledgementsLateStillHandsOver(t *testing.T) {
+	g := five(t)
+	g.intercept(func(p packet) bool { return p.to == 1 && p.is(raftpb.MsgAppResp) })
+	g.node(1).Propose([]byte("x"))
+	g.node(1).Yield([]id{3})
+	g.run(700 * time.Millisecond)
+	if !g.node(3).Planned() || !g.has(3, "x") {
+		t.Fatal("the transferee has not taken over")
 	}
 }
