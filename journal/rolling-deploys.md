@@ -6,7 +6,7 @@ The [timed simulator](timed-simulator.md) showed a loop:
 
 1. Each leave retired a shelf, and all its objects went to one neighbour. The replacement got an empty shelf.
 2. A retired shelf leaves in the atlas the last number that it took on each lane, about 9 kB. The atlas grew from 109 kB to 1,673 kB.
-3. Every version went whole to every proxy, four times a second, and again to each proxy that seemed to lag. Hubs spent most of their time on that.
+3. Every version went whole to every proxy, four times a second, and again to each proxy that seemed to lag. Hubs reached 1.2 to 1.7 cores.
 4. Slow hubs missed heartbeats and reports. That caused elections and changes of voters, and so more versions.
 
 We had suspected the moving of objects. It was not the cause: a wave moved 100,000 objects in a second, and the first waves raised the p99 by only 40 ms.
@@ -45,3 +45,41 @@ The simulator checks that all copies of a version are the same. A proxy that hel
 half a second for a whole atlas.
 
 Raft entries and the copy on each disk are still whole atlases. Records are now encoded by position, which shrinks those.
+
+## An invitation that was ignored
+With both changes, one wave in a small run still stalled two shelves for 1.2 s. A leaver adds a learner and hands over in the same tick. The
+transferee heard of that commit and of its invitation in one round, and Raft does not campaign while a committed change of members is unapplied.
+The second shelf was the first one's partner, and could not finish its fence. The replica now applies the change first, and that second's p99 fell from 1,372 ms to 459.
+
+## Pacing
+The controller sends a proxy at most two replicas at a time ([pace.go](../internal/core/controller/pace.go)). The replacement of a silent voter is never held up.
+No rule was needed to keep a majority: a leaver votes until its successor has caught up ([changing-voters](changing-voters.md)).
+
+Here 40 of 100 proxies leave at once, with shelves of about 1 MB:
+
+| | Snapshots in the worst second | Checkout p99 in the worst second, and overall | Longest checkout | Until all voters are in place |
+|---|---|---|---|---|
+| Unpaced | 169 MB | 578, 447 ms | 1,363 ms | 2.2 s |
+| Two at a time (chosen) | 83 MB | 539, 443 ms | 1,744 ms | 4.8 s |
+
+So shoppers gain nothing that we can measure at this size, and leaves take longer. We kept it because the burst grows with the shelves, which can be a
+thousand times larger. We have not measured that.
+
+## What was measured
+`fletch-lab sim --workload workloads/rolling-deploy.json --no-check --slowdown 1.4`, at 400 proxies, one run each. These are simulated figures.
+
+| | Checkout p99 before, during and after, in ms | Longest checkout | Elections | The atlas at the end |
+|---|---|---|---|---|
+| Before | 495; up to 4,100 in one second; up to 11,600, and still unstable 40 s after the last leave | | over 30 | 1,673 kB |
+| Adoption and deltas | 492, 512, 509 | 2,339 ms | 0 | 86 kB |
+| With the invitation, pacing, and that day's changes to placement and fitness | 298, 303, 296 | 1,763 ms | 0 | 86 kB |
+
+We did not measure adoption and deltas apart.
+
+In `churn.json`, under the same conditions, checkout's p99 was at most 221 ms in the seconds after leaves and joins, against about 212 otherwise. The longest
+wait of the run was 1,503 ms, in the ten seconds that had a leave, two joins and a kill.
+
+## What is left
+- The atlas keeps about 120 bytes for each proxy that has ever left, and the lane numbers of each shelf that has retired. They are not in deltas.
+- Every leave that is asked for begins at once. Only the moves of replicas wait their turn.
+- A proxy that joins before its predecessor leaves gets an empty shelf, and does not adopt.

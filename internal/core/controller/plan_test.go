@@ -165,3 +165,26 @@ func TestSettledTakesAnAnswerFromEveryProxyAfterTheRequest(t *testing.T) {
 		}
 	}
 }
+
+func TestShelvesThatRetireTogetherChooseDifferentSuccessors(t *testing.T) {
+	f := newFixture()
+	f.machine.Atlas = cluster(5, 4, 2, 2)
+	f.machine.Atlas.Version = atlas.FirstReplicated
+	f.allReport()
+	a := f.withShelves()
+	for i := range a.Shelves {
+		a.Shelves[i].State = atlas.Open
+		f.news.shelf(a.Shelves[i].ID).Objects = 100
+	}
+	for id := range object.ProxyID(2) {
+		a.Proxy(id + 1).State = atlas.Leaving
+		a.Proxy(id + 1).Shelf = 0
+	}
+	a = f.agree(func(p *plan) {
+		shelfPlanner{p}.retireOrphan(p.next.Shelf(1))
+		shelfPlanner{p}.retireOrphan(p.next.Shelf(2))
+	})
+	if first, second := a.Shelf(1).Successor, a.Shelf(2).Successor; first != 3 || second != 4 {
+		t.Errorf("their successors are %d and %d", first, second)
+	}
+}
