@@ -8,9 +8,10 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// sample has the keys of a shelf's latest operations.
+// sample has the keys of a shelf's latest operations. It is large enough to show, even beside
+// a sale, which objects are needed together about once a second.
 type sample struct {
-	ring [256][]object.Key
+	ring [2048][]object.Key
 	runs int // since it was last drained
 }
 

@@ -43,7 +43,7 @@ func (p *policy) Arrived(key object.Key) {
 
 // Dispose gives an object to the next taker. If nobody needs it, it goes where it belongs.
 func (p *policy) Dispose(key object.Key, leaving *exec.Departures) {
-	if home := p.Env.View.Shelf(p.Object(key).Home); home != nil && shouldStay(p.Stats, key, home.Region, p.Env.Now) {
+	if home := p.Env.View.Shelf(p.Object(key).Home); home != nil && (shouldStay(p.Stats, key, home.Region, p.Env.Now) || p.hasCompanion(key)) {
 		p.Leader.Stay(key)
 	}
 	if q := p.Queues.Get(key); q != nil {
@@ -62,6 +62,16 @@ func (p *policy) Dispose(key object.Key, leaving *exec.Departures) {
 	} else {
 		p.followUser(key, leaving)
 	}
+}
+
+// hasCompanion reports whether the object that another is nearly always used with lives here.
+func (p *policy) hasCompanion(key object.Key) bool {
+	u := p.Stats.Of(key)
+	if u == nil {
+		return false
+	}
+	companion := p.Object(u.Companion())
+	return companion != nil && companion.Home == 0
 }
 
 // goHome returns a lent object to its home, or to the shelf that has succeeded that.
