@@ -90,8 +90,12 @@ func (p *policy) Place(r *wire.OpRequest, found exec.Found) (wait bool) {
 		} else {
 			p.routeBehind(r, r.Route.Key)
 		}
-	case far >= 0 && p.canVisit(r):
-		routeTo(r, far)
+	case far >= 0 && p.canCarryAll(r):
+		next, found := p.worthVisiting(r)
+		if !found {
+			return p.goToHost(r)
+		}
+		routeTo(r, next)
 		p.Counts.Visits++
 		p.sendWithObjects(r, p.Router.Aim(&r.Route))
 	default:
@@ -100,25 +104,37 @@ func (p *policy) Place(r *wire.OpRequest, found exec.Found) (wait bool) {
 	return false
 }
 
-// canVisit reports whether a request should cross to its unseen objects with all the others.
-// That needs those to be here and light, and the unseen ones to be in one region. Otherwise it
-// would cross with empty hands, and need a second round trip for what it left behind.
-func (p *policy) canVisit(r *wire.OpRequest) bool {
-	var there object.ShelfID
+// canCarryAll reports whether all the objects that a request has seen are here, and light.
+// If not, it would cross with empty hands, and need a second round trip for what it left behind.
+func (p *policy) canCarryAll(r *wire.OpRequest) bool {
 	for i, hint := range r.ObjectHints {
-		if hint.Seen {
-			if !hint.Absent && (p.Lacks(r.Op.Keys[i]) || hint.Rate >= access.Busy) {
-				return false
-			}
-			continue
-		}
-		guess := p.placement.guess(r, i)
-		if there != 0 && !p.Env.View.SameRegion(there, guess) {
+		if hint.Seen && !hint.Absent && (p.Lacks(r.Op.Keys[i]) || hint.Rate >= access.Busy) {
 			return false
 		}
-		there = guess
 	}
 	return true
+}
+
+// worthVisiting picks the object abroad that a request should go to. If those that it has not
+// seen are in several regions, it is quicker to ask for them all at once, unless one would
+// decline to come. One that has left the region of its name is probably that busy.
+func (p *policy) worthVisiting(r *wire.OpRequest) (index int, found bool) {
+	view, together := p.Env.View, true
+	var last object.ShelfID
+	for i, hint := range r.ObjectHints {
+		if hint.Seen {
+			continue
+		}
+		home, named := view.RegionNamed(r.Op.Keys[i].Region())
+		if there := view.Shelf(hint.Place.Shelf); named && there != nil && there.Region != home {
+			return i, true
+		}
+		guess := p.placement.guess(r, i)
+		together = together && (last == 0 || view.SameRegion(last, guess))
+		last = guess
+		index = i
+	}
+	return index, together
 }
 
 // goToHost chooses a request's host, and sends it there unless that is this shelf.
