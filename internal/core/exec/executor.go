@@ -151,7 +151,7 @@ func (x *Executor) sendOn(m wire.KeyRouted, hint object.Place) {
 func (x *Executor) onWant(m *wire.Want) {
 	s, key := x.shelf, m.Route.Key
 	if s.Lacks(key) {
-		if m.Taker == s.ID && x.queues.Get(key) == nil {
+		if m.Withdrawn || m.Taker == s.ID && x.queues.Get(key) == nil {
 			return
 		}
 		if m.Taker != s.ID && !s.Leader.CanGive(m.Taker) {

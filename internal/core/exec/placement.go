@@ -42,6 +42,8 @@ type Policy interface {
 
 	// Ask completes the want for an object that waiters here lack, or returns nil to send none yet.
 	Ask(want wire.Want, q *Queue) *wire.Want
+	// Withdraw tells of a want that is out, and whose waiters have all gone.
+	Withdraw(want wire.Want)
 	// Declined tells that the holder of such an object keeps it, and what it said of it.
 	Declined(key object.Key, q *Queue, hint wire.ObjectHint)
 	// Missing is called whenever the queue of an object that is elsewhere has changed, before Ask.

@@ -80,6 +80,9 @@ func (s *wants) pursue(key object.Key) {
 	switch {
 	case s.Holds(key): // the name had become unused, and one of those wants has allocated it again
 	case len(q.Waiters) == 0:
+		if q.askedAt != 0 {
+			s.policy.Withdraw(wire.Want{Route: wire.Route{Key: key, Place: q.Place, Consulted: true}, Taker: s.ID, Age: q.askedFor})
+		}
 		delete(s.Queues.byKey, key)
 	case q.askedAt == 0 || q.Waiters[0].Rank.Compare(q.askedFor) < 0:
 		s.ask(key, q, false)

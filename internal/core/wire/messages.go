@@ -139,6 +139,8 @@ type Want struct {
 	TakerLoad ObjectHint
 	// Counted is set once its operation has been entered in the object's demand.
 	Counted bool
+	// Withdrawn makes it cancel the taker's earlier want of the same age.
+	Withdrawn bool
 
 	// The rest is only used under pull.
 

@@ -2905,8 +2905,8 @@ func (z *Usage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Want) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -2935,6 +2935,7 @@ func (z *Want) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Counted)
+	o = msgp.AppendBool(o, z.Withdrawn)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.With)))
 	for za0001 := range z.With {
 		o, err = z.With[za0001].MarshalMsg(o)
@@ -2966,8 +2967,8 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	bts, err = z.Route.UnmarshalMsg(bts)
@@ -3008,6 +3009,11 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Counted, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Counted")
+		return
+	}
+	z.Withdrawn, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Withdrawn")
 		return
 	}
 	var zb0003 uint32
@@ -3054,7 +3060,7 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Want) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + z.Taker.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + z.TakerLoad.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + z.Route.Msgsize() + z.Taker.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + z.TakerLoad.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.With {
 		s += z.With[za0001].Msgsize()
 	}

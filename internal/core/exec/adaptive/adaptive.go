@@ -12,7 +12,9 @@
 package adaptive
 
 import (
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/exec"
@@ -48,7 +50,10 @@ func (p *Placement) Lead(s *exec.Shelf) exec.Policy {
 		}
 	}
 	slices.Sort(lent)
-	return &policy{Shelf: s, placement: p, stuck: lent, loans: loans{}, balance: balance{loads: map[object.ShelfID]heardLoad{}}}
+	return &policy{
+		Shelf: s, placement: p, stuck: lent, loans: loans{}, balance: balance{loads: map[object.ShelfID]heardLoad{}},
+		withdrawn: map[object.Key]time.Duration{},
+	}
 }
 
 // policy implements exec.Policy.
@@ -59,6 +64,8 @@ type policy struct {
 	stuck   []object.Key
 	loans   loans
 	balance balance
+	// withdrawn has the keys whose wants were lately withdrawn, and when.
+	withdrawn map[object.Key]time.Duration
 }
 
 func (p *policy) Tick() {
@@ -67,6 +74,7 @@ func (p *policy) Tick() {
 	}
 	p.stuck = nil
 	p.resume(p.loans.expire(p.Env.Now, p.Router.Arrows.Place))
+	maps.DeleteFunc(p.withdrawn, func(_ object.Key, at time.Duration) bool { return p.Env.Now-at > exec.AskAgainAfter })
 	p.rebalance()
 }
 

@@ -36,7 +36,12 @@ func (p *policy) transfer(key object.Key, to object.ShelfID, age wire.Age) shelf
 // Arrived ends a loan of this shelf's, or keeps another's from going home before its request has come.
 func (p *policy) Arrived(key object.Key) {
 	p.resume(p.loans.end(key))
-	if p.Object(key).Home != 0 && p.Queues.Get(key) == nil {
+	_, unwanted := p.withdrawn[key]
+	switch {
+	case p.Object(key).Home == 0 || p.Queues.Get(key) != nil:
+	case unwanted:
+		p.Queues.MarkDirty(key)
+	default:
 		p.Queues.Open(key).KeepUntil = p.Env.Now + requestLag
 	}
 }

@@ -62,6 +62,10 @@ func (p *policy) SendOn(m wire.KeyRouted, hint object.Place) {
 		p.Readmit(m)
 		return
 	case *wire.Want:
+		if m.Withdrawn {
+			l.waiting = slices.DeleteFunc(l.waiting, func(held wire.KeyRouted) bool { return cancels(m, held) })
+			return
+		}
 		if m.Taker == l.borrower && m.Route.Place.Moves <= hint.Moves && !m.Route.Retry {
 			return // the object is on its way there
 		}

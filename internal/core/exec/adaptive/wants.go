@@ -57,8 +57,27 @@ func (p *policy) count(want *wire.Want) {
 	}
 }
 
+// Withdraw cancels a want. An object would otherwise cross an ocean for nobody, and keep all
+// who do need it waiting. If it comes all the same, it goes home at once.
+func (p *policy) Withdraw(want wire.Want) {
+	p.withdrawn[want.Route.Key] = p.Env.Now
+	want.Withdrawn = true
+	p.Node.Route(&want)
+}
+
+func cancels(withdrawal *wire.Want, m wire.KeyRouted) bool {
+	want, isWant := m.(*wire.Want)
+	return isWant && want.Taker == withdrawal.Taker && want.Age == withdrawal.Age
+}
+
 // AdmitWant implements exec.Policy.
 func (p *policy) AdmitWant(want *wire.Want) bool {
+	if want.Withdrawn {
+		if q := p.Queues.Get(want.Route.Key); q != nil {
+			q.Wants = slices.DeleteFunc(q.Wants, func(queued *wire.Want) bool { return cancels(want, queued) })
+		}
+		return false
+	}
 	p.count(want)
 	return !p.decline(want)
 }

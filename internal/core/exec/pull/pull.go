@@ -82,6 +82,7 @@ func (p *policy) SendOn(m wire.KeyRouted, hint object.Place) { p.Chase(m, hint) 
 
 func (*policy) Declined(object.Key, *exec.Queue, wire.ObjectHint) {}
 func (*policy) Missing(object.Key, *exec.Queue)                   {}
+func (*policy) Withdraw(wire.Want)                                {}
 func (*policy) OnLoad(*wire.Load)                                 {}
 func (*policy) Arrived(object.Key)                                {}
 func (*policy) Migrate([]*access.Use)                             {}
