@@ -19,6 +19,9 @@ import (
 // from after those. Erasing leaves that index on disk. Without that, a late snapshot could
 // make the proxy a voter of some old configuration again, one that has forgotten its
 // votes. spec/voters.pml found this.
+//
+// A disk that was rolled back has nothing recent, and would pass that test with any old
+// answer. So the answer must also echo a random number from this run's own question.
 
 // These types of Message are our own, and Raft never sees them.
 const (
@@ -32,6 +35,7 @@ const releaseAfter = 2 * electionTimeout
 // release is a replica's last question, and the last answer.
 type release struct {
 	askedAt     time.Duration
+	nonce       uint64 // 0 until it has asked
 	term, index uint64
 }
 
@@ -43,7 +47,10 @@ func (g *Group) AskRelease(leader object.ProxyID) bool {
 		return false
 	}
 	g.release.askedAt = now
-	g.host.Send(leader, &Message{Group: g.id, Type: uint8(msgAskRelease), Term: g.raft.BasicStatus().GetTerm(), Wall: g.host.Wall})
+	if g.release.nonce == 0 {
+		g.release.nonce = g.host.Rand.Uint64() | 1
+	}
+	g.host.Send(leader, &Message{Group: g.id, Type: uint8(msgAskRelease), Term: g.raft.BasicStatus().GetTerm(), Index: g.release.nonce, Wall: g.host.Wall})
 	return true
 }
 
@@ -53,11 +60,14 @@ func (g *Group) hearReleaseRequest(from object.ProxyID, m *Message) {
 	case m.Term > g.lead.term:
 		g.campaignAgain() // the replica reached a later term before it was let go, and would ignore an answer from this one
 	default:
-		g.host.Send(from, &Message{Group: g.id, Type: uint8(msgRelease), Term: g.lead.term, Commit: g.applied, Wall: g.host.Wall})
+		g.host.Send(from, &Message{Group: g.id, Type: uint8(msgRelease), Term: g.lead.term, Index: m.Index, Commit: g.applied, Wall: g.host.Wall})
 	}
 }
 
 func (g *Group) hearRelease(m *Message) {
+	if g.release.nonce == 0 || m.Index != g.release.nonce {
+		return
+	}
 	g.release.term = m.Term
 	g.release.index = m.Commit
 }

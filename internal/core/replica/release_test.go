@@ -93,6 +93,25 @@ func TestALateReleaseIsVoid(t *testing.T) {
 	}
 }
 
+func TestALateReleaseIsVoidOnAnOldDiskToo(t *testing.T) {
+	g := five(t)
+	rollBack := g.backup(5)
+	g.follow(2, withSix)
+	g.run(time.Second)
+	late := g.intercept(func(p packet) bool { return p.to == 5 })
+	g.askRelease(5)
+	late.end()
+	g.follow(3, withFive)
+	g.isolate(5)
+	rollBack()
+	g.askRelease(5)
+	g.deliver(5, late.seen)
+	g.run(100 * time.Millisecond)
+	if len(late.seen) == 0 || g.node(5).Released() {
+		t.Fatalf("after %d late answers, a voter was released", len(late.seen))
+	}
+}
+
 func TestADeposedLeaderReleasesNobody(t *testing.T) {
 	g := five(t)
 	g.follow(2, withSix)
