@@ -2,6 +2,7 @@ package locate
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -19,7 +20,8 @@ const (
 
 // RTTSamples turn pings into the round trips from which the tree and the shelves'
 // replicas are laid out. Queues only ever add delay, so the least of several
-// samples is the network's own.
+// samples is the network's own. But a figure that is too low makes healthy links seem slow
+// for as long as it counts, so each sample is first replaced by the median of the last five.
 type RTTSamples struct {
 	regions []leastSample
 }
@@ -29,6 +31,7 @@ type leastSample struct {
 	count         int
 	since         time.Duration
 	current, last time.Duration
+	recent        [5]time.Duration // a ring
 }
 
 // Add takes a sample, if it can be one.
@@ -41,13 +44,26 @@ func (s *RTTSamples) Add(region atlas.RegionID, roundTrip, now time.Duration) {
 	}
 	roundTrip = max(roundTrip, time.Microsecond)
 	l := &s.regions[region]
-	if l.count == 0 || now-l.since >= period {
-		l.since = now
-		l.last = cmp.Or(l.current, roundTrip)
-		l.current = roundTrip
-	}
-	l.current = min(l.current, roundTrip)
+	l.recent[l.count%len(l.recent)] = roundTrip
 	l.count++
+	if l.count < len(l.recent) { // until there is a median, the least will do
+		l.current = min(cmp.Or(l.current, roundTrip), roundTrip)
+		l.last = l.current
+		return
+	}
+	sorted := l.recent
+	slices.Sort(sorted[:])
+	median := sorted[len(sorted)/2]
+	switch {
+	case l.count == len(l.recent):
+		*l = leastSample{count: l.count, since: now, current: median, last: median, recent: l.recent}
+	case now-l.since >= period:
+		l.since = now
+		l.last = l.current
+		l.current = median
+	default:
+		l.current = min(l.current, median)
+	}
 }
 
 // Known reports whether a region has been sampled enough.

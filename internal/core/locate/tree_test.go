@@ -165,6 +165,8 @@ func TestSoundingsTakeTheLeastOfRecentSamples(t *testing.T) {
 	if s.Known(1) {
 		t.Error("one sample is enough")
 	}
+	s.Add(1, 20*time.Millisecond, now)
+	s.Add(1, 20*time.Millisecond, now)
 	for _, c := range []struct {
 		samples int
 		want    time.Duration
@@ -176,5 +178,15 @@ func TestSoundingsTakeTheLeastOfRecentSamples(t *testing.T) {
 		if got := s.RoundTrips(); !slices.Equal(got, []time.Duration{0, c.want}) {
 			t.Errorf("after %d slow samples the round trips are %v", c.samples, got)
 		}
+	}
+}
+
+func TestAStraySampleDoesNotShortenARoundTrip(t *testing.T) {
+	var s locate.RTTSamples
+	for i, millis := range []time.Duration{40, 150, 150, 150, 150, 150, 80, 90, 150, 150} {
+		s.Add(0, millis*time.Millisecond, time.Minute+time.Duration(i)*time.Second)
+	}
+	if got := s.RoundTrips()[0]; got != 150*time.Millisecond {
+		t.Errorf("the round trip is %v", got)
 	}
 }
