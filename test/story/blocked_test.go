@@ -1,6 +1,7 @@
 package story_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -23,9 +24,14 @@ func blockCentre(s *story.Stage) *sim.Machine {
 	if !express.Any() {
 		s.T.Fatal("the story needs a centre that is the partner of seoul-1")
 	}
-	for _, name := range []string{"seoul-1", "osaka-2", "tokyo-3", centre.Name} {
-		s.Machine(name).Kill()
+	// Three of the partner's five voters die, and as few of the centre's as can be.
+	voters := slices.DeleteFunc(slices.Clone(view.Shelf(partner).Voters), func(id object.ProxyID) bool { return id == centre.ID() })
+	shared := func(id object.ProxyID) int { return min(slices.Index(view.Shelf(view.Centre()).Voters, id), 0) }
+	slices.SortStableFunc(voters[1:], func(a, b object.ProxyID) int { return shared(a) - shared(b) })
+	for _, id := range voters[:3] {
+		s.MachineOf(id).Kill()
 	}
+	centre.Kill()
 	s.Await("the partner to be stranded", func() bool { return s.Atlas().Shelf(partner).Stranded })
 	centre.Restart()
 	s.Advance(10 * time.Second)
