@@ -170,3 +170,19 @@ func TestASilentHolderIsSpared(t *testing.T) {
 		}
 	})
 }
+
+// A 429 would have the client stay, and this proxy would collect all whose requests are stuck.
+func TestAFullProxySendsClientsElsewhere(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-3")
+		story.Intercept(s, story.All[*wire.Read])
+		var last *story.Pending
+		for range 20_000 {
+			last = s.Read("osaka-2", key)
+		}
+		s.Advance(10 * time.Millisecond)
+		if last.Outcome.Status != object.Unavailable {
+			t.Errorf("the last got %+v", last)
+		}
+	})
+}

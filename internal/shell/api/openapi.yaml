@@ -474,7 +474,7 @@ components:
     Timeout:
       name: Fletch-Timeout
       in: header
-      description: The longest wait, up to 1m.
+      description: The longest wait, up to 1m. An attempt ends sooner if its objects are known to be out of reach.
       schema: {type: string, default: 10s}
     Timing:
       name: Fletch-Timing
@@ -508,7 +508,7 @@ components:
           schema:
             allOf: [{$ref: "#/components/schemas/Problem"}, {properties: {outcome: {enum: [refused]}}}]
     Later:
-      description: Overloaded or out of memory (429), or out of reach (503). A proxy that is stopping says to retry after 0 s, at another.
+      description: An object or its holder is overloaded or out of memory (429), and another proxy would say the same. Or an object is out of reach or this proxy is full (503), and another may do better. A proxy that is stopping says to retry after 0 s, at another.
       headers:
         Retry-After: {required: true, schema: {type: integer}}
       content: *refusal
