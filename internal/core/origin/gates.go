@@ -50,6 +50,9 @@ type gate struct {
 	waiting  []*applicant // oldest operation first
 	tokens   float64
 	behindAt time.Duration // when the holder last said that it is behind
+	// rushed is set if the holder is new or has been behind. If not, its first answer shows that
+	// it was only far away, and opens the gate.
+	rushed bool
 }
 
 // applicant is an operation that has gates to pass.
@@ -112,6 +115,14 @@ func (gs *gates) close(id object.ShelfID) *gate {
 	return gs.closed[id]
 }
 
+func (gs *gates) open(id object.ShelfID, now time.Duration) {
+	g := gs.closed[id]
+	delete(gs.closed, id)
+	for _, a := range g.waiting {
+		gs.apply(a, now)
+	}
+}
+
 // overdue takes the shelves of an operation that has had no answer for silentAfter.
 func (gs *gates) overdue(shelves []object.ShelfID, now time.Duration) {
 	for _, id := range shelves {
@@ -124,7 +135,9 @@ func (gs *gates) overdue(shelves []object.ShelfID, now time.Duration) {
 // answered takes the answer to an operation that needed some shelves.
 func (gs *gates) answered(shelves []object.ShelfID, answer *wire.Answer, now time.Duration) {
 	if answer.Behind {
-		gs.close(answer.Shelf).behindAt = now
+		g := gs.close(answer.Shelf)
+		g.rushed = true
+		g.behindAt = now
 	}
 	for _, id := range shelves {
 		for int(id) >= len(gs.answeredAt) {
@@ -135,8 +148,8 @@ func (gs *gates) answered(shelves []object.ShelfID, answer *wire.Answer, now tim
 		case g == nil:
 		case answer.Behind && id == answer.Shelf, id != answer.Shelf && g.behind(now):
 			gs.grant(g, tokensPerBehindAnswer, now)
-		case len(g.waiting) == 0 && !g.behind(now):
-			delete(gs.closed, id)
+		case !g.rushed || len(g.waiting) == 0 && !g.behind(now):
+			gs.open(id, now)
 		default:
 			gs.grant(g, tokensPerAnswer, now)
 		}
@@ -146,6 +159,7 @@ func (gs *gates) answered(shelves []object.ShelfID, answer *wire.Answer, now tim
 // newLeader takes the news that a shelf has one.
 func (gs *gates) newLeader(id object.ShelfID, now time.Duration) {
 	if g := gs.closed[id]; g != nil {
+		g.rushed = true
 		gs.grant(g, tokensPerLeader, now)
 	}
 }
@@ -191,7 +205,7 @@ func (gs *gates) tick(now time.Duration) {
 		if g.tokens < idleTokens {
 			gs.grant(g, earned, now)
 		} else if !g.behind(now) {
-			delete(gs.closed, id)
+			gs.open(id, now)
 		}
 	}
 }

@@ -111,3 +111,13 @@ func TestAGateThatNobodyNeedsOpens(t *testing.T) {
 		t.Error("it is still closed")
 	}
 }
+
+func TestAShelfThatWasOnlyFarAwayGetsAllAtItsFirstAnswer(t *testing.T) {
+	c := newCrowd()
+	c.overdue(one, c.now)
+	c.arrive(one, upTo(100)...)
+	c.answered(one, &wire.Answer{Shelf: 1}, c.now)
+	if len(c.passed) != 100 {
+		t.Errorf("%d passed", len(c.passed))
+	}
+}

@@ -104,8 +104,11 @@ func (s *submitter) pace(op *object.Operation, module uint64, timeout time.Durat
 	}}, now)
 }
 
-// shelvesOf lists the shelves to which an operation's keys lead from here.
+// shelvesOf lists the shelves on which an operation may run, as far as the arrows tell.
 func (s *submitter) shelvesOf(op *object.Operation) []object.ShelfID {
+	if s.placement.GathersAtOrigin() {
+		return []object.ShelfID{s.router.ShelfOf(s.env.Self)}
+	}
 	shelves := make([]object.ShelfID, 0, 4)
 	for _, key := range op.Keys {
 		if id := s.router.Aim(&wire.Route{Key: key}); !slices.Contains(shelves, id) {
