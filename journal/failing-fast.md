@@ -30,6 +30,9 @@ A fifth of 60 proxies was dead for 27 s, which stranded one shelf. Nothing else 
 
 A client that is told to stay away also finds the shelf's return late, hence the last column. We settled on 2 s.
 
+With all of this file, `sudden-tenth.json` at 400 proxies stranded three shelves. In its third phase 1.58% waited over a second, and no proxy
+used more than 0.7 cores. Checkout's p99 was 211 ms in the first phase and 212 in the last, and was back 6 s after the restart.
+
 ## Gates
 An origin holds operations back while their shelf is silent, or says that its queue is over 200 ms long (`origin/gates.go`).
 Answers let them through. What waits there costs the holder nothing, and can truly be refused.
@@ -49,7 +52,7 @@ Options that failed on paper:
 | gates alone | 41,000, and 75,000 at 66 s, where we stopped it | over 16 s |
 | and the next section, placement and fitness | 2,300 | 3.1 s |
 
-So gates did not cure it: that holder was nearly full before the first cut. The last line owes much to fitness, which had moved
+So gates did not cure it: that holder was nearly full before the first cut. Checkout's p99 in the last run's five phases was 217, 635, 1,080, 575 and 283 ms. That run owes much to fitness, which had moved
 the sale's shelf away before the cuts began.
 
 What went wrong on the way:
