@@ -191,9 +191,6 @@ func (t *Tree) watch() {
 // Hub is the proxy that joins a region to the tree, or 0 if it has none alive.
 func (t *Tree) Hub(region atlas.RegionID) object.ProxyID { return t.hubs[region] }
 
-// HubFit reports whether this region's hub is fit, as it is unless none of its proxies are.
-func (t *Tree) HubFit() bool { return !t.peers[t.hubs[t.region]].unfit }
-
 // IsHub reports whether this proxy is its region's hub.
 func (t *Tree) IsHub() bool { return t.hubs[t.region] == t.self }
 

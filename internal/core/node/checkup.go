@@ -19,6 +19,9 @@ type checkup struct {
 
 	dueAt time.Duration // when the next round should begin at the latest
 	lag   time.Duration // see Clock.Lag
+	// fitNeighbourAt is when a proxy of this region last said that it was fit. The tree cannot
+	// tell: it ignores late pongs, and a starved proxy hears all of them late.
+	fitNeighbourAt time.Duration
 }
 
 func (c *checkup) beginRound(lag time.Duration) {
@@ -69,7 +72,16 @@ func (c *checkup) witness(turn int) object.ProxyID {
 
 // onPong does not blame the links for the rounds that the ping and the pong waited for here.
 func (c *checkup) onPong(from object.ProxyID, m *wire.Pong) {
-	if e := c.env; !e.Near(from) && m.Stamp <= e.Now {
+	switch e := c.env; {
+	case e.Near(from) && m.Fit:
+		c.fitNeighbourAt = e.Now
+	case !e.Near(from) && m.Stamp <= e.Now:
 		c.links.Answered(e.Now-m.Stamp-2*c.lag, e.View.RoundTrip(e.Region, e.RegionOf(from)), e.Now)
 	}
+}
+
+// replaceable reports whether this proxy is unfit, and another of its region could do its work.
+func (c *checkup) replaceable() bool {
+	const recent = 800 * time.Millisecond // two of the tree's pings
+	return c.record.MustYield(c.env.Now) && c.env.Now-c.fitNeighbourAt < recent
 }

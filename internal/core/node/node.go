@@ -169,7 +169,7 @@ func (n *Node) Finish() *Output {
 	wake := n.wake()
 	n.checkup.dueAt = max(wake, n.env.Now)
 	n.out.Wake = wake - uptime
-	n.out.PoorRelay = n.host.Fitness == fitness.Unfit && n.router.Tree.HubFit()
+	n.out.PoorRelay = n.checkup.replaceable()
 	return &n.out
 }
 

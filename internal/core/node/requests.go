@@ -15,7 +15,7 @@ func (n *Node) readiness() readiness {
 	return readiness{
 		view: view, stopping: n.replicas.stopping || view.Proxy(n.env.Self).State >= atlas.Leaving,
 		caughtUp: n.catchUp.done, cutOff: n.heartbeat.cutOff(),
-		starved: n.checkup.processor.Severe() && n.checkup.record.MustYield(n.env.Now) && n.router.Tree.HubFit(),
+		starved: n.checkup.processor.Severe() && n.checkup.replaceable(),
 	}
 }
 

@@ -1,0 +1,25 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+func TestAnUnfitProxyIsReplaceableOnlyByAFitNeighbourHoweverLateItHearsOfIt(t *testing.T) {
+	f := newFixture()
+	c := checkup{env: f.Env}
+	c.tick(true)
+	pinged := f.Now
+	f.Now += 2 * time.Second
+	c.onPong(2, &wire.Pong{Stamp: pinged})
+	c.onPong(3, &wire.Pong{Stamp: pinged, Fit: true})
+	if c.replaceable() {
+		t.Error("an unfit neighbour or another region counted")
+	}
+	c.onPong(2, &wire.Pong{Stamp: pinged, Fit: true})
+	if !c.replaceable() {
+		t.Error("a late pong did not count")
+	}
+}
