@@ -16,6 +16,16 @@ func slowDown(machines []*sim.Machine, by time.Duration) {
 	}
 }
 
+// stutter stops a proxy for 80 ms of every 100, for three seconds.
+func stutter(s *story.Stage, m *sim.Machine) {
+	for range 30 {
+		m.Pause()
+		s.Advance(80 * time.Millisecond)
+		m.Resume()
+		s.Advance(20 * time.Millisecond)
+	}
+}
+
 // makeAllUnfit loses the answers to every proxy's probes. A slow leader then has nobody better to hand over to.
 func makeAllUnfit(s *story.Stage) (end func()) {
 	return story.Intercept(s, func(l story.Sent[*wire.Pong]) bool { return l.From.Region != l.To.Region }).End
@@ -31,22 +41,31 @@ func handovers(s *story.Stage) (count uint64) {
 func TestAHolderThatStuttersHandsOverToItsNeighbour(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		key, holder := s.Create("osaka-2"), s.Machine("osaka-2")
-		for range 30 {
-			holder.Pause()
-			s.Advance(80 * time.Millisecond)
-			holder.Resume()
-			s.Advance(20 * time.Millisecond)
-		}
+		stutter(s, holder)
 		if stats := holder.Core().Stats(); stats.Shelves != 0 || stats.Symptom != fitness.Starved {
 			t.Fatalf("it leads %d shelves, and its symptom is %q", stats.Shelves, stats.Symptom)
-		}
-		if holder.Core().Stats().Ready {
-			t.Error("it still takes clients")
 		}
 		if successor := s.Holder(key); successor.Region != holder.Region {
 			t.Errorf("%v took over", successor)
 		}
 		s.Await("its shelf's return", func() bool { return holder.Core().Stats().Shelves == 1 })
+	})
+}
+
+func TestAStarvedProxyTurnsClientsAwayOnceItFallsBehind(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		victim := s.Machine("osaka-2")
+		stutter(s, victim)
+		if !victim.Core().Stats().Ready {
+			t.Fatal("it refuses although it keeps up")
+		}
+		victim.SetSendDelay(time.Second) // to itself, that looks like a backlog in its sockets
+		stutter(s, victim)
+		if victim.Core().Stats().Ready {
+			t.Fatal("it still takes clients")
+		}
+		victim.SetSendDelay(0)
+		s.Await("its return", func() bool { return victim.Core().Stats().Ready })
 	})
 }
 

@@ -10,12 +10,11 @@ const (
 	window         = 300 * time.Millisecond
 	starvedWindows = 3
 	starvedShare   = 0.25
-	severeShare    = 0.4
 )
 
 // Processor judges whether a proxy gets to run when it wants to. A round that begins late is not
 // enough to tell, since it may have waited for the proxy's own work, and a successor would be just as
-// busy. So only the part of the wait counts in which the process used no processor time.
+// busy. So a wait counts only by the share of that time in which the process was not running.
 type Processor struct {
 	// Clock reads the processor time that the whole process has used. Without one, nothing is judged.
 	Clock func() time.Duration
@@ -27,7 +26,6 @@ type Processor struct {
 	usedBefore   time.Duration // by then
 	lost         time.Duration // since then
 	windowsInRow int           // that were starved
-	lostLast     float64       // the share of the last window
 	load         Load
 }
 
@@ -40,7 +38,8 @@ func (p *Processor) BeginRound(now, due time.Duration) {
 		return
 	}
 	used := p.Clock()
-	if lost := now - due - (used - p.used); lost >= grain {
+	working := min(float64(used-p.used)/float64(now-p.readAt), 1)
+	if lost := time.Duration(float64(now-due) * (1 - working)); lost >= grain {
 		p.lost += lost
 	}
 	p.readAt = now
@@ -51,8 +50,7 @@ func (p *Processor) BeginRound(now, due time.Duration) {
 }
 
 func (p *Processor) endWindow(length time.Duration) {
-	p.lostLast = float64(p.lost) / float64(length)
-	if p.lostLast >= starvedShare {
+	if float64(p.lost) >= starvedShare*float64(length) {
 		p.windowsInRow++
 	} else {
 		p.windowsInRow = 0
@@ -65,9 +63,6 @@ func (p *Processor) endWindow(length time.Duration) {
 
 // Starved reports whether the proxy has lately been kept from running, again and again.
 func (p *Processor) Starved() bool { return p.windowsInRow >= starvedWindows }
-
-// Severe reports whether it is starved so badly that its own clients would be better off elsewhere.
-func (p *Processor) Severe() bool { return p.Starved() && p.lostLast >= severeShare }
 
 // Load is that of the last window.
 func (p *Processor) Load() Load { return p.load }

@@ -10,6 +10,9 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
+// swampedAt is the round trip to a neighbour at which a starved proxy's clients are better off elsewhere.
+const swampedAt = 300 * time.Millisecond
+
 // checkup gathers the evidence of whether this proxy is fit to lead.
 type checkup struct {
 	env       *env.Env
@@ -22,6 +25,9 @@ type checkup struct {
 	// fitNeighbourAt is when a proxy of this region last said that it was fit. The tree cannot
 	// tell: it ignores late pongs, and a starved proxy hears all of them late.
 	fitNeighbourAt time.Duration
+	// swamped is set once a starved proxy falls far behind with its input. It lasts as long as the
+	// starvation, since turning clients away makes it catch up.
+	swamped bool
 }
 
 func (c *checkup) beginRound(lag time.Duration) {
@@ -70,11 +76,13 @@ func (c *checkup) witness(turn int) object.ProxyID {
 	return 0
 }
 
-// onPong does not blame the links for the rounds that the ping and the pong waited for here.
+// onPong notes how the neighbours are, and tests the links. It does not blame those
+// for the rounds that the ping and the pong waited for here.
 func (c *checkup) onPong(from object.ProxyID, m *wire.Pong) {
 	switch e := c.env; {
 	case e.Near(from) && m.Fit:
 		c.fitNeighbourAt = e.Now
+		c.swamped = c.record.Symptom() == fitness.Starved && (c.swamped || e.Now-m.Stamp > swampedAt)
 	case !e.Near(from) && m.Stamp <= e.Now:
 		c.links.Answered(e.Now-m.Stamp-2*c.lag, e.View.RoundTrip(e.Region, e.RegionOf(from)), e.Now)
 	}

@@ -22,7 +22,7 @@ type readiness struct {
 	stopping bool
 	caughtUp bool // see catchUp
 	cutOff   bool // from all other regions
-	starved  bool // severely, while a neighbour is fit
+	starved  bool // and far behind, while a neighbour is fit
 }
 
 // obstacle says why this proxy can take no requests now, or returns "".
