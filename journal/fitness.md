@@ -23,7 +23,7 @@ other end's fault. Only when 1.3 s pass without one are its links slow; it probe
 mute and just back from a pause all look the same, so they need one rule.
 
 **Processor.** A late tick does not tell stutter from hard work, and nor does the shell's lag: a hot holder with a fifth of a processor is in a round all the time.
-The process's own clock does. What counts is how late a round began, less the processor time used meanwhile. A holder at 1.3 cores is never unfit, and `overload` had no symptom at all.
+The process's own clock does. What counts is how late a round began, times the share of that time in which the process did not run. A holder at 1.3 cores is never unfit, and `overload` had no symptom at all.
 
 ## Not making it worse
 - **Notice.** A proxy says that it is unfit for 0.9 s before it acts. Without that, Osaka's proxies hand their shelves to each other, and a fault that hits everyone
@@ -35,16 +35,35 @@ The process's own clock does. What counts is how late a round began, less the pr
 - **A relay is told to go away only if a neighbour is fit.** Otherwise 390 proxies would each try all ten of a starved region, with a handshake for each.
 
 ## The wrong guess: that the atlas's round trips stand still
-With the first version, Osaka's shelves left after 3 s and came back after 18, while it was still slow. A round trip was the least of 16 samples, which we took
-for 48 s. But neighbouring hubs ping each other every 0.3 s. The atlas learned the slow round trips, so Osaka found itself prompt. The sale
-then moved to Frankfurt, and p99 stayed at 345 ms to the end. A sample now counts for five to ten minutes. So a region that stays slow for longer
+With the first version, Osaka's shelves left after 3 s and came back after 19, while it was still slow. A round trip was the least of 16 samples, which we took
+for 48 s. But neighbouring hubs ping each other every 0.3 s. The atlas learned the slow round trips, so Osaka found itself prompt. In that run the sale
+ended up in Frankfurt, and p99 stayed at 345 ms to the end. A sample now counts for five to ten minutes. So a region that stays slow for longer
 than that gets its shelves back, as one that is simply far away.
 
 ## What it gained
-FIGURES
+One run each, in ms. The later code also has others' changes of the same day.
+
+| | Proxies | Before | After |
+|---|---|---|---|
+| stutter: the sale's p99 from 5 s on (usual: 330) | 100 | 4,645 | 327 |
+| the same (usual: 208) | 400 | not run | 529 |
+| `flapping-region --slowdown 1.4`: checkout p99 while slow | 100 | 1,127 | 646 |
+| the same, while it flaps; elections | 100 | 2,100; 36 | 1,075; 0 |
+| the same: while slow; longest stall; last phase against the first | 400 | collapsed | 654; 3,579; 227 against 217 |
+
+There the shelves had left during the slow phase, so no cut caused a failover. The second that remains in each cut is Osaka's shoppers turning to another proxy.
+
+## What only 400 proxies showed
+At 100 the stutter was cured at once. At 400 the holder has more to read, and was soon a second behind with its sockets. That broke three things:
+
+1. **The handover.** Raft invites the successor when it has acknowledged the whole log, and that came too late. The handover timed out and became an election, 5 s into the
+   fault, and the sale's p99 was 2,198 ms. A leader that has waited 0.4 s now invites a successor to which it has *sent* the whole log. That gave 364.
+2. **Its view of its neighbours.** The tree ignores late pongs, so it took itself for the last of its region, and stayed a relay. Mended, that gave 270.
+3. **Its own shoppers** were by themselves more than it could serve, and 1,300 a second waited a second before trying another proxy. It now refuses them. Our first
+   test for that, the loss of 40% of its time, never fired: it measured 30% of a true 80%, since a wait is only known from when a round was due. The test is now that it is 0.3 s behind.
 
 ## What is left
-- The first 2 to 3 s of a fault are as bad as before. Most of that is the evidence and the notice.
-- An unfit proxy is still the origin for its own shoppers, and their requests still pay for its faults.
+- The first 2 to 3 s of a fault are as bad as before. Most of that is the evidence and the notice. A swamped proxy's own shoppers took 9 s to get clear of it.
+- An unfit proxy that keeps up is still the origin for its own shoppers, and their requests still pay for its faults.
 - A leader that has died leaves its shelf to the next voter in the atlas's order, whatever that one's load. Only handovers go by load.
 - A restart forgets the probation, so a proxy that crashes again and again gets its shelf back each time.

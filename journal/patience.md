@@ -20,7 +20,7 @@ Patience never falls below the lease, so it has no bearing on safety.
 | Stall of `holder-loss`'s pause | Before | After |
 |---|---|---|
 | 100 proxies | 1.52 s | 1.24 s |
-| 400 proxies | 1.72 s | P400 |
+| 400 proxies | 1.72 s | 1.51 s, with `--seconds 0.45` and the successor in Seoul |
 
 The price is that a busy leader's first stall of 0.7 to 1 s is now an election. Simulated `flapping-region` at `--slowdown 1.4` and `overload` had none, but
 the simulator has no stalls of unknown cause. If `FletchElectionsRecur` fires on healthy machines, look here first.
