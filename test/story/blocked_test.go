@@ -71,25 +71,28 @@ func TestAnObjectDoesNotFollowItsUserToAShelfThatWaitsForAStrandedPartner(t *tes
 
 // An operation that gets no answer closes the gates of all its shelves, since any may be to blame.
 func TestOperationsForASilentShelfDoNotBlockAHealthyOnesGate(t *testing.T) {
-	story.Run(t, func(s *story.Stage) {
-		const origin = "seoul-3"
-		block, other := s.Create("osaka-3"), s.Create(origin)
-		var carts []object.Key
-		for range 250 {
-			carts = append(carts, s.UnusedKey(origin))
+	t.Run("adaptive", func(t *testing.T) { story.Run(t, writeBesideStuckCheckouts) })
+	t.Run("pull", func(t *testing.T) { story.Run(t, writeBesideStuckCheckouts, story.Pull) })
+}
+
+func writeBesideStuckCheckouts(s *story.Stage) {
+	const origin = "seoul-3"
+	block, other := s.Create("osaka-3"), s.Create(origin)
+	var carts []object.Key
+	for range 250 {
+		carts = append(carts, s.UnusedKey(origin))
+	}
+	s.Expect(origin, block, "0")
+	s.Stall("osaka-3")
+	var healthy []*story.Pending
+	for n, cart := range carts {
+		checkout := s.WriteOp(cart, "1")
+		checkout.Keys = append(checkout.Keys, block)
+		s.Submit(origin, checkout)
+		if n%50 == 49 {
+			healthy = append(healthy, s.Submit(origin, s.WriteOp(other, "1")))
 		}
-		s.MustPut(origin, block, "0")
-		s.Stall("osaka-3")
-		var healthy []*story.Pending
-		for n, cart := range carts {
-			checkout := s.WriteOp(cart, "1")
-			checkout.Keys = append(checkout.Keys, block)
-			s.Submit(origin, checkout)
-			if n%50 == 49 {
-				healthy = append(healthy, s.Submit(origin, s.WriteOp(other, "1")))
-			}
-			s.Advance(20 * time.Millisecond)
-		}
-		s.Finish(healthy...)
-	})
+		s.Advance(20 * time.Millisecond)
+	}
+	s.Finish(healthy...)
 }

@@ -129,7 +129,10 @@ func (s *submitter) launch(op *object.Operation, module uint64, shelves []object
 	})
 	running.request.losses = &running.losses
 	running.request.shelves = shelves
-	running.request.overdueAt = s.env.Now + silentAfter
+	// An operation that gathers its objects here is silent because of their shelves, and not this one.
+	if !s.placement.GathersAtOrigin() {
+		running.request.overdueAt = s.env.Now + silentAfter
+	}
 }
 
 // admit counts an operation as under way, or returns why it may not leave.
