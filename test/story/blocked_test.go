@@ -89,7 +89,7 @@ func writeBesideStuckCheckouts(s *story.Stage) {
 		checkout := s.WriteOp(cart, "1")
 		checkout.Keys = append(checkout.Keys, block)
 		s.Submit(origin, checkout)
-		if n%50 == 49 {
+		if n%125 == 124 {
 			healthy = append(healthy, s.Submit(origin, s.WriteOp(other, "1")))
 		}
 		s.Advance(20 * time.Millisecond)

@@ -121,3 +121,14 @@ func TestAShelfThatWasOnlyFarAwayGetsAllAtItsFirstAnswer(t *testing.T) {
 		t.Errorf("%d passed", len(c.passed))
 	}
 }
+
+func TestAnOperationThatNoOtherGateStopsGetsTheNextToken(t *testing.T) {
+	c := newCrowd()
+	c.overdue(both, c.now)
+	c.arrive(both, upTo(100)...)
+	c.arrive(other, 100)
+	c.wait(200 * time.Millisecond)
+	if !slices.Contains(c.passed, 100) {
+		t.Errorf("%v passed", c.passed)
+	}
+}
