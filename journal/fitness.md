@@ -46,12 +46,16 @@ One run each, in ms. The later code also has others' changes of the same day.
 | | Proxies | Before | After |
 |---|---|---|---|
 | stutter: the sale's p99 from 5 s on (usual: 330) | 100 | 4,645 | 327 |
-| the same (usual: 208) | 400 | not run | 529 |
+| the same (usual: 208) | 400 | not run | 529, and 270 a commit earlier |
+| the same with real processes on a busy machine (usual: 403 before, 225 after) | 15 | 7,215 | 291 |
 | `flapping-region --slowdown 1.4`: checkout p99 while slow | 100 | 1,127 | 646 |
 | the same, while it flaps; elections | 100 | 2,100; 36 | 1,075; 0 |
 | the same: while slow; longest stall; last phase against the first | 400 | collapsed | 654; 3,579; 227 against 217 |
 
-There the shelves had left during the slow phase, so no cut caused a failover. The second that remains in each cut is Osaka's shoppers turning to another proxy.
+The 529 is one second, 12 s into the fault, in which a busy block went to a neighbour's shelf and from there round Europe. Judging costs under 1% of the
+processor time of an operation (531 against 535 µs at 100 proxies).
+
+In `flapping-region` the shelves had left during the slow phase, so no cut caused a failover. The second that remains in each cut is Osaka's shoppers turning to another proxy.
 
 ## What only 400 proxies showed
 At 100 the stutter was cured at once. At 400 the holder has more to read, and was soon a second behind with its sockets. That broke three things:
