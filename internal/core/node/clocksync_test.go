@@ -42,3 +42,11 @@ func TestASilentProxysClockStopsCounting(t *testing.T) {
 		t.Errorf("%d regions count, and the time is %d ms off", c.regions, c.wall()-noon)
 	}
 }
+
+func TestTheAtlasKeepsTimeWhenAllClocksAreHeardLate(t *testing.T) {
+	f := newFixture()
+	f.View.Past = noon
+	if latest := hearing(f, noon-hour, noon-hour, noon-hour, noon-hour, noon-hour).latest(); latest < noon {
+		t.Errorf("it may be at most %d ms from noon, which has come", latest-noon)
+	}
+}

@@ -137,10 +137,13 @@ func (r *replicaSet) stats() Stats {
 	return stats
 }
 
+// emptyReplicaBytes is about what a replica takes before it has any object or entry.
+const emptyReplicaBytes = 1 << 10
+
 // memory estimates the bytes that the replicas keep.
 func (r *replicaSet) memory() (bytes int) {
 	for _, s := range r.shelves {
-		bytes += s.group.Memory()
+		bytes += emptyReplicaBytes + s.group.Memory()
 	}
 	return bytes
 }
