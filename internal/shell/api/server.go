@@ -143,7 +143,7 @@ func New(config Config) *Server {
 		Handler:      s.handle,
 		ErrorHandler: s.handleMalformed,
 		ConnState:    s.trackState,
-		Concurrency:  2 * config.Limits.Connections,
+		Concurrency:  math.MaxInt32, // the registry is the limit; fasthttp would also count connections that it has just closed
 		ReadTimeout:  config.Limits.Read,
 		WriteTimeout: config.Limits.Write,
 		IdleTimeout:  config.Limits.Park,
