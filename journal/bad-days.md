@@ -8,12 +8,12 @@ Every real figure is from **one** run, or two where it says so ([reports](../rep
 |---|---|---|---|---|
 | `rolling-deploy` | checkout p99 during it within 1.5 times that before; none over 3 s | 600 ms, then over 30 s | 311, then 321, then 306 ms; longest 2.0 s | met |
 | `baskets` (that run's first phase) | p99 at most 400 ms | 600 | 311 | met |
-| `sudden-tenth` | at most 3% over 1 s; the last phase within 1.25 times the first | p99 26 to 29 s | 2.2%; 215 against 221 ms | met |
+| `sudden-tenth` | at most 3% over 1 s; the last phase within 1.25 times the first | p99 26 to 29 s | 2.2%; 215 against 221 ms. In the third phase checkout p99 was 19 s, and 71,209 operations went unanswered | met |
 | | attempts on stranded shelves end within 1.5 s | 10 s | only once the atlas says stranded, after 6 to 7 s | **missed** |
 | `flapping-region` | the last phase within 1.25 times the first | never recovered | 237 against 226 ms; in a second run 267 against 298 | met |
 | | p99 at most 1.5 s in the slow phase; no stall over 5 s | 10 s | 2.9 s, and stalls of 8 to 20 s; in the second run 1.1 s, and 3.4 to 5.02 s | **missed** |
 | `overload` | `regional_read` p99 at most 20 ms | | 18.9 | met |
-| | `regional_checkout` at most 2 floors, beside 24,000 sale writes a second | | 2.24, beside about 13,000 | **missed** |
+| | `regional_checkout` at most 2 floors, beside 24,000 sale writes a second | | 2.24, beside about 13,000. The sale's median wait was 16 s, and 197,975 operations went unanswered | **missed** |
 | `peak` (`overload`'s first phase) | no checkout over 750 ms | over 1 s | 981 ms | **missed** |
 
 Not yet run on real machines: `watched-sale`, the stuttering holder, `holder-loss`, `churn`, `gridlock`, drawn workloads, and `peak` timed alternately against the code before.

@@ -22,6 +22,9 @@ That one mechanism gives a new proxy its share, gives a sale room, and parts two
 | `peak`, checkout p99 | 216 ms | 216 ms |
 | `peak`, CPU an operation; moves a second | 445 µs; 4,481 | 447 µs; 4,573 |
 
+The two sides of the `watched-sale` row are not alike: before is 100 proxies at a quarter of the length, after is 60 at half. An earlier state of this design, run as
+before was, gave 42 / **312** ms, probably because at that length the migration falls into the last phase. The `peak` rows predate the last changes to placement.
+
 ## What lost
 | Tried | Result |
 |---|---|

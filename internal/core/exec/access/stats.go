@@ -268,10 +268,11 @@ func (s *Stats) Rate(key object.Key, now time.Duration) float32 {
 	return 0
 }
 
-// Roams reports whether an object is busy, and mostly for other regions.
-func (s *Stats) Roams(key object.Key, now time.Duration) bool {
+// Roams reports whether an object is busy, and mostly for other regions than its home. It then
+// has no reason to stay there, or to go back.
+func (s *Stats) Roams(key object.Key, home atlas.RegionID, now time.Duration) bool {
 	u := s.uses[key]
-	return u != nil && u.Rate(now) >= Busy && u.Share(s.region) < 0.5
+	return u != nil && u.Rate(now) >= Busy && u.Share(home) < 0.5
 }
 
 // RatesIfHot has, for objects that have just been used, the rate of each that is hot. It is nil if none is.

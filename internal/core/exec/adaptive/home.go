@@ -20,7 +20,7 @@ const requestLag = 400 * time.Millisecond
 // the origin.
 func (p *policy) transfer(key object.Key, to object.ShelfID, age wire.Age) shelf.Transfer {
 	if o := p.Object(key); o.Exists() {
-		transfer := p.Leader.Transfer(key, to, !shouldStay(p.Stats, key, p.Stats.Region(), p.Env.Now))
+		transfer := p.Leader.Transfer(key, to, !p.Stats.Roams(key, p.Stats.Region(), p.Env.Now))
 		if transfer.Home == p.ID {
 			due := p.Env.Now + p.Env.View.ShelfRoundTrip(p.ID, to) + loanSlack
 			p.loans[key] = &loan{borrower: to, age: age, hint: p.Hint(o), due: due}
@@ -48,7 +48,7 @@ func (p *policy) Arrived(key object.Key) {
 
 // Dispose gives an object to the next taker. If nobody needs it, it goes where it belongs.
 func (p *policy) Dispose(key object.Key, leaving *exec.Departures) {
-	if home := p.Env.View.Shelf(p.Object(key).Home); home != nil && (shouldStay(p.Stats, key, home.Region, p.Env.Now) || p.hasCompanion(key)) {
+	if home := p.Env.View.Shelf(p.Object(key).Home); home != nil && (p.Stats.Roams(key, home.Region, p.Env.Now) || p.hasCompanion(key)) {
 		p.Leader.Stay(key)
 	}
 	if q := p.Queues.Get(key); q != nil {

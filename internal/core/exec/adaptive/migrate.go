@@ -35,13 +35,6 @@ func soleUser(stats *access.Stats, key object.Key, now time.Duration) (origin ob
 	return u.Origin, u.RegionStreak >= regionStreak
 }
 
-// shouldStay reports whether a lent object should stay rather than go home:
-// it is busy, and its home is not where most of its demand is.
-func shouldStay(stats *access.Stats, key object.Key, home atlas.RegionID, now time.Duration) bool {
-	u := stats.Of(key)
-	return u != nil && u.Rate(now) >= access.Busy && u.Share(home) < 0.5
-}
-
 // Migration is a group of objects that would serve their users better elsewhere.
 type Migration struct {
 	Keys []object.Key
