@@ -16,13 +16,13 @@ import (
 	"github.com/halden-market/fletch/internal/dev"
 )
 
-// go test ./internal/shell/console -run RealCluster -screenshot "$PWD/docs/console.png"
+// go test -C lab ./browser -run RealCluster -screenshot "$PWD/docs/console.png"
 var screenshot = flag.String("screenshot", "", "run a larger cluster for longer, and save a picture of its console here")
 
 // startSale runs real proxies with the traffic of fletch dev --demo.
 func startSale(t *testing.T, regions, proxies int) *dev.Cluster {
 	binary := filepath.Join(t.TempDir(), "fletch")
-	if out, err := exec.Command("go", "build", "-o", binary, "../../../cmd/fletch").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-C", "../..", "-o", binary, "./cmd/fletch").CombinedOutput(); err != nil {
 		t.Fatalf("building: %v\n%s", err, out)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*waitLimit)
