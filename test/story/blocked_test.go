@@ -71,11 +71,16 @@ func TestAnObjectDoesNotFollowItsUserToAShelfThatWaitsForAStrandedPartner(t *tes
 
 // An operation that gets no answer closes the gates of all its shelves, since any may be to blame.
 func TestOperationsForASilentShelfDoNotBlockAHealthyOnesGate(t *testing.T) {
-	t.Run("adaptive", func(t *testing.T) { story.Run(t, writeBesideStuckCheckouts) })
-	t.Run("pull", func(t *testing.T) { story.Run(t, writeBesideStuckCheckouts, story.Pull) })
+	// Frequent writes meet the gate just after it has closed. Rare ones find a long queue there.
+	frequent := func(s *story.Stage) { writeBesideStuckCheckouts(s, 50) }
+	rare := func(s *story.Stage) { writeBesideStuckCheckouts(s, 125) }
+	t.Run("frequent", func(t *testing.T) { story.Run(t, frequent) })
+	t.Run("frequent-pull", func(t *testing.T) { story.Run(t, frequent, story.Pull) })
+	t.Run("rare", func(t *testing.T) { story.Run(t, rare) })
+	t.Run("rare-pull", func(t *testing.T) { story.Run(t, rare, story.Pull) })
 }
 
-func writeBesideStuckCheckouts(s *story.Stage) {
+func writeBesideStuckCheckouts(s *story.Stage, checkoutsPerWrite int) {
 	const origin = "seoul-3"
 	block, other := s.Create("osaka-3"), s.Create(origin)
 	var carts []object.Key
@@ -89,7 +94,7 @@ func writeBesideStuckCheckouts(s *story.Stage) {
 		checkout := s.WriteOp(cart, "1")
 		checkout.Keys = append(checkout.Keys, block)
 		s.Submit(origin, checkout)
-		if n%125 == 124 {
+		if (n+1)%checkoutsPerWrite == 0 {
 			healthy = append(healthy, s.Submit(origin, s.WriteOp(other, "1")))
 		}
 		s.Advance(20 * time.Millisecond)

@@ -4,13 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
 // A proxy that wakes from a long pause first reads what its sockets held, with the
 // clocks of two minutes ago. Clients do not retry a 400, so it must not blame theirs.
+// Nor need it refuse at all, since the atlas's time has run on through the pause.
 func TestOldMessagesDoNotMakeAFreshIDInvalid(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		key, sleeper := s.Create("tokyo-1"), s.Machine("osaka-2")
@@ -22,9 +22,7 @@ func TestOldMessagesDoNotMakeAFreshIDInvalid(t *testing.T) {
 		s.Advance(200 * time.Millisecond)
 		heal()
 		op := s.WriteOp(key, "1")
-		if a := s.Do(sleeper.Name, op); a.Outcome.Status == object.Invalid {
-			t.Fatal(a.Outcome.Detail)
-		}
+		s.Succeeded(s.Do(sleeper.Name, op))
 		s.Succeeded(s.Do("osaka-1", op))
 	})
 }
