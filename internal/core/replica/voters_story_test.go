@@ -111,7 +111,7 @@ func TestAVoterDoesNotEraseItsReplicaUnderPlainCuts(t *testing.T) {
 		}
 	}
 	if home == nil {
-		t.Skip("no such layout")
+		t.Fatal("the story needs a shelf whose second voter is younger than its home, and no voter of the atlas")
 	}
 	key, id := s.Create(home.Name), s.Shelf(home.Name)
 	plan := func() *atlas.Shelf { return s.Atlas().Shelf(id) }
