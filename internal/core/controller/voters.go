@@ -18,7 +18,7 @@ type voterPlanner struct {
 
 // assign changes a shelf's planned voters, and remembers those that it may still have.
 func (p voterPlanner) assign(s *atlas.Shelf, voters []object.ProxyID) {
-	if voters == nil || slices.Equal(voters, s.Voters) || p.shrinksNeedlessly(s.Voters, s.Former, voters) {
+	if voters == nil || slices.Equal(voters, s.Voters) || p.shrinksNeedlessly(s.Voters, voters) {
 		return
 	}
 	if sameSet(voters, s.Voters) { // only the order in which they campaign
@@ -36,15 +36,11 @@ func (p voterPlanner) assign(s *atlas.Shelf, voters []object.ProxyID) {
 	p.rearranged = true
 }
 
-// shrinksNeedlessly reports whether a group would go down to three voters only
-// because some are absent. They may return, and a group of three that loses a
-// disk does not survive a restart.
-func (p voterPlanner) shrinksNeedlessly(present, former, voters []object.ProxyID) bool {
-	if len(voters) != 3 || len(present) <= 3 {
-		return false
-	}
-	going := func(id object.ProxyID) bool { return p.next.Proxy(id).State > atlas.Absent }
-	return p.maySeatFive() || !p.holdsUpLeave(present, former) && !slices.ContainsFunc(present, going)
+// shrinksNeedlessly reports whether a group would go down to three voters only because some
+// are absent that may yet return. Once those are gone, three voters in three regions are better
+// than four of five: either can lose one more, but only the three can lose any region.
+func (p voterPlanner) shrinksNeedlessly(present, voters []object.ProxyID) bool {
+	return len(voters) == 3 && len(present) > 3 && p.maySeatFive()
 }
 
 // maySeatFive reports whether there would be room for five voters, two to a region,
@@ -59,13 +55,6 @@ func (p voterPlanner) maySeatFive() bool {
 		}
 	}
 	return seats >= 5
-}
-
-// holdsUpLeave reports whether a leaving proxy is still in a group, whose planned
-// voters cannot take over because one of them is gone.
-func (p voterPlanner) holdsUpLeave(planned, former []object.ProxyID) bool {
-	return slices.ContainsFunc(planned, p.gone) &&
-		slices.ContainsFunc(former, func(id object.ProxyID) bool { return p.next.Proxy(id).State == atlas.Leaving })
 }
 
 // rebalance moves one replica in each region from its fullest proxy to its emptiest.
@@ -89,8 +78,7 @@ func (p voterPlanner) rebalance() {
 // chooseAtlasVoters plans the atlas's own group, whose health the controller knows at first hand.
 func (p voterPlanner) chooseAtlasVoters(health replica.Health) {
 	next := p.next
-	if voters := p.layout.atlasVoters(next.Voters); voters != nil && !slices.Equal(voters, next.Voters) &&
-		(!p.shrinksNeedlessly(next.Voters, next.FormerVoters, voters) || p.settlesForThree()) {
+	if voters := p.layout.atlasVoters(next.Voters); voters != nil && !slices.Equal(voters, next.Voters) && !p.shrinksNeedlessly(next.Voters, voters) {
 		next.FormerVoters = leftOut(next.Members(0), voters)
 		next.Voters = voters
 		p.rearranged = true
@@ -98,10 +86,4 @@ func (p voterPlanner) chooseAtlasVoters(health replica.Health) {
 		next.FormerVoters = nil
 		p.rearranged = true
 	}
-}
-
-// settlesForThree reports whether the atlas should stop waiting for an absent voter:
-// it is gone, and the operator is content with three replicas of the data.
-func (p voterPlanner) settlesForThree() bool {
-	return p.next.Settings.Replicas == 3 && slices.ContainsFunc(p.next.Voters, p.gone)
 }

@@ -49,6 +49,24 @@ func TestALeaveShrinksNoGroupForAProxyThatMayComeBack(t *testing.T) {
 	}
 }
 
+// Four voters of five, with two of them in one region, would not outlast the loss of that region.
+func TestGroupsShrinkToThreeOnceThereIsNoHopeOfFive(t *testing.T) {
+	settings := atlas.DefaultSettings()
+	settings.ReplaceAfter = 4 * time.Second
+	settings.RetireAfter = 15 * time.Second
+	c := start(t, sim.Options{Regions: 3, Proxies: 2, Settings: settings})
+	c.Put("osaka-1", "a@osaka", "1")
+	for _, name := range []string{"tokyo-2", "seoul-2"} {
+		c.Machine(name).Crash()
+		c.Advance(30 * time.Second)
+	}
+	c.Machine("osaka-1").Crash()
+	c.Machine("osaka-2").Crash()
+	if a := c.Put("tokyo-1", "a@osaka", "2"); a.Outcome.Status != object.Succeeded {
+		t.Errorf("without Osaka, a write got %+v", a.Outcome)
+	}
+}
+
 func TestAParcelFollowsAShelfThatHasJustBeenHandedOver(t *testing.T) {
 	c := start(t, sim.Options{Regions: 5, Proxies: 2})
 	giver, taker := c.Machine("frankfurt-1"), c.Machine("osaka-2")
