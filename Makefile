@@ -15,9 +15,11 @@ MODULE_TESTS := $(addprefix test-,$(MODULES))
 
 .PHONY: build dev figures test $(MODULE_TESTS) audit bin/audit clients alerts race lint generate generated spec fuzz sim mutation clean
 
+COMMIT = $(shell git describe --always --abbrev=12 --dirty=+changes --exclude '*' 2>/dev/null)
+
 build:
 	go build -buildvcs=auto -o bin/ ./cmd/...
-	go build -C lab -buildvcs=auto -o ../bin/ ./cmd/...
+	go build -C lab -buildvcs=auto -ldflags '-X github.com/halden-market/fletch/lab/report.stamp=$(COMMIT)' -o ../bin/ ./cmd/...
 
 dev: build
 	bin/fletch dev

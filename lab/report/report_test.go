@@ -123,3 +123,15 @@ func TestCostsIncludeTheDeadButTheirSpreadDoesNot(t *testing.T) {
 		t.Errorf("got %v", &p)
 	}
 }
+
+func TestAReportNamesNoMachineAndNoFolder(t *testing.T) {
+	r := Report{
+		Violations: []string{`box1:7000: open /data/x/fletch-lab-20270105-1-a/history: {"a":12} at /v1/status`},
+		Failures:   []Failure{{Example: "dial tcp 10.0.0.12:7001->[fe80::1]:9: box12 and sandbox1"}},
+	}
+	r.Conceal([]string{"box1", "box12"})
+	if got := r.Violations[0] + "; " + r.Failures[0].Example; got !=
+		`HOST:7000: open fletch-lab-20270105-1-a/history: {"a":12} at /v1/status; dial tcp HOST:7001->HOST:9: HOST and sandbox1` {
+		t.Error(got)
+	}
+}

@@ -3,9 +3,11 @@ package runner
 import (
 	"context"
 	"errors"
-	"io"
+	"net"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/halden-market/fletch/internal/sim/history"
 	"github.com/halden-market/fletch/lab/agent"
@@ -20,6 +22,9 @@ type generator struct {
 	origin  time.Time // of the runner's clock
 	clock   offset
 	latest  atomic.Pointer[agent.State]
+	// These are held from fetch until they are used. Reading pieces frees them.
+	samples []report.Sample
+	pieces  net.Buffers
 }
 
 // ask makes a call, all of which are safe to repeat, and outlasts a short partition.
@@ -102,46 +107,45 @@ func (g *generator) compareClocks(ctx context.Context) error {
 	return nil
 }
 
-func (g *generator) samples(ctx context.Context) (all []report.Sample, err error) {
-	all = make([]report.Sample, 0, g.state().Offered)
-	for page := 0; ; page++ {
-		samples, err := ask[[]report.Sample](ctx, g, "Samples", page)
-		if len(samples) == 0 {
-			return all, err
+// fetch copies the generator's measurements and history, which is compressed.
+func (g *generator) fetch(ctx context.Context) error {
+	var both errgroup.Group
+	both.Go(func() error {
+		g.samples = make([]report.Sample, 0, g.state().Offered)
+		for page := 0; ; page++ {
+			samples, err := ask[[]report.Sample](ctx, g, "Samples", page)
+			if len(samples) == 0 {
+				return err
+			}
+			g.samples = append(g.samples, samples...)
 		}
-		all = append(all, samples...)
-	}
+	})
+	both.Go(func() error {
+		for offset := int64(0); ; {
+			piece, err := ask[[]byte](ctx, g, "History", offset)
+			if len(piece) == 0 {
+				return err
+			}
+			g.pieces = append(g.pieces, piece)
+			offset += int64(len(piece))
+		}
+	})
+	return both.Wait()
 }
 
-// history fetches the generator's part of the history, dated by the runner's clock.
-func (g *generator) history(ctx context.Context, options history.Options) (*history.Part, error) {
+func (g *generator) takeSamples() []report.Sample {
+	samples := g.samples
+	g.samples = nil
+	return samples
+}
+
+// history packs the generator's part of the history, dated by the runner's clock.
+func (g *generator) history(options history.Options) (*history.Part, error) {
 	part := history.NewPart(options)
-	err := history.Scan(&historyReader{ctx: ctx, from: g}, func(r history.Record) {
+	err := history.Scan(&g.pieces, func(r history.Record) {
 		r.Sent -= g.clock.middle()
 		r.Answered -= g.clock.middle()
 		part.Add(&r)
 	})
 	return part, err
-}
-
-type historyReader struct {
-	ctx    context.Context
-	from   *generator
-	offset int64
-	piece  []byte
-}
-
-func (h *historyReader) Read(p []byte) (n int, err error) {
-	if len(h.piece) == 0 {
-		if h.piece, err = ask[[]byte](h.ctx, h.from, "History", h.offset); err != nil {
-			return 0, err
-		}
-		if len(h.piece) == 0 {
-			return 0, io.EOF
-		}
-		h.offset += int64(len(h.piece))
-	}
-	n = copy(p, h.piece)
-	h.piece = h.piece[n:]
-	return n, nil
 }

@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"strings"
 	"sync"
 	"time"
@@ -43,6 +44,8 @@ type Config struct {
 	Profile Profile
 	// Progress gets a running account, unless it is nil.
 	Progress io.Writer
+	// These are called, unless nil, as soon as the run has no more use for those machines.
+	ReleaseProxies, ReleaseGenerators func()
 }
 
 type runner struct {
@@ -56,6 +59,8 @@ type runner struct {
 	// abort ends the run early. It is nil once the first phase has begun.
 	abort context.CancelCauseFunc
 	costs [][]report.Cost // by phase
+	// steps names the report's StageSeconds, in order.
+	steps []string
 
 	mu     sync.Mutex
 	report report.Report
@@ -68,11 +73,11 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	defer stop(nil)
 	c := newRunner(config, stop)
 	defer c.display.clear()
-	if err := c.setUp(ctx); err != nil {
+	defer c.sayTimes()
+	if err := c.useProxies(ctx); err != nil {
 		return nil, err
 	}
-	c.play(ctx)
-	c.wrapUp(ctx)
+	c.judge(ctx)
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
@@ -80,7 +85,32 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	defer c.mu.Unlock()
 	r := c.report
 	r.OK = len(r.Violations) == 0
+	r.Conceal(c.hosts())
 	return &r, nil
+}
+
+// useProxies leaves nothing behind that would speak to their machines again.
+func (c *runner) useProxies(ctx context.Context) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if err := c.setUp(ctx); err != nil {
+		return err
+	}
+	c.play(ctx)
+	c.readBack(ctx)
+	return nil
+}
+
+func (c *runner) hosts() (names []string) {
+	for _, m := range c.Machines {
+		names = append(names, m.Host)
+	}
+	for _, link := range c.Generators {
+		if host, _, err := net.SplitHostPort(link.Name); err == nil {
+			names = append(names, host)
+		}
+	}
+	return names
 }
 
 func newRunner(config Config, abort context.CancelCauseFunc) *runner {
@@ -164,6 +194,7 @@ func (c *runner) describeMachines(ctx context.Context) {
 }
 
 func (c *runner) prepare(ctx context.Context) error {
+	defer c.timed("prepare")()
 	layout, err := json.Marshal(c.Layout)
 	if err != nil {
 		return err
@@ -188,9 +219,11 @@ func (c *runner) load(ctx context.Context) error {
 }
 
 func (c *runner) warm(ctx context.Context) error {
+	settled := c.timed("settle")
 	if err := c.settle(ctx); err != nil {
 		return err
 	}
+	settled()
 	if err := c.stage(ctx, agent.Warm, time.Time{}); err != nil {
 		return err
 	}
@@ -248,5 +281,16 @@ func (c *runner) warn(format string, args ...any) {
 
 func (c *runner) timed(step string) (done func()) {
 	began := time.Now()
-	return func() { c.report.Run.StageSeconds[step] = report.Figure(time.Since(began).Seconds()) }
+	return func() {
+		c.steps = append(c.steps, step)
+		c.report.Run.StageSeconds[step] = report.Figure(time.Since(began).Seconds())
+	}
+}
+
+func (c *runner) sayTimes() {
+	var times []string
+	for _, step := range c.steps {
+		times = append(times, fmt.Sprintf("%s %v", step, c.report.Run.StageSeconds[step]))
+	}
+	c.display.say("seconds: %s", strings.Join(times, ", "))
 }

@@ -15,19 +15,39 @@ import (
 	"github.com/halden-market/fletch/lab/report"
 )
 
-// wrapUp goes on after a failed step, so that the report has all there is to know.
-func (c *runner) wrapUp(ctx context.Context) {
+func (c *runner) readBack(ctx context.Context) {
 	compareClocks := func(g *generator) error { return g.compareClocks(ctx) }
 	c.display.say("resolving unknown outcomes, and reading everything back")
-	steps := []func() error{
+	c.attempt(ctx,
 		func() error { return c.each(compareClocks) },
 		func() error { return c.stage(ctx, agent.Resolve, time.Time{}) },
 		func() error { return c.stage(ctx, agent.Audit, time.Time{}) },
 		func() error { return c.each(compareClocks) },
 		func() error { c.fleet.CollectDeaths(ctx); return c.stage(ctx, agent.Seal, time.Time{}) },
-		func() error { return c.tally(ctx) },
-		func() error { return c.check(ctx) },
+	)
+}
+
+// judge first fetches all that the generators have, so that they need not wait for the check.
+func (c *runner) judge(ctx context.Context) {
+	release(c.ReleaseProxies)
+	c.attempt(ctx, func() error { return c.fetch(ctx) })
+	release(c.ReleaseGenerators)
+	c.attempt(ctx, c.tally, c.check)
+}
+
+func release(machines func()) {
+	if machines != nil {
+		machines()
 	}
+}
+
+func (c *runner) fetch(ctx context.Context) error {
+	defer c.timed("fetch")()
+	return c.each(func(g *generator) error { return g.fetch(ctx) })
+}
+
+// attempt goes on after a failed step, so that the report has all there is to know.
+func (c *runner) attempt(ctx context.Context, steps ...func() error) {
 	for _, step := range steps {
 		if ctx.Err() == nil {
 			c.fail(step())
@@ -49,9 +69,9 @@ func gather[T any](c *runner, get func(*generator) ([]T, error)) ([]T, error) {
 	return slices.Concat(parts...), err
 }
 
-func (c *runner) tally(ctx context.Context) error {
+func (c *runner) tally() error {
 	defer c.timed("tally")()
-	samples, err := gather(c, func(g *generator) ([]report.Sample, error) { return g.samples(ctx) })
+	samples, err := gather(c, func(g *generator) ([]report.Sample, error) { return g.takeSamples(), nil })
 	r := &c.report
 	r.Phases = report.Phases(&c.Layout.Workload, samples)
 	for i := range r.Phases {
@@ -83,7 +103,7 @@ func (c *runner) warnOfLoad(number int, p *report.Phase) {
 	}
 }
 
-func (c *runner) check(ctx context.Context) error {
+func (c *runner) check() error {
 	defer c.timed("check")()
 	c.display.say("checking the history")
 	// Nearly all that the check keeps is free of pointers, so frequent collections are
@@ -95,7 +115,7 @@ func (c *runner) check(ctx context.Context) error {
 		return err
 	}
 	parts, err := gather(c, func(g *generator) ([]*history.Part, error) {
-		part, err := g.history(ctx, options)
+		part, err := g.history(options)
 		return []*history.Part{part}, err
 	})
 	if err != nil {

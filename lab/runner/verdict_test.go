@@ -62,7 +62,8 @@ func BenchmarkVerdict(b *testing.B) {
 		samples, _ := gather(c, func(*generator) ([]report.Sample, error) { return drawSamples(&w.Phases[0], generators), nil })
 		report.Phases(w, samples)
 		b.ReportMetric(time.Since(began).Seconds(), "tally-s")
-		must(b, c.check(b.Context()))
+		must(b, c.fetch(b.Context()))
+		must(b, c.check())
 	}
 	if len(c.report.Violations) > 0 {
 		b.Fatal(c.report.Violations)

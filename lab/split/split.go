@@ -68,6 +68,15 @@ func (p Plan) Roles(regions, proxies int) (*Roles, error) {
 	return c, nil
 }
 
+// Addrs lists every machine as HOST:PORT.
+func (p Plan) Addrs() (list []string, err error) {
+	addrs, err := p.addrs()
+	for _, a := range addrs {
+		list = append(list, a.String())
+	}
+	return list, err
+}
+
 func (p Plan) addrs() (addrs []addr, err error) {
 	names := strings.Split(p.Hosts, ",")
 	if strings.Contains(p.Hosts, "%d") {
@@ -98,26 +107,28 @@ func (c *Roles) Size() int { return len(c.addrs) }
 // Generates reports whether a machine makes load.
 func (c *Roles) Generates(index int) bool { return slices.Contains(c.generators, index) }
 
-// ListenAddr is where a machine listens: on all its addresses, unless it was named
-// by a loopback address.
-func (c *Roles) ListenAddr(index int) string {
-	a := c.addrs[index]
-	if !net.ParseIP(a.host).IsLoopback() {
-		a.host = ""
+// ListenAddr is where a machine listens.
+func (c *Roles) ListenAddr(index int) string { return ListenAddr(c.addrs[index].String()) }
+
+// ListenAddr is all of a machine's addresses, unless it was named by a loopback address.
+func ListenAddr(hostPort string) string {
+	if host, port, _ := net.SplitHostPort(hostPort); !net.ParseIP(host).IsLoopback() {
+		return ":" + port
 	}
-	return a.String()
+	return hostPort
 }
 
 // Agents is the runner's links to all other machines.
 type Agents struct {
 	Machines   []*fleet.Machine
 	Generators []*agent.Link
-	all        []*agent.Link
+	all        []*agent.Link // that have not been dismissed
+	stopPings  context.CancelFunc
 }
 
 // Dial makes the links. They connect when they are first used.
 func (c *Roles) Dial(secret *agent.Secret) *Agents {
-	t := new(Agents)
+	t := &Agents{stopPings: func() {}}
 	for _, a := range c.addrs[1:] {
 		t.all = append(t.all, agent.Dial(a.String(), secret))
 	}
@@ -132,8 +143,9 @@ func (c *Roles) Dial(secret *agent.Secret) *Agents {
 }
 
 // KeepAlive keeps machines that have nothing to do from giving up on the runner,
-// until the context ends.
+// until Dismiss.
 func (t *Agents) KeepAlive(ctx context.Context) {
+	ctx, t.stopPings = context.WithCancel(ctx)
 	for _, link := range t.Generators {
 		go func() {
 			for fleet.Sleep(ctx, 5*time.Second) {
@@ -145,12 +157,24 @@ func (t *Agents) KeepAlive(ctx context.Context) {
 
 // Dismiss tells every machine that the run is over. One that cannot be reached
 // gives up by itself in the end.
-func (t *Agents) Dismiss(failed bool) {
+func (t *Agents) Dismiss(keepLogs bool) {
+	t.stopPings()
+	dismiss(t.all, keepLogs)
+	t.all = nil
+}
+
+// DismissProxies is Dismiss for the machines that make no load.
+func (t *Agents) DismissProxies(keepLogs bool) {
+	dismiss(slices.DeleteFunc(t.all, func(link *agent.Link) bool { return slices.Contains(t.Generators, link) }), keepLogs)
+	t.all = t.Generators
+}
+
+func dismiss(links []*agent.Link, keepLogs bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()
 	var all sync.WaitGroup
-	for _, link := range t.all {
-		all.Go(func() { _, _ = agent.Retry[agent.None](ctx, link, 2*time.Second, "Control.Finish", failed) })
+	for _, link := range links {
+		all.Go(func() { _, _ = agent.Retry[agent.None](ctx, link, 2*time.Second, "Control.Finish", keepLogs) })
 	}
 	all.Wait()
 }

@@ -4,9 +4,12 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"regexp"
+	"strconv"
 
 	"github.com/spf13/pflag"
 
+	"github.com/halden-market/fletch/lab/draw"
 	"github.com/halden-market/fletch/lab/workload"
 )
 
@@ -21,11 +24,28 @@ func readAdjusted(path string, adjust workload.Adjustment) (*workload.Workload, 
 	if adjust.Scale <= 0 || adjust.Seconds <= 0 || adjust.Rate < 0 {
 		return nil, errors.New("--scale, --rate and --seconds must be above 0")
 	}
-	w, err := workload.Read(path)
+	w, err := readOrDraw(path)
 	if err != nil {
 		return nil, err
 	}
 	return w.Adjust(adjust), nil
+}
+
+var drawn = regexp.MustCompile(`^(draw|undisturbed):(\d+):(\d+)$`)
+
+// readOrDraw takes a file, draw:SEED:SECONDS or undisturbed:SEED:SECONDS.
+func readOrDraw(path string) (*workload.Workload, error) {
+	parts := drawn.FindStringSubmatch(path)
+	if parts == nil {
+		return workload.Read(path)
+	}
+	seed, badSeed := strconv.ParseUint(parts[2], 10, 64)
+	seconds, badSeconds := strconv.Atoi(parts[3])
+	pair, err := draw.New(seed, seconds)
+	if parts[1] == "undisturbed" {
+		pair.Disturbed = pair.Undisturbed
+	}
+	return pair.Disturbed, errors.Join(badSeed, badSeconds, err)
 }
 
 func writeJSON(path string, value any) error {

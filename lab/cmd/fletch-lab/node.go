@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -16,11 +17,12 @@ const secretVariable = "FLETCH_LAB_SECRET"
 type nodeFlags struct {
 	runFlags
 	split.Plan
-	index int
+	index, releaseFD int
 }
 
-func init() {
-	var flags nodeFlags
+func init() { root.AddCommand(new(nodeFlags).command()) }
+
+func (f *nodeFlags) command() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "node WORKLOAD.json --index I --machines N --hosts PATTERN",
 		Short: "Be one machine of a run that is split over many",
@@ -35,18 +37,23 @@ off, restarted with the same command, or lost. See docs/lab.md.`,
   export ` + secretVariable + `=...
   fletch-lab node workloads/peak.json --index $I --machines 411 --generators 10 --hosts lab-%d --report peak.json`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) error { return flags.run(command, args[0]) },
+		RunE: func(command *cobra.Command, args []string) error { return f.run(command, args[0]) },
 	}
+	addPlan(command, &f.Plan, &f.index)
+	f.add(command, true)
+	command.Flags().IntVar(&f.releaseFD, "release-fd", 0, "let the other machines go before the check, and close this file once the proxies' are free; series uses it")
+	return command
+}
+
+func addPlan(command *cobra.Command, plan *split.Plan, index *int) {
 	set := command.Flags()
-	set.IntVar(&flags.index, "index", 0, "this machine's number, from 0")
-	set.IntVar(&flags.Machines, "machines", 0, "number of machines in all")
-	set.StringVar(&flags.Hosts, "hosts", "", "the machines' names: a pattern with %d for the index, or a list of HOST[:PORT] with commas")
-	set.IntVar(&flags.Generators, "generators", 0, "machines that only make load; with 0, each region's first machine makes its load")
-	set.IntVar(&flags.Port, "port", 7000, "the lab's port on each machine; its proxies take the ports after it")
-	flags.add(command, true)
+	set.IntVar(index, "index", 0, "this machine's number, from 0")
+	set.IntVar(&plan.Machines, "machines", 0, "number of machines in all")
+	set.StringVar(&plan.Hosts, "hosts", "", "the machines' names: a pattern with %d for the index, or a list of HOST[:PORT] with commas")
+	set.IntVar(&plan.Generators, "generators", 0, "machines that only make load; with 0, each region's first machine makes its load")
+	set.IntVar(&plan.Port, "port", 7000, "the lab's port on each machine; its proxies take the ports after it")
 	_ = command.MarkFlagRequired("index")
 	_ = command.MarkFlagRequired("hosts")
-	root.AddCommand(command)
 }
 
 func (f *nodeFlags) run(command *cobra.Command, path string) (err error) {
@@ -72,6 +79,14 @@ func (f *nodeFlags) run(command *cobra.Command, path string) (err error) {
 	}
 	config.Machines = agents.Machines
 	config.Generators = agents.Generators
+	if f.releaseFD > 0 {
+		// The verdict is not in yet, so the machines keep their logs.
+		config.ReleaseProxies = func() {
+			agents.DismissProxies(true)
+			_ = syscall.Close(f.releaseFD)
+		}
+		config.ReleaseGenerators = func() { agents.Dismiss(true) }
+	}
 	return f.execute(command, config)
 }
 

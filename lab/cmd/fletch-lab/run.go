@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/dev"
@@ -65,7 +68,7 @@ type runFlags struct {
 	hotFirst         bool
 	tls, noDelays    bool
 	waitLimit        time.Duration
-	report           string
+	report, commit   string
 	profile          runner.Profile
 	agent            agent.Config
 }
@@ -89,6 +92,7 @@ func (f *runFlags) add(command *cobra.Command, tls bool) {
 	set.IntVar(&f.profile.Phase, "profile-phase", 0, "the phase to profile, from 1 (default the last)")
 	set.DurationVar(&f.waitLimit, "wait-limit", 5*time.Minute, "how long to wait for machines to appear, and for the cluster to settle")
 	set.StringVar(&f.agent.Binary, "fletch", "", "the fletch `program` (default the one beside this program, or in PATH)")
+	set.StringVar(&f.commit, "fletch-commit", "", "the `commit` of that program, for the report, if it is not the lab's own")
 	set.StringVar(&f.agent.Dir, "dir", "", "make the run's folder in this one (default the temporary folder)")
 	set.BoolVar(&f.agent.Keep, "keep", false, "leave the run's folder behind, with data, logs and history")
 }
@@ -143,10 +147,30 @@ func (f *runFlags) execute(command *cobra.Command, config runner.Config) error {
 	if err != nil {
 		return err
 	}
+	if f.commit != "" {
+		r.Run.LabCommit = r.Run.Commit
+		r.Run.Commit = f.commit
+	}
 	return f.deliver(command, r)
 }
 
+// publicArgs is the command line without what only makes sense on these machines.
+func publicArgs(command *cobra.Command) []string {
+	private := []string{"index", "hosts", "port", "dir", "report", "fletch", "release-fd"}
+	args := []string{command.Name()}
+	for _, path := range command.Flags().Args() {
+		args = append(args, filepath.Base(path))
+	}
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if !slices.Contains(private, flag.Name) {
+			args = append(args, "--"+flag.Name+"="+filepath.Base(flag.Value.String()))
+		}
+	})
+	return args
+}
+
 func (f *runFlags) deliver(command *cobra.Command, r *report.Report) error {
+	r.Run.Args = publicArgs(command)
 	_, err := fmt.Fprint(command.OutOrStdout(), r)
 	if f.report != "" {
 		err = errors.Join(err, r.Write(f.report))
