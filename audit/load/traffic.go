@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"fletchaudit/record"
@@ -28,12 +29,14 @@ var (
 	slots  = family{"listed/slot", 32, 0}
 	tokens = family{"listed/token", 16, 0}
 	// The sales are at home in the first region.
-	blocks     = family{"block", 16, 2000}
-	counters   = family{"counter", 1, 0}
-	prices     = family{"price", 1, 5}
-	shopCarts  = family{"shop/cart", 48, 0}
-	shopBlocks = family{"shop/block", 32, 0}
-	shopBooks  = family{"shop/book", 2, 0} // the counter and the prices
+	blocks   = family{"block", 16, 2000}
+	counters = family{"counter", 1, 0}
+	prices   = family{"price", 1, 5}
+	// The shop tells its objects by their keys, so in these the run's name takes the place of a *.
+	shopCarts   = family{"cart/*", 48, 0}
+	shopBlocks  = family{"event/*/block", 32, 0}
+	shopCounter = family{"event/*/counter", 1, 0}
+	shopPrices  = family{"event/*/prices", 1, 0}
 )
 
 const (
@@ -65,7 +68,11 @@ func chance(percent int) bool { return rand.IntN(100) < percent }
 func pick[T any](from []T) T { return from[rand.IntN(len(from))] }
 
 func (r *Run) key(f family, i int, region string) string {
-	return fmt.Sprintf("%s%s/%d@%s", r.prefix, f.name, i%f.size, region)
+	name := r.prefix + f.name
+	if strings.Contains(f.name, "*") {
+		name = strings.Replace(f.name, "*", r.module, 1)
+	}
+	return fmt.Sprintf("%s/%d@%s", name, i%f.size, region)
 }
 
 func (r *Run) any(f family, region string) string { return r.key(f, rand.IntN(f.size), region) }
@@ -124,12 +131,11 @@ func (r *Run) shopCheckout(n int, region string) *record.Op {
 	if !r.shop {
 		return r.seat(n, region)
 	}
-	books := r.span(shopBooks, 0, 2, r.regions[0])
-	write := []string{r.any(shopCarts, region), r.onSale(shopBlocks), books[0]}
+	write := []string{r.any(shopCarts, region), r.onSale(shopBlocks), r.onSale(shopCounter)}
 	if chance(30) {
 		slices.Reverse(write)
 	}
-	request := record.Request{Write: write, Read: books[1:], Args: &record.Args{Seats: 1}}
+	request := record.Request{Write: write, Read: []string{r.onSale(shopPrices)}, Args: &record.Args{Seats: 1}}
 	return &record.Op{Kind: record.Call, Name: "shop.checkout", Request: request}
 }
 
@@ -292,8 +298,9 @@ func (r *Run) firstValues() map[string]json.RawMessage {
 	fill(shopBlocks, r.regions[:1], func(int) json.RawMessage {
 		return fmt.Appendf(nil, `{"kind":"block","event":0,"tier":0,"face":9,"seats":1000,"free":1000,"held":0,"sold":0,"map":"%0250d"}`, 0)
 	})
-	fill(shopBooks, r.regions[:1], func(i int) json.RawMessage {
-		return []byte([]string{`{"kind":"counter","event":0,"sold":0,"revenue":0}`, `{"kind":"prices","event":0,"revision":0,"tiers":[12,9,6,4]}`}[i])
+	fill(shopCounter, r.regions[:1], func(int) json.RawMessage { return []byte(`{"kind":"counter","event":0,"sold":0,"revenue":0}`) })
+	fill(shopPrices, r.regions[:1], func(int) json.RawMessage {
+		return []byte(`{"kind":"prices","event":0,"revision":0,"tiers":[12,9,6,4]}`)
 	})
 	return values
 }

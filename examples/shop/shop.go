@@ -21,6 +21,7 @@ const (
 	Hold     = "hold"
 	Release  = "release"
 	Checkout = "checkout"
+	Basket   = "basket"
 	EditCart = "edit_cart"
 	Reprice  = "reprice"
 )

@@ -1,4 +1,8 @@
-"""Halden Market's ticket shop. README.md describes the objects and the calls."""
+"""Halden Market's ticket shop. README.md describes the objects and the calls.
+
+What an object is follows from its key, and never from its value. Only the box office writes
+under event/, so a value there can be believed.
+"""
 
 MAX_SEATS = 10  # of one block, in one cart
 MAX_HOLDS = 8
@@ -19,8 +23,7 @@ FIRST_FREE = {DIGITS[bits]: _first_free(bits) for bits in range(15)}
 
 def hold(objects, args):
     """Sets the best free seats of a block aside for a cart."""
-    cart = _one(objects, "cart").value
-    block = _one(objects, "block")
+    cart, block = _cart_and_block(objects)
     count = _seat_count(args)
     holds = cart["holds"]
     if block.key not in holds:
@@ -38,8 +41,7 @@ def hold(objects, args):
 
 def release(objects, args):
     """Gives back all that a cart holds of a block."""
-    cart = _one(objects, "cart").value
-    block = _one(objects, "block")
+    cart, block = _cart_and_block(objects)
     held = cart["holds"].pop(block.key, None)
     if held == None:
         reject("nothing held")
@@ -49,18 +51,25 @@ def release(objects, args):
 
 def checkout(objects, args):
     """Buys args["seats"] of each block outright, or else what the cart holds of it."""
+    return _sell(objects, args, False)
+
+def basket(objects, args):
+    """Is a checkout at face prices, which needs no price books. It is for the box office alone."""
+    return _sell(objects, args, True)
+
+def _sell(objects, args, at_face):
     cart, blocks, counters, books = None, [], {}, {}
     for o in objects:
-        value = o.value or reject("no such object: " + o.key)
-        kind = value["kind"]
-        if kind == "block":
+        key = o.key
+        value = o.value or reject("no such object: " + key)
+        if key[:6] != "event/":
+            cart = key[:5] == "cart/" and value
+        elif "/block/" in key:
             blocks.append(o)
-        elif kind == "counter":
+        elif "/counter" in key:
             counters[value["event"]] = value
-        elif kind == "prices":
-            books[value["event"]] = value
-        elif kind == "cart":
-            cart = value
+        elif "/prices" in key:
+            books[value["event"]] = value["tiers"]
     if not cart or not blocks:
         reject("a checkout needs a cart and a block")
 
@@ -68,9 +77,13 @@ def checkout(objects, args):
     lines, total = [], 0
     for o in blocks:
         block = o.value
-        counter = counters.get(block["event"]) or reject("no counter for " + o.key)
-        book = books.get(block["event"])
-        price = book["tiers"][block["tier"]] if book else block["face"]
+        event = block["event"]
+        if event not in counters:
+            reject("no counter for " + o.key)
+        if event not in books and not at_face:
+            reject("no price book for " + o.key)
+        counter = counters[event]
+        price = block["face"] if at_face else books[event][block["tier"]]
         if outright:
             count, seats = outright, _take_seats(block, outright)
         else:
@@ -89,7 +102,7 @@ def checkout(objects, args):
 
 def edit_cart(objects, args):
     """Replaces the shopper's delivery note."""
-    cart = _one(objects, "cart").value
+    cart = objects[0].key[:5] == "cart/" and objects[0].value or reject("no such cart")
     note = args["note"]
     if type(note) != "string" or len(note) > MAX_NOTE:
         reject("a note is a string of at most %d bytes" % MAX_NOTE)
@@ -99,7 +112,8 @@ def edit_cart(objects, args):
 
 def reprice(objects, args):
     """Sets the price of each of an event's tiers."""
-    book = _one(objects, "prices").value
+    key = objects[0].key
+    book = key[:6] == "event/" and "/prices" in key and objects[0].value or reject("no such prices")
     tiers = args["tiers"]
     if type(tiers) != "list" or len(tiers) != len(book["tiers"]):
         reject("this event has %d tiers" % len(book["tiers"]))
@@ -110,11 +124,16 @@ def reprice(objects, args):
     book["revision"] += 1
     return {"revision": book["revision"]}
 
-def _one(objects, kind):
-    for o in objects:
-        if o.value and o.value["kind"] == kind:
-            return o
-    reject("no such " + kind)
+def _cart_and_block(objects):
+    """Returns the cart's value and the block, which may come in either order."""
+    cart, block = objects
+    if cart.key[:5] != "cart/":
+        block, cart = objects
+        if cart.key[:5] != "cart/":
+            reject("no such cart")
+    if block.key[:6] != "event/" or "/block/" not in block.key or not block.value:
+        reject("no such block")
+    return cart.value or reject("no such cart"), block
 
 def _seat_count(args):
     count = args["seats"]

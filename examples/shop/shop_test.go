@@ -101,9 +101,9 @@ func TestADayInTheShop(t *testing.T) {
 		{shop.Checkout, shop.Args{}, sale, keys(prices(0)), `{"total":21,"lines":[{"block":"event/0/block/1@osaka","count":3,"price":7,"seats":[3,4,5]}]}`},
 		{shop.Checkout, nil, sale, keys(prices(0)), "nothing held"},
 		{shop.Checkout, shop.Args{Seats: -1}, sale, keys(prices(0)), "ask for 1 to 10 seats"},
-		{shop.Checkout, shop.Args{Seats: 1}, keys(cart(0), block(0, 1), counter(1)), nil, "no counter for event/0/block/1@osaka"},
-		{shop.Checkout, shop.Args{Seats: 1}, keys(cart(9), block(0, 1), counter(0)), nil, "no such object: cart/9@osaka"},
-		{shop.Checkout, shop.Args{Seats: 3}, keys(counter(1), block(0, 1), cart(2), block(1, 0), counter(0)), nil,
+		{shop.Basket, shop.Args{Seats: 1}, keys(cart(0), block(0, 1), counter(1)), nil, "no counter for event/0/block/1@osaka"},
+		{shop.Checkout, shop.Args{Seats: 1}, keys(cart(9), block(0, 1), counter(0)), keys(prices(0)), "no such object: cart/9@osaka"},
+		{shop.Basket, shop.Args{Seats: 3}, keys(counter(1), block(0, 1), cart(2), block(1, 0), counter(0)), nil,
 			`{"total":63000,"lines":[{"block":"event/0/block/1@osaka","count":3,"price":9000,"seats":[1,2,6]},` +
 				`{"block":"event/1/block/0@osaka","count":3,"price":12000,"seats":[1,2,3]}]}`},
 		{shop.Checkout, shop.Args{Seats: 1}, sale, keys(prices(0)), "sold out"},
@@ -112,6 +112,34 @@ func TestADayInTheShop(t *testing.T) {
 		outcome := s.call(step.function, step.args, step.write, step.read...)
 		if got := string(outcome.Result) + outcome.Detail; got != step.want {
 			t.Fatalf("step %d, %s:\n got %s\nwant %s", i, step.function, got, step.want)
+		}
+	}
+}
+
+// A caller who may write carts can put any value in one, and may name any keys.
+func TestNoChoiceOfKeysGetsAnotherPrice(t *testing.T) {
+	s := newStore(t, 6)
+	s.call(shop.Reprice, shop.Args{Tiers: []int64{50000, 50000, 50000, 50000}}, keys(prices(0)))
+	cheap := []byte(`{"kind":"prices","event":0,"revision":0,"tiers":[1,1,1,1]}`)
+	s.objects["cart/book@osaka"], s.objects["cart/0/prices@osaka"], s.objects["notes/event/0/prices@osaka"] = cheap, cheap, cheap
+	s.objects["cart/counter@osaka"], s.objects["cart/0/block/0@osaka"] = shop.NewCounter(0), shop.NewBlock(0, 0, 6)
+	sale := keys(cart(0), block(0, 0), counter(0))
+	for name, c := range map[string]struct {
+		function    string
+		write, read []string
+	}{
+		"no price book":                {shop.Checkout, sale, nil},
+		"another event's book":         {shop.Checkout, sale, keys(prices(1))},
+		"another event's counter too":  {shop.Checkout, keys(cart(0), block(0, 0), counter(1)), keys(prices(1))},
+		"a book outside event/":        {shop.Checkout, sale, keys("notes/event/0/prices@osaka")},
+		"a book that is absent":        {shop.Checkout, sale, keys("event/0/prices")},
+		"a cart that poses as a book":  {shop.Checkout, sale, keys("cart/book@osaka")},
+		"a cart that is named as one":  {shop.Checkout, sale, keys("cart/0/prices@osaka")},
+		"a cart that poses as counter": {shop.Checkout, keys(cart(0), block(0, 0), "cart/counter@osaka"), keys(prices(0))},
+		"a cart that poses as a block": {shop.Hold, keys(cart(0), "cart/0/block/0@osaka"), nil},
+	} {
+		if outcome := s.call(c.function, shop.Args{Seats: 1}, c.write, c.read...); outcome.Status != object.Rejected {
+			t.Errorf("%s: got %s", name, outcome.Result)
 		}
 	}
 }
@@ -135,7 +163,7 @@ func TestTheBooksBalance(t *testing.T) {
 			case 3:
 				outcome = s.call(shop.Checkout, args, keys(c, block(e, 0), block(e, 1), counter(e)), prices(e))
 			case 4:
-				outcome = s.call(shop.Checkout, args, keys(c, b, block(1-e, 0), counter(0), counter(1)))
+				outcome = s.call(shop.Basket, args, keys(c, b, block(1-e, 0), counter(0), counter(1)))
 			}
 			if outcome.Status == object.Succeeded {
 				orders = append(orders, parse[shop.Order](t, outcome.Result))
@@ -196,7 +224,7 @@ func BenchmarkShop(b *testing.B) {
 	}{{"numbered", 1000}, {"general", 5_000_000}} {
 		s, two := newStore(b, kind.seats), shop.Args{Seats: 2}
 		for range 101 {
-			s.call(shop.Checkout, shop.Args{Seats: 3}, keys(cart(0), block(0, 0), block(0, 1), counter(0)))
+			s.call(shop.Checkout, shop.Args{Seats: 3}, keys(cart(0), block(0, 0), block(0, 1), counter(0)), prices(0))
 		}
 		s.call(shop.Hold, two, keys(cart(1), block(0, 0)))
 		run := func(name, function string, args any, write []string, read ...string) {
@@ -214,5 +242,7 @@ func BenchmarkShop(b *testing.B) {
 		run("checkout-held", shop.Checkout, nil, keys(cart(1), block(0, 0), counter(0)), prices(0))
 		run("checkout-outright", shop.Checkout, two, keys(cart(0), block(0, 0), counter(0)), prices(0))
 		run("checkout-two-blocks", shop.Checkout, two, keys(cart(0), block(0, 0), block(0, 1), counter(0)), prices(0))
+		run("basket", shop.Basket, two, keys(cart(0), block(0, 0), block(1, 0), counter(0), counter(1)))
+		run("edit-cart", shop.EditCart, shop.Args{Note: "gate-7"}, keys(cart(0)))
 	}
 }

@@ -2,7 +2,8 @@ package shop
 
 import "strings"
 
-// Every object says in its "kind" which of these it is.
+// Every object says in its "kind" which of these it is, for those who read it. The
+// procedures go by its key.
 const (
 	KindCart    = "cart"
 	KindBlock   = "block"
@@ -32,7 +33,7 @@ type Block struct {
 	Kind  string `json:"kind"`
 	Event int    `json:"event"`
 	Tier  int    `json:"tier"`
-	Face  int64  `json:"face"` // the price in a checkout without a price book
+	Face  int64  `json:"face"` // the price in a basket, which has no price book
 	Seats int    `json:"seats"`
 	Free  int    `json:"free"`
 	Held  int    `json:"held"`

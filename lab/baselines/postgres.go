@@ -100,6 +100,8 @@ func procedureOf(op *workload.Op) (function string, args []byte) {
 		return "create_objects", args
 	case workload.AbandonCart:
 		return "abandon_cart", nil
+	case workload.Checkout:
+		return "checkout", op.Call.Args // baskets too
 	}
 	return op.Call.Function, op.Call.Args
 }

@@ -134,7 +134,8 @@ func (b *books) account(key object.Key) *account {
 
 func (b *books) enterCall(r *history.Record) {
 	var order shop.Order
-	if r.Op.Call.Function == shop.Checkout && b.decode(r.Outcome.Result, &order, r.Op.ID) {
+	sells := r.Op.Call.Function == shop.Checkout || r.Op.Call.Function == shop.Basket
+	if sells && b.decode(r.Outcome.Result, &order, r.Op.ID) {
 		b.enterOrder(r.Op.ID, &order)
 	}
 	for i, key := range r.Op.Keys[:r.Op.Writes] {
@@ -150,7 +151,7 @@ func (t *totals) add(function string, order *shop.Order) {
 		t.edits++
 	case shop.Reprice:
 		t.reprices++
-	case shop.Checkout:
+	case shop.Checkout, shop.Basket:
 		t.orders++
 		t.money += order.Total
 		for _, line := range order.Lines {

@@ -89,7 +89,7 @@ func (v visit) checkout() {
 	case v.chance(v.from.CrossEvent) && v.Events > 1:
 		a := v.about(v.event())
 		b := v.about(v.eventBesides(a))
-		v.call(shop.Checkout, v.seats(), v.freshCart(), v.blockKey(a, v.block()),
+		v.call(shop.Basket, v.seats(), v.freshCart(), v.blockKey(a, v.block()),
 			v.blockKey(b, v.from.blocks.draw(v.rand)), v.CounterKey(a), v.CounterKey(b))
 	case v.resume():
 		h := v.op.claim
