@@ -21,6 +21,16 @@ def _first_free(bits):
 # that seat taken.
 FIRST_FREE = {DIGITS[bits]: _first_free(bits) for bits in range(15)}
 
+# What a shopper may do with her own token. The box office opens her cart.
+CART = "cart/{sub}@*"
+BLOCK = "event/{e}/block/*@{r}"
+
+allow_call("hold", write = [CART, BLOCK])
+allow_call("release", write = [CART, BLOCK])
+allow_call("checkout", write = [CART, many(BLOCK), "event/{e}/counter@{r}"], read = ["event/{e}/prices@{r}"])
+allow_call("edit_cart", write = [CART])
+allow_read(CART, "event/*/block/*", "event/*/prices@*")
+
 def hold(objects, args):
     """Sets the best free seats of a block aside for a cart."""
     cart, block = _cart_and_block(objects)

@@ -197,6 +197,48 @@ func (z Caller) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Claim) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendString(o, z.Value)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Name, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Name")
+		return
+	}
+	z.Value, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Value")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Claim) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Value)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -602,8 +644,8 @@ func (z *OpID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Operation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
 	for za0002 := range z.Keys {
@@ -629,6 +671,20 @@ func (z *Operation) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint32(o, uint32(z.Caller))
+	if z.User == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.User.Subject)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.User.Claims)))
+		for za0003 := range z.User.Claims {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendString(o, z.User.Claims[za0003].Name)
+			o = msgp.AppendString(o, z.User.Claims[za0003].Value)
+		}
+	}
 	return
 }
 
@@ -640,8 +696,8 @@ func (z *Operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
@@ -737,6 +793,65 @@ func (z *Operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Caller = Caller(zb0005)
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.User = nil
+	} else {
+		if z.User == nil {
+			z.User = new(User)
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "User")
+			return
+		}
+		if zb0006 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+			return
+		}
+		z.User.Subject, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "User", "Subject")
+			return
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "User", "Claims")
+			return
+		}
+		if cap(z.User.Claims) >= int(zb0007) {
+			z.User.Claims = (z.User.Claims)[:zb0007]
+		} else {
+			z.User.Claims = make([]Claim, zb0007)
+		}
+		for za0003 := range z.User.Claims {
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "User", "Claims", za0003)
+				return
+			}
+			if zb0008 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0008}
+				return
+			}
+			z.User.Claims[za0003].Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "User", "Claims", za0003, "Name")
+				return
+			}
+			z.User.Claims[za0003].Value, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "User", "Claims", za0003, "Value")
+				return
+			}
+		}
+	}
 	o = bts
 	return
 }
@@ -759,6 +874,14 @@ func (z *Operation) Msgsize() (s int) {
 		s += z.Txn.Msgsize()
 	}
 	s += msgp.Uint32Size
+	if z.User == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.User.Subject) + msgp.ArrayHeaderSize
+		for za0003 := range z.User.Claims {
+			s += 1 + msgp.StringPrefixSize + len(z.User.Claims[za0003].Name) + msgp.StringPrefixSize + len(z.User.Claims[za0003].Value)
+		}
+	}
 	return
 }
 
@@ -1342,6 +1465,85 @@ func (z *Txn) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize + (len(z.Get) * (msgp.Uint8Size)) + msgp.ArrayHeaderSize
 	for za0003 := range z.Put {
 		s += 1 + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Put[za0003].Value)
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *User) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Subject)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
+	for za0001 := range z.Claims {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Claims[za0001].Name)
+		o = msgp.AppendString(o, z.Claims[za0001].Value)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *User) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Subject, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Subject")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Claims")
+		return
+	}
+	if cap(z.Claims) >= int(zb0002) {
+		z.Claims = (z.Claims)[:zb0002]
+	} else {
+		z.Claims = make([]Claim, zb0002)
+	}
+	for za0001 := range z.Claims {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		z.Claims[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims", za0001, "Name")
+			return
+		}
+		z.Claims[za0001].Value, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims", za0001, "Value")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *User) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Subject) + msgp.ArrayHeaderSize
+	for za0001 := range z.Claims {
+		s += 1 + msgp.StringPrefixSize + len(z.Claims[za0001].Name) + msgp.StringPrefixSize + len(z.Claims[za0001].Value)
 	}
 	return
 }

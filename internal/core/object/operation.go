@@ -18,6 +18,8 @@ type Operation struct {
 	Call   *Call
 	Txn    *Txn
 	Caller Caller
+	// User is nil for a service token, which the API has checked.
+	User *User
 }
 
 // Caller stands for whoever sent an operation, so that callers can be given fair
@@ -56,11 +58,15 @@ type Put struct {
 // Fingerprint tells different requests under one ID apart.
 type Fingerprint uint64
 
-// Fingerprint digests the whole request, but for its caller: a retry may come with a new token.
+// Fingerprint digests the whole request, but for what a token says beyond its user's name: a
+// retry may come with a new token.
 func (op *Operation) Fingerprint() Fingerprint {
 	var scratch [512]byte
 	anonymous := *op
 	anonymous.Caller = 0
+	if op.User != nil {
+		anonymous.User = &User{Subject: op.User.Subject}
+	}
 	encoded, _ := anonymous.MarshalMsg(scratch[:0])
 	sum := sha256.Sum256(encoded)
 	return Fingerprint(binary.BigEndian.Uint64(sum[:]))

@@ -19,6 +19,7 @@ type machine struct {
 	decoder    decoder
 	encoder    encoder
 	procedures map[string]*starlark.Function
+	rules      rulebook
 	widest     int // the meter's, once the top level has run
 	handles    [object.MaxKeys]handle
 }
@@ -29,7 +30,7 @@ func newMachine(program *starlark.Program) (*machine, error) {
 	m.encoder.meter = &m.meter
 	m.meter.thread.OnMaxSteps = m.meter.interrupt
 	m.meter.reset(0, nil, MaxTime)
-	globals, err := program.Init(&m.meter.thread, m.meter.environment())
+	globals, err := program.Init(&m.meter.thread, m.rules.declare(m.meter.environment()))
 	if err != nil {
 		return nil, err
 	}
@@ -42,6 +43,9 @@ func newMachine(program *starlark.Program) (*machine, error) {
 			m.procedures[name] = function
 		}
 	}
+	if err := m.rules.close(m.procedures); err != nil {
+		return nil, fmt.Errorf("%s: %w", program.Filename(), err)
+	}
 	globals.Freeze()
 	m.widest = m.meter.widest
 	m.meter.pool = dictPool{} // what the top level made is the module's
@@ -49,6 +53,11 @@ func newMachine(program *starlark.Program) (*machine, error) {
 }
 
 func (m *machine) run(op *object.Operation, values []object.Value) (object.Effects, error) {
+	if op.User != nil {
+		if err := m.rules.admit(op, values); err != nil {
+			return object.Effects{}, err
+		}
+	}
 	handles := m.handles[:len(op.Keys)]
 	defer clear(handles)
 	defer func() { m.meter.pool.reclaim(m.meter.widest) }()

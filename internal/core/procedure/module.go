@@ -19,6 +19,7 @@ import (
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
 
+	"github.com/halden-market/fletch/internal/core/allow"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -38,6 +39,7 @@ type Module struct {
 	name       string
 	program    *starlark.Program
 	procedures map[string]bool
+	rules      allow.Rules
 
 	mu   sync.Mutex
 	idle []*machine
@@ -60,7 +62,7 @@ func Compile(name, source string) (module *Module, err error) {
 	if err != nil {
 		return nil, errors.New(describe(err))
 	}
-	module = &Module{name: name, program: program, procedures: map[string]bool{}, idle: []*machine{first}}
+	module = &Module{name: name, program: program, procedures: map[string]bool{}, rules: first.rules.Rules, idle: []*machine{first}}
 	for function := range first.procedures {
 		module.procedures[function] = true
 	}
@@ -100,7 +102,7 @@ func compile(file, source string) (*starlark.Program, error) {
 	if err != nil {
 		return nil, err
 	}
-	return program, checkDefined(tree, new(meter).environment())
+	return program, checkDefined(tree, new(rulebook).declare(new(meter).environment()))
 }
 
 func checkDefined(tree *syntax.File, predeclared starlark.StringDict) (err error) {
@@ -118,6 +120,9 @@ func checkDefined(tree *syntax.File, predeclared starlark.StringDict) (err error
 
 // Has reports whether the module has a procedure of that name.
 func (m *Module) Has(function string) bool { return m.procedures[function] }
+
+// Rules say what users may do with the module, and what they may read.
+func (m *Module) Rules() allow.Rules { return m.rules }
 
 // Run calls op.Call.Function on values, which are those of op.Keys. Whatever
 // goes wrong is a rejection: its Detail is the reason given to reject, or else
@@ -154,6 +159,9 @@ func (m *Module) RunWithin(op *object.Operation, values []object.Value, clock Cl
 	}
 	machine.meter.reset(machine.widest, clock, limit)
 	effects, err = machine.run(op, values)
+	if err != nil && op.User != nil {
+		err = hide(err)
+	}
 	if err != nil {
 		effects = rejected(err)
 	}

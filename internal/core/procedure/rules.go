@@ -1,0 +1,188 @@
+package procedure
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.starlark.net/starlark"
+
+	"github.com/halden-market/fletch/internal/core/allow"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// maxRules bounds the work of checking one request against a module's rules.
+const maxRules = 256
+
+// rulebook collects the rules that a module's top level declares. Once it is closed, no more
+// can be added, so no call can change what later calls may do.
+type rulebook struct {
+	allow.Rules
+	closed bool
+}
+
+// declare adds the built-in functions that declare rules to a module's environment.
+func (b *rulebook) declare(names starlark.StringDict) starlark.StringDict {
+	for name, add := range map[string]func(starlark.Tuple, []starlark.Tuple) error{"allow_call": b.allowCall, "allow_read": b.allowRead} {
+		names[name] = starlark.NewBuiltin(name, func(_ *starlark.Thread, _ *starlark.Builtin, args starlark.Tuple, kwargs []starlark.Tuple) (starlark.Value, error) {
+			if b.closed {
+				return nil, fmt.Errorf("%s belongs at a module's top level", name)
+			}
+			if len(b.Calls)+len(b.Reads) >= maxRules || len(args) > maxRules {
+				return nil, fmt.Errorf("a module has at most %d rules", maxRules)
+			}
+			return starlark.None, add(args, kwargs)
+		})
+	}
+	names["many"] = starlark.NewBuiltin("many", many)
+	return names
+}
+
+// repeated is a pattern that stands for one or more keys.
+type repeated struct{ pattern string }
+
+func (r repeated) String() string        { return "<many>" }
+func (r repeated) Type() string          { return "many" }
+func (r repeated) Freeze()               {}
+func (r repeated) Truth() starlark.Bool  { return true }
+func (r repeated) Hash() (uint32, error) { return 0, errors.New("unhashable type: many") }
+
+func many(_ *starlark.Thread, b *starlark.Builtin, args starlark.Tuple, kwargs []starlark.Tuple) (starlark.Value, error) {
+	var pattern string
+	err := starlark.UnpackPositionalArgs(b.Name(), args, kwargs, 1, &pattern)
+	return repeated{pattern}, err
+}
+
+func (b *rulebook) allowCall(args starlark.Tuple, kwargs []starlark.Tuple) error {
+	var rule allow.Call
+	write, read, absent, claims := new(starlark.List), new(starlark.List), new(starlark.List), new(starlark.Dict)
+	err := starlark.UnpackArgs("allow_call", args, kwargs,
+		"procedure", &rule.Function, "write?", &write, "read?", &read, "may_be_absent?", &absent, "claims?", &claims)
+	if err != nil {
+		return err
+	}
+	if rule.Write, err = parsePositions(write); err != nil {
+		return err
+	}
+	if rule.Read, err = parsePositions(read); err != nil {
+		return err
+	}
+	if rule.Claims, err = parseClaims(claims); err != nil {
+		return err
+	}
+	b.Calls = append(b.Calls, rule)
+	return errors.Join(rule.Check(), markAbsent(&rule, absent))
+}
+
+func parsePositions(list *starlark.List) (positions []allow.Position, err error) {
+	if list.Len() > object.MaxKeys {
+		return nil, fmt.Errorf("a call names at most %d keys", object.MaxKeys)
+	}
+	for value := range list.Elements() {
+		var position allow.Position
+		if r, repeats := value.(repeated); repeats {
+			value = starlark.String(r.pattern)
+			position.Repeats = true
+		}
+		if position.Pattern, err = parsePattern(value); err != nil {
+			return nil, err
+		}
+		positions = append(positions, position)
+	}
+	return positions, nil
+}
+
+func parsePattern(value starlark.Value) (allow.Pattern, error) {
+	source, isString := starlark.AsString(value)
+	if !isString {
+		return allow.Pattern{}, fmt.Errorf("a pattern is a string, not a %s", value.Type())
+	}
+	return allow.ParsePattern(source)
+}
+
+func markAbsent(rule *allow.Call, patterns *starlark.List) error {
+	listed, err := parsePositions(patterns)
+	for _, absent := range listed {
+		found := false
+		for _, positions := range [][]allow.Position{rule.Write, rule.Read} {
+			for i := range positions {
+				if positions[i].String() == absent.String() {
+					positions[i].MayBeAbsent = true
+					found = true
+				}
+			}
+		}
+		if !found {
+			return fmt.Errorf("may_be_absent has %q, which is in neither write nor read", absent.String())
+		}
+	}
+	return err
+}
+
+func parseClaims(dict *starlark.Dict) (claims []object.Claim, err error) {
+	const most = 16
+	for key, value := range dict.Entries() {
+		name, _ := starlark.AsString(key)
+		text, _ := starlark.AsString(value)
+		if name == "" || text == "" || len(claims) == most {
+			return nil, fmt.Errorf(`claims has up to %d names and values, all strings and none empty, like {"email_verified": "true"}`, most)
+		}
+		claims = append(claims, object.Claim{Name: name, Value: text})
+	}
+	return claims, nil
+}
+
+func (b *rulebook) allowRead(args starlark.Tuple, kwargs []starlark.Tuple) error {
+	required := new(starlark.Dict)
+	if err := starlark.UnpackArgs("allow_read", nil, kwargs, "claims?", &required); err != nil {
+		return err
+	}
+	claims, err := parseClaims(required)
+	if err != nil {
+		return err
+	}
+	for _, arg := range args {
+		pattern, err := parsePattern(arg)
+		if err != nil {
+			return err
+		}
+		b.Reads = append(b.Reads, allow.Read{Pattern: pattern, Claims: claims})
+	}
+	return nil
+}
+
+// close ends the declarations, and checks them against the module's procedures.
+func (b *rulebook) close(procedures map[string]*starlark.Function) error {
+	b.closed = true
+	if i := slices.IndexFunc(b.Calls, func(c allow.Call) bool { return procedures[c.Function] == nil }); i >= 0 {
+		return fmt.Errorf("allow_call names %.80q, which is not a procedure of this module", b.Calls[i].Function)
+	}
+	return nil
+}
+
+// admit returns why a user's call may not run. Its origin has checked it already, but perhaps
+// against an earlier version of the module, and code must only ever run under its own rules.
+func (b *rulebook) admit(op *object.Operation, values []object.Value) error {
+	mustExist, allowed := b.MayCall(op)
+	if !allowed {
+		return rejection(b.Explain(op))
+	}
+	for i, key := range op.Keys {
+		if mustExist.Has(i) && values[i].Version == 0 {
+			return rejection("no such object: " + key)
+		}
+	}
+	return nil
+}
+
+// errHidden is what a user is told of an error in a procedure. The error's own text may quote
+// an object that she cannot read.
+var errHidden = errors.New("the procedure failed; a service token that makes this call is told why")
+
+// hide leaves nothing of an error but its line, unless the procedure meant to say it.
+func hide(err error) error {
+	if _, deliberate := errors.AsType[rejection](err); deliberate {
+		return err
+	}
+	return fmt.Errorf("%s%w", locate(err), errHidden)
+}
