@@ -99,9 +99,37 @@ objects, and is 96 to 107 ms without any attack. On remote objects it rose by 25
 
 `many-names` never reaches the core. It keeps the API busy checking JSON, and raised the remote p99 by 110 ms until the API got [its throttle](../internal/shell/api/throttle.go).
 
-**The last line is a miss.** Calls just under 0.3 ms are not shared out at all, so 2,000 at once are a queue of 0.4 s or more. With an empty
+**The last line was a miss.** Calls just under 0.3 ms are not shared out at all, so 2,000 at once are a queue of 0.4 s or more. With an empty
 procedure the same callers left the p99 at 114 ms. A lower threshold only moves the line, and toward real checkouts, which must be able to use a whole
-holder. It needs a limit on each caller's rate.
+holder. We thought that it needed a limit on each caller's rate, but [overtime](#overtime) was enough.
 
 The simulator has a clock that runs fast in some rounds of 15% of its seeds (`sim/processor.go`). With it in every seed, 1,000 seeds deferred 12,000 calls
 and broke no promise.
+
+## Overtime
+On a faster machine `almost-costly --size 2000` no longer showed the miss, but more callers or fewer proxies did. It was mainly the neighbour's *local* p99 that
+suffered, and by three times what the length of the queue explains. Both facts point to one place. A round takes other proxies' messages first, then its own clients'
+requests, and last what earlier rounds postponed. A local request that came after the round had filled was postponed behind thousands, who got only what new arrivals left.
+
+| Option | |
+|---|---|
+| serve the postponed first | fair in a sense, but then every operation of the neighbour waits out the whole queue, 0.3 to 0.6 s by arithmetic |
+| a limit on each caller's rate, or calling a busy account costly | a shop's one token must be able to use a whole holder |
+| a queue for each caller | the origin's gates, the work queue and the waiters would each need one, and each has an order that matters |
+| **a full round runs up to 10 ms longer, 1 ms for each caller** | chosen: it refuses nothing, and keeps no record in a round that is not full |
+
+Five regions on eight cores of a busy machine, 10 s unless it says otherwise. The neighbour's p99 in ms, alone and attacked. No run had an election or a failure.
+
+| `almost-costly` | Before: local | After | Before: remote | After |
+|---|---|---|---|---|
+| `--size 2000`, 20 s | 100 → 126 | 99 → 101 | 173 → 208 | 172 → 210 |
+| `--size 2000 --proxies 1` | 157 → 1,067 | 158 → 159 | 255 → 344 | 255 → 296 |
+| `--size 3000 --proxies 2` | 97 → 1,589 | 97 → 98 | 169 → 213 | 170 → 206 |
+| `--size 4000` | 97 → 1,908 | 100 → 115 and 99 → 99 | 170 → 231 | 172 → 254 and 173 → 211 |
+
+In the first of the two runs with 4,000, half of the attacker's calls got a 429. The machine was busier, so they probably crossed the line of 0.3 ms.
+
+**What is left.** About ten tokens together can use up the overtime. Requests from other proxies wait in the work queue, which knows no callers.
+And among one caller's own operations, new arrivals still pass the postponed.
+
+The timed simulator gives the same figures as before, second by second, for the first 20 s of `peak` and `hot-block` on 15 proxies.

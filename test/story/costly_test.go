@@ -1,6 +1,7 @@
 package story_test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -49,6 +50,26 @@ func TestACheapCallPassesCostlyOnesOnItsObject(t *testing.T) {
 			if c.Outcome.Status != object.Rejected {
 				t.Fatalf("a costly call ended as %q", story.Describe(c.Outcome))
 			}
+		}
+	})
+}
+
+// Each call is reckoned at 0.27 ms, so a round has room for fewer than a hundred.
+func TestAnotherCallerPassesAFloodOfAlmostCostlyCalls(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		const origin, calls = "osaka-2", 400
+		key := s.Create(origin)
+		s.Deploy(origin, "m", loopSource)
+		var all []*story.Pending
+		for range calls {
+			all = append(all, s.Submit(origin, loop(s, "4500", key)))
+		}
+		reset := s.WriteOp(key, "0")
+		reset.Caller = 7
+		s.Finish(append(all, s.Submit(origin, reset))...)
+		later, err := strconv.Atoi(string(s.Succeeded(s.Get(origin, key)).Outcome.Got[0].JSON))
+		if err != nil || later < calls-100 {
+			t.Errorf("%d calls came first (%v)", calls-later, err)
 		}
 	})
 }

@@ -334,7 +334,7 @@ func (x *Executor) runReady(key object.Key) {
 		return
 	}
 	for _, w := range slices.Clone(q.Waiters) {
-		if x.scheduler.RoundFull() {
+		if !x.scheduler.HasRoomFor(w.Request.Op.Caller) {
 			x.queues.postpone(key)
 			q.tried = true
 			return

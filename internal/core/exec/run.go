@@ -54,7 +54,7 @@ func (x *runner) attempt(r *wire.OpRequest, w *Waiter, complete bool) (ended boo
 	if complete && x.limits.stillThrottled(r) {
 		return x.refuseUnlessItCanWait(r, w)
 	}
-	return complete && !x.scheduler.RoundFull() && x.run(r, w)
+	return complete && x.scheduler.HasRoomFor(r.Op.Caller) && x.run(r, w)
 }
 
 // run executes an operation on the draft, and answers once that has committed. A costly call
@@ -62,6 +62,7 @@ func (x *runner) attempt(r *wire.OpRequest, w *Waiter, complete bool) (ended boo
 // like a new arrival.
 func (x *runner) run(r *wire.OpRequest, w *Waiter) (ended bool) {
 	op, now := r.Op, x.Env.Now
+	defer x.scheduler.Worked(op.Caller)
 	values := make([]object.Value, 0, object.MaxKeys)
 	for _, key := range op.Keys {
 		values = append(values, x.Object(key).Visible())
@@ -95,7 +96,6 @@ func (x *runner) run(r *wire.OpRequest, w *Waiter) (ended bool) {
 	x.account(r, answer)
 	x.Queues.release(op.Keys)
 	x.reply(r, answer)
-	x.scheduler.Worked()
 	return true
 }
 

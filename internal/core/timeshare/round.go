@@ -3,7 +3,15 @@ package timeshare
 import (
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
+)
+
+// One caller can fill every round with cheap calls. So a full round goes into overtime,
+// in which each caller may run a little more. One who asks for little then never waits for a later round.
+const (
+	overtime          = 10 * time.Millisecond
+	overtimePerCaller = time.Millisecond
 )
 
 // round is the time that operations have taken in the round under way.
@@ -14,6 +22,10 @@ type round struct {
 	// once timed is set: a round that runs no operation never reads the clock.
 	began time.Duration
 	timed bool
+
+	// overtimeOf has each caller's part of the time beyond roundTime. It adds up to billed.
+	overtimeOf map[object.Caller]time.Duration
+	billed     time.Duration
 }
 
 // BeginRound starts counting a round's time.
@@ -21,8 +33,12 @@ func (s *Scheduler) BeginRound() { s.round = round{clock: s.round.clock} }
 
 // Worked follows every operation. It counts all that the round has done meanwhile,
 // such as storing large values, which no procedure's meter sees.
-func (s *Scheduler) Worked() {
-	r := &s.round
+func (s *Scheduler) Worked(caller object.Caller) {
+	s.round.readClock()
+	s.round.billOvertime(caller)
+}
+
+func (r *round) readClock() {
 	if r.clock == nil {
 		return
 	}
@@ -34,5 +50,23 @@ func (s *Scheduler) Worked() {
 	r.used = max(r.used, now-r.began)
 }
 
-// RoundFull reports whether further operations should wait for the next round.
+func (r *round) billOvertime(caller object.Caller) {
+	unbilled := r.used - roundTime - r.billed
+	if unbilled <= 0 {
+		return
+	}
+	if r.overtimeOf == nil {
+		r.overtimeOf = map[object.Caller]time.Duration{}
+	}
+	r.overtimeOf[caller] += unbilled
+	r.billed += unbilled
+}
+
+// RoundFull reports whether work that is waiting already should wait for the next round.
 func (s *Scheduler) RoundFull() bool { return s.round.used >= roundTime }
+
+// HasRoomFor reports whether an operation of a caller may still run in this round.
+func (s *Scheduler) HasRoomFor(caller object.Caller) bool {
+	r := &s.round
+	return r.used < roundTime+overtime && r.overtimeOf[caller] < overtimePerCaller
+}

@@ -1,6 +1,7 @@
 package timeshare
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -149,10 +150,33 @@ func TestWorkThatNoMeterSeesEndsARound(t *testing.T) {
 		operations := 0
 		for ; !h.RoundFull() && operations < 100; operations++ {
 			h.cpu += roundTime / 4
-			h.Worked()
+			h.Worked(0)
 		}
 		if operations != 5 { // the clock is first read after the first
 			t.Errorf("a round took %d operations", operations)
+		}
+	}
+}
+
+// fill runs a caller's operations of 0.1 ms for as long as the round has room for them.
+func (h *holder) fill(caller object.Caller) (operations int) {
+	for ; h.HasRoomFor(caller) && operations < 1000; operations++ {
+		h.cpu += 100 * time.Microsecond
+		h.Worked(caller)
+	}
+	return operations
+}
+
+func TestAFullRoundHasALittleRoomForEachCallerButNotForAll(t *testing.T) {
+	h := newHolder(t)
+	for range 2 {
+		h.BeginRound()
+		var got []int
+		for caller := range object.Caller(12) {
+			got = append(got, h.fill(caller))
+		}
+		if want := []int{211, 10, 10, 10, 10, 10, 10, 10, 10, 10, 0, 0}; !slices.Equal(got, want) {
+			t.Errorf("the callers ran %v operations", got)
 		}
 	}
 }
