@@ -143,6 +143,12 @@ func edited(c *shelf.Change) object.Key {
 		return c.Write.Key
 	case c.Record != nil:
 		return c.Record.Key
+	case c.Schedule != nil:
+		return c.Schedule.Key
+	case c.Amend != nil:
+		return c.Amend.Key
+	case c.Finish != nil:
+		return c.Finish.Key
 	case c.Spill != nil:
 		return c.Spill.Key
 	case c.Expire != nil:
@@ -280,6 +286,7 @@ func (w *checker) adoptGive(s *shelf.State, c *shelf.Change) {
 func succeeds(next, last *object.Object) bool {
 	return next.Moves == last.Moves+1 && next.Version == last.Version && bytes.Equal(next.Value, last.Value) &&
 		next.Dropped.Equal(last.Dropped) && slices.EqualFunc(next.Spills, last.Spills, object.Spill.Equal) &&
+		slices.EqualFunc(next.FollowUps, last.FollowUps, func(a, b *object.FollowUp) bool { return a.ID == b.ID && a.Progress == b.Progress }) &&
 		slices.EqualFunc(next.Receipts, last.Receipts, func(a, b object.Receipt) bool { return a.ID == b.ID })
 }
 
@@ -331,7 +338,7 @@ func (w *checker) allocate(s *shelf.State, c *shelf.Change) {
 
 func (w *checker) reclaim(s *shelf.State, c *shelf.Change) {
 	stub := w.mustBeCurrent(s, c.Reclaim)
-	if stub.Exists() || len(stub.Receipts)+len(stub.Spills) > 0 {
+	if stub.Exists() || len(stub.Receipts)+len(stub.Spills)+len(stub.FollowUps) > 0 {
 		violate("shelf %d reclaimed %s", s.ID, brief(stub))
 	}
 	s.Apply(c)

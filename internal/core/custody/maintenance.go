@@ -267,7 +267,7 @@ func (m *maintenance) sweepObject(o *object.Object, horizon object.Millis) {
 	case shelf.Expires(o, horizon):
 		m.pipeline.Do(shelf.Change{Expire: &shelf.Expire{Key: o.Key, Horizon: horizon, Past: m.env.Past()}})
 		m.pipeline.Touch(o.Key)
-	case o.Exists() || len(o.Receipts)+len(o.Spills) > 0 || m.hooks.Listener.Needs(o.Key):
+	case o.Exists() || len(o.Receipts)+len(o.Spills)+len(o.FollowUps) > 0 || m.hooks.Listener.Needs(o.Key):
 	case m.pipeline.Draft.Buckets[o.Key.Bucket()] != nil:
 		m.pipeline.Do(shelf.Change{Reclaim: o.Key})
 		m.pipeline.Touch(o.Key)

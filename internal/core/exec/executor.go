@@ -19,6 +19,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/custody"
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/exec/access"
+	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
@@ -97,6 +98,7 @@ func New(p Proxy, leader *custody.Leader, recent *access.RecentWrites) *Executor
 	x.receipts = receipts{env: p.Env, router: p.Router, leader: leader, node: p.Node}
 	x.reads = reads{env: p.Env, leader: leader, node: p.Node, stats: s.Stats}
 	x.runner = runner{Shelf: s, scheduler: p.Scheduler, receipts: &x.receipts, limits: limits{p.Env, p.Node.Throttles()}}
+	x.runner.followUps = followup.NewKeeper(p.Env, leader, func(key object.Key) bool { return s.Stats.Rate(key, p.Env.Now) >= access.Busy })
 	x.wants = wants{Shelf: s, policy: x.policy, serve: x.Serve}
 	leader.Listener = x
 	return x
@@ -189,7 +191,7 @@ func (x *Executor) inspect(r *wire.OpRequest) Found {
 		if o := s.Object(key); o != nil {
 			// A benign retry counts too, because a new leader must learn at once what is busy.
 			if !hint.Counted && (!r.Route.Retry || r.BenignRetry) {
-				s.Stats.Call(key, s.Env.RegionOf(r.ReplyTo.Proxy), s.Env.Now)
+				s.countDemand(r, key)
 			}
 			*hint = s.Hint(o)
 			continue
@@ -267,7 +269,7 @@ func (x *Executor) countWaiters(key object.Key, q *Queue) {
 		r := w.Request
 		if hint := &r.ObjectHints[slices.Index(r.Op.Keys, key)]; !hint.Counted && (!r.Route.Retry || r.BenignRetry) {
 			hint.Counted = true
-			s.Stats.Call(key, s.Env.RegionOf(r.ReplyTo.Proxy), s.Env.Now)
+			s.countDemand(r, key)
 		}
 	}
 }

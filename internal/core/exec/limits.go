@@ -27,7 +27,7 @@ const (
 // admit decides whether effects may be stored now. Before has the values that they replace.
 func (l *limits) admit(r *wire.OpRequest, before []object.Value, effects *object.Effects, pressure budget.Pressure) decision {
 	growth, moved := weigh(r.Op, before, effects, l.env.View.Settings.Replicas)
-	if r.Op.Writes > 0 && !pressure.Admits(growth) {
+	if r.Op.Changes() && !pressure.Admits(growth) {
 		return noMemory
 	}
 	if !l.throttle(r.Op).Take(moved, l.env.Now) {
@@ -44,7 +44,7 @@ func (l *limits) stillThrottled(r *wire.OpRequest) bool {
 }
 
 func (l *limits) throttle(op *object.Operation) *budget.Throttle {
-	if op.Writes > 0 {
+	if op.Changes() {
 		return &l.throttles.Writes
 	}
 	return &l.throttles.Reads
@@ -54,15 +54,29 @@ func (l *limits) throttle(op *object.Operation) *budget.Throttle {
 // would move. Each byte of the log is sent to every follower, and written there.
 func weigh(op *object.Operation, before []object.Value, effects *object.Effects, replicas int) (growth budget.Growth, moved int) {
 	answer := effects.Outcome.Size()
-	if op.Writes == 0 {
+	if !op.Changes() {
 		return growth, answer
 	}
 	growth.Bytes = answer // in its receipt
 	logged := answer
+	if made := effects.Outcome.FollowUps; len(made) > 0 || effects.Ends != nil {
+		weighFollowUps(&growth, made, effects.Ends)
+		logged += object.FollowUpBytes(made)
+	}
 	for _, put := range effects.Puts {
 		old := before[put.Key].JSON
 		growth.Replace(len(old), len(put.Value))
 		logged += shelf.WriteSize(old, put.Value)
 	}
 	return growth, op.Size() + answer + 2*logged*(replicas-1)
+}
+
+// weighFollowUps adds those that an operation makes, and the one that it ends, if any. Each can end
+// only once, so a backlog can be worked off however short memory is.
+func weighFollowUps(growth *budget.Growth, made []*object.FollowUp, ends *object.FollowUp) {
+	growth.Bytes += shelf.FollowUpsWeight(made...)
+	if ends != nil {
+		growth.Bytes -= shelf.FollowUpsWeight(ends)
+		growth.Deletes = growth.Deletes || len(made) == 0
+	}
 }

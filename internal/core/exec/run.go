@@ -5,6 +5,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/custody"
+	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/timeshare"
@@ -19,17 +20,22 @@ const throttleTimeout = 2 * time.Second
 // Invariants:
 //   - A write runs only with all its objects here, and only once it is certain to have no receipt.
 //   - Its changes and its receipt go into one log entry.
+//   - A follow-up runs only if it is due and its carrier has it, and that entry removes it.
 //   - No answer leaves before that entry has committed, or a courier is about to commit it.
 type runner struct {
 	*Shelf
 	scheduler *timeshare.Scheduler
 	receipts  *receipts
+	followUps *followup.Keeper
 	limits    limits
 }
 
 // attempt ends a request if it can: from its receipt or, if all its objects are here, by
 // running it. The waiter is nil for a request that has just arrived.
 func (x *runner) attempt(r *wire.OpRequest, w *Waiter, complete bool) (ended bool) {
+	if r.Op.RunsFollowUp() {
+		return x.attemptFollowUp(r, w, complete)
+	}
 	if r.Op.Writes > 0 {
 		first := x.Object(r.Op.Keys[0]) // which has the receipts
 		if first == nil {
@@ -51,6 +57,10 @@ func (x *runner) attempt(r *wire.OpRequest, w *Waiter, complete bool) (ended boo
 			return false
 		}
 	}
+	return x.runIfPossible(r, w, complete)
+}
+
+func (x *runner) runIfPossible(r *wire.OpRequest, w *Waiter, complete bool) (ended bool) {
 	if complete && x.limits.stillThrottled(r) {
 		return x.refuseUnlessItCanWait(r, w)
 	}
@@ -63,6 +73,10 @@ func (x *runner) attempt(r *wire.OpRequest, w *Waiter, complete bool) (ended boo
 func (x *runner) run(r *wire.OpRequest, w *Waiter) (ended bool) {
 	op, now := r.Op, x.Env.Now
 	defer x.scheduler.Worked(op.Caller)
+	subject := x.subject(op)
+	if op.RunsFollowUp() {
+		op = subject.Operation()
+	}
 	values := make([]object.Value, 0, object.MaxKeys)
 	for _, key := range op.Keys {
 		values = append(values, x.Object(key).Visible())
@@ -70,15 +84,24 @@ func (x *runner) run(r *wire.OpRequest, w *Waiter) (ended bool) {
 	var effects object.Effects
 	if op.Txn != nil {
 		effects = op.Txn.Run(op.Keys, values)
-	} else if module := x.Node.Module(op.Call.Module, r.Module); module != nil {
+	} else if op.Step != nil {
+		effects = op.Step.Run(subject)
+	} else if call, ready := x.callOf(r, op, subject); ready {
 		var finished bool
-		effects, finished = x.scheduler.Run(r, module, values, now)
+		effects, finished = x.scheduler.Run(r, call, values, now)
 		if !finished {
 			x.Env.Send(r.ReplyTo.Proxy, &wire.Deferred{RequestID: r.ReplyTo.RequestID})
 			return true
 		}
 	} else {
 		return false
+	}
+	if r.Op.RunsFollowUp() {
+		effects.Ends = subject
+	}
+	if !x.followUps.HasRoom(r.Op, effects.Outcome.FollowUps) {
+		x.refuse(r, followup.TooMany)
+		return true
 	}
 	switch x.limits.admit(r, values, &effects, x.Leader.Pressure()) {
 	case noMemory:
@@ -89,18 +112,29 @@ func (x *runner) run(r *wire.OpRequest, w *Waiter) (ended bool) {
 	}
 
 	x.Counts.Runs++
-	answer := x.answer(r, x.store(op, effects))
+	answer := x.answer(r, x.store(r.Op, op, effects))
 	if w != nil {
 		answer.Gather = now - w.Since
 	}
 	x.account(r, answer)
-	x.Queues.release(op.Keys)
+	x.Queues.release(r.Op.Keys)
 	x.reply(r, answer)
 	return true
 }
 
-// store makes an operation's changes, and returns its outcome.
-func (x *runner) store(op *object.Operation, effects object.Effects) object.Outcome {
+// callOf prepares a call. It is not ready while this proxy lacks its code, or the time that it needs.
+func (x *runner) callOf(r *wire.OpRequest, op *object.Operation, subject *object.FollowUp) (call timeshare.Call, ready bool) {
+	call = timeshare.Call{Op: op, Module: x.Node.Module(op.Call.Module, r.Module)}
+	if call.Module == nil || !call.Module.TakesContext(op.Call.Function) {
+		return call, call.Module != nil
+	}
+	call.Context, ready = x.contextOf(r, subject)
+	return call, ready
+}
+
+// store makes an operation's changes, and returns its outcome. Op is the one that was asked
+// for, or the follow-up that this has run. A follow-up's receipt only tells what became of it.
+func (x *runner) store(asked, op *object.Operation, effects object.Effects) object.Outcome {
 	for _, put := range effects.Puts {
 		if o := x.Object(op.Keys[put.Key]); o.Exists() || len(put.Value) > 0 {
 			x.Leader.Write(o, put.Value)
@@ -111,8 +145,9 @@ func (x *runner) store(op *object.Operation, effects object.Effects) object.Outc
 	for i, key := range op.Keys {
 		outcome.Versions[i] = x.Object(key).Visible().Version
 	}
-	x.Leader.Union(op.Keys)
-	if op.Writes > 0 {
+	x.followUps.Store(asked, &outcome)
+	x.Leader.Union(asked.Keys)
+	if stays := asked.RunsFollowUp() && outcome.Error; op.Writes > 0 && !stays {
 		x.receipts.record(op, op.ID, &outcome)
 	}
 	return outcome
@@ -122,7 +157,9 @@ func (x *runner) store(op *object.Operation, effects object.Effects) object.Outc
 // answer tells its origin how many more it may send.
 func (x *runner) account(r *wire.OpRequest, answer *wire.Answer) {
 	now, origin := x.Env.Now, r.ReplyTo.Proxy
-	x.Stats.Ran(r.Op.Keys, origin, x.Env.RegionOf(origin), now)
+	if r.Op.Step == nil { // see countDemand
+		x.Stats.Ran(r.Op.Keys, origin, x.Env.RegionOf(origin), now)
+	}
 	answer.Rates = x.Stats.RatesIfHot(r.Op.Keys, now)
 	for i, key := range r.Op.Keys[:r.Op.Writes] {
 		if answer.Credit == 0 {
@@ -201,7 +238,7 @@ func (x *runner) refuseUnlessItCanWait(r *wire.OpRequest, w *Waiter) bool {
 // so the client's retry under the same ID can still run.
 func (x *runner) refuse(r *wire.OpRequest, why string) {
 	answer := x.answer(r, object.Outcome{Status: object.Overloaded, Detail: why})
-	if r.Op.Writes > 0 {
+	if r.Op.Writes > 0 && !r.Op.RunsFollowUp() {
 		x.Leader.Union(r.Op.Keys)
 		x.receipts.record(r.Op, attemptID(r.Op.ID, r.ReplyTo), &answer.Outcome)
 	}

@@ -50,6 +50,16 @@ func (s *Shelf) Hint(o *object.Object) wire.ObjectHint {
 	}
 }
 
+// countDemand records that a request has come for an object. Nobody waits for a follow-up, so
+// like a read it can make an object busy, but never sets it moving.
+func (s *Shelf) countDemand(r *wire.OpRequest, key object.Key) {
+	if from := s.Env.RegionOf(r.ReplyTo.Proxy); r.Op.Step == nil {
+		s.Stats.Call(key, from, s.Env.Now)
+	} else {
+		s.Stats.Read(key, from, s.Env.Now)
+	}
+}
+
 // Elapsed reports whether a moment is known to be more than some time ago, by the replicas' clocks.
 func (s *Shelf) Elapsed(since object.Millis, span time.Duration) bool {
 	wall, known := s.Leader.Wall()

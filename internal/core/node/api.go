@@ -18,6 +18,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/fitness"
+	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/origin"
 	"github.com/halden-market/fletch/internal/core/replica"
@@ -75,6 +76,8 @@ type Output struct {
 	Serial uint64
 	// Checkpoints shorten logs in the background.
 	Checkpoints []replica.Checkpoint
+	// Deliveries are messages for endpoints. They too may go out at once.
+	Deliveries []followup.Delivery
 	// Atlas is set when a newer one has arrived. The shell saves it in the
 	// background, then calls AtlasSaved, and passes it to the transport and the API.
 	Atlas *atlas.Atlas

@@ -97,7 +97,8 @@ func (n *Node) connect(config Config, random *rand.Rand) {
 	services := &execServices{dispatcher: n.dispatcher, clock: &n.clock, modules: n.modules, throttles: &n.throttles}
 	proxy := exec.Proxy{Env: n.env, Router: n.router, Node: services, Scheduler: n.share, Placement: placement}
 	n.replicas.hooks = replicaHooks{
-		adopt: n.adopt, learn: n.learn, onApply: config.OnApply,
+		followUps: &followUpServices{submit: n.Submit, congested: n.origin.Congested, lag: services.Lag, out: &n.out},
+		adopt:     n.adopt, learn: n.learn, onApply: config.OnApply,
 		termBegun: n.heartbeat.reportNow, openedOrClosed: n.dispatcher.onShelfOpenedOrClosed,
 		newExecutor: func(leader *custody.Leader, recent *access.RecentWrites) *exec.Executor {
 			return exec.New(proxy, leader, recent)
@@ -154,6 +155,7 @@ func (n *Node) Finish() *Output {
 		n.tick()
 	}
 	n.origin.Resend()
+	n.replicas.startFollowUps()
 	for _, reads := range n.router.DueReads() {
 		n.origin.Share(reads)
 	}
@@ -248,6 +250,7 @@ func (n *Node) wake() time.Duration {
 		if s.leader != nil {
 			sooner(s.leader.Wake())
 			sooner(s.group.Wake())
+			sooner(s.schedule.Wake())
 			sooner(n.env.Now, s.executor.Busy())
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/exec"
 	"github.com/halden-market/fletch/internal/core/exec/access"
 	"github.com/halden-market/fletch/internal/core/fitness"
+	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/recovery"
@@ -49,6 +50,7 @@ type replicaHooks struct {
 	termBegun      func()
 	openedOrClosed func() // a shelf that is led here
 	newExecutor    func(*custody.Leader, *access.RecentWrites) *exec.Executor
+	followUps      followup.Proxy
 	onApply        func(index uint64, entry shelf.Entry, state *shelf.State) // see Config.OnApply
 }
 
@@ -95,6 +97,14 @@ func (r *replicaSet) tick() {
 	}
 	for _, s := range r.shelves {
 		s.tick()
+	}
+}
+
+func (r *replicaSet) startFollowUps() {
+	for _, s := range r.shelves {
+		if s.leader != nil {
+			s.schedule.Start()
+		}
 	}
 }
 

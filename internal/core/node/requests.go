@@ -51,7 +51,7 @@ func (n *Node) Submit(op *object.Operation, timeout time.Duration, done func(Ans
 	switch {
 	case refused == nil:
 		n.origin.Submit(op, version, timeout, answering(done))
-	case refused.Status == object.NoProcedure && op.Writes > 0:
+	case refused.Status == object.NoProcedure && op.Writes > 0 && !op.RunsFollowUp():
 		n.origin.Recall(op, *refused, timeout, answering(done))
 	default:
 		done(Answer{Outcome: *refused, Stopping: n.readiness().stopping})

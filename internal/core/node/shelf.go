@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/custody"
 	"github.com/halden-market/fletch/internal/core/exec"
 	"github.com/halden-market/fletch/internal/core/exec/access"
+	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/recovery"
 	"github.com/halden-market/fletch/internal/core/replica"
@@ -27,9 +28,10 @@ type shelfReplica struct {
 	// courierBatches wait for their entries to reach this replica's disk, oldest first.
 	courierBatches []*wire.CourierBatch
 
-	// These three are set together, for one term as leader.
+	// These four are set together, for one term as leader.
 	leader      *custody.Leader
 	executor    *exec.Executor
+	schedule    *followup.Schedule
 	participant *recovery.Participant
 
 	opened    bool   // the leader was open when last seen
@@ -133,6 +135,7 @@ func (s *shelfReplica) beginTerm() {
 	r := s.set
 	s.leader = custody.New(r.env, r.router, s.group, s.permit, s.state)
 	s.executor = r.hooks.newExecutor(s.leader, &s.recentWrites)
+	s.schedule = s.executor.Schedule(r.hooks.followUps)
 	s.participant = recovery.New(r.env, s.leader, r.router)
 	r.onLeader(s.id, s.group)
 }
@@ -141,7 +144,8 @@ func (s *shelfReplica) beginTerm() {
 func (s *shelfReplica) endTerm() {
 	if s.leader != nil {
 		s.count(&s.set.counts)
-		s.leader, s.executor, s.participant = nil, nil, nil
+		s.schedule.Close()
+		s.leader, s.executor, s.schedule, s.participant = nil, nil, nil, nil
 		s.opened = false
 	}
 }
@@ -173,6 +177,7 @@ func (s *shelfReplica) tick() {
 		s.permit.Renew()
 		s.leader.Tick()
 		s.executor.Tick()
+		s.schedule.Tick()
 		s.participant.Tick()
 	}
 	view := s.set.env.View

@@ -7,6 +7,34 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z Action) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Action) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Action(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Action) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Arrow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -291,6 +319,58 @@ func (z Condition) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Context) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, int64(z.Now))
+	o = msgp.AppendString(o, z.Region)
+	o = msgp.AppendUint16(o, z.Allowance)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Context) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 int64
+		zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Now")
+			return
+		}
+		z.Now = Millis(zb0002)
+	}
+	z.Region, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Region")
+		return
+	}
+	z.Allowance, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Allowance")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Context) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.StringPrefixSize + len(z.Region) + msgp.Uint16Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Dates) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -388,6 +468,205 @@ func (z Fingerprint) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *FollowUp) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 9
+	o = append(o, 0x99)
+	o = msgp.AppendBytes(o, (z.ID)[:])
+	if z.Call == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Call.Module)
+		o = msgp.AppendString(o, z.Call.Function)
+		o = msgp.AppendBytes(o, z.Call.Args)
+	}
+	if z.Message == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Message.Endpoint)
+		o = msgp.AppendBytes(o, z.Message.Value)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0002 := range z.Keys {
+		o = msgp.AppendString(o, string(z.Keys[za0002]))
+	}
+	o = msgp.AppendUint8(o, z.Writes)
+	o = msgp.AppendUint32(o, uint32(z.Caller))
+	o = msgp.AppendUint16(o, z.Allowance)
+	o = msgp.AppendString(o, z.Region)
+	o, err = z.Progress.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Progress")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FollowUp) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Call = nil
+	} else {
+		if z.Call == nil {
+			z.Call = new(Call)
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call")
+			return
+		}
+		if zb0002 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+			return
+		}
+		z.Call.Module, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call", "Module")
+			return
+		}
+		z.Call.Function, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call", "Function")
+			return
+		}
+		z.Call.Args, bts, err = msgp.ReadBytesBytes(bts, z.Call.Args)
+		if err != nil {
+			err = msgp.WrapError(err, "Call", "Args")
+			return
+		}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Message = nil
+	} else {
+		if z.Message == nil {
+			z.Message = new(Message)
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Message")
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		z.Message.Endpoint, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Message", "Endpoint")
+			return
+		}
+		z.Message.Value, bts, err = msgp.ReadBytesBytes(bts, z.Message.Value)
+		if err != nil {
+			err = msgp.WrapError(err, "Message", "Value")
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	if cap(z.Keys) >= int(zb0004) {
+		z.Keys = (z.Keys)[:zb0004]
+	} else {
+		z.Keys = make([]Key, zb0004)
+	}
+	for za0002 := range z.Keys {
+		{
+			var zb0005 string
+			zb0005, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", za0002)
+				return
+			}
+			z.Keys[za0002] = Key(zb0005)
+		}
+	}
+	z.Writes, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Writes")
+		return
+	}
+	{
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Caller")
+			return
+		}
+		z.Caller = Caller(zb0006)
+	}
+	z.Allowance, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Allowance")
+		return
+	}
+	z.Region, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Region")
+		return
+	}
+	bts, err = z.Progress.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Progress")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FollowUp) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	if z.Call == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.Call.Module) + msgp.StringPrefixSize + len(z.Call.Function) + msgp.BytesPrefixSize + len(z.Call.Args)
+	}
+	if z.Message == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.Message.Endpoint) + msgp.BytesPrefixSize + len(z.Message.Value)
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Keys {
+		s += msgp.StringPrefixSize + len(string(z.Keys[za0002]))
+	}
+	s += msgp.Uint8Size + msgp.Uint32Size + msgp.Uint16Size + msgp.StringPrefixSize + len(z.Region) + z.Progress.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Key) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendString(o, string(z))
@@ -412,6 +691,48 @@ func (z *Key) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Key) Msgsize() (s int) {
 	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Endpoint)
+	o = msgp.AppendBytes(o, z.Value)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Endpoint, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Endpoint")
+		return
+	}
+	z.Value, bts, err = msgp.ReadBytesBytes(bts, z.Value)
+	if err != nil {
+		err = msgp.WrapError(err, "Value")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Message) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Endpoint) + msgp.BytesPrefixSize + len(z.Value)
 	return
 }
 
@@ -474,8 +795,8 @@ func (z Moves) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Object) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, string(z.Key))
 	o = msgp.AppendBytes(o, z.Value)
 	o = msgp.AppendUint64(o, uint64(z.Version))
@@ -502,6 +823,18 @@ func (z *Object) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Dropped")
 		return
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FollowUps)))
+	for za0003 := range z.FollowUps {
+		if z.FollowUps[za0003] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.FollowUps[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "FollowUps", za0003)
+				return
+			}
+		}
+	}
 	return
 }
 
@@ -513,8 +846,8 @@ func (z *Object) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	{
@@ -599,6 +932,35 @@ func (z *Object) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Dropped")
 		return
 	}
+	var zb0008 uint32
+	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FollowUps")
+		return
+	}
+	if cap(z.FollowUps) >= int(zb0008) {
+		z.FollowUps = (z.FollowUps)[:zb0008]
+	} else {
+		z.FollowUps = make([]*FollowUp, zb0008)
+	}
+	for za0003 := range z.FollowUps {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.FollowUps[za0003] = nil
+		} else {
+			if z.FollowUps[za0003] == nil {
+				z.FollowUps[za0003] = new(FollowUp)
+			}
+			bts, err = z.FollowUps[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FollowUps", za0003)
+				return
+			}
+		}
+	}
 	o = bts
 	return
 }
@@ -613,7 +975,14 @@ func (z *Object) Msgsize() (s int) {
 	for za0002 := range z.Spills {
 		s += z.Spills[za0002].Msgsize()
 	}
-	s += z.Dropped.Msgsize()
+	s += z.Dropped.Msgsize() + msgp.ArrayHeaderSize
+	for za0003 := range z.FollowUps {
+		if z.FollowUps[za0003] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.FollowUps[za0003].Msgsize()
+		}
+	}
 	return
 }
 
@@ -644,8 +1013,8 @@ func (z *OpID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Operation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
 	for za0002 := range z.Keys {
@@ -667,6 +1036,15 @@ func (z *Operation) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Txn.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Txn")
+			return
+		}
+	}
+	if z.Step == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Step.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Step")
 			return
 		}
 	}
@@ -696,8 +1074,8 @@ func (z *Operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
@@ -781,6 +1159,22 @@ func (z *Operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		bts, err = z.Txn.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Txn")
+			return
+		}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Step = nil
+	} else {
+		if z.Step == nil {
+			z.Step = new(Step)
+		}
+		bts, err = z.Step.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Step")
 			return
 		}
 	}
@@ -873,6 +1267,11 @@ func (z *Operation) Msgsize() (s int) {
 	} else {
 		s += z.Txn.Msgsize()
 	}
+	if z.Step == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Step.Msgsize()
+	}
 	s += msgp.Uint32Size
 	if z.User == nil {
 		s += msgp.NilSize
@@ -888,8 +1287,8 @@ func (z *Operation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendString(o, z.Detail)
 	o = msgp.AppendBytes(o, z.Result)
@@ -904,6 +1303,28 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.Got[za0002].Version))
 		o = msgp.AppendBytes(o, z.Got[za0002].JSON)
 	}
+	o = msgp.AppendBool(o, z.Error)
+	if z.Context == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Context.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Context")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FollowUps)))
+	for za0003 := range z.FollowUps {
+		if z.FollowUps[za0003] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.FollowUps[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "FollowUps", za0003)
+				return
+			}
+		}
+	}
 	return
 }
 
@@ -915,8 +1336,8 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	{
@@ -997,6 +1418,56 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Error, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Error")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Context = nil
+	} else {
+		if z.Context == nil {
+			z.Context = new(Context)
+		}
+		bts, err = z.Context.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Context")
+			return
+		}
+	}
+	var zb0008 uint32
+	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FollowUps")
+		return
+	}
+	if cap(z.FollowUps) >= int(zb0008) {
+		z.FollowUps = (z.FollowUps)[:zb0008]
+	} else {
+		z.FollowUps = make([]*FollowUp, zb0008)
+	}
+	for za0003 := range z.FollowUps {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.FollowUps[za0003] = nil
+		} else {
+			if z.FollowUps[za0003] == nil {
+				z.FollowUps[za0003] = new(FollowUp)
+			}
+			bts, err = z.FollowUps[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FollowUps", za0003)
+				return
+			}
+		}
+	}
 	o = bts
 	return
 }
@@ -1006,6 +1477,20 @@ func (z *Outcome) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Detail) + msgp.BytesPrefixSize + len(z.Result) + msgp.ArrayHeaderSize + (len(z.Versions) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Got {
 		s += 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Got[za0002].JSON)
+	}
+	s += msgp.BoolSize
+	if z.Context == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Context.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.FollowUps {
+		if z.FollowUps[za0003] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.FollowUps[za0003].Msgsize()
+		}
 	}
 	return
 }
@@ -1057,6 +1542,64 @@ func (z *Place) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Place) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint8(o, z.Tries)
+	o = msgp.AppendInt64(o, int64(z.RetryAt))
+	o = msgp.AppendString(o, z.Error)
+	o = msgp.AppendBool(o, z.Failed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Tries, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tries")
+		return
+	}
+	{
+		var zb0002 int64
+		zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RetryAt")
+			return
+		}
+		z.RetryAt = Millis(zb0002)
+	}
+	z.Error, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Error")
+		return
+	}
+	z.Failed, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Failed")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Progress) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Error) + msgp.BoolSize
 	return
 }
 
@@ -1341,6 +1884,58 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Status) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Step) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint8(o, uint8(z.Action))
+	o = msgp.AppendBytes(o, (z.FollowUp)[:])
+	o = msgp.AppendUint8(o, z.Carrier)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Action")
+			return
+		}
+		z.Action = Action(zb0002)
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.FollowUp)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "FollowUp")
+		return
+	}
+	z.Carrier, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Carrier")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Step) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint8Size
 	return
 }
 

@@ -51,6 +51,8 @@ type Object struct {
 	// Dropped has the ID times of the receipts that have expired. No ID with one of
 	// these times is ever run.
 	Dropped Dates
+	// FollowUps are those that it carries, whether it has a value or not.
+	FollowUps []*FollowUp
 }
 
 // Spill says that Shelf archives receipts of an object.
@@ -95,7 +97,9 @@ func (o *Object) Receipt(id OpID) (Receipt, bool) {
 }
 
 // Size estimates the bytes that the object adds to a parcel.
-func (o *Object) Size() int { return len(o.Key) + len(o.Value) + ReceiptBytes(o.Receipts) + 32 }
+func (o *Object) Size() int {
+	return len(o.Key) + len(o.Value) + ReceiptBytes(o.Receipts) + FollowUpBytes(o.FollowUps) + 32
+}
 
 // ReceiptBytes estimates the encoded size of some receipts.
 func ReceiptBytes(receipts []Receipt) int {

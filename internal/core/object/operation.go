@@ -8,7 +8,7 @@ import (
 //msgp:tuple Operation Call Txn Condition Put Outcome Value
 
 // Operation is one atomic step over up to MaxKeys objects. Exactly one of Call
-// and Txn is set.
+// and Txn is set, unless it retries or drops a follow-up.
 type Operation struct {
 	ID OpID
 	// Keys are distinct. Keys[:Writes] may be written, and if there are any,
@@ -17,6 +17,8 @@ type Operation struct {
 	Writes uint8
 	Call   *Call
 	Txn    *Txn
+	// Step is nil unless the operation acts on a follow-up.
+	Step   *Step
 	Caller Caller
 	// User is nil for a service token, which the API has checked.
 	User *User
@@ -129,11 +131,16 @@ type Outcome struct {
 	Versions []Version
 	// Got has what Txn.Get saw before the writes.
 	Got []Value
+	// Error is set if it was rejected for an error in its procedure, and not by reject().
+	Error bool
+	// Context is what a procedure that has a ctx was given, and FollowUps is what it made.
+	Context   *Context
+	FollowUps []*FollowUp
 }
 
 // Size is the bytes of the text and values in the outcome.
 func (o *Outcome) Size() int {
-	size := len(o.Detail) + len(o.Result)
+	size := len(o.Detail) + len(o.Result) + FollowUpBytes(o.FollowUps)
 	for _, value := range o.Got {
 		size += len(value.JSON)
 	}
@@ -147,6 +154,8 @@ func (o *Outcome) Size() int {
 type Effects struct {
 	Outcome Outcome // all but Versions
 	Puts    []Put
+	// Ends is the follow-up that it would remove, if any.
+	Ends *FollowUp
 }
 
 // Run evaluates the transaction on the values of the operation's keys.

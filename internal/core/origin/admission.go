@@ -94,6 +94,11 @@ func (a *admission) turnAway(key object.Key, now time.Duration) (retryAfter time
 	return longest - longest/20*time.Duration(c.refused%10)
 }
 
+// limits reports whether an object's holder has set a rate, or half of its window is in use.
+func (a *admission) limits(key object.Key) bool {
+	return a.credits[key] != nil || a.underWay[key] >= window/2
+}
+
 // latelyRefused reports whether an operation may be back after a refusal.
 func (a *admission) latelyRefused(op *object.Operation) bool {
 	return len(a.refusedAt) > 0 && slices.ContainsFunc(op.Keys, func(key object.Key) bool { return a.refusedAt[key] != 0 })

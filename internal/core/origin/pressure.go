@@ -82,7 +82,7 @@ func (s *submitter) pressureOn(op *object.Operation, comesHere bool) (highest bu
 
 // mayNotFit reports whether a write is worth reading its objects first. A key without an arrow may be unused.
 func (s *submitter) mayNotFit(op *object.Operation) bool {
-	if len(s.pressures.shelves) == 0 || op.Writes == 0 || s.pressures.refusedAt[classOf(op)] == 0 {
+	if len(s.pressures.shelves) == 0 || op.Writes == 0 || op.Step != nil || s.pressures.refusedAt[classOf(op)] == 0 {
 		return false
 	}
 	worst := budget.Growth{

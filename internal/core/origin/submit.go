@@ -104,6 +104,12 @@ func (s *submitter) pace(op *object.Operation, module uint64, timeout time.Durat
 	}}, now)
 }
 
+// Congested reports whether operations on one of an operation's objects are being held back here.
+func (s *submitter) Congested(op *object.Operation) bool {
+	stranded := func(key object.Key) bool { return s.env.View.IsStranded(s.router.Aim(&wire.Route{Key: key})) }
+	return slices.ContainsFunc(op.Keys[:op.Writes], s.admission.limits) || slices.ContainsFunc(op.Keys, stranded) || s.requests.gates.anyClosed(s.shelvesOf(op))
+}
+
 // shelvesOf lists the shelves on which an operation may run, as far as the arrows tell.
 func (s *submitter) shelvesOf(op *object.Operation) []object.ShelfID {
 	if s.placement.GathersAtOrigin() {

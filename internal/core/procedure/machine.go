@@ -52,7 +52,7 @@ func newMachine(program *starlark.Program) (*machine, error) {
 	return m, nil
 }
 
-func (m *machine) run(op *object.Operation, values []object.Value) (object.Effects, error) {
+func (m *machine) run(op *object.Operation, values []object.Value, given object.Context) (object.Effects, error) {
 	if op.User != nil {
 		if err := m.rules.admit(op, values); err != nil {
 			return object.Effects{}, err
@@ -72,11 +72,21 @@ func (m *machine) run(op *object.Operation, values []object.Value) (object.Effec
 	if err != nil {
 		return object.Effects{}, fmt.Errorf("%s: args: %w", function.Position(), err)
 	}
-	result, err := starlark.Call(&m.meter.thread, function, starlark.Tuple{starlark.NewList(objects), args}, nil)
+	arguments := starlark.Tuple{starlark.NewList(objects), args}
+	var ctx *context
+	if takesContext(function) {
+		ctx = &context{machine: m, op: op, given: given}
+		arguments = append(arguments, ctx)
+	}
+	result, err := starlark.Call(&m.meter.thread, function, arguments, nil)
 	if err != nil {
 		return object.Effects{}, err
 	}
 	effects, err := m.effects(result, handles[:op.Writes])
+	if ctx != nil && err == nil {
+		effects.Outcome.FollowUps = ctx.made
+		err = ctx.shareAllowance()
+	}
 	if err != nil {
 		return object.Effects{}, fmt.Errorf("%s: %w", function.Position(), err)
 	}

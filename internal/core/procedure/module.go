@@ -1,7 +1,7 @@
 // Package procedure compiles and runs the Starlark procedures that clients
 // deploy.
 //
-// A call is a pure function of the module's source, the operation and the
+// A call is a pure function of the module's source, the operation, its context and the
 // values of its objects: it has no I/O, clock or randomness, and leaves nothing
 // behind for the next call. It never panics, and whatever the source and the
 // arguments, it stops within MaxSteps. Steps pay for memory as well as time, so
@@ -38,12 +38,15 @@ var dialect = &syntax.FileOptions{While: true}
 type Module struct {
 	name       string
 	program    *starlark.Program
-	procedures map[string]bool
+	procedures map[string]signature
 	rules      allow.Rules
 
 	mu   sync.Mutex
 	idle []*machine
 }
+
+// signature is what can be known of a procedure without running it.
+type signature struct{ takesContext bool }
 
 // Compile checks a module and runs its top level. Errors start with the file,
 // which is name + ".star", and the line.
@@ -62,9 +65,9 @@ func Compile(name, source string) (module *Module, err error) {
 	if err != nil {
 		return nil, errors.New(describe(err))
 	}
-	module = &Module{name: name, program: program, procedures: map[string]bool{}, rules: first.rules.Rules, idle: []*machine{first}}
-	for function := range first.procedures {
-		module.procedures[function] = true
+	module = &Module{name: name, program: program, procedures: map[string]signature{}, rules: first.rules.Rules, idle: []*machine{first}}
+	for name, function := range first.procedures {
+		module.procedures[name] = signature{takesContext(function)}
 	}
 	return module, nil
 }
@@ -119,7 +122,13 @@ func checkDefined(tree *syntax.File, predeclared starlark.StringDict) (err error
 }
 
 // Has reports whether the module has a procedure of that name.
-func (m *Module) Has(function string) bool { return m.procedures[function] }
+func (m *Module) Has(function string) bool {
+	_, has := m.procedures[function]
+	return has
+}
+
+// TakesContext reports whether a procedure has a third parameter. If not, its context does not matter.
+func (m *Module) TakesContext(function string) bool { return m.procedures[function].takesContext }
 
 // Rules say what users may do with the module, and what they may read.
 func (m *Module) Rules() allow.Rules { return m.rules }
@@ -128,7 +137,12 @@ func (m *Module) Rules() allow.Rules { return m.rules }
 // goes wrong is a rejection: its Detail is the reason given to reject, or else
 // the error with its file and line.
 func (m *Module) Run(op *object.Operation, values []object.Value) object.Effects {
-	effects, _ := m.RunWithin(op, values, nil, MaxTime)
+	return m.RunIn(object.Context{}, op, values)
+}
+
+// RunIn is Run with something for the procedure's ctx to tell.
+func (m *Module) RunIn(ctx object.Context, op *object.Operation, values []object.Value) object.Effects {
+	effects, _ := m.RunWithin(ctx, op, values, nil, MaxTime)
 	return effects
 }
 
@@ -140,9 +154,9 @@ type Cost struct {
 	Exhausted bool
 }
 
-// RunWithin is Run with a limit on time, of at most MaxTime. The clock may be nil.
+// RunWithin is RunIn with a limit on time, of at most MaxTime. The clock may be nil.
 // A call that exhausts a lower limit has no outcome yet, and must be run again.
-func (m *Module) RunWithin(op *object.Operation, values []object.Value, clock Clock, limit time.Duration) (effects object.Effects, cost Cost) {
+func (m *Module) RunWithin(ctx object.Context, op *object.Operation, values []object.Value, clock Clock, limit time.Duration) (effects object.Effects, cost Cost) {
 	defer func() {
 		// The machine is in an unknown state, and is not given back.
 		if p := recover(); p != nil {
@@ -158,12 +172,15 @@ func (m *Module) RunWithin(op *object.Operation, values []object.Value, clock Cl
 		return rejected(err), cost
 	}
 	machine.meter.reset(machine.widest, clock, limit)
-	effects, err = machine.run(op, values)
+	effects, err = machine.run(op, values, ctx)
 	if err != nil && op.User != nil {
 		err = hide(err)
 	}
 	if err != nil {
 		effects = rejected(err)
+	}
+	if m.TakesContext(op.Call.Function) {
+		effects.Outcome.Context = new(ctx)
 	}
 	cost = Cost{Time: machine.meter.stop(), Exhausted: machine.meter.exhausted != nil}
 	m.giveBack(machine)
@@ -194,7 +211,8 @@ type rejection string
 func (r rejection) Error() string { return string(r) }
 
 func rejected(err error) object.Effects {
-	return object.Effects{Outcome: object.Outcome{Status: object.Rejected, Detail: describe(err)}}
+	_, deliberate := errors.AsType[rejection](err)
+	return object.Effects{Outcome: object.Outcome{Status: object.Rejected, Detail: describe(err), Error: !deliberate}}
 }
 
 // maxDetailBytes keeps the receipts of rejections small.

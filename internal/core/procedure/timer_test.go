@@ -21,7 +21,7 @@ func ticking(lap func(n int) time.Duration) Clock {
 
 func runWithin(module *Module, args string, clock Clock, limit time.Duration) (object.Effects, Cost) {
 	op := &object.Operation{Keys: []object.Key{"a"}, Writes: 1, Call: &object.Call{Function: "f", Args: []byte(args)}}
-	return module.RunWithin(op, make([]object.Value, 1), clock, limit)
+	return module.RunWithin(object.Context{}, op, make([]object.Value, 1), clock, limit)
 }
 
 // Each call is far below the limit on steps, but its steps take a hundred times too long.

@@ -148,9 +148,26 @@ func (r *plan) revive(key object.Key, n *name) object.Place {
 	o.Moves = leap(n.moves, r.epoch)
 	o.Dropped = r.forget(o.Dropped)
 	o.Home = 0
+	o.FollowUps = inDoubt(o.FollowUps)
 	part := r.parts[len(r.parts)-1]
 	part.Objects = append(part.Objects, o)
 	return object.Place{Shelf: r.successor, Moves: o.Moves}
+}
+
+// InDoubt is the error of a call that a recovery has revived.
+const InDoubt = "its shelf was lost and has been recovered, so it may have run already"
+
+// inDoubt marks the calls among some follow-ups as failed. The entry of a call's run may be among
+// those that were lost, while its effects live on elsewhere. A message may be sent twice anyhow.
+func inDoubt(followUps []*object.FollowUp) []*object.FollowUp {
+	marked := slices.Clone(followUps)
+	for i, f := range marked {
+		if f.Call != nil {
+			marked[i] = new(*f)
+			marked[i].Progress = object.Progress{Tries: f.Progress.Tries, Error: InDoubt, Failed: true}
+		}
+	}
+	return marked
 }
 
 // forget adds the times of all IDs that may have run on the lost shelves.

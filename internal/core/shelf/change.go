@@ -8,7 +8,7 @@ import (
 //go:generate go tool -modfile=../../../tools/go.mod msgp -file change.go -o change_gen.go -io=false -tests=false -unexported
 //msgp:replace object.Key with:string
 //msgp:tuple Lane Parcel PackedBucket Write Record Give Transfer Through Fence Partner Spill Expire Took Copy AdoptGive
-//msgp:tuple Revival HighWater header piece laneImage archivedChunk
+//msgp:tuple Schedule Amend Finish Revival HighWater header piece laneImage archivedChunk
 
 // Entry is what one log entry holds: changes that take effect together.
 type Entry []Change
@@ -18,6 +18,10 @@ type Entry []Change
 type Change struct {
 	Write  *Write  `msg:"w,omitempty"`
 	Record *Record `msg:"r,omitempty"`
+
+	Schedule *Schedule `msg:"later,omitempty"`
+	Amend    *Amend    `msg:"amend,omitempty"`
+	Finish   *Finish   `msg:"done,omitempty"`
 
 	Give *Give   `msg:"g,omitempty"`
 	Take *Parcel `msg:"t,omitempty"`
@@ -81,6 +85,25 @@ type Write struct {
 type Record struct {
 	Key     object.Key
 	Receipt object.Receipt
+}
+
+// Schedule adds a follow-up to an object.
+type Schedule struct {
+	Key      object.Key
+	FollowUp *object.FollowUp
+}
+
+// Amend replaces the progress of a follow-up.
+type Amend struct {
+	Key      object.Key
+	ID       object.OpID
+	Progress object.Progress
+}
+
+// Finish removes a follow-up from its carrier.
+type Finish struct {
+	Key object.Key
+	ID  object.OpID
 }
 
 // Lane is one of the two numbered streams of parcels to or from another shelf.

@@ -96,11 +96,71 @@ func (z *AdoptGive) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Amend) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, string(z.Key))
+	o, err = z.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	o, err = z.Progress.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Progress")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Amend) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 string
+		zb0002, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		z.Key = object.Key(zb0002)
+	}
+	bts, err = z.ID.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	bts, err = z.Progress.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Progress")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Amend) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(string(z.Key)) + z.ID.Msgsize() + z.Progress.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(24)
+	var zb0001Mask uint32 /* 24 bits */
 	_ = zb0001Mask
 	if z.Write == nil {
 		zb0001Len--
@@ -110,81 +170,93 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.Give == nil {
+	if z.Schedule == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.Take == nil {
+	if z.Amend == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.Forget == nil {
+	if z.Finish == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Retrieve == nil {
+	if z.Give == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Stay == "" {
+	if z.Take == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Partner == nil {
+	if z.Forget == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Fence == nil {
+	if z.Retrieve == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.AdoptGive == nil {
+	if z.Stay == "" {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.GiveCommitted == nil {
+	if z.Partner == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.CreateBuckets == nil {
+	if z.Fence == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Allocate == "" {
+	if z.AdoptGive == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Reclaim == "" {
+	if z.GiveCommitted == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.UpdateDirectory == nil {
+	if z.CreateBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.DropForwards == nil {
+	if z.Allocate == "" {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Spill == nil {
+	if z.Reclaim == "" {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Expire == nil {
+	if z.UpdateDirectory == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Seal == false {
+	if z.DropForwards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Revive == nil {
+	if z.Spill == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.DropPassed == nil {
+	if z.Expire == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
+	}
+	if z.Seal == false {
+		zb0001Len--
+		zb0001Mask |= 0x200000
+	}
+	if z.Revive == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000
+	}
+	if z.DropPassed == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -221,6 +293,63 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "later"
+			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
+			if z.Schedule == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendString(o, string(z.Schedule.Key))
+				if z.Schedule.FollowUp == nil {
+					o = msgp.AppendNil(o)
+				} else {
+					o, err = z.Schedule.FollowUp.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Schedule", "FollowUp")
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "amend"
+			o = append(o, 0xa5, 0x61, 0x6d, 0x65, 0x6e, 0x64)
+			if z.Amend == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// array header, size 3
+				o = append(o, 0x93)
+				o = msgp.AppendString(o, string(z.Amend.Key))
+				o, err = z.Amend.ID.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Amend", "ID")
+					return
+				}
+				o, err = z.Amend.Progress.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Amend", "Progress")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "done"
+			o = append(o, 0xa4, 0x64, 0x6f, 0x6e, 0x65)
+			if z.Finish == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendString(o, string(z.Finish.Key))
+				o, err = z.Finish.ID.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Finish", "ID")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "g"
 			o = append(o, 0xa1, 0x67)
 			if z.Give == nil {
@@ -233,7 +362,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "t"
 			o = append(o, 0xa1, 0x74)
 			if z.Take == nil {
@@ -246,7 +375,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "f"
 			o = append(o, 0xa1, 0x66)
 			if z.Forget == nil {
@@ -259,7 +388,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "retrieve"
 			o = append(o, 0xa8, 0x72, 0x65, 0x74, 0x72, 0x69, 0x65, 0x76, 0x65)
 			if z.Retrieve == nil {
@@ -272,12 +401,12 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "stay"
 			o = append(o, 0xa4, 0x73, 0x74, 0x61, 0x79)
 			o = msgp.AppendString(o, string(z.Stay))
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "partner"
 			o = append(o, 0xa7, 0x70, 0x61, 0x72, 0x74, 0x6e, 0x65, 0x72)
 			if z.Partner == nil {
@@ -293,7 +422,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Partner.Remove)
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "fence"
 			o = append(o, 0xa5, 0x66, 0x65, 0x6e, 0x63, 0x65)
 			if z.Fence == nil {
@@ -309,7 +438,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Fence.Term)
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "adopt"
 			o = append(o, 0xa5, 0x61, 0x64, 0x6f, 0x70, 0x74)
 			if z.AdoptGive == nil {
@@ -322,7 +451,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "s"
 			o = append(o, 0xa1, 0x73)
 			if z.GiveCommitted == nil {
@@ -335,7 +464,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "buckets"
 			o = append(o, 0xa7, 0x62, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			if z.CreateBuckets == nil {
@@ -344,17 +473,17 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, *z.CreateBuckets)
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "l"
 			o = append(o, 0xa1, 0x6c)
 			o = msgp.AppendString(o, string(z.Allocate))
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "reclaim"
 			o = append(o, 0xa7, 0x72, 0x65, 0x63, 0x6c, 0x61, 0x69, 0x6d)
 			o = msgp.AppendString(o, string(z.Reclaim))
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "i"
 			o = append(o, 0xa1, 0x69)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.UpdateDirectory)))
@@ -366,7 +495,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "m"
 			o = append(o, 0xa1, 0x6d)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DropForwards)))
@@ -378,7 +507,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "spill"
 			o = append(o, 0xa5, 0x73, 0x70, 0x69, 0x6c, 0x6c)
 			if z.Spill == nil {
@@ -395,7 +524,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "x"
 			o = append(o, 0xa1, 0x78)
 			if z.Expire == nil {
@@ -416,12 +545,12 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "seal"
 			o = append(o, 0xa4, 0x73, 0x65, 0x61, 0x6c)
 			o = msgp.AppendBool(o, z.Seal)
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "revive"
 			o = append(o, 0xa6, 0x72, 0x65, 0x76, 0x69, 0x76, 0x65)
 			if z.Revive == nil {
@@ -434,7 +563,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "passed"
 			o = append(o, 0xa6, 0x70, 0x61, 0x73, 0x73, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DropPassed)))
@@ -524,6 +653,130 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "later":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Schedule = nil
+			} else {
+				if z.Schedule == nil {
+					z.Schedule = new(Schedule)
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Schedule")
+					return
+				}
+				if zb0004 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+					return
+				}
+				{
+					var zb0005 string
+					zb0005, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Schedule", "Key")
+						return
+					}
+					z.Schedule.Key = object.Key(zb0005)
+				}
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Schedule.FollowUp = nil
+				} else {
+					if z.Schedule.FollowUp == nil {
+						z.Schedule.FollowUp = new(object.FollowUp)
+					}
+					bts, err = z.Schedule.FollowUp.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Schedule", "FollowUp")
+						return
+					}
+				}
+			}
+		case "amend":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Amend = nil
+			} else {
+				if z.Amend == nil {
+					z.Amend = new(Amend)
+				}
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Amend")
+					return
+				}
+				if zb0006 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0006}
+					return
+				}
+				{
+					var zb0007 string
+					zb0007, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Amend", "Key")
+						return
+					}
+					z.Amend.Key = object.Key(zb0007)
+				}
+				bts, err = z.Amend.ID.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Amend", "ID")
+					return
+				}
+				bts, err = z.Amend.Progress.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Amend", "Progress")
+					return
+				}
+			}
+		case "done":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Finish = nil
+			} else {
+				if z.Finish == nil {
+					z.Finish = new(Finish)
+				}
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Finish")
+					return
+				}
+				if zb0008 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0008}
+					return
+				}
+				{
+					var zb0009 string
+					zb0009, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Finish", "Key")
+						return
+					}
+					z.Finish.Key = object.Key(zb0009)
+				}
+				bts, err = z.Finish.ID.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Finish", "ID")
+					return
+				}
+			}
 		case "g":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -594,13 +847,13 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "stay":
 			{
-				var zb0004 string
-				zb0004, bts, err = msgp.ReadStringBytes(bts)
+				var zb0010 string
+				zb0010, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Stay")
 					return
 				}
-				z.Stay = object.Key(zb0004)
+				z.Stay = object.Key(zb0010)
 			}
 		case "partner":
 			if msgp.IsNil(bts) {
@@ -613,14 +866,14 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Partner == nil {
 					z.Partner = new(Partner)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Partner")
 					return
 				}
-				if zb0005 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+				if zb0011 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0011}
 					return
 				}
 				bts, err = z.Partner.Shelf.UnmarshalMsg(bts)
@@ -645,14 +898,14 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Fence == nil {
 					z.Fence = new(Fence)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Fence")
 					return
 				}
-				if zb0006 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+				if zb0012 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0012}
 					return
 				}
 				bts, err = z.Fence.Giver.UnmarshalMsg(bts)
@@ -719,35 +972,35 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "l":
 			{
-				var zb0007 string
-				zb0007, bts, err = msgp.ReadStringBytes(bts)
+				var zb0013 string
+				zb0013, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Allocate")
 					return
 				}
-				z.Allocate = object.Key(zb0007)
+				z.Allocate = object.Key(zb0013)
 			}
 		case "reclaim":
 			{
-				var zb0008 string
-				zb0008, bts, err = msgp.ReadStringBytes(bts)
+				var zb0014 string
+				zb0014, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Reclaim")
 					return
 				}
-				z.Reclaim = object.Key(zb0008)
+				z.Reclaim = object.Key(zb0014)
 			}
 		case "i":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "UpdateDirectory")
 				return
 			}
-			if cap(z.UpdateDirectory) >= int(zb0009) {
-				z.UpdateDirectory = (z.UpdateDirectory)[:zb0009]
+			if cap(z.UpdateDirectory) >= int(zb0015) {
+				z.UpdateDirectory = (z.UpdateDirectory)[:zb0015]
 			} else {
-				z.UpdateDirectory = make([]object.Arrow, zb0009)
+				z.UpdateDirectory = make([]object.Arrow, zb0015)
 			}
 			for za0001 := range z.UpdateDirectory {
 				bts, err = z.UpdateDirectory[za0001].UnmarshalMsg(bts)
@@ -757,16 +1010,16 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "m":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DropForwards")
 				return
 			}
-			if cap(z.DropForwards) >= int(zb0010) {
-				z.DropForwards = (z.DropForwards)[:zb0010]
+			if cap(z.DropForwards) >= int(zb0016) {
+				z.DropForwards = (z.DropForwards)[:zb0016]
 			} else {
-				z.DropForwards = make([]object.Arrow, zb0010)
+				z.DropForwards = make([]object.Arrow, zb0016)
 			}
 			for za0002 := range z.DropForwards {
 				bts, err = z.DropForwards[za0002].UnmarshalMsg(bts)
@@ -786,24 +1039,24 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Spill == nil {
 					z.Spill = new(Spill)
 				}
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Spill")
 					return
 				}
-				if zb0011 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0011}
+				if zb0017 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0017}
 					return
 				}
 				{
-					var zb0012 string
-					zb0012, bts, err = msgp.ReadStringBytes(bts)
+					var zb0018 string
+					zb0018, bts, err = msgp.ReadStringBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Spill", "Key")
 						return
 					}
-					z.Spill.Key = object.Key(zb0012)
+					z.Spill.Key = object.Key(zb0018)
 				}
 				z.Spill.Count, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
@@ -827,24 +1080,24 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Expire == nil {
 					z.Expire = new(Expire)
 				}
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Expire")
 					return
 				}
-				if zb0013 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0013}
+				if zb0019 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0019}
 					return
 				}
 				{
-					var zb0014 string
-					zb0014, bts, err = msgp.ReadStringBytes(bts)
+					var zb0020 string
+					zb0020, bts, err = msgp.ReadStringBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Expire", "Key")
 						return
 					}
-					z.Expire.Key = object.Key(zb0014)
+					z.Expire.Key = object.Key(zb0020)
 				}
 				bts, err = z.Expire.Horizon.UnmarshalMsg(bts)
 				if err != nil {
@@ -881,36 +1134,36 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "passed":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DropPassed")
 				return
 			}
-			if cap(z.DropPassed) >= int(zb0015) {
-				z.DropPassed = (z.DropPassed)[:zb0015]
+			if cap(z.DropPassed) >= int(zb0021) {
+				z.DropPassed = (z.DropPassed)[:zb0021]
 			} else {
-				z.DropPassed = make([]Copy, zb0015)
+				z.DropPassed = make([]Copy, zb0021)
 			}
 			for za0003 := range z.DropPassed {
-				var zb0016 uint32
-				zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0022 uint32
+				zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "DropPassed", za0003)
 					return
 				}
-				if zb0016 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0016}
+				if zb0022 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0022}
 					return
 				}
 				{
-					var zb0017 string
-					zb0017, bts, err = msgp.ReadStringBytes(bts)
+					var zb0023 string
+					zb0023, bts, err = msgp.ReadStringBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "DropPassed", za0003, "Key")
 						return
 					}
-					z.DropPassed[za0003].Key = object.Key(zb0017)
+					z.DropPassed[za0003].Key = object.Key(zb0023)
 				}
 				bts, err = z.DropPassed[za0003].Moves.UnmarshalMsg(bts)
 				if err != nil {
@@ -943,6 +1196,29 @@ func (z *Change) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.StringPrefixSize + len(string(z.Record.Key)) + z.Record.Receipt.Msgsize()
+	}
+	s += 6
+	if z.Schedule == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(string(z.Schedule.Key))
+		if z.Schedule.FollowUp == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Schedule.FollowUp.Msgsize()
+		}
+	}
+	s += 6
+	if z.Amend == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(string(z.Amend.Key)) + z.Amend.ID.Msgsize() + z.Amend.Progress.Msgsize()
+	}
+	s += 5
+	if z.Finish == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(string(z.Finish.Key)) + z.Finish.ID.Msgsize()
 	}
 	s += 2
 	if z.Give == nil {
@@ -1231,6 +1507,56 @@ func (z *Fence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fence) Msgsize() (s int) {
 	s = 1 + z.Giver.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Finish) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, string(z.Key))
+	o, err = z.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Finish) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 string
+		zb0002, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		z.Key = object.Key(zb0002)
+	}
+	bts, err = z.ID.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Finish) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(string(z.Key)) + z.ID.Msgsize()
 	return
 }
 
@@ -2003,6 +2329,76 @@ func (z *Revival) Msgsize() (s int) {
 		s += z.Forwards[za0003].Msgsize()
 	}
 	s += z.Report.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Schedule) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, string(z.Key))
+	if z.FollowUp == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.FollowUp.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FollowUp")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Schedule) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 string
+		zb0002, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		z.Key = object.Key(zb0002)
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.FollowUp = nil
+	} else {
+		if z.FollowUp == nil {
+			z.FollowUp = new(object.FollowUp)
+		}
+		bts, err = z.FollowUp.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FollowUp")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Schedule) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(string(z.Key))
+	if z.FollowUp == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.FollowUp.Msgsize()
+	}
 	return
 }
 

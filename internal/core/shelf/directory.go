@@ -10,8 +10,8 @@ import (
 )
 
 // Names lists the first allocated names that have a prefix and sort after a key, and
-// reports whether more follow. It costs one search in each bucket, and then only
-// what it returns.
+// reports whether more follow. It leaves out reserved names. It costs one search in each
+// bucket, and then only what it returns.
 func (s *State) Names(prefix string, after object.Key, limit int) (names []object.Key, more bool) {
 	var cursors cursors
 	for _, bucket := range s.Buckets {
@@ -20,7 +20,7 @@ func (s *State) Names(prefix string, after object.Key, limit int) (names []objec
 		}
 	}
 	heap.Init(&cursors)
-	for len(cursors) > 0 && strings.HasPrefix(string(cursors[0].Key()), prefix) {
+	for len(cursors) > 0 && strings.HasPrefix(string(cursors[0].Key()), prefix) && !cursors[0].Key().Reserved() {
 		if len(names) == limit {
 			return names, true
 		}

@@ -46,8 +46,10 @@ type State struct {
 	// Archive is nil in a draft.
 	Archive *Archive
 
-	bytes   int // of the objects, here and in the outboxes
-	decoded decodeBuffer
+	bytes     int // of the objects, here and in the outboxes
+	followUps int // of the objects that are here
+	observer  FollowUpObserver
+	decoded   decodeBuffer
 	// order has the keys of Objects. Only a draft keeps it, since only a leader walks over them.
 	order *btree.Set[object.Key]
 }
@@ -91,6 +93,7 @@ func (s *State) withoutObjects() *State {
 	c.Archive = nil
 	c.decoded = decodeBuffer{}
 	c.order = nil
+	c.observer = nil
 	c.Forwards = maps.Clone(s.Forwards)
 	c.Partners = slices.Clone(s.Partners)
 	c.CreatedBuckets = slices.Clone(s.CreatedBuckets)
@@ -127,6 +130,12 @@ func (s *State) apply(c *Change) bool {
 		s.write(c.Write)
 	case c.Record != nil:
 		s.record(c.Record)
+	case c.Schedule != nil:
+		s.schedule(c.Schedule)
+	case c.Amend != nil:
+		s.amend(c.Amend)
+	case c.Finish != nil:
+		s.finish(c.Finish)
 	case c.Give != nil:
 		s.give(c.Give)
 	case c.Take != nil:
@@ -190,6 +199,7 @@ func (s *State) add(o *object.Object) {
 		s.order.Insert(o.Key)
 	}
 	s.bytes += weight(o)
+	s.followUpsArrived(o)
 }
 
 func (s *State) remove(key object.Key) *object.Object {
@@ -199,6 +209,7 @@ func (s *State) remove(key object.Key) *object.Object {
 		s.order.Delete(key)
 	}
 	s.bytes -= weight(o)
+	s.followUpsLeft(o)
 	return o
 }
 
@@ -211,7 +222,7 @@ const (
 )
 
 func weight(o *object.Object) int {
-	return objectOverhead + 2*len(o.Key) + len(o.Value) + receiptsWeight(o.Receipts)
+	return objectOverhead + 2*len(o.Key) + len(o.Value) + receiptsWeight(o.Receipts) + FollowUpsWeight(o.FollowUps...)
 }
 
 func receiptsWeight(receipts []object.Receipt) (bytes int) {

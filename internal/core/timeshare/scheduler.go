@@ -97,11 +97,18 @@ func New(clock procedure.Clock) *Scheduler {
 	return &Scheduler{round: round{clock: clock}, accounts: map[Account]*account{}, replyTos: map[wire.ReplyTo]bool{}}
 }
 
+// Call is what a request runs. Op is the request's own, unless that runs a follow-up.
+type Call struct {
+	Module  *procedure.Module
+	Op      *object.Operation
+	Context object.Context
+}
+
 // Run runs a request's call. If that turns out to be costly and must wait, it has
 // no effects yet, and the scheduler keeps the request for Next.
-func (s *Scheduler) Run(r *wire.OpRequest, module *procedure.Module, values []object.Value, now time.Duration) (effects object.Effects, finished bool) {
+func (s *Scheduler) Run(r *wire.OpRequest, c Call, values []object.Value, now time.Duration) (effects object.Effects, finished bool) {
 	if r.Prepaid > 0 || s.hasTime(r.Op, now) {
-		effects, cost := module.RunWithin(r.Op, values, s.round.clock, procedure.MaxTime)
+		effects, cost := c.Module.RunWithin(c.Context, c.Op, values, s.round.clock, procedure.MaxTime)
 		s.round.used += cost.Time
 		if r.Prepaid > 0 || cost.Time > CheapTime {
 			s.charge(s.account(r.Op), cost.Time, r.Prepaid, now)
@@ -109,7 +116,7 @@ func (s *Scheduler) Run(r *wire.OpRequest, module *procedure.Module, values []ob
 		r.Prepaid = 0 // should it have to run again, that is another turn
 		return effects, true
 	}
-	effects, cost := module.RunWithin(r.Op, values, s.round.clock, CheapTime)
+	effects, cost := c.Module.RunWithin(c.Context, c.Op, values, s.round.clock, CheapTime)
 	s.round.used += cost.Time
 	if cost.Exhausted {
 		s.enqueue(r, now)

@@ -42,7 +42,7 @@ func (h *holder) request(caller object.Caller, args string) *wire.OpRequest {
 }
 
 func (h *holder) run(e *wire.OpRequest) bool {
-	_, finished := h.Run(e, h.module, make([]object.Value, 1), h.now)
+	_, finished := h.Run(e, Call{Module: h.module, Op: e.Op}, make([]object.Value, 1), h.now)
 	if finished {
 		h.finished[e.Op.Caller]++
 	}

@@ -189,6 +189,7 @@ func (s *objectHandlers) submit(x *exchange, op *object.Operation, unmet kind) (
 		s.metrics.observePhases(&answer, wait)
 		if p != nil {
 			p.Versions = appendVersions(nil, op.Keys, outcome.Versions)
+			p.Error = outcome.Error
 		}
 	}
 	return outcome, p

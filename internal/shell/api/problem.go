@@ -19,6 +19,7 @@ type problem struct {
 	Code     string          `json:"code"`
 	Outcome  client.Outcome  `json:"outcome"`
 	Detail   string          `json:"detail"`
+	Error    bool            `json:"error,omitempty"` // a procedure went wrong, and did not say no
 	ID       string          `json:"id,omitempty"`
 	Versions json.RawMessage `json:"versions,omitempty"`
 

@@ -1,0 +1,70 @@
+package exec
+
+import (
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/followup"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// clockSlack is how long a follow-up may wait here for this shelf's clocks to agree that it is due.
+const clockSlack = object.Millis(1000)
+
+// attemptFollowUp is attempt for a request to run a follow-up. It looks for no receipt: the
+// follow-up may run if, and only if, its carrier is here and still has it.
+//
+// The answers that it gives without a run need no commit. They only tell the origin to
+// look at its own shelf again.
+func (x *runner) attemptFollowUp(r *wire.OpRequest, w *Waiter, complete bool) (ended bool) {
+	if x.Lacks(r.Op.Keys[r.Op.Step.Carrier]) {
+		return false
+	}
+	f := x.subject(r.Op)
+	switch wall, known := x.Leader.Wall(); {
+	case f == nil || f.Progress.Failed:
+		x.sendBack(r, object.ConditionFailed)
+	case !known:
+		return false
+	case wall < f.Due()-clockSlack:
+		x.sendBack(r, object.Unavailable)
+	default:
+		return wall >= f.Due() && x.runIfPossible(r, w, complete)
+	}
+	return true
+}
+
+// subject is the follow-up that an operation acts on, or nil if it acts on none or its carrier lacks it.
+func (x *runner) subject(op *object.Operation) *object.FollowUp {
+	if op.Step == nil {
+		return nil
+	}
+	return x.Object(op.Keys[op.Step.Carrier]).FollowUp(op.Step.FollowUp)
+}
+
+func (x *runner) sendBack(r *wire.OpRequest, status object.Status) {
+	x.Queues.release(r.Op.Keys)
+	x.Env.Send(r.ReplyTo.Proxy, x.answer(r, object.Outcome{Status: status}))
+}
+
+// contextOf is what a call's ctx tells. It is not known while the shelf's time is not.
+func (x *runner) contextOf(r *wire.OpRequest, subject *object.FollowUp) (ctx object.Context, known bool) {
+	wall, known := x.Leader.Wall()
+	if subject != nil {
+		return subject.Context(wall), known
+	}
+	return object.Context{Now: wall, Region: x.Env.View.Regions[x.Env.RegionOf(r.ReplyTo.Proxy)].Name}, known
+}
+
+// Schedule returns what starts the shelf's follow-ups in this term.
+func (x *Executor) Schedule(proxy followup.Proxy) *followup.Schedule {
+	return followup.NewSchedule(x.shelf.Env, x.shelf.Leader, x.runner.followUps, proxy, x.awaits)
+}
+
+// awaits reports whether an attempt to run a follow-up already waits here.
+func (x *Executor) awaits(carrier object.Key, id object.OpID) bool {
+	q := x.queues.Get(carrier)
+	return q != nil && slices.ContainsFunc(q.Waiters, func(w *Waiter) bool {
+		return w.Request.Op.RunsFollowUp() && w.Request.Op.Step.FollowUp == id
+	})
+}

@@ -1,0 +1,79 @@
+package followup
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+const (
+	// callTimeout is long enough for an attempt to become the oldest that wants its objects.
+	callTimeout = 10 * time.Second
+	// slowAfter is how long a call keeps its place in its window. Those for a shelf that has just
+	// died would otherwise fill it.
+	slowAfter = time.Second
+	// A call that did not get to run waits from firstMiss to longestMiss, twice as long each time.
+	firstMiss   = object.Millis(200)
+	longestMiss = object.Millis(10_000)
+	// callTries is how often a call is refused as impossible before it fails, which takes 15 to 19 s.
+	// The reason may be only that this proxy's atlas is old.
+	callTries = 5
+)
+
+// call starts an attempt at a call, unless it should give way.
+func (s *Schedule) call(a *attempt, wall object.Millis) {
+	op := request(a.entry, wall)
+	a.congested = s.proxy.Congested(op)
+	switch {
+	case s.awaits(a.carrier, a.ID): // its carrier has been brought here for it
+		s.putOff(a.entry, lookAgain)
+	case a.congested && a.window.congested >= congestedWindow:
+		s.putOff(a.entry, firstMiss)
+	default:
+		s.begin(a)
+		s.young = append(s.young, a)
+		s.proxy.Submit(op, callTimeout, func(outcome object.Outcome) { s.answered(a, outcome) })
+	}
+}
+
+// request is the operation that runs a call. Its ID is dated now, and not when the call was due.
+// Older operations go first, and a backlog of follow-ups should not go before clients.
+func request(e *entry, wall object.Millis) *object.Operation {
+	op := e.Operation()
+	op.ID = object.NewOpID(wall, binary.BigEndian.Uint64(e.ID[:8]), binary.BigEndian.Uint64(e.ID[8:]))
+	if !slices.Contains(op.Keys, e.carrier) {
+		op.Keys = append(slices.Clip(op.Keys), e.carrier)
+	}
+	op.Step = &object.Step{Action: object.RunFollowUp, FollowUp: e.ID, Carrier: uint8(slices.Index(op.Keys, e.carrier))}
+	return op
+}
+
+// answered takes the end of an attempt. Only the log removes a follow-up, so one that has run is put off too.
+func (s *Schedule) answered(a *attempt, outcome object.Outcome) {
+	if s.closed {
+		return
+	}
+	delay := lookAgain
+	switch outcome.Status {
+	case object.Succeeded, object.Rejected:
+		s.Counts.Ran++
+	case object.ConditionFailed:
+	case object.NoProcedure, object.Invalid:
+		s.setBack(a, outcome.Detail, callTries)
+	default:
+		delay = min(firstMiss<<a.misses, longestMiss)
+		a.misses = min(a.misses+1, 16)
+	}
+	s.end(a, delay)
+}
+
+// releaseSlow takes the calls that have had no answer for long out of their windows.
+func (s *Schedule) releaseSlow() {
+	for len(s.young) > 0 && (s.young[0].window == nil || s.env.Now-s.young[0].began >= slowAfter) {
+		s.release(s.young[0])
+		s.young[0] = nil
+		s.young = s.young[1:]
+	}
+}

@@ -1,0 +1,83 @@
+package followup_test
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+func TestACallRunsAtItsTimeAndNotBefore(t *testing.T) {
+	run(t, func(s stage) {
+		cart, block := s.Create("frankfurt-2"), s.Create("osaka-2")
+		f := s.plan("frankfurt-2", plan{In: 10, Call: "jobs.stamp", Write: keys(cart, block)}, cart, block)
+		if planned := object.Millis(s.number(cart)); f.Due() != planned+10_000 {
+			s.T.Fatalf("it was planned at %d, and is due at %d", planned, f.Due())
+		}
+		s.Advance(8 * time.Second)
+		s.Expect("seoul-3", block, "0")
+		s.Advance(3 * time.Second)
+		if late := object.Millis(s.number(block)) - f.Due(); late < 0 || late > 600 {
+			s.T.Errorf("it ran %d ms after its time", late)
+		}
+	})
+}
+
+func TestARejectedOperationSchedulesNothing(t *testing.T) {
+	run(t, func(s stage) {
+		key := s.Create("osaka-2")
+		outcome := s.Do("osaka-2", s.planOp(plan{Write: keys(key), Regret: true}, key)).Outcome
+		if outcome.Status != object.Rejected || outcome.Error {
+			s.T.Fatalf("the outcome is %+v", outcome)
+		}
+		s.Advance(2 * time.Second)
+		s.Expect("seoul-3", key, "0")
+	})
+}
+
+func TestACallRunsOnceLongAfterReceiptsHaveExpired(t *testing.T) {
+	run(t, func(s stage) {
+		maker, counter := s.Create("osaka-2"), s.Create("virginia-1")
+		attempts := story.Watch(s.Stage, func(m story.Sent[*wire.OpRequest]) bool { return m.Message.Op.RunsFollowUp() })
+		s.plan("osaka-2", plan{In: 1, Write: keys(counter)}, maker)
+		s.Advance(40 * time.Second)
+		attempts.End()
+		attempts.Deliver(s.Stage)
+		s.Advance(3 * time.Second)
+		s.Expect("seoul-3", counter, "1")
+	}, story.ReceiptsFor(10*time.Second))
+}
+
+func TestNeitherObjectMovesForACallThatNamesOnlyAnother(t *testing.T) {
+	story.Run(t, func(base *story.Stage) {
+		s := stage{base}
+		s.Deploy("osaka-1", "jobs", source)
+		here, there := s.Create("virginia-2"), s.Create("osaka-2")
+		moved := story.Watch(base, func(m story.Sent[*wire.Parcel]) bool { return story.Carries(here)(m) || story.Carries(there)(m) })
+		for n := range 40 {
+			s.plan("virginia-2", plan{Write: keys(there)}, here)
+			s.Advance(400 * time.Millisecond)
+			s.Expect("osaka-2", there, strconv.Itoa(n+1))
+		}
+		if moved.Any() {
+			t.Errorf("%v moved", moved.Seen[0].Message.Parcel.Keys())
+		}
+	})
+}
+
+func TestACallOutlivesItsCarriersMoveDeletionAndHolder(t *testing.T) {
+	run(t, func(s stage) {
+		cart, counter := s.Create("osaka-2"), s.Create("seoul-2")
+		s.plan("osaka-2", plan{In: 40, Write: keys(cart, counter)}, cart)
+		s.MustPut("tokyo-2", cart, "5")
+		holder := s.Holder(cart)
+		s.MustPut("tokyo-2", cart, "")
+		holder.Kill()
+		s.Advance(45 * time.Second)
+		s.Expect("seoul-3", cart, "1")
+		s.Expect("seoul-3", counter, "1")
+	}, story.ReceiptsFor(10*time.Second))
+}

@@ -1,0 +1,136 @@
+// Package followup keeps the calls and messages that procedures have asked for, and sees that they are done.
+//
+// A follow-up is part of an object, its carrier. It is added in the log entry of the operation that
+// made it, travels in the carrier's parcels, and is removed in the entry of its own run, for which the
+// carrier has to be present (keeper.go). That alone is why a call runs exactly once.
+//
+// The rest costs only time if it is wrong. A shelf's leader indexes the follow-ups that its log has
+// committed (index.go), and starts those that are due, in turns and at a bounded pace (schedule.go,
+// queue.go). A call then goes its way like a client's operation (calls.go). A message goes to the shell (messages.go).
+package followup
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/halden-market/fletch/internal/core/custody"
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
+)
+
+const (
+	// MaxOnShelf is how many follow-ups a shelf may have before operations that add more are refused.
+	MaxOnShelf = 500_000
+	// An object that carries fewCarried follow-ups, or fewBytes of them, is given more only as a
+	// last resort, and then up to maxCarried. So it stays light enough to move.
+	fewCarried = 16
+	fewBytes   = 8 << 10
+	maxCarried = 256
+	// nameTries bounds the search for a stub's name. One in about as many as the region has proxies will do.
+	nameTries = 512
+)
+
+// TooMany is the detail of an operation that was refused for the follow-ups that it would make.
+const TooMany = "the holder has too many follow-ups pending or failed"
+
+// Keeper changes the follow-ups in a shelf's draft. Each change joins the next log entry, and
+// so commits with the operation that is being stored.
+type Keeper struct {
+	env    *env.Env
+	leader *custody.Leader
+	busy   func(object.Key) bool
+	serial uint64 // of the last name that was tried
+}
+
+// NewKeeper returns the keeper for one term. Busy reports whether an object is much in demand.
+func NewKeeper(e *env.Env, leader *custody.Leader, busy func(object.Key) bool) *Keeper {
+	return &Keeper{env: e, leader: leader, busy: busy, serial: leader.Term << 32}
+}
+
+// HasRoom reports whether an operation, whose objects are all here, may make some follow-ups.
+func (k *Keeper) HasRoom(op *object.Operation, made []*object.FollowUp) bool {
+	added := len(made)
+	if op.RunsFollowUp() {
+		added--
+	}
+	draft := k.leader.Draft
+	return added <= 0 || draft.FollowUps()+added <= MaxOnShelf && len(draft.Objects[op.Keys[0]].FollowUps)+added <= maxCarried
+}
+
+// Store makes an operation's changes to follow-ups: to the one that it acts on, and those that it has made.
+func (k *Keeper) Store(op *object.Operation, outcome *object.Outcome) {
+	if op.Step != nil {
+		k.step(op.Keys[op.Step.Carrier], op.Step, outcome)
+	}
+	for _, f := range outcome.FollowUps {
+		carrier := k.carrierFor(op, f)
+		k.leader.Do(shelf.Change{Schedule: &shelf.Schedule{Key: carrier, FollowUp: f}})
+		k.leader.Touch(carrier)
+	}
+}
+
+// step ends a call that has run, even if it said no. One with an error in its procedure stays, since new code may mend that.
+func (k *Keeper) step(carrier object.Key, step *object.Step, outcome *object.Outcome) {
+	switch {
+	case outcome.Status == object.ConditionFailed:
+	case outcome.Error:
+		tries := k.leader.Draft.Objects[carrier].FollowUp(step.FollowUp).Progress.Tries
+		k.Amend(carrier, step.FollowUp, object.Progress{Tries: tries + 1, Error: outcome.Detail, Failed: true})
+	case step.Action == object.RetryFollowUp:
+		k.Amend(carrier, step.FollowUp, object.Progress{})
+	default:
+		k.Finish(carrier, step.FollowUp)
+	}
+}
+
+// Finish removes a follow-up from a carrier that is here.
+func (k *Keeper) Finish(carrier object.Key, id object.OpID) {
+	k.leader.Do(shelf.Change{Finish: &shelf.Finish{Key: carrier, ID: id}})
+	k.leader.Touch(carrier)
+}
+
+// Amend replaces the progress of a follow-up whose carrier is here.
+func (k *Keeper) Amend(carrier object.Key, id object.OpID, progress object.Progress) {
+	k.leader.Do(shelf.Change{Amend: &shelf.Amend{Key: carrier, ID: id, Progress: progress}})
+	k.leader.Touch(carrier)
+}
+
+// carrierFor picks the object that costs least to bring to a follow-up's run.
+//
+// Best is a quiet one that the run needs anyhow, such as a cart. A busy one would collect
+// thousands. Any other would be dragged to the run, and kept from its own users meanwhile. So the
+// next best is a stub that nobody else uses, and the operation's first object is the last resort.
+func (k *Keeper) carrierFor(op *object.Operation, f *object.FollowUp) object.Key {
+	for _, key := range op.Keys {
+		o := k.leader.Draft.Objects[key]
+		spare := key.Reserved() && len(o.FollowUps) == 0 // it has brought the follow-up that is running
+		if spare || slices.Contains(f.Keys, key) && light(o) && !k.busy(key) {
+			return o.Key
+		}
+	}
+	if key, found := k.unusedName(); found {
+		k.leader.Allocate(key)
+		return key
+	}
+	return op.Keys[0]
+}
+
+func light(o *object.Object) bool {
+	return len(o.FollowUps) < fewCarried && object.FollowUpBytes(o.FollowUps) < fewBytes
+}
+
+// unusedName finds a reserved name whose bucket is on this shelf, since only such a stub can be
+// created in this shelf's log. A shelf that is new or retiring has no buckets.
+func (k *Keeper) unusedName() (key object.Key, found bool) {
+	view, draft := k.env.View, k.leader.Draft
+	suffix := "@" + view.Regions[view.Shelf(draft.ID).Region].Name
+	for try := 0; try < nameTries && len(draft.Buckets) > 0; try++ {
+		k.serial++
+		key = object.Key(object.ReservedPrefix + strconv.FormatUint(k.serial, 36) + suffix)
+		if _, unused := draft.Hint(key); unused {
+			return key, true
+		}
+	}
+	return "", false
+}

@@ -1,0 +1,280 @@
+package followup
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/custody"
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
+)
+
+const (
+	// A shelf starts a follow-up every startGap at most, and every busyGap while its proxy has no time to spare.
+	startGap = 200 * time.Microsecond
+	busyGap  = 2 * time.Millisecond
+	// startBurst is how much unused time can be made up for, and so bounds what one round starts.
+	startBurst = 4 * time.Millisecond
+	// maxRunning bounds a shelf's attempts under way, including those that have lost their place in a window.
+	maxRunning = 2048
+	// lookAgain is how long a follow-up is put off when it is probably being dealt with.
+	lookAgain = object.Millis(500)
+	// indexStep is how many objects a new leader goes over in one round.
+	indexStep = 2048
+)
+
+// Proxy is what a schedule needs from its proxy.
+type Proxy interface {
+	// Submit runs an operation as if a client had sent it.
+	Submit(op *object.Operation, timeout time.Duration, done func(object.Outcome))
+	// Congested reports whether an operation would wait for, or compete with, clients that are being held back.
+	Congested(op *object.Operation) bool
+	// Deliver hands a message to the shell.
+	Deliver(d Delivery)
+	// Busy reports whether the proxy has no time to spare.
+	Busy() bool
+}
+
+// Counts tell what has become of follow-ups.
+type Counts struct {
+	// Ran counts the calls that were started here and ran, whatever their outcome.
+	Ran uint64
+	// Delivered counts the messages that their endpoints took, and Undelivered the tries that they did not.
+	Delivered, Undelivered uint64
+}
+
+// Schedule starts the follow-ups of one shelf when they are due, for one term of its leader.
+//
+// Invariants:
+//   - The index has only follow-ups that have committed, and all of those once the walk is done.
+//   - A pending entry of the index is in a queue, or else an attempt at it is running.
+//   - At most one attempt at a follow-up is running from here. Other shelves may have more.
+type Schedule struct {
+	Counts Counts
+
+	env    *env.Env
+	leader *custody.Leader
+	keeper *Keeper
+	proxy  Proxy
+	awaits func(carrier object.Key, id object.OpID) bool
+
+	index     index
+	unindexed shelf.Walk
+	queues    queues
+	running   map[object.OpID]*attempt
+	young     []*attempt // the calls that may still have a place in their window, oldest first
+
+	paced  time.Duration // from when the next may start
+	wakeAt time.Duration // when one may next be able to, or 0 if there is none
+	closed bool
+}
+
+// attempt is one try at a follow-up.
+type attempt struct {
+	*entry
+	window    *queue // nil once it has lost its place there
+	congested bool
+	began     time.Duration
+}
+
+// NewSchedule begins a term. Awaits reports whether some attempt at a call already waits on the shelf.
+func NewSchedule(e *env.Env, leader *custody.Leader, keeper *Keeper, proxy Proxy, awaits func(object.Key, object.OpID) bool) *Schedule {
+	s := &Schedule{
+		env: e, leader: leader, keeper: keeper, proxy: proxy, awaits: awaits,
+		index: newIndex(), queues: queues{byName: map[queueName]*queue{}}, running: map[object.OpID]*attempt{},
+	}
+	if leader.Committed.FollowUps() > 0 {
+		s.unindexed = leader.Draft.Walk()
+		s.wakeAt = e.Now
+	}
+	leader.Committed.Observe(s)
+	return s
+}
+
+// Close ends the term. The attempts that are running then end without effect on the shelf.
+func (s *Schedule) Close() {
+	s.closed = true
+	s.leader.Committed.Observe(nil)
+}
+
+// Added implements shelf.FollowUpObserver.
+func (s *Schedule) Added(carrier object.Key, f *object.FollowUp) {
+	e := &entry{FollowUp: f, carrier: carrier}
+	s.index.add(e)
+	if a := s.running[f.ID]; a != nil { // the carrier is back from a visit, and the answer has yet to come
+		e.misses = a.misses
+		a.entry = e
+	} else if !f.Progress.Failed {
+		s.enqueue(e, max(f.Due(), f.Progress.RetryAt), f.Progress.Tries > 0)
+	}
+}
+
+// Ended implements shelf.FollowUpObserver.
+func (s *Schedule) Ended(f *object.FollowUp) {
+	if e := s.index.remove(f); e != nil {
+		s.queues.remove(e)
+	}
+}
+
+// Left implements shelf.FollowUpObserver. A call that is due is still tried once. Its carrier
+// may be so much in demand that it leaves every shelf in the entry in which it arrives.
+func (s *Schedule) Left(f *object.FollowUp) {
+	e := s.index.remove(f)
+	if e == nil {
+		return
+	}
+	if wall, _ := s.leader.Wall(); e.Call == nil || e.misses > 0 || e.next > wall {
+		s.queues.remove(e)
+	}
+}
+
+func (s *Schedule) enqueue(e *entry, next object.Millis, again bool) {
+	s.queues.push(e, next, again)
+	s.wakeAt = s.env.Now
+}
+
+// putOff has an entry wait, unless the shelf no longer has it.
+func (s *Schedule) putOff(e *entry, delay object.Millis) {
+	if wall, _ := s.leader.Wall(); !e.Progress.Failed && s.index.find(e.FollowUp) == e {
+		s.enqueue(e, max(wall+delay, e.Due(), e.Progress.RetryAt), true)
+	}
+}
+
+// Wake is when Start will next have something to do, if it will before the next tick.
+func (s *Schedule) Wake() (at time.Duration, needed bool) { return s.wakeAt, s.wakeAt != 0 }
+
+// Tick runs the timers. Clocks may have jumped, so it has Start look at the queues anew.
+func (s *Schedule) Tick() {
+	s.releaseSlow()
+	s.queues.prune()
+	if len(s.queues.turns) > 0 {
+		s.wakeAt = s.env.Now
+	}
+}
+
+// Start begins the attempts whose turn has come.
+func (s *Schedule) Start() {
+	now := s.env.Now
+	if s.wakeAt == 0 || now < s.wakeAt {
+		return
+	}
+	s.wakeAt = s.startDue()
+	if !s.unindexed.Done() {
+		s.indexSome()
+		s.wakeAt = now
+	}
+}
+
+// startDue returns when to go on, or 0 to wait for a tick or for the end of an attempt.
+func (s *Schedule) startDue() (wakeAt time.Duration) {
+	now := s.env.Now
+	wall, known := s.leader.Wall()
+	if !known || !s.leader.Open() {
+		return 0
+	}
+	for len(s.running) < maxRunning {
+		if s.paced > now {
+			return s.paced + startBurst/2
+		}
+		e, from, soonest := s.queues.pop(wall)
+		if e == nil && soonest == 0 {
+			return 0
+		} else if e == nil {
+			return now + max(time.Duration(min(soonest-wall, lookAgain))*time.Millisecond, startBurst)
+		}
+		s.paced = max(s.paced, now-startBurst) + s.gap()
+		s.start(&attempt{entry: e, window: from, began: now}, wall)
+	}
+	return 0
+}
+
+func (s *Schedule) gap() time.Duration {
+	if s.proxy.Busy() {
+		return busyGap
+	}
+	return startGap
+}
+
+func (s *Schedule) start(a *attempt, wall object.Millis) {
+	carrier := s.leader.Draft.Objects[a.carrier]
+	switch {
+	case s.running[a.ID] != nil: // one was started for an earlier stay of its carrier
+		s.putOff(a.entry, lookAgain)
+	case carrier != nil && !unchanged(carrier.FollowUp(a.ID), a.FollowUp): // and that has yet to commit
+		s.putOff(a.entry, lookAgain)
+	case a.Call != nil:
+		s.call(a, wall)
+	case carrier != nil:
+		s.send(a)
+	default:
+		s.putOff(a.entry, lookAgain)
+	}
+}
+
+func unchanged(now, before *object.FollowUp) bool {
+	return now != nil && now.Progress == before.Progress
+}
+
+func (s *Schedule) begin(a *attempt) {
+	s.running[a.ID] = a
+	a.window.underWay++
+	if a.congested {
+		a.window.congested++
+	}
+}
+
+// end has the follow-up tried again after a delay, if the shelf still has it then.
+func (s *Schedule) end(a *attempt, delay object.Millis) {
+	delete(s.running, a.ID)
+	s.release(a)
+	s.putOff(a.entry, delay)
+}
+
+// release gives up an attempt's place in its window.
+func (s *Schedule) release(a *attempt) {
+	if a.window == nil {
+		return
+	}
+	a.window.underWay--
+	if a.congested {
+		a.window.congested--
+	}
+	a.window = nil
+	s.wakeAt = s.env.Now
+}
+
+// setBack commits that a try has gone wrong, and that the next is to wait twice as long as the last.
+func (s *Schedule) setBack(a *attempt, why string, maxTries uint8) {
+	const first, longest = object.Millis(1000), object.Millis(time.Hour / time.Millisecond)
+	wall, known := s.leader.Wall()
+	if !known || !s.mayChange(a) {
+		return
+	}
+	wait := min(first<<min(a.Progress.Tries, 20), longest)
+	jitter := wait * object.Millis(a.ID[15]) / 1024 // so that those which failed together do not return together
+	tries := a.Progress.Tries + 1
+	s.keeper.Amend(a.carrier, a.ID, object.Progress{Tries: tries, RetryAt: wall + wait + jitter, Error: why, Failed: tries >= maxTries})
+}
+
+// mayChange reports whether the draft has an attempt's follow-up as it was, and can take a change.
+func (s *Schedule) mayChange(a *attempt) bool {
+	carrier := s.leader.Draft.Objects[a.carrier]
+	return s.leader.Open() && carrier != nil && unchanged(carrier.FollowUp(a.ID), a.FollowUp)
+}
+
+// indexSome goes on with the walk over the objects that the term began with. A failover need not wait for it.
+func (s *Schedule) indexSome() {
+	committed := s.leader.Committed
+	for step := 0; step < indexStep && !s.unindexed.Done(); step++ {
+		if o := committed.Objects[s.unindexed.Next()]; o != nil {
+			for _, f := range o.FollowUps {
+				if s.index.find(f) == nil {
+					s.Added(o.Key, f)
+				}
+			}
+		}
+	}
+	if s.index.len() == committed.FollowUps() {
+		s.unindexed = shelf.Walk{}
+	}
+}
