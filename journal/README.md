@@ -83,6 +83,7 @@ A file tells what was known when it was written, and points forward where later 
 | [breaking-the-rules](breaking-the-rules.md) | showing that the tests would notice a broken rule |
 | [load-generator](load-generator.md) | load that is on time and does not flatter |
 | [stuck-operations](stuck-operations.md) | how the generator turned one stranded shelf into everybody's wait |
+| [dealing-the-load](dealing-the-load.md) | why each generator has a part of every region |
 | [series](series.md) | many runs on rented machines, each checked while the next one plays |
 | [drawn-workloads](drawn-workloads.md) | random workloads, and a rule for having recovered |
 | [restructuring](restructuring.md) | whether splitting and renaming the code cost speed, or made any test less strict |

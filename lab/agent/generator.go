@@ -27,13 +27,13 @@ type Plan struct {
 	Access
 	// Layout is a workload.Layout as JSON, which unlike gob tells 0 from nothing.
 	Layout    []byte
-	Regions   []int
+	Share     workload.Share
 	Directory load.Directory
 	NoDelays  bool
 	Rules     load.Rules
 }
 
-// Generator plays some regions' shoppers, and keeps their history in a file.
+// Generator plays a share of the shoppers, and keeps their history in a file.
 type Generator struct {
 	agent *Agent
 
@@ -43,14 +43,15 @@ type Generator struct {
 
 // work is a generator that has its plan.
 type work struct {
-	plan    Plan
-	layout  *workload.Layout
-	client  *rest.Client
-	driver  *load.Driver
-	history *history.Writer
-	file    string
-	limit   int // of connections
-	tune    bool
+	plan     Plan
+	layout   *workload.Layout
+	shoppers *workload.Shoppers
+	client   *rest.Client
+	driver   *load.Driver
+	history  *history.Writer
+	file     string
+	limit    int // of connections
+	tune     bool
 
 	mu      sync.Mutex
 	state   State
@@ -112,10 +113,11 @@ func newWork(plan Plan, file string, tune bool) (*work, error) {
 	if err != nil {
 		return nil, err
 	}
+	w.shoppers = w.layout.ShoppersOf(plan.Share)
 	w.client = rest.New(plan.Bundle.AdminToken, trust, w.limit)
 	// Some connections are always idle at the wrong proxy.
 	w.driver = load.New(load.Config{
-		System: w.client, Shoppers: w.layout.Shoppers(plan.Regions), Directory: plan.Directory,
+		System: w.client, Shoppers: w.shoppers, Directory: plan.Directory,
 		History: w.history, Attempts: w.limit * 3 / 4, Delays: !plan.NoDelays, Rules: plan.Rules,
 	})
 	return w, nil
@@ -193,20 +195,30 @@ func (w *work) finish(err error) {
 }
 
 // warm opens as many connections as each proxy's shoppers will use if a usual
-// operation takes 50 ms, and one of a sale 300 ms. With TLS a new one is costly, so
-// there are enough for a hiccup of 200 ms as well.
+// operation takes 50 ms, and one of a sale 300 ms. With TLS a new one is costly, and real
+// shoppers have theirs already. So there are enough for a hiccup of a second, as far as files allow.
 func (w *work) warm() error {
-	seconds := 0.05
+	const strays = 0.2 // of a proxy's operations may go to the others of its region
+	hiccup := 0.0
 	if w.plan.TLS {
-		seconds += 0.2
+		hiccup = 1
 	}
-	most := w.limit * 3 / 4 / (len(w.plan.Regions) * w.layout.Proxies)
-	var all errgroup.Group
-	for _, region := range w.plan.Regions {
-		usual, sales := w.layout.Demand(region)
-		for proxy, url := range w.plan.Directory[region] {
-			all.Go(func() error { return w.client.Warm(url, min(most, 8+int(seconds*usual+0.3*sales[proxy]))) })
+	wanted, total := map[string]float64{}, 0.0
+	for _, seat := range w.shoppers.Seats() {
+		urls := w.plan.Directory[seat.Region]
+		n := (0.05+hiccup)*seat.Usual + max(0.3, hiccup)*seat.Sales
+		wanted[urls[seat.Proxy]] += n
+		for _, url := range urls {
+			wanted[url] += n * strays / float64(len(urls))
 		}
+		total += n * (1 + strays)
+	}
+	room := w.limit * 3 / 4
+	least := min(8, room/len(wanted))
+	scale := min(1, float64(room-least*len(wanted))/(total+1))
+	var all errgroup.Group
+	for url, n := range wanted {
+		all.Go(func() error { return w.client.Warm(url, least+int(n*scale)) })
 	}
 	return all.Wait()
 }

@@ -141,13 +141,11 @@ func (d *Driver) setupRules() Rules {
 // atEveryProxy sends each proxy its operations, some at a time. All must succeed.
 func (d *Driver) atEveryProxy(ctx context.Context, width int, rules Rules, ops func(region, proxy int) iter.Seq[*workload.Op]) error {
 	all, ctx := errgroup.WithContext(ctx)
-	for _, region := range d.config.Shoppers.Own() {
-		for proxy := range d.config.Shoppers.Proxies {
-			queue := make(chan *workload.Op, width)
-			all.Go(func() error { return feed(ctx, queue, ops(region, proxy)) })
-			for range width {
-				all.Go(func() error { return d.work(ctx, queue, rules) })
-			}
+	for _, seat := range d.config.Shoppers.Seats() {
+		queue := make(chan *workload.Op, width)
+		all.Go(func() error { return feed(ctx, queue, ops(seat.Region, seat.Proxy)) })
+		for range width {
+			all.Go(func() error { return d.work(ctx, queue, rules) })
 		}
 	}
 	defer d.flying.Wait()

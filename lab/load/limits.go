@@ -62,12 +62,9 @@ type budget struct {
 func newBudget(n int, shoppers *workload.Shoppers) *budget {
 	b := &budget{sales: make([]share, shoppers.Regions)}
 	rates, total := make([]float64, shoppers.Regions), 0.0
-	for _, region := range shoppers.Own() {
-		_, sales := shoppers.Demand(region)
-		for _, rate := range sales {
-			rates[region] = rates[region] + rate
-			total = total + rate
-		}
+	for _, seat := range shoppers.Seats() {
+		rates[seat.Region] += seat.Sales
+		total += seat.Sales
 	}
 	b.reserve = int64(n / 3)
 	seconds := min(3, float64(n)*2/3/total)

@@ -11,11 +11,8 @@ import (
 func (d *Driver) Tune() (undo func()) {
 	const ratePerThread = 8000
 	var rate float64
-	for _, region := range d.config.Shoppers.Own() {
-		usual, sales := d.config.Shoppers.Demand(region)
-		for _, sale := range sales {
-			rate += usual + sale
-		}
+	for _, seat := range d.config.Shoppers.Seats() {
+		rate += seat.Usual + seat.Sales
 	}
 	threads := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 4+int(rate/ratePerThread)))
 	percent := debug.SetGCPercent(200)

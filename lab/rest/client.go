@@ -97,7 +97,10 @@ func (c *Client) Warm(url string, n int) error {
 	p := c.pool(url)
 	conns := make([]*conn, n)
 	var all errgroup.Group
-	all.SetLimit(maxDials)
+	p.mu.Lock()
+	p.dials = maxDials + n/standingPerDial
+	all.SetLimit(p.dials)
+	p.mu.Unlock()
 	for i := range conns {
 		all.Go(func() (err error) {
 			conns[i], err = p.getUsed()

@@ -29,6 +29,9 @@ const (
 	// one, a generator that is a little late would spend its cores on those, read no
 	// answers, and so find no connection for the next attempts either.
 	maxDials = 2
+	// standingPerDial is how many standing connections earn a busy proxy one dial more.
+	// When it stalls, it needs new connections as fast as its operations arrive.
+	standingPerDial = 128
 	// spare is how many idle connections to a proxy overdue attempts leave to others.
 	spare = 8
 )
@@ -65,15 +68,16 @@ type pool struct {
 	host   string
 	tls    *tls.Config // nil for plain HTTP
 
-	mu   sync.Mutex
-	idle []*conn // the most recently used last
+	mu    sync.Mutex
+	idle  []*conn // the most recently used last
+	dials int     // at once, in each line
 	// An attempt that hangs keeps its connection, and another must be made in its
 	// place. So sales and overdue attempts have lines of their own.
 	usual, sales, overdue line
 }
 
 // line is the attempts that found no idle connection. An attempt waits only while
-// maxDials others are dialing, and the only idle connections are those that it must leave to others.
+// pool.dials others are dialing, and the only idle connections are those that it must leave to others.
 type line struct {
 	dialing int
 	// waiting are each sent a connection that was freed, or nil for their turn to dial.
@@ -92,7 +96,7 @@ func (l *line) serve(c *conn) bool {
 
 func newPool(client *Client, url string) *pool {
 	scheme, host, _ := strings.Cut(url, "://")
-	p := &pool{client: client, host: host}
+	p := &pool{client: client, host: host, dials: maxDials}
 	if scheme == "https" {
 		p.tls = client.tls.Clone()
 		p.tls.ServerName, _, _ = net.SplitHostPort(host)
@@ -136,7 +140,7 @@ func (p *pool) await(ctx context.Context, l *line) (*conn, error) {
 	if l != &p.overdue || len(p.idle) > spare {
 		c = p.popLocked()
 	}
-	if c == nil && l.dialing == maxDials {
+	if c == nil && l.dialing >= p.dials {
 		served := make(chan *conn, 1)
 		l.waiting = append(l.waiting, served)
 		p.mu.Unlock()

@@ -35,8 +35,10 @@ type Config struct {
 	// NoDelays leaves the world's delays to the network.
 	NoDelays bool
 	Machines []*fleet.Machine
-	// Generators take the regions in turn. There must be no more than regions.
-	Generators []*agent.Link
+	// Generators are each dealt some proxies' shoppers, or with GeneratorPerRegion one
+	// region's. There must be no more than regions.
+	Generators         []*agent.Link
+	GeneratorPerRegion bool
 	// WaitLimit bounds each wait for machines to appear or the cluster to settle.
 	WaitLimit time.Duration
 	// Rules, if zero, are those that docs/lab.md describes.
@@ -118,12 +120,11 @@ func newRunner(config Config, abort context.CancelCauseFunc) *runner {
 	c := &runner{Config: config, origin: now, abort: abort, display: newDisplay(config.Progress)}
 	c.run = "fletch-lab-" + now.Format("20060102-150405-") + strings.ToLower(rand.Text()[:6])
 	c.report = *report.Begin(l, len(config.Generators))
-	for _, link := range config.Generators {
-		c.generators = append(c.generators, &generator{link: link, origin: now})
-	}
-	for region := range l.Regions {
-		g := c.generators[region%len(c.generators)]
-		g.regions = append(g.regions, region)
+	for i, share := range l.Deal(len(config.Generators)) {
+		if config.GeneratorPerRegion {
+			share = l.Whole(i)
+		}
+		c.generators = append(c.generators, &generator{link: config.Generators[i], share: share, origin: now})
 	}
 	return c
 }
@@ -202,7 +203,7 @@ func (c *runner) prepare(ctx context.Context) error {
 	plan := agent.Plan{Run: c.run, Access: c.Access, Layout: layout, Directory: c.fleet.Directory(), NoDelays: c.NoDelays, Rules: c.Rules}
 	return c.each(func(g *generator) error {
 		plan := plan
-		plan.Regions = g.regions
+		plan.Share = g.share
 		if _, err := agent.Retry[agent.None](ctx, g.link, c.WaitLimit, "Generator.Prepare", plan); err != nil {
 			return err
 		}

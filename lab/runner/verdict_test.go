@@ -49,7 +49,7 @@ func BenchmarkVerdict(b *testing.B) {
 	plan.Layout, err = json.Marshal(layout)
 	must(b, err)
 	for i, g := range c.generators {
-		plan.Regions = g.regions
+		plan.Share = g.share
 		_, err := ask[agent.None](b.Context(), g, "Prepare", plan)
 		must(b, err)
 		own := filepath.Join(dirs[i], c.run, "history")

@@ -53,7 +53,7 @@ func (p Plan) Roles(regions, proxies int) (*Roles, error) {
 	hosts := len(addrs) - c.firstHost
 	switch {
 	case p.Generators < 0 || p.Generators > regions:
-		return nil, fmt.Errorf("the load is split by region, so there can be 0 to %d generators", regions)
+		return nil, fmt.Errorf("there can be 0 to %d generators, one for each region", regions)
 	case hosts < 1 || hosts > regions*proxies:
 		return nil, fmt.Errorf("%d machines, less a runner and %d generators, leave %d for %d proxies", len(addrs), p.Generators, hosts, regions*proxies)
 	case p.Generators == 0 && hosts < regions:

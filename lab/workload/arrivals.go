@@ -33,10 +33,10 @@ type script struct {
 }
 
 // Arrivals yields all arrivals in order of time. They depend only on the seed
-// and on which regions these shoppers are.
+// and on which share these shoppers are.
 func (s *Shoppers) Arrivals() iter.Seq[Arrival] {
 	return func(yield func(Arrival) bool) {
-		r := rand.New(rand.NewPCG(s.Seed, 1<<32|uint64(s.towns[0].region)))
+		r := rand.New(rand.NewPCG(s.Seed, 1<<32|s.towns[0].stream()))
 		for phase := range s.Phases {
 			if !s.arrive(phase, r, yield) {
 				return
@@ -64,7 +64,7 @@ func (s *Shoppers) sourcesOf(p *Phase) (sources []source) {
 	sc := &script{p, zipf(s.share(s.Events, 0), p.EventZipf), zipf(s.BlocksPerEvent, p.BlockZipf)}
 	senders := zipf(s.Regions, p.RegionZipf)
 	for _, t := range s.towns {
-		part := senders.of(t.region) / senders.total()
+		part := senders.of(t.region) / senders.total() * (float64(len(t.proxies)) / float64(s.Proxies))
 		sources = append(sources, source{script: sc, town: t, mix: p.Mix.weights(), rate: p.Rate * part, finalRate: p.finalRate() * part})
 	}
 	for _, sale := range p.Sales {
@@ -73,7 +73,7 @@ func (s *Shoppers) sourcesOf(p *Phase) (sources []source) {
 		sale.Blocks = min(max(sale.Blocks, 1), s.BlocksPerEvent)
 		rate := sale.Rate / float64(len(outlets))
 		for _, o := range outlets {
-			if t := s.byRegion[o.region]; t != nil {
+			if t := s.byRegion[o.region]; t != nil && t.has(o.proxy) {
 				sources = append(sources, source{sc, t, p.mixOf(sale).weights(), &sale, o.proxy, rate, rate})
 			}
 		}

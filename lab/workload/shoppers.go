@@ -3,14 +3,15 @@ package workload
 import (
 	"iter"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// Shoppers are the people of some regions. No region's shoppers depend on
-// another's, so a workload can be split by region over many machines. Any
+// Shoppers are the people of a Share. No proxy's shoppers depend on
+// another's, so a workload can be split by proxy over many machines. Any
 // goroutine may call any method.
 type Shoppers struct {
 	*Layout
@@ -19,11 +20,12 @@ type Shoppers struct {
 	sources  [][]source // by phase
 }
 
-// town is the shoppers of one region.
+// town is a share's shoppers in one region.
 type town struct {
 	*Layout
-	region int
-	floors []time.Duration // by an event's home
+	region  int
+	proxies []int           // at least one, in order
+	floors  []time.Duration // by an event's home
 
 	mu    sync.Mutex
 	rand  *rand.Rand
@@ -34,7 +36,7 @@ type town struct {
 	// but one checkout buys them all.
 	waiting map[claim]bool
 	// visitors are the carts made by OpenCart that still exist. They are numbered
-	// from len(carts.uses) up to nextVisitor.
+	// from len(carts.uses) up to nextVisitor, leaving out the carts of other shares' proxies.
 	visitors    queue[int32]
 	nextVisitor int32
 }
@@ -44,14 +46,20 @@ type town struct {
 type till struct{ event, blocks, proxy int }
 
 // Shoppers makes the shoppers of at least one region.
-func (l *Layout) Shoppers(regions []int) *Shoppers {
+func (l *Layout) Shoppers(regions []int) *Shoppers { return l.ShoppersOf(l.Whole(regions...)) }
+
+// ShoppersOf makes the shoppers of at least one proxy.
+func (l *Layout) ShoppersOf(share Share) *Shoppers {
 	s := &Shoppers{Layout: l, byRegion: make([]*town, l.Regions)}
-	for _, region := range regions {
+	for region, proxies := range share {
+		if len(proxies) == 0 {
+			continue
+		}
 		t := &town{
-			Layout: l, region: region, held: map[till]*queue[hold]{}, waiting: map[claim]bool{},
-			rand:  rand.New(rand.NewPCG(l.Seed, 2<<32|uint64(region))),
+			Layout: l, region: region, proxies: proxies, held: map[till]*queue[hold]{}, waiting: map[claim]bool{},
 			carts: newCarts(l.share(l.Carts, region), l.Proxies),
 		}
+		t.rand = rand.New(rand.NewPCG(l.Seed, 2<<32|t.stream()))
 		t.nextVisitor = int32(len(t.carts.uses))
 		for home := range l.Regions {
 			t.floors = append(t.floors, l.floor(region, home))
@@ -63,6 +71,20 @@ func (l *Layout) Shoppers(regions []int) *Shoppers {
 		s.sources = append(s.sources, s.sourcesOf(&l.Phases[i]))
 	}
 	return s
+}
+
+// stream tells a town's random numbers from those of every other town and share.
+func (t *town) stream() uint64 { return uint64(t.proxies[0])<<16 | uint64(t.region) }
+
+func (t *town) has(proxy int) bool { return slices.Contains(t.proxies, proxy) }
+
+// newVisitor numbers a cart that no other share can have.
+func (t *town) newVisitor() int32 {
+	for !t.has(t.carts.proxyOf(t.nextVisitor)) {
+		t.nextVisitor++
+	}
+	t.nextVisitor++
+	return t.nextVisitor - 1
 }
 
 // Own lists the regions that these shoppers are in.

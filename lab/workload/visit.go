@@ -25,7 +25,7 @@ func (v visit) draw() *Op {
 	op.Kind = Kind(v.from.mix.draw(v.rand))
 	op.Proxy = v.from.proxy
 	if v.from.sale == nil {
-		op.Proxy = v.rand.IntN(v.Proxies)
+		op.Proxy = v.proxies[v.rand.IntN(len(v.proxies))]
 	}
 	op.Floor = v.floors[v.region]
 	v.fill()
@@ -116,9 +116,8 @@ func (v visit) passBy() {
 		op.Txn = &object.Txn{Put: []object.Put{{}}}
 	} else {
 		op.Kind = OpenCart
-		op.cart = v.nextVisitor
+		op.cart = v.newVisitor()
 		op.Txn = &object.Txn{If: []object.Condition{{}}, Put: []object.Put{{Value: emptyCart}}}
-		v.nextVisitor++
 	}
 	op.Keys = []object.Key{object.Key(v.cartKey(v.region, op.cart))}
 	op.Writes = 1

@@ -79,6 +79,7 @@ func (f *nodeFlags) run(command *cobra.Command, path string) (err error) {
 	}
 	config.Machines = agents.Machines
 	config.Generators = agents.Generators
+	config.GeneratorPerRegion = f.Generators == 0
 	if f.releaseFD > 0 {
 		// The verdict is not in yet, so the machines keep their logs.
 		config.ReleaseProxies = func() {
