@@ -23,6 +23,7 @@ import (
 type checker struct {
 	losses
 	syncs
+	states states
 	// ranks numbers the writes in the order of their commits.
 	ranks map[object.OpID]int
 
@@ -72,6 +73,7 @@ func newChecker() *checker {
 	return &checker{
 		losses: losses{void: map[object.ShelfID]bool{}, rebuilt: map[object.BucketID]bool{}, unproved: map[object.Key]bool{}},
 		syncs:  newSyncs(),
+		states: states{},
 		ranks:  map[object.OpID]int{},
 
 		logs: map[object.ShelfID]*committed{}, current: map[object.Key]holding{},
@@ -388,7 +390,7 @@ func (c *Cluster) observe(index uint64, applied shelf.Entry, state *shelf.State)
 		if c.traces(Messages) {
 			c.tracef("shelf %d commits %d: %s", state.ID, index, brief(entry[i]))
 		}
-		c.checker.apply(state.ID, &entry[i])
+		c.checker.applyAndNote(state.ID, &entry[i])
 	}
 	// Comparing whole states is slow, but a difference lasts.
 	const compareEvery = 64

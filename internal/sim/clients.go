@@ -22,6 +22,8 @@ type clients struct {
 	throttled int
 	// givers has the last machine to have handed each object to a courier.
 	givers map[object.Key]*Machine
+	// answer, if set, is told of each write as it gets its outcome.
+	answer func(*object.Operation)
 }
 
 // clientOp is one operation or read, over all of its attempts.
@@ -223,6 +225,9 @@ func (cs *clients) followUp(e *clientOp) {
 		cs.seen[e.Op.Keys[i]] = version
 	}
 	cs.knownKeys.ran(&e.Record)
+	if cs.answer != nil && e.Op.Writes > 0 {
+		cs.answer(&e.Op)
+	}
 	if e.then != nil && e.Outcome.Status == object.Succeeded {
 		e.then()
 	}

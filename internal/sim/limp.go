@@ -85,6 +85,9 @@ func (t *trial) limp() error {
 	if err := t.finish(); err != nil {
 		return fmt.Errorf("with %v %s: %w", victims, t.plan.Handicap, err)
 	}
+	if err := t.watchers.catchUp(func(m *Machine) bool { return slices.Contains(cs.origins, m) }); err != nil {
+		return fmt.Errorf("with %v %s: %w", victims, t.plan.Handicap, err)
+	}
 	for _, e := range cs.clientOps[first:] {
 		t.stall = max(t.stall, e.Answered-e.Sent)
 	}

@@ -59,6 +59,8 @@ type Load struct {
 	Skewed float64
 	// Renames lets a deploy rename and remove functions.
 	Renames bool
+	// Watchers is how many clients watch keys.
+	Watchers int
 }
 
 // shippedShare of all seeds run atlas.DefaultSettings. The others try the options, and
@@ -116,6 +118,7 @@ func Draw(seed uint64) Plan {
 	if p.Settings.Placement == atlas.Adaptive {
 		p.huntCouriers(d)
 	}
+	p.Load.Watchers = pick(newRng(seed, watchPlanStream), 0, 0, 3, 12)
 	p.Squeeze = newRng(seed, memoryStream).chance(0.2)
 	if d := newRng(seed, processorStream); d.chance(0.15) {
 		p.CallLap = d.scale(500*time.Microsecond, 8*time.Millisecond)

@@ -7,6 +7,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/watch"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
@@ -28,7 +29,9 @@ type process struct {
 
 	inbox      []input
 	requests   []*request // clients' connections that await an answer
-	inquiring  bool       // it is about to ask for a newer atlas
+	streams    []*Stream
+	copies     map[object.Key]watch.Copy // the latest that the core has put out
+	inquiring  bool                      // it is about to ask for a newer atlas
 	paused     bool
 	resumed    time.Duration // when the latest pause ended
 	busyUntil  time.Duration // when the latest round ends
@@ -210,6 +213,7 @@ func (p *process) carryOut(out *node.Output) {
 	for _, c := range out.Checkpoints {
 		p.checkpointLater(c)
 	}
+	p.feedStreams(out.Watched)
 	for _, s := range out.Sends {
 		if p.running() { // a watcher may crash it between two messages
 			p.cluster.send(p, s.To, s.Message)

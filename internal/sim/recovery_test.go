@@ -104,7 +104,7 @@ func newRecoveryTrial(seed uint64, b blow) *recoveryTrial {
 		plan.Detail = Messages
 	}
 	c := New(plan.Options)
-	return &recoveryTrial{&trial{Cluster: c, plan: plan, clients: newClients(c, plan), nemesis: newNemesis(c, plan)}, d, b}
+	return &recoveryTrial{newTrial(c, plan), d, b}
 }
 
 func (w *recoveryTrial) play() error {
@@ -117,7 +117,7 @@ func (w *recoveryTrial) play() error {
 	}
 	w.operate()
 	w.nemesis.caused++
-	for _, stage := range []func() error{w.storm, w.finish, w.settle, w.touchEverything, w.rest, w.checkVersions} {
+	for _, stage := range []func() error{w.storm, w.finish, w.settle, w.touchEverything, w.watchers.finish, w.rest, w.checkVersions} {
 		if err := stage(); err != nil {
 			return err
 		}

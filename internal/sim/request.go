@@ -67,6 +67,9 @@ func (p *process) expect(r *request) {
 }
 
 func (p *process) hangUp() {
+	for _, s := range p.streams {
+		s.Ended = true
+	}
 	for _, r := range p.requests {
 		r.hangUp()
 	}
@@ -80,7 +83,13 @@ var (
 // Submit sends an operation to the machine. As with all requests, done is
 // called once, some time later, whatever happens to the machine.
 func (m *Machine) Submit(op *object.Operation, timeout time.Duration, done func(node.Answer)) {
-	ask(m, timeout, refusedAnswer, brokenAnswer, done, func(core *node.Node, reply func(node.Answer)) {
+	hear := func(a node.Answer) {
+		if a.Outcome.Status == object.Succeeded {
+			m.cluster.checker.acknowledge(op, m.cluster.now)
+		}
+		done(a)
+	}
+	ask(m, timeout, refusedAnswer, brokenAnswer, hear, func(core *node.Node, reply func(node.Answer)) {
 		core.Submit(op, timeout, reply)
 	})
 }

@@ -20,6 +20,8 @@ const (
 	memoryStream
 	squeezeStream
 	processorStream
+	watcherStream
+	watchPlanStream
 )
 
 func newRng(seed, stream uint64) rng {

@@ -36,17 +36,23 @@ const settleLimit = 90 * time.Second
 // trial is one run of a plan.
 type trial struct {
 	*Cluster
-	plan    Plan
-	clients *clients
-	nemesis *nemesis
-	stall   time.Duration
+	plan     Plan
+	clients  *clients
+	watchers *watchers
+	nemesis  *nemesis
+	stall    time.Duration
+}
+
+func newTrial(c *Cluster, plan Plan) *trial {
+	cs := newClients(c, plan)
+	return &trial{Cluster: c, plan: plan, clients: cs, watchers: newWatchers(c, cs), nemesis: newNemesis(c, plan)}
 }
 
 // Run plays a plan and checks it: rules that the simulator can see at once, then
 // that everything finishes once the faults stop, and then the whole history.
 func Run(plan Plan) Result {
 	c := New(plan.Options)
-	t := &trial{Cluster: c, plan: plan, clients: newClients(c, plan), nemesis: newNemesis(c, plan)}
+	t := newTrial(c, plan)
 	c.tracef("seed %d: %v", plan.Seed, plan)
 	err := t.guarded(t.play)
 	return Result{
@@ -73,7 +79,7 @@ func (t *trial) guarded(step func() error) (err error) {
 }
 
 func (t *trial) play() error {
-	for _, stage := range []func() error{t.found, t.storm, t.finish, t.rebuild, t.settle, t.limp, t.touchEverything, t.rest, t.checkSuccessors} {
+	for _, stage := range []func() error{t.found, t.storm, t.finish, t.rebuild, t.settle, t.limp, t.touchEverything, t.watchers.finish, t.rest, t.checkSuccessors} {
 		if err := stage(); err != nil && t.excusablyStranded() {
 			t.tracef("only right answers are promised now: %v", err)
 			break
@@ -120,6 +126,7 @@ func (t *trial) roughen() {
 func (t *trial) storm() error {
 	before := t.elections()
 	t.clients.start(t.plan.Length)
+	t.watchers.start(t.plan.Load.Watchers, t.plan.Length)
 	if t.plan.Squeeze {
 		t.squeeze()
 	}
@@ -180,6 +187,8 @@ func (t *trial) rest() error {
 			if s := m.Core().Stats(); s.Pending+s.Gathering+s.Outbox > 0 {
 				err = fmt.Errorf("work is left behind: %s has %d requests, %d gatherings and %d parcels", m, s.Pending, s.Gathering, s.Outbox)
 				break
+			} else if s.Feeds > 0 {
+				err = fmt.Errorf("%s has %d feeds, and nobody watches", m, s.Feeds)
 			}
 		}
 		return err == nil
@@ -194,7 +203,7 @@ func (t *trial) checkHistory() error {
 		return t.clients.deploys.behind(op.Call, outcome).run(op, values)
 	}
 	options := history.Options{Call: call, Hint: func(id object.OpID) int { return t.checker.ranks[id] }}
-	for _, v := range history.Check(t.clients.records(), options).Violations {
+	for _, v := range history.Check(append(t.clients.records(), t.watchers.reads...), options).Violations {
 		errs = append(errs, Violation(v.String()))
 	}
 	return errors.Join(errs...)

@@ -54,7 +54,7 @@ function neverLeft(cause: unknown): boolean {
  * Trusts only an outcome that a proxy has stated. Anything else came from
  * something in between, which may have passed the request on.
  */
-function parseProblem(status: number, text: string): Problem {
+export function parseProblem(status: number, text: string): Problem {
   try {
     const { outcome, detail, code, versions } = JSON.parse(text);
     if (["rejected", "refused", "unknown"].includes(outcome)) return { outcome, detail, code, versions, status };

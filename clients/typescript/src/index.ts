@@ -1,5 +1,5 @@
 /**
- * The TypeScript client of Fletch, for Node.
+ * The TypeScript client of Fletch, for Node and browsers.
  *
  * A Client gives every write an operation ID and repeats it under that ID, at
  * other proxies if need be, until it has a final answer or its time is up. A
@@ -12,8 +12,10 @@ import { v7 } from "uuid";
 import type { Request } from "./attempt.js";
 import { FletchError } from "./error.js";
 import { Operation, type Proxy } from "./operation.js";
+import { Watch, type WatchEvent } from "./watch.js";
 
 export { FletchError, type Outcome } from "./error.js";
+export type { WatchEvent } from "./watch.js";
 
 export interface Config {
   /** Proxies in order of preference: the nearest, others of its region, then some of the next region. */
@@ -135,6 +137,17 @@ export class Client {
   /** Runs a deployed procedure, named like "module.function". */
   call<T = unknown>(procedure: string, call: Call, options: WriteOptions = {}): Promise<CallResult<T>> {
     return this.#write("POST", `/v1/call/${encodeURIComponent(procedure)}`, call, options);
+  }
+
+  /**
+   * Follows up to 64 keys, until the loop is left or the signal aborts. For each key it yields committed
+   * states in their order, and may skip some. The first is at least as new as every write that was
+   * acknowledged before. It reconnects by itself, at other proxies if need be, and never goes back.
+   * It throws only if a proxy refuses the watch for good, as when the token has expired.
+   */
+  watch<T = unknown>(keys: string[], options: { signal?: AbortSignal } = {}): AsyncGenerator<WatchEvent<T>> {
+    const decode = (text: string) => parse(text, undefined, exactNumber);
+    return new Watch<T>(this.#proxies, keys, () => this.#config.token, decode).run(options.signal);
   }
 
   /** Follows the arrows to a key's holder. */

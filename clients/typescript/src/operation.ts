@@ -2,7 +2,7 @@ import { attempt, type Request, type Result } from "./attempt.js";
 import { FletchError, type Problem } from "./error.js";
 
 /** How long a proxy that failed or fell silent comes last. */
-const avoidForMs = 5_000;
+export const avoidForMs = 5_000;
 /** The most attempts of one operation that are open at once. */
 const maxUnderWay = 3;
 /** An operation returns to a proxy that failed it after a pause, which doubles. */
@@ -169,6 +169,6 @@ export class Operation {
 }
 
 /** Whether a proxy has said that the request itself is at fault. */
-function permanent({ code, status = 0 }: Problem): boolean {
+export function permanent({ code, status = 0 }: Problem): boolean {
   return code !== undefined && status < 500 && status !== 429 && status !== 408;
 }

@@ -83,6 +83,12 @@ test("a real cluster", { timeout: 300_000 }, async (t) => {
     const victim = proxies.find((p) => p.name === holder)!;
     const shopper = new Client({ token, urls: [victim, ...proxies.filter((p) => p !== victim)].map((p) => p.url) });
     const results: number[] = [];
+    const watched: number[] = [];
+    const watching = (async () => {
+      for await (const event of shopper.watch<number>(["hits"], { signal: t.signal })) {
+        if (event.type === "object" && watched.push(event.value!) && event.value === workers * each) return;
+      }
+    })();
     const work = async () => {
       for (let i = 0; i < each; i++) {
         const { result } = await shopper.call<number>("counter.add", { write: ["hits"], args: 1 });
@@ -92,6 +98,9 @@ test("a real cluster", { timeout: 300_000 }, async (t) => {
     await Promise.all(Array.from({ length: workers }, work));
     assert.deepEqual(results.sort((a, b) => a - b), Array.from({ length: workers * each }, (_, i) => i + 1));
     assert.equal((await shopper.get("hits"))?.value, workers * each);
+    await watching;
+    assert.deepEqual(watched, [...new Set(watched)].sort((a, b) => a - b));
+    assert.equal(watched.at(-1), workers * each);
     assert.notEqual((await shopper.where("hits")).holder, victim.name);
   });
 });

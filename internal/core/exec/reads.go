@@ -47,7 +47,7 @@ func (s *reads) choose(m *wire.Read) {
 	key := m.Route.Key
 	drafted, committed := s.leader.Draft.Objects[key], s.leader.Committed.Objects[key]
 	if atRest := committed != nil && drafted != nil && committed.Moves == drafted.Moves; atRest {
-		if !m.Listing {
+		if !m.Listing && m.Watch == nil {
 			s.stats.Read(key, s.env.RegionOf(m.ReplyTo.Proxy), s.env.Now)
 		}
 		s.send(m, committed)
@@ -80,11 +80,11 @@ func (s *reads) sendOnCommit(m *wire.Read, passing *object.Object) bool {
 
 // send answers a read with a committed state, or with nil for an unused name.
 func (s *reads) send(m *wire.Read, o *object.Object) {
-	if o != nil && !s.node.Throttles().Reads.Take(len(o.Value), s.env.Now) {
+	answer, bytes := s.answer(m, o)
+	if !s.node.Throttles().Reads.Take(bytes, s.env.Now) {
 		s.throttled(m)
 		return
 	}
-	answer := s.answer(m, o)
 	if s.leader.Leased() { // the barrier would do the same, but its closure costs an allocation
 		s.env.Send(m.ReplyTo.Proxy, answer)
 	} else if !s.leader.ReadBarrier(func() { s.env.Send(m.ReplyTo.Proxy, answer) }) {
@@ -92,7 +92,51 @@ func (s *reads) send(m *wire.Read, o *object.Object) {
 	}
 }
 
-func (s *reads) answer(m *wire.Read, o *object.Object) *wire.Answer {
+// answer also tells the size of the value that was read.
+func (s *reads) answer(m *wire.Read, o *object.Object) (answer wire.Message, bytes int) {
+	if m.Watch != nil {
+		state := s.state(m, o)
+		return &wire.WatchAnswer{Stamp: m.Watch.Stamp, State: state}, len(state.Value)
+	}
+	if o != nil {
+		bytes = len(o.Value)
+	}
+	return s.clientAnswer(m, o), bytes
+}
+
+// state describes an object for watchers. An unused name has its bucket's high water for
+// its counts, which are no less than those of any earlier state, and less than any later value's.
+func (s *reads) state(m *wire.Read, o *object.Object) wire.State {
+	key := m.Route.Key
+	if o == nil {
+		mark := s.leader.Committed.Buckets[key.Bucket()].HighWater
+		return wire.State{Key: key, Version: mark.Version, Place: object.Place{Moves: mark.Moves}}
+	}
+	state := wire.State{Key: key, Version: o.Version, Exists: o.Exists()}
+	if o.Version != m.Watch.Has {
+		state.Value = o.Value
+	}
+	if held := s.leader.Committed.Objects[key]; held != nil && held.Home == 0 {
+		state.Place = object.Place{Shelf: s.leader.ID(), Moves: held.Moves}
+	}
+	return state
+}
+
+// Resting gives the committed version of an object that is here and is not leaving, or of an
+// unused name. Only a read can tell whether that is the newest.
+func (x *Executor) Resting(key object.Key) (version object.Version, here bool) {
+	leader := x.shelf.Leader
+	if drafted := leader.Draft.Objects[key]; drafted != nil {
+		if committed := leader.Committed.Objects[key]; committed != nil && committed.Moves == drafted.Moves {
+			return committed.Version, true
+		}
+	} else if _, unused := leader.Draft.Hint(key); unused {
+		return leader.Draft.Buckets[key.Bucket()].HighWater.Version, true
+	}
+	return 0, false
+}
+
+func (s *reads) clientAnswer(m *wire.Read, o *object.Object) *wire.Answer {
 	answer := newAnswer(s.env, s.leader, m.ReplyTo, m.Route, object.Outcome{Got: []object.Value{{}}})
 	answer.Path = m.Path
 	if o == nil {

@@ -23,6 +23,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/origin"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/core/watch"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
@@ -81,6 +82,8 @@ type Output struct {
 	// Atlas is set when a newer one has arrived. The shell saves it in the
 	// background, then calls AtlasSaved, and passes it to the transport and the API.
 	Atlas *atlas.Atlas
+	// Watched has the news of the keys that are watched here. Their times are on Clock.Mono.
+	Watched []watch.Copy
 	// Wake is when, on Clock.Mono, the core needs a round even without input.
 	Wake time.Duration
 	// PoorRelay is set while this proxy is unfit and a neighbour is fit. Other regions should then
@@ -166,6 +169,8 @@ type Stats struct {
 	Gathering    int // operations waiting here for objects
 	Outbox       int // parcels not yet known to be taken
 	Arrows       int
+	// Feeds counts the keys that are watched here or beyond, and Subscriptions those of other proxies to them.
+	Feeds, Subscriptions int
 
 	// Memory is what the replicas keep, in bytes, out of Config.Memory, and Pressure follows from those.
 	Memory, MemoryLimit int

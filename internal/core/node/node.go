@@ -18,6 +18,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/origin"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/timeshare"
+	"github.com/halden-market/fletch/internal/core/watch"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
@@ -28,6 +29,7 @@ type Node struct {
 	host   *replica.Host
 	router *locate.Router
 	origin *origin.Origin
+	feeds  *watch.Feeds
 	share  *timeshare.Scheduler
 
 	replicas      *replicaSet
@@ -90,6 +92,7 @@ func (n *Node) connect(config Config, random *rand.Rand) {
 	n.replicas = &replicaSet{env: n.env, router: n.router, host: n.host, fitness: &n.checkup.record}
 	n.dispatcher = newDispatcher(n.env, n.router, placement, n.replicas, n.share)
 	n.origin = origin.New(n.env, n.router, n.dispatcher, placement, random.Uint64()>>1)
+	n.feeds = watch.New(n.env, n.router, n.dispatcher, config.Seed)
 	n.heartbeat = &heartbeat{env: n.env, router: n.router, rand: random, savedAtlas: config.Atlas.Version}
 	n.clocks = newClockSync(n.env, n.clock.Wall)
 	n.catchUp = catchUp{env: n.env, rand: random}
@@ -161,6 +164,7 @@ func (n *Node) Finish() *Output {
 	}
 	for again := true; again; {
 		n.quiesce()
+		n.feeds.Flush()
 		n.router.Flush()
 		for _, s := range n.replicas.shelves {
 			s.propose()
@@ -168,6 +172,7 @@ func (n *Node) Finish() *Output {
 		again = n.step()
 	}
 	n.out.Writes, n.out.Serial, n.out.Checkpoints = n.host.Drain()
+	n.drainWatched()
 	wake := n.wake()
 	n.checkup.dueAt = max(wake, n.env.Now)
 	n.out.Wake = wake - uptime
@@ -209,6 +214,7 @@ func (n *Node) tick() {
 		n.origin.CutOff()
 	}
 	n.origin.Tick()
+	n.feeds.Tick()
 	n.share.Tick(n.env.Now)
 	n.router.Tick()
 	n.out.Sends = n.piggyback.tick(n.out.Sends)

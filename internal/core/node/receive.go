@@ -35,6 +35,12 @@ func (n *Node) Receive(from object.ProxyID, m wire.Message) {
 		n.origin.Hear(m.RequestID, m)
 	case *wire.CommandResponse:
 		n.origin.Hear(m.RequestID, m)
+	case *wire.Subscribe:
+		n.feeds.OnSubscribe(from, m)
+	case *wire.Publish:
+		n.feeds.OnPublish(from, m)
+	case *wire.WatchAnswer:
+		n.feeds.OnAnswer(m)
 	case *wire.ArrowUpdate:
 		n.router.OnArrowUpdate(m, from)
 	case *wire.ArrowBroadcast:

@@ -181,6 +181,7 @@ func (n *Node) Stats() Stats {
 	stats.Pending += n.origin.Pending()
 	stats.Deferred = n.share.Deferred
 	stats.Arrows = n.router.Arrows.Len()
+	stats.Feeds, stats.Subscriptions = n.feeds.Count()
 	stats.MemoryLimit = n.memoryLimit
 	stats.Pressure = n.host.Pressure
 	return stats

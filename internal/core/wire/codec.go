@@ -16,7 +16,7 @@ import (
 
 // Format is the version of the encoding, and of what messages promise, such as
 // the length of a lease. Proxies compare it when they connect.
-const Format = 13
+const Format = 14
 
 // Message is a pointer to one of the types in kinds.
 type Message interface {
@@ -68,6 +68,9 @@ var kinds = []func() Message{
 	kind[Stranded],
 	kind[atlas.Delta],
 	kind[Load],
+	kind[Subscribe],
+	kind[Publish],
+	kind[WatchAnswer],
 }
 
 // Kinds returns an empty message of each type.

@@ -52,6 +52,8 @@ type Read struct {
 	// object is wanted, and get a value only if it has at most MaxBytes.
 	Listing  bool
 	MaxBytes int
+	// Watch is set for the reads that feed watchers.
+	Watch *WatchRead
 }
 
 // OpRequest is an operation on its way to where it will run.

@@ -2224,8 +2224,8 @@ func (z *Queue) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Read) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -2249,6 +2249,15 @@ func (z *Read) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Listing)
 	o = msgp.AppendInt(o, z.MaxBytes)
+	if z.Watch == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Watch.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Watch")
+			return
+		}
+	}
 	return
 }
 
@@ -2260,8 +2269,8 @@ func (z *Read) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Route.UnmarshalMsg(bts)
@@ -2317,6 +2326,22 @@ func (z *Read) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "MaxBytes")
 		return
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Watch = nil
+	} else {
+		if z.Watch == nil {
+			z.Watch = new(WatchRead)
+		}
+		bts, err = z.Watch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Watch")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -2328,6 +2353,11 @@ func (z *Read) Msgsize() (s int) {
 		s += z.Path[za0001].Msgsize()
 	}
 	s += msgp.BoolSize + msgp.IntSize
+	if z.Watch == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Watch.Msgsize()
+	}
 	return
 }
 

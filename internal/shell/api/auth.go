@@ -35,6 +35,19 @@ type tokenIndex struct {
 }
 
 func (s *Server) findToken(secret []byte) *atlas.Token {
+	hash := sha256.Sum256(secret)
+	return s.tokenIndex().byHash[string(hash[:])]
+}
+
+// stillValid returns a test of whether a request's token would be accepted at a later time.
+func (s *Server) stillValid(x *exchange) func(now object.Millis) bool {
+	hash, expires := x.token.Hash, x.token.Expires
+	return func(now object.Millis) bool {
+		return (expires == 0 || now < expires) && s.tokenIndex().byHash[string(hash)] != nil
+	}
+}
+
+func (s *Server) tokenIndex() *tokenIndex {
 	current, index := s.backend.Atlas(), s.tokens.Load()
 	if index == nil || index.atlas != current {
 		index = &tokenIndex{current, make(map[string]*atlas.Token, len(current.Tokens))}
@@ -43,8 +56,7 @@ func (s *Server) findToken(secret []byte) *atlas.Token {
 		}
 		s.tokens.Store(index)
 	}
-	hash := sha256.Sum256(secret)
-	return index.byHash[string(hash[:])]
+	return index
 }
 
 func (s *Server) authenticate(x *exchange) *problem {

@@ -20,6 +20,10 @@ import (
 type Backend interface {
 	Submit(op *object.Operation, timeout time.Duration) node.Answer
 	Read(key object.Key, timeout time.Duration) node.Answer
+	// Watch returns a refusal, or nil. From then until Unwatch, which does not block, the
+	// keys' states go to Server.Publish.
+	Watch(keys []object.Key) *node.Answer
+	Unwatch(keys []object.Key)
 	Where(key object.Key, timeout time.Duration) node.Location
 	List(q node.Query, timeout time.Duration) node.Page
 	Command(c atlas.Command, timeout time.Duration) node.CommandResult

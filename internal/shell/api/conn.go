@@ -37,6 +37,8 @@ type conn struct {
 	// answering is set while it may have a share of Server.answers.
 	answering bool
 	unsent    unsent
+	// stream, if set, takes the connection over once its answer's head has been sent.
+	stream *stream
 }
 
 // The states of a conn. Only a waiting one may be closed without cutting off a
@@ -53,6 +55,8 @@ type socket struct {
 	account
 	first [1]byte
 	held  bool
+	// outbox is set for a stream, whose writes never wait.
+	outbox *rawio.Outbox
 }
 
 // longestRead keeps the cost of one read within a burst of the throttle.
@@ -79,6 +83,9 @@ func (s *socket) Read(p []byte) (int, error) {
 // Write never waits for the throttle, since the answer has been made already.
 func (s *socket) Write(p []byte) (int, error) {
 	s.credit -= syscallCost + time.Duration(len(p))*byteOutCost
+	if s.outbox != nil {
+		return s.outbox.Write(p)
+	}
 	return s.Conn.Write(p)
 }
 
@@ -156,6 +163,10 @@ func (s *Server) attend(c *conn) {
 	c.parked = false
 	_ = s.http.ServeConn(c)
 	s.answers.release(c)
+	if c.stream != nil {
+		s.streams.start(c.stream)
+		return
+	}
 	if c.parked {
 		go s.park(c)
 		return

@@ -38,6 +38,7 @@ type fake struct {
 	commands []atlas.Command
 	timeout  time.Duration // of the last operation
 	script   script
+	watchers map[object.Key]int
 }
 
 // script is what a test can make the fake do.
@@ -67,7 +68,7 @@ func newFake(t testing.TB) *fake {
 		a.Regions = append(a.Regions, atlas.Region{Name: region})
 		a.Proxies = append(a.Proxies, atlas.Proxy{ID: object.ProxyID(i + 1), Name: region + "-1", Region: atlas.RegionID(i)})
 	}
-	f := &fake{values: map[object.Key]object.Value{}, receipts: map[object.OpID]receipt{}}
+	f := &fake{values: map[object.Key]object.Value{}, receipts: map[object.OpID]receipt{}, watchers: map[object.Key]int{}}
 	f.atlas.Store(a)
 	return f
 }
@@ -192,6 +193,26 @@ func (f *fake) Command(c atlas.Command, _ time.Duration) node.CommandResult {
 }
 
 func (f *fake) Status(time.Duration) *atlas.ClusterStatus { return f.playing().cluster }
+
+func (f *fake) Watch(keys []object.Key) *node.Answer {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.script.fail != object.Succeeded {
+		return &node.Answer{Outcome: object.Outcome{Status: f.script.fail}}
+	}
+	for _, key := range keys {
+		f.watchers[key]++
+	}
+	return nil
+}
+
+func (f *fake) Unwatch(keys []object.Key) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, key := range keys {
+		f.watchers[key]--
+	}
+}
 
 func (f *fake) Parents() map[object.ProxyID]object.ProxyID {
 	return map[object.ProxyID]object.ProxyID{2: 1, 3: 2}

@@ -24,6 +24,7 @@ const (
 	MetricData            = "fletch_memory_data_bytes"
 	MetricConnections     = "fletch_client_connections"
 	MetricConnectionLimit = "fletch_client_connections_limit"
+	MetricWatchers        = "fletch_watchers"
 
 	// MetricWANBytes counts the bytes sent to proxies in other regions. Whoever
 	// owns the links adds it to Config.Registry.

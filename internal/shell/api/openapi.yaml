@@ -217,6 +217,35 @@ paths:
                         value: {}
                   next: {type: string}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/watch:
+    get:
+      operationId: watch
+      summary: Stream the states of some keys (scope read)
+      description: |
+        For each key, the stream has only committed states, in their order. It may skip some, and always
+        reaches the newest. The first is at least as new as every write that was acknowledged before the
+        request was sent. There is no order between keys. Watching moves no object.
+
+        | Event | Data | |
+        |---|---|---|
+        | `object` | `{"key", "version", "value"}` | an absent key has version 0 and no value |
+        | `stale` | `{"key"}` | the proxy has been out of touch with the key's holder for up to 2 s, so the last state may be old |
+        | `live` | `{"key"}` | it is in touch again |
+
+        A stream that has nothing to say sends a comment every second, so take a longer silence for a broken
+        connection. The stream ends when its token expires or is revoked, when the proxy stops, and when the client
+        has taken nothing for 10 s. A client then watches again, at any proxy.
+      parameters:
+        - name: key
+          in: query
+          required: true
+          schema: {type: array, minItems: 1, maxItems: 64, items: {$ref: "#/components/schemas/Key"}}
+      responses:
+        "200":
+          description: Server-sent events, until the connection closes.
+          content:
+            text/event-stream: {}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/where/{key}:
     get:
       operationId: where

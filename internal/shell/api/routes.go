@@ -46,6 +46,7 @@ func (s *Server) newRoutes() []route {
 		{"POST", "/v1/txn", read | write, m("txn"), 0, s.objects.txn},
 		{"PUT", "/v1/objects/{key}", write, m("put"), 0, s.objects.put},
 		{"DELETE", "/v1/objects/{key}", write, m("delete"), 0, s.objects.delete},
+		{"GET", "/v1/watch", read, m("watch"), questionCost, s.watch},
 		{"GET", "/v1/objects", read, other, reportCost, s.objects.list},
 		{"GET", "/v1/where/{key}", read, other, questionCost, s.objects.where},
 		{"GET", "/v1/status", clientScopes, other, reportCost, s.status},

@@ -108,6 +108,7 @@ type Server struct {
 	throttle    throttle
 	statusCalls singleflight.Group
 	conns       registry
+	streams     *streams
 
 	mu        sync.Mutex
 	listeners []net.Listener
@@ -130,6 +131,7 @@ func New(config Config) *Server {
 	s.conns.awakeOf = map[string]int{}
 	s.clock.backend = config.Backend
 	s.conns.limit = config.Limits.Connections
+	s.streams = newStreams(s)
 	s.metrics = newMetrics(s)
 	s.objects = &objectHandlers{
 		backend: s.backend, clock: &s.clock, metrics: s.metrics, body: s.body,

@@ -45,6 +45,18 @@ func (b backend) Read(key object.Key, timeout time.Duration) node.Answer {
 	return answer
 }
 
+func (b backend) Watch(keys []object.Key) *node.Answer {
+	refusal, status := ask(b.loop, maxRequests, func(done func(*node.Answer)) { done(b.core.Watch(keys)) })
+	if status != object.Succeeded {
+		return new(unanswered(object.Unavailable))
+	}
+	return refusal
+}
+
+func (b backend) Unwatch(keys []object.Key) {
+	b.loop.enqueue(func() { b.core.Unwatch(keys) }, unlimited)
+}
+
 func (b backend) Where(key object.Key, timeout time.Duration) node.Location {
 	location, status := askWithin(b.loop, maxRequests, timeout, func(done func(node.Location)) { b.core.Where(key, timeout, done) })
 	if status != object.Succeeded {

@@ -221,6 +221,9 @@ func (s *server) deliver(output *node.Output) {
 		}
 		s.links.Flush()
 	}
+	if len(output.Watched) > 0 { // so the API has been started
+		s.api.Publish(output.Watched)
+	}
 }
 
 // supervise returns when the proxy should stop.

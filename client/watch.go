@@ -1,0 +1,240 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"iter"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	// watchSilence is how long a stream may be silent. A proxy sends something every second.
+	watchSilence = 3 * time.Second
+	// A watch leaves a proxy at which a key stays stale, after a patience that doubles. The holder
+	// may be at fault, and all its watchers should not then go round the proxies.
+	firstPatience, longestPatience = 3 * time.Second, 30 * time.Second
+	// longestLine has room for the largest value.
+	longestLine = 1 << 20
+)
+
+// EventKind says what an Event tells.
+type EventKind string
+
+// The kinds of events.
+const (
+	// Changed gives a key's state. Version 0 means absent.
+	Changed EventKind = "object"
+	// Stale says that a key's last state may be old, since its holder is out of reach.
+	Stale EventKind = "stale"
+	// Live takes that back.
+	Live EventKind = "live"
+)
+
+// Event is news of a watched key. Only Changed has more of the Object than its key.
+type Event struct {
+	Kind EventKind
+	Object
+}
+
+// Watch follows up to 64 keys. For each key it yields committed states in their order. It may
+// skip some, and always reaches the newest. The first is at least as new as every write that was
+// acknowledged before the call. There is no order between keys.
+//
+// It reconnects by itself, at other proxies if need be, and never goes back. Its keys are
+// stale meanwhile. It ends when the context does, and with an error only if a proxy refuses
+// it for good, as when the token has expired.
+func (c *Client) Watch(ctx context.Context, keys ...string) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		w := watch{client: c, names: keys, keys: map[string]*watchedKey{}, patience: firstPatience}
+		w.tell = func(e Event) {
+			if ctx.Err() == nil && !yield(e, nil) {
+				cancel()
+			}
+		}
+		for _, key := range keys {
+			w.keys[key] = &watchedKey{}
+		}
+		if err := w.run(ctx); err != nil && ctx.Err() == nil {
+			yield(Event{}, err)
+		}
+	}
+}
+
+// watch makes one sequence of events out of many streams.
+type watch struct {
+	client   *Client
+	names    []string
+	keys     map[string]*watchedKey
+	tell     func(Event)
+	patience time.Duration
+}
+
+type watchedKey struct {
+	// What the caller has been told.
+	known, stale bool
+	version      uint64
+	// doubted is set while the present stream calls the key stale.
+	doubted bool
+}
+
+func (w *watch) run(ctx context.Context) *Error {
+	began := time.Now()
+	for pause := firstPause; ctx.Err() == nil; pause = min(2*pause, longestPause) {
+		proxy, _ := w.client.proxies.choose(func(int) bool { return true })
+		opened := time.Now()
+		end := w.follow(ctx, w.client.proxies.urls[proxy])
+		if ctx.Err() != nil {
+			break
+		}
+		if permanent(end.err) {
+			return end.err
+		}
+		w.client.proxies.avoid(proxy)
+		for _, name := range w.names {
+			if w.keys[name].known || time.Since(began) > time.Second {
+				w.setStale(name, true)
+			}
+		}
+		if time.Since(opened) > watchSilence {
+			pause = firstPause
+		}
+		if len(w.client.proxies.urls) > 1 && end.err.Status != http.StatusTooManyRequests {
+			end.retryAfter = 0 // it speaks for that proxy alone
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(max(end.retryAfter, pause/2) + rand.N(pause/2)):
+		}
+	}
+	return nil
+}
+
+// follow reads one stream to its end, which is always a failure.
+func (w *watch) follow(ctx context.Context, base string) result {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(watchSilence, cancel)
+	defer silence.Stop()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, base+watchPath(w.names), nil)
+	if err != nil {
+		return result{err: failure(Refused, err)}
+	}
+	req.Header.Set("Authorization", w.client.bearer)
+	resp, err := w.client.http.Do(req)
+	if err != nil {
+		return result{err: failure(Refused, err)}
+	}
+	defer func() { _ = resp.Body.Close() }()
+	if resp.StatusCode != http.StatusOK {
+		body, _ := io.ReadAll(resp.Body)
+		seconds, _ := strconv.Atoi(resp.Header.Get("Retry-After"))
+		return result{err: parseProblem(resp, body), retryAfter: time.Duration(seconds) * time.Second}
+	}
+	silence.Stop()
+	return result{err: failure(Refused, w.read(timedReader{resp.Body, silence}))}
+}
+
+// watchPath leaves unescaped what may be, since the line of a request is limited.
+func watchPath(keys []string) string {
+	return "/v1/watch?" + strings.NewReplacer("%2F", "/", "%3A", ":", "%40", "@").Replace(url.Values{"key": keys}.Encode())
+}
+
+// timedReader runs a timer only while it waits, so that a slow caller is not taken for a silent proxy.
+type timedReader struct {
+	io.Reader
+	silence *time.Timer
+}
+
+func (r timedReader) Read(p []byte) (int, error) {
+	r.silence.Reset(watchSilence)
+	defer r.silence.Stop()
+	return r.Reader.Read(p)
+}
+
+func (w *watch) read(stream io.Reader) error {
+	for _, key := range w.keys {
+		key.doubted = false
+	}
+	lines := bufio.NewScanner(stream)
+	lines.Buffer(nil, longestLine)
+	var e Event
+	var leaveAt time.Time
+	for lines.Scan() {
+		switch field, value, _ := bytes.Cut(lines.Bytes(), []byte(": ")); string(field) {
+		case "event":
+			e.Kind = EventKind(value)
+		case "data":
+			if err := json.Unmarshal(value, &e.Object); err != nil {
+				return err
+			}
+		case "":
+			w.take(e)
+			e = Event{}
+		}
+		switch {
+		case !w.doubts() || len(w.client.proxies.urls) == 1:
+			leaveAt = time.Time{}
+		case leaveAt.IsZero():
+			leaveAt = time.Now().Add(w.patience + rand.N(w.patience/2))
+		case time.Now().After(leaveAt):
+			w.patience = min(2*w.patience, longestPatience)
+			return errors.New("a key stays stale")
+		}
+	}
+	return errors.Join(errors.New("the stream has ended"), lines.Err())
+}
+
+func (w *watch) doubts() bool {
+	for _, key := range w.keys {
+		if key.doubted {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *watch) take(e Event) {
+	key := w.keys[e.Key]
+	if key == nil {
+		return
+	}
+	switch e.Kind {
+	case Stale:
+		key.doubted = true
+	case Live:
+		key.doubted = false
+		w.patience = firstPatience
+	case Changed:
+		if !key.known || key.version != e.Version { // a new stream begins with the present state
+			key.known = true
+			key.version = e.Version
+			w.tell(e)
+		}
+	default:
+		return
+	}
+	w.setStale(e.Key, key.doubted)
+}
+
+func (w *watch) setStale(name string, stale bool) {
+	if w.keys[name].stale == stale {
+		return
+	}
+	w.keys[name].stale = stale
+	kind := Live
+	if stale {
+		kind = Stale
+	}
+	w.tell(Event{Kind: kind, Object: Object{Key: name}})
+}

@@ -1,0 +1,80 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/client"
+)
+
+func TestAWatchGoesOnAtTheNextProxy(t *testing.T) {
+	object := func(version int) string {
+		return fmt.Sprintf("event: object\ndata: {\"key\":\"k\",\"version\":%d,\"value\":%[1]d}\n\n", version)
+	}
+	ends := func(text string) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, text) }
+	}
+	sends := func(text, beat string) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			for next := text; r.Context().Err() == nil; next = beat {
+				_, _ = io.WriteString(w, next)
+				_ = http.NewResponseController(w).Flush()
+				time.Sleep(50 * time.Millisecond)
+			}
+		}
+	}
+	refuses := func(status int, code string) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) {
+			http.Error(w, `{"outcome":"refused","code":"`+code+`","detail":"`+code+`"}`, status)
+		}
+	}
+	for name, c := range map[string]struct {
+		proxies []http.HandlerFunc
+		want    string
+	}{
+		"when the stream ends":     {[]http.HandlerFunc{ends(object(1)), sends(object(1)+object(2), "")}, "1 stale live 2"},
+		"when it ends in an event": {[]http.HandlerFunc{ends(object(1) + object(9)[:30]), sends(object(2), "")}, "1 stale 2 live"},
+		"when it is silent":        {[]http.HandlerFunc{sends(object(1), ""), sends(object(2), "")}, "1 stale 2 live"},
+		"when a key stays stale":   {[]http.HandlerFunc{sends(object(1)+"event: stale\ndata: {\"key\":\"k\"}\n\n", ":\n\n"), sends(object(2), "")}, "1 stale 2 live"},
+		"but not without a token":  {[]http.HandlerFunc{ends(object(1)), refuses(503, "unavailable"), refuses(401, "unauthorized")}, "1 stale refused: unauthorized"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var config client.Config
+			for _, proxy := range c.proxies {
+				server := httptest.NewServer(proxy)
+				t.Cleanup(server.Close)
+				config.URLs = append(config.URLs, server.URL)
+			}
+			fletch, err := client.New(config)
+			if err != nil {
+				t.Fatal(err)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			var got []string
+			for e, err := range fletch.Watch(ctx, "k") {
+				switch {
+				case err != nil:
+					got = append(got, err.Error())
+				case e.Kind == client.Changed:
+					got = append(got, string(e.Value))
+				default:
+					got = append(got, string(e.Kind))
+				}
+				if len(got) == 4 {
+					break
+				}
+			}
+			if strings.Join(got, " ") != c.want {
+				t.Errorf("got %q, want %s", got, c.want)
+			}
+		})
+	}
+}

@@ -1,0 +1,162 @@
+import { parseProblem } from "./attempt.js";
+import { FletchError, type Problem } from "./error.js";
+import { avoidForMs, permanent, type Proxy } from "./operation.js";
+
+/** How long a stream may be silent. A proxy sends something every second. */
+const silenceMs = 3_000;
+/**
+ * A watch leaves a proxy at which a key stays stale, after a patience that doubles. The holder
+ * may be at fault, and all its watchers should not then go round the proxies.
+ */
+const firstPatienceMs = 3_000;
+const longestPatienceMs = 30_000;
+const firstPauseMs = 50;
+const longestPauseMs = 2_000;
+
+/**
+ * News of a watched key. An absent key has version 0 and no value. "stale" says that the last
+ * state may be old, since the key's holder is out of reach, and "live" takes that back.
+ */
+export type WatchEvent<T = unknown> = { type: "object"; key: string; version: number; value?: T } | { type: "stale" | "live"; key: string };
+
+interface WatchedKey {
+  /** What the caller has been told. */
+  version?: number;
+  stale: boolean;
+  /** Set while the present stream calls the key stale. */
+  doubted: boolean;
+}
+
+interface End {
+  problem: Problem;
+  retryAfterMs: number;
+}
+
+/** Makes one sequence of events out of many streams. It uses fetch, since an EventSource cannot send a token. */
+export class Watch<T> {
+  readonly #proxies: Proxy[];
+  readonly #keys: Map<string, WatchedKey>;
+  readonly #token: () => string | Promise<string>;
+  readonly #decode: (text: string) => unknown;
+  #patienceMs = firstPatienceMs;
+
+  constructor(proxies: Proxy[], keys: string[], token: () => string | Promise<string>, decode: (text: string) => unknown) {
+    this.#proxies = proxies;
+    this.#keys = new Map(keys.map((key) => [key, { stale: false, doubted: false }]));
+    this.#token = token;
+    this.#decode = decode;
+  }
+
+  async *run(signal?: AbortSignal): AsyncGenerator<WatchEvent<T>> {
+    const began = performance.now();
+    for (let pauseMs = firstPauseMs; !signal?.aborted; pauseMs = Math.min(2 * pauseMs, longestPauseMs)) {
+      const opened = performance.now();
+      const proxy = this.#choose(opened);
+      const { problem, retryAfterMs } = yield* this.#follow(proxy.url, signal);
+      if (signal?.aborted) return;
+      if (permanent(problem)) throw new FletchError(problem);
+      const now = performance.now();
+      proxy.failedAt = now;
+      for (const [name, key] of this.#keys) {
+        if (key.version !== undefined || now - began > 1_000) yield* this.#setStale(name, key, true);
+      }
+      if (now - opened > silenceMs) pauseMs = firstPauseMs;
+      const binding = this.#proxies.length === 1 || problem.status === 429; // otherwise it speaks for that proxy alone
+      await sleep(Math.max(binding ? retryAfterMs : 0, pauseMs / 2) + (Math.random() * pauseMs) / 2, signal);
+    }
+  }
+
+  /** The first proxy that is not being avoided, or else the one whose failure is the oldest. */
+  #choose(now: number): Proxy {
+    return this.#proxies.find((p) => now - p.failedAt > avoidForMs) ?? this.#proxies.reduce((a, b) => (b.failedAt < a.failedAt ? b : a));
+  }
+
+  /** Reads one stream to its end, which is always a failure. */
+  async *#follow(base: string, signal?: AbortSignal): AsyncGenerator<WatchEvent<T>, End> {
+    const headers = { Authorization: `Bearer ${await this.#token()}` };
+    const controller = new AbortController();
+    const abort = () => controller.abort();
+    // The timer runs only while we wait, so that a slow caller is not taken for a silent proxy.
+    const timed = <R>(waited: Promise<R>): Promise<R> => {
+      const timer = setTimeout(abort, silenceMs);
+      return waited.finally(() => clearTimeout(timer));
+    };
+    signal?.addEventListener("abort", abort);
+    if (signal?.aborted) abort();
+    try {
+      const response = await timed(fetch(base + watchPath([...this.#keys.keys()]), { headers, redirect: "manual", signal: controller.signal }));
+      if (response.status !== 200 || !response.body) {
+        const retryAfterMs = 1000 * (Number(response.headers.get("Retry-After")) || 0);
+        return { problem: parseProblem(response.status, await timed(response.text())), retryAfterMs };
+      }
+      const reader = response.body.getReader();
+      yield* this.#read(() => timed(reader.read()));
+      return { problem: { outcome: "refused", detail: "the stream has ended" }, retryAfterMs: 0 };
+    } catch (cause) {
+      return { problem: { outcome: "refused", detail: String(cause), cause }, retryAfterMs: 0 };
+    } finally {
+      signal?.removeEventListener("abort", abort);
+      abort();
+    }
+  }
+
+  async *#read(next: () => Promise<{ value?: Uint8Array }>): AsyncGenerator<WatchEvent<T>> {
+    for (const key of this.#keys.values()) key.doubted = false;
+    const decoder = new TextDecoder();
+    let text = "";
+    let leaveAt = Infinity;
+    for (let chunk = await next(); chunk.value; chunk = await next()) {
+      const blocks = (text + decoder.decode(chunk.value, { stream: true })).split("\n\n");
+      text = blocks.pop() ?? "";
+      for (const block of blocks) yield* this.#take(block);
+      if (this.#proxies.length === 1 || ![...this.#keys.values()].some((key) => key.doubted)) {
+        leaveAt = Infinity;
+      } else if (leaveAt === Infinity) {
+        leaveAt = performance.now() + this.#patienceMs * (1 + Math.random() / 2);
+      } else if (performance.now() > leaveAt) {
+        this.#patienceMs = Math.min(2 * this.#patienceMs, longestPatienceMs);
+        return;
+      }
+    }
+  }
+
+  *#take(block: string): Generator<WatchEvent<T>> {
+    const [, type, data] = /^event: (object|stale|live)\ndata: (.*)$/s.exec(block) ?? [];
+    if (data === undefined) return;
+    const state = this.#decode(data) as { key: string; version: number; value?: T };
+    const key = this.#keys.get(state.key);
+    if (!key) return;
+    if (type !== "object") {
+      key.doubted = type === "stale";
+      if (type === "live") this.#patienceMs = firstPatienceMs;
+    } else if (key.version !== state.version) {
+      // A new stream begins with the present state, which may be no news.
+      key.version = state.version;
+      yield { type, ...state };
+    }
+    yield* this.#setStale(state.key, key, key.doubted);
+  }
+
+  *#setStale(name: string, key: WatchedKey, stale: boolean): Generator<WatchEvent<T>> {
+    if (key.stale === stale) return;
+    key.stale = stale;
+    yield { type: stale ? "stale" : "live", key: name };
+  }
+}
+
+/** Leaves unescaped what may be, since the line of a request is limited. */
+function watchPath(keys: string[]): string {
+  return `/v1/watch?${keys.map((key) => `key=${encodeURIComponent(key).replace(/%2F|%3A|%40/g, decodeURIComponent)}`).join("&")}`;
+}
+
+function sleep(ms: number, signal?: AbortSignal): Promise<void> {
+  return new Promise((resolve) => {
+    const wake = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", wake);
+      resolve();
+    };
+    const timer = setTimeout(wake, signal?.aborted ? 0 : ms);
+    signal?.addEventListener("abort", wake);
+  });
+}

@@ -1,0 +1,61 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { describe, test, type TestContext } from "node:test";
+
+import { Client } from "../src/index.js";
+
+type Step = (response: ServerResponse) => void;
+
+const object = (version: number) => `event: object\ndata: {"key":"k","version":${version},"value":"é${version}"}\n\n`;
+const stale = 'event: stale\ndata: {"key":"k"}\n\n';
+const sends = (text: string): Step => (response) => response.write(text);
+const ends = (text: string): Step => (response) => response.end(text);
+
+/** Watches k at scripted proxies, until it has so many events. */
+async function watch(t: TestContext, count: number, ...proxies: Step[]): Promise<string[]> {
+  const urls: string[] = [];
+  for (const step of proxies) {
+    const server = createServer((_, response) => step(response)).listen(0, "127.0.0.1");
+    await once(server, "listening");
+    urls.push(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+    t.after(() => server.close().closeAllConnections());
+  }
+  const seen: string[] = [];
+  for await (const event of new Client({ urls, token: "t" }).watch(["k"], { signal: t.signal })) {
+    if (seen.push(event.type === "object" ? String(event.value) : event.type) === count) break;
+  }
+  return seen;
+}
+
+describe("a watch", { concurrency: true, timeout: 60_000 }, () => {
+  test("goes on at the next proxy, and repeats nothing", async (t) => {
+    assert.deepEqual(await watch(t, 4, ends(object(1)), sends(object(1) + object(2))), ["é1", "stale", "live", "é2"]);
+  });
+
+  test("takes silence for a broken stream", async (t) => {
+    assert.deepEqual(await watch(t, 4, sends(object(1)), sends(object(2))), ["é1", "stale", "é2", "live"]);
+  });
+
+  test("leaves a proxy at which a key stays stale", async (t) => {
+    const cutOff: Step = (response) => {
+      response.write(object(1) + stale);
+      const beat = setInterval(() => response.write(":\n\n"), 200);
+      response.on("close", () => clearInterval(beat));
+    };
+    assert.deepEqual(await watch(t, 4, cutOff, sends(object(2))), ["é1", "stale", "é2", "live"]);
+  });
+
+  test("joins an event that is cut inside a character", async (t) => {
+    const bytes = Buffer.from(object(1));
+    const cut = bytes.indexOf("é") + 1;
+    const halting: Step = (response) => response.write(bytes.subarray(0, cut), () => setTimeout(() => response.write(bytes.subarray(cut)), 50));
+    assert.deepEqual(await watch(t, 1, halting), ["é1"]);
+  });
+
+  test("ends when its token is refused", async (t) => {
+    const refuse: Step = (response) => response.writeHead(401).end('{"outcome":"refused","code":"unauthorized","detail":"no"}');
+    await assert.rejects(watch(t, 9, ends(object(1)), refuse), { code: "unauthorized" });
+  });
+});

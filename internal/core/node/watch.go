@@ -1,0 +1,41 @@
+package node
+
+import (
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Watch makes Output.Watched carry the states of some keys, until Unwatch. It returns a refusal,
+// or nil.
+func (n *Node) Watch(keys []object.Key) *Answer {
+	refused := n.readiness().vet(keys...)
+	if refused == nil && !n.feeds.Watch(keys) {
+		refused = refusal(object.Unavailable, "this proxy has too many keys watched; use another")
+	}
+	if refused != nil {
+		return &Answer{Outcome: *refused, Stopping: n.readiness().stopping}
+	}
+	return nil
+}
+
+// Unwatch undoes a Watch that was not refused.
+func (n *Node) Unwatch(keys []object.Key) { n.feeds.Unwatch(keys) }
+
+// Resting implements watch.Node.
+func (d *dispatcher) Resting(key object.Key) (version object.Version, here bool) {
+	for _, s := range d.replicas.shelves {
+		if s.open() {
+			if version, here = s.executor.Resting(key); here {
+				return version, true
+			}
+		}
+	}
+	return 0, false
+}
+
+// drainWatched passes the round's copies to the shell, on the shell's clock.
+func (n *Node) drainWatched() {
+	n.out.Watched = n.feeds.Drain(nil)
+	for i := range n.out.Watched {
+		n.out.Watched[i].AsOf -= uptime
+	}
+}

@@ -1,0 +1,90 @@
+package watch
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// MaxKeys is the most keys of one watch.
+const MaxKeys = 64
+
+// StaleAfter is the age at which a copy is stale. Watchers are promised 2 s, and the
+// rest is for a slow clock and for telling them.
+const StaleAfter = 1700 * time.Millisecond
+
+// Copy is what a proxy knows of a watched key.
+type Copy struct {
+	Key object.Key
+	// Version orders all states of the key, the absent ones too. Value is empty in those.
+	Version object.Version
+	Value   []byte
+	// AsOf is a time on this proxy's clock by which no later state had been acknowledged to
+	// any client, or seen by one. It is 0 if there is no state yet.
+	AsOf time.Duration
+}
+
+// Exists reports whether the key has a value.
+func (c *Copy) Exists() bool { return len(c.Value) > 0 }
+
+// Visible is the state as clients see it.
+func (c *Copy) Visible() object.Value {
+	if !c.Exists() {
+		return object.Value{}
+	}
+	return object.Value{Version: c.Version, JSON: c.Value}
+}
+
+// Event is something to tell a watcher about a key.
+type Event uint8
+
+// The events.
+const (
+	Nothing Event = iota
+	Object        // the copy's state
+	Stale
+	Live
+)
+
+// Cursor is how far one watcher has been told of one key. It keeps no states, so a slow
+// watcher costs no more than a quick one: when it is ready again, it gets the newest.
+type Cursor struct {
+	began   time.Duration
+	started bool // it has been given a state
+	stale   bool
+	version object.Version // of that state
+	exists  bool
+}
+
+// NewCursor returns the cursor of a watch whose request has arrived by now.
+func NewCursor(now time.Duration) Cursor { return Cursor{began: now} }
+
+// Next returns the watcher's next event, and counts it as told.
+func (c *Cursor) Next(latest *Copy, now time.Duration) Event {
+	fresh := now < c.freshUntil(latest)
+	switch {
+	case !fresh && !c.stale:
+		c.stale = true
+		return Stale
+	case latest.AsOf < c.began:
+		// The copy may lack a write that the watcher already knows of.
+	case !c.started || latest.Version > c.version && (c.exists || latest.Exists()):
+		c.started = true
+		c.version = latest.Version
+		c.exists = latest.Exists()
+		return Object
+	case fresh && c.stale:
+		c.stale = false
+		return Live
+	}
+	return Nothing
+}
+
+// Wake is when Next will have an event even if no copy comes, if it will.
+func (c *Cursor) Wake(latest *Copy) (at time.Duration, needed bool) {
+	return c.freshUntil(latest), !c.stale
+}
+
+func (c *Cursor) freshUntil(latest *Copy) time.Duration {
+	return max(latest.AsOf, c.began) + StaleAfter
+}

@@ -1,0 +1,102 @@
+package watch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+const (
+	// stateGap is the least time between two reads of a key, and between two requests for one.
+	// Each gapBytes of the value add as much again.
+	stateGap = 50 * time.Millisecond
+	gapBytes = 64 << 10
+	// confirmEvery is how often a key is read that has not changed.
+	confirmEvery = 300 * time.Millisecond
+	// renewEvery is how often a subscription is renewed, and subscriptionLife how long it lasts.
+	renewEvery       = 500 * time.Millisecond
+	subscriptionLife = 2 * time.Second
+	// neglectedAfter is the age of the tree's last word at which a feed reads for itself. It leaves
+	// time for a read from the far side of the world before StaleAfter.
+	neglectedAfter = 1100 * time.Millisecond
+	// rereadAfter is how long a read may go unanswered.
+	rereadAfter = 800 * time.Millisecond
+	// followGap is the least time between two moves of the root. Meanwhile it reads the object
+	// wherever that is, so an object that moves all the time does not drag the tree about.
+	followGap = time.Second
+)
+
+// feed is a proxy's part in watching one key.
+//
+// Invariants:
+//   - Version and AsOf never decrease. AsOf is 0 until there is a state.
+//   - place only gets newer, and neighbours tell each other theirs. So they come to agree on it.
+type feed struct {
+	Copy
+	watchers      int // on this proxy
+	subscriptions []*subscription
+	// wanted is the latest time that somebody waits for AsOf to reach.
+	wanted time.Duration
+	// lacks is set from the news of a version without its value, until a value comes.
+	lacks bool
+
+	place object.Place  // where the subscriptions lead
+	ledAt time.Duration // when that last changed
+	found object.Place  // the newest place that arrows and reads have shown
+
+	upstream object.ProxyID // this proxy itself, at the root
+	askedAt  time.Duration  // when it last subscribed there
+	fedAt    time.Duration  // the latest AsOf that came by subscription, or when there was last no need of one
+
+	readAt     time.Duration
+	unanswered int // reads since the last answer
+
+	stirred, changed bool // it is in those lists of Feeds
+}
+
+// needed is false if only its upstream wants the feed. Two proxies that disagree on the way
+// would otherwise keep each other's subscriptions alive.
+func (f *feed) needed() bool {
+	return f.watchers > 0 || slices.ContainsFunc(f.subscriptions, func(s *subscription) bool { return s.to.id != f.upstream })
+}
+
+func (f *feed) subscribeDue(now time.Duration) bool {
+	pressing := f.lacks || f.wanted > max(f.AsOf, f.askedAt)
+	return now-f.askedAt >= renewEvery || pressing && now-f.askedAt >= stateGap
+}
+
+// readDue keeps to one read at a time, so that those for a shelf without a leader do not pile up.
+func (f *feed) readDue(now time.Duration, pressing bool) bool {
+	switch waited := now - f.readAt; {
+	case f.unanswered > 0:
+		return waited >= rereadAfter
+	case pressing:
+		return waited >= stateGap*time.Duration(1+len(f.Value)/gapBytes)
+	default:
+		return waited >= confirmEvery
+	}
+}
+
+// nextRoute addresses a read. Every third try ignores all hints, which may lead to a shelf
+// that is stuck and no longer has the object.
+func (f *feed) nextRoute() wire.Route {
+	route := wire.Route{Key: f.Key, Retry: f.unanswered > 0, Durable: f.unanswered%3 == 2}
+	f.find(f.place)
+	if !route.Durable && f.found.Shelf != 0 {
+		route.Place = f.found
+	}
+	return route
+}
+
+func (f *feed) find(place object.Place) {
+	if newer(place, f.found) {
+		f.found = place
+	}
+}
+
+// newer orders places. A stub that its bucket takes back keeps its moves, and loses its shelf.
+func newer(a, b object.Place) bool {
+	return a.Moves > b.Moves || a.Moves == b.Moves && a.Shelf == 0 && b.Shelf != 0
+}

@@ -1,0 +1,314 @@
+// Package watch carries the states of objects to their watchers, with one message on each
+// edge of the tree.
+//
+// A proxy has one feed for each key that is watched there or beyond it. The feed subscribes to
+// the next proxy on the tree's path to the holder. The feed at the end of that path, the root,
+// makes ordinary reads: when the object has changed, when somebody waits, and every so often
+// otherwise. So a state is as right as a read, and the tree decides only how soon it comes.
+// A feed that the tree neglects reads for itself.
+//
+// It promises that a Copy is a committed state, that a key's copies never go back, and that a
+// copy has every write that was acknowledged before its AsOf. AsOf is always worked out from
+// a time at which this proxy sent something, and never from a message's arrival, so a late
+// message cannot make an old state look new. A Cursor turns copies into one watcher's events.
+package watch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/locate"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// The bounds of one proxy. Subscribers get only three quarters of the feeds and the bytes,
+// so that a hub has room for its own clients.
+const (
+	maxFeeds         = 65_536
+	maxSubscriptions = 262_144
+	maxValueBytes    = 64 << 20
+	// farReads is how many reads of objects that do not rest here may leave in one tick.
+	farReads = 128
+)
+
+// Node is what feeds need from their proxy.
+type Node interface {
+	// Route sends a message after its object.
+	Route(m wire.KeyRouted)
+	// Resting gives a key's committed version, if a shelf that is served here has the key and keeps it.
+	Resting(key object.Key) (version object.Version, here bool)
+}
+
+// Feeds is all of a proxy's feeds. It is soft state: what is lost or refused comes back
+// with the next Subscribe.
+//
+// Invariants:
+//   - byKey and order have the same feeds, and bytes is the size of their values.
+//   - A feed is dropped only when it has neither watchers nor subscriptions.
+type Feeds struct {
+	env    *env.Env
+	router *locate.Router
+	node   Node
+
+	byKey map[object.Key]*feed
+	order []*feed
+	bytes int
+
+	stamps      stamps
+	subscribers subscribers
+	asks        asks
+
+	stirred []*feed // that should not wait for the next tick
+	changed []*feed // whose watchers have yet to be told
+	// readsLeft is what remains of farReads. The next tick begins at turn, where it ran out.
+	readsLeft, turn int
+	reads           uint64 // made so far
+}
+
+// New returns a proxy's feeds. Run must be random, and differ on every start.
+func New(e *env.Env, router *locate.Router, node Node, run uint64) *Feeds {
+	return &Feeds{
+		env: e, router: router, node: node, byKey: map[object.Key]*feed{}, readsLeft: farReads,
+		stamps: stamps(run), subscribers: newSubscribers(e),
+	}
+}
+
+// Watch adds a watcher to each of some keys, or to none if there is no room.
+func (w *Feeds) Watch(keys []object.Key) bool {
+	fresh := 0
+	for _, key := range keys {
+		if w.byKey[key] == nil {
+			fresh++
+		}
+	}
+	if fresh > 0 && (len(w.order)+fresh > maxFeeds || w.bytes > maxValueBytes*7/8) {
+		return false
+	}
+	for _, key := range keys {
+		f := w.feed(key)
+		f.watchers++
+		f.wanted = w.env.Now
+		w.stir(f)
+	}
+	return true
+}
+
+// Unwatch undoes a Watch.
+func (w *Feeds) Unwatch(keys []object.Key) {
+	for _, key := range keys {
+		w.byKey[key].watchers--
+	}
+}
+
+// Count tells how many feeds there are, and how many subscriptions of other proxies they have.
+func (w *Feeds) Count() (feeds, subscriptions int) { return len(w.order), w.subscribers.subscriptions }
+
+func (w *Feeds) feed(key object.Key) *feed {
+	f := w.byKey[key]
+	if f == nil {
+		f = &feed{Copy: Copy{Key: key}, place: w.router.Arrows.Place(key), fedAt: w.env.Now}
+		w.byKey[key] = f
+		w.order = append(w.order, f)
+	}
+	return f
+}
+
+func (w *Feeds) stir(f *feed) {
+	if !f.stirred {
+		f.stirred = true
+		w.stirred = append(w.stirred, f)
+	}
+}
+
+// OnSubscribe begins or renews another proxy's subscriptions.
+func (w *Feeds) OnSubscribe(from object.ProxyID, m *wire.Subscribe) {
+	for _, interest := range m.Keys {
+		if w.byKey[interest.Key] == nil && (len(w.order) >= maxFeeds*3/4 || w.bytes > maxValueBytes*3/4) {
+			continue
+		}
+		f := w.feed(interest.Key)
+		s, begun := w.subscribers.renew(f, from, m.Stamp)
+		if s == nil {
+			continue
+		}
+		if interest.Lacks {
+			s.sent = 0
+		}
+		if interest.Waits {
+			f.wanted = w.env.Now
+		}
+		if begun || interest.Lacks || newer(f.place, interest.Place) {
+			w.subscribers.offer(s)
+		}
+		w.lead(f, interest.Place)
+		w.stir(f)
+	}
+}
+
+// OnPublish takes the states of a subscription.
+func (w *Feeds) OnPublish(from object.ProxyID, m *wire.Publish) {
+	sentAt, ours := w.stamps.open(m.Stamp, w.env.Now)
+	for i := 0; ours && i < len(m.States); i++ {
+		p := &m.States[i]
+		if f := w.byKey[p.State.Key]; f != nil {
+			asOf := min(sentAt+atLeast(p.After), w.env.Now)
+			w.lead(f, p.State.Place)
+			if w.take(f, &p.State, asOf, from) {
+				f.fedAt = max(f.fedAt, asOf)
+			}
+		}
+	}
+}
+
+// OnAnswer takes the answer to a feed's own read.
+func (w *Feeds) OnAnswer(m *wire.WatchAnswer) {
+	sentAt, ours := w.stamps.open(m.Stamp, w.env.Now)
+	if f := w.byKey[m.State.Key]; ours && f != nil {
+		f.unanswered = 0
+		f.find(m.State.Place)
+		w.take(f, &m.State, sentAt, 0)
+		w.stir(f)
+	}
+}
+
+// take brings a feed up to a state, and passes on what is news. It reports whether the
+// feed now has that state or a later one.
+func (w *Feeds) take(f *feed, state *wire.State, asOf time.Duration, from object.ProxyID) bool {
+	later := f.AsOf == 0 || state.Version > f.Version
+	switch growth := len(state.Value) - len(f.Value); {
+	case !later && asOf <= f.AsOf:
+		return true
+	case !later:
+	case state.Exists && len(state.Value) == 0:
+		f.lacks = true
+		w.stir(f)
+		return false
+	case w.bytes+growth > maxValueBytes:
+		return false // its watchers will be told that it is stale
+	default:
+		w.bytes += growth
+		f.Version = state.Version
+		f.Value = state.Value
+		f.lacks = false
+	}
+	f.AsOf = max(f.AsOf, asOf)
+	w.subscribers.offerAll(f, from)
+	if f.watchers > 0 && !f.changed {
+		f.changed = true
+		w.changed = append(w.changed, f)
+	}
+	return true
+}
+
+// lead points a feed and its subscribers to a place, if that is newer than theirs.
+func (w *Feeds) lead(f *feed, place object.Place) {
+	if newer(place, f.place) {
+		f.place = place
+		f.ledAt = w.env.Now
+		w.subscribers.offerAll(f, 0)
+		w.stir(f)
+	}
+}
+
+// Tick drops what nobody wants any more, and looks after the rest.
+func (w *Feeds) Tick() {
+	w.order = slices.DeleteFunc(w.order, w.dropIfIdle)
+	w.readsLeft = farReads
+	first := w.turn
+	for i := range w.order {
+		at := (first + i) % len(w.order)
+		if w.readsLeft > 0 {
+			w.turn = at
+		}
+		w.tend(w.order[at])
+	}
+}
+
+func (w *Feeds) dropIfIdle(f *feed) bool {
+	w.subscribers.expire(f)
+	if f.watchers > 0 || len(f.subscriptions) > 0 {
+		return false
+	}
+	delete(w.byKey, f.Key)
+	w.bytes -= len(f.Value)
+	return true
+}
+
+// Flush sends what a round has made due.
+func (w *Feeds) Flush() {
+	for i := 0; i < len(w.stirred); i++ { // tending may add to the list
+		w.stirred[i].stirred = false
+		w.tend(w.stirred[i])
+	}
+	clear(w.stirred)
+	w.stirred = w.stirred[:0]
+	w.asks.send(w.env, w.stamps.seal(w.env.Now))
+	w.subscribers.publish()
+}
+
+// Drain appends the copies that have changed for this proxy's own watchers.
+func (w *Feeds) Drain(copies []Copy) []Copy {
+	for _, f := range w.changed {
+		f.changed = false
+		copies = append(copies, f.Copy)
+	}
+	clear(w.changed)
+	w.changed = w.changed[:0]
+	return copies
+}
+
+// tend subscribes and reads for a feed, as far as that is due.
+func (w *Feeds) tend(f *feed) {
+	now := w.env.Now
+	w.aim(f)
+	if !f.needed() {
+		return
+	}
+	root := f.upstream == w.env.Self
+	if root {
+		f.fedAt = now
+	} else if f.subscribeDue(now) {
+		f.askedAt = now
+		w.asks.add(f.upstream, wire.Interest{Key: f.Key, Place: f.place, Waits: f.wanted > f.AsOf, Lacks: f.lacks})
+	}
+	if !root && now-f.fedAt < neglectedAfter {
+		return
+	}
+	version, here := w.node.Resting(f.Key)
+	if !here {
+		f.find(w.router.Arrows.Place(f.Key))
+	}
+	if now-f.ledAt >= followGap {
+		w.lead(f, f.found)
+	}
+	if f.readDue(now, root && (!here || version != f.Version || f.wanted > f.readAt)) && (here || w.readsLeft > 0) {
+		w.read(f, here)
+	}
+}
+
+// aim finds a feed's next proxy on the way to its place.
+func (w *Feeds) aim(f *feed) {
+	shelf := w.router.Aim(&wire.Route{Key: f.Key, Place: f.place, Durable: true})
+	if next := w.router.Tree.Next(w.router.Holder(shelf)); next != f.upstream {
+		f.upstream = next
+		f.askedAt = 0
+		f.wanted = w.env.Now
+	}
+}
+
+func (w *Feeds) read(f *feed, here bool) {
+	if !here {
+		w.readsLeft--
+	}
+	route := f.nextRoute()
+	f.unanswered++
+	f.readAt = w.env.Now
+	w.reads++
+	const apart = 1 << 63 // from the IDs of clients' requests
+	w.node.Route(&wire.Read{
+		Route: route, ReplyTo: wire.ReplyTo{Proxy: w.env.Self, RequestID: apart | w.reads},
+		Watch: &wire.WatchRead{Stamp: w.stamps.seal(w.env.Now), Has: f.Version},
+	})
+}

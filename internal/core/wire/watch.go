@@ -1,0 +1,68 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+//go:generate go tool -modfile=../../../tools/go.mod msgp -file watch.go -o watch_gen.go -io=false -tests=false
+//msgp:tuple Subscribe Interest Publish Published State WatchRead WatchAnswer
+
+// Subscribe asks a neighbour in the tree for the states of some keys, for the next two seconds.
+type Subscribe struct {
+	// Stamp is the sender's clock. It means nothing to anyone else.
+	Stamp uint64
+	Keys  []Interest
+}
+
+// Interest is one key of a Subscribe.
+type Interest struct {
+	Key object.Key
+	// Place is where the key's subscriptions should lead. Without a shelf, that is its bucket.
+	Place object.Place
+	// Waits is set if somebody waits for a state that is read after now.
+	Waits bool
+	// Lacks is set if the sender has missed a value.
+	Lacks bool
+}
+
+// Publish carries states to a subscriber.
+type Publish struct {
+	// Stamp is that of the last Subscribe that came from the receiver.
+	Stamp  uint64
+	States []Published
+}
+
+// Published is one state of a Publish.
+type Published struct {
+	State State
+	// After, which may be negative, is a time from the arrival of the stamp. No newer
+	// state had been acknowledged by then.
+	After time.Duration
+}
+
+// State is a committed state of a key.
+type State struct {
+	Key object.Key
+	// Version orders all states of the key, the absent ones too.
+	Version object.Version
+	Exists  bool
+	// Value is left out if the receiver should have it already.
+	Value []byte
+	// Place is where the object is at home, if that is known. An unused name has moves and no shelf.
+	Place object.Place
+}
+
+// WatchRead marks a Read as made for watchers. It is no demand for the object, and gets a WatchAnswer.
+type WatchRead struct {
+	Stamp uint64
+	// Has is the version whose value the reader has.
+	Has object.Version
+}
+
+// WatchAnswer answers a WatchRead.
+type WatchAnswer struct {
+	Stamp uint64
+	State State
+}

@@ -1,0 +1,125 @@
+package api
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/watch"
+)
+
+const (
+	heartbeatEvery = time.Second
+	// writeBytes is the most that one write has, and so the most that a connection keeps.
+	writeBytes = 8 << 10
+	// turnBytes is about the most that a stream is sent before the next has its turn.
+	turnBytes = 64 << 10
+)
+
+// stream is one watcher's connection. It has no goroutine and no queue: its cursors say
+// what it has been told, and the topics have the rest.
+type stream struct {
+	conn  *conn
+	valid func(now object.Millis) bool // whether its token still is
+	keys  []watched
+	// first is the key to look at first, so that busy ones cannot starve the others.
+	first int
+	// rest is the end of an event that has been begun.
+	rest []byte
+
+	tookAt time.Duration // when the connection last took something
+	wakeAt time.Duration // when it needs a turn even without news
+	queued bool          // for a turn
+}
+
+type watched struct {
+	topic  *topic
+	cursor watch.Cursor
+}
+
+// tally counts what was sent.
+type tally struct {
+	events, stales, writes uint64
+}
+
+// blocked reports whether the client has yet to take what it was last sent.
+func (s *stream) blocked() bool { return !s.conn.socket.outbox.Empty() }
+
+// send writes what is due, as far as the connection takes it at once. It reports whether more is due.
+func (s *stream) send(now time.Duration, scratch []byte, count *tally) (more bool, err error) {
+	if s.blocked() {
+		s.conn.socket.credit -= syscallCost
+		taken, err := s.conn.socket.outbox.Flush()
+		if taken > 0 {
+			s.tookAt = now
+		}
+		s.wakeAt = now + min(now-s.tookAt, heartbeatEvery) // ever less often, so that it costs others little
+		if err != nil || s.blocked() {
+			return false, err
+		}
+	}
+	for sent := 0; sent < turnBytes; {
+		b := s.fill(scratch[:0], now, count)
+		if len(b) == 0 && now-s.tookAt >= heartbeatEvery {
+			b = append(b, heartbeat...)
+		}
+		if len(b) == 0 {
+			s.wakeAt = s.nextEvent()
+			return false, nil
+		}
+		s.tookAt = now
+		s.wakeAt = now
+		count.writes++
+		if _, err := s.conn.Write(b); err != nil || s.blocked() {
+			return false, err
+		}
+		sent += len(b)
+	}
+	return true, nil
+}
+
+// fill appends events, up to about writeBytes.
+func (s *stream) fill(b []byte, now time.Duration, count *tally) []byte {
+	for idle := 0; idle < len(s.keys) && len(b) < writeBytes; {
+		if s.rest != nil {
+			b = s.resume(b)
+			continue
+		}
+		w := &s.keys[s.first]
+		s.first = (s.first + 1) % len(s.keys)
+		switch w.cursor.Next(&w.topic.shown, now) {
+		case watch.Nothing:
+			idle++
+			continue
+		case watch.Object:
+			s.rest = w.topic.event()
+		case watch.Stale:
+			b = appendNotice(b, "stale", w.topic.key)
+			count.stales++
+		case watch.Live:
+			b = appendNotice(b, "live", w.topic.key)
+		}
+		idle = 0
+		count.events++
+	}
+	return b
+}
+
+func (s *stream) resume(b []byte) []byte {
+	n := min(len(s.rest), writeBytes-len(b))
+	b = append(b, s.rest[:n]...)
+	s.rest = s.rest[n:]
+	if len(s.rest) == 0 {
+		s.rest = nil
+	}
+	return b
+}
+
+func (s *stream) nextEvent() time.Duration {
+	next := s.tookAt + heartbeatEvery
+	for i := range s.keys {
+		if at, needed := s.keys[i].cursor.Wake(&s.keys[i].topic.shown); needed {
+			next = min(next, at)
+		}
+	}
+	return next
+}

@@ -1,0 +1,70 @@
+package api
+
+import (
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/watch"
+)
+
+// watch answers with the head of a stream, whose end is the end of the connection. So the
+// bytes of an event are the same for all watchers.
+func (s *Server) watch(x *exchange) *problem {
+	keys, p := x.watchedKeys()
+	if p != nil {
+		return p
+	}
+	// The stream comes first, so that it cannot miss the core's first word.
+	stream := s.streams.open(x.conn, keys, s.stillValid(x))
+	if stream == nil {
+		return unavailable.because("this proxy has too many watchers; use another")
+	}
+	if refusal := s.backend.Watch(keys); refusal != nil {
+		s.streams.forget(stream)
+		return fromRequest(refusal.Outcome.Status, refusal.Outcome.Detail, refusal.Stopping)
+	}
+	x.conn.stream = stream
+	x.SetContentType("text/event-stream")
+	x.Response.Header.Set("Cache-Control", "no-store")
+	x.Response.Header.Set("X-Accel-Buffering", "no") // for nginx
+	x.Response.SkipBody = true
+	x.SetConnectionClose()
+	return nil
+}
+
+func (x *exchange) watchedKeys() (keys []object.Key, p *problem) {
+	names := x.QueryArgs().PeekMulti("key")
+	if len(names) == 0 || len(names) > watch.MaxKeys {
+		return nil, invalid.because("a watch names 1 to %d keys, as ?key=A&key=B", watch.MaxKeys)
+	}
+	for _, name := range names {
+		key, err := object.ParseKey(string(name))
+		if err != nil {
+			return nil, invalid.because("%v", err)
+		}
+		if !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys, x.mayTouch(keys...)
+}
+
+// Publish takes the core's news for watchers. It does not wait for any of them.
+func (s *Server) Publish(copies []watch.Copy) { s.streams.publish(copies) }
+
+// heartbeat is a comment, by which a client can tell a quiet stream from a dead one.
+const heartbeat = ":\n\n"
+
+func encodeObject(c *watch.Copy) []byte {
+	b := append(make([]byte, 0, len(c.Key)+len(c.Value)+80), "event: object\ndata: "...)
+	b = appendKey(b, c.Key)
+	if !c.Exists() {
+		return append(appendVersion(b, 0), "}\n\n"...)
+	}
+	return append(appendValue(b, c.Visible()), "}\n\n"...) // a value is stored without white space, so it is one line
+}
+
+func appendNotice(b []byte, event string, key object.Key) []byte {
+	b = append(append(append(b, "event: "...), event...), "\ndata: {\"key\":\""...)
+	return append(append(b, key...), "\"}\n\n"...)
+}

@@ -1,0 +1,62 @@
+package e2e
+
+import (
+	"fmt"
+	"iter"
+	"testing"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/dev"
+)
+
+func TestAWatchOutlivesItsProxyAndItsHolder(t *testing.T) {
+	t.Parallel()
+	c := start(t, dev.Options{Regions: 4, Proxies: 2, Settings: pulling()})
+	next, stop := iter.Pull2(c.at("frankfurt-2", "frankfurt-1", "seoul-2").Watch(within(t), "k"))
+	defer stop()
+	var version uint64
+	stale := false
+	// await reads events until the watcher is in some state, and checks their order.
+	await := func(what string, holds func(client.Event) bool) {
+		t.Helper()
+		for {
+			e, err, more := next()
+			if err != nil || !more {
+				t.Fatalf("waiting for %s: %v", what, err)
+			}
+			if e.Kind != client.Changed {
+				stale = e.Kind == client.Stale
+			} else if e.Exists() && e.Version <= version {
+				t.Fatalf("version %d follows %d", e.Version, version)
+			}
+			version = max(version, e.Version)
+			if holds(e) {
+				return
+			}
+		}
+	}
+	change := func(at string, value int) {
+		t.Helper()
+		written, err := c.at(at).Put(within(t), "k", map[string]int{"n": value})
+		check(t, err)
+		await(fmt.Sprint("value ", value), func(client.Event) bool { return version == written && !stale })
+	}
+
+	await("the absent key", func(e client.Event) bool { return e.Kind == client.Changed && !e.Exists() })
+	change("osaka-2", 1)
+	if got := send(t, c.Token, "PUT", c.Process("tokyo-2").URL+"/v1/objects/k", "{\r\n \"n\":\n2}"); got.status != 200 {
+		t.Fatalf("%+v", got)
+	}
+	await("a value on one line", func(e client.Event) bool { return string(e.Value) == `{"n":2}` })
+	c.terminal("seoul-1", c.Token).types("watch k --limit 1 --json", 0, `"value":{"n":2}`)
+	c.terminal("seoul-1", c.Token).types("watch k@atlantis", 1, "no region")
+
+	c.Process("tokyo-2").Kill()
+	change("osaka-2", 3)
+	c.Process("frankfurt-2").Pause()
+	await("stale", func(client.Event) bool { return stale })
+	change("osaka-2", 4)
+	c.Process("frankfurt-2").Resume()
+	check(t, c.at("osaka-2").Delete(within(t), "k"))
+	await("the deletion", func(e client.Event) bool { return e.Kind == client.Changed && !e.Exists() })
+}
