@@ -46,9 +46,10 @@ type flight struct {
 	left                time.Duration // when the first attempt did
 	open                []*try        // the attempts that are not over
 	attempts, throttled int
-	unsure              bool   // some attempt may have taken effect
-	detail              string // of the newest failure
-	heldBack            bool   // the generator kept some attempt waiting
+	longest             time.Duration // of the attempts
+	unsure              bool          // some attempt may have taken effect
+	detail              string        // of the newest failure
+	heldBack            bool          // the generator kept some attempt waiting
 	over                bool
 }
 
@@ -179,6 +180,7 @@ func (f *flight) hear(t *try, reply Reply, interrupted bool) {
 	defer f.mu.Unlock()
 	t.share.release(t)
 	f.open = slices.DeleteFunc(f.open, func(other *try) bool { return other == t })
+	f.longest = max(f.longest, now-t.left-reply.Queued)
 	f.record.Answer(reply.Outcome, now)
 	f.unsure = f.unsure || !reply.Status.Refused()
 	f.heldBack = f.heldBack || interrupted || reply.Queued > retryPause
@@ -271,6 +273,9 @@ func (f *flight) end(how ending) {
 	f.supersede()
 	for _, t := range f.open {
 		f.heldBack = f.heldBack || !t.departed && how.at-t.ready > retryPause
+		if t.departed {
+			f.longest = max(f.longest, how.at-t.left)
+		}
 	}
 	f.ended(f, how)
 }

@@ -75,6 +75,7 @@ func (f *flight) sample(end ending, start time.Duration) report.Sample {
 		Due: f.due - start, Wait: report.Endless, Late: report.MicrosOf(f.left - f.due),
 		FloorMs: uint16(op.Floor.Milliseconds()), Class: op.Class, Region: uint8(op.Region),
 		Attempts: uint8(min(f.attempts, 255)), Throttled: uint8(min(f.throttled, 255)), Crowded: op.Crowded, HeldBack: f.heldBack,
+		AttemptMs: report.MillisOf(f.longest),
 	}
 	if end.status.Ran() {
 		s.Wait = report.MicrosOf(end.at - f.due)

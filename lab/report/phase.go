@@ -27,6 +27,9 @@ func Phases(w *workload.Workload, samples []Sample) []Phase {
 	return phases
 }
 
+// LongAttempt is the time within which an attempt should end even if its objects are out of reach.
+const LongAttempt = 1500 * time.Millisecond
+
 // tally sorts the samples of one phase.
 type tally struct {
 	start, end time.Duration
@@ -77,6 +80,10 @@ func (t *tally) add(s *Sample) {
 		t.over1s++
 	}
 	t.late = append(t.late, s.Late.ms())
+	t.counts.LongestAttemptMs = max(t.counts.LongestAttemptMs, Figure(s.AttemptMs))
+	if s.AttemptMs > MillisOf(LongAttempt) {
+		t.counts.LongAttempts++
+	}
 	t.counts.Retries += max(int(s.Attempts)-1, 0)
 	t.counts.Throttled += int(s.Throttled)
 	if s.Crowded {

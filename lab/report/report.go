@@ -114,6 +114,9 @@ type Phase struct {
 	Throttled    int     `json:"throttled_429"`
 	CrowdedCarts int     `json:"crowded_carts"`
 	HeldBack     int     `json:"held_back"`
+	// LongAttempts counts the operations that had an attempt of over LongAttempt.
+	LongAttempts     int    `json:"long_attempts"`
+	LongestAttemptMs Figure `json:"longest_attempt_ms"`
 
 	CPUUsPerOp    Figure `json:"cpu_us_per_op"`
 	OpsPerCoreS   Figure `json:"ops_per_core_s"`

@@ -16,13 +16,20 @@ type Sample struct {
 	// Wait runs from Due to the final answer, and Late to the first attempt.
 	Wait, Late Micros
 	FloorMs    uint16 // 0 for a read
-	Class      workload.Class
-	Region     uint8
-	Attempts   uint8
-	Throttled  uint8 // attempts answered with 429
-	Rejected   bool
-	Crowded    bool
-	HeldBack   bool // the generator delayed some attempt by a tenth of a second or more
+	// AttemptMs is its longest attempt. One that is still open when another is answered counts until then.
+	AttemptMs uint16
+	Class     workload.Class
+	Region    uint8
+	Attempts  uint8
+	Throttled uint8 // attempts answered with 429
+	Rejected  bool
+	Crowded   bool
+	HeldBack  bool // the generator delayed some attempt by a tenth of a second or more
+}
+
+// MillisOf rounds a span up, for a Sample.
+func MillisOf(d time.Duration) uint16 {
+	return uint16(min((max(d, 0)+time.Millisecond-1)/time.Millisecond, math.MaxUint16))
 }
 
 // Micros is a span in microseconds.

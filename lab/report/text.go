@@ -48,6 +48,7 @@ func (p *Phase) String() string {
 	return fmt.Sprintf("%g s, offered %.0f/s, answered %.0f/s, %d unanswered, %.2f%% over 1 s, %d retries, %d throttled\n",
 		p.Seconds, p.OfferedPerS, p.AnsweredPerS, p.Unanswered, 100*p.Over1sShare, p.Retries, p.Throttled) +
 		fmt.Sprintf("  all checkouts: p50 %v ms, p99 %v ms, max %v ms\n", p.CheckoutP50Ms, p.CheckoutP99Ms, p.CheckoutMaxMs) +
+		fmt.Sprintf("  the longest attempt: %v ms; %d operations had one of over %v\n", p.LongestAttemptMs, p.LongAttempts, LongAttempt) +
 		table(rows) +
 		fmt.Sprintf("  an operation: %v µs of CPU, %.0f wide-area bytes; %.0f moves/s, %.0f visits/s, %d migrations, %d elections\n",
 			p.CPUUsPerOp, p.WANBytesPerOp, p.MovesPerS, p.VisitsPerS, p.Migrations, p.Elections) +

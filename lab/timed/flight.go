@@ -36,7 +36,8 @@ type flight struct {
 	open                []*attempt
 	wakeAt, notBefore   time.Duration
 	attempts, throttled int
-	unsure              bool // some attempt may have taken effect
+	longest             time.Duration // of the attempts
+	unsure              bool          // some attempt may have taken effect
 	over                bool
 	trace               *trace // nil unless it is traced
 }
@@ -129,6 +130,7 @@ func (f *flight) hear(a *attempt, outcome object.Outcome, retryAfter time.Durati
 	} else {
 		f.routes.suspect(a.to)
 	}
+	f.longest = max(f.longest, now-a.sent)
 	f.trace.answered(a, outcome, now)
 	f.record.Answer(outcome, now)
 	f.unsure = f.unsure || !status.Refused()
@@ -217,6 +219,9 @@ func (f *flight) giveUp() {
 
 func (f *flight) end(status object.Status) {
 	f.over = true
+	for _, a := range f.open {
+		f.longest = max(f.longest, f.region.now-a.sent)
+	}
 	f.ended(f, status)
 }
 

@@ -107,6 +107,7 @@ func (f *flight) measure(status object.Status) {
 	sample := report.Sample{
 		Due: f.due - start, Wait: report.Endless, FloorMs: uint16(op.Floor.Milliseconds()), Class: op.Class, Region: uint8(op.Region),
 		Attempts: uint8(min(f.attempts, 255)), Throttled: uint8(min(f.throttled, 255)), Crowded: op.Crowded,
+		AttemptMs: report.MillisOf(f.longest),
 	}
 	if status.Ran() {
 		sample.Wait = report.MicrosOf(now - f.due)
