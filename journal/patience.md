@@ -24,3 +24,9 @@ Patience never falls below the lease, so it has no bearing on safety.
 
 The price is that a busy leader's first stall of 0.7 to 1 s is now an election. Simulated `flapping-region` at `--slowdown 1.4` and `overload` had none, but
 the simulator has no stalls of unknown cause. If `FletchElectionsRecur` fires on healthy machines, look here first.
+
+## What was left after the election
+The slowest checkouts of that run had committed under the old leader, and their carts were in its outbox. The new leader treated those lanes as silent, and sent only
+the last parcel of each, so that the taker had to ask for the others. That was one more trip round the world. A new leader now sends its whole outbox.
+
+With 60 proxies the stall of a kill fell from 1.26 to 1.09 s. That of a pause stayed at 1.2 s, since no cart was caught in that run.

@@ -342,10 +342,14 @@ func (g *giver) offer(id shelf.Lane, parcels []*shelf.Parcel) {
 	}
 }
 
-// tickLane probes a taker whose answer is overdue.
+// tickLane probes a taker whose answer is overdue. The parcels that an earlier leader left are all
+// sent, since it may have sent none of them.
 func (g *giver) tickLane(id shelf.Lane) {
-	l := g.lane(id)
-	if len(g.sendable(id)) > 0 && g.env.Now-l.sentAt > g.laneTimeout(id) {
+	switch l := g.lane(id); {
+	case len(g.sendable(id)) == 0:
+	case l.sentAt == 0:
+		g.resend(id)
+	case g.env.Now-l.sentAt > g.laneTimeout(id):
 		g.router.RefreshLeader(id.Peer)
 		g.courier.BackOffCouriers(g.router.Holder(id.Peer))
 		g.probe(id)
