@@ -41,6 +41,7 @@ A file tells what was known when it was written, and points forward where later 
 | [rolling-deploys](rolling-deploys.md) | why a deploy collapsed 400 proxies; shelves that wait for a new proxy, and deltas of the atlas |
 | [overload](overload.md) | rationing a hot object without feeding the rush |
 | [failing-fast](failing-fast.md) | backlogs that fed themselves; gates at the origin, warnings of stranded shelves, and a steadier throttle |
+| [outages](outages.md) | how every proxy learns within a second that a shelf cannot serve, and which attempts then end |
 | [recovery](recovery.md) | reviving a shelf whose majority is gone, without making second copies |
 | [fencing-a-recovery](fencing-a-recovery.md) | stopping a majority that is only cut off, without depending on the atlas |
 | [ways-back](ways-back.md) | what an operator can do when the data exists but no quorum does |

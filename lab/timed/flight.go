@@ -104,7 +104,7 @@ func (a *attempt) fail(status object.Status, detail string) {
 // setAnswer keeps what the API would say of an answer.
 func (a *attempt) setAnswer(answer node.Answer) {
 	a.outcome = answer.Outcome
-	if status := a.outcome.Status; (status == object.Overloaded || status == object.Unavailable) && !answer.Stopping {
+	if status := a.outcome.Status; (status == object.Overloaded || status == object.Unavailable) && !answer.RetryAtOnce {
 		a.retryAfter = answer.RetryAfter.Truncate(time.Second) + time.Second
 	}
 }

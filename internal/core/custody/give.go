@@ -62,7 +62,7 @@ func (g *giver) lane(id shelf.Lane) *outbound {
 // CanGive reports whether a shelf seems able to take a parcel soon. Giving to one
 // that is not is safe, but the objects are out of reach until it is.
 func (g *giver) CanGive(to object.ShelfID) bool {
-	return to != g.pipeline.ID() && g.env.View.IsOpen(to) && !g.env.View.Shelf(to).Stranded && !g.pipeline.Draft.FencedLost(to) &&
+	return to != g.pipeline.ID() && g.env.View.IsOpen(to) && !g.router.Outages.Stranded(to) && !g.pipeline.Draft.FencedLost(to) &&
 		!g.stalled(shelf.Lane{Peer: to}) && !g.stalled(shelf.Lane{Peer: to, Express: true})
 }
 

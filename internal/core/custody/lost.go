@@ -35,9 +35,6 @@ func (h *handoff) fenceLost() {
 // shelf or on its way here may be a stale copy, so the shelf has to be recovered too.
 func (h *handoff) FenceBlocked() bool { return h.fencing.waitsFor(h.env.View.IsLost) }
 
-// WaitsForStranded reports whether the leader cannot open until a stranded partner is back.
-func (h *handoff) WaitsForStranded() bool { return h.fencing.waitsFor(h.env.View.IsStranded) }
-
 // fromLost reports whether a message comes from a lost shelf, whose voters have not heard that it is.
 func fromLost(draft *shelf.State, m wire.ShelfMessage) bool {
 	switch m := m.(type) {

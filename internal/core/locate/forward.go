@@ -119,6 +119,7 @@ func (r *Router) Tick() {
 	r.sendUpdates()
 	r.sendBroadcast()
 	r.forgetStale()
+	r.Outages.tick()
 }
 
 func (r *Router) resume(wants []*wire.Want) {

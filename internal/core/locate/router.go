@@ -26,10 +26,11 @@ const (
 	slowRefreshGap = 3 * time.Second
 )
 
-// Router knows the leaders of shelves, the arrows and the tree. The parts of a core share one.
+// Router knows the leaders of shelves and their outages, the arrows and the tree. The parts of a core share one.
 type Router struct {
-	Tree   *Tree
-	Arrows *Arrows
+	Tree    *Tree
+	Arrows  *Arrows
+	Outages Outages
 	// HubQueue is the placement's. If there is one, wants travel along the tree and may wait at hubs.
 	HubQueue HubQueue
 	// BootstrapLeader leads the atlas as far as this proxy's own replica knows, until
@@ -55,7 +56,9 @@ type leaderInfo struct {
 
 // NewRouter returns a router that knows only the atlas.
 func NewRouter(e *env.Env) *Router {
-	return &Router{env: e, Tree: NewTree(e.Self, e.View), Arrows: NewArrows(maxArrows), fresh: map[object.Key]time.Duration{}, hot: map[object.Key]heat{}}
+	r := &Router{env: e, Tree: NewTree(e.Self, e.View), Arrows: NewArrows(maxArrows), fresh: map[object.Key]time.Duration{}, hot: map[object.Key]heat{}}
+	r.Outages = Outages{router: r, reported: map[object.ShelfID]*outage{}}
+	return r
 }
 
 func (r *Router) leaderInfo(shelf object.ShelfID) *leaderInfo {
@@ -92,6 +95,7 @@ func (r *Router) LearnLeader(news *wire.LeaderInfo) bool {
 	}
 	l.term = news.Term
 	l.proxy = news.Proxy
+	r.Outages.newLeader(news)
 	r.led = slices.DeleteFunc(r.led, func(id object.ShelfID) bool {
 		s := r.env.View.Shelf(id)
 		return id == news.Shelf || s != nil && s.Ended()
@@ -149,7 +153,7 @@ func (r *Router) LedRemotely(shelf object.ShelfID) bool {
 
 // ShelfOf is the open shelf that stands for a proxy: its own, or else one nearby. It may be 0.
 func (r *Router) ShelfOf(id object.ProxyID) object.ShelfID {
-	if p := r.env.View.Proxy(id); p != nil && r.env.View.IsOpen(p.Shelf) && !r.env.View.Shelf(p.Shelf).Stranded {
+	if p := r.env.View.Proxy(id); p != nil && r.env.View.IsOpen(p.Shelf) && !r.Outages.Stranded(p.Shelf) {
 		return p.Shelf
 	}
 	if region, found := r.env.View.Nearest(r.env.RegionOf(id)); found {

@@ -107,8 +107,8 @@ type Answer struct {
 	Gather, Commit time.Duration
 	// RetryAfter, with a refusal, is when another attempt may fare better, if that is known.
 	RetryAfter time.Duration
-	// Stopping is set if this proxy refused because it is about to stop. Another may accept at once.
-	Stopping bool
+	// RetryAtOnce is set on a refusal after which a pause would not help, as when this proxy is stopping.
+	RetryAtOnce bool
 }
 
 // Location is where an object is, and how the arrows lead there.
@@ -117,8 +117,8 @@ type Location struct {
 	Exists bool
 	Moves  object.Moves
 	Path   []object.ProxyID // this proxy first, the holder last
-	// Stopping is set if this proxy refused because it is about to stop. Another may accept at once.
-	Stopping bool
+	// RetryAtOnce is set on a refusal after which a pause would not help, as when this proxy is stopping.
+	RetryAtOnce bool
 }
 
 // Query asks for a page of a listing.

@@ -146,19 +146,10 @@ func (d *dispatcher) route(from object.ProxyID, m wire.KeyRouted) {
 // warnIfStranded tells the origin of a request, once, that its next shelf is not worth a long wait.
 func (d *dispatcher) warnIfStranded(m wire.KeyRouted, target object.ShelfID) {
 	replyTo, asks := replyToOf(m)
-	if route := m.Routing(); asks && !route.Stranded && d.stranded(target) {
+	if route := m.Routing(); asks && !route.Stranded && d.router.Outages.Stranded(target) {
 		route.Stranded = true
-		d.env.Send(replyTo.Proxy, &wire.Stranded{RequestID: replyTo.RequestID})
+		d.env.Send(replyTo.Proxy, &wire.Stranded{RequestID: replyTo.RequestID, Unconfirmed: !d.env.View.IsStranded(target)})
 	}
-}
-
-// stranded reports whether a shelf has long had no leader, or has one here that cannot open
-// because a partner has none.
-func (d *dispatcher) stranded(id object.ShelfID) bool {
-	if s := d.replicas.shelf(id); s != nil && s.leader != nil {
-		return s.leader.WaitsForStranded()
-	}
-	return d.env.View.IsStranded(id)
 }
 
 // awaitsLeader reports whether messages for a shelf have nowhere better to be than here.
@@ -204,6 +195,15 @@ func (d *dispatcher) onWhoLeads(from object.ProxyID, m *wire.WhoLeads) {
 		if s := &d.env.View.Shelves[i]; !s.Ended() && d.router.Holder(s.ID) != s.Home {
 			d.tellLeader(from, s.ID)
 		}
+	}
+}
+
+func (d *dispatcher) onServiceProbe(from object.ProxyID, m *wire.ServiceProbe) {
+	switch s := d.replicas.shelf(m.Shelf); {
+	case s != nil && s.serves():
+		d.env.Send(from, &wire.InService{Shelf: m.Shelf})
+	case d.router.Holder(m.Shelf) != d.env.Self:
+		d.tellLeader(from, m.Shelf)
 	}
 }
 

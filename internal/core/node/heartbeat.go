@@ -18,7 +18,10 @@ const (
 	sampleNewEvery   = 200 * time.Millisecond
 	sampleKnownEvery = 3 * time.Second
 	// cutOffAfter is how long no other region may be heard before operations are refused.
-	cutOffAfter = 2 * time.Second
+	// It ends before a client's second of patience, so that its next attempt here is refused at once.
+	cutOffAfter = 900 * time.Millisecond
+	// quietAfter is how long until it asks around. A proxy that has replicas hears their leaders more often.
+	quietAfter = 300 * time.Millisecond
 	// wholeOfferPause is how long a proxy offers no atlas after it has sent a whole one.
 	wholeOfferPause = controller.ReportEvery / 2
 )
@@ -56,6 +59,13 @@ func (h *heartbeat) heard(from object.ProxyID) {
 // cutOff reports whether no other region has been heard lately.
 func (h *heartbeat) cutOff() bool { return h.abroadAt == 0 || h.env.Now-h.abroadAt > cutOffAfter }
 
+// paused takes a time for which this proxy did not run, and so could hear nobody.
+func (h *heartbeat) paused(length time.Duration) {
+	if h.abroadAt != 0 {
+		h.abroadAt = min(h.abroadAt+length, h.env.Now)
+	}
+}
+
 // sendPings pings the neighbours in the tree, and those other regions that are due.
 func (h *heartbeat) sendPings() {
 	now, tree := h.env.Now, h.router.Tree
@@ -70,7 +80,7 @@ func (h *heartbeat) sendPings() {
 	}
 	// A proxy that hears no other region checks whether it is cut off or just idle. It
 	// asks a quarter of the hubs, and any one proxy in case its atlas is too old to name them.
-	quiet := now-h.abroadAt > cutOffAfter/4
+	quiet := now-h.abroadAt > quietAfter
 	if quiet {
 		proxies := h.env.View.Proxies
 		if other := &proxies[h.rand.IntN(len(proxies))]; other.ID != h.env.Self && other.State != atlas.Removed {

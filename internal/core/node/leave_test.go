@@ -170,11 +170,11 @@ func TestAStoppingProxySaysSoInEveryRefusal(t *testing.T) {
 	n := c.Machine("osaka-1").Core()
 	n.StepAside()
 	var stopping []bool
-	answered := func(a node.Answer) { stopping = append(stopping, a.Stopping) }
+	answered := func(a node.Answer) { stopping = append(stopping, a.RetryAtOnce) }
 	n.Submit(c.Write(map[object.Key]string{"a": "1"}), time.Second, answered)
 	n.Read("a", time.Second, answered)
-	n.Where("a", time.Second, func(l node.Location) { stopping = append(stopping, l.Stopping) })
-	n.List(node.Query{Limit: 1}, time.Second, func(p node.Page) { stopping = append(stopping, p.Stopping) })
+	n.Where("a", time.Second, func(l node.Location) { stopping = append(stopping, l.RetryAtOnce) })
+	n.List(node.Query{Limit: 1}, time.Second, func(p node.Page) { stopping = append(stopping, p.RetryAtOnce) })
 	if !slices.Equal(stopping, []bool{true, true, true, true}) {
 		t.Errorf("a write, a read, a where and a listing were marked %v", stopping)
 	}

@@ -119,9 +119,17 @@ func (n *Node) setClock(now Clock) {
 	n.host.Wall = now.Wall
 }
 
+// shortestPause is how late a tick must be to show that the process was stopped. The silence
+// of others in that time says nothing about them.
+const shortestPause = 4 * replica.TickEvery
+
 // Begin starts a round.
 func (n *Node) Begin(now Clock) {
 	n.setClock(now)
+	if late := n.env.Now - n.tickAt; late > shortestPause {
+		n.heartbeat.paused(late)
+		n.replicas.resetWatchdogs()
+	}
 	n.checkup.beginRound(now.Lag)
 	n.dispatcher.queue.beginRound()
 	n.share.BeginRound()
@@ -212,7 +220,9 @@ func (n *Node) tick() {
 	n.clocks.tick(n.clock.Wall)
 	if n.heartbeat.cutOff() {
 		n.origin.CutOff()
+		n.replicas.resetWatchdogs()
 	}
+	n.replicas.watch()
 	n.origin.Tick()
 	n.feeds.Tick()
 	n.share.Tick(n.env.Now)

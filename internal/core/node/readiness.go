@@ -48,6 +48,9 @@ func (r readiness) obstacle() string {
 	return ""
 }
 
+// elsewhere reports whether what is in the way is this proxy's own trouble, so that another may accept at once.
+func (r readiness) elsewhere() bool { return r.stopping || r.caughtUp && (r.cutOff || r.starved) }
+
 // vet refuses a request that cannot be served, or returns nil.
 func (r readiness) vet(keys ...object.Key) *object.Outcome {
 	if why := r.obstacle(); why != "" {

@@ -67,6 +67,12 @@ func (n *Node) Receive(from object.ProxyID, m wire.Message) {
 		n.learn(*m)
 	case *wire.WhoLeads:
 		n.dispatcher.onWhoLeads(from, m)
+	case *wire.Outage:
+		n.router.Outages.Report(from, m)
+	case *wire.ServiceProbe:
+		n.dispatcher.onServiceProbe(from, m)
+	case *wire.InService:
+		n.router.Outages.End(m.Shelf)
 	case *wire.Ping:
 		n.heartbeat.onPing(from, m)
 	case *wire.Pong:

@@ -108,6 +108,20 @@ func (r *replicaSet) startFollowUps() {
 	}
 }
 
+// resetWatchdogs is for a proxy that has been paused or cut off, and so knows nothing of its shelves.
+func (r *replicaSet) resetWatchdogs() {
+	for _, s := range r.shelves {
+		s.watchdog.servedAt = r.env.Now
+	}
+}
+
+// watch reports the shelves' outages.
+func (r *replicaSet) watch() {
+	for _, s := range r.shelves {
+		s.watch()
+	}
+}
+
 // reports has one for each shelf that is led here.
 func (r *replicaSet) reports() (reports []atlas.ShelfReport) {
 	for _, s := range r.shelves {
@@ -211,7 +225,7 @@ func (r *replicaSet) add(id object.ShelfID, start func(replica.Machine) (*replic
 		r.atlas.group, err = start(&r.atlas.machine)
 		return err
 	}
-	s := &shelfReplica{set: r, id: id, state: shelf.New(id)}
+	s := &shelfReplica{set: r, id: id, state: shelf.New(id), watchdog: watchdog{servedAt: r.env.Now}}
 	s.group, err = start(s)
 	if err == nil {
 		s.permit = custody.NewPermit(id, r.env, r.router, s.group, r.host.Rand.Uint64())
@@ -331,17 +345,23 @@ func (r *replicaSet) onLeader(id object.ShelfID, group *replica.Group) {
 // announce tells of a new leadership to everyone who could not guess it.
 func (r *replicaSet) announce(id object.ShelfID, group *replica.Group) {
 	news := &wire.LeaderInfo{Shelf: id, Term: group.Term(), Proxy: r.env.Self}
-	r.env.Send(r.env.Self, news)
 	const firstTerm = 2 // after the genesis
 	view := r.env.View
 	s := view.Shelf(id)
 	expected := s != nil && s.State == atlas.Creating && s.Home == r.env.Self && group.Planned() && news.Term == firstTerm
 	if expected || view.Version < atlas.FirstReplicated {
-		return
+		r.env.Send(r.env.Self, news)
+	} else {
+		r.broadcast(news)
 	}
-	for i := range view.Proxies {
-		if other := &view.Proxies[i]; other.State != atlas.Removed && other.State != atlas.Absent && other.ID != r.env.Self {
-			r.env.Send(other.ID, news)
+}
+
+// broadcast sends a message to this proxy, and to all others that may be running.
+func (r *replicaSet) broadcast(m wire.Message) {
+	r.env.Send(r.env.Self, m)
+	for i := range r.env.View.Proxies {
+		if other := &r.env.View.Proxies[i]; other.State != atlas.Removed && other.State != atlas.Absent && other.ID != r.env.Self {
+			r.env.Send(other.ID, m)
 		}
 	}
 }

@@ -30,7 +30,7 @@ func (n *Node) unready() string {
 
 func answering(done func(Answer)) func(*wire.Answer) {
 	return func(a *wire.Answer) {
-		done(Answer{Outcome: a.Outcome, Holder: a.Holder, Gather: a.Gather, Commit: a.Commit, RetryAfter: a.RetryAfter})
+		done(Answer{Outcome: a.Outcome, Holder: a.Holder, Gather: a.Gather, Commit: a.Commit, RetryAfter: a.RetryAfter, RetryAtOnce: a.RetryAtOnce})
 	}
 }
 
@@ -54,14 +54,14 @@ func (n *Node) Submit(op *object.Operation, timeout time.Duration, done func(Ans
 	case refused.Status == object.NoProcedure && op.Writes > 0 && !op.RunsFollowUp():
 		n.origin.Recall(op, *refused, timeout, answering(done))
 	default:
-		done(Answer{Outcome: *refused, Stopping: n.readiness().stopping})
+		done(Answer{Outcome: *refused, RetryAtOnce: n.readiness().elsewhere()})
 	}
 }
 
 // Read reads one object without moving it.
 func (n *Node) Read(key object.Key, timeout time.Duration, done func(Answer)) {
 	if refused := n.readiness().vet(key); refused != nil {
-		done(Answer{Outcome: *refused, Stopping: n.readiness().stopping})
+		done(Answer{Outcome: *refused, RetryAtOnce: n.readiness().elsewhere()})
 	} else {
 		n.origin.Read(key, false, timeout, answering(done))
 	}
@@ -70,7 +70,7 @@ func (n *Node) Read(key object.Key, timeout time.Duration, done func(Answer)) {
 // Where follows the arrows to an object.
 func (n *Node) Where(key object.Key, timeout time.Duration, done func(Location)) {
 	if refused := n.readiness().vet(key); refused != nil {
-		done(Location{Status: refused.Status, Stopping: n.readiness().stopping})
+		done(Location{Status: refused.Status, RetryAtOnce: n.readiness().elsewhere()})
 		return
 	}
 	n.origin.Read(key, true, timeout, func(a *wire.Answer) {
@@ -102,7 +102,7 @@ func straighten(stops []object.ProxyID) (path []object.ProxyID) {
 // absent throughout it.
 func (n *Node) List(q Query, timeout time.Duration, done func(Page)) {
 	if n.readiness().vet() != nil {
-		done(Page{Status: object.Unavailable, Stopping: n.readiness().stopping})
+		done(Page{Status: object.Unavailable, RetryAtOnce: n.readiness().elsewhere()})
 	} else {
 		n.origin.List(q, timeout, done)
 	}

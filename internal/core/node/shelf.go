@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/custody"
@@ -34,6 +35,7 @@ type shelfReplica struct {
 	schedule    *followup.Schedule
 	participant *recovery.Participant
 
+	watchdog  watchdog
 	opened    bool   // the leader was open when last seen
 	announced uint64 // the last term in which it announced that it leads
 }
@@ -112,6 +114,7 @@ func (s *shelfReplica) advance() bool {
 	if s.announced != s.group.Term() && s.group.Leader() == r.env.Self && r.env.View.Shelf(s.id) != nil {
 		s.announced = s.group.Term()
 		r.announce(s.id, s.group)
+		s.watchdog.elected(r.env.Now)
 	}
 	if !s.permit.Valid() && s.group.Leader() == r.env.Self {
 		s.permit.Renew()
@@ -193,6 +196,32 @@ func (s *shelfReplica) tick() {
 		s.set.reconfigure(s.group, planOf(view, s.id), preferred)
 	}
 	s.group.Tick()
+}
+
+// servedAt is the last time at which this replica knew the shelf to serve. A follower leaves it to
+// its leader to report that it cannot open.
+func (s *shelfReplica) servedAt() time.Duration {
+	if s.group.Leader() == s.set.env.Self && !s.open() {
+		return 0
+	}
+	return s.group.Contact()
+}
+
+// serves reports whether the shelf is led here, and can commit.
+func (s *shelfReplica) serves() bool {
+	return s.open() && s.set.env.Now-s.group.Contact() <= outageAfter
+}
+
+// watch tells all proxies when the shelf has stopped serving, and when it serves again.
+func (s *shelfReplica) watch() {
+	r := s.set
+	due, over := s.watchdog.tick(s.servedAt(), r.env.Now)
+	switch planned := r.env.View.Shelf(s.id); {
+	case due && planned != nil && planned.State != atlas.Creating && !planned.Ended() && slices.Contains(planned.Voters, r.env.Self):
+		r.broadcast(&wire.Outage{Shelf: s.id, Term: r.router.LeaderInfo(s.id).Term, For: r.env.Now - s.watchdog.servedAt})
+	case over && s.serves():
+		r.broadcast(&wire.InService{Shelf: s.id})
+	}
 }
 
 func (s *shelfReplica) report() atlas.ShelfReport {

@@ -12,7 +12,7 @@ func (n *Node) Watch(keys []object.Key) *Answer {
 		refused = refusal(object.Unavailable, "this proxy has too many keys watched; use another")
 	}
 	if refused != nil {
-		return &Answer{Outcome: *refused, Stopping: n.readiness().stopping}
+		return &Answer{Outcome: *refused, RetryAtOnce: n.readiness().elsewhere()}
 	}
 	return nil
 }

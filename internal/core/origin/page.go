@@ -18,8 +18,8 @@ type Page struct {
 	Keys   []object.Key   // ascending; may be fewer than asked for even if more follow
 	Values []object.Value // one for each key, if they were asked for
 	Next   object.Key     // where to go on; "" at the end
-	// Stopping is set if this proxy refused because it is about to stop. Another may accept at once.
-	Stopping bool
+	// RetryAtOnce is set on a refusal after which a pause would not help, as when this proxy is stopping.
+	RetryAtOnce bool
 }
 
 // reading is the second step of a page. It reads every name, but lets each answer have

@@ -46,6 +46,7 @@ func (s *reader) read(template wire.Read, key object.Key, timeout time.Duration,
 			answer = strandedRefusal()
 		case !answered:
 			answer = Failure(object.Unavailable, "the object's holder could not be reached in time")
+			answer.RetryAtOnce = true // the client has done its waiting
 		case !template.Listing: // a listing's arrows would push out those that are in use
 			s.learn(keys, answer)
 		}
@@ -76,7 +77,7 @@ func (s *reader) Share(reads []*wire.Read) {
 			s.node.Route(&wire.Read{Route: route, ReplyTo: s.requests.replyTo(r)})
 		} else if r.stranded {
 			for _, read := range reads {
-				s.env.Send(read.ReplyTo.Proxy, &wire.Stranded{RequestID: read.ReplyTo.RequestID})
+				s.env.Send(read.ReplyTo.Proxy, &wire.Stranded{RequestID: read.ReplyTo.RequestID, Unconfirmed: s.env.View.StrandedShelves() == 0})
 			}
 		}
 	}, func(reply wire.Message) bool {

@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
@@ -13,8 +12,14 @@ import (
 // such a shelf warns its origin. The warning proves nothing: it only shortens the wait. A write
 // that has left therefore ends as "unknown", and to be able to refuse writes, the submitter
 // first reads those of their objects that are in doubt.
+//
+// Warnings miss the requests that left before the outage was known, and those that wait on one
+// shelf for an object of another. An origin cannot tell which those are. So once any shelf
+// has not served for outageLimit, no attempt lasts longer than that.
 
 const (
+	// outageLimit is well above any wait on a healthy cluster, and above most failovers.
+	outageLimit = 1300 * time.Millisecond
 	// strandedGrace is how long a request still has after a warning. The arrow that led there may be
 	// old, or the shelf may be back, so this is enough for a trip by way of the key's bucket.
 	strandedGrace = 700 * time.Millisecond
@@ -23,17 +28,26 @@ const (
 	// strandedPause is the least time for which clients are asked to stay away.
 	strandedPause = time.Second
 
-	strandedDetail = "an object is on a shelf that has no majority; see `fletch status`"
+	strandedDetail = "an object is on a shelf that cannot serve; see `fletch status`"
 )
 
-// giveUpSoon takes the warning that a request is headed for a stranded shelf.
-func (t *tracker) giveUpSoon(r *request) {
+// giveUpSoon takes the warning that a request is headed for a stranded shelf. Until the atlas
+// confirms that, the shelf may well be back within outageLimit.
+func (t *tracker) giveUpSoon(r *request, warning *wire.Stranded) {
 	if r.stranded {
 		return
 	}
 	r.stranded = true
-	r.deadline = min(r.deadline, t.env.Now+strandedGrace)
+	if !warning.Unconfirmed {
+		r.deadline = min(r.deadline, t.env.Now+strandedGrace)
+	}
 	t.retry(r)
+}
+
+// expired reports whether a request's time is up, or it has waited so long that an outage may be the reason.
+func (t *tracker) expired(r *request) bool {
+	return t.env.Now >= r.deadline ||
+		len(r.keys) > 0 && !r.deferred && t.env.Now-r.began >= outageLimit && t.router.Outages.Lasted(outageLimit)
 }
 
 // CutOff takes the news that this proxy hears no other region. The clients of its requests have
@@ -41,22 +55,7 @@ func (t *tracker) giveUpSoon(r *request) {
 func (t *tracker) CutOff() {
 	for _, r := range t.order {
 		if len(r.keys) > 0 {
-			r.deadline = min(r.deadline, t.env.Now+strandedGrace)
-		}
-	}
-}
-
-// retryIfNewlyStranded sends the requests again that may have gone to a shelf before it was
-// known to be stranded, so that they get their warnings.
-func (s *submitter) retryIfNewlyStranded() {
-	before := s.strandedShelves
-	s.strandedShelves = s.env.View.StrandedShelves()
-	if s.strandedShelves <= before {
-		return
-	}
-	for _, r := range s.requests.order {
-		if s.requests.pending[r.id] != nil && !r.stranded && s.env.Now-r.sentAt > inTransit && slices.ContainsFunc(r.keys, s.doubtful) {
-			s.requests.retry(r)
+			r.deadline = min(r.deadline, r.began+strandedGrace)
 		}
 	}
 }
@@ -70,9 +69,9 @@ func strandedRefusal() *wire.Answer {
 // doubtful reports whether an object may be on a stranded shelf. Objects move within their
 // region more often than arrows tell, so that is true of all in the region of one.
 func (s *submitter) doubtful(key object.Key) bool {
-	if s.env.View.StrandedShelves() == 0 {
+	if !s.router.Outages.Lasted(0) {
 		return false
 	}
 	there := s.env.View.Shelf(s.router.Aim(&wire.Route{Key: key}))
-	return there != nil && s.env.View.HasStranded(there.Region)
+	return there != nil && s.router.Outages.StrandedIn(there.Region)
 }

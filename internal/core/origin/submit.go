@@ -30,15 +30,12 @@ type submitter struct {
 	pressures *pressures
 	backlog   backlog
 	suspects  suspects
-
-	strandedShelves int // at the last tick
 }
 
 func (s *submitter) tick() {
 	s.admission.tick(s.env.Now)
 	s.pressures.tick(s.env.Now)
 	s.suspects.tick(s.env.Now)
-	s.retryIfNewlyStranded()
 }
 
 // operation is an attempt that is under way, and the clients that wait for it.
@@ -47,6 +44,11 @@ type operation struct {
 	request *request
 	losses  losses
 	clients []func(*wire.Answer)
+}
+
+// span is when a client asked, and when it stops waiting.
+type span struct {
+	began, deadline time.Duration
 }
 
 // Submit runs an operation. Module is the version of its procedure, if it has one.
@@ -61,13 +63,14 @@ func (s *submitter) Submit(op *object.Operation, module uint64, timeout time.Dur
 		done(tooManyRequests())
 		return
 	}
+	during := span{s.env.Now, s.env.Now + timeout}
 	doubtful := slices.ContainsFunc(op.Keys, s.doubtful)
 	if !doubtful && !s.mayNotFit(op) {
-		s.pace(op, module, timeout, done)
+		s.pace(op, module, during, done)
 		return
 	}
 	// Reading its objects first costs a round trip, but lets the answer be "refused" without anybody's commit.
-	deadline, keys := s.env.Now+timeout, op.Keys[:op.Writes]
+	keys := op.Keys[:op.Writes]
 	if doubtful {
 		keys = op.Keys
 	}
@@ -76,30 +79,30 @@ func (s *submitter) Submit(op *object.Operation, module uint64, timeout time.Dur
 		case doubtful && !seen:
 			done(strandedRefusal())
 		case seen && op.Writes > 0 && s.cannotFit(op, answers):
-			s.turnDown(op, answers[0], deadline-s.env.Now, done)
+			s.turnDown(op, answers[0], during.deadline-s.env.Now, done)
 		default:
-			s.pace(op, module, deadline-s.env.Now, done)
+			s.pace(op, module, during, done)
 		}
 	})
 }
 
 // pace launches an operation if it is admitted, once it has passed the gates of its shelves.
-func (s *submitter) pace(op *object.Operation, module uint64, timeout time.Duration, done func(*wire.Answer)) {
+func (s *submitter) pace(op *object.Operation, module uint64, during span, done func(*wire.Answer)) {
 	if refusal := s.admit(op); refusal != nil {
 		done(refusal)
 		return
 	}
 	now, shelves := s.env.Now, s.shelvesOf(op)
 	if !s.requests.gates.anyClosed(shelves) {
-		s.launch(op, module, shelves, timeout, done)
+		s.launch(op, module, shelves, during, done)
 		return
 	}
-	s.requests.gates.apply(&applicant{id: op.ID, shelves: shelves, until: now + min(gateWait, timeout), done: func(turnedAway *wire.Answer) {
+	s.requests.gates.apply(&applicant{id: op.ID, shelves: shelves, until: min(during.began+gateWait, during.deadline), done: func(turnedAway *wire.Answer) {
 		if turnedAway != nil {
 			s.admission.release(op, turnedAway, s.env.Now)
 			done(turnedAway)
 		} else {
-			s.launch(op, module, shelves, now+timeout-s.env.Now, done)
+			s.launch(op, module, shelves, during, done)
 		}
 	}}, now)
 }
@@ -124,15 +127,16 @@ func (s *submitter) shelvesOf(op *object.Operation) []object.ShelfID {
 	return shelves
 }
 
-func (s *submitter) launch(op *object.Operation, module uint64, shelves []object.ShelfID, timeout time.Duration, done func(*wire.Answer)) {
+func (s *submitter) launch(op *object.Operation, module uint64, shelves []object.ShelfID, during span, done func(*wire.Answer)) {
 	running := &operation{op: op, losses: s.suspects.resume(op.ID, s.env.Now), clients: []func(*wire.Answer){done}}
 	s.operations[op.ID] = running
 	paced := s.requests.gates.anyClosed(shelves)
-	running.request = s.requests.start(op.Keys, timeout, func(r *request) {
+	running.request = s.requests.start(op.Keys, during.deadline-s.env.Now, func(r *request) {
 		s.dispatch(r, &wire.OpRequest{Op: op, Module: module, BenignRetry: paced && r.sends == 1})
 	}, func(reply wire.Message) bool {
 		return s.hear(running, reply)
 	})
+	running.request.began = during.began
 	running.request.losses = &running.losses
 	running.request.shelves = shelves
 	// An operation that gathers its objects here is silent because of their shelves, and not this one.
@@ -161,6 +165,7 @@ func (s *submitter) hear(running *operation, reply wire.Message) bool {
 	switch reply := reply.(type) {
 	case *wire.Deferred:
 		s.backlog.add(running.op, s.env.Now)
+		running.request.deferred = true
 		running.request.overdueAt = 0
 		running.request.resendAt = s.env.Now + resendDeferredAfter
 		return false

@@ -37,6 +37,7 @@ type request struct {
 	id        uint64
 	keys      []object.Key     // the objects that it is for, if any
 	shelves   []object.ShelfID // where the arrows put an operation's objects when it left
+	began     time.Duration    // when its client asked
 	deadline  time.Duration
 	overdueAt time.Duration // when its silence counts against its shelves; 0 if it has, or never will
 	sentAt    time.Duration
@@ -47,6 +48,8 @@ type request struct {
 	leaderChanged bool
 	// stranded is set once it is known to be headed for a stranded shelf.
 	stranded bool
+	// deferred is set once a holder has said that the call waits for its turn.
+	deferred bool
 	// losses is nil unless the request is an operation.
 	losses *losses
 	send   func(r *request)
@@ -71,7 +74,7 @@ func (t *tracker) Pending() int { return len(t.pending) + t.gates.waiting() }
 
 func (t *tracker) start(keys []object.Key, timeout time.Duration, send func(*request), hear func(wire.Message) bool) *request {
 	t.lastID++
-	r := &request{id: t.lastID, keys: keys, deadline: t.env.Now + timeout, send: send, hear: hear}
+	r := &request{id: t.lastID, keys: keys, began: t.env.Now, deadline: t.env.Now + timeout, send: send, hear: hear}
 	t.pending[r.id] = r
 	t.order = append(t.order, r)
 	t.transmit(r)
@@ -91,8 +94,8 @@ func (r *request) route(key object.Key) wire.Route {
 // Hear takes a reply.
 func (t *tracker) Hear(requestID uint64, reply wire.Message) {
 	r := t.pending[requestID]
-	if _, stranded := reply.(*wire.Stranded); r != nil && stranded {
-		t.giveUpSoon(r)
+	if warning, stranded := reply.(*wire.Stranded); r != nil && stranded {
+		t.giveUpSoon(r, warning)
 	} else if r != nil && r.hear(reply) {
 		delete(t.pending, requestID)
 		t.retries.heard(reply)
@@ -103,7 +106,7 @@ func (t *tracker) Hear(requestID uint64, reply wire.Message) {
 func (t *tracker) tick() {
 	t.order = slices.DeleteFunc(t.order, func(r *request) bool { return t.pending[r.id] == nil })
 	for _, r := range t.order {
-		if t.env.Now >= r.deadline && t.pending[r.id] != nil {
+		if t.expired(r) && t.pending[r.id] != nil {
 			delete(t.pending, r.id)
 			r.hear(nil)
 		} else if r.overdueAt != 0 && t.env.Now >= r.overdueAt {

@@ -17,7 +17,7 @@ func (g *Group) HeardQuorum() time.Duration {
 	return max(g.lead.leaseUntil-leaseTrusted, 0)
 }
 
-// HeardAll is the same for all voters, except those that are gone for good.
+// HeardAll is like HeardQuorum for all voters, except those that are gone for good.
 func (g *Group) HeardAll(gone func(object.ProxyID) bool) time.Duration {
 	heard := g.HeardQuorum()
 	for _, voters := range g.config.halves() {
@@ -28,6 +28,19 @@ func (g *Group) HeardAll(gone func(object.ProxyID) bool) time.Duration {
 		}
 	}
 	return heard
+}
+
+// Contact is when a follower last heard from a leader, or a leader from the last of a majority.
+// It goes by arrivals, so slow links do not age it.
+func (g *Group) Contact() time.Duration {
+	if g.lead == nil {
+		return g.promise.at
+	}
+	g.lead.follower(g.host.Self).heard = g.host.Now
+	return time.Duration(g.agreed(func(f *follower) (heard watermark) {
+		heard.raise(uint64(f.heard), f.unsure == 0)
+		return heard
+	}))
 }
 
 // Fragile reports whether so many voters are missing that the group would be stranded

@@ -16,7 +16,7 @@ import (
 
 // Format is the version of the encoding, and of what messages promise, such as
 // the length of a lease. Proxies compare it when they connect.
-const Format = 14
+const Format = 15
 
 // Message is a pointer to one of the types in kinds.
 type Message interface {
@@ -71,6 +71,9 @@ var kinds = []func() Message{
 	kind[Subscribe],
 	kind[Publish],
 	kind[WatchAnswer],
+	kind[Outage],
+	kind[ServiceProbe],
+	kind[InService],
 }
 
 // Kinds returns an empty message of each type.

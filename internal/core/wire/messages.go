@@ -14,6 +14,7 @@ import (
 //msgp:replace budget.Pressure with:uint8
 //msgp:tuple Route ReplyTo Read OpRequest Deferred Stranded ObjectHint Age Want Queue WantAck Answer Load ArrowUpdate Parcel Usage Taken GiveCommitted
 //msgp:tuple Fence Fenced UpdateDirectory DirectoryUpdated Lookup LookupResponse Ping Pong LeaderInfo WhoLeads Relay CourierBatch ReadyProbe ReadyAck
+//msgp:tuple Outage ServiceProbe InService
 
 // Messages that follow the arrows.
 
@@ -93,6 +94,8 @@ type Deferred struct {
 // serve. The request goes on all the same, since that may be old news.
 type Stranded struct {
 	RequestID uint64
+	// Unconfirmed is set if the shelf's voters say so, but the atlas does not.
+	Unconfirmed bool
 }
 
 // ObjectHint is what a request knows of one of its objects.
@@ -203,8 +206,9 @@ type Answer struct {
 	Retry bool
 	// Withheld is the size of a value that was too large for a listing's read.
 	Withheld int
-	// RetryAfter goes with a refusal by the origin itself, so it is not encoded.
-	RetryAfter time.Duration `msg:"-"`
+	// RetryAfter and RetryAtOnce go with a refusal by the origin itself, so they are not encoded.
+	RetryAfter  time.Duration `msg:"-"`
+	RetryAtOnce bool          `msg:"-"`
 }
 
 // Load tells a neighbouring shelf how much work this one has.
@@ -357,6 +361,23 @@ type WhoLeads struct {
 	Shelf object.ShelfID
 	// Away asks any proxy instead, about every shelf that is not led at its home.
 	Away bool
+}
+
+// Outage is a voter's report to all proxies that its shelf does not serve.
+type Outage struct {
+	Shelf object.ShelfID
+	Term  uint64        // of the last leader that the voter knows
+	For   time.Duration // so far
+}
+
+// ServiceProbe asks a shelf's holder for an InService. One that cannot serve does not answer.
+type ServiceProbe struct {
+	Shelf object.ShelfID
+}
+
+// InService is a holder's word that its shelf serves.
+type InService struct {
+	Shelf object.ShelfID
 }
 
 // Relay carries an encoded message that a courier sends on for a holder.

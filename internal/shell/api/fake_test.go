@@ -105,7 +105,7 @@ func (f *fake) Submit(op *object.Operation, timeout time.Duration) node.Answer {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.ops, f.timeout = append(f.ops, op), timeout
-	answer := node.Answer{Stopping: f.script.stopping, Holder: 2, Gather: 3 * time.Millisecond, Commit: 20 * time.Millisecond}
+	answer := node.Answer{RetryAtOnce: f.script.stopping, Holder: 2, Gather: 3 * time.Millisecond, Commit: 20 * time.Millisecond}
 	switch r, repeated := f.receipts[op.ID]; {
 	case f.script.fail != object.Succeeded:
 		answer.Outcome.Status, answer.Outcome.Detail = f.script.fail, f.script.detail
@@ -150,16 +150,16 @@ func (f *fake) run(op *object.Operation) object.Outcome {
 func (f *fake) Read(key object.Key, _ time.Duration) node.Answer {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return node.Answer{Stopping: f.script.stopping, Outcome: object.Outcome{Status: f.script.fail, Got: []object.Value{f.values[key]}}}
+	return node.Answer{RetryAtOnce: f.script.stopping, Outcome: object.Outcome{Status: f.script.fail, Got: []object.Value{f.values[key]}}}
 }
 
 func (f *fake) Where(object.Key, time.Duration) node.Location {
-	return node.Location{Status: f.playing().fail, Stopping: f.playing().stopping, Exists: true, Moves: 4, Path: []object.ProxyID{1, 2, 3}}
+	return node.Location{Status: f.playing().fail, RetryAtOnce: f.playing().stopping, Exists: true, Moves: 4, Path: []object.ProxyID{1, 2, 3}}
 }
 
 // List returns short pages, as the core may.
 func (f *fake) List(q node.Query, _ time.Duration) node.Page {
-	page := node.Page{Status: f.playing().fail, Stopping: f.playing().stopping}
+	page := node.Page{Status: f.playing().fail, RetryAtOnce: f.playing().stopping}
 	if before := f.playing().before; before != nil {
 		before()
 	}

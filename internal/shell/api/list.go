@@ -26,7 +26,7 @@ func (s *objectHandlers) list(x *exchange) *problem {
 		return overloaded.because("a token gets %d pages at a time from a proxy, and too many are waiting", pagesAtOnce)
 	}
 	page := s.backend.List(query, x.timeout-time.Since(began))
-	if p := fromRequest(page.Status, "", page.Stopping); p != nil {
+	if p := fromRequest(page.Status, "", page.RetryAtOnce); p != nil {
 		return p
 	}
 	x.answer(appendPage(nil, &page, query.Values))

@@ -39,7 +39,7 @@ func (s *objectHandlers) get(x *exchange) *problem {
 	began := time.Now()
 	answer := s.backend.Read(key, x.timeout)
 	s.explainTime(x, &answer, time.Since(began))
-	if p := fromRequest(answer.Outcome.Status, answer.Outcome.Detail, answer.Stopping); p != nil {
+	if p := fromRequest(answer.Outcome.Status, answer.Outcome.Detail, answer.RetryAtOnce); p != nil {
 		p.retryAfter = answer.RetryAfter
 		return p
 	}
@@ -175,7 +175,7 @@ func (s *objectHandlers) submit(x *exchange, op *object.Operation, unmet kind) (
 	s.explainTime(x, &answer, wait)
 
 	outcome := answer.Outcome
-	p := fromRequest(outcome.Status, outcome.Detail, answer.Stopping)
+	p := fromRequest(outcome.Status, outcome.Detail, answer.RetryAtOnce)
 	if outcome.Status == object.ConditionFailed {
 		p = unmet.because("%s", p.Detail)
 	}

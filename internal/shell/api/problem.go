@@ -24,7 +24,7 @@ type problem struct {
 	Versions json.RawMessage `json:"versions,omitempty"`
 
 	retryAfter time.Duration // 0 if nobody knows
-	stopping   bool          // this proxy is about to stop
+	atOnce     bool          // there is nothing to wait for
 }
 
 // kind is a class of problems.
@@ -99,19 +99,19 @@ func fromCore(status object.Status, detail string) *problem {
 	return known.because("%s", detail)
 }
 
-// fromRequest is fromCore for the requests that a proxy refuses when it is stopping.
-func fromRequest(status object.Status, detail string, stopping bool) *problem {
+// fromRequest is fromCore for the requests that a client may be told to send again at once.
+func fromRequest(status object.Status, detail string, atOnce bool) *problem {
 	p := fromCore(status, detail)
 	if p != nil {
-		p.stopping = stopping
+		p.atOnce = atOnce
 	}
 	return p
 }
 
-// pause is how many seconds a client should wait. When a proxy stops, there is nothing
+// pause is how many seconds a client should wait. When a proxy stops or is cut off, there is nothing
 // to wait for: the next attempt, even through the same balancer, belongs at another.
 func (p *problem) pause() int {
-	if p.stopping {
+	if p.atOnce {
 		return 0
 	}
 	return int(p.retryAfter/time.Second) + 1

@@ -21,7 +21,7 @@ func (s *Server) watch(x *exchange) *problem {
 	}
 	if refusal := s.backend.Watch(keys); refusal != nil {
 		s.streams.forget(stream)
-		return fromRequest(refusal.Outcome.Status, refusal.Outcome.Detail, refusal.Stopping)
+		return fromRequest(refusal.Outcome.Status, refusal.Outcome.Detail, refusal.RetryAtOnce)
 	}
 	x.conn.stream = stream
 	x.SetContentType("text/event-stream")

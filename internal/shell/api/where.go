@@ -8,7 +8,7 @@ func (s *objectHandlers) where(x *exchange) *problem {
 		return p
 	}
 	found := s.backend.Where(key, x.timeout)
-	if p := fromRequest(found.Status, "", found.Stopping); p != nil {
+	if p := fromRequest(found.Status, "", found.RetryAtOnce); p != nil {
 		return p
 	}
 	n := namer{s.backend.Atlas()}

@@ -1,0 +1,56 @@
+# Outages: ending the attempts that cannot be served, from the first second
+
+All figures are from [the timed simulator](timed-simulator.md) at `--slowdown 1.4`, one run each. "60 proxies" is 10 regions of 6 at `--scale 0.1`.
+
+## The problem
+An attempt that needs a shelf which cannot serve should end within 1.5 s. [Warnings](failing-fast.md#stranded-shelves-warn-and-send-it-anyway) did that only once the
+atlas called the shelf stranded, 6 to 7 s after the fault. Until then reads waited for their full 10 s, each on a connection of its own. And the atlas knows only of
+shelves without a leader. One whose new leader waits for a partner looked healthy.
+
+Yet a failover takes up to 1.3 s, and must not cost a refusal that sends the client away for a second or two.
+
+## Who finds out
+| | Why not, or why |
+|---|---|
+| The controller, sooner | Reports come once a second, and a plan and an atlas follow. And it may have died with the rest |
+| Every attempt ends after 1.4 s unless it hears a sign of life | Behind slow links, or with slow disks, the sign is late too. Nothing would ever succeed there |
+| Each proxy asks the shelves that keep it waiting | The origin seldom knows which shelf that is. Those on the way learn of the wait from the retry, at 0.8 s, and each would have to find out for itself |
+| **The shelf's own voters tell everyone** | They know within a second, whatever the cause, and only a shelf in trouble costs any messages |
+
+Only the last was built ([watchdog.go](../internal/core/node/watchdog.go), [outages.go](../internal/core/locate/outages.go)). A follower reports when it has heard no leader for a second.
+A leader reports when it has not been open for that long, or has not heard a majority. If all five voters are dead, there is still the atlas.
+
+A follower may be the only one that is deaf. So each proxy puts a report to the holder, and that one's word ends the outage. A proxy that was paused, or is cut off, reports nothing.
+
+## Which attempts end
+A request can be stuck at the shelf, or on another shelf waiting for its object, or behind a parcel. We found no cheap way for an origin to know in time. So the rule is blunt:
+once **any** shelf has not served for 1.3 s, no attempt lasts longer than 1.3 s. A read then gets 503, and a write that has left 504. Calls that wait for their turn are exempt.
+
+The price is that an attempt which is slow for another reason ends too, as long as some shelf is out. A write still goes on, and the client's next attempt finds its receipt.
+A read that needs over 1.3 s fails until the outage ends.
+
+A second after the report, the shelf counts as stranded, as if the atlas had said so: requests for it are warned, writes read first and so can be refused, and it is given no objects.
+
+What went wrong on the way:
+- **The limit at first counted from the attempt's start alone.** Four stories of express parcels failed, and rightly: a write that was half a second old when its holder died was
+  ended during an ordinary failover. The report now says how long the outage has lasted, and both must be 1.3 s.
+- **A warning ends an attempt in 0.7 s,** which is too soon for a shelf that is merely slow to open. It now does that only if the atlas agrees. Otherwise it only sends the request by way of its bucket.
+- **News of any leader ended the outage.** A proxy that had never needed the shelf heard of the *dead* leader for the first time, and forgot the report. That left attempts of 1.9 s.
+
+| A kill that strands shelves | Longest attempt before | After |
+|---|---|---|
+| a quarter of 60 proxies | 10 s | 1.6 s. It began 0.34 s before the kill; the others took under 1.5 s |
+| a tenth of 400, without the last of those mends | 10 s | 1.58 s; 9 operations had one of over 1.5 s |
+
+## A region that is cut off
+On real machines, `flapping-region` stalled for 3.4 to 5 s. We suspected that shelves had gone home to Osaka between the cuts, and that probation was too short. But that
+phase of the report has no election, and the worst region in every class is Osaka. It was Osaka's own shoppers. A proxy took 2 s to conclude that it was cut off, held their attempts for 0.7 s more,
+and then asked them to pause for a second. Meanwhile each shopper opened a connection a second, more than the generator could keep up with.
+
+A proxy now concludes it after 0.9 s, just before a client's second attempt, and answers `Retry-After: 0`. Time in which it did not run is not counted, so a machine that
+stalls is not taken for one that is cut off. Probation is unchanged.
+
+| `flapping-region`, 60 proxies, while it flaps | Over 1 s | Checkout p99 | Longest stall |
+|---|---|---|---|
+| before | 1.89% | 1,052 ms | 2,974 ms |
+| after | 0.07% | 793 ms | 2,115 ms |
