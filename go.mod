@@ -57,6 +57,9 @@ require (
 	golang.org/x/text v0.44.0 // indirect
 )
 
-require github.com/halden-market/fletch/client v0.0.0
+require (
+	github.com/go-jose/go-jose/v4 v4.1.9
+	github.com/halden-market/fletch/client v0.0.0
+)
 
 replace github.com/halden-market/fletch/client => ./client

@@ -43,6 +43,12 @@ type result struct {
 }
 
 func (c *Client) attempt(ctx context.Context, proxy int, r *request) result {
+	end := c.tokens.use(ctx, func(token string) result { return c.attemptWith(ctx, proxy, r, token) })
+	end.proxy = proxy
+	return end
+}
+
+func (c *Client) attemptWith(ctx context.Context, proxy int, r *request, token string) result {
 	deadline, _ := ctx.Deadline()
 	// The proxy gives up a little before the caller, so that its reason arrives.
 	wait := max(min(time.Until(deadline)*9/10, maxAttempt), time.Millisecond)
@@ -56,8 +62,7 @@ func (c *Client) attempt(ctx context.Context, proxy int, r *request) result {
 		GetConn: func(string) { asked.Add(1) },
 		GotConn: func(httptrace.GotConnInfo) { connections.Add(1) },
 	})
-	end := c.exchange(ctx, c.proxies.urls[proxy], r, wait)
-	end.proxy = proxy
+	end := c.exchange(ctx, c.proxies.urls[proxy], r, token, wait)
 	switch e := end.err; {
 	case e == nil:
 	case e.Status == 0 && asked.Load() > 0 && connections.Load() == 0:
@@ -68,12 +73,12 @@ func (c *Client) attempt(ctx context.Context, proxy int, r *request) result {
 	return end
 }
 
-func (c *Client) exchange(ctx context.Context, base string, r *request, wait time.Duration) result {
+func (c *Client) exchange(ctx context.Context, base string, r *request, token string, wait time.Duration) result {
 	req, err := http.NewRequestWithContext(ctx, r.method, base+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return result{err: failure(Refused, err)}
 	}
-	req.Header.Set("Authorization", c.bearer)
+	req.Header.Set("Authorization", "Bearer "+token)
 	req.Header.Set("Fletch-Timeout", wait.Truncate(time.Millisecond).String())
 	if r.body != nil {
 		req.Header.Set("Content-Type", "application/json")

@@ -7,6 +7,7 @@
 package client
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -17,12 +18,15 @@ import (
 	"time"
 )
 
-// Config is what a Client starts from. Only URLs and Token are required.
+// Config is what a Client starts from. Only URLs, and Token or TokenSource, are required.
 type Config struct {
 	// URLs are proxies in order of preference: the nearest first, then others of
 	// its region, then some of the next region.
 	URLs  []string
 	Token string
+	// TokenSource gets a fresh token, such as a user's JWT. It is called when the client has
+	// none, and when a proxy refuses the one that it has. The request is then sent again.
+	TokenSource func(context.Context) (string, error)
 	// TLS is for https URLs. Nil trusts the system's authorities.
 	TLS *tls.Config
 	// Transport replaces the client's own, and TLS with it.
@@ -38,7 +42,7 @@ type Config struct {
 // Client talks to a cluster. It is safe for concurrent use.
 type Client struct {
 	proxies    *roster
-	bearer     string
+	tokens     *tokens
 	http       *http.Client
 	timeout    time.Duration
 	hedgeAfter time.Duration
@@ -61,7 +65,7 @@ func New(config Config) (*Client, error) {
 	}
 	return &Client{
 		proxies: newRoster(proxies),
-		bearer:  "Bearer " + config.Token,
+		tokens:  newTokens(config),
 		http: &http.Client{
 			Transport:     config.Transport,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

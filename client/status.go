@@ -124,13 +124,21 @@ type TokenSpec struct {
 	Scopes   []string `json:"scopes"`             // read, write, call, monitor, admin
 	Prefixes []string `json:"prefixes,omitempty"` // the keys that it may touch; none means all
 	TTL      string   `json:"ttl,omitempty"`      // such as "720h"; none means for ever
+	// Procedures are those that it may call, like "shop.hold" or "shop.*". None means all.
+	Procedures []string `json:"procedures,omitempty"`
+	// Rate, in requests a second, and Connections limit it at each proxy. 0 means no limit.
+	Rate        int `json:"rate,omitempty"`
+	Connections int `json:"connections,omitempty"`
 }
 
 // Token describes a credential. Its Secret is told once, when it is made.
 type Token struct {
-	Name     string    `json:"name"`
-	Scopes   []string  `json:"scopes"`
-	Prefixes []string  `json:"prefixes,omitempty"`
-	Expires  time.Time `json:"expires,omitzero"`
-	Secret   string    `json:"secret,omitempty"`
+	Name        string    `json:"name"`
+	Scopes      []string  `json:"scopes"`
+	Prefixes    []string  `json:"prefixes,omitempty"`
+	Procedures  []string  `json:"procedures,omitempty"`
+	Rate        int       `json:"rate,omitempty"`
+	Connections int       `json:"connections,omitempty"`
+	Expires     time.Time `json:"expires,omitzero"`
+	Secret      string    `json:"secret,omitempty"`
 }

@@ -51,7 +51,7 @@ type Event struct {
 //
 // It reconnects by itself, at other proxies if need be, and never goes back. Its keys are
 // stale meanwhile. It ends when the context does, and with an error only if a proxy refuses
-// it for good, as when the token has expired.
+// it for good, as when the token has expired and there is no newer one.
 func (c *Client) Watch(ctx context.Context, keys ...string) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -93,7 +93,7 @@ func (w *watch) run(ctx context.Context) *Error {
 	for pause := firstPause; ctx.Err() == nil; pause = min(2*pause, longestPause) {
 		proxy, _ := w.client.proxies.choose(func(int) bool { return true })
 		opened := time.Now()
-		end := w.follow(ctx, w.client.proxies.urls[proxy])
+		end := w.client.tokens.use(ctx, func(token string) result { return w.follow(ctx, w.client.proxies.urls[proxy], token) })
 		if ctx.Err() != nil {
 			break
 		}
@@ -121,7 +121,7 @@ func (w *watch) run(ctx context.Context) *Error {
 }
 
 // follow reads one stream to its end, which is always a failure.
-func (w *watch) follow(ctx context.Context, base string) result {
+func (w *watch) follow(ctx context.Context, base, token string) result {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(watchSilence, cancel)
@@ -130,7 +130,7 @@ func (w *watch) follow(ctx context.Context, base string) result {
 	if err != nil {
 		return result{err: failure(Refused, err)}
 	}
-	req.Header.Set("Authorization", w.client.bearer)
+	req.Header.Set("Authorization", "Bearer "+token)
 	resp, err := w.client.http.Do(req)
 	if err != nil {
 		return result{err: failure(Refused, err)}

@@ -27,7 +27,8 @@ func newTokenCreate() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "create NAME",
 		Short: "Make a token, and print its secret this once",
-		Example: `  fletch token create storefront --scope read,call --prefix cart/ --prefix event/
+		Example: `  fletch token create storefront --scope read,call --prefix cart/ --prefix event/ \
+      --procedure shop.hold,shop.release,shop.checkout,shop.edit_cart
   fletch token create prometheus --scope monitor
   fletch token create on-call --scope admin --ttl 12h`,
 		Args: exactly(1),
@@ -35,12 +36,18 @@ func newTokenCreate() *cobra.Command {
 	var spec client.TokenSpec
 	cmd.Flags().StringSliceVar(&spec.Scopes, "scope", nil, "what it may do: `scopes` among read, write, call, monitor and admin")
 	cmd.Flags().StringSliceVar(&spec.Prefixes, "prefix", nil, "`prefixes` of the keys that it may touch (default: all)")
+	cmd.Flags().StringSliceVar(&spec.Procedures, "procedure", nil, "the `procedures` that it may call, like shop.hold or shop.* (default: all)")
+	cmd.Flags().IntVar(&spec.Rate, "rate", 0, "the `requests` a second that it may send to one proxy (default: any number)")
+	cmd.Flags().IntVar(&spec.Connections, "connections", 0, "the `number` that it may have open at one proxy (default: up to half of all)")
 	cmd.Flags().StringVar(&spec.TTL, "ttl", "", "how long it lasts, a `duration` like 720h (default: for ever)")
 	scopes := cobra.FixedCompletions([]string{"read", "write", "call", "monitor", "admin"}, cobra.ShellCompDirectiveNoFileComp)
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("scope", scopes))
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
 		if cmd.Flags().Changed("prefix") && len(spec.Prefixes) == 0 {
 			return hinted(errors.New("--prefix is empty"), "leave it out for a token that may touch every key")
+		}
+		if cmd.Flags().Changed("procedure") && len(spec.Procedures) == 0 {
+			return hinted(errors.New("--procedure is empty"), "leave it out for a token that may call every procedure")
 		}
 		spec.Name = args[0]
 		token, err := c.CreateToken(ctx, spec)
@@ -63,13 +70,14 @@ func newTokenList() *cobra.Command {
 			return err
 		}
 		return out.print(tokens, func(w io.Writer) {
-			fmt.Fprintln(w, "NAME\tSCOPES\tPREFIXES\tEXPIRES")
+			fmt.Fprintln(w, "NAME\tSCOPES\tPREFIXES\tPROCEDURES\tEXPIRES")
 			for _, t := range tokens {
 				expires := "never"
 				if !t.Expires.IsZero() {
 					expires = t.Expires.Format(time.RFC3339)
 				}
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", t.Name, strings.Join(t.Scopes, ","), cmp.Or(strings.Join(t.Prefixes, ","), "any"), expires)
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", t.Name, strings.Join(t.Scopes, ","),
+					cmp.Or(strings.Join(t.Prefixes, ","), "any"), cmp.Or(strings.Join(t.Procedures, ","), "any"), expires)
 			}
 		})
 	})

@@ -1,4 +1,5 @@
 import type { Problem } from "./error.js";
+import { noToken, type Tokens } from "./token.js";
 
 /** The longest that one proxy is asked to try. */
 const maxAttemptMs = 10_000;
@@ -17,12 +18,28 @@ export interface Request {
 
 export type Result = { body: string } | { problem: Problem; retryAfterMs: number };
 
-/** Sends a request to one proxy. It never throws, and ends soon after `stop`. */
-export async function attempt(base: string, request: Request, leftMs: number, stop: AbortSignal): Promise<Result> {
+/**
+ * Sends a request to one proxy, and once more if that refuses the token and there is a newer one.
+ * It never throws, and ends soon after `stop`.
+ */
+export async function attempt(base: string, request: Request, tokens: Tokens, leftMs: number, stop: AbortSignal): Promise<Result> {
+  try {
+    const token = await tokens.get(stop);
+    const result = await attemptWith(base, request, token, leftMs, stop);
+    if ("body" in result || result.problem.status !== 401 || result.problem.outcome !== "refused") return result;
+    const fresh = await tokens.get(stop, token);
+    return fresh === token ? result : await attemptWith(base, request, fresh, leftMs, stop);
+  } catch (cause) {
+    return { problem: noToken(cause), retryAfterMs: 0 };
+  }
+}
+
+async function attemptWith(base: string, request: Request, token: string, leftMs: number, stop: AbortSignal): Promise<Result> {
   // The proxy gives up a little before the caller, so that its reason arrives.
   const waitMs = Math.max(1, Math.floor(Math.min(leftMs * 0.9, maxAttemptMs)));
   const headers = new Headers(request.headers);
   headers.set("Fletch-Timeout", `${waitMs}ms`);
+  headers.set("Authorization", `Bearer ${token}`);
   const controller = new AbortController();
   const abort = () => controller.abort(stop.reason ?? new Error(`${base} did not answer`));
   const timer = setTimeout(abort, waitMs + graceMs);

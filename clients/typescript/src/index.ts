@@ -12,15 +12,21 @@ import { v7 } from "uuid";
 import type { Request } from "./attempt.js";
 import { FletchError } from "./error.js";
 import { Operation, type Proxy } from "./operation.js";
+import { Tokens, type TokenSource } from "./token.js";
 import { Watch, type WatchEvent } from "./watch.js";
 
 export { FletchError, type Outcome } from "./error.js";
+export { segment, type TokenSource } from "./token.js";
 export type { WatchEvent } from "./watch.js";
 
 export interface Config {
   /** Proxies in order of preference: the nearest, others of its region, then some of the next region. */
   urls: string[];
-  token: string;
+  /**
+   * A token, or a function that gets a fresh one, such as a user's JWT. That is called when the client
+   * has none, and when a proxy refuses the one that it has. The request is then sent again.
+   */
+  token: string | TokenSource;
   /** Bounds an operation, retries included. The default is 30 s. */
   timeoutMs?: number;
   /** The silence after which the next proxy is tried as well. The default is 1 s. */
@@ -95,6 +101,16 @@ export interface Location {
   exists: boolean;
 }
 
+/** Who a token says that its bearer is: a user, or the holder of a service token. */
+export interface Caller {
+  /** What {sub} stands for in a rule, and so in a user's keys. */
+  sub?: string;
+  claims?: Record<string, string>;
+  /** A service token's name. */
+  token?: string;
+  expires?: string;
+}
+
 /** Makes an operation ID, for a caller that stores it first so as to survive its own crash. */
 export function newId(): string {
   return v7();
@@ -103,10 +119,12 @@ export function newId(): string {
 export class Client {
   readonly #config: Config;
   readonly #proxies: Proxy[];
+  readonly #tokens: Tokens;
 
   constructor(config: Config) {
     if (config.urls.length === 0) throw new TypeError("a client needs the URL of at least one proxy");
     this.#config = config;
+    this.#tokens = new Tokens(config.token);
     this.#proxies = config.urls.map((url) => ({ url: new URL(url).href.replace(/\/+$/, ""), failedAt: -Infinity }));
   }
 
@@ -143,11 +161,11 @@ export class Client {
    * Follows up to 64 keys, until the loop is left or the signal aborts. For each key it yields committed
    * states in their order, and may skip some. The first is at least as new as every write that was
    * acknowledged before. It reconnects by itself, at other proxies if need be, and never goes back.
-   * It throws only if a proxy refuses the watch for good, as when the token has expired.
+   * It throws only if a proxy refuses the watch for good, as when the token has expired and there is no newer one.
    */
   watch<T = unknown>(keys: string[], options: { signal?: AbortSignal } = {}): AsyncGenerator<WatchEvent<T>> {
     const decode = (text: string) => parse(text, undefined, exactNumber);
-    return new Watch<T>(this.#proxies, keys, () => this.#config.token, decode).run(options.signal);
+    return new Watch<T>(this.#proxies, keys, this.#tokens, decode).run(options.signal);
   }
 
   /** Follows the arrows to a key's holder. */
@@ -177,6 +195,11 @@ export class Client {
     } while (after !== "");
   }
 
+  /** Says whom the cluster takes this client for. */
+  caller(options: Options = {}): Promise<Caller> {
+    return this.#read("/v1/caller", options);
+  }
+
   /** Installs a module of procedures from its Starlark source, and returns its version. */
   async deploy(module: string, source: string, options: Options = {}): Promise<number> {
     const path = `/v1/procedures/${encodeURIComponent(module)}`;
@@ -194,8 +217,7 @@ export class Client {
   }
 
   async #run<T>(request: Request, options: Options): Promise<T> {
-    request.headers.set("Authorization", `Bearer ${this.#config.token}`);
-    const body = await new Operation(this.#proxies, request, {
+    const body = await new Operation(this.#proxies, request, this.#tokens, {
       timeoutMs: options.timeoutMs ?? this.#config.timeoutMs ?? 30_000,
       hedgeAfterMs: this.#config.hedgeAfterMs ?? 1_000,
       signal: options.signal,

@@ -1,5 +1,6 @@
 import { attempt, type Request, type Result } from "./attempt.js";
 import { FletchError, type Problem } from "./error.js";
+import type { Tokens } from "./token.js";
 
 /** How long a proxy that failed or fell silent comes last. */
 export const avoidForMs = 5_000;
@@ -32,6 +33,7 @@ export interface Limits {
 /** One request on its way to a final answer. */
 export class Operation {
   readonly #request: Request;
+  readonly #tokens: Tokens;
   readonly #limits: Limits;
   readonly #standings: Standing[];
   readonly #deadline: number;
@@ -49,7 +51,8 @@ export class Operation {
   /** Set once more attempts would get the same answer. */
   #hopeless = false;
 
-  constructor(proxies: Proxy[], request: Request, limits: Limits) {
+  constructor(proxies: Proxy[], request: Request, tokens: Tokens, limits: Limits) {
+    this.#tokens = tokens;
     this.#request = request;
     this.#limits = limits;
     this.#standings = proxies.map((proxy) => ({ proxy, busy: false, pauseMs: 0, notBefore: 0 }));
@@ -120,7 +123,7 @@ export class Operation {
     standing.busy = true;
     this.#underWay++;
     this.#next = now + this.#limits.hedgeAfterMs;
-    void attempt(standing.proxy.url, this.#request, this.#deadline - now, this.#stop.signal).then((result) => {
+    void attempt(standing.proxy.url, this.#request, this.#tokens, this.#deadline - now, this.#stop.signal).then((result) => {
       this.#ended.push([standing, result]);
       this.#wake();
     });

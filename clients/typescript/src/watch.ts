@@ -1,6 +1,7 @@
 import { parseProblem } from "./attempt.js";
 import { FletchError, type Problem } from "./error.js";
 import { avoidForMs, permanent, type Proxy } from "./operation.js";
+import { noToken, type Tokens } from "./token.js";
 
 /** How long a stream may be silent. A proxy sends something every second. */
 const silenceMs = 3_000;
@@ -36,14 +37,14 @@ interface End {
 export class Watch<T> {
   readonly #proxies: Proxy[];
   readonly #keys: Map<string, WatchedKey>;
-  readonly #token: () => string | Promise<string>;
+  readonly #tokens: Tokens;
   readonly #decode: (text: string) => unknown;
   #patienceMs = firstPatienceMs;
 
-  constructor(proxies: Proxy[], keys: string[], token: () => string | Promise<string>, decode: (text: string) => unknown) {
+  constructor(proxies: Proxy[], keys: string[], tokens: Tokens, decode: (text: string) => unknown) {
     this.#proxies = proxies;
     this.#keys = new Map(keys.map((key) => [key, { stale: false, doubted: false }]));
-    this.#token = token;
+    this.#tokens = tokens;
     this.#decode = decode;
   }
 
@@ -52,7 +53,7 @@ export class Watch<T> {
     for (let pauseMs = firstPauseMs; !signal?.aborted; pauseMs = Math.min(2 * pauseMs, longestPauseMs)) {
       const opened = performance.now();
       const proxy = this.#choose(opened);
-      const { problem, retryAfterMs } = yield* this.#follow(proxy.url, signal);
+      const { problem, retryAfterMs } = yield* this.#connect(proxy.url, signal);
       if (signal?.aborted) return;
       if (permanent(problem)) throw new FletchError(problem);
       const now = performance.now();
@@ -71,9 +72,22 @@ export class Watch<T> {
     return this.#proxies.find((p) => now - p.failedAt > avoidForMs) ?? this.#proxies.reduce((a, b) => (b.failedAt < a.failedAt ? b : a));
   }
 
+  /** Follows a stream, and another if the proxy refuses the token and there is a newer one. */
+  async *#connect(base: string, signal?: AbortSignal): AsyncGenerator<WatchEvent<T>, End> {
+    try {
+      const token = await this.#tokens.get(signal);
+      const end = yield* this.#follow(base, token, signal);
+      if (end.problem.status !== 401) return end;
+      const fresh = await this.#tokens.get(signal, token);
+      return fresh === token ? end : yield* this.#follow(base, fresh, signal);
+    } catch (cause) {
+      return { problem: noToken(cause), retryAfterMs: 0 };
+    }
+  }
+
   /** Reads one stream to its end, which is always a failure. */
-  async *#follow(base: string, signal?: AbortSignal): AsyncGenerator<WatchEvent<T>, End> {
-    const headers = { Authorization: `Bearer ${await this.#token()}` };
+  async *#follow(base: string, token: string, signal?: AbortSignal): AsyncGenerator<WatchEvent<T>, End> {
+    const headers = { Authorization: `Bearer ${token}` };
     const controller = new AbortController();
     const abort = () => controller.abort();
     // The timer runs only while we wait, so that a slow caller is not taken for a silent proxy.

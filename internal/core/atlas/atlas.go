@@ -58,6 +58,8 @@ type Atlas struct {
 	BucketCreator object.ShelfID
 	Modules       []Module
 	Tokens        []Token
+	Issuers       []Issuer
+	CORS          CORS
 	// Applied has the latest commands except joins, oldest first, so that a late copy of one
 	// changes nothing. Forgotten is the version of the newest that is no longer among them.
 	Applied   []AppliedCommand
@@ -72,7 +74,7 @@ type Atlas struct {
 // ListVersions has the version in which each of the atlas's lists last changed. Proxies and
 // shelves have one for each record.
 type ListVersions struct {
-	Regions, Modules, Tokens, Applied Version
+	Regions, Modules, Tokens, Issuers, Applied Version
 }
 
 // AppliedCommand names a request, and the version that carried it out or turned it down.
@@ -214,6 +216,11 @@ type Token struct {
 	Scopes   Scopes
 	Prefixes []string      // the keys that it may touch; empty means all
 	Expires  object.Millis // 0 means never
+	// Procedures are those that it may call, like "shop.hold" or "shop.*". Empty means all.
+	Procedures []string
+	// Rate is its requests a second at one proxy, and Connections how many it may have open
+	// there. 0 means no limit of its own.
+	Rate, Connections int
 }
 
 // Scopes is a set of things that a token may do.
@@ -227,6 +234,7 @@ const (
 	ScopeAdmin
 	ScopeJoin
 	ScopeMonitor // only what every client may: the status and the metrics
+	ScopeUser    // only what the modules' rules allow. No stored token has it
 )
 
 // Proxy finds a proxy, or returns nil if this version does not know it.

@@ -11,14 +11,18 @@ import (
 // Command is a change that an operator or a joining proxy asks for. Exactly one
 // field is set. Carrying one out twice in a row does no more than once.
 type Command struct {
-	Join        *JoinRequest
-	Leave       []string // proxies that should hand everything over and go
-	Drain       string   // a region whose proxies should all leave
-	Remove      string   // a dead proxy that will never return
-	Deploy      *Module  // its Version is ignored
-	AddToken    *Token
-	RevokeToken string         // a token's name
-	Recover     object.ShelfID // a shelf whose majority is gone for good
+	Join         *JoinRequest
+	Leave        []string // proxies that should hand everything over and go
+	Drain        string   // a region whose proxies should all leave
+	Remove       string   // a dead proxy that will never return
+	Deploy       *Module  // its Version is ignored
+	AddToken     *Token
+	RevokeToken  string  // a token's name
+	PutIssuer    *Issuer // its Changed is ignored
+	RemoveIssuer string
+	SetKeys      *IssuerKeys
+	SetCORS      *CORS
+	Recover      object.ShelfID // a shelf whose majority is gone for good
 	// AssumeStopped goes with Recover: see Shelf.AssumedStopped.
 	AssumeStopped bool
 	// Retire goes with Leave. No proxies will take the places of those that leave, so their
@@ -53,6 +57,7 @@ func (a *Atlas) Edit() *Atlas {
 	next.Shelves = slices.Clone(a.Shelves)
 	next.Modules = slices.Clone(a.Modules)
 	next.Tokens = slices.Clone(a.Tokens)
+	next.Issuers = slices.Clone(a.Issuers)
 	return &next
 }
 
@@ -74,6 +79,14 @@ func (a *Atlas) Do(c Command) error {
 		return a.addToken(*c.AddToken)
 	case c.RevokeToken != "":
 		a.Tokens = slices.DeleteFunc(a.Tokens, func(t Token) bool { return t.Name == c.RevokeToken })
+	case c.PutIssuer != nil:
+		return a.putIssuer(*c.PutIssuer)
+	case c.RemoveIssuer != "":
+		a.removeIssuer(c.RemoveIssuer)
+	case c.SetKeys != nil:
+		return a.setKeys(c.SetKeys)
+	case c.SetCORS != nil:
+		a.CORS = *c.SetCORS
 	case c.Recover != 0:
 		return a.recover(c.Recover, c.AssumeStopped)
 	default:

@@ -52,6 +52,7 @@ func (a *Atlas) Stamp(previous *Atlas) {
 	stamp(&a.Changed.Regions, a.Regions, previous.Regions)
 	stamp(&a.Changed.Modules, a.Modules, previous.Modules)
 	stamp(&a.Changed.Tokens, a.Tokens, previous.Tokens)
+	stamp(&a.Changed.Issuers, a.Issuers, previous.Issuers)
 	stamp(&a.Changed.Applied, a.Applied, previous.Applied)
 	for i := range a.Proxies {
 		p := &a.Proxies[i]
@@ -109,6 +110,9 @@ func (a *Atlas) takeUnchanged(other *Atlas, since Version) {
 	}
 	if a.Changed.Tokens <= since {
 		a.Tokens = other.Tokens
+	}
+	if a.Changed.Issuers <= since {
+		a.Issuers = other.Issuers
 	}
 	if a.Changed.Applied <= since {
 		a.Applied = other.Applied

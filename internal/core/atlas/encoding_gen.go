@@ -74,9 +74,9 @@ func (z *AppliedCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Atlas) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 15
+	// map header, size 17
 	// string "Version"
-	o = append(o, 0x8f, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0xde, 0x0, 0x11, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	// string "Settings"
 	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
@@ -174,13 +174,32 @@ func (z *Atlas) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Issuers"
+	o = append(o, 0xa7, 0x49, 0x73, 0x73, 0x75, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Issuers)))
+	for za0008 := range z.Issuers {
+		o, err = z.Issuers[za0008].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Issuers", za0008)
+			return
+		}
+	}
+	// string "CORS"
+	o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
+	// map header, size 1
+	// string "Origins"
+	o = append(o, 0x81, 0xa7, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CORS.Origins)))
+	for za0009 := range z.CORS.Origins {
+		o = msgp.AppendString(o, z.CORS.Origins[za0009])
+	}
 	// string "Applied"
 	o = append(o, 0xa7, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Applied)))
-	for za0008 := range z.Applied {
-		o, err = z.Applied[za0008].MarshalMsg(o)
+	for za0010 := range z.Applied {
+		o, err = z.Applied[za0010].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Applied", za0008)
+			err = msgp.WrapError(err, "Applied", za0010)
 			return
 		}
 	}
@@ -414,34 +433,95 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Applied":
+		case "Issuers":
 			var zb0011 uint32
 			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Issuers")
+				return
+			}
+			if cap(z.Issuers) >= int(zb0011) {
+				z.Issuers = (z.Issuers)[:zb0011]
+			} else {
+				z.Issuers = make([]Issuer, zb0011)
+			}
+			for za0008 := range z.Issuers {
+				bts, err = z.Issuers[za0008].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Issuers", za0008)
+					return
+				}
+			}
+		case "CORS":
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CORS")
+				return
+			}
+			for zb0012 > 0 {
+				zb0012--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CORS")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Origins":
+					var zb0013 uint32
+					zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "CORS", "Origins")
+						return
+					}
+					if cap(z.CORS.Origins) >= int(zb0013) {
+						z.CORS.Origins = (z.CORS.Origins)[:zb0013]
+					} else {
+						z.CORS.Origins = make([]string, zb0013)
+					}
+					for za0009 := range z.CORS.Origins {
+						z.CORS.Origins[za0009], bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CORS", "Origins", za0009)
+							return
+						}
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "CORS")
+						return
+					}
+				}
+			}
+		case "Applied":
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Applied")
 				return
 			}
-			if cap(z.Applied) >= int(zb0011) {
-				z.Applied = (z.Applied)[:zb0011]
+			if cap(z.Applied) >= int(zb0014) {
+				z.Applied = (z.Applied)[:zb0014]
 			} else {
-				z.Applied = make([]AppliedCommand, zb0011)
+				z.Applied = make([]AppliedCommand, zb0014)
 			}
-			for za0008 := range z.Applied {
-				bts, err = z.Applied[za0008].UnmarshalMsg(bts)
+			for za0010 := range z.Applied {
+				bts, err = z.Applied[za0010].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Applied", za0008)
+					err = msgp.WrapError(err, "Applied", za0010)
 					return
 				}
 			}
 		case "Forgotten":
 			{
-				var zb0012 uint64
-				zb0012, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0015 uint64
+				zb0015, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Forgotten")
 					return
 				}
-				z.Forgotten = Version(zb0012)
+				z.Forgotten = Version(zb0015)
 			}
 		case "Authority":
 			z.Authority, bts, err = msgp.ReadBytesBytes(bts, z.Authority)
@@ -469,7 +549,7 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Atlas) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint64Size + 9 + z.Settings.Msgsize() + 5 + z.Past.Msgsize() + 8 + msgp.ArrayHeaderSize
+	s = 3 + 8 + msgp.Uint64Size + 9 + z.Settings.Msgsize() + 5 + z.Past.Msgsize() + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Regions {
 		s += z.Regions[za0001].Msgsize()
 	}
@@ -498,10 +578,89 @@ func (z *Atlas) Msgsize() (s int) {
 		s += z.Tokens[za0007].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0008 := range z.Applied {
-		s += z.Applied[za0008].Msgsize()
+	for za0008 := range z.Issuers {
+		s += z.Issuers[za0008].Msgsize()
+	}
+	s += 5 + 1 + 8 + msgp.ArrayHeaderSize
+	for za0009 := range z.CORS.Origins {
+		s += msgp.StringPrefixSize + len(z.CORS.Origins[za0009])
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0010 := range z.Applied {
+		s += z.Applied[za0010].Msgsize()
 	}
 	s += 10 + msgp.Uint64Size + 10 + msgp.BytesPrefixSize + len(z.Authority) + 8 + z.Changed.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CORS) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Origins"
+	o = append(o, 0x81, 0xa7, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Origins)))
+	for za0001 := range z.Origins {
+		o = msgp.AppendString(o, z.Origins[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CORS) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Origins":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origins")
+				return
+			}
+			if cap(z.Origins) >= int(zb0002) {
+				z.Origins = (z.Origins)[:zb0002]
+			} else {
+				z.Origins = make([]string, zb0002)
+			}
+			for za0001 := range z.Origins {
+				z.Origins[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Origins", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CORS) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Origins {
+		s += msgp.StringPrefixSize + len(z.Origins[za0001])
+	}
 	return
 }
 
@@ -654,9 +813,9 @@ func (z *ClusterStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 14
 	// string "Join"
-	o = append(o, 0x8a, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
+	o = append(o, 0x8e, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 	if z.Join == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -708,6 +867,44 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "RevokeToken"
 	o = append(o, 0xab, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
 	o = msgp.AppendString(o, z.RevokeToken)
+	// string "PutIssuer"
+	o = append(o, 0xa9, 0x50, 0x75, 0x74, 0x49, 0x73, 0x73, 0x75, 0x65, 0x72)
+	if z.PutIssuer == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.PutIssuer.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PutIssuer")
+			return
+		}
+	}
+	// string "RemoveIssuer"
+	o = append(o, 0xac, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x49, 0x73, 0x73, 0x75, 0x65, 0x72)
+	o = msgp.AppendString(o, z.RemoveIssuer)
+	// string "SetKeys"
+	o = append(o, 0xa7, 0x53, 0x65, 0x74, 0x4b, 0x65, 0x79, 0x73)
+	if z.SetKeys == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.SetKeys.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SetKeys")
+			return
+		}
+	}
+	// string "SetCORS"
+	o = append(o, 0xa7, 0x53, 0x65, 0x74, 0x43, 0x4f, 0x52, 0x53)
+	if z.SetCORS == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// map header, size 1
+		// string "Origins"
+		o = append(o, 0x81, 0xa7, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.SetCORS.Origins)))
+		for za0002 := range z.SetCORS.Origins {
+			o = msgp.AppendString(o, z.SetCORS.Origins[za0002])
+		}
+	}
 	// string "Recover"
 	o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72)
 	o, err = z.Recover.MarshalMsg(o)
@@ -865,6 +1062,99 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RevokeToken")
 				return
 			}
+		case "PutIssuer":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.PutIssuer = nil
+			} else {
+				if z.PutIssuer == nil {
+					z.PutIssuer = new(Issuer)
+				}
+				bts, err = z.PutIssuer.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PutIssuer")
+					return
+				}
+			}
+		case "RemoveIssuer":
+			z.RemoveIssuer, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemoveIssuer")
+				return
+			}
+		case "SetKeys":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.SetKeys = nil
+			} else {
+				if z.SetKeys == nil {
+					z.SetKeys = new(IssuerKeys)
+				}
+				bts, err = z.SetKeys.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SetKeys")
+					return
+				}
+			}
+		case "SetCORS":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.SetCORS = nil
+			} else {
+				if z.SetCORS == nil {
+					z.SetCORS = new(CORS)
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SetCORS")
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "SetCORS")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Origins":
+						var zb0005 uint32
+						zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "SetCORS", "Origins")
+							return
+						}
+						if cap(z.SetCORS.Origins) >= int(zb0005) {
+							z.SetCORS.Origins = (z.SetCORS.Origins)[:zb0005]
+						} else {
+							z.SetCORS.Origins = make([]string, zb0005)
+						}
+						for za0002 := range z.SetCORS.Origins {
+							z.SetCORS.Origins[za0002], bts, err = msgp.ReadStringBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "SetCORS", "Origins", za0002)
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "SetCORS")
+							return
+						}
+					}
+				}
+			}
 		case "Recover":
 			bts, err = z.Recover.UnmarshalMsg(bts)
 			if err != nil {
@@ -919,7 +1209,28 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.AddToken.Msgsize()
 	}
-	s += 12 + msgp.StringPrefixSize + len(z.RevokeToken) + 8 + z.Recover.Msgsize() + 14 + msgp.BoolSize + 7 + msgp.BoolSize
+	s += 12 + msgp.StringPrefixSize + len(z.RevokeToken) + 10
+	if z.PutIssuer == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.PutIssuer.Msgsize()
+	}
+	s += 13 + msgp.StringPrefixSize + len(z.RemoveIssuer) + 8
+	if z.SetKeys == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.SetKeys.Msgsize()
+	}
+	s += 8
+	if z.SetCORS == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 8 + msgp.ArrayHeaderSize
+		for za0002 := range z.SetCORS.Origins {
+			s += msgp.StringPrefixSize + len(z.SetCORS.Origins[za0002])
+		}
+	}
+	s += 8 + z.Recover.Msgsize() + 14 + msgp.BoolSize + 7 + msgp.BoolSize
 	return
 }
 
@@ -1187,6 +1498,228 @@ func (z *HotObject) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Issuer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 9
+	// string "Name"
+	o = append(o, 0x89, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "ID"
+	o = append(o, 0xa2, 0x49, 0x44)
+	o = msgp.AppendString(o, z.ID)
+	// string "Audiences"
+	o = append(o, 0xa9, 0x41, 0x75, 0x64, 0x69, 0x65, 0x6e, 0x63, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Audiences)))
+	for za0001 := range z.Audiences {
+		o = msgp.AppendString(o, z.Audiences[za0001])
+	}
+	// string "Namespace"
+	o = append(o, 0xa9, 0x4e, 0x61, 0x6d, 0x65, 0x73, 0x70, 0x61, 0x63, 0x65)
+	o = msgp.AppendString(o, z.Namespace)
+	// string "KeysURL"
+	o = append(o, 0xa7, 0x4b, 0x65, 0x79, 0x73, 0x55, 0x52, 0x4c)
+	o = msgp.AppendString(o, z.KeysURL)
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendBytes(o, z.Keys)
+	// string "Rate"
+	o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
+	o = msgp.AppendInt(o, z.Rate)
+	// string "Connections"
+	o = append(o, 0xab, 0x43, 0x6f, 0x6e, 0x6e, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+	o = msgp.AppendInt(o, z.Connections)
+	// string "Changed"
+	o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64)
+	o = msgp.AppendUint64(o, uint64(z.Changed))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Issuer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "ID":
+			z.ID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Audiences":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Audiences")
+				return
+			}
+			if cap(z.Audiences) >= int(zb0002) {
+				z.Audiences = (z.Audiences)[:zb0002]
+			} else {
+				z.Audiences = make([]string, zb0002)
+			}
+			for za0001 := range z.Audiences {
+				z.Audiences[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Audiences", za0001)
+					return
+				}
+			}
+		case "Namespace":
+			z.Namespace, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Namespace")
+				return
+			}
+		case "KeysURL":
+			z.KeysURL, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeysURL")
+				return
+			}
+		case "Keys":
+			z.Keys, bts, err = msgp.ReadBytesBytes(bts, z.Keys)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys")
+				return
+			}
+		case "Rate":
+			z.Rate, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rate")
+				return
+			}
+		case "Connections":
+			z.Connections, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Connections")
+				return
+			}
+		case "Changed":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Changed")
+					return
+				}
+				z.Changed = Version(zb0003)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Issuer) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 3 + msgp.StringPrefixSize + len(z.ID) + 10 + msgp.ArrayHeaderSize
+	for za0001 := range z.Audiences {
+		s += msgp.StringPrefixSize + len(z.Audiences[za0001])
+	}
+	s += 10 + msgp.StringPrefixSize + len(z.Namespace) + 8 + msgp.StringPrefixSize + len(z.KeysURL) + 5 + msgp.BytesPrefixSize + len(z.Keys) + 5 + msgp.IntSize + 12 + msgp.IntSize + 8 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *IssuerKeys) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Name"
+	o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendBytes(o, z.Keys)
+	// string "Replaces"
+	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x73)
+	o = msgp.AppendUint64(o, uint64(z.Replaces))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *IssuerKeys) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Keys":
+			z.Keys, bts, err = msgp.ReadBytesBytes(bts, z.Keys)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys")
+				return
+			}
+		case "Replaces":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Replaces")
+					return
+				}
+				z.Replaces = Version(zb0002)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *IssuerKeys) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.BytesPrefixSize + len(z.Keys) + 9 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *JoinRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 5
@@ -1413,11 +1946,12 @@ func (z *LaneMark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListVersions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, uint64(z.Regions))
 	o = msgp.AppendUint64(o, uint64(z.Modules))
 	o = msgp.AppendUint64(o, uint64(z.Tokens))
+	o = msgp.AppendUint64(o, uint64(z.Issuers))
 	o = msgp.AppendUint64(o, uint64(z.Applied))
 	return
 }
@@ -1430,8 +1964,8 @@ func (z *ListVersions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	{
@@ -1465,10 +1999,19 @@ func (z *ListVersions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0005 uint64
 		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Issuers")
+			return
+		}
+		z.Issuers = Version(zb0005)
+	}
+	{
+		var zb0006 uint64
+		zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
 			err = msgp.WrapError(err, "Applied")
 			return
 		}
-		z.Applied = Version(zb0005)
+		z.Applied = Version(zb0006)
 	}
 	o = bts
 	return
@@ -1476,7 +2019,7 @@ func (z *ListVersions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListVersions) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -3407,9 +3950,9 @@ func (z *Source) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Token) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 8
 	// string "Name"
-	o = append(o, 0x85, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x88, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Hash"
 	o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
@@ -3430,6 +3973,18 @@ func (z *Token) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Expires")
 		return
 	}
+	// string "Procedures"
+	o = append(o, 0xaa, 0x50, 0x72, 0x6f, 0x63, 0x65, 0x64, 0x75, 0x72, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Procedures)))
+	for za0002 := range z.Procedures {
+		o = msgp.AppendString(o, z.Procedures[za0002])
+	}
+	// string "Rate"
+	o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
+	o = msgp.AppendInt(o, z.Rate)
+	// string "Connections"
+	o = append(o, 0xab, 0x43, 0x6f, 0x6e, 0x6e, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+	o = msgp.AppendInt(o, z.Connections)
 	return
 }
 
@@ -3498,6 +4053,37 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Expires")
 				return
 			}
+		case "Procedures":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Procedures")
+				return
+			}
+			if cap(z.Procedures) >= int(zb0004) {
+				z.Procedures = (z.Procedures)[:zb0004]
+			} else {
+				z.Procedures = make([]string, zb0004)
+			}
+			for za0002 := range z.Procedures {
+				z.Procedures[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Procedures", za0002)
+					return
+				}
+			}
+		case "Rate":
+			z.Rate, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rate")
+				return
+			}
+		case "Connections":
+			z.Connections, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Connections")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3516,7 +4102,11 @@ func (z *Token) Msgsize() (s int) {
 	for za0001 := range z.Prefixes {
 		s += msgp.StringPrefixSize + len(z.Prefixes[za0001])
 	}
-	s += 8 + z.Expires.Msgsize()
+	s += 8 + z.Expires.Msgsize() + 11 + msgp.ArrayHeaderSize
+	for za0002 := range z.Procedures {
+		s += msgp.StringPrefixSize + len(z.Procedures[za0002])
+	}
+	s += 5 + msgp.IntSize + 12 + msgp.IntSize
 	return
 }
 

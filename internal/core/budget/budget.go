@@ -26,6 +26,9 @@ func (b Budget) Bodies() int { return min(int(b)/16, 32<<20) }
 // Answers is the share for large answers that their clients have yet to take.
 func (b Budget) Answers() int { return min(int(b)/16, 256<<20) }
 
+// Tokens is the share for users' tokens that have been verified.
+func (b Budget) Tokens() int { return min(int(b)/64, 64<<20) }
+
 // Connections is how many clients may be connected. An idle one costs a few
 // kilobytes, and a busy one ten times as much.
 func (b Budget) Connections() int { return int(b) / (128 << 10) }

@@ -31,9 +31,11 @@ type command struct {
 	problem string
 }
 
-// amends reports whether a command is about procedures or tokens, and so moves nothing.
+// amends reports whether a command is about procedures or callers, and so moves nothing.
 func (cmd *command) amends() bool {
-	return cmd.Command.Deploy != nil || cmd.Command.AddToken != nil || cmd.Command.RevokeToken != ""
+	c := cmd.Command
+	return c.Deploy != nil || c.AddToken != nil || c.RevokeToken != "" ||
+		c.PutIssuer != nil || c.RemoveIssuer != "" || c.SetKeys != nil || c.SetCORS != nil
 }
 
 func (c *commands) add(m *wire.CommandRequest) {

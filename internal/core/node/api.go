@@ -84,6 +84,9 @@ type Output struct {
 	Atlas *atlas.Atlas
 	// Watched has the news of the keys that are watched here. Their times are on Clock.Mono.
 	Watched []watch.Copy
+	// FetchKeys are issuers whose keys the shell should fetch, in the background. If they
+	// have changed, it makes a command of them.
+	FetchKeys []atlas.Issuer
 	// Wake is when, on Clock.Mono, the core needs a round even without input.
 	Wake time.Duration
 	// PoorRelay is set while this proxy is unfit and a neighbour is fit. Other regions should then

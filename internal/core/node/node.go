@@ -213,6 +213,9 @@ func (n *Node) tick() {
 	n.throttles.NoteSync(n.host.SyncTime(), n.host.Now)
 	n.catchUp.tick()
 	n.atlasRecovery.tick()
+	if a := n.replicas.atlas; a != nil && a.leads() {
+		n.out.FetchKeys = a.fetches.due(n.env.View.Atlas, n.env.Now)
+	}
 	n.heartbeat.sendPings()
 	if n.heartbeat.reportDue() {
 		n.heartbeat.report(n.replicas.reports(), n.host.DiskLags())

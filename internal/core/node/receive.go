@@ -87,7 +87,7 @@ func (n *Node) Receive(from object.ProxyID, m wire.Message) {
 		if n.unready() == "" {
 			n.env.Send(from, &wire.ReadyAck{Stamp: m.Stamp})
 		}
-	case *atlas.Report, *wire.CommandRequest, *wire.ReadyAck:
+	case *atlas.Report, *wire.CommandRequest, *wire.ReadyAck, *wire.KeysWanted:
 		if a := n.replicas.atlas; a != nil && a.leads() {
 			a.receive(from, m)
 		} else {

@@ -16,7 +16,7 @@ import (
 
 // Format is the version of the encoding, and of what messages promise, such as
 // the length of a lease. Proxies compare it when they connect.
-const Format = 15
+const Format = 16
 
 // Message is a pointer to one of the types in kinds.
 type Message interface {
@@ -74,6 +74,7 @@ var kinds = []func() Message{
 	kind[Outage],
 	kind[ServiceProbe],
 	kind[InService],
+	kind[KeysWanted],
 }
 
 // Kinds returns an empty message of each type.

@@ -404,6 +404,11 @@ type CommandRequest struct {
 	Newest bool
 }
 
+// KeysWanted asks the atlas's leader to fetch an issuer's keys soon.
+type KeysWanted struct {
+	Issuer string
+}
+
 // ReadyProbe, from the atlas's leader, asks for a ReadyAck from a proxy that is ready.
 type ReadyProbe struct {
 	Stamp time.Duration

@@ -10,6 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
 	clocks "github.com/halden-market/fletch/internal/shell/clock"
+	"github.com/halden-market/fletch/internal/shell/users"
 )
 
 // adminHandlers serve the routes that change the atlas: procedures, membership, tokens
@@ -20,7 +21,7 @@ type adminHandlers struct {
 	log       *slog.Logger
 	clock     *clock
 	body      func(x *exchange, limit int) ([]byte, *problem)
-	findToken func(secret []byte) *atlas.Token
+	findToken func(users.Hash) *atlas.Token
 }
 
 // isName checks the name of a module or a token.

@@ -7,8 +7,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/users"
 )
 
 // clientScopes are the scopes of clients. A token needs one of them to use this API.
@@ -34,13 +36,24 @@ type tokenIndex struct {
 	byHash map[string]*atlas.Token
 }
 
-func (s *Server) findToken(secret []byte) *atlas.Token {
-	hash := sha256.Sum256(secret)
+func (s *Server) findToken(hash users.Hash) *atlas.Token {
 	return s.tokenIndex().byHash[string(hash[:])]
 }
 
-// stillValid returns a test of whether a request's token would be accepted at a later time.
-func (s *Server) stillValid(x *exchange) func(now object.Millis) bool {
+// stillValid returns a test of whether a request's token would be accepted at a later time, to read some keys.
+func (s *Server) stillValid(x *exchange, keys []object.Key) func(now object.Millis) bool {
+	if identity := x.identity; identity != nil {
+		checked := x.rules.atlas.Version
+		return func(now object.Millis) bool {
+			if rules := s.rules.current(); rules.atlas.Version != checked {
+				if rules.mayRead(&identity.User, keys...) != nil {
+					return false
+				}
+				checked = rules.atlas.Version
+			}
+			return s.users.Holds(identity, now)
+		}
+	}
 	hash, expires := x.token.Hash, x.token.Expires
 	return func(now object.Millis) bool {
 		return (expires == 0 || now < expires) && s.tokenIndex().byHash[string(hash)] != nil
@@ -64,20 +77,63 @@ func (s *Server) authenticate(x *exchange) *problem {
 	if !bytes.EqualFold(scheme, []byte("Bearer")) || len(secret) == 0 {
 		return unauthorized.because("send a token, as Authorization: Bearer TOKEN")
 	}
-	token := s.findToken(secret)
-	if token == nil || token.Scopes&clientScopes == 0 {
+	hash := sha256.Sum256(secret)
+	switch token := s.findToken(hash); {
+	case token == nil && bytes.Count(secret, []byte(".")) == 2:
+		identity, err := s.users.Verify(secret, hash, s.clock.now(), x.conn.socket.spend)
+		if err != nil {
+			return unauthorized.because("%v", err)
+		}
+		x.token = &identity.Token
+		x.identity = identity
+		x.rules = s.rules.current()
+	case token == nil || token.Scopes&clientScopes == 0:
 		return unauthorized.because("the token is unknown or has been revoked")
-	}
-	if token.Expires != 0 && token.Expires <= s.clock.now() {
+	case token.Expires != 0 && token.Expires <= s.clock.now():
 		return unauthorized.because("the token has expired")
+	default:
+		x.token = token
 	}
-	x.token = token
+	return s.admitCaller(x)
+}
+
+// admitCaller counts a request and its connection for their caller, within that caller's limits.
+func (s *Server) admitCaller(x *exchange) *problem {
+	token := x.token
 	x.conn.socket.caller = caller{token: token.Name}
+	if !s.conns.claim(x.conn, token.Name, token.Connections) {
+		s.metrics.overShare.Inc()
+		x.SetConnectionClose()
+		return rateLimited.because("this caller has %d connections in use at this proxy, and may have no more", token.Connections)
+	}
 	if x.conn.token == "" {
 		x.conn.token = token.Name
+		if x.identity != nil {
+			x.conn.token = anyUser
+		}
 		s.conns.move(x.conn, awake)
 	}
+	if token.Rate == 0 {
+		return nil
+	}
+	if wait := s.rates.admit(token.Name, token.Rate, x.Time()); wait > 0 {
+		s.metrics.overRate.Inc()
+		p := rateLimited.because("this caller may send this proxy %d requests a second", token.Rate)
+		p.retryAfter = wait
+		return p
+	}
 	return nil
+}
+
+func whoami(x *exchange) *problem {
+	answer := client.Caller{Token: x.token.Name, Expires: describeToken(*x.token).Expires}
+	if x.identity != nil {
+		answer = client.Caller{Sub: x.identity.User.Subject, Claims: map[string]string{}, Expires: answer.Expires}
+		for _, claim := range x.identity.User.Claims {
+			answer.Claims[claim.Name] = claim.Value
+		}
+	}
+	return x.answerWith(answer)
 }
 
 // caller is the same for a token at every proxy.
@@ -88,7 +144,7 @@ func (x *exchange) caller() object.Caller {
 // needs demands one of some scopes. An admin, who could make any token, has all.
 func (x *exchange) needs(anyOf atlas.Scopes) *problem {
 	if x.token.Scopes&(anyOf|atlas.ScopeAdmin) == 0 {
-		return forbidden.because("this takes a token with the scope %s", strings.Join(namesOf(anyOf), " or "))
+		return forbidden.because("this takes a service token with the scope %s", strings.Join(namesOf(anyOf), " or "))
 	}
 	return nil
 }
@@ -99,7 +155,12 @@ func (x *exchange) covers(s string) bool {
 	return len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix(s, p) })
 }
 
+// mayTouch checks keys against a service token's prefixes, or against what a user may read. She
+// can reach no route that writes, except by a call.
 func (x *exchange) mayTouch(keys ...object.Key) *problem {
+	if x.identity != nil {
+		return x.rules.mayRead(&x.identity.User, keys...)
+	}
 	for _, key := range keys {
 		if !x.covers(string(key)) {
 			return forbidden.because("%q is outside the token's prefixes %q", key, x.token.Prefixes)

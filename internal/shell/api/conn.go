@@ -31,6 +31,8 @@ type conn struct {
 	// token names the first valid token that was seen, if any.
 	token   string
 	address netip.Prefix
+	// sharer is the caller in whose share it counts, if any.
+	sharer string
 	// parked is set when the end of input that fasthttp saw was only silence.
 	parked bool
 	place  place
@@ -39,6 +41,8 @@ type conn struct {
 	unsent    unsent
 	// stream, if set, takes the connection over once its answer's head has been sent.
 	stream *stream
+	// streaming says the same to other goroutines.
+	streaming atomic.Bool
 }
 
 // The states of a conn. Only a waiting one may be closed without cutting off a

@@ -13,6 +13,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/users"
 )
 
 const (
@@ -24,11 +25,14 @@ const (
 // space, so nothing that outlives the request may point into one.
 type exchange struct {
 	*fasthttp.RequestCtx
-	conn    *conn
-	param   []byte // what stands for the variable part of the route, still escaped
-	token   *atlas.Token
-	timeout time.Duration
-	id      object.OpID
+	conn  *conn
+	param []byte // what stands for the variable part of the route, still escaped
+	token *atlas.Token
+	// identity and rules are nil unless the token is a user's.
+	identity *users.Identity
+	rules    *ruleSet
+	timeout  time.Duration
+	id       object.OpID
 	// readOnly is set for an operation that can have no effect.
 	readOnly bool
 	upload   *upload // nil unless the body is large
@@ -106,6 +110,14 @@ func (s *objectHandlers) identify(x *exchange) *problem {
 	x.id = id
 	x.Response.Header.SetBytesV("Idempotency-Key", text)
 	return nil
+}
+
+// runningID is the ID under which the request's operation runs.
+func (x *exchange) runningID() object.OpID {
+	if x.identity != nil {
+		return x.identity.User.OwnID(x.id)
+	}
+	return x.id
 }
 
 // invent makes up an operation ID for a client that has sent none.

@@ -88,7 +88,9 @@ func (h *harness) RoundTrip(req *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	resp.Body = io.NopCloser(bytes.NewReader(body))
-	record(h.t, "exchange", func() any { return newRecordedExchange(h.t, req, resp, body) })
+	if req.Method != http.MethodOptions { // preflights are described only in words
+		record(h.t, "exchange", func() any { return newRecordedExchange(h.t, req, resp, body) })
+	}
 	return resp, nil
 }
 

@@ -24,6 +24,7 @@ type metrics struct {
 	other                  *meter
 	travel, gather, commit prometheus.Observer
 	outOfMemory            prometheus.Counter
+	overRate, overShare    prometheus.Counter
 }
 
 func newMetrics(s *Server) *metrics {
@@ -46,6 +47,10 @@ func newMetrics(s *Server) *metrics {
 		}),
 		travel: phases.WithLabelValues("travel"), gather: phases.WithLabelValues("gather"), commit: phases.WithLabelValues("commit"),
 	}
+	limited := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "fletch_caller_refusals_total", Help: "Requests refused because their caller was over its own limit: rate or connections.",
+	}, []string{"limit"})
+	m.overRate, m.overShare = limited.WithLabelValues("rate"), limited.WithLabelValues("connections")
 	m.other = m.meter("other")
 	return m
 }
@@ -110,7 +115,9 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	counter("fletch_watch_events_total", c.server.streams.events.Load(), "Events sent to watchers.")
 	counter("fletch_watch_stale_total", c.server.streams.stales.Load(), "Times that a watcher was told that a key is stale.")
 	counter("fletch_watch_dropped_total", c.server.streams.dropped.Load(), "Watchers whose connections were closed because they took nothing.")
+	counter("fletch_jwt_checks_total", c.server.users.Checks.Load(), "Signatures of users' tokens that were checked.")
 
+	gauge("fletch_jwts_cached", c.server.users.Cached(), "Users' tokens that are remembered as verified.")
 	gauge(MetricReady, oneIf(stats.Ready), "1 if the proxy can take operations.")
 	gauge(MetricShelves, stats.Shelves, "Shelves led.")
 	gauge(MetricShortShelves, stats.ShortShelves, "Shelves led that are short of healthy voters.")

@@ -24,6 +24,7 @@ type objectHandlers struct {
 	backend Backend
 	clock   *clock
 	metrics *metrics
+	rates   *rates
 	body    func(x *exchange, limit int) ([]byte, *problem)
 
 	window   window
@@ -114,7 +115,7 @@ func (s *objectHandlers) txn(x *exchange) *problem {
 	return nil
 }
 
-// mayRun checks a txn's scopes. A condition on a key that it writes is part of
+// mayRun checks a txn's scopes and keys. A condition on a key that it writes is part of
 // that write, but one on any other key is a read.
 func (x *exchange) mayRun(op *object.Operation) *problem {
 	if op.Writes > 0 {
@@ -123,9 +124,11 @@ func (x *exchange) mayRun(op *object.Operation) *problem {
 		}
 	}
 	if len(op.Txn.Get) > 0 || len(op.Keys) > int(op.Writes) {
-		return x.needs(atlas.ScopeRead)
+		if p := x.needs(atlas.ScopeRead); p != nil {
+			return p
+		}
 	}
-	return nil
+	return x.mayTouch(op.Keys...)
 }
 
 func (s *objectHandlers) call(x *exchange) *problem {
@@ -133,7 +136,11 @@ func (s *objectHandlers) call(x *exchange) *problem {
 	if !isName(module) || function == "" {
 		return noProcedure.because("a procedure is named like module.function, not %.80q", x.name())
 	}
-	body, p := s.body(x, maxValueBody)
+	limit := maxValueBody
+	if x.identity != nil {
+		limit = smallBody // so that no crowd of users can take the room for large bodies
+	}
+	body, p := s.body(x, limit)
 	if p != nil {
 		return p
 	}
@@ -142,7 +149,16 @@ func (s *objectHandlers) call(x *exchange) *problem {
 	if p := r.end(); p != nil {
 		return p
 	}
+	if x.identity != nil {
+		op.User = &x.identity.User
+	}
+	if p := x.mayCall(op); p != nil {
+		return p
+	}
 	outcome, p := s.submit(x, op, conditionFailed)
+	if x.identity != nil {
+		s.fineAbsentKeys(x, outcome.Versions)
+	}
 	if p != nil {
 		return p
 	}
@@ -150,15 +166,20 @@ func (s *objectHandlers) call(x *exchange) *problem {
 	return nil
 }
 
-// submit gives an operation its ID and runs it.
-func (s *objectHandlers) submit(x *exchange, op *object.Operation, unmet kind) (object.Outcome, *problem) {
-	if p := x.mayTouch(op.Keys...); p != nil {
-		return object.Outcome{}, p
+func (s *objectHandlers) fineAbsentKeys(x *exchange, versions []object.Version) {
+	for _, version := range versions {
+		if version == 0 {
+			s.rates.fine(x.token.Name, absentKeyCost, time.Now())
+		}
 	}
+}
+
+// submit gives an operation its ID and runs it. Its caller must have been allowed its keys.
+func (s *objectHandlers) submit(x *exchange, op *object.Operation, unmet kind) (object.Outcome, *problem) {
 	if p := s.identify(x); p != nil {
 		return object.Outcome{}, p
 	}
-	op.ID = x.id
+	op.ID = x.runningID()
 	x.readOnly = op.Writes == 0
 	op.Caller = x.caller()
 	x.beginOperation()
@@ -168,7 +189,7 @@ func (s *objectHandlers) submit(x *exchange, op *object.Operation, unmet kind) (
 		// Our own ID may be at fault, if the cluster's time has just stepped back.
 		s.clock.invalidate()
 		s.invent(x)
-		op.ID = x.id
+		op.ID = x.runningID()
 		answer = s.window.submit(s.backend, op, x.timeout)
 	}
 	wait := time.Since(began)

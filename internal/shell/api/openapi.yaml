@@ -14,6 +14,10 @@ info:
     Bodies are JSON in valid UTF-8, with no name twice in one object. Unknown fields are errors.
     A token with prefixes may name only keys that start with one of them. The admin scope includes the others.
     The monitor scope allows only what is marked "any scope".
+
+    A token may also be a user's JWT, from a registered issuer. It reaches only what is marked "or a user", and there only
+    what the deployed modules allow. A user's body has at most 8 KiB, and her operation IDs are hers alone.
+    Every path answers a browser's preflight (OPTIONS), for the origins of /v1/cors.
 security:
   - token: []
 paths:
@@ -25,7 +29,7 @@ paths:
       - $ref: "#/components/parameters/Timing"
     get:
       operationId: get
-      summary: Read an object without moving it (scope read)
+      summary: Read an object without moving it (scope read, or a user)
       responses:
         "200":
           description: The object.
@@ -135,7 +139,7 @@ paths:
   /v1/call/{procedure}:
     post:
       operationId: call
-      summary: Run a procedure atomically on up to 16 objects (scope call)
+      summary: Run a procedure atomically on up to 16 objects (scope call, or a user)
       description: |
         The procedure gets its objects in the order write, then read. No key may be named twice.
         A call is rejected after a million steps or 50 ms of processor time. One that takes over 0.3 ms
@@ -220,7 +224,7 @@ paths:
   /v1/watch:
     get:
       operationId: watch
-      summary: Stream the states of some keys (scope read)
+      summary: Stream the states of some keys (scope read, or a user)
       description: |
         For each key, the stream has only committed states, in their order. It may skip some, and always
         reaches the newest. The first is at least as new as every write that was acknowledged before the
@@ -408,6 +412,9 @@ paths:
                 name: {$ref: "#/components/schemas/Name"}
                 scopes: {type: array, minItems: 1, items: {type: string, enum: [read, write, call, monitor, admin]}}
                 prefixes: {$ref: "#/components/schemas/Names"}
+                procedures: {type: array, minItems: 1, items: {type: string}, example: [shop.hold, tally.*], description: The only ones that it may call.}
+                rate: {$ref: "#/components/schemas/Rate"}
+                connections: {$ref: "#/components/schemas/Connections"}
                 ttl: {type: string, example: 720h}
       responses: &minted
         "200":
@@ -437,6 +444,84 @@ paths:
               properties:
                 ttl: {type: string, default: 1h, description: At most 168h.}
       responses: *minted
+  /v1/caller:
+    get:
+      operationId: caller
+      summary: Whom the token names (any scope, or a user)
+      responses:
+        "200":
+          description: A user, or a service token.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                properties:
+                  sub: {type: string, description: "What {sub} stands for in a rule, and so in her keys."}
+                  claims: {type: object, additionalProperties: {type: string}}
+                  token: {type: string, description: A service token's name.}
+                  expires: {type: string, format: date-time}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/issuers:
+    get:
+      operationId: listIssuers
+      summary: List the issuers of users' JWTs (scope admin)
+      responses:
+        "200":
+          description: The issuers.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [issuers]
+                properties:
+                  issuers: {type: array, items: {$ref: "#/components/schemas/Issuer"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/issuers/{name}:
+    put:
+      operationId: putIssuer
+      summary: Register an issuer, or replace it, on every proxy that is up (scope admin)
+      description: |
+        Its keys are fetched now, and the request is refused if that fails. Each of its users gets a rate of 20 and
+        16 connections, unless it says otherwise. No two issuers have the same namespace, so only one can have none.
+      parameters: *named
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/IssuerSpec"}
+      responses:
+        "200":
+          description: The issuer.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Issuer"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: removeIssuer
+      summary: Stop accepting an issuer's tokens, on every proxy that is up (scope admin)
+      parameters: *named
+      responses: *changed
+  /v1/cors:
+    get:
+      operationId: getCORS
+      summary: The origins whose pages may call from a browser (scope admin)
+      responses: &cors
+        "200":
+          description: The origins.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/CORS"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: setCORS
+      summary: Replace those origins (scope admin)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/CORS"}
+      responses: *cors
   /healthz:
     get:
       operationId: healthz
@@ -479,7 +564,7 @@ paths:
         "200": {description: The document.}
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer}
+    token: {type: http, scheme: bearer, description: "A service token, or a user's JWT."}
   parameters:
     Key:
       name: key
@@ -537,7 +622,7 @@ components:
           schema:
             allOf: [{$ref: "#/components/schemas/Problem"}, {properties: {outcome: {enum: [refused]}}}]
     Later:
-      description: An object or its holder is overloaded or out of memory (429), and another proxy would say the same. Or an object is out of reach or this proxy is full (503), and another may do better. A proxy that is stopping says to retry after 0 s, at another.
+      description: An object or its holder is overloaded or out of memory (429), and another proxy would say the same. Or the caller is over its own rate or connections (429). Or an object is out of reach or this proxy is full (503), and another may do better. A proxy that is stopping says to retry after 0 s, at another.
       headers:
         Retry-After: {required: true, schema: {type: integer}}
       content: *refusal
@@ -570,7 +655,7 @@ components:
         code:
           type: string
           enum: [rejected, condition_failed, invalid, unauthorized, forbidden, absent, no_procedure, not_found, wrong_method,
-                 too_slow, too_large, id_reused, overloaded, out_of_memory, unavailable, too_old, internal, timed_out]
+                 too_slow, too_large, id_reused, overloaded, rate_limited, out_of_memory, unavailable, too_old, internal, timed_out]
         outcome: {type: string, enum: [rejected, refused, unknown]}
         detail: {type: string, minLength: 1}
         id: {type: string, description: The operation ID.}
@@ -623,8 +708,37 @@ components:
         name: {type: string}
         scopes: {type: array, items: {type: string, enum: [read, write, call, monitor, admin, join]}}
         prefixes: {$ref: "#/components/schemas/Names"}
+        procedures: {$ref: "#/components/schemas/Names"}
+        rate: {$ref: "#/components/schemas/Rate"}
+        connections: {$ref: "#/components/schemas/Connections"}
         expires: {type: string, format: date-time}
         secret: {type: string}
+    Rate: {type: integer, minimum: 0, maximum: 1000000, description: The requests a second that one caller may send to one proxy. Five seconds' worth may come at once.}
+    Connections: {type: integer, minimum: 0, maximum: 1000000, description: How many one caller may have open at one proxy.}
+    IssuerSpec:
+      type: object
+      required: [issuer, audiences]
+      properties:
+        issuer: {type: string, description: The iss of its tokens.}
+        audiences: {type: array, minItems: 1, items: {type: string}, description: A token's aud must have one of these.}
+        jwks_url: {type: string, description: "Where its keys are: https, or http on loopback. Without this or jwks, its OpenID configuration says where."}
+        jwks: {type: object, description: A fixed JWK set.}
+        namespace: {$ref: "#/components/schemas/Name"}
+        rate: {$ref: "#/components/schemas/Rate"}
+        connections: {$ref: "#/components/schemas/Connections"}
+    Issuer:
+      allOf:
+        - $ref: "#/components/schemas/IssuerSpec"
+        - required: [name, key_ids, rate, connections]
+          properties:
+            name: {$ref: "#/components/schemas/Name"}
+            key_ids: {$ref: "#/components/schemas/Names"}
+    CORS:
+      type: object
+      additionalProperties: false
+      required: [origins]
+      properties:
+        origins: {type: array, items: {type: string}, example: ["https://shop.example.com"], description: 'As a browser sends them, or "*" for all.'}
     Status:
       type: object
       additionalProperties: false

@@ -50,6 +50,7 @@ var (
 	tooLarge     = kind{http.StatusRequestEntityTooLarge, "too_large", client.Refused}
 	idReused     = kind{http.StatusUnprocessableEntity, "id_reused", client.Refused}
 	overloaded   = kind{http.StatusTooManyRequests, "overloaded", client.Refused}
+	rateLimited  = kind{http.StatusTooManyRequests, "rate_limited", client.Refused}
 	outOfMemory  = kind{http.StatusTooManyRequests, "out_of_memory", client.Refused}
 	unavailable  = kind{http.StatusServiceUnavailable, "unavailable", client.Refused}
 

@@ -21,7 +21,11 @@ type registry struct {
 	mu      sync.Mutex
 	queues  [3]list.List   // by class, oldest first
 	awakeOf map[string]int // how many each token has awake; never 0
+	shares  shares
 }
+
+// anyUser is the token of every user's connection. Each user has her own share, so together they are never greedy.
+const anyUser = "any user"
 
 // class ranks connections by how readily they are given up.
 type class uint8
@@ -66,7 +70,7 @@ func (r *registry) evict() bool {
 // ofGreedyToken finds a connection of the token that keeps over half of the limit awake.
 func (r *registry) ofGreedyToken() *list.Element {
 	for token, count := range r.awakeOf {
-		if 2*count <= r.limit {
+		if 2*count <= r.limit || token == anyUser {
 			continue
 		}
 		for e := r.queues[awake].Back(); e != nil; e = e.Prev() {
@@ -114,7 +118,7 @@ func (r *registry) close(c *conn) {
 // closeIdle closes the connections that have no request under way, and returns
 // how many are left.
 func (r *registry) closeIdle() int {
-	return r.sweep(func(c *conn) bool { return c.state.CompareAndSwap(waiting, condemned) })
+	return r.sweep((*conn).condemnIfIdle)
 }
 
 func (r *registry) closeAll() { r.sweep(func(*conn) bool { return true }) }
@@ -139,6 +143,7 @@ func (r *registry) drop(c *conn) {
 		return
 	}
 	r.leave(c)
+	r.shares.leave(c)
 	c.state.Store(condemned)
 	close(c.socket.closed)
 	_ = c.socket.Close()

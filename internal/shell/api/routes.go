@@ -38,18 +38,20 @@ const public atlas.Scopes = 0
 // newRoutes lists the busiest first, since they are tried in order.
 func (s *Server) newRoutes() []route {
 	const read, write, call, admin = atlas.ScopeRead, atlas.ScopeWrite, atlas.ScopeCall, atlas.ScopeAdmin
+	const user = atlas.ScopeUser
 	m := s.metrics.meter
 	other := s.metrics.other
 	return []route{
-		{"GET", "/v1/objects/{key}", read, m("get"), 0, s.objects.get},
-		{"POST", "/v1/call/{procedure}", call, m("call"), 0, s.objects.call},
+		{"GET", "/v1/objects/{key}", read | user, m("get"), 0, s.objects.get},
+		{"POST", "/v1/call/{procedure}", call | user, m("call"), 0, s.objects.call},
 		{"POST", "/v1/txn", read | write, m("txn"), 0, s.objects.txn},
 		{"PUT", "/v1/objects/{key}", write, m("put"), 0, s.objects.put},
 		{"DELETE", "/v1/objects/{key}", write, m("delete"), 0, s.objects.delete},
-		{"GET", "/v1/watch", read, m("watch"), questionCost, s.watch},
+		{"GET", "/v1/watch", read | user, m("watch"), questionCost, s.watch},
 		{"GET", "/v1/objects", read, other, reportCost, s.objects.list},
 		{"GET", "/v1/where/{key}", read, other, questionCost, s.objects.where},
 		{"GET", "/v1/status", clientScopes, other, reportCost, s.status},
+		{"GET", "/v1/caller", clientScopes | user, other, 0, whoami},
 
 		{"PUT", "/v1/procedures/{module}", admin, other, 0, s.admin.deploy},
 		{"POST", "/v1/proxies/{name}/leave", admin, other, 0, s.admin.leave},
@@ -63,6 +65,11 @@ func (s *Server) newRoutes() []route {
 		{"POST", "/v1/tokens", admin, other, 0, s.admin.createToken},
 		{"DELETE", "/v1/tokens/{name}", admin, other, 0, s.admin.revokeToken},
 		{"POST", "/v1/join-tokens", admin, other, 0, s.admin.createJoinToken},
+		{"GET", "/v1/issuers", admin, other, 0, s.admin.listIssuers},
+		{"PUT", "/v1/issuers/{name}", admin, other, 0, s.admin.putIssuer},
+		{"DELETE", "/v1/issuers/{name}", admin, other, 0, s.admin.removeIssuer},
+		{"GET", "/v1/cors", admin, other, 0, s.admin.getCORS},
+		{"PUT", "/v1/cors", admin, other, 0, s.admin.setCORS},
 
 		{"GET", "/healthz", public, other, 0, healthy},
 		{"GET", "/readyz", public, other, questionCost, s.ready},
@@ -115,6 +122,10 @@ func (s *Server) route(x *exchange) (*route, *problem) {
 	if p := x.pay(requestCost); p != nil {
 		return nil, p
 	}
+	if x.isPreflight() {
+		return &route{pattern: "*", meter: s.metrics.other, handle: s.preflight}, nil
+	}
+	s.allowOrigin(x)
 	path, method := x.URI().PathOriginal(), x.Method()
 	for i := range s.routes {
 		if r := &s.routes[i]; r.method == string(method) {

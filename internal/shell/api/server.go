@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/users"
 )
 
 // Config is what a Server starts from. Only Backend and Self are required.
@@ -36,7 +37,9 @@ type Config struct {
 	// Emulate, if set, takes the body of an admin's PUT /v1/emulation. Only a proxy
 	// that was started for emulation has that route.
 	Emulate func(switches []byte) error
-	Log     *slog.Logger
+	// AskForKeys, if set, is node.Node.AskForKeys. It must not block.
+	AskForKeys func(issuer string)
+	Log        *slog.Logger
 }
 
 // Limits bound what clients can cost. A zero field means its default.
@@ -57,6 +60,8 @@ type Limits struct {
 	BodyBytes int64
 	// AnswerBytes bounds the large answers that clients have yet to take; 64 MiB.
 	AnswerBytes int
+	// TokenBytes bounds the memory of users' tokens that have been verified; 64 MiB.
+	TokenBytes int
 	// SlowUpload is the time after which a large body that is still arriving gives way
 	// to another of its token's, if there is no room for both; 500 ms.
 	SlowUpload time.Duration
@@ -74,6 +79,7 @@ func (l Limits) withDefaults() Limits {
 		Park:        cmp.Or(l.Park, time.Second),
 		BodyBytes:   cmp.Or(l.BodyBytes, 32<<20),
 		AnswerBytes: cmp.Or(l.AnswerBytes, 64<<20),
+		TokenBytes:  cmp.Or(l.TokenBytes, 64<<20),
 		SlowUpload:  cmp.Or(l.SlowUpload, 500*time.Millisecond),
 	}
 }
@@ -103,6 +109,9 @@ type Server struct {
 	metrics     *metrics
 	clock       clock
 	tokens      atomic.Pointer[tokenIndex]
+	users       *users.Verifier
+	rules       ruleIndex
+	rates       *rates
 	uploads     uploads
 	answers     answers
 	throttle    throttle
@@ -129,12 +138,16 @@ func New(config Config) *Server {
 	s.answers.free = config.Limits.AnswerBytes
 	s.throttle.queues = map[caller]*queue{}
 	s.conns.awakeOf = map[string]int{}
+	s.conns.shares = shares{}
+	s.users = users.NewVerifier(cluster{config.Backend, config.AskForKeys}, config.Limits.TokenBytes)
+	s.rules.backend = config.Backend
+	s.rates = newRates()
 	s.clock.backend = config.Backend
 	s.conns.limit = config.Limits.Connections
 	s.streams = newStreams(s)
 	s.metrics = newMetrics(s)
 	s.objects = &objectHandlers{
-		backend: s.backend, clock: &s.clock, metrics: s.metrics, body: s.body,
+		backend: s.backend, clock: &s.clock, metrics: s.metrics, rates: s.rates, body: s.body,
 		window: newWindow(), listings: listings{slots: map[string]chan struct{}{}},
 	}
 	s.admin = &adminHandlers{
@@ -158,6 +171,18 @@ func New(config Config) *Server {
 		Logger:                slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
 	}
 	return s
+}
+
+// cluster implements users.Cluster.
+type cluster struct {
+	Backend
+	ask func(issuer string)
+}
+
+func (c cluster) AskForKeys(issuer string) {
+	if c.ask != nil {
+		c.ask(issuer)
+	}
 }
 
 // Serve answers on a plain TCP listener until Shutdown, and then returns nil.

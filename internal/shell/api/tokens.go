@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"crypto/rand"
+	"crypto/sha256"
 	"slices"
 	"strings"
 	"time"
@@ -27,7 +28,10 @@ func (s *adminHandlers) listTokens(x *exchange) *problem {
 }
 
 func describeToken(token atlas.Token) client.Token {
-	described := client.Token{Name: token.Name, Scopes: namesOf(token.Scopes), Prefixes: token.Prefixes}
+	described := client.Token{
+		Name: token.Name, Scopes: namesOf(token.Scopes), Prefixes: token.Prefixes,
+		Procedures: token.Procedures, Rate: token.Rate, Connections: token.Connections,
+	}
 	if token.Expires != 0 {
 		described.Expires = time.UnixMilli(int64(token.Expires)).UTC()
 	}
@@ -48,6 +52,8 @@ func (s *adminHandlers) createToken(x *exchange) *problem {
 		return p
 	}
 	secret, token := pki.NewToken(spec.Name, scopes, spec.Prefixes, s.expiry(ttl))
+	token.Procedures = spec.Procedures
+	token.Rate, token.Connections = spec.Rate, spec.Connections
 	return s.addToken(x, secret, token)
 }
 
@@ -65,12 +71,21 @@ func checkSpec(spec client.TokenSpec) (atlas.Scopes, *problem) {
 		return 0, invalid.because("a token's name has up to 64 of A-Z a-z 0-9 _ -")
 	case scopes == 0:
 		return 0, invalid.because("a token needs a scope: read, write, call, monitor or admin")
-	case scopes&atlas.ScopeAdmin != 0 && len(spec.Prefixes) > 0:
-		return 0, invalid.because("prefixes cannot bind an admin, who can make other tokens")
+	case scopes&atlas.ScopeAdmin != 0 && len(spec.Prefixes)+len(spec.Procedures) > 0:
+		return 0, invalid.because("procedures and prefixes cannot bind an admin, who can make other tokens")
+	case len(spec.Procedures) > 0 && scopes&atlas.ScopeCall == 0:
+		return 0, invalid.because("procedures limit the scope call, which this token lacks")
+	case spec.Procedures != nil && len(spec.Procedures) == 0, slices.ContainsFunc(spec.Procedures, isNoProcedure):
+		return 0, invalid.because("procedures are named like shop.hold or shop.*, unlike %q", spec.Procedures)
 	case slices.ContainsFunc(spec.Prefixes, func(p string) bool { return p == "" || !isPrefix(p) }):
 		return 0, invalid.because("each of the prefixes %q must be the beginning of a key", spec.Prefixes)
 	}
-	return scopes, nil
+	return scopes, checkLimits(spec.Rate, spec.Connections)
+}
+
+func isNoProcedure(name string) bool {
+	module, function, _ := strings.Cut(name, ".")
+	return !isName(module) || function != "*" && !isName(function)
 }
 
 func (s *adminHandlers) createJoinToken(x *exchange) *problem {
@@ -95,7 +110,11 @@ func (s *adminHandlers) createJoinToken(x *exchange) *problem {
 }
 
 func (s *adminHandlers) readSpec(x *exchange, spec any) *problem {
-	body, p := s.body(x, smallBody)
+	return s.readJSON(x, smallBody, spec)
+}
+
+func (s *adminHandlers) readJSON(x *exchange, limit int, spec any) *problem {
+	body, p := s.body(x, limit)
 	if p != nil || len(body) == 0 {
 		return p
 	}
@@ -138,7 +157,7 @@ func (s *adminHandlers) addToken(x *exchange, secret string, token atlas.Token) 
 
 func (s *adminHandlers) revokeToken(x *exchange) *problem {
 	name := x.name()
-	if s.findToken([]byte(name)) != nil {
+	if s.findToken(sha256.Sum256([]byte(name))) != nil {
 		return invalid.because("that is a token's secret; give its name")
 	}
 	lasting := slices.DeleteFunc(slices.Clone(s.backend.Atlas().Tokens), func(t atlas.Token) bool {

@@ -15,7 +15,7 @@ func (s *Server) watch(x *exchange) *problem {
 		return p
 	}
 	// The stream comes first, so that it cannot miss the core's first word.
-	stream := s.streams.open(x.conn, keys, s.stillValid(x))
+	stream := s.streams.open(x.conn, keys, s.stillValid(x, keys))
 	if stream == nil {
 		return unavailable.because("this proxy has too many watchers; use another")
 	}
@@ -24,6 +24,7 @@ func (s *Server) watch(x *exchange) *problem {
 		return fromRequest(refusal.Outcome.Status, refusal.Outcome.Detail, refusal.RetryAtOnce)
 	}
 	x.conn.stream = stream
+	x.conn.streaming.Store(true)
 	x.SetContentType("text/event-stream")
 	x.Response.Header.Set("Cache-Control", "no-store")
 	x.Response.Header.Set("X-Accel-Buffering", "no") // for nginx

@@ -28,6 +28,7 @@ import (
 	"github.com/halden-market/fletch/internal/shell/console"
 	"github.com/halden-market/fletch/internal/shell/pki"
 	"github.com/halden-market/fletch/internal/shell/transport"
+	"github.com/halden-market/fletch/internal/shell/users"
 )
 
 // ErrStepAside, as the cause that ends Run's context, makes the proxy hand over
@@ -72,6 +73,7 @@ type server struct {
 	links   *transport.Links
 	api     *api.Server
 	metrics *shellMetrics
+	keys    *users.Refresher
 
 	serial   uint64        // the last one given to the disk
 	removed  chan struct{} // closed when a peer says so
@@ -128,6 +130,7 @@ func (s *server) start() (err error) {
 		return errors.Join(err, clients.Close())
 	}
 	s.metrics = newMetrics(s.links, s.config.Memory)
+	s.keys = users.NewRefresher(s.storeKeys, s.config.Log, s.metrics.registry)
 	s.folder.store.Start(func(serial uint64, took time.Duration) {
 		s.loop.synced(serial)
 		s.metrics.syncs.Observe(took.Seconds())
@@ -182,7 +185,7 @@ func (s *server) startLinks(identity *pki.Identity, peers net.Listener) (err err
 func (s *server) startAPI(tlsConfig *tls.Config, clients net.Listener) {
 	config := api.Config{
 		Backend: s.backend, Self: s.self, TLS: tlsConfig, Limits: s.config.limits(),
-		Registry: s.metrics.registry, Console: console.Handler(), Log: s.config.Log,
+		Registry: s.metrics.registry, Console: console.Handler(), AskForKeys: s.askForKeys, Log: s.config.Log,
 	}
 	if s.config.Emulate {
 		config.Emulate = s.setSwitches
@@ -213,6 +216,9 @@ func (s *server) deliver(output *node.Output) {
 	if len(output.Writes) > 0 || len(output.Checkpoints) > 0 || output.Serial > s.serial {
 		s.serial = max(s.serial, output.Serial)
 		s.folder.store.Append(s.serial, output.Writes, output.Checkpoints)
+	}
+	for _, issuer := range output.FetchKeys {
+		s.keys.Start(issuer)
 	}
 	s.links.SetPoorRelay(output.PoorRelay)
 	if len(output.Sends) > 0 {

@@ -1,0 +1,54 @@
+import type { Problem } from "./error.js";
+
+/** Gets a fresh token, such as a user's JWT. */
+export type TokenSource = () => string | Promise<string>;
+
+/** Gives each attempt its token. One that came from a source is kept until a proxy refuses it. */
+export class Tokens {
+  readonly #source: TokenSource;
+  #latest?: Promise<string>;
+
+  constructor(token: string | TokenSource) {
+    this.#source = typeof token === "string" ? () => token : token;
+  }
+
+  /**
+   * Returns a token. It asks the source if it has none, or only the one that has been refused.
+   * Of many attempts that were refused together, one asks and the others wait for it.
+   */
+  async get(stop?: AbortSignal, refused?: string): Promise<string> {
+    const held = (this.#latest ??= this.#ask());
+    const token = await unlessStopped(held, stop);
+    if (token !== refused) return token;
+    if (this.#latest === held) this.#latest = undefined;
+    return unlessStopped((this.#latest ??= this.#ask()), stop);
+  }
+
+  #ask(): Promise<string> {
+    const asked = Promise.resolve().then(this.#source);
+    asked.catch(() => {
+      if (this.#latest === asked) this.#latest = undefined;
+    });
+    return asked;
+  }
+}
+
+/** The failure of a token's source, which ends an operation as a refused token would. */
+export function noToken(cause: unknown): Problem {
+  return { outcome: "refused", code: "unauthorized", detail: `getting a token: ${cause}`, cause };
+}
+
+function unlessStopped<T>(promise: Promise<T>, stop?: AbortSignal): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const abort = () => reject(stop?.reason);
+    if (stop?.aborted) abort();
+    stop?.addEventListener("abort", abort);
+    void promise.then(resolve, reject).finally(() => stop?.removeEventListener("abort", abort));
+  });
+}
+
+/** Writes a claim as it appears in a key. For example, "auth0|7" becomes "auth0:7C7". */
+export function segment(claim: string): string {
+  const escape = (byte: number) => `:${byte.toString(16).toUpperCase().padStart(2, "0")}`;
+  return claim.replace(/[^A-Za-z0-9_.-]+/gu, (run) => Array.from(new TextEncoder().encode(run), escape).join(""));
+}

@@ -1,0 +1,97 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/users"
+)
+
+// A user's limits, unless her issuer is registered with others. A browser opens six connections to a host.
+const (
+	defaultUserRate        = 20
+	defaultUserConnections = 16
+	maxLimit               = 1_000_000
+	maxIssuerBody          = 64 << 10
+)
+
+func (s *adminHandlers) listIssuers(x *exchange) *problem {
+	issuers := []client.Issuer{}
+	for _, issuer := range s.backend.Atlas().Issuers {
+		issuers = append(issuers, describeIssuer(&issuer))
+	}
+	return x.answerWith(map[string]any{"issuers": issuers})
+}
+
+func describeIssuer(i *atlas.Issuer) client.Issuer {
+	return client.Issuer{Name: i.Name, KeyIDs: users.KeyIDs(i.Keys), IssuerSpec: client.IssuerSpec{
+		Issuer: i.ID, Audiences: i.Audiences, JWKSURL: i.KeysURL, Namespace: i.Namespace, Rate: i.Rate, Connections: i.Connections,
+	}}
+}
+
+func (s *adminHandlers) putIssuer(x *exchange) *problem {
+	var spec client.IssuerSpec
+	if p := s.readJSON(x, maxIssuerBody, &spec); p != nil {
+		return p
+	}
+	issuer := &atlas.Issuer{
+		Name: x.name(), ID: spec.Issuer, Audiences: spec.Audiences, Namespace: spec.Namespace, KeysURL: spec.JWKSURL,
+		Rate: cmp.Or(spec.Rate, defaultUserRate), Connections: cmp.Or(spec.Connections, defaultUserConnections),
+	}
+	if p := checkIssuer(issuer.Name, &spec); p != nil {
+		return p
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), x.timeout)
+	defer cancel()
+	if err := findKeys(ctx, issuer, spec.JWKS); err != nil {
+		return invalid.because("cannot get the issuer's keys: %v", err)
+	}
+	if _, p := s.command(x, atlas.Command{PutIssuer: issuer}, "register issuer", issuer.Name); p != nil {
+		return p
+	}
+	return x.answerWith(describeIssuer(issuer))
+}
+
+func checkIssuer(name string, spec *client.IssuerSpec) *problem {
+	switch {
+	case !isName(name) || spec.Namespace != "" && !isName(spec.Namespace):
+		return invalid.because("an issuer's name, and its namespace, have up to 64 of A-Z a-z 0-9 _ -")
+	case spec.Issuer == "":
+		return invalid.because(`issuer is what its tokens have as "iss"`)
+	case len(spec.Audiences) == 0 || slices.Contains(spec.Audiences, ""):
+		return invalid.because(`audiences are what its tokens may have as "aud"; without one, tokens for any other service would do`)
+	case spec.JWKSURL != "" && spec.JWKS != nil:
+		return invalid.because("give jwks_url or jwks, not both")
+	}
+	return checkLimits(spec.Rate, spec.Connections)
+}
+
+func checkLimits(rate, connections int) *problem {
+	if min(rate, connections) < 0 || max(rate, connections) > maxLimit {
+		return invalid.because("rate and connections are from 1 to %d", maxLimit)
+	}
+	return nil
+}
+
+// findKeys gives an issuer the keys that came with it, or else fetches them.
+func findKeys(ctx context.Context, issuer *atlas.Issuer, given []byte) (err error) {
+	if given != nil {
+		issuer.Keys, err = users.CleanKeys(given)
+		return err
+	}
+	if issuer.KeysURL == "" {
+		if issuer.KeysURL, err = users.Discover(ctx, issuer.ID); err != nil {
+			return err
+		}
+	}
+	issuer.Keys, err = users.FetchKeys(ctx, issuer.KeysURL)
+	return err
+}
+
+func (s *adminHandlers) removeIssuer(x *exchange) *problem {
+	name := x.name()
+	return s.change(x, atlas.Command{RemoveIssuer: name}, "remove issuer", name, "there is now no issuer named %s")
+}

@@ -1,0 +1,91 @@
+package api
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/halden-market/fletch/internal/core/allow"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/procedure"
+)
+
+// ruleIndex has what the modules of the newest atlas allow users.
+type ruleIndex struct {
+	backend   Backend
+	latest    atomic.Pointer[ruleSet]
+	compiling sync.Mutex
+}
+
+// ruleSet is never changed.
+type ruleSet struct {
+	atlas *atlas.Atlas
+	rules []allow.Rules // of each of atlas.Modules
+}
+
+func (i *ruleIndex) current() *ruleSet {
+	if set := i.latest.Load(); set != nil && set.atlas == i.backend.Atlas() {
+		return set
+	}
+	i.compiling.Lock()
+	defer i.compiling.Unlock()
+	earlier, next := i.latest.Load(), &ruleSet{atlas: i.backend.Atlas()}
+	for _, module := range next.atlas.Modules {
+		next.rules = append(next.rules, earlier.rulesOf(module))
+	}
+	i.latest.Store(next)
+	return next
+}
+
+// rulesOf compiles a module, unless the set has it already. The set may be nil.
+func (s *ruleSet) rulesOf(module atlas.Module) allow.Rules {
+	if s != nil {
+		if at := slices.Index(s.atlas.Modules, module); at >= 0 {
+			return s.rules[at]
+		}
+	}
+	compiled, err := procedure.Compile(module.Name, module.Source)
+	if err != nil { // the API has refused any that does not compile
+		return allow.Rules{}
+	}
+	return compiled.Rules()
+}
+
+// mayRead asks every module, since keys belong to none.
+func (s *ruleSet) mayRead(user *object.User, keys ...object.Key) *problem {
+	for _, key := range keys {
+		if !slices.ContainsFunc(s.rules, func(r allow.Rules) bool { return r.MayRead(user, key) }) {
+			return forbidden.because("no rule lets this user, whose {sub} is %s, read %q", user.Subject, key)
+		}
+	}
+	return nil
+}
+
+// mayCall gives the same answer for a procedure that does not exist as for one that is not for users.
+func (s *ruleSet) mayCall(op *object.Operation) *problem {
+	rules := &allow.Rules{}
+	if at := slices.IndexFunc(s.atlas.Modules, func(m atlas.Module) bool { return m.Name == op.Call.Module }); at >= 0 {
+		rules = &s.rules[at]
+	}
+	if _, allowed := rules.MayCall(op); !allowed {
+		return forbidden.because("%.2000s", rules.Explain(op))
+	}
+	return nil
+}
+
+// mayCall checks a call against the rules for users, or against a service token's procedures and prefixes.
+func (x *exchange) mayCall(op *object.Operation) *problem {
+	if x.identity != nil {
+		return x.rules.mayCall(op)
+	}
+	named := func(name string) bool {
+		module, function, _ := strings.Cut(name, ".")
+		return module == op.Call.Module && (function == "*" || function == op.Call.Function)
+	}
+	if allowed := x.token.Procedures; len(allowed) > 0 && !slices.ContainsFunc(allowed, named) {
+		return forbidden.because("this token may call only %s", strings.Join(allowed, ", "))
+	}
+	return x.mayTouch(op.Keys...)
+}

@@ -1,0 +1,134 @@
+package users
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+)
+
+const (
+	fetchTimeout = 5 * time.Second
+	maxDocument  = 256 << 10
+)
+
+var web = &http.Client{
+	Timeout: fetchTimeout,
+	CheckRedirect: func(next *http.Request, earlier []*http.Request) error {
+		if len(earlier) > 3 {
+			return errors.New("too many redirects")
+		}
+		return checkURL(next.URL)
+	},
+}
+
+// checkURL demands TLS, since whoever can change an issuer's keys on their way can be any user.
+func checkURL(u *url.URL) error {
+	address, _ := netip.ParseAddr(u.Hostname())
+	local := address.IsLoopback() || u.Hostname() == "localhost"
+	if u.Scheme == "https" || u.Scheme == "http" && local {
+		return nil
+	}
+	return fmt.Errorf("%q must be an https URL, or an http one of this machine", u.Redacted())
+}
+
+func get(ctx context.Context, address string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkURL(request.URL); err != nil {
+		return nil, err
+	}
+	response, err := web.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s answered %s", request.URL.Redacted(), response.Status)
+	}
+	return io.ReadAll(io.LimitReader(response.Body, maxDocument))
+}
+
+// FetchKeys is CleanKeys for the JWK set at a URL.
+func FetchKeys(ctx context.Context, address string) ([]byte, error) {
+	set, err := get(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return CleanKeys(set)
+}
+
+// Discover finds the URL of an issuer's keys, as OpenID Connect describes.
+func Discover(ctx context.Context, issuer string) (string, error) {
+	document, err := get(ctx, strings.TrimSuffix(issuer, "/")+"/.well-known/openid-configuration")
+	if err != nil {
+		return "", err
+	}
+	var found struct {
+		Issuer  string `json:"issuer"`
+		KeysURL string `json:"jwks_uri"`
+	}
+	if json.Unmarshal(document, &found) != nil || found.Issuer != issuer {
+		return "", fmt.Errorf("its OpenID configuration is for %.200q", found.Issuer)
+	}
+	return found.KeysURL, nil
+}
+
+// Refresher carries out the fetches that the core asks for. One that fails changes nothing, so
+// the known keys go on working.
+type Refresher struct {
+	store    func(*atlas.IssuerKeys) error
+	log      *slog.Logger
+	fetches  *prometheus.CounterVec
+	underWay sync.Map // by the issuer's name
+}
+
+// NewRefresher makes a Refresher that hands the keys which have changed to store.
+func NewRefresher(store func(*atlas.IssuerKeys) error, log *slog.Logger, registry prometheus.Registerer) *Refresher {
+	return &Refresher{store: store, log: log, fetches: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+		Name: "fletch_issuer_fetches_total", Help: "Fetches of an issuer's keys, by result: same, changed or failed.",
+	}, []string{"issuer", "result"})}
+}
+
+// Start fetches an issuer's keys in the background, unless that is under way.
+func (r *Refresher) Start(issuer atlas.Issuer) {
+	if _, busy := r.underWay.LoadOrStore(issuer.Name, true); busy {
+		return
+	}
+	go func() {
+		defer r.underWay.Delete(issuer.Name)
+		r.fetches.WithLabelValues(issuer.Name, r.refresh(&issuer)).Inc()
+	}()
+}
+
+func (r *Refresher) refresh(issuer *atlas.Issuer) (result string) {
+	keys, err := FetchKeys(context.Background(), issuer.KeysURL)
+	if err == nil {
+		if bytes.Equal(keys, issuer.Keys) {
+			return "same"
+		}
+		err = r.store(&atlas.IssuerKeys{Name: issuer.Name, Keys: keys, Replaces: issuer.Changed})
+	}
+	if err != nil {
+		r.log.Warn("cannot refresh an issuer's keys; the known ones stay in use", "issuer", issuer.Name, "error", err)
+		return "failed"
+	}
+	r.log.Info("an issuer's keys have changed", "issuer", issuer.Name, "keys", KeyIDs(keys))
+	return "changed"
+}

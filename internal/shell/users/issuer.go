@@ -1,0 +1,81 @@
+package users
+
+import (
+	"crypto"
+	"crypto/sha256"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// issuer is one version of an issuer's record, with its keys parsed.
+type issuer struct {
+	atlas.Issuer
+	keys []key
+
+	mu           sync.Mutex
+	askedAt      time.Time // for its keys, last
+	waitingSince time.Time // for a key that it lacks
+}
+
+func (i *issuer) is(record atlas.Issuer) bool { return reflect.DeepEqual(i.Issuer, record) }
+
+// key finds the key that a header names. A header without a key's ID fits only an issuer's only key.
+func (i *issuer) key(header jose.Header) *key {
+	for n := range i.keys {
+		k := &i.keys[n]
+		named := k.id == header.KeyID || header.KeyID == "" && len(i.keys) == 1
+		if named && slices.Contains(k.algorithms, jose.SignatureAlgorithm(header.Algorithm)) {
+			return k
+		}
+	}
+	return nil
+}
+
+func (i *issuer) mayAsk(now time.Time) bool {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if i.KeysURL == "" || now.Sub(i.askedAt) < askEvery {
+		return false
+	}
+	i.askedAt = now
+	return true
+}
+
+func (i *issuer) mayWait(now time.Time) bool {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if now.Sub(i.waitingSince) > keyWait+keyPause {
+		i.waitingSince = now
+	}
+	return i.KeysURL != "" && now.Sub(i.waitingSince) < keyWait
+}
+
+func (i *issuer) identify(c *claims, k *key) *Identity {
+	subject := object.Subject(i.Namespace, c.subject)
+	hash := sha256.Sum256([]byte(subject))
+	return &Identity{
+		User: object.User{Subject: subject, Claims: slices.Concat(c.others, []object.Claim{{Name: "iss", Value: i.ID}})},
+		Token: atlas.Token{
+			Name: "user " + subject, Hash: hash[:], Scopes: atlas.ScopeUser, Expires: c.expires,
+			Rate: i.Rate, Connections: i.Connections,
+		},
+		issuer: i, key: k,
+	}
+}
+
+// vouchesFor reports whether the issuer is still as it was for an identity, but for its other keys and its limits.
+func (i *issuer) vouchesFor(identity *Identity) bool {
+	if identity.issuer == i {
+		return true
+	}
+	used := identity.key.public.(interface{ Equal(crypto.PublicKey) bool })
+	return i.Namespace == identity.issuer.Namespace && slices.Equal(i.Audiences, identity.issuer.Audiences) &&
+		slices.ContainsFunc(i.keys, func(k key) bool { return used.Equal(k.public) })
+}

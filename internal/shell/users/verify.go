@@ -1,0 +1,176 @@
+// Package users tells who has sent a JWT.
+//
+// It promises that a token is accepted only if a registered issuer has signed it, with a key
+// that the atlas has now, for a registered audience, and only until it expires. A token's
+// signature is checked when it is first seen, and seldom again. No token makes a proxy contact
+// its issuer: the core decides when keys are fetched.
+package users
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Identity is what a token has proved. It never changes.
+type Identity struct {
+	User object.User
+	// Token has her limits and her token's expiry. Its name and hash are the same for all her
+	// tokens, and no service token has that name.
+	Token atlas.Token
+
+	issuer *issuer
+	key    *key
+}
+
+// Hash is the SHA-256 of a token.
+type Hash = [sha256.Size]byte
+
+// Cluster is what a Verifier needs of its proxy.
+type Cluster interface {
+	Atlas() *atlas.Atlas
+	AskForKeys(issuer string)
+}
+
+// Verifier checks tokens. It is safe for concurrent use.
+type Verifier struct {
+	cluster Cluster
+	issuers atomic.Pointer[issuers]
+	cache   cache
+
+	// Checks counts the signatures that were checked.
+	Checks atomic.Uint64
+}
+
+// NewVerifier makes a Verifier that remembers tokens in about that many bytes.
+func NewVerifier(cluster Cluster, cacheBytes int) *Verifier {
+	v := &Verifier{cluster: cluster, cache: cache{free: cacheBytes, entries: map[Hash]*Identity{}}}
+	v.issuers.Store(&issuers{})
+	return v
+}
+
+// Cached counts the tokens that are remembered.
+func (v *Verifier) Cached() int { return v.cache.size() }
+
+// ErrExpired is the refusal of a token that was good once.
+var ErrExpired = errors.New("the token has expired")
+
+// parseCost is the processor time that reading a token takes, erring high.
+const parseCost = 40 * time.Microsecond
+
+// Verify checks a token, given its hash too. Before any costly work it calls pay, which may
+// wait or fail. It may also wait some seconds for a new key. Its errors are fit to be shown to the caller.
+func (v *Verifier) Verify(token []byte, hash Hash, now object.Millis, pay func(time.Duration) error) (*Identity, error) {
+	identity := v.cache.get(hash)
+	if identity == nil || identity.issuer != v.current().byID[identity.issuer.ID] {
+		var err error
+		if identity, err = v.check(string(token), now, pay); err != nil {
+			return nil, err
+		}
+		v.cache.put(hash, identity, now)
+	}
+	if identity.Token.Expires <= now {
+		return nil, ErrExpired
+	}
+	return identity, nil
+}
+
+// Holds reports whether what a token has proved still counts. It costs little.
+func (v *Verifier) Holds(identity *Identity, now object.Millis) bool {
+	current := v.current().byID[identity.issuer.ID]
+	return now < identity.Token.Expires && current != nil && current.vouchesFor(identity)
+}
+
+func (v *Verifier) check(token string, now object.Millis, pay func(time.Duration) error) (*Identity, error) {
+	if err := pay(parseCost); err != nil {
+		return nil, err
+	}
+	signed, err := jose.ParseSignedCompact(token, algorithms)
+	if err != nil {
+		return nil, errors.New("the token is not a JWT that is signed with RSA, ECDSA or Ed25519")
+	}
+	// The claims are judged first, since that is cheap. They count once the signature has been checked.
+	claims, err := parseClaims(signed.UnsafePayloadWithoutVerification())
+	if err != nil {
+		return nil, err
+	}
+	from, k, err := v.findKey(claims, signed.Signatures[0].Protected, now)
+	if err != nil {
+		return nil, err
+	}
+	if err := pay(k.cost); err != nil {
+		return nil, err
+	}
+	v.Checks.Add(1)
+	if _, err := signed.Verify(k.public); err != nil {
+		v.askForKeys(from) // some issuers give a new key the old one's ID
+		return nil, errors.New("the token's signature is wrong")
+	}
+	return from.identify(claims, k), nil
+}
+
+const (
+	// A token with an unknown key waits for keyWait, which is time enough to fetch and spread it.
+	// If none comes, the key was forged or the issuer is down, and for keyPause no token waits.
+	keyWait  = 3 * time.Second
+	keyPause = 10 * time.Second
+	keyPoll  = 20 * time.Millisecond
+	// askEvery is the most that a proxy asks for one issuer's keys.
+	askEvery = time.Second
+)
+
+// findKey returns a token's issuer and key, if its claims are acceptable to that issuer.
+func (v *Verifier) findKey(c *claims, header jose.Header, now object.Millis) (*issuer, *key, error) {
+	for deadline := time.Now().Add(keyWait); ; time.Sleep(keyPoll) {
+		from := v.current().byID[c.issuer]
+		if from == nil {
+			return nil, nil, fmt.Errorf("the token's issuer %.200q is not registered", c.issuer)
+		}
+		if err := c.check(from, now); err != nil {
+			return nil, nil, err
+		}
+		if k := from.key(header); k != nil {
+			return from, k, nil
+		}
+		v.askForKeys(from)
+		if !from.mayWait(time.Now()) || time.Now().After(deadline) {
+			return nil, nil, fmt.Errorf("the issuer has no key %.80q for %s", header.KeyID, header.Algorithm)
+		}
+	}
+}
+
+func (v *Verifier) askForKeys(from *issuer) {
+	if from.mayAsk(time.Now()) {
+		v.cluster.AskForKeys(from.Name)
+	}
+}
+
+// issuers are those of one atlas. An issuer that has not changed is the same *issuer in the next.
+type issuers struct {
+	atlas *atlas.Atlas
+	byID  map[string]*issuer
+}
+
+func (v *Verifier) current() *issuers {
+	for {
+		known, newest := v.issuers.Load(), v.cluster.Atlas()
+		if known.atlas == newest {
+			return known
+		}
+		next := &issuers{newest, map[string]*issuer{}}
+		for _, record := range newest.Issuers {
+			next.byID[record.ID] = known.byID[record.ID]
+			if old := next.byID[record.ID]; old == nil || !old.is(record) {
+				next.byID[record.ID] = &issuer{Issuer: record, keys: parseKeys(record.Keys)}
+			}
+		}
+		v.issuers.CompareAndSwap(known, next)
+	}
+}
