@@ -66,8 +66,21 @@ At 100 the stutter was cured at once. At 400 the holder has more to read, and wa
 3. **Its own shoppers** were by themselves more than it could serve, and 1,300 a second waited a second before trying another proxy. It now refuses them. Our first
    test for that, the loss of 40% of its time, never fired: it measured 30% of a true 80%, since a wait is only known from when a round was due. The test is now that it is 0.3 s behind.
 
+## The second look, at 400 proxies and a slower machine
+With `--slowdown 1.4` the sale's holder is at 0.8 cores before any fault, so each second of stutter leaves a backlog that takes two more to clear.
+The sale's p99 was then 1,970 ms from the fifth second on, against a usual 228. We found four causes, one behind the other.
+
+| Cause | Change | Effect (simulated) |
+|---|---|---|
+| The evidence was three windows of 300 ms, whether a quarter of the time was lost or four fifths | Lost time beyond a fifth adds up, to 0.3 s. That is quicker for a bad stutter, and more patient with a mild one | unfit after 0.6 s, not 1.2 |
+| The notice is sized for slow links, which also delay the news | 0.4 s for starvation | the handover ends after 1.7 s, not 2.8 |
+| The starved holder's throttle outlived it, and its successor took the backlog for overload. It was held to 4,000 operations a second, where it could do 12,000, and each refusal cost a second | Credits end with their leader. Throttling begins after 1 s of strain, not 0.4, and gates pace the rest | 23,000 refusals became about 700 |
+| The stuttering proxy got no pong for 0.8 s, concluded that no neighbour was fit, and offered to relay again. A tenth of the sale's traffic then took 1.1 s | It goes by the last news that it has | no second stall |
+
+Our wrong guess, for a day, was that placement tore the sale apart. It had done so once, but not here. A faster rise of the credit was tried too, and changed nothing.
+
 ## What is left
-- The first 2 to 3 s of a fault are as bad as before. Most of that is the evidence and the notice. A swamped proxy's own shoppers took 9 s to get clear of it.
+- The first 2 s of a fault are as bad as before. Most of that is the evidence and the notice. A swamped proxy's own shoppers took 9 s to get clear of it.
 - An unfit proxy that keeps up is still the origin for its own shoppers, and their requests still pay for its faults.
 - A leader that has died leaves its shelf to the next voter in the atlas's order, whatever that one's load. Only handovers go by load.
 - A restart forgets the probation, so a proxy that crashes again and again gets its shelf back each time.

@@ -36,6 +36,8 @@ const (
 	// notice is how long a proxy says that it is unfit before it acts on that. A fault that hits
 	// several proxies is by then known to all of them, so none hands its work to another.
 	notice = 900 * time.Millisecond
+	// starvedNotice is shorter, since that news does not come late over slow links.
+	starvedNotice = 400 * time.Millisecond
 
 	minProbation = 5 * time.Second
 	maxProbation = 40 * time.Second
@@ -83,4 +85,13 @@ func (r *Record) Level() Level { return r.level }
 func (r *Record) Symptom() Symptom { return r.symptom }
 
 // MustYield reports whether the proxy should now hand over what it leads.
-func (r *Record) MustYield(now time.Duration) bool { return r.level == Unfit && now-r.since >= notice }
+func (r *Record) MustYield(now time.Duration) bool {
+	return r.level == Unfit && now-r.since >= r.notice()
+}
+
+func (r *Record) notice() time.Duration {
+	if r.symptom == Starved {
+		return starvedNotice
+	}
+	return notice
+}

@@ -43,14 +43,16 @@ func TestASymptomOnProbationStartsItAgainWithoutLengtheningIt(t *testing.T) {
 }
 
 func TestAProxyGivesNoticeBeforeItYields(t *testing.T) {
-	var r Record
-	r.Note(Starved, time.Minute)
-	if r.MustYield(time.Minute) || !r.MustYield(time.Minute+notice) {
-		t.Error("it did not wait for exactly the notice")
-	}
-	r.Note("", time.Minute+notice)
-	if r.MustYield(time.Hour) {
-		t.Error("it yields on probation")
+	for symptom, wait := range map[Symptom]time.Duration{SlowLinks: notice, SlowDisk: notice, Starved: starvedNotice} {
+		var r Record
+		r.Note(symptom, time.Minute)
+		if r.MustYield(time.Minute+wait-1) || !r.MustYield(time.Minute+wait) {
+			t.Errorf("%s: it did not wait for exactly the notice", symptom)
+		}
+		r.Note("", time.Minute+wait)
+		if r.MustYield(time.Hour) {
+			t.Errorf("%s: it yields on probation", symptom)
+		}
 	}
 }
 
@@ -104,6 +106,24 @@ func TestOnlyRepeatedWaitsWithoutWorkAreStarvation(t *testing.T) {
 		}
 		if p.Starved() != c.starved {
 			t.Errorf("%s: starved is %v", name, p.Starved())
+		}
+	}
+}
+
+func TestTheWorseTheLossTheSoonerItShows(t *testing.T) {
+	// showsAfter stops a proxy for some time in every 100 ms.
+	showsAfter := func(stopped time.Duration) (passed time.Duration) {
+		p := Processor{Clock: func() time.Duration { return 0 }}
+		p.BeginRound(time.Minute, time.Minute)
+		for !p.Starved() && passed < time.Minute {
+			passed += 100 * ms
+			p.BeginRound(time.Minute+passed, time.Minute+passed-stopped)
+		}
+		return passed
+	}
+	for stopped, want := range map[time.Duration]time.Duration{80 * ms: 500 * ms, 30 * ms: 3 * time.Second, 15 * ms: time.Minute} {
+		if got := showsAfter(stopped); got != want {
+			t.Errorf("stops of %v show after %v, want %v", stopped, got, want)
 		}
 	}
 }

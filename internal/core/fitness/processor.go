@@ -5,11 +5,14 @@ import "time"
 const (
 	// grain is the least time between two readings of the processor's clock, and the least wait that counts.
 	grain = 10 * time.Millisecond
-	// A proxy is starved when it has lost starvedShare of each of the last few windows. One long
-	// pause falls into a single window, and so does not count.
-	window         = 300 * time.Millisecond
-	starvedWindows = 3
-	starvedShare   = 0.25
+	// A proxy may lose toleratedShare of its time for ever. What it loses beyond that adds up, and it is
+	// starved from when that reaches starvedAt until all is made good. So the worse the loss, the sooner it shows.
+	toleratedShare = 0.2
+	starvedAt      = 300 * time.Millisecond
+	// longestWait is the most that one wait counts for, since one long pause says nothing of the next moment.
+	longestWait = 100 * time.Millisecond
+	// loadWindow is the time over which the load is measured.
+	loadWindow = 300 * time.Millisecond
 )
 
 // Processor judges whether a proxy gets to run when it wants to. A round that begins late is not
@@ -22,11 +25,12 @@ type Processor struct {
 	readAt time.Duration
 	used   time.Duration // by the last reading
 
-	windowAt     time.Duration // when the present window began
-	usedBefore   time.Duration // by then
-	lost         time.Duration // since then
-	windowsInRow int           // that were starved
-	load         Load
+	deficit time.Duration // between 0 and starvedAt
+	starved bool
+
+	windowAt   time.Duration // when the load's present window began
+	usedBefore time.Duration // by then
+	load       Load
 }
 
 // Load is the share of one processor that a proxy uses, in percent.
@@ -39,30 +43,28 @@ func (p *Processor) BeginRound(now, due time.Duration) {
 	}
 	used := p.Clock()
 	working := min(float64(used-p.used)/float64(now-p.readAt), 1)
-	if lost := time.Duration(float64(now-due) * (1 - working)); lost >= grain {
-		p.lost += lost
-	}
+	p.lose(time.Duration(float64(now-due)*(1-working)), now-p.readAt)
 	p.readAt = now
 	p.used = used
-	if length := now - p.windowAt; length >= window {
-		p.endWindow(length)
+	if length := now - p.windowAt; length >= loadWindow {
+		p.load = Load(min(100*(used-p.usedBefore)/length, 255))
+		p.windowAt = now
+		p.usedBefore = used
 	}
 }
 
-func (p *Processor) endWindow(length time.Duration) {
-	if float64(p.lost) >= starvedShare*float64(length) {
-		p.windowsInRow++
-	} else {
-		p.windowsInRow = 0
+// lose takes the time that was lost out of some that has passed.
+func (p *Processor) lose(lost, passed time.Duration) {
+	if lost < grain {
+		lost = 0
 	}
-	p.load = Load(min(100*(p.used-p.usedBefore)/length, 255))
-	p.windowAt = p.readAt
-	p.usedBefore = p.used
-	p.lost = 0
+	excess := lost - time.Duration(toleratedShare*float64(passed))
+	p.deficit = min(max(p.deficit+min(excess, longestWait), 0), starvedAt)
+	p.starved = p.deficit == starvedAt || p.starved && p.deficit > 0
 }
 
 // Starved reports whether the proxy has lately been kept from running, again and again.
-func (p *Processor) Starved() bool { return p.windowsInRow >= starvedWindows }
+func (p *Processor) Starved() bool { return p.starved }
 
 // Load is that of the last window.
 func (p *Processor) Load() Load { return p.load }

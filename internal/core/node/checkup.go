@@ -25,6 +25,8 @@ type checkup struct {
 	// fitNeighbourAt is when a proxy of this region last said that it was fit. The tree cannot
 	// tell: it ignores late pongs, and a starved proxy hears all of them late.
 	fitNeighbourAt time.Duration
+	// neighbourAt is when one last said anything of its fitness.
+	neighbourAt time.Duration
 	// swamped is set once a starved proxy falls far behind with its input. It lasts as long as the
 	// starvation, since turning clients away makes it catch up.
 	swamped bool
@@ -79,7 +81,11 @@ func (c *checkup) witness(turn int) object.ProxyID {
 // onPong notes how the neighbours are, and tests the links. It does not blame those
 // for the rounds that the ping and the pong waited for here.
 func (c *checkup) onPong(from object.ProxyID, m *wire.Pong) {
-	switch e := c.env; {
+	e := c.env
+	if e.Near(from) {
+		c.neighbourAt = e.Now
+	}
+	switch {
 	case e.Near(from) && m.Fit:
 		c.fitNeighbourAt = e.Now
 		c.swamped = c.record.Symptom() == fitness.Starved && (c.swamped || e.Now-m.Stamp > swampedAt)
@@ -88,8 +94,12 @@ func (c *checkup) onPong(from object.ProxyID, m *wire.Pong) {
 	}
 }
 
-// replaceable reports whether this proxy is unfit, and another of its region could do its work.
+// replaceable reports whether this proxy is unfit, and another of its region could do its work. It goes by the
+// last news that it has, since a starved proxy may get none for a second, just when it is least fit to relay.
 func (c *checkup) replaceable() bool {
-	const recent = 800 * time.Millisecond // two of the tree's pings
-	return c.record.MustYield(c.env.Now) && c.env.Now-c.fitNeighbourAt < recent
+	const (
+		recent = 800 * time.Millisecond // two of the tree's pings
+		stale  = 5 * time.Second
+	)
+	return c.record.MustYield(c.env.Now) && c.neighbourAt-c.fitNeighbourAt < recent && c.env.Now-c.fitNeighbourAt < stale
 }

@@ -40,6 +40,7 @@ func newAdmission() admission {
 
 // credit is a holder's limit on the rate of operations that write an object.
 type credit struct {
+	from           object.ShelfID
 	gap            time.Duration // between operations
 	nextAt         time.Duration
 	since, renewed time.Duration
@@ -115,9 +116,15 @@ func (a *admission) release(op *object.Operation, answer *wire.Answer, now time.
 				a.credits[key] = &credit{since: now}
 			}
 			a.credits[key].gap = time.Duration(float32(time.Second) / answer.Credit)
+			a.credits[key].from = answer.Shelf
 			a.credits[key].renewed = now
 		}
 	}
+}
+
+// newLeader lifts the limits of a shelf's last leader. It may have lost the shelf for being slow.
+func (a *admission) newLeader(shelf object.ShelfID) {
+	maps.DeleteFunc(a.credits, func(_ object.Key, c *credit) bool { return c.from == shelf })
 }
 
 func (a *admission) tick(now time.Duration) {

@@ -72,3 +72,19 @@ func TestAnOlderOperationGetsCreditBeforeANewOne(t *testing.T) {
 		t.Errorf("%d old operations went beyond the credit", older)
 	}
 }
+
+func TestACreditEndsWithTheLeaderThatGaveIt(t *testing.T) {
+	op := &object.Operation{Keys: []object.Key{"hot"}, Writes: 1}
+	a, now := newAdmission(), time.Hour
+	a.admit(op, now)
+	a.release(op, &wire.Answer{Shelf: 7, Credit: 1}, now)
+	a.admit(op, now)
+	a.newLeader(8)
+	if _, admitted := a.admit(op, now); admitted {
+		t.Error("another shelf's election lifted the limit")
+	}
+	a.newLeader(7)
+	if _, admitted := a.admit(op, now); !admitted {
+		t.Error("the new leader is held to what the old one could do")
+	}
+}

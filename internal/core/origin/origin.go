@@ -76,3 +76,9 @@ func (o *Origin) Command(command *atlas.Command, timeout time.Duration, hear fun
 		return hear(response)
 	})
 }
+
+// Hurry takes the news that a shelf has a new leader.
+func (o *Origin) Hurry(shelf object.ShelfID) {
+	o.admission.newLeader(shelf)
+	o.hurry(shelf)
+}

@@ -71,10 +71,10 @@ func (r *request) benignRetry() bool {
 	return r.sends > 1 && r.misses == 1 && r.sends <= maxBenignRetries
 }
 
-// Hurry takes the news that a shelf has a new leader. What was sent to the last
+// hurry takes the news that a shelf has a new leader. What was sent to the last
 // one is retried at once. Anything else may have gone there too, or by way of
 // it, and is retried as soon as it is overdue.
-func (t *tracker) Hurry(shelf object.ShelfID) {
+func (t *tracker) hurry(shelf object.ShelfID) {
 	soon := t.env.Now + newsTime
 	there := func(key object.Key) bool { return t.router.Aim(&wire.Route{Key: key}) == shelf }
 	for _, r := range t.order {

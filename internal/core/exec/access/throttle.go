@@ -17,8 +17,9 @@ const (
 	// guide, because the busier it is, the larger and cheaper its batches.
 	comfortable = 12 * time.Millisecond
 	// strainLimit is how many periods in a row must be far above that before
-	// throttling begins. One long pause is not overload.
-	strainLimit    = 4
+	// throttling begins. One long pause is not overload, and neither is the backlog after a failover:
+	// gates pace that without refusing it, and a refusal costs a client a second or more.
+	strainLimit    = 10
 	throttleEvery  = 100 * time.Millisecond
 	throttleMemory = 400 * time.Millisecond
 	leastCredit    = 2
