@@ -21,6 +21,7 @@ A file tells what was known when it was written, and points forward where later 
 | [placement](placement.md) | why operations visit busy objects instead of pulling them, and take shortcuts past the tree |
 | [bad-days](bad-days.md) | the goals for bad days at 400 proxies, beside what real machines measured, and what is left |
 | [crossing-once](crossing-once.md) | baskets over two events in one round trip, and what made gridlock worse on the way |
+| [the-centre](the-centre.md) | objects that are wanted more often than they can be lent |
 | [evening-out](evening-out.md) | placement that knows about load, and puts buyers before watchers |
 | [errands](errands.md) | how an operation finds where to run, and how gridlock was ended |
 | [express-parcels](express-parcels.md) | one commit and not two for a checkout inside a region |

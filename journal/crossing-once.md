@@ -41,6 +41,5 @@ Our wrong guess was that `gridlock` suffered from waiting at home. It suffered f
 One rule went. A request that had waited a second with a busy object could drag any other to it. After a failover every request has waited a second.
 
 ## Where it stands
-In `gridlock`'s steady state the p99 is 215 to 300 ms, where it was 210 to 490. **Its first two seconds still have checkouts of 1.5 to 1.8 s** (they had 1.9 to 2.5), and the goal is 750 ms.
-The cluster starts with no knowledge of what is busy, and learns it by being declined, a round trip at a time.
-With half of all operations remote and objects used 3 to 8 times a second, the p99 is 550 to 800 ms, about as before. Such objects are away most of the time, and yet not busy enough to merge.
+In `gridlock`'s steady state the p99 was then 215 to 300 ms, where it had been 210 to 490, but its first two seconds still had checkouts of 1.5 to 1.8 s.
+[The centre](the-centre.md) takes it from there.

@@ -163,7 +163,7 @@ func (x *Executor) onWant(m *wire.Want) {
 		s.Leader.Allocate(key)
 		x.Arrived([]object.Key{key}, nil)
 	}
-	if m.Taker != s.ID {
+	if m.Taker != s.ID || m.Recall != nil {
 		x.wants.enqueue(m)
 	}
 }

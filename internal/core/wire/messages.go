@@ -105,11 +105,9 @@ type ObjectHint struct {
 	// except that the origin gives the Rate of an object that it remembers as hot.
 	Seen bool
 	// Counted is set once the request has been counted in the object's demand.
-	Counted bool
-	Absent  bool    // an unused name or a stub
-	Rate    float32 // uses of the object a second
-	// Roams is set if it is busy, and mostly for other regions.
-	Roams      bool
+	Counted    bool
+	Absent     bool    // an unused name or a stub
+	Rate       float32 // uses of the object a second
 	RemoteRate float32 // operations from other regions a second, on its shelf
 }
 
@@ -146,6 +144,9 @@ type Want struct {
 	Counted bool
 	// Withdrawn makes it cancel the taker's earlier want of the same age.
 	Withdrawn bool
+	// Recall comes from the home of a lent object, and is the demand that has piled up there. The
+	// object should go to the taker for good.
+	Recall *Usage
 
 	// The rest is only used under pull.
 

@@ -1772,8 +1772,8 @@ func (z *NamesResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ObjectHint) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Place.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Place")
@@ -1783,7 +1783,6 @@ func (z *ObjectHint) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Counted)
 	o = msgp.AppendBool(o, z.Absent)
 	o = msgp.AppendFloat32(o, z.Rate)
-	o = msgp.AppendBool(o, z.Roams)
 	o = msgp.AppendFloat32(o, z.RemoteRate)
 	return
 }
@@ -1796,8 +1795,8 @@ func (z *ObjectHint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Place.UnmarshalMsg(bts)
@@ -1825,11 +1824,6 @@ func (z *ObjectHint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Rate")
 		return
 	}
-	z.Roams, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Roams")
-		return
-	}
 	z.RemoteRate, bts, err = msgp.ReadFloat32Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "RemoteRate")
@@ -1841,7 +1835,7 @@ func (z *ObjectHint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ObjectHint) Msgsize() (s int) {
-	s = 1 + z.Place.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Float32Size + msgp.BoolSize + msgp.Float32Size
+	s = 1 + z.Place.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Float32Size + msgp.Float32Size
 	return
 }
 
@@ -3125,8 +3119,8 @@ func (z *Usage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Want) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -3156,6 +3150,15 @@ func (z *Want) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Counted)
 	o = msgp.AppendBool(o, z.Withdrawn)
+	if z.Recall == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Recall.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recall")
+			return
+		}
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.With)))
 	for za0001 := range z.With {
 		o, err = z.With[za0001].MarshalMsg(o)
@@ -3187,8 +3190,8 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	bts, err = z.Route.UnmarshalMsg(bts)
@@ -3236,6 +3239,22 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Withdrawn")
 		return
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Recall = nil
+	} else {
+		if z.Recall == nil {
+			z.Recall = new(Usage)
+		}
+		bts, err = z.Recall.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recall")
+			return
+		}
+	}
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -3280,7 +3299,13 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Want) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + z.Taker.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + z.TakerLoad.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + z.Route.Msgsize() + z.Taker.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + z.TakerLoad.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	if z.Recall == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Recall.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
 	for za0001 := range z.With {
 		s += z.With[za0001].Msgsize()
 	}

@@ -11,19 +11,54 @@ import (
 // sample has the keys of a shelf's latest operations. It is large enough to show, even beside
 // a sale, which objects are needed together about once a second.
 type sample struct {
-	ring [2048][]object.Key
-	runs int // since it was last drained
+	ring [2048]run
+	runs int
 }
 
-func (s *sample) add(keys []object.Key) {
-	s.ring[s.runs%len(s.ring)] = keys
+type run struct {
+	keys []object.Key
+	at   time.Duration
+}
+
+func (s *sample) add(keys []object.Key, now time.Duration) {
+	s.ring[s.runs%len(s.ring)] = run{keys, now}
 	s.runs++
 }
 
-func (s *sample) drain() [][]object.Key {
-	operations := s.ring[:min(s.runs, len(s.ring))]
-	s.runs = 0
+// since lists the keys of the operations that ran after some moment, as far as the sample has them.
+func (s *sample) since(moment time.Duration) (operations [][]object.Key) {
+	for _, r := range s.ring[:min(s.runs, len(s.ring))] {
+		if r.at > moment {
+			operations = append(operations, r.keys)
+		}
+	}
 	return operations
+}
+
+// Ties lists, for each busy object, the busy ones that it is needed with at least once a second.
+// Were two such objects in different regions, one of them would be away on loan much of the time.
+func (s *Stats) Ties(now time.Duration) map[object.Key][]*Use {
+	const window, tied = 2 * time.Second, 2
+	ties, together := map[object.Key][]*Use{}, map[[2]*Use]int{}
+	for _, keys := range s.sample.since(now - window) {
+		var earlier []*Use
+		for _, key := range keys {
+			u := s.uses[key]
+			if u == nil || u.Rate(now) < Busy {
+				continue
+			}
+			for _, other := range earlier {
+				together[[2]*Use{u, other}]++
+				together[[2]*Use{other, u}]++
+				if together[[2]*Use{u, other}] == tied {
+					ties[key] = append(ties[key], other)
+					ties[other.Key] = append(ties[other.Key], u)
+				}
+			}
+			earlier = append(earlier, u)
+		}
+	}
+	return ties
 }
 
 // Workset is objects that could move to another shelf together, and take some work along.
@@ -33,11 +68,11 @@ type Workset struct {
 	Share float32
 }
 
-// Worksets divides the shelf's latest operations into sets that have no busy object in
+// Worksets divides the operations of the last second into sets that have no busy object in
 // common, largest first. A set lists only the busiest objects of each operation. The lighter
 // ones will be brought to them when they are next needed.
 func (s *Stats) Worksets(now time.Duration) []Workset {
-	operations := s.sample.drain()
+	operations := s.sample.since(now - time.Second)
 	var sets []*Workset
 	setOf := map[object.Key]*Workset{}
 	for _, keys := range operations {

@@ -5,6 +5,7 @@ package access
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -28,6 +29,10 @@ const (
 	readWork = 0.2
 	// Evidence is how many remembered uses it takes to judge an object's demand.
 	Evidence = 12
+	// An object is contested from three wants in quick succession, if wants are contestedShare of its use.
+	// A sale is not: nearly all its operations come to it.
+	contestedFrom  = 1.2
+	contestedShare = 0.25
 	// rateMemory is the time constant of rates.
 	rateMemory = 2 * time.Second
 	// Demand by region is remembered for demandMemory or demandUses, whichever is longer.
@@ -42,7 +47,8 @@ const (
 type Stats struct {
 	region atlas.RegionID
 	uses   map[object.Key]*Use
-	remote meter // operations from other regions
+	wanted map[object.Key]meter // by other regions, lately
+	remote meter                // operations from other regions
 	work   meter
 	sample sample
 	// busy lists the objects that were busy at or since the last review.
@@ -97,7 +103,7 @@ func (m *meter) count(weight float32, now time.Duration) {
 
 // NewStats returns empty statistics for a shelf of a region.
 func NewStats(region atlas.RegionID) *Stats {
-	return &Stats{region: region, uses: map[object.Key]*Use{}}
+	return &Stats{region: region, uses: map[object.Key]*Use{}, wanted: map[object.Key]meter{}}
 }
 
 func (s *Stats) count(key object.Key, from atlas.RegionID, weight float32, now time.Duration) *Use {
@@ -144,7 +150,7 @@ func (s *Stats) Call(key object.Key, from atlas.RegionID, now time.Duration) {
 // Ran records that an operation has run. Call has already counted it as demand.
 func (s *Stats) Ran(keys []object.Key, origin object.ProxyID, from atlas.RegionID, now time.Duration) {
 	s.work.count(1, now)
-	s.sample.add(keys)
+	s.sample.add(keys, now)
 	if from != s.region {
 		s.remote.count(1, now)
 	}
@@ -248,6 +254,7 @@ func (s *Stats) BusyObjects() []*Use { return s.busy }
 // Review prunes the list of busy objects. It returns the objects that other regions have used
 // more than this one since the last review. Call it a few times a second.
 func (s *Stats) Review(now time.Duration) (candidates []*Use) {
+	maps.DeleteFunc(s.wanted, func(_ object.Key, m meter) bool { return now-m.at > 2*rateMemory })
 	for _, u := range s.busy {
 		u.listedBusy = s.uses[u.Key] == u && u.Rate(now) >= Busy
 	}
@@ -305,11 +312,41 @@ func (s *Stats) Export(key object.Key, now time.Duration) (usage wire.Usage, wor
 	return usage, usage.Rate >= Busy/2 || u.Total() >= Evidence
 }
 
-// Import takes over the use of an object that arrives.
+// Forget drops what was counted of an object while it was lent, now that it is not coming back.
+func (s *Stats) Forget(key object.Key) { delete(s.uses, key) }
+
+// Import takes over the use of an object that arrives. It adds to what was counted while the object was lent.
 func (s *Stats) Import(usage wire.Usage, now time.Duration) {
-	s.uses[usage.Key] = &Use{
+	u := &Use{
 		Key: usage.Key, rate: meter{now, usage.Rate}, Since: now,
 		Demand: slices.Clone(usage.Demand), companion: usage.Companion, votes: sureVotes,
+	}
+	if old := s.uses[usage.Key]; old != nil {
+		u.rate.rate += old.Rate(now)
+		if old.Total() > u.Total() {
+			u.Demand = old.Demand
+		}
+	}
+	s.uses[usage.Key] = u
+}
+
+// Wanted records that a call asks for an object to come to another region. The count stays behind when the object leaves.
+func (s *Stats) Wanted(key object.Key, now time.Duration) {
+	m := s.wanted[key]
+	m.count(1, now)
+	s.wanted[key] = m
+}
+
+// Contested reports whether other regions ask for an object more often than it can be lent.
+func (s *Stats) Contested(key object.Key, now time.Duration) bool {
+	u, wanted := s.uses[key], s.wanted[key]
+	return u != nil && wanted.read(now) >= max(contestedFrom, u.Rate(now)*contestedShare) && u.Share(s.region) < 0.5
+}
+
+// Presume raises an object's rate to at least some value.
+func (s *Stats) Presume(key object.Key, rate float32, now time.Duration) {
+	if u := s.uses[key]; u != nil {
+		u.rate = meter{now, max(u.Rate(now), rate)}
 	}
 }
 

@@ -5,8 +5,8 @@
 // with all that it has seen, or by asking for the rest at the same time (request.go). Its host is
 // the shelf where least has to move (host.go). A busy object stays, and the operations come to it
 // (wants.go). An object that leaves its region for an operation is only lent (loans.go), and goes
-// home afterwards (home.go), unless its demand has moved for good (migrate.go). The shelves of a
-// region even out their loads (balance.go).
+// home afterwards (home.go), unless its demand has moved for good (migrate.go), or it is wanted
+// more often than it can be lent (centre.go). The shelves of a region even out their loads (balance.go).
 //
 // The package knows nothing of what keys or values mean, and a wrong decision costs only time.
 package adaptive
@@ -73,7 +73,7 @@ func (p *policy) Tick() {
 		p.Queues.MarkDirty(key)
 	}
 	p.stuck = nil
-	p.resume(p.loans.expire(p.Env.Now, p.Router.Arrows.Place))
+	p.expireLoans()
 	maps.DeleteFunc(p.withdrawn, func(_ object.Key, at time.Duration) bool { return p.Env.Now-at > exec.AskAgainAfter })
 	p.rebalance()
 }

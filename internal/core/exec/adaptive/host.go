@@ -2,7 +2,6 @@ package adaptive
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/exec/access"
@@ -15,8 +14,6 @@ const (
 	rateFactor   = 16
 	remoteFactor = 4
 	remoteNoise  = 25
-	// peerFactor is how far the rates of two roaming objects may differ for both to go to the centre.
-	peerFactor = 4
 )
 
 // side is the objects of an operation that are on one shelf.
@@ -25,7 +22,6 @@ type side struct {
 	objects    int
 	rate       float32 // of the busiest, if that is busy
 	remoteRate float32
-	roams      bool // one of them does
 }
 
 // Host picks the shelf on which an operation should gather its objects, or 0 if none of them
@@ -35,17 +31,13 @@ type side struct {
 // sides in one region that are not hot, the shelf with more room wins. Otherwise a shelf with far
 // more remote operations does, or else the one that the atlas ranks first. All operations agree
 // on that order, so objects that keep being needed together end up on one shelf, instead of
-// trading places for ever. Those that have no reason to stay where they are go straight to the
-// first shelf of all, since each step of the climb would cost a round trip.
+// trading places for ever.
 func Host(hints []wire.ObjectHint, view *atlas.View, load func(object.ShelfID) float32) object.ShelfID {
 	var best side
 	for _, s := range hints {
 		if candidate := sideOf(s.Place.Shelf, hints); located(s) && !best.beats(candidate, view, load) {
 			best = candidate
 		}
-	}
-	if best.roams && slices.ContainsFunc(hints, func(s wire.ObjectHint) bool { return best.isPeerOf(sideOf(s.Place.Shelf, hints)) }) {
-		return cmp.Or(view.Centre(), best.shelf)
 	}
 	return best.shelf
 }
@@ -61,7 +53,6 @@ func sideOf(shelf object.ShelfID, hints []wire.ObjectHint) side {
 	for _, s := range hints {
 		if located(s) && s.Place.Shelf == shelf {
 			sum.objects++
-			sum.roams = sum.roams || s.Roams
 			sum.remoteRate = max(sum.remoteRate, s.RemoteRate)
 			if s.Rate >= access.Busy {
 				sum.rate = max(sum.rate, s.Rate)
@@ -88,12 +79,6 @@ func (s side) beats(other side, view *atlas.View, load func(object.ShelfID) floa
 // outweighs reports whether a side's shelf has far more operations from other regions.
 func (s side) outweighs(other side) bool {
 	return s.remoteRate > (other.remoteRate+remoteNoise)*remoteFactor
-}
-
-// isPeerOf reports whether another side roams too, and is about as heavy.
-func (s side) isPeerOf(other side) bool {
-	return other.shelf != s.shelf && other.roams && !s.outweighs(other) &&
-		s.rate <= other.rate*peerFactor && other.rate <= s.rate*peerFactor
 }
 
 // portable reports whether the objects that a request has seen should go along

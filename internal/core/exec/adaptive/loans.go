@@ -25,9 +25,19 @@ type loan struct {
 	// age is that of the operation that the object was lent for.
 	age wire.Age
 	// hint describes the object as it was here.
-	hint    wire.ObjectHint
-	due     time.Duration
+	hint wire.ObjectHint
+	due  time.Duration
+	// final is set if the object is on its way to the centre, and will not be back.
+	final   bool
 	waiting []wire.KeyRouted
+}
+
+// endAt records that the object is on its way to a place from which it will not be back.
+func (l *loan) endAt(place object.Place) {
+	l.final = true
+	l.borrower = place.Shelf
+	l.hint.Place = place
+	l.hint.RemoteRate = 0
 }
 
 // end forgets a loan, if there is one, and returns the messages that waited for it.
@@ -40,16 +50,6 @@ func (ls loans) end(key object.Key) []wire.KeyRouted {
 	return l.waiting
 }
 
-// expire ends the loans that are overdue, and those whose objects have found a new home. Arrows turn only for those.
-func (ls loans) expire(now time.Duration, arrow func(object.Key) object.Place) (waited []wire.KeyRouted) {
-	for _, key := range slices.Sorted(maps.Keys(ls)) {
-		if l := ls[key]; now >= l.due || arrow(key).Moves > l.hint.Place.Moves {
-			waited = append(waited, ls.end(key)...)
-		}
-	}
-	return waited
-}
-
 // SendOn keeps a message here if its object will soon be back, and otherwise sends it after it.
 func (p *policy) SendOn(m wire.KeyRouted, hint object.Place) {
 	l := p.loans[m.Routing().Key]
@@ -60,35 +60,66 @@ func (p *policy) SendOn(m wire.KeyRouted, hint object.Place) {
 	switch m := m.(type) {
 	case *wire.OpRequest:
 		p.Readmit(m)
-		return
 	case *wire.Want:
-		if m.Withdrawn {
-			l.waiting = slices.DeleteFunc(l.waiting, func(held wire.KeyRouted) bool { return cancels(m, held) })
-			return
-		}
-		if m.Taker == l.borrower && m.Route.Place.Moves <= hint.Moves && !m.Route.Retry {
-			return // the object is on its way there
-		}
-		if m.Age == l.age { // nothing will send it home while its operation is elsewhere
+		p.wantLent(m, l, hint)
+	default:
+		if read, ok := m.(*wire.Read); l.final || ok && len(read.Path) > 0 { // the latter is there to show the way
 			p.Chase(m, hint)
-			return
-		}
-	case *wire.Read:
-		if len(m.Path) > 0 { // it is there to show the way
-			p.Chase(m, hint)
-			return
+		} else {
+			l.waiting = append(l.waiting, m)
 		}
 	}
-	l.waiting = append(l.waiting, m)
 }
 
-// expectLoans has a request count the objects that will soon be back as being here.
-func (p *policy) expectLoans(r *wire.OpRequest) {
+// wantLent takes a want for an object that this shelf has lent.
+func (p *policy) wantLent(want *wire.Want, l *loan, borrowed object.Place) {
+	switch {
+	case want.Withdrawn:
+		l.waiting = slices.DeleteFunc(l.waiting, func(held wire.KeyRouted) bool { return cancels(want, held) })
+	case l.final && want.TakerLoad.Seen && !want.Route.Retry:
+		p.redirect(want, l)
+	case l.final || want.Recall != nil:
+		p.Chase(want, borrowed)
+	case want.Taker == l.borrower && want.Route.Place.Moves <= borrowed.Moves && !want.Route.Retry:
+		p.count(want) // the object is on its way there
+	case want.Age == l.age: // nothing will send it home while its operation is elsewhere
+		p.Chase(want, borrowed)
+	default:
+		p.count(want)
+		l.waiting = append(l.waiting, want)
+		if p.contested(want.Route.Key) {
+			p.recall(want.Route.Key, borrowed)
+		}
+	}
+}
+
+// expectLoans has a request count the objects that will soon be back as being here, and enters it in
+// their demand. It reports whether one of them is on its way to the centre instead.
+func (p *policy) expectLoans(r *wire.OpRequest) (surrendered bool) {
 	for i, key := range r.Op.Keys {
-		if l := p.loans[key]; l != nil && l.age != r.Age() && p.Lacks(key) {
-			counted := r.ObjectHints[i].Counted
-			r.ObjectHints[i] = l.hint
-			r.ObjectHints[i].Counted = counted
+		l, counted := p.loans[key], r.ObjectHints[i].Counted
+		if l == nil || p.Holds(key) || l.age == r.Age() && !l.final {
+			continue
+		}
+		if !counted && !l.final {
+			p.Stats.Call(key, p.Env.RegionOf(r.ReplyTo.Proxy), p.Env.Now)
+			counted = true
+		}
+		r.ObjectHints[i] = l.hint
+		r.ObjectHints[i].Counted = counted
+		surrendered = surrendered || l.final
+	}
+	return surrendered
+}
+
+// expireLoans ends the loans that are overdue, and those whose objects have found a new home. Arrows turn only for those.
+func (p *policy) expireLoans() {
+	for _, key := range slices.Sorted(maps.Keys(p.loans)) {
+		if l := p.loans[key]; p.Env.Now >= l.due || p.Router.Arrows.Place(key).Moves > l.hint.Place.Moves {
+			if p.Lacks(key) {
+				p.Stats.Forget(key)
+			}
+			p.resume(p.loans.end(key))
 		}
 	}
 }

@@ -46,17 +46,17 @@ func Migrations(stats *access.Stats, candidates []*access.Use, view *atlas.View,
 	if len(candidates) == 0 {
 		return nil
 	}
-	namedBy := map[object.Key][]*access.Use{}
+	bound := stats.Ties(now)
 	for _, u := range slices.Concat(stats.BusyObjects(), candidates) {
-		namedBy[u.Companion()] = append(namedBy[u.Companion()], u)
+		bound[u.Companion()] = append(bound[u.Companion()], u)
 	}
 	reviewed := map[*access.Use]bool{}
 	for _, u := range candidates {
 		if reviewed[u] || now-u.Since < residence {
 			continue
 		}
-		group := groupOf(stats, u, namedBy, reviewed)
-		if to, better := centre(stats.Region(), group, view, now); better {
+		group := groupOf(stats, u, bound, reviewed)
+		if to, better := bestRegion(stats.Region(), group, view, now); better {
 			migration := Migration{To: to}
 			for _, member := range group {
 				migration.Keys = append(migration.Keys, member.Key)
@@ -67,8 +67,8 @@ func Migrations(stats *access.Stats, candidates []*access.Use, view *atlas.View,
 	return migrations
 }
 
-// groupOf finds an object's companions, theirs, and so on in both directions.
-func groupOf(stats *access.Stats, first *access.Use, namedBy map[object.Key][]*access.Use, reviewed map[*access.Use]bool) []*access.Use {
+// groupOf finds an object's companion and those that are bound to it, then theirs, and so on.
+func groupOf(stats *access.Stats, first *access.Use, bound map[object.Key][]*access.Use, reviewed map[*access.Use]bool) []*access.Use {
 	var group []*access.Use
 	join := func(u *access.Use) {
 		if u != nil && !reviewed[u] && len(group) < maxGroup {
@@ -79,15 +79,15 @@ func groupOf(stats *access.Stats, first *access.Use, namedBy map[object.Key][]*a
 	join(first)
 	for i := 0; i < len(group); i++ {
 		join(stats.Of(group[i].Companion()))
-		for _, u := range namedBy[group[i].Key] {
+		for _, u := range bound[group[i].Key] {
 			join(u)
 		}
 	}
 	return group
 }
 
-// centre finds the region with the least waits for a group's users.
-func centre(here atlas.RegionID, group []*access.Use, view *atlas.View, now time.Duration) (best atlas.RegionID, better bool) {
+// bestRegion finds the region with the least waits for a group's users.
+func bestRegion(here atlas.RegionID, group []*access.Use, view *atlas.View, now time.Duration) (best atlas.RegionID, better bool) {
 	demand := make([]float64, len(view.Regions))
 	for _, u := range group {
 		weight := u.Rate(now) / u.Total()

@@ -43,26 +43,18 @@ func seen(shelf object.ShelfID, rate float32) wire.ObjectHint {
 
 func idle(object.ShelfID) float32 { return 0 }
 
-func roaming(shelf object.ShelfID, rate float32) wire.ObjectHint {
-	hint := seen(shelf, rate)
-	hint.Roams = true
-	return hint
-}
-
 func TestHost(t *testing.T) {
 	absent := wire.ObjectHint{Place: object.Place{Shelf: 1}, Seen: true, Absent: true}
 	for name, c := range map[string]struct {
 		hints []wire.ObjectHint
 		want  object.ShelfID
 	}{
-		"the fewest idle objects move":     {[]wire.ObjectHint{seen(1, 0), seen(2, 0), seen(2, 0)}, 2},
-		"idle objects go to a busy one":    {[]wire.ObjectHint{seen(1, 0), seen(1, 0), seen(2, 100)}, 2},
-		"a warm object goes to a hot one":  {[]wire.ObjectHint{seen(1, 10), seen(2, 5000)}, 2},
-		"a hot object need not be seen":    {[]wire.ObjectHint{seen(1, 0), {Place: object.Place{Shelf: 2}, Rate: 100}}, 2},
-		"two that roam meet at the centre": {[]wire.ObjectHint{roaming(5, 50), roaming(6, 60)}, view().Centre()},
-		"a sale does not go to the centre": {[]wire.ObjectHint{roaming(5, 5000), roaming(6, 60)}, 5},
-		"absent names weigh nothing":       {[]wire.ObjectHint{absent, absent, seen(2, 0)}, 2},
-		"with nothing there, any will do":  {[]wire.ObjectHint{absent}, 0},
+		"the fewest idle objects move":    {[]wire.ObjectHint{seen(1, 0), seen(2, 0), seen(2, 0)}, 2},
+		"idle objects go to a busy one":   {[]wire.ObjectHint{seen(1, 0), seen(1, 0), seen(2, 100)}, 2},
+		"a warm object goes to a hot one": {[]wire.ObjectHint{seen(1, 10), seen(2, 5000)}, 2},
+		"a hot object need not be seen":   {[]wire.ObjectHint{seen(1, 0), {Place: object.Place{Shelf: 2}, Rate: 100}}, 2},
+		"absent names weigh nothing":      {[]wire.ObjectHint{absent, absent, seen(2, 0)}, 2},
+		"with nothing there, any will do": {[]wire.ObjectHint{absent}, 0},
 	} {
 		if got := adaptive.Host(c.hints, view(), idle); got != c.want {
 			t.Errorf("%s: the host is %d, want %d", name, got, c.want)
@@ -103,22 +95,25 @@ func TestAnObjectFollowsItsBuyersAndNotItsWatchers(t *testing.T) {
 	}
 }
 
-func TestASaleMigratesWithoutTheEventsThatShareABasketWithIt(t *testing.T) {
-	stats := access.NewStats(osaka)
-	now := time.Minute
-	for i := range 1000 {
-		now += 2 * time.Millisecond
-		run(stats, []object.Key{"sale/block", "sale/counter"}, 1, london, now)
-		if i%10 == 0 {
-			run(stats, []object.Key{"other/block", "other/counter"}, 2, osaka, now)
+func TestASaleMigratesOnlyWithTheEventsThatItOftenSharesABasketWith(t *testing.T) {
+	sale, other := []object.Key{"sale/block", "sale/counter"}, []object.Key{"other/block", "other/counter"}
+	for basketEvery, want := range map[int][]object.Key{1000: sale, 40: slices.Concat(other, sale)} {
+		stats := access.NewStats(osaka)
+		now := time.Minute
+		for i := range 1000 {
+			now += 2 * time.Millisecond
+			run(stats, sale, 1, london, now)
+			if i%10 == 0 {
+				run(stats, other, 2, osaka, now)
+			}
+			if i%basketEvery == 39 {
+				run(stats, []object.Key{sale[0], other[0], sale[1], other[1]}, 2, osaka, now)
+			}
 		}
-		if i%40 == 39 {
-			run(stats, []object.Key{"sale/block", "other/block", "sale/counter", "other/counter"}, 2, osaka, now)
+		got := adaptive.Migrations(stats, stats.Review(now), view(), now)
+		if len(got) != 1 || !slices.Equal(slices.Sorted(slices.Values(got[0].Keys)), want) {
+			t.Errorf("with a basket in every %d operations the migrations are %v, want one of %v", basketEvery, got, want)
 		}
-	}
-	got := adaptive.Migrations(stats, stats.Review(now), view(), now)
-	if len(got) != 1 || !slices.Equal(slices.Sorted(slices.Values(got[0].Keys)), []object.Key{"sale/block", "sale/counter"}) {
-		t.Errorf("the migrations are %v, want one of the sale alone", got)
 	}
 }
 

@@ -75,8 +75,8 @@ func routeTo(r *wire.OpRequest, i int) {
 // Place sends a request to an object in this region that it has not seen yet. Once it has seen
 // those, it goes abroad with all of them, or to its host, which asks for the rest.
 func (p *policy) Place(r *wire.OpRequest, found exec.Found) (wait bool) {
-	p.expectLoans(r)
-	if found.Lost {
+	surrendered := p.expectLoans(r)
+	if found.Lost || surrendered {
 		r.Host = 0 // it was chosen for objects that have left
 	}
 	if found.All || r.Host == p.ID || chasedEnough(r) {

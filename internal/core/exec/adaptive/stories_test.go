@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/exec/access"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/dev/world"
@@ -146,5 +148,53 @@ func TestASaleGetsItsShelfToItselfAndTheRestSpreadsOut(t *testing.T) {
 	}
 	if held[machines[1].ID()] > 0 || len(held) < 2 {
 		t.Errorf("the other events are held %v, and the sale by %d", held, machines[1].ID())
+	}
+}
+
+// crowd sends baskets with some keys from each of several regions in turn, each with its own cart, and a block in the next region.
+func (s shop) crowd(keys []object.Key, from []int, baskets int, gap time.Duration) (results []*result) {
+	var own [][]object.Key
+	for n := range baskets {
+		cart, block := s.create(s.in(from[n%len(from)])[0], fmt.Sprint("cart", n)), s.create(s.in(from[(n+1)%len(from)])[0], fmt.Sprint("block", n))
+		own = append(own, append(cart, block...))
+	}
+	for n := range baskets {
+		results = append(results, s.write(s.in(from[n%len(from)])[0], append(own[n], keys...)...))
+		s.Advance(gap)
+	}
+	s.Advance(2 * time.Second)
+	return results
+}
+
+func (s shop) centre() object.ProxyID {
+	view := atlas.NewView(s.Atlas())
+	return view.Shelf(view.Centre()).Home
+}
+
+func TestAnObjectThatAllWantIsRecalledToTheCentre(t *testing.T) {
+	s := openShop(t, 3)
+	counter := s.create(s.in(int(london))[1], "counter")
+	results := s.crowd(counter, []int{int(osaka), int(virginia), int(tokyo), int(frankfurt)}, 15, 15*time.Millisecond)
+	for i, r := range results {
+		if most := 4 * world.RTT(int(osaka), int(london)); r.took == 0 || r.took > most {
+			t.Errorf("basket %d took %v, want at most %v", i, r.took, most)
+		}
+	}
+	if last := results[len(results)-1]; last.holder != s.centre() {
+		t.Errorf("the last basket ran on proxy %d, and the centre is on %d", last.holder, s.centre())
+	}
+}
+
+func TestASaleIsNotContestedByAFewBaskets(t *testing.T) {
+	stats, now := access.NewStats(osaka), time.Minute
+	for n := range 200 {
+		now += time.Millisecond
+		stats.Call("sale", london, now)
+		if n%8 == 0 {
+			stats.Wanted("sale", now)
+		}
+		if stats.Contested("sale", now) {
+			t.Fatalf("it is contested after %d operations", n+1)
+		}
 	}
 }

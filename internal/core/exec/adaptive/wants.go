@@ -31,7 +31,7 @@ func (p *policy) Ask(want wire.Want, q *exec.Queue) *wire.Want {
 }
 
 // claim describes a host's side of an operation, for the holder of another of its objects to
-// weigh against its own. The centre's side includes the objects that are on their way there.
+// weigh against its own.
 func (p *policy) claim(r *wire.OpRequest, host object.ShelfID, wanted object.Key) wire.ObjectHint {
 	claim := wire.ObjectHint{Place: object.Place{Shelf: host}, Seen: true}
 	for i, key := range r.Op.Keys {
@@ -39,10 +39,9 @@ func (p *policy) claim(r *wire.OpRequest, host object.ShelfID, wanted object.Key
 		if o := p.Object(key); o != nil {
 			hint = p.Hint(o)
 		}
-		if key != wanted && (hint.Place.Shelf == host || host == p.Env.View.Centre() && hint.Roams) {
+		if key != wanted && hint.Place.Shelf == host {
 			claim.Rate = max(claim.Rate, hint.Rate)
 			claim.RemoteRate = max(claim.RemoteRate, hint.RemoteRate)
-			claim.Roams = claim.Roams || hint.Roams
 		}
 	}
 	return claim
@@ -54,6 +53,9 @@ func (p *policy) count(want *wire.Want) {
 	if !want.Counted {
 		want.Counted = true
 		p.Stats.Call(want.Route.Key, p.Env.RegionOf(want.Age.Origin), p.Env.Now)
+		if !p.Env.View.SameRegion(p.ID, want.Taker) {
+			p.Stats.Wanted(want.Route.Key, p.Env.Now)
+		}
 	}
 }
 
@@ -78,7 +80,17 @@ func (p *policy) AdmitWant(want *wire.Want) bool {
 		}
 		return false
 	}
+	key := want.Route.Key
+	if want.Recall != nil {
+		p.onRecall(want)
+		return false
+	}
 	p.count(want)
+	if want.TakerLoad.Seen && p.contested(key) {
+		p.surrender(key)
+		p.redirect(want, p.loans[key])
+		return false
+	}
 	return !p.decline(want)
 }
 

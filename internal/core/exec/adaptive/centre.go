@@ -1,0 +1,71 @@
+package adaptive
+
+import (
+	"github.com/halden-market/fletch/internal/core/exec/access"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// A loan to another region takes a round trip, so an object can serve only a few of them a
+// second. One that is wanted more often than that is needed with objects elsewhere, which are
+// probably contested too. They can only be served on one shelf, and finding it by comparing
+// sides would take a round trip for each step. So each holder, by its own evidence alone, sends
+// such an object to the centre, and tells those who want it to go there.
+
+// presumedRate keeps a contested object from being lent again before the centre has seen its demand.
+const presumedRate = 2 * access.Busy
+
+// contested reports whether an object of this shelf, or one that it has lent, should go to the
+// centre. It should not if its users are so far from there that it would migrate again.
+func (p *policy) contested(key object.Key) bool {
+	centre := p.Env.View.Shelf(p.Env.View.Centre())
+	if centre == nil || centre.Region == p.Stats.Region() || !p.Stats.Contested(key, p.Env.Now) || !p.canMigrate(centre.ID) {
+		return false
+	}
+	_, wouldLeave := bestRegion(centre.Region, []*access.Use{p.Stats.Of(key)}, p.Env.View, p.Env.Now)
+	return !wouldLeave
+}
+
+// surrender gives an object to the centre for good.
+func (p *policy) surrender(key object.Key) {
+	centre, o := p.Env.View.Centre(), p.Object(key)
+	p.Stats.Presume(key, presumedRate, p.Env.Now)
+	l := &loan{hint: p.Hint(o), due: p.Env.Now + p.Env.View.ShelfRoundTrip(p.ID, centre) + loanSlack}
+	l.endAt(object.Place{Shelf: centre, Moves: o.Moves + 1})
+	p.loans[key] = l
+	p.Counts.Migrations++
+	p.Leader.Give(centre, shelf.Transfer{Key: key})
+}
+
+// recall asks the borrower of an object to surrender it, and lets those who wait for it here go on.
+func (p *policy) recall(key object.Key, borrowed object.Place) {
+	centre, l := p.Env.View.Centre(), p.loans[key]
+	p.Stats.Presume(key, presumedRate, p.Env.Now)
+	usage, _ := p.Stats.Export(key, p.Env.Now)
+	p.Node.Route(&wire.Want{Route: wire.Route{Key: key, Place: borrowed, Consulted: true}, Taker: centre, Recall: &usage})
+	l.hint.Rate = usage.Rate
+	l.endAt(object.Place{Shelf: centre, Moves: borrowed.Moves + 1})
+	waited := l.waiting
+	l.waiting = nil
+	p.resume(waited)
+}
+
+// onRecall takes a recall for an object that is here.
+func (p *policy) onRecall(want *wire.Want) {
+	key := want.Route.Key
+	p.Stats.Import(*want.Recall, p.Env.Now)
+	switch centre := p.Env.View.Centre(); {
+	case centre == p.ID && p.Object(key).Home != 0:
+		p.Leader.Stay(key)
+	case centre != p.ID && p.canMigrate(centre):
+		p.surrender(key)
+	}
+}
+
+// redirect answers a want for an object that is on its way to the centre.
+func (p *policy) redirect(want *wire.Want, l *loan) {
+	if want.Taker != l.borrower {
+		p.Router.SendToShelf(&wire.WantAck{Taker: want.Taker, Key: want.Route.Key, Declined: l.hint})
+	}
+}

@@ -1,0 +1,45 @@
+# Objects that everybody's baskets want
+
+## The problem
+`gridlock` starts with 240 objects in 40 regions, and within a tenth of a second each is wanted from everywhere. Its first checkouts took 1.4 to 2.2 s, and the goal is 750 ms.
+Drawn workloads with several sales, or with half of all operations remote, kept a p99 of 370 to 690 ms for good.
+
+The [first rule](crossing-once.md) sent two busy objects to the centre once one operation had seen both. Traces showed three faults in it.
+- **It was slow.** A request was declined by one holder, went there, was declined by the other, and only then had its evidence: two round trips.
+- **A lent object looked idle.** Forty wants waited at its home, uncounted, while it was passed on abroad or sent back from the centre.
+- **It caught sales.** If a sale's block and counter were parted for a moment, they were two busy objects, and went to Stockholm. We saw that once on real machines.
+
+## What we do now
+**A holder decides alone.** An object is *contested* once other regions have asked for it three times in quick succession, wants are a quarter of its use, and most of that use is foreign.
+It then goes to the centre for good. If it is away on loan, its home recalls it there, and sends everybody who waits there too. A sale is not contested, since its operations come to it.
+That replaced the comparison of two sides, and a field in every request.
+
+**Objects migrate with those that they are often used with.** Migration looked at an event's own buyers, and took it away from the events that it shared baskets with. It was then
+dragged back for each basket. Two busy objects that are needed together once a second now count as one group.
+
+Timed simulator, one run each. Differences under about 15% are noise.
+
+| Checkouts, in ms | Before | Holder decides | And ties |
+|---|---|---|---|
+| `gridlock`, longest, at five sizes from 10 × 4 to 40 × 2 | 1,390 to 2,200 (four sizes) | 710 to 1,120 | 870 to 1,190 |
+| `gridlock`, p99 of its second second | 1,150 to 1,330 | 480 to 630 | 530 to 630 |
+| draw 4 (twelve sales), mean of each second's p99 | 371 | 341 | 311 and 332 |
+| draw 6 (half remote, steep skew) | 685 | 595 | 560 and 627 |
+| draw 12 (half remote, twelve sales) | 665 | 614 | 452 and 513 |
+| `baskets` | 299 | 300 | 301 and 305 |
+
+The draws ran at 20 × 2 and `--scale 0.1`. The last column has two figures: a tie from one shared operation in two seconds, and from two, which we kept.
+
+## What lost
+| Tried | Result |
+|---|---|
+| Count wants in the object's own record | that record leaves with each loan, so the count began again: longest 1,100 to 1,440 |
+| Four wants, not three | 820 to 1,360 |
+| Go to the centre even if the users are all far from it | about the same in `gridlock`. Elsewhere the object would migrate back at once, again and again |
+| The centre keeps whatever was lent to it for a foreign buyer | no gain |
+| A busy object that has been borrowed twice stays with its borrower | draw 4 went from 311 to 393, and its median from 27 to 37 |
+| On paper: every basket over two regions runs at the centre | With one borrower there are no chains of loans, and we reckon that it would meet 750 ms. But it adds up to 100 ms to every such basket, and `baskets` would pay that for ever |
+
+## What is left
+The 750 ms are not met. Before anybody knows that an object is contested it is lent, and a basket that meets such a loan pays for it and then for the way to the centre: three crossings of up to 250 ms.
+A busy object with mostly local buyers is still lent to a basket that needs a busier one, and its own buyers wait for it meanwhile.
