@@ -60,6 +60,7 @@ require (
 require (
 	github.com/go-jose/go-jose/v4 v4.1.9
 	github.com/halden-market/fletch/client v0.0.0
+	github.com/standard-webhooks/standard-webhooks/libraries v1.3.0
 )
 
 replace github.com/halden-market/fletch/client => ./client

@@ -27,6 +27,8 @@ type Error struct {
 	// codes are listed in the API's OpenAPI document.
 	Status int    `json:"status,omitempty"`
 	Code   string `json:"code,omitempty"`
+	// Faulty is set if the rejection is for an error in the procedure, and not by its reject().
+	Faulty bool `json:"error,omitempty"`
 	// ID is the operation ID of a write.
 	ID string `json:"id,omitempty"`
 	// Versions has, after a rejection, the version of each of the operation's keys.

@@ -49,6 +49,7 @@ type Call struct {
 type CallResult struct {
 	Result   json.RawMessage   `json:"result"`
 	Versions map[string]uint64 `json:"versions"` // of every key, afterwards
+	CallContext
 }
 
 // Option changes one write.

@@ -106,6 +106,22 @@ groups:
           summary: "Parcels from {{ $labels.instance }} are not being taken."
           action: The shelf that they are for is out of reach. `fletch status` shows shelves in trouble.
 
+      - alert: FletchFollowUpsFailed
+        expr: sum(fletch_follow_ups_failed) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} scheduled calls or messages have failed, and will not be tried again."
+          action: "`fletch follow-ups list --state failed` says why. Mend the cause, and then retry or drop them."
+
+      - alert: FletchFollowUpsLate
+        expr: sum(fletch_follow_ups_late) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} scheduled calls or messages are overdue."
+          action: "`fletch follow-ups list --state late` shows them. An endpoint is down, or their objects are overloaded or out of reach."
+
       - alert: FletchConnectionsNearLimit
         expr: fletch_client_connections / fletch_client_connections_limit > 0.9
         for: 10m

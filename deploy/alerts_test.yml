@@ -13,6 +13,8 @@ tests:
       - {series: 'fletch_short_shelves{instance="a"}', values: 0x240}
       - {series: 'fletch_unfit{instance="a",reason="starved"}', values: 0x230 1x4 0x5}
       - {series: 'fletch_elections_total{instance="a"}', values: 0x200 1x40}
+      - {series: 'fletch_follow_ups_late{instance="a"}', values: 0x230 900x10}
+      - {series: 'fletch_follow_ups_failed{instance="a"}', values: 0x240}
       - {series: 'fletch_outbox_parcels{instance="a"}', values: 10x232 5000x8}
       - {series: 'fletch_client_connections{instance="a"}', values: 80x240}
       - {series: 'fletch_client_connections_limit{instance="a"}', values: 100x240}
@@ -39,6 +41,8 @@ tests:
       - {series: 'fletch_short_shelves{instance="a"}', values: 1x240}
       - {series: 'fletch_unfit{instance="a",reason="starved"}', values: 1x240}
       - {series: 'fletch_elections_total{instance="a"}', values: 0+1x240}
+      - {series: 'fletch_follow_ups_late{instance="a"}', values: 3x240}
+      - {series: 'fletch_follow_ups_failed{instance="a"}', values: 1x240}
       - {series: 'fletch_outbox_parcels{instance="a"}', values: 5000x240}
       - {series: 'fletch_client_connections{instance="a"}', values: 95x240}
       - {series: 'fletch_client_connections_limit{instance="a"}', values: 100x240}
@@ -68,6 +72,8 @@ tests:
           - {labels: '{alertname="FletchElectionsRecur"}', value: 1}
           - {labels: '{alertname="FletchProxyUnfit"}', value: 1}
           - {labels: '{alertname="FletchParcelsStuck"}', value: 1}
+          - {labels: '{alertname="FletchFollowUpsFailed"}', value: 1}
+          - {labels: '{alertname="FletchFollowUpsLate"}', value: 1}
           - {labels: '{alertname="FletchConnectionsNearLimit"}', value: 1}
           - {labels: '{alertname="FletchClockAdrift"}', value: 1}
 

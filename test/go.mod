@@ -66,6 +66,7 @@ replace github.com/halden-market/fletch/client => ../client
 require (
 	github.com/getkin/kin-openapi v0.153.0
 	github.com/halden-market/fletch/lab v0.0.0
+	github.com/standard-webhooks/standard-webhooks/libraries v1.3.0
 )
 
 replace github.com/halden-market/fletch/lab => ../lab

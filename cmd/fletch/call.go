@@ -51,6 +51,7 @@ func newCall() *cobra.Command {
 		return out.print(result, func(w io.Writer) {
 			fmt.Fprintf(w, "%s\n", result.Result)
 			printVersions(w, result.Versions)
+			printFollowUps(w, result.FollowUps)
 		})
 	})
 	return cmd

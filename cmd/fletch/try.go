@@ -9,21 +9,24 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
+	"github.com/halden-market/fletch/internal/shell/api"
 )
 
 func init() { commands = append(commands, newTry) }
 
 // trial is what a procedure did. Objects can be given to the next as --objects.
 type trial struct {
-	Result  json.RawMessage            `json:"result"`
-	Changed []string                   `json:"changed"`
-	Objects map[string]json.RawMessage `json:"objects"`
+	Result    json.RawMessage            `json:"result"`
+	Changed   []string                   `json:"changed"`
+	Objects   map[string]json.RawMessage `json:"objects"`
+	FollowUps []client.FollowUp          `json:"follow_ups,omitempty"`
 }
 
 func newTry() *cobra.Command {
@@ -41,6 +44,8 @@ is given a value has version 1, and the others are absent. Nothing is stored.`,
 	f, out := addCallFlags(cmd), newPrinter(cmd)
 	all := cmd.Flags().String("objects", "{}", "values by key: `JSON`, or @FILE, or - for the standard input")
 	some := cmd.Flags().StringArray("set", nil, "one more value, `KEY=JSON` or KEY=@FILE")
+	region := cmd.Flags().String("region", "osaka", "the `name` that ctx.region tells")
+	scheduled := cmd.Flags().Bool("scheduled", false, "run it as a follow-up")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		objects, err := readObjects(cmd, *all, *some)
 		if err != nil {
@@ -50,7 +55,12 @@ is given a value has version 1, and the others are absent. Nothing is stored.`,
 		if err != nil {
 			return err
 		}
-		t, err := try(args[0], op, objects)
+		ctx := object.Context{Now: object.Millis(time.Now().UnixMilli()), Region: *region}
+		if *scheduled {
+			ctx.Allowance = object.FullAllowance
+		}
+		op.ID = object.NewOpID(ctx.Now, 0, 0)
+		t, err := try(args[0], ctx, op, objects)
 		if err != nil {
 			return out.failure(err)
 		}
@@ -105,7 +115,7 @@ func stored(value json.RawMessage) []byte {
 	return compact.Bytes()
 }
 
-func try(path string, op *object.Operation, objects map[string]json.RawMessage) (*trial, error) {
+func try(path string, ctx object.Context, op *object.Operation, objects map[string]json.RawMessage) (*trial, error) {
 	source, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -123,14 +133,17 @@ func try(path string, op *object.Operation, objects map[string]json.RawMessage) 
 			values[i] = object.Value{Version: 1, JSON: value}
 		}
 	}
-	effects := module.Run(op, values)
+	effects := module.RunIn(ctx, op, values)
 	if effects.Outcome.Status != object.Succeeded {
-		return nil, &client.Error{Outcome: client.Rejected, Code: "rejected", Detail: effects.Outcome.Detail}
+		return nil, &client.Error{Outcome: client.Rejected, Code: "rejected", Detail: effects.Outcome.Detail, Faulty: effects.Outcome.Error}
 	}
 	t := &trial{Result: orNull(effects.Outcome.Result), Changed: []string{}, Objects: objects}
 	for _, put := range effects.Puts {
 		key := string(op.Keys[put.Key])
 		t.Changed, objects[key] = append(t.Changed, key), orNull(put.Value)
+	}
+	for _, f := range effects.Outcome.FollowUps {
+		t.FollowUps = append(t.FollowUps, api.DescribeFollowUp(f))
 	}
 	return t, nil
 }
@@ -147,4 +160,5 @@ func (t *trial) describe(w io.Writer) {
 	for _, key := range t.Changed {
 		fmt.Fprintf(w, "%s = %s\n", key, t.Objects[key])
 	}
+	printFollowUps(w, t.FollowUps)
 }

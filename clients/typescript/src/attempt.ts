@@ -73,8 +73,8 @@ function neverLeft(cause: unknown): boolean {
  */
 export function parseProblem(status: number, text: string): Problem {
   try {
-    const { outcome, detail, code, versions } = JSON.parse(text);
-    if (["rejected", "refused", "unknown"].includes(outcome)) return { outcome, detail, code, versions, status };
+    const { outcome, detail, code, versions, error } = JSON.parse(text);
+    if (["rejected", "refused", "unknown"].includes(outcome)) return { outcome, detail, code, versions, status, faulty: error === true };
   } catch {
     // not a problem document
   }

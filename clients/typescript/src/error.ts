@@ -13,6 +13,7 @@ export interface Problem {
   status?: number;
   code?: string;
   versions?: Record<string, number>;
+  faulty?: boolean;
   cause?: unknown;
 }
 
@@ -27,6 +28,8 @@ export class FletchError extends Error {
   readonly code?: string;
   /** After a rejection, the version of each of the operation's keys. */
   readonly versions?: Record<string, number>;
+  /** Whether the rejection is for an error in the procedure, and not by its `reject`. */
+  readonly faulty: boolean;
   /** The operation ID of a write. */
   readonly id?: string;
 
@@ -37,6 +40,7 @@ export class FletchError extends Error {
     this.status = problem.status;
     this.code = problem.code;
     this.versions = problem.versions;
+    this.faulty = problem.faulty ?? false;
     this.id = id;
   }
 }

@@ -11,11 +11,13 @@ import { v7 } from "uuid";
 
 import type { Request } from "./attempt.js";
 import { FletchError } from "./error.js";
+import type { CallContext, Endpoint, FollowUpCounts, FollowUpOutcome, FollowUpState, ListedFollowUp } from "./followups.js";
 import { Operation, type Proxy } from "./operation.js";
 import { Tokens, type TokenSource } from "./token.js";
 import { Watch, type WatchEvent } from "./watch.js";
 
 export { FletchError, type Outcome } from "./error.js";
+export type * from "./followups.js";
 export { segment, type TokenSource } from "./token.js";
 export type { WatchEvent } from "./watch.js";
 
@@ -88,7 +90,7 @@ export interface Call {
   args?: unknown;
 }
 
-export interface CallResult<T = unknown> {
+export interface CallResult<T = unknown> extends CallContext {
   result: T;
   versions: Record<string, number>;
 }
@@ -204,6 +206,57 @@ export class Client {
   async deploy(module: string, source: string, options: Options = {}): Promise<number> {
     const path = `/v1/procedures/${encodeURIComponent(module)}`;
     return (await this.#run<{ version: number }>({ method: "PUT", path, headers: new Headers(), body: source, serial: true }, options)).version;
+  }
+
+  /** Counts the cluster's follow-ups. */
+  async countFollowUps(options: Options = {}): Promise<FollowUpCounts> {
+    const { pending, late, failed, unanswered } = await this.#read<FollowUpCounts>("/v1/follow-ups?limit=0", options);
+    return { pending, late, failed, unanswered };
+  }
+
+  /** Lists follow-ups in the order in which they are due. It may miss those whose carriers are moving, and those of shelves that do not answer. */
+  async *followUps(state: FollowUpState, options: Options = {}): AsyncGenerator<ListedFollowUp> {
+    let after = "";
+    do {
+      const page: { follow_ups: ListedFollowUp[]; next: string } = await this.#read(`/v1/follow-ups?${new URLSearchParams({ state, after, limit: "1000" })}`, options);
+      yield* page.follow_ups;
+      after = page.next;
+    } while (after !== "");
+  }
+
+  /** Tells what became of a call, given its first key, for as long as receipts are kept. One that has not run gives undefined. */
+  async followUpOutcome<T = unknown>(id: string, key: string, options: Options = {}): Promise<FollowUpOutcome<T> | undefined> {
+    try {
+      return await this.#read(`/v1/follow-ups/${encodeURIComponent(id)}?${new URLSearchParams({ key })}`, options);
+    } catch (error) {
+      if (error instanceof FletchError && error.code === "not_found") return undefined;
+      throw error;
+    }
+  }
+
+  /** Has a follow-up that has failed, or waits for its next try, start afresh. */
+  async retryFollowUp({ id, carrier }: Pick<ListedFollowUp, "id" | "carrier">, options: WriteOptions = {}): Promise<void> {
+    await this.#write("POST", `/v1/follow-ups/${encodeURIComponent(id)}/retry?${new URLSearchParams({ carrier })}`, undefined, options);
+  }
+
+  /** Removes a follow-up for good. */
+  async dropFollowUp({ id, carrier }: Pick<ListedFollowUp, "id" | "carrier">, options: WriteOptions = {}): Promise<void> {
+    await this.#write("DELETE", `/v1/follow-ups/${encodeURIComponent(id)}?${new URLSearchParams({ carrier })}`, undefined, options);
+  }
+
+  /** Registers or changes an endpoint, and returns the secret that signs its messages. */
+  async putEndpoint(name: string, endpoint: Endpoint, options: Options = {}): Promise<string> {
+    const path = `/v1/endpoints/${encodeURIComponent(name)}`;
+    return (await this.#run<{ secret: string }>({ method: "PUT", path, headers: new Headers(), body: stringify(endpoint), serial: true }, options)).secret;
+  }
+
+  /** Lists the endpoints, without their secrets. */
+  async endpoints(options: Options = {}): Promise<(Endpoint & { name: string })[]> {
+    return (await this.#read<{ endpoints: (Endpoint & { name: string })[] }>("/v1/endpoints", options)).endpoints;
+  }
+
+  async removeEndpoint(name: string, options: Options = {}): Promise<void> {
+    await this.#run({ method: "DELETE", path: `/v1/endpoints/${encodeURIComponent(name)}`, headers: new Headers(), serial: true }, options);
   }
 
   #read<T>(path: string, options: Options): Promise<T> {

@@ -76,6 +76,35 @@ test("a real cluster", { timeout: 300_000 }, async (t) => {
     assert.deepEqual(values, [["n/1", 6], ["n/2", 2]]);
   });
 
+  await t.test("lists, retries and drops follow-ups", async () => {
+    const jobs = (divisor: number) => `
+def plan(objects, args, ctx):
+    ctx.later(0, "jobs.divide", write=["quotient"])
+    ctx.send("nowhere", None)
+
+def divide(objects, args):
+    objects[0].value = 6 // ${divisor}
+    return objects[0].value
+`;
+    await client.deploy("jobs", jobs(0));
+    await assert.rejects(client.call("jobs.divide", { write: ["quotient"] }), { outcome: "rejected", faulty: true });
+    assert.match(await client.putEndpoint("nowhere", { url: "http://127.0.0.1:1" }), /^whsec_/);
+    const [call] = (await client.call("jobs.plan", { write: ["plan"] })).follow_ups!;
+    const listed = async (state: "pending" | "failed") => {
+      for (; ; await sleep(50)) for await (const f of client.followUps(state)) return f;
+    };
+    const failed = await listed("failed");
+    assert.equal(failed.id, call!.id);
+    assert.equal(await client.followUpOutcome(failed.id, "quotient"), undefined);
+    await client.dropFollowUp(await listed("pending"));
+    await client.deploy("jobs", jobs(2));
+    await client.retryFollowUp(failed);
+    while ((await client.followUpOutcome(failed.id, "quotient"))?.result !== 3) await sleep(50);
+    while ((await client.countFollowUps()).pending > 0) await sleep(50);
+    await client.removeEndpoint("nowhere");
+    assert.deepEqual(await client.endpoints(), []);
+  });
+
   await t.test("counts exactly while its proxy, which holds the counter, is killed", async () => {
     const [workers, each] = [8, 12];
     await client.put("hits", 0);

@@ -56,6 +56,7 @@ type Atlas struct {
 	FormerVoters []object.ProxyID
 	// BucketCreator is the shelf that creates the buckets of keys without a region, once.
 	BucketCreator object.ShelfID
+	Endpoints     []Endpoint
 	Modules       []Module
 	Tokens        []Token
 	Issuers       []Issuer
@@ -74,7 +75,7 @@ type Atlas struct {
 // ListVersions has the version in which each of the atlas's lists last changed. Proxies and
 // shelves have one for each record.
 type ListVersions struct {
-	Regions, Modules, Tokens, Issuers, Applied Version
+	Regions, Endpoints, Modules, Tokens, Issuers, Applied Version
 }
 
 // AppliedCommand names a request, and the version that carried it out or turned it down.

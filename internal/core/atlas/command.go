@@ -23,6 +23,9 @@ type Command struct {
 	SetKeys      *IssuerKeys
 	SetCORS      *CORS
 	Recover      object.ShelfID // a shelf whose majority is gone for good
+	// PutEndpoint and RemoveEndpoint say where procedures may send messages.
+	PutEndpoint    *EndpointChange
+	RemoveEndpoint string
 	// AssumeStopped goes with Recover: see Shelf.AssumedStopped.
 	AssumeStopped bool
 	// Retire goes with Leave. No proxies will take the places of those that leave, so their
@@ -55,6 +58,7 @@ func (a *Atlas) Edit() *Atlas {
 	next.Regions = slices.Clone(a.Regions)
 	next.Proxies = slices.Clone(a.Proxies)
 	next.Shelves = slices.Clone(a.Shelves)
+	next.Endpoints = slices.Clone(a.Endpoints)
 	next.Modules = slices.Clone(a.Modules)
 	next.Tokens = slices.Clone(a.Tokens)
 	next.Issuers = slices.Clone(a.Issuers)
@@ -73,6 +77,10 @@ func (a *Atlas) Do(c Command) error {
 		return a.drain(c.Drain)
 	case c.Remove != "":
 		return a.remove(c.Remove)
+	case c.PutEndpoint != nil:
+		return a.putEndpoint(c.PutEndpoint)
+	case c.RemoveEndpoint != "":
+		a.removeEndpoint(c.RemoveEndpoint)
 	case c.Deploy != nil:
 		a.deploy(*c.Deploy)
 	case c.AddToken != nil:

@@ -50,6 +50,7 @@ func (a *Atlas) Stamp(previous *Atlas) {
 		}
 	}
 	stamp(&a.Changed.Regions, a.Regions, previous.Regions)
+	stamp(&a.Changed.Endpoints, a.Endpoints, previous.Endpoints)
 	stamp(&a.Changed.Modules, a.Modules, previous.Modules)
 	stamp(&a.Changed.Tokens, a.Tokens, previous.Tokens)
 	stamp(&a.Changed.Issuers, a.Issuers, previous.Issuers)
@@ -104,6 +105,9 @@ func (a *Atlas) takeUnchanged(other *Atlas, since Version) {
 	a.Authority = other.Authority
 	if a.Changed.Regions <= since {
 		a.Regions = other.Regions
+	}
+	if a.Changed.Endpoints <= since {
+		a.Endpoints = other.Endpoints
 	}
 	if a.Changed.Modules <= since {
 		a.Modules = other.Modules

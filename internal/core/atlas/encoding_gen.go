@@ -74,9 +74,9 @@ func (z *AppliedCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Atlas) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 17
+	// map header, size 18
 	// string "Version"
-	o = append(o, 0xde, 0x0, 0x11, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0xde, 0x0, 0x12, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	// string "Settings"
 	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
@@ -149,38 +149,48 @@ func (z *Atlas) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "BucketCreator")
 		return
 	}
+	// string "Endpoints"
+	o = append(o, 0xa9, 0x45, 0x6e, 0x64, 0x70, 0x6f, 0x69, 0x6e, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Endpoints)))
+	for za0006 := range z.Endpoints {
+		o, err = z.Endpoints[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Endpoints", za0006)
+			return
+		}
+	}
 	// string "Modules"
 	o = append(o, 0xa7, 0x4d, 0x6f, 0x64, 0x75, 0x6c, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Modules)))
-	for za0006 := range z.Modules {
+	for za0007 := range z.Modules {
 		// map header, size 3
 		// string "Name"
 		o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-		o = msgp.AppendString(o, z.Modules[za0006].Name)
+		o = msgp.AppendString(o, z.Modules[za0007].Name)
 		// string "Version"
 		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-		o = msgp.AppendUint64(o, z.Modules[za0006].Version)
+		o = msgp.AppendUint64(o, z.Modules[za0007].Version)
 		// string "Source"
 		o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
-		o = msgp.AppendString(o, z.Modules[za0006].Source)
+		o = msgp.AppendString(o, z.Modules[za0007].Source)
 	}
 	// string "Tokens"
 	o = append(o, 0xa6, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Tokens)))
-	for za0007 := range z.Tokens {
-		o, err = z.Tokens[za0007].MarshalMsg(o)
+	for za0008 := range z.Tokens {
+		o, err = z.Tokens[za0008].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Tokens", za0007)
+			err = msgp.WrapError(err, "Tokens", za0008)
 			return
 		}
 	}
 	// string "Issuers"
 	o = append(o, 0xa7, 0x49, 0x73, 0x73, 0x75, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Issuers)))
-	for za0008 := range z.Issuers {
-		o, err = z.Issuers[za0008].MarshalMsg(o)
+	for za0009 := range z.Issuers {
+		o, err = z.Issuers[za0009].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Issuers", za0008)
+			err = msgp.WrapError(err, "Issuers", za0009)
 			return
 		}
 	}
@@ -190,16 +200,16 @@ func (z *Atlas) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Origins"
 	o = append(o, 0x81, 0xa7, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.CORS.Origins)))
-	for za0009 := range z.CORS.Origins {
-		o = msgp.AppendString(o, z.CORS.Origins[za0009])
+	for za0010 := range z.CORS.Origins {
+		o = msgp.AppendString(o, z.CORS.Origins[za0010])
 	}
 	// string "Applied"
 	o = append(o, 0xa7, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Applied)))
-	for za0010 := range z.Applied {
-		o, err = z.Applied[za0010].MarshalMsg(o)
+	for za0011 := range z.Applied {
+		o, err = z.Applied[za0011].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Applied", za0010)
+			err = msgp.WrapError(err, "Applied", za0011)
 			return
 		}
 	}
@@ -360,107 +370,126 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "BucketCreator")
 				return
 			}
-		case "Modules":
+		case "Endpoints":
 			var zb0008 uint32
 			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Endpoints")
+				return
+			}
+			if cap(z.Endpoints) >= int(zb0008) {
+				z.Endpoints = (z.Endpoints)[:zb0008]
+			} else {
+				z.Endpoints = make([]Endpoint, zb0008)
+			}
+			for za0006 := range z.Endpoints {
+				bts, err = z.Endpoints[za0006].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Endpoints", za0006)
+					return
+				}
+			}
+		case "Modules":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Modules")
 				return
 			}
-			if cap(z.Modules) >= int(zb0008) {
-				z.Modules = (z.Modules)[:zb0008]
+			if cap(z.Modules) >= int(zb0009) {
+				z.Modules = (z.Modules)[:zb0009]
 			} else {
-				z.Modules = make([]Module, zb0008)
+				z.Modules = make([]Module, zb0009)
 			}
-			for za0006 := range z.Modules {
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0007 := range z.Modules {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Modules", za0006)
+					err = msgp.WrapError(err, "Modules", za0007)
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Modules", za0006)
+						err = msgp.WrapError(err, "Modules", za0007)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Name":
-						z.Modules[za0006].Name, bts, err = msgp.ReadStringBytes(bts)
+						z.Modules[za0007].Name, bts, err = msgp.ReadStringBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Modules", za0006, "Name")
+							err = msgp.WrapError(err, "Modules", za0007, "Name")
 							return
 						}
 					case "Version":
-						z.Modules[za0006].Version, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Modules[za0007].Version, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Modules", za0006, "Version")
+							err = msgp.WrapError(err, "Modules", za0007, "Version")
 							return
 						}
 					case "Source":
-						z.Modules[za0006].Source, bts, err = msgp.ReadStringBytes(bts)
+						z.Modules[za0007].Source, bts, err = msgp.ReadStringBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Modules", za0006, "Source")
+							err = msgp.WrapError(err, "Modules", za0007, "Source")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Modules", za0006)
+							err = msgp.WrapError(err, "Modules", za0007)
 							return
 						}
 					}
 				}
 			}
 		case "Tokens":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tokens")
 				return
 			}
-			if cap(z.Tokens) >= int(zb0010) {
-				z.Tokens = (z.Tokens)[:zb0010]
+			if cap(z.Tokens) >= int(zb0011) {
+				z.Tokens = (z.Tokens)[:zb0011]
 			} else {
-				z.Tokens = make([]Token, zb0010)
+				z.Tokens = make([]Token, zb0011)
 			}
-			for za0007 := range z.Tokens {
-				bts, err = z.Tokens[za0007].UnmarshalMsg(bts)
+			for za0008 := range z.Tokens {
+				bts, err = z.Tokens[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Tokens", za0007)
+					err = msgp.WrapError(err, "Tokens", za0008)
 					return
 				}
 			}
 		case "Issuers":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Issuers")
 				return
 			}
-			if cap(z.Issuers) >= int(zb0011) {
-				z.Issuers = (z.Issuers)[:zb0011]
+			if cap(z.Issuers) >= int(zb0012) {
+				z.Issuers = (z.Issuers)[:zb0012]
 			} else {
-				z.Issuers = make([]Issuer, zb0011)
+				z.Issuers = make([]Issuer, zb0012)
 			}
-			for za0008 := range z.Issuers {
-				bts, err = z.Issuers[za0008].UnmarshalMsg(bts)
+			for za0009 := range z.Issuers {
+				bts, err = z.Issuers[za0009].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Issuers", za0008)
+					err = msgp.WrapError(err, "Issuers", za0009)
 					return
 				}
 			}
 		case "CORS":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CORS")
 				return
 			}
-			for zb0012 > 0 {
-				zb0012--
+			for zb0013 > 0 {
+				zb0013--
 				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CORS")
@@ -468,21 +497,21 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				switch msgp.UnsafeString(field) {
 				case "Origins":
-					var zb0013 uint32
-					zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					var zb0014 uint32
+					zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CORS", "Origins")
 						return
 					}
-					if cap(z.CORS.Origins) >= int(zb0013) {
-						z.CORS.Origins = (z.CORS.Origins)[:zb0013]
+					if cap(z.CORS.Origins) >= int(zb0014) {
+						z.CORS.Origins = (z.CORS.Origins)[:zb0014]
 					} else {
-						z.CORS.Origins = make([]string, zb0013)
+						z.CORS.Origins = make([]string, zb0014)
 					}
-					for za0009 := range z.CORS.Origins {
-						z.CORS.Origins[za0009], bts, err = msgp.ReadStringBytes(bts)
+					for za0010 := range z.CORS.Origins {
+						z.CORS.Origins[za0010], bts, err = msgp.ReadStringBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CORS", "Origins", za0009)
+							err = msgp.WrapError(err, "CORS", "Origins", za0010)
 							return
 						}
 					}
@@ -495,33 +524,33 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Applied":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Applied")
 				return
 			}
-			if cap(z.Applied) >= int(zb0014) {
-				z.Applied = (z.Applied)[:zb0014]
+			if cap(z.Applied) >= int(zb0015) {
+				z.Applied = (z.Applied)[:zb0015]
 			} else {
-				z.Applied = make([]AppliedCommand, zb0014)
+				z.Applied = make([]AppliedCommand, zb0015)
 			}
-			for za0010 := range z.Applied {
-				bts, err = z.Applied[za0010].UnmarshalMsg(bts)
+			for za0011 := range z.Applied {
+				bts, err = z.Applied[za0011].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Applied", za0010)
+					err = msgp.WrapError(err, "Applied", za0011)
 					return
 				}
 			}
 		case "Forgotten":
 			{
-				var zb0015 uint64
-				zb0015, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0016 uint64
+				zb0016, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Forgotten")
 					return
 				}
-				z.Forgotten = Version(zb0015)
+				z.Forgotten = Version(zb0016)
 			}
 		case "Authority":
 			z.Authority, bts, err = msgp.ReadBytesBytes(bts, z.Authority)
@@ -569,25 +598,29 @@ func (z *Atlas) Msgsize() (s int) {
 	for za0005 := range z.FormerVoters {
 		s += z.FormerVoters[za0005].Msgsize()
 	}
-	s += 14 + z.BucketCreator.Msgsize() + 8 + msgp.ArrayHeaderSize
-	for za0006 := range z.Modules {
-		s += 1 + 5 + msgp.StringPrefixSize + len(z.Modules[za0006].Name) + 8 + msgp.Uint64Size + 7 + msgp.StringPrefixSize + len(z.Modules[za0006].Source)
+	s += 14 + z.BucketCreator.Msgsize() + 10 + msgp.ArrayHeaderSize
+	for za0006 := range z.Endpoints {
+		s += z.Endpoints[za0006].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0007 := range z.Modules {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Modules[za0007].Name) + 8 + msgp.Uint64Size + 7 + msgp.StringPrefixSize + len(z.Modules[za0007].Source)
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0007 := range z.Tokens {
-		s += z.Tokens[za0007].Msgsize()
+	for za0008 := range z.Tokens {
+		s += z.Tokens[za0008].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0008 := range z.Issuers {
-		s += z.Issuers[za0008].Msgsize()
+	for za0009 := range z.Issuers {
+		s += z.Issuers[za0009].Msgsize()
 	}
 	s += 5 + 1 + 8 + msgp.ArrayHeaderSize
-	for za0009 := range z.CORS.Origins {
-		s += msgp.StringPrefixSize + len(z.CORS.Origins[za0009])
+	for za0010 := range z.CORS.Origins {
+		s += msgp.StringPrefixSize + len(z.CORS.Origins[za0010])
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0010 := range z.Applied {
-		s += z.Applied[za0010].Msgsize()
+	for za0011 := range z.Applied {
+		s += z.Applied[za0011].Msgsize()
 	}
 	s += 10 + msgp.Uint64Size + 10 + msgp.BytesPrefixSize + len(z.Authority) + 8 + z.Changed.Msgsize()
 	return
@@ -813,9 +846,9 @@ func (z *ClusterStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 14
+	// map header, size 16
 	// string "Join"
-	o = append(o, 0x8e, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
+	o = append(o, 0xde, 0x0, 0x10, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 	if z.Join == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -912,6 +945,20 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Recover")
 		return
 	}
+	// string "PutEndpoint"
+	o = append(o, 0xab, 0x50, 0x75, 0x74, 0x45, 0x6e, 0x64, 0x70, 0x6f, 0x69, 0x6e, 0x74)
+	if z.PutEndpoint == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.PutEndpoint.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PutEndpoint")
+			return
+		}
+	}
+	// string "RemoveEndpoint"
+	o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x45, 0x6e, 0x64, 0x70, 0x6f, 0x69, 0x6e, 0x74)
+	o = msgp.AppendString(o, z.RemoveEndpoint)
 	// string "AssumeStopped"
 	o = append(o, 0xad, 0x41, 0x73, 0x73, 0x75, 0x6d, 0x65, 0x53, 0x74, 0x6f, 0x70, 0x70, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.AssumeStopped)
@@ -1161,6 +1208,29 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Recover")
 				return
 			}
+		case "PutEndpoint":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.PutEndpoint = nil
+			} else {
+				if z.PutEndpoint == nil {
+					z.PutEndpoint = new(EndpointChange)
+				}
+				bts, err = z.PutEndpoint.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PutEndpoint")
+					return
+				}
+			}
+		case "RemoveEndpoint":
+			z.RemoveEndpoint, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemoveEndpoint")
+				return
+			}
 		case "AssumeStopped":
 			z.AssumeStopped, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1187,7 +1257,7 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Command) Msgsize() (s int) {
-	s = 1 + 5
+	s = 3 + 5
 	if z.Join == nil {
 		s += msgp.NilSize
 	} else {
@@ -1230,7 +1300,13 @@ func (z *Command) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(z.SetCORS.Origins[za0002])
 		}
 	}
-	s += 8 + z.Recover.Msgsize() + 14 + msgp.BoolSize + 7 + msgp.BoolSize
+	s += 8 + z.Recover.Msgsize() + 12
+	if z.PutEndpoint == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.PutEndpoint.Msgsize()
+	}
+	s += 15 + msgp.StringPrefixSize + len(z.RemoveEndpoint) + 14 + msgp.BoolSize + 7 + msgp.BoolSize
 	return
 }
 
@@ -1365,6 +1441,195 @@ func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Demand) Msgsize() (s int) {
 	s = 1 + 7 + msgp.Uint16Size + 5 + msgp.Float32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Endpoint) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 6
+	// string "Name"
+	o = append(o, 0x86, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "URL"
+	o = append(o, 0xa3, 0x55, 0x52, 0x4c)
+	o = msgp.AppendString(o, z.URL)
+	// string "CA"
+	o = append(o, 0xa2, 0x43, 0x41)
+	o = msgp.AppendString(o, z.CA)
+	// string "Secret"
+	o = append(o, 0xa6, 0x53, 0x65, 0x63, 0x72, 0x65, 0x74)
+	o = msgp.AppendBytes(o, z.Secret)
+	// string "FormerSecret"
+	o = append(o, 0xac, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x53, 0x65, 0x63, 0x72, 0x65, 0x74)
+	o = msgp.AppendBytes(o, z.FormerSecret)
+	// string "FormerUntil"
+	o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x55, 0x6e, 0x74, 0x69, 0x6c)
+	o, err = z.FormerUntil.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FormerUntil")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Endpoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "URL":
+			z.URL, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "URL")
+				return
+			}
+		case "CA":
+			z.CA, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CA")
+				return
+			}
+		case "Secret":
+			z.Secret, bts, err = msgp.ReadBytesBytes(bts, z.Secret)
+			if err != nil {
+				err = msgp.WrapError(err, "Secret")
+				return
+			}
+		case "FormerSecret":
+			z.FormerSecret, bts, err = msgp.ReadBytesBytes(bts, z.FormerSecret)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerSecret")
+				return
+			}
+		case "FormerUntil":
+			bts, err = z.FormerUntil.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerUntil")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Endpoint) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 4 + msgp.StringPrefixSize + len(z.URL) + 3 + msgp.StringPrefixSize + len(z.CA) + 7 + msgp.BytesPrefixSize + len(z.Secret) + 13 + msgp.BytesPrefixSize + len(z.FormerSecret) + 12 + z.FormerUntil.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *EndpointChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Name"
+	o = append(o, 0x85, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "URL"
+	o = append(o, 0xa3, 0x55, 0x52, 0x4c)
+	o = msgp.AppendString(o, z.URL)
+	// string "CA"
+	o = append(o, 0xa2, 0x43, 0x41)
+	o = msgp.AppendString(o, z.CA)
+	// string "Secret"
+	o = append(o, 0xa6, 0x53, 0x65, 0x63, 0x72, 0x65, 0x74)
+	o = msgp.AppendBytes(o, z.Secret)
+	// string "KeepSecret"
+	o = append(o, 0xaa, 0x4b, 0x65, 0x65, 0x70, 0x53, 0x65, 0x63, 0x72, 0x65, 0x74)
+	o = msgp.AppendBool(o, z.KeepSecret)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EndpointChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "URL":
+			z.URL, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "URL")
+				return
+			}
+		case "CA":
+			z.CA, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CA")
+				return
+			}
+		case "Secret":
+			z.Secret, bts, err = msgp.ReadBytesBytes(bts, z.Secret)
+			if err != nil {
+				err = msgp.WrapError(err, "Secret")
+				return
+			}
+		case "KeepSecret":
+			z.KeepSecret, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeepSecret")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *EndpointChange) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 4 + msgp.StringPrefixSize + len(z.URL) + 3 + msgp.StringPrefixSize + len(z.CA) + 7 + msgp.BytesPrefixSize + len(z.Secret) + 11 + msgp.BoolSize
 	return
 }
 
@@ -1946,9 +2211,10 @@ func (z *LaneMark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListVersions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.Regions))
+	o = msgp.AppendUint64(o, uint64(z.Endpoints))
 	o = msgp.AppendUint64(o, uint64(z.Modules))
 	o = msgp.AppendUint64(o, uint64(z.Tokens))
 	o = msgp.AppendUint64(o, uint64(z.Issuers))
@@ -1964,8 +2230,8 @@ func (z *ListVersions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	{
@@ -1981,37 +2247,46 @@ func (z *ListVersions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0003 uint64
 		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Modules")
+			err = msgp.WrapError(err, "Endpoints")
 			return
 		}
-		z.Modules = Version(zb0003)
+		z.Endpoints = Version(zb0003)
 	}
 	{
 		var zb0004 uint64
 		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Tokens")
+			err = msgp.WrapError(err, "Modules")
 			return
 		}
-		z.Tokens = Version(zb0004)
+		z.Modules = Version(zb0004)
 	}
 	{
 		var zb0005 uint64
 		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Issuers")
+			err = msgp.WrapError(err, "Tokens")
 			return
 		}
-		z.Issuers = Version(zb0005)
+		z.Tokens = Version(zb0005)
 	}
 	{
 		var zb0006 uint64
 		zb0006, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Issuers")
+			return
+		}
+		z.Issuers = Version(zb0006)
+	}
+	{
+		var zb0007 uint64
+		zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
 			err = msgp.WrapError(err, "Applied")
 			return
 		}
-		z.Applied = Version(zb0006)
+		z.Applied = Version(zb0007)
 	}
 	o = bts
 	return
@@ -2019,7 +2294,7 @@ func (z *ListVersions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListVersions) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

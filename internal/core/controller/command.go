@@ -35,7 +35,8 @@ type command struct {
 func (cmd *command) amends() bool {
 	c := cmd.Command
 	return c.Deploy != nil || c.AddToken != nil || c.RevokeToken != "" ||
-		c.PutIssuer != nil || c.RemoveIssuer != "" || c.SetKeys != nil || c.SetCORS != nil
+		c.PutIssuer != nil || c.RemoveIssuer != "" || c.SetKeys != nil || c.SetCORS != nil ||
+		c.PutEndpoint != nil || c.RemoveEndpoint != ""
 }
 
 func (c *commands) add(m *wire.CommandRequest) {

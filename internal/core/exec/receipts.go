@@ -158,7 +158,7 @@ func (s *receipts) replay(r *wire.OpRequest, found receiptLookup) {
 	switch {
 	case found.receipt == nil:
 		answer.Outcome = object.Outcome{Status: object.TooOld, Detail: "the operation ID is too old to tell whether it ran"}
-	case found.receipt.Fingerprint != r.Fingerprint():
+	case found.receipt.Fingerprint != r.Fingerprint() && r.ReceiptFor != wire.AnyRequest:
 		answer.Outcome = object.Outcome{Status: object.IDReused, Detail: "the operation ID has been used for a different request"}
 	default:
 		if _, err := answer.Outcome.UnmarshalMsg(found.receipt.Outcome); err != nil {

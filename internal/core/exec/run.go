@@ -125,7 +125,7 @@ func (x *runner) run(r *wire.OpRequest, w *Waiter) (ended bool) {
 // callOf prepares a call. It is not ready while this proxy lacks its code, or the time that it needs.
 func (x *runner) callOf(r *wire.OpRequest, op *object.Operation, subject *object.FollowUp) (call timeshare.Call, ready bool) {
 	call = timeshare.Call{Op: op, Module: x.Node.Module(op.Call.Module, r.Module)}
-	if call.Module == nil || !call.Module.TakesContext(op.Call.Function) {
+	if call.Module == nil || subject == nil && !call.Module.TakesContext(op.Call.Function) {
 		return call, call.Module != nil
 	}
 	call.Context, ready = x.contextOf(r, subject)
@@ -133,7 +133,7 @@ func (x *runner) callOf(r *wire.OpRequest, op *object.Operation, subject *object
 }
 
 // store makes an operation's changes, and returns its outcome. Op is the one that was asked
-// for, or the follow-up that this has run. A follow-up's receipt only tells what became of it.
+// for, or the follow-up that this has run.
 func (x *runner) store(asked, op *object.Operation, effects object.Effects) object.Outcome {
 	for _, put := range effects.Puts {
 		if o := x.Object(op.Keys[put.Key]); o.Exists() || len(put.Value) > 0 {
@@ -147,10 +147,19 @@ func (x *runner) store(asked, op *object.Operation, effects object.Effects) obje
 	}
 	x.followUps.Store(asked, &outcome)
 	x.Leader.Union(asked.Keys)
-	if stays := asked.RunsFollowUp() && outcome.Error; op.Writes > 0 && !stays {
+	if hasReceipt(asked, &outcome) {
 		x.receipts.record(op, op.ID, &outcome)
 	}
 	return outcome
+}
+
+// hasReceipt reports whether an outcome is stored. A follow-up's only tells what became of it,
+// and one that has failed may yet have another.
+func hasReceipt(op *object.Operation, outcome *object.Outcome) bool {
+	if op.RunsFollowUp() {
+		return !outcome.Error
+	}
+	return op.Writes > 0
 }
 
 // account adds an operation to the access statistics. If it wrote an overloaded object, the

@@ -61,7 +61,7 @@ func (s *Schedule) answered(a *attempt, outcome object.Outcome) {
 		s.Counts.Ran++
 	case object.ConditionFailed:
 	case object.NoProcedure, object.Invalid:
-		s.setBack(a, outcome.Detail, callTries)
+		s.setBack(a, Result{Error: outcome.Detail}, callTries)
 	default:
 		delay = min(firstMiss<<a.misses, longestMiss)
 		a.misses = min(a.misses+1, 16)

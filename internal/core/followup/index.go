@@ -21,6 +21,8 @@ type entry struct {
 	misses uint8         // attempts in a row that have not got to run it
 }
 
+func (e *entry) late(now object.Millis) bool { return e.Due() < now-LateAfter }
+
 // index has the committed follow-ups of a shelf by ID, which is also by the time when they are due.
 type index struct {
 	pending, failed *btree.BTreeG[*entry]
@@ -60,6 +62,6 @@ func (x index) remove(f *object.FollowUp) *entry {
 func (x index) late(now object.Millis) int {
 	return sort.Search(x.pending.Len(), func(i int) bool {
 		e, _ := x.pending.GetAt(i)
-		return e.Due() >= now-LateAfter
+		return !e.late(now)
 	})
 }

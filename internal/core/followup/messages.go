@@ -1,6 +1,10 @@
 package followup
 
-import "github.com/halden-market/fletch/internal/core/object"
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
 
 // MessageTries is how often a message is tried before it fails, which takes a little over a day.
 const MessageTries = 36
@@ -9,21 +13,24 @@ const MessageTries = 36
 type Delivery struct {
 	ID      object.OpID
 	Message *object.Message
+	Now     object.Millis // by the shelf's clocks
 	// Done must be called once, in some later round, however the try ends.
 	Done func(Result)
 }
 
-// Result is how a delivery ended.
+// Result is how a try ended.
 type Result struct {
 	// Error is empty if the endpoint took the message.
 	Error string
 	// Final means that the endpoint wants no further tries.
 	Final bool
+	// RetryAfter is how long it wants none, at least.
+	RetryAfter time.Duration
 }
 
-func (s *Schedule) send(a *attempt) {
+func (s *Schedule) send(a *attempt, wall object.Millis) {
 	s.begin(a)
-	s.proxy.Deliver(Delivery{ID: a.ID, Message: a.Message, Done: func(r Result) { s.delivered(a, r) }})
+	s.proxy.Deliver(Delivery{ID: a.ID, Message: a.Message, Now: wall, Done: func(r Result) { s.delivered(a, r) }})
 }
 
 // delivered records a result if it still can. If not, the message is sent again, from here or by the next holder.
@@ -31,18 +38,12 @@ func (s *Schedule) delivered(a *attempt, r Result) {
 	if s.closed {
 		return
 	}
-	switch {
-	case r.Error == "":
+	if r.Error != "" {
+		s.Counts.Undelivered++
+		s.setBack(a, r, MessageTries)
+	} else if s.mayChange(a) {
 		s.Counts.Delivered++
-		if s.mayChange(a) {
-			s.keeper.Finish(a.carrier, a.ID)
-		}
-	case r.Final:
-		s.Counts.Undelivered++
-		s.setBack(a, r.Error, 1)
-	default:
-		s.Counts.Undelivered++
-		s.setBack(a, r.Error, MessageTries)
+		s.keeper.Finish(a.carrier, a.ID)
 	}
 	s.end(a, lookAgain)
 }

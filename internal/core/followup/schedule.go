@@ -43,6 +43,13 @@ type Counts struct {
 	Delivered, Undelivered uint64
 }
 
+// Add counts some more.
+func (c *Counts) Add(more Counts) {
+	c.Ran += more.Ran
+	c.Delivered += more.Delivered
+	c.Undelivered += more.Undelivered
+}
+
 // Schedule starts the follow-ups of one shelf when they are due, for one term of its leader.
 //
 // Invariants:
@@ -205,7 +212,7 @@ func (s *Schedule) start(a *attempt, wall object.Millis) {
 	case a.Call != nil:
 		s.call(a, wall)
 	case carrier != nil:
-		s.send(a)
+		s.send(a, wall)
 	default:
 		s.putOff(a.entry, lookAgain)
 	}
@@ -244,16 +251,16 @@ func (s *Schedule) release(a *attempt) {
 }
 
 // setBack commits that a try has gone wrong, and that the next is to wait twice as long as the last.
-func (s *Schedule) setBack(a *attempt, why string, maxTries uint8) {
+func (s *Schedule) setBack(a *attempt, r Result, maxTries uint8) {
 	const first, longest = object.Millis(1000), object.Millis(time.Hour / time.Millisecond)
 	wall, known := s.leader.Wall()
 	if !known || !s.mayChange(a) {
 		return
 	}
-	wait := min(first<<min(a.Progress.Tries, 20), longest)
+	wait := min(max(first<<min(a.Progress.Tries, 20), object.Millis(r.RetryAfter.Milliseconds())), longest)
 	jitter := wait * object.Millis(a.ID[15]) / 1024 // so that those which failed together do not return together
 	tries := a.Progress.Tries + 1
-	s.keeper.Amend(a.carrier, a.ID, object.Progress{Tries: tries, RetryAt: wall + wait + jitter, Error: why, Failed: tries >= maxTries})
+	s.keeper.Amend(a.carrier, a.ID, object.Progress{Tries: tries, RetryAt: wall + wait + jitter, Error: r.Error, Failed: r.Final || tries >= maxTries})
 }
 
 // mayChange reports whether the draft has an attempt's follow-up as it was, and can take a change.

@@ -130,6 +130,14 @@ type Query = origin.Query
 // Page is part of a listing.
 type Page = origin.Page
 
+// The types of a listing of follow-ups.
+type (
+	FollowUpQuery = wire.FollowUpQuery
+	FollowUpState = wire.FollowUpState
+	FollowUpPage  = origin.FollowUpPage
+	Carried       = wire.Carried
+)
+
 // CommandResult ends a command.
 type CommandResult struct {
 	Status object.Status // Succeeded, Invalid, Unavailable or TimedOut
@@ -174,6 +182,10 @@ type Stats struct {
 	Arrows       int
 	// Feeds counts the keys that are watched here or beyond, and Subscriptions those of other proxies to them.
 	Feeds, Subscriptions int
+
+	// FollowUps counts those on the shelves led, and FollowUpsDone what has become of others.
+	FollowUps     wire.FollowUpCounts
+	FollowUpsDone followup.Counts
 
 	// Memory is what the replicas keep, in bytes, out of Config.Memory, and Pressure follows from those.
 	Memory, MemoryLimit int

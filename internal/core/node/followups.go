@@ -7,6 +7,25 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
+// FollowUps counts the cluster's follow-ups, and returns a page of them.
+func (n *Node) FollowUps(q FollowUpQuery, timeout time.Duration, done func(FollowUpPage)) {
+	if n.readiness().vet() != nil {
+		done(FollowUpPage{Status: object.Unavailable})
+	} else {
+		n.origin.FollowUps(q, timeout, done)
+	}
+}
+
+// Outcome tells what became of a follow-up's call, from the receipt that it has left with its
+// first key. The status is NoProcedure if it has not run.
+func (n *Node) Outcome(id object.OpID, first object.Key, timeout time.Duration, done func(Answer)) {
+	if refused := n.readiness().vet(first); refused != nil {
+		done(Answer{Outcome: *refused})
+	} else {
+		n.origin.Outcome(id, first, timeout, answering(done))
+	}
+}
+
 // busyLag is the wait of a proxy's inputs from which its follow-ups slow down.
 const busyLag = 2 * time.Millisecond
 

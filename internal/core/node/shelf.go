@@ -156,6 +156,7 @@ func (s *shelfReplica) endTerm() {
 func (s *shelfReplica) count(stats *Stats) {
 	stats.Moves += s.leader.Moves
 	stats.Express += s.leader.Express
+	stats.FollowUpsDone.Add(s.schedule.Counts)
 	stats.Runs += s.executor.Counts().Runs
 	stats.Visits += s.executor.Counts().Visits
 	stats.Migrations += s.executor.Counts().Migrations
@@ -163,7 +164,7 @@ func (s *shelfReplica) count(stats *Stats) {
 
 // receive offers a message to the parts that serve the shelf, and reports whether one took it.
 func (s *shelfReplica) receive(m wire.ShelfMessage) bool {
-	if s.open() && (s.executor.Receive(m) || s.participant.Receive(m)) {
+	if s.open() && (s.executor.Receive(m) || s.schedule.Receive(m) || s.participant.Receive(m)) {
 		return true
 	}
 	return s.leader != nil && s.leader.Receive(m)

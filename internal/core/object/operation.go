@@ -133,7 +133,7 @@ type Outcome struct {
 	Got []Value
 	// Error is set if it was rejected for an error in its procedure, and not by reject().
 	Error bool
-	// Context is what a procedure that has a ctx was given, and FollowUps is what it made.
+	// Context is what a follow-up ran in, or a call that depended on its ctx. FollowUps is what it made.
 	Context   *Context
 	FollowUps []*FollowUp
 }

@@ -109,7 +109,7 @@ func (s *submitter) pace(op *object.Operation, module uint64, during span, done 
 
 // Congested reports whether operations on one of an operation's objects are being held back here.
 func (s *submitter) Congested(op *object.Operation) bool {
-	stranded := func(key object.Key) bool { return s.env.View.IsStranded(s.router.Aim(&wire.Route{Key: key})) }
+	stranded := func(key object.Key) bool { return s.router.Outages.Stranded(s.router.Aim(&wire.Route{Key: key})) }
 	return slices.ContainsFunc(op.Keys[:op.Writes], s.admission.limits) || slices.ContainsFunc(op.Keys, stranded) || s.requests.gates.anyClosed(s.shelvesOf(op))
 }
 
@@ -217,13 +217,17 @@ func (s *submitter) dispatch(r *request, m *wire.OpRequest) {
 // earlier attempt may have run, so it gets that outcome if there is one, and otherwise
 // the refusal.
 func (s *submitter) Recall(op *object.Operation, refusal object.Outcome, timeout time.Duration, done func(*wire.Answer)) {
+	s.recall(op.ID, op.Keys[0], op.Fingerprint(), refusal, timeout, done)
+}
+
+func (s *submitter) recall(id object.OpID, first object.Key, fingerprint object.Fingerprint, refusal object.Outcome, timeout time.Duration, done func(*wire.Answer)) {
 	if s.requests.full() {
 		done(tooManyRequests())
 		return
 	}
-	lookup := &object.Operation{ID: op.ID, Keys: op.Keys[:1], Writes: 1}
+	lookup := &object.Operation{ID: id, Keys: []object.Key{first}, Writes: 1}
 	s.requests.start(lookup.Keys, timeout, func(r *request) {
-		s.dispatch(r, &wire.OpRequest{Op: lookup, ReceiptFor: op.Fingerprint()})
+		s.dispatch(r, &wire.OpRequest{Op: lookup, ReceiptFor: fingerprint})
 	}, func(reply wire.Message) bool {
 		switch answer, answered := reply.(*wire.Answer); {
 		case !answered:

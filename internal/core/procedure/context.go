@@ -29,6 +29,8 @@ type context struct {
 	machine *machine
 	op      *object.Operation
 	given   object.Context
+	// used is set once the call depends on what it was given.
+	used bool
 
 	made  []*object.FollowUp
 	bytes int // their sizes together
@@ -61,10 +63,12 @@ func (c *context) AttrNames() []string {
 func (c *context) Attr(name string) (starlark.Value, error) {
 	switch name {
 	case "now":
+		c.used = true
 		return starlark.MakeInt64(int64(c.given.Now)), nil
 	case "id":
 		return starlark.String(c.op.ID.String()), c.machine.meter.pay(stepsPerBigInt)
 	case "region":
+		c.used = true
 		return starlark.String(c.given.Region), nil
 	case "caller":
 		return c.caller()
@@ -210,6 +214,7 @@ func (c *context) encode(value starlark.Value) ([]byte, error) {
 
 // add completes a follow-up, and returns its ID.
 func (c *context) add(f *object.FollowUp, delay object.Millis) (starlark.Value, error) {
+	c.used = true
 	f.ID = c.nextID(c.given.Now + delay)
 	f.Region = c.given.Region
 	c.made = append(c.made, f)

@@ -26,6 +26,14 @@ func TestContextTellsTimePlaceAndID(t *testing.T) {
 	}
 }
 
+func TestAnOutcomeKeepsItsContextOnlyIfItDependsOnIt(t *testing.T) {
+	for body, depends := range map[string]bool{"return ctx.id": false, "reject(str(ctx.now))": true, "ctx.region": true, "ctx.send('e', 1)": true} {
+		if got := runIn(t, object.Context{Now: 5000}, body).Context; depends != (got != nil) {
+			t.Errorf("%s: the context is %+v", body, got)
+		}
+	}
+}
+
 func TestFollowUpsAreWhatWasAskedFor(t *testing.T) {
 	outcome := runIn(t, object.Context{Now: 5000}, `
 ctx.later(0.0101, "m.f", write=["a"], read=("b",), args={"n": 1})

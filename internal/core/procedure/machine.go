@@ -22,6 +22,7 @@ type machine struct {
 	rules      rulebook
 	widest     int // the meter's, once the top level has run
 	handles    [object.MaxKeys]handle
+	context    context
 }
 
 func newMachine(program *starlark.Program) (*machine, error) {
@@ -52,7 +53,7 @@ func newMachine(program *starlark.Program) (*machine, error) {
 	return m, nil
 }
 
-func (m *machine) run(op *object.Operation, values []object.Value, given object.Context) (object.Effects, error) {
+func (m *machine) run(op *object.Operation, values []object.Value) (object.Effects, error) {
 	if op.User != nil {
 		if err := m.rules.admit(op, values); err != nil {
 			return object.Effects{}, err
@@ -72,20 +73,20 @@ func (m *machine) run(op *object.Operation, values []object.Value, given object.
 	if err != nil {
 		return object.Effects{}, fmt.Errorf("%s: args: %w", function.Position(), err)
 	}
-	arguments := starlark.Tuple{starlark.NewList(objects), args}
-	var ctx *context
+	var arguments starlark.Tuple
 	if takesContext(function) {
-		ctx = &context{machine: m, op: op, given: given}
-		arguments = append(arguments, ctx)
+		arguments = starlark.Tuple{starlark.NewList(objects), args, &m.context}
+	} else {
+		arguments = starlark.Tuple{starlark.NewList(objects), args}
 	}
 	result, err := starlark.Call(&m.meter.thread, function, arguments, nil)
 	if err != nil {
 		return object.Effects{}, err
 	}
 	effects, err := m.effects(result, handles[:op.Writes])
-	if ctx != nil && err == nil {
-		effects.Outcome.FollowUps = ctx.made
-		err = ctx.shareAllowance()
+	if made := m.context.made; len(made) > 0 && err == nil {
+		effects.Outcome.FollowUps = made
+		err = m.context.shareAllowance()
 	}
 	if err != nil {
 		return object.Effects{}, fmt.Errorf("%s: %w", function.Position(), err)

@@ -172,16 +172,18 @@ func (m *Module) RunWithin(ctx object.Context, op *object.Operation, values []ob
 		return rejected(err), cost
 	}
 	machine.meter.reset(machine.widest, clock, limit)
-	effects, err = machine.run(op, values, ctx)
+	machine.context = context{machine: machine, op: op, given: ctx}
+	effects, err = machine.run(op, values)
 	if err != nil && op.User != nil {
 		err = hide(err)
 	}
 	if err != nil {
 		effects = rejected(err)
 	}
-	if m.TakesContext(op.Call.Function) {
+	if machine.context.used || machine.context.scheduled() {
 		effects.Outcome.Context = new(ctx)
 	}
+	machine.context = context{}
 	cost = Cost{Time: machine.meter.stop(), Exhausted: machine.meter.exhausted != nil}
 	m.giveBack(machine)
 	return effects, cost

@@ -16,7 +16,7 @@ import (
 
 // Format is the version of the encoding, and of what messages promise, such as
 // the length of a lease. Proxies compare it when they connect.
-const Format = 16
+const Format = 17
 
 // Message is a pointer to one of the types in kinds.
 type Message interface {
@@ -75,6 +75,8 @@ var kinds = []func() Message{
 	kind[ServiceProbe],
 	kind[InService],
 	kind[KeysWanted],
+	kind[FollowUpsRequest],
+	kind[FollowUpsResponse],
 }
 
 // Kinds returns an empty message of each type.

@@ -85,6 +85,9 @@ type OpRequest struct {
 	Prepaid time.Duration
 }
 
+// AnyRequest, as an OpRequest's ReceiptFor, fetches the receipt whatever request it is for.
+const AnyRequest = ^object.Fingerprint(0)
+
 // Deferred tells an origin that its call is costly, and waits for its turn.
 type Deferred struct {
 	RequestID uint64

@@ -26,6 +26,8 @@ type Backend interface {
 	Unwatch(keys []object.Key)
 	Where(key object.Key, timeout time.Duration) node.Location
 	List(q node.Query, timeout time.Duration) node.Page
+	FollowUps(q node.FollowUpQuery, timeout time.Duration) node.FollowUpPage
+	Outcome(id object.OpID, first object.Key, timeout time.Duration) node.Answer
 	Command(c atlas.Command, timeout time.Duration) node.CommandResult
 	RecoverAtlas(stopped []string, timeout time.Duration) node.CommandResult
 	ConfirmDisk() []object.ShelfID

@@ -56,5 +56,9 @@ func appendTxnAnswer(b []byte, op *object.Operation, outcome *object.Outcome) []
 
 func appendCallAnswer(b []byte, op *object.Operation, outcome *object.Outcome) []byte {
 	b = appendJSON(append(b, `{"result":`...), outcome.Result)
-	return append(appendVersions(append(b, `,"versions":`...), op.Keys, outcome.Versions), '}')
+	b = appendVersions(append(b, `,"versions":`...), op.Keys, outcome.Versions)
+	if showsContext(op, outcome) {
+		b = appendContext(b, outcome)
+	}
+	return append(b, '}')
 }

@@ -128,11 +128,13 @@ func (f *fake) run(op *object.Operation) object.Outcome {
 	var effects object.Effects
 	if op.Txn != nil {
 		effects = op.Txn.Run(op.Keys, values)
+	} else if op.Step != nil {
+		effects = op.Step.Run((&object.Object{FollowUps: []*object.FollowUp{failedCall}}).FollowUp(op.Step.FollowUp))
 	} else if source := f.Atlas().Module(op.Call.Module); source == nil {
 		return object.Outcome{Status: object.NoProcedure}
 	} else {
 		module, _ := procedure.Compile(source.Name, source.Source)
-		effects = module.Run(op, values)
+		effects = module.RunIn(object.Context{Now: 1000, Region: "osaka"}, op, values)
 	}
 	for _, put := range effects.Puts {
 		if key := op.Keys[put.Key]; len(put.Value) == 0 {

@@ -212,6 +212,9 @@ func (s *objectHandlers) submit(x *exchange, op *object.Operation, unmet kind) (
 			p.Versions = appendVersions(nil, op.Keys, outcome.Versions)
 			p.Error = outcome.Error
 		}
+		if p != nil && showsContext(op, &outcome) {
+			p.CallContext = describeContext(&outcome)
+		}
 	}
 	return outcome, p
 }

@@ -174,6 +174,9 @@ paths:
                 properties:
                   result: {nullable: true}
                   versions: {$ref: "#/components/schemas/Versions"}
+                  now: {$ref: "#/components/schemas/Now"}
+                  region: {$ref: "#/components/schemas/Region"}
+                  follow_ups: {$ref: "#/components/schemas/FollowUps"}
         "409": {$ref: "#/components/responses/Rejected"}
         "410": {$ref: "#/components/responses/Unknown"}
         "429": {$ref: "#/components/responses/Later"}
@@ -431,6 +434,123 @@ paths:
       description: The last admin token that never expires cannot be revoked.
       parameters: *named
       responses: *changed
+  /v1/follow-ups:
+    get:
+      operationId: listFollowUps
+      summary: Count follow-ups, and list those of one state in the order in which they are due (scope admin)
+      description: A listing is no snapshot. It may miss a follow-up whose carrier is moving, and it names the shelves that did not answer.
+      parameters:
+        - name: state
+          in: query
+          description: One that is late is pending too, and has been due for over five seconds.
+          schema: {type: string, enum: [pending, late, failed], default: pending}
+        - {name: after, in: query, allowEmptyValue: true, description: The last page's next., schema: {type: string}}
+        - {name: limit, in: query, description: 0 gives only the counts., schema: {type: integer, minimum: 0, maximum: 1000, default: 100}}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: A page, which may be short even if more follow, and the counts of the whole cluster.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [pending, late, failed, follow_ups, next, unanswered]
+                properties:
+                  pending: {type: integer}
+                  late: {type: integer}
+                  failed: {type: integer}
+                  follow_ups: {$ref: "#/components/schemas/FollowUps"}
+                  next: {type: string}
+                  unanswered: {type: array, items: {type: integer}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/follow-ups/{id}:
+    get:
+      operationId: followUpOutcome
+      summary: Tell what became of a scheduled call (scope admin)
+      description: The answer is 404 unless it has run, and 410 once receipts as old as its due time have expired.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: key, in: query, required: true, description: The call's first key., schema: {$ref: "#/components/schemas/Key"}}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: It has run.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [rejected, result, versions]
+                properties:
+                  rejected: {type: boolean}
+                  detail: {type: string}
+                  result: {nullable: true}
+                  versions: {type: array, items: {$ref: "#/components/schemas/Version"}, description: In the order of its keys.}
+                  now: {$ref: "#/components/schemas/Now"}
+                  region: {$ref: "#/components/schemas/Region"}
+                  follow_ups: {$ref: "#/components/schemas/FollowUps"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: dropFollowUp
+      summary: Remove a follow-up for good (scope admin)
+      parameters: &carried
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: carrier, in: query, required: true, description: As the listing shows it., schema: {type: string}}
+        - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/Timeout"
+      responses: &stepped
+        "200": {description: That has been saved in two regions.}
+        "409": {$ref: "#/components/responses/Rejected"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/follow-ups/{id}/retry:
+    post:
+      operationId: retryFollowUp
+      summary: Have a follow-up that has failed, or waits for its next try, start afresh (scope admin)
+      parameters: *carried
+      responses: *stepped
+  /v1/endpoints:
+    get:
+      operationId: listEndpoints
+      summary: List the endpoints to which procedures may send messages (scope admin)
+      responses:
+        "200":
+          description: The endpoints, without their secrets.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [endpoints]
+                properties:
+                  endpoints: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/endpoints/{name}:
+    put:
+      operationId: putEndpoint
+      summary: Register or change an endpoint (scope admin)
+      description: |
+        Messages are POSTed to its URL, signed as Standard Webhooks describes. Without a secret, a new endpoint gets one
+        and an old one keeps its own. A secret that is replaced signs too for another day.
+      parameters: *named
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Endpoint"}
+      responses:
+        "200":
+          description: The endpoint with its secret.
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Endpoint"}, {required: [name, secret]}]
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: removeEndpoint
+      summary: Remove an endpoint (scope admin)
+      description: Its messages are still tried, and in the end fail.
+      parameters: *named
+      responses: *changed
   /v1/join-tokens:
     post:
       operationId: createJoinToken
@@ -658,8 +778,43 @@ components:
                  too_slow, too_large, id_reused, overloaded, rate_limited, out_of_memory, unavailable, too_old, internal, timed_out]
         outcome: {type: string, enum: [rejected, refused, unknown]}
         detail: {type: string, minLength: 1}
+        error: {type: boolean, description: The rejection is for an error in the procedure and not by its reject().}
+        now: {$ref: "#/components/schemas/Now"}
+        region: {$ref: "#/components/schemas/Region"}
         id: {type: string, description: The operation ID.}
         versions: {$ref: "#/components/schemas/Versions"}
+    Now: {type: integer, description: What ctx.now was. Only if the call used its ctx and never for a user.}
+    Region: {type: string, description: What ctx.region was. It comes with now.}
+    FollowUps: {type: array, items: {$ref: "#/components/schemas/FollowUp"}}
+    FollowUp:
+      description: A call for later, which has a procedure, or a message, which has an endpoint.
+      type: object
+      additionalProperties: false
+      required: [id, due]
+      properties:
+        id: {type: string, description: A call's ctx.id or a message's webhook-id.}
+        due: {type: string, format: date-time}
+        procedure: {type: string}
+        write: {$ref: "#/components/schemas/Keys"}
+        read: {$ref: "#/components/schemas/Keys"}
+        args: {nullable: true}
+        allowance: {type: integer, description: The most calls that may descend from it and be pending at once.}
+        endpoint: {type: string}
+        value: {nullable: true}
+        carrier: {type: string, description: The object that it travels with. This and the rest are only in a listing.}
+        failed: {type: boolean}
+        tries: {type: integer}
+        error: {type: string}
+        retry_at: {type: string, format: date-time}
+    Endpoint:
+      type: object
+      additionalProperties: false
+      required: [url]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        url: {type: string, description: HTTPS. Plain HTTP only on the loopback interface.}
+        ca: {type: string, description: In PEM the only authorities that may vouch for its certificate.}
+        secret: {type: string, description: whsec_ and 24 to 64 bytes in base64.}
     Recovery:
       type: object
       additionalProperties: false

@@ -22,6 +22,7 @@ type problem struct {
 	Error    bool            `json:"error,omitempty"` // a procedure went wrong, and did not say no
 	ID       string          `json:"id,omitempty"`
 	Versions json.RawMessage `json:"versions,omitempty"`
+	client.CallContext
 
 	retryAfter time.Duration // 0 if nobody knows
 	atOnce     bool          // there is nothing to wait for

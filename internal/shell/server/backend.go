@@ -73,6 +73,22 @@ func (b backend) List(q node.Query, timeout time.Duration) node.Page {
 	return page
 }
 
+func (b backend) FollowUps(q node.FollowUpQuery, timeout time.Duration) node.FollowUpPage {
+	page, status := askWithin(b.loop, maxRequests, timeout, func(done func(node.FollowUpPage)) { b.core.FollowUps(q, timeout, done) })
+	if status != object.Succeeded {
+		page.Status = object.Unavailable
+	}
+	return page
+}
+
+func (b backend) Outcome(id object.OpID, first object.Key, timeout time.Duration) node.Answer {
+	answer, status := askWithin(b.loop, maxRequests, timeout, func(done func(node.Answer)) { b.core.Outcome(id, first, timeout, done) })
+	if status != object.Succeeded {
+		return unanswered(object.Unavailable)
+	}
+	return answer
+}
+
 func (b backend) Command(c atlas.Command, timeout time.Duration) node.CommandResult {
 	return b.changeAtlas(timeout, func(done func(node.CommandResult)) { b.core.Command(c, timeout, done) })
 }

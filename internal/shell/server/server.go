@@ -20,6 +20,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
@@ -29,6 +30,7 @@ import (
 	"github.com/halden-market/fletch/internal/shell/pki"
 	"github.com/halden-market/fletch/internal/shell/transport"
 	"github.com/halden-market/fletch/internal/shell/users"
+	"github.com/halden-market/fletch/internal/shell/webhook"
 )
 
 // ErrStepAside, as the cause that ends Run's context, makes the proxy hand over
@@ -70,10 +72,11 @@ type server struct {
 	folder *folder
 	self   object.ProxyID
 
-	links   *transport.Links
-	api     *api.Server
-	metrics *shellMetrics
-	keys    *users.Refresher
+	links    *transport.Links
+	api      *api.Server
+	metrics  *shellMetrics
+	keys     *users.Refresher
+	webhooks *webhook.Sender
 
 	serial   uint64        // the last one given to the disk
 	removed  chan struct{} // closed when a peer says so
@@ -136,6 +139,7 @@ func (s *server) start() (err error) {
 		s.metrics.syncs.Observe(took.Seconds())
 		s.warnIfSlow("sync", took)
 	})
+	s.webhooks = webhook.NewSender()
 	go s.loop.run(s.deliver)
 	s.startAPI(tlsConfig, clients)
 	s.config.Log.Info("started", "name", self.Name, "id", s.self, "url", self.URL, "peer_addr", self.Addr, "atlas", a.Version, "memory_bytes", s.config.Memory)
@@ -220,6 +224,9 @@ func (s *server) deliver(output *node.Output) {
 	for _, issuer := range output.FetchKeys {
 		s.keys.Start(issuer)
 	}
+	for _, d := range output.Deliveries {
+		s.webhooks.Send(s.Atlas(), d, func(r followup.Result) { s.loop.enqueue(func() { d.Done(r) }, unlimited) })
+	}
 	s.links.SetPoorRelay(output.PoorRelay)
 	if len(output.Sends) > 0 {
 		for _, send := range output.Sends {
@@ -299,6 +306,7 @@ func (s *server) stepAside() {
 
 func (s *server) stop() {
 	s.loop.stop()
+	s.webhooks.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownGrace)
 	defer cancel()
 	var both sync.WaitGroup

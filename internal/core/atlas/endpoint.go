@@ -1,0 +1,67 @@
+package atlas
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+const (
+	// MaxEndpoints leaves each a share of a proxy's connections.
+	MaxEndpoints = 64
+	// secretOverlap is how long messages are also signed with the secret that has been replaced.
+	secretOverlap = object.Millis(24 * time.Hour / time.Millisecond)
+)
+
+// Endpoint is where procedures may send messages. They know it only by its name.
+type Endpoint struct {
+	Name string
+	URL  string
+	// CA, if set, has in PEM the only authorities that may vouch for its certificate.
+	CA     string
+	Secret []byte
+	// FormerSecret signs too, until FormerUntil, so that the receiver can change over at its own pace.
+	FormerSecret []byte
+	FormerUntil  object.Millis
+}
+
+// EndpointChange registers an endpoint, or changes one.
+type EndpointChange struct {
+	Name, URL, CA string
+	Secret        []byte
+	// KeepSecret leaves an endpoint that is registered already with the secret that it has.
+	KeepSecret bool
+}
+
+// Endpoint finds an endpoint, or returns nil.
+func (a *Atlas) Endpoint(name string) *Endpoint {
+	if i := slices.IndexFunc(a.Endpoints, func(e Endpoint) bool { return e.Name == name }); i >= 0 {
+		return &a.Endpoints[i]
+	}
+	return nil
+}
+
+func (a *Atlas) putEndpoint(c *EndpointChange) error {
+	e := a.Endpoint(c.Name)
+	switch {
+	case e == nil && len(a.Endpoints) >= MaxEndpoints:
+		return fmt.Errorf("a cluster has at most %d endpoints", MaxEndpoints)
+	case e == nil:
+		a.Endpoints = append(a.Endpoints, Endpoint{Name: c.Name, URL: c.URL, CA: c.CA, Secret: c.Secret})
+		return nil
+	case !c.KeepSecret && !bytes.Equal(e.Secret, c.Secret):
+		e.FormerSecret = e.Secret
+		e.FormerUntil = a.Past + secretOverlap
+		e.Secret = c.Secret
+	}
+	e.URL = c.URL
+	e.CA = c.CA
+	return nil
+}
+
+func (a *Atlas) removeEndpoint(name string) {
+	a.Endpoints = slices.DeleteFunc(a.Endpoints, func(e Endpoint) bool { return e.Name == name })
+}

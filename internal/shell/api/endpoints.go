@@ -1,0 +1,74 @@
+package api
+
+import (
+	"crypto/rand"
+	"encoding/base64"
+	"strings"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/webhook"
+)
+
+// Secrets are written as Standard Webhooks describes.
+const (
+	secretPrefix   = "whsec_"
+	shortestSecret = 24
+	longestSecret  = 64
+)
+
+func (s *adminHandlers) listEndpoints(x *exchange) *problem {
+	endpoints := []client.Endpoint{}
+	for _, e := range s.backend.Atlas().Endpoints {
+		endpoints = append(endpoints, client.Endpoint{Name: e.Name, URL: e.URL, CA: e.CA})
+	}
+	return x.answerWith(map[string]any{"endpoints": endpoints})
+}
+
+func (s *adminHandlers) putEndpoint(x *exchange) *problem {
+	var spec client.Endpoint
+	if p := s.readSpec(x, &spec); p != nil {
+		return p
+	}
+	change, p := checkEndpoint(x.name(), spec)
+	if p != nil {
+		return p
+	}
+	result, p := s.command(x, atlas.Command{PutEndpoint: change}, "put endpoint", change.Name)
+	if p != nil {
+		return p
+	}
+	e := result.Atlas.Endpoint(change.Name)
+	if e == nil {
+		return unavailable.because("the endpoint has been removed meanwhile")
+	}
+	x.Response.Header.Set("Cache-Control", "no-store")
+	return x.answerWith(client.Endpoint{Name: e.Name, URL: e.URL, CA: e.CA, Secret: secretPrefix + base64.StdEncoding.EncodeToString(e.Secret)})
+}
+
+func checkEndpoint(name string, spec client.Endpoint) (*atlas.EndpointChange, *problem) {
+	change := &atlas.EndpointChange{Name: name, URL: spec.URL, CA: spec.CA, KeepSecret: spec.Secret == ""}
+	if !isName(name) || spec.Name != "" {
+		return nil, invalid.because("an endpoint's name is in the path, and has up to 64 of A-Z a-z 0-9 _ -")
+	}
+	if err := webhook.Check(spec.URL, spec.CA); err != nil {
+		return nil, invalid.because("%v", err)
+	}
+	if change.KeepSecret {
+		change.Secret = make([]byte, 32)
+		_, _ = rand.Read(change.Secret) // it never fails
+		return change, nil
+	}
+	encoded, prefixed := strings.CutPrefix(spec.Secret, secretPrefix)
+	secret, err := base64.StdEncoding.DecodeString(encoded)
+	if !prefixed || err != nil || len(secret) < shortestSecret || len(secret) > longestSecret {
+		return nil, invalid.because("a secret is %s and %d to %d bytes in base64", secretPrefix, shortestSecret, longestSecret)
+	}
+	change.Secret = secret
+	return change, nil
+}
+
+func (s *adminHandlers) removeEndpoint(x *exchange) *problem {
+	name := x.name()
+	return s.change(x, atlas.Command{RemoveEndpoint: name}, "remove endpoint", name, "there is now no endpoint named %s")
+}
