@@ -31,7 +31,7 @@ func New(seed uint64, seconds int) (Pair, error) {
 	}
 	d := rng{rand.New(rand.NewPCG(seed, 0))}
 	calm := d.shop()
-	calm.Name = fmt.Sprintf("draw-%d%s", seed, undisturbedSuffix)
+	calm.Name = fmt.Sprintf("draw-%d%s", seed, UndisturbedSuffix)
 	calm.Seed = seed
 	calm.Phases = d.phases(calm, seconds)
 
@@ -45,7 +45,8 @@ func New(seed uint64, seconds int) (Pair, error) {
 	return Pair{Disturbed: &rough, Undisturbed: calm}, nil
 }
 
-const undisturbedSuffix = "-undisturbed"
+// UndisturbedSuffix ends the name of a Pair's second workload.
+const UndisturbedSuffix = "-undisturbed"
 
 // phases draws the undisturbed traffic. It may change with each phase that will be
 // disturbed, and is steady from then on.

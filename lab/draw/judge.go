@@ -24,7 +24,7 @@ type Verdict struct {
 // Judge compares the reports of a Pair. It is an error if they are not of one.
 func Judge(disturbed, undisturbed *report.Report) (Verdict, error) {
 	a, b := disturbed.Run, undisturbed.Run
-	if a.Workload+undisturbedSuffix != b.Workload || a.Seed != b.Seed || a.Regions != b.Regions || a.Proxies != b.Proxies || a.Objects != b.Objects {
+	if a.Workload+UndisturbedSuffix != b.Workload || a.Seed != b.Seed || a.Regions != b.Regions || a.Proxies != b.Proxies || a.Objects != b.Objects {
 		return Verdict{}, fmt.Errorf("%q and %q are not one draw, disturbed and then undisturbed, on one fleet", a.Workload, b.Workload)
 	}
 	rough, calm := lastPhase(disturbed), lastPhase(undisturbed)
