@@ -22,7 +22,7 @@ might have said the same. The new one says `two writers`, without any search.
 
 ## Unknown outcomes: options
 1. **Ask again with the same IDs.** The lab does, after the play, and it settles nearly everything. But receipts last five minutes, and
-   a stranded shelf does not answer. Asking during the play would run writes that had never run, amid the measured ones. Not done.
+   a stranded shelf does not answer. Asking during the play would run writes that had never run, amid the measured ones. Done [later](#asking-in-time), for long runs.
 2. **Have the shop write into each cart which versions it used.** That changes the workload to suit its judge. Not done.
 3. **Let versions decide, and search only what is left.** Chosen. As before, only a full replay in one order gives OK, so nothing below
    can pass a wrong history.
@@ -74,6 +74,34 @@ Which of many alike writes filled which gap is a packing problem, so some right 
   take back four million moves at most.
 
 A wrong value amid such guesses may also end `undecided` instead of `wrong answer`. It never passes.
+
+## Asking in time
+The limits above are those of a packing problem, so more tuning would move them and never remove them. We looked for evidence instead.
+
+| Evidence | |
+|---|---|
+| Marks in the values: each call notes in its cart which versions it used | Every operation pays for it, and it holds only for our own shop. A cart that can be read also has its receipts, which say the same |
+| Versions alone | That is the search |
+| Keeping receipts for the whole run | It changes the memory that is being measured |
+| **The receipt, asked for before it expires** | Chosen |
+
+The committed reports show how little was missing. Runs that left up to 198,000 operations unanswered ended with no unknown outcome, because the lab asks again after the play.
+The only ones with any are three under `pull` whose clusters had collapsed. But in a run of over five minutes, the early receipts are gone by then. So the generator now sends an unknown write again once its ID is
+half as old as receipts last, 256 at a time. If it never ran, it runs then, which a write of unknown outcome is always free to do. A run of under 150 s is not touched. The
+check gets stricter, since the outcome must now replay exactly, and a write that runs a second time leaves a version without a writer.
+
+`go test -C lab ./load -run LostAnswers -lost.answers N -lost.seed S` plays the worst case from the table above through the real driver: one unnumbered block, on which three of four writes
+lose their answers until N have, and nine in ten of those ran. The run then lasts ten minutes more, in fake time. Of twelve seeds, with 12 s for each, these reached a verdict, always OK:
+
+| Lost answers | Asking only after the play | Asking in time |
+|---|---|---|
+| 93 | 7 | 12 |
+| 200 | 3 | 12 |
+| 300 | 0 | 12 |
+| 3,000 | 0 | 12, in about a second |
+
+The search itself is as it was, so a history whose answers are erased afterwards is as hard as before. A run still depends on it if its cluster answers no resend for a minute after the play, or for
+the second half of a receipt's life, or if `--receipts` is under about 90 s. The timed simulator asks only after the play.
 
 ## Ninety million operations
 Checking in windows of time would bound the memory for any length. But an answer to a resend arrives minutes after its first attempt, and

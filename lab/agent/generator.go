@@ -119,6 +119,7 @@ func newWork(plan Plan, file string, tune bool) (*work, error) {
 	w.driver = load.New(load.Config{
 		System: w.client, Shoppers: w.shoppers, Directory: plan.Directory,
 		History: w.history, Attempts: w.limit * 3 / 4, Delays: !plan.NoDelays, Rules: plan.Rules,
+		Receipts: plan.Bundle.Settings.Receipts,
 	})
 	return w, nil
 }

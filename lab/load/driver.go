@@ -61,6 +61,8 @@ type Config struct {
 	Delays bool
 	// Rules are those of the contract if zero.
 	Rules Rules
+	// Receipts is how long the system remembers a write's outcome; 0 means for ever.
+	Receipts time.Duration
 }
 
 // Rules say how a shopper retries.
@@ -88,6 +90,8 @@ type Driver struct {
 	lag atomic.Int64
 	// flying counts the operations that have an attempt open or may make one.
 	flying sync.WaitGroup
+	// stopAsking ends askInTime, which runs from Play until Resolve.
+	stopAsking func()
 
 	offered, answered, setupKeys atomic.Int64
 	// interrupted counts the attempts that lost their connections to others.
@@ -106,6 +110,7 @@ func New(config Config) *Driver {
 		config.Rules = Rules{Silence: time.Second, Avoid: 2 * time.Second, Timeout: report.Timeout}
 	}
 	d := &Driver{config: config, origin: time.Now(), workerPool: newWorkerPool(), budget: newBudget(config.Attempts, config.Shoppers)}
+	d.stopAsking = func() {}
 	d.failures = map[object.Status]report.Failure{}
 	d.throttledValve.pace = d.retryPace
 	d.lateValve.pace = d.retryPace
@@ -189,6 +194,7 @@ const stragglerTime = 15 * time.Second
 // to the checker, and given time to end first: the final read takes seconds, and its
 // sums only agree if nothing is written meanwhile.
 func (d *Driver) Resolve(ctx context.Context) error {
+	d.stopAsking()
 	unknown := d.takeUnknown()
 	for width := 2048; len(unknown) > 0; width = max(width/8, 32) {
 		before := len(unknown)
@@ -205,20 +211,16 @@ func (d *Driver) Resolve(ctx context.Context) error {
 }
 
 // resend tries writes again, some at a time, and returns those that are still unknown.
-func (d *Driver) resend(ctx context.Context, ops []*workload.Op, width int) (unknown []*workload.Op) {
+func (d *Driver) resend(ctx context.Context, ops []*workload.Op, width int) []*workload.Op {
 	limited, cancel := context.WithTimeout(ctx, d.setupRules().Timeout)
 	defer cancel()
 	var all errgroup.Group
 	all.SetLimit(width)
 	for _, op := range ops {
-		if limited.Err() != nil {
-			unknown = append(unknown, op)
-		} else {
-			all.Go(func() error { d.await(limited, op, d.config.Rules); return nil })
-		}
+		all.Go(func() error { d.askAgain(limited, op); return nil })
 	}
 	_ = all.Wait()
-	return append(unknown, d.takeUnknown()...)
+	return d.takeUnknown()
 }
 
 // takeUnknown waits for all attempts to end, and hands over the writes that none settled.
@@ -234,9 +236,7 @@ func (d *Driver) takeUnknown() (unknown []*workload.Op) {
 func (d *Driver) land(op *workload.Op, record *history.Record) {
 	defer d.flying.Done()
 	if status := record.Outcome.Status; !op.IsRead() && !status.Ran() && !status.Refused() {
-		d.mu.Lock()
-		d.unknown = append(d.unknown, op)
-		d.mu.Unlock()
+		d.noteUnknown(op)
 	}
 	if d.config.History == nil {
 		return

@@ -22,6 +22,7 @@ func (d *Driver) Play(ctx context.Context, start time.Duration) error {
 		return err
 	}
 	defer sleeper.Close()
+	d.stopAsking = d.askInTime(ctx)
 	p := &play{Driver: d, start: start}
 	for arrival := range d.config.Shoppers.Arrivals() {
 		due := start + arrival.Due
