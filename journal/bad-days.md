@@ -21,7 +21,7 @@ Not yet run on real machines: `watched-sale`, the stuttering holder, `holder-los
 ## What the real runs showed that the simulator had not
 - **`flapping-region` is far worse than simulated** (there: 635 ms, and stalls of 3.1 s). The generators fell up to 2 s behind in just those phases, and a wait counts from when the
   operation was due. Regional reads of all regions were as slow as checkouts, which points at the generators too. We suspect the TLS handshakes of thousands of new connections, which the simulator does not model.
-  A second run, with generators of eight cores and some later fixes, was much better. They still fell 0.9 s behind. The fourth cut hurt in both, probably because shelves had gone home to Osaka.
+  A second run, with generators of eight cores and some later fixes, was much better. They still fell 0.9 s behind. The cuts hurt Osaka's own shoppers, whose proxies were slow to send them elsewhere ([since mended](outages.md#a-region-that-is-cut-off)).
 - **In that second run the busiest proxy was in Stockholm before any fault,** and the first phase's p99 was 298 ms in place of 226. Stockholm is the centre, where
   [objects that roam](crossing-once.md) meet. So that rule probably caught the sale in its first moments, and the sale did not leave. The simulator has shown the same once, with a stuttering holder.
 - **The overloaded holder did 13,000 writes a second on 1.09 cores,** where earlier runs on other machines did 24,000. Whether that is the machine, the new throttle or the

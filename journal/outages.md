@@ -42,6 +42,14 @@ What went wrong on the way:
 | a quarter of 60 proxies | 10 s | 1.6 s. It began 0.34 s before the kill; the others took under 1.5 s |
 | a tenth of 400, without the last of those mends | 10 s | 1.58 s; 9 operations had one of over 1.5 s |
 
+## Where objects may go
+Objects used to avoid the whole region of a stranded shelf, since any neighbour might be waiting for it. Such a neighbour now says so itself, no lane gives it anything, and it is not the centre.
+
+A shelf may also serve everyone but one giver. Nothing shows that until a parcel is stuck, and a parcel cannot be taken back. An operation cannot wait to find out, but a migration can.
+So a migration first probes its taker, and an answer is good for 3 s. On `peak` at 60 proxies that cost 0.3% of processor time (641 against 639 µs an operation).
+
+We kept the gates as they were. They close after 0.7 s, before any report, and also for a holder that serves but is behind. So under `pull` they still ignore silence.
+
 ## A region that is cut off
 On real machines, `flapping-region` stalled for 3.4 to 5 s. We suspected that shelves had gone home to Osaka between the cuts, and that probation was too short. But that
 phase of the report has no election, and the worst region in every class is Osaka. It was Osaka's own shoppers. A proxy took 2 s to conclude that it was cut off, held their attempts for 0.7 s more,

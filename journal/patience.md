@@ -29,4 +29,14 @@ the simulator has no stalls of unknown cause. If `FletchElectionsRecur` fires on
 The slowest checkouts of that run had committed under the old leader, and their carts were in its outbox. The new leader treated those lanes as silent, and sent only
 the last parcel of each, so that the taker had to ask for the others. That was one more trip round the world. A new leader now sends its whole outbox.
 
-With 60 proxies the stall of a kill fell from 1.26 to 1.09 s. That of a pause stayed at 1.2 s, since no cart was caught in that run.
+With 60 proxies the stall of a kill fell from 1.26 to 1.09 s. That of a pause stayed at 1.2 s, since no cart was caught in that run. At 400 proxies and `--slowdown 1.4`, one run each:
+
+| | Longest stall |
+|---|---|
+| the holder is paused while all its voters are well | 1.27 s |
+| `churn`'s nine faults from second 22 to 43, with the two kills a second apart | 1.13 s |
+
+The 1.54 s that we began with was of `--seconds 0.45`, where the pause comes before the voter that was killed has been replaced, and the successor is in Seoul.
+
+We stopped there. Patience, the news and the retry could still be overlapped, by sending copies to the likely successor before it has won. But the paused proxy's own shoppers
+wait a second before they try another, and one of them took 1.25 s in the same run. No change to Fletch can shorten that.

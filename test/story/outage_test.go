@@ -116,6 +116,29 @@ func TestAVoterThatHasLostTouchStrandsNoShelf(t *testing.T) {
 	})
 }
 
+func TestAnObjectDoesNotFollowItsUserToAShelfThatItsHolderCannotReach(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("frankfurt-2")
+		cut := story.Intercept(s, func(l story.Sent[wire.Message]) bool { return l.From.Region == "frankfurt" && l.To.Name == "seoul-3" })
+		parcels := story.Watch(s, story.Carries(key))
+		for range 8 {
+			s.Submit("seoul-3", s.WriteOp(key, "1"))
+			s.Advance(300 * time.Millisecond)
+		}
+		if parcels.Any() {
+			t.Fatal("it was sent")
+		}
+		s.Expect("frankfurt-1", key, "1")
+		cut.End()
+		for range 8 {
+			s.MustPut("seoul-3", key, "2")
+		}
+		if holder := s.Holder(key); holder.Name != "seoul-3" {
+			t.Errorf("once it could go, it is at %s", holder)
+		}
+	})
+}
+
 func TestAProxyThatWasPausedReportsNoOutage(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		id := s.Shelf("osaka-3")

@@ -2,6 +2,7 @@ package atlas
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,7 +24,7 @@ type View struct {
 	open     [][]object.ShelfID // by region
 	stranded []bool             // by region
 	allOpen  []object.ShelfID
-	centre   object.ShelfID // 0 until it is first needed
+	ranked   []object.ShelfID // nil until it is first needed
 	buckets  map[string][]object.ShelfID
 
 	strandedShelves int
@@ -75,13 +76,6 @@ func (v *View) IsStranded(id object.ShelfID) bool {
 
 // StrandedShelves counts the shelves that have.
 func (v *View) StrandedShelves() int { return v.strandedShelves }
-
-// NearStranded reports whether a shelf is stranded, or has a neighbour that is. It may then be
-// waiting for that partner, with a leader that takes no parcels.
-func (v *View) NearStranded(id object.ShelfID) bool {
-	s := v.Shelf(id)
-	return s != nil && v.stranded[s.Region]
-}
 
 // IsOpen reports whether a shelf is known to take parcels.
 func (v *View) IsOpen(id object.ShelfID) bool {
@@ -136,16 +130,26 @@ func (v *View) Outranks(a, b object.ShelfID) bool {
 	return cmp.Or(cmp.Compare(v.remoteness(first.Region), v.remoteness(second.Region)), cmp.Compare(b, a)) < 0
 }
 
-// Centre is the first in rank of the open shelves that are not NearStranded, or 0 if there is none.
-func (v *View) Centre() object.ShelfID {
-	if v.centre == 0 {
-		for _, id := range v.allOpen {
-			if !v.NearStranded(id) && v.Outranks(id, v.centre) {
-				v.centre = id
-			}
+// Ranked lists the open shelves in the order of Outranks.
+func (v *View) Ranked() []object.ShelfID {
+	if v.ranked == nil {
+		remoteness := make([]time.Duration, len(v.Regions))
+		for region := range RegionID(len(v.Regions)) {
+			remoteness[region] = v.remoteness(region)
 		}
+		v.ranked = slices.SortedFunc(slices.Values(v.allOpen), func(a, b object.ShelfID) int {
+			return cmp.Or(cmp.Compare(remoteness[v.Shelf(a).Region], remoteness[v.Shelf(b).Region]), cmp.Compare(b, a))
+		})
 	}
-	return v.centre
+	return v.ranked
+}
+
+// Centre is the first in rank of the open shelves, or 0 if there is none.
+func (v *View) Centre() object.ShelfID {
+	if len(v.Ranked()) == 0 {
+		return 0
+	}
+	return v.ranked[0]
 }
 
 func (v *View) remoteness(region RegionID) (sum time.Duration) {

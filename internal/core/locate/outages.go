@@ -18,6 +18,8 @@ const (
 	// strandedAfter is how long after its report an outage has outlasted any ordinary failover.
 	// A holder that does serve has by then had time to say so.
 	strandedAfter = time.Second
+	// confirmationLife is how long a holder's word that it serves is good for.
+	confirmationLife = 3 * time.Second
 )
 
 // Outages is what a proxy believes of the shelves that cannot serve, for whatever reason: no
@@ -29,13 +31,18 @@ const (
 type Outages struct {
 	router   *Router
 	reported map[object.ShelfID]*outage
+	probes   map[object.ShelfID]probe
+}
+
+// probe is the last question to a shelf's holder, and the last answer. A time of 0 means never.
+type probe struct {
+	askedAt, answeredAt time.Duration
 }
 
 type outage struct {
 	term                   uint64        // the latest in which it was reported
 	began                  time.Duration // when the shelf last served
 	reportedAt, repeatedAt time.Duration
-	askAt                  time.Duration // when the holder is next asked
 }
 
 // Report takes a voter's word that a shelf does not serve.
@@ -53,12 +60,33 @@ func (o *Outages) Report(from object.ProxyID, m *wire.Outage) {
 	reported.repeatedAt = e.Now
 }
 
-// End takes the news that a shelf serves.
-func (o *Outages) End(id object.ShelfID) { delete(o.reported, id) }
+// InService takes a holder's word that its shelf serves.
+func (o *Outages) InService(id object.ShelfID) {
+	delete(o.reported, id)
+	o.probes[id] = probe{o.probes[id].askedAt, o.router.env.Now}
+}
+
+// Confirm reports whether a shelf has lately told this proxy that it serves, and otherwise asks it.
+// That is more than the absence of an outage: it also shows that the two can reach each other.
+func (o *Outages) Confirm(id object.ShelfID) bool {
+	if at := o.probes[id].answeredAt; at != 0 && o.router.env.Now-at < confirmationLife && o.reported[id] == nil {
+		return true
+	}
+	o.ask(id, refreshGap)
+	return false
+}
+
+// ask probes a shelf's holder, unless it was probed within some time.
+func (o *Outages) ask(id object.ShelfID, within time.Duration) {
+	if e, last := o.router.env, o.probes[id]; last.askedAt == 0 || e.Now-last.askedAt >= within {
+		o.probes[id] = probe{e.Now, last.answeredAt}
+		e.Send(o.router.Holder(id), &wire.ServiceProbe{Shelf: id})
+	}
+}
 
 func (o *Outages) newLeader(news *wire.LeaderInfo) {
 	if reported := o.reported[news.Shelf]; reported != nil && news.Term > reported.term {
-		o.End(news.Shelf)
+		delete(o.reported, news.Shelf)
 	}
 }
 
@@ -88,17 +116,14 @@ func (o *Outages) tick() {
 	if len(o.reported) == 0 {
 		return
 	}
-	e := o.router.env
 	for _, id := range slices.Sorted(maps.Keys(o.reported)) {
-		switch reported := o.reported[id]; {
-		case e.Now-reported.repeatedAt > outageLife:
-			o.End(id)
-		case e.Now >= reported.askAt:
-			reported.askAt = e.Now + refreshGap
-			if o.Stranded(id) {
-				reported.askAt = e.Now + OutageEvery
-			}
-			e.Send(o.router.Holder(id), &wire.ServiceProbe{Shelf: id})
+		switch {
+		case o.router.env.Now-o.reported[id].repeatedAt > outageLife:
+			delete(o.reported, id)
+		case o.Stranded(id):
+			o.ask(id, OutageEvery)
+		default:
+			o.ask(id, refreshGap)
 		}
 	}
 }

@@ -57,7 +57,7 @@ type leaderInfo struct {
 // NewRouter returns a router that knows only the atlas.
 func NewRouter(e *env.Env) *Router {
 	r := &Router{env: e, Tree: NewTree(e.Self, e.View), Arrows: NewArrows(maxArrows), fresh: map[object.Key]time.Duration{}, hot: map[object.Key]heat{}}
-	r.Outages = Outages{router: r, reported: map[object.ShelfID]*outage{}}
+	r.Outages = Outages{router: r, reported: map[object.ShelfID]*outage{}, probes: map[object.ShelfID]probe{}}
 	return r
 }
 
@@ -149,6 +149,16 @@ func (r *Router) onward(to, from object.ProxyID) object.ProxyID {
 func (r *Router) LedRemotely(shelf object.ShelfID) bool {
 	s := r.env.View.Shelf(shelf)
 	return s != nil && r.env.RegionOf(r.Holder(shelf)) != s.Region
+}
+
+// Centre is the first in rank of the open shelves that are not stranded, or 0 if there is none.
+func (r *Router) Centre() object.ShelfID {
+	for _, id := range r.env.View.Ranked() {
+		if !r.Outages.Stranded(id) {
+			return id
+		}
+	}
+	return 0
 }
 
 // ShelfOf is the open shelf that stands for a proxy: its own, or else one nearby. It may be 0.

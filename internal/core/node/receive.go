@@ -74,7 +74,7 @@ func (n *Node) Receive(from object.ProxyID, m wire.Message) {
 	case *wire.ServiceProbe:
 		n.dispatcher.onServiceProbe(from, m)
 	case *wire.InService:
-		n.router.Outages.End(m.Shelf)
+		n.router.Outages.InService(m.Shelf)
 	case *wire.Ping:
 		n.heartbeat.onPing(from, m)
 	case *wire.Pong:

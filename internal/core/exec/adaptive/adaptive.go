@@ -60,7 +60,7 @@ func (p *Placement) Lead(s *exec.Shelf) exec.Policy {
 type policy struct {
 	*exec.Shelf
 	placement *Placement
-	// stuck lists the lent objects that could not go home yet. The next tick tries again.
+	// stuck lists the objects that could not yet go where they belong. The next tick tries again.
 	stuck   []object.Key
 	loans   loans
 	balance balance

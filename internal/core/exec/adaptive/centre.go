@@ -19,8 +19,8 @@ const presumedRate = 2 * access.Busy
 // contested reports whether an object of this shelf, or one that it has lent, should go to the
 // centre. It should not if its users are so far from there that it would migrate again.
 func (p *policy) contested(key object.Key) bool {
-	centre := p.Env.View.Shelf(p.Env.View.Centre())
-	if centre == nil || centre.Region == p.Stats.Region() || !p.Stats.Contested(key, p.Env.Now) || !p.canMigrate(centre.ID) {
+	centre := p.Env.View.Shelf(p.Router.Centre())
+	if centre == nil || centre.Region == p.Stats.Region() || !p.Stats.Contested(key, p.Env.Now) || !p.Leader.CanGive(centre.ID) {
 		return false
 	}
 	_, wouldLeave := bestRegion(centre.Region, []*access.Use{p.Stats.Of(key)}, p.Env.View, p.Env.Now)
@@ -29,7 +29,7 @@ func (p *policy) contested(key object.Key) bool {
 
 // surrender gives an object to the centre for good.
 func (p *policy) surrender(key object.Key) {
-	centre, o := p.Env.View.Centre(), p.Object(key)
+	centre, o := p.Router.Centre(), p.Object(key)
 	p.Stats.Presume(key, presumedRate, p.Env.Now)
 	l := &loan{hint: p.Hint(o), due: p.Env.Now + p.Env.View.ShelfRoundTrip(p.ID, centre) + loanSlack}
 	l.endAt(object.Place{Shelf: centre, Moves: o.Moves + 1})
@@ -40,7 +40,7 @@ func (p *policy) surrender(key object.Key) {
 
 // recall asks the borrower of an object to surrender it, and lets those who wait for it here go on.
 func (p *policy) recall(key object.Key, borrowed object.Place) {
-	centre, l := p.Env.View.Centre(), p.loans[key]
+	centre, l := p.Router.Centre(), p.loans[key]
 	p.Stats.Presume(key, presumedRate, p.Env.Now)
 	usage, _ := p.Stats.Export(key, p.Env.Now)
 	p.Node.Route(&wire.Want{Route: wire.Route{Key: key, Place: borrowed, Consulted: true}, Taker: centre, Recall: &usage})
@@ -55,10 +55,10 @@ func (p *policy) recall(key object.Key, borrowed object.Place) {
 func (p *policy) onRecall(want *wire.Want) {
 	key := want.Route.Key
 	p.Stats.Import(*want.Recall, p.Env.Now)
-	switch centre := p.Env.View.Centre(); {
+	switch centre := p.Router.Centre(); {
 	case centre == p.ID && p.Object(key).Home != 0:
 		p.Leader.Stay(key)
-	case centre != p.ID && p.canMigrate(centre):
+	case centre != p.ID && p.Leader.CanGive(centre):
 		p.surrender(key)
 	}
 }

@@ -86,7 +86,14 @@ func (p *policy) goHome(key object.Key, home object.ShelfID, leaving *exec.Depar
 		p.Leader.Stay(key)
 	case p.Leader.CanGive(to):
 		leaving.Add(to, shelf.Transfer{Key: key})
-	case !slices.Contains(p.stuck, key):
+	default:
+		p.tryAgain(key)
+	}
+}
+
+// tryAgain has the next tick dispose of an object.
+func (p *policy) tryAgain(key object.Key) {
+	if !slices.Contains(p.stuck, key) {
 		p.stuck = append(p.stuck, key)
 	}
 }
@@ -97,16 +104,19 @@ func (p *policy) followUser(key object.Key, leaving *exec.Departures) {
 	if !found {
 		return
 	}
-	if to := p.Router.ShelfOf(origin); p.canMigrate(to) {
+	switch to := p.Router.ShelfOf(origin); {
+	case p.confirmedTaker(to):
 		p.Counts.Migrations++
 		leaving.Add(to, shelf.Transfer{Key: key})
+	case p.Leader.CanGive(to):
+		p.tryAgain(key)
 	}
 }
 
-// canMigrate reports whether objects may go to a shelf that has not asked for them. A parcel
-// cannot be taken back, so they do not go to one that may be unable to serve for hours.
-func (p *policy) canMigrate(to object.ShelfID) bool {
-	return p.Leader.CanGive(to) && !p.Env.View.NearStranded(to)
+// confirmedTaker reports whether objects may go to a shelf that has not asked for them. A parcel
+// cannot be taken back, so they wait a round trip to hear that it serves, and is within reach.
+func (p *policy) confirmedTaker(to object.ShelfID) bool {
+	return p.Leader.CanGive(to) && p.Router.Outages.Confirm(to)
 }
 
 // Migrate moves the groups of objects that would serve their users better in another region.
@@ -118,7 +128,7 @@ func (p *policy) Migrate(candidates []*access.Use) {
 
 func (p *policy) migrate(m Migration) {
 	to := atlas.Rendezvous(p.Env.View.OpenShelves(m.To), uint64(m.Keys[0].Bucket().Number))
-	if !p.canMigrate(to) {
+	if !p.confirmedTaker(to) {
 		return
 	}
 	var transfers []shelf.Transfer
