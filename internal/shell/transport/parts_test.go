@@ -59,6 +59,18 @@ func TestAFrameFromANeighbourIsNotPassedToANeighbour(t *testing.T) {
 	}
 }
 
+func TestALinkIsNotUsedWhenItIsAboutToBeEnded(t *testing.T) {
+	table := newTable(nil, 3, 4)
+	l := &Links{table: table}
+	relay, former := table.peer(3), table.peer(4)
+	table.regions[1].relay = relay
+	former.direct = false
+	l.tend(former.conn, former.conn.heard+unwantedAfter-deadAfter)
+	if table.route(former, nil) != relay.conn {
+		t.Error("a frame could be on its way when the other end hangs up")
+	}
+}
+
 func TestOnlyABusyLinkToAnotherRegionLingers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table, out := newTable(nil, 3), &recorder{}

@@ -72,7 +72,7 @@ func (p *peer) removed() bool { return p.state == atlas.Removed }
 // silent reports whether the controller has not heard from the peer lately.
 func (p *peer) silent() bool { return p.state == atlas.Down || p.state == atlas.Absent }
 
-func (p *peer) healthy() bool { return p.conn != nil && !p.conn.overdue }
+func (p *peer) healthy() bool { return p.conn != nil && !p.conn.overdue && !p.conn.retired }
 
 func (t *peerTable) wants(p *peer) bool {
 	return p.id != t.self && !p.removed() && (p.direct || p.dialOnce || t.regions[p.region].relay == p)

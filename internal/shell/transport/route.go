@@ -7,7 +7,7 @@ package transport
 // of that relay. A frame crosses between regions only into its target's, and
 // goes to a neighbour only if it did not come from one, so it cannot loop.
 func (t *peerTable) route(target, came *peer) *conn {
-	if target.conn != nil {
+	if target.conn != nil && !target.conn.retired {
 		// Even if it is overdue: going around a slow target would not make it faster.
 		return target.conn
 	}

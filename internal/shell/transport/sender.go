@@ -33,6 +33,7 @@ type conn struct {
 	slowSince          time.Duration
 	overdue            bool // until the next pong
 	lags               bool // until the next prompt one
+	retired            bool // it is about to be ended as unwanted
 }
 
 // output takes the batches that a sender has sealed. The caller holds the mutex.

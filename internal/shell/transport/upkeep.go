@@ -15,7 +15,9 @@ const (
 	pingIdleAfter = 5 * time.Second
 	// A link is redialed long before TCP, with its growing pauses, would recover.
 	deadAfter = 3 * time.Second
-	// A link that neither end wants is pinged by neither, and so falls silent.
+	// A link that neither end wants is pinged by neither, and so falls silent. Both ends stop
+	// using it well before either hangs up, or a frame could be on its way just then.
+	retiredAfter  = 10 * time.Second
 	unwantedAfter = 15 * time.Second
 )
 
@@ -64,6 +66,7 @@ func (l *Links) upkeep() {
 func (l *Links) tend(c *conn, now time.Duration) {
 	silence, quiet := now-c.heard, now-min(c.heard, c.spoke)
 	busy := now-c.used < pingIdleAfter
+	c.retired = silence > retiredAfter && !l.table.wants(c.peer)
 	switch {
 	case c.pinged != 0 && min(now-c.pinged, silence) > deadAfter:
 		c.peer.failed = now
