@@ -80,6 +80,8 @@ func (p *policy) wantLent(want *wire.Want, l *loan, borrowed object.Place) {
 		p.redirect(want, l)
 	case l.final || want.Recall != nil:
 		p.Chase(want, borrowed)
+	case want.Route.Place.Shelf == p.ID && want.Route.Place.Moves > borrowed.Moves: // it has overtaken the object on its way home
+		l.waiting = append(l.waiting, want)
 	case want.Taker == l.borrower && want.Route.Place.Moves <= borrowed.Moves && !want.Route.Retry:
 		p.count(want) // the object is on its way there
 	case want.Age == l.age: // nothing will send it home while its operation is elsewhere
