@@ -19,6 +19,7 @@ var Source string
 const (
 	Module   = "shop"
 	Hold     = "hold"
+	Reserve  = "reserve"
 	Release  = "release"
 	Checkout = "checkout"
 	Basket   = "basket"

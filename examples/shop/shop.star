@@ -49,6 +49,11 @@ def hold(objects, args):
     held["seats"] += seats
     return {"block": block.key, "count": count, "seats": seats}
 
+def reserve(objects, args, ctx):
+    """Is a hold that is released after args["seconds"], unless it has been bought by then."""
+    ctx.later(args["seconds"], "shop.release", write = [o.key for o in objects])
+    return hold(objects, args)
+
 def release(objects, args):
     """Gives back all that a cart holds of a block."""
     cart, block = _cart_and_block(objects)

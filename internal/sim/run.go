@@ -198,7 +198,7 @@ func (t *trial) rest() error {
 
 func (t *trial) checkHistory() error {
 	var errs []error
-	call := func(op *object.Operation, values []object.Value) object.Effects {
+	call := func(_ object.Context, op *object.Operation, values []object.Value) object.Effects {
 		outcome, _ := t.checker.outcome(op.ID)
 		return t.clients.deploys.behind(op.Call, outcome).run(op, values)
 	}

@@ -105,7 +105,7 @@ func propose(op *object.Operation, keys [][]byte, found []*mvccpb.KeyValue) (obj
 	}
 	var effects object.Effects
 	if op.Call != nil {
-		effects = callShop(op, values)
+		effects = callShop(object.Context{}, op, values)
 	} else {
 		effects = op.Txn.Run(op.Keys, values)
 	}

@@ -21,7 +21,7 @@ var shopModule = sync.OnceValue(func() *procedure.Module {
 // callShop runs one of the shop's procedures, and sorts the holds of the carts
 // that it writes: values are checked byte for byte, and a database does not keep
 // the order of a map.
-func callShop(op *object.Operation, values []object.Value) object.Effects {
+func callShop(_ object.Context, op *object.Operation, values []object.Value) object.Effects {
 	effects := shopModule().Run(op, values)
 	for i, put := range effects.Puts {
 		var cart shop.Cart

@@ -32,7 +32,7 @@ func Options(options history.Options) (history.Options, error) {
 	if err != nil {
 		return options, fmt.Errorf("compiling the shop: %w", err)
 	}
-	options.Call = module.Run
+	options.Call = module.RunIn
 	options.CallsUpdate = true
 	return options, nil
 }

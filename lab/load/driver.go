@@ -7,6 +7,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/sim/history"
+	"github.com/halden-market/fletch/lab/followups"
 	"github.com/halden-market/fletch/lab/report"
 	"github.com/halden-market/fletch/lab/workload"
 )
@@ -92,6 +94,7 @@ type Driver struct {
 	flying sync.WaitGroup
 	// stopAsking ends askInTime, which runs from Play until Resolve.
 	stopAsking func()
+	scheduled  followups.Ledger
 
 	offered, answered, setupKeys atomic.Int64
 	// interrupted counts the attempts that lost their connections to others.
@@ -192,7 +195,7 @@ const stragglerTime = 15 * time.Second
 // Resolve sends each write whose outcome is unknown again, with its ID, to learn
 // that outcome, for as long as each round resolves some. What stays unknown is left
 // to the checker, and given time to end first: the final read takes seconds, and its
-// sums only agree if nothing is written meanwhile.
+// sums only agree if nothing is written meanwhile. For that it also awaits all follow-ups.
 func (d *Driver) Resolve(ctx context.Context) error {
 	d.stopAsking()
 	unknown := d.takeUnknown()
@@ -207,7 +210,7 @@ func (d *Driver) Resolve(ctx context.Context) error {
 			break
 		}
 	}
-	return ctx.Err()
+	return cmp.Or(d.followUp(ctx), ctx.Err())
 }
 
 // resend tries writes again, some at a time, and returns those that are still unknown.
@@ -241,6 +244,7 @@ func (d *Driver) land(op *workload.Op, record *history.Record) {
 	if d.config.History == nil {
 		return
 	}
+	d.scheduled.Enter(op, record)
 	if op.Kind != workload.Audit {
 		record.Shrink()
 	}

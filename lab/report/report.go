@@ -28,6 +28,8 @@ type Report struct {
 	Run      Run      `json:"run"`
 	Phases   []Phase  `json:"phases"`
 	Faults   []Fault  `json:"faults"`
+	// FollowUps is nil if no call was scheduled.
+	FollowUps *FollowUps `json:"follow_ups,omitempty"`
 	// Failures are the attempts of the whole run that had to be made again.
 	Failures []Failure `json:"failed_attempts"`
 }

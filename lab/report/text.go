@@ -22,6 +22,9 @@ func (r *Report) String() string {
 		out.WriteString("\n" + table(rows))
 	}
 	out.WriteString("\n")
+	if r.FollowUps != nil {
+		out.WriteString(r.FollowUps.String())
+	}
 	for _, f := range r.Failures {
 		fmt.Fprintf(&out, "%d attempts failed as %s, such as: %s\n", f.Count, f.Kind, f.Example)
 	}

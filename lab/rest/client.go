@@ -64,13 +64,17 @@ func (c *Client) AttemptUntil(ctx context.Context, url string, op *workload.Op, 
 	queued := conn.queued
 	response := fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseResponse(response)
-	conn.request = appendRequest(conn.request[:0], p.host, c.token, &op.Operation)
+	write, parse := appendRequest, parseReply
+	if op.Kind == workload.FollowUp {
+		write, parse = appendInquiry, parseOutcome
+	}
+	conn.request = write(conn.request[:0], p.host, c.token, &op.Operation)
 	if err := conn.exchange(ctx, response); err != nil {
 		p.broke(conn)
 		return failure(object.TimedOut, err)
 	}
 	p.put(conn, response.ConnectionClose() || ctx.Err() != nil)
-	reply, err := parseReply(&op.Operation, response)
+	reply, err := parse(&op.Operation, response)
 	if err != nil {
 		text := fmt.Sprintf("%s answered %s with %d %.300q: %v", url, op.Keys[0], response.StatusCode(), response.Body(), err)
 		c.garbled.CompareAndSwap(nil, &text)

@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/valyala/fasthttp"
 
+	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/lab/load"
 )
@@ -24,6 +25,7 @@ type answer struct {
 	Versions map[object.Key]object.Version `json:"versions"`
 	Outcome  string                        `json:"outcome"`
 	Detail   string                        `json:"detail"`
+	client.CallContext
 }
 
 // meanings has, for each status of the API, the outcome that must go with it.
@@ -75,6 +77,7 @@ func parseReply(op *object.Operation, response *fasthttp.Response) (reply load.R
 	case reply.Status.Ran():
 		reply.Result = a.Result
 		reply.Versions, err = versionsOf(op.Keys, a.Versions)
+		err = errors.Join(err, addContext(&reply.Outcome, &a.CallContext))
 	}
 	return reply, err
 }

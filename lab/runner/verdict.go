@@ -11,6 +11,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/sim/history"
 	"github.com/halden-market/fletch/lab/agent"
+	"github.com/halden-market/fletch/lab/followups"
 	"github.com/halden-market/fletch/lab/invariants"
 	"github.com/halden-market/fletch/lab/report"
 )
@@ -121,7 +122,9 @@ func (c *runner) check() error {
 	if err != nil {
 		return fmt.Errorf("the history could not be checked: %w", err)
 	}
-	verdict := invariants.AuditHistory(history.Merge(parts...))
+	merged := history.Merge(parts...)
+	followups.Audit(merged, &c.report)
+	verdict := invariants.AuditHistory(merged)
 	c.report.CheckedOps = verdict.Checked
 	c.report.UnknownOps = verdict.Unknown
 	c.report.Run.ClockUncertaintyMs = report.Ms(uncertainty)

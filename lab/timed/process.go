@@ -10,6 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/shell/server"
+	"github.com/halden-market/fletch/lab/workload"
 )
 
 // The bounds of the shell's queue. Beyond them a peer is held back and a client refused.
@@ -254,6 +255,7 @@ func (u *upkeep) happen() {
 	}
 	stats := p.core.Stats()
 	p.member.usage.add(&p.stats, &stats)
+	p.processor.inLoop(inRequests, time.Duration(stats.FollowUpsDone.Ran-p.stats.FollowUpsDone.Ran)*requestCost)
 	p.stats = stats
 	p.processor.inLoop(inBacklog, time.Duration(stats.Pending+stats.Gathering+stats.Outbox)*backlogCost)
 	p.links.redial()
@@ -320,6 +322,8 @@ func (p *process) submit(a *attempt) {
 	}
 	if op := a.flight.op; op.IsRead() {
 		p.core.Read(op.Keys[0], timeout, done)
+	} else if op.Kind == workload.FollowUp {
+		p.core.Outcome(op.ID, op.Keys[0], timeout, done)
 	} else {
 		p.core.Submit(&op.Operation, timeout, done)
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/sim/history"
+	"github.com/halden-market/fletch/lab/followups"
 	"github.com/halden-market/fletch/lab/invariants"
 	"github.com/halden-market/fletch/lab/report"
 	"github.com/halden-market/fletch/lab/workload"
@@ -95,7 +96,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if config.SkipCheck {
 		c.report.Warnings = append(c.report.Warnings, "the history was not checked")
 	} else {
-		stages = append(stages, stage{"resolve", c.resolve}, stage{"audit", c.audit}, stage{"check", c.check})
+		stages = append(stages, stage{"resolve", c.resolve}, stage{"follow-ups", c.followUp}, stage{"audit", c.audit}, stage{"check", c.check})
 	}
 	for _, s := range stages {
 		c.fail(c.perform(ctx, s))
@@ -382,10 +383,13 @@ func (c *cluster) check(context.Context) error {
 		all = append(all, r.shoppers.records...)
 		r.shoppers.records = nil
 	}
-	verdict, err := invariants.Audit(slices.Concat(all...), history.Options{})
+	options, err := invariants.Options(history.Options{})
 	if err != nil {
 		return err
 	}
+	packed := history.Pack(slices.Concat(all...), options)
+	followups.Audit(packed, c.report)
+	verdict := invariants.AuditHistory(packed)
 	c.report.CheckedOps = verdict.Checked
 	c.report.UnknownOps = verdict.Unknown
 	for _, v := range verdict.Violations {

@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/dev/world"
 	"github.com/halden-market/fletch/internal/sim/history"
+	"github.com/halden-market/fletch/lab/followups"
 	"github.com/halden-market/fletch/lab/report"
 	"github.com/halden-market/fletch/lab/workload"
 )
@@ -28,12 +29,13 @@ type shoppers struct {
 	stops    []func()         // of the iterators in use
 	err      error
 
-	samples  pages[report.Sample]
-	records  pages[history.Record]
-	unknown  []*workload.Op
-	failures [object.TooOld + 1]report.Failure
-	second   traffic
-	traces   []*trace
+	samples   pages[report.Sample]
+	records   pages[history.Record]
+	unknown   []*workload.Op
+	scheduled followups.Ledger
+	failures  [object.TooOld + 1]report.Failure
+	second    traffic
+	traces    []*trace
 }
 
 // pages is a list that grows without being copied.
@@ -154,6 +156,7 @@ func (s *shoppers) land(op *workload.Op, record *history.Record) {
 	if status := record.Outcome.Status; !op.IsRead() && !status.Ran() && !status.Refused() {
 		s.unknown = append(s.unknown, op)
 	}
+	s.scheduled.Enter(op, record)
 	if op.Kind != workload.Audit {
 		record.Shrink()
 	}

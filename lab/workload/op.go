@@ -12,7 +12,7 @@ import (
 type Kind uint8
 
 // The kinds. OpenCart creates a cart for a passing visitor, and AbandonCart
-// deletes the oldest such cart of the region.
+// deletes the oldest such cart of the region. AbandonHold holds seats, and leaves them to expire.
 const (
 	ReadBlock Kind = iota
 	ReadPrice
@@ -24,16 +24,19 @@ const (
 	Checkout
 	OpenCart
 	AbandonCart
+	AbandonHold
 	kinds
 
 	// Create loads objects before the first phase, and Audit reads one after the last.
 	Create
 	Audit
+	// FollowUp is a call that a procedure has scheduled. It is never sent: the lab asks for its outcome.
+	FollowUp
 )
 
 var kindNames = []string{
 	"read_block", "read_price", "read_cart", "edit_cart", "reprice", "hold_seats", "release_seats", "checkout",
-	"open_cart", "abandon_cart", "", "create", "audit",
+	"open_cart", "abandon_cart", "abandon_hold", "", "create", "audit", "follow_up",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -87,7 +90,7 @@ func (k Kind) activity() Activity {
 	switch k {
 	case Checkout:
 		return Buying
-	case HoldSeats:
+	case HoldSeats, AbandonHold:
 		return Holding
 	case ReadBlock, ReadPrice, ReadCart, Audit:
 		return Reading
@@ -110,6 +113,10 @@ type Op struct {
 	Floor time.Duration
 	// Crowded is set if it needed a fresh cart and had to share one.
 	Crowded bool
+	// Earliest, once it is set, is a time of the history's clock before which it cannot have run.
+	Earliest time.Duration
+	// Allowance is that of a FollowUp.
+	Allowance uint16
 
 	cart      int32 // its position in the region, or noCart
 	claim     claim // what it holds, or goes on with
@@ -119,8 +126,16 @@ type Op struct {
 
 const noCart = -1
 
+// Scheduled describes a call that the operation has scheduled.
+func (op *Op) Scheduled(f *object.FollowUp, earliest time.Duration) *Op {
+	return &Op{
+		Operation: *f.Operation(), Kind: FollowUp, Class: Class{Regional, Other}, Region: op.Region, Proxy: op.Proxy,
+		Earliest: earliest, Allowance: f.Allowance, cart: noCart,
+	}
+}
+
 // IsRead tells a read of one object from a transaction or a call.
-func (op *Op) IsRead() bool { return op.Writes == 0 }
+func (op *Op) IsRead() bool { return op.Writes == 0 && op.Kind != FollowUp }
 
 // Cart is a number that is the same for all of one shopper's operations, or -1.
 func (op *Op) Cart() int { return int(op.cart) }

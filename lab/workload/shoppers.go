@@ -116,6 +116,7 @@ func (s *Shoppers) Done(op *Op, status object.Status, now time.Duration) {
 	case op.Kind == OpenCart && status == object.Succeeded, op.Kind == AbandonCart && status.Refused():
 		t.visitors.push(op.cart)
 	case op.Kind == OpenCart, op.Kind == AbandonCart:
+	case op.Kind == AbandonHold && status == object.Succeeded: // its shopper never returns
 	case op.Kind == HoldSeats && status == object.Succeeded, op.continues && status.Refused():
 		t.keep(op, now)
 	case status.Ran(), status.Refused(), op.IsRead():

@@ -60,6 +60,8 @@ func (v visit) fill() {
 		v.call(shop.Reprice, v.prices(), v.pricesKey(v.about(v.event())))
 	case HoldSeats:
 		v.callOnBlock(shop.Hold, v.seats())
+	case AbandonHold:
+		v.callOnBlock(shop.Reserve, fmt.Appendf(nil, `{"seats":%d,"seconds":%g}`, 1+v.rand.IntN(len(seatArgs)), v.from.HoldFor))
 	case ReleaseSeats:
 		v.release()
 	case Checkout:

@@ -39,6 +39,7 @@ type Phase struct {
 	Remote         float64  `json:"remote,omitempty"`
 	Roam           float64  `json:"roam,omitempty"`
 	Duplicate      float64  `json:"duplicate,omitempty"`
+	HoldFor        float64  `json:"hold_for,omitempty"`
 	Sales          []Sale   `json:"sales,omitempty"`
 	Faults         []Fault  `json:"faults,omitempty"`
 }
@@ -102,6 +103,8 @@ func (p *Phase) check() error {
 		return errors.New("rates and skews cannot be negative")
 	case min(p.CrossEvent, p.Remote, p.Roam, p.Duplicate) < 0 || max(p.CrossEvent, p.Remote, p.Roam, p.Duplicate) > 1:
 		return errors.New("cross_event, remote, roam and duplicate are shares, from 0 to 1")
+	case p.HoldFor < 0:
+		return errors.New("hold_for cannot be negative")
 	case len(p.CheckoutBlocks) > 2 || least < 1 || most < least || most > MaxCheckoutBlocks:
 		return fmt.Errorf("checkout_blocks is [least, most], from 1 to %d", MaxCheckoutBlocks)
 	case max(p.Rate, p.finalRate()) > 0 && !p.Mix.usable():
@@ -190,6 +193,7 @@ func (p *Phase) adjust(speed, stretch float64) {
 		p.RampTo = new(*p.RampTo * speed)
 	}
 	p.Seconds *= stretch
+	p.HoldFor *= stretch
 	p.Faults = slices.Clone(p.Faults)
 	for i := range p.Faults {
 		f := &p.Faults[i]

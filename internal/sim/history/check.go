@@ -8,12 +8,15 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
+// Call runs a procedure on the values of the operation's keys. The context is the one that
+// the operation's outcome tells of, and otherwise empty.
+type Call func(ctx object.Context, op *object.Operation, values []object.Value) object.Effects
+
 // Options say how to check a history.
 type Options struct {
-	// Call runs a procedure on the values of the operation's keys. It must be
-	// safe for concurrent use. A history without calls needs none.
-	Call func(op *object.Operation, values []object.Value) object.Effects
-	// CallsUpdate promises that a call that succeeds changes every one of its write
+	// Call must be safe for concurrent use. A history without calls needs none.
+	Call Call
+	// CallsUpdate promises that a client's call that succeeds changes every one of its write
 	// keys, and neither creates nor deletes any. Its answer then claims its versions,
 	// which leaves unknown outcomes few places to be. A false promise can raise a
 	// false alarm, and can never make a wrong history pass.

@@ -78,7 +78,7 @@ func (m *model) step(state modelState, op *operation) []modelState {
 	for i, key := range op.Keys {
 		values[i] = state[key].visible()
 	}
-	effects := evaluate(op.Operation, values, m.options.Call)
+	effects := evaluate(op, values, m.options.Call)
 	if op.outcome != nil && !sameVerdict(op.outcome, &effects.Outcome) {
 		return nil
 	}

@@ -75,7 +75,7 @@ func (s *search) describeMismatch(o opNum) string {
 	t := s.try(o)
 	m, _ := s.match(&t)
 	op := s.load(o)
-	replayed := evaluate(op.Operation, t.before, s.options.Call).Outcome
+	replayed := evaluate(op, t.before, s.options.Call).Outcome
 	var inputs strings.Builder
 	for i, value := range t.before {
 		fmt.Fprintf(&inputs, "\n      %s: %s (digest %016x)", op.Keys[i], describeValue(value), hash(value.JSON))

@@ -14,7 +14,7 @@ var testOptions = Options{Call: testCall}
 
 // testCall has procedures over numbers that make versions ambiguous in every way:
 // they create, delete, leave keys alone and reject.
-func testCall(op *object.Operation, values []object.Value) object.Effects {
+func testCall(_ object.Context, op *object.Operation, values []object.Value) object.Effects {
 	number := func(text []byte) int { n, _ := strconv.Atoi(string(text)); return n }
 	arg, sum := number(op.Call.Args), 0
 	for _, v := range values {
@@ -180,7 +180,7 @@ func (g *generator) run(op object.Operation) Record {
 		o := g.objects[key]
 		values[i] = o.Visible()
 	}
-	effects := evaluate(&op, values, testCall)
+	effects := evaluate(&operation{Operation: &op}, values, testCall)
 	for _, put := range effects.Puts {
 		o := g.objects[op.Keys[put.Key]]
 		if o.Exists() {

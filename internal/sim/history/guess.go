@@ -114,7 +114,7 @@ func (s *store) lookAhead(k keyNum, value object.Value) prospect {
 			break
 		}
 		op := s.load(t.op)
-		effects := s.options.Call(op.Operation, []object.Value{value})
+		effects := evaluate(op, []object.Value{value}, s.options.Call)
 		if !sameVerdict(op.outcome, &effects.Outcome) || len(effects.Puts) != 1 {
 			return refuted
 		}

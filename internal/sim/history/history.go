@@ -44,6 +44,7 @@ const (
 	isKnown     flags = 1 << iota // it has an outcome
 	isCall                        // of a procedure
 	isPlainRead                   // it succeeded, and the rest of its record is just the value
+	hasContext                    // in its outcome
 	isJoined                      // another entry stands for it
 )
 
@@ -164,6 +165,9 @@ func appendRest(data []byte, op *operation) ([]byte, flags) {
 	data, _ = request.MarshalMsg(data) // it fails only for types that an operation does not have
 	if op.outcome != nil {
 		f |= isKnown
+		if op.outcome.Context != nil {
+			f |= hasContext
+		}
 		data, _ = op.outcome.MarshalMsg(data)
 	}
 	return data, f
@@ -336,10 +340,19 @@ func mustDecode(rest []byte, err error) []byte {
 // Records yields one record for each operation, in the order sent, and TimedOut
 // for an unknown outcome. It leaves out refusals, and reads that kept only a digest.
 func (h *History) Records() iter.Seq[*Record] {
+	return h.records(func(e *entry) bool { return !e.is(isPlainRead) || !IsDigest(h.seen(e)) })
+}
+
+// WithContext is Records for only the follow-ups, and the calls that have used their ctx.
+func (h *History) WithContext() iter.Seq[*Record] {
+	return h.records(func(e *entry) bool { return e.is(hasContext) })
+}
+
+func (h *History) records(picks func(*entry) bool) iter.Seq[*Record] {
 	return func(yield func(*Record) bool) {
 		for i := range h.ops {
 			e := &h.ops[i]
-			if e.is(isPlainRead) && IsDigest(h.seen(e)) {
+			if !picks(e) {
 				continue
 			}
 			op := h.decode(e)

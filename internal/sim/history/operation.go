@@ -22,6 +22,14 @@ type operation struct {
 	sent, deadline time.Duration
 }
 
+// context is what its procedure was given, as far as that is known and mattered.
+func (op *operation) context() object.Context {
+	if op.outcome == nil || op.outcome.Context == nil {
+		return object.Context{}
+	}
+	return *op.outcome.Context
+}
+
 // join takes in another attempt of the operation.
 func (op *operation) join(attempt *operation, report *Report) {
 	op.sent, op.deadline = min(op.sent, attempt.sent), min(op.deadline, attempt.deadline)
@@ -87,7 +95,7 @@ func (op *operation) role(i int, options Options) role {
 	switch {
 	case i >= int(op.Writes), op.outcome != nil && op.outcome.Status != object.Succeeded:
 		return reads
-	case op.Call != nil && options.CallsUpdate:
+	case op.Call != nil && options.CallsUpdate && op.context().Allowance == 0:
 		return writes
 	case op.Call != nil:
 		return mayWrite
@@ -137,6 +145,9 @@ func describeOutcome(outcome *object.Outcome) string {
 	}
 	for _, got := range outcome.Got {
 		parts = append(parts, "saw "+describeValue(got))
+	}
+	for _, f := range outcome.FollowUps {
+		parts = append(parts, "made the follow-up "+f.ID.String())
 	}
 	if len(outcome.Versions) > 0 {
 		parts = append(parts, fmt.Sprint("versions afterwards ", outcome.Versions))

@@ -2,7 +2,8 @@
 // against Fletch's promises: that some one order of the operations, which agrees
 // with real time, explains every version, value and result that anyone saw.
 //
-// A history starts from an empty store and has every write that was sent to it.
+// A history starts from an empty store and has every write that was sent to it, and every
+// follow-up that ran, recorded as if a client had sent it.
 package history
 
 import (
@@ -124,7 +125,15 @@ func sameResult(a, b []byte) bool {
 // promise, and the API does not always tell its two kinds apart.
 func sameVerdict(a, b *object.Outcome) bool {
 	return (a.Status == object.Succeeded) == (b.Status == object.Succeeded) &&
-		sameResult(a.Result, b.Result) && slices.EqualFunc(a.Got, b.Got, sameValue)
+		sameResult(a.Result, b.Result) && slices.EqualFunc(a.Got, b.Got, sameValue) && slices.EqualFunc(a.FollowUps, b.FollowUps, sameFollowUp)
+}
+
+func sameFollowUp(a, b *object.FollowUp) bool {
+	if a.Call == nil || b.Call == nil {
+		return a.ID == b.ID && a.Call == b.Call && a.Message.Endpoint == b.Message.Endpoint && sameJSON(a.Message.Value, b.Message.Value)
+	}
+	return a.ID == b.ID && slices.Equal(a.Keys, b.Keys) && a.Writes == b.Writes && a.Allowance == b.Allowance &&
+		a.Call.Module == b.Call.Module && a.Call.Function == b.Call.Function && sameResult(a.Call.Args, b.Call.Args)
 }
 
 func sameOutcome(a, b *object.Outcome) bool {

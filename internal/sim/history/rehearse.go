@@ -191,7 +191,7 @@ func (r *rehearsal) replay(o opNum, value object.Value) (after object.Value, cha
 			t.before[i] = r.cells[k].value
 		}
 	}
-	t.effects = evaluate(r.load(o).Operation, t.before, r.options.Call)
+	t.effects = evaluate(r.load(o), t.before, r.options.Call)
 	for i, v := range t.after() {
 		switch {
 		case keys[i] == r.key:

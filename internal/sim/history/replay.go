@@ -153,15 +153,15 @@ func (s *store) try(o opNum) trial {
 		return t
 	}
 	op := s.load(o)
-	t.effects = evaluate(op.Operation, t.before, s.options.Call)
+	t.effects = evaluate(op, t.before, s.options.Call)
 	t.answered = op.outcome != nil && sameVerdict(op.outcome, &t.effects.Outcome)
 	return t
 }
 
-func evaluate(op *object.Operation, values []object.Value, call func(*object.Operation, []object.Value) object.Effects) object.Effects {
+func evaluate(op *operation, values []object.Value, call Call) object.Effects {
 	switch {
 	case op.Call != nil:
-		return call(op, values)
+		return call(op.context(), op.Operation, values)
 	case op.Txn != nil:
 		return op.Txn.Run(op.Keys, values)
 	}

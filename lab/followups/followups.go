@@ -1,0 +1,64 @@
+// Package followups brings the calls that procedures schedule into a run's history.
+//
+// No client sends them, and a checker that had to guess where a million writes went would never
+// end. But each answer lists the calls that it has scheduled, and each of those leaves a receipt.
+// So after the play a generator asks for those receipts, and records each call like one of its own.
+// A call that ran twice then shows as a version that nobody wrote.
+package followups
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/sim/history"
+	"github.com/halden-market/fletch/lab/workload"
+)
+
+// clockSlack is how far the clocks of two shelves may differ before a call counts as early.
+const clockSlack = 500 * time.Millisecond
+
+// Ledger has the calls that are known to be scheduled, and have not been asked about. Any goroutine may use it.
+type Ledger struct {
+	mu    sync.Mutex
+	calls []*workload.Op
+}
+
+// Enter takes the record of an operation that will get no more answers, and notes the calls that it
+// has scheduled. If it is such a call itself, Enter dates it, and adds what its answer leaves out.
+//
+// A call cannot take effect before its maker was sent and its delay has passed. With that as its
+// Sent, the checker holds it to its time by the generator's own clock.
+func (l *Ledger) Enter(op *workload.Op, r *history.Record) {
+	op.Earliest = cmp.Or(op.Earliest, r.Sent) // a write that is sent again has a record for each time
+	if op.Kind == workload.FollowUp {
+		r.Sent = op.Earliest
+		if given := r.Outcome.Context; given != nil {
+			r.Outcome.Context = &object.Context{Now: given.Now, Region: given.Region, Allowance: op.Allowance}
+		}
+	}
+	for _, f := range r.Outcome.FollowUps {
+		if f.Call == nil {
+			continue
+		}
+		delay := time.Duration(f.Due()-r.Outcome.Context.Now) * time.Millisecond
+		call := op.Scheduled(f, op.Earliest+max(delay-clockSlack, 0))
+		l.mu.Lock()
+		l.calls = append(l.calls, call)
+		l.mu.Unlock()
+	}
+}
+
+// Take hands over the calls, earliest first. Ask about none before its Earliest.
+func (l *Ledger) Take() (calls []*workload.Op) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	calls, l.calls = l.calls, nil
+	slices.SortStableFunc(calls, func(a, b *workload.Op) int { return cmp.Compare(a.Earliest, b.Earliest) })
+	return calls
+}
+
+// Patience is how long after the play the lab waits for calls that are not due yet, or keep scheduling more.
+const Patience = 3 * time.Minute
