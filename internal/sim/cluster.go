@@ -79,6 +79,7 @@ type Cluster struct {
 	lives    []*life          // lives[i].id is i+1
 	keys     map[string]*life // by public key
 	atlas    *atlas.Atlas     // the newest that any proxy has had
+	issuer   *Issuer          // nil unless there is one
 	active   *Machine         // the one that is in a round
 
 	memory         int // of a machine that is added

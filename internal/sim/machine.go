@@ -229,6 +229,7 @@ func (c *Cluster) learn(a *atlas.Atlas) {
 	if c.atlas != nil && a.Version <= c.atlas.Version {
 		return
 	}
+	checkKeys(c.atlas, a)
 	c.atlas = a
 	for _, p := range a.Proxies[len(c.lives):] {
 		l := c.keys[string(p.PublicKey)]

@@ -61,6 +61,8 @@ type Load struct {
 	Renames bool
 	// Watchers is how many clients watch keys.
 	Watchers int
+	// Users is how many requests each user makes, while their issuer rotates its keys.
+	Users int
 }
 
 // shippedShare of all seeds run atlas.DefaultSettings. The others try the options, and
@@ -119,6 +121,7 @@ func Draw(seed uint64) Plan {
 		p.huntCouriers(d)
 	}
 	p.Load.Watchers = pick(newRng(seed, watchPlanStream), 0, 0, 3, 12)
+	p.Load.Users = pick(newRng(seed, userPlanStream), 0, 0, 0, 40)
 	p.Squeeze = newRng(seed, memoryStream).chance(0.2)
 	if d := newRng(seed, processorStream); d.chance(0.15) {
 		p.CallLap = d.scale(500*time.Microsecond, 8*time.Millisecond)

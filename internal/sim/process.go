@@ -213,6 +213,9 @@ func (p *process) carryOut(out *node.Output) {
 	for _, c := range out.Checkpoints {
 		p.checkpointLater(c)
 	}
+	for _, record := range out.FetchKeys {
+		p.cluster.issuer.fetch(p, record)
+	}
 	p.feedStreams(out.Watched)
 	for _, s := range out.Sends {
 		if p.running() { // a watcher may crash it between two messages

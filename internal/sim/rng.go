@@ -22,6 +22,8 @@ const (
 	processorStream
 	watcherStream
 	watchPlanStream
+	userStream
+	userPlanStream
 )
 
 func newRng(seed, stream uint64) rng {

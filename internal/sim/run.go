@@ -39,13 +39,14 @@ type trial struct {
 	plan     Plan
 	clients  *clients
 	watchers *watchers
+	users    *users
 	nemesis  *nemesis
 	stall    time.Duration
 }
 
 func newTrial(c *Cluster, plan Plan) *trial {
 	cs := newClients(c, plan)
-	return &trial{Cluster: c, plan: plan, clients: cs, watchers: newWatchers(c, cs), nemesis: newNemesis(c, plan)}
+	return &trial{Cluster: c, plan: plan, clients: cs, watchers: newWatchers(c, cs), users: newUsers(c, cs), nemesis: newNemesis(c, plan)}
 }
 
 // Run plays a plan and checks it: rules that the simulator can see at once, then
@@ -79,7 +80,7 @@ func (t *trial) guarded(step func() error) (err error) {
 }
 
 func (t *trial) play() error {
-	for _, stage := range []func() error{t.found, t.storm, t.finish, t.rebuild, t.settle, t.limp, t.touchEverything, t.watchers.finish, t.rest, t.checkSuccessors} {
+	for _, stage := range []func() error{t.found, t.storm, t.finish, t.rebuild, t.settle, t.limp, t.touchEverything, t.watchers.finish, t.users.finish, t.rest, t.checkSuccessors} {
 		if err := stage(); err != nil && t.excusablyStranded() {
 			t.tracef("only right answers are promised now: %v", err)
 			break
@@ -127,6 +128,7 @@ func (t *trial) storm() error {
 	before := t.elections()
 	t.clients.start(t.plan.Length)
 	t.watchers.start(t.plan.Load.Watchers, t.plan.Length)
+	t.users.start(t.plan.Load.Users, t.plan.Length)
 	if t.plan.Squeeze {
 		t.squeeze()
 	}

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/halden-market/fletch/internal/dev/issuer"
 	"github.com/halden-market/fletch/internal/sim/history"
 	"github.com/halden-market/fletch/lab/load"
 	"github.com/halden-market/fletch/lab/report"
@@ -31,6 +32,8 @@ type Plan struct {
 	Directory load.Directory
 	NoDelays  bool
 	Rules     load.Rules
+	// IssuerKey, if set, is an issuer.Key as JSON, with which to sign each shopper a token.
+	IssuerKey []byte
 }
 
 // Generator plays a share of the shoppers, and keeps their history in a file.
@@ -168,6 +171,9 @@ func (g *Generator) Begin(cue Cue, _ *None) error {
 func (w *work) perform(ctx context.Context, cue Cue) error {
 	switch cue.Stage {
 	case Load:
+		if err := w.logIn(); err != nil {
+			return err
+		}
 		return w.driver.Load(ctx)
 	case Warm:
 		return w.warm()
@@ -184,6 +190,18 @@ func (w *work) perform(ctx context.Context, cue Cue) error {
 		return errors.Join(w.history.Close(), w.client.Garbled())
 	}
 	return fmt.Errorf("no stage %d", int(cue.Stage))
+}
+
+func (w *work) logIn() (err error) {
+	if w.plan.IssuerKey == nil {
+		return nil
+	}
+	key := new(issuer.Key)
+	if err := json.Unmarshal(w.plan.IssuerKey, key); err != nil {
+		return err
+	}
+	w.client.Tokens, err = rest.SignTokens(key, w.shoppers)
+	return err
 }
 
 func (w *work) finish(err error) {

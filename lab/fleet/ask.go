@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -93,9 +94,22 @@ func (f *Fleet) Settle(ctx context.Context, progress func(up int)) error {
 
 // Deploy installs a module of procedures.
 func (f *Fleet) Deploy(ctx context.Context, module, source string) error {
+	return f.put(ctx, "/v1/procedures/"+module, source)
+}
+
+// Trust registers the issuer of shoppers' tokens.
+func (f *Fleet) Trust(ctx context.Context, spec client.IssuerSpec) error {
+	body, err := json.Marshal(spec)
+	if err != nil {
+		return err
+	}
+	return f.put(ctx, "/v1/issuers/lab", string(body))
+}
+
+func (f *Fleet) put(ctx context.Context, path, body string) error {
 	return retry(ctx, func() error {
 		return f.ask(ctx, 15*time.Second, func(ctx context.Context, url string) error {
-			_, err := f.admin.Do(ctx, http.MethodPut, url+"/v1/procedures/"+module, source)
+			_, err := f.admin.Do(ctx, http.MethodPut, url+path, body)
 			return err
 		})
 	})

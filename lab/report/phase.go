@@ -207,6 +207,7 @@ type Cost struct {
 	CPU                                            time.Duration
 	PeakRSS, Disk                                  int64 // bytes
 	WANBytes, Moves, Visits, Migrations, Elections float64
+	JWTChecks                                      float64
 }
 
 // Charge adds to a phase what it cost the proxies.
@@ -216,6 +217,7 @@ func (p *Phase) Charge(costs []Cost) {
 		sum.CPU += c.CPU
 		sum.WANBytes += c.WANBytes
 		sum.Moves += c.Moves
+		sum.JWTChecks += c.JWTChecks
 		sum.Visits += c.Visits
 		sum.Migrations += c.Migrations
 		sum.Elections += c.Elections
@@ -224,6 +226,7 @@ func (p *Phase) Charge(costs []Cost) {
 	p.CPUUsPerOp = Figure(ratio(float64(sum.CPU.Microseconds()), answered))
 	p.OpsPerCoreS = Figure(ratio(answered, sum.CPU.Seconds()))
 	p.WANBytesPerOp = Figure(ratio(sum.WANBytes, answered))
+	p.JWTChecksPerS = Figure(sum.JWTChecks / p.Seconds)
 	p.MovesPerS, p.VisitsPerS = Figure(sum.Moves/p.Seconds), Figure(sum.Visits/p.Seconds)
 	p.Migrations, p.Elections = int(sum.Migrations), int(sum.Elections)
 

@@ -124,6 +124,8 @@ type Phase struct {
 	OpsPerCoreS   Figure `json:"ops_per_core_s"`
 	MaxRSSMB      Figure `json:"max_rss_mb"`
 	WANBytesPerOp Figure `json:"wan_bytes_per_op"`
+	// JWTChecksPerS counts signatures, which a proxy checks when it first sees a token.
+	JWTChecksPerS Figure `json:"jwt_checks_per_s,omitempty"`
 	MovesPerS     Figure `json:"moves_per_s"`
 	VisitsPerS    Figure `json:"visits_per_s"`
 	Migrations    int    `json:"migrations"`

@@ -6,6 +6,7 @@
 package rest
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -27,6 +28,9 @@ const answerWithin = 11 * time.Second
 
 // Client sends operations to any proxy of one cluster, named by its URL.
 type Client struct {
+	// Tokens, if set before the first attempt, has the tokens of those operations that shoppers may make themselves.
+	Tokens *Tokens
+
 	token string
 	tls   *tls.Config
 	limit int64
@@ -68,7 +72,7 @@ func (c *Client) AttemptUntil(ctx context.Context, url string, op *workload.Op, 
 	if op.Kind == workload.FollowUp {
 		write, parse = appendInquiry, parseOutcome
 	}
-	conn.request = write(conn.request[:0], p.host, c.token, &op.Operation)
+	conn.request = write(conn.request[:0], p.host, cmp.Or(c.Tokens.of(op), c.token), &op.Operation)
 	if err := conn.exchange(ctx, response); err != nil {
 		p.broke(conn)
 		return failure(object.TimedOut, err)

@@ -19,7 +19,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/examples/shop"
+	"github.com/halden-market/fletch/internal/dev/issuer"
 	"github.com/halden-market/fletch/lab/agent"
 	"github.com/halden-market/fletch/lab/fault"
 	"github.com/halden-market/fletch/lab/fleet"
@@ -34,6 +36,8 @@ type Config struct {
 	agent.Access
 	// NoDelays leaves the world's delays to the network.
 	NoDelays bool
+	// Issuer, if set, signs a JWT for each cart, which its shopper then uses wherever the shop allows.
+	Issuer   *issuer.Key
 	Machines []*fleet.Machine
 	// Generators are each dealt some proxies' shoppers, or with GeneratorPerRegion one
 	// region's. There must be no more than regions.
@@ -201,6 +205,9 @@ func (c *runner) prepare(ctx context.Context) error {
 		return err
 	}
 	plan := agent.Plan{Run: c.run, Access: c.Access, Layout: layout, Directory: c.fleet.Directory(), NoDelays: c.NoDelays, Rules: c.Rules}
+	if plan.IssuerKey, err = c.trustIssuer(ctx); err != nil {
+		return err
+	}
 	return c.each(func(g *generator) error {
 		plan := plan
 		plan.Share = g.share
@@ -209,6 +216,19 @@ func (c *runner) prepare(ctx context.Context) error {
 		}
 		return g.compareClocks(ctx)
 	})
+}
+
+// trustIssuer registers the shoppers' issuer, and returns its key, if there is one. Its limits are
+// counted like any, but are out of reach, since an overloaded sale shares few carts.
+func (c *runner) trustIssuer(ctx context.Context) (key []byte, err error) {
+	if c.Issuer == nil {
+		return nil, nil
+	}
+	spec := client.IssuerSpec{Issuer: issuer.ID, Audiences: []string{issuer.Audience}, JWKS: issuer.Publish(c.Issuer), Rate: 10_000, Connections: 10_000}
+	if err := c.fleet.Trust(ctx, spec); err != nil {
+		return nil, err
+	}
+	return json.Marshal(c.Issuer)
 }
 
 func (c *runner) load(ctx context.Context) error {

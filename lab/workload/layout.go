@@ -68,6 +68,17 @@ func (l *Layout) cartKey(region int, cart int32) string {
 	return shop.CartKey(int(cart)*l.Regions+region, RegionName(region))
 }
 
+// CartsAt yields the numbers of the carts that are loaded for a proxy's shoppers.
+func (l *Layout) CartsAt(region, proxy int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for cart := proxy; cart < l.share(l.Carts, region); cart += l.Proxies {
+			if !yield(cart*l.Regions + region) {
+				return
+			}
+		}
+	}
+}
+
 // share is how many of n things, dealt out in turn, fall to a region.
 func (l *Layout) share(n, region int) int { return (n - region + l.Regions - 1) / l.Regions }
 

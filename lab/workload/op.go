@@ -107,6 +107,8 @@ type Op struct {
 	Class Class
 	// Region and Proxy say where the shopper sends it first.
 	Region, Proxy int
+	// Usual is the proxy that it would have gone to, had the shopper not roamed.
+	Usual int
 	// Duplicate asks for it to be sent to two proxies at once.
 	Duplicate bool
 	// Floor is the least wait that the network allows a write.

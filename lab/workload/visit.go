@@ -34,6 +34,7 @@ func (v visit) draw() *Op {
 	if v.from.sale != nil {
 		op.Class.Scope = OnSale
 	}
+	op.Usual = op.Proxy
 	if v.chance(v.from.Roam) {
 		op.Proxy = other(v.rand, v.Proxies, op.Proxy)
 	}

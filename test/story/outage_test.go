@@ -103,7 +103,9 @@ func TestAVoterThatHasLostTouchStrandsNoShelf(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		key, id := s.Create("osaka-3"), s.Shelf("osaka-3")
 		deaf := s.MachineOf(s.Atlas().Shelf(id).Voters[4])
-		story.Intercept(s, func(l story.Sent[*replica.Message]) bool { return l.Message.Group == replica.GroupID(id) && l.To == deaf })
+		story.Intercept(s, func(l story.Sent[*replica.Message]) bool {
+			return l.Message.Group == replica.GroupID(id) && l.To == deaf
+		})
 		reports := story.Watch(s, story.All[*wire.Outage])
 		warnings := story.Watch(s, func(l story.Sent[*wire.Read]) bool { return l.Message.Route.Stranded })
 		for range 30 {

@@ -14,7 +14,6 @@ type atlasReplica struct {
 	group      *replica.Group
 	machine    controller.Machine
 	controller *controller.Controller // while it leads
-	fetches    keyFetches             // likewise
 }
 
 func (a *atlasReplica) advance() bool {
@@ -27,7 +26,6 @@ func (a *atlasReplica) advance() bool {
 		a.controller = nil
 	case !a.leads():
 		a.controller = controller.New(a.set.env, a.group, &a.machine)
-		a.fetches = keyFetches{}
 		a.set.onLeader(0, a.group)
 		a.set.announce(0, a.group)
 	}
@@ -56,8 +54,6 @@ func (a *atlasReplica) receive(from object.ProxyID, m wire.Message) {
 		a.controller.OnCommand(m)
 	case *wire.ReadyAck:
 		a.controller.OnReadyAck(from, m)
-	case *wire.KeysWanted:
-		a.fetches.want(m.Issuer)
 	}
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"maps"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -22,31 +23,32 @@ func (n *Node) AskForKeys(issuer string) {
 
 // keyFetches decides when the issuers' keys are fetched. Only the atlas's leader fetches,
 // so neither the number of proxies nor that of forged tokens adds to an issuer's load.
-type keyFetches map[string]keyFetch // by the name of a registered issuer
+type keyFetches struct {
+	latest map[string]keyFetch // by the name of a registered issuer
+}
 
 type keyFetch struct {
 	at     time.Duration // of the last
 	wanted bool          // since then
 }
 
-func (k keyFetches) want(issuer string) {
-	if fetch, known := k[issuer]; known {
-		k[issuer] = keyFetch{at: fetch.at, wanted: true}
+func (k *keyFetches) want(issuer string) {
+	if fetch, known := k.latest[issuer]; known {
+		k.latest[issuer] = keyFetch{at: fetch.at, wanted: true}
 	}
 }
 
 // due returns the issuers to fetch from now.
-func (k keyFetches) due(current *atlas.Atlas, now time.Duration) (issuers []atlas.Issuer) {
-	for name := range k {
-		if current.Issuer(name) == nil {
-			delete(k, name)
-		}
+func (k *keyFetches) due(current *atlas.Atlas, now time.Duration) (issuers []atlas.Issuer) {
+	if k.latest == nil {
+		k.latest = map[string]keyFetch{}
 	}
+	maps.DeleteFunc(k.latest, func(name string, _ keyFetch) bool { return current.Issuer(name) == nil })
 	for _, issuer := range current.Issuers {
-		last, known := k[issuer.Name]
+		last, known := k.latest[issuer.Name]
 		age := now - last.at
 		if issuer.KeysURL != "" && (!known || age >= fetchKeysEvery || last.wanted && age >= fetchKeysWantedEvery) {
-			k[issuer.Name] = keyFetch{at: now}
+			k.latest[issuer.Name] = keyFetch{at: now}
 			issuers = append(issuers, issuer)
 		}
 	}

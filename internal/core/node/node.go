@@ -39,6 +39,7 @@ type Node struct {
 	clocks        *clockSync
 	catchUp       catchUp
 	atlasRecovery atlasRecovery
+	keyFetches    keyFetches
 	piggyback     piggyback
 	modules       modules
 	throttles     budget.Throttles
@@ -214,7 +215,7 @@ func (n *Node) tick() {
 	n.catchUp.tick()
 	n.atlasRecovery.tick()
 	if a := n.replicas.atlas; a != nil && a.leads() {
-		n.out.FetchKeys = a.fetches.due(n.env.View.Atlas, n.env.Now)
+		n.out.FetchKeys = n.keyFetches.due(n.env.View.Atlas, n.env.Now)
 	}
 	n.heartbeat.sendPings()
 	if n.heartbeat.reportDue() {

@@ -85,11 +85,13 @@ func (n *Node) Receive(from object.ProxyID, m wire.Message) {
 		n.adopt(m, from)
 	case *atlas.Delta:
 		n.onDelta(from, m)
+	case *wire.KeysWanted:
+		n.keyFetches.want(m.Issuer)
 	case *wire.ReadyProbe:
 		if n.unready() == "" {
 			n.env.Send(from, &wire.ReadyAck{Stamp: m.Stamp})
 		}
-	case *atlas.Report, *wire.CommandRequest, *wire.ReadyAck, *wire.KeysWanted:
+	case *atlas.Report, *wire.CommandRequest, *wire.ReadyAck:
 		if a := n.replicas.atlas; a != nil && a.leads() {
 			a.receive(from, m)
 		} else {

@@ -10,6 +10,7 @@ const (
 	MetricRuns       = "fletch_runs_total"
 	MetricResends    = "fletch_resends_total"
 	MetricElections  = "fletch_elections_total"
+	MetricJWTChecks  = "fletch_jwt_checks_total"
 	MetricHandovers  = "fletch_handovers_total"
 
 	MetricReady           = "fletch_ready"

@@ -14,6 +14,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/dev/issuer"
 	"github.com/halden-market/fletch/lab/agent"
 	"github.com/halden-market/fletch/lab/fleet"
 	"github.com/halden-market/fletch/lab/report"
@@ -66,6 +67,8 @@ type runFlags struct {
 	placement        string
 	settings         atlas.Settings
 	hotFirst         bool
+	shoppers         int
+	jwt              string
 	tls, noDelays    bool
 	waitLimit        time.Duration
 	report, commit   string
@@ -86,6 +89,8 @@ func (f *runFlags) add(command *cobra.Command, tls bool) {
 	set.IntVar(&f.settings.Replicas, "replicas", f.settings.Replicas, "voters per shelf")
 	set.DurationVar(&f.settings.Receipts, "receipts", f.settings.Receipts, "how long receipts are kept")
 	set.BoolVar(&f.hotFirst, "hot-first", false, "name the seat block first, so that it carries the receipts")
+	set.IntVar(&f.shoppers, "shoppers", 0, "have this many carts, each with a shopper who has her own JWT")
+	set.StringVar(&f.jwt, "jwt", "", "the `algorithm` of shoppers' JWTs: ES256, RS256, EdDSA or none (default ES256 with --shoppers, or else none)")
 	set.BoolVar(&f.tls, "tls", tls, "use TLS between shoppers and proxies too")
 	set.BoolVar(&f.noDelays, "no-delays", false, "add none of the world's delays, for a network that has its own")
 	set.StringVar(&f.profile.Proxy, "profile", "", "profile this `proxy` (a name, root or holder-of-event:E), into files beside the report")
@@ -107,11 +112,26 @@ func (f *runFlags) config(command *cobra.Command, path string) (config runner.Co
 	if err != nil {
 		return config, err
 	}
+	key, err := f.issuerKey()
+	if err != nil {
+		return config, err
+	}
 	f.profile.Files = strings.TrimSuffix(cmp.Or(f.report, "profile"), ".json")
 	return runner.Config{
-		Layout: layout, Access: agent.Access{Bundle: *bundle, TLS: f.tls}, NoDelays: f.noDelays,
+		Layout: layout, Access: agent.Access{Bundle: *bundle, TLS: f.tls}, NoDelays: f.noDelays, Issuer: key,
 		WaitLimit: f.waitLimit, Profile: f.profile, Progress: command.ErrOrStderr(),
 	}, nil
+}
+
+// issuerKey is nil if all operations carry the service token.
+func (f *runFlags) issuerKey() (*issuer.Key, error) {
+	if f.jwt == "none" || f.jwt == "" && f.shoppers == 0 {
+		return nil, nil
+	}
+	if f.hotFirst {
+		return nil, errors.New("--hot-first takes a service token, since the shop's rules have the cart first")
+	}
+	return issuer.NewKey(cmp.Or(f.jwt, "ES256"))
 }
 
 func (f *runFlags) layout(path string) (*workload.Layout, error) {
@@ -119,6 +139,7 @@ func (f *runFlags) layout(path string) (*workload.Layout, error) {
 	if err != nil {
 		return nil, err
 	}
+	w.Carts = cmp.Or(f.shoppers, w.Carts)
 	layout, err := w.Lay(f.regions, f.proxies)
 	if err == nil {
 		layout.HotFirst = f.hotFirst
