@@ -103,6 +103,9 @@ lose their answers until N have, and nine in ten of those ran. The run then last
 The search itself is as it was, so a history whose answers are erased afterwards is as hard as before. A run still depends on it if its cluster answers no resend for a minute after the play, or for
 the second half of a receipt's life, or if `--receipts` is under about 90 s. The timed simulator asks only after the play.
 
+A shelf that is stranded for good is the easy case, since no answered write follows the unknown ones on its keys. One real run at 10 × 4 lost a majority and ended with 2,250 unknown outcomes. Its check took 2 s
+and found an order; the run failed for want of its final read.
+
 ## Ninety million operations
 Checking in windows of time would bound the memory for any length. But an answer to a resend arrives minutes after its first attempt, and
 a gap is known only from what follows it, so windows would need a second way of checking. Packing was enough: 24 bytes and an encoding for

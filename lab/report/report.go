@@ -67,20 +67,18 @@ func (r *Report) AddFailures(failures []Failure) {
 
 // Run says what was measured, and on what.
 type Run struct {
-	Workload string    `json:"workload"`
-	Seed     uint64    `json:"seed"`
-	Regions  int       `json:"regions"`
-	Proxies  int       `json:"proxies_per_region"`
-	Objects  int       `json:"objects"`
-	Started  time.Time `json:"started"`
-	Commit   string    `json:"commit"`
-	// LabCommit is set if the lab was not built from Commit, as the proxies were.
-	LabCommit          string   `json:"lab_commit,omitempty"`
-	Args               []string `json:"args"`
-	Machine            Machine  `json:"machine"`
-	ProxyMachines      []Fleet  `json:"proxy_machines,omitempty"`
-	Generators         int      `json:"generators"`
-	ClockUncertaintyMs Figure   `json:"clock_uncertainty_ms"`
+	Workload           string    `json:"workload"`
+	Seed               uint64    `json:"seed"`
+	Regions            int       `json:"regions"`
+	Proxies            int       `json:"proxies_per_region"`
+	Objects            int       `json:"objects"`
+	Started            time.Time `json:"started"`
+	Commit             string    `json:"commit"`
+	Args               []string  `json:"args"`
+	Machine            Machine   `json:"machine"`
+	ProxyMachines      []Fleet   `json:"proxy_machines,omitempty"`
+	Generators         int       `json:"generators"`
+	ClockUncertaintyMs Figure    `json:"clock_uncertainty_ms"`
 	// Simulated is set if no real proxy ran.
 	Simulated bool `json:"simulated,omitempty"`
 	// StageSeconds has the time that each step of the run took.

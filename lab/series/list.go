@@ -21,12 +21,26 @@ type Run struct {
 	Name     string // of its report, its log and its folders
 	Workload string
 	Flags    []string
+	// Lab is another build of fletch-lab to make the run with, if the line has --lab=PROGRAM.
+	Lab string
 	// Title and Length are the workload's own. Parse leaves them to the caller.
 	Title  string
 	Length time.Duration
 }
 
 var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+
+func newRun(words []string) Run {
+	run := Run{Name: words[0], Workload: words[1]}
+	for _, word := range words[2:] {
+		if lab, found := strings.CutPrefix(word, "--lab="); found {
+			run.Lab = lab
+		} else {
+			run.Flags = append(run.Flags, word)
+		}
+	}
+	return run
+}
 
 // Parse reads lines of the form NAME WORKLOAD [FLAG...]. A # starts a comment.
 func Parse(list string) (runs []Run, err error) {
@@ -39,7 +53,7 @@ func Parse(list string) (runs []Run, err error) {
 		case slices.ContainsFunc(runs, func(r Run) bool { return r.Name == words[0] }):
 			return nil, fmt.Errorf("line %d: there is already a run named %s", i+1, words[0])
 		default:
-			runs = append(runs, Run{Name: words[0], Workload: words[1], Flags: words[2:]})
+			runs = append(runs, newRun(words))
 		}
 	}
 	if len(runs) == 0 {

@@ -33,6 +33,8 @@ type Machine struct {
 	Board               *agent.Link
 	// Command makes this machine's process for a run. A runner's writes the report.
 	Command func(ctx context.Context, run Run) *exec.Cmd
+	// Publish, unless it is nil, may change a report once it has been written.
+	Publish func(Run, *report.Report)
 	// Dir gets a folder for each run, which stays only if the run has failed.
 	Dir string
 	// Reports gets the report and the log of each run of which this was the runner.
@@ -191,7 +193,7 @@ func (m *Machine) begin(ctx context.Context, run Run) *part {
 			return
 		}
 		p.err = m.conduct(command, run, p)
-		if _, missing := os.Stat(m.Report(run)); missing != nil {
+		if m.publish(run) != nil {
 			p.err = errors.Join(context.Cause(ctx), p.err, errors.New("see "+run.Name+".log"))
 			m.reportFailure(run, p.err)
 		}
@@ -225,6 +227,15 @@ func (m *Machine) conduct(command *exec.Cmd, run Run, p *part) error {
 	checkLimit := time.AfterFunc(m.CheckLimit, func() { p.stop(errors.New("its check took too long")) })
 	defer checkLimit.Stop()
 	return command.Wait()
+}
+
+func (m *Machine) publish(run Run) error {
+	r, err := report.Read(m.Report(run))
+	if err != nil || m.Publish == nil {
+		return err
+	}
+	m.Publish(run, r)
+	return r.Write(m.Report(run))
 }
 
 // reportFailure stands in for a report, so that no run can drop out of the figures.

@@ -106,8 +106,8 @@ func TestALostRunnerFailsOnlyItsOwnRun(t *testing.T) {
 }
 
 func TestAListNamesEachRunOnce(t *testing.T) {
-	runs, err := Parse("# a comment\n\na peak.json --seed 2 # another\nb draw:1:45\n")
-	if err != nil || len(runs) != 2 || !slices.Equal(runs[0].Flags, []string{"--seed", "2"}) {
+	runs, err := Parse("# a comment\n\na peak.json --lab=old --seed 2 # another\nb draw:1:45\n")
+	if err != nil || len(runs) != 2 || runs[0].Lab != "old" || !slices.Equal(runs[0].Flags, []string{"--seed", "2"}) {
 		t.Errorf("got %v: %v", runs, err)
 	}
 	for _, list := range []string{"", "peak.json", "../a peak.json", "a peak.json\na churn.json"} {

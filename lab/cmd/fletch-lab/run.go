@@ -71,7 +71,7 @@ type runFlags struct {
 	jwt              string
 	tls, noDelays    bool
 	waitLimit        time.Duration
-	report, commit   string
+	report           string
 	profile          runner.Profile
 	agent            agent.Config
 }
@@ -97,7 +97,6 @@ func (f *runFlags) add(command *cobra.Command, tls bool) {
 	set.IntVar(&f.profile.Phase, "profile-phase", 0, "the phase to profile, from 1 (default the last)")
 	set.DurationVar(&f.waitLimit, "wait-limit", 5*time.Minute, "how long to wait for machines to appear, and for the cluster to settle")
 	set.StringVar(&f.agent.Binary, "fletch", "", "the fletch `program` (default the one beside this program, or in PATH)")
-	set.StringVar(&f.commit, "fletch-commit", "", "the `commit` of that program, for the report, if it is not the lab's own")
 	set.StringVar(&f.agent.Dir, "dir", "", "make the run's folder in this one (default the temporary folder)")
 	set.BoolVar(&f.agent.Keep, "keep", false, "leave the run's folder behind, with data, logs and history")
 }
@@ -167,10 +166,6 @@ func (f *runFlags) execute(command *cobra.Command, config runner.Config) error {
 	r, err := runner.Run(command.Context(), config)
 	if err != nil {
 		return err
-	}
-	if f.commit != "" {
-		r.Run.LabCommit = r.Run.Commit
-		r.Run.Commit = f.commit
 	}
 	return f.deliver(command, r)
 }

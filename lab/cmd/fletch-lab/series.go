@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"slices"
@@ -14,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halden-market/fletch/lab/agent"
+	"github.com/halden-market/fletch/lab/report"
 	"github.com/halden-market/fletch/lab/series"
 	"github.com/halden-market/fletch/lab/split"
 )
@@ -77,10 +80,11 @@ func (f *seriesFlags) run(command *cobra.Command, list string) error {
 	f.Board = agent.Dial(addrs[0], secret)
 	f.Progress = command.ErrOrStderr()
 	f.Command = func(ctx context.Context, run series.Run) *exec.Cmd {
-		node := exec.CommandContext(ctx, self, append([]string{"node"}, f.nodeArgs(run, addrs)...)...)
+		node := exec.CommandContext(ctx, cmp.Or(run.Lab, self), append([]string{"node"}, f.nodeArgs(run, addrs)...)...)
 		node.Env = append(os.Environ(), secretVariable+"="+os.Getenv(secretVariable)+"/"+run.Name)
 		return node
 	}
+	f.Publish = func(run series.Run, r *report.Report) { f.conceal(run, r, addrs) }
 	if err := errors.Join(f.read(list, addrs), os.MkdirAll(f.Reports, 0o755)); err != nil {
 		return err
 	}
@@ -97,11 +101,29 @@ func (f *seriesFlags) run(command *cobra.Command, list string) error {
 
 // nodeArgs makes all runners machine 0 of their own runs.
 func (f *seriesFlags) nodeArgs(run series.Run, addrs []string) []string {
-	return slices.Concat([]string{
+	args := []string{
 		run.Workload, "--index", strconv.Itoa(max(f.Index-f.runners+1, 0)), "--hosts", strings.Join(addrs[f.runners-1:], ","),
 		"--generators", strconv.Itoa(f.Generators), "--wait-limit", f.WaitLimit.String(), "--dir", f.Folder(run),
-		"--report", f.Report(run), "--release-fd", strconv.Itoa(series.ReleaseFD),
-	}, f.shared, run.Flags)
+		"--report", f.Report(run),
+	}
+	if run.Lab == "" { // an older one keeps the machines until it exits
+		args = append(args, "--release-fd", strconv.Itoa(series.ReleaseFD))
+	}
+	return slices.Concat(args, f.shared, run.Flags)
+}
+
+// conceal does for the report of an older lab what this one does itself.
+func (f *seriesFlags) conceal(run series.Run, r *report.Report, addrs []string) {
+	command := new(nodeFlags).command()
+	if command.ParseFlags(f.nodeArgs(run, addrs)) == nil {
+		r.Run.Args = publicArgs(command)
+	}
+	var hosts []string
+	for _, addr := range addrs {
+		host, _, _ := net.SplitHostPort(addr)
+		hosts = append(hosts, host)
+	}
+	r.Conceal(hosts)
 }
 
 // read tries every line now, so that a mistake does not wait for its turn.
@@ -129,6 +151,9 @@ func describe(run *series.Run, args []string) error {
 	}
 	_, err := flags.Roles(flags.regions, flags.proxies)
 	if err := errors.Join(err, command.ValidateArgs(command.Flags().Args()), flags.parseSettings()); err != nil {
+		return err
+	}
+	if _, err := exec.LookPath(run.Lab); run.Lab != "" && err != nil {
 		return err
 	}
 	layout, err := flags.layout(run.Workload)
