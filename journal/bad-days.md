@@ -36,6 +36,5 @@ and try again. That backlog probably outlasts the ten seconds. Draw 1174 is serv
 
 ## Known and left
 - At about 10,000 requests a second on one proxy, clients starve its peers' sockets. The shell should read peers first.
-- A deadline is not shortened from hop to hop.
 - A shelf that retires gives everything to one successor, and shedding must spread it afterwards.
 - The first two seconds of `gridlock` ([crossing-once](crossing-once.md#where-it-stands)).

@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
@@ -171,6 +172,20 @@ func TestAProxyThatIsCutOffSendsClientsElsewhereWithinASecond(t *testing.T) {
 			if c.Outcome.Status != object.Unavailable || !c.RetryAtOnce {
 				t.Errorf("after a second: %+v", c)
 			}
+		}
+	})
+}
+
+func TestARequestHasLessTimeLeftAtEachHop(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-3")
+		hops := story.Watch(s, story.All[*wire.OpRequest])
+		op := s.WriteOp(key, "2")
+		op.Keys = append(op.Keys, s.Create("osaka-1"), s.Create("osaka-2"))
+		s.Succeeded(s.Do("frankfurt-2", op))
+		last := hops.Seen[len(hops.Seen)-1]
+		if spent := sim.Timeout - last.Message.Left; last.From.Region != "osaka" || spent < 50*time.Millisecond {
+			t.Errorf("when %s sent it on, it had spent %v", last.From, spent)
 		}
 	})
 }

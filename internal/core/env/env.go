@@ -54,5 +54,10 @@ func (e *Env) RegionOf(id object.ProxyID) atlas.RegionID {
 	return e.Region
 }
 
+// OneWay is about how long a message from a proxy has travelled.
+func (e *Env) OneWay(from object.ProxyID) time.Duration {
+	return e.View.RoundTrip(e.Region, e.RegionOf(from)) / 2
+}
+
 // Near reports whether a proxy is in this one's region.
 func (e *Env) Near(id object.ProxyID) bool { return e.RegionOf(id) == e.Region }

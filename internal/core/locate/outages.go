@@ -52,8 +52,7 @@ func (o *Outages) Report(from object.ProxyID, m *wire.Outage) {
 		return
 	}
 	if o.reported[m.Shelf] == nil {
-		onTheWay := e.View.RoundTrip(e.Region, e.RegionOf(from)) / 2
-		o.reported[m.Shelf] = &outage{began: e.Now - onTheWay - m.For, reportedAt: e.Now}
+		o.reported[m.Shelf] = &outage{began: e.Now - e.OneWay(from) - m.For, reportedAt: e.Now}
 	}
 	reported := o.reported[m.Shelf]
 	reported.term = max(reported.term, m.Term)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/exec"
@@ -44,10 +45,12 @@ func (d *dispatcher) Behind(origin object.ProxyID) bool { return d.queue.behind(
 // Crowded implements exec.Node.
 func (d *dispatcher) Crowded() bool { return d.parked.len() >= parkedFew }
 
-func (d *dispatcher) work(from object.ProxyID, m wire.Message) {
+func (d *dispatcher) work(from object.ProxyID, m wire.Message, waited time.Duration) {
 	switch m := m.(type) {
 	case wire.KeyRouted:
-		d.onKeyRouted(from, m.Copy())
+		own := m.Copy()
+		spend(own, waited+d.env.OneWay(from))
+		d.onKeyRouted(from, own)
 	case wire.ShelfMessage:
 		d.onShelfMessage(from, m)
 	}

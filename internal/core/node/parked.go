@@ -27,9 +27,9 @@ type parked struct {
 }
 
 type parkedMessage struct {
-	from    object.ProxyID
-	message wire.Message
-	until   time.Duration
+	from         object.ProxyID
+	message      wire.Message
+	since, until time.Duration
 }
 
 func (p *parked) park(from object.ProxyID, m wire.Message) {
@@ -41,7 +41,7 @@ func (p *parked) park(from object.ProxyID, m wire.Message) {
 		return
 	}
 	if p.bulk.admit(m) {
-		p.held = append(p.held, parkedMessage{from, m, until})
+		p.held = append(p.held, parkedMessage{from, m, p.env.Now, until})
 	}
 }
 
@@ -54,6 +54,9 @@ func (p *parked) len() int { return len(p.held) }
 // removeAll hands over all the messages.
 func (p *parked) removeAll() []parkedMessage {
 	held := p.held
+	for _, h := range held {
+		spend(h.message, p.env.Now-h.since)
+	}
 	p.held = nil
 	p.bulk = 0
 	return held

@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"time"
 )
 
 func TestParkingAgainDoesNotExtendTheDeadline(t *testing.T) {
@@ -34,5 +35,20 @@ func TestNewsRetriesAFewParkedMessagesButNotMany(t *testing.T) {
 	p.retryIfFew()
 	if p.retry(p.park) {
 		t.Error("many were retried on mere news")
+	}
+}
+
+func TestTimeSpentParkedIsTakenOffARequestsDeadline(t *testing.T) {
+	f := newFixture()
+	p, r := parked{env: f.Env}, request(1)
+	want := r.Left - time.Second
+	p.park(2, r)
+	for range 2 {
+		f.Now += time.Second / 2
+		p.retryAll()
+		p.retry(p.park)
+	}
+	if r.Left != want {
+		t.Errorf("it has %v left, not %v", r.Left, want)
 	}
 }

@@ -43,7 +43,7 @@ type workQueue struct {
 
 // worker does what a workQueue lets through.
 type worker interface {
-	work(from object.ProxyID, m wire.Message)
+	work(from object.ProxyID, m wire.Message, waited time.Duration)
 	// cheap reports whether a message costs less to deal with than to queue.
 	cheap(m wire.Message) bool
 	// roundFull reports whether procedures have used up the round's time.
@@ -68,7 +68,7 @@ func (q *workQueue) take(from object.ProxyID, m wire.Message) {
 		q.enqueue(arrival{from, m, q.env.Now})
 		return
 	}
-	q.worker.work(from, m)
+	q.worker.work(from, m, 0)
 }
 
 func (q *workQueue) hasRoom() bool { return q.room > 0 && !q.worker.roundFull() }
@@ -131,6 +131,13 @@ func lifeOf(m wire.Message) time.Duration {
 	return requestLife
 }
 
+// spend takes the time that a request has waited or travelled off what it has left. It changes the message.
+func spend(m wire.Message, elapsed time.Duration) {
+	if r, isOp := m.(*wire.OpRequest); isOp {
+		r.Left -= elapsed
+	}
+}
+
 // drain does as much of the waiting work as the round has room for. It drops the requests that
 // have waited too long. Parcels are never late: their objects are out of reach until they are taken.
 func (q *workQueue) drain() {
@@ -150,7 +157,7 @@ func (q *workQueue) drain() {
 			}
 		}
 		q.room--
-		q.worker.work(next.from, next.message)
+		q.worker.work(next.from, next.message, q.env.Now-next.at)
 	}
 	if q.len() == 0 {
 		q.reset()

@@ -13,7 +13,7 @@ import (
 // recorder is a worker that lists the requests that it is given.
 type recorder struct{ done []uint64 }
 
-func (r *recorder) work(_ object.ProxyID, m wire.Message) {
+func (r *recorder) work(_ object.ProxyID, m wire.Message, _ time.Duration) {
 	replyTo, _ := replyToOf(m)
 	r.done = append(r.done, replyTo.RequestID)
 }

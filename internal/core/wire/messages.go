@@ -75,7 +75,8 @@ type OpRequest struct {
 	// BenignRetry says that the operation is old for a reason other than contention: its
 	// origin has lately refused operations like it, or heard of a lost leader.
 	BenignRetry bool
-	// Left is what remained of the origin's timeout when it sent the request.
+	// Left is about what remains of the origin's timeout. Each proxy on the way takes off the
+	// time in its queues, and the usual time of the hop.
 	Left time.Duration
 	// Throttled is the bytes that the operation was about to move when a holder last
 	// throttled it. It is not encoded.
