@@ -68,6 +68,20 @@ func TestNeitherObjectMovesForACallThatNamesOnlyAnother(t *testing.T) {
 	})
 }
 
+func TestWhatACallCreatesIsBornInTheRegionOfItsKey(t *testing.T) {
+	story.Run(t, func(base *story.Stage) {
+		s := stage{base}
+		s.Deploy("osaka-1", "jobs", source)
+		maker, made := s.Create("osaka-2"), s.UnusedKey("virginia-2")
+		s.plan("osaka-2", plan{Write: keys(made)}, maker)
+		s.Advance(3 * time.Second)
+		s.Expect("seoul-3", made, "1")
+		if holder := s.Holder(made); holder.Region != "virginia" {
+			t.Errorf("%s is at %s", made, holder)
+		}
+	})
+}
+
 func TestACallOutlivesItsCarriersMoveDeletionAndHolder(t *testing.T) {
 	run(t, func(s stage) {
 		cart, counter := s.Create("osaka-2"), s.Create("seoul-2")

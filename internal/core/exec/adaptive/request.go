@@ -141,7 +141,7 @@ func (p *policy) worthVisiting(r *wire.OpRequest) (index int, found bool) {
 func (p *policy) goToHost(r *wire.OpRequest) (here bool) {
 	host := p.Env.View.Successor(Host(r.ObjectHints, p.Env.View, p.loadOf))
 	if host == 0 {
-		host = p.Router.ShelfOf(r.ReplyTo.Proxy)
+		host = p.birthplace(r)
 	}
 	exec.SetHost(r, host)
 	if host == p.ID || host == 0 {
@@ -153,6 +153,15 @@ func (p *policy) goToHost(r *wire.OpRequest) (here bool) {
 	}
 	p.sendWithObjects(r, host)
 	return false
+}
+
+// birthplace is where a request runs if none of its objects exists. A client is likely to use what
+// it creates. A follow-up's origin is not, so that goes by the region in its first key.
+func (p *policy) birthplace(r *wire.OpRequest) object.ShelfID {
+	if r.Op.RunsFollowUp() {
+		return p.Env.View.Successor(p.Env.View.BucketShelf(r.Op.Keys[0].Bucket()))
+	}
+	return p.Router.ShelfOf(r.ReplyTo.Proxy)
 }
 
 // wantFor asks, on behalf of a host abroad, for a request's objects that are on neither shelf.
