@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/library"
 )
 
 func init() { commands = append(commands, newCall, newDeploy) }
@@ -59,17 +60,24 @@ func newCall() *cobra.Command {
 
 func newDeploy() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "deploy FILE",
+		Use:     "deploy FILE | --library NAME",
 		GroupID: groupUse,
 		Short:   "Install a module of Starlark procedures on every proxy",
 		Example: `  fletch deploy examples/shop/shop.star
-  fletch deploy new-prices.star --module prices`,
+  fletch deploy new-prices.star --module prices
+  fletch deploy --library allot`,
 		Args:              exactly(1),
 		ValidArgsFunction: completeSources,
 	}
 	name := cmd.Flags().String("module", "", "the module's `name` (default: the file's, without .star)")
+	shipped := cmd.Flags().Bool("library", false, "deploy a module that ships with Fletch: "+strings.Join(library.Names(), ", "))
+	cmd.MarkFlagsMutuallyExclusive("module", "library") // a library's follow-ups name their module
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
-		source, err := os.ReadFile(args[0])
+		read := os.ReadFile
+		if *shipped {
+			read = library.Source
+		}
+		source, err := read(args[0])
 		if err != nil {
 			return err
 		}

@@ -27,6 +27,13 @@ const (
 	Reprice  = "reprice"
 )
 
+// The rejections of a buyer who asks for more seats than a block has free. It says TryAgain
+// while some of its seats may be in allotments.
+const (
+	SoldOut  = "sold out"
+	TryAgain = "try again"
+)
+
 // MaxNumberedSeats is the size of the largest block that has a seat map.
 const MaxNumberedSeats = 1000
 

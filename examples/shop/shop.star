@@ -2,6 +2,8 @@
 
 What an object is follows from its key, and never from its value. Only the box office writes
 under event/, so a value there can be believed.
+
+A block may lend seats to allotments (docs/allotments.md). Only reprice and _take_seats know of that.
 """
 
 MAX_SEATS = 10  # of one block, in one cart
@@ -31,7 +33,7 @@ allow_call("checkout", write = [CART, many(BLOCK), "event/{e}/counter@{r}"], rea
 allow_call("edit_cart", write = [CART])
 allow_read(CART, "event/*/block/*", "event/*/prices@*")
 
-def hold(objects, args):
+def hold(objects, args, ctx):
     """Sets the best free seats of a block aside for a cart."""
     cart, block = _cart_and_block(objects)
     count = _seat_count(args)
@@ -43,7 +45,7 @@ def hold(objects, args):
     held = holds[block.key]
     if held["count"] + count > MAX_SEATS:
         reject("too many seats")
-    seats = _take_seats(block.value, count)
+    seats = _take_seats(block, count, ctx)
     block.value["held"] += count
     held["count"] += count
     held["seats"] += seats
@@ -52,7 +54,7 @@ def hold(objects, args):
 def reserve(objects, args, ctx):
     """Is a hold that is released after args["seconds"], unless it has been bought by then."""
     ctx.later(args["seconds"], "shop.release", write = [o.key for o in objects])
-    return hold(objects, args)
+    return hold(objects, args, ctx)
 
 def release(objects, args):
     """Gives back all that a cart holds of a block."""
@@ -64,15 +66,15 @@ def release(objects, args):
     _free_seats(block.value, held["count"], held["seats"])
     return {"block": block.key, "count": held["count"], "seats": held["seats"]}
 
-def checkout(objects, args):
+def checkout(objects, args, ctx):
     """Buys args["seats"] of each block outright, or else what the cart holds of it."""
-    return _sell(objects, args, False)
+    return _sell(objects, args, ctx, False)
 
-def basket(objects, args):
+def basket(objects, args, ctx):
     """Is a checkout at face prices, which needs no price books. It is for the box office alone."""
-    return _sell(objects, args, True)
+    return _sell(objects, args, ctx, True)
 
-def _sell(objects, args, at_face):
+def _sell(objects, args, ctx, at_face):
     cart, blocks, counters, books = None, [], {}, {}
     for o in objects:
         key = o.key
@@ -100,7 +102,7 @@ def _sell(objects, args, at_face):
         counter = counters[event]
         price = block["face"] if at_face else books[event][block["tier"]]
         if outright:
-            count, seats = outright, _take_seats(block, outright)
+            count, seats = outright, _take_seats(o, outright, ctx)
         else:
             held = cart["holds"].pop(o.key, None) or reject("nothing held")
             count, seats = held["count"], held["seats"]
@@ -125,7 +127,7 @@ def edit_cart(objects, args):
     cart["edits"] += 1
     return {"edits": cart["edits"]}
 
-def reprice(objects, args):
+def reprice(objects, args, ctx):
     """Sets the price of each of an event's tiers."""
     key = objects[0].key
     book = key[:6] == "event/" and "/prices" in key and objects[0].value or reject("no such prices")
@@ -137,6 +139,9 @@ def reprice(objects, args):
             reject("a price is 1 to 10000000 cents")
     book["tiers"] = tiers
     book["revision"] += 1
+    if "copies" in book:
+        for copy in book["copies"].values():
+            ctx.later(0, "allot.copy_prices", write = [copy], args = {"revision": book["revision"], "tiers": tiers})
     return {"revision": book["revision"]}
 
 def _cart_and_block(objects):
@@ -156,11 +161,15 @@ def _seat_count(args):
         reject("ask for 1 to %d seats" % MAX_SEATS)
     return count
 
-def _take_seats(block, count):
-    """Takes the lowest free seats and returns their numbers, if they have any."""
+def _take_seats(o, count, ctx):
+    """Takes a block's lowest free seats and returns their numbers, if they have any."""
+    block = o.value
     if block["free"] < count:
-        reject("sold out")
+        reject("try again" if block.get("open_allotments") else "sold out")
     block["free"] -= count
+    if "review_below" in block and block["free"] < block["review_below"]:
+        block["review_below"] = 0  # the review sets it again
+        ctx.later(0, "allot.review", write = [o.key])
     seats = []
     if "map" not in block:
         return seats

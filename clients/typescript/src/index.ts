@@ -16,6 +16,7 @@ import { Operation, type Proxy } from "./operation.js";
 import { Tokens, type TokenSource } from "./token.js";
 import { Watch, type WatchEvent } from "./watch.js";
 
+export { Buyer, type Line, type Order } from "./allot.js";
 export { FletchError, type Outcome } from "./error.js";
 export type * from "./followups.js";
 export { segment, type TokenSource } from "./token.js";

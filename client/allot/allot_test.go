@@ -1,0 +1,71 @@
+package allot_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/client/allot"
+)
+
+// scripted returns a buyer whose proxy rejects calls with the details in turn. It answers "" with a
+// success, and "?" with an unknown outcome that is not worth a retry.
+func scripted(t *testing.T, details ...string) (buyer allot.Buyer, calls, ids *[]string) {
+	calls, ids = new([]string), new([]string)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		detail := details[len(*calls)%len(details)]
+		*calls = append(*calls, strings.TrimPrefix(r.URL.Path, "/v1/call/")+" "+strings.TrimSpace(string(body)))
+		*ids = append(*ids, r.Header.Get("Idempotency-Key"))
+		switch detail {
+		case "":
+			fmt.Fprint(w, `{"result":7}`)
+		case "?":
+			w.WriteHeader(http.StatusGone)
+			fmt.Fprint(w, `{"outcome":"unknown","code":"too_old","detail":"ask the block"}`)
+		default:
+			w.WriteHeader(http.StatusConflict)
+			fmt.Fprintf(w, `{"outcome":"rejected","code":"rejected","detail":%q}`, detail)
+		}
+	}))
+	t.Cleanup(server.Close)
+	c, err := client.New(client.Config{URLs: []string{server.URL}, Token: "t"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return allot.Buyer{Client: c, Cart: "cart/7@sydney"}, calls, ids
+}
+
+func TestABuyerAsksHerAllotmentsThenTheBlocksAndWaitsThere(t *testing.T) {
+	buyer, calls, ids := scripted(t, "ask the block", allot.TryAgain, "")
+	buyer = buyer.WithID(client.NewID())
+	for range 2 {
+		if result, err := buyer.Checkout(t.Context(), 2, "event/0/block/1@osaka", "event/0/block/2@osaka"); err != nil || string(result.Result) != "7" {
+			t.Fatal(result, err)
+		}
+	}
+	near := `allot.checkout {"write":["cart/7@sydney","event/0/allotment/1@sydney","event/0/allotment/2@sydney"],"read":["event/0/price-copy@sydney"],"args":{"seats":2}}`
+	far := `shop.checkout {"write":["cart/7@sydney","event/0/block/1@osaka","event/0/block/2@osaka","event/0/counter@osaka"],"read":["event/0/prices@osaka"],"args":{"seats":2}}`
+	if !slices.Equal((*calls)[:3], []string{near, far, far}) {
+		t.Errorf("the calls were %q", *calls)
+	}
+	if first := (*ids)[:3]; !slices.Equal(first, (*ids)[3:]) || len(slices.Compact(slices.Sorted(slices.Values(first)))) != 3 {
+		t.Errorf("a purchase and its repeat had the IDs %v", *ids)
+	}
+}
+
+func TestNoCallFollowsOneThatMayHaveTakenEffect(t *testing.T) {
+	for _, script := range [][]string{{"?"}, {"too many holds"}, {"ask the block", "?"}, {"ask the block", allot.SoldOut}} {
+		buyer, calls, ids := scripted(t, script...)
+		_, err := buyer.Hold(t.Context(), "event/0/block/1@osaka", 2)
+		if e, _ := errors.AsType[*client.Error](err); e == nil || e.ID != (*ids)[0] || len(*calls) != len(script) {
+			t.Errorf("after %q the calls were %q, and the error %#v", script, *calls, err)
+		}
+	}
+}

@@ -1,0 +1,102 @@
+// Package allot is the library of allotments: a block of the shop lends seats to objects near
+// its buyers, who then need not wait for the way to the block. It has the source of the
+// procedures, the names of their objects, and Go types for what they store.
+//
+// It is ordinary Starlark, of which the core knows nothing. docs/allotments.md is its manual.
+package allot
+
+import (
+	_ "embed"
+	"strings"
+
+	"github.com/halden-market/fletch/examples/shop"
+)
+
+// Source is the Starlark source to deploy as Module.
+//
+//go:embed allot.star
+var Source string
+
+// Module, the box office's procedures, and the one that ends a reserve. Those of buyers are named as in the shop.
+const (
+	Module     = "allot"
+	OpenEvent  = "open_event"
+	OpenBlock  = "open_block"
+	CloseBlock = "close_block"
+	Expire     = "expire"
+)
+
+// AskTheBlock is the rejection after which a buyer makes the same call of the shop.
+const AskTheBlock = "ask the block"
+
+// The kinds of the library's objects.
+const (
+	KindAllotment = "allotment"
+	KindPriceCopy = "price-copy"
+)
+
+// Key names a block's allotment in a region.
+func Key(block, region string) string {
+	name, _, _ := strings.Cut(block, "@")
+	return strings.Replace(name, "/block/", "/allotment/", 1) + "@" + region
+}
+
+// PriceCopyKey names a region's copy of a price book.
+func PriceCopyKey(prices, region string) string {
+	name, _, _ := strings.Cut(prices, "@")
+	return strings.TrimSuffix(name, "prices") + "price-copy@" + region
+}
+
+// Regions are the arguments of OpenEvent.
+type Regions struct {
+	Regions []string `json:"regions"`
+}
+
+// Terms are the arguments of OpenBlock. Zero leaves a term at its default.
+type Terms struct {
+	Percent     int `json:"percent,omitempty"`      // of the unsold seats that are lent
+	Least       int `json:"least,omitempty"`        // seats, below which an allotment is closed
+	Most        int `json:"most,omitempty"`         // seats in one allotment
+	ReportAfter int `json:"report_after,omitempty"` // seconds
+}
+
+// Allotment is some free seats of a block, in one region.
+type Allotment struct {
+	Block   string `json:"block"`
+	Counter string `json:"counter"`
+	Limit   int    `json:"limit"` // 0 if it is closed
+	Free    int    `json:"free"`
+	Seats   []int  `json:"seats"` // the free ones, ascending; empty for general admission
+	// These are what has changed since its last report, so Held may be negative.
+	Held    int   `json:"held"`
+	Sold    int   `json:"sold"`
+	Revenue int64 `json:"revenue"`
+}
+
+// PriceCopy is a region's copy of a price book.
+type PriceCopy struct {
+	Revision int               `json:"revision"`
+	Tiers    [shop.Tiers]int64 `json:"tiers"`
+}
+
+// Block is a block of the shop, with what it has if it lends. Free + Lent + Held + Sold == Seats.
+type Block struct {
+	shop.Block
+	Lent           int             `json:"lent"`
+	OpenAllotments int             `json:"open_allotments"`
+	Allotments     map[string]Loan `json:"allotments"` // by region
+}
+
+// Loan is what a block knows of one allotment.
+type Loan struct {
+	// Stock is the seats sent there, less those that it has reported as taken or has returned.
+	Stock   int  `json:"stock"`
+	Limit   int  `json:"limit"`   // in the last grant
+	Pending bool `json:"pending"` // that grant has had no reply yet
+}
+
+// Prices is a price book of the shop, with the keys of its copies by region.
+type Prices struct {
+	shop.Prices
+	Copies map[string]string `json:"copies"`
+}
