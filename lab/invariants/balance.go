@@ -8,13 +8,15 @@ import (
 
 	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/library/allot"
 )
 
 // sheet has the final values of the objects.
 type sheet struct {
-	blocks   []entry[shop.Block]
+	blocks   []entry[allot.Block]
 	counters []entry[shop.Counter]
-	carts    sale // all of them together
+	books    map[int]*account // by event
+	carts    sale             // all of them together
 	// partial says that some object was deleted or not read, so that no sum over
 	// all objects can be expected to agree.
 	partial bool
@@ -30,14 +32,25 @@ type sale struct {
 	money   int64
 }
 
-func (b *books) balance() {
-	var s sheet
+func (b *books) balance() map[object.Key]Block {
+	s := sheet{books: map[int]*account{}}
 	for _, a := range b.order {
 		b.close(a, &s)
 	}
 	for _, a := range b.order {
 		b.checkSeats(a)
 	}
+	b.balanceEvents(&s)
+	b.checkSoldOut()
+	blocks := make(map[object.Key]Block, len(s.blocks))
+	for i := range s.blocks {
+		e := &s.blocks[i]
+		blocks[e.key] = Block{e.value.Seats, e.value.Held, e.value.Sold, e.stock.soldOut, b.oldestPrice(e, s.books[e.value.Event])}
+	}
+	return blocks
+}
+
+func (b *books) balanceEvents(s *sheet) {
 	events := map[int]sale{}
 	for i := range s.blocks {
 		block := &s.blocks[i]
@@ -90,11 +103,20 @@ func (b *books) close(a *account, s *sheet) {
 	}
 	switch head.Kind {
 	case shop.KindBlock:
-		s.blocks = append(s.blocks, finalEntry[shop.Block](b, a))
+		block := finalEntry[allot.Block](b, a)
+		a.stock = cmp.Or(b.stockOf(a.key), &stock{})
+		a.stock.block = a.key
+		a.stock.seats = block.value.Seats
+		s.blocks = append(s.blocks, block)
+	case allot.KindAllotment:
+		b.closeAllotment(finalEntry[allot.Allotment](b, a))
 	case shop.KindCounter:
 		s.counters = append(s.counters, finalEntry[shop.Counter](b, a))
 	case shop.KindPrices:
-		agreeWithOrders(b, a, "revision", finalEntry[shop.Prices](b, a).value.Revision, a.reprices)
+		book := finalEntry[allot.Prices](b, a)
+		s.books[book.value.Event] = a
+		agreeWithOrders(b, a, "revision", book.value.Revision, a.reprices)
+		b.checkCopies(book)
 	case shop.KindCart:
 		b.balanceCart(finalEntry[shop.Cart](b, a), s)
 	}
@@ -133,10 +155,10 @@ func (b *books) checkSeats(block *account) {
 	}
 }
 
-func (b *books) balanceBlock(block *entry[shop.Block], partial bool) {
+func (b *books) balanceBlock(block *entry[allot.Block], partial bool) {
 	v := &block.value
-	if min(v.Free, v.Held, v.Sold) < 0 || v.Free+v.Held+v.Sold != v.Seats {
-		b.report.Add(Unbalanced, "%s has %d seats, but %d free, %d held and %d sold", block.key, v.Seats, v.Free, v.Held, v.Sold)
+	if min(v.Free, v.Lent, v.Held, v.Sold) < 0 || v.Free+v.Lent+v.Held+v.Sold != v.Seats {
+		b.report.Add(Unbalanced, "%s has %d seats, but %d free, %d lent, %d held and %d sold", block.key, v.Seats, v.Free, v.Lent, v.Held, v.Sold)
 	}
 	if block.sold > v.Seats {
 		b.report.Add(SoldTwice, "%s has %d seats, and orders for %d", block.key, v.Seats, block.sold)
@@ -144,12 +166,13 @@ func (b *books) balanceBlock(block *entry[shop.Block], partial bool) {
 	agreeWithOrders(b, block.account, "sold", v.Sold, block.sold)
 	if !partial {
 		agree(b, block.key, "held", v.Held, "the carts", block.held)
+		agree(b, block.key, "lent", v.Lent, "its allotments", block.lent)
 	}
 	if v.Map == "" {
 		return
 	}
 	taken := v.Taken()
-	agree(b, block.key, "held + sold", v.Held+v.Sold, "its map", len(taken))
+	agree(b, block.key, "lent + held + sold", v.Lent+v.Held+v.Sold, "its map", len(taken))
 	for _, s := range block.assigned {
 		if _, marked := slices.BinarySearch(taken, int(s.number)); !marked {
 			b.report.Add(StillForSale, "seat %d of %s belongs to %s, and is free in the map", s.number, block.key, b.name(s.owner))

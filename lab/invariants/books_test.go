@@ -207,7 +207,7 @@ func expect(t *testing.T, records []history.Record, kind history.Kind, says stri
 	if err != nil {
 		t.Fatal(err)
 	}
-	violations := Check(history.Pack(records, options))
+	violations := Check(history.Pack(records, options)).Violations
 	if !slices.ContainsFunc(violations, func(v history.Violation) bool { return v.Kind == kind && strings.Contains(v.Message, says) }) {
 		t.Errorf("want %q saying %q, got %v", kind, says, violations)
 	}

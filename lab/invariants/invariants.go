@@ -1,19 +1,22 @@
 // Package invariants checks a run of the shop as its accountant would, from the
 // results that shoppers got and a final read of the objects: no seat is sold
-// twice, and blocks, counters, carts and orders all agree.
+// twice, "sold out" is true, and blocks, allotments, counters, carts and orders all agree.
 //
 // It never runs the shop's procedures, so it also finds what a replay cannot: a
 // mistake in them, or in their interpreter.
 package invariants
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
 	"github.com/halden-market/fletch/internal/sim/history"
+	"github.com/halden-market/fletch/library/allot"
 )
 
 // The kinds of violation that the books can show.
@@ -23,22 +26,45 @@ const (
 	Unbalanced   history.Kind = "objects disagree"
 	Unexplained  history.Kind = "results disagree"
 	Unread       history.Kind = "no final read"
+	FalseSoldOut history.Kind = "false sold out"
+	NotArrived   history.Kind = "totals or prices did not arrive"
 )
 
-// Options are those with which to check a history of the shop. Its only error is a
-// shop that does not compile.
+// Options are those with which to check a history of the shop and its allotments. Its only
+// error is a module that does not compile.
 func Options(options history.Options) (history.Options, error) {
-	module, err := procedure.Compile(shop.Module, shop.Source)
-	if err != nil {
-		return options, fmt.Errorf("compiling the shop: %w", err)
+	modules := map[string]*procedure.Module{}
+	for name, source := range map[string]string{shop.Module: shop.Source, allot.Module: allot.Source} {
+		module, err := procedure.Compile(name, source)
+		if err != nil {
+			return options, fmt.Errorf("compiling %s: %w", name, err)
+		}
+		modules[name] = module
 	}
-	options.Call = module.RunIn
+	options.Call = func(ctx object.Context, op *object.Operation, values []object.Value) object.Effects {
+		return cmp.Or(modules[op.Call.Module], modules[shop.Module]).RunIn(ctx, op, values)
+	}
 	options.CallsUpdate = true
 	return options, nil
 }
 
+// Verdict is the check of a history, and what the books say of each block.
+type Verdict struct {
+	history.Report
+	Blocks map[object.Key]Block
+}
+
+// Block is what had become of a block's seats by the end.
+type Block struct {
+	Seats, Held, Sold int
+	// SoldOutAnswers counts the times that a buyer heard "sold out".
+	SoldOutAnswers int
+	// OldestPrice is the longest that a price had been replaced when an allotment still charged it.
+	OldestPrice time.Duration
+}
+
 // Audit is AuditHistory for records that fit in memory as they are.
-func Audit(records []history.Record, options history.Options) (*history.Report, error) {
+func Audit(records []history.Record, options history.Options) (*Verdict, error) {
 	options, err := Options(options)
 	if err != nil {
 		return nil, err
@@ -48,31 +74,41 @@ func Audit(records []history.Record, options history.Options) (*history.Report, 
 
 // AuditHistory checks a history of the shop in every way: it replays it, and
 // balances the books. The history must have been packed with Options.
-func AuditHistory(h *history.History) *history.Report {
-	balance := make(chan []history.Violation)
+func AuditHistory(h *history.History) *Verdict {
+	balance := make(chan *Verdict)
 	go func() { balance <- Check(h) }()
-	report := h.Check()
-	report.Violations = append(report.Violations, <-balance...)
-	return report
+	verdict := Verdict{Report: *h.Check()}
+	books := <-balance
+	verdict.Violations = append(verdict.Violations, books.Violations...)
+	verdict.Blocks = books.Blocks
+	return &verdict
 }
 
 // Check balances the books. Once all writes have ended, every key that a call may
 // have changed must have been read, and that read recorded with its whole value.
-func Check(h *history.History) []history.Violation {
-	b := &books{accounts: map[object.Key]*account{}}
+func Check(h *history.History) *Verdict {
+	b := &books{accounts: map[object.Key]*account{}, stocks: map[string]*stock{}, uncertainty: h.Uncertainty()}
 	for r := range h.Records() {
-		switch {
-		case r.IsRead():
-			b.enterRead(r)
-		case r.Op.Call == nil || r.Op.Call.Module != shop.Module:
-		case r.Outcome.Status == object.Succeeded:
-			b.enterCall(r)
-		case !r.Outcome.Status.Ran():
-			b.enterDoubt(r)
-		}
+		b.enter(r)
 	}
-	b.balance()
-	return b.report.Violations
+	blocks := b.balance()
+	return &Verdict{b.report, blocks}
+}
+
+func (b *books) enter(r *history.Record) {
+	if r.IsRead() {
+		b.enterRead(r)
+		return
+	}
+	if r.Op.Call == nil || r.Op.Call.Module != shop.Module && r.Op.Call.Module != allot.Module {
+		return
+	}
+	b.enterDemand(r)
+	if r.Outcome.Status == object.Succeeded {
+		b.enterCall(r)
+	} else if !r.Outcome.Status.Ran() {
+		b.enterDoubt(r)
+	}
 }
 
 type books struct {
@@ -80,7 +116,11 @@ type books struct {
 	accounts map[object.Key]*account
 	order    []*account // as first met, which keeps reports the same
 	orders   []object.OpID
-	holders  []object.Key // carts
+	holders  []object.Key // carts and allotments
+
+	stocks      map[string]*stock // by a block's key without its region
+	soldOut     []soldOut
+	uncertainty time.Duration // of the clocks
 }
 
 // seat is a numbered seat of some block, and who has bought or holds it.
@@ -95,7 +135,7 @@ type owner int32
 
 func (b *books) name(o owner) string {
 	if o < 0 {
-		return "the hold of " + string(b.holders[^o])
+		return string(b.holders[^o])
 	}
 	return "order " + b.orders[o].String()
 }
@@ -109,11 +149,16 @@ type account struct {
 	totals
 	final *object.Value // as last read whole
 
+	revisions []revision // of a price book
+	stock     *stock     // that a block or an allotment sells
+
 	// The rest is about a block.
-	sold     int    // by the lines of all orders
-	takings  int64  // likewise
-	held     int    // by all carts, at the end
-	assigned []seat // the numbered ones among those seats
+	lent     int      // free in its allotments, at the end
+	charges  []charge // by its allotments
+	sold     int      // by the lines of all orders
+	takings  int64    // likewise
+	held     int      // by all carts, at the end
+	assigned []seat   // the numbered ones among those seats
 }
 
 // totals sum the results of the calls that wrote an object and succeeded.
@@ -136,7 +181,10 @@ func (b *books) enterCall(r *history.Record) {
 	var order shop.Order
 	sells := r.Op.Call.Function == shop.Checkout || r.Op.Call.Function == shop.Basket
 	if sells && b.decode(r.Outcome.Result, &order, r.Op.ID) {
-		b.enterOrder(r.Op.ID, &order)
+		b.enterOrder(r, &order)
+	}
+	if r.Op.Call.Function == shop.Reprice {
+		b.enterRevision(r)
 	}
 	for i, key := range r.Op.Keys[:r.Op.Writes] {
 		a := b.account(key)
@@ -160,16 +208,19 @@ func (t *totals) add(function string, order *shop.Order) {
 	}
 }
 
-func (b *books) enterOrder(id object.OpID, order *shop.Order) {
+func (b *books) enterOrder(r *history.Record, order *shop.Order) {
 	var total int64
 	buyer := owner(len(b.orders))
-	b.orders = append(b.orders, id)
+	b.orders = append(b.orders, r.Op.ID)
 	for _, line := range order.Lines {
 		block := b.account(object.Key(line.Block))
 		block.sold += line.Count
 		block.takings += int64(line.Count) * line.Price
 		total += int64(line.Count) * line.Price
 		b.assign(block, line.Count, line.Seats, buyer)
+		if r.Op.Call.Module == allot.Module {
+			block.charges = append(block.charges, charge{line.Price, r.Sent, r.Answered + b.uncertainty})
+		}
 	}
 	if total != order.Total {
 		b.report.Add(Unexplained, "%s has a total of %d, but its lines add up to %d", b.name(buyer), order.Total, total)

@@ -128,11 +128,14 @@ func (d *Driver) Now() time.Duration { return time.Since(d.origin) }
 // Route tells the shoppers of a new directory.
 func (d *Driver) Route(directory Directory) { d.routes.set(directory) }
 
-// Load creates the shoppers' objects, each through its own proxy.
+// Load creates the shoppers' objects, each through its own proxy, and opens any allotments.
 func (d *Driver) Load(ctx context.Context) error {
 	rules := d.setupRules()
 	rules.loyal = true
-	return d.atEveryProxy(ctx, 16, rules, d.config.Shoppers.Stock)
+	if err := d.atEveryProxy(ctx, 16, rules, d.config.Shoppers.Stock); err != nil {
+		return err
+	}
+	return d.atEveryProxy(ctx, 1, rules, d.config.Shoppers.Openings)
 }
 
 // Audit reads every object that the shoppers' regions have.

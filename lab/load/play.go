@@ -57,12 +57,25 @@ func (p *play) offer(ctx context.Context, arrival workload.Arrival) {
 	p.waiting.Add(1)
 	p.workerPool.do(func() {
 		p.lag.Store(int64(p.Now() - due))
-		p.fly(ctx, op, due, p.config.Rules, p.ended)
+		p.ask(ctx, op, due, nil)
 	})
 }
 
-func (p *play) ended(f *flight, end ending) {
-	sample := f.sample(end, p.start)
+// ask makes one of a shopper's operations. Earlier is what was measured of those before it, if any.
+func (p *play) ask(ctx context.Context, op *workload.Op, due time.Duration, earlier *report.Sample) {
+	p.fly(ctx, op, due, p.config.Rules, func(f *flight, end ending) { p.ended(f, end, earlier) })
+}
+
+func (p *play) ended(f *flight, end ending, earlier *report.Sample) {
+	if next, pause := f.op.Next(&f.record.Outcome); next != nil {
+		if end.at+pause < f.due+f.rules.Timeout {
+			soFar := f.sample(end, p.start).After(earlier)
+			time.AfterFunc(pause, func() { p.ask(f.ctx, next, f.due, &soFar) })
+			return
+		}
+		end.status = object.Unavailable // she gives up, and nothing has happened
+	}
+	sample := f.sample(end, p.start).After(earlier)
 	p.news.put(func() { p.config.Shoppers.Done(f.op, end.status, end.at-p.start) })
 	p.recorder.add(func() {
 		p.note(sample)
@@ -74,7 +87,8 @@ func (f *flight) sample(end ending, start time.Duration) report.Sample {
 	op := f.op
 	s := report.Sample{
 		Due: f.due - start, Wait: report.Endless, Late: report.MicrosOf(f.left - f.due),
-		FloorMs: uint16(op.Floor.Milliseconds()), Class: op.Class, Region: uint8(op.Region),
+		FloorMs: uint16(op.Floor.Milliseconds()), RegionalFloorMs: uint16(op.RegionalFloor.Milliseconds()),
+		Class: op.Class, Region: uint8(op.Region),
 		Attempts: uint8(min(f.attempts, 255)), Throttled: uint8(min(f.throttled, 255)), Crowded: op.Crowded, HeldBack: f.heldBack,
 		AttemptMs: report.MillisOf(f.longest),
 	}

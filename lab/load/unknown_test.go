@@ -97,7 +97,7 @@ func (m *mute) run(op *object.Operation) object.Outcome {
 
 // loseAnswers plays a sale of one unnumbered block, where a search has only sums to go by, in
 // a run that goes on for twice as long as receipts last. It returns the verdict on the history.
-func loseAnswers(t *testing.T, m *mute) (verdict *history.Report) {
+func loseAnswers(t *testing.T, m *mute) (verdict *invariants.Verdict) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // as in strand
 	w, err := workload.Parse(fmt.Appendf(nil, `{"name": "mute", "seed": %d, "events": 1, "blocks_per_event": 1, "seats_per_block": 5000000, "carts": 8000,
 		"phases": [{"seconds": 4, "rate": 1500, "mix": {"read_block": 20, "hold_seats": 40, "release_seats": 5, "checkout": 35, "reprice": 0.1}}]}`, *lostSeed))

@@ -43,6 +43,7 @@ type classTally struct {
 	counts             Class
 	writes             int
 	floors, rejected   series
+	regionalFloors     series
 	bySecond, byRegion []series
 }
 
@@ -107,6 +108,12 @@ func (c *classTally) add(s *Sample, second int) {
 	}
 	c.bySecond[second] = append(c.bySecond[second], wait)
 	c.byRegion[s.Region] = append(c.byRegion[s.Region], wait)
+	if s.AskedAgain {
+		c.counts.AskedAgain++
+	}
+	if s.RegionalFloorMs > 0 {
+		c.regionalFloors = append(c.regionalFloors, wait/float64(s.RegionalFloorMs))
+	}
 	if s.FloorMs > 0 {
 		c.floors = append(c.floors, wait/float64(s.FloorMs))
 	}
@@ -147,6 +154,7 @@ func (c *classTally) class(seconds float64) Class {
 	out.Count, out.Rejected, out.WritesPerS = len(waits), len(c.rejected), Figure(float64(c.writes)/seconds)
 	out.P50Ms, out.P99Ms, out.P999Ms, out.MaxMs = waits.quantile(0.5), waits.quantile(0.99), waits.quantile(0.999), waits.quantile(1)
 	out.P50Floors, out.P99Floors = c.floors.quantile(0.5), c.floors.quantile(0.99)
+	out.P50RegionalFloors, out.P99RegionalFloors = c.regionalFloors.quantile(0.5), c.regionalFloors.quantile(0.99)
 	out.RejectedP99Ms = c.rejected.quantile(0.99)
 	out.Worst10sP99Ms = worstWindow(c.bySecond, 10)
 	for region, waits := range c.byRegion {

@@ -14,6 +14,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/lab/invariants"
 	"github.com/halden-market/fletch/lab/workload"
 )
 
@@ -30,6 +32,8 @@ type Report struct {
 	Faults   []Fault  `json:"faults"`
 	// FollowUps is nil if no call was scheduled.
 	FollowUps *FollowUps `json:"follow_ups,omitempty"`
+	// Sales is missing if the history was not checked.
+	Sales []Sale `json:"sales,omitempty"`
 	// Failures are the attempts of the whole run that had to be made again.
 	Failures []Failure `json:"failed_attempts"`
 }
@@ -41,8 +45,36 @@ func Begin(l *workload.Layout, generators int) *Report {
 		Run: Run{
 			Workload: l.Name, Seed: l.Seed, Regions: l.Regions, Proxies: l.Proxies, Objects: l.Objects(),
 			Started: time.Now().UTC().Truncate(time.Second), Commit: Commit(), Args: os.Args[1:], Machine: ThisMachine(),
-			Generators: generators, StageSeconds: map[string]Figure{},
+			Shop: l.Shop(), Allotments: l.Allotments, Generators: generators, StageSeconds: map[string]Figure{},
 		},
+	}
+}
+
+// Sale is what had become of the seats of a sale's blocks by the end of the run.
+type Sale struct {
+	Event int `json:"event"`
+	Seats int `json:"seats"`
+	Sold  int `json:"sold"`
+	Held  int `json:"held"`
+	// SoldOutAnswers counts the times that a buyer heard "sold out". Each was checked.
+	SoldOutAnswers int `json:"sold_out_answers"`
+	// OldestPriceMs is the longest that a price had been replaced when an allotment still charged it.
+	OldestPriceMs Figure `json:"oldest_price_ms"`
+}
+
+// AddSales sums up the blocks of each event that had a sale.
+func (r *Report) AddSales(l *workload.Layout, verdict *invariants.Verdict) {
+	for _, event := range l.SaleEvents() {
+		sale := Sale{Event: event}
+		for _, key := range l.SaleBlocks(event) {
+			block := verdict.Blocks[object.Key(key)]
+			sale.Seats += block.Seats
+			sale.Sold += block.Sold
+			sale.Held += block.Held
+			sale.SoldOutAnswers += block.SoldOutAnswers
+			sale.OldestPriceMs = max(sale.OldestPriceMs, Ms(block.OldestPrice))
+		}
+		r.Sales = append(r.Sales, sale)
 	}
 }
 
@@ -79,6 +111,9 @@ type Run struct {
 	ProxyMachines      []Fleet   `json:"proxy_machines,omitempty"`
 	Generators         int       `json:"generators"`
 	ClockUncertaintyMs Figure    `json:"clock_uncertainty_ms"`
+	// Shop is "exact" or "allotted": which procedures the shoppers of sales used.
+	Shop       string               `json:"shop"`
+	Allotments *workload.Allotments `json:"allotments,omitempty"`
 	// Simulated is set if no real proxy ran.
 	Simulated bool `json:"simulated,omitempty"`
 	// StageSeconds has the time that each step of the run took.
@@ -166,6 +201,11 @@ type Class struct {
 	WorstRegionP99Ms Figure `json:"worst_region_p99_ms"`
 	WorstRegion      string `json:"worst_region"`
 	RejectedP99Ms    Figure `json:"rejected_p99_ms"`
+	// These two go by the floor of the shopper's own region, wherever the event is.
+	P50RegionalFloors Figure `json:"p50_regional_floors"`
+	P99RegionalFloors Figure `json:"p99_regional_floors"`
+	// AskedAgain counts those in the percentiles that took more than one operation.
+	AskedAgain int `json:"asked_again,omitempty"`
 }
 
 // Lateness is how long after they were due operations were first sent. It is

@@ -15,16 +15,32 @@ type Sample struct {
 	Due time.Duration // from the start of the first phase
 	// Wait runs from Due to the final answer, and Late to the first attempt.
 	Wait, Late Micros
-	FloorMs    uint16 // 0 for a read
+	// The floors are 0 for a read.
+	FloorMs, RegionalFloorMs uint16
 	// AttemptMs is its longest attempt. One that is still open when another is answered counts until then.
-	AttemptMs uint16
-	Class     workload.Class
-	Region    uint8
-	Attempts  uint8
-	Throttled uint8 // attempts answered with 429
-	Rejected  bool
-	Crowded   bool
-	HeldBack  bool // the generator delayed some attempt by a tenth of a second or more
+	AttemptMs  uint16
+	Class      workload.Class
+	Region     uint8
+	Attempts   uint8
+	Throttled  uint8 // attempts answered with 429
+	Rejected   bool
+	Crowded    bool
+	HeldBack   bool // the generator delayed some attempt by a tenth of a second or more
+	AskedAgain bool // it took several operations, as when an allotment is dry
+}
+
+// After adds what was measured of the operation before this one, which had no final answer for its shopper.
+func (s Sample) After(earlier *Sample) Sample {
+	if earlier == nil {
+		return s
+	}
+	s.Late = earlier.Late
+	s.Attempts = uint8(min(int(s.Attempts)+int(earlier.Attempts)-1, 255))
+	s.Throttled = uint8(min(int(s.Throttled)+int(earlier.Throttled), 255))
+	s.HeldBack = s.HeldBack || earlier.HeldBack
+	s.AttemptMs = max(s.AttemptMs, earlier.AttemptMs)
+	s.AskedAgain = true
+	return s
 }
 
 // MillisOf rounds a span up, for a Sample.

@@ -25,6 +25,10 @@ func (r *Report) String() string {
 	if r.FollowUps != nil {
 		out.WriteString(r.FollowUps.String())
 	}
+	for _, s := range r.Sales {
+		fmt.Fprintf(&out, "the sale of event %d, by the %s shop: %d of %d seats sold and %d held; \"sold out\" said %d times; the oldest price charged was %v ms old\n",
+			s.Event, r.Run.Shop, s.Sold, s.Seats, s.Held, s.SoldOutAnswers, s.OldestPriceMs)
+	}
 	for _, f := range r.Failures {
 		fmt.Fprintf(&out, "%d attempts failed as %s, such as: %s\n", f.Count, f.Kind, f.Example)
 	}
@@ -42,11 +46,12 @@ func (r *Report) String() string {
 }
 
 func (p *Phase) String() string {
-	rows := []string{"class\tcount\trejected\twrites/s\tp50 ms\tp99 ms\tp99.9 ms\tmax ms\tp50 floors\tp99 floors\tworst 10 s p99"}
+	rows := []string{"class\tcount\trejected\twrites/s\tp50 ms\tp99 ms\tp99.9 ms\tmax ms\tp50 floors\tp99 floors\tworst 10 s p99\tregional floors\tasked again"}
 	for _, name := range slices.Sorted(maps.Keys(p.Classes)) {
 		c := p.Classes[name]
-		rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%.0f\t%v\t%v\t%v\t%v\t%.2f\t%.2f\t%v",
-			name, c.Count, c.Rejected, c.WritesPerS, c.P50Ms, c.P99Ms, c.P999Ms, c.MaxMs, c.P50Floors, c.P99Floors, c.Worst10sP99Ms))
+		rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%.0f\t%v\t%v\t%v\t%v\t%.2f\t%.2f\t%v\t%.2f, %.2f\t%d",
+			name, c.Count, c.Rejected, c.WritesPerS, c.P50Ms, c.P99Ms, c.P999Ms, c.MaxMs, c.P50Floors, c.P99Floors, c.Worst10sP99Ms,
+			c.P50RegionalFloors, c.P99RegionalFloors, c.AskedAgain))
 	}
 	return fmt.Sprintf("%g s, offered %.0f/s, answered %.0f/s, %d unanswered, %.2f%% over 1 s, %d retries, %d throttled\n",
 		p.Seconds, p.OfferedPerS, p.AnsweredPerS, p.Unanswered, 100*p.Over1sShare, p.Retries, p.Throttled) +

@@ -20,7 +20,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/internal/dev/issuer"
 	"github.com/halden-market/fletch/lab/agent"
 	"github.com/halden-market/fletch/lab/fault"
@@ -168,7 +167,12 @@ func (c *runner) start(ctx context.Context) error {
 	if err := c.fleet.Await(ctx, c.fleet.Serving()...); err != nil {
 		return err
 	}
-	return c.fleet.Deploy(ctx, shop.Module, shop.Source)
+	for name, source := range c.Layout.Modules() {
+		if err := c.fleet.Deploy(ctx, name, source); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *runner) settle(ctx context.Context) error {

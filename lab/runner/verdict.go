@@ -127,6 +127,7 @@ func (c *runner) check() error {
 	verdict := invariants.AuditHistory(merged)
 	c.report.CheckedOps = verdict.Checked
 	c.report.UnknownOps = verdict.Unknown
+	c.report.AddSales(c.Layout, verdict)
 	c.report.Run.ClockUncertaintyMs = report.Ms(uncertainty)
 	for _, v := range verdict.Violations {
 		c.fail(errors.New(v.String()))

@@ -55,9 +55,9 @@ type attempt struct {
 	retryAfter time.Duration
 }
 
-func (s *shoppers) fly(op *workload.Op, trace *trace, ended func(*flight, object.Status)) {
+func (s *shoppers) fly(op *workload.Op, due time.Duration, trace *trace, ended func(*flight, object.Status)) {
 	now := s.region.now
-	f := &flight{shoppers: s, op: op, due: now, ended: ended, trace: trace}
+	f := &flight{shoppers: s, op: op, due: due, ended: ended, trace: trace}
 	f.unsure = op.ID != object.OpID{}
 	if !f.unsure && !op.IsRead() {
 		op.ID = object.NewOpID(wall(now), s.region.rand.Uint64(), s.region.rand.Uint64())

@@ -18,7 +18,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/sim/history"
 	"github.com/halden-market/fletch/lab/followups"
@@ -199,9 +198,14 @@ func (c *cluster) found(ctx context.Context) error {
 	if err := c.settle(ctx); err != nil {
 		return err
 	}
-	deployed := false
-	c.command(founder, atlas.Command{Deploy: &atlas.Module{Name: shop.Module, Source: shop.Source}}, func(a *atlas.Atlas) { deployed = a != nil })
-	return c.runUntil(ctx, stagePatience, "the shop to be deployed", func() bool { return deployed })
+	for name, source := range c.layout.Modules() {
+		deployed := false
+		c.command(founder, atlas.Command{Deploy: &atlas.Module{Name: name, Source: source}}, func(a *atlas.Atlas) { deployed = a != nil })
+		if err := c.runUntil(ctx, stagePatience, name+" to be deployed", func() bool { return deployed }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *cluster) settle(ctx context.Context) error {
@@ -249,6 +253,10 @@ func (c *cluster) atEveryProxy(ctx context.Context, width int, ops func(s *shopp
 
 func (c *cluster) load(ctx context.Context) error {
 	err := c.atEveryProxy(ctx, 16, func(s *shoppers, proxy int) iter.Seq[*workload.Op] { return s.model.Stock(s.region.index, proxy) })
+	if err != nil {
+		return err
+	}
+	err = c.atEveryProxy(ctx, 1, func(s *shoppers, proxy int) iter.Seq[*workload.Op] { return s.model.Openings(s.region.index, proxy) })
 	if err != nil {
 		return err
 	}
@@ -392,6 +400,7 @@ func (c *cluster) check(context.Context) error {
 	verdict := invariants.AuditHistory(packed)
 	c.report.CheckedOps = verdict.Checked
 	c.report.UnknownOps = verdict.Unknown
+	c.report.AddSales(c.layout, verdict)
 	for _, v := range verdict.Violations {
 		c.fail(errors.New(v.String()))
 	}

@@ -62,7 +62,7 @@ func (s *shoppers) sendAll(ops iter.Seq[*workload.Op], width int, mustSucceed bo
 	var ended func(*flight, object.Status)
 	send := func() {
 		if op, more := next(); more {
-			s.fly(op, nil, ended)
+			s.fly(op, s.region.now, nil, ended)
 		}
 	}
 	ended = func(f *flight, status object.Status) {
@@ -100,14 +100,30 @@ func (s *shoppers) happen() {
 	op := s.model.Ask(s.arrival)
 	s.waiting++
 	s.second.offered++
-	s.fly(op, s.cluster.tracer.begin(op, s.region.now), (*flight).measure)
+	s.ask(op, s.region.now, s.cluster.tracer.begin(op, s.region.now), nil)
 	s.awaitArrival()
 }
 
-func (f *flight) measure(status object.Status) {
+// ask makes one of a shopper's operations. Earlier is what was measured of those before it, if any.
+func (s *shoppers) ask(op *workload.Op, due time.Duration, trace *trace, earlier *report.Sample) {
+	s.fly(op, due, trace, func(f *flight, status object.Status) {
+		if next, pause := op.Next(&f.record.Outcome); next != nil {
+			if at := s.region.now + pause; at < due+report.Timeout {
+				soFar := f.sample(status).After(earlier)
+				s.region.queue.push(at, action(func() { s.ask(next, due, trace, &soFar) }))
+				return
+			}
+			status = object.Unavailable // she gives up, and nothing has happened
+		}
+		f.measure(f.sample(status).After(earlier), status)
+	})
+}
+
+func (f *flight) sample(status object.Status) report.Sample {
 	op, now, start := f.op, f.region.now, f.cluster.playAt
 	sample := report.Sample{
-		Due: f.due - start, Wait: report.Endless, FloorMs: uint16(op.Floor.Milliseconds()), Class: op.Class, Region: uint8(op.Region),
+		Due: f.due - start, Wait: report.Endless, Class: op.Class, Region: uint8(op.Region),
+		FloorMs: uint16(op.Floor.Milliseconds()), RegionalFloorMs: uint16(op.RegionalFloor.Milliseconds()),
 		Attempts: uint8(min(f.attempts, 255)), Throttled: uint8(min(f.throttled, 255)), Crowded: op.Crowded,
 		AttemptMs: report.MillisOf(f.longest),
 	}
@@ -115,6 +131,11 @@ func (f *flight) measure(status object.Status) {
 		sample.Wait = report.MicrosOf(now - f.due)
 		sample.Rejected = status != object.Succeeded
 	}
+	return sample
+}
+
+func (f *flight) measure(sample report.Sample, status object.Status) {
+	op, now, start := f.op, f.region.now, f.cluster.playAt
 	f.waiting--
 	f.samples.add(sample)
 	f.second.add(&sample)

@@ -21,6 +21,8 @@ type Layout struct {
 	// HotFirst names the seat block first among the written keys, so that it
 	// carries the receipts in place of the cart.
 	HotFirst bool
+	// Allotments is nil if the shoppers of sales use the exact shop, as all others do.
+	Allotments *Allotments
 }
 
 var places = world.Regions()
@@ -82,7 +84,7 @@ func (l *Layout) CartsAt(region, proxy int) iter.Seq[int] {
 // share is how many of n things, dealt out in turn, fall to a region.
 func (l *Layout) share(n, region int) int { return (n - region + l.Regions - 1) / l.Regions }
 
-// floor is the least wait of a write from one region on an event of another.
+// floor is the least wait of a write from one region on an event of another, or of its own.
 func (l *Layout) floor(region, home int) time.Duration {
 	if region != home {
 		return world.RTT(region, home)
@@ -192,9 +194,8 @@ var emptyCart = shop.NewCart()
 // make its first value.
 func (l *Layout) objectsAt(region, proxy int) iter.Seq2[string, func() []byte] {
 	return func(yield func(string, func() []byte) bool) {
-		creators := rand.New(rand.NewPCG(l.Seed, uint64(region)))
-		for event := region; event < l.Events; event += l.Regions {
-			if creators.IntN(l.Proxies) == proxy && !l.objectsOf(event, yield) {
+		for _, event := range l.eventsAt(region, proxy) {
+			if !l.objectsOf(event, yield) {
 				return
 			}
 		}
@@ -204,6 +205,17 @@ func (l *Layout) objectsAt(region, proxy int) iter.Seq2[string, func() []byte] {
 			}
 		}
 	}
+}
+
+// eventsAt lists the events that are created through a proxy.
+func (l *Layout) eventsAt(region, proxy int) (events []int) {
+	creators := rand.New(rand.NewPCG(l.Seed, uint64(region)))
+	for event := region; event < l.Events; event += l.Regions {
+		if creators.IntN(l.Proxies) == proxy {
+			events = append(events, event)
+		}
+	}
+	return events
 }
 
 func (l *Layout) objectsOf(event int, yield func(string, func() []byte) bool) bool {

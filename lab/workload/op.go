@@ -111,8 +111,9 @@ type Op struct {
 	Usual int
 	// Duplicate asks for it to be sent to two proxies at once.
 	Duplicate bool
-	// Floor is the least wait that the network allows a write.
-	Floor time.Duration
+	// Floor is the least wait that the network allows a write at its event's home, and
+	// RegionalFloor a write in the shopper's own region.
+	Floor, RegionalFloor time.Duration
 	// Crowded is set if it needed a fresh cart and had to share one.
 	Crowded bool
 	// Earliest, once it is set, is a time of the history's clock before which it cannot have run.
@@ -124,6 +125,9 @@ type Op struct {
 	claim     claim // what it holds, or goes on with
 	continues bool
 	queue     *queue[hold] // where its hold waits
+
+	exact  *object.Operation // what to ask of the exact shop if this, at an allotment, is in vain
+	paused time.Duration     // before it was asked, after "try again"
 }
 
 const noCart = -1

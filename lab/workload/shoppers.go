@@ -26,6 +26,8 @@ type town struct {
 	region  int
 	proxies []int           // at least one, in order
 	floors  []time.Duration // by an event's home
+	// allotments names the region whose allotments its shoppers use.
+	allotments string
 
 	mu    sync.Mutex
 	rand  *rand.Rand
@@ -60,6 +62,7 @@ func (l *Layout) ShoppersOf(share Share) *Shoppers {
 			carts: newCarts(l.share(l.Carts, region), l.Proxies),
 		}
 		t.rand = rand.New(rand.NewPCG(l.Seed, 2<<32|t.stream()))
+		t.allotments = RegionName(l.allotmentRegion(region))
 		t.nextVisitor = int32(len(t.carts.uses))
 		for home := range l.Regions {
 			t.floors = append(t.floors, l.floor(region, home))
@@ -136,7 +139,7 @@ func (t *town) keep(op *Op, now time.Duration) {
 }
 
 // Inventory yields a read of every object of a region that starts at a proxy or
-// was ever written for one of its visitors.
+// was ever written for one of its visitors, and of its share of the region's allotments.
 func (s *Shoppers) Inventory(region, proxy int) iter.Seq[*Op] {
 	t := s.byRegion[region]
 	read := func(key string) *Op {
@@ -145,6 +148,11 @@ func (s *Shoppers) Inventory(region, proxy int) iter.Seq[*Op] {
 	return func(yield func(*Op) bool) {
 		for key := range s.objectsAt(region, proxy) {
 			if !yield(read(key)) {
+				return
+			}
+		}
+		for i, key := range s.allotmentsIn(region) {
+			if i%s.Proxies == proxy && !yield(read(key)) {
 				return
 			}
 		}

@@ -33,6 +33,9 @@ func (v visit) draw() *Op {
 	op.Class.Activity = op.Kind.activity()
 	if v.from.sale != nil {
 		op.Class.Scope = OnSale
+		if v.Allotments != nil {
+			op.divert(v.allotments)
+		}
 	}
 	op.Usual = op.Proxy
 	if v.chance(v.from.Roam) {
@@ -41,6 +44,7 @@ func (v visit) draw() *Op {
 	if op.IsRead() {
 		op.Floor = 0
 	} else {
+		op.RegionalFloor = v.floors[v.region]
 		op.Duplicate = v.chance(v.from.Duplicate)
 	}
 	return op

@@ -337,6 +337,9 @@ func mustDecode(rest []byte, err error) []byte {
 	return rest
 }
 
+// Uncertainty is that of its options.
+func (h *History) Uncertainty() time.Duration { return h.options.Uncertainty }
+
 // Records yields one record for each operation, in the order sent, and TimedOut
 // for an unknown outcome. It leaves out refusals, and reads that kept only a digest.
 func (h *History) Records() iter.Seq[*Record] {

@@ -69,6 +69,7 @@ type runFlags struct {
 	hotFirst         bool
 	shoppers         int
 	jwt              string
+	shop             shopFlags
 	tls, noDelays    bool
 	waitLimit        time.Duration
 	report           string
@@ -91,6 +92,7 @@ func (f *runFlags) add(command *cobra.Command, tls bool) {
 	set.BoolVar(&f.hotFirst, "hot-first", false, "name the seat block first, so that it carries the receipts")
 	set.IntVar(&f.shoppers, "shoppers", 0, "have this many carts, each with a shopper who has her own JWT")
 	set.StringVar(&f.jwt, "jwt", "", "the `algorithm` of shoppers' JWTs: ES256, RS256, EdDSA or none (default ES256 with --shoppers, or else none)")
+	f.shop.add(set)
 	set.BoolVar(&f.tls, "tls", tls, "use TLS between shoppers and proxies too")
 	set.BoolVar(&f.noDelays, "no-delays", false, "add none of the world's delays, for a network that has its own")
 	set.StringVar(&f.profile.Proxy, "profile", "", "profile this `proxy` (a name, root or holder-of-event:E), into files beside the report")
@@ -130,6 +132,9 @@ func (f *runFlags) issuerKey() (*issuer.Key, error) {
 	if f.hotFirst {
 		return nil, errors.New("--hot-first takes a service token, since the shop's rules have the cart first")
 	}
+	if f.shop.name == workload.Allotted {
+		return nil, errors.New("--shop allotted takes a service token, since only that is told of the follow-ups that the check needs")
+	}
 	return issuer.NewKey(cmp.Or(f.jwt, "ES256"))
 }
 
@@ -140,10 +145,11 @@ func (f *runFlags) layout(path string) (*workload.Layout, error) {
 	}
 	w.Carts = cmp.Or(f.shoppers, w.Carts)
 	layout, err := w.Lay(f.regions, f.proxies)
-	if err == nil {
-		layout.HotFirst = f.hotFirst
+	if err != nil {
+		return nil, err
 	}
-	return layout, err
+	layout.HotFirst = f.hotFirst
+	return layout, f.shop.apply(layout)
 }
 
 func (f *runFlags) bundle() (*dev.Bundle, error) {

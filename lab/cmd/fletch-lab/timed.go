@@ -36,6 +36,7 @@ func (f *timedFlags) add(set *pflag.FlagSet) {
 	set.Float64Var(&f.run.adjust.Rate, "rate", 0, "replace the highest rate of any phase; the others keep their ratio to it")
 	set.Float64Var(&f.run.adjust.Seconds, "seconds", 1, "multiply the lengths of phases and the times of any faults")
 	set.StringVar(&f.run.placement, "placement", "adaptive", "adaptive or pull")
+	f.run.shop.add(set)
 	set.StringVar(&f.run.report, "report", "", "write the report to this JSON `file`")
 	set.IntVar(&f.config.Cores, "cores", 8, "cores of each machine, which has up to ten proxies of one region")
 	set.Float64Var(&f.config.Slowdown, "slowdown", 1, "multiply all costs of processor time")

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/pflag"
+
+	"github.com/halden-market/fletch/lab/workload"
+)
+
+// shopFlags say which procedures the shoppers of sales use.
+type shopFlags struct {
+	name       string
+	allotments workload.Allotments
+}
+
+func (f *shopFlags) add(set *pflag.FlagSet) {
+	set.StringVar(&f.name, "shop", workload.Exact, "what the shoppers of sales use: exact or allotted")
+	set.BoolVar(&f.allotments.ByContinent, "allot-by-continent", false, "one allotment of a block for each continent, and not each region")
+	set.IntVar(&f.allotments.Percent, "allot-percent", 0, "the part of its unsold seats that a block lends (default the library's)")
+	set.IntVar(&f.allotments.Least, "allot-least", 0, "the fewest seats for which an allotment is kept open (default the library's)")
+	set.IntVar(&f.allotments.Most, "allot-most", 0, "the most seats in an allotment (default the library's)")
+}
+
+func (f *shopFlags) apply(layout *workload.Layout) error {
+	switch f.name {
+	case workload.Exact, "":
+		if f.allotments != (workload.Allotments{}) {
+			return errors.New("the flags that start with --allot need --shop allotted")
+		}
+	case workload.Allotted:
+		if layout.HotFirst {
+			return errors.New("--hot-first is for the exact shop: the procedures of allotments take the cart first")
+		}
+		layout.Allotments = new(f.allotments)
+	default:
+		return fmt.Errorf("no shop %q: try exact or allotted", f.name)
+	}
+	return nil
+}
