@@ -74,10 +74,11 @@ The sale's p99 was then 1,970 ms from the fifth second on, against a usual 228. 
 |---|---|---|
 | The evidence was three windows of 300 ms, whether a quarter of the time was lost or four fifths | Lost time beyond a fifth adds up, to 0.3 s. That is quicker for a bad stutter, and more patient with a mild one | unfit after 0.6 s, not 1.2 |
 | The notice is sized for slow links, which also delay the news | 0.4 s for starvation | the handover ends after 1.7 s, not 2.8 |
-| The starved holder's throttle outlived it, and its successor took the backlog for overload. It was held to 4,000 operations a second, where it could do 12,000, and each refusal cost a second | Credits end with their leader. Throttling begins after 1 s of strain, not 0.4, and gates pace the rest | 23,000 refusals became about 700 |
+| The starved holder's throttle outlived it, and its successor took the backlog for overload. It was held to 4,000 operations a second, where it could do 12,000, and each refusal cost a second | Credits end with their leader. A new leader throttles nothing for 2 s, and gates pace the backlog | 23,000 refusals became about 700 |
 | The stuttering proxy got no pong for 0.8 s, concluded that no neighbour was fit, and offered to relay again. A tenth of the sale's traffic then took 1.1 s | It goes by the last news that it has | no second stall |
 
-Our wrong guess, for a day, was that placement tore the sale apart. It had done so once, but not here. A faster rise of the credit was tried too, and changed nothing.
+Our wrong guess was that placement tore the sale apart. It had done so once, but not here. A faster rise of the credit was tried too, and changed nothing.
+Waiting for a whole second of strain before any throttling was worse: gates let the queue drain now and then, so a real rush was never throttled. A test caught that.
 
 ## What is left
 - The first 2 s of a fault are as bad as before. Most of that is the evidence and the notice. A swamped proxy's own shoppers took 9 s to get clear of it.

@@ -17,9 +17,11 @@ const (
 	// guide, because the busier it is, the larger and cheaper its batches.
 	comfortable = 12 * time.Millisecond
 	// strainLimit is how many periods in a row must be far above that before
-	// throttling begins. One long pause is not overload, and neither is the backlog after a failover:
-	// gates pace that without refusing it, and a refusal costs a client a second or more.
-	strainLimit    = 10
+	// throttling begins. One long pause is not overload.
+	strainLimit = 4
+	// catchUpTime is how long a new leader throttles nothing. The backlog of a failover is not overload
+	// either. Gates pace it without refusing it, and a refusal costs a client a second or more.
+	catchUpTime    = 2 * time.Second
 	throttleEvery  = 100 * time.Millisecond
 	throttleMemory = 400 * time.Millisecond
 	leastCredit    = 2
@@ -39,7 +41,7 @@ type throttle struct {
 // origin may send more, or 0 for any rate. Lag is the holder's.
 func (s *Stats) Credit(key object.Key, origin object.ProxyID, lag, now time.Duration) float32 {
 	u := s.uses[key]
-	if u == nil || u.rate.rate < leastThrottled {
+	if u == nil || u.rate.rate < leastThrottled || now < s.caughtUpAt {
 		return 0
 	}
 	if u.throttle == nil {
