@@ -2,12 +2,14 @@ package agent
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -19,6 +21,7 @@ import (
 	"github.com/halden-market/fletch/lab/load"
 	"github.com/halden-market/fletch/lab/report"
 	"github.com/halden-market/fletch/lab/rest"
+	"github.com/halden-market/fletch/lab/watchers"
 	"github.com/halden-market/fletch/lab/workload"
 )
 
@@ -51,6 +54,7 @@ type work struct {
 	shoppers *workload.Shoppers
 	client   *rest.Client
 	driver   *load.Driver
+	crowd    *watchers.Crowd
 	history  *history.Writer
 	file     string
 	limit    int // of connections
@@ -117,14 +121,34 @@ func newWork(plan Plan, file string, tune bool) (*work, error) {
 		return nil, err
 	}
 	w.shoppers = w.layout.ShoppersOf(plan.Share)
+	if err := w.gatherCrowd(trust); err != nil {
+		return nil, errors.Join(err, w.history.Close())
+	}
 	w.client = rest.New(plan.Bundle.AdminToken, trust, w.limit)
 	// Some connections are always idle at the wrong proxy.
 	w.driver = load.New(load.Config{
 		System: w.client, Shoppers: w.shoppers, Directory: plan.Directory,
 		History: w.history, Attempts: w.limit * 3 / 4, Delays: !plan.NoDelays, Rules: plan.Rules,
-		Receipts: plan.Bundle.Settings.Receipts,
+		Receipts: plan.Bundle.Settings.Receipts, Answered: w.crowd.Recorder.Answered,
 	})
 	return w, nil
+}
+
+// gatherCrowd makes the share's watchers, and sets their connections aside.
+func (w *work) gatherCrowd(trust *tls.Config) (err error) {
+	all := w.layout.Watchers()
+	recorder := watchers.NewRecorder(all, func(read history.Record) { w.history.Write(&read) })
+	own := slices.DeleteFunc(all, func(other workload.Watcher) bool { return !slices.Contains(w.plan.Share[other.Region], other.Proxy) })
+	streams := watchers.Connections(w.layout, own)
+	if most := w.limit * 3 / 4; streams > most {
+		return fmt.Errorf("this generator has files for %d watchers, and was dealt %d: use more generators", most, streams)
+	}
+	w.limit -= streams
+	w.crowd, err = watchers.NewCrowd(watchers.Config{
+		Layout: w.layout, Watchers: own, Recorder: recorder, Directory: w.plan.Directory,
+		Token: w.plan.Bundle.AdminToken, TLS: trust, Now: func() time.Duration { return w.driver.Now() },
+	})
+	return err
 }
 
 // connectionLimit leaves a tenth of the process's files for everything else.
@@ -176,12 +200,12 @@ func (w *work) perform(ctx context.Context, cue Cue) error {
 		}
 		return w.driver.Load(ctx)
 	case Warm:
-		return w.warm()
+		return errors.Join(w.crowd.Gather(ctx), w.warm())
 	case Play:
 		if w.tune {
-			defer w.driver.Tune()()
+			defer w.driver.Tune(len(w.crowd.Watchers))()
 		}
-		return w.driver.Play(ctx, cue.At)
+		return w.crowd.Play(ctx, cue.At, func() error { return w.driver.Play(ctx, cue.At) })
 	case Resolve:
 		return w.driver.Resolve(ctx)
 	case Audit:
@@ -263,6 +287,11 @@ func (g *Generator) Samples(page int, samples *[]report.Sample) error {
 	})
 }
 
+// Watched returns a page of the notes on watchers, which is empty after the last.
+func (g *Generator) Watched(page int, notes *watchers.Notes) error {
+	return g.with(func(w *work) error { *notes = w.crowd.Recorder.Notes().Page(max(page, 0)); return nil })
+}
+
 // History returns a piece of the sealed history, which is empty after the last.
 func (g *Generator) History(offset int64, piece *[]byte) error {
 	return g.with(func(w *work) error {
@@ -279,6 +308,7 @@ func (g *Generator) History(offset int64, piece *[]byte) error {
 func (g *Generator) close() {
 	_ = g.with(func(w *work) error {
 		w.running.Wait()
+		w.crowd.Close()
 		w.client.Close()
 		return w.history.Close()
 	})

@@ -30,6 +30,7 @@ type order struct {
 	Authority   []byte
 	Token       string
 	Connections int
+	Watch       bool
 }
 
 // Crowd is the main function of a process that holds connections for Measure. It
@@ -87,13 +88,20 @@ func sharePorts(_, _ string, raw syscall.RawConn) (err error) {
 
 // browse makes one real request, as a shopper has before falling silent.
 func browse(c net.Conn, o order) error {
-	fmt.Fprintf(c, "GET /v1/objects/%s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n\r\n", pricesKey, o.To, o.Token)
+	path := "/v1/objects/" + pricesKey
+	if o.Watch {
+		path = "/v1/watch?key=" + pricesKey + "&key=absent"
+	}
+	fmt.Fprintf(c, "GET %s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n\r\n", path, o.To, o.Token)
 	resp, err := http.ReadResponse(bufio.NewReader(c), nil)
 	if err != nil {
 		return err
 	}
 	if resp.StatusCode != http.StatusOK {
 		return fmt.Errorf("a shopper's first read got %s", resp.Status)
+	}
+	if o.Watch {
+		return nil // the socket has room for hours of heartbeats
 	}
 	return resp.Body.Close()
 }

@@ -30,7 +30,8 @@ type Options struct {
 	Binary, Dir string   // as for a local.Cluster
 	Crowd       []string // a command that runs Crowd
 	Connections int
-	Rate        int // checkouts a second
+	Watch       bool // they are streams of two quiet keys
+	Rate        int  // checkouts a second
 	Duration    time.Duration
 	Progress    io.Writer
 }
@@ -91,7 +92,7 @@ func Measure(ctx context.Context, o Options) (*Report, error) {
 	if err := openShop(ctx, s.till); err != nil {
 		return nil, err
 	}
-	return s.compare(ctx, order{To: net.JoinHostPort(s.Host, strconv.Itoa(s.Port)), Authority: authority, Token: s.token, Connections: o.Connections})
+	return s.compare(ctx, order{To: net.JoinHostPort(s.Host, strconv.Itoa(s.Port)), Authority: authority, Token: s.token, Connections: o.Connections, Watch: o.Watch})
 }
 
 func newSubject(cluster *dev.Cluster, o Options) (*subject, error) {

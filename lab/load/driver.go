@@ -57,6 +57,8 @@ type Config struct {
 	Directory Directory
 	// History gets a record of every operation, unless it is nil.
 	History *history.Writer
+	// Answered, unless it is nil, hears the outcome of each operation of Play.
+	Answered func(op *object.Operation, outcome *object.Outcome, at time.Duration)
 	// Attempts is the most that may be under way at once; 0 means no limit.
 	Attempts int
 	// Delays adds the world's round trip when a shopper turns to another region.

@@ -67,6 +67,9 @@ func (p *play) ask(ctx context.Context, op *workload.Op, due time.Duration, earl
 }
 
 func (p *play) ended(f *flight, end ending, earlier *report.Sample) {
+	if p.config.Answered != nil {
+		p.config.Answered(&f.op.Operation, &f.record.Outcome, end.at)
+	}
 	if next, pause := f.op.Next(&f.record.Outcome); next != nil {
 		if end.at+pause < f.due+f.rules.Timeout {
 			soFar := f.sample(end, p.start).After(earlier)

@@ -174,6 +174,21 @@ type Phase struct {
 	Classes       map[string]Class `json:"classes"`
 	Lateness      Lateness         `json:"generator_late_ms"`
 	Timeline      Timeline         `json:"timeline"`
+	Watch         *Watch           `json:"watch,omitempty"` // nil without watchers
+}
+
+// Watch says how well a phase's watchers were served. A lag runs from a write's answer
+// until a watcher has that version or a later one.
+type Watch struct {
+	Watchers  int    `json:"watchers"`
+	LagP50Ms  Figure `json:"lag_p50_ms"`
+	LagP99Ms  Figure `json:"lag_p99_ms"`
+	LagP999Ms Figure `json:"lag_p999_ms"`
+	LagMaxMs  Figure `json:"lag_max_ms"`
+	// Missed counts the watchers that lacked the phase's last version of a key at their end.
+	Missed int `json:"missed"`
+	// Stales counts the times that a key went stale, for the watchers whose last phase this is.
+	Stales int `json:"stales"`
 }
 
 // Spread sets the busiest proxy beside the median one.

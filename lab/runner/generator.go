@@ -13,6 +13,7 @@ import (
 	"github.com/halden-market/fletch/lab/agent"
 	"github.com/halden-market/fletch/lab/fleet"
 	"github.com/halden-market/fletch/lab/report"
+	"github.com/halden-market/fletch/lab/watchers"
 	"github.com/halden-market/fletch/lab/workload"
 )
 
@@ -26,6 +27,7 @@ type generator struct {
 	// These are held from fetch until they are used. Reading pieces frees them.
 	samples []report.Sample
 	pieces  net.Buffers
+	watched watchers.Part
 }
 
 // ask makes a call, all of which are safe to repeat, and outlasts a short partition.
@@ -44,6 +46,7 @@ func (g *generator) perform(ctx context.Context, stage agent.Stage, start time.T
 	cue := agent.Cue{Stage: stage}
 	if stage == agent.Play {
 		cue.At = start.Sub(g.origin) + g.clock.middle()
+		g.watched.Start = cue.At
 	}
 	if _, err := ask[agent.None](ctx, g, "Begin", cue); err != nil {
 		return err
@@ -129,6 +132,14 @@ func (g *generator) fetch(ctx context.Context) error {
 			}
 			g.pieces = append(g.pieces, piece)
 			offset += int64(len(piece))
+		}
+	})
+	both.Go(func() error {
+		for page := 0; ; page++ {
+			notes, err := ask[watchers.Notes](ctx, g, "Watched", page)
+			if !g.watched.Add(notes) {
+				return err
+			}
 		}
 	})
 	return both.Wait()

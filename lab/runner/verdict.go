@@ -14,6 +14,7 @@ import (
 	"github.com/halden-market/fletch/lab/followups"
 	"github.com/halden-market/fletch/lab/invariants"
 	"github.com/halden-market/fletch/lab/report"
+	"github.com/halden-market/fletch/lab/watchers"
 )
 
 func (c *runner) readBack(ctx context.Context) {
@@ -79,6 +80,7 @@ func (c *runner) tally() error {
 		r.Phases[i].Charge(c.costs[i])
 		c.warnOfLoad(i+1, &r.Phases[i])
 	}
+	c.tallyWatchers()
 	for i, f := range r.Faults {
 		r.Faults[i].StallMs = report.Stall(samples, time.Duration(float64(f.AtMs)*float64(time.Millisecond)))
 	}
@@ -89,6 +91,17 @@ func (c *runner) tally() error {
 		err = fmt.Errorf("%d operations were offered, but %d were measured", offered, len(samples))
 	}
 	return err
+}
+
+func (c *runner) tallyWatchers() {
+	var parts []watchers.Part
+	for _, g := range c.generators {
+		parts = append(parts, g.watched)
+		g.watched = watchers.Part{}
+	}
+	for _, violation := range watchers.Tally(&c.Layout.Workload, parts, c.report.Phases) {
+		c.fail(errors.New(violation))
+	}
 }
 
 // warnOfLoad warns of a phase whose load was not quite the workload's.

@@ -28,6 +28,7 @@ const (
 	// Around the loop, on the same processor until that is full.
 	wakeCost        = 20 * us
 	packetInCost    = 15 * us
+	eventCost       = 15 * us // to write to a watcher
 	httpCost        = 55 * us
 	syncCost        = 60 * us
 	networkByteCost = 2 * time.Nanosecond // at each end
@@ -69,6 +70,7 @@ const (
 	inBacklog
 	inSnapshots
 	inSavingAtlas
+	inWatchers
 	activities
 )
 
@@ -77,7 +79,7 @@ var activityNames = func() (names [activities]string) {
 		names[i] = reflect.TypeOf(m).Elem().Name()
 	}
 	names[0] = "Raft"
-	copy(names[inRounds:], []string{"rounds", "requests", "procedures", "entries", "syncs", "packets", "relaying", "backlog", "snapshots", "saving the atlas"})
+	copy(names[inRounds:], []string{"rounds", "requests", "procedures", "entries", "syncs", "packets", "relaying", "backlog", "snapshots", "saving the atlas", "watchers"})
 	return names
 }()
 

@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/watch"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/shell/server"
 	"github.com/halden-market/fletch/lab/workload"
@@ -46,6 +47,7 @@ type process struct {
 	links     links
 	writer    writer
 	processor processor
+	streams   *streams
 
 	sockets []arrival // not yet read, oldest first
 
@@ -73,6 +75,7 @@ func (c *cluster) launch(n *member) {
 		cluster: c, member: n, region: n.region, identity: n.identity, id: n.identity.idIn(saved.atlas),
 		alarmAt: never, led: map[object.ShelfID]uint64{},
 	}
+	p.streams = &streams{process: p, copies: map[object.Key]*watch.Copy{}}
 	p.links.process = p
 	p.writer.process = p
 	p.processor = processor{member: n, factor: c.config.Slowdown}
@@ -174,6 +177,7 @@ func (p *process) round() {
 	p.links.transmit(end)
 	p.writer.sync(end)
 	p.sendAnswers(end)
+	p.streams.publish(out.Watched, end)
 	p.notBefore = now + p.pacer.Gap(now, requests)
 	p.wakeAt = out.Wake
 	p.setAlarm()
@@ -262,6 +266,9 @@ func (u *upkeep) happen() {
 }
 
 func (p *process) exit() {
+	for _, w := range p.streams.all {
+		p.streams.lose(w)
+	}
 	for _, a := range p.open {
 		a.fail(object.TimedOut, "connection broken")
 	}

@@ -73,12 +73,13 @@ type cluster struct {
 	seats      [][]*member  // by region, the members that shoppers know
 	atlas      *atlas.Atlas // the newest that any proxy has had
 
-	playAt  time.Duration // never, until the first phase is in sight
-	faults  []*fault
-	joining int
-	tracer  tracer
-	costs   [][]report.Cost // of each member so far, at the start and at the end of each phase
-	report  *report.Report
+	playAt   time.Duration // never, until the first phase is in sight
+	faults   []*fault
+	watchers []*watcher
+	joining  int
+	tracer   tracer
+	costs    [][]report.Cost // of each member so far, at the start and at the end of each phase
+	report   *report.Report
 }
 
 // Run does a run. It returns an error if the first phase could not begin, or if it was
@@ -270,6 +271,7 @@ func (c *cluster) load(ctx context.Context) error {
 
 func (c *cluster) play(ctx context.Context) error {
 	c.playAt = c.now.Truncate(time.Second) + 2*time.Second
+	c.planWatchers()
 	for _, r := range c.regions {
 		r.shoppers.play()
 	}
@@ -289,6 +291,9 @@ func (c *cluster) play(ctx context.Context) error {
 		return ErrCutShort
 	}
 	deadline := c.now + repairPatience
+	if err := c.dismissWatchers(ctx); err != nil {
+		return err
+	}
 	return c.runUntil(ctx, never/2, "repairs", func() bool { return c.now >= deadline || !slices.ContainsFunc(c.faults, (*fault).repairing) })
 }
 
@@ -341,6 +346,7 @@ func (c *cluster) tally(context.Context) error {
 	for i := range c.report.Phases {
 		c.report.Phases[i].Charge(costsBetween(c.costs[i], c.costs[i+1]))
 	}
+	c.tallyWatchers()
 	for _, f := range c.faults {
 		if f.doneAt != 0 {
 			c.report.Faults = append(c.report.Faults, f.report(samples))

@@ -10,6 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/sim/history"
 	"github.com/halden-market/fletch/lab/followups"
 	"github.com/halden-market/fletch/lab/report"
+	"github.com/halden-market/fletch/lab/watchers"
 	"github.com/halden-market/fletch/lab/workload"
 )
 
@@ -20,6 +21,8 @@ type shoppers struct {
 	region  *region
 	model   *workload.Shoppers
 	routes  routes
+	// recorder is nil until the play.
+	recorder *watchers.Recorder
 
 	arrivals func() (workload.Arrival, bool)
 	arrival  workload.Arrival // the next
@@ -107,6 +110,7 @@ func (s *shoppers) happen() {
 // ask makes one of a shopper's operations. Earlier is what was measured of those before it, if any.
 func (s *shoppers) ask(op *workload.Op, due time.Duration, trace *trace, earlier *report.Sample) {
 	s.fly(op, due, trace, func(f *flight, status object.Status) {
+		s.recorder.Answered(&op.Operation, &f.record.Outcome, s.region.now)
 		if next, pause := op.Next(&f.record.Outcome); next != nil {
 			if at := s.region.now + pause; at < due+report.Timeout {
 				soFar := f.sample(status).After(earlier)

@@ -52,6 +52,8 @@ type Sale struct {
 	Blocks  int      `json:"blocks"`
 	From    []string `json:"from"`
 	Proxies int      `json:"proxies"`
+	// Watchers is how many streams are dealt over its proxies.
+	Watchers int `json:"watchers,omitempty"`
 }
 
 // Mix has the weight of each kind of operation.
@@ -111,7 +113,7 @@ func (p *Phase) check() error {
 		return errors.New("mix needs a weight above 0, and none below")
 	}
 	for i, s := range p.Sales {
-		if s.Rate < 0 || s.Event < 0 || s.Blocks < 0 || s.Proxies < 0 || !p.mixOf(s).usable() {
+		if s.Rate < 0 || s.Event < 0 || s.Blocks < 0 || s.Proxies < 0 || s.Watchers < 0 || !p.mixOf(s).usable() {
 			return fmt.Errorf("sale %d needs a mix, and no negative numbers", i+1)
 		}
 	}

@@ -23,6 +23,11 @@ const (
 	debtLimit = 250 * time.Microsecond
 )
 
+// PassLength is the least time from the start of a pass that made some writes to the start of the next.
+func PassLength(writes int, _ float64) time.Duration {
+	return min(time.Duration(writes)*passTime, longestPass)
+}
+
 // streams serves all watchers from one goroutine, the writer, which runs while there are any.
 // It makes passes over the streams that have something due, never waits for a client, and takes
 // its turns at the throttle like any other caller. The core only leaves its news in the topics.
@@ -179,7 +184,7 @@ func (w *writer) run() {
 			w.review(began)
 		}
 		writes := w.pass()
-		time.Sleep(began + min(time.Duration(writes)*passTime, longestPass) - monotonic.Mono())
+		time.Sleep(began + PassLength(int(writes), 0) - monotonic.Mono())
 		if len(w.due) == 0 {
 			timer.Reset(w.reviewedAt + reviewEvery - monotonic.Mono())
 			select {

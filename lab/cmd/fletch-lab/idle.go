@@ -26,6 +26,7 @@ opening idle TLS connections to it. That proxy needs an open file for each, so
 	}
 	set := command.Flags()
 	set.IntVar(&options.Connections, "connections", 75_000, "idle connections to open")
+	set.BoolVar(&options.Watch, "watch", false, "make each a watcher of two keys that do not change")
 	set.IntVar(&options.Rate, "rate", 500, "checkouts a second")
 	set.DurationVar(&options.Duration, "for", time.Minute, "how long to play them, each time")
 	set.StringVar(&reportFile, "report", "", "write the result to this `file` too, as JSON")

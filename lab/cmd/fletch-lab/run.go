@@ -64,6 +64,7 @@ func closeAgent(command *cobra.Command, s *agent.Agent, failed bool) {
 type runFlags struct {
 	regions, proxies int
 	adjust           workload.Adjustment
+	watchers         int
 	placement        string
 	settings         atlas.Settings
 	hotFirst         bool
@@ -85,6 +86,7 @@ func (f *runFlags) add(command *cobra.Command, tls bool) {
 	set.IntVar(&f.regions, "regions", 40, "number of regions, from the start of world.json")
 	set.IntVar(&f.proxies, "proxies", 10, "proxies in each region")
 	addAdjustment(set, &f.adjust)
+	set.IntVar(&f.watchers, "watchers", 0, "give each phase's first sale so many watchers")
 	set.StringVar(&f.report, "report", "", "write the report to this JSON `file`")
 	set.StringVar(&f.placement, "placement", "adaptive", "adaptive or pull")
 	set.IntVar(&f.settings.Replicas, "replicas", f.settings.Replicas, "voters per shelf")
@@ -140,6 +142,9 @@ func (f *runFlags) issuerKey() (*issuer.Key, error) {
 
 func (f *runFlags) layout(path string) (*workload.Layout, error) {
 	w, err := readAdjusted(path, f.adjust)
+	if err == nil && f.watchers != 0 {
+		w, err = w.WithWatchers(f.watchers)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,203 @@
+package watchers
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/dev/world"
+	"github.com/halden-market/fletch/lab/workload"
+)
+
+const (
+	// Lead is how long before its first phase a watcher connects, at the earliest.
+	Lead = 3 * time.Second
+	// Linger is how long after its last phase it stays. By then it must have that phase's writes, or know that it is stale.
+	Linger = 3 * time.Second
+	// Patience is how much longer one waits to be live again, at the end of the play.
+	Patience = 30 * time.Second
+	// connectGap spaces the connections of the first phase's watchers, for which there is time.
+	connectGap = 500 * time.Microsecond
+)
+
+// Arrives is when the nth of some watchers connects, in the time of the play. They spread over half of Lead.
+func Arrives(w *workload.Workload, watcher *workload.Watcher, n, of int) time.Duration {
+	return w.Start(watcher.First) - Lead + Lead/2*time.Duration(n)/time.Duration(of)
+}
+
+// Crowd is some watchers of a real cluster. Each has its own connection, and is Fletch's own client.
+type Crowd struct {
+	Config
+	clients map[[2]int]*client.Client // by region and proxy
+
+	ctx      context.Context
+	stop     context.CancelFunc
+	watching sync.WaitGroup
+	leave    []context.CancelFunc // by watcher
+	waiting  atomic.Int64         // the trails of open streams that are not live
+}
+
+// Config is what a Crowd starts from.
+type Config struct {
+	Layout   *workload.Layout
+	Watchers []workload.Watcher
+	Recorder *Recorder
+	// Directory has each region's proxies.
+	Directory [][]string
+	Token     string
+	TLS       *tls.Config
+	Now       func() time.Duration
+}
+
+// Connections is the most that some watchers have open at once.
+func Connections(l *workload.Layout, watchers []workload.Watcher) (most int) {
+	for phase := range l.Phases {
+		at, open := l.Start(phase), 0
+		for i := range watchers {
+			if l.Start(watchers[i].First) <= at && at-Lead <= l.Start(watchers[i].Last+1)+Linger {
+				open++
+			}
+		}
+		most = max(most, open)
+	}
+	return most
+}
+
+// NewCrowd returns a crowd that has not connected yet.
+func NewCrowd(config Config) (*Crowd, error) {
+	c := &Crowd{Config: config, clients: map[[2]int]*client.Client{}, leave: make([]context.CancelFunc, len(config.Watchers))}
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	for _, w := range c.Watchers {
+		if seat := [2]int{w.Region, w.Proxy}; c.clients[seat] == nil {
+			fletch, err := client.New(client.Config{URLs: c.proxiesOf(w.Region, w.Proxy), Token: c.Token, TLS: c.TLS})
+			if err != nil {
+				return nil, err
+			}
+			c.clients[seat] = fletch
+		}
+	}
+	return c, nil
+}
+
+// proxiesOf lists a watcher's own proxy, two more of its region, and one in each of the two nearest.
+func (c *Crowd) proxiesOf(region, proxy int) (urls []string) {
+	add := func(region, proxy int) {
+		if url := c.Directory[region][proxy%len(c.Directory[region])]; !slices.Contains(urls, url) {
+			urls = append(urls, url)
+		}
+	}
+	for i := range 3 {
+		add(region, proxy+i)
+	}
+	others := world.ByDistance(region, len(c.Directory))
+	for _, other := range others[:min(2, len(others))] {
+		add(other, proxy)
+	}
+	return urls
+}
+
+// Gather connects the watchers of the first phase, and returns once all are live.
+func (c *Crowd) Gather(ctx context.Context) error {
+	began := time.Now()
+	for i := range c.Watchers {
+		if c.Watchers[i].First == 0 {
+			time.Sleep(time.Until(began.Add(time.Duration(i) * connectGap)))
+			c.add(i, 0)
+		}
+	}
+	if !c.awaitLive(ctx) {
+		return fmt.Errorf("%d of the watchers' keys have no state", c.waiting.Load())
+	}
+	return nil
+}
+
+func (c *Crowd) awaitLive(ctx context.Context) bool {
+	for end := time.Now().Add(Patience); c.waiting.Load() > 0; time.Sleep(50 * time.Millisecond) {
+		if ctx.Err() != nil || time.Now().After(end) {
+			return false
+		}
+	}
+	return true
+}
+
+// Play has the watchers come and go, around a play that starts at a time of Now. It returns when the last has left.
+func (c *Crowd) Play(ctx context.Context, start time.Duration, play func() error) error {
+	if len(c.Watchers) == 0 {
+		return play()
+	}
+	defer c.Close()
+	for i := range c.Watchers {
+		w := &c.Watchers[i]
+		if w.First > 0 {
+			c.add(i, start+Arrives(&c.Layout.Workload, w, i, len(c.Watchers))-c.Now())
+		}
+		if w.Last < len(c.Layout.Phases)-1 {
+			time.AfterFunc(start+c.Layout.Start(w.Last+1)+Linger-c.Now(), c.leave[i])
+		}
+	}
+	err := play()
+	if ctx.Err() == nil {
+		c.awaitLive(ctx)
+		time.Sleep(Linger)
+	}
+	return err
+}
+
+// Close ends all streams.
+func (c *Crowd) Close() {
+	c.stop()
+	c.watching.Wait()
+}
+
+// add has a watcher connect after some time.
+func (c *Crowd) add(i int, after time.Duration) {
+	ctx, leave := context.WithCancel(c.ctx)
+	c.leave[i] = leave
+	if after <= 0 {
+		c.waiting.Add(int64(trailsPerWatcher)) // at once, so that Gather waits for it
+	}
+	c.watching.Go(func() {
+		if after > 0 {
+			select {
+			case <-time.After(after):
+			case <-ctx.Done():
+			}
+			c.waiting.Add(int64(trailsPerWatcher))
+		}
+		c.watch(ctx, &c.Watchers[i])
+	})
+}
+
+func (c *Crowd) watch(ctx context.Context, w *workload.Watcher) {
+	trails := NewTrails(w, c.Now())
+	for e, err := range c.clients[[2]int{w.Region, w.Proxy}].Watch(ctx, string(w.Keys[0]), string(w.Keys[1])) {
+		if err != nil {
+			c.Recorder.Violate("a watch was refused: %v", err)
+			break
+		}
+		t := trails[slices.Index(w.Keys[:], object.Key(e.Key))]
+		wasLive := t.Live()
+		if e.Kind == client.Changed {
+			c.Recorder.Shown(t, object.Value{Version: object.Version(e.Version), JSON: e.Value}, c.Now())
+		} else {
+			t.SetStale(e.Kind == client.Stale)
+		}
+		if wasLive && !t.Live() {
+			c.waiting.Add(1)
+		} else if !wasLive && t.Live() {
+			c.waiting.Add(-1)
+		}
+	}
+	for _, t := range trails {
+		if !t.Live() {
+			c.waiting.Add(-1)
+		}
+	}
+	c.Recorder.Left(trails[:]...)
+}

@@ -1,0 +1,181 @@
+package watchers
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/lab/report"
+	"github.com/halden-market/fletch/lab/workload"
+)
+
+// Part is one generator's notes, and the time on its clock at which the first phase began.
+type Part struct {
+	Notes
+	Start time.Duration
+}
+
+// write is a Write on the clock of the play.
+type write struct {
+	version  object.Version
+	answered time.Duration
+	phase    int
+}
+
+// Tally gives each phase that has watchers its figures, and returns the promises that were broken.
+// The lag has a sample for every pair of a write and a watcher of its key, in the phase of the write's answer.
+func Tally(w *workload.Workload, parts []Part, phases []report.Phase) (violations []string) {
+	writes := writesOf(w, parts)
+	workers := make([]counter, runtime.GOMAXPROCS(0))
+	var all sync.WaitGroup
+	for n := range workers {
+		all.Go(func() {
+			workers[n].phases = make([]tally, len(phases))
+			for _, part := range parts {
+				for i := n; i < len(part.Trails); i += len(workers) {
+					workers[n].add(part.Trails[i], part.Start, writes[part.Trails[i].Key])
+				}
+			}
+		})
+	}
+	all.Wait()
+	for i := range phases {
+		var sum tally
+		for n := range workers {
+			sum.merge(&workers[n].phases[i])
+		}
+		phases[i].Watch = sum.report(countMissed(parts, writes, i))
+	}
+	for _, part := range parts {
+		violations = append(violations, part.Violations...)
+	}
+	return append(violations, misled(parts, writes)...)
+}
+
+// writesOf lists each key's writes by version.
+func writesOf(w *workload.Workload, parts []Part) map[object.Key][]write {
+	writes := map[object.Key][]write{}
+	for _, part := range parts {
+		for _, answer := range part.Writes {
+			at, phase := answer.Answered-part.Start, 0
+			for phase+1 < len(w.Phases) && at >= w.Start(phase+1) {
+				phase++
+			}
+			writes[answer.Key] = append(writes[answer.Key], write{answer.Version, at, phase})
+		}
+	}
+	for _, list := range writes {
+		slices.SortFunc(list, func(a, b write) int { return cmp.Compare(a.version, b.version) })
+	}
+	return writes
+}
+
+// lacks reports whether a trail ends before the last write that was answered in some phases.
+func (t *Trail) lacks(writes []write, first, last int) bool {
+	var reached object.Version
+	for version := range t.states() {
+		reached = version
+	}
+	for i := len(writes) - 1; i >= 0 && writes[i].version > reached; i-- {
+		if first <= writes[i].phase && writes[i].phase <= last {
+			return true
+		}
+	}
+	return reached == 0
+}
+
+// trailsPerWatcher follow each other in the notes.
+const trailsPerWatcher = len(workload.Watcher{}.Keys)
+
+// countMissed counts a phase's watchers, and those that never got one of its writes.
+func countMissed(parts []Part, writes map[object.Key][]write, phase int) (watchers, missed int) {
+	for _, part := range parts {
+		for trails := range slices.Chunk(part.Trails, trailsPerWatcher) {
+			if trails[0].First > phase || trails[0].Last < phase {
+				continue
+			}
+			watchers++
+			if slices.ContainsFunc(trails, func(t *Trail) bool { return t.lacks(writes[t.Key], phase, phase) }) {
+				missed++
+			}
+		}
+	}
+	return watchers, missed
+}
+
+// misled finds a watcher who missed a write, and was not told that its key was stale.
+func misled(parts []Part, writes map[object.Key][]write) []string {
+	for _, part := range parts {
+		for _, t := range part.Trails {
+			if t.Live() && t.lacks(writes[t.Key], t.First, t.Last) {
+				return []string{fmt.Sprintf("a watcher of %s was live at its end, and lacked a write", t.Key)}
+			}
+		}
+	}
+	return nil
+}
+
+// counter tallies some of the trails.
+type counter struct{ phases []tally }
+
+func (c *counter) add(t *Trail, start time.Duration, writes []write) {
+	sample := func(w write, bucket int) {
+		if t.First <= w.phase && w.phase <= t.Last {
+			c.phases[w.phase].lags[bucket]++
+		}
+	}
+	for version, at := range t.states() {
+		for ; len(writes) > 0 && writes[0].version <= version; writes = writes[1:] {
+			sample(writes[0], int(min(max(at-start-writes[0].answered+time.Millisecond-1, 0)/time.Millisecond, endless)))
+		}
+	}
+	for _, w := range writes {
+		sample(w, endless)
+	}
+	c.phases[t.Last].stales += t.Stales
+}
+
+// endless is the bucket of the lags of over a minute.
+const endless = 60_001
+
+type tally struct {
+	lags   [endless + 1]int64 // by milliseconds, rounded up
+	stales int
+}
+
+func (t *tally) merge(other *tally) {
+	for ms, count := range &other.lags {
+		t.lags[ms] += count
+	}
+	t.stales += other.stales
+}
+
+func (t *tally) report(watchers, missed int) *report.Watch {
+	if watchers == 0 {
+		return nil
+	}
+	return &report.Watch{
+		Watchers: watchers, Missed: missed, Stales: t.stales,
+		LagP50Ms: t.quantile(0.5), LagP99Ms: t.quantile(0.99), LagP999Ms: t.quantile(0.999), LagMaxMs: t.quantile(1),
+	}
+}
+
+func (t *tally) quantile(q float64) report.Figure {
+	var total int64
+	for _, count := range &t.lags {
+		total += count
+	}
+	rank := int64(math.Ceil(q * float64(total)))
+	for ms, count := range t.lags[:endless] {
+		rank -= count
+		if rank <= 0 {
+			return report.Figure(ms)
+		}
+	}
+	return report.Never()
+}
