@@ -28,7 +28,7 @@ const (
 	// Around the loop, on the same processor until that is full.
 	wakeCost        = 20 * us
 	packetInCost    = 15 * us
-	eventCost       = 15 * us // to write to a watcher
+	eventCost       = 16 * us // to write to a watcher
 	httpCost        = 55 * us
 	syncCost        = 60 * us
 	networkByteCost = 2 * time.Nanosecond // at each end

@@ -68,6 +68,7 @@ func (s *stream) send(now time.Duration, scratch []byte, count *tally) (more boo
 		}
 		s.tookAt = now
 		s.wakeAt = now
+		s.conn.socket.credit -= eventCost
 		count.writes++
 		if _, err := s.conn.Write(b); err != nil || s.blocked() {
 			return false, err
