@@ -87,3 +87,16 @@ func TestATraceShowsTheWayOfTheSlowest(t *testing.T) {
 		t.Errorf("no %s in\n%s", way, &progress)
 	}
 }
+
+func TestWatchersMissNothingWhenTheirHolderFails(t *testing.T) {
+	for _, do := range []string{"kill", "pause", "isolate"} {
+		t.Run(do, func(t *testing.T) {
+			t.Parallel()
+			r := play(t, Config{}, fmt.Sprintf(`"seconds": 6, "rate": 100, "sales": [{"rate": 200, "event": 0, "blocks": 2, "watchers": 300}],
+				"faults": [{"at": 1, "do": %q, "target": "holder-of-event:0"}]`, do))
+			if w := r.Phases[0].Watch; w.Watchers != 300 || w.Missed > 0 || w.Stales == 0 || w.LagP50Ms < 10 || w.LagP50Ms > 200 {
+				t.Error(r)
+			}
+		})
+	}
+}

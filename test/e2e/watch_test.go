@@ -6,7 +6,12 @@ import (
 	"testing"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/lab/agent"
+	"github.com/halden-market/fletch/lab/fleet"
+	"github.com/halden-market/fletch/lab/runner"
+	"github.com/halden-market/fletch/lab/workload"
 )
 
 func TestAWatchOutlivesItsProxyAndItsHolder(t *testing.T) {
@@ -59,4 +64,31 @@ func TestAWatchOutlivesItsProxyAndItsHolder(t *testing.T) {
 	c.Process("frankfurt-2").Resume()
 	check(t, c.at("osaka-2").Delete(within(t), "k"))
 	await("the deletion", func(e client.Event) bool { return e.Kind == client.Changed && !e.Exists() })
+}
+
+func TestTheLabPlaysWatchersOverTLS(t *testing.T) {
+	t.Parallel()
+	w, err := workload.Parse([]byte(`{"name": "watched", "seed": 1, "events": 3, "blocks_per_event": 2, "seats_per_block": 900, "carts": 500,
+		"phases": [{"seconds": 1, "sales": [{"rate": 30, "blocks": 2, "watchers": 20, "mix": {"checkout": 5, "reprice": 1}}]},
+		           {"seconds": 1, "sales": [{"rate": 30, "blocks": 2, "watchers": 50, "mix": {"checkout": 5, "reprice": 1}}]}]}`))
+	check(t, err)
+	layout, err := w.Lay(3, 2)
+	check(t, err)
+	bundle, err := dev.NewBundle(atlas.DefaultSettings())
+	check(t, err)
+	var ports dev.Ports
+	defer ports.Release()
+	here := agent.New(agent.Config{Binary: binary, Dir: t.TempDir()})
+	defer here.Close(false)
+
+	r, err := runner.Run(t.Context(), runner.Config{
+		Layout: layout, Access: agent.Access{Bundle: *bundle, TLS: true}, WaitLimit: longestWait,
+		Machines:   []*fleet.Machine{{Link: here.Link(), Host: "127.0.0.1", Port: ports.Take}},
+		Generators: []*agent.Link{here.Link()},
+	})
+	check(t, err)
+	first, second := r.Phases[0].Watch, r.Phases[1].Watch
+	if !r.OK || first.Watchers != 20 || second.Watchers != 50 || first.Missed+second.Missed > 0 || second.LagMaxMs == 0 {
+		t.Fatal(r)
+	}
 }

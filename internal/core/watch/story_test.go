@@ -343,3 +343,50 @@ func TestAProxyBoundsItsFeeds(t *testing.T) {
 		shows(s, time.Second, key, "0", hub.Watch(key))
 	})
 }
+
+func TestAWatchShowsNothingBeforeItCommits(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		w := s.Machine("osaka-2").Watch(key)
+		shows(s, time.Second, key, "0", w)
+		resume := s.Stall("osaka-2")
+		s.Submit("osaka-2", s.WriteOp(key, "1"))
+		s.Advance(400 * time.Millisecond)
+		shows(s, 0, key, "0", w)
+		resume()
+		shows(s, 3*time.Second, key, "1", w)
+	})
+}
+
+func TestAWatcherThatWasCutOffLearnsOfAnOldDeletion(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		w := s.Machine("virginia-2").Watch(key)
+		shows(s, time.Second, key, "0", w)
+		subscribed, answered := story.Intercept(s, story.All[*wire.Subscribe]), story.Intercept(s, story.All[*wire.WatchAnswer])
+		s.Advance(3 * time.Second) // so that no other feed sees the stub
+		s.MustPut("osaka-2", key, "")
+		s.Advance(20 * time.Second) // the stub goes back to its bucket
+		subscribed.End()
+		answered.End()
+		shows(s, 2*time.Second, key, "", w)
+	}, story.ReceiptsFor(4*time.Second))
+}
+
+func TestAFastClockUpstreamMakesNoCopyLookNewer(t *testing.T) {
+	t.Parallel()
+	c, err := sim.Start(sim.Options{Drift: 47_600}) // rates differ by 10%
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &story.Stage{Cluster: c, T: t}
+	key := s.Create("osaka-2")
+	streams := watchEverywhere(s, key)
+	for i := range 300 {
+		// With a renewal lost now and then, long spans are measured on the neighbour's clock.
+		lost := story.Intercept(s, func(story.Sent[*wire.Subscribe]) bool { return i%100 < 60 })
+		s.MustPut("osaka-2", key, fmt.Sprint(i+1))
+		lost.End()
+	}
+	shows(s, time.Second, key, "300", streams...)
+}
