@@ -28,6 +28,7 @@ A file tells what was known when it was written, and points forward where later 
 | [couriers](couriers.md) | commits made on the way, for a checkout from another region |
 | [receipts](receipts.md) | why a hot object leaves its receipts behind |
 | [pull](pull.md) | the placement that lost, in its best form |
+| [watches](watches.md) | streams along the tree whose root makes ordinary reads, and freshness by each proxy's own clock |
 | [read-leases](read-leases.md) | copies for readers in other regions: built, measured and taken out |
 
 ## Surviving faults
