@@ -1,0 +1,84 @@
+# Watches
+
+**The problem.** A storefront needed five polling loops, and in `global-on-sale` a read of the seat map waits 160 ms at the median. The aim was 100,000 watchers of
+one sale, at most 400 ms behind at p99, for at most 10% of its holder's time and 20 KiB each. [The architecture](../docs/architecture.md#a-watch) says how it works now.
+
+## The root reads
+The first plan had the holder keep subscriptions, and push each commit. Listing what that push must get right gave the list of what a read already does:
+wait for what a courier has told, hold the lease, find an object that is lent, arriving or departing, and answer for a name that is in no shelf. It also needed
+a hook in the commit, and subscriptions that are handed on with every move of a cart.
+
+So the end of the tree is just a proxy that makes ordinary reads, and its place is only a matter of speed. It is usually the holder, where a read is a function call.
+Each tick it compares versions, and reads what has changed. Three things followed without more code:
+
+- A proxy without watchers pays one empty loop a tick, and a commit pays nothing.
+- A lent object moves no subscription. The root's read waits at home for it.
+- When the tree fails, or a hub is full, a feed does what a root does. So the loss of a hub makes nobody stale.
+
+The price is 25 ms of lag on average, for the tick, even when one quiet key changes.
+
+A feed has one read under way at a time. With one for each tick, a leaderless shelf with 5,000 watched keys would park 150,000 reads where there is room for 16,384.
+
+## Freshness
+| Option | Why not |
+|---|---|
+| heartbeats, dated by their arrival | a link with 3 s of queue, or a hub that has lost its own way, looks live |
+| each proxy asks its neighbour, who answers from what it has | the age grows by one period at each hop, and a path has up to seven or so |
+| each question goes all the way to the holder | right, but it is a poll from every proxy |
+| wall clocks | they never decide a right answer here |
+| **the holder's word flows down, and each hop puts it on the next one's clock** | chosen |
+
+A `Publish` says "this was the newest, so long after your stamp arrived". The receiver adds that to the time at which it sent the stamp, less an eighth for the clocks' rates. The result is too
+old by the way up, and never too new. The same number decides a stream's first state, so that needed no read of its own: a watcher waits until `AsOf` has passed its start.
+
+`stale` comes at an age of 1.7 s. In health the age stays under about 0.9 s: 300 ms between confirmations, a round trip along the tree, and the eighths. A proxy that is cut off keeps its streams and says `stale`.
+Ending them would send its clients elsewhere sooner, but a stream could then never say `live`. The clients move on by themselves after 3 s.
+
+## Along the tree, or straight to the holder
+On the timed simulator, with 40 regions of 2, `global-on-sale --scale 0.05 --seconds 0.4`, and 20,000 watchers:
+
+| | lag p50 | lag p99 | the holder's cores |
+|---|---|---|---|
+| no watchers | | | 0.73 |
+| along the tree | 118 ms | 242 ms | 0.76 |
+| each hub straight to the holder | 70 ms | 184 ms | 0.78 |
+
+The holder has 250 watchers of its own in these, which are about 0.02. Straight is 50 ms quicker, and leaves a holder with 40 copies of every state to send. These blocks are small; seat maps would multiply that by
+ten. Both are well within 400 ms, and the holder is what limits a sale, so the tree stays. The other way is three lines in `Feeds.aim`.
+
+## The streams
+A goroutine and a queue for each watcher is the usual way, and is most of the 30 KB that others report. Here a stream is a cursor for each key. One goroutine writes to all, and never blocks: beneath TLS,
+what the socket does not take is kept, and the stream is passed over until that has gone. `TCP_NOTSENT_LOWAT` keeps the kernel from queueing megabytes of old states. A closed connection shows at the next
+heartbeat, so nothing needs to read from it.
+
+The cost is the system call: 16 µs a write. At 20 states a second, 500 watchers would take 16% of a processor. So a proxy with hundreds writes to each every 100 ms, and a busy one every 200 ms.
+HTTP/2 would save a browser connections, but not a proxy its writes, since each shopper has her own anyway. The lab gives each watcher a connection for that reason.
+
+## Figures
+`global-on-sale` at 400 proxies on the timed simulator, with 100,000 watchers. Its history was not checked at this size; at 40 proxies it was.
+
+| | lag p50 | p99 | longest | missed | the holder's cores | `sale_checkout` p99 |
+|---|---|---|---|---|---|---|
+| no watchers | | | | | 0.73 | 306 ms |
+| watchers | 135 ms | 275 ms | 398 ms | 0 | 0.74 | 303 ms |
+| and the holder is killed | 130 ms | 278 ms | 971 ms | 0 | | |
+| and the sale moves to Frankfurt | 156 ms | 264 ms | 349 ms | 0 | | |
+
+That holder happened to have no watchers of its own. At 20 regions of 2, one with 500 went from 0.76 to 0.82, which is why a busy proxy now writes half as often.
+
+Real processes ran on a machine with twice as much work as cores, so their waits mean little. With 10 proxies, 5,000 watchers over TLS and the holder killed, the lag was 80 ms at p50 and 237 at p99, none was missed, and
+the history passed. 500 watchers of a busy key cost a proxy 0.06 cores. `fletch-lab idle --watch --connections 10000` found 7.8 KiB live and 10.0 KiB resident for each, and 0.16 cores for their heartbeats.
+When the generator was starved, by 16 s, the lag's p99 was 846 ms. It needs 20 µs for an event, so two cores for 10,000 watchers.
+
+A quiet key costs each proxy on its path about 6 µs a second (`BenchmarkQuietKeys`). That is 3% for a hub whose region watches 5,000 carts, and would be 30% at its bound.
+
+## Wrong guesses
+- The simulator's first check held streams to the time of each *commit*, and failed at once. A courier applies an entry before the holder knows, and tells only of some of its objects.
+  The promise is about acknowledged writes, and the check now is too.
+- It also took a watcher who was shown "absent" for behind, after the key had been created and deleted again. One absence is like another, and the stream rightly says nothing.
+- The story for a name that has gone back to its bucket passed without the bucket's version. The root had seen the stub, and remembered it for everyone.
+
+## Left
+- Keys go in the request's line, and 64 long ones do not fit in its 4 KiB. A larger buffer would be paid by every busy connection.
+- No token has a quota of feeds. One service token can use up a proxy's, and others' new keys then get 503.
+- Every state is sent whole. Seat maps could go as differences, as they do in the log.
