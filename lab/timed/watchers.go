@@ -228,7 +228,7 @@ func (c *cluster) dismissWatchers(ctx context.Context) error {
 	if len(c.watchers) == 0 {
 		return nil
 	}
-	waits := func(w *watcher) bool { return w.leavesAt == never && !(w.trails[0].Live() && w.trails[1].Live()) }
+	waits := func(w *watcher) bool { return w.leavesAt == never && (!w.trails[0].Live() || !w.trails[1].Live()) }
 	pass := func(d time.Duration) error {
 		end := c.now + d
 		return c.runUntil(ctx, never/2, "the watchers", func() bool { return c.now >= end })
