@@ -53,6 +53,7 @@ func (d rng) traffic(w *workload.Workload) workload.Phase {
 		onlookers := d.sale(w, d.magnitude(2000, 10_000))
 		onlookers.Event = p.Sales[0].Event
 		onlookers.Mix = workload.Mix{workload.ReadBlock: 55, workload.ReadPrice: 45}
+		onlookers.Watchers = int(onlookers.Rate / 2)
 		p.Sales = append(p.Sales, onlookers)
 	}
 	return p
