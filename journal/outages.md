@@ -17,24 +17,28 @@ Yet a failover takes up to 1.3 s, and must not cost a refusal that sends the cli
 | Each proxy asks the shelves that keep it waiting | The origin seldom knows which shelf that is. Those on the way learn of the wait from the retry, at 0.8 s, and each would have to find out for itself |
 | **The shelf's own voters tell everyone** | They know within a second, whatever the cause, and only a shelf in trouble costs any messages |
 
-Only the last was built ([watchdog.go](../internal/core/node/watchdog.go), [outages.go](../internal/core/locate/outages.go)). A follower reports when it has heard no leader for a second.
+Only the last was built ([watchdog.go](../internal/core/node/watchdog.go), [outages.go](../internal/core/locate/outages.go)). A follower reports when it has heard no leader for a second,
+or for two if a majority of the voters are there to elect one.
 A leader reports when it has not been open for that long, or has not heard a majority. If all five voters are dead, there is still the atlas.
 
 A follower may be the only one that is deaf. So each proxy puts a report to the holder, and that one's word ends the outage. A proxy that was paused, or is cut off, reports nothing.
 
 ## Which attempts end
 A request can be stuck at the shelf, or on another shelf waiting for its object, or behind a parcel. We found no cheap way for an origin to know in time. So the rule is blunt:
-once **any** shelf has not served for 1.3 s, no attempt lasts longer than 1.3 s. A read then gets 503, and a write that has left 504. Calls that wait for their turn are exempt.
+once **any** shelf has not served for 1.3 s, every attempt ends when it is 1.2 s old. A read then gets 503, and a write that has left 504. Calls that wait for their turn are exempt.
 
 The price is that an attempt which is slow for another reason ends too, as long as some shelf is out. A write still goes on, and the client's next attempt finds its receipt.
-A read that needs over 1.3 s fails until the outage ends.
+A read that needs over 1.2 s fails until the outage ends.
 
 A second after the report, the shelf counts as stranded, as if the atlas had said so: requests for it are warned, writes read first and so can be refused, and it is given no objects.
 
 What went wrong on the way:
 - **The limit at first counted from the attempt's start alone.** Four stories of express parcels failed, and rightly: a write that was half a second old when its holder died was
-  ended during an ordinary failover. The report now says how long the outage has lasted, and both must be 1.3 s.
+  ended during an ordinary failover. The report now says how long the outage has lasted.
 - **A warning ends an attempt in 0.7 s,** which is too soon for a shelf that is merely slow to open. It now does that only if the atlas agrees. Otherwise it only sends the request by way of its bucket.
+- **Attempts were at first given 1.3 s too.** With 15 real processes, 46 operations then had an attempt of up to 1.58 s, probably those whose shoppers had turned to a far region.
+- **A failover can take longer than 1.3 s,** if the next voter in turn is dead too, or two partners fail over together. Three stories passed on their own seed, but failed on up to 10 of 12 others.
+  Time alone cannot tell such a shelf from one without a majority. So voters that have lost their leader now tell each other that they are there ([rollcall.go](../internal/core/replica/rollcall.go)).
 - **News of any leader ended the outage.** A proxy that had never needed the shelf heard of the *dead* leader for the first time, and forgot the report. That left attempts of 1.9 s.
 
 | A kill that strands shelves | Longest attempt before | After |
@@ -55,7 +59,7 @@ On real machines, `flapping-region` stalled for 3.4 to 5 s. We suspected that sh
 phase of the report has no election, and the worst region in every class is Osaka. It was Osaka's own shoppers. A proxy took 2 s to conclude that it was cut off, held their attempts for 0.7 s more,
 and then asked them to pause for a second. Meanwhile each shopper opened a connection a second, more than the generator could keep up with.
 
-A proxy now concludes it after 0.9 s, just before a client's second attempt, and answers `Retry-After: 0`. Time in which it did not run is not counted, so a machine that
+A proxy now concludes it after 0.8 s (0.9 in the table), before a client's second attempt, and answers `Retry-After: 0`. Time in which it did not run is not counted, so a machine that
 stalls is not taken for one that is cut off. Probation is unchanged.
 
 | `flapping-region`, 60 proxies, while it flaps | Over 1 s | Checkout p99 | Longest stall |

@@ -82,6 +82,21 @@ func TestAFailoverEndsNoAttempt(t *testing.T) {
 	})
 }
 
+// The third voter's turn to campaign comes 0.2 s after the second's.
+func TestAFailoverPastADeadSuccessorEndsNoAttempt(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key, id := s.Create("osaka-3"), s.Shelf("osaka-3")
+		reports := story.Watch(s, func(l story.Sent[*wire.Outage]) bool { return l.Message.Shelf == id })
+		for _, voter := range s.Atlas().Shelf(id).Voters[:2] {
+			s.MachineOf(voter).Crash()
+		}
+		s.Finish(s.Read("virginia-2", key), s.Submit("virginia-2", s.WriteOp(key, "1")))
+		if reports.Any() {
+			t.Error("an outage was reported")
+		}
+	})
+}
+
 func TestAnOldAttemptOutlastsTheReportOfAFailover(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		key := s.Create("osaka-3")

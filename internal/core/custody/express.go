@@ -33,7 +33,7 @@ import (
 // leader. So partners are only neighbours, and only while parcels flow.
 
 const (
-	fenceEvery         = 250 * time.Millisecond
+	fenceEvery         = 100 * time.Millisecond
 	partnerIdleTimeout = 2 * time.Minute
 )
 

@@ -19,7 +19,7 @@ const (
 	sampleKnownEvery = 3 * time.Second
 	// cutOffAfter is how long no other region may be heard before operations are refused.
 	// It ends before a client's second of patience, so that its next attempt here is refused at once.
-	cutOffAfter = 900 * time.Millisecond
+	cutOffAfter = 800 * time.Millisecond
 	// quietAfter is how long until it asks around. A proxy that has replicas hears their leaders more often.
 	quietAfter = 300 * time.Millisecond
 	// wholeOfferPause is how long a proxy offers no atlas after it has sent a whole one.

@@ -7,11 +7,14 @@ import (
 )
 
 const (
-	// outageAfter is how long a shelf may go without serving before its voters report that. Most
-	// failovers are over by then, and the report still reaches every origin before an attempt is 1.3 s old.
+	// outageAfter is how long a shelf may go without serving before its voters report that. The
+	// report then reaches every origin before the outage is 1.3 s old.
 	outageAfter = time.Second
-	// openingTime is how long a new leader has at least, to hear from its partners and get a permit.
-	openingTime = 300 * time.Millisecond
+	// electionTime is how long they wait instead if enough of them are left to elect a leader.
+	electionTime = 2 * time.Second
+	// openingTime is how long a new leader has at least, to get a permit and hear from its
+	// partners, which may be failing over too.
+	openingTime = 550 * time.Millisecond
 )
 
 // watchdog decides when a voter tells all proxies that its shelf does not serve. See locate.Outages.
@@ -21,15 +24,16 @@ type watchdog struct {
 	reported bool          // and the shelf has not served since
 }
 
-// tick takes the last time at which the shelf is known to have served. It says whether
-// a report is due, or else whether an outage that was reported is over.
-func (w *watchdog) tick(servedAt, now time.Duration) (due, over bool) {
+// tick takes the last time at which the shelf is known to have served, and whether it is electing a leader.
+// It says whether a report is due, or else whether an outage that was reported is over.
+func (w *watchdog) tick(servedAt time.Duration, electing bool, now time.Duration) (due, over bool) {
 	w.servedAt = max(w.servedAt, servedAt)
 	switch {
 	case now-w.servedAt <= outageAfter:
 		over = w.reported
 		w.reported = false
 		w.reportAt = 0
+	case electing && now-w.servedAt <= electionTime:
 	case now >= w.reportAt:
 		due = true
 		w.reported = true

@@ -15,11 +15,14 @@ import (
 //
 // Warnings miss the requests that left before the outage was known, and those that wait on one
 // shelf for an object of another. An origin cannot tell which those are. So once any shelf
-// has not served for outageLimit, no attempt lasts longer than that.
+// has not served for outageLimit, no attempt lasts longer than attemptLimit.
 
 const (
-	// outageLimit is well above any wait on a healthy cluster, and above most failovers.
+	// outageLimit is longer than an ordinary failover.
 	outageLimit = 1300 * time.Millisecond
+	// attemptLimit is well above any wait on a healthy cluster. With a tick, and the round trip of a
+	// client in another region, it makes 1.5 s.
+	attemptLimit = 1200 * time.Millisecond
 	// strandedGrace is how long a request still has after a warning. The arrow that led there may be
 	// old, or the shelf may be back, so this is enough for a trip by way of the key's bucket.
 	strandedGrace = 700 * time.Millisecond
@@ -32,7 +35,7 @@ const (
 )
 
 // giveUpSoon takes the warning that a request is headed for a stranded shelf. Until the atlas
-// confirms that, the shelf may well be back within outageLimit.
+// confirms that, the shelf may well be back within attemptLimit.
 func (t *tracker) giveUpSoon(r *request, warning *wire.Stranded) {
 	if r.stranded {
 		return
@@ -47,7 +50,7 @@ func (t *tracker) giveUpSoon(r *request, warning *wire.Stranded) {
 // expired reports whether a request's time is up, or it has waited so long that an outage may be the reason.
 func (t *tracker) expired(r *request) bool {
 	return t.env.Now >= r.deadline ||
-		len(r.keys) > 0 && !r.deferred && t.env.Now-r.began >= outageLimit && t.router.Outages.Lasted(outageLimit)
+		len(r.keys) > 0 && !r.deferred && t.env.Now-r.began >= attemptLimit && t.router.Outages.Lasted(outageLimit)
 }
 
 // CutOff takes the news that this proxy hears no other region. The clients of its requests have

@@ -116,6 +116,7 @@ func before(order []object.ProxyID, id object.ProxyID) []object.ProxyID {
 func (g *Group) tickFollower() {
 	g.countUnsureVotes()
 	g.answerDeferredPreVote()
+	g.callRoll()
 	s := &g.candidacy
 	if g.host.suspected(g.vote.For) && g.vote.Term > g.promise.term && s.abandonedTerm != g.vote.Term {
 		// The candidate that it voted for has died before it could win.

@@ -42,6 +42,7 @@ type Group struct {
 	lead        *leadership // nil unless Raft says that this replica leads
 	promise     leasePromise
 	candidacy   candidacy
+	rollCall    rollCall
 	unsureState unsureState
 	release     release
 	// voteRequests has the incarnation and term of each candidate's latest request.
@@ -195,6 +196,8 @@ func (g *Group) Receive(from object.ProxyID, m *Message) {
 		g.hearReleaseRequest(from, m)
 	case msgRelease:
 		g.hearRelease(m)
+	case msgLeaderless:
+		g.rollCall.hear(from, g.host.Now)
 	default:
 	}
 }

@@ -27,6 +27,8 @@ import (
 const (
 	msgAskRelease raftpb.MessageType = 64 + iota
 	msgRelease
+	// msgLeaderless is for the roll call.
+	msgLeaderless
 )
 
 // releaseAfter is how long a replica hears no leader before it asks, and between questions.
