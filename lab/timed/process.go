@@ -1,8 +1,10 @@
 package timed
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
+	"runtime/pprof"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -43,6 +45,7 @@ type process struct {
 	stats     node.Stats   // as of the last upkeep
 	exited    bool
 	poorRelay bool
+	labels    context.Context // by which a profile tells its rounds from those of other proxies
 
 	links     links
 	writer    writer
@@ -74,6 +77,7 @@ func (c *cluster) launch(n *member) {
 	p := &process{
 		cluster: c, member: n, region: n.region, identity: n.identity, id: n.identity.idIn(saved.atlas),
 		alarmAt: never, led: map[object.ShelfID]uint64{},
+		labels: pprof.WithLabels(context.Background(), pprof.Labels("proxy", n.name)),
 	}
 	p.streams = &streams{process: p, copies: map[object.Key]*watch.Copy{}}
 	p.links.process = p
@@ -145,7 +149,9 @@ func (p *process) happen() {
 	}
 	p.readSockets()
 	p.planned = false
+	pprof.SetGoroutineLabels(p.labels)
 	p.round()
+	pprof.SetGoroutineLabels(context.Background())
 }
 
 func (p *process) round() {
