@@ -185,6 +185,9 @@ func (p *process) round() {
 	p.sendAnswers(end)
 	p.streams.publish(out.Watched, end)
 	p.notBefore = now + p.pacer.Gap(now, requests)
+	if out.Wake <= now { // work is left over
+		p.notBefore = now
+	}
 	p.wakeAt = out.Wake
 	p.setAlarm()
 }

@@ -42,7 +42,7 @@ func (b *batch) write(w shelf.Write, old []byte) *shelf.Write {
 type spares []*batch
 
 func (s *spares) keep(b *batch) {
-	const most, largest = 16, 1024
+	const most, largest = 16, 4096
 	if len(*s) < most && cap(b.changes) <= largest {
 		*s = append(*s, b)
 	}

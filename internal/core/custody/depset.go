@@ -32,21 +32,33 @@ type depSets map[object.Key]*depSet
 
 // find returns the root of an object's set, and makes a set if it has none.
 func (d depSets) find(key object.Key) *depSet {
-	if d[key] == nil {
-		d[key] = &depSet{}
+	s := d[key]
+	if s == nil {
+		s = &depSet{}
+		d[key] = s
 	}
-	return d[key].root()
+	return s.root()
 }
 
-// union merges the sets of some objects.
+// union merges the sets of some objects. A newcomer joins a set that exists. If that joined
+// the newcomer's instead, each operation on a hot object would make the path to its root longer.
 func (d depSets) union(keys []object.Key) {
-	merged := d.find(keys[0])
+	var merged *depSet
 	for _, key := range keys {
-		if s := d[key]; s != nil && s.root() != merged {
+		switch s := d[key]; {
+		case s == nil:
+		case merged == nil:
+			merged = s.root()
+		case s.root() != merged:
 			s = s.root()
 			s.parent = merged
 			merged.exposed = max(merged.exposed, s.exposed)
 		}
+	}
+	if merged == nil {
+		merged = &depSet{}
+	}
+	for _, key := range keys {
 		d[key] = merged
 	}
 }

@@ -86,11 +86,15 @@ func (g *giver) Transfer(key object.Key, to object.ShelfID, visit bool) shelf.Tr
 }
 
 // Give sends objects to another shelf, by express as far as they can go that way.
+// It keeps the list.
 func (g *giver) Give(to object.ShelfID, transfers ...shelf.Transfer) {
-	partner := g.partnered(to)
+	if !g.partnered(to) {
+		g.giveAll(shelf.Lane{Peer: to}, transfers)
+		return
+	}
 	var express, ordinary []shelf.Transfer
 	for _, transfer := range transfers {
-		if partner && g.pipeline.fitForExpress(transfer.Key) {
+		if g.pipeline.fitForExpress(transfer.Key) {
 			g.pipeline.markClean(transfer.Key)
 			express = append(express, transfer)
 		} else {

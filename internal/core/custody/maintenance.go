@@ -178,17 +178,17 @@ func (m *maintenance) updateDirectories() {
 		return
 	}
 	m.updatedAt = now
-	forwards := m.forwards
-	m.forwards = nil
+	m.forwards = slices.DeleteFunc(m.forwards, func(f forward) bool {
+		return now-f.at >= directoryEvery && m.pipeline.Draft.Forwards[f.arrow.Key] != f.arrow.Place
+	})
 	updates := map[object.ShelfID][]object.Arrow{}
 	underWay := m.underWay()
-	for _, f := range forwards {
-		if m.pipeline.Draft.Forwards[f.arrow.Key] != f.arrow.Place {
+	for _, f := range m.forwards {
+		if now-f.at < directoryEvery {
 			continue
 		}
-		m.forwards = append(m.forwards, f)
 		to := m.env.View.BucketShelf(f.arrow.Key.Bucket())
-		if to != 0 && now-f.at >= directoryEvery && len(updates[to]) < directoryLimit && !underWay[f.arrow.Key] {
+		if to != 0 && len(updates[to]) < directoryLimit && !underWay[f.arrow.Key] {
 			updates[to] = append(updates[to], f.arrow)
 			if now-f.at > 3*directoryEvery {
 				m.router.RefreshLeader(to)

@@ -65,5 +65,8 @@ func (d *Departures) send(leader *custody.Leader) {
 	for _, to := range d.takers {
 		leader.Give(to, slices.DeleteFunc(d.transfers[to], gone)...)
 	}
-	*d = Departures{}
+	clear(d.keys)
+	clear(d.transfers)
+	d.takers = d.takers[:0]
+	d.groups = nil
 }

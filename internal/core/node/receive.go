@@ -48,7 +48,7 @@ func (n *Node) Receive(from object.ProxyID, m wire.Message) {
 	case *wire.ArrowBroadcast:
 		n.router.OnBroadcast(m)
 	case *wire.Relay:
-		if inner, _, err := wire.Decode(m.Message); err == nil {
+		if inner, err := m.Open(); err == nil {
 			n.Receive(m.From, inner)
 		}
 	case *wire.CourierBatch:

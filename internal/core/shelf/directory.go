@@ -83,8 +83,8 @@ type Walk struct {
 	left *btree.Set[object.Key]
 }
 
-// Walk begins a walk over a draft's objects, in constant time.
-func (s *State) Walk() Walk { return Walk{s.order.Copy()} }
+// Walk begins a walk over a draft's objects. That takes time only for the visitors among them.
+func (s *State) Walk() Walk { return Walk{s.order.all().Copy()} }
 
 // Done reports whether every key has been returned.
 func (w Walk) Done() bool { return w.left == nil || w.left.Len() == 0 }

@@ -14,8 +14,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tidwall/btree"
-
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 )
@@ -51,7 +49,7 @@ type State struct {
 	observer  FollowUpObserver
 	decoded   decodeBuffer
 	// order has the keys of Objects. Only a draft keeps it, since only a leader walks over them.
-	order *btree.Set[object.Key]
+	order *keyOrder
 }
 
 // LaneState is the state of the lanes to and from one peer.
@@ -79,10 +77,7 @@ func (s *State) Draft() *State {
 	for key, o := range s.Objects {
 		draft.Objects[key] = own(o)
 	}
-	draft.order = new(btree.Set[object.Key])
-	for _, key := range s.Keys() {
-		draft.order.Load(key)
-	}
+	draft.order = newKeyOrder(s.Keys())
 	return draft
 }
 
@@ -196,7 +191,7 @@ func (s *State) add(o *object.Object) {
 	}
 	s.Objects[o.Key] = o
 	if s.order != nil {
-		s.order.Insert(o.Key)
+		s.order.add(o)
 	}
 	s.bytes += weight(o)
 	s.followUpsArrived(o)
@@ -206,7 +201,7 @@ func (s *State) remove(key object.Key) *object.Object {
 	o := s.held(key)
 	delete(s.Objects, key)
 	if s.order != nil {
-		s.order.Delete(key)
+		s.order.remove(key)
 	}
 	s.bytes -= weight(o)
 	s.followUpsLeft(o)
@@ -238,7 +233,7 @@ func (s *State) Size() int { return s.bytes + forwardOverhead*len(s.Forwards) + 
 // Keys lists the objects' keys in ascending order.
 func (s *State) Keys() []object.Key {
 	if s.order != nil {
-		return s.order.Keys()
+		return s.order.all().Keys()
 	}
 	return slices.Sorted(maps.Keys(s.Objects))
 }

@@ -146,7 +146,8 @@ func withData(m *replica.Message) Message {
 }
 
 // Decode reads one message from buf and returns what follows it. The message
-// shares no memory with buf.
+// shares no memory with buf. What a Relay carries is decoded too, since that
+// need not take the time of the core's one thread.
 func Decode(buf []byte) (Message, []byte, error) {
 	if len(buf) == 0 || int(buf[0]) >= len(kinds) {
 		return nil, nil, errors.New("wire: unknown kind of message")
@@ -160,5 +161,20 @@ func Decode(buf []byte) (Message, []byte, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("wire: decoding %T: %w", m, err)
 	}
+	if relay, isRelay := m.(*Relay); isRelay {
+		relay.opened, _ = relay.Open() // an error shows when it is opened again
+	}
 	return m, rest, nil
+}
+
+// Open returns the message that a relay carries.
+func (r *Relay) Open() (Message, error) {
+	if r.opened != nil {
+		return r.opened, nil
+	}
+	if len(r.Message) > 0 && r.Message[0] == kindOf[reflect.TypeFor[*Relay]()] {
+		return nil, errors.New("wire: a relay within a relay")
+	}
+	m, _, err := Decode(r.Message)
+	return m, err
 }

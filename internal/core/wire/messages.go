@@ -389,6 +389,8 @@ type InService struct {
 type Relay struct {
 	From, To object.ProxyID
 	Message  []byte
+
+	opened Message `msg:"-"` // see Decode
 }
 
 // CourierBatch tells a replica that its acknowledgement is the last one that the entry at

@@ -130,8 +130,8 @@ func (l *loop) run(deliver func(*node.Output)) {
 	for l.take() {
 		// Only now that the inputs are taken may the clock be read: see node.Clock.
 		l.began = clock.Mono()
-		l.round(l.began)
-		if gap := l.pacer.Gap(l.began, len(l.taken.calls)); gap > 0 {
+		unfinished := l.round(l.began)
+		if gap := l.pacer.Gap(l.began, len(l.taken.calls)); gap > 0 && !unfinished {
 			l.sleepUntil(l.began + gap)
 		}
 		<-l.wake
@@ -158,7 +158,8 @@ func (l *loop) take() bool {
 	return !l.closed
 }
 
-func (l *loop) round(now time.Duration) {
+// round reports whether the core has left work for the next one.
+func (l *loop) round(now time.Duration) (unfinished bool) {
 	l.lag.Advance(now, 0)
 	l.core.Begin(node.Clock{Mono: now, Wall: l.wall.now(), Lag: l.lag.Backlog()})
 	if l.taken.synced != 0 {
@@ -182,6 +183,7 @@ func (l *loop) round(now time.Duration) {
 	l.alarm.ringBy(output.Wake, now)
 	end := clock.Mono()
 	l.lag.Advance(end, end-now)
+	return output.Wake <= now
 }
 
 // stop returns once the last round is over.
