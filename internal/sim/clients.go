@@ -61,6 +61,9 @@ func (cs *clients) start(length time.Duration) {
 	if cs.Rush > 0 {
 		cs.rush(cs.rng.between(0, length-rushTime))
 	}
+	for range cs.Floods {
+		cs.later(cs.rng.between(0, length), cs.flood)
+	}
 	if cs.Chasers > 0 {
 		cs.startChasing(length)
 	}
@@ -79,6 +82,17 @@ func (cs *clients) rush(begin time.Duration) {
 				cs.send(cs.put(key, cs.newValue()))
 			}
 		})
+	}
+}
+
+// flood sends more operations on one key at once than a round takes on. Most are calls, which
+// the holder's helper runs ahead, and the others spoil its guesses.
+func (cs *clients) flood() {
+	for sent := 0; sent < 500; {
+		if op := cs.operation(cs.keys[1]); op.Call != nil || cs.rng.chance(0.03) {
+			cs.send(op)
+			sent++
+		}
 	}
 }
 

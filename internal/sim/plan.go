@@ -46,6 +46,8 @@ type Load struct {
 	Streak int
 	// Rush is a number of writes to one key within rushTime: enough to have it throttled.
 	Rush int
+	// Floods is how often one key gets hundreds of calls at once.
+	Floods int
 	// Impatient clients make one attempt, which puts a refusal to the test. Twins
 	// go to two proxies at once. Echoes are sent again long after their answer.
 	Impatient, Twins, Echoes float64

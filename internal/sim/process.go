@@ -81,6 +81,7 @@ func (m *Machine) launch() {
 		// Rounds take no time here, so whatever makes one late has kept the process from running.
 		ProcessCPU: func() time.Duration { return 0 },
 	}
+	config.Helper = newHelper(config.Seed)
 	core, err := node.New(config, p.clock())
 	if err != nil {
 		violate("%s cannot start: %v", m, err)

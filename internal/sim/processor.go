@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/procedure"
 )
 
@@ -44,11 +45,12 @@ func (p *processor) beginRound() {
 	}
 }
 
-func (c *Cluster) deferred() (calls int) {
+// total adds up a count over the proxies that run.
+func (c *Cluster) total(count func(node.Stats) uint64) (sum int) {
 	for _, m := range c.machines {
 		if m.Running() {
-			calls += int(m.Core().Stats().Deferred)
+			sum += int(count(m.Core().Stats()))
 		}
 	}
-	return calls
+	return sum
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/sim/history"
@@ -27,6 +28,8 @@ type Result struct {
 	Throttled int
 	// Deferred counts the calls that waited for their turn, on the proxies that still run.
 	Deferred int
+	// Speculated counts the calls that their helpers had run ahead, and Misguessed the wrong guesses.
+	Speculated, Misguessed int
 }
 
 // settleLimit bounds each thing that must happen once the faults have stopped. It
@@ -61,7 +64,9 @@ func Run(plan Plan) Result {
 		Err:    errors.Join(t.guarded(t.checkHistory), err),
 		Digest: uint64(c.digest), Simulated: c.now, Stall: t.stall,
 		Operations: len(t.clients.clientOps), Faults: t.nemesis.caused, Messages: c.messages, Throttled: t.clients.throttled,
-		Deferred: c.deferred(),
+		Deferred:   c.total(func(s node.Stats) uint64 { return s.Deferred }),
+		Speculated: c.total(func(s node.Stats) uint64 { return s.Speculated }),
+		Misguessed: c.total(func(s node.Stats) uint64 { return s.Misguessed }),
 	}
 }
 

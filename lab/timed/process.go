@@ -86,6 +86,7 @@ func (c *cluster) launch(n *member) {
 	p.adopt(saved.atlas)
 	groups, bytes := saved.load()
 	config := node.Config{Self: p.id, Atlas: p.atlas, Saved: groups, Seed: c.rand.Uint64(), CPU: p.readCPU, ProcessCPU: p.processor.used}
+	config.Helper = &helper{process: p}
 	if c.config.Logs {
 		config.Log = slog.New(slog.NewTextHandler(&n.region.log, &slog.HandlerOptions{ReplaceAttr: p.dateLog})).With("proxy", n.name)
 	}

@@ -138,6 +138,12 @@ func (x *Executor) Serve(m wire.KeyRouted) {
 	}
 }
 
+// Foresee adds a request that will soon be served to a plan, if it will probably run here.
+// It reports whether it did, and changes nothing else.
+func (x *Executor) Foresee(r *wire.OpRequest, plan *timeshare.Plan) bool {
+	return x.runner.foresee(r, plan)
+}
+
 // sendOn deals with a message for an object that is not here.
 func (x *Executor) sendOn(m wire.KeyRouted, hint object.Place) {
 	if read, ok := m.(*wire.Read); ok && x.reads.serveDeparting(read) {

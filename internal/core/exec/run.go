@@ -122,6 +122,15 @@ func (x *runner) run(r *wire.OpRequest, w *Waiter) (ended bool) {
 	return true
 }
 
+// foresee adds a request to a plan if it is likely to run as soon as it is served, and reports whether it did.
+func (x *runner) foresee(r *wire.OpRequest, plan *timeshare.Plan) bool {
+	if r.Op.Call == nil || r.Op.Step != nil || r.Prepaid > 0 {
+		return false
+	}
+	call, ready := x.callOf(r, r.Op, nil)
+	return ready && plan.Add(call, x.Object)
+}
+
 // callOf prepares a call. It is not ready while this proxy lacks its code, or the time that it needs.
 func (x *runner) callOf(r *wire.OpRequest, op *object.Operation, subject *object.FollowUp) (call timeshare.Call, ready bool) {
 	call = timeshare.Call{Op: op, Module: x.Node.Module(op.Call.Module, r.Module)}

@@ -23,6 +23,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/origin"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/core/timeshare"
 	"github.com/halden-market/fletch/internal/core/watch"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -44,6 +45,8 @@ type Config struct {
 	// CPU, if set, reads the processor time that the core has used. Only readings of
 	// one round are compared. Without it, a call's time is reckoned from its steps.
 	CPU func() time.Duration
+	// Helper, if set, runs procedures ahead of their turn while there is a backlog.
+	Helper timeshare.Helper
 	// ProcessCPU, if set, reads the processor time that the whole process has used. Without it,
 	// the proxy cannot tell that it is starved.
 	ProcessCPU func() time.Duration
@@ -168,6 +171,8 @@ type Stats struct {
 	Runs       uint64 // operations run here
 	Resends    uint64 // requests sent again by this origin
 	Deferred   uint64 // costly calls that had to wait for their turn here
+	Speculated uint64 // calls that a helper had run ahead, on the right values
+	Misguessed uint64 // calls that it had run on the wrong ones, or too late
 	Abandoned  uint64 // operations that this origin gave up, since their holders kept failing
 	Elections  uint64 // elections won, except for a group's first and planned handovers
 	Handovers  uint64 // planned handovers received

@@ -26,12 +26,29 @@ type dispatcher struct {
 
 func newDispatcher(e *env.Env, router *locate.Router, placement exec.Placement, replicas *replicaSet, share *timeshare.Scheduler) *dispatcher {
 	d := &dispatcher{env: e, router: router, placement: placement, replicas: replicas, share: share, parked: parked{env: e}}
-	d.queue = workQueue{env: e, worker: d}
+	d.queue = workQueue{env: e, worker: d, lookahead: lookahead{speculation: &share.Speculation, replicas: replicas}}
 	return d
 }
 
-// Route implements origin.Node and exec.Node.
-func (d *dispatcher) Route(m wire.KeyRouted) { d.route(0, m) }
+// Route implements origin.Node and exec.Node. A new operation of this proxy's own passes the
+// work queue, unless it would spoil the guesses about the work there.
+func (d *dispatcher) Route(m wire.KeyRouted) {
+	if r, isOp := m.(*wire.OpRequest); isOp && r.Stops == 0 && d.queue.lookahead.spoiledBy(r.Op) {
+		d.queue.enqueue(arrival{d.env.Self, m, d.env.Now})
+	} else {
+		d.route(0, m)
+	}
+}
+
+// workOff does the round's share of the work queue, and lines up the next round's. Operations
+// that waited for this round's parcels run in between, so that they spoil no guess.
+func (d *dispatcher) workOff() {
+	d.queue.drain()
+	if d.queue.lookahead.worthwhile(d.queue.len()) {
+		d.replicas.flush()
+		d.queue.lookAhead(roundWork)
+	}
+}
 
 // Park implements exec.Node.
 func (d *dispatcher) Park(m wire.Message) { d.parked.park(d.env.Self, m) }

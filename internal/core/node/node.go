@@ -64,7 +64,7 @@ func New(config Config, now Clock) (*Node, error) {
 		config.Segment = 1 << 20
 	}
 	random := rand.New(rand.NewPCG(config.Seed, uint64(config.Self)))
-	n := &Node{share: timeshare.New(config.CPU), modules: modules{}, memoryLimit: config.Memory}
+	n := &Node{share: timeshare.New(config.CPU, config.Helper), modules: modules{}, memoryLimit: config.Memory}
 	n.env = env.New(config.Self, atlas.NewView(config.Atlas), now.Mono+uptime, config.Log, n.send)
 	n.router = locate.NewRouter(n.env)
 	n.host = &replica.Host{
@@ -159,7 +159,7 @@ func (n *Node) Suspect(id object.ProxyID) {
 
 // Finish ends a round.
 func (n *Node) Finish() *Output {
-	n.dispatcher.queue.drain()
+	n.dispatcher.workOff()
 	n.quiesce()
 	n.dispatcher.resumeCostly()
 	if n.env.Now >= n.tickAt {

@@ -100,6 +100,15 @@ func (r *replicaSet) tick() {
 	}
 }
 
+// flush has the executors act on what has changed so far.
+func (r *replicaSet) flush() {
+	for _, s := range r.shelves {
+		if s.open() {
+			s.executor.Flush()
+		}
+	}
+}
+
 func (r *replicaSet) startFollowUps() {
 	for _, s := range r.shelves {
 		if s.leader != nil {

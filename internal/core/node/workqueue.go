@@ -34,11 +34,13 @@ const (
 type workQueue struct {
 	env    *env.Env
 	worker worker
+	// lookahead has the work that comes before all in near and far.
+	lookahead lookahead
 
 	room      int                   // left in this round
 	near, far []arrival             // each in order of arrival
-	bulk      bulk                  // of both
-	queued    map[wire.ReplyTo]bool // exactly the requests in near and far
+	bulk      bulk                  // of all that waits
+	queued    map[wire.ReplyTo]bool // exactly the requests that wait
 }
 
 // worker does what a workQueue lets through.
@@ -73,7 +75,7 @@ func (q *workQueue) take(from object.ProxyID, m wire.Message) {
 
 func (q *workQueue) hasRoom() bool { return q.room > 0 && !q.worker.roundFull() }
 
-func (q *workQueue) len() int { return len(q.near) + len(q.far) }
+func (q *workQueue) len() int { return len(q.lookahead.line) + len(q.near) + len(q.far) }
 
 func (q *workQueue) enqueue(a arrival) {
 	replyTo, asks := replyToOf(a.message)
@@ -98,7 +100,7 @@ func (q *workQueue) enqueue(a arrival) {
 
 // readmit puts messages that were parked ahead of all that came later.
 func (q *workQueue) readmit(earlier []parkedMessage) {
-	later := slices.Concat(q.near, q.far)
+	later := slices.Concat(q.lookahead.line, q.near, q.far)
 	q.reset()
 	for _, h := range earlier {
 		if _, routed := h.message.(wire.KeyRouted); routed {
@@ -111,7 +113,10 @@ func (q *workQueue) readmit(earlier []parkedMessage) {
 	}
 }
 
-func (q *workQueue) reset() { *q = workQueue{env: q.env, worker: q.worker, room: q.room} }
+func (q *workQueue) reset() {
+	q.lookahead.line = nil
+	*q = workQueue{env: q.env, worker: q.worker, lookahead: q.lookahead, room: q.room}
+}
 
 func replyToOf(m wire.Message) (replyTo wire.ReplyTo, asks bool) {
 	switch m := m.(type) {
@@ -142,13 +147,12 @@ func spend(m wire.Message, elapsed time.Duration) {
 // have waited too long. Parcels are never late: their objects are out of reach until they are taken.
 func (q *workQueue) drain() {
 	for q.hasRoom() && q.len() > 0 {
-		line := &q.far
-		if len(q.far) == 0 || len(q.near) > 0 && q.room%2 == 0 {
-			line = &q.near
+		q.lookAhead(q.room)
+		line := &q.lookahead.line
+		if len(*line) == 0 {
+			line = q.lineFor(q.room)
 		}
-		next := (*line)[0]
-		(*line)[0] = arrival{}
-		*line = (*line)[1:]
+		next := pop(line)
 		q.bulk -= bulkOf(next.message)
 		if replyTo, asks := replyToOf(next.message); asks {
 			delete(q.queued, replyTo)
@@ -161,6 +165,35 @@ func (q *workQueue) drain() {
 	}
 	if q.len() == 0 {
 		q.reset()
+	}
+}
+
+// lineFor lets near and far take turns.
+func (q *workQueue) lineFor(turn int) *[]arrival {
+	if len(q.far) == 0 || len(q.near) > 0 && turn%2 == 0 {
+		return &q.near
+	}
+	return &q.far
+}
+
+func pop(line *[]arrival) arrival {
+	first := (*line)[0]
+	(*line)[0] = arrival{}
+	*line = (*line)[1:]
+	return first
+}
+
+// lookAhead lines up at most so much work for the lookahead, unless that still has some.
+func (q *workQueue) lookAhead(most int) {
+	switch count := min(most, q.len()); {
+	case len(q.lookahead.line) > 0:
+		q.lookahead.mend()
+	case q.lookahead.worthwhile(count):
+		line := make([]arrival, count)
+		for i := range line {
+			line[i] = pop(q.lineFor(i))
+		}
+		q.lookahead.begin(line)
 	}
 }
 

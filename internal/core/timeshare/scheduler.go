@@ -13,6 +13,8 @@
 //
 // None of this matters to a right answer. If a deferred call is lost, its origin
 // sends it again.
+//
+// Under a backlog, cheap calls run ahead on another processor (speculation.go).
 package timeshare
 
 import (
@@ -81,7 +83,8 @@ func (p *pace) delay(by, now time.Duration) { *p = pace(max(time.Duration(*p), n
 // Scheduler decides when calls run, for all the shelves that a proxy leads.
 type Scheduler struct {
 	// Deferred counts the calls that have had to wait.
-	Deferred uint64
+	Deferred    uint64
+	Speculation Speculation
 
 	round    round
 	pace     pace // of all costly calls
@@ -92,9 +95,12 @@ type Scheduler struct {
 	bytes    int
 }
 
-// New returns a scheduler. Without a clock, it reckons time from steps.
-func New(clock procedure.Clock) *Scheduler {
-	return &Scheduler{round: round{clock: clock}, accounts: map[Account]*account{}, replyTos: map[wire.ReplyTo]bool{}}
+// New returns a scheduler. Without a clock, it reckons time from steps. The helper may be nil too.
+func New(clock procedure.Clock, helper Helper) *Scheduler {
+	return &Scheduler{
+		Speculation: Speculation{helper: helper}, round: round{clock: clock},
+		accounts: map[Account]*account{}, replyTos: map[wire.ReplyTo]bool{},
+	}
 }
 
 // Call is what a request runs. Op is the request's own, unless that runs a follow-up.
@@ -107,6 +113,10 @@ type Call struct {
 // Run runs a request's call. If that turns out to be costly and must wait, it has
 // no effects yet, and the scheduler keeps the request for Next.
 func (s *Scheduler) Run(r *wire.OpRequest, c Call, values []object.Value, now time.Duration) (effects object.Effects, finished bool) {
+	if g := s.Speculation.take(c, values); g != nil {
+		s.round.used += g.cost.Time
+		return g.effects, true
+	}
 	if r.Prepaid > 0 || s.hasTime(r.Op, now) {
 		effects, cost := c.Module.RunWithin(c.Context, c.Op, values, s.round.clock, procedure.MaxTime)
 		s.round.used += cost.Time

@@ -7,6 +7,7 @@
 package runtimetune
 
 import (
+	"cmp"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -59,6 +60,13 @@ func adjust(change func()) {
 	if after := min(p.profile+p.borrowed, p.most); after != before && after > 0 {
 		runtime.GOMAXPROCS(after)
 	}
+}
+
+// Processors is the most that the process may use.
+func Processors() int {
+	processors.Lock()
+	defer processors.Unlock()
+	return cmp.Or(processors.most, runtime.GOMAXPROCS(0))
 }
 
 // BorrowProc adds a processor for work that takes milliseconds, until ReturnProc.

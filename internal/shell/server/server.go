@@ -161,6 +161,7 @@ func (s *server) startCore() (err error) {
 	cpu := new(clock.Stopwatch)
 	config := node.Config{Self: s.self, Atlas: s.folder.atlas, Saved: s.folder.saved, Seed: rand.Uint64(), Log: s.config.Log, CPU: cpu.Read, ProcessCPU: clock.ProcessTime}
 	config.Memory = s.config.Memory.Data()
+	config.Helper = newHelper()
 	s.folder.saved = nil // the core keeps what it needs of it
 	if s.core, err = node.New(config, node.Clock{Mono: clock.Mono(), Wall: wall.now()}); err != nil {
 		return err

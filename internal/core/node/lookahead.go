@@ -1,0 +1,69 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/timeshare"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+const (
+	// leastLookahead is the least work that is worth waking a helper for.
+	leastLookahead = 16
+	// maxPlans is how often one line of work is planned. If most guesses are wrong, planning
+	// again after each would cost more than the work.
+	maxPlans = 4
+)
+
+// lookahead is the head of a work queue, whose order is settled. So what its calls will find
+// can be guessed, and a helper can run them meanwhile. See timeshare.Speculation.
+type lookahead struct {
+	speculation *timeshare.Speculation
+	replicas    *replicaSet
+
+	line  []arrival
+	plans int // made of this line
+}
+
+func (l *lookahead) worthwhile(work int) bool {
+	return work >= leastLookahead && l.speculation != nil && l.speculation.Possible()
+}
+
+// spoiledBy reports whether an operation would make the guesses wrong by running ahead of the line.
+func (l *lookahead) spoiledBy(op *object.Operation) bool {
+	return len(l.line) > 0 && slices.ContainsFunc(op.Keys[:op.Writes], l.speculation.Involves)
+}
+
+func (l *lookahead) begin(line []arrival) {
+	l.line = line
+	l.plans = 0
+	l.plan()
+}
+
+// mend plans the rest of the line again after a wrong guess.
+func (l *lookahead) mend() {
+	if l.speculation.Failed() && l.plans < maxPlans && l.worthwhile(len(l.line)) {
+		l.plan()
+	}
+}
+
+func (l *lookahead) plan() {
+	plan := timeshare.NewPlan(len(l.line)/2 + 1) // a visit is a parcel and a request
+	for _, a := range l.line {
+		switch m := a.message.(type) {
+		case *wire.Parcel:
+			for _, o := range m.Parcel.Objects {
+				plan.Expect(o)
+			}
+		case *wire.OpRequest:
+			for _, s := range l.replicas.shelves {
+				if s.open() && s.executor.Foresee(m, plan) {
+					break
+				}
+			}
+		}
+	}
+	l.plans++
+	l.speculation.Start(plan)
+}

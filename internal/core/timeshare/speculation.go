@@ -1,0 +1,170 @@
+package timeshare
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/procedure"
+)
+
+// Helper is another processor, on which the core can have work done while it does other things.
+type Helper interface {
+	// Spare reports whether there is such a processor.
+	Spare() bool
+	// Start drops any earlier task. It has step called again and again, one call at a time and
+	// each with a clock to time itself by, until step returns false.
+	Start(step func(procedure.Clock) bool)
+	// Await waits until step has returned true so many times, and reports whether it has. It
+	// may make the calls itself, and may give up.
+	Await(steps int) bool
+}
+
+// Speculation has a helper run the calls that wait in a queue, before their turn comes. Two
+// fifths of a hot holder's time go to procedures, and the rest can be done meanwhile.
+//
+// A Plan guesses which values each call will find: those that are there now, as changed by the
+// calls before it. When a call's turn comes, its result is used only if the guess was exactly
+// right. A call is a pure function, so that is the result that it would have had anyway. After a
+// wrong guess the call just runs, as it would without a helper.
+type Speculation struct {
+	// Hits counts the calls whose results were ready, and Misses those that were guessed wrongly.
+	Hits, Misses uint64
+
+	helper Helper // may be nil
+	plan   *Plan  // nil if there is none, or after a miss
+	turn   int    // the plan's first guess whose turn has not come
+}
+
+// Plan is some calls, in the order in which they are expected to run. Once it has started,
+// only step changes it, and the core reads a guess only after Await has vouched for it.
+type Plan struct {
+	ops     []*object.Operation
+	guesses []guess // one for each of ops
+	done    int     // how many have run
+
+	slots  map[object.Key]int // into values
+	values []object.Value     // as the guesses that have run leave them
+}
+
+type guess struct {
+	call  Call
+	slots []int // one for each key
+
+	found   []object.Value
+	effects object.Effects
+	cost    procedure.Cost
+}
+
+// NewPlan returns an empty plan, with room for about so many calls.
+func NewPlan(calls int) *Plan {
+	return &Plan{
+		ops: make([]*object.Operation, 0, calls), guesses: make([]guess, 0, calls),
+		slots: make(map[object.Key]int, calls), values: make([]object.Value, 0, calls),
+	}
+}
+
+// Expect says that an object will have arrived before the calls that are added from now on.
+func (p *Plan) Expect(o *object.Object) (slot int) {
+	slot = len(p.values)
+	p.slots[o.Key] = slot
+	p.values = append(p.values, o.Visible())
+	return slot
+}
+
+// Add appends a call, if each of its objects is expected or is held now, and reports whether it did.
+func (p *Plan) Add(c Call, held func(object.Key) *object.Object) bool {
+	slots := make([]int, len(c.Op.Keys))
+	for i, key := range c.Op.Keys {
+		slot, known := p.slots[key]
+		if !known {
+			o := held(key)
+			if o == nil {
+				return false
+			}
+			slot = p.Expect(o)
+		}
+		slots[i] = slot
+	}
+	p.ops = append(p.ops, c.Op)
+	p.guesses = append(p.guesses, guess{call: c, slots: slots})
+	return true
+}
+
+// step runs the next call, and reports whether it could. A costly call ends the plan, because
+// it has to wait for its turn.
+func (p *Plan) step(clock procedure.Clock) bool {
+	if p.done == len(p.guesses) {
+		return false
+	}
+	g := &p.guesses[p.done]
+	g.found = make([]object.Value, len(g.slots))
+	for i, slot := range g.slots {
+		g.found[i] = p.values[slot]
+	}
+	g.effects, g.cost = g.call.Module.RunWithin(g.call.Context, g.call.Op, g.found, clock, CheapTime)
+	if g.cost.Exhausted || g.cost.Time > CheapTime {
+		return false
+	}
+	for _, put := range g.effects.Puts {
+		next := object.Value{}
+		if len(put.Value) > 0 {
+			next = object.Value{Version: g.found[put.Key].Version + 1, JSON: put.Value}
+		}
+		p.values[g.slots[put.Key]] = next
+	}
+	p.done++
+	return true
+}
+
+// Possible reports whether there is a helper with time to spare.
+func (s *Speculation) Possible() bool { return s.helper != nil && s.helper.Spare() }
+
+// Failed reports whether a guess of the last plan was wrong. The later ones build on it, and have been dropped.
+func (s *Speculation) Failed() bool { return s.plan == nil }
+
+// Involves reports whether the plan has guessed an object's value.
+func (s *Speculation) Involves(key object.Key) bool {
+	if s.plan == nil {
+		return false
+	}
+	_, known := s.plan.slots[key]
+	return known
+}
+
+// Start hands a plan to the helper, in place of any other.
+func (s *Speculation) Start(p *Plan) {
+	s.plan = p
+	s.turn = 0
+	if len(p.ops) > 0 {
+		s.helper.Start(p.step)
+	}
+}
+
+// take returns the guess about a call that is about to run on some values, or nil unless that was right.
+func (s *Speculation) take(c Call, values []object.Value) *guess {
+	if s.plan == nil {
+		return nil
+	}
+	skipped := slices.Index(s.plan.ops[s.turn:], c.Op)
+	if skipped < 0 {
+		return nil
+	}
+	s.turn += skipped + 1
+	g := &s.plan.guesses[s.turn-1]
+	if !s.helper.Await(s.turn) || !g.matches(c, values) {
+		s.Misses++
+		s.plan = nil
+		return nil
+	}
+	s.Hits++
+	return g
+}
+
+// matches reports whether the guess ran on all that its call depends on. An outcome has the
+// context if that mattered.
+func (g *guess) matches(c Call, values []object.Value) bool {
+	sameValue := func(a, b object.Value) bool { return a.Version == b.Version && bytes.Equal(a.JSON, b.JSON) }
+	return g.call.Module == c.Module && slices.EqualFunc(g.found, values, sameValue) &&
+		(g.effects.Outcome.Context == nil || g.call.Context == c.Context)
+}

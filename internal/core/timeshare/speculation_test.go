@@ -1,0 +1,123 @@
+package timeshare
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/procedure"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// eager is a helper that has done all its work before it is asked.
+type eager struct{ done int }
+
+func (*eager) Spare() bool            { return true }
+func (e *eager) Await(steps int) bool { return e.done >= steps }
+
+func (e *eager) Start(step func(procedure.Clock) bool) {
+	e.done = 0
+	for step(nil) {
+		e.done++
+	}
+}
+
+const counting = `
+def add(objects, n):
+    objects[0].value += n
+    return objects[0].version
+
+def timed(objects, n, ctx):
+    return ctx.now
+
+def untimed(objects, n, ctx):
+    return n
+
+def loop(objects, n):
+    for _ in range(n):
+        pass
+`
+
+func compile(t *testing.T, source string) *procedure.Module {
+	module, err := procedure.Compile("m", source)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return module
+}
+
+func callOn(module *procedure.Module, function, args string) Call {
+	op := &object.Operation{Keys: []object.Key{"k"}, Writes: 1, Call: &object.Call{Module: "m", Function: function, Args: []byte(args)}}
+	return Call{Module: module, Op: op}
+}
+
+// speculating returns a scheduler that has run some calls ahead, on an object of version 1 and value 10.
+func speculating(calls ...Call) *Scheduler {
+	s, plan := New(nil, &eager{}), NewPlan(0)
+	plan.Expect(&object.Object{Key: "k", Version: 1, Value: []byte("10")})
+	for _, c := range calls {
+		plan.Add(c, nil)
+	}
+	s.Speculation.Start(plan)
+	return s
+}
+
+// expectRun demands the effects that a call has without a helper.
+func expectRun(t *testing.T, s *Scheduler, c Call, version object.Version, value string) {
+	t.Helper()
+	values := []object.Value{{Version: version, JSON: []byte(value)}}
+	got, _ := s.Run(&wire.OpRequest{Op: c.Op}, c, values, 0)
+	if want := c.Module.RunIn(c.Context, c.Op, values); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+func TestCallsRunAheadOnEachOthersResults(t *testing.T) {
+	module := compile(t, counting)
+	first, second := callOn(module, "add", "1"), callOn(module, "add", "2")
+	s := speculating(first, second)
+	expectRun(t, s, callOn(module, "untimed", "0"), 1, "10") // nobody foresaw it, and it changes nothing
+	expectRun(t, s, first, 1, "10")
+	expectRun(t, s, second, 2, "11")
+	if s.Speculation.Hits != 2 || s.Speculation.Failed() {
+		t.Errorf("%+v", s.Speculation)
+	}
+}
+
+func TestAGuessIsUsedOnlyIfAllThatTheCallSawWasRight(t *testing.T) {
+	module, redeployed := compile(t, counting), compile(t, "def add(objects, n):\n    return 'new'\n")
+	for name, c := range map[string]struct {
+		function string
+		module   *procedure.Module
+		now      object.Millis
+		version  object.Version
+		value    string
+		hits     uint64
+	}{
+		"another value":        {"add", module, 0, 1, "20", 0},
+		"another version":      {"add", module, 0, 5, "10", 0},
+		"other code":           {"add", redeployed, 0, 1, "10", 0},
+		"another time":         {"timed", module, 7, 1, "10", 0},
+		"a time it never read": {"untimed", module, 7, 1, "10", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			call := callOn(module, c.function, "1")
+			s := speculating(call)
+			call.Module = c.module
+			call.Context.Now = c.now
+			expectRun(t, s, call, c.version, c.value)
+			if s.Speculation.Hits != c.hits {
+				t.Errorf("%d hits", s.Speculation.Hits)
+			}
+		})
+	}
+}
+
+func TestACostlyCallIsNotRunAhead(t *testing.T) {
+	call := callOn(compile(t, counting), "loop", middling)
+	s := speculating(call)
+	expectRun(t, s, call, 1, "10")
+	if s.Speculation.Hits != 0 || len(s.accounts) != 1 {
+		t.Errorf("%d hits, and %d accounts were charged", s.Speculation.Hits, len(s.accounts))
+	}
+}
