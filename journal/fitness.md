@@ -78,7 +78,8 @@ The sale's p99 was then 1,970 ms from the fifth second on, against a usual 228. 
 | The stuttering proxy got no pong for 0.8 s, concluded that no neighbour was fit, and offered to relay again. A tenth of the sale's traffic then took 1.1 s | It goes by the last news that it has | no second stall |
 
 Our wrong guess was that placement tore the sale apart. It had done so once, but not here. A faster rise of the credit was tried too, and changed nothing.
-Waiting for a whole second of strain before any throttling was worse: gates let the queue drain now and then, so a real rush was never throttled. A test caught that.
+We first waited for a whole second of strain before any throttling. That left a short, sharp rush unthrottled, and a test said so.
+On real machines whose hosts took a sixth of their time, a lag of 24 ms then still set off the throttle for a sale that its holder could serve: 9,588 refusals, and a p99 of 2.3 s. It now takes 48 ms.
 
 ## What is left
 - The first 2 s of a fault are as bad as before. Most of that is the evidence and the notice. A swamped proxy's own shoppers took 9 s to get clear of it.

@@ -16,11 +16,12 @@ const (
 	// comfortable is the lag that a holder aims for. Its use of the processor would be a poor
 	// guide, because the busier it is, the larger and cheaper its batches.
 	comfortable = 12 * time.Millisecond
-	// strainLimit is how many periods in a row must be far above that before
-	// throttling begins. One long pause is not overload.
+	// Throttling begins after strainLimit periods in a row with a lag of strained. One long pause is not
+	// overload, and a shorter wait is better for a client than a refusal, which costs a second or more.
+	strained    = 4 * comfortable
 	strainLimit = 4
 	// catchUpTime is how long a new leader throttles nothing. The backlog of a failover is not overload
-	// either. Gates pace it without refusing it, and a refusal costs a client a second or more.
+	// either. Gates pace it without refusing it.
 	catchUpTime    = 2 * time.Second
 	throttleEvery  = 100 * time.Millisecond
 	throttleMemory = 400 * time.Millisecond
@@ -65,7 +66,7 @@ func (r *throttle) adjust(lag, now time.Duration) {
 	share := r.rate / r.equalOrigins(1-weight)
 	excess := float32(lag-comfortable) / float32(comfortable)
 	r.strain++
-	if excess < 1 {
+	if lag < strained {
 		r.strain = 0
 	}
 	r.calm++
