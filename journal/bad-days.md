@@ -16,6 +16,8 @@ Every real figure is from **one** run, or two where it says so ([reports](../rep
 | | `regional_checkout` at most 2 floors, beside 24,000 sale writes a second | | 2.24, beside about 13,000. The sale's median wait was 16 s, and 197,975 operations went unanswered | **missed** |
 | `peak` (`overload`'s first phase) | no checkout over 750 ms | over 1 s | 981 ms | **missed** |
 
+Both misses that concern stranded shelves and cuts have [since been mended](outages.md) in the simulator.
+
 Not yet run on real machines: `watched-sale`, the stuttering holder, `holder-loss`, `churn`, `gridlock`, drawn workloads, and `peak` timed alternately against the code before.
 
 ## What the real runs showed that the simulator had not

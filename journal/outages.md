@@ -41,10 +41,12 @@ What went wrong on the way:
   Time alone cannot tell such a shelf from one without a majority. So voters that have lost their leader now tell each other that they are there ([rollcall.go](../internal/core/replica/rollcall.go)).
 - **News of any leader ended the outage.** A proxy that had never needed the shelf heard of the *dead* leader for the first time, and forgot the report. That left attempts of 1.9 s.
 
-| A kill that strands shelves | Longest attempt before | After |
+Before, an attempt could last its whole 10 s. The lab did not yet report that figure. Now:
+
+| A kill that strands shelves, undone after 12 to 14 s | Longest attempt | Operations with one of over 1.5 s |
 |---|---|---|
-| a quarter of 60 proxies | 10 s | 1.6 s. It began 0.34 s before the kill; the others took under 1.5 s |
-| a tenth of 400, without the last of those mends | 10 s | 1.58 s; 9 operations had one of over 1.5 s |
+| a tenth of 400 proxies | 1.87 s | 10 of 3.6 million. All began in the half second after the restart, and were answered by their shelves |
+| a third of 15 real processes on a busy machine, two runs | 1.48 and 1.61 s | 0 and 1. We did not trace that one |
 
 ## Where objects may go
 Objects used to avoid the whole region of a stranded shelf, since any neighbour might be waiting for it. Such a neighbour now says so itself, no lane gives it anything, and it is not the centre.
@@ -66,3 +68,6 @@ stalls is not taken for one that is cut off. Probation is unchanged.
 |---|---|---|---|
 | before | 1.89% | 1,052 ms | 2,974 ms |
 | after | 0.07% | 793 ms | 2,115 ms |
+
+At 400 proxies, with the first and last phases cut to 8 s, checkout's p99 in the five phases was 215, 656, 839, 430 and 235 ms. The slow links stalled for 2.8 s, and the cuts for 2.5 to 2.7 s.
+The simulator has no TLS handshakes, so real machines must say whether the generators now keep up.
