@@ -60,6 +60,7 @@ type Death struct {
 
 // Host keeps a machine's proxies.
 type Host struct {
+	steal stealMeter
 	agent *Agent
 
 	mu      sync.Mutex

@@ -30,12 +30,14 @@ type meter struct {
 func (h *Host) Measure(_ None, costs *[]report.Cost) error {
 	proxies := h.all()
 	*costs = make([]report.Cost, len(proxies))
+	stolen := h.steal.read()
 	var all sync.WaitGroup
 	for i, p := range proxies {
 		all.Go(func() {
 			usage := p.Usage()
 			p.meter.scrape(h.agent.ctx, h.admin, p.Process, 3*time.Second)
 			(*costs)[i] = p.meter.read(p.Process, usage)
+			(*costs)[i].Stolen = stolen
 		})
 	}
 	all.Wait()

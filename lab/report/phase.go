@@ -216,6 +216,8 @@ type Cost struct {
 	PeakRSS, Disk                                  int64 // bytes
 	WANBytes, Moves, Visits, Migrations, Elections float64
 	JWTChecks                                      float64
+	// Stolen is the share of the time wanted by the proxy's machine that its host gave to others.
+	Stolen float64
 }
 
 // Charge adds to a phase what it cost the proxies.
@@ -242,6 +244,7 @@ func (p *Phase) Charge(costs []Cost) {
 	p.ProxyCores = spread(ran, func(c Cost) float64 { return c.CPU.Seconds() / p.Seconds })
 	p.ProxyRSSMB = spread(ran, func(c Cost) float64 { return float64(c.PeakRSS) / (1 << 20) })
 	p.ProxyDiskMB = spread(ran, func(c Cost) float64 { return float64(c.Disk) / (1 << 20) })
+	p.StolenShare = spread(ran, func(c Cost) float64 { return c.Stolen })
 	p.MaxRSSMB = p.ProxyRSSMB.Max
 }
 

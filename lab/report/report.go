@@ -166,6 +166,7 @@ type Phase struct {
 	ProxyCores    Spread `json:"proxy_cores"`
 	ProxyRSSMB    Spread `json:"proxy_rss_mb"`
 	ProxyDiskMB   Spread `json:"proxy_disk_mb"`
+	StolenShare   Spread `json:"stolen_share,omitzero"`
 
 	// These three are of all classes of checkout together.
 	CheckoutP50Ms Figure           `json:"checkout_p50_ms"`

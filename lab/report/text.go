@@ -62,7 +62,14 @@ func (p *Phase) String() string {
 			p.CPUUsPerOp, p.WANBytesPerOp, p.MovesPerS, p.VisitsPerS, p.Migrations, p.Elections) +
 		fmt.Sprintf("  a proxy: %.2f cores (%s %.2f), %.0f MiB (%s %.0f); the generator was late by %.2f ms at p99, %.2f at most\n",
 			p.ProxyCores.Median, p.ProxyCores.Busiest, p.ProxyCores.Max,
-			p.ProxyRSSMB.Median, p.ProxyRSSMB.Busiest, p.ProxyRSSMB.Max, p.Lateness.P99, p.Lateness.Max)
+			p.ProxyRSSMB.Median, p.ProxyRSSMB.Busiest, p.ProxyRSSMB.Max, p.Lateness.P99, p.Lateness.Max) + p.stolenLine()
+}
+
+func (p *Phase) stolenLine() string {
+	if p.StolenShare.Max < 0.01 {
+		return ""
+	}
+	return fmt.Sprintf("  the machines' hosts took %.0f%% of their time (%s %.0f%%)\n", 100*p.StolenShare.Median, p.StolenShare.Busiest, 100*p.StolenShare.Max)
 }
 
 func (w *Watch) line() string {
