@@ -54,7 +54,7 @@ func TestTheReadmesCommandsWork(t *testing.T) {
 
 func copyOfSources(t *testing.T) string {
 	dir := folder(t)
-	for _, name := range []string{"Makefile", "go.mod", "go.sum", "client", "cmd", "examples", "internal", "lab"} {
+	for _, name := range []string{"Makefile", "go.mod", "go.sum", "client", "cmd", "examples", "internal", "lab", "library"} {
 		shell(t, "../..", fmt.Sprintf("cp -R %s %q", name, dir))
 	}
 	return dir
