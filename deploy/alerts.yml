@@ -76,7 +76,8 @@ groups:
             gather is contention for objects, and travel is the network or a busy proxy.
 
       - alert: FletchOverloaded
-        expr: sum by (instance) (rate(fletch_requests_total{code="429"}[1m])) > 1
+        # A caller that is over its own limit is no sign of load.
+        expr: sum by (instance) (rate(fletch_requests_total{code="429"}[1m])) - sum by (instance) (rate(fletch_caller_refusals_total[1m])) > 1
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -121,6 +122,14 @@ groups:
         annotations:
           summary: "{{ $value }} scheduled calls or messages are overdue."
           action: "`fletch follow-ups list --state late` shows them. An endpoint is down, or their objects are overloaded or out of reach."
+
+      - alert: FletchIssuerUnreachable
+        expr: sum by (issuer) (rate(fletch_issuer_fetches_total{result="failed"}[5m])) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The keys of the issuer {{ $labels.issuer }} cannot be fetched."
+          action: The known keys go on working. The log of the atlas's leader says why the fetches fail.
 
       - alert: FletchConnectionsNearLimit
         expr: fletch_client_connections / fletch_client_connections_limit > 0.9

@@ -15,6 +15,8 @@ tests:
       - {series: 'fletch_elections_total{instance="a"}', values: 0x200 1x40}
       - {series: 'fletch_follow_ups_late{instance="a"}', values: 0x230 900x10}
       - {series: 'fletch_follow_ups_failed{instance="a"}', values: 0x240}
+      - {series: 'fletch_requests_total{instance="a",kind="get",code="429"}', values: 0+300x240}
+      - {series: 'fletch_caller_refusals_total{instance="a",limit="rate"}', values: 0+300x240}
       - {series: 'fletch_outbox_parcels{instance="a"}', values: 10x232 5000x8}
       - {series: 'fletch_client_connections{instance="a"}', values: 80x240}
       - {series: 'fletch_client_connections_limit{instance="a"}', values: 100x240}
@@ -52,6 +54,8 @@ tests:
       - {series: 'fletch_memory_data_limit_bytes{instance="a"}', values: 100x240}
       - {series: 'fletch_requests_total{instance="a",kind="call",code="200"}', values: 0+1000x240}
       - {series: 'fletch_requests_total{instance="a",kind="call",code="429"}', values: 0+30x240}
+      - {series: 'fletch_caller_refusals_total{instance="a",limit="rate"}', values: 0x240}
+      - {series: 'fletch_issuer_fetches_total{instance="a",issuer="login",result="failed"}', values: 0+1x240}
       - {series: 'fletch_requests_total{instance="a",kind="call",code="504"}', values: 0+20x240}
       - {series: 'fletch_request_seconds_bucket{instance="a",kind="call",le="0.5"}', values: 0+980x240}
       - {series: 'fletch_request_seconds_bucket{instance="a",kind="call",le="1"}', values: 0+1000x240}
@@ -74,6 +78,7 @@ tests:
           - {labels: '{alertname="FletchParcelsStuck"}', value: 1}
           - {labels: '{alertname="FletchFollowUpsFailed"}', value: 1}
           - {labels: '{alertname="FletchFollowUpsLate"}', value: 1}
+          - {labels: '{alertname="FletchIssuerUnreachable"}', value: 1}
           - {labels: '{alertname="FletchConnectionsNearLimit"}', value: 1}
           - {labels: '{alertname="FletchClockAdrift"}', value: 1}
 

@@ -46,6 +46,8 @@ func TestTry(t *testing.T) {
     source.value -= args
     target.value = (target.value or 0) + args
     return source.value
+
+allow_call("move", write = ["{sub}", "{payee}"])
 `), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -54,6 +56,8 @@ func TestTry(t *testing.T) {
 	expectRun(t, `{"a": 5, "b": 1}`, try("move -w a -w b --objects - -a 2 --json"), 0, `{"result":3,"changed":["a","b"],"objects":{"a":3,"b":3}}`)
 	expectRun(t, "", try("move -w a,b --set a=1 -a 2"), 2, "rejected: too little")
 	expectRun(t, "", try("move -w a,b -a 2"), 2, "bank.star:3")
+	expectRun(t, "", try("move -w a,b --set a=5 -a 2 --as sub=a,payee=b"), 0, "b = 2")
+	expectRun(t, "", try("move -w a,b --set a=5 -a 2 --as sub=b,payee=b"), 2, "may call bank.move only")
 	expectRun(t, "", try("move -w a -r a"), 1, "named twice")
 	expectRun(t, "", try("mover -w a"), 1, `no procedure "mover"`)
 	expectRun(t, "", try("move -w a -a word"), 1, "not JSON", "hint:")

@@ -46,6 +46,7 @@ is given a value has version 1, and the others are absent. Nothing is stored.`,
 	some := cmd.Flags().StringArray("set", nil, "one more value, `KEY=JSON` or KEY=@FILE")
 	region := cmd.Flags().String("region", "osaka", "the `name` that ctx.region tells")
 	scheduled := cmd.Flags().Bool("scheduled", false, "run it as a follow-up")
+	claims := cmd.Flags().StringToString("as", nil, "run it under the module's rules, for a user with these `claims`, like sub=ann,home=osaka")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		objects, err := readObjects(cmd, *all, *some)
 		if err != nil {
@@ -60,6 +61,7 @@ is given a value has version 1, and the others are absent. Nothing is stored.`,
 			ctx.Allowance = object.FullAllowance
 		}
 		op.ID = object.NewOpID(ctx.Now, 0, 0)
+		op.User = userWith(*claims)
 		t, err := try(args[0], ctx, op, objects)
 		if err != nil {
 			return out.failure(err)
@@ -67,6 +69,20 @@ is given a value has version 1, and the others are absent. Nothing is stored.`,
 		return out.print(t, t.describe)
 	}
 	return cmd
+}
+
+// userWith is nil, as for a service token, if there are no claims.
+func userWith(claims map[string]string) *object.User {
+	if len(claims) == 0 {
+		return nil
+	}
+	user := &object.User{Subject: object.Subject("", claims["sub"])}
+	for _, name := range slices.Sorted(maps.Keys(claims)) {
+		if name != "sub" {
+			user.Claims = append(user.Claims, object.Claim{Name: name, Value: claims[name]})
+		}
+	}
+	return user
 }
 
 func readObjects(cmd *cobra.Command, all string, some []string) (map[string]json.RawMessage, error) {

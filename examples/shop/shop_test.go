@@ -238,6 +238,16 @@ func BenchmarkShop(b *testing.B) {
 				}
 			})
 		}
+		op, _ := s.prepare(shop.Checkout, two, keys(cart(0), block(0, 0), counter(0)), prices(0))
+		op.User = &object.User{Subject: "0"}
+		b.Run(kind.name+"/rules-of-checkout", func(b *testing.B) {
+			rules := s.module.Rules()
+			for b.Loop() {
+				if _, allowed := rules.MayCall(op); !allowed {
+					b.Fatal(rules.Explain(op))
+				}
+			}
+		})
 		run("hold", shop.Hold, two, keys(cart(0), block(0, 0)))
 		run("checkout-held", shop.Checkout, nil, keys(cart(1), block(0, 0), counter(0)), prices(0))
 		run("checkout-outright", shop.Checkout, two, keys(cart(0), block(0, 0), counter(0)), prices(0))

@@ -17,6 +17,8 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/dev/issuer"
 )
 
@@ -348,5 +350,38 @@ func TestTheClientRenewsATokenThatIsRefused(t *testing.T) {
 	h.edit(func(a *atlas.Atlas) { a.Issuers = nil })
 	if _, err := c.Caller(t.Context()); client.OutcomeOf(err) != client.Refused || !strings.Contains(err.Error(), "logged out") || asked.Load() != 3 {
 		t.Errorf("got %v after %d tokens", err, asked.Load())
+	}
+}
+
+// BenchmarkUsers is BenchmarkRequest for 20,000 users who take turns, and for a service token in their place.
+func BenchmarkUsers(b *testing.B) {
+	const users = 20_000
+	h := start(b, Config{})
+	l := h.login(maxLimit, 0)
+	s := New(Config{Backend: instant{h.fake, node.Answer{Outcome: object.Outcome{Result: []byte("1"), Versions: []object.Version{7}}}}})
+	for name, as := range map[string]func(string) string{"service": func(string) string { return adminSecret }, "jwt": l.token} {
+		var tapes tape
+		requests := make([]string, users)
+		for i := range requests {
+			sub := fmt.Sprint("user-", i)
+			requests[i] = strings.Replace(request("POST /v1/call/wallet.add", "", `{"write":["wallet/`+sub+`"]}`), adminSecret, as(sub), 1)
+		}
+		send := func(i int) {
+			tapes.in.WriteString(requests[i%users])
+			tapes.out.Reset()
+			tapes.play(s)
+		}
+		for i := range users {
+			send(i)
+		}
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for i := 0; b.Loop(); i++ {
+				send(i)
+			}
+			if !strings.HasPrefix(tapes.out.String(), "HTTP/1.1 200") {
+				b.Fatal(tapes.out.String())
+			}
+		})
 	}
 }
