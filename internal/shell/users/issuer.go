@@ -22,6 +22,7 @@ type issuer struct {
 	mu           sync.Mutex
 	askedAt      time.Time // for its keys, last
 	waitingSince time.Time // for a key that it lacks
+	waited       chan struct{}
 }
 
 func (i *issuer) is(record atlas.Issuer) bool { return reflect.DeepEqual(i.Issuer, record) }
@@ -48,13 +49,21 @@ func (i *issuer) mayAsk(now time.Time) bool {
 	return true
 }
 
-func (i *issuer) mayWait(now time.Time) bool {
+// wait returns a channel that is closed once await has returned. However many tokens wait, await
+// runs once, and not again until keyPause later.
+func (i *issuer) wait(now time.Time, await func()) <-chan struct{} {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	if now.Sub(i.waitingSince) > keyWait+keyPause {
+		done := make(chan struct{})
 		i.waitingSince = now
+		i.waited = done
+		go func() {
+			defer close(done)
+			await()
+		}()
 	}
-	return i.KeysURL != "" && now.Sub(i.waitingSince) < keyWait
+	return i.waited
 }
 
 func (i *issuer) identify(c *claims, k *key) *Identity {

@@ -101,7 +101,7 @@ func (v *Verifier) check(token string, now object.Millis, pay func(time.Duration
 	if err != nil {
 		return nil, err
 	}
-	from, k, err := v.findKey(claims, signed.Signatures[0].Protected, now)
+	from, k, err := v.findKey(claims, signed.Signatures[0].Protected, now, pay)
 	if err != nil {
 		return nil, err
 	}
@@ -127,8 +127,8 @@ const (
 )
 
 // findKey returns a token's issuer and key, if its claims are acceptable to that issuer.
-func (v *Verifier) findKey(c *claims, header jose.Header, now object.Millis) (*issuer, *key, error) {
-	for deadline := time.Now().Add(keyWait); ; time.Sleep(keyPoll) {
+func (v *Verifier) findKey(c *claims, header jose.Header, now object.Millis, pay func(time.Duration) error) (*issuer, *key, error) {
+	for waited := false; ; waited = true {
 		from := v.current().byID[c.issuer]
 		if from == nil {
 			return nil, nil, fmt.Errorf("the token's issuer %.200q is not registered", c.issuer)
@@ -139,10 +139,22 @@ func (v *Verifier) findKey(c *claims, header jose.Header, now object.Millis) (*i
 		if k := from.key(header); k != nil {
 			return from, k, nil
 		}
-		v.askForKeys(from)
-		if !from.mayWait(time.Now()) || time.Now().After(deadline) {
+		if waited || from.KeysURL == "" {
 			return nil, nil, fmt.Errorf("the issuer has no key %.80q for %s", header.KeyID, header.Algorithm)
 		}
+		v.askForKeys(from)
+		<-from.wait(time.Now(), func() { v.awaitChange(from) })
+		if err := pay(parseCost); err != nil { // all who waited wake at once
+			return nil, nil, err
+		}
+	}
+}
+
+// awaitChange returns when an issuer's record has changed, or after keyWait.
+func (v *Verifier) awaitChange(from *issuer) {
+	for deadline := time.Now().Add(keyWait); v.current().byID[from.ID] == from && time.Now().Before(deadline); {
+		v.askForKeys(from) // again, since a request may be lost
+		time.Sleep(keyPoll)
 	}
 }
 
