@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -212,6 +213,7 @@ func TestAUserHasOnlyHerShareOfConnections(t *testing.T) {
 	first, reader := open("GET /v1/caller", "greedy", "")
 	h.expect(answer(first, reader), 200, "")
 	for range 3 * share {
+		h.awaitIdle("user greedy")
 		h.expect(answer(open("GET /v1/caller", "greedy", "")), 200, "")
 	}
 	if _, err := reader.ReadByte(); !errors.Is(err, io.EOF) {
@@ -232,6 +234,15 @@ func TestAUserHasOnlyHerShareOfConnections(t *testing.T) {
 		t.Error("the connection that was one too many stays open")
 	}
 	h.expect(answer(open("GET /v1/caller", "ann", "")), 200, "")
+}
+
+// awaitIdle waits until the server has finished with a caller's requests, which is a moment after it has answered them.
+func (h *harness) awaitIdle(caller string) {
+	for busy := true; busy; time.Sleep(time.Millisecond) {
+		h.server.conns.mu.Lock()
+		busy = slices.ContainsFunc(h.server.conns.shares[caller], func(c *conn) bool { return c.state.Load() != waiting })
+		h.server.conns.mu.Unlock()
+	}
 }
 
 func TestAUsersStreamsEndWithHerRightToThem(t *testing.T) {
