@@ -124,12 +124,12 @@ groups:
           action: "`fletch follow-ups list --state late` shows them. An endpoint is down, or their objects are overloaded or out of reach."
 
       - alert: FletchIssuerUnreachable
-        expr: sum by (issuer) (rate(fletch_issuer_fetches_total{result="failed"}[5m])) > 0
+        expr: sum(rate(fletch_issuer_fetches_total{result="failed"}[5m])) > 0
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "The keys of the issuer {{ $labels.issuer }} cannot be fetched."
-          action: The known keys go on working. The log of the atlas's leader says why the fetches fail.
+          summary: An issuer's keys cannot be fetched.
+          action: The known keys go on working. The log of the atlas's leader says which issuer it is, and why.
 
       - alert: FletchConnectionsNearLimit
         expr: fletch_client_connections / fletch_client_connections_limit > 0.9

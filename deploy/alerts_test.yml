@@ -55,7 +55,7 @@ tests:
       - {series: 'fletch_requests_total{instance="a",kind="call",code="200"}', values: 0+1000x240}
       - {series: 'fletch_requests_total{instance="a",kind="call",code="429"}', values: 0+30x240}
       - {series: 'fletch_caller_refusals_total{instance="a",limit="rate"}', values: 0x240}
-      - {series: 'fletch_issuer_fetches_total{instance="a",issuer="login",result="failed"}', values: 0+1x240}
+      - {series: 'fletch_issuer_fetches_total{instance="a",result="failed"}', values: 0+1x240}
       - {series: 'fletch_requests_total{instance="a",kind="call",code="504"}', values: 0+20x240}
       - {series: 'fletch_request_seconds_bucket{instance="a",kind="call",le="0.5"}', values: 0+980x240}
       - {series: 'fletch_request_seconds_bucket{instance="a",kind="call",le="1"}', values: 0+1000x240}

@@ -3,10 +3,12 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/users"
 )
 
@@ -94,4 +96,18 @@ func findKeys(ctx context.Context, issuer *atlas.Issuer, given []byte) (err erro
 func (s *adminHandlers) removeIssuer(x *exchange) *problem {
 	name := x.name()
 	return s.change(x, atlas.Command{RemoveIssuer: name}, "remove issuer", name, "there is now no issuer named %s")
+}
+
+// FetchKeys takes the core's node.Output.FetchKeys. It does not wait for any issuer.
+func (s *Server) FetchKeys(issuers []atlas.Issuer) {
+	for _, issuer := range issuers {
+		s.keys.Start(issuer)
+	}
+}
+
+func (s *Server) storeKeys(keys *atlas.IssuerKeys) error {
+	if result := s.backend.Command(atlas.Command{SetKeys: keys}, defaultTimeout); result.Status != object.Succeeded {
+		return fmt.Errorf("the atlas did not take them: %s", result.Detail)
+	}
+	return nil
 }

@@ -110,6 +110,7 @@ type Server struct {
 	clock       clock
 	tokens      atomic.Pointer[tokenIndex]
 	users       *users.Verifier
+	keys        *users.Refresher
 	rules       ruleIndex
 	rates       *rates
 	uploads     uploads
@@ -140,6 +141,7 @@ func New(config Config) *Server {
 	s.conns.awakeOf = map[string]int{}
 	s.conns.shares = shares{}
 	s.users = users.NewVerifier(cluster{config.Backend, config.AskForKeys}, config.Limits.TokenBytes)
+	s.keys = users.NewRefresher(s.storeKeys, config.Log, config.Registry)
 	s.rules.backend = config.Backend
 	s.rates = newRates()
 	s.clock.backend = config.Backend

@@ -149,10 +149,3 @@ func (b backend) admit(ctx context.Context, who *atlas.JoinRequest) (*atlas.Atla
 func (b backend) askForKeys(issuer string) {
 	b.loop.enqueue(func() { b.core.AskForKeys(issuer) }, maxRequests)
 }
-
-func (b backend) storeKeys(keys *atlas.IssuerKeys) error {
-	if result := b.Command(atlas.Command{SetKeys: keys}, 5*time.Second); result.Status != object.Succeeded {
-		return fmt.Errorf("the atlas did not take them: %s", result.Detail)
-	}
-	return nil
-}

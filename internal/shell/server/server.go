@@ -29,7 +29,6 @@ import (
 	"github.com/halden-market/fletch/internal/shell/console"
 	"github.com/halden-market/fletch/internal/shell/pki"
 	"github.com/halden-market/fletch/internal/shell/transport"
-	"github.com/halden-market/fletch/internal/shell/users"
 	"github.com/halden-market/fletch/internal/shell/webhook"
 )
 
@@ -75,7 +74,6 @@ type server struct {
 	links    *transport.Links
 	api      *api.Server
 	metrics  *shellMetrics
-	keys     *users.Refresher
 	webhooks *webhook.Sender
 
 	serial   uint64        // the last one given to the disk
@@ -133,15 +131,14 @@ func (s *server) start() (err error) {
 		return errors.Join(err, clients.Close())
 	}
 	s.metrics = newMetrics(s.links, s.config.Memory)
-	s.keys = users.NewRefresher(s.storeKeys, s.config.Log, s.metrics.registry)
 	s.folder.store.Start(func(serial uint64, took time.Duration) {
 		s.loop.synced(serial)
 		s.metrics.syncs.Observe(took.Seconds())
 		s.warnIfSlow("sync", took)
 	})
 	s.webhooks = webhook.NewSender()
+	s.startAPI(tlsConfig, clients) // first, since a round may have work for it
 	go s.loop.run(s.deliver)
-	s.startAPI(tlsConfig, clients)
 	s.config.Log.Info("started", "name", self.Name, "id", s.self, "url", self.URL, "peer_addr", self.Addr, "atlas", a.Version, "memory_bytes", s.config.Memory)
 	return nil
 }
@@ -222,8 +219,8 @@ func (s *server) deliver(output *node.Output) {
 		s.serial = max(s.serial, output.Serial)
 		s.folder.store.Append(s.serial, output.Writes, output.Checkpoints)
 	}
-	for _, issuer := range output.FetchKeys {
-		s.keys.Start(issuer)
+	if len(output.FetchKeys) > 0 {
+		s.api.FetchKeys(output.FetchKeys)
 	}
 	for _, d := range output.Deliveries {
 		s.webhooks.Send(s.Atlas(), d, func(r followup.Result) { s.loop.enqueue(func() { d.Done(r) }, unlimited) })

@@ -101,9 +101,11 @@ type Refresher struct {
 
 // NewRefresher makes a Refresher that hands the keys which have changed to store.
 func NewRefresher(store func(*atlas.IssuerKeys) error, log *slog.Logger, registry prometheus.Registerer) *Refresher {
-	return &Refresher{store: store, log: log, fetches: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
-		Name: "fletch_issuer_fetches_total", Help: "Fetches of an issuer's keys, by result: same, changed or failed.",
-	}, []string{"issuer", "result"})}
+	fetches := promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+		Name: "fletch_issuer_fetches_total", Help: "Fetches of issuers' keys, by result: same, changed or failed.",
+	}, []string{"result"})
+	fetches.WithLabelValues("failed") // so that an alert sees the first
+	return &Refresher{store: store, log: log, fetches: fetches}
 }
 
 // Start fetches an issuer's keys in the background, unless that is under way.
@@ -113,7 +115,7 @@ func (r *Refresher) Start(issuer atlas.Issuer) {
 	}
 	go func() {
 		defer r.underWay.Delete(issuer.Name)
-		r.fetches.WithLabelValues(issuer.Name, r.refresh(&issuer)).Inc()
+		r.fetches.WithLabelValues(r.refresh(&issuer)).Inc()
 	}()
 }
 
