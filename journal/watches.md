@@ -54,6 +54,9 @@ heartbeat, so nothing needs to read from it.
 The cost is the system call: 16 µs a write. At 20 states a second, 500 watchers would take 16% of a processor. So a proxy with hundreds writes to each every 100 ms, and a busy one every 200 ms.
 HTTP/2 would save a browser connections, but not a proxy its writes, since each shopper has her own anyway. The lab gives each watcher a connection for that reason.
 
+Sixty-four keys may not fit in the 4 KiB that a connection has for a request's head, least of all beside a JWT. A larger buffer would be paid by every busy connection, so a watch that overflows is read again by a
+second server with a large one ([longhead.go](../internal/shell/api/longhead.go)).
+
 ## Figures
 `global-on-sale` at 400 proxies on the timed simulator, with 100,000 watchers. Its history was not checked at this size; at 40 proxies it was.
 
@@ -79,6 +82,5 @@ A quiet key costs each proxy on its path about 6 µs a second (`BenchmarkQuietKe
 - The story for a name that has gone back to its bucket passed without the bucket's version. The root had seen the stub, and remembered it for everyone.
 
 ## Left
-- Keys go in the request's line, and 64 long ones do not fit in its 4 KiB. A larger buffer would be paid by every busy connection.
 - No token has a quota of feeds. One service token can use up a proxy's, and others' new keys then get 503.
 - Every state is sent whole. Seat maps could go as differences, as they do in the log.

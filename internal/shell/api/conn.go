@@ -36,6 +36,7 @@ type conn struct {
 	// parked is set when the end of input that fasthttp saw was only silence.
 	parked bool
 	place  place
+	head   headCopy
 	// answering is set while it may have a share of Server.answers.
 	answering bool
 	unsent    unsent
@@ -94,7 +95,11 @@ func (s *socket) Write(p []byte) (int, error) {
 }
 
 func (c *conn) Read(p []byte) (int, error) {
+	if n := c.head.replay(p); n > 0 {
+		return n, nil
+	}
 	n, err := c.Conn.Read(p)
+	c.head.note(p[:n])
 	if err != nil && n == 0 && c.state.Load() != serving {
 		c.parked = errors.Is(err, os.ErrDeadlineExceeded)
 		return 0, io.EOF
@@ -105,6 +110,13 @@ func (c *conn) Read(p []byte) (int, error) {
 	return n, err
 }
 
+func (c *conn) Write(p []byte) (int, error) {
+	if c.head.state == overflowed {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
 // Close does nothing, because fasthttp also calls it on a connection that is only being
 // parked. attend closes the socket when the connection has really ended.
 func (c *conn) Close() error { return nil }
@@ -113,6 +125,7 @@ func (s *Server) trackState(c net.Conn, state fasthttp.ConnState) {
 	switch state {
 	case fasthttp.StateIdle:
 		s.answers.release(c.(*conn))
+		c.(*conn).head = headCopy{}
 		c.(*conn).state.CompareAndSwap(serving, waiting)
 	case fasthttp.StateActive:
 		c.(*conn).state.CompareAndSwap(waiting, serving)
@@ -166,6 +179,10 @@ func payForHandshakes(config *tls.Config) {
 func (s *Server) attend(c *conn) {
 	c.parked = false
 	_ = s.http.ServeConn(c)
+	if c.head.state == overflowed {
+		s.longHeads.serve(c)
+	}
+	c.head = headCopy{}
 	s.answers.release(c)
 	if c.stream != nil {
 		s.streams.start(c.stream)

@@ -148,7 +148,7 @@ func unread(err error) *problem {
 	case err == nil:
 		return nil
 	case largeHeader:
-		return tooLarge.because("a request's line and headers have at most 4096 bytes")
+		return tooLarge.because("a request's line and headers have at most 4096 bytes, or for a watch 64 KiB")
 	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, fasthttp.ErrTimeout):
 		return tooSlow.because("the request did not arrive in time")
 	default:

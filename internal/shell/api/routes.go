@@ -187,6 +187,12 @@ func (s *Server) authorize(x *exchange, r *route) *problem {
 
 func (s *Server) handleMalformed(ctx *fasthttp.RequestCtx, err error) {
 	p := unread(err)
+	if c := ctx.Conn().(*conn); p.Status == tooLarge.status && c.head.full() {
+		if s.longHeads.admit(c) {
+			return
+		}
+		p = unavailable.because("too many long requests are arriving")
+	}
 	(&exchange{RequestCtx: ctx}).fail(p)
 	s.metrics.other.observe(p.Status, 0)
 }

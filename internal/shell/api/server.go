@@ -103,6 +103,7 @@ type Server struct {
 	config      Config
 	backend     Backend
 	http        fasthttp.Server
+	longHeads   longHeadServer
 	routes      []route
 	objects     *objectHandlers
 	admin       *adminHandlers
@@ -156,14 +157,22 @@ func New(config Config) *Server {
 		backend: s.backend, self: config.Self, log: config.Log, clock: &s.clock, body: s.body, findToken: s.findToken,
 	}
 	s.routes = append(s.newRoutes(), s.emulationRoutes()...)
-	s.http = fasthttp.Server{
-		Handler:      s.handle,
-		ErrorHandler: s.handleMalformed,
-		ConnState:    s.trackState,
-		Concurrency:  math.MaxInt32, // the registry is the limit; fasthttp would also count connections that it has just closed
-		ReadTimeout:  config.Limits.Read,
-		WriteTimeout: config.Limits.Write,
-		IdleTimeout:  config.Limits.Park,
+	s.setUp(&s.http, headBytes)
+	s.setUp(&s.longHeads.http, longHeadBytes)
+	s.longHeads.http.DisableKeepalive = true
+	return s
+}
+
+func (s *Server) setUp(server *fasthttp.Server, buffer int) {
+	*server = fasthttp.Server{
+		ReadBufferSize: buffer,
+		Handler:        s.handle,
+		ErrorHandler:   s.handleMalformed,
+		ConnState:      s.trackState,
+		Concurrency:    math.MaxInt32, // the registry is the limit; fasthttp would also count connections that it has just closed
+		ReadTimeout:    s.config.Limits.Read,
+		WriteTimeout:   s.config.Limits.Write,
+		IdleTimeout:    s.config.Limits.Park,
 		// A body is read only once its token and its size have been accepted.
 		StreamRequestBody:            true,
 		DisablePreParseMultipartForm: true,
@@ -172,7 +181,6 @@ func New(config Config) *Server {
 		SecureErrorLogMessage: true,
 		Logger:                slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
 	}
-	return s
 }
 
 // cluster implements users.Cluster.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -27,6 +28,9 @@ func (h *harness) listen(secret, query string) *listener {
 	h.t.Helper()
 	req, err := http.NewRequest(http.MethodGet, "http://"+h.addr+"/v1/watch?"+query, nil)
 	must(h.t, err)
+	if h.server.config.TLS != nil {
+		req.URL.Scheme = "https"
+	}
 	req.Header.Set("Authorization", "Bearer "+secret)
 	resp, err := (&http.Client{Transport: &h.transport, Timeout: time.Minute}).Do(req)
 	must(h.t, err)
@@ -161,7 +165,9 @@ func TestAStreamEndsWithItsToken(t *testing.T) {
 func TestASlowWatcherSkipsStatesAndDelaysNobody(t *testing.T) {
 	t.Parallel()
 	const states = 200 // 40 MB, far more than sockets hold
-	h := start(t, Config{Limits: Limits{Write: time.Hour}})
+	server, client := selfSigned()
+	h := start(t, Config{TLS: server, Limits: Limits{Write: time.Hour}})
+	h.transport.TLSClientConfig = client
 	slow, quick := h.listen(adminSecret, "key=a"), h.listen(adminSecret, "key=a")
 	value := `"` + strings.Repeat("x", 200<<10) + `"`
 	event := func(version int) string {
@@ -190,17 +196,51 @@ func TestASlowWatcherSkipsStatesAndDelaysNobody(t *testing.T) {
 
 func TestAWatcherThatTakesNothingIsDropped(t *testing.T) {
 	t.Parallel()
-	h := start(t, Config{Limits: Limits{Write: 300 * time.Millisecond}})
-	h.listen(adminSecret, "key=a")
-	value := `"` + strings.Repeat("x", 200<<10) + `"`
-	for version := object.Version(1); h.server.streams.dropped.Load() == 0; version++ {
-		if version > 3000 {
-			t.Fatal("it is still served")
-		}
-		h.publish("a", version, value)
-		time.Sleep(5 * time.Millisecond)
+	for name, limits := range map[string]Limits{
+		"after a while":         {Write: 300 * time.Millisecond},
+		"if its room is needed": {Write: time.Hour, AnswerBytes: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := start(t, Config{Limits: limits})
+			h.listen(adminSecret, "key=a")
+			value := `"` + strings.Repeat("x", 200<<10) + `"`
+			for version := object.Version(1); h.server.streams.dropped.Load() == 0; version++ {
+				if version > 3000 {
+					t.Fatal("it is still served")
+				}
+				h.publish("a", version, value)
+				time.Sleep(5 * time.Millisecond)
+			}
+			h.awaitWatchers("a", 0)
+		})
 	}
-	h.awaitWatchers("a", 0)
+}
+
+func TestAWatchMayHaveTheMostKeysOfTheGreatestLength(t *testing.T) {
+	t.Parallel()
+	query := url.Values{}
+	for i := range watch.MaxKeys {
+		query.Add("key", fmt.Sprintf("%02d%s", i, strings.Repeat("/", object.MaxKeyBytes-2)))
+	}
+	last := object.Key(query["key"][watch.MaxKeys-1])
+	h := start(t, Config{Limits: Limits{Park: 100 * time.Millisecond}})
+	for i, before := range []func(){
+		func() {},                             // on a new connection
+		func() { h.send("GET /healthz", "") }, // on one that has been used
+		func() { h.send("GET /v1/objects/a", ""); time.Sleep(300 * time.Millisecond) }, // on a parked one
+	} {
+		before()
+		l := h.listen(adminSecret, query.Encode())
+		h.publish(last, 1, "1")
+		l.expect(`object {"key":"` + string(last) + `","version":1,"value":1}`)
+		h.awaitWatchers(last, i+1)
+	}
+	h.expect(h.send("GET /v1/watch?"+query.Encode(), "", "Authorization: Bearer nobody"), 401, "unauthorized")
+	h.expect(h.send("GET /v1/watch?"+query.Encode()+query.Encode(), ""), 413, "too_large")
+	h.expect(h.send("GET /v1/objects?"+query.Encode(), ""), 413, "too_large")
+	h.server.longHeads.busy.Add(maxLongHeads)
+	h.expect(h.send("GET /v1/watch?"+query.Encode(), ""), 503, "long requests")
 }
 
 func TestWatchesThatAreRefused(t *testing.T) {
