@@ -71,7 +71,14 @@ That holder happened to have no watchers of its own. At 20 regions of 2, one wit
 
 Real processes ran on a machine with twice as much work as cores, so their waits mean little. With 10 proxies, 5,000 watchers over TLS and the holder killed, the lag was 80 ms at p50 and 237 at p99, none was missed, and
 the history passed. 500 watchers of a busy key cost a proxy 0.06 cores. `fletch-lab idle --watch --connections 10000` found 7.8 KiB live and 10.0 KiB resident for each, and 0.16 cores for their heartbeats.
-When the generator was starved, by 16 s, the lag's p99 was 846 ms. It needs 20 µs for an event, so two cores for 10,000 watchers.
+When the generator was starved, by 16 s, the lag's p99 was 846 ms. It needs 20 to 35 µs for an event, so two to four cores for 10,000 watchers.
+
+Two pairs of runs on a quieter machine, at 500 operations a second, had a lag of 220 ms at p99. With the 5,000 watchers, `sale_checkout` p99 went from 265 to 276 ms and from 279 to 292, and its p99 in floors from 2.4 to over 4.
+Most of that seems to be the generator's, whose shoppers queue behind its watchers: it was later by 3 ms at p99. When the watchers had processes of their own (`idle --watch --connections 5000`, as many writes a second), checkouts
+went from 23.2 to 23.4 ms at p50, and from 28 to 30 at p99, as they do with idle connections.
+
+On the simulator at 10 regions of 3, the loss of the holder's region left p99 at 190 ms. A root of the tree that was slow by 300 ms for 10 s, and then paused for 10 s, made it 416. Under `--placement pull`, where `hot-block`'s
+object never rests and the root reads it from afar, it is 460 to 490. None was missed in any of them.
 
 A quiet key costs each proxy on its path about 6 µs a second (`BenchmarkQuietKeys`). That is 3% for a hub whose region watches 5,000 carts, and would be 30% at its bound.
 
