@@ -392,6 +392,7 @@ func (c *Cluster) observe(index uint64, applied shelf.Entry, state *shelf.State)
 		}
 		c.checker.applyAndNote(state.ID, &entry[i])
 	}
+	c.checkFollowUps(entry)
 	// Comparing whole states is slow, but a difference lasts.
 	const compareEvery = 64
 	if index%compareEvery == 0 {

@@ -69,6 +69,9 @@ const (
 // not safe for concurrent use, and panics with a Violation if the core breaks a
 // rule that the simulator can see.
 type Cluster struct {
+	// Endpoint may be nil.
+	Endpoint Endpoint
+
 	options    Options
 	rng        rng
 	now        time.Duration
@@ -87,6 +90,7 @@ type Cluster struct {
 	clocks         wallClocks
 
 	checker          *checker
+	followUps        followUpLedger
 	atlases          atlasCopies
 	scratch          []byte
 	digest           digest
@@ -116,7 +120,7 @@ func New(o Options) *Cluster {
 	o.Regions, o.Proxies = cmp.Or(o.Regions, 5), cmp.Or(o.Proxies, 3)
 	o.Round, o.Jitter = cmp.Or(o.Round, 50*time.Microsecond), cmp.Or(o.Jitter, 50*time.Microsecond)
 	o.Settings = cmp.Or(o.Settings, atlas.DefaultSettings())
-	return &Cluster{options: o, rng: newRng(o.Seed, clusterStream), keys: map[string]*life{}, checker: newChecker()}
+	return &Cluster{options: o, rng: newRng(o.Seed, clusterStream), keys: map[string]*life{}, checker: newChecker(), followUps: followUpLedger{byID: map[object.OpID]*tracked{}}}
 }
 
 // Add switches on a new machine in a region of the world. The first bootstraps the

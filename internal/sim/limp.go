@@ -74,6 +74,7 @@ func (t *trial) limp() error {
 	for range operations {
 		t.After(cs.rng.between(0, length), cs.plain)
 	}
+	t.jobs.start(t.plan.Load.FollowUps/5, length)
 	t.Advance(length / 3)
 	var undo func()
 	for _, h := range handicaps {
@@ -83,6 +84,9 @@ func (t *trial) limp() error {
 	}
 	t.Advance(length - length/3)
 	if err := t.finish(); err != nil {
+		return fmt.Errorf("with %v %s: %w", victims, t.plan.Handicap, err)
+	}
+	if err := t.jobs.finish(); err != nil {
 		return fmt.Errorf("with %v %s: %w", victims, t.plan.Handicap, err)
 	}
 	if err := t.watchers.catchUp(func(m *Machine) bool { return slices.Contains(cs.origins, m) }); err != nil {

@@ -65,6 +65,8 @@ type Load struct {
 	Watchers int
 	// Users is how many requests each user makes, while their issuer rotates its keys.
 	Users int
+	// FollowUps is a number of further calls, which schedule calls and send messages.
+	FollowUps int
 }
 
 // shippedShare of all seeds run atlas.DefaultSettings. The others try the options, and
@@ -124,6 +126,7 @@ func Draw(seed uint64) Plan {
 	}
 	p.Load.Watchers = pick(newRng(seed, watchPlanStream), 0, 0, 3, 12)
 	p.Load.Users = pick(newRng(seed, userPlanStream), 0, 0, 0, 40)
+	p.Load.FollowUps = pick(newRng(seed, followUpPlanStream), 0, 0, 0, 15, 80)
 	p.Squeeze = newRng(seed, memoryStream).chance(0.2)
 	if d := newRng(seed, processorStream); d.chance(0.15) {
 		p.CallLap = d.scale(500*time.Microsecond, 8*time.Millisecond)

@@ -218,6 +218,9 @@ func (p *process) carryOut(out *node.Output) {
 		p.cluster.issuer.fetch(p, record)
 	}
 	p.feedStreams(out.Watched)
+	for _, d := range out.Deliveries {
+		p.deliver(d)
+	}
 	for _, s := range out.Sends {
 		if p.running() { // a watcher may crash it between two messages
 			p.cluster.send(p, s.To, s.Message)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
@@ -534,4 +536,29 @@ func TestAShelfThatLacksAVoterServesOnWithoutTheAtlas(t *testing.T) {
 	m.require(m.Status(m.bystander) == nil, "the atlas has a leader")
 	m.expect(m.bystander, key, "1")
 	m.put(m.bystander, key, "2")
+}
+
+func TestRecoveredCallsWaitForTheOperatorAndMessagesAreSent(t *testing.T) {
+	m := newLostShelf(t, 1)
+	m.Deploy("osaka-1", jobsModule, jobsSource)
+	key, sent := m.keyIn("cart", true), 0
+	m.Endpoint = func(*Machine, followup.Delivery) (bool, followup.Result, time.Duration) {
+		sent++
+		return true, followup.Result{}, time.Hour
+	}
+	later := job{In: 5, Call: "jobs.run", Keys: []object.Key{key}, Writes: 1}
+	args, _ := json.Marshal(job{Writes: 1, Send: true, Then: []job{later}})
+	made := m.Do("osaka-1", m.Call(jobsModule, "run", later.Keys, nil, args)).Outcome
+	m.Advance(time.Second)
+	crashAll(m.voters[:3])
+	sent = 0
+	m.declareLost()
+	m.recoveryReport()
+	m.Advance(5 * time.Second)
+
+	failed := m.FollowUps(m.bystander, node.FollowUpQuery{State: wire.Failed, Limit: 10}).Found
+	m.require(len(failed) == 1 && failed[0].FollowUp.ID == made.FollowUps[0].ID && sent > 0, "%d tries at the message, and failed are %s", sent, brief(failed))
+	m.Advance(time.Minute) // until IDs can run again
+	m.Step(m.Machine(m.bystander), failed[0], object.RetryFollowUp, func(node.Answer) {})
+	m.require(m.Until(Timeout, func() bool { return m.followUps.byID[made.FollowUps[0].ID].ended }), "the call does not run when it is retried")
 }

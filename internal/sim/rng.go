@@ -24,6 +24,8 @@ const (
 	watchPlanStream
 	userStream
 	userPlanStream
+	followUpStream
+	followUpPlanStream
 )
 
 func newRng(seed, stream uint64) rng {

@@ -43,13 +43,14 @@ type trial struct {
 	clients  *clients
 	watchers *watchers
 	users    *users
+	jobs     *jobs
 	nemesis  *nemesis
 	stall    time.Duration
 }
 
 func newTrial(c *Cluster, plan Plan) *trial {
 	cs := newClients(c, plan)
-	return &trial{Cluster: c, plan: plan, clients: cs, watchers: newWatchers(c, cs), users: newUsers(c, cs), nemesis: newNemesis(c, plan)}
+	return &trial{Cluster: c, plan: plan, clients: cs, watchers: newWatchers(c, cs), users: newUsers(c, cs), jobs: newJobs(cs, plan.Seed), nemesis: newNemesis(c, plan)}
 }
 
 // Run plays a plan and checks it: rules that the simulator can see at once, then
@@ -85,7 +86,7 @@ func (t *trial) guarded(step func() error) (err error) {
 }
 
 func (t *trial) play() error {
-	for _, stage := range []func() error{t.found, t.storm, t.finish, t.rebuild, t.settle, t.limp, t.touchEverything, t.watchers.finish, t.users.finish, t.rest, t.checkSuccessors} {
+	for _, stage := range []func() error{t.found, t.storm, t.finish, t.rebuild, t.settle, t.jobs.finish, t.limp, t.touchEverything, t.watchers.finish, t.users.finish, t.rest, t.checkSuccessors} {
 		if err := stage(); err != nil && t.excusablyStranded() {
 			t.tracef("only right answers are promised now: %v", err)
 			break
@@ -114,6 +115,12 @@ func (t *trial) found() error {
 	if v := t.Deploy(t.anyRunning().Name, module, firstEdition.source()); v.Status != object.Succeeded {
 		return fmt.Errorf("the first deploy failed: %s", v.Detail)
 	}
+	if t.plan.Load.FollowUps == 0 {
+		return nil
+	}
+	if v := t.Deploy(t.anyRunning().Name, jobsModule, jobsSource); v.Status != object.Succeeded {
+		return fmt.Errorf("the second deploy failed: %s", v.Detail)
+	}
 	return nil
 }
 
@@ -134,6 +141,7 @@ func (t *trial) storm() error {
 	t.clients.start(t.plan.Length)
 	t.watchers.start(t.plan.Load.Watchers, t.plan.Length)
 	t.users.start(t.plan.Load.Users, t.plan.Length)
+	t.jobs.start(t.plan.Load.FollowUps, t.plan.Length)
 	if t.plan.Squeeze {
 		t.squeeze()
 	}
@@ -205,12 +213,15 @@ func (t *trial) rest() error {
 
 func (t *trial) checkHistory() error {
 	var errs []error
-	call := func(_ object.Context, op *object.Operation, values []object.Value) object.Effects {
+	call := func(ctx object.Context, op *object.Operation, values []object.Value) object.Effects {
+		if op.Call.Module == jobsModule {
+			return compiledJobs().RunIn(ctx, op, values)
+		}
 		outcome, _ := t.checker.outcome(op.ID)
 		return t.clients.deploys.behind(op.Call, outcome).run(op, values)
 	}
 	options := history.Options{Call: call, Hint: func(id object.OpID) int { return t.checker.ranks[id] }}
-	for _, v := range history.Check(append(t.clients.records(), t.watchers.reads...), options).Violations {
+	for _, v := range history.Check(slices.Concat(t.clients.records(), t.watchers.reads, t.followUps.records(t.now)), options).Violations {
 		errs = append(errs, Violation(v.String()))
 	}
 	return errors.Join(errs...)

@@ -2,6 +2,7 @@ package followup_test
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,7 +46,7 @@ func TestACallRunsOnceLongAfterReceiptsHaveExpired(t *testing.T) {
 		s.plan("osaka-2", plan{In: 1, Write: keys(counter)}, maker)
 		s.Advance(40 * time.Second)
 		attempts.End()
-		attempts.Deliver(s.Stage)
+		s.repeat(attempts)
 		s.Advance(3 * time.Second)
 		s.Expect("seoul-3", counter, "1")
 	}, story.ReceiptsFor(10*time.Second))
@@ -94,4 +95,45 @@ func TestACallOutlivesItsCarriersMoveDeletionAndHolder(t *testing.T) {
 		s.Expect("seoul-3", cart, "1")
 		s.Expect("seoul-3", counter, "1")
 	}, story.ReceiptsFor(10*time.Second))
+}
+
+func TestALateAttemptDoesNotRunACallThatHasFailed(t *testing.T) {
+	story.Run(t, func(base *story.Stage) {
+		s := stage{base}
+		s.Deploy("osaka-1", "jobs", source)
+		maker, key := s.Create("osaka-2"), s.Create("osaka-3")
+		attempts := story.Watch(base, func(m story.Sent[*wire.OpRequest]) bool { return m.Message.Op.RunsFollowUp() })
+		s.plan("osaka-2", plan{Call: "jobs.crash", Write: keys(key)}, maker)
+		s.Advance(time.Second)
+		s.Deploy("osaka-1", "jobs", strings.Replace(source, "1 // 0", "7", 1))
+		attempts.End()
+		s.repeat(attempts)
+		s.Advance(3 * time.Second)
+		s.Expect("seoul-3", key, "0")
+	})
+}
+
+func TestACallWaitsForTheClocksOfTheShelfWhereItRuns(t *testing.T) {
+	story.Run(t, func(base *story.Stage) {
+		s := stage{base}
+		s.Deploy("osaka-1", "jobs", source)
+		maker, key := s.Create("osaka-2"), s.Create("virginia-2")
+		f := s.plan("osaka-2", plan{In: 3, Call: "jobs.stamp", Write: keys(key)}, maker)
+		for _, m := range append(s.In("osaka"), s.In("tokyo")...) {
+			m.SetWallError(700 * time.Millisecond)
+		}
+		s.Advance(5 * time.Second)
+		if ran := object.Millis(s.number(key)); ran < f.Due() {
+			t.Errorf("it has run at %d, and is due at %d", ran, f.Due())
+		}
+	})
+}
+
+// repeat has requests arrive again, without the numbers by which they would be known for copies.
+func (s stage) repeat(requests *story.Tap[*wire.OpRequest]) {
+	for _, late := range requests.Seen {
+		again := late.Message.Copy()
+		again.Routing().Serial = 0
+		s.Inject(late.From, late.To, again)
+	}
 }

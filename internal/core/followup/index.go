@@ -17,7 +17,7 @@ type entry struct {
 	carrier object.Key
 
 	queue  *queue        // the one that it waits in, if any
-	next   object.Millis // when it may start, which orders that queue
+	next   object.Millis // when it may start, by that queue's clock
 	misses uint8         // attempts in a row that have not got to run it
 }
 

@@ -14,7 +14,8 @@ import (
 type queueName struct {
 	module, function string
 	endpoint         string
-	// again is set in the queue of those that have been tried or put off before.
+	// again is set in the queue of those that have been tried or put off before. It goes by the
+	// monotonic clock. Otherwise a pause that began while the wall clocks were ahead could last for days.
 	again bool
 }
 
@@ -41,6 +42,16 @@ type queue struct {
 	waiting *btree.BTreeG[*entry] // by next
 	// underWay counts the attempts that have a place in its window, and congested those of them that were so.
 	underWay, congested int
+}
+
+// instant is the time by both clocks.
+type instant struct{ wall, mono object.Millis }
+
+func (q *queue) time(now instant) object.Millis {
+	if q.name.again {
+		return now.mono
+	}
+	return now.wall
 }
 
 func (q *queue) hasRoom() bool {
@@ -84,17 +95,17 @@ func (qs *queues) remove(e *entry) {
 }
 
 // pop takes the entry whose turn it is, among those that may start now. If there is none, it
-// tells the time from which one may, or 0 if only the end of an attempt can bring that about.
-func (qs *queues) pop(now object.Millis) (e *entry, from *queue, soonest object.Millis) {
+// tells how soon one may, or 0 if only the end of an attempt can bring that about.
+func (qs *queues) pop(now instant) (e *entry, from *queue, soonest object.Millis) {
 	for i, q := range qs.turns {
 		switch first, found := q.waiting.Min(); {
 		case !found || !q.hasRoom():
-		case first.next <= now:
+		case first.next <= q.time(now):
 			qs.remove(first)
 			qs.turns = append(slices.Delete(qs.turns, i, i+1), q)
 			return first, q, 0
-		case soonest == 0 || first.next < soonest:
-			soonest = first.next
+		case soonest == 0 || first.next-q.time(now) < soonest:
+			soonest = first.next - q.time(now)
 		}
 	}
 	return nil, nil, soonest

@@ -19,6 +19,9 @@ const (
 	maxRunning = 2048
 	// lookAgain is how long a follow-up is put off when it is probably being dealt with.
 	lookAgain = object.Millis(500)
+	// After a try that has gone wrong, the next waits from firstBackoff to longestBackoff.
+	firstBackoff   = object.Millis(1000)
+	longestBackoff = object.Millis(time.Hour / time.Millisecond)
 	// indexStep is how many objects a new leader goes over in one round.
 	indexStep = 2048
 )
@@ -111,8 +114,10 @@ func (s *Schedule) Added(carrier object.Key, f *object.FollowUp) {
 	if a := s.running[f.ID]; a != nil { // the carrier is back from a visit, and the answer has yet to come
 		e.misses = a.misses
 		a.entry = e
-	} else if !f.Progress.Failed {
-		s.enqueue(e, max(f.Due(), f.Progress.RetryAt), f.Progress.Tries > 0)
+	} else if f.Progress.Tries > 0 || f.Progress.Failed {
+		s.putOff(e, 0)
+	} else {
+		s.awaitDue(e)
 	}
 }
 
@@ -130,22 +135,26 @@ func (s *Schedule) Left(f *object.FollowUp) {
 	if e == nil {
 		return
 	}
-	if wall, _ := s.leader.Wall(); e.Call == nil || e.misses > 0 || e.next > wall {
+	if wall, _ := s.leader.Wall(); e.Call == nil || e.misses > 0 || e.Progress.Tries > 0 || e.Due() > wall {
 		s.queues.remove(e)
 	}
 }
 
-func (s *Schedule) enqueue(e *entry, next object.Millis, again bool) {
-	s.queues.push(e, next, again)
+func (s *Schedule) awaitDue(e *entry) {
+	s.queues.push(e, e.Due(), false)
 	s.wakeAt = s.env.Now
 }
 
-// putOff has an entry wait, unless the shelf no longer has it.
+// putOff has an entry wait, unless it has failed or the shelf no longer has it.
 func (s *Schedule) putOff(e *entry, delay object.Millis) {
-	if wall, _ := s.leader.Wall(); !e.Progress.Failed && s.index.find(e.FollowUp) == e {
-		s.enqueue(e, max(wall+delay, e.Due(), e.Progress.RetryAt), true)
+	if e.Progress.Failed || s.index.find(e.FollowUp) != e {
+		return
 	}
+	s.queues.push(e, s.mono()+delay, true)
+	s.wakeAt = s.env.Now
 }
+
+func (s *Schedule) mono() object.Millis { return object.Millis(s.env.Now.Milliseconds()) }
 
 // Wake is when Start will next have something to do, if it will before the next tick.
 func (s *Schedule) Wake() (at time.Duration, needed bool) { return s.wakeAt, s.wakeAt != 0 }
@@ -183,11 +192,11 @@ func (s *Schedule) startDue() (wakeAt time.Duration) {
 		if s.paced > now {
 			return s.paced + startBurst/2
 		}
-		e, from, soonest := s.queues.pop(wall)
+		e, from, soonest := s.queues.pop(instant{wall, s.mono()})
 		if e == nil && soonest == 0 {
 			return 0
 		} else if e == nil {
-			return now + max(time.Duration(min(soonest-wall, lookAgain))*time.Millisecond, startBurst)
+			return now + max(time.Duration(min(soonest, lookAgain))*time.Millisecond, startBurst)
 		}
 		s.paced = max(s.paced, now-startBurst) + s.gap()
 		s.start(&attempt{entry: e, window: from, began: now}, wall)
@@ -204,7 +213,11 @@ func (s *Schedule) gap() time.Duration {
 
 func (s *Schedule) start(a *attempt, wall object.Millis) {
 	carrier := s.leader.Draft.Objects[a.carrier]
-	switch {
+	switch wait := a.Progress.RetryAt - wall; {
+	case 0 < wait && wait <= 2*longestBackoff: // a longer one was set by clocks that were ahead
+		s.putOff(a.entry, min(wait, backoff(a.Progress.Tries)))
+	case a.Due() > wall: // the clocks have been put back
+		s.awaitDue(a.entry)
 	case s.running[a.ID] != nil: // one was started for an earlier stay of its carrier
 		s.putOff(a.entry, lookAgain)
 	case carrier != nil && !unchanged(carrier.FollowUp(a.ID), a.FollowUp): // and that has yet to commit
@@ -252,16 +265,17 @@ func (s *Schedule) release(a *attempt) {
 
 // setBack commits that a try has gone wrong, and that the next is to wait twice as long as the last.
 func (s *Schedule) setBack(a *attempt, r Result, maxTries uint8) {
-	const first, longest = object.Millis(1000), object.Millis(time.Hour / time.Millisecond)
 	wall, known := s.leader.Wall()
 	if !known || !s.mayChange(a) {
 		return
 	}
-	wait := min(max(first<<min(a.Progress.Tries, 20), object.Millis(r.RetryAfter.Milliseconds())), longest)
+	wait := max(backoff(a.Progress.Tries), min(object.Millis(r.RetryAfter.Milliseconds()), longestBackoff))
 	jitter := wait * object.Millis(a.ID[15]) / 1024 // so that those which failed together do not return together
 	tries := a.Progress.Tries + 1
 	s.keeper.Amend(a.carrier, a.ID, object.Progress{Tries: tries, RetryAt: wall + wait + jitter, Error: r.Error, Failed: r.Final || tries >= maxTries})
 }
+
+func backoff(tries uint8) object.Millis { return min(firstBackoff<<min(tries, 20), longestBackoff) }
 
 // mayChange reports whether the draft has an attempt's follow-up as it was, and can take a change.
 func (s *Schedule) mayChange(a *attempt) bool {

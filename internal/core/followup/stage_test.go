@@ -37,9 +37,13 @@ def fork(objects, args, ctx):
     for seconds in args:
         ctx.later(seconds, "jobs.fork", write=[objects[0].key], args=args)
 
+def recur(objects, args, ctx):
+    ctx.later(0, "jobs.count", write=[objects[0].key])
+    ctx.later(1, "jobs.recur", write=[objects[0].key])
+
 def tell(objects, args, ctx):
     objects[0].value = ctx.now
-    ctx.send("warehouse", args)
+    ctx.send(args, ctx.now)
 `
 
 // plan is the arguments of jobs.plan.

@@ -1,0 +1,35 @@
+package followup
+
+import (
+	"testing"
+
+	"github.com/halden-market/fletch/internal/core/custody"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
+)
+
+func TestAShelfAndAnObjectHaveRoomForOnlySoMany(t *testing.T) {
+	many := make([]*object.FollowUp, MaxOnShelf)
+	for i := range many {
+		many[i] = message
+	}
+	hasRoom := func(first, others int, op *object.Operation, made int) bool {
+		state := shelf.New(1)
+		state.Apply(&shelf.Change{Revive: &shelf.Revival{Objects: []*object.Object{{Key: "a", FollowUps: many[:first]}, {Key: "b", FollowUps: many[:others]}}}})
+		leader := new(custody.Leader)
+		leader.Draft = state
+		return NewKeeper(nil, leader, nil).HasRoom(op, many[:made])
+	}
+	call := &object.Operation{Keys: []object.Key{"a"}}
+	run := &object.Operation{Keys: call.Keys, Step: &object.Step{Action: object.RunFollowUp}}
+	switch {
+	case !hasRoom(0, MaxOnShelf-2, call, 2) || hasRoom(0, MaxOnShelf-1, call, 2):
+		t.Error("a shelf's limit is not kept exactly")
+	case !hasRoom(maxCarried-1, 0, call, 1) || hasRoom(maxCarried, 0, call, 1):
+		t.Error("an object's limit is not kept exactly")
+	case !hasRoom(maxCarried, MaxOnShelf, call, 0) || !hasRoom(maxCarried, MaxOnShelf, run, 1):
+		t.Error("an operation that adds none is refused")
+	}
+}
+
+var message = &object.FollowUp{Message: &object.Message{}}
