@@ -262,6 +262,7 @@ func (x *Executor) Arrived(keys []object.Key, usage []wire.Usage) {
 			x.countWaiters(key, q)
 			x.queues.MarkDirty(key)
 		}
+		x.runner.followUps.Offer(key)
 		x.policy.Arrived(key)
 	}
 	x.shelf.Node.RetryParked()

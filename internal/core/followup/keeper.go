@@ -27,6 +27,8 @@ const (
 	fewCarried = 16
 	fewBytes   = 8 << 10
 	maxCarried = 256
+	// maxSpares bounds the empty stubs that are remembered for use again.
+	maxSpares = 4096
 	// nameTries bounds the search for a stub's name. One in about as many as the region has proxies will do.
 	nameTries = 512
 )
@@ -41,6 +43,9 @@ type Keeper struct {
 	leader *custody.Leader
 	busy   func(object.Key) bool
 	serial uint64 // of the last name that was tried
+	// spares are stubs that were empty when last seen here. Using them again saves a busy shelf from
+	// making more than its sweep can reclaim.
+	spares []object.Key
 }
 
 // NewKeeper returns the keeper for one term. Busy reports whether an object is much in demand.
@@ -88,6 +93,27 @@ func (k *Keeper) step(carrier object.Key, step *object.Step, outcome *object.Out
 func (k *Keeper) Finish(carrier object.Key, id object.OpID) {
 	k.leader.Do(shelf.Change{Finish: &shelf.Finish{Key: carrier, ID: id}})
 	k.leader.Touch(carrier)
+	k.Offer(carrier)
+}
+
+// Offer tells of an object on the shelf that may be a stub to spare.
+func (k *Keeper) Offer(key object.Key) {
+	if key.Reserved() && len(k.spares) < maxSpares {
+		k.spares = append(k.spares, key)
+	}
+}
+
+// takeSpare finds one that is still empty, and at home here.
+func (k *Keeper) takeSpare() (key object.Key, found bool) {
+	for len(k.spares) > 0 {
+		last := len(k.spares) - 1
+		o := k.leader.Draft.Objects[k.spares[last]]
+		k.spares = k.spares[:last]
+		if o != nil && o.Home == 0 && len(o.FollowUps) == 0 {
+			return o.Key, true
+		}
+	}
+	return "", false
 }
 
 // Amend replaces the progress of a follow-up whose carrier is here.
@@ -104,10 +130,13 @@ func (k *Keeper) Amend(carrier object.Key, id object.OpID, progress object.Progr
 func (k *Keeper) carrierFor(op *object.Operation, f *object.FollowUp) object.Key {
 	for _, key := range op.Keys {
 		o := k.leader.Draft.Objects[key]
-		spare := key.Reserved() && len(o.FollowUps) == 0 // it has brought the follow-up that is running
-		if spare || slices.Contains(f.Keys, key) && light(o) && !k.busy(key) {
+		brought := key.Reserved() && len(o.FollowUps) == 0 // the follow-up that is running
+		if brought || slices.Contains(f.Keys, key) && light(o) && !k.busy(key) {
 			return o.Key
 		}
+	}
+	if key, found := k.takeSpare(); found {
+		return key
 	}
 	if key, found := k.unusedName(); found {
 		k.leader.Allocate(key)

@@ -103,3 +103,18 @@ func TestAnEndpointThatHangsGetsFewTriesAndHoldsUpNoOther(t *testing.T) {
 		}
 	})
 }
+
+func TestOneStubCarriesManyMessagesInTurnAndIsReclaimedInTheEnd(t *testing.T) {
+	run(t, func(s stage) {
+		key := s.Create("osaka-2")
+		for range 20 {
+			s.Succeeded(s.Do("osaka-2", s.tell(key, "warehouse")))
+			s.Advance(10 * time.Millisecond)
+		}
+		objects := func() int { return s.Machine("osaka-2").Core().Stats().Objects }
+		if objects() > 3 {
+			s.T.Errorf("the shelf has %d objects", objects())
+		}
+		s.Await("the stubs to go", func() bool { return objects() == 1 })
+	})
+}
