@@ -190,6 +190,10 @@ func (x *runner) account(r *wire.OpRequest, answer *wire.Answer) {
 func (x *runner) answer(r *wire.OpRequest, outcome object.Outcome) *wire.Answer {
 	answer := newAnswer(x.Env, x.Leader, r.ReplyTo, r.Route, outcome)
 	answer.Behind = x.Node.Behind(r.ReplyTo.Proxy)
+	if r.Op.RunsFollowUp() {
+		answer.Outcome = object.Outcome{Status: outcome.Status} // nobody waits for the rest
+		answer.Busy = x.Node.Lag() >= followup.BusyLag
+	}
 	return answer
 }
 

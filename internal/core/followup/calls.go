@@ -25,16 +25,16 @@ const (
 // call starts an attempt at a call, unless it should give way.
 func (s *Schedule) call(a *attempt, wall object.Millis) {
 	op := request(a.entry, wall)
-	a.congested = s.proxy.Congested(op)
+	a.congested = s.stuck.includesAny(a.Keys) || s.proxy.Congested(op)
 	switch {
 	case s.awaits(a.carrier, a.ID): // its carrier has been brought here for it
 		s.putOff(a.entry, lookAgain)
-	case a.congested && a.window.congested >= congestedWindow:
+	case a.congested && a.from.congested >= congestedWindow:
 		s.putOff(a.entry, firstMiss)
 	default:
 		s.begin(a)
 		s.young = append(s.young, a)
-		s.proxy.Submit(op, callTimeout, func(outcome object.Outcome) { s.answered(a, outcome) })
+		s.proxy.Submit(op, callTimeout, func(outcome object.Outcome, busy bool) { s.answered(a, outcome, busy) })
 	}
 }
 
@@ -51,7 +51,7 @@ func request(e *entry, wall object.Millis) *object.Operation {
 }
 
 // answered takes the end of an attempt. Only the log removes a follow-up, so one that has run is put off too.
-func (s *Schedule) answered(a *attempt, outcome object.Outcome) {
+func (s *Schedule) answered(a *attempt, outcome object.Outcome, busy bool) {
 	if s.closed {
 		return
 	}
@@ -59,6 +59,9 @@ func (s *Schedule) answered(a *attempt, outcome object.Outcome) {
 	switch outcome.Status {
 	case object.Succeeded, object.Rejected:
 		s.Counts.Ran++
+		if a.from != nil {
+			a.from.adapt(busy)
+		}
 	case object.ConditionFailed:
 	case object.NoProcedure, object.Invalid:
 		s.setBack(a, Result{Error: outcome.Detail}, callTries)
@@ -66,14 +69,37 @@ func (s *Schedule) answered(a *attempt, outcome object.Outcome) {
 		delay = min(firstMiss<<a.misses, longestMiss)
 		a.misses = min(a.misses+1, 16)
 	}
+	if a.from == nil {
+		s.stuck.count(a.Keys, -1)
+	}
 	s.end(a, delay)
 }
 
 // releaseSlow takes the calls that have had no answer for long out of their windows.
 func (s *Schedule) releaseSlow() {
-	for len(s.young) > 0 && (s.young[0].window == nil || s.env.Now-s.young[0].began >= slowAfter) {
-		s.release(s.young[0])
+	for len(s.young) > 0 && (s.young[0].from == nil || s.env.Now-s.young[0].began >= slowAfter) {
+		if a := s.young[0]; a.from != nil {
+			s.stuck.count(a.Keys, 1)
+			s.release(a)
+		}
 		s.young[0] = nil
 		s.young = s.young[1:]
 	}
+}
+
+// stuckKeys counts, for each key, the calls on it that are running and have lost their place in a
+// window. More calls on such a key would most likely be stuck too.
+type stuckKeys map[object.Key]int
+
+func (s stuckKeys) count(keys []object.Key, change int) {
+	for _, key := range keys {
+		s[key] += change
+		if s[key] == 0 {
+			delete(s, key)
+		}
+	}
+}
+
+func (s stuckKeys) includesAny(keys []object.Key) bool {
+	return slices.ContainsFunc(keys, func(key object.Key) bool { return s[key] > 0 })
 }

@@ -76,6 +76,33 @@ func TestAWaveYieldsWhileClientsOfItsObjectAreHeldBack(t *testing.T) {
 	})
 }
 
+func TestAWaveSlowsDownForABusyHolder(t *testing.T) {
+	story.Run(t, func(base *story.Stage) {
+		s := stage{base}
+		s.Deploy("osaka-1", "jobs", source)
+		maker, block := s.Create("virginia-2"), s.Create("osaka-2")
+		for range 10 {
+			s.plan("virginia-2", plan{In: 2, Write: keys(block), Times: 64}, maker)
+		}
+		busy := story.Intercept(base, func(m story.Sent[*wire.Answer]) bool {
+			if m.To.Name != "virginia-2" || m.Message.Busy {
+				return false
+			}
+			answer := *m.Message
+			answer.Busy = true
+			s.Inject(m.From, m.To, &answer)
+			return true
+		})
+		s.Advance(4 * time.Second)
+		if ran := s.number(block); ran == 0 || ran > 100 {
+			t.Errorf("%d have run on a busy holder", ran)
+		}
+		busy.End()
+		s.Advance(10 * time.Second)
+		s.Expect("seoul-3", block, "640")
+	})
+}
+
 func TestCallsForAShelfThatIsOutOfReachWaitAndHoldUpNoOthers(t *testing.T) {
 	run(t, func(s stage) {
 		maker, near, far := s.Create("osaka-2"), s.Create("osaka-2"), s.Create("virginia-2")

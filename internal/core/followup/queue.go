@@ -28,8 +28,9 @@ func queueNameOf(f *object.FollowUp, again bool) queueName {
 
 // How many attempts of one queue may be under way.
 const (
-	callWindow = 128
-	// congestedWindow is the part of that for calls whose objects have no time to spare.
+	// The window of calls starts with room for a fan-out to most regions, and then adapts.
+	firstWindow, leastWindow, mostWindow = 32, 1, 128
+	// congestedWindow is beside that, for calls whose objects are overloaded or out of reach.
 	congestedWindow = 4
 	messageWindow   = 64
 	// againWindow spares an endpoint that is failing.
@@ -42,6 +43,18 @@ type queue struct {
 	waiting *btree.BTreeG[*entry] // by next
 	// underWay counts the attempts that have a place in its window, and congested those of them that were so.
 	underWay, congested int
+	window              float32 // of calls
+}
+
+// adapt takes the answer to a call. Within a round trip, busy holders halve the window, and others
+// widen one that is in use by a quarter. A holder counts as busy long before it holds clients
+// back, so a wave from many shelves takes only the time that clients leave.
+func (q *queue) adapt(busy bool) {
+	if busy {
+		q.window = max(q.window-0.5, leastWindow)
+	} else if 2*float32(q.underWay) >= q.window {
+		q.window = min(q.window+0.25, mostWindow)
+	}
 }
 
 // instant is the time by both clocks.
@@ -57,7 +70,7 @@ func (q *queue) time(now instant) object.Millis {
 func (q *queue) hasRoom() bool {
 	switch {
 	case q.name.endpoint == "":
-		return q.underWay < callWindow
+		return q.underWay-q.congested < int(q.window)
 	case q.name.again:
 		return q.underWay < againWindow
 	}
@@ -78,7 +91,7 @@ func (qs *queues) push(e *entry, next object.Millis, again bool) {
 	name := queueNameOf(e.FollowUp, again)
 	q := qs.byName[name]
 	if q == nil {
-		q = &queue{name: name, waiting: newTree(func(a, b *entry) bool { return cmp.Or(cmp.Compare(a.next, b.next), a.ID.Compare(b.ID)) < 0 })}
+		q = &queue{name: name, window: firstWindow, waiting: newTree(func(a, b *entry) bool { return cmp.Or(cmp.Compare(a.next, b.next), a.ID.Compare(b.ID)) < 0 })}
 		qs.byName[name] = q
 		qs.turns = append(qs.turns, q)
 	}

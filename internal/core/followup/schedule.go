@@ -9,6 +9,9 @@ import (
 	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
+// BusyLag is the wait of a proxy's inputs from which it has no time to spare for follow-ups.
+const BusyLag = 2 * time.Millisecond
+
 const (
 	// A shelf starts a follow-up every startGap at most, and every busyGap while its proxy has no time to spare.
 	startGap = 200 * time.Microsecond
@@ -28,14 +31,14 @@ const (
 
 // Proxy is what a schedule needs from its proxy.
 type Proxy interface {
-	// Submit runs an operation as if a client had sent it.
-	Submit(op *object.Operation, timeout time.Duration, done func(object.Outcome))
+	// Submit runs an operation as if a client had sent it. Done also learns whether its holder was busy.
+	Submit(op *object.Operation, timeout time.Duration, done func(outcome object.Outcome, busy bool))
 	// Congested reports whether an operation would wait for, or compete with, clients that are being held back.
 	Congested(op *object.Operation) bool
 	// Deliver hands a message to the shell.
 	Deliver(d Delivery)
-	// Busy reports whether the proxy has no time to spare.
-	Busy() bool
+	// Lag is how long the proxy's inputs have lately waited for their turn.
+	Lag() time.Duration
 }
 
 // Counts tell what has become of follow-ups.
@@ -73,6 +76,7 @@ type Schedule struct {
 	queues    queues
 	running   map[object.OpID]*attempt
 	young     []*attempt // the calls that may still have a place in their window, oldest first
+	stuck     stuckKeys
 
 	paced  time.Duration // from when the next may start
 	wakeAt time.Duration // when one may next be able to, or 0 if there is none
@@ -82,7 +86,7 @@ type Schedule struct {
 // attempt is one try at a follow-up.
 type attempt struct {
 	*entry
-	window    *queue // nil once it has lost its place there
+	from      *queue // nil once it has lost its place in that queue's window
 	congested bool
 	began     time.Duration
 }
@@ -91,7 +95,7 @@ type attempt struct {
 func NewSchedule(e *env.Env, leader *custody.Leader, keeper *Keeper, proxy Proxy, awaits func(object.Key, object.OpID) bool) *Schedule {
 	s := &Schedule{
 		env: e, leader: leader, keeper: keeper, proxy: proxy, awaits: awaits,
-		index: newIndex(), queues: queues{byName: map[queueName]*queue{}}, running: map[object.OpID]*attempt{},
+		index: newIndex(), queues: queues{byName: map[queueName]*queue{}}, running: map[object.OpID]*attempt{}, stuck: stuckKeys{},
 	}
 	if leader.Committed.FollowUps() > 0 {
 		s.unindexed = leader.Draft.Walk()
@@ -199,13 +203,13 @@ func (s *Schedule) startDue() (wakeAt time.Duration) {
 			return now + max(time.Duration(min(soonest, lookAgain))*time.Millisecond, startBurst)
 		}
 		s.paced = max(s.paced, now-startBurst) + s.gap()
-		s.start(&attempt{entry: e, window: from, began: now}, wall)
+		s.start(&attempt{entry: e, from: from, began: now}, wall)
 	}
 	return 0
 }
 
 func (s *Schedule) gap() time.Duration {
-	if s.proxy.Busy() {
+	if s.proxy.Lag() >= BusyLag {
 		return busyGap
 	}
 	return startGap
@@ -237,9 +241,9 @@ func unchanged(now, before *object.FollowUp) bool {
 
 func (s *Schedule) begin(a *attempt) {
 	s.running[a.ID] = a
-	a.window.underWay++
+	a.from.underWay++
 	if a.congested {
-		a.window.congested++
+		a.from.congested++
 	}
 }
 
@@ -252,14 +256,14 @@ func (s *Schedule) end(a *attempt, delay object.Millis) {
 
 // release gives up an attempt's place in its window.
 func (s *Schedule) release(a *attempt) {
-	if a.window == nil {
+	if a.from == nil {
 		return
 	}
-	a.window.underWay--
+	a.from.underWay--
 	if a.congested {
-		a.window.congested--
+		a.from.congested--
 	}
-	a.window = nil
+	a.from = nil
 	s.wakeAt = s.env.Now
 }
 

@@ -26,9 +26,6 @@ func (n *Node) Outcome(id object.OpID, first object.Key, timeout time.Duration, 
 	}
 }
 
-// busyLag is the wait of a proxy's inputs from which its follow-ups slow down.
-const busyLag = 2 * time.Millisecond
-
 // followUpServices implements followup.Proxy.
 type followUpServices struct {
 	submit    func(*object.Operation, time.Duration, func(Answer))
@@ -37,8 +34,8 @@ type followUpServices struct {
 	out       *Output
 }
 
-func (s *followUpServices) Submit(op *object.Operation, timeout time.Duration, done func(object.Outcome)) {
-	s.submit(op, timeout, func(a Answer) { done(a.Outcome) })
+func (s *followUpServices) Submit(op *object.Operation, timeout time.Duration, done func(object.Outcome, bool)) {
+	s.submit(op, timeout, func(a Answer) { done(a.Outcome, a.Busy) })
 }
 
 func (s *followUpServices) Congested(op *object.Operation) bool { return s.congested(op) }
@@ -47,4 +44,4 @@ func (s *followUpServices) Deliver(d followup.Delivery) {
 	s.out.Deliveries = append(s.out.Deliveries, d)
 }
 
-func (s *followUpServices) Busy() bool { return s.lag() >= busyLag }
+func (s *followUpServices) Lag() time.Duration { return s.lag() }

@@ -30,7 +30,7 @@ func (n *Node) unready() string {
 
 func answering(done func(Answer)) func(*wire.Answer) {
 	return func(a *wire.Answer) {
-		done(Answer{Outcome: a.Outcome, Holder: a.Holder, Gather: a.Gather, Commit: a.Commit, RetryAfter: a.RetryAfter, RetryAtOnce: a.RetryAtOnce})
+		done(Answer{Outcome: a.Outcome, Holder: a.Holder, Gather: a.Gather, Commit: a.Commit, Busy: a.Busy, RetryAfter: a.RetryAfter, RetryAtOnce: a.RetryAtOnce})
 	}
 }
 

@@ -207,6 +207,8 @@ type Answer struct {
 	CreditKey uint8
 	// Behind is set if requests from the origin's side wait long in the holder's work queue.
 	Behind bool
+	// Busy, in the answer to a follow-up, is set if the holder has no time to spare.
+	Busy bool
 	// Retry is set if this answers a retry, and not the first attempt.
 	Retry bool
 	// Withheld is the size of a value that was too large for a listing's read.

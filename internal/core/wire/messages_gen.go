@@ -63,8 +63,8 @@ func (z *Age) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint64(o, z.RequestID)
 	o, err = z.Outcome.MarshalMsg(o)
 	if err != nil {
@@ -107,6 +107,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendFloat32(o, z.Credit)
 	o = msgp.AppendUint8(o, z.CreditKey)
 	o = msgp.AppendBool(o, z.Behind)
+	o = msgp.AppendBool(o, z.Busy)
 	o = msgp.AppendBool(o, z.Retry)
 	o = msgp.AppendInt(o, z.Withheld)
 	return
@@ -120,8 +121,8 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 15 {
-		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
+	if zb0001 != 16 {
+		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
 		return
 	}
 	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
@@ -232,6 +233,11 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Behind")
 		return
 	}
+	z.Busy, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Busy")
+		return
+	}
 	z.Retry, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Retry")
@@ -248,7 +254,7 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Answer) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Outcome.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint64Size + z.Outcome.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Places {
 		s += z.Places[za0001].Msgsize()
 	}
@@ -256,7 +262,7 @@ func (z *Answer) Msgsize() (s int) {
 	for za0003 := range z.Path {
 		s += z.Path[za0003].Msgsize()
 	}
-	s += z.Holder.Msgsize() + z.Shelf.Msgsize() + msgp.Uint8Size + msgp.DurationSize + msgp.DurationSize + msgp.Float32Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.IntSize
+	s += z.Holder.Msgsize() + z.Shelf.Msgsize() + msgp.Uint8Size + msgp.DurationSize + msgp.DurationSize + msgp.Float32Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize
 	return
 }
 
