@@ -1,3 +1,4 @@
+import { fetchAndSetClock } from "./clock.js";
 import type { Problem } from "./error.js";
 import { noToken, type Tokens } from "./token.js";
 
@@ -46,7 +47,7 @@ async function attemptWith(base: string, request: Request, token: string, leftMs
   stop.addEventListener("abort", abort);
   try {
     const { method, body } = request;
-    const response = await fetch(base + request.path, { method, body, headers, redirect: "manual", signal: controller.signal });
+    const response = await fetchAndSetClock(base + request.path, { method, body, headers, redirect: "manual", signal: controller.signal });
     const text = await response.text();
     if (response.status === 200) return { body: text };
     const retryAfterMs = 1000 * (Number(response.headers.get("Retry-After")) || 0);

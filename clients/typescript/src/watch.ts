@@ -1,4 +1,5 @@
 import { parseProblem } from "./attempt.js";
+import { fetchAndSetClock } from "./clock.js";
 import { FletchError, type Problem } from "./error.js";
 import { avoidForMs, permanent, type Proxy } from "./operation.js";
 import { noToken, type Tokens } from "./token.js";
@@ -98,7 +99,7 @@ export class Watch<T> {
     signal?.addEventListener("abort", abort);
     if (signal?.aborted) abort();
     try {
-      const response = await timed(fetch(base + watchPath([...this.#keys.keys()]), { headers, redirect: "manual", signal: controller.signal }));
+      const response = await timed(fetchAndSetClock(base + watchPath([...this.#keys.keys()]), { headers, redirect: "manual", signal: controller.signal }));
       if (response.status !== 200 || !response.body) {
         const retryAfterMs = 1000 * (Number(response.headers.get("Retry-After")) || 0);
         return { problem: parseProblem(response.status, await timed(response.text())), retryAfterMs };

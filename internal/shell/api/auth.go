@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/halden-market/fletch/client"
@@ -80,13 +81,16 @@ func (s *Server) authenticate(x *exchange) *problem {
 	hash := sha256.Sum256(secret)
 	switch token := s.findToken(hash); {
 	case token == nil && bytes.Count(secret, []byte(".")) == 2:
-		identity, err := s.users.Verify(secret, hash, s.clock.now(), x.conn.socket.spend)
+		now := s.clock.now()
+		identity, err := s.users.Verify(secret, hash, now, x.conn.socket.spend)
 		if err != nil {
 			return unauthorized.because("%v", err)
 		}
 		x.token = &identity.Token
 		x.identity = identity
 		x.rules = s.rules.current()
+		// Her client dates its operation IDs by this, since nobody looks after her device's clock.
+		x.Response.Header.Set("Fletch-Time", strconv.FormatInt(int64(now), 10))
 	case token == nil || token.Scopes&clientScopes == 0:
 		return unauthorized.because("the token is unknown or has been revoked")
 	case token.Expires != 0 && token.Expires <= s.clock.now():

@@ -13,7 +13,7 @@ import (
 const (
 	corsMethods        = "GET, POST, PUT, DELETE"
 	corsRequestHeaders = "Authorization, Content-Type, Idempotency-Key, If-Match, If-None-Match, Fletch-Timeout, Fletch-Timing, Cache-Control, Last-Event-ID"
-	corsAnswerHeaders  = "ETag, Idempotency-Key, Retry-After, Server-Timing, WWW-Authenticate"
+	corsAnswerHeaders  = "ETag, Fletch-Time, Idempotency-Key, Retry-After, Server-Timing, WWW-Authenticate"
 	// corsSeconds is the longest that Chrome remembers a preflight.
 	corsSeconds = "7200"
 )

@@ -17,6 +17,7 @@ info:
 
     A token may also be a user's JWT, from a registered issuer. It reaches only what is marked "or a user", and there only
     what the deployed modules allow. A user's body has at most 8 KiB, and her operation IDs are hers alone.
+    Answers to a user have `Fletch-Time`, the cluster's time in milliseconds since 1970, by which her client should date those IDs.
     Every path answers a browser's preflight (OPTIONS), for the origins of /v1/cors.
 security:
   - token: []

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -103,6 +104,17 @@ func TestAUserCanDoOnlyWhatAModuleAllows(t *testing.T) {
 	h.expect(h.send("GET /v1/caller", "", ann), 401, "not registered")
 	if token := strings.TrimPrefix(ann, "Authorization: Bearer "); strings.Contains(h.log.String(), token[len(token)-20:]) {
 		t.Error("a token is in the log")
+	}
+}
+
+func TestAUserIsToldTheTime(t *testing.T) {
+	h := start(t, Config{})
+	ann := h.login(maxLimit, 0).as("ann")
+	for _, request := range []string{"GET /v1/caller", "GET /v1/objects/forbidden"} {
+		told, _ := strconv.ParseInt(h.send(request, "", ann).Header.Get("Fletch-Time"), 10, 64)
+		if time.Since(time.UnixMilli(told)).Abs() > time.Hour {
+			t.Errorf("%s tells the time as %d", request, told)
+		}
 	}
 }
 
