@@ -84,7 +84,7 @@ func hintFor(e *client.Error) string {
 
 var hints = map[string]string{
 	"unauthorized": "check FLETCH_TOKEN or --token-file; an admin makes tokens with `fletch token create`",
-	"forbidden":    "an admin sees each token's scopes and prefixes with `fletch token list`",
+	"forbidden":    "a user may do what the modules' allow_call and allow_read say; for service tokens, an admin sees `fletch token list`",
 	"no_procedure": "`fletch status` lists the modules, and `fletch deploy` installs one",
 	"id_reused":    "leave out --id to run this as a new operation",
 	"too_old":      "read the objects to see whether it happened",
