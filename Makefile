@@ -13,7 +13,7 @@ each = @set -e; for module in $(MODULES); do echo "$$module: $(1)"; (cd $$module
 TEST_JOBS ?= $(shell n=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? 1 : n / 4)))
 MODULE_TESTS := $(addprefix test-,$(MODULES))
 
-.PHONY: build dev figures test $(MODULE_TESTS) audit bin/audit clients alerts race lint generate generated spec fuzz sim mutation clean
+.PHONY: build dev figures test $(MODULE_TESTS) audit bin/audit clients bundle alerts race lint generate generated spec fuzz sim mutation clean
 
 COMMIT = $(shell git describe --always --abbrev=12 --dirty=+changes --exclude '*' 2>/dev/null)
 
@@ -40,9 +40,15 @@ bin/audit:
 audit:
 	go test -C audit -count 1 -timeout 10m ./...
 
-# Needs Node 20.
+# These need Node 20. The storefront has a committed bundle of the client, so that building Fletch does not.
+npm = cd clients/typescript && { npm ls >/dev/null 2>&1 || npm ci; } && npm
+
 clients: build
-	cd clients/typescript && { [ -d node_modules ] || npm ci; } && npm test
+	$(npm) run bundle -- --check
+	$(npm) test
+
+bundle:
+	$(npm) run bundle
 
 # Needs Prometheus's promtool.
 alerts:

@@ -50,6 +50,7 @@ A file tells what was known when it was written, and points forward where later 
 | [changing-voters](changing-voters.md) | how a write was lost, and who may erase a replica |
 | [wrong-clocks](wrong-clocks.md) | remembering which IDs are too old, when clocks have jumped |
 | [settled](settled.md) | when an operator may take the next proxy down |
+| [storefront](storefront.md) | a shop with no backend: one account for each person, payments that repeat, and shoppers' wrong clocks |
 | [client-retries](client-retries.md) | when a client may say "refused" |
 
 ## Surviving strangers and bad code

@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"slices"
 	"time"
@@ -13,9 +15,11 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/examples/shop/demo"
+	"github.com/halden-market/fletch/examples/storefront"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/dev/world"
 )
 
 func init() { commands = append(commands, newDev) }
@@ -29,9 +33,9 @@ func newDev() *cobra.Command {
 		GroupID: groupRun,
 		Short:   "Run a whole cluster on this machine",
 		Long: `Run a cluster of real proxies on this machine, with the world's delays between their
-regions and the example shop deployed. Ctrl-C stops it, and the same command resumes
-it with the same data. DIR/cluster.json has its token, its addresses, and the
-command that starts each proxy again.`,
+regions, the example shop deployed, and a storefront to try in a browser. Ctrl-C stops
+it, and the same command resumes it with the same data. DIR/cluster.json has its token,
+its addresses, and the command that starts each proxy again.`,
 		Example: `  fletch dev
   fletch dev --demo
   fletch dev --regions 10 --proxies 4 --placement pull --dir /tmp/ten`,
@@ -72,13 +76,13 @@ func runDev(ctx context.Context, out io.Writer, options dev.Options, memory budg
 		return err
 	}
 	defer cluster.Stop()
-	sale, err := openDev(ctx, cluster, options)
+	shops, err := openDev(ctx, cluster, options)
 	if err != nil {
 		return err
 	}
-	welcome(out, cluster, sale)
-	if traffic && sale != nil {
-		go sale.Play(ctx)
+	welcome(out, cluster, shops)
+	if traffic && shops != nil {
+		go shops.sale.Play(ctx)
 	}
 	for _, p := range cluster.Awake() {
 		go reportExit(ctx, p)
@@ -87,9 +91,15 @@ func runDev(ctx context.Context, out io.Writer, options dev.Options, memory budg
 	return nil
 }
 
-// openDev waits for the cluster, and puts a sale on it unless it cannot take
+// devShops are the examples that are on a dev cluster.
+type devShops struct {
+	sale       *demo.Sale
+	storefront string // its address
+}
+
+// openDev waits for the cluster, and puts the examples on it unless it cannot take
 // writes. cluster.json comes last, because scripts take it to mean "ready".
-func openDev(ctx context.Context, cluster *dev.Cluster, options dev.Options) (*demo.Sale, error) {
+func openDev(ctx context.Context, cluster *dev.Cluster, options dev.Options) (*devShops, error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Minute)
 	defer cancel()
 	if options.Regions < atlas.MinRegions {
@@ -101,6 +111,18 @@ func openDev(ctx context.Context, cluster *dev.Cluster, options dev.Options) (*d
 	if err := cluster.WaitSettled(ctx); err != nil {
 		return nil, err
 	}
+	var shops devShops
+	var err error
+	if shops.sale, err = openSale(ctx, cluster); err != nil {
+		return nil, err
+	}
+	if shops.storefront, err = serveStorefront(ctx, cluster, options.Regions); err != nil {
+		return nil, err
+	}
+	return &shops, cluster.WriteManifest()
+}
+
+func openSale(ctx context.Context, cluster *dev.Cluster) (*demo.Sale, error) {
 	// A resumed cluster keeps the procedures that it has, which may be its user's.
 	if status, err := cluster.Awake()[0].Status(ctx); err != nil {
 		return nil, err
@@ -113,18 +135,32 @@ func openDev(ctx context.Context, cluster *dev.Cluster, options dev.Options) (*d
 	for _, p := range cluster.Awake() {
 		offices = append(offices, demo.Office{Region: p.Region, URL: p.URL})
 	}
-	sale, err := demo.Open(ctx, cluster.Token, offices)
-	if err != nil {
-		return nil, err
-	}
-	return sale, cluster.WriteManifest()
+	return demo.Open(ctx, cluster.Token, offices)
 }
 
-func welcome(out io.Writer, cluster *dev.Cluster, sale *demo.Sale) {
+// serveStorefront returns the address of a server that runs until the program ends.
+func serveStorefront(ctx context.Context, cluster *dev.Cluster, regions int) (string, error) {
+	listener, err := cluster.Listen()
+	if err != nil {
+		return "", err
+	}
+	config := storefront.Config{Origin: "http://" + listener.Addr().String(), AdminToken: cluster.Token}
+	for _, region := range world.Regions()[:regions] {
+		config.Regions = append(config.Regions, storefront.Region{Name: region.Name, URLs: cluster.URLsFrom(region.Name)})
+	}
+	handler, err := storefront.Open(ctx, config)
+	if err != nil {
+		return "", errors.Join(err, listener.Close())
+	}
+	go func() { _ = http.Serve(listener, handler) }()
+	return config.Origin, nil
+}
+
+func welcome(out io.Writer, cluster *dev.Cluster, shops *devShops) {
 	url := cluster.Awake()[0].URL
 	invitation := fmt.Sprintf("With fewer than %d regions it refuses writes, because none could survive the loss of a region.", atlas.MinRegions)
-	if sale != nil {
-		invitation = "Buy a ticket:\n  " + sale.Curl()
+	if shops != nil {
+		invitation = fmt.Sprintf("Storefront:\n  %s/\n\nBuy a ticket:\n  %s", shops.storefront, shops.sale.Curl())
 	}
 	_, _ = fmt.Fprintf(out, `The cluster is up. %s describes it, and Ctrl-C stops it.
 

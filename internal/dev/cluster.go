@@ -8,17 +8,21 @@
 package dev
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/dev/world"
 )
 
 // Options describe a cluster on this machine.
@@ -196,6 +200,29 @@ func (c *Cluster) Join(region string) (*Process, error) {
 	}
 	c.processes = append(c.processes, p)
 	return p, p.Start()
+}
+
+// Listen opens a port beside the proxies', which none of them will be given.
+func (c *Cluster) Listen() (net.Listener, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	port, err := c.ports.Take()
+	if err != nil {
+		return nil, err
+	}
+	return net.Listen("tcp", net.JoinHostPort(loopback, strconv.Itoa(port)))
+}
+
+// URLsFrom lists the addresses of all proxies, nearest to a region first.
+func (c *Cluster) URLsFrom(region string) (urls []string) {
+	processes := c.Processes()
+	slices.SortStableFunc(processes, func(a, b *Process) int {
+		return cmp.Compare(world.Between(region, a.Region), world.Between(region, b.Region))
+	})
+	for _, p := range processes {
+		urls = append(urls, p.URL)
+	}
+	return urls
 }
 
 // Isolate cuts a group of proxies off from all others. They still hear each other.

@@ -19,12 +19,17 @@ import (
 // go test -C lab ./browser -run RealCluster -screenshot "$PWD/docs/console.png"
 var screenshot = flag.String("screenshot", "", "run a larger cluster for longer, and save a picture of its console here")
 
-// startSale runs real proxies with the traffic of fletch dev --demo.
-func startSale(t *testing.T, regions, proxies int) *dev.Cluster {
+func buildFletch(t *testing.T) string {
 	binary := filepath.Join(t.TempDir(), "fletch")
 	if out, err := exec.Command("go", "build", "-C", "../..", "-o", binary, "./cmd/fletch").CombinedOutput(); err != nil {
 		t.Fatalf("building: %v\n%s", err, out)
 	}
+	return binary
+}
+
+// startSale runs real proxies with the traffic of fletch dev --demo.
+func startSale(t *testing.T, regions, proxies int) *dev.Cluster {
+	binary := buildFletch(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*waitLimit)
 	defer cancel()
 	cluster, err := dev.Start(ctx, dev.Options{

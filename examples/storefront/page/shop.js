@@ -1,0 +1,47 @@
+// All that the page says to Fletch. Its calls change objects, and one watch brings the changes
+// back, whoever made them. The page draws only what the watch brings.
+import { Client } from "./fletch.min.js";
+import * as view from "./view.js";
+
+const show = "show/aurora";
+
+const query = new URLSearchParams(location.search);
+const name = query.get("name");
+const regions = await (await fetch("regions.json")).json();
+const region = regions.find((r) => r.name === query.get("region"));
+if (name && region) shop().catch(view.fail);
+else view.askWho(regions);
+
+// The client calls this again whenever the token has expired.
+async function login() {
+  const response = await fetch("login", { method: "POST", body: new URLSearchParams({ name }) });
+  if (!response.ok) throw new Error("the login has failed");
+  return response.text();
+}
+
+async function shop() {
+  view.greet(name, region.name);
+  const fletch = new Client({ urls: region.urls, token: login });
+  const [{ sub }, { value: programme }] = await Promise.all([fletch.caller(), fletch.get(show)]);
+  const account = `${show}/account/${sub}`;
+  const door = `${show}/door`;
+  const call = (procedure, keys, args) => fletch.call(`storefront.${procedure}`, { write: [account, ...keys], args });
+
+  view.open(programme, {
+    hold: (section, seat) => call("hold", [section], { seat }),
+    release: (section, hold) => call("release", [section], { hold }),
+    checkout: () => call("checkout", []),
+    cancel: (order) => call("cancel", [], { order: order.id }),
+    bank: (order) => `bank?${new URLSearchParams({ account, order: order.id, amount: order.total, back: query })}`,
+  });
+
+  const objects = {};
+  const stale = new Set();
+  for await (const event of fletch.watch([account, door, ...programme.sections])) {
+    if (event.type === "object") objects[event.key] = event.value;
+    if (event.type === "stale") stale.add(event.key);
+    if (event.type === "live") stale.delete(event.key);
+    if (event.key === account && event.version === 0) call("join", [door]).catch(view.fail);
+    view.draw({ account: objects[account], door: objects[door], sections: objects, stale: stale.size > 0 });
+  }
+}

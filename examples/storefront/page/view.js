@@ -1,0 +1,122 @@
+// Draws the shop, and turns clicks and keys into the actions that shop.js gives it.
+import { $, euros, h } from "./dom.js";
+import { now } from "./fletch.min.js";
+import { SeatMap } from "./seatmap.js";
+
+const statuses = { unpaid: "To pay", paid: "Paid", expired: "Expired", cancelled: "Cancelled", refunded: "Paid too late, refunded" };
+
+let actions, map, drawnAccount;
+
+export function askWho(regions) {
+  $("regions").append(...regions.map(({ name }) => new Option(name)));
+  $("welcome").hidden = false;
+  $("welcome").querySelector("input").focus();
+}
+
+export function greet(name, region) {
+  $("who").textContent = `${name} · ${region}`;
+  setLink("Connecting", "");
+}
+
+export function open(programme, given) {
+  actions = given;
+  map = new SeatMap($("sections"), programme.sections, choose);
+  $("title").textContent = document.title = programme.title;
+  $("details").textContent = programme.details;
+  $("checkout").onclick = () => attempt(actions.checkout(), "Your order is ready for payment.");
+  $("shop").hidden = false;
+  setInterval(drawCountdowns, 1000);
+}
+
+export function draw({ account, door, sections, stale }) {
+  setLink(stale ? "Reconnecting" : "Live", stale ? "unpaid" : "paid");
+  $("stale").hidden = !stale;
+  $("hall").classList.toggle("stale", stale);
+  $("waiting").hidden = account?.admitted;
+  $("place").textContent = account && door ? placeInLine(account, door) : "Finding you a place…";
+  map.draw(sections, account);
+  if (!account || account === drawnAccount) return;
+  if (drawnAccount) tellOfExpiry(drawnAccount.holds, account.holds);
+  drawAccount(account);
+  drawnAccount = account;
+}
+
+export function fail(error) {
+  setLink("Offline", "expired");
+  $("hall").classList.add("stale");
+  notify(`The shop is out of reach (${error.message}). Please reload.`, "lasting");
+}
+
+function choose(section, seat) {
+  const [id] = Object.entries(drawnAccount?.holds ?? {}).find(([, { ticket }]) => ticket.section === section && ticket.seat === seat) ?? [];
+  if (id) return attempt(actions.release(section, id), `Seat ${seat} is free again.`);
+  return attempt(actions.hold(section, seat), `Seat ${seat} is held for you.`);
+}
+
+// A rejection has the procedure's own words. If the outcome is unknown, the watch will tell.
+async function attempt(call, success) {
+  try {
+    await call;
+    notify(success);
+  } catch ({ outcome, detail }) {
+    notify({ rejected: detail, refused: "That did not go through. Please try again." }[outcome] ?? "We cannot tell yet whether that went through.");
+  }
+}
+
+function placeInLine(account, door) {
+  const ahead = account.place - door.admitted - 1;
+  return ahead < 1 ? "You are next" : `${ahead} ${ahead === 1 ? "person is" : "people are"} ahead of you`;
+}
+
+function tellOfExpiry(before, after) {
+  for (const [id, { ticket, until }] of Object.entries(before)) {
+    if (!after[id] && until <= now()) notify(`Your hold on seat ${ticket.seat} has expired.`);
+  }
+}
+
+function drawAccount({ admitted, holds, orders }) {
+  const hadFocus = $("shop").querySelector("aside :focus");
+  const held = Object.entries(holds).sort(([, a], [, b]) => a.until - b.until);
+  const total = held.reduce((sum, [, { ticket }]) => sum + ticket.price, 0);
+  $("cart").hidden = !admitted || (held.length === 0 && orders.some((order) => order.status === "unpaid"));
+  $("hint").hidden = held.length > 0;
+  $("holds").replaceChildren(...held.map(holdLine));
+  $("checkout").hidden = held.length === 0;
+  $("checkout").textContent = `Check out · ${euros(total)}`;
+  $("history").hidden = orders.length === 0;
+  $("orders").replaceChildren(...orders.map(orderLine).reverse());
+  drawCountdowns();
+  if (hadFocus && !hadFocus.checkVisibility()) ($("orders").querySelector("a") ?? $("holds").querySelector("button") ?? map).focus();
+}
+
+function holdLine([, { ticket, until }]) {
+  const remove = h("button", { ariaLabel: `Release seat ${ticket.seat}`, onclick: () => choose(ticket.section, ticket.seat) }, "×");
+  return h("li", {}, h("b", {}, ticket.seat), h("time", { until }), h("span", { className: "price" }, euros(ticket.price)), remove);
+}
+
+function orderLine(order) {
+  const seats = order.tickets.map((ticket) => ticket.seat).join(", ");
+  const line = h("li", {}, h("b", {}, seats), euros(order.total), h("span", { className: `badge ${order.status}` }, statuses[order.status]));
+  if (order.status === "unpaid") {
+    const pay = h("a", { className: "primary", href: actions.bank(order) }, "Pay within ", h("time", { until: order.until }));
+    const cancel = h("button", { onclick: () => attempt(actions.cancel(order), "Your order is cancelled.") }, "Cancel");
+    line.append(h("div", {}, pay, cancel));
+  }
+  return line;
+}
+
+// These only inform. It is the cluster's clock that ends a hold, even if the page is closed.
+function drawCountdowns() {
+  for (const time of document.querySelectorAll("time")) {
+    const seconds = Math.max(0, Math.round((time.until - now()) / 1000));
+    time.textContent = `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
+  }
+}
+
+function setLink(text, look) {
+  if ($("link").textContent !== text) Object.assign($("link"), { textContent: text, className: `badge ${look}`, hidden: false });
+}
+
+function notify(text, className = "") {
+  $("notice").replaceChildren(h("span", { className }, text));
+}
