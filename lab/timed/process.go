@@ -22,6 +22,9 @@ const (
 	maxRequests = 4096
 	// maxConnections is what a usual limit on open files leaves for clients.
 	maxConnections = 18000
+	// The rules of the API's turnstile.
+	perPoll     = 64
+	longestTurn = 500 * time.Millisecond
 )
 
 const (
@@ -52,7 +55,8 @@ type process struct {
 	processor processor
 	streams   *streams
 
-	sockets []arrival // not yet read, oldest first
+	// What has not been read yet, oldest first. Clients wait at the API's turnstile, and so after the peers.
+	unreadPackets, unreadRequests []arrival
 
 	// The inputs of the next round.
 	packets  []*packet
@@ -238,7 +242,7 @@ func (p *process) stateSize() int { return p.stats.Memory / max(p.stats.Replicas
 
 func (p *process) setAlarm() {
 	switch {
-	case len(p.packets)+len(p.sockets) > 0 || p.wakeAt <= p.region.now:
+	case len(p.packets)+p.unread() > 0 || p.wakeAt <= p.region.now:
 		p.nudge()
 	case p.wakeAt < p.alarmAt:
 		p.alarmAt = p.wakeAt
@@ -288,22 +292,37 @@ func (p *process) exit() {
 // arrival is a packet or a request, in a socket.
 type arrival interface{ readBy(*process) }
 
+func (p *process) unread() int { return len(p.unreadPackets) + len(p.unreadRequests) }
+
 // arrive reads something at once, unless the shell is stopped or behind.
 func (p *process) arrive(a arrival) {
-	if len(p.sockets) == 0 && p.member.pauses == 0 && p.processor.shellKeepsUp(p.region.now) {
+	if p.unread() == 0 && p.member.pauses == 0 && p.processor.shellKeepsUp(p.region.now) {
 		a.readBy(p)
-	} else {
-		p.sockets = append(p.sockets, a)
-		p.nudge()
+		return
 	}
+	if request, fromClient := a.(*attempt); fromClient {
+		request.waitingSince = p.region.now
+		if p.member.pauses > 0 {
+			request.waitingSince = 0 // it has not got as far as the turnstile
+		}
+		p.unreadRequests = append(p.unreadRequests, a)
+	} else {
+		p.unreadPackets = append(p.unreadPackets, a)
+	}
+	p.nudge()
 }
 
-// readSockets reads what the shell has had time for, oldest first, as a poller does.
+// readSockets reads what the shell has had time for. Each poll lets some clients in.
 func (p *process) readSockets() {
-	for len(p.sockets) > 0 && p.processor.shellKeepsUp(p.region.now) {
-		a := p.sockets[0]
-		p.sockets[0] = nil
-		p.sockets = p.sockets[1:]
+	p.read(&p.unreadPackets, 0)
+	p.read(&p.unreadRequests, perPoll)
+}
+
+func (p *process) read(unread *[]arrival, least int) {
+	for ; len(*unread) > 0 && (least > 0 || p.processor.shellKeepsUp(p.region.now)); least-- {
+		a := (*unread)[0]
+		(*unread)[0] = nil
+		*unread = (*unread)[1:]
 		a.readBy(p)
 	}
 }
@@ -321,7 +340,7 @@ func (p *process) accept(a *attempt) {
 
 func (a *attempt) readBy(p *process) {
 	p.processor.inShell(inRequests, httpCost)
-	if len(p.requests) < maxRequests {
+	if late := a.waitingSince != 0 && p.region.now-a.waitingSince > longestTurn; len(p.requests) < maxRequests && !late {
 		p.requests = append(p.requests, a)
 	} else {
 		a.setAnswer(node.Answer{Outcome: object.Outcome{Status: object.Unavailable, Detail: "this proxy is too busy"}})

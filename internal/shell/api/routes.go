@@ -42,11 +42,11 @@ func (s *Server) newRoutes() []route {
 	m := s.metrics.meter
 	other := s.metrics.other
 	return []route{
-		{"GET", "/v1/objects/{key}", read | user, m("get"), 0, s.objects.get},
-		{"POST", "/v1/call/{procedure}", call | user, m("call"), 0, s.objects.call},
-		{"POST", "/v1/txn", read | write, m("txn"), 0, s.objects.txn},
-		{"PUT", "/v1/objects/{key}", write, m("put"), 0, s.objects.put},
-		{"DELETE", "/v1/objects/{key}", write, m("delete"), 0, s.objects.delete},
+		{"GET", "/v1/objects/{key}", read | user, m("get"), 0, s.inTurn(s.objects.get)},
+		{"POST", "/v1/call/{procedure}", call | user, m("call"), 0, s.inTurn(s.objects.call)},
+		{"POST", "/v1/txn", read | write, m("txn"), 0, s.inTurn(s.objects.txn)},
+		{"PUT", "/v1/objects/{key}", write, m("put"), 0, s.inTurn(s.objects.put)},
+		{"DELETE", "/v1/objects/{key}", write, m("delete"), 0, s.inTurn(s.objects.delete)},
 		{"GET", "/v1/watch", read | user, m("watch"), questionCost, s.watch},
 		{"GET", "/v1/objects", read, other, reportCost, s.objects.list},
 		{"GET", "/v1/where/{key}", read, other, questionCost, s.objects.where},

@@ -117,6 +117,7 @@ type Server struct {
 	uploads     uploads
 	answers     answers
 	throttle    throttle
+	turnstile   turnstile
 	statusCalls singleflight.Group
 	conns       registry
 	streams     *streams
@@ -138,7 +139,6 @@ func New(config Config) *Server {
 	s := &Server{config: config, backend: config.Backend}
 	s.uploads = uploads{free: config.Limits.BodyBytes, slow: config.Limits.SlowUpload, held: map[string]int64{}}
 	s.answers.free = config.Limits.AnswerBytes
-	s.throttle.queues = map[caller]*queue{}
 	s.conns.awakeOf = map[string]int{}
 	s.conns.shares = shares{}
 	s.users = users.NewVerifier(cluster{config.Backend, config.AskForKeys}, config.Limits.TokenBytes)
@@ -223,6 +223,7 @@ func (s *Server) Serve(l net.Listener) error {
 // connection. The Backend must keep working until it returns.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.conns.closing.Store(true)
+	s.turnstile.close()
 	s.mu.Lock()
 	for _, l := range s.listeners {
 		_ = l.Close()

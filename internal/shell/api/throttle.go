@@ -1,7 +1,6 @@
 package api
 
 import (
-	"container/list"
 	"net"
 	"net/netip"
 	"sync"
@@ -10,8 +9,8 @@ import (
 )
 
 // The API shares a processor with the core, and Go looks at the peers' sockets and the
-// disk only when no goroutine has work. An operation waits for the core, which paces
-// its connection. Nothing paces any other work: handshakes, refusals, health checks, large
+// disk only when no goroutine has work. An operation waits for the turnstile and the core, which
+// pace its connection. Nothing paces any other work: handshakes, refusals, health checks, large
 // bodies, bytes that come one at a time. So a connection pays for all that it causes, in
 // estimated processor time. Each operation earns it enough credit for one ordinary
 // request, and what exceeds its credit waits for the throttle.
@@ -80,9 +79,7 @@ type throttle struct {
 	mu sync.Mutex
 	// busyUntil is when the work that was let through will have been paid for.
 	busyUntil time.Time
-	// turns has a *queue for each caller with work waiting, and so has queues.
-	turns     list.List
-	queues    map[caller]*queue
+	fairQueue
 	releasing bool // a call of release is due, as it is whenever work waits
 	delayed   uint64
 }
@@ -93,18 +90,6 @@ const (
 	burst    = slowdown * time.Millisecond
 )
 
-type queue struct {
-	caller  caller
-	turn    *list.Element
-	waiters list.List // of *waiter
-}
-
-type waiter struct {
-	cost  time.Duration
-	ready chan struct{}
-	place *list.Element // nil once it is out of its queue
-}
-
 func (t *throttle) wait(who caller, cost time.Duration, closed <-chan struct{}) error {
 	t.mu.Lock()
 	if !t.releasing && t.admit(cost, time.Now()) {
@@ -112,7 +97,11 @@ func (t *throttle) wait(who caller, cost time.Duration, closed <-chan struct{}) 
 		return nil
 	}
 	w := &waiter{cost: cost, ready: make(chan struct{})}
-	q := t.enqueue(who, w)
+	t.add(who, w)
+	t.delayed++
+	if !t.releasing {
+		t.scheduleRelease()
+	}
 	t.mu.Unlock()
 	select {
 	case <-w.ready:
@@ -120,7 +109,7 @@ func (t *throttle) wait(who caller, cost time.Duration, closed <-chan struct{}) 
 	case <-closed:
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.remove(q, w)
+		t.remove(w)
 		return net.ErrClosed
 	}
 }
@@ -135,33 +124,6 @@ func (t *throttle) admit(cost time.Duration, now time.Time) bool {
 	return true
 }
 
-func (t *throttle) enqueue(who caller, w *waiter) *queue {
-	q := t.queues[who]
-	if q == nil {
-		q = &queue{caller: who}
-		q.turn = t.turns.PushBack(q)
-		t.queues[who] = q
-	}
-	w.place = q.waiters.PushBack(w)
-	t.delayed++
-	if !t.releasing {
-		t.scheduleRelease()
-	}
-	return q
-}
-
-func (t *throttle) remove(q *queue, w *waiter) {
-	if w.place == nil {
-		return
-	}
-	q.waiters.Remove(w.place)
-	w.place = nil
-	if q.waiters.Len() == 0 {
-		t.turns.Remove(q.turn)
-		delete(t.queues, q.caller)
-	}
-}
-
 func (t *throttle) scheduleRelease() {
 	t.releasing = true
 	time.AfterFunc(time.Until(t.busyUntil), t.release)
@@ -172,16 +134,11 @@ func (t *throttle) release() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.releasing = false
-	for now := time.Now(); t.turns.Len() > 0; {
-		q := t.turns.Front().Value.(*queue)
-		w := q.waiters.Front().Value.(*waiter)
-		if !t.admit(w.cost, now) {
+	for now := time.Now(); t.first() != nil; t.releaseFirst() {
+		if !t.admit(t.first().cost, now) {
 			t.scheduleRelease()
 			return
 		}
-		t.turns.MoveToBack(q.turn)
-		t.remove(q, w)
-		close(w.ready)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 func TestCallersShareHalfAProcessorWhateverTheirConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const cost = 100 * time.Microsecond
-		th, closed := &throttle{queues: map[caller]*queue{}}, make(chan struct{})
+		th, closed := &throttle{}, make(chan struct{})
 		var all sync.WaitGroup
 		stop := sync.OnceFunc(func() { close(closed); all.Wait(); time.Sleep(time.Second) })
 		defer stop()
@@ -111,7 +111,7 @@ func TestAHandshakePaysJustBeforeItsCryptography(t *testing.T) {
 	for credit, want := range map[time.Duration]error{handshakeCost / 2: net.ErrClosed, 2 * handshakeCost: nil} {
 		near, far := net.Pipe()
 		go func() { _ = tls.Client(far, client).Handshake(); _ = far.Close() }()
-		choked := &throttle{queues: map[caller]*queue{}, busyUntil: time.Now().Add(time.Hour)}
+		choked := &throttle{busyUntil: time.Now().Add(time.Hour)}
 		s := &socket{Conn: near, account: account{throttle: choked, closed: make(chan struct{}), credit: credit}}
 		close(s.closed)
 		if err := tls.Server(s, server).Handshake(); !errors.Is(err, want) {
@@ -124,7 +124,7 @@ func TestAHandshakePaysJustBeforeItsCryptography(t *testing.T) {
 func TestWaitingForTheThrottleDoesNotMakeAnUploadSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		near, _ := net.Pipe()
-		th := &throttle{queues: map[caller]*queue{}, busyUntil: time.Now().Add(time.Minute)}
+		th := &throttle{busyUntil: time.Now().Add(time.Minute)}
 		c := &conn{Conn: near, socket: socket{account: account{throttle: th}}}
 		u := &uploads{free: 100, slow: time.Second, held: map[string]int64{}}
 		u.grow(u.begin("a", c), 50)
