@@ -55,6 +55,19 @@ func TestAWaveIsPacedAndOtherCallsPassIt(t *testing.T) {
 	})
 }
 
+func TestAnotherProceduresTimedCallPassesAWave(t *testing.T) {
+	run(t, func(s stage) {
+		maker, block, other := s.Create("osaka-2"), s.Create("osaka-2"), s.Create("osaka-2")
+		due := s.wave("osaka-2", 5120, 4*time.Second, maker, block)
+		s.Advance(due - s.Now() + 100*time.Millisecond)
+		f := s.plan("osaka-2", plan{In: 0.1, Call: "jobs.stamp", Write: keys(other)}, maker)
+		s.Advance(200 * time.Millisecond)
+		if late := object.Millis(s.number(other)) - f.Due(); late < 0 || late > 60 {
+			s.T.Errorf("it has run %d ms after its time", late)
+		}
+	})
+}
+
 func TestAWaveYieldsWhileClientsOfItsObjectAreHeldBack(t *testing.T) {
 	story.Run(t, func(base *story.Stage) {
 		s := stage{base}
@@ -100,6 +113,24 @@ func TestAWaveSlowsDownForABusyHolder(t *testing.T) {
 		busy.End()
 		s.Advance(10 * time.Second)
 		s.Expect("seoul-3", block, "640")
+	})
+}
+
+// The clients that are held back may be waiting for just these calls.
+func TestPromptCallsDoNotYieldToClients(t *testing.T) {
+	story.Run(t, func(base *story.Stage) {
+		s := stage{base}
+		s.Deploy("osaka-1", "jobs", source)
+		maker, block := s.Create("virginia-2"), s.Create("osaka-2")
+		story.Intercept(base, func(m story.Sent[*wire.Answer]) bool { return m.To.Name == "virginia-2" && m.From.Name != "virginia-2" })
+		for range 256 { // half of what a proxy may have under way for one object
+			s.Submit("virginia-2", s.Call("jobs", "decline", keys(block), nil, nil))
+		}
+		for range 3 {
+			s.Submit("virginia-2", s.planOp(plan{Write: keys(block), Times: 64}, maker))
+		}
+		s.Advance(500 * time.Millisecond)
+		s.Expect("seoul-3", block, "192")
 	})
 }
 

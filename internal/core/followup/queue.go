@@ -9,11 +9,12 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// queueName tells queues apart. Each procedure and each endpoint has two, so that neither a wave of
+// queueName tells queues apart. Each procedure and each endpoint has its own, so that neither a wave of
 // some other kind nor those of its own that are stuck can hold up a follow-up that could be done.
 type queueName struct {
 	module, function string
 	endpoint         string
+	prompt           bool
 	// again is set in the queue of those that have been tried or put off before. It goes by the
 	// monotonic clock. Otherwise a pause that began while the wall clocks were ahead could last for days.
 	again bool
@@ -21,7 +22,7 @@ type queueName struct {
 
 func queueNameOf(f *object.FollowUp, again bool) queueName {
 	if f.Call != nil {
-		return queueName{module: f.Call.Module, function: f.Call.Function, again: again}
+		return queueName{module: f.Call.Module, function: f.Call.Function, prompt: f.Prompt, again: again}
 	}
 	return queueName{endpoint: f.Message.Endpoint, again: again}
 }
@@ -30,6 +31,8 @@ func queueNameOf(f *object.FollowUp, again bool) queueName {
 const (
 	// The window of calls starts with room for a fan-out to most regions, and then adapts.
 	firstWindow, leastWindow, mostWindow = 32, 1, 128
+	// Prompt calls do not give way. Their window keeps the shelf's pace to holders that are 200 ms away.
+	promptWindow = 1024
 	// congestedWindow is beside that, for calls whose objects are overloaded or out of reach.
 	congestedWindow = 4
 	messageWindow   = 64
@@ -69,6 +72,8 @@ func (q *queue) time(now instant) object.Millis {
 
 func (q *queue) hasRoom() bool {
 	switch {
+	case q.name.prompt:
+		return q.underWay-q.congested < promptWindow
 	case q.name.endpoint == "":
 		return q.underWay-q.congested < int(q.window)
 	case q.name.again:

@@ -13,7 +13,7 @@ import (
 const BusyLag = 2 * time.Millisecond
 
 const (
-	// A shelf starts a follow-up every startGap at most, and every busyGap while its proxy has no time to spare.
+	// A shelf starts a follow-up every startGap at most, and one that is not prompt every busyGap while its proxy has no time to spare.
 	startGap = 200 * time.Microsecond
 	busyGap  = 2 * time.Millisecond
 	// startBurst is how much unused time can be made up for, and so bounds what one round starts.
@@ -202,14 +202,14 @@ func (s *Schedule) startDue() (wakeAt time.Duration) {
 		} else if e == nil {
 			return now + max(time.Duration(min(soonest, lookAgain))*time.Millisecond, startBurst)
 		}
-		s.paced = max(s.paced, now-startBurst) + s.gap()
+		s.paced = max(s.paced, now-startBurst) + s.gap(e)
 		s.start(&attempt{entry: e, from: from, began: now}, wall)
 	}
 	return 0
 }
 
-func (s *Schedule) gap() time.Duration {
-	if s.proxy.Lag() >= BusyLag {
+func (s *Schedule) gap(e *entry) time.Duration {
+	if s.proxy.Lag() >= BusyLag && !e.Prompt {
 		return busyGap
 	}
 	return startGap

@@ -470,8 +470,8 @@ func (z Fingerprint) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowUp) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	if z.Call == nil {
 		o = msgp.AppendNil(o)
@@ -497,6 +497,7 @@ func (z *FollowUp) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, z.Writes)
 	o = msgp.AppendUint32(o, uint32(z.Caller))
 	o = msgp.AppendUint16(o, z.Allowance)
+	o = msgp.AppendBool(o, z.Prompt)
 	o = msgp.AppendString(o, z.Region)
 	o, err = z.Progress.MarshalMsg(o)
 	if err != nil {
@@ -514,8 +515,8 @@ func (z *FollowUp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
@@ -631,6 +632,11 @@ func (z *FollowUp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Allowance")
 		return
 	}
+	z.Prompt, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Prompt")
+		return
+	}
 	z.Region, bts, err = msgp.ReadStringBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Region")
@@ -662,7 +668,7 @@ func (z *FollowUp) Msgsize() (s int) {
 	for za0002 := range z.Keys {
 		s += msgp.StringPrefixSize + len(string(z.Keys[za0002]))
 	}
-	s += msgp.Uint8Size + msgp.Uint32Size + msgp.Uint16Size + msgp.StringPrefixSize + len(z.Region) + z.Progress.Msgsize()
+	s += msgp.Uint8Size + msgp.Uint32Size + msgp.Uint16Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Region) + z.Progress.Msgsize()
 	return
 }
 
@@ -1890,11 +1896,12 @@ func (z Status) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Step) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint8(o, uint8(z.Action))
 	o = msgp.AppendBytes(o, (z.FollowUp)[:])
 	o = msgp.AppendUint8(o, z.Carrier)
+	o = msgp.AppendBool(o, z.Prompt)
 	return
 }
 
@@ -1906,8 +1913,8 @@ func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	{
@@ -1929,13 +1936,18 @@ func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Carrier")
 		return
 	}
+	z.Prompt, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Prompt")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Step) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint8Size
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 

@@ -25,7 +25,7 @@ const (
 type FollowUp struct {
 	// ID is dated at the time when it is due.
 	ID OpID
-	// Exactly one of Call and Message is set. The four fields after them go with a call.
+	// Exactly one of Call and Message is set. The five fields after them go with a call.
 	Call    *Call
 	Message *Message
 
@@ -35,6 +35,8 @@ type FollowUp struct {
 	Caller Caller
 	// Allowance is the most calls that may descend from it and be pending at once.
 	Allowance uint16
+	// Prompt is set if it was due at once.
+	Prompt bool
 
 	// Region is where the client's operation came from.
 	Region   string
@@ -111,6 +113,8 @@ type Step struct {
 	FollowUp OpID
 	// Carrier is a position in Operation.Keys.
 	Carrier uint8
+	// Prompt is that of the follow-up that it runs.
+	Prompt bool
 }
 
 // Action is what a Step does.
@@ -140,6 +144,11 @@ func (op *Operation) Changes() bool { return op.Writes > 0 || op.Step != nil }
 // RunsFollowUp reports whether the operation is an attempt to run a follow-up. Its keys are then
 // the follow-up's, and after those the carrier if it is not among them. Its ID is the attempt's.
 func (op *Operation) RunsFollowUp() bool { return op.Step != nil && op.Step.Action == RunFollowUp }
+
+// Prompt reports whether the operation is an attempt to run a follow-up that was due at once. That
+// finishes work which has been let in already, and clients may be waiting for it. So where an
+// object is overloaded it goes before clients, whereas calls that were put off for later give way to them.
+func (op *Operation) Prompt() bool { return op.RunsFollowUp() && op.Step.Prompt }
 
 // ReservedPrefix starts the keys of stubs that exist only to carry a follow-up. No client's
 // key has it, and it sorts after all of theirs.

@@ -51,13 +51,14 @@ type credit struct {
 	refused int
 }
 
+// admit lets a prompt follow-up overdraw a credit, which the clients after it then have to wait for.
 func (a *admission) admit(op *object.Operation, now time.Duration) (overloaded object.Key, admitted bool) {
 	writes := op.Keys[:op.Writes]
 	a.newest = max(a.newest, op.ID.Time())
 	age := time.Duration(min(a.newest-op.ID.Time(), object.Millis(longestLine.Milliseconds()))) * time.Millisecond
 	early := creditBurst + min(age/seniorityFactor, maxSeniority)
 	for _, key := range writes {
-		if c := a.credits[key]; a.underWay[key] >= window || c != nil && now < c.nextAt-early {
+		if c := a.credits[key]; a.underWay[key] >= window || c != nil && now < c.nextAt-early && !op.Prompt() {
 			return key, false
 		}
 	}

@@ -88,3 +88,24 @@ func TestACreditEndsWithTheLeaderThatGaveIt(t *testing.T) {
 		t.Error("the new leader is held to what the old one could do")
 	}
 }
+
+var promptCall = &object.Operation{
+	ID: object.NewOpID(1000, 0, 0), Keys: []object.Key{"hot"}, Writes: 1, Step: &object.Step{Action: object.RunFollowUp, Prompt: true},
+}
+
+func TestAPromptFollowUpGoesBeforeClientsAndAtTheirCost(t *testing.T) {
+	client := &object.Operation{ID: object.NewOpID(1, 0, 0), Keys: promptCall.Keys, Writes: 1}
+	a, now := newAdmission(), time.Hour
+	a.admit(client, now)
+	a.release(client, &wire.Answer{Credit: 1}, now)
+	a.admit(client, now)
+	if _, admitted := a.admit(promptCall, now); !admitted {
+		t.Error("it was refused for want of credit")
+	}
+	if _, admitted := a.admit(client, now+time.Second); admitted {
+		t.Error("it used no credit")
+	}
+	if rank(promptCall).Compare(rank(client)) >= 0 {
+		t.Error("it stands behind an older client at a gate")
+	}
+}

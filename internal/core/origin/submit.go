@@ -97,7 +97,7 @@ func (s *submitter) pace(op *object.Operation, module uint64, during span, done 
 		s.launch(op, module, shelves, during, done)
 		return
 	}
-	s.requests.gates.apply(&applicant{id: op.ID, shelves: shelves, until: min(during.began+gateWait, during.deadline), done: func(turnedAway *wire.Answer) {
+	s.requests.gates.apply(&applicant{id: rank(op), shelves: shelves, until: min(during.began+gateWait, during.deadline), done: func(turnedAway *wire.Answer) {
 		if turnedAway != nil {
 			s.admission.release(op, turnedAway, s.env.Now)
 			done(turnedAway)
@@ -107,10 +107,20 @@ func (s *submitter) pace(op *object.Operation, module uint64, during span, done 
 	}}, now)
 }
 
+// rank is the ID by which an operation stands in line at gates.
+func rank(op *object.Operation) object.OpID {
+	if op.Prompt() {
+		return object.OpID{}
+	}
+	return op.ID
+}
+
 // Congested reports whether operations on one of an operation's objects are being held back here.
+// A prompt follow-up goes before those, so only a stranded shelf holds it back.
 func (s *submitter) Congested(op *object.Operation) bool {
 	stranded := func(key object.Key) bool { return s.router.Outages.Stranded(s.router.Aim(&wire.Route{Key: key})) }
-	return slices.ContainsFunc(op.Keys[:op.Writes], s.admission.limits) || slices.ContainsFunc(op.Keys, stranded) || s.requests.gates.anyClosed(s.shelvesOf(op))
+	return slices.ContainsFunc(op.Keys, stranded) ||
+		!op.Prompt() && (slices.ContainsFunc(op.Keys[:op.Writes], s.admission.limits) || s.requests.gates.anyClosed(s.shelvesOf(op)))
 }
 
 // shelvesOf lists the shelves on which an operation may run, as far as the arrows tell.

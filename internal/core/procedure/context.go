@@ -114,7 +114,7 @@ func (c *context) later(_ *starlark.Thread, b *starlark.Builtin, args starlark.T
 	if err != nil {
 		return nil, err
 	}
-	f := &object.FollowUp{Caller: c.op.Caller}
+	f := &object.FollowUp{Caller: c.op.Caller, Prompt: delay == 0}
 	if f.Call, err = c.callOf(name, arguments); err != nil {
 		return nil, fmt.Errorf("later: %w", err)
 	}

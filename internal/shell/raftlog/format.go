@@ -12,7 +12,7 @@ import (
 
 // Format is the version of all that a disk holds, the encoding of entries and
 // snapshots included.
-const Format = "6"
+const Format = "7"
 
 // The keys that belong to no group. They sort before all that do.
 var (
