@@ -165,7 +165,7 @@ def _take_seats(o, count, ctx):
     """Takes a block's lowest free seats and returns their numbers, if they have any."""
     block = o.value
     if block["free"] < count:
-        reject("try again" if block.get("open_allotments") else "sold out")
+        reject("try again" if block.get("loans") else "sold out")
     block["free"] -= count
     if "review_below" in block and block["free"] < block["review_below"]:
         block["review_below"] = 0  # the review sets it again

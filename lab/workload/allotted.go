@@ -197,6 +197,6 @@ func needsTheBlock(outcome *object.Outcome) bool {
 	if len(outcome.Got) == 0 {
 		return outcome.Status == object.Rejected && outcome.Detail == allot.AskTheBlock
 	}
-	var seen struct{ Limit *int }
-	return json.Unmarshal(outcome.Got[0].JSON, &seen) != nil || seen.Limit != nil && *seen.Limit == 0
+	var seen struct{ Open *bool }
+	return json.Unmarshal(outcome.Got[0].JSON, &seen) != nil || seen.Open != nil && !*seen.Open
 }

@@ -64,7 +64,8 @@ type Terms struct {
 type Allotment struct {
 	Block   string `json:"block"`
 	Counter string `json:"counter"`
-	Limit   int    `json:"limit"` // 0 if it is closed
+	Open    bool   `json:"open"`
+	Loans   int    `json:"loans"`
 	Free    int    `json:"free"`
 	Seats   []int  `json:"seats"` // the free ones, ascending; empty for general admission
 	// These are what has changed since its last report, so Held may be negative.
@@ -82,17 +83,9 @@ type PriceCopy struct {
 // Block is a block of the shop, with what it has if it lends. Free + Lent + Held + Sold == Seats.
 type Block struct {
 	shop.Block
-	Lent           int             `json:"lent"`
-	OpenAllotments int             `json:"open_allotments"`
-	Allotments     map[string]Loan `json:"allotments"` // by region
-}
-
-// Loan is what a block knows of one allotment.
-type Loan struct {
-	// Stock is the seats sent there, less those that it has reported as taken or has returned.
-	Stock   int  `json:"stock"`
-	Limit   int  `json:"limit"`   // in the last grant
-	Pending bool `json:"pending"` // that grant has had no reply yet
+	Lent int `json:"lent"`
+	// Loans counts the grants that have not come back. With none, no allotment has a seat.
+	Loans int `json:"loans"`
 }
 
 // Prices is a price book of the shop, with the keys of its copies by region.

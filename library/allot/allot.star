@@ -3,11 +3,12 @@
 A free seat is always in exactly one place: the block, an allotment, or the arguments of a
 follow-up between the two. No call names both a block and an allotment, so neither travels.
 
-The block alone decides. It sends an allotment a *grant*, of a limit and perhaps some seats, and
-sends it no other until it has replied. The reply brings back the seats that were over the
-limit. An allotment with the limit 0 is closed: it has no seats, and takes none from carts. So when
-all limits are 0 and all replies are in, every free seat is in the block, and only then may the
-shop say "sold out".
+The block sends *grants*, and allotments send *reports*. The block counts each grant as a loan
+until a report gives it back. An allotment keeps at least one loan for as long as it is open, and
+every report with seats in it has one too. A closed allotment has no seats, and takes none from
+carts. So a block without loans has every free seat, and only then may the shop say "sold out".
+
+The block keeps only totals, since every buyer who comes to it must parse all that it keeps.
 
 Follow-ups run exactly once, in any order. One that carries seats never rejects, since that would
 drop them.
@@ -18,7 +19,7 @@ MAX_SEATS = 10
 MAX_HOLDS = 8
 DIGITS = "0123456789abcdef"
 
-MAX_REGIONS = 64  # a call may schedule no more follow-ups
+MAX_REGIONS = 60  # a call may schedule 64 follow-ups
 
 # The terms on which a block lends, each as its default, its lowest and its highest value.
 TERMS = {
@@ -75,7 +76,7 @@ def release(objects, args, ctx):
     cart, o = _cart(objects[0]), objects[1]
     allotment = _allotment(o)
     held = cart["holds"].pop(allotment["block"], None) or reject("nothing held")
-    if allotment["limit"] == 0:
+    if not allotment["open"]:
         reject(ASK_THE_BLOCK)
     allotment["held"] -= held["count"]
     _put(allotment, held["count"], held["seats"])
@@ -142,8 +143,8 @@ def _note_change(o, ctx):
     """Sees to it that the block hears of a change: at once if the allotment is running low."""
     allotment = o.value
     if allotment["free"] < allotment["low"]:
-        allotment["low"] = 0  # the block's next grant sets it again
-        _send_report(allotment, ctx, None)
+        allotment["low"] = 0  # until the refill has come
+        _send_report(allotment, ctx, {"asks": True})
     elif not allotment["report_due"]:
         allotment["report_due"] = True
         ctx.later(allotment["report_after"], "allot.report", write = [o.key])
@@ -178,21 +179,29 @@ def open_block(objects, args, ctx):
         reject("no counter for " + o.key)
     if _plain(book.key) != event + "/prices" or "copies" not in (book.value or {}):
         reject("no price book for %s that open_event has been called on" % o.key)
-    block["terms"] = _terms(args or {})
+    terms, regions = _terms(args or {}), book.value["copies"].keys()
+    block.update(terms)
     block["counter"] = counter.key
-    block.setdefault("lent", 0)
-    block.setdefault("allotments", {})
-    for region in book.value["copies"]:
-        _loan(block, region)
-    _lend(o, ctx, MAX_REGIONS)
-    return block["terms"]
+    block["opening"] = block.get("opening", 0) + 1
+    block["regions"] = " ".join(regions)  # those that are not known to be closed; a list is slower to parse
+    for total in ("lent", "taken", "loans"):
+        block.setdefault(total, 0)
+    pool = _pool(block)
+    if block["free"] < MAX_SEATS:
+        pool["seats"] = 0
+    each = min(pool["seats"], max(block["free"] - MAX_SEATS, 0)) // len(regions)
+    for region in regions:
+        _send_grant(o, ctx, region, pool, min(each, block["most"]), True)
+    block["review_below"] = max(block["free"] // 2, MAX_SEATS)
+    return terms
 
 def close_block(objects, args, ctx):
-    """Calls all of a block's seats home. They are there once its "open_allotments" is 0."""
+    """Calls all of a block's seats home. They are there once it has no "loans"."""
     block = _block(objects[0])
-    block.get("terms", None) or reject("it lends nothing")
-    block["terms"]["percent"] = 0
-    _lend(objects[0], ctx, MAX_REGIONS)
+    if not block.get("regions"):
+        reject("it has no open allotments")
+    block["percent"] = 0
+    _review(objects[0], ctx)
 
 def _plain(key):
     """Returns a key without its region."""
@@ -221,24 +230,59 @@ def copy_prices(objects, args, ctx):
     o.value = {"kind": "price-copy", "revision": args["revision"], "tiers": args["tiers"]}
 
 def receive(objects, grant, ctx):
-    """Takes a block's grant, and replies with the seats that are over its limit."""
+    """Takes a grant, and returns the seats that the allotment should not have.
+
+    Once closed, it stays so until the box office opens its block again. So it does not matter if a
+    refill is overtaken by the grant that closes it.
+    """
     _only_follow_ups(ctx)
     o = objects[0]
-    allotment = o.value or {"kind": "allotment", "free": 0, "seats": [], "held": 0, "sold": 0, "revenue": 0, "report_due": False}
-    allotment.update(grant["settings"])
+    allotment = o.value or {
+        "kind": "allotment",
+        "opening": 0,
+        "free": 0,
+        "seats": [],
+        "loans": 0,
+        "taken": 0,
+        "low": 0,
+        "held": 0,
+        "sold": 0,
+        "revenue": 0,
+        "report_due": False,
+    }
+    o.value = allotment
+    allotment["loans"] += 1
     _put(allotment, grant["count"], grant["seats"])
-    kept = min(allotment["free"], allotment["limit"])
-    returned = {"count": allotment["free"] - kept, "seats": allotment["seats"][kept:]}
+    if grant["settings"]["opening"] > allotment["opening"]:
+        allotment.update(grant["settings"], open = True)
+    if allotment["open"] and grant["settings"]["opening"] < allotment["opening"]:
+        return
+
+    least, free = allotment["least"], allotment["free"]
+    share = _share(grant["pool"], allotment["taken"] + allotment["held"] + allotment["sold"])
+    if not allotment["open"] or share < least or grant["refill"] and free < least:
+        allotment["open"] = False
+        allotment["low"] = 0
+        _give_back(allotment, ctx, 0, allotment["loans"])
+        return
+    if free >= 2 * share and allotment["loans"] > 1:
+        _give_back(allotment, ctx, share, 1)
+    if grant["refill"] or allotment["low"]:
+        allotment["low"] = max(min(free, share) // 2, least)
+
+def _give_back(allotment, ctx, kept, loans):
+    """Returns some loans, with all seats but the best few."""
+    returned = {"count": allotment["free"] - kept, "seats": allotment["seats"][kept:], "loans": loans}
     allotment["free"] = kept
     allotment["seats"] = allotment["seats"][:kept]
-    _send_report(allotment, ctx, returned)
-    o.value = allotment
+    allotment["loans"] -= loans
+    _send_report(allotment, ctx, {"returned": returned})
 
 def expire(objects, args, ctx):
     """Releases a hold at its allotment, or at its block if that allotment has been closed since."""
     _only_follow_ups(ctx)
     cart, allotment = _cart(objects[0]), _allotment(objects[1])
-    if allotment["limit"] > 0 or allotment["block"] not in cart["holds"]:
+    if allotment["open"] or allotment["block"] not in cart["holds"]:
         return release(objects, args, ctx)
     ctx.later(0, "shop.release", write = [objects[0].key, allotment["block"]])
 
@@ -248,15 +292,15 @@ def report(objects, args, ctx):
     allotment = objects[0].value or reject("no such allotment")
     allotment["report_due"] = False
     if allotment["held"] or allotment["sold"]:
-        _send_report(allotment, ctx, None)
+        _send_report(allotment, ctx, {})
 
-def _send_report(allotment, ctx, returned):
-    """Moves an allotment's totals into a report. Only the reply to a grant has returned seats."""
+def _send_report(allotment, ctx, news):
+    """Moves an allotment's totals into a report, with whatever other news it has."""
     write = [allotment["block"]] + ([allotment["counter"]] if allotment["sold"] else [])
-    news = {"region": allotment["region"], "returned": returned}
-    for total in ("held", "sold", "revenue"):
-        news[total] = allotment[total]
-        allotment[total] = 0
+    allotment["taken"] += allotment["held"] + allotment["sold"]
+    for name in ("region", "opening", "open", "free", "taken", "held", "sold", "revenue"):
+        news[name] = allotment[name]
+    allotment.update(held = 0, sold = 0, revenue = 0)
     ctx.later(0, "allot.settle", write = write, args = news)
 
 def _only_follow_ups(ctx):
@@ -266,127 +310,93 @@ def _only_follow_ups(ctx):
 # Follow-ups at a block.
 
 def settle(objects, news, ctx):
-    """Books an allotment's report."""
+    """Books an allotment's report, and refills it if it asks."""
     _only_follow_ups(ctx)
-    block = objects[0].value
-    loan = _loan(block, news["region"])
+    o = objects[0]
+    block = o.value
     taken = news["held"] + news["sold"]
-    loan["taken"] += taken
-    _adjust_stock(block, loan, -taken)
+    block["taken"] += taken
+    block["lent"] -= taken
     block["held"] += news["held"]
     block["sold"] += news["sold"]
     if news["sold"]:
         counter = objects[1].value
         counter["sold"] += news["sold"]
         counter["revenue"] += news["revenue"]
-    returned = news["returned"]
-    if returned == None:
-        _lend(objects[0], ctx, MAX_REGIONS)
+    if not news["open"] and news["opening"] == block["opening"]:
+        block["regions"] = " ".join([region for region in block["regions"].split() if region != news["region"]])
+    if "returned" in news:
+        # This answers a grant, of which many went out together. A review might send as many again,
+        # and follow-ups may not keep multiplying.
+        _take_back(block, news["returned"])
         return
-    loan["pending"] = False
-    _adjust_stock(block, loan, -returned["count"])
-    _take_back(block, returned["count"], returned["seats"])
-
-    # A chain of follow-ups may go on for ever, but may not keep forking. So a reply leads to one
-    # grant at most, whose own reply carries on with whatever is left to do.
-    _lend(objects[0], ctx, 1)
+    if "asks" in news and block["regions"]:
+        pool = _pool(block)
+        count = min(_share(pool, news["taken"]) - news["free"], (block["free"] - MAX_SEATS) // 2)
+        _send_grant(o, ctx, news["region"], pool, max(count, 0), True)
+    _review(o, ctx)
 
 def review(objects, args, ctx):
     """Is scheduled by the shop when its own sales take a block below its "review_below"."""
     _only_follow_ups(ctx)
-    _lend(objects[0], ctx, MAX_REGIONS)
+    _review(objects[0], ctx)
 
-def _loan(block, region):
-    """Returns what a block knows of an allotment. Its stock is an estimate while a report is on its way."""
-    return block["allotments"].setdefault(region, {"stock": 0, "taken": 0, "limit": 0, "low": 0, "pending": False})
+def _review(o, ctx):
+    """Calls seats back if the block needs them.
 
-def _lend(o, ctx, most_grants):
-    """Sends the grants that are due.
-
-    A part of the unsold seats is for lending, and each region's share of it follows its share of
-    the sales so far. So allotments shrink as stock falls, and all last about equally long.
-
-    An allotment is left alone until it runs low, unless the block is *short*: it has lost half of
-    the part that it keeps. Those with twice their share are then cut back. If the block may have to
-    turn a buyer away, or has nothing left to lend, all are closed at once.
+    If it may have to turn a buyer away, or has nothing left to lend, it closes all allotments. If it
+    has lost half of the part that it keeps, it tells them their shares, so that idle ones return seats.
     """
     block = o.value
-    terms, loans = block["terms"], block["allotments"]
-    least = terms["least"]
-    unsold = block["free"] + block["lent"]
-    lendable = max(unsold - MAX_SEATS, 0) * terms["percent"] // 100
-    short_below = max((unsold - lendable) // 2, MAX_SEATS)
-    closing = block["free"] < MAX_SEATS or lendable < least
-    short = closing or block["free"] < short_below
-    taken = 0
-    for loan in loans.values():
-        taken += max(loan["taken"], 0)
-
-    # A quarter is shared evenly, so that a region which wakes up late finds seats.
-    even = max(taken // (3 * len(loans) or 1), HEAD_START)
-    whole = taken + even * len(loans)
-
-    for region, loan in loans.items():
-        stock, is_open = loan["stock"], loan["limit"] > 0
-        low = stock < loan["low"]
-        if loan["pending"] or is_open and not low and not short:
-            continue
-        share = min(lendable * (max(loan["taken"], 0) + even) // whole, terms["most"])
-        limit = min(share, stock + (block["free"] - MAX_SEATS) // 2)
-        if closing or limit < least:
-            limit = 0
-        if is_open:
-            due = low or limit == 0 or stock >= 2 * limit
-        else:
-            due = limit > 0 and not short
-        if due:
-            _send_grant(o, ctx, region, limit)
-            most_grants -= 1
-        if most_grants == 0:
-            break
-
-    # Every buyer who comes to the block has to parse this list, and at the end they all do.
-    if lendable < least:
-        block["allotments"] = {region: loan for region, loan in loans.items() if loan["limit"] or loan["pending"] or loan["stock"]}
-
-    # These two are all that the shop looks at.
-    block["open_allotments"] = len([loan for loan in loans.values() if loan["limit"] or loan["pending"]])
-    if closing or not block["open_allotments"]:
+    if not block["regions"]:
         block["review_below"] = 0
-    else:
-        block["review_below"] = MAX_SEATS if short else short_below
-    o.value = block
+        return
+    pool, free = _pool(block), block["free"]
+    short_below = max((free + block["lent"] - pool["seats"]) // 2, MAX_SEATS)
+    if free < MAX_SEATS or pool["seats"] < block["least"]:
+        pool["seats"] = 0
+        _tell_all(o, ctx, pool)
+        block["regions"] = ""
+        block["review_below"] = 0
+    elif free >= short_below:
+        block["review_below"] = short_below
+    elif free < block["review_below"] or not block["review_below"]:
+        _tell_all(o, ctx, pool)
+        block["review_below"] = max(free // 2, MAX_SEATS)
 
-def _send_grant(o, ctx, region, limit):
+def _pool(block):
+    """Says how many seats are for lending, with all else that shares depend on."""
+    seats = max(block["free"] + block["lent"] - MAX_SEATS, 0) * block["percent"] // 100
+    return {"seats": seats, "taken": max(block["taken"], 0), "regions": block["regions"].count(" ") + 1, "most": block["most"]}
+
+def _share(pool, taken):
+    """Is a region's part of the pool, which follows its part of the sales so far.
+
+    So allotments shrink as stock falls, and all last about equally long. A quarter is shared
+    evenly, so that a region which wakes up late finds seats.
+    """
+    even = max(pool["taken"] // (3 * pool["regions"]), HEAD_START)
+    part = pool["seats"] * (max(taken, 0) + even) // (pool["taken"] + even * pool["regions"])
+    return min(part, pool["seats"], pool["most"])
+
+def _tell_all(o, ctx, pool):
+    for region in o.value["regions"].split():
+        _send_grant(o, ctx, region, pool, 0, False)
+
+def _send_grant(o, ctx, region, pool, count, refill):
     block = o.value
-    loan = block["allotments"][region]
-    count = max(limit - loan["stock"], 0) if limit else 0
-    seats = _take_out(block, count)
-    _adjust_stock(block, loan, count)
-    loan["limit"] = limit
-    loan["low"] = max(limit // 2, block["terms"]["least"]) if limit else 0
-    loan["pending"] = True
+    block["loans"] += 1
     event, _, name = _plain(o.key).partition("/block/")
-    settings = {
-        "region": region,
-        "block": o.key,
-        "counter": block["counter"],
-        "prices": event + "/price-copy@" + region,
-        "tier": block["tier"],
-        "report_after": block["terms"]["report_after"],
-        "limit": limit,
-        "low": loan["low"],
-    }
-    allotment = event + "/allotment/" + name + "@" + region
-    ctx.later(0, "allot.receive", write = [allotment], args = {"count": count, "seats": seats, "settings": settings})
-
-def _adjust_stock(block, loan, change):
-    loan["stock"] += change
-    block["lent"] += change
+    settings = {"region": region, "block": o.key, "prices": event + "/price-copy@" + region}
+    for setting in ("opening", "counter", "tier", "least", "report_after"):
+        settings[setting] = block[setting]
+    grant = {"count": count, "seats": _take_out(block, count), "refill": refill, "pool": pool, "settings": settings}
+    ctx.later(0, "allot.receive", write = [event + "/allotment/" + name + "@" + region], args = grant)
 
 def _take_out(block, count):
     """Takes a block's lowest free seats, and returns their numbers if they have any."""
     block["free"] -= count
+    block["lent"] += count
     seats = []
     if "map" not in block or count == 0:
         return seats
@@ -402,9 +412,11 @@ def _take_out(block, count):
     block["map"] = chart
     return seats
 
-def _take_back(block, count, seats):
-    block["free"] += count
-    for seat in seats:
+def _take_back(block, returned):
+    block["free"] += returned["count"]
+    block["lent"] -= returned["count"]
+    block["loans"] -= returned["loans"]
+    for seat in returned["seats"]:
         chart, at = block["map"], (seat - 1) // 4
         bits = DIGITS.index(chart[at]) & ~(8 >> (seat - 1) % 4)
         block["map"] = chart[:at] + DIGITS[bits] + chart[at + 1:]

@@ -34,6 +34,7 @@ func TestAnyInterleaving(t *testing.T) {
 				s.step()
 			}
 			w.checkSeats()
+			w.checkLoans()
 		}
 		w.rest()
 		w.checkSeats()
@@ -59,7 +60,7 @@ func (s sale) step() {
 	case 0:
 		s.must(s.call("shop.reprice", shop.Args{Tiers: []int64{1 + r.Int64N(99), 1 + r.Int64N(99), 1, 1}}, keys(prices)))
 	case 1:
-		s.must(s.call("allot.close_block", nil, keys(b)))
+		s.call("allot.close_block", nil, keys(b))
 	case 2:
 		s.open(s.terms(), property.Pick(r, s.regions...), "late")
 	default:
@@ -119,15 +120,19 @@ func TestGrantsFollowDemandAndShrinkWithTheStock(t *testing.T) {
 	w := newWorld(t, 1, 5000)
 	w.open(allot.Terms{}, regions(40)...)
 	w.rest()
-	first := w.allotment(block(0), "r0").Limit
-	var limits []int
-	for w.atAllotments("r0", shop.Checkout, 4, w.cart(0, "r0"), block(0)).Status == object.Succeeded {
+	var refills []int // what it had after each
+	for free := 0; ; {
 		w.rest()
-		limits = append(limits, w.allotment(block(0), "r0").Limit)
+		if now := w.allotment(block(0), "r0").Free; now > free {
+			refills = append(refills, now)
+		}
+		if w.atAllotments("r0", shop.Checkout, 4, w.cart(0, "r0"), block(0)).Status != object.Succeeded {
+			break
+		}
+		free = w.allotment(block(0), "r0").Free
 	}
-	limits = slices.Compact(limits)
-	if b := w.block(block(0)); b.Sold < 4950 || slices.Max(limits) < 10*first || limits[len(limits)-2] > 10 || len(limits) > 60 {
-		t.Errorf("%d seats were sold at the allotment, whose limits were %v", b.Sold, limits)
+	if b := w.block(block(0)); b.Sold < 4900 || slices.Max(refills) < 10*refills[0] || refills[len(refills)-1] > 20 || len(refills) > 60 {
+		t.Errorf("%d seats were sold at the allotment, which was filled to %v", b.Sold, refills)
 	}
 }
 
@@ -138,16 +143,36 @@ func TestSoldOutWaitsForAnAllotmentThatCouldTakeARelease(t *testing.T) {
 	holder, buyer := w.cart(1, "sydney"), w.cart(2, home)
 	w.must(w.atAllotments("sydney", shop.Hold, 5, holder, block(0)))
 	w.follow(0) // the block hears that the allotment is empty, and closes it
-	w.must(w.atBlocks(shop.Checkout, 10, buyer, block(0)))
-	w.must(w.atBlocks(shop.Checkout, 5, buyer, block(0)))
-	w.must(w.atAllotments("sydney", shop.Release, 0, holder, block(0)))
-	for len(w.pending) > 0 && w.block(block(0)).Free == 0 {
-		expect(t, w.atBlocks(shop.Checkout, 1, buyer, block(0)), shop.TryAgain)
-		w.follow(0)
+	for w.block(block(0)).Free > 0 {
+		w.must(w.atBlocks(shop.Checkout, 1, buyer, block(0)))
 	}
-	expect(t, w.atBlocks(shop.Hold, 5, holder, block(0)), `{"block":"event/0/block/0@osaka","count":5,"seats":[1,2,3,4,5]}`)
+	w.must(w.atAllotments("sydney", shop.Release, 0, holder, block(0)))
+	for w.block(block(0)).Free == 0 {
+		expect(t, w.atBlocks(shop.Checkout, 1, buyer, block(0)), shop.TryAgain)
+		w.follow(len(w.pending) - 1) // the grant that closes it overtakes a refill
+	}
+	w.rest()
+	expect(t, w.atBlocks(shop.Hold, 7, holder, block(0)), `{"block":"event/0/block/0@osaka","count":7,"seats":[1,2,3,4,5,6,7]}`)
 	expect(t, w.atBlocks(shop.Checkout, 1, buyer, block(0)), shop.SoldOut)
 	expect(t, w.atAllotments("sydney", shop.Release, 0, holder, block(0)), allot.AskTheBlock)
+}
+
+func TestSoldOutWaitsForSeatsThatTheClosingReportHasOvertaken(t *testing.T) {
+	w := newWorld(t, 1, 1000)
+	w.open(allot.Terms{}, "sydney")
+	w.rest()
+	buy := func() object.Outcome { return w.atBlocks(shop.Checkout, 1, w.cart(0, home), block(0)) }
+	w.must(w.call("allot.open_block", allot.Terms{Percent: 10}, keys(block(0)), counter, prices))
+	w.follow(0) // it returns most of its seats, in a report that will be the last to arrive
+	for buy().Status == object.Succeeded {
+		for len(w.pending) > 1 {
+			w.follow(1)
+		}
+	}
+	if w.allotment(block(0), "sydney").Open || w.free(block(0)).count < 400 {
+		t.Fatalf("%d seats are free, and the allotment is %s", w.free(block(0)).count, w.objects[allot.Key(block(0), "sydney")])
+	}
+	expect(t, buy(), shop.TryAgain)
 }
 
 func expect(t *testing.T, outcome object.Outcome, want string) {
@@ -171,10 +196,10 @@ func TestOldPricesThatArriveLateChangeNothing(t *testing.T) {
 
 func TestClosingABlockBringsAllItsSeatsHome(t *testing.T) {
 	w := newWorld(t, 1, 1000)
-	w.open(allot.Terms{}, regions(64)...)
+	w.open(allot.Terms{}, regions(60)...)
 	w.must(w.call("allot.close_block", nil, keys(block(0))))
 	w.rest()
-	if b := w.block(block(0)); b.Free != 1000 || b.OpenAllotments != 0 || len(b.Taken()) != 0 {
+	if b := w.block(block(0)); b.Free != 1000 || b.Loans != 0 || len(b.Taken()) != 0 {
 		t.Errorf("the block is %s", w.objects[block(0)])
 	}
 }
@@ -255,8 +280,8 @@ func TestAShopperCanOnlyBuy(t *testing.T) {
 func TestTheBoxOfficeHearsWhatIsWrong(t *testing.T) {
 	w := newWorld(t, 1, 100)
 	expect(t, w.call("allot.open_block", nil, keys(block(0)), counter, prices), "no price book for event/0/block/0@osaka that open_event has been called on")
-	expect(t, w.call("allot.open_event", allot.Regions{Regions: regions(65)}, keys(prices)), "an event has allotments in at most 64 regions")
-	expect(t, w.call("allot.close_block", nil, keys(block(0))), "it lends nothing")
+	expect(t, w.call("allot.open_event", allot.Regions{Regions: regions(61)}, keys(prices)), "an event has allotments in at most 60 regions")
+	expect(t, w.call("allot.close_block", nil, keys(block(0))), "it has no open allotments")
 	w.must(w.call("allot.open_event", allot.Regions{Regions: regions(2)}, keys(prices)))
 	expect(t, w.call("allot.open_block", allot.Terms{Percent: 100}, keys(block(0)), counter, prices), "percent is 0 to 90")
 	expect(t, w.call("allot.open_block", map[string]int{"size": 1}, keys(block(0)), counter, prices), "no term size: try percent, least, most, report_after")

@@ -34,7 +34,7 @@ func block(n int) string { return shop.BlockKey(0, n, home) }
 // world runs both modules on one event in a map. Follow-ups wait until the test runs them, in
 // whatever order it likes.
 type world struct {
-	t       *testing.T
+	t       testing.TB
 	objects map[string][]byte
 	pending []*object.FollowUp
 	blocks  []string
@@ -43,7 +43,7 @@ type world struct {
 	user    *object.User // who makes the next calls; nil for the box office
 }
 
-func newWorld(t *testing.T, blocks, seats int) *world {
+func newWorld(t testing.TB, blocks, seats int) *world {
 	w := &world{t: t, sold: map[string][]shop.Line{}, objects: map[string][]byte{counter: shop.NewCounter(0), prices: shop.NewPrices(0)}}
 	for n := range blocks {
 		w.blocks = append(w.blocks, block(n))
@@ -89,15 +89,19 @@ func (w *world) call(name string, args any, write []string, read ...string) obje
 	return outcome
 }
 
-func (w *world) run(ctx object.Context, op *object.Operation) object.Outcome {
-	w.t.Helper()
+func (w *world) values(op *object.Operation) []object.Value {
 	values := make([]object.Value, len(op.Keys))
 	for i, key := range op.Keys {
 		if value := w.objects[string(key)]; value != nil {
 			values[i] = object.Value{Version: 1, JSON: value}
 		}
 	}
-	effects := modules[op.Call.Module].RunIn(ctx, op, values)
+	return values
+}
+
+func (w *world) run(ctx object.Context, op *object.Operation) object.Outcome {
+	w.t.Helper()
+	effects := modules[op.Call.Module].RunIn(ctx, op, w.values(op))
 	if effects.Outcome.Error {
 		w.t.Fatalf("%s on %v: %s", op.Call.Function, op.Keys, effects.Outcome.Detail)
 	}
@@ -251,6 +255,22 @@ func (w *world) checkSeats() {
 	}
 }
 
+// checkLoans demands that a block without loans has all its free seats, and that none can come to be elsewhere.
+func (w *world) checkLoans() {
+	w.t.Helper()
+	for _, key := range w.blocks {
+		b := w.block(key)
+		for region := range parse[allot.Prices](w.t, w.objects[prices]).Copies {
+			if a := w.allotment(key, region); a.Open && (a.Loans < 1 || b.Loans < a.Loans) {
+				w.t.Fatalf("%s has %d loans, and an open allotment %d", key, b.Loans, a.Loans)
+			}
+		}
+		if b.Loans == 0 && w.free(key).count != b.Free {
+			w.t.Fatalf("%s has no loans, and only %d of its %d free seats", key, b.Free, w.free(key).count)
+		}
+	}
+}
+
 // checkTotals demands that all has arrived, which it must have once no follow-up is left.
 func (w *world) checkTotals() {
 	w.t.Helper()
@@ -280,7 +300,7 @@ func (w *world) allotment(block, region string) allot.Allotment {
 }
 
 // parse gives the zero value for an absent object.
-func parse[T any](t *testing.T, data []byte) (value T) {
+func parse[T any](t testing.TB, data []byte) (value T) {
 	t.Helper()
 	if err := json.Unmarshal(data, &value); err != nil && data != nil {
 		t.Fatalf("%s: %v", data, err)
