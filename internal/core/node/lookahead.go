@@ -16,14 +16,32 @@ const (
 	maxPlans = 4
 )
 
-// lookahead is the head of a work queue, whose order is settled. So what its calls will find
-// can be guessed, and a helper can run them meanwhile. See timeshare.Speculation.
+// lookahead settles the order of the work at the head of a work queue. What its calls will find
+// can then be guessed, and a helper can run them meanwhile. See timeshare.Speculation.
+//
+// Invariant: line has the first messages of the queue's near and far, each in their order. They
+// stay there too, and so count as waiting.
 type lookahead struct {
 	speculation *timeshare.Speculation
 	replicas    *replicaSet
 
-	line  []arrival
+	line  []linedUp
 	plans int // made of this line
+}
+
+type linedUp struct {
+	message wire.Message
+	near    bool
+}
+
+// advance tells whether the next work is near, if that is settled, and takes it off the line.
+func (l *lookahead) advance() (near, settled bool) {
+	if len(l.line) == 0 {
+		return false, false
+	}
+	near = l.line[0].near
+	l.line = l.line[1:]
+	return near, true
 }
 
 func (l *lookahead) worthwhile(work int) bool {
@@ -35,7 +53,7 @@ func (l *lookahead) spoiledBy(op *object.Operation) bool {
 	return len(l.line) > 0 && slices.ContainsFunc(op.Keys[:op.Writes], l.speculation.Involves)
 }
 
-func (l *lookahead) begin(line []arrival) {
+func (l *lookahead) begin(line []linedUp) {
 	l.line = line
 	l.plans = 0
 	l.plan()

@@ -32,15 +32,14 @@ const (
 // The proxy's own region has a queue of its own, so that its operations do not
 // wait behind those of the whole world.
 type workQueue struct {
-	env    *env.Env
-	worker worker
-	// lookahead has the work that comes before all in near and far.
+	env       *env.Env
+	worker    worker
 	lookahead lookahead
 
 	room      int                   // left in this round
 	near, far []arrival             // each in order of arrival
-	bulk      bulk                  // of all that waits
-	queued    map[wire.ReplyTo]bool // exactly the requests that wait
+	bulk      bulk                  // of both
+	queued    map[wire.ReplyTo]bool // exactly the requests in near and far
 }
 
 // worker does what a workQueue lets through.
@@ -75,7 +74,7 @@ func (q *workQueue) take(from object.ProxyID, m wire.Message) {
 
 func (q *workQueue) hasRoom() bool { return q.room > 0 && !q.worker.roundFull() }
 
-func (q *workQueue) len() int { return len(q.lookahead.line) + len(q.near) + len(q.far) }
+func (q *workQueue) len() int { return len(q.near) + len(q.far) }
 
 func (q *workQueue) enqueue(a arrival) {
 	replyTo, asks := replyToOf(a.message)
@@ -100,7 +99,7 @@ func (q *workQueue) enqueue(a arrival) {
 
 // readmit puts messages that were parked ahead of all that came later.
 func (q *workQueue) readmit(earlier []parkedMessage) {
-	later := slices.Concat(q.lookahead.line, q.near, q.far)
+	later := slices.Concat(q.near, q.far)
 	q.reset()
 	for _, h := range earlier {
 		if _, routed := h.message.(wire.KeyRouted); routed {
@@ -148,11 +147,7 @@ func spend(m wire.Message, elapsed time.Duration) {
 func (q *workQueue) drain() {
 	for q.hasRoom() && q.len() > 0 {
 		q.lookAhead(q.room)
-		line := &q.lookahead.line
-		if len(*line) == 0 {
-			line = q.lineFor(q.room)
-		}
-		next := pop(line)
+		next := q.pop()
 		q.bulk -= bulkOf(next.message)
 		if replyTo, asks := replyToOf(next.message); asks {
 			delete(q.queued, replyTo)
@@ -168,30 +163,36 @@ func (q *workQueue) drain() {
 	}
 }
 
-// lineFor lets near and far take turns.
-func (q *workQueue) lineFor(turn int) *[]arrival {
-	if len(q.far) == 0 || len(q.near) > 0 && turn%2 == 0 {
-		return &q.near
-	}
-	return &q.far
-}
+// nearsTurn lets near and far take turns, given how much waits in each.
+func nearsTurn(turn, near, far int) bool { return far == 0 || near > 0 && turn%2 == 0 }
 
-func pop(line *[]arrival) arrival {
+// pop removes the work whose turn it is.
+func (q *workQueue) pop() arrival {
+	line := &q.far
+	if near, settled := q.lookahead.advance(); near || !settled && nearsTurn(q.room, len(q.near), len(q.far)) {
+		line = &q.near
+	}
 	first := (*line)[0]
 	(*line)[0] = arrival{}
 	*line = (*line)[1:]
 	return first
 }
 
-// lookAhead lines up at most so much work for the lookahead, unless that still has some.
+// lookAhead settles the order of at most so much work, unless some is settled still.
 func (q *workQueue) lookAhead(most int) {
 	switch count := min(most, q.len()); {
 	case len(q.lookahead.line) > 0:
 		q.lookahead.mend()
 	case q.lookahead.worthwhile(count):
-		line := make([]arrival, count)
+		line, near, far := make([]linedUp, count), q.near, q.far
 		for i := range line {
-			line[i] = pop(q.lineFor(i))
+			if nearsTurn(i, len(near), len(far)) {
+				line[i] = linedUp{near[0].message, true}
+				near = near[1:]
+			} else {
+				line[i] = linedUp{far[0].message, false}
+				far = far[1:]
+			}
 		}
 		q.lookahead.begin(line)
 	}
