@@ -13,6 +13,9 @@ import (
 const (
 	// leastThrottled is the least rate at which an object can be the cause of overload.
 	leastThrottled = 500
+	// leastWatched is the rate from which the throttle takes its own, quicker measure. An object's
+	// usual rate needs a second to show a rush of twice leastThrottled.
+	leastWatched = leastThrottled / 4
 	// comfortable is the lag that a holder aims for. Its use of the processor would be a poor
 	// guide, because the busier it is, the larger and cheaper its batches.
 	comfortable = 12 * time.Millisecond
@@ -42,7 +45,7 @@ type throttle struct {
 // origin may send more, or 0 for any rate. Lag is the holder's.
 func (s *Stats) Credit(key object.Key, origin object.ProxyID, lag, now time.Duration) float32 {
 	u := s.uses[key]
-	if u == nil || u.rate.rate < leastThrottled || now < s.caughtUpAt {
+	if u == nil || u.rate.rate < leastWatched || now < s.caughtUpAt {
 		return 0
 	}
 	if u.throttle == nil {
@@ -53,6 +56,9 @@ func (s *Stats) Credit(key object.Key, origin object.ProxyID, lag, now time.Dura
 	r.origins[origin]++
 	if now-r.since >= throttleEvery {
 		r.adjust(lag, now)
+	}
+	if max(r.rate, u.rate.rate) < leastThrottled {
+		r.credit = 0
 	}
 	return r.credit
 }
