@@ -197,9 +197,9 @@ func expectedTogether(r *wire.OpRequest, there, here object.ShelfID) bool {
 // sendWithObjects sends a request on, just behind a parcel with its objects from this shelf.
 func (p *policy) sendWithObjects(r *wire.OpRequest, to object.ShelfID) {
 	var carried []shelf.Transfer
-	overdue := p.overdue(r)
+	emptyHanded := p.overdue(r) || mayBeDone(r)
 	for i, key := range r.Op.Keys {
-		if o := p.Object(key); o != nil && !overdue && !p.keptFrom(key, r.Age()) && p.Leader.CanGive(to) {
+		if o := p.Object(key); o != nil && !emptyHanded && !p.keptFrom(key, r.Age()) && p.Leader.CanGive(to) {
 			carried = append(carried, p.transfer(key, to, r.Age()))
 			r.ObjectHints[i].Place = object.Place{Shelf: to, Moves: o.Moves + 1}
 		}
@@ -209,6 +209,12 @@ func (p *policy) sendWithObjects(r *wire.OpRequest, to object.ShelfID) {
 		return
 	}
 	p.routeBehind(r, r.Op.Keys...)
+}
+
+// mayBeDone reports whether a request is for a follow-up whose carrier it has not seen. Each shelf
+// that the carrier passes makes such an attempt, and all but one find that the follow-up has run.
+func mayBeDone(r *wire.OpRequest) bool {
+	return r.Op.RunsFollowUp() && !r.ObjectHints[r.Op.Step.Carrier].Seen
 }
 
 // routeBehind sends a request on, but not ahead of a parcel with one of some objects that has yet to leave.
