@@ -93,6 +93,7 @@ fuzz:
 # Fixed seeds, then fresh ones. A seed that fails prints the command that replays it.
 sim: build
 	bin/fletch-lab sim --seeds $(SIM_SEEDS)
+	bin/fletch-lab sim --seeds $$(($(SIM_SEEDS) / 4)) --buyers 150
 	bin/fletch-lab sim --fresh --for $(SIM_TIME)
 
 # Breaks each rule of the design in turn, and demands that a test notices. See docs/rules.md.

@@ -36,7 +36,8 @@ type clientOp struct {
 	over       bool
 	// oldestCode is the lowest version of the module that any of its origins had.
 	oldestCode uint64
-	then       func() // is called if it succeeds
+	then       func()               // is called if it succeeds
+	ran        func(object.Outcome) // is called once it has an outcome
 }
 
 func newClients(c *Cluster, plan Plan) *clients {
@@ -241,6 +242,9 @@ func (cs *clients) followUp(e *clientOp) {
 	cs.knownKeys.ran(&e.Record)
 	if cs.answer != nil && e.Op.Writes > 0 {
 		cs.answer(&e.Op)
+	}
+	if e.ran != nil {
+		e.ran(e.Outcome)
 	}
 	if e.then != nil && e.Outcome.Status == object.Succeeded {
 		e.then()

@@ -67,6 +67,8 @@ type Load struct {
 	Users int
 	// FollowUps is a number of further calls, which schedule calls and send messages.
 	FollowUps int
+	// Buyers is how many come to a sale with allotments. No seed draws any: see AddSale.
+	Buyers int
 }
 
 // shippedShare of all seeds run atlas.DefaultSettings. The others try the options, and

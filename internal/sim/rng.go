@@ -26,6 +26,7 @@ const (
 	userPlanStream
 	followUpStream
 	followUpPlanStream
+	saleStream
 )
 
 func newRng(seed, stream uint64) rng {

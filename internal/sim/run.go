@@ -44,13 +44,17 @@ type trial struct {
 	watchers *watchers
 	users    *users
 	jobs     *jobs
+	sale     *sale
 	nemesis  *nemesis
 	stall    time.Duration
 }
 
 func newTrial(c *Cluster, plan Plan) *trial {
 	cs := newClients(c, plan)
-	return &trial{Cluster: c, plan: plan, clients: cs, watchers: newWatchers(c, cs), users: newUsers(c, cs), jobs: newJobs(cs, plan.Seed), nemesis: newNemesis(c, plan)}
+	return &trial{
+		Cluster: c, plan: plan, clients: cs, watchers: newWatchers(c, cs), users: newUsers(c, cs),
+		jobs: newJobs(cs, plan.Seed), sale: newSale(cs, plan.Seed), nemesis: newNemesis(c, plan),
+	}
 }
 
 // Run plays a plan and checks it: rules that the simulator can see at once, then
@@ -86,7 +90,10 @@ func (t *trial) guarded(step func() error) (err error) {
 }
 
 func (t *trial) play() error {
-	for _, stage := range []func() error{t.found, t.storm, t.finish, t.rebuild, t.settle, t.jobs.finish, t.limp, t.touchEverything, t.watchers.finish, t.users.finish, t.rest, t.checkSuccessors} {
+	for _, stage := range []func() error{
+		t.found, t.sale.stock, t.storm, t.finish, t.rebuild, t.settle, t.jobs.finish, t.sale.finish,
+		t.limp, t.touchEverything, t.watchers.finish, t.users.finish, t.rest, t.checkSuccessors,
+	} {
 		if err := stage(); err != nil && t.excusablyStranded() {
 			t.tracef("only right answers are promised now: %v", err)
 			break
@@ -142,6 +149,7 @@ func (t *trial) storm() error {
 	t.watchers.start(t.plan.Load.Watchers, t.plan.Length)
 	t.users.start(t.plan.Load.Users, t.plan.Length)
 	t.jobs.start(t.plan.Load.FollowUps, t.plan.Length)
+	t.sale.start(t.plan.Length)
 	if t.plan.Squeeze {
 		t.squeeze()
 	}
@@ -212,10 +220,14 @@ func (t *trial) rest() error {
 }
 
 func (t *trial) checkHistory() error {
+	t.sale.tally()
 	var errs []error
 	call := func(ctx object.Context, op *object.Operation, values []object.Value) object.Effects {
 		if op.Call.Module == jobsModule {
 			return compiledJobs().RunIn(ctx, op, values)
+		}
+		if m := saleModules()[op.Call.Module]; m != nil {
+			return m.RunIn(ctx, op, values)
 		}
 		outcome, _ := t.checker.outcome(op.ID)
 		return t.clients.deploys.behind(op.Call, outcome).run(op, values)

@@ -100,3 +100,31 @@ func TestWatchersMissNothingWhenTheirHolderFails(t *testing.T) {
 		})
 	}
 }
+
+func TestASaleWithAllotmentsIsLocalUntilItSellsOut(t *testing.T) {
+	w, err := workload.Parse([]byte(`{"seed": 1, "events": 5, "blocks_per_event": 2, "seats_per_block": 1000, "carts": 6000, "phases": [
+		{"seconds": 2, "checkout_blocks": [1, 2], "duplicate": 0.02, "sales": [{"rate": 100, "blocks": 2, "from": ["europe", "north-america"], "mix": {"hold_seats": 1, "checkout": 1}}]},
+		{"seconds": 9, "checkout_blocks": [1, 2], "hold_for": 1, "faults": [{"at": 1, "do": "kill", "target": "holder-of-event:0", "for": 2}],
+		 "sales": [{"rate": 400, "blocks": 2, "from": ["europe", "north-america"],
+		   "mix": {"read_block": 10, "read_price": 10, "hold_seats": 40, "abandon_hold": 2, "release_seats": 5, "checkout": 50, "reprice": 1}}]}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	layout, err := w.Lay(8, 2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	layout.Allotments = &workload.Allotments{}
+	r, err := Run(t.Context(), Config{Layout: layout})
+	if err != nil {
+		t.Fatal(err)
+	}
+	early, late, sale := r.Phases[0].Classes["sale_hold"], r.Phases[1].Classes["sale_hold"], r.Sales[0]
+	if !r.OK || sale.Sold != 2000 || sale.SoldOutAnswers == 0 || early.P50RegionalFloors > 1.5 || early.P50Floors > 0.5 {
+		t.Error(r)
+	}
+	// One who is turned away has waited for her allotment, and then for the way to Osaka and its commit.
+	if late.AskedAgain == 0 || late.RejectedP99Ms < 20+158+20 {
+		t.Error(r)
+	}
+}

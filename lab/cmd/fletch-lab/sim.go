@@ -33,6 +33,7 @@ type campaign struct {
 	failures         int
 	regions, proxies int
 	followUps        int
+	buyers           int
 	faults           []string
 	verbosity        int
 	since            time.Duration
@@ -90,11 +91,12 @@ otherwise. Work then takes time, and the report is the same as that of run.`,
 	flags.IntVar(&c.proxies, "proxies", 0, "proxies per region, instead of what the seed draws")
 	flags.StringSliceVar(&c.faults, "faults", nil, fmt.Sprintf("kinds of fault, instead of what the seed draws: none, or some of %v", sim.Faults()))
 	flags.IntVar(&c.followUps, "follow-ups", 0, "calls that make follow-ups, instead of what the seed draws")
+	flags.IntVar(&c.buyers, "buyers", 0, "add a sale with allotments, and so many buyers, in place of the seed's follow-ups")
 	flags.CountVarP(&c.verbosity, "verbose", "v", "trace faults, clients and logs; twice, messages too; three times, also Raft's")
 	flags.DurationVar(&c.since, "since", 0, "trace messages only from this simulated time on")
 	flags.SortFlags = false
 	timed.add(flags)
-	for _, name := range []string{"seeds", "fresh", "for", "failures", "faults", "follow-ups", "verbose", "since"} {
+	for _, name := range []string{"seeds", "fresh", "for", "failures", "faults", "follow-ups", "buyers", "verbose", "since"} {
 		command.MarkFlagsMutuallyExclusive("workload", name)
 	}
 	root.AddCommand(command)
@@ -173,6 +175,9 @@ func (c *campaign) plan(seed uint64) sim.Plan {
 	plan := sim.Draw(seed)
 	plan.Resize(c.regions, c.proxies)
 	plan.Load.FollowUps = cmp.Or(c.followUps, plan.Load.FollowUps)
+	if c.buyers != 0 {
+		plan.AddSale(c.buyers)
+	}
 	if c.faults != nil {
 		plan.Faults = nil
 		plan.First = ""
@@ -230,6 +235,9 @@ func (c *campaign) replay(seed uint64) string {
 	}
 	if c.proxies != 0 {
 		command += fmt.Sprintf(" --proxies %d", c.proxies)
+	}
+	if c.buyers != 0 {
+		command += fmt.Sprintf(" --buyers %d", c.buyers)
 	}
 	if c.followUps != 0 {
 		command += fmt.Sprintf(" --follow-ups %d", c.followUps)
