@@ -24,11 +24,11 @@ A leader reports when it has not been open for that long, or has not heard a maj
 A follower may be the only one that is deaf. So each proxy puts a report to the holder, and that one's word ends the outage. A proxy that was paused, or is cut off, reports nothing.
 
 ## Which attempts end
-A request can be stuck at the shelf, or on another shelf waiting for its object, or behind a parcel. We found no cheap way for an origin to know in time. So the rule is blunt:
+A request can be stuck at the shelf, or on another shelf waiting for its object, or behind a parcel. We found no cheap way for an origin to know in time. So the first rule was blunt
+([it no longer is](#sparing-the-bystanders)):
 once **any** shelf has not served for 1.3 s, every attempt ends when it is 1.2 s old. A read then gets 503, and a write that has left 504. Calls that wait for their turn are exempt.
 
-The price is that an attempt which is slow for another reason ends too, as long as some shelf is out. A write still goes on, and the client's next attempt finds its receipt.
-A read that needs over 1.2 s fails until the outage ends.
+The price was that an attempt which is slow for another reason ended too, as long as some shelf was out.
 
 A second after the report, the shelf counts as stranded, as if the atlas had said so: requests for it are warned, writes read first and so can be refused, and it is given no objects.
 
@@ -47,6 +47,28 @@ Before, an attempt could last its whole 10 s. The lab did not yet report that fi
 |---|---|---|
 | a tenth of 400 proxies | 1.87 s | 10 of 3.6 million. All began in the half second after the restart, and were answered by their shelves |
 | a third of 15 real processes on a busy machine, two runs | 1.48 and 1.61 s | 0 and 1. We did not trace that one |
+
+## Sparing the bystanders
+A shelf may be stranded for hours, and all that time no read of over 1.2 s could succeed anywhere, whatever its `Fletch-Timeout`. Stories with late answers showed that, and three more ways to the same end:
+- A write in the stranded shelf's region reads first, and was refused if that took 1.4 s.
+- A slow request's third try goes to its key's bucket. If that was stranded, the warning ended the request, though its object was well.
+- A voter that had lost touch repeated its report every 2 s. Each said that the outage was long, so it ended attempts everywhere until the holder had contradicted it.
+
+| | |
+|---|---|
+| The origin asks each object whether it serves, once an attempt is slow | Behind slow links that answer is late too |
+| Only attempts that are warned end | Those that left before the report would need another try and its warning, which takes them past 1.5 s |
+| **All attempts from an outage's first 2.4 s end, and later ones only if they are warned** | By then every proxy warns. A bystander loses at most the attempts that it began in that time |
+
+For that, warnings must also reach those who wait on one shelf for an object of another. So a want is warned like a request, and its taker passes that on to the origins
+of its waiters, which also stop keeping their other objects. A proxy ignores the repeats of a report that the holder has contradicted.
+
+With 30% of 60 proxies killed for 17 s, at `--scale 0.05` and no slowdown, the longest attempt went from 1.47 to 1.76 s. 48 of 230,000 operations had one of over 1.5 s, where none had before. Those that we traced
+began as the dead proxies came back, and were answered.
+
+Reports are no flood. A stranded shelf costs each proxy two of them and one probe every 2 s, and a lost region causes none, since its shelves elect leaders.
+
+**What is left.** An old arrow to a stranded shelf still leaves a read only 0.7 s to go by way of its bucket. Behind links that are slower than that, it fails until the arrow is replaced.
 
 ## Where objects may go
 Objects used to avoid the whole region of a stranded shelf, since any neighbour might be waiting for it. Such a neighbour now says so itself, no lane gives it anything, and it is not the centre.

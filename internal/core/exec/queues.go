@@ -33,6 +33,15 @@ type Waiter struct {
 
 	age    wire.Age
 	search spillSearch
+	warned bool // its origin has been told that it waits for a stranded shelf
+}
+
+// warn tells a waiter's origin, once, that it needs a stranded shelf. That is second-hand news, so it is never confirmed.
+func (w *Waiter) warn(e *env.Env) {
+	if !w.warned {
+		w.warned = true
+		e.Send(w.Request.ReplyTo.Proxy, &wire.Stranded{RequestID: w.Request.ReplyTo.RequestID, Unconfirmed: true})
+	}
 }
 
 // Queue is everyone who needs one object, as far as this shelf knows.
@@ -60,6 +69,7 @@ type Queue struct {
 	askedFor wire.Age
 	askedAt  time.Duration // 0 if no want is out
 	heardAt  time.Duration // when the object last proved to be within reach
+	stranded bool          // the last news of the want was that it is headed for a stranded shelf
 }
 
 // Queues is the wait queues of one shelf.
@@ -225,7 +235,7 @@ func (qs *Queues) KeptFor(key object.Key) *Waiter {
 
 func (qs *Queues) unreachable(key object.Key) bool {
 	q := qs.byKey[key]
-	return q.askedAt != 0 && qs.env.Now-q.heardAt > unreachableAfter && !qs.holds(key)
+	return q.askedAt != 0 && (q.stranded || qs.env.Now-q.heardAt > unreachableAfter) && !qs.holds(key)
 }
 
 // inheritPriority gives all waiters that have waited long the age of the oldest among them.

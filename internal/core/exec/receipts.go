@@ -130,6 +130,9 @@ func (s *receipts) lookUp(key object.Key, spill object.Spill, w *Waiter) {
 		s.router.SendToShelf(&wire.LookupResponse{To: self, Spill: spill, Key: key, Age: w.age, RequestID: requestID, TooOld: true})
 		return
 	}
+	if s.router.Outages.Stranded(spill.Shelf) {
+		w.warn(s.env)
+	}
 	if w.search.askedAt != 0 {
 		s.router.RefreshLeader(spill.Shelf)
 	}

@@ -42,8 +42,12 @@ func (s *wants) enqueue(m *wire.Want) {
 // onAck takes news of this shelf's own want.
 func (s *wants) onAck(m *wire.WantAck) {
 	q := s.Queues.Get(m.Key)
+	if q == nil || s.Holds(m.Key) {
+		return
+	}
+	q.stranded = m.Stranded
 	switch {
-	case q == nil || s.Holds(m.Key):
+	case m.Stranded: // the next tick warns the waiters
 	case m.LastSeen.Shelf != 0: // the want is still chasing the object
 		if m.LastSeen.Moves > q.Place.Moves {
 			q.heardAt = s.Env.Now
@@ -94,6 +98,7 @@ func (s *wants) ask(key object.Key, q *Queue, again bool) {
 	now := s.Env.Now
 	if q.askedAt == 0 {
 		q.heardAt = now
+		q.stranded = false
 	}
 	q.askedAt = now
 	q.askedFor = q.Waiters[0].Rank
@@ -120,7 +125,8 @@ func (s *wants) hurry() {
 	}
 }
 
-// tick repeats this shelf's wants, and forgets those that other shelves no longer repeat.
+// tick repeats this shelf's wants, warns those who wait for a stranded shelf, and forgets the wants
+// that other shelves no longer repeat.
 func (s *wants) tick() {
 	now := s.Env.Now
 	for _, key := range slices.Sorted(maps.Keys(s.Queues.byKey)) {
@@ -131,6 +137,11 @@ func (s *wants) tick() {
 		}
 		if len(q.Waiters) > 0 && s.Lacks(key) && q.askedAt != 0 && now-q.askedAt > AskAgainAfter {
 			s.ask(key, q, true)
+		}
+		if q.stranded && s.Lacks(key) {
+			for _, w := range q.Waiters {
+				w.warn(s.Env)
+			}
 		}
 	}
 }

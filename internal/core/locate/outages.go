@@ -18,6 +18,8 @@ const (
 	// strandedAfter is how long after its report an outage has outlasted any ordinary failover.
 	// A holder that does serve has by then had time to say so.
 	strandedAfter = time.Second
+	// newsLag is how much later than this proxy any other may hear the same news.
+	newsLag = 400 * time.Millisecond
 	// confirmationLife is how long a holder's word that it serves is good for.
 	confirmationLife = 3 * time.Second
 )
@@ -28,10 +30,33 @@ const (
 //
 // It is a hint. A voter may merely have lost touch, so each report is put to the shelf's
 // holder, and the outage ends when that says that it serves, or when there is a new one.
+// A voter that has been contradicted is not believed again until it has been in touch, or the leader has changed.
 type Outages struct {
 	router   *Router
 	reported map[object.ShelfID]*outage
+	refuted  map[witness]claim // each one's last that a holder has contradicted
 	probes   map[object.ShelfID]probe
+	listed   listing
+}
+
+// witness is a voter of a shelf.
+type witness struct {
+	shelf object.ShelfID
+	voter object.ProxyID
+}
+
+// claim is what stays the same while a voter repeats its report.
+type claim struct {
+	term  uint64
+	since time.Duration
+}
+
+// listing is the shelves that some version of the atlas calls stranded.
+type listing struct {
+	version atlas.Version
+	shelves []object.ShelfID
+	// surprisedAt is when it last gained one that no voter had reported, or 0.
+	surprisedAt time.Duration
 }
 
 // probe is the last question to a shelf's holder, and the last answer. A time of 0 means never.
@@ -43,6 +68,7 @@ type outage struct {
 	term                   uint64        // the latest in which it was reported
 	began                  time.Duration // when the shelf last served
 	reportedAt, repeatedAt time.Duration
+	claims                 map[object.ProxyID]claim
 }
 
 // Report takes a voter's word that a shelf does not serve.
@@ -51,16 +77,26 @@ func (o *Outages) Report(from object.ProxyID, m *wire.Outage) {
 	if m.Term < o.router.leaderInfo(m.Shelf).term || e.View.Shelf(m.Shelf) == nil {
 		return
 	}
+	claimed := claim{m.Term, m.Since}
+	if old, refuted := o.refuted[witness{m.Shelf, from}]; refuted && old == claimed {
+		return
+	}
 	if o.reported[m.Shelf] == nil {
-		o.reported[m.Shelf] = &outage{began: e.Now - e.OneWay(from) - m.For, reportedAt: e.Now}
+		o.reported[m.Shelf] = &outage{began: e.Now - e.OneWay(from) - m.For, reportedAt: e.Now, claims: map[object.ProxyID]claim{}}
 	}
 	reported := o.reported[m.Shelf]
 	reported.term = max(reported.term, m.Term)
 	reported.repeatedAt = e.Now
+	reported.claims[from] = claimed
 }
 
 // InService takes a holder's word that its shelf serves.
 func (o *Outages) InService(id object.ShelfID) {
+	if reported := o.reported[id]; reported != nil {
+		for voter, claimed := range reported.claims {
+			o.refuted[witness{id, voter}] = claimed
+		}
+	}
 	delete(o.reported, id)
 	o.probes[id] = probe{o.probes[id].askedAt, o.router.env.Now}
 }
@@ -99,6 +135,18 @@ func (o *Outages) Lasted(length time.Duration) bool {
 	return o.router.env.View.StrandedShelves() > 0
 }
 
+// Overtook reports whether such an outage was still news to some proxies when a request began.
+// The request may then have been sent to that shelf without a warning.
+func (o *Outages) Overtook(began, length time.Duration) bool {
+	e := o.router.env
+	for _, reported := range o.reported {
+		if e.Now-reported.began >= length && began < reported.reportedAt+strandedAfter+newsLag {
+			return true
+		}
+	}
+	return len(o.listed.shelves) > 0 && o.listed.surprisedAt != 0 && began < o.listed.surprisedAt+newsLag
+}
+
 // Stranded reports whether a shelf has not served for longer than a failover takes.
 func (o *Outages) Stranded(id object.ShelfID) bool {
 	e, reported := o.router.env, o.reported[id]
@@ -111,7 +159,26 @@ func (o *Outages) StrandedIn(region atlas.RegionID) bool {
 	return view.HasStranded(region) || len(o.reported) > 0 && slices.ContainsFunc(view.OpenShelves(region), o.Stranded)
 }
 
+// readAtlas notes when the atlas is the first to tell of an outage.
+func (o *Outages) readAtlas() {
+	e, before := o.router.env, o.listed.shelves
+	if e.View.Version == o.listed.version {
+		return
+	}
+	o.listed.version = e.View.Version
+	o.listed.shelves = nil
+	for i := range e.View.Shelves {
+		if s := &e.View.Shelves[i]; s.Stranded {
+			o.listed.shelves = append(o.listed.shelves, s.ID)
+			if o.reported[s.ID] == nil && !slices.Contains(before, s.ID) {
+				o.listed.surprisedAt = e.Now
+			}
+		}
+	}
+}
+
 func (o *Outages) tick() {
+	o.readAtlas()
 	if len(o.reported) == 0 {
 		return
 	}

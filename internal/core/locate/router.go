@@ -57,7 +57,7 @@ type leaderInfo struct {
 // NewRouter returns a router that knows only the atlas.
 func NewRouter(e *env.Env) *Router {
 	r := &Router{env: e, Tree: NewTree(e.Self, e.View), Arrows: NewArrows(maxArrows), fresh: map[object.Key]time.Duration{}, hot: map[object.Key]heat{}}
-	r.Outages = Outages{router: r, reported: map[object.ShelfID]*outage{}, probes: map[object.ShelfID]probe{}}
+	r.Outages = Outages{router: r, reported: map[object.ShelfID]*outage{}, refuted: map[witness]claim{}, probes: map[object.ShelfID]probe{}}
 	return r
 }
 

@@ -163,13 +163,25 @@ func (d *dispatcher) route(from object.ProxyID, m wire.KeyRouted) {
 	}
 }
 
-// warnIfStranded tells the origin of a request, once, that its next shelf is not worth a long wait.
+// warnIfStranded tells the origin of a request or the taker of a want, once, that its next shelf is not worth a long wait.
 func (d *dispatcher) warnIfStranded(m wire.KeyRouted, target object.ShelfID) {
-	replyTo, asks := replyToOf(m)
-	if route := m.Routing(); asks && !route.Stranded && d.router.Outages.Stranded(target) {
-		route.Stranded = true
-		d.env.Send(replyTo.Proxy, &wire.Stranded{RequestID: replyTo.RequestID, Unconfirmed: !d.env.View.IsStranded(target)})
+	route := m.Routing()
+	if route.Stranded || !d.router.Outages.Stranded(target) || d.triesBucketInCase(route) {
+		return
 	}
+	route.Stranded = true
+	if replyTo, asks := replyToOf(m); asks {
+		d.env.Send(replyTo.Proxy, &wire.Stranded{RequestID: replyTo.RequestID, Unconfirmed: !d.env.View.IsStranded(target)})
+	} else if want, wants := m.(*wire.Want); wants && !want.Withdrawn {
+		d.router.SendToShelf(&wire.WantAck{Taker: want.Taker, Key: route.Key, Stranded: true})
+	}
+}
+
+// triesBucketInCase reports whether a retry goes to its key's bucket although the arrows lead to
+// a shelf that serves. The first try has gone there, and may only be slow.
+func (d *dispatcher) triesBucketInCase(route *wire.Route) bool {
+	known := d.router.Arrows.Place(route.Key).Shelf
+	return route.Retry && route.Durable && route.Place.Shelf == 0 && known != 0 && !d.router.Outages.Stranded(known)
 }
 
 // awaitsLeader reports whether messages for a shelf have nowhere better to be than here.

@@ -219,7 +219,7 @@ func (s *shelfReplica) watch() {
 	due, over := s.watchdog.tick(s.servedAt(), s.group.Electing(), r.env.Now)
 	switch planned := r.env.View.Shelf(s.id); {
 	case due && planned != nil && planned.State != atlas.Creating && !planned.Ended() && slices.Contains(planned.Voters, r.env.Self):
-		r.broadcast(&wire.Outage{Shelf: s.id, Term: r.router.LeaderInfo(s.id).Term, For: r.env.Now - s.watchdog.servedAt})
+		r.broadcast(&wire.Outage{Shelf: s.id, Term: r.router.LeaderInfo(s.id).Term, For: r.env.Now - s.watchdog.servedAt, Since: s.watchdog.servedAt})
 	case over && s.serves():
 		r.broadcast(&wire.InService{Shelf: s.id})
 	}

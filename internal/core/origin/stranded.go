@@ -13,9 +13,9 @@ import (
 // that has left therefore ends as "unknown", and to be able to refuse writes, the submitter
 // first reads those of their objects that are in doubt.
 //
-// Warnings miss the requests that left before the outage was known, and those that wait on one
-// shelf for an object of another. An origin cannot tell which those are. So once any shelf
-// has not served for outageLimit, no attempt lasts longer than attemptLimit.
+// Warnings miss the requests that left before all proxies knew of the outage, and an origin
+// cannot tell which of those are stuck. So they all end at attemptLimit, once the shelf has not
+// served for outageLimit. Any later attempt has its whole timeout, unless it is warned.
 
 const (
 	// outageLimit is longer than an ordinary failover.
@@ -26,8 +26,6 @@ const (
 	// strandedGrace is how long a request still has after a warning. The arrow that led there may be
 	// old, or the shelf may be back, so this is enough for a trip by way of the key's bucket.
 	strandedGrace = 700 * time.Millisecond
-	// probeTime bounds the reads that come before an operation.
-	probeTime = 1400 * time.Millisecond
 	// strandedPause is the least time for which clients are asked to stay away.
 	strandedPause = time.Second
 
@@ -49,8 +47,14 @@ func (t *tracker) giveUpSoon(r *request, warning *wire.Stranded) {
 
 // expired reports whether a request's time is up, or it has waited so long that an outage may be the reason.
 func (t *tracker) expired(r *request) bool {
-	return t.env.Now >= r.deadline ||
-		len(r.keys) > 0 && !r.deferred && t.env.Now-r.began >= attemptLimit && t.router.Outages.Lasted(outageLimit)
+	return t.env.Now >= r.deadline || len(r.keys) > 0 && !r.deferred && t.env.Now-r.began >= attemptLimit && t.mayBeStuck(r)
+}
+
+func (t *tracker) mayBeStuck(r *request) bool {
+	if r.stranded {
+		return t.router.Outages.Lasted(outageLimit)
+	}
+	return t.router.Outages.Overtook(r.began, outageLimit)
 }
 
 // CutOff takes the news that this proxy hears no other region. The clients of its requests have

@@ -10,6 +10,9 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
+// probeTime bounds the reads that tell whether a write would fit into memory.
+const probeTime = 1400 * time.Millisecond
+
 // submitter decides whether an operation may leave, and sends it.
 //
 // Invariants:
@@ -70,11 +73,12 @@ func (s *submitter) Submit(op *object.Operation, module uint64, timeout time.Dur
 		return
 	}
 	// Reading its objects first costs a round trip, but lets the answer be "refused" without anybody's commit.
-	keys := op.Keys[:op.Writes]
+	keys, wait := op.Keys[:op.Writes], min(timeout, probeTime)
 	if doubtful {
 		keys = op.Keys
+		wait = timeout // a read that is stuck is warned, and one that is only slow is no reason to refuse
 	}
-	s.reads.readAll(keys, min(timeout, probeTime), func(answers []*wire.Answer) {
+	s.reads.readAll(keys, wait, func(answers []*wire.Answer) {
 		switch seen := allSucceeded(answers); {
 		case doubtful && !seen:
 			done(strandedRefusal())

@@ -33,7 +33,7 @@ type Route struct {
 	Retry bool
 	// Durable makes it ignore arrows, and follow only directory entries and forwards.
 	Durable bool
-	// Stranded is set once the origin has been sent a Stranded for this try.
+	// Stranded is set once the sender has been warned of a stranded shelf, for this try.
 	Stranded bool
 }
 
@@ -184,6 +184,8 @@ type WantAck struct {
 	Declined ObjectHint
 	// LastSeen, if set, is how far a want has got that is still chasing the object.
 	LastSeen object.Place
+	// Stranded says that the want is headed for a stranded shelf.
+	Stranded bool
 }
 
 // Answer ends a Read or an OpRequest.
@@ -375,6 +377,8 @@ type Outage struct {
 	Shelf object.ShelfID
 	Term  uint64        // of the last leader that the voter knows
 	For   time.Duration // so far
+	// Since is its start by the voter's own clock, and so the same in each repeat.
+	Since time.Duration
 }
 
 // ServiceProbe asks a shelf's holder for an InService. One that cannot serve does not answer.

@@ -2027,8 +2027,8 @@ func (z *OpRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Shelf.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shelf")
@@ -2036,6 +2036,7 @@ func (z *Outage) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendDuration(o, z.For)
+	o = msgp.AppendDuration(o, z.Since)
 	return
 }
 
@@ -2047,8 +2048,8 @@ func (z *Outage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Shelf.UnmarshalMsg(bts)
@@ -2066,13 +2067,18 @@ func (z *Outage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "For")
 		return
 	}
+	z.Since, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Outage) Msgsize() (s int) {
-	s = 1 + z.Shelf.Msgsize() + msgp.Uint64Size + msgp.DurationSize
+	s = 1 + z.Shelf.Msgsize() + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize
 	return
 }
 
@@ -3322,8 +3328,8 @@ func (z *Want) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WantAck) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Taker.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Taker")
@@ -3344,6 +3350,7 @@ func (z *WantAck) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "LastSeen")
 		return
 	}
+	o = msgp.AppendBool(o, z.Stranded)
 	return
 }
 
@@ -3355,8 +3362,8 @@ func (z *WantAck) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Taker.UnmarshalMsg(bts)
@@ -3379,13 +3386,18 @@ func (z *WantAck) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "LastSeen")
 		return
 	}
+	z.Stranded, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stranded")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WantAck) Msgsize() (s int) {
-	s = 1 + z.Taker.Msgsize() + z.Key.Msgsize() + z.Declined.Msgsize() + z.LastSeen.Msgsize()
+	s = 1 + z.Taker.Msgsize() + z.Key.Msgsize() + z.Declined.Msgsize() + z.LastSeen.Msgsize() + msgp.BoolSize
 	return
 }
 
