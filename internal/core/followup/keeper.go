@@ -71,7 +71,8 @@ func (k *Keeper) Store(op *object.Operation, outcome *object.Outcome) {
 	for _, f := range outcome.FollowUps {
 		carrier := k.carrierFor(op, f)
 		k.leader.Do(shelf.Change{Schedule: &shelf.Schedule{Key: carrier, FollowUp: f}})
-		k.leader.Touch(carrier)
+		// A courier that takes the carrier away reveals the operation, so reads of its objects must then wait.
+		k.leader.Union(append(slices.Clip(op.Keys), carrier))
 	}
 }
 
