@@ -61,7 +61,7 @@ A shelf may be stranded for hours, and all that time no read of over 1.2 s could
 | **All attempts from an outage's first 2.4 s end, and later ones only if they are warned** | By then every proxy warns. A bystander loses at most the attempts that it began in that time |
 
 For that, warnings must also reach those who wait on one shelf for an object of another. So a want is warned like a request, and its taker passes that on to the origins
-of its waiters, which also stop keeping their other objects. A proxy ignores the repeats of a report that the holder has contradicted.
+of its waiters, which then neither keep their other objects nor ask for them. A proxy ignores the repeats of a report that the holder has contradicted.
 
 With 30% of 60 proxies killed for 17 s, at `--scale 0.05` and no slowdown, the longest attempt went from 1.47 to 1.76 s. 48 of 230,000 operations had one of over 1.5 s, where none had before. Those that we traced
 began as the dead proxies came back, and were answered.

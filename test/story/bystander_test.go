@@ -126,3 +126,23 @@ func TestAttemptsEndOnceTheAtlasTellsOfAShelfWithNoVoterLeft(t *testing.T) {
 		}
 	})
 }
+
+func TestOperationsThatWaitForAStrandedObjectDoNotFightOverTheirOthers(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		stuck, contested := s.Create("frankfurt-2"), s.Create("seoul-2")
+		s.Expect("seoul-1", stuck, "0")
+		story.Intercept(s, func(l story.Sent[*wire.ArrowUpdate]) bool { return l.To.Region == "seoul" })
+		moveTo(s, "osaka-3", stuck)
+		silence(s, "osaka-3")
+		s.Advance(4 * time.Second)
+		for _, at := range []string{"seoul-1", "seoul-2", "seoul-3"} {
+			s.Submit(at, s.Write(map[object.Key]string{stuck: "1", contested: "1"}))
+		}
+		s.Advance(time.Second)
+		parcels := story.Watch(s, story.Carries(contested))
+		s.Advance(2 * time.Second)
+		if len(parcels.Seen) > 3 {
+			t.Errorf("the other object has moved %d times", len(parcels.Seen))
+		}
+	}, story.Pull)
+}

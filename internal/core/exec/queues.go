@@ -238,6 +238,12 @@ func (qs *Queues) unreachable(key object.Key) bool {
 	return q.askedAt != 0 && (q.stranded || qs.env.Now-q.heardAt > unreachableAfter) && !qs.holds(key)
 }
 
+// allStranded reports whether each of a queue's waiters has asked for some object of a stranded shelf.
+func (qs *Queues) allStranded(q *Queue) bool {
+	stranded := func(key object.Key) bool { return qs.byKey[key].stranded && qs.unreachable(key) }
+	return !slices.ContainsFunc(q.Waiters, func(w *Waiter) bool { return !slices.ContainsFunc(w.Request.Op.Keys, stranded) })
+}
+
 // inheritPriority gives all waiters that have waited long the age of the oldest among them.
 // When many need the same objects, these then cross an ocean once for a shelf's whole backlog,
 // and not once for each operation. A rank is inherited only from a waiter's own age, and

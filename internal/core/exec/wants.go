@@ -88,6 +88,7 @@ func (s *wants) pursue(key object.Key) {
 			s.policy.Withdraw(wire.Want{Route: wire.Route{Key: key, Place: q.Place, Consulted: true}, Taker: s.ID, Age: q.askedFor})
 		}
 		delete(s.Queues.byKey, key)
+	case q.askedAt == 0 && s.Queues.allStranded(q): // it would only go back and forth between such waiters
 	case q.askedAt == 0 || q.Waiters[0].Rank.Compare(q.askedFor) < 0:
 		s.ask(key, q, false)
 	}
