@@ -44,9 +44,9 @@ An attempt's ID is dated now, and not when the call was due. The oldest operatio
 | | |
 |---|---|
 | Holds due within one minute | 278,963 of 279,026. Each was released once |
-| Late by | 1 ms at p50, 115 ms at p99, 944 ms at most |
-| p99 of all checkouts | 221 ms, against 212 before the wave |
-| p99 of the checkouts of the sale whose holder died | 396 ms, against 196 |
+| Late by | 1 ms at p50, 115 ms at p99, 936 ms at most |
+| p99 of all checkouts | 222 ms, against 213 before the wave |
+| p99 of the checkouts of the sale whose holder died | 421 ms, against 199 |
 
 Twelve real processes on one busy machine released 8,987, late by 833 ms at p99 and 1,212 at most.
 
