@@ -30,7 +30,7 @@ send shoppers to that block. The carts, and so the follow-ups, are on the shelve
 |---|---|---|---|
 | 128 calls of a procedure | 4,157 ms | 996 | 23.6 s |
 | the same, but 4 for objects whose holder is rationing | 660 ms | 52 | 19.8 s |
-| **1 to 128: halved in a round trip by answers that say "busy", and otherwise widened by a quarter** | **233 ms** | **0** | **9.1 s** |
+| **1 to 128: halved in a round trip by answers that say "busy", and otherwise widened by a quarter** | **235 ms** | **0** | **8.8 s** |
 
 We had expected the second to be enough, and with 20 origins it nearly was: 271 ms, against 216 for the third, and its wave was the shorter, 6.7 s against 12.2.
 With 80 it swung. Whenever the holder's credits lapsed, every shelf opened its full window at once. A holder says that it is busy long before it rations, so the third never gets there.
