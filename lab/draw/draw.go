@@ -34,6 +34,9 @@ func New(seed uint64, seconds int) (Pair, error) {
 	calm.Name = fmt.Sprintf("draw-%d%s", seed, UndisturbedSuffix)
 	calm.Seed = seed
 	calm.Phases = d.phases(calm, seconds)
+	if !published(seed) && seconds <= mostSecondsWithHolds {
+		rng{rand.New(rand.NewPCG(seed, 1))}.abandonHolds(calm.Phases)
+	}
 
 	rough := *calm
 	rough.Name = fmt.Sprintf("draw-%d", seed)
@@ -44,6 +47,10 @@ func New(seed uint64, seconds int) (Pair, error) {
 	}
 	return Pair{Disturbed: &rough, Undisturbed: calm}, nil
 }
+
+// published reports whether a seed is in a range that had results before holds could be abandoned.
+// Those keep their operations, so that old and new results can be compared.
+func published(seed uint64) bool { return seed < 100 || 1000 <= seed && seed < 10_000 }
 
 // UndisturbedSuffix ends the name of a Pair's second workload.
 const UndisturbedSuffix = "-undisturbed"

@@ -40,7 +40,7 @@ func TestDrawsRepeatCanBePlayedAndCoverTheFormat(t *testing.T) {
 			t.Errorf("%v: %s", err, text)
 		}
 	})
-	words := strings.Fields(`"kill" "wipe" "rollback" "pause" "isolate" "slow" "stutter" "leave" "join" "open_cart" "abandon_cart"
+	words := strings.Fields(`"kill" "wipe" "rollback" "pause" "isolate" "slow" "stutter" "leave" "join" "open_cart" "abandon_cart" "abandon_hold"
 		"root" "region:random" "region-of-event: "holder-of-event: "random:1" "random:10%" "random:100%"`)
 	for _, part := range []any{workload.Workload{}, workload.Phase{}, workload.Sale{}, workload.Fault{}} {
 		for field := range reflect.TypeOf(part).Fields() {

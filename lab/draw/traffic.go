@@ -1,6 +1,7 @@
 package draw
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -70,6 +71,23 @@ func (d rng) mix() workload.Mix {
 		mix[workload.AbandonCart] = mix[workload.OpenCart]
 	}
 	return mix
+}
+
+// mostSecondsWithHolds lets the lab fetch the receipts of all follow-ups before they expire.
+const mostSecondsWithHolds = 120
+
+// abandonHolds leaves some of the holds of one workload in five to expire. Each is then two writes, so it replaces two holds.
+func (d rng) abandonHolds(phases []workload.Phase) {
+	if !d.chance(0.2) {
+		return
+	}
+	share, seconds := d.between(0.05, 0.25), d.magnitude(1, 30)
+	for i := range phases {
+		mix := maps.Clone(phases[i].Mix)
+		mix[workload.AbandonHold] = math.Ceil(share * mix[workload.HoldSeats])
+		mix[workload.HoldSeats] -= 2 * mix[workload.AbandonHold]
+		phases[i].Mix, phases[i].HoldFor = mix, seconds
+	}
 }
 
 func writeShare(mix workload.Mix) float64 {
