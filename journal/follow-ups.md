@@ -71,5 +71,6 @@ A procedure without a third parameter allocates what it did before: 64 objects a
 ## Left open
 - A call that is scheduled while most clocks are ahead keeps its wrong date. Nothing tells it from one that was meant for then.
 - A wave on one object goes at the speed of that object. 100,000 holds on one block cannot all be released within two seconds.
+- A call that waited for its time yields for as long as clients overload its object. In draw 124, on 30 proxies at `--scale 0.05`, a rush of 23 s made the latest 35 s late.
 - The lab can check only calls whose receipts are still there after the play, and that a service token made.
 - Endpoints' secrets are in the atlas, unencrypted.
