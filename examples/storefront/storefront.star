@@ -2,6 +2,7 @@
 
 MAX_TICKETS = 4  # for one person at one show, held or bought
 MAX_ORDERS = 20  # in her history
+MAX_TRIES = 20  # holds in a minute. Each leaves a timer behind, and a shelf has room for only so many
 PAY_SECONDS = 120
 
 # A person has one account for a show, wherever she signs in, since its key leaves her no choice.
@@ -50,6 +51,10 @@ def hold(objects, args, ctx):
         reject("Seat %s has been taken." % seat)
     if _tickets(account.value) >= MAX_TICKETS:
         reject("One person can have %d tickets at most." % MAX_TICKETS)
+    tries = [at for at in account.value.get("tries", []) if at > ctx.now - 60000]
+    if len(tries) >= MAX_TRIES:
+        reject("You have tried many seats. Wait a minute.")
+    account.value["tries"] = tries + [ctx.now]
     section.value["taken"][seat] = "held"
     ticket = {"section": section.key, "seat": seat, "price": section.value["price"]}
     account.value["holds"][ctx.id] = {"ticket": ticket, "until": ctx.now + 1000 * seconds}

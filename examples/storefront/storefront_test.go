@@ -183,6 +183,22 @@ func TestAHistoryStaysShortAndKeepsWhatWasPaid(t *testing.T) {
 	c.expect("the first", orders[0].Status, "paid")
 }
 
+func TestAShopperCannotPileUpTimers(t *testing.T) {
+	c := newCluster(t, "eve")
+	for range 3000 {
+		if c.hold("eve", front, "A1").Status == object.Succeeded {
+			c.must(c.call("eve", "checkout", nil, accountOf("eve")))
+			orders := c.account("eve").Orders
+			c.must(c.call("eve", "cancel", args{"order": orders[len(orders)-1].ID}, accountOf("eve")))
+		}
+		if c.wait(100 * time.Millisecond); len(c.pending) > 100 {
+			t.Fatalf("she has %d follow-ups pending", len(c.pending))
+		}
+	}
+	c.wait(time.Minute)
+	c.must(c.hold("eve", front, "A1"))
+}
+
 // Follow-ups have no order and may be late, so here they run whenever chance picks them.
 func TestSeatsAndMoneyAddUpInAnyOrder(t *testing.T) {
 	names := []string{"ann", "bob", "cat"}
