@@ -88,6 +88,17 @@ A quiet key costs each proxy on its path about 6 µs a second (`BenchmarkQuietKe
 - It also took a watcher who was shown "absent" for behind, after the key had been created and deleted again. One absence is like another, and the stream rightly says nothing.
 - The story for a name that has gone back to its bucket passed without the bucket's version. The root had seen the stub, and remembered it for everyone.
 
+## Under attack
+Somebody who had not written this tried to break it. The protocol held, and two of its costs did not.
+
+**The writer's turn.** It waited at the throttle as one caller, which is fair among a few tokens. But each address that connects is a caller too, and when a proxy dies its
+watchers all connect at once. The lab could not show that, since its watchers share a few addresses. The writer now goes to the front, for half a burst at a time. Leaving it out of the
+throttle would let 75,000 streams take the core's processor.
+
+**Made-up keys.** A limit on all of a user's keys would have to allow a large arena's seat map, and 128 keys at each of 400 proxies already fill a hub. Keys that exist are shared with
+other watchers, and only the application makes them. So the limit is on absent ones. At 64, one account makes 25,600 feeds in 400 proxies, which is half a hub.
+
 ## Left
-- No token has a quota of feeds. One service token can use up a proxy's, and others' new keys then get 503.
+- Two accounts at all of 400 proxies can still fill a hub with absent keys. Others' new keys are then read by their own proxies, and come up to a second later.
+- The 64 MiB of values have no quota. A caller who may read 256 of the largest objects can take them.
 - Every state is sent whole. Seat maps could go as differences, as they do in the log.

@@ -26,7 +26,8 @@ import (
 // The bounds of one proxy. Subscribers get only three quarters of the feeds and the bytes,
 // so that a hub has room for its own clients.
 const (
-	maxFeeds         = 65_536
+	// MaxFeeds is how many keys may be watched at it or through it.
+	MaxFeeds         = 65_536
 	maxSubscriptions = 262_144
 	maxValueBytes    = 64 << 20
 	// farReads is how many reads of objects that do not rest here may leave in one tick.
@@ -83,7 +84,7 @@ func (w *Feeds) Watch(keys []object.Key) bool {
 			fresh++
 		}
 	}
-	if fresh > 0 && (len(w.order)+fresh > maxFeeds || w.bytes > maxValueBytes*7/8) {
+	if fresh > 0 && (len(w.order)+fresh > MaxFeeds || w.bytes > maxValueBytes*7/8) {
 		return false
 	}
 	for _, key := range keys {
@@ -125,7 +126,7 @@ func (w *Feeds) stir(f *feed) {
 // OnSubscribe begins or renews another proxy's subscriptions.
 func (w *Feeds) OnSubscribe(from object.ProxyID, m *wire.Subscribe) {
 	for _, interest := range m.Keys {
-		if w.byKey[interest.Key] == nil && (len(w.order) >= maxFeeds*3/4 || w.bytes > maxValueBytes*3/4) {
+		if w.byKey[interest.Key] == nil && (len(w.order) >= MaxFeeds*3/4 || w.bytes > maxValueBytes*3/4) {
 			continue
 		}
 		f := w.feed(interest.Key)

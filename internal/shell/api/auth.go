@@ -91,6 +91,8 @@ func (s *Server) authenticate(x *exchange) *problem {
 		x.rules = s.rules.current()
 		// Her client dates its operation IDs by this, since nobody looks after her device's clock.
 		x.Response.Header.Set("Fletch-Time", strconv.FormatInt(int64(now), 10))
+		// A browser that goes back in its history would answer a read from its cache, whoever has signed in since.
+		x.Response.Header.Set("Cache-Control", "no-store")
 	case token == nil || token.Scopes&clientScopes == 0:
 		return unauthorized.because("the token is unknown or has been revoked")
 	case token.Expires != 0 && token.Expires <= s.clock.now():

@@ -180,7 +180,7 @@ func (s *Server) attend(c *conn) {
 	c.parked = false
 	_ = s.http.ServeConn(c)
 	if c.head.state == overflowed {
-		s.longHeads.serve(c)
+		s.longHeads.serve(c, &s.conns)
 	}
 	c.head = headCopy{}
 	s.answers.release(c)

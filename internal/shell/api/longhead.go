@@ -2,7 +2,8 @@ package api
 
 import (
 	"bytes"
-	"sync/atomic"
+	"slices"
+	"sync"
 
 	"github.com/valyala/fasthttp"
 )
@@ -18,10 +19,13 @@ const (
 	maxLongHeads = 256
 )
 
-// longHeadServer is that second server.
+// longHeadServer is that second server. When it is full the oldest connection makes way, because
+// an honest request arrives at once, and nobody has shown a token yet.
 type longHeadServer struct {
 	http fasthttp.Server
-	busy atomic.Int32
+
+	mu    sync.Mutex
+	conns []*conn // oldest first
 }
 
 // headCopy is a connection's copy of the start of a request.
@@ -72,18 +76,26 @@ func (h *headCopy) replay(p []byte) (n int) {
 	return n
 }
 
-// admit takes over a connection whose request has overflowed, if there is room. serve must follow.
-func (s *longHeadServer) admit(c *conn) bool {
-	if s.busy.Add(1) > maxLongHeads {
-		s.busy.Add(-1)
-		return false
-	}
-	c.head.state = overflowed
-	return true
-}
-
-func (s *longHeadServer) serve(c *conn) {
-	defer s.busy.Add(-1)
+// serve takes over a connection whose request has overflowed.
+func (s *longHeadServer) serve(c *conn, all *registry) {
+	s.enter(c, all)
+	defer s.leave(c)
 	c.head.state = replaying
 	_ = s.http.ServeConn(c)
+}
+
+func (s *longHeadServer) enter(c *conn, all *registry) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.conns) == maxLongHeads {
+		all.close(s.conns[0])
+		s.conns = slices.Delete(s.conns, 0, 1)
+	}
+	s.conns = append(s.conns, c)
+}
+
+func (s *longHeadServer) leave(c *conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.conns = slices.DeleteFunc(s.conns, func(other *conn) bool { return other == c })
 }

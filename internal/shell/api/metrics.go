@@ -25,6 +25,7 @@ type metrics struct {
 	travel, gather, commit prometheus.Observer
 	outOfMemory            prometheus.Counter
 	overRate, overShare    prometheus.Counter
+	overWatched            prometheus.Counter
 }
 
 func newMetrics(s *Server) *metrics {
@@ -48,9 +49,10 @@ func newMetrics(s *Server) *metrics {
 		travel: phases.WithLabelValues("travel"), gather: phases.WithLabelValues("gather"), commit: phases.WithLabelValues("commit"),
 	}
 	limited := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "fletch_caller_refusals_total", Help: "Requests refused because their caller was over its own limit: rate or connections.",
+		Name: "fletch_caller_refusals_total", Help: "Requests refused because their caller was over its own limit: rate, connections or watched_keys.",
 	}, []string{"limit"})
 	m.overRate, m.overShare = limited.WithLabelValues("rate"), limited.WithLabelValues("connections")
+	m.overWatched = limited.WithLabelValues("watched_keys")
 	m.other = m.meter("other")
 	return m
 }

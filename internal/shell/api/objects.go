@@ -157,7 +157,7 @@ func (s *objectHandlers) call(x *exchange) *problem {
 	}
 	outcome, p := s.submit(x, op, conditionFailed)
 	if x.identity != nil {
-		s.fineAbsentKeys(x, outcome.Versions)
+		s.rates.fine(x.token.Name, absentKeyCost*time.Duration(absentKeys(op, &outcome, x.timeout)), time.Now())
 	}
 	if p != nil {
 		return p
@@ -166,12 +166,19 @@ func (s *objectHandlers) call(x *exchange) *problem {
 	return nil
 }
 
-func (s *objectHandlers) fineAbsentKeys(x *exchange, versions []object.Version) {
-	for _, version := range versions {
+// absentKeys counts the keys that a user's call has left absent. If she has made it end without
+// telling, all count, since their stubs may have been made by then.
+func absentKeys(op *object.Operation, outcome *object.Outcome, timeout time.Duration) (count int) {
+	status := outcome.Status
+	if status == object.TooOld || status == object.IDReused || status == object.TimedOut && timeout < fairTimeout {
+		return len(op.Keys)
+	}
+	for _, version := range outcome.Versions {
 		if version == 0 {
-			s.rates.fine(x.token.Name, absentKeyCost, time.Now())
+			count++
 		}
 	}
+	return count
 }
 
 // submit gives an operation its ID and runs it. Its caller must have been allowed its keys.

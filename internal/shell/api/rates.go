@@ -13,6 +13,8 @@ const (
 	// absentKeyCost is what a user pays for each absent key that her call leaves behind. Such a key
 	// takes a stub and a directory entry for a while, and one call may name sixteen.
 	absentKeyCost = time.Second
+	// fairTimeout is time enough for any call that nothing holds up.
+	fairTimeout = time.Second
 	// maxDebtors bounds the memory of rates, at about 4 MiB.
 	maxDebtors = 100_000
 )
@@ -42,7 +44,9 @@ func (r *rates) admit(name string, perSecond int, now time.Time) (wait time.Dura
 
 // fine uses up some seconds of a caller's rate, however much it owes already.
 func (r *rates) fine(name string, cost time.Duration, now time.Time) {
-	r.add(name, cost, time.Hour, now)
+	if cost > 0 {
+		r.add(name, cost, time.Hour, now)
+	}
 }
 
 func (r *rates) add(name string, cost, mostDebt time.Duration, at time.Time) (wait time.Duration) {

@@ -188,10 +188,8 @@ func (s *Server) authorize(x *exchange, r *route) *problem {
 func (s *Server) handleMalformed(ctx *fasthttp.RequestCtx, err error) {
 	p := unread(err)
 	if c := ctx.Conn().(*conn); p.Status == tooLarge.status && c.head.full() {
-		if s.longHeads.admit(c) {
-			return
-		}
-		p = unavailable.because("too many long requests are arriving")
+		c.head.state = overflowed
+		return
 	}
 	(&exchange{RequestCtx: ctx}).fail(p)
 	s.metrics.other.observe(p.Status, 0)

@@ -19,6 +19,7 @@ const (
 // what it has been told, and the topics have the rest.
 type stream struct {
 	conn  *conn
+	owner string                       // the name of its token
 	valid func(now object.Millis) bool // whether its token still is
 	keys  []watched
 	// first is the key to look at first, so that busy ones cannot starve the others.

@@ -13,7 +13,7 @@ import (
 
 // streams serves all watchers from one goroutine, the writer, which runs while there are any.
 // It makes passes over the streams that have something due, never waits for a client, and takes
-// its turns at the throttle like any other caller. The core only leaves its news in the topics.
+// its turns at the throttle. The core only leaves its news in the topics.
 type streams struct {
 	server *Server
 	wake   chan struct{}
@@ -25,6 +25,7 @@ type streams struct {
 	changed  []*topic  // whose latest copy the writer has not seen
 	arrivals []*stream // that the writer has not seen
 	opened   int       // streams, from open until forget
+	quotas   watchQuotas
 	writing  bool
 }
 
@@ -51,7 +52,7 @@ func (t *topic) event() []byte {
 }
 
 func newStreams(s *Server) *streams {
-	return &streams{server: s, wake: make(chan struct{}, 1), topics: map[object.Key]*topic{}}
+	return &streams{server: s, wake: make(chan struct{}, 1), topics: map[object.Key]*topic{}, quotas: watchQuotas{}}
 }
 
 func (ss *streams) count() int {
@@ -60,14 +61,17 @@ func (ss *streams) count() int {
 	return ss.opened
 }
 
-// open returns a stream that has not started, or nil if there are too many. A quarter of
-// the connections are kept for requests.
-func (ss *streams) open(c *conn, keys []object.Key, valid func(object.Millis) bool) *stream {
-	s := &stream{conn: c, valid: valid, keys: make([]watched, len(keys)), tookAt: monotonic.Mono()}
+// open returns a stream that has not started. A quarter of the connections are kept for requests.
+func (ss *streams) open(x *exchange, keys []object.Key, valid func(object.Millis) bool) (*stream, *problem) {
+	s := &stream{conn: x.conn, owner: x.token.Name, valid: valid, keys: make([]watched, len(keys)), tookAt: monotonic.Mono()}
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	if 4*ss.opened >= 3*ss.server.conns.limit {
-		return nil
+		return nil, unavailable.because("this proxy has too many watchers; use another")
+	}
+	if p := ss.quotas.check(s.owner, x.identity != nil, keys, ss.topics); p != nil {
+		ss.server.metrics.overWatched.Inc()
+		return nil, p
 	}
 	ss.opened++
 	for i, key := range keys {
@@ -77,7 +81,8 @@ func (ss *streams) open(c *conn, keys []object.Key, valid func(object.Millis) bo
 		ss.topics[key].users++
 		s.keys[i] = watched{ss.topics[key], watch.NewCursor(s.tookAt)}
 	}
-	return s
+	ss.quotas.add(s)
+	return s, nil
 }
 
 // forget undoes open, and returns the stream's keys.
@@ -85,6 +90,7 @@ func (ss *streams) forget(s *stream) (keys []object.Key) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	ss.opened--
+	ss.quotas.remove(s)
 	for _, w := range s.keys {
 		keys = append(keys, w.topic.key)
 		w.topic.users--

@@ -21,7 +21,7 @@ const (
 	// syscallCost. debtLimit is how much work is paid for at once.
 	turnCost  = 50 * time.Nanosecond
 	eventCost = 6 * time.Microsecond
-	debtLimit = 250 * time.Microsecond
+	debtLimit = burst / slowdown / 2
 )
 
 // PassLength is the least time from the start of a pass that made some writes to the start of
@@ -152,7 +152,7 @@ func (w *streamWriter) pass() (writes uint64) {
 	now := began
 	for _, s := range due {
 		if w.debt >= debtLimit {
-			_ = w.server.throttle.wait(caller{token: "\x00watchers"}, w.debt, nil)
+			_ = w.server.throttle.wait(watchers, w.debt, nil)
 			w.debt = 0
 			w.takeNews() // the rest of a long pass should not get old states
 			now = monotonic.Mono()

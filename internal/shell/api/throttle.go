@@ -40,6 +40,11 @@ type caller struct {
 	fresh bool
 }
 
+// watchers stands for all streams together. It goes ahead of those who wait at the throttle, since
+// a crowd of new connections would otherwise silence the streams, whose clients would then join that
+// crowd. It asks for about half a burst at a time, and the rest is the others'.
+var watchers = caller{token: "\x00watchers"}
+
 // addressOf takes all the addresses of an IPv6 network for one.
 func addressOf(c net.Conn) (address netip.Prefix) {
 	if tcp, ok := c.RemoteAddr().(*net.TCPAddr); ok {
@@ -98,6 +103,9 @@ func (t *throttle) wait(who caller, cost time.Duration, closed <-chan struct{}) 
 	}
 	w := &waiter{cost: cost, ready: make(chan struct{})}
 	t.add(who, w)
+	if who == watchers {
+		t.turns.MoveToFront(w.queue.turn)
+	}
 	t.delayed++
 	if !t.releasing {
 		t.scheduleRelease()

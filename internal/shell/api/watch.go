@@ -15,9 +15,9 @@ func (s *Server) watch(x *exchange) *problem {
 		return p
 	}
 	// The stream comes first, so that it cannot miss the core's first word.
-	stream := s.streams.open(x.conn, keys, s.stillValid(x, keys))
-	if stream == nil {
-		return unavailable.because("this proxy has too many watchers; use another")
+	stream, p := s.streams.open(x, keys, s.stillValid(x, keys))
+	if p != nil {
+		return p
 	}
 	if refusal := s.backend.Watch(keys); refusal != nil {
 		s.streams.forget(stream)

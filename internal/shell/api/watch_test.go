@@ -239,8 +239,6 @@ func TestAWatchMayHaveTheMostKeysOfTheGreatestLength(t *testing.T) {
 	h.expect(h.send("GET /v1/watch?"+query.Encode(), "", "Authorization: Bearer nobody"), 401, "unauthorized")
 	h.expect(h.send("GET /v1/watch?"+query.Encode()+query.Encode(), ""), 413, "too_large")
 	h.expect(h.send("GET /v1/objects?"+query.Encode(), ""), 413, "too_large")
-	h.server.longHeads.busy.Add(maxLongHeads)
-	h.expect(h.send("GET /v1/watch?"+query.Encode(), ""), 503, "long requests")
 }
 
 func TestWatchesThatAreRefused(t *testing.T) {

@@ -118,6 +118,30 @@ func TestWhichTokensAreAccepted(t *testing.T) {
 	})
 }
 
+// The parsers take one to two microseconds for each value, before any signature is checked.
+func TestAForgedTokenPaysForEachValueInIt(t *testing.T) {
+	c := newCluster(t, 1<<20, must(standin.NewKey("ES256")))
+	forge := func(header, claims string) (paid time.Duration, err error) {
+		encode := base64.RawURLEncoding.EncodeToString
+		forged := []byte(encode([]byte(`{"alg":"ES256","a":`+header+`}`)) + "." + encode([]byte(`{"a":`+claims+`}`)) + ".AAAA")
+		_, err = c.Verify(forged, sha256.Sum256(forged), now(), func(cost time.Duration) error {
+			paid += cost
+			return nil
+		})
+		return paid, err
+	}
+	const values = 1000
+	deep, wide := strings.Repeat("[", values)+strings.Repeat("]", values), "["+strings.Repeat("1,", values)+"1]"
+	for name, parts := range map[string][2]string{"a deep header": {deep, "1"}, "a wide header": {wide, "1"}, "wide claims": {"1", wide}} {
+		if paid, _ := forge(parts[0], parts[1]); paid < values*time.Microsecond {
+			t.Errorf("%s paid %v", name, paid)
+		}
+	}
+	if paid, err := forge(wide, wide); paid > 0 || !strings.Contains(err.Error(), "at most") {
+		t.Errorf("a token that only a watch has room for paid %v, and got %v", paid, err)
+	}
+}
+
 func TestOnlyPublicSigningKeysAreKept(t *testing.T) {
 	good, weak := must(standin.NewKey("ES256")), must(rsa.GenerateKey(rand.Reader, 1024))
 	encrypting := must(standin.NewKey("ES256")).Public()

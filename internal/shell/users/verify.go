@@ -7,9 +7,12 @@
 package users
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -62,8 +65,35 @@ func (v *Verifier) Cached() int { return v.cache.size() }
 // ErrExpired is the refusal of a token that was good once.
 var ErrExpired = errors.New("the token has expired")
 
-// parseCost is the processor time that reading a token takes, erring high.
-const parseCost = 40 * time.Microsecond
+const (
+	// maxTokenBytes is all that an ordinary request has room for. Only a watch could bring more.
+	maxTokenBytes = 4 << 10
+	// Reading a token takes parseCost of processor time, and itemCost for each value in its JSON, erring high.
+	parseCost = 20 * time.Microsecond
+	itemCost  = 2 * time.Microsecond
+)
+
+var errMalformed = errors.New("the token is not a JWT that is signed with RSA, ECDSA or Ed25519")
+
+// payToRead pays for parsing a token. Anybody can send one with a thousand values.
+func payToRead(token string, pay func(time.Duration) error) error {
+	if len(token) > maxTokenBytes {
+		return fmt.Errorf("a token has at most %d bytes", maxTokenBytes)
+	}
+	header, rest, _ := strings.Cut(token, ".")
+	payload, _, _ := strings.Cut(rest, ".")
+	cost := parseCost
+	for _, part := range []string{header, payload} {
+		text, err := base64.RawURLEncoding.DecodeString(part)
+		if err != nil {
+			return errMalformed
+		}
+		for _, mark := range []string{",", "[", "{"} {
+			cost += itemCost * time.Duration(bytes.Count(text, []byte(mark)))
+		}
+	}
+	return pay(cost)
+}
 
 // Verify checks a token, given its hash too. Before any costly work it calls pay, which may
 // wait or fail. It may also wait some seconds for a new key. Its errors are fit to be shown to the caller.
@@ -89,12 +119,12 @@ func (v *Verifier) Holds(identity *Identity, now object.Millis) bool {
 }
 
 func (v *Verifier) check(token string, now object.Millis, pay func(time.Duration) error) (*Identity, error) {
-	if err := pay(parseCost); err != nil {
+	if err := payToRead(token, pay); err != nil {
 		return nil, err
 	}
 	signed, err := jose.ParseSignedCompact(token, algorithms)
 	if err != nil {
-		return nil, errors.New("the token is not a JWT that is signed with RSA, ECDSA or Ed25519")
+		return nil, errMalformed
 	}
 	// The claims are judged first, since that is cheap. They count once the signature has been checked.
 	claims, err := parseClaims(signed.UnsafePayloadWithoutVerification())

@@ -1,0 +1,72 @@
+package api
+
+import (
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/watch"
+)
+
+const (
+	// keysPerCaller leaves others some of a proxy's feeds.
+	keysPerCaller = watch.MaxFeeds / 2
+	// absentKeysPerUser bounds the feeds that a user can make up. Keys that exist are the application's,
+	// and shared with other watchers. But any number fit a pattern with a *, and each costs every proxy
+	// on the way to its bucket. A key counts as absent until its first state has come.
+	absentKeysPerUser = watch.MaxKeys
+)
+
+// watchQuotas has the keys that each caller watches, and in how many streams. streams.mu guards it.
+//
+// Invariant: no count is 0, and no caller's map is empty.
+type watchQuotas map[string]map[*topic]int
+
+// check tells why a caller may not watch some more keys. Topics are those that anybody watches.
+func (q watchQuotas) check(owner string, isUser bool, keys []object.Key, topics map[object.Key]*topic) *problem {
+	own := q[owner]
+	added, absent := 0, 0
+	for _, key := range keys {
+		if t := topics[key]; own[t] == 0 {
+			added++
+			if t == nil || !t.latest.Exists() {
+				absent++
+			}
+		}
+	}
+	if len(own)+added > keysPerCaller {
+		return rateLimited.because("one caller may watch %d keys at this proxy", keysPerCaller)
+	}
+	if isUser && absent > 0 && absent+countAbsent(own) > absentKeysPerUser {
+		return rateLimited.because("a user may watch %d absent keys at this proxy", absentKeysPerUser)
+	}
+	return nil
+}
+
+func countAbsent(topics map[*topic]int) (count int) {
+	for t := range topics {
+		if !t.latest.Exists() {
+			count++
+		}
+	}
+	return count
+}
+
+func (q watchQuotas) add(s *stream) {
+	if q[s.owner] == nil {
+		q[s.owner] = map[*topic]int{}
+	}
+	for _, w := range s.keys {
+		q[s.owner][w.topic]++
+	}
+}
+
+func (q watchQuotas) remove(s *stream) {
+	own := q[s.owner]
+	for _, w := range s.keys {
+		own[w.topic]--
+		if own[w.topic] == 0 {
+			delete(own, w.topic)
+		}
+	}
+	if len(own) == 0 {
+		delete(q, s.owner)
+	}
+}
