@@ -15,7 +15,7 @@ It then goes to the centre for good. If it is away on loan, its home recalls it 
 That replaced the comparison of two sides, and a field in every request.
 
 **Objects migrate with those that they are often used with.** Migration looked at an event's own buyers, and took it away from the events that it shared baskets with. It was then
-dragged back for each basket. Two busy objects that are needed together once a second now count as one group.
+dragged back for each basket. Busy objects that were needed together in the last two seconds now count as one group.
 
 Timed simulator, one run each. Differences under about 15% are noise.
 
@@ -28,7 +28,29 @@ Timed simulator, one run each. Differences under about 15% are noise.
 | draw 12 (half remote, twelve sales) | 665 | 614 | 452 and 513 |
 | `baskets` | 299 | 300 | 301 and 305 |
 
-The draws ran at 20 × 2 and `--scale 0.1`. The last column has two figures: a tie from one shared operation in two seconds, and from two, which we kept.
+The draws ran at 20 × 2 and `--scale 0.1`. The last column has two figures: a tie from one shared operation in two seconds, and from two.
+
+## A collapse with idle processors
+Draw 1175 has no sale. Nearly half of its checkouts are baskets, a tenth of its events are remote, and undisturbed its p99 is 500 ms. After two pauses it rose to 9 s, and was
+still 3.5 s when the traffic had been normal for 25 s. Nothing was short of processor time.
+
+The pause left some of Osaka's busy events in London. Local baskets then had to borrow the others, which went home after each loan, while migration fetched the first
+ones back one at a time. So nearly every basket crossed an ocean, and kept its objects from others meanwhile. Two rules end that:
+- **A busy object that moves for a late operation moves for good.** Late is 0.7 s. Trouble so draws the objects together, where there is no more to wait for.
+- **A group does not migrate while it is still gathering,** that is, within 1.5 s of a busy member's arrival.
+
+Mean of each second's checkout p99, at 10 × 4 and `--scale 0.1`, one run each:
+
+| | Before | Only the first rule, at 0.5 s | Both, at 0.5 s | Both, at 0.7 s (kept) |
+|---|---|---|---|---|
+| draw 1175 | 3,073 | 1,649 | 885 | 895 |
+| draw 1175 undisturbed (and its median) | 525 (24) | | 587 (72) | 598 (65) |
+| draw 1072 undisturbed | 1,379 | 852 | 641 | 659 |
+| draw 1025 | 818 | 637 | 518 | 538 |
+| draw 1196 | 458 | 448 | 452 | 380 |
+
+The price is in the median. Events that have been drawn together stay so while their baskets go on, and their local buyers then pay a round trip.
+Letting a home's wants be declined made it worse. Not shedding, and ignoring a shelf's remote load, each helped one draw and hurt or left another.
 
 ## What lost
 | Tried | Result |

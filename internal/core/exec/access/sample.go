@@ -35,27 +35,22 @@ func (s *sample) since(moment time.Duration) (operations [][]object.Key) {
 	return operations
 }
 
-// Ties lists, for each busy object, the busy ones that it is needed with at least once a second.
-// Were two such objects in different regions, one of them would be away on loan much of the time.
+// Ties links each busy object with the busy ones that it has lately been needed with, directly or by way
+// of others. Were two such objects in different regions, one of them would often be away on loan.
 func (s *Stats) Ties(now time.Duration) map[object.Key][]*Use {
-	const window, tied = 2 * time.Second, 2
-	ties, together := map[object.Key][]*Use{}, map[[2]*Use]int{}
-	for _, keys := range s.sample.since(now - window) {
-		var earlier []*Use
+	ties := map[object.Key][]*Use{}
+	for _, keys := range s.sample.since(now - rateMemory) {
+		var last *Use
 		for _, key := range keys {
 			u := s.uses[key]
 			if u == nil || u.Rate(now) < Busy {
 				continue
 			}
-			for _, other := range earlier {
-				together[[2]*Use{u, other}]++
-				together[[2]*Use{other, u}]++
-				if together[[2]*Use{u, other}] == tied {
-					ties[key] = append(ties[key], other)
-					ties[other.Key] = append(ties[other.Key], u)
-				}
+			if last != nil && !slices.Contains(ties[key], last) {
+				ties[key] = append(ties[key], last)
+				ties[last.Key] = append(ties[last.Key], u)
 			}
-			earlier = append(earlier, u)
+			last = u
 		}
 	}
 	return ties

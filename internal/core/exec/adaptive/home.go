@@ -15,10 +15,18 @@ import (
 // requestLag is how long a lent object waits for the request that it was sent ahead of.
 const requestLag = 400 * time.Millisecond
 
+// lateAfter is longer than an operation takes that waits for one loan to end and then needs its own.
+const lateAfter = 700 * time.Millisecond
+
 // transfer describes an object's move for an operation, and notes it if it is a loan. An object is only
-// lent to another region. A name that is about to be used for the first time has its home at
+// lent to another region. A busy one is given for good if the operation is late: loans are then
+// waiting for each other, and would go on doing so for as long as their objects keep going home.
+// A name that is about to be used for the first time has its home at
 // the origin.
 func (p *policy) transfer(key object.Key, to object.ShelfID, age wire.Age) shelf.Transfer {
+	if p.Stats.Rate(key, p.Env.Now) >= access.Busy && p.Elapsed(age.ID.Time(), lateAfter) {
+		return shelf.Transfer{Key: key}
+	}
 	if o := p.Object(key); o.Exists() {
 		transfer := p.Leader.Transfer(key, to, !p.Stats.Roams(key, p.Stats.Region(), p.Env.Now))
 		if transfer.Home == p.ID {

@@ -51,11 +51,16 @@ func Migrations(stats *access.Stats, candidates []*access.Use, view *atlas.View,
 		bound[u.Companion()] = append(bound[u.Companion()], u)
 	}
 	reviewed := map[*access.Use]bool{}
+	// A group that is still gathering would leave behind those that come next, and be fetched back by them.
+	newcomer := func(u *access.Use) bool { return now-u.Since < residence && u.Rate(now) >= access.Busy }
 	for _, u := range candidates {
 		if reviewed[u] || now-u.Since < residence {
 			continue
 		}
 		group := groupOf(stats, u, bound, reviewed)
+		if slices.ContainsFunc(group, newcomer) {
+			continue
+		}
 		if to, better := bestRegion(stats.Region(), group, view, now); better {
 			migration := Migration{To: to}
 			for _, member := range group {

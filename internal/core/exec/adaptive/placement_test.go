@@ -95,12 +95,12 @@ func TestAnObjectFollowsItsBuyersAndNotItsWatchers(t *testing.T) {
 	}
 }
 
-func TestASaleMigratesOnlyWithTheEventsThatItOftenSharesABasketWith(t *testing.T) {
+func TestASaleMigratesOnlyWithTheEventsThatItLatelySharedABasketWith(t *testing.T) {
 	sale, other := []object.Key{"sale/block", "sale/counter"}, []object.Key{"other/block", "other/counter"}
-	for basketEvery, want := range map[int][]object.Key{1000: sale, 40: slices.Concat(other, sale)} {
+	for basketEvery, want := range map[int][]object.Key{2000: sale, 40: slices.Concat(other, sale)} {
 		stats := access.NewStats(osaka)
 		now := time.Minute
-		for i := range 1000 {
+		for i := range 2000 {
 			now += 2 * time.Millisecond
 			run(stats, sale, 1, london, now)
 			if i%10 == 0 {
@@ -114,6 +114,23 @@ func TestASaleMigratesOnlyWithTheEventsThatItOftenSharesABasketWith(t *testing.T
 		if len(got) != 1 || !slices.Equal(slices.Sorted(slices.Values(got[0].Keys)), want) {
 			t.Errorf("with a basket in every %d operations the migrations are %v, want one of %v", basketEvery, got, want)
 		}
+	}
+}
+
+func TestAGroupDoesNotMigrateWhileItIsStillGathering(t *testing.T) {
+	stats, now := access.NewStats(osaka), time.Minute
+	buy := func(d time.Duration, keys ...object.Key) []adaptive.Migration {
+		for end := now + d; now < end; now += 10 * time.Millisecond {
+			run(stats, keys, 1, london, now)
+		}
+		return adaptive.Migrations(stats, stats.Review(now), view(), now)
+	}
+	stats.Import(wire.Usage{Key: "late", Rate: 50}, now)
+	if got := buy(time.Second, "early", "late"); len(got) > 0 {
+		t.Errorf("a second after one of them came, the migrations are %v", got)
+	}
+	if got := buy(time.Second, "early", "late"); len(got) != 1 {
+		t.Errorf("after two seconds the migrations are %v", got)
 	}
 }
 

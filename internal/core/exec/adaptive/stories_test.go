@@ -198,3 +198,32 @@ func TestASaleIsNotContestedByAFewBaskets(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyObjectIsLentToAPromptOperationAndGivenToALateOne(t *testing.T) {
+	for age, wantBack := range map[time.Duration]bool{0: true, time.Second: false} {
+		s := openShop(t, 3)
+		here, there := s.in(int(osaka))[0], s.in(int(london))[0]
+		hot, warm := s.create(there, "hot"), s.create(here, "warm")
+		basket := s.Write(map[object.Key]string{hot[0]: "1", warm[0]: "1"})
+		for n := range 500 {
+			s.write(there, hot...)
+			if n%100 == 0 {
+				for range 4 {
+					s.write(here, warm...)
+				}
+			}
+			s.Advance(2 * time.Millisecond)
+		}
+		if age == 0 {
+			basket = s.Write(map[object.Key]string{hot[0]: "1", warm[0]: "1"})
+		}
+		there.Submit(basket, 10*time.Second, s.timed(&result{}))
+		s.Advance(time.Second)
+		var read result
+		here.Read(warm[0], 10*time.Second, s.timed(&read))
+		s.Advance(time.Second)
+		if back := read.holder == here.ID(); back != wantBack {
+			t.Errorf("after an operation that was %v old, the warm object is held by proxy %d", age, read.holder)
+		}
+	}
+}
