@@ -20,6 +20,8 @@ deep() {
 		holds rejoin BALLOTS=1 POWER_CUTS=1 COURIERS=1
 		holds parcels RETIRE=1 USES=1 PARTINGS=1
 		holds parcels GIVES=3 USES=1 PARTINGS=1
+		holds parcels CUT=1 USES=2
+		holds parcels CUT=1 FAILOVERS=1 RETIRE=1
 		holds voters BALLOTS=2 ENTRIES=6
 		holds voters PLANS=2
 		holds voters N=3 FEWEST=1 PLANS=2
@@ -85,6 +87,11 @@ usual() {
 		fails parcels RETIRE=1 BREAK_EMPTY_OUTBOX
 		fails parcels RETIRE=1 FAILOVERS=1 BREAK_SETTLED
 		fails parcels RETIRE=1 FAILOVERS=1 BREAK_FENCE_WHILE_SEALED
+		holds parcels CUT=1 FAILOVERS=1 USES=1
+		fails parcels CUT=1 FAILOVERS=1 USES=1 BREAK_CUT_PARCEL
+		fails parcels CUT=1 FAILOVERS=1 USES=1 BREAK_CUT_TAKEN
+		fails parcels CUT=1 FAILOVERS=1 USES=1 BREAK_CUT_FENCED
+		fails parcels CUT=1 FAILOVERS=1 USES=1 BREAK_CUT_OUTBOX
 
 		holds voters N=5 ERASURES=2
 		holds voters N=3 FEWEST=1 ERASURES=2

@@ -6,7 +6,8 @@
  *
  * Checked: each object is on exactly one shelf or in exactly one untaken parcel;
  * no read, write or operation uses a state of it that is out of date; and once
- * nothing can move, no work is left behind.
+ * nothing can move, no work is left behind. With CUT, each shelf logs a backup's marker
+ * at any time, and the newest copy at the markers must have exactly the writes before them.
  *
  * Raft is taken as given. A shelf has a committed state, and a newest one that
  * includes its leader's proposals. A failover loses the proposals; those that
@@ -33,6 +34,10 @@
 #define RETIRE 0
 #endif
 
+#ifndef CUT
+#define CUT 0
+#endif
+
 #define KEYS 2
 #define DEPTH 2 /* proposals under way on one shelf */
 #define NUMBERS (GIVES + 1)
@@ -40,7 +45,7 @@
 #define ORDINARY 0
 #define EXPRESS  1
 
-mtype = { Give, Take, Forget, Retrieve, Write, Read, Partner, Fence, GiveCommitted, Seal, HandOver, AdoptGive };
+mtype = { Give, Take, Forget, Retrieve, Write, Read, Partner, Fence, GiveCommitted, Seal, HandOver, AdoptGive, Mark };
 
 /* A version is one byte, with the object's count of moves above its count of writes. */
 #define WRITES(version) ((version) % 16)
@@ -50,6 +55,7 @@ mtype = { Give, Take, Forget, Retrieve, Write, Read, Partner, Fence, GiveCommitt
 typedef Change {
 	mtype kind;
 	byte key, lane, number, version;
+	bool marks; /* the marker comes just before it */
 }
 
 /* Where a key is stored, it is stored plus one, and 0 is none. */
@@ -68,6 +74,9 @@ typedef View {
 	byte unconfirmedMoves[NUMBERS];
 	byte fence, fencedAt;
 	bool sealed;
+
+	bool marked;
+	byte late[2]; /* by lane, a bit for each number that was taken after the marker */
 }
 
 typedef Shelf {
@@ -81,7 +90,7 @@ typedef Shelf {
 }
 
 typedef Parcel {
-	bool flying, committed;
+	bool flying, committed, marked;
 	byte giver, lane, number, term, key, version;
 }
 
@@ -90,6 +99,8 @@ Shelf shelf[2];
 Parcel parcel[GIVES];
 byte latest[KEYS]; /* the versions that clients have been told */
 byte inherited[KEYS];
+byte backup[KEYS]; /* the newest version at any marker so far, plus one */
+byte before[KEYS]; /* the writes that were before their shelves' markers */
 byte gives, failovers, uses, partings;
 
 /* The atlas: shelf 1 is gone, and leaves only the numbers that it took. */
@@ -160,7 +171,9 @@ inline check() {
 			}
 			assert(shelf[i].fencing || !READABLE(i, k) || WRITES(committed(i).version[k]) == latest[k])
 		}
-		assert(homes == 1)
+		assert(homes == 1);
+		/* A shelf that retires before the last marker spoils the cut. */
+		assert(!committed(0).marked || !committed(1).marked || retired || backup[k] && WRITES((backup[k] - 1)) == before[k])
 	}
 	skip
 }
@@ -221,6 +234,7 @@ inline apply(s, c) {
 		:: else -> assert(!s.has[c.key]); add(s, c.key, c.version)
 		fi;
 		s.taken[c.lane] = c.number;
+		s.late[c.lane] = s.late[c.lane] | (s.marked << c.number);
 		if
 		:: c.lane == EXPRESS -> s.unconfirmed[c.number] = c.key + 1; s.unconfirmedMoves[c.number] = MOVES(c.version)
 		:: else
@@ -238,7 +252,7 @@ inline apply(s, c) {
 			fi
 		}
 	:: c.kind == Write -> s.version[c.key] = c.version + 1
-	:: c.kind == Read
+	:: c.kind == Read || c.kind == Mark
 	:: c.kind == Partner -> s.partner = !s.partner
 	:: c.kind == Fence ->
 		s.fence = c.number;
@@ -262,8 +276,38 @@ inline propose(kind__, key__, lane__, number__, version__) {
 	me.pending++
 }
 
+/* Logs the marker, if it is called for, ahead of the change that is about to be proposed. */
+inline markIf(called) {
+	me.log[me.pending].marks = (called) && !newest(self).marked;
+	newest(self).marked = newest(self).marked || (called)
+}
+
+#define TAKEN_LATE(lane, n) ((committed(peer).late[lane] >> (n)) & 1)
+
+inline backUp(key_, version_) {
+	backup[key_] = (version_ + 1 > backup[key_] -> version_ + 1 : backup[key_])
+}
+
+inline capture(s) {
+	for (k : 0 .. KEYS - 1) {
+		if
+		:: s.has[k] -> backUp(k, s.version[k])
+		:: else
+		fi;
+		for (j : 0 .. 2 * NUMBERS - 1) {
+			if
+#ifndef BREAK_CUT_OUTBOX /* a backup has only what is on the shelves */
+			:: s.outbox[j] == k + 1 -> backUp(k, s.boxed[j])
+#endif
+			:: else
+			fi
+		}
+	}
+	s.marked = true
+}
+
 inline land(p) {
-	p.flying = false; p.committed = false;
+	p.flying = false; p.committed = false; p.marked = false;
 	p.giver = 0; p.lane = 0; p.number = 0; p.term = 0; p.key = 0; p.version = 0
 }
 
@@ -272,6 +316,18 @@ inline land(p) {
 inline commit() {
 	d_step {
 		me.pending > 0;
+		if
+		:: first.marks -> capture(committed(self))
+		:: else
+		fi;
+		if
+		:: CUT && first.kind == Write && !committed(self).marked ->
+			assert(WRITES(first.version) == before[first.key]);
+			before[first.key]++
+		:: CUT && first.kind == HandOver && !committed(self).marked -> /* the successor's part has it */
+			backUp(first.key, committed(self).version[first.key])
+		:: else
+		fi;
 		apply(committed(self), first);
 		if
 		:: first.kind == Write || first.kind == Read ->
@@ -296,6 +352,7 @@ inline commit() {
 		}
 		set(me.log[0], me.log[1].kind, me.log[1].key, me.log[1].lane, me.log[1].number, me.log[1].version);
 		set(me.log[1], 0, 0, 0, 0, 0);
+		first.marks = me.log[1].marks; me.log[1].marks = false;
 		me.pending--;
 		check()
 	}
@@ -304,6 +361,7 @@ inline commit() {
 inline dropProposals() {
 	set(me.log[0], 0, 0, 0, 0, 0);
 	set(me.log[1], 0, 0, 0, 0, 0);
+	first.marks = false; me.log[1].marks = false;
 	me.pending = 0;
 	c_code { now.state[1 + PRun->_pid] = now.state[PRun->_pid - 1]; }
 }
@@ -318,6 +376,9 @@ inline give(key_, lane_) {
 		parcel[gives].number = newest(self).given[lane_] + 1;
 		parcel[gives].term = me.term;
 		parcel[gives].key = key_;
+#ifndef BREAK_CUT_PARCEL /* a parcel carries no marker */
+		parcel[gives].marked = newest(self).marked;
+#endif
 		parcel[gives].version = MOVED(newest(self).version[key_]);
 #ifdef BREAK_COMMIT_FIRST /* an ordinary parcel leaves at once, too */
 		parcel[gives].flying = true;
@@ -358,6 +419,7 @@ inline take(n) {
 	d_step {
 		n < GIVES && MAY_TAKE && parcel[n % GIVES].flying && parcel[n % GIVES].giver == peer &&
 			IS_NEXT(parcel[n % GIVES]) && !FENCED_OUT(parcel[n % GIVES]) && !DECLINES;
+		markIf(parcel[n % GIVES].marked);
 		propose(Take, parcel[n % GIVES].key, parcel[n % GIVES].lane, parcel[n % GIVES].number, parcel[n % GIVES].version)
 	}
 }
@@ -371,6 +433,9 @@ inline take(n) {
 inline forget(lane_, n) {
 	d_step {
 		SERVING && n <= TAKEN(lane_) && newest(self).outbox[AT(lane_, n)];
+#ifndef BREAK_CUT_TAKEN /* the word that a parcel was taken carries no marker */
+		markIf(TAKEN_LATE(lane_, n));
+#endif
 		propose(Forget, 0, lane_, n, 0);
 		for (i : 0 .. GIVES - 1) { /* It stops sending. What is still in flight may all be lost. */
 			if
@@ -400,6 +465,7 @@ inline forget(lane_, n) {
 inline retrieve(lane_) {
 	d_step {
 		SERVING && NEVER_AGAIN && newest(self).outbox[AT(lane_, newest(self).given[lane_])];
+		markIf(TAKEN_LATE(lane_, MARK(lane_)));
 		propose(Retrieve, 0, lane_, MARK(lane_), 0)
 	}
 }
@@ -467,6 +533,9 @@ inline recover() {
 	if
 	:: d_step {
 		me.fencing && MAY_PROPOSE && ANSWERED && UNRECORDED;
+#ifndef BREAK_CUT_FENCED /* the answer to a fence carries no marker */
+		markIf(TAKEN_LATE(EXPRESS, NEXT_EXPRESS));
+#endif
 		propose(AdoptGive, ANSWER.unconfirmed[NEXT_EXPRESS] - 1, EXPRESS, ANSWER.unconfirmedMoves[NEXT_EXPRESS], 0)
 	}
 	:: d_step {
@@ -560,6 +629,11 @@ proctype Run() {
 	:: d_step {
 		SERVING && RETIRE && self == 1 && !newest(self).sealed && MAY_SEAL;
 		propose(Seal, 0, 0, 0, 0)
+	}
+	:: d_step {
+		CUT && MAY_PROPOSE && !newest(self).marked;
+		markIf(true);
+		propose(Mark, 0, 0, 0, 0)
 	}
 	:: timeout -> d_step { checkAtRest() }; break
 	od

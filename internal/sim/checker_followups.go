@@ -25,6 +25,8 @@ type followUpLedger struct {
 	byID map[object.OpID]*tracked
 	// runs has a record of each call that has run, for the history.
 	runs []history.Record
+	// restored has those of a backup that is being restored, whose makers ran elsewhere.
+	restored map[object.OpID]*object.FollowUp
 }
 
 type tracked struct {
@@ -45,7 +47,9 @@ func (c *Cluster) checkFollowUps(entry shelf.Entry) {
 		switch change := &entry[i]; {
 		case change.Schedule != nil:
 			l.schedule(change.Schedule.FollowUp, c.now)
-			owed[change.Schedule.FollowUp.ID] = true
+			if id := change.Schedule.FollowUp.ID; l.restored[id] == nil {
+				owed[id] = true
+			}
 		case change.Finish != nil:
 			finished[change.Finish.ID] = true
 		case change.Record != nil:

@@ -31,6 +31,8 @@ type Plan struct {
 	Regional bool
 	// Squeeze makes memory run short during the faults.
 	Squeeze bool
+	// Restores has the last backup restored into another cluster.
+	Restores bool
 }
 
 // Load describes the clients.
@@ -65,6 +67,8 @@ type Load struct {
 	Watchers int
 	// Users is how many requests each user makes, while their issuer rotates its keys.
 	Users int
+	// Backups is how many are taken.
+	Backups int
 	// FollowUps is a number of further calls, which schedule calls and send messages.
 	FollowUps int
 	// Buyers is how many come to a sale with allotments. No seed draws any: see AddSale.
@@ -129,6 +133,10 @@ func Draw(seed uint64) Plan {
 	p.Load.Watchers = pick(newRng(seed, watchPlanStream), 0, 0, 3, 12)
 	p.Load.Users = pick(newRng(seed, userPlanStream), 0, 0, 0, 40)
 	p.Load.FollowUps = pick(newRng(seed, followUpPlanStream), 0, 0, 0, 15, 80)
+	if d := newRng(seed, backupPlanStream); d.chance(0.35) {
+		p.Load.Backups = pick(d, 1, 3, 8)
+		p.Restores = d.chance(0.25)
+	}
 	p.Squeeze = newRng(seed, memoryStream).chance(0.2)
 	if d := newRng(seed, processorStream); d.chance(0.15) {
 		p.CallLap = d.scale(500*time.Microsecond, 8*time.Millisecond)

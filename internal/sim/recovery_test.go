@@ -117,7 +117,7 @@ func (w *recoveryTrial) play() error {
 	}
 	w.operate()
 	w.nemesis.caused++
-	for _, stage := range []func() error{w.storm, w.finish, w.settle, w.jobs.finish, w.touchEverything, w.watchers.finish, w.rest, w.checkVersions} {
+	for _, stage := range []func() error{w.storm, w.finish, w.settle, w.jobs.finish, w.touchEverything, w.watchers.finish, w.backups.finish, w.rest, w.checkVersions} {
 		if err := stage(); err != nil {
 			return err
 		}

@@ -27,6 +27,8 @@ const (
 	followUpStream
 	followUpPlanStream
 	saleStream
+	backupStream
+	backupPlanStream
 )
 
 func newRng(seed, stream uint64) rng {

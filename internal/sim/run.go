@@ -45,6 +45,7 @@ type trial struct {
 	users    *users
 	jobs     *jobs
 	sale     *sale
+	backups  *backups
 	nemesis  *nemesis
 	stall    time.Duration
 }
@@ -53,7 +54,7 @@ func newTrial(c *Cluster, plan Plan) *trial {
 	cs := newClients(c, plan)
 	return &trial{
 		Cluster: c, plan: plan, clients: cs, watchers: newWatchers(c, cs), users: newUsers(c, cs),
-		jobs: newJobs(cs, plan.Seed), sale: newSale(cs, plan.Seed), nemesis: newNemesis(c, plan),
+		jobs: newJobs(cs, plan.Seed), sale: newSale(cs, plan.Seed), backups: newBackups(c), nemesis: newNemesis(c, plan),
 	}
 }
 
@@ -92,7 +93,7 @@ func (t *trial) guarded(step func() error) (err error) {
 func (t *trial) play() error {
 	for _, stage := range []func() error{
 		t.found, t.sale.stock, t.storm, t.finish, t.rebuild, t.settle, t.jobs.finish, t.sale.finish,
-		t.limp, t.touchEverything, t.watchers.finish, t.users.finish, t.rest, t.checkSuccessors,
+		t.limp, t.touchEverything, t.watchers.finish, t.users.finish, t.backups.finish, t.rest, t.checkSuccessors, t.restore,
 	} {
 		if err := stage(); err != nil && t.excusablyStranded() {
 			t.tracef("only right answers are promised now: %v", err)
@@ -150,6 +151,7 @@ func (t *trial) storm() error {
 	t.users.start(t.plan.Load.Users, t.plan.Length)
 	t.jobs.start(t.plan.Load.FollowUps, t.plan.Length)
 	t.sale.start(t.plan.Length)
+	t.backups.start(t.plan.Load.Backups, t.plan.Length)
 	if t.plan.Squeeze {
 		t.squeeze()
 	}
@@ -233,7 +235,9 @@ func (t *trial) checkHistory() error {
 		return t.clients.deploys.behind(op.Call, outcome).run(op, values)
 	}
 	options := history.Options{Call: call, Hint: func(id object.OpID) int { return t.checker.ranks[id] }}
-	for _, v := range history.Check(slices.Concat(t.clients.records(), t.watchers.reads, t.followUps.records(t.now)), options).Violations {
+	records := slices.Concat(t.clients.records(), t.watchers.reads, t.followUps.records(t.now))
+	h := history.Pack(append(records, t.backups.reads(records)...), options)
+	for _, v := range append(h.Check().Violations, t.backups.check(h)...) {
 		errs = append(errs, Violation(v.String()))
 	}
 	return errors.Join(errs...)

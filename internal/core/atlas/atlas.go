@@ -61,6 +61,9 @@ type Atlas struct {
 	Tokens        []Token
 	Issuers       []Issuer
 	CORS          CORS
+	// Cuts are the backups under way, oldest first.
+	Cuts    []Cut
+	Restore Restore
 	// Applied has the latest commands except joins, oldest first, so that a late copy of one
 	// changes nothing. Forgotten is the version of the newest that is no longer among them.
 	Applied   []AppliedCommand

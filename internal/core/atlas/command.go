@@ -26,6 +26,12 @@ type Command struct {
 	// PutEndpoint and RemoveEndpoint say where procedures may send messages.
 	PutEndpoint    *EndpointChange
 	RemoveEndpoint string
+	// KeepCut announces a cut or renews it. Only its ID and At count.
+	KeepCut *Cut
+	EndCut  string
+	// BeginRestore closes an empty cluster. Only its ID, Floor, Used and Regions count.
+	BeginRestore *Restore
+	EndRestore   *RestoreEnd
 	// AssumeStopped goes with Recover: see Shelf.AssumedStopped.
 	AssumeStopped bool
 	// Retire goes with Leave. No proxies will take the places of those that leave, so their
@@ -62,6 +68,7 @@ func (a *Atlas) Edit() *Atlas {
 	next.Modules = slices.Clone(a.Modules)
 	next.Tokens = slices.Clone(a.Tokens)
 	next.Issuers = slices.Clone(a.Issuers)
+	next.Cuts = slices.Clone(a.Cuts)
 	return &next
 }
 
@@ -97,6 +104,14 @@ func (a *Atlas) Do(c Command) error {
 		a.CORS = *c.SetCORS
 	case c.Recover != 0:
 		return a.recover(c.Recover, c.AssumeStopped)
+	case c.KeepCut != nil:
+		return a.keepCut(*c.KeepCut)
+	case c.EndCut != "":
+		a.endCut(c.EndCut)
+	case c.BeginRestore != nil:
+		return a.beginRestore(*c.BeginRestore)
+	case c.EndRestore != nil:
+		return a.endRestore(c.EndRestore)
 	default:
 		return errors.New("empty command")
 	}
@@ -129,6 +144,9 @@ func (a *Atlas) admit(who *JoinRequest) {
 	if !known {
 		region = RegionID(len(a.Regions))
 		a.Regions = append(a.Regions, Region{Name: who.Region})
+		if a.Inherited(who.Region) {
+			a.Regions[region].BucketCreator = a.Restore.BucketCreator
+		}
 	}
 	if earlier := a.ProxyNamed(who.Name); earlier != nil {
 		earlier.State = Removed

@@ -74,9 +74,9 @@ func (z *AppliedCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Atlas) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 18
+	// map header, size 20
 	// string "Version"
-	o = append(o, 0xde, 0x0, 0x12, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0xde, 0x0, 0x14, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	// string "Settings"
 	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
@@ -203,13 +203,30 @@ func (z *Atlas) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0010 := range z.CORS.Origins {
 		o = msgp.AppendString(o, z.CORS.Origins[za0010])
 	}
+	// string "Cuts"
+	o = append(o, 0xa4, 0x43, 0x75, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Cuts)))
+	for za0011 := range z.Cuts {
+		o, err = z.Cuts[za0011].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cuts", za0011)
+			return
+		}
+	}
+	// string "Restore"
+	o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65)
+	o, err = z.Restore.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Restore")
+		return
+	}
 	// string "Applied"
 	o = append(o, 0xa7, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Applied)))
-	for za0011 := range z.Applied {
-		o, err = z.Applied[za0011].MarshalMsg(o)
+	for za0012 := range z.Applied {
+		o, err = z.Applied[za0012].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Applied", za0011)
+			err = msgp.WrapError(err, "Applied", za0012)
 			return
 		}
 	}
@@ -523,34 +540,59 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Applied":
+		case "Cuts":
 			var zb0015 uint32
 			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cuts")
+				return
+			}
+			if cap(z.Cuts) >= int(zb0015) {
+				z.Cuts = (z.Cuts)[:zb0015]
+			} else {
+				z.Cuts = make([]Cut, zb0015)
+			}
+			for za0011 := range z.Cuts {
+				bts, err = z.Cuts[za0011].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cuts", za0011)
+					return
+				}
+			}
+		case "Restore":
+			bts, err = z.Restore.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restore")
+				return
+			}
+		case "Applied":
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Applied")
 				return
 			}
-			if cap(z.Applied) >= int(zb0015) {
-				z.Applied = (z.Applied)[:zb0015]
+			if cap(z.Applied) >= int(zb0016) {
+				z.Applied = (z.Applied)[:zb0016]
 			} else {
-				z.Applied = make([]AppliedCommand, zb0015)
+				z.Applied = make([]AppliedCommand, zb0016)
 			}
-			for za0011 := range z.Applied {
-				bts, err = z.Applied[za0011].UnmarshalMsg(bts)
+			for za0012 := range z.Applied {
+				bts, err = z.Applied[za0012].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Applied", za0011)
+					err = msgp.WrapError(err, "Applied", za0012)
 					return
 				}
 			}
 		case "Forgotten":
 			{
-				var zb0016 uint64
-				zb0016, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0017 uint64
+				zb0017, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Forgotten")
 					return
 				}
-				z.Forgotten = Version(zb0016)
+				z.Forgotten = Version(zb0017)
 			}
 		case "Authority":
 			z.Authority, bts, err = msgp.ReadBytesBytes(bts, z.Authority)
@@ -618,9 +660,13 @@ func (z *Atlas) Msgsize() (s int) {
 	for za0010 := range z.CORS.Origins {
 		s += msgp.StringPrefixSize + len(z.CORS.Origins[za0010])
 	}
-	s += 8 + msgp.ArrayHeaderSize
-	for za0011 := range z.Applied {
-		s += z.Applied[za0011].Msgsize()
+	s += 5 + msgp.ArrayHeaderSize
+	for za0011 := range z.Cuts {
+		s += z.Cuts[za0011].Msgsize()
+	}
+	s += 8 + z.Restore.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0012 := range z.Applied {
+		s += z.Applied[za0012].Msgsize()
 	}
 	s += 10 + msgp.Uint64Size + 10 + msgp.BytesPrefixSize + len(z.Authority) + 8 + z.Changed.Msgsize()
 	return
@@ -846,9 +892,9 @@ func (z *ClusterStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 16
+	// map header, size 20
 	// string "Join"
-	o = append(o, 0xde, 0x0, 0x10, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
+	o = append(o, 0xde, 0x0, 0x14, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 	if z.Join == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -959,6 +1005,48 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "RemoveEndpoint"
 	o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x45, 0x6e, 0x64, 0x70, 0x6f, 0x69, 0x6e, 0x74)
 	o = msgp.AppendString(o, z.RemoveEndpoint)
+	// string "KeepCut"
+	o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x43, 0x75, 0x74)
+	if z.KeepCut == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.KeepCut.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepCut")
+			return
+		}
+	}
+	// string "EndCut"
+	o = append(o, 0xa6, 0x45, 0x6e, 0x64, 0x43, 0x75, 0x74)
+	o = msgp.AppendString(o, z.EndCut)
+	// string "BeginRestore"
+	o = append(o, 0xac, 0x42, 0x65, 0x67, 0x69, 0x6e, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65)
+	if z.BeginRestore == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.BeginRestore.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "BeginRestore")
+			return
+		}
+	}
+	// string "EndRestore"
+	o = append(o, 0xaa, 0x45, 0x6e, 0x64, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65)
+	if z.EndRestore == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// map header, size 2
+		// string "ID"
+		o = append(o, 0x82, 0xa2, 0x49, 0x44)
+		o = msgp.AppendString(o, z.EndRestore.ID)
+		// string "Setup"
+		o = append(o, 0xa5, 0x53, 0x65, 0x74, 0x75, 0x70)
+		o, err = z.EndRestore.Setup.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "EndRestore", "Setup")
+			return
+		}
+	}
 	// string "AssumeStopped"
 	o = append(o, 0xad, 0x41, 0x73, 0x73, 0x75, 0x6d, 0x65, 0x53, 0x74, 0x6f, 0x70, 0x70, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.AssumeStopped)
@@ -1231,6 +1319,92 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RemoveEndpoint")
 				return
 			}
+		case "KeepCut":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.KeepCut = nil
+			} else {
+				if z.KeepCut == nil {
+					z.KeepCut = new(Cut)
+				}
+				bts, err = z.KeepCut.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "KeepCut")
+					return
+				}
+			}
+		case "EndCut":
+			z.EndCut, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EndCut")
+				return
+			}
+		case "BeginRestore":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.BeginRestore = nil
+			} else {
+				if z.BeginRestore == nil {
+					z.BeginRestore = new(Restore)
+				}
+				bts, err = z.BeginRestore.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "BeginRestore")
+					return
+				}
+			}
+		case "EndRestore":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.EndRestore = nil
+			} else {
+				if z.EndRestore == nil {
+					z.EndRestore = new(RestoreEnd)
+				}
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EndRestore")
+					return
+				}
+				for zb0006 > 0 {
+					zb0006--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "EndRestore")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "ID":
+						z.EndRestore.ID, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "EndRestore", "ID")
+							return
+						}
+					case "Setup":
+						bts, err = z.EndRestore.Setup.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "EndRestore", "Setup")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "EndRestore")
+							return
+						}
+					}
+				}
+			}
 		case "AssumeStopped":
 			z.AssumeStopped, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1306,7 +1480,116 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.PutEndpoint.Msgsize()
 	}
-	s += 15 + msgp.StringPrefixSize + len(z.RemoveEndpoint) + 14 + msgp.BoolSize + 7 + msgp.BoolSize
+	s += 15 + msgp.StringPrefixSize + len(z.RemoveEndpoint) + 8
+	if z.KeepCut == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.KeepCut.Msgsize()
+	}
+	s += 7 + msgp.StringPrefixSize + len(z.EndCut) + 13
+	if z.BeginRestore == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.BeginRestore.Msgsize()
+	}
+	s += 11
+	if z.EndRestore == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 3 + msgp.StringPrefixSize + len(z.EndRestore.ID) + 6 + z.EndRestore.Setup.Msgsize()
+	}
+	s += 14 + msgp.BoolSize + 7 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Cut) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "ID"
+	o = append(o, 0x84, 0xa2, 0x49, 0x44)
+	o = msgp.AppendString(o, z.ID)
+	// string "Number"
+	o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
+	o = msgp.AppendUint64(o, uint64(z.Number))
+	// string "At"
+	o = append(o, 0xa2, 0x41, 0x74)
+	o, err = z.At.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
+	// string "Renewed"
+	o = append(o, 0xa7, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x65, 0x64)
+	o = msgp.AppendUint64(o, uint64(z.Renewed))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Cut) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			z.ID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Number":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Number")
+					return
+				}
+				z.Number = Version(zb0002)
+			}
+		case "At":
+			bts, err = z.At.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "At")
+				return
+			}
+		case "Renewed":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Renewed")
+					return
+				}
+				z.Renewed = Version(zb0003)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Cut) Msgsize() (s int) {
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 7 + msgp.Uint64Size + 3 + z.At.Msgsize() + 8 + msgp.Uint64Size
 	return
 }
 
@@ -3152,6 +3435,245 @@ func (z *Report) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Restore) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 7
+	// string "Stage"
+	o = append(o, 0x87, 0xa5, 0x53, 0x74, 0x61, 0x67, 0x65)
+	o = msgp.AppendUint8(o, uint8(z.Stage))
+	// string "ID"
+	o = append(o, 0xa2, 0x49, 0x44)
+	o = msgp.AppendString(o, z.ID)
+	// string "Began"
+	o = append(o, 0xa5, 0x42, 0x65, 0x67, 0x61, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Began))
+	// string "Floor"
+	o = append(o, 0xa5, 0x46, 0x6c, 0x6f, 0x6f, 0x72)
+	o, err = z.Floor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor")
+		return
+	}
+	// string "Used"
+	o = append(o, 0xa4, 0x55, 0x73, 0x65, 0x64)
+	o, err = z.Used.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Used")
+		return
+	}
+	// string "Regions"
+	o = append(o, 0xa7, 0x52, 0x65, 0x67, 0x69, 0x6f, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Regions)))
+	for za0001 := range z.Regions {
+		o = msgp.AppendString(o, z.Regions[za0001])
+	}
+	// string "BucketCreator"
+	o = append(o, 0xad, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x43, 0x72, 0x65, 0x61, 0x74, 0x6f, 0x72)
+	o, err = z.BucketCreator.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "BucketCreator")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Restore) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Stage":
+			{
+				var zb0002 uint8
+				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stage")
+					return
+				}
+				z.Stage = RestoreStage(zb0002)
+			}
+		case "ID":
+			z.ID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Began":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Began")
+					return
+				}
+				z.Began = Version(zb0003)
+			}
+		case "Floor":
+			bts, err = z.Floor.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Floor")
+				return
+			}
+		case "Used":
+			bts, err = z.Used.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Used")
+				return
+			}
+		case "Regions":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Regions")
+				return
+			}
+			if cap(z.Regions) >= int(zb0004) {
+				z.Regions = (z.Regions)[:zb0004]
+			} else {
+				z.Regions = make([]string, zb0004)
+			}
+			for za0001 := range z.Regions {
+				z.Regions[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Regions", za0001)
+					return
+				}
+			}
+		case "BucketCreator":
+			bts, err = z.BucketCreator.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BucketCreator")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Restore) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint8Size + 3 + msgp.StringPrefixSize + len(z.ID) + 6 + msgp.Uint64Size + 6 + z.Floor.Msgsize() + 5 + z.Used.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Regions {
+		s += msgp.StringPrefixSize + len(z.Regions[za0001])
+	}
+	s += 14 + z.BucketCreator.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RestoreEnd) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "ID"
+	o = append(o, 0x82, 0xa2, 0x49, 0x44)
+	o = msgp.AppendString(o, z.ID)
+	// string "Setup"
+	o = append(o, 0xa5, 0x53, 0x65, 0x74, 0x75, 0x70)
+	o, err = z.Setup.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Setup")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RestoreEnd) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			z.ID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Setup":
+			bts, err = z.Setup.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Setup")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RestoreEnd) Msgsize() (s int) {
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 6 + z.Setup.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z RestoreStage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RestoreStage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = RestoreStage(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z RestoreStage) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Scopes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -3268,6 +3790,275 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
 	s = 1 + 10 + msgp.Uint8Size + 9 + msgp.IntSize + 9 + msgp.DurationSize + 13 + msgp.DurationSize + 12 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Setup) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Modules"
+	o = append(o, 0x85, 0xa7, 0x4d, 0x6f, 0x64, 0x75, 0x6c, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Modules)))
+	for za0001 := range z.Modules {
+		// map header, size 3
+		// string "Name"
+		o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Modules[za0001].Name)
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, z.Modules[za0001].Version)
+		// string "Source"
+		o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
+		o = msgp.AppendString(o, z.Modules[za0001].Source)
+	}
+	// string "Tokens"
+	o = append(o, 0xa6, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tokens)))
+	for za0002 := range z.Tokens {
+		o, err = z.Tokens[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tokens", za0002)
+			return
+		}
+	}
+	// string "Issuers"
+	o = append(o, 0xa7, 0x49, 0x73, 0x73, 0x75, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Issuers)))
+	for za0003 := range z.Issuers {
+		o, err = z.Issuers[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Issuers", za0003)
+			return
+		}
+	}
+	// string "CORS"
+	o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
+	// map header, size 1
+	// string "Origins"
+	o = append(o, 0x81, 0xa7, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CORS.Origins)))
+	for za0004 := range z.CORS.Origins {
+		o = msgp.AppendString(o, z.CORS.Origins[za0004])
+	}
+	// string "Endpoints"
+	o = append(o, 0xa9, 0x45, 0x6e, 0x64, 0x70, 0x6f, 0x69, 0x6e, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Endpoints)))
+	for za0005 := range z.Endpoints {
+		o, err = z.Endpoints[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Endpoints", za0005)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Setup) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Modules":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Modules")
+				return
+			}
+			if cap(z.Modules) >= int(zb0002) {
+				z.Modules = (z.Modules)[:zb0002]
+			} else {
+				z.Modules = make([]Module, zb0002)
+			}
+			for za0001 := range z.Modules {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Modules", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Modules", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Name":
+						z.Modules[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Modules", za0001, "Name")
+							return
+						}
+					case "Version":
+						z.Modules[za0001].Version, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Modules", za0001, "Version")
+							return
+						}
+					case "Source":
+						z.Modules[za0001].Source, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Modules", za0001, "Source")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Modules", za0001)
+							return
+						}
+					}
+				}
+			}
+		case "Tokens":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tokens")
+				return
+			}
+			if cap(z.Tokens) >= int(zb0004) {
+				z.Tokens = (z.Tokens)[:zb0004]
+			} else {
+				z.Tokens = make([]Token, zb0004)
+			}
+			for za0002 := range z.Tokens {
+				bts, err = z.Tokens[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tokens", za0002)
+					return
+				}
+			}
+		case "Issuers":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Issuers")
+				return
+			}
+			if cap(z.Issuers) >= int(zb0005) {
+				z.Issuers = (z.Issuers)[:zb0005]
+			} else {
+				z.Issuers = make([]Issuer, zb0005)
+			}
+			for za0003 := range z.Issuers {
+				bts, err = z.Issuers[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Issuers", za0003)
+					return
+				}
+			}
+		case "CORS":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CORS")
+				return
+			}
+			for zb0006 > 0 {
+				zb0006--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CORS")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Origins":
+					var zb0007 uint32
+					zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "CORS", "Origins")
+						return
+					}
+					if cap(z.CORS.Origins) >= int(zb0007) {
+						z.CORS.Origins = (z.CORS.Origins)[:zb0007]
+					} else {
+						z.CORS.Origins = make([]string, zb0007)
+					}
+					for za0004 := range z.CORS.Origins {
+						z.CORS.Origins[za0004], bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CORS", "Origins", za0004)
+							return
+						}
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "CORS")
+						return
+					}
+				}
+			}
+		case "Endpoints":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Endpoints")
+				return
+			}
+			if cap(z.Endpoints) >= int(zb0008) {
+				z.Endpoints = (z.Endpoints)[:zb0008]
+			} else {
+				z.Endpoints = make([]Endpoint, zb0008)
+			}
+			for za0005 := range z.Endpoints {
+				bts, err = z.Endpoints[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Endpoints", za0005)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Setup) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Modules {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Modules[za0001].Name) + 8 + msgp.Uint64Size + 7 + msgp.StringPrefixSize + len(z.Modules[za0001].Source)
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0002 := range z.Tokens {
+		s += z.Tokens[za0002].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0003 := range z.Issuers {
+		s += z.Issuers[za0003].Msgsize()
+	}
+	s += 5 + 1 + 8 + msgp.ArrayHeaderSize
+	for za0004 := range z.CORS.Origins {
+		s += msgp.StringPrefixSize + len(z.CORS.Origins[za0004])
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0005 := range z.Endpoints {
+		s += z.Endpoints[za0005].Msgsize()
+	}
 	return
 }
 

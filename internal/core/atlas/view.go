@@ -166,8 +166,11 @@ func (v *View) RegionReady(key object.Key) (known, ready bool) {
 	if name == "" {
 		return true, v.BucketCreator != 0
 	}
-	region, known := v.regions[name]
-	return known, known && v.Regions[region].BucketCreator != 0
+	if region, known := v.regions[name]; known {
+		return true, v.Regions[region].BucketCreator != 0
+	}
+	inherited := v.Inherited(name)
+	return inherited, inherited
 }
 
 // Nearest finds the closest region that has an open shelf, which may be region itself.
@@ -182,7 +185,8 @@ func (v *View) Nearest(region RegionID) (nearest RegionID, found bool) {
 }
 
 // BucketShelf is where a bucket belongs, or 0 if it has nowhere to be. A shelf
-// that opens or closes changes the answer only for its own share.
+// that opens or closes changes the answer only for its own share. The buckets of an
+// inherited region are spread over all shelves, until a proxy joins there.
 func (v *View) BucketShelf(id object.BucketID) object.ShelfID {
 	table := v.buckets[id.Region]
 	if table == nil {
@@ -191,8 +195,7 @@ func (v *View) BucketShelf(id object.BucketID) object.ShelfID {
 	}
 	if table[id.Number] == 0 {
 		candidates := v.allOpen
-		if id.Region != "" {
-			region, known := v.regions[id.Region]
+		if region, known := v.regions[id.Region]; id.Region != "" && (known || !v.Inherited(id.Region)) {
 			if region, found := v.Nearest(region); known && found {
 				candidates = v.open[region]
 			} else {

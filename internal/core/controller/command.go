@@ -31,12 +31,13 @@ type command struct {
 	problem string
 }
 
-// amends reports whether a command is about procedures or callers, and so moves nothing.
+// amends reports whether a command is about procedures, callers or backups, and so moves nothing.
 func (cmd *command) amends() bool {
 	c := cmd.Command
 	return c.Deploy != nil || c.AddToken != nil || c.RevokeToken != "" ||
 		c.PutIssuer != nil || c.RemoveIssuer != "" || c.SetKeys != nil || c.SetCORS != nil ||
-		c.PutEndpoint != nil || c.RemoveEndpoint != ""
+		c.PutEndpoint != nil || c.RemoveEndpoint != "" ||
+		c.KeepCut != nil || c.EndCut != "" || c.BeginRestore != nil || c.EndRestore != nil
 }
 
 func (c *commands) add(m *wire.CommandRequest) {
@@ -68,6 +69,9 @@ func (c *commands) carryOut(p *plan, cmd *command) (dropped bool) {
 	cmd.version = p.next.Version
 	p.amended = true
 	err := p.next.CheckStale(*cmd.Command, cmd.Since)
+	if err == nil && cmd.Command.BeginRestore != nil {
+		err = checkRestorable(p)
+	}
 	if err == nil {
 		err = p.next.Do(*cmd.Command)
 	}
@@ -115,7 +119,8 @@ func (c *commands) answer(cmd *command, current *atlas.Atlas) (answered bool) {
 		return false
 	}
 	lacks := func(p atlas.Proxy) bool { return c.news.answers(&p) && c.news.proxy(p.ID).saved < cmd.version }
-	if cmd.problem == "" && cmd.amends() && slices.ContainsFunc(current.Proxies, lacks) {
+	aboutCut := cmd.Command.KeepCut != nil || cmd.Command.EndCut != ""
+	if cmd.problem == "" && cmd.amends() && !aboutCut && slices.ContainsFunc(current.Proxies, lacks) {
 		return false
 	}
 	c.env.Send(cmd.ReplyTo.Proxy, current.Since(cmd.Since))

@@ -38,6 +38,7 @@ type Controller struct {
 	commands  commands
 	inquiries inquiries
 	probe     readyProbe
+	cutLeases cutLeases
 
 	proposed   atlas.Version // the next plan waits until this one is agreed
 	plannedAt  time.Duration
@@ -104,6 +105,8 @@ func (c *Controller) plan() *plan {
 	p := &plan{next: c.machine.Atlas.Edit(), news: c.news, now: c.env.Now}
 	c.commands.carryOutNew(p)
 	c.inquiries.prove(p)
+	c.cutLeases = c.cutLeases.expire(p)
+	advanceRestore(p)
 	updateProxies(p)
 	updateRoundTrips(p)
 	if wall, known := c.group.Wall(); known {

@@ -69,7 +69,7 @@ func (t *taker) onFence(m *wire.Fence) {
 	if m.Term < lane.Fence {
 		return
 	}
-	answer := &wire.Fenced{Giver: m.Giver, Taker: t.pipeline.ID(), Term: m.Term}
+	answer := &wire.Fenced{Giver: m.Giver, Taker: t.pipeline.ID(), Term: m.Term, Cut: t.pipeline.Draft.Cut}
 	for _, took := range lane.Unconfirmed {
 		if took.Number > m.Given {
 			answer.Took = append(answer.Took, took)
@@ -130,6 +130,7 @@ func (f *fencing) onFenced(m *wire.Fenced) {
 		return
 	}
 	f.waiting = slices.Delete(f.waiting, i, i+1)
+	f.pipeline.mark(m.Cut)
 	for _, took := range m.Took {
 		f.pipeline.Do(shelf.Change{AdoptGive: &shelf.AdoptGive{Taker: m.Taker, Took: took}})
 		f.pipeline.OnCommit(Urgent, func() {

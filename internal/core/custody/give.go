@@ -241,11 +241,13 @@ func (g *giver) stamp(offer *wire.Parcel, leavesAt time.Duration) *wire.Parcel {
 		l.sentAt = leavesAt
 	}
 	offer.Term = g.pipeline.Term
+	offer.Cut = g.pipeline.Draft.Cut
 	offer.Committed = g.pipeline.Committed.Lane(id).Given
 	return offer
 }
 
 func (g *giver) onTaken(m *wire.Taken) {
+	g.pipeline.mark(m.Cut)
 	id := shelf.Lane{Peer: m.Taker, Express: m.Express}
 	if m.Unconfirmed {
 		g.router.SendToShelf(&wire.GiveCommitted{Giver: g.pipeline.ID(), Taker: m.Taker, Number: g.pipeline.Committed.Lane(id).Given})
@@ -342,7 +344,7 @@ func (g *giver) offer(id shelf.Lane, parcels []*shelf.Parcel) {
 		l.waitingSince = g.env.Now
 	}
 	for _, parcel := range parcels {
-		g.router.SendToShelf(&wire.Parcel{Parcel: parcel, Term: g.pipeline.Term, Committed: g.pipeline.Committed.Lane(id).Given})
+		g.router.SendToShelf(&wire.Parcel{Parcel: parcel, Term: g.pipeline.Term, Committed: g.pipeline.Committed.Lane(id).Given, Cut: g.pipeline.Draft.Cut})
 	}
 }
 

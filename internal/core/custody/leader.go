@@ -57,6 +57,7 @@ type Leader struct {
 	courier
 	handoff
 	maintenance maintenance
+	markTimer   markTimer
 
 	env    *env.Env
 	group  Group

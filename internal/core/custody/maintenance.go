@@ -92,16 +92,12 @@ func (m *maintenance) tick(wall object.Millis, known bool) {
 
 // createBuckets creates the buckets that the atlas asks of this shelf.
 func (m *maintenance) createBuckets() {
-	create := func(creator object.ShelfID, region string) {
+	for region, creator := range m.env.View.BucketCreators {
 		if creator == m.pipeline.ID() && !slices.Contains(m.pipeline.Draft.CreatedBuckets, region) {
 			m.pipeline.Do(shelf.Change{CreateBuckets: &region})
 			m.checkBuckets()
 			m.hooks.Listener.Arrived(nil, nil)
 		}
-	}
-	create(m.env.View.BucketCreator, "")
-	for i := range m.env.View.Regions {
-		create(m.env.View.Regions[i].BucketCreator, m.env.View.Regions[i].Name)
 	}
 }
 

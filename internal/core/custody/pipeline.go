@@ -96,7 +96,8 @@ func (p *pipeline) applyLazy(c shelf.Change) {
 
 // Write gives an object of the draft its next value. An entry has only the last of them.
 func (p *pipeline) Write(o *object.Object, value []byte) {
-	w := p.batch().write(shelf.Write{Key: o.Key, Value: value, Version: o.Version + 1}, o.Value)
+	version := max(o.Version, p.env.View.Restore.Floor) + 1
+	w := p.batch().write(shelf.Write{Key: o.Key, Value: value, Version: version}, o.Value)
 	p.Draft.Apply(&shelf.Change{Write: w})
 	p.hurry()
 }

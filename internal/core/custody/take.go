@@ -96,6 +96,7 @@ func (t *taker) outdates(o *object.Object) bool {
 }
 
 func (t *taker) take(m *wire.Parcel) {
+	t.pipeline.mark(m.Cut)
 	t.pipeline.applyLazy(shelf.Change{Take: m.Parcel})
 	if len(m.Parcel.Buckets) > 0 {
 		t.backlog.checkBuckets()
@@ -136,7 +137,7 @@ func (t *taker) confirm(id shelf.Lane, unconfirmed bool) {
 		taken := t.pipeline.Committed.Lane(id).Taken
 		t.router.SendToShelf(&wire.Taken{
 			Giver: id.Peer, Taker: t.pipeline.ID(), Express: id.Express,
-			Number: taken, Final: t.pipeline.Committed.Sealed, Gap: l.gap, Unconfirmed: unconfirmed,
+			Number: taken, Final: t.pipeline.Committed.Sealed, Gap: l.gap, Unconfirmed: unconfirmed, Cut: t.pipeline.Committed.Cut,
 		})
 		if t.pipeline.Draft.Lane(id).Taken > taken {
 			t.confirm(id, false)

@@ -14,7 +14,8 @@ import (
 // A read takes three steps, each with one rule.
 //
 //  1. When (serve). A courier may already have told a client of a write that this leader has
-//     not seen commit. A read of such an object waits until it has.
+//     not seen commit. A read of such an object waits until it has. So does a read behind a
+//     backup's marker, which would otherwise miss a write that the backup has.
 //  2. What (choose). The answer is a committed state. For an object at rest that is the last
 //     one, whatever writes are under way. For one that is arriving or departing it is the
 //     state that its next commit makes true: a read that chased a busy object instead might
@@ -30,9 +31,12 @@ type reads struct {
 
 // serve takes a read of an object in the draft, or of an unused name.
 func (s *reads) serve(m *wire.Read) {
-	if s.leader.Exposed(m.Route.Key) && s.changing(m.Route.Key) {
+	switch {
+	case s.leader.Marking() && s.changing(m.Route.Key):
+		s.leader.OnCommit(custody.Urgent, func() { s.choose(m) })
+	case s.leader.Exposed(m.Route.Key) && s.changing(m.Route.Key):
 		s.leader.AwaitExposed(func() { s.choose(m) })
-	} else {
+	default:
 		s.choose(m)
 	}
 }

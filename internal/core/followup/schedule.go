@@ -189,7 +189,7 @@ func (s *Schedule) Start() {
 func (s *Schedule) startDue() (wakeAt time.Duration) {
 	now := s.env.Now
 	wall, known := s.leader.Wall()
-	if !known || !s.leader.Open() {
+	if !known || !s.leader.Open() || s.env.View.Restoring() {
 		return 0
 	}
 	for len(s.running) < maxRunning {

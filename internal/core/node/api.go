@@ -143,6 +143,9 @@ type (
 	Carried       = wire.Carried
 )
 
+// Restored is what a restore keeps of an object.
+type Restored = wire.Restored
+
 // CommandResult ends a command.
 type CommandResult struct {
 	Status object.Status // Succeeded, Invalid, Unavailable or TimedOut
@@ -187,6 +190,7 @@ type Stats struct {
 	Gathering    int // operations waiting here for objects
 	Outbox       int // parcels not yet known to be taken
 	Arrows       int
+	Parts        int // of backups under way
 	// Feeds counts the keys that are watched here or beyond, and Subscriptions those of other proxies to them.
 	Feeds, Subscriptions int
 

@@ -138,6 +138,9 @@ func (d *dispatcher) onKeyRouted(from object.ProxyID, m wire.KeyRouted) {
 
 // route takes a message one step toward its object: to an executor here, or to another proxy.
 func (d *dispatcher) route(from object.ProxyID, m wire.KeyRouted) {
+	if d.env.View.Restoring() {
+		return // it left its origin before the restore began, and must not meet a part of the objects
+	}
 	route := m.Routing()
 	for _, s := range d.replicas.shelves {
 		if s.open() && s.executor.Holds(route.Key) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/custody"
 	"github.com/halden-market/fletch/internal/core/env"
@@ -90,7 +91,7 @@ func New(config Config, now Clock) (*Node, error) {
 func (n *Node) connect(config Config, random *rand.Rand) {
 	placement := choosePlacement(n.env, n.router)
 	n.checkup = checkup{env: n.env, processor: fitness.Processor{Clock: config.ProcessCPU}, dueAt: n.env.Now}
-	n.replicas = &replicaSet{env: n.env, router: n.router, host: n.host, fitness: &n.checkup.record}
+	n.replicas = &replicaSet{env: n.env, router: n.router, host: n.host, fitness: &n.checkup.record, parts: backup.NewParts(n.env)}
 	n.dispatcher = newDispatcher(n.env, n.router, placement, n.replicas, n.share)
 	n.origin = origin.New(n.env, n.router, n.dispatcher, placement, random.Uint64()>>1)
 	n.feeds = watch.New(n.env, n.router, n.dispatcher, config.Seed)
@@ -136,6 +137,7 @@ func (n *Node) Begin(now Clock) {
 	n.share.BeginRound()
 	clear(n.out.Sends)
 	n.out = Output{Sends: n.out.Sends[:0]}
+	n.replicas.markIfDue()
 }
 
 // Synced reports that the writes up to an Output's Serial are on disk.

@@ -56,12 +56,22 @@ func (r readiness) vet(keys ...object.Key) *object.Outcome {
 	if why := r.obstacle(); why != "" {
 		return refusal(object.Unavailable, "%s", why)
 	}
+	if r.view.Restoring() {
+		return refusal(object.Unavailable, "a restore is under way; if it was interrupted, run the same `fletch restore` again")
+	}
 	for _, key := range keys {
-		if known, created := r.view.RegionReady(key); !known {
-			return refusal(object.Invalid, "the cluster has no region %q", key.Region())
-		} else if !created {
-			return refusal(object.Unavailable, "region %q is still starting", key.Region())
+		if refused := r.vetRegion(key); refused != nil {
+			return refused
 		}
+	}
+	return nil
+}
+
+func (r readiness) vetRegion(key object.Key) *object.Outcome {
+	if known, created := r.view.RegionReady(key); !known {
+		return refusal(object.Invalid, "the cluster has no region %q", key.Region())
+	} else if !created {
+		return refusal(object.Unavailable, "region %q is still starting", key.Region())
 	}
 	return nil
 }

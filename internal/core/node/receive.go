@@ -33,6 +33,8 @@ func (n *Node) Receive(from object.ProxyID, m wire.Message) {
 		n.origin.Hear(m.RequestID, m)
 	case *wire.FollowUpsResponse:
 		n.origin.Hear(m.RequestID, m)
+	case *wire.RestoreResponse:
+		n.origin.Hear(m.RequestID, m)
 	case *wire.NamesResponse:
 		n.origin.Hear(m.RequestID, m)
 	case *wire.CommandResponse:

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/custody"
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/exec"
@@ -31,6 +32,7 @@ type replicaSet struct {
 	router  *locate.Router
 	host    *replica.Host
 	fitness *fitness.Record
+	parts   *backup.Parts
 	hooks   replicaHooks
 
 	atlas   *atlasReplica             // nil unless this proxy is in the atlas's group
@@ -91,6 +93,7 @@ func (r *replicaSet) tick() {
 	r.createGroups()
 	r.freezeLost()
 	r.dropGroups()
+	r.parts.Tick()
 	r.router.BootstrapLeader = r.bootstrapLeader()
 	if r.atlas != nil {
 		r.atlas.tick()
@@ -235,7 +238,8 @@ func (r *replicaSet) add(id object.ShelfID, start func(replica.Machine) (*replic
 		r.atlas.group, err = start(&r.atlas.machine)
 		return err
 	}
-	s := &shelfReplica{set: r, id: id, state: shelf.New(id), watchdog: watchdog{servedAt: r.env.Now}}
+	s := &shelfReplica{set: r, id: id, watchdog: watchdog{servedAt: r.env.Now}}
+	s.setState(shelf.New(id))
 	s.group, err = start(s)
 	if err == nil {
 		s.permit = custody.NewPermit(id, r.env, r.router, s.group, r.host.Rand.Uint64())

@@ -41,6 +41,9 @@ func (n *Node) Submit(op *object.Operation, timeout time.Duration, done func(Ans
 	if refused == nil {
 		refused = vetDate(op.ID, n.clocks, n.replicas.aheadOfVoters)
 	}
+	if refused == nil {
+		refused = vetRetry(op, &n.env.View.Restore)
+	}
 	if refused == nil && op.Call != nil {
 		module, deployed := n.modules.find(n.env.View, op.Call.Module)
 		version = deployed
@@ -182,6 +185,7 @@ func (n *Node) Stats() Stats {
 	stats.Deferred = n.share.Deferred
 	stats.Speculated = n.share.Speculation.Hits
 	stats.Misguessed = n.share.Speculation.Misses
+	stats.Parts = n.replicas.parts.Len()
 	stats.Arrows = n.router.Arrows.Len()
 	stats.Feeds, stats.Subscriptions = n.feeds.Count()
 	stats.MemoryLimit = n.memoryLimit

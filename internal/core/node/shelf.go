@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/custody"
 	"github.com/halden-market/fletch/internal/core/exec"
 	"github.com/halden-market/fletch/internal/core/exec/access"
@@ -68,12 +69,19 @@ func (s *shelfReplica) Apply(index uint64, data []byte) {
 // Restore implements replica.Machine.
 func (s *shelfReplica) Restore(snapshot *replica.Snapshot) (err error) {
 	s.endTerm()
-	if state, decoded := snapshot.Decoded.(*shelf.State); decoded {
-		s.state = state
-		return nil
+	state, decoded := snapshot.Decoded.(*shelf.State)
+	if !decoded {
+		state, err = shelf.Restore(s.id, snapshot.Bytes())
 	}
-	s.state, err = shelf.Restore(s.id, snapshot.Bytes())
+	if err == nil {
+		s.setState(state)
+	}
 	return err
+}
+
+func (s *shelfReplica) setState(state *shelf.State) {
+	s.state = state
+	state.OnMark(s.set.parts.Capture)
 }
 
 // ReadSnapshot completes a message's snapshot from its encoded state, as that arrives.
@@ -164,6 +172,10 @@ func (s *shelfReplica) count(stats *Stats) {
 
 // receive offers a message to the parts that serve the shelf, and reports whether one took it.
 func (s *shelfReplica) receive(m wire.ShelfMessage) bool {
+	if request, restores := m.(*wire.RestoreRequest); restores && s.open() {
+		backup.Load(s.set.env, s.leader, request)
+		return true
+	}
 	if s.open() && (s.executor.Receive(m) || s.schedule.Receive(m) || s.participant.Receive(m)) {
 		return true
 	}

@@ -136,15 +136,9 @@ func (l *listing) hear(reply wire.Message) (over bool) {
 func (l *listing) heardAll() bool {
 	var regions []string
 	buckets := 0
-	add := func(creator object.ShelfID, region string) {
-		if creator != 0 {
-			regions = append(regions, region)
-			buckets += object.BucketCount(region)
-		}
-	}
-	add(l.env.View.BucketCreator, "")
-	for _, region := range l.env.View.Regions {
-		add(region.BucketCreator, region.Name)
+	for region := range l.env.View.BucketCreators {
+		regions = append(regions, region)
+		buckets += object.BucketCount(region)
 	}
 	if len(l.heard) < buckets {
 		return false

@@ -190,7 +190,8 @@ func (c *coordinator) endRound(wall object.Millis) []*shelf.Revival {
 	}
 	buckets := c.unclaimed(answers)
 	if c.conclusive(answers, buckets) {
-		return c.evidence.decide(plan{successor: c.leader.ID(), epoch: c.round.Epoch, atlas: c.env.View.Version, horizon: c.stoppedBy + object.MaxLead}, answers, buckets)
+		epoch := c.round.Epoch + uint32(c.env.View.Restore.Floor>>epochShift) // a restore inherits the ranges of earlier recoveries
+		return c.evidence.decide(plan{successor: c.leader.ID(), epoch: epoch, atlas: c.env.View.Version, horizon: c.stoppedBy + object.MaxLead}, answers, buckets)
 	}
 	c.round.Number++
 	c.began = c.env.Now
@@ -224,19 +225,15 @@ func (c *coordinator) unclaimed(answers map[object.ShelfID]*inventory) (buckets 
 	for _, e := range answers {
 		maps.Copy(claimed, setOf(e.Buckets))
 	}
-	add := func(creator object.ShelfID, region string) {
-		if e := answers[creator]; creator == 0 || e != nil && !slices.Contains(e.CreatedBuckets, region) {
-			return
+	for region, creator := range c.env.View.BucketCreators {
+		if e := answers[creator]; e != nil && !slices.Contains(e.CreatedBuckets, region) {
+			continue
 		}
 		for n := range object.BucketCount(region) {
 			if id := (object.BucketID{Region: region, Number: uint16(n)}); !claimed[id] {
 				buckets = append(buckets, id)
 			}
 		}
-	}
-	add(c.env.View.BucketCreator, "")
-	for _, region := range c.env.View.Regions {
-		add(region.BucketCreator, region.Name)
 	}
 	return buckets
 }

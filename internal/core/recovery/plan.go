@@ -82,7 +82,9 @@ type plan struct {
 // leap returns a version or move count above any that a lost shelf can have reached
 // unseen. Each recovery epoch has its own range, in case nothing at all is known of a name,
 // or an earlier successor's leap was itself lost. Clients' floats stay exact for 8,191 epochs.
-func leap[T ~uint64](known T, epoch uint32) T { return max(known+1<<32, T(epoch)<<40) }
+func leap[T ~uint64](known T, epoch uint32) T { return max(known+1<<32, T(epoch)<<epochShift) }
+
+const epochShift = 40
 
 // decide makes the plan for every name, by the answers of a conclusive round. Objects come
 // before buckets, so that no bucket ever points to an object that is not there.

@@ -7,6 +7,7 @@ import (
 
 //go:generate go tool -modfile=../../../tools/go.mod msgp -file change.go -o change_gen.go -io=false -tests=false -unexported
 //msgp:replace object.Key with:string
+//msgp:replace atlas.Version with:uint64
 //msgp:tuple Lane Parcel PackedBucket Write Record Give Transfer Through Fence Partner Spill Expire Took Copy AdoptGive
 //msgp:tuple Schedule Amend Finish Revival HighWater header piece laneImage archivedChunk
 
@@ -55,6 +56,9 @@ type Change struct {
 
 	// Seal makes the shelf decline all parcels from now on.
 	Seal bool `msg:"seal,omitempty"`
+
+	// Mark is a marker: the cuts up to this number, and after the last marker's, have the shelf as it is here.
+	Mark atlas.Version `msg:"mark,omitempty"`
 
 	Revive *Revival `msg:"revive,omitempty"`
 	// DropPassed gives up on passed objects whose parcel was lost with its giver.
@@ -222,6 +226,7 @@ type header struct {
 	Sealed         bool
 	Expired        object.Dates
 	Recovery       *atlas.RecoveryReport
+	Cut            atlas.Version
 }
 
 // piece is some of the rest.

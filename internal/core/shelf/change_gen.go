@@ -159,8 +159,8 @@ func (z *Amend) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(24)
-	var zb0001Mask uint32 /* 24 bits */
+	zb0001Len := uint32(25)
+	var zb0001Mask uint32 /* 25 bits */
 	_ = zb0001Mask
 	if z.Write == nil {
 		zb0001Len--
@@ -250,13 +250,17 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Revive == nil {
+	if z.Mark == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.DropPassed == nil {
+	if z.Revive == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
+	}
+	if z.DropPassed == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -551,6 +555,11 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Seal)
 		}
 		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+			// string "mark"
+			o = append(o, 0xa4, 0x6d, 0x61, 0x72, 0x6b)
+			o = msgp.AppendUint64(o, uint64(z.Mark))
+		}
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "revive"
 			o = append(o, 0xa6, 0x72, 0x65, 0x76, 0x69, 0x76, 0x65)
 			if z.Revive == nil {
@@ -563,7 +572,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "passed"
 			o = append(o, 0xa6, 0x70, 0x61, 0x73, 0x73, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DropPassed)))
@@ -1116,6 +1125,16 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Seal")
 				return
 			}
+		case "mark":
+			{
+				var zb0021 uint64
+				zb0021, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Mark")
+					return
+				}
+				z.Mark = atlas.Version(zb0021)
+			}
 		case "revive":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1134,36 +1153,36 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "passed":
-			var zb0021 uint32
-			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DropPassed")
 				return
 			}
-			if cap(z.DropPassed) >= int(zb0021) {
-				z.DropPassed = (z.DropPassed)[:zb0021]
+			if cap(z.DropPassed) >= int(zb0022) {
+				z.DropPassed = (z.DropPassed)[:zb0022]
 			} else {
-				z.DropPassed = make([]Copy, zb0021)
+				z.DropPassed = make([]Copy, zb0022)
 			}
 			for za0003 := range z.DropPassed {
-				var zb0022 uint32
-				zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0023 uint32
+				zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "DropPassed", za0003)
 					return
 				}
-				if zb0022 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0022}
+				if zb0023 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0023}
 					return
 				}
 				{
-					var zb0023 string
-					zb0023, bts, err = msgp.ReadStringBytes(bts)
+					var zb0024 string
+					zb0024, bts, err = msgp.ReadStringBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "DropPassed", za0003, "Key")
 						return
 					}
-					z.DropPassed[za0003].Key = object.Key(zb0023)
+					z.DropPassed[za0003].Key = object.Key(zb0024)
 				}
 				bts, err = z.DropPassed[za0003].Moves.UnmarshalMsg(bts)
 				if err != nil {
@@ -1294,7 +1313,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.StringPrefixSize + len(string(z.Expire.Key)) + z.Expire.Horizon.Msgsize() + z.Expire.Past.Msgsize()
 	}
-	s += 5 + msgp.BoolSize + 7
+	s += 5 + msgp.BoolSize + 5 + msgp.Uint64Size + 7
 	if z.Revive == nil {
 		s += msgp.NilSize
 	} else {
@@ -1592,11 +1611,7 @@ func (z *Give) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o, err = z.Atlas.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Atlas")
-		return
-	}
+	o = msgp.AppendUint64(o, uint64(z.Atlas))
 	return
 }
 
@@ -1687,10 +1702,14 @@ func (z *Give) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	bts, err = z.Atlas.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Atlas")
-		return
+	{
+		var zb0007 uint64
+		zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Atlas")
+			return
+		}
+		z.Atlas = atlas.Version(zb0007)
 	}
 	o = bts
 	return
@@ -1706,7 +1725,7 @@ func (z *Give) Msgsize() (s int) {
 	for za0002 := range z.Buckets {
 		s += z.Buckets[za0002].Msgsize()
 	}
-	s += z.Atlas.Msgsize()
+	s += msgp.Uint64Size
 	return
 }
 
@@ -1831,11 +1850,7 @@ func (z *PackedBucket) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Moves")
 		return
 	}
-	o, err = z.Atlas.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Atlas")
-		return
-	}
+	o = msgp.AppendUint64(o, uint64(z.Atlas))
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.HighWater.Version.MarshalMsg(o)
@@ -1886,19 +1901,23 @@ func (z *PackedBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Moves")
 		return
 	}
-	bts, err = z.Atlas.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Atlas")
-		return
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Atlas")
+			return
+		}
+		z.Atlas = atlas.Version(zb0002)
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "HighWater")
 		return
 	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+	if zb0003 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0003}
 		return
 	}
 	bts, err = z.HighWater.Version.UnmarshalMsg(bts)
@@ -1916,16 +1935,16 @@ func (z *PackedBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "HighWater", "Dropped")
 		return
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Directory")
 		return
 	}
-	if cap(z.Directory) >= int(zb0003) {
-		z.Directory = (z.Directory)[:zb0003]
+	if cap(z.Directory) >= int(zb0004) {
+		z.Directory = (z.Directory)[:zb0004]
 	} else {
-		z.Directory = make([]object.Arrow, zb0003)
+		z.Directory = make([]object.Arrow, zb0004)
 	}
 	for za0001 := range z.Directory {
 		bts, err = z.Directory[za0001].UnmarshalMsg(bts)
@@ -1940,7 +1959,7 @@ func (z *PackedBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PackedBucket) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.Moves.Msgsize() + z.Atlas.Msgsize() + 1 + z.HighWater.Version.Msgsize() + z.HighWater.Moves.Msgsize() + z.HighWater.Dropped.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + z.ID.Msgsize() + z.Moves.Msgsize() + msgp.Uint64Size + 1 + z.HighWater.Version.Msgsize() + z.HighWater.Moves.Msgsize() + z.HighWater.Dropped.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Directory {
 		s += z.Directory[za0001].Msgsize()
 	}
@@ -2750,8 +2769,8 @@ func (z *archivedChunk) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Lanes)))
 	for za0001 := range z.Lanes {
 		o, err = z.Lanes[za0001].MarshalMsg(o)
@@ -2798,6 +2817,7 @@ func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, uint64(z.Cut))
 	return
 }
 
@@ -2809,8 +2829,8 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -2930,6 +2950,15 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	{
+		var zb0008 uint64
+		zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cut")
+			return
+		}
+		z.Cut = atlas.Version(zb0008)
+	}
 	o = bts
 	return
 }
@@ -2958,6 +2987,7 @@ func (z *header) Msgsize() (s int) {
 	} else {
 		s += z.Recovery.Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

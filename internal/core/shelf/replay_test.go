@@ -59,6 +59,8 @@ func TestEveryKindOfChangeIsKnown(t *testing.T) {
 			field.Set(reflect.MakeSlice(field.Type(), 1, 1))
 		case reflect.String:
 			field.SetString(string(key))
+		case reflect.Uint64:
+			field.SetUint(1)
 		default:
 			field.SetBool(true)
 		}

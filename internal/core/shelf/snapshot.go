@@ -36,10 +36,7 @@ func (write Image) Bytes() []byte {
 // Snapshot captures the state without encoding it.
 func (s *State) Snapshot() Image {
 	captured, expired := s.withoutObjects(), s.Archive.Expired
-	objects := make([]object.Object, 0, len(s.Objects))
-	for _, o := range s.Objects {
-		objects = append(objects, *o)
-	}
+	objects := s.copyObjects()
 	var archived []archivedChunk
 	for _, second := range slices.Sorted(maps.Keys(s.Archive.generations)) {
 		for _, chunk := range s.Archive.generations[second].chunks {
@@ -69,7 +66,7 @@ func (s *State) Snapshot() Image {
 }
 
 func (s *State) header(expired object.Dates) *header {
-	h := &header{Partners: s.Partners, CreatedBuckets: s.CreatedBuckets, Passed: s.Passed, Sealed: s.Sealed, Expired: expired, Recovery: s.Recovery}
+	h := &header{Partners: s.Partners, CreatedBuckets: s.CreatedBuckets, Passed: s.Passed, Sealed: s.Sealed, Expired: expired, Recovery: s.Recovery, Cut: s.Cut}
 	for _, lane := range s.LaneIDs() {
 		t := s.Lanes[lane]
 		h.Lanes = append(h.Lanes, laneImage{lane, t.Given, t.Taken, t.Fence, t.Unconfirmed})
@@ -136,6 +133,7 @@ func Read(id object.ShelfID, r io.Reader) (*State, error) {
 	s.Sealed = h.Sealed
 	s.Archive.Expired = h.Expired
 	s.Recovery = h.Recovery
+	s.Cut = h.Cut
 	for _, l := range h.Lanes {
 		s.Lanes[l.Lane] = &LaneState{Given: l.Given, Taken: l.Taken, Fence: l.Fence, Unconfirmed: l.Unconfirmed}
 	}

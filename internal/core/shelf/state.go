@@ -39,6 +39,8 @@ type State struct {
 	// already gone on by express. They are left out when that parcel is taken.
 	Passed []Copy
 	Sealed bool
+	// Cut is the number of the last marker.
+	Cut atlas.Version
 	// Recovery, is set in the successor of lost shelves. What it points to never changes.
 	Recovery *atlas.RecoveryReport
 	// Archive is nil in a draft.
@@ -47,6 +49,7 @@ type State struct {
 	bytes     int // of the objects, here and in the outboxes
 	followUps int // of the objects that are here
 	observer  FollowUpObserver
+	onMark    func(*State, atlas.Version)
 	decoded   decodeBuffer
 	// order has the keys of Objects. Only a draft keeps it, since only a leader walks over them.
 	order *keyOrder
@@ -89,6 +92,7 @@ func (s *State) withoutObjects() *State {
 	c.decoded = decodeBuffer{}
 	c.order = nil
 	c.observer = nil
+	c.onMark = nil
 	c.Forwards = maps.Clone(s.Forwards)
 	c.Partners = slices.Clone(s.Partners)
 	c.CreatedBuckets = slices.Clone(s.CreatedBuckets)
@@ -167,6 +171,8 @@ func (s *State) apply(c *Change) bool {
 		s.expire(c.Expire)
 	case c.Seal:
 		s.Sealed = true
+	case c.Mark != 0:
+		s.mark(c.Mark)
 	case c.Revive != nil:
 		s.revive(c.Revive)
 	case len(c.DropPassed) > 0:

@@ -16,7 +16,7 @@ import (
 
 // Format is the version of the encoding, and of what messages promise, such as
 // the length of a lease. Proxies compare it when they connect.
-const Format = 21
+const Format = 22
 
 // Message is a pointer to one of the types in kinds.
 type Message interface {
@@ -77,6 +77,8 @@ var kinds = []func() Message{
 	kind[KeysWanted],
 	kind[FollowUpsRequest],
 	kind[FollowUpsResponse],
+	kind[RestoreRequest],
+	kind[RestoreResponse],
 }
 
 // Kinds returns an empty message of each type.

@@ -246,6 +246,8 @@ type Parcel struct {
 	// Term is the sender's, and Committed the last give on this lane that it has committed.
 	Term, Committed uint64
 	Usage           []Usage
+	// Cut is the number of the sender's last marker, as in Taken and Fenced. See custody/marker.go.
+	Cut atlas.Version
 }
 
 // Usage is the recent demand for an object in a parcel. It only guides placement.
@@ -268,6 +270,7 @@ type Taken struct {
 	Gap bool
 	// Unconfirmed asks for a GiveCommitted in return.
 	Unconfirmed bool
+	Cut         atlas.Version
 }
 
 // GiveCommitted tells a taker that the express gives up to Number have committed.
@@ -289,6 +292,7 @@ type Fenced struct {
 	Giver, Taker object.ShelfID
 	Term         uint64
 	Took         []shelf.Took
+	Cut          atlas.Version
 }
 
 // UpdateDirectory passes a shelf's forwards on to the shelf of their buckets.

@@ -942,8 +942,8 @@ func (z *Fence) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Fenced) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Giver.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Giver")
@@ -963,6 +963,11 @@ func (z *Fenced) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o, err = z.Cut.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cut")
+		return
+	}
 	return
 }
 
@@ -974,8 +979,8 @@ func (z *Fenced) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Giver.UnmarshalMsg(bts)
@@ -1011,6 +1016,11 @@ func (z *Fenced) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	bts, err = z.Cut.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Cut")
+		return
+	}
 	o = bts
 	return
 }
@@ -1021,6 +1031,7 @@ func (z *Fenced) Msgsize() (s int) {
 	for za0001 := range z.Took {
 		s += z.Took[za0001].Msgsize()
 	}
+	s += z.Cut.Msgsize()
 	return
 }
 
@@ -2085,8 +2096,8 @@ func (z *Outage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Parcel) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	if z.Parcel == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -2106,6 +2117,11 @@ func (z *Parcel) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o, err = z.Cut.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cut")
+		return
+	}
 	return
 }
 
@@ -2117,8 +2133,8 @@ func (z *Parcel) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	if msgp.IsNil(bts) {
@@ -2165,6 +2181,11 @@ func (z *Parcel) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	bts, err = z.Cut.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Cut")
+		return
+	}
 	o = bts
 	return
 }
@@ -2181,6 +2202,7 @@ func (z *Parcel) Msgsize() (s int) {
 	for za0001 := range z.Usage {
 		s += z.Usage[za0001].Msgsize()
 	}
+	s += z.Cut.Msgsize()
 	return
 }
 
@@ -2856,8 +2878,8 @@ func (z Stranded) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Taken) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Giver.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Giver")
@@ -2873,6 +2895,11 @@ func (z *Taken) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Final)
 	o = msgp.AppendBool(o, z.Gap)
 	o = msgp.AppendBool(o, z.Unconfirmed)
+	o, err = z.Cut.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cut")
+		return
+	}
 	return
 }
 
@@ -2884,8 +2911,8 @@ func (z *Taken) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = z.Giver.UnmarshalMsg(bts)
@@ -2923,13 +2950,18 @@ func (z *Taken) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Unconfirmed")
 		return
 	}
+	bts, err = z.Cut.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Cut")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Taken) Msgsize() (s int) {
-	s = 1 + z.Giver.Msgsize() + z.Taker.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Giver.Msgsize() + z.Taker.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Cut.Msgsize()
 	return
 }
 

@@ -12,7 +12,7 @@ import (
 
 // Format is the version of all that a disk holds, the encoding of entries and
 // snapshots included.
-const Format = "7"
+const Format = "8"
 
 // The keys that belong to no group. They sort before all that do.
 var (

@@ -34,6 +34,7 @@ type campaign struct {
 	regions, proxies int
 	followUps        int
 	buyers           int
+	backups          int
 	faults           []string
 	verbosity        int
 	since            time.Duration
@@ -92,6 +93,7 @@ otherwise. Work then takes time, and the report is the same as that of run.`,
 	flags.StringSliceVar(&c.faults, "faults", nil, fmt.Sprintf("kinds of fault, instead of what the seed draws: none, or some of %v", sim.Faults()))
 	flags.IntVar(&c.followUps, "follow-ups", 0, "calls that make follow-ups, instead of what the seed draws")
 	flags.IntVar(&c.buyers, "buyers", 0, "add a sale with allotments, and so many buyers, in place of the seed's follow-ups")
+	flags.IntVar(&c.backups, "backups", 0, "backups to take, instead of what the seed draws")
 	flags.CountVarP(&c.verbosity, "verbose", "v", "trace faults, clients and logs; twice, messages too; three times, also Raft's")
 	flags.DurationVar(&c.since, "since", 0, "trace messages only from this simulated time on")
 	flags.SortFlags = false
@@ -178,6 +180,7 @@ func (c *campaign) plan(seed uint64) sim.Plan {
 	if c.buyers != 0 {
 		plan.AddSale(c.buyers)
 	}
+	plan.Load.Backups = cmp.Or(c.backups, plan.Load.Backups)
 	if c.faults != nil {
 		plan.Faults = nil
 		plan.First = ""

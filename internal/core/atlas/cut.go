@@ -1,0 +1,58 @@
+package atlas
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+const (
+	// MaxCuts is how many backups may be under way. Each costs every replica a copy of its objects' headers.
+	MaxCuts = 2
+	// CutLease is how long a cut is kept after it was last asked for.
+	CutLease = time.Minute
+	// CutNotice is how far ahead a cut is announced, so that every shelf hears of it in time.
+	CutNotice = 2 * time.Second
+)
+
+// Cut is a backup under way. Package backup says how it is taken.
+type Cut struct {
+	// ID is chosen by whoever takes the backup.
+	ID string
+	// Number is the version that announced it. So it is above the number of every marker
+	// that any shelf had when the backup began.
+	Number Version
+	// At is when the shelves should log their markers, by their leaders' wall clocks.
+	At object.Millis
+	// Renewed is the version in which it was last asked for.
+	Renewed Version
+}
+
+// Cut finds a backup that is under way, or returns nil.
+func (a *Atlas) Cut(id string) *Cut {
+	if i := slices.IndexFunc(a.Cuts, func(c Cut) bool { return c.ID == id }); i >= 0 {
+		return &a.Cuts[i]
+	}
+	return nil
+}
+
+// keepCut announces a cut, or renews the one with the same ID.
+func (a *Atlas) keepCut(c Cut) error {
+	switch known := a.Cut(c.ID); {
+	case known != nil:
+		known.Renewed = a.Version
+	case a.Restoring():
+		return fmt.Errorf("the restore of %s has not finished", a.Restore.ID)
+	case len(a.Cuts) >= MaxCuts:
+		return fmt.Errorf("%d backups are under way already; one that was abandoned ends within %v", len(a.Cuts), CutLease)
+	default:
+		a.Cuts = append(a.Cuts, Cut{ID: c.ID, Number: a.Version, At: c.At, Renewed: a.Version})
+	}
+	return nil
+}
+
+func (a *Atlas) endCut(id string) {
+	a.Cuts = slices.DeleteFunc(a.Cuts, func(c Cut) bool { return c.ID == id })
+}

@@ -1,0 +1,150 @@
+package atlas
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Restore is the one restore or import that a cluster may have. It is zero in any other cluster.
+// Only its stage changes, and only forwards, except that a cluster which turns out not
+// to be empty goes from Closing back to none.
+type Restore struct {
+	Stage RestoreStage
+	// ID names what is being restored, so that only the same data can finish the job.
+	ID    string
+	Began Version
+	// Floor is below every version in this cluster, and above every one in the cluster that was backed up.
+	Floor object.Version
+	// Used has the dates of all operation IDs whose effects are in the backup. None of them runs here.
+	Used object.Dates
+	// Regions are those that keys name and that the cluster lacked. BucketCreator creates their buckets.
+	Regions       []string
+	BucketCreator object.ShelfID
+}
+
+// RestoreStage is how far a restore has got.
+type RestoreStage uint8
+
+// The stages. The cluster serves nothing in the middle two.
+const (
+	NotRestored RestoreStage = iota
+	Closing                  // until every proxy has stored the news, and every shelf has been seen empty
+	Loading
+	Restored
+)
+
+func (s RestoreStage) String() string {
+	return [...]string{"", "closing", "loading", "restored"}[min(s, Restored)]
+}
+
+// Setup is what operators have put into an atlas, apart from its members.
+type Setup struct {
+	Modules   []Module
+	Tokens    []Token
+	Issuers   []Issuer
+	CORS      CORS
+	Endpoints []Endpoint
+}
+
+// RestoreEnd opens a cluster whose objects have all been loaded.
+type RestoreEnd struct {
+	ID    string
+	Setup Setup
+}
+
+// Restoring reports whether the cluster may have only a part of its objects.
+func (a *Atlas) Restoring() bool { return a.Restore.Stage == Closing || a.Restore.Stage == Loading }
+
+// Setup leaves out the join tokens, which are of use only with this cluster's authority.
+func (a *Atlas) Setup() Setup {
+	tokens := slices.DeleteFunc(slices.Clone(a.Tokens), func(t Token) bool { return t.Scopes&ScopeJoin != 0 })
+	return Setup{Modules: a.Modules, Tokens: tokens, Issuers: a.Issuers, CORS: a.CORS, Endpoints: a.Endpoints}
+}
+
+// BucketCreators yields each region that has buckets, with "" for keys without a region, and
+// the shelf that creates them.
+func (a *Atlas) BucketCreators(yield func(region string, creator object.ShelfID) bool) {
+	if a.BucketCreator != 0 && !yield("", a.BucketCreator) {
+		return
+	}
+	for i := range a.Regions {
+		if r := &a.Regions[i]; r.BucketCreator != 0 && !yield(r.Name, r.BucketCreator) {
+			return
+		}
+	}
+	for _, name := range a.Restore.Regions {
+		if _, joined := a.RegionNamed(name); !joined && a.Inherited(name) && !yield(name, a.Restore.BucketCreator) {
+			return
+		}
+	}
+}
+
+// Inherited reports whether a region's buckets were created for a restore, before it had any proxy.
+func (a *Atlas) Inherited(region string) bool {
+	return a.Restore.BucketCreator != 0 && slices.Contains(a.Restore.Regions, region)
+}
+
+// errRecovered ends a restore for good: what was loaded onto a lost shelf may be gone, and would pass for loaded.
+var errRecovered = errors.New("this cluster has lost a shelf: restore into a new one")
+
+// beginRestore closes the cluster, or changes nothing if it has been closed for the same data.
+func (a *Atlas) beginRestore(r Restore) error {
+	switch {
+	case a.Restore.Stage != Restored && a.RecoveryEpoch() > 0:
+		return errRecovered
+	case a.Restore.Stage == NotRestored:
+		a.Restore = Restore{Stage: Closing, ID: r.ID, Began: a.Version, Floor: r.Floor, Used: r.Used, Regions: r.Regions}
+	case a.Restore.ID != r.ID:
+		return fmt.Errorf("this cluster has had another restore, of %s: finish that one, or start a new cluster", a.Restore.ID)
+	}
+	return nil
+}
+
+// BeginLoading is for the controller, once the cluster is closed and empty.
+func (a *Atlas) BeginLoading(bucketCreator object.ShelfID) {
+	a.Restore.Stage = Loading
+	a.Restore.BucketCreator = bucketCreator
+	a.Restore.Regions = slices.DeleteFunc(slices.Clone(a.Restore.Regions), func(name string) bool {
+		_, present := a.RegionNamed(name)
+		return present
+	})
+}
+
+// endRestore adds the backup's setup. Where a name is taken, the new cluster's own record
+// stays: its operator has chosen it later, and her token is among those.
+func (a *Atlas) endRestore(end *RestoreEnd) error {
+	switch {
+	case a.Restore.ID != end.ID || a.Restore.Stage < Loading:
+		return errors.New("that restore is not loading")
+	case a.Restore.Stage == Restored:
+		return nil
+	case a.RecoveryEpoch() > 0:
+		return errRecovered
+	}
+	a.Restore.Stage = Restored
+	for _, m := range end.Setup.Modules {
+		if a.Module(m.Name) == nil {
+			a.Modules = append(a.Modules, m)
+		}
+	}
+	for _, token := range end.Setup.Tokens {
+		_ = a.addToken(token) // it fails only if the name is taken
+	}
+	for _, issuer := range end.Setup.Issuers {
+		if a.Issuer(issuer.Name) == nil {
+			_ = a.putIssuer(issuer) // it fails only if its ID or its namespace is taken
+		}
+	}
+	for _, e := range end.Setup.Endpoints {
+		if a.Endpoint(e.Name) == nil {
+			a.Endpoints = append(a.Endpoints, e)
+		}
+	}
+	if len(a.CORS.Origins) == 0 {
+		a.CORS = end.Setup.CORS
+	}
+	return nil
+}

@@ -1,0 +1,49 @@
+// Package backup takes a consistent cut of a running cluster, and loads one into a new cluster.
+//
+// It promises that a cut has every operation that was acknowledged before it was announced,
+// and all or nothing of any other; that with an operation it has all whose effects that one
+// saw; and that a cut which lacks anything is an error. None of that depends on clocks.
+//
+// The atlas announces a cut under a number, and each shelf logs a marker with it. Markers fit
+// together because messages carry their numbers (custody/marker.go). Every replica keeps its
+// shelf's contents at the marker, as a part (part.go), and any of them can hand that out. So a failover
+// costs a backup nothing. Whoever takes the backup asks the atlas which parts it needs (this file),
+// fetches them, and merges them (merge.go).
+//
+// A restore creates each object on the shelf of its bucket, while the cluster serves nothing (load.go).
+package backup
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// ErrSpoiled says that a cut can no longer be completed, though a later one may be.
+var ErrSpoiled = errors.New("the cut is spoiled")
+
+// Shelves lists the shelves whose parts a cut needs.
+//
+// The list is final only by an atlas that was the newest after all of them had committed their markers.
+// Until then a new shelf may open and be given objects. And one that ends may take its part with it, or
+// make its givers drop their parcels on the atlas's word, which carries no marker.
+func Shelves(a *atlas.Atlas, cut atlas.Version) (ids []object.ShelfID, err error) {
+	for i := range a.Shelves {
+		switch s := &a.Shelves[i]; {
+		case s.Recovering():
+			return nil, fmt.Errorf("%w: shelf %d is lost, and its objects are not back yet", ErrSpoiled, s.ID)
+		case s.Ended() && s.Changed >= cut:
+			return nil, fmt.Errorf("%w: shelf %d is now %v", ErrSpoiled, s.ID, s.State)
+		case !s.Ended() && s.State != atlas.Creating:
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids, nil
+}
+
+// Floor is a version above any that a cluster can reach after it had some highest one, in any
+// time for which a backup is kept. Clients may have seen those, and must never see them again
+// with other values.
+func Floor(highest object.Version) object.Version { return highest + 1<<32 }

@@ -1,0 +1,224 @@
+package backup_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+// smaller starts a cluster of Osaka, Tokyo and Seoul, and lets it catch up with another's time.
+func smaller(old *story.Stage) *story.Stage {
+	s := story.Sized(old.T, 3, 2)
+	s.Advance(max(old.Now()-s.Now(), 0))
+	return s
+}
+
+func restore(s *story.Stage, b *sim.Backup) {
+	s.T.Helper()
+	r := s.StartRestore(b)
+	s.Await("the restore", func() bool { return r.Done })
+}
+
+func TestKeysWorkWhetherOrNotTheirRegionsHaveProxies(t *testing.T) {
+	story.Run(t, func(old *story.Stage) {
+		keys := []object.Key{old.Create("frankfurt-2"), old.Create("osaka-2")}
+		s := smaller(old)
+		restore(s, take(old))
+		s.MustPut("tokyo-1", "new@frankfurt", "0")
+		keys = append(keys, "new@frankfurt")
+		check := func() {
+			t.Helper()
+			if page := s.List("seoul-1", node.Query{Limit: 10}); !slices.Equal(page.Keys, keys) {
+				t.Errorf("the listing is %+v", page)
+			}
+			for _, key := range keys {
+				s.Expect("osaka-1", key, "0")
+			}
+		}
+		check()
+		s.Add("frankfurt")
+		s.MustSettle()
+		check()
+	})
+}
+
+func TestNoVersionOfTheOldClusterComesAgain(t *testing.T) {
+	story.Run(t, func(old *story.Stage) {
+		kept := old.Create("osaka-2")
+		b := take(old)
+		var seen object.Version
+		for _, key := range []object.Key{kept, kept, "later"} {
+			seen = max(seen, old.Succeeded(old.Put("osaka-2", key, "1")).Outcome.Versions[0])
+		}
+		s := smaller(old)
+		restore(s, b)
+		restored := s.Succeeded(s.Get("osaka-1", kept)).Outcome.Got[0].Version
+		next := s.Succeeded(s.Put("osaka-1", kept, "2")).Outcome.Versions[0]
+		created := s.Succeeded(s.Put("osaka-1", "later", "2")).Outcome.Versions[0]
+		if restored <= seen || next != restored+1 || created <= seen {
+			t.Errorf("after %d, an object is restored at %d and written at %d, and another is created at %d", seen, restored, next, created)
+		}
+	})
+}
+
+func TestARetryDoesNotRunAgainAfterOneRestoreOrTwo(t *testing.T) {
+	story.Run(t, func(old *story.Stage) {
+		ahead := old.WriteOp("deleted", "")
+		ahead.ID = object.NewOpID(old.Wall()+object.MaxLead-1000, 1, 1)
+		ops := []*object.Operation{old.WriteOp("written", "1"), ahead}
+		for _, op := range ops {
+			old.Succeeded(old.Do("osaka-2", op))
+		}
+		for range 2 {
+			b, s := take(old), smaller(old)
+			restore(s, b)
+			for _, op := range ops {
+				if got := s.Do("tokyo-1", op).Outcome; got.Status != object.TooOld {
+					t.Fatalf("a retry on %s is answered with %s", op.Keys[0], story.Describe(got))
+				}
+			}
+			s.MustPut("tokyo-1", "written", "2")
+			old = s
+		}
+	})
+}
+
+const jobs = `
+def plan(objects, args, ctx):
+    ctx.later(1, "jobs.count", write=["soon"])
+    ctx.later(10, "jobs.count", write=["later"])
+
+def count(objects, args):
+    objects[0].value = (objects[0].value or 0) + 1
+`
+
+func TestPendingFollowUpsRunOnceTheRestoreHasFinished(t *testing.T) {
+	story.Run(t, func(old *story.Stage) {
+		old.Deploy("osaka-1", "jobs", jobs)
+		old.Succeeded(old.Do("osaka-2", old.Call("jobs", "plan", []object.Key{"plan"}, nil, nil)))
+		b := take(old)
+		old.Advance(20 * time.Second)
+		s := smaller(old)
+		finishing := story.Intercept(s, func(l story.Sent[*wire.RestoreResponse]) bool { return true })
+		r := s.StartRestore(b)
+		s.Advance(30 * time.Second)
+		finishing.End()
+		s.Await("the restore", func() bool { return r.Done })
+		s.Advance(2 * time.Second)
+		s.Expect("seoul-1", "soon", "1")
+		s.Expect("seoul-1", "later", "1")
+	})
+}
+
+func TestAClusterWithObjectsIsNotEvenClosedForARestore(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		r := s.StartRestore(take(s))
+		for range 100 {
+			s.Expect("osaka-2", key, "0")
+			s.Advance(20 * time.Millisecond)
+		}
+		if !strings.Contains(r.Refusal, "has objects") {
+			t.Errorf("the refusal is %q", r.Refusal)
+		}
+	})
+}
+
+func TestAWriteThatSlipsInCallsARestoreOff(t *testing.T) {
+	story.Run(t, func(old *story.Stage) {
+		old.Create("osaka-2")
+		b, s := take(old), smaller(old)
+		s.MustPut("osaka-2", "stray", "1")
+		r := s.StartRestore(b)
+		s.Await("a refusal", func() bool { return r.Refusal != "" || r.Done })
+		if r.Done {
+			t.Fatal("a cluster with an object of its own was restored into")
+		}
+		s.Advance(time.Second)
+		s.Expect("osaka-2", "stray", "1")
+	})
+}
+
+// withholdAtlas works only on a proxy that is not among the atlas's voters.
+func withholdAtlas(s *story.Stage, unaware *sim.Machine) (end func()) {
+	return s.Watch(func(_, to *sim.Machine, m wire.Message) bool {
+		_, isAtlas := m.(atlas.Update)
+		return !isAtlas || to != unaware
+	})
+}
+
+func TestNothingIsLoadedUntilEveryProxyIsClosed(t *testing.T) {
+	story.Run(t, func(old *story.Stage) {
+		old.Create("osaka-2")
+		b, s := take(old), smaller(old)
+		machines := s.Machines()
+		inform := withholdAtlas(s, machines[slices.IndexFunc(machines, func(m *sim.Machine) bool { return !slices.Contains(s.Atlas().Voters, m.ID()) })])
+		r := s.StartRestore(b)
+		s.Advance(15 * time.Second)
+		if stage := s.Atlas().Restore.Stage; stage != atlas.Closing {
+			t.Fatalf("the stage is %q, and a proxy knows of no restore", stage)
+		}
+		inform()
+		s.Await("the restore", func() bool { return r.Done })
+	})
+}
+
+func TestAHalfRestoredClusterServesNothing(t *testing.T) {
+	story.Run(t, func(old *story.Stage) {
+		key := old.Create("osaka-2")
+		b, s := take(old), smaller(old)
+		early := story.Intercept(s, story.All[*wire.Read])
+		read, done := s.NewPending()
+		s.Machine("seoul-1").Read(key, time.Minute, done)
+		stuck := story.Intercept(s, func(l story.Sent[*wire.CommandRequest]) bool {
+			return l.Message.Command != nil && l.Message.Command.EndRestore != nil
+		})
+		r := s.StartRestore(b)
+		s.Await("the objects", func() bool { return r.Loaded })
+		early.End()
+		early.Deliver(s)
+		refused := s.Get("osaka-1", key).Outcome
+		s.Advance(100 * time.Millisecond)
+		if !s.Atlas().Restoring() || refused.Status != object.Unavailable || !strings.Contains(refused.Detail, "restore") || read.Answered {
+			t.Errorf("at the stage %q, a new read gets %+v and an early one %+v", s.Atlas().Restore.Stage, refused, read)
+		}
+		stuck.End()
+	})
+}
+
+func TestALateCopyOfALoadRevivesNothingAtALeaderWithAnOldAtlas(t *testing.T) {
+	story.Run(t, func(old *story.Stage) {
+		s := story.Sized(t, 5, 3)
+		shelves := s.Atlas().Shelves
+		shelf := shelves[slices.IndexFunc(shelves, func(shelf atlas.Shelf) bool { return !slices.Contains(s.Atlas().Voters, shelf.Voters[1]) })]
+		holder, next := s.MachineOf(shelf.Home), s.MachineOf(shelf.Voters[1])
+		key := s.UnusedKey(holder.Name)
+		old.MustPut("osaka-2", key, "1")
+		b := take(old)
+		s.Advance(max(old.Now()-s.Now(), 0))
+		r := s.StartRestore(b)
+		s.Await("the objects", func() bool { return r.Loaded })
+		inform := withholdAtlas(s, next)
+		s.Advance(3 * time.Second)
+		s.MustPut(holder.Name, key, "")
+		s.Advance(atlas.DefaultSettings().Receipts + time.Minute)
+
+		holder.StepAside()
+		s.Await("the handover", func() bool { return next.Core().Stats().Shelves == 2 })
+		s.Advance(time.Second)
+		answers := story.Watch(s, story.All[*wire.RestoreResponse])
+		s.Inject(holder, next, &wire.RestoreRequest{To: shelf.ID, ReplyTo: wire.ReplyTo{Proxy: holder.ID()}, Objects: b.Objects})
+		s.Await("its answer", answers.Any)
+		inform()
+		s.Advance(3 * time.Second)
+		s.Expect(next.Name, key, "")
+	})
+}

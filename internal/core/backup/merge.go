@@ -1,0 +1,151 @@
+package backup
+
+import (
+	"container/heap"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Whole is what the summaries of all parts say together.
+type Whole struct {
+	// Highest and Used are as in a Summary.
+	Highest object.Version
+	Used    object.Dates
+	buckets map[object.BucketID]Rank
+}
+
+// Add takes one more part's summary.
+func (w *Whole) Add(s *Summary) {
+	if w.buckets == nil {
+		w.buckets = map[object.BucketID]Rank{}
+	}
+	w.Highest = max(w.Highest, s.Highest)
+	w.Used = w.Used.Union(s.Used, 0)
+	for _, b := range s.Buckets {
+		w.buckets[b.ID] = max(w.buckets[b.ID], b.Rank)
+	}
+}
+
+// Regions lists those that keys may name.
+func (w *Whole) Regions() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(w.bucketCounts())), func(region string) bool { return region == "" })
+}
+
+func (w *Whole) bucketCounts() map[string]int {
+	counts := map[string]int{}
+	for id := range w.buckets {
+		counts[id.Region]++
+	}
+	return counts
+}
+
+// Reader returns a part's next page, which is empty at the end.
+type Reader func() (*Page, error)
+
+// Merge yields the objects at the cut in the order of their keys, without the stubs that carry
+// nothing. It holds one page of each part at a time.
+//
+// The buckets say which names were in use, and each of those gets its copy of the highest rank. Any other
+// copy is stale: it has been taken, and its giver has not heard so. Rank alone would not do,
+// since the newest copy may have been deleted and its stub reclaimed.
+func (w *Whole) Merge(parts []Reader, yield func(*Entry) error) error {
+	for region, count := range w.bucketCounts() {
+		if count != object.BucketCount(region) {
+			return fmt.Errorf("the cut is incomplete: it has %d of the %d buckets of region %q", count, object.BucketCount(region), region)
+		}
+	}
+	var cursors cursors
+	for _, read := range parts {
+		if err := cursors.add(&cursor{read: read}); err != nil {
+			return err
+		}
+	}
+	for len(cursors) > 0 {
+		newest, err := w.next(&cursors)
+		if err == nil && newest != nil && len(newest.Value)+len(newest.FollowUps) > 0 {
+			err = yield(newest)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// next reads all entries of the least key. It returns nil if that name was not in use.
+func (w *Whole) next(cs *cursors) (newest *Entry, err error) {
+	key, inUse := (*cs)[0].entries[0].Key, false
+	bucket, found := w.buckets[key.Bucket()]
+	for err == nil && len(*cs) > 0 && (*cs)[0].entries[0].Key == key {
+		if e := &(*cs)[0].entries[0]; e.Name {
+			inUse = inUse || e.Rank == bucket
+		} else if newest == nil || e.Rank > newest.Rank {
+			newest = e
+		}
+		err = cs.advance()
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case !found || inUse && newest == nil:
+		return nil, fmt.Errorf("the cut is incomplete: it lacks %s, or its bucket", key)
+	case !inUse:
+		return nil, nil
+	}
+	return newest, nil
+}
+
+// cursor is the rest of a part.
+type cursor struct {
+	read    Reader
+	entries []Entry
+}
+
+func (c *cursor) fill() error {
+	if len(c.entries) > 0 {
+		return nil
+	}
+	page, err := c.read()
+	if err == nil {
+		c.entries = page.Entries
+	}
+	return err
+}
+
+// cursors is a heap of those that have entries left, with the least key on top.
+type cursors []*cursor
+
+func (cs *cursors) add(c *cursor) error {
+	err := c.fill()
+	if len(c.entries) > 0 {
+		heap.Push(cs, c)
+	}
+	return err
+}
+
+// advance moves past the least entry.
+func (cs *cursors) advance() error {
+	top := (*cs)[0]
+	top.entries = top.entries[1:]
+	err := top.fill()
+	if len(top.entries) > 0 {
+		heap.Fix(cs, 0)
+	} else {
+		heap.Pop(cs)
+	}
+	return err
+}
+
+func (cs cursors) Len() int           { return len(cs) }
+func (cs cursors) Less(i, j int) bool { return cs[i].entries[0].Key < cs[j].entries[0].Key }
+func (cs cursors) Swap(i, j int)      { cs[i], cs[j] = cs[j], cs[i] }
+func (cs *cursors) Push(c any)        { *cs = append(*cs, c.(*cursor)) }
+
+func (cs *cursors) Pop() any {
+	last := (*cs)[len(*cs)-1]
+	*cs = (*cs)[:len(*cs)-1]
+	return last
+}

@@ -1,0 +1,184 @@
+package backup
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
+)
+
+// pageBytes is a fraction of a millisecond's work.
+const pageBytes = 128 << 10
+
+// Part is one shelf's share of a cut. Every replica's has the same entries in the same order,
+// so a reader may turn to another at any entry.
+//
+// Any goroutine may call its methods. The first call sorts it, which takes time, so the core makes none.
+type Part struct {
+	past object.Millis
+
+	once     sync.Once
+	sorted   atomic.Bool
+	contents *shelf.Contents // until then
+	summary  Summary
+	entries  []Entry // by key
+}
+
+// Sorted reports whether the first call has been made, and has ended.
+func (p *Part) Sorted() bool { return p.sorted.Load() }
+
+// Summary describes the part.
+func (p *Part) Summary() *Summary {
+	p.once.Do(p.prepare)
+	return &p.summary
+}
+
+// Page returns the next entries from some position on. It is empty at the end.
+func (p *Part) Page(from int) *Page {
+	p.once.Do(p.prepare)
+	entries := p.entries[min(from, len(p.entries)):]
+	n := 0
+	for bytes := 0; n < len(entries) && bytes < pageBytes; n++ {
+		bytes += entries[n].Msgsize()
+	}
+	return &Page{Entries: entries[:n]}
+}
+
+func (p *Part) prepare() {
+	c := p.contents
+	p.contents = nil
+	p.entries = make([]Entry, 0, 2*len(c.Objects))
+	for i := range c.Objects {
+		p.addObject(&c.Objects[i], true)
+	}
+	for id, b := range c.Buckets {
+		p.addBucket(id, rankOf(b.Moves, true), b.HighWater, b.Directory.Arrows())
+	}
+	for _, parcel := range c.Outbox {
+		for _, o := range parcel.Objects {
+			p.addObject(o, false)
+		}
+		for _, b := range parcel.Buckets {
+			p.addBucket(b.ID, rankOf(b.Moves, false), b.HighWater, b.Directory)
+		}
+	}
+	slices.SortFunc(p.entries, func(a, b Entry) int {
+		if a.Key != b.Key {
+			return cmp.Compare(a.Key, b.Key)
+		}
+		return cmp.Compare(a.place(), b.place())
+	})
+	p.summary.Entries = len(p.entries)
+	p.sorted.Store(true)
+}
+
+// place orders the entries of one key, no two of which have the same.
+func (e *Entry) place() Rank {
+	if e.Name {
+		return e.Rank << 1
+	}
+	return e.Rank<<1 | 1
+}
+
+func (p *Part) addObject(o *object.Object, onShelf bool) {
+	p.entries = append(p.entries, Entry{Key: o.Key, Rank: rankOf(o.Moves, onShelf), Version: o.Version, Value: o.Value, FollowUps: o.FollowUps})
+	p.note(o.Version, o.Dropped)
+	for _, spill := range o.Spills {
+		p.note(0, spill.Dates)
+	}
+	for i := range o.Receipts {
+		if date := o.Receipts[i].ID.Time(); !p.summary.Used.Has(date) {
+			p.summary.Used = p.summary.Used.With(object.Span{First: date, Last: date}, p.past)
+		}
+	}
+}
+
+func (p *Part) addBucket(id object.BucketID, rank Rank, highWater shelf.HighWater, directory []object.Arrow) {
+	p.summary.Buckets = append(p.summary.Buckets, BucketCopy{id, rank})
+	p.note(highWater.Version, highWater.Dropped)
+	for _, a := range directory {
+		p.entries = append(p.entries, Entry{Key: a.Key, Name: true, Rank: rank})
+	}
+}
+
+func (p *Part) note(version object.Version, used object.Dates) {
+	p.summary.Highest = max(p.summary.Highest, version)
+	p.summary.Used = p.summary.Used.Union(used, p.past)
+}
+
+// Parts is those that a proxy keeps. They outlast the replicas that they came from.
+//
+// Invariant: after a tick, each is of a cut in the atlas, or of one that is newer than the atlas.
+// Of the latter each shelf has only the last few, so a proxy that gets no atlas cannot pile them up.
+type Parts struct {
+	env  *env.Env
+	kept []keptPart // oldest first
+}
+
+// keptPart serves the cuts with numbers above after, up to through: a marker stands in for
+// all those that its log has skipped.
+type keptPart struct {
+	*Part
+	shelf          object.ShelfID
+	after, through atlas.Version
+}
+
+func (k *keptPart) serves(cut atlas.Version) bool { return k.after < cut && cut <= k.through }
+
+// NewParts returns a proxy's, which are none.
+func NewParts(e *env.Env) *Parts { return &Parts{env: e} }
+
+// Capture takes a committed state that has come to a marker.
+func (ps *Parts) Capture(s *shelf.State, cut atlas.Version) {
+	k := keptPart{shelf: s.ID, after: s.Cut, through: cut}
+	if !ps.wanted(&k) {
+		return
+	}
+	inherited := &ps.env.View.Restore
+	k.Part = &Part{contents: s.Contents(), past: ps.env.Past(), summary: Summary{Highest: inherited.Floor, Used: inherited.Used}}
+	ps.kept = append(ps.kept, k)
+	unannounced := func(k keptPart) bool { return k.shelf == s.ID && !ps.announced(&k) }
+	if count(ps.kept, unannounced) > atlas.MaxCuts {
+		oldest := slices.IndexFunc(ps.kept, unannounced)
+		ps.kept = slices.Delete(ps.kept, oldest, oldest+1)
+	}
+}
+
+func count[T any](all []T, picks func(T) bool) (n int) {
+	for _, one := range all {
+		if picks(one) {
+			n++
+		}
+	}
+	return n
+}
+
+func (ps *Parts) wanted(k *keptPart) bool { return k.through > ps.env.View.Version || ps.announced(k) }
+
+func (ps *Parts) announced(k *keptPart) bool {
+	return slices.ContainsFunc(ps.env.View.Cuts, func(c atlas.Cut) bool { return k.serves(c.Number) })
+}
+
+// Find returns a shelf's part of a cut, or nil. A replica lacks it until it has applied the
+// marker, and for good if it got past the marker by a snapshot.
+func (ps *Parts) Find(cut atlas.Version, id object.ShelfID) *Part {
+	for i := range ps.kept {
+		if k := &ps.kept[i]; k.shelf == id && k.serves(cut) {
+			return k.Part
+		}
+	}
+	return nil
+}
+
+// Tick drops the parts of cuts that have ended.
+func (ps *Parts) Tick() {
+	ps.kept = slices.DeleteFunc(ps.kept, func(k keptPart) bool { return !ps.wanted(&k) })
+}
+
+// Len counts the parts.
+func (ps *Parts) Len() int { return len(ps.kept) }

@@ -1,0 +1,74 @@
+package controller
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+)
+
+// cutLeases ends the cuts of abandoned backups. It has the time at which this controller
+// first saw each cut's last renewal, so a new controller gives them all a whole lease.
+type cutLeases map[atlas.Version]time.Duration
+
+func (leases cutLeases) expire(p *plan) (remaining cutLeases) {
+	remaining = cutLeases{}
+	p.next.Cuts = slices.DeleteFunc(p.next.Cuts, func(c atlas.Cut) bool {
+		seenAt, seen := leases[c.Renewed]
+		if !seen {
+			seenAt = p.now
+		}
+		remaining[c.Renewed] = seenAt
+		expired := p.now-seenAt > atlas.CutLease
+		p.amended = p.amended || expired
+		return expired
+	})
+	return remaining
+}
+
+// checkRestorable keeps a restore from closing a cluster that is in use, even for a moment.
+func checkRestorable(p *plan) error {
+	switch reported, empty := emptiness(p); {
+	case p.next.Restore.Stage != atlas.NotRestored:
+	case !empty:
+		return errors.New("the cluster has objects, and a restore needs a new, empty one")
+	case !reported:
+		return errors.New("the cluster has not settled; try again when `fletch status` says that it has")
+	}
+	return nil
+}
+
+// emptiness tells whether every shelf's leader has reported lately, and whether none has an object.
+func emptiness(p *plan) (reported, empty bool) {
+	reported = p.next.BucketCreator != 0
+	for i := range p.next.Shelves {
+		if s := &p.next.Shelves[i]; s.State == atlas.Open || s.State == atlas.Retiring {
+			if p.news.shelf(s.ID).Objects > 0 {
+				return reported, false
+			}
+			reported = reported && p.news.led(s.ID)
+		}
+	}
+	return reported, true
+}
+
+// advanceRestore lets the loading begin once no proxy can serve any more, even after a restart.
+// Each report that says so also counts that proxy's objects, so a write that came in between shows.
+func advanceRestore(p *plan) {
+	if p.next.Restore.Stage != atlas.Closing {
+		return
+	}
+	unaware := func(proxy atlas.Proxy) bool {
+		return proxy.State != atlas.Removed && p.news.proxy(proxy.ID).saved < p.next.Restore.Began
+	}
+	open := slices.IndexFunc(p.next.Shelves, func(s atlas.Shelf) bool { return s.State == atlas.Open })
+	switch reported, empty := emptiness(p); {
+	case !empty:
+		p.next.Restore = atlas.Restore{}
+		p.amended = true
+	case reported && open >= 0 && !slices.ContainsFunc(p.next.Proxies, unaware):
+		p.next.BeginLoading(p.next.Shelves[open].ID)
+		p.amended = true
+	}
+}

@@ -1,0 +1,62 @@
+package node
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/backup"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// Part returns a shelf's part of a cut, or nil if this proxy has none.
+func (n *Node) Part(cut atlas.Version, shelf object.ShelfID) *backup.Part {
+	return n.replicas.parts.Find(cut, shelf)
+}
+
+// Restore loads some objects, at least one, for the restore with some ID.
+func (n *Node) Restore(id string, objects []wire.Restored, timeout time.Duration, done func(Answer)) {
+	if refused := n.readiness().vetRestore(id, objects); refused != nil {
+		done(Answer{Outcome: *refused})
+	} else {
+		n.origin.Restore(objects, timeout, func(outcome object.Outcome) { done(Answer{Outcome: outcome}) })
+	}
+}
+
+func (r readiness) vetRestore(id string, objects []wire.Restored) *object.Outcome {
+	switch restore := &r.view.Restore; {
+	case r.obstacle() != "":
+		return refusal(object.Unavailable, "%s", r.obstacle())
+	case restore.Stage < atlas.Loading:
+		return refusal(object.Unavailable, "this proxy knows of no restore that is loading")
+	case restore.Stage > atlas.Loading || restore.ID != id:
+		return refusal(object.Invalid, "that restore is not loading")
+	}
+	for i := range objects {
+		if refused := r.vetRegion(objects[i].Key); refused != nil {
+			return refused
+		}
+	}
+	return nil
+}
+
+// vetRetry ends an operation whose effects may be in the backup that this cluster was restored from,
+// or returns nil. Receipts are not restored. A follow-up needs none, since it runs only while its carrier has it.
+func vetRetry(op *object.Operation, restore *atlas.Restore) *object.Outcome {
+	if restore.Stage == atlas.Restored && op.Writes > 0 && !op.RunsFollowUp() && restore.Used.Has(op.ID.Time()) {
+		return refusal(object.TooOld, "the operation ID is from before the backup that this cluster was restored from")
+	}
+	return nil
+}
+
+// markIfDue has the shelves that are led here log the markers whose time has come.
+func (r *replicaSet) markIfDue() {
+	if len(r.env.View.Cuts) == 0 {
+		return
+	}
+	for _, s := range r.shelves {
+		if s.leads() {
+			s.leader.MarkIfDue(r.host.Wall)
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package shelf
+
+import (
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Contents is every copy of an object or a bucket that a shelf had at one point of its log.
+// It shares nothing that changes, so any goroutine may read it.
+type Contents struct {
+	Objects []object.Object // in no order
+	Buckets map[object.BucketID]*Bucket
+	Outbox  []*Parcel // in no order
+}
+
+// Contents captures the state. It copies no value, receipt or directory.
+func (s *State) Contents() *Contents {
+	rest := s.withoutObjects()
+	c := &Contents{Objects: s.copyObjects(), Buckets: rest.Buckets}
+	for _, lane := range rest.Lanes {
+		c.Outbox = append(c.Outbox, lane.Outbox...)
+	}
+	return c
+}
+
+func (s *State) copyObjects() []object.Object {
+	objects := make([]object.Object, 0, len(s.Objects))
+	for _, o := range s.Objects {
+		objects = append(objects, *o)
+	}
+	return objects
+}
+
+// OnMark has the state call a function at each marker, which may be in the middle of an entry.
+// Its Cut is then still that of the marker before. Copies of the state call nothing.
+func (s *State) OnMark(call func(s *State, cut atlas.Version)) { s.onMark = call }
+
+func (s *State) mark(cut atlas.Version) {
+	if s.onMark != nil {
+		s.onMark(s, cut)
+	}
+	s.Cut = cut
+}

@@ -1,0 +1,32 @@
+package wire
+
+import "github.com/halden-market/fletch/internal/core/object"
+
+//go:generate go tool -modfile=../../../tools/go.mod msgp -file restore.go -o restore_gen.go -io=false -tests=false
+//msgp:tuple Restored RestoreRequest RestoreResponse
+
+// Restored is what a restore keeps of an object. One without a value only carries follow-ups.
+type Restored struct {
+	Key       object.Key
+	Value     []byte
+	FollowUps []*object.FollowUp
+}
+
+// RestoreRequest asks a shelf to create objects whose buckets it has.
+type RestoreRequest struct {
+	To      object.ShelfID
+	ReplyTo ReplyTo
+	Objects []Restored
+}
+
+// Addressee implements ShelfMessage.
+func (m *RestoreRequest) Addressee() object.ShelfID { return m.To }
+
+// RestoreResponse answers a RestoreRequest.
+type RestoreResponse struct {
+	RequestID uint64
+	// Done are the objects whose creation has committed, now or earlier.
+	Done []object.Key
+	// Problem says why the restore cannot go on, if it cannot.
+	Problem string
+}
