@@ -52,7 +52,7 @@ func (c *Client) do(ctx context.Context, r *request, out any) error {
 	op := operation{client: c, request: r, results: make(chan result, maxUnderWay), proxies: make([]proxyState, len(c.proxies.urls))}
 	body, failed := op.run(ctx)
 	if failed == nil {
-		err := json.Unmarshal(body, out)
+		err := decode(body, out)
 		if err == nil {
 			return nil
 		}
@@ -60,6 +60,17 @@ func (c *Client) do(ctx context.Context, r *request, out any) error {
 	}
 	failed.ID = r.id
 	return failed
+}
+
+// verbatim takes an answer that is not JSON.
+type verbatim []byte
+
+func decode(body []byte, out any) error {
+	if raw, isRaw := out.(*verbatim); isRaw {
+		*raw = body
+		return nil
+	}
+	return json.Unmarshal(body, out)
 }
 
 func (op *operation) run(ctx context.Context) ([]byte, *Error) {

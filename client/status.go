@@ -26,6 +26,8 @@ type Status struct {
 	Modules []Module       `json:"modules"`
 	// Recovering lists the lost shelves whose objects are not back yet.
 	Recovering []uint32 `json:"recovering,omitempty"`
+	// Restore is set in a cluster that has been restored, or is being so.
+	Restore *Restore `json:"restore,omitempty"`
 	// RestartStrands lists the shelves that a restart of the proxy that answered would
 	// strand, because they have no voter to spare. 0 stands for the atlas.
 	RestartStrands []uint32 `json:"restart_strands,omitempty"`

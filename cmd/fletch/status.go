@@ -91,6 +91,9 @@ func describeTrouble(w io.Writer, s *client.Status) {
 	for _, id := range s.Recovering {
 		fmt.Fprintf(w, "Shelf %d is lost and being recovered; `fletch recover %d` shows how that goes.\n", id, id)
 	}
+	if s.Restore != nil && s.Restore.Stage != "restored" {
+		fmt.Fprintln(w, "A RESTORE has not finished, so the cluster serves nothing. If it was interrupted, run the same `fletch restore` again.")
+	}
 	if stranded {
 		fmt.Fprintln(w, "Bring the voters of a stranded shelf back. If they are gone for good, see `fletch recover --help`.")
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 )
@@ -31,6 +32,9 @@ type Backend interface {
 	Command(c atlas.Command, timeout time.Duration) node.CommandResult
 	RecoverAtlas(stopped []string, timeout time.Duration) node.CommandResult
 	ConfirmDisk() []object.ShelfID
+	// Part is nil if this proxy has none.
+	Part(cut atlas.Version, shelf object.ShelfID) *backup.Part
+	Restore(id string, objects []node.Restored, timeout time.Duration) node.Answer
 	// Status is nil if the atlas's leader could not be reached.
 	Status(timeout time.Duration) *atlas.ClusterStatus
 	Parents() map[object.ProxyID]object.ProxyID

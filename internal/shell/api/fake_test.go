@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
@@ -229,6 +230,17 @@ func (f *fake) Atlas() *atlas.Atlas { return f.atlas.Load() }
 
 func (f *fake) RecoverAtlas([]string, time.Duration) node.CommandResult {
 	return node.CommandResult{Atlas: f.Atlas()}
+}
+
+func (f *fake) Part(atlas.Version, object.ShelfID) *backup.Part { return nil }
+
+func (f *fake) Restore(_ string, objects []node.Restored, _ time.Duration) node.Answer {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, o := range objects {
+		f.values[o.Key] = object.Value{Version: f.Atlas().Restore.Floor + 1, JSON: o.Value}
+	}
+	return node.Answer{}
 }
 
 func (f *fake) ConfirmDisk() []object.ShelfID { return []object.ShelfID{0, 2} }

@@ -643,6 +643,112 @@ paths:
           application/json:
             schema: {$ref: "#/components/schemas/CORS"}
       responses: *cors
+  /v1/cuts/{id}:
+    parameters:
+      - &backupID {name: id, in: path, required: true, schema: {type: string}, description: "Chosen by the caller, of up to 64 of A-Z a-z 0-9 _ -."}
+    put:
+      operationId: keepCut
+      summary: Announce a backup's cut, or keep it for another minute (scope admin)
+      description: The first step of `fletch backup`. The list of shelves is final only in an answer that was asked for after all of them had a part.
+      parameters:
+        - {name: secrets, in: query, schema: {type: boolean}, description: Whether the setup has the endpoints' secrets.}
+      responses:
+        "200":
+          description: The cut.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [number, at, in_ms, shelves, setup]
+                properties:
+                  number: {type: integer, description: It changes if the cut had expired.}
+                  at: {type: string, format: date-time}
+                  in_ms: {type: integer}
+                  spoiled: {type: string, description: "Why it cannot be completed, if it cannot."}
+                  shelves:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, urls]
+                      properties:
+                        id: {type: integer}
+                        urls: {type: array, items: {type: string}, description: "Of its replicas, in the order in which to ask them."}
+                  setup: {$ref: "#/components/schemas/Setup"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: endCut
+      summary: Free what the proxies keep for a cut (scope admin)
+      responses:
+        "200": {description: There is now no such cut.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/parts:
+    get:
+      operationId: getPart
+      summary: A shelf's part of a cut, from one of its replicas (scope admin)
+      parameters:
+        - {name: cut, in: query, required: true, schema: {type: integer}, description: The cut's number.}
+        - {name: shelf, in: query, required: true, schema: {type: integer}}
+        - {name: from, in: query, schema: {type: integer}, description: The position of a page's first entry. Without it the answer is the part's summary.}
+      responses:
+        "200":
+          description: In an encoding that only `fletch backup` of the same release need read.
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restores/{id}:
+    parameters: [*backupID]
+    put:
+      operationId: beginRestore
+      summary: Close a new, empty cluster for a restore, or learn how far that has got (scope admin)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                highest_version: {type: integer, description: Every version in the cluster will be far above it.}
+                used_ids:
+                  type: object
+                  description: The dates of the operation IDs that will get 410, in milliseconds.
+                  properties:
+                    through: {type: integer}
+                    later: {type: array, items: {type: array, items: {type: integer}, minItems: 2, maxItems: 2}}
+                regions: {type: array, items: {type: string}, description: Those that keys may name.}
+                setup: {$ref: "#/components/schemas/Setup"}
+      responses: &restore
+        "200":
+          description: The restore.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Restore"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restores/{id}/objects:
+    parameters: [*backupID]
+    post:
+      operationId: restoreObjects
+      summary: Load objects, while the restore's stage is loading (scope admin)
+      description: A key that has been loaded is left as it is, so a request may be repeated.
+      requestBody:
+        required: true
+        description: Up to 8 MiB of JSON lines, as docs/backup.md describes them.
+        content:
+          application/jsonl: {}
+      responses:
+        "200": {description: They have all committed.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restores/{id}/finish:
+    parameters: [*backupID]
+    post:
+      operationId: finishRestore
+      summary: Add the setup, and open the cluster with the objects that it has been sent (scope admin)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Setup"}
+      responses: *restore
   /healthz:
     get:
       operationId: healthz
@@ -754,6 +860,24 @@ components:
           schema:
             allOf: [{$ref: "#/components/schemas/Problem"}, {properties: {outcome: {enum: [unknown]}}}]
   schemas:
+    Setup:
+      type: object
+      description: What operators have put into a cluster, apart from its members.
+      properties:
+        modules: {type: array, items: {type: object, required: [module, source]}}
+        tokens: {type: array, items: {type: object, required: [name, scopes, sha256]}}
+        issuers: {type: array, items: {type: object, required: [name, issuer, audiences, jwks]}}
+        origins: {type: array, items: {type: string}}
+        endpoints: {type: array, items: {type: object, required: [name, url]}}
+    Restore:
+      type: object
+      required: [id, stage, version]
+      properties:
+        id: {type: string}
+        stage: {type: string, enum: [closing, loading, restored], description: The cluster serves nothing in the first two.}
+        version: {type: integer, description: The one that every restored object starts with.}
+        absent_regions: {type: array, items: {type: string}, description: Those that keys name and that have no proxy.}
+        kept: {type: array, items: {type: string}, description: The records of the setup that gave way to the cluster's own.}
     Key:
       type: string
       maxLength: 256
@@ -908,6 +1032,7 @@ components:
         atlas_leader: {type: string}
         atlas_voters: {type: array, items: {type: string}}
         restart_strands: {type: array, items: {type: integer}, description: The shelves that a restart of the answering proxy would strand. 0 is the atlas.}
+        restore: {$ref: "#/components/schemas/Restore"}
         recovering: {type: array, items: {type: integer}, description: The lost shelves whose objects are not back yet.}
         modules: {type: array, items: {$ref: "#/components/schemas/Module"}}
         proxies:

@@ -77,6 +77,12 @@ func (s *Server) newRoutes() []route {
 		{"DELETE", "/v1/issuers/{name}", admin, other, 0, s.admin.removeIssuer},
 		{"GET", "/v1/cors", admin, other, 0, s.admin.getCORS},
 		{"PUT", "/v1/cors", admin, other, 0, s.admin.setCORS},
+		{"PUT", "/v1/cuts/{id}", admin, other, reportCost, s.admin.keepCut},
+		{"DELETE", "/v1/cuts/{id}", admin, other, 0, s.admin.endCut},
+		{"GET", "/v1/parts", admin, other, pageCost, s.admin.part},
+		{"PUT", "/v1/restores/{id}", admin, other, 0, s.admin.beginRestore},
+		{"POST", "/v1/restores/{id}/objects", admin, other, 0, s.admin.restoreObjects},
+		{"POST", "/v1/restores/{id}/finish", admin, other, 0, s.admin.finishRestore},
 
 		{"GET", "/healthz", public, other, 0, healthy},
 		{"GET", "/readyz", public, other, questionCost, s.ready},

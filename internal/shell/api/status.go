@@ -95,7 +95,7 @@ func describe(a *atlas.Atlas, self object.ProxyID, parents map[object.ProxyID]ob
 		Proxy: v.proxy(self), AtlasVersion: uint64(a.Version), Placement: "adaptive",
 		Complete: v.complete, Settled: cluster.Settled, AtlasLeader: v.proxy(cluster.Leader), AtlasVoters: v.lives(a.Voters),
 		Proxies: v.describeProxies(parents), Regions: v.describeRegions(), Shelves: v.describeShelves(),
-		Hot: v.describeHot(cluster), Moves: v.describeMoves(cluster), Modules: []client.Module{},
+		Hot: v.describeHot(cluster), Moves: v.describeMoves(cluster), Modules: []client.Module{}, Restore: describeRestore(a),
 	}
 	if a.Settings.Placement == atlas.Pull {
 		status.Placement = "pull"

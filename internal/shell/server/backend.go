@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 )
@@ -100,6 +101,19 @@ func (b backend) RecoverAtlas(stopped []string, timeout time.Duration) node.Comm
 func (b backend) ConfirmDisk() []object.ShelfID {
 	groups, _ := ask(b.loop, unlimited, func(done func([]object.ShelfID)) { done(b.core.ConfirmDisk()) })
 	return groups
+}
+
+func (b backend) Part(cut atlas.Version, shelf object.ShelfID) *backup.Part {
+	part, _ := ask(b.loop, maxRequests, func(done func(*backup.Part)) { done(b.core.Part(cut, shelf)) })
+	return part
+}
+
+func (b backend) Restore(id string, objects []node.Restored, timeout time.Duration) node.Answer {
+	answer, status := askWithin(b.loop, maxRequests, timeout, func(done func(node.Answer)) { b.core.Restore(id, objects, timeout, done) })
+	if status != object.Succeeded {
+		return unanswered(status)
+	}
+	return answer
 }
 
 func (b backend) changeAtlas(timeout time.Duration, start func(done func(node.CommandResult))) node.CommandResult {

@@ -1,0 +1,217 @@
+package api
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/backup"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
+	"github.com/halden-market/fletch/internal/shell/runtimetune"
+)
+
+const (
+	// pageCost is that of encoding a page of a part.
+	pageCost = 300 * time.Microsecond
+	// maxInherited bounds the regions of a restore, each of which gets buckets.
+	maxInherited = 1000
+	// maxVersion leaves room for the floor, in a client's float.
+	maxVersion = 1 << 52
+)
+
+func (x *exchange) checkedID() (string, *problem) {
+	if !isName(x.name()) {
+		return "", invalid.because("an ID has up to 64 of A-Z a-z 0-9 _ -")
+	}
+	return x.name(), nil
+}
+
+func (s *adminHandlers) keepCut(x *exchange) *problem {
+	id, p := x.checkedID()
+	if p != nil {
+		return p
+	}
+	secrets, verb := x.query("secrets") == "true", "back up"
+	if secrets {
+		verb = "back up with secrets"
+	}
+	at := s.clock.now() + object.Millis(atlas.CutNotice.Milliseconds())
+	result, p := s.command(x, atlas.Command{KeepCut: &atlas.Cut{ID: id, At: at}}, verb, id)
+	if p != nil {
+		return p
+	}
+	cut := result.Atlas.Cut(id)
+	if cut == nil {
+		return unavailable.because("the cut has been ended meanwhile")
+	}
+	described := describeCut(result.Atlas, cut)
+	described.InMs = int64(max(cut.At-s.clock.now(), 0))
+	described.Setup = describeSetup(result.Atlas.Setup(), secrets)
+	x.Response.Header.Set("Cache-Control", "no-store")
+	return x.answerWith(described)
+}
+
+func describeCut(a *atlas.Atlas, cut *atlas.Cut) client.Cut {
+	described := client.Cut{Number: uint64(cut.Number), At: time.UnixMilli(int64(cut.At)).UTC(), Shelves: []client.CutShelf{}}
+	ids, err := backup.Shelves(a, cut.Number)
+	if err != nil {
+		described.Spoiled = err.Error()
+	}
+	for _, id := range ids {
+		// The last voter is the farthest from the holder, and outside the quorum that commits wait for.
+		replicas := slices.Clone(a.Shelf(id).Voters)
+		slices.Reverse(replicas)
+		shelf := client.CutShelf{ID: uint32(id)}
+		for _, replica := range append(replicas, a.Shelf(id).Former...) {
+			shelf.URLs = append(shelf.URLs, a.Proxy(replica).URL)
+		}
+		described.Shelves = append(described.Shelves, shelf)
+	}
+	return described
+}
+
+func (s *adminHandlers) endCut(x *exchange) *problem {
+	id := x.name()
+	return s.change(x, atlas.Command{EndCut: id}, "end the backup", id, "there is now no cut %s")
+}
+
+// part answers with a part's summary, or with a page if a position is given. The work is done here
+// and not in the core, and waits for the throttle like all that is not an operation.
+func (s *adminHandlers) part(x *exchange) *problem {
+	cut, errCut := strconv.ParseUint(x.query("cut"), 10, 64)
+	shelf, errShelf := strconv.ParseUint(x.query("shelf"), 10, 32)
+	from, errFrom := strconv.ParseUint(x.query("from"), 10, 31)
+	paged := x.query("from") != ""
+	if errCut != nil || errShelf != nil || paged && errFrom != nil {
+		return invalid.because("cut, shelf and from are numbers")
+	}
+	part := s.backend.Part(atlas.Version(cut), object.ShelfID(shelf))
+	if part == nil {
+		p := unavailable.because("this proxy has no part of shelf %d for that cut, or not yet", shelf)
+		p.atOnce = true
+		return p
+	}
+	var answer msgp.Marshaler
+	if !part.Sorted() {
+		runtimetune.BorrowProc()
+		defer runtimetune.ReturnProc()
+	}
+	if paged {
+		answer = part.Page(int(from))
+	} else {
+		answer = part.Summary()
+	}
+	encoded, _ := answer.MarshalMsg(nil) // it fails only for types that a part does not have
+	x.SetContentType("application/octet-stream")
+	x.setBody(encoded)
+	return nil
+}
+
+func (s *adminHandlers) beginRestore(x *exchange) *problem {
+	id, p := x.checkedID()
+	if p != nil {
+		return p
+	}
+	var spec client.RestoreSpec
+	if p := s.readJSON(x, jsonl.MaxBatch, &spec); p != nil {
+		return p
+	}
+	restore, p := checkRestore(id, &spec)
+	if p != nil {
+		return p
+	}
+	setup, p := checkSetup(&spec.Setup) // only so that nothing is loaded in vain
+	if p != nil {
+		return p
+	}
+	return s.restoreCommand(x, atlas.Command{BeginRestore: restore}, "begin the restore of", id, setup)
+}
+
+func checkRestore(id string, spec *client.RestoreSpec) (*atlas.Restore, *problem) {
+	badRegion := func(name string) bool {
+		_, err := object.ParseKey("k@" + name)
+		return err != nil
+	}
+	switch {
+	case len(spec.Regions) > maxInherited || slices.ContainsFunc(spec.Regions, badRegion):
+		return nil, invalid.because("keys may name up to %d regions, each of A-Z a-z 0-9 _ . : / -", maxInherited)
+	case spec.HighestVersion > maxVersion:
+		return nil, invalid.because("no version may be above %d", maxVersion)
+	}
+	used := object.Dates{Through: object.Millis(spec.UsedIDs.Through)}
+	for _, span := range spec.UsedIDs.Later {
+		used = used.With(object.Span{First: object.Millis(span[0]), Last: object.Millis(span[1])}, 0)
+	}
+	regions := slices.Compact(slices.Sorted(slices.Values(spec.Regions)))
+	return &atlas.Restore{ID: id, Floor: backup.Floor(object.Version(spec.HighestVersion)), Used: used, Regions: regions}, nil
+}
+
+func (s *adminHandlers) restoreObjects(x *exchange) *problem {
+	body, p := s.body(x, jsonl.MaxBatch)
+	if p != nil {
+		return p
+	}
+	var objects []node.Restored
+	for line := range bytes.Lines(body) {
+		o, err := jsonl.Parse(line)
+		if err != nil {
+			return invalid.because("line %d: %.300v", len(objects)+1, err)
+		}
+		objects = append(objects, o.Restored)
+	}
+	if len(objects) == 0 {
+		return invalid.because("the body has one object on each line, and at least one")
+	}
+	outcome := s.backend.Restore(x.name(), objects, x.timeout).Outcome
+	if p := fromCore(outcome.Status, outcome.Detail); p != nil {
+		return p
+	}
+	return x.answerWith(map[string]int{"objects": len(objects)})
+}
+
+func (s *adminHandlers) finishRestore(x *exchange) *problem {
+	var described client.Setup
+	if p := s.readJSON(x, jsonl.MaxBatch, &described); p != nil {
+		return p
+	}
+	setup, p := checkSetup(&described)
+	if p != nil {
+		return p
+	}
+	return s.restoreCommand(x, atlas.Command{EndRestore: &atlas.RestoreEnd{ID: x.name(), Setup: *setup}}, "finish the restore of", x.name(), setup)
+}
+
+func (s *adminHandlers) restoreCommand(x *exchange, c atlas.Command, verb, id string, setup *atlas.Setup) *problem {
+	result, p := s.command(x, c, verb, id)
+	if p != nil {
+		return p
+	}
+	restore := describeRestore(result.Atlas)
+	if restore == nil || restore.ID != id {
+		return invalid.because("the cluster was written to just as the restore began, and a restore needs an empty one")
+	}
+	if result.Atlas.Restore.Stage == atlas.Restored {
+		restore.Kept = overruled(setup, result.Atlas)
+	}
+	return x.answerWith(restore)
+}
+
+// describeRestore is nil for a cluster that has had none.
+func describeRestore(a *atlas.Atlas) *client.Restore {
+	r := &a.Restore
+	if r.Stage == atlas.NotRestored {
+		return nil
+	}
+	absent := slices.DeleteFunc(slices.Clone(r.Regions), func(name string) bool {
+		_, present := a.RegionNamed(name)
+		return present
+	})
+	return &client.Restore{ID: r.ID, Stage: r.Stage.String(), Version: uint64(r.Floor) + 1, AbsentRegions: absent}
+}

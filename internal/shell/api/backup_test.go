@@ -1,0 +1,55 @@
+package api
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+func TestACutTellsOfSecretsOnlyIfAsked(t *testing.T) {
+	h := start(t, Config{})
+	h.edit(func(a *atlas.Atlas) {
+		a.Endpoints = []atlas.Endpoint{{Name: "bank", URL: "https://bank.example", Secret: []byte("secret")}}
+		a.Tokens = append(a.Tokens, atlas.Token{Name: "join-1", Scopes: atlas.ScopeJoin})
+		a.Shelves = []atlas.Shelf{{ID: 1, State: atlas.Open, Voters: []object.ProxyID{1, 2}}}
+		a.Proxies[0].URL, a.Proxies[1].URL = "http://holder", "http://follower"
+	})
+	plain := h.expect(h.send("PUT /v1/cuts/a", ""), 200, `"urls":["http://follower","http://holder"]`)
+	if strings.Contains(plain.body, "whsec_") || strings.Contains(plain.body, "join-1") {
+		t.Errorf("the cut is %s", plain.body)
+	}
+	h.expect(h.send("PUT /v1/cuts/a?secrets=true", ""), 200, "whsec_c2VjcmV0")
+	h.expect(h.send("GET /v1/parts?cut=2&shelf=1", ""), 503, "no part")
+	h.expect(h.send("DELETE /v1/cuts/a", ""), 200, "no cut")
+}
+
+func TestARestoreIsCheckedBeforeItClosesTheCluster(t *testing.T) {
+	h := start(t, Config{})
+	for body, want := range map[string]string{
+		`{"regions":["a b"]}`:                                                           "regions",
+		`{"highest_version":9007199254740992}`:                                          "version",
+		`{"setup":{"modules":[{"module":"m","source":"def ("}]}}`:                       "m.star",
+		`{"setup":{"tokens":[{"name":"t","scopes":["read"],"sha256":"AA=="}]}}`:         "SHA-256",
+		`{"setup":{"origins":["null"]}}`:                                                "origins",
+		`{"setup":{"endpoints":[{"name":"e","url":"file:///etc/passwd"}]}}`:             "invalid",
+		`{"setup":{"issuers":[{"name":"i","issuer":"i","audiences":["a"],"jwks":{}}]}}`: "keys",
+	} {
+		h.expect(h.send("PUT /v1/restores/r", body), 400, want)
+	}
+	h.expectUntouched()
+}
+
+func TestARestoreKeepsTheClustersOwnSetup(t *testing.T) {
+	h := start(t, Config{})
+	h.expect(h.send("PUT /v1/restores/r", `{"highest_version":7,"regions":["osaka","atlantis"]}`), 200, `"stage":"closing","version":4294967304,"absent_regions":["atlantis"]`)
+	h.expect(h.send("POST /v1/restores/r/finish", "{}"), 400, "not loading")
+	h.edit(func(a *atlas.Atlas) { a.BeginLoading(1) })
+	lines := "Content-Type: application/jsonl"
+	h.expect(h.send("POST /v1/restores/r/objects", `{"key":"a","value":1}`+"\n"+`{"key":"b"}`, lines), 400, "line 2")
+	h.expect(h.send("POST /v1/restores/r/objects", `{"key":"a","value":[1, 2]}`, lines), 200, `"objects":1`)
+	setup := `{"modules":[{"module":"counter","source":"x = 1"}],"tokens":[{"name":"admin","scopes":["admin"],"sha256":"` + strings.Repeat("A", 43) + `="}]}`
+	h.expect(h.send("POST /v1/restores/r/finish", setup), 200, `"kept":["module counter","token admin"]`)
+	h.expect(h.send("GET /v1/objects/a", ""), 200, `[1,2]`)
+}

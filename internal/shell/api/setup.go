@@ -1,0 +1,142 @@
+package api
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+	"slices"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/users"
+)
+
+// A setup leaves a cluster with a backup, and enters another with a restore. It is checked
+// there like the requests that once made it, since a backup's files can be edited.
+
+func describeSetup(s atlas.Setup, secrets bool) client.Setup {
+	described := client.Setup{Origins: s.CORS.Origins}
+	for _, m := range s.Modules {
+		described.Modules = append(described.Modules, client.ModuleSource{Module: client.Module{Name: m.Name, Version: m.Version}, Source: m.Source})
+	}
+	for _, token := range s.Tokens {
+		described.Tokens = append(described.Tokens, client.StoredToken{Token: describeToken(token), SHA256: token.Hash})
+	}
+	for i := range s.Issuers {
+		issuer := describeIssuer(&s.Issuers[i])
+		issuer.JWKS = s.Issuers[i].Keys
+		described.Issuers = append(described.Issuers, issuer)
+	}
+	for _, e := range s.Endpoints {
+		endpoint := client.Endpoint{Name: e.Name, URL: e.URL, CA: e.CA}
+		if secrets {
+			endpoint.Secret = secretPrefix + base64.StdEncoding.EncodeToString(e.Secret)
+		}
+		described.Endpoints = append(described.Endpoints, endpoint)
+	}
+	return described
+}
+
+func checkSetup(described *client.Setup) (s *atlas.Setup, p *problem) {
+	s = &atlas.Setup{CORS: atlas.CORS{Origins: described.Origins}}
+	if slices.ContainsFunc(described.Origins, func(origin string) bool { return origin != "*" && !isOrigin(origin) }) {
+		return nil, invalid.because("%.200q are not all origins", described.Origins)
+	}
+	if len(described.Endpoints) > atlas.MaxEndpoints {
+		return nil, invalid.because("a cluster has at most %d endpoints", atlas.MaxEndpoints)
+	}
+	if s.Modules, p = checkEach(described.Modules, storedModule); p != nil {
+		return nil, p
+	}
+	if s.Tokens, p = checkEach(described.Tokens, storedToken); p != nil {
+		return nil, p
+	}
+	if s.Issuers, p = checkEach(described.Issuers, storedIssuer); p != nil {
+		return nil, p
+	}
+	s.Endpoints, p = checkEach(described.Endpoints, storedEndpoint)
+	return s, p
+}
+
+func checkEach[In, Out any](all []In, check func(In) (Out, *problem)) (checked []Out, p *problem) {
+	for _, in := range all {
+		out, p := check(in)
+		if p != nil {
+			return nil, p
+		}
+		checked = append(checked, out)
+	}
+	return checked, nil
+}
+
+func storedModule(m client.ModuleSource) (atlas.Module, *problem) {
+	module := atlas.Module{Name: m.Name, Version: max(m.Version, 1), Source: m.Source}
+	if !isName(m.Name) {
+		return module, invalid.because("a module's name has up to 64 of A-Z a-z 0-9 _ -, unlike %.80q", m.Name)
+	}
+	if err := checkModule(&module); err != nil {
+		return module, invalid.because("%v", err)
+	}
+	return module, nil
+}
+
+func storedToken(t client.StoredToken) (atlas.Token, *problem) {
+	scopes, p := checkSpec(client.TokenSpec{Name: t.Name, Scopes: t.Scopes, Prefixes: t.Prefixes, Procedures: t.Procedures, Rate: t.Rate, Connections: t.Connections})
+	token := atlas.Token{Name: t.Name, Hash: t.SHA256, Scopes: scopes, Prefixes: t.Prefixes, Procedures: t.Procedures, Rate: t.Rate, Connections: t.Connections}
+	if !t.Expires.IsZero() {
+		token.Expires = object.Millis(t.Expires.UnixMilli())
+	}
+	if len(t.SHA256) != sha256.Size {
+		p = invalid.because("the token %.80q needs the SHA-256 of its secret", t.Name)
+	}
+	return token, p
+}
+
+func storedIssuer(i client.Issuer) (atlas.Issuer, *problem) {
+	keys, err := users.CleanKeys(i.JWKS)
+	if err != nil {
+		return atlas.Issuer{}, invalid.because("the keys of the issuer %.80q: %v", i.Name, err)
+	}
+	i.JWKS = nil // they may have been fetched from its URL
+	return atlas.Issuer{
+		Name: i.Name, ID: i.Issuer, Audiences: i.Audiences, Namespace: i.Namespace, KeysURL: i.JWKSURL, Keys: keys, Rate: i.Rate, Connections: i.Connections,
+	}, checkIssuer(i.Name, &i.IssuerSpec)
+}
+
+// storedEndpoint gives an endpoint that comes without its secret a random one.
+func storedEndpoint(e client.Endpoint) (atlas.Endpoint, *problem) {
+	change, p := checkEndpoint(e.Name, client.Endpoint{URL: e.URL, CA: e.CA, Secret: e.Secret})
+	if p != nil {
+		return atlas.Endpoint{}, p
+	}
+	return atlas.Endpoint{Name: e.Name, URL: e.URL, CA: e.CA, Secret: change.Secret}, nil
+}
+
+// overruled names the records of a setup that a restored cluster has in another form.
+func overruled(s *atlas.Setup, a *atlas.Atlas) (names []string) {
+	for _, m := range s.Modules {
+		if own := a.Module(m.Name); own == nil || own.Source != m.Source {
+			names = append(names, "module "+m.Name)
+		}
+	}
+	for _, token := range s.Tokens {
+		if !slices.ContainsFunc(a.Tokens, func(own atlas.Token) bool { return bytes.Equal(own.Hash, token.Hash) }) {
+			names = append(names, "token "+token.Name)
+		}
+	}
+	for _, issuer := range s.Issuers {
+		if own := a.Issuer(issuer.Name); own == nil || own.ID != issuer.ID {
+			names = append(names, "issuer "+issuer.Name)
+		}
+	}
+	for _, e := range s.Endpoints {
+		if own := a.Endpoint(e.Name); own == nil || own.URL != e.URL {
+			names = append(names, "endpoint "+e.Name)
+		}
+	}
+	if len(s.CORS.Origins) > 0 && !slices.Equal(s.CORS.Origins, a.CORS.Origins) {
+		names = append(names, "origins")
+	}
+	return names
+}

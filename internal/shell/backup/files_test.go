@@ -1,0 +1,116 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/halden-market/fletch/internal/core/backup"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
+)
+
+var entries = []backup.Entry{
+	{Key: "a", Version: 3, Value: []byte(`{"n":9223372036854775807,"text":"\u003c é"}`)},
+	{Key: "b@osaka", Version: 1, Value: []byte("1e2"), FollowUps: []*object.FollowUp{{
+		ID: object.NewOpID(7, 1, 1), Call: &object.Call{Module: "shop", Function: "expire", Args: []byte(`["\u003c",1.0]`)},
+		Keys: []object.Key{"b@osaka", "a"}, Writes: 1, Caller: 9, Allowance: 1024, Region: "seoul",
+		Progress: object.Progress{Tries: 2, RetryAt: 8, Error: "oops", Failed: true},
+	}}},
+	{Key: "~1@osaka", FollowUps: []*object.FollowUp{{ID: object.NewOpID(7, 2, 2), Message: &object.Message{Endpoint: "bank", Value: []byte("5")}}}},
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// written makes a backup with a file for each entry.
+func written(t *testing.T, adding error) (dir string) {
+	dir = t.TempDir()
+	w := newWriter(t.Context(), folder(dir), &Manifest{})
+	for i := range entries {
+		must(t, w.add(&entries[i]))
+		w.closeFile()
+	}
+	if _, err := w.finish(adding); !errors.Is(err, adding) {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+func TestABackupReadsAsItWasWritten(t *testing.T) {
+	source, err := Verify(t.Context(), written(t, nil), nil)
+	must(t, err)
+	var read []backup.Entry
+	must(t, source.Each(t.Context(), func(o *jsonl.Object) error {
+		read = append(read, backup.Entry{Key: o.Key, Version: o.Version, Value: o.Value, FollowUps: o.FollowUps})
+		return nil
+	}))
+	if !reflect.DeepEqual(read, entries) || source.Objects != 2 || source.FollowUps != 2 {
+		t.Errorf("%+v reads as %+v", source.Manifest, read)
+	}
+}
+
+func TestAnyDamageToABackupIsFound(t *testing.T) {
+	dir := written(t, nil)
+	files, err := os.ReadDir(dir)
+	must(t, err)
+	for _, file := range files {
+		path := filepath.Join(dir, file.Name())
+		whole, err := os.ReadFile(path)
+		must(t, err)
+		refused := func(how string) {
+			if _, err := Verify(t.Context(), dir, nil); err == nil {
+				t.Errorf("%s passes %s", file.Name(), how)
+			}
+		}
+		for i := range len(whole) - 1 {
+			damaged := bytes.Clone(whole)
+			damaged[i] ^= 1
+			must(t, os.WriteFile(path, damaged, 0o600))
+			refused(fmt.Sprint("with a wrong bit in byte ", i))
+			must(t, os.WriteFile(path, whole[:i], 0o600))
+			refused(fmt.Sprint("when it is cut off at ", i))
+		}
+		must(t, os.Remove(path))
+		refused("when it is missing")
+		must(t, os.WriteFile(path, whole, 0o600))
+	}
+}
+
+func TestABackupWhoseMergeHasFailedIsNoBackup(t *testing.T) {
+	if _, err := Verify(t.Context(), written(t, errors.New("incomplete")), nil); err == nil || !strings.Contains(err.Error(), "never finished") {
+		t.Error(err)
+	}
+}
+
+func TestAnImportIsRefusedForAnyBadLine(t *testing.T) {
+	const id = `"id":"00000000-0007-7001-8000-000000000000"`
+	for line, want := range map[string]string{
+		`{"key":"a","value":2}`:                   "twice",
+		`{"key":"b c","value":1}`:                 "bad key",
+		`{"key":"b"}`:                             "needs a value",
+		`{"key":"b","value":null}`:                "needs a value",
+		`{"key":"b","valeu":1}`:                   "valeu",
+		`{"key":"b","value":`:                     "EOF",
+		`{"key":"~b","value":1}`:                  "only Fletch",
+		`{"key":"b","follow_ups":[{` + id + `}]}`: "either an endpoint",
+		`{"key":"b","value":"` + strings.Repeat("x", object.MaxValueBytes) + `"}`:            "at most",
+		`{"key":"b","follow_ups":[{` + id + `,"procedure":"a.b","allowance":1}]}`:            "1 to 16 keys",
+		`{"key":"b","follow_ups":[{` + id + `,"endpoint":"e"},{` + id + `,"endpoint":"e"}]}`: "twice",
+	} {
+		path := filepath.Join(t.TempDir(), "import.jsonl")
+		must(t, os.WriteFile(path, []byte(`{"key":"a","value":1}`+"\n\n"+line+"\n"), 0o600))
+		if _, err := Verify(t.Context(), path, nil); err == nil || !strings.Contains(err.Error(), "line 3") || !strings.Contains(err.Error(), want) {
+			t.Errorf("%.80s: %v", line, err)
+		}
+	}
+}

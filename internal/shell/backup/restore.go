@@ -1,0 +1,103 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halden-market/fletch/client"
+)
+
+const (
+	// batchBytes keeps a batch from holding up the links that it shares with the logs.
+	batchBytes    = 256 << 10
+	batchesAtOnce = 16
+)
+
+// RestoreOptions may all be left out.
+type RestoreOptions struct {
+	// NoEndpoints leaves them out, so that a rehearsal sends no message to anyone.
+	NoEndpoints bool
+	// Patience is how long any one step may take. The default is a minute.
+	Patience time.Duration
+	Progress Progress
+}
+
+// Restore fills a new, empty cluster from the source, or finishes an earlier restore of it.
+func (s *Source) Restore(ctx context.Context, c *client.Client, options RestoreOptions) (client.Restore, error) {
+	options.Patience = cmp.Or(options.Patience, time.Minute)
+	spec := s.RestoreSpec
+	if options.NoEndpoints {
+		spec.Setup.Endpoints = nil
+	}
+	restore, err := s.begin(ctx, c, spec, options.Patience)
+	if err != nil || restore.Stage == "restored" {
+		return restore, err
+	}
+	if err := s.load(ctx, c, options); err != nil {
+		return restore, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, options.Patience)
+	defer cancel()
+	return c.FinishRestore(ctx, s.ID, spec.Setup)
+}
+
+// begin returns once the cluster is closed.
+func (s *Source) begin(ctx context.Context, c *client.Client, spec client.RestoreSpec, patience time.Duration) (client.Restore, error) {
+	for deadline := time.Now().Add(patience); ; sleep(ctx, 300*time.Millisecond) {
+		asking, cancel := context.WithTimeout(ctx, patience)
+		restore, err := c.BeginRestore(asking, s.ID, spec)
+		cancel()
+		if err != nil || restore.Stage != "closing" {
+			return restore, err
+		}
+		if time.Now().After(deadline) {
+			return restore, fmt.Errorf("every proxy must hear of a restore before it loads; start or remove those that are not up: %s", notUp(ctx, c))
+		}
+	}
+}
+
+func notUp(ctx context.Context, c *client.Client) string {
+	var names []string
+	status, _ := c.Status(ctx) // it is only for a hint
+	for _, p := range status.Proxies {
+		if !p.Up {
+			names = append(names, p.Name)
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+func (s *Source) load(ctx context.Context, c *client.Client, options RestoreOptions) error {
+	progress := newMeter(options.Progress, "loading", s.lines)
+	sending, ctx := errgroup.WithContext(ctx)
+	sending.SetLimit(batchesAtOnce)
+	var batch []byte
+	var lines int64
+	flush := func() {
+		full, count := batch, lines
+		batch, lines = nil, 0
+		sending.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, options.Patience)
+			defer cancel()
+			defer progress.add(count)
+			return c.RestoreObjects(ctx, s.ID, full)
+		})
+	}
+	reading := s.eachLine(ctx, func(line []byte) error {
+		if lines > 0 && len(batch)+len(line) > batchBytes {
+			flush()
+		}
+		batch = append(append(batch, line...), '\n')
+		lines++
+		return nil
+	})
+	if reading == nil && lines > 0 {
+		flush()
+	}
+	return cmp.Or(sending.Wait(), reading)
+}

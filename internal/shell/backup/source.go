@@ -1,0 +1,238 @@
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
+)
+
+// Source is a backup or an import that has been read through and found whole.
+type Source struct {
+	Manifest
+	// ID is a digest of all its bytes.
+	ID    string
+	store Store
+	files []file
+	lines int64
+}
+
+// file has JSON lines, which are compressed if its name says so.
+type file struct {
+	name string
+	sum  string // its SHA-256, or "" before it is known
+}
+
+// IsImport reports whether a location names one file of JSON lines, and not a backup.
+func IsImport(location string) bool {
+	return strings.HasSuffix(strings.TrimSuffix(location, ".gz"), ".jsonl")
+}
+
+// Verify reads all of a backup, or of a file to import, and checks every sum and line.
+func Verify(ctx context.Context, location string, progress Progress) (*Source, error) {
+	s := &Source{}
+	if IsImport(location) {
+		dir, name := path.Split(location)
+		location = dir
+		s.files = []file{{name: name}}
+	}
+	var err error
+	if s.store, err = Open(location); err != nil {
+		return nil, err
+	}
+	if s.files != nil {
+		return s, s.verifyImport(ctx, progress)
+	}
+	if err := s.readManifest(ctx); err != nil {
+		return nil, err
+	}
+	return s, s.verifyBackup(ctx, progress)
+}
+
+func (s *Source) readManifest(ctx context.Context) error {
+	list, err := readAll(ctx, s.store, sumsName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%v has no %s, so it is no backup, or one that was never finished", s.store, sumsName)
+	} else if err != nil {
+		return err
+	}
+	s.ID = idOf(sumOf(list))
+	sums := map[string]string{}
+	for line := range strings.Lines(string(list)) {
+		sum, name, _ := strings.Cut(strings.TrimSpace(line), "  ")
+		sums[name] = sum
+	}
+	manifest, err := readAll(ctx, s.store, manifestName)
+	switch {
+	case err != nil:
+		return err
+	case sumOf(manifest) != sums[manifestName]:
+		return damaged(manifestName)
+	}
+	if err := json.Unmarshal(manifest, &s.Manifest); err != nil || s.Format != Format {
+		return errors.Join(fmt.Errorf("the backup has format %d, and this program reads %d", s.Format, Format), err)
+	}
+	for number := range s.Files {
+		name := objectsName(number)
+		if sums[name] == "" {
+			return damaged(name)
+		}
+		s.files = append(s.files, file{name, sums[name]})
+	}
+	return nil
+}
+
+func damaged(name string) error {
+	return fmt.Errorf("%s is damaged or has been changed: it does not have the checksum that it had", name)
+}
+
+func sumOf(data []byte) string {
+	sum := sha256.Sum256(data)
+	return hex.EncodeToString(sum[:])
+}
+
+func idOf(sum string) string { return sum[:32] }
+
+func readAll(ctx context.Context, store Store, name string) ([]byte, error) {
+	r, err := store.Get(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	return io.ReadAll(r)
+}
+
+func (s *Source) verifyBackup(ctx context.Context, report Progress) error {
+	progress := newMeter(report, "verifying", s.Objects)
+	var found Manifest
+	var last object.Key
+	err := s.Each(ctx, func(o *jsonl.Object) error {
+		if o.Key <= last {
+			return fmt.Errorf("%s is out of order", o.Key)
+		}
+		last = o.Key
+		s.lines++
+		found.count(&o.Restored)
+		progress.add(int64(min(len(o.Value), 1)))
+		return nil
+	})
+	if err == nil && (found.Objects != s.Objects || found.FollowUps != s.FollowUps) {
+		err = fmt.Errorf("the backup has %d objects and %d follow-ups, and should have %d and %d", found.Objects, found.FollowUps, s.Objects, s.FollowUps)
+	}
+	return err
+}
+
+// verifyImport works out what a backup's manifest would say. It keeps every key in memory.
+func (s *Source) verifyImport(ctx context.Context, report Progress) error {
+	progress := newMeter(report, "verifying", -1)
+	keys, followUps, regions := map[object.Key]bool{}, map[object.OpID]bool{}, map[string]bool{}
+	err := s.Each(ctx, func(o *jsonl.Object) error {
+		if keys[o.Key] {
+			return fmt.Errorf("%s is there twice", o.Key)
+		}
+		keys[o.Key] = true
+		regions[o.Key.Region()] = true
+		for _, f := range o.FollowUps {
+			if followUps[f.ID] {
+				return fmt.Errorf("the follow-up %v is there twice", f.ID)
+			}
+			followUps[f.ID] = true
+			for _, key := range f.Keys {
+				regions[key.Region()] = true
+			}
+		}
+		s.HighestVersion = max(s.HighestVersion, uint64(o.Version))
+		s.lines++
+		s.count(&o.Restored)
+		progress.add(1)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	delete(regions, "")
+	s.Regions = slices.Sorted(maps.Keys(regions))
+	s.ID = idOf(s.files[0].sum)
+	return nil
+}
+
+// Each yields every object. A file that differs from its sum is an error, but only at its end.
+func (s *Source) Each(ctx context.Context, yield func(*jsonl.Object) error) error {
+	return s.eachLine(ctx, func(line []byte) error {
+		o, err := jsonl.Parse(line)
+		if err != nil {
+			return err
+		}
+		return yield(o)
+	})
+}
+
+func (s *Source) eachLine(ctx context.Context, yield func([]byte) error) error {
+	for i := range s.files {
+		if err := s.files[i].read(ctx, s.store, yield); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// read yields the lines that are not blank, each of which is valid only until the next.
+func (f *file) read(ctx context.Context, store Store, yield func([]byte) error) error {
+	stored, err := store.Get(ctx, f.name)
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	digest := sha256.New()
+	summed := io.TeeReader(stored, digest)
+	err = f.scan(ctx, summed, yield)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	// Damage explains an error better than the line at which it showed.
+	if _, err := io.Copy(io.Discard, summed); err != nil {
+		return fmt.Errorf("%s: %w", f.name, err)
+	}
+	sum := hex.EncodeToString(digest.Sum(nil))
+	if f.sum != "" && f.sum != sum {
+		return damaged(f.name)
+	}
+	f.sum = sum
+	return err
+}
+
+func (f *file) scan(ctx context.Context, r io.Reader, yield func([]byte) error) (err error) {
+	if strings.HasSuffix(f.name, ".gz") {
+		if r, err = gzip.NewReader(r); err != nil {
+			return fmt.Errorf("%s: %w", f.name, err)
+		}
+	}
+	lines := bufio.NewScanner(r)
+	lines.Buffer(make([]byte, 1<<16), jsonl.MaxBatch-1)
+	number := 0
+	for err == nil && ctx.Err() == nil && lines.Scan() {
+		number++
+		if len(bytes.TrimSpace(lines.Bytes())) > 0 {
+			err = yield(lines.Bytes())
+		}
+	}
+	if err := errors.Join(err, lines.Err()); err != nil {
+		return fmt.Errorf("%s, line %d: %w", f.name, number, err)
+	}
+	return nil
+}
