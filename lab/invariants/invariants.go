@@ -7,9 +7,12 @@
 package invariants
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/examples/shop"
@@ -93,6 +96,20 @@ func Check(h *history.History) *Verdict {
 	}
 	blocks := b.balance()
 	return &Verdict{b.report, blocks}
+}
+
+// Balance checks that the objects of the exact shop agree with each other, as they must in a backup.
+func Balance(values map[object.Key]object.Value) []history.Violation {
+	b := &books{accounts: map[object.Key]*account{}, stocks: map[string]*stock{}}
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		if value := values[key]; !bytes.Equal(value.JSON, emptyCart) {
+			a := b.account(key)
+			a.final = &value
+			a.doubtful = true // which calls have run is not known
+		}
+	}
+	b.balance()
+	return b.report.Violations
 }
 
 func (b *books) enter(r *history.Record) {

@@ -32,6 +32,8 @@ type Report struct {
 	Faults   []Fault  `json:"faults"`
 	// FollowUps is nil if no call was scheduled.
 	FollowUps *FollowUps `json:"follow_ups,omitempty"`
+	// Backup is nil unless one was taken.
+	Backup *Backup `json:"backup,omitempty"`
 	// Sales is missing if the history was not checked.
 	Sales []Sale `json:"sales,omitempty"`
 	// Failures are the attempts of the whole run that had to be made again.

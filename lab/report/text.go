@@ -25,6 +25,9 @@ func (r *Report) String() string {
 	if r.FollowUps != nil {
 		out.WriteString(r.FollowUps.String())
 	}
+	if r.Backup != nil {
+		out.WriteString(r.Backup.String())
+	}
 	for _, s := range r.Sales {
 		fmt.Fprintf(&out, "the sale of event %d, by the %s shop: %d of %d seats sold and %d held; \"sold out\" said %d times; the oldest price charged was %v ms old\n",
 			s.Event, r.Run.Shop, s.Sold, s.Seats, s.Held, s.SoldOutAnswers, s.OldestPriceMs)

@@ -38,6 +38,7 @@ func (c *runner) play(ctx context.Context) {
 			c.warn("no profile of %s: %v", c.Profile.Proxy, err)
 		}
 	})
+	all.Go(func() { c.fail(c.takeBackup(ctx, start)) })
 	c.fail(c.stage(ctx, agent.Play, start))
 	all.Wait()
 }

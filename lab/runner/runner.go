@@ -47,6 +47,7 @@ type Config struct {
 	// Rules, if zero, are those that docs/lab.md describes.
 	Rules   load.Rules
 	Profile Profile
+	Backup  Backup
 	// Progress gets a running account, unless it is nil.
 	Progress io.Writer
 	// These are called, unless nil, as soon as the run has no more use for those machines.
@@ -61,6 +62,7 @@ type runner struct {
 	fleet      *fleet.Fleet
 	faults     *fault.Player
 	generators []*generator
+	backup     *takenBackup // nil unless there is one to check
 	// abort ends the run early. It is nil once the first phase has begun.
 	abort context.CancelCauseFunc
 	costs [][]report.Cost // by phase

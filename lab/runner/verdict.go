@@ -34,7 +34,7 @@ func (c *runner) judge(ctx context.Context) {
 	release(c.ReleaseProxies)
 	c.attempt(ctx, func() error { return c.fetch(ctx) })
 	release(c.ReleaseGenerators)
-	c.attempt(ctx, c.tally, c.check)
+	c.attempt(ctx, c.tally, func() error { return c.openBackup(ctx) }, c.check)
 }
 
 func release(machines func()) {
@@ -84,6 +84,7 @@ func (c *runner) tally() error {
 	for i, f := range r.Faults {
 		r.Faults[i].StallMs = report.Stall(samples, time.Duration(float64(f.AtMs)*float64(time.Millisecond)))
 	}
+	c.tallyBackup(samples)
 	for _, g := range c.generators {
 		r.AddFailures(g.state().Failures)
 	}
@@ -135,7 +136,8 @@ func (c *runner) check() error {
 	if err != nil {
 		return fmt.Errorf("the history could not be checked: %w", err)
 	}
-	merged := history.Merge(parts...)
+	merged := history.Merge(append(parts, c.backupReads(options))...)
+	c.checkBackup(merged)
 	followups.Audit(merged, &c.report)
 	verdict := invariants.AuditHistory(merged)
 	c.report.CheckedOps = verdict.Checked

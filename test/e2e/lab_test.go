@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"testing"
+	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/dev"
@@ -35,6 +36,32 @@ func TestTheLabChecksASaleOverTLSThatLosesItsHolder(t *testing.T) {
 	check(t, err)
 	p := r.Phases[0]
 	if !r.OK || p.AnsweredShare != 1 || p.MovesPerS == 0 || p.WANBytesPerOp == 0 || r.Faults[0].RedundancyRestoredMs.IsEndless() {
+		t.Fatal(r)
+	}
+}
+
+func TestTheLabChecksABackupAndItsRestore(t *testing.T) {
+	w, err := workload.Parse([]byte(`{"name": "small", "seed": 1, "events": 6, "blocks_per_event": 4, "seats_per_block": 200, "carts": 1000,
+		"phases": [{"seconds": 4, "rate": 200, "remote": 0.2, "cross_event": 0.1,
+		  "mix": {"read_block": 1, "hold_seats": 2, "release_seats": 1, "checkout": 2, "open_cart": 1, "abandon_cart": 1}}]}`))
+	check(t, err)
+	layout, err := w.Lay(4, 2)
+	check(t, err)
+	bundle, err := dev.NewBundle(atlas.DefaultSettings())
+	check(t, err)
+	var ports dev.Ports
+	defer ports.Release()
+	here := agent.New(agent.Config{Binary: binary, Dir: t.TempDir()})
+	defer here.Close(false)
+
+	r, err := runner.Run(t.Context(), runner.Config{
+		Layout: layout, Access: agent.Access{Bundle: *bundle, TLS: true}, WaitLimit: longestWait,
+		Machines:   []*fleet.Machine{{Link: here.Link(), Host: "127.0.0.1", Port: ports.Take}},
+		Generators: []*agent.Link{here.Link()},
+		Backup:     runner.Backup{At: time.Millisecond, Dir: t.TempDir(), Into: dev.Options{Binary: binary, Regions: 3, Proxies: 2}},
+	})
+	check(t, err)
+	if !r.OK || r.Backup.Objects < 1000 || !r.Backup.Balanced || r.Backup.RestoredInto != 6 {
 		t.Fatal(r)
 	}
 }

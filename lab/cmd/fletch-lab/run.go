@@ -75,6 +75,8 @@ type runFlags struct {
 	waitLimit        time.Duration
 	report           string
 	profile          runner.Profile
+	backupAt         time.Duration
+	restoreInto      string
 	agent            agent.Config
 }
 
@@ -99,6 +101,8 @@ func (f *runFlags) add(command *cobra.Command, tls bool) {
 	set.BoolVar(&f.noDelays, "no-delays", false, "add none of the world's delays, for a network that has its own")
 	set.StringVar(&f.profile.Proxy, "profile", "", "profile this `proxy` (a name, root or holder-of-event:E), into files beside the report")
 	set.IntVar(&f.profile.Phase, "profile-phase", 0, "the phase to profile, from 1 (default the last)")
+	set.DurationVar(&f.backupAt, "backup-at", 0, "take a backup so long into the play, and check it against the history and the books")
+	set.StringVar(&f.restoreInto, "restore-into", "", "restore that backup into a cluster of this `shape`, like 3x2, on the runner's machine")
 	set.DurationVar(&f.waitLimit, "wait-limit", 5*time.Minute, "how long to wait for machines to appear, and for the cluster to settle")
 	set.StringVar(&f.agent.Binary, "fletch", "", "the fletch `program` (default the one beside this program, or in PATH)")
 	set.StringVar(&f.agent.Dir, "dir", "", "make the run's folder in this one (default the temporary folder)")
@@ -119,11 +123,29 @@ func (f *runFlags) config(command *cobra.Command, path string) (config runner.Co
 	if err != nil {
 		return config, err
 	}
+	backup, err := f.backup(layout)
+	if err != nil {
+		return config, err
+	}
 	f.profile.Files = strings.TrimSuffix(cmp.Or(f.report, "profile"), ".json")
 	return runner.Config{
 		Layout: layout, Access: agent.Access{Bundle: *bundle, TLS: f.tls}, NoDelays: f.noDelays, Issuer: key,
-		WaitLimit: f.waitLimit, Profile: f.profile, Progress: command.ErrOrStderr(),
+		WaitLimit: f.waitLimit, Profile: f.profile, Backup: backup, Progress: command.ErrOrStderr(),
 	}, nil
+}
+
+func (f *runFlags) backup(layout *workload.Layout) (runner.Backup, error) {
+	b := runner.Backup{At: f.backupAt, Dir: f.agent.Dir, Into: dev.Options{Binary: f.agent.Binary}}
+	if b.At < 0 || b.At >= layout.Length() {
+		return b, fmt.Errorf("--backup-at must be within the play's %v", layout.Length())
+	}
+	if f.restoreInto == "" {
+		return b, nil
+	}
+	if _, err := fmt.Sscanf(f.restoreInto, "%dx%d", &b.Into.Regions, &b.Into.Proxies); err != nil || b.At == 0 {
+		return b, errors.New("--restore-into goes with --backup-at, and is like 3x2: regions, and proxies in each")
+	}
+	return b, nil
 }
 
 // issuerKey is nil if all operations carry the service token.
