@@ -47,6 +47,7 @@ A file tells what was known when it was written, and points forward where later 
 | [recovery](recovery.md) | reviving a shelf whose majority is gone, without making second copies |
 | [fencing-a-recovery](fencing-a-recovery.md) | stopping a majority that is only cut off, without depending on the atlas |
 | [ways-back](ways-back.md) | what an operator can do when the data exists but no quorum does |
+| [backups](backups.md) | a cut by markers that messages carry, and a restore that serves nothing until it is whole |
 | [changing-voters](changing-voters.md) | how a write was lost, and who may erase a replica |
 | [wrong-clocks](wrong-clocks.md) | remembering which IDs are too old, when clocks have jumped |
 | [settled](settled.md) | when an operator may take the next proxy down |

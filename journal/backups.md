@@ -1,0 +1,65 @@
+# Backups
+
+## The problem
+Someone who tried Fletch as a new user would gave the verdict "not for production", first of all because there was no backup. Replicas do not undo a bad deploy.
+A listing is no backup: it reads each key at another time, so a cart may hold seats that its block has not given up. There is no global log to take a position in, and at
+peak thousands of objects a second are between shelves.
+
+The goal: at peak on 400 proxies, with 2 million objects and a holder killed meanwhile, at most 60 s and at most a quarter more on the p99 of checkouts. And no cost while no backup runs.
+
+## The cut
+| Option | Verdict |
+|---|---|
+| Stop all writes, wait for the parcels, copy | A global stall of at least a round trip to the farthest region, and of a second if a holder dies. Not built |
+| Timestamps on versions, and read at one | Every object would keep old versions all the time, for a backup a day. Not built |
+| A marker in each log, whose number messages carry | Chosen. With no backup it costs one small number in three messages, and one comparison |
+
+It is Lai and Yang's variant of Chandy and Lamport's snapshot: no ordered channels are needed, and the outboxes already are the channels' contents. The number is the version of the atlas that
+announced the cut. That is above every marker that any shelf had before, so all that was acknowledged earlier is before it. It also means that no message has to ask for a marker.
+
+The first sketch was "a parcel carries the marker, and the copy with most moves wins". Going through it found four holes. Each now has a story and a deliberate breakage.
+
+1. **The answer must carry it too.** A parcel from before the giver's marker is taken after the taker's. If the giver hears so and forgets it before its own marker, neither part has the object.
+   The answer to a fence has the same effect, since a new leader drops the copies that its partner took. Spin finds the first in 23 states, and the second in 129,490.
+2. **Most moves is not enough.** An old copy in an outbox beats nothing at all, and nothing is what is left of an object that was deleted and reclaimed. We could have compared lanes' numbers, but
+   an express give that is adopted late leaves a stale copy on the shelf itself, and sorting those out would have changed the fence. Instead the buckets' directories say which names were in use. That also
+   gives a check for free: a name without a copy is an error, so a part that went missing cannot pass unnoticed.
+3. **An entry keeps only an object's last write.** With a marker in the middle of it, a later write took the place of an earlier one, on the wrong side. The marker now ends that merging.
+4. **A retired shelf's last numbers come by the atlas,** which carries no marker. One more rule in the core would have closed that. But a shelf that retires may also take its part away, so the backup has to
+   be able to start again anyhow, and it does. Only the first seconds are at risk: once all markers have been seen, parts outlast their replicas.
+
+Couriers needed nothing: they only send what a leader has written. A shelf that opens meanwhile needs no rule either. The backup asks the atlas for the list again, until one from after all the markers has nothing new.
+
+### One instant
+Markers give a cut that respects all that operations pass to each other through objects. Clients are a channel too. If one shelf marks 100 ms before another, a client can finish a payment after the first marker and issue the ticket
+before the second, and the backup has the ticket alone. Without clocks, only holding back answers until all shelves have marked can prevent that, which is the stall again.
+
+So the cut is announced 2 s ahead, and every leader marks at that time by its own wall clock. No answer comes sooner than a commit across regions, so clocks that agree to about 10 ms make it one instant.
+Reads spoiled this at first sight: one that comes after the instant could miss a write from before it that was still committing. Such a read now waits for the marker. Wrong clocks
+cost only this extra promise. The lab measures it, as `overlap_ms`.
+
+## Getting it out
+Every replica copies its objects' headers when it applies the marker, as it does for a checkpoint. So a failover costs nothing, and neither do up to four restarts. Only the replica that is asked sorts its part, outside the core and on a borrowed
+processor. Sorted, all replicas' parts are the same, so the command can turn to another in the middle.
+
+The command asks replicas directly, beginning with each shelf's last voter, which no commit waits for. Relaying through one proxy would have needed only one URL, but would have put half a gigabyte through that proxy, and on the links that the logs use.
+
+Merging 400 sorted streams as they arrive would wait a round trip for each page whenever neighbouring keys are on one shelf. So pages go to a temporary file first, at the network's pace, and the cluster is let go before the merge.
+
+## Restoring
+Ordinary transactions would have gathered their 16 keys on one shelf, and could not have carried follow-ups. So each object is created directly on its bucket's shelf, and a name that is in use counts as loaded. That makes every step safe to repeat, and
+an interrupted restore needs no record of how far it got.
+
+- **Never half.** The atlas says that a restore is under way, and nothing is loaded until every proxy has that on disk. We first meant to check for emptiness only after closing, which is exact. But then a mistyped URL would close the production cluster
+  for two seconds. It is checked before and after.
+- **Versions.** Keeping them would let the new cluster make a version again that the old one had made after the backup, with another value, and `If-Match` would pass. Adding the old version to a floor would double the numbers with each
+  generation of restores. So all objects start just above one floor, as etcd's `--bump-revision` has it.
+- **Retries.** Restoring receipts would help only in the five minutes that they are kept. The backup has just the dates of all IDs that have run, taken from the receipts and not from a clock, and those get 410.
+- **Missing regions.** Renaming keys would break every value that names one. A region without proxies in the atlas would have been 300 ms from everywhere, so all such keys would have gone to the first region, and the tree would have
+  had to avoid it. They are a list in the restore's record instead, and their buckets are spread over all shelves.
+- **Secrets.** Encrypting under a passphrase would have made the objects unreadable to `jq`, and one more key to lose. The one usable secret, which signs messages, is left out unless asked for. That is also the safe
+  default for a rehearsal, whose messages receivers then refuse.
+
+## What was measured
+On one shared machine with 18 proxies and 90,000 objects, at 6,750 operations a second and with a holder killed, a backup took 3.7 s. Its books balanced, its overlap was 0, and
+six proxies restored it in 2.3 s. 700 seeds of the simulator with four backups each found nothing.
