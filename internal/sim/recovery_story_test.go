@@ -562,3 +562,36 @@ func TestRecoveredCallsWaitForTheOperatorAndMessagesAreSent(t *testing.T) {
 	m.Step(m.Machine(m.bystander), failed[0], object.RetryFollowUp, func(node.Answer) {})
 	m.require(m.Until(Timeout, func() bool { return m.followUps.byID[made.FollowUps[0].ID].ended }), "the call does not run when it is retried")
 }
+
+// Watchers have seen writes that the recovery loses, and must not go on showing them.
+func TestWatchersAreShownWhatARecoveryLeaves(t *testing.T) {
+	for _, survivors := range []int{1, 0} {
+		t.Run(fmt.Sprint(survivors), func(t *testing.T) {
+			m := newLostShelf(t, 3)
+			stayed, deleted, unheard := m.keyIn("stayed", false), m.keyIn("deleted", false), m.keyIn("unheard", true)
+			m.put("osaka-1", stayed, "1")
+			m.put("osaka-1", deleted, "1")
+			stream := m.Machine(m.bystander).Watch(stayed, deleted, unheard)
+			shows := func(values map[object.Key]string) {
+				t.Helper()
+				for key, value := range values {
+					m.require(m.Until(5*time.Second, func() bool { return stream.Shows(key, value) }), "%s should be %q: %+v", key, value, stream.Events)
+				}
+			}
+			m.Advance(time.Second)
+			m.Cut(m.voters[:1], m.voters[4:])
+			lost := map[object.Key]string{stayed: "2", deleted: "", unheard: "2"}
+			for _, key := range []object.Key{stayed, deleted, unheard} {
+				m.put("osaka-1", key, lost[key])
+			}
+			shows(lost)
+			crashAll(m.voters[:5-survivors])
+			m.declareLost()
+			m.recoveryReport()
+			revived := strings.Repeat("1", survivors)
+			shows(map[object.Key]string{stayed: revived, deleted: revived, unheard: ""})
+			m.put(m.bystander, unheard, "3")
+			shows(map[object.Key]string{unheard: "3"})
+		})
+	}
+}
