@@ -48,6 +48,8 @@ type trial struct {
 	backups  *backups
 	nemesis  *nemesis
 	stall    time.Duration
+	// idleSince is when the clients had their last answer.
+	idleSince time.Duration
 }
 
 func newTrial(c *Cluster, plan Plan) *trial {
@@ -200,13 +202,16 @@ func (t *trial) touchEverything() error {
 			cs.send(cs.put(cs.keyBeside(key), cs.newValue()))
 		}
 	}
-	return t.finish()
+	err := t.finish()
+	t.idleSince = t.now
+	return err
 }
 
-// rest checks that, once the cluster is idle, no work is left behind.
+// rest checks that, once the cluster is idle, no work is left behind. The time that watchers
+// and users have taken to catch up counts toward its limit.
 func (t *trial) rest() error {
 	var err error
-	t.Until(settleLimit, func() bool {
+	t.Until(max(t.idleSince+settleLimit-t.now, 0), func() bool {
 		err = t.checker.audit(t.atlas)
 		for _, m := range t.where(t.member) {
 			if s := m.Core().Stats(); s.Pending+s.Gathering+s.Outbox > 0 {
