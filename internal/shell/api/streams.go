@@ -105,7 +105,7 @@ func (ss *streams) forget(s *stream) (keys []object.Key) {
 func (ss *streams) start(s *stream) {
 	c := s.conn
 	_ = c.SetDeadline(time.Time{})
-	outbox, err := rawio.NewOutbox(c.socket.Conn)
+	outbox, err := rawio.NewOutbox(c.socket.Conn, 2*ss.server.config.Limits.Write)
 	if err != nil {
 		ss.end(s)
 		return

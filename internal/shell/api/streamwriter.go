@@ -1,6 +1,8 @@
 package api
 
 import (
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
@@ -174,10 +176,10 @@ func (w *streamWriter) turn(s *stream, now time.Duration, wall object.Millis, co
 	more, err := s.send(now, w.scratch[:], count)
 	w.debt += turnCost*time.Duration(len(s.keys)) - socket.credit
 	switch {
-	case err != nil:
-		w.drop(s)
-	case s.blocked() && now-s.tookAt > w.patience(s):
+	case errors.Is(err, syscall.ETIMEDOUT), err == nil && s.blocked() && now-s.tookAt > w.patience(s):
 		w.dropped.Add(1)
+		w.drop(s)
+	case err != nil:
 		w.drop(s)
 	case more:
 		w.due = append(w.due, s)

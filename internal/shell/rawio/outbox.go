@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,8 +21,9 @@ type Outbox struct {
 	kept []byte
 }
 
-// NewOutbox takes over the writing to a TCP connection, which must have no deadline.
-func NewOutbox(c net.Conn) (*Outbox, error) {
+// NewOutbox takes over the writing to a TCP connection, which must have no deadline. Writes fail
+// once the other side has acknowledged nothing for as long as patience.
+func NewOutbox(c net.Conn, patience time.Duration) (*Outbox, error) {
 	socket, ok := c.(syscall.Conn)
 	if !ok {
 		return nil, errors.ErrUnsupported
@@ -37,9 +39,10 @@ func NewOutbox(c net.Conn) (*Outbox, error) {
 		}
 		return true
 	}
-	// Without the option, a slow reader is merely further behind.
+	// Without the options, a slow reader is merely further behind, and a vanished one is noticed later.
 	return o, raw.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+		limitUnacknowledged(fd, patience)
 	})
 }
 

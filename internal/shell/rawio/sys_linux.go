@@ -1,6 +1,7 @@
 package rawio
 
 import (
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -11,6 +12,10 @@ func Read(fd uintptr, p []byte) (int, error) { return call(unix.SYS_RECVFROM, fd
 
 // Write writes to a socket that does not block.
 func Write(fd uintptr, p []byte) (int, error) { return call(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL) }
+
+func limitUnacknowledged(fd uintptr, limit time.Duration) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
+}
 
 func call(trap, fd uintptr, p []byte, flags uintptr) (int, error) {
 	for {

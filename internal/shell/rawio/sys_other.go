@@ -5,6 +5,7 @@ package rawio
 import (
 	"errors"
 	"syscall"
+	"time"
 )
 
 // Read reads from a socket that does not block.
@@ -12,6 +13,8 @@ func Read(fd uintptr, p []byte) (int, error) { return call(syscall.Read, fd, p) 
 
 // Write writes to a socket that does not block.
 func Write(fd uintptr, p []byte) (int, error) { return call(syscall.Write, fd, p) }
+
+func limitUnacknowledged(uintptr, time.Duration) {}
 
 func call(transfer func(int, []byte) (int, error), fd uintptr, p []byte) (int, error) {
 	for {
