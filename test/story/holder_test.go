@@ -111,6 +111,24 @@ func TestADeposedHolderServesNothingStale(t *testing.T) {
 	}
 }
 
+func TestADeposedHolderRetriesItsOwnClientsRequestsAsItStepsDown(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key, old := s.Create("osaka-2"), s.Machine("osaka-2")
+		s.Depose("osaka-2")
+		s.MustPut("tokyo-1", key, "1")
+		s.Advance(500 * time.Millisecond) // so that its first retry is not due until well after
+		if old.Core().Stats().Shelves != 1 {
+			t.Fatal("the story needs a holder that has yet to step down")
+		}
+		read := s.Read("osaka-2", key)
+		s.Await("it steps down", func() bool { return old.Core().Stats().Shelves == 0 })
+		s.Advance(50 * time.Millisecond)
+		if !read.Saw("1") {
+			t.Error("the read has not been answered")
+		}
+	})
+}
+
 func TestAHolderTooSlowForLeasesCanBeRead(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		key := s.Create("osaka-2")

@@ -113,7 +113,11 @@ func (n *Node) learn(news wire.LeaderInfo) {
 		return
 	}
 	n.dispatcher.parked.retryIfFew()
-	n.origin.Hurry(news.Shelf)
+	if s := n.replicas.shelf(news.Shelf); s != nil && s.leader != nil && s.leader.Term < news.Term {
+		s.superseded = true // until its term ends, a retry would only go to it again
+	} else {
+		n.origin.Hurry(news.Shelf)
+	}
 	if news.Shelf == 0 {
 		n.heartbeat.reportNow()
 	}

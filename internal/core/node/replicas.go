@@ -50,7 +50,8 @@ type replicaHooks struct {
 	adopt          func(next *atlas.Atlas, from object.ProxyID)
 	learn          func(wire.LeaderInfo) // by value, because a pointer would cost an allocation for every append
 	termBegun      func()
-	openedOrClosed func() // a shelf that is led here
+	superseded     func(object.ShelfID) // a term has ended here whose successor is known already
+	openedOrClosed func()               // a shelf that is led here
 	newExecutor    func(*custody.Leader, *access.RecentWrites) *exec.Executor
 	followUps      followup.Proxy
 	onApply        func(index uint64, entry shelf.Entry, state *shelf.State) // see Config.OnApply

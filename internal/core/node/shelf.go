@@ -39,6 +39,8 @@ type shelfReplica struct {
 	watchdog  watchdog
 	opened    bool   // the leader was open when last seen
 	announced uint64 // the last term in which it announced that it leads
+	// superseded is set from the news of a later leader until this one's term ends.
+	superseded bool
 }
 
 // Apply implements replica.Machine.
@@ -158,6 +160,10 @@ func (s *shelfReplica) endTerm() {
 		s.schedule.Close()
 		s.leader, s.executor, s.schedule, s.participant = nil, nil, nil, nil
 		s.opened = false
+	}
+	if s.superseded {
+		s.superseded = false
+		s.set.hooks.superseded(s.id)
 	}
 }
 
