@@ -17,7 +17,9 @@ import (
 // Sending only to a quorum is what EPaxos calls "thrifty" (Moraru, Andersen and
 // Kaminsky, SOSP 2013).
 //
-// As soon as a commit is overdue, everything goes to everyone at once again.
+// As soon as a commit is overdue, everything goes to everyone at once again: until it has
+// come, and for longer the later it was. A few commits in a hundred are a little late
+// on healthy machines, and say nothing of the next.
 // The comment on node's piggyback compares this with the other kinds of batching.
 
 const (
@@ -27,8 +29,9 @@ const (
 	maxSyncDelay = 8 * time.Millisecond
 	// overdue is how much longer than usual a commit may take before the leader hurries.
 	overdue = 3 * time.Millisecond
-	// hurryTime is how long it then does.
-	hurryTime = 100 * time.Millisecond
+	// Once that commit has come, it goes on for hurryFactor times the excess. hurryTime bounds the whole.
+	hurryFactor = 8
+	hurryTime   = 100 * time.Millisecond
 	// batchBytes is the size at which a batch has nothing to gain from waiting.
 	batchBytes = 64 << 10
 )
@@ -48,8 +51,9 @@ type pacer struct {
 }
 
 type sentEntry struct {
-	index uint64
-	at    time.Duration
+	index   uint64
+	at      time.Duration
+	overdue time.Duration // since when; 0 unless it has made the leader hurry
 }
 
 // pace is how the leader treats one replica.
@@ -172,17 +176,24 @@ func (p *pacer) sendHeld(to object.ProxyID, f *pace) {
 }
 
 // noteSent starts the clock on the entries up to an index.
-func (p *pacer) noteSent(index uint64) { p.sent = append(p.sent, sentEntry{index, p.host.Now}) }
+func (p *pacer) noteSent(index uint64) {
+	p.sent = append(p.sent, sentEntry{index: index, at: p.host.Now})
+}
 
 // noteCommitted stops the clock on the entries up to an index. If a later one is overdue, it stops
 // delaying anything for a while, the leader's own sync included. The caller must then call sendDue.
 func (p *pacer) noteCommitted(index uint64) (late bool) {
 	for len(p.sent) > 0 && p.sent[0].index <= index {
+		if since := p.sent[0].overdue; since != 0 {
+			p.hurryUntil = min(p.hurryUntil, p.host.Now+hurryFactor*(p.host.Now-since))
+		}
 		p.sent = p.sent[1:]
 	}
-	if at, waiting := p.overdueAt(); !waiting || p.host.Now < at {
+	at, waiting := p.overdueAt()
+	if !waiting || p.host.Now < at {
 		return false
 	}
+	p.sent[0].overdue = at
 	p.hurryUntil = p.host.Now + hurryTime
 	p.host.writeBy = 0
 	return true

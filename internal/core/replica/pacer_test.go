@@ -64,3 +64,19 @@ func TestAnOverdueCommitEndsAllDelays(t *testing.T) {
 		t.Errorf("late is %v, the entries sent were %v, and a sync may wait %v", late, sent, p.syncDelay(p.of(5)))
 	}
 }
+
+func TestALeaderHurriesForLongerTheLaterACommitWas(t *testing.T) {
+	const later = 20 * time.Millisecond
+	for excess, hurries := range map[time.Duration]bool{time.Millisecond: false, 10 * time.Millisecond: true} {
+		p, _ := paced()
+		appendTo(p, 2)
+		p.host.Now += p.usual + overdue
+		p.noteCommitted(1)
+		p.host.Now += excess
+		p.noteCommitted(2)
+		p.host.Now += later
+		if p.active() == hurries {
+			t.Errorf("%v after a commit that was %v overdue, hurrying is %v", later, excess, !p.active())
+		}
+	}
+}
