@@ -14,6 +14,8 @@ type arrowUpdates struct {
 	// broadcast has what a hub has heard since it last told its region.
 	broadcast   []object.Arrow
 	broadcastAt time.Duration
+	// local has this proxy's gives within the region, until it next tells its hub.
+	local []object.Arrow
 }
 
 // Point turns this proxy's own arrow, after a committed move.
@@ -29,6 +31,12 @@ func (r *Router) Reverse(toward object.ShelfID, a object.Arrow) {
 	to := r.Holder(toward)
 	r.publish(a)
 	if to == 0 || to == r.env.Self {
+		return
+	}
+	if r.HubQueue == nil && r.env.Near(to) { // the taker turns its own arrow, so only the hub is left
+		if !r.Tree.IsHub() {
+			r.updates.local = append(r.updates.local, a)
+		}
 		return
 	}
 	update := r.updates.index[to]
@@ -70,7 +78,8 @@ func (r *Router) OnArrowUpdate(update *wire.ArrowUpdate, from object.ProxyID) {
 }
 
 // broadcastEvery is how often a hub tells its region's proxies of the moves that it
-// has seen. With that they reach most objects of the region in one hop, not two.
+// has seen. With that they reach most objects of the region in one hop, not two. They
+// tell it of the moves among them as often.
 const broadcastEvery = 200 * time.Millisecond
 
 func (r *Router) publish(a object.Arrow) {
@@ -81,15 +90,19 @@ func (r *Router) publish(a object.Arrow) {
 
 func (r *Router) sendBroadcast() {
 	t := &r.updates
-	if len(t.broadcast) == 0 || r.env.Now-t.broadcastAt < broadcastEvery {
+	if len(t.broadcast)+len(t.local) == 0 || r.env.Now-t.broadcastAt < broadcastEvery {
 		return
+	}
+	if hub := r.Tree.Hub(r.env.Region); len(t.local) > 0 {
+		r.env.Send(hub, &wire.ArrowUpdate{To: hub, Arrows: t.local})
 	}
 	broadcast := &wire.ArrowBroadcast{Arrows: t.broadcast}
 	for _, id := range r.env.View.ProxiesIn(r.env.Region) {
-		if id != r.env.Self {
+		if id != r.env.Self && len(t.broadcast) > 0 {
 			r.env.Send(id, broadcast)
 		}
 	}
+	t.local = nil
 	t.broadcast = nil
 	t.broadcastAt = r.env.Now
 }

@@ -11,7 +11,7 @@ import (
 // Two other parts delay messages to batch them. Each needs knowledge that the others lack,
 // and the three share out the messages rather than the job:
 //
-//   - piggyback takes bookkeeping between shelves, which only the core can recognize. It may
+//   - piggyback takes bookkeeping and routine news, which only the core can recognize. It may
 //     wait 100 ms, even on an idle connection, and rides along with any later message.
 //   - replica's pacer takes appends for followers that no commit is waiting for. It merges them
 //     into one Raft message, which saves the follower syncs, and must stop when a commit is overdue.
@@ -25,7 +25,7 @@ type piggyback struct {
 // defers keeps a message if it can wait.
 func (p *piggyback) defers(to object.ProxyID, m wire.Message) bool {
 	switch m.(type) {
-	case *wire.Taken, *wire.GiveCommitted, *wire.UpdateDirectory, *wire.DirectoryUpdated:
+	case *wire.Taken, *wire.GiveCommitted, *wire.UpdateDirectory, *wire.DirectoryUpdated, *wire.Load, *wire.ArrowBroadcast:
 	default:
 		return false
 	}
