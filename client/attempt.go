@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -26,6 +27,7 @@ type request struct {
 	body         []byte
 	header       http.Header
 	id           string
+	key          string // by which it may go straight to a holder; "" for none
 	// serial forbids a second attempt while one is under way, and once forbids it
 	// after one whose outcome is unknown.
 	serial, once bool
@@ -33,6 +35,9 @@ type request struct {
 
 // reads reports whether the request only reads, so that its outcome is never unknown.
 func (r *request) reads() bool { return r.method == http.MethodGet }
+
+// directs reports whether a request goes by the client's guesses of holders.
+func (c *Client) directs(r *request) bool { return c.holders != nil && r.key != "" }
 
 // result is the end of one attempt: a body, or an error.
 type result struct {
@@ -86,6 +91,9 @@ func (c *Client) exchange(ctx context.Context, base string, r *request, token st
 	if r.id != "" {
 		req.Header.Set("Idempotency-Key", r.id)
 	}
+	if c.directs(r) {
+		req.Header.Set("Fletch-Direct", "1")
+	}
 	for name, values := range r.header {
 		req.Header[name] = values
 	}
@@ -94,6 +102,9 @@ func (c *Client) exchange(ctx context.Context, base string, r *request, token st
 		return result{err: failure(Unknown, err)}
 	}
 	defer func() { _ = resp.Body.Close() }()
+	if c.directs(r) {
+		c.holders.Learn(r.key, strings.TrimRight(resp.Header.Get("Fletch-Holder"), "/"))
+	}
 	body, err := io.ReadAll(resp.Body)
 	if err != nil {
 		return result{err: failure(Unknown, err)}

@@ -16,6 +16,8 @@ import (
 	"net/url"
 	"strings"
 	"time"
+
+	"github.com/halden-market/fletch/client/holders"
 )
 
 // Config is what a Client starts from. Only URLs, and Token or TokenSource, are required.
@@ -37,6 +39,10 @@ type Config struct {
 	// HedgeAfter is the silence after which the next proxy is tried as well. The
 	// default is 1 s.
 	HedgeAfter time.Duration
+	// Direct sends each request first to the proxy that probably holds its first key, which
+	// saves a hop. It suits a service that makes many requests. URLs must then have all
+	// proxies of the region, as they name themselves: the client goes to no others.
+	Direct bool
 }
 
 // Client talks to a cluster. It is safe for concurrent use.
@@ -46,6 +52,7 @@ type Client struct {
 	http       *http.Client
 	timeout    time.Duration
 	hedgeAfter time.Duration
+	holders    *holders.Cache // nil unless Config.Direct is set
 }
 
 // New makes a client. It opens no connection yet.
@@ -63,6 +70,10 @@ func New(config Config) (*Client, error) {
 	if config.HedgeAfter <= 0 {
 		config.HedgeAfter = time.Second
 	}
+	var cache *holders.Cache
+	if config.Direct {
+		cache = &holders.Cache{}
+	}
 	return &Client{
 		proxies: newRoster(proxies),
 		tokens:  newTokens(config),
@@ -72,6 +83,7 @@ func New(config Config) (*Client, error) {
 		},
 		timeout:    config.Timeout,
 		hedgeAfter: config.HedgeAfter,
+		holders:    cache,
 	}, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,6 +50,7 @@ func gateway(w http.ResponseWriter, _ *http.Request) {
 // is dead.
 type fleet struct {
 	*client.Client
+	urls     []string
 	mu       sync.Mutex
 	requests []objectHint
 }
@@ -79,6 +81,7 @@ func newFleet(t *testing.T, hedgeAfter time.Duration, scripts ...[]step) *fleet 
 		t.Cleanup(server.Close)
 		config.URLs = append(config.URLs, server.URL)
 	}
+	f.urls = config.URLs
 	var err error
 	if f.Client, err = client.New(config); err != nil {
 		t.Fatal(err)
@@ -212,5 +215,33 @@ func TestCancellation(t *testing.T) {
 		if err := f.Delete(ctx, "k"); client.OutcomeOf(err) != want || !errors.Is(err, context.Canceled) {
 			t.Errorf("got %v, want %s", err, want)
 		}
+	}
+}
+
+func TestADirectClientGoesToAHolderThatItKnowsWhileThatAnswers(t *testing.T) {
+	var holder atomic.Value
+	name := func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Fletch-Direct") != "" {
+			w.Header().Set("Fletch-Holder", holder.Load().(string))
+		}
+		succeed(w, r)
+	}
+	f := newFleet(t, time.Hour, []step{name}, []step{name, unavailable})
+	c, err := client.New(client.Config{URLs: f.urls, Token: "t", Direct: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	get := func(key string) error {
+		_, err := c.Get(t.Context(), key)
+		return err
+	}
+	holder.Store("http://127.0.0.1:3")
+	err = errors.Join(get("stranger/1"), get("stranger/1"))
+	holder.Store(f.urls[1])
+	err = errors.Join(err, get("event/1/prices"))
+	_, callErr := c.Call(t.Context(), "shop.hold", client.Call{Write: []string{"event/1/block/2"}})
+	err = errors.Join(err, callErr, get("event/1/prices"), get("event/1/prices"))
+	if _, asked := f.seen(); err != nil || !slices.Equal(asked, []int{0, 0, 0, 1, 1, 0, 0}) {
+		t.Errorf("it asked %v, and the error is %v", asked, err)
 	}
 }

@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 
 	"github.com/google/uuid"
@@ -32,6 +34,20 @@ type Txn struct {
 	Delete []string          `json:"delete,omitempty"`
 }
 
+// firstKey is one of its keys, the same every time, and a written one if it writes.
+func (t Txn) firstKey() string {
+	return first(slices.Sorted(maps.Keys(t.Put)), t.Delete, t.Get, slices.Sorted(maps.Keys(t.If)))
+}
+
+func first(lists ...[]string) string {
+	for _, list := range lists {
+		if len(list) > 0 {
+			return list[0]
+		}
+	}
+	return ""
+}
+
 // TxnResult is the answer to a Txn.
 type TxnResult struct {
 	Objects  map[string]Object `json:"objects"`  // what Get saw before the writes
@@ -45,6 +61,8 @@ type Call struct {
 	Args  any      `json:"args,omitempty"`
 }
 
+func (c Call) firstKey() string { return first(c.Write, c.Read) }
+
 // CallResult is the answer to a Call.
 type CallResult struct {
 	Result   json.RawMessage   `json:"result"`
@@ -54,6 +72,11 @@ type CallResult struct {
 
 // Option changes one write.
 type Option func(*request)
+
+// about adds the key by which a write may go straight to a holder.
+func about(key string, options []Option) []Option {
+	return append(slices.Clip(options), func(r *request) { r.key = key })
+}
 
 // NewID makes an operation ID. A caller that must survive its own crash stores
 // one before it writes, and passes it WithID.
@@ -73,7 +96,7 @@ func IfVersion(version uint64) Option {
 // Get reads an object without moving it. An absent key is no error.
 func (c *Client) Get(ctx context.Context, key string) (Object, error) {
 	var o Object
-	err := c.get(ctx, "/v1/objects/"+url.PathEscape(key), &o)
+	err := c.do(ctx, &request{method: http.MethodGet, path: "/v1/objects/" + url.PathEscape(key), key: key}, &o)
 	if e, ok := errors.AsType[*Error](err); ok && e.Code == "absent" {
 		return Object{Key: key}, nil
 	}
@@ -84,26 +107,26 @@ func (c *Client) Get(ctx context.Context, key string) (Object, error) {
 // returns its new version.
 func (c *Client) Put(ctx context.Context, key string, value any, options ...Option) (uint64, error) {
 	var o Object
-	err := c.write(ctx, http.MethodPut, "/v1/objects/"+url.PathEscape(key), value, options, &o)
+	err := c.write(ctx, http.MethodPut, "/v1/objects/"+url.PathEscape(key), value, about(key, options), &o)
 	return o.Version, err
 }
 
 // Delete makes a key absent.
 func (c *Client) Delete(ctx context.Context, key string, options ...Option) error {
-	return c.do(ctx, newWrite(http.MethodDelete, "/v1/objects/"+url.PathEscape(key), nil, options), &Object{})
+	return c.do(ctx, newWrite(http.MethodDelete, "/v1/objects/"+url.PathEscape(key), nil, about(key, options)), &Object{})
 }
 
 // Txn runs a transaction. If a condition does not hold, it is Rejected.
 func (c *Client) Txn(ctx context.Context, txn Txn, options ...Option) (TxnResult, error) {
 	var result TxnResult
-	err := c.write(ctx, http.MethodPost, "/v1/txn", txn, options, &result)
+	err := c.write(ctx, http.MethodPost, "/v1/txn", txn, about(txn.firstKey(), options), &result)
 	return result, err
 }
 
 // Call runs a deployed procedure, named like "module.function".
 func (c *Client) Call(ctx context.Context, procedure string, call Call, options ...Option) (CallResult, error) {
 	var result CallResult
-	err := c.write(ctx, http.MethodPost, "/v1/call/"+url.PathEscape(procedure), call, options, &result)
+	err := c.write(ctx, http.MethodPost, "/v1/call/"+url.PathEscape(procedure), call, about(call.firstKey(), options), &result)
 	return result, err
 }
 

@@ -23,6 +23,7 @@ type operation struct {
 	request *request
 	results chan result
 	proxies []proxyState
+	holder  string // the URL to try first, if it is one of the client's
 
 	underWay int
 	next     time.Time // no attempt starts earlier
@@ -50,6 +51,9 @@ func (c *Client) do(ctx context.Context, r *request, out any) error {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	op := operation{client: c, request: r, results: make(chan result, maxUnderWay), proxies: make([]proxyState, len(c.proxies.urls))}
+	if c.directs(r) {
+		op.holder = c.holders.Guess(r.key)
+	}
 	body, failed := op.run(ctx)
 	if failed == nil {
 		err := decode(body, out)
@@ -107,7 +111,7 @@ func (op *operation) advance(ctx context.Context) <-chan time.Time {
 	}
 	op.avoidSilent()
 	now := time.Now()
-	proxy, ok := op.client.proxies.choose(func(i int) bool { return !op.proxies[i].busy && !op.proxies[i].notBefore.After(now) })
+	proxy, ok := op.client.proxies.choose(op.holder, func(i int) bool { return !op.proxies[i].busy && !op.proxies[i].notBefore.After(now) })
 	if !ok || op.underWay == maxUnderWay {
 		return time.After(firstPause / 2)
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -27,11 +28,14 @@ func (r *roster) avoid(proxy int) {
 	r.failed[proxy] = time.Now()
 }
 
-// choose returns the first eligible proxy that is not being avoided, or else the
-// one whose failure is the oldest.
-func (r *roster) choose(eligible func(proxy int) bool) (proxy int, ok bool) {
+// choose returns an eligible proxy that is not being avoided: the one with the preferred URL,
+// or else the first. Failing that, it returns the one whose failure is the oldest.
+func (r *roster) choose(preferred string, eligible func(proxy int) bool) (proxy int, ok bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if i := slices.Index(r.urls, preferred); i >= 0 && eligible(i) && time.Since(r.failed[i]) > avoidFor {
+		return i, true
+	}
 	for i, failed := range r.failed {
 		switch {
 		case !eligible(i):

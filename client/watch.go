@@ -91,7 +91,7 @@ type watchedKey struct {
 func (w *watch) run(ctx context.Context) *Error {
 	began := time.Now()
 	for pause := firstPause; ctx.Err() == nil; pause = min(2*pause, longestPause) {
-		proxy, _ := w.client.proxies.choose(func(int) bool { return true })
+		proxy, _ := w.client.proxies.choose("", func(int) bool { return true })
 		opened := time.Now()
 		end := w.client.tokens.use(ctx, func(token string) result { return w.follow(ctx, w.client.proxies.urls[proxy], token) })
 		if ctx.Err() != nil {

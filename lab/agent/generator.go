@@ -125,11 +125,12 @@ func newWork(plan Plan, file string, tune bool) (*work, error) {
 		return nil, errors.Join(err, w.history.Close())
 	}
 	w.client = rest.New(plan.Bundle.AdminToken, trust, w.limit)
+	w.client.Direct = w.layout.Direct
 	// Some connections are always idle at the wrong proxy.
 	w.driver = load.New(load.Config{
 		System: w.client, Shoppers: w.shoppers, Directory: plan.Directory,
 		History: w.history, Attempts: w.limit * 3 / 4, Delays: !plan.NoDelays, Rules: plan.Rules,
-		Receipts: plan.Bundle.Settings.Receipts, Answered: w.crowd.Recorder.Answered,
+		Receipts: plan.Bundle.Settings.Receipts, Answered: w.crowd.Recorder.Answered, Direct: w.layout.Direct,
 	})
 	return w, nil
 }

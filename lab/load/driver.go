@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/halden-market/fletch/client/holders"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/sim/history"
 	"github.com/halden-market/fletch/lab/followups"
@@ -48,6 +49,8 @@ type Reply struct {
 	RetryAfter time.Duration
 	// Queued is how long the attempt stood in line for the connection that it used.
 	Queued time.Duration
+	// Holder, unless it is empty, is the address to which requests for the same objects should go.
+	Holder string
 }
 
 // Config is what a Driver starts from.
@@ -63,6 +66,8 @@ type Config struct {
 	Attempts int
 	// Delays adds the world's round trip when a shopper turns to another region.
 	Delays bool
+	// Direct sends operations where replies have said. A region's shoppers share what they learn.
+	Direct bool
 	// Rules are those of the contract if zero.
 	Rules Rules
 	// Receipts is how long the system remembers a write's outcome; 0 means for ever.
@@ -120,6 +125,9 @@ func New(config Config) *Driver {
 	d.throttledValve.pace = d.retryPace
 	d.lateValve.pace = d.retryPace
 	d.routes.avoid = config.Rules.Avoid
+	if config.Direct {
+		d.routes.holders = make([]holders.Cache, len(config.Directory))
+	}
 	d.Route(config.Directory)
 	return d
 }

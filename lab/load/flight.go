@@ -167,6 +167,7 @@ func (f *flight) send(ctx context.Context, to *endpoint, overdue bool) (reply Re
 	}
 	if status := reply.Status; status.Ran() || status == object.Overloaded {
 		to.trust(f.Now())
+		f.routes.learn(f.op, reply.Holder)
 	} else if ctx.Err() == nil {
 		f.routes.suspect(to, f.rules.Silence, f.Now())
 	}

@@ -2,10 +2,12 @@ package load
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/halden-market/fletch/client/holders"
 	"github.com/halden-market/fletch/internal/dev/world"
 	"github.com/halden-market/fletch/lab/workload"
 )
@@ -36,8 +38,9 @@ func (e *endpoint) trust(now time.Duration) {
 
 // routes chooses proxies.
 type routes struct {
-	avoid time.Duration
-	chart atomic.Pointer[chart]
+	avoid   time.Duration
+	chart   atomic.Pointer[chart]
+	holders []holders.Cache // by region; nil unless Config.Direct is set
 
 	mu    sync.Mutex
 	known map[string]*endpoint
@@ -87,6 +90,9 @@ func (r *routes) usable(e *endpoint, now time.Duration) bool {
 func (r *routes) usual(op *workload.Op, loyal bool, now time.Duration) *endpoint {
 	c := r.chart.Load()
 	own := c.regions[op.Region]
+	if e := r.holder(op, own); e != nil && !loyal && r.usable(e, now) {
+		return e
+	}
 	e := own[op.Proxy%len(own)]
 	if loyal || r.usable(e, now) {
 		return e
@@ -96,6 +102,25 @@ func (r *routes) usual(op *workload.Op, loyal bool, now time.Duration) *endpoint
 		seat = op.Cart() / len(own)
 	}
 	return r.search(c, op.Region, 0, seat, e, now)
+}
+
+// holder is the proxy among some that probably has an operation's first key, or nil.
+func (r *routes) holder(op *workload.Op, among []*endpoint) *endpoint {
+	if r.holders == nil {
+		return nil
+	}
+	guess := r.holders[op.Region].Guess(string(op.Keys[0]))
+	if i := slices.IndexFunc(among, func(e *endpoint) bool { return e.address == guess }); i >= 0 {
+		return among[i]
+	}
+	return nil
+}
+
+// learn takes the holder that a reply has named. Loading teaches nothing, so that the play begins cold.
+func (r *routes) learn(op *workload.Op, holder string) {
+	if r.holders != nil && op.Kind != workload.Create {
+		r.holders[op.Region].Learn(string(op.Keys[0]), holder)
+	}
 }
 
 // turn is where an operation goes when it turns away from a proxy for the nth

@@ -30,6 +30,8 @@ const answerWithin = 11 * time.Second
 type Client struct {
 	// Tokens, if set before the first attempt, has the tokens of those operations that shoppers may make themselves.
 	Tokens *Tokens
+	// Direct, if set before the first attempt, asks proxies to name holders.
+	Direct bool
 
 	token string
 	tls   *tls.Config
@@ -73,6 +75,9 @@ func (c *Client) AttemptUntil(ctx context.Context, url string, op *workload.Op, 
 		write, parse = appendInquiry, parseOutcome
 	}
 	conn.request = write(conn.request[:0], p.host, cmp.Or(c.Tokens.of(op), c.token), &op.Operation)
+	if c.Direct {
+		conn.request = addHeader(conn.request, "Fletch-Direct: 1\r\n")
+	}
 	if err := conn.exchange(ctx, response); err != nil {
 		p.broke(conn)
 		return failure(object.TimedOut, err)
@@ -85,6 +90,7 @@ func (c *Client) AttemptUntil(ctx context.Context, url string, op *workload.Op, 
 		return failure(object.TimedOut, err)
 	}
 	reply.Queued = queued
+	reply.Holder = string(response.Header.Peek("Fletch-Holder"))
 	return reply
 }
 

@@ -1,6 +1,8 @@
 package rest
 
 import (
+	"bytes"
+	"slices"
 	"strconv"
 
 	"github.com/halden-market/fletch/internal/core/object"
@@ -25,6 +27,11 @@ func appendRequest(b []byte, host, token string, op *object.Operation) []byte {
 			"Content-Length: ", strconv.Itoa(len(body)), "\r\n")
 	}
 	return append(join(b, "\r\n"), body...)
+}
+
+// addHeader puts a line into a whole request.
+func addHeader(request []byte, line string) []byte {
+	return slices.Insert(request, bytes.IndexByte(request, '\n')+1, []byte(line)...)
 }
 
 func join(b []byte, parts ...string) []byte {

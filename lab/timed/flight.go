@@ -55,6 +55,7 @@ type attempt struct {
 	position   int // in process.open
 	outcome    object.Outcome
 	retryAfter time.Duration
+	holder     string // the name of the one to go to next time, if any
 }
 
 func (s *shoppers) fly(op *workload.Op, due time.Duration, trace *trace, ended func(*flight, object.Status)) {
@@ -106,6 +107,9 @@ func (a *attempt) fail(status object.Status, detail string) {
 // setAnswer keeps what the API would say of an answer.
 func (a *attempt) setAnswer(answer node.Answer) {
 	a.outcome = answer.Outcome
+	if holder := a.to.process.atlas.Proxy(answer.Holder); answer.Direct && holder != nil {
+		a.holder = holder.Name
+	}
 	if status := a.outcome.Status; (status == object.Overloaded || status == object.Unavailable) && !answer.RetryAtOnce {
 		a.retryAfter = answer.RetryAfter.Truncate(time.Second) + time.Second
 	}
@@ -129,6 +133,9 @@ func (f *flight) hear(a *attempt, outcome object.Outcome, retryAfter time.Durati
 	now, status := f.region.now, outcome.Status
 	if status.Ran() || status == object.Overloaded {
 		f.routes.trust(a.to)
+		if f.cluster.layout.Direct && f.op.Kind != workload.Create {
+			f.routes.holders.Learn(string(f.op.Keys[0]), a.holder)
+		}
 	} else {
 		f.routes.suspect(a.to)
 	}

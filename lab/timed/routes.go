@@ -1,8 +1,10 @@
 package timed
 
 import (
+	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/client/holders"
 	"github.com/halden-market/fletch/lab/workload"
 )
 
@@ -12,9 +14,10 @@ const triesPerRegion = 3
 // routes chooses proxies for one region's shoppers, as package load does.
 type routes struct {
 	region  *region
-	seats   [][]*member // the cluster's directory, which only the control changes
-	nearest []int       // this region, then the others by distance
-	known   []opinion   // by member
+	seats   [][]*member   // the cluster's directory, which only the control changes
+	nearest []int         // this region, then the others by distance
+	known   []opinion     // by member
+	holders holders.Cache // by name; empty unless the layout is Direct
 }
 
 type opinion struct {
@@ -54,6 +57,10 @@ func (r *routes) admit(n *member) bool {
 // usual is where an operation goes first.
 func (r *routes) usual(op *workload.Op) *member {
 	own := r.seats[r.region.index]
+	guess := r.holders.Guess(string(op.Keys[0]))
+	if i := slices.IndexFunc(own, func(n *member) bool { return n.name == guess }); i >= 0 && r.admit(own[i]) {
+		return own[i]
+	}
 	n := own[op.Proxy%len(own)]
 	if op.Kind == workload.Create || r.admit(n) {
 		return n

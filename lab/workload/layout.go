@@ -21,6 +21,9 @@ type Layout struct {
 	// HotFirst names the seat block first among the written keys, so that it
 	// carries the receipts in place of the cart.
 	HotFirst bool
+	// Direct sends each operation of the play first to the proxy that probably holds its first
+	// key, as a service's client can, and not to its shopper's usual one.
+	Direct bool
 	// Allotments is nil if the shoppers of sales use the exact shop, as all others do.
 	Allotments *Allotments
 }

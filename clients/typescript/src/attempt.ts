@@ -15,6 +15,8 @@ export interface Request {
   body?: string;
   /** Forbids a second attempt while one is under way. */
   serial?: boolean;
+  /** Set if it goes by guesses of holders: the URL to try first, and who hears what an answer names. */
+  direct?: { guess: string; learn(holder: string): void };
 }
 
 export type Result = { body: string } | { problem: Problem; retryAfterMs: number };
@@ -41,6 +43,7 @@ async function attemptWith(base: string, request: Request, token: string, leftMs
   const headers = new Headers(request.headers);
   headers.set("Fletch-Timeout", `${waitMs}ms`);
   headers.set("Authorization", `Bearer ${token}`);
+  if (request.direct) headers.set("Fletch-Direct", "1");
   const controller = new AbortController();
   const abort = () => controller.abort(stop.reason ?? new Error(`${base} did not answer`));
   const timer = setTimeout(abort, waitMs + graceMs);
@@ -48,6 +51,7 @@ async function attemptWith(base: string, request: Request, token: string, leftMs
   try {
     const { method, body } = request;
     const response = await fetchAndSetClock(base + request.path, { method, body, headers, redirect: "manual", signal: controller.signal });
+    request.direct?.learn(response.headers.get("Fletch-Holder")?.replace(/\/+$/, "") ?? "");
     const text = await response.text();
     if (response.status === 200) return { body: text };
     const retryAfterMs = 1000 * (Number(response.headers.get("Retry-After")) || 0);

@@ -13,6 +13,7 @@ import type { Request } from "./attempt.js";
 import { now } from "./clock.js";
 import { FletchError } from "./error.js";
 import type { CallContext, Endpoint, FollowUpCounts, FollowUpOutcome, FollowUpState, ListedFollowUp } from "./followups.js";
+import { Holders } from "./holders.js";
 import { Operation, type Proxy } from "./operation.js";
 import { Tokens, type TokenSource } from "./token.js";
 import { Watch, type WatchEvent } from "./watch.js";
@@ -36,6 +37,11 @@ export interface Config {
   timeoutMs?: number;
   /** The silence after which the next proxy is tried as well. The default is 1 s. */
   hedgeAfterMs?: number;
+  /**
+   * Sends each request first to the proxy that probably holds its first key, which saves a hop. It is for a
+   * service, and not a browser. `urls` must then have all proxies of the region, as they name themselves.
+   */
+  direct?: boolean;
 }
 
 export interface Options {
@@ -125,6 +131,7 @@ export class Client {
   readonly #config: Config;
   readonly #proxies: Proxy[];
   readonly #tokens: Tokens;
+  readonly #holders = new Holders();
 
   constructor(config: Config) {
     if (config.urls.length === 0) throw new TypeError("a client needs the URL of at least one proxy");
@@ -136,7 +143,7 @@ export class Client {
   /** Reads an object without moving it. An absent key gives undefined. */
   async get<T = unknown>(key: string, options: Options = {}): Promise<Stored<T> | undefined> {
     try {
-      return await this.#read(keyPath("objects", key), options);
+      return await this.#read(keyPath("objects", key), options, key);
     } catch (error) {
       if (error instanceof FletchError && error.code === "absent") return undefined;
       throw error;
@@ -145,21 +152,22 @@ export class Client {
 
   /** Gives a key a value, and returns its new version. */
   async put(key: string, value: unknown, options: ConditionalOptions = {}): Promise<number> {
-    return (await this.#write<Stored>("PUT", keyPath("objects", key), value, options)).version;
+    return (await this.#write<Stored>("PUT", keyPath("objects", key), value, options, key)).version;
   }
 
   async delete(key: string, options: ConditionalOptions = {}): Promise<void> {
-    await this.#write("DELETE", keyPath("objects", key), undefined, options);
+    await this.#write("DELETE", keyPath("objects", key), undefined, options, key);
   }
 
   /** Reads and writes up to 16 keys atomically. If a condition does not hold, it is rejected. */
   txn(txn: Txn, options: WriteOptions = {}): Promise<TxnResult> {
-    return this.#write("POST", "/v1/txn", txn, options);
+    const [key] = [...Object.keys(txn.put ?? {}), ...(txn.delete ?? []), ...(txn.get ?? []), ...Object.keys(txn.if ?? {})];
+    return this.#write("POST", "/v1/txn", txn, options, key);
   }
 
   /** Runs a deployed procedure, named like "module.function". */
   call<T = unknown>(procedure: string, call: Call, options: WriteOptions = {}): Promise<CallResult<T>> {
-    return this.#write("POST", `/v1/call/${encodeURIComponent(procedure)}`, call, options);
+    return this.#write("POST", `/v1/call/${encodeURIComponent(procedure)}`, call, options, call.write?.[0] ?? call.read?.[0]);
   }
 
   /**
@@ -262,14 +270,19 @@ export class Client {
     await this.#run({ method: "DELETE", path: `/v1/endpoints/${encodeURIComponent(name)}`, headers: new Headers(), serial: true }, options);
   }
 
-  #read<T>(path: string, options: Options): Promise<T> {
-    return this.#run({ method: "GET", path, headers: new Headers() }, options);
+  #read<T>(path: string, options: Options, key?: string): Promise<T> {
+    return this.#run({ method: "GET", path, headers: new Headers(), direct: this.#direct(key) }, options);
   }
 
-  async #write<T>(method: Request["method"], path: string, body: unknown, options: ConditionalOptions): Promise<T> {
+  async #write<T>(method: Request["method"], path: string, body: unknown, options: ConditionalOptions, key?: string): Promise<T> {
     const headers = new Headers({ "Idempotency-Key": options.id ?? newId(), "Content-Type": "application/json" });
     if (options.ifVersion !== undefined) headers.set("If-Match", `"${options.ifVersion}"`);
-    return this.#run({ method, path, headers, body: stringify(body) }, options);
+    return this.#run({ method, path, headers, body: stringify(body), direct: this.#direct(key) }, options);
+  }
+
+  #direct(key?: string): Request["direct"] {
+    if (!this.#config.direct || key === undefined) return undefined;
+    return { guess: this.#holders.guess(key), learn: (holder) => this.#holders.learn(key, holder) };
   }
 
   async #run<T>(request: Request, options: Options): Promise<T> {

@@ -130,10 +130,11 @@ export class Operation {
     return this.#limits.hedgeAfterMs;
   }
 
-  /** The first proxy that is not being avoided, or else the one whose failure is the oldest. */
+  /** A proxy that is not being avoided: the likely holder, or else the first. Failing that, the one whose failure is the oldest. */
   #choose(now: number): Standing | undefined {
     const eligible = this.#standings.filter((s) => !s.busy && s.notBefore <= now);
-    return eligible.find((s) => now - s.proxy.failedAt > avoidForMs) ?? eligible.sort((a, b) => a.proxy.failedAt - b.proxy.failedAt)[0];
+    const trusted = eligible.filter((s) => now - s.proxy.failedAt > avoidForMs);
+    return trusted.find((s) => s.proxy.url === this.#request.direct?.guess) ?? trusted[0] ?? eligible.sort((a, b) => a.proxy.failedAt - b.proxy.failedAt)[0];
   }
 
   #failed(standing: Standing, problem: Problem, retryAfterMs: number): void {

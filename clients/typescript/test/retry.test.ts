@@ -37,7 +37,7 @@ async function fleet(t: TestContext, hedgeAfterMs: number, ...scripts: Step[][])
     urls.push(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
     t.after(() => server.close().closeAllConnections());
   }
-  return { client: new Client({ urls, token: "t", hedgeAfterMs }), seen };
+  return { client: new Client({ urls, token: "t", hedgeAfterMs }), seen, urls };
 }
 
 const never = 3_600_000;
@@ -108,4 +108,19 @@ test("a cancelled write is unknown if it was sent, and refused if not", async (t
   const { client } = await fleet(t, never, [() => controller.abort()]);
   await assert.rejects(client.delete("k", { signal: controller.signal }), { outcome: "unknown" });
   await assert.rejects(client.delete("k", { signal: controller.signal }), { outcome: "refused" });
+});
+
+test("a direct client goes to a holder that it knows, while that answers", async (t) => {
+  let holder = "http://127.0.0.1:3";
+  const name: Step = (response) => succeed(response.req.headers["fletch-direct"] ? response.setHeader("Fletch-Holder", holder) : response);
+  const { urls, seen } = await fleet(t, never, [name], [name, unavailable]);
+  const client = new Client({ urls, token: "t", direct: true });
+  await client.get("stranger/1");
+  await client.get("stranger/1");
+  holder = urls[1]!;
+  await client.get("event/1/prices");
+  await client.call("shop.hold", { write: ["event/1/block/2"] });
+  await client.get("event/1/prices");
+  await client.get("event/1/prices");
+  assert.deepEqual(seen.map((s) => s.proxy), [0, 0, 0, 1, 1, 0, 0]);
 });

@@ -26,6 +26,8 @@ type Env struct {
 	Send func(to object.ProxyID, m wire.Message)
 	// NoCouriers is set if the placement forbids couriers.
 	NoCouriers bool
+	// Inviting is set while this proxy has room for more clients.
+	Inviting bool
 
 	adoptedAt time.Duration // when View came
 }

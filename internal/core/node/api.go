@@ -108,6 +108,8 @@ type Answer struct {
 	// Outcome, for a read, has the value in Got[0] if it succeeded.
 	Outcome object.Outcome
 	Holder  object.ProxyID // who answered
+	// Direct is set if the holder is in this region, and has room for clients that come straight to it.
+	Direct bool
 	// Gather is the time that the holder waited for the objects, and Commit the
 	// time that it then waited for its replicas.
 	Gather, Commit time.Duration

@@ -22,7 +22,7 @@ func (n *Node) Outcome(id object.OpID, first object.Key, timeout time.Duration, 
 	if refused := n.readiness().vet(first); refused != nil {
 		done(Answer{Outcome: *refused})
 	} else {
-		n.origin.Outcome(id, first, timeout, answering(done))
+		n.origin.Outcome(id, first, timeout, n.answering(done))
 	}
 }
 

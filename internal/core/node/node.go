@@ -237,11 +237,16 @@ func (n *Node) tick() {
 	n.dispatcher.parked.retryAll()
 }
 
+// invitingBelow is the load up to which a holder invites clients. A request from a client costs it
+// several times as much as one that another proxy passes on in a batch.
+const invitingBelow fitness.Load = 50
+
 // judgeFitness sets what this proxy tells those that might give it work.
 func (n *Node) judgeFitness() {
 	n.checkup.tick(n.host.DiskLags())
 	n.host.Fitness = n.checkup.record.Level()
 	n.host.Load = n.checkup.processor.Load()
+	n.env.Inviting = n.host.Fitness == fitness.Fit && n.host.Load < invitingBelow && !n.replicas.stopping
 	n.router.Tree.SetFit(n.host.Fitness == fitness.Fit)
 }
 

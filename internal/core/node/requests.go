@@ -28,9 +28,12 @@ func (n *Node) unready() string {
 	return why
 }
 
-func answering(done func(Answer)) func(*wire.Answer) {
+func (n *Node) answering(done func(Answer)) func(*wire.Answer) {
 	return func(a *wire.Answer) {
-		done(Answer{Outcome: a.Outcome, Holder: a.Holder, Gather: a.Gather, Commit: a.Commit, Busy: a.Busy, RetryAfter: a.RetryAfter, RetryAtOnce: a.RetryAtOnce})
+		done(Answer{
+			Outcome: a.Outcome, Holder: a.Holder, Direct: a.Inviting && n.env.Near(a.Holder),
+			Gather: a.Gather, Commit: a.Commit, Busy: a.Busy, RetryAfter: a.RetryAfter, RetryAtOnce: a.RetryAtOnce,
+		})
 	}
 }
 
@@ -53,9 +56,9 @@ func (n *Node) Submit(op *object.Operation, timeout time.Duration, done func(Ans
 	}
 	switch {
 	case refused == nil:
-		n.origin.Submit(op, version, timeout, answering(done))
+		n.origin.Submit(op, version, timeout, n.answering(done))
 	case refused.Status == object.NoProcedure && op.Writes > 0 && !op.RunsFollowUp():
-		n.origin.Recall(op, *refused, timeout, answering(done))
+		n.origin.Recall(op, *refused, timeout, n.answering(done))
 	default:
 		done(Answer{Outcome: *refused, RetryAtOnce: n.readiness().elsewhere()})
 	}
@@ -66,7 +69,7 @@ func (n *Node) Read(key object.Key, timeout time.Duration, done func(Answer)) {
 	if refused := n.readiness().vet(key); refused != nil {
 		done(Answer{Outcome: *refused, RetryAtOnce: n.readiness().elsewhere()})
 	} else {
-		n.origin.Read(key, false, timeout, answering(done))
+		n.origin.Read(key, false, timeout, n.answering(done))
 	}
 }
 

@@ -211,6 +211,8 @@ type Answer struct {
 	Behind bool
 	// Busy, in the answer to a follow-up, is set if the holder has no time to spare.
 	Busy bool
+	// Inviting is set if the holder would have its region's clients come straight to it.
+	Inviting bool
 	// Retry is set if this answers a retry, and not the first attempt.
 	Retry bool
 	// Withheld is the size of a value that was too large for a listing's read.

@@ -63,8 +63,8 @@ func (z *Age) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint64(o, z.RequestID)
 	o, err = z.Outcome.MarshalMsg(o)
 	if err != nil {
@@ -108,6 +108,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, z.CreditKey)
 	o = msgp.AppendBool(o, z.Behind)
 	o = msgp.AppendBool(o, z.Busy)
+	o = msgp.AppendBool(o, z.Inviting)
 	o = msgp.AppendBool(o, z.Retry)
 	o = msgp.AppendInt(o, z.Withheld)
 	return
@@ -121,8 +122,8 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 16 {
-		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
+	if zb0001 != 17 {
+		err = msgp.ArrayError{Wanted: 17, Got: zb0001}
 		return
 	}
 	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
@@ -238,6 +239,11 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Busy")
 		return
 	}
+	z.Inviting, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Inviting")
+		return
+	}
 	z.Retry, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Retry")
@@ -262,7 +268,7 @@ func (z *Answer) Msgsize() (s int) {
 	for za0003 := range z.Path {
 		s += z.Path[za0003].Msgsize()
 	}
-	s += z.Holder.Msgsize() + z.Shelf.Msgsize() + msgp.Uint8Size + msgp.DurationSize + msgp.DurationSize + msgp.Float32Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize
+	s += z.Holder.Msgsize() + z.Shelf.Msgsize() + msgp.Uint8Size + msgp.DurationSize + msgp.DurationSize + msgp.Float32Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize
 	return
 }
 

@@ -44,6 +44,7 @@ type fake struct {
 
 // script is what a test can make the fake do.
 type script struct {
+	busy     bool          // the holder invites nobody
 	fail     object.Status // the answer to every read and operation
 	detail   string        // that goes with it, for an operation
 	before   func()        // runs ahead of every operation
@@ -67,7 +68,7 @@ func newFake(t testing.TB) *fake {
 	a.Tokens = []atlas.Token{{Name: "admin", Hash: pki.Hash(adminSecret), Scopes: atlas.ScopeAdmin}}
 	for i, region := range []string{"osaka", "seoul", "frankfurt", "virginia"} {
 		a.Regions = append(a.Regions, atlas.Region{Name: region})
-		a.Proxies = append(a.Proxies, atlas.Proxy{ID: object.ProxyID(i + 1), Name: region + "-1", Region: atlas.RegionID(i)})
+		a.Proxies = append(a.Proxies, atlas.Proxy{ID: object.ProxyID(i + 1), Name: region + "-1", URL: "https://" + region, Region: atlas.RegionID(i)})
 	}
 	f := &fake{values: map[object.Key]object.Value{}, receipts: map[object.OpID]receipt{}, watchers: map[object.Key]int{}}
 	f.atlas.Store(a)
@@ -106,7 +107,7 @@ func (f *fake) Submit(op *object.Operation, timeout time.Duration) node.Answer {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.ops, f.timeout = append(f.ops, op), timeout
-	answer := node.Answer{RetryAtOnce: f.script.stopping, Holder: 2, Gather: 3 * time.Millisecond, Commit: 20 * time.Millisecond}
+	answer := node.Answer{RetryAtOnce: f.script.stopping, Holder: 2, Direct: !f.script.busy, Gather: 3 * time.Millisecond, Commit: 20 * time.Millisecond}
 	switch r, repeated := f.receipts[op.ID]; {
 	case f.script.fail != object.Succeeded:
 		answer.Outcome.Status, answer.Outcome.Detail = f.script.fail, f.script.detail
@@ -153,7 +154,8 @@ func (f *fake) run(op *object.Operation) object.Outcome {
 func (f *fake) Read(key object.Key, _ time.Duration) node.Answer {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return node.Answer{RetryAtOnce: f.script.stopping, Outcome: object.Outcome{Status: f.script.fail, Got: []object.Value{f.values[key]}}}
+	outcome := object.Outcome{Status: f.script.fail, Got: []object.Value{f.values[key]}}
+	return node.Answer{RetryAtOnce: f.script.stopping, Holder: 2, Direct: !f.script.busy, Outcome: outcome}
 }
 
 func (f *fake) Where(object.Key, time.Duration) node.Location {

@@ -40,6 +40,7 @@ func (s *objectHandlers) get(x *exchange) *problem {
 	began := time.Now()
 	answer := s.backend.Read(key, x.timeout)
 	s.explainTime(x, &answer, time.Since(began))
+	s.nameHolder(x, &answer)
 	if p := fromRequest(answer.Outcome.Status, answer.Outcome.Detail, answer.RetryAtOnce); p != nil {
 		p.retryAfter = answer.RetryAfter
 		return p
@@ -201,6 +202,7 @@ func (s *objectHandlers) submit(x *exchange, op *object.Operation, unmet kind) (
 	}
 	wait := time.Since(began)
 	s.explainTime(x, &answer, wait)
+	s.nameHolder(x, &answer)
 
 	outcome := answer.Outcome
 	p := fromRequest(outcome.Status, outcome.Detail, answer.RetryAtOnce)
@@ -247,6 +249,17 @@ func (s *objectHandlers) explainTime(x *exchange, answer *node.Answer, wait time
 		timing += fmt.Sprintf(", holder;desc=%q", holder.Name)
 	}
 	x.Response.Header.Set("Server-Timing", timing)
+}
+
+// nameHolder tells a service that asks where to send its next request for the same objects. A user
+// makes too few requests to gain from that, and her limits are counted at each proxy.
+func (s *objectHandlers) nameHolder(x *exchange, answer *node.Answer) {
+	if !answer.Direct || x.identity != nil || len(x.header("Fletch-Direct")) == 0 {
+		return
+	}
+	if holder := s.backend.Atlas().Proxy(answer.Holder); holder != nil {
+		x.Response.Header.Set("Fletch-Holder", holder.URL)
+	}
 }
 
 func millis(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }

@@ -230,6 +230,21 @@ func TestTimeoutAndTiming(t *testing.T) {
 	}
 }
 
+func TestAHolderWithRoomIsNamedToThoseWhoAsk(t *testing.T) {
+	h := start(t, Config{})
+	expect := func(want string, r reply) {
+		t.Helper()
+		if got := r.Header.Get("Fletch-Holder"); got != want {
+			t.Errorf("the holder is %q, and not %q", got, want)
+		}
+	}
+	expect("https://seoul", h.send("GET /v1/objects/a", "", "Fletch-Direct: 1"))
+	expect("https://seoul", h.send("PUT /v1/objects/a", "1", "Fletch-Direct: 1"))
+	expect("", h.send("GET /v1/objects/a", ""))
+	h.play(script{busy: true})
+	expect("", h.send("GET /v1/objects/a", "", "Fletch-Direct: 1"))
+}
+
 func TestListingAndWhere(t *testing.T) {
 	h := start(t, Config{})
 	c := h.client(adminSecret)

@@ -28,6 +28,7 @@ paths:
       - $ref: "#/components/parameters/KeyInQuery"
       - $ref: "#/components/parameters/Timeout"
       - $ref: "#/components/parameters/Timing"
+      - $ref: "#/components/parameters/Direct"
     get:
       operationId: get
       summary: Read an object without moving it (scope read, or a user)
@@ -97,6 +98,7 @@ paths:
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Timing"
+        - $ref: "#/components/parameters/Direct"
       requestBody:
         required: true
         content:
@@ -150,6 +152,7 @@ paths:
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Timing"
+        - $ref: "#/components/parameters/Direct"
       requestBody:
         required: true
         content:
@@ -821,6 +824,14 @@ components:
       name: Fletch-Timing
       in: header
       description: Any value asks for a Server-Timing header, with travel, gather, commit, total and the holder.
+      schema: {type: string}
+    Direct:
+      name: Fletch-Direct
+      in: header
+      description: |
+        Any value, with a service token, asks for a Fletch-Holder header: the URL of the proxy that held the objects.
+        It is left out if that proxy is in another region, or has no room for more clients. Any proxy serves any
+        key, but the holder does so at less cost.
       schema: {type: string}
   headers:
     ID: {required: true, description: The operation ID., schema: {type: string}}

@@ -60,6 +60,8 @@ func closeAgent(command *cobra.Command, s *agent.Agent, failed bool) {
 	}
 }
 
+const directUsage = "send operations straight to the holders that answers have named, as a service can"
+
 // runFlags describe a run, on one machine or on many.
 type runFlags struct {
 	regions, proxies int
@@ -67,7 +69,7 @@ type runFlags struct {
 	watchers         int
 	placement        string
 	settings         atlas.Settings
-	hotFirst         bool
+	hotFirst, direct bool
 	shoppers         int
 	jwt              string
 	shop             shopFlags
@@ -94,6 +96,7 @@ func (f *runFlags) add(command *cobra.Command, tls bool) {
 	set.IntVar(&f.settings.Replicas, "replicas", f.settings.Replicas, "voters per shelf")
 	set.DurationVar(&f.settings.Receipts, "receipts", f.settings.Receipts, "how long receipts are kept")
 	set.BoolVar(&f.hotFirst, "hot-first", false, "name the seat block first, so that it carries the receipts")
+	set.BoolVar(&f.direct, "direct", false, directUsage)
 	set.IntVar(&f.shoppers, "shoppers", 0, "have this many carts, each with a shopper who has her own JWT")
 	set.StringVar(&f.jwt, "jwt", "", "the `algorithm` of shoppers' JWTs: ES256, RS256, EdDSA or none (default ES256 with --shoppers, or else none)")
 	f.shop.add(set)
@@ -176,6 +179,7 @@ func (f *runFlags) layout(path string) (*workload.Layout, error) {
 		return nil, err
 	}
 	layout.HotFirst = f.hotFirst
+	layout.Direct = f.direct
 	return layout, f.shop.apply(layout)
 }
 

@@ -38,6 +38,7 @@ func (f *timedFlags) add(set *pflag.FlagSet) {
 	set.IntVar(&f.run.watchers, "watchers", 0, "give each phase's first sale so many watchers")
 	set.StringVar(&f.run.placement, "placement", "adaptive", "adaptive or pull")
 	f.run.shop.add(set)
+	set.BoolVar(&f.run.direct, "direct", false, directUsage)
 	set.StringVar(&f.run.report, "report", "", "write the report to this JSON `file`")
 	set.IntVar(&f.config.Cores, "cores", 8, "cores of each machine, which has up to ten proxies of one region")
 	set.Float64Var(&f.config.Slowdown, "slowdown", 1, "multiply all costs of processor time")
