@@ -104,7 +104,7 @@ func (n *Node) connect(config Config, random *rand.Rand) {
 	n.replicas.hooks = replicaHooks{
 		followUps: &followUpServices{submit: n.Submit, congested: n.origin.Congested, lag: services.Lag, out: &n.out},
 		adopt:     n.adopt, learn: n.learn, onApply: config.OnApply,
-		termBegun: n.heartbeat.reportNow, superseded: n.origin.Hurry, openedOrClosed: n.dispatcher.onShelfOpenedOrClosed,
+		termBegun: n.heartbeat.reportNow, superseded: n.retryLost, openedOrClosed: n.dispatcher.onShelfOpenedOrClosed,
 		newExecutor: func(leader *custody.Leader, recent *access.RecentWrites) *exec.Executor {
 			return exec.New(proxy, leader, recent)
 		},

@@ -116,7 +116,7 @@ func (n *Node) learn(news wire.LeaderInfo) {
 	if s := n.replicas.shelf(news.Shelf); s != nil && s.leader != nil && s.leader.Term < news.Term {
 		s.superseded = true // until its term ends, a retry would only go to it again
 	} else {
-		n.origin.Hurry(news.Shelf)
+		n.retryLost(news.Shelf)
 	}
 	if news.Shelf == 0 {
 		n.heartbeat.reportNow()
@@ -127,6 +127,12 @@ func (n *Node) learn(news wire.LeaderInfo) {
 			s.executor.Hurry()
 		}
 	}
+}
+
+// retryLost sends again what this proxy has asked of a shelf's last leader.
+func (n *Node) retryLost(shelf object.ShelfID) {
+	n.origin.Hurry(shelf)
+	n.feeds.Hurry(shelf)
 }
 
 // onDelta takes the changes that lead to a newer atlas. If earlier ones are missing, a ping tells

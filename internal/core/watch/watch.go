@@ -213,6 +213,16 @@ func (w *Feeds) lead(f *feed, place object.Place) {
 	}
 }
 
+// Hurry takes the news that a shelf has a new leader. The reads that went to the last one are
+// made again at the next tick.
+func (w *Feeds) Hurry(shelf object.ShelfID) {
+	for _, f := range w.order {
+		if f.unanswered > 0 && w.router.Aim(&wire.Route{Key: f.Key, Place: f.found}) == shelf {
+			f.readAt = min(f.readAt, w.env.Now-rereadAfter)
+		}
+	}
+}
+
 // Tick drops what nobody wants any more, and looks after the rest.
 func (w *Feeds) Tick() {
 	w.order = slices.DeleteFunc(w.order, w.dropIfIdle)
