@@ -13,7 +13,7 @@ import (
 )
 
 // play runs one phase on 5 regions of 3. The fields are added to the phase.
-func play(t *testing.T, config Config, fields string) *report.Report {
+func play(t *testing.T, config Config, fields string, edits ...func(*workload.Layout)) *report.Report {
 	t.Helper()
 	w, err := workload.Parse(fmt.Appendf(nil, `{"seed": 1, "events": 50, "blocks_per_event": 4, "seats_per_block": 5000000, "carts": 3000,
 		"phases": [{"remote": 0.1, "duplicate": 0.02, "mix": {"read_block": 5, "edit_cart": 2, "hold_seats": 1, "checkout": 2}, %s}]}`, fields))
@@ -22,6 +22,9 @@ func play(t *testing.T, config Config, fields string) *report.Report {
 	}
 	if config.Layout, err = w.Lay(5, 3); err != nil {
 		t.Fatal(err)
+	}
+	for _, edit := range edits {
+		edit(config.Layout)
 	}
 	r, err := Run(t.Context(), config)
 	if err != nil {
@@ -126,5 +129,17 @@ func TestASaleWithAllotmentsIsLocalUntilItSellsOut(t *testing.T) {
 	// One who is turned away has waited for her allotment, and then for the way to Osaka and its commit.
 	if late.AskedAgain == 0 || late.RejectedP99Ms < 20+158+20 {
 		t.Error(r)
+	}
+}
+
+func TestGoingStraightToHoldersSavesWorkUnlessTheyAreBusy(t *testing.T) {
+	const fields = `"seconds": 4, "rate": 2000`
+	saved := func(config Config) float64 {
+		direct := play(t, config, fields, func(l *workload.Layout) { l.Direct = true })
+		return 1 - float64(direct.Phases[0].CPUUsPerOp/play(t, config, fields).Phases[0].CPUUsPerOp)
+	}
+	idle, busy := saved(Config{}), saved(Config{Slowdown: 12})
+	if idle < 0.06 || busy > 0.03 {
+		t.Errorf("it saves %.2f of the work of idle proxies, and %.2f of that of busy ones", idle, busy)
 	}
 }
