@@ -266,7 +266,7 @@ func (g *Group) Wake() (at time.Duration, needed bool) {
 	if g.lead == nil {
 		return 0, false
 	}
-	return g.lead.pacer.overdueAt()
+	return g.lead.pacer.wake()
 }
 
 // examine judges a follower's health, and gives up on a snapshot that is overdue.
