@@ -269,8 +269,10 @@ func (g *Group) Advance() (progressed bool) {
 	}
 	g.log.outgoing, g.log.offered = nil, nil
 	if g.lead != nil {
-		g.lead.pacer.noteCommitted(g.vote.Commit)
-		g.lead.pacer.sendDue(g.config.Members())
+		late := g.lead.pacer.noteCommitted(g.vote.Commit)
+		if late {
+			g.lead.pacer.sendDue(g.config.Members())
+		}
 	}
 	return progressed
 }

@@ -266,7 +266,7 @@ func (g *Group) Wake() (at time.Duration, needed bool) {
 	if g.lead == nil {
 		return 0, false
 	}
-	return g.lead.pacer.wake()
+	return g.lead.pacer.overdueAt()
 }
 
 // examine judges a follower's health, and gives up on a snapshot that is overdue.

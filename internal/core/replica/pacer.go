@@ -44,7 +44,6 @@ type pacer struct {
 	// usual is the round trip to the slowest of the fastest quorum. While it is 0, nothing is delayed.
 	usual      time.Duration
 	hurryUntil time.Duration
-	sparesAt   time.Duration    // when a spare was last sent its batch
 	stopped    bool             // for the rest of the term
 	sent       []sentEntry      // not yet committed, oldest first
 	ranked     []Courier        // the healthy followers, fastest first
@@ -62,9 +61,7 @@ type pace struct {
 	roundTrip time.Duration // smoothed, from append to acknowledgement, less the delay of the sync
 	spare     bool          // outside the fastest quorum
 	syncDelay time.Duration
-	hold      time.Duration // how long one of the fastest quorum can do without an entry
-	held      *Message      // the batch so far
-	heldAt    time.Duration
+	held      *Message // the batch so far
 	heldBytes int
 	sentAt    time.Duration
 }
@@ -100,7 +97,6 @@ func (p *pacer) plan(healthy []object.ProxyID, needed int) {
 	for _, f := range p.paces {
 		f.spare = false
 		f.syncDelay = 0
-		f.hold = 0
 	}
 	p.usual = 0
 	healthy = slices.DeleteFunc(healthy, func(id object.ProxyID) bool { return p.of(id).roundTrip == 0 })
@@ -116,14 +112,10 @@ func (p *pacer) plan(healthy []object.ProxyID, needed int) {
 	for i, id := range append(healthy, p.host.Self) {
 		f := p.of(id)
 		f.spare = i >= needed && id != p.host.Self
-		switch slack := p.usual - f.roundTrip; {
-		case f.spare:
+		if f.spare {
 			f.syncDelay = maxSyncDelay
-		case id != p.host.Self && len(healthy) == 2*needed && slack > maxSyncDelay:
-			f.hold = min(slack/2, 2*maxSyncDelay)
-			f.syncDelay = min(slack/5, maxSyncDelay)
-		default:
-			f.syncDelay = min(slack*2/5, maxSyncDelay)
+		} else {
+			f.syncDelay = min((p.usual-f.roundTrip)*2/5, maxSyncDelay)
 		}
 	}
 }
@@ -148,38 +140,17 @@ func (p *pacer) send(to object.ProxyID, m *Message) {
 	} else {
 		p.sendHeld(to, f)
 		f.held = m
-		f.heldAt = p.host.Now
 	}
 	for i := range m.Entries {
 		f.heldBytes += len(m.Entries[i].Data)
 	}
-	needed := !f.spare && p.sendNow != nil || slices.Contains(p.sendNow, to)
+	needed := !f.spare || slices.Contains(p.sendNow, to)
 	if needed || len(m.Entries) == 0 || f.heldBytes > batchBytes || p.due(f) {
 		p.sendHeld(to, f)
 	}
 }
 
-func (p *pacer) due(f *pace) bool {
-	switch {
-	case !p.active():
-		return true
-	case f.spare:
-		return p.host.Now-f.sentAt >= batchEvery
-	}
-	// No spare may get ahead of it, or it could not win an election.
-	return p.host.Now >= f.heldAt+f.hold-time.Millisecond || p.sparesAt >= f.heldAt
-}
-
-// wake is when a batch for the fastest quorum must leave, or else when a commit is overdue.
-func (p *pacer) wake() (at time.Duration, needed bool) {
-	at, needed = p.overdueAt()
-	for _, c := range p.ranked {
-		if f := p.of(c.ID); needed && !f.spare && f.held != nil {
-			at = min(at, f.heldAt+f.hold)
-		}
-	}
-	return at, needed
-}
+func (p *pacer) due(f *pace) bool { return !p.active() || p.host.Now-f.sentAt >= batchEvery }
 
 // sendDue sends the batches whose time has come.
 func (p *pacer) sendDue(members []object.ProxyID) {
@@ -201,9 +172,6 @@ func (p *pacer) sendHeld(to object.ProxyID, f *pace) {
 	f.held = nil
 	f.heldBytes = 0
 	f.sentAt = p.host.Now
-	if f.spare {
-		p.sparesAt = p.host.Now
-	}
 	p.host.Send(to, m)
 }
 
