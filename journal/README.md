@@ -76,6 +76,7 @@ A file tells what was known when it was written, and points forward where later 
 | [rounds](rounds.md) | the first attempt at a cheaper shell, which gained little |
 | [one-thread](one-thread.md) | the second, which runs a proxy on one processor |
 | [core-costs](core-costs.md) | less CPU and garbage in the core |
+| [fewer-packets](fewer-packets.md) | what an operation sends at the peak, and what it need not |
 | [capacity](capacity.md) | what all that comes to, in operations a second per core |
 | [follow-ups](follow-ups.md) | scheduled calls that run exactly once; what carries them, and how a wave yields to shoppers |
 | [allotments](allotments.md) | a worldwide sale at local speed, by lending seats to regions; the sizes and shapes that were tried |
