@@ -183,29 +183,31 @@ def open_block(objects, args, ctx):
     block.update(terms)
     block["counter"] = counter.key
     block["opening"] = block.get("opening", 0) + 1
-    block["regions"] = " ".join(regions)  # those that are not known to be closed; a list is slower to parse
-    for total in ("lent", "taken", "loans"):
-        block.setdefault(total, 0)
-    pool = _pool(block)
-    if block["free"] < MAX_SEATS:
-        pool["seats"] = 0
-    each = min(pool["seats"], max(block["free"] - MAX_SEATS, 0)) // len(regions)
+    block["invited"] = len(regions)
+    block.setdefault("regions", "")  # those that may be open, with spaces between; a list is slower to parse
+    for number in ("lent", "taken", "loans", "review_below"):
+        block.setdefault(number, 0)
+
+    # Seats go only where an answer has come from. Those sent to a misspelt region would never return.
     for region in regions:
-        _send_grant(o, ctx, region, pool, min(each, block["most"]), True)
-    block["review_below"] = max(block["free"] // 2, MAX_SEATS)
+        invitation = {"block": o.key, "region": region, "opening": block["opening"]}
+        ctx.later(0, "allot.invite", write = [_allotment_key(o.key, region)], args = invitation)
     return terms
 
 def close_block(objects, args, ctx):
     """Calls all of a block's seats home. They are there once it has no "loans"."""
     block = _block(objects[0])
-    if not block.get("regions"):
-        reject("it has no open allotments")
+    if not block.get("percent") and not block.get("regions"):
+        reject("it lends nothing")
     block["percent"] = 0
     _review(objects[0], ctx)
 
 def _plain(key):
     """Returns a key without its region."""
     return key.partition("@")[0]
+
+def _allotment_key(block, region):
+    return _plain(block).replace("/block/", "/allotment/", 1) + "@" + region
 
 def _block(o):
     return o.key[:6] == "event/" and "/block/" in o.key and o.value or reject("no such block")
@@ -228,6 +230,11 @@ def copy_prices(objects, args, ctx):
     if o.value and o.value["revision"] > args["revision"]:
         reject("it has newer prices")
     o.value = {"kind": "price-copy", "revision": args["revision"], "tiers": args["tiers"]}
+
+def invite(objects, invitation, ctx):
+    """Shows a block that one of its allotments can be reached."""
+    _only_follow_ups(ctx)
+    ctx.later(0, "allot.join", write = [invitation["block"]], args = invitation)
 
 def receive(objects, grant, ctx):
     """Takes a grant, and returns the seats that the allotment should not have.
@@ -309,6 +316,23 @@ def _only_follow_ups(ctx):
 
 # Follow-ups at a block.
 
+def join(objects, invitation, ctx):
+    """Sends a region its first seats, if there are enough to lend."""
+    _only_follow_ups(ctx)
+    o, region = objects[0], invitation["region"]
+    block = o.value
+    pool = _pool(block)
+    pool["regions"] = block["invited"]
+    count = min(pool["seats"] // block["invited"], block["most"], block["free"] - MAX_SEATS)
+    if invitation["opening"] != block["opening"] or count < block["least"]:
+        reject("nothing to lend")
+    block["regions"] = " ".join(_others(block, region) + [region])
+    _send_grant(o, ctx, region, pool, count, True)
+    block["review_below"] = max(block["free"] // 2, MAX_SEATS)
+
+def _others(block, region):
+    return [other for other in block["regions"].split() if other != region]
+
 def settle(objects, news, ctx):
     """Books an allotment's report, and refills it if it asks."""
     _only_follow_ups(ctx)
@@ -324,7 +348,7 @@ def settle(objects, news, ctx):
         counter["sold"] += news["sold"]
         counter["revenue"] += news["revenue"]
     if not news["open"] and news["opening"] == block["opening"]:
-        block["regions"] = " ".join([region for region in block["regions"].split() if region != news["region"]])
+        block["regions"] = " ".join(_others(block, news["region"]))
     if "returned" in news:
         # This answers a grant, of which many went out together. A review might send as many again,
         # and follow-ups may not keep multiplying.
@@ -386,12 +410,12 @@ def _tell_all(o, ctx, pool):
 def _send_grant(o, ctx, region, pool, count, refill):
     block = o.value
     block["loans"] += 1
-    event, _, name = _plain(o.key).partition("/block/")
+    event = o.key[:o.key.index("/block/")]
     settings = {"region": region, "block": o.key, "prices": event + "/price-copy@" + region}
     for setting in ("opening", "counter", "tier", "least", "report_after"):
         settings[setting] = block[setting]
     grant = {"count": count, "seats": _take_out(block, count), "refill": refill, "pool": pool, "settings": settings}
-    ctx.later(0, "allot.receive", write = [event + "/allotment/" + name + "@" + region], args = grant)
+    ctx.later(0, "allot.receive", write = [_allotment_key(o.key, region)], args = grant)
 
 def _take_out(block, count):
     """Takes a block's lowest free seats, and returns their numbers if they have any."""

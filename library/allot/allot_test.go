@@ -163,7 +163,9 @@ func TestSoldOutWaitsForSeatsThatTheClosingReportHasOvertaken(t *testing.T) {
 	w.rest()
 	buy := func() object.Outcome { return w.atBlocks(shop.Checkout, 1, w.cart(0, home), block(0)) }
 	w.must(w.call("allot.open_block", allot.Terms{Percent: 10}, keys(block(0)), counter, prices))
-	w.follow(0) // it returns most of its seats, in a report that will be the last to arrive
+	for w.pending[0].Call.Function != "settle" { // it returns most of its seats, in a report that will be the last to arrive
+		w.follow(0)
+	}
 	for buy().Status == object.Succeeded {
 		for len(w.pending) > 1 {
 			w.follow(1)
@@ -256,6 +258,8 @@ func TestAShopperCanOnlyBuy(t *testing.T) {
 		{"allot.copy_prices", keys(priceCopy), nil},
 		{"allot.receive", keys(allotment), nil},
 		{"allot.expire", keys(mine, allotment), nil},
+		{"allot.invite", keys(allotment), nil},
+		{"allot.join", keys(block(0)), nil},
 		{"allot.report", keys(allotment), nil},
 		{"allot.settle", keys(block(0)), nil},
 		{"allot.review", keys(block(0)), nil},
@@ -281,7 +285,7 @@ func TestTheBoxOfficeHearsWhatIsWrong(t *testing.T) {
 	w := newWorld(t, 1, 100)
 	expect(t, w.call("allot.open_block", nil, keys(block(0)), counter, prices), "no price book for event/0/block/0@osaka that open_event has been called on")
 	expect(t, w.call("allot.open_event", allot.Regions{Regions: regions(61)}, keys(prices)), "an event has allotments in at most 60 regions")
-	expect(t, w.call("allot.close_block", nil, keys(block(0))), "it has no open allotments")
+	expect(t, w.call("allot.close_block", nil, keys(block(0))), "it lends nothing")
 	w.must(w.call("allot.open_event", allot.Regions{Regions: regions(2)}, keys(prices)))
 	expect(t, w.call("allot.open_block", allot.Terms{Percent: 100}, keys(block(0)), counter, prices), "percent is 0 to 90")
 	expect(t, w.call("allot.open_block", map[string]int{"size": 1}, keys(block(0)), counter, prices), "no term size: try percent, least, most, report_after")

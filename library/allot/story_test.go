@@ -84,6 +84,17 @@ func TestRefillsMoveNeitherTheBlockNorItsAllotment(t *testing.T) {
 	})
 }
 
+func TestAMisspeltRegionCostsNoSeat(t *testing.T) {
+	play(t, 200, func(s stage) {
+		s.must(s.call("osaka", "allot.open_event", allot.Regions{Regions: keys("verginia")}, keys(prices)))
+		s.must(s.call("osaka", "allot.open_block", nil, keys(block(0)), counter, prices))
+		s.Await("the last seat", func() bool { return s.buyAtTheBlock(1).Detail == shop.SoldOut })
+		if sold := s.sold(); sold != 200 {
+			t.Errorf("%d seats were sold", sold)
+		}
+	})
+}
+
 func TestANewPriceArrivesWithinASecond(t *testing.T) {
 	play(t, 1000, func(s stage) {
 		s.must(s.call("osaka", "shop.reprice", shop.Args{Tiers: []int64{7, 1, 1, 1}}, keys(prices)))
