@@ -196,6 +196,41 @@ func TestOldPricesThatArriveLateChangeNothing(t *testing.T) {
 	expect(t, w.buy("sydney", 2), `{"total":18,"lines":[{"block":"event/0/block/0@osaka","count":2,"price":9,"seats":[1,2]}]}`)
 }
 
+func TestAnOldClosingReportDoesNotHideAnAllotmentThatIsOpenAgain(t *testing.T) {
+	w := newWorld(t, 1, 100)
+	w.open(allot.Terms{}, "sydney")
+	w.rest()
+	w.must(w.call("allot.close_block", nil, keys(block(0))))
+	w.follow(0)
+	late := w.pending
+	w.pending = nil
+	w.must(w.call("allot.open_block", allot.Terms{}, keys(block(0)), counter, prices))
+	w.rest()
+	w.pending = late
+	w.rest()
+	w.must(w.call("allot.close_block", nil, keys(block(0))))
+	w.rest()
+	if b := w.block(block(0)); b.Free != 100 {
+		t.Errorf("the block is %s", w.objects[block(0)])
+	}
+}
+
+// A block that is empty gets a few seats back before its review has run. world.follow would notice a fork.
+func TestAnAnswerToAGrantNeverForks(t *testing.T) {
+	w := newWorld(t, 1, 100)
+	w.open(allot.Terms{}, regions(8)...)
+	w.rest()
+	w.must(w.call("allot.open_block", allot.Terms{Least: 1, Most: 1}, keys(block(0)), counter, prices))
+	for w.pending[0].Call.Function != "settle" {
+		w.follow(0)
+	}
+	for w.block(block(0)).Free > 0 {
+		w.must(w.atBlocks(shop.Checkout, 1, w.cart(0, home), block(0)))
+	}
+	w.rest()
+	w.checkSeats()
+}
+
 func TestClosingABlockBringsAllItsSeatsHome(t *testing.T) {
 	w := newWorld(t, 1, 1000)
 	w.open(allot.Terms{}, regions(60)...)

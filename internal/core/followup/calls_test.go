@@ -73,12 +73,15 @@ func TestWhatACallCreatesIsBornInTheRegionOfItsKey(t *testing.T) {
 	story.Run(t, func(base *story.Stage) {
 		s := stage{base}
 		s.Deploy("osaka-1", "jobs", source)
-		maker, made := s.Create("osaka-2"), s.UnusedKey("virginia-2")
-		s.plan("osaka-2", plan{Write: keys(made)}, maker)
-		s.Advance(3 * time.Second)
-		s.Expect("seoul-3", made, "1")
-		if holder := s.Holder(made); holder.Region != "virginia" {
-			t.Errorf("%s is at %s", made, holder)
+		maker, unused, stub := s.Create("osaka-2"), s.UnusedKey("virginia-2"), s.UnusedKey("virginia-2")
+		s.Do("virginia-3", s.Call("jobs", "decline", keys(stub), nil, nil))
+		for _, made := range keys(unused, stub) {
+			s.plan("osaka-2", plan{Write: keys(made)}, maker)
+			s.Advance(3 * time.Second)
+			s.Expect("seoul-3", made, "1")
+			if holder := s.Holder(made); holder.Region != "virginia" {
+				t.Errorf("%s is at %s", made, holder)
+			}
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package adaptive
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -156,10 +157,11 @@ func (p *policy) goToHost(r *wire.OpRequest) (here bool) {
 }
 
 // birthplace is where a request runs if none of its objects exists. A client is likely to use what
-// it creates. A follow-up's origin is not, so that goes by the region in its first key.
+// it creates. A follow-up's origin is not, so that runs where its first key is: with its stub if it
+// has one, since a stub that moved for it would get its home at the origin, and else at its bucket.
 func (p *policy) birthplace(r *wire.OpRequest) object.ShelfID {
 	if r.Op.RunsFollowUp() {
-		return p.Env.View.Successor(p.Env.View.BucketShelf(r.Op.Keys[0].Bucket()))
+		return p.Env.View.Successor(cmp.Or(r.ObjectHints[0].Place.Shelf, p.Env.View.BucketShelf(r.Op.Keys[0].Bucket())))
 	}
 	return p.Router.ShelfOf(r.ReplyTo.Proxy)
 }
