@@ -224,6 +224,7 @@ func TestAnAnswerToAGrantNeverForks(t *testing.T) {
 	for w.pending[0].Call.Function != "settle" {
 		w.follow(0)
 	}
+	w.pending[0].Allowance = 2 // as if it answered one of many grants
 	for w.block(block(0)).Free > 0 {
 		w.must(w.atBlocks(shop.Checkout, 1, w.cart(0, home), block(0)))
 	}
