@@ -354,7 +354,7 @@ def settle(objects, news, ctx):
         # and follow-ups may not keep multiplying.
         _take_back(block, news["returned"])
         return
-    if "asks" in news and block["regions"]:
+    if "asks" in news and news["region"] in block["regions"].split():
         pool = _pool(block)
         count = min(_share(pool, news["taken"]) - news["free"], (block["free"] - MAX_SEATS) // 2)
         _send_grant(o, ctx, news["region"], pool, max(count, 0), True)
@@ -408,6 +408,7 @@ def _tell_all(o, ctx, pool):
         _send_grant(o, ctx, region, pool, 0, False)
 
 def _send_grant(o, ctx, region, pool, count, refill):
+    """The region must be among the block's "regions". A grant can open an allotment, and only those are called back."""
     block = o.value
     block["loans"] += 1
     event = o.key[:o.key.index("/block/")]

@@ -215,6 +215,31 @@ func TestAnOldClosingReportDoesNotHideAnAllotmentThatIsOpenAgain(t *testing.T) {
 	}
 }
 
+func TestAnOldRequestOpensNoAllotmentThatTheBlockWouldForget(t *testing.T) {
+	w := newWorld(t, 1, 100)
+	w.open(allot.Terms{}, "sydney", "tokyo")
+	w.rest()
+	for w.allotment(block(0), "sydney").Free > 10 {
+		w.must(w.buy("sydney", 4))
+	}
+	request := w.pending[len(w.pending)-1]
+	w.pending = w.pending[:len(w.pending)-1]
+	w.must(w.call("allot.close_block", nil, keys(block(0))))
+	w.rest()
+	w.must(w.call("allot.open_block", allot.Terms{}, keys(block(0)), counter, prices))
+	invitation := w.pending[0] // Sydney's
+	w.pending = w.pending[1:]
+	w.rest()
+	w.pending = append(w.pending, request)
+	w.rest()
+	w.must(w.call("allot.close_block", nil, keys(block(0))))
+	w.pending = append(w.pending, invitation)
+	w.rest()
+	if b := w.block(block(0)); b.Loans != 0 {
+		t.Errorf("the block is %s", w.objects[block(0)])
+	}
+}
+
 // A block that is empty gets a few seats back before its review has run. world.follow would notice a fork.
 func TestAnAnswerToAGrantNeverForks(t *testing.T) {
 	w := newWorld(t, 1, 100)
