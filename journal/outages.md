@@ -63,8 +63,9 @@ A shelf may be stranded for hours, and all that time no read of over 1.2 s could
 For that, warnings must also reach those who wait on one shelf for an object of another. So a want is warned like a request, and its taker passes that on to the origins
 of its waiters, which then neither keep their other objects nor ask for them. A proxy ignores the repeats of a report that the holder has contradicted.
 
-With 30% of 60 proxies killed for 17 s, at `--scale 0.05` and no slowdown, the longest attempt went from 1.47 to 1.76 s. 48 of 230,000 operations had one of over 1.5 s, where none had before. Those that we traced
-began as the dead proxies came back, and were answered.
+With 30% of 60 proxies killed for 17 s, at `--scale 0.05` and no slowdown, the longest attempt went from 1.47 to 1.64 s. 29 of 230,000 operations had one of over 1.5 s, where none had before. Those that we traced
+began as the dead proxies came back, and were answered. Under `pull`, whose sale is overloaded before the fault, moves during the outage fell from about 40,000 a second to 13,000. But the
+sale's backlog then took longer to clear: checkouts' p99 was 26.8 s against 24.5, and 109 operations passed the client's 30 s, against 4. We did not find out why.
 
 Reports are no flood. A stranded shelf costs each proxy two of them and one probe every 2 s, and a lost region causes none, since its shelves elect leaders.
 

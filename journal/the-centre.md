@@ -62,6 +62,31 @@ Letting a home's wants be declined made it worse. Not shedding, and ignoring a s
 | A busy object that has been borrowed twice stays with its borrower | draw 4 went from 311 to 393, and its median from 27 to 37 |
 | On paper: every basket over two regions runs at the centre | With one borrower there are no chains of loans, and we reckon that it would meet 750 ms. But it adds up to 100 ms to every such basket, and `baskets` would pay that for ever |
 
+## When the centre is full
+Objects come for good, and one shelf has one thread. We tried 80% remote operations, with half of all checkouts over two events (`lab/plans/full-centre.json`, at 20 × 5). The centre's load only grew, and
+once it lagged, its operations waited longer for their other objects and it got less done: 8,000 runs a second, then 3,800.
+
+Now a centre that has lagged by 4 ms for two seconds tells every proxy that it is full, and the next shelf in rank stands in for it. What it has stays, until balancing sheds it.
+
+| Events, and operations offered a second | Before | Now |
+|---|---|---|
+| 12,000 at 38,000 | collapses: 30,000 answered, p99 11.6 s and rising | all answered, p99 1.6 s at worst and then 1.0 |
+| 9,000 at 33,000 | p99 2.8 s at worst, recovers by itself at 16 s | p99 1.3 s at worst |
+| 2,000 at 27,000 | p99 285 ms from 10 s | the same |
+| 2,000 at 31,000 | p99 2.6 s at worst, recovers at 10 s | **3.1 s, and at 12 s** |
+| 15,000 at 43,000, a new seed, run once the rule was settled | collapses: 32,000 answered, p99 9 s and rising | all answered, p99 1.3 s at worst and then 1.1 |
+
+| Tried | Result |
+|---|---|
+| No centre at all | worse with 12,000 events (p99 4 s, by chains of loans), and it collapses too with 5,000 |
+| Always spread over the centre's region | good with 12,000 events, but `gridlock` at 20 × 5 never settles: p99 3 s |
+| Full as soon as it lags | good with 12,000, but 2,000 at 27,000 collapses: objects that all need each other are parted during the first rush |
+| Full only if few of its operations have a busy object | over 90% have one in both cases, since every newcomer is presumed busy |
+| Full after three seconds | too late for 12,000 |
+
+**Some loads still collapse.** With 2,000 events at 55,000 operations a second (20 × 10), about 25,000 were answered with one centre, and about 35,000 with none or with a spread one. There the objects are too many for
+one thread, and too entangled for several: shelves spend their time passing wants on. We did not run that with the new rule, and expect no cure from it. Only refusing such baskets early would be one.
+
 ## What is left
 The 750 ms are not met. Before anybody knows that an object is contested it is lent, and a basket that meets such a loan pays for it and then for the way to the centre: three crossings of up to 250 ms.
 A busy object with mostly local buyers is still lent to a basket that needs a busier one, and its own buyers wait for it meanwhile.

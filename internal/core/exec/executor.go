@@ -43,6 +43,8 @@ type Node interface {
 	Park(m wire.Message)
 	// RetryParked says that parked messages may now get further.
 	RetryParked()
+	// Broadcast sends a message to every proxy.
+	Broadcast(m wire.Message)
 	// Module returns a module of at least some version, or nil if there is none yet.
 	Module(name string, version uint64) *procedure.Module
 	// Lag is how long the proxy's inputs have lately waited for their turn.

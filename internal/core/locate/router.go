@@ -46,6 +46,8 @@ type Router struct {
 	dedup   hopDedup
 	fresh   map[object.Key]time.Duration // when objects last answered from another region
 	hot     map[object.Key]heat
+
+	fullUntil map[object.ShelfID]time.Duration
 }
 
 type leaderInfo struct {
@@ -57,6 +59,7 @@ type leaderInfo struct {
 // NewRouter returns a router that knows only the atlas.
 func NewRouter(e *env.Env) *Router {
 	r := &Router{env: e, Tree: NewTree(e.Self, e.View), Arrows: NewArrows(maxArrows), fresh: map[object.Key]time.Duration{}, hot: map[object.Key]heat{}}
+	r.fullUntil = map[object.ShelfID]time.Duration{}
 	r.Outages = Outages{router: r, reported: map[object.ShelfID]*outage{}, refuted: map[witness]claim{}, probes: map[object.ShelfID]probe{}}
 	return r
 }
@@ -149,16 +152,6 @@ func (r *Router) onward(to, from object.ProxyID) object.ProxyID {
 func (r *Router) LedRemotely(shelf object.ShelfID) bool {
 	s := r.env.View.Shelf(shelf)
 	return s != nil && r.env.RegionOf(r.Holder(shelf)) != s.Region
-}
-
-// Centre is the first in rank of the open shelves that are not stranded, or 0 if there is none.
-func (r *Router) Centre() object.ShelfID {
-	for _, id := range r.env.View.Ranked() {
-		if !r.Outages.Stranded(id) {
-			return id
-		}
-	}
-	return 0
 }
 
 // ShelfOf is the open shelf that stands for a proxy: its own, or else one nearby. It may be 0.

@@ -59,6 +59,9 @@ func (d *dispatcher) RetryParked() { d.parked.retryIfFew() }
 // Behind implements exec.Node.
 func (d *dispatcher) Behind(origin object.ProxyID) bool { return d.queue.behind(origin) }
 
+// Broadcast implements exec.Node.
+func (d *dispatcher) Broadcast(m wire.Message) { d.replicas.broadcast(m) }
+
 // Crowded implements exec.Node.
 func (d *dispatcher) Crowded() bool { return d.parked.len() >= parkedFew }
 

@@ -77,6 +77,8 @@ func (n *Node) Receive(from object.ProxyID, m wire.Message) {
 		n.dispatcher.onServiceProbe(from, m)
 	case *wire.InService:
 		n.router.Outages.InService(m.Shelf)
+	case *wire.CentreFull:
+		n.router.NoteFull(m.Shelf)
 	case *wire.Ping:
 		n.heartbeat.onPing(from, m)
 	case *wire.Pong:

@@ -79,6 +79,7 @@ var kinds = []func() Message{
 	kind[FollowUpsResponse],
 	kind[RestoreRequest],
 	kind[RestoreResponse],
+	kind[CentreFull],
 }
 
 // Kinds returns an empty message of each type.

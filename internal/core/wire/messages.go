@@ -14,7 +14,7 @@ import (
 //msgp:replace budget.Pressure with:uint8
 //msgp:tuple Route ReplyTo Read OpRequest Deferred Stranded ObjectHint Age Want Queue WantAck Answer Load ArrowUpdate Parcel Usage Taken GiveCommitted
 //msgp:tuple Fence Fenced UpdateDirectory DirectoryUpdated Lookup LookupResponse Ping Pong LeaderInfo WhoLeads Relay CourierBatch ReadyProbe ReadyAck
-//msgp:tuple Outage ServiceProbe InService
+//msgp:tuple Outage ServiceProbe InService CentreFull
 
 // Messages that follow the arrows.
 
@@ -226,6 +226,11 @@ type Answer struct {
 type Load struct {
 	From, To object.ShelfID
 	Load     float32 // operations a second
+}
+
+// CentreFull tells every proxy to send a shelf no more contested objects for a while.
+type CentreFull struct {
+	Shelf object.ShelfID
 }
 
 // ArrowUpdate reverses the arrows on the tree's path to a proxy.

@@ -64,6 +64,7 @@ type policy struct {
 	stuck   []object.Key
 	loans   loans
 	balance balance
+	strain  strain
 	// withdrawn has the keys whose wants were lately withdrawn, and when.
 	withdrawn map[object.Key]time.Duration
 }
@@ -76,6 +77,7 @@ func (p *policy) Tick() {
 	p.expireLoans()
 	maps.DeleteFunc(p.withdrawn, func(_ object.Key, at time.Duration) bool { return p.Env.Now-at > exec.AskAgainAfter })
 	p.rebalance()
+	p.sayIfFull()
 }
 
 // Waiters leave only when a busy object does, each object moves by itself, and no queue travels.

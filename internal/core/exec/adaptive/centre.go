@@ -1,7 +1,10 @@
 package adaptive
 
 import (
+	"time"
+
 	"github.com/halden-market/fletch/internal/core/exec/access"
+	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -28,8 +31,8 @@ func (p *policy) contested(key object.Key) bool {
 }
 
 // surrender gives an object to the centre for good.
-func (p *policy) surrender(key object.Key) {
-	centre, o := p.Router.Centre(), p.Object(key)
+func (p *policy) surrender(key object.Key, centre object.ShelfID) {
+	o := p.Object(key)
 	p.Stats.Presume(key, presumedRate, p.Env.Now)
 	l := &loan{hint: p.Hint(o), due: p.Env.Now + p.Env.View.ShelfRoundTrip(p.ID, centre) + loanSlack}
 	l.endAt(object.Place{Shelf: centre, Moves: o.Moves + 1})
@@ -51,15 +54,15 @@ func (p *policy) recall(key object.Key, borrowed object.Place) {
 	p.resume(waited)
 }
 
-// onRecall takes a recall for an object that is here.
+// onRecall takes a recall for an object that is here. The centre is the one that its home has sent the others to.
 func (p *policy) onRecall(want *wire.Want) {
 	key := want.Route.Key
 	p.Stats.Import(*want.Recall, p.Env.Now)
-	switch centre := p.Router.Centre(); {
+	switch centre := want.Taker; {
 	case centre == p.ID && p.Object(key).Home != 0:
 		p.Leader.Stay(key)
 	case centre != p.ID && p.Leader.CanGive(centre):
-		p.surrender(key)
+		p.surrender(key, centre)
 	}
 }
 
@@ -67,5 +70,50 @@ func (p *policy) onRecall(want *wire.Want) {
 func (p *policy) redirect(want *wire.Want, l *loan) {
 	if want.Taker != l.borrower {
 		p.Router.SendToShelf(&wire.WantAck{Taker: want.Taker, Key: want.Route.Key, Declined: l.hint})
+	}
+}
+
+const (
+	// strainedLag is the wait of a proxy's inputs from which it has nothing to spare.
+	strainedLag = 4 * time.Millisecond
+	// fullAfter is how long the centre bears that. The rush in which objects first meet there is
+	// shorter, and they are better off together than spread over several shelves.
+	fullAfter = 2 * time.Second
+)
+
+// strain decides when a shelf says that it is full.
+//
+// Invariant: excess grows with the time in which the proxy lags, shrinks with all other time, and
+// stays between 0 and twice fullAfter.
+type strain struct {
+	excess     time.Duration
+	at, saidAt time.Duration // of the last tick, and the last announcement; 0 for never
+}
+
+func (s *strain) tick(lag, now time.Duration) {
+	var elapsed time.Duration
+	if s.at != 0 {
+		elapsed = min(now-s.at, fullAfter/10) // a pause is no strain
+	}
+	s.at = now
+	if lag >= strainedLag {
+		s.excess = min(s.excess+elapsed, 2*fullAfter)
+	} else {
+		s.excess = max(s.excess-elapsed, 0)
+	}
+}
+
+// due reports whether the shelf is full, and has not lately said so.
+func (s *strain) due(now time.Duration) bool {
+	return s.excess >= fullAfter && (s.saidAt == 0 || now-s.saidAt >= locate.FullEvery)
+}
+
+// sayIfFull makes the next shelf in rank the centre, while this one has too much to do. Objects
+// come to the centre for good, so they would otherwise pile up until it serves none of them.
+func (p *policy) sayIfFull() {
+	p.strain.tick(p.Node.Lag(), p.Env.Now)
+	if p.strain.due(p.Env.Now) && (p.Router.Centre() == p.ID || p.Router.Full(p.ID)) {
+		p.strain.saidAt = p.Env.Now
+		p.Node.Broadcast(&wire.CentreFull{Shelf: p.ID})
 	}
 }

@@ -227,3 +227,33 @@ func TestABusyObjectIsLentToAPromptOperationAndGivenToALateOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullCentreLeavesFurtherObjectsToTheNextShelf(t *testing.T) {
+	c, err := sim.Start(sim.Options{Regions: int(regions), Proxies: 3, Effort: 300 * time.Microsecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, users := shop{c, t}, []int{int(osaka), int(virginia), int(tokyo), int(frankfurt)}
+	centre := s.MachineOf(s.centre())
+	own, busy := s.create(centre, "own")[0], true
+	var readAgain func(node.Answer)
+	readAgain = func(node.Answer) {
+		if busy {
+			centre.Read(own, time.Second, readAgain)
+		}
+	}
+	meetAt := func(name string) *sim.Machine {
+		results := s.crowd(s.create(s.in(int(london))[1], name), users, 15, 15*time.Millisecond)
+		return s.MachineOf(results[len(results)-1].holder)
+	}
+	for range 40 {
+		readAgain(node.Answer{})
+	}
+	if at := meetAt("first"); at == centre || at.Region != centre.Region {
+		t.Errorf("while %s is full, baskets meet at %s", centre, at)
+	}
+	busy = false
+	if at := meetAt("second"); at != centre {
+		t.Errorf("when %s has room again, baskets meet at %s", centre, at)
+	}
+}

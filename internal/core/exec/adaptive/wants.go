@@ -87,7 +87,7 @@ func (p *policy) AdmitWant(want *wire.Want) bool {
 	}
 	p.count(want)
 	if want.TakerLoad.Seen && p.contested(key) {
-		p.surrender(key)
+		p.surrender(key, p.Router.Centre())
 		p.redirect(want, p.loans[key])
 		return false
 	}
