@@ -17,17 +17,6 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	return status, err
 }
 
-// Deploy installs a module of procedures from its Starlark source. Calls that
-// start after it returns run the new code, on every proxy that was reachable.
-func (c *Client) Deploy(ctx context.Context, module, source string) (Module, error) {
-	var deployed Module
-	err := c.do(ctx, &request{
-		method: http.MethodPut, path: "/v1/procedures/" + url.PathEscape(module), serial: true,
-		body: []byte(source), header: http.Header{"Content-Type": {"text/plain"}},
-	}, &deployed)
-	return deployed, err
-}
-
 // Leave asks a proxy to hand everything over and exit. Its shelf waits for the next proxy
 // that joins its region.
 func (c *Client) Leave(ctx context.Context, proxy string) (Change, error) {

@@ -37,7 +37,12 @@ type Error struct {
 	cause error
 }
 
-func (e *Error) Error() string { return fmt.Sprintf("%s: %s", e.Outcome, e.Detail) }
+func (e *Error) Error() string {
+	if e.Faulty {
+		return fmt.Sprintf("%s for an error in the procedure: %s", e.Outcome, e.Detail)
+	}
+	return fmt.Sprintf("%s: %s", e.Outcome, e.Detail)
+}
 
 // Unwrap gives the error of the network or the context, if there was one.
 func (e *Error) Unwrap() error { return e.cause }
@@ -49,6 +54,13 @@ func OutcomeOf(err error) Outcome {
 		return e.Outcome
 	}
 	return ""
+}
+
+// IsFaulty reports whether a call failed for an error in its procedure, which is no answer
+// to pass on as one would "sold out".
+func IsFaulty(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.Faulty
 }
 
 func failure(outcome Outcome, cause error) *Error {

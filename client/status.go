@@ -24,6 +24,8 @@ type Status struct {
 	Hot     []HotObject    `json:"hot"`     // busiest first
 	Moves   []Move         `json:"moves"`   // a sample of the last second
 	Modules []Module       `json:"modules"`
+	// Failing lists the procedures that have errors in at least 5 of their recent calls, and in 5% of them.
+	Failing []FailingProcedure `json:"failing,omitempty"`
 	// Recovering lists the lost shelves whose objects are not back yet.
 	Recovering []uint32 `json:"recovering,omitempty"`
 	// Restore is set in a cluster that has been restored, or is being so.

@@ -24,6 +24,18 @@ groups:
           summary: Over 1% of operations are unavailable or time out.
           action: Look for proxies that are down and shelves in trouble with `fletch status`, then for a cut between regions.
 
+      - alert: FletchProcedureFailing
+        # Any caller can cause an error with bad arguments, so a few are no reason to wake anybody.
+        expr: >-
+          sum by (procedure) (rate(fletch_procedure_calls_total{outcome="error"}[2m]))
+          / sum by (procedure) (rate(fletch_procedure_calls_total[2m])) > 0.05
+          and sum by (procedure) (increase(fletch_procedure_calls_total{outcome="error"}[2m])) >= 5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Over 5% of the calls of {{ $labels.procedure }} end in errors, which its callers get as rejections."
+          action: The holders' logs have the error and its line. After a bad deploy, run `fletch procedures rollback MODULE`.
+
       - alert: FletchShelfShortOfReplicas
         expr: fletch_short_shelves > 0
         for: 5m

@@ -93,3 +93,19 @@ tests:
         eval_time: 4m
         exp_samples:
           - {labels: '{alertname="FletchShelfWithoutHolder"}', value: 1}
+
+  - name: a procedure's errors page, and its rejections and a few bad arguments do not
+    interval: 30s
+    input_series:
+      - {series: 'fletch_shelves{instance="a"}', values: 2x20}
+      - {series: 'fletch_planned_shelves{instance="a"}', values: 2x20}
+      - {series: 'fletch_procedure_calls_total{procedure="shop.hold",outcome="error"}', values: 0+100x20}
+      - {series: 'fletch_procedure_calls_total{procedure="shop.hold",outcome="succeeded"}', values: 0+900x20}
+      - {series: 'fletch_procedure_calls_total{procedure="shop.checkout",outcome="error"}', values: 0+10x20}
+      - {series: 'fletch_procedure_calls_total{procedure="shop.checkout",outcome="rejected"}', values: 0+1000x20}
+      - {series: 'fletch_procedure_calls_total{procedure="shop.reprice",outcome="error"}', values: 0+0.5x20}
+    promql_expr_test:
+      - expr: sum by (alertname, procedure) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="FletchProcedureFailing",procedure="shop.hold"}', value: 1}

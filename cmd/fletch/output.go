@@ -74,6 +74,8 @@ func hintFor(e *client.Error) string {
 	switch {
 	case e.Outcome == client.Unknown && e.ID != "" && e.Code != "too_old":
 		return "to learn what happened without doing it twice, repeat the command with --id " + e.ID
+	case e.Faulty && e.Status != 0:
+		return "the procedure or its arguments are at fault; `fletch procedures rollback MODULE` undoes a bad deploy"
 	case untrusted:
 		return "give the cluster's certificate authority with --ca or FLETCH_CA; it is in every proxy's data folder"
 	case e.Outcome == client.Refused && e.Status == 0:
@@ -85,7 +87,7 @@ func hintFor(e *client.Error) string {
 var hints = map[string]string{
 	"unauthorized": "check FLETCH_TOKEN or --token-file; an admin makes tokens with `fletch token create`",
 	"forbidden":    "a user may do what the modules' allow_call and allow_read say; for service tokens, an admin sees `fletch token list`",
-	"no_procedure": "`fletch status` lists the modules, and `fletch deploy` installs one",
+	"no_procedure": "`fletch procedures list` shows the modules, and `fletch deploy` installs one",
 	"id_reused":    "leave out --id to run this as a new operation",
 	"too_old":      "read the objects to see whether it happened",
 	"unavailable":  "`fletch status` shows the proxies and shelves in trouble",
@@ -94,6 +96,9 @@ var hints = map[string]string{
 
 // exitCode lets a script tell the outcomes apart.
 func exitCode(err error) int {
+	if client.IsFaulty(err) {
+		return 4
+	}
 	switch client.OutcomeOf(err) {
 	case client.Rejected:
 		return 2

@@ -54,6 +54,9 @@ func describeStatus(w io.Writer, s *client.Status) {
 	for _, m := range s.Modules {
 		fmt.Fprintf(w, "Module %s is at version %d.\n", m.Name, m.Version)
 	}
+	for _, f := range s.Failing {
+		fmt.Fprintf(w, "The procedure %s is FAILING, with errors in %d of %d recent calls. Its holders' logs say why.\n", f.Procedure, f.Errors, f.Calls)
+	}
 	fmt.Fprintf(w, "%d of %d proxies are up, with %s placement. %s\n", up, len(s.Proxies), s.Placement, describeHealth(s))
 	describeTrouble(w, s)
 }

@@ -58,6 +58,7 @@ type ending struct {
 	status object.Status // a refusal only if every attempt was refused
 	detail string
 	at     time.Duration
+	faulty bool // a procedure had an error
 }
 
 // fly starts an operation, and lends its goroutine to the first attempt.
@@ -190,9 +191,9 @@ func (f *flight) hear(t *try, reply Reply, interrupted bool) {
 		f.interrupted.Add(1)
 	case f.over:
 	case reply.Status.Ran() && now <= f.due+f.rules.Timeout:
-		f.end(ending{reply.Status, reply.Detail, now})
+		f.end(ending{status: reply.Status, detail: reply.Detail, at: now, faulty: reply.Error})
 	case reply.Status.Ran():
-		f.end(ending{object.TimedOut, reply.Detail, now})
+		f.end(ending{status: object.TimedOut, detail: reply.Detail, at: now})
 	default:
 		f.fail(t.to, reply, now)
 	}
@@ -264,7 +265,7 @@ func (f *flight) giveUp(now time.Duration) {
 	if f.unsure || len(f.open) > f.queued() {
 		status = object.TimedOut
 	}
-	f.end(ending{status, f.detail, now})
+	f.end(ending{status: status, detail: f.detail, at: now})
 	f.landIfDone()
 }
 

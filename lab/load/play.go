@@ -98,6 +98,7 @@ func (f *flight) sample(end ending, start time.Duration) report.Sample {
 	if end.status.Ran() {
 		s.Wait = report.MicrosOf(end.at - f.due)
 		s.Rejected = end.status != object.Succeeded
+		s.Faulty = end.faulty
 	}
 	return s
 }

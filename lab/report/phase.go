@@ -87,6 +87,9 @@ func (t *tally) add(s *Sample) {
 	}
 	t.counts.Retries += max(int(s.Attempts)-1, 0)
 	t.counts.Throttled += int(s.Throttled)
+	if s.Faulty {
+		t.counts.ProcedureErrors++
+	}
 	if s.Crowded {
 		t.counts.CrowdedCarts++
 	}

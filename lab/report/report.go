@@ -151,6 +151,8 @@ type Phase struct {
 	Throttled    int     `json:"throttled_429"`
 	CrowdedCarts int     `json:"crowded_carts"`
 	HeldBack     int     `json:"held_back"`
+	// ProcedureErrors counts those of the rejected operations whose procedure did not say no, but went wrong.
+	ProcedureErrors int `json:"procedure_errors,omitempty"`
 	// LongAttempts counts the operations that had an attempt of over LongAttempt.
 	LongAttempts     int    `json:"long_attempts"`
 	LongestAttemptMs Figure `json:"longest_attempt_ms"`

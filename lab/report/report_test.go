@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,6 +36,13 @@ func TestPercentilesAreExactAndLeaveOutRejections(t *testing.T) {
 	}
 	if got := p.Classes["regional_checkout"]; got != want || p.CheckoutP99Ms != 99 || p.AnsweredShare != 1 || p.OfferedPerS != 100 {
 		t.Errorf("got %+v in %v", got, &p)
+	}
+}
+
+func TestErrorsAreToldFromRejections(t *testing.T) {
+	samples := append(ladder(), Sample{Class: checkout, Rejected: true}, Sample{Class: checkout, Rejected: true, Faulty: true})
+	if p := Phases(twoPhases, samples)[0]; p.ProcedureErrors != 1 || !strings.Contains(p.String(), "1 of the rejections were ERRORS") {
+		t.Errorf("got %v", &p)
 	}
 }
 

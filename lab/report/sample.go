@@ -24,6 +24,7 @@ type Sample struct {
 	Attempts   uint8
 	Throttled  uint8 // attempts answered with 429
 	Rejected   bool
+	Faulty     bool // the rejection was for an error in the procedure
 	Crowded    bool
 	HeldBack   bool // the generator delayed some attempt by a tenth of a second or more
 	AskedAgain bool // it took several operations, as when an allotment is dry

@@ -25,6 +25,7 @@ type answer struct {
 	Versions map[object.Key]object.Version `json:"versions"`
 	Outcome  string                        `json:"outcome"`
 	Detail   string                        `json:"detail"`
+	Error    bool                          `json:"error"`
 	client.CallContext
 }
 
@@ -76,6 +77,7 @@ func parseReply(op *object.Operation, response *fasthttp.Response) (reply load.R
 		}
 	case reply.Status.Ran():
 		reply.Result = a.Result
+		reply.Error = a.Error
 		reply.Versions, err = versionsOf(op.Keys, a.Versions)
 		err = errors.Join(err, addContext(&reply.Outcome, &a.CallContext))
 	}

@@ -113,6 +113,9 @@ func (c *runner) warnOfLoad(number int, p *report.Phase) {
 	if p.HeldBack > 0 {
 		c.warn("phase %d: the generator could not keep up with the attempts of %d operations, and held them back", number, p.HeldBack)
 	}
+	if p.ProcedureErrors > 0 {
+		c.warn("phase %d: %d calls ended in errors of their procedures, which the proxies' logs have", number, p.ProcedureErrors)
+	}
 	if p.CrowdedCarts > 0 {
 		c.warn("phase %d: %d operations found no fresh cart, and shared one", number, p.CrowdedCarts)
 	}

@@ -134,6 +134,7 @@ func (f *flight) sample(status object.Status) report.Sample {
 	if status.Ran() {
 		sample.Wait = report.MicrosOf(now - f.due)
 		sample.Rejected = status != object.Succeeded
+		sample.Faulty = f.record.Outcome.Error
 	}
 	return sample
 }

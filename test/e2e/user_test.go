@@ -65,7 +65,7 @@ func TestAnEngineerAtTheCommandLine(t *testing.T) {
 	admin.types("call greet.hello -r n", 1, "fletch deploy")
 	admin.types("deploy "+source, 0, "greet is at version 1")
 	c.terminal(last.Name, c.Token).types(`call greet.hello -r n -a "you"`, 0, `"hello you"`)
-	admin.types("call greet.hello -r n -a 1", 2, "greet.star:2")
+	admin.types("call greet.hello -r n -a 1", 4, "greet.star:2")
 
 	// A token works at once on every proxy, and stops as promptly.
 	secret := admin.types("token create carts --scope read,write --prefix cart/", 0, "")

@@ -34,7 +34,7 @@ export class FletchError extends Error {
   readonly id?: string;
 
   constructor(problem: Problem, id?: string) {
-    super(`${problem.outcome}: ${problem.detail}`, { cause: problem.cause });
+    super(`${problem.outcome}${problem.faulty ? " for an error in the procedure" : ""}: ${problem.detail}`, { cause: problem.cause });
     this.outcome = problem.outcome;
     this.detail = problem.detail;
     this.status = problem.status;

@@ -112,6 +112,23 @@ export interface Location {
   exists: boolean;
 }
 
+/** One deploy, rollback or removal. */
+export interface ModuleVersion {
+  version: number;
+  bytes: number;
+  /** The name of an admin's token. */
+  by?: string;
+  at?: string;
+}
+
+export interface Module extends ModuleVersion {
+  module: string;
+  removed?: boolean;
+  procedures: string[];
+  /** The versions that it can be rolled back to, newest first. */
+  earlier: ModuleVersion[];
+}
+
 /** Who a token says that its bearer is: a user, or the holder of a service token. */
 export interface Caller {
   /** What {sub} stands for in a rule, and so in a user's keys. */
@@ -215,8 +232,31 @@ export class Client {
 
   /** Installs a module of procedures from its Starlark source, and returns its version. */
   async deploy(module: string, source: string, options: Options = {}): Promise<number> {
-    const path = `/v1/procedures/${encodeURIComponent(module)}`;
-    return (await this.#run<{ version: number }>({ method: "PUT", path, headers: new Headers(), body: source, serial: true }, options)).version;
+    return this.#changeModule("PUT", modulePath(module), source, options);
+  }
+
+  /** Lists the modules, without their sources. */
+  async modules(options: Options & { removed?: boolean } = {}): Promise<Module[]> {
+    return (await this.#read<{ modules: Module[] }>(`/v1/procedures?removed=${options.removed ?? false}`, options)).modules;
+  }
+
+  /** Gets a module with its source: the version that is deployed, or an earlier one. */
+  module(module: string, options: Options & { version?: number } = {}): Promise<Module & { source: string }> {
+    return this.#read(modulePath(module) + (options.version ? `?version=${options.version}` : ""), options);
+  }
+
+  /** Deploys the source of an earlier version again, and returns the new version. */
+  rollBack(module: string, version: number, options: Options = {}): Promise<number> {
+    return this.#changeModule("POST", `${modulePath(module)}/rollback?to=${version}`, undefined, options);
+  }
+
+  /** Removes a module's procedures, and its rules for users. `rollBack` undoes that. */
+  async removeModule(module: string, options: Options = {}): Promise<void> {
+    await this.#changeModule("DELETE", modulePath(module), undefined, options);
+  }
+
+  async #changeModule(method: Request["method"], path: string, body: string | undefined, options: Options): Promise<number> {
+    return (await this.#run<{ version: number }>({ method, path, headers: new Headers(), body, serial: true }, options)).version;
   }
 
   /** Counts the cluster's follow-ups. */
@@ -298,6 +338,10 @@ export class Client {
       throw new FletchError({ outcome: "unknown", detail: `reading the answer: ${cause}`, cause }, id);
     }
   }
+}
+
+function modulePath(module: string): string {
+  return `/v1/procedures/${encodeURIComponent(module)}`;
 }
 
 /** fetch cleans "." and ".." out of a path, however they are escaped. */

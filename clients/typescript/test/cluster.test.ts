@@ -59,6 +59,19 @@ test("a real cluster", { timeout: 300_000 }, async (t) => {
     }
   });
 
+  await t.test("tells an error from a rejection, and rolls back", async () => {
+    const call = (args: number) => client.call("typo.add", { write: ["typo"], args });
+    await client.deploy("typo", counter);
+    await assert.rejects(call(-1), { faulty: false, message: "rejected: only upward" });
+    await client.deploy("typo", counter.replace("return objects[0].value", "return objects[0].valu"));
+    await assert.rejects(call(1), { outcome: "rejected", faulty: true, message: /^rejected for an error in the procedure: typo.star:6/ });
+    await client.removeModule("typo");
+    assert.ok((await client.modules()).every((m) => m.module !== "typo"));
+    assert.equal((await client.module("typo", { version: 1 })).source, counter);
+    assert.equal(await client.rollBack("typo", 1), 4);
+    assert.equal((await call(1)).result, 1);
+  });
+
   await t.test("runs transactions and procedures once, and lists", async () => {
     const { versions } = await client.txn({ put: { "n/1": 1, "n/2": 2 } });
     await assert.rejects(client.txn({ if: { "n/1": 0 }, delete: ["n/2"] }), { outcome: "rejected", versions });

@@ -58,8 +58,8 @@ async function attempt(call, success) {
   try {
     await call;
     notify(success);
-  } catch ({ outcome, detail }) {
-    notify({ rejected: detail, refused: "That did not go through. Please try again." }[outcome] ?? "We cannot tell yet whether that went through.");
+  } catch ({ outcome, detail, faulty }) {
+    notify({ rejected: faulty ? "Something went wrong at our end, and nothing has changed." : detail, refused: "That did not go through. Please try again." }[outcome] ?? "We cannot tell yet whether that went through.");
   }
 }
 

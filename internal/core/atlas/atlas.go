@@ -206,13 +206,6 @@ type LaneMark struct {
 	Number  uint64
 }
 
-// Module is deployed Starlark source.
-type Module struct {
-	Name    string
-	Version uint64
-	Source  string
-}
-
 // Token is a credential, known only by its hash.
 type Token struct {
 	Name     string
@@ -290,16 +283,6 @@ func (a *Atlas) RegionNamed(name string) (RegionID, bool) {
 		}
 	}
 	return 0, false
-}
-
-// Module finds a deployed module, or returns nil.
-func (a *Atlas) Module(name string) *Module {
-	for i := range a.Modules {
-		if a.Modules[i].Name == name {
-			return &a.Modules[i]
-		}
-	}
-	return nil
 }
 
 func (s ProxyState) String() string {

@@ -15,7 +15,7 @@ type Command struct {
 	Leave        []string // proxies that should hand everything over and go
 	Drain        string   // a region whose proxies should all leave
 	Remove       string   // a dead proxy that will never return
-	Deploy       *Module  // its Version is ignored
+	Deploy       *Module  // without Version or Earlier; an empty Source removes it
 	AddToken     *Token
 	RevokeToken  string  // a token's name
 	PutIssuer    *Issuer // its Changed is ignored
@@ -89,7 +89,7 @@ func (a *Atlas) Do(c Command) error {
 	case c.RemoveEndpoint != "":
 		a.removeEndpoint(c.RemoveEndpoint)
 	case c.Deploy != nil:
-		a.deploy(*c.Deploy)
+		return a.deploy(*c.Deploy)
 	case c.AddToken != nil:
 		return a.addToken(*c.AddToken)
 	case c.RevokeToken != "":
@@ -217,17 +217,6 @@ func (a *Atlas) remove(name string) error {
 	}
 	p.State = Removed
 	return nil
-}
-
-func (a *Atlas) deploy(m Module) {
-	switch old := a.Module(m.Name); {
-	case old == nil:
-		m.Version = 1
-		a.Modules = append(a.Modules, m)
-	case old.Source != m.Source:
-		old.Source = m.Source
-		old.Version++
-	}
 }
 
 func (a *Atlas) addToken(token Token) error {

@@ -163,16 +163,11 @@ func (z *Atlas) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa7, 0x4d, 0x6f, 0x64, 0x75, 0x6c, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Modules)))
 	for za0007 := range z.Modules {
-		// map header, size 3
-		// string "Name"
-		o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-		o = msgp.AppendString(o, z.Modules[za0007].Name)
-		// string "Version"
-		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-		o = msgp.AppendUint64(o, z.Modules[za0007].Version)
-		// string "Source"
-		o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
-		o = msgp.AppendString(o, z.Modules[za0007].Source)
+		o, err = z.Modules[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Modules", za0007)
+			return
+		}
 	}
 	// string "Tokens"
 	o = append(o, 0xa6, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x73)
@@ -419,58 +414,23 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Modules = make([]Module, zb0009)
 			}
 			for za0007 := range z.Modules {
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Modules[za0007].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Modules", za0007)
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Modules", za0007)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Name":
-						z.Modules[za0007].Name, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Modules", za0007, "Name")
-							return
-						}
-					case "Version":
-						z.Modules[za0007].Version, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Modules", za0007, "Version")
-							return
-						}
-					case "Source":
-						z.Modules[za0007].Source, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Modules", za0007, "Source")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Modules", za0007)
-							return
-						}
-					}
-				}
 			}
 		case "Tokens":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tokens")
 				return
 			}
-			if cap(z.Tokens) >= int(zb0011) {
-				z.Tokens = (z.Tokens)[:zb0011]
+			if cap(z.Tokens) >= int(zb0010) {
+				z.Tokens = (z.Tokens)[:zb0010]
 			} else {
-				z.Tokens = make([]Token, zb0011)
+				z.Tokens = make([]Token, zb0010)
 			}
 			for za0008 := range z.Tokens {
 				bts, err = z.Tokens[za0008].UnmarshalMsg(bts)
@@ -480,16 +440,16 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Issuers":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Issuers")
 				return
 			}
-			if cap(z.Issuers) >= int(zb0012) {
-				z.Issuers = (z.Issuers)[:zb0012]
+			if cap(z.Issuers) >= int(zb0011) {
+				z.Issuers = (z.Issuers)[:zb0011]
 			} else {
-				z.Issuers = make([]Issuer, zb0012)
+				z.Issuers = make([]Issuer, zb0011)
 			}
 			for za0009 := range z.Issuers {
 				bts, err = z.Issuers[za0009].UnmarshalMsg(bts)
@@ -499,14 +459,14 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "CORS":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CORS")
 				return
 			}
-			for zb0013 > 0 {
-				zb0013--
+			for zb0012 > 0 {
+				zb0012--
 				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CORS")
@@ -514,16 +474,16 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				switch msgp.UnsafeString(field) {
 				case "Origins":
-					var zb0014 uint32
-					zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					var zb0013 uint32
+					zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CORS", "Origins")
 						return
 					}
-					if cap(z.CORS.Origins) >= int(zb0014) {
-						z.CORS.Origins = (z.CORS.Origins)[:zb0014]
+					if cap(z.CORS.Origins) >= int(zb0013) {
+						z.CORS.Origins = (z.CORS.Origins)[:zb0013]
 					} else {
-						z.CORS.Origins = make([]string, zb0014)
+						z.CORS.Origins = make([]string, zb0013)
 					}
 					for za0010 := range z.CORS.Origins {
 						z.CORS.Origins[za0010], bts, err = msgp.ReadStringBytes(bts)
@@ -541,16 +501,16 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Cuts":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Cuts")
 				return
 			}
-			if cap(z.Cuts) >= int(zb0015) {
-				z.Cuts = (z.Cuts)[:zb0015]
+			if cap(z.Cuts) >= int(zb0014) {
+				z.Cuts = (z.Cuts)[:zb0014]
 			} else {
-				z.Cuts = make([]Cut, zb0015)
+				z.Cuts = make([]Cut, zb0014)
 			}
 			for za0011 := range z.Cuts {
 				bts, err = z.Cuts[za0011].UnmarshalMsg(bts)
@@ -566,16 +526,16 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Applied":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Applied")
 				return
 			}
-			if cap(z.Applied) >= int(zb0016) {
-				z.Applied = (z.Applied)[:zb0016]
+			if cap(z.Applied) >= int(zb0015) {
+				z.Applied = (z.Applied)[:zb0015]
 			} else {
-				z.Applied = make([]AppliedCommand, zb0016)
+				z.Applied = make([]AppliedCommand, zb0015)
 			}
 			for za0012 := range z.Applied {
 				bts, err = z.Applied[za0012].UnmarshalMsg(bts)
@@ -586,13 +546,13 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "Forgotten":
 			{
-				var zb0017 uint64
-				zb0017, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0016 uint64
+				zb0016, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Forgotten")
 					return
 				}
-				z.Forgotten = Version(zb0017)
+				z.Forgotten = Version(zb0016)
 			}
 		case "Authority":
 			z.Authority, bts, err = msgp.ReadBytesBytes(bts, z.Authority)
@@ -646,7 +606,7 @@ func (z *Atlas) Msgsize() (s int) {
 	}
 	s += 8 + msgp.ArrayHeaderSize
 	for za0007 := range z.Modules {
-		s += 1 + 5 + msgp.StringPrefixSize + len(z.Modules[za0007].Name) + 8 + msgp.Uint64Size + 7 + msgp.StringPrefixSize + len(z.Modules[za0007].Source)
+		s += z.Modules[za0007].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
 	for za0008 := range z.Tokens {
@@ -746,40 +706,70 @@ func (z *CORS) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ClusterStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Leader"
-	o = append(o, 0x83, 0xa6, 0x4c, 0x65, 0x61, 0x64, 0x65, 0x72)
-	o, err = z.Leader.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Leader")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Failing == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Shelves"
-	o = append(o, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Shelves)))
-	for za0001 := range z.Shelves {
-		// map header, size 3
-		// string "ShelfReport"
-		o = append(o, 0x83, 0xab, 0x53, 0x68, 0x65, 0x6c, 0x66, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
-		o, err = z.Shelves[za0001].ShelfReport.MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Leader"
+		o = append(o, 0xa6, 0x4c, 0x65, 0x61, 0x64, 0x65, 0x72)
+		o, err = z.Leader.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Shelves", za0001, "ShelfReport")
+			err = msgp.WrapError(err, "Leader")
 			return
 		}
-		// string "Holder"
-		o = append(o, 0xa6, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72)
-		o, err = z.Shelves[za0001].Holder.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Shelves", za0001, "Holder")
-			return
+		// string "Shelves"
+		o = append(o, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Shelves)))
+		for za0001 := range z.Shelves {
+			// map header, size 3
+			// string "ShelfReport"
+			o = append(o, 0x83, 0xab, 0x53, 0x68, 0x65, 0x6c, 0x66, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
+			o, err = z.Shelves[za0001].ShelfReport.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Shelves", za0001, "ShelfReport")
+				return
+			}
+			// string "Holder"
+			o = append(o, 0xa6, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72)
+			o, err = z.Shelves[za0001].Holder.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Shelves", za0001, "Holder")
+				return
+			}
+			// string "Short"
+			o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x72, 0x74)
+			o = msgp.AppendBool(o, z.Shelves[za0001].Short)
 		}
-		// string "Short"
-		o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x72, 0x74)
-		o = msgp.AppendBool(o, z.Shelves[za0001].Short)
+		// string "Settled"
+		o = append(o, 0xa7, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Settled)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Failing"
+			o = append(o, 0xa7, 0x46, 0x61, 0x69, 0x6c, 0x69, 0x6e, 0x67)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Failing)))
+			for za0002 := range z.Failing {
+				// map header, size 3
+				// string "Name"
+				o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+				o = msgp.AppendString(o, z.Failing[za0002].Name)
+				// string "Calls"
+				o = append(o, 0xa5, 0x43, 0x61, 0x6c, 0x6c, 0x73)
+				o = msgp.AppendUint64(o, z.Failing[za0002].Calls)
+				// string "Errors"
+				o = append(o, 0xa6, 0x45, 0x72, 0x72, 0x6f, 0x72, 0x73)
+				o = msgp.AppendUint64(o, z.Failing[za0002].Errors)
+			}
+		}
 	}
-	// string "Settled"
-	o = append(o, 0xa7, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Settled)
 	return
 }
 
@@ -867,6 +857,60 @@ func (z *ClusterStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Settled")
 				return
 			}
+		case "Failing":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Failing")
+				return
+			}
+			if cap(z.Failing) >= int(zb0004) {
+				z.Failing = (z.Failing)[:zb0004]
+			} else {
+				z.Failing = make([]FailingProcedure, zb0004)
+			}
+			for za0002 := range z.Failing {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Failing", za0002)
+					return
+				}
+				for zb0005 > 0 {
+					zb0005--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Failing", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Name":
+						z.Failing[za0002].Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Failing", za0002, "Name")
+							return
+						}
+					case "Calls":
+						z.Failing[za0002].Calls, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Failing", za0002, "Calls")
+							return
+						}
+					case "Errors":
+						z.Failing[za0002].Errors, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Failing", za0002, "Errors")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Failing", za0002)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -885,7 +929,10 @@ func (z *ClusterStatus) Msgsize() (s int) {
 	for za0001 := range z.Shelves {
 		s += 1 + 12 + z.Shelves[za0001].ShelfReport.Msgsize() + 7 + z.Shelves[za0001].Holder.Msgsize() + 6 + msgp.BoolSize
 	}
-	s += 8 + msgp.BoolSize
+	s += 8 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Failing {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Failing[za0002].Name) + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size
+	}
 	return
 }
 
@@ -921,16 +968,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Deploy == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// map header, size 3
-		// string "Name"
-		o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-		o = msgp.AppendString(o, z.Deploy.Name)
-		// string "Version"
-		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-		o = msgp.AppendUint64(o, z.Deploy.Version)
-		// string "Source"
-		o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
-		o = msgp.AppendString(o, z.Deploy.Source)
+		o, err = z.Deploy.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Deploy")
+			return
+		}
 	}
 	// string "AddToken"
 	o = append(o, 0xa8, 0x41, 0x64, 0x64, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
@@ -1133,45 +1175,10 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Deploy == nil {
 					z.Deploy = new(Module)
 				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Deploy.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Deploy")
 					return
-				}
-				for zb0003 > 0 {
-					zb0003--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Deploy")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Name":
-						z.Deploy.Name, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Deploy", "Name")
-							return
-						}
-					case "Version":
-						z.Deploy.Version, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Deploy", "Version")
-							return
-						}
-					case "Source":
-						z.Deploy.Source, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Deploy", "Source")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Deploy")
-							return
-						}
-					}
 				}
 			}
 		case "AddToken":
@@ -1248,14 +1255,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.SetCORS == nil {
 					z.SetCORS = new(CORS)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "SetCORS")
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0003 > 0 {
+					zb0003--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "SetCORS")
@@ -1263,16 +1270,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Origins":
-						var zb0005 uint32
-						zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0004 uint32
+						zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "SetCORS", "Origins")
 							return
 						}
-						if cap(z.SetCORS.Origins) >= int(zb0005) {
-							z.SetCORS.Origins = (z.SetCORS.Origins)[:zb0005]
+						if cap(z.SetCORS.Origins) >= int(zb0004) {
+							z.SetCORS.Origins = (z.SetCORS.Origins)[:zb0004]
 						} else {
-							z.SetCORS.Origins = make([]string, zb0005)
+							z.SetCORS.Origins = make([]string, zb0004)
 						}
 						for za0002 := range z.SetCORS.Origins {
 							z.SetCORS.Origins[za0002], bts, err = msgp.ReadStringBytes(bts)
@@ -1370,14 +1377,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.EndRestore == nil {
 					z.EndRestore = new(RestoreEnd)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "EndRestore")
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0005 > 0 {
+					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "EndRestore")
@@ -1445,7 +1452,7 @@ func (z *Command) Msgsize() (s int) {
 	if z.Deploy == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 5 + msgp.StringPrefixSize + len(z.Deploy.Name) + 8 + msgp.Uint64Size + 7 + msgp.StringPrefixSize + len(z.Deploy.Source)
+		s += z.Deploy.Msgsize()
 	}
 	s += 9
 	if z.AddToken == nil {
@@ -1913,6 +1920,76 @@ func (z *EndpointChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EndpointChange) Msgsize() (s int) {
 	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 4 + msgp.StringPrefixSize + len(z.URL) + 3 + msgp.StringPrefixSize + len(z.CA) + 7 + msgp.BytesPrefixSize + len(z.Secret) + 11 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z FailingProcedure) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Name"
+	o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "Calls"
+	o = append(o, 0xa5, 0x43, 0x61, 0x6c, 0x6c, 0x73)
+	o = msgp.AppendUint64(o, z.Calls)
+	// string "Errors"
+	o = append(o, 0xa6, 0x45, 0x72, 0x72, 0x6f, 0x72, 0x73)
+	o = msgp.AppendUint64(o, z.Errors)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FailingProcedure) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Calls":
+			z.Calls, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Calls")
+				return
+			}
+		case "Errors":
+			z.Errors, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Errors")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z FailingProcedure) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size
 	return
 }
 
@@ -2582,11 +2659,11 @@ func (z *ListVersions) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Module) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Module) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 6
 	// string "Name"
-	o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x86, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Version"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -2594,6 +2671,26 @@ func (z Module) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Source"
 	o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
 	o = msgp.AppendString(o, z.Source)
+	// string "By"
+	o = append(o, 0xa2, 0x42, 0x79)
+	o = msgp.AppendString(o, z.By)
+	// string "At"
+	o = append(o, 0xa2, 0x41, 0x74)
+	o, err = z.At.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
+	// string "Earlier"
+	o = append(o, 0xa7, 0x45, 0x61, 0x72, 0x6c, 0x69, 0x65, 0x72)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Earlier)))
+	for za0001 := range z.Earlier {
+		o, err = z.Earlier[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Earlier", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -2633,6 +2730,37 @@ func (z *Module) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Source")
 				return
 			}
+		case "By":
+			z.By, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "By")
+				return
+			}
+		case "At":
+			bts, err = z.At.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "At")
+				return
+			}
+		case "Earlier":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Earlier")
+				return
+			}
+			if cap(z.Earlier) >= int(zb0002) {
+				z.Earlier = (z.Earlier)[:zb0002]
+			} else {
+				z.Earlier = make([]Module, zb0002)
+			}
+			for za0001 := range z.Earlier {
+				bts, err = z.Earlier[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Earlier", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2646,8 +2774,11 @@ func (z *Module) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Module) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Uint64Size + 7 + msgp.StringPrefixSize + len(z.Source)
+func (z *Module) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Uint64Size + 7 + msgp.StringPrefixSize + len(z.Source) + 3 + msgp.StringPrefixSize + len(z.By) + 3 + z.At.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Earlier {
+		s += z.Earlier[za0001].Msgsize()
+	}
 	return
 }
 
@@ -3297,35 +3428,65 @@ func (z RegionID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Proxy"
-	o = append(o, 0x85, 0xa5, 0x50, 0x72, 0x6f, 0x78, 0x79)
-	o, err = z.Proxy.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Proxy")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Failing == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
-	// string "Atlas"
-	o = append(o, 0xa5, 0x41, 0x74, 0x6c, 0x61, 0x73)
-	o = msgp.AppendUint64(o, uint64(z.Atlas))
-	// string "Saved"
-	o = append(o, 0xa5, 0x53, 0x61, 0x76, 0x65, 0x64)
-	o = msgp.AppendUint64(o, uint64(z.Saved))
-	// string "Shelves"
-	o = append(o, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Shelves)))
-	for za0001 := range z.Shelves {
-		o, err = z.Shelves[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Proxy"
+		o = append(o, 0xa5, 0x50, 0x72, 0x6f, 0x78, 0x79)
+		o, err = z.Proxy.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Shelves", za0001)
+			err = msgp.WrapError(err, "Proxy")
 			return
 		}
-	}
-	// string "RoundTrips"
-	o = append(o, 0xaa, 0x52, 0x6f, 0x75, 0x6e, 0x64, 0x54, 0x72, 0x69, 0x70, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.RoundTrips)))
-	for za0002 := range z.RoundTrips {
-		o = msgp.AppendDuration(o, z.RoundTrips[za0002])
+		// string "Atlas"
+		o = append(o, 0xa5, 0x41, 0x74, 0x6c, 0x61, 0x73)
+		o = msgp.AppendUint64(o, uint64(z.Atlas))
+		// string "Saved"
+		o = append(o, 0xa5, 0x53, 0x61, 0x76, 0x65, 0x64)
+		o = msgp.AppendUint64(o, uint64(z.Saved))
+		// string "Shelves"
+		o = append(o, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Shelves)))
+		for za0001 := range z.Shelves {
+			o, err = z.Shelves[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Shelves", za0001)
+				return
+			}
+		}
+		// string "RoundTrips"
+		o = append(o, 0xaa, 0x52, 0x6f, 0x75, 0x6e, 0x64, 0x54, 0x72, 0x69, 0x70, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.RoundTrips)))
+		for za0002 := range z.RoundTrips {
+			o = msgp.AppendDuration(o, z.RoundTrips[za0002])
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Failing"
+			o = append(o, 0xa7, 0x46, 0x61, 0x69, 0x6c, 0x69, 0x6e, 0x67)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Failing)))
+			for za0003 := range z.Failing {
+				// map header, size 3
+				// string "Name"
+				o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+				o = msgp.AppendString(o, z.Failing[za0003].Name)
+				// string "Calls"
+				o = append(o, 0xa5, 0x43, 0x61, 0x6c, 0x6c, 0x73)
+				o = msgp.AppendUint64(o, z.Failing[za0003].Calls)
+				// string "Errors"
+				o = append(o, 0xa6, 0x45, 0x72, 0x72, 0x6f, 0x72, 0x73)
+				o = msgp.AppendUint64(o, z.Failing[za0003].Errors)
+			}
+		}
 	}
 	return
 }
@@ -3412,6 +3573,60 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Failing":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Failing")
+				return
+			}
+			if cap(z.Failing) >= int(zb0006) {
+				z.Failing = (z.Failing)[:zb0006]
+			} else {
+				z.Failing = make([]FailingProcedure, zb0006)
+			}
+			for za0003 := range z.Failing {
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Failing", za0003)
+					return
+				}
+				for zb0007 > 0 {
+					zb0007--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Failing", za0003)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Name":
+						z.Failing[za0003].Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Failing", za0003, "Name")
+							return
+						}
+					case "Calls":
+						z.Failing[za0003].Calls, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Failing", za0003, "Calls")
+							return
+						}
+					case "Errors":
+						z.Failing[za0003].Errors, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Failing", za0003, "Errors")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Failing", za0003)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3430,7 +3645,10 @@ func (z *Report) Msgsize() (s int) {
 	for za0001 := range z.Shelves {
 		s += z.Shelves[za0001].Msgsize()
 	}
-	s += 11 + msgp.ArrayHeaderSize + (len(z.RoundTrips) * (msgp.DurationSize))
+	s += 11 + msgp.ArrayHeaderSize + (len(z.RoundTrips) * (msgp.DurationSize)) + 8 + msgp.ArrayHeaderSize
+	for za0003 := range z.Failing {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Failing[za0003].Name) + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size
+	}
 	return
 }
 
@@ -3801,16 +4019,11 @@ func (z *Setup) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x85, 0xa7, 0x4d, 0x6f, 0x64, 0x75, 0x6c, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Modules)))
 	for za0001 := range z.Modules {
-		// map header, size 3
-		// string "Name"
-		o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-		o = msgp.AppendString(o, z.Modules[za0001].Name)
-		// string "Version"
-		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-		o = msgp.AppendUint64(o, z.Modules[za0001].Version)
-		// string "Source"
-		o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
-		o = msgp.AppendString(o, z.Modules[za0001].Source)
+		o, err = z.Modules[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Modules", za0001)
+			return
+		}
 	}
 	// string "Tokens"
 	o = append(o, 0xa6, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x73)
@@ -3885,58 +4098,23 @@ func (z *Setup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Modules = make([]Module, zb0002)
 			}
 			for za0001 := range z.Modules {
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Modules[za0001].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Modules", za0001)
 					return
 				}
-				for zb0003 > 0 {
-					zb0003--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Modules", za0001)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Name":
-						z.Modules[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Modules", za0001, "Name")
-							return
-						}
-					case "Version":
-						z.Modules[za0001].Version, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Modules", za0001, "Version")
-							return
-						}
-					case "Source":
-						z.Modules[za0001].Source, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Modules", za0001, "Source")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Modules", za0001)
-							return
-						}
-					}
-				}
 			}
 		case "Tokens":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tokens")
 				return
 			}
-			if cap(z.Tokens) >= int(zb0004) {
-				z.Tokens = (z.Tokens)[:zb0004]
+			if cap(z.Tokens) >= int(zb0003) {
+				z.Tokens = (z.Tokens)[:zb0003]
 			} else {
-				z.Tokens = make([]Token, zb0004)
+				z.Tokens = make([]Token, zb0003)
 			}
 			for za0002 := range z.Tokens {
 				bts, err = z.Tokens[za0002].UnmarshalMsg(bts)
@@ -3946,16 +4124,16 @@ func (z *Setup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Issuers":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Issuers")
 				return
 			}
-			if cap(z.Issuers) >= int(zb0005) {
-				z.Issuers = (z.Issuers)[:zb0005]
+			if cap(z.Issuers) >= int(zb0004) {
+				z.Issuers = (z.Issuers)[:zb0004]
 			} else {
-				z.Issuers = make([]Issuer, zb0005)
+				z.Issuers = make([]Issuer, zb0004)
 			}
 			for za0003 := range z.Issuers {
 				bts, err = z.Issuers[za0003].UnmarshalMsg(bts)
@@ -3965,14 +4143,14 @@ func (z *Setup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "CORS":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CORS")
 				return
 			}
-			for zb0006 > 0 {
-				zb0006--
+			for zb0005 > 0 {
+				zb0005--
 				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CORS")
@@ -3980,16 +4158,16 @@ func (z *Setup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				switch msgp.UnsafeString(field) {
 				case "Origins":
-					var zb0007 uint32
-					zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					var zb0006 uint32
+					zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CORS", "Origins")
 						return
 					}
-					if cap(z.CORS.Origins) >= int(zb0007) {
-						z.CORS.Origins = (z.CORS.Origins)[:zb0007]
+					if cap(z.CORS.Origins) >= int(zb0006) {
+						z.CORS.Origins = (z.CORS.Origins)[:zb0006]
 					} else {
-						z.CORS.Origins = make([]string, zb0007)
+						z.CORS.Origins = make([]string, zb0006)
 					}
 					for za0004 := range z.CORS.Origins {
 						z.CORS.Origins[za0004], bts, err = msgp.ReadStringBytes(bts)
@@ -4007,16 +4185,16 @@ func (z *Setup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Endpoints":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Endpoints")
 				return
 			}
-			if cap(z.Endpoints) >= int(zb0008) {
-				z.Endpoints = (z.Endpoints)[:zb0008]
+			if cap(z.Endpoints) >= int(zb0007) {
+				z.Endpoints = (z.Endpoints)[:zb0007]
 			} else {
-				z.Endpoints = make([]Endpoint, zb0008)
+				z.Endpoints = make([]Endpoint, zb0007)
 			}
 			for za0005 := range z.Endpoints {
 				bts, err = z.Endpoints[za0005].UnmarshalMsg(bts)
@@ -4041,7 +4219,7 @@ func (z *Setup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Setup) Msgsize() (s int) {
 	s = 1 + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Modules {
-		s += 1 + 5 + msgp.StringPrefixSize + len(z.Modules[za0001].Name) + 8 + msgp.Uint64Size + 7 + msgp.StringPrefixSize + len(z.Modules[za0001].Source)
+		s += z.Modules[za0001].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
 	for za0002 := range z.Tokens {

@@ -58,10 +58,17 @@ type RestoreEnd struct {
 // Restoring reports whether the cluster may have only a part of its objects.
 func (a *Atlas) Restoring() bool { return a.Restore.Stage == Closing || a.Restore.Stage == Loading }
 
-// Setup leaves out the join tokens, which are of use only with this cluster's authority.
+// Setup leaves out the join tokens, which are of use only with this cluster's authority. Of
+// modules it has only the versions that are deployed.
 func (a *Atlas) Setup() Setup {
 	tokens := slices.DeleteFunc(slices.Clone(a.Tokens), func(t Token) bool { return t.Scopes&ScopeJoin != 0 })
-	return Setup{Modules: a.Modules, Tokens: tokens, Issuers: a.Issuers, CORS: a.CORS, Endpoints: a.Endpoints}
+	var modules []Module
+	for _, m := range a.Modules {
+		if !m.Removed() {
+			modules = append(modules, Module{Name: m.Name, Version: m.Version, Source: m.Source})
+		}
+	}
+	return Setup{Modules: modules, Tokens: tokens, Issuers: a.Issuers, CORS: a.CORS, Endpoints: a.Endpoints}
 }
 
 // BucketCreators yields each region that has buckets, with "" for keys without a region, and

@@ -15,6 +15,13 @@ type Report struct {
 	// RoundTrips has its best recent round trip to each region, 0 if unknown. Only
 	// hubs send it.
 	RoundTrips []time.Duration
+	Failing    []FailingProcedure `msg:",omitempty"`
+}
+
+// FailingProcedure counts the recent calls of a procedure, some of which have ended in errors.
+type FailingProcedure struct {
+	Name          string
+	Calls, Errors uint64
 }
 
 // ShelfReport is a leader's account of its shelf.
@@ -73,6 +80,7 @@ type ClusterStatus struct {
 	// its own shelf, and was ready at some moment after the status was asked for; and
 	// that every shelf has all its planned voters, healthy.
 	Settled bool
+	Failing []FailingProcedure `msg:",omitempty"`
 }
 
 // ShelfStatus is the latest news of one shelf.

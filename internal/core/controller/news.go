@@ -21,6 +21,7 @@ type proxyNews struct {
 	atlas      atlas.Version // 0 until it has reported
 	saved      atlas.Version
 	roundTrips []time.Duration
+	failing    []atlas.FailingProcedure
 	leaving    time.Duration // when it was first seen to be leaving or removed
 }
 
@@ -78,6 +79,7 @@ func (n *news) hear(report *atlas.Report) {
 	proxy.heard = n.env.Now
 	proxy.atlas = report.Atlas
 	proxy.saved = report.Saved
+	proxy.failing = report.Failing
 	if report.RoundTrips != nil {
 		proxy.roundTrips = report.RoundTrips
 	}

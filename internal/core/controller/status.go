@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"slices"
+
 	"github.com/halden-market/fletch/internal/core/atlas"
 )
 
@@ -8,7 +10,7 @@ import (
 func (c *Controller) status() *atlas.ClusterStatus {
 	current := c.machine.Atlas
 	health := c.group.Health()
-	status := &atlas.ClusterStatus{Leader: c.env.Self}
+	status := &atlas.ClusterStatus{Leader: c.env.Self, Failing: c.failing()}
 	status.Settled = c.quiet && current.BucketCreator != 0 && len(current.FormerVoters) == 0 && !health.Changing && sameSet(health.Healthy, current.Voters)
 	for i := range current.Shelves {
 		planned := &current.Shelves[i]
@@ -34,4 +36,24 @@ func (c *Controller) status() *atlas.ClusterStatus {
 		}
 	}
 	return status
+}
+
+// failing adds up what the proxies report of each procedure's errors.
+func (c *Controller) failing() (sums []atlas.FailingProcedure) {
+	for i := range c.machine.Atlas.Proxies {
+		p := &c.machine.Atlas.Proxies[i]
+		if !c.news.answers(p) {
+			continue
+		}
+		for _, f := range c.news.proxy(p.ID).failing {
+			at := slices.IndexFunc(sums, func(sum atlas.FailingProcedure) bool { return sum.Name == f.Name })
+			if at < 0 {
+				sums = append(sums, f)
+			} else {
+				sums[at].Calls += f.Calls
+				sums[at].Errors += f.Errors
+			}
+		}
+	}
+	return sums
 }

@@ -47,6 +47,8 @@ type Node interface {
 	Broadcast(m wire.Message)
 	// Module returns a module of at least some version, or nil if there is none yet.
 	Module(name string, version uint64) *procedure.Module
+	// Called counts a call that has run. Fault is empty unless it ended in an error.
+	Called(call *object.Call, status object.Status, fault string)
 	// Lag is how long the proxy's inputs have lately waited for their turn.
 	Lag() time.Duration
 	// Behind reports whether requests from a proxy now wait long for their turn.

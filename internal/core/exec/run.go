@@ -112,6 +112,9 @@ func (x *runner) run(r *wire.OpRequest, w *Waiter) (ended bool) {
 	}
 
 	x.Counts.Runs++
+	if op.Call != nil {
+		x.Node.Called(op.Call, effects.Outcome.Status, effects.Fault)
+	}
 	answer := x.answer(r, x.store(r.Op, op, effects))
 	if w != nil {
 		answer.Gather = now - w.Since

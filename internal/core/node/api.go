@@ -196,6 +196,9 @@ type Stats struct {
 	// Feeds counts the keys that are watched here or beyond, and Subscriptions those of other proxies to them.
 	Feeds, Subscriptions int
 
+	// Procedures counts the calls that have run here.
+	Procedures []ProcedureStats
+
 	// FollowUps counts those on the shelves led, and FollowUpsDone what has become of others.
 	FollowUps     wire.FollowUpCounts
 	FollowUpsDone followup.Counts

@@ -132,9 +132,9 @@ func (h *heartbeat) atlasSaved(version atlas.Version) {
 func (h *heartbeat) reportDue() bool { return h.env.Now >= h.reportAt }
 
 // report tells the controller of this proxy and of the shelves that it leads.
-func (h *heartbeat) report(shelves []atlas.ShelfReport, diskLags bool) {
+func (h *heartbeat) report(shelves []atlas.ShelfReport, failing []atlas.FailingProcedure, diskLags bool) {
 	h.reportAt = h.env.Now + controller.ReportEvery
-	report := &atlas.Report{Proxy: h.env.Self, Atlas: h.env.View.Version, Saved: h.savedAtlas, Shelves: shelves}
+	report := &atlas.Report{Proxy: h.env.Self, Atlas: h.env.View.Version, Saved: h.savedAtlas, Shelves: shelves, Failing: failing}
 	if h.router.Tree.IsHub() {
 		report.RoundTrips = h.rtts.RoundTrips()
 	}

@@ -30,11 +30,11 @@ func TestOnlyAnotherRegionShowsThatAProxyIsNotCutOff(t *testing.T) {
 func TestAProxyWithASlowDiskReportsOnlyWhileItLeads(t *testing.T) {
 	f := newFixture()
 	h := newHeartbeat(f)
-	h.report(nil, true)
+	h.report(nil, nil, true)
 	if len(takeSent[*atlas.Report](f)) != 0 {
 		t.Error("it reported, and so will not be replaced")
 	}
-	h.report([]atlas.ShelfReport{{ID: 1}}, true)
+	h.report([]atlas.ShelfReport{{ID: 1}}, nil, true)
 	if len(takeSent[*atlas.Report](f)) != 1 {
 		t.Error("its shelf was not reported")
 	}

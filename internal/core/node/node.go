@@ -43,6 +43,7 @@ type Node struct {
 	keyFetches    keyFetches
 	piggyback     piggyback
 	modules       modules
+	calls         callTallies
 	throttles     budget.Throttles
 	memoryLimit   int
 
@@ -99,7 +100,8 @@ func (n *Node) connect(config Config, random *rand.Rand) {
 	n.clocks = newClockSync(n.env, n.clock.Wall)
 	n.catchUp = catchUp{env: n.env, rand: random}
 	n.atlasRecovery = atlasRecovery{env: n.env, rand: random, adopt: n.adopt}
-	services := &execServices{dispatcher: n.dispatcher, clock: &n.clock, modules: n.modules, throttles: &n.throttles}
+	n.calls = callTallies{env: n.env, byName: map[procedureName]*callTally{}}
+	services := &execServices{dispatcher: n.dispatcher, clock: &n.clock, modules: n.modules, calls: &n.calls, throttles: &n.throttles}
 	proxy := exec.Proxy{Env: n.env, Router: n.router, Node: services, Scheduler: n.share, Placement: placement}
 	n.replicas.hooks = replicaHooks{
 		followUps: &followUpServices{submit: n.Submit, congested: n.origin.Congested, lag: services.Lag, out: &n.out},
@@ -221,7 +223,7 @@ func (n *Node) tick() {
 	}
 	n.heartbeat.sendPings()
 	if n.heartbeat.reportDue() {
-		n.heartbeat.report(n.replicas.reports(), n.host.DiskLags())
+		n.heartbeat.report(n.replicas.reports(), n.calls.review(), n.host.DiskLags())
 	}
 	n.clocks.tick(n.clock.Wall)
 	if n.heartbeat.cutOff() {

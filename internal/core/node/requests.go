@@ -182,6 +182,7 @@ func (n *Node) Stats() Stats {
 	stats.Ready = stats.Reason == ""
 	stats.Gone = n.env.View.Proxy(n.env.Self).State == atlas.Removed
 	stats.Wall = n.clocks.wall()
+	stats.Procedures = n.calls.stats()
 	stats.Resends = n.origin.Resends
 	stats.Abandoned = n.origin.Abandoned
 	stats.Pending += n.origin.Pending()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
 )
 
@@ -13,6 +14,7 @@ type execServices struct {
 	*dispatcher
 	clock     *Clock // of the round under way
 	modules   modules
+	calls     *callTallies
 	throttles *budget.Throttles
 }
 
@@ -25,6 +27,10 @@ func (s *execServices) Module(name string, version uint64) *procedure.Module {
 		return module
 	}
 	return nil
+}
+
+func (s *execServices) Called(call *object.Call, status object.Status, fault string) {
+	s.calls.count(call, status, fault)
 }
 
 // modules compiles the atlas's procedures as they are needed.

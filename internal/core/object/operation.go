@@ -156,6 +156,8 @@ type Effects struct {
 	Puts    []Put
 	// Ends is the follow-up that it would remove, if any.
 	Ends *FollowUp
+	// Fault is the text of a procedure's error, for the log. A user's outcome does not have it.
+	Fault string
 }
 
 // Run evaluates the transaction on the values of the operation's keys.

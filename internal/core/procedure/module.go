@@ -11,6 +11,8 @@ package procedure
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -75,15 +77,22 @@ func Compile(name, source string) (module *Module, err error) {
 // maxCompileTime is how long a module may hold up each proxy when it is first used there.
 const maxCompileTime = 200 * time.Millisecond
 
+// ErrEmpty is for a source like an empty file, which compiles, and would take away all that a live module has.
+var ErrEmpty = errors.New("no procedures and no rules; to be rid of a module, remove it")
+
 // Check reports why a module should not be deployed. Compile itself has no limit
 // on time, because what one proxy has accepted must compile on all.
 func Check(name, source string, clock Clock) error {
 	began := clock()
-	if _, err := Compile(name, source); err != nil {
+	module, err := Compile(name, source)
+	if err != nil {
 		return err
 	}
 	if took := clock() - began; took > maxCompileTime {
 		return fmt.Errorf("%s.star: compiling it and running its top level took %v, and may take %v", name, took.Round(time.Millisecond), maxCompileTime)
+	}
+	if len(module.procedures)+len(module.rules.Reads) == 0 {
+		return fmt.Errorf("%s.star has %w", name, ErrEmpty)
 	}
 	return nil
 }
@@ -126,6 +135,9 @@ func (m *Module) Has(function string) bool {
 	_, has := m.procedures[function]
 	return has
 }
+
+// Procedures lists the module's procedures, in order.
+func (m *Module) Procedures() []string { return slices.Sorted(maps.Keys(m.procedures)) }
 
 // TakesContext reports whether a procedure has a third parameter. If not, its context does not matter.
 func (m *Module) TakesContext(function string) bool { return m.procedures[function].takesContext }
@@ -174,11 +186,11 @@ func (m *Module) RunWithin(ctx object.Context, op *object.Operation, values []ob
 	machine.meter.reset(machine.widest, clock, limit)
 	machine.context = context{machine: machine, op: op, given: ctx}
 	effects, err = machine.run(op, values)
-	if err != nil && op.User != nil {
-		err = hide(err)
-	}
 	if err != nil {
 		effects = rejected(err)
+	}
+	if err != nil && op.User != nil {
+		effects.Outcome.Detail = describe(hide(err))
 	}
 	if machine.context.used || machine.context.scheduled() {
 		effects.Outcome.Context = new(ctx)
@@ -213,8 +225,12 @@ type rejection string
 func (r rejection) Error() string { return string(r) }
 
 func rejected(err error) object.Effects {
-	_, deliberate := errors.AsType[rejection](err)
-	return object.Effects{Outcome: object.Outcome{Status: object.Rejected, Detail: describe(err), Error: !deliberate}}
+	effects := object.Effects{Outcome: object.Outcome{Status: object.Rejected, Detail: describe(err)}}
+	if _, deliberate := errors.AsType[rejection](err); !deliberate {
+		effects.Outcome.Error = true
+		effects.Fault = effects.Outcome.Detail
+	}
+	return effects
 }
 
 // maxDetailBytes keeps the receipts of rejections small.

@@ -8,8 +8,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/core/procedure"
-	clocks "github.com/halden-market/fletch/internal/shell/clock"
 	"github.com/halden-market/fletch/internal/shell/users"
 )
 
@@ -20,6 +18,7 @@ type adminHandlers struct {
 	self      object.ProxyID
 	log       *slog.Logger
 	clock     *clock
+	rules     *ruleIndex
 	body      func(x *exchange, limit int) ([]byte, *problem)
 	findToken func(users.Hash) *atlas.Token
 }
@@ -63,32 +62,6 @@ func (s *adminHandlers) change(x *exchange, c atlas.Command, verb, subject, deta
 		result.Detail = fmt.Sprintf(detail, subject)
 	}
 	return x.answerWith(client.Change{AtlasVersion: uint64(result.Atlas.Version), Detail: result.Detail})
-}
-
-func (s *adminHandlers) deploy(x *exchange) *problem {
-	name := x.name()
-	if !isName(name) {
-		return invalid.because("a module's name has up to 64 of A-Z a-z 0-9 _ -, unlike %.80q", name)
-	}
-	source, p := s.body(x, procedure.MaxSourceBytes)
-	if p != nil {
-		return p
-	}
-	module := &atlas.Module{Name: name, Source: string(source)}
-	if err := checkModule(module); err != nil {
-		return invalid.because("%v", err)
-	}
-	result, p := s.command(x, atlas.Command{Deploy: module}, "deploy", name)
-	if p != nil {
-		return p
-	}
-	return x.answerWith(client.Module{Name: name, Version: result.Atlas.Module(name).Version})
-}
-
-func checkModule(module *atlas.Module) error {
-	var cpu clocks.Stopwatch
-	defer cpu.Stop()
-	return procedure.Check(module.Name, module.Source, cpu.Read)
 }
 
 func (s *adminHandlers) leave(x *exchange) *problem {

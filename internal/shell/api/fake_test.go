@@ -225,7 +225,10 @@ func (f *fake) Parents() map[object.ProxyID]object.ProxyID {
 
 func (f *fake) Stats() node.Stats {
 	s := f.playing()
-	return node.Stats{Ready: s.notReady == "", Reason: s.notReady, Wall: object.Millis(time.Now().Add(s.skew).UnixMilli()), Moves: 42}
+	return node.Stats{
+		Ready: s.notReady == "", Reason: s.notReady, Wall: object.Millis(time.Now().Add(s.skew).UnixMilli()), Moves: 42,
+		Procedures: []node.ProcedureStats{{Name: "counter.add", Errors: 1}},
+	}
 }
 
 func (f *fake) Atlas() *atlas.Atlas { return f.atlas.Load() }

@@ -101,6 +101,7 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	gauge := func(name string, value int, help string) { emit(prometheus.GaugeValue, name, float64(value), help) }
 	stats, current, conns := c.server.backend.Stats(), c.server.backend.Atlas(), &c.server.conns
 
+	collectCalls(out, stats.Procedures)
 	counter(MetricMoves, stats.Moves, "Objects given to another shelf.")
 	counter(MetricExpress, stats.Express, "Objects sent to another shelf before their transfer had committed here.")
 	counter(MetricVisits, stats.Visits, "Operations that left for another region.")
@@ -156,6 +157,16 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("fletch_planned_shelves", liveShelves(current), "Shelves in the whole cluster that should have a holder.")
 	emit(prometheus.GaugeValue, "fletch_clock_offset_seconds", time.Since(time.UnixMilli(int64(stats.Wall))).Seconds(),
 		"How far this machine's wall clock is ahead of the cluster's.")
+}
+
+func collectCalls(out chan<- prometheus.Metric, procedures []node.ProcedureStats) {
+	desc := prometheus.NewDesc("fletch_procedure_calls_total",
+		"Calls and follow-ups that ran here, by outcome: succeeded, rejected by reject(), or error.", []string{"procedure", "outcome"}, nil)
+	for _, p := range procedures {
+		for outcome, count := range map[string]uint64{"succeeded": p.Succeeded, "rejected": p.Rejected, "error": p.Errors} {
+			out <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, float64(count), p.Name, outcome)
+		}
+	}
 }
 
 func oneIf(holds bool) int {

@@ -292,11 +292,58 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Status"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/procedures:
+    get:
+      operationId: listModules
+      summary: List the modules of procedures (scope admin)
+      parameters:
+        - {name: removed, in: query, description: Includes those that have been removed., schema: {type: boolean}}
+      responses:
+        "200":
+          description: The modules by name, without their sources.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [modules]
+                properties:
+                  modules: {type: array, items: {$ref: "#/components/schemas/ModuleInfo"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/procedures/{module}:
+    get:
+      operationId: showModule
+      summary: Show a module with its source (scope admin)
+      parameters:
+        - {name: module, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+        - {name: version, in: query, description: "An earlier version, which may be of a module that has been removed.", schema: {type: integer}}
+      responses:
+        "200":
+          description: The module. One that has been removed gives 404.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ModuleInfo"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: removeModule
+      summary: Remove a module's procedures and its rules for users (scope admin)
+      description: |
+        A service token's retry of a call that has run still gets its outcome. The module's follow-ups fail when they are due,
+        and wait to be retried or dropped. Its earlier versions are kept, for a rollback.
+      parameters:
+        - {name: module, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+      responses:
+        "200":
+          description: The version that stands for the removal. Removing it again changes nothing.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Module"}
+        default: {$ref: "#/components/responses/Problem"}
     put:
       operationId: deploy
       summary: Deploy a module of procedures (scope admin)
-      description: Calls that start after the answer run the new code or wait for it, on every proxy that was reachable.
+      description: |
+        Calls that start after the answer run the new code or wait for it, on every proxy that was reachable.
+        A source with no procedures and no rules, such as an empty one, is refused.
       parameters:
         - {name: module, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
       requestBody:
@@ -307,6 +354,20 @@ paths:
       responses:
         "200":
           description: The same source again keeps its version.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Module"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/procedures/{module}/rollback:
+    post:
+      operationId: rollBack
+      summary: Deploy the source of an earlier version again (scope admin)
+      parameters:
+        - {name: module, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+        - {name: to, in: query, required: true, schema: {type: integer}}
+      responses:
+        "200":
+          description: The new version, since versions only rise. The same source again keeps its version.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Module"}
@@ -991,6 +1052,25 @@ components:
       properties:
         module: {type: string}
         version: {type: integer}
+    ModuleVersion:
+      type: object
+      required: [version, bytes]
+      properties:
+        version: {type: integer}
+        bytes: {type: integer, description: The size of its source.}
+        by: {type: string, description: The name of the token that made this version.}
+        at: {type: string, format: date-time}
+    ModuleInfo:
+      allOf:
+        - $ref: "#/components/schemas/ModuleVersion"
+        - type: object
+          required: [module, procedures, earlier]
+          properties:
+            module: {type: string}
+            removed: {type: boolean}
+            procedures: {type: array, items: {type: string}}
+            earlier: {type: array, items: {$ref: "#/components/schemas/ModuleVersion"}, description: "What it can be rolled back to, newest first."}
+            source: {type: string}
     Token:
       type: object
       additionalProperties: false
@@ -1046,6 +1126,16 @@ components:
         restore: {$ref: "#/components/schemas/Restore"}
         recovering: {type: array, items: {type: integer}, description: The lost shelves whose objects are not back yet.}
         modules: {type: array, items: {$ref: "#/components/schemas/Module"}}
+        failing:
+          type: array
+          description: Procedures with errors in at least 5 calls, and in 5% of them, during the last 30 to 60 s and since their module changed.
+          items:
+            type: object
+            required: [procedure, calls, errors]
+            properties:
+              procedure: {type: string}
+              calls: {type: integer, description: At the holders where it has had errors.}
+              errors: {type: integer}
         proxies:
           type: array
           items:

@@ -53,7 +53,11 @@ func (s *Server) newRoutes() []route {
 		{"GET", "/v1/status", clientScopes, other, reportCost, s.status},
 		{"GET", "/v1/caller", clientScopes | user, other, 0, whoami},
 
+		{"GET", "/v1/procedures", admin, other, reportCost, s.admin.listModules},
+		{"GET", "/v1/procedures/{module}", admin, other, reportCost, s.admin.showModule},
 		{"PUT", "/v1/procedures/{module}", admin, other, 0, s.admin.deploy},
+		{"DELETE", "/v1/procedures/{module}", admin, other, 0, s.admin.removeModule},
+		{"POST", "/v1/procedures/{module}/rollback", admin, other, 0, s.admin.rollBack},
 		{"POST", "/v1/proxies/{name}/leave", admin, other, 0, s.admin.leave},
 		{"POST", "/v1/proxies/{name}/remove", admin, other, 0, s.admin.remove},
 		{"POST", "/v1/regions/{name}/drain", admin, other, 0, s.admin.drain},

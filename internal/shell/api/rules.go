@@ -21,8 +21,14 @@ type ruleIndex struct {
 
 // ruleSet is never changed.
 type ruleSet struct {
-	atlas *atlas.Atlas
-	rules []allow.Rules // of each of atlas.Modules
+	atlas   *atlas.Atlas
+	modules []declarations // of each of atlas.Modules
+}
+
+// declarations are what the API keeps of a compiled module.
+type declarations struct {
+	allow.Rules
+	procedures []string
 }
 
 func (i *ruleIndex) current() *ruleSet {
@@ -32,31 +38,32 @@ func (i *ruleIndex) current() *ruleSet {
 	i.compiling.Lock()
 	defer i.compiling.Unlock()
 	earlier, next := i.latest.Load(), &ruleSet{atlas: i.backend.Atlas()}
-	for _, module := range next.atlas.Modules {
-		next.rules = append(next.rules, earlier.rulesOf(module))
+	for at := range next.atlas.Modules {
+		next.modules = append(next.modules, earlier.declaredBy(&next.atlas.Modules[at]))
 	}
 	i.latest.Store(next)
 	return next
 }
 
-// rulesOf compiles a module, unless the set has it already. The set may be nil.
-func (s *ruleSet) rulesOf(module atlas.Module) allow.Rules {
+// declaredBy compiles a module, unless the set has it already. The set may be nil.
+func (s *ruleSet) declaredBy(module *atlas.Module) declarations {
 	if s != nil {
-		if at := slices.Index(s.atlas.Modules, module); at >= 0 {
-			return s.rules[at]
+		same := func(m atlas.Module) bool { return m.Name == module.Name && m.Source == module.Source }
+		if at := slices.IndexFunc(s.atlas.Modules, same); at >= 0 {
+			return s.modules[at]
 		}
 	}
 	compiled, err := procedure.Compile(module.Name, module.Source)
 	if err != nil { // the API has refused any that does not compile
-		return allow.Rules{}
+		return declarations{}
 	}
-	return compiled.Rules()
+	return declarations{compiled.Rules(), compiled.Procedures()}
 }
 
 // mayRead asks every module, since keys belong to none.
 func (s *ruleSet) mayRead(user *object.User, keys ...object.Key) *problem {
 	for _, key := range keys {
-		if !slices.ContainsFunc(s.rules, func(r allow.Rules) bool { return r.MayRead(user, key) }) {
+		if !slices.ContainsFunc(s.modules, func(r declarations) bool { return r.MayRead(user, key) }) {
 			return forbidden.because("no rule lets this user, whose {sub} is %s, read %q", user.Subject, key)
 		}
 	}
@@ -67,7 +74,7 @@ func (s *ruleSet) mayRead(user *object.User, keys ...object.Key) *problem {
 func (s *ruleSet) mayCall(op *object.Operation) *problem {
 	rules := &allow.Rules{}
 	if at := slices.IndexFunc(s.atlas.Modules, func(m atlas.Module) bool { return m.Name == op.Call.Module }); at >= 0 {
-		rules = &s.rules[at]
+		rules = &s.modules[at].Rules
 	}
 	if _, allowed := rules.MayCall(op); !allowed {
 		return forbidden.because("%.2000s", rules.Explain(op))

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"slices"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/procedure"
 	"github.com/halden-market/fletch/internal/shell/users"
 )
 
@@ -75,7 +77,8 @@ func storedModule(m client.ModuleSource) (atlas.Module, *problem) {
 	if !isName(m.Name) {
 		return module, invalid.because("a module's name has up to 64 of A-Z a-z 0-9 _ -, unlike %.80q", m.Name)
 	}
-	if err := checkModule(&module); err != nil {
+	// A module that is empty replaces none here, and is no reason to refuse a whole backup.
+	if err := checkModule(module.Name, module.Source); err != nil && !errors.Is(err, procedure.ErrEmpty) {
 		return module, invalid.because("%v", err)
 	}
 	return module, nil

@@ -96,6 +96,7 @@ func describe(a *atlas.Atlas, self object.ProxyID, parents map[object.ProxyID]ob
 		Complete: v.complete, Settled: cluster.Settled, AtlasLeader: v.proxy(cluster.Leader), AtlasVoters: v.lives(a.Voters),
 		Proxies: v.describeProxies(parents), Regions: v.describeRegions(), Shelves: v.describeShelves(),
 		Hot: v.describeHot(cluster), Moves: v.describeMoves(cluster), Modules: []client.Module{}, Restore: describeRestore(a),
+		Failing: describeFailing(cluster.Failing),
 	}
 	if a.Settings.Placement == atlas.Pull {
 		status.Placement = "pull"
@@ -106,7 +107,9 @@ func describe(a *atlas.Atlas, self object.ProxyID, parents map[object.ProxyID]ob
 		}
 	}
 	for _, m := range a.Modules {
-		status.Modules = append(status.Modules, client.Module{Name: m.Name, Version: m.Version})
+		if !m.Removed() {
+			status.Modules = append(status.Modules, client.Module{Name: m.Name, Version: m.Version})
+		}
 	}
 	return status
 }

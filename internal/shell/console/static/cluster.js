@@ -32,11 +32,15 @@ export class Cluster {
 
   // troubles lists what an operator should look at, worst first.
   troubles() {
-    const { complete, proxies, shelves } = this.status;
-    const found = [...proxies.map(proxyTrouble), ...shelves.map((shelf) => shelfTrouble(shelf, complete))].filter(Boolean);
+    const { complete, proxies, shelves, failing = [] } = this.status;
+    const found = [...failing.map(procedureTrouble), ...proxies.map(proxyTrouble), ...shelves.map((shelf) => shelfTrouble(shelf, complete))].filter(Boolean);
     if (!complete) found.unshift({ tone: "bad", who: "The atlas's leader", what: "is out of reach, so holders and demand are unknown" });
     return found.sort((a, b) => (b.tone === "bad") - (a.tone === "bad"));
   }
+}
+
+function procedureTrouble({ procedure: who, calls, errors }) {
+  return { tone: "bad", who, what: `is failing, with errors in ${errors.toLocaleString("en")} of ${calls.toLocaleString("en")} recent calls` };
 }
 
 function proxyTrouble({ name: who, state }) {

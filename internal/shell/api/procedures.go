@@ -1,0 +1,160 @@
+package api
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/procedure"
+	clocks "github.com/halden-market/fletch/internal/shell/clock"
+)
+
+func (s *adminHandlers) deploy(x *exchange) *problem {
+	name := x.name()
+	if !isName(name) {
+		return invalid.because("a module's name has up to 64 of A-Z a-z 0-9 _ -, unlike %.80q", name)
+	}
+	source, p := s.body(x, procedure.MaxSourceBytes)
+	if p != nil {
+		return p
+	}
+	return s.install(x, name, string(source), "deploy")
+}
+
+// rollBack needs the version to be named. If it meant "the one before", a retry would undo it.
+func (s *adminHandlers) rollBack(x *exchange) *problem {
+	module, p := findModule(s.backend.Atlas(), x.name())
+	if p != nil {
+		return p
+	}
+	old, p := findVersion(module, x.query("to"))
+	if p != nil {
+		return p
+	}
+	return s.install(x, module.Name, old.Source, "roll back to version "+strconv.FormatUint(old.Version, 10))
+}
+
+func (s *adminHandlers) install(x *exchange, name, source, verb string) *problem {
+	if err := checkModule(name, source); err != nil {
+		return invalid.because("%v", err)
+	}
+	return s.setSource(x, name, source, verb)
+}
+
+func checkModule(name, source string) error {
+	var cpu clocks.Stopwatch
+	defer cpu.Stop()
+	return procedure.Check(name, source, cpu.Read)
+}
+
+func (s *adminHandlers) removeModule(x *exchange) *problem {
+	module, p := findModule(s.backend.Atlas(), x.name())
+	if p != nil {
+		return p
+	}
+	return s.setSource(x, module.Name, "", "remove module")
+}
+
+func (s *adminHandlers) setSource(x *exchange, name, source, verb string) *problem {
+	module := &atlas.Module{Name: name, Source: source, By: x.token.Name, At: s.clock.now()}
+	result, p := s.command(x, atlas.Command{Deploy: module}, verb, name)
+	if p != nil {
+		return p
+	}
+	return x.answerWith(client.Module{Name: name, Version: result.Atlas.Module(name).Version})
+}
+
+func (s *adminHandlers) listModules(x *exchange) *problem {
+	set, withRemoved := s.rules.current(), x.query("removed") == "true"
+	modules := []client.ModuleInfo{}
+	for i := range set.atlas.Modules {
+		if m := &set.atlas.Modules[i]; withRemoved || !m.Removed() {
+			modules = append(modules, describeModule(m, set.modules[i]))
+		}
+	}
+	slices.SortFunc(modules, func(a, b client.ModuleInfo) int { return strings.Compare(a.Name, b.Name) })
+	return x.answerWith(map[string]any{"modules": modules})
+}
+
+func (s *adminHandlers) showModule(x *exchange) *problem {
+	set := s.rules.current()
+	module, p := findModule(set.atlas, x.name())
+	if p != nil {
+		return p
+	}
+	if version := x.query("version"); version != "" {
+		module, p = findVersion(module, version)
+	} else if module.Removed() {
+		p = notFound.because("the module %s has been removed, and can be rolled back to version %s", module.Name, keptVersions(module))
+	}
+	if p != nil {
+		return p
+	}
+	described := describeModule(module, set.declaredBy(module))
+	described.Source = module.Source
+	return x.answerWith(described)
+}
+
+func findModule(a *atlas.Atlas, name string) (*atlas.Module, *problem) {
+	if module := a.Module(name); module != nil {
+		return module, nil
+	}
+	return nil, notFound.because("there is no module named %.80q", name)
+}
+
+// findVersion finds a version that has a source.
+func findVersion(module *atlas.Module, text string) (*atlas.Module, *problem) {
+	version, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return nil, invalid.because("name a version of %s, one of %s, and not %.40q", module.Name, keptVersions(module), text)
+	}
+	if found := module.Find(version); found != nil && !found.Removed() {
+		return found, nil
+	}
+	return nil, notFound.because("version %d of %s is not kept, only %s", version, module.Name, keptVersions(module))
+}
+
+func keptVersions(module *atlas.Module) string {
+	var versions []string
+	for _, m := range append([]atlas.Module{*module}, module.Earlier...) {
+		if !m.Removed() {
+			versions = append(versions, strconv.FormatUint(m.Version, 10))
+		}
+	}
+	return strings.Join(versions, ", ")
+}
+
+func describeModule(m *atlas.Module, declared declarations) client.ModuleInfo {
+	info := client.ModuleInfo{
+		Name: m.Name, ModuleVersion: describeVersion(m), Removed: m.Removed(),
+		Procedures: append([]string{}, declared.procedures...), Earlier: []client.ModuleVersion{},
+	}
+	for i := range m.Earlier {
+		info.Earlier = append(info.Earlier, describeVersion(&m.Earlier[i]))
+	}
+	return info
+}
+
+func describeVersion(m *atlas.Module) client.ModuleVersion {
+	version := client.ModuleVersion{Version: m.Version, Bytes: len(m.Source), By: m.By}
+	if m.At != 0 {
+		version.At = time.UnixMilli(int64(m.At)).UTC()
+	}
+	return version
+}
+
+// Any caller can cause an error with bad arguments, so a procedure counts as failing only
+// from this many errors, in this share of its recent calls.
+const failingErrors, failingShare = 5, 0.05
+
+func describeFailing(procedures []atlas.FailingProcedure) (failing []client.FailingProcedure) {
+	for _, p := range procedures {
+		if p.Errors >= failingErrors && float64(p.Errors) >= failingShare*float64(p.Calls) {
+			failing = append(failing, client.FailingProcedure{Procedure: p.Name, Calls: p.Calls, Errors: p.Errors})
+		}
+	}
+	return failing
+}
