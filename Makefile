@@ -40,12 +40,13 @@ bin/audit:
 audit:
 	go test -C audit -count 1 -timeout 10m ./...
 
-# These need Node 20. The storefront has a committed bundle of the client, so that building Fletch does not.
+# These need Node 20 and Python 3.11. The storefront has a committed bundle of the client, so that building Fletch does not.
 npm = cd clients/typescript && { npm ls >/dev/null 2>&1 || npm ci; } && npm
 
 clients: build
 	$(npm) run bundle -- --check
 	$(npm) test
+	cd clients/python && python3 -B -m unittest
 
 bundle:
 	$(npm) run bundle

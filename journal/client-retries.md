@@ -21,3 +21,8 @@ unknown outcome, because its secret cannot be told twice.
 
 The TypeScript client has no such trace in `fetch`. It says refused only for a failure to resolve or connect, and
 unknown for everything else, which errs on the safe side.
+
+The Python client uses `http.client`, which never resends and connects in a step of its own, so it knows what has left. It has two other troubles.
+- A thread cannot be cancelled, so an attempt that was still connecting could send after its caller had been told "refused". Each attempt therefore
+  takes a lock before it sends, under which the end of the operation shuts it out or learns that it has sent. `test_nothing_leaves_after_a_refusal` shows that.
+- Nothing reads an idle connection, so one that the proxy has closed would turn the next write into a doubt. It is checked just before use.

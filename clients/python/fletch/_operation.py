@@ -1,0 +1,169 @@
+import http.client
+import queue
+import random
+import threading
+import time
+from dataclasses import dataclass, field, replace
+
+from ._errors import Failure, FletchError, Refused, Unknown
+from ._proxies import Line, Proxy, choose
+from ._tokens import Tokens
+
+MAX_UNDER_WAY = 3  # attempts of one operation that are open at once
+# An operation returns to a proxy that failed it after a pause, which doubles.
+FIRST_PAUSE, LONGEST_PAUSE = 0.05, 2.0
+MAX_ATTEMPT = 10.0  # the longest that one proxy is asked to try
+GRACE = 2.0  # the time allowed for that proxy's answer to travel
+
+NETWORK_ERRORS = (OSError, http.client.HTTPException)
+
+
+def jitter(pause: float, at_least: float) -> float:
+    return max(at_least, pause / 2) + random.uniform(0, pause / 2)
+
+
+@dataclass(frozen=True)
+class Request:
+    """What every attempt sends, byte for byte the same."""
+
+    method: str
+    path: str
+    body: bytes | None = None
+    headers: dict[str, str] = field(default_factory=dict)
+    serial: bool = False  # forbids a second attempt while one is under way
+
+    @property
+    def reads(self) -> bool:
+        """Whether it only reads, so that its outcome is never unknown."""
+        return self.method == "GET"
+
+
+def attempt(proxy: Proxy, request: Request, token: str, deadline: float, line: Line) -> bytes | Failure:
+    """Sends a request once. Unlike most HTTP libraries, http.client never resends one by itself."""
+    # The proxy gives up a little before the caller, so that its reason arrives.
+    wait = max(min((deadline - time.monotonic()) * 0.9, MAX_ATTEMPT), 0.001)
+    try:
+        connection = proxy.connect(wait + GRACE)
+    except NETWORK_ERRORS as cause:
+        return Failure.of(Refused, cause)
+    if not line.hold(connection.sock):
+        connection.close()
+        return Failure(Refused, "the operation has ended")
+    headers = {"Authorization": f"Bearer {token}", "Fletch-Timeout": f"{int(wait * 1000)}ms", **request.headers}
+    try:
+        connection.sock.settimeout(wait + GRACE)
+        connection.request(request.method, proxy.prefix + request.path, request.body, headers)
+        response = connection.getresponse()
+        body = response.read()
+    except NETWORK_ERRORS as cause:
+        line.release()
+        connection.close()
+        return Failure.of(Unknown, cause)
+    if line.release():
+        proxy.keep(connection)
+    else:
+        connection.close()
+    return body if response.status == 200 else Failure.parse(response.status, body, response.getheader("Retry-After"))
+
+
+class Operation:
+    """One request on its way to a final answer.
+
+    All its fields belong to the caller's thread. Each attempt has a thread of its own, and reports
+    through a queue. Once run() has returned, no attempt begins to send.
+    """
+
+    def __init__(self, proxies: list[Proxy], tokens: Tokens, request: Request, timeout: float, hedge_after: float):
+        self._proxies = proxies
+        self._tokens = tokens
+        self._request = request
+        self._hedge_after = hedge_after
+        self._deadline = time.monotonic() + timeout
+        self._results: queue.SimpleQueue[tuple[Proxy, bytes | Failure]] = queue.SimpleQueue()
+
+        self._under_way: dict[Proxy, Line] = {}
+        self._pause = dict.fromkeys(proxies, 0.0)
+        self._not_before = dict.fromkeys(proxies, 0.0)
+        self._next = 0.0  # no attempt starts earlier
+        self._hold = 0.0  # nor before this, which an overloaded object asked for
+        self._last = Failure(Refused, "no proxy answered in time")
+        self._uncertain = False  # set for good once an attempt has ended unknown
+        self._hopeless = False  # set once more attempts would get the same answer
+
+    def run(self) -> bytes:
+        try:
+            body = self._await_answer()
+        finally:
+            for line in self._under_way.values():
+                line.cut()
+        if body is None:
+            raise self._final_error()
+        return body
+
+    def _await_answer(self) -> bytes | None:
+        # A refusal waits for the attempts that are still under way, since one of them may succeed.
+        while not self._hopeless or self._under_way and not self._request.reads:
+            now = time.monotonic()
+            if now >= self._deadline:
+                break
+            try:
+                proxy, end = self._results.get(timeout=min(self._advance(now), self._deadline) - now)
+            except queue.Empty:
+                continue
+            del self._under_way[proxy]
+            if isinstance(end, bytes):
+                return end
+            if end.kind.outcome == "rejected":
+                raise end.error(self._id())
+            self._failed(proxy, end)
+        return None
+
+    def _advance(self, now: float) -> float:
+        """Starts an attempt if one is due, and returns when to look again."""
+        if self._hopeless or self._request.serial and self._under_way:
+            return self._deadline
+        due = max(self._next, self._hold)
+        if due > now:
+            return due
+        for silent in self._under_way:
+            silent.avoid()
+        proxy = choose(self._proxies, lambda p: p not in self._under_way and self._not_before[p] <= now)
+        if proxy is None or len(self._under_way) == MAX_UNDER_WAY:
+            return now + FIRST_PAUSE / 2
+        self._under_way[proxy] = Line()
+        self._next = now + self._hedge_after
+        threading.Thread(target=self._attempt, args=(proxy, self._under_way[proxy]), name="fletch", daemon=True).start()
+        return self._next
+
+    def _attempt(self, proxy: Proxy, line: Line) -> None:
+        end = self._tokens.use(lambda token: attempt(proxy, self._request, token, self._deadline, line))
+        self._results.put((proxy, end))
+
+    def _failed(self, proxy: Proxy, failure: Failure) -> None:
+        now = time.monotonic()
+        self._uncertain |= failure.kind is Unknown
+        if not self._hopeless:
+            self._last = failure
+        self._pause[proxy] = min(max(2 * self._pause[proxy], FIRST_PAUSE), LONGEST_PAUSE)
+        self._not_before[proxy] = now + jitter(self._pause[proxy], failure.retry_after)
+        self._next = now
+        if failure.permanent:
+            self._hopeless = True
+        elif failure.status == 429:
+            # The object is overloaded, not the proxy: going elsewhere would add to it.
+            self._hold = self._not_before[proxy]
+        else:
+            proxy.avoid()
+
+    def _final_error(self) -> FletchError:
+        """Must follow the cutting of all lines, after which it is known which have been used."""
+        failure = self._last
+        uncertain = self._uncertain or any(line.used for line in self._under_way.values())
+        if self._request.reads:
+            failure = replace(failure, kind=Refused)
+        elif uncertain and failure.kind is Refused:
+            failure = replace(failure, kind=Unknown, detail=failure.detail + "; an attempt may have taken effect")
+        return failure.error(self._id())
+
+    def _id(self) -> str | None:
+        return self._request.headers.get("Idempotency-Key")

@@ -1,0 +1,109 @@
+import http.client
+import math
+import selectors
+import socket
+import ssl
+import threading
+import time
+from collections.abc import Callable
+from urllib.parse import urlsplit
+
+AVOID_FOR = 5.0  # how long a proxy that failed or fell silent comes last
+CONNECT_TIMEOUT = 5.0
+MAX_IDLE = 256  # connections to one proxy
+
+
+class Proxy:
+    """One proxy, and the idle connections to it."""
+
+    def __init__(self, url: str, tls: ssl.SSLContext | None):
+        self._url = urlsplit(url)
+        if self._url.scheme not in ("http", "https") or not self._url.hostname:
+            raise ValueError(f"{url!r} is not a URL like https://proxy.example.com:7101")
+        self._tls = (tls or ssl.create_default_context()) if self._url.scheme == "https" else None
+        self._port = self._url.port or (443 if self._tls else 80)
+        self._lock = threading.Lock()
+        self._idle: list[http.client.HTTPConnection] = []
+        self.prefix = self._url.path.rstrip("/")
+        self.failed_at = -math.inf
+
+    def avoid(self) -> None:
+        self.failed_at = time.monotonic()
+
+    def connect(self, timeout: float) -> http.client.HTTPConnection:
+        """Returns an open connection. If it raises, nothing has been sent."""
+        while connection := self._take_idle():
+            if not _readable(connection.sock):  # or else the proxy has closed it
+                return connection
+            connection.close()
+        host, timeout = self._url.hostname or "", min(timeout, CONNECT_TIMEOUT)
+        if self._tls:
+            connection = http.client.HTTPSConnection(host, self._port, timeout=timeout, context=self._tls)
+        else:
+            connection = http.client.HTTPConnection(host, self._port, timeout=timeout)
+        connection.connect()
+        return connection
+
+    def _take_idle(self) -> http.client.HTTPConnection | None:
+        with self._lock:
+            return self._idle.pop() if self._idle else None
+
+    def keep(self, connection: http.client.HTTPConnection) -> None:
+        """Takes back a connection whose answer has been read."""
+        with self._lock:
+            if connection.sock is not None and len(self._idle) < MAX_IDLE:
+                self._idle.append(connection)
+                return
+        connection.close()
+
+    def close(self) -> None:
+        while connection := self._take_idle():
+            connection.close()
+
+
+def _readable(sock: socket.socket) -> bool:
+    with selectors.DefaultSelector() as selector:
+        selector.register(sock, selectors.EVENT_READ)
+        return bool(selector.select(0))
+
+
+def choose(proxies: list[Proxy], eligible: Callable[[Proxy], bool] = lambda _: True) -> Proxy | None:
+    """Returns the first eligible proxy that is not being avoided, or else the one whose failure is the oldest."""
+    long_ago = time.monotonic() - AVOID_FOR
+    return min(filter(eligible, proxies), key=lambda proxy: max(proxy.failed_at, long_ago), default=None)
+
+
+class Line:
+    """Lets one thread cut off the socket on which another waits."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._sock: socket.socket | None = None
+        self._cut = False
+        self.used = False  # set once something may have been sent, and final after a cut
+
+    def hold(self, sock: socket.socket) -> bool:
+        """Begins the use of a socket, and reports whether it may be used."""
+        with self._lock:
+            if not self._cut:
+                self._sock = sock
+                self.used = True
+            return not self._cut
+
+    def release(self) -> bool:
+        """Ends that use, and reports whether the socket is still whole."""
+        with self._lock:
+            self._sock = None
+            return not self._cut
+
+    def cut(self) -> None:
+        """Ends the line for good."""
+        with self._lock:
+            self._cut = True
+            if self._sock is None:
+                return
+            try:
+                # The method of a TLS socket would drop its encryption under the other thread.
+                socket.socket.shutdown(self._sock, socket.SHUT_RDWR)
+            except OSError:
+                pass  # it has been closed already

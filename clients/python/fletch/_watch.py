@@ -1,0 +1,181 @@
+import http.client
+import json
+import random
+import threading
+import time
+from collections.abc import Generator, Iterable, Iterator
+from dataclasses import dataclass
+from typing import Any, Literal, Self
+from urllib.parse import urlencode
+
+from ._errors import Failure, Refused
+from ._operation import FIRST_PAUSE, LONGEST_PAUSE, NETWORK_ERRORS, jitter
+from ._proxies import Line, Proxy, choose
+from ._tokens import Tokens
+
+SILENCE = 3.0  # how long a stream may be silent. A proxy sends something every second
+# A watch leaves a proxy at which a key stays stale, after a patience that doubles. The holder
+# may be at fault, and all its watchers should not then go round the proxies.
+FIRST_PATIENCE, LONGEST_PATIENCE = 3.0, 30.0
+LONGEST_LINE = 1 << 20  # has room for the largest value
+
+
+@dataclass(frozen=True)
+class Event:
+    """News of a watched key.
+
+    "object" gives its state, with version 0 if it is absent. "stale" says that its last state may be
+    old, since its holder is out of reach, and "live" takes that back.
+    """
+
+    type: Literal["object", "stale", "live"]
+    key: str
+    version: int = 0
+    value: Any = None
+
+
+@dataclass
+class _Key:
+    # What the caller has been told.
+    version: int | None = None
+    stale: bool = False
+    # Set while the present stream calls the key stale.
+    doubted: bool = False
+
+
+class Watch:
+    """One sequence of events, made out of many streams. One thread iterates over it, and any may close it."""
+
+    def __init__(self, proxies: list[Proxy], tokens: Tokens, keys: Iterable[str]):
+        self._proxies = proxies
+        self._tokens = tokens
+        self._keys = {key: _Key() for key in keys}
+        self._patience = FIRST_PATIENCE
+        self._line = Line()
+        self._closed = threading.Event()
+        self._events = self._run()
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Event:
+        event = next(self._events)
+        if self._closed.is_set():
+            self._events.close()
+            raise StopIteration
+        return event
+
+    def close(self) -> None:
+        """Ends the iteration."""
+        self._closed.set()
+        self._line.cut()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+        try:
+            self._events.close()
+        except ValueError:
+            pass  # another thread is waiting for an event, and will do this
+
+    def _run(self) -> Generator[Event, None, None]:
+        began, pause = time.monotonic(), FIRST_PAUSE
+        while not self._closed.is_set():
+            proxy, opened = choose(self._proxies), time.monotonic()
+            assert proxy is not None
+            failure = yield from self._follow(proxy)
+            if self._closed.is_set():
+                return
+            if failure.permanent:
+                raise failure.error()
+            proxy.avoid()
+            for name, key in self._keys.items():
+                if key.version is not None or time.monotonic() - began > 1:
+                    yield from self._set_stale(name, True)
+            if time.monotonic() - opened > SILENCE:
+                pause = FIRST_PAUSE
+            speaks_for_all = len(self._proxies) == 1 or failure.status == 429
+            self._closed.wait(jitter(pause, failure.retry_after if speaks_for_all else 0))
+            pause = min(2 * pause, LONGEST_PAUSE)
+
+    def _follow(self, proxy: Proxy) -> Generator[Event, None, Failure]:
+        """Reads one stream to its end, which is always a failure."""
+        opened = self._tokens.use(lambda token: self._open(proxy, token))
+        if isinstance(opened, Failure):
+            return opened
+        connection, stream = opened
+        try:
+            yield from self._read(stream)
+            return Failure(Refused, "the stream has ended")
+        except (*NETWORK_ERRORS, ValueError) as cause:
+            return Failure.of(Refused, cause)
+        finally:
+            self._line.release()
+            stream.close()
+            connection.close()
+
+    def _open(self, proxy: Proxy, token: str) -> tuple[http.client.HTTPConnection, http.client.HTTPResponse] | Failure:
+        try:
+            connection = proxy.connect(SILENCE)
+        except NETWORK_ERRORS as cause:
+            return Failure.of(Refused, cause)
+        # What may be is left unescaped, since the line of a request is limited.
+        path = f"{proxy.prefix}/v1/watch?{urlencode({'key': list(self._keys)}, doseq=True, safe='/:@')}"
+        failure = Failure(Refused, "the watch is closed")
+        try:
+            if self._line.hold(connection.sock):
+                connection.sock.settimeout(SILENCE)
+                connection.request("GET", path, headers={"Authorization": f"Bearer {token}"})
+                response = connection.getresponse()
+                if response.status == 200:
+                    return connection, response
+                failure = Failure.parse(response.status, response.read(), response.getheader("Retry-After"))
+        except NETWORK_ERRORS as cause:
+            failure = Failure.of(Refused, cause)
+        self._line.release()
+        connection.close()
+        return failure
+
+    def _read(self, stream: http.client.HTTPResponse) -> Iterator[Event]:
+        for key in self._keys.values():
+            key.doubted = False
+        fields: dict[bytes, bytes] = {}
+        leave_at = None
+        while (line := stream.readline(LONGEST_LINE)).endswith(b"\n"):
+            if line := line.rstrip(b"\r\n"):
+                name, _, value = line.partition(b": ")
+                fields[name] = value
+            else:
+                yield from self._take(fields.get(b"event"), json.loads(fields.get(b"data", b"{}")))
+                fields.clear()
+            if len(self._proxies) == 1 or not any(key.doubted for key in self._keys.values()):
+                leave_at = None
+            elif leave_at is None:
+                leave_at = time.monotonic() + self._patience * random.uniform(1, 1.5)
+            elif time.monotonic() > leave_at:
+                self._patience = min(2 * self._patience, LONGEST_PATIENCE)
+                return
+
+    def _take(self, kind: bytes | None, data: dict[str, Any]) -> Iterator[Event]:
+        name = data.get("key", "")
+        key = self._keys.get(name)
+        if key is None:
+            return
+        if kind == b"stale":
+            key.doubted = True
+        elif kind == b"live":
+            key.doubted = False
+            self._patience = FIRST_PATIENCE
+        elif kind != b"object":
+            return
+        elif key.version != data["version"]:  # a new stream begins with the present state
+            key.version = data["version"]
+            yield Event("object", name, data["version"], data.get("value"))
+        yield from self._set_stale(name, key.doubted)
+
+    def _set_stale(self, name: str, stale: bool) -> Iterator[Event]:
+        if self._keys[name].stale != stale:
+            self._keys[name].stale = stale
+            yield Event("stale" if stale else "live", name)

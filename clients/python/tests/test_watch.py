@@ -1,0 +1,59 @@
+import contextlib
+import threading
+import time
+from itertools import islice
+from unittest import mock
+
+from fletch import Event, Refused
+
+from .scripted import Case, problem, silence, stream
+
+
+def state(version):
+    return "object", {"key": "k", "version": version, "value": version}
+
+
+def seen(version):
+    return Event("object", "k", version, version)
+
+
+def heartbeats(request):
+    request.close_connection = True
+    with contextlib.suppress(OSError):
+        while True:
+            request.wfile.write(b":\n\n")
+            time.sleep(0.02)
+
+
+STALE, LIVE = Event("stale", "k"), Event("live", "k")
+
+
+class Watches(Case):
+    def expect(self, proxies, *events):
+        with self.client(*proxies).watch(["k"]) as watch:
+            self.assertEqual(list(islice(watch, len(events))), list(events))
+
+    def test_a_new_stream_repeats_nothing_and_half_an_event_is_none(self):
+        broken = self.proxy(stream(state(1), b'event: object\ndata: {"key": "k", "version": 2}\n'))
+        self.expect([broken, self.proxy(stream(state(1), state(3)))], seen(1), STALE, LIVE, seen(3))
+
+    @mock.patch("fletch._watch.SILENCE", 0.5)
+    def test_it_leaves_a_silent_proxy(self):
+        self.expect([self.proxy(stream(state(1), then=silence)), self.proxy(stream(state(2)))], seen(1), STALE, seen(2), LIVE)
+
+    @mock.patch("fletch._watch.FIRST_PATIENCE", 0.1)
+    def test_it_leaves_a_proxy_where_a_key_stays_stale(self):
+        cut_off = self.proxy(stream(state(1), ("stale", {"key": "k"}), then=heartbeats))
+        self.expect([cut_off, self.proxy(stream(state(2)))], seen(1), STALE, seen(2), LIVE)
+
+    def test_it_ends_only_on_a_lasting_refusal(self):
+        proxy = self.proxy(problem(503, "refused", "unavailable"), problem(403, "refused", "forbidden"))
+        with self.assertRaises(Refused) as caught:
+            list(self.client(proxy).watch(["k"]))
+        self.assertEqual(caught.exception.code, "forbidden")
+
+    def test_another_thread_can_close_it(self):
+        watch = self.client(self.proxy(stream(state(1), then=heartbeats))).watch(["k"])
+        self.assertEqual(next(watch), seen(1))
+        threading.Timer(0.1, watch.close).start()
+        self.assertEqual(list(watch), [])
