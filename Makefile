@@ -18,7 +18,7 @@ MODULE_TESTS := $(addprefix test-,$(MODULES))
 COMMIT = $(shell git describe --always --abbrev=12 --dirty=+changes --exclude '*' 2>/dev/null)
 
 build:
-	go build -buildvcs=auto -o bin/ ./cmd/...
+	go build -buildvcs=auto -ldflags '-X main.stamp=$(COMMIT)' -o bin/ ./cmd/...
 	go build -C lab -buildvcs=auto -ldflags '-X github.com/halden-market/fletch/lab/report.stamp=$(COMMIT)' -o ../bin/ ./cmd/...
 
 dev: build
@@ -51,10 +51,17 @@ clients: build
 bundle:
 	$(npm) run bundle
 
-# Needs Prometheus's promtool.
-alerts:
-	promtool check rules deploy/alerts.yml
-	promtool test rules deploy/alerts_test.yml
+PROMTOOL ?= $(shell command -v promtool || echo bin/promtool)
+
+alerts: $(PROMTOOL)
+	$(PROMTOOL) check rules deploy/alerts.yml
+	$(PROMTOOL) test rules deploy/alerts_test.yml
+
+# Unpacked from Debian's package, since installing that would start a server. From Debian 13 on it is a package of its own.
+bin/promtool:
+	@set -e; mkdir -p bin; dir=$$(mktemp -d); trap 'rm -r "$$dir"' EXIT; \
+	(cd "$$dir" && { apt-get download -qq promtool 2>/dev/null || apt-get download -qq prometheus; } && dpkg-deb -x *.deb .); \
+	cp "$$dir/usr/bin/promtool" $@
 
 lint: bin/golangci-lint
 	$(call each,$(CURDIR)/bin/golangci-lint run)

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -14,6 +15,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halden-market/fletch/client"
+
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/shell/raftlog"
 )
 
 // expectRun runs a command, and checks its exit code and that it said something.
@@ -134,4 +138,12 @@ func TestEveryCommandHasAnExample(t *testing.T) {
 		}
 	}
 	visit(newRoot())
+}
+
+func TestVersion(t *testing.T) {
+	stamp = "0123456789ab"
+	t.Cleanup(func() { stamp = "" })
+	expectRun(t, "", []string{"version"}, 0, stamp)
+	expectRun(t, "", []string{"version", "--json"}, 0, fmt.Sprintf(`"wire_format":"%d","disk_format":%q`, wire.Format, raftlog.Format))
+	expectRun(t, "", []string{"--version"}, 0, "fletch version")
 }

@@ -42,6 +42,7 @@ unknown, with 4 for an error in a procedure, and with 1 for any other failure.`,
 		Example: `  fletch dev
   fletch put greeting '"hello"'
   fletch get greeting`,
+		Version:       thisBuild().Version,
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
