@@ -62,6 +62,7 @@ A file tells what was known when it was written, and points forward where later 
 | [memory](memory.md) | one budget for a proxy's memory, and how a holder can refuse a write |
 | [costly-calls](costly-calls.md) | a limit on real time, and a fair share of it for calls that use much |
 | [bad-deploys](bad-deploys.md) | telling a procedure's errors from its rejections, and removing and rolling back modules |
+| [lost-tokens](lost-tokens.md) | replacing a lost admin token from a proxy's machine, and logging what admins do |
 | [callers](callers.md) | users' own JWTs: where keys are kept, where rules are checked, and what a shopper could gain by cheating |
 
 ## What an operation costs

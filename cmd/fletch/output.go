@@ -85,7 +85,7 @@ func hintFor(e *client.Error) string {
 }
 
 var hints = map[string]string{
-	"unauthorized": "check FLETCH_TOKEN or --token-file; an admin makes tokens with `fletch token create`",
+	"unauthorized": "check FLETCH_TOKEN or --token-file; an admin makes tokens with `fletch token create`, and `fletch token recover` replaces her own",
 	"forbidden":    "a user may do what the modules' allow_call and allow_read say; for service tokens, an admin sees `fletch token list`",
 	"no_procedure": "`fletch procedures list` shows the modules, and `fletch deploy` installs one",
 	"id_reused":    "leave out --id to run this as a new operation",

@@ -16,6 +16,8 @@ import (
 	"github.com/halden-market/fletch/internal/shell/server"
 )
 
+const defaultDataFolder = "/var/lib/fletch"
+
 func init() { commands = append(commands, newServe) }
 
 // serveOptions are the flags of fletch serve.
@@ -59,7 +61,7 @@ or from a TOML file (join-token = "..."), in that order.`,
 func (o *serveOptions) addProxyFlags(flags *pflag.FlagSet) {
 	flags.SortFlags = false
 	flags.StringVar(&o.configFile, configFlag, "", "a TOML `file` with more flags")
-	flags.StringVar(&o.Dir, "data", "/var/lib/fletch", "the data `folder`")
+	flags.StringVar(&o.Dir, "data", defaultDataFolder, "the data `folder`")
 	flags.StringVar(&o.Self.Name, "name", "", "the proxy's `name`, unique in its cluster")
 	flags.StringVar(&o.Self.Region, "region", "", "the `name` of its region: proxies that are close and may fail together")
 	flags.StringVar(&o.Listen, "listen", "", "the `address` for clients (default: the advertised port, or :"+server.DefaultPort+")")

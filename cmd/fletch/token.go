@@ -3,9 +3,11 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -13,13 +15,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/shell/server"
 )
 
 func init() { commands = append(commands, newToken, newJoinToken) }
 
 func newToken() *cobra.Command {
-	cmd := &cobra.Command{Use: "token", GroupID: groupOperate, Short: "Create, list and revoke tokens"}
-	cmd.AddCommand(newTokenCreate(), newTokenList(), newTokenRevoke())
+	cmd := &cobra.Command{Use: "token", GroupID: groupOperate, Short: "Create, list, revoke and recover tokens"}
+	cmd.AddCommand(newTokenCreate(), newTokenList(), newTokenRevoke(), newTokenRecover())
 	return cmd
 }
 
@@ -106,6 +109,32 @@ func newTokenRevoke() *cobra.Command {
 		return out.line(map[string]string{"revoked": args[0]}, "%s is revoked", args[0])
 	})
 	cmd.ValidArgsFunction = r.completeFirst(suggestTokens)
+	return cmd
+}
+
+func newTokenRecover() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "recover [NAME]",
+		Short: "Make an admin token without having one, on a proxy's own machine",
+		Long: `Make an admin token without having one. Run this on the machine of a proxy that is running,
+as root or as the owner of its data folder. The proxy logs it.`,
+		Example: "  sudo fletch token recover",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	dir := cmd.Flags().String("data", cmp.Or(os.Getenv("FLETCH_DATA"), defaultDataFolder), "the proxy's data `folder`")
+	out := newPrinter(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		name := "admin-" + strings.ToLower(rand.Text()[:6])
+		if len(args) > 0 {
+			name = args[0]
+		}
+		secret, err := server.RequestAdminToken(cmd.Context(), *dir, name)
+		if err != nil {
+			return err
+		}
+		out.note("This is the secret of %s, and cannot be shown again. The lost token works until you `fletch token revoke` it.", name)
+		return out.line(client.Token{Name: name, Scopes: []string{"admin"}, Secret: secret}, "%s", secret)
+	}
 	return cmd
 }
 

@@ -2,7 +2,6 @@ package api
 
 import (
 	"fmt"
-	"log/slog"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -16,15 +15,14 @@ import (
 type adminHandlers struct {
 	backend   Backend
 	self      object.ProxyID
-	log       *slog.Logger
 	clock     *clock
 	rules     *ruleIndex
 	body      func(x *exchange, limit int) ([]byte, *problem)
 	findToken func(users.Hash) *atlas.Token
 }
 
-// isName checks the name of a module or a token.
-func isName(s string) bool {
+// IsName checks the name of a module or a token.
+func IsName(s string) bool {
 	for _, c := range []byte(s) {
 		if (c < 'a' || c > 'z') && (c < 'A' || c > 'Z') && (c < '0' || c > '9') && c != '_' && c != '-' {
 			return false
@@ -33,20 +31,11 @@ func isName(s string) bool {
 	return s != "" && len(s) <= 64
 }
 
-// command changes the atlas, and logs who did. subject never holds a secret.
+// command changes the atlas. verb and subject are for the log.
 func (s *adminHandlers) command(x *exchange, c atlas.Command, verb, subject string) (node.CommandResult, *problem) {
+	x.act = act{verb, subject}
 	result := s.backend.Command(c, x.timeout)
-	p := fromCore(result.Status, result.Detail)
-	s.logCommand(x, verb, subject, p)
-	return result, p
-}
-
-func (s *adminHandlers) logCommand(x *exchange, verb, subject string, p *problem) {
-	result := "done"
-	if p != nil {
-		result = p.Code
-	}
-	s.log.Info("command", "do", verb, "subject", subject, "by", x.token.Name, "result", result)
+	return result, fromCore(result.Status, result.Detail)
 }
 
 // change answers with the core's account of a command, or else with detail.

@@ -27,7 +27,7 @@ const (
 )
 
 func (x *exchange) checkedID() (string, *problem) {
-	if !isName(x.name()) {
+	if !IsName(x.name()) {
 		return "", invalid.because("an ID has up to 64 of A-Z a-z 0-9 _ -")
 	}
 	return x.name(), nil

@@ -48,7 +48,7 @@ func (s *adminHandlers) putEndpoint(x *exchange) *problem {
 
 func checkEndpoint(name string, spec client.Endpoint) (*atlas.EndpointChange, *problem) {
 	change := &atlas.EndpointChange{Name: name, URL: spec.URL, CA: spec.CA, KeepSecret: spec.Secret == ""}
-	if !isName(name) || spec.Name != "" {
+	if !IsName(name) || spec.Name != "" {
 		return nil, invalid.because("an endpoint's name is in the path, and has up to 64 of A-Z a-z 0-9 _ -")
 	}
 	if err := webhook.Check(spec.URL, spec.CA); err != nil {

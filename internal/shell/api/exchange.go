@@ -36,6 +36,7 @@ type exchange struct {
 	// readOnly is set for an operation that can have no effect.
 	readOnly bool
 	upload   *upload // nil unless the body is large
+	act      act
 
 	scratch *scratch
 }

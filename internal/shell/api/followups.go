@@ -96,16 +96,21 @@ func (s *objectHandlers) followUpOutcome(x *exchange) *problem {
 	return x.answerWith(answer)
 }
 
-func (s *objectHandlers) retryFollowUp(x *exchange) *problem { return s.step(x, object.RetryFollowUp) }
+func (s *objectHandlers) retryFollowUp(x *exchange) *problem {
+	return s.step(x, object.RetryFollowUp, "retry follow-up")
+}
 
-func (s *objectHandlers) dropFollowUp(x *exchange) *problem { return s.step(x, object.DropFollowUp) }
+func (s *objectHandlers) dropFollowUp(x *exchange) *problem {
+	return s.step(x, object.DropFollowUp, "drop follow-up")
+}
 
 // step is a write of the carrier like any other, with an ID and a receipt, but it leaves the carrier's version as it is.
-func (s *objectHandlers) step(x *exchange, action object.Action) *problem {
+func (s *objectHandlers) step(x *exchange, action object.Action, verb string) *problem {
 	id, p := parseFollowUpID(x.name())
 	if p != nil {
 		return p
 	}
+	x.act = act{verb, id.String()}
 	carrier := x.query("carrier")
 	if _, err := object.ParseKey(strings.TrimPrefix(carrier, object.ReservedPrefix)); err != nil {
 		return invalid.because("give the carrier that the listing shows, as ?carrier=")

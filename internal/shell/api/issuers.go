@@ -59,7 +59,7 @@ func (s *adminHandlers) putIssuer(x *exchange) *problem {
 
 func checkIssuer(name string, spec *client.IssuerSpec) *problem {
 	switch {
-	case !isName(name) || spec.Namespace != "" && !isName(spec.Namespace):
+	case !IsName(name) || spec.Namespace != "" && !IsName(spec.Namespace):
 		return invalid.because("an issuer's name, and its namespace, have up to 64 of A-Z a-z 0-9 _ -")
 	case spec.Issuer == "":
 		return invalid.because(`issuer is what its tokens have as "iss"`)

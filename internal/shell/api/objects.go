@@ -134,7 +134,7 @@ func (x *exchange) mayRun(op *object.Operation) *problem {
 
 func (s *objectHandlers) call(x *exchange) *problem {
 	module, function, _ := strings.Cut(x.name(), ".")
-	if !isName(module) || function == "" {
+	if !IsName(module) || function == "" {
 		return noProcedure.because("a procedure is named like module.function, not %.80q", x.name())
 	}
 	limit := maxValueBody

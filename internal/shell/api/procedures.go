@@ -14,7 +14,7 @@ import (
 
 func (s *adminHandlers) deploy(x *exchange) *problem {
 	name := x.name()
-	if !isName(name) {
+	if !IsName(name) {
 		return invalid.because("a module's name has up to 64 of A-Z a-z 0-9 _ -, unlike %.80q", name)
 	}
 	source, p := s.body(x, procedure.MaxSourceBytes)

@@ -91,7 +91,7 @@ func (s *adminHandlers) recoverAtlas(x *exchange) *problem {
 	stopped := strings.FieldsFunc(x.query("assume_stopped"), func(r rune) bool { return r == ',' })
 	result := s.backend.RecoverAtlas(stopped, x.timeout)
 	p := fromCore(result.Status, result.Detail)
-	s.logCommand(x, "recover", "the atlas", p)
+	x.act = act{"recover", "the atlas"}
 	if p != nil {
 		return p
 	}
@@ -109,7 +109,7 @@ func (s *adminHandlers) confirmDisk(x *exchange) *problem {
 		return invalid.because("this is %s: only %.80s itself can be told that its disk is current", self, x.name())
 	}
 	groups := s.backend.ConfirmDisk()
-	s.logCommand(x, "confirm the disk of", self, nil)
+	x.act = act{"confirm the disk of", self}
 	return x.answerWith(client.Change{
 		AtlasVersion: uint64(a.Version), Detail: fmt.Sprintf("%d replicas of %s were unsure of their disk, and now count in full", len(groups), self),
 	})

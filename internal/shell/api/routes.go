@@ -120,6 +120,7 @@ func (s *Server) handle(ctx *fasthttp.RequestCtx) {
 	if p == nil {
 		meter = r.meter
 		p = s.dispatch(x, r)
+		s.logAct(x, r, p)
 	}
 	if p != nil {
 		x.fail(p)

@@ -74,7 +74,7 @@ func checkEach[In, Out any](all []In, check func(In) (Out, *problem)) (checked [
 
 func storedModule(m client.ModuleSource) (atlas.Module, *problem) {
 	module := atlas.Module{Name: m.Name, Version: max(m.Version, 1), Source: m.Source}
-	if !isName(m.Name) {
+	if !IsName(m.Name) {
 		return module, invalid.because("a module's name has up to 64 of A-Z a-z 0-9 _ -, unlike %.80q", m.Name)
 	}
 	// A module that is empty replaces none here, and is no reason to refuse a whole backup.

@@ -67,7 +67,7 @@ func checkSpec(spec client.TokenSpec) (atlas.Scopes, *problem) {
 		scopes |= 1 << bit
 	}
 	switch {
-	case !isName(spec.Name):
+	case !IsName(spec.Name):
 		return 0, invalid.because("a token's name has up to 64 of A-Z a-z 0-9 _ -")
 	case scopes == 0:
 		return 0, invalid.because("a token needs a scope: read, write, call, monitor or admin")
@@ -85,7 +85,7 @@ func checkSpec(spec client.TokenSpec) (atlas.Scopes, *problem) {
 
 func isNoProcedure(name string) bool {
 	module, function, _ := strings.Cut(name, ".")
-	return !isName(module) || function != "*" && !isName(function)
+	return !IsName(module) || function != "*" && !IsName(function)
 }
 
 func (s *adminHandlers) createJoinToken(x *exchange) *problem {

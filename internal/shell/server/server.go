@@ -239,6 +239,9 @@ func (s *server) deliver(output *node.Output) {
 
 // supervise returns when the proxy should stop.
 func (s *server) supervise(ctx context.Context) error {
+	deskOpen, closeDesk := context.WithCancel(ctx)
+	defer closeDesk()
+	go tokenDesk{dir: s.config.Dir, log: s.config.Log, command: s.Command}.run(deskOpen)
 	ticker := time.NewTicker(250 * time.Millisecond)
 	defer ticker.Stop()
 	pressure := budget.None

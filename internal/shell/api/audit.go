@@ -1,0 +1,25 @@
+package api
+
+import (
+	"cmp"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+)
+
+// act is a handler's own account of an admin's request, for the log. It never holds a secret.
+type act struct{ verb, subject string }
+
+// logAct writes one line for each request of an admin that only she may make, unless it is a GET.
+// It goes by the route, so that no handler can forget it. It leaves out the path, where a secret
+// may have been put by mistake.
+func (s *Server) logAct(x *exchange, r *route, p *problem) {
+	if r.scopes != atlas.ScopeAdmin || r.method == "GET" || x.token == nil || x.token.Scopes&atlas.ScopeAdmin == 0 {
+		return
+	}
+	result := "done"
+	if p != nil {
+		result = p.Code
+	}
+	s.config.Log.Info("command", "do", cmp.Or(x.act.verb, r.method+" "+r.pattern), "subject", x.act.subject,
+		"by", x.token.Name, "from", x.RemoteAddr().String(), "result", result)
+}

@@ -1,0 +1,157 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api"
+	"github.com/halden-market/fletch/internal/shell/pki"
+)
+
+// Whoever can write to a running proxy's data folder may have an admin token, which is no more
+// than she could do by changing that disk. She leaves a request there, and the proxy an answer.
+// Neither has the secret. Nothing of this can be reached through the network, or with a copy of the disk.
+const (
+	tokenRequestFile = "token-request.json"
+	tokenAnswerFile  = "token-answer.json"
+
+	// tokenRequestLife keeps a request from being granted long after its sender has gone.
+	tokenRequestLife = 30 * time.Second
+	// lookEvery is how often a proxy looks for a request.
+	lookEvery = time.Second
+)
+
+type tokenRequest struct {
+	Name string
+	Hash []byte
+	Made time.Time
+}
+
+type tokenAnswer struct {
+	Hash    []byte
+	Problem string
+}
+
+// RequestAdminToken has the proxy that runs on a data folder add an admin token, and returns its secret.
+func RequestAdminToken(ctx context.Context, dir, name string) (string, error) {
+	if _, err := os.Stat(filepath.Join(dir, pki.KeyFile)); err != nil {
+		return "", fmt.Errorf("%s is not a proxy's data folder, or not yours: %w", dir, err)
+	}
+	secret, token := pki.NewToken(name, atlas.ScopeAdmin, nil, 0)
+	requestPath, answerPath := filepath.Join(dir, tokenRequestFile), filepath.Join(dir, tokenAnswerFile)
+	if err := leaveFile(requestPath, tokenRequest{Name: name, Hash: token.Hash, Made: time.Now()}); err != nil {
+		return "", err
+	}
+	ctx, cancel := context.WithTimeout(ctx, tokenRequestLife)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(lookEvery / 20) {
+		var answer tokenAnswer
+		if _, err := takeFile(answerPath, &answer); err != nil || !bytes.Equal(answer.Hash, token.Hash) {
+			continue
+		}
+		if answer.Problem != "" {
+			return "", errors.New(answer.Problem)
+		}
+		return secret, nil
+	}
+	if os.Remove(requestPath) == nil {
+		return "", fmt.Errorf("no proxy is running on %s", dir)
+	}
+	return "", errors.New("the proxy has taken the request, and has not answered")
+}
+
+// leaveFile makes a file appear whole. Anyone who can enter its folder may read it, since
+// root may write it for the proxy's user.
+func leaveFile(path string, content any) error {
+	file, err := os.CreateTemp(filepath.Dir(path), "token-*.tmp")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.Remove(file.Name()) }()
+	if err := errors.Join(json.NewEncoder(file).Encode(content), file.Chmod(0o644), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}
+
+// takeFile reads a file and removes it, and returns the ID of the user who owned it.
+func takeFile(path string, content any) (owner uint32, err error) {
+	info, err := os.Lstat(path)
+	if err != nil {
+		return 0, err
+	}
+	text, err := os.ReadFile(path)
+	if err := errors.Join(err, os.Remove(path)); err != nil {
+		return 0, err
+	}
+	return info.Sys().(*syscall.Stat_t).Uid, json.Unmarshal(text, content)
+}
+
+// tokenDesk is the proxy's side.
+type tokenDesk struct {
+	dir     string
+	log     *slog.Logger
+	command func(atlas.Command, time.Duration) node.CommandResult
+}
+
+func (d tokenDesk) run(ctx context.Context) {
+	ticker := time.NewTicker(lookEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if err := d.serve(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			d.log.Warn("cannot serve a request for a token", "error", err)
+		}
+	}
+}
+
+func (d tokenDesk) serve() error {
+	var request tokenRequest
+	owner, err := takeFile(filepath.Join(d.dir, tokenRequestFile), &request)
+	if err != nil {
+		return err
+	}
+	answer, result := tokenAnswer{Hash: request.Hash}, "done"
+	if err := d.grant(request); err != nil {
+		answer.Problem = err.Error()
+		result = answer.Problem
+	}
+	d.log.Warn("command", "do", "recover admin token", "subject", request.Name, "by", fmt.Sprint("uid ", owner), "from", "this machine", "result", result)
+	return leaveFile(filepath.Join(d.dir, tokenAnswerFile), answer)
+}
+
+func (d tokenDesk) grant(request tokenRequest) error {
+	folder, err := os.Stat(d.dir)
+	switch {
+	case err != nil:
+		return err
+	case folder.Mode()&0o022 != 0:
+		return fmt.Errorf("others than its owner can write to %s, so a request there proves nothing: run chmod go-w on it", d.dir)
+	case time.Since(request.Made).Abs() > tokenRequestLife:
+		return errors.New("the request is too old")
+	case !api.IsName(request.Name) || len(request.Hash) != sha256.Size:
+		return errors.New("a token's name has up to 64 of A-Z a-z 0-9 _ -")
+	}
+	token := &atlas.Token{Name: request.Name, Hash: request.Hash, Scopes: atlas.ScopeAdmin}
+	if result := d.command(atlas.Command{AddToken: token}, tokenRequestLife/2); result.Status != object.Succeeded {
+		return errors.New(result.Detail)
+	}
+	return nil
+}
