@@ -47,11 +47,14 @@ The command asks replicas directly, beginning with each shelf's last voter, whic
 Merging 400 sorted streams as they arrive would wait a round trip for each page whenever neighbouring keys are on one shelf. So pages go to a temporary file first, at the network's pace, and the cluster is let go before the merge.
 
 ## Restoring
-Ordinary transactions would have gathered their 16 keys on one shelf, and could not have carried follow-ups. So each object is created directly on its bucket's shelf, and a name that is in use counts as loaded. That makes every step safe to repeat, and
+Ordinary transactions would have gathered their 16 keys on one shelf, and could not have carried follow-ups. So each object is created directly on its bucket's shelf, and a version above the floor (below) shows that it has been loaded. That makes every step safe to repeat, and
 an interrupted restore needs no record of how far it got.
 
 - **Never half.** The atlas says that a restore is under way, and nothing is loaded until every proxy has that on disk. We first meant to check for emptiness only after closing, which is exact. But then a mistyped URL would close the production cluster
   for two seconds. It is checked before and after.
+- **What is empty.** At first it meant no object at all, and a name in use counted as loaded. But a deleted object leaves a stub for five minutes, and a new `fletch dev` has examples, so the first thing that anyone would try was refused.
+  Now stubs do not count, and a load follows forwards to them.
+- **Reading twice.** The source is read once to check it and once to load it. A checksum at the end of a file would come too late the second time, when wrong lines are in and pass for loaded. So the first reading notes a sum for each megabyte.
 - **Versions.** Keeping them would let the new cluster make a version again that the old one had made after the backup, with another value, and `If-Match` would pass. Adding the old version to a floor would double the numbers with each
   generation of restores. So all objects start just above one floor, as etcd's `--bump-revision` has it.
 - **Retries.** Restoring receipts would help only in the five minutes that they are kept. The backup has just the dates of all IDs that have run, taken from the receipts and not from a clock, and those get 410.

@@ -132,6 +132,9 @@ If the restore is interrupted, the same command finishes it. See docs/backup.md.
 		if err != nil {
 			return fmt.Errorf("nothing has been restored: %w", err)
 		}
+		if options.JustEmptied, err = clearExamples(ctx, c); err != nil {
+			return err
+		}
 		options.Progress = bar.show
 		restore, err := source.Restore(ctx, c, options)
 		bar.clear()

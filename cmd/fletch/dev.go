@@ -80,7 +80,7 @@ func runDev(ctx context.Context, out io.Writer, options dev.Options, memory budg
 	if err != nil {
 		return err
 	}
-	welcome(out, cluster, shops)
+	welcome(out, cluster, options.Regions, shops)
 	if traffic && shops != nil {
 		go shops.sale.Play(ctx)
 	}
@@ -110,6 +110,9 @@ func openDev(ctx context.Context, cluster *dev.Cluster, options dev.Options) (*d
 	}
 	if err := cluster.WaitSettled(ctx); err != nil {
 		return nil, err
+	}
+	if status, err := cluster.Awake()[0].Status(ctx); err == nil && status.Restore != nil && status.Restore.Stage != "restored" {
+		return nil, cluster.WriteManifest()
 	}
 	var shops devShops
 	var err error
@@ -156,9 +159,12 @@ func serveStorefront(ctx context.Context, cluster *dev.Cluster, regions int) (st
 	return config.Origin, nil
 }
 
-func welcome(out io.Writer, cluster *dev.Cluster, shops *devShops) {
+func welcome(out io.Writer, cluster *dev.Cluster, regions int, shops *devShops) {
 	url := cluster.Awake()[0].URL
 	invitation := fmt.Sprintf("With fewer than %d regions it refuses writes, because none could survive the loss of a region.", atlas.MinRegions)
+	if regions >= atlas.MinRegions {
+		invitation = "It serves nothing until its restore is finished: run the same `fletch restore` again."
+	}
 	if shops != nil {
 		invitation = fmt.Sprintf("Storefront:\n  %s/\n\nBuy a ticket:\n  %s", shops.storefront, shops.sale.Curl())
 	}

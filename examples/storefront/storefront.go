@@ -69,6 +69,12 @@ func Open(ctx context.Context, config Config) (http.Handler, error) {
 	return s.mux, nil
 }
 
+// Opens reports whether a key is one of those that Open creates.
+func Opens(key string) bool {
+	var objects map[string]json.RawMessage
+	return json.Unmarshal(Show, &objects) == nil && objects[key] != nil
+}
+
 // setup has a method for each thing that an operator would do once, with the fletch command.
 type setup struct {
 	Config

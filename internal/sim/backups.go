@@ -116,6 +116,11 @@ func (t *trial) restore() error {
 		return fmt.Errorf("the cluster to restore into: %w", err)
 	}
 	b := done[len(done)-1]
+	for _, o := range b.Objects[:min(len(b.Objects), t.backups.rng.IntN(4))] { // so that stubs are away from their buckets
+		if known, _ := atlas.NewView(c.atlas).RegionReady(o.Key); known && !o.Key.Reserved() {
+			c.Do(c.anyRunning().Name, c.Write(map[object.Key]string{o.Key: "", "stub": ""}))
+		}
+	}
 	r := c.StartRestore(b)
 	c.pry(r, t.clients.keys)
 	newTrial(c, plan).roughen()
@@ -144,8 +149,14 @@ func (c *Cluster) pry(r *Restore, keys []object.Key) {
 
 // mustHave compares a cluster that has been loaded with its backup.
 func (c *Cluster) mustHave(b *Backup) {
-	if len(c.checker.current) != len(b.Objects) {
-		violate("%d objects were restored as %d", len(b.Objects), len(c.checker.current))
+	loaded := 0
+	for _, o := range c.checker.current {
+		if o.Exists() || len(o.FollowUps) > 0 {
+			loaded++
+		}
+	}
+	if loaded != len(b.Objects) {
+		violate("%d objects were restored as %d", len(b.Objects), loaded)
 	}
 	same := func(a, b *object.FollowUp) bool { return a.ID == b.ID && a.Progress == b.Progress }
 	for _, want := range b.Objects {

@@ -175,3 +175,24 @@ func expectReadable(t *testing.T, dir string, objects int) {
 		}
 	}
 }
+
+func TestANewDevClusterCanBeRestoredIntoUntilItIsUsed(t *testing.T) {
+	t.Parallel()
+	dir := folder(t)
+	manifest, items := filepath.Join(dir, "cluster.json"), filepath.Join(dir, "items.jsonl")
+	check(t, os.WriteFile(items, []byte(`{"key":"cart/9000000@osaka","value":1}`), 0o600))
+	background(t, filepath.Join(dir, "dev.log"), nil, binary, "dev", "--regions", "3", "--proxies", "2", "--dir", dir, "--port", "0")
+	eventually(t, func() error {
+		_, err := os.Stat(manifest)
+		return err
+	})
+	user, cluster := terminal{t: t}, " --timeout 60s --cluster "+manifest
+	user.types("put mine 1"+cluster, 0, "")
+	user.types("restore "+items+cluster, 1, "has objects")
+	user.types("list"+cluster, 0, "event/9000000/counter@osaka")
+	user.types("delete mine"+cluster, 0, "")
+	user.types("restore "+items+cluster, 0, "are restored")
+	if keys := user.types("list"+cluster, 0, ""); keys != "cart/9000000@osaka" {
+		t.Errorf("the cluster has %q", keys)
+	}
+}

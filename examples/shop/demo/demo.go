@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -60,6 +61,13 @@ func Open(ctx context.Context, token string, offices []Office) (*Sale, error) {
 	objects := s.event(home)
 	objects[shop.CartKey(first, home)] = shop.NewCart()
 	return s, create(ctx, s.clients[0], objects)
+}
+
+// Opens reports whether a key is one of those that Open creates.
+func Opens(key string) bool {
+	_, home, _ := strings.Cut(key, "@")
+	s := Sale{events: map[string]int{home: first}}
+	return s.event(home)[key] != nil || key == shop.CartKey(first, home)
 }
 
 func (s *Sale) event(region string) map[string]json.RawMessage {

@@ -4561,23 +4561,27 @@ func (z *Shelf) Msgsize() (s int) {
 func (z *ShelfReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
-	if z.FenceBlocked == false {
+	if z.Vacant == false {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x80
 	}
-	if z.WaitingOn == nil {
+	if z.FenceBlocked == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Recovery == nil {
+	if z.WaitingOn == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.Recovery == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -4620,6 +4624,11 @@ func (z *ShelfReport) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Objects"
 		o = append(o, 0xa7, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
 		o = msgp.AppendInt(o, z.Objects)
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Vacant"
+			o = append(o, 0xa6, 0x56, 0x61, 0x63, 0x61, 0x6e, 0x74)
+			o = msgp.AppendBool(o, z.Vacant)
+		}
 		// string "Unsettled"
 		o = append(o, 0xa9, 0x55, 0x6e, 0x73, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
 		o = msgp.AppendBool(o, z.Unsettled)
@@ -4666,12 +4675,12 @@ func (z *ShelfReport) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa7, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
 			o = msgp.AppendInt(o, z.Moves[za0005].Objects)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "FenceBlocked"
 			o = append(o, 0xac, 0x46, 0x65, 0x6e, 0x63, 0x65, 0x42, 0x6c, 0x6f, 0x63, 0x6b, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.FenceBlocked)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "WaitingOn"
 			o = append(o, 0xa9, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67, 0x4f, 0x6e)
 			if z.WaitingOn == nil {
@@ -4684,7 +4693,7 @@ func (z *ShelfReport) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Recovery"
 			o = append(o, 0xa8, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
 			if z.Recovery == nil {
@@ -4789,6 +4798,12 @@ func (z *ShelfReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Objects, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Objects")
+				return
+			}
+		case "Vacant":
+			z.Vacant, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vacant")
 				return
 			}
 		case "Unsettled":
@@ -4963,7 +4978,7 @@ func (z *ShelfReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShelfReport) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	s = 3 + 3 + z.ID.Msgsize() + 5 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Members {
 		s += z.Members[za0001].Msgsize()
 	}
@@ -4971,7 +4986,7 @@ func (z *ShelfReport) Msgsize() (s int) {
 	for za0002 := range z.Healthy {
 		s += z.Healthy[za0002].Msgsize()
 	}
-	s += 9 + msgp.BoolSize + 5 + msgp.Uint64Size + 8 + msgp.IntSize + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
+	s += 9 + msgp.BoolSize + 5 + msgp.Uint64Size + 8 + msgp.IntSize + 7 + msgp.BoolSize + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
 	for za0003 := range z.Took {
 		s += 1 + z.Took[za0003].Giver.Msgsize() + msgp.BoolSize + msgp.Uint64Size
 	}

@@ -102,6 +102,8 @@ func (a *Atlas) beginRestore(r Restore) error {
 	switch {
 	case a.Restore.Stage != Restored && a.RecoveryEpoch() > 0:
 		return errRecovered
+	case a.Restore.Stage == NotRestored && len(a.Cuts) > 0:
+		return errors.New("a backup of this cluster is under way, and could get a part of the objects")
 	case a.Restore.Stage == NotRestored:
 		a.Restore = Restore{Stage: Closing, ID: r.ID, Began: a.Version, Floor: r.Floor, Used: r.Used, Regions: r.Regions}
 	case a.Restore.ID != r.ID:
@@ -120,8 +122,9 @@ func (a *Atlas) BeginLoading(bucketCreator object.ShelfID) {
 	})
 }
 
-// endRestore adds the backup's setup. Where a name is taken, the new cluster's own record
-// stays: its operator has chosen it later, and her token is among those.
+// endRestore adds the backup's setup. Its modules replace those of the same name, since they go with its
+// objects. Any other name that is taken keeps the new cluster's own record: its operator has chosen
+// that later, and her token is among those.
 func (a *Atlas) endRestore(end *RestoreEnd) error {
 	switch {
 	case a.Restore.ID != end.ID || a.Restore.Stage < Loading:
@@ -133,9 +136,8 @@ func (a *Atlas) endRestore(end *RestoreEnd) error {
 	}
 	a.Restore.Stage = Restored
 	for _, m := range end.Setup.Modules {
-		if a.Module(m.Name) == nil {
-			a.Modules = append(a.Modules, m)
-		}
+		a.deploy(m)
+		a.Module(m.Name).Version = max(a.Module(m.Name).Version, m.Version)
 	}
 	for _, token := range end.Setup.Tokens {
 		_ = a.addToken(token) // it fails only if the name is taken
@@ -150,8 +152,6 @@ func (a *Atlas) endRestore(end *RestoreEnd) error {
 			a.Endpoints = append(a.Endpoints, e)
 		}
 	}
-	if len(a.CORS.Origins) == 0 {
-		a.CORS = end.Setup.CORS
-	}
+	a.CORS.Origins = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.CORS.Origins, end.Setup.CORS.Origins))))
 	return nil
 }

@@ -132,6 +132,20 @@ func TestAClusterWithObjectsIsNotEvenClosedForARestore(t *testing.T) {
 	})
 }
 
+func TestADeletedObjectsStubIsFoundAndFilled(t *testing.T) {
+	story.Run(t, func(old *story.Stage) {
+		keys := []object.Key{old.Create("osaka-2"), old.Create("seoul-2")}
+		b, s := take(old), smaller(old)
+		for _, value := range []string{"1", "2", "3", "4", "5", ""} {
+			s.Succeeded(s.Do("tokyo-2", s.Write(map[object.Key]string{keys[0]: value, keys[1]: value})))
+		}
+		restore(s, b)
+		for _, key := range keys {
+			s.Expect("tokyo-1", key, "0")
+		}
+	})
+}
+
 func TestAWriteThatSlipsInCallsARestoreOff(t *testing.T) {
 	story.Run(t, func(old *story.Stage) {
 		old.Create("osaka-2")

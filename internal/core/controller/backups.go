@@ -39,12 +39,12 @@ func checkRestorable(p *plan) error {
 	return nil
 }
 
-// emptiness tells whether every shelf's leader has reported lately, and whether none has an object.
+// emptiness tells whether every shelf's leader has reported lately, and whether all have only stubs.
 func emptiness(p *plan) (reported, empty bool) {
 	reported = p.next.BucketCreator != 0
 	for i := range p.next.Shelves {
 		if s := &p.next.Shelves[i]; s.State == atlas.Open || s.State == atlas.Retiring {
-			if p.news.shelf(s.ID).Objects > 0 {
+			if news := p.news.shelf(s.ID); news.Objects > 0 && !news.Vacant {
 				return reported, false
 			}
 			reported = reported && p.news.led(s.ID)

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -15,14 +16,16 @@ func (o *Origin) Restore(objects []wire.Restored, timeout time.Duration, done fu
 	for i := range objects {
 		missing[objects[i].Key] = true
 	}
+	leads := map[object.Key]object.ShelfID{} // each is followed once, and the next try asks the bucket again
 	o.tracker.start(nil, timeout, func(r *request) {
 		shares := map[object.ShelfID][]wire.Restored{}
 		for _, restored := range objects {
 			if missing[restored.Key] {
-				id := o.env.View.BucketShelf(restored.Key.Bucket())
+				id := cmp.Or(leads[restored.Key], o.env.View.BucketShelf(restored.Key.Bucket()))
 				shares[id] = append(shares[id], restored)
 			}
 		}
+		clear(leads)
 		for _, id := range slices.Sorted(maps.Keys(shares)) {
 			if r.sends > 1 {
 				o.router.RefreshLeader(id)
@@ -41,6 +44,9 @@ func (o *Origin) Restore(objects []wire.Restored, timeout time.Duration, done fu
 		}
 		for _, key := range response.Done {
 			delete(missing, key)
+		}
+		for _, a := range response.Elsewhere {
+			leads[a.Key] = a.Place.Shelf
 		}
 		if len(missing) == 0 {
 			done(object.Outcome{})

@@ -263,6 +263,16 @@ func (l Lane) Compare(other Lane) int {
 	return cmp.Compare(rank(l), rank(other))
 }
 
+// Vacant reports whether all objects on the shelf are stubs that carry no follow-ups.
+func (s *State) Vacant() bool {
+	for _, o := range s.Objects {
+		if o.Exists() {
+			return false
+		}
+	}
+	return s.followUps == 0
+}
+
 // Empty reports whether the shelf has nothing that anyone could ever need.
 func (s *State) Empty() bool {
 	return len(s.Objects)+len(s.Forwards)+len(s.Buckets)+len(s.BusyLanes())+s.Archive.bytes == 0

@@ -12,7 +12,7 @@ type Restored struct {
 	FollowUps []*object.FollowUp
 }
 
-// RestoreRequest asks a shelf to create objects whose buckets it has.
+// RestoreRequest asks a shelf to create objects whose buckets or stubs it has.
 type RestoreRequest struct {
 	To      object.ShelfID
 	ReplyTo ReplyTo
@@ -27,6 +27,8 @@ type RestoreResponse struct {
 	RequestID uint64
 	// Done are the objects whose creation has committed, now or earlier.
 	Done []object.Key
+	// Elsewhere leads to the names that are in use and not on the shelf.
+	Elsewhere []object.Arrow
 	// Problem says why the restore cannot go on, if it cannot.
 	Problem string
 }

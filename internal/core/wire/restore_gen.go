@@ -89,14 +89,22 @@ func (z *RestoreRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestoreResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.RequestID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Done)))
 	for za0001 := range z.Done {
 		o, err = z.Done[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Done", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Elsewhere)))
+	for za0002 := range z.Elsewhere {
+		o, err = z.Elsewhere[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Elsewhere", za0002)
 			return
 		}
 	}
@@ -112,8 +120,8 @@ func (z *RestoreResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
@@ -139,6 +147,24 @@ func (z *RestoreResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Elsewhere")
+		return
+	}
+	if cap(z.Elsewhere) >= int(zb0003) {
+		z.Elsewhere = (z.Elsewhere)[:zb0003]
+	} else {
+		z.Elsewhere = make([]object.Arrow, zb0003)
+	}
+	for za0002 := range z.Elsewhere {
+		bts, err = z.Elsewhere[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Elsewhere", za0002)
+			return
+		}
+	}
 	z.Problem, bts, err = msgp.ReadStringBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Problem")
@@ -153,6 +179,10 @@ func (z *RestoreResponse) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Done {
 		s += z.Done[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Elsewhere {
+		s += z.Elsewhere[za0002].Msgsize()
 	}
 	s += msgp.StringPrefixSize + len(z.Problem)
 	return

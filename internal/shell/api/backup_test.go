@@ -41,7 +41,7 @@ func TestARestoreIsCheckedBeforeItClosesTheCluster(t *testing.T) {
 	h.expectUntouched()
 }
 
-func TestARestoreKeepsTheClustersOwnSetup(t *testing.T) {
+func TestARestoreReplacesModulesAndKeepsTheClustersOwnTokens(t *testing.T) {
 	h := start(t, Config{})
 	h.expect(h.send("PUT /v1/restores/r", `{"highest_version":7,"regions":["osaka","atlantis"]}`), 200, `"stage":"closing","version":4294967304,"absent_regions":["atlantis"]`)
 	h.expect(h.send("POST /v1/restores/r/finish", "{}"), 400, "not loading")
@@ -50,6 +50,9 @@ func TestARestoreKeepsTheClustersOwnSetup(t *testing.T) {
 	h.expect(h.send("POST /v1/restores/r/objects", `{"key":"a","value":1}`+"\n"+`{"key":"b"}`, lines), 400, "line 2")
 	h.expect(h.send("POST /v1/restores/r/objects", `{"key":"a","value":[1, 2]}`, lines), 200, `"objects":1`)
 	setup := `{"modules":[{"module":"counter","source":"x = 1"}],"tokens":[{"name":"admin","scopes":["admin"],"sha256":"` + strings.Repeat("A", 43) + `="}]}`
-	h.expect(h.send("POST /v1/restores/r/finish", setup), 200, `"kept":["module counter","token admin"]`)
+	h.expect(h.send("POST /v1/restores/r/finish", setup), 200, `"kept":["token admin"]`)
+	if m := h.Atlas().Module("counter"); m.Source != "x = 1" || m.Version != 2 {
+		t.Errorf("the module is %+v", m)
+	}
 	h.expect(h.send("GET /v1/objects/a", ""), 200, `[1,2]`)
 }

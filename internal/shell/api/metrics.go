@@ -151,6 +151,7 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	gauge(MetricWatchers, c.server.streams.count(), "Open streams of watchers.")
 	gauge("fletch_watched_keys", stats.Feeds, "Keys that are watched here, or by other proxies through this one.")
 	gauge("fletch_watch_subscriptions", stats.Subscriptions, "Subscriptions of other proxies to those keys.")
+	gauge("fletch_backup_parts", stats.Parts, "Copies of shelves that are kept for backups under way.")
 	gauge(MetricConnections, conns.count(), "Open connections of clients.")
 	gauge(MetricConnectionLimit, conns.limit, "The most connections of clients that may be open.")
 	gauge("fletch_atlas_version", int(current.Version), "The version of this proxy's atlas.")

@@ -118,11 +118,6 @@ func storedEndpoint(e client.Endpoint) (atlas.Endpoint, *problem) {
 
 // overruled names the records of a setup that a restored cluster has in another form.
 func overruled(s *atlas.Setup, a *atlas.Atlas) (names []string) {
-	for _, m := range s.Modules {
-		if own := a.Module(m.Name); own == nil || own.Source != m.Source {
-			names = append(names, "module "+m.Name)
-		}
-	}
 	for _, token := range s.Tokens {
 		if !slices.ContainsFunc(a.Tokens, func(own atlas.Token) bool { return bytes.Equal(own.Hash, token.Hash) }) {
 			names = append(names, "token "+token.Name)
@@ -137,9 +132,6 @@ func overruled(s *atlas.Setup, a *atlas.Atlas) (names []string) {
 		if own := a.Endpoint(e.Name); own == nil || own.URL != e.URL {
 			names = append(names, "endpoint "+e.Name)
 		}
-	}
-	if len(s.CORS.Origins) > 0 && !slices.Equal(s.CORS.Origins, a.CORS.Origins) {
-		names = append(names, "origins")
 	}
 	return names
 }

@@ -114,3 +114,24 @@ func TestAnImportIsRefusedForAnyBadLine(t *testing.T) {
 		}
 	}
 }
+
+func TestNothingIsReadThatHasChangedSinceItWasVerified(t *testing.T) {
+	var text []byte
+	for n := 0; len(text) < 2*blockBytes; n++ {
+		text = fmt.Appendf(text, `{"key":"k%d","value":"good"}`+"\n", n)
+	}
+	path := filepath.Join(t.TempDir(), "import.jsonl")
+	must(t, os.WriteFile(path, text, 0o600))
+	source, err := Verify(t.Context(), path, nil)
+	must(t, err)
+	must(t, os.WriteFile(path, append(text[:blockBytes], bytes.ReplaceAll(text[blockBytes:], []byte("good"), []byte("evil"))...), 0o600))
+	err = source.eachLine(t.Context(), func(line []byte) error {
+		if !bytes.HasSuffix(line, []byte(`"good"}`)) {
+			t.Fatalf("it yields %s", line)
+		}
+		return nil
+	})
+	if err == nil {
+		t.Error("the change is no error")
+	}
+}

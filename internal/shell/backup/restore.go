@@ -16,12 +16,16 @@ const (
 	// batchBytes keeps a batch from holding up the links that it shares with the logs.
 	batchBytes    = 256 << 10
 	batchesAtOnce = 16
+	// newsTime is ample for every shelf to report to the atlas.
+	newsTime = 10 * time.Second
 )
 
 // RestoreOptions may all be left out.
 type RestoreOptions struct {
 	// NoEndpoints leaves them out, so that a rehearsal sends no message to anyone.
 	NoEndpoints bool
+	// JustEmptied says that the atlas may not have heard yet that the cluster is empty.
+	JustEmptied bool
 	// Patience is how long any one step may take. The default is a minute.
 	Patience time.Duration
 	Progress Progress
@@ -34,7 +38,7 @@ func (s *Source) Restore(ctx context.Context, c *client.Client, options RestoreO
 	if options.NoEndpoints {
 		spec.Setup.Endpoints = nil
 	}
-	restore, err := s.begin(ctx, c, spec, options.Patience)
+	restore, err := s.begin(ctx, c, spec, options)
 	if err != nil || restore.Stage == "restored" {
 		return restore, err
 	}
@@ -47,15 +51,18 @@ func (s *Source) Restore(ctx context.Context, c *client.Client, options RestoreO
 }
 
 // begin returns once the cluster is closed.
-func (s *Source) begin(ctx context.Context, c *client.Client, spec client.RestoreSpec, patience time.Duration) (client.Restore, error) {
-	for deadline := time.Now().Add(patience); ; sleep(ctx, 300*time.Millisecond) {
-		asking, cancel := context.WithTimeout(ctx, patience)
+func (s *Source) begin(ctx context.Context, c *client.Client, spec client.RestoreSpec, options RestoreOptions) (client.Restore, error) {
+	for began := time.Now(); ; sleep(ctx, 300*time.Millisecond) {
+		asking, cancel := context.WithTimeout(ctx, options.Patience)
 		restore, err := c.BeginRestore(asking, s.ID, spec)
 		cancel()
+		if err != nil && ctx.Err() == nil && options.JustEmptied && time.Since(began) < newsTime {
+			continue
+		}
 		if err != nil || restore.Stage != "closing" {
 			return restore, err
 		}
-		if time.Now().After(deadline) {
+		if time.Since(began) > options.Patience {
 			return restore, fmt.Errorf("every proxy must hear of a restore before it loads; start or remove those that are not up: %s", notUp(ctx, c))
 		}
 	}

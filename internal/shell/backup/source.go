@@ -36,6 +36,44 @@ type Source struct {
 type file struct {
 	name string
 	sum  string // its SHA-256, or "" before it is known
+	// blocks has the sums of its pieces, once it has been read through. A later reading checks each
+	// piece before it uses any of it: a line that has been loaded cannot be taken back.
+	blocks [][sha256.Size]byte
+}
+
+// blockReader notes the sums of a file's blocks, or checks them against those that it has been given.
+type blockReader struct {
+	file     io.Reader
+	name     string
+	expected [][sha256.Size]byte // nil in a first reading
+	sums     [][sha256.Size]byte
+	block    bytes.Buffer
+	err      error // that follows the block
+}
+
+const blockBytes = 1 << 20
+
+func (r *blockReader) Read(p []byte) (int, error) {
+	if r.block.Len() == 0 && r.err == nil {
+		r.fill()
+	}
+	if r.block.Len() == 0 {
+		return 0, r.err
+	}
+	return r.block.Read(p)
+}
+
+func (r *blockReader) fill() {
+	_, r.err = io.CopyN(&r.block, r.file, blockBytes)
+	number, sum := len(r.sums), sha256.Sum256(r.block.Bytes())
+	r.sums = append(r.sums, sum)
+	if r.expected == nil || number < len(r.expected) && r.expected[number] == sum {
+		return
+	}
+	r.block.Reset()
+	if r.err == nil || r.err == io.EOF {
+		r.err = damaged(r.name)
+	}
 }
 
 // IsImport reports whether a location names one file of JSON lines, and not a backup.
@@ -92,7 +130,7 @@ func (s *Source) readManifest(ctx context.Context) error {
 		if sums[name] == "" {
 			return damaged(name)
 		}
-		s.files = append(s.files, file{name, sums[name]})
+		s.files = append(s.files, file{name: name, sum: sums[name]})
 	}
 	return nil
 }
@@ -171,7 +209,7 @@ func (s *Source) verifyImport(ctx context.Context, report Progress) error {
 	return nil
 }
 
-// Each yields every object. A file that differs from its sum is an error, but only at its end.
+// Each yields every object. It yields nothing that differs from what was verified.
 func (s *Source) Each(ctx context.Context, yield func(*jsonl.Object) error) error {
 	return s.eachLine(ctx, func(line []byte) error {
 		o, err := jsonl.Parse(line)
@@ -199,7 +237,8 @@ func (f *file) read(ctx context.Context, store Store, yield func([]byte) error) 
 	}
 	defer stored.Close()
 	digest := sha256.New()
-	summed := io.TeeReader(stored, digest)
+	blocks := &blockReader{file: stored, name: f.name, expected: f.blocks}
+	summed := io.TeeReader(blocks, digest)
 	err = f.scan(ctx, summed, yield)
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -213,6 +252,7 @@ func (f *file) read(ctx context.Context, store Store, yield func([]byte) error) 
 		return damaged(f.name)
 	}
 	f.sum = sum
+	f.blocks = blocks.sums
 	return err
 }
 
@@ -225,7 +265,8 @@ func (f *file) scan(ctx context.Context, r io.Reader, yield func([]byte) error) 
 	lines := bufio.NewScanner(r)
 	lines.Buffer(make([]byte, 1<<16), jsonl.MaxBatch-1)
 	number := 0
-	for err == nil && ctx.Err() == nil && lines.Scan() {
+	// After an error, a scanner still returns the piece of a line that it has.
+	for err == nil && ctx.Err() == nil && lines.Scan() && lines.Err() == nil {
 		number++
 		if len(bytes.TrimSpace(lines.Bytes())) > 0 {
 			err = yield(lines.Bytes())

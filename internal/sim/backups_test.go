@@ -1,0 +1,28 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+)
+
+func TestBackupsUnderEachKindOfFault(t *testing.T) {
+	for i, fault := range Faults() {
+		t.Run(string(fault), func(t *testing.T) {
+			t.Parallel()
+			plan := small(uint64(i))
+			plan.Settings.Placement = []atlas.Placement{atlas.Adaptive, atlas.Pull}[i%2]
+			plan.Length = 5 * time.Second
+			plan.Faults = []Fault{fault}
+			plan.Gap = plan.Length / 4
+			plan.First = ""
+			plan.Handicap = ""
+			plan.Load = Load{Operations: 300, Keys: 24, Width: 3, Local: 0.6, Impatient: 0.1, Twins: 0.1, Skewed: 0.05, FollowUps: 5, Backups: 6}
+			plan.Restores = i%8 == 0
+			if result := Run(plan); result.Err != nil {
+				t.Error(result.Err)
+			}
+		})
+	}
+}
