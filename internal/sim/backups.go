@@ -11,6 +11,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim/history"
 )
 
@@ -30,6 +31,9 @@ func (bs *backups) start(count int, length time.Duration) {
 		// With no notice, each shelf logs its marker as the atlas reaches it, and most hear of it from a parcel.
 		notice, abandons := pick(bs.rng, 0, 0, 300*time.Millisecond, atlas.CutNotice), bs.rng.chance(0.03)
 		bs.cluster.After(bs.rng.between(0, length), func() {
+			if bs.rng.chance(0.5) {
+				bs.spreadMarkers()
+			}
 			b := bs.cluster.StartBackup(notice)
 			if abandons {
 				bs.cluster.After(bs.rng.between(0, time.Second), b.Abandon)
@@ -38,6 +42,17 @@ func (bs *backups) start(count int, length time.Duration) {
 			}
 		})
 	}
+}
+
+// spreadMarkers keeps the atlas from most proxies for a while, so that many operations
+// cross between shelves that have logged their markers and shelves that have not.
+func (bs *backups) spreadMarkers() {
+	c := bs.cluster
+	unaware := c.where(func(*Machine) bool { return bs.rng.chance(0.7) })
+	c.After(bs.rng.between(500*time.Millisecond, 3*time.Second), c.Watch(func(_, to *Machine, m wire.Message) bool {
+		_, isAtlas := m.(atlas.Update)
+		return !isAtlas || !slices.Contains(unaware, to)
+	}))
 }
 
 // finish checks that every backup ends once the faults have, and that nothing is kept for any.
