@@ -256,7 +256,7 @@ func (w *recoveryTrial) checkVersions() error {
 
 func (w *recoveryTrial) summary() string {
 	var successors, unsurvived int
-	var all *atlas.RecoveryReport
+	all := &atlas.RecoveryReport{} // a shelf that is lost very late may have none yet
 	for _, s := range w.atlas.Shelves {
 		if s.Recovery != nil {
 			successors, all = successors+1, all.Join(s.Recovery)
