@@ -64,5 +64,19 @@ an interrupted restore needs no record of how far it got.
   default for a rehearsal, whose messages receivers then refuse.
 
 ## What was measured
-On one shared machine with 18 proxies and 90,000 objects, at 6,750 operations a second and with a holder killed, a backup took 3.7 s. Its books balanced, its overlap was 0, and
-six proxies restored it in 2.3 s. 700 seeds of the simulator with four backups each found nothing.
+Real proxies on one 32-core machine that had a load of 60 to 110 from other work, with the world's delays and the mix of `peak`. Each line is one run, and all were checked. The p99 is of the checkouts
+during the backup, beside those of as long a time before. With 2,000 checkouts or fewer on each side, and that machine, it is noisy.
+
+| Proxies | Objects | Operations a second | A holder is killed | Backup | p99 before, during | Restore into 6 proxies |
+|---|---|---|---|---|---|---|
+| 18 | 90,000 | 6,750 | no | 2.9 s | 230, 215 ms | |
+| 18 | 90,000 | 6,750 | no | 2.8 s | 162, 204 ms | |
+| 18 | 90,000 | 6,750 | yes | 3.7 s | 261, 476 ms | 2.3 s |
+| 10 | 800,000 | 3,000 | yes | 5.3 s | 175, 711 ms | 26 s, with the start and the listing |
+
+Two of those seconds are the notice. No backup started again, all balanced, and every overlap was 0. In so small a cluster the killed holder has over 1% of the checkouts, so its failover is the p99. These runs do not settle the goal for 400.
+
+With no backup, `peak` on the simulator (40 proxies, one seed) had a p99 of 179.7 ms and 506 wide-area bytes an operation before, and 180.0 ms and 509 after.
+
+2,500 seeds with four to six backups each, and a restore in about a tenth, found nothing. But the first 1,600 of those were weak. With the parcel's marker deliberately ignored the random simulator still passed, since all shelves marked within milliseconds.
+It now keeps the atlas from most proxies for up to 3 s, and catches that.
