@@ -208,6 +208,9 @@ func (s *sale) finish() error {
 	if misled {
 		c.Until(settleLimit, func() bool { return !c.clocks.misledSince(c.now) && c.Wall() > c.clocks.exposed })
 	}
+	if err := s.resolve(); err != nil {
+		return err
+	}
 	if err := s.awaitFollowUps(); err != nil {
 		if misled {
 			return nil // a follow-up that was dated by clocks that ran ahead waits for that date
@@ -229,6 +232,20 @@ func (s *sale) finish() error {
 		return err
 	}
 	return s.checkTotals()
+}
+
+// resolve gets an outcome for each call whose buyer gave up on it. A late copy could otherwise run
+// after the last count, or after touchEverything has overwritten the sale's objects.
+func (s *sale) resolve() error {
+	for _, e := range s.clientOps {
+		if e.Op.Call != nil && saleModules()[e.Op.Call.Module] != nil && e.mayHaveRun && !e.Outcome.Status.Ran() {
+			e.over = false
+			e.patient = true
+			s.busy++
+			s.attempt(e, s.origin(""))
+		}
+	}
+	return s.awaitAnswers()
 }
 
 // buyUp buys from a block until it hears that one seat is too many.
