@@ -136,8 +136,10 @@ func (a *Atlas) endRestore(end *RestoreEnd) error {
 	}
 	a.Restore.Stage = Restored
 	for _, m := range end.Setup.Modules {
-		a.deploy(m)
-		a.Module(m.Name).Version = max(a.Module(m.Name).Version, m.Version)
+		if !m.Removed() {
+			_ = a.deploy(m) // it fails only for a removal
+			a.Module(m.Name).Version = max(a.Module(m.Name).Version, m.Version)
+		}
 	}
 	for _, token := range end.Setup.Tokens {
 		_ = a.addToken(token) // it fails only if the name is taken

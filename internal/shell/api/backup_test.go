@@ -49,7 +49,7 @@ func TestARestoreReplacesModulesAndKeepsTheClustersOwnTokens(t *testing.T) {
 	lines := "Content-Type: application/jsonl"
 	h.expect(h.send("POST /v1/restores/r/objects", `{"key":"a","value":1}`+"\n"+`{"key":"b"}`, lines), 400, "line 2")
 	h.expect(h.send("POST /v1/restores/r/objects", `{"key":"a","value":[1, 2]}`, lines), 200, `"objects":1`)
-	setup := `{"modules":[{"module":"counter","source":"x = 1"}],"tokens":[{"name":"admin","scopes":["admin"],"sha256":"` + strings.Repeat("A", 43) + `="}]}`
+	setup := `{"modules":[{"module":"counter","source":"x = 1"},{"module":"blank","source":""}],"tokens":[{"name":"admin","scopes":["admin"],"sha256":"` + strings.Repeat("A", 43) + `="}]}`
 	h.expect(h.send("POST /v1/restores/r/finish", setup), 200, `"kept":["token admin"]`)
 	if m := h.Atlas().Module("counter"); m.Source != "x = 1" || m.Version != 2 {
 		t.Errorf("the module is %+v", m)
