@@ -26,6 +26,7 @@ A file tells what was known when it was written, and points forward where later 
 | [errands](errands.md) | how an operation finds where to run, and how gridlock was ended |
 | [express-parcels](express-parcels.md) | one commit and not two for a checkout inside a region |
 | [couriers](couriers.md) | commits made on the way, for a checkout from another region |
+| [far-voter](far-voter.md) | the last 20 ms of a remote checkout, and why its own way is not its second copy |
 | [receipts](receipts.md) | why a hot object leaves its receipts behind |
 | [pull](pull.md) | the placement that lost, in its best form |
 | [watches](watches.md) | streams along the tree whose root makes ordinary reads, and freshness by each proxy's own clock |

@@ -86,6 +86,7 @@ func Draw(seed uint64) Plan {
 	p.Settings = atlas.DefaultSettings()
 	if !d.chance(shippedShare) {
 		p.Settings = drawSettings(d)
+		p.Settings.FarVoter = newRng(seed, farVoterStream).chance(0.3)
 	}
 	p.Resize(drawSize(d))
 	p.Round, p.Jitter = d.scale(10*time.Microsecond, 2*time.Millisecond), d.scale(10*time.Microsecond, 5*time.Millisecond)

@@ -29,6 +29,7 @@ const (
 	saleStream
 	backupStream
 	backupPlanStream
+	farVoterStream
 )
 
 func newRng(seed, stream uint64) rng {

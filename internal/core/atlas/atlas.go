@@ -99,6 +99,9 @@ type Settings struct {
 	// waits for another proxy to adopt it, before it is retired.
 	ReplaceAfter time.Duration
 	RetireAfter  time.Duration
+	// FarVoter puts one voter of each shelf on the way to distant regions, where it is a better
+	// courier. Commits wait for it while two of the others are missing.
+	FarVoter bool
 }
 
 // DefaultSettings suit a production cluster.

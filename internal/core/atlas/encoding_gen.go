@@ -3922,9 +3922,9 @@ func (z Scopes) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Placement"
-	o = append(o, 0x85, 0xa9, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74)
+	o = append(o, 0x86, 0xa9, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74)
 	o = msgp.AppendUint8(o, uint8(z.Placement))
 	// string "Replicas"
 	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x73)
@@ -3938,6 +3938,9 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "RetireAfter"
 	o = append(o, 0xab, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65, 0x41, 0x66, 0x74, 0x65, 0x72)
 	o = msgp.AppendDuration(o, z.RetireAfter)
+	// string "FarVoter"
+	o = append(o, 0xa8, 0x46, 0x61, 0x72, 0x56, 0x6f, 0x74, 0x65, 0x72)
+	o = msgp.AppendBool(o, z.FarVoter)
 	return
 }
 
@@ -3993,6 +3996,12 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RetireAfter")
 				return
 			}
+		case "FarVoter":
+			z.FarVoter, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FarVoter")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4007,7 +4016,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + 10 + msgp.Uint8Size + 9 + msgp.IntSize + 9 + msgp.DurationSize + 13 + msgp.DurationSize + 12 + msgp.DurationSize
+	s = 1 + 10 + msgp.Uint8Size + 9 + msgp.IntSize + 9 + msgp.DurationSize + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 9 + msgp.BoolSize
 	return
 }
 

@@ -58,10 +58,11 @@ func (l *layout) voters(s *atlas.Shelf) []object.ProxyID {
 	regions := l.byDistance(s.Region, staying)
 	for size := l.atlas.Settings.Replicas; size >= atlas.MinRegions; size -= 2 {
 		var voters []object.ProxyID
-		for _, region := range regions {
-			if room := min((size-1)/2, size-len(voters)); room > 0 {
-				voters = append(voters, l.pick(region, staying, voters, room)...)
-			}
+		if l.atlas.Settings.FarVoter {
+			voters = l.withFarVoter(regions, staying, size)
+		}
+		if voters == nil {
+			voters = l.nearest(regions, staying, size)
 		}
 		if len(voters) == size {
 			l.weigh(s.Voters, -1)
@@ -70,6 +71,16 @@ func (l *layout) voters(s *atlas.Shelf) []object.ProxyID {
 		}
 	}
 	return nil
+}
+
+// nearest chooses up to size voters, from some regions in order.
+func (l *layout) nearest(regions []atlas.RegionID, staying []object.ProxyID, size int) (voters []object.ProxyID) {
+	for _, region := range regions {
+		if room := min((size-1)/2, size-len(voters)); room > 0 {
+			voters = append(voters, l.pick(region, staying, voters, room)...)
+		}
+	}
+	return voters
 }
 
 // byDistance orders the regions for a shelf. Among about equally near ones, it

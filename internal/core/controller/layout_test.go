@@ -47,6 +47,7 @@ func survivesAnyRegion(a *atlas.Atlas, voters []object.ProxyID) error {
 func TestNoRegionGetsHalfOfTheVoters(t *testing.T) {
 	property.Check(t, func(r *property.Rand) {
 		a := cluster(property.Pick(r, 3, 5, 7), r.Ints(1, 8, 1, 6)...)
+		a.Settings.FarVoter = property.Pick(r, false, true)
 		for _, p := range a.Proxies {
 			a.Shelves = append(a.Shelves, atlas.Shelf{Region: p.Region, Home: p.ID})
 		}

@@ -94,6 +94,7 @@ func (f *runFlags) add(command *cobra.Command, tls bool) {
 	set.StringVar(&f.report, "report", "", "write the report to this JSON `file`")
 	set.StringVar(&f.placement, "placement", "adaptive", "adaptive or pull")
 	set.IntVar(&f.settings.Replicas, "replicas", f.settings.Replicas, "voters per shelf")
+	set.BoolVar(&f.settings.FarVoter, "far-voter", f.settings.FarVoter, "put one voter of each shelf far away")
 	set.DurationVar(&f.settings.Receipts, "receipts", f.settings.Receipts, "how long receipts are kept")
 	set.BoolVar(&f.hotFirst, "hot-first", false, "name the seat block first, so that it carries the receipts")
 	set.BoolVar(&f.direct, "direct", false, directUsage)

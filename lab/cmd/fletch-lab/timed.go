@@ -37,6 +37,7 @@ func (f *timedFlags) add(set *pflag.FlagSet) {
 	set.Float64Var(&f.run.adjust.Seconds, "seconds", 1, "multiply the lengths of phases and the times of any faults")
 	set.IntVar(&f.run.watchers, "watchers", 0, "give each phase's first sale so many watchers")
 	set.StringVar(&f.run.placement, "placement", "adaptive", "adaptive or pull")
+	set.BoolVar(&f.run.settings.FarVoter, "far-voter", f.run.settings.FarVoter, "put one voter of each shelf far away")
 	f.run.shop.add(set)
 	set.BoolVar(&f.run.direct, "direct", false, directUsage)
 	set.StringVar(&f.run.report, "report", "", "write the report to this JSON `file`")
