@@ -13,7 +13,7 @@ each = @set -e; for module in $(MODULES); do echo "$$module: $(1)"; (cd $$module
 TEST_JOBS ?= $(shell n=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? 1 : n / 4)))
 MODULE_TESTS := $(addprefix test-,$(MODULES))
 
-.PHONY: build dev figures test $(MODULE_TESTS) audit bin/audit clients bundle alerts race lint generate generated spec fuzz sim mutation clean
+.PHONY: build dev compare figures test $(MODULE_TESTS) audit bin/audit clients bundle alerts race lint generate generated spec fuzz sim mutation clean
 
 COMMIT = $(shell git describe --always --abbrev=12 --dirty=+changes --exclude '*' 2>/dev/null)
 
@@ -74,6 +74,20 @@ bin/golangci-lint: tools/go.mod
 # The baseline that `fletch-lab compare` and its tests run. It too has its own module.
 bin/etcd: tools/etcd/go.mod
 	go build -C tools/etcd -o ../../bin/etcd go.etcd.io/etcd/server/v3
+
+# Fletch beside etcd and PostgreSQL, in turn on this machine, which should be quiet. See docs/peers.md.
+REGIONS ?= 10
+PROXIES ?= 4
+ROUNDS ?= 1 2 3
+WORKLOADS ?= peak baskets hot-block global-on-sale
+REPORTS ?= reports/peers
+compare: build bin/etcd
+	@mkdir -p $(REPORTS); status=0; for round in $(ROUNDS); do for workload in $(WORKLOADS); do \
+		report=$(REPORTS)/$$workload-$(REGIONS)x$(PROXIES)-$$round.json; echo "== $$report"; \
+		bin/fletch-lab compare workloads/$$workload.json --regions $(REGIONS) --proxies $(PROXIES) --scale 0.1 --etcd $(CURDIR)/bin/etcd \
+			--report $$report $(COMPARE_FLAGS) || status=1; \
+		gzip -f $$report; \
+	done; done; exit $$status
 
 figures: build
 	bin/fletch-lab figures

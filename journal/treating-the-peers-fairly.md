@@ -3,6 +3,9 @@
 **The problem.** A ratio against a badly used peer proves nothing. All figures here are from short single runs of
 `fletch-lab compare --regions 10 --proxies 4` on a busy 32-core machine: they guided the set-up, and are not results.
 
+**The first set-up was unfair, and its ratios are withdrawn.** It is described first, and [the second attempt](#the-second-attempt) says what was wrong.
+
+## The first attempt
 **One primary per home region** seemed ruled out, because every workload has carts that buy from another region's event.
 Leaving it out would have hidden Fletch's strongest rival. With peak at `--scale 0.02 --seconds 0.15`, second phase:
 
@@ -22,3 +25,34 @@ their carts while they waited for the block, and each attempt that was going to 
 cost of a commit. Now carts are queued for last, a primary lends nothing for a second after a refusal, and has 48
 connections for writing in place of 32. At twice the scale those two figures are 190 and 184 ms. The block itself takes 40
 writes a second on etcd and 41 on PostgreSQL, near the 45 that Halden measured.
+
+## The second attempt
+We took those 41 writes a second for a law of PostgreSQL, because Halden had measured the same. It is only what `synchronous_commit` does: a transaction
+keeps its row locks until the standby answers. Every checkout of an event writes its counter, so any popular event made a queue, and we
+published the queue as a win: 143 times, in the p99 of regional checkouts. We had also led with that figure, where Halden asks about *all* checkouts.
+
+A review showed the cure. Commit asynchronously, which frees the rows, and answer after a later synchronous commit. In one run of `peak` at 10 × 4:
+
+| | Fletch | one primary | a primary per region |
+|---|---|---|---|
+| all checkouts, p99 ms | 174 | **169** | |
+| regional checkouts, p99 ms | 69 | | 70 |
+| regional checkouts, p50 ms | **21** | 138 | |
+| CPU, Fletch's being 1 | 1 | **0.58** | |
+
+So we asked of each remaining weakness whether it was the peer's or ours.
+
+| Weakness | Now |
+|---|---|
+| A synchronous commit for each write | The writes of one millisecond share one. Reads wait for it only if their row was written meanwhile |
+| etcd took one write to a key for each round trip, and one request for each operation. We had called merging them "a holder's job" | The application merges them. It keeps versions in the values, since etcd's count transactions |
+| A primary per region could not play `baskets` | It lends any rows, and not only carts. All writes take their rows in one order, the cart and then events by region, so none deadlocks |
+| A remote checkout's answer waited until its cart was stored again | That happens meanwhile. A read of the cart waits for it |
+| A primary stopped lending for a second after a refusal | Gone, with the queue that made it necessary |
+| No TLS, which favoured the peers | TLS wherever Fletch has it |
+
+**The application server's CPU is left out,** and every table says so. It runs inside the load generator, and speaks no HTTP, so counting it would mean
+writing a web service that is as well tuned as Fletch's. A slow one would flatter Fletch again. Leaving it out errs against us.
+
+**Not done:** a stored procedure that sells to many carts in one call. One row's writes on PostgreSQL are therefore bounded by one processor.
+What Fletch can do about the 5 ms that it lost by is in [far-voter.md](far-voter.md).

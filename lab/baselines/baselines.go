@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
@@ -31,9 +32,6 @@ const (
 	Postgres         = "postgres"          // one primary for the world
 	PostgresRegional = "postgres-regional" // one primary in each region
 )
-
-// ErrUnsuited says that a baseline cannot play a workload and keep the promises.
-var ErrUnsuited = errors.New("unsuited to the workload")
 
 // Config says what to play, and with which programs.
 type Config struct {
@@ -81,11 +79,6 @@ func start(ctx context.Context, name string, site *site, config Config) (databas
 	case Postgres:
 		return startPostgres(ctx, site, config, []int{config.Leader})
 	case PostgresRegional:
-		for _, phase := range config.Layout.Phases {
-			if phase.CrossEvent > 0 {
-				return nil, fmt.Errorf("%w: its checkouts span the events of two primaries", ErrUnsuited)
-			}
-		}
 		return startPostgres(ctx, site, config, allRegions(config.Layout))
 	}
 	return nil, fmt.Errorf("there is no peer %q", name)
@@ -98,26 +91,28 @@ func measure(ctx context.Context, site *site, db database, layout *workload.Layo
 		return nil, err
 	}
 	r := report.Begin(layout, 1)
+	front := &front{database: db}
 	driver := load.New(load.Config{
-		System: front{db}, Shoppers: layout.Shoppers(allRegions(layout)), Directory: directory(layout), History: writer, Delays: true,
+		System: front, Shoppers: layout.Shoppers(allRegions(layout)), Directory: directory(layout), History: writer, Delays: true,
 	})
-	r.Phases, err = play(ctx, driver, site, db, layout)
+	r.Phases, err = play(ctx, driver, site, front, layout)
 	if err = errors.Join(err, writer.Close(), site.checkAlive()); err != nil {
 		return nil, err
 	}
 	return r, check(path, r)
 }
 
-func play(ctx context.Context, driver *load.Driver, site *site, db database, layout *workload.Layout) ([]report.Phase, error) {
+func play(ctx context.Context, driver *load.Driver, site *site, front *front, layout *workload.Layout) ([]report.Phase, error) {
 	if err := driver.Load(ctx); err != nil {
 		return nil, err
 	}
-	if err := db.loaded(ctx); err != nil {
+	if err := front.loaded(ctx); err != nil {
 		return nil, err
 	}
 	const lead = 200 * time.Millisecond
 	start, costs := driver.Now()+lead, make(chan [][]report.Cost, 1)
 	go func() { costs <- site.costs(ctx, time.Now().Add(lead), &layout.Workload) }()
+	front.playing.Store(true)
 	if err := driver.Play(ctx, start); err != nil {
 		return nil, err
 	}
@@ -128,6 +123,7 @@ func play(ctx context.Context, driver *load.Driver, site *site, db database, lay
 	if err := driver.Resolve(ctx); err != nil {
 		return nil, err
 	}
+	front.playing.Store(false)
 	return phases, driver.Audit(ctx)
 }
 
@@ -158,7 +154,12 @@ func allRegions(layout *workload.Layout) []int {
 
 // front stands in for the proxies, as what forwards shoppers' requests at no cost.
 // Its addresses are "region/number".
-type front struct{ database }
+type front struct {
+	database
+	admission admission
+	// playing is false while objects are loaded and read back, which need not cross the world.
+	playing atomic.Bool
+}
 
 func directory(layout *workload.Layout) load.Directory {
 	addresses := make(load.Directory, layout.Regions)
@@ -170,10 +171,13 @@ func directory(layout *workload.Layout) load.Directory {
 	return addresses
 }
 
-func (f front) Attempt(address string, op *workload.Op) load.Reply {
+func (f *front) Attempt(address string, op *workload.Op) load.Reply {
 	number, _, _ := strings.Cut(address, "/")
 	region, _ := strconv.Atoi(number)
-	reply := load.Reply{Outcome: f.serve(region, op)}
+	if !f.playing.Load() {
+		region = everywhere
+	}
+	reply := load.Reply{Outcome: f.admission.pass(op.Keys[:op.Writes], func() object.Outcome { return f.serve(region, op) })}
 	if reply.Status == object.Overloaded {
 		reply.RetryAfter = time.Second
 	}

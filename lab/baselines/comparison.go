@@ -11,21 +11,24 @@ import (
 	"github.com/halden-market/fletch/lab/report"
 )
 
-// Fletch is the system that the baselines are compared with.
-const Fletch = "fletch"
+const (
+	// Fletch is the system that the baselines are compared with.
+	Fletch = "fletch"
+	// FletchFarVoter is Fletch with --far-voter. It is shown beside the baselines, and has no ratios.
+	FletchFarVoter = "fletch-far-voter"
+)
 
 // Entry is how one system fared. It has either a report or the reason for none.
 type Entry struct {
 	System  string         `json:"system"`
 	Leader  string         `json:"leader,omitempty"` // its region, if there is only one
-	Skipped string         `json:"skipped,omitempty"`
 	Error   string         `json:"error,omitempty"`
 	Report  *report.Report `json:"report,omitempty"`
 }
 
 // Comparison sets the runs of one workload side by side.
 type Comparison struct {
-	// OK is whether every system that could play the workload kept every promise.
+	// OK is whether every system kept every promise.
 	OK bool `json:"ok"`
 	// Losses are the rows in which a baseline did better than Fletch.
 	Losses  []string `json:"fletch_loses"`
@@ -47,11 +50,9 @@ type Row struct {
 func Compare(entries []Entry) *Comparison {
 	c := &Comparison{OK: true, Entries: entries, Losses: []string{}}
 	for _, e := range entries {
-		switch {
-		case e.Skipped != "":
-		case e.Report == nil || !e.Report.OK:
+		if e.Report == nil || !e.Report.OK {
 			c.OK = false
-		default:
+		} else {
 			c.add(e.System, e.Report)
 		}
 	}
@@ -64,6 +65,8 @@ func Compare(entries []Entry) *Comparison {
 
 func (c *Comparison) add(system string, r *report.Report) {
 	for i, phase := range r.Phases {
+		c.row(i+1, "all checkouts p99 ms").Figures[system] = phase.CheckoutP99Ms
+		c.row(i+1, "all checkouts p50 ms").Figures[system] = phase.CheckoutP50Ms
 		c.row(i+1, "answered/s").Figures[system] = phase.AnsweredPerS
 		c.row(i+1, "CPU µs an operation").Figures[system] = phase.CPUUsPerOp
 		names := slices.Sorted(maps.Keys(phase.Classes))
@@ -97,7 +100,7 @@ func (c *Comparison) judge(row Row) {
 		if strings.HasSuffix(row.Name, "/s") { // of a rate, more is better
 			ratio = ours / theirs
 		}
-		if !played || system == Fletch || math.IsNaN(float64(ratio)) {
+		if !played || system == Fletch || system == FletchFarVoter || math.IsNaN(float64(ratio)) {
 			continue
 		}
 		const shownAsOne = 0.995
@@ -120,6 +123,7 @@ func (c *Comparison) String() string {
 	}
 	_ = columns.Flush() // a Builder never fails
 	out.WriteString("\nIn brackets: how many times better Fletch did.\n")
+	out.WriteString("A baseline's CPU leaves out its application server. Fletch's includes HTTP, JSON and the procedures.\n")
 	for _, loss := range c.Losses {
 		out.WriteString("Fletch loses in " + loss + "\n")
 	}
@@ -160,7 +164,7 @@ func (e Entry) title() string {
 func (e Entry) verdict() string {
 	switch {
 	case e.Report == nil:
-		return e.Skipped + e.Error
+		return e.Error
 	case !e.Report.OK:
 		return "broke its promises:\n  " + strings.Join(e.Report.Violations, "\n  ")
 	}

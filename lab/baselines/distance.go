@@ -46,17 +46,26 @@ func commitTime(region, n int) time.Duration {
 // travel does something in another region: the request takes half a round trip
 // to get there, and the answer the other half.
 func travel(from, to int, there func() object.Outcome) object.Outcome {
-	oneWay := world.RTT(from, to) / 2
-	sleepUntil(time.Now().Add(oneWay))
+	cross(from, to)
 	outcome := there()
-	sleepUntil(time.Now().Add(oneWay))
+	cross(to, from)
 	return outcome
+}
+
+// everywhere stands for a region that is no distance from any other.
+const everywhere = -1
+
+// cross takes as long as a message from one region to another.
+func cross(from, to int) {
+	if from != everywhere && to != everywhere {
+		sleepUntil(time.Now().Add(world.RTT(from, to) / 2))
+	}
 }
 
 // sleepUntil leaves the last millisecond to the kernel, since Go's timers can be
 // that late, which would count against the baseline.
 func sleepUntil(t time.Time) {
-	time.Sleep(time.Until(t) - time.Millisecond)
+	time.Sleep(time.Until(t.Add(-time.Millisecond)))
 	for left := time.Until(t); left > 0; left = time.Until(t) {
 		span := syscall.NsecToTimespec(int64(left))
 		_ = syscall.Nanosleep(&span, nil) // if interrupted, go round again

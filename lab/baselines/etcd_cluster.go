@@ -3,8 +3,10 @@ package baselines
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,7 +17,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/credentials"
 
 	"github.com/halden-market/fletch/internal/dev/world"
 	"github.com/halden-market/fletch/lab/workload"
@@ -46,10 +48,11 @@ type member struct {
 	region       int
 	client, peer string
 	relay        relay
+	identity     identity
 }
 
 func (m member) name() string       { return "etcd-" + workload.RegionName(m.region) }
-func (m member) advertised() string { return "http://" + m.relay.Addr().String() }
+func (m member) advertised() string { return "https://" + m.relay.Addr().String() }
 
 // startEtcd starts members in the leader's region and the two nearest to it: the
 // fewest that outlive any region, and they commit in the least time that allows.
@@ -63,12 +66,17 @@ func startEtcd(ctx context.Context, site *site, config Config) (database, error)
 		if err := errors.Join(err1, err2, err3); err != nil {
 			return nil, err
 		}
-		members[i] = member{region, client, peer, relay}
+		m := member{region: region, client: client, peer: peer, relay: relay}
+		var err error
+		if m.identity, err = site.authority.issue(m.name()); err != nil {
+			return nil, err
+		}
+		members[i] = m
 	}
 	var connections []*grpc.ClientConn
 	for _, m := range members {
 		go m.relay.serve(m.peer, m.distance(members))
-		if err := site.launch(m.name(), nil, syscall.SIGKILL, m.argv(config.Etcd, members)...); err != nil {
+		if err := site.launch(m.name(), nil, syscall.SIGKILL, m.argv(config.Etcd, site.authority, members)...); err != nil {
 			return nil, err
 		}
 		connection, err := dialEtcd(site, m.client)
@@ -83,27 +91,31 @@ func startEtcd(ctx context.Context, site *site, config Config) (database, error)
 	return newEtcd(site, members[0])
 }
 
-func (m member) argv(program string, all []member) []string {
+func (m member) argv(program string, trusted *authority, all []member) []string {
 	var cluster []string
 	for _, other := range all {
 		cluster = append(cluster, other.name()+"="+other.advertised())
 	}
 	return []string{
 		program, "--name", m.name(), "--data-dir", m.name(), "--log-level", "error",
-		"--listen-client-urls", "http://" + m.client, "--advertise-client-urls", "http://" + m.client,
-		"--listen-peer-urls", "http://" + m.peer, "--initial-advertise-peer-urls", m.advertised(),
+		"--listen-client-urls", "https://" + m.client, "--advertise-client-urls", "https://" + m.client,
+		"--listen-peer-urls", "https://" + m.peer, "--initial-advertise-peer-urls", m.advertised(),
 		"--initial-cluster", strings.Join(cluster, ","),
+		"--cert-file", m.identity.certFile, "--key-file", m.identity.keyFile,
+		"--peer-cert-file", m.identity.certFile, "--peer-key-file", m.identity.keyFile,
+		"--peer-client-cert-auth", "--peer-trusted-ca-file", trusted.certFile,
+		"--tls-max-version", "TLS1.2", // see distance
+		"--max-txn-ops", "100000", "--max-request-bytes", "10485760",
 		"--election-timeout", "5000", // load alone must not move the leader
 		"--quota-backend-bytes", "8589934592", "--auto-compaction-retention", "5m",
 	}
 }
 
-// distance recognises another member by its URL, which is in the header of every
-// request that carries Raft messages. Anything else is a health probe.
+// distance recognises another member by its certificate, which TLS 1.2 sends in the clear.
 func (m member) distance(all []member) roundTrip {
 	return func(sent []byte) (time.Duration, bool) {
 		i := slices.IndexFunc(all, func(from member) bool {
-			return from.region != m.region && bytes.Contains(sent, []byte(from.advertised()+"\r\n"))
+			return from.region != m.region && bytes.Contains(sent, from.identity.certificate.Raw)
 		})
 		if i < 0 {
 			return world.RTT(all[0].region, all[1].region), false
@@ -113,7 +125,10 @@ func (m member) distance(all []member) roundTrip {
 }
 
 func dialEtcd(site *site, address string) (*grpc.ClientConn, error) {
-	connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	trusted := x509.NewCertPool()
+	trusted.AddCert(site.authority.certificate)
+	connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(credentials.NewClientTLSFromCert(trusted, "")),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 	if err == nil {
 		site.onClose(func() { _ = connection.Close() })
 		connection.Connect()

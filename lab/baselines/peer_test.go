@@ -1,14 +1,18 @@
 package baselines
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/lab/report"
 	"github.com/halden-market/fletch/lab/workload"
@@ -43,14 +47,7 @@ func configure(t *testing.T, name string) Config {
 func TestPeersKeepThePromises(t *testing.T) {
 	for _, name := range []string{Etcd, Postgres, PostgresRegional} {
 		t.Run(name, func(t *testing.T) {
-			config := configure(t, name)
-			if name == PostgresRegional {
-				if _, err := Run(t.Context(), name, config); !errors.Is(err, ErrUnsuited) {
-					t.Fatalf("with checkouts across events: %v", err)
-				}
-				config.Layout.Phases[0].CrossEvent = 0
-			}
-			r, err := Run(t.Context(), name, config)
+			r, err := Run(t.Context(), name, configure(t, name))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -94,6 +91,93 @@ func TestCommitsWaitForAnotherRegion(t *testing.T) {
 	}
 }
 
+func TestEtcdsWritesToABusyKeyShareTheNextTransaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sizes := make(chan int, 10)
+		q := newWriteQueue(func(ops []*object.Operation) []object.Outcome {
+			sizes <- len(ops)
+			time.Sleep(time.Minute)
+			return make([]object.Outcome, len(ops))
+		})
+		var writers sync.WaitGroup
+		for _, cart := range []object.Key{"a", "b", "c", "d"} {
+			writers.Go(func() { q.do(&object.Operation{Keys: []object.Key{cart, "block"}}) })
+			time.Sleep(time.Second)
+		}
+		writers.Wait()
+		if first, second := <-sizes, <-sizes; first != 1 || second != 3 {
+			t.Errorf("batches of %d and %d", first, second)
+		}
+	})
+}
+
+func TestPostgresFreesItsRowsBeforeItsStandbyAnswers(t *testing.T) {
+	config := configure(t, Postgres)
+	site, err := newSite("")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer site.close()
+	db, err := start(t.Context(), Postgres, site, config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	primary := db.(*postgres).primaries[0]
+	if _, err := primary.writers.Exec(t.Context(), "INSERT INTO carts VALUES ('cart/1', 1, '{}', 0, 0, 0, 0, '')"); err != nil {
+		t.Fatal(err)
+	}
+	answer := make(chan struct{})
+	defer close(answer)
+	primary.standby.flushes = newBatcher(func([]struct{}) error {
+		<-answer
+		return nil
+	})
+	var answered atomic.Bool
+	for i := range uint64(2) {
+		edit := &workload.Op{Kind: workload.EditCart, Operation: object.Operation{
+			ID: object.NewOpID(1, i, i), Keys: []object.Key{"cart/1"}, Writes: 1,
+			Call: &object.Call{Function: shop.EditCart, Args: []byte(`{"note": ""}`)},
+		}}
+		go func() {
+			db.serve(everywhere, edit)
+			answered.Store(true)
+		}()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	err = site.await(ctx, "both edits", func() error {
+		return primary.readers.QueryRow(ctx, "SELECT FROM carts WHERE edits = 2").Scan()
+	})
+	if err != nil || answered.Load() {
+		t.Errorf("error %v, and answered is %t", err, answered.Load())
+	}
+}
+
+func TestAReadWaitsUntilTheStandbyHasWhatItSaw(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		answer := make(chan error)
+		s := &standby{unsafe: map[object.Key]*unsafeWrite{}, flushes: newBatcher(func([]struct{}) error { return <-answer })}
+		write := s.begin([]object.Key{"a"})
+		go func() { _ = s.finish(write) }()
+		var read atomic.Bool
+		go func() { read.Store(s.awaitRow("a") == nil) }()
+		if err := s.awaitRow("b"); err != nil {
+			t.Fatal(err)
+		}
+		for _, err := range []error{errors.New("lost"), nil} {
+			time.Sleep(time.Second)
+			if read.Load() {
+				t.Fatal("the read was answered before any flush")
+			}
+			answer <- err
+		}
+		synctest.Wait()
+		if !read.Load() {
+			t.Error("the read still waits")
+		}
+	})
+}
+
 func TestAWrongProcedureIsCaught(t *testing.T) {
 	config := configure(t, Postgres)
 	defer func(right string) { schema = right }(schema)
@@ -104,14 +188,17 @@ func TestAWrongProcedureIsCaught(t *testing.T) {
 	}
 }
 
-func TestGateExcludesAndRefuses(t *testing.T) {
+func TestAdmissionRefusesWhatWouldQueueTooLongAtTheGate(t *testing.T) {
+	var a admission
 	var g gate
 	var group sync.WaitGroup
-	release, outcomes, passed := make(chan struct{}), make(chan object.Outcome, maxQueue+1), 0
-	for i := range maxQueue + 1 {
+	release, outcomes, passed := make(chan struct{}), make(chan object.Outcome, maxWrites+1), 0
+	for i := range maxWrites + 1 {
 		keys := [][]object.Key{{"a", "b"}, {"b", "a"}}[i%2]
 		group.Go(func() {
-			outcomes <- g.pass(keys, func() object.Outcome {
+			outcomes <- a.pass(keys, func() object.Outcome {
+				leave := g.enter(keys)
+				defer leave()
 				<-release
 				passed++
 				return object.Outcome{}
@@ -121,8 +208,8 @@ func TestGateExcludesAndRefuses(t *testing.T) {
 	first := <-outcomes
 	close(release)
 	group.Wait()
-	if first.Status != object.Overloaded || passed != maxQueue || len(g.queues) != 0 {
-		t.Errorf("first %+v, then %d passed and %d queues are left", first, passed, len(g.queues))
+	if first.Status != object.Overloaded || passed != maxWrites || len(g.queues)+len(a.writes) != 0 {
+		t.Errorf("first %+v, then %d passed; %d queues and %d counts are left", first, passed, len(g.queues), len(a.writes))
 	}
 }
 
@@ -136,6 +223,9 @@ func TestComparisonNamesTheLosses(t *testing.T) {
 	c := Compare([]Entry{{System: Fletch, Report: run(30, 50, 100)}, {System: Postgres, Report: run(24, report.Never(), 400)}, {System: Etcd, Report: wrong}})
 	if want := "phase 1, regional_checkout p50 ms: 30.0 against 24.0 for postgres"; len(c.Losses) != 1 || c.Losses[0] != want {
 		t.Errorf("losses: %q", c.Losses)
+	}
+	if first := c.Rows[0].Name; first != "all checkouts p99 ms" {
+		t.Errorf("the table begins with %s", first)
 	}
 	if text := c.String(); c.OK || !strings.Contains(text, "400.0 (4.00x)") || !strings.HasSuffix(text, "FAILED\n") {
 		t.Error(text)

@@ -6,8 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"strings"
-	"sync"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -29,8 +27,7 @@ type primary struct {
 	region           int
 	readers, writers *pgxpool.Pool
 	gate             gate
-	// crowded has the time at which another primary last refused a block, by key.
-	crowded sync.Map
+	standby          *standby
 }
 
 func (p *postgres) home(key object.Key) *primary {
@@ -55,30 +52,20 @@ func (p *postgres) loaded(ctx context.Context) error {
 func (p *postgres) serve(from int, op *workload.Op) object.Outcome {
 	ctx, cancel := context.WithTimeout(context.Background(), waitLimit)
 	defer cancel()
-	first, last := p.home(op.Keys[0]), p.home(op.Keys[len(op.Keys)-1])
-	return travel(from, first.region, func() object.Outcome {
-		switch {
-		case op.IsRead():
-			return first.read(ctx, op.Keys[0])
-		case first != last && first.refusedLately(op.Keys[1]):
-			return object.Outcome{Status: object.Overloaded, Detail: "too many wait for " + string(op.Keys[1])}
-		case first != last:
-			return first.gate.pass(op.Keys[:1], func() object.Outcome { return first.lend(ctx, last, op) })
-		}
-		return first.gate.pass(op.Keys[:op.Writes], func() object.Outcome {
-			outcome, _ := first.call(ctx, op, nil)
-			return outcome
-		})
-	})
+	if !op.IsRead() {
+		return p.write(ctx, from, op)
+	}
+	home := p.home(op.Keys[0])
+	return travel(from, home.region, func() object.Outcome { return home.read(ctx, op.Keys[0]) })
 }
 
-// call runs an operation's stored procedure. If its cart is a guest from another
-// primary, it also returns what became of that.
-func (p *primary) call(ctx context.Context, op *workload.Op, guest []byte) (outcome object.Outcome, cart []byte) {
+// call runs an operation's stored procedure. If some of its rows are guests from other
+// primaries, it also returns what became of them.
+func (p *primary) call(ctx context.Context, op *workload.Op, guests []byte) (outcome object.Outcome, changed []byte) {
 	function, args := procedureOf(op)
 	var rejection *string
-	err := p.writers.QueryRow(ctx, "SELECT rejection, result, versions, guest FROM "+function+"($1, $2, $3, $4)",
-		[16]byte(op.ID), op.Keys, args, guest).Scan(&rejection, &outcome.Result, &outcome.Versions, &cart)
+	err := p.writers.QueryRow(ctx, "SELECT rejection, result, versions, guests FROM "+function+"($1, $2, $3, $4)",
+		[16]byte(op.ID), op.Keys, args, guests).Scan(&rejection, &outcome.Result, &outcome.Versions, &changed)
 	if err != nil {
 		return unknown(err), nil
 	}
@@ -86,7 +73,7 @@ func (p *primary) call(ctx context.Context, op *workload.Op, guest []byte) (outc
 		outcome.Status = object.Rejected
 		outcome.Detail = *rejection
 	}
-	return outcome, cart
+	return outcome, changed
 }
 
 func procedureOf(op *workload.Op) (function string, args []byte) {
@@ -106,51 +93,18 @@ func procedureOf(op *workload.Op) (function string, args []byte) {
 	return op.Call.Function, op.Call.Args
 }
 
-// lend runs an operation on a cart of this primary and an event of another.
-//
-// Two-phase commit would keep the event's rows locked across the world. Here the
-// cart is durably marked as lent, the event's primary commits the operation with
-// the cart's new state in its receipt, and the cart is brought up to date. After
-// a failure the cart stays lent, and running the operation again finishes it.
-func (p *primary) lend(ctx context.Context, host *primary, op *workload.Op) object.Outcome {
-	var cart, changed []byte
-	var again bool
-	err := p.writers.QueryRow(ctx, "SELECT * FROM lend_cart($1, $2)", [16]byte(op.ID), op.Keys[0]).Scan(&cart, &again)
-	if err != nil {
-		return unknown(err)
-	}
-	outcome := travel(p.region, host.region, func() object.Outcome {
-		return host.gate.pass(op.Keys[1:op.Writes], func() (outcome object.Outcome) {
-			outcome, changed = host.call(ctx, op, cart)
-			return outcome
-		})
-	})
-	if outcome.Status == object.Overloaded {
-		p.crowded.Store(op.Keys[1], time.Now())
-	}
-	if outcome.Status.Ran() || outcome.Status.Refused() && !again {
-		if _, err := p.writers.Exec(ctx, "SELECT return_cart($1, $2, $3)", [16]byte(op.ID), op.Keys[0], changed); err != nil {
-			return unknown(err)
-		}
-	}
-	return outcome
-}
+var errLent = errors.New("the row is lent")
 
-// refusedLately reports whether a block was refused just now. Its queue then has work for
-// some seconds, and lending carts to it would only keep this primary busy.
-func (p *primary) refusedLately(block object.Key) bool {
-	refused, ok := p.crowded.Load(block)
-	return ok && time.Since(refused.(time.Time)) < time.Second
-}
-
-var errLent = errors.New("the cart is lent")
-
-// read needs no quorum: a commit is invisible until the standby has it.
+// read asks the standby nothing, but waits if what it saw is not there yet.
 func (p *primary) read(ctx context.Context, key object.Key) object.Outcome {
 	version, value, err := p.row(ctx, key)
-	for errors.Is(err, errLent) {
-		time.Sleep(5 * time.Millisecond)
+	if errors.Is(err, errLent) {
+		leave := p.gate.enter([]object.Key{key})
 		version, value, err = p.row(ctx, key)
+		leave()
+	}
+	if err := p.standby.awaitRow(key); err != nil {
+		return unknown(err)
 	}
 	if errors.Is(err, pgx.ErrNoRows) {
 		return object.Outcome{Got: []object.Value{{}}}
@@ -163,6 +117,7 @@ func (p *primary) read(ctx context.Context, key object.Key) object.Outcome {
 }
 
 func (p *primary) row(ctx context.Context, key object.Key) (version object.Version, value any, err error) {
+	lent := false
 	scan := func(columns, table string, into ...any) error {
 		query := "SELECT version, " + columns + " FROM " + table + " WHERE key = $1"
 		return p.readers.QueryRow(ctx, query, key).Scan(append([]any{&version}, into...)...)
@@ -170,24 +125,24 @@ func (p *primary) row(ctx context.Context, key object.Key) (version object.Versi
 	switch name := string(key); {
 	case strings.Contains(name, "/block/"):
 		b, chart := shop.Block{Kind: shop.KindBlock}, pgtype.Bits{}
-		err = scan("event, tier, face, seats, free, held, sold, map", "blocks", &b.Event, &b.Tier, &b.Face, &b.Seats, &b.Free, &b.Held, &b.Sold, &chart)
+		err = scan("event, tier, face, seats, free, held, sold, map, loan IS NOT NULL", "blocks", &b.Event, &b.Tier, &b.Face, &b.Seats, &b.Free, &b.Held, &b.Sold, &chart, &lent)
 		b.Map = hex.EncodeToString(chart.Bytes)[:chart.Len/4]
 		value = b
 	case strings.Contains(name, "/counter"):
 		c := shop.Counter{Kind: shop.KindCounter}
-		err = scan("event, sold, revenue", "counters", &c.Event, &c.Sold, &c.Revenue)
+		err = scan("event, sold, revenue, loan IS NOT NULL", "counters", &c.Event, &c.Sold, &c.Revenue, &lent)
 		value = c
 	case strings.Contains(name, "/prices"):
 		book := shop.Prices{Kind: shop.KindPrices}
 		err = scan("event, revision, tiers", "price_books", &book.Event, &book.Revision, &book.Tiers)
 		value = book
 	default:
-		c, lent := shop.Cart{Kind: shop.KindCart}, false
+		c := shop.Cart{Kind: shop.KindCart}
 		err = scan("holds, orders, tickets, spent, edits, note, loan IS NOT NULL", "carts", &c.Holds, &c.Orders, &c.Tickets, &c.Spent, &c.Edits, &c.Note, &lent)
 		value = c
-		if lent {
-			err = errLent
-		}
+	}
+	if lent {
+		err = errLent
 	}
 	return version, value, err
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"os"
 	"os/exec"
 	"os/user"
@@ -25,11 +26,11 @@ import (
 //go:embed shop.sql
 var schema string
 
-// settings keep every durability default. The rest suits short transactions by
-// primary key, on data that fits in memory, and keeps checkpoints out of a run.
+// settings suit short transactions by primary key, on data that fits in memory, and keep checkpoints
+// out of a run. Commits are synchronous, except on connections that ask otherwise: see standby.
 var settings = []string{
 	"listen_addresses=127.0.0.1", "unix_socket_directories=", "max_connections=500",
-	"synchronous_standby_names=*", "synchronous_commit=on", "wal_keep_size=4GB",
+	"synchronous_standby_names=*", "synchronous_commit=on", "wal_keep_size=4GB", "ssl=on",
 	"max_wal_size=16GB", "checkpoint_timeout=30min",
 	"jit=off", "enable_seqscan=off", "plan_cache_mode=force_generic_plan",
 }
@@ -52,6 +53,7 @@ type installer struct {
 	Config
 	user      *syscall.Credential
 	password  string
+	identity  identity
 	primaries int
 }
 
@@ -73,7 +75,10 @@ func startPostgres(ctx context.Context, site *site, config Config, regions []int
 	return db, all.Wait()
 }
 
-func (in *installer) makeTemplate(ctx context.Context) error {
+func (in *installer) makeTemplate(ctx context.Context) (err error) {
+	if in.identity, err = in.authority.issue("postgres"); err != nil {
+		return err
+	}
 	passwordFile := filepath.Join(in.dir, "password")
 	if err := os.WriteFile(passwordFile, []byte(in.password), 0o644); err != nil { // the folder is private
 		return err
@@ -85,7 +90,7 @@ func (in *installer) makeTemplate(ctx context.Context) error {
 		}
 		uid, _ := strconv.Atoi(nobody.Uid)
 		gid, _ := strconv.Atoi(nobody.Gid)
-		if err := os.Chown(in.dir, uid, gid); err != nil {
+		if err := errors.Join(os.Chown(in.dir, uid, gid), os.Chown(in.identity.keyFile, uid, gid)); err != nil {
 			return err
 		}
 		in.user = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
@@ -105,7 +110,7 @@ func (in *installer) run(ctx context.Context, argv ...string) error {
 }
 
 func (in *installer) url(address string) string {
-	return "postgres://shop:" + in.password + "@" + address + "/postgres?sslmode=disable"
+	return "postgres://shop:" + in.password + "@" + address + "/postgres?sslmode=verify-full&sslrootcert=" + url.QueryEscape(in.authority.certFile)
 }
 
 func (in *installer) startPair(ctx context.Context, region int) (*primary, error) {
@@ -126,13 +131,13 @@ func (in *installer) startPair(ctx context.Context, region int) (*primary, error
 	if err := in.await(ctx, name+"'s standby", func() error { return createShop(ctx, in.url(address)) }); err != nil {
 		return nil, err
 	}
-	// A write keeps its connection until the standby answers, so reads have their own.
-	p, writers := &primary{region: region}, min(max(int(in.demand(region)*commit.Seconds()), 48), 400)
-	if p.writers, err = in.connect(ctx, address, writers); err != nil {
-		return nil, err
-	}
-	p.readers, err = in.connect(ctx, address, max(writers/8, 8))
-	return p, err
+	// Reads and writes wait for no other region, and have connections enough to take 5 ms each. A flush
+	// keeps its connection until the standby answers.
+	size := min(max(int(in.demand(region)/200), 8), 96)
+	readers, err1 := in.connect(ctx, in.url(address), size)
+	writers, err2 := in.connect(ctx, in.url(address)+"&synchronous_commit=off", size)
+	flushers, err3 := in.connect(ctx, in.url(address), int(commit/batchGap)+16)
+	return &primary{region: region, readers: readers, writers: writers, standby: newStandby(flushers)}, errors.Join(err1, err2, err3)
 }
 
 // startServer starts a primary, or with upstream its standby.
@@ -145,14 +150,19 @@ func (in *installer) startServer(ctx context.Context, name, upstream string) (ad
 	}
 	if upstream != "" {
 		err1 := os.WriteFile(filepath.Join(in.dir, name, "standby.signal"), nil, 0o666)
-		err2 := os.WriteFile(filepath.Join(in.dir, name, "postgresql.auto.conf"), []byte("primary_conninfo = '"+in.url(upstream)+"'\n"), 0o600)
+		// It has no certificate of its own, and might not be allowed to look for one in the home folder.
+		setting := "primary_conninfo = '" + in.url(upstream) + "&sslcert=none'\n"
+		err2 := os.WriteFile(filepath.Join(in.dir, name, "postgresql.auto.conf"), []byte(setting), 0o600)
 		if err := errors.Join(err1, err2); err != nil {
 			return "", err
 		}
 	}
 	_, port, _ := net.SplitHostPort(address)
 	buffersMB := 128 + in.Layout.Objects()/in.primaries/500
-	argv := []string{filepath.Join(in.Postgres, "postgres"), "-D", name, "-p", port, fmt.Sprintf("--shared_buffers=%dMB", buffersMB)}
+	argv := []string{
+		filepath.Join(in.Postgres, "postgres"), "-D", name, "-p", port, fmt.Sprintf("--shared_buffers=%dMB", buffersMB),
+		"--ssl_cert_file=" + in.identity.certFile, "--ssl_key_file=" + in.identity.keyFile,
+	}
 	for _, setting := range settings {
 		argv = append(argv, "--"+setting)
 	}
@@ -160,8 +170,8 @@ func (in *installer) startServer(ctx context.Context, name, upstream string) (ad
 }
 
 // createShop fails until the primary has a synchronous standby.
-func createShop(ctx context.Context, url string) error {
-	connection, err := pgx.Connect(ctx, url)
+func createShop(ctx context.Context, server string) error {
+	connection, err := pgx.Connect(ctx, server)
 	if err != nil {
 		return err
 	}
@@ -187,8 +197,8 @@ func (in *installer) demand(home int) (rate float64) {
 }
 
 // connect opens all the connections of a pool, and keeps them.
-func (in *installer) connect(ctx context.Context, address string, size int) (*pgxpool.Pool, error) {
-	config, err := pgxpool.ParseConfig(in.url(address))
+func (in *installer) connect(ctx context.Context, server string, size int) (*pgxpool.Pool, error) {
+	config, err := pgxpool.ParseConfig(server)
 	if err != nil {
 		return nil, err
 	}

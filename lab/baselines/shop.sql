@@ -2,10 +2,10 @@
 --
 -- Each operation is one call of one function, at READ COMMITTED. It locks every row that it uses, always in the order
 -- cart, blocks, counters, price book, and stores a receipt. All take the same parameters:
---   op     the operation's ID
---   keys   in that same order
---   args   as in the shop's README, and trusted to be valid
---   guest  the cart, if it lives on another primary; its new state then goes in the receipt
+--   op      the operation's ID
+--   keys    in that same order
+--   args    as in the shop's README, and trusted to be valid
+--   guests  the rows that other primaries have lent, by key; their new states go in the receipt
 -- They decide before they change anything, so a rejection needs no subtransaction.
 
 -- Spare room in each page keeps updates out of the indexes.
@@ -15,11 +15,11 @@ CREATE TABLE carts (
 ) WITH (fillfactor = 70);
 CREATE TABLE blocks (
     key text PRIMARY KEY, version bigint, event int, tier int, face bigint, seats int, free int, held int, sold int,
-    map varbit
+    map varbit, loan uuid
 ) WITH (fillfactor = 70);
-CREATE TABLE counters (key text PRIMARY KEY, version bigint, event int, sold int, revenue bigint) WITH (fillfactor = 30);
+CREATE TABLE counters (key text PRIMARY KEY, version bigint, event int, sold int, revenue bigint, loan uuid) WITH (fillfactor = 30);
 CREATE TABLE price_books (key text PRIMARY KEY, version bigint, event int, revision int, tiers bigint[]) WITH (fillfactor = 70);
-CREATE TABLE receipts (id uuid PRIMARY KEY, rejection text, result json, versions bigint[], guest jsonb);
+CREATE TABLE receipts (id uuid PRIMARY KEY, rejection text, result json, versions bigint[], guests jsonb);
 
 -- recall waits for any duplicate that is under way, and finds its receipt.
 CREATE FUNCTION recall(op uuid, OUT receipt receipts) LANGUAGE plpgsql AS $$
@@ -28,31 +28,31 @@ BEGIN
     SELECT * INTO receipt FROM receipts WHERE id = op;
 END $$;
 
-CREATE FUNCTION conclude(op uuid, rejection text, result json, versions bigint[], guest jsonb DEFAULT NULL, OUT receipt receipts)
+CREATE FUNCTION conclude(op uuid, rejection text, result json, versions bigint[], guests jsonb DEFAULT NULL, OUT receipt receipts)
 LANGUAGE plpgsql AS $$
 BEGIN
-    receipt := (op, rejection, result, versions, guest);
+    receipt := (op, rejection, result, versions, guests);
     INSERT INTO receipts VALUES (receipt.*);
 END $$;
 
-CREATE FUNCTION lock_cart(cart_key text, guest jsonb, OUT cart carts) LANGUAGE plpgsql AS $$
+CREATE FUNCTION lock_cart(cart_key text, guests jsonb, OUT cart carts) LANGUAGE plpgsql AS $$
 BEGIN
-    IF guest IS NOT NULL THEN
-        cart := jsonb_populate_record(cart, guest);
+    IF guests ? cart_key THEN
+        cart := jsonb_populate_record(cart, guests[cart_key]);
     ELSE
         SELECT * INTO STRICT cart FROM carts WHERE key = cart_key AND loan IS NULL FOR UPDATE;
     END IF;
 END $$;
 
--- save_cart stores a cart, or returns it if it is a guest.
-CREATE FUNCTION save_cart(cart carts, guest jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+-- save_cart stores a cart, among the guests if it is one, and returns those.
+CREATE FUNCTION save_cart(cart carts, guests jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
-    IF guest IS NOT NULL THEN
-        RETURN to_jsonb(cart);
+    IF guests ? cart.key THEN
+        RETURN guests || jsonb_build_object(cart.key, cart);
     END IF;
     UPDATE carts SET (version, holds, orders, tickets, spent) = (cart.version, cart.holds, cart.orders, cart.tickets, cart.spent)
     WHERE key = cart.key;
-    RETURN NULL;
+    RETURN guests;
 END $$;
 
 CREATE FUNCTION take_seats(INOUT map varbit, wanted int, OUT seats jsonb) LANGUAGE plpgsql AS $$
@@ -67,15 +67,15 @@ BEGIN
     END LOOP;
 END $$;
 
-CREATE FUNCTION hold(op uuid, keys text[], args jsonb, guest jsonb) RETURNS receipts LANGUAGE plpgsql AS $$
+CREATE FUNCTION hold(op uuid, keys text[], args jsonb, guests jsonb) RETURNS receipts LANGUAGE plpgsql AS $$
 DECLARE
     earlier receipts := recall(op);
     wanted int := args['seats'];
     cart carts; block blocks; taken record; total int; rejection text;
 BEGIN
     IF earlier.id IS NOT NULL THEN RETURN earlier; END IF;
-    cart := lock_cart(keys[1], guest);
-    SELECT * INTO STRICT block FROM blocks WHERE key = keys[2] FOR UPDATE;
+    cart := lock_cart(keys[1], guests);
+    SELECT * INTO STRICT block FROM blocks WHERE key = keys[2] AND loan IS NULL FOR UPDATE;
     total := coalesce(cart.holds[block.key]['count']::int, 0) + wanted;
     rejection := CASE WHEN total > 10 THEN 'too many seats' WHEN block.free < wanted THEN 'sold out' END;
     IF cart.holds <> '{}' AND NOT cart.holds ? block.key THEN
@@ -90,17 +90,17 @@ BEGIN
     cart.holds[block.key] := jsonb_build_object('count', total, 'seats', coalesce(cart.holds[block.key]['seats'], '[]') || taken.seats);
     cart.version := cart.version + 1;
     RETURN conclude(op, NULL, json_build_object('block', block.key, 'count', wanted, 'seats', taken.seats),
-        ARRAY[cart.version, block.version + 1], save_cart(cart, guest));
+        ARRAY[cart.version, block.version + 1], save_cart(cart, guests));
 END $$;
 
-CREATE FUNCTION release(op uuid, keys text[], args jsonb, guest jsonb) RETURNS receipts LANGUAGE plpgsql AS $$
+CREATE FUNCTION release(op uuid, keys text[], args jsonb, guests jsonb) RETURNS receipts LANGUAGE plpgsql AS $$
 DECLARE
     earlier receipts := recall(op);
     cart carts; block blocks; hold jsonb; given int;
 BEGIN
     IF earlier.id IS NOT NULL THEN RETURN earlier; END IF;
-    cart := lock_cart(keys[1], guest);
-    SELECT * INTO STRICT block FROM blocks WHERE key = keys[2] FOR UPDATE;
+    cart := lock_cart(keys[1], guests);
+    SELECT * INTO STRICT block FROM blocks WHERE key = keys[2] AND loan IS NULL FOR UPDATE;
     hold := cart.holds[block.key];
     IF hold IS NULL THEN
         RETURN conclude(op, 'nothing held', NULL, ARRAY[cart.version, block.version]);
@@ -114,10 +114,10 @@ BEGIN
     cart.holds := cart.holds - block.key;
     cart.version := cart.version + 1;
     RETURN conclude(op, NULL, json_build_object('block', block.key, 'count', given, 'seats', hold['seats']),
-        ARRAY[cart.version, block.version + 1], save_cart(cart, guest));
+        ARRAY[cart.version, block.version + 1], save_cart(cart, guests));
 END $$;
 
-CREATE FUNCTION checkout(op uuid, keys text[], args jsonb, guest jsonb) RETURNS receipts LANGUAGE plpgsql AS $$
+CREATE FUNCTION checkout(op uuid, keys text[], args jsonb, guests jsonb) RETURNS receipts LANGUAGE plpgsql AS $$
 DECLARE
     earlier receipts := recall(op);
     outright int := args['seats'];
@@ -127,15 +127,25 @@ DECLARE
     bought int; numbers jsonb; price bigint; total bigint := 0;
 BEGIN
     IF earlier.id IS NOT NULL THEN RETURN earlier; END IF;
-    cart := lock_cart(keys[1], guest);
+    cart := lock_cart(keys[1], guests);
     versions[1] := cart.version;
-    FOR block IN SELECT * FROM blocks WHERE key = ANY (keys) ORDER BY key FOR UPDATE LOOP
+    FOR block IN
+        (SELECT * FROM (SELECT * FROM blocks WHERE key = ANY (keys) ORDER BY key FOR UPDATE) AS own)
+        UNION ALL SELECT lent.* FROM jsonb_each(guests) AS g, jsonb_populate_record(NULL::blocks, g.value) AS lent
+        WHERE guests IS NOT NULL AND g.key LIKE '%/block/%'
+    LOOP
+        ASSERT block.loan IS NULL OR guests ? block.key;
         versions[array_position(keys, block.key)] := block.version;
         chosen[array_position(keys, block.key)] := block;
         IF block.free < outright THEN rejection := 'sold out'; END IF;
         IF outright IS NULL AND NOT cart.holds ? block.key THEN rejection := 'nothing held'; END IF;
     END LOOP;
-    FOR counter IN SELECT * FROM counters WHERE key = ANY (keys) ORDER BY key FOR UPDATE LOOP
+    FOR counter IN
+        (SELECT * FROM (SELECT * FROM counters WHERE key = ANY (keys) ORDER BY key FOR UPDATE) AS own)
+        UNION ALL SELECT lent.* FROM jsonb_each(guests) AS g, jsonb_populate_record(NULL::counters, g.value) AS lent
+        WHERE guests IS NOT NULL AND g.key LIKE '%/counter%'
+    LOOP
+        ASSERT counter.loan IS NULL OR guests ? counter.key;
         versions[array_position(keys, counter.key)] := counter.version;
         tills := tills || counter;
     END LOOP;
@@ -149,12 +159,21 @@ BEGIN
             bought := cart.holds[block.key]['count'];
             numbers := cart.holds[block.key]['seats'];
             cart.holds := cart.holds - block.key;
-            UPDATE blocks SET version = version + 1, held = held - bought, sold = sold + bought WHERE key = block.key;
+            block.held := block.held - bought;
         ELSE
             bought := outright;
             taken := take_seats(block.map, bought);
             numbers := taken.seats;
-            UPDATE blocks SET version = version + 1, free = free - bought, sold = sold + bought, map = taken.map WHERE key = block.key;
+            block.free := block.free - bought;
+            block.map := taken.map;
+        END IF;
+        block.version := block.version + 1;
+        block.sold := block.sold + bought;
+        IF guests ? block.key THEN
+            guests[block.key] := to_jsonb(block);
+        ELSE
+            UPDATE blocks SET (version, free, held, sold, map) = (block.version, block.free, block.held, block.sold, block.map)
+            WHERE key = block.key;
         END IF;
         price := coalesce(book.tiers[block.tier + 1], block.face);
         FOR i IN 1 .. cardinality(tills) LOOP
@@ -167,7 +186,12 @@ BEGIN
         lines := lines || json_build_object('block', block.key, 'count', bought, 'price', price, 'seats', numbers);
     END LOOP;
     FOREACH counter IN ARRAY tills LOOP
-        UPDATE counters SET version = version + 1, sold = counter.sold, revenue = counter.revenue WHERE key = counter.key;
+        counter.version := counter.version + 1;
+        IF guests ? counter.key THEN
+            guests[counter.key] := to_jsonb(counter);
+        ELSE
+            UPDATE counters SET (version, sold, revenue) = (counter.version, counter.sold, counter.revenue) WHERE key = counter.key;
+        END IF;
     END LOOP;
     FOR i IN 1 .. 1 + cardinality(chosen) + cardinality(tills) LOOP
         versions[i] := versions[i] + 1;
@@ -175,10 +199,10 @@ BEGIN
     cart.version := cart.version + 1;
     cart.orders := cart.orders + 1;
     cart.spent := cart.spent + total;
-    RETURN conclude(op, NULL, json_build_object('total', total, 'lines', lines), versions, save_cart(cart, guest));
+    RETURN conclude(op, NULL, json_build_object('total', total, 'lines', lines), versions, save_cart(cart, guests));
 END $$;
 
-CREATE FUNCTION edit_cart(op uuid, keys text[], args jsonb, guest jsonb) RETURNS receipts LANGUAGE plpgsql AS $$
+CREATE FUNCTION edit_cart(op uuid, keys text[], args jsonb, guests jsonb) RETURNS receipts LANGUAGE plpgsql AS $$
 DECLARE
     earlier receipts := recall(op);
     cart record;
@@ -189,7 +213,7 @@ BEGIN
     RETURN conclude(op, NULL, json_build_object('edits', cart.edits), ARRAY[cart.version]);
 END $$;
 
-CREATE FUNCTION reprice(op uuid, keys text[], args jsonb, guest jsonb) RETURNS receipts LANGUAGE plpgsql AS $$
+CREATE FUNCTION reprice(op uuid, keys text[], args jsonb, guests jsonb) RETURNS receipts LANGUAGE plpgsql AS $$
 DECLARE
     earlier receipts := recall(op);
     book record;
@@ -201,7 +225,7 @@ BEGIN
 END $$;
 
 -- create_objects has the objects' values in args. No workload uses a key twice.
-CREATE FUNCTION create_objects(op uuid, keys text[], args jsonb, guest jsonb) RETURNS receipts LANGUAGE plpgsql AS $$
+CREATE FUNCTION create_objects(op uuid, keys text[], args jsonb, guests jsonb) RETURNS receipts LANGUAGE plpgsql AS $$
 DECLARE
     earlier receipts := recall(op);
     value jsonb;
@@ -219,7 +243,7 @@ BEGIN
     RETURN conclude(op, NULL, NULL, array_fill(1, ARRAY[cardinality(keys)]));
 END $$;
 
-CREATE FUNCTION abandon_cart(op uuid, keys text[], args jsonb, guest jsonb) RETURNS receipts LANGUAGE plpgsql AS $$
+CREATE FUNCTION abandon_cart(op uuid, keys text[], args jsonb, guests jsonb) RETURNS receipts LANGUAGE plpgsql AS $$
 DECLARE
     earlier receipts := recall(op);
 BEGIN
@@ -228,21 +252,48 @@ BEGIN
     RETURN conclude(op, NULL, NULL, ARRAY[0]);
 END $$;
 
--- lend_cart keeps a cart for an operation at another primary. It says again if an earlier attempt left it so.
-CREATE FUNCTION lend_cart(op uuid, cart_key text, OUT cart jsonb, OUT again boolean) LANGUAGE plpgsql AS $$
+-- lend_rows keeps some rows for an operation at another primary, and adds them to its guests.
+CREATE FUNCTION lend_rows(op uuid, keys text[], INOUT guests jsonb) LANGUAGE plpgsql AS $$
+DECLARE
+    wanted text; lent jsonb;
 BEGIN
-    SELECT to_jsonb(carts), loan IS NOT NULL INTO STRICT cart, again FROM carts WHERE key = cart_key AND coalesce(loan, op) = op FOR UPDATE;
-    UPDATE carts SET loan = op WHERE key = cart_key;
+    FOREACH wanted IN ARRAY keys LOOP
+        CASE WHEN wanted LIKE 'cart/%' THEN
+            SELECT to_jsonb(carts) INTO STRICT lent FROM carts WHERE key = wanted AND coalesce(loan, op) = op FOR UPDATE;
+            UPDATE carts SET loan = op WHERE key = wanted;
+        WHEN wanted LIKE '%/block/%' THEN
+            SELECT to_jsonb(blocks) INTO STRICT lent FROM blocks WHERE key = wanted AND coalesce(loan, op) = op FOR UPDATE;
+            UPDATE blocks SET loan = op WHERE key = wanted;
+        ELSE
+            SELECT to_jsonb(counters) INTO STRICT lent FROM counters WHERE key = wanted AND coalesce(loan, op) = op FOR UPDATE;
+            UPDATE counters SET loan = op WHERE key = wanted;
+        END CASE;
+        guests[wanted] := lent;
+    END LOOP;
 END $$;
 
--- return_cart need not wait for any disk: the loan and the other primary's receipt are enough to do it again. A late
--- duplicate brings an old state back, which its version gives away.
-CREATE FUNCTION return_cart(op uuid, cart_key text, changed jsonb) RETURNS void LANGUAGE plpgsql AS $$
+-- return_rows need not wait for any disk: the loan and the other primary's receipt are enough to do it again. A late
+-- duplicate brings old states back, which their versions give away.
+CREATE FUNCTION return_rows(op uuid, keys text[], changed jsonb) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-    cart carts := jsonb_populate_record(NULL::carts, changed);
-    had bigint;
+    returned text; had bigint;
+    cart carts; block blocks; counter counters;
 BEGIN
-    SET LOCAL synchronous_commit = off;
-    UPDATE carts SET loan = NULL WHERE key = cart_key AND loan = op RETURNING version INTO had;
-    IF cart.version > had THEN PERFORM save_cart(cart, NULL); END IF;
+    FOREACH returned IN ARRAY keys LOOP
+        CASE WHEN returned LIKE 'cart/%' THEN
+            cart := jsonb_populate_record(NULL::carts, changed[returned]);
+            UPDATE carts SET loan = NULL WHERE key = returned AND loan = op RETURNING version INTO had;
+            IF cart.version > had THEN PERFORM save_cart(cart, NULL); END IF;
+        WHEN returned LIKE '%/block/%' THEN
+            block := jsonb_populate_record(NULL::blocks, changed[returned]);
+            UPDATE blocks SET loan = NULL WHERE key = returned AND loan = op RETURNING version INTO had;
+            UPDATE blocks SET (version, free, held, sold, map) = (block.version, block.free, block.held, block.sold, block.map)
+            WHERE key = returned AND block.version > had;
+        ELSE
+            counter := jsonb_populate_record(NULL::counters, changed[returned]);
+            UPDATE counters SET loan = NULL WHERE key = returned AND loan = op RETURNING version INTO had;
+            UPDATE counters SET (version, sold, revenue) = (counter.version, counter.sold, counter.revenue)
+            WHERE key = returned AND counter.version > had;
+        END CASE;
+    END LOOP;
 END $$;

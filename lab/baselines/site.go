@@ -22,7 +22,8 @@ import (
 
 // site owns all that a baseline uses on this machine: a folder, ports and processes.
 type site struct {
-	dir string
+	dir       string
+	authority *authority
 
 	mu       sync.Mutex
 	ports    dev.Ports
@@ -41,8 +42,11 @@ func newSite(parent string) (*site, error) {
 	if err != nil {
 		return nil, err
 	}
-	dir, err = filepath.Abs(dir)
-	return &site{dir: dir}, err
+	if dir, err = filepath.Abs(dir); err != nil {
+		return nil, err
+	}
+	authority, err := newAuthority(dir)
+	return &site{dir: dir, authority: authority}, err
 }
 
 func (s *site) onClose(cleanup func()) {

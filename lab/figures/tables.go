@@ -1,7 +1,6 @@
 package figures
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -78,12 +77,16 @@ func (rs Runs) classes() []string {
 
 func (rs Runs) waits() string {
 	classes := rs.classes()
-	var header []string
+	header := []string{"all checkouts, p99"}
 	for _, class := range classes {
 		header = append(header, strings.ReplaceAll(class, "_", " "))
 	}
 	return "Waits in ms: p50 / **p99** / p99 of the worst 10 s. Below that, p50 / p99 in floors.\n\n" +
-		rs.byPhase(append(header, "longest checkout"), func(p *report.Phase) (cells []string) {
+		rs.byPhase(append(header, "longest checkout"), func(p *report.Phase) []string {
+			cells := []string{""}
+			if p.CheckoutP99Ms != 0 { // the oldest reports lack it
+				cells[0] = "**" + number(p.CheckoutP99Ms) + "**"
+			}
 			for _, class := range classes {
 				cells = append(cells, waitCell(class, p.Classes[class]))
 			}
@@ -176,7 +179,7 @@ func (c Comparison) describe() string {
 	for _, e := range c.Entries {
 		header = append(header, strings.TrimSuffix(e.System+" in "+e.Leader, " in "))
 		if e.Report == nil {
-			remarks += fmt.Sprintf("- %s: %s\n", e.System, cmp.Or(e.Skipped, e.Error))
+			remarks += fmt.Sprintf("- %s: %s\n", e.System, e.Error)
 			continue
 		}
 		unanswered := 0
