@@ -20,6 +20,18 @@ We had expected hubs, buckets, lingering and pacing to matter. Hubs are not on t
 With no spacing between entries at all, the p99 went from 180.1 to 179.8. So only the detours can close the gap. PostgreSQL has one of 20 ms on top of a shorter way:
 its farthest shoppers, in Singapore, are 146 ms from Frankfurt.
 
+Lingering did matter to a hot sale, whose links are always busy. A courier's messages have already waited to share a log entry, so they no longer linger:
+
+| p99 in ms, with the same conditions as [below](#measured) | lingering | not |
+|---|---|---|
+| `peak`, all checkouts | 180.1 | 179.4 |
+| `hot-block`, the sale's checkouts; their median | 200.7; 166.3 | 199.0; 160.9 |
+| the same on 40 regions | 206.7; 156.2 | 203.3; 151.4 |
+| CPU µs an operation in those three | 451, 575, 559 | 450, 577, 562 |
+| `overload` at `--seconds 0.3`, three seeds, all checkouts | 13,045, 11,182, 13,184 | 15,072, 11,189, 13,230 |
+
+The figures further down are from before this.
+
 ## Can a checkout's own way be its second copy?
 A remote checkout passes through two regions anyway. The cart could leave once it is on two disks at home, and the event's region be its third copy. The answer
 could leave in the same way, and the shopper's proxy sync it before replying. P1 would hold, and the wait would be the round trip and four syncs: **about 158 ms.**

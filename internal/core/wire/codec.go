@@ -131,10 +131,11 @@ func Bulky(m Message) bool {
 }
 
 // Urgent reports whether m must not be delayed for batching, even between regions:
-// a commit waits for it, or it measures a round trip.
+// a commit waits for it, or it measures a round trip, or it comes from a courier,
+// whose messages have been batched with their log entry already.
 func Urgent(m Message) bool {
 	switch m.(type) {
-	case *replica.Message, *CourierBatch, *Ping, *Pong:
+	case *replica.Message, *CourierBatch, *Relay, *Ping, *Pong:
 		return true
 	}
 	return false

@@ -10,6 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/shell/clock"
 )
 
@@ -91,6 +92,21 @@ func TestOnlyABusyLinkToAnotherRegionLingers(t *testing.T) {
 		time.Sleep(mostLinger)
 		if n := written(0); n != 2 {
 			t.Errorf("%d batches left in all, want the last two frames in one", n)
+		}
+	})
+}
+
+func TestACouriersMessagesDoNotLinger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, out := newTable(nil, 3), &recorder{}
+		s := &sender{base: table.base, table: table, output: out}
+		time.Sleep(time.Second)
+		for range 3 {
+			s.send(table.peer(3), &wire.Relay{})
+			s.flush()
+		}
+		if n := len(out.sizes); n != 3 {
+			t.Errorf("%d of 3 batches left at once", n)
 		}
 	})
 }
