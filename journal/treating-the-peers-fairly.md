@@ -46,13 +46,17 @@ So we asked of each remaining weakness whether it was the peer's or ours.
 |---|---|
 | A synchronous commit for each write | The writes of one millisecond share one. Reads wait for it only if their row was written meanwhile |
 | etcd took one write to a key for each round trip, and one request for each operation. We had called merging them "a holder's job" | The application merges them. It keeps versions in the values, since etcd's count transactions |
+| PostgreSQL's writes to one row each waited for the application to hear of the last | Those that wait for one event share a pipeline and a transaction |
+| A hot block beyond a peer's means made it collapse: in a rehearsal etcd fell to 160 writes a second, and the regional primaries to 106. Refused writes had lent their carts first, and a repricing failed etcd's whole batch | Writes are refused before they cost anything, and a batch keeps its price books too. etcd then carried all 4,000, at a smaller `--scale` |
 | A primary per region could not play `baskets` | It lends any rows, and not only carts. All writes take their rows in one order, the cart and then events by region, so none deadlocks |
 | A remote checkout's answer waited until its cart was stored again | That happens meanwhile. A read of the cart waits for it |
-| A primary stopped lending for a second after a refusal | Gone, with the queue that made it necessary |
 | No TLS, which favoured the peers | TLS wherever Fletch has it |
 
 **The application server's CPU is left out,** and every table says so. It runs inside the load generator, and speaks no HTTP, so counting it would mean
 writing a web service that is as well tuned as Fletch's. A slow one would flatter Fletch again. Leaving it out errs against us.
 
-**Not done:** a stored procedure that sells to many carts in one call. One row's writes on PostgreSQL are therefore bounded by one processor.
+**A second wrong guess:** even after the review we believed that PostgreSQL could not carry the hot block. With a round trip to the application for each write it took 1,059
+a second in a rehearsal on a crowded machine (`--scale 0.03 --seconds 0.15`). With pipelines it took all 4,024, and the p99 of all checkouts was 179 ms. That is
+better than Fletch has in the timed simulator. Not done: a stored procedure that sells to many carts in one call.
+
 What Fletch can do about the 5 ms that it lost by is in [far-voter.md](far-voter.md).

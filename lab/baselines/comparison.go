@@ -20,10 +20,10 @@ const (
 
 // Entry is how one system fared. It has either a report or the reason for none.
 type Entry struct {
-	System  string         `json:"system"`
-	Leader  string         `json:"leader,omitempty"` // its region, if there is only one
-	Error   string         `json:"error,omitempty"`
-	Report  *report.Report `json:"report,omitempty"`
+	System string         `json:"system"`
+	Leader string         `json:"leader,omitempty"` // its region, if there is only one
+	Error  string         `json:"error,omitempty"`
+	Report *report.Report `json:"report,omitempty"`
 }
 
 // Comparison sets the runs of one workload side by side.

@@ -158,7 +158,7 @@ func TestAReadWaitsUntilTheStandbyHasWhatItSaw(t *testing.T) {
 		answer := make(chan error)
 		s := &standby{unsafe: map[object.Key]*unsafeWrite{}, flushes: newBatcher(func([]struct{}) error { return <-answer })}
 		write := s.begin([]object.Key{"a"})
-		go func() { _ = s.finish(write) }()
+		go s.finish(write)
 		var read atomic.Bool
 		go func() { read.Store(s.awaitRow("a") == nil) }()
 		if err := s.awaitRow("b"); err != nil {

@@ -17,6 +17,9 @@ import (
 	"github.com/halden-market/fletch/lab/workload"
 )
 
+// eventPrefix begins the keys of all but carts.
+const eventPrefix = "event/"
+
 // postgres is the shop on PostgreSQL: on one primary, or on one in each region
 // with the objects that are born there. The application runs beside each.
 type postgres struct {
@@ -27,6 +30,7 @@ type primary struct {
 	region           int
 	readers, writers *pgxpool.Pool
 	gate             gate
+	events           eventQueues
 	standby          *standby
 }
 
@@ -57,23 +61,6 @@ func (p *postgres) serve(from int, op *workload.Op) object.Outcome {
 	}
 	home := p.home(op.Keys[0])
 	return travel(from, home.region, func() object.Outcome { return home.read(ctx, op.Keys[0]) })
-}
-
-// call runs an operation's stored procedure. If some of its rows are guests from other
-// primaries, it also returns what became of them.
-func (p *primary) call(ctx context.Context, op *workload.Op, guests []byte) (outcome object.Outcome, changed []byte) {
-	function, args := procedureOf(op)
-	var rejection *string
-	err := p.writers.QueryRow(ctx, "SELECT rejection, result, versions, guests FROM "+function+"($1, $2, $3, $4)",
-		[16]byte(op.ID), op.Keys, args, guests).Scan(&rejection, &outcome.Result, &outcome.Versions, &changed)
-	if err != nil {
-		return unknown(err), nil
-	}
-	if rejection != nil {
-		outcome.Status = object.Rejected
-		outcome.Detail = *rejection
-	}
-	return outcome, changed
 }
 
 func procedureOf(op *workload.Op) (function string, args []byte) {

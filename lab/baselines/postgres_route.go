@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/lab/workload"
@@ -40,12 +41,9 @@ func (p *postgres) route(op *workload.Op) (stops []stop) {
 
 // journey is one attempt at a write.
 type journey struct {
-	op     *workload.Op
-	region int    // where it is now
-	guests []byte // the rows that it has been lent
+	call
+	region int // where it is now
 	loans  []loan
-	// atHost ends its turns on the host's rows.
-	atHost []func()
 }
 
 // loan is some rows of a lender, on which it is the journey's turn until they are back.
@@ -55,49 +53,51 @@ type loan struct {
 }
 
 func (p *postgres) write(ctx context.Context, from int, op *workload.Op) object.Outcome {
-	j := &journey{op: op, region: from}
-	outcome, changed := j.follow(ctx, p.route(op))
+	j := &journey{call: call{op: op}, region: from}
+	outcome := j.follow(ctx, p.route(op))
 	for _, l := range j.loans {
-		go l.end(j.region, op.ID, outcome.Status, changed)
+		go l.end(j.region, op.ID, outcome.Status, j.changed)
 	}
 	cross(j.region, from)
 	return outcome
 }
 
-// follow runs the write at the last stop, and returns what became of the lent rows.
-func (j *journey) follow(ctx context.Context, route []stop) (outcome object.Outcome, changed []byte) {
+// follow runs the write at the last stop, and returns once that is safe.
+func (j *journey) follow(ctx context.Context, route []stop) object.Outcome {
+	if err := j.commitAtHost(ctx, route); err != nil {
+		return unknown(err)
+	}
+	if err := j.write.await(); err != nil {
+		return unknown(err)
+	}
+	return j.outcome
+}
+
+func (j *journey) commitAtHost(ctx context.Context, route []stop) error {
 	host := route[len(route)-1].primary
-	defer j.leaveHost()
-	var hosted []object.Key
 	for _, s := range route {
 		cross(j.region, s.region)
 		j.region = s.region
-		leave := s.gate.enter(s.keys)
-		if s.primary == host {
-			j.atHost = append(j.atHost, leave)
-			hosted = append(hosted, s.keys...)
-		} else if err := j.borrow(ctx, s, leave); err != nil {
-			return unknown(err), nil
+		if s.primary != host {
+			if err := j.borrow(ctx, s); err != nil {
+				return err
+			}
+			continue
 		}
+		carts := slices.DeleteFunc(slices.Clone(s.keys), ofEvent)
+		leave := s.gate.enter(carts)
+		defer leave()
+		j.carts = append(j.carts, carts...)
+		j.ofEvents = append(j.ofEvents, slices.DeleteFunc(s.keys, func(key object.Key) bool { return !ofEvent(key) })...)
 	}
-	write := host.standby.begin(hosted)
-	outcome, changed = host.call(ctx, j.op, j.guests)
-	j.leaveHost()
-	if err := host.standby.finish(write); err != nil {
-		return unknown(err), nil
-	}
-	return outcome, changed
+	host.commit(&j.call)
+	return nil
 }
 
-func (j *journey) leaveHost() {
-	for _, leave := range j.atHost {
-		leave()
-	}
-	j.atHost = nil
-}
+func ofEvent(key object.Key) bool { return strings.HasPrefix(string(key), eventPrefix) }
 
-func (j *journey) borrow(ctx context.Context, s stop, leave func()) error {
-	j.loans = append(j.loans, loan{s, leave})
+func (j *journey) borrow(ctx context.Context, s stop) error {
+	j.loans = append(j.loans, loan{s, s.gate.enter(s.keys)})
 	err := s.writers.QueryRow(ctx, "SELECT lend_rows($1, $2, $3)", [16]byte(j.op.ID), s.keys, j.guests).Scan(&j.guests)
 	if err != nil {
 		return err

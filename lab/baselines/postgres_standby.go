@@ -53,11 +53,18 @@ func (s *standby) begin(keys []object.Key) *unsafeWrite {
 	return w
 }
 
-// finish returns once a write that has committed is safe.
-func (s *standby) finish(w *unsafeWrite) error {
+// await returns once the write is safe, or its flush has failed.
+func (w *unsafeWrite) await() error {
+	<-w.done
+	return w.err
+}
+
+// finish makes a write that has committed safe.
+func (s *standby) finish(w *unsafeWrite) {
 	defer close(w.done)
-	if w.err = s.flush(); w.err != nil {
-		return w.err
+	w.err = s.flush()
+	if w.err != nil {
+		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -66,7 +73,6 @@ func (s *standby) finish(w *unsafeWrite) error {
 			delete(s.unsafe, key)
 		}
 	}
-	return nil
 }
 
 // awaitRow returns once whatever has been read of a row is safe.
@@ -74,12 +80,8 @@ func (s *standby) awaitRow(key object.Key) error {
 	s.mu.Lock()
 	w := s.unsafe[key]
 	s.mu.Unlock()
-	if w == nil {
+	if w == nil || w.await() == nil {
 		return nil
 	}
-	<-w.done
-	if w.err != nil {
-		return s.flush()
-	}
-	return nil
+	return s.flush()
 }
