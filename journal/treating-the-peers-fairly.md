@@ -48,7 +48,7 @@ So we asked of each remaining weakness whether it was the peer's or ours.
 | etcd took one write to a key for each round trip, and one request for each operation. We had called merging them "a holder's job" | The application merges them. It keeps versions in the values, since etcd's count transactions |
 | PostgreSQL's writes to one row each waited for the application to hear of the last | Those that wait for one event share a pipeline and a transaction |
 | A hot block beyond a peer's means made it collapse: in a rehearsal etcd fell to 160 writes a second, and the regional primaries to 106. Refused writes had lent their carts first, and a repricing failed etcd's whole batch | Writes are refused before they cost anything, and a batch keeps its price books too. etcd then carried all 4,000, at a smaller `--scale` |
-| A primary per region could not play `baskets` | It lends any rows, and not only carts. All writes take their rows in one order, the cart and then events by region, so none deadlocks |
+| A primary per region could not play `baskets` | It lends any rows, and not only carts. All writes take their rows in one order, so none deadlocks: the cart, and then events by popularity. Our first order, by region, lent the events of sales, and stalled for over a minute |
 | A remote checkout's answer waited until its cart was stored again | That happens meanwhile. A read of the cart waits for it |
 | No TLS, which favoured the peers | TLS wherever Fletch has it |
 

@@ -17,13 +17,11 @@ import (
 	"github.com/halden-market/fletch/lab/workload"
 )
 
-// eventPrefix begins the keys of all but carts.
-const eventPrefix = "event/"
-
 // postgres is the shop on PostgreSQL: on one primary, or on one in each region
 // with the objects that are born there. The application runs beside each.
 type postgres struct {
 	primaries []*primary
+	onSale    map[int]bool // the events of the workload's sales
 }
 
 type primary struct {
@@ -54,11 +52,11 @@ func (p *postgres) loaded(ctx context.Context) error {
 }
 
 func (p *postgres) serve(from int, op *workload.Op) object.Outcome {
+	if !op.IsRead() {
+		return p.write(from, op)
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), waitLimit)
 	defer cancel()
-	if !op.IsRead() {
-		return p.write(ctx, from, op)
-	}
 	home := p.home(op.Keys[0])
 	return travel(from, home.region, func() object.Outcome { return home.read(ctx, op.Keys[0]) })
 }

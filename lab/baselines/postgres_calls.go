@@ -3,7 +3,6 @@ package baselines
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
@@ -19,8 +18,8 @@ const maxCalls = 64
 type call struct {
 	op     *workload.Op
 	guests []byte // the rows that other primaries have lent
-	// The rows that it writes here. The caller has the turn on carts, and the transaction takes that on ofEvents.
-	carts, ofEvents []object.Key
+	// The rows that it writes here. The caller has the turn on those held, and the transaction takes it on the busiest.
+	held, busiest []object.Key
 
 	// These are set before committed is closed.
 	outcome   object.Outcome
@@ -33,15 +32,15 @@ type call struct {
 // exactly while it is in the map, and those that come meanwhile share the next.
 type eventQueues struct {
 	mu      sync.Mutex
-	waiting map[string][]*call
+	waiting map[int][]*call
 }
 
 // add queues a call, and reports whether the event was idle.
-func (q *eventQueues) add(event string, c *call) (idle bool) {
+func (q *eventQueues) add(event int, c *call) (idle bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.waiting == nil {
-		q.waiting = map[string][]*call{}
+		q.waiting = map[int][]*call{}
 	}
 	calls, busy := q.waiting[event]
 	q.waiting[event] = append(calls, c)
@@ -49,7 +48,7 @@ func (q *eventQueues) add(event string, c *call) (idle bool) {
 }
 
 // take returns an event's next calls. If there are none, the event becomes idle.
-func (q *eventQueues) take(event string) []*call {
+func (q *eventQueues) take(event int) []*call {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	calls := q.waiting[event]
@@ -62,20 +61,19 @@ func (q *eventQueues) take(event string) []*call {
 }
 
 // commit returns once a call has committed on the primary. It is not safe yet.
-func (p *primary) commit(c *call) {
+func (p *primary) commit(c *call, event int) {
 	c.committed = make(chan struct{})
-	if len(c.ofEvents) == 0 {
+	if event == noEvent {
 		p.transact([]*call{c})
 		return
 	}
-	event, _, _ := strings.Cut(strings.TrimPrefix(string(c.ofEvents[0]), eventPrefix), "/")
 	if p.events.add(event, c) {
 		go p.drain(event)
 	}
 	<-c.committed
 }
 
-func (p *primary) drain(event string) {
+func (p *primary) drain(event int) {
 	for calls := p.events.take(event); len(calls) > 0; calls = p.events.take(event) {
 		p.transact(calls)
 	}
@@ -84,19 +82,19 @@ func (p *primary) drain(event string) {
 // transact sends some calls in one pipeline, which is one transaction.
 func (p *primary) transact(calls []*call) {
 	var batch pgx.Batch
-	var carts, ofEvents []object.Key
+	var held, busiest []object.Key
 	for _, c := range calls {
 		function, args := procedureOf(c.op)
 		batch.Queue("SELECT rejection, result, versions, guests FROM "+function+"($1, $2, $3, $4)",
 			[16]byte(c.op.ID), c.op.Keys, args, c.guests).QueryRow(c.scan)
-		carts = append(carts, c.carts...)
-		ofEvents = append(ofEvents, c.ofEvents...)
+		held = append(held, c.held...)
+		busiest = append(busiest, c.busiest...)
 	}
-	slices.Sort(ofEvents)
-	ofEvents = slices.Compact(ofEvents)
+	slices.Sort(busiest)
+	busiest = slices.Compact(busiest)
 
-	leave := p.gate.enter(ofEvents)
-	write := p.standby.begin(append(carts, ofEvents...))
+	leave := p.gate.enter(busiest)
+	write := p.standby.begin(append(held, busiest...))
 	ctx, cancel := context.WithTimeout(context.Background(), waitLimit)
 	defer cancel()
 	err := p.writers.SendBatch(ctx, &batch).Close()

@@ -64,7 +64,12 @@ func startPostgres(ctx context.Context, site *site, config Config, regions []int
 	if err := in.makeTemplate(ctx); err != nil {
 		return nil, err
 	}
-	db := &postgres{primaries: make([]*primary, len(regions))}
+	db := &postgres{primaries: make([]*primary, len(regions)), onSale: map[int]bool{}}
+	for _, phase := range config.Layout.Phases {
+		for _, sale := range phase.Sales {
+			db.onSale[sale.Event%config.Layout.Events] = true
+		}
+	}
 	var all errgroup.Group
 	for i, region := range regions {
 		all.Go(func() (err error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/halden-market/fletch/internal/core/object"
@@ -16,26 +17,49 @@ import (
 // operation again finishes it.
 //
 // Two-phase commit would keep every event's rows locked across the world. Here a checkout lends
-// only its cart, and a basket over two regions the rows of one event.
+// only its cart, and a basket over two regions the rows of its less popular event.
 
-// stop is a primary, and the rows that a write needs there.
-type stop struct {
-	*primary
-	keys []object.Key
+// noEvent is the event of a cart.
+const noEvent = -1
+
+func eventOf(key object.Key) int {
+	rest, found := strings.CutPrefix(string(key), "event/")
+	if !found {
+		return noEvent
+	}
+	number, _, _ := strings.Cut(rest, "/")
+	event, _ := strconv.Atoi(number)
+	return event
 }
 
-// route has the cart first, and then the events in the order of their regions. All writes
-// wait for rows in that order, so none deadlocks. The host may be the first stop as well.
+// stop is the rows that a write needs of one event, or its carts, and their primary.
+type stop struct {
+	*primary
+	event int
+	keys  []object.Key
+}
+
+// route has the cart first, and then the events from the least popular to the most: one that is
+// on sale, or else that with the lowest number. All writes wait for rows in that order, so none deadlocks.
 func (p *postgres) route(op *workload.Op) (stops []stop) {
-	keys := slices.Clone(op.Keys[:op.Writes])
-	slices.SortStableFunc(keys[1:], func(a, b object.Key) int { return cmp.Compare(p.home(a).region, p.home(b).region) })
-	for _, key := range keys {
-		if home := p.home(key); len(stops) == 0 || stops[len(stops)-1].primary != home {
-			stops = append(stops, stop{primary: home})
+	for _, key := range op.Keys[:op.Writes] {
+		event := eventOf(key)
+		if i := slices.IndexFunc(stops, func(s stop) bool { return s.event == event }); i >= 0 {
+			stops[i].keys = append(stops[i].keys, key)
+		} else {
+			stops = append(stops, stop{p.home(key), event, []object.Key{key}})
 		}
-		last := &stops[len(stops)-1]
-		last.keys = append(last.keys, key)
 	}
+	rank := func(s stop) int {
+		switch {
+		case s.event == noEvent:
+			return 0
+		case p.onSale[s.event]:
+			return 2
+		}
+		return 1
+	}
+	slices.SortFunc(stops, func(a, b stop) int { return cmp.Or(rank(a)-rank(b), b.event-a.event) })
 	return stops
 }
 
@@ -52,67 +76,66 @@ type loan struct {
 	leave func()
 }
 
-func (p *postgres) write(ctx context.Context, from int, op *workload.Op) object.Outcome {
+func (p *postgres) write(from int, op *workload.Op) object.Outcome {
 	j := &journey{call: call{op: op}, region: from}
-	outcome := j.follow(ctx, p.route(op))
+	err := j.commit(p.route(op))
+	if err == nil {
+		err = j.write.await()
+	}
+	if err != nil {
+		j.outcome = unknown(err)
+	}
 	for _, l := range j.loans {
-		go l.end(j.region, op.ID, outcome.Status, j.changed)
+		go l.end(j.region, &j.call)
 	}
 	cross(j.region, from)
-	return outcome
-}
-
-// follow runs the write at the last stop, and returns once that is safe.
-func (j *journey) follow(ctx context.Context, route []stop) object.Outcome {
-	if err := j.commitAtHost(ctx, route); err != nil {
-		return unknown(err)
-	}
-	if err := j.write.await(); err != nil {
-		return unknown(err)
-	}
 	return j.outcome
 }
 
-func (j *journey) commitAtHost(ctx context.Context, route []stop) error {
-	host := route[len(route)-1].primary
-	for _, s := range route {
-		cross(j.region, s.region)
-		j.region = s.region
-		if s.primary != host {
-			if err := j.borrow(ctx, s); err != nil {
-				return err
-			}
-			continue
+// commit gathers the write's rows, and runs it at the last stop.
+func (j *journey) commit(route []stop) error {
+	last := route[len(route)-1]
+	j.moveTo(route[0])
+	for i, s := range route[:len(route)-1] {
+		leave := s.gate.enter(s.keys)
+		if s.primary == last.primary {
+			defer leave()
+			j.held = append(j.held, s.keys...)
+		} else if err := j.borrow(loan{s, leave}, route[i+1]); err != nil {
+			return err
 		}
-		carts := slices.DeleteFunc(slices.Clone(s.keys), ofEvent)
-		leave := s.gate.enter(carts)
-		defer leave()
-		j.carts = append(j.carts, carts...)
-		j.ofEvents = append(j.ofEvents, slices.DeleteFunc(s.keys, func(key object.Key) bool { return !ofEvent(key) })...)
+		j.moveTo(route[i+1])
 	}
-	host.commit(&j.call)
+	j.busiest = last.keys
+	last.commit(&j.call, last.event)
 	return nil
 }
 
-func ofEvent(key object.Key) bool { return strings.HasPrefix(string(key), eventPrefix) }
+func (j *journey) moveTo(s stop) {
+	cross(j.region, s.region)
+	j.region = s.region
+}
 
-func (j *journey) borrow(ctx context.Context, s stop) error {
-	j.loans = append(j.loans, loan{s, s.gate.enter(s.keys)})
-	err := s.writers.QueryRow(ctx, "SELECT lend_rows($1, $2, $3)", [16]byte(j.op.ID), s.keys, j.guests).Scan(&j.guests)
-	if err != nil {
+// borrow marks rows as lent. That is safe before the journey leaves their primary.
+func (j *journey) borrow(l loan, next stop) error {
+	j.loans = append(j.loans, l)
+	ctx, cancel := context.WithTimeout(context.Background(), waitLimit)
+	defer cancel()
+	err := l.writers.QueryRow(ctx, "SELECT lend_rows($1, $2, $3)", [16]byte(j.op.ID), l.keys, j.guests).Scan(&j.guests)
+	if err != nil || next.primary == l.primary {
 		return err
 	}
-	return s.standby.flush()
+	return l.standby.flush()
 }
 
 // end takes the rows back to their lender, unless it is unknown whether the write ran. If that
 // fails they stay lent, and the run's final read of all objects fails too.
-func (l loan) end(from int, id object.OpID, status object.Status, changed []byte) {
+func (l loan) end(from int, c *call) {
 	defer l.leave()
 	cross(from, l.region)
-	if status.Ran() {
+	if c.outcome.Status.Ran() {
 		ctx, cancel := context.WithTimeout(context.Background(), waitLimit)
 		defer cancel()
-		_, _ = l.writers.Exec(ctx, "SELECT return_rows($1, $2, $3)", [16]byte(id), l.keys, changed)
+		_, _ = l.writers.Exec(ctx, "SELECT return_rows($1, $2, $3)", [16]byte(c.op.ID), l.keys, c.changed)
 	}
 }
