@@ -55,6 +55,16 @@ So we asked of each remaining weakness whether it was the peer's or ours.
 **The application server's CPU is left out,** and every table says so. It runs inside the load generator, and speaks no HTTP, so counting it would mean
 writing a web service that is as well tuned as Fletch's. A slow one would flatter Fletch again. Leaving it out errs against us.
 
+Rehearsals, which are not results: one run each of the last phase, at `--scale 0.03 --seconds 0.15`, on 32 processors with a load average of 50 to 110. Every history passed the checker.
+
+| All checkouts, p99 ms | etcd | one primary | a primary per region |
+|---|---|---|---|
+| `baskets` | 268 | 175 | 380 |
+| `hot-block` | 2,348 | 179 | 268 |
+| `global-on-sale` | endless: 3,800 of its 6,000 writes a second | 281 | 11,211: 2,800 a second |
+
+A single primary is the rival to beat. Every operation crosses the world once, whatever rows it joins, so `baskets` costs it no more than `peak`. Fletch has 308 there in the timed simulator.
+
 **A second wrong guess:** even after the review we believed that PostgreSQL could not carry the hot block. With a round trip to the application for each write it took 1,059
 a second in a rehearsal on a crowded machine (`--scale 0.03 --seconds 0.15`). With pipelines it took all 4,024, and the p99 of all checkouts was 179 ms. That is
 better than Fletch has in the timed simulator. Not done: a stored procedure that sells to many carts in one call.
