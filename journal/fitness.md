@@ -74,12 +74,21 @@ The sale's p99 was then 1,970 ms from the fifth second on, against a usual 228. 
 |---|---|---|
 | The evidence was three windows of 300 ms, whether a quarter of the time was lost or four fifths | Lost time beyond a fifth adds up, to 0.3 s. That is quicker for a bad stutter, and more patient with a mild one | unfit after 0.6 s, not 1.2 |
 | The notice is sized for slow links, which also delay the news | 0.4 s for starvation | the handover ends after 1.7 s, not 2.8 |
-| The starved holder's throttle outlived it, and its successor took the backlog for overload. It was held to 4,000 operations a second, where it could do 12,000, and each refusal cost a second | Credits end with their leader. A new leader throttles nothing for 2 s, and gates pace the backlog | 23,000 refusals became about 700 |
+| The starved holder's throttle outlived it, and its successor took the backlog for overload. It was held to 4,000 operations a second, where it could do 12,000, and each refusal cost a second | Credits ended with their leader, and a new leader throttled nothing for 2 s. [That went too far](#a-hot-potato) | 23,000 refusals became about 2,000 |
 | The stuttering proxy got no pong for 0.8 s, concluded that no neighbour was fit, and offered to relay again. A tenth of the sale's traffic then took 1.1 s | It goes by the last news that it has | no second stall |
 
 Our wrong guess was that placement tore the sale apart. It had done so once, but not here. A faster rise of the credit was tried too, and changed nothing.
 We first waited for a whole second of strain before any throttling. That left a short, sharp rush unthrottled, and a test said so.
 On real machines whose hosts took a sixth of their time, a lag of 24 ms then still set off the throttle for a sale that its holder could serve: 9,588 refusals, and a p99 of 2.3 s. It now takes 48 ms.
+
+## A hot potato
+Those changes met the stutter's goal on real machines: 272 ms from the fifth second on, against 266. Then `overload` ran on machines where Osaka's host took half of its time,
+and Seoul's a quarter. The holder was starved *by the sale*, since a virtual machine that asks for more loses more. It handed over after 2 s. Its successor had no throttle, was starved,
+and handed over. The logs show shelves changing their leader eight times in 25 s, through Osaka, Seoul and Tokyo. The sale got 190 writes a second, and 886,000 operations were never answered.
+
+We had assumed that starvation belongs to the proxy. It can as well belong to the shelf, and travel with it. So now:
+- **A proxy that stands in for another keeps the shelf for 15 s,** even if it is starved. It still hands it back, and still yields for slow links or a slow disk.
+- **A new leader is sent four times the last one's credit,** not everything, and may throttle from its first moment. The stutter costs 2,600 refusals for that in the simulator, and ends no later.
 
 ## What is left
 - The first 2 s of a fault are as bad as before. Most of that is the evidence and the notice. A swamped proxy's own shoppers took 9 s to get clear of it.

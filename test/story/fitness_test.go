@@ -16,12 +16,16 @@ func slowDown(machines []*sim.Machine, by time.Duration) {
 	}
 }
 
-// stutter stops a proxy for 80 ms of every 100, for three seconds.
-func stutter(s *story.Stage, m *sim.Machine) {
+// stutter stops some proxies for 80 ms of every 100, for three seconds.
+func stutter(s *story.Stage, machines ...*sim.Machine) {
 	for range 30 {
-		m.Pause()
+		for _, m := range machines {
+			m.Pause()
+		}
 		s.Advance(80 * time.Millisecond)
-		m.Resume()
+		for _, m := range machines {
+			m.Resume()
+		}
 		s.Advance(20 * time.Millisecond)
 	}
 }
@@ -49,6 +53,25 @@ func TestAHolderThatStuttersHandsOverToItsNeighbour(t *testing.T) {
 			t.Errorf("%v took over", successor)
 		}
 		s.Await("its shelf's return", func() bool { return holder.Core().Stats().Shelves == 1 })
+	})
+}
+
+// A shelf whose own load starves its holder would otherwise go round all its voters, and fail over at each.
+func TestASuccessorThatIsStarvedTooKeepsTheShelfForAWhile(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key, home := s.Create("osaka-2"), s.Machine("osaka-2")
+		stutter(s, home)
+		successor := s.Holder(key)
+		stutter(s, home, successor)
+		if holder := s.Holder(key); holder != successor {
+			t.Fatalf("%v has passed it on to %v", successor, holder)
+		}
+		for range 5 {
+			stutter(s, home, successor)
+		}
+		if holder := s.Holder(key); holder == successor || holder == home {
+			t.Errorf("%v has it in the end", holder)
+		}
 	})
 }
 

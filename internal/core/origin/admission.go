@@ -14,6 +14,8 @@ const (
 	window = 512
 	// creditLife is how long a holder's credit binds without being renewed.
 	creditLife = 2 * time.Second
+	// successorFactor is how much more a new leader is sent, until it gives its own credit.
+	successorFactor = 4
 	// creditBurst is how much unused credit can be saved up.
 	creditBurst = 50 * time.Millisecond
 	// An operation may draw its credit early by its age over seniorityFactor, up to maxSeniority.
@@ -123,9 +125,15 @@ func (a *admission) release(op *object.Operation, answer *wire.Answer, now time.
 	}
 }
 
-// newLeader lifts the limits of a shelf's last leader. It may have lost the shelf for being slow.
+// newLeader raises the limits of a shelf's last leader, which may have lost the shelf for being slow.
+// They are not lifted, since the load may be what made it slow.
 func (a *admission) newLeader(shelf object.ShelfID) {
-	maps.DeleteFunc(a.credits, func(_ object.Key, c *credit) bool { return c.from == shelf })
+	for _, c := range a.credits {
+		if c.from == shelf {
+			c.from = 0
+			c.gap /= successorFactor
+		}
+	}
 }
 
 func (a *admission) tick(now time.Duration) {

@@ -73,19 +73,23 @@ func TestAnOlderOperationGetsCreditBeforeANewOne(t *testing.T) {
 	}
 }
 
-func TestACreditEndsWithTheLeaderThatGaveIt(t *testing.T) {
+func TestANewLeaderIsSentMoreThanTheLastButNotEverything(t *testing.T) {
 	op := &object.Operation{Keys: []object.Key{"hot"}, Writes: 1}
-	a, now := newAdmission(), time.Hour
-	a.admit(op, now)
-	a.release(op, &wire.Answer{Shelf: 7, Credit: 1}, now)
-	a.admit(op, now)
-	a.newLeader(8)
-	if _, admitted := a.admit(op, now); admitted {
-		t.Error("another shelf's election lifted the limit")
+	admittedInASecond := func(elected object.ShelfID) (n int) {
+		a, began := newAdmission(), time.Hour
+		a.admit(op, began)
+		a.release(op, &wire.Answer{Shelf: 7, Credit: 20}, began)
+		a.newLeader(elected)
+		a.newLeader(elected)
+		for ms := range time.Duration(1000) {
+			if _, admitted := a.admit(op, began+ms*time.Millisecond); admitted {
+				n++
+			}
+		}
+		return n
 	}
-	a.newLeader(7)
-	if _, admitted := a.admit(op, now); !admitted {
-		t.Error("the new leader is held to what the old one could do")
+	if other, same := admittedInASecond(8), admittedInASecond(7); other > 22 || same < 80 || same > 88 {
+		t.Errorf("a credit of 20 admits %d after another shelf's election, and %d after two of its own", other, same)
 	}
 }
 

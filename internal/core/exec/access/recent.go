@@ -27,7 +27,6 @@ func (t *RecentWrites) Wrote(key object.Key, now time.Duration) {
 
 // Inherit counts the last of the recent writes as present demand, for the objects that are still held.
 func (s *Stats) Inherit(t *RecentWrites, held func(object.Key) bool, now time.Duration) {
-	s.caughtUpAt = now + catchUpTime
 	last := t.writes[(t.next+len(t.writes)-1)%len(t.writes)].at
 	for _, w := range t.writes {
 		if last-w.at < rateMemory && now-w.at < 4*rateMemory && held(w.key) {

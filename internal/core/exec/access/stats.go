@@ -51,8 +51,6 @@ type Stats struct {
 	remote meter                // operations from other regions
 	work   meter
 	sample sample
-	// caughtUpAt is when a new leader should have cleared the backlog that it inherited.
-	caughtUpAt time.Duration
 	// busy lists the objects that were busy at or since the last review.
 	busy []*Use
 	// candidates lists those that were used mostly by other regions since then.

@@ -21,11 +21,8 @@ const (
 	comfortable = 12 * time.Millisecond
 	// Throttling begins after strainLimit periods in a row with a lag of strained. One long pause is not
 	// overload, and a shorter wait is better for a client than a refusal, which costs a second or more.
-	strained    = 4 * comfortable
-	strainLimit = 4
-	// catchUpTime is how long a new leader throttles nothing. The backlog of a failover is not overload
-	// either. Gates pace it without refusing it.
-	catchUpTime    = 2 * time.Second
+	strained       = 4 * comfortable
+	strainLimit    = 4
 	throttleEvery  = 100 * time.Millisecond
 	throttleMemory = 400 * time.Millisecond
 	leastCredit    = 2
@@ -45,7 +42,7 @@ type throttle struct {
 // origin may send more, or 0 for any rate. Lag is the holder's.
 func (s *Stats) Credit(key object.Key, origin object.ProxyID, lag, now time.Duration) float32 {
 	u := s.uses[key]
-	if u == nil || u.rate.rate < leastWatched || now < s.caughtUpAt {
+	if u == nil || u.rate.rate < leastWatched {
 		return 0
 	}
 	if u.throttle == nil {

@@ -97,16 +97,3 @@ func TestAThrottledHolderStaysBusyWithAShortQueue(t *testing.T) {
 		t.Errorf("in the last 10 s it ran %d, and the longest wait was %v ms", ran, longest)
 	}
 }
-
-func TestANewLeaderMayCatchUpBeforeItThrottles(t *testing.T) {
-	stats, began := access.NewStats(osaka), time.Minute
-	stats.Inherit(&access.RecentWrites{}, func(object.Key) bool { return false }, began)
-	now := began
-	for credit := float32(0); credit == 0 && now < 2*began; now += 200 * time.Microsecond {
-		run(stats, []object.Key{"hot"}, 1, osaka, now)
-		credit = stats.Credit("hot", 1, 100*time.Millisecond, now)
-	}
-	if after := now - began; after < 2*time.Second || after > 3*time.Second {
-		t.Errorf("it began to throttle after %v", after)
-	}
-}
