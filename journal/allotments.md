@@ -37,13 +37,15 @@ In the small shape, with its history checked, all 60,000 seats were sold and eac
 cut off and not killed, where the longest wait was 5.4 s. No price was charged that had been replaced for more than 0.21 s.
 
 ### With real processes
-30 proxies in 15 regions, with a fifth of the sale, on one machine of 32 cores whose load from other work was 90 to 140. That load decides the waits: even the
-other shoppers' regional checkouts had a p99 of 165 to 1,111 ms. So these runs show that the histories pass, and little about floors.
+30 proxies in 15 regions, with a fifth of the sale, on one machine of 32 cores whose load, mostly from other work, was 90 to 140 unless said. That load decides the
+waits: even the other shoppers' regional checkouts had a p99 of up to 1,111 ms. So these runs show that the histories pass, and little about floors. With so few regions, Sao Paulo's floor is 109 ms.
 
 | Last phase | Exact | Allotted |
 |---|---|---|
 | `global-on-sale`, checkouts, first run | 335/1,935 | 113/1,155, with a price that was 1.2 s old |
 | second run | 268/490 | 53/200 |
+| third run, at a load of 45 | 178/309, 7.44/13.2 floors | 27/126, 1.23/**3.37** floors, which misses the goal |
+| `hot-block`, checkouts, at a load of 45 | not run | 23/73, 1.10/2.53 floors |
 | `sell-out` of 12,000 seats, checkouts | 343/2,716 | 27/684, as a split run with two generators |
 
 Both shops sold all 12,000, and all 45,700 "sold out" of each were true.
