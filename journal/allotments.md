@@ -44,7 +44,7 @@ waits: even the other shoppers' regional checkouts had a p99 of up to 1,111 ms. 
 |---|---|---|
 | `global-on-sale`, checkouts, first run | 335/1,935 | 113/1,155, with a price that was 1.2 s old |
 | second run | 268/490 | 53/200 |
-| third run, at a load of 45 | 178/309, 7.44/13.2 floors | 27/126, 1.23/**3.37** floors, which misses the goal |
+| third run, at a load of 45 | 178/309, 7.44/13.2 floors | 27/126, 1.23/**3.37** floors, which misses the goal. Other shoppers' regional checkouts had 1.23/3.34 |
 | `hot-block`, checkouts, at a load of 45 | not run | 23/73, 1.10/2.53 floors |
 | `sell-out` of 12,000 seats, checkouts | 343/2,716 | 27/684, as a split run with two generators |
 
