@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// watchSilence is how long a stream may be silent. A proxy sends something every second.
+	// watchSilence is how long a stream may be silent, and how old its last heartbeat may be. A proxy sends one every second.
 	watchSilence = 3 * time.Second
 	// A watch leaves a proxy at which a key stays stale, after a patience that doubles. The holder
 	// may be at fault, and all its watchers should not then go round the proxies.
@@ -33,7 +33,7 @@ type EventKind string
 const (
 	// Changed gives a key's state. Version 0 means absent.
 	Changed EventKind = "object"
-	// Stale says that a key's last state may be old, since its holder is out of reach.
+	// Stale says that a key's last state may be old, since its holder is out of reach or the watch has fallen behind.
 	Stale EventKind = "stale"
 	// Live takes that back.
 	Live EventKind = "live"
@@ -49,8 +49,8 @@ type Event struct {
 // skip some, and always reaches the newest. The first is at least as new as every write that was
 // acknowledged before the call. There is no order between keys.
 //
-// It reconnects by itself, at other proxies if need be, and never goes back. Its keys are
-// stale meanwhile. It ends when the context does, and with an error only if a proxy refuses
+// It reconnects by itself, at other proxies if need be, and never goes back. Its keys are stale
+// meanwhile, and while a slow network or a slow caller keeps it over 3 s behind. It ends when the context does, and with an error only if a proxy refuses
 // it for good, as when the token has expired and there is no newer one.
 func (c *Client) Watch(ctx context.Context, keys ...string) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
@@ -78,15 +78,32 @@ type watch struct {
 	keys     map[string]*watchedKey
 	tell     func(Event)
 	patience time.Duration
+	// behind is set from an event that was seconds old when it was read, until a fresh heartbeat.
+	behind bool
 }
 
 type watchedKey struct {
 	// What the caller has been told.
 	known, stale bool
 	version      uint64
-	// doubted is set while the present stream calls the key stale.
-	doubted bool
+	// What the present stream has said: anything at all, and that the key is stale.
+	mentioned, doubted bool
 }
+
+// pulse dates a stream's last heartbeat on our clock, by when it would have come if nothing had held it up.
+type pulse struct {
+	age time.Duration // of the stream, as the heartbeat gave it
+	at  time.Time
+}
+
+// beat allows for a proxy's clock that is slower than ours by a thousandth.
+func (p *pulse) beat(age time.Duration) {
+	passed := age - p.age
+	p.age = age
+	p.at = p.at.Add(min(passed+passed/1000, time.Since(p.at)))
+}
+
+func (p *pulse) old() bool { return time.Since(p.at) > watchSilence }
 
 func (w *watch) run(ctx context.Context) *Error {
 	began := time.Now()
@@ -164,8 +181,11 @@ func (r timedReader) Read(p []byte) (int, error) {
 
 func (w *watch) read(stream io.Reader) error {
 	for _, key := range w.keys {
+		key.mentioned = false
 		key.doubted = false
 	}
+	w.behind = false
+	last := pulse{at: time.Now()}
 	lines := bufio.NewScanner(stream)
 	lines.Buffer(nil, longestLine)
 	var e Event
@@ -173,17 +193,23 @@ func (w *watch) read(stream io.Reader) error {
 	for lines.Scan() {
 		switch field, value, _ := bytes.Cut(lines.Bytes(), []byte(": ")); string(field) {
 		case "event":
-			e.Kind = EventKind(value)
+			e.Kind = kindOf(value)
 		case "data":
-			if err := json.Unmarshal(value, &e.Object); err != nil {
+			if err := parseObject(value, &e.Object); err != nil {
 				return err
 			}
 		case "":
-			w.take(e)
-			e = Event{}
+			if len(value) > 0 { // a comment
+				w.takeHeartbeat(value, &last)
+			} else if e.Kind != "" {
+				w.setBehind(w.behind || last.old())
+				w.take(e)
+				e = Event{}
+			}
 		}
 		switch {
-		case !w.doubts() || len(w.client.proxies.urls) == 1:
+		case len(lines.Bytes()) > 0: // once for each event is enough
+		case !w.behind && (len(w.client.proxies.urls) == 1 || !w.doubts()): // a new stream sheds a backlog even at the same proxy
 			leaveAt = time.Time{}
 		case leaveAt.IsZero():
 			leaveAt = time.Now().Add(w.patience + rand.N(w.patience/2))
@@ -193,6 +219,51 @@ func (w *watch) read(stream io.Reader) error {
 		}
 	}
 	return errors.Join(errors.New("the stream has ended"), lines.Err())
+}
+
+// kindOf does not allocate for the usual kind.
+func kindOf(name []byte) EventKind {
+	if string(name) == string(Changed) {
+		return Changed
+	}
+	return EventKind(name)
+}
+
+// parseObject takes a state's value as it stands, because to scan it would be most of a watcher's work.
+// A proxy writes the value last. Whatever looks different is parsed in full.
+func parseObject(data []byte, o *Object) error {
+	rest, hasKey := bytes.CutPrefix(data, []byte(`{"key":"`))
+	key, rest, _ := bytes.Cut(rest, []byte(`","version":`))
+	digits, rest, _ := bytes.Cut(rest, []byte(`,"value":`))
+	value, closed := bytes.CutSuffix(rest, []byte("}"))
+	version, err := strconv.ParseUint(string(digits), 10, 64)
+	if !hasKey || !closed || err != nil || bytes.ContainsAny(key, `"\`) {
+		var parsed Object
+		err := json.Unmarshal(data, &parsed)
+		*o = parsed
+		return err
+	}
+	*o = Object{Key: string(key), Version: version, Value: bytes.Clone(value)}
+	return nil
+}
+
+func (w *watch) takeHeartbeat(text []byte, last *pulse) {
+	if ms, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+		last.beat(time.Duration(ms) * time.Millisecond)
+		w.setBehind(w.behind && last.old())
+	}
+}
+
+func (w *watch) setBehind(behind bool) {
+	if w.behind == behind {
+		return
+	}
+	w.behind = behind
+	for _, name := range w.names {
+		if key := w.keys[name]; behind || key.mentioned {
+			w.setStale(name, behind || key.doubted)
+		}
+	}
 }
 
 func (w *watch) doubts() bool {
@@ -224,7 +295,8 @@ func (w *watch) take(e Event) {
 	default:
 		return
 	}
-	w.setStale(e.Key, key.doubted)
+	key.mentioned = true
+	w.setStale(e.Key, key.doubted || w.behind)
 }
 
 func (w *watch) setStale(name string, stale bool) {

@@ -29,6 +29,18 @@ func TestAWatchGoesOnAtTheNextProxy(t *testing.T) {
 			}
 		}
 	}
+	// crawls sends heartbeats far more slowly than they were written, and then the rest.
+	crawls := func(first, rest string) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.WriteString(w, first)
+			for age := range 8 {
+				_, _ = fmt.Fprintf(w, ": %d\n\n", age)
+				_ = http.NewResponseController(w).Flush()
+				time.Sleep(500 * time.Millisecond)
+			}
+			sends(rest, ": 9\n\n")(w, r)
+		}
+	}
 	refuses := func(status int, code string) http.HandlerFunc {
 		return func(w http.ResponseWriter, _ *http.Request) {
 			http.Error(w, `{"outcome":"refused","code":"`+code+`","detail":"`+code+`"}`, status)
@@ -42,6 +54,8 @@ func TestAWatchGoesOnAtTheNextProxy(t *testing.T) {
 		"when it ends in an event": {[]http.HandlerFunc{ends(object(1) + object(9)[:30]), sends(object(2), "")}, "1 stale 2 live"},
 		"when it is silent":        {[]http.HandlerFunc{sends(object(1), ""), sends(object(2), "")}, "1 stale 2 live"},
 		"when a key stays stale":   {[]http.HandlerFunc{sends(object(1)+"event: stale\ndata: {\"key\":\"k\"}\n\n", ":\n\n"), sends(object(2), "")}, "1 stale 2 live"},
+		"when it stays behind":     {[]http.HandlerFunc{crawls(object(1), object(2)), sends(object(3), "")}, "1 stale 2 3"},
+		"but not if it catches up": {[]http.HandlerFunc{crawls(object(1), object(2)+": 60000\n\n")}, "1 stale 2 live"},
 		"but not without a token":  {[]http.HandlerFunc{ends(object(1)), refuses(503, "unavailable"), refuses(401, "unauthorized")}, "1 stale refused: unauthorized"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -4,7 +4,7 @@ import { FletchError, type Problem } from "./error.js";
 import { avoidForMs, permanent, type Proxy } from "./operation.js";
 import { noToken, type Tokens } from "./token.js";
 
-/** How long a stream may be silent. A proxy sends something every second. */
+/** How long a stream may be silent, and how old its last heartbeat may be. A proxy sends one every second. */
 const silenceMs = 3_000;
 /**
  * A watch leaves a proxy at which a key stays stale, after a patience that doubles. The holder
@@ -17,7 +17,7 @@ const longestPauseMs = 2_000;
 
 /**
  * News of a watched key. An absent key has version 0 and no value. "stale" says that the last
- * state may be old, since the key's holder is out of reach, and "live" takes that back.
+ * state may be old, since the key's holder is out of reach or the watch has fallen behind, and "live" takes that back.
  */
 export type WatchEvent<T = unknown> = { type: "object"; key: string; version: number; value?: T } | { type: "stale" | "live"; key: string };
 
@@ -25,8 +25,25 @@ interface WatchedKey {
   /** What the caller has been told. */
   version?: number;
   stale: boolean;
-  /** Set while the present stream calls the key stale. */
+  /** What the present stream has said: anything at all, and that the key is stale. */
+  mentioned: boolean;
   doubted: boolean;
+}
+
+/** Dates a stream's last heartbeat on our clock, by when it would have come if nothing had held it up. */
+class Pulse {
+  #ageMs = 0;
+  #at = performance.now();
+
+  /** Allows for a proxy's clock that is slower than ours by a thousandth. */
+  beat(ageMs: number): void {
+    this.#at = Math.min(this.#at + (ageMs - this.#ageMs) * 1.001, performance.now());
+    this.#ageMs = ageMs;
+  }
+
+  get old(): boolean {
+    return performance.now() - this.#at > silenceMs;
+  }
 }
 
 interface End {
@@ -41,10 +58,12 @@ export class Watch<T> {
   readonly #tokens: Tokens;
   readonly #decode: (text: string) => unknown;
   #patienceMs = firstPatienceMs;
+  /** Set from an event that was seconds old when it was read, until a fresh heartbeat. */
+  #behind = false;
 
   constructor(proxies: Proxy[], keys: string[], tokens: Tokens, decode: (text: string) => unknown) {
     this.#proxies = proxies;
-    this.#keys = new Map(keys.map((key) => [key, { stale: false, doubted: false }]));
+    this.#keys = new Map(keys.map((key) => [key, { stale: false, mentioned: false, doubted: false }]));
     this.#tokens = tokens;
     this.#decode = decode;
   }
@@ -116,15 +135,18 @@ export class Watch<T> {
   }
 
   async *#read(next: () => Promise<{ value?: Uint8Array }>): AsyncGenerator<WatchEvent<T>> {
-    for (const key of this.#keys.values()) key.doubted = false;
+    for (const key of this.#keys.values()) Object.assign(key, { mentioned: false, doubted: false });
+    this.#behind = false;
+    const pulse = new Pulse();
     const decoder = new TextDecoder();
     let text = "";
     let leaveAt = Infinity;
     for (let chunk = await next(); chunk.value; chunk = await next()) {
       const blocks = (text + decoder.decode(chunk.value, { stream: true })).split("\n\n");
       text = blocks.pop() ?? "";
-      for (const block of blocks) yield* this.#take(block);
-      if (this.#proxies.length === 1 || ![...this.#keys.values()].some((key) => key.doubted)) {
+      for (const block of blocks) yield* this.#take(block, pulse);
+      // A new stream sheds a backlog even at the same proxy.
+      if (!this.#behind && (this.#proxies.length === 1 || ![...this.#keys.values()].some((key) => key.doubted))) {
         leaveAt = Infinity;
       } else if (leaveAt === Infinity) {
         leaveAt = performance.now() + this.#patienceMs * (1 + Math.random() / 2);
@@ -135,12 +157,19 @@ export class Watch<T> {
     }
   }
 
-  *#take(block: string): Generator<WatchEvent<T>> {
+  *#take(block: string, pulse: Pulse): Generator<WatchEvent<T>> {
+    if (/^: \d+$/.test(block)) {
+      pulse.beat(Number(block.slice(2)));
+      if (!pulse.old) yield* this.#setBehind(false);
+      return;
+    }
     const [, type, data] = /^event: (object|stale|live)\ndata: (.*)$/s.exec(block) ?? [];
     if (data === undefined) return;
     const state = this.#decode(data) as { key: string; version: number; value?: T };
     const key = this.#keys.get(state.key);
     if (!key) return;
+    if (pulse.old) yield* this.#setBehind(true);
+    key.mentioned = true;
     if (type !== "object") {
       key.doubted = type === "stale";
       if (type === "live") this.#patienceMs = firstPatienceMs;
@@ -149,7 +178,15 @@ export class Watch<T> {
       key.version = state.version;
       yield { type, ...state };
     }
-    yield* this.#setStale(state.key, key, key.doubted);
+    yield* this.#setStale(state.key, key, key.doubted || this.#behind);
+  }
+
+  *#setBehind(behind: boolean): Generator<WatchEvent<T>> {
+    if (this.#behind === behind) return;
+    this.#behind = behind;
+    for (const [name, key] of this.#keys) {
+      if (behind || key.mentioned) yield* this.#setStale(name, key, behind || key.doubted);
+    }
   }
 
   *#setStale(name: string, key: WatchedKey, stale: boolean): Generator<WatchEvent<T>> {

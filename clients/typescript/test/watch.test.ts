@@ -47,6 +47,22 @@ describe("a watch", { concurrency: true, timeout: 60_000 }, () => {
     assert.deepEqual(await watch(t, 4, cutOff, sends(object(2))), ["é1", "stale", "é2", "live"]);
   });
 
+  /** Sends heartbeats far more slowly than they were written, and after 4 s the rest. */
+  const crawls = (rest: string): Step => (response) => {
+    response.write(object(1));
+    let age = 0;
+    const beat = setInterval(() => response.write(++age === 8 ? rest : `: ${age}\n\n`), 500);
+    response.on("close", () => clearInterval(beat));
+  };
+
+  test("is stale while it is behind", async (t) => {
+    assert.deepEqual(await watch(t, 4, crawls(object(2) + ": 60000\n\n")), ["é1", "stale", "é2", "live"]);
+  });
+
+  test("leaves a stream that stays behind", async (t) => {
+    assert.deepEqual(await watch(t, 5, crawls(object(2)), sends(object(3))), ["é1", "stale", "é2", "é3", "live"]);
+  });
+
   test("joins an event that is cut inside a character", async (t) => {
     const bytes = Buffer.from(object(1));
     const cut = bytes.indexOf("é") + 1;

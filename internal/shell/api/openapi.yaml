@@ -243,8 +243,8 @@ paths:
         | `stale` | `{"key"}` | the proxy has been out of touch with the key's holder for up to 2 s, so the last state may be old |
         | `live` | `{"key"}` | it is in touch again |
 
-        A stream that has nothing to say sends a comment every second, so take a longer silence for a broken
-        connection. The stream ends when its token expires or is revoked, when the proxy stops, and when the client
+        A stream sends a comment at least every second, with its age in milliseconds (`: 1003`). Take a longer silence for a
+        broken connection, and events that are read seconds after their time for stale. The stream ends when its token expires or is revoked, when the proxy stops, and when the client
         has taken nothing for 10 s. A client then watches again, at any proxy.
       parameters:
         - name: key

@@ -27,6 +27,8 @@ type stream struct {
 	// rest is the end of an event that has been begun.
 	rest []byte
 
+	began  time.Duration
+	beatAt time.Duration // when it was last given a heartbeat
 	tookAt time.Duration // when the connection last took something
 	wakeAt time.Duration // when it needs a turn even without news
 	queued bool          // for a turn
@@ -60,8 +62,9 @@ func (s *stream) send(now time.Duration, scratch []byte, count *tally) (more boo
 	}
 	for sent := 0; sent < turnBytes; {
 		b := s.fill(scratch[:0], now, count)
-		if len(b) == 0 && now-s.tookAt >= heartbeatEvery {
-			b = append(b, heartbeat...)
+		if s.owesHeartbeat(len(b), now) {
+			b = appendHeartbeat(b, now-s.began)
+			s.beatAt = now
 		}
 		if len(b) == 0 {
 			s.wakeAt = s.nextEvent()
@@ -77,6 +80,15 @@ func (s *stream) send(now time.Duration, scratch []byte, count *tally) (more boo
 		sent += len(b)
 	}
 	return true, nil
+}
+
+// owesHeartbeat reports whether one should follow the bytes that fill has given. A heartbeat says that
+// all has been told, so it never follows a full write. It comes early if that saves it a write of its own.
+func (s *stream) owesHeartbeat(filled int, now time.Duration) bool {
+	if filled == 0 {
+		return now-s.beatAt >= heartbeatEvery
+	}
+	return filled < writeBytes && now-s.beatAt >= heartbeatEvery/2
 }
 
 // fill appends events, up to about writeBytes.
@@ -117,7 +129,7 @@ func (s *stream) resume(b []byte) []byte {
 }
 
 func (s *stream) nextEvent() time.Duration {
-	next := s.tookAt + heartbeatEvery
+	next := s.beatAt + heartbeatEvery
 	for i := range s.keys {
 		if at, needed := s.keys[i].cursor.Wake(&s.keys[i].topic.shown); needed {
 			next = min(next, at)

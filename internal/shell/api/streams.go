@@ -63,7 +63,8 @@ func (ss *streams) count() int {
 
 // open returns a stream that has not started. A quarter of the connections are kept for requests.
 func (ss *streams) open(x *exchange, keys []object.Key, valid func(object.Millis) bool) (*stream, *problem) {
-	s := &stream{conn: x.conn, owner: x.token.Name, valid: valid, keys: make([]watched, len(keys)), tookAt: monotonic.Mono()}
+	now := monotonic.Mono()
+	s := &stream{conn: x.conn, owner: x.token.Name, valid: valid, keys: make([]watched, len(keys)), began: now, beatAt: now, tookAt: now}
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	if 4*ss.opened >= 3*ss.server.conns.limit {
@@ -79,7 +80,7 @@ func (ss *streams) open(x *exchange, keys []object.Key, valid func(object.Millis
 			ss.topics[key] = &topic{key: key, streams: map[*stream]struct{}{}}
 		}
 		ss.topics[key].users++
-		s.keys[i] = watched{ss.topics[key], watch.NewCursor(s.tookAt)}
+		s.keys[i] = watched{ss.topics[key], watch.NewCursor(now)}
 	}
 	ss.quotas.add(s)
 	return s, nil

@@ -22,6 +22,7 @@ type listener struct {
 	t     testing.TB
 	body  io.Closer
 	lines *bufio.Reader
+	ageMs int64 // in the last heartbeat
 }
 
 func (h *harness) listen(secret, query string) *listener {
@@ -39,7 +40,7 @@ func (h *harness) listen(secret, query string) *listener {
 		h.t.Fatalf("the answer is %s with %v", resp.Status, resp.Header)
 	}
 	record(h.t, "exchange", func() any { return newRecordedExchange(h.t, req, resp, nil) })
-	return &listener{h.t, resp.Body, bufio.NewReader(resp.Body)}
+	return &listener{t: h.t, body: resp.Body, lines: bufio.NewReader(resp.Body)}
 }
 
 // next returns an event's name and data, ":" for a heartbeat, or "end".
@@ -54,6 +55,10 @@ func (l *listener) next() string {
 			return "end"
 		case line == "\n":
 			return strings.Join(fields, " ")
+		case line[0] == ':':
+			_, err := fmt.Sscanf(line, ": %d\n", &l.ageMs)
+			must(l.t, err)
+			line = ":"
 		}
 		fields = append(fields, strings.TrimSpace(strings.TrimPrefix(strings.TrimPrefix(line, "event:"), "data:")))
 	}
@@ -160,6 +165,24 @@ func TestAStreamEndsWithItsToken(t *testing.T) {
 	h.publish("a", 3, "3")
 	stays.expect(`object {"key":"a","version":3,"value":3}`)
 	h.awaitWatchers("a", 1)
+}
+
+func TestABusyStreamHasHeartbeatsThatTellItsAge(t *testing.T) {
+	t.Parallel()
+	h := start(t, Config{})
+	asked := time.Now()
+	l := h.listen(adminSecret, "key=a")
+	for version := object.Version(1); l.ageMs < 1500; version++ {
+		if version > 300 {
+			t.Fatalf("the last heartbeat was at %d ms", l.ageMs)
+		}
+		h.publish("a", version, "1")
+		l.expect(fmt.Sprintf(`object {"key":"a","version":%d,"value":1}`, version))
+		time.Sleep(20 * time.Millisecond)
+	}
+	if passed := time.Since(asked).Milliseconds(); l.ageMs > passed {
+		t.Errorf("a heartbeat says %d ms after %d", l.ageMs, passed)
+	}
 }
 
 func TestASlowWatcherSkipsStatesAndDelaysNobody(t *testing.T) {
