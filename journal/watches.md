@@ -98,6 +98,32 @@ throttle would let 75,000 streams take the core's processor.
 **Made-up keys.** A limit on all of a user's keys would have to allow a large arena's seat map, and 128 keys at each of 400 proxies already fill a hub. Keys that exist are shared with
 other watchers, and only the application makes them. So the limit is on absent ones. At 64, one account makes 25,600 feeds in 400 proxies, which is half a hub.
 
+## A reader that is behind
+The first real run with 100,000 watchers failed. Its ten generators fell 12 to 30 s behind while the proxies idled, and the lab reported a watcher that was live at its end and lacked a write.
+On loopback, with one of two generators stopped for 99% of the time, the same violation came at once, with 1,500 of 3,000 watchers missing a write. There were three faults, and none in the proxy's writer,
+which retries a blocked stream at least every second and then gives it the newest states.
+
+- **The lab hung up while others still wrote.** Each generator's watchers left 3 s after its own last operation. Now they leave in a stage of their own, after all generators' last answers.
+- **The lab hung up with states unread.** Reading on for longer would have excused a late proxy too. So a watcher reads up to the first heartbeat that was *written* over 2 s after the end, and no further.
+- **The clients called a backlog live.** `TCP_NOTSENT_LOWAT` bounds what waits at the proxy, but the client's own socket holds hundreds of states. A client that reads those never meets silence.
+
+With these mended, the same starved run missed nothing, and showed the generator's lateness as lag: 27 s at p99.
+
+| How a client can know | |
+|---|---|
+| always drain the socket, and keep each key's newest | helps a slow caller, but not a slow network or a starved process |
+| a time in each event | an event's bytes would no longer be the same for all watchers |
+| wall clocks | a phone's is not to be trusted |
+| **heartbeats with the stream's age, on busy streams too** | chosen. They ride on other writes, and the client compares only how far two clocks have run |
+
+A client that is behind says `stale` and passes the states on, since on a slow link it may never do better. If it stays behind it starts a new stream, which sheds the backlog.
+Only an event makes it `stale` that way. If old heartbeats did, a caller that takes seconds over each event would be told `stale` and `live` for ever.
+
+**What a watcher costs the lab.** The guess was JSON. Not scanning values saved only 14% (1.01 to 0.87 cores for 5,000 watchers, one run each on a busy machine). Of the 20 µs that remain for an event, 40% are
+the reads' system calls, 20% TLS, and 10% the scheduler. A poller of the lab's own would save perhaps half, and would no longer test Fletch's client. So watchers got machines of their own instead:
+`--watcher-generators`. With 5,000 watchers beside it, a generator of operations was late by 50 to 80 ms at p99.
+Apart from them it was late by 10, in a run with half as many watchers in all.
+
 ## Left
 - Two accounts at all of 400 proxies can still fill a hub with absent keys. Others' new keys are then read by their own proxies, and come up to a second later.
 - The 64 MiB of values have no quota. A caller who may read 256 of the largest objects can take them.

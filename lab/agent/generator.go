@@ -30,11 +30,12 @@ type Plan struct {
 	Run string
 	Access
 	// Layout is a workload.Layout as JSON, which unlike gob tells 0 from nothing.
-	Layout    []byte
-	Share     workload.Share
-	Directory load.Directory
-	NoDelays  bool
-	Rules     load.Rules
+	Layout []byte
+	// Share has the proxies whose shoppers it plays, and WatcherShare those whose watchers. Either may have none.
+	Share, WatcherShare workload.Share
+	Directory           load.Directory
+	NoDelays            bool
+	Rules               load.Rules
 	// IssuerKey, if set, is an issuer.Key as JSON, with which to sign each shopper a token.
 	IssuerKey []byte
 }
@@ -59,6 +60,7 @@ type work struct {
 	file     string
 	limit    int // of connections
 	tune     bool
+	untune   func() // at the end of Disperse
 
 	mu      sync.Mutex
 	state   State
@@ -73,13 +75,14 @@ const (
 	Load Stage = iota + 1
 	Warm
 	Play
+	Disperse // the watchers
 	Resolve
 	Audit
 	Seal // closes the history
 )
 
 func (s Stage) String() string {
-	return [...]string{"idle", "load", "warm", "play", "resolve", "audit", "seal"}[s]
+	return [...]string{"idle", "load", "warm", "play", "disperse", "resolve", "audit", "seal"}[s]
 }
 
 // Cue starts a stage.
@@ -109,7 +112,7 @@ func (g *Generator) Prepare(plan Plan, _ *None) error {
 }
 
 func newWork(plan Plan, file string, tune bool) (*work, error) {
-	w := &work{plan: plan, file: file, limit: connectionLimit(), tune: tune}
+	w := &work{plan: plan, file: file, limit: connectionLimit(), tune: tune, untune: func() {}}
 	trust, err := plan.Trust()
 	if err == nil {
 		err = json.Unmarshal(plan.Layout, &w.layout)
@@ -139,7 +142,9 @@ func newWork(plan Plan, file string, tune bool) (*work, error) {
 func (w *work) gatherCrowd(trust *tls.Config) (err error) {
 	all := w.layout.Watchers()
 	recorder := watchers.NewRecorder(all, func(read history.Record) { w.history.Write(&read) })
-	own := slices.DeleteFunc(all, func(other workload.Watcher) bool { return !slices.Contains(w.plan.Share[other.Region], other.Proxy) })
+	own := slices.DeleteFunc(all, func(other workload.Watcher) bool {
+		return !slices.Contains(w.plan.WatcherShare[other.Region], other.Proxy)
+	})
 	streams := watchers.Connections(w.layout, own)
 	if most := w.limit * 3 / 4; streams > most {
 		return fmt.Errorf("this generator has files for %d watchers, and was dealt %d: use more generators", most, streams)
@@ -204,9 +209,14 @@ func (w *work) perform(ctx context.Context, cue Cue) error {
 		return errors.Join(w.crowd.Gather(ctx), w.warm())
 	case Play:
 		if w.tune {
-			defer w.driver.Tune(len(w.crowd.Watchers))()
+			w.untune = w.driver.Tune(len(w.crowd.Watchers))
 		}
-		return w.crowd.Play(ctx, cue.At, func() error { return w.driver.Play(ctx, cue.At) })
+		w.crowd.Play(cue.At)
+		return w.driver.Play(ctx, cue.At)
+	case Disperse:
+		defer w.untune()
+		w.crowd.Disperse(ctx)
+		return ctx.Err()
 	case Resolve:
 		return w.driver.Resolve(ctx)
 	case Audit:
@@ -258,7 +268,7 @@ func (w *work) warm() error {
 		total += n * (1 + strays)
 	}
 	room := w.limit * 3 / 4
-	least := min(8, room/len(wanted))
+	least := min(8, room/max(len(wanted), 1))
 	scale := min(1, float64(room-least*len(wanted))/(total+1))
 	var all errgroup.Group
 	for url, n := range wanted {

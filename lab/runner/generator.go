@@ -19,11 +19,11 @@ import (
 
 // generator is an agent's generator, as the runner sees it.
 type generator struct {
-	link   *agent.Link
-	share  workload.Share
-	origin time.Time // of the runner's clock
-	clock  offset
-	latest atomic.Pointer[agent.State]
+	link                *agent.Link
+	share, watcherShare workload.Share
+	origin              time.Time // of the runner's clock
+	clock               offset
+	latest              atomic.Pointer[agent.State]
 	// These are held from fetch until they are used. Reading pieces frees them.
 	samples []report.Sample
 	pieces  net.Buffers

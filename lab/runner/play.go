@@ -40,6 +40,7 @@ func (c *runner) play(ctx context.Context) {
 	})
 	all.Go(func() { c.fail(c.takeBackup(ctx, start)) })
 	c.fail(c.stage(ctx, agent.Play, start))
+	c.fail(c.stage(ctx, agent.Disperse, time.Time{}))
 	all.Wait()
 }
 

@@ -42,6 +42,9 @@ type Config struct {
 	// region's. There must be no more than regions.
 	Generators         []*agent.Link
 	GeneratorPerRegion bool
+	// WatcherGenerators is how many of the last Generators play all watchers, and nothing else.
+	// With none, each plays the watchers of its own proxies.
+	WatcherGenerators int
 	// WaitLimit bounds each wait for machines to appear or the cluster to settle.
 	WaitLimit time.Duration
 	// Rules, if zero, are those that docs/lab.md describes.
@@ -125,11 +128,19 @@ func newRunner(config Config, abort context.CancelCauseFunc) *runner {
 	c := &runner{Config: config, origin: now, abort: abort, display: newDisplay(config.Progress)}
 	c.run = "fletch-lab-" + now.Format("20060102-150405-") + strings.ToLower(rand.Text()[:6])
 	c.report = *report.Begin(l, len(config.Generators))
-	for i, share := range l.Deal(len(config.Generators)) {
+	shopping := len(config.Generators) - config.WatcherGenerators
+	for i, share := range l.Deal(shopping) {
 		if config.GeneratorPerRegion {
 			share = l.Whole(i)
 		}
-		c.generators = append(c.generators, &generator{link: config.Generators[i], share: share, origin: now})
+		g := &generator{link: config.Generators[i], share: share, watcherShare: share, origin: now}
+		if config.WatcherGenerators > 0 {
+			g.watcherShare = l.Whole()
+		}
+		c.generators = append(c.generators, g)
+	}
+	for i, share := range l.DealWatchers(config.WatcherGenerators) {
+		c.generators = append(c.generators, &generator{link: config.Generators[shopping+i], share: l.Whole(), watcherShare: share, origin: now})
 	}
 	return c
 }
@@ -217,6 +228,7 @@ func (c *runner) prepare(ctx context.Context) error {
 	return c.each(func(g *generator) error {
 		plan := plan
 		plan.Share = g.share
+		plan.WatcherShare = g.watcherShare
 		if _, err := agent.Retry[agent.None](ctx, g.link, c.WaitLimit, "Generator.Prepare", plan); err != nil {
 			return err
 		}

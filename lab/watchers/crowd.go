@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +21,7 @@ const (
 	// Lead is how long before its first phase a watcher connects, at the earliest.
 	Lead = 3 * time.Second
 	// Linger is how long after its last phase it stays. By then it must have that phase's writes, or know that it is stale.
+	// A real one goes by the times in its stream: see exit.
 	Linger = 3 * time.Second
 	// Patience is how much longer one waits to be live again, at the end of the play.
 	Patience = 30 * time.Second
@@ -39,8 +42,8 @@ type Crowd struct {
 	ctx      context.Context
 	stop     context.CancelFunc
 	watching sync.WaitGroup
-	leave    []context.CancelFunc // by watcher
-	waiting  atomic.Int64         // the trails of open streams that are not live
+	exits    []exit       // by watcher
+	waiting  atomic.Int64 // the trails of open streams that are not live
 }
 
 // Config is what a Crowd starts from.
@@ -71,11 +74,15 @@ func Connections(l *workload.Layout, watchers []workload.Watcher) (most int) {
 
 // NewCrowd returns a crowd that has not connected yet.
 func NewCrowd(config Config) (*Crowd, error) {
-	c := &Crowd{Config: config, clients: map[[2]int]*client.Client{}, leave: make([]context.CancelFunc, len(config.Watchers))}
+	c := &Crowd{Config: config, clients: map[[2]int]*client.Client{}, exits: make([]exit, len(config.Watchers))}
 	c.ctx, c.stop = context.WithCancel(context.Background())
+	transport := exitTransport{&http.Transport{
+		DialContext: (&net.Dialer{Timeout: 5 * time.Second}).DialContext, DisableCompression: true,
+		TLSClientConfig: c.TLS, TLSHandshakeTimeout: 5 * time.Second,
+	}}
 	for _, w := range c.Watchers {
 		if seat := [2]int{w.Region, w.Proxy}; c.clients[seat] == nil {
-			fletch, err := client.New(client.Config{URLs: c.proxiesOf(w.Region, w.Proxy), Token: c.Token, TLS: c.TLS})
+			fletch, err := client.New(client.Config{URLs: c.proxiesOf(w.Region, w.Proxy), Token: c.Token, Transport: transport})
 			if err != nil {
 				return nil, err
 			}
@@ -126,27 +133,30 @@ func (c *Crowd) awaitLive(ctx context.Context) bool {
 	return true
 }
 
-// Play has the watchers come and go, around a play that starts at a time of Now. It returns when the last has left.
-func (c *Crowd) Play(ctx context.Context, start time.Duration, play func() error) error {
-	if len(c.Watchers) == 0 {
-		return play()
-	}
-	defer c.Close()
+// Play has the watchers come and go, around a play that starts at a time of Now. It returns at once.
+func (c *Crowd) Play(start time.Duration) {
 	for i := range c.Watchers {
 		w := &c.Watchers[i]
 		if w.First > 0 {
 			c.add(i, start+Arrives(&c.Layout.Workload, w, i, len(c.Watchers))-c.Now())
 		}
 		if w.Last < len(c.Layout.Phases)-1 {
-			time.AfterFunc(start+c.Layout.Start(w.Last+1)+Linger-c.Now(), c.leave[i])
+			c.exits[i].endAt(time.Now().Add(start + c.Layout.Start(w.Last+1) - c.Now()))
 		}
 	}
-	err := play()
-	if ctx.Err() == nil {
-		c.awaitLive(ctx)
-		time.Sleep(Linger)
+}
+
+// Disperse returns when the last watcher has left. The writes of all generators must have had their answers.
+func (c *Crowd) Disperse(ctx context.Context) {
+	defer context.AfterFunc(ctx, c.stop)()
+	c.awaitLive(ctx)
+	end := time.Now()
+	for i := range c.Watchers {
+		if c.Watchers[i].Last == len(c.Layout.Phases)-1 {
+			c.exits[i].endAt(end)
+		}
 	}
-	return err
+	c.watching.Wait()
 }
 
 // Close ends all streams.
@@ -157,8 +167,7 @@ func (c *Crowd) Close() {
 
 // add has a watcher connect after some time.
 func (c *Crowd) add(i int, after time.Duration) {
-	ctx, leave := context.WithCancel(c.ctx)
-	c.leave[i] = leave
+	ctx := c.exits[i].attach(c.ctx)
 	if after <= 0 {
 		c.waiting.Add(int64(trailsPerWatcher)) // at once, so that Gather waits for it
 	}

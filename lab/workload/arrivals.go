@@ -36,6 +36,9 @@ type script struct {
 // and on which share these shoppers are.
 func (s *Shoppers) Arrivals() iter.Seq[Arrival] {
 	return func(yield func(Arrival) bool) {
+		if len(s.towns) == 0 {
+			return
+		}
 		r := rand.New(rand.NewPCG(s.Seed, 1<<32|s.towns[0].stream()))
 		for phase := range s.Phases {
 			if !s.arrive(phase, r, yield) {

@@ -57,6 +57,26 @@ func (l *Layout) Watchers() (all []Watcher) {
 	return all
 }
 
+// DealWatchers makes n shares, of the proxies that have watchers. Those have about as many each.
+func (l *Layout) DealWatchers(n int) []Share {
+	if n == 0 {
+		return nil
+	}
+	shares := make([]Share, n)
+	for i := range shares {
+		shares[i] = l.Whole()
+	}
+	dealt := map[[2]int]bool{}
+	for _, w := range l.Watchers() {
+		if seat := [2]int{w.Region, w.Proxy}; !dealt[seat] {
+			share := shares[len(dealt)%n]
+			share[w.Region] = append(share[w.Region], w.Proxy)
+			dealt[seat] = true
+		}
+	}
+	return shares
+}
+
 func (l *Layout) watchersOf(sale Sale) (watchers []Watcher) {
 	outlets, event := l.outlets(sale), sale.Event%l.Events
 	blocks := min(max(sale.Blocks, 1), l.BlocksPerEvent)

@@ -68,6 +68,15 @@ func TestAWatchOutlivesItsProxyAndItsHolder(t *testing.T) {
 
 func TestTheLabPlaysWatchersOverTLS(t *testing.T) {
 	t.Parallel()
+	playWatchers(t, 0)
+}
+
+func TestTheLabPlaysWatchersOnAGeneratorOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	playWatchers(t, 1)
+}
+
+func playWatchers(t *testing.T, apart int) {
 	w, err := workload.Parse([]byte(`{"name": "watched", "seed": 1, "events": 3, "blocks_per_event": 2, "seats_per_block": 900, "carts": 500,
 		"phases": [{"seconds": 1, "sales": [{"rate": 30, "blocks": 2, "watchers": 20, "mix": {"checkout": 5, "reprice": 1}}]},
 		           {"seconds": 1, "sales": [{"rate": 30, "blocks": 2, "watchers": 50, "mix": {"checkout": 5, "reprice": 1}}]}]}`))
@@ -80,11 +89,17 @@ func TestTheLabPlaysWatchersOverTLS(t *testing.T) {
 	defer ports.Release()
 	here := agent.New(agent.Config{Binary: binary, Dir: t.TempDir()})
 	defer here.Close(false)
+	generators := []*agent.Link{here.Link()}
+	for range apart {
+		other := agent.New(agent.Config{Binary: binary, Dir: t.TempDir()})
+		t.Cleanup(func() { other.Close(false) })
+		generators = append(generators, other.Link())
+	}
 
 	r, err := runner.Run(t.Context(), runner.Config{
 		Layout: layout, Access: agent.Access{Bundle: *bundle, TLS: true}, WaitLimit: longestWait,
 		Machines:   []*fleet.Machine{{Link: here.Link(), Host: "127.0.0.1", Port: ports.Take}},
-		Generators: []*agent.Link{here.Link()},
+		Generators: generators, WatcherGenerators: apart,
 	})
 	check(t, err)
 	first, second := r.Phases[0].Watch, r.Phases[1].Watch

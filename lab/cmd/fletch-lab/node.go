@@ -17,7 +17,7 @@ const secretVariable = "FLETCH_LAB_SECRET"
 type nodeFlags struct {
 	runFlags
 	split.Plan
-	index, releaseFD int
+	index, releaseFD, watcherGenerators int
 }
 
 func init() { root.AddCommand(new(nodeFlags).command()) }
@@ -41,6 +41,7 @@ off, restarted with the same command, or lost. See docs/lab.md.`,
 	}
 	addPlan(command, &f.Plan, &f.index)
 	f.add(command, true)
+	command.Flags().IntVar(&f.watcherGenerators, "watcher-generators", 0, "so many of the --generators play all watchers and no operations, so that neither delays the other")
 	command.Flags().IntVar(&f.releaseFD, "release-fd", 0, "let the other machines go before the check, and close this file once the proxies' are free; series uses it")
 	return command
 }
@@ -67,6 +68,8 @@ func (f *nodeFlags) run(command *cobra.Command, path string) (err error) {
 		return err
 	case f.index < 0 || f.index >= roles.Size():
 		return fmt.Errorf("--index must be from 0 to %d", roles.Size()-1)
+	case f.watcherGenerators < 0 || f.watcherGenerators >= max(f.Generators, 1):
+		return errors.New("--watcher-generators must leave some of the --generators for operations")
 	case f.index > 0:
 		return f.serve(command, roles, secret)
 	}
@@ -80,6 +83,7 @@ func (f *nodeFlags) run(command *cobra.Command, path string) (err error) {
 	config.Machines = agents.Machines
 	config.Generators = agents.Generators
 	config.GeneratorPerRegion = f.Generators == 0
+	config.WatcherGenerators = f.watcherGenerators
 	if f.releaseFD > 0 {
 		// The verdict is not in yet, so the machines keep their logs.
 		config.ReleaseProxies = func() {

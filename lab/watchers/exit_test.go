@@ -1,0 +1,76 @@
+package watchers
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/sim/history"
+	"github.com/halden-market/fletch/lab/report"
+	"github.com/halden-market/fletch/lab/workload"
+)
+
+// The watcher's generator stalls for longer than Linger, from just before the last write.
+func TestAStarvedWatcherIsJudgedByWhatItsProxyWrote(t *testing.T) {
+	for name, c := range map[string]struct {
+		sendsAfter time.Duration
+		missed     int
+	}{
+		"in time":  {0, 0},
+		"too late": {Linger, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			origin := time.Now()
+			var stalled atomic.Bool
+			var written atomic.Pointer[time.Time]
+			proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				const event = "event: object\ndata: {\"key\":%q,\"version\":%d,\"value\":1}\n\n"
+				_, _ = fmt.Fprintf(w, event+event, "block", 1, "prices", 1)
+				for began := time.Now(); r.Context().Err() == nil; time.Sleep(50 * ms) {
+					if stalled.Load() {
+						_, _ = fmt.Fprintf(w, event, "prices", 2)
+					}
+					if at := written.Load(); at != nil && time.Since(*at) >= c.sendsAfter {
+						_, _ = fmt.Fprintf(w, event, "block", 2)
+					}
+					_, _ = fmt.Fprintf(w, ": %d\n\n", time.Since(began).Milliseconds())
+					_ = http.NewResponseController(w).Flush()
+				}
+			}))
+			defer proxy.Close()
+			layout := &workload.Layout{Workload: workload.Workload{Phases: []workload.Phase{{Seconds: 1}}}}
+			all := []workload.Watcher{{Keys: [2]object.Key{"block", "prices"}}}
+			recorder := NewRecorder(all, func(history.Record) {})
+			crowd, err := NewCrowd(Config{
+				Layout: layout, Watchers: all, Recorder: recorder, Directory: [][]string{{proxy.URL}}, Token: "t",
+				Now: func() time.Duration { return time.Since(origin) },
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer crowd.Close()
+			if err := crowd.Gather(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			// The watcher waits for this lock at its next state, which is one of the other key.
+			recorder.keys["prices"].mu.Lock()
+			time.AfterFunc(Linger+time.Second, recorder.keys["prices"].mu.Unlock)
+			stalled.Store(true)
+			time.Sleep(200 * ms)
+			recorder.Answered(&object.Operation{Keys: []object.Key{"block"}, Writes: 1}, &object.Outcome{Versions: []object.Version{2}}, crowd.Now())
+			written.Store(new(time.Now()))
+			crowd.Disperse(t.Context())
+
+			phases := make([]report.Phase, 1)
+			Tally(&layout.Workload, []Part{{Notes: recorder.Notes()}}, phases)
+			if got := phases[0].Watch.Missed; got != c.missed {
+				t.Errorf("%d watchers missed the write", got)
+			}
+		})
+	}
+}
