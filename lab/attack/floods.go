@@ -23,6 +23,7 @@ func init() {
 		pipelining("metrics", 256, "/metrics", withToken),
 		pipelining("status", 256, "/v1/status", withToken),
 		pipelining("reads", 1000, "/v1/objects/"+Prefix+"a@osaka", withToken),
+		pipelining("reads-crowd", 6000, "/v1/objects/"+Prefix+"a@osaka", withToken),
 		Attack{Name: "connections", About: "SIZE clients connect, ask for /healthz and hang up", Size: 512, Run: reconnect},
 		Attack{Name: "handshakes", About: "the same over TLS", Size: 512, TLS: true, Run: reconnect},
 		Attack{

@@ -27,17 +27,14 @@ const rest = 20
 // enlarge deals with what has been mapped since the last call. Where the kernel
 // declines, nothing changes.
 func (p *pages) enlarge() {
-	fresh := p.fresh()
-	if len(fresh) == 0 {
-		return
-	}
-	BorrowProc()
-	defer ReturnProc()
-	for _, at := range fresh {
+	for _, at := range p.fresh() {
+		BorrowProc() // but not for the rests, since all work costs more on two processors
 		began := time.Now()
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_HUGEPAGE)
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_COLLAPSE)
-		time.Sleep(min(rest*time.Since(began), time.Second))
+		took := time.Since(began)
+		ReturnProc()
+		time.Sleep(min(rest*took, time.Second))
 	}
 }
 
