@@ -70,6 +70,7 @@ A file tells what was known when it was written, and points forward where later 
 | | |
 |---|---|
 | [floods](floods.md) | sharing the API's processor, bodies and connections among clients |
+| [peers-first](peers-first.md) | keeping thousands of ordinary clients from starving a proxy's peers |
 | [listing](listing.md) | pages that cost what they return |
 | [state-in-memory](state-in-memory.md) | shelves in memory, and plain structs on the wire |
 | [disk](disk.md) | logs in Pebble, and large snapshots beside it |
@@ -80,6 +81,7 @@ A file tells what was known when it was written, and points forward where later 
 | [one-thread](one-thread.md) | the second, which runs a proxy on one processor |
 | [core-costs](core-costs.md) | less CPU and garbage in the core |
 | [fewer-packets](fewer-packets.md) | what an operation sends at the peak, and what it need not |
+| [hot-holder](hot-holder.md) | what a visit costs a hot holder, and running its procedures ahead on another processor |
 | [capacity](capacity.md) | what all that comes to, in operations a second per core |
 | [follow-ups](follow-ups.md) | scheduled calls that run exactly once; what carries them, and how a wave yields to shoppers |
 | [allotments](allotments.md) | a worldwide sale at local speed, by lending seats to regions; the sizes and shapes that were tried |

@@ -27,7 +27,7 @@ Not yet run on real machines: `watched-sale`, the stuttering holder, `holder-los
 - **In that second run the busiest proxy was in Stockholm before any fault,** and the first phase's p99 was 298 ms in place of 226. Stockholm is the centre, where
   [objects that roam](crossing-once.md) meet. So that rule probably caught the sale in its first moments, and the sale did not leave. The simulator has shown the same once, with a stuttering holder.
 - **The overloaded holder did 13,000 writes a second on 1.09 cores,** where earlier runs on other machines did 24,000. Whether that is the machine, the new throttle or the
-  [companions' votes](evening-out.md) is unknown. It needs old against new on one machine.
+  [companions' votes](evening-out.md) was unknown. It was [mostly the machines](hot-holder.md).
 
 ## Drawn workloads
 Of 200 pairs in the simulator at 10 × 4, 193 passed. Four were still over 1.5 times the undisturbed p99 ten seconds after the trouble (1069, 1077, 1174 and 1175). Three were
@@ -37,6 +37,5 @@ We looked at four of the seven. Each has a sale of 15,000 to 40,000 operations a
 and try again. That backlog probably outlasts the ten seconds. Draw 1174 is served in full, and its slow last phase is unexplained.
 
 ## Known and left
-- At about 10,000 requests a second on one proxy, clients starve its peers' sockets. The shell should read peers first.
 - A shelf that retires gives everything to one successor, and shedding must spread it afterwards.
 - The first two seconds of `gridlock` ([crossing-once](crossing-once.md#where-it-stands)).

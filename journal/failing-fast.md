@@ -88,5 +88,5 @@ At 40 proxies every one has enough clients to [space its rounds](rounds.md) by 4
 - A shelf was called stranded only after 6 to 7 s, and until then reads waited. [Its voters now say so](outages.md).
 - **Clients alone can still drown a region.** With 100 proxies at `--scale 0.8`, Osaka's shoppers and their retries brought each of
   Tokyo's proxies 10,000 requests a second. Reading those left no time for the peers' sockets, and it collapsed with and without
-  gates. That is several times a proxy's share of the peak. The cure belongs in the shell: read peers first.
+  gates. That is several times a proxy's share of the peak. The cure belongs in the shell: [read peers first](peers-first.md).
 - Silent takers are still offered up to eight parcels again every 400 ms, which was a twentieth of a flooded holder's time.

@@ -17,7 +17,7 @@ proxy to a thread: proxies of one region are 30 µs apart. The price is that the
 the same seconds of one workload measured 16 and 27 s here, with other work on the machine. The timeline shows the measured time beside the
 charged one, to give away what the table misses. Procedures need no hook: the core reads its processor clock every 256 steps, and each reading is charged.
 
-**The shell is modelled where it can feed a collapse:** the server's own pacer and lag meter, its bounds, sockets that are read in turn, a second
+**The shell is modelled where it can feed a collapse:** the server's own pacer and lag meter, its bounds, sockets that are read in turn (now [peers first](peers-first.md)), a second
 processor at 95%, ten proxies on eight cores, relays and lingering, 16 MB on a link, refused ports, one sync at a time, and bandwidths. Shoppers
 follow the contract's rules, with as many connections as they like.
 
