@@ -48,6 +48,7 @@ func (c *runner) takeBackup(ctx context.Context, start time.Time) error {
 	if c.Backup.At == 0 || !fleet.Sleep(ctx, time.Until(start.Add(c.Backup.At))) {
 		return nil
 	}
+	_ = os.MkdirAll(c.Backup.Dir, 0o750) // a runner without proxies has not made it; the next line reports a failure
 	dir, err := os.MkdirTemp(c.Backup.Dir, c.run+"-backup-")
 	if err != nil {
 		return err
