@@ -1,10 +1,13 @@
 package api
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -148,9 +151,11 @@ func TestLongRequestsThatNeverEndKeepNoWatchOut(t *testing.T) {
 		defer h.server.longHeads.mu.Unlock()
 		return len(h.server.longHeads.conns)
 	}
+	var conns []net.Conn
 	for i := range maxLongHeads + 10 {
 		c, err := net.Dial("tcp", h.addr)
 		must(t, err)
+		conns = append(conns, c)
 		t.Cleanup(func() { _ = c.Close() })
 		_, err = fmt.Fprint(c, "GET /v1/watch?", long)
 		must(t, err)
@@ -161,5 +166,9 @@ func TestLongRequestsThatNeverEndKeepNoWatchOut(t *testing.T) {
 	h.listen(adminSecret, long)
 	if count := reading(); count > maxLongHeads {
 		t.Errorf("%d connections have the large buffer", count)
+	}
+	must(t, conns[0].SetReadDeadline(time.Now().Add(20*time.Second)))
+	if _, err := io.ReadAll(conns[0]); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the oldest connection has kept its buffer")
 	}
 }
