@@ -1,5 +1,7 @@
 # Thrift: packets and syncs are the cost
 
+*[fewer-packets.md](fewer-packets.md) later found that an overdue commit had this switched off for a third of the time.*
+
 ## The problem
 The first adaptive run on 40 one-core machines (`peak.json`, 10 regions of 4, 375 operations a second each) took 640 µs of CPU
 an operation, with the machines 87% busy. We had expected Starlark, encoding and Pebble to matter. In the profile, running
