@@ -22,6 +22,8 @@ const clockMemory = 5 * time.Second
 type wallClocks struct {
 	// outvoted is the last time at which wrong clocks may have been a majority: never while they may be.
 	outvoted time.Duration
+	// misset is like outvoted, but leaves out late messages, of which no operator can know.
+	misset time.Duration
 	// latest is the latest date of any ID, leaving out those that wrong clocks have put far ahead.
 	latest object.Millis
 	// exposed is what latest was when the clocks were last outvoted. Receipts up to it may be gone.
@@ -116,6 +118,7 @@ func (n *nemesis) misleadClocks() {
 	}
 	n.skewed = true
 	n.clocks.outvoted = never
+	n.clocks.misset = never
 	n.clocks.exposed = n.clocks.latest
 	jump()
 	n.hold(n.rng.between(0, n.plan.Length), func() {
@@ -124,6 +127,7 @@ func (n *nemesis) misleadClocks() {
 			m.SetWallError(0)
 		}
 		n.clocks.outvoted = n.now + clockMemory
+		n.clocks.misset = n.clocks.outvoted
 		n.later(clockMemory, func() { n.skewed = false })
 	})
 }

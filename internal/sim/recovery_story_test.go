@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -594,4 +595,42 @@ func TestWatchersAreShownWhatARecoveryLeaves(t *testing.T) {
 			shows(map[object.Key]string{unheard: "3"})
 		})
 	}
+}
+
+// An operator can repair clocks, but cannot know which messages are still under way with their readings.
+func TestLateMessagesWithWrongClocksDoNotMisdateARecovery(t *testing.T) {
+	m := newLostShelf(t, 1)
+	m.put("osaka-1", "a", "1")
+	for _, machine := range m.machines {
+		machine.SetWallError(100 * time.Hour)
+	}
+	m.clocks.outvoted = never
+	late := map[[3]int]event{}
+	stop := m.Watch(func(from, to *Machine, message wire.Message) bool {
+		if raft, ok := message.(*replica.Message); ok {
+			late[[3]int{from.index, to.index, int(raft.Group)}] = copyOf(from, to, message)
+		}
+		return true
+	})
+	m.Advance(time.Second)
+	stop()
+	crashAll(m.voters[:3])
+	for _, machine := range m.machines {
+		machine.SetWallError(0)
+	}
+	m.clocks.outvoted = m.now + clockMemory
+	m.Advance(clockMemory)
+	links := slices.SortedFunc(maps.Keys(late), func(a, b [3]int) int { return slices.Compare(a[:], b[:]) })
+	for delay := time.Duration(0); delay < 30*time.Second; delay += 100 * time.Millisecond {
+		for _, link := range links {
+			m.eventQueue.add(m.now+delay, late[link])
+		}
+	}
+	(&recoveryTrial{trial: newTrial(m.Cluster, Draw(1)), rng: m.rng}).operate()
+	m.require(m.Until(15*time.Second, func() bool { return m.atlas.RecoveryEpoch() > 0 }), "the operator waits for the late messages")
+	began := m.Wall()
+	horizon := m.recoveryReport().Horizon
+	m.require(horizon < began+object.MaxLead+millis(20*time.Second), "IDs are shut out for %d ms", horizon-began)
+	m.put(m.bystander, "a", "2")
+	m.end()
 }

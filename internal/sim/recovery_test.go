@@ -205,7 +205,7 @@ func (w *recoveryTrial) destroy(machines []*Machine) {
 
 func (w *recoveryTrial) operate() {
 	w.After(w.rng.between(200*time.Millisecond, 3*time.Second), w.operate)
-	if w.clocks.misledSince(w.now) {
+	if w.now <= w.clocks.misset {
 		return // docs/recovery.md has wrong clocks repaired first
 	}
 	for _, s := range w.atlas.Shelves {
