@@ -56,14 +56,19 @@ func (bs *backups) spreadMarkers() {
 }
 
 // finish checks that every backup ends once the faults have, and that nothing is kept for any.
-func (bs *backups) finish() error {
+// Its limits count from a time that may have passed.
+func (bs *backups) finish(since time.Duration) error {
+	const limit = settleLimit + atlas.CutLease
 	c := bs.cluster
 	underWay := func(b *Backup) bool { return !b.Done }
-	if !c.Until(settleLimit+atlas.CutLease, func() bool { return !slices.ContainsFunc(bs.wanted, underWay) }) {
+	if !c.Until(since+limit-c.now, func() bool { return !slices.ContainsFunc(bs.wanted, underWay) }) {
 		return fmt.Errorf("a backup does not end; it has given up cuts because %q", bs.wanted[slices.IndexFunc(bs.wanted, underWay)].Spoiled)
 	}
+	for _, b := range bs.wanted {
+		since = max(since, b.Ended)
+	}
 	keeps := func(m *Machine) bool { return c.member(m) && m.Core().Stats().Parts > 0 }
-	for end := c.now + settleLimit + atlas.CutLease; len(c.atlas.Cuts) > 0 || slices.ContainsFunc(c.machines, keeps); c.Advance(250 * time.Millisecond) {
+	for end := since + limit; len(c.atlas.Cuts) > 0 || slices.ContainsFunc(c.machines, keeps); c.Advance(250 * time.Millisecond) {
 		if c.now > end {
 			return fmt.Errorf("no backup is under way, but the atlas has %v and %v keep parts", c.atlas.Cuts, c.where(keeps))
 		}

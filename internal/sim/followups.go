@@ -150,29 +150,47 @@ func (j *jobs) step(found node.Carried, action object.Action) {
 	j.cluster.Step(j.origin(""), found, action, func(node.Answer) {})
 }
 
-// finish waits until every follow-up has been done. The operator deals only with those that have
-// failed, and those that wrong clocks have put off for longer than a run lasts.
-func (j *jobs) finish() error {
-	c := j.cluster
+// finishDuring waits until every follow-up has been done, and makes another check meanwhile.
+// The limits of both start now, so neither gets more time because the other is slow.
+func (j *jobs) finishDuring(check func() error) error {
 	if j.FollowUps == 0 {
-		return nil
+		return check()
 	}
 	j.calm = true
-	var failed, pending node.FollowUpPage
-	for end := c.now + settleLimit; c.now < end; c.Advance(time.Second) {
-		failed = await(c, j.tidy)
-		pending = await(c, func(done func(node.FollowUpPage)) { j.page(wire.Pending, done) })
-		for _, found := range pending.Found {
-			if f := found.FollowUp; max(f.Due(), f.Progress.RetryAt) > c.Wall()+millis(settleLimit/3) && c.clocks.outvoted != 0 {
-				j.step(found, object.DropFollowUp)
-			}
-		}
-		whole := pending.Status == object.Succeeded && len(pending.Unanswered) == 0
-		if whole && pending.Counts == (wire.FollowUpCounts{}) && len(j.outstanding()) == 0 {
-			return nil
-		}
+	var verdict error
+	decided := false
+	j.windUp(j.cluster.now+settleLimit, func(err error) {
+		verdict = err
+		decided = true
+	})
+	if err := check(); err != nil {
+		return err
 	}
-	return fmt.Errorf("follow-ups are unfinished: %v; listed as pending are %.600s, and as failed %.600s", j.outstanding(), brief(pending), brief(failed))
+	j.cluster.Until(forever, func() bool { return decided })
+	return verdict
+}
+
+// windUp looks every second whether all follow-ups are done. The operator deals only with those
+// that have failed, and those that wrong clocks have put off for longer than a run lasts.
+func (j *jobs) windUp(deadline time.Duration, done func(error)) {
+	c := j.cluster
+	j.tidy(func(failed node.FollowUpPage) {
+		j.page(wire.Pending, func(pending node.FollowUpPage) {
+			for _, found := range pending.Found {
+				if f := found.FollowUp; max(f.Due(), f.Progress.RetryAt) > c.Wall()+millis(settleLimit/3) && c.clocks.outvoted != 0 {
+					j.step(found, object.DropFollowUp)
+				}
+			}
+			switch whole := pending.Status == object.Succeeded && len(pending.Unanswered) == 0; {
+			case whole && pending.Counts == (wire.FollowUpCounts{}) && len(j.outstanding()) == 0:
+				done(nil)
+			case c.now+time.Second >= deadline:
+				done(fmt.Errorf("follow-ups are unfinished: %v; listed as pending are %.600s, and as failed %.600s", j.outstanding(), brief(pending), brief(failed)))
+			default:
+				c.After(time.Second, func() { j.windUp(deadline, done) })
+			}
+		})
+	})
 }
 
 // outstanding lists the follow-ups that are still to be done. A recovery may have lost some with their carriers.

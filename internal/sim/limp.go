@@ -86,10 +86,11 @@ func (t *trial) limp() error {
 	if err := t.finish(); err != nil {
 		return fmt.Errorf("with %v %s: %w", victims, t.plan.Handicap, err)
 	}
-	if err := t.jobs.finish(); err != nil {
-		return fmt.Errorf("with %v %s: %w", victims, t.plan.Handicap, err)
+	catchUp := func() error {
+		return t.watchers.catchUp(func(m *Machine) bool { return slices.Contains(cs.origins, m) })
 	}
-	if err := t.watchers.catchUp(func(m *Machine) bool { return slices.Contains(cs.origins, m) }); err != nil {
+	// The second time, the watchers must also have what the last follow-ups wrote.
+	if err := inTurn(func() error { return t.jobs.finishDuring(catchUp) }, catchUp); err != nil {
 		return fmt.Errorf("with %v %s: %w", victims, t.plan.Handicap, err)
 	}
 	for _, e := range cs.clientOps[first:] {

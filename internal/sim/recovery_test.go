@@ -117,10 +117,14 @@ func (w *recoveryTrial) play() error {
 	}
 	w.operate()
 	w.nemesis.caused++
-	for _, stage := range []func() error{w.storm, w.finish, w.settle, w.jobs.finish, w.touchEverything, w.watchers.finish, w.backups.finish, w.rest, w.checkVersions} {
-		if err := stage(); err != nil {
-			return err
-		}
+	return inTurn(w.storm, w.finish, w.settle, w.finishFollowUps, w.touchEverything, w.watchers.finish, w.finishBackups, w.finishRecoveries, w.checkVersions)
+}
+
+// finishRecoveries is for a shelf that is struck after the cluster has settled.
+func (w *recoveryTrial) finishRecoveries() error {
+	recovering := func(s atlas.Shelf) bool { return s.Recovering() }
+	if !w.Until(settleLimit, func() bool { return !slices.ContainsFunc(w.atlas.Shelves, recovering) }) {
+		return fmt.Errorf("a late recovery does not end: %w", w.unsettled())
 	}
 	return nil
 }
@@ -256,7 +260,7 @@ func (w *recoveryTrial) checkVersions() error {
 
 func (w *recoveryTrial) summary() string {
 	var successors, unsurvived int
-	all := &atlas.RecoveryReport{} // a shelf that is lost very late may have none yet
+	var all *atlas.RecoveryReport
 	for _, s := range w.atlas.Shelves {
 		if s.Recovery != nil {
 			successors, all = successors+1, all.Join(s.Recovery)

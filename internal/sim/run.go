@@ -94,8 +94,8 @@ func (t *trial) guarded(step func() error) (err error) {
 
 func (t *trial) play() error {
 	for _, stage := range []func() error{
-		t.found, t.sale.stock, t.storm, t.finish, t.rebuild, t.settle, t.jobs.finish, t.sale.finish,
-		t.limp, t.touchEverything, t.watchers.finish, t.users.finish, t.backups.finish, t.rest, t.checkSuccessors, t.restore,
+		t.found, t.sale.stock, t.storm, t.finish, t.rebuild, t.settle, t.finishFollowUps, t.sale.finish,
+		t.limp, t.touchEverything, t.watchers.finish, t.users.finish, t.finishBackups, t.checkSuccessors, t.restore,
 	} {
 		if err := stage(); err != nil && t.excusablyStranded() {
 			t.tracef("only right answers are promised now: %v", err)
@@ -184,6 +184,33 @@ func (t *trial) finish() error {
 
 func (t *trial) settle() error { return t.Settle(settleLimit) }
 
+// inTurn runs some stages until one fails.
+func inTurn(stages ...func() error) error {
+	for _, stage := range stages {
+		if err := stage(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// finishFollowUps makes the final checks while it waits, and they are made again afterwards. The
+// wait would otherwise be extra time for whatever the faults have left stuck.
+func (t *trial) finishFollowUps() error {
+	if t.plan.Load.FollowUps == 0 {
+		return nil
+	}
+	return t.jobs.finishDuring(func() error {
+		return inTurn(t.touchEverything, func() error { return t.watchers.catchUp(t.member) }, t.rest)
+	})
+}
+
+// finishBackups checks for work left behind before it waits for the backups, as well as afterwards.
+func (t *trial) finishBackups() error {
+	began := t.now
+	return inTurn(t.rest, func() error { return t.backups.finish(began) }, t.rest)
+}
+
 // touchEverything reads each key that was ever written, so that a lost write
 // shows, and then writes it, so that an object that is stuck shows too.
 func (t *trial) touchEverything() error {
@@ -197,6 +224,7 @@ func (t *trial) touchEverything() error {
 		return err
 	}
 	for _, key := range cs.knownKeys.keys() {
+		cs.knownKeys[key].until = never // a later listing may have it again
 		cs.read(key).then = func() { cs.send(cs.put(key, cs.newValue())) }
 		if misled {
 			cs.send(cs.put(cs.keyBeside(key), cs.newValue()))
@@ -217,7 +245,7 @@ func (t *trial) rest() error {
 			if s := m.Core().Stats(); s.Pending+s.Gathering+s.Outbox > 0 {
 				err = fmt.Errorf("work is left behind: %s has %d requests, %d gatherings and %d parcels", m, s.Pending, s.Gathering, s.Outbox)
 				break
-			} else if s.Feeds > 0 {
+			} else if s.Feeds > 0 && t.watchers.stopped {
 				err = fmt.Errorf("%s has %d feeds, and nobody watches", m, s.Feeds)
 			}
 		}
