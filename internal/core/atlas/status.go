@@ -37,7 +37,7 @@ type ShelfReport struct {
 	// Plan is the newest Shelf.Planned that the shelf's log has committed to.
 	Plan    Version
 	Objects int
-	// Vacant is set if all its objects are stubs that carry no follow-ups.
+	// Vacant is set if all its objects, committed or not, are stubs that carry no follow-ups.
 	Vacant bool `msg:",omitempty"`
 	// Unsettled is set while the shelf cannot serve, or has buckets to hand on.
 	Unsettled bool

@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
@@ -234,5 +235,67 @@ func TestALateCopyOfALoadRevivesNothingAtALeaderWithAnOldAtlas(t *testing.T) {
 		inform()
 		s.Advance(3 * time.Second)
 		s.Expect(next.Name, key, "")
+	})
+}
+
+func TestARetryThatWaitsThroughARestoreDoesNotRunAgain(t *testing.T) {
+	story.Run(t, func(old *story.Stage) {
+		op := old.WriteOp("key", "1")
+		old.Succeeded(old.Do("osaka-2", op))
+		old.MustPut("osaka-2", "key", "2")
+		b, s := take(old), smaller(old)
+		early := story.Intercept(s, story.All[*wire.OpRequest])
+		retry, done := s.NewPending()
+		s.Machine("seoul-2").Submit(op, time.Minute, done)
+		restore(s, b)
+		s.Advance(time.Second)
+		early.End()
+		early.Deliver(s)
+		s.Await("its answer", func() bool { return retry.Answered })
+		if retry.Outcome.Status != object.TooOld {
+			t.Errorf("the retry is answered with %s", story.Describe(retry.Outcome))
+		}
+		s.Expect("tokyo-1", "key", "2")
+	})
+}
+
+// Its write would have a version above the floor, and the object would pass for loaded.
+func TestAWriteThatWaitsForAStubDoesNotRunDuringARestore(t *testing.T) {
+	story.Run(t, func(old *story.Stage) {
+		s := smaller(old)
+		here, there := s.UnusedKey("osaka-2"), s.UnusedKey("seoul-2")
+		old.MustPut("osaka-2", here, "1")
+		old.MustPut("osaka-2", there, "1")
+		b := take(old)
+		s.Advance(old.Now() - s.Now())
+		stubs, loads := story.Intercept(s, story.All[*wire.Parcel]), story.Intercept(s, story.All[*wire.RestoreRequest])
+		s.Machine("osaka-2").Submit(s.Write(map[object.Key]string{here: "9", there: "9"}), time.Minute, story.Ignore)
+		s.Await("a stub's parcel", stubs.Any)
+		r := s.StartRestore(b)
+		s.Await("the loading", func() bool { return s.Atlas().Restore.Stage == atlas.Loading })
+		stubs.End()
+		stubs.Deliver(s)
+		s.Advance(time.Second)
+		loads.End()
+		s.Await("the objects, which are compared with the backup", func() bool { return r.Loaded })
+	}, story.Pull)
+}
+
+func TestAWriteThatHasYetToCommitCallsARestoreOff(t *testing.T) {
+	story.Run(t, func(old *story.Stage) {
+		old.Create("osaka-2")
+		b, s := take(old), smaller(old)
+		key, holder, id := s.UnusedKey("osaka-2"), s.Machine("osaka-2"), s.Shelf("osaka-2")
+		resume := s.Watch(func(from, _ *sim.Machine, m wire.Message) bool {
+			raft, ok := m.(*replica.Message)
+			return !ok || from != holder || raft.Group != replica.GroupID(id) || len(raft.Entries) == 0
+		})
+		s.Submit(holder.Name, s.WriteOp(key, "1"))
+		r := s.StartRestore(b)
+		s.Await("a verdict", func() bool { return r.Refusal != "" || s.Atlas().Restore.Stage >= atlas.Loading })
+		resume()
+		if r.Refusal == "" {
+			t.Fatal("a cluster was restored into while it committed an object of its own")
+		}
 	})
 }

@@ -44,7 +44,7 @@ func emptiness(p *plan) (reported, empty bool) {
 	reported = p.next.BucketCreator != 0
 	for i := range p.next.Shelves {
 		if s := &p.next.Shelves[i]; s.State == atlas.Open || s.State == atlas.Retiring {
-			if news := p.news.shelf(s.ID); news.Objects > 0 && !news.Vacant {
+			if news := p.news.shelf(s.ID); news.Term != 0 && !news.Vacant {
 				return reported, false
 			}
 			reported = reported && p.news.led(s.ID)

@@ -3,6 +3,7 @@ package exec
 import (
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/custody"
 	"github.com/halden-market/fletch/internal/core/followup"
@@ -30,13 +31,25 @@ type runner struct {
 	limits    limits
 }
 
+const beforeBackup = "the operation ID is from before the backup that this cluster was restored from"
+
 // attempt ends a request if it can: from its receipt or, if all its objects are here, by
 // running it. The waiter is nil for a request that has just arrived.
 func (x *runner) attempt(r *wire.OpRequest, w *Waiter, complete bool) (ended bool) {
+	if x.Env.View.Restoring() { // it has waited here since before the restore, and its origin will try again
+		x.Queues.release(r.Op.Keys)
+		return true
+	}
 	if r.Op.RunsFollowUp() {
 		return x.attemptFollowUp(r, w, complete)
 	}
 	if r.Op.Writes > 0 {
+		// A backup has no receipts. This is judged here, since an origin may have taken the request before the restore.
+		if restore := &x.Env.View.Restore; restore.Stage == atlas.Restored && restore.Used.Has(r.Op.ID.Time()) {
+			x.Queues.release(r.Op.Keys)
+			x.Env.Send(r.ReplyTo.Proxy, x.answer(r, object.Outcome{Status: object.TooOld, Detail: beforeBackup}))
+			return true
+		}
 		first := x.Object(r.Op.Keys[0]) // which has the receipts
 		if first == nil {
 			return false

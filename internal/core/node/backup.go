@@ -40,15 +40,6 @@ func (r readiness) vetRestore(id string, objects []wire.Restored) *object.Outcom
 	return nil
 }
 
-// vetRetry ends an operation whose effects may be in the backup that this cluster was restored from,
-// or returns nil. Receipts are not restored. A follow-up needs none, since it runs only while its carrier has it.
-func vetRetry(op *object.Operation, restore *atlas.Restore) *object.Outcome {
-	if restore.Stage == atlas.Restored && op.Writes > 0 && !op.RunsFollowUp() && restore.Used.Has(op.ID.Time()) {
-		return refusal(object.TooOld, "the operation ID is from before the backup that this cluster was restored from")
-	}
-	return nil
-}
-
 // markIfDue has the shelves that are led here log the markers whose time has come.
 func (r *replicaSet) markIfDue() {
 	if len(r.env.View.Cuts) == 0 {

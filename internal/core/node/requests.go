@@ -44,9 +44,6 @@ func (n *Node) Submit(op *object.Operation, timeout time.Duration, done func(Ans
 	if refused == nil {
 		refused = vetDate(op.ID, n.clocks, n.replicas.aheadOfVoters)
 	}
-	if refused == nil {
-		refused = vetRetry(op, &n.env.View.Restore)
-	}
 	if refused == nil && op.Call != nil {
 		module, deployed := n.modules.find(n.env.View, op.Call.Module)
 		version = deployed

@@ -263,11 +263,18 @@ func (l Lane) Compare(other Lane) int {
 	return cmp.Compare(rank(l), rank(other))
 }
 
-// Vacant reports whether all objects on the shelf are stubs that carry no follow-ups.
+// Vacant reports whether all objects on the shelf and in its outboxes are stubs that carry no follow-ups.
 func (s *State) Vacant() bool {
 	for _, o := range s.Objects {
 		if o.Exists() {
 			return false
+		}
+	}
+	for _, id := range s.BusyLanes() {
+		for _, parcel := range s.Lane(id).Outbox {
+			if slices.ContainsFunc(parcel.Objects, func(o *object.Object) bool { return o.Exists() || len(o.FollowUps) > 0 }) {
+				return false
+			}
 		}
 	}
 	return s.followUps == 0
