@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -77,7 +76,7 @@ func NewCrowd(config Config) (*Crowd, error) {
 	c := &Crowd{Config: config, clients: map[[2]int]*client.Client{}, exits: make([]exit, len(config.Watchers))}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	transport := exitTransport{&http.Transport{
-		DialContext: (&net.Dialer{Timeout: 5 * time.Second}).DialContext, DisableCompression: true,
+		DialContext: dialStream, DisableCompression: true,
 		TLSClientConfig: c.TLS, TLSHandshakeTimeout: 5 * time.Second,
 	}}
 	for _, w := range c.Watchers {

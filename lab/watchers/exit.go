@@ -3,8 +3,10 @@ package watchers
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -15,7 +17,7 @@ const promised = 2 * time.Second
 
 // exit decides when a watcher hangs up. It goes by what the proxy had written, and not by what a busy
 // generator has got round to reading: the watcher leaves at the first heartbeat that was written
-// over 2 s after its end. One that has no stream leaves after Linger, and none stays beyond Patience.
+// over 2 s after its end. One that has no stream or a silent one leaves after Linger, and none stays beyond Patience.
 type exit struct {
 	leave context.CancelFunc
 	end   atomic.Pointer[time.Time] // nil until it is known
@@ -48,8 +50,15 @@ func (t exitTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	if body.exit.past(body.asked, Linger) {
 		body.exit.leave()
 	}
-	resp, err := t.RoundTripper.RoundTrip(req)
-	if err == nil {
+	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		if secured, ok := got.Conn.(*tls.Conn); ok {
+			got.Conn = secured.NetConn()
+		}
+		body.conn = got.Conn.(*streamConn)
+	}}
+	resp, err := t.RoundTripper.RoundTrip(req.WithContext(httptrace.WithClientTrace(req.Context(), trace)))
+	if err == nil && resp.StatusCode == http.StatusOK {
+		body.conn.exit.Store(body.exit)
 		body.ReadCloser = resp.Body
 		resp.Body = body
 	}
@@ -59,6 +68,7 @@ func (t exitTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 type exitBody struct {
 	io.ReadCloser
 	exit  *exit
+	conn  *streamConn
 	asked time.Time // the stream began no sooner
 	over  bool      // its last heartbeat has been read
 }
@@ -82,6 +92,11 @@ func (b *exitBody) Read(p []byte) (int, error) {
 		}
 	}
 	return length, err
+}
+
+func (b *exitBody) Close() error {
+	b.conn.exit.CompareAndSwap(b.exit, nil)
+	return b.ReadCloser.Close()
 }
 
 // heartbeatAge overlooks one that two reads share. Another follows within a second.

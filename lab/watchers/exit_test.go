@@ -18,10 +18,13 @@ import (
 func TestAStarvedWatcherIsJudgedByWhatItsProxyWrote(t *testing.T) {
 	for name, c := range map[string]struct {
 		sendsAfter time.Duration
-		missed     int
+		// fallsSilent has the proxy write nothing from 1.5 s after the write until it sends that. Its watcher does not stall.
+		fallsSilent bool
+		missed      int
 	}{
-		"in time":  {0, 0},
-		"too late": {Linger, 1},
+		"in time":         {},
+		"too late":        {sendsAfter: Linger, missed: 1},
+		"after a silence": {sendsAfter: Linger + time.Second, fallsSilent: true, missed: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -32,6 +35,9 @@ func TestAStarvedWatcherIsJudgedByWhatItsProxyWrote(t *testing.T) {
 				const event = "event: object\ndata: {\"key\":%q,\"version\":%d,\"value\":1}\n\n"
 				_, _ = fmt.Fprintf(w, event+event, "block", 1, "prices", 1)
 				for began := time.Now(); r.Context().Err() == nil; time.Sleep(50 * ms) {
+					if at := written.Load(); c.fallsSilent && at != nil && time.Since(*at) > 1500*ms {
+						time.Sleep(c.sendsAfter - time.Since(*at))
+					}
 					if stalled.Load() {
 						_, _ = fmt.Fprintf(w, event, "prices", 2)
 					}
@@ -57,17 +63,22 @@ func TestAStarvedWatcherIsJudgedByWhatItsProxyWrote(t *testing.T) {
 			if err := crowd.Gather(t.Context()); err != nil {
 				t.Fatal(err)
 			}
-			// The watcher waits for this lock at its next state, which is one of the other key.
-			recorder.keys["prices"].mu.Lock()
-			time.AfterFunc(Linger+time.Second, recorder.keys["prices"].mu.Unlock)
-			stalled.Store(true)
+			if !c.fallsSilent {
+				// The watcher waits for this lock at its next state, which is one of the other key.
+				recorder.keys["prices"].mu.Lock()
+				time.AfterFunc(Linger+time.Second, recorder.keys["prices"].mu.Unlock)
+				stalled.Store(true)
+			}
 			time.Sleep(200 * ms)
 			recorder.Answered(&object.Operation{Keys: []object.Key{"block"}, Writes: 1}, &object.Outcome{Versions: []object.Version{2}}, crowd.Now())
 			written.Store(new(time.Now()))
 			crowd.Disperse(t.Context())
 
 			phases := make([]report.Phase, 1)
-			Tally(&layout.Workload, []Part{{Notes: recorder.Notes()}}, phases)
+			violations := Tally(&layout.Workload, []Part{{Notes: recorder.Notes()}}, phases)
+			if c.fallsSilent && len(violations) == 0 {
+				t.Error("the run passes")
+			}
 			if got := phases[0].Watch.Missed; got != c.missed {
 				t.Errorf("%d watchers missed the write", got)
 			}
