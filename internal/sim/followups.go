@@ -221,10 +221,15 @@ func (c *Cluster) FollowUps(at string, q node.FollowUpQuery) node.FollowUpPage {
 
 // Step asks a machine to retry or drop a follow-up, as an operator does.
 func (c *Cluster) Step(m *Machine, found node.Carried, action object.Action, done func(node.Answer)) {
+	c.StepWithID(m, c.NewID(), found, action, done)
+}
+
+// StepWithID is Step under a given operation ID.
+func (c *Cluster) StepWithID(m *Machine, id object.OpID, found node.Carried, action object.Action, done func(node.Answer)) {
 	if t := c.followUps.byID[found.FollowUp.ID]; t != nil && action == object.DropFollowUp {
 		t.dispensable = true
 	}
-	op := &object.Operation{ID: c.NewID(), Keys: []object.Key{found.Carrier}, Writes: 1, Step: &object.Step{Action: action, FollowUp: found.FollowUp.ID}}
+	op := &object.Operation{ID: id, Keys: []object.Key{found.Carrier}, Writes: 1, Step: &object.Step{Action: action, FollowUp: found.FollowUp.ID}}
 	c.clocks.noteID(op.ID.Time(), c.Wall(), c.now)
 	m.Submit(op, 3*time.Second, done)
 }

@@ -42,6 +42,12 @@ func (x *runner) subject(op *object.Operation) *object.FollowUp {
 	return x.Object(op.Keys[op.Step.Carrier]).FollowUp(op.Step.FollowUp)
 }
 
+// yetToDrop reports whether an operation would drop a follow-up that is still there, and so cannot have
+// run before, whatever its date. Clocks that put a follow-up off may also have shut its carrier to new IDs.
+func (x *runner) yetToDrop(op *object.Operation) bool {
+	return op.Step != nil && op.Step.Action == object.DropFollowUp && x.subject(op) != nil
+}
+
 func (x *runner) sendBack(r *wire.OpRequest, status object.Status) {
 	x.Queues.release(r.Op.Keys)
 	x.Env.Send(r.ReplyTo.Proxy, x.answer(r, object.Outcome{Status: status}))

@@ -57,7 +57,7 @@ func (x *runner) attempt(r *wire.OpRequest, w *Waiter, complete bool) (ended boo
 		switch found := findReceipt(x.Leader.Committed, first, r); {
 		case !x.receipts.maySend(found):
 			return false
-		case found.receipt != nil || found.tooOld:
+		case found.receipt != nil || found.tooOld && !x.yetToDrop(r.Op):
 			x.receipts.replay(r, found)
 			return true
 		case !complete || !x.receipts.searchSpills(first, r, w):

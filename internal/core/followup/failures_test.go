@@ -133,3 +133,27 @@ func TestAPauseDoesNotOutlastClocksThatWereAhead(t *testing.T) {
 		s.Expect("seoul-3", key, "1")
 	})
 }
+
+// Clocks that were wrong can shut an object to new IDs. Old IDs show the same, and are easier to come by.
+func TestAFollowUpCanBeDroppedThoughItsCarrierFindsTheIDTooOld(t *testing.T) {
+	run(t, func(s stage) {
+		key := s.Create("osaka-2")
+		old := s.NewID()
+		s.plan("osaka-2", plan{Call: "jobs.crash", Write: keys(key)}, key)
+		s.Advance(7 * time.Minute)
+		s.MustPut("osaka-2", key, "1")
+		found := s.list(wire.Failed).Found[0]
+		for _, want := range []struct {
+			action object.Action
+			status object.Status
+		}{{object.RetryFollowUp, object.TooOld}, {object.DropFollowUp, object.Succeeded}} {
+			answer, done := s.NewPending()
+			s.StepWithID(s.Machine("osaka-1"), old, found, want.action, done)
+			s.Await("an answer", func() bool { return answer.Answered })
+			if answer.Outcome.Status != want.status {
+				s.T.Errorf("action %d ends with status %d, want %d", want.action, answer.Outcome.Status, want.status)
+			}
+		}
+		s.expectCounts(wire.FollowUpCounts{})
+	})
+}
