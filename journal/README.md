@@ -20,6 +20,7 @@ A file tells what was known when it was written, and points forward where later 
 |---|---|
 | [placement](placement.md) | why operations visit busy objects instead of pulling them, and take shortcuts past the tree |
 | [bad-days](bad-days.md) | the goals for bad days at 400 proxies, beside what real machines measured, and what is left |
+| [on-sale](on-sale.md) | the goals for watches, follow-ups, allotments and backups, beside what real machines measured |
 | [crossing-once](crossing-once.md) | baskets over two events in one round trip, and what made gridlock worse on the way |
 | [the-centre](the-centre.md) | objects that are wanted more often than they can be lent |
 | [evening-out](evening-out.md) | placement that knows about load, and puts buyers before watchers |

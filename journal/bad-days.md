@@ -1,41 +1,55 @@
 # Bad days at 400 proxies: where we stand
 
-Four decisions ended the collapses: [rolling-deploys](rolling-deploys.md), [failing-fast](failing-fast.md), [fitness](fitness.md), and placement
-([crossing-once](crossing-once.md), [evening-out](evening-out.md)). Each was made in the timed simulator. This file holds them against real machines, and lists what is left.
-Every real figure is from **one** run, or two where it says so ([reports](../reports/bad-days/README.md)), and every history was `ok`.
+The decisions are in [rolling-deploys](rolling-deploys.md), [failing-fast](failing-fast.md), [outages](outages.md), [fitness](fitness.md), [peers-first](peers-first.md), [hot-holder](hot-holder.md), and for placement
+[crossing-once](crossing-once.md), [evening-out](evening-out.md) and [the-centre](the-centre.md). Most were made in the timed simulator. This file holds them against real machines, and lists what is left.
 
-| Workload | Goal | Before | Real machines | |
+**One collapse remains, and the simulator does not show it.** See [below](#the-collapse-that-remains).
+
+Every figure is from one run, and the goals ask for the worst of three. The [first runs](../reports/bad-days/README.md) had quieter machines and a generator that held Osaka's shoppers back.
+The [second](../reports/busy-hosts/README.md) had later code, a stricter generator, and hosts that took up to half of a machine's time. So the two columns do not compare the code. Every history was right.
+
+| Workload | Goal | First runs | Second runs, on busy hosts | |
 |---|---|---|---|---|
-| `rolling-deploy` | checkout p99 during it within 1.5 times that before; none over 3 s | 600 ms, then over 30 s | 311, then 321, then 306 ms; longest 2.0 s | met |
-| `baskets` (that run's first phase) | p99 at most 400 ms | 600 | 311 | met |
-| `sudden-tenth` | at most 3% over 1 s; the last phase within 1.25 times the first | p99 26 to 29 s | 2.2%; 215 against 221 ms. In the third phase checkout p99 was 19 s, and 71,209 operations went unanswered | met |
-| | attempts on stranded shelves end within 1.5 s | 10 s | only once the atlas says stranded, after 6 to 7 s | **missed** |
-| `flapping-region` | the last phase within 1.25 times the first | never recovered | 237 against 226 ms; in a second run 267 against 298 | met |
-| | p99 at most 1.5 s in the slow phase; no stall over 5 s | 10 s | 2.9 s, and stalls of 8 to 20 s; in the second run 1.1 s, and 3.4 to 5.02 s | **missed** |
-| `overload` | `regional_read` p99 at most 20 ms | | 18.9 | met |
-| | `regional_checkout` at most 2 floors, beside 24,000 sale writes a second | | 2.24, beside about 13,000. The sale's median wait was 16 s, and 197,975 operations went unanswered | **missed** |
-| `peak` (`overload`'s first phase) | no checkout over 750 ms | over 1 s | 981 ms | **missed** |
+| `flapping-region` | p99 at most 1.5 s in the slow phase; no stall over 5 s; recovery | 1.1 s; 5.02 s; recovered | **collapsed four times of four** | **missed** |
+| `overload` | reads 20 ms and checkouts 2 floors, beside 24,000 sale writes a second | 18.9 ms; 2.24; 13,000 | **collapsed;** not run since the mend | **missed** |
+| `rolling-deploy` | p99 within 1.5 times that before; none over 3 s | 321 against 311 ms; 2.0 s | 666 against 470 ms; 7.9 s | **missed** in the second |
+| `sudden-tenth` | at most 3% over 1 s; the last phase within 1.25 times the first | 2.2%; 215 against 221 ms | 2.3%; 246 against 254 ms. 85,858 operations went unanswered | met |
+| | attempts on stranded shelves end within 1.5 s | 10 s | the longest attempt of any kind took 5.0 s, and 8,767 operations had one of over 1.5 s | **missed** |
+| `baskets` | p99 at most 400 ms | 311 | 405 | **missed** in the second |
+| `watched-sale` | the sale's p99 at most 100 ms | | 122 | **missed** |
+| a stuttering holder | after 5 s, the sale's p99 within 1.5 times its usual | | 272 against 266 ms, with a rule that was [changed since](fitness.md#a-hot-potato) | met |
+| `holder-loss` | stalls of at most 1.5 s | | 1.39 s | met |
+| `peak` | no checkout over 750 ms | 981 | 578 | met in the second |
+| `gridlock` | the same | | 922 | **missed** |
+| `hot-block` | the same | | 5,235, while a generator was 0.4 s late | **missed** |
+| `global-on-sale` | the same | | 6,226, from a throttle that has been raised since | **missed** |
 
-Both misses that concern stranded shelves and cuts have [since been mended](outages.md) in the simulator.
+Not yet run on real machines: `churn`, and drawn workloads. In the slow part of `rolling-deploy` the worst region was Ohio, and there were six elections. That report has no figure for stolen time, so we do not know whether its host was to blame.
 
-Not yet run on real machines: `watched-sale`, the stuttering holder, `holder-loss`, `churn`, `gridlock`, drawn workloads, and `peak` timed alternately against the code before.
+## The collapse that remains
+[slow-region.json](../lab/plans/slow-region.json) shows it in 30 s, on some machines. Osaka, the busiest region, is slowed by 150 ms. Its shelves move to Tokyo and Seoul, and its shoppers follow. From the third second the sale gets
+next to nothing done, a fifth of all operations go unanswered, and that lasts for as long as the load does.
 
-## What the real runs showed that the simulator had not
-- **`flapping-region` is far worse than simulated** (there: 635 ms, and stalls of 3.1 s). The generators fell up to 2 s behind in just those phases, and a wait counts from when the
-  operation was due. Regional reads of all regions were as slow as checkouts, which points at the generators too. We suspect the TLS handshakes of thousands of new connections, which the simulator does not model.
-  A second run, with generators of eight cores and some later fixes, was much better. They still fell 0.9 s behind. The cuts hurt Osaka's own shoppers, whose proxies were slow to send them elsewhere ([since mended](outages.md#a-region-that-is-cut-off)).
-- **In that second run the busiest proxy was in Stockholm before any fault,** and the first phase's p99 was 298 ms in place of 226. Stockholm is the centre, where
-  [objects that roam](crossing-once.md) meet. So that rule probably caught the sale in its first moments, and the sale did not leave. The simulator has shown the same once, with a stuttering holder.
-- **The overloaded holder did 13,000 writes a second on 1.09 cores,** where earlier runs on other machines did 24,000. Whether that is the machine, the new throttle or the
-  [companions' votes](evening-out.md) was unknown. It was [mostly the machines](hot-holder.md).
+What we know:
+- **It depends on the machines.** It came in five runs of five while those regions had one set of machines, and in neither of two on another set. There the slow phase still had a p99 of 3.2 and 4.2 s.
+- **Those three machines were 76 to 81% busy, and no proxy on them was.** The busiest used 0.64 of a core. One of the three also lost 16% of its time to its host.
+- **It is not placement's new rules.** It came without the centre, and without the rule for late operations.
+- **The simulator recovers,** even at `--slowdown 2.2`. It has no TLS handshakes, no limit on connections, and no host that takes time from a machine that asks for more.
+- A profile of one of Tokyo's proxies had a fifth of its time in handshakes, and a sixth in the core.
+
+Two suspects, neither proved:
+1. **The throttle takes any lag for the hot object's doing.** On a machine that is busy for other reasons it cuts the sale to its least credit, which cures nothing and makes a backlog. 188,000 attempts were refused so.
+2. **New connections.** A proxy admits 600 to 1,000 handshakes a second, oldest first. Shoppers who turn to another proxy each need one, and a generator that is out of connections closes old attempts to make room: 4.3 million times in one run.
+
+The next step is to give the simulator those three things, and so get a collapse that can be replayed.
 
 ## Drawn workloads
-Of 200 pairs in the simulator at 10 × 4, 193 passed. Four were still over 1.5 times the undisturbed p99 ten seconds after the trouble (1069, 1077, 1174 and 1175). Three were
-stopped unfinished, and so have no verdict (1008, 1081 and 1123). No finished run gave a wrong answer.
+Of 200 pairs in the simulator at 10 × 4, at 84ec94b, 187 passed. Nine were still over 1.5 times the undisturbed p99 ten seconds after the trouble (1025, 1072, 1073, 1126, 1129, 1153, 1164, 1175 and 1196).
+Four were stopped unfinished (1008, 1055, 1123 and 1195). No finished run gave a wrong answer. An earlier commit had 193, four and three, but the draws have changed since.
 
-We looked at four of the seven. Each has a sale of 15,000 to 40,000 operations a second. In three of them that is more than a holder can do, and refused shoppers pile up
-and try again. That backlog probably outlasts the ten seconds. Draw 1174 is served in full, and its slow last phase is unexplained.
+In the four that we traced, busy objects were being lent back and forth, or had not found their way home. Draw 1175 was [a collapse](the-centre.md#a-collapse-with-idle-processors), and is mended. The 200 have not been played again.
 
 ## Known and left
 - A shelf that retires gives everything to one successor, and shedding must spread it afterwards.
-- The first two seconds of `gridlock` ([crossing-once](crossing-once.md#where-it-stands)).
+- An object is sent to the centre without a probe, so a partial cut can trap it in a parcel until the cut ends.
+- Several stories may pass only at their own seed. One failed at 13 of 16 others, from a real bug.
