@@ -60,7 +60,9 @@ func (s sale) step() {
 	case 0:
 		s.must(s.call("shop.reprice", shop.Args{Tiers: []int64{1 + r.Int64N(99), 1 + r.Int64N(99), 1, 1}}, keys(prices)))
 	case 1:
-		s.call("allot.close_block", nil, keys(b))
+		if outcome := s.call("allot.close_block", nil, keys(b)); outcome.Detail != "it lends nothing" {
+			s.must(outcome)
+		}
 	case 2:
 		s.open(s.terms(), property.Pick(r, s.regions...), "late")
 	default:
