@@ -101,8 +101,11 @@ type Location struct {
 	Holder string `json:"holder"`
 	Region string `json:"region"`
 	Moves  uint64 `json:"moves"`
-	// Path is what the arrows give: the proxy that was asked first, the holder last.
+	// Path is what the arrows give along the tree: the proxy that was asked first, the holder last.
 	Path []string `json:"path"`
+	// Way is the proxies that an ordinary read has just come to, in the same order. Requests take
+	// shortcuts past the tree, and detours if an arrow is old. It is empty if that read got no answer.
+	Way []string `json:"way"`
 	// Exists is false for an absent name, whose holder is the leader of the shelf that owns that name.
 	Exists bool `json:"exists"`
 }

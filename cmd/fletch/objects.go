@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -154,6 +155,8 @@ func newWhere() *cobra.Command {
 		Use:     "where KEY",
 		GroupID: groupUse,
 		Short:   "Follow the arrows to an object's holder",
+		Long: `Follow the arrows to an object's holder. The way lists the proxies that an ordinary
+read has just come to. The path is the tree's, along which news of moves spreads.`,
 		Example: `  fletch where event/0/counter@osaka
   fletch where event/0/counter@osaka --via virginia-1`,
 		Args: exactly(1),
@@ -167,7 +170,9 @@ func newWhere() *cobra.Command {
 			if !at.Exists {
 				fmt.Fprintf(w, "%s is absent; this is where its name is kept.\n", args[0])
 			}
-			fmt.Fprintf(w, "holder\t%s in %s\nmoves\t%d\npath\t%s\n", at.Holder, at.Region, at.Moves, strings.Join(at.Path, " -> "))
+			fmt.Fprintf(w, "holder\t%s in %s\nmoves\t%d\n", at.Holder, at.Region, at.Moves)
+			fmt.Fprintf(w, "way\t%s\t(as a request goes)\n", cmp.Or(strings.Join(at.Way, " -> "), "no answer"))
+			fmt.Fprintf(w, "path\t%s\t(along the tree)\n", strings.Join(at.Path, " -> "))
 		})
 	})
 	cmd.ValidArgsFunction = r.completeFirst(suggestKeys)

@@ -179,11 +179,14 @@ func (cs *clients) attempt(e *clientOp, m *Machine) {
 	}
 	e.attempts++
 	sent := cs.noteAttempt(e, m)
+	e.Op.Traced = e.number%4 == 0
+	origin := m.ID()
 	done := func(a node.Answer) {
 		if c.options.Trace != nil {
 			c.tracef("#%d from p%d %s: %s", e.number, m.ID(), m, brief(a))
 		}
 		e.attempts--
+		checkTrace(origin, a)
 		if a.RetryAfter > 0 {
 			cs.throttled++
 		}

@@ -109,6 +109,14 @@ func (m *Machine) Where(key object.Key, timeout time.Duration, done func(node.Lo
 	})
 }
 
+// Locate is Where, with the way of an ordinary read too.
+func (m *Machine) Locate(key object.Key, timeout time.Duration, done func(node.Location)) {
+	failed := node.Location{Status: object.Unavailable}
+	ask(m, timeout, failed, failed, done, func(core *node.Node, reply func(node.Location)) {
+		core.Locate(key, timeout, reply)
+	})
+}
+
 // List asks the machine for a page of keys.
 func (m *Machine) List(q node.Query, timeout time.Duration, done func(node.Page)) {
 	failed := node.Page{Status: object.Unavailable}

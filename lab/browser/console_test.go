@@ -75,7 +75,7 @@ func (s *stage) Status(time.Duration) *atlas.ClusterStatus {
 }
 
 func (s *stage) Where(key object.Key, _ time.Duration) node.Location {
-	return node.Location{Status: object.Succeeded, Exists: key == "stock/1", Moves: 7, Path: []object.ProxyID{2, 1, 4}}
+	return node.Location{Status: object.Succeeded, Exists: key == "stock/1", Moves: 7, Path: []object.ProxyID{2, 1, 4}, Way: []object.ProxyID{2, 4}}
 }
 
 func (s *stage) serve(t *testing.T) (url string, stop func()) {
@@ -107,7 +107,9 @@ func TestSignInAndFollowArrows(t *testing.T) {
 	b.awaitText("#hot", "osaka 75%")
 	b.do(chromedp.Click(chromedp.CSS("#hot button")))
 	b.awaitText("#found", "Held by frankfurt-1 after 7 moves")
-	b.awaitCount("#chart .arrow", 2)
+	b.awaitText("#found .way", "osaka-2frankfurt-1")
+	b.awaitCount("#chart .arrow", 1)
+	b.awaitCount("#chart .branch", 2)
 	b.awaitCount("#chart .want", 2)
 
 	b.enter("#key", "cart/9@osaka")

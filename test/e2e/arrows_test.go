@@ -53,6 +53,9 @@ func (c *cluster) arrowsLeadTo(key, holder string) (moves uint64) {
 			if want := c.treePath(p.Name, holder); !slices.Equal(location.Path, want) {
 				return fmt.Errorf("the arrows from %s give %v, and the tree %v", p.Name, location.Path, want)
 			}
+			if way := location.Way; len(way) == 0 || len(way) > 3 || way[0] != p.Name || way[len(way)-1] != holder {
+				return fmt.Errorf("a request from %s goes by %v, and not by one hub at most", p.Name, way)
+			}
 			return nil
 		})
 	}

@@ -10,7 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
@@ -25,6 +27,7 @@ var rewrite = flag.Bool("rewrite", false, "write what happens into the scripts, 
 //	retry PROXY LABEL [VALUE]   the same ID again, perhaps for another value
 //	get PROXY KEY
 //	where PROXY KEY             the path along the arrows
+//	way PROXY KEY               the proxies that a read comes to
 //	count                       the objects and stubs on all shelves
 //	wait DURATION
 //	crash PROXY...
@@ -104,6 +107,8 @@ func (s *script) do(words []string) string {
 		return s.get(args[0], object.Key(args[1]))
 	case "where":
 		return s.where(args[0], object.Key(args[1]))
+	case "way":
+		return s.way(args[0], object.Key(args[1]))
 	case "count":
 		return s.count()
 	case "wait":
@@ -175,6 +180,13 @@ func (s *script) where(at string, key object.Key) string {
 		stops = append(stops, s.MachineOf(id).Name)
 	}
 	return strings.Join(stops, " ")
+}
+
+func (s *script) way(at string, key object.Key) string {
+	var found *node.Location
+	s.Machine(at).Locate(key, sim.Timeout, func(l node.Location) { found = &l })
+	s.Await("the way", func() bool { return found != nil })
+	return strings.Join(s.Names(found.Way), " ")
 }
 
 func (s *script) count() string {

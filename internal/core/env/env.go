@@ -63,3 +63,31 @@ func (e *Env) OneWay(from object.ProxyID) time.Duration {
 
 // Near reports whether a proxy is in this one's region.
 func (e *Env) Near(id object.ProxyID) bool { return e.RegionOf(id) == e.Region }
+
+// Step is the start of a stage here and now.
+func (e *Env) Step(stage wire.Stage) wire.Step {
+	return wire.Step{Stage: stage, Proxy: e.Self, At: e.Now}
+}
+
+// Note adds a step to a request's trace, if it has one. The request must not have been sent.
+func (e *Env) Note(route *wire.Route, stage wire.Stage) {
+	if route.Trace != nil {
+		route.Trace = route.Trace.Then(e.Step(stage))
+	}
+}
+
+// NoteMoving is Note for a stage in which some of an operation's objects move. Without any it does nothing.
+func (e *Env) NoteMoving(r *wire.OpRequest, stage wire.Stage, moves func(object.Key) bool) {
+	if r.Route.Trace == nil {
+		return
+	}
+	step := e.Step(stage)
+	for i, key := range r.Op.Keys {
+		if moves(key) {
+			step.Keys |= 1 << i
+		}
+	}
+	if step.Keys != 0 {
+		r.Route.Trace = r.Route.Trace.Then(step)
+	}
+}

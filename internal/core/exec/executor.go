@@ -264,6 +264,9 @@ func (x *Executor) Arrived(keys []object.Key, usage []wire.Usage) {
 			q.askedAt = 0
 			q.triedAt = 0
 			x.countWaiters(key, q)
+			for _, w := range q.Waiters {
+				x.queues.noteWait(w.Request)
+			}
 			x.queues.MarkDirty(key)
 		}
 		x.runner.followUps.Offer(key)

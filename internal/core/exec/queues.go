@@ -174,6 +174,19 @@ func (qs *Queues) add(r *wire.OpRequest) {
 		}
 		qs.MarkDirty(key)
 	}
+	qs.noteWait(r)
+}
+
+// noteWait adds to a waiter's trace what it waits for now.
+func (qs *Queues) noteWait(r *wire.OpRequest) {
+	if r.Route.Trace == nil {
+		return
+	}
+	if lacks := func(key object.Key) bool { return !qs.holds(key) }; slices.ContainsFunc(r.Op.Keys, lacks) {
+		qs.env.NoteMoving(r, wire.MovingIn, lacks)
+	} else {
+		qs.env.Note(&r.Route, wire.Waiting)
+	}
 }
 
 // renew reports whether a request is a retry of one that waits here, and if so extends that

@@ -31,6 +31,7 @@ type reads struct {
 
 // serve takes a read of an object in the draft, or of an unused name.
 func (s *reads) serve(m *wire.Read) {
+	s.env.Note(&m.Route, wire.Reading)
 	switch {
 	case s.leader.Marking() && s.changing(m.Route.Key):
 		s.leader.OnCommit(custody.Urgent, func() { s.choose(m) })
@@ -67,9 +68,9 @@ func (s *reads) choose(m *wire.Read) {
 }
 
 // serveDeparting takes a read of an object that has left the draft, if its give has yet to
-// commit. It reports whether it did. A traced read follows the object instead, to show the way.
+// commit. It reports whether it did. A read along the tree follows the object instead, to show the way.
 func (s *reads) serveDeparting(m *wire.Read) bool {
-	return len(m.Path) == 0 && s.sendOnCommit(m, s.leader.Departing(m.Route.Key))
+	return !m.AlongTree && s.sendOnCommit(m, s.leader.Departing(m.Route.Key))
 }
 
 // sendOnCommit answers with an object's present state once that has committed. It returns
@@ -142,7 +143,6 @@ func (x *Executor) Resting(key object.Key) (version object.Version, here bool) {
 
 func (s *reads) clientAnswer(m *wire.Read, o *object.Object) *wire.Answer {
 	answer := newAnswer(s.env, s.leader, m.ReplyTo, m.Route, object.Outcome{Got: []object.Value{{}}})
-	answer.Path = m.Path
 	if o == nil {
 		return answer
 	}

@@ -156,6 +156,7 @@ func (s *receipts) onLookup(m *wire.Lookup) {
 
 // replay answers a request whose ID has been seen before, or may have been.
 func (s *receipts) replay(r *wire.OpRequest, found receiptLookup) {
+	s.env.Note(&r.Route, wire.Replaying)
 	answer := newAnswer(s.env, s.leader, r.ReplyTo, r.Route, object.Outcome{})
 	answer.Behind = s.node.Behind(r.ReplyTo.Proxy)
 	switch {

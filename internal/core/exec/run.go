@@ -95,6 +95,7 @@ func (x *runner) run(r *wire.OpRequest, w *Waiter) (ended bool) {
 		values = append(values, x.Object(key).Visible())
 	}
 	var effects object.Effects
+	usedBefore := x.scheduler.Used()
 	if op.Txn != nil {
 		effects = op.Txn.Run(op.Keys, values)
 	} else if op.Step != nil {
@@ -103,6 +104,7 @@ func (x *runner) run(r *wire.OpRequest, w *Waiter) (ended bool) {
 		var finished bool
 		effects, finished = x.scheduler.Run(r, call, values, now)
 		if !finished {
+			x.Env.Note(&r.Route, wire.Costly)
 			x.Env.Send(r.ReplyTo.Proxy, &wire.Deferred{RequestID: r.ReplyTo.RequestID})
 			return true
 		}
@@ -124,6 +126,8 @@ func (x *runner) run(r *wire.OpRequest, w *Waiter) (ended bool) {
 		return x.refuseUnlessItCanWait(r, w)
 	}
 
+	x.Env.Note(&r.Route, wire.Running)
+	r.Route.Trace = r.Route.Trace.Then(wire.Step{Stage: wire.Committing, Proxy: x.Env.Self, At: now + x.scheduler.Used() - usedBefore})
 	x.Counts.Runs++
 	if op.Call != nil {
 		x.Node.Called(op.Call, effects.Outcome.Status, effects.Fault)
@@ -231,6 +235,7 @@ func (x *runner) replyViaCourier(r *wire.OpRequest, answer *wire.Answer) bool {
 	ranAt := x.Env.Now
 	return x.Leader.SendViaCourier(r.ReplyTo.Proxy, r.Op.Keys[0], answer.Msgsize(), func(commitAt time.Duration) wire.Message {
 		answer.Commit = commitAt - ranAt
+		answer.Trace = answer.Trace.Then(wire.Step{Stage: wire.ByCourier, Proxy: x.Env.Self, At: commitAt})
 		answer.Places = placesOf(r.Op, x.Leader.Draft)
 		return answer
 	})
@@ -275,6 +280,7 @@ func (x *runner) refuseUnlessItCanWait(r *wire.OpRequest, w *Waiter) bool {
 // therefore committed as a receipt, like any outcome. That receipt is for this attempt alone,
 // so the client's retry under the same ID can still run.
 func (x *runner) refuse(r *wire.OpRequest, why string) {
+	x.Env.Note(&r.Route, wire.Committing)
 	answer := x.answer(r, object.Outcome{Status: object.Overloaded, Detail: why})
 	if r.Op.Writes > 0 && !r.Op.RunsFollowUp() {
 		x.Leader.Union(r.Op.Keys)

@@ -50,7 +50,7 @@ func (r *Router) Forward(m wire.KeyRouted, shelf object.ShelfID, from object.Pro
 	}
 	next, remote := holder, !r.env.Near(holder)
 	switch {
-	case route.Retry && !traced(m): // straight, since the first try may have been lost at a hub
+	case route.Retry && !alongTree(m): // straight, since the first try may have been lost at a hub
 	case r.keepsToTree(m):
 		next = r.Tree.Next(holder)
 		if next != from && r.queued(m, next) {
@@ -82,14 +82,14 @@ func (r *Router) Hop(route *wire.Route, next object.ProxyID) {
 	route.Consulted = route.Consulted || !r.env.Near(next)
 }
 
-func traced(m wire.KeyRouted) bool {
+func alongTree(m wire.KeyRouted) bool {
 	read, ok := m.(*wire.Read)
-	return ok && len(read.Path) > 0
+	return ok && read.AlongTree
 }
 
 func (r *Router) keepsToTree(m wire.KeyRouted) bool {
 	_, isWant := m.(*wire.Want)
-	return traced(m) || isWant && r.HubQueue != nil
+	return alongTree(m) || isWant && r.HubQueue != nil
 }
 
 // queued merges a request with others for its object, and reports whether it must wait here.
@@ -99,7 +99,7 @@ func (r *Router) queued(m wire.KeyRouted, next object.ProxyID) bool {
 		return r.HubQueue != nil && r.Tree.IsHub() && !m.Waited && !r.HubQueue.Pass(m, r.env.Now)
 	case *wire.Read:
 		ownMerge := m.ReplyTo.Proxy == r.env.Self && m.Route.Hops > 0
-		return !traced(m) && m.Watch == nil && !ownMerge && !r.env.Near(next) && !r.reads.Pass(m, r.env.Now)
+		return m.Route.Trace == nil && m.Watch == nil && !ownMerge && !r.env.Near(next) && !r.reads.Pass(m, r.env.Now)
 	}
 	return false
 }

@@ -119,6 +119,8 @@ type Answer struct {
 	RetryAfter time.Duration
 	// RetryAtOnce is set on a refusal after which a pause would not help, as when this proxy is stopping.
 	RetryAtOnce bool
+	// Trace is nil unless the request was traced, and has left its origin.
+	Trace *wire.Trace
 }
 
 // Location is where an object is, and how the arrows lead there.
@@ -126,7 +128,9 @@ type Location struct {
 	Status object.Status // Succeeded, Invalid or Unavailable
 	Exists bool
 	Moves  object.Moves
-	Path   []object.ProxyID // this proxy first, the holder last
+	// Path follows the tree, and Way is the proxies that an ordinary read has just come to. Both have
+	// this proxy first and the holder last. Only Locate fills in Way.
+	Path, Way []object.ProxyID
 	// RetryAtOnce is set on a refusal after which a pause would not help, as when this proxy is stopping.
 	RetryAtOnce bool
 }

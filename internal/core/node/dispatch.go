@@ -70,10 +70,18 @@ func (d *dispatcher) work(from object.ProxyID, m wire.Message, waited time.Durat
 	case wire.KeyRouted:
 		own := m.Copy()
 		spend(own, waited+d.env.OneWay(from))
+		d.noteArrival(own.Routing(), waited)
 		d.onKeyRouted(from, own)
 	case wire.ShelfMessage:
 		d.onShelfMessage(from, m)
 	}
+}
+
+func (d *dispatcher) noteArrival(route *wire.Route, waited time.Duration) {
+	if waited > 0 {
+		route.Trace = route.Trace.Then(wire.Step{Stage: wire.Queued, Proxy: d.env.Self, At: d.env.Now - waited})
+	}
+	d.env.Note(route, wire.Routing)
 }
 
 // cheap is true of a read that can be answered here, and of any request that only passes through.
@@ -125,16 +133,9 @@ func (d *dispatcher) redeliver(from object.ProxyID, m wire.Message) {
 }
 
 func (d *dispatcher) onKeyRouted(from object.ProxyID, m wire.KeyRouted) {
-	switch m := m.(type) {
-	case *wire.OpRequest:
-		if m.Route.Key == "" && m.Route.Place.Shelf == 0 { // sent to us as its origin's hub
-			d.placement.Dispatch(m)
-			from = 0
-		}
-	case *wire.Read:
-		if len(m.Path) > 0 && m.Path[len(m.Path)-1] != d.env.Self {
-			m.Path = append(m.Path, d.env.Self)
-		}
+	if r, isOp := m.(*wire.OpRequest); isOp && r.Route.Key == "" && r.Route.Place.Shelf == 0 { // sent to us as its origin's hub
+		d.placement.Dispatch(r)
+		from = 0
 	}
 	d.route(from, m)
 }

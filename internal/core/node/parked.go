@@ -40,6 +40,9 @@ func (p *parked) park(from object.ProxyID, m wire.Message) {
 	if len(p.held) >= parkedLimit || until <= p.env.Now {
 		return
 	}
+	if routed, isRouted := m.(wire.KeyRouted); isRouted {
+		p.env.Note(routed.Routing(), wire.Parked)
+	}
 	if p.bulk.admit(m) {
 		p.held = append(p.held, parkedMessage{from, m, p.env.Now, until})
 	}

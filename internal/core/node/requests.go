@@ -6,6 +6,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/origin"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -33,6 +34,7 @@ func (n *Node) answering(done func(Answer)) func(*wire.Answer) {
 		done(Answer{
 			Outcome: a.Outcome, Holder: a.Holder, Direct: a.Inviting && n.env.Near(a.Holder),
 			Gather: a.Gather, Commit: a.Commit, Busy: a.Busy, RetryAfter: a.RetryAfter, RetryAtOnce: a.RetryAtOnce,
+			Trace: a.Trace.Then(n.env.Step(wire.Answered)),
 		})
 	}
 }
@@ -63,25 +65,59 @@ func (n *Node) Submit(op *object.Operation, timeout time.Duration, done func(Ans
 
 // Read reads one object without moving it.
 func (n *Node) Read(key object.Key, timeout time.Duration, done func(Answer)) {
+	n.read(key, origin.Plain, timeout, done)
+}
+
+// TracedRead is Read with a trace in its answer.
+func (n *Node) TracedRead(key object.Key, timeout time.Duration, done func(Answer)) {
+	n.read(key, origin.Traced, timeout, done)
+}
+
+func (n *Node) read(key object.Key, manner origin.Manner, timeout time.Duration, done func(Answer)) {
 	if refused := n.readiness().vet(key); refused != nil {
 		done(Answer{Outcome: *refused, RetryAtOnce: n.readiness().elsewhere()})
 	} else {
-		n.origin.Read(key, false, timeout, n.answering(done))
+		n.origin.Read(key, manner, timeout, n.answering(done))
 	}
 }
 
-// Where follows the arrows to an object.
+// Locate is Where, and also sends a read by the usual way. The two leave together, so that the
+// second does not gain by the arrow that the first brings back.
+func (n *Node) Locate(key object.Key, timeout time.Duration, done func(Location)) {
+	var location Location
+	var way []object.ProxyID
+	missing := 2
+	arrive := func() {
+		missing--
+		if missing == 0 {
+			location.Way = way
+			done(location)
+		}
+	}
+	n.read(key, origin.Scouting, timeout, func(a Answer) {
+		if a.Outcome.Status == object.Succeeded {
+			way = a.Trace.Way()
+		}
+		arrive()
+	})
+	n.Where(key, timeout, func(found Location) {
+		location = found
+		arrive()
+	})
+}
+
+// Where follows the arrows to an object, along the tree.
 func (n *Node) Where(key object.Key, timeout time.Duration, done func(Location)) {
 	if refused := n.readiness().vet(key); refused != nil {
 		done(Location{Status: refused.Status, RetryAtOnce: n.readiness().elsewhere()})
 		return
 	}
-	n.origin.Read(key, true, timeout, func(a *wire.Answer) {
+	n.origin.Read(key, origin.AlongTree, timeout, func(a *wire.Answer) {
 		if a.Outcome.Status != object.Succeeded {
 			done(Location{Status: object.Unavailable})
 			return
 		}
-		location := Location{Exists: a.Outcome.Got[0].Version != 0, Path: straighten(a.Path)}
+		location := Location{Exists: a.Outcome.Got[0].Version != 0, Path: straighten(a.Trace.Way())}
 		if len(a.Places) > 0 {
 			location.Moves = a.Places[0].Moves
 		}
@@ -89,7 +125,7 @@ func (n *Node) Where(key object.Key, timeout time.Duration, done func(Location))
 	})
 }
 
-// straighten drops the detours that a traced read makes while arrows are being updated.
+// straighten drops the detours that a read along the tree makes while arrows are being updated.
 func straighten(stops []object.ProxyID) (path []object.ProxyID) {
 	for _, stop := range stops {
 		if i := slices.Index(path, stop); i >= 0 {

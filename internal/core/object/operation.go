@@ -22,6 +22,8 @@ type Operation struct {
 	Caller Caller
 	// User is nil for a service token, which the API has checked.
 	User *User
+	// Traced asks the origin for a trace of this attempt. It is not encoded, so a retry is the same request without it.
+	Traced bool `msg:"-"`
 }
 
 // Caller stands for whoever sent an operation, so that callers can be given fair

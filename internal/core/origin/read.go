@@ -20,11 +20,22 @@ type reader struct {
 	pressures *pressures
 }
 
-// Read reads an object. With trace, it travels along the tree and lists the proxies that it passes.
-func (s *reader) Read(key object.Key, trace bool, timeout time.Duration, done func(*wire.Answer)) {
-	var template wire.Read
-	if trace {
-		template.Path = []object.ProxyID{s.env.Self}
+// Manner is how a read travels.
+type Manner uint8
+
+// All manners but Plain bring back a trace.
+const (
+	Plain     Manner = iota
+	Traced           // like Plain, but it shares no request with other reads
+	Scouting         // like Traced, but it gets no value, and leaves no demand and no arrow behind
+	AlongTree        // it keeps to the tree
+)
+
+// Read reads an object.
+func (s *reader) Read(key object.Key, manner Manner, timeout time.Duration, done func(*wire.Answer)) {
+	template := wire.Read{AlongTree: manner == AlongTree, Listing: manner == Scouting}
+	if manner != Plain {
+		template.Route.Trace = wire.NewTrace(s.env.Self, s.env.Now)
 	}
 	s.read(template, key, timeout, done)
 }
@@ -38,15 +49,21 @@ func (s *reader) read(template wire.Read, key object.Key, timeout time.Duration,
 	keys := []object.Key{key}
 	var sent *request
 	sent = s.requests.start(keys, timeout, func(r *request) {
-		s.node.Route(&wire.Read{Route: r.route(key), ReplyTo: s.requests.replyTo(r), Path: slices.Clone(template.Path), Listing: template.Listing, MaxBytes: template.MaxBytes})
+		read := template
+		read.Route = r.route(key)
+		read.Route.Trace = r.traceTry(template.Route.Trace, s.env)
+		read.ReplyTo = s.requests.replyTo(r)
+		s.node.Route(&read)
 	}, func(reply wire.Message) bool {
 		answer, answered := reply.(*wire.Answer)
 		switch {
 		case !answered && sent.stranded:
 			answer = strandedRefusal()
+			answer.Trace = sent.tries
 		case !answered:
 			answer = Failure(object.Unavailable, "the object's holder could not be reached in time")
 			answer.RetryAtOnce = true // the client has done its waiting
+			answer.Trace = sent.tries
 		case !template.Listing: // a listing's arrows would push out those that are in use
 			s.learn(keys, answer)
 		}
@@ -97,7 +114,7 @@ func (s *reader) Share(reads []*wire.Read) {
 func (s *reader) readAll(keys []object.Key, timeout time.Duration, done func([]*wire.Answer)) {
 	answers, missing := make([]*wire.Answer, len(keys)), len(keys)
 	for i, key := range keys {
-		s.Read(key, false, timeout, func(answer *wire.Answer) {
+		s.Read(key, Plain, timeout, func(answer *wire.Answer) {
 			answers[i] = answer
 			missing--
 			if missing == 0 {

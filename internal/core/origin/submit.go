@@ -46,6 +46,7 @@ type operation struct {
 	op      *object.Operation
 	request *request
 	losses  losses
+	trace   *wire.Trace // up to its first try; usually nil
 	clients []func(*wire.Answer)
 }
 
@@ -145,8 +146,11 @@ func (s *submitter) launch(op *object.Operation, module uint64, shelves []object
 	running := &operation{op: op, losses: s.suspects.resume(op.ID, s.env.Now), clients: []func(*wire.Answer){done}}
 	s.operations[op.ID] = running
 	paced := s.requests.gates.anyClosed(shelves)
+	if op.Traced {
+		running.trace = wire.NewTrace(s.env.Self, during.began)
+	}
 	running.request = s.requests.start(op.Keys, during.deadline-s.env.Now, func(r *request) {
-		s.dispatch(r, &wire.OpRequest{Op: op, Module: module, BenignRetry: paced && r.sends == 1})
+		s.dispatch(r, &wire.OpRequest{Op: op, Module: module, BenignRetry: paced && r.sends == 1}, running.trace)
 	}, func(reply wire.Message) bool {
 		return s.hear(running, reply)
 	})
@@ -196,7 +200,9 @@ func (s *submitter) hear(running *operation, reply wire.Message) bool {
 		} else if running.losses.suspect() {
 			detail = "no answer, and one holder after another has failed while it had this operation; send it again with the same ID"
 		}
-		s.end(running, Failure(object.TimedOut, detail))
+		silence := Failure(object.TimedOut, detail)
+		silence.Trace = running.request.tries
+		s.end(running, silence)
 	}
 	return true
 }
@@ -214,8 +220,9 @@ func (s *submitter) end(running *operation, answer *wire.Answer) {
 }
 
 // dispatch fills in the message for an operation's next try, and sends it.
-func (s *submitter) dispatch(r *request, m *wire.OpRequest) {
+func (s *submitter) dispatch(r *request, m *wire.OpRequest, trace *wire.Trace) {
 	m.Route = r.route("")
+	m.Route.Trace = r.traceTry(trace, s.env)
 	m.ReplyTo = s.requests.replyTo(r)
 	m.ObjectHints = make([]wire.ObjectHint, len(m.Op.Keys))
 	m.BenignRetry = m.BenignRetry || r.benignRetry() || r.sends == 1 && s.admission.latelyRefused(m.Op)
@@ -241,7 +248,7 @@ func (s *submitter) recall(id object.OpID, first object.Key, fingerprint object.
 	}
 	lookup := &object.Operation{ID: id, Keys: []object.Key{first}, Writes: 1}
 	s.requests.start(lookup.Keys, timeout, func(r *request) {
-		s.dispatch(r, &wire.OpRequest{Op: lookup, ReceiptFor: fingerprint})
+		s.dispatch(r, &wire.OpRequest{Op: lookup, ReceiptFor: fingerprint}, nil)
 	}, func(reply wire.Message) bool {
 		switch answer, answered := reply.(*wire.Answer); {
 		case !answered:

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -52,7 +53,9 @@ type request struct {
 	deferred bool
 	// losses is nil unless the request is an operation.
 	losses *losses
-	send   func(r *request)
+	// tries is nil unless the request is traced. It is what the origin alone knows: when it sent each try.
+	tries *wire.Trace
+	send  func(r *request)
 	// hear takes a reply, or nil at the deadline, and reports whether that ends the request.
 	hear func(reply wire.Message) bool
 }
@@ -89,6 +92,13 @@ func (t *tracker) replyTo(r *request) wire.ReplyTo {
 // shelf that is stuck and no longer has the object.
 func (r *request) route(key object.Key) wire.Route {
 	return wire.Route{Key: key, Retry: r.sends > 1, Durable: r.stranded || r.misses%3 == 0 || r.sends%8 == 0}
+}
+
+// traceTry returns the trace for the next try, given that from before the first.
+func (r *request) traceTry(start *wire.Trace, e *env.Env) *wire.Trace {
+	before := cmp.Or(r.tries, start)
+	r.tries = before.Then(e.Step(wire.Unanswered))
+	return before.Then(e.Step(wire.Routing))
 }
 
 // Hear takes a reply.

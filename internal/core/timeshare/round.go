@@ -62,6 +62,9 @@ func (r *round) billOvertime(caller object.Caller) {
 	r.billed += unbilled
 }
 
+// Used is the processor time that operations have taken in this round.
+func (s *Scheduler) Used() time.Duration { return s.round.used }
+
 // RoundFull reports whether work that is waiting already should wait for the next round.
 func (s *Scheduler) RoundFull() bool { return s.round.used >= roundTime }
 

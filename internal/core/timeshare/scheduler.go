@@ -71,6 +71,7 @@ type account struct {
 type deferredCall struct {
 	request *wire.OpRequest
 	until   time.Duration // when its origin stops waiting
+	bytes   int           // as they were counted; the request's trace may grow meanwhile
 }
 
 // pace is the time from which more work may start. Each piece of work moves it on.
@@ -165,27 +166,28 @@ func (s *Scheduler) charge(a *account, took, prepaid, now time.Duration) {
 func harm(took time.Duration) time.Duration { return took * took / (2 * time.Millisecond) }
 
 func (s *Scheduler) enqueue(r *wire.OpRequest, now time.Duration) {
-	if s.replyTos[r.ReplyTo] || s.bytes+r.Msgsize() > maxBytes {
+	bytes := r.Msgsize()
+	if s.replyTos[r.ReplyTo] || s.bytes+bytes > maxBytes {
 		return
 	}
 	a := s.account(r.Op)
-	if a.bytes+r.Msgsize() > maxAccountBytes {
+	if a.bytes+bytes > maxAccountBytes {
 		return
 	}
 	if len(a.calls) == 0 {
 		s.queue = append(s.queue, a)
 	}
-	a.calls = append(a.calls, deferredCall{r, now + r.Left})
-	a.bytes += r.Msgsize()
-	s.bytes += r.Msgsize()
+	a.calls = append(a.calls, deferredCall{r, now + r.Left, bytes})
+	a.bytes += bytes
+	s.bytes += bytes
 	s.replyTos[r.ReplyTo] = true
 	s.Deferred++
 }
 
-func (s *Scheduler) release(a *account, r *wire.OpRequest) {
-	a.bytes -= r.Msgsize()
-	s.bytes -= r.Msgsize()
-	delete(s.replyTos, r.ReplyTo)
+func (s *Scheduler) release(a *account, call deferredCall) {
+	a.bytes -= call.bytes
+	s.bytes -= call.bytes
+	delete(s.replyTos, call.request.ReplyTo)
 }
 
 // Next returns a deferred request whose turn has come, or nil.
@@ -209,7 +211,7 @@ func (s *Scheduler) Next(now time.Duration) *wire.OpRequest {
 		s.queue = append(s.queue, a)
 	}
 	r := call.request
-	s.release(a, r)
+	s.release(a, call)
 	r.Left = call.until - now
 	r.Prepaid = a.guess
 	s.charge(a, r.Prepaid, 0, now)
@@ -236,7 +238,7 @@ func (s *Scheduler) Tick(now time.Duration) {
 			if now < call.until {
 				waiting = append(waiting, call)
 			} else {
-				s.release(a, call.request)
+				s.release(a, call)
 			}
 		}
 		clear(a.calls[len(waiting):])

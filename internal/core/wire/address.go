@@ -66,11 +66,7 @@ func (m *OpRequest) Routing() *Route { return &m.Route }
 func (m *Want) Routing() *Route { return &m.Route }
 
 // Copy implements KeyRouted.
-func (m *Read) Copy() KeyRouted {
-	c := *m
-	c.Path = slices.Clip(m.Path)
-	return &c
-}
+func (m *Read) Copy() KeyRouted { return new(*m) }
 
 // Copy implements KeyRouted.
 func (m *OpRequest) Copy() KeyRouted {

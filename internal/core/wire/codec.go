@@ -16,7 +16,7 @@ import (
 
 // Format is the version of the encoding, and of what messages promise, such as
 // the length of a lease. Proxies compare it when they connect.
-const Format = 26
+const Format = 27
 
 // Message is a pointer to one of the types in kinds.
 type Message interface {

@@ -35,6 +35,8 @@ type Route struct {
 	Durable bool
 	// Stranded is set once the sender has been warned of a stranded shelf, for this try.
 	Stranded bool
+	// Trace is nil unless the client's request is traced.
+	Trace *Trace
 }
 
 // ReplyTo says where an Answer should go.
@@ -47,10 +49,10 @@ type ReplyTo struct {
 type Read struct {
 	Route   Route
 	ReplyTo ReplyTo
-	// Path, if not empty, makes the read keep to the tree and list its stops.
-	Path []object.ProxyID
-	// Listing is set for the reads that make a page. They say nothing of where the
-	// object is wanted, and get a value only if it has at most MaxBytes.
+	// AlongTree makes the read keep to the tree, so that its trace shows the tree's path.
+	AlongTree bool
+	// Listing is set for the reads that make a page, or only show their way. They say nothing of
+	// where the object is wanted, and get a value only if it has at most MaxBytes.
 	Listing  bool
 	MaxBytes int
 	// Watch is set for the reads that feed watchers.
@@ -196,7 +198,7 @@ type Answer struct {
 	Places []object.Place
 	// Rates has each key's operations a second, if one of them is hot.
 	Rates  []float32
-	Path   []object.ProxyID
+	Trace  *Trace // the request's, if it has one
 	Holder object.ProxyID
 	// Shelf is the one that answers, and Pressure that on its fullest replica.
 	Shelf    object.ShelfID

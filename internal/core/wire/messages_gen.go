@@ -83,11 +83,12 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Rates {
 		o = msgp.AppendFloat32(o, z.Rates[za0002])
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Path)))
-	for za0003 := range z.Path {
-		o, err = z.Path[za0003].MarshalMsg(o)
+	if z.Trace == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Trace.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Path", za0003)
+			err = msgp.WrapError(err, "Trace")
 			return
 		}
 	}
@@ -172,21 +173,19 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Path")
-		return
-	}
-	if cap(z.Path) >= int(zb0004) {
-		z.Path = (z.Path)[:zb0004]
-	} else {
-		z.Path = make([]object.ProxyID, zb0004)
-	}
-	for za0003 := range z.Path {
-		bts, err = z.Path[za0003].UnmarshalMsg(bts)
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Path", za0003)
+			return
+		}
+		z.Trace = nil
+	} else {
+		if z.Trace == nil {
+			z.Trace = new(Trace)
+		}
+		bts, err = z.Trace.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Trace")
 			return
 		}
 	}
@@ -201,13 +200,13 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	{
-		var zb0005 uint8
-		zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+		var zb0004 uint8
+		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Pressure")
 			return
 		}
-		z.Pressure = budget.Pressure(zb0005)
+		z.Pressure = budget.Pressure(zb0004)
 	}
 	z.Gather, bts, err = msgp.ReadDurationBytes(bts)
 	if err != nil {
@@ -264,9 +263,11 @@ func (z *Answer) Msgsize() (s int) {
 	for za0001 := range z.Places {
 		s += z.Places[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Rates) * (msgp.Float32Size)) + msgp.ArrayHeaderSize
-	for za0003 := range z.Path {
-		s += z.Path[za0003].Msgsize()
+	s += msgp.ArrayHeaderSize + (len(z.Rates) * (msgp.Float32Size))
+	if z.Trace == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Trace.Msgsize()
 	}
 	s += z.Holder.Msgsize() + z.Shelf.Msgsize() + msgp.Uint8Size + msgp.DurationSize + msgp.DurationSize + msgp.Float32Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize
 	return
@@ -2457,14 +2458,7 @@ func (z *Read) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.ReplyTo.RequestID)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Path)))
-	for za0001 := range z.Path {
-		o, err = z.Path[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Path", za0001)
-			return
-		}
-	}
+	o = msgp.AppendBool(o, z.AlongTree)
 	o = msgp.AppendBool(o, z.Listing)
 	o = msgp.AppendInt(o, z.MaxBytes)
 	if z.Watch == nil {
@@ -2516,23 +2510,10 @@ func (z *Read) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ReplyTo", "RequestID")
 		return
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	z.AlongTree, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Path")
+		err = msgp.WrapError(err, "AlongTree")
 		return
-	}
-	if cap(z.Path) >= int(zb0003) {
-		z.Path = (z.Path)[:zb0003]
-	} else {
-		z.Path = make([]object.ProxyID, zb0003)
-	}
-	for za0001 := range z.Path {
-		bts, err = z.Path[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Path", za0001)
-			return
-		}
 	}
 	z.Listing, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
@@ -2566,11 +2547,7 @@ func (z *Read) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Read) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + 1 + z.ReplyTo.Proxy.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Path {
-		s += z.Path[za0001].Msgsize()
-	}
-	s += msgp.BoolSize + msgp.IntSize
+	s = 1 + z.Route.Msgsize() + 1 + z.ReplyTo.Proxy.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.IntSize
 	if z.Watch == nil {
 		s += msgp.NilSize
 	} else {
@@ -2756,8 +2733,8 @@ func (z *ReplyTo) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -2774,6 +2751,15 @@ func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Retry)
 	o = msgp.AppendBool(o, z.Durable)
 	o = msgp.AppendBool(o, z.Stranded)
+	if z.Trace == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Trace.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Trace")
+			return
+		}
+	}
 	return
 }
 
@@ -2785,8 +2771,8 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = z.Key.UnmarshalMsg(bts)
@@ -2829,6 +2815,22 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Stranded")
 		return
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Trace = nil
+	} else {
+		if z.Trace == nil {
+			z.Trace = new(Trace)
+		}
+		bts, err = z.Trace.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Trace")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -2836,6 +2838,11 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Route) Msgsize() (s int) {
 	s = 1 + z.Key.Msgsize() + z.Place.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	if z.Trace == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Trace.Msgsize()
+	}
 	return
 }
 

@@ -25,6 +25,7 @@ type Backend interface {
 	// keys' states go to Server.Publish.
 	Watch(keys []object.Key) *node.Answer
 	Unwatch(keys []object.Key)
+	// Where is node.Node.Locate.
 	Where(key object.Key, timeout time.Duration) node.Location
 	List(q node.Query, timeout time.Duration) node.Page
 	FollowUps(q node.FollowUpQuery, timeout time.Duration) node.FollowUpPage

@@ -159,7 +159,7 @@ func (f *fake) Read(key object.Key, _ time.Duration) node.Answer {
 }
 
 func (f *fake) Where(object.Key, time.Duration) node.Location {
-	return node.Location{Status: f.playing().fail, RetryAtOnce: f.playing().stopping, Exists: true, Moves: 4, Path: []object.ProxyID{1, 2, 3}}
+	return node.Location{Status: f.playing().fail, RetryAtOnce: f.playing().stopping, Exists: true, Moves: 4, Path: []object.ProxyID{1, 2, 3}, Way: []object.ProxyID{1, 3}}
 }
 
 // List returns short pages, as the core may.

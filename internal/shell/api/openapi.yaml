@@ -267,18 +267,21 @@ paths:
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
-          description: The path has this proxy first and the holder last. An absent name has a holder too.
+          description: |
+            The path follows the tree. The way is the proxies that an ordinary read has just come to, and is empty if
+            that got no answer. Both have this proxy first and the holder last. An absent name has a holder too.
           content:
             application/json:
               schema:
                 type: object
                 additionalProperties: false
-                required: [holder, region, moves, path, exists]
+                required: [holder, region, moves, path, way, exists]
                 properties:
                   holder: {type: string}
                   region: {type: string}
                   moves: {type: integer}
                   path: {$ref: "#/components/schemas/Names"}
+                  way: {$ref: "#/components/schemas/Names"}
                   exists: {type: boolean}
         default: {$ref: "#/components/responses/Problem"}
   /v1/status:

@@ -12,7 +12,7 @@ func (s *objectHandlers) where(x *exchange) *problem {
 		return p
 	}
 	n := namer{s.backend.Atlas()}
-	location := client.Location{Exists: found.Exists, Moves: uint64(found.Moves), Path: n.proxies(found.Path)}
+	location := client.Location{Exists: found.Exists, Moves: uint64(found.Moves), Path: n.proxies(found.Path), Way: n.proxies(found.Way)}
 	holder := found.Path[len(found.Path)-1]
 	location.Holder = n.proxy(holder)
 	if known := n.Proxy(holder); known != nil {

@@ -59,7 +59,7 @@ func (b backend) Unwatch(keys []object.Key) {
 }
 
 func (b backend) Where(key object.Key, timeout time.Duration) node.Location {
-	location, status := askWithin(b.loop, maxRequests, timeout, func(done func(node.Location)) { b.core.Where(key, timeout, done) })
+	location, status := askWithin(b.loop, maxRequests, timeout, func(done func(node.Location)) { b.core.Locate(key, timeout, done) })
 	if status != object.Succeeded {
 		location.Status = object.Unavailable
 	}

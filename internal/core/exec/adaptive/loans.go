@@ -63,7 +63,7 @@ func (p *policy) SendOn(m wire.KeyRouted, hint object.Place) {
 	case *wire.Want:
 		p.wantLent(m, l, hint)
 	default:
-		if read, ok := m.(*wire.Read); l.final || ok && len(read.Path) > 0 { // the latter is there to show the way
+		if read, ok := m.(*wire.Read); l.final || ok && read.AlongTree { // the latter is there to show the way
 			p.Chase(m, hint)
 		} else {
 			l.waiting = append(l.waiting, m)

@@ -206,6 +206,9 @@ func (p *policy) sendWithObjects(r *wire.OpRequest, to object.ShelfID) {
 			r.ObjectHints[i].Place = object.Place{Shelf: to, Moves: o.Moves + 1}
 		}
 	}
+	p.Env.NoteMoving(r, wire.MovingOut, func(key object.Key) bool {
+		return slices.ContainsFunc(carried, func(t shelf.Transfer) bool { return t.Key == key })
+	})
 	p.Leader.Give(to, carried...)
 	if len(carried) > 0 && p.sendViaCourier(r, carried[0].Key, to) {
 		return
@@ -243,7 +246,8 @@ func (p *policy) sendViaCourier(r *wire.OpRequest, carried object.Key, to object
 		return false
 	}
 	holder := p.Router.Holder(to)
-	return p.Leader.SendViaCourier(holder, carried, r.Msgsize(), func(time.Duration) wire.Message {
+	return p.Leader.SendViaCourier(holder, carried, r.Msgsize(), func(commitAt time.Duration) wire.Message {
+		r.Route.Trace = r.Route.Trace.Then(wire.Step{Stage: wire.ByCourier, Proxy: p.Env.Self, At: commitAt})
 		p.Router.Hop(&r.Route, holder)
 		return r
 	})

@@ -7,6 +7,7 @@ import { Traffic } from "./traffic.js";
 // land.txt has a character for every 1.5 degrees, from 78 north and 180 west.
 const grid = { step: 1.5, north: 78, west: -180 };
 const treeBow = 0.22;
+const wayBow = -0.08; // so that a request between neighbours does not hide their link in the tree
 
 export class WorldMap {
   constructor(places, land) {
@@ -23,7 +24,7 @@ export class WorldMap {
     show(byId("tree"), [...cluster.regions.map((region) => this.bubble(region)), ...proxies.flatMap((proxy) => this.edge(proxy))]);
     show(byId("proxies"), [...proxies.map((proxy) => this.proxy(proxy)), ...cluster.regions.map((region) => this.name(region))]);
     show(byId("demand"), this.demand(cluster.status.hot.find((hot) => hot.key === followed.key)));
-    show(byId("arrows"), this.arrows(followed.location?.path ?? []));
+    show(byId("arrows"), this.arrows(followed.location ?? { path: [], way: [] }));
   }
 
   // play sets off the moves of the cluster that was drawn last.
@@ -102,14 +103,18 @@ export class WorldMap {
     });
   }
 
-  arrows(path) {
+  arrows({ path, way }) {
     const holder = this.layout.spots.get(path.at(-1));
     const ring = holder ? [svg("circle", { class: "holder", cx: holder.x, cy: holder.y, r: holder.size + 4 })] : [];
-    return [...path.slice(1).flatMap((to, i) => this.arrow(this.arc(path[i], to, treeBow))), ...ring];
+    const legs = (stops, bow) => stops.slice(1).flatMap((to, i) => this.arc(stops[i], to, bow) ?? []);
+    return [
+      ...legs(path, treeBow).map((arc) => svg("path", { class: "branch", d: arc.path })),
+      ...legs(way, wayBow).flatMap((arc) => this.arrow(arc)),
+      ...ring,
+    ];
   }
 
   arrow(arc) {
-    if (!arc) return [];
     const [tail, tip] = [arc.at(0.5), arc.at(0.51)];
     const angle = (Math.atan2(tip.y - tail.y, tip.x - tail.x) * 180) / Math.PI;
     const transform = `translate(${tail.x},${tail.y}) rotate(${angle}) scale(${Math.min(1.3, arc.length / 36)})`;

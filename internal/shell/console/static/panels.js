@@ -83,10 +83,15 @@ function finding(cluster, { key, location, error }) {
   if (error) return [html("p", { class: "bad" }, error)];
   if (!location) return [html("p", { class: "muted" }, "Looking…")];
   const holder = html("b", {}, location.holder);
+  const stops = (kind, names) =>
+    html("ol", { class: kind }, names.map((name) => html("li", { "--colour": cluster.colourOfProxy(name) }, html("span", {}, name))));
   return [
     location.exists
       ? html("p", {}, "Held by ", holder, ` after ${count(location.moves, "move")}.`)
       : html("p", {}, "There is no such object. Its name is kept by ", holder, "."),
-    html("ol", {}, location.path.map((name) => html("li", { "--colour": cluster.colourOfProxy(name) }, html("span", {}, name)))),
+    html("h3", {}, "A request goes"),
+    location.way.length > 0 ? stops("way", location.way) : html("p", { class: "bad" }, "It got no answer."),
+    html("h3", {}, "The tree's path"),
+    stops("path", location.path),
   ];
 }
