@@ -176,7 +176,7 @@ func (w *checker) edit(s *shelf.State, c *shelf.Change) {
 	}
 	s.Apply(c)
 	w.hold(s, key)
-	if c.Write != nil && len(s.Objects[key].Value) < size-20 {
+	if c.Write != nil && len(s.Objects.Get(key).Value) < size-20 {
 		for v := version + 1; v <= c.Write.Version; v++ { // an entry has only the last of several writes
 			w.shrank[written{key, v}] = true
 		}
@@ -201,14 +201,14 @@ func (w *checker) outcome(id object.OpID) (outcome object.Outcome, ran bool) {
 
 func (w *checker) mustBeCurrent(s *shelf.State, key object.Key) *object.Object {
 	now := w.current[key]
-	if o := s.Objects[key]; o == nil || o != now.Object {
+	if o := s.Objects.Get(key); o == nil || o != now.Object {
 		violate("shelf %d changed %s, whose current state is %s", s.ID, key, brief(now))
 	}
 	return now.Object
 }
 
 func (w *checker) hold(s *shelf.State, key object.Key) {
-	w.current[key] = holding{s.ID, s.Objects[key]}
+	w.current[key] = holding{s.ID, s.Objects.Get(key)}
 }
 
 func (w *checker) give(s *shelf.State, c *shelf.Change) {
@@ -249,7 +249,7 @@ func (w *checker) take(s *shelf.State, c *shelf.Change) {
 // arrive checks one object of a parcel that has been taken.
 func (w *checker) arrive(s *shelf.State, p *shelf.Parcel, o *object.Object) {
 	was, stop := w.current[o.Key], stopover{s.ID, shelf.Copy{Key: o.Key, Moves: o.Moves}}
-	switch held := s.Objects[o.Key]; {
+	switch held := s.Objects.Get(o.Key); {
 	case w.skipped[stop]:
 		// It is not current here, so nothing but the give that it owes may touch it.
 		delete(w.skipped, stop)
@@ -331,7 +331,7 @@ func (w *checker) allocate(s *shelf.State, c *shelf.Change) {
 		violate("shelf %d allocated %s, whose current state is %s", s.ID, c.Allocate, brief(now))
 	}
 	s.Apply(c)
-	stub := s.Objects[c.Allocate]
+	stub := s.Objects.Get(c.Allocate)
 	if last := w.retired[c.Allocate]; last != nil && (stub.Version < last.Version || stub.Moves <= last.Moves || !w.covers(stub.Dropped, last.Dropped, w.rebuilt[c.Allocate.Bucket()])) {
 		violate("shelf %d allocated %s after %s", s.ID, brief(stub), brief(last))
 	}
@@ -353,13 +353,13 @@ func (w *checker) reclaim(s *shelf.State, c *shelf.Change) {
 func (w *checker) audit(a *atlas.Atlas) error {
 	for _, key := range slices.Sorted(maps.Keys(w.current)) {
 		now := w.current[key]
-		if w.log(now.shelf).state.Objects[key] != now.Object || a.Shelf(now.shelf).Ended() {
+		if w.log(now.shelf).state.Objects.Get(key) != now.Object || a.Shelf(now.shelf).Ended() {
 			return fmt.Errorf("%s has not come to rest after shelf %d", key, now.shelf)
 		}
 	}
 	for id, log := range w.logs {
-		for key, o := range log.state.Objects {
-			if o != w.current[key].Object && !a.Shelf(id).Ended() {
+		for o := range log.state.Objects.All {
+			if o != w.current[o.Key].Object && !a.Shelf(id).Ended() {
 				return errors.New("a shelf has a stale copy of an object")
 			}
 		}

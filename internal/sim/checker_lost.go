@@ -59,7 +59,7 @@ func (w *checker) alive(key object.Key) bool {
 	if !allocated || w.atlas.IsLost(now.shelf) {
 		return false
 	}
-	return w.log(now.shelf).state.Objects[key] != nil || w.underWay(w.log(now.shelf).state, func(p *shelf.Parcel) bool {
+	return w.log(now.shelf).state.Objects.Has(key) || w.underWay(w.log(now.shelf).state, func(p *shelf.Parcel) bool {
 		return slices.ContainsFunc(p.Objects, func(o *object.Object) bool { return o.Key == key && o.Moves > now.Moves })
 	})
 }

@@ -58,12 +58,12 @@ func (ss states) after(key object.Key, version object.Version) []loggedState {
 func (w *checker) applyAndNote(id object.ShelfID, change *shelf.Change) {
 	s := w.log(id).state
 	var before object.Version
-	if change.Write != nil && s.Objects[change.Write.Key] != nil {
-		before = s.Objects[change.Write.Key].Version
+	if change.Write != nil && s.Objects.Has(change.Write.Key) {
+		before = s.Objects.Get(change.Write.Key).Version
 	}
 	w.apply(id, change)
 	if change.Write != nil {
-		w.note(s.Objects[change.Write.Key], before)
+		w.note(s.Objects.Get(change.Write.Key), before)
 	}
 	for i := 0; change.Revive != nil && i < len(change.Revive.Objects); i++ {
 		o := change.Revive.Objects[i]

@@ -220,7 +220,7 @@ func TestRecoveryLeavesNoCopyWithAnExpressGiver(t *testing.T) {
 	})
 	m.put("osaka-1", "a", "2")
 	m.put("tokyo-1", "a", "3")
-	m.require(m.checker.log(neighbour).state.Objects["a"] != nil, "the give has committed")
+	m.require(m.checker.log(neighbour).state.Objects.Has("a"), "the give has committed")
 	// Neighbours share voters. Those die last, or the giver would simply be stranded too.
 	var own, shared []*Machine
 	for _, voter := range m.voters {

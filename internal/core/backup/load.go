@@ -23,7 +23,7 @@ func Load(e *env.Env, leader *custody.Leader, m *wire.RestoreRequest) {
 	}
 	response := &wire.RestoreResponse{RequestID: m.ReplyTo.RequestID}
 	for _, o := range m.Objects {
-		held := draft.Objects[o.Key]
+		held := draft.Objects.Get(o.Key)
 		switch place, unused := draft.Hint(o.Key); {
 		case held != nil && held.Version > restore.Floor:
 			response.Done = append(response.Done, o.Key)
@@ -41,11 +41,11 @@ func Load(e *env.Env, leader *custody.Leader, m *wire.RestoreRequest) {
 }
 
 func create(leader *custody.Leader, o *wire.Restored) {
-	if leader.Draft.Objects[o.Key] == nil {
+	if !leader.Draft.Objects.Has(o.Key) {
 		leader.Allocate(o.Key)
 	}
 	leader.Touch(o.Key)
-	leader.Write(leader.Draft.Objects[o.Key], o.Value)
+	leader.Write(leader.Draft.Objects.Get(o.Key), o.Value)
 	for _, f := range o.FollowUps {
 		leader.Do(shelf.Change{Schedule: &shelf.Schedule{Key: o.Key, FollowUp: f}})
 	}

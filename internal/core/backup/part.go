@@ -52,9 +52,9 @@ func (p *Part) Page(from int) *Page {
 func (p *Part) prepare() {
 	c := p.contents
 	p.contents = nil
-	p.entries = make([]Entry, 0, 2*len(c.Objects))
-	for i := range c.Objects {
-		p.addObject(&c.Objects[i], true)
+	p.entries = make([]Entry, 0, 2*c.Objects.Len())
+	for o := range c.Objects.All {
+		p.addObject(o, true)
 	}
 	for id, b := range c.Buckets {
 		p.addBucket(id, rankOf(b.Moves, true), b.HighWater, b.Directory.Arrows())

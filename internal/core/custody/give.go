@@ -75,7 +75,7 @@ func (g *giver) stalled(id shelf.Lane) bool {
 // Transfer describes an object's move to a shelf. With visit, an object that leaves its
 // region begins a visit. A visit lasts until the object is back in its own region.
 func (g *giver) Transfer(key object.Key, to object.ShelfID, visit bool) shelf.Transfer {
-	home := g.pipeline.Draft.Objects[key].Home
+	home := g.pipeline.Draft.Objects.Get(key).Home
 	if home == 0 && visit {
 		home = g.pipeline.ID()
 	}
@@ -119,7 +119,7 @@ func (g *giver) giveAll(id shelf.Lane, transfers []shelf.Transfer) {
 	for len(transfers) > 0 {
 		n := 0
 		for bytes := 0; n < len(transfers) && bytes < parcelBytes; n++ {
-			bytes += g.pipeline.Draft.Objects[transfers[n].Key].Size()
+			bytes += g.pipeline.Draft.Objects.Get(transfers[n].Key).Size()
 		}
 		g.give(&shelf.Give{Lane: id, Objects: transfers[:n:n]})
 		transfers = transfers[n:]
@@ -171,7 +171,7 @@ func (g *giver) viaCourier(offer *wire.Parcel) bool {
 func (g *giver) pack(change *shelf.Give) (parcel *shelf.Parcel, returning []bool) {
 	returning = make([]bool, len(change.Objects))
 	for i, transfer := range change.Objects {
-		returning[i] = g.pipeline.Draft.Objects[transfer.Key].Home == change.Lane.Peer
+		returning[i] = g.pipeline.Draft.Objects.Get(transfer.Key).Home == change.Lane.Peer
 		g.pipeline.keepWrite(transfer.Key)
 	}
 	// Nobody waits for an express give to commit, so it can share a later entry.
@@ -216,7 +216,7 @@ func (g *giver) announce(parcel *shelf.Parcel, returning []bool) {
 
 // Stay ends the visit of an object that will not go home.
 func (g *giver) Stay(key object.Key) {
-	o := g.pipeline.Draft.Objects[key]
+	o := g.pipeline.Draft.Objects.Get(key)
 	home := o.Home
 	a := object.Arrow{Key: key, Place: object.Place{Shelf: g.pipeline.ID(), Moves: o.Moves}}
 	g.pipeline.applyLazy(shelf.Change{Stay: key})

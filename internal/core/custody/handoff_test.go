@@ -32,7 +32,7 @@ func TestEachStepOfAMoveWaitsForItsCommit(t *testing.T) {
 	giver.commitAll()
 	deliver[*wire.Parcel](giver, taker)
 	taker.propose()
-	if taker.Draft.Objects[keyA] == nil || deliver[*wire.Taken](taker, giver) > 0 {
+	if !taker.Draft.Objects.Has(keyA) || deliver[*wire.Taken](taker, giver) > 0 {
 		t.Fatal("the take should be in the draft, and not yet confirmed")
 	}
 	taker.commitAll()
@@ -49,7 +49,7 @@ func TestParcelsAreTakenInOrderAndOnce(t *testing.T) {
 	giver.commitAll()
 	parcels := sent[*wire.Parcel](giver)
 	taker.Receive(parcels[1])
-	if len(taker.Draft.Objects) > 0 {
+	if taker.Draft.Objects.Len() > 0 {
 		t.Fatal("the second parcel is taken first")
 	}
 	taker.Receive(parcels[0])
@@ -65,8 +65,8 @@ func TestASilentTakerIsOfferedItsParcelAgainAndGivenNoMore(t *testing.T) {
 	r.commitAll()
 	r.env.Now += time.Minute
 	r.handoff.tick()
-	if offers := len(sent[*wire.Parcel](r)); offers != 2 || r.CanGive(far) || r.Draft.Objects[keyA] != nil {
-		t.Errorf("%d offers; can give: %v; taken back: %v", offers, r.CanGive(far), r.Draft.Objects[keyA] != nil)
+	if offers := len(sent[*wire.Parcel](r)); offers != 2 || r.CanGive(far) || r.Draft.Objects.Has(keyA) {
+		t.Errorf("%d offers; can give: %v; taken back: %v", offers, r.CanGive(far), r.Draft.Objects.Has(keyA))
 	}
 }
 

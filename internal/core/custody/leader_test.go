@@ -121,7 +121,7 @@ func (r *rig) commitAll() {
 
 func (r *rig) write(keys ...object.Key) {
 	r.Union(keys)
-	r.Write(r.Draft.Objects[keys[0]], []byte("1"))
+	r.Write(r.Draft.Objects.Get(keys[0]), []byte("1"))
 }
 
 // sent returns the messages of one kind that have been sent, and forgets them.

@@ -142,7 +142,7 @@ func (m *maintenance) retire() {
 	if !m.pipeline.Draft.Sealed {
 		m.pipeline.Do(shelf.Change{Seal: true})
 	}
-	if len(m.pipeline.Draft.Objects) == 0 || !m.sender.CanGive(self.Successor) {
+	if m.pipeline.Draft.Objects.Len() == 0 || !m.sender.CanGive(self.Successor) {
 		return
 	}
 	if len(m.unretired) == 0 {
@@ -150,7 +150,7 @@ func (m *maintenance) retire() {
 	}
 	var transfers []shelf.Transfer
 	for bytes := m.outboxBytes(self.Successor); bytes < retireBytes && len(m.unretired) > 0; m.unretired = m.unretired[1:] {
-		if o := m.pipeline.Draft.Objects[m.unretired[0]]; o != nil {
+		if o := m.pipeline.Draft.Objects.Get(m.unretired[0]); o != nil {
 			transfers = append(transfers, m.sender.Transfer(o.Key, self.Successor, false))
 			bytes += o.Size()
 		}
@@ -248,8 +248,8 @@ func (m *maintenance) sweep(wall object.Millis) {
 	}
 	for step := 0; step < sweepStep && !m.unswept.Done(); step++ {
 		key := m.unswept.Next()
-		if m.pipeline.Committed.Objects[key] != nil && m.pipeline.Draft.Objects[key] != nil && !m.pipeline.isDirty(key) {
-			m.sweepObject(m.pipeline.Draft.Objects[key], horizon)
+		if m.pipeline.Committed.Objects.Has(key) && m.pipeline.Draft.Objects.Has(key) && !m.pipeline.isDirty(key) {
+			m.sweepObject(m.pipeline.Draft.Objects.Peek(key), horizon)
 		}
 	}
 }

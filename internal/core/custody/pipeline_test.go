@@ -47,7 +47,7 @@ func TestACallbackAndAKeyWaitForTheLastEntryInFlight(t *testing.T) {
 	r.OnCommit(Lazy, func() { calls++ })
 	r.OnKeyCommit(keyA, func() { calls++ })
 	r.commitOne()
-	if calls != 0 || !r.isDirty(keyA) || r.Committed.Objects[keyA].Version != 1 {
+	if calls != 0 || !r.isDirty(keyA) || r.Committed.Objects.Get(keyA).Version != 1 {
 		t.Fatalf("after one entry of two: %d calls, dirty %v", calls, r.isDirty(keyA))
 	}
 	r.commitOne()
@@ -75,7 +75,7 @@ func TestABusyShelfSpacesItsEntries(t *testing.T) {
 func TestAnEntryHasOnlyTheLastWriteOfAnObject(t *testing.T) {
 	r := lead(stocked(), 1)
 	for _, value := range []string{"1", "2", "3"} {
-		r.Write(r.Draft.Objects[keyA], []byte(value))
+		r.Write(r.Draft.Objects.Get(keyA), []byte(value))
 	}
 	r.propose()
 	var entry shelf.Entry

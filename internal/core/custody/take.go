@@ -91,7 +91,7 @@ func (t *taker) consider(id shelf.Lane, m *wire.Parcel) {
 // outdates reports whether an object that is offered is a later state of one in
 // the draft. Then a later leader has given it away, and this one can commit nothing.
 func (t *taker) outdates(o *object.Object) bool {
-	held := t.pipeline.Draft.Objects[o.Key]
+	held := t.pipeline.Draft.Objects.Get(o.Key)
 	return held != nil && held.Moves < o.Moves
 }
 
@@ -103,7 +103,7 @@ func (t *taker) take(m *wire.Parcel) {
 	}
 	var keys []object.Key
 	for _, o := range m.Parcel.Objects {
-		if held := t.pipeline.Draft.Objects[o.Key]; held != nil && held.Moves == o.Moves {
+		if held := t.pipeline.Draft.Objects.Get(o.Key); held != nil && held.Moves == o.Moves {
 			t.pipeline.Touch(o.Key)
 			keys = append(keys, o.Key)
 			// An object that is back before its give is known to have committed is still in a

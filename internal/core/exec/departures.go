@@ -61,7 +61,7 @@ func (d *Departures) send(leader *custody.Leader) {
 		leader.GiveTogether(g.to, g.transfers...)
 	}
 	// Since an object was listed, a request that left the shelf may have taken it along.
-	gone := func(t shelf.Transfer) bool { return leader.Draft.Objects[t.Key] == nil }
+	gone := func(t shelf.Transfer) bool { return !leader.Draft.Objects.Has(t.Key) }
 	for _, to := range d.takers {
 		leader.Give(to, slices.DeleteFunc(d.transfers[to], gone)...)
 	}

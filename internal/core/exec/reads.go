@@ -44,13 +44,13 @@ func (s *reads) serve(m *wire.Read) {
 
 // changing reports whether the draft has another state of an object than the committed one.
 func (s *reads) changing(key object.Key) bool {
-	drafted, committed := s.leader.Draft.Objects[key], s.leader.Committed.Objects[key]
+	drafted, committed := s.leader.Draft.Objects.Get(key), s.leader.Committed.Objects.Get(key)
 	return drafted == nil || committed == nil || drafted.Version != committed.Version || drafted.Moves != committed.Moves
 }
 
 func (s *reads) choose(m *wire.Read) {
 	key := m.Route.Key
-	drafted, committed := s.leader.Draft.Objects[key], s.leader.Committed.Objects[key]
+	drafted, committed := s.leader.Draft.Objects.Get(key), s.leader.Committed.Objects.Get(key)
 	if atRest := committed != nil && drafted != nil && committed.Moves == drafted.Moves; atRest {
 		if !m.Listing && m.Watch == nil {
 			s.stats.Read(key, s.env.RegionOf(m.ReplyTo.Proxy), s.env.Now)
@@ -121,7 +121,7 @@ func (s *reads) state(m *wire.Read, o *object.Object) wire.State {
 	if o.Version != m.Watch.Has {
 		state.Value = o.Value
 	}
-	if held := s.leader.Committed.Objects[key]; held != nil && held.Home == 0 {
+	if held := s.leader.Committed.Objects.Get(key); held != nil && held.Home == 0 {
 		state.Place = object.Place{Shelf: s.leader.ID(), Moves: held.Moves}
 	}
 	return state
@@ -131,8 +131,8 @@ func (s *reads) state(m *wire.Read, o *object.Object) wire.State {
 // unused name. Only a read can tell whether that is the newest.
 func (x *Executor) Resting(key object.Key) (version object.Version, here bool) {
 	leader := x.shelf.Leader
-	if drafted := leader.Draft.Objects[key]; drafted != nil {
-		if committed := leader.Committed.Objects[key]; committed != nil && committed.Moves == drafted.Moves {
+	if drafted := leader.Draft.Objects.Get(key); drafted != nil {
+		if committed := leader.Committed.Objects.Get(key); committed != nil && committed.Moves == drafted.Moves {
 			return committed.Version, true
 		}
 	} else if _, unused := leader.Draft.Hint(key); unused {
@@ -151,7 +151,7 @@ func (s *reads) clientAnswer(m *wire.Read, o *object.Object) *wire.Answer {
 		answer.Outcome.Got[0].JSON = nil
 		answer.Withheld = len(o.Value)
 	}
-	if held := s.leader.Committed.Objects[o.Key]; held != nil {
+	if held := s.leader.Committed.Objects.Get(o.Key); held != nil {
 		answer.Places = []object.Place{{Shelf: s.leader.ID(), Moves: held.Moves}}
 	}
 	return answer

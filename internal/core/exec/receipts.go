@@ -80,7 +80,7 @@ func findByID(committed *shelf.State, o *object.Object, id object.OpID) receiptL
 	}
 	// Only committed receipts are spilled. Until the spill itself commits, they are still
 	// with the committed object, and after that in the archive.
-	if before := committed.Objects[o.Key]; before != nil {
+	if before := committed.Objects.Get(o.Key); before != nil {
 		if receipt, found := before.Receipt(id); found {
 			return receiptLookup{receipt: new(receipt)}
 		}
@@ -179,10 +179,10 @@ func (s *receipts) replay(r *wire.OpRequest, found receiptLookup) {
 func (s *receipts) record(op *object.Operation, id object.OpID, outcome *object.Outcome) {
 	var scratch [512]byte
 	encoded, _ := outcome.MarshalMsg(scratch[:0])
-	key := s.leader.Draft.Objects[op.Keys[0]].Key
+	key := s.leader.Draft.Objects.Get(op.Keys[0]).Key
 	receipt := object.Receipt{ID: id, Fingerprint: op.Fingerprint(), Outcome: bytes.Clone(encoded)}
 	s.leader.Do(shelf.Change{Record: &shelf.Record{Key: key, Receipt: receipt}})
-	if count := spillCount(s.leader.Draft.Objects[key], s.leader.Committed.Objects[key]); count > 0 {
+	if count := spillCount(s.leader.Draft.Objects.Get(key), s.leader.Committed.Objects.Get(key)); count > 0 {
 		s.leader.Do(shelf.Change{Spill: &shelf.Spill{Key: key, Count: count, Past: s.env.Past()}})
 	}
 }

@@ -21,7 +21,8 @@ func TestARefusalIsFoundOnlyByItsOwnAttempt(t *testing.T) {
 
 func TestAReceiptIsFoundWhileItsSpillHasYetToCommit(t *testing.T) {
 	r, committed := request(10, "a"), shelf.New(1)
-	committed.Objects["a"] = &object.Object{Key: "a", Receipts: []object.Receipt{{ID: r.Op.ID}}}
+	arriving := &object.Object{Key: "a", Receipts: []object.Receipt{{ID: r.Op.ID}}}
+	committed.Apply(&shelf.Change{Take: &shelf.Parcel{Taker: committed.ID, Number: 1, Objects: []*object.Object{arriving}}})
 	drafted := &object.Object{Key: "a", Spills: []object.Spill{{Shelf: 1, Dates: object.Dates{Through: 10}}}}
 	if findReceipt(committed, drafted, r).receipt == nil {
 		t.Error("the operation could run twice")

@@ -245,7 +245,7 @@ func (x *runner) replyViaCourier(r *wire.OpRequest, answer *wire.Answer) bool {
 func placesOf(op *object.Operation, state *shelf.State) []object.Place {
 	places := make([]object.Place, len(op.Keys))
 	for i, key := range op.Keys {
-		if o := state.Objects[key]; o == nil {
+		if o := state.Objects.Get(key); o == nil {
 			places[i] = state.Forwards[key]
 		} else if o.Home == 0 {
 			places[i] = object.Place{Shelf: state.ID, Moves: o.Moves}

@@ -34,7 +34,7 @@ type Counts struct {
 }
 
 // Object returns an object of the draft, or nil if it is not on the shelf.
-func (s *Shelf) Object(key object.Key) *object.Object { return s.Leader.Draft.Objects[key] }
+func (s *Shelf) Object(key object.Key) *object.Object { return s.Leader.Draft.Objects.Get(key) }
 
 // Holds reports whether an object is on the shelf.
 func (s *Shelf) Holds(key object.Key) bool { return s.Object(key) != nil }

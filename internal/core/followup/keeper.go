@@ -60,7 +60,7 @@ func (k *Keeper) HasRoom(op *object.Operation, made []*object.FollowUp) bool {
 		added--
 	}
 	draft := k.leader.Draft
-	return added <= 0 || draft.FollowUps()+added <= MaxOnShelf && len(draft.Objects[op.Keys[0]].FollowUps)+added <= maxCarried
+	return added <= 0 || draft.FollowUps()+added <= MaxOnShelf && len(draft.Objects.Get(op.Keys[0]).FollowUps)+added <= maxCarried
 }
 
 // Store makes an operation's changes to follow-ups: to the one that it acts on, and those that it has made.
@@ -81,7 +81,7 @@ func (k *Keeper) step(carrier object.Key, step *object.Step, outcome *object.Out
 	switch {
 	case outcome.Status == object.ConditionFailed:
 	case outcome.Error:
-		tries := k.leader.Draft.Objects[carrier].FollowUp(step.FollowUp).Progress.Tries
+		tries := k.leader.Draft.Objects.Get(carrier).FollowUp(step.FollowUp).Progress.Tries
 		k.Amend(carrier, step.FollowUp, object.Progress{Tries: tries + 1, Error: outcome.Detail, Failed: true})
 	case step.Action == object.RetryFollowUp:
 		k.Amend(carrier, step.FollowUp, object.Progress{})
@@ -108,7 +108,7 @@ func (k *Keeper) Offer(key object.Key) {
 func (k *Keeper) takeSpare() (key object.Key, found bool) {
 	for len(k.spares) > 0 {
 		last := len(k.spares) - 1
-		o := k.leader.Draft.Objects[k.spares[last]]
+		o := k.leader.Draft.Objects.Get(k.spares[last])
 		k.spares = k.spares[:last]
 		if o != nil && o.Home == 0 && len(o.FollowUps) == 0 {
 			return o.Key, true
@@ -130,7 +130,7 @@ func (k *Keeper) Amend(carrier object.Key, id object.OpID, progress object.Progr
 // next best is a stub that nobody else uses, and the operation's first object is the last resort.
 func (k *Keeper) carrierFor(op *object.Operation, f *object.FollowUp) object.Key {
 	for _, key := range op.Keys {
-		o := k.leader.Draft.Objects[key]
+		o := k.leader.Draft.Objects.Get(key)
 		brought := key.Reserved() && len(o.FollowUps) == 0 // the follow-up that is running
 		if brought || slices.Contains(f.Keys, key) && light(o) && !k.busy(key) {
 			return o.Key

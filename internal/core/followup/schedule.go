@@ -216,7 +216,7 @@ func (s *Schedule) gap(e *entry) time.Duration {
 }
 
 func (s *Schedule) start(a *attempt, wall object.Millis) {
-	carrier := s.leader.Draft.Objects[a.carrier]
+	carrier := s.leader.Draft.Objects.Get(a.carrier)
 	switch wait := a.Progress.RetryAt - wall; {
 	case 0 < wait && wait <= 2*longestBackoff: // a longer one was set by clocks that were ahead
 		s.putOff(a.entry, min(wait, backoff(a.Progress.Tries)))
@@ -283,7 +283,7 @@ func backoff(tries uint8) object.Millis { return min(firstBackoff<<min(tries, 20
 
 // mayChange reports whether the draft has an attempt's follow-up as it was, and can take a change.
 func (s *Schedule) mayChange(a *attempt) bool {
-	carrier := s.leader.Draft.Objects[a.carrier]
+	carrier := s.leader.Draft.Objects.Get(a.carrier)
 	return s.leader.Open() && carrier != nil && unchanged(carrier.FollowUp(a.ID), a.FollowUp)
 }
 
@@ -291,7 +291,7 @@ func (s *Schedule) mayChange(a *attempt) bool {
 func (s *Schedule) indexSome() {
 	committed := s.leader.Committed
 	for step := 0; step < indexStep && !s.unindexed.Done(); step++ {
-		if o := committed.Objects[s.unindexed.Next()]; o != nil {
+		if o := committed.Objects.Peek(s.unindexed.Next()); o != nil {
 			for _, f := range o.FollowUps {
 				if s.index.find(f) == nil {
 					s.Added(o.Key, f)

@@ -162,7 +162,7 @@ func (r *replicaSet) stats() Stats {
 		}
 		s.count(&stats)
 		stats.Shelves++
-		stats.Objects += len(s.state.Objects)
+		stats.Objects += s.state.Objects.Len()
 		stats.FollowUps.Add(s.schedule.Waiting())
 		stats.Gathering += s.executor.Waiting()
 		for _, lane := range s.state.Lanes {

@@ -195,7 +195,9 @@ func (s *shelfReplica) propose() {
 }
 
 func (s *shelfReplica) tick() {
+	s.state.Objects.Pack()
 	if s.leader != nil {
+		s.leader.Draft.Objects.Pack()
 		s.permit.Renew()
 		s.leader.Tick()
 		s.executor.Tick()
@@ -249,7 +251,7 @@ func (s *shelfReplica) report() atlas.ShelfReport {
 	return s.participant.Report(atlas.ShelfReport{
 		ID: s.id, Term: s.leader.Term, Members: health.Members, Healthy: health.Healthy, Changing: health.Changing,
 		Plan:    atlas.Version(health.Plan),
-		Objects: len(s.state.Objects), Vacant: s.state.Vacant() && s.leader.Draft.Vacant(), Unsettled: s.leader.Unsettled(), Empty: empty, Took: took,
+		Objects: s.state.Objects.Len(), Vacant: s.state.Vacant() && s.leader.Draft.Vacant(), Unsettled: s.leader.Unsettled(), Empty: empty, Took: took,
 		Hot: s.executor.Hottest(), Moves: s.leader.DrainMoves(),
 	})
 }

@@ -46,7 +46,7 @@ func Freeze(group Group, applied *shelf.State) *FrozenReplica {
 func contents(state *shelf.State) (r remains) {
 	r.Forwards = shelf.Arrows(state.Forwards)
 	for _, key := range state.Keys() {
-		r.Objects = append(r.Objects, state.Objects[key])
+		r.Objects = append(r.Objects, state.Objects.Peek(key))
 	}
 	for _, id := range state.BucketIDs() {
 		b := state.Buckets[id]

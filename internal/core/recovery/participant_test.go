@@ -126,7 +126,7 @@ func (s *scene) deliver(m wire.Message) {
 	}
 }
 
-func (s *scene) revived() bool { return s.shelf(successor).leader.Committed.Objects[key] != nil }
+func (s *scene) revived() bool { return s.shelf(successor).leader.Committed.Objects.Has(key) }
 
 func TestNothingIsRevivedUntilPermitsHaveRunOut(t *testing.T) {
 	s := newScene()
@@ -169,7 +169,7 @@ func TestAShelfAnswersOnlyOnceItsParcelsAreTaken(t *testing.T) {
 	s.drops = func(wire.Message) bool { return false }
 	s.run(time.Minute)
 	state := s.shelf(successor).leader.Committed
-	if o := state.Objects[key]; o == nil || string(o.Value) != "2" || !state.Recovery.Covers(lost) {
+	if o := state.Objects.Get(key); o == nil || string(o.Value) != "2" || !state.Recovery.Covers(lost) {
 		t.Errorf("the successor has %+v, and the report %+v", o, state.Recovery)
 	}
 }

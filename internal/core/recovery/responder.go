@@ -134,8 +134,8 @@ func (p *Participant) listNames(e *inventory, m *wire.InventoryRequest, left map
 	for key, moves := range left {
 		held[key] = object.Place{Shelf: state.ID, Moves: moves}
 	}
-	for key, o := range state.Objects {
-		held[key] = object.Place{Shelf: state.ID, Moves: o.Moves}
+	for o := range state.Objects.All {
+		held[o.Key] = object.Place{Shelf: state.ID, Moves: o.Moves}
 	}
 	maps.DeleteFunc(held, func(key object.Key, _ object.Place) bool { return !asked(key) })
 	for _, bucket := range state.Buckets {

@@ -1,12 +1,10 @@
 package shelf
 
 import (
-	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/halden-market/fletch/internal/core/object"
@@ -110,23 +108,15 @@ func (g *generation) read(at position) (r Record, next position, found bool) {
 		return r, at, false
 	}
 	chunk := g.chunks[at.chunk]
-	_, rest, err1 := msgp.ReadArrayHeaderBytes(chunk[at.offset:])
-	key, rest, err2 := msgp.ReadStringBytes(rest)
-	_, rest, err3 := msgp.ReadArrayHeaderBytes(rest)
-	rest, err4 := msgp.ReadExactBytes(rest, r.Receipt.ID[:])
-	fingerprint, rest, err5 := msgp.ReadUint64Bytes(rest)
-	outcome, rest, err6 := msgp.ReadBytesZC(rest)
-	if err := cmp.Or(err1, err2, err3, err4, err5, err6); err != nil {
-		panic("shelf: damaged archive: " + err.Error())
-	}
-	r.Key = object.Key(key)
-	r.Receipt.Fingerprint = object.Fingerprint(fingerprint)
-	r.Receipt.Outcome = slices.Clip(outcome)
+	rest := fieldReader(chunk[at.offset:])
+	rest.tuple(2)
+	r.Key = object.Key(read(&rest, msgp.ReadStringBytes))
+	r.Receipt = rest.receipt()
 	return r, position{at.chunk, uint32(len(chunk) - len(rest))}, true
 }
 
 func digest(key object.Key, id object.OpID) uint64 {
-	return xxhash.Sum64String(string(key)) ^ binary.BigEndian.Uint64(id[:8])*0x9e3779b97f4a7c15 ^ binary.BigEndian.Uint64(id[8:])
+	return digestOf(key) ^ binary.BigEndian.Uint64(id[:8])*0x9e3779b97f4a7c15 ^ binary.BigEndian.Uint64(id[8:])
 }
 
 // Expires reports whether a horizon would drop anything.

@@ -8,7 +8,7 @@ import (
 // Contents is every copy of an object or a bucket that a shelf had at one point of its log.
 // It shares nothing that changes, so any goroutine may read it.
 type Contents struct {
-	Objects []object.Object // in no order
+	Objects Captured
 	Buckets map[object.BucketID]*Bucket
 	Outbox  []*Parcel // in no order
 }
@@ -16,19 +16,11 @@ type Contents struct {
 // Contents captures the state. It copies no value, receipt or directory.
 func (s *State) Contents() *Contents {
 	rest := s.withoutObjects()
-	c := &Contents{Objects: s.copyObjects(), Buckets: rest.Buckets}
+	c := &Contents{Objects: s.Objects.capture(), Buckets: rest.Buckets}
 	for _, lane := range rest.Lanes {
 		c.Outbox = append(c.Outbox, lane.Outbox...)
 	}
 	return c
-}
-
-func (s *State) copyObjects() []object.Object {
-	objects := make([]object.Object, 0, len(s.Objects))
-	for _, o := range s.Objects {
-		objects = append(objects, *o)
-	}
-	return objects
 }
 
 // OnMark has the state call a function at each marker, which may be in the middle of an entry.

@@ -60,7 +60,7 @@ func (s *State) take(p *Parcel) {
 			s.Passed = slices.Delete(s.Passed, i, i+1)
 			continue
 		}
-		s.add(own(o))
+		s.add(o)
 		delete(s.Forwards, o.Key)
 	}
 	for i := range p.Buckets {
@@ -79,7 +79,7 @@ func (s *State) adoptGive(c *AdoptGive) {
 	}
 	s.forget(&Through{Lane{c.Taker, true}, t.Given}) // parcels are taken in order
 	for _, a := range c.Took.Arrows {
-		if o := s.Objects[a.Key]; o != nil && o.Moves == a.Place.Moves-1 {
+		if o := s.Objects.Get(a.Key); o != nil && o.Moves == a.Place.Moves-1 {
 			s.remove(a.Key)
 		} else {
 			s.Passed = append(s.Passed, Copy{a.Key, a.Place.Moves - 1})
@@ -88,13 +88,6 @@ func (s *State) adoptGive(c *AdoptGive) {
 			s.Forwards[a.Key] = a.Place
 		}
 	}
-}
-
-// own returns a copy that a state may change and append receipts to. See record.
-func own(o *object.Object) *object.Object {
-	o = new(*o)
-	o.Receipts = slices.Clip(o.Receipts)
-	return o
 }
 
 func (s *State) forget(through *Through) {
@@ -111,7 +104,7 @@ func (s *State) retrieve(taken *Through) {
 	t := s.lane(taken.Lane)
 	for _, p := range t.Outbox {
 		for _, o := range p.Objects {
-			o = own(o)
+			o = new(*o)
 			o.Moves++
 			if o.Home == s.ID {
 				o.Home = 0

@@ -34,7 +34,7 @@ func TestAFollowerStopsAtAChangeThatItDoesNotKnow(t *testing.T) {
 		// The write is there because the decoder uses its buffer again for the next change.
 		s := withBuckets()
 		err := s.Replay(slices.Concat(msgp.AppendArrayHeader(nil, 4), before, write, change, after))
-		if !errors.Is(err, shelf.ErrUnknownChange) || s.Sealed || s.Objects[key] == nil {
+		if !errors.Is(err, shelf.ErrUnknownChange) || s.Sealed || !s.Objects.Has(key) {
 			t.Errorf("%s: got %v, and the shelf has %v", name, err, s.Keys())
 		}
 	}

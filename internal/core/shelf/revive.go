@@ -20,7 +20,7 @@ func (s *State) FencedLost(id object.ShelfID) bool {
 // revive leaves a forward for each object, since its bucket still points to the lost shelf.
 func (s *State) revive(r *Revival) {
 	for _, o := range r.Objects {
-		s.add(own(o))
+		s.add(o)
 		s.Forwards[o.Key] = object.Place{Shelf: s.ID, Moves: o.Moves}
 	}
 	for _, a := range r.Forwards {

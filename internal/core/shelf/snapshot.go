@@ -2,7 +2,6 @@ package shelf
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -36,7 +35,7 @@ func (write Image) Bytes() []byte {
 // Snapshot captures the state without encoding it.
 func (s *State) Snapshot() Image {
 	captured, expired := s.withoutObjects(), s.Archive.Expired
-	objects := s.copyObjects()
+	objects := s.Objects.capture()
 	var archived []archivedChunk
 	for _, second := range slices.Sorted(maps.Keys(s.Archive.generations)) {
 		for _, chunk := range s.Archive.generations[second].chunks {
@@ -98,19 +97,20 @@ func (f *frameWriter) end() error {
 	return f.err
 }
 
-func (f *frameWriter) writeObjects(objects []object.Object) {
-	sorted := make([]*object.Object, len(objects))
-	for i := range objects {
-		sorted[i] = &objects[i]
-	}
-	slices.SortFunc(sorted, func(a, b *object.Object) int { return cmp.Compare(a.Key, b.Key) })
-	for len(sorted) > 0 {
-		n := 0
-		for size := 0; n < len(sorted) && size < pieceBytes; n++ {
-			size += sorted[n].Size()
+func (f *frameWriter) writeObjects(objects Captured) {
+	var next piece
+	size := 0
+	for o := range objects.All {
+		next.Objects = append(next.Objects, o)
+		size += o.Size()
+		if size >= pieceBytes {
+			f.write(&next)
+			next.Objects = next.Objects[:0]
+			size = 0
 		}
-		f.write(&piece{Objects: sorted[:n]})
-		sorted = sorted[n:]
+	}
+	if len(next.Objects) > 0 {
+		f.write(&next)
 	}
 }
 
@@ -153,6 +153,7 @@ func Read(id object.ShelfID, r io.Reader) (*State, error) {
 func (s *State) addPiece(p *piece) {
 	for _, o := range p.Objects {
 		s.add(o)
+		s.Objects.pack(s.Objects.use(o.Key))
 	}
 	for _, a := range p.Forwards {
 		s.Forwards[a.Key] = a.Place

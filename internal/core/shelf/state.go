@@ -26,7 +26,7 @@ import (
 // and neither do parcels and the objects in them.
 type State struct {
 	ID      object.ShelfID
-	Objects map[object.Key]*object.Object
+	Objects *Objects
 	// Forwards say where objects went, until their buckets know.
 	Forwards map[object.Key]object.Place
 	Buckets  map[object.BucketID]*Bucket
@@ -68,7 +68,7 @@ type LaneState struct {
 // New returns an empty shelf.
 func New(id object.ShelfID) *State {
 	return &State{
-		ID: id, Objects: map[object.Key]*object.Object{}, Forwards: map[object.Key]object.Place{},
+		ID: id, Objects: newObjects(), Forwards: map[object.Key]object.Place{},
 		Buckets: map[object.BucketID]*Bucket{}, Lanes: map[Lane]*LaneState{}, Archive: &Archive{},
 	}
 }
@@ -76,10 +76,7 @@ func New(id object.ShelfID) *State {
 // Draft returns a copy that can run ahead of the log. It has no archive.
 func (s *State) Draft() *State {
 	draft := s.withoutObjects()
-	draft.Objects = make(map[object.Key]*object.Object, len(s.Objects))
-	for key, o := range s.Objects {
-		draft.Objects[key] = own(o)
-	}
+	draft.Objects = s.Objects.draft()
 	draft.order = newKeyOrder(s.Keys())
 	return draft
 }
@@ -183,19 +180,21 @@ func (s *State) apply(c *Change) bool {
 	return true
 }
 
+// held returns an object that is about to change.
 func (s *State) held(key object.Key) *object.Object {
-	o := s.Objects[key]
+	o := s.Objects.edit(key)
 	if o == nil {
 		panic(fmt.Sprintf("shelf %d does not hold %s", s.ID, key))
 	}
 	return o
 }
 
+// add stores a copy of an object.
 func (s *State) add(o *object.Object) {
-	if s.Objects[o.Key] != nil {
+	if s.Objects.Has(o.Key) {
 		panic(fmt.Sprintf("shelf %d already holds %s", s.ID, o.Key))
 	}
-	s.Objects[o.Key] = o
+	s.Objects.add(o)
 	if s.order != nil {
 		s.order.add(o)
 	}
@@ -205,7 +204,7 @@ func (s *State) add(o *object.Object) {
 
 func (s *State) remove(key object.Key) *object.Object {
 	o := s.held(key)
-	delete(s.Objects, key)
+	s.Objects.remove(key)
 	if s.order != nil {
 		s.order.remove(key)
 	}
@@ -241,7 +240,7 @@ func (s *State) Keys() []object.Key {
 	if s.order != nil {
 		return s.order.all().Keys()
 	}
-	return slices.Sorted(maps.Keys(s.Objects))
+	return s.Objects.keys()
 }
 
 // BucketIDs lists the buckets in ascending order.
@@ -265,7 +264,7 @@ func (l Lane) Compare(other Lane) int {
 
 // Vacant reports whether all objects on the shelf and in its outboxes are stubs that carry no follow-ups.
 func (s *State) Vacant() bool {
-	for _, o := range s.Objects {
+	for o := range s.Objects.All {
 		if o.Exists() {
 			return false
 		}
@@ -282,5 +281,5 @@ func (s *State) Vacant() bool {
 
 // Empty reports whether the shelf has nothing that anyone could ever need.
 func (s *State) Empty() bool {
-	return len(s.Objects)+len(s.Forwards)+len(s.Buckets)+len(s.BusyLanes())+s.Archive.bytes == 0
+	return s.Objects.Len()+len(s.Forwards)+len(s.Buckets)+len(s.BusyLanes())+s.Archive.bytes == 0
 }

@@ -51,13 +51,13 @@ func TestANameStartsAboveAllThatItWas(t *testing.T) {
 	move(key, s, other)
 	move(key, other, s)
 	apply(s, shelf.Change{Expire: &shelf.Expire{Key: key, Horizon: 2000}})
-	last := s.Objects[key]
+	last := s.Objects.Get(key)
 	apply(s, shelf.Change{Reclaim: key})
 	if _, unused := s.Hint(key); !unused {
 		t.Fatal("the name is still in use")
 	}
 	apply(s, shelf.Change{Allocate: key})
-	if next := s.Objects[key]; next.Version != 7 || next.Moves <= last.Moves || next.Dropped.Last() != 1000 {
+	if next := s.Objects.Get(key); next.Version != 7 || next.Moves <= last.Moves || next.Dropped.Last() != 1000 {
 		t.Errorf("%+v is followed by %+v", last, next)
 	}
 }
@@ -92,7 +92,7 @@ func TestAWriteChangesNoCopyOfItsObject(t *testing.T) {
 	if packed := giver.Lane(shelf.Lane{Peer: 2}).Outbox[0].Objects[0]; packed.Version != 1 {
 		t.Error("it changed the parcel")
 	}
-	if draft.Objects[key].Version != 1 || !bytes.Equal(captured.Bytes(), before) {
+	if draft.Objects.Get(key).Version != 1 || !bytes.Equal(captured.Bytes(), before) {
 		t.Error("it changed the draft or the snapshot")
 	}
 }
@@ -108,7 +108,7 @@ func TestTheArchiveFindsAMillionReceiptsUntilTheyExpire(t *testing.T) {
 			apply(s, shelf.Change{Spill: &shelf.Spill{Key: key, Count: 100}})
 		}
 	}
-	if o := s.Objects[key]; o.Size() > 100 || len(o.Spills) != 1 || o.Spills[0].Dates.Last() != nth(count-1).ID.Time() {
+	if o := s.Objects.Get(key); o.Size() > 100 || len(o.Spills) != 1 || o.Spills[0].Dates.Last() != nth(count-1).ID.Time() {
 		t.Fatalf("the object is %+v", o)
 	}
 	apply(s, shelf.Change{Expire: &shelf.Expire{Horizon: 50_500}})
@@ -145,7 +145,7 @@ func (tr *trade) pair() (giver, taker *shelf.State, lane shelf.Lane, taken uint6
 
 func (tr *trade) Give(t *testing.T) {
 	giver, taker, _, _ := tr.pair()
-	for _, key := range giver.Keys()[:min(len(giver.Objects), tr.r.Between(1, 2))] {
+	for _, key := range giver.Keys()[:min(giver.Objects.Len(), tr.r.Between(1, 2))] {
 		apply(giver, give(key, taker.ID))
 	}
 }
@@ -197,7 +197,7 @@ func (tr *trade) Restore(t *testing.T) {
 // places lists the shelves that have an object, or are still to take it.
 func (tr *trade) places(key object.Key) (places []object.Place) {
 	for _, s := range tr.shelves {
-		if o := s.Objects[key]; o != nil {
+		if o := s.Objects.Get(key); o != nil {
 			places = append(places, object.Place{Shelf: s.ID, Moves: o.Moves})
 		}
 		for _, traffic := range s.Lanes {
@@ -224,7 +224,7 @@ func (tr *trade) Check(t *testing.T) {
 			trail = next
 		}
 		// An object that has come back is found by the older forward that leads there.
-		if trail != places[0] && tr.shelf(trail.Shelf).Objects[key] == nil && (!tr.shelf(trail.Shelf).Sealed || !tr.forwarded(key, trail)) {
+		if trail != places[0] && tr.shelf(trail.Shelf).Objects.Get(key) == nil && (!tr.shelf(trail.Shelf).Sealed || !tr.forwarded(key, trail)) {
 			t.Fatalf("%s is at %v, and its trail ends at %v", key, places[0], trail)
 		}
 	}

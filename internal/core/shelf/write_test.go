@@ -20,8 +20,8 @@ func replicate(t testing.TB, old, next []byte) int {
 	}
 	// The next entry is decoded in the same buffer.
 	later, _ := shelf.Entry{{Allocate: "b@osaka"}, {Write: &shelf.Write{Key: "b@osaka", Value: []byte("?"), Version: 1}}}.MarshalMsg(nil)
-	if err := s.Replay(later); err != nil || !bytes.Equal(s.Objects[key].Value, next) {
-		t.Fatalf("%q became %q instead of %q (%v)", old, s.Objects[key].Value, next, err)
+	if err := s.Replay(later); err != nil || !bytes.Equal(s.Objects.Get(key).Value, next) {
+		t.Fatalf("%q became %q instead of %q (%v)", old, s.Objects.Get(key).Value, next, err)
 	}
 	return len(data)
 }

@@ -13,7 +13,6 @@ package adaptive
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/env"
@@ -43,15 +42,8 @@ func (*Placement) UsesCouriers() bool { return true }
 
 // Lead implements exec.Placement.
 func (p *Placement) Lead(s *exec.Shelf) exec.Policy {
-	var lent []object.Key
-	for key, o := range s.Leader.Draft.Objects {
-		if o.Home != 0 {
-			lent = append(lent, key)
-		}
-	}
-	slices.Sort(lent)
 	return &policy{
-		Shelf: s, placement: p, stuck: lent, loans: loans{}, balance: balance{loads: map[object.ShelfID]heardLoad{}},
+		Shelf: s, placement: p, stuck: s.Leader.Draft.Objects.Visitors(), loans: loans{}, balance: balance{loads: map[object.ShelfID]heardLoad{}},
 		withdrawn: map[object.Key]time.Duration{},
 	}
 }
