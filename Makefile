@@ -51,6 +51,19 @@ clients: build
 bundle:
 	$(npm) run bundle
 
+# All that is published, in out/release. It needs npm, and a Python with setuptools and wheel. See docs/installing.md.
+PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
+PYTHON ?= python3
+.PHONY: release check-release
+release:
+	$(npm) run build
+	go run -C tools/release . -commit '$(COMMIT)' -platforms '$(PLATFORMS)' -python '$(PYTHON)'
+
+# Builds the release for this Debian machine alone, and then unpacks and runs each of its files.
+check-release:
+	@$(MAKE) --no-print-directory release PLATFORMS=$$(go env GOOS)/$$(go env GOARCH)
+	go test -C tools/release -count 1 . -python '$(PYTHON)'
+
 PROMTOOL ?= $(shell command -v promtool || echo bin/promtool)
 
 alerts: $(PROMTOOL)
@@ -66,6 +79,7 @@ bin/promtool:
 lint: bin/golangci-lint
 	$(call each,$(CURDIR)/bin/golangci-lint run)
 	cd audit && ../bin/golangci-lint run
+	cd tools/release && ../../bin/golangci-lint run
 
 # The linter has its own module, to keep its dependencies out of the product's.
 bin/golangci-lint: tools/go.mod

@@ -18,9 +18,12 @@ func init() { commands = append(commands, newVersion) }
 // stamp is the commit that make has built. Go records none in a worktree.
 var stamp string
 
+// release is the version that `make release` has built.
+var release string
+
 // build describes this program.
 type build struct {
-	// Version is a release's tag, or what Go makes up for a commit that has none.
+	// Version is a release's, or else what Go makes up for the commit.
 	Version    string `json:"version"`
 	Commit     string `json:"commit"`
 	Go         string `json:"go"`
@@ -45,6 +48,7 @@ func thisBuild() build {
 	if vcs["vcs.modified"] == "true" {
 		recorded += "+changes"
 	}
+	b.Version = cmp.Or(release, b.Version)
 	b.Commit = cmp.Or(stamp, recorded, "unknown")
 	return b
 }

@@ -1,0 +1,45 @@
+# Creates the cluster on the volume of the pod fletch-0. Apply it once, in one region, before fletch.yaml.
+# The pod's log has the admin token: read it, and delete the pod.
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata:
+  name: data-fletch-0
+spec:
+  accessModes: [ReadWriteOnce]
+  resources:
+    requests: {storage: 20Gi}
+---
+apiVersion: v1
+kind: Pod
+metadata:
+  name: fletch-init
+spec:
+  restartPolicy: Never
+  automountServiceAccountToken: false
+  enableServiceLinks: false
+  securityContext:
+    runAsNonRoot: true
+    fsGroup: 65532
+    fsGroupChangePolicy: OnRootMismatch
+    seccompProfile: {type: RuntimeDefault}
+  containers:
+    - name: init
+      image: fletch:0.1.0
+      args:
+        - init
+        - --data=/var/lib/fletch/data
+        - --name=$(REGION)-0
+        - --region=$(REGION)
+        - --advertise-addr=fletch-0.$(DOMAIN):7200
+        - --advertise-url=https://fletch-0.$(DOMAIN):7100
+      envFrom:
+        - configMapRef: {name: fletch}
+      securityContext:
+        allowPrivilegeEscalation: false
+        readOnlyRootFilesystem: true
+        capabilities: {drop: [ALL]}
+      volumeMounts:
+        - {name: data, mountPath: /var/lib/fletch}
+  volumes:
+    - name: data
+      persistentVolumeClaim: {claimName: data-fletch-0}
