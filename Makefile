@@ -130,6 +130,7 @@ fuzz:
 sim: build
 	bin/fletch-lab sim --seeds $(SIM_SEEDS)
 	bin/fletch-lab sim --seeds $$(($(SIM_SEEDS) / 4)) --buyers 150
+	bin/fletch-lab sim --seeds $$(($(SIM_SEEDS) / 4)) --upgrade
 	bin/fletch-lab sim --fresh --for $(SIM_TIME)
 
 # Breaks each rule of the design in turn, and demands that a test notices. See docs/rules.md.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -36,6 +37,12 @@ func (c *Client) Drain(ctx context.Context, region string) (Change, error) {
 // Remove says that a dead proxy will never return, and shuts it out for good.
 func (c *Client) Remove(ctx context.Context, proxy string) (Change, error) {
 	return c.change(ctx, "/v1/proxies/"+url.PathEscape(proxy)+"/remove")
+}
+
+// RaiseVersion ends an upgrade: from now on, no proxy can run a release that lacks this cluster
+// version. It is refused unless every proxy is up and supports it. Status shows when it is in use.
+func (c *Client) RaiseVersion(ctx context.Context, version int) (Change, error) {
+	return c.change(ctx, "/v1/cluster-versions/"+strconv.Itoa(version)+"/raise")
 }
 
 // Recover revives a shelf whose majority is gone for good from its best survivor.

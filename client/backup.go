@@ -18,6 +18,8 @@ type Cut struct {
 	// At is when it is taken, and InMs how long it is until then.
 	At   time.Time `json:"at"`
 	InMs int64     `json:"in_ms"`
+	// ClusterVersion is the highest that anything in the cut may be of.
+	ClusterVersion int `json:"cluster_version"`
 	// Spoiled says why it cannot be completed, if it cannot.
 	Spoiled string     `json:"spoiled,omitempty"`
 	Shelves []CutShelf `json:"shelves"`
@@ -61,6 +63,8 @@ type Dates struct {
 
 // RestoreSpec is what a cluster must know of a backup before it gets the objects.
 type RestoreSpec struct {
+	// ClusterVersion is that of the cluster that was backed up. One at a lower version refuses the restore.
+	ClusterVersion int `json:"cluster_version,omitempty"`
 	// HighestVersion is the highest that any key has had.
 	HighestVersion uint64 `json:"highest_version"`
 	// UsedIDs has the dates of the operations whose effects the backup has.

@@ -8,6 +8,10 @@ type Status struct {
 	Proxy        string `json:"proxy"`
 	AtlasVersion uint64 `json:"atlas_version"`
 	Placement    string `json:"placement"`
+	// ClusterVersion is that of the formats which proxies send and store. RequiredVersion is
+	// the one that every proxy must support, and is higher only while ClusterVersion rises.
+	ClusterVersion  int `json:"cluster_version"`
+	RequiredVersion int `json:"required_version"`
 	// Complete is false if the atlas's leader could not be reached. Only what the
 	// proxy's own atlas knows is then filled in: no holders, counts or demand.
 	Complete bool `json:"complete"`
@@ -47,6 +51,8 @@ type ProxyStatus struct {
 	State   string `json:"state"` // up, down, absent or leaving
 	URL     string `json:"url"`
 	Shelf   uint32 `json:"shelf"` // the shelf that it normally leads; 0 for none
+	// NewestVersion is the newest cluster version that its program supports, or 0 if it has not been heard lately.
+	NewestVersion int `json:"newest_version,omitempty"`
 }
 
 // RegionStatus describes one region.

@@ -15,9 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halden-market/fletch/client"
-
-	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/shell/raftlog"
+	"github.com/halden-market/fletch/internal/core/format"
 )
 
 // expectRun runs a command, and checks its exit code and that it said something.
@@ -144,6 +142,6 @@ func TestVersion(t *testing.T) {
 	stamp = "0123456789ab"
 	t.Cleanup(func() { stamp = "" })
 	expectRun(t, "", []string{"version"}, 0, stamp)
-	expectRun(t, "", []string{"version", "--json"}, 0, fmt.Sprintf(`"wire_format":"%d","disk_format":%q`, wire.Format, raftlog.Format))
+	expectRun(t, "", []string{"version", "--json"}, 0, fmt.Sprintf(`"oldest_cluster_version":%d,"newest_cluster_version":%d`, format.Oldest, format.Newest))
 	expectRun(t, "", []string{"--version"}, 0, "fletch version")
 }

@@ -51,6 +51,7 @@ func describeStatus(w io.Writer, s *client.Status) {
 		}
 	}
 	fmt.Fprintln(w)
+	fmt.Fprintln(w, describeUpgrade(s))
 	for _, m := range s.Modules {
 		fmt.Fprintf(w, "Module %s is at version %d.\n", m.Name, m.Version)
 	}

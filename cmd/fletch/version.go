@@ -9,8 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/shell/raftlog"
+	"github.com/halden-market/fletch/internal/core/format"
 )
 
 func init() { commands = append(commands, newVersion) }
@@ -24,18 +23,19 @@ var release string
 // build describes this program.
 type build struct {
 	// Version is a release's, or else what Go makes up for the commit.
-	Version    string `json:"version"`
-	Commit     string `json:"commit"`
-	Go         string `json:"go"`
-	Platform   string `json:"platform"`
-	WireFormat string `json:"wire_format"`
-	DiskFormat string `json:"disk_format"`
+	Version  string `json:"version"`
+	Commit   string `json:"commit"`
+	Go       string `json:"go"`
+	Platform string `json:"platform"`
+	// It runs in clusters of these versions, and of those between.
+	Oldest format.Version `json:"oldest_cluster_version"`
+	Newest format.Version `json:"newest_cluster_version"`
 }
 
 func thisBuild() build {
 	b := build{
 		Version: "(devel)", Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH,
-		WireFormat: fmt.Sprint(wire.Format), DiskFormat: raftlog.Format,
+		Oldest: format.Oldest, Newest: format.Newest,
 	}
 	vcs := map[string]string{}
 	if info, ok := debug.ReadBuildInfo(); ok {
@@ -57,7 +57,7 @@ func newVersion() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "version",
 		GroupID: groupOperate,
-		Short:   "Print this program's version, and the formats of its links and disks",
+		Short:   "Print this program's version, and the cluster versions at which it runs",
 		Example: "  fletch version",
 		Args:    exactly(0),
 	}
@@ -65,8 +65,8 @@ func newVersion() *cobra.Command {
 	cmd.RunE = func(*cobra.Command, []string) error {
 		b := thisBuild()
 		return out.print(b, func(w io.Writer) {
-			fmt.Fprintf(w, "fletch %s\ncommit\t%s\nbuilt with\t%s for %s\nwire format\t%s\ndisk format\t%s\n",
-				b.Version, b.Commit, b.Go, b.Platform, b.WireFormat, b.DiskFormat)
+			fmt.Fprintf(w, "fletch %s\ncommit\t%s\nbuilt with\t%s for %s\nruns at\t%v\n",
+				b.Version, b.Commit, b.Go, b.Platform, format.ThisBuild())
 		})
 	}
 	return cmd

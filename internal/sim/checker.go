@@ -372,6 +372,7 @@ func (w *checker) audit(a *atlas.Atlas) error {
 
 // observe is told of every entry that any replica of a shelf applies.
 func (c *Cluster) observe(index uint64, applied shelf.Entry, state *shelf.State) {
+	c.checkFormatOf(applied)
 	c.checker.atlas = c.atlas
 	c.checker.noteClocks(c.Wall(), c.clocks.outvoted != 0)
 	if c.checker.void[state.ID] {

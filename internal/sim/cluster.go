@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/dev/world"
 )
@@ -85,6 +86,9 @@ type Cluster struct {
 	issuer   *Issuer          // nil unless there is one
 	active   *Machine         // the one that is in a round
 
+	build     format.Range   // of a machine that is added
+	onRefusal func(*Machine) // may be nil
+
 	memory         int // of a machine that is added
 	memoryShortage memoryShortage
 	clocks         wallClocks
@@ -120,7 +124,7 @@ func New(o Options) *Cluster {
 	o.Regions, o.Proxies = cmp.Or(o.Regions, 5), cmp.Or(o.Proxies, 3)
 	o.Round, o.Jitter = cmp.Or(o.Round, 50*time.Microsecond), cmp.Or(o.Jitter, 50*time.Microsecond)
 	o.Settings = cmp.Or(o.Settings, atlas.DefaultSettings())
-	return &Cluster{options: o, rng: newRng(o.Seed, clusterStream), keys: map[string]*life{}, checker: newChecker(), followUps: followUpLedger{byID: map[object.OpID]*tracked{}}}
+	return &Cluster{options: o, build: format.ThisBuild(), rng: newRng(o.Seed, clusterStream), keys: map[string]*life{}, checker: newChecker(), followUps: followUpLedger{byID: map[object.OpID]*tracked{}}}
 }
 
 // Add switches on a new machine in a region of the world. The first bootstraps the
@@ -131,7 +135,7 @@ func (c *Cluster) Add(region string) *Machine {
 		panic("sim: the world has no region named " + region)
 	}
 	name := fmt.Sprintf("%s-%d", region, len(c.In(region))+1)
-	m := &Machine{Name: name, Region: region, cluster: c, index: len(c.machines), region: position}
+	m := &Machine{Name: name, Region: region, cluster: c, index: len(c.machines), region: position, build: c.build}
 	m.life = c.newLife(m)
 	c.machines = append(c.machines, m)
 	if c.atlas == nil {

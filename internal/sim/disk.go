@@ -169,6 +169,7 @@ func (p *process) cacheLater(a *atlas.Atlas) {
 	p.after(p.cluster.rng.between(0, syncDelay), func() {
 		if a.Version > p.life.disk.atlas.Version {
 			p.life.disk.atlas = a
+			p.life.required = max(p.life.required, a.Format.Required)
 		}
 		p.accept(input{call: func(core *node.Node) { core.AtlasSaved(a.Version) }})
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 )
@@ -23,7 +24,9 @@ type Machine struct {
 	process *process // nil while it is down or joining
 	joining bool     // it is switched on, and asking to be admitted
 	memory  int
-	gone    bool // it has left or been removed, and exited
+	gone    bool         // it has left or been removed, and exited
+	build   format.Range // that it starts with
+	refusal error
 
 	wallError, diskDelay, sendDelay time.Duration
 	arrivals                        []time.Duration // of its latest message to each machine
@@ -35,6 +38,8 @@ type life struct {
 	key     []byte
 	id      object.ProxyID // 0 until an atlas has admitted it
 	disk    disk           // has no atlas until the machine has heard of that
+	// required is the highest Format.Required that the disk has had, before any rollback.
+	required format.Version
 }
 
 func (m *Machine) String() string { return m.Name }
@@ -113,6 +118,7 @@ func (m *Machine) Restart() {
 	}
 	m.cluster.tracef("start %s", m)
 	m.gone = false
+	m.refusal = nil
 	if m.life.disk.atlas != nil {
 		m.launch()
 		return
@@ -184,7 +190,7 @@ func (m *Machine) SetSendDelay(d time.Duration) {
 }
 
 func (m *Machine) joinRequest() atlas.JoinRequest {
-	return atlas.JoinRequest{Name: m.Name, Region: m.Region, Addr: m.Name, URL: "http://" + m.Name, PublicKey: m.life.key}
+	return atlas.JoinRequest{Name: m.Name, Region: m.Region, Addr: m.Name, URL: "http://" + m.Name, PublicKey: m.life.key, Formats: m.build}
 }
 
 // apply asks one proxy after another to admit a new disk.
@@ -198,6 +204,8 @@ func (m *Machine) apply(l *life) {
 	m.cluster.anyRunning().Command(atlas.Command{Join: &who}, timeout, func(v node.CommandResult) {
 		switch {
 		case !wanted():
+		case v.Status == object.Invalid && m.build.Check(m.cluster.atlas.Format) != nil:
+			m.giveUp(m.build.Check(m.cluster.atlas.Format))
 		case v.Status != object.Succeeded:
 			m.cluster.After(pause, func() { m.apply(l) })
 		case !slices.ContainsFunc(v.Atlas.Proxies, func(p atlas.Proxy) bool { return bytes.Equal(p.PublicKey, l.key) }):
@@ -212,6 +220,7 @@ func (m *Machine) admit(a *atlas.Atlas) {
 	m.cluster.learn(a)
 	m.cluster.tracef("%s is proxy %d", m, m.life.id)
 	m.life.disk = newDisk(a)
+	m.life.required = a.Format.Required
 	m.joining = false
 	m.launch()
 }
@@ -230,6 +239,7 @@ func (c *Cluster) learn(a *atlas.Atlas) {
 		return
 	}
 	checkKeys(c.atlas, a)
+	c.checkRise(c.atlas, a)
 	c.atlas = a
 	for _, p := range a.Proxies[len(c.lives):] {
 		l := c.keys[string(p.PublicKey)]

@@ -98,6 +98,7 @@ func Kind(m wire.Message) string { return reflect.TypeOf(m).Elem().String() }
 func (c *Cluster) send(p *process, id object.ProxyID, m wire.Message) {
 	c.messages++
 	c.checker.sent(m)
+	c.checkFormatOf(m)
 	if report, ok := m.(*atlas.Report); ok {
 		c.checker.reported(report, c.atlas)
 	}
@@ -105,7 +106,7 @@ func (c *Cluster) send(p *process, id object.ProxyID, m wire.Message) {
 	if to == nil || to == p.life || !reachable(p.atlas, id) {
 		return
 	}
-	if !c.passes(p.machine, to.machine, m) {
+	if !c.passes(p.machine, to.machine, m) || p.shutsOut(to.machine.process) {
 		c.traceMessage("lost", p.life, to, m)
 		return
 	}

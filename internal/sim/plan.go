@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -33,6 +34,8 @@ type Plan struct {
 	Squeeze bool
 	// Restores has the last backup restored into another cluster.
 	Restores bool
+	// Upgrade starts the cluster at the oldest version, and upgrades it during the faults.
+	Upgrade bool
 }
 
 // Load describes the clients.
@@ -138,6 +141,7 @@ func Draw(seed uint64) Plan {
 		p.Load.Backups = pick(d, 1, 3, 8)
 		p.Restores = d.chance(0.25)
 	}
+	p.Upgrade = format.Oldest < format.Newest && newRng(seed, upgradePlanStream).chance(0.3)
 	p.Squeeze = newRng(seed, memoryStream).chance(0.2)
 	if d := newRng(seed, processorStream); d.chance(0.15) {
 		p.CallLap = d.scale(500*time.Microsecond, 8*time.Millisecond)

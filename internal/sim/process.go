@@ -2,9 +2,11 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/watch"
@@ -18,6 +20,7 @@ type process struct {
 	machine   *Machine
 	life      *life
 	core      *node.Node
+	build     format.Range
 	processor *processor   // may be nil
 	atlas     *atlas.Atlas // the newest that the core has announced
 	writer
@@ -61,7 +64,7 @@ const (
 func (m *Machine) launch() {
 	c := m.cluster
 	p := &process{
-		cluster: c, machine: m, life: m.life, atlas: m.life.disk.atlas, alarm: never,
+		cluster: c, machine: m, life: m.life, build: m.build, atlas: m.life.disk.atlas, alarm: never,
 		started: c.now, origin: c.rng.scale(time.Millisecond, 1000*time.Hour),
 		drift: int64(c.rng.count(-maxDrift, maxDrift)),
 	}
@@ -77,13 +80,16 @@ func (m *Machine) launch() {
 	config := node.Config{
 		Self: p.life.id, Atlas: p.atlas, Saved: p.life.disk.load(), Seed: c.rng.Uint64(),
 		Log: c.logger(m), Segment: c.options.Segment, Memory: cmp.Or(m.memory, c.memory), OnApply: c.observe,
-		CPU: p.processor.clock(),
+		CPU: p.processor.clock(), Formats: p.build,
 		// Rounds take no time here, so whatever makes one late has kept the process from running.
 		ProcessCPU: func() time.Duration { return 0 },
 	}
 	config.Helper = newHelper(config.Seed)
 	core, err := node.New(config, p.clock())
-	if err != nil {
+	if errors.Is(err, format.ErrTooOld) || errors.Is(err, format.ErrTooNew) {
+		m.giveUp(err)
+		return
+	} else if err != nil {
 		violate("%s cannot start: %v", m, err)
 	}
 	p.core = core
@@ -105,11 +111,18 @@ func (p *process) after(d time.Duration, action func()) {
 
 func (p *process) exitOnceGone() {
 	p.after(time.Second, func() {
-		if !p.paused && p.core.Stats().Gone {
-			p.machine.exit()
+		if p.paused {
+			p.exitOnceGone()
 			return
 		}
-		p.exitOnceGone()
+		switch stats := p.core.Stats(); {
+		case stats.Gone:
+			p.machine.exit()
+		case stats.Outdated != nil:
+			p.machine.giveUp(stats.Outdated)
+		default:
+			p.exitOnceGone()
+		}
 	})
 }
 

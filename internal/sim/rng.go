@@ -30,6 +30,8 @@ const (
 	backupStream
 	backupPlanStream
 	farVoterStream
+	upgradeStream
+	upgradePlanStream
 )
 
 func newRng(seed, stream uint64) rng {

@@ -30,6 +30,7 @@ type Result struct {
 	Deferred int
 	// Speculated counts the calls that their helpers had run ahead, and Misguessed the wrong guesses.
 	Speculated, Misguessed int
+	Upgrade                Upgrade
 }
 
 // settleLimit bounds each thing that must happen once the faults have stopped. It
@@ -47,6 +48,7 @@ type trial struct {
 	sale     *sale
 	backups  *backups
 	nemesis  *nemesis
+	upgrade  *upgrade // only in Run
 	stall    time.Duration
 	// idleSince is when the clients had their last answer.
 	idleSince time.Duration
@@ -65,12 +67,13 @@ func newTrial(c *Cluster, plan Plan) *trial {
 func Run(plan Plan) Result {
 	c := New(plan.Options)
 	t := newTrial(c, plan)
+	t.upgrade = newUpgrade(t.nemesis)
 	c.tracef("seed %d: %v", plan.Seed, plan)
 	err := t.guarded(t.play)
 	return Result{
 		// A wrong answer comes first: it may be why the rest went wrong.
 		Err:    errors.Join(t.guarded(t.checkHistory), err),
-		Digest: uint64(c.digest), Simulated: c.now, Stall: t.stall,
+		Digest: uint64(c.digest), Simulated: c.now, Stall: t.stall, Upgrade: t.upgrade.outcome,
 		Operations: len(t.clients.clientOps), Faults: t.nemesis.caused, Messages: c.messages, Throttled: t.clients.throttled,
 		Deferred:   c.total(func(s node.Stats) uint64 { return s.Deferred }),
 		Speculated: c.total(func(s node.Stats) uint64 { return s.Speculated }),
@@ -94,7 +97,7 @@ func (t *trial) guarded(step func() error) (err error) {
 
 func (t *trial) play() error {
 	for _, stage := range []func() error{
-		t.found, t.sale.stock, t.storm, t.finish, t.rebuild, t.settle, t.finishFollowUps, t.sale.finish,
+		t.found, t.sale.stock, t.storm, t.finish, t.rebuild, t.settle, t.upgrade.finish, t.finishFollowUps, t.sale.finish,
 		t.limp, t.touchEverything, t.watchers.finish, t.users.finish, t.finishBackups, t.checkSuccessors, t.restore,
 	} {
 		if err := stage(); err != nil && t.excusablyStranded() {
@@ -158,11 +161,14 @@ func (t *trial) storm() error {
 		t.squeeze()
 	}
 	t.nemesis.start()
+	if t.upgrade != nil {
+		t.upgrade.start()
+	}
 	t.Advance(t.plan.Length)
 	t.clients.stopped = true
 	t.clients.Skewed = 0
 	t.nemesis.stop()
-	if t.nemesis.caused == 0 && t.elections() > before {
+	if t.nemesis.caused == 0 && !t.plan.Upgrade && t.elections() > before {
 		return errors.New("there were elections without a fault")
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -44,6 +45,9 @@ type RegionID uint16
 type Atlas struct {
 	Version  Version
 	Settings Settings
+	// Format is the cluster version, and FormatRequiredIn the version that last raised Format.Required.
+	Format           format.Cluster
+	FormatRequiredIn Version
 	// Past is a time that had surely passed when this version was made. It follows the wall
 	// clocks, but only a little faster than time passes, so it ignores clocks that jump ahead.
 	Past    object.Millis

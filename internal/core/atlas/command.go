@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -32,6 +33,8 @@ type Command struct {
 	// BeginRestore closes an empty cluster. Only its ID, Floor, Used and Regions count.
 	BeginRestore *Restore
 	EndRestore   *RestoreEnd
+	// RaiseFormat raises the cluster version.
+	RaiseFormat format.Version
 	// AssumeStopped goes with Recover: see Shelf.AssumedStopped.
 	AssumeStopped bool
 	// Retire goes with Leave. No proxies will take the places of those that leave, so their
@@ -47,11 +50,14 @@ type JoinRequest struct {
 	Addr      string
 	URL       string
 	PublicKey []byte
+	// Formats is the range of its build. If empty, that is this build.
+	Formats format.Range
 }
 
 // Bootstrap makes the first atlas of a cluster, whose only proxy is number 1.
 func Bootstrap(first JoinRequest, settings Settings, authority []byte, tokens ...Token) *Atlas {
 	a := &Atlas{Version: 1, Settings: settings, Authority: authority, Tokens: tokens, Voters: []object.ProxyID{1}}
+	a.Format = format.At(first.formats().Newest)
 	a.admit(&first)
 	return a
 }
@@ -77,7 +83,7 @@ func (a *Atlas) Edit() *Atlas {
 func (a *Atlas) Do(c Command) error {
 	switch {
 	case c.Join != nil:
-		a.admit(c.Join)
+		return a.join(c.Join)
 	case len(c.Leave) > 0:
 		return a.leave(c.Leave, c.Retire)
 	case c.Drain != "":
@@ -112,6 +118,8 @@ func (a *Atlas) Do(c Command) error {
 		return a.beginRestore(*c.BeginRestore)
 	case c.EndRestore != nil:
 		return a.endRestore(c.EndRestore)
+	case c.RaiseFormat != 0:
+		return a.requireFormat(c.RaiseFormat)
 	default:
 		return errors.New("empty command")
 	}

@@ -5,6 +5,7 @@ package atlas
 import (
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -74,9 +75,9 @@ func (z *AppliedCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Atlas) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 20
+	// map header, size 22
 	// string "Version"
-	o = append(o, 0xde, 0x0, 0x14, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0xde, 0x0, 0x16, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	// string "Settings"
 	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
@@ -85,6 +86,16 @@ func (z *Atlas) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Settings")
 		return
 	}
+	// string "Format"
+	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
+	o, err = z.Format.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Format")
+		return
+	}
+	// string "FormatRequiredIn"
+	o = append(o, 0xb0, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74, 0x52, 0x65, 0x71, 0x75, 0x69, 0x72, 0x65, 0x64, 0x49, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.FormatRequiredIn))
 	// string "Past"
 	o = append(o, 0xa4, 0x50, 0x61, 0x73, 0x74)
 	o, err = z.Past.MarshalMsg(o)
@@ -275,6 +286,22 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Settings")
 				return
 			}
+		case "Format":
+			bts, err = z.Format.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Format")
+				return
+			}
+		case "FormatRequiredIn":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FormatRequiredIn")
+					return
+				}
+				z.FormatRequiredIn = Version(zb0003)
+			}
 		case "Past":
 			bts, err = z.Past.UnmarshalMsg(bts)
 			if err != nil {
@@ -282,16 +309,16 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Regions":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Regions")
 				return
 			}
-			if cap(z.Regions) >= int(zb0003) {
-				z.Regions = (z.Regions)[:zb0003]
+			if cap(z.Regions) >= int(zb0004) {
+				z.Regions = (z.Regions)[:zb0004]
 			} else {
-				z.Regions = make([]Region, zb0003)
+				z.Regions = make([]Region, zb0004)
 			}
 			for za0001 := range z.Regions {
 				bts, err = z.Regions[za0001].UnmarshalMsg(bts)
@@ -301,16 +328,16 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Proxies":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Proxies")
 				return
 			}
-			if cap(z.Proxies) >= int(zb0004) {
-				z.Proxies = (z.Proxies)[:zb0004]
+			if cap(z.Proxies) >= int(zb0005) {
+				z.Proxies = (z.Proxies)[:zb0005]
 			} else {
-				z.Proxies = make([]Proxy, zb0004)
+				z.Proxies = make([]Proxy, zb0005)
 			}
 			for za0002 := range z.Proxies {
 				bts, err = z.Proxies[za0002].UnmarshalMsg(bts)
@@ -320,16 +347,16 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Shelves":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shelves")
 				return
 			}
-			if cap(z.Shelves) >= int(zb0005) {
-				z.Shelves = (z.Shelves)[:zb0005]
+			if cap(z.Shelves) >= int(zb0006) {
+				z.Shelves = (z.Shelves)[:zb0006]
 			} else {
-				z.Shelves = make([]Shelf, zb0005)
+				z.Shelves = make([]Shelf, zb0006)
 			}
 			for za0003 := range z.Shelves {
 				bts, err = z.Shelves[za0003].UnmarshalMsg(bts)
@@ -339,16 +366,16 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Voters":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Voters")
 				return
 			}
-			if cap(z.Voters) >= int(zb0006) {
-				z.Voters = (z.Voters)[:zb0006]
+			if cap(z.Voters) >= int(zb0007) {
+				z.Voters = (z.Voters)[:zb0007]
 			} else {
-				z.Voters = make([]object.ProxyID, zb0006)
+				z.Voters = make([]object.ProxyID, zb0007)
 			}
 			for za0004 := range z.Voters {
 				bts, err = z.Voters[za0004].UnmarshalMsg(bts)
@@ -358,16 +385,16 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "FormerVoters":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "FormerVoters")
 				return
 			}
-			if cap(z.FormerVoters) >= int(zb0007) {
-				z.FormerVoters = (z.FormerVoters)[:zb0007]
+			if cap(z.FormerVoters) >= int(zb0008) {
+				z.FormerVoters = (z.FormerVoters)[:zb0008]
 			} else {
-				z.FormerVoters = make([]object.ProxyID, zb0007)
+				z.FormerVoters = make([]object.ProxyID, zb0008)
 			}
 			for za0005 := range z.FormerVoters {
 				bts, err = z.FormerVoters[za0005].UnmarshalMsg(bts)
@@ -383,16 +410,16 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Endpoints":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Endpoints")
 				return
 			}
-			if cap(z.Endpoints) >= int(zb0008) {
-				z.Endpoints = (z.Endpoints)[:zb0008]
+			if cap(z.Endpoints) >= int(zb0009) {
+				z.Endpoints = (z.Endpoints)[:zb0009]
 			} else {
-				z.Endpoints = make([]Endpoint, zb0008)
+				z.Endpoints = make([]Endpoint, zb0009)
 			}
 			for za0006 := range z.Endpoints {
 				bts, err = z.Endpoints[za0006].UnmarshalMsg(bts)
@@ -402,16 +429,16 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Modules":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Modules")
 				return
 			}
-			if cap(z.Modules) >= int(zb0009) {
-				z.Modules = (z.Modules)[:zb0009]
+			if cap(z.Modules) >= int(zb0010) {
+				z.Modules = (z.Modules)[:zb0010]
 			} else {
-				z.Modules = make([]Module, zb0009)
+				z.Modules = make([]Module, zb0010)
 			}
 			for za0007 := range z.Modules {
 				bts, err = z.Modules[za0007].UnmarshalMsg(bts)
@@ -421,16 +448,16 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Tokens":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tokens")
 				return
 			}
-			if cap(z.Tokens) >= int(zb0010) {
-				z.Tokens = (z.Tokens)[:zb0010]
+			if cap(z.Tokens) >= int(zb0011) {
+				z.Tokens = (z.Tokens)[:zb0011]
 			} else {
-				z.Tokens = make([]Token, zb0010)
+				z.Tokens = make([]Token, zb0011)
 			}
 			for za0008 := range z.Tokens {
 				bts, err = z.Tokens[za0008].UnmarshalMsg(bts)
@@ -440,16 +467,16 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Issuers":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Issuers")
 				return
 			}
-			if cap(z.Issuers) >= int(zb0011) {
-				z.Issuers = (z.Issuers)[:zb0011]
+			if cap(z.Issuers) >= int(zb0012) {
+				z.Issuers = (z.Issuers)[:zb0012]
 			} else {
-				z.Issuers = make([]Issuer, zb0011)
+				z.Issuers = make([]Issuer, zb0012)
 			}
 			for za0009 := range z.Issuers {
 				bts, err = z.Issuers[za0009].UnmarshalMsg(bts)
@@ -459,14 +486,14 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "CORS":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CORS")
 				return
 			}
-			for zb0012 > 0 {
-				zb0012--
+			for zb0013 > 0 {
+				zb0013--
 				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CORS")
@@ -474,16 +501,16 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				switch msgp.UnsafeString(field) {
 				case "Origins":
-					var zb0013 uint32
-					zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					var zb0014 uint32
+					zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CORS", "Origins")
 						return
 					}
-					if cap(z.CORS.Origins) >= int(zb0013) {
-						z.CORS.Origins = (z.CORS.Origins)[:zb0013]
+					if cap(z.CORS.Origins) >= int(zb0014) {
+						z.CORS.Origins = (z.CORS.Origins)[:zb0014]
 					} else {
-						z.CORS.Origins = make([]string, zb0013)
+						z.CORS.Origins = make([]string, zb0014)
 					}
 					for za0010 := range z.CORS.Origins {
 						z.CORS.Origins[za0010], bts, err = msgp.ReadStringBytes(bts)
@@ -501,16 +528,16 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Cuts":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Cuts")
 				return
 			}
-			if cap(z.Cuts) >= int(zb0014) {
-				z.Cuts = (z.Cuts)[:zb0014]
+			if cap(z.Cuts) >= int(zb0015) {
+				z.Cuts = (z.Cuts)[:zb0015]
 			} else {
-				z.Cuts = make([]Cut, zb0014)
+				z.Cuts = make([]Cut, zb0015)
 			}
 			for za0011 := range z.Cuts {
 				bts, err = z.Cuts[za0011].UnmarshalMsg(bts)
@@ -526,16 +553,16 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Applied":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Applied")
 				return
 			}
-			if cap(z.Applied) >= int(zb0015) {
-				z.Applied = (z.Applied)[:zb0015]
+			if cap(z.Applied) >= int(zb0016) {
+				z.Applied = (z.Applied)[:zb0016]
 			} else {
-				z.Applied = make([]AppliedCommand, zb0015)
+				z.Applied = make([]AppliedCommand, zb0016)
 			}
 			for za0012 := range z.Applied {
 				bts, err = z.Applied[za0012].UnmarshalMsg(bts)
@@ -546,13 +573,13 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "Forgotten":
 			{
-				var zb0016 uint64
-				zb0016, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0017 uint64
+				zb0017, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Forgotten")
 					return
 				}
-				z.Forgotten = Version(zb0016)
+				z.Forgotten = Version(zb0017)
 			}
 		case "Authority":
 			z.Authority, bts, err = msgp.ReadBytesBytes(bts, z.Authority)
@@ -580,7 +607,7 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Atlas) Msgsize() (s int) {
-	s = 3 + 8 + msgp.Uint64Size + 9 + z.Settings.Msgsize() + 5 + z.Past.Msgsize() + 8 + msgp.ArrayHeaderSize
+	s = 3 + 8 + msgp.Uint64Size + 9 + z.Settings.Msgsize() + 7 + z.Format.Msgsize() + 17 + msgp.Uint64Size + 5 + z.Past.Msgsize() + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Regions {
 		s += z.Regions[za0001].Msgsize()
 	}
@@ -707,12 +734,12 @@ func (z *CORS) Msgsize() (s int) {
 func (z *ClusterStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Failing == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -752,21 +779,31 @@ func (z *ClusterStatus) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Settled"
 		o = append(o, 0xa7, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
 		o = msgp.AppendBool(o, z.Settled)
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		// string "Newest"
+		o = append(o, 0xa6, 0x4e, 0x65, 0x77, 0x65, 0x73, 0x74)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Newest)))
+		for za0002 := range z.Newest {
+			o, err = z.Newest[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Newest", za0002)
+				return
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "Failing"
 			o = append(o, 0xa7, 0x46, 0x61, 0x69, 0x6c, 0x69, 0x6e, 0x67)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Failing)))
-			for za0002 := range z.Failing {
+			for za0003 := range z.Failing {
 				// map header, size 3
 				// string "Name"
 				o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-				o = msgp.AppendString(o, z.Failing[za0002].Name)
+				o = msgp.AppendString(o, z.Failing[za0003].Name)
 				// string "Calls"
 				o = append(o, 0xa5, 0x43, 0x61, 0x6c, 0x6c, 0x73)
-				o = msgp.AppendUint64(o, z.Failing[za0002].Calls)
+				o = msgp.AppendUint64(o, z.Failing[za0003].Calls)
 				// string "Errors"
 				o = append(o, 0xa6, 0x45, 0x72, 0x72, 0x6f, 0x72, 0x73)
-				o = msgp.AppendUint64(o, z.Failing[za0002].Errors)
+				o = msgp.AppendUint64(o, z.Failing[za0003].Errors)
 			}
 		}
 	}
@@ -857,55 +894,74 @@ func (z *ClusterStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Settled")
 				return
 			}
-		case "Failing":
+		case "Newest":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Newest")
+				return
+			}
+			if cap(z.Newest) >= int(zb0004) {
+				z.Newest = (z.Newest)[:zb0004]
+			} else {
+				z.Newest = make([]format.Version, zb0004)
+			}
+			for za0002 := range z.Newest {
+				bts, err = z.Newest[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Newest", za0002)
+					return
+				}
+			}
+		case "Failing":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Failing")
 				return
 			}
-			if cap(z.Failing) >= int(zb0004) {
-				z.Failing = (z.Failing)[:zb0004]
+			if cap(z.Failing) >= int(zb0005) {
+				z.Failing = (z.Failing)[:zb0005]
 			} else {
-				z.Failing = make([]FailingProcedure, zb0004)
+				z.Failing = make([]FailingProcedure, zb0005)
 			}
-			for za0002 := range z.Failing {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0003 := range z.Failing {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Failing", za0002)
+					err = msgp.WrapError(err, "Failing", za0003)
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Failing", za0002)
+						err = msgp.WrapError(err, "Failing", za0003)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Name":
-						z.Failing[za0002].Name, bts, err = msgp.ReadStringBytes(bts)
+						z.Failing[za0003].Name, bts, err = msgp.ReadStringBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Failing", za0002, "Name")
+							err = msgp.WrapError(err, "Failing", za0003, "Name")
 							return
 						}
 					case "Calls":
-						z.Failing[za0002].Calls, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Failing[za0003].Calls, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Failing", za0002, "Calls")
+							err = msgp.WrapError(err, "Failing", za0003, "Calls")
 							return
 						}
 					case "Errors":
-						z.Failing[za0002].Errors, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Failing[za0003].Errors, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Failing", za0002, "Errors")
+							err = msgp.WrapError(err, "Failing", za0003, "Errors")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Failing", za0002)
+							err = msgp.WrapError(err, "Failing", za0003)
 							return
 						}
 					}
@@ -929,9 +985,13 @@ func (z *ClusterStatus) Msgsize() (s int) {
 	for za0001 := range z.Shelves {
 		s += 1 + 12 + z.Shelves[za0001].ShelfReport.Msgsize() + 7 + z.Shelves[za0001].Holder.Msgsize() + 6 + msgp.BoolSize
 	}
-	s += 8 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
-	for za0002 := range z.Failing {
-		s += 1 + 5 + msgp.StringPrefixSize + len(z.Failing[za0002].Name) + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size
+	s += 8 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	for za0002 := range z.Newest {
+		s += z.Newest[za0002].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0003 := range z.Failing {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Failing[za0003].Name) + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size
 	}
 	return
 }
@@ -939,9 +999,9 @@ func (z *ClusterStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 20
+	// map header, size 21
 	// string "Join"
-	o = append(o, 0xde, 0x0, 0x14, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
+	o = append(o, 0xde, 0x0, 0x15, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 	if z.Join == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -1088,6 +1148,13 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "EndRestore", "Setup")
 			return
 		}
+	}
+	// string "RaiseFormat"
+	o = append(o, 0xab, 0x52, 0x61, 0x69, 0x73, 0x65, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
+	o, err = z.RaiseFormat.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "RaiseFormat")
+		return
 	}
 	// string "AssumeStopped"
 	o = append(o, 0xad, 0x41, 0x73, 0x73, 0x75, 0x6d, 0x65, 0x53, 0x74, 0x6f, 0x70, 0x70, 0x65, 0x64)
@@ -1412,6 +1479,12 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "RaiseFormat":
+			bts, err = z.RaiseFormat.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RaiseFormat")
+				return
+			}
 		case "AssumeStopped":
 			z.AssumeStopped, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1505,7 +1578,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += 1 + 3 + msgp.StringPrefixSize + len(z.EndRestore.ID) + 6 + z.EndRestore.Setup.Msgsize()
 	}
-	s += 14 + msgp.BoolSize + 7 + msgp.BoolSize
+	s += 12 + z.RaiseFormat.Msgsize() + 14 + msgp.BoolSize + 7 + msgp.BoolSize
 	return
 }
 
@@ -2347,9 +2420,9 @@ func (z *IssuerKeys) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *JoinRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Name"
-	o = append(o, 0x85, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x86, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Region"
 	o = append(o, 0xa6, 0x52, 0x65, 0x67, 0x69, 0x6f, 0x6e)
@@ -2363,6 +2436,13 @@ func (z *JoinRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "PublicKey"
 	o = append(o, 0xa9, 0x50, 0x75, 0x62, 0x6c, 0x69, 0x63, 0x4b, 0x65, 0x79)
 	o = msgp.AppendBytes(o, z.PublicKey)
+	// string "Formats"
+	o = append(o, 0xa7, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74, 0x73)
+	o, err = z.Formats.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Formats")
+		return
+	}
 	return
 }
 
@@ -2414,6 +2494,12 @@ func (z *JoinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "PublicKey")
 				return
 			}
+		case "Formats":
+			bts, err = z.Formats.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Formats")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2428,7 +2514,7 @@ func (z *JoinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *JoinRequest) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.StringPrefixSize + len(z.Region) + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 10 + msgp.BytesPrefixSize + len(z.PublicKey)
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.StringPrefixSize + len(z.Region) + 5 + msgp.StringPrefixSize + len(z.Addr) + 4 + msgp.StringPrefixSize + len(z.URL) + 10 + msgp.BytesPrefixSize + len(z.PublicKey) + 8 + z.Formats.Msgsize()
 	return
 }
 
@@ -3429,12 +3515,12 @@ func (z RegionID) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.Failing == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3454,6 +3540,13 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Saved"
 		o = append(o, 0xa5, 0x53, 0x61, 0x76, 0x65, 0x64)
 		o = msgp.AppendUint64(o, uint64(z.Saved))
+		// string "Newest"
+		o = append(o, 0xa6, 0x4e, 0x65, 0x77, 0x65, 0x73, 0x74)
+		o, err = z.Newest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Newest")
+			return
+		}
 		// string "Shelves"
 		o = append(o, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Shelves)))
@@ -3470,7 +3563,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		for za0002 := range z.RoundTrips {
 			o = msgp.AppendDuration(o, z.RoundTrips[za0002])
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Failing"
 			o = append(o, 0xa7, 0x46, 0x61, 0x69, 0x6c, 0x69, 0x6e, 0x67)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Failing)))
@@ -3534,6 +3627,12 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 				z.Saved = Version(zb0003)
+			}
+		case "Newest":
+			bts, err = z.Newest.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Newest")
+				return
 			}
 		case "Shelves":
 			var zb0004 uint32
@@ -3641,7 +3740,7 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() (s int) {
-	s = 1 + 6 + z.Proxy.Msgsize() + 6 + msgp.Uint64Size + 6 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	s = 1 + 6 + z.Proxy.Msgsize() + 6 + msgp.Uint64Size + 6 + msgp.Uint64Size + 7 + z.Newest.Msgsize() + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Shelves {
 		s += z.Shelves[za0001].Msgsize()
 	}

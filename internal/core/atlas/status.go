@@ -3,6 +3,7 @@ package atlas
 import (
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -10,8 +11,9 @@ import (
 type Report struct {
 	Proxy   object.ProxyID
 	Atlas   Version
-	Saved   Version       // the atlas that it would restart with
-	Shelves []ShelfReport // those that it leads
+	Saved   Version        // the atlas that it would restart with
+	Newest  format.Version // of its build
+	Shelves []ShelfReport  // those that it leads
 	// RoundTrips has its best recent round trip to each region, 0 if unknown. Only
 	// hubs send it.
 	RoundTrips []time.Duration
@@ -82,6 +84,8 @@ type ClusterStatus struct {
 	// its own shelf, and was ready at some moment after the status was asked for; and
 	// that every shelf has all its planned voters, healthy.
 	Settled bool
+	// Newest has the newest format of each proxy's build, in the atlas's order. 0 is not known.
+	Newest  []format.Version
 	Failing []FailingProcedure `msg:",omitempty"`
 }
 

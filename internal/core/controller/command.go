@@ -31,13 +31,14 @@ type command struct {
 	problem string
 }
 
-// amends reports whether a command is about procedures, callers or backups, and so moves nothing.
+// amends reports whether a command is about procedures, callers, backups or formats, and so moves nothing.
 func (cmd *command) amends() bool {
 	c := cmd.Command
 	return c.Deploy != nil || c.AddToken != nil || c.RevokeToken != "" ||
 		c.PutIssuer != nil || c.RemoveIssuer != "" || c.SetKeys != nil || c.SetCORS != nil ||
 		c.PutEndpoint != nil || c.RemoveEndpoint != "" ||
-		c.KeepCut != nil || c.EndCut != "" || c.BeginRestore != nil || c.EndRestore != nil
+		c.KeepCut != nil || c.EndCut != "" || c.BeginRestore != nil || c.EndRestore != nil ||
+		c.RaiseFormat != 0
 }
 
 func (c *commands) add(m *wire.CommandRequest) {
@@ -71,6 +72,9 @@ func (c *commands) carryOut(p *plan, cmd *command) (dropped bool) {
 	err := p.next.CheckStale(*cmd.Command, cmd.Since)
 	if err == nil && cmd.Command.BeginRestore != nil {
 		err = checkRestorable(p)
+	}
+	if err == nil {
+		err = checkRaisable(p, cmd.Command.RaiseFormat)
 	}
 	if err == nil {
 		err = p.next.Do(*cmd.Command)

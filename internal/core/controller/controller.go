@@ -107,6 +107,7 @@ func (c *Controller) plan() *plan {
 	c.inquiries.prove(p)
 	c.cutLeases = c.cutLeases.expire(p)
 	advanceRestore(p)
+	advanceFormat(p)
 	updateProxies(p)
 	updateRoundTrips(p)
 	if wall, known := c.group.Wall(); known {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -20,6 +21,7 @@ type proxyNews struct {
 	heard      time.Duration
 	atlas      atlas.Version // 0 until it has reported
 	saved      atlas.Version
+	newest     format.Version
 	roundTrips []time.Duration
 	failing    []atlas.FailingProcedure
 	leaving    time.Duration // when it was first seen to be leaving or removed
@@ -62,6 +64,14 @@ func (n *news) answers(p *atlas.Proxy) bool {
 	return p.State != atlas.Removed && n.env.Now-n.proxy(p.ID).heard < downAfter
 }
 
+// newest is the newest format of a proxy's build, or 0 if it has not reported lately.
+func (n *news) newest(p *atlas.Proxy) format.Version {
+	if !n.answers(p) {
+		return 0
+	}
+	return n.proxy(p.ID).newest
+}
+
 // away is how long a proxy has been absent, leaving or removed, counting the silence that led to that.
 func (n *news) away(p *atlas.Proxy) time.Duration {
 	if p.State < atlas.Absent {
@@ -79,6 +89,7 @@ func (n *news) hear(report *atlas.Report) {
 	proxy.heard = n.env.Now
 	proxy.atlas = report.Atlas
 	proxy.saved = report.Saved
+	proxy.newest = report.Newest
 	proxy.failing = report.Failing
 	if report.RoundTrips != nil {
 		proxy.roundTrips = report.RoundTrips

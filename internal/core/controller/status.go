@@ -27,7 +27,9 @@ func (c *Controller) status() *atlas.ClusterStatus {
 			len(planned.Former) == 0 && sameSet(entry.Healthy, planned.Voters) && (planned.State == atlas.Open || entry.Objects == 0)
 	}
 	for i := range current.Proxies {
-		switch p := &current.Proxies[i]; p.State {
+		p := &current.Proxies[i]
+		status.Newest = append(status.Newest, c.news.newest(p))
+		switch p.State {
 		case atlas.Up:
 			status.Settled = status.Settled && c.news.proxy(p.ID).atlas >= c.rearranged && p.Shelf != 0 && c.news.shelf(p.Shelf).holder == p.ID
 		case atlas.Leaving:

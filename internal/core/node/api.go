@@ -19,6 +19,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/followup"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/origin"
 	"github.com/halden-market/fletch/internal/core/replica"
@@ -35,6 +36,8 @@ type Config struct {
 	Atlas *atlas.Atlas
 	// Saved is emptied as it is decoded, so that a start does not need the memory for both forms of everything.
 	Saved []replica.Saved
+	// Formats, if set, lets a test play another build than this one.
+	Formats format.Range
 	// Seed must differ on every start. All randomness comes from it.
 	Seed uint64
 	Log  *slog.Logger
@@ -165,6 +168,8 @@ type Stats struct {
 	Ready  bool   // it can take operations
 	Reason string // why not
 	Gone   bool   // it has left or been removed, and should exit
+	// Outdated is set if the cluster has gone on to a version that this build cannot read. It should exit.
+	Outdated error
 	// Wall is the cluster's time: the median of the clocks that this proxy hears.
 	Wall object.Millis
 

@@ -7,6 +7,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/controller"
 	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
@@ -41,8 +42,9 @@ type heartbeat struct {
 	offerAt       time.Duration // when the atlas may next be sent to a proxy that lags
 
 	reportAt   time.Duration
-	reports    int           // made so far
-	savedAtlas atlas.Version // the newest on disk
+	reports    int            // made so far
+	savedAtlas atlas.Version  // the newest on disk
+	newest     format.Version // of this build
 }
 
 func ping(e *env.Env, id object.ProxyID) {
@@ -134,7 +136,7 @@ func (h *heartbeat) reportDue() bool { return h.env.Now >= h.reportAt }
 // report tells the controller of this proxy and of the shelves that it leads.
 func (h *heartbeat) report(shelves []atlas.ShelfReport, failing []atlas.FailingProcedure, diskLags bool) {
 	h.reportAt = h.env.Now + controller.ReportEvery
-	report := &atlas.Report{Proxy: h.env.Self, Atlas: h.env.View.Version, Saved: h.savedAtlas, Shelves: shelves, Failing: failing}
+	report := &atlas.Report{Proxy: h.env.Self, Atlas: h.env.View.Version, Saved: h.savedAtlas, Newest: h.newest, Shelves: shelves, Failing: failing}
 	if h.router.Tree.IsHub() {
 		report.RoundTrips = h.rtts.RoundTrips()
 	}

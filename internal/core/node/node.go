@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/exec"
 	"github.com/halden-market/fletch/internal/core/exec/access"
 	"github.com/halden-market/fletch/internal/core/fitness"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/origin"
@@ -46,6 +48,8 @@ type Node struct {
 	calls         callTallies
 	throttles     budget.Throttles
 	memoryLimit   int
+	formats       format.Range
+	outdated      error // see Stats
 
 	// The round under way.
 	clock  Clock
@@ -59,6 +63,10 @@ func New(config Config, now Clock) (*Node, error) {
 	if config.Atlas.Proxy(config.Self) == nil {
 		return nil, errors.New("the atlas does not know this proxy")
 	}
+	config.Formats = cmp.Or(config.Formats, format.ThisBuild())
+	if err := config.Formats.Check(config.Atlas.Format); err != nil {
+		return nil, err
+	}
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
@@ -66,7 +74,7 @@ func New(config Config, now Clock) (*Node, error) {
 		config.Segment = 1 << 20
 	}
 	random := rand.New(rand.NewPCG(config.Seed, uint64(config.Self)))
-	n := &Node{share: timeshare.New(config.CPU, config.Helper), modules: modules{}, memoryLimit: config.Memory}
+	n := &Node{share: timeshare.New(config.CPU, config.Helper), modules: modules{}, memoryLimit: config.Memory, formats: config.Formats}
 	n.env = env.New(config.Self, atlas.NewView(config.Atlas), now.Mono+uptime, config.Log, n.send)
 	n.router = locate.NewRouter(n.env)
 	n.host = &replica.Host{
@@ -96,7 +104,7 @@ func (n *Node) connect(config Config, random *rand.Rand) {
 	n.dispatcher = newDispatcher(n.env, n.router, placement, n.replicas, n.share)
 	n.origin = origin.New(n.env, n.router, n.dispatcher, placement, random.Uint64()>>1)
 	n.feeds = watch.New(n.env, n.router, n.dispatcher, config.Seed)
-	n.heartbeat = &heartbeat{env: n.env, router: n.router, rand: random, savedAtlas: config.Atlas.Version}
+	n.heartbeat = &heartbeat{env: n.env, router: n.router, rand: random, savedAtlas: config.Atlas.Version, newest: config.Formats.Newest}
 	n.clocks = newClockSync(n.env, n.clock.Wall)
 	n.catchUp = catchUp{env: n.env, rand: random}
 	n.atlasRecovery = atlasRecovery{env: n.env, rand: random, adopt: n.adopt}

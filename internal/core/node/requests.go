@@ -214,6 +214,7 @@ func (n *Node) Stats() Stats {
 	stats.Reason = n.unready()
 	stats.Ready = stats.Reason == ""
 	stats.Gone = n.env.View.Proxy(n.env.Self).State == atlas.Removed
+	stats.Outdated = n.outdated
 	stats.Wall = n.clocks.wall()
 	stats.Procedures = n.calls.stats()
 	stats.Resends = n.origin.Resends

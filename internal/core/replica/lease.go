@@ -12,7 +12,7 @@ import (
 // leaseTime. The leader counts that promise from when it sent the message, and
 // only for leaseTrusted, in case the two clocks run at different rates.
 // That leaves room for a heartbeat's interval and the longest round trip on Earth.
-// Proxies that disagree on these must not meet: see wire.Format.
+// Proxies that disagree on these must not meet, so they are part of the format: see package format.
 const (
 	leaseTime    = 600 * time.Millisecond
 	leaseTrusted = leaseTime * 9 / 10

@@ -14,10 +14,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/replica"
 )
 
-// Format is the version of the encoding, and of what messages promise, such as
-// the length of a lease. Proxies compare it when they connect.
-const Format = 27
-
 // Message is a pointer to one of the types in kinds.
 type Message interface {
 	msgp.Marshaler

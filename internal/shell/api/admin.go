@@ -2,9 +2,11 @@ package api
 
 import (
 	"fmt"
+	"strconv"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/users"
@@ -66,4 +68,12 @@ func (s *adminHandlers) drain(x *exchange) *problem {
 func (s *adminHandlers) remove(x *exchange) *problem {
 	name := x.name()
 	return s.change(x, atlas.Command{Remove: name}, "remove", name, "%s is removed, and no proxy listens to it any more")
+}
+
+func (s *adminHandlers) raiseVersion(x *exchange) *problem {
+	to, err := strconv.ParseUint(x.name(), 10, 16)
+	if err != nil || to == 0 {
+		return invalid.because("a cluster version is a small number, from 1 up")
+	}
+	return s.change(x, atlas.Command{RaiseFormat: format.Version(to)}, "raise-version", x.name(), "every proxy must now support cluster version %s")
 }

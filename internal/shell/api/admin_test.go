@@ -138,9 +138,11 @@ func TestCommands(t *testing.T) {
 	must(t, err)
 	_, err = c.Drain(ctx, "virginia")
 	must(t, err)
+	_, err = c.RaiseVersion(ctx, 7)
+	must(t, err)
 	_, err = c.Recover(ctx, 9, false)
 	must(t, err)
-	want := []atlas.Command{{Remove: "seoul-1"}, {Leave: []string{"virginia-1"}}, {Leave: []string{"virginia-1"}, Retire: true}, {Drain: "virginia"}, {Recover: 9}}
+	want := []atlas.Command{{Remove: "seoul-1"}, {Leave: []string{"virginia-1"}}, {Leave: []string{"virginia-1"}, Retire: true}, {Drain: "virginia"}, {RaiseFormat: 7}, {Recover: 9}}
 	if _, commands := h.seen(); !reflect.DeepEqual(commands[1:], want) {
 		t.Errorf("the core got %+v", commands[1:])
 	}

@@ -60,6 +60,7 @@ func (s *adminHandlers) keepCut(x *exchange) *problem {
 
 func describeCut(a *atlas.Atlas, cut *atlas.Cut) client.Cut {
 	described := client.Cut{Number: uint64(cut.Number), At: time.UnixMilli(int64(cut.At)).UTC(), Shelves: []client.CutShelf{}}
+	described.ClusterVersion = int(a.Format.Required) // another proxy may be using it already
 	ids, err := backup.Shelves(a, cut.Number)
 	if err != nil {
 		described.Spoiled = err.Error()
@@ -122,6 +123,9 @@ func (s *adminHandlers) beginRestore(x *exchange) *problem {
 	var spec client.RestoreSpec
 	if p := s.readJSON(x, jsonl.MaxBatch, &spec); p != nil {
 		return p
+	}
+	if inUse := int(s.backend.Atlas().Format.InUse); spec.ClusterVersion > inUse {
+		return invalid.because("the backup is of cluster version %d, and this cluster is at %d: upgrade it first", spec.ClusterVersion, inUse)
 	}
 	restore, p := checkRestore(id, &spec)
 	if p != nil {

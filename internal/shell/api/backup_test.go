@@ -28,6 +28,7 @@ func TestACutTellsOfSecretsOnlyIfAsked(t *testing.T) {
 func TestARestoreIsCheckedBeforeItClosesTheCluster(t *testing.T) {
 	h := start(t, Config{})
 	for body, want := range map[string]string{
+		`{"cluster_version":60000}`:                                                     "upgrade it first",
 		`{"regions":["a b"]}`:                                                           "regions",
 		`{"highest_version":9007199254740992}`:                                          "version",
 		`{"setup":{"modules":[{"module":"m","source":"def ("}]}}`:                       "m.star",

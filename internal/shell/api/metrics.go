@@ -11,6 +11,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/fitness"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/node"
 )
 
@@ -154,6 +155,8 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("fletch_backup_parts", stats.Parts, "Copies of shelves that are kept for backups under way.")
 	gauge(MetricConnections, conns.count(), "Open connections of clients.")
 	gauge(MetricConnectionLimit, conns.limit, "The most connections of clients that may be open.")
+	gauge("fletch_cluster_version", int(current.Format.InUse), "The version of the formats that the cluster uses.")
+	gauge("fletch_cluster_version_supported", int(format.Newest), "The newest cluster version at which this proxy's program can run.")
 	gauge("fletch_atlas_version", int(current.Version), "The version of this proxy's atlas.")
 	gauge("fletch_planned_shelves", liveShelves(current), "Shelves in the whole cluster that should have a holder.")
 	emit(prometheus.GaugeValue, "fletch_clock_offset_seconds", time.Since(time.UnixMilli(int64(stats.Wall))).Seconds(),

@@ -197,6 +197,7 @@ func TestBadInputNeverReachesTheCore(t *testing.T) {
 		{"GET /v1/objects?limit=0", "", "", 400, "limit"},
 		{"GET /v1/objects?prefix=%20", "", "", 400, "no key starts"},
 		{"POST /v1/shelves/3/recover", "", "", 400, "accept_data_loss"},
+		{"POST /v1/cluster-versions/0/raise", "", "", 400, "from 1 up"},
 		{"POST /v1/regions//drain", "", "", 400, "what to drain"},
 		{"POST /v1/objects/a", "", "", 405, "GET or PUT or DELETE"},
 		{"GET /v2", "", "", 404, "not_found"},

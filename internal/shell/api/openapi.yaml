@@ -411,6 +411,14 @@ paths:
       summary: Ask every proxy of a region to leave (scope admin)
       parameters: *named
       responses: *changed
+  /v1/cluster-versions/{version}/raise:
+    post:
+      operationId: raiseVersion
+      summary: Raise the cluster version, after which no proxy can go back to a release that lacks it (scope admin)
+      description: It is refused unless every proxy is up and supports that version. The status shows when it is in use.
+      parameters:
+        - {name: version, in: path, required: true, schema: {type: integer, minimum: 1}}
+      responses: *changed
   /v1/shelves/{id}/recover:
     post:
       operationId: recover
@@ -731,6 +739,7 @@ paths:
                   number: {type: integer, description: It changes if the cut had expired.}
                   at: {type: string, format: date-time}
                   in_ms: {type: integer}
+                  cluster_version: {type: integer, description: The highest that anything in the cut may be of.}
                   spoiled: {type: string, description: "Why it cannot be completed, if it cannot."}
                   shelves:
                     type: array
@@ -775,6 +784,7 @@ paths:
             schema:
               type: object
               properties:
+                cluster_version: {type: integer, description: That of the cluster that was backed up. One at a lower version refuses the restore.}
                 highest_version: {type: integer, description: Every version in the cluster will be far above it.}
                 used_ids:
                   type: object
@@ -1120,6 +1130,8 @@ components:
       properties:
         proxy: {type: string, description: The proxy that answered.}
         atlas_version: {type: integer}
+        cluster_version: {type: integer, description: The version of the formats that proxies send and store.}
+        required_version: {type: integer, description: The version that every proxy must support. It is above cluster_version only while that rises.}
         placement: {type: string, enum: [adaptive, pull]}
         complete: {type: boolean, description: "False if the atlas's leader was out of reach: then holders, counts and demand are missing."}
         settled: {type: boolean, description: Every proxy that is up has just answered and leads its own shelf and every shelf has all its voters.}
@@ -1155,6 +1167,7 @@ components:
               state: {type: string, enum: [up, down, absent, leaving]}
               url: {type: string}
               shelf: {type: integer}
+              newest_version: {type: integer, description: The newest cluster version that its program supports. Missing if it has not been heard lately.}
         regions:
           type: array
           items:

@@ -61,6 +61,7 @@ func (s *Server) newRoutes() []route {
 		{"POST", "/v1/proxies/{name}/leave", admin, other, 0, s.admin.leave},
 		{"POST", "/v1/proxies/{name}/remove", admin, other, 0, s.admin.remove},
 		{"POST", "/v1/regions/{name}/drain", admin, other, 0, s.admin.drain},
+		{"POST", "/v1/cluster-versions/{version}/raise", admin, other, 0, s.admin.raiseVersion},
 		{"POST", "/v1/shelves/{id}/recover", admin, other, 0, s.admin.recover},
 		{"GET", "/v1/shelves/{id}/recovery", admin, other, 0, s.admin.recovery},
 		{"POST", "/v1/atlas/recover", admin, other, 0, s.admin.recoverAtlas},

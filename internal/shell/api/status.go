@@ -8,6 +8,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -94,9 +95,10 @@ func describe(a *atlas.Atlas, self object.ProxyID, parents map[object.ProxyID]ob
 	status := client.Status{
 		Proxy: v.proxy(self), AtlasVersion: uint64(a.Version), Placement: "adaptive",
 		Complete: v.complete, Settled: cluster.Settled, AtlasLeader: v.proxy(cluster.Leader), AtlasVoters: v.lives(a.Voters),
-		Proxies: v.describeProxies(parents), Regions: v.describeRegions(), Shelves: v.describeShelves(),
+		Proxies: v.describeProxies(parents, cluster.Newest), Regions: v.describeRegions(), Shelves: v.describeShelves(),
 		Hot: v.describeHot(cluster), Moves: v.describeMoves(cluster), Modules: []client.Module{}, Restore: describeRestore(a),
-		Failing: describeFailing(cluster.Failing),
+		Failing:        describeFailing(cluster.Failing),
+		ClusterVersion: int(a.Format.InUse), RequiredVersion: int(a.Format.Required),
 	}
 	if a.Settings.Placement == atlas.Pull {
 		status.Placement = "pull"
@@ -114,17 +116,20 @@ func describe(a *atlas.Atlas, self object.ProxyID, parents map[object.ProxyID]ob
 	return status
 }
 
-func (v view) describeProxies(parents map[object.ProxyID]object.ProxyID) []client.ProxyStatus {
+func (v view) describeProxies(parents map[object.ProxyID]object.ProxyID, newest []format.Version) []client.ProxyStatus {
 	objects := map[object.ProxyID]int{}
 	for _, report := range v.reports {
 		objects[report.Holder] += report.Objects
 	}
 	proxies := []client.ProxyStatus{}
-	for _, p := range v.Proxies {
+	supports := make([]format.Version, len(v.Proxies)) // the leader's atlas may have fewer proxies, or more
+	copy(supports, newest)
+	for i, p := range v.Proxies {
 		if p.State != atlas.Removed {
 			proxies = append(proxies, client.ProxyStatus{
 				Name: p.Name, Region: v.region(p.Region), Up: v.up(p.ID), Parent: v.proxy(parents[p.ID]),
 				Objects: objects[p.ID], ID: uint32(p.ID), State: p.State.String(), URL: p.URL, Shelf: uint32(p.Shelf),
+				NewestVersion: int(supports[i]),
 			})
 		}
 	}

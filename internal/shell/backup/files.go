@@ -30,7 +30,7 @@ const (
 func objectsName(number int) string { return fmt.Sprintf("objects-%05d.jsonl.gz", number) }
 
 const (
-	// Format is the version of a backup's files. It has nothing to do with those of the wire and the disk.
+	// Format is the layout of a backup's files. What is new inside them goes by the manifest's ClusterVersion.
 	Format = 1
 	// fileBytes is how much text closes a file of objects. Some are in memory at once.
 	fileBytes   = 16 << 20

@@ -18,6 +18,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
 )
@@ -124,6 +125,9 @@ func (s *Source) readManifest(ctx context.Context) error {
 	}
 	if err := json.Unmarshal(manifest, &s.Manifest); err != nil || s.Format != Format {
 		return errors.Join(fmt.Errorf("the backup has format %d, and this program reads %d", s.Format, Format), err)
+	}
+	if s.ClusterVersion > int(format.Newest) {
+		return tooOldFor("the backup", s.ClusterVersion)
 	}
 	for number := range s.Files {
 		name := objectsName(number)

@@ -20,6 +20,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/backup"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -109,6 +110,7 @@ func (t *taking) write(ctx context.Context, dest Store, cut client.Cut) (*Manife
 		readers[i] = t.spool.reader(p.pages, progress)
 	}
 	w := newWriter(ctx, dest, &Manifest{At: cut.At, Shelves: len(t.parts), RestoreSpec: client.RestoreSpec{
+		ClusterVersion: cut.ClusterVersion,
 		HighestVersion: uint64(t.whole.Highest), UsedIDs: describeDates(t.whole.Used), Regions: t.whole.Regions(), Setup: cut.Setup,
 	}})
 	return w.finish(t.whole.Merge(readers, w.add))
@@ -163,6 +165,8 @@ func (t *taking) keep(ctx context.Context) (client.Cut, error) {
 	switch {
 	case err != nil:
 		return cut, err
+	case cut.ClusterVersion > int(format.Newest):
+		return cut, tooOldFor("the cluster", cut.ClusterVersion)
 	case cut.Spoiled != "":
 		return cut, spoiled(cut.Spoiled)
 	case t.number == 0:
@@ -171,6 +175,11 @@ func (t *taking) keep(ctx context.Context) (client.Cut, error) {
 		return cut, spoiled("the cut has expired")
 	}
 	return cut, nil
+}
+
+// tooOldFor refuses data of which this build might silently drop a part.
+func tooOldFor(what string, version int) error {
+	return fmt.Errorf("%w: it runs at %v, and %s is of version %d", format.ErrTooOld, format.ThisBuild(), what, version)
 }
 
 // spoiled is backup.ErrSpoiled in other words.

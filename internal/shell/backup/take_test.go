@@ -2,6 +2,7 @@ package backup
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/backup"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -96,5 +98,24 @@ func TestACutThatIsSpoiledOrHasExpiredIsTakenAgain(t *testing.T) {
 func TestABackupFailsWithoutAShelf(t *testing.T) {
 	if _, _, err := (&scripted{cuts: []client.Cut{cutOf(1, 2)}, missing: 2}).take(t, time.Second); err == nil || !strings.Contains(err.Error(), "shelf 2") {
 		t.Error(err)
+	}
+}
+
+func TestAnOldProgramNeitherTakesNorReadsTheBackupOfANewerCluster(t *testing.T) {
+	newer := cutOf(1, 1)
+	newer.ClusterVersion = int(format.Newest)
+	m, _, err := (&scripted{cuts: []client.Cut{newer}}).take(t, 0)
+	if err != nil || m.ClusterVersion != newer.ClusterVersion {
+		t.Fatalf("%+v: %v", m, err)
+	}
+	newer.ClusterVersion++
+	if _, _, err := (&scripted{cuts: []client.Cut{cutOf(1, 1), newer}}).take(t, 0); !errors.Is(err, format.ErrTooOld) {
+		t.Errorf("taking it: %v", err)
+	}
+	dir := t.TempDir()
+	_, err = newWriter(t.Context(), folder(dir), &Manifest{RestoreSpec: client.RestoreSpec{ClusterVersion: newer.ClusterVersion}}).finish(nil)
+	must(t, err)
+	if _, err := Verify(t.Context(), dir, nil); !errors.Is(err, format.ErrTooOld) {
+		t.Errorf("reading it: %v", err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -31,7 +32,7 @@ const (
 // that proxies of any two formats can tell each other that they differ. The
 // joining proxy's key is the one with which it shook hands.
 type joinRequest struct {
-	Format                  int
+	Formats                 format.Range
 	Token                   string
 	Name, Region, Addr, URL string
 }
@@ -52,7 +53,7 @@ func Join(ctx context.Context, addr, token string, key *Key, who atlas.JoinReque
 	if err != nil {
 		return nil, err
 	}
-	answer, err := sendJoinRequest(ctx, addr, config, joinRequest{wire.Format, token, who.Name, who.Region, who.Addr, who.URL})
+	answer, err := sendJoinRequest(ctx, addr, config, joinRequest{format.ThisBuild(), token, who.Name, who.Region, who.Addr, who.URL})
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("joining through %s: %w", addr, err)
@@ -130,7 +131,7 @@ func ServeJoin(ctx context.Context, conn *tls.Conn, a *atlas.Atlas, now object.M
 		return err
 	}
 	key := conn.ConnectionState().PeerCertificates[0].RawSubjectPublicKeyInfo
-	next, err := admit(ctx, &atlas.JoinRequest{Name: p.Name, Region: p.Region, Addr: p.Addr, URL: p.URL, PublicKey: key})
+	next, err := admit(ctx, &atlas.JoinRequest{Name: p.Name, Region: p.Region, Addr: p.Addr, URL: p.URL, PublicKey: key, Formats: p.Formats})
 	if err != nil {
 		return respond(conn, joinResponse{Error: err.Error()})
 	}
@@ -147,15 +148,13 @@ func (p *joinRequest) check(a *atlas.Atlas, now object.Millis) error {
 		return err
 	case token.Scopes&atlas.ScopeJoin == 0:
 		return errors.New("that is a client's token, not a join token")
-	case p.Format != wire.Format:
-		return fmt.Errorf("the cluster speaks wire format %d and the joining proxy %d: run the same release on both", wire.Format, p.Format)
 	case p.Name == "" || p.Region == "":
 		return errors.New("a proxy needs a name and a region")
 	}
 	if _, _, err := net.SplitHostPort(p.Addr); err != nil {
 		return fmt.Errorf("the joining proxy's peer address: %w", err)
 	}
-	return nil
+	return p.Formats.Check(a.Format)
 }
 
 func respond(conn net.Conn, r joinResponse) error {

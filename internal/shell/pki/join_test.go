@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 const today object.Millis = 1000
@@ -95,12 +95,13 @@ func TestBadCommandsAreRefused(t *testing.T) {
 		"unknown or has been revoked": func(p *joinRequest) { p.Token += "A" },
 		"expired":                     func(p *joinRequest) { p.Token = expired },
 		"not a join token":            func(p *joinRequest) { p.Token = admin },
-		"same release":                func(p *joinRequest) { p.Format++ },
+		"too old":                     func(p *joinRequest) { p.Formats.Newest-- },
+		"too new":                     func(p *joinRequest) { p.Formats.Oldest = format.Newest + 1 },
 		"needs a name":                func(p *joinRequest) { p.Name = "" },
 		"peer address":                func(p *joinRequest) { p.Addr = "nowhere" },
 		"no join request":             func(p *joinRequest) { p.URL = strings.Repeat("x", maxJoinRequest) },
 	} {
-		p := joinRequest{wire.Format, good, newcomer.Name, newcomer.Region, newcomer.Addr, newcomer.URL}
+		p := joinRequest{format.ThisBuild(), good, newcomer.Name, newcomer.Region, newcomer.Addr, newcomer.URL}
 		change(&p)
 		answer, _ := sendJoinRequest(t.Context(), d.addr, must(joinConfig(good, must(NewKey()))), p)
 		d.with(func() {

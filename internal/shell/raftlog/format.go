@@ -7,18 +7,30 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/replica"
 )
-
-// Format is the version of all that a disk holds, the encoding of entries and
-// snapshots included.
-const Format = "8"
 
 // The keys that belong to no group. They sort before all that do.
 var (
 	atlasKey  = []byte("atlas")
 	formatKey = []byte("format")
 )
+
+// formatRecord is the value of formatKey: the cluster version of the atlas beside it. It is plain
+// text, so that a build can read it even if it could read nothing else.
+const formatRecord = "cluster version %d, requires %d"
+
+func encodeFormat(c format.Cluster) []byte {
+	return fmt.Appendf(nil, formatRecord, c.InUse, c.Required)
+}
+
+func decodeFormat(record []byte) (c format.Cluster, err error) {
+	if _, err := fmt.Sscanf(string(record), formatRecord, &c.InUse, &c.Required); err != nil {
+		return c, fmt.Errorf("%w: it is version %s, and this program runs at %v", ErrFormat, record, format.ThisBuild())
+	}
+	return c, nil
+}
 
 const groupPrefix = '~'
 

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/replica"
 )
 
@@ -43,18 +44,20 @@ func (s *Store) load() (contents *Contents, err error) {
 	return contents, s.snapshots.sweep(inUse)
 }
 
+// checkFormat comes before anything is decoded or erased. A store without an atlas has no format yet.
 func (s *Store) checkFormat() error {
-	format, closer, err := s.db.Get(formatKey)
+	record, closer, err := s.db.Get(formatKey)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return s.db.Set(formatKey, []byte(Format), pebble.Sync)
+		return nil
 	} else if err != nil {
 		return err
 	}
 	defer func() { _ = closer.Close() }()
-	if string(format) != Format {
-		return fmt.Errorf("%w: it is version %s, and this program reads version %s", ErrFormat, format, Format)
+	cluster, err := decodeFormat(record)
+	if err != nil {
+		return err
 	}
-	return nil
+	return format.ThisBuild().Check(cluster)
 }
 
 func (s *Store) loadRecord(contents *Contents, name, value []byte) error {

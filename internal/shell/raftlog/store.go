@@ -143,6 +143,7 @@ func (s *Store) SaveAtlas(a *atlas.Atlas) error {
 func (s *Store) writeAtlas(a *atlas.Atlas) error {
 	batch := s.db.NewBatch()
 	set(batch, atlasKey, encode(nil, a))
+	set(batch, formatKey, encodeFormat(a.Format))
 	return errors.Join(s.sync(batch), batch.Close())
 }
 

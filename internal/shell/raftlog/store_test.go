@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/replica"
 )
 
@@ -94,11 +95,11 @@ func entry(index uint64, size int) replica.Write {
 func TestTheAtlasSurvives(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	d := start(t, Config{FS: fs})
-	check(t, d.SaveAtlas(&atlas.Atlas{Version: 3}))
+	check(t, d.SaveAtlas(&atlas.Atlas{Version: 3, Format: format.At(format.Newest)}))
 	if got := reopen(t, fs.CrashClone(vfs.CrashCloneCfg{})); got.Atlas.Version != 3 {
 		t.Errorf("after a power cut: %+v", got)
 	}
-	d.CacheAtlas(&atlas.Atlas{Version: 4}, func() {})
+	d.CacheAtlas(&atlas.Atlas{Version: 4, Format: format.At(format.Newest)}, func() {})
 	d.close(t)
 	if got := reopen(t, fs); got.Atlas.Version != 4 {
 		t.Errorf("the cached atlas has version %d", got.Atlas.Version)
@@ -251,6 +252,29 @@ func TestAnotherFormatIsRefused(t *testing.T) {
 	d.close(t)
 	if _, _, err := Open(Config{Dir: "/data", FS: fs}); !errors.Is(err, ErrFormat) || !strings.Contains(err.Error(), "version 99") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestABuildOpensOnlyTheDisksOfItsClusterVersions(t *testing.T) {
+	for cluster, want := range map[format.Cluster]error{
+		format.At(format.Oldest):                            nil,
+		format.At(format.Newest):                            nil,
+		format.At(format.Oldest - 1):                        format.ErrTooNew,
+		{InUse: format.Newest, Required: format.Newest + 1}: format.ErrTooOld,
+	} {
+		fs := vfs.NewMem()
+		d := start(t, Config{FS: fs})
+		check(t, d.SaveAtlas(&atlas.Atlas{Format: cluster}))
+		if want != nil { // what the build cannot read must not pass for damage
+			check(t, d.db.Set(atlasKey, []byte("of another format"), pebble.Sync))
+		}
+		d.close(t)
+		store, _, err := Open(Config{Dir: "/data", FS: fs})
+		if !errors.Is(err, want) {
+			t.Errorf("at %+v: %v", cluster, err)
+		} else if err == nil {
+			check(t, store.Close())
+		}
 	}
 }
 

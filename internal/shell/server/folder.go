@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/shell/pki"
 	"github.com/halden-market/fletch/internal/shell/raftlog"
@@ -86,6 +87,8 @@ func explainDisk(dir string, err error) error {
 	switch {
 	case errors.Is(err, raftlog.ErrCorrupt):
 		return fmt.Errorf("%w\nMove %s away and %s", err, dir, rejoin)
+	case errors.Is(err, format.ErrTooOld), errors.Is(err, format.ErrTooNew):
+		return fmt.Errorf("%w\nThe data is unharmed", err)
 	case errors.Is(err, raftlog.ErrFormat):
 		return fmt.Errorf("%w\nRun the release that wrote it, or move %s away and %s", err, dir, rejoin)
 	case err != nil:

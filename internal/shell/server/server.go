@@ -78,6 +78,7 @@ type server struct {
 
 	serial   uint64        // the last one given to the disk
 	removed  chan struct{} // closed when a peer says so
+	outdated chan error    // gets a peer's word that the cluster has gone beyond this build
 	apiError chan error
 }
 
@@ -91,7 +92,7 @@ func live(ctx context.Context, config *Config) error {
 		err = join(ctx, config, f)
 	}
 	if err == nil {
-		s := &server{config: config, folder: f, removed: make(chan struct{}), apiError: make(chan error, 1)}
+		s := &server{config: config, folder: f, removed: make(chan struct{}), outdated: make(chan error, 1), apiError: make(chan error, 1)}
 		if err = s.start(); err == nil {
 			err = s.supervise(ctx)
 			s.stop()
@@ -139,7 +140,7 @@ func (s *server) start() (err error) {
 	s.webhooks = webhook.NewSender()
 	s.startAPI(tlsConfig, clients) // first, since a round may have work for it
 	go s.loop.run(s.deliver)
-	s.config.Log.Info("started", "name", self.Name, "id", s.self, "url", self.URL, "peer_addr", self.Addr, "atlas", a.Version, "memory_bytes", s.config.Memory)
+	s.config.Log.Info("started", "name", self.Name, "id", s.self, "url", self.URL, "peer_addr", self.Addr, "atlas", a.Version, "cluster_version", a.Format.InUse, "memory_bytes", s.config.Memory)
 	return nil
 }
 
@@ -174,11 +175,12 @@ func (s *server) startLinks(identity *pki.Identity, peers net.Listener) (err err
 		ReadSnapshot: func(m *replica.Message, r io.Reader) error {
 			return s.folder.store.Stage(m.Snapshot, r, func(r io.Reader) error { return node.ReadSnapshot(m, r) })
 		},
-		Removed: func() { close(s.removed) },
-		Refused: func(id object.ProxyID) { s.loop.enqueue(func() { s.core.Suspect(id) }, maxRequests) },
-		Admit:   s.admit,
-		Wall:    func() object.Millis { return s.Stats().Wall },
-		Emulate: s.config.Emulate, NoDelays: s.config.NoDelays,
+		Removed:  func() { close(s.removed) },
+		Outdated: func(why error) { s.outdated <- why },
+		Refused:  func(id object.ProxyID) { s.loop.enqueue(func() { s.core.Suspect(id) }, maxRequests) },
+		Admit:    s.admit,
+		Wall:     func() object.Millis { return s.Stats().Wall },
+		Emulate:  s.config.Emulate, NoDelays: s.config.NoDelays,
 		Log: s.config.Log,
 	})
 	return err
@@ -258,9 +260,14 @@ func (s *server) supervise(ctx context.Context) error {
 			return fmt.Errorf("serving clients: %w", err)
 		case <-s.removed:
 			return s.gone()
+		case why := <-s.outdated:
+			return why
 		case <-ticker.C:
 		}
 		stats := s.Stats()
+		if stats.Outdated != nil {
+			return stats.Outdated
+		}
 		if stats.Gone {
 			return s.gone()
 		}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -91,9 +92,9 @@ func (ac *acceptor) identify(s *session) *peer {
 	if s.hear() != nil {
 		return nil
 	}
-	if err := s.theirs.checkFormat(); err != nil {
+	if err := cmp.Or(s.theirs.checkSelf(), checkPeer(s.theirs.Newest, a)); err != nil {
 		ac.log.Error("cannot link", "from", s.RemoteAddr(), "reason", err)
-		_ = ac.handshaker.say(s, sayRefused, 0)
+		_ = ac.handshaker.say(s, sayRefused, a)
 		return nil
 	}
 	if standing == pki.Newcomer {
@@ -117,7 +118,7 @@ func (ac *acceptor) member(s *session, a *atlas.Atlas, id object.ProxyID, standi
 		return nil
 	}
 	ac.refused.Add(1)
-	_ = ac.handshaker.say(s, answer, a.Version)
+	_ = ac.handshaker.say(s, answer, a)
 	return nil
 }
 
@@ -129,15 +130,15 @@ func (ac *acceptor) serve(s *session, p *peer) (linked bool) {
 	case wantLink:
 		return ac.acceptLink(s, p)
 	case wantBulk:
-		if ac.handshaker.say(s, sayWelcome, a.Version) == nil {
+		if ac.handshaker.say(s, sayWelcome, a) == nil {
 			ac.receiveBulk(s, p)
 		}
 	case wantAtlas:
-		if ac.handshaker.say(s, sayWelcome, a.Version) == nil {
+		if ac.handshaker.say(s, sayWelcome, a) == nil {
 			_ = writeBulk(s, ac.self, p.id, wire.Append(nil, a))
 		}
 	default:
-		_ = ac.handshaker.say(s, sayRefused, a.Version)
+		_ = ac.handshaker.say(s, sayRefused, a)
 	}
 	return false
 }
@@ -150,10 +151,10 @@ func (ac *acceptor) acceptLink(s *session, p *peer) bool {
 	s.socket.unblock()
 	fresh := p.conn != nil && p.conn.incarnation == s.theirs.Incarnation && ac.now()-p.conn.born < crossingWindow
 	if ac.self < p.id && (p.greeting || fresh) {
-		_ = ac.handshaker.say(s, sayCrossed, ac.table.atlas.Version)
+		_ = ac.handshaker.say(s, sayCrossed, ac.table.atlas)
 		return false
 	}
-	if ac.handshaker.say(s, sayWelcome, ac.table.atlas.Version) != nil {
+	if ac.handshaker.say(s, sayWelcome, ac.table.atlas) != nil {
 		return false
 	}
 	ac.install(s, p)

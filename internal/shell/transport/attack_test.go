@@ -8,14 +8,13 @@ import (
 	"io"
 	"net"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
-	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
 
@@ -74,7 +73,7 @@ func TestOnlyMembersCanSpeakOrListen(t *testing.T) {
 		for _, want := range []helloKind{wantLink, wantBulk, wantAtlas} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
-				said := intrude(t, victim, config, hello{wire.Format, want, 1 << 40, 1}, messageFrom(2))
+				said := intrude(t, victim, config, hello{format.Newest, format.Newest, want, 1 << 40, 1}, messageFrom(2))
 				var answer hello
 				if n, _ := binary.Decode(said, binary.BigEndian, &answer); answer.Kind == sayWelcome || len(said) > n {
 					t.Errorf("the victim answered %+v and said %d bytes", answer, len(said))
@@ -93,7 +92,7 @@ func TestMemberIsHeardUntilItTalksNonsense(t *testing.T) {
 	victim, member := c.node(1), c.node(2)
 	c.start(victim, c.atlas)
 	config := must(pki.NewIdentity(member.key, c.atlas)).PeerConfig()
-	intrude(t, victim, config, hello{wire.Format, wantLink, 0, 1}, append(messageFrom(2), bytes.Repeat([]byte{0xff}, 64)...))
+	intrude(t, victim, config, hello{format.Newest, format.Newest, wantLink, 0, 1}, append(messageFrom(2), bytes.Repeat([]byte{0xff}, 64)...))
 	if !victim.has(member, 666) {
 		t.Error("the member's message was not delivered")
 	}
@@ -109,21 +108,6 @@ func TestImpostorAtAMembersAddressHearsNothing(t *testing.T) {
 	_ = conn.SetDeadline(time.Now().Add(timeout))
 	if heard, err := io.ReadAll(conn); len(heard) > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("the impostor heard %d bytes (%v)", len(heard), err)
-	}
-}
-
-func TestDifferentFormatsAreAClearError(t *testing.T) {
-	c := planCluster(t, "a", "a")
-	c.start(c.node(1), c.atlas)
-	config := must(pki.NewIdentity(c.node(2).key, c.atlas)).PeerConfig()
-	future := hello{wire.Format + 1, wantLink, 0, 1}
-	var answer hello
-	_, _ = binary.Decode(intrude(t, c.node(1), config, future, nil), binary.BigEndian, &answer)
-	if answer.Kind != sayRefused || answer.Format != wire.Format {
-		t.Errorf("the answer is %+v", answer)
-	}
-	if err := future.checkFormat(); err == nil || !strings.Contains(err.Error(), "same release") {
-		t.Errorf("the error is %v", err)
 	}
 }
 

@@ -55,7 +55,7 @@ func (d *dialer) redial(p *peer) {
 		default:
 			pause = min(2*pause, longPause)
 		}
-		if errors.Is(err, errFormat) && !warned {
+		if errors.Is(err, errOldPeer) && !warned {
 			warned = true
 			d.log.Error("cannot link", "peer", p.name, "reason", err)
 		} else if err != nil {

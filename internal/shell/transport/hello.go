@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
 
@@ -21,10 +21,11 @@ const handshakeTimeout = 10 * time.Second
 // hello is the first thing that each end says, the dialer first. Its layout is
 // fixed, so that proxies of any two formats can tell that they differ.
 type hello struct {
-	Format      uint32
-	Kind        helloKind
-	Atlas       atlas.Version
-	Incarnation uint64
+	// Required is that of the speaker's atlas, and Newest that of its build.
+	Required, Newest format.Version
+	Kind             helloKind
+	Atlas            atlas.Version
+	Incarnation      uint64
 }
 
 // helloKind is what the dialer wants, or the answer.
@@ -42,11 +43,20 @@ const (
 	sayRefused
 )
 
-var errFormat = errors.New("wire formats differ")
+var errOldPeer = errors.New("its program is too old")
 
-func (h hello) checkFormat() error {
-	if h.Format != wire.Format {
-		return fmt.Errorf("%w: it speaks format %d and this proxy %d; run the same release on both", errFormat, h.Format, wire.Format)
+// checkPeer says why a peer whose build reads up to a version must not be sent anything, or returns nil.
+func checkPeer(newest format.Version, a *atlas.Atlas) error {
+	if newest < a.Format.Required {
+		return fmt.Errorf("%w: it runs at cluster versions up to %d, and the cluster has gone on to %d", errOldPeer, newest, a.Format.Required)
+	}
+	return nil
+}
+
+// checkSelf says why this build must not hear the speaker, or returns nil.
+func (h hello) checkSelf() error {
+	if h.Required > format.Newest {
+		return format.ThisBuild().Check(format.At(h.Required))
 	}
 	return nil
 }
@@ -68,6 +78,8 @@ type handshaker struct {
 	incarnation uint64 // tells this run of the proxy from earlier ones
 	onRemoved   func() // called at most once
 	sayRemoved  sync.Once
+	onOutdated  func(error) // called at most once
+	sayOutdated sync.Once
 }
 
 // secure shakes hands, with tls.Client or tls.Server. It closes tcp if it fails.
@@ -94,8 +106,8 @@ func (s *session) end() {
 	_ = s.socket.Close()
 }
 
-func (h *handshaker) say(s *session, w helloKind, version atlas.Version) error {
-	return binary.Write(s, binary.BigEndian, hello{wire.Format, w, version, h.incarnation})
+func (h *handshaker) say(s *session, w helloKind, a *atlas.Atlas) error {
+	return binary.Write(s, binary.BigEndian, hello{a.Format.Required, format.Newest, w, a.Version, h.incarnation})
 }
 
 func (s *session) hear() error { return binary.Read(s, binary.BigEndian, &s.theirs) }
@@ -103,13 +115,19 @@ func (s *session) hear() error { return binary.Read(s, binary.BigEndian, &s.thei
 // greet says what this proxy wants of a session, and succeeds if it is welcome.
 func (h *handshaker) greet(s *session, want helloKind) error {
 	a, _ := h.table.currentAtlas()
-	if err := h.say(s, want, a.Version); err != nil {
+	if err := h.say(s, want, a); err != nil {
 		return err
 	}
 	if err := s.hear(); err != nil {
 		return err
 	}
-	if err := s.theirs.checkFormat(); err != nil {
+	if err := s.theirs.checkSelf(); err != nil {
+		if h.onOutdated != nil {
+			h.sayOutdated.Do(func() { h.onOutdated(err) })
+		}
+		return err
+	}
+	if err := checkPeer(s.theirs.Newest, a); err != nil {
 		return err
 	}
 	switch s.theirs.Kind {

@@ -115,6 +115,11 @@ func (t *peerTable) enrol(record *atlas.Proxy) {
 		t.hangUp(p, errors.New("it has been removed"))
 		return
 	}
+	if p.conn != nil {
+		if err := checkPeer(p.conn.newest, t.atlas); err != nil {
+			t.hangUp(p, err)
+		}
+	}
 	t.regions[p.region].members = append(t.regions[p.region].members, p)
 }
 

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
@@ -16,7 +17,8 @@ type conn struct {
 	peer        *peer
 	tls         *tls.Conn
 	socket      *socket
-	incarnation uint64 // the peer's
+	incarnation uint64         // the peer's
+	newest      format.Version // of the peer's build
 
 	out     outbox
 	dirty   bool          // it is in sender.dirty

@@ -44,6 +44,8 @@ type Config struct {
 	ReadSnapshot func(*replica.Message, io.Reader) error
 	// Removed is called, once, if a peer says that this proxy has been removed.
 	Removed func()
+	// Outdated is called, once, if a peer says that the cluster has gone beyond this build.
+	Outdated func(error)
 	// Refused, if set, is told of each attempt to link that a peer's machine turns
 	// down. Its process has then probably died. It must not block.
 	Refused func(object.ProxyID)
@@ -128,7 +130,7 @@ func Start(config Config) (*Links, error) {
 	l.sender.unknownTarget = l.fetcher.suspectNewerAtlas
 	shaker := &handshaker{
 		base: b, table: table, tls: config.Identity.PeerConfig(), identity: config.Identity,
-		incarnation: rand.Uint64(), onRemoved: config.Removed,
+		incarnation: rand.Uint64(), onRemoved: config.Removed, onOutdated: config.Outdated,
 	}
 	l.dialer = &dialer{
 		base: b, table: table, handshaker: shaker, fetcher: l.fetcher,
@@ -229,7 +231,8 @@ func (l *Links) deliver(batch []Envelope) {
 
 // install makes a session the link to a peer. The caller holds the mutex.
 func (l *Links) install(s *session, p *peer) {
-	if !s.keep() || l.ctx.Err() != nil || p.removed() || s.SetDeadline(time.Time{}) != nil {
+	unwanted := p.removed() || checkPeer(s.theirs.Newest, l.table.atlas) != nil // the atlas may have changed since the hellos
+	if !s.keep() || l.ctx.Err() != nil || unwanted || s.SetDeadline(time.Time{}) != nil {
 		s.end()
 		return
 	}
@@ -237,7 +240,7 @@ func (l *Links) install(s *session, p *peer) {
 	l.table.meter(s, p)
 	s.socket.unblock()
 	now := l.now()
-	c := &conn{peer: p, tls: s.Conn, socket: s.socket, incarnation: s.theirs.Incarnation, born: now, heard: now, rtt: assumedRTT}
+	c := &conn{peer: p, tls: s.Conn, socket: s.socket, incarnation: s.theirs.Incarnation, newest: s.theirs.Newest, born: now, heard: now, rtt: assumedRTT}
 	p.conn = c
 	p.failed = 0
 	p.dialOnce = false

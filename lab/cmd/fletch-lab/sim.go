@@ -35,6 +35,7 @@ type campaign struct {
 	followUps        int
 	buyers           int
 	backups          int
+	upgrade          bool
 	faults           []string
 	verbosity        int
 	since            time.Duration
@@ -44,6 +45,7 @@ type campaign struct {
 
 	mu          sync.Mutex // guards out, and all below
 	ran, failed int
+	risen       int // seeds whose cluster version rose during the faults
 	total       sim.Result
 }
 
@@ -94,11 +96,12 @@ otherwise. Work then takes time, and the report is the same as that of run.`,
 	flags.IntVar(&c.followUps, "follow-ups", 0, "calls that make follow-ups, instead of what the seed draws")
 	flags.IntVar(&c.buyers, "buyers", 0, "add a sale with allotments, and so many buyers, in place of the seed's follow-ups")
 	flags.IntVar(&c.backups, "backups", 0, "backups to take, instead of what the seed draws")
+	flags.BoolVar(&c.upgrade, "upgrade", false, "upgrade the cluster during the faults")
 	flags.CountVarP(&c.verbosity, "verbose", "v", "trace faults, clients and logs; twice, messages too; three times, also Raft's")
 	flags.DurationVar(&c.since, "since", 0, "trace messages only from this simulated time on")
 	flags.SortFlags = false
 	timed.add(flags)
-	for _, name := range []string{"seeds", "fresh", "for", "failures", "faults", "follow-ups", "buyers", "verbose", "since"} {
+	for _, name := range []string{"seeds", "fresh", "for", "failures", "faults", "follow-ups", "buyers", "upgrade", "verbose", "since"} {
 		command.MarkFlagsMutuallyExclusive("workload", name)
 	}
 	root.AddCommand(command)
@@ -181,6 +184,7 @@ func (c *campaign) plan(seed uint64) sim.Plan {
 		plan.AddSale(c.buyers)
 	}
 	plan.Load.Backups = cmp.Or(c.backups, plan.Load.Backups)
+	plan.Upgrade = plan.Upgrade || c.upgrade
 	if c.faults != nil {
 		plan.Faults = nil
 		plan.First = ""
@@ -219,6 +223,10 @@ func (c *campaign) record(plan sim.Plan, result sim.Result) bool {
 	c.total.Faults += result.Faults
 	c.total.Messages += result.Messages
 	c.total.Throttled += result.Throttled
+	c.total.Upgrade.Refusals += result.Upgrade.Refusals
+	if result.Upgrade.Risen {
+		c.risen++
+	}
 	c.total.Digest ^= result.Digest
 	if result.Err != nil {
 		c.failed++
@@ -245,6 +253,9 @@ func (c *campaign) replay(seed uint64) string {
 	if c.followUps != 0 {
 		command += fmt.Sprintf(" --follow-ups %d", c.followUps)
 	}
+	if c.upgrade {
+		command += " --upgrade"
+	}
 	if c.faults != nil {
 		command += " --faults " + strings.Join(c.faults, ",")
 	}
@@ -255,6 +266,9 @@ func (c *campaign) summarize(took time.Duration) {
 	c.printf("from seed %d: %d operations (%d attempts throttled), %d faults and %d messages in %v, simulated in %v; digest %016x\n",
 		c.first, c.total.Operations, c.total.Throttled, c.total.Faults, c.total.Messages,
 		c.total.Simulated.Round(time.Second), took.Round(time.Millisecond), c.total.Digest)
+	if c.upgrade {
+		c.printf("the version rose during the faults in %d seeds, and an old build gave up %d times\n", c.risen, c.total.Upgrade.Refusals)
+	}
 	c.printf("seeds: %d passed, %d failed\n", c.ran-c.failed, c.failed)
 }
 

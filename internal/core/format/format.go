@@ -1,0 +1,78 @@
+// Package format numbers the formats of all that proxies send and store, and says which build
+// may run in which cluster. Operators know that number as the cluster version.
+//
+// A format only grows: by a field at the end of a struct, a kind of message, or a kind of change
+// in a log. A new field is tagged `since:"N"`, and is left out of the encoding while it is empty.
+// So a build that sets nothing new writes the very bytes that the build before it wrote. Two rules
+// do the rest:
+//
+//   - Start to use what is new in version N only if the atlas's Format.InUse is at least N.
+//   - Whatever arrives or is read is obeyed in full, at any version. Applying an entry never looks
+//     at the atlas, so replicas of any builds come to the same state.
+//
+// CONTRIBUTING.md has the recipe, and controller/upgrade.go says how the version rises.
+package format
+
+import (
+	"errors"
+	"fmt"
+)
+
+//go:generate go tool -modfile=../../../tools/go.mod msgp -file format.go -o format_gen.go -io=false -tests=false
+//msgp:tuple Range Cluster
+
+// Version numbers the encodings, and what messages promise, such as the length of a lease.
+type Version uint16
+
+const (
+	// Oldest is the lowest version that this build can keep to. It reads the data of all earlier ones.
+	Oldest Version = 1
+	// Newest is the highest that it can read. A new cluster starts there.
+	Newest Version = 1
+	// Released is the highest that has been in a release, or 0. Formats up to it never change again.
+	Released Version = 0
+)
+
+// Range is the versions at which a build can run. Its encoding never changes.
+type Range struct {
+	Oldest, Newest Version
+}
+
+// ThisBuild is the range of this program.
+func ThisBuild() Range { return Range{Oldest, Newest} }
+
+// Cluster is a cluster's version. Neither number ever falls, and they differ only while it rises.
+// Its encoding never changes.
+type Cluster struct {
+	// InUse is the highest version of anything that is sent or stored.
+	InUse Version
+	// Required is the version that a build must be able to read, to take any part.
+	Required Version
+}
+
+// At is a cluster that rests at a version.
+func At(v Version) Cluster { return Cluster{InUse: v, Required: v} }
+
+// The ways in which a build can be wrong for a cluster.
+var (
+	ErrTooOld = errors.New("the program is too old")
+	ErrTooNew = errors.New("the program is too new")
+)
+
+// Check says why a build must not run in a cluster, or returns nil.
+func (r Range) Check(c Cluster) error {
+	switch {
+	case r.Newest < c.Required:
+		return fmt.Errorf("%w: it runs at %v, and the cluster has gone on to %d. Install a release that supports that", ErrTooOld, r, c.Required)
+	case r.Oldest > c.InUse:
+		return fmt.Errorf("%w: it runs at %v, and the cluster is at %d. Install a release that supports both, and then run fletch raise-version", ErrTooNew, r, c.InUse)
+	}
+	return nil
+}
+
+func (r Range) String() string {
+	if r.Oldest == r.Newest {
+		return fmt.Sprintf("cluster version %d", r.Newest)
+	}
+	return fmt.Sprintf("cluster versions %d to %d", r.Oldest, r.Newest)
+}

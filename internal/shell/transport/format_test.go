@@ -1,0 +1,68 @@
+package transport
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/shell/pki"
+)
+
+func TestNoLinkIsMadeIfEitherBuildIsTooOld(t *testing.T) {
+	c := planCluster(t, "a", "a")
+	victim := c.node(1)
+	c.start(victim, c.atlas)
+	config := must(pki.NewIdentity(c.node(2).key, c.atlas)).PeerConfig()
+	for _, theirs := range []format.Version{format.Newest - 1, format.Newest + 1} {
+		var answer hello
+		_, _ = binary.Decode(intrude(t, victim, config, hello{theirs, theirs, wantLink, 0, 1}, messageFrom(2)), binary.BigEndian, &answer)
+		if answer.Kind != sayRefused || answer.Required != format.Newest || victim.Stats().Received > 0 {
+			t.Errorf("the answer to version %d is %+v", theirs, answer)
+		}
+	}
+}
+
+func TestALinkEndsWhenTheClusterGoesBeyondThePeersBuild(t *testing.T) {
+	c := planCluster(t, "a", "a")
+	c.edit(func(a *atlas.Atlas) { a.Format = format.At(format.Newest - 1) })
+	victim := c.node(1)
+	c.start(victim, c.atlas)
+	conn := must(tls.Dial("tcp", victim.addr, must(pki.NewIdentity(c.node(2).key, c.atlas)).PeerConfig()))
+	defer func() { _ = conn.Close() }()
+	c.node(2).kill() // so that the victim's own dialing does not cross this
+	_ = conn.SetDeadline(time.Now().Add(timeout))
+	_ = binary.Write(conn, binary.BigEndian, hello{format.Newest - 1, format.Newest - 1, wantLink, 0, 1})
+	go func() { _, _ = io.Copy(io.Discard, conn) }()
+	eventually(t, "the old build is linked", func() bool { return len(victim.linksTo()) == 1 })
+
+	c.edit(func(a *atlas.Atlas) { a.Format.Required = format.Newest })
+	victim.SetAtlas(c.atlas)
+	if links := victim.linksTo(); len(links) > 0 {
+		t.Errorf("it still has links to %v", links)
+	}
+}
+
+func TestAProxyIsToldThatItsBuildIsTooOld(t *testing.T) {
+	c := planCluster(t, "a", "a")
+	before := c.atlas
+	c.edit(func(a *atlas.Atlas) { a.Format.Required = format.Newest + 1 })
+	c.start(c.node(1), c.atlas)
+	old, told := c.node(2), make(chan error, 1)
+	old.Links = must(Start(Config{
+		Identity: must(pki.NewIdentity(old.key, before)), Atlas: before, Listener: old.listener,
+		Deliver: func([]Envelope) { t.Error("it has heard a message") }, Outdated: func(why error) { told <- why },
+	}))
+	select {
+	case why := <-told:
+		if !errors.Is(why, format.ErrTooOld) {
+			t.Error(why)
+		}
+	case <-time.After(timeout):
+		t.Error("it was not told")
+	}
+}

@@ -1,0 +1,29 @@
+// A simulation has one goroutine, so the race detector would only make it slow.
+
+//go:build !race
+
+package sim
+
+import "testing"
+
+func TestUpgradesUnderFaults(t *testing.T) {
+	t.Parallel()
+	risen, refusals := 0, 0
+	for seed := range uint64(8) {
+		plan := small(seed)
+		plan.Upgrade = true
+		plan.Handicap = ""
+		plan.Load = Load{Operations: 100, Keys: 12, Width: 3, Local: 0.6}
+		result := Run(plan)
+		if result.Err != nil {
+			t.Errorf("seed %d: %v", seed, result.Err)
+		}
+		refusals += result.Upgrade.Refusals
+		if result.Upgrade.Risen {
+			risen++
+		}
+	}
+	if risen == 0 || refusals == 0 {
+		t.Errorf("the version rose amid the faults %d times, and %d old builds gave up", risen, refusals)
+	}
+}
