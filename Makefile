@@ -79,6 +79,7 @@ bin/promtool:
 lint: bin/golangci-lint
 	$(call each,$(CURDIR)/bin/golangci-lint run)
 	cd audit && ../bin/golangci-lint run
+	cd tools && ../bin/golangci-lint run
 	cd tools/release && ../../bin/golangci-lint run
 
 # The linter has its own module, to keep its dependencies out of the product's.

@@ -14,7 +14,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-//go:generate go tool -modfile=../../../tools/go.mod msgp -file . -o encoding_gen.go -io=false -tests=false
+//go:generate go run -C ../../../tools ./encoders $PWD encoding_gen.go
 
 // Version counts the changes to the atlas.
 type Version uint64

@@ -2,7 +2,7 @@ package backup
 
 import "github.com/halden-market/fletch/internal/core/object"
 
-//go:generate go tool -modfile=../../../tools/go.mod msgp -file page.go -o page_gen.go -io=false -tests=false
+//go:generate go run -C ../../../tools ./encoders $PWD/page.go page_gen.go
 //msgp:tuple Summary BucketCopy Page Entry
 
 // Rank orders the copies of one object or bucket: the highest is the one at the cut. It counts

@@ -18,7 +18,7 @@ import (
 	"fmt"
 )
 
-//go:generate go tool -modfile=../../../tools/go.mod msgp -file format.go -o format_gen.go -io=false -tests=false
+//go:generate go run -C ../../../tools ./encoders $PWD/format.go format_gen.go
 //msgp:tuple Range Cluster
 
 // Version numbers the encodings, and what messages promise, such as the length of a lease.

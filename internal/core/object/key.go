@@ -9,7 +9,7 @@ import (
 	"strings"
 )
 
-//go:generate go tool -modfile=../../../tools/go.mod msgp -file . -o encoding_gen.go -io=false -tests=false
+//go:generate go run -C ../../../tools ./encoders $PWD encoding_gen.go
 
 // Limits of the public API.
 const (

@@ -6,7 +6,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-//go:generate go tool -modfile=../../../tools/go.mod msgp -file evidence.go -o evidence_gen.go -io=false -tests=false -unexported
+//go:generate go run -C ../../../tools ./encoders -unexported $PWD/evidence.go evidence_gen.go
 
 // remains is what is left of the contents of lost shelves: on a survivor, or in
 // the parcels that a live shelf had for them.

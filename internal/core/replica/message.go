@@ -8,7 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-//go:generate go tool -modfile=../../../tools/go.mod msgp -file message.go -o message_gen.go -io=false -tests=false
+//go:generate go run -C ../../../tools ./encoders $PWD/message.go message_gen.go
 //msgp:replace budget.Pressure with:uint8
 //msgp:replace fitness.Level with:uint8
 //msgp:replace fitness.Load with:uint8

@@ -7,7 +7,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-//go:generate go tool -modfile=../../../tools/go.mod msgp -file store.go -o store_gen.go -io=false -tests=false
+//go:generate go run -C ../../../tools ./encoders $PWD/store.go store_gen.go
 //msgp:tuple Entry Vote Config Snapshot
 //msgp:ignore Write Checkpoint Saved
 

@@ -5,7 +5,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-//go:generate go tool -modfile=../../../tools/go.mod msgp -file change.go -o change_gen.go -io=false -tests=false -unexported
+//go:generate go run -C ../../../tools ./encoders -unexported $PWD/change.go change_gen.go
 //msgp:replace object.Key with:string
 //msgp:replace atlas.Version with:uint64
 //msgp:tuple Lane Parcel PackedBucket Write Record Give Transfer Through Fence Partner Spill Expire Took Copy AdoptGive

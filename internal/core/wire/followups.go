@@ -2,7 +2,7 @@ package wire
 
 import "github.com/halden-market/fletch/internal/core/object"
 
-//go:generate go tool -modfile=../../../tools/go.mod msgp -file followups.go -o followups_gen.go -io=false -tests=false
+//go:generate go run -C ../../../tools ./encoders $PWD/followups.go followups_gen.go
 //msgp:tuple FollowUpQuery FollowUpCounts Carried FollowUpsRequest FollowUpsResponse
 
 // FollowUpState picks follow-ups for a listing.

@@ -10,7 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
-//go:generate go tool -modfile=../../../tools/go.mod msgp -file messages.go -o messages_gen.go -io=false -tests=false
+//go:generate go run -C ../../../tools ./encoders $PWD/messages.go messages_gen.go
 //msgp:replace budget.Pressure with:uint8
 //msgp:tuple Route ReplyTo Read OpRequest Deferred Stranded ObjectHint Age Want Queue WantAck Answer Load ArrowUpdate Parcel Usage Taken GiveCommitted
 //msgp:tuple Fence Fenced UpdateDirectory DirectoryUpdated Lookup LookupResponse Ping Pong LeaderInfo WhoLeads Relay CourierBatch ReadyProbe ReadyAck

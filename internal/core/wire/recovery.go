@@ -8,7 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-//go:generate go tool -modfile=../../../tools/go.mod msgp -file recovery.go -o recovery_gen.go -io=false -tests=false
+//go:generate go run -C ../../../tools ./encoders $PWD/recovery.go recovery_gen.go
 
 // Messages about a lost shelf. Package recovery explains them.
 

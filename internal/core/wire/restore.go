@@ -2,7 +2,7 @@ package wire
 
 import "github.com/halden-market/fletch/internal/core/object"
 
-//go:generate go tool -modfile=../../../tools/go.mod msgp -file restore.go -o restore_gen.go -io=false -tests=false
+//go:generate go run -C ../../../tools ./encoders $PWD/restore.go restore_gen.go
 //msgp:tuple Restored RestoreRequest RestoreResponse
 
 // Restored is what a restore keeps of an object. One without a value only carries follow-ups.

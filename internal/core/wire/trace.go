@@ -7,7 +7,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-//go:generate go tool -modfile=../../../tools/go.mod msgp -file trace.go -o trace_gen.go -io=false -tests=false
+//go:generate go run -C ../../../tools ./encoders $PWD/trace.go trace_gen.go
 //msgp:tuple Trace Step
 
 // Trace is what has become of a request so far. It travels with the request, and returns to the

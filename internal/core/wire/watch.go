@@ -6,7 +6,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-//go:generate go tool -modfile=../../../tools/go.mod msgp -file watch.go -o watch_gen.go -io=false -tests=false
+//go:generate go run -C ../../../tools ./encoders $PWD/watch.go watch_gen.go
 //msgp:tuple Subscribe Interest Publish Published State WatchRead WatchAnswer
 
 // Subscribe asks a neighbour in the tree for the states of some keys, for the next two seconds.

@@ -18,7 +18,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-//go:generate go tool -modfile=../../../tools/go.mod msgp -file record.go -o encoding_gen.go -io=false -tests=false
+//go:generate go run -C ../../../tools ./encoders $PWD/record.go encoding_gen.go
 //msgp:tuple Record
 
 // Record is one operation as its client saw it, over all of its attempts.
