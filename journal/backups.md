@@ -28,13 +28,13 @@ The first sketch was "a parcel carries the marker, and the copy with most moves 
 4. **A retired shelf's last numbers come by the atlas,** which carries no marker. One more rule in the core would have closed that. But a shelf that retires may also take its part away, so the backup has to
    be able to start again anyhow, and it does. Only the first seconds are at risk: once all markers have been seen, parts outlast their replicas.
 
-Couriers needed nothing: they only send what a leader has written. A shelf that opens meanwhile needs no rule either. The backup asks the atlas for the list again, until one from after all the markers has nothing new.
+Couriers needed nothing: they only send what has committed, and a parcel that they carry is stamped like any other. Two stories have since confirmed that. A shelf that opens meanwhile needs no rule either. The backup asks the atlas for the list again, until one from after all the markers has nothing new.
 
 ### One instant
 Markers give a cut that respects all that operations pass to each other through objects. Clients are a channel too. If one shelf marks 100 ms before another, a client can finish a payment after the first marker and issue the ticket
 before the second, and the backup has the ticket alone. Without clocks, only holding back answers until all shelves have marked can prevent that, which is the stall again.
 
-So the cut is announced 2 s ahead, and every leader marks at that time by its own wall clock. No answer comes sooner than a commit across regions, so clocks that agree to about 10 ms make it one instant.
+So the cut is announced 2 s ahead, and every leader marks at that time by its own wall clock. No answer comes sooner than half a commit across regions, which is when a courier has it. So clocks that agree to about 10 ms make it one instant.
 Reads spoiled this at first sight: one that comes after the instant could miss a write from before it that was still committing. Such a read now waits for the marker. Wrong clocks
 cost only this extra promise. The lab measures it, as `overlap_ms`.
 
@@ -52,6 +52,11 @@ an interrupted restore needs no record of how far it got.
 
 - **Never half.** The atlas says that a restore is under way, and nothing is loaded until every proxy has that on disk. We first meant to check for emptiness only after closing, which is exact. But then a mistyped URL would close the production cluster
   for two seconds. It is checked before and after.
+- **When it is empty.** "Exact" was wrong: the shelves report at different times. An object could leave one that had yet to report for one that had, or be written by a stand-in leader between two reports of its home.
+  A cut would have given one moment, but a shelf can mark while its leader still serves, so the cluster would have had to close first anyhow. Once it has, it is enough that nothing moves: a closed shelf
+  takes no parcels, and only reports count whose leaders have shown since then that they lead. That costs one more version of the atlas, and up to a second.
+- **Deploys meanwhile** were accepted, and then replaced by the backup's modules just as the overdue calls began to run. Keeping the later one would need each module's atlas version, and would pair
+  a backup's objects with code that nobody chose for them if the deploy came from a pipeline. They are refused.
 - **What is empty.** At first it meant no object at all, and a name in use counted as loaded. But a deleted object leaves a stub for five minutes, and a new `fletch dev` has examples, so the first thing that anyone would try was refused.
   Now stubs do not count, and a load follows forwards to them.
 - **Reading twice.** The source is read once to check it and once to load it. A checksum at the end of a file would come too late the second time, when wrong lines are in and pass for loaded. So the first reading notes a sum for each megabyte.

@@ -94,6 +94,8 @@ func (a *Atlas) Do(c Command) error {
 		return a.putEndpoint(c.PutEndpoint)
 	case c.RemoveEndpoint != "":
 		a.removeEndpoint(c.RemoveEndpoint)
+	case c.Deploy != nil && a.Restoring():
+		return errors.New("a restore is under way, and would replace this with the backup's module: wait until it has finished")
 	case c.Deploy != nil:
 		return a.deploy(*c.Deploy)
 	case c.AddToken != nil:

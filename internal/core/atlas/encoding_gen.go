@@ -4669,24 +4669,28 @@ func (z *Shelf) Msgsize() (s int) {
 func (z *ShelfReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.Vacant == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.FenceBlocked == false {
+	if z.LedAt == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x100
 	}
-	if z.WaitingOn == nil {
+	if z.FenceBlocked == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Recovery == nil {
+	if z.WaitingOn == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
+	}
+	if z.Recovery == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4737,6 +4741,11 @@ func (z *ShelfReport) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa6, 0x56, 0x61, 0x63, 0x61, 0x6e, 0x74)
 			o = msgp.AppendBool(o, z.Vacant)
 		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "LedAt"
+			o = append(o, 0xa5, 0x4c, 0x65, 0x64, 0x41, 0x74)
+			o = msgp.AppendUint64(o, uint64(z.LedAt))
+		}
 		// string "Unsettled"
 		o = append(o, 0xa9, 0x55, 0x6e, 0x73, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
 		o = msgp.AppendBool(o, z.Unsettled)
@@ -4783,12 +4792,12 @@ func (z *ShelfReport) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa7, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
 			o = msgp.AppendInt(o, z.Moves[za0005].Objects)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "FenceBlocked"
 			o = append(o, 0xac, 0x46, 0x65, 0x6e, 0x63, 0x65, 0x42, 0x6c, 0x6f, 0x63, 0x6b, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.FenceBlocked)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "WaitingOn"
 			o = append(o, 0xa9, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67, 0x4f, 0x6e)
 			if z.WaitingOn == nil {
@@ -4801,7 +4810,7 @@ func (z *ShelfReport) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Recovery"
 			o = append(o, 0xa8, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x79)
 			if z.Recovery == nil {
@@ -4914,6 +4923,16 @@ func (z *ShelfReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Vacant")
 				return
 			}
+		case "LedAt":
+			{
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LedAt")
+					return
+				}
+				z.LedAt = Version(zb0005)
+			}
 		case "Unsettled":
 			z.Unsettled, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -4927,26 +4946,26 @@ func (z *ShelfReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Took":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Took")
 				return
 			}
-			if cap(z.Took) >= int(zb0005) {
-				z.Took = (z.Took)[:zb0005]
+			if cap(z.Took) >= int(zb0006) {
+				z.Took = (z.Took)[:zb0006]
 			} else {
-				z.Took = make([]LaneMark, zb0005)
+				z.Took = make([]LaneMark, zb0006)
 			}
 			for za0003 := range z.Took {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Took", za0003)
 					return
 				}
-				if zb0006 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0006}
+				if zb0007 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0007}
 					return
 				}
 				bts, err = z.Took[za0003].Giver.UnmarshalMsg(bts)
@@ -4966,16 +4985,16 @@ func (z *ShelfReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Hot":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Hot")
 				return
 			}
-			if cap(z.Hot) >= int(zb0007) {
-				z.Hot = (z.Hot)[:zb0007]
+			if cap(z.Hot) >= int(zb0008) {
+				z.Hot = (z.Hot)[:zb0008]
 			} else {
-				z.Hot = make([]HotObject, zb0007)
+				z.Hot = make([]HotObject, zb0008)
 			}
 			for za0004 := range z.Hot {
 				bts, err = z.Hot[za0004].UnmarshalMsg(bts)
@@ -4985,26 +5004,26 @@ func (z *ShelfReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Moves":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-			if cap(z.Moves) >= int(zb0008) {
-				z.Moves = (z.Moves)[:zb0008]
+			if cap(z.Moves) >= int(zb0009) {
+				z.Moves = (z.Moves)[:zb0009]
 			} else {
-				z.Moves = make([]Move, zb0008)
+				z.Moves = make([]Move, zb0009)
 			}
 			for za0005 := range z.Moves {
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Moves", za0005)
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Moves", za0005)
@@ -5094,7 +5113,7 @@ func (z *ShelfReport) Msgsize() (s int) {
 	for za0002 := range z.Healthy {
 		s += z.Healthy[za0002].Msgsize()
 	}
-	s += 9 + msgp.BoolSize + 5 + msgp.Uint64Size + 8 + msgp.IntSize + 7 + msgp.BoolSize + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
+	s += 9 + msgp.BoolSize + 5 + msgp.Uint64Size + 8 + msgp.IntSize + 7 + msgp.BoolSize + 6 + msgp.Uint64Size + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
 	for za0003 := range z.Took {
 		s += 1 + z.Took[za0003].Giver.Msgsize() + msgp.BoolSize + msgp.Uint64Size
 	}

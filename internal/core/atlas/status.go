@@ -41,6 +41,8 @@ type ShelfReport struct {
 	Objects int
 	// Vacant is set if all its objects, committed or not, are stubs that carry no follow-ups.
 	Vacant bool `msg:",omitempty"`
+	// LedAt is for a cluster that is closing for a restore: the leader had this atlas, and then showed that it still led.
+	LedAt Version `msg:",omitempty"`
 	// Unsettled is set while the shelf cannot serve, or has buckets to hand on.
 	Unsettled bool
 	// Empty is set once a sealed shelf has nothing left. Took is then final.

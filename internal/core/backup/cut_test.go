@@ -207,6 +207,50 @@ func TestAReadAfterTheCutDoesNotMissAWriteThatTheBackupHas(t *testing.T) {
 	})
 }
 
+// The holder has not heard that either write has committed when a courier tells their client.
+func TestWhatACourierRevealsStaysOnItsSideOfTheMarker(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		before, after := s.Create("osaka-2"), s.Create("osaka-2")
+		s.Advance(5 * time.Second)
+		b := s.StartBackup(atlas.CutNotice)
+		s.Advance(atlas.CutNotice - 200*time.Millisecond)
+		shelf := replica.GroupID(s.Shelf("osaka-2"))
+		deaf := story.Intercept(s, func(l story.Sent[*replica.Message]) bool {
+			return l.Message.Group == shelf && l.To.Name == "osaka-2" && l.From.Region != "osaka"
+		})
+		batches := story.Watch(s, story.All[*wire.CourierBatch])
+		first := s.Submit("frankfurt-2", s.WriteOp(before, "1"))
+		s.Advance(150 * time.Millisecond)
+		second := s.Submit("frankfurt-2", s.WriteOp(after, "1"))
+		s.Advance(60 * time.Millisecond)
+		read := s.Read("osaka-2", before)
+		s.Finish(first, second)
+		if len(batches.Seen) != 2 || marked(s, "osaka-2") {
+			t.Fatalf("couriers had %d batches, and the holder has seen its marker commit: %t", len(batches.Seen), marked(s, "osaka-2"))
+		}
+		deaf.End()
+		s.Finish(read)
+		if !read.Saw("1") {
+			t.Errorf("a read after the cut saw %s", read.Outcome.Got[0].JSON)
+		}
+		expect(s, b, map[object.Key]string{before: "1", after: "0"})
+	})
+}
+
+func TestAParcelThatGoesByCourierCarriesTheMarker(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		cart, block := s.Create("frankfurt-2"), s.Create("osaka-2")
+		s.Advance(5 * time.Second)
+		b := markEarly(s, "frankfurt-2")
+		batches := story.Watch(s, func(l story.Sent[*wire.CourierBatch]) bool { return l.From.Name == "frankfurt-2" })
+		s.Succeeded(s.Do("frankfurt-2", s.Write(map[object.Key]string{cart: "1", block: "1"})))
+		if !batches.Any() {
+			t.Fatal("the cart went without a courier")
+		}
+		expect(s, b, map[object.Key]string{cart: "0", block: "0"})
+	})
+}
+
 func TestAFailoverDoesNotMakeABackupStartAgain(t *testing.T) {
 	for _, after := range []time.Duration{time.Second, atlas.CutNotice + 10*time.Millisecond, atlas.CutNotice + 150*time.Millisecond} {
 		t.Run(after.String(), func(t *testing.T) {

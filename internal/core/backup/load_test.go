@@ -299,3 +299,102 @@ func TestAWriteThatHasYetToCommitCallsARestoreOff(t *testing.T) {
 		}
 	})
 }
+
+// holdReports keeps a proxy's reports from the controller.
+func holdReports(s *story.Stage, name string) *story.Tap[*atlas.Report] {
+	return story.Intercept(s, func(l story.Sent[*atlas.Report]) bool { return l.From.Name == name })
+}
+
+// awaitClosedReport waits until a proxy whose reports are held has made one with the restore on its disk.
+func awaitClosedReport(s *story.Stage, reports *story.Tap[*atlas.Report]) {
+	s.T.Helper()
+	s.Await("a report of a closed proxy", func() bool {
+		began := s.Atlas().Restore.Began
+		return began != 0 && reports.Any() && reports.Seen[len(reports.Seen)-1].Message.Saved >= began
+	})
+	reports.Seen = slices.Clone(reports.Seen[len(reports.Seen)-1:])
+}
+
+// mustBeCalledOff delivers one old report, lets the others through a while later, and expects no loading.
+func mustBeCalledOff(s *story.Stage, r *sim.Restore, reports *story.Tap[*atlas.Report]) {
+	s.T.Helper()
+	s.Inject(reports.Seen[0].From, reports.Seen[0].To, reports.Seen[0].Message)
+	s.Advance(2 * time.Second)
+	reports.End()
+	s.Await("a verdict", func() bool { return strings.Contains(r.Refusal, "has objects") || s.Atlas().Restore.Stage >= atlas.Loading })
+	if s.Atlas().Restore.Stage >= atlas.Loading {
+		s.T.Fatal("a cluster with an object of its own was restored into")
+	}
+}
+
+// neighbours finds the first two voters of a shelf, of which neither votes in the atlas's group.
+func neighbours(s *story.Stage) (holder, next *sim.Machine) {
+	a := s.Atlas()
+	shelf := a.Shelves[slices.IndexFunc(a.Shelves, func(shelf atlas.Shelf) bool {
+		return !slices.Contains(a.Voters, shelf.Voters[0]) && !slices.Contains(a.Voters, shelf.Voters[1])
+	})]
+	return s.MachineOf(shelf.Voters[0]), s.MachineOf(shelf.Voters[1])
+}
+
+func TestAnObjectThatMovesBetweenTwoReportsCallsARestoreOff(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		b := take(s)
+		giver, taker := neighbours(s)
+		ofGiver, ofTaker := holdReports(s, giver.Name), holdReports(s, taker.Name)
+		key := s.UnusedKey(giver.Name)
+		s.MustPut(giver.Name, key, "1")
+		parcels := story.Intercept(s, story.Carries(key))
+		s.Submit(taker.Name, s.WriteOp(key, "2"))
+		s.Await("the parcel", parcels.Any)
+		r := s.StartRestore(b)
+		awaitClosedReport(s, ofTaker)
+		parcels.End()
+		parcels.Deliver(s)
+		s.Advance(time.Second)
+		ofGiver.End()
+		mustBeCalledOff(s, r, ofTaker)
+	}, story.Pull)
+}
+
+func TestAWriteUnderAnotherLeaderBetweenTwoReportsCallsARestoreOff(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		b := take(s)
+		holder, next := neighbours(s)
+		key := s.UnusedKey(holder.Name)
+		s.Advance(time.Second)
+		inform, ofHolder, ofNext := withholdAtlas(s, next), holdReports(s, holder.Name), holdReports(s, next.Name)
+		r := s.StartRestore(b)
+		awaitClosedReport(s, ofHolder)
+		holder.StepAside()
+		s.Await("the handover", func() bool { return next.Core().Stats().Shelves == 2 })
+		s.MustPut(next.Name, key, "1")
+		next.Kill()
+		next.Restart()
+		inform()
+		ofNext.End()
+		s.Advance(500 * time.Millisecond)
+		mustBeCalledOff(s, r, ofHolder)
+	})
+}
+
+// The backup's module would take its place a moment later, and the overdue calls would run that.
+func TestNoDeployIsAcceptedThatARestoreWouldUndo(t *testing.T) {
+	story.Run(t, func(old *story.Stage) {
+		old.Deploy("osaka-1", "jobs", jobs)
+		old.Create("osaka-2")
+		b, s := take(old), smaller(old)
+		loads := story.Intercept(s, story.All[*wire.RestoreRequest])
+		r := s.StartRestore(b)
+		s.Await("the loading", loads.Any)
+		mended := atlas.Command{Deploy: &atlas.Module{Name: "jobs", Source: jobs + "# mended"}}
+		during := s.Command("seoul-1", mended)
+		loads.End()
+		s.Await("the restore", func() bool { return r.Done })
+		if during.Status != object.Invalid || !strings.Contains(during.Detail, "restore") {
+			t.Errorf("a deploy is answered with %s, and then the source is %q", story.Describe(object.Outcome{Status: during.Status}), s.Atlas().Module("jobs").Source)
+		}
+		if after := s.Command("seoul-1", mended); after.Status != object.Succeeded || s.Atlas().Module("jobs").Source != mended.Deploy.Source {
+			t.Errorf("a deploy after the restore: %s", after.Detail)
+		}
+	})
+}

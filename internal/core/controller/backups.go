@@ -53,21 +53,39 @@ func emptiness(p *plan) (reported, empty bool) {
 	return reported, true
 }
 
-// advanceRestore lets the loading begin once no proxy can serve any more, even after a restart.
-// Each report that says so also counts that proxy's objects, so a write that came in between shows.
-func advanceRestore(p *plan) {
-	if p.next.Restore.Stage != atlas.Closing {
+// closing decides when a restore may begin to load. Reports are made at different times, so
+// the shelves can all seem empty while the cluster is not. It therefore takes two steps:
+//
+//  1. Every proxy has the restore on its disk. From then on no shelf gains an object, since a
+//     closed one neither runs an operation nor takes a parcel.
+//  2. Every shelf is reported empty, by a proxy that has shown since then that it leads.
+//
+// A new controller starts again with the first.
+type closing struct {
+	closed atlas.Version // the first version after step 1; of no meaning unless it is after Restore.Began
+}
+
+func (c *closing) advance(p *plan) {
+	restore := &p.next.Restore
+	if restore.Stage != atlas.Closing {
 		return
 	}
 	unaware := func(proxy atlas.Proxy) bool {
-		return proxy.State != atlas.Removed && p.news.proxy(proxy.ID).saved < p.next.Restore.Began
+		return proxy.State != atlas.Removed && p.news.proxy(proxy.ID).saved < restore.Began
+	}
+	unproven := func(s atlas.Shelf) bool {
+		return (s.State == atlas.Open || s.State == atlas.Retiring) && p.news.shelf(s.ID).LedAt < c.closed
 	}
 	open := slices.IndexFunc(p.next.Shelves, func(s atlas.Shelf) bool { return s.State == atlas.Open })
 	switch reported, empty := emptiness(p); {
 	case !empty:
 		p.next.Restore = atlas.Restore{}
 		p.amended = true
-	case reported && open >= 0 && !slices.ContainsFunc(p.next.Proxies, unaware):
+	case slices.ContainsFunc(p.next.Proxies, unaware):
+	case c.closed <= restore.Began:
+		c.closed = p.next.Version
+		p.amended = true
+	case reported && open >= 0 && !slices.ContainsFunc(p.next.Shelves, unproven):
 		p.next.BeginLoading(p.next.Shelves[open].ID)
 		p.amended = true
 	}

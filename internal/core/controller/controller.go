@@ -39,6 +39,7 @@ type Controller struct {
 	inquiries inquiries
 	probe     readyProbe
 	cutLeases cutLeases
+	closing   closing
 
 	proposed   atlas.Version // the next plan waits until this one is agreed
 	plannedAt  time.Duration
@@ -106,7 +107,7 @@ func (c *Controller) plan() *plan {
 	c.commands.carryOutNew(p)
 	c.inquiries.prove(p)
 	c.cutLeases = c.cutLeases.expire(p)
-	advanceRestore(p)
+	c.closing.advance(p)
 	advanceFormat(p)
 	updateProxies(p)
 	updateRoundTrips(p)

@@ -58,6 +58,7 @@ type Leader struct {
 	handoff
 	maintenance maintenance
 	markTimer   markTimer
+	ledAt       atlas.Version // see LedAt
 
 	env    *env.Env
 	group  Group
@@ -181,7 +182,14 @@ func (l *Leader) Tick() {
 		l.handoff.tick()
 		l.maintenance.tick(l.Wall())
 	}
+	if view := l.env.View; view.Restore.Stage == atlas.Closing && l.ledAt < view.Version {
+		l.ReadBarrier(func() { l.ledAt = max(l.ledAt, view.Version) })
+	}
 }
+
+// LedAt is the newest atlas of a closing cluster that this leader had before it last showed that
+// it leads. A deposed leader cannot call the shelf empty for a later one.
+func (l *Leader) LedAt() atlas.Version { return l.ledAt }
 
 // Unsettled reports whether the shelf cannot serve, or has buckets to hand on.
 func (l *Leader) Unsettled() bool { return !l.Open() || !l.maintenance.bucketsPlaced() }

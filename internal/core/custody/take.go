@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -49,6 +50,9 @@ func (t *taker) lane(id shelf.Lane) *inbound {
 }
 
 func (t *taker) onParcel(m *wire.Parcel) {
+	if t.env.View.Restore.Stage == atlas.Closing {
+		return // the shelves are being counted, and this one may have been called empty
+	}
 	id := shelf.Lane{Peer: m.Parcel.Giver, Express: m.Parcel.Express}
 	l := t.lane(id)
 	if !id.Express && m.Parcel.Number > t.pipeline.Draft.Lane(id).Taken+1 && len(l.early) < earlyLimit {
