@@ -15,7 +15,7 @@ etcd/raft knows nothing of either, so both have to be built around it.
    go back to an earlier term". So the survey is just an election that needs four votes of five. The same arithmetic covers
    acknowledgements and leases, which gives one rule: *an unsure replica's word counts only in a quorum that is one larger*.
 
-We chose 3 (`internal/replica/unsure.go`, under 200 lines). A new shelf's first election, a new learner, a single restart
+We chose 3 (`internal/replica/unsure.go`, under 200 lines). A new learner, a single restart
 and a power cut all take the same path, so that path runs on every start and not once a year.
 
 ## Making Raft obey it from outside
@@ -30,3 +30,17 @@ and a power cut all take the same path, so that path runs on every start and not
 The argument on paper assumed that a candidate is the same process from request to answer. The Spin model (`spec/rejoin.pml`)
 showed three holes, all in `docs/bugs.md`: a stale disk could win the *same* term twice, because Raft repeats a vote; it could
 count votes earned by its earlier, longer log; and an unsure word has to expire, or two stale disks that never overlap add up.
+
+## First voters
+A new shelf's first voters used to start unsure too, since a proxy cannot tell a new shelf from one that its old disk has forgotten. A shelf can open while one of them is cut off. If it then
+lost its region, two sure voters and that one elected nobody, though no proxy had restarted. The simulator found it by a rarer way in: a recovery of the atlas calls a new shelf open if it may have been.
+
+| Option | Verdict |
+|---|---|
+| Open only with all five, and otherwise plan the shelf again | Deletes a rule, but does not help after a recovery of the atlas. And a lasting partial cut would add a shelf to the atlas every 15 s |
+| Have that recovery discard a shelf that a surviving first voter has never heard from | That voter's disk may be the old one, and the shelf may have objects |
+| Have the simulator's operator confirm that disk | True, but the promise is that losing a region needs no operator |
+| Note each first voter's incarnation in the atlas, as its reports gave it | Chosen. A process that the controller heard before it planned the shelf has had no other replica of it |
+
+The note stays until each first voter is sure or has been replaced, so one that first hears of the shelf when it is open can still create its replica. One that has restarted does not match, and is unsure as before.
+The Spin model needed no change: it begins with five sure replicas.

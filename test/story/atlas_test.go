@@ -275,6 +275,11 @@ func TestShelvesThatStoppedWithTheAtlasResumeWhenItIsRecovered(t *testing.T) {
 
 // The atlas's leader is cut off just as it proposes a shelf for a newcomer, so no voter has created that.
 func TestAShelfThatWasOnlyProposedIsCreatedAfterARecoveryOfTheAtlas(t *testing.T) {
+	t.Run("by the processes that it names", func(t *testing.T) { recoverProposedShelf(t, false) })
+	t.Run("after a power cut", func(t *testing.T) { recoverProposedShelf(t, true) })
+}
+
+func recoverProposedShelf(t *testing.T, powerCut bool) {
 	story.Run(t, func(s *story.Stage) {
 		shelves, proposed := len(s.Atlas().Shelves), false
 		split := story.Intercept(s, func(l story.Sent[*replica.Message]) bool {
@@ -289,6 +294,13 @@ func TestAShelfThatWasOnlyProposedIsCreatedAfterARecoveryOfTheAtlas(t *testing.T
 		fresh := s.Add("osaka")
 		s.Await("the proposal", split.Any)
 		s.Advance(5 * time.Second)
+		if powerCut {
+			for _, m := range s.Machines() {
+				m.Crash()
+				m.Restart()
+			}
+			s.Advance(5 * time.Second)
+		}
 		if v := s.RecoverAtlas("virginia-2"); v.Status != object.Succeeded {
 			t.Fatal(v.Detail)
 		}

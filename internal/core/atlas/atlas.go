@@ -77,7 +77,7 @@ type Atlas struct {
 	Changed   ListVersions
 }
 
-//msgp:tuple AppliedCommand Region Proxy Shelf LaneMark ListVersions
+//msgp:tuple AppliedCommand Region Proxy Shelf Founding LaneMark ListVersions
 
 // ListVersions has the version in which each of the atlas's lists last changed. Proxies and
 // shelves have one for each record.
@@ -190,8 +190,18 @@ type Shelf struct {
 	// and how it ended.
 	WaitingOn *WaitingOn
 	Recovery  *RecoveryReport
+	// Founding is kept until each first voter has been seen to be sure, or has left the group.
+	Founding *Founding
 	// Changed is the version in which this record last changed.
 	Changed Version
+}
+
+// Founding is a shelf's first plan, and the processes that were running as it was made.
+// Those are older than the shelf, so they cannot have forgotten anything of it.
+type Founding struct {
+	Planned      Version
+	Voters       []object.ProxyID
+	Incarnations []uint64 // of the voters, as they had last reported
 }
 
 // ShelfState is a stage in a shelf's life.

@@ -2067,6 +2067,98 @@ func (z FailingProcedure) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Founding) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, uint64(z.Planned))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
+	for za0001 := range z.Voters {
+		o, err = z.Voters[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Voters", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Incarnations)))
+	for za0002 := range z.Incarnations {
+		o = msgp.AppendUint64(o, z.Incarnations[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Founding) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Planned")
+			return
+		}
+		z.Planned = Version(zb0002)
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Voters")
+		return
+	}
+	if cap(z.Voters) >= int(zb0003) {
+		z.Voters = (z.Voters)[:zb0003]
+	} else {
+		z.Voters = make([]object.ProxyID, zb0003)
+	}
+	for za0001 := range z.Voters {
+		bts, err = z.Voters[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Voters", za0001)
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Incarnations")
+		return
+	}
+	if cap(z.Incarnations) >= int(zb0004) {
+		z.Incarnations = (z.Incarnations)[:zb0004]
+	} else {
+		z.Incarnations = make([]uint64, zb0004)
+	}
+	for za0002 := range z.Incarnations {
+		z.Incarnations[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnations", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Founding) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Voters {
+		s += z.Voters[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Incarnations) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *HotObject) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -3515,12 +3607,12 @@ func (z RegionID) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Failing == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3557,13 +3649,16 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
+		// string "Incarnation"
+		o = append(o, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, z.Incarnation)
 		// string "RoundTrips"
 		o = append(o, 0xaa, 0x52, 0x6f, 0x75, 0x6e, 0x64, 0x54, 0x72, 0x69, 0x70, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.RoundTrips)))
 		for za0002 := range z.RoundTrips {
 			o = msgp.AppendDuration(o, z.RoundTrips[za0002])
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Failing"
 			o = append(o, 0xa7, 0x46, 0x61, 0x69, 0x6c, 0x69, 0x6e, 0x67)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Failing)))
@@ -3652,6 +3747,12 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Shelves", za0001)
 					return
 				}
+			}
+		case "Incarnation":
+			z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Incarnation")
+				return
 			}
 		case "RoundTrips":
 			var zb0005 uint32
@@ -3744,7 +3845,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0001 := range z.Shelves {
 		s += z.Shelves[za0001].Msgsize()
 	}
-	s += 11 + msgp.ArrayHeaderSize + (len(z.RoundTrips) * (msgp.DurationSize)) + 8 + msgp.ArrayHeaderSize
+	s += 12 + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize + (len(z.RoundTrips) * (msgp.DurationSize)) + 8 + msgp.ArrayHeaderSize
 	for za0003 := range z.Failing {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Failing[za0003].Name) + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size
 	}
@@ -4351,8 +4452,8 @@ func (z *Setup) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Shelf) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -4427,6 +4528,15 @@ func (z *Shelf) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Founding == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Founding.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Founding")
+			return
+		}
+	}
 	o = msgp.AppendUint64(o, uint64(z.Changed))
 	return
 }
@@ -4439,8 +4549,8 @@ func (z *Shelf) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 15 {
-		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
+	if zb0001 != 16 {
+		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
 		return
 	}
 	bts, err = z.ID.UnmarshalMsg(bts)
@@ -4619,6 +4729,22 @@ func (z *Shelf) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Founding = nil
+	} else {
+		if z.Founding == nil {
+			z.Founding = new(Founding)
+		}
+		bts, err = z.Founding.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Founding")
+			return
+		}
+	}
 	{
 		var zb0010 uint64
 		zb0010, bts, err = msgp.ReadUint64Bytes(bts)
@@ -4634,7 +4760,7 @@ func (z *Shelf) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Shelf) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + msgp.Uint16Size + z.Home.Msgsize() + msgp.Uint8Size + msgp.ArrayHeaderSize
+	s = 3 + z.ID.Msgsize() + msgp.Uint16Size + z.Home.Msgsize() + msgp.Uint8Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Voters {
 		s += z.Voters[za0001].Msgsize()
 	}
@@ -4660,6 +4786,11 @@ func (z *Shelf) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Recovery.Msgsize()
+	}
+	if z.Founding == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Founding.Msgsize()
 	}
 	s += msgp.Uint64Size
 	return

@@ -14,6 +14,8 @@ type Report struct {
 	Saved   Version        // the atlas that it would restart with
 	Newest  format.Version // of its build
 	Shelves []ShelfReport  // those that it leads
+	// Incarnation is a random number that names this run of its process.
+	Incarnation uint64
 	// RoundTrips has its best recent round trip to each region, 0 if unknown. Only
 	// hubs send it.
 	RoundTrips []time.Duration

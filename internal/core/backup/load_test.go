@@ -171,19 +171,27 @@ func withholdAtlas(s *story.Stage, unaware *sim.Machine) (end func()) {
 }
 
 func TestNothingIsLoadedUntilEveryProxyIsClosed(t *testing.T) {
-	story.Run(t, func(old *story.Stage) {
-		old.Create("osaka-2")
-		b, s := take(old), smaller(old)
-		machines := s.Machines()
-		inform := withholdAtlas(s, machines[slices.IndexFunc(machines, func(m *sim.Machine) bool { return !slices.Contains(s.Atlas().Voters, m.ID()) })])
-		r := s.StartRestore(b)
-		s.Advance(15 * time.Second)
-		if stage := s.Atlas().Restore.Stage; stage != atlas.Closing {
-			t.Fatalf("the stage is %q, and a proxy knows of no restore", stage)
-		}
-		inform()
-		s.Await("the restore", func() bool { return r.Done })
-	})
+	for name, leads := range map[string]bool{"that leads a shelf": true, "that could lead one later": false} {
+		t.Run(name, func(t *testing.T) {
+			story.Run(t, func(old *story.Stage) {
+				old.Create("osaka-2")
+				b, s := take(old), smaller(old)
+				machines := s.Machines()
+				unaware := machines[slices.IndexFunc(machines, func(m *sim.Machine) bool { return !slices.Contains(s.Atlas().Voters, m.ID()) })]
+				if !leads {
+					unaware.StepAside()
+				}
+				inform := withholdAtlas(s, unaware)
+				r := s.StartRestore(b)
+				s.Advance(15 * time.Second)
+				if stage := s.Atlas().Restore.Stage; stage != atlas.Closing {
+					t.Fatalf("the stage is %q, and a proxy knows of no restore", stage)
+				}
+				inform()
+				s.Await("the restore", func() bool { return r.Done })
+			})
+		})
+	}
 }
 
 func TestAHalfRestoredClusterServesNothing(t *testing.T) {
@@ -261,8 +269,8 @@ func TestARetryThatWaitsThroughARestoreDoesNotRunAgain(t *testing.T) {
 
 // Its write would have a version above the floor, and the object would pass for loaded.
 func TestAWriteThatWaitsForAStubDoesNotRunDuringARestore(t *testing.T) {
-	story.Run(t, func(old *story.Stage) {
-		s := smaller(old)
+	story.Run(t, func(s *story.Stage) {
+		old := smaller(s)
 		here, there := s.UnusedKey("osaka-2"), s.UnusedKey("seoul-2")
 		old.MustPut("osaka-2", here, "1")
 		old.MustPut("osaka-2", there, "1")
@@ -305,7 +313,7 @@ func holdReports(s *story.Stage, name string) *story.Tap[*atlas.Report] {
 	return story.Intercept(s, func(l story.Sent[*atlas.Report]) bool { return l.From.Name == name })
 }
 
-// awaitClosedReport waits until a proxy whose reports are held has made one with the restore on its disk.
+// awaitClosedReport waits until a proxy has made a report with the restore on its disk, and keeps only that one.
 func awaitClosedReport(s *story.Stage, reports *story.Tap[*atlas.Report]) {
 	s.T.Helper()
 	s.Await("a report of a closed proxy", func() bool {
@@ -321,7 +329,9 @@ func mustBeCalledOff(s *story.Stage, r *sim.Restore, reports *story.Tap[*atlas.R
 	s.Inject(reports.Seen[0].From, reports.Seen[0].To, reports.Seen[0].Message)
 	s.Advance(2 * time.Second)
 	reports.End()
-	s.Await("a verdict", func() bool { return strings.Contains(r.Refusal, "has objects") || s.Atlas().Restore.Stage >= atlas.Loading })
+	s.Await("a verdict", func() bool {
+		return strings.Contains(r.Refusal, "has objects") || s.Atlas().Restore.Stage >= atlas.Loading
+	})
 	if s.Atlas().Restore.Stage >= atlas.Loading {
 		s.T.Fatal("a cluster with an object of its own was restored into")
 	}
@@ -336,22 +346,33 @@ func neighbours(s *story.Stage) (holder, next *sim.Machine) {
 	return s.MachineOf(shelf.Voters[0]), s.MachineOf(shelf.Voters[1])
 }
 
+// The object's shelf changes hands, so that no report shows it until all proxies have closed.
 func TestAnObjectThatMovesBetweenTwoReportsCallsARestoreOff(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		b := take(s)
-		giver, taker := neighbours(s)
-		ofGiver, ofTaker := holdReports(s, giver.Name), holdReports(s, taker.Name)
-		key := s.UnusedKey(giver.Name)
-		s.MustPut(giver.Name, key, "1")
+		holder, next := neighbours(s)
+		machines := s.Machines()
+		taker := machines[slices.IndexFunc(machines, func(m *sim.Machine) bool {
+			return m.Region != holder.Region && !slices.Contains(s.Atlas().Voters, m.ID())
+		})]
+		key, shelf := s.UnusedKey(holder.Name), s.Shelf(holder.Name)
+		unseen := story.Intercept(s, func(l story.Sent[*atlas.Report]) bool {
+			return slices.ContainsFunc(l.Message.Shelves, func(r atlas.ShelfReport) bool { return r.ID == shelf })
+		})
+		s.MustPut(holder.Name, key, "1")
 		parcels := story.Intercept(s, story.Carries(key))
 		s.Submit(taker.Name, s.WriteOp(key, "2"))
 		s.Await("the parcel", parcels.Any)
+		ofNext := story.Watch(s, func(l story.Sent[*atlas.Report]) bool { return l.From == next })
 		r := s.StartRestore(b)
+		awaitClosedReport(s, ofNext)
+		holder.StepAside()
+		s.Advance(1500 * time.Millisecond)
+		ofTaker := holdReports(s, taker.Name)
 		awaitClosedReport(s, ofTaker)
 		parcels.End()
-		parcels.Deliver(s)
-		s.Advance(time.Second)
-		ofGiver.End()
+		s.Advance(1500 * time.Millisecond)
+		unseen.End()
 		mustBeCalledOff(s, r, ofTaker)
 	}, story.Pull)
 }

@@ -18,13 +18,14 @@ type news struct {
 }
 
 type proxyNews struct {
-	heard      time.Duration
-	atlas      atlas.Version // 0 until it has reported
-	saved      atlas.Version
-	newest     format.Version
-	roundTrips []time.Duration
-	failing    []atlas.FailingProcedure
-	leaving    time.Duration // when it was first seen to be leaving or removed
+	heard       time.Duration
+	atlas       atlas.Version // 0 until it has reported
+	saved       atlas.Version
+	newest      format.Version
+	incarnation uint64
+	roundTrips  []time.Duration
+	failing     []atlas.FailingProcedure
+	leaving     time.Duration // when it was first seen to be leaving or removed
 }
 
 type shelfNews struct {
@@ -87,6 +88,7 @@ func (n *news) away(p *atlas.Proxy) time.Duration {
 func (n *news) hear(report *atlas.Report) {
 	proxy := n.proxy(report.Proxy)
 	proxy.heard = n.env.Now
+	proxy.incarnation = report.Incarnation
 	proxy.atlas = report.Atlas
 	proxy.saved = report.Saved
 	proxy.newest = report.Newest

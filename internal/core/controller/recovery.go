@@ -62,17 +62,11 @@ func (p recoveryPlanner) createSuccessor(lost *atlas.Shelf) object.ShelfID {
 			home = p.next.Proxy(slices.MinFunc(p.layout.proxies[region], p.layout.byLoad))
 		}
 	}
-	s := atlas.Shelf{ID: object.ShelfID(len(p.next.Shelves) + 1), Region: home.Region, Home: home.ID, Planned: p.next.Version}
-	s.Voters = p.layout.voters(&s)
-	if s.Voters == nil {
-		return 0
-	}
-	s.Constant = s.Voters
-	p.next.Shelves = append(p.next.Shelves, s)
+	id := shelfPlanner{p.plan}.create(p.layout, home)
 	if home.Shelf == 0 {
-		home.Shelf = s.ID
+		home.Shelf = id
 	}
-	return s.ID
+	return id
 }
 
 // conclude ends the recoveries once the successor's report covers all the lost shelves.

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -49,11 +50,19 @@ func (p shelfPlanner) advance(s *atlas.Shelf) {
 			p.rearranged = true
 		}
 	}
+	behind := func(id object.ProxyID) bool {
+		return slices.Contains(news.Members, id) && !slices.Contains(news.Healthy, id)
+	}
+	if s.Founding != nil && s.State != atlas.Creating && led && !slices.ContainsFunc(s.Founding.Voters, behind) {
+		s.Founding = nil
+		p.amended = true
+	}
 }
 
 func (p shelfPlanner) end(s *atlas.Shelf) {
 	set(p.plan, &s.State, atlas.Retired)
 	s.Voters, s.Former, s.Constant = nil, nil, nil
+	s.Founding = nil
 	s.Stranded = false
 	p.disown(s)
 }
@@ -81,14 +90,24 @@ func (p shelfPlanner) assignHomes(layout *layout, joinedAt time.Duration) {
 		if p.news.proxy(proxy.ID).atlas == 0 || !layout.measured(proxy.Region) || p.next.BucketCreator == 0 && p.now-joinedAt < joinLull {
 			continue
 		}
-		s := atlas.Shelf{ID: object.ShelfID(len(p.next.Shelves) + 1), Region: proxy.Region, Home: proxy.ID, Planned: p.next.Version}
-		s.Voters = layout.voters(&s)
-		if s.Voters != nil {
-			s.Constant = s.Voters
-			p.next.Shelves = append(p.next.Shelves, s)
-			set(p.plan, &proxy.Shelf, s.ID)
-		}
+		set(p.plan, &proxy.Shelf, p.create(layout, proxy))
 	}
+}
+
+// create adds a shelf. It returns 0 if too few proxies are up, or if one of its voters has yet to report.
+func (p shelfPlanner) create(layout *layout, home *atlas.Proxy) object.ShelfID {
+	s := atlas.Shelf{ID: object.ShelfID(len(p.next.Shelves) + 1), Region: home.Region, Home: home.ID, Planned: p.next.Version}
+	s.Voters = layout.voters(&s)
+	if s.Voters == nil || slices.ContainsFunc(s.Voters, func(id object.ProxyID) bool { return p.news.proxy(id).atlas == 0 }) {
+		return 0
+	}
+	s.Constant = s.Voters
+	s.Founding = &atlas.Founding{Planned: s.Planned, Voters: s.Voters}
+	for _, id := range s.Voters {
+		s.Founding.Incarnations = append(s.Founding.Incarnations, p.news.proxy(id).incarnation)
+	}
+	p.next.Shelves = append(p.next.Shelves, s)
+	return s.ID
 }
 
 // orphanFor finds a shelf that a proxy should adopt, or returns nil. That is the one which its

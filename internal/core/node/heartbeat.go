@@ -41,10 +41,11 @@ type heartbeat struct {
 	abroadAt      time.Duration // when another region was last heard; 0 if never
 	offerAt       time.Duration // when the atlas may next be sent to a proxy that lags
 
-	reportAt   time.Duration
-	reports    int            // made so far
-	savedAtlas atlas.Version  // the newest on disk
-	newest     format.Version // of this build
+	reportAt    time.Duration
+	reports     int            // made so far
+	savedAtlas  atlas.Version  // the newest on disk
+	newest      format.Version // of this build
+	incarnation replica.Incarnation
 }
 
 func ping(e *env.Env, id object.ProxyID) {
@@ -136,7 +137,10 @@ func (h *heartbeat) reportDue() bool { return h.env.Now >= h.reportAt }
 // report tells the controller of this proxy and of the shelves that it leads.
 func (h *heartbeat) report(shelves []atlas.ShelfReport, failing []atlas.FailingProcedure, diskLags bool) {
 	h.reportAt = h.env.Now + controller.ReportEvery
-	report := &atlas.Report{Proxy: h.env.Self, Atlas: h.env.View.Version, Saved: h.savedAtlas, Newest: h.newest, Shelves: shelves, Failing: failing}
+	report := &atlas.Report{
+		Proxy: h.env.Self, Atlas: h.env.View.Version, Saved: h.savedAtlas, Newest: h.newest, Incarnation: uint64(h.incarnation),
+		Shelves: shelves, Failing: failing,
+	}
 	if h.router.Tree.IsHub() {
 		report.RoundTrips = h.rtts.RoundTrips()
 	}

@@ -86,8 +86,8 @@ func New(config Config, now Clock) (*Node, error) {
 		Distance: func(to object.ProxyID) time.Duration { return n.env.View.RoundTrip(n.env.Region, n.env.RegionOf(to)) },
 	}
 	n.setClock(now)
-	n.connect(config, random)
 	n.host.Start()
+	n.connect(config, random)
 	if err := n.replicas.load(config.Saved); err != nil {
 		return nil, err
 	}
@@ -104,7 +104,9 @@ func (n *Node) connect(config Config, random *rand.Rand) {
 	n.dispatcher = newDispatcher(n.env, n.router, placement, n.replicas, n.share)
 	n.origin = origin.New(n.env, n.router, n.dispatcher, placement, random.Uint64()>>1)
 	n.feeds = watch.New(n.env, n.router, n.dispatcher, config.Seed)
-	n.heartbeat = &heartbeat{env: n.env, router: n.router, rand: random, savedAtlas: config.Atlas.Version, newest: config.Formats.Newest}
+	n.heartbeat = &heartbeat{
+		env: n.env, router: n.router, rand: random, savedAtlas: config.Atlas.Version, newest: config.Formats.Newest, incarnation: n.host.Incarnation(),
+	}
 	n.clocks = newClockSync(n.env, n.clock.Wall)
 	n.catchUp = catchUp{env: n.env, rand: random}
 	n.atlasRecovery = atlasRecovery{env: n.env, rand: random, adopt: n.adopt}

@@ -250,30 +250,33 @@ func (r *replicaSet) add(id object.ShelfID, start func(replica.Machine) (*replic
 	return err
 }
 
-// createGroups starts the new groups in which this proxy is a first voter. A group's
-// voters do not change while the atlas calls it new, so all start from one genesis.
+// createGroups starts the new groups in which this proxy is a first voter, all from one genesis.
+// A shelf that has opened without this proxy is started only by a process that it names, since
+// that is certain to have had no replica of it.
 func (r *replicaSet) createGroups() {
 	view := r.env.View
 	if r.created == view.Version {
 		return
 	}
 	r.created = view.Version
-	create := func(id object.ShelfID, generation uint32, state []byte) {
-		genesis := replica.Genesis(planOf(view, id), generation, state)
-		if slices.Contains(genesis.Config.Voters, r.env.Self) && r.group(id) == nil && !r.host.Outlived(replica.GroupID(id), genesis) {
-			must(r.add(id, func(m replica.Machine) (*replica.Group, error) {
-				return replica.Create(r.host, replica.GroupID(id), genesis, m)
-			}))
-		}
-	}
 	if view.Version.First() {
 		first, _ := view.MarshalMsg(nil)
-		create(0, view.Version.Generation(), first)
+		r.create(0, replica.Genesis(planOf(view, 0), view.Version.Generation(), first), nil)
 	}
 	for i := range view.Shelves {
-		if view.Shelves[i].State == atlas.Creating {
-			create(view.Shelves[i].ID, 0, nil)
+		s := &view.Shelves[i]
+		if f := s.Founding; f != nil && !s.Ended() && (s.State == atlas.Creating || slices.Contains(f.Incarnations, uint64(r.host.Incarnation()))) {
+			r.create(s.ID, replica.Genesis(replica.Plan{Version: uint64(f.Planned), Voters: f.Voters}, 0, nil), f.Incarnations)
 		}
+	}
+}
+
+func (r *replicaSet) create(id object.ShelfID, genesis *replica.Snapshot, founders []uint64) {
+	if slices.Contains(genesis.Config.Voters, r.env.Self) && r.group(id) == nil && !r.host.Outlived(replica.GroupID(id), genesis) {
+		must(r.add(id, func(m replica.Machine) (*replica.Group, error) {
+			return replica.Create(r.host, replica.GroupID(id), genesis, m)
+		}))
+		r.group(id).FoundedBy(founders)
 	}
 }
 
@@ -333,6 +336,9 @@ func (r *replicaSet) onRaft(from object.ProxyID, m *replica.Message) {
 	}
 	if !m.Early {
 		r.dropBootstrapReplica()
+	}
+	if r.group(id) == nil && id != 0 {
+		r.createGroups() // a first voter that began empty would be unsure
 	}
 	if r.group(id) == nil {
 		if !fromLeader || r.env.View.IsLost(id) || !slices.Contains(r.env.View.Members(id), r.env.Self) {

@@ -77,6 +77,9 @@ func (h *Host) Start() {
 	h.erased = map[GroupID]uint64{}
 }
 
+// Incarnation names this run of the process.
+func (h *Host) Incarnation() Incarnation { return h.incarnation }
+
 // Suspect takes a sign that a proxy has died. It is safe to be wrong: this proxy's replicas
 // only campaign sooner, and never before the leases that they have promised run out.
 func (h *Host) Suspect(id object.ProxyID) { h.suspects[id] = h.Now }

@@ -25,6 +25,9 @@ import (
 // proposed after hearing of its restart. That entry follows all that it can have
 // forgotten, and defeats any candidate that still carries its forgotten vote.
 //
+// A first voter is sure from the start if its process is older than the group. It has
+// then had no earlier replica, whose words it could have forgotten.
+//
 // "One disk is stale" means one at a time. So an unsure answer soon expires: a
 // paused leader could otherwise collect one from each replica in turn.
 
@@ -75,6 +78,14 @@ func (g *Group) checkRejoined() {
 		return
 	}
 	g.becomeSure()
+}
+
+// FoundedBy names the processes that were running when a group was planned. It is
+// for a replica that has just been created.
+func (g *Group) FoundedBy(incarnations []uint64) {
+	if slices.Contains(incarnations, uint64(g.host.incarnation)) {
+		g.becomeSure()
+	}
 }
 
 // ConfirmDisk takes an operator's assurance that the disk has all that it ever stored, and

@@ -1,0 +1,88 @@
+package replica_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+// newShelf is a shelf that has opened without one of its first voters, and has an object with the value 0.
+type newShelf struct {
+	key    object.Key
+	group  replica.GroupID
+	voters []*sim.Machine // its home, that one's neighbour, two that have all, and the one that has nothing
+	heal   func()
+}
+
+// openWithoutOne adds a proxy to Osaka. One first voter of its shelf hears nothing
+// from that group, and if it is also blind, no atlas that has the shelf.
+func openWithoutOne(s *story.Stage, blind bool) newShelf {
+	id := object.ShelfID(len(s.Atlas().Shelves) + 1)
+	n := newShelf{group: replica.GroupID(id)}
+	home := s.Add("osaka")
+	s.Await("the shelf", func() bool { return s.Atlas().Shelf(id) != nil })
+	for _, voter := range s.Atlas().Shelf(id).Voters {
+		n.voters = append(n.voters, s.MachineOf(voter))
+	}
+	i := 2 + slices.IndexFunc(n.voters[2:], func(m *sim.Machine) bool { return !slices.Contains(s.Atlas().Voters, m.ID()) })
+	n.voters[i], n.voters[4] = n.voters[4], n.voters[i]
+	n.heal = s.Watch(func(_, to *sim.Machine, m wire.Message) bool {
+		raft, isRaft := m.(*replica.Message)
+		_, isAtlas := m.(atlas.Update)
+		withheld := isRaft && raft.Group == n.group || isAtlas && blind
+		return to != n.voters[4] || !withheld
+	})
+	s.Await("it to open", func() bool { return s.Atlas().Shelf(id).State == atlas.Open })
+	s.Advance(3 * time.Second)
+	n.key = s.UnusedKey("osaka-1")
+	s.MustPut(home.Name, n.key, "0")
+	return n
+}
+
+func TestANewShelfOutlivesItsRegionThoughAFirstVoterHasNeverHeardItsLeader(t *testing.T) {
+	for name, blind := range map[string]bool{"it has created its replica": false, "it first hears of an open shelf": true} {
+		t.Run(name, func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				n := openWithoutOne(s, blind)
+				for _, m := range s.In("osaka") {
+					m.Kill()
+				}
+				n.heal()
+				s.Advance(10 * time.Second)
+				s.Expect("tokyo-1", n.key, "0")
+			}, story.Pull)
+		})
+	}
+}
+
+func TestAFirstVoterThatHasRestartedIsUnsure(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		rollBack := map[*sim.Machine]func(){}
+		for _, m := range s.Machines() {
+			rollBack[m] = m.Backup()
+		}
+		n := openWithoutOne(s, false)
+		forgetful, behind := n.voters[2], n.voters[3]
+		slow := story.Intercept(s, func(l story.Sent[*replica.Message]) bool { return l.Message.Group == n.group && l.To == behind })
+		s.MustPut(n.voters[0].Name, n.key, "1")
+		forgetful.Kill()
+		rollBack[forgetful]()
+		away := story.Intercept(s, func(l story.Sent[*replica.Message]) bool {
+			return l.Message.Group == n.group && (l.From.Region == "osaka" || l.To.Region == "osaka")
+		})
+		forgetful.Restart()
+		slow.End()
+		n.heal()
+		s.Advance(10 * time.Second)
+		away.End()
+		s.MustSettle()
+		s.Expect("tokyo-1", n.key, "1")
+	}, story.Pull)
+}
