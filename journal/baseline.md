@@ -1,7 +1,7 @@
 # The baseline
 
-The first commit on which a checkout worked from start to finish is `c9abdd3`, tagged `baseline`. All later measurements are
-against it, with `--placement pull`.
+The first commit on which a checkout worked from start to finish is `c9abdd3`. "The baseline" means that commit, with `--placement pull`.
+`git worktree add ../baseline c9abdd3` brings it back.
 
 `fletch-lab run workloads/peak.json --regions 10 --proxies 4 --scale 0.02 --placement pull` ended with `ok`, with 250,060
 operations checked (`reports/baseline-first.json`). It ran on a 32-core machine that had other work, at 3,000 operations a second:

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 	"testing/fstest"
+	"time"
 
 	"github.com/halden-market/fletch/lab/baselines"
 	"github.com/halden-market/fletch/lab/report"
@@ -59,12 +60,64 @@ func packed(t *testing.T, f *fstest.MapFile) *fstest.MapFile {
 	return &fstest.MapFile{Data: out.Bytes()}
 }
 
+var readme = &fstest.MapFile{Data: []byte("Before\n<!-- Made by `make figures` -->\nstale\n<!-- End of the figures. -->\nAfter\n")}
+
+func TestTheSummaryHasTheWorstOfTheNewestRuns(t *testing.T) {
+	// Each run has a bad phase and then a calm one.
+	played := func(day int, commit string, p99 report.Figure, args ...string) *report.Report {
+		r := run(400, 1, 1)
+		r.Run.Started = time.Date(2027, 1, day, 0, 0, 0, 0, time.UTC)
+		r.Run.Commit = commit
+		r.Run.Args = append([]string{"node"}, args...)
+		r.Phases = []report.Phase{
+			{Seconds: 3, CheckoutP99Ms: p99, Timeline: report.Timeline{CheckoutP99Ms: []report.Figure{200, p99, 200}}},
+			{Seconds: 2, CheckoutP99Ms: 200},
+		}
+		r.Faults = []report.Fault{{Do: "kill", Aim: "random:10%", AtMs: 1000, StallMs: p99}}
+		return r
+	}
+	simulated := played(9, "sim", 111)
+	simulated.Run.Simulated = true
+	made, err := Make(fstest.MapFS{
+		ReadmePath:           readme,
+		AppendixTemplatePath: {Data: []byte("All")},
+		TemplatePath: {Data: []byte(`{{define "readme"}}{{.BriefRow "churn-400" "Churn"}}{{end}}` +
+			`{{.Row "churn-400" "Churn"}} {{.Row "holder-loss-400" "Loss"}} {{.Plot "churn-400" "Churn"}} Also {{.Unquoted}}.`)},
+		"reports/z-old/churn-400-1.json":       file(t, played(1, "old", 9999)),
+		"reports/z-old/holder-loss-400-1.json": file(t, played(1, "old", 900, "--tls=false")),
+		"reports/new/churn-400-1.json":         file(t, played(2, "new", 700)),
+		"reports/new/churn-400-2.json":         file(t, played(2, "new", 1600)),
+		"reports/new/churn-400-3.json":         file(t, report.Report{Run: report.Run{Commit: "new"}, Phases: []report.Phase{}}),
+		"reports/new/churn-400-before-1.json":  file(t, played(2, "old", 8888)),
+		"reports/a-sim/churn-400-1.json":       file(t, simulated),
+	})
+	check(t, err)
+	for name, wanted := range map[string][]string{
+		PagePath: {
+			"| Churn | 1,600 | 200 | 0 | **Missed:** longest stall, ms: **1,600**, goal 1,500 | new [run 1](../reports/new/churn-400-1.json), ",
+			"[run 3](../reports/new/churn-400-3.json) (**failed**); new, 5 s |",
+			"| Loss | 900 | 200 | 0 | Met: longest stall, ms: 900, goal 1,500 | z-old ", "; old, 5 s, without TLS |",
+			"Also [churn-400-before-1](../reports/new/churn-400-before-1.json).",
+		},
+		ReadmePath:                          {"Before\n<!-- Made by `make figures` -->\n| Churn | 1,600 | 200 | 0 | **1 missed** | new [run 1](reports/new/", "|\n<!-- End of the figures. -->\nAfter\n"},
+		PlotsPath + "/newest-churn-400.svg": {">new/churn-400-2, commit new<", ">all checkouts<", ">10% of all proxies killed<", `<path d="M348 44V256"`},
+	} {
+		for _, want := range wanted {
+			if !strings.Contains(string(made[name]), want) {
+				t.Errorf("%s lacks %q:\n%s", name, want, made[name])
+			}
+		}
+	}
+}
+
 func TestEveryReportShowsAndAWrongOneHasNoSpeed(t *testing.T) {
 	wrong := run(100, 777, 888)
 	wrong.OK = false
 	wrong.Violations = []string{"a seat was sold twice"}
 	made, err := Make(fstest.MapFS{
-		TemplatePath:                           {Data: []byte(`{{.Scaling "m" "peak"}}{{.Show "m"}} Quoted: {{(.Run "m/peak-40").Last.CPUUsPerOp}}`)},
+		ReadmePath:                             readme,
+		TemplatePath:                           {Data: []byte(`{{define "readme"}}{{end}}`)},
+		AppendixTemplatePath:                   {Data: []byte(`{{.Scaling "m" "peak"}}{{.Show "m"}} Quoted: {{(.Run "m/peak-40").Last.CPUUsPerOp}}`)},
 		"reports/m/README.md":                  {Data: []byte("# Title\nSee [that](peak-40.json).")},
 		"reports/m/peak-40.json":               file(t, run(40, 100, 31)),
 		"reports/m/peak-100.json":              file(t, wrong),
@@ -79,7 +132,7 @@ func TestEveryReportShowsAndAWrongOneHasNoSpeed(t *testing.T) {
 		})),
 	})
 	check(t, err)
-	page := string(made[PagePath])
+	page := string(made[AppendixPath])
 	for _, want := range []string{
 		"[that](../reports/m/peak-40.json)", "**31.0**", "**endless**", "**1,234**", "a seat was sold twice", "a summary",
 		"Quoted: 100", "## More: reports/forgotten", "**50.0 (0.50×)**", "| 60.0 (2.00×) |",
@@ -95,7 +148,7 @@ func TestEveryReportShowsAndAWrongOneHasNoSpeed(t *testing.T) {
 	// The axis goes up to 300, and the line through the worse of the runs at 1,000.
 	plot := made[PlotsPath+"/m-cpu-by-size.svg"]
 	check(t, xml.Unmarshal(plot, new(struct{})))
-	if bytes.Count(plot, []byte("<circle")) != 5 || !bytes.Contains(plot, []byte(`"60,182 620,34"`)) || !bytes.Contains(plot, []byte(">peak no-express<")) {
+	if bytes.Count(plot, []byte("<circle")) != 5 || !bytes.Contains(plot, []byte(`"76,187 620,50"`)) || !bytes.Contains(plot, []byte(">peak no-express<")) {
 		t.Errorf("the plot is:\n%s", plot)
 	}
 }

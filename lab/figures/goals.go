@@ -30,12 +30,21 @@ func p99Of(class string) measure {
 	return func(p *report.Phase) report.Figure { return classOf(p, class).P99Ms }
 }
 
+func p50FloorsOf(class string) measure {
+	return func(p *report.Phase) report.Figure { return classOf(p, class).P50Floors }
+}
+
+func p99FloorsOf(class string) measure {
+	return func(p *report.Phase) report.Figure { return classOf(p, class).P99Floors }
+}
+
 // classOf lets no goal be met by a class that did not occur.
 func classOf(p *report.Phase, name string) report.Class {
 	if class := p.Classes[name]; class.Count > 0 {
 		return class
 	}
-	return report.Class{P99Ms: report.Never(), P99Floors: report.Never()}
+	never := report.Never()
+	return report.Class{P99Ms: never, P50Floors: never, P99Floors: never, P50RegionalFloors: never, P99RegionalFloors: never}
 }
 
 // last stands for the number of the last phase.
@@ -140,8 +149,7 @@ var goals = []goal{
 	{workload: "stutter", text: "`sale_checkout` p99: from 5 s on ÷ usual", figure: ratio(last, 2, p99Of("sale_checkout")), limit: 1.5},
 	{workload: "stutter", text: "`sale_hold` p99: from 5 s on ÷ usual", figure: ratio(last, 2, p99Of("sale_hold")), limit: 1.5},
 	{workload: "overload", text: "`regional_read` p99 beside the sale, ms", figure: in(2, p99Of("regional_read")), limit: 20},
-	{workload: "overload", text: "`regional_checkout` p99 beside the sale, floors", limit: 2,
-		figure: in(2, func(p *report.Phase) report.Figure { return classOf(p, "regional_checkout").P99Floors })},
+	{workload: "overload", text: "`regional_checkout` p99 beside the sale, floors", figure: in(2, p99FloorsOf("regional_checkout")), limit: 2},
 	{workload: "overload", text: "sale writes a second", figure: in(2, saleWrites), limit: 24000, atLeast: true},
 	{workload: "overload", text: "longest attempt in the sale, served or refused, ms", figure: in(2, longestAttempt), remark: true},
 	{workload: "holder-loss", text: stall, figure: longestStall, limit: 1500},
@@ -153,6 +161,49 @@ var goals = []goal{
 	{workload: "peak", text: "`regional_checkout` p99 at peak, ms", figure: in(last, p99Of("regional_checkout")), asBefore: true},
 	{workload: "peak", text: "CPU µs an operation at peak", asBefore: true,
 		figure: in(last, func(p *report.Phase) report.Figure { return p.CPUUsPerOp })},
+}
+
+// furtherGoals are those that the series for bad days does not judge. They go by the names of runs, since several play the same workload.
+var furtherGoals = []goal{
+	{workload: "peak", text: "`regional_checkout` p50, floors", figure: in(last, p50FloorsOf("regional_checkout")), limit: 1.5},
+	{workload: "peak", text: "`regional_checkout` p99, floors", figure: in(last, p99FloorsOf("regional_checkout")), limit: 2.5},
+	{workload: "peak", text: "`regional_hold` p99, floors", figure: in(last, p99FloorsOf("regional_hold")), limit: 2.5},
+	{workload: "peak", text: "`remote_checkout` p99, ms", figure: in(last, p99Of("remote_checkout")), limit: 350},
+	{workload: "peak", text: "`regional_read` p99, ms", figure: in(last, p99Of("regional_read")), limit: 10},
+	{workload: "region-loss", text: stall, figure: longestStall, limit: 5000},
+	{workload: "global-on-sale-allotted", text: "`sale_checkout` p50, regional floors", limit: 1.5,
+		figure: in(last, func(p *report.Phase) report.Figure { return classOf(p, "sale_checkout").P50RegionalFloors })},
+	{workload: "global-on-sale-allotted", text: "`sale_checkout` p99, regional floors", limit: 3,
+		figure: in(last, func(p *report.Phase) report.Figure { return classOf(p, "sale_checkout").P99RegionalFloors })},
+	{workload: "expiring-holds", text: "lateness of releases p99, ms", figure: followUpLateness, limit: 2000},
+	{workload: "expiring-holds", text: "checkout p99: during the releases ÷ before", figure: ratio(3, 2, checkoutP99), limit: 1.5},
+	{workload: "watchers", text: "watchers' lag p99, ms", figure: in(last, watchersLag), limit: 400},
+	{workload: "backup", text: "the backup, s", figure: ofBackup(func(b *report.Backup) report.Figure { return b.Seconds }), limit: 60},
+	{workload: "backup", text: "checkout p99: during the backup ÷ before", limit: 1.25,
+		figure: ofBackup(func(b *report.Backup) report.Figure { return b.CheckoutP99Ms / b.CheckoutP99BeforeMs })},
+}
+
+func followUpLateness(r *report.Report) report.Figure {
+	if r.FollowUps == nil {
+		return report.Never()
+	}
+	return r.FollowUps.LateP99Ms
+}
+
+func watchersLag(p *report.Phase) report.Figure {
+	if p.Watch == nil {
+		return report.Never()
+	}
+	return p.Watch.LagP99Ms
+}
+
+func ofBackup(figure func(*report.Backup) report.Figure) func(*report.Report) report.Figure {
+	return func(r *report.Report) report.Figure {
+		if r.Backup == nil {
+			return report.Never()
+		}
+		return figure(r.Backup)
+	}
 }
 
 // allGoals ends each workload's goals with those that all have.

@@ -2,6 +2,7 @@ package figures
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -12,42 +13,88 @@ import (
 	"text/template"
 )
 
-// The template has the prose. The page and all in the plots' folder are made.
+// The templates have the prose. Both pages, all in the plots' folder, and a part of the README are made.
 const (
-	TemplatePath = "docs/performance.tmpl"
-	PagePath     = "docs/performance.md"
-	PlotsPath    = "docs/plots"
+	TemplatePath         = "docs/performance.tmpl"
+	PagePath             = "docs/performance.md"
+	AppendixTemplatePath = "docs/performance-appendix.tmpl"
+	AppendixPath         = "docs/performance-appendix.md"
+	PlotsPath            = "docs/plots"
+	ReadmePath           = "README.md"
 )
 
-// page is what the template sees.
+// page is what a template sees.
 type page struct {
+	path    string
 	folders map[string]*Folder
-	shown   map[string]bool
-	files   map[string][]byte
+	// files has all that has been made, and is shared by the pages.
+	files map[string][]byte
+	// shown has the folders that this page has in full, and quoted the trials that it has figures of.
+	shown  map[string]bool
+	quoted []*trial
 }
 
-// Make returns the page and its plots, by their paths in the repository.
+// Make returns the pages and their plots, by their paths in the repository.
 func Make(repository fs.FS) (map[string][]byte, error) {
 	folders, err := readFolders(repository)
 	if err != nil {
 		return nil, err
 	}
-	p := &page{folders: folders, shown: map[string]bool{}, files: map[string][]byte{}}
-	prose, err := template.New(path.Base(TemplatePath)).ParseFS(repository, TemplatePath)
+	prose, err := template.ParseFS(repository, TemplatePath, AppendixTemplatePath)
 	if err != nil {
 		return nil, err
 	}
-	var text bytes.Buffer
-	if err := prose.Execute(&text, p); err != nil {
+	readme, err := fs.ReadFile(repository, ReadmePath)
+	if err != nil {
 		return nil, err
 	}
-	for _, name := range slices.Sorted(maps.Keys(folders)) {
+	files := map[string][]byte{}
+	at := func(path string) *page {
+		return &page{path: path, folders: folders, files: files, shown: map[string]bool{}}
+	}
+	return files, errors.Join(at(PagePath).makeSummary(prose), at(AppendixPath).makeAppendix(prose), at(ReadmePath).makeReadme(prose, readme))
+}
+
+func (p *page) makeSummary(prose *template.Template) error {
+	var text bytes.Buffer
+	err := prose.ExecuteTemplate(&text, path.Base(TemplatePath), p)
+	p.files[p.path] = tidy(text.Bytes())
+	return err
+}
+
+func (p *page) makeAppendix(prose *template.Template) error {
+	var text bytes.Buffer
+	err := prose.ExecuteTemplate(&text, path.Base(AppendixTemplatePath), p)
+	for _, name := range slices.Sorted(maps.Keys(p.folders)) {
 		if !p.shown[name] {
 			text.WriteString("\n## More: " + path.Join("reports", name) + "\n" + p.Show(name))
 		}
 	}
-	p.files[PagePath] = append(bytes.TrimSpace(regexp.MustCompile(`\n{3,}`).ReplaceAll(text.Bytes(), []byte("\n\n"))), '\n')
-	return p.files, nil
+	p.files[p.path] = tidy(text.Bytes())
+	return err
+}
+
+var madePart = regexp.MustCompile(`(?s)^(.*<!-- Made by .make figures.*?-->\n).*(<!-- End of the figures. -->.*)$`)
+
+// makeReadme puts the template "readme" between the README's two comments.
+func (p *page) makeReadme(prose *template.Template, old []byte) error {
+	kept := madePart.FindSubmatch(old)
+	if kept == nil {
+		return errors.New(ReadmePath + " has lost the comments around its figures")
+	}
+	var text bytes.Buffer
+	err := prose.ExecuteTemplate(&text, "readme", p)
+	p.files[p.path] = slices.Concat(kept[1], tidy(text.Bytes()), kept[2])
+	return err
+}
+
+func tidy(text []byte) []byte {
+	return append(bytes.TrimSpace(regexp.MustCompile(`\n{3,}`).ReplaceAll(text, []byte("\n\n"))), '\n')
+}
+
+// fromPage turns a path in the repository into a link's target.
+func (p *page) fromPage(name string) string {
+	return strings.Repeat("../", strings.Count(p.path, "/")) + name
 }
 
 // Run finds a run by its name, such as "machines/peak-400", so that the prose can quote it.
@@ -66,6 +113,9 @@ func (p *page) folder(name string) *Folder {
 	}
 	return &Folder{}
 }
+
+// Newest is the name of the folder with the newest run.
+func (p *page) Newest() string { return p.newestFirst()[0] }
 
 // Show is everything in a folder.
 func (p *page) Show(name string) string {
@@ -115,8 +165,8 @@ func quote(readme, folder string) string {
 // Scaling plots the costs and the waits of a folder's runs of a workload against the number of proxies.
 func (p *page) Scaling(folder, workload string) string {
 	runs := p.folder(folder).Runs.Of(workload)
-	cost := runs.bySize("CPU µs an operation", func(r Run) float64 { return float64(r.Last().CPUUsPerOp) })
-	wait := runs.bySize("p99 of regional_checkout, in floors", func(r Run) float64 {
+	cost := runs.bySize("CPU for each operation, µs", func(r Run) float64 { return float64(r.Last().CPUUsPerOp) })
+	wait := runs.bySize("Checkouts in the event's region: the slowest 1%, in floors", func(r Run) float64 {
 		return float64(r.Last().Classes["regional_checkout"].P99Floors)
 	})
 	return p.draw(folder+"-cpu-by-size", cost) + "\n" + p.draw(folder+"-wait-by-size", wait)
@@ -139,27 +189,6 @@ func (rs Runs) bySize(title string, figure func(Run) float64) plot {
 		atOtherSize := func(other Run) bool { return other.variant() == r.variant() && other.Size() != r.Size() }
 		if r.counts() && (r.variant() == "" || slices.ContainsFunc(rs, atOtherSize)) {
 			p.add(strings.TrimSpace(r.workload()+" "+r.variant()), point{float64(r.Size()), figure(r)})
-		}
-	}
-	return p
-}
-
-// timeline plots the checkouts that the workload is about, second by second.
-func (rs Runs) timeline() plot {
-	class := "regional_checkout"
-	if slices.Contains(rs.classes(), "sale_checkout") {
-		class = "sale_checkout"
-	}
-	p := plot{title: "p99 of " + class + " in each second, ms", x: axis{label: "seconds"}, y: axis{log: true}, dense: true}
-	for _, r := range rs {
-		start := 0.0
-		for i := 0; r.counts() && i < len(r.Phases); i++ {
-			for second, wait := range r.Phases[i].Timeline.P99Ms[class] {
-				if wait > 0 {
-					p.add(path.Base(r.Name), point{start + float64(second), min(float64(wait), endlessMs)})
-				}
-			}
-			start += r.Phases[i].Seconds
 		}
 	}
 	return p

@@ -1,6 +1,7 @@
-// Package figures makes docs/performance.md and its plots from the committed
-// reports. It promises that every file among those shows in the page, however bad
-// its figures, and that the same files always give the same bytes.
+// Package figures makes docs/performance.md, its appendix and the README's figures from the
+// committed reports. It promises that every file among those shows in the appendix, however bad
+// its figures; that the others quote the newest runs, and the worst of them; and that the same
+// files always give the same bytes.
 package figures
 
 import (
@@ -38,6 +39,11 @@ type Run struct {
 	*report.Report
 }
 
+// Cite leads to the run from docs/, and names its commit.
+func (r Run) Cite() string {
+	return fmt.Sprintf("[%s](../%s) at %s", r.Name, r.Path, commit(r.Run.Commit))
+}
+
 // Size counts the run's proxies.
 func (r Run) Size() int { return r.Run.Regions * r.Run.Proxies }
 
@@ -48,7 +54,7 @@ func (r Run) Last() *report.Phase { return &r.Phases[len(r.Phases)-1] }
 func (r Run) counts() bool { return r.OK && len(r.Phases) > 0 }
 
 // runName is WORKLOAD-PROXIES[-VARIANT][-N].
-var runName = regexp.MustCompile(`^([a-z-]+)-\d+(?:-(\D.*?))??(?:-\d+)?$`)
+var runName = regexp.MustCompile(`^([a-z-]+)-\d+(?:-(\D.*?))??(?:-(\d+))?$`)
 
 // workload goes by the run's name where it can, which also tells of faults from outside the lab.
 func (r Run) workload() string {
@@ -61,6 +67,14 @@ func (r Run) workload() string {
 func (r Run) variant() string {
 	if parts := runName.FindStringSubmatch(path.Base(r.Name)); parts != nil {
 		return parts[2]
+	}
+	return ""
+}
+
+// repetition is the N of the run's name, if it has one.
+func (r Run) repetition() string {
+	if parts := runName.FindStringSubmatch(path.Base(r.Name)); parts != nil {
+		return parts[3]
 	}
 	return ""
 }

@@ -84,7 +84,7 @@ func (g goal) judge(all Runs) []string {
 		verdict = "no good runs from before"
 	case len(runs) == 0:
 		verdict = "not run"
-	case worst.IsEndless(), g.atLeast && worst < limit, !g.atLeast && worst > limit:
+	case g.missedBy(worst, limit):
 		verdict = "**missed**"
 	case slices.ContainsFunc(runs, Run.isReduced):
 		verdict = "met, but not at full scale"
@@ -98,6 +98,10 @@ func (g goal) judge(all Runs) []string {
 		return []string{against, "", "", verdict}
 	}
 	return []string{against, number(worst), strings.Join(each, "; "), verdict}
+}
+
+func (g goal) missedBy(worst, limit report.Figure) bool {
+	return worst.IsEndless() || g.atLeast && worst < limit || !g.atLeast && worst > limit
 }
 
 func (g goal) pick(all Runs, before bool) Runs {

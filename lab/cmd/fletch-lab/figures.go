@@ -12,10 +12,10 @@ import (
 func init() {
 	root.AddCommand(&cobra.Command{
 		Use:   "figures",
-		Short: "Make " + figures.PagePath + " and its plots from the files in reports/",
-		Long: `Figures fills ` + figures.TemplatePath + ` with tables and plots of every file under
-reports/, and replaces ` + figures.PagePath + ` and ` + figures.PlotsPath + `. Run it in the
-repository's root.`,
+		Short: "Make " + figures.PagePath + ", its appendix and the README's figures from the files in reports/",
+		Long: `Figures replaces ` + figures.PagePath + ` and the README's figures, which have the newest runs of
+each workload, and ` + figures.AppendixPath + `, which has every file under reports/. Run it
+in the repository's root.`,
 		Example: "  fletch-lab figures",
 		Args:    cobra.NoArgs,
 		RunE:    func(*cobra.Command, []string) error { return writeFigures() },

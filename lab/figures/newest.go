@@ -1,0 +1,303 @@
+package figures
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/halden-market/fletch/lab/report"
+)
+
+// trial is the runs of one name, such as "peak-400", in the newest folder that has any. That
+// includes those that failed, so a trial cannot look better by losing a run.
+type trial struct {
+	name, folder string
+	Runs
+}
+
+// runSuffix is what may follow a trial's name. Older runs with several proxies to a machine are called shared.
+const runSuffix = `(-shared)?(-\d+)?$`
+
+// Trial finds the newest runs of a name.
+func (p *page) Trial(name string) (*trial, error) {
+	named := regexp.MustCompile("^" + regexp.QuoteMeta(name) + runSuffix)
+	for _, folder := range p.newestFirst() {
+		runs := slices.DeleteFunc(slices.Clone(p.folders[folder].Runs), func(r Run) bool {
+			return r.Run.Simulated || !named.MatchString(path.Base(r.Name))
+		})
+		if len(runs) > 0 {
+			slices.SortFunc(runs, func(a, b Run) int { return strings.Compare(a.Name, b.Name) })
+			t := &trial{name: name, folder: folder, Runs: runs}
+			p.quoted = append(p.quoted, t)
+			return t, nil
+		}
+	}
+	return nil, fmt.Errorf("no folder of reports has a run named %s", name)
+}
+
+// newestFirst orders the folders by the start of their last run on real proxies.
+func (p *page) newestFirst() []string {
+	started := func(folder string) (last time.Time) {
+		for _, r := range p.folders[folder].Runs {
+			if !r.Run.Simulated && r.Run.Started.After(last) {
+				last = r.Run.Started
+			}
+		}
+		return last
+	}
+	names := slices.Sorted(maps.Keys(p.folders))
+	slices.SortStableFunc(names, func(a, b string) int { return started(b).Compare(started(a)) })
+	return names
+}
+
+func (rs Runs) passed() Runs {
+	return slices.DeleteFunc(slices.Clone(rs), func(r Run) bool { return !r.counts() })
+}
+
+// worstOf is the highest figure of the runs that passed.
+func (t *trial) worstOf(figure func(*report.Report) report.Figure) report.Figure {
+	worst, _ := goal{figure: figure}.worst(t.passed())
+	return worst
+}
+
+// worstRun has the slowest checkouts in any phase.
+func (t *trial) worstRun() (Run, error) {
+	for _, r := range t.passed() {
+		if highest(checkoutP99)(r.Report) == t.worstOf(highest(checkoutP99)) {
+			return r, nil
+		}
+	}
+	return Run{}, errors.New("every run of " + t.name + " failed")
+}
+
+var plainly = strings.NewReplacer("`", "", "_", " ")
+
+// judge has a line for each of the trial's goals, with the worst figure of the runs that passed.
+func (t *trial) judge() (met, missed []string) {
+	for _, g := range slices.Concat(allGoals(), furtherGoals) {
+		if g.remark || g.asBefore || !regexp.MustCompile("^"+g.workload+`-\d+$`).MatchString(t.name) {
+			continue
+		}
+		worst, _ := g.worst(t.passed())
+		limit := strings.TrimSuffix(strings.TrimSuffix(number(g.limit), ".00"), ".0")
+		switch {
+		case g.missedBy(worst, g.limit):
+			missed = append(missed, fmt.Sprintf("%s: **%s**, goal %s", plainly.Replace(g.text), number(worst), limit))
+		case g.limit > 0: // that nothing went unanswered has a column of its own
+			met = append(met, fmt.Sprintf("%s: %s, goal %s", plainly.Replace(g.text), number(worst), limit))
+		}
+	}
+	return met, missed
+}
+
+// goalsCell has the goals that were missed, or else those that were met.
+func (t *trial) goalsCell(brief bool) string {
+	met, missed := t.judge()
+	switch {
+	case brief && len(missed) > 0:
+		return fmt.Sprintf("**%d missed**", len(missed))
+	case brief && len(met) > 0:
+		return "met"
+	case len(missed) > 0:
+		return "**Missed:** " + strings.Join(missed, "<br>")
+	case len(met) > 0:
+		return "Met: " + strings.Join(met, "<br>")
+	}
+	return ""
+}
+
+// Row is a line of a table of trials, with each goal that was missed.
+func (p *page) Row(name, words string) (string, error) { return p.row(name, words, false) }
+
+// BriefRow only counts those goals.
+func (p *page) BriefRow(name, words string) (string, error) { return p.row(name, words, true) }
+
+func (p *page) row(name, words string, brief bool) (string, error) {
+	t, err := p.Trial(name)
+	if err != nil {
+		return "", err
+	}
+	cells := []string{words, "**failed**", "", "", "", p.Source(t)}
+	if len(t.passed()) > 0 {
+		cells[1] = number(t.worstOf(highest(checkoutP99)))
+		cells[2] = number(t.worstOf(in(last, checkoutP99)))
+		cells[3] = whole(int(t.worstOf(neverAnswered)))
+		cells[4] = t.goalsCell(brief)
+	}
+	return "| " + strings.Join(cells, " | ") + " |", nil
+}
+
+func neverAnswered(r *report.Report) (n report.Figure) {
+	for i := range r.Phases {
+		n += report.Figure(r.Phases[i].Unanswered)
+	}
+	return n
+}
+
+// Waits is a table of a trial's classes of operation.
+func (t *trial) Waits() string {
+	if len(t.passed()) == 0 {
+		return "**Every run failed.**\n"
+	}
+	row := func(words string, p50, p99 measure, unit string) []string {
+		return []string{words, number(t.worstOf(in(last, p50))) + unit, number(t.worstOf(in(last, p99))) + unit, number(t.worstOf(highest(p99))) + unit}
+	}
+	ms := func(class string) []string {
+		return row(capitalized(classWords[class]), func(p *report.Phase) report.Figure { return p.Classes[class].P50Ms }, p99Of(class), " ms")
+	}
+	return table([]string{"", "Median, last phase", "Slowest 1%, last phase", "Slowest 1%, worst phase"}, [][]string{
+		row("**All checkouts**", func(p *report.Phase) report.Figure { return p.CheckoutP50Ms }, checkoutP99, " ms"),
+		ms("regional_checkout"),
+		row("The same, in floors", p50FloorsOf("regional_checkout"), p99FloorsOf("regional_checkout"), ""),
+		ms("remote_checkout"),
+		ms("regional_read"),
+	})
+}
+
+// Floors says what the slowest 1% of regional checkouts waited.
+func (t *trial) Floors() string {
+	floors := p99FloorsOf("regional_checkout")
+	return fmt.Sprintf("%s floors in the last phase, and %s in the worst", number(t.worstOf(in(last, floors))), number(t.worstOf(highest(floors))))
+}
+
+// Costs is a sentence on what the busiest of a trial's runs used in its last phase.
+func (t *trial) Costs() string {
+	if len(t.passed()) == 0 {
+		return ""
+	}
+	worst := func(m measure) string { return number(t.worstOf(in(last, m))) }
+	return fmt.Sprintf("An operation cost %s µs of CPU. The median proxy used %s of a core and %s MiB, and the busiest %s and %s MiB.",
+		worst(func(p *report.Phase) report.Figure { return p.CPUUsPerOp }),
+		worst(func(p *report.Phase) report.Figure { return p.ProxyCores.Median }),
+		worst(func(p *report.Phase) report.Figure { return p.ProxyRSSMB.Median }),
+		worst(func(p *report.Phase) report.Figure { return p.ProxyCores.Max }),
+		worst(func(p *report.Phase) report.Figure { return p.ProxyRSSMB.Max }))
+}
+
+// Source links to each run of a trial, and gives their commits, their length and any unusual settings.
+func (p *page) Source(t *trial) string {
+	var links, facts []string
+	for _, r := range t.Runs {
+		link := fmt.Sprintf("[run %s](%s)", cmp.Or(r.repetition(), "1"), p.fromPage(r.Path))
+		if !r.counts() {
+			link += " (**failed**)"
+		}
+		links = append(links, link)
+		facts = append(facts, commit(r.Run.Commit))
+	}
+	for _, r := range t.passed() {
+		facts = append(facts, fmt.Sprintf("%.0f s", r.seconds()))
+		facts = append(facts, r.unusualSettings()...)
+	}
+	return fmt.Sprintf("%s %s; %s", t.folder, strings.Join(links, ", "), strings.Join(distinct(facts), ", "))
+}
+
+func (r Run) seconds() (sum float64) {
+	for i := range r.Phases {
+		sum += r.Phases[i].Seconds
+	}
+	return sum
+}
+
+// unusualSettings are the exceptions to what the pages say of all runs: TLS, emulated delays, and the default placement.
+func (r Run) unusualSettings() (words []string) {
+	args := " " + strings.ReplaceAll(strings.Join(r.Run.Args, " "), "=", " ") + " "
+	has := func(text string) bool { return strings.Contains(args, " "+text+" ") }
+	if has("--tls false") || !has("--tls") && !has("node") {
+		words = append(words, "without TLS")
+	}
+	if has("--no-delays") {
+		words = append(words, "without emulated delays")
+	}
+	if has("--placement pull") {
+		words = append(words, "with pull")
+	}
+	return words
+}
+
+// Series says, for each folder that the page has quoted so far, on what machines its runs were made.
+func (p *page) Series() string {
+	var lines []string
+	for _, folder := range p.newestFirst() {
+		var runs Runs
+		for _, t := range p.quoted {
+			if t.folder == folder {
+				runs = append(runs, t.passed()...)
+			}
+		}
+		if len(runs) > 0 {
+			lines = append(lines, fmt.Sprintf("- [%s](%s): %s.", folder, p.fromPage("reports/"+folder), runs.machines()))
+		}
+	}
+	return strings.Join(lines, "\n")
+}
+
+func (rs Runs) machines() string {
+	var (
+		fleets       []string
+		median, most report.Figure
+	)
+	for _, r := range rs {
+		for _, fleet := range r.Run.ProxyMachines {
+			fleets = append(fleets, fmt.Sprintf("%s proxies on %d machines of %d cores", whole(r.Size()), fleet.Count, fleet.Cores))
+		}
+		if r.Run.ProxyMachines == nil {
+			fleets = append(fleets, fmt.Sprintf("%s proxies on one machine of %d cores", whole(r.Size()), r.Run.Machine.Cores))
+		}
+		median = max(median, highest(func(p *report.Phase) report.Figure { return p.StolenShare.Median })(r.Report))
+		most = max(most, highest(func(p *report.Phase) report.Figure { return p.StolenShare.Max })(r.Report))
+	}
+	text := strings.ReplaceAll(strings.Join(distinct(fleets), ", or "), " 1 cores", " one core")
+	if most > 0 {
+		text += fmt.Sprintf(". Their hosts took up to %.0f%% of the median machine's time, and %.0f%% of the worst one's", 100*float64(median), 100*float64(most))
+	}
+	return text
+}
+
+// Unquoted links to the runs of the newest folder that the page has not quoted so far.
+func (p *page) Unquoted() string {
+	var links []string
+	for _, r := range p.folders[p.newestFirst()[0]].Runs {
+		if slices.ContainsFunc(p.quoted, func(t *trial) bool { return slices.Contains(t.Runs, r) }) {
+			continue
+		}
+		link := fmt.Sprintf("[%s](%s)", path.Base(r.Name), p.fromPage(r.Path))
+		if !r.counts() {
+			link += " (**failed**)"
+		}
+		links = append(links, link)
+	}
+	return strings.Join(links, ", ")
+}
+
+// Plot draws the worst run of a trial, second by second.
+func (p *page) Plot(name, words string) (string, error) {
+	t, err := p.Trial(name)
+	if err != nil {
+		return "", err
+	}
+	r, err := t.worstRun()
+	if err != nil {
+		return "**" + words + ": " + err.Error() + ".**", nil
+	}
+	drawn := r.timeline()
+	drawn.title = words + ": the slowest 1% in each second"
+	drawn.source = r.Name + ", commit " + commit(r.Run.Commit)
+	return p.draw("newest-"+name, drawn), nil
+}
+
+// distinct keeps the first of each.
+func distinct(all []string) (kept []string) {
+	for _, text := range all {
+		if !slices.Contains(kept, text) {
+			kept = append(kept, text)
+		}
+	}
+	return kept
+}
