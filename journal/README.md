@@ -15,6 +15,15 @@ A file tells what was known when it was written, and points forward where later 
 | [baseline](baseline.md) | the first commit on which a checkout worked, and its figures |
 | [full-scale](full-scale.md) | 400 and 1,000 proxies, and what limits the slowest 1% of checkouts |
 
+## The foundations
+These three were written after the fact.
+
+| | |
+|---|---|
+| [a-group-on-each-proxy](a-group-on-each-proxy.md) | one Raft group for each proxy, with objects moving between groups in place of two-phase commit |
+| [name-buckets](name-buckets.md) | who owns a key that does not exist |
+| [tree-shape](tree-shape.md) | a star in each region, and a blend of star and shortest tree between them |
+
 ## Making a checkout fast
 | | |
 |---|---|
@@ -101,11 +110,11 @@ A file tells what was known when it was written, and points forward where later 
 | [dealing-the-load](dealing-the-load.md) | why each generator has a part of every region |
 | [series](series.md) | many runs on rented machines, each checked while the next one plays |
 | [drawn-workloads](drawn-workloads.md) | random workloads, and a rule for having recovered |
+| [releases](releases.md) | how packages are built, and which runs the README quotes |
 | [restructuring](restructuring.md) | whether splitting and renaming the code cost speed, or made any test less strict |
 | [treating-the-peers-fairly](treating-the-peers-fairly.md) | setting up etcd and PostgreSQL as an expert would |
 
 ## Decisions without a file
-These came with the design, and no rival was built: one Raft group for each proxy, with objects moving between groups in
-place of two-phase commit; buckets that lend absent names; the atlas, off the path of operations; the shape of the tree; judging time
+These came with the design, and no rival was built: the atlas, off the path of operations; judging time
 by the median of several clocks; and Starlark for procedures. [The architecture](../docs/architecture.md) and
 [the guarantees](../docs/guarantees.md) describe them.

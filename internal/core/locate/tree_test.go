@@ -158,6 +158,47 @@ func TestTheWorldsTreeBeatsEveryStar(t *testing.T) {
 	}
 }
 
+// minimumSpanningTree is Prim's, from region 0.
+func minimumSpanningTree(regions int) []atlas.RegionID {
+	parents, inside := make([]atlas.RegionID, regions), []atlas.RegionID{0}
+	for len(inside) < regions {
+		var next atlas.RegionID
+		for region := range atlas.RegionID(regions) {
+			for _, parent := range inside {
+				if !slices.Contains(inside, region) && (next == 0 || roundTrip(region, parent) < roundTrip(next, parents[next])) {
+					next = region
+					parents[next] = parent
+				}
+			}
+		}
+		inside = append(inside, next)
+	}
+	return parents
+}
+
+// With -v this prints the table of journal/tree-shape.md.
+func TestTheWorldsTreeBeatsTheMinimumSpanningTree(t *testing.T) {
+	regions := len(world.Regions())
+	p99 := func(trips []time.Duration) time.Duration { return trips[len(trips)*99/100] }
+	var direct, bestStar []time.Duration
+	for centre := range atlas.RegionID(regions) {
+		if star := trips(slices.Repeat([]atlas.RegionID{centre}, regions)); bestStar == nil || p99(star) < p99(bestStar) {
+			bestStar = star
+		}
+		for other := range atlas.RegionID(regions) {
+			direct = append(direct, roundTrip(centre, other))
+		}
+	}
+	slices.Sort(direct)
+	shaped, spanning := trips(locate.Shape(regions, roundTrip)), trips(minimumSpanningTree(regions))
+	for name, all := range map[string][]time.Duration{"direct": direct, "spanning": spanning, "star": bestStar, "shaped": shaped} {
+		t.Logf("%s: p10 %v, median %v, p99 %v", name, all[len(all)/10], all[len(all)/2], p99(all))
+	}
+	if p99(shaped) >= p99(spanning) {
+		t.Errorf("the slowest 1%% of trips take %v, and %v in the minimum spanning tree", p99(shaped), p99(spanning))
+	}
+}
+
 func TestSoundingsTakeTheLeastOfRecentSamples(t *testing.T) {
 	var s locate.RTTSamples
 	now := time.Minute
