@@ -18,6 +18,14 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	return status, err
 }
 
+// Traffic returns the cluster's operations over the last five minutes, oldest first. It goes back
+// no further than the last change of the atlas's leader, and is empty if that is out of reach.
+func (c *Client) Traffic(ctx context.Context) ([]TrafficSample, error) {
+	var status Status
+	err := c.do(ctx, &request{method: http.MethodGet, path: "/v1/status?traffic=true", serial: true}, &status)
+	return status.Traffic, err
+}
+
 // Leave asks a proxy to hand everything over and exit. Its shelf waits for the next proxy
 // that joins its region.
 func (c *Client) Leave(ctx context.Context, proxy string) (Change, error) {

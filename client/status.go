@@ -37,6 +37,29 @@ type Status struct {
 	// RestartStrands lists the shelves that a restart of the proxy that answered would
 	// strand, because they have no voter to spare. 0 stands for the atlas.
 	RestartStrands []uint32 `json:"restart_strands,omitempty"`
+	// Traffic is filled in only for ?traffic=true. See Client.Traffic.
+	Traffic []TrafficSample `json:"traffic,omitempty"`
+}
+
+// TrafficSample is the operations that all proxies answered during five seconds.
+type TrafficSample struct {
+	// AgeMs is how long ago those ended.
+	AgeMs int64 `json:"age_ms"`
+	// Reporting counts the proxies that the sample covers, and Proxies all that there were.
+	Reporting int `json:"reporting"`
+	Proxies   int `json:"proxies"`
+	// Rates has the operations a second by outcome: succeeded, rejected, error, refused, unknown and invalid.
+	Rates map[string]float32 `json:"rates"`
+	Waits []Waits            `json:"waits"` // of the 12 commonest operations
+}
+
+// Waits has percentiles of the waits of one kind of operation, without those that were refused or invalid.
+type Waits struct {
+	Operation string  `json:"operation"` // a procedure's name, or else get, put, delete or txn
+	Count     uint64  `json:"count"`
+	P50Ms     float64 `json:"p50_ms"`
+	P90Ms     float64 `json:"p90_ms"`
+	P99Ms     float64 `json:"p99_ms"`
 }
 
 // ProxyStatus describes one proxy.

@@ -69,8 +69,9 @@ func TestRealCluster(t *testing.T) {
 	b.awaitSparks()
 	if *screenshot != "" {
 		b.do(chromedp.EmulateViewport(1680, 980, chromedp.EmulateScale(1.25)), chromedp.Reload())
-		time.Sleep(10 * time.Second)
+		time.Sleep(5 * time.Minute) // to fill the graphs
 	}
+	b.await(`parseFloat(document.querySelector("#throughput li.succeeded b")?.textContent) > 0 && operation.value == "shop.checkout"`)
 	b.await(`document.querySelector("#hot button")`)
 	b.do(chromedp.Click(chromedp.CSS("#hot button")))
 	b.awaitText("#found", "Held by")

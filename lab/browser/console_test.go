@@ -13,6 +13,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/traffic"
 	"github.com/halden-market/fletch/internal/dev/world"
 	"github.com/halden-market/fletch/internal/shell/api"
 	"github.com/halden-market/fletch/internal/shell/console"
@@ -117,6 +118,40 @@ func TestSignInAndFollowArrows(t *testing.T) {
 	b.enter("#key", "not a key?")
 	b.awaitCount("#found .bad", 1)
 	b.awaitCount("#chart .arrow", 0)
+}
+
+func TestGraphsTellErrorsFromRejections(t *testing.T) {
+	s := newStage([]string{"osaka", "frankfurt", "virginia"}, 3)
+	s.clusterStatus.Now = time.Hour
+	for _, ago := range []time.Duration{200, 195, 10, 5, 0} {
+		s.clusterStatus.Traffic = append(s.clusterStatus.Traffic, traffic.Sample{
+			End: time.Hour - ago*time.Second, Reporting: 8, Proxies: 9,
+			Rates: [traffic.Outcomes]float32{traffic.Succeeded: 150_000, traffic.Rejected: 420, traffic.Error: 7, traffic.Unknown: float32(ago)},
+			Waits: []traffic.Percentiles{
+				{Operation: "get", Count: 900, P99: 7 * time.Millisecond},
+				{Operation: "shop.checkout", Count: 100, P50: 25 * time.Millisecond, P99: 1500 * time.Millisecond},
+			},
+		})
+	}
+	url, _ := s.serve(t)
+	b := openTab(t, url+"/console/#token="+s.token)
+	for selector, text := range map[string]string{
+		"#throughput li.succeeded": "150K", "#throughput li.rejected": "420", "#errors li.error": "7", "#errors li.unknown": "0",
+		"#waits li.p50": "25 ms", "#waits li.p99": "1.5 s", "#missing": "without 1 silent proxy",
+	} {
+		b.awaitText(selector, text)
+	}
+	const line = `document.querySelector("#errors path.unknown").getAttribute("d")`
+	b.await(line + `.match(/M/g).length == 2 && ` + line + `.match(/L/g).length == 3`) // it breaks where nothing is known
+
+	b.await(`(operation.value = "get", operation.dispatchEvent(new Event("change")))`)
+	b.awaitText("#waits li.p99", "7 ms")
+	b.await(`(plot => plot.dispatchEvent(new PointerEvent("pointermove", {clientX: plot.getBoundingClientRect().left + plot.clientWidth / 3})))(errors.querySelector(".plot"))`)
+	b.awaitText("#errors li.unknown", "200")
+
+	s.leaderless.Store(true)
+	b.awaitText("#trouble", "out of reach")
+	b.await(line + `.match(/L/g).length == 3`) // the page keeps what it has seen
 }
 
 func TestTroubleInTheWholeWorld(t *testing.T) {

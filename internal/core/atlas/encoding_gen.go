@@ -7,6 +7,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/traffic"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -734,12 +735,20 @@ func (z *CORS) Msgsize() (s int) {
 func (z *ClusterStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.Failing == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.Traffic == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	if z.Now == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -805,6 +814,23 @@ func (z *ClusterStatus) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0xa6, 0x45, 0x72, 0x72, 0x6f, 0x72, 0x73)
 				o = msgp.AppendUint64(o, z.Failing[za0003].Errors)
 			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Traffic"
+			o = append(o, 0xa7, 0x54, 0x72, 0x61, 0x66, 0x66, 0x69, 0x63)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Traffic)))
+			for za0004 := range z.Traffic {
+				o, err = z.Traffic[za0004].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Traffic", za0004)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Now"
+			o = append(o, 0xa3, 0x4e, 0x6f, 0x77)
+			o = msgp.AppendDuration(o, z.Now)
 		}
 	}
 	return
@@ -967,6 +993,31 @@ func (z *ClusterStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Traffic":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Traffic")
+				return
+			}
+			if cap(z.Traffic) >= int(zb0007) {
+				z.Traffic = (z.Traffic)[:zb0007]
+			} else {
+				z.Traffic = make([]traffic.Sample, zb0007)
+			}
+			for za0004 := range z.Traffic {
+				bts, err = z.Traffic[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Traffic", za0004)
+					return
+				}
+			}
+		case "Now":
+			z.Now, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Now")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -993,6 +1044,11 @@ func (z *ClusterStatus) Msgsize() (s int) {
 	for za0003 := range z.Failing {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Failing[za0003].Name) + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size
 	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0004 := range z.Traffic {
+		s += z.Traffic[za0004].Msgsize()
+	}
+	s += 4 + msgp.DurationSize
 	return
 }
 
@@ -3607,12 +3663,16 @@ func (z RegionID) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Failing == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Traffic == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3673,6 +3733,19 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Errors"
 				o = append(o, 0xa6, 0x45, 0x72, 0x72, 0x6f, 0x72, 0x73)
 				o = msgp.AppendUint64(o, z.Failing[za0003].Errors)
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Traffic"
+			o = append(o, 0xa7, 0x54, 0x72, 0x61, 0x66, 0x66, 0x69, 0x63)
+			if z.Traffic == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Traffic.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Traffic")
+					return
+				}
 			}
 		}
 	}
@@ -3827,6 +3900,23 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Traffic":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Traffic = nil
+			} else {
+				if z.Traffic == nil {
+					z.Traffic = new(traffic.Tally)
+				}
+				bts, err = z.Traffic.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Traffic")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3848,6 +3938,12 @@ func (z *Report) Msgsize() (s int) {
 	s += 12 + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize + (len(z.RoundTrips) * (msgp.DurationSize)) + 8 + msgp.ArrayHeaderSize
 	for za0003 := range z.Failing {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Failing[za0003].Name) + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size
+	}
+	s += 8
+	if z.Traffic == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Traffic.Msgsize()
 	}
 	return
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/traffic"
 )
 
 // Report is what a proxy tells the atlas's leader about itself, every second.
@@ -20,6 +21,8 @@ type Report struct {
 	// hubs send it.
 	RoundTrips []time.Duration
 	Failing    []FailingProcedure `msg:",omitempty"`
+	// Traffic is what it has answered since its last report.
+	Traffic *traffic.Tally `msg:",omitempty"`
 }
 
 // FailingProcedure counts the recent calls of a procedure, some of which have ended in errors.
@@ -91,6 +94,9 @@ type ClusterStatus struct {
 	// Newest has the newest format of each proxy's build, in the atlas's order. 0 is not known.
 	Newest  []format.Version
 	Failing []FailingProcedure `msg:",omitempty"`
+	// Traffic goes back five minutes, or to the start of the leader's term. Now is on the same clock.
+	Traffic []traffic.Sample `msg:",omitempty"`
+	Now     time.Duration    `msg:",omitempty"`
 }
 
 // ShelfStatus is the latest news of one shelf.

@@ -14,6 +14,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/traffic"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
@@ -40,6 +41,7 @@ type Controller struct {
 	probe     readyProbe
 	cutLeases cutLeases
 	closing   closing
+	traffic   traffic.History
 
 	proposed   atlas.Version // the next plan waits until this one is agreed
 	plannedAt  time.Duration
@@ -62,6 +64,7 @@ func (c *Controller) Hear(report *atlas.Report) {
 		c.env.Send(report.Proxy, c.machine.Atlas.Since(report.Atlas)) // the tree has not brought it since the last report
 	}
 	c.news.hear(report)
+	c.traffic.Add(report.Proxy, report.Traffic)
 }
 
 // OnCommand takes a command, or a request for the cluster's status or for the newest version.
@@ -84,6 +87,7 @@ func (c *Controller) Tick() {
 	c.commands.answerAgreed(c.machine.Atlas)
 	c.inquiries.tick()
 	c.probe.tick()
+	c.traffic.Tick(c.env.Now, c.countProxies)
 	if c.machine.Atlas.Version < c.proposed || !c.group.Serving() || c.env.Now-c.plannedAt < planEvery {
 		return
 	}

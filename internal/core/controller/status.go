@@ -10,7 +10,7 @@ import (
 func (c *Controller) status() *atlas.ClusterStatus {
 	current := c.machine.Atlas
 	health := c.group.Health()
-	status := &atlas.ClusterStatus{Leader: c.env.Self, Failing: c.failing()}
+	status := &atlas.ClusterStatus{Leader: c.env.Self, Failing: c.failing(), Traffic: c.traffic.Samples(), Now: c.env.Now}
 	status.Settled = c.quiet && current.BucketCreator != 0 && len(current.FormerVoters) == 0 && !health.Changing && sameSet(health.Healthy, current.Voters)
 	for i := range current.Shelves {
 		planned := &current.Shelves[i]
@@ -38,6 +38,16 @@ func (c *Controller) status() *atlas.ClusterStatus {
 		}
 	}
 	return status
+}
+
+// countProxies includes the absent, since one that is only cut off still has clients.
+func (c *Controller) countProxies() (count int) {
+	for i := range c.machine.Atlas.Proxies {
+		if c.machine.Atlas.Proxies[i].State != atlas.Removed {
+			count++
+		}
+	}
+	return count
 }
 
 // failing adds up what the proxies report of each procedure's errors.

@@ -25,6 +25,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/timeshare"
+	"github.com/halden-market/fletch/internal/core/traffic"
 	"github.com/halden-market/fletch/internal/core/watch"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -53,6 +54,8 @@ type Config struct {
 	// ProcessCPU, if set, reads the processor time that the whole process has used. Without it,
 	// the proxy cannot tell that it is starved.
 	ProcessCPU func() time.Duration
+	// Tally, if set, returns the operations that the proxy has answered since it was last called.
+	Tally func() *traffic.Tally
 	// OnApply, if set, sees every committed entry of every shelf that this proxy
 	// has a replica of, with the state just after it. It must change and keep neither.
 	OnApply func(index uint64, entry shelf.Entry, state *shelf.State)

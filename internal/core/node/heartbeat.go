@@ -11,6 +11,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/traffic"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
@@ -34,6 +35,7 @@ type heartbeat struct {
 	env    *env.Env
 	router *locate.Router
 	rand   *rand.Rand
+	tally  func() *traffic.Tally // may be nil
 
 	rtts          locate.RTTSamples
 	sampleAt      time.Duration
@@ -143,6 +145,9 @@ func (h *heartbeat) report(shelves []atlas.ShelfReport, failing []atlas.FailingP
 	}
 	if h.router.Tree.IsHub() {
 		report.RoundTrips = h.rtts.RoundTrips()
+	}
+	if h.tally != nil {
+		report.Traffic = h.tally()
 	}
 	// A proxy that cannot store, or can no longer hear, stays silent so that it is replaced.
 	useless := diskLags || h.abroadAt != 0 && h.cutOff()

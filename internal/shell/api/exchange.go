@@ -33,6 +33,7 @@ type exchange struct {
 	rules    *ruleSet
 	timeout  time.Duration
 	id       object.OpID
+	op       *object.Operation // once it is submitted
 	// readOnly is set for an operation that can have no effect.
 	readOnly bool
 	upload   *upload // nil unless the body is large

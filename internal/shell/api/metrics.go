@@ -21,6 +21,7 @@ var waitBuckets = []float64{.0005, .001, .0025, .005, .01, .02, .03, .045, .065,
 type metrics struct {
 	requests *prometheus.CounterVec
 	waits    *prometheus.HistogramVec
+	traffic  *trafficMeter
 	// other measures all requests that are not operations on objects.
 	other                  *meter
 	travel, gather, commit prometheus.Observer
@@ -38,6 +39,7 @@ func newMetrics(s *Server) *metrics {
 		Help: "Where the waits of writes went: travel to the holder and back, gather of their objects, commit.",
 	}, []string{"phase"})
 	m := &metrics{
+		traffic: newTrafficMeter(r),
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "fletch_requests_total", Help: "Requests answered, by kind and HTTP status.",
 		}, []string{"kind", "code"}),
@@ -66,6 +68,8 @@ func (m *metrics) observePhases(answer *node.Answer, wait time.Duration) {
 
 // meter measures one kind of request, with no look-up of labels for a success.
 type meter struct {
+	// operation is the kind, if such requests are operations on objects.
+	operation string
 	requests  *prometheus.CounterVec
 	successes prometheus.Counter
 	waits     prometheus.Observer
@@ -73,7 +77,13 @@ type meter struct {
 
 func (m *metrics) meter(kind string) *meter {
 	requests := m.requests.MustCurryWith(prometheus.Labels{"kind": kind})
-	return &meter{requests, requests.WithLabelValues("200"), m.waits.WithLabelValues(kind)}
+	return &meter{requests: requests, successes: requests.WithLabelValues("200"), waits: m.waits.WithLabelValues(kind)}
+}
+
+func (m *metrics) operationMeter(kind string) *meter {
+	meter := m.meter(kind)
+	meter.operation = kind
+	return meter
 }
 
 func (m *meter) observe(status int, wait time.Duration) {

@@ -188,6 +188,7 @@ func (s *objectHandlers) submit(x *exchange, op *object.Operation, unmet kind) (
 		return object.Outcome{}, p
 	}
 	op.ID = x.runningID()
+	x.op = op
 	x.readOnly = op.Writes == 0
 	op.Caller = x.caller()
 	x.beginOperation()

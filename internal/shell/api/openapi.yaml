@@ -288,6 +288,8 @@ paths:
     get:
       operationId: status
       summary: Describe the cluster (any scope)
+      parameters:
+        - {name: traffic, in: query, description: Adds the traffic of the last five minutes., schema: {type: boolean}}
       responses:
         "200":
           description: The cluster as this proxy sees it.
@@ -1141,6 +1143,35 @@ components:
         restore: {$ref: "#/components/schemas/Restore"}
         recovering: {type: array, items: {type: integer}, description: The lost shelves whose objects are not back yet.}
         modules: {type: array, items: {$ref: "#/components/schemas/Module"}}
+        traffic:
+          type: array
+          description: A sample for each five seconds, oldest first. It goes back no further than the last change of the atlas's leader.
+          items:
+            type: object
+            additionalProperties: false
+            required: [age_ms, reporting, proxies, rates, waits]
+            properties:
+              age_ms: {type: integer, description: How long ago it ended.}
+              reporting: {type: integer, description: The proxies that it covers.}
+              proxies: {type: integer, description: All that there were.}
+              rates:
+                type: object
+                description: Operations a second, by outcome. An error is one in a procedure, and is not counted as rejected.
+                required: [succeeded, rejected, error, refused, unknown, invalid]
+                additionalProperties: {type: number}
+              waits:
+                type: array
+                description: Of the 12 commonest operations, without those that were refused or invalid.
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [operation, count, p50_ms, p90_ms, p99_ms]
+                  properties:
+                    operation: {type: string, description: "A procedure's name, or else get, put, delete or txn."}
+                    count: {type: integer}
+                    p50_ms: {type: number}
+                    p90_ms: {type: number}
+                    p99_ms: {type: number}
         failing:
           type: array
           description: Procedures with errors in at least 5 calls, and in 5% of them, during the last 30 to 60 s and since their module changed.

@@ -39,7 +39,7 @@ const public atlas.Scopes = 0
 func (s *Server) newRoutes() []route {
 	const read, write, call, admin = atlas.ScopeRead, atlas.ScopeWrite, atlas.ScopeCall, atlas.ScopeAdmin
 	const user = atlas.ScopeUser
-	m := s.metrics.meter
+	m := s.metrics.operationMeter
 	other := s.metrics.other
 	return []route{
 		{"GET", "/v1/objects/{key}", read | user, m("get"), 0, s.inTurn(s.objects.get)},
@@ -47,7 +47,7 @@ func (s *Server) newRoutes() []route {
 		{"POST", "/v1/txn", read | write, m("txn"), 0, s.inTurn(s.objects.txn)},
 		{"PUT", "/v1/objects/{key}", write, m("put"), 0, s.inTurn(s.objects.put)},
 		{"DELETE", "/v1/objects/{key}", write, m("delete"), 0, s.inTurn(s.objects.delete)},
-		{"GET", "/v1/watch", read | user, m("watch"), questionCost, s.watch},
+		{"GET", "/v1/watch", read | user, s.metrics.meter("watch"), questionCost, s.watch},
 		{"GET", "/v1/objects", read, other, reportCost, s.objects.list},
 		{"GET", "/v1/where/{key}", read, other, questionCost, s.objects.where},
 		{"GET", "/v1/status", clientScopes, other, reportCost, s.status},
@@ -133,8 +133,22 @@ func (s *Server) handle(ctx *fasthttp.RequestCtx) {
 	if s.conns.closing.Load() {
 		ctx.SetConnectionClose()
 	}
-	meter.observe(ctx.Response.StatusCode(), time.Since(ctx.Time()))
+	s.observe(x, meter, p)
 	s.release(x)
+}
+
+// observe measures a request that has its answer.
+func (s *Server) observe(x *exchange, meter *meter, p *problem) {
+	status, wait := x.Response.StatusCode(), time.Since(x.Time())
+	meter.observe(status, wait)
+	if meter.operation == "" {
+		return
+	}
+	name := operationName{kind: meter.operation}
+	if x.op != nil && x.op.Call != nil {
+		name.module, name.function = x.op.Call.Module, x.op.Call.Function
+	}
+	s.metrics.traffic.observe(name, outcomeOf(status, p), wait)
 }
 
 func (s *Server) route(x *exchange) (*route, *problem) {

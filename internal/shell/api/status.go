@@ -24,6 +24,9 @@ func (s *Server) status(x *exchange) *problem {
 	for _, id := range s.backend.Stats().Fragile {
 		status.RestartStrands = append(status.RestartStrands, uint32(id))
 	}
+	if x.query("traffic") == "true" {
+		status.Traffic = describeTraffic(cluster)
+	}
 	mayRead := x.needs(atlas.ScopeRead) == nil
 	status.Hot = slices.DeleteFunc(status.Hot, func(hot client.HotObject) bool { return !mayRead || !x.covers(hot.Key) })
 	status.Hot = status.Hot[:min(len(status.Hot), maxHotObjects)]

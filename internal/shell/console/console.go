@@ -1,6 +1,6 @@
 // Package console is the page that every proxy serves at /console/: the tree on
-// a map, objects as they move, the hottest of them, what is in trouble, and the
-// arrows to any key.
+// a map, objects as they move, the hottest of them, what is in trouble, the way
+// to any key, and the last minutes' throughput, waits and errors.
 //
 // The page loads nothing from elsewhere and has no powers of its own. It calls
 // /v1/status and /v1/where with the token that its user gives it.

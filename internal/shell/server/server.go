@@ -24,6 +24,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/traffic"
 	"github.com/halden-market/fletch/internal/shell/api"
 	"github.com/halden-market/fletch/internal/shell/clock"
 	"github.com/halden-market/fletch/internal/shell/console"
@@ -160,7 +161,8 @@ func (s *server) startCore() (err error) {
 	config := node.Config{Self: s.self, Atlas: s.folder.atlas, Saved: s.folder.saved, Seed: rand.Uint64(), Log: s.config.Log, CPU: cpu.Read, ProcessCPU: clock.ProcessTime}
 	config.Memory = s.config.Memory.Data()
 	config.Helper = newHelper()
-	s.folder.saved = nil // the core keeps what it needs of it
+	config.Tally = func() *traffic.Tally { return s.api.Tally() } // the API starts before the first round
+	s.folder.saved = nil                                          // the core keeps what it needs of it
 	if s.core, err = node.New(config, node.Clock{Mono: clock.Mono(), Wall: wall.now()}); err != nil {
 		return err
 	}

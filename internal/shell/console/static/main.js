@@ -1,5 +1,7 @@
 import { Cluster } from "./cluster.js";
 import { byId } from "./dom.js";
+import { Graphs } from "./graphs.js";
+import { History } from "./history.js";
 import { WorldMap } from "./map.js";
 import { showHealth, showPanels } from "./panels.js";
 import { get } from "./session.js";
@@ -8,6 +10,8 @@ import { get } from "./session.js";
 const period = 1000;
 
 const map = new WorldMap(await (await fetch("places.json")).json(), await (await fetch("land.txt")).text());
+const traffic = new History();
+const graphs = new Graphs(traffic);
 let cluster;
 let followed = {}; // the key whose arrows are drawn, and its location or an error
 
@@ -20,11 +24,13 @@ function render() {
 async function refresh() {
   let status;
   try {
-    status = await get("/v1/status");
+    status = await get("/v1/status?traffic=true");
   } catch (error) {
     showHealth("bad", `No answer from this proxy: ${error.message}`);
   }
   document.body.classList.toggle("stale", !status);
+  traffic.add(status?.traffic);
+  graphs.draw();
   if (!status) return;
   cluster = new Cluster(status);
   render();
