@@ -170,3 +170,29 @@ func TestAProposalsBufferMayBeUsedAgainAtOnce(t *testing.T) {
 		t.Fatalf("the log has %q", g.history)
 	}
 }
+
+func TestOnlyALeaderKeepsOldEntriesInMemory(t *testing.T) {
+	g := five(t)
+	g.commit(1, string(make([]byte, 2000)))
+	g.run(10 * time.Second)
+	if leader, follower := g.node(1).Memory(), g.node(2).Memory(); leader < 2000 || follower > 100 {
+		t.Errorf("the leader keeps %d bytes, and a follower %d", leader, follower)
+	}
+}
+
+func TestASuccessorHasTheEntriesThatOthersMissedJustBeforeALongOutage(t *testing.T) {
+	g := five(t)
+	cut := g.isolate(5)
+	g.commit(1, "missed")
+	g.run(2 * time.Second)
+	g.crash(1)
+	outage := g.intercept(func(packet) bool { return true })
+	g.run(20 * time.Second)
+	snapshots := g.watch(func(p packet) bool { return p.is(raftpb.MsgSnap) })
+	outage.end()
+	cut.end()
+	g.recovers(2, 3, 4, 5)
+	if len(snapshots.seen) > 0 {
+		t.Error("a snapshot was sent")
+	}
+}

@@ -5,16 +5,25 @@ import (
 	"log"
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// How many segments' worth of applied log stays in memory: always, and at most for
+// How many segments' worth of applied log a leader keeps in memory: always, and at most for
 // a follower that is catching up.
 const (
 	segmentsKept     = 3
 	segmentsForPeers = 64
+)
+
+// A follower's applied log is of use only if it comes to lead, and then only to a replica that was
+// behind even before. So it drops what it had applied followerKeeps before it last heard from a leader.
+// The log is dropped by segments, and a segment ends after segmentTime even if it is not full.
+const (
+	followerKeeps = 5 * time.Second
+	segmentTime   = time.Second
 )
 
 // entryOverhead is roughly what an entry costs in memory beyond its data.
@@ -30,8 +39,9 @@ type storage struct {
 	// offered has those that leaders have sent, until Raft has accepted or ignored them.
 	offered []*Snapshot
 
-	segments        []segment // the full ones in memory
+	segments        []segment // those in memory that have ended
 	inSegment       int       // bytes applied since the last of those
+	segmentBegan    time.Duration
 	sinceCheckpoint int
 	bytes           int // of all the entries in memory, applied or not
 }
@@ -40,6 +50,7 @@ type storage struct {
 type segment struct {
 	last  uint64
 	bytes int
+	ended time.Duration
 }
 
 var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
@@ -98,25 +109,44 @@ func (s *storage) last() uint64 {
 }
 
 func (s *storage) applied(bytes int) {
+	if s.inSegment == 0 {
+		s.segmentBegan = s.group.host.Now
+	}
 	s.inSegment += bytes + entryOverhead
 	s.sinceCheckpoint += bytes + entryOverhead
 	if s.inSegment >= s.group.host.Segment {
-		s.segments = append(s.segments, segment{s.group.applied, s.inSegment})
-		s.inSegment = 0
+		s.endSegment()
 	}
+}
+
+func (s *storage) endSegment() {
+	s.segments = append(s.segments, segment{s.group.applied, s.inSegment, s.group.host.Now})
+	s.inSegment = 0
+}
+
+// worthKeeping judges the oldest segment, given the bytes of all the applied log in memory.
+func (s *storage) worthKeeping(oldest segment, kept int) bool {
+	g := s.group
+	if g.lead == nil && g.promise.at-oldest.ended > followerKeeps {
+		return false
+	}
+	// A large state takes long to send, and its follower then needs all that came meanwhile.
+	forPeers := segmentsForPeers*g.host.Segment + g.machine.Size()/8
+	return kept <= segmentsKept*g.host.Segment || kept <= forPeers && g.followerNeeds(oldest.last)
 }
 
 // shorten bounds the log in memory and on disk. A checkpoint waits until the log
 // has outgrown the state, so that its cost per entry is constant.
 func (s *storage) shorten() {
 	g := s.group
-	kept := s.inSegment
-	for _, full := range s.segments {
-		kept += full.bytes
+	if s.inSegment > 0 && g.host.Now-s.segmentBegan >= segmentTime {
+		s.endSegment()
 	}
-	// A large state takes long to send, and its follower then needs all that came meanwhile.
-	forPeers := segmentsForPeers*g.host.Segment + g.machine.Size()/8
-	for kept > segmentsKept*g.host.Segment && (kept > forPeers || !g.followerNeeds(s.segments[0].last)) {
+	kept := s.inSegment
+	for _, ended := range s.segments {
+		kept += ended.bytes
+	}
+	for len(s.segments) > 0 && !s.worthKeeping(s.segments[0], kept) {
 		must(s.Compact(s.segments[0].last))
 		kept -= s.segments[0].bytes
 		s.bytes -= s.segments[0].bytes
