@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
@@ -47,6 +48,9 @@ func (s *spares) keep(b *batch) {
 		*s = append(*s, b)
 	}
 }
+
+// thin drops the spare that has been unused for longest, so that a burst's large batches do not stay for good.
+func (s *spares) thin() { *s = slices.Delete(*s, 0, min(1, len(*s))) }
 
 // take returns an empty batch.
 func (s *spares) take() *batch {

@@ -177,6 +177,7 @@ func (l *Leader) Resend(to object.ShelfID) {
 
 // Tick runs the timers.
 func (l *Leader) Tick() {
+	l.pipeline.spares.thin()
 	l.fencing.tick()
 	if l.Open() {
 		l.handoff.tick()
