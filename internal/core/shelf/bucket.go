@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -42,7 +43,7 @@ func Arrows(places map[object.Key]object.Place) []object.Arrow {
 func (s *State) Hint(key object.Key) (place object.Place, unused bool) {
 	place = s.Forwards[key]
 	if bucket := s.Buckets[key.Bucket()]; bucket != nil {
-		entry, allocated := bucket.Directory.tree.Get(key)
+		entry, allocated := bucket.Directory.get(key)
 		if !allocated {
 			return object.Place{}, true
 		}
@@ -63,7 +64,7 @@ func (s *State) createBuckets(region string) {
 func (s *State) allocate(key object.Key) {
 	bucket := s.Buckets[key.Bucket()]
 	stub := &object.Object{Key: key, Version: bucket.HighWater.Version, Moves: bucket.HighWater.Moves + 1, Dropped: bucket.HighWater.Dropped}
-	bucket.Directory.tree.Set(key, object.Place{Shelf: s.ID, Moves: stub.Moves})
+	bucket.Directory.set(key, object.Place{Shelf: s.ID, Moves: stub.Moves})
 	delete(s.Forwards, key)
 	s.add(stub)
 }
@@ -71,22 +72,27 @@ func (s *State) allocate(key object.Key) {
 func (s *State) reclaim(key object.Key) {
 	bucket, stub := s.Buckets[key.Bucket()], s.remove(key)
 	bucket.HighWater = bucket.HighWater.Max(HighWater{stub.Version, stub.Moves, stub.Dropped})
-	bucket.Directory.tree.Delete(key)
+	bucket.Directory.delete(key)
 }
 
 func (s *State) updateDirectory(arrows []object.Arrow) {
 	for _, a := range arrows {
-		directory := &s.Buckets[a.Key.Bucket()].Directory.tree
-		if entry, allocated := directory.Get(a.Key); allocated && entry.Moves < a.Place.Moves {
-			directory.Set(a.Key, a.Place)
+		directory := &s.Buckets[a.Key.Bucket()].Directory
+		if entry, allocated := directory.get(a.Key); allocated && entry.Moves < a.Place.Moves {
+			directory.set(a.Key, a.Place)
 		}
 	}
 }
 
 func (s *State) dropForwards(arrows []object.Arrow) {
+	s.mostForwards = max(s.mostForwards, len(s.Forwards))
 	for _, a := range arrows {
 		if s.Forwards[a.Key] == a.Place {
 			delete(s.Forwards, a.Key)
 		}
+	}
+	if tooRoomy(len(s.Forwards), s.mostForwards) {
+		s.Forwards = maps.Collect(maps.All(s.Forwards))
+		s.mostForwards = 0
 	}
 }

@@ -42,9 +42,12 @@ type unpacked struct {
 }
 
 const (
-	// callsPerLap is how many calls of Pack take the hand once round the ring, unless
-	// that would have one call look at more than stepsPerCall objects.
-	callsPerLap, stepsPerCall = 20, 2048
+	// callsPerLap is the fewest calls of Pack that take the hand once round the ring.
+	callsPerLap = 20
+	// What a busy shelf packs, it soon unpacks again. So the hand takes only usualSteps in a call, which
+	// bounds that waste, unless the ring has more than crowd objects, which bounds the memory.
+	usualSteps, mostSteps = 64, 2048
+	crowd                 = 16 << 10
 	// Packing copies an object, so one that has changed must have been idle for a lap, and for
 	// another for each bytesPerLap of its size. That bounds the copying, however objects are used.
 	bytesPerLap = 1 << 10
@@ -184,7 +187,8 @@ func (t *Objects) unlink(u *unpacked) {
 // Pack packs some of the objects that have fallen idle. Call it callsPerLap times a second, and
 // only where nobody is holding a result of Get.
 func (t *Objects) Pack() {
-	for range min((len(t.ring)+callsPerLap-1)/callsPerLap, stepsPerCall) {
+	hurry := max(len(t.ring)-crowd, 0) / callsPerLap
+	for range min((len(t.ring)+callsPerLap-1)/callsPerLap, usualSteps+hurry, mostSteps) {
 		// The hand goes downwards, so the one that takes a packed object's place has had its turn.
 		if t.hand == 0 || t.hand > len(t.ring) {
 			t.hand = len(t.ring)
@@ -196,7 +200,10 @@ func (t *Objects) Pack() {
 		}
 		u.laps++
 	}
-	t.shrink()
+	if tooRoomy(len(t.ring), cap(t.ring)) {
+		t.ring = append([]*unpacked(nil), t.ring...)
+		t.unpacked = maps.Collect(maps.All(t.unpacked))
+	}
 }
 
 func (u *unpacked) idle() bool {
@@ -230,14 +237,8 @@ func (t *Objects) encode(u *unpacked) packed {
 	return packed(t.scratch)
 }
 
-// shrink gives back the room that a crowd of unpacked objects has left, which Go's maps never do.
-func (t *Objects) shrink() {
-	const worthwhile = 1024
-	if cap(t.ring) > worthwhile+4*len(t.ring) {
-		t.ring = append([]*unpacked(nil), t.ring...)
-		t.unpacked = maps.Collect(maps.All(t.unpacked))
-	}
-}
+// tooRoomy reports whether a map should be made anew. Go's maps never give back the room that a burst has needed.
+func tooRoomy(length, most int) bool { return most > 1024+4*length }
 
 // draft returns a copy that may change on its own.
 func (t *Objects) draft() *Objects {

@@ -12,9 +12,9 @@ import (
 	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
-// rest gives the objects of some states ten seconds in which to fall idle.
+// rest gives the objects of some states a minute in which to fall idle.
 func rest(states ...*shelf.State) {
-	for range 200 {
+	for range 1200 {
 		for _, s := range states {
 			s.Objects.Pack()
 		}
@@ -122,4 +122,13 @@ func TestTheBudgetCountsWhatIdleObjectsTakeEvenWithADraft(t *testing.T) {
 		t.Errorf("an object takes %d bytes, and counts as %d", took/count, s.Size()/count)
 	}
 	runtime.KeepAlive(draft)
+}
+
+func TestLookingForAPackedObjectCopiesNothing(t *testing.T) {
+	s := withBuckets()
+	apply(s, shelf.Change{Allocate: key}, write(key, make([]byte, 1000), 1))
+	rest(s)
+	if made := testing.AllocsPerRun(10, func() { s.Objects.Has(key) }); made > 0 {
+		t.Errorf("%v allocations", made)
+	}
 }

@@ -48,3 +48,21 @@ func (k *keyOrder) all() *btree.Set[object.Key] {
 	clear(k.visitors)
 	return &k.sorted
 }
+
+// Walk goes over the keys that a draft held at one moment, in ascending order.
+// The zero value is done.
+type Walk struct {
+	left *btree.Set[object.Key]
+}
+
+// Walk begins a walk over a draft's objects. That takes time only for the visitors among them.
+func (s *State) Walk() Walk { return Walk{s.order.all().Copy()} }
+
+// Done reports whether every key has been returned.
+func (w Walk) Done() bool { return w.left == nil || w.left.Len() == 0 }
+
+// Next returns the next key of a walk that is not done.
+func (w Walk) Next() object.Key {
+	key, _ := w.left.PopMin()
+	return key
+}

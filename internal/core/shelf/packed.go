@@ -3,6 +3,7 @@ package shelf
 import (
 	"fmt"
 	"slices"
+	"unsafe"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -15,17 +16,24 @@ type packed string
 // packedFields is how many fields of an object unpack knows of.
 const packedFields = 9
 
+func (p packed) reader() fieldReader { return unsafe.Slice(unsafe.StringData(string(p)), len(p)) }
+
+// keyIn makes a key of some bytes that never change, without copying them.
+func keyIn(bytes []byte) object.Key {
+	return object.Key(unsafe.String(unsafe.SliceData(bytes), len(bytes)))
+}
+
 // key is a part of p, and not a copy.
 func (p packed) key() object.Key {
-	r := fieldReader(msgp.UnsafeBytes(string(p)))
+	r := p.reader()
 	r.tuple(packedFields)
-	return object.Key(msgp.UnsafeString(read(&r, msgp.ReadStringZC)))
+	return keyIn(read(&r, msgp.ReadStringZC))
 }
 
 // unpack does what the generated decoder would, but copies nothing: the value and the outcomes are parts
 // of p. That is safe because nobody changes an object's bytes in place.
 func (p packed) unpack(key object.Key) object.Object {
-	r := fieldReader(msgp.UnsafeBytes(string(p)))
+	r := p.reader()
 	r.tuple(packedFields)
 	read(&r, msgp.ReadStringZC)
 	o := object.Object{

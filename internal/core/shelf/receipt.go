@@ -54,8 +54,11 @@ func (s *State) expire(e *Expire) {
 	receipts, spills := o.Receipts, o.Spills
 	s.bytes -= receiptsWeight(receipts)
 	o.Receipts, o.Spills = nil, nil
-	for _, r := range receipts {
+	for i, r := range receipts {
 		if r.ID.Time() > e.Horizon {
+			if o.Receipts == nil {
+				o.Receipts = make([]object.Receipt, 0, len(receipts)-i)
+			}
 			o.Receipts = append(o.Receipts, r)
 		} else {
 			o.Dropped = o.Dropped.With(instant(r.ID), e.Past)

@@ -46,11 +46,12 @@ type State struct {
 	// Archive is nil in a draft.
 	Archive *Archive
 
-	bytes     int // of the objects, here and in the outboxes
-	followUps int // of the objects that are here
-	observer  FollowUpObserver
-	onMark    func(*State, atlas.Version)
-	decoded   decodeBuffer
+	bytes        int // of the objects, here and in the outboxes
+	followUps    int // of the objects that are here
+	mostForwards int // that the present map has had
+	observer     FollowUpObserver
+	onMark       func(*State, atlas.Version)
+	decoded      decodeBuffer
 	// order has the keys of Objects. Only a draft keeps it, since only a leader walks over them.
 	order *keyOrder
 }
@@ -213,11 +214,11 @@ func (s *State) remove(key object.Key) *object.Object {
 	return o
 }
 
-// What things take in memory beyond their bytes. An object's share includes its
-// directory entry in some bucket, and a part of what only its holder keeps for it.
+// What things take in memory beyond their bytes, with some slack for those that are unpacked. An object's
+// share includes its directory entry in some bucket, and a part of what only its holder keeps for it.
 const (
-	objectOverhead  = 400
-	receiptOverhead = 80
+	objectOverhead  = 200
+	receiptOverhead = 56
 	forwardOverhead = 150
 )
 
