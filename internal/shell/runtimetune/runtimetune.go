@@ -146,8 +146,9 @@ func (c *collector) review(p profile) {
 	const least = 8 << 20
 	metrics.Read(c.samples)
 	live, used := max(c.samples[0].Value.Uint64(), least), c.samples[1].Value.Uint64()
-	// Collections are rare while the heap is small, and give that up as memory gets short.
-	room := max(min(p.ample, p.budget-min(live, p.budget)), live/2)
+	// Collections are rare while the heap is small, and give that up as memory gets short. A large heap
+	// is mostly packed objects, which are quick to mark.
+	room := max(min(p.ample, p.budget-min(live, p.budget)), live/4)
 	room = min(room, max((c.limit-min(live, c.limit))/2, least))
 	// Each change stops the world for a moment, so small ones are not made.
 	if next := int(backstop * room * 100 / live); next*10 > c.percent*11 || next*10 < c.percent*9 {
