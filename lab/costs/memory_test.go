@@ -34,30 +34,39 @@ func BenchmarkMemory(b *testing.B) {
 	for b.Loop() {
 		c, shoppers := start(b), layout.Shoppers([]int{0, 1, 2, 3, 4})
 		scales := scales{cluster: c, replicas: layout.Objects() * atlas.DefaultSettings().Replicas, empty: c.weigh()}
-		fmt.Println("minute  live  resident  counted  ms/write")
+		fmt.Println("minute  live  resident  counted  ms/write  µs/op")
 		c.stock(b, layout)
-		scales.print(0, nil)
+		scales.print(0, minute{})
 		c.playMinutes(shoppers, scales.print)
 		scales.report(b)
 		runtime.KeepAlive(shoppers)
 	}
 }
 
-func (c *cluster) playMinutes(shoppers *workload.Shoppers, each func(minute int, writes waits)) {
-	began, minute := c.now, 1
-	var writes waits
+// minute is what a minute's traffic has cost.
+type minute struct {
+	operations int
+	writes     waits
+	cpu        time.Duration
+}
+
+func (c *cluster) playMinutes(shoppers *workload.Shoppers, each func(number int, m minute)) {
+	began, number, before := c.now, 1, read()
+	var m minute
 	for arrival := range shoppers.Arrivals() {
 		c.advanceTo(began + arrival.Due)
-		if arrival.Due >= time.Duration(minute)*time.Minute {
-			each(minute, writes)
-			writes = nil
-			minute++
+		if arrival.Due >= time.Duration(number)*time.Minute {
+			m.cpu = read().cpu - before.cpu
+			each(number, m)
+			m, before = minute{}, read()
+			number++
 		}
+		m.operations++
 		op := shoppers.Ask(arrival)
 		c.submit(op, func(a node.Answer) {
 			shoppers.Done(op, a.Outcome.Status, c.now-began)
 			if !op.IsRead() {
-				writes = append(writes, c.now-began-arrival.Due)
+				m.writes = append(m.writes, c.now-began-arrival.Due)
 			}
 		})
 	}
@@ -89,13 +98,13 @@ func (s *scales) perReplica() weight {
 }
 
 // print also shows what the memory budget has counted, which should be about what is live.
-func (s *scales) print(minute int, writes waits) {
-	counted, wait := 0, writes.mean()
+func (s *scales) print(number int, m minute) {
+	counted, wait := 0, m.writes.mean()
 	for _, n := range s.nodes {
 		counted += n.core.Stats().Memory
 	}
 	w := s.perReplica()
-	fmt.Printf("%6d %5d %9d %8d %9.1f\n", minute, w.live, w.resident, counted/s.replicas, wait)
+	fmt.Printf("%6d %5d %9d %8d %9.1f %6d\n", number, w.live, w.resident, counted/s.replicas, wait, int(m.cpu.Microseconds())/max(m.operations, 1))
 }
 
 func (s *scales) report(b *testing.B) {
