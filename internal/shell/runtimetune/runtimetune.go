@@ -13,6 +13,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -30,6 +31,12 @@ var (
 	usualProfile = profile{processors: 1, ample: 48 << 20, budget: 160 << 20}
 	busyProfile  = profile{processors: 2, ample: 112 << 20, budget: 340 << 20}
 )
+
+// room is how much the heap may grow between collections, unless memory is short. Collections are rare
+// while the heap is small. A large one gets the more room, the more work it is to collect.
+func (p profile) room(live, scanned uint64) uint64 {
+	return max(min(p.ample, p.budget-min(live, p.budget)), live/5, min(scanned, live/2))
+}
 
 const (
 	// The profile changes when the process uses this many cores. The same work takes a
@@ -115,6 +122,8 @@ type collector struct {
 	due     chan struct{}
 	percent int
 	limit   uint64 // Go's own, at which it collects without being asked
+	// scanned is the bytes that the last collection had to search for pointers, which is most of its work.
+	scanned atomic.Uint64
 }
 
 func newCollector() *collector {
@@ -126,9 +135,12 @@ func newCollector() *collector {
 	// Enlarging pages can take seconds, and the next collection must not wait for it.
 	collected := make(chan struct{}, 1)
 	go func() {
+		scan := []metrics.Sample{{Name: "/gc/scan/heap:bytes"}}
 		for range c.due {
 			adjust(func() { processors.borrowed += collectors })
 			runtime.GC()
+			metrics.Read(scan)
+			c.scanned.Store(scan[0].Value.Uint64())
 			adjust(func() { processors.borrowed -= collectors })
 			offer(collected)
 		}
@@ -146,10 +158,7 @@ func (c *collector) review(p profile) {
 	const least = 8 << 20
 	metrics.Read(c.samples)
 	live, used := max(c.samples[0].Value.Uint64(), least), c.samples[1].Value.Uint64()
-	// Collections are rare while the heap is small, and give that up as memory gets short. A large heap
-	// is mostly packed objects, which are quick to mark.
-	room := max(min(p.ample, p.budget-min(live, p.budget)), live/4)
-	room = min(room, max((c.limit-min(live, c.limit))/2, least))
+	room := min(p.room(live, c.scanned.Load()), max((c.limit-min(live, c.limit))/2, least))
 	// Each change stops the world for a moment, so small ones are not made.
 	if next := int(backstop * room * 100 / live); next*10 > c.percent*11 || next*10 < c.percent*9 {
 		c.percent = next
