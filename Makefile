@@ -13,7 +13,7 @@ each = @set -e; for module in $(MODULES); do echo "$$module: $(1)"; (cd $$module
 TEST_JOBS ?= $(shell n=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? 1 : n / 4)))
 MODULE_TESTS := $(addprefix test-,$(MODULES))
 
-.PHONY: build dev compare figures test $(MODULE_TESTS) audit bin/audit clients bundle alerts race lint generate generated spec fuzz sim mutation clean
+.PHONY: build dev compare figures test $(MODULE_TESTS) audit bin/audit clients bundle alerts race lint generate generated spec fuzz sim rotation mutation clean
 
 COMMIT = $(shell git describe --always --abbrev=12 --dirty=+changes --exclude '*' 2>/dev/null)
 
@@ -133,6 +133,10 @@ sim: build
 	bin/fletch-lab sim --seeds $$(($(SIM_SEEDS) / 4)) --buyers 150
 	bin/fletch-lab sim --seeds $$(($(SIM_SEEDS) / 4)) --upgrade
 	bin/fletch-lab sim --fresh --for $(SIM_TIME)
+
+# Rotates the certificate authority of real clusters, also while proxies are dead, cut off or broken into.
+rotation:
+	FLETCH_ROTATION=1 go test -C test -count 1 ./e2e -run 'Rotation|StolenAndLostKey'
 
 # Breaks each rule of the design in turn, and demands that a test notices. See docs/rules.md.
 mutation:

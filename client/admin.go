@@ -47,6 +47,11 @@ func (c *Client) Remove(ctx context.Context, proxy string) (Change, error) {
 	return c.change(ctx, "/v1/proxies/"+url.PathEscape(proxy)+"/remove")
 }
 
+// ForceRemove is Remove for a proxy that may be up, such as one that has been broken into.
+func (c *Client) ForceRemove(ctx context.Context, proxy string) (Change, error) {
+	return c.change(ctx, "/v1/proxies/"+url.PathEscape(proxy)+"/remove?force=true")
+}
+
 // RaiseVersion ends an upgrade: from now on, no proxy can run a release that lacks this cluster
 // version. It is refused unless every proxy is up and supports it. Status shows when it is in use.
 func (c *Client) RaiseVersion(ctx context.Context, version int) (Change, error) {

@@ -31,7 +31,10 @@ type Config struct {
 	TokenSource func(context.Context) (string, error)
 	// TLS is for https URLs. Nil trusts the system's authorities.
 	TLS *tls.Config
-	// Transport replaces the client's own, and TLS with it.
+	// CAFile has the authorities to trust, in place of TLS's. It is read again every second,
+	// so a rotation needs no restart. Connections that it no longer trusts are closed.
+	CAFile string
+	// Transport replaces the client's own, and TLS and CAFile with it.
 	Transport http.RoundTripper
 	// Timeout bounds an operation, retries included, whose context has no
 	// deadline. The default is 30 s.
@@ -62,7 +65,13 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	if config.Transport == nil {
-		config.Transport = newTransport(config.TLS)
+		transport := newTransport(config.TLS)
+		if config.CAFile != "" {
+			if err := followTrustFile(transport, config.CAFile, time.Second); err != nil {
+				return nil, err
+			}
+		}
+		config.Transport = transport
 	}
 	if config.Timeout <= 0 {
 		config.Timeout = 30 * time.Second

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/pki"
 	"github.com/halden-market/fletch/internal/shell/server"
 )
 
@@ -79,7 +80,7 @@ func initCluster(config *server.Config, settings atlas.Settings, joinFor time.Du
 		return nil, err
 	}
 	return &initResult{
-		Data: config.Dir, URL: who.URL, PeerAddr: who.Addr, Authority: filepath.Join(config.Dir, server.AuthorityFile),
+		Data: config.Dir, URL: who.URL, PeerAddr: who.Addr, Authority: filepath.Join(config.Dir, pki.TrustFileName),
 		AdminToken: bootstrapConfig.AdminToken, JoinToken: bootstrapConfig.JoinToken,
 	}, server.Bootstrap(config.Dir, who, bootstrapConfig)
 }

@@ -40,13 +40,22 @@ func newDrain() *cobra.Command {
 }
 
 func newRemove() *cobra.Command {
-	return newChange((*client.Client).Remove, suggestProxies, &cobra.Command{
+	var force bool
+	remove := func(c *client.Client, ctx context.Context, proxy string) (client.Change, error) {
+		if force {
+			return c.ForceRemove(ctx, proxy)
+		}
+		return c.Remove(ctx, proxy)
+	}
+	cmd := newChange(remove, suggestProxies, &cobra.Command{
 		Use:   "remove PROXY",
 		Short: "Shut a dead proxy out for good",
 		Long: `Say that a dead proxy will never return. No proxy listens to its key any more, so its
 disk can no longer help a stranded shelf. Its replicas are rebuilt without this.`,
-		Example: "  fletch remove osaka-3",
+		Example: "  fletch remove osaka-3\n  fletch remove osaka-3 --force",
 	})
+	cmd.Flags().BoolVar(&force, "force", false, "even if it is up, as after a break-in; its shelves fail over as if it had crashed")
+	return cmd
 }
 
 func newChange(do func(*client.Client, context.Context, string) (client.Change, error), suggest suggester, cmd *cobra.Command) *cobra.Command {

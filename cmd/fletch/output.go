@@ -77,7 +77,7 @@ func hintFor(e *client.Error) string {
 	case e.Faulty && e.Status != 0:
 		return "the procedure or its arguments are at fault; `fletch procedures rollback MODULE` undoes a bad deploy"
 	case untrusted:
-		return "give the cluster's certificate authority with --ca or FLETCH_CA; it is in every proxy's data folder"
+		return "give the cluster's certificate authority with --ca or FLETCH_CA; it is ca.pem in every proxy's data folder, and changes with a rotation"
 	case e.Outcome == client.Refused && e.Status == 0:
 		return "no proxy answered: check that the cluster runs, and --url or FLETCH_URL"
 	}

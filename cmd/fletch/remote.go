@@ -3,8 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -53,7 +51,7 @@ func withCluster(cmd *cobra.Command, run action) *remote {
 }
 
 func (r *remote) connect() (*client.Client, error) {
-	config := client.Config{Token: os.Getenv("FLETCH_TOKEN"), Timeout: r.timeout}
+	config := client.Config{Token: os.Getenv("FLETCH_TOKEN"), CAFile: r.trustFile(), Timeout: r.timeout}
 	if urls := cmp.Or(r.urls, os.Getenv("FLETCH_URL")); urls != "" && r.manifest == "" && r.proxy == "" {
 		config.URLs = strings.Split(urls, ",")
 	} else if r.urls != "" {
@@ -70,10 +68,6 @@ func (r *remote) connect() (*client.Client, error) {
 	}
 	if config.Token == "" {
 		return nil, hinted(errors.New("no token"), "set FLETCH_TOKEN, or give --token-file")
-	}
-	var err error
-	if config.TLS, err = trusting(cmp.Or(r.caFile, os.Getenv("FLETCH_CA"))); err != nil {
-		return nil, err
 	}
 	return client.New(config)
 }
@@ -100,20 +94,7 @@ func (r *remote) readManifest(config *client.Config) error {
 	return nil
 }
 
-func trusting(caFile string) (*tls.Config, error) {
-	if caFile == "" {
-		return nil, nil
-	}
-	pem, err := os.ReadFile(caFile)
-	if err != nil {
-		return nil, err
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(pem) {
-		return nil, fmt.Errorf("%s has no certificate", caFile)
-	}
-	return &tls.Config{RootCAs: roots}, nil
-}
+func (r *remote) trustFile() string { return cmp.Or(r.caFile, os.Getenv("FLETCH_CA")) }
 
 // suggester asks a cluster what a word that has been begun might be.
 type suggester func(ctx context.Context, c *client.Client, begun string) []string

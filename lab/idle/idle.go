@@ -82,10 +82,7 @@ func Measure(ctx context.Context, o Options) (*Report, error) {
 		return nil, err
 	}
 	defer s.till.Close()
-	authority, err := pki.CertificatePEM(cluster.Site.Bundle.Authority)
-	if err != nil {
-		return nil, err
-	}
+	authority := pki.PEM(cluster.Site.Bundle.Authority.Certificate)
 	if err := s.checkRoom(ctx); err != nil {
 		return nil, err
 	}

@@ -72,6 +72,8 @@ type cluster struct {
 	*dev.Cluster
 	t       *testing.T
 	options dev.Options
+	// trust, if set, tells each new client how to trust the proxies.
+	trust func(*client.Config)
 }
 
 func start(t *testing.T, options dev.Options) *cluster {
@@ -90,7 +92,7 @@ func start(t *testing.T, options dev.Options) *cluster {
 	}
 	check(t, err)
 	t.Cleanup(c.Stop)
-	return &cluster{c, t, options}
+	return &cluster{Cluster: c, t: t, options: options}
 }
 
 var crashed = regexp.MustCompile(`(?m)^(panic:|fatal error:|WARNING: DATA RACE)`)
@@ -123,6 +125,9 @@ func (c *cluster) at(names ...string) *client.Client {
 	config := client.Config{Token: c.Token, Timeout: longestWait}
 	for _, name := range names {
 		config.URLs = append(config.URLs, c.Process(name).URL)
+	}
+	if c.trust != nil {
+		c.trust(&config)
 	}
 	return connect(c.t, config)
 }

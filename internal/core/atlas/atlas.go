@@ -72,17 +72,18 @@ type Atlas struct {
 	// changes nothing. Forgotten is the version of the newest that is no longer among them.
 	Applied   []AppliedCommand
 	Forgotten Version
-	// Authority is the cluster's certificate authority, opaque to the core.
-	Authority []byte
-	Changed   ListVersions
+	// Authorities has the cluster's certificate authority, and during a rotation also the next.
+	Authorities []Authority
+	KeeperNames KeeperNames
+	Changed     ListVersions
 }
 
-//msgp:tuple AppliedCommand Region Proxy Shelf Founding LaneMark ListVersions
+//msgp:tuple AppliedCommand Region Proxy Shelf Founding LaneMark ListVersions Keeper
 
 // ListVersions has the version in which each of the atlas's lists last changed. Proxies and
 // shelves have one for each record.
 type ListVersions struct {
-	Regions, Endpoints, Modules, Tokens, Issuers, Applied Version
+	Regions, Endpoints, Modules, Tokens, Issuers, Applied, Authorities Version
 }
 
 // AppliedCommand names a request, and the version that carried it out or turned it down.
@@ -235,6 +236,8 @@ type Token struct {
 	// Rate is its requests a second at one proxy, and Connections how many it may have open
 	// there. 0 means no limit of its own.
 	Rate, Connections int
+	// Pins is the authority by which the bearer of a join token knows the cluster.
+	Pins Version `msg:",omitempty"`
 }
 
 // Scopes is a set of things that a token may do.

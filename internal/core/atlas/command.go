@@ -35,6 +35,9 @@ type Command struct {
 	EndRestore   *RestoreEnd
 	// RaiseFormat raises the cluster version.
 	RaiseFormat format.Version
+	Authority   *AuthorityChange
+	// Force goes with Remove, and shuts out even a proxy that is up.
+	Force bool
 	// AssumeStopped goes with Recover: see Shelf.AssumedStopped.
 	AssumeStopped bool
 	// Retire goes with Leave. No proxies will take the places of those that leave, so their
@@ -54,9 +57,13 @@ type JoinRequest struct {
 	Formats format.Range
 }
 
-// Bootstrap makes the first atlas of a cluster, whose only proxy is number 1.
-func Bootstrap(first JoinRequest, settings Settings, authority []byte, tokens ...Token) *Atlas {
-	a := &Atlas{Version: 1, Settings: settings, Authority: authority, Tokens: tokens, Voters: []object.ProxyID{1}}
+// Bootstrap makes the first atlas of a cluster, whose only proxy is number 1. That proxy
+// has the key to the authority's certificate, if there is one.
+func Bootstrap(first JoinRequest, settings Settings, certificate []byte, tokens ...Token) *Atlas {
+	a := &Atlas{Version: 1, Settings: settings, Tokens: tokens, Voters: []object.ProxyID{1}}
+	if certificate != nil {
+		a.Authorities = []Authority{{Began: FirstAuthority, Certificate: certificate, Keepers: []Keeper{{Proxy: 1, State: Keeping}}}}
+	}
 	a.Format = format.At(first.formats().Newest)
 	a.admit(&first)
 	return a
@@ -75,6 +82,7 @@ func (a *Atlas) Edit() *Atlas {
 	next.Tokens = slices.Clone(a.Tokens)
 	next.Issuers = slices.Clone(a.Issuers)
 	next.Cuts = slices.Clone(a.Cuts)
+	next.Authorities = slices.Clone(a.Authorities)
 	return &next
 }
 
@@ -89,7 +97,7 @@ func (a *Atlas) Do(c Command) error {
 	case c.Drain != "":
 		return a.drain(c.Drain)
 	case c.Remove != "":
-		return a.remove(c.Remove)
+		return a.remove(c.Remove, c.Force)
 	case c.PutEndpoint != nil:
 		return a.putEndpoint(c.PutEndpoint)
 	case c.RemoveEndpoint != "":
@@ -122,6 +130,8 @@ func (a *Atlas) Do(c Command) error {
 		return a.endRestore(c.EndRestore)
 	case c.RaiseFormat != 0:
 		return a.requireFormat(c.RaiseFormat)
+	case c.Authority != nil:
+		return a.changeAuthority(c.Authority)
 	default:
 		return errors.New("empty command")
 	}
@@ -189,6 +199,9 @@ func (a *Atlas) leave(names []string, retire bool) error {
 	if len(staying) < MinRegions {
 		return fmt.Errorf("that would leave proxies in %d regions, and surviving the loss of one takes %d", len(staying), MinRegions)
 	}
+	if err := a.checkKeepersStay(names); err != nil {
+		return err
+	}
 	for _, name := range names {
 		if p := a.ProxyNamed(name); p != nil {
 			p.State = Leaving
@@ -217,12 +230,12 @@ func (a *Atlas) drain(name string) error {
 	return a.leave(names, true)
 }
 
-func (a *Atlas) remove(name string) error {
+func (a *Atlas) remove(name string, force bool) error {
 	p := a.ProxyNamed(name)
 	if p == nil {
 		return a.known(name)
 	}
-	if p.State == Up {
+	if p.State == Up && !force {
 		return fmt.Errorf("%s is up: ask it to leave instead", name)
 	}
 	p.State = Removed
@@ -230,6 +243,9 @@ func (a *Atlas) remove(name string) error {
 }
 
 func (a *Atlas) addToken(token Token) error {
+	if token.Pins != 0 && a.Authority(token.Pins) == nil {
+		return errors.New("the certificate authority has just changed: ask again")
+	}
 	i := slices.IndexFunc(a.Tokens, func(t Token) bool { return t.Name == token.Name })
 	if i < 0 {
 		a.Tokens = append(a.Tokens, token)

@@ -31,8 +31,7 @@ func (a *Atlas) Records() int { return len(a.Regions) + len(a.Proxies) + len(a.S
 // Delta turns any atlas from version Base on into a later one.
 type Delta struct {
 	Base Version
-	// Changes is the later atlas without its authority, and without the lists, proxies and
-	// shelves that have not changed since Base.
+	// Changes is the later atlas without the lists, proxies and shelves that have not changed since Base.
 	Changes Atlas
 }
 
@@ -55,6 +54,7 @@ func (a *Atlas) Stamp(previous *Atlas) {
 	stamp(&a.Changed.Tokens, a.Tokens, previous.Tokens)
 	stamp(&a.Changed.Issuers, a.Issuers, previous.Issuers)
 	stamp(&a.Changed.Applied, a.Applied, previous.Applied)
+	stamp(&a.Changed.Authorities, a.Authorities, previous.Authorities)
 	for i := range a.Proxies {
 		p := &a.Proxies[i]
 		stamp(&p.Changed, p, previous.Proxy(p.ID))
@@ -102,7 +102,9 @@ func (a *Atlas) Apply(d *Delta) *Atlas {
 
 // takeUnchanged replaces the lists that have not changed since a version with those of another atlas.
 func (a *Atlas) takeUnchanged(other *Atlas, since Version) {
-	a.Authority = other.Authority
+	if a.Changed.Authorities <= since {
+		a.Authorities = other.Authorities
+	}
 	if a.Changed.Regions <= since {
 		a.Regions = other.Regions
 	}

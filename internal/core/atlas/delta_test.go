@@ -22,7 +22,7 @@ func history(length int) []*Atlas {
 	versions := []*Atlas{first}
 	for n := 1; n < length; n++ {
 		a := versions[n-1].Edit()
-		switch random.IntN(8) {
+		switch random.IntN(9) {
 		case 0:
 			_ = a.Do(Command{Join: joining(n)})
 		case 1:
@@ -41,6 +41,12 @@ func history(length int) []*Atlas {
 			_ = a.Do(Command{RevokeToken: "token"})
 		case 7:
 			a.Applied = []AppliedCommand{{RequestID: uint64(n)}}
+		case 8:
+			change := &AuthorityChange{Begin: 1}
+			if next := a.NextAuthority(); next != nil {
+				change = &AuthorityChange{Cancel: next.Began}
+			}
+			_ = a.Do(Command{Authority: change})
 		}
 		a.Stamp(versions[n-1])
 		versions = append(versions, a)

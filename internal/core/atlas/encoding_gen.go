@@ -76,9 +76,9 @@ func (z *AppliedCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Atlas) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 22
+	// map header, size 23
 	// string "Version"
-	o = append(o, 0xde, 0x0, 0x16, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0xde, 0x0, 0x17, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	// string "Settings"
 	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
@@ -240,9 +240,22 @@ func (z *Atlas) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Forgotten"
 	o = append(o, 0xa9, 0x46, 0x6f, 0x72, 0x67, 0x6f, 0x74, 0x74, 0x65, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Forgotten))
-	// string "Authority"
-	o = append(o, 0xa9, 0x41, 0x75, 0x74, 0x68, 0x6f, 0x72, 0x69, 0x74, 0x79)
-	o = msgp.AppendBytes(o, z.Authority)
+	// string "Authorities"
+	o = append(o, 0xab, 0x41, 0x75, 0x74, 0x68, 0x6f, 0x72, 0x69, 0x74, 0x69, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Authorities)))
+	for za0013 := range z.Authorities {
+		o, err = z.Authorities[za0013].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Authorities", za0013)
+			return
+		}
+	}
+	// string "KeeperNames"
+	o = append(o, 0xab, 0x4b, 0x65, 0x65, 0x70, 0x65, 0x72, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.KeeperNames)))
+	for za0014 := range z.KeeperNames {
+		o = msgp.AppendString(o, z.KeeperNames[za0014])
+	}
 	// string "Changed"
 	o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64)
 	o, err = z.Changed.MarshalMsg(o)
@@ -582,11 +595,43 @@ func (z *Atlas) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Forgotten = Version(zb0017)
 			}
-		case "Authority":
-			z.Authority, bts, err = msgp.ReadBytesBytes(bts, z.Authority)
+		case "Authorities":
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Authority")
+				err = msgp.WrapError(err, "Authorities")
 				return
+			}
+			if cap(z.Authorities) >= int(zb0018) {
+				z.Authorities = (z.Authorities)[:zb0018]
+			} else {
+				z.Authorities = make([]Authority, zb0018)
+			}
+			for za0013 := range z.Authorities {
+				bts, err = z.Authorities[za0013].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Authorities", za0013)
+					return
+				}
+			}
+		case "KeeperNames":
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeeperNames")
+				return
+			}
+			if cap(z.KeeperNames) >= int(zb0019) {
+				z.KeeperNames = (z.KeeperNames)[:zb0019]
+			} else {
+				z.KeeperNames = make(KeeperNames, zb0019)
+			}
+			for za0014 := range z.KeeperNames {
+				z.KeeperNames[za0014], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "KeeperNames", za0014)
+					return
+				}
 			}
 		case "Changed":
 			bts, err = z.Changed.UnmarshalMsg(bts)
@@ -656,7 +701,311 @@ func (z *Atlas) Msgsize() (s int) {
 	for za0012 := range z.Applied {
 		s += z.Applied[za0012].Msgsize()
 	}
-	s += 10 + msgp.Uint64Size + 10 + msgp.BytesPrefixSize + len(z.Authority) + 8 + z.Changed.Msgsize()
+	s += 10 + msgp.Uint64Size + 12 + msgp.ArrayHeaderSize
+	for za0013 := range z.Authorities {
+		s += z.Authorities[za0013].Msgsize()
+	}
+	s += 12 + msgp.ArrayHeaderSize
+	for za0014 := range z.KeeperNames {
+		s += msgp.StringPrefixSize + len(z.KeeperNames[za0014])
+	}
+	s += 8 + z.Changed.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Authority) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Began"
+	o = append(o, 0x84, 0xa5, 0x42, 0x65, 0x67, 0x61, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Began))
+	// string "BeganAt"
+	o = append(o, 0xa7, 0x42, 0x65, 0x67, 0x61, 0x6e, 0x41, 0x74)
+	o, err = z.BeganAt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "BeganAt")
+		return
+	}
+	// string "Certificate"
+	o = append(o, 0xab, 0x43, 0x65, 0x72, 0x74, 0x69, 0x66, 0x69, 0x63, 0x61, 0x74, 0x65)
+	o = msgp.AppendBytes(o, z.Certificate)
+	// string "Keepers"
+	o = append(o, 0xa7, 0x4b, 0x65, 0x65, 0x70, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keepers)))
+	for za0001 := range z.Keepers {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Keepers[za0001].Proxy.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Keepers", za0001, "Proxy")
+			return
+		}
+		o = msgp.AppendUint8(o, uint8(z.Keepers[za0001].State))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Authority) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Began":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Began")
+					return
+				}
+				z.Began = Version(zb0002)
+			}
+		case "BeganAt":
+			bts, err = z.BeganAt.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BeganAt")
+				return
+			}
+		case "Certificate":
+			z.Certificate, bts, err = msgp.ReadBytesBytes(bts, z.Certificate)
+			if err != nil {
+				err = msgp.WrapError(err, "Certificate")
+				return
+			}
+		case "Keepers":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keepers")
+				return
+			}
+			if cap(z.Keepers) >= int(zb0003) {
+				z.Keepers = (z.Keepers)[:zb0003]
+			} else {
+				z.Keepers = make([]Keeper, zb0003)
+			}
+			for za0001 := range z.Keepers {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Keepers", za0001)
+					return
+				}
+				if zb0004 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+					return
+				}
+				bts, err = z.Keepers[za0001].Proxy.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Keepers", za0001, "Proxy")
+					return
+				}
+				{
+					var zb0005 uint8
+					zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Keepers", za0001, "State")
+						return
+					}
+					z.Keepers[za0001].State = KeeperState(zb0005)
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Authority) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint64Size + 8 + z.BeganAt.Msgsize() + 12 + msgp.BytesPrefixSize + len(z.Certificate) + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Keepers {
+		s += 1 + z.Keepers[za0001].Proxy.Msgsize() + msgp.Uint8Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *AuthorityChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Begin"
+	o = append(o, 0x85, 0xa5, 0x42, 0x65, 0x67, 0x69, 0x6e)
+	o, err = z.Begin.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Begin")
+		return
+	}
+	// string "Finish"
+	o = append(o, 0xa6, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68)
+	o = msgp.AppendUint64(o, uint64(z.Finish))
+	// string "Cancel"
+	o = append(o, 0xa6, 0x43, 0x61, 0x6e, 0x63, 0x65, 0x6c)
+	o = msgp.AppendUint64(o, uint64(z.Cancel))
+	// string "NameKeepers"
+	o = append(o, 0xab, 0x4e, 0x61, 0x6d, 0x65, 0x4b, 0x65, 0x65, 0x70, 0x65, 0x72, 0x73)
+	if z.NameKeepers == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendArrayHeader(o, uint32(len(*z.NameKeepers)))
+		for za0001 := range *z.NameKeepers {
+			o = msgp.AppendString(o, (*z.NameKeepers)[za0001])
+		}
+	}
+	// string "Report"
+	o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
+	if z.Report == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Report.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Report")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AuthorityChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Begin":
+			bts, err = z.Begin.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Begin")
+				return
+			}
+		case "Finish":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Finish")
+					return
+				}
+				z.Finish = Version(zb0002)
+			}
+		case "Cancel":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cancel")
+					return
+				}
+				z.Cancel = Version(zb0003)
+			}
+		case "NameKeepers":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.NameKeepers = nil
+			} else {
+				if z.NameKeepers == nil {
+					z.NameKeepers = new(KeeperNames)
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "NameKeepers")
+					return
+				}
+				if cap(*z.NameKeepers) >= int(zb0004) {
+					*z.NameKeepers = (*z.NameKeepers)[:zb0004]
+				} else {
+					*z.NameKeepers = make(KeeperNames, zb0004)
+				}
+				for za0001 := range *z.NameKeepers {
+					(*z.NameKeepers)[za0001], bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "NameKeepers", za0001)
+						return
+					}
+				}
+			}
+		case "Report":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Report = nil
+			} else {
+				if z.Report == nil {
+					z.Report = new(KeyReport)
+				}
+				bts, err = z.Report.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Report")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AuthorityChange) Msgsize() (s int) {
+	s = 1 + 6 + z.Begin.Msgsize() + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 12
+	if z.NameKeepers == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.ArrayHeaderSize
+		for za0001 := range *z.NameKeepers {
+			s += msgp.StringPrefixSize + len((*z.NameKeepers)[za0001])
+		}
+	}
+	s += 7
+	if z.Report == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Report.Msgsize()
+	}
 	return
 }
 
@@ -1055,9 +1404,9 @@ func (z *ClusterStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 21
+	// map header, size 23
 	// string "Join"
-	o = append(o, 0xde, 0x0, 0x15, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
+	o = append(o, 0xde, 0x0, 0x17, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 	if z.Join == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -1212,6 +1561,20 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "RaiseFormat")
 		return
 	}
+	// string "Authority"
+	o = append(o, 0xa9, 0x41, 0x75, 0x74, 0x68, 0x6f, 0x72, 0x69, 0x74, 0x79)
+	if z.Authority == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Authority.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Authority")
+			return
+		}
+	}
+	// string "Force"
+	o = append(o, 0xa5, 0x46, 0x6f, 0x72, 0x63, 0x65)
+	o = msgp.AppendBool(o, z.Force)
 	// string "AssumeStopped"
 	o = append(o, 0xad, 0x41, 0x73, 0x73, 0x75, 0x6d, 0x65, 0x53, 0x74, 0x6f, 0x70, 0x70, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.AssumeStopped)
@@ -1541,6 +1904,29 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RaiseFormat")
 				return
 			}
+		case "Authority":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Authority = nil
+			} else {
+				if z.Authority == nil {
+					z.Authority = new(AuthorityChange)
+				}
+				bts, err = z.Authority.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Authority")
+					return
+				}
+			}
+		case "Force":
+			z.Force, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Force")
+				return
+			}
 		case "AssumeStopped":
 			z.AssumeStopped, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1634,7 +2020,13 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += 1 + 3 + msgp.StringPrefixSize + len(z.EndRestore.ID) + 6 + z.EndRestore.Setup.Msgsize()
 	}
-	s += 12 + z.RaiseFormat.Msgsize() + 14 + msgp.BoolSize + 7 + msgp.BoolSize
+	s += 12 + z.RaiseFormat.Msgsize() + 10
+	if z.Authority == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Authority.Msgsize()
+	}
+	s += 6 + msgp.BoolSize + 14 + msgp.BoolSize + 7 + msgp.BoolSize
 	return
 }
 
@@ -2667,6 +3059,127 @@ func (z *JoinRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Keeper) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Proxy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Proxy")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.State))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Keeper) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Proxy.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Proxy")
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "State")
+			return
+		}
+		z.State = KeeperState(zb0002)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Keeper) Msgsize() (s int) {
+	s = 1 + z.Proxy.Msgsize() + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z KeeperNames) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		o = msgp.AppendString(o, z[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeeperNames) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(KeeperNames, zb0002)
+	}
+	for zb0001 := range *z {
+		(*z)[zb0001], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z KeeperNames) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0003 := range z {
+		s += msgp.StringPrefixSize + len(z[zb0003])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z KeeperState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeeperState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = KeeperState(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z KeeperState) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *KeyList) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -2751,6 +3264,84 @@ func (z *KeyList) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *KeyReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Authority"
+	o = append(o, 0x83, 0xa9, 0x41, 0x75, 0x74, 0x68, 0x6f, 0x72, 0x69, 0x74, 0x79)
+	o = msgp.AppendUint64(o, uint64(z.Authority))
+	// string "Proxy"
+	o = append(o, 0xa5, 0x50, 0x72, 0x6f, 0x78, 0x79)
+	o, err = z.Proxy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Proxy")
+		return
+	}
+	// string "Certificate"
+	o = append(o, 0xab, 0x43, 0x65, 0x72, 0x74, 0x69, 0x66, 0x69, 0x63, 0x61, 0x74, 0x65)
+	o = msgp.AppendBytes(o, z.Certificate)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Authority":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Authority")
+					return
+				}
+				z.Authority = Version(zb0002)
+			}
+		case "Proxy":
+			bts, err = z.Proxy.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Proxy")
+				return
+			}
+		case "Certificate":
+			z.Certificate, bts, err = msgp.ReadBytesBytes(bts, z.Certificate)
+			if err != nil {
+				err = msgp.WrapError(err, "Certificate")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *KeyReport) Msgsize() (s int) {
+	s = 1 + 10 + msgp.Uint64Size + 6 + z.Proxy.Msgsize() + 12 + msgp.BytesPrefixSize + len(z.Certificate)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LaneMark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -2805,14 +3396,15 @@ func (z *LaneMark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListVersions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, uint64(z.Regions))
 	o = msgp.AppendUint64(o, uint64(z.Endpoints))
 	o = msgp.AppendUint64(o, uint64(z.Modules))
 	o = msgp.AppendUint64(o, uint64(z.Tokens))
 	o = msgp.AppendUint64(o, uint64(z.Issuers))
 	o = msgp.AppendUint64(o, uint64(z.Applied))
+	o = msgp.AppendUint64(o, uint64(z.Authorities))
 	return
 }
 
@@ -2824,8 +3416,8 @@ func (z *ListVersions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	{
@@ -2882,13 +3474,22 @@ func (z *ListVersions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Applied = Version(zb0007)
 	}
+	{
+		var zb0008 uint64
+		zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Authorities")
+			return
+		}
+		z.Authorities = Version(zb0008)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListVersions) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -5563,41 +6164,59 @@ func (z *Source) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Token) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
-	// string "Name"
-	o = append(o, 0x88, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Hash"
-	o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
-	o = msgp.AppendBytes(o, z.Hash)
-	// string "Scopes"
-	o = append(o, 0xa6, 0x53, 0x63, 0x6f, 0x70, 0x65, 0x73)
-	o = msgp.AppendUint8(o, uint8(z.Scopes))
-	// string "Prefixes"
-	o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Prefixes)))
-	for za0001 := range z.Prefixes {
-		o = msgp.AppendString(o, z.Prefixes[za0001])
+	// check for omitted fields
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
+	_ = zb0001Mask
+	if z.Pins == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
-	// string "Expires"
-	o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73)
-	o, err = z.Expires.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Expires")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Hash"
+		o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
+		o = msgp.AppendBytes(o, z.Hash)
+		// string "Scopes"
+		o = append(o, 0xa6, 0x53, 0x63, 0x6f, 0x70, 0x65, 0x73)
+		o = msgp.AppendUint8(o, uint8(z.Scopes))
+		// string "Prefixes"
+		o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Prefixes)))
+		for za0001 := range z.Prefixes {
+			o = msgp.AppendString(o, z.Prefixes[za0001])
+		}
+		// string "Expires"
+		o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73)
+		o, err = z.Expires.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Expires")
+			return
+		}
+		// string "Procedures"
+		o = append(o, 0xaa, 0x50, 0x72, 0x6f, 0x63, 0x65, 0x64, 0x75, 0x72, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Procedures)))
+		for za0002 := range z.Procedures {
+			o = msgp.AppendString(o, z.Procedures[za0002])
+		}
+		// string "Rate"
+		o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
+		o = msgp.AppendInt(o, z.Rate)
+		// string "Connections"
+		o = append(o, 0xab, 0x43, 0x6f, 0x6e, 0x6e, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+		o = msgp.AppendInt(o, z.Connections)
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Pins"
+			o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
+			o = msgp.AppendUint64(o, uint64(z.Pins))
+		}
 	}
-	// string "Procedures"
-	o = append(o, 0xaa, 0x50, 0x72, 0x6f, 0x63, 0x65, 0x64, 0x75, 0x72, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Procedures)))
-	for za0002 := range z.Procedures {
-		o = msgp.AppendString(o, z.Procedures[za0002])
-	}
-	// string "Rate"
-	o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
-	o = msgp.AppendInt(o, z.Rate)
-	// string "Connections"
-	o = append(o, 0xab, 0x43, 0x6f, 0x6e, 0x6e, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
-	o = msgp.AppendInt(o, z.Connections)
 	return
 }
 
@@ -5697,6 +6316,16 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Connections")
 				return
 			}
+		case "Pins":
+			{
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pins")
+					return
+				}
+				z.Pins = Version(zb0005)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5719,7 +6348,7 @@ func (z *Token) Msgsize() (s int) {
 	for za0002 := range z.Procedures {
 		s += msgp.StringPrefixSize + len(z.Procedures[za0002])
 	}
-	s += 5 + msgp.IntSize + 12 + msgp.IntSize
+	s += 5 + msgp.IntSize + 12 + msgp.IntSize + 5 + msgp.Uint64Size
 	return
 }
 

@@ -31,14 +31,14 @@ type command struct {
 	problem string
 }
 
-// amends reports whether a command is about procedures, callers, backups or formats, and so moves nothing.
+// amends reports whether a command is about procedures, callers, backups, formats or certificates, and so moves nothing.
 func (cmd *command) amends() bool {
 	c := cmd.Command
 	return c.Deploy != nil || c.AddToken != nil || c.RevokeToken != "" ||
 		c.PutIssuer != nil || c.RemoveIssuer != "" || c.SetKeys != nil || c.SetCORS != nil ||
 		c.PutEndpoint != nil || c.RemoveEndpoint != "" ||
 		c.KeepCut != nil || c.EndCut != "" || c.BeginRestore != nil || c.EndRestore != nil ||
-		c.RaiseFormat != 0
+		c.RaiseFormat != 0 || c.Authority != nil
 }
 
 func (c *commands) add(m *wire.CommandRequest) {
@@ -124,7 +124,8 @@ func (c *commands) answer(cmd *command, current *atlas.Atlas) (answered bool) {
 	}
 	lacks := func(p atlas.Proxy) bool { return c.news.answers(&p) && c.news.proxy(p.ID).saved < cmd.version }
 	aboutCut := cmd.Command.KeepCut != nil || cmd.Command.EndCut != ""
-	if cmd.problem == "" && cmd.amends() && !aboutCut && slices.ContainsFunc(current.Proxies, lacks) {
+	byKeeper := cmd.Command.Authority != nil && cmd.Command.Authority.Report != nil
+	if cmd.problem == "" && cmd.amends() && !aboutCut && !byKeeper && slices.ContainsFunc(current.Proxies, lacks) {
 		return false
 	}
 	c.env.Send(cmd.ReplyTo.Proxy, current.Since(cmd.Since))

@@ -114,6 +114,7 @@ func (c *Controller) plan() *plan {
 	c.closing.advance(p)
 	advanceFormat(p)
 	updateProxies(p)
+	planKeepers(p)
 	updateRoundTrips(p)
 	if wall, known := c.group.Wall(); known {
 		advancePast(p, wall, c.env.Past())

@@ -67,7 +67,7 @@ func (s *adminHandlers) drain(x *exchange) *problem {
 
 func (s *adminHandlers) remove(x *exchange) *problem {
 	name := x.name()
-	return s.change(x, atlas.Command{Remove: name}, "remove", name, "%s is removed, and no proxy listens to it any more")
+	return s.change(x, atlas.Command{Remove: name, Force: x.query("force") == "true"}, "remove", name, "%s is removed, and no proxy listens to it any more")
 }
 
 func (s *adminHandlers) raiseVersion(x *exchange) *problem {

@@ -64,7 +64,7 @@ func newFake(t testing.TB) *fake {
 	if err != nil {
 		t.Fatal(err)
 	}
-	a := &atlas.Atlas{Version: 1, Authority: authority, Modules: []atlas.Module{{Name: "counter", Version: 1, Source: counterCode}}}
+	a := &atlas.Atlas{Version: 1, Authorities: []atlas.Authority{{Began: 1, Certificate: authority.Certificate}}, Modules: []atlas.Module{{Name: "counter", Version: 1, Source: counterCode}}}
 	a.Tokens = []atlas.Token{{Name: "admin", Hash: pki.Hash(adminSecret), Scopes: atlas.ScopeAdmin}}
 	for i, region := range []string{"osaka", "seoul", "frankfurt", "virginia"} {
 		a.Regions = append(a.Regions, atlas.Region{Name: region})

@@ -404,14 +404,16 @@ paths:
     post:
       operationId: remove
       summary: Shut a dead proxy out for good (scope admin)
-      parameters: &named
+      parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: force, in: query, schema: {type: boolean}, description: Even if it is up.}
       responses: *changed
   /v1/regions/{name}/drain:
     post:
       operationId: drain
       summary: Ask every proxy of a region to leave (scope admin)
-      parameters: *named
+      parameters: &named
+        - {name: name, in: path, required: true, schema: {type: string}}
       responses: *changed
   /v1/cluster-versions/{version}/raise:
     post:
@@ -700,6 +702,55 @@ paths:
       summary: Stop accepting an issuer's tokens, on every proxy that is up (scope admin)
       parameters: *named
       responses: *changed
+  /v1/authority:
+    get:
+      operationId: authorities
+      summary: The certificate authority, the next during a rotation, and who may have their keys (scope admin)
+      responses: &authorities
+        "200":
+          description: The authorities.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [current]
+                properties:
+                  current: {$ref: "#/components/schemas/Authority"}
+                  next: {$ref: "#/components/schemas/Authority"}
+                  keeper_names: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/authority/rotation:
+    post:
+      operationId: beginRotation
+      summary: Ask for a next authority, unless there is one (scope admin)
+      responses: *authorities
+  /v1/authority/rotation/{id}:
+    delete:
+      operationId: cancelRotation
+      summary: Drop the next authority, and the join tokens that pin it (scope admin)
+      parameters: &nextAuthority
+        - {name: id, in: path, required: true, schema: {type: integer, minimum: 1}, description: The next authority's id.}
+      responses: *authorities
+  /v1/authority/rotation/{id}/finish:
+    post:
+      operationId: finishRotation
+      summary: Make the next authority the only one, and revoke the join tokens that pin the old (scope admin)
+      parameters: *nextAuthority
+      responses: *authorities
+  /v1/authority/keepers:
+    put:
+      operationId: nameKeepers
+      summary: Say which proxies may have the authorities' keys (scope admin)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [proxies]
+              properties:
+                proxies: {type: array, items: {type: string}, description: An empty list lets the cluster choose.}
+      responses: *authorities
   /v1/cors:
     get:
       operationId: getCORS
@@ -861,6 +912,13 @@ paths:
         "401": {$ref: "#/components/responses/Refused"}
         "403": {$ref: "#/components/responses/Refused"}
         default: {description: An error of pprof.}
+  /ca.pem:
+    get:
+      operationId: trustFile
+      summary: The certificate authorities that clients should trust
+      security: []
+      responses:
+        "200": {description: "One certificate in PEM, or two during a rotation."}
   /openapi.yaml:
     get:
       operationId: openapi
@@ -947,6 +1005,26 @@ components:
           schema:
             allOf: [{$ref: "#/components/schemas/Problem"}, {properties: {outcome: {enum: [unknown]}}}]
   schemas:
+    Authority:
+      type: object
+      required: [id, certificate, fingerprint, keepers, key_lost]
+      properties:
+        id: {type: integer}
+        certificate: {type: string, description: PEM. It is empty until a keeper has made the key.}
+        fingerprint: {type: string, description: The certificate's SHA-256.}
+        began: {type: string, format: date-time}
+        key_lost: {type: boolean}
+        keepers:
+          type: array
+          description: All proxies on whose disks the key may be.
+          items:
+            type: object
+            required: [name, region, key, state]
+            properties:
+              name: {type: string}
+              region: {type: string}
+              key: {type: string, enum: [fetching, keeping, dismissed]}
+              state: {type: string, enum: [up, down, absent, leaving, removed]}
     Setup:
       type: object
       description: What operators have put into a cluster, apart from its members.

@@ -102,10 +102,7 @@ func (s *adminHandlers) createJoinToken(x *exchange) *problem {
 	if ttl > maxJoinTTL {
 		return invalid.because("a join token lasts at most %v", maxJoinTTL)
 	}
-	secret, token, err := pki.NewJoinToken("join-"+strings.ToLower(rand.Text()[:10]), s.backend.Atlas().Authority, s.expiry(ttl))
-	if err != nil {
-		return broken.because("%v", err)
-	}
+	secret, token := pki.NewJoinToken("join-"+strings.ToLower(rand.Text()[:10]), pki.Newest(s.backend.Atlas()), s.expiry(ttl))
 	return s.addToken(x, secret, token)
 }
 

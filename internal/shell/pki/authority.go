@@ -1,11 +1,12 @@
 // Package pki decides who is who.
 //
 // A proxy is its key: only the key that the atlas pins may speak as it, until
-// the atlas says that it was removed. No date takes part in that, so a wall
-// clock that jumps cannot break a link. The certificate authority is for those
-// who have no atlas to go by, which are clients and proxies that are joining.
-// Its key is in the atlas, so every proxy renews its own certificates and needs
-// nobody's help. An atlas is therefore a secret, and never shown to a client.
+// the atlas says that it was removed. No date and no authority takes part in that,
+// so neither a clock that jumps nor a rotation can break a link.
+//
+// The certificate authority is for those who have no atlas to go by, which are
+// clients and proxies that are joining. The atlas has only its certificate. Its key
+// is with a few proxies (Keeper), from which the others get their certificates (Renewer).
 //
 // Clients and joining proxies prove themselves with tokens, which the atlas
 // knows only by their hashes.
@@ -18,10 +19,15 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/hex"
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"net"
+	"slices"
 	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
 )
 
 // The span of certificates whose dates should never matter. The end is RFC
@@ -36,17 +42,20 @@ const (
 	pemKey         = "PRIVATE KEY"
 )
 
-// authority is a decoded atlas.Authority: a certificate and its key, as PEM.
-type authority struct {
-	cert *x509.Certificate
-	key  *Key
+// certificateLife is how long clients accept a proxy's certificate.
+const certificateLife = 30 * 24 * time.Hour
+
+// Authority is a certificate authority with its key.
+type Authority struct {
+	Certificate []byte `json:"certificate"` // DER
+	Key         string `json:"key"`         // PEM
 }
 
-// NewAuthority makes the certificate authority of a new cluster, for atlas.Bootstrap.
-func NewAuthority() ([]byte, error) {
+// NewAuthority makes a certificate authority.
+func NewAuthority() (Authority, error) {
 	key, err := NewKey()
 	if err != nil {
-		return nil, err
+		return Authority{}, err
 	}
 	template := &x509.Certificate{
 		Subject:   pkix.Name{CommonName: "Fletch cluster " + rand.Text()[:8]},
@@ -56,46 +65,77 @@ func NewAuthority() ([]byte, error) {
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.private.Public(), key.private)
 	if err != nil {
-		return nil, fmt.Errorf("making the certificate authority: %w", err)
+		return Authority{}, fmt.Errorf("making the certificate authority: %w", err)
 	}
-	return append(pem.EncodeToMemory(&pem.Block{Type: pemCertificate, Bytes: der}), key.pem...), nil
+	return Authority{der, string(key.pem)}, nil
 }
 
-// CertificatePEM is the public half of an atlas.Authority, which clients trust.
-func CertificatePEM(encoded []byte) ([]byte, error) {
-	ca, err := parseAuthority(encoded)
+func (ca Authority) parse() (*x509.Certificate, *Key, error) {
+	cert, err := x509.ParseCertificate(ca.Certificate)
 	if err != nil {
-		return nil, err
+		return nil, nil, fmt.Errorf("the certificate authority: %w", err)
 	}
-	return pem.EncodeToMemory(&pem.Block{Type: pemCertificate, Bytes: ca.cert.Raw}), nil
+	key, err := parseKey([]byte(ca.Key))
+	if err != nil {
+		return nil, nil, fmt.Errorf("the certificate authority's key: %w", err)
+	}
+	if !slices.Equal(key.public, cert.RawSubjectPublicKeyInfo) {
+		return nil, nil, errors.New("that key is not the certificate authority's")
+	}
+	return cert, key, nil
 }
 
-func parseAuthority(encoded []byte) (*authority, error) {
-	block, rest := pem.Decode(encoded)
-	if block == nil {
-		return nil, errors.New("the atlas has no certificate authority")
-	}
-	cert, err := x509.ParseCertificate(block.Bytes)
+// Certify signs a proxy's ID and pinned key, and the host names or addresses under which it
+// serves clients. The certificate is valid from dawn, so that a client's slow clock does no harm.
+func (ca Authority) Certify(proxy *atlas.Proxy, hosts []string, now time.Time) (Certificate, error) {
+	parent, key, err := ca.parse()
 	if err != nil {
-		return nil, fmt.Errorf("the certificate authority: %w", err)
+		return Certificate{}, err
 	}
-	key, err := parseKey(rest)
+	public, err := x509.ParsePKIXPublicKey(proxy.PublicKey)
 	if err != nil {
-		return nil, fmt.Errorf("the certificate authority's key: %w", err)
+		return Certificate{}, err
 	}
-	return &authority{cert, key}, nil
+	template := proxyTemplate(proxy, now.Add(certificateLife))
+	for _, host := range hosts {
+		template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else if host != "" {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, parent, public, key.private)
+	if err != nil {
+		return Certificate{}, fmt.Errorf("issuing a certificate: %w", err)
+	}
+	return Certificate{Authority: ca.Certificate, DER: der, Hosts: hosts}, nil
 }
 
-func (ca *authority) issue(template *x509.Certificate, to *Key) ([]byte, error) {
-	template.KeyUsage = x509.KeyUsageDigitalSignature
-	der, err := x509.CreateCertificate(rand.Reader, template, ca.cert, to.private.Public(), ca.key.private)
-	if err != nil {
-		return nil, fmt.Errorf("issuing a certificate: %w", err)
+// PEM is a certificate as clients' files have it.
+func PEM(der []byte) []byte { return pem.EncodeToMemory(&pem.Block{Type: pemCertificate, Bytes: der}) }
+
+// TrustFile is what clients should trust: the authority, and during a rotation also the next.
+func TrustFile(a *atlas.Atlas) (file []byte) {
+	for _, ca := range published(a) {
+		file = append(file, PEM(ca.Certificate)...)
 	}
-	return der, nil
+	return file
 }
 
-func fingerprint(ca *x509.Certificate) [sha256.Size]byte { return sha256.Sum256(ca.Raw) }
+// published leaves out a next authority whose key has not been made yet.
+func published(a *atlas.Atlas) []atlas.Authority {
+	if next := a.NextAuthority(); next != nil && len(next.Certificate) == 0 {
+		return a.Authorities[:1]
+	}
+	return a.Authorities
+}
+
+// Fingerprint is the SHA-256 of a certificate, in hexadecimal.
+func Fingerprint(der []byte) string {
+	sum := sha256.Sum256(der)
+	return hex.EncodeToString(sum[:])
+}
 
 // generate uses P-256 because browsers, which show the console, refuse Ed25519.
 func generate() (*ecdsa.PrivateKey, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }

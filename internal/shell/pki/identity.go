@@ -2,12 +2,15 @@ package pki
 
 import (
 	"bytes"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"errors"
 	"slices"
 	"strconv"
+	"sync"
+	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -19,47 +22,82 @@ const (
 	JoinProtocol = "fletch-join/1"
 )
 
-// Identity is what a proxy shows to others.
+// Identity is what a proxy shows to others: its key, and what the authorities have signed for it.
 type Identity struct {
-	id   object.ProxyID
-	name string
-	ca   *authority
-	cert tls.Certificate
+	id  object.ProxyID
+	key *Key
+	// self is signed by the proxy itself. It is all that a link needs, so links never wait for a keeper.
+	self      *x509.Certificate
+	certified chan struct{} // closed once there is a certificate
+
+	mu           sync.Mutex
+	atlas        *atlas.Atlas
+	certificates []Certificate // at most one from each authority; never changed in place
 }
 
-// NewIdentity makes the identity of the proxy that has a key in an atlas.
+// NewIdentity makes the identity of the proxy that has a key in an atlas. It has no certificates yet.
 func NewIdentity(key *Key, a *atlas.Atlas) (*Identity, error) {
-	self := pinned(a, key.public)
-	if self == nil {
+	proxy := pinned(a, key.public)
+	if proxy == nil {
 		return nil, errors.New("this proxy's key is not in its atlas: empty the data folder to join afresh")
 	}
-	ca, err := parseAuthority(a.Authority)
+	template := proxyTemplate(proxy, forever)
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.private.Public(), key.private)
 	if err != nil {
 		return nil, err
 	}
-	der, err := ca.issue(&x509.Certificate{
-		Subject:   pkix.Name{CommonName: self.Name, SerialNumber: strconv.FormatUint(uint64(self.ID), 10)},
-		NotBefore: dawn, NotAfter: forever,
-		// It never expires, so it must be of no use for serving clients.
+	self, err := x509.ParseCertificate(der)
+	return &Identity{id: proxy.ID, key: key, self: self, certified: make(chan struct{}), atlas: a}, err
+}
+
+// proxyTemplate is of no use for serving clients.
+func proxyTemplate(proxy *atlas.Proxy, expires time.Time) *x509.Certificate {
+	return &x509.Certificate{
+		Subject:   pkix.Name{CommonName: proxy.Name, SerialNumber: strconv.FormatUint(uint64(proxy.ID), 10)},
+		NotBefore: dawn, NotAfter: expires,
+		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
-	}, key)
-	if err != nil {
-		return nil, err
 	}
-	cert := tls.Certificate{Certificate: [][]byte{der, ca.cert.Raw}, PrivateKey: key.private}
-	return &Identity{id: self.ID, name: self.Name, ca: ca, cert: cert}, nil
+}
+
+// SetAtlas tells the identity which authorities there are now. Older versions are ignored.
+func (i *Identity) SetAtlas(a *atlas.Atlas) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if a.Version > i.atlas.Version {
+		i.atlas = a
+	}
+}
+
+func (i *Identity) state() (*atlas.Atlas, []Certificate) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return i.atlas, i.certificates
+}
+
+// chain has the proxy's own certificate, and then each authority's and what that has signed for it.
+func (i *Identity) chain() [][]byte {
+	a, certificates := i.state()
+	chain := [][]byte{i.self.Raw}
+	for _, ca := range published(a) {
+		chain = append(chain, ca.Certificate)
+		if c := find(certificates, ca); c != nil {
+			chain = append(chain, c.DER)
+		}
+	}
+	return chain
 }
 
 // ID is the proxy's ID.
 func (i *Identity) ID() object.ProxyID { return i.id }
 
-// PeerConfig is the TLS configuration for both ends of a connection between
+// PeerConfig is the TLS configuration for either end of one connection between
 // proxies. Its handshake proves only that the other end has the key that it
 // shows: nothing may be said or believed before Recognize has named it.
 func (i *Identity) PeerConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
-		Certificates:       []tls.Certificate{i.cert},
+		Certificates:       []tls.Certificate{{Certificate: i.chain(), PrivateKey: i.key.private}},
 		NextProtos:         []string{PeerProtocol, JoinProtocol},
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true,
@@ -77,14 +115,13 @@ const (
 	Stranger Standing = iota
 	Member
 	Removed
-	// Newcomer has a certificate from the authority which says that it joined after this atlas was made.
-	// That is a reason to look for a newer atlas but no proof, because a removed
-	// proxy may have kept the authority's key.
+	// Newcomer says that it joined after this atlas was made. Anybody can say so: it is
+	// a reason to look for a newer atlas, and no more.
 	Newcomer
 )
 
 // Recognize names the other end of a finished handshake.
-func (i *Identity) Recognize(a *atlas.Atlas, state tls.ConnectionState) (object.ProxyID, Standing) {
+func Recognize(a *atlas.Atlas, state tls.ConnectionState) (object.ProxyID, Standing) {
 	if !state.HandshakeComplete || len(state.PeerCertificates) == 0 {
 		return 0, Stranger
 	}
@@ -93,15 +130,37 @@ func (i *Identity) Recognize(a *atlas.Atlas, state tls.ConnectionState) (object.
 	switch p := a.Proxy(id); {
 	case id == 0:
 		return 0, Stranger
-	case p == nil && cert.CheckSignatureFrom(i.ca.cert) == nil:
+	case p == nil:
 		return id, Newcomer
-	case p == nil || !bytes.Equal(p.PublicKey, cert.RawSubjectPublicKeyInfo):
+	case !bytes.Equal(p.PublicKey, cert.RawSubjectPublicKeyInfo):
 		return 0, Stranger
 	case p.State == atlas.Removed:
 		return id, Removed
 	default:
 		return id, Member
 	}
+}
+
+// Certified reports whether one of an atlas's authorities has signed the key and the ID that the
+// other end of a finished handshake shows. It goes by no date.
+func Certified(a *atlas.Atlas, state tls.ConnectionState) bool {
+	return slices.ContainsFunc(published(a), func(ca atlas.Authority) bool { return certifiedBy(ca.Certificate, state.PeerCertificates) })
+}
+
+// longestChain is what a proxy shows during a rotation.
+const longestChain = 5
+
+func certifiedBy(authority []byte, chain []*x509.Certificate) bool {
+	return len(chain) <= longestChain && slices.ContainsFunc(chain, func(c *x509.Certificate) bool { return certifies(authority, c, chain[0]) })
+}
+
+// certifies reports whether c is an authority's certificate for the proxy that has signed self.
+func certifies(authority []byte, c, self *x509.Certificate) bool {
+	if claimedID(c) == 0 || claimedID(c) != claimedID(self) || !bytes.Equal(c.RawSubjectPublicKeyInfo, self.RawSubjectPublicKeyInfo) {
+		return false
+	}
+	parent, err := x509.ParseCertificate(authority)
+	return err == nil && c.CheckSignatureFrom(parent) == nil
 }
 
 // claimedID is 0 for anything but a proxy's certificate.

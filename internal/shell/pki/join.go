@@ -3,7 +3,6 @@ package pki
 import (
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -11,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -103,9 +103,13 @@ func joinConfig(token string, key *Key) (*tls.Config, error) {
 	}, nil
 }
 
-func checkPin(chain []*x509.Certificate, pin [sha256.Size]byte) error {
-	if len(chain) != 2 || fingerprint(chain[1]) != pin || chain[0].CheckSignatureFrom(chain[1]) != nil || claimedID(chain[0]) == 0 {
-		return fmt.Errorf("%w: that is not a proxy of the cluster that made the join token", ErrRefused)
+func checkPin(chain []*x509.Certificate, pin string) error {
+	at := slices.IndexFunc(chain, func(c *x509.Certificate) bool { return Fingerprint(c.Raw) == pin })
+	switch {
+	case at < 0:
+		return fmt.Errorf("%w: that is not a proxy of the cluster that made the join token, or the token is from before a rotation of its certificate authority", ErrRefused)
+	case !certifiedBy(chain[at].Raw, chain):
+		return errors.New("it has no certificate from the join token's authority, perhaps because it has just joined itself")
 	}
 	return nil
 }

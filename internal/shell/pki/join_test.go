@@ -59,7 +59,7 @@ func (d *door) admit(_ context.Context, who *atlas.JoinRequest) (*atlas.Atlas, e
 }
 
 func joinToken(a *atlas.Atlas, expires object.Millis) string {
-	secret, token, _ := NewJoinToken("join", a.Authority, expires)
+	secret, token := NewJoinToken("join", Newest(a), expires)
 	a.Tokens = append(a.Tokens, token)
 	return secret
 }
@@ -118,19 +118,23 @@ func TestJoinerNeverShowsItsTokenToAnImpostor(t *testing.T) {
 	a, self := bootstrap()
 	secret := joinToken(a, 0)
 	_, foreigner := bootstrap()
-	borrowedRoot := foreigner.PeerConfig()
-	borrowedRoot.Certificates[0].Certificate = [][]byte{foreigner.cert.Certificate[0], self.ca.cert.Raw}
-	serving := must(self.APIConfig("127.0.0.1").GetCertificate(nil))
-	leakedServingKey := self.PeerConfig()
-	leakedServingKey.Certificates = []tls.Certificate{{Certificate: append(serving.Certificate, self.ca.cert.Raw), PrivateKey: serving.PrivateKey}}
-	for name, config := range map[string]*tls.Config{
-		"another cluster": foreigner.PeerConfig(), "a borrowed root": borrowedRoot, "the API's certificate": leakedServingKey,
+	own, genuine := foreigner.chain(), self.chain()
+	for name, c := range map[string]struct {
+		chain [][]byte
+		final bool // a proxy that has just joined has no certificate either, and is worth asking again
+	}{
+		"another cluster":        {own, true},
+		"a borrowed authority":   {[][]byte{own[0], genuine[1], own[2]}, false},
+		"a borrowed certificate": {[][]byte{own[0], genuine[1], genuine[2]}, false},
+		"no certificate":         {[][]byte{own[0], genuine[1]}, false},
 	} {
+		config := foreigner.PeerConfig()
+		config.Certificates[0].Certificate = c.chain
 		// The impostor would admit the joiner if it were shown the token.
 		d := openDoor(t, a, config)
 		_, err := Join(t.Context(), d.addr, secret, must(NewKey()), newcomer)
 		d.with(func() {
-			if !errors.Is(err, ErrRefused) || d.atlas != a {
+			if err == nil || errors.Is(err, ErrRefused) != c.final || d.atlas != a {
 				t.Errorf("%s: %v", name, err)
 			}
 		})

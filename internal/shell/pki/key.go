@@ -80,30 +80,8 @@ func createKey(path string) (*Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := writeDurably(path, key.pem); err != nil {
+	if err := writeDurably(path, key.pem, 0o600); err != nil {
 		return nil, fmt.Errorf("saving the proxy's key: %w", err)
 	}
 	return key, nil
-}
-
-func writeDurably(path string, data []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -25,17 +26,28 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+// authorities has the keys of all that bootstrap has made, by certificate.
+var authorities sync.Map
+
 func bootstrap() (*atlas.Atlas, *Identity) {
-	key := must(NewKey())
-	a := atlas.Bootstrap(atlas.JoinRequest{Name: "a-1", Region: "a", PublicKey: key.Public()}, atlas.DefaultSettings(), must(NewAuthority()))
-	return a, must(NewIdentity(key, a))
+	key, ca := must(NewKey()), must(NewAuthority())
+	authorities.Store(string(ca.Certificate), ca)
+	a := atlas.Bootstrap(atlas.JoinRequest{Name: "a-1", Region: "a", PublicKey: key.Public()}, atlas.DefaultSettings(), ca.Certificate)
+	return a, certified(key, a)
 }
 
 func admitted(a *atlas.Atlas, name string) (*atlas.Atlas, *Identity) {
 	key := must(NewKey())
 	a = a.Edit()
 	_ = a.Do(atlas.Command{Join: &atlas.JoinRequest{Name: name, Region: "a", PublicKey: key.Public()}})
-	return a, must(NewIdentity(key, a))
+	return a, certified(key, a)
+}
+
+func certified(key *Key, a *atlas.Atlas) *Identity {
+	identity := must(NewIdentity(key, a))
+	ca, _ := authorities.Load(string(a.Authorities[0].Certificate))
+	must(0, identity.Accept(must(ca.(Authority).Certify(a.Proxy(identity.id), []string{"127.0.0.1", "shop.example"}, time.Now()))))
+	return identity
 }
 
 // shake returns the server's view of a handshake, and the client's error.
@@ -81,66 +93,50 @@ func TestRecognizeWhateverTheClocksSay(t *testing.T) {
 		elsewhere, foreigner = admitted(elsewhere, "b")
 	}
 	for name, c := range map[string]struct {
-		who      *Identity
-		id       object.ProxyID
-		standing Standing
+		who       *Identity
+		id        object.ProxyID
+		standing  Standing
+		certified bool
 	}{
-		"a member":                    {member, 3, Member},
-		"an earlier life":             {wiped, 2, Removed},
-		"a later joiner":              {newcomer, 4, Newcomer},
-		"a member's ID, another key":  {forged, 0, Stranger},
-		"another cluster's new proxy": {foreigner, 0, Stranger},
+		"a member":                       {member, 3, Member, true},
+		"an earlier life":                {wiped, 2, Removed, true},
+		"a later joiner":                 {newcomer, 4, Newcomer, true},
+		"a member's ID, another key":     {forged, 0, Stranger, true},
+		"another cluster's new proxy":    {foreigner, 5, Newcomer, false},
+		"a member without a certificate": {must(NewIdentity(member.key, third)), 3, Member, false},
 	} {
 		for _, jump := range []time.Duration{0, year, -year, -50 * year} {
 			client, server := c.who.PeerConfig(), self.PeerConfig()
 			client.Time = func() time.Time { return time.Now().Add(jump) }
 			server.Time = func() time.Time { return time.Now().Add(-jump) }
 			state, err := shake(t, client, server)
-			if id, standing := self.Recognize(third, state); err != nil || id != c.id || standing != c.standing {
+			if id, standing := Recognize(third, state); err != nil || Certified(third, state) != c.certified || id != c.id || standing != c.standing {
 				t.Errorf("%s, clock off by %v: proxy %d with standing %d (%v)", name, jump, id, standing, err)
 			}
 		}
 	}
 }
 
-func clientOf(a *atlas.Atlas, host string, now *time.Time) *tls.Config {
+func clientOf(trustFile []byte, host string, now time.Time) *tls.Config {
 	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(must(CertificatePEM(a.Authority)))
-	return &tls.Config{RootCAs: roots, ServerName: host, Time: func() time.Time { return *now }}
+	roots.AppendCertsFromPEM(trustFile)
+	return &tls.Config{RootCAs: roots, ServerName: host, Time: func() time.Time { return now }}
 }
 
 func TestClientsVerifyTheAPI(t *testing.T) {
 	a, self := bootstrap()
 	other, _ := bootstrap()
-	now, server := time.Now(), self.APIConfig("127.0.0.1", "shop.example")
+	now, server := time.Now(), self.APIConfig()
 	for host, good := range map[string]bool{"127.0.0.1": true, "shop.example": true, "bank.example": false} {
-		if _, err := shake(t, clientOf(a, host, &now), server); (err == nil) != good {
+		if _, err := shake(t, clientOf(TrustFile(a), host, now), server); (err == nil) != good {
 			t.Errorf("as %s: %v", host, err)
 		}
 	}
-	if _, err := shake(t, clientOf(other, "shop.example", &now), server); err == nil {
+	if _, err := shake(t, clientOf(TrustFile(other), "shop.example", now), server); err == nil {
 		t.Error("another cluster's client accepted the certificate")
 	}
-	if bytes.Contains(must(CertificatePEM(a.Authority)), []byte(pemKey)) {
-		t.Error("the authority's key is handed to clients")
-	}
-}
-
-func TestServingCertificateRenewsWithoutAStop(t *testing.T) {
-	a, self := bootstrap()
-	now, jump := time.Now(), time.Duration(0)
-	r := &renewer{identity: self, hosts: []string{"shop.example"}, now: func() time.Time { return now.Add(jump) }}
-	client, server := clientOf(a, "shop.example", &now), &tls.Config{GetCertificate: r.certificate}
-	first := must(r.certificate(nil))
-	for week := range 20 {
-		now = now.Add(7 * 24 * time.Hour)
-		jump = map[int]time.Duration{10: -year, 15: year}[week]
-		if _, err := shake(t, client, server); err != nil {
-			t.Fatalf("in week %d: %v", week, err)
-		}
-	}
-	if _, err := shake(t, client, &tls.Config{Certificates: []tls.Certificate{*first}}); err == nil {
-		t.Error("the first certificate never expired")
+	if _, err := shake(t, clientOf(TrustFile(a), "shop.example", now.Add(certificateLife+time.Minute)), server); err == nil {
+		t.Error("the certificate never expires")
 	}
 }
 

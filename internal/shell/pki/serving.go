@@ -1,73 +1,98 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
-	"crypto/x509/pkix"
-	"net"
-	"sync"
+	"errors"
+	"slices"
 	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
 )
 
-const (
-	servingLife = 30 * 24 * time.Hour
-	renewBefore = 20 * 24 * time.Hour
-)
+// firstCertificateWait is how long a client's handshake waits for a proxy that has just joined.
+const firstCertificateWait = 3 * time.Second
 
-// APIConfig is the TLS configuration for serving clients under some host names
-// or addresses. Its certificate renews itself, with a fresh key, for as long as
-// it is used. Clients verify it against CertificatePEM.
-func (i *Identity) APIConfig(hosts ...string) *tls.Config {
-	r := &renewer{identity: i, hosts: hosts, now: time.Now}
-	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: r.certificate}
+// Certificate is what an authority has signed for a proxy.
+type Certificate struct {
+	Authority []byte   `json:"authority"`
+	DER       []byte   `json:"der"`
+	Hosts     []string `json:"hosts"`
+
+	leaf *x509.Certificate // set by Identity.Accept
 }
 
-// renewer keeps a serving certificate fresh. Certificates are valid from dawn
-// and replaced only by ones that last longer, so a jump of this proxy's clock
-// in either direction leaves clients with one that they accept.
-type renewer struct {
-	identity *Identity
-	hosts    []string
-	now      func() time.Time
-
-	mu      sync.Mutex
-	current *tls.Certificate
-	expires time.Time
-}
-
-func (r *renewer) certificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	// Round drops the monotonic reading: expiry is a matter of wall time.
-	if now := r.now().Round(0); now.Add(renewBefore).After(r.expires) {
-		if err := r.renew(now.Add(servingLife)); err != nil {
-			return nil, err
-		}
-	}
-	return r.current, nil
-}
-
-func (r *renewer) renew(expires time.Time) error {
-	key, err := NewKey()
-	if err != nil {
+// Accept checks a certificate, and from then on shows it in place of any other from its authority.
+func (i *Identity) Accept(c Certificate) (err error) {
+	if c.leaf, err = i.check(c); err != nil {
 		return err
 	}
-	template := &x509.Certificate{
-		Subject:   pkix.Name{CommonName: r.identity.name},
-		NotBefore: dawn, NotAfter: expires,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if len(i.certificates) == 0 {
+		close(i.certified)
 	}
-	for _, host := range r.hosts {
-		if ip := net.ParseIP(host); ip != nil {
-			template.IPAddresses = append(template.IPAddresses, ip)
-		} else if host != "" {
-			template.DNSNames = append(template.DNSNames, host)
-		}
+	// One from a former authority stays until the current has signed, for clients that still trust it.
+	hasCurrent := len(i.atlas.Authorities) > 0 && (c.from(i.atlas.Authorities[0]) || find(i.certificates, i.atlas.Authorities[0]) != nil)
+	outdated := func(old Certificate) bool {
+		return bytes.Equal(old.Authority, c.Authority) || hasCurrent && !slices.ContainsFunc(i.atlas.Authorities, old.from)
 	}
-	der, err := r.identity.ca.issue(template, key)
-	if err != nil {
-		return err
-	}
-	r.current, r.expires = &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key.private}, expires
+	i.certificates = append(slices.DeleteFunc(slices.Clone(i.certificates), outdated), c)
 	return nil
+}
+
+func (i *Identity) check(c Certificate) (*x509.Certificate, error) {
+	leaf, err := x509.ParseCertificate(c.DER)
+	if err != nil {
+		return nil, err
+	}
+	if !certifies(c.Authority, leaf, i.self) {
+		return nil, errors.New("that is not the authority's certificate for this proxy")
+	}
+	return leaf, nil
+}
+
+func (c Certificate) from(ca atlas.Authority) bool { return bytes.Equal(c.Authority, ca.Certificate) }
+
+func find(certificates []Certificate, ca atlas.Authority) *Certificate {
+	at := slices.IndexFunc(certificates, func(c Certificate) bool { return c.from(ca) })
+	if at < 0 {
+		return nil
+	}
+	return &certificates[at]
+}
+
+// serving picks the certificate for clients, or returns nil. They may not know the next authority
+// before its rotation is finished, so that one's is shown only for want of a better.
+func (i *Identity) serving(now time.Time) *Certificate {
+	a, certificates := i.state()
+	var expired *Certificate
+	for _, ca := range published(a) {
+		switch c := find(certificates, ca); {
+		case c == nil:
+		case now.Before(c.leaf.NotAfter):
+			return c
+		case expired == nil:
+			expired = c
+		}
+	}
+	if expired == nil && len(certificates) > 0 {
+		return &certificates[len(certificates)-1]
+	}
+	return expired
+}
+
+// APIConfig is the TLS configuration for serving clients, who verify it against TrustFile.
+// Each handshake gets the certificate that is right at that moment.
+func (i *Identity) APIConfig() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		select {
+		case <-i.certified:
+		case <-time.After(firstCertificateWait):
+			return nil, errors.New("no keeper has given this proxy a certificate yet")
+		}
+		c := i.serving(time.Now())
+		return &tls.Certificate{Certificate: [][]byte{c.DER}, Leaf: c.leaf, PrivateKey: i.key.private}, nil
+	}}
 }

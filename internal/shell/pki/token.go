@@ -33,17 +33,17 @@ func NewToken(name string, scopes atlas.Scopes, prefixes []string, expires objec
 	}
 }
 
-// NewJoinToken makes a token with which proxies can join until it expires. The
-// secret includes the fingerprint of the cluster's authority, so that a joiner
-// never shows it to an impostor.
-func NewJoinToken(name string, authority []byte, expires object.Millis) (string, atlas.Token, error) {
-	ca, err := parseAuthority(authority)
-	if err != nil {
-		return "", atlas.Token{}, err
-	}
-	pin := fingerprint(ca.cert)
-	secret := joinPrefix + hex.EncodeToString(pin[:]) + "_" + rand.Text()
-	return secret, atlas.Token{Name: name, Hash: Hash(secret), Scopes: atlas.ScopeJoin, Expires: expires}, nil
+// NewJoinToken makes a token with which proxies can join until it expires. The secret includes
+// the fingerprint of an authority, so that a joiner never shows it to an impostor.
+func NewJoinToken(name string, ca atlas.Authority, expires object.Millis) (string, atlas.Token) {
+	secret := joinPrefix + Fingerprint(ca.Certificate) + "_" + rand.Text()
+	return secret, atlas.Token{Name: name, Hash: Hash(secret), Scopes: atlas.ScopeJoin, Expires: expires, Pins: ca.Began}
+}
+
+// Newest is the authority that a new join token should pin, to outlast a rotation that is under way.
+func Newest(a *atlas.Atlas) atlas.Authority {
+	authorities := published(a)
+	return authorities[len(authorities)-1]
 }
 
 // Hash is what the atlas keeps of a secret. Secrets have 128 random bits, so a
@@ -70,12 +70,8 @@ func Authenticate(a *atlas.Atlas, secret string, now object.Millis) (*atlas.Toke
 }
 
 // pinOf reads the authority's fingerprint from a join token.
-func pinOf(secret string) ([sha256.Size]byte, bool) {
+func pinOf(secret string) (string, bool) {
 	rest, isJoin := strings.CutPrefix(secret, joinPrefix)
-	digits, _, _ := strings.Cut(rest, "_")
-	pin, err := hex.DecodeString(digits)
-	if !isJoin || err != nil || len(pin) != sha256.Size {
-		return [sha256.Size]byte{}, false
-	}
-	return [sha256.Size]byte(pin), true
+	pin, _, _ := strings.Cut(rest, "_")
+	return pin, isJoin && len(pin) == hex.EncodedLen(sha256.Size)
 }

@@ -16,7 +16,7 @@ import (
 // BootstrapConfig is what a cluster is created from. All of it is secret.
 type BootstrapConfig struct {
 	Settings   atlas.Settings `json:"settings"`
-	Authority  []byte         `json:"authority"`
+	Authority  pki.Authority  `json:"authority"`
 	AdminToken string         `json:"admin_token"`
 	JoinToken  string         `json:"join_token"`
 	Tokens     []atlas.Token  `json:"tokens"` // the atlas's records of those two
@@ -39,22 +39,19 @@ func NewBootstrapConfig(settings atlas.Settings, joinFor time.Duration) (*Bootst
 	if joinFor != 0 {
 		expires = object.Millis(time.Now().Add(joinFor).UnixMilli())
 	}
-	joinSecret, join, err := pki.NewJoinToken("first-join", authority, expires)
-	if err != nil {
-		return nil, err
-	}
+	joinSecret, join := pki.NewJoinToken("first-join", atlas.Authority{Began: atlas.FirstAuthority, Certificate: authority.Certificate}, expires)
 	adminSecret, admin := pki.NewToken("admin", atlas.ScopeRead|atlas.ScopeWrite|atlas.ScopeCall|atlas.ScopeAdmin, nil, 0)
 	return &BootstrapConfig{settings, authority, adminSecret, joinSecret, []atlas.Token{admin, join}}, nil
 }
 
 // ClientTLS is what a client needs to trust the cluster's proxies.
 func (c *BootstrapConfig) ClientTLS() (*tls.Config, error) {
-	certificate, err := pki.CertificatePEM(c.Authority)
+	certificate, err := x509.ParseCertificate(c.Authority.Certificate)
 	if err != nil {
 		return nil, err
 	}
 	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(certificate)
+	roots.AddCert(certificate)
 	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}, nil
 }
 
@@ -73,8 +70,11 @@ func Bootstrap(dir string, first atlas.JoinRequest, bootstrapConfig *BootstrapCo
 		return fmt.Errorf("%s already belongs to a cluster: start it with fletch serve, or choose an empty folder", dir)
 	}
 	first.PublicKey = f.key.Public()
-	if err := f.adopt(atlas.Bootstrap(first, bootstrapConfig.Settings, bootstrapConfig.Authority, bootstrapConfig.Tokens...)); err != nil {
+	if err := pki.KeepFirstKey(dir, bootstrapConfig.Authority); err != nil {
+		return explainDisk(dir, err)
+	}
+	if err := f.adopt(atlas.Bootstrap(first, bootstrapConfig.Settings, bootstrapConfig.Authority.Certificate, bootstrapConfig.Tokens...)); err != nil {
 		return err
 	}
-	return f.publishAuthority()
+	return pki.PublishTrust(dir, f.atlas)
 }

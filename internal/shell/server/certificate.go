@@ -11,10 +11,11 @@ import (
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
 
-// clientTLS is how clients are served at a URL; nil means plain HTTP.
-func (c *Config) clientTLS(identity *pki.Identity, clientURL string) (*tls.Config, error) {
-	own := c.CertFile != "" || c.KeyFile != ""
-	switch {
+func (c *Config) ownCertificate() bool { return c.CertFile != "" || c.KeyFile != "" }
+
+// clientTLS is how clients are served; nil means plain HTTP.
+func (c *Config) clientTLS(identity *pki.Identity) (*tls.Config, error) {
+	switch own := c.ownCertificate(); {
 	case c.PlainHTTP && own:
 		return nil, errors.New("--plain-http and --tls-cert rule each other out")
 	case c.PlainHTTP:
@@ -28,11 +29,19 @@ func (c *Config) clientTLS(identity *pki.Identity, clientURL string) (*tls.Confi
 		}
 		return &tls.Config{GetCertificate: files.current, MinVersion: tls.VersionTLS12}, nil
 	}
-	u, err := url.Parse(clientURL)
+	return identity.APIConfig(), nil
+}
+
+// certifiedHosts are those under which the cluster's authority should let this proxy serve clients.
+func (c *Config) certifiedHosts() ([]string, error) {
+	if c.PlainHTTP || c.ownCertificate() {
+		return nil, nil
+	}
+	u, err := url.Parse(c.Self.URL)
 	if err != nil {
 		return nil, err
 	}
-	return identity.APIConfig(append([]string{u.Hostname(), "localhost", "127.0.0.1", "::1"}, c.TLSNames...)...), nil
+	return append([]string{u.Hostname(), "localhost", "127.0.0.1", "::1"}, c.TLSNames...), nil
 }
 
 const rereadEvery = 10 * time.Second

@@ -144,7 +144,7 @@ func TestAMistakeInTheCertificatesFlagsIsExplained(t *testing.T) {
 		"--tls-cert and --tls-key: open":       {CertFile: "missing.pem", KeyFile: "missing.pem"},
 		"rule each other out":                  {CertFile: "fullchain.pem", KeyFile: "privkey.pem", PlainHTTP: true},
 	} {
-		if _, err := config.clientTLS(nil, ""); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := config.clientTLS(nil); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}

@@ -15,12 +15,10 @@ import (
 	"github.com/halden-market/fletch/internal/shell/raftlog"
 )
 
-// What a data folder holds, beside pki.KeyFile.
+// What a data folder holds, beside the files of package pki.
 const (
-	// AuthorityFile has the certificate by which clients know the cluster.
-	AuthorityFile = "ca.pem"
-	storeFolder   = "store"
-	formerFolder  = "store.removed"
+	storeFolder  = "store"
+	formerFolder = "store.removed"
 )
 
 // folder is an open data folder.
@@ -51,6 +49,9 @@ func (f *folder) loadKey() (err error) {
 		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
+		if err := pki.EraseKeys(f.dir); err != nil {
+			return err
+		}
 	} else if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return explainDisk(f.dir, fmt.Errorf("%w: %s is missing", raftlog.ErrCorrupt, path))
 	}
@@ -62,14 +63,6 @@ func (f *folder) loadKey() (err error) {
 func (f *folder) adopt(a *atlas.Atlas) error {
 	f.atlas = a
 	return explainDisk(f.dir, f.store.SaveAtlas(a))
-}
-
-func (f *folder) publishAuthority() error {
-	certificate, err := pki.CertificatePEM(f.atlas.Authority)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(filepath.Join(f.dir, AuthorityFile), certificate, 0o644)
 }
 
 // setAside empties a closed data folder, keeping its store in case it is missed.

@@ -76,6 +76,7 @@ type server struct {
 	api      *api.Server
 	metrics  *shellMetrics
 	webhooks *webhook.Sender
+	trust    *trust
 
 	serial   uint64        // the last one given to the disk
 	removed  chan struct{} // closed when a peer says so
@@ -113,13 +114,16 @@ func (s *server) start() (err error) {
 	}
 	s.self = identity.ID()
 	self := a.Proxy(s.self)
-	if err := errors.Join(s.config.agreesWith(a, self), s.folder.publishAuthority()); err != nil {
+	if err := errors.Join(s.config.agreesWith(a, self), pki.PublishTrust(s.config.Dir, a)); err != nil {
 		return err
 	}
 	// If this identity turns out to be removed, the proxy rejoins with the same name and addresses.
 	s.config.Self = atlas.JoinRequest{Name: self.Name, Region: a.Regions[self.Region].Name, Addr: self.Addr, URL: cmp.Or(s.config.Self.URL, self.URL)}
-	tlsConfig, err := s.config.clientTLS(identity, s.config.Self.URL)
+	tlsConfig, err := s.config.clientTLS(identity)
 	if err != nil {
+		return err
+	}
+	if s.trust, err = newTrust(s, identity); err != nil {
 		return err
 	}
 	if err := s.startCore(); err != nil {
@@ -140,6 +144,7 @@ func (s *server) start() (err error) {
 	})
 	s.webhooks = webhook.NewSender()
 	s.startAPI(tlsConfig, clients) // first, since a round may have work for it
+	s.trust.start(s.metrics.registry, tlsConfig)
 	go s.loop.run(s.deliver)
 	s.config.Log.Info("started", "name", self.Name, "id", s.self, "url", self.URL, "peer_addr", self.Addr, "atlas", a.Version, "cluster_version", a.Format.InUse, "memory_bytes", s.config.Memory)
 	return nil
@@ -181,6 +186,7 @@ func (s *server) startLinks(identity *pki.Identity, peers net.Listener) (err err
 		Outdated: func(why error) { s.outdated <- why },
 		Refused:  func(id object.ProxyID) { s.loop.enqueue(func() { s.core.Suspect(id) }, maxRequests) },
 		Admit:    s.admit,
+		Answer:   s.trust.keeper.Answer,
 		Wall:     func() object.Millis { return s.Stats().Wall },
 		Emulate:  s.config.Emulate, NoDelays: s.config.NoDelays,
 		Log: s.config.Log,
@@ -216,6 +222,7 @@ func (s *server) deliver(output *node.Output) {
 	s.warnIfSlow("round", clock.Mono()-s.loop.began)
 	if output.Atlas != nil {
 		s.links.SetAtlas(output.Atlas)
+		s.trust.setAtlas(output.Atlas)
 		version := output.Atlas.Version
 		s.folder.store.CacheAtlas(output.Atlas, func() { s.loop.enqueue(func() { s.core.AtlasSaved(version) }, unlimited) })
 	}
@@ -287,6 +294,7 @@ func (s *server) supervise(ctx context.Context) error {
 // gone handles this proxy's removal. One that happens while it runs is final. After an
 // earlier one it joins afresh, because whoever starts a proxy wants it in the cluster.
 func (s *server) gone() error {
+	s.trust.removed = true
 	if !s.loop.heard.Load() {
 		return errOutlived
 	}
@@ -323,5 +331,6 @@ func (s *server) stop() {
 	both.Go(func() { _ = s.api.Shutdown(ctx) })
 	both.Go(func() { _ = s.links.Close() })
 	both.Wait()
+	s.trust.stop()
 	s.config.Log.Info("stopped")
 }

@@ -29,6 +29,7 @@ type acceptor struct {
 	receiveBulk func(*session, *peer)
 	listener    net.Listener
 	admit       pki.Admit
+	answer      func(*atlas.Atlas, object.ProxyID, []byte) []byte
 	wall        func() object.Millis
 	limiter     handshakeLimiter
 }
@@ -84,7 +85,14 @@ func (ac *acceptor) serveJoin(s *session) {
 // right to know, and the result is nil.
 func (ac *acceptor) identify(s *session) *peer {
 	a, _ := ac.table.currentAtlas()
-	id, standing := ac.handshaker.identity.Recognize(a, s.ConnectionState())
+	id, standing := pki.Recognize(a, s.ConnectionState())
+	if standing == pki.Newcomer && !pki.Certified(a, s.ConnectionState()) {
+		// It may have no certificate yet, or one from an authority that this atlas lacks. It is told nothing meanwhile.
+		a = ac.fetcher.awaitProxy(id)
+		if id, standing = pki.Recognize(a, s.ConnectionState()); standing == pki.Newcomer {
+			standing = pki.Stranger
+		}
+	}
 	if standing == pki.Stranger {
 		ac.refused.Add(1)
 		return nil
@@ -99,7 +107,7 @@ func (ac *acceptor) identify(s *session) *peer {
 	}
 	if standing == pki.Newcomer {
 		a = ac.fetcher.awaitProxy(id)
-		id, standing = ac.handshaker.identity.Recognize(a, s.ConnectionState())
+		id, standing = pki.Recognize(a, s.ConnectionState())
 	}
 	return ac.member(s, a, id, standing)
 }
@@ -137,6 +145,8 @@ func (ac *acceptor) serve(s *session, p *peer) (linked bool) {
 		if ac.handshaker.say(s, sayWelcome, a) == nil {
 			_ = writeBulk(s, ac.self, p.id, wire.Append(nil, a))
 		}
+	case wantAnswer:
+		ac.serveQuestion(s, a, p)
 	default:
 		_ = ac.handshaker.say(s, sayRefused, a)
 	}

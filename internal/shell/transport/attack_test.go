@@ -19,10 +19,11 @@ import (
 )
 
 // forge makes an identity for a fresh key under any ID, signed by an authority.
-func forge(authority []byte, id object.ProxyID) *pki.Identity {
+func forge(authority pki.Authority, id object.ProxyID) *pki.Identity {
 	key := must(pki.NewKey())
-	a := &atlas.Atlas{Authority: authority, Proxies: []atlas.Proxy{{ID: id, PublicKey: key.Public()}}}
-	return must(pki.NewIdentity(key, a))
+	a := &atlas.Atlas{Authorities: []atlas.Authority{{Certificate: authority.Certificate}}, Proxies: make([]atlas.Proxy, id)}
+	a.Proxies[id-1] = atlas.Proxy{ID: id, PublicKey: key.Public()}
+	return certified(authority, key, a)
 }
 
 // intrude says hello and sends bytes without waiting for leave. It returns all
@@ -53,24 +54,26 @@ func TestOnlyMembersCanSpeakOrListen(t *testing.T) {
 	c := planCluster(t, "a", "a", "a")
 	c.edit(func(a *atlas.Atlas) { a.Proxies[2].State = atlas.Removed })
 	victim := c.node(1)
+	victim.answer = func(*atlas.Atlas, object.ProxyID, []byte) []byte { return []byte("a secret") }
 	c.start(victim, c.atlas)
 	old := must(pki.NewIdentity(c.node(2).key, c.atlas)).PeerConfig()
 	old.MinVersion, old.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
 	stolen := must(pki.NewIdentity(c.node(2).key, c.atlas)).PeerConfig()
 	stolen.Certificates = []tls.Certificate{{
 		Certificate: stolen.Certificates[0].Certificate,
-		PrivateKey:  forge(c.atlas.Authority, 2).PeerConfig().Certificates[0].PrivateKey,
+		PrivateKey:  forge(c.authority, 2).PeerConfig().Certificates[0].PrivateKey,
 	}}
 	for name, config := range map[string]*tls.Config{
 		"no certificate":                  {InsecureSkipVerify: true, NextProtos: []string{pki.PeerProtocol}},
 		"another cluster's proxy":         forge(must(pki.NewAuthority()), 2).PeerConfig(),
 		"a removed proxy":                 must(pki.NewIdentity(c.node(3).key, c.atlas)).PeerConfig(),
-		"a member's ID and a stolen CA":   forge(c.atlas.Authority, 2).PeerConfig(),
-		"a future ID and a stolen CA":     forge(c.atlas.Authority, 4).PeerConfig(),
+		"a member's ID and a stolen CA":   forge(c.authority, 2).PeerConfig(),
+		"a future ID and a stolen CA":     forge(c.authority, 4).PeerConfig(),
+		"a future ID and another CA":      forge(must(pki.NewAuthority()), 4).PeerConfig(),
 		"a member's certificate, not key": stolen,
 		"TLS 1.2":                         old,
 	} {
-		for _, want := range []helloKind{wantLink, wantBulk, wantAtlas} {
+		for _, want := range []helloKind{wantLink, wantBulk, wantAtlas, wantAnswer} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				said := intrude(t, victim, config, hello{format.Newest, format.Newest, want, 1 << 40, 1}, messageFrom(2))
@@ -103,7 +106,7 @@ func TestImpostorAtAMembersAddressHearsNothing(t *testing.T) {
 	victim, member := c.node(1), c.node(2)
 	c.start(victim, c.atlas)
 	victim.tell(member, 1)
-	conn := tls.Server(must(member.listener.Accept()), forge(c.atlas.Authority, 2).PeerConfig())
+	conn := tls.Server(must(member.listener.Accept()), forge(c.authority, 2).PeerConfig())
 	defer func() { _ = conn.Close() }()
 	_ = conn.SetDeadline(time.Now().Add(timeout))
 	if heard, err := io.ReadAll(conn); len(heard) > 0 || errors.Is(err, os.ErrDeadlineExceeded) {

@@ -24,6 +24,8 @@ type cluster struct {
 	atlas   *atlas.Atlas
 	nodes   []*node
 	emulate bool
+
+	authority pki.Authority
 }
 
 type node struct {
@@ -35,6 +37,7 @@ type node struct {
 	listener net.Listener
 	removed  chan struct{}
 	admit    pki.Admit
+	answer   func(*atlas.Atlas, object.ProxyID, []byte) []byte
 	refused  sync.Map         // has the peers whose ports have refused it
 	deliver  func([]Envelope) // in place of the inbox
 
@@ -65,7 +68,8 @@ func (c *cluster) enlist(region, addr string) *node {
 	c.t.Cleanup(n.kill)
 	who := atlas.JoinRequest{Name: fmt.Sprint(region, "-", n.id), Region: region, Addr: n.addr, PublicKey: n.key.Public()}
 	if c.atlas == nil {
-		c.atlas = atlas.Bootstrap(who, atlas.DefaultSettings(), must(pki.NewAuthority()))
+		c.authority = must(pki.NewAuthority())
+		c.atlas = atlas.Bootstrap(who, atlas.DefaultSettings(), c.authority.Certificate)
 	} else {
 		c.edit(func(a *atlas.Atlas) { _ = a.Do(atlas.Command{Join: &who}) })
 	}
@@ -92,10 +96,18 @@ func (c *cluster) start(n *node, a *atlas.Atlas) {
 		deliver = func(batch []Envelope) { <-started; n.take(batch) }
 	}
 	n.Links = must(Start(Config{
-		Identity: must(pki.NewIdentity(n.key, a)), Atlas: a, Listener: n.listener, Emulate: c.emulate,
-		Deliver: deliver, Removed: func() { close(n.removed) }, Admit: n.admit, ReadSnapshot: n.readSnapshot,
+		Identity: certified(c.authority, n.key, a), Atlas: a, Listener: n.listener, Emulate: c.emulate,
+		Deliver: deliver, Removed: func() { close(n.removed) }, Admit: n.admit, Answer: n.answer, ReadSnapshot: n.readSnapshot,
 		Refused: func(id object.ProxyID) { n.refused.Store(id, true) },
 	}))
+}
+
+func certified(ca pki.Authority, key *pki.Key, a *atlas.Atlas) *pki.Identity {
+	identity := must(pki.NewIdentity(key, a))
+	if err := identity.Accept(must(ca.Certify(a.Proxy(identity.ID()), nil, time.Now()))); err != nil {
+		panic(err)
+	}
+	return identity
 }
 
 // run starts all proxies and waits for their standing links.

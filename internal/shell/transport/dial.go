@@ -124,13 +124,13 @@ func (d *dialer) dial(p *peer) (*session, error) {
 		return nil, err
 	}
 	a, _ := d.table.currentAtlas()
-	id, standing := d.handshaker.identity.Recognize(a, s.ConnectionState())
+	id, standing := pki.Recognize(a, s.ConnectionState())
 	if id == p.id && standing == pki.Member {
 		return s, nil
 	}
 	defer s.end()
 	if standing == pki.Newcomer {
-		d.meetNewcomer(s, id)
+		d.meetNewcomer(s, id, pki.Certified(a, s.ConnectionState()))
 	}
 	return nil, fmt.Errorf("somebody else answers at %s", addr)
 }
@@ -154,14 +154,14 @@ func (d *dialer) dialBulk(p *peer) (*session, error) {
 //
 // An orphan, which has been away so long that nobody it knows is left, has only
 // the authority's signature to go by. It takes an atlas from the newcomer, and
-// nothing else. To abuse that takes the authority's key, a member's address and
-// cutting the orphan off from all others.
-func (d *dialer) meetNewcomer(s *session, id object.ProxyID) {
+// nothing else. To abuse that takes a member's address, cutting the orphan off from
+// all others, and the key of the authority or of a proxy that joined after it went.
+func (d *dialer) meetNewcomer(s *session, id object.ProxyID, certified bool) {
 	d.mu.Lock()
 	d.fetcher.suspectNewerAtlas(nil)
 	orphan := d.now()-d.table.lastLink > orphanedAfter
 	d.mu.Unlock()
-	if !orphan || d.handshaker.greet(s, wantAtlas) != nil {
+	if !orphan || !certified || d.handshaker.greet(s, wantAtlas) != nil {
 		return
 	}
 	if batch, err := readBulk(s, id); err == nil && len(batch) == 1 {

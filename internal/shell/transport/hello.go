@@ -41,6 +41,8 @@ const (
 	sayUnknown // "you are not in my atlas"
 	sayCrossed // "we dialed each other: keep the other connection"
 	sayRefused
+
+	wantAnswer // see Links.Ask
 )
 
 var errOldPeer = errors.New("its program is too old")
@@ -73,7 +75,6 @@ type session struct {
 type handshaker struct {
 	*base
 	table       *peerTable
-	tls         *tls.Config
 	identity    *pki.Identity
 	incarnation uint64 // tells this run of the proxy from earlier ones
 	onRemoved   func() // called at most once
@@ -88,7 +89,7 @@ func (h *handshaker) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.
 	if err != nil {
 		return nil, errors.Join(err, tcp.Close())
 	}
-	s := &session{Conn: side(socket, h.tls), socket: socket}
+	s := &session{Conn: side(socket, h.identity.PeerConfig()), socket: socket}
 	s.keep = context.AfterFunc(h.ctx, func() { _ = tcp.Close() })
 	if err = s.SetDeadline(time.Now().Add(handshakeTimeout)); err == nil {
 		err = s.Handshake()

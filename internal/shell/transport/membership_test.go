@@ -2,10 +2,13 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
 
@@ -20,7 +23,7 @@ func awaitRemoved(t *testing.T, n *node) {
 
 func TestJoinOnThePeerPort(t *testing.T) {
 	c := planCluster(t, "a")
-	secret, token, _ := pki.NewJoinToken("join", c.atlas.Authority, 0)
+	secret, token := pki.NewJoinToken("join", c.atlas.Authorities[0], 0)
 	c.edit(func(a *atlas.Atlas) { a.Tokens = append(a.Tokens, token) })
 	first := c.node(1)
 	first.admit = func(_ context.Context, who *atlas.JoinRequest) (*atlas.Atlas, error) {
@@ -45,6 +48,16 @@ func TestNewcomerAheadOfItsPeersConverges(t *testing.T) {
 	for _, n := range c.nodes[:4] {
 		t.Log("converged in", c.reach(newcomer, n, 1), c.reach(n, newcomer, 1))
 	}
+}
+
+func TestNewcomerWithAnUnknownAuthorityConverges(t *testing.T) {
+	c := planCluster(t, "a", "a").run()
+	c.authority = must(pki.NewAuthority())
+	c.edit(func(a *atlas.Atlas) { a.Authorities[0].Certificate = c.authority.Certificate })
+	newcomer := c.enlist("a", "127.0.0.1:0")
+	c.node(2).SetAtlas(c.atlas)
+	c.start(newcomer, c.atlas)
+	c.reach(newcomer, c.node(1), 1)
 }
 
 func TestAbsenteeFarBehindConverges(t *testing.T) {
@@ -74,6 +87,35 @@ func TestOrphanLearnsFromASuccessor(t *testing.T) {
 				c.reach(orphan, successor, 1)
 			}
 		})
+	}
+}
+
+func TestOrphanTakesNoAtlasOnTheWordOfAFormerAuthority(t *testing.T) {
+	t.Parallel()
+	c := planCluster(t, "a", "b")
+	orphan, gone := c.node(1), c.node(2)
+	thief := forge(c.authority, 3)
+	c.authority = must(pki.NewAuthority())
+	c.edit(func(a *atlas.Atlas) { a.Authorities[0].Certificate = c.authority.Certificate })
+	c.start(orphan, c.atlas)
+	for orphaned := false; !orphaned; {
+		orphaned = orphan.now() > orphanedAfter
+		conn := tls.Server(must(gone.listener.Accept()), thief.PeerConfig())
+		if n, _ := conn.Read(make([]byte, 1)); n > 0 {
+			t.Fatal("the orphan asked the thief for an atlas")
+		}
+		_ = conn.Close()
+	}
+}
+
+func TestAQuestionIsAnsweredWithTheAskersID(t *testing.T) {
+	c := planCluster(t, "a", "b")
+	c.node(1).answer = func(_ *atlas.Atlas, asker object.ProxyID, question []byte) []byte {
+		return fmt.Appendf(question, " from %d", asker)
+	}
+	c.run()
+	if answer, err := c.node(2).Ask(t.Context(), 1, []byte("hello")); string(answer) != "hello from 2" {
+		t.Errorf("the answer is %q, %v", answer, err)
 	}
 }
 

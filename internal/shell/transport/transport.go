@@ -51,6 +51,8 @@ type Config struct {
 	Refused func(object.ProxyID)
 	// Admit lets proxies join through this one. Nil turns them away.
 	Admit pki.Admit
+	// Answer is the other end of Links.Ask. It gets the atlas by which the asker is a member. Nil refuses questions.
+	Answer func(a *atlas.Atlas, asker object.ProxyID, question []byte) []byte
 	// Wall is the time against which join tokens expire; nil is the system's.
 	Wall func() object.Millis
 	// Emulate adds the delays of package world, and allows Slow and Isolate.
@@ -129,7 +131,7 @@ func Start(config Config) (*Links, error) {
 	l.fetcher = &atlasFetcher{base: b, table: table, sender: l.sender}
 	l.sender.unknownTarget = l.fetcher.suspectNewerAtlas
 	shaker := &handshaker{
-		base: b, table: table, tls: config.Identity.PeerConfig(), identity: config.Identity,
+		base: b, table: table, identity: config.Identity,
 		incarnation: rand.Uint64(), onRemoved: config.Removed, onOutdated: config.Outdated,
 	}
 	l.dialer = &dialer{
@@ -142,7 +144,7 @@ func Start(config Config) (*Links, error) {
 	}
 	l.acceptor = &acceptor{
 		base: b, table: table, handshaker: shaker, fetcher: l.fetcher, install: l.install, receiveBulk: l.bulk.receiveBulk,
-		listener: config.Listener, admit: config.Admit, wall: config.Wall,
+		listener: config.Listener, admit: config.Admit, answer: config.Answer, wall: config.Wall,
 	}
 	l.SetAtlas(config.Atlas)
 	l.tasks.Go(l.acceptor.listen)

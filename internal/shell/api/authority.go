@@ -1,0 +1,96 @@
+package api
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/pki"
+)
+
+func (s *Server) serveTrustFile(x *exchange) *problem {
+	x.SetContentType("text/plain")
+	x.SetBody(pki.TrustFile(s.backend.Atlas()))
+	return nil
+}
+
+func (s *adminHandlers) showAuthorities(x *exchange) *problem {
+	return x.answerWith(describeAuthorities(s.backend.Atlas()))
+}
+
+func (s *adminHandlers) beginRotation(x *exchange) *problem {
+	return s.changeAuthority(x, atlas.AuthorityChange{Begin: s.clock.now()}, "begin rotation", "")
+}
+
+func (s *adminHandlers) finishRotation(x *exchange) *problem {
+	id, p := authorityID(x)
+	if p != nil {
+		return p
+	}
+	return s.changeAuthority(x, atlas.AuthorityChange{Finish: id}, "finish rotation", x.name())
+}
+
+func (s *adminHandlers) cancelRotation(x *exchange) *problem {
+	id, p := authorityID(x)
+	if p != nil {
+		return p
+	}
+	return s.changeAuthority(x, atlas.AuthorityChange{Cancel: id}, "cancel rotation", x.name())
+}
+
+func authorityID(x *exchange) (atlas.Version, *problem) {
+	id, err := strconv.ParseUint(x.name(), 10, 64)
+	if err != nil || id == 0 {
+		return 0, invalid.because("a rotation is named by the id of its next authority, which GET /v1/authority shows")
+	}
+	return atlas.Version(id), nil
+}
+
+func (s *adminHandlers) nameKeepers(x *exchange) *problem {
+	var spec struct {
+		Proxies atlas.KeeperNames `json:"proxies"`
+	}
+	if p := s.readSpec(x, &spec); p != nil {
+		return p
+	}
+	if spec.Proxies == nil {
+		return invalid.because(`name the keepers, like {"proxies": ["osaka-1", "tokyo-1"]}; an empty list lets the cluster choose`)
+	}
+	return s.changeAuthority(x, atlas.AuthorityChange{NameKeepers: &spec.Proxies}, "name keepers", strings.Join(spec.Proxies, ","))
+}
+
+func (s *adminHandlers) changeAuthority(x *exchange, change atlas.AuthorityChange, verb, subject string) *problem {
+	result, p := s.command(x, atlas.Command{Authority: &change}, verb, subject)
+	if p != nil {
+		return p
+	}
+	return x.answerWith(describeAuthorities(result.Atlas))
+}
+
+func describeAuthorities(a *atlas.Atlas) client.Authorities {
+	described := client.Authorities{Current: describeAuthority(a, &a.Authorities[0]), KeeperNames: a.KeeperNames}
+	if next := a.NextAuthority(); next != nil {
+		described.Next = new(describeAuthority(a, next))
+	}
+	return described
+}
+
+func describeAuthority(a *atlas.Atlas, ca *atlas.Authority) client.Authority {
+	described := client.Authority{ID: uint64(ca.Began), Keepers: []client.Keeper{}, KeyLost: a.KeyLost(ca)}
+	if len(ca.Certificate) > 0 {
+		described.Certificate = string(pki.PEM(ca.Certificate))
+		described.Fingerprint = pki.Fingerprint(ca.Certificate)
+	}
+	if ca.BeganAt != 0 {
+		described.Began = time.UnixMilli(int64(ca.BeganAt)).UTC()
+	}
+	for _, k := range ca.Keepers {
+		proxy := a.Proxy(k.Proxy)
+		described.Keepers = append(described.Keepers, client.Keeper{
+			Name: proxy.Name, Region: a.Regions[proxy.Region].Name, Key: k.State.String(), State: proxy.State.String(),
+		})
+	}
+	return described
+}
