@@ -80,7 +80,7 @@ func TestConnectionsFollowTheTrustFile(t *testing.T) {
 		t.Fatal("with both authorities in the file, a connection does not work")
 	}
 	trust(newAuthority)
-	for deadline := time.Now().Add(time.Minute); oldWorks(); {
+	for deadline := time.Now().Add(20 * time.Second); oldWorks(); {
 		if time.Now().After(deadline) {
 			t.Fatal("a connection has outlived its authority")
 		}

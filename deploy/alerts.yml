@@ -151,6 +151,30 @@ groups:
           summary: "{{ $labels.instance }} is about to close idle connections to make room."
           action: Raise its limits on connections and open files, or add proxies to its region.
 
+      - alert: FletchCertificateExpiring
+        expr: fletch_certificate_left_seconds < 14 * 86400
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Clients will refuse {{ $labels.instance }} in {{ $value | humanizeDuration }}."
+          action: Renew its --tls-cert. If it has none, it cannot reach a keeper, and its log and `fletch authority status` say why.
+
+      - alert: FletchFewKeepers
+        expr: max(fletch_authority_keepers) < 2
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} proxies that are up have the certificate authority's key."
+          action: "`fletch authority status` names them. Bring them back or name more. If the key is lost, rotate within 20 days."
+
+      - alert: FletchRotationUnfinished
+        expr: max(fletch_authority_rotation_seconds) > 7 * 86400
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A rotation of the certificate authority began {{ $value | humanizeDuration }} ago, and the old one still counts."
+          action: Give the clients that lack it the new trust file, and run `fletch authority finish`; or else `fletch authority cancel`.
+
       - alert: FletchClockAdrift
         expr: abs(fletch_clock_offset_seconds) > 5
         for: 10m

@@ -21,6 +21,9 @@ tests:
       - {series: 'fletch_client_connections{instance="a"}', values: 80x240}
       - {series: 'fletch_client_connections_limit{instance="a"}', values: 100x240}
       - {series: 'fletch_clock_offset_seconds{instance="a"}', values: 1x240}
+      - {series: 'fletch_certificate_left_seconds{instance="a"}', values: 1728000x240}
+      - {series: 'fletch_authority_keepers{instance="a"}', values: 2x240}
+      - {series: 'fletch_authority_rotation_seconds{instance="a"}', values: 86400x240}
       - {series: 'fletch_memory_pressure{instance="a"}', values: 0x238 1 0}
       - {series: 'fletch_memory_data_bytes{instance="a"}', values: 50x238 70 60}
       - {series: 'fletch_memory_data_limit_bytes{instance="a"}', values: 100x240}
@@ -49,6 +52,9 @@ tests:
       - {series: 'fletch_client_connections{instance="a"}', values: 95x240}
       - {series: 'fletch_client_connections_limit{instance="a"}', values: 100x240}
       - {series: 'fletch_clock_offset_seconds{instance="a"}', values: -9x240}
+      - {series: 'fletch_certificate_left_seconds{instance="a"}', values: 86400x240}
+      - {series: 'fletch_authority_keepers{instance="a"}', values: 1x240}
+      - {series: 'fletch_authority_rotation_seconds{instance="a"}', values: 700000x240}
       - {series: 'fletch_memory_pressure{instance="a"}', values: 1x238 0 1}
       - {series: 'fletch_memory_data_bytes{instance="a"}', values: 70x240}
       - {series: 'fletch_memory_data_limit_bytes{instance="a"}', values: 100x240}
@@ -80,6 +86,9 @@ tests:
           - {labels: '{alertname="FletchFollowUpsLate"}', value: 1}
           - {labels: '{alertname="FletchIssuerUnreachable"}', value: 1}
           - {labels: '{alertname="FletchConnectionsNearLimit"}', value: 1}
+          - {labels: '{alertname="FletchCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="FletchFewKeepers"}', value: 1}
+          - {labels: '{alertname="FletchRotationUnfinished"}', value: 1}
           - {labels: '{alertname="FletchClockAdrift"}', value: 1}
 
   - name: a cluster that is down altogether pages

@@ -69,6 +69,7 @@ These three were written after the fact.
 | | |
 |---|---|
 | [trust](trust.md) | why proxies know each other by pinned keys |
+| [keepers](keepers.md) | taking the authority's key off most disks, and one rotation for an old, a lost or a stolen key |
 | [metering-procedures](metering-procedures.md) | bounding a procedure's time and memory |
 | [memory](memory.md) | one budget for a proxy's memory, and how a holder can refuse a write |
 | [costly-calls](costly-calls.md) | a limit on real time, and a fair share of it for calls that use much |

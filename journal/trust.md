@@ -1,5 +1,7 @@
 # Trust: proxies are pinned keys, and the authority is for outsiders
 
+*The key has since left the atlas, and can be rotated: see [keepers](keepers.md). The pinned keys stand.*
+
 Three demands pull against each other: any proxy admits joiners and renews certificates with no special machine, a
 removed proxy cannot speak, and a clock that jumps by a year breaks no link. Nothing here was measured; the options were
 judged by the attacks that `internal/link/attack_test.go` and `internal/trust` now run.

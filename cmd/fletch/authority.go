@@ -68,6 +68,8 @@ func adviceOn(all client.Authorities) string {
 	switch next := all.Next; {
 	case next != nil && (next.KeyLost || slices.ContainsFunc(next.Keepers, removed)):
 		return "The next authority's key is lost, or left the cluster on a disk. Run `fletch authority cancel`, and rotate again."
+	case next != nil && !isKept(next):
+		return "The next authority's key has not reached its keepers. If those that were named are gone, name others with `fletch authority keepers`."
 	case next != nil:
 		return fmt.Sprintf("A rotation began at %s. Once every client trusts the next authority, run `fletch authority finish`.", next.Began.Format(time.RFC3339))
 	case all.Current.KeyLost:

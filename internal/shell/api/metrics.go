@@ -34,6 +34,7 @@ func newMetrics(s *Server) *metrics {
 	r := s.config.Registry
 	r.MustRegister(coreCollector{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	factory := promauto.With(r)
+	s.addAuthorityMetrics(factory)
 	phases := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "fletch_phase_seconds", Buckets: waitBuckets,
 		Help: "Where the waits of writes went: travel to the holder and back, gather of their objects, commit.",

@@ -144,7 +144,7 @@ func (s *server) start() (err error) {
 	})
 	s.webhooks = webhook.NewSender()
 	s.startAPI(tlsConfig, clients) // first, since a round may have work for it
-	s.trust.start(s.metrics.registry, tlsConfig)
+	s.trust.start()
 	go s.loop.run(s.deliver)
 	s.config.Log.Info("started", "name", self.Name, "id", s.self, "url", self.URL, "peer_addr", self.Addr, "atlas", a.Version, "cluster_version", a.Format.InUse, "memory_bytes", s.config.Memory)
 	return nil

@@ -2,14 +2,10 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"sync"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -57,8 +53,7 @@ func newTrust(s *server, identity *pki.Identity) (*trust, error) {
 	return t, nil
 }
 
-func (t *trust) start(registry *prometheus.Registry, clientTLS *tls.Config) {
-	t.addMetrics(promauto.With(registry), clientTLS)
+func (t *trust) start() {
 	var ctx context.Context
 	ctx, t.cancel = context.WithCancel(context.Background())
 	t.spawn(ctx, "write "+pki.TrustFileName, func(context.Context) error { return pki.PublishTrust(t.dir, t.cluster.Atlas()) })
@@ -124,41 +119,6 @@ func (t *trust) stop() {
 	if err := pki.EraseKeys(t.dir); err != nil {
 		t.log.Error("cannot erase the certificate authority's key", "error", err)
 	}
-}
-
-func (t *trust) addMetrics(add promauto.Factory, clientTLS *tls.Config) {
-	gauge := func(name, help string, read func(*atlas.Atlas) float64) {
-		add.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return read(t.cluster.Atlas()) })
-	}
-	gauge("fletch_authority_keepers", "Proxies that are up and have the certificate authority's key.", func(a *atlas.Atlas) float64 {
-		return float64(len(a.Keeping(&a.Authorities[0], atlas.Up)))
-	})
-	gauge("fletch_authority_keepers_removed", "Proxies that were removed while they may have had a certificate authority's key.", func(a *atlas.Atlas) (n float64) {
-		for _, ca := range a.Authorities {
-			for _, k := range ca.Keepers {
-				if a.Proxy(k.Proxy).State == atlas.Removed {
-					n++
-				}
-			}
-		}
-		return n
-	})
-	gauge("fletch_authority_rotation_seconds", "How long the rotation of the certificate authority has been under way, or 0.", func(a *atlas.Atlas) float64 {
-		if next := a.NextAuthority(); next != nil {
-			return t.cluster.Now().Sub(time.UnixMilli(int64(next.BeganAt))).Seconds()
-		}
-		return 0
-	})
-	if clientTLS == nil {
-		return
-	}
-	gauge("fletch_certificate_left_seconds", "How long the certificate that clients are shown will last.", func(*atlas.Atlas) float64 {
-		shown, err := clientTLS.GetCertificate(nil)
-		if err != nil {
-			return 0
-		}
-		return shown.Leaf.NotAfter.Sub(t.cluster.Now()).Seconds()
-	})
 }
 
 // pkiCluster implements pki.Cluster.
