@@ -133,7 +133,7 @@ func TestGrantsFollowDemandAndShrinkWithTheStock(t *testing.T) {
 		}
 		free = w.allotment(block(0), "r0").Free
 	}
-	if b := w.block(block(0)); b.Sold < 4900 || slices.Max(refills) < 10*refills[0] || refills[len(refills)-1] > 20 || len(refills) > 60 {
+	if b := w.block(block(0)); b.Sold < 4950 || slices.Max(refills) < 10*refills[0] || refills[len(refills)-1] > 10 || len(refills) > 60 {
 		t.Errorf("%d seats were sold at the allotment, which was filled to %v", b.Sold, refills)
 	}
 }
