@@ -17,10 +17,12 @@ const promised = 2 * time.Second
 
 // exit decides when a watcher hangs up. It goes by what the proxy had written, and not by what a busy
 // generator has got round to reading: the watcher leaves at the first heartbeat that was written
-// over 2 s after its end. One that has no stream or a silent one leaves after Linger, and none stays beyond Patience.
+// over 2 s after its end. Without one it leaves after Linger, as soon as it has no stream or has read all that
+// its stream has. None stays beyond Patience.
 type exit struct {
-	leave context.CancelFunc
-	end   atomic.Pointer[time.Time] // nil until it is known
+	leave     context.CancelFunc
+	end       atomic.Pointer[time.Time] // nil until it is known
+	streaming atomic.Bool
 }
 
 type exitKey struct{}
@@ -33,13 +35,20 @@ func (e *exit) attach(ctx context.Context) context.Context {
 
 func (e *exit) endAt(end time.Time) {
 	e.end.Store(&end)
+	time.AfterFunc(time.Until(end)+Linger, e.leaveIfStreamless)
 	time.AfterFunc(time.Until(end)+Patience, e.leave)
 }
 
-// past reports whether a time is more than some wait after the end.
+func (e *exit) leaveIfStreamless() {
+	if !e.streaming.Load() && e.past(time.Now(), Linger) {
+		e.leave()
+	}
+}
+
+// past reports whether a time is at least some wait after the end.
 func (e *exit) past(at time.Time, wait time.Duration) bool {
 	end := e.end.Load()
-	return end != nil && at.Sub(*end) > wait
+	return end != nil && at.Sub(*end) >= wait
 }
 
 // exitTransport shows each watcher's streams to its exit.
@@ -47,9 +56,7 @@ type exitTransport struct{ http.RoundTripper }
 
 func (t exitTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	body := &exitBody{exit: req.Context().Value(exitKey{}).(*exit), asked: time.Now()}
-	if body.exit.past(body.asked, Linger) {
-		body.exit.leave()
-	}
+	body.exit.leaveIfStreamless()
 	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
 		if secured, ok := got.Conn.(*tls.Conn); ok {
 			got.Conn = secured.NetConn()
@@ -58,6 +65,8 @@ func (t exitTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	}}
 	resp, err := t.RoundTripper.RoundTrip(req.WithContext(httptrace.WithClientTrace(req.Context(), trace)))
 	if err == nil && resp.StatusCode == http.StatusOK {
+		body.exit.leaveIfStreamless()
+		body.exit.streaming.Store(true)
 		body.conn.exit.Store(body.exit)
 		body.ReadCloser = resp.Body
 		resp.Body = body
@@ -96,6 +105,8 @@ func (b *exitBody) Read(p []byte) (int, error) {
 
 func (b *exitBody) Close() error {
 	b.conn.exit.CompareAndSwap(b.exit, nil)
+	b.exit.streaming.Store(false)
+	b.exit.leaveIfStreamless()
 	return b.ReadCloser.Close()
 }
 

@@ -85,3 +85,62 @@ func TestAStarvedWatcherIsJudgedByWhatItsProxyWrote(t *testing.T) {
 		})
 	}
 }
+
+// The proxy keeps to the protocol until the write, and then has some way of sending that late.
+func TestAProxyGainsNoTimeByWithholdingHeartbeats(t *testing.T) {
+	const event = "event: object\ndata: {\"key\":%q,\"version\":%d,\"value\":1}\n\n"
+	for name, reconnects := range map[string]bool{"behind other events": false, "behind a late answer": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			origin := time.Now()
+			var written atomic.Pointer[time.Time]
+			since := func(d time.Duration) bool { return written.Load() != nil && time.Since(*written.Load()) >= d }
+			proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				again := since(0)
+				if !again {
+					_, _ = fmt.Fprintf(w, event+event, "block", 1, "prices", 1)
+				}
+				for began, prices := time.Now(), 2; r.Context().Err() == nil; time.Sleep(50 * ms) {
+					switch {
+					case since(Linger + 2400*ms):
+						_, _ = fmt.Fprintf(w, event+event+": 9000\n\n", "block", 2, "prices", 1000)
+					case again:
+						continue
+					case !since(1900 * ms):
+						_, _ = fmt.Fprintf(w, ": %d\n\n", time.Since(began).Milliseconds())
+					case reconnects && since(2700*ms):
+						return
+					default:
+						prices++
+						_, _ = fmt.Fprintf(w, event, "prices", prices)
+					}
+					_ = http.NewResponseController(w).Flush()
+				}
+			}))
+			defer proxy.Close()
+			layout := &workload.Layout{Workload: workload.Workload{Phases: []workload.Phase{{Seconds: 1}}}}
+			all := []workload.Watcher{{Keys: [2]object.Key{"block", "prices"}}}
+			recorder := NewRecorder(all, func(history.Record) {})
+			crowd, err := NewCrowd(Config{
+				Layout: layout, Watchers: all, Recorder: recorder, Directory: [][]string{{proxy.URL}}, Token: "t",
+				Now: func() time.Duration { return time.Since(origin) },
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer crowd.Close()
+			if err := crowd.Gather(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			recorder.Answered(&object.Operation{Keys: []object.Key{"block"}, Writes: 1}, &object.Outcome{Versions: []object.Version{2}}, crowd.Now())
+			written.Store(new(time.Now()))
+			crowd.Disperse(t.Context())
+
+			phases := make([]report.Phase, 1)
+			Tally(&layout.Workload, []Part{{Notes: recorder.Notes()}}, phases)
+			if got := phases[0].Watch.Missed; got != 1 {
+				t.Errorf("%d watchers missed the write", got)
+			}
+		})
+	}
+}

@@ -10,14 +10,19 @@ import (
 	"time"
 )
 
-// heartbeatGap is the longest that a proxy may write nothing.
-const heartbeatGap = time.Second
+// drainTime is how long a watcher that has fallen behind reads on once its socket is empty. Its
+// window may have been full, and the rest of the backlog is then still with the proxy.
+const drainTime = time.Second
 
-// streamConn has its watcher leave after Linger if its proxy has fallen silent, so that no heartbeat
-// ends the stream. A timer cannot tell that from a generator that was not running, so it asks the socket.
+// streamConn has its watcher leave after Linger if no heartbeat has ended the stream by then, and it has
+// read all that there is. A timer cannot tell that from a generator that was not running, so it asks the socket.
 type streamConn struct {
 	*net.TCPConn
 	exit atomic.Pointer[exit] // nil unless it carries a stream
+
+	emptyAt    time.Time // when the socket was last found empty
+	readSince  bool      // something has been read since
+	caughtUpAt time.Time // when it was first found empty after the watcher had fallen behind
 }
 
 func dialStream(ctx context.Context, network, address string) (net.Conn, error) {
@@ -25,22 +30,46 @@ func dialStream(ctx context.Context, network, address string) (net.Conn, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &streamConn{TCPConn: conn.(*net.TCPConn)}, nil
+	return &streamConn{TCPConn: conn.(*net.TCPConn), emptyAt: time.Now()}, nil
 }
 
 func (c *streamConn) Read(p []byte) (int, error) {
-	for wait := heartbeatGap; ; wait = heartbeatGap / 10 {
-		if err := c.SetReadDeadline(time.Now().Add(wait)); err != nil {
+	for {
+		now, wait := time.Now(), drainTime/2
+		// Only the last seconds are worth a call to the system before each read.
+		if e := c.exit.Load(); e != nil && e.past(now, Linger-2*drainTime) {
+			if c.keepsUp(now) && e.past(now, Linger) {
+				e.leave()
+				return 0, context.Canceled
+			}
+			if left := e.end.Load().Add(Linger).Sub(now); left > 0 {
+				wait = min(wait, left)
+			}
+		} else {
+			wait = drainTime
+		}
+		if err := c.SetReadDeadline(now.Add(wait)); err != nil {
 			return 0, err
 		}
 		n, err := c.TCPConn.Read(p)
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			c.readSince = true
 			return n, err
 		}
-		if e := c.exit.Load(); e != nil && e.past(time.Now(), Linger) && c.empty() {
-			e.leave()
-		}
 	}
+}
+
+// keepsUp reports whether the socket is empty, and the watcher has not been behind for drainTime.
+func (c *streamConn) keepsUp(now time.Time) bool {
+	if !c.empty() {
+		return false
+	}
+	if c.readSince && now.Sub(c.emptyAt) > drainTime {
+		c.caughtUpAt = now
+	}
+	c.emptyAt = now
+	c.readSince = false
+	return now.Sub(c.caughtUpAt) >= drainTime
 }
 
 // empty reports whether nothing waits to be read.
