@@ -103,7 +103,7 @@ func (us *users) finish() error {
 		return c.where(func(m *Machine) bool { return c.member(m) && m.Running() && m.Keys() != c.issuer.Keys })
 	}
 	for deadline := c.now + settleLimit; len(behind()) > 0; c.Advance(time.Second) {
-		if c.now > deadline {
+		if c.now >= deadline {
 			return fmt.Errorf("%s stays at the issuer's keys %d, and the newest are %d", behind()[0], behind()[0].Keys(), c.issuer.Keys)
 		}
 		behind()[0].AskForKeys()

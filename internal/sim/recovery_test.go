@@ -117,7 +117,7 @@ func (w *recoveryTrial) play() error {
 	}
 	w.operate()
 	w.nemesis.caused++
-	return inTurn(w.storm, w.finish, w.settle, w.finishFollowUps, w.touchEverything, w.watchers.finish, w.finishBackups, w.finishRecoveries, w.checkVersions)
+	return inTurn(w.storm, w.finish, w.settle, w.finishFollowUps, w.touchEverything, w.watchers.finish, w.finishTheRest, w.finishRecoveries, w.checkVersions)
 }
 
 // finishRecoveries is for a shelf that is struck after the cluster has settled.

@@ -98,7 +98,7 @@ func (t *trial) guarded(step func() error) (err error) {
 func (t *trial) play() error {
 	for _, stage := range []func() error{
 		t.found, t.sale.stock, t.storm, t.finish, t.rebuild, t.settle, t.upgrade.finish, t.finishFollowUps, t.sale.finish,
-		t.limp, t.touchEverything, t.watchers.finish, t.users.finish, t.finishBackups, t.checkSuccessors, t.restore,
+		t.limp, t.touchEverything, t.watchers.finish, t.finishTheRest, t.checkSuccessors, t.restore,
 	} {
 		if err := stage(); err != nil && t.excusablyStranded() {
 			t.tracef("only right answers are promised now: %v", err)
@@ -211,10 +211,11 @@ func (t *trial) finishFollowUps() error {
 	})
 }
 
-// finishBackups checks for work left behind before it waits for the backups, as well as afterwards.
-func (t *trial) finishBackups() error {
+// finishTheRest checks for work left behind before it waits for the users' keys and the backups,
+// as well as afterwards. So neither wait is extra time for anything else.
+func (t *trial) finishTheRest() error {
 	began := t.now
-	return inTurn(t.rest, func() error { return t.backups.finish(began) }, t.rest)
+	return inTurn(t.rest, t.users.finish, func() error { return t.backups.finish(began) }, t.rest)
 }
 
 // touchEverything reads each key that was ever written, so that a lost write

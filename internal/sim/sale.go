@@ -208,10 +208,11 @@ func (s *sale) finish() error {
 	if misled {
 		c.Until(settleLimit, func() bool { return !c.clocks.misledSince(c.now) && c.Wall() > c.clocks.exposed })
 	}
+	began := c.now // the time that resolve takes is no extra time for the follow-ups
 	if err := s.resolve(); err != nil {
 		return err
 	}
-	if err := s.awaitFollowUps(); err != nil {
+	if err := s.awaitFollowUps(began); err != nil {
 		if misled {
 			return nil // a follow-up that was dated by clocks that ran ahead waits for that date
 		}
@@ -228,7 +229,8 @@ func (s *sale) finish() error {
 	for _, block := range s.blocks {
 		s.buyUp(block, 10, s.cluster.now+settleLimit)
 	}
-	if err := errors.Join(s.awaitBuyers(), s.awaitFollowUps()); err != nil {
+	bought := s.awaitBuyers()
+	if err := errors.Join(bought, s.awaitFollowUps(c.now)); err != nil {
 		return err
 	}
 	return s.checkTotals()
@@ -277,9 +279,9 @@ func (s *sale) awaitBuyers() error {
 
 // awaitFollowUps waits until all have run. It retries those that have failed, as the manual tells an
 // operator to: a proxy with an old atlas may not have known their procedure.
-func (s *sale) awaitFollowUps() error {
+func (s *sale) awaitFollowUps(since time.Duration) error {
 	c := s.cluster
-	for end := c.now + settleLimit; len(c.followUps.unfinished()) > 0; c.Advance(time.Second) {
+	for end := since + settleLimit; len(c.followUps.unfinished()) > 0; c.Advance(time.Second) {
 		if c.now > end {
 			return fmt.Errorf("follow-ups of the sale are unfinished: %v", c.followUps.unfinished())
 		}
