@@ -226,6 +226,8 @@ func (a *cutAttempt) merge() {
 type Restore struct {
 	// Loaded is set once all objects are in, and Done once the cluster is open.
 	Loaded, Done bool
+	// Paused keeps it from opening the cluster, for as long as a story leaves it set.
+	Paused bool
 	// Refusal is the last reason that the atlas has given for not beginning.
 	Refusal string
 
@@ -278,6 +280,10 @@ func (r *Restore) load(objects []wire.Restored) {
 }
 
 func (r *Restore) finish() {
+	if r.Paused {
+		r.again(r.finish)
+		return
+	}
 	end := &atlas.RestoreEnd{ID: r.id, Setup: r.backup.Setup}
 	r.cluster.anyRunning().Command(atlas.Command{EndRestore: end}, 5*time.Second, func(result node.CommandResult) {
 		r.Done = result.Status == object.Succeeded

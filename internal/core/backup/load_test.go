@@ -201,10 +201,8 @@ func TestAHalfRestoredClusterServesNothing(t *testing.T) {
 		early := story.Intercept(s, story.All[*wire.Read])
 		read, done := s.NewPending()
 		s.Machine("seoul-1").Read(key, time.Minute, done)
-		stuck := story.Intercept(s, func(l story.Sent[*wire.CommandRequest]) bool {
-			return l.Message.Command != nil && l.Message.Command.EndRestore != nil
-		})
 		r := s.StartRestore(b)
+		r.Paused = true
 		s.Await("the objects", func() bool { return r.Loaded })
 		early.End()
 		early.Deliver(s)
@@ -213,7 +211,6 @@ func TestAHalfRestoredClusterServesNothing(t *testing.T) {
 		if !s.Atlas().Restoring() || refused.Status != object.Unavailable || !strings.Contains(refused.Detail, "restore") || read.Answered {
 			t.Errorf("at the stage %q, a new read gets %+v and an early one %+v", s.Atlas().Restore.Stage, refused, read)
 		}
-		stuck.End()
 	})
 }
 
@@ -404,12 +401,12 @@ func TestNoDeployIsAcceptedThatARestoreWouldUndo(t *testing.T) {
 		old.Deploy("osaka-1", "jobs", jobs)
 		old.Create("osaka-2")
 		b, s := take(old), smaller(old)
-		loads := story.Intercept(s, story.All[*wire.RestoreRequest])
 		r := s.StartRestore(b)
-		s.Await("the loading", loads.Any)
+		r.Paused = true
+		s.Await("the objects", func() bool { return r.Loaded })
 		mended := atlas.Command{Deploy: &atlas.Module{Name: "jobs", Source: jobs + "# mended"}}
 		during := s.Command("seoul-1", mended)
-		loads.End()
+		r.Paused = false
 		s.Await("the restore", func() bool { return r.Done })
 		if during.Status != object.Invalid || !strings.Contains(during.Detail, "restore") {
 			t.Errorf("a deploy is answered with %s, and then the source is %q", story.Describe(object.Outcome{Status: during.Status}), s.Atlas().Module("jobs").Source)
