@@ -51,5 +51,5 @@ In the four that we traced, busy objects were being lent back and forth, or had 
 
 ## Known and left
 - A shelf that retires gives everything to one successor, and shedding must spread it afterwards.
-- An object is sent to the centre without a probe, so a partial cut can trap it in a parcel until the cut ends.
+- A partial cut that is under 3 s old can [trap objects](the-centre.md#a-centre-that-is-out-of-reach) on their way to the centre, until it ends.
 - Several stories may pass only at their own seed. One failed at 13 of 16 others, from a real bug.

@@ -87,6 +87,19 @@ Now a centre that has lagged by 4 ms for two seconds tells every proxy that it i
 **Some loads still collapse.** With 2,000 events at 55,000 operations a second (20 × 10), about 25,000 were answered with one centre, and about 35,000 with none or with a spread one. There the objects are too many for
 one thread, and too entangled for several: shelves spend their time passing wants on. We did not run that with the new rule, and expect no cure from it. Only refusing such baskets early would be one.
 
+## A centre that is out of reach
+A parcel cannot be taken back. So a holder that was cut off from the centre, while both served everybody else, trapped its contested objects until the cut ended. Migrations
+[probe their taker](outages.md#where-objects-may-go) for that reason, but a contested object cannot wait.
+
+| Option | Verdict |
+|---|---|
+| Probe at the first want from abroad, and at each loan | The first rush still waits a round trip. The slowest basket of our story took 615 ms, where 540 are allowed |
+| Every holder probes the centre every 2 s | Chosen. It is two small messages, and at 400 proxies 200 probes a second for the centre |
+
+Migrations at first shared those answers, and a story failed: a cart followed its user onto the centre's shelf, into a cut that was a second old. They still ask for themselves.
+On `gridlock` at 10 × 4, with two seeds, the first phase's p99 went from 225 and 228 ms to 224 and 218, and its longest wait from 696 and 739 to 924 and 736.
+A cut that is under 3 s old can still trap what is sent in one second, after which the lane counts as stalled.
+
 ## What is left
 The 750 ms are not met. Before anybody knows that an object is contested it is lent, and a basket that meets such a loan pays for it and then for the way to the centre: three crossings of up to 250 ms.
 A busy object with mostly local buyers is still lent to a basket that needs a busier one, and its own buyers wait for it meanwhile.

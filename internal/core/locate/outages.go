@@ -62,6 +62,9 @@ type listing struct {
 // probe is the last question to a shelf's holder, and the last answer. A time of 0 means never.
 type probe struct {
 	askedAt, answeredAt time.Duration
+	// confirmedAt is when the last answer came that Confirm was waiting for, and awaited is set while it waits.
+	confirmedAt time.Duration
+	awaited     bool
 }
 
 type outage struct {
@@ -98,23 +101,48 @@ func (o *Outages) InService(id object.ShelfID) {
 		}
 	}
 	delete(o.reported, id)
-	o.probes[id] = probe{o.probes[id].askedAt, o.router.env.Now}
+	p := o.probes[id]
+	p.answeredAt = o.router.env.Now
+	if p.awaited {
+		p.confirmedAt = p.answeredAt
+		p.awaited = false
+	}
+	o.probes[id] = p
 }
 
 // Confirm reports whether a shelf has lately told this proxy that it serves, and otherwise asks it.
 // That is more than the absence of an outage: it also shows that the two can reach each other.
 func (o *Outages) Confirm(id object.ShelfID) bool {
-	if at := o.probes[id].answeredAt; at != 0 && o.router.env.Now-at < confirmationLife && o.reported[id] == nil {
+	p := o.probes[id]
+	if o.holds(id, p.confirmedAt, confirmationLife) {
 		return true
 	}
+	p.awaited = true
+	o.probes[id] = p
 	o.ask(id, refreshGap)
 	return false
+}
+
+// InTouch is Confirm for a shelf that may be needed without notice. Called at every tick, it asks
+// before the last answer has expired. So it never waits, but takes seconds to notice a new cut.
+func (o *Outages) InTouch(id object.ShelfID) bool {
+	at := o.probes[id].answeredAt
+	if !o.holds(id, at, confirmationLife*2/3) {
+		o.ask(id, refreshGap)
+	}
+	return o.holds(id, at, confirmationLife)
+}
+
+// holds reports whether a shelf's answer is recent, and no voter has contradicted it.
+func (o *Outages) holds(id object.ShelfID, answeredAt, life time.Duration) bool {
+	return answeredAt != 0 && o.router.env.Now-answeredAt < life && o.reported[id] == nil
 }
 
 // ask probes a shelf's holder, unless it was probed within some time.
 func (o *Outages) ask(id object.ShelfID, within time.Duration) {
 	if e, last := o.router.env, o.probes[id]; last.askedAt == 0 || e.Now-last.askedAt >= within {
-		o.probes[id] = probe{e.Now, last.answeredAt}
+		last.askedAt = e.Now
+		o.probes[id] = last
 		e.Send(o.router.Holder(id), &wire.ServiceProbe{Shelf: id})
 	}
 }

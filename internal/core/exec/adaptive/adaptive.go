@@ -70,6 +70,7 @@ func (p *policy) Tick() {
 	maps.DeleteFunc(p.withdrawn, func(_ object.Key, at time.Duration) bool { return p.Env.Now-at > exec.AskAgainAfter })
 	p.rebalance()
 	p.sayIfFull()
+	p.probeCentre()
 }
 
 // Waiters leave only when a busy object does, each object moves by itself, and no queue travels.

@@ -23,11 +23,24 @@ const presumedRate = 2 * access.Busy
 // centre. It should not if its users are so far from there that it would migrate again.
 func (p *policy) contested(key object.Key) bool {
 	centre := p.Env.View.Shelf(p.Router.Centre())
-	if centre == nil || centre.Region == p.Stats.Region() || !p.Stats.Contested(key, p.Env.Now) || !p.Leader.CanGive(centre.ID) {
+	if centre == nil || centre.Region == p.Stats.Region() || !p.Stats.Contested(key, p.Env.Now) || !p.canSurrender(centre.ID) {
 		return false
 	}
 	_, wouldLeave := bestRegion(centre.Region, []*access.Use{p.Stats.Of(key)}, p.Env.View, p.Env.Now)
 	return !wouldLeave
+}
+
+// canSurrender reports whether the centre has lately answered. A parcel cannot be taken back, so
+// an object that was sent into a partial cut would be out of everybody's reach until that ended.
+func (p *policy) canSurrender(centre object.ShelfID) bool {
+	return p.Leader.CanGive(centre) && p.Router.Outages.InTouch(centre)
+}
+
+// probeCentre keeps finding out whether the centre is within reach, so that a contested object need not wait for that.
+func (p *policy) probeCentre() {
+	if centre := p.Router.Centre(); centre != 0 && centre != p.ID {
+		p.Router.Outages.InTouch(centre)
+	}
 }
 
 // surrender gives an object to the centre for good.
@@ -61,7 +74,7 @@ func (p *policy) onRecall(want *wire.Want) {
 	switch centre := want.Taker; {
 	case centre == p.ID && p.Object(key).Home != 0:
 		p.Leader.Stay(key)
-	case centre != p.ID && p.Leader.CanGive(centre):
+	case centre != p.ID && p.canSurrender(centre):
 		p.surrender(key, centre)
 	}
 }

@@ -2,6 +2,7 @@ package adaptive_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -255,5 +256,33 @@ func TestAFullCentreLeavesFurtherObjectsToTheNextShelf(t *testing.T) {
 	busy = false
 	if at := meetAt("second"); at != centre {
 		t.Errorf("when %s has room again, baskets meet at %s", centre, at)
+	}
+}
+
+// A parcel cannot be taken back, so the object would be out of everybody's reach until the cut ended.
+func TestNoObjectIsSentToACentreThatIsOutOfReach(t *testing.T) {
+	for name, fromHome := range map[string]bool{"of its home": true, "of its borrowers": false} {
+		t.Run(name, func(t *testing.T) {
+			s := openShop(t, 3)
+			home, centre := s.in(int(london))[1], s.MachineOf(s.centre())
+			counter, users := s.create(home, "counter"), []int{int(virginia), int(osaka), int(frankfurt), int(tokyo)}
+			var baskets []map[object.Key]string
+			for n := range 30 {
+				cart, block := s.create(s.in(users[n%4])[0], fmt.Sprint("cart", n)), s.create(s.in(users[(n+1)%4])[0], fmt.Sprint("block", n))
+				baskets = append(baskets, map[object.Key]string{cart[0]: "1", block[0]: "1", counter[0]: "1"})
+			}
+			far := slices.Concat(s.in(int(london)), s.in(int(frankfurt)), s.in(int(virginia)))
+			far = slices.DeleteFunc(far, func(m *sim.Machine) bool { return m == home && !fromHome })
+			s.Cut(far, []*sim.Machine{centre})
+			s.Advance(3 * time.Second)
+			for n, values := range baskets {
+				s.in(users[n%4])[0].Submit(s.Write(values), time.Second, func(node.Answer) {})
+				s.Advance(15 * time.Millisecond)
+			}
+			s.Advance(5 * time.Second)
+			if got := s.Get(s.in(int(tokyo))[2].Name, counter[0]).Outcome; got.Status != object.Succeeded {
+				t.Errorf("with %s cut off, a read gets %+v", centre, got)
+			}
+		})
 	}
 }
