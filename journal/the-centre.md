@@ -97,7 +97,7 @@ A parcel cannot be taken back. So a holder that was cut off from the centre, whi
 | Every holder probes the centre every 2 s | Chosen. It is two small messages, and at 400 proxies 200 probes a second for the centre |
 
 Migrations at first shared those answers, and a story failed: a cart followed its user onto the centre's shelf, into a cut that was a second old. They still ask for themselves.
-On `gridlock` at 10 × 4, with two seeds, the first phase's p99 went from 225 and 228 ms to 224 and 218, and its longest wait from 696 and 739 to 924 and 736.
+On `gridlock` at 10 × 4 with `--seconds 5`, at two seeds, the first phase's p99 went from 225 and 228 ms to 224 and 218, and its longest wait from 696 and 739 to 924 and 736.
 A cut that is under 3 s old can still trap what is sent in one second, after which the lane counts as stalled.
 
 ## What is left
