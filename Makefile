@@ -13,7 +13,7 @@ each = @set -e; for module in $(MODULES); do echo "$$module: $(1)"; (cd $$module
 TEST_JOBS ?= $(shell n=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? 1 : n / 4)))
 MODULE_TESTS := $(addprefix test-,$(MODULES))
 
-.PHONY: build dev compare figures test $(MODULE_TESTS) audit bin/audit clients bundle alerts race lint generate generated spec fuzz sim rotation mutation clean
+.PHONY: build dev compare figures test $(MODULE_TESTS) audit bin/audit clients bundle alerts monitoring race lint generate generated spec fuzz sim rotation mutation clean
 
 COMMIT = $(shell git describe --always --abbrev=12 --dirty=+changes --exclude '*' 2>/dev/null)
 
@@ -70,15 +70,22 @@ alerts: $(PROMTOOL)
 	$(PROMTOOL) check rules deploy/alerts.yml
 	$(PROMTOOL) test rules deploy/alerts_test.yml
 
-# Unpacked from Debian's package, since installing that would start a server. From Debian 13 on it is a package of its own.
-bin/promtool:
+# Runs the dashboard's queries in a real Prometheus that scrapes a cluster, and sends that cluster's traces to a real collector.
+PROMETHEUS ?= $(shell command -v prometheus || echo bin/prometheus)
+
+monitoring: $(PROMETHEUS)
+	go test -C test/monitoring -count 1 . -prometheus $(abspath $(PROMETHEUS))
+
+# Unpacked from Debian's package, since installing that would start a server. From Debian 13 on promtool is a package of its own.
+bin/promtool bin/prometheus:
 	@set -e; mkdir -p bin; dir=$$(mktemp -d); trap 'rm -r "$$dir"' EXIT; \
-	(cd "$$dir" && { apt-get download -qq promtool 2>/dev/null || apt-get download -qq prometheus; } && dpkg-deb -x *.deb .); \
-	cp "$$dir/usr/bin/promtool" $@
+	(cd "$$dir" && { apt-get download -qq $(@F) 2>/dev/null || apt-get download -qq prometheus; } && dpkg-deb -x *.deb .); \
+	cp "$$dir/usr/bin/$(@F)" $@
 
 lint: bin/golangci-lint
 	$(call each,$(CURDIR)/bin/golangci-lint run)
 	cd audit && ../bin/golangci-lint run
+	cd test/monitoring && ../../bin/golangci-lint run
 	cd tools && ../bin/golangci-lint run
 	cd tools/release && ../../bin/golangci-lint run
 

@@ -106,6 +106,7 @@ These three were written after the fact.
 | [timed-simulator](timed-simulator.md) | a simulator in which work takes time, and the collapses that it shows |
 | [models](models.md) | Spin models of parcels and rejoining, and the holes that they showed |
 | [breaking-the-rules](breaking-the-rules.md) | showing that the tests would notice a broken rule |
+| [observing](observing.md) | graphs in the console without a database, and traces that travel with their request |
 | [load-generator](load-generator.md) | load that is on time and does not flatter |
 | [stuck-operations](stuck-operations.md) | how the generator turned one stranded shelf into everybody's wait |
 | [dealing-the-load](dealing-the-load.md) | why each generator has a part of every region |

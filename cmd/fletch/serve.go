@@ -14,6 +14,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/shell/runtimetune"
 	"github.com/halden-market/fletch/internal/shell/server"
+	"github.com/halden-market/fletch/internal/shell/tracing"
 )
 
 const defaultDataFolder = "/var/lib/fletch"
@@ -83,6 +84,9 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.Limits.Connections, "max-connections", 0, "the most client connections at once (default: 8192 for each GiB of --memory, up to 100000)")
 	flags.StringVar(&o.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&o.logFormat, "log-format", "text", "text or json")
+	flags.StringVar(&o.Tracing.Endpoint, "trace-endpoint", "", "the `URL` of an OpenTelemetry collector, for OTLP over HTTP (default: no traces)")
+	flags.Float64Var(&o.Tracing.Sample, "trace-sample", tracing.DefaultSample, "the `share` to trace of the operations that come without a traceparent")
+	flags.IntVar(&o.Tracing.Limit, "trace-limit", tracing.DefaultLimit, "the most `traces` a second: of that share, for services that ask, and for users who do")
 	flags.BoolVar(&o.Emulate, "emulate", false, "for tests: add the world's delays, and let admins switch on faults")
 	flags.BoolVar(&o.NoDelays, "no-delays", false, "with --emulate, leave the delays to the network")
 }
@@ -97,6 +101,9 @@ func (o *serveOptions) complete(flags *pflag.FlagSet) (err error) {
 			return err
 		}
 		o.JoinToken = strings.TrimSpace(string(token))
+	}
+	if err := o.Tracing.Check(); err != nil {
+		return err
 	}
 	if o.Memory == 0 {
 		if o.Memory, err = defaultMemory(1); err != nil {

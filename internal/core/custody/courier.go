@@ -210,9 +210,11 @@ func (c *courier) seal() {
 		couriers = append(couriers, b.courier.ID)
 		b.entry = c.pipeline.proposed()
 		b.proposedAt = c.env.Now
+		commitAt := c.env.Now + b.courier.RoundTrip/2
+		departure := wire.Step{Stage: wire.ByCourier, Proxy: c.env.Self, At: commitAt, Courier: b.courier.ID}
 		for _, messages := range [][]deferredMessage{b.parcels, b.others} {
 			for i := range messages {
-				messages[i].message = messages[i].write(c.env.Now + b.courier.RoundTrip/2)
+				messages[i].message = wire.Leaving(messages[i].write(commitAt), departure)
 			}
 		}
 	}

@@ -235,7 +235,6 @@ func (x *runner) replyViaCourier(r *wire.OpRequest, answer *wire.Answer) bool {
 	ranAt := x.Env.Now
 	return x.Leader.SendViaCourier(r.ReplyTo.Proxy, r.Op.Keys[0], answer.Msgsize(), func(commitAt time.Duration) wire.Message {
 		answer.Commit = commitAt - ranAt
-		answer.Trace = answer.Trace.Then(wire.Step{Stage: wire.ByCourier, Proxy: x.Env.Self, At: commitAt})
 		answer.Places = placesOf(r.Op, x.Leader.Draft)
 		return answer
 	})

@@ -303,7 +303,7 @@ func (n *Node) send(to object.ProxyID, m wire.Message) {
 	case n.env.Self:
 		n.own = append(n.own, m)
 	default:
-		m = wire.Leaving(m, n.env.Self, n.env.Now)
+		m = wire.Leaving(m, n.env.Step(wire.Sent))
 		if !n.piggyback.defers(to, m) {
 			n.out.Sends = append(n.piggyback.release(n.out.Sends, to), Send{to, m})
 		}

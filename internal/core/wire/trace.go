@@ -26,6 +26,8 @@ type Step struct {
 	At time.Duration
 	// Keys has a bit for each of the operation's keys whose object is moving.
 	Keys uint16
+	// Courier is set for the stage ByCourier.
+	Courier object.ProxyID
 }
 
 // Stage is what a request is doing.
@@ -90,9 +92,8 @@ func (t *Trace) Way() (way []object.ProxyID) {
 }
 
 // Leaving returns a message as it should be sent to another proxy: itself or, if it has a trace, a
-// copy that notes its departure.
-func Leaving(m Message, from object.ProxyID, at time.Duration) Message {
-	sent := Step{Stage: Sent, Proxy: from, At: at}
+// copy with the step of its departure.
+func Leaving(m Message, sent Step) Message {
 	switch m := m.(type) {
 	case *Answer:
 		if m.Trace != nil {

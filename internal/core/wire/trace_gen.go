@@ -37,8 +37,8 @@ func (z Stage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Step) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, uint8(z.Stage))
 	o, err = z.Proxy.MarshalMsg(o)
 	if err != nil {
@@ -47,6 +47,11 @@ func (z *Step) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendDuration(o, z.At)
 	o = msgp.AppendUint16(o, z.Keys)
+	o, err = z.Courier.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Courier")
+		return
+	}
 	return
 }
 
@@ -58,8 +63,8 @@ func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	{
@@ -86,13 +91,18 @@ func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Keys")
 		return
 	}
+	bts, err = z.Courier.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Courier")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Step) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Proxy.Msgsize() + msgp.DurationSize + msgp.Uint16Size
+	s = 1 + msgp.Uint8Size + z.Proxy.Msgsize() + msgp.DurationSize + msgp.Uint16Size + z.Courier.Msgsize()
 	return
 }
 

@@ -21,6 +21,7 @@ import (
 type Backend interface {
 	Submit(op *object.Operation, timeout time.Duration) node.Answer
 	Read(key object.Key, timeout time.Duration) node.Answer
+	TracedRead(key object.Key, timeout time.Duration) node.Answer
 	// Watch returns a refusal, or nil. From then until Unwatch, which does not block, the
 	// keys' states go to Server.Publish.
 	Watch(keys []object.Key) *node.Answer

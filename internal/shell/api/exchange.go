@@ -13,6 +13,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/tracing"
 	"github.com/halden-market/fletch/internal/shell/users"
 )
 
@@ -34,6 +35,7 @@ type exchange struct {
 	timeout  time.Duration
 	id       object.OpID
 	op       *object.Operation // once it is submitted
+	trace    *tracing.Request  // nil unless it is sampled
 	// readOnly is set for an operation that can have no effect.
 	readOnly bool
 	upload   *upload // nil unless the body is large

@@ -158,6 +158,10 @@ func (f *fake) Read(key object.Key, _ time.Duration) node.Answer {
 	return node.Answer{RetryAtOnce: f.script.stopping, Holder: 2, Direct: !f.script.busy, Outcome: outcome}
 }
 
+func (f *fake) TracedRead(key object.Key, timeout time.Duration) node.Answer {
+	return f.Read(key, timeout)
+}
+
 func (f *fake) Where(object.Key, time.Duration) node.Location {
 	return node.Location{Status: f.playing().fail, RetryAtOnce: f.playing().stopping, Exists: true, Moves: 4, Path: []object.ProxyID{1, 2, 3}, Way: []object.ProxyID{1, 3}}
 }

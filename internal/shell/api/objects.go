@@ -10,6 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/tracing"
 )
 
 // The largest bodies leave room for white space and keys around their values.
@@ -25,6 +26,7 @@ type objectHandlers struct {
 	clock   *clock
 	metrics *metrics
 	rates   *rates
+	tracer  *tracing.Tracer // may be nil
 	body    func(x *exchange, limit int) ([]byte, *problem)
 
 	window   window
@@ -38,7 +40,7 @@ func (s *objectHandlers) get(x *exchange) *problem {
 	}
 	x.beginOperation()
 	began := time.Now()
-	answer := s.backend.Read(key, x.timeout)
+	answer := s.read(x, key)
 	s.explainTime(x, &answer, time.Since(began))
 	s.nameHolder(x, &answer)
 	if p := fromRequest(answer.Outcome.Status, answer.Outcome.Detail, answer.RetryAtOnce); p != nil {
@@ -52,6 +54,15 @@ func (s *objectHandlers) get(x *exchange) *problem {
 	x.setETag(value.Version)
 	x.answer(append(appendValue(appendKey(x.scratch.out[:0], key), value), '}'))
 	return nil
+}
+
+func (s *objectHandlers) read(x *exchange, key object.Key) node.Answer {
+	if !s.sample(x) {
+		return s.backend.Read(key, x.timeout)
+	}
+	answer := s.backend.TracedRead(key, x.timeout)
+	x.keepTrace([]object.Key{key}, &answer)
+	return answer
 }
 
 func (s *objectHandlers) put(x *exchange) *problem {
@@ -191,6 +202,7 @@ func (s *objectHandlers) submit(x *exchange, op *object.Operation, unmet kind) (
 	x.op = op
 	x.readOnly = op.Writes == 0
 	op.Caller = x.caller()
+	op.Traced = s.sample(x)
 	x.beginOperation()
 	began := time.Now()
 	answer := s.window.submit(s.backend, op, x.timeout)
@@ -202,6 +214,9 @@ func (s *objectHandlers) submit(x *exchange, op *object.Operation, unmet kind) (
 		answer = s.window.submit(s.backend, op, x.timeout)
 	}
 	wait := time.Since(began)
+	if op.Traced {
+		x.keepTrace(op.Keys, &answer)
+	}
 	s.explainTime(x, &answer, wait)
 	s.nameHolder(x, &answer)
 

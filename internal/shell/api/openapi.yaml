@@ -28,6 +28,7 @@ paths:
       - $ref: "#/components/parameters/KeyInQuery"
       - $ref: "#/components/parameters/Timeout"
       - $ref: "#/components/parameters/Timing"
+      - $ref: "#/components/parameters/Traceparent"
       - $ref: "#/components/parameters/Direct"
     get:
       operationId: get
@@ -98,6 +99,7 @@ paths:
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Timing"
+        - $ref: "#/components/parameters/Traceparent"
         - $ref: "#/components/parameters/Direct"
       requestBody:
         required: true
@@ -152,6 +154,7 @@ paths:
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Timing"
+        - $ref: "#/components/parameters/Traceparent"
         - $ref: "#/components/parameters/Direct"
       requestBody:
         required: true
@@ -954,6 +957,14 @@ components:
       in: header
       description: The longest wait, up to 1m. An attempt ends sooner if its objects are known to be out of reach.
       schema: {type: string, default: 10s}
+    Traceparent:
+      name: traceparent
+      in: header
+      description: |
+        A W3C trace context, which tracestate may accompany. If it is sampled, a proxy that has a collector adds the
+        operation's spans to that trace, up to a limit a second. The answer to any traced request has the trace's ID
+        in Fletch-Trace.
+      schema: {type: string}
     Timing:
       name: Fletch-Timing
       in: header

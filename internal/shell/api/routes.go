@@ -122,10 +122,8 @@ func (s *Server) handle(ctx *fasthttp.RequestCtx) {
 	x := exchanges.Get().(*exchange)
 	x.RequestCtx = ctx
 	x.conn = ctx.Conn().(*conn)
-	meter := s.metrics.other
 	r, p := s.route(x)
 	if p == nil {
-		meter = r.meter
 		p = s.dispatch(x, r)
 		s.logAct(x, r, p)
 	}
@@ -139,12 +137,16 @@ func (s *Server) handle(ctx *fasthttp.RequestCtx) {
 	if s.conns.closing.Load() {
 		ctx.SetConnectionClose()
 	}
-	s.observe(x, meter, p)
+	s.observe(x, r, p)
 	s.release(x)
 }
 
-// observe measures a request that has its answer.
-func (s *Server) observe(x *exchange, meter *meter, p *problem) {
+// observe measures a request that has its answer. It may have had no route.
+func (s *Server) observe(x *exchange, r *route, p *problem) {
+	meter := s.metrics.other
+	if r != nil {
+		meter = r.meter
+	}
 	status, wait := x.Response.StatusCode(), time.Since(x.Time())
 	meter.observe(status, wait)
 	if meter.operation == "" {
@@ -154,7 +156,11 @@ func (s *Server) observe(x *exchange, meter *meter, p *problem) {
 	if x.op != nil && x.op.Call != nil {
 		name.module, name.function = x.op.Call.Module, x.op.Call.Function
 	}
-	s.metrics.traffic.observe(name, outcomeOf(status, p), wait)
+	outcome := outcomeOf(status, p)
+	s.metrics.traffic.observe(name, outcome, wait)
+	if x.trace != nil {
+		s.recordTrace(x, r, name, outcome, p)
+	}
 }
 
 func (s *Server) route(x *exchange) (*route, *problem) {

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/tracing"
 	"github.com/halden-market/fletch/internal/shell/users"
 )
 
@@ -34,6 +35,8 @@ type Config struct {
 	Registry *prometheus.Registry
 	// Console serves /console/ and below, with that prefix, and without a token.
 	Console http.Handler
+	// Tracer, if set, samples operations and exports their traces.
+	Tracer *tracing.Tracer
 	// Emulate, if set, takes the body of an admin's PUT /v1/emulation. Only a proxy
 	// that was started for emulation has that route.
 	Emulate func(switches []byte) error
@@ -150,7 +153,7 @@ func New(config Config) *Server {
 	s.streams = newStreams(s)
 	s.metrics = newMetrics(s)
 	s.objects = &objectHandlers{
-		backend: s.backend, clock: &s.clock, metrics: s.metrics, rates: s.rates, body: s.body,
+		backend: s.backend, clock: &s.clock, metrics: s.metrics, rates: s.rates, tracer: config.Tracer, body: s.body,
 		window: newWindow(), listings: listings{slots: map[string]chan struct{}{}},
 	}
 	s.admin = &adminHandlers{

@@ -36,7 +36,15 @@ func (b backend) Submit(op *object.Operation, timeout time.Duration) node.Answer
 }
 
 func (b backend) Read(key object.Key, timeout time.Duration) node.Answer {
-	answer, status := askWithin(b.loop, maxRequests, timeout, func(done func(node.Answer)) { b.core.Read(key, timeout, done) })
+	return b.read(timeout, func(done func(node.Answer)) { b.core.Read(key, timeout, done) })
+}
+
+func (b backend) TracedRead(key object.Key, timeout time.Duration) node.Answer {
+	return b.read(timeout, func(done func(node.Answer)) { b.core.TracedRead(key, timeout, done) })
+}
+
+func (b backend) read(timeout time.Duration, start func(done func(node.Answer))) node.Answer {
+	answer, status := askWithin(b.loop, maxRequests, timeout, start)
 	if status == object.TimedOut {
 		status = object.Unavailable // a read has no effect to be unsure of
 	}

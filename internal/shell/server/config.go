@@ -13,6 +13,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/shell/api"
+	"github.com/halden-market/fletch/internal/shell/tracing"
 )
 
 // The ports that a proxy uses unless told otherwise.
@@ -43,7 +44,8 @@ type Config struct {
 	TLSNames          []string
 	Limits            api.Limits
 	// Memory sets the limit on data, and those of Limits that are left out. 0 means no limit on data.
-	Memory budget.Budget
+	Memory  budget.Budget
+	Tracing tracing.Config
 
 	// Emulate adds the delays of package world, unless NoDelays, and serves Switches.
 	Emulate, NoDelays bool

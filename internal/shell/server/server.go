@@ -29,6 +29,7 @@ import (
 	"github.com/halden-market/fletch/internal/shell/clock"
 	"github.com/halden-market/fletch/internal/shell/console"
 	"github.com/halden-market/fletch/internal/shell/pki"
+	"github.com/halden-market/fletch/internal/shell/tracing"
 	"github.com/halden-market/fletch/internal/shell/transport"
 	"github.com/halden-market/fletch/internal/shell/webhook"
 )
@@ -77,6 +78,7 @@ type server struct {
 	metrics  *shellMetrics
 	webhooks *webhook.Sender
 	trust    *trust
+	tracer   *tracing.Tracer // may be nil
 
 	serial   uint64        // the last one given to the disk
 	removed  chan struct{} // closed when a peer says so
@@ -137,6 +139,9 @@ func (s *server) start() (err error) {
 		return errors.Join(err, clients.Close())
 	}
 	s.metrics = newMetrics(s.links, s.config.Memory)
+	if s.tracer, err = tracing.New(s.config.Tracing, self.Name, s.config.Self.Region, s.metrics.registry, s.config.Log); err != nil {
+		return errors.Join(err, clients.Close(), s.links.Close())
+	}
 	s.folder.store.Start(func(serial uint64, took time.Duration) {
 		s.loop.synced(serial)
 		s.metrics.syncs.Observe(took.Seconds())
@@ -197,7 +202,7 @@ func (s *server) startLinks(identity *pki.Identity, peers net.Listener) (err err
 func (s *server) startAPI(tlsConfig *tls.Config, clients net.Listener) {
 	config := api.Config{
 		Backend: s.backend, Self: s.self, TLS: tlsConfig, Limits: s.config.limits(),
-		Registry: s.metrics.registry, Console: console.Handler(), AskForKeys: s.askForKeys, Log: s.config.Log,
+		Registry: s.metrics.registry, Console: console.Handler(), Tracer: s.tracer, AskForKeys: s.askForKeys, Log: s.config.Log,
 	}
 	if s.config.Emulate {
 		config.Emulate = s.setSwitches
@@ -332,5 +337,6 @@ func (s *server) stop() {
 	both.Go(func() { _ = s.links.Close() })
 	both.Wait()
 	s.trust.stop()
+	s.tracer.Close(ctx)
 	s.config.Log.Info("stopped")
 }

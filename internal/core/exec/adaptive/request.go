@@ -246,8 +246,7 @@ func (p *policy) sendViaCourier(r *wire.OpRequest, carried object.Key, to object
 		return false
 	}
 	holder := p.Router.Holder(to)
-	return p.Leader.SendViaCourier(holder, carried, r.Msgsize(), func(commitAt time.Duration) wire.Message {
-		r.Route.Trace = r.Route.Trace.Then(wire.Step{Stage: wire.ByCourier, Proxy: p.Env.Self, At: commitAt})
+	return p.Leader.SendViaCourier(holder, carried, r.Msgsize(), func(time.Duration) wire.Message {
 		p.Router.Hop(&r.Route, holder)
 		return r
 	})
