@@ -109,9 +109,12 @@ func (g *generation) read(at position) (r Record, next position, found bool) {
 	}
 	chunk := g.chunks[at.chunk]
 	rest := fieldReader(chunk[at.offset:])
-	rest.tuple(2)
-	r.Key = object.Key(read(&rest, msgp.ReadStringBytes))
-	r.Receipt = rest.receipt()
+	if rest.begins(2) {
+		r.Key = object.Key(read(&rest, msgp.ReadStringBytes))
+		r.Receipt = rest.receipt()
+	} else {
+		rest.skipTo(r.UnmarshalMsg(rest))
+	}
 	return r, position{at.chunk, uint32(len(chunk) - len(rest))}, true
 }
 

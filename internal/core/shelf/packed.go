@@ -1,7 +1,6 @@
 package shelf
 
 import (
-	"fmt"
 	"slices"
 	"unsafe"
 
@@ -26,7 +25,7 @@ func keyIn(bytes []byte) object.Key {
 // key is a part of p, and not a copy.
 func (p packed) key() object.Key {
 	r := p.reader()
-	r.tuple(packedFields)
+	read(&r, msgp.ReadArrayHeaderBytes)
 	return keyIn(read(&r, msgp.ReadStringZC))
 }
 
@@ -34,7 +33,11 @@ func (p packed) key() object.Key {
 // of p. That is safe because nobody changes an object's bytes in place.
 func (p packed) unpack(key object.Key) object.Object {
 	r := p.reader()
-	r.tuple(packedFields)
+	if !r.begins(packedFields) {
+		var grown object.Object
+		r.skipTo(grown.UnmarshalMsg(r))
+		return grown
+	}
 	read(&r, msgp.ReadStringZC)
 	o := object.Object{
 		Key:     key,
@@ -74,11 +77,15 @@ func (r *fieldReader) skipTo(rest []byte, err error) {
 	*r = rest
 }
 
-// tuple begins a struct. It stops a build whose struct has gained a field that its reader here would lose.
-func (r *fieldReader) tuple(fields uint32) {
-	if found := read(r, msgp.ReadArrayHeaderBytes); found != fields {
-		panic(fmt.Sprintf("shelf: a struct has %d fields, and its reader knows of %d", found, fields))
+// begins enters a struct if it has so many fields. One that a later cluster version has added
+// to must be left to its generated decoder.
+func (r *fieldReader) begins(fields uint32) bool {
+	inside := *r
+	if read(&inside, msgp.ReadArrayHeaderBytes) != fields {
+		return false
 	}
+	*r = inside
+	return true
 }
 
 func (r *fieldReader) bytes() []byte {
@@ -89,7 +96,11 @@ func (r *fieldReader) bytes() []byte {
 }
 
 func (r *fieldReader) receipt() (receipt object.Receipt) {
-	r.tuple(3)
+	if !r.begins(3) {
+		var grown object.Receipt
+		r.skipTo(grown.UnmarshalMsg(*r))
+		return grown
+	}
 	receipt.ID = object.OpID(r.bytes())
 	receipt.Fingerprint = object.Fingerprint(read(r, msgp.ReadUint64Bytes))
 	receipt.Outcome = r.bytes()
