@@ -387,6 +387,9 @@ func (c *Cluster) observe(index uint64, applied shelf.Entry, state *shelf.State)
 	// The checker's copy shares no memory with the replica's.
 	c.scratch, _ = applied.MarshalMsg(c.scratch[:0])
 	entry := c.checker.see(state.ID, index, c.scratch)
+	if len(entry) > 0 && c.options.OnCommit != nil {
+		c.options.OnCommit(state.ID, entry)
+	}
 	for i := range entry {
 		if c.traces(Messages) {
 			c.tracef("shelf %d commits %d: %s", state.ID, index, brief(entry[i]))

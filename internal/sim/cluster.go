@@ -22,6 +22,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/dev/world"
 )
 
@@ -49,6 +50,8 @@ type Options struct {
 	// Encode sends every message through the wire format. Otherwise proxies share
 	// them, which is faster.
 	Encode bool
+	// OnCommit, if set, sees each entry of each shelf once, in order.
+	OnCommit func(object.ShelfID, shelf.Entry)
 	// Trace, if set, is told what happens, in so much Detail.
 	Trace  io.Writer
 	Detail Detail

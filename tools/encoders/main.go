@@ -47,10 +47,6 @@ func main() {
 }
 
 func generate(input, output string, unexported bool) error {
-	// The last output may be in the folder that is read, and has the twin types.
-	if err := os.RemoveAll(output); err != nil {
-		return err
-	}
 	files, err := parse.File(input, unexported, nil)
 	if err != nil {
 		return err

@@ -1,0 +1,129 @@
+// Package golden pins what proxies send and store, in a folder of testdata for each cluster version.
+// The tests are beside the code of each format, and their names begin with TestGolden.
+//
+// `make golden` rewrites the files that no longer match, but never those of a released version.
+package golden
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/halden-market/fletch/internal/core/format"
+)
+
+// Check compares the description of a format with its file, at each version. A later version
+// may add lines, but the build must still give every line of the earlier ones.
+func Check(t *testing.T, name string, describe func(*Sheet)) {
+	t.Helper()
+	for v := format.Version(1); v <= format.Newest; v++ {
+		sheet := &Sheet{Version: v, t: t}
+		describe(sheet)
+		slices.Sort(sheet.lines)
+		lines := slices.Compact(sheet.lines)
+		path := pathOf(t, v, name+".txt")
+		settle(t, v, path, func() error { return compare(path, lines, v == format.Newest) }, func() error {
+			return os.WriteFile(path, []byte(strings.Join(lines, "\n")+"\n"), 0o644)
+		})
+	}
+}
+
+func compare(path string, lines []string, exactly bool) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	pinned := strings.Split(strings.TrimSpace(string(text)), "\n")
+	differences := lacking("\n- ", pinned, lines)
+	if exactly || differences != "" {
+		differences += lacking("\n+ ", lines, pinned)
+	}
+	if differences != "" {
+		return fmt.Errorf("the format has changed:%s", differences)
+	}
+	return nil
+}
+
+// lacking lists the lines that others lacks, each after a mark.
+func lacking(mark string, lines, others []string) (list string) {
+	for _, line := range lines {
+		if !slices.Contains(others, line) {
+			list += fmt.Sprintf("%s%.400s", mark, line)
+		}
+	}
+	return list
+}
+
+// Sample is for files that are not the same each time that they are made. It checks that
+// this build reads a copy of the folder that was made at each version.
+func Sample(t *testing.T, name string, create func(dir string), read func(dir string) error) {
+	t.Helper()
+	for v := format.Version(1); v <= format.Newest; v++ {
+		path := pathOf(t, v, name)
+		settle(t, v, path, func() error {
+			dir := filepath.Join(t.TempDir(), name)
+			if err := os.CopyFS(dir, os.DirFS(path)); err != nil {
+				return err
+			}
+			return guarded(func() error { return read(dir) })
+		}, func() error {
+			if v != format.Newest {
+				return fmt.Errorf("only a build whose newest version is %d can make it", v)
+			}
+			dir := t.TempDir()
+			create(dir)
+			if err := os.RemoveAll(path); err != nil {
+				return err
+			}
+			return os.CopyFS(path, os.DirFS(dir))
+		})
+	}
+}
+
+func guarded(do func() error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v", cause)
+		}
+	}()
+	return do()
+}
+
+// settle checks a golden file or folder, and rewrites it first if that is wanted, needed and allowed.
+func settle(t *testing.T, v format.Version, path string, check, rewrite func() error) {
+	t.Helper()
+	err := check()
+	if err != nil && v > format.Released && os.Getenv("FLETCH_REWRITE_GOLDEN") != "" {
+		if err = os.MkdirAll(filepath.Dir(path), 0o755); err == nil {
+			err = rewrite()
+		}
+		if err == nil {
+			err = check()
+		}
+	}
+	switch {
+	case err != nil && v > format.Released:
+		t.Errorf("%s: %v\nVersion %d has not been released. If the change is meant, run `make golden`.", path, err, v)
+	case err != nil:
+		t.Errorf("%s: %v\nVersion %d has been released, so it must stay as it is. See \"A change of format\" in CONTRIBUTING.md.", path, err, v)
+	}
+}
+
+func pathOf(t *testing.T, v format.Version, name string) string {
+	return filepath.Join(root(t), "internal", "golden", "testdata", fmt.Sprint(v), name)
+}
+
+// root is the folder of the module whose test is running.
+func root(t *testing.T) string {
+	dir, err := os.Getwd()
+	for ; err == nil && dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if _, missing := os.Stat(filepath.Join(dir, "go.mod")); missing == nil {
+			return dir
+		}
+	}
+	t.Fatalf("no go.mod is above the test's folder (%v)", err)
+	return ""
+}
