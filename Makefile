@@ -13,7 +13,7 @@ each = @set -e; for module in $(MODULES); do echo "$$module: $(1)"; (cd $$module
 TEST_JOBS ?= $(shell n=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? 1 : n / 4)))
 MODULE_TESTS := $(addprefix test-,$(MODULES))
 
-.PHONY: build dev compare figures test $(MODULE_TESTS) audit bin/audit clients bundle alerts monitoring race lint generate generated spec fuzz sim rotation mutation clean
+.PHONY: build dev compare figures test $(MODULE_TESTS) audit bin/audit clients bundle alerts monitoring race lint generate generated spec fuzz sim rotation upgrade golden mutation clean
 
 COMMIT = $(shell git describe --always --abbrev=12 --dirty=+changes --exclude '*' 2>/dev/null)
 
@@ -117,6 +117,10 @@ figures: build
 generate:
 	go generate ./...
 
+# Rewrites the golden files that no longer match, unless their version has been released.
+golden:
+	FLETCH_REWRITE_GOLDEN=1 go test -count 1 -run '^TestGolden' $$(find ./internal -name golden_test.go | xargs -n 1 dirname)
+
 # Fails if generating changes any file.
 generated:
 	@sum() { git ls-files -coz --exclude-standard | xargs -0 cksum 2>&1; }; \
@@ -144,6 +148,10 @@ sim: build
 # Rotates the certificate authority of real clusters, also while proxies are dead, cut off or broken into.
 rotation:
 	FLETCH_ROTATION=1 go test -C test -count 1 ./e2e -run 'Rotation|StolenAndLostKey'
+
+# Upgrades a loaded cluster to a build with other formats, and back. FROM=PROGRAM starts from an earlier release.
+upgrade:
+	go test -C test -count 1 -timeout 30m -v ./e2e -run '^TestUpgrade' -upgrade $(if $(FROM),-upgrade-from $(abspath $(FROM)))
 
 # Breaks each rule of the design in turn, and demands that a test notices. See docs/rules.md.
 mutation:

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/dev/world"
 )
 
@@ -36,6 +37,7 @@ type Options struct {
 	Regions, Proxies int
 	Settings         atlas.Settings    // atlas.DefaultSettings() if zero
 	Modules          map[string]string // procedures to deploy: source by name
+	ClusterVersion   format.Version    // at which a new cluster starts; the newest if 0
 	FirstPort        int               // where to start looking for free ports; random if 0
 	NoDelays         bool              // add none of the world's delays
 	TLS              bool              // serve clients over TLS
@@ -91,7 +93,7 @@ func (c *Cluster) launch(options Options) (err error) {
 	c.Token = c.plan.Bundle.AdminToken
 	c.Site = &Site{
 		Binary: options.Binary, Dir: options.Dir, Bundle: c.plan.Bundle, NoDelays: options.NoDelays,
-		Seeds: c.plan.seeds(), TLS: options.TLS, Args: options.Args, Env: options.Env,
+		Seeds: c.plan.seeds(), TLS: options.TLS, Args: options.Args, Env: options.Env, ClusterVersion: options.ClusterVersion,
 	}
 	if err := os.Remove(c.ManifestPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/shell/server"
 )
 
@@ -39,6 +40,8 @@ type Site struct {
 	TLS  bool
 	Args []string // more arguments for fletch serve
 	Env  []string // more of its environment
+	// ClusterVersion is that of a new cluster; the newest if 0.
+	ClusterVersion format.Version
 }
 
 const loopback = "127.0.0.1"
@@ -101,6 +104,7 @@ func (s *Site) seedsOf(spec Spec) string {
 // Start. Nothing in Argv creates a cluster, so an empty disk can only join.
 func (p *Process) Bootstrap() error {
 	who := atlas.JoinRequest{Name: p.Name, Region: p.Region, Addr: p.PeerAddr(), URL: p.URL}
+	who.Formats = format.Range{Oldest: p.site.ClusterVersion, Newest: p.site.ClusterVersion}
 	return server.Bootstrap(p.Data, who, p.site.Bundle)
 }
 

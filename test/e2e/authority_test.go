@@ -38,7 +38,7 @@ type rotation struct {
 func startRotation(t *testing.T, regions int) *rotation {
 	r := &rotation{cluster: start(t, dev.Options{Regions: regions, Proxies: 2, TLS: true, NoDelays: true}), file: filepath.Join(t.TempDir(), "ca.pem")}
 	check(t, os.WriteFile(r.file, pki.PEM(r.Site.Bundle.Authority.Certificate), 0o600))
-	r.admin = terminal{t, []string{"FLETCH_URL=" + r.Processes()[0].URL, "FLETCH_TOKEN=" + r.Token, "FLETCH_CA=" + r.file}}
+	r.admin = terminal{t: t, env: []string{"FLETCH_URL=" + r.Processes()[0].URL, "FLETCH_TOKEN=" + r.Token, "FLETCH_CA=" + r.file}}
 	made := 0
 	r.trust = func(config *client.Config) {
 		made++

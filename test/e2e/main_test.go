@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -81,7 +82,7 @@ func start(t *testing.T, options dev.Options) *cluster {
 	if options.Dir == "" {
 		options.Dir = folder(t)
 	}
-	options.Binary = binary
+	options.Binary = cmp.Or(options.Binary, binary)
 	options.Modules = map[string]string{"tally": tallySource}
 	c, err := dev.Start(within(t), options)
 	// A child that another test is starting has all our sockets until it execs, so

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -16,14 +17,15 @@ import (
 
 // terminal is where someone types fletch commands.
 type terminal struct {
-	t   *testing.T
-	env []string
+	t       *testing.T
+	env     []string
+	program string // if it is not this tree's
 }
 
 // terminal has the environment that fletch init suggests.
 func (c *cluster) terminal(proxy, token string) terminal {
 	p := c.Process(proxy)
-	return terminal{c.t, []string{"FLETCH_URL=" + p.URL, "FLETCH_TOKEN=" + token, "FLETCH_CA=" + filepath.Join(p.Data, "ca.pem")}}
+	return terminal{t: c.t, env: []string{"FLETCH_URL=" + p.URL, "FLETCH_TOKEN=" + token, "FLETCH_CA=" + filepath.Join(p.Data, "ca.pem")}}
 }
 
 // types runs a line, checks its exit code and a part of what it says, and
@@ -31,7 +33,7 @@ func (c *cluster) terminal(proxy, token string) terminal {
 func (u terminal) types(line string, code int, says string) string {
 	u.t.Helper()
 	var complaints strings.Builder
-	cmd := exec.CommandContext(within(u.t), binary, strings.Fields(line)...)
+	cmd := exec.CommandContext(within(u.t), cmp.Or(u.program, binary), strings.Fields(line)...)
 	cmd.Env = append(os.Environ(), u.env...)
 	cmd.Stderr = &complaints
 	output, _ := cmd.Output()

@@ -94,6 +94,10 @@ func TestAProxyThatGoesBackAtTheLastMomentHoldsTheVersionDown(t *testing.T) {
 	expectFormat(s, format.Newest, next)
 	s.MustPut("tokyo-1", "k", "1")
 
+	joiner := s.Add("tokyo") // from now on, an old build could only hold it down further
+	expectTooOld(s, joiner)
+	restartWith(joiner, newBuild)
+
 	restartWith(m, newBuild)
 	s.MustSettle()
 	expectFormat(s, next, next)

@@ -63,7 +63,10 @@ func Join(ctx context.Context, addr, token string, key *Key, who atlas.JoinReque
 		return nil, fmt.Errorf("joining through %s: %s", addr, answer.Error)
 	}
 	m, _, err := wire.Decode(answer.Atlas)
-	if a, ok := m.(*atlas.Atlas); ok && err == nil && pinned(a, key.public) != nil {
+	if err != nil {
+		return nil, fmt.Errorf("joining through %s: %w", addr, err)
+	}
+	if a, ok := m.(*atlas.Atlas); ok && pinned(a, key.public) != nil {
 		return a, nil
 	}
 	return nil, fmt.Errorf("joining through %s: the answer is no atlas with this proxy in it", addr)
