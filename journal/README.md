@@ -59,6 +59,7 @@ These three were written after the fact.
 | [fencing-a-recovery](fencing-a-recovery.md) | stopping a majority that is only cut off, without depending on the atlas |
 | [ways-back](ways-back.md) | what an operator can do when the data exists but no quorum does |
 | [backups](backups.md) | a cut by markers that messages carry, and a restore that serves nothing until it is whole |
+| [upgrades](upgrades.md) | formats that only grow, a cluster version that rises in two steps, and where a test gets its second release |
 | [changing-voters](changing-voters.md) | how a write was lost, and who may erase a replica |
 | [wrong-clocks](wrong-clocks.md) | remembering which IDs are too old, when clocks have jumped |
 | [settled](settled.md) | when an operator may take the next proxy down |

@@ -20,6 +20,6 @@ large, cold values would not.
 ## Plain structs instead of protobuf
 The design suggests protobuf with vtprotobuf. Its structs have no named types, so either `ShelfID` and `Version` become bare
 integers throughout the core, or every message is converted. `tinylib/msgp` generates codecs for our own structs, so there is
-one definition of each thing. Hot messages are tuples, which cannot gain fields, so the wire and the disk carry format versions.
+one definition of each thing. Hot messages are tuples, which cannot gain fields, so the wire and the disk carry format versions. ([They can now](upgrades.md).)
 We first used its limit on array lengths against hostile input, and found that it also caps byte strings; `wire.Decode` now proves
 that a message's bytes are there before it believes any length.
