@@ -117,8 +117,14 @@ func (x *Executor) Counts() Counts { return x.shelf.Counts }
 // Waiting counts the operations that wait here.
 func (x *Executor) Waiting() int { return len(x.queues.waiters) }
 
-// Busy reports whether some operations wait only for the next round.
-func (x *Executor) Busy() bool { return len(x.queues.postponed) > 0 }
+// Wake is when Flush will next have something to do without a message, if it will.
+func (x *Executor) Wake() (at time.Duration, needed bool) {
+	if len(x.queues.postponed) > 0 {
+		return x.shelf.Env.Now, true
+	}
+	at, needed = x.policy.Wake()
+	return at, needed && x.shelf.Leader.Open()
+}
 
 // Hottest describes the shelf's busiest objects.
 func (x *Executor) Hottest() []atlas.HotObject { return x.shelf.Stats.Hottest(3, x.shelf.Env.Now) }
@@ -315,8 +321,11 @@ func (x *Executor) Flush() bool {
 	if !x.scheduler.RoundFull() {
 		x.queues.resumePostponed()
 	}
-	if len(x.queues.dirty) == 0 || !x.shelf.Leader.Open() {
+	if !x.shelf.Leader.Open() {
 		return false
+	}
+	if released := x.policy.Release(); len(x.queues.dirty) == 0 {
+		return released
 	}
 	for i := 0; i < len(x.queues.dirty); i++ { // running adds to the list
 		x.runReady(x.queues.dirty[i])

@@ -291,7 +291,7 @@ func (n *Node) wake() time.Duration {
 			sooner(s.leader.Wake())
 			sooner(s.group.Wake())
 			sooner(s.schedule.Wake())
-			sooner(n.env.Now, s.executor.Busy())
+			sooner(s.executor.Wake())
 		}
 	}
 	return wake

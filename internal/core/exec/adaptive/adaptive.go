@@ -4,7 +4,7 @@
 // A request visits its objects in its own region, and then tries to cross to others only once:
 // with all that it has seen, or by asking for the rest at the same time (request.go). Its host is
 // the shelf where least has to move (host.go). A busy object stays, and the operations come to it
-// (wants.go). An object that leaves its region for an operation is only lent (loans.go), and goes
+// (wants.go), several to a parcel if it is hot (visits.go). An object that leaves its region for an operation is only lent (loans.go), and goes
 // home afterwards (home.go), unless its demand has moved for good (migrate.go), or it is wanted
 // more often than it can be lent (centre.go). The shelves of a region even out their loads (balance.go).
 //
@@ -55,6 +55,7 @@ type policy struct {
 	// stuck lists the objects that could not yet go where they belong. The next tick tries again.
 	stuck   []object.Key
 	loans   loans
+	visits  []*visitQueue
 	balance balance
 	strain  strain
 	// withdrawn has the keys whose wants were lately withdrawn, and when.
@@ -67,6 +68,7 @@ func (p *policy) Tick() {
 	}
 	p.stuck = nil
 	p.expireLoans()
+	p.dropIdleQueues()
 	maps.DeleteFunc(p.withdrawn, func(_ object.Key, at time.Duration) bool { return p.Env.Now-at > exec.AskAgainAfter })
 	p.rebalance()
 	p.sayIfFull()

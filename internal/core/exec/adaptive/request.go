@@ -97,8 +97,7 @@ func (p *policy) Place(r *wire.OpRequest, found exec.Found) (wait bool) {
 			return p.goToHost(r)
 		}
 		routeTo(r, next)
-		p.Counts.Visits++
-		p.sendWithObjects(r, p.Router.Aim(&r.Route))
+		p.visit(r, p.Router.Aim(&r.Route))
 	default:
 		return p.goToHost(r)
 	}
@@ -198,23 +197,44 @@ func expectedTogether(r *wire.OpRequest, there, here object.ShelfID) bool {
 
 // sendWithObjects sends a request on, just behind a parcel with its objects from this shelf.
 func (p *policy) sendWithObjects(r *wire.OpRequest, to object.ShelfID) {
-	var carried []shelf.Transfer
-	emptyHanded := p.overdue(r) || mayBeDone(r)
+	carried := p.luggage(r, to, nil)
+	p.Leader.Give(to, carried...)
+	p.sendBehind(r, firstKey(carried), to)
+}
+
+// luggage adds to a parcel the objects from this shelf that a request takes along. The caller must give them.
+func (p *policy) luggage(r *wire.OpRequest, to object.ShelfID, parcel []shelf.Transfer) []shelf.Transfer {
+	if p.emptyHanded(r) || !p.Leader.CanGive(to) {
+		return parcel
+	}
+	others := len(parcel)
 	for i, key := range r.Op.Keys {
-		if o := p.Object(key); o != nil && !emptyHanded && !p.keptFrom(key, r.Age()) && p.Leader.CanGive(to) {
-			carried = append(carried, p.transfer(key, to, r.Age()))
+		if o := p.Object(key); o != nil && !p.keptFrom(key, r.Age()) {
+			parcel = append(parcel, p.transfer(key, to, r.Age()))
 			r.ObjectHints[i].Place = object.Place{Shelf: to, Moves: o.Moves + 1}
 		}
 	}
 	p.Env.NoteMoving(r, wire.MovingOut, func(key object.Key) bool {
-		return slices.ContainsFunc(carried, func(t shelf.Transfer) bool { return t.Key == key })
+		return slices.ContainsFunc(parcel[others:], func(t shelf.Transfer) bool { return t.Key == key })
 	})
-	p.Leader.Give(to, carried...)
-	if len(carried) > 0 && p.sendViaCourier(r, carried[0].Key, to) {
-		return
-	}
-	p.routeBehind(r, r.Op.Keys...)
+	return parcel
 }
+
+func firstKey(transfers []shelf.Transfer) object.Key {
+	if len(transfers) == 0 {
+		return ""
+	}
+	return transfers[0].Key
+}
+
+// sendBehind sends a request after its parcel. Carried is one of its objects in that, or "" if it has none.
+func (p *policy) sendBehind(r *wire.OpRequest, carried object.Key, to object.ShelfID) {
+	if carried == "" || !p.sendViaCourier(r, carried, to) {
+		p.routeBehind(r, r.Op.Keys...)
+	}
+}
+
+func (p *policy) emptyHanded(r *wire.OpRequest) bool { return p.overdue(r) || mayBeDone(r) }
 
 // mayBeDone reports whether a request is for a follow-up whose carrier it has not seen. Each shelf
 // that the carrier passes makes such an attempt, and all but one find that the follow-up has run.

@@ -1,0 +1,127 @@
+package story_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+// sale is a block in Osaka that is used so often that Tokyo's visits share parcels, 10 ms apart.
+type sale struct {
+	*story.Stage
+	block object.Key
+	carts map[string][]object.Key // by proxy
+	calls []*story.Pending
+	taken *story.Tap[*wire.Taken]
+}
+
+func openSale(s *story.Stage, cartsEach int, buyers ...string) *sale {
+	e := &sale{Stage: s, block: s.Create("osaka-2"), carts: map[string][]object.Key{}}
+	for _, buyer := range buyers {
+		for range cartsEach {
+			e.carts[buyer] = append(e.carts[buyer], s.Create(buyer))
+		}
+	}
+	for range 40 {
+		for range 1200 {
+			s.Machine("osaka-2").Read(e.block, time.Second, story.Ignore)
+		}
+		s.Advance(2 * time.Millisecond)
+	}
+	// The first visit tells its origin how hot the block is, and the second makes its shelf the hub's partner.
+	for cart := range 2 {
+		for _, buyer := range buyers {
+			e.buy(buyer, cart)
+		}
+		s.Finish(e.calls...)
+	}
+	e.taken = story.Watch(s, func(l story.Sent[*wire.Taken]) bool { return l.Message.Taker == s.Shelf("osaka-2") })
+	return e
+}
+
+// buy writes a cart and the block. Osaka writes the block too, so that it has no reason to move.
+func (e *sale) buy(buyer string, cart int) {
+	e.calls = append(e.calls, e.Submit("osaka-2", e.WriteOp(e.block, "0")), e.Submit("osaka-2", e.WriteOp(e.block, "0")))
+	value := fmt.Sprint(len(e.calls))
+	e.calls = append(e.calls, e.Submit(buyer, e.Write(map[object.Key]string{e.carts[buyer][cart]: value, e.block: value})))
+}
+
+// close waits for all purchases, and checks that each has written the block once.
+func (e *sale) close() {
+	e.T.Helper()
+	e.Finish(e.calls...)
+	if got, want := e.Succeeded(e.Get("osaka-2", e.block)).Outcome.Got[0].Version, object.Version(1+len(e.calls)); got != want {
+		e.T.Errorf("the block is at version %d, want %d", got, want)
+	}
+}
+
+// parcels counts those that the block's shelf has taken from a proxy's, with the two or so that opened the sale.
+func (e *sale) parcels(from string) (count uint64) {
+	e.Advance(time.Second)
+	for _, l := range e.taken.Seen {
+		if l.Message.Giver == e.Shelf(from) {
+			count = max(count, l.Message.Number)
+		}
+	}
+	return count
+}
+
+func TestARegionsVisitsToAHotObjectShareTheHubsParcels(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		e := openSale(s, 12, "tokyo-2", "tokyo-3")
+		for cart := 2; cart < 12; cart++ {
+			e.buy("tokyo-2", cart)
+			e.buy("tokyo-3", cart)
+			s.Advance(7 * time.Millisecond)
+		}
+		e.close()
+		if hub, own := e.parcels("tokyo-1"), e.parcels("tokyo-2"); hub == 0 || hub > 11 || own > 2 {
+			t.Errorf("20 visits in 70 ms came in %d parcels from the hub, and %d from one of their shelves", hub, own)
+		}
+	})
+}
+
+func TestAShelfWithManyVisitsSparesTheHub(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		e := openSale(s, 102, "tokyo-2")
+		for cart := 2; cart < 102; cart++ {
+			e.buy("tokyo-2", cart)
+			s.Advance(time.Millisecond)
+		}
+		e.close()
+		if hub, own := e.parcels("tokyo-1"), e.parcels("tokyo-2"); hub > 6 || own < 5 || own > 20 {
+			t.Errorf("100 visits in 100 ms came in %d parcels from the hub, and %d from their own shelf", hub, own)
+		}
+	})
+}
+
+func TestQueuedVisitsMayNeedTheSameObject(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		e := openSale(s, 4, "tokyo-1")
+		for _, cart := range []int{2, 3, 3, 3} {
+			e.buy("tokyo-1", cart)
+		}
+		e.close()
+	})
+}
+
+func TestQueuedVisitsOutliveTheirHub(t *testing.T) {
+	for _, after := range []time.Duration{0, 2 * time.Millisecond, 15 * time.Millisecond, 40 * time.Millisecond} {
+		t.Run(after.String(), func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				e := openSale(s, 6, "tokyo-2", "tokyo-3")
+				for cart := 2; cart < 6; cart++ {
+					e.buy("tokyo-2", cart)
+					e.buy("tokyo-3", cart)
+				}
+				s.Advance(after)
+				s.Machine("tokyo-1").Crash()
+				e.close()
+			})
+		})
+	}
+}
