@@ -34,12 +34,13 @@ func TestAFullTableKeepsTheArrowsInUse(t *testing.T) {
 func TestEveryReadLeavesOnceAndSoon(t *testing.T) {
 	property.Check(t, func(r *property.Rand) {
 		var reads locate.ReadMerger
+		trips := map[object.Key]time.Duration{"a": 40 * time.Millisecond, "b": 200 * time.Millisecond}
 		now, waiting := time.Second, map[*wire.Read]time.Duration{}
 		sleep := func(until time.Duration) {
 			for at, needed := reads.Wake(); needed && at <= until; at, needed = reads.Wake() {
 				for _, batch := range reads.Due(at) {
 					for _, read := range batch {
-						if arrived, found := waiting[read]; !found || at < arrived || at-arrived > 10*time.Millisecond || read.Route.Key != batch[0].Route.Key {
+						if arrived, found := waiting[read]; !found || at < arrived || at-arrived > trips[read.Route.Key]/10 || read.Route.Key != batch[0].Route.Key {
 							t.Fatalf("a read of %s from %v left at %v, with one of %s", read.Route.Key, arrived, at, batch[0].Route.Key)
 						}
 						delete(waiting, read)
@@ -51,7 +52,7 @@ func TestEveryReadLeavesOnceAndSoon(t *testing.T) {
 		for _, gap := range r.Ints(1, 100, 0, 6) {
 			sleep(now + time.Duration(gap)*time.Millisecond)
 			read := &wire.Read{Route: wire.Route{Key: property.Pick[object.Key](r, "a", "b")}}
-			if !reads.Pass(read, now) {
+			if !reads.Pass(read, trips[read.Route.Key], now) {
 				waiting[read] = now
 			}
 		}

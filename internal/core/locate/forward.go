@@ -99,7 +99,7 @@ func (r *Router) queued(m wire.KeyRouted, next object.ProxyID) bool {
 		return r.HubQueue != nil && r.Tree.IsHub() && !m.Waited && !r.HubQueue.Pass(m, r.env.Now)
 	case *wire.Read:
 		ownMerge := m.ReplyTo.Proxy == r.env.Self && m.Route.Hops > 0
-		return m.Route.Trace == nil && m.Watch == nil && !ownMerge && !r.env.Near(next) && !r.reads.Pass(m, r.env.Now)
+		return m.Route.Trace == nil && m.Watch == nil && !ownMerge && !r.env.Near(next) && !r.reads.Pass(m, 2*r.env.OneWay(next), r.env.Now)
 	}
 	return false
 }

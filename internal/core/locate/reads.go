@@ -1,15 +1,19 @@
 package locate
 
 import (
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// readGap is the least time between two reads of one object that leave a proxy.
+// The reads of one object leave a proxy at least leastReadGap apart, and at most readsPerTrip in a round trip.
 // Waiting for the last one's answer instead would double the longest wait.
-const readGap = 4 * time.Millisecond
+const (
+	leastReadGap = 4 * time.Millisecond
+	readsPerTrip = 10
+)
 
 // ReadMerger merges the reads that pass a proxy. A read only ever shares a request
 // that leaves after it arrived, so its answer is as fresh as its own would be.
@@ -19,28 +23,32 @@ type ReadMerger struct {
 }
 
 type readWindow struct {
-	key  object.Key
-	end  time.Duration
-	held []*wire.Read
+	key      object.Key
+	gap, end time.Duration
+	held     []*wire.Read
 }
 
-// Pass reports whether a read should go on. If not, Due will return it.
-func (r *ReadMerger) Pass(read *wire.Read, now time.Duration) bool {
+// Pass reports whether a read should go on. If not, Due will return it. RoundTrip is that to its object.
+func (r *ReadMerger) Pass(read *wire.Read, roundTrip, now time.Duration) bool {
 	if w := r.windows[read.Route.Key]; w != nil && (now < w.end || len(w.held) > 0) {
 		w.held = append(w.held, read)
 		return false
 	}
-	r.open(read.Route.Key, now)
+	r.open(read.Route.Key, max(roundTrip/readsPerTrip, leastReadGap), now)
 	return true
 }
 
-func (r *ReadMerger) open(key object.Key, now time.Duration) {
+func (r *ReadMerger) open(key object.Key, gap, now time.Duration) {
 	if r.windows == nil {
 		r.windows = map[object.Key]*readWindow{}
 	}
-	w := &readWindow{key: key, end: now + readGap}
+	w := &readWindow{key: key, gap: gap, end: now + gap}
 	r.windows[key] = w
-	r.order = append(r.order, w)
+	at := len(r.order)
+	for at > 0 && r.order[at-1].end > w.end {
+		at--
+	}
+	r.order = slices.Insert(r.order, at, w)
 }
 
 // Due returns the batches of reads that should now each share one request.
@@ -50,7 +58,7 @@ func (r *ReadMerger) Due(now time.Duration) (batches [][]*wire.Read) {
 		r.order = r.order[1:]
 		if len(w.held) > 0 {
 			batches = append(batches, w.held)
-			r.open(w.key, now)
+			r.open(w.key, w.gap, now)
 		} else if r.windows[w.key] == w {
 			delete(r.windows, w.key)
 		}
