@@ -63,13 +63,14 @@ func attemptID(id object.OpID, replyTo wire.ReplyTo) object.OpID {
 }
 
 // findReceipt looks for a request's outcome, or the refusal of its attempt, in all that a
-// shelf has of an object's receipts. The object is the draft's.
-func findReceipt(committed *shelf.State, o *object.Object, r *wire.OpRequest) receiptLookup {
-	return findByID(committed, o, r.Op.ID).or(findByID(committed, o, attemptID(r.Op.ID, r.ReplyTo)))
+// shelf has of the receipts of its first object, which must be in the draft.
+func findReceipt(draft, committed *shelf.State, r *wire.OpRequest) receiptLookup {
+	o := draft.Objects.Get(r.Op.Keys[0])
+	return findByID(draft, committed, o, r.Op.ID).or(findByID(draft, committed, o, attemptID(r.Op.ID, r.ReplyTo)))
 }
 
-func findByID(committed *shelf.State, o *object.Object, id object.OpID) receiptLookup {
-	if receipt, found := o.Receipt(id); found {
+func findByID(draft, committed *shelf.State, o *object.Object, id object.OpID) receiptLookup {
+	if receipt, found := draft.Objects.Receipt(o.Key, id); found {
 		return receiptLookup{receipt: new(receipt)}
 	}
 	if o.Dropped.Has(id.Time()) {
@@ -80,10 +81,8 @@ func findByID(committed *shelf.State, o *object.Object, id object.OpID) receiptL
 	}
 	// Only committed receipts are spilled. Until the spill itself commits, they are still
 	// with the committed object, and after that in the archive.
-	if before := committed.Objects.Get(o.Key); before != nil {
-		if receipt, found := before.Receipt(id); found {
-			return receiptLookup{receipt: new(receipt)}
-		}
+	if receipt, found := committed.Objects.Receipt(o.Key, id); found {
+		return receiptLookup{receipt: new(receipt)}
 	}
 	return findArchived(committed, o.Key, id)
 }

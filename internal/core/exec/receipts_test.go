@@ -7,24 +7,29 @@ import (
 	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
+func holding(o *object.Object) *shelf.State {
+	s := shelf.New(1)
+	s.Apply(&shelf.Change{Take: &shelf.Parcel{Taker: s.ID, Number: 1, Objects: []*object.Object{o}}})
+	return s
+}
+
 func TestARefusalIsFoundOnlyByItsOwnAttempt(t *testing.T) {
 	refused, retry := request(10, "a"), request(10, "a")
 	retry.ReplyTo.RequestID++
 	o := &object.Object{Key: "a", Receipts: []object.Receipt{{ID: attemptID(refused.Op.ID, refused.ReplyTo)}}}
-	if findReceipt(shelf.New(1), o, refused).receipt == nil {
+	if findReceipt(holding(o), shelf.New(1), refused).receipt == nil {
 		t.Error("a copy of the refused attempt could run")
 	}
-	if found := findReceipt(shelf.New(1), o, retry); found != (receiptLookup{}) {
+	if found := findReceipt(holding(o), shelf.New(1), retry); found != (receiptLookup{}) {
 		t.Errorf("the client's retry finds %+v", found)
 	}
 }
 
 func TestAReceiptIsFoundWhileItsSpillHasYetToCommit(t *testing.T) {
-	r, committed := request(10, "a"), shelf.New(1)
-	arriving := &object.Object{Key: "a", Receipts: []object.Receipt{{ID: r.Op.ID}}}
-	committed.Apply(&shelf.Change{Take: &shelf.Parcel{Taker: committed.ID, Number: 1, Objects: []*object.Object{arriving}}})
+	r := request(10, "a")
+	committed := holding(&object.Object{Key: "a", Receipts: []object.Receipt{{ID: r.Op.ID}}})
 	drafted := &object.Object{Key: "a", Spills: []object.Spill{{Shelf: 1, Dates: object.Dates{Through: 10}}}}
-	if findReceipt(committed, drafted, r).receipt == nil {
+	if findReceipt(holding(drafted), committed, r).receipt == nil {
 		t.Error("the operation could run twice")
 	}
 }

@@ -1,7 +1,6 @@
 package shelf
 
 import (
-	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -119,7 +118,7 @@ func (g *generation) read(at position) (r Record, next position, found bool) {
 }
 
 func digest(key object.Key, id object.OpID) uint64 {
-	return digestOf(key) ^ binary.BigEndian.Uint64(id[:8])*0x9e3779b97f4a7c15 ^ binary.BigEndian.Uint64(id[8:])
+	return digestOf(key) ^ idDigest(id)
 }
 
 // Expires reports whether a horizon would drop anything.
