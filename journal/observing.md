@@ -42,6 +42,11 @@ The simulator traces every fourth operation under all its faults, and checks tha
 **Sampling.** OpenTelemetry's usual sampler decides by the trace's ID, or obeys the caller's flag. A shopper chooses both. So we draw our own number,
 and give that, services and users a limit each.
 
+## What the way showed at once
+Under `fletch dev --demo` in 14 regions, a read from Paris went to Frankfurt by way of Oregon, where the object must have been earlier. News of a move spreads only
+along the tree's path between its two ends, so other regions keep their old arrows until they next ask. The tree's path for the same read had no such
+detour, and so had hidden this. It costs the first request of each such region, and we left it.
+
 ## What it costs
 | | Before | After |
 |---|---|---|
@@ -60,4 +65,8 @@ We kept it for its retries, its TLS settings and its variables, which operators 
 ## Testing
 `make monitoring` points a real Prometheus at a cluster whose client makes a known mix of outcomes. It runs every query of the dashboard, and demands that mix there and in the
 console. The traces go to the OpenTelemetry Collector's own receiver. That needs newer versions of libraries that the product also uses, which would have had `make test`
-compile Pebble twice. So it is a module of its own. Grafana is not in Debian: we checked the dashboard once against the schema in Grafana's Foundation SDK, and have not seen it drawn.
+compile Pebble twice. So it is a module of its own.
+
+We also traced every operation of the demo on four proxies for 50 s, and killed one midway. Each stage of the 16,459 traces lay within its request's span. Five spans had lost theirs.
+
+Grafana is not in Debian: we checked the dashboard once against the schema in Grafana's Foundation SDK, and have not seen it drawn.

@@ -68,7 +68,7 @@ func TestRealCluster(t *testing.T) {
 	b.awaitCount("#chart .edge", regions*proxies-1)
 	b.awaitSparks()
 	if *screenshot != "" {
-		b.do(chromedp.EmulateViewport(1680, 980, chromedp.EmulateScale(1.25)), chromedp.Reload())
+		b.do(chromedp.EmulateViewport(1680, 1120, chromedp.EmulateScale(1.25)), chromedp.Reload())
 		time.Sleep(5 * time.Minute) // to fill the graphs
 	}
 	b.await(`parseFloat(document.querySelector("#throughput li.succeeded b")?.textContent) > 0 && operation.value == "shop.checkout"`)
@@ -78,6 +78,7 @@ func TestRealCluster(t *testing.T) {
 	b.awaitText("#found li", viewer)
 	b.awaitCount("#chart .holder", 1)
 	if *screenshot != "" {
+		time.Sleep(3 * time.Second) // the first read may have followed an old arrow
 		b.photograph(*screenshot)
 	}
 
