@@ -4,7 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/halden-market/fletch/internal/core/fitness"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
@@ -109,6 +113,56 @@ func TestASlowRegionHandsEachShelfAbroadInOneStep(t *testing.T) {
 		}
 		s.MustPut("osaka-1", key, "1")
 	})
+}
+
+// Nothing is served during a handover, and what piles up meanwhile is the successor's first work.
+func TestASlowLeaderDoesNotWaitForItsCommitsBeforeItHandsOver(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		const delay = 150 * time.Millisecond
+		key, holder := s.Create("osaka-2"), s.Machine("osaka-2")
+		slowDown(s.In(holder.Region), delay)
+		invitation := story.Watch(s, func(l story.Sent[*replica.Message]) bool {
+			return l.From == holder && l.Message.Group == replica.GroupID(s.Shelf("osaka-2")) && l.Message.Type == uint8(raftpb.MsgTimeoutNow)
+		})
+		ran, ranAt := uint64(0), s.Now()
+		for !invitation.Any() {
+			s.Submit("osaka-2", s.WriteOp(key, "1"))
+			s.Advance(10 * time.Millisecond)
+			if runs := holder.Core().Stats().Runs; runs > ran {
+				ran, ranAt = runs, s.Now()
+			}
+		}
+		if idle := s.Now() - ranAt; idle >= delay {
+			t.Errorf("it served nothing for %v before it invited its successor", idle)
+		}
+	})
+}
+
+func TestAProxyThatCannotKeepUpWithTwoShelvesKeepsTheBusier(t *testing.T) {
+	c, err := sim.Start(sim.Options{Effort: time.Millisecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &story.Stage{Cluster: c, T: t}
+	key := s.Create("osaka-2")
+	s.Machine("osaka-2").Crash()
+	s.MustPut("tokyo-1", key, "1")
+	successor := s.Holder(key)
+	s.Advance(time.Second)
+	if led := successor.Core().Stats().Shelves; led != 2 {
+		t.Fatalf("%v leads %d shelves while it has little to do", successor, led)
+	}
+	var readAgain func(node.Answer)
+	readAgain = func(node.Answer) { successor.Read(key, time.Second, readAgain) }
+	for range 40 {
+		readAgain(node.Answer{})
+	}
+	for range 3 { // from the second on, it also finds itself starved
+		s.Advance(time.Second)
+		if led := successor.Core().Stats().Shelves; led != 1 || s.Holder(key) != successor {
+			t.Fatalf("%v leads %d shelves, and the busy one is led by %v", successor, led, s.Holder(key))
+		}
+	}
 }
 
 func TestNothingMovesWhenEveryProxyIsSlow(t *testing.T) {

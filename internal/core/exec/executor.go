@@ -51,6 +51,8 @@ type Node interface {
 	Called(call *object.Call, status object.Status, fault string)
 	// Lag is how long the proxy's inputs have lately waited for their turn.
 	Lag() time.Duration
+	// QueueWait is how long the oldest request has waited that the proxy has yet to look at.
+	QueueWait() time.Duration
 	// Behind reports whether requests from a proxy now wait long for their turn.
 	Behind(origin object.ProxyID) bool
 	// Throttles are shared by all the executors of a proxy.
@@ -125,6 +127,9 @@ func (x *Executor) Wake() (at time.Duration, needed bool) {
 	at, needed = x.policy.Wake()
 	return at, needed && x.shelf.Leader.Open()
 }
+
+// Load is the shelf's operations a second.
+func (x *Executor) Load() float32 { return x.shelf.Stats.Load(x.shelf.Env.Now) }
 
 // Hottest describes the shelf's busiest objects.
 func (x *Executor) Hottest() []atlas.HotObject { return x.shelf.Stats.Hottest(3, x.shelf.Env.Now) }

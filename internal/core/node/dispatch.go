@@ -59,6 +59,9 @@ func (d *dispatcher) RetryParked() { d.parked.retryIfFew() }
 // Behind implements exec.Node.
 func (d *dispatcher) Behind(origin object.ProxyID) bool { return d.queue.behind(origin) }
 
+// QueueWait implements exec.Node.
+func (d *dispatcher) QueueWait() time.Duration { return d.queue.wait() }
+
 // Broadcast implements exec.Node.
 func (d *dispatcher) Broadcast(m wire.Message) { d.replicas.broadcast(m) }
 
@@ -84,24 +87,22 @@ func (d *dispatcher) noteArrival(route *wire.Route, waited time.Duration) {
 	d.env.Note(route, wire.Routing)
 }
 
-// cheap is true of a read that can be answered here, and of any request that only passes through.
-// One whose object should be here but is not must queue, since the parcel may be in the queue.
+// cheap is true of all but the operations that may run here. A read or a want costs no more to serve than to queue.
 func (d *dispatcher) cheap(m wire.Message) bool {
-	routed, isRouted := m.(wire.KeyRouted)
-	if !isRouted || routed.Routing().Key == "" {
-		return false
+	r, isOp := m.(*wire.OpRequest)
+	if !isOp {
+		return true
 	}
-	_, isRead := m.(*wire.Read)
-	route := *routed.Routing()
-	if slices.ContainsFunc(d.replicas.shelves, func(s *shelfReplica) bool { return s.open() && s.executor.Holds(route.Key) }) {
-		return isRead
+	route := r.Route
+	if route.Key == "" || slices.ContainsFunc(d.replicas.shelves, func(s *shelfReplica) bool { return s.open() && s.executor.Holds(route.Key) }) {
+		return false
 	}
 	s := d.replicas.shelf(d.router.Aim(&route))
 	if s == nil || !s.open() {
 		return true
 	}
-	onward, unused := s.leader.Draft.Hint(route.Key)
-	return unused && isRead || onward.Moves > route.Place.Moves
+	onward, _ := s.leader.Draft.Hint(route.Key)
+	return onward.Moves > route.Place.Moves
 }
 
 func (d *dispatcher) roundFull() bool { return d.share.RoundFull() }

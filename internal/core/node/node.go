@@ -247,7 +247,7 @@ func (n *Node) tick() {
 	n.share.Tick(n.env.Now)
 	n.router.Tick()
 	n.out.Sends = n.piggyback.tick(n.out.Sends)
-	n.dispatcher.parked.retryAll()
+	n.dispatcher.parked.tick()
 }
 
 // invitingBelow is the load up to which a holder invites clients. A request from a client costs it
@@ -256,7 +256,8 @@ const invitingBelow fitness.Load = 50
 
 // judgeFitness sets what this proxy tells those that might give it work.
 func (n *Node) judgeFitness() {
-	n.checkup.tick(n.host.DiskLags())
+	lag := max(n.clock.Lag, n.dispatcher.queue.lag(n.env.Now))
+	n.checkup.tick(n.host.DiskLags(), lag > crowdedAt && n.replicas.leadsSeveral())
 	n.host.Fitness = n.checkup.record.Level()
 	n.host.Load = n.checkup.processor.Load()
 	n.env.Inviting = n.host.Fitness == fitness.Fit && n.host.Load < invitingBelow && !n.replicas.stopping

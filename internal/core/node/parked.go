@@ -10,8 +10,11 @@ import (
 
 const (
 	parkedLimit = 16384
-	// parkedFew is how many messages are retried on any news. More are retried once a tick.
+	// parkedFew is how many messages are retried on any news. More wait for news that concerns this proxy, or for a tick.
 	parkedFew = 256
+	// retriesPerTick is how many the ticks retry, on average. All at every tick would leave a
+	// leader that is handing over a hot shelf no time to finish that.
+	retriesPerTick = 4 * parkedFew
 )
 
 // parked keeps messages that have come too early: before their object, their shelf's
@@ -23,6 +26,7 @@ type parked struct {
 	bulk     bulk            // of held
 	news     bool            // something has changed, so a few are worth retrying
 	due      bool            // all are to be retried, however many
+	credit   int             // the retries that ticks have earned since the last
 	retrying *parkedMessage  // keeps its deadline if it is parked again
 }
 
@@ -52,6 +56,11 @@ func (p *parked) park(from object.ProxyID, m wire.Message) {
 func (p *parked) retryIfFew() { p.news = true }
 func (p *parked) retryAll()   { p.due = true }
 
+func (p *parked) tick() {
+	p.credit = min(p.credit+retriesPerTick, parkedLimit)
+	p.due = p.due || p.credit >= len(p.held)
+}
+
 func (p *parked) len() int { return len(p.held) }
 
 // removeAll hands over all the messages.
@@ -62,6 +71,7 @@ func (p *parked) removeAll() []parkedMessage {
 	}
 	p.held = nil
 	p.bulk = 0
+	p.credit = 0
 	return held
 }
 

@@ -52,3 +52,21 @@ func TestTimeSpentParkedIsTakenOffARequestsDeadline(t *testing.T) {
 		t.Errorf("it has %v left, not %v", r.Left, want)
 	}
 }
+
+func TestTicksRetryManyParkedMessagesLessOften(t *testing.T) {
+	for parkedCount, want := range map[uint64]int{1: 8, retriesPerTick: 8, 4 * retriesPerTick: 2} {
+		p, retries := parked{env: newFixture().Env}, 0
+		for id := range parkedCount {
+			p.park(2, request(id))
+		}
+		for range 8 {
+			p.tick()
+			if p.retry(p.park) {
+				retries++
+			}
+		}
+		if retries != want {
+			t.Errorf("%d messages were retried at %d ticks of 8, not %d", parkedCount, retries, want)
+		}
+	}
+}

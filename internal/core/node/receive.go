@@ -20,8 +20,6 @@ func (n *Node) Receive(from object.ProxyID, m wire.Message) {
 		if !n.router.Duplicate(from, m.Routing()) {
 			n.dispatcher.queue.take(from, m)
 		}
-	case *wire.Parcel: // it queues too, to keep its order with the requests around it
-		n.dispatcher.queue.take(from, m)
 	case wire.ShelfMessage:
 		n.dispatcher.onShelfMessage(from, m)
 	case *wire.Answer:
@@ -114,8 +112,13 @@ func (n *Node) learn(news wire.LeaderInfo) {
 	if !changed || before.Term == 0 && before.Proxy == news.Proxy {
 		return
 	}
-	n.dispatcher.parked.retryIfFew()
-	if s := n.replicas.shelf(news.Shelf); s != nil && s.leader != nil && s.leader.Term < news.Term {
+	s := n.replicas.shelf(news.Shelf)
+	if s != nil {
+		n.dispatcher.parked.retryAll() // they may have waited here for this news
+	} else {
+		n.dispatcher.parked.retryIfFew()
+	}
+	if s != nil && s.leader != nil && s.leader.Term < news.Term {
 		s.superseded = true // until its term ends, a retry would only go to it again
 	} else {
 		n.retryLost(news.Shelf)

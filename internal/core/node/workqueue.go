@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// roundWork is how many requests and parcels of other proxies one round takes on.
-	roundWork = 256
+	// roundWork is how many requests of other proxies one round takes on. Reads wait for that round, and
+	// so does every commit.
+	roundWork = 64
 	// workQueueSize is seconds' worth of work. What comes beyond it is lost.
 	workQueueSize = 32768
 	// requestLife is how long a request may wait in a queue. By then its origin has sent it
@@ -28,6 +29,10 @@ const (
 // new holder. The work waits here in its order of arrival, while heartbeats,
 // acknowledgements and answers pass it. In one long round they would all wait, and
 // the holder would lose its quorum and with it all that it had done.
+//
+// Only new work waits. Parcels and wants belong to operations that are under way, and often
+// keep another region's busy objects from it. Behind a flood they would be repeated, and so
+// become a flood themselves, which no origin holds back.
 //
 // The proxy's own region has a queue of its own, so that its operations do not
 // wait behind those of the whole world.
@@ -97,15 +102,17 @@ func (q *workQueue) enqueue(a arrival) {
 	}
 }
 
-// readmit puts messages that were parked ahead of all that came later.
+// readmit puts requests that were parked ahead of all that came later. Parcels must keep
+// their order with those that come next, so what is for a shelf is delivered at once.
 func (q *workQueue) readmit(earlier []parkedMessage) {
 	later := slices.Concat(q.near, q.far)
 	q.reset()
 	for _, h := range earlier {
 		if _, routed := h.message.(wire.KeyRouted); routed {
-			h.from = 0 // so that it may go back the way it came
+			q.enqueue(arrival{0, h.message, q.env.Now}) // from nobody, so that it may go back the way it came
+		} else {
+			q.worker.work(h.from, h.message, 0)
 		}
-		q.enqueue(arrival{h.from, h.message, q.env.Now})
 	}
 	for _, a := range later {
 		q.enqueue(a)
@@ -142,8 +149,7 @@ func spend(m wire.Message, elapsed time.Duration) {
 	}
 }
 
-// drain does as much of the waiting work as the round has room for. It drops the requests that
-// have waited too long. Parcels are never late: their objects are out of reach until they are taken.
+// drain does as much of the waiting work as the round has room for. It drops what has waited too long.
 func (q *workQueue) drain() {
 	for q.hasRoom() && q.len() > 0 {
 		q.lookAhead(q.room)
@@ -151,9 +157,9 @@ func (q *workQueue) drain() {
 		q.bulk -= bulkOf(next.message)
 		if replyTo, asks := replyToOf(next.message); asks {
 			delete(q.queued, replyTo)
-			if q.env.Now-next.at > lifeOf(next.message) {
-				continue
-			}
+		}
+		if q.env.Now-next.at > lifeOf(next.message) {
+			continue
 		}
 		q.room--
 		q.worker.work(next.from, next.message, q.env.Now-next.at)
@@ -201,6 +207,11 @@ func (q *workQueue) lookAhead(most int) {
 // lag is how long the oldest work has waited.
 func (q *workQueue) lag(now time.Duration) time.Duration {
 	return max(longestWait(q.near, now), longestWait(q.far, now)/farFactor)
+}
+
+// wait is the same without a discount.
+func (q *workQueue) wait() time.Duration {
+	return max(longestWait(q.near, q.env.Now), longestWait(q.far, q.env.Now))
 }
 
 // behind reports whether work from a proxy's side waits so long that it should send less.

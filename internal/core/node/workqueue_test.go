@@ -68,11 +68,11 @@ func TestMessagesThatWereParkedGoFirst(t *testing.T) {
 	}
 }
 
-func TestRequestsThatNobodyWaitsForAreDroppedButParcelsAreNot(t *testing.T) {
+func TestRequestsThatNobodyWaitsForAreDropped(t *testing.T) {
 	worker := &recorder{}
 	q := workQueue{env: newFixture().Env, worker: worker}
 	q.take(3, request(1))
-	q.take(3, &wire.Parcel{Parcel: &shelf.Parcel{}})
+	q.take(3, &wire.Want{})
 	q.env.Now += requestLife
 	impatient := request(2)
 	impatient.Left = time.Millisecond
@@ -84,7 +84,17 @@ func TestRequestsThatNobodyWaitsForAreDroppedButParcelsAreNot(t *testing.T) {
 	}
 	q.beginRound()
 	q.drain()
-	if !slices.Equal(worker.done, []uint64{0, 3}) {
+	if !slices.Equal(worker.done, []uint64{3}) {
 		t.Errorf("it did %v", worker.done)
+	}
+}
+
+// The next parcel of its lane would otherwise overtake it.
+func TestAParcelThatWasParkedDoesNotQueue(t *testing.T) {
+	worker := &recorder{}
+	q := workQueue{env: newFixture().Env, worker: worker}
+	q.readmit([]parkedMessage{{from: 3, message: request(1)}, {from: 3, message: &wire.Parcel{Parcel: &shelf.Parcel{}}}})
+	if len(worker.done) != 1 || q.len() != 1 {
+		t.Errorf("it did %v, and %d wait", worker.done, q.len())
 	}
 }

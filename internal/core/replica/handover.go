@@ -82,6 +82,7 @@ func (g *Group) missing(id object.ProxyID) bool {
 }
 
 // continueHandover invites the transferee to campaign, once the entries under way are applied.
+// An unfit leader would be long about that, and nothing is served meanwhile, so it leaves them to the transferee.
 // An invitation cannot be taken back, so if the transferee goes missing, this replica
 // needs a new term to serve again.
 func (g *Group) continueHandover() {
@@ -94,12 +95,14 @@ func (g *Group) continueHandover() {
 		g.stepDown()
 	case g.missing(l.transferee) && !g.host.DiskLags():
 		g.campaignAgain()
-	case !l.transfereeInvited && waited > 0 && (g.applied == g.log.last() || waited > ballotTime):
+	case l.transfereeInvited || waited == 0:
+	case waited > ballotTime || g.host.Fitness == fitness.Unfit:
+		l.transfereeInvited = true
+		g.inviteUnacknowledged()
+		g.raft.TransferLeader(uint64(l.transferee))
+	case g.applied == g.log.last():
 		l.transfereeInvited = true
 		g.raft.TransferLeader(uint64(l.transferee))
-		if waited > ballotTime {
-			g.inviteUnacknowledged()
-		}
 	}
 }
 

@@ -66,7 +66,7 @@ func (p *policy) Dispose(key object.Key, leaving *exec.Departures) {
 			leaving.Add(want.Taker, p.transfer(key, want.Taker, want.Age))
 			return
 		}
-		if !p.Queues.DropIfIdle(key) {
+		if requestMayBeQueued := p.Env.Now-p.Node.QueueWait() < q.KeepUntil; requestMayBeQueued || !p.Queues.DropIfIdle(key) {
 			return
 		}
 	}

@@ -1,0 +1,55 @@
+# A holder with nothing to spare must still recover
+
+## The problem
+On machines with busy hosts, `flapping-region` collapsed in five runs of five, and the timed simulator recovered at any slowdown that we tried ([bad-days.md](bad-days.md)).
+
+## Making it cheap
+The collapse is local to Osaka, Tokyo and Seoul, so it needs only six regions with Osaka's full traffic: `lab/plans/slow-region.json --regions 6 --scale 0.15 --rate 43000`. That collapsed at the first try on twelve machines.
+A throwaway line in each proxy's log, once a second, then showed the new holder of the sale:
+
+| Seconds after it took over | Operations run | Wants received | Waiting in its queue | The oldest, in s |
+|---|---|---|---|---|
+| 4 | 1,887 | 3,133 | 12,300 | 1.3 |
+| 8 | 1,691 | 3,713 | 26,200 | 2.1 |
+| 15 | 544 | 3,537 | 32,300 | 4.5 |
+
+Before the fault the sale's holder ran 3,000 a second, with its loop 55 to 70% busy. **Our mistake with the simulator was to slow down whole machines.** Then all proxies batch more, and each gets cheaper. What matters is one loop that is nearly full.
+With `--cores 16 --slowdown 2.5` or 3 the simulator collapses as the machines did, in a minute.
+
+**Both of our suspects were wrong.** With the throttle off nothing changed, and the simulator has no handshakes.
+
+## The causes
+Each was switched alone. A figure is the backlog in thousands of operations, 15 s after the fault, for three seeds. A healthy one is 4.
+
+| Change | Backlog |
+|---|---|
+| none | 30, 32, 46 |
+| no throttle | 29, 31, 47 |
+| no migration from a shelf that is led abroad | 32, 31, 47 |
+| no centre | 28, 32, 45 |
+| voters spread, so that each proxy succeeds one shelf | 35, 36, 31 |
+| the old leader drops what it has parked | 30, 37, 39 |
+| wants pass the queue | 17, 37, 44 |
+| wants and parcels pass the queue (A) | 7, 33, 34 |
+| a proxy that lags hands over all but its busiest shelf (B) | 24, 34, 36 |
+| no object moves for good because an operation is late (C) | 7, 4, 24 |
+| A and B | 17, 32, 36 |
+| A, B and C | 4, 5, 4 |
+| those, dropping, and a quicker handover (D) | 3, 4, 4, and all within 6 s |
+
+- **A. Only new work waits.** Requests expired in the queue, but wants and parcels did not. Their senders repeated them, and no origin's gate held those back. In the end they were all that the holder worked on.
+  They also belong to operations that keep other regions' busy objects. The price is longer rounds, so a round now takes 64 requests, where it took 256 requests and parcels.
+  Under `overload` at 10 × 4 the p99 of regional reads was 34 ms before, and then 71, 42 and 30 with 256, 128 and 64.
+- **B. A crowded proxy.** All of a region's leaders choose their successors at once, by loads that are about to change. The sale's new holder led three shelves in both real runs. This rule is the weakest:
+  with the others in place it changed nothing here. We kept it because it took a holder's pause from 2,033, 2,039 and 1,867 ms to 1,893, 1,645 and 1,836, and nothing else parts two busy shelves after a death.
+  Its story also showed that the shelf of a *dead* proxy could still be a [hot potato](fitness.md#a-hot-potato).
+- **C. Lateness is no evidence about placement.** [The rule](the-centre.md#a-collapse-with-idle-processors) took a late operation to mean that loans were waiting for each other. Behind a slow holder every basket
+  is late, so the world's busy events piled onto the proxy that had least room. Sparing only far busier takers left 4, 24 and 25. Sparing shelves that are led abroad left waits that kept growing.
+- **D. An unfit leader does not wait for its commits.** It had waited up to 0.4 s while serving nothing, and a shelf cannot open until its partners have handed over too. Each second of that outage brings the successor
+  several seconds' worth of requests, since origins and clients both retry. With a stuttering holder, the sale's p99 in the first five seconds went from 5.2 and 6.2 s to 2.3 and 2.2.
+- **Parked messages** were all retried at every tick. With 16,000 of them the old leader's rounds took 0.3 s, and in one real run its handover timed out. The simulator does not charge for that. Ticks now retry about a thousand each.
+
+On the twelve real machines, with the last row's changes, the slow phase's checkout p99 was 1.49 s and the longest wait 4.0 s. In the two runs before, over 1% of checkouts had waited more than 25 s.
+
+## What is left
+A holder that is nearly full takes long to clear a backlog, and throttles the sale meanwhile. A refused shopper is sent to the back of a line, so the last of them wait 3 to 6 s although the queue has gone.
