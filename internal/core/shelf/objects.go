@@ -32,8 +32,8 @@ type Objects struct {
 	indexes map[object.Key]receiptIndex
 
 	// committed is set in a draft, to the objects of the state that it runs ahead of.
-	committed         *Objects
-	encoding, scratch []byte
+	committed *Objects
+	scratch   []byte
 }
 
 type unpacked struct {
@@ -228,8 +228,7 @@ func (t *Objects) encode(u *unpacked) packed {
 	if u.was != "" {
 		return u.was
 	}
-	t.encoding, _ = u.MarshalMsg(t.encoding[:0])
-	t.scratch = compress(t.scratch[:0], u.Key, t.encoding)
+	t.scratch, _ = u.MarshalMsg(t.scratch[:0])
 	if c := t.committed; c != nil {
 		if twin := c.unpacked[u.Key]; twin != nil {
 			c.pack(twin)

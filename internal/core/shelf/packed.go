@@ -4,27 +4,13 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// packed is the encoding of an object without follow-ups. If that is long, it is instead the key and then the encoding compressed.
+// packed is the encoding of an object without follow-ups.
 type packed string
-
-const worthCompressing = 512
-
-// compress appends the packed form of an encoding.
-func compress(to []byte, key object.Key, encoding []byte) []byte {
-	if len(encoding) < worthCompressing {
-		return append(to, encoding...)
-	}
-	to = slices.Grow(msgp.AppendString(to, string(key)), s2.MaxEncodedLen(len(encoding)))
-	return to[:len(to)+len(s2.Encode(to[len(to):cap(to)], encoding))]
-}
-
-func (p packed) compressed() bool { return msgp.NextType(p.reader()) == msgp.StrType }
 
 // packedFields is how many fields of an object unpack knows of.
 const packedFields = 9
@@ -39,9 +25,7 @@ func keyIn(bytes []byte) object.Key {
 // key is a part of p, and not a copy.
 func (p packed) key() object.Key {
 	r := p.reader()
-	if !p.compressed() {
-		read(&r, msgp.ReadArrayHeaderBytes)
-	}
+	read(&r, msgp.ReadArrayHeaderBytes)
 	return keyIn(read(&r, msgp.ReadStringZC))
 }
 
@@ -49,10 +33,6 @@ func (p packed) key() object.Key {
 // of p. That is safe because nobody changes an object's bytes in place.
 func (p packed) unpack(key object.Key) object.Object {
 	r := p.reader()
-	if p.compressed() {
-		read(&r, msgp.ReadStringZC)
-		r.skipTo(s2.Decode(nil, r))
-	}
 	if !r.begins(packedFields) {
 		var grown object.Object
 		r.skipTo(grown.UnmarshalMsg(r))
