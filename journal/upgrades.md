@@ -72,5 +72,5 @@ regions. Meanwhile proxies start 44 times: the upgrade, the way back, the upgrad
 | on a later commit | 180,942 | 0 | 0.90 s |
 | by `FROM=`, to the changed copy | 174,522 | 0 | 0.86 s |
 
-`fletch-lab sim --seeds 300 --upgrade` passed. Its operator restarts proxies with either build amid all other faults, and keeps trying to raise the version. That succeeded during the faults in 184 seeds,
-and an old build had to give up 603 times.
+`fletch-lab sim --seed 100001 --seeds 2000 --upgrade` passed. Its operator restarts proxies with either build amid all other faults, and keeps trying to raise the version. That succeeded during the faults in 1,160 seeds,
+and an old build had to give up 4,100 times. The changed copy passed 1,000 seeds, of which about 300 began at the old version.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/golden"
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
@@ -42,6 +43,9 @@ func TestGoldenDataFoldersStillServe(t *testing.T) {
 		go func() { ended <- Run(ctx, config); stop() }()
 		_, err = c.Tokens(ctx)
 		stop()
-		return errors.Join(<-ended, err)
+		if err = errors.Join(<-ended, err); errors.Is(err, format.ErrTooNew) && format.Oldest > 1 {
+			return nil // its cluster would have had to raise its version first
+		}
+		return err
 	})
 }
