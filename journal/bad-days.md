@@ -52,4 +52,4 @@ In the four that we traced, busy objects were being lent back and forth, or had 
 ## Known and left
 - A shelf that retires gives everything to one successor, and shedding must spread it afterwards.
 - A partial cut that is under 3 s old can [trap objects](the-centre.md#a-centre-that-is-out-of-reach) on their way to the centre, until it ends.
-- All 321 stories were played at 32 other seeds. Three failed at some, because they meant to hold up a message that a proxy had sent to itself. They are mended, and showed no bug.
+- The stories were played at 32 other seeds, and the newer ones at 24. Four failed at some, for faults of their own: three meant to hold up a message that a proxy had sent to itself, and one miscounted. They are mended, and showed no bug.

@@ -2,6 +2,7 @@ package story_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,10 +14,11 @@ import (
 // sale is a block in Osaka that is used so often that Tokyo's visits share parcels, 10 ms apart.
 type sale struct {
 	*story.Stage
-	block object.Key
-	carts map[string][]object.Key // by proxy
-	calls []*story.Pending
-	taken *story.Tap[*wire.Taken]
+	block   object.Key
+	carts   map[string][]object.Key // by proxy
+	calls   []*story.Pending
+	taken   *story.Tap[*wire.Taken]
+	offered *story.Tap[*wire.Parcel]
 }
 
 func openSale(s *story.Stage, cartsEach int, buyers ...string) *sale {
@@ -32,6 +34,8 @@ func openSale(s *story.Stage, cartsEach int, buyers ...string) *sale {
 		}
 		s.Advance(2 * time.Millisecond)
 	}
+	e.taken = story.Watch(s, func(l story.Sent[*wire.Taken]) bool { return l.Message.Taker == s.Shelf("osaka-2") })
+	e.offered = story.Watch(s, func(l story.Sent[*wire.Parcel]) bool { return l.Message.Parcel.Taker == s.Shelf("osaka-2") })
 	// The first visit tells its origin how hot the block is, and the second makes its shelf the hub's partner.
 	for cart := range 2 {
 		for _, buyer := range buyers {
@@ -39,7 +43,6 @@ func openSale(s *story.Stage, cartsEach int, buyers ...string) *sale {
 		}
 		s.Finish(e.calls...)
 	}
-	e.taken = story.Watch(s, func(l story.Sent[*wire.Taken]) bool { return l.Message.Taker == s.Shelf("osaka-2") })
 	return e
 }
 
@@ -60,14 +63,23 @@ func (e *sale) close() {
 }
 
 // parcels counts those that the block's shelf has taken from a proxy's, with the two or so that opened the sale.
-func (e *sale) parcels(from string) (count uint64) {
+func (e *sale) parcels(from string) uint64 {
 	e.Advance(time.Second)
+	var numbers []uint64
 	for _, l := range e.taken.Seen {
 		if l.Message.Giver == e.Shelf(from) {
-			count = max(count, l.Message.Number)
+			numbers = append(numbers, l.Message.Number)
 		}
 	}
-	return count
+	for _, l := range e.offered.Seen {
+		if l.Message.Parcel.Giver == e.Shelf(from) {
+			numbers = append(numbers, l.Message.Parcel.Number)
+		}
+	}
+	if len(numbers) == 0 {
+		return 0
+	}
+	return slices.Max(numbers) - slices.Min(numbers) + 1 // the lane may have carried buckets as the cluster started
 }
 
 func TestARegionsVisitsToAHotObjectShareTheHubsParcels(t *testing.T) {
