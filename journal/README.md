@@ -86,6 +86,7 @@ These three were written after the fact.
 | [peers-first](peers-first.md) | keeping thousands of ordinary clients from starving a proxy's peers |
 | [listing](listing.md) | pages that cost what they return |
 | [state-in-memory](state-in-memory.md) | shelves in memory, and plain structs on the wire |
+| [packed-objects](packed-objects.md) | what a replica's memory goes to, why followers still keep a state, and ten minutes of peak |
 | [disk](disk.md) | logs in Pebble, and large snapshots beside it |
 | [links](links.md) | messages between proxies, and the relays that carry them |
 | [http-server](http-server.md) | which HTTP server, and what an idle connection costs |

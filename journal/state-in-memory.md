@@ -15,7 +15,7 @@ rests on that arithmetic. In the first profile on real machines the heap was 40 
 - A failover loads nothing.
 
 **The price:** a proxy's share of the objects, times five, must fit in its memory. Halden's does many times over; a cluster of
-large, cold values would not.
+large, cold values would not. [Idle objects are now packed](packed-objects.md), which saves about a third.
 
 ## Plain structs instead of protobuf
 The design suggests protobuf with vtprotobuf. Its structs have no named types, so either `ShelfID` and `Version` become bare

@@ -22,7 +22,7 @@ var (
 
 // BenchmarkMemory gives each proxy the objects and the traffic that it has at Halden's peak, for long
 // enough that receipts expire as fast as they are made. After the loading and after each minute it prints
-// what the cores have grown by, for each replica of an object.
+// what the cores have grown by, for each replica of an object. See journal/packed-objects.md.
 func BenchmarkMemory(b *testing.B) {
 	w, err := workload.Read("../../workloads/peak.json")
 	must(b, err)

@@ -11,7 +11,7 @@ import (
 // Directory maps a bucket's names to places, in order. The zero value is empty.
 //
 // There is an entry for every object, so an entry is only its bytes: the name's length, the name, the
-// shelf and the moves. A B-tree of strings took three times as much.
+// shelf and the moves. A B-tree of strings would take three times as much.
 //
 // Invariants:
 //   - No page is empty, and the entries ascend within pages and from one page to the next.
