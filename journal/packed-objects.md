@@ -45,7 +45,7 @@ Five proxies, each with a replica of every object: `fletch-lab run workloads/pea
 |---|---|---|
 | 100,000 objects | 166 | 168 |
 | 600,000 | 545 | 384 |
-| 1,500,000 | 1,083 | 809 |
+| 1,500,000 | 1,083; 1,086 | 809; 799 |
 
 A small proxy gains nothing here, because the collector is given at least 48 MiB of room, and the program and the log's buffers take as much again.
 With 600,000 the live heap was 440 bytes a replica: 245 in strings, 73 in the map of them, 37 in directories, and 35 in the holders' records of use.
@@ -54,7 +54,7 @@ A table of our own in place of Go's map might save 45, and has not been tried.
 ## What it costs
 - **At the peak** the cores take about 10 µs more for an operation in the benchmark, 111 against 101. In a real proxy's profile, packing and unpacking are 5%.
 - **At capacity** (5 regions of 3, 70,000 a second, in turn on a quiet machine) an operation took 159, 156, 166 and 155 µs before, and 167, 163, 163 and 153 after.
-- **A simulated failover** was about 15 ms longer in three seeds, and 180 in one: see [the last table](#faults).
+- **A simulated failover** was about 15 ms longer in four seeds, and 180 in one: see [the last table](#faults).
 
 ## What lost
 **Packing whatever has been idle for a second** (`37cafe3`) took 6% of a full proxy's CPU, since it soon unpacked nearly all of it. Now a replica looks at only
@@ -94,13 +94,13 @@ Everything that grows stops growing after the sixth minute, once receipts expire
 Disks rise and fall with checkpoints. **Runs of one minute understate the wide-area bytes by half,** and the model's CPU by a tenth, because a cart that moves carries its receipts.
 
 ## Faults
-Simulated on 8 regions of 5 at `--scale .1`, with only these changes between the two columns.
+Simulated on 8 regions of 5 at `--scale .1`, at `adef2c8`, and with these changes and `25d20d6` (traces) added to it.
 
 | | Before | After |
 |---|---|---|
-| `holder-loss`, the longest stall in ms, by seed | 1,207; 1,197; 1,200; 1,191 | 1,390; 1,212; 1,214; 1,213 |
+| `holder-loss`, the longest stall in ms, by seed | 1,207; 1,197; 1,200; 1,191; 1,196 | 1,390; 1,212; 1,214; 1,213; 1,209 |
 | `flapping-region`: the longest stall; MB of snapshots | 2,031; 183 | 2,173; 180 |
 | `region-loss`, the same | 2,150; 124 | 2,127; 106 |
 
-So the followers' shorter logs brought no more snapshots. None was sent during the stall of 1,390 ms, and we have not found why that one was longer.
+So the followers' shorter logs brought no more snapshots. None was sent during the stall of 1,390 ms, and we have not found why it or the others were longer.
 The model charges an election by the bytes that the budget counts, so it does not measure the real drafts.
