@@ -95,7 +95,7 @@ func (f *trustFile) dial(ctx context.Context, network, addr string) (net.Conn, e
 	conn := &trustedConn{tcp, f}
 	secure := tls.Client(conn, config)
 	if err = secure.HandshakeContext(ctx); err == nil {
-		err = f.track(conn, config.RootCAs, secure.ConnectionState().VerifiedChains)
+		err = f.track(conn, secure.ConnectionState().VerifiedChains)
 	}
 	if err != nil {
 		_ = conn.Close()
@@ -104,14 +104,14 @@ func (f *trustFile) dial(ctx context.Context, network, addr string) (net.Conn, e
 	return secure, nil
 }
 
-func (f *trustFile) track(conn *trustedConn, checkedBy *x509.CertPool, chains [][]*x509.Certificate) error {
+func (f *trustFile) track(conn *trustedConn, chains [][]*x509.Certificate) error {
 	if len(chains) == 0 {
 		return nil // Config.TLS has switched verification off
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	authority := chains[0][len(chains[0])-1]
-	if checkedBy != f.roots && !f.trusts(authority) {
+	if !f.trusts(authority) {
 		return fmt.Errorf("the proxy's certificate authority has just left %s", f.path)
 	}
 	f.open[conn] = authority

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"crypto/ecdsa"
 	"crypto/tls"
 	"crypto/x509"
@@ -17,6 +18,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/dev"
@@ -187,6 +189,12 @@ func TestARotationUnderLoadFailsNoOperation(t *testing.T) {
 	t.Logf("%d checked writes, as many reads, and %d handshakes", l.highest.Load(), r.handshakes.Load())
 }
 
+func briefly(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	t.Cleanup(cancel)
+	return ctx
+}
+
 // slowRotation skips a test unless make rotation runs it.
 func slowRotation(t *testing.T) {
 	if os.Getenv("FLETCH_ROTATION") == "" {
@@ -210,6 +218,12 @@ func TestProxiesThatMissARotationCatchUp(t *testing.T) {
 	r.run("authority export "+r.file, next.Fingerprint)
 	r.run("authority finish", next.Fingerprint)
 	l.progress()
+	eventually(t, func() error {
+		if _, err := r.at(cutOff.Name).Authorities(briefly(t)); err == nil || !strings.Contains(err.Error(), "may be behind") {
+			return fmt.Errorf("asked what to trust, the proxy that is cut off says %v", err)
+		}
+		return nil
+	})
 
 	check(t, dead.Start())
 	check(t, r.Heal(within(t), cutOff))
@@ -261,5 +275,35 @@ func TestAStolenAndLostKeyIsReplaced(t *testing.T) {
 	if err := thief.Wait(within(t)); err == nil || !strings.Contains(err.Error(), "rotation") {
 		t.Errorf("a join with the old token ended with %v", err)
 	}
+	l.finish()
+}
+
+func TestARotationOutlivesTheLossOfItsKeepersAndOfTheAtlasLeader(t *testing.T) {
+	slowRotation(t)
+	r := startRotation(t, 5)
+	r.faulty.Store(true)
+	l := r.load()
+	status, err := r.Processes()[0].Status(within(t))
+	check(t, err)
+	leader := r.Process(status.AtlasLeader)
+	other := r.Processes()[9]
+	if other == leader {
+		other = r.Processes()[8]
+	}
+	r.admin.env[0] = "FLETCH_URL=" + other.URL
+	r.run("authority keepers "+leader.Name, "on its way")
+	r.awaitKeyOn(r.Site.Bundle.Authority.Key, leader.Name)
+	r.run("authority rotate", "began")
+	r.run("remove --force "+leader.Name, "removed")
+	check(t, leader.Wait(within(t)))
+
+	r.run("authority status", "The next authority's key is lost")
+	r.run("authority cancel", "dropped")
+	r.run("authority keepers --automatic", "")
+	r.run("authority rotate", "began")
+	next := *r.authorities().Next
+	r.run("authority export "+r.file, next.Fingerprint)
+	r.run("authority finish", next.Fingerprint)
+	r.awaitShown(next, r.Awake()...)
 	l.finish()
 }

@@ -14,13 +14,28 @@ import (
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
 
+// checkInTouch keeps a proxy that may have missed a rotation from telling clients what to trust.
+// A cluster that has never been in three regions is not ready either, and has missed nothing.
+func checkInTouch(backend Backend) *problem {
+	if stats := backend.Stats(); !stats.Ready && backend.Atlas().Version >= atlas.FirstReplicated {
+		return unavailable.because("this proxy may be behind, so ask another: %s", stats.Reason)
+	}
+	return nil
+}
+
 func (s *Server) serveTrustFile(x *exchange) *problem {
+	if p := checkInTouch(s.backend); p != nil {
+		return p
+	}
 	x.SetContentType("text/plain")
 	x.SetBody(pki.TrustFile(s.backend.Atlas()))
 	return nil
 }
 
 func (s *adminHandlers) showAuthorities(x *exchange) *problem {
+	if p := checkInTouch(s.backend); p != nil {
+		return p
+	}
 	return x.answerWith(describeAuthorities(s.backend.Atlas()))
 }
 

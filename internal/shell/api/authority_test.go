@@ -39,3 +39,12 @@ func TestARotationThroughTheAPI(t *testing.T) {
 	}
 	h.expect(h.send("GET /metrics", ""), 200, "fletch_authority_keepers 1")
 }
+
+func TestAProxyThatIsCutOffTellsNobodyWhatToTrust(t *testing.T) {
+	h := start(t, Config{})
+	h.play(script{notReady: "cut off"})
+	h.expect(h.send("GET /ca.pem", ""), 200, "CERTIFICATE") // the first proxy of a new cluster
+	h.edit(func(a *atlas.Atlas) { a.Version = atlas.FirstReplicated })
+	h.expect(h.send("GET /ca.pem", ""), 503, "cut off")
+	h.expect(h.send("GET /v1/authority", ""), 503, "cut off")
+}

@@ -922,6 +922,7 @@ paths:
       security: []
       responses:
         "200": {description: "One certificate in PEM, or two during a rotation."}
+        default: {$ref: "#/components/responses/Problem"}
   /openapi.yaml:
     get:
       operationId: openapi

@@ -97,7 +97,7 @@ func (s *Server) newRoutes() []route {
 		{"GET", "/healthz", public, other, 0, healthy},
 		{"GET", "/readyz", public, other, questionCost, s.ready},
 		{"GET", "/openapi.yaml", public, other, 0, serveOpenAPI},
-		{"GET", "/ca.pem", public, other, 0, s.serveTrustFile},
+		{"GET", "/ca.pem", public, other, questionCost, s.serveTrustFile},
 		{"GET", "/metrics", clientScopes, other, reportCost, adapt(promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{DisableCompression: true}))},
 		{"GET", "/debug/pprof/{profile}", admin, other, 0, adapt(profiles())},
 		{"GET", "/console/{file}", public, other, questionCost, adapt(s.config.Console)},
