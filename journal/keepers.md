@@ -48,6 +48,18 @@ The keepers make the next key themselves, each its own, and the first to report 
 
 Closing clients' connections at the end would gain nothing. Those that lead to a thief do not end at a proxy. Only the client can close them, and the Go client does.
 
+We had missed one thing. A proxy that was cut off went on serving its old list of authorities, so a script that refreshes a trust file
+could have dropped the new one and brought a stolen one back. A proxy that is not ready now refuses to say.
+
+## What was measured
+All on one busy machine, over loopback. None of it says what a rotation does to waits, and none was at 400 proxies.
+
+| Run | Result |
+|---|---|
+| `TestARotationUnderLoadFailsNoOperation`: 6 proxies and 2 joins. Half the clients shake hands for every request, and any failed connection of theirs fails the test | about 950 checked writes, as many reads and 880 handshakes; none failed. It does fail if proxies show the next authority too early |
+| [The audit](../audit/README.md), once: 30 proxies in 10 regions, TLS, no delays, 1,000 operations a second. During the load one rotation was finished, all keepers were changed, and another was begun and cancelled | 97,460 operations, and every promise held. All 53 attempts that got 503 or 504 were among those to which the audit gives at most 0.3 s. Its connections stay open |
+| `fletch dev`, once: 120 idle proxies in 40 regions, with delays | the key was on 5 disks. `rotate` took 1.5 s, and all had the next certificate 1.9 s after it began |
+
 ## What it costs
 - **Anybody can now make a proxy look for a newer atlas,** by claiming an ID that it does not know. A true newcomer may have no certificate yet, or one from an authority that is just as unknown.
   That is at most ten small messages a second to one peer, and the stranger is told nothing.

@@ -57,7 +57,7 @@ func printAuthority(w io.Writer, role string, ca client.Authority) {
 	fmt.Fprintf(w, "%s: %s\n", role, cmp.Or(ca.Fingerprint, "not made yet"))
 	fmt.Fprintln(w, "  KEEPER\tREGION\tSTATE\tKEY")
 	for _, k := range ca.Keepers {
-		meaning := map[string]string{"fetching": "is getting it", "keeping": "has it", "dismissed": "has not erased it"}
+		meaning := map[string]string{"fetching": "lacks it", "keeping": "has it", "dismissed": "has not erased it"}
 		fmt.Fprintf(w, "  %s\t%s\t%s\t%s\n", k.Name, k.Region, k.State, meaning[k.Key])
 	}
 	fmt.Fprintln(w)
