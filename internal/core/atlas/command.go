@@ -43,6 +43,8 @@ type Command struct {
 	// Retire goes with Leave. No proxies will take the places of those that leave, so their
 	// shelves retire at once. A drain implies it.
 	Retire bool
+	// By is the hash of the token that was shown for it. A proxy's own commands have none.
+	By []byte
 }
 
 // JoinRequest is a proxy that asks to join. Asking again with the same key
@@ -140,8 +142,12 @@ func (a *Atlas) Do(c Command) error {
 
 // CheckStale says why a command that was asked for under an earlier version must not be
 // carried out, or returns nil. A request may be delayed for any time, and must not
-// remove a later proxy of the same name.
+// remove a later proxy of the same name. And the proxy that checked its token may have
+// been down or cut off while that was revoked.
 func (a *Atlas) CheckStale(c Command, asked Version) error {
+	if len(c.By) > 0 && !slices.ContainsFunc(a.Tokens, func(t Token) bool { return slices.Equal(t.Hash, c.By) }) {
+		return errors.New("the token has been revoked")
+	}
 	for i := range a.Proxies {
 		if p := &a.Proxies[i]; p.Joined > asked && p.State != Removed && a.evicts(c, p) {
 			return fmt.Errorf("%s has joined since this was asked; ask again if it is meant", p.Name)

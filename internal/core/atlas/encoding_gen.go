@@ -1404,9 +1404,9 @@ func (z *ClusterStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 23
+	// map header, size 24
 	// string "Join"
-	o = append(o, 0xde, 0x0, 0x17, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
+	o = append(o, 0xde, 0x0, 0x18, 0xa4, 0x4a, 0x6f, 0x69, 0x6e)
 	if z.Join == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -1581,6 +1581,9 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Retire"
 	o = append(o, 0xa6, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65)
 	o = msgp.AppendBool(o, z.Retire)
+	// string "By"
+	o = append(o, 0xa2, 0x42, 0x79)
+	o = msgp.AppendBytes(o, z.By)
 	return
 }
 
@@ -1939,6 +1942,12 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Retire")
 				return
 			}
+		case "By":
+			z.By, bts, err = msgp.ReadBytesBytes(bts, z.By)
+			if err != nil {
+				err = msgp.WrapError(err, "By")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2026,7 +2035,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Authority.Msgsize()
 	}
-	s += 6 + msgp.BoolSize + 14 + msgp.BoolSize + 7 + msgp.BoolSize
+	s += 6 + msgp.BoolSize + 14 + msgp.BoolSize + 7 + msgp.BoolSize + 3 + msgp.BytesPrefixSize + len(z.By)
 	return
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
@@ -82,6 +83,29 @@ func TestALateCommandSparesANewProxyOfTheSameName(t *testing.T) {
 				t.Errorf("the new %s is %v", reborn, state)
 			}
 		})
+	}
+}
+
+// A proxy that has missed a revocation still accepts the token, and asks again until it is heard.
+func TestARevokedTokenChangesNothingThroughAProxyThatWasCutOff(t *testing.T) {
+	c := start(t, sim.Options{Regions: 3})
+	stale, stolen := follower(c, "tokyo"), &atlas.Token{Name: "stolen", Hash: []byte("stolen")}
+	mustDo := func(command atlas.Command) {
+		if result := c.Command("osaka-1", command); result.Status != object.Succeeded {
+			t.Fatal(result.Detail)
+		}
+	}
+	mustDo(atlas.Command{AddToken: stolen})
+	heal := c.Isolate(stale)
+	mustDo(atlas.Command{RevokeToken: stolen.Name, By: stolen.Hash})
+	var result *node.CommandResult
+	another := atlas.Command{AddToken: &atlas.Token{Name: "another", Hash: []byte("another")}, By: stolen.Hash}
+	stale.Command(another, 10*time.Second, func(r node.CommandResult) { result = &r })
+	c.Advance(time.Second)
+	heal()
+	c.Until(time.Minute, func() bool { return result != nil })
+	if tokens := c.Atlas().Tokens; result.Status != object.Invalid || len(tokens) > 0 {
+		t.Errorf("it ended with %q, and there are %d tokens", result.Detail, len(tokens))
 	}
 }
 

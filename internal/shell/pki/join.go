@@ -117,9 +117,9 @@ func checkPin(chain []*x509.Certificate, pin string) error {
 	return nil
 }
 
-// Admit runs atlas.Command{Join: who} for a joining proxy whose token is good, and
+// Admit runs the command that admits a joining proxy whose token seems good, and
 // returns an atlas in which that has taken effect.
-type Admit func(ctx context.Context, who *atlas.JoinRequest) (*atlas.Atlas, error)
+type Admit func(ctx context.Context, join atlas.Command) (*atlas.Atlas, error)
 
 // ServeJoin is the other half of Join, on a connection that has negotiated
 // JoinProtocol. The caller's deadline bounds the wait for the join request. The
@@ -138,7 +138,8 @@ func ServeJoin(ctx context.Context, conn *tls.Conn, a *atlas.Atlas, now object.M
 		return err
 	}
 	key := conn.ConnectionState().PeerCertificates[0].RawSubjectPublicKeyInfo
-	next, err := admit(ctx, &atlas.JoinRequest{Name: p.Name, Region: p.Region, Addr: p.Addr, URL: p.URL, PublicKey: key, Formats: p.Formats})
+	who := &atlas.JoinRequest{Name: p.Name, Region: p.Region, Addr: p.Addr, URL: p.URL, PublicKey: key, Formats: p.Formats}
+	next, err := admit(ctx, atlas.Command{Join: who, By: Hash(p.Token)})
 	if err != nil {
 		return respond(conn, joinResponse{Error: err.Error()})
 	}

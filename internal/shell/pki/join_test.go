@@ -23,8 +23,9 @@ type door struct {
 
 	mu      sync.Mutex
 	atlas   *atlas.Atlas
-	failure error    // of the atlas's leader
-	errors  []string // as they would be logged
+	agreed  *atlas.Atlas // the leader's, if that is newer
+	failure error        // of the atlas's leader
+	errors  []string     // as they would be logged
 }
 
 func openDoor(t *testing.T, a *atlas.Atlas, config *tls.Config) *door {
@@ -50,12 +51,17 @@ func (d *door) with(f func()) {
 	f()
 }
 
-func (d *door) admit(_ context.Context, who *atlas.JoinRequest) (*atlas.Atlas, error) {
+func (d *door) admit(_ context.Context, join atlas.Command) (*atlas.Atlas, error) {
 	if d.failure != nil {
 		return nil, d.failure
 	}
+	if d.agreed != nil {
+		if err := d.agreed.CheckStale(join, d.atlas.Version); err != nil {
+			return nil, err
+		}
+	}
 	d.atlas = d.atlas.Edit()
-	return d.atlas, d.atlas.Do(atlas.Command{Join: who})
+	return d.atlas, d.atlas.Do(join)
 }
 
 func joinToken(a *atlas.Atlas, expires object.Millis) string {
@@ -82,6 +88,19 @@ func TestJoinIsRepeatableUntilRemoval(t *testing.T) {
 	must(Join(t.Context(), d.addr, secret, must(NewKey()), newcomer))
 	if _, err := Join(t.Context(), d.addr, secret, key, newcomer); !errors.Is(err, ErrRefused) {
 		t.Errorf("with the key of a removed proxy: %v", err)
+	}
+}
+
+func TestASeedThatMissedARevocationAdmitsNobodyWithThatToken(t *testing.T) {
+	a, self := bootstrap()
+	secret := joinToken(a, 0)
+	d := openDoor(t, a, self.PeerConfig())
+	d.with(func() {
+		d.agreed = a.Edit()
+		must(0, d.agreed.Do(atlas.Command{RevokeToken: "join"}))
+	})
+	if _, err := Join(t.Context(), d.addr, secret, must(NewKey()), newcomer); err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("the join ended with %v", err)
 	}
 }
 

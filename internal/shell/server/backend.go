@@ -156,14 +156,14 @@ func (b backend) Stats() node.Stats {
 func (b backend) Atlas() *atlas.Atlas { return b.loop.atlas.Load() }
 
 // admit is pki.Admit.
-func (b backend) admit(ctx context.Context, who *atlas.JoinRequest) (*atlas.Atlas, error) {
+func (b backend) admit(ctx context.Context, join atlas.Command) (*atlas.Atlas, error) {
 	timeout := 10 * time.Second
 	if deadline, set := ctx.Deadline(); set {
 		timeout = min(timeout, time.Until(deadline))
 	}
-	result := b.Command(atlas.Command{Join: who}, timeout)
+	result := b.Command(join, timeout)
 	if result.Status != object.Succeeded {
-		return nil, fmt.Errorf("the atlas did not take %s in: %s", who.Name, result.Detail)
+		return nil, fmt.Errorf("the atlas did not take %s in: %s", join.Join.Name, result.Detail)
 	}
 	return result.Atlas, nil
 }
