@@ -66,7 +66,12 @@ func appointKeepers(a *atlas.Atlas, ca *atlas.Authority, chosen []object.ProxyID
 // and may turn out to have the last copy.
 func dismissKeepers(a *atlas.Atlas, ca *atlas.Authority, chosen []object.ProxyID) {
 	lacking := leftOut(slices.Clone(chosen), a.Keeping(ca, atlas.Down))
-	replaced := len(lacking) == 0 && slices.ContainsFunc(chosen, func(id object.ProxyID) bool { return a.Proxy(id).State == atlas.Up })
+	awaited := func(name string) bool {
+		proxy := a.ProxyNamed(name)
+		return proxy != nil && proxy.State == atlas.Absent && !slices.Contains(a.Keeping(ca, atlas.Absent), proxy.ID)
+	}
+	replaced := len(lacking) == 0 && !slices.ContainsFunc(a.KeeperNames, awaited) &&
+		slices.ContainsFunc(chosen, func(id object.ProxyID) bool { return a.Proxy(id).State == atlas.Up })
 	for i := range ca.Keepers {
 		k := &ca.Keepers[i]
 		switch state := a.Proxy(k.Proxy).State; {
@@ -78,7 +83,14 @@ func dismissKeepers(a *atlas.Atlas, ca *atlas.Authority, chosen []object.ProxyID
 }
 
 // handsOverKey reports whether a leaving proxy should stay, to pass a key on and erase it.
+// While no proxy that stays has the key, only an operator can end that wait.
 func handsOverKey(p *plan, proxy *atlas.Proxy) bool {
+	lastCopy := func(ca atlas.Authority) bool {
+		return len(p.next.Keeping(&ca, atlas.Absent)) == 0 && slices.Contains(p.next.Keeping(&ca, atlas.Leaving), proxy.ID)
+	}
+	if slices.ContainsFunc(p.next.Authorities, lastCopy) {
+		return true
+	}
 	listed := func(ca atlas.Authority) bool { return ca.Keeper(proxy.ID) != nil }
 	return slices.ContainsFunc(p.next.Authorities, listed) && p.news.answers(proxy) && p.news.away(proxy) < p.next.Settings.RetireAfter
 }

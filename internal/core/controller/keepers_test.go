@@ -117,6 +117,47 @@ func TestNamedKeepersAloneHaveTheKey(t *testing.T) {
 	}
 }
 
+func TestKeepersWaitForEveryNamedSuccessor(t *testing.T) {
+	f := newFixture().withAuthority()
+	f.machine.Atlas.Proxy(4).State = atlas.Absent
+	_ = f.change(atlas.AuthorityChange{NameKeepers: &atlas.KeeperNames{"proxy-2", "proxy-4"}})
+	f.settleKeepers()
+	f.expectKeepers(t, "while one that is named is absent", "[{1 keeping} {3 keeping} {5 keeping} {2 keeping}]")
+	f.machine.Atlas.Proxy(4).State = atlas.Up
+	f.settleKeepers()
+	f.expectKeepers(t, "once it is back", "[{2 keeping} {4 keeping}]")
+}
+
+// A proxy that has been removed erases its keys.
+func TestTheLastCopyOfAKeyDoesNotLeave(t *testing.T) {
+	for name, reports := range map[string]bool{"however long it waits": true, "though it falls silent": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture().withAuthority()
+			f.machine.Atlas.Voters = nil
+			_ = f.change(atlas.AuthorityChange{NameKeepers: &atlas.KeeperNames{"proxy-2"}})
+			f.settleKeepers()
+			_ = f.change(atlas.AuthorityChange{NameKeepers: &atlas.KeeperNames{"proxy-4"}})
+			f.machine.Atlas.Proxy(2).State = atlas.Leaving
+			wait := func() *atlas.Atlas {
+				f.env.Now += f.machine.Atlas.Settings.RetireAfter + time.Second
+				if reports {
+					f.allReport()
+				}
+				f.agree(planKeepers)
+				return f.agree(func(p *plan) { updateProxy(p, p.next.Proxy(2)) })
+			}
+			wait()
+			if a := wait(); a.KeyLost(&a.Authorities[0]) {
+				t.Fatal("the key has left before its successor could fetch it")
+			}
+			f.settleKeepers()
+			if state := wait().Proxy(2).State; state != atlas.Removed {
+				t.Errorf("having passed the key on, it is %v", state)
+			}
+		})
+	}
+}
+
 func TestARotationFinishesOnlyOnceItsKeyIsKept(t *testing.T) {
 	f := newFixture().withAuthority()
 	_ = f.change(atlas.AuthorityChange{Begin: 1})
