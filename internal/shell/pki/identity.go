@@ -33,6 +33,7 @@ type Identity struct {
 	mu           sync.Mutex
 	atlas        *atlas.Atlas
 	certificates []Certificate // at most one from each authority; never changed in place
+	now          time.Time     // the cluster's, when the Renewer last looked
 }
 
 // NewIdentity makes the identity of the proxy that has a key in an atlas. It has no certificates yet.

@@ -63,7 +63,11 @@ func (p *proxy) Ask(_ context.Context, id object.ProxyID, question []byte) ([]by
 }
 
 func newWorld(t *testing.T) (w *world, first, second, third *proxy) {
-	w = &world{t: t, now: time.Now(), first: must(NewAuthority())}
+	return newWorldAt(t, time.Now())
+}
+
+func newWorldAt(t *testing.T, now time.Time) (w *world, first, second, third *proxy) {
+	w = &world{t: t, now: now, first: must(NewAuthority())}
 	for i := range 3 {
 		p := &proxy{world: w, dir: t.TempDir(), key: must(NewKey())}
 		w.proxies = append(w.proxies, p)
@@ -225,6 +229,19 @@ func TestCertificatesRenewThemselvesWhateverOneClockSays(t *testing.T) {
 		if !second.trustedBy(TrustFile(w.atlas), "shop.example") {
 			t.Fatalf("in week %d it is not trusted", week)
 		}
+	}
+}
+
+// The cluster's time is 25 days behind the machine's. By that, its current certificate has ended and the next has not.
+func TestAFastClockDoesNotShowTheNextAuthority(t *testing.T) {
+	w, first, second, _ := newWorldAt(t, time.Now().Add(-34*day))
+	old := TrustFile(w.atlas)
+	w.now = w.now.Add(9 * day)
+	w.change(atlas.AuthorityChange{Begin: 1})
+	w.plan(first, atlas.Fetching)
+	w.work()
+	if !second.trustedBy(old, "shop.example") {
+		t.Error("a client that has only the current authority is locked out")
 	}
 }
 

@@ -69,6 +69,7 @@ func PublishTrust(dir string, a *atlas.Atlas) error {
 func (r *Renewer) Renew(ctx context.Context) (err error) {
 	a := r.keeper.cluster.Atlas()
 	r.identity.SetAtlas(a)
+	r.identity.setTime(r.keeper.cluster.Now())
 	for _, ca := range published(a) {
 		if r.due(ca) {
 			err = errors.Join(err, r.renew(ctx, a, ca))

@@ -63,10 +63,18 @@ func find(certificates []Certificate, ca atlas.Authority) *Certificate {
 	return &certificates[at]
 }
 
+func (i *Identity) setTime(now time.Time) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.now = now
+}
+
 // serving picks the certificate for clients, or returns nil. They may not know the next authority
 // before its rotation is finished, so that one's is shown only for want of a better.
-func (i *Identity) serving(now time.Time) *Certificate {
-	a, certificates := i.state()
+func (i *Identity) serving() *Certificate {
+	i.mu.Lock()
+	a, certificates, now := i.atlas, i.certificates, i.now
+	i.mu.Unlock()
 	var expired *Certificate
 	for _, ca := range published(a) {
 		switch c := find(certificates, ca); {
@@ -92,7 +100,7 @@ func (i *Identity) APIConfig() *tls.Config {
 		case <-time.After(firstCertificateWait):
 			return nil, errors.New("no keeper has given this proxy a certificate yet")
 		}
-		c := i.serving(time.Now())
+		c := i.serving()
 		return &tls.Certificate{Certificate: [][]byte{c.DER}, Leaf: c.leaf, PrivateKey: i.key.private}, nil
 	}}
 }
