@@ -67,18 +67,12 @@ func (l *lookahead) mend() {
 }
 
 func (l *lookahead) plan() {
-	plan := timeshare.NewPlan(len(l.line)/2 + 1) // a visit is a parcel and a request
+	plan := timeshare.NewPlan(len(l.line))
 	for _, a := range l.line {
-		switch m := a.message.(type) {
-		case *wire.Parcel:
-			for _, o := range m.Parcel.Objects {
-				plan.Expect(o)
-			}
-		case *wire.OpRequest:
-			for _, s := range l.replicas.shelves {
-				if s.open() && s.executor.Foresee(m, plan) {
-					break
-				}
+		r, isOp := a.message.(*wire.OpRequest)
+		for _, s := range l.replicas.shelves {
+			if !isOp || s.open() && s.executor.Foresee(r, plan) {
+				break
 			}
 		}
 	}
