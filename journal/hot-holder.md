@@ -77,7 +77,7 @@ kernel to compact memory. In one run on an overloaded machine it stalled for 9 s
 - **Profile-guided optimisation** gained 5% of a call, and would rebuild every dependency.
 - **An evaluator of our own** might save a third of a call. It would replace a well-kept library in the part that must withstand hostile code.
 - **Keeping the hot object decoded** would save about 4% of the thread, and something of one call would outlive it.
-- **Batching visits for each origin.** At 400 proxies an origin sends one in 20 to 30 ms, so there is nothing to batch. Only a region's hub could, and it would need custody of the carts.
+- **Batching visits for each origin.** At 400 proxies an origin sends one in 20 to 30 ms, so there is nothing to batch. Only a region's hub could, and it would need custody of the carts. [It now has that](the-tree.md).
 - **No forward for a cart that goes home** would save 3%, but its home may already have told the bucket of the loan.
 - **Sending on another goroutine** would take 4% off the thread.
 
