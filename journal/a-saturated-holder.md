@@ -39,7 +39,7 @@ Each was switched alone. A figure is the backlog in thousands of operations, 15 
 
 - **A. Only new work waits.** Requests expired in the queue, but wants and parcels did not. Their senders repeated them, and no origin's gate held those back. In the end they were all that the holder worked on.
   They also belong to operations that keep other regions' busy objects. The price is longer rounds, so a round now takes 64 requests, where it took 256 requests and parcels.
-  Under `overload` at 10 × 4 the p99 of regional reads was 34 ms before, and then 71, 42 and 30 with 256, 128 and 64.
+  Under `overload` at 10 × 4 the p99 of regional reads was 34 ms before, and then 71, 42 and 30 with 256, 128 and 64. On real processes 64 cost a fifth of the writes and did not help the reads, so [it is now 224](the-tree.md#on-real-processes).
 - **B. A crowded proxy.** All of a region's leaders choose their successors at once, by loads that are about to change. The sale's new holder led three shelves in both real runs. This rule is the weakest:
   with the others in place it changed nothing here. We kept it because it took a holder's pause from 2,033, 2,039 and 1,867 ms to 1,893, 1,645 and 1,836, and nothing else parts two busy shelves after a death.
   Its story also showed that the shelf of a *dead* proxy could still be a [hot potato](fitness.md#a-hot-potato).

@@ -31,7 +31,7 @@ Throwaway switches in [the timed simulator](timed-simulator.md), at 251984e: 400
 | the queue that travels with an object | 629; 1,511 | 937; 14,493 | 1,079 |
 | wants that merge at hubs | 591; 541 | 819; 15,339 | 491 |
 
-So `pull` needs reversal and its queues. Merging its wants gained nothing here. We left it in, since these runs had none of the backlogs in [pull.md](pull.md).
+So `pull` needs reversal and its queues. Merging its wants gained nothing that seeds do not: two more gave `peak` 443 and 565 with it, and 644 and 584 without. We left it in, since these runs had none of the backlogs in [pull.md](pull.md).
 
 ## What a hot holder pays for
 Profiles of real holders on a shared machine varied too much to compare. So a throwaway harness recorded all inputs of the sale's holder in the simulator, and replayed them into a fresh core on one thread. Old and new ran side by side.
@@ -93,7 +93,7 @@ a full holder made twice as many entries, and its helper had a quarter of the wo
 | 64 (e4d17b3 and e4e6f69) | 14,643 (23%), 17,358 (8%), 19,315, 15,737, 17,126, 18,771 | 72, 59, 31, 37, 54, 50 |
 | 224 (e4e6f69 otherwise) | 21,453, 16,689 (18%), 21,667 | 37, 96, 38 |
 
-The rest of the loss is probably the carts that now wait on the shelf for their requests: in the replay the core took a tenth longer.
+A round now takes 224. The simulated slow region of that other change recovered as soon with it, at two seeds, with the rule for late operations off. The rest of the loss is probably the carts that now wait on the shelf for their requests: in the replay the core took a tenth longer.
 
 ## Out of reach, and not done
 **50,000 visits a second on two cores** allows 40 µs for each. A real holder takes about 90 at best. Calls on one object run one after another, and took over 20 µs each there, so they alone fill a core at that rate.

@@ -11,8 +11,8 @@ import (
 
 const (
 	// roundWork is how many requests of other proxies one round takes on. Reads wait for that round, and
-	// so does every commit.
-	roundWork = 64
+	// so does every commit. But shorter rounds make more entries, and leave the helper less to run ahead with.
+	roundWork = 224
 	// workQueueSize is seconds' worth of work. What comes beyond it is lost.
 	workQueueSize = 32768
 	// requestLife is how long a request may wait in a queue. By then its origin has sent it
