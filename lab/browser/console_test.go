@@ -11,6 +11,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/traffic"
@@ -32,7 +33,7 @@ type stage struct {
 }
 
 func newStage(regions []string, size int) *stage {
-	s := &stage{atlas: &atlas.Atlas{Version: 1}, clusterStatus: &atlas.ClusterStatus{Leader: 1, Settled: true}, parents: map[object.ProxyID]object.ProxyID{}}
+	s := &stage{atlas: &atlas.Atlas{Version: 1, Format: format.At(format.ThisBuild().Newest)}, clusterStatus: &atlas.ClusterStatus{Leader: 1, Settled: true}, parents: map[object.ProxyID]object.ProxyID{}}
 	secret, token := pki.NewToken("viewer", atlas.ScopeRead, nil, 0)
 	s.token = secret
 	s.atlas.Tokens = []atlas.Token{token}
