@@ -298,7 +298,7 @@ func (g *giver) retrieve(id shelf.Lane, taken uint64) {
 			g.backlog.addForward(a, 0)
 		})
 	}
-	g.hooks.Listener.Arrived(keys, nil)
+	g.hooks.Listener.Arrived(g.pipeline.ID(), keys, nil)
 }
 
 // sendable lists the parcels of a lane that may be sent: all express ones, and those whose gives have committed.

@@ -34,7 +34,7 @@ type Group interface {
 // Listener is what a Leader needs from whoever runs operations on its shelf.
 type Listener interface {
 	// Arrived tells of objects or buckets that are now in the draft.
-	Arrived(keys []object.Key, usage []wire.Usage)
+	Arrived(from object.ShelfID, keys []object.Key, usage []wire.Usage)
 	// Left tells of an object that has been given, and returns what should go with it.
 	Left(key object.Key) (usage wire.Usage, worthSending bool)
 	// Needs reports whether an operation is waiting with an object.

@@ -65,7 +65,7 @@ func (g *fakeGroup) Decisive(object.ProxyID, uint64) bool         { return g.dec
 
 type idleListener struct{}
 
-func (idleListener) Arrived([]object.Key, []wire.Usage) {}
+func (idleListener) Arrived(object.ShelfID, []object.Key, []wire.Usage) {}
 func (idleListener) Left(object.Key) (wire.Usage, bool) { return wire.Usage{}, false }
 func (idleListener) Needs(object.Key) bool              { return false }
 

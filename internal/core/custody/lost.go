@@ -72,5 +72,5 @@ func (h *handoff) Revive(r *shelf.Revival) {
 		}
 	})
 	h.backlog.checkBuckets()
-	h.hooks.Listener.Arrived(keys, nil)
+	h.hooks.Listener.Arrived(h.pipeline.ID(), keys, nil)
 }

@@ -96,7 +96,7 @@ func (m *maintenance) createBuckets() {
 		if creator == m.pipeline.ID() && !slices.Contains(m.pipeline.Draft.CreatedBuckets, region) {
 			m.pipeline.Do(shelf.Change{CreateBuckets: &region})
 			m.checkBuckets()
-			m.hooks.Listener.Arrived(nil, nil)
+			m.hooks.Listener.Arrived(m.pipeline.ID(), nil, nil)
 		}
 	}
 }

@@ -124,7 +124,7 @@ func (t *taker) take(m *wire.Parcel) {
 			}
 		}
 	})
-	t.hooks.Listener.Arrived(keys, m.Usage)
+	t.hooks.Listener.Arrived(m.Parcel.Giver, keys, m.Usage)
 }
 
 // confirm tells a giver how far its lane has been taken, once that is committed.

@@ -182,7 +182,7 @@ func (x *Executor) onWant(m *wire.Want) {
 			return
 		}
 		s.Leader.Allocate(key)
-		x.Arrived([]object.Key{key}, nil)
+		x.Arrived(s.ID, []object.Key{key}, nil)
 	}
 	if m.Taker != s.ID || m.Recall != nil {
 		x.wants.enqueue(m)
@@ -260,12 +260,13 @@ func (x *Executor) onLookupResponse(m *wire.LookupResponse) {
 }
 
 // Arrived implements custody.Listener.
-func (x *Executor) Arrived(keys []object.Key, usage []wire.Usage) {
+func (x *Executor) Arrived(from object.ShelfID, keys []object.Key, usage []wire.Usage) {
+	fromAfar := !x.shelf.Env.View.SameRegion(from, x.shelf.ID)
 	for _, u := range usage {
 		if !x.Holds(u.Key) {
 			continue
 		}
-		x.shelf.Stats.Import(u, x.shelf.Env.Now)
+		x.shelf.Stats.Import(u, fromAfar || !env.On("i"), x.shelf.Env.Now)
 		if u.Queue != nil {
 			x.policy.Unpack(u.Key, u.Queue)
 		}

@@ -117,6 +117,7 @@ func (r *Router) Tick() {
 		r.resume(r.HubQueue.Expire(r.env.Now))
 	}
 	r.sendUpdates()
+	r.sendWorldwide()
 	r.sendBroadcast()
 	r.forgetStale()
 	r.Outages.tick()

@@ -1,8 +1,10 @@
 package locate
 
 import (
+	"maps"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -16,6 +18,36 @@ type arrowUpdates struct {
 	broadcastAt time.Duration
 	// local has this proxy's gives within the region, until it next tells its hub.
 	local []object.Arrow
+	// advertised has the keys whose next move is news for every region, and since when.
+	advertised map[object.Key]time.Duration
+	// worldwide has those moves, until the next tick.
+	worldwide []object.Arrow
+}
+
+// advertisedFor is how long a move may take to commit, and still be advertised.
+const advertisedFor = 2 * time.Second
+
+// Advertise has every hub told of the move that an object is about to make, once that has committed.
+// Those off the tree's path would otherwise go on sending its users by way of its old region.
+func (r *Router) Advertise(key object.Key) {
+	if r.updates.advertised == nil {
+		r.updates.advertised = map[object.Key]time.Duration{}
+	}
+	r.updates.advertised[key] = r.env.Now
+}
+
+func (r *Router) sendWorldwide() {
+	t := &r.updates
+	maps.DeleteFunc(t.advertised, func(_ object.Key, at time.Duration) bool { return r.env.Now-at > advertisedFor })
+	if len(t.worldwide) == 0 {
+		return
+	}
+	for region := range atlas.RegionID(len(r.env.View.Regions)) {
+		if hub := r.Tree.Hub(region); hub != 0 {
+			r.env.Send(hub, &wire.ArrowUpdate{To: hub, Arrows: t.worldwide})
+		}
+	}
+	t.worldwide = nil
 }
 
 // Point turns this proxy's own arrow, after a committed move.
@@ -30,6 +62,10 @@ func (r *Router) Point(a object.Arrow) {
 func (r *Router) Reverse(toward object.ShelfID, a object.Arrow) {
 	to := r.Holder(toward)
 	r.publish(a)
+	if _, advertised := r.updates.advertised[a.Key]; advertised {
+		delete(r.updates.advertised, a.Key)
+		r.updates.worldwide = append(r.updates.worldwide, a)
+	}
 	if to == 0 || to == r.env.Self {
 		return
 	}

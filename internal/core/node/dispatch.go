@@ -137,8 +137,24 @@ func (d *dispatcher) onKeyRouted(from object.ProxyID, m wire.KeyRouted) {
 	if r, isOp := m.(*wire.OpRequest); isOp && r.Route.Key == "" && r.Route.Place.Shelf == 0 { // sent to us as its origin's hub
 		d.placement.Dispatch(r)
 		from = 0
+	} else if isOp && env.On("l") {
+		d.stopForCarried(r)
 	}
 	d.route(from, m)
+}
+
+// stopForCarried has a request stop at the shelf to which it has carried objects, although the object that it
+// came for has left. It can then take them along. If it went on alone, they would have to be fetched from here.
+func (d *dispatcher) stopForCarried(r *wire.OpRequest) {
+	if r.Route.Key == "" || r.Route.Hops != 1 || r.Stops == 0 {
+		return
+	}
+	for i, hint := range r.ObjectHints {
+		if s := d.replicas.shelf(hint.Place.Shelf); hint.Seen && s != nil && s.open() && s.executor.Holds(r.Op.Keys[i]) && !s.executor.Holds(r.Route.Key) {
+			r.Route.Key, r.Route.Place = r.Op.Keys[i], hint.Place
+			return
+		}
+	}
 }
 
 // route takes a message one step toward its object: to an executor here, or to another proxy.
@@ -179,7 +195,7 @@ func (d *dispatcher) warnIfStranded(m wire.KeyRouted, target object.ShelfID) {
 	}
 	route.Stranded = true
 	if replyTo, asks := replyToOf(m); asks {
-		d.env.Send(replyTo.Proxy, &wire.Stranded{RequestID: replyTo.RequestID, Unconfirmed: !d.env.View.IsStranded(target)})
+		d.env.Send(replyTo.Proxy, &wire.Stranded{RequestID: replyTo.RequestID, Unconfirmed: !d.router.Outages.Lasting(target)})
 	} else if want, wants := m.(*wire.Want); wants && !want.Withdrawn {
 		d.router.SendToShelf(&wire.WantAck{Taker: want.Taker, Key: route.Key, Stranded: true})
 	}

@@ -35,25 +35,24 @@ func (s *sample) since(moment time.Duration) (operations [][]object.Key) {
 	return operations
 }
 
-// Ties links each busy object with the busy ones that it has lately been needed with, directly or by way
-// of others. Were two such objects in different regions, one of them would often be away on loan.
-func (s *Stats) Ties(now time.Duration) map[object.Key][]*Use {
-	ties := map[object.Key][]*Use{}
+// Tie is busy objects that an operation has lately needed together. Were they in different regions,
+// some would have been lent for it.
+type Tie []*Use
+
+// Ties lists one tie for each such operation, and says for how long the list goes back.
+func (s *Stats) Ties(now time.Duration) (ties []Tie, span time.Duration) {
 	for _, keys := range s.sample.since(now - rateMemory) {
-		var last *Use
+		var tie Tie
 		for _, key := range keys {
-			u := s.uses[key]
-			if u == nil || u.Rate(now) < Busy {
-				continue
+			if u := s.uses[key]; u != nil && u.Rate(now) >= Busy {
+				tie = append(tie, u)
 			}
-			if last != nil && !slices.Contains(ties[key], last) {
-				ties[key] = append(ties[key], last)
-				ties[last.Key] = append(ties[last.Key], u)
-			}
-			last = u
+		}
+		if len(tie) > 1 {
+			ties = append(ties, tie)
 		}
 	}
-	return ties
+	return ties, min(rateMemory, now-s.sample.ring[s.sample.runs%len(s.sample.ring)].at)
 }
 
 // Workset is objects that could move to another shelf together, and take some work along.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -43,6 +44,8 @@ const (
 	maxVotes  = 8
 )
 
+var travel = float32(env.F("W", 2))
+
 // Stats records the use of the objects on one shelf.
 type Stats struct {
 	region atlas.RegionID
@@ -62,7 +65,7 @@ type Use struct {
 	Key object.Key
 	// Demand has decaying counts of uses, by region. A read counts for readWeight.
 	Demand []atlas.Demand
-	// Since is when the record came to this shelf, or 0 if it began here.
+	// Since is when the record came to this shelf from another region, or 0 if it did not.
 	Since time.Duration
 
 	// Origin and Region are where the last operation came from. The streaks count the
@@ -309,17 +312,20 @@ func (s *Stats) Export(key object.Key, now time.Duration) (usage wire.Usage, wor
 	}
 	delete(s.uses, key)
 	usage = wire.Usage{Key: key, Rate: u.Rate(now), Demand: u.Demand, Companion: u.Companion()}
-	return usage, usage.Rate >= Busy/2 || u.Total() >= Evidence
+	return usage, usage.Rate >= travel || u.Total() >= Evidence
 }
 
 // Forget drops what was counted of an object while it was lent, now that it is not coming back.
 func (s *Stats) Forget(key object.Key) { delete(s.uses, key) }
 
 // Import takes over the use of an object that arrives. It adds to what was counted while the object was lent.
-func (s *Stats) Import(usage wire.Usage, now time.Duration) {
+func (s *Stats) Import(usage wire.Usage, fromAfar bool, now time.Duration) {
 	u := &Use{
-		Key: usage.Key, rate: meter{now, usage.Rate}, Since: now,
+		Key: usage.Key, rate: meter{now, usage.Rate},
 		Demand: slices.Clone(usage.Demand), companion: usage.Companion, votes: sureVotes,
+	}
+	if fromAfar {
+		u.Since = now
 	}
 	if old := s.uses[usage.Key]; old != nil {
 		u.rate.rate += old.Rate(now)
@@ -337,10 +343,16 @@ func (s *Stats) Wanted(key object.Key, now time.Duration) {
 	s.wanted[key] = m
 }
 
+// WantRate is how often a second other regions ask for an object.
+func (s *Stats) WantRate(key object.Key, now time.Duration) float32 {
+	m := s.wanted[key]
+	return m.read(now)
+}
+
 // Contested reports whether other regions ask for an object more often than it can be lent.
 func (s *Stats) Contested(key object.Key, now time.Duration) bool {
 	u, wanted := s.uses[key], s.wanted[key]
-	return u != nil && wanted.read(now) >= max(contestedFrom, u.Rate(now)*contestedShare) && u.Share(s.region) < 0.5
+	return u != nil && wanted.read(now) >= max(cfrom, u.Rate(now)*contestedShare) && u.Share(s.region) < 0.5
 }
 
 // Presume raises an object's rate to at least some value.
@@ -364,3 +376,4 @@ func (s *Stats) Hottest(most int, now time.Duration) []atlas.HotObject {
 	}
 	return hottest
 }
+var cfrom = float32(env.F("C", 1.2))

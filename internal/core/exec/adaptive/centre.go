@@ -6,7 +6,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/exec/access"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
@@ -26,7 +25,7 @@ func (p *policy) contested(key object.Key) bool {
 	if centre == nil || centre.Region == p.Stats.Region() || !p.Stats.Contested(key, p.Env.Now) || !p.canSurrender(centre.ID) {
 		return false
 	}
-	_, wouldLeave := bestRegion(centre.Region, []*access.Use{p.Stats.Of(key)}, p.Env.View, p.Env.Now)
+	_, wouldLeave := demandFor([]*access.Use{p.Stats.Of(key)}, p.Env.View, p.Env.Now).betterThan(centre.Region)
 	return !wouldLeave
 }
 
@@ -51,7 +50,7 @@ func (p *policy) surrender(key object.Key, centre object.ShelfID) {
 	l.endAt(object.Place{Shelf: centre, Moves: o.Moves + 1})
 	p.loans[key] = l
 	p.Counts.Migrations++
-	p.Leader.Give(centre, shelf.Transfer{Key: key})
+	p.Leader.Give(centre, p.forGood(key, centre))
 }
 
 // recall asks the borrower of an object to surrender it, and lets those who wait for it here go on.
@@ -70,10 +69,10 @@ func (p *policy) recall(key object.Key, borrowed object.Place) {
 // onRecall takes a recall for an object that is here. The centre is the one that its home has sent the others to.
 func (p *policy) onRecall(want *wire.Want) {
 	key := want.Route.Key
-	p.Stats.Import(*want.Recall, p.Env.Now)
+	p.Stats.Import(*want.Recall, true, p.Env.Now)
 	switch centre := want.Taker; {
 	case centre == p.ID && p.Object(key).Home != 0:
-		p.Leader.Stay(key)
+		p.stay(key)
 	case centre != p.ID && p.canSurrender(centre):
 		p.surrender(key, centre)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/exec"
 	"github.com/halden-market/fletch/internal/core/exec/access"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -24,11 +25,14 @@ const lateAfter = 700 * time.Millisecond
 // A name that is about to be used for the first time has its home at
 // the origin.
 func (p *policy) transfer(key object.Key, to object.ShelfID, age wire.Age) shelf.Transfer {
-	if p.Stats.Rate(key, p.Env.Now) >= access.Busy && p.Elapsed(age.ID.Time(), lateAfter) {
-		return shelf.Transfer{Key: key}
+	if p.Stats.Rate(key, p.Env.Now) >= access.Busy && p.Elapsed(age.ID.Time(), lateAfter) && env.On("L") {
+		return p.forGood(key, to)
 	}
 	if o := p.Object(key); o.Exists() {
-		transfer := p.Leader.Transfer(key, to, !p.Stats.Roams(key, p.Stats.Region(), p.Env.Now))
+		transfer := p.Leader.Transfer(key, to, !p.settles(key, p.ID, to))
+		if transfer.Home == 0 && o.Home == 0 {
+			return p.forGood(key, to)
+		}
 		if transfer.Home == p.ID {
 			due := p.Env.Now + p.Env.View.ShelfRoundTrip(p.ID, to) + loanSlack
 			p.loans[key] = &loan{borrower: to, age: age, hint: p.Hint(o), due: due}
@@ -39,6 +43,44 @@ func (p *policy) transfer(key object.Key, to object.ShelfID, age wire.Age) shelf
 		return shelf.Transfer{Key: key, Home: home}
 	}
 	return shelf.Transfer{Key: key}
+}
+
+// settles reports whether an object that goes from its home to another shelf for an operation should stay there.
+// It should if it has no reason to be at home, and would not migrate back.
+func (p *policy) settles(key object.Key, home, there object.ShelfID) bool {
+	view, now := p.Env.View, p.Env.Now
+	from, to := view.Shelf(home), view.Shelf(there)
+	if u := p.Stats.Of(key); from != nil && u != nil && there == p.Router.Centre() && u.Rate(now) >= keepRate && u.Share(from.Region) < 0.5 {
+		return true
+	}
+	if from == nil || to == nil || from.Region == to.Region || !p.Stats.Roams(key, from.Region, now) {
+		return false
+	}
+	if !env.On("r") {
+		return true
+	}
+	d := demandFor([]*access.Use{p.Stats.Of(key)}, view, now)
+	return !d.gains(to.Region, from.Region, d.loanCost(float64(p.Stats.WantRate(key, now)), from.Region, to.Region))
+}
+
+// forGood describes a move from which an object will not come back.
+func (p *policy) forGood(key object.Key, to object.ShelfID) shelf.Transfer {
+	if !p.Env.View.SameRegion(p.ID, to) {
+		p.advertiseIfBusy(key)
+	}
+	return shelf.Transfer{Key: key}
+}
+
+// stay ends the loan of an object that will not go home.
+func (p *policy) stay(key object.Key) {
+	p.advertiseIfBusy(key)
+	p.Leader.Stay(key)
+}
+
+func (p *policy) advertiseIfBusy(key object.Key) {
+	if p.Stats.Rate(key, p.Env.Now) >= access.Busy && env.On("a") {
+		p.Router.Advertise(key)
+	}
 }
 
 // Arrived ends a loan of this shelf's, or keeps another's from going home before its request has come.
@@ -56,8 +98,8 @@ func (p *policy) Arrived(key object.Key) {
 
 // Dispose gives an object to the next taker. If nobody needs it, it goes where it belongs.
 func (p *policy) Dispose(key object.Key, leaving *exec.Departures) {
-	if home := p.Env.View.Shelf(p.Object(key).Home); home != nil && (p.Stats.Roams(key, home.Region, p.Env.Now) || p.hasCompanion(key)) {
-		p.Leader.Stay(key)
+	if home := p.Object(key).Home; home != 0 && (p.settles(key, home, p.ID) || p.hasCompanion(key)) {
+		p.stay(key)
 	}
 	if q := p.Queues.Get(key); q != nil {
 		q.Wants = slices.DeleteFunc(q.Wants, p.decline) // it may have become busy since they came
@@ -142,9 +184,10 @@ func (p *policy) migrate(m Migration) {
 	var transfers []shelf.Transfer
 	for _, key := range m.Keys {
 		if o := p.Object(key); o != nil && o.Home == 0 {
-			transfers = append(transfers, shelf.Transfer{Key: key})
+			transfers = append(transfers, p.forGood(key, to))
 		}
 	}
 	p.Counts.Migrations += uint64(len(transfers))
 	p.Leader.Give(to, transfers...)
 }
+var keepRate = float32(env.F("R", 1e9))

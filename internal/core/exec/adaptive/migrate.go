@@ -1,11 +1,12 @@
 package adaptive
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/exec/access"
 	"github.com/halden-market/fletch/internal/core/object"
 )
@@ -17,7 +18,6 @@ const (
 	proxyStreak  = 3
 	// A group migrates if that cuts its users' waits to this share, and it has
 	// been where it is for a while. Split demand therefore moves nothing.
-	worthwhile = 0.7
 	residence  = 1500 * time.Millisecond
 	maxGroup   = 1024
 )
@@ -41,90 +41,181 @@ type Migration struct {
 	To   atlas.RegionID
 }
 
+// family is an object, its companion, theirs, and so on. They migrate together or not at all.
+type family struct {
+	members []*access.Use
+	demand  demand
+	// best is the region that its own users would like, which may be this one.
+	best atlas.RegionID
+	// settled is false while a busy member has just arrived. Others may be about to follow it.
+	settled bool
+	cluster *cluster
+}
+
+// cluster is families that operations have lately needed together, directly or by way of others.
+type cluster struct {
+	families []*family
+	// ties has the families of each operation that needed several.
+	ties [][]*family
+}
+
+// review is one search for migrations.
+type review struct {
+	stats    *access.Stats
+	view     *atlas.View
+	now      time.Duration
+	familyOf map[*access.Use]*family
+	bound    map[object.Key][]*access.Use // by their companion
+	// tieRate is what each tie counts for, in operations a second.
+	tieRate float64
+}
+
 // Migrations finds the groups that should migrate, starting from some candidates.
 func Migrations(stats *access.Stats, candidates []*access.Use, view *atlas.View, now time.Duration) (migrations []Migration) {
 	if len(candidates) == 0 {
 		return nil
 	}
-	bound := stats.Ties(now)
+	r := review{stats: stats, view: view, now: now, familyOf: map[*access.Use]*family{}, bound: map[object.Key][]*access.Use{}}
 	for _, u := range slices.Concat(stats.BusyObjects(), candidates) {
-		bound[u.Companion()] = append(bound[u.Companion()], u)
+		r.bound[u.Companion()] = append(r.bound[u.Companion()], u)
 	}
-	reviewed := map[*access.Use]bool{}
-	// A group that is still gathering would leave behind those that come next, and be fetched back by them.
-	newcomer := func(u *access.Use) bool { return now-u.Since < residence && u.Rate(now) >= access.Busy }
+	ties, span := stats.Ties(now)
+	r.tieRate = 1 / max(span, time.Millisecond).Seconds()
+	for _, tie := range ties {
+		r.join(tie)
+	}
+	var clusters []*cluster
 	for _, u := range candidates {
-		if reviewed[u] || now-u.Since < residence {
-			continue
+		if c := r.family(u).cluster; now-u.Since >= residence && !slices.Contains(clusters, c) {
+			clusters = append(clusters, c)
 		}
-		group := groupOf(stats, u, bound, reviewed)
-		if slices.ContainsFunc(group, newcomer) {
-			continue
-		}
-		if to, better := bestRegion(stats.Region(), group, view, now); better {
-			migration := Migration{To: to}
-			for _, member := range group {
-				migration.Keys = append(migration.Keys, member.Key)
-			}
-			migrations = append(migrations, migration)
-		}
+	}
+	for _, c := range clusters {
+		migrations = append(migrations, r.divide(c)...)
 	}
 	return migrations
 }
 
-// groupOf finds an object's companion and those that are bound to it, then theirs, and so on.
-func groupOf(stats *access.Stats, first *access.Use, bound map[object.Key][]*access.Use, reviewed map[*access.Use]bool) []*access.Use {
-	var group []*access.Use
-	join := func(u *access.Use) {
-		if u != nil && !reviewed[u] && len(group) < maxGroup {
-			reviewed[u] = true
-			group = append(group, u)
+func (r *review) family(first *access.Use) *family {
+	if f := r.familyOf[first]; f != nil {
+		return f
+	}
+	f := &family{settled: true}
+	f.cluster = &cluster{families: []*family{f}}
+	adopt := func(u *access.Use) {
+		if u != nil && r.familyOf[u] == nil && len(f.members) < maxGroup {
+			r.familyOf[u] = f
+			f.members = append(f.members, u)
+			f.settled = f.settled && (r.now-u.Since >= residence || u.Rate(r.now) < access.Busy)
 		}
 	}
-	join(first)
-	for i := 0; i < len(group); i++ {
-		join(stats.Of(group[i].Companion()))
-		for _, u := range bound[group[i].Key] {
-			join(u)
+	adopt(first)
+	for i := 0; i < len(f.members); i++ {
+		adopt(r.stats.Of(f.members[i].Companion()))
+		for _, u := range r.bound[f.members[i].Key] {
+			adopt(u)
 		}
 	}
-	return group
+	f.demand = demandFor(f.members, r.view, r.now)
+	return f
 }
 
-// bestRegion finds the region with the least waits for a group's users.
-func bestRegion(here atlas.RegionID, group []*access.Use, view *atlas.View, now time.Duration) (best atlas.RegionID, better bool) {
-	demand := make([]float64, len(view.Regions))
-	for _, u := range group {
-		weight := u.Rate(now) / u.Total()
-		for _, d := range u.Demand {
-			if int(d.Region) < len(demand) {
-				demand[d.Region] += float64(d.Rate * weight)
+// join puts the families of a tie into one cluster.
+func (r *review) join(tie access.Tie) {
+	var families []*family
+	for _, u := range tie {
+		if f := r.family(u); !slices.Contains(families, f) {
+			families = append(families, f)
+		}
+	}
+	if len(families) < 2 {
+		return
+	}
+	c := families[0].cluster
+	for _, f := range families[1:] {
+		if other := f.cluster; other != c {
+			c.ties = append(c.ties, other.ties...)
+			for _, joining := range other.families {
+				joining.cluster = c
+				c.families = append(c.families, joining)
 			}
 		}
 	}
-	least := worthwhile * waits(here, demand, view)
-	for region := range atlas.RegionID(len(view.Regions)) {
-		if wait := waits(region, demand, view); wait < least && len(view.OpenShelves(region)) > 0 {
-			best, least = region, wait
-			better = true
-		}
-	}
-	return best, better
+	c.ties = append(c.ties, families)
 }
 
-// waits is the root of the summed squares of what users would wait for an object
-// in a region: the way there and one commit. Squares make the longest waits count most.
-func waits(region atlas.RegionID, demand []float64, view *atlas.View) float64 {
-	commit := time.Hour
-	for other := range atlas.RegionID(len(demand)) {
-		if other != region {
-			commit = min(commit, view.RoundTrip(region, other))
+// divide finds the parts of a cluster that should leave for their users' regions, or else whether all of it should move.
+func (r *review) divide(c *cluster) (migrations []Migration) {
+	here := r.stats.Region()
+	var wished []atlas.RegionID
+	for _, f := range c.families {
+		f.best, _ = f.demand.betterThan(here)
+		if f.best != here && !slices.Contains(wished, f.best) && env.On("s") {
+			wished = append(wished, f.best)
 		}
 	}
-	sum := 0.0
-	for from, rate := range demand {
-		wait := (view.RoundTrip(atlas.RegionID(from), region) + commit).Seconds()
-		sum += rate * wait * wait
+	for _, to := range wished {
+		part := slices.DeleteFunc(slices.Clone(c.families), func(f *family) bool { return f.best != to || !f.settled })
+		if r.pays(c, part, to) {
+			migrations = append(migrations, migrationOf(part, to))
+		}
 	}
-	return math.Sqrt(sum)
+	if len(migrations) > 0 {
+		return migrations
+	}
+	for _, to := range wished {
+		part := slices.DeleteFunc(slices.Clone(c.families), func(f *family) bool { return f.demand.cost(to) >= f.demand.cost(here) || !f.settled })
+		if r.pays(c, part, to) && env.On("S") {
+			return []Migration{migrationOf(part, to)}
+		}
+	}
+	if to, better := r.demandOf(c.families).betterThan(here); better && !slices.ContainsFunc(c.families, func(f *family) bool { return !f.settled }) {
+		return []Migration{migrationOf(c.families, to)}
+	}
+	return nil
+}
+
+// pays reports whether a part of a cluster gains more by moving than the loans cost that it and the rest then need.
+func (r *review) pays(c *cluster, part []*family, to atlas.RegionID) bool {
+	if len(part) == 0 {
+		return false
+	}
+	leaves := map[*family]bool{}
+	for _, f := range part {
+		leaves[f] = true
+	}
+	loans := map[*family]float64{}
+	for _, tie := range c.ties {
+		if slices.ContainsFunc(tie, func(f *family) bool { return leaves[f] != leaves[tie[0]] }) {
+			heaviest := slices.MaxFunc(tie, func(a, b *family) int { return cmp.Compare(a.demand.rate, b.demand.rate) })
+			for _, f := range tie {
+				if f != heaviest || slices.ContainsFunc(tie, func(other *family) bool { return other != f && other.demand.rate*float64(rateFactor) >= f.demand.rate }) {
+					loans[f] += r.tieRate
+				}
+			}
+		}
+	}
+	here, cost := r.stats.Region(), 0.0
+	for _, f := range c.families {
+		cost += f.demand.loanCost(loans[f], here, to)
+	}
+	return r.demandOf(part).gains(here, to, cost)
+}
+
+func (r *review) demandOf(families []*family) demand {
+	var members []*access.Use
+	for _, f := range families {
+		members = append(members, f.members...)
+	}
+	return demandFor(members, r.view, r.now)
+}
+
+func migrationOf(families []*family, to atlas.RegionID) Migration {
+	m := Migration{To: to}
+	for _, f := range families {
+		for _, u := range f.members {
+			m.Keys = append(m.Keys, u.Key)
+		}
+	}
+	return m
 }

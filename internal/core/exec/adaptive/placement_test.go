@@ -125,7 +125,7 @@ func TestAGroupDoesNotMigrateWhileItIsStillGathering(t *testing.T) {
 		}
 		return adaptive.Migrations(stats, stats.Review(now), view(), now)
 	}
-	stats.Import(wire.Usage{Key: "late", Rate: 50}, now)
+	stats.Import(wire.Usage{Key: "late", Rate: 50}, true, now)
 	if got := buy(time.Second, "early", "late"); len(got) > 0 {
 		t.Errorf("a second after one of them came, the migrations are %v", got)
 	}

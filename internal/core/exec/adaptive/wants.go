@@ -5,6 +5,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/exec"
 	"github.com/halden-market/fletch/internal/core/exec/access"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -99,12 +100,18 @@ func (p *policy) AdmitWant(want *wire.Want) bool {
 func (p *policy) decline(want *wire.Want) bool {
 	o := p.Object(want.Route.Key)
 	here := p.Hint(o)
-	if !want.TakerLoad.Seen || o.Home == want.Taker || here.Rate < access.Busy ||
+	if !want.TakerLoad.Seen || o.Home == want.Taker || here.Rate < access.Busy || env.On("d") && p.strayed(want) ||
 		Host([]wire.ObjectHint{here, want.TakerLoad}, p.Env.View, p.loadOf) == want.Taker {
 		return false
 	}
 	p.Router.SendToShelf(&wire.WantAck{Taker: want.Taker, Key: want.Route.Key, Declined: here})
 	return true
+}
+
+// strayed reports whether an object is wanted by the region of most of its users, to meet another busy one there.
+func (p *policy) strayed(want *wire.Want) bool {
+	taker := p.Env.View.Shelf(want.Taker)
+	return want.TakerLoad.Rate >= access.Busy && taker != nil && taker.Region != p.Stats.Region() && p.Stats.Of(want.Route.Key).Share(taker.Region) > strayShare
 }
 
 // Declined sends the waiters to the object.
@@ -156,3 +163,4 @@ func (p *policy) nextTaker(key object.Key, q *exec.Queue) *wire.Want {
 func (p *policy) due(want *wire.Want) object.Millis {
 	return want.Age.ID.Time() + detourWeight*object.Millis(p.Env.View.ShelfRoundTrip(p.ID, want.Taker).Milliseconds())
 }
+var strayShare = float32(env.F("D", 0.5))
