@@ -32,6 +32,7 @@ These three were written after the fact.
 | [on-sale](on-sale.md) | the goals for watches, follow-ups, allotments and backups, beside what real machines measured |
 | [crossing-once](crossing-once.md) | baskets over two events in one round trip, and what made gridlock worse on the way |
 | [the-centre](the-centre.md) | objects that are wanted more often than they can be lent |
+| [going-home](going-home.md) | why objects stayed where trouble had put them, and the cost by which they now leave |
 | [evening-out](evening-out.md) | placement that knows about load, and puts buyers before watchers |
 | [errands](errands.md) | how an operation finds where to run, and how gridlock was ended |
 | [express-parcels](express-parcels.md) | one commit and not two for a checkout inside a region |

@@ -47,7 +47,7 @@ The next step is to give the simulator those three things, and so get a collapse
 Of 200 pairs in the simulator at 10 × 4, at 84ec94b, 187 passed. Nine were still over 1.5 times the undisturbed p99 ten seconds after the trouble (1025, 1072, 1073, 1126, 1129, 1153, 1164, 1175 and 1196).
 Four were stopped unfinished (1008, 1055, 1123 and 1195). No finished run gave a wrong answer. An earlier commit had 193, four and three, but the draws have changed since.
 
-In the four that we traced, busy objects were being lent back and forth, or had not found their way home. Draw 1175 was [a collapse](the-centre.md#a-collapse-with-idle-processors), and is mended. The 200 have not been played again.
+In the four that we traced, busy objects were being lent back and forth, or had not found their way home. Draw 1175 was [a collapse](the-centre.md#a-collapse-with-idle-processors), and is mended. The 200 have not been played again. [going-home](going-home.md) has the causes, the mends and what still fails.
 
 ## Known and left
 - A shelf that retires gives everything to one successor, and shedding must spread it afterwards.

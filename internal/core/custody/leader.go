@@ -33,7 +33,7 @@ type Group interface {
 
 // Listener is what a Leader needs from whoever runs operations on its shelf.
 type Listener interface {
-	// Arrived tells of objects or buckets that are now in the draft.
+	// Arrived tells of objects or buckets that are now in the draft, and of the shelf that they came from.
 	Arrived(from object.ShelfID, keys []object.Key, usage []wire.Usage)
 	// Left tells of an object that has been given, and returns what should go with it.
 	Left(key object.Key) (usage wire.Usage, worthSending bool)

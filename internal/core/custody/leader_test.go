@@ -66,8 +66,8 @@ func (g *fakeGroup) Decisive(object.ProxyID, uint64) bool         { return g.dec
 type idleListener struct{}
 
 func (idleListener) Arrived(object.ShelfID, []object.Key, []wire.Usage) {}
-func (idleListener) Left(object.Key) (wire.Usage, bool) { return wire.Usage{}, false }
-func (idleListener) Needs(object.Key) bool              { return false }
+func (idleListener) Left(object.Key) (wire.Usage, bool)                 { return wire.Usage{}, false }
+func (idleListener) Needs(object.Key) bool                              { return false }
 
 // rig is a leader with a fake group, a clock that the test moves, and a record of what it sends.
 type rig struct {

@@ -266,7 +266,7 @@ func (x *Executor) Arrived(from object.ShelfID, keys []object.Key, usage []wire.
 		if !x.Holds(u.Key) {
 			continue
 		}
-		x.shelf.Stats.Import(u, fromAfar || !env.On("i"), x.shelf.Env.Now)
+		x.shelf.Stats.Import(u, fromAfar, x.shelf.Env.Now)
 		if u.Queue != nil {
 			x.policy.Unpack(u.Key, u.Queue)
 		}

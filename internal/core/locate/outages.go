@@ -18,8 +18,6 @@ const (
 	// strandedAfter is how long after its report an outage has outlasted any ordinary failover.
 	// A holder that does serve has by then had time to say so.
 	strandedAfter = time.Second
-	// lastingAfter is how long after its report an outage is unlikely to end in the next second.
-	lastingAfter = 3 * time.Second
 	// newsLag is how much later than this proxy any other may hear the same news.
 	newsLag = 400 * time.Millisecond
 	// confirmationLife is how long a holder's word that it serves is good for.
@@ -178,14 +176,9 @@ func (o *Outages) Overtook(began, length time.Duration) bool {
 }
 
 // Stranded reports whether a shelf has not served for longer than a failover takes.
-func (o *Outages) Stranded(id object.ShelfID) bool { return o.outFor(id, strandedAfter) }
-
-// Lasting reports whether a shelf has been stranded for so long that it is not worth waiting for.
-func (o *Outages) Lasting(id object.ShelfID) bool { return o.outFor(id, lastingAfter) }
-
-func (o *Outages) outFor(id object.ShelfID, sinceReport time.Duration) bool {
+func (o *Outages) Stranded(id object.ShelfID) bool {
 	e, reported := o.router.env, o.reported[id]
-	return reported != nil && e.Now-reported.reportedAt >= sinceReport || e.View.IsStranded(id)
+	return reported != nil && e.Now-reported.reportedAt >= strandedAfter || e.View.IsStranded(id)
 }
 
 // StrandedIn reports whether that is so of some shelf of a region.

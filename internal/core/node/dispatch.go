@@ -137,7 +137,7 @@ func (d *dispatcher) onKeyRouted(from object.ProxyID, m wire.KeyRouted) {
 	if r, isOp := m.(*wire.OpRequest); isOp && r.Route.Key == "" && r.Route.Place.Shelf == 0 { // sent to us as its origin's hub
 		d.placement.Dispatch(r)
 		from = 0
-	} else if isOp && env.On("l") {
+	} else if isOp {
 		d.stopForCarried(r)
 	}
 	d.route(from, m)
@@ -195,7 +195,7 @@ func (d *dispatcher) warnIfStranded(m wire.KeyRouted, target object.ShelfID) {
 	}
 	route.Stranded = true
 	if replyTo, asks := replyToOf(m); asks {
-		d.env.Send(replyTo.Proxy, &wire.Stranded{RequestID: replyTo.RequestID, Unconfirmed: !d.router.Outages.Lasting(target)})
+		d.env.Send(replyTo.Proxy, &wire.Stranded{RequestID: replyTo.RequestID, Unconfirmed: !d.env.View.IsStranded(target)})
 	} else if want, wants := m.(*wire.Want); wants && !want.Withdrawn {
 		d.router.SendToShelf(&wire.WantAck{Taker: want.Taker, Key: route.Key, Stranded: true})
 	}

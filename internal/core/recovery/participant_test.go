@@ -43,8 +43,8 @@ func (g *solo) Propose(data []byte)                        { g.proposed = append
 type idleListener struct{}
 
 func (idleListener) Arrived(object.ShelfID, []object.Key, []wire.Usage) {}
-func (idleListener) Left(object.Key) (wire.Usage, bool) { return wire.Usage{}, false }
-func (idleListener) Needs(object.Key) bool              { return true }
+func (idleListener) Left(object.Key) (wire.Usage, bool)                 { return wire.Usage{}, false }
+func (idleListener) Needs(object.Key) bool                              { return true }
 
 type liveShelf struct {
 	*Participant

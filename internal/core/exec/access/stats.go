@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -44,8 +43,6 @@ const (
 	maxVotes  = 8
 )
 
-var travel = float32(env.F("W", 2))
-
 // Stats records the use of the objects on one shelf.
 type Stats struct {
 	region atlas.RegionID
@@ -67,6 +64,8 @@ type Use struct {
 	Demand []atlas.Demand
 	// Since is when the record came to this shelf from another region, or 0 if it did not.
 	Since time.Duration
+	// HeldAt is when its ties last kept it from migrating, or 0.
+	HeldAt time.Duration
 
 	// Origin and Region are where the last operation came from. The streaks count the
 	// operations in a row that came from there.
@@ -83,6 +82,9 @@ type Use struct {
 
 // Rate is the object's uses a second.
 func (u *Use) Rate(now time.Duration) float32 { return u.rate.read(now) }
+
+// Hold records that the object's ties have kept it from migrating.
+func (u *Use) Hold(now time.Duration) { u.HeldAt = now }
 
 // meter is a rate that decays.
 type meter struct {
@@ -278,8 +280,7 @@ func (s *Stats) Rate(key object.Key, now time.Duration) float32 {
 	return 0
 }
 
-// Roams reports whether an object is busy, and mostly for other regions than its home. It then
-// has no reason to stay there, or to go back.
+// Roams reports whether an object is busy, and mostly for other regions than its home.
 func (s *Stats) Roams(key object.Key, home atlas.RegionID, now time.Duration) bool {
 	u := s.uses[key]
 	return u != nil && u.Rate(now) >= Busy && u.Share(home) < 0.5
@@ -312,13 +313,13 @@ func (s *Stats) Export(key object.Key, now time.Duration) (usage wire.Usage, wor
 	}
 	delete(s.uses, key)
 	usage = wire.Usage{Key: key, Rate: u.Rate(now), Demand: u.Demand, Companion: u.Companion()}
-	return usage, usage.Rate >= travel || u.Total() >= Evidence
+	return usage, usage.Rate >= Busy/2 || u.Total() >= Evidence
 }
 
 // Forget drops what was counted of an object while it was lent, now that it is not coming back.
 func (s *Stats) Forget(key object.Key) { delete(s.uses, key) }
 
-// Import takes over the use of an object that arrives. It adds to what was counted while the object was lent.
+// Import takes over the use of an object that arrives, from another region or not. It adds to what was counted while the object was lent.
 func (s *Stats) Import(usage wire.Usage, fromAfar bool, now time.Duration) {
 	u := &Use{
 		Key: usage.Key, rate: meter{now, usage.Rate},
@@ -351,8 +352,8 @@ func (s *Stats) WantRate(key object.Key, now time.Duration) float32 {
 
 // Contested reports whether other regions ask for an object more often than it can be lent.
 func (s *Stats) Contested(key object.Key, now time.Duration) bool {
-	u, wanted := s.uses[key], s.wanted[key]
-	return u != nil && wanted.read(now) >= max(cfrom, u.Rate(now)*contestedShare) && u.Share(s.region) < 0.5
+	u := s.uses[key]
+	return u != nil && s.WantRate(key, now) >= max(contestedFrom, u.Rate(now)*contestedShare) && u.Share(s.region) < 0.5
 }
 
 // Presume raises an object's rate to at least some value.
@@ -376,4 +377,3 @@ func (s *Stats) Hottest(most int, now time.Duration) []atlas.HotObject {
 	}
 	return hottest
 }
-var cfrom = float32(env.F("C", 1.2))

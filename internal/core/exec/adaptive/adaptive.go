@@ -5,7 +5,7 @@
 // with all that it has seen, or by asking for the rest at the same time (request.go). Its host is
 // the shelf where least has to move (host.go). A busy object stays, and the operations come to it
 // (wants.go), several to a parcel if it is hot (visits.go). An object that leaves its region for an operation is only lent (loans.go), and goes
-// home afterwards (home.go), unless its demand has moved for good (migrate.go), or it is wanted
+// home afterwards (home.go), unless its demand has moved for good (migrate.go, group.go, demand.go), or it is wanted
 // more often than it can be lent (centre.go). The shelves of a region even out their loads (balance.go).
 //
 // The package knows nothing of what keys or values mean, and a wrong decision costs only time.

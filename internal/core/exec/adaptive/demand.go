@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/exec/access"
 )
 
@@ -15,8 +14,6 @@ const (
 	// confidence is how many standard errors a gain must exceed. Split demand therefore moves nothing.
 	confidence = 2
 )
-
-var loanWeight = env.F("K", 1)
 
 // demand is where the users of some objects are. It puts a cost on each place that the objects could be in:
 // the sum, over a second's uses, of the squares of their waits. Squares make the longest waits count most.
@@ -42,6 +39,14 @@ func demandFor(objects []*access.Use, view *atlas.View, now time.Duration) deman
 		}
 	}
 	return d
+}
+
+func (d *demand) add(other demand) {
+	d.rate += other.rate
+	d.evidence = max(d.evidence, other.evidence)
+	for region, rate := range other.from {
+		d.from[region] += rate
+	}
 }
 
 // cost is that of keeping the objects in a region. A use waits for the way there and back, and one commit.
@@ -78,7 +83,7 @@ func (d demand) loanCost(perSecond float64, a, b atlas.RegionID) float64 {
 	}
 	loan := (d.view.RoundTrip(a, b) + d.commit(a) + d.commit(b)).Seconds()
 	away := min(perSecond*loan, 0.95)
-	return loanWeight * d.rate * loan * loan * away / (1 - away)
+	return d.rate * loan * loan * away / (1 - away)
 }
 
 // gains reports whether the objects would do better in one region than in another, at some extra cost. The

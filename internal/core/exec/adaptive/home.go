@@ -7,7 +7,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/exec"
 	"github.com/halden-market/fletch/internal/core/exec/access"
-	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -20,15 +19,18 @@ const requestLag = 400 * time.Millisecond
 const lateAfter = 700 * time.Millisecond
 
 // transfer describes an object's move for an operation, and notes it if it is a loan. An object is only
-// lent to another region. A busy one is given for good if the operation is late: loans are then
+// lent to another region, unless its users are there. A busy one is given for good if the operation is late: loans are then
 // waiting for each other, and would go on doing so for as long as their objects keep going home.
 // A name that is about to be used for the first time has its home at
 // the origin.
 func (p *policy) transfer(key object.Key, to object.ShelfID, age wire.Age) shelf.Transfer {
-	if p.Stats.Rate(key, p.Env.Now) >= access.Busy && p.Elapsed(age.ID.Time(), lateAfter) && env.On("L") {
+	if p.Stats.Rate(key, p.Env.Now) >= access.Busy && p.Elapsed(age.ID.Time(), lateAfter) {
 		return p.forGood(key, to)
 	}
 	if o := p.Object(key); o.Exists() {
+		if o.Home == 0 && !p.Env.View.SameRegion(p.ID, to) && p.belongsWith(key, to) {
+			return p.forGood(key, to)
+		}
 		transfer := p.Leader.Transfer(key, to, !p.settles(key, p.ID, to))
 		if transfer.Home == 0 && o.Home == 0 {
 			return p.forGood(key, to)
@@ -45,22 +47,28 @@ func (p *policy) transfer(key object.Key, to object.ShelfID, age wire.Age) shelf
 	return shelf.Transfer{Key: key}
 }
 
+// belongsWith reports whether a light object is used mostly from a shelf's region. Its name may stand in
+// for evidence. Migration would never find out, since it only sees the operations that run here.
+func (p *policy) belongsWith(key object.Key, to object.ShelfID) bool {
+	u, taker := p.Stats.Of(key), p.Env.View.Shelf(to)
+	if u == nil || taker == nil || u.Rate(p.Env.Now) >= access.Busy || u.Share(taker.Region) <= 0.5 {
+		return false
+	}
+	named, hasRegion := p.Env.View.RegionNamed(key.Region())
+	return u.Total() >= access.Evidence || hasRegion && named == taker.Region
+}
+
 // settles reports whether an object that goes from its home to another shelf for an operation should stay there.
-// It should if it has no reason to be at home, and would not migrate back.
+// It should if it is used mostly from elsewhere, unless it would migrate back.
 func (p *policy) settles(key object.Key, home, there object.ShelfID) bool {
 	view, now := p.Env.View, p.Env.Now
 	from, to := view.Shelf(home), view.Shelf(there)
-	if u := p.Stats.Of(key); from != nil && u != nil && there == p.Router.Centre() && u.Rate(now) >= keepRate && u.Share(from.Region) < 0.5 {
-		return true
-	}
 	if from == nil || to == nil || from.Region == to.Region || !p.Stats.Roams(key, from.Region, now) {
 		return false
 	}
-	if !env.On("r") {
-		return true
-	}
 	d := demandFor([]*access.Use{p.Stats.Of(key)}, view, now)
-	return !d.gains(to.Region, from.Region, d.loanCost(float64(p.Stats.WantRate(key, now)), from.Region, to.Region))
+	loans := d.loanCost(float64(p.Stats.WantRate(key, now)), from.Region, to.Region)
+	return !d.gains(to.Region, from.Region, loans)
 }
 
 // forGood describes a move from which an object will not come back.
@@ -78,7 +86,7 @@ func (p *policy) stay(key object.Key) {
 }
 
 func (p *policy) advertiseIfBusy(key object.Key) {
-	if p.Stats.Rate(key, p.Env.Now) >= access.Busy && env.On("a") {
+	if p.Stats.Rate(key, p.Env.Now) >= access.Busy {
 		p.Router.Advertise(key)
 	}
 }
@@ -169,7 +177,7 @@ func (p *policy) confirmedTaker(to object.ShelfID) bool {
 	return p.Leader.CanGive(to) && p.Router.Outages.Confirm(to)
 }
 
-// Migrate moves the groups of objects that would serve their users better in another region.
+// Migrate moves the objects that would serve their users better in another region.
 func (p *policy) Migrate(candidates []*access.Use) {
 	for _, m := range Migrations(p.Stats, candidates, p.Env.View, p.Env.Now) {
 		p.migrate(m)
@@ -190,4 +198,3 @@ func (p *policy) migrate(m Migration) {
 	p.Counts.Migrations += uint64(len(transfers))
 	p.Leader.Give(to, transfers...)
 }
-var keepRate = float32(env.F("R", 1e9))

@@ -5,13 +5,13 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/exec/access"
-	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 // Measurements are noisy and late, so they decide only when they are lopsided.
 const (
+	rateFactor   = 16
 	remoteFactor = 4
 	remoteNoise  = 25
 )
@@ -98,4 +98,3 @@ func portable(hints []wire.ObjectHint) bool {
 	}
 	return balance >= 0
 }
-var rateFactor = float32(env.F("RF", 16))

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -53,7 +52,7 @@ func (ls loans) end(key object.Key) []wire.KeyRouted {
 
 // SendOn keeps a message here if its object will soon be back, and otherwise sends it after it.
 func (p *policy) SendOn(m wire.KeyRouted, hint object.Place) {
-	if want, ok := m.(*wire.Want); ok && want.Withdrawn && want.Taker == p.ID && want.Route.Hops > 0 && env.On("w") {
+	if want, ok := m.(*wire.Want); ok && want.Withdrawn && want.Taker == p.ID && want.Route.Hops > 0 {
 		return // its want has been met, so it could only cancel a later one
 	}
 	l := p.loans[m.Routing().Key]

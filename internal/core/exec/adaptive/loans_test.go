@@ -18,3 +18,14 @@ func TestAWantThatOvertakesAReturningObjectWaitsForIt(t *testing.T) {
 		t.Error("it does not wait")
 	}
 }
+
+// A want that was sent since has the same age, and the withdrawal would cancel it.
+func TestAWithdrawalEndsAtItsOwnTaker(t *testing.T) {
+	const taker = 1
+	l := &loan{waiting: []wire.KeyRouted{&wire.Want{Taker: taker}}}
+	p := &policy{Shelf: &exec.Shelf{ID: taker}, loans: loans{"cart": l}}
+	p.SendOn(&wire.Want{Route: wire.Route{Key: "cart", Hops: 2}, Taker: taker, Withdrawn: true}, object.Place{})
+	if len(l.waiting) != 1 {
+		t.Error("it has cancelled a later want")
+	}
+}

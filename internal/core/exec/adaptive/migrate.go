@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/exec/access"
 	"github.com/halden-market/fletch/internal/core/object"
 )
@@ -16,10 +15,10 @@ const (
 	// use at home in between. One or two are a stray visit.
 	regionStreak = 4
 	proxyStreak  = 3
-	// A group migrates if that cuts its users' waits to this share, and it has
-	// been where it is for a while. Split demand therefore moves nothing.
-	residence  = 1500 * time.Millisecond
-	maxGroup   = 1024
+	// residence is how long a busy object stays in a region before it may migrate.
+	residence = 1500 * time.Millisecond
+	// lull is how long ties must have been too few to keep an object, before it goes.
+	lull = 3 * time.Second
 )
 
 // soleUser names the proxy that a light object should move to, if it has been that
@@ -35,148 +34,85 @@ func soleUser(stats *access.Stats, key object.Key, now time.Duration) (origin ob
 	return u.Origin, u.RegionStreak >= regionStreak
 }
 
-// Migration is a group of objects that would serve their users better elsewhere.
+// Migration is objects that would serve their users better elsewhere.
 type Migration struct {
 	Keys []object.Key
 	To   atlas.RegionID
 }
 
-// family is an object, its companion, theirs, and so on. They migrate together or not at all.
-type family struct {
-	members []*access.Use
-	demand  demand
-	// best is the region that its own users would like, which may be this one.
-	best atlas.RegionID
-	// settled is false while a busy member has just arrived. Others may be about to follow it.
-	settled bool
-	cluster *cluster
-}
-
-// cluster is families that operations have lately needed together, directly or by way of others.
-type cluster struct {
-	families []*family
-	// ties has the families of each operation that needed several.
-	ties [][]*family
-}
-
-// review is one search for migrations.
-type review struct {
-	stats    *access.Stats
-	view     *atlas.View
-	now      time.Duration
-	familyOf map[*access.Use]*family
-	bound    map[object.Key][]*access.Use // by their companion
-	// tieRate is what each tie counts for, in operations a second.
-	tieRate float64
-}
-
-// Migrations finds the groups that should migrate, starting from some candidates.
+// Migrations finds the objects that should migrate, starting from some candidates.
 func Migrations(stats *access.Stats, candidates []*access.Use, view *atlas.View, now time.Duration) (migrations []Migration) {
-	if len(candidates) == 0 {
-		return nil
-	}
-	r := review{stats: stats, view: view, now: now, familyOf: map[*access.Use]*family{}, bound: map[object.Key][]*access.Use{}}
-	for _, u := range slices.Concat(stats.BusyObjects(), candidates) {
-		r.bound[u.Companion()] = append(r.bound[u.Companion()], u)
-	}
-	ties, span := stats.Ties(now)
-	r.tieRate = 1 / max(span, time.Millisecond).Seconds()
-	for _, tie := range ties {
-		r.join(tie)
-	}
-	var clusters []*cluster
-	for _, u := range candidates {
-		if c := r.family(u).cluster; now-u.Since >= residence && !slices.Contains(clusters, c) {
-			clusters = append(clusters, c)
+	for _, g := range groupsOf(stats, candidates, view, now) {
+		held := map[*family]bool{}
+		for _, f := range g.families {
+			f.wish, held[f] = f.demand.betterThan(stats.Region())
 		}
-	}
-	for _, c := range clusters {
-		migrations = append(migrations, r.divide(c)...)
+		for _, p := range g.leavers(stats.Region()) {
+			for _, f := range p.families {
+				held[f] = false
+			}
+			if !latelyHeld(p.families, now) {
+				migrations = append(migrations, Migration{keysOf(p.families), p.to})
+			}
+		}
+		for _, f := range g.families {
+			if held[f] && !f.gathering {
+				f.hold(now)
+			}
+		}
 	}
 	return migrations
 }
 
-func (r *review) family(first *access.Use) *family {
-	if f := r.familyOf[first]; f != nil {
-		return f
-	}
-	f := &family{settled: true}
-	f.cluster = &cluster{families: []*family{f}}
-	adopt := func(u *access.Use) {
-		if u != nil && r.familyOf[u] == nil && len(f.members) < maxGroup {
-			r.familyOf[u] = f
-			f.members = append(f.members, u)
-			f.settled = f.settled && (r.now-u.Since >= residence || u.Rate(r.now) < access.Busy)
-		}
-	}
-	adopt(first)
-	for i := 0; i < len(f.members); i++ {
-		adopt(r.stats.Of(f.members[i].Companion()))
-		for _, u := range r.bound[f.members[i].Key] {
-			adopt(u)
-		}
-	}
-	f.demand = demandFor(f.members, r.view, r.now)
-	return f
+// latelyHeld reports whether ties have lately kept the busiest of some families here. Ties come
+// at random, and one that left in the first lull between them would soon be fetched back.
+func latelyHeld(families []*family, now time.Duration) bool {
+	busiest := slices.MaxFunc(families, func(a, b *family) int { return cmp.Compare(a.demand.rate, b.demand.rate) })
+	return slices.ContainsFunc(busiest.members, func(u *access.Use) bool { return u.HeldAt != 0 && now-u.HeldAt < lull })
 }
 
-// join puts the families of a tie into one cluster.
-func (r *review) join(tie access.Tie) {
-	var families []*family
-	for _, u := range tie {
-		if f := r.family(u); !slices.Contains(families, f) {
-			families = append(families, f)
-		}
-	}
-	if len(families) < 2 {
-		return
-	}
-	c := families[0].cluster
-	for _, f := range families[1:] {
-		if other := f.cluster; other != c {
-			c.ties = append(c.ties, other.ties...)
-			for _, joining := range other.families {
-				joining.cluster = c
-				c.families = append(c.families, joining)
-			}
-		}
-	}
-	c.ties = append(c.ties, families)
+// departure is families of one group that would do better in another region.
+type departure struct {
+	families []*family
+	to       atlas.RegionID
 }
 
-// divide finds the parts of a cluster that should leave for their users' regions, or else whether all of it should move.
-func (r *review) divide(c *cluster) (migrations []Migration) {
-	here := r.stats.Region()
+// leavers tries the smallest parts of a group first: the families that wish for the same region, then
+// all that would do better there, and last the whole.
+func (g *group) leavers(here atlas.RegionID) (departures []departure) {
 	var wished []atlas.RegionID
-	for _, f := range c.families {
-		f.best, _ = f.demand.betterThan(here)
-		if f.best != here && !slices.Contains(wished, f.best) && env.On("s") {
-			wished = append(wished, f.best)
+	for _, f := range g.families {
+		if f.wish != here && !slices.Contains(wished, f.wish) {
+			wished = append(wished, f.wish)
 		}
 	}
 	for _, to := range wished {
-		part := slices.DeleteFunc(slices.Clone(c.families), func(f *family) bool { return f.best != to || !f.settled })
-		if r.pays(c, part, to) {
-			migrations = append(migrations, migrationOf(part, to))
+		if part := g.part(func(f *family) bool { return f.wish == to }); g.gains(part, here, to) {
+			departures = append(departures, departure{part, to})
 		}
 	}
-	if len(migrations) > 0 {
-		return migrations
+	if len(departures) > 0 {
+		return departures
 	}
 	for _, to := range wished {
-		part := slices.DeleteFunc(slices.Clone(c.families), func(f *family) bool { return f.demand.cost(to) >= f.demand.cost(here) || !f.settled })
-		if r.pays(c, part, to) && env.On("S") {
-			return []Migration{migrationOf(part, to)}
+		if part := g.part(func(f *family) bool { return f.demand.cost(to) < f.demand.cost(here) }); g.gains(part, here, to) {
+			return []departure{{part, to}}
 		}
 	}
-	if to, better := r.demandOf(c.families).betterThan(here); better && !slices.ContainsFunc(c.families, func(f *family) bool { return !f.settled }) {
-		return []Migration{migrationOf(c.families, to)}
+	gathering := slices.ContainsFunc(g.families, func(f *family) bool { return f.gathering })
+	if to, better := demandOf(g.families).betterThan(here); better && !gathering {
+		return []departure{{g.families, to}}
 	}
 	return nil
 }
 
-// pays reports whether a part of a cluster gains more by moving than the loans cost that it and the rest then need.
-func (r *review) pays(c *cluster, part []*family, to atlas.RegionID) bool {
+// part lists some of a group's families, leaving out those that may not migrate yet.
+func (g *group) part(belongs func(*family) bool) []*family {
+	return slices.DeleteFunc(slices.Clone(g.families), func(f *family) bool { return f.gathering || !belongs(f) })
+}
+
+// gains reports whether a part of a group should move, though each tie to the rest will then take a loan.
+func (g *group) gains(part []*family, here, to atlas.RegionID) bool {
 	if len(part) == 0 {
 		return false
 	}
@@ -184,38 +120,18 @@ func (r *review) pays(c *cluster, part []*family, to atlas.RegionID) bool {
 	for _, f := range part {
 		leaves[f] = true
 	}
-	loans := map[*family]float64{}
-	for _, tie := range c.ties {
-		if slices.ContainsFunc(tie, func(f *family) bool { return leaves[f] != leaves[tie[0]] }) {
-			heaviest := slices.MaxFunc(tie, func(a, b *family) int { return cmp.Compare(a.demand.rate, b.demand.rate) })
-			for _, f := range tie {
-				if f != heaviest || slices.ContainsFunc(tie, func(other *family) bool { return other != f && other.demand.rate*float64(rateFactor) >= f.demand.rate }) {
-					loans[f] += r.tieRate
-				}
+	loans := map[*family]float64{} // a second
+	for _, tie := range g.ties {
+		cut := slices.ContainsFunc(tie, func(f *family) bool { return leaves[f] != leaves[tie[0]] })
+		for _, f := range tie {
+			if cut && f.mayBeLent(tie) {
+				loans[f] += g.tieRate
 			}
 		}
 	}
-	here, cost := r.stats.Region(), 0.0
-	for _, f := range c.families {
+	var cost float64
+	for _, f := range g.families {
 		cost += f.demand.loanCost(loans[f], here, to)
 	}
-	return r.demandOf(part).gains(here, to, cost)
-}
-
-func (r *review) demandOf(families []*family) demand {
-	var members []*access.Use
-	for _, f := range families {
-		members = append(members, f.members...)
-	}
-	return demandFor(members, r.view, r.now)
-}
-
-func migrationOf(families []*family, to atlas.RegionID) Migration {
-	m := Migration{To: to}
-	for _, f := range families {
-		for _, u := range f.members {
-			m.Keys = append(m.Keys, u.Key)
-		}
-	}
-	return m
+	return demandOf(part).gains(here, to, cost)
 }

@@ -117,6 +117,53 @@ func TestASaleMigratesOnlyWithTheEventsThatItLatelySharedABasketWith(t *testing.
 	}
 }
 
+func TestEventsThatShareBasketsGoHomeTogetherUnlessTheyWouldAlwaysBeLent(t *testing.T) {
+	sale := []object.Key{"sale/block", "sale/counter"}
+	a, b := []object.Key{"a/block", "a/counter"}, []object.Key{"b/block", "b/counter"}
+	for withSaleEvery, want := range map[int][]object.Key{700: slices.Concat(a, b), 50: nil} {
+		stats, now := access.NewStats(london), time.Minute
+		for i := range 2000 {
+			now += 2 * time.Millisecond
+			run(stats, sale, 1, london, now)
+			if i%10 == 0 {
+				run(stats, [][]object.Key{a, b, a, b, slices.Concat(a, b)}[i/10%5], 2, osaka, now)
+			}
+			if i%withSaleEvery == 0 {
+				run(stats, slices.Concat(a, sale), 2, osaka, now)
+			}
+		}
+		var got []object.Key
+		for _, m := range adaptive.Migrations(stats, stats.Review(now), view(), now) {
+			got = append(got, m.Keys...)
+		}
+		if slices.Sort(got); !slices.Equal(got, want) {
+			t.Errorf("with the sale in a basket every %d ms, %v go home, want %v", 2*withSaleEvery, got, want)
+		}
+	}
+}
+
+func TestAnEventDoesNotLeaveInTheFirstLullBetweenItsTies(t *testing.T) {
+	stats, began := access.NewStats(london), time.Minute
+	sale, event := []object.Key{"sale/block", "sale/counter"}, []object.Key{"event/block", "event/counter"}
+	for i := range 5000 {
+		now := began + time.Duration(i)*2*time.Millisecond
+		run(stats, sale, 1, london, now)
+		if i%10 == 0 {
+			run(stats, event, 2, osaka, now)
+		}
+		if i%50 == 0 && i < 1000 {
+			run(stats, slices.Concat(event, sale), 2, osaka, now)
+		}
+		if i%125 == 124 && len(adaptive.Migrations(stats, stats.Review(now), view(), now)) > 0 {
+			if quiet := now - began - 2*time.Second; quiet < 3*time.Second {
+				t.Errorf("it leaves %v after its last tie", quiet)
+			}
+			return
+		}
+	}
+	t.Error("it never leaves")
+}
+
 func TestAGroupDoesNotMigrateWhileItIsStillGathering(t *testing.T) {
 	stats, now := access.NewStats(osaka), time.Minute
 	buy := func(d time.Duration, keys ...object.Key) []adaptive.Migration {
@@ -131,6 +178,11 @@ func TestAGroupDoesNotMigrateWhileItIsStillGathering(t *testing.T) {
 	}
 	if got := buy(time.Second, "early", "late"); len(got) != 1 {
 		t.Errorf("after two seconds the migrations are %v", got)
+	}
+	neighbours, _ := stats.Export("late", now)
+	stats.Import(neighbours, false, now)
+	if got := buy(250*time.Millisecond, "early", "late"); len(got) != 1 {
+		t.Errorf("just after a move within the region, the migrations are %v", got)
 	}
 }
 

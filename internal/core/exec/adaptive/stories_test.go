@@ -103,6 +103,107 @@ func TestABasketCrossesTheOceanOnce(t *testing.T) {
 	}
 }
 
+func TestARequestTakesItsCartAlongWhenItsObjectsHaveMoved(t *testing.T) {
+	s := openShop(t, 3)
+	buyer := s.in(int(osaka))[0]
+	cart, event := s.create(buyer, "cart"), s.create(s.in(int(virginia))[1], "block", "counter")
+	for range 5 { // they follow this user, and are too light to be news for Osaka
+		s.write(s.in(int(london))[1], event...)
+		s.Advance(time.Second)
+	}
+	r := s.write(buyer, append(cart, event...)...)
+	s.Advance(2 * time.Second)
+	way := (world.RTT(int(osaka), int(virginia)) + world.RTT(int(virginia), int(london)) + world.RTT(int(london), int(osaka))) / 2
+	if most := way + commits; r.took == 0 || r.took > most {
+		t.Errorf("it took %v, want at most %v", r.took, most)
+	}
+}
+
+func TestEveryRegionHearsThatABusyObjectHasMigrated(t *testing.T) {
+	s := openShop(t, 3)
+	block := s.create(s.in(int(virginia))[1], "block")
+	for n := range 200 {
+		buyers := london
+		if n < 50 {
+			buyers = virginia
+		}
+		s.write(s.in(int(buyers))[n%3], block...)
+		s.Advance(20 * time.Millisecond)
+	}
+	s.Advance(time.Second)
+	for _, region := range []atlas.RegionID{osaka, tokyo, seoul, frankfurt} {
+		var read result
+		s.in(int(region))[2].Read(block[0], 10*time.Second, s.timed(&read))
+		s.Advance(time.Second)
+		if most := world.RTT(int(region), int(london)) + 10*time.Millisecond; read.took == 0 || read.took > most {
+			t.Errorf("the first read in region %d took %v, want at most %v", region, read.took, most)
+		}
+	}
+}
+
+func TestALightObjectThatIsBorrowedByItsOwnRegionStaysThere(t *testing.T) {
+	s := openShop(t, 3)
+	buyer := s.in(int(osaka))[0]
+	block, others := s.create(buyer, "block"), s.create(buyer, "cart", "counter")
+	for range 5 { // it follows this user
+		s.write(s.in(int(london))[1], block...)
+		s.Advance(time.Second)
+	}
+	var last *result
+	for range 3 {
+		for range 10 { // a busy counter stays, and borrows the block
+			s.write(buyer, others[1])
+		}
+		s.Advance(100 * time.Millisecond)
+		last = s.write(buyer, append(others, block...)...)
+		s.Advance(time.Second)
+	}
+	if last.took == 0 || last.took > commits {
+		t.Errorf("the third checkout in its own region took %v", last.took)
+	}
+}
+
+func TestABusyObjectFollowsTheRestOfItsGroupHome(t *testing.T) {
+	s := openShop(t, 3)
+	centre, buyer := s.MachineOf(s.centre()), s.in(int(virginia))[0]
+	stray, home := s.create(centre, "stray"), s.create(buyer, "home")
+	for n := range 40 { // the stray gets too busy to follow one user, but has too few writes to migrate
+		s.write(buyer, home...)
+		if n < 31 {
+			buyer.Read(stray[0], 10*time.Second, s.timed(&result{}))
+		} else {
+			s.write(buyer, stray...)
+		}
+		s.Advance(20 * time.Millisecond)
+	}
+	s.Advance(200 * time.Millisecond)
+	basket := s.write(buyer, home[0], stray[0])
+	s.Advance(time.Second)
+	if basket.holder != buyer.ID() {
+		t.Errorf("the basket ran on proxy %d, and not on its buyer's", basket.holder)
+	}
+}
+
+func TestASaleComesBackFromOneBasketWithABusierSale(t *testing.T) {
+	s := openShop(t, 3)
+	asian, european := s.create(s.in(int(osaka))[0], "asian"), s.create(s.in(int(london))[0], "european")
+	var last *result
+	for n := range 1000 {
+		s.write(s.in(int(london))[0], european...)
+		if n%20 == 0 {
+			last = s.write(s.in(int([]atlas.RegionID{osaka, tokyo, seoul}[n%3]))[0], asian...)
+		}
+		if n == 700 {
+			s.write(s.in(int(london))[0], european[0], asian[0])
+		}
+		s.Advance(2 * time.Millisecond)
+	}
+	s.Advance(time.Second)
+	if last.took == 0 || last.took > commits {
+		t.Errorf("half a second after the basket, the sale's buyers wait %v", last.took)
+	}
+}
+
 func TestAReadWaitsAtHomeForALentObject(t *testing.T) {
 	s := openShop(t, 3)
 	buyer := s.in(int(osaka))[0]

@@ -5,7 +5,6 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/exec"
 	"github.com/halden-market/fletch/internal/core/exec/access"
-	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -14,6 +13,8 @@ const (
 	// detourWeight is how much longer a want must have waited than a nearer one, for each
 	// unit of extra distance, to be served first.
 	detourWeight = 8
+	// nearlyAll is the share of an object's users that leaves it few ties to other regions.
+	nearlyAll = 0.85
 )
 
 // Ask tells the holder how busy this side is, so that it can decline.
@@ -100,7 +101,7 @@ func (p *policy) AdmitWant(want *wire.Want) bool {
 func (p *policy) decline(want *wire.Want) bool {
 	o := p.Object(want.Route.Key)
 	here := p.Hint(o)
-	if !want.TakerLoad.Seen || o.Home == want.Taker || here.Rate < access.Busy || env.On("d") && p.strayed(want) ||
+	if !want.TakerLoad.Seen || o.Home == want.Taker || here.Rate < access.Busy || p.strayed(want) ||
 		Host([]wire.ObjectHint{here, want.TakerLoad}, p.Env.View, p.loadOf) == want.Taker {
 		return false
 	}
@@ -108,10 +109,12 @@ func (p *policy) decline(want *wire.Want) bool {
 	return true
 }
 
-// strayed reports whether an object is wanted by the region of most of its users, to meet another busy one there.
+// strayed reports whether an object is wanted by the region of nearly all its users, to meet another busy one there.
+// Some of a group have then gone home, and each operation that needs both parts would take a loan until the rest follow.
 func (p *policy) strayed(want *wire.Want) bool {
 	taker := p.Env.View.Shelf(want.Taker)
-	return want.TakerLoad.Rate >= access.Busy && taker != nil && taker.Region != p.Stats.Region() && p.Stats.Of(want.Route.Key).Share(taker.Region) > strayShare
+	return want.TakerLoad.Rate >= access.Busy && taker != nil && taker.Region != p.Stats.Region() &&
+		p.Stats.Of(want.Route.Key).Share(taker.Region) > nearlyAll
 }
 
 // Declined sends the waiters to the object.
@@ -163,4 +166,3 @@ func (p *policy) nextTaker(key object.Key, q *exec.Queue) *wire.Want {
 func (p *policy) due(want *wire.Want) object.Millis {
 	return want.Age.ID.Time() + detourWeight*object.Millis(p.Env.View.ShelfRoundTrip(p.ID, want.Taker).Milliseconds())
 }
-var strayShare = float32(env.F("D", 0.5))
