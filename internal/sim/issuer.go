@@ -93,7 +93,7 @@ func (us *users) rotateKeys(length time.Duration) {
 }
 
 // finish has all proxies learn the newest keys, if the issuer was registered.
-func (us *users) finish() error {
+func (us *users) finish(since time.Duration) error {
 	c := us.cluster
 	if c.issuer == nil || keysIn(c.atlas) < 0 {
 		return nil
@@ -102,7 +102,7 @@ func (us *users) finish() error {
 	behind := func() []*Machine {
 		return c.where(func(m *Machine) bool { return c.member(m) && m.Running() && m.Keys() != c.issuer.Keys })
 	}
-	for deadline := c.now + settleLimit; len(behind()) > 0; c.Advance(time.Second) {
+	for deadline := since + settleLimit; len(behind()) > 0; c.Advance(time.Second) {
 		if c.now >= deadline {
 			return fmt.Errorf("%s stays at the issuer's keys %d, and the newest are %d", behind()[0], behind()[0].Keys(), c.issuer.Keys)
 		}

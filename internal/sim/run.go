@@ -215,7 +215,7 @@ func (t *trial) finishFollowUps() error {
 // as well as afterwards. So neither wait is extra time for anything else.
 func (t *trial) finishTheRest() error {
 	began := t.now
-	return inTurn(t.rest, t.users.finish, func() error { return t.backups.finish(began) }, t.rest)
+	return inTurn(t.rest, func() error { return t.users.finish(began) }, func() error { return t.backups.finish(began) }, t.rest)
 }
 
 // touchEverything reads each key that was ever written, so that a lost write

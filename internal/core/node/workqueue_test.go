@@ -98,3 +98,20 @@ func TestAParcelThatWasParkedDoesNotQueue(t *testing.T) {
 		t.Errorf("it did %v, and %d wait", worker.done, q.len())
 	}
 }
+
+// selective is a recorder that lets the same messages pass as a real proxy.
+type selective struct{ recorder }
+
+func (*selective) cheap(m wire.Message) bool { return new(dispatcher).cheap(m) }
+
+// The queue drops what has waited too long, and a parcel's objects are out of reach until it is taken.
+func TestParcelsAndWantsPassABacklog(t *testing.T) {
+	worker := &selective{}
+	q := workQueue{env: newFixture().Env, worker: worker}
+	q.enqueue(arrival{3, request(1), q.env.Now})
+	q.take(3, &wire.Parcel{Parcel: &shelf.Parcel{}})
+	q.take(3, &wire.Want{Route: wire.Route{Key: "a"}})
+	if len(worker.done) != 2 || q.len() != 1 {
+		t.Errorf("it did %d, and %d wait", len(worker.done), q.len())
+	}
+}

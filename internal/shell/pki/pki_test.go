@@ -135,6 +135,9 @@ func TestClientsVerifyTheAPI(t *testing.T) {
 	if _, err := shake(t, clientOf(TrustFile(other), "shop.example", now), server); err == nil {
 		t.Error("another cluster's client accepted the certificate")
 	}
+	if bytes.Contains(TrustFile(a), []byte(pemKey)) {
+		t.Error("the authority's key is handed to clients")
+	}
 	if _, err := shake(t, clientOf(TrustFile(a), "shop.example", now.Add(certificateLife+time.Minute)), server); err == nil {
 		t.Error("the certificate never expires")
 	}
