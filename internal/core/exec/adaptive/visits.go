@@ -14,7 +14,7 @@ import (
 // a moment, and the hotter the object, the longer. A shelf that has too few to fill a parcel passes
 // them to its region's hub, where those of the whole region queue together.
 //
-// A queued visit holds nothing. If its objects have gone by the time it leaves, it is placed again.
+// A queued visit holds nothing. If any of its objects has gone or come by the time it leaves, it is placed again.
 
 const (
 	// gapPerUse is the time between two parcels, for each operation a second on the object.
@@ -115,7 +115,7 @@ func (p *policy) sendVisits(q *visitQueue) {
 	var firstKeys []object.Key
 	for _, r := range requests {
 		packed := func(t shelf.Transfer) bool { return slices.Contains(r.Op.Keys, t.Key) }
-		if !p.canCarryAll(r) || slices.ContainsFunc(parcel, packed) {
+		if !p.canCarryAll(r) || p.holdsUnseen(r) || slices.ContainsFunc(parcel, packed) {
 			left = append(left, r)
 			continue
 		}
@@ -132,6 +132,16 @@ func (p *policy) sendVisits(q *visitQueue) {
 	for _, r := range left {
 		p.Readmit(r)
 	}
+}
+
+// holdsUnseen reports whether one of a request's objects has come here since it was placed. That may be the hot one.
+func (p *policy) holdsUnseen(r *wire.OpRequest) bool {
+	for i, hint := range r.ObjectHints {
+		if !hint.Seen && p.Holds(r.Op.Keys[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 // Release implements exec.Policy.
