@@ -45,6 +45,15 @@ Each was switched alone. A figure is the backlog in thousands of operations, 15 
   Its story also showed that the shelf of a *dead* proxy could still be a [hot potato](fitness.md#a-hot-potato).
 - **C. Lateness is no evidence about placement.** [The rule](the-centre.md#a-collapse-with-idle-processors) took a late operation to mean that loans were waiting for each other. Behind a slow holder every basket
   is late, so the world's busy events piled onto the proxy that had least room. Sparing only far busier takers left 4, 24 and 25. Sparing shelves that are led abroad left waits that kept growing.
+  We could not simply delete it: without it [a drawn workload once collapsed](going-home.md). So **the rule now needs a want that has had to be repeated,** which loans that wait for each other bring about, and a slow holder does not.
+  Compared last, beside [shared parcels](the-tree.md) and [going home in parts](going-home.md), every backlog cleared, with 64 requests to a round:
+
+  | | As it was | Only for repeated wants (kept) | Deleted |
+  |---|---|---|---|
+  | seconds until the slow region's p99 was under 1 s, by seed | 12, 10, over 14 | 10, 9, over 14 | 10, 9, 9 |
+  | draw 1175: p99 in its trouble, and at the end | 2,129, 525 | 2,946, 504 | 3,097, 483 |
+  | draw 1072: the same | 1,102, 588 | 1,107, 618 | 1,477, 842 |
+
 - **D. An unfit leader does not wait for its commits.** It had waited up to 0.4 s while serving nothing, and a shelf cannot open until its partners have handed over too. Each second of that outage brings the successor
   several seconds' worth of requests, since origins and clients both retry. With a stuttering holder, the sale's p99 in the first five seconds went from 5.2 and 6.2 s to 2.3 and 2.2.
 - **Parked messages** were all retried at every tick. With 16,000 of them the old leader's rounds took 0.3 s, and in one real run its handover timed out. The simulator does not charge for that. Ticks now retry about a thousand each.

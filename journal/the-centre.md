@@ -37,6 +37,7 @@ still 3.5 s when the traffic had been normal for 25 s. Nothing was short of proc
 The pause left some of Osaka's busy events in London. Local baskets then had to borrow the others, which went home after each loan, while migration fetched the first
 ones back one at a time. So nearly every basket crossed an ocean, and kept its objects from others meanwhile. Two rules end that:
 - **A busy object that moves for a late operation moves for good.** Late is 0.7 s. Trouble so draws the objects together, where there is no more to wait for.
+  *This rule made another collapse, and [now needs a repeated want](a-saturated-holder.md#the-causes).*
 - **A group does not migrate while it is still gathering,** that is, within 1.5 s of a busy member's arrival.
 
 Mean of each second's checkout p99, at 10 × 4 and `--scale 0.1`, one run each:

@@ -18,15 +18,21 @@ const requestLag = 400 * time.Millisecond
 // lateAfter is longer than an operation takes that waits for one loan to end and then needs its own.
 const lateAfter = 700 * time.Millisecond
 
-// transfer describes an object's move for an operation, and notes it if it is a loan. An object is only
-// lent to another region, unless its users are there. A busy one is given for good if the operation is late: loans are then
-// waiting for each other, and would go on doing so for as long as their objects keep going home.
-// A name that is about to be used for the first time has its home at
-// the origin.
-func (p *policy) transfer(key object.Key, to object.ShelfID, age wire.Age) shelf.Transfer {
-	if p.Stats.Rate(key, p.Env.Now) >= access.Busy && p.Elapsed(age.ID.Time(), lateAfter) {
-		return p.forGood(key, to)
+// transferFor describes the move that meets a want. A busy object is given for good if the want has had to be
+// repeated, and its operation is late: loans are then waiting for each other, and would go on doing so for
+// as long as their objects keep going home. Lateness alone proves nothing. Behind a slow holder all are late.
+func (p *policy) transferFor(want *wire.Want) shelf.Transfer {
+	key := want.Route.Key
+	if want.Route.Retry && p.Stats.Rate(key, p.Env.Now) >= access.Busy && p.Elapsed(want.Age.ID.Time(), lateAfter) {
+		return p.forGood(key, want.Taker)
 	}
+	return p.transfer(key, want.Taker, want.Age)
+}
+
+// transfer describes an object's move for an operation, and notes it if it is a loan. An object is only
+// lent to another region, unless its users are there. A name that is about to be used for the first
+// time has its home at the origin.
+func (p *policy) transfer(key object.Key, to object.ShelfID, age wire.Age) shelf.Transfer {
 	if o := p.Object(key); o.Exists() {
 		if o.Home == 0 && !p.Env.View.SameRegion(p.ID, to) && p.belongsWith(key, to) {
 			return p.forGood(key, to)
@@ -113,7 +119,7 @@ func (p *policy) Dispose(key object.Key, leaving *exec.Departures) {
 		q.Wants = slices.DeleteFunc(q.Wants, p.decline) // it may have become busy since they came
 		if want := p.nextTaker(key, q); want != nil {
 			q.Wants = slices.DeleteFunc(q.Wants, func(w *wire.Want) bool { return w == want })
-			leaving.Add(want.Taker, p.transfer(key, want.Taker, want.Age))
+			leaving.Add(want.Taker, p.transferFor(want))
 			return
 		}
 		if requestMayBeQueued := p.Env.Now-p.Node.QueueWait() < q.KeepUntil; requestMayBeQueued || !p.Queues.DropIfIdle(key) {

@@ -10,8 +10,10 @@ import (
 	"github.com/halden-market/fletch/internal/core/exec/access"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/dev/world"
 	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
 )
 
 // shop is a simulated cluster with helpers for placing objects and timing operations.
@@ -301,8 +303,9 @@ func TestASaleIsNotContestedByAFewBaskets(t *testing.T) {
 	}
 }
 
-func TestABusyObjectIsLentToAPromptOperationAndGivenToALateOne(t *testing.T) {
-	for age, wantBack := range map[time.Duration]bool{0: true, time.Second: false} {
+// Behind a slow holder every basket is late, and the world's busy objects would pile up there.
+func TestABusyObjectIsGivenForGoodOnlyToARepeatedWant(t *testing.T) {
+	for _, c := range []struct{ late, repeated bool }{{false, false}, {true, false}, {true, true}} {
 		s := openShop(t, 3)
 		here, there := s.in(int(osaka))[0], s.in(int(london))[0]
 		hot, warm := s.create(there, "hot"), s.create(here, "warm")
@@ -316,16 +319,17 @@ func TestABusyObjectIsLentToAPromptOperationAndGivenToALateOne(t *testing.T) {
 			}
 			s.Advance(2 * time.Millisecond)
 		}
-		if age == 0 {
+		if !c.late {
 			basket = s.Write(map[object.Key]string{hot[0]: "1", warm[0]: "1"})
 		}
+		story.Intercept(&story.Stage{Cluster: s.Cluster, T: t}, func(l story.Sent[*wire.Want]) bool { return c.repeated && !l.Message.Route.Retry })
 		there.Submit(basket, 10*time.Second, s.timed(&result{}))
-		s.Advance(time.Second)
+		s.Advance(1500 * time.Millisecond)
 		var read result
 		here.Read(warm[0], 10*time.Second, s.timed(&read))
 		s.Advance(time.Second)
-		if back := read.holder == here.ID(); back != wantBack {
-			t.Errorf("after an operation that was %v old, the warm object is held by proxy %d", age, read.holder)
+		if back := read.holder == here.ID(); back == c.repeated {
+			t.Errorf("%+v: the warm object is held by proxy %d", c, read.holder)
 		}
 	}
 }
