@@ -6,8 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/fitness"
-	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
@@ -138,31 +138,18 @@ func TestASlowLeaderDoesNotWaitForItsCommitsBeforeItHandsOver(t *testing.T) {
 	})
 }
 
-func TestAProxyThatCannotKeepUpWithTwoShelvesKeepsTheBusier(t *testing.T) {
-	c, err := sim.Start(sim.Options{Effort: time.Millisecond})
-	if err != nil {
-		t.Fatal(err)
-	}
-	s := &story.Stage{Cluster: c, T: t}
-	key := s.Create("osaka-2")
-	s.Machine("osaka-2").Crash()
-	s.MustPut("tokyo-1", key, "1")
-	successor := s.Holder(key)
-	s.Advance(time.Second)
-	if led := successor.Core().Stats().Shelves; led != 2 {
-		t.Fatalf("%v leads %d shelves while it has little to do", successor, led)
-	}
-	var readAgain func(node.Answer)
-	readAgain = func(node.Answer) { successor.Read(key, time.Second, readAgain) }
-	for range 40 {
-		readAgain(node.Answer{})
-	}
-	for range 3 { // from the second on, it also finds itself starved
-		s.Advance(time.Second)
-		if led := successor.Core().Stats().Shelves; led != 1 || s.Holder(key) != successor {
-			t.Fatalf("%v leads %d shelves, and the busy one is led by %v", successor, led, s.Holder(key))
+func TestAStarvedSuccessorKeepsTheShelfOfADeadProxyToo(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		s.Machine("osaka-2").Crash()
+		s.MustPut("tokyo-1", key, "1")
+		s.Await("the news of its death", func() bool { return s.Atlas().Proxy(s.Machine("osaka-2").ID()).State != atlas.Up })
+		successor := s.Holder(key)
+		stutter(s, successor)
+		if holder := s.Holder(key); holder != successor {
+			t.Errorf("%v has passed it on to %v", successor, holder)
 		}
-	}
+	})
 }
 
 func TestNothingMovesWhenEveryProxyIsSlow(t *testing.T) {

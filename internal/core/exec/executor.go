@@ -128,9 +128,6 @@ func (x *Executor) Wake() (at time.Duration, needed bool) {
 	return at, needed && x.shelf.Leader.Open()
 }
 
-// Load is the shelf's operations a second.
-func (x *Executor) Load() float32 { return x.shelf.Stats.Load(x.shelf.Env.Now) }
-
 // Hottest describes the shelf's busiest objects.
 func (x *Executor) Hottest() []atlas.HotObject { return x.shelf.Stats.Hottest(3, x.shelf.Env.Now) }
 

@@ -27,18 +27,17 @@ const (
 	SlowLinks Symptom = "slow_links" // or none at all
 	Starved   Symptom = "starved"    // of processor time
 	SlowDisk  Symptom = "slow_disk"
-	Crowded   Symptom = "crowded" // it leads several shelves, and cannot keep up
 )
 
 // Symptoms lists them all.
-var Symptoms = []Symptom{SlowLinks, Starved, SlowDisk, Crowded}
+var Symptoms = []Symptom{SlowLinks, Starved, SlowDisk}
 
 const (
 	// notice is how long a proxy says that it is unfit before it acts on that. A fault that hits
 	// several proxies is by then known to all of them, so none hands its work to another.
 	notice = 900 * time.Millisecond
-	// busyNotice is for a lack of processor time. It is shorter, since that news does not come late over slow links.
-	busyNotice = 400 * time.Millisecond
+	// starvedNotice is shorter, since that news does not come late over slow links.
+	starvedNotice = 400 * time.Millisecond
 
 	minProbation = 5 * time.Second
 	maxProbation = 40 * time.Second
@@ -91,8 +90,8 @@ func (r *Record) MustYield(now time.Duration) bool {
 }
 
 func (r *Record) notice() time.Duration {
-	if r.symptom == Starved || r.symptom == Crowded {
-		return busyNotice
+	if r.symptom == Starved {
+		return starvedNotice
 	}
 	return notice
 }

@@ -43,7 +43,7 @@ func TestASymptomOnProbationStartsItAgainWithoutLengtheningIt(t *testing.T) {
 }
 
 func TestAProxyGivesNoticeBeforeItYields(t *testing.T) {
-	for symptom, wait := range map[Symptom]time.Duration{SlowLinks: notice, SlowDisk: notice, Starved: busyNotice, Crowded: busyNotice} {
+	for symptom, wait := range map[Symptom]time.Duration{SlowLinks: notice, SlowDisk: notice, Starved: starvedNotice} {
 		var r Record
 		r.Note(symptom, time.Minute)
 		if r.MustYield(time.Minute+wait-1) || !r.MustYield(time.Minute+wait) {

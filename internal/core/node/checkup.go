@@ -10,12 +10,8 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-const (
-	// swampedAt is the round trip to a neighbour at which a starved proxy's clients are better off elsewhere.
-	swampedAt = 300 * time.Millisecond
-	// crowdedAt is the lag at which a proxy should lead only one shelf. It is well below that at which objects are throttled.
-	crowdedAt = 12 * time.Millisecond
-)
+// swampedAt is the round trip to a neighbour at which a starved proxy's clients are better off elsewhere.
+const swampedAt = 300 * time.Millisecond
 
 // checkup gathers the evidence of whether this proxy is fit to lead.
 type checkup struct {
@@ -41,11 +37,11 @@ func (c *checkup) beginRound(lag time.Duration) {
 	c.processor.BeginRound(c.env.Now, c.dueAt)
 }
 
-func (c *checkup) tick(diskLags, crowded bool) {
+func (c *checkup) tick(diskLags bool) {
 	if turn, due := c.links.Probe(c.env.Now); due {
 		ping(c.env, c.witness(turn))
 	}
-	if !c.record.Note(c.symptom(diskLags, crowded), c.env.Now) {
+	if !c.record.Note(c.symptom(diskLags), c.env.Now) {
 		return
 	}
 	switch c.record.Level() {
@@ -57,7 +53,7 @@ func (c *checkup) tick(diskLags, crowded bool) {
 	}
 }
 
-func (c *checkup) symptom(diskLags, crowded bool) fitness.Symptom {
+func (c *checkup) symptom(diskLags bool) fitness.Symptom {
 	switch {
 	case diskLags:
 		return fitness.SlowDisk
@@ -65,8 +61,6 @@ func (c *checkup) symptom(diskLags, crowded bool) fitness.Symptom {
 		return fitness.Starved
 	case c.links.Slow(c.env.Now):
 		return fitness.SlowLinks
-	case crowded:
-		return fitness.Crowded
 	}
 	return ""
 }

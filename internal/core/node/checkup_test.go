@@ -10,7 +10,7 @@ import (
 func TestAnUnfitProxyIsReplaceableOnlyByAFitNeighbourHoweverLateItHearsOfIt(t *testing.T) {
 	f := newFixture()
 	c := checkup{env: f.Env}
-	c.tick(true, false)
+	c.tick(true)
 	pinged := f.Now
 	f.Now += 2 * time.Second
 	c.onPong(2, &wire.Pong{Stamp: pinged})
@@ -27,7 +27,7 @@ func TestAnUnfitProxyIsReplaceableOnlyByAFitNeighbourHoweverLateItHearsOfIt(t *t
 func TestAnUnfitProxyThatHearsNothingForASecondStaysReplaceable(t *testing.T) {
 	f := newFixture()
 	c := checkup{env: f.Env}
-	c.tick(true, false)
+	c.tick(true)
 	f.Now += 2 * time.Second
 	c.onPong(2, &wire.Pong{Stamp: f.Now, Fit: true})
 	f.Now += 1500 * time.Millisecond

@@ -256,8 +256,7 @@ const invitingBelow fitness.Load = 50
 
 // judgeFitness sets what this proxy tells those that might give it work.
 func (n *Node) judgeFitness() {
-	lag := max(n.clock.Lag, n.dispatcher.queue.lag(n.env.Now))
-	n.checkup.tick(n.host.DiskLags(), lag > crowdedAt && n.replicas.leadsSeveral())
+	n.checkup.tick(n.host.DiskLags())
 	n.host.Fitness = n.checkup.record.Level()
 	n.host.Load = n.checkup.processor.Load()
 	n.env.Inviting = n.host.Fitness == fitness.Fit && n.host.Load < invitingBelow && !n.replicas.stopping

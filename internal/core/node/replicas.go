@@ -387,41 +387,13 @@ func (r *replicaSet) broadcast(m wire.Message) {
 	}
 }
 
-// leadsSeveral reports whether this proxy leads more than one shelf.
-func (r *replicaSet) leadsSeveral() bool {
-	first := slices.IndexFunc(r.shelves, (*shelfReplica).leads)
-	return first >= 0 && slices.ContainsFunc(r.shelves[first+1:], (*shelfReplica).leads)
-}
-
-// busiest is the shelf with the most work among those that are led here, or nil.
-func (r *replicaSet) busiest() (found *shelfReplica) {
-	for _, s := range r.shelves {
-		if s.leads() && (found == nil || s.executor.Load() > found.executor.Load()) {
-			found = s
-		}
-	}
-	return found
-}
-
-// keeps reports whether an unfit proxy should go on leading a group, because that group's own
-// load may be the cause, and would go with it. Handing over the others makes room for it.
-func (r *replicaSet) keeps(group *replica.Group) bool {
-	s := r.busiest()
-	if s == nil || s.group != group {
-		return false
-	}
-	standsIn := r.env.View.Shelf(s.id).Home != r.env.Self
-	symptom := r.fitness.Symptom()
-	return symptom == fitness.Crowded || symptom == fitness.Starved && standsIn && group.LedFor() < leastStandIn
-}
-
 // leastStandIn is how long a proxy keeps another's shelf though it is starved. If it took the shelf from
 // one that was starved too, the cause is probably the shelf's own load, which would starve each in turn.
 const leastStandIn = 15 * time.Second
 
 // reconfigure keeps a group's voters and leader where the atlas wants them. Preferred
-// are the voters to which leadership should return.
-func (r *replicaSet) reconfigure(group *replica.Group, plan replica.Plan, preferred []object.ProxyID) {
+// are the voters to which leadership should return. StandsIn is set for another proxy's shelf.
+func (r *replicaSet) reconfigure(group *replica.Group, plan replica.Plan, preferred []object.ProxyID, standsIn bool) {
 	group.Prefer(plan.Voters)
 	group.Reconfigure(plan)
 	unwanted := !group.Outdated(plan) && !slices.Contains(plan.Voters, r.env.Self)
@@ -429,7 +401,9 @@ func (r *replicaSet) reconfigure(group *replica.Group, plan replica.Plan, prefer
 	case group.Leader() != r.env.Self:
 	case r.stopping || unwanted || r.host.DiskLags():
 		group.Yield(plan.Voters)
-	case r.fitness.MustYield(r.env.Now) && !r.keeps(group):
+	case r.fitness.Symptom() == fitness.Starved && standsIn && group.LedFor() < leastStandIn:
+		group.Return(preferred)
+	case r.fitness.MustYield(r.env.Now):
 		group.YieldToFit(plan.Voters)
 	default:
 		group.Return(preferred)
