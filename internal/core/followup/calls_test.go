@@ -73,9 +73,14 @@ func TestWhatACallCreatesIsBornInTheRegionOfItsKey(t *testing.T) {
 	story.Run(t, func(base *story.Stage) {
 		s := stage{base}
 		s.Deploy("osaka-1", "jobs", source)
-		maker, unused, stub := s.Create("osaka-2"), s.UnusedKey("virginia-2"), s.UnusedKey("virginia-2")
+		maker, unused, stub, retried := s.Create("osaka-2"), s.UnusedKey("virginia-2"), s.UnusedKey("virginia-2"), s.UnusedKey("virginia-2")
 		s.Do("virginia-3", s.Call("jobs", "decline", keys(stub), nil, nil))
-		for _, made := range keys(unused, stub) {
+		s.Do("virginia-3", s.Call("jobs", "decline", keys(retried), nil, nil))
+		// A retry carries nothing, and so has to choose where its objects meet.
+		story.Intercept(base, func(m story.Sent[*wire.OpRequest]) bool {
+			return m.Message.Op.RunsFollowUp() && m.Message.Op.Keys[0] == retried && !m.Message.Route.Retry
+		})
+		for _, made := range keys(unused, stub, retried) {
 			s.plan("osaka-2", plan{Write: keys(made)}, maker)
 			s.Advance(3 * time.Second)
 			s.Expect("seoul-3", made, "1")

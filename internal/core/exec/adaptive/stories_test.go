@@ -366,7 +366,14 @@ func TestAFullCentreLeavesFurtherObjectsToTheNextShelf(t *testing.T) {
 
 // A parcel cannot be taken back, so the object would be out of everybody's reach until the cut ended.
 func TestNoObjectIsSentToACentreThatIsOutOfReach(t *testing.T) {
-	for name, fromHome := range map[string]bool{"of its home": true, "of its borrowers": false} {
+	for name, c := range map[string]struct {
+		fromHome bool
+		gap      time.Duration
+	}{
+		"of its home":                    {true, 15 * time.Millisecond},
+		"of its home, between two loans": {true, 100 * time.Millisecond},
+		"of its borrowers":               {false, 15 * time.Millisecond},
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := openShop(t, 3)
 			home, centre := s.in(int(london))[1], s.MachineOf(s.centre())
@@ -377,12 +384,12 @@ func TestNoObjectIsSentToACentreThatIsOutOfReach(t *testing.T) {
 				baskets = append(baskets, map[object.Key]string{cart[0]: "1", block[0]: "1", counter[0]: "1"})
 			}
 			far := slices.Concat(s.in(int(london)), s.in(int(frankfurt)), s.in(int(virginia)))
-			far = slices.DeleteFunc(far, func(m *sim.Machine) bool { return m == home && !fromHome })
+			far = slices.DeleteFunc(far, func(m *sim.Machine) bool { return m == home && !c.fromHome })
 			s.Cut(far, []*sim.Machine{centre})
 			s.Advance(3 * time.Second)
 			for n, values := range baskets {
 				s.in(users[n%4])[0].Submit(s.Write(values), time.Second, func(node.Answer) {})
-				s.Advance(15 * time.Millisecond)
+				s.Advance(c.gap)
 			}
 			s.Advance(5 * time.Second)
 			if got := s.Get(s.in(int(tokyo))[2].Name, counter[0]).Outcome; got.Status != object.Succeeded {
