@@ -3,7 +3,8 @@
 The decisions are in [rolling-deploys](rolling-deploys.md), [failing-fast](failing-fast.md), [outages](outages.md), [fitness](fitness.md), [peers-first](peers-first.md), [hot-holder](hot-holder.md), and for placement
 [crossing-once](crossing-once.md), [evening-out](evening-out.md) and [the-centre](the-centre.md). Most were made in the timed simulator. This file holds them against real machines, and lists what is left.
 
-**One collapse remains, and the simulator does not show it.** See [below](#the-collapse-that-remains).
+**One collapse remains.** See [below](#the-collapse-that-remains), and [a-saturated-holder.md](a-saturated-holder.md) for what we have learned and mended since this was written.
+[going-home.md](going-home.md) has later work on the drawn workloads.
 
 Every figure is from one run, and the goals ask for the worst of three. The [first runs](../reports/bad-days/README.md) had quieter machines and a generator that held Osaka's shoppers back.
 The [second](../reports/busy-hosts/README.md) had later code, a stricter generator, and hosts that took up to half of a machine's time. So the two columns do not compare the code. Every history was right.
