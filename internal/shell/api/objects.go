@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
@@ -145,7 +146,7 @@ func (x *exchange) mayRun(op *object.Operation) *problem {
 
 func (s *objectHandlers) call(x *exchange) *problem {
 	module, function, _ := strings.Cut(x.name(), ".")
-	if !IsName(module) || function == "" {
+	if !IsName(module) || function == "" || !utf8.ValidString(function) {
 		return noProcedure.because("a procedure is named like module.function, not %.80q", x.name())
 	}
 	limit := maxValueBody

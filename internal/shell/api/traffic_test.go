@@ -27,7 +27,7 @@ func TestOperationsAreCountedByHowTheyEnded(t *testing.T) {
 		{"POST /v1/call/counter.add", `{"write":["a"]}`, object.Overloaded, traffic.Refused, ""},
 		{"GET /v1/objects/a", "", object.Unavailable, traffic.Refused, ""},
 		{"POST /v1/call/counter.add", `{"write":["a"]}`, object.TimedOut, traffic.Unknown, "counter.add"},
-		{"POST /v1/call/counter.%ff", `{"write":["a"]}`, object.TooOld, traffic.Unknown, "call"},
+		{"POST /v1/call/counter.invented", `{"write":["a"]}`, object.TooOld, traffic.Unknown, "call"},
 		{"POST /v1/call/missing.add", `{"write":["a"]}`, 0, traffic.Invalid, ""},
 		{"PUT /v1/objects/a", "{", 0, traffic.Invalid, ""},
 	} {
