@@ -10,7 +10,10 @@ MODULES := . client lab test
 each = @set -e; for module in $(MODULES); do echo "$$module: $(1)"; (cd $$module && $(1)); done
 
 # The modules are tested side by side, one for every four processors. Go already runs a module's packages in parallel.
-TEST_JOBS ?= $(shell n=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? 1 : n / 4)))
+PROCESSORS := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+TEST_JOBS ?= $(shell n=$(PROCESSORS); echo $$((n < 8 ? 1 : n / 4)))
+# Tests of real processes mostly wait, so even two processors can run four at once.
+TEST_PARALLEL ?= $(shell n=$(PROCESSORS); echo $$((n < 4 ? 4 : n)))
 MODULE_TESTS := $(addprefix test-,$(MODULES))
 
 .PHONY: build dev compare figures test $(MODULE_TESTS) audit bin/audit clients bundle alerts monitoring race lint generate generated spec fuzz sim rotation upgrade golden mutation clean
@@ -28,7 +31,7 @@ test:
 	@$(MAKE) --no-print-directory --keep-going -j $(TEST_JOBS) $(MODULE_TESTS)
 
 $(MODULE_TESTS): test-%:
-	go test -C $* -timeout 10m ./...
+	go test -C $* -parallel $(TEST_PARALLEL) -timeout 10m ./...
 
 race:
 	$(call each,go test -race -timeout 20m ./...)
