@@ -197,13 +197,13 @@ func expectedTogether(r *wire.OpRequest, there, here object.ShelfID) bool {
 
 // sendWithObjects sends a request on, just behind a parcel with its objects from this shelf.
 func (p *policy) sendWithObjects(r *wire.OpRequest, to object.ShelfID) {
-	carried := p.luggage(r, to, nil)
+	carried := p.takeAlong(r, to, nil)
 	p.Leader.Give(to, carried...)
 	p.sendBehind(r, firstKey(carried), to)
 }
 
-// luggage adds to a parcel the objects from this shelf that a request takes along. The caller must give them.
-func (p *policy) luggage(r *wire.OpRequest, to object.ShelfID, parcel []shelf.Transfer) []shelf.Transfer {
+// takeAlong adds to a parcel the objects from this shelf that a request takes along. The caller must give them.
+func (p *policy) takeAlong(r *wire.OpRequest, to object.ShelfID, parcel []shelf.Transfer) []shelf.Transfer {
 	if p.emptyHanded(r) || !p.Leader.CanGive(to) {
 		return parcel
 	}

@@ -98,7 +98,7 @@ func (p *policy) passToHub(r *wire.OpRequest) bool {
 			return false
 		}
 	}
-	p.Leader.Give(hub, p.luggage(r, hub, nil)...)
+	p.Leader.Give(hub, p.takeAlong(r, hub, nil)...)
 	routeTo(r, first)
 	p.Node.Route(r)
 	return true
@@ -120,7 +120,7 @@ func (p *policy) sendVisits(q *visitQueue) {
 			continue
 		}
 		before := len(parcel)
-		parcel = p.luggage(r, q.to, parcel)
+		parcel = p.takeAlong(r, q.to, parcel)
 		leaving = append(leaving, r)
 		firstKeys = append(firstKeys, firstKey(parcel[before:]))
 	}
