@@ -24,6 +24,9 @@ type Attack struct {
 	TLS   bool   // the proxies serve clients over TLS
 	// Size is the default of Target.Size. About says what it counts.
 	Size int
+	// Shoppers is set for an attack by a Target.Crowd. Their issuer is then registered, and honest
+	// accounts shop at the first proxy, beside the neighbour.
+	Shoppers bool
 	// Prepare, if set, runs before the neighbour is first measured.
 	Prepare func(context.Context, *Target) error
 	// Run attacks until its context ends, and tells Target.Count what it gets. An
@@ -93,6 +96,14 @@ func Play(ctx context.Context, a Attack, o Options) (*Result, error) {
 		return nil, fmt.Errorf("making the neighbour's objects: %w", err)
 	}
 	defer n.close()
+	shopping, closeShop := context.WithCancel(ctx)
+	defer closeShop()
+	var honest *shoppers
+	if a.Shoppers {
+		if honest, err = newShoppers(shopping, t); err != nil {
+			return nil, fmt.Errorf("letting the shoppers in: %w", err)
+		}
+	}
 	if a.Prepare != nil {
 		step("preparing")
 		if err := a.Prepare(ctx, t); err != nil {
@@ -102,10 +113,17 @@ func Play(ctx context.Context, a Attack, o Options) (*Result, error) {
 
 	step("the neighbour alone")
 	r := &Result{Name: a.Name, Size: t.Size, BudgetMiB: o.MemoryMiB}
-	n.play(ctx, o.Duration/4) // opens its connections, and teaches the proxies where its objects are
-	r.Before = n.play(ctx, o.Duration)
+	play := func(duration time.Duration) Spell {
+		shopped := make(chan *Shopping)
+		go func() { shopped <- honest.play(ctx, duration) }()
+		spell := n.play(ctx, duration)
+		spell.Shoppers = <-shopped
+		return spell
+	}
+	play(o.Duration / 4) // opens the connections, and teaches the proxies where the objects are
+	r.Before = play(o.Duration)
 	step("under attack")
-	if err := r.measure(ctx, o.Attacker, t, func() { r.During = n.play(ctx, o.Duration) }); err != nil {
+	if err := r.measure(ctx, o.Attacker, t, func() { r.During = play(o.Duration) }); err != nil {
 		return nil, err
 	}
 	if a.Check != nil {

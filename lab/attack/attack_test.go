@@ -8,7 +8,9 @@ import (
 func TestEachHarmIsAViolation(t *testing.T) {
 	harmless := func() *Result {
 		spell := Spell{Local: Waits{P99: 30}, Remote: Waits{P99: 300}}
-		return &Result{Before: spell, During: spell, PeakRSSMiB: 100, BudgetMiB: 100, Attacker: map[string]int{"200": 1}}
+		r := &Result{Before: spell, During: spell, PeakRSSMiB: 100, BudgetMiB: 100, Attacker: map[string]int{"200": 1}}
+		r.Before.Shoppers, r.During.Shoppers = new(Shopping), new(Shopping)
+		return r
 	}
 	for want, harm := range map[string]func(*Result){
 		"":                  func(r *Result) { r.During.Local.P99 += tolerance },
@@ -17,6 +19,13 @@ func TestEachHarmIsAViolation(t *testing.T) {
 		"before the attack": func(r *Result) { r.Before.Failed = 1 },
 		"local":             func(r *Result) { r.During.Local.P99 += tolerance + 1 },
 		"remote":            func(r *Result) { r.During.Remote.P99 += tolerance + 1 },
+		"1 failures, such":  func(r *Result) { r.During.Shoppers.Failed = 1 },
+		"1 failures before": func(r *Result) { r.Before.Shoppers.Failed = 1 },
+		"calls":             func(r *Result) { r.During.Shoppers.Calls.P99 += tolerance + 1 },
+		"arrivals":          func(r *Result) { r.During.Shoppers.Arrivals.P99 += tolerance + 1 },
+		"new watches":       func(r *Result) { r.During.Shoppers.Watches.P99 += tolerance + 1 },
+		"news":              func(r *Result) { r.During.Shoppers.News.P99 += tolerance + 1 },
+		"operator":          func(r *Result) { r.During.Shoppers.Operator.P99 += tolerance + 1 },
 		"budget":            func(r *Result) { r.PeakRSSMiB++ },
 		"counted nothing":   func(r *Result) { r.Attacker = nil },
 	} {

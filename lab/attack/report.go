@@ -45,6 +45,8 @@ type Spell struct {
 	Remote  Waits  `json:"remote"`
 	Failed  int    `json:"failed"`
 	Example string `json:"example_of_failure,omitempty"`
+	// Shoppers is nil unless the attack has them.
+	Shoppers *Shopping `json:"shoppers,omitempty"`
 }
 
 // Waits sums up some operations, each timed from when it was due.
@@ -69,8 +71,11 @@ func (r *Result) judge() {
 	if r.During.Failed > 0 {
 		r.violate("%d of the neighbour's operations failed, such as %s", r.During.Failed, r.During.Example)
 	}
-	r.compare("local", r.Before.Local, r.During.Local)
-	r.compare("remote", r.Before.Remote, r.During.Remote)
+	r.compare("the neighbour's local operations", r.Before.Local, r.During.Local)
+	r.compare("the neighbour's remote operations", r.Before.Remote, r.During.Remote)
+	if r.During.Shoppers != nil {
+		r.judgeShoppers(r.Before.Shoppers, r.During.Shoppers)
+	}
 	if r.PeakRSSMiB > r.BudgetMiB {
 		r.violate("a proxy took %d MiB, with a budget of %d", r.PeakRSSMiB, r.BudgetMiB)
 	}
@@ -79,9 +84,23 @@ func (r *Result) judge() {
 	}
 }
 
-func (r *Result) compare(class string, before, during Waits) {
+func (r *Result) judgeShoppers(before, during *Shopping) {
+	if before.Failed > 0 {
+		r.violate("the shoppers met %d failures before the attack, such as %s", before.Failed, before.Example)
+	}
+	if during.Failed > 0 {
+		r.violate("the shoppers met %d failures, such as %s", during.Failed, during.Example)
+	}
+	r.compare("the shoppers' calls", before.Calls, during.Calls)
+	r.compare("the shoppers' arrivals", before.Arrivals, during.Arrivals)
+	r.compare("the shoppers' new watches", before.Watches, during.Watches)
+	r.compare("the shoppers' news", before.News, during.News)
+	r.compare("the operator's requests", before.Operator, during.Operator)
+}
+
+func (r *Result) compare(what string, before, during Waits) {
 	if during.P99 > before.P99+tolerance {
-		r.violate("the p99 of the neighbour's %s operations went from %v to %v ms", class, before.P99, during.P99)
+		r.violate("the p99 of %s went from %v to %v ms", what, before.P99, during.P99)
 	}
 }
 
@@ -106,6 +125,11 @@ func (r *Report) String() string {
 	}
 	_ = w.Flush()
 	for _, a := range r.Attacks {
+		if before, during := a.Before.Shoppers, a.During.Shoppers; during != nil {
+			fmt.Fprintf(&text, "%s: the shoppers met %d failures; p99 in ms of calls %v → %v, arrivals %v → %v, watches %v → %v, news %v → %v, the operator %v → %v\n",
+				a.Name, during.Failed, before.Calls.P99, during.Calls.P99, before.Arrivals.P99, during.Arrivals.P99,
+				before.Watches.P99, during.Watches.P99, before.News.P99, during.News.P99, before.Operator.P99, during.Operator.P99)
+		}
 		for _, violation := range a.Violations {
 			fmt.Fprintf(&text, "%s: %s\n", a.Name, violation)
 		}

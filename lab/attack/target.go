@@ -126,13 +126,17 @@ func (t *Target) Do(ctx context.Context, p Proxy, token, method, path string, bo
 // Hit is Do with the attacker's token, and counts the answer by its status.
 func (t *Target) Hit(ctx context.Context, p Proxy, method, path string, body []byte) Answer {
 	answer, err := t.Do(ctx, p, t.Token, method, path, body)
+	t.countAnswer(ctx, answer, err)
+	return answer
+}
+
+func (t *Target) countAnswer(ctx context.Context, answer Answer, err error) {
 	switch {
 	case err == nil:
 		t.Count(strconv.Itoa(answer.Status), 1)
 	case ctx.Err() == nil:
 		t.Count("broken", 1)
 	}
-	return answer
 }
 
 func send(ctx context.Context, c *http.Client, token, method, url string, body []byte) (Answer, error) {
@@ -154,7 +158,11 @@ func send(ctx context.Context, c *http.Client, token, method, url string, body [
 
 // Dial opens a connection, with TLS if the cluster has it, and closes it when the context ends.
 func (t *Target) Dial(ctx context.Context, p Proxy) (net.Conn, error) {
-	socket, err := attackerDialer().DialContext(ctx, "tcp", net.JoinHostPort(p.Host, strconv.Itoa(p.Port)))
+	return t.dial(ctx, dialerFrom(net.IPv4(127, 0, 0, 2)), p)
+}
+
+func (t *Target) dial(ctx context.Context, from *net.Dialer, p Proxy) (net.Conn, error) {
+	socket, err := from.DialContext(ctx, "tcp", net.JoinHostPort(p.Host, strconv.Itoa(p.Port)))
 	if err != nil {
 		return nil, err
 	}
@@ -169,13 +177,13 @@ func (t *Target) Dial(ctx context.Context, p Proxy) (net.Conn, error) {
 	return c, nil
 }
 
-// attackerDialer gives the attacker an address of its own, as it would have in a real
+// dialerFrom gives a client an address of its own, as it would have in a real
 // network. Only Linux has a second loopback address without being asked.
-func attackerDialer() *net.Dialer {
+func dialerFrom(address net.IP) *net.Dialer {
 	if runtime.GOOS != "linux" {
 		return new(net.Dialer)
 	}
-	return &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	return &net.Dialer{LocalAddr: &net.TCPAddr{IP: address}}
 }
 
 // contextConn is a socket that a context will close.

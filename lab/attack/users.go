@@ -15,6 +15,7 @@ import (
 // These attacks come from a user, or from someone who pretends to be one.
 func init() {
 	register(
+		Attack{Name: "crowd-reads", About: "SIZE accounts read their carts, each five times a second", Size: 300, Shoppers: true, Run: readCarts},
 		withJWT("one-user", "one user's JWT", func(*issuer.Key) {}),
 		withJWT("forged-signatures", "a JWT whose signature is wrong", func(k *issuer.Key) { k.Key = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)) }),
 		withJWT("forged-keys", "a JWT whose key the issuer does not have", func(k *issuer.Key) { k.KeyID = "forged" }),
@@ -34,6 +35,18 @@ func withJWT(name, token string, forge func(*issuer.Key)) Attack {
 			return pipeline(ctx, t, get("/v1/objects/"+Prefix+"a@osaka", signed))
 		},
 	}
+}
+
+func readCarts(ctx context.Context, t *Target) error {
+	crowd, err := t.Crowd(t.Size)
+	if err != nil {
+		return err
+	}
+	return Swarm(ctx, len(crowd), func(ctx context.Context, i int) error {
+		crowd[i].Hit(ctx, t.Proxies[0], http.MethodGet, "/v1/objects/"+crowd[i].Cart(), nil)
+		time.Sleep(time.Second / 5)
+		return nil
+	})
 }
 
 // issuerKey is the same in the attacker's process as in the lab's.

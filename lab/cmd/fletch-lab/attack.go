@@ -47,6 +47,7 @@ within 100 ms of what it was, and every proxy stayed within its memory budget.`,
 	set.DurationVar(&options.Duration, "for", 20*time.Second, "how long to measure the neighbour, alone and then under attack")
 	set.IntVar(&options.Size, "size", 0, "replace an attack's size; --list says what that counts")
 	set.Int64Var(&options.MemoryMiB, "memory", 1024, "each proxy's memory budget, in `MiB`")
+	set.StringVar(&options.Binary, "fletch", "", "the fletch `program` (default the one beside this program, or in PATH)")
 	set.StringVar(&options.Dir, "dir", "", "the `folder` in which each cluster's is made (default: the temporary one)")
 	set.StringVar(&reportFile, "report", "", "write the results to this `file` too, as JSON")
 	root.AddCommand(command, &cobra.Command{
