@@ -14,8 +14,11 @@ import (
 const (
 	parcelBytes = 1 << 20 // a parcel is closed once it has this much
 	outboxLimit = 8192    // parcels on one lane
-	resendLimit = 512     // parcels sent again at once
+	firstWindow = 512     // parcels sent again at once
 	probeLimit  = 8       // the same, when the taker is merely silent
+	// flightBytes is how much of a backlog may be on the way to one shelf at once.
+	// More would overflow the link, which heartbeats share.
+	flightBytes = 8 << 20
 	// resendAfter, plus a round trip, is how long a taker may stay silent before
 	// parcels are sent again, and stalledAfter before it is given no more.
 	resendAfter  = 400 * time.Millisecond
@@ -28,6 +31,7 @@ const (
 //   - An ordinary parcel is sent only once its give has committed. For express, see express.go.
 //   - A parcel stays in its outbox, and is offered again, until its taker confirms or declines it.
 //   - Silence never takes a parcel back: it only stops more from being given.
+//   - A taker that keeps confirming parcels gets no copy on a timer, and at most one copy of each.
 type giver struct {
 	wiring
 	// Moves counts the objects given, and Express those of them that went by express.
@@ -43,7 +47,10 @@ type outbound struct {
 	waitingSince time.Duration // for the taker's next answer; 0 if no parcel is out
 	sentAt       time.Duration // from when laneTimeout runs
 	usedAt       time.Duration // when a new parcel last left
-	rewoundAt    time.Duration // when all its parcels were last sent again
+
+	// A lane catches up after its taker has missed a parcel, and so has dropped those that followed.
+	window int    // how many parcels may be on the way again; 0 if it is not catching up
+	resent uint64 // the last number that was sent again, and may still arrive
 }
 
 func newGiver(w wiring, open func() bool) giver {
@@ -260,16 +267,20 @@ func (g *giver) onTaken(m *wire.Taken) {
 		g.retrieve(id, m.Number)
 		return
 	}
+	l := g.lane(id)
 	if m.Number >= outbox[0].Number {
 		g.pipeline.applyLazy(shelf.Change{Forget: &shelf.Through{Lane: id, Number: m.Number}})
-		l := g.lane(id)
 		l.waitingSince = g.env.Now
 		l.sentAt = g.env.Now
 		if len(g.sendable(id)) == 0 {
 			l.waitingSince = 0
 		}
 	}
-	if m.Gap && g.env.Now-g.lane(id).rewoundAt > g.laneTimeout(id) {
+	switch {
+	case l.window > 0:
+		l.window += len(outbox) - len(g.pipeline.Draft.Lane(id).Outbox)
+		g.catchUp(id)
+	case m.Gap && m.Number >= l.resent:
 		g.resend(id)
 	}
 }
@@ -320,32 +331,54 @@ func (g *giver) resendTo(to object.ShelfID) {
 	}
 }
 
+// resend begins to send a lane's parcels again, from the oldest.
 func (g *giver) resend(id shelf.Lane) {
-	if parcels := g.sendable(id); len(parcels) > 0 {
-		g.lane(id).rewoundAt = g.env.Now
-		g.offer(id, parcels[:min(len(parcels), resendLimit)])
+	if len(g.sendable(id)) > 0 {
+		l := g.lane(id)
+		l.window, l.resent = firstWindow, 0
+		g.catchUp(id)
 	}
 }
 
-// probe offers parcels again to a silent taker. It may be silent because it is overloaded,
+// catchUp sends the parcels that have come into a lane's window. The window grows by each parcel
+// that is confirmed, and so doubles with each round trip, as in TCP's slow start. It therefore overtakes
+// any rate of new parcels that the taker can bear, and stands still while the taker does.
+func (g *giver) catchUp(id shelf.Lane) {
+	l, bytes := g.lane(id), 0
+	for i, parcel := range g.sendable(id) {
+		if i == l.window || bytes >= flightBytes {
+			return
+		}
+		bytes += parcel.Size()
+		if parcel.Number > l.resent {
+			l.resent = parcel.Number
+			g.offer(id, parcel)
+		}
+	}
+	l.window = 0
+}
+
+// probe offers parcels again to a taker that has confirmed none for too long. It may be overloaded,
 // so of many parcels it gets only the last. If it lacks the others, it will say so.
 func (g *giver) probe(id shelf.Lane) {
+	l := g.lane(id)
+	l.window, l.resent = 0, 0 // what was sent again may be lost too
 	parcels := g.sendable(id)
 	if len(parcels) > probeLimit {
 		parcels = parcels[len(parcels)-1:]
 	}
-	g.offer(id, parcels)
+	for _, parcel := range parcels {
+		g.offer(id, parcel)
+	}
 }
 
-func (g *giver) offer(id shelf.Lane, parcels []*shelf.Parcel) {
+func (g *giver) offer(id shelf.Lane, parcel *shelf.Parcel) {
 	l := g.lane(id)
 	l.sentAt = g.env.Now
 	if l.waitingSince == 0 {
 		l.waitingSince = g.env.Now
 	}
-	for _, parcel := range parcels {
-		g.router.SendToShelf(&wire.Parcel{Parcel: parcel, Term: g.pipeline.Term, Committed: g.pipeline.Committed.Lane(id).Given, Cut: g.pipeline.Draft.Cut})
-	}
+	g.router.SendToShelf(&wire.Parcel{Parcel: parcel, Term: g.pipeline.Term, Committed: g.pipeline.Committed.Lane(id).Given, Cut: g.pipeline.Draft.Cut})
 }
 
 // tickLane probes a taker whose answer is overdue. The parcels that an earlier leader left are all

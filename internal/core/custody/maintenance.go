@@ -20,9 +20,6 @@ const (
 	directoryLimit = 4096 // forwards in one message
 	// sweepStep is how many objects one tick looks over.
 	sweepStep = 200
-	// retireBytes is how much a retiring shelf has on the way to its successor at once.
-	// More would overflow the link, which its heartbeats share.
-	retireBytes = 8 << 20
 )
 
 // sender is what maintenance needs of the handoff.
@@ -149,7 +146,7 @@ func (m *maintenance) retire() {
 		m.unretired = m.pipeline.Draft.Keys()
 	}
 	var transfers []shelf.Transfer
-	for bytes := m.outboxBytes(self.Successor); bytes < retireBytes && len(m.unretired) > 0; m.unretired = m.unretired[1:] {
+	for bytes := m.outboxBytes(self.Successor); bytes < flightBytes && len(m.unretired) > 0; m.unretired = m.unretired[1:] {
 		if o := m.pipeline.Draft.Objects.Get(m.unretired[0]); o != nil {
 			transfers = append(transfers, m.sender.Transfer(o.Key, self.Successor, false))
 			bytes += o.Size()
