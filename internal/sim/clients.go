@@ -65,6 +65,9 @@ func (cs *clients) start(length time.Duration) {
 	for range cs.Floods {
 		cs.later(cs.rng.between(0, length), cs.flood)
 	}
+	if cs.Checkouts > 0 {
+		cs.checkouts(length)
+	}
 	if cs.Chasers > 0 {
 		cs.startChasing(length)
 	}
@@ -151,8 +154,12 @@ func (cs *clients) readAt(key object.Key, m *Machine) *clientOp {
 }
 
 func (cs *clients) send(op *object.Operation) *clientOp {
+	return cs.sendAt(op, nil)
+}
+
+func (cs *clients) sendAt(op *object.Operation, m *Machine) *clientOp {
 	cs.knownKeys.sent(op)
-	e := cs.begin(history.Begin(op, cs.cluster.now), nil)
+	e := cs.begin(history.Begin(op, cs.cluster.now), m)
 	if cs.rng.chance(cs.Twins) {
 		cs.attempt(e, cs.origin(op.Keys[0]))
 	}

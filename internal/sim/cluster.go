@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
@@ -47,6 +48,8 @@ type Options struct {
 	Drift int
 	// Segment is node.Config's. A small one brings snapshots into a short run.
 	Segment int
+	// Thresholds lets a small load take the paths of a large one.
+	Thresholds Thresholds
 	// Encode sends every message through the wire format. Otherwise proxies share
 	// them, which is faster.
 	Encode bool
@@ -77,6 +80,7 @@ type Cluster struct {
 	Endpoint Endpoint
 
 	options    Options
+	scale      env.Scale
 	rng        rng
 	now        time.Duration
 	eventQueue eventQueue
@@ -127,7 +131,10 @@ func New(o Options) *Cluster {
 	o.Regions, o.Proxies = cmp.Or(o.Regions, 5), cmp.Or(o.Proxies, 3)
 	o.Round, o.Jitter = cmp.Or(o.Round, 50*time.Microsecond), cmp.Or(o.Jitter, 50*time.Microsecond)
 	o.Settings = cmp.Or(o.Settings, atlas.DefaultSettings())
-	return &Cluster{options: o, build: format.ThisBuild(), rng: newRng(o.Seed, clusterStream), keys: map[string]*life{}, checker: newChecker(), followUps: followUpLedger{byID: map[object.OpID]*tracked{}}}
+	return &Cluster{
+		options: o, scale: o.Thresholds.scale(o.Seed), build: format.ThisBuild(), rng: newRng(o.Seed, clusterStream),
+		keys: map[string]*life{}, checker: newChecker(), followUps: followUpLedger{byID: map[object.OpID]*tracked{}},
+	}
 }
 
 // Add switches on a new machine in a region of the world. The first bootstraps the

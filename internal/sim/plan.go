@@ -32,6 +32,8 @@ type Plan struct {
 	Regional bool
 	// Squeeze makes memory run short during the faults.
 	Squeeze bool
+	// SlowRound, if set, takes the place of Round during the faults.
+	SlowRound time.Duration
 	// Restores has the last backup restored into another cluster.
 	Restores bool
 	// Upgrade starts the cluster at the oldest version, and upgrades it during the faults.
@@ -53,6 +55,8 @@ type Load struct {
 	Rush int
 	// Floods is how often one key gets hundreds of calls at once.
 	Floods int
+	// Checkouts is a number of further operations within a few seconds, each on one hot key and a quiet one.
+	Checkouts int
 	// Impatient clients make one attempt, which puts a refusal to the test. Twins
 	// go to two proxies at once. Echoes are sent again long after their answer.
 	Impatient, Twins, Echoes float64
@@ -83,7 +87,10 @@ type Load struct {
 const shippedShare = 0.75
 
 // Draw makes the plan of a seed.
-func Draw(seed uint64) Plan {
+func Draw(seed uint64) Plan { return DrawWith(seed, newRng(seed, lowPlanStream).chance(lowShare)) }
+
+// DrawWith is Draw, told whether to lower the thresholds of load.
+func DrawWith(seed uint64, lowThresholds bool) Plan {
 	d := newRng(seed, planStream)
 	p := Plan{Options: Options{Seed: seed}, Length: d.between(4*time.Second, 20*time.Second)}
 	p.Settings = atlas.DefaultSettings()
@@ -145,6 +152,9 @@ func Draw(seed uint64) Plan {
 	p.Squeeze = newRng(seed, memoryStream).chance(0.2)
 	if d := newRng(seed, processorStream); d.chance(0.15) {
 		p.CallLap = d.scale(500*time.Microsecond, 8*time.Millisecond)
+	}
+	if lowThresholds {
+		p.lowerThresholds(newRng(seed, thresholdStream))
 	}
 	return p
 }
@@ -255,7 +265,7 @@ func drawFaults(d rng) []Fault {
 }
 
 func (p Plan) String() string {
-	return fmt.Sprintf("%d regions of %d for %v, settings %s, load %s, faults %v every %v for up to %v, first %q, restarts %v, drift %d, handicap %q",
-		p.Regions, p.Proxies, p.Length.Round(time.Second), brief(p.Settings), brief(p.Load),
+	return fmt.Sprintf("%d regions of %d for %v, settings %s, thresholds %v, load %s, faults %v every %v for up to %v, first %q, restarts %v, drift %d, handicap %q",
+		p.Regions, p.Proxies, p.Length.Round(time.Second), brief(p.Settings), p.Thresholds, brief(p.Load),
 		p.Faults, p.Gap.Round(time.Millisecond), p.Longest.Round(time.Millisecond), p.First, p.Restarts, p.Drift, p.Handicap)
 }

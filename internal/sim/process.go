@@ -80,7 +80,7 @@ func (m *Machine) launch() {
 	config := node.Config{
 		Self: p.life.id, Atlas: p.atlas, Saved: p.life.disk.load(), Seed: c.rng.Uint64(),
 		Log: c.logger(m), Segment: c.options.Segment, Memory: cmp.Or(m.memory, c.memory), OnApply: c.observe,
-		CPU: p.processor.clock(), Formats: p.build,
+		CPU: p.processor.clock(), Formats: p.build, Scale: c.scale,
 		// Rounds take no time here, so whatever makes one late has kept the process from running.
 		ProcessCPU: func() time.Duration { return 0 },
 	}

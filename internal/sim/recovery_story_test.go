@@ -626,7 +626,7 @@ func TestLateMessagesWithWrongClocksDoNotMisdateARecovery(t *testing.T) {
 			m.eventQueue.add(m.now+delay, late[link])
 		}
 	}
-	(&recoveryTrial{trial: newTrial(m.Cluster, Draw(1)), rng: m.rng}).operate()
+	(&recoveryTrial{trial: newTrial(m.Cluster, DrawWith(1, false)), rng: m.rng}).operate()
 	m.require(m.Until(15*time.Second, func() bool { return m.atlas.RecoveryEpoch() > 0 }), "the operator waits for the late messages")
 	began := m.Wall()
 	horizon := m.recoveryReport().Horizon

@@ -83,7 +83,7 @@ type recoveryTrial struct {
 }
 
 func newRecoveryTrial(seed uint64, b blow) *recoveryTrial {
-	plan, d := Draw(seed), newRng(seed, 99)
+	plan, d := DrawWith(seed, false), newRng(seed, 99)
 	plan.Settings.Replicas = pick(d, 3, 5, 5)
 	plan.Resize(d.count(5, 6), d.count(3, 4))
 	plan.Length, plan.Load.Operations = 25*time.Second, d.count(1000, 3000)

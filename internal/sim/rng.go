@@ -32,6 +32,8 @@ const (
 	farVoterStream
 	upgradeStream
 	upgradePlanStream
+	lowPlanStream
+	thresholdStream
 )
 
 func newRng(seed, stream uint64) rng {

@@ -160,6 +160,9 @@ func (t *trial) storm() error {
 	if t.plan.Squeeze {
 		t.squeeze()
 	}
+	if t.plan.SlowRound > 0 {
+		t.slowDown()
+	}
 	t.nemesis.start()
 	if t.upgrade != nil {
 		t.upgrade.start()

@@ -16,7 +16,7 @@ import (
 
 // small keeps a seed to a size that suits a test.
 func small(seed uint64) Plan {
-	plan := Draw(seed)
+	plan := DrawWith(seed, false)
 	plan.Resize(min(plan.Regions, 5), min(plan.Proxies, 3))
 	return plan
 }
@@ -165,8 +165,8 @@ func TestSeeds(t *testing.T) {
 	for _, seed := range withOptionSeeds(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if result := Run(Draw(seed)); result.Err != nil {
-				t.Errorf("%v\nreplay: fletch-lab sim --seed %d -v", result.Err, seed)
+			if result := Run(DrawWith(seed, false)); result.Err != nil {
+				t.Errorf("%v\nreplay: fletch-lab sim --seed %d --thresholds production -v", result.Err, seed)
 			}
 		})
 	}

@@ -111,16 +111,26 @@ func (w *workload) origin(key object.Key) *Machine {
 		return pick(w.rng, w.origins...)
 	}
 	if w.rng.chance(w.Local) {
-		if near := w.cluster.In(key.Region()); len(near) > 0 {
-			return pick(w.rng, near...)
-		}
+		return w.originIn(key.Region())
+	}
+	return pick(w.rng, w.cluster.machines...)
+}
+
+// originIn draws a machine of a region, or any if that has none.
+func (w *workload) originIn(region string) *Machine {
+	if near := w.cluster.In(region); len(near) > 0 {
+		return pick(w.rng, near...)
 	}
 	return pick(w.rng, w.cluster.machines...)
 }
 
 // operation draws a transaction or a call with a given first key.
 func (w *workload) operation(first object.Key) *object.Operation {
-	op := &object.Operation{ID: w.newID(), Keys: w.company(first)}
+	return w.operationOn(w.newID(), w.company(first))
+}
+
+func (w *workload) operationOn(id object.OpID, keys []object.Key) *object.Operation {
+	op := &object.Operation{ID: id, Keys: keys}
 	op.Writes = uint8(w.rng.count(1, len(op.Keys)))
 	switch n := w.rng.IntN(10); {
 	case n < 3:

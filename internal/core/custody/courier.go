@@ -164,7 +164,7 @@ func (c *courier) batchFor(to object.ProxyID, size int) *courierBatch {
 	}
 	c.pipeline.batch() // nextBytes lasts as long as this entry
 	c.nextBytes += size
-	if c.nextBytes > courierBytes {
+	if c.nextBytes > c.env.Scale.Of(courierBytes) {
 		return nil
 	}
 	c.pipeline.hurry()

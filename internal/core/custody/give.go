@@ -76,7 +76,7 @@ func (g *giver) CanGive(to object.ShelfID) bool {
 func (g *giver) stalled(id shelf.Lane) bool {
 	l := g.lanes[id]
 	return l != nil && l.waitingSince != 0 &&
-		(g.env.Now-l.waitingSince > stalledAfter || len(g.pipeline.Draft.Lane(id).Outbox) >= outboxLimit)
+		(g.env.Now-l.waitingSince > stalledAfter || len(g.pipeline.Draft.Lane(id).Outbox) >= g.env.Scale.Of(outboxLimit))
 }
 
 // Transfer describes an object's move to a shelf. With visit, an object that leaves its
@@ -125,7 +125,7 @@ func (g *giver) GiveTogether(to object.ShelfID, transfers ...shelf.Transfer) {
 func (g *giver) giveAll(id shelf.Lane, transfers []shelf.Transfer) {
 	for len(transfers) > 0 {
 		n := 0
-		for bytes := 0; n < len(transfers) && bytes < parcelBytes; n++ {
+		for bytes := 0; n < len(transfers) && bytes < g.env.Scale.Of(parcelBytes); n++ {
 			bytes += g.pipeline.Draft.Objects.Get(transfers[n].Key).Size()
 		}
 		g.give(&shelf.Give{Lane: id, Objects: transfers[:n:n]})
@@ -335,7 +335,7 @@ func (g *giver) resendTo(to object.ShelfID) {
 func (g *giver) resend(id shelf.Lane) {
 	if len(g.sendable(id)) > 0 {
 		l := g.lane(id)
-		l.window, l.resent = firstWindow, 0
+		l.window, l.resent = g.env.Scale.Of(firstWindow), 0
 		g.catchUp(id)
 	}
 }
@@ -346,7 +346,7 @@ func (g *giver) resend(id shelf.Lane) {
 func (g *giver) catchUp(id shelf.Lane) {
 	l, bytes := g.lane(id), 0
 	for i, parcel := range g.sendable(id) {
-		if i == l.window || bytes >= flightBytes {
+		if i == l.window || bytes >= g.env.Scale.Of(flightBytes) {
 			return
 		}
 		bytes += parcel.Size()
@@ -364,7 +364,7 @@ func (g *giver) probe(id shelf.Lane) {
 	l := g.lane(id)
 	l.window, l.resent = 0, 0 // what was sent again may be lost too
 	parcels := g.sendable(id)
-	if len(parcels) > probeLimit {
+	if len(parcels) > g.env.Scale.Of(probeLimit) {
 		parcels = parcels[len(parcels)-1:]
 	}
 	for _, parcel := range parcels {

@@ -146,7 +146,7 @@ func (m *maintenance) retire() {
 		m.unretired = m.pipeline.Draft.Keys()
 	}
 	var transfers []shelf.Transfer
-	for bytes := m.outboxBytes(self.Successor); bytes < flightBytes && len(m.unretired) > 0; m.unretired = m.unretired[1:] {
+	for bytes := m.outboxBytes(self.Successor); bytes < m.env.Scale.Of(flightBytes) && len(m.unretired) > 0; m.unretired = m.unretired[1:] {
 		if o := m.pipeline.Draft.Objects.Get(m.unretired[0]); o != nil {
 			transfers = append(transfers, m.sender.Transfer(o.Key, self.Successor, false))
 			bytes += o.Size()
@@ -181,7 +181,7 @@ func (m *maintenance) updateDirectories() {
 			continue
 		}
 		to := m.env.View.BucketShelf(f.arrow.Key.Bucket())
-		if to != 0 && len(updates[to]) < directoryLimit && !underWay[f.arrow.Key] {
+		if to != 0 && len(updates[to]) < m.env.Scale.Of(directoryLimit) && !underWay[f.arrow.Key] {
 			updates[to] = append(updates[to], f.arrow)
 			if now-f.at > 3*directoryEvery {
 				m.router.RefreshLeader(to)
@@ -243,7 +243,7 @@ func (m *maintenance) sweep(wall object.Millis) {
 			m.pipeline.applyLazy(shelf.Change{Expire: &shelf.Expire{Horizon: horizon, Past: m.env.Past()}})
 		}
 	}
-	for step := 0; step < sweepStep && !m.unswept.Done(); step++ {
+	for step := 0; step < m.env.Scale.Of(sweepStep) && !m.unswept.Done(); step++ {
 		key := m.unswept.Next()
 		if m.pipeline.Committed.Objects.Has(key) && m.pipeline.Draft.Objects.Has(key) && !m.pipeline.isDirty(key) {
 			m.sweepObject(m.pipeline.Draft.Objects.Peek(key), horizon)

@@ -55,7 +55,7 @@ func (t *taker) onParcel(m *wire.Parcel) {
 	}
 	id := shelf.Lane{Peer: m.Parcel.Giver, Express: m.Parcel.Express}
 	l := t.lane(id)
-	if !id.Express && m.Parcel.Number > t.pipeline.Draft.Lane(id).Taken+1 && len(l.early) < earlyLimit {
+	if !id.Express && m.Parcel.Number > t.pipeline.Draft.Lane(id).Taken+1 && len(l.early) < t.env.Scale.Of(earlyLimit) {
 		if at, kept := slices.BinarySearchFunc(l.early, m, byNumber); !kept {
 			l.early = slices.Insert(l.early, at, m)
 		}

@@ -28,6 +28,7 @@ type Env struct {
 	NoCouriers bool
 	// Inviting is set while this proxy has room for more clients.
 	Inviting bool
+	Scale    Scale
 
 	adoptedAt time.Duration // when View came
 }

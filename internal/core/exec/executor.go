@@ -103,6 +103,7 @@ func New(p Proxy, leader *custody.Leader, recent *access.RecentWrites) *Executor
 	x.policy = p.Placement.Lead(s)
 	x.receipts = receipts{env: p.Env, router: p.Router, leader: leader, node: p.Node}
 	x.reads = reads{env: p.Env, leader: leader, node: p.Node, stats: s.Stats}
+	s.Stats.Scale = p.Env.Scale
 	x.runner = runner{Shelf: s, scheduler: p.Scheduler, receipts: &x.receipts, limits: limits{p.Env, p.Node.Throttles()}}
 	x.runner.followUps = followup.NewKeeper(p.Env, leader, func(key object.Key) bool { return s.Stats.Rate(key, p.Env.Now) >= access.Busy })
 	x.wants = wants{Shelf: s, policy: x.policy, serve: x.Serve}
@@ -358,7 +359,7 @@ func (x *Executor) runReady(key object.Key) {
 	// If an object stays and still has a long queue, those waiters lack other objects, and
 	// are tried when these arrive. Going over them in every round would leave no time for
 	// anything else.
-	if len(q.Waiters) > longQueue && len(q.Wants) == 0 && now-q.triedAt < longQueueEvery {
+	if len(q.Waiters) > x.shelf.Env.Scale.Of(longQueue) && len(q.Wants) == 0 && now-q.triedAt < longQueueEvery {
 		return
 	}
 	for _, w := range slices.Clone(q.Waiters) {

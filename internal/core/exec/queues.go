@@ -142,7 +142,7 @@ func (qs *Queues) resumePostponed() {
 
 // hasRoom reports whether there is room for a request to wait.
 func (qs *Queues) hasRoom(r *wire.OpRequest) bool {
-	return len(qs.waiters) < maxWaiters && (qs.bytes < maxWaitingBytes || bulk(r) == 0)
+	return len(qs.waiters) < qs.env.Scale.Of(maxWaiters) && (qs.bytes < qs.env.Scale.Of(maxWaitingBytes) || bulk(r) == 0)
 }
 
 // bulk is the size of a large request, or 0.

@@ -181,25 +181,25 @@ func (s *receipts) record(op *object.Operation, id object.OpID, outcome *object.
 	key := s.leader.Draft.Objects.Get(op.Keys[0]).Key
 	receipt := object.Receipt{ID: id, Fingerprint: op.Fingerprint(), Outcome: bytes.Clone(encoded)}
 	s.leader.Do(shelf.Change{Record: &shelf.Record{Key: key, Receipt: receipt}})
-	if count := spillCount(s.leader.Draft.Objects.Get(key), s.leader.Committed.Objects.Get(key)); count > 0 {
+	if count := spillCount(s.leader.Draft.Objects.Get(key), s.leader.Committed.Objects.Get(key), s.env.Scale); count > 0 {
 		s.leader.Do(shelf.Change{Spill: &shelf.Spill{Key: key, Count: count, Past: s.env.Past()}})
 	}
 }
 
 // spillCount is how many of an object's oldest receipts should move to the archive now.
 // Only committed ones may.
-func spillCount(drafted, committed *object.Object) int {
+func spillCount(drafted, committed *object.Object, scale env.Scale) int {
 	if committed == nil || committed.Moves != drafted.Moves || !committed.Dropped.Equal(drafted.Dropped) {
 		return 0
 	}
-	old := committed.Receipts
+	old, most := committed.Receipts, scale.Of(carriedReceipts)
 	switch {
 	case len(old) == 0 || old[0].ID != drafted.Receipts[0].ID || len(drafted.Receipts) < len(old):
 		return 0 // the committed receipts are no longer the draft's oldest
-	case object.ReceiptBytes(old) > carriedBytes:
+	case object.ReceiptBytes(old) > scale.Of(carriedBytes):
 		return len(old)
-	case len(old) > carriedReceipts:
-		return max(len(old)/2, len(old)-carriedReceipts/2)
+	case len(old) > most:
+		return max(len(old)/2, len(old)-most/2)
 	}
 	return 0
 }

@@ -51,7 +51,7 @@ func TestOnlyCommittedReceiptsAreSpilled(t *testing.T) {
 		"a spill has yet to commit":   {with(173, 400), with(1, 300), 0},
 		"the object has just arrived": {with(1, 400), nil, 0},
 	} {
-		if got := spillCount(c.drafted, c.committed); got != c.want {
+		if got := spillCount(c.drafted, c.committed, nil); got != c.want {
 			t.Errorf("%s: %d are spilled, want %d", name, got, c.want)
 		}
 	}

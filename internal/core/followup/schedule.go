@@ -192,7 +192,7 @@ func (s *Schedule) startDue() (wakeAt time.Duration) {
 	if !known || !s.leader.Open() || s.env.View.Restoring() {
 		return 0
 	}
-	for len(s.running) < maxRunning {
+	for len(s.running) < s.env.Scale.Of(maxRunning) {
 		if s.paced > now {
 			return s.paced + startBurst/2
 		}
@@ -290,7 +290,7 @@ func (s *Schedule) mayChange(a *attempt) bool {
 // indexSome goes on with the walk over the objects that the term began with. A failover need not wait for it.
 func (s *Schedule) indexSome() {
 	committed := s.leader.Committed
-	for step := 0; step < indexStep && !s.unindexed.Done(); step++ {
+	for step := 0; step < s.env.Scale.Of(indexStep) && !s.unindexed.Done(); step++ {
 		if o := committed.Objects.Peek(s.unindexed.Next()); o != nil {
 			for _, f := range o.FollowUps {
 				if s.index.find(f) == nil {

@@ -58,7 +58,7 @@ type leaderInfo struct {
 
 // NewRouter returns a router that knows only the atlas.
 func NewRouter(e *env.Env) *Router {
-	r := &Router{env: e, Tree: NewTree(e.Self, e.View), Arrows: NewArrows(maxArrows), fresh: map[object.Key]time.Duration{}, hot: map[object.Key]heat{}}
+	r := &Router{env: e, Tree: NewTree(e.Self, e.View), Arrows: NewArrows(e.Scale.Of(maxArrows)), fresh: map[object.Key]time.Duration{}, hot: map[object.Key]heat{}}
 	r.fullUntil = map[object.ShelfID]time.Duration{}
 	r.Outages = Outages{router: r, reported: map[object.ShelfID]*outage{}, refuted: map[witness]claim{}, probes: map[object.ShelfID]probe{}}
 	return r

@@ -17,6 +17,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/format"
@@ -44,6 +45,8 @@ type Config struct {
 	Log  *slog.Logger
 	// Segment is the unit, in bytes, in which logs are shortened. 0 means 1 MiB.
 	Segment int
+	// Scale, if set, lowers the thresholds of load.
+	Scale env.Scale
 	// Memory is the bytes that the replicas may keep before writes are refused. 0 means no limit.
 	Memory int
 	// CPU, if set, reads the processor time that the core has used. Only readings of

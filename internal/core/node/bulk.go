@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
@@ -12,9 +13,9 @@ type bulk int
 const maxBulk = 16 << 20
 
 // admit reports whether a message may join the queue, and if so counts it.
-func (b *bulk) admit(m wire.Message) bool {
+func (b *bulk) admit(m wire.Message, scale env.Scale) bool {
 	size := bulkOf(m)
-	if size > 0 && *b >= maxBulk {
+	if size > 0 && int(*b) >= scale.Of(maxBulk) {
 		return false
 	}
 	*b += size

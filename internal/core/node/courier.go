@@ -9,7 +9,7 @@ const maxCourierBatches = 512
 
 // onCourierBatch takes messages from a shelf's leader, to send on when their entry commits here.
 func (r *replicaSet) onCourierBatch(m *wire.CourierBatch) {
-	if s := r.shelf(m.Shelf); s != nil && len(s.courierBatches) < maxCourierBatches {
+	if s := r.shelf(m.Shelf); s != nil && len(s.courierBatches) < r.env.Scale.Of(maxCourierBatches) {
 		s.courierBatches = append(s.courierBatches, m)
 	}
 }

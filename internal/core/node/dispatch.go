@@ -46,7 +46,7 @@ func (d *dispatcher) workOff() {
 	d.queue.drain()
 	if d.queue.lookahead.worthwhile(d.queue.len()) {
 		d.replicas.flush()
-		d.queue.lookAhead(roundWork)
+		d.queue.lookAhead(d.env.Scale.Of(roundWork))
 	}
 }
 
@@ -66,7 +66,7 @@ func (d *dispatcher) QueueWait() time.Duration { return d.queue.wait() }
 func (d *dispatcher) Broadcast(m wire.Message) { d.replicas.broadcast(m) }
 
 // Crowded implements exec.Node.
-func (d *dispatcher) Crowded() bool { return d.parked.len() >= parkedFew }
+func (d *dispatcher) Crowded() bool { return d.parked.len() >= d.env.Scale.Of(parkedFew) }
 
 func (d *dispatcher) work(from object.ProxyID, m wire.Message, waited time.Duration) {
 	switch m := m.(type) {
@@ -118,7 +118,7 @@ func (d *dispatcher) resumeCostly() {
 // queue, so that they do not make one long round.
 func (d *dispatcher) onShelfOpenedOrClosed() {
 	d.parked.retryAll()
-	if d.parked.len() > parkedFew {
+	if d.parked.len() > d.env.Scale.Of(parkedFew) {
 		d.queue.readmit(d.parked.removeAll())
 	}
 }

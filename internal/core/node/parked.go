@@ -41,13 +41,13 @@ func (p *parked) park(from object.ProxyID, m wire.Message) {
 	if p.retrying != nil && p.retrying.message == m {
 		until = p.retrying.until
 	}
-	if len(p.held) >= parkedLimit || until <= p.env.Now {
+	if len(p.held) >= p.env.Scale.Of(parkedLimit) || until <= p.env.Now {
 		return
 	}
 	if routed, isRouted := m.(wire.KeyRouted); isRouted {
 		p.env.Note(routed.Routing(), wire.Parked)
 	}
-	if p.bulk.admit(m) {
+	if p.bulk.admit(m, p.env.Scale) {
 		p.held = append(p.held, parkedMessage{from, m, p.env.Now, until})
 	}
 }
@@ -57,7 +57,7 @@ func (p *parked) retryIfFew() { p.news = true }
 func (p *parked) retryAll()   { p.due = true }
 
 func (p *parked) tick() {
-	p.credit = min(p.credit+retriesPerTick, parkedLimit)
+	p.credit = min(p.credit+p.env.Scale.Of(retriesPerTick), parkedLimit)
 	p.due = p.due || p.credit >= len(p.held)
 }
 
@@ -78,7 +78,7 @@ func (p *parked) removeAll() []parkedMessage {
 // retry delivers the messages again if that was asked for, and reports whether it did.
 // Deliver may park them again.
 func (p *parked) retry(deliver func(from object.ProxyID, m wire.Message)) bool {
-	asked := p.due || p.news && len(p.held) <= parkedFew
+	asked := p.due || p.news && len(p.held) <= p.env.Scale.Of(parkedFew)
 	p.news = false
 	p.due = false
 	if !asked || len(p.held) == 0 {

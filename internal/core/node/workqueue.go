@@ -62,7 +62,7 @@ type arrival struct {
 	at      time.Duration
 }
 
-func (q *workQueue) beginRound() { q.room = roundWork }
+func (q *workQueue) beginRound() { q.room = q.env.Scale.Of(roundWork) }
 
 // take does some work now, or queues it. It drops a request that is queued already.
 func (q *workQueue) take(from object.ProxyID, m wire.Message) {
@@ -83,10 +83,10 @@ func (q *workQueue) len() int { return len(q.near) + len(q.far) }
 
 func (q *workQueue) enqueue(a arrival) {
 	replyTo, asks := replyToOf(a.message)
-	if q.len() >= workQueueSize || asks && q.queued[replyTo] {
+	if q.len() >= q.env.Scale.Of(workQueueSize) || asks && q.queued[replyTo] {
 		return
 	}
-	if !q.bulk.admit(a.message) {
+	if !q.bulk.admit(a.message, q.env.Scale) {
 		return
 	}
 	if a.from != 0 && q.env.Near(a.from) {

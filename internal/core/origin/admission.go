@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -29,6 +30,7 @@ const (
 // admission refuses operations on an overloaded object before they leave, which
 // costs its holder nothing and is the only refusal that needs no commit.
 type admission struct {
+	scale    env.Scale
 	underWay map[object.Key]int
 	credits  map[object.Key]*credit
 	// refusedAt has the objects for which some refused client may yet come back.
@@ -36,8 +38,8 @@ type admission struct {
 	newest    object.Millis // the date of the newest operation, from which ages are reckoned
 }
 
-func newAdmission() admission {
-	return admission{underWay: map[object.Key]int{}, credits: map[object.Key]*credit{}, refusedAt: map[object.Key]time.Duration{}}
+func newAdmission(scale env.Scale) admission {
+	return admission{scale: scale, underWay: map[object.Key]int{}, credits: map[object.Key]*credit{}, refusedAt: map[object.Key]time.Duration{}}
 }
 
 // credit is a holder's limit on the rate of operations that write an object.
@@ -60,7 +62,7 @@ func (a *admission) admit(op *object.Operation, now time.Duration) (overloaded o
 	age := time.Duration(min(a.newest-op.ID.Time(), object.Millis(longestLine.Milliseconds()))) * time.Millisecond
 	early := creditBurst + min(age/seniorityFactor, maxSeniority)
 	for _, key := range writes {
-		if c := a.credits[key]; a.underWay[key] >= window || c != nil && now < c.nextAt-early && !op.Prompt() {
+		if c := a.credits[key]; a.underWay[key] >= a.scale.Of(window) || c != nil && now < c.nextAt-early && !op.Prompt() {
 			return key, false
 		}
 	}
@@ -100,7 +102,7 @@ func (a *admission) turnAway(key object.Key, now time.Duration) (retryAfter time
 
 // limits reports whether an object's holder has set a rate, or half of its window is in use.
 func (a *admission) limits(key object.Key) bool {
-	return a.credits[key] != nil || a.underWay[key] >= window/2
+	return a.credits[key] != nil || a.underWay[key] >= a.scale.Of(window)/2
 }
 
 // latelyRefused reports whether an operation may be back after a refusal.

@@ -13,7 +13,7 @@ import (
 func TestABacklogReturnsAtAboutThePaceOfTheCredit(t *testing.T) {
 	const perSecond, offered, seconds = 300, 1000, 20
 	op := &object.Operation{Keys: []object.Key{"hot"}, Writes: 1}
-	a := newAdmission()
+	a := newAdmission(nil)
 	a.credits["hot"] = &credit{gap: time.Second / perSecond}
 	due := map[time.Duration]int{}
 	for i := range time.Duration(offered * seconds) {
@@ -42,7 +42,7 @@ func TestABacklogReturnsAtAboutThePaceOfTheCredit(t *testing.T) {
 
 func TestAPassingRushSendsNobodyAwayForLong(t *testing.T) {
 	op := &object.Operation{Keys: []object.Key{"hot"}, Writes: 1}
-	a, began := newAdmission(), time.Hour
+	a, began := newAdmission(nil), time.Hour
 	a.admit(op, began)
 	a.release(op, &wire.Answer{Credit: 2}, began)
 	for i := range time.Duration(1000) {
@@ -53,7 +53,7 @@ func TestAPassingRushSendsNobodyAwayForLong(t *testing.T) {
 }
 
 func TestAnOlderOperationGetsCreditBeforeANewOne(t *testing.T) {
-	a, now := newAdmission(), time.Minute
+	a, now := newAdmission(nil), time.Minute
 	a.credits["hot"] = &credit{gap: 10 * time.Millisecond}
 	admits := func(date object.Millis) bool {
 		_, admitted := a.admit(&object.Operation{ID: object.NewOpID(date, 0, 0), Keys: []object.Key{"hot"}, Writes: 1}, now)
@@ -76,7 +76,7 @@ func TestAnOlderOperationGetsCreditBeforeANewOne(t *testing.T) {
 func TestANewLeaderIsSentMoreThanTheLastButNotEverything(t *testing.T) {
 	op := &object.Operation{Keys: []object.Key{"hot"}, Writes: 1}
 	admittedInASecond := func(elected object.ShelfID) (n int) {
-		a, began := newAdmission(), time.Hour
+		a, began := newAdmission(nil), time.Hour
 		a.admit(op, began)
 		a.release(op, &wire.Answer{Shelf: 7, Credit: 20}, began)
 		a.newLeader(elected)
@@ -99,7 +99,7 @@ var promptCall = &object.Operation{
 
 func TestAPromptFollowUpGoesBeforeClientsAndAtTheirCost(t *testing.T) {
 	client := &object.Operation{ID: object.NewOpID(1, 0, 0), Keys: promptCall.Keys, Writes: 1}
-	a, now := newAdmission(), time.Hour
+	a, now := newAdmission(nil), time.Hour
 	a.admit(client, now)
 	a.release(client, &wire.Answer{Credit: 1}, now)
 	a.admit(client, now)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -41,6 +42,7 @@ const (
 //   - An operation that waits at a gate has not left. It is passed or refused, once, within gateWait.
 //   - Only closed gates have operations waiting.
 type gates struct {
+	scale      env.Scale
 	answeredAt []time.Duration // by shelf: when an operation that needed it last had an answer
 	closed     map[object.ShelfID]*gate
 	tickedAt   time.Duration
@@ -76,7 +78,7 @@ func (gs *gates) apply(a *applicant, now time.Duration) {
 		case g == nil:
 		case g.tokens >= 1:
 			g.tokens--
-		case len(g.waiting) >= maxAtGate:
+		case len(g.waiting) >= gs.scale.Of(maxAtGate):
 			a.done(g.refusal(now))
 			return
 		default:

@@ -11,6 +11,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
+// maxPending is not scaled, since one page of a listing needs room for all its reads at once.
 const maxPending = 16384
 
 // tracker sends requests of every kind, and retries them (retry.go).
@@ -61,7 +62,7 @@ type request struct {
 }
 
 func newTracker(e *env.Env, router *locate.Router, firstID uint64) *tracker {
-	return &tracker{env: e, router: router, lastID: firstID, pending: map[uint64]*request{}, retries: retryBudget{allowance: maxRetryBudget}}
+	return &tracker{env: e, router: router, lastID: firstID, pending: map[uint64]*request{}, retries: retryBudget{allowance: maxRetryBudget}, gates: gates{scale: e.Scale}}
 }
 
 // full reports whether no more requests should be started.

@@ -191,7 +191,7 @@ func (c *coordinator) endRound(wall object.Millis) []*shelf.Revival {
 	buckets := c.unclaimed(answers)
 	if c.conclusive(answers, buckets) {
 		epoch := c.round.Epoch + uint32(c.env.View.Restore.Floor>>epochShift) // a restore inherits the ranges of earlier recoveries
-		return c.evidence.decide(plan{successor: c.leader.ID(), epoch: epoch, atlas: c.env.View.Version, horizon: c.stoppedBy + object.MaxLead}, answers, buckets)
+		return c.evidence.decide(plan{scale: c.env.Scale, successor: c.leader.ID(), epoch: epoch, atlas: c.env.View.Version, horizon: c.stoppedBy + object.MaxLead}, answers, buckets)
 	}
 	c.round.Number++
 	c.began = c.env.Now

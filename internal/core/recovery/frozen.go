@@ -86,5 +86,5 @@ func AnswerFetch(e *env.Env, router *locate.Router, frozenReplicas []*FrozenRepl
 		}
 		found = r.answer
 	}
-	router.SendToShelf(found.page(&wire.InventoryPage{Successor: m.Successor, Shelf: m.Lost, Survivor: e.Self, Round: m.Round, Offset: m.Offset}))
+	router.SendToShelf(found.page(&wire.InventoryPage{Successor: m.Successor, Shelf: m.Lost, Survivor: e.Self, Round: m.Round, Offset: m.Offset}, e.Scale))
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
@@ -24,11 +25,11 @@ func encode(e *inventory) *answer {
 
 // page completes a page that has its Offset. If that is beyond the end, the
 // successor has been reading another answer, and the digest tells it so.
-func (a *answer) page(p *wire.InventoryPage) *wire.InventoryPage {
+func (a *answer) page(p *wire.InventoryPage, scale env.Scale) *wire.InventoryPage {
 	from := min(p.Offset, len(a.data))
 	p.Digest = a.digest
 	p.Size = len(a.data)
-	p.Data = a.data[from:min(from+pageBytes, len(a.data))]
+	p.Data = a.data[from:min(from+scale.Of(pageBytes), len(a.data))]
 	return p
 }
 

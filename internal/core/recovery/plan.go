@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 )
@@ -70,6 +71,7 @@ func (f *evidence) addInventory(e *inventory) {
 
 // plan collects the parts of a recovery, each of which fits into one log entry.
 type plan struct {
+	scale     env.Scale
 	successor object.ShelfID
 	epoch     uint32
 	atlas     atlas.Version
@@ -123,7 +125,7 @@ func (f *evidence) decide(r plan, answers map[object.ShelfID]*inventory, buckets
 }
 
 func (r *plan) part(bytes int) *shelf.Revival {
-	if r.parts == nil || r.bytes > partBytes {
+	if r.parts == nil || r.bytes > r.scale.Of(partBytes) {
 		r.parts = append(r.parts, &shelf.Revival{Report: atlas.RecoveryReport{Horizon: r.horizon}})
 		r.bytes = 0
 	}

@@ -61,13 +61,13 @@ func TestAnInventoryIsReadAgainIfItChangesBetweenPages(t *testing.T) {
 		return encode(&inventory{Remains: remains{Objects: []*object.Object{{Key: key, Value: bytes.Repeat([]byte{fill}, 2*pageBytes)}}}})
 	}
 	var r reading
-	r.add(large('a').page(&wire.InventoryPage{}))
+	r.add(large('a').page(&wire.InventoryPage{}, nil))
 	second := large('b')
 	for pages := 0; r.inventory == nil; pages++ {
 		if pages > 4 {
 			t.Fatal("the reading does not end")
 		}
-		page := second.page(&wire.InventoryPage{Offset: len(r.data)})
+		page := second.page(&wire.InventoryPage{Offset: len(r.data)}, nil)
 		r.add(page)
 		if r.inventory == nil {
 			r.add(page) // a duplicate

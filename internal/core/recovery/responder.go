@@ -155,7 +155,7 @@ func (p *Participant) tickWatch() {
 		return w.committed && (len(outbox) == 0 || outbox[0].Number > out.Number)
 	})
 	if w.owed != nil && w.committed && len(w.out) == 0 {
-		p.router.SendToShelf(w.answer.page(w.owed))
+		p.router.SendToShelf(w.answer.page(w.owed, p.env.Scale))
 		w.owed = nil
 	}
 	if p.env.Now-w.askedAt > watchTime {

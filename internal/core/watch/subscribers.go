@@ -120,7 +120,7 @@ func (ss *subscribers) publish() {
 	now := ss.env.Now
 	ss.waiting = slices.DeleteFunc(ss.waiting, func(to *subscriber) bool {
 		for len(to.due) > 0 && to.paidAt <= now {
-			m, bytes := to.next()
+			m, bytes := to.next(ss.env.Scale.Of(publishBytes))
 			to.paidAt = max(to.paidAt, now-stateGap) + time.Duration(bytes)*time.Second/publishRate
 			ss.env.Send(to.id, m)
 		}
@@ -128,10 +128,10 @@ func (ss *subscribers) publish() {
 	})
 }
 
-// next makes a message of the states that have been due longest.
-func (to *subscriber) next() (m *wire.Publish, bytes int) {
-	m = &wire.Publish{Stamp: to.stamp, States: make([]wire.Published, 0, min(len(to.due), publishBytes/stateBytes))}
-	for len(m.States) < len(to.due) && bytes < publishBytes {
+// next makes a message of the states that have been due longest, and closes it at most bytes.
+func (to *subscriber) next(most int) (m *wire.Publish, bytes int) {
+	m = &wire.Publish{Stamp: to.stamp, States: make([]wire.Published, 0, min(len(to.due), most/stateBytes))}
+	for len(m.States) < len(to.due) && bytes < most {
 		s := to.due[len(m.States)]
 		f := s.feed
 		state := wire.State{Key: f.Key, Version: f.Version, Exists: f.Exists(), Place: f.place}
@@ -166,7 +166,7 @@ func (as *asks) add(to object.ProxyID, interest wire.Interest) {
 
 func (as *asks) send(e *env.Env, stamp uint64) {
 	for _, a := range *as {
-		for keys := range slices.Chunk(a.keys, subscribeKeys) {
+		for keys := range slices.Chunk(a.keys, e.Scale.Of(subscribeKeys)) {
 			e.Send(a.to, &wire.Subscribe{Stamp: stamp, Keys: keys})
 		}
 	}

@@ -36,6 +36,7 @@ type campaign struct {
 	buyers           int
 	backups          int
 	upgrade          bool
+	thresholds       string
 	faults           []string
 	verbosity        int
 	since            time.Duration
@@ -97,11 +98,12 @@ otherwise. Work then takes time, and the report is the same as that of run.`,
 	flags.IntVar(&c.buyers, "buyers", 0, "add a sale with allotments, and so many buyers, in place of the seed's follow-ups")
 	flags.IntVar(&c.backups, "backups", 0, "backups to take, instead of what the seed draws")
 	flags.BoolVar(&c.upgrade, "upgrade", false, "upgrade the cluster during the faults")
+	flags.StringVar(&c.thresholds, "thresholds", "", "the core's thresholds of load, instead of what the seed draws: low or production")
 	flags.CountVarP(&c.verbosity, "verbose", "v", "trace faults, clients and logs; twice, messages too; three times, also Raft's")
 	flags.DurationVar(&c.since, "since", 0, "trace messages only from this simulated time on")
 	flags.SortFlags = false
 	timed.add(flags)
-	for _, name := range []string{"seeds", "fresh", "for", "failures", "faults", "follow-ups", "buyers", "upgrade", "verbose", "since"} {
+	for _, name := range []string{"seeds", "fresh", "for", "failures", "faults", "follow-ups", "buyers", "upgrade", "thresholds", "verbose", "since"} {
 		command.MarkFlagsMutuallyExclusive("workload", name)
 	}
 	root.AddCommand(command)
@@ -152,6 +154,9 @@ func (c *campaign) prepare() error {
 	if c.regions != 0 && (c.regions < 3 || c.regions > 40) || c.proxies < 0 || c.workers < 1 {
 		return errors.New("use 3 to 40 regions, and at least one proxy and one seed at a time")
 	}
+	if !slices.Contains([]string{"", "low", "production"}, c.thresholds) {
+		return fmt.Errorf("the thresholds can be low or production, but not %q", c.thresholds)
+	}
 	if c.fresh {
 		c.first = rand.Uint64N(1 << 40)
 	}
@@ -178,6 +183,9 @@ func (c *campaign) work(ctx context.Context, stop func()) {
 
 func (c *campaign) plan(seed uint64) sim.Plan {
 	plan := sim.Draw(seed)
+	if c.thresholds != "" {
+		plan = sim.DrawWith(seed, c.thresholds == "low")
+	}
 	plan.Resize(c.regions, c.proxies)
 	plan.Load.FollowUps = cmp.Or(c.followUps, plan.Load.FollowUps)
 	if c.buyers != 0 {
@@ -255,6 +263,9 @@ func (c *campaign) replay(seed uint64) string {
 	}
 	if c.upgrade {
 		command += " --upgrade"
+	}
+	if c.thresholds != "" {
+		command += " --thresholds " + c.thresholds
 	}
 	if c.faults != nil {
 		command += " --faults " + strings.Join(c.faults, ",")

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -45,6 +46,8 @@ const (
 
 // Stats records the use of the objects on one shelf.
 type Stats struct {
+	Scale env.Scale
+
 	region atlas.RegionID
 	uses   map[object.Key]*Use
 	wanted map[object.Key]meter // by other regions, lately

@@ -17,9 +17,9 @@ import (
 // A queued visit holds nothing. If any of its objects has gone or come by the time it leaves, it is placed again.
 
 const (
-	// gapPerUse is the time between two parcels, for each operation a second on the object.
-	gapPerUse = 500 * time.Nanosecond
-	widestGap = 10 * time.Millisecond
+	// The time between two parcels is a millisecond for each sharedFrom operations a second on the object.
+	sharedFrom = 2000
+	widestGap  = 10 * time.Millisecond
 	// hubGap is the least gap at which visits go by the hub. Below it, few would meet there.
 	hubGap = 4 * time.Millisecond
 	// A shelf sends its own parcels if they have enoughVisits each. That also bounds what a hub is sent.
@@ -42,7 +42,7 @@ type visitQueue struct {
 
 // visit sends a request abroad with the objects that it has seen.
 func (p *policy) visit(r *wire.OpRequest, to object.ShelfID) {
-	gap := gapFor(r)
+	gap := p.gapFor(r)
 	if gap == 0 || p.emptyHanded(r) {
 		p.Counts.Visits++
 		p.sendWithObjects(r, to)
@@ -54,7 +54,7 @@ func (p *policy) visit(r *wire.OpRequest, to object.ShelfID) {
 		return
 	}
 	q.requests = append(q.requests, r)
-	if p.Env.Now >= q.leaveAt || len(q.requests) == mostVisits {
+	if p.Env.Now >= q.leaveAt || len(q.requests) == p.Env.Scale.Of(mostVisits) {
 		p.sendVisits(q)
 	} else {
 		p.Env.Note(&r.Route, wire.MovingOut)
@@ -62,12 +62,12 @@ func (p *policy) visit(r *wire.OpRequest, to object.ShelfID) {
 }
 
 // gapFor is the time between the parcels of visits like a request's, or 0 if it need not share one.
-func gapFor(r *wire.OpRequest) time.Duration {
+func (p *policy) gapFor(r *wire.OpRequest) time.Duration {
 	var rate float32
 	for _, hint := range r.ObjectHints {
 		rate = max(rate, hint.Rate)
 	}
-	return min(time.Duration(rate)*gapPerUse, widestGap).Truncate(time.Millisecond)
+	return min(time.Duration(int(rate)/p.Env.Scale.Of(sharedFrom))*time.Millisecond, widestGap)
 }
 
 func (p *policy) visitsTo(to object.ShelfID) *visitQueue {

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// A seed has hundreds of operations, and much of the core acts only at thousands a second. So some
+// seeds lower the core's thresholds of load, and add a few bursts that then count as heavy.
+
+// lowShare of all seeds do so.
+const lowShare = 0.35
+
+// Thresholds says how far a cluster's thresholds of load are lowered. The zero value leaves them as in production.
+type Thresholds struct {
+	// Power is what a threshold is raised to. At 0.3, a batch of 64 has 3, a queue of 32,768 has 22, and
+	// a parcel of 1 MiB has 64 bytes. A common divisor would leave either the small ones at nothing or the large ones out of reach.
+	Power float64
+	// Share is the part of them that is lowered. The others stay, since a short queue shields all that lies behind it.
+	Share float64
+}
+
+// scale chooses by a threshold's value, so that a seed lowers the same ones when others are added to the core.
+func (t Thresholds) scale(seed uint64) env.Scale {
+	if t.Share == 0 {
+		return nil
+	}
+	chosen := map[int]int{}
+	return func(threshold int) int {
+		if chosen[threshold] == 0 {
+			chosen[threshold] = threshold
+			if newRng(seed, thresholdStream+uint64(threshold)<<8).chance(t.Share) {
+				chosen[threshold] = max(int(math.Round(math.Pow(float64(threshold), t.Power))), min(threshold, 2))
+			}
+		}
+		return chosen[threshold]
+	}
+}
+
+func (p *Plan) lowerThresholds(d rng) {
+	if p.Load.Rush > 0 { // it is sized for production's, and would take minutes to pass through a window of three
+		return
+	}
+	p.Thresholds = Thresholds{Power: pick(d, 0.2, 0.3, 0.3, 0.45), Share: pick(d, 0.3, 0.6, 1)}
+	if p.Load.Padding > 2000 { // its few operations are costly enough
+		return
+	}
+	p.Load.Checkouts = pick(d, 0, 300, 600)
+	if d.chance(0.4) {
+		p.SlowRound = d.between(5*time.Millisecond, 30*time.Millisecond)
+		p.Load.Floods = pick(d, 0, 1)
+	}
+}
+
+// slowDown makes every proxy's rounds long until the storm is over, so that work queues up. That
+// is a fault: proxies may find themselves unfit, and hand their shelves over.
+func (t *trial) slowDown() {
+	usual := t.options
+	t.options.Round, t.options.Effort = t.plan.SlowRound, t.plan.SlowRound/2
+	t.nemesis.caused++
+	t.After(t.plan.Length, func() { t.options.Round, t.options.Effort = usual.Round, usual.Effort })
+}
+
+// checkouts makes one key hot for a few seconds, with operations that each bring a quiet object of their
+// own. They come in clumps from one region, at one proxy or at several, and so can share parcels.
+func (cs *clients) checkouts(length time.Duration) {
+	const cartsPerRegion, longestClump = 12, 8
+	carts := map[string][]object.Key{}
+	for i, region := range cs.regions {
+		for range cartsPerRegion {
+			carts[region.Name] = append(carts[region.Name], cs.newKey(keepPrefix, cs.regions[i:i+1]))
+		}
+	}
+	span := cs.rng.between(time.Second, min(length, 5*time.Second))
+	begin := cs.rng.between(0, length-span)
+	for left := cs.Checkouts; left > 0; {
+		region, clump, together := pick(cs.rng, cs.regions...).Name, cs.rng.count(1, longestClump), cs.rng.chance(0.5)
+		left -= clump
+		cs.later(begin+cs.rng.between(0, span), func() {
+			m := cs.originIn(region)
+			for range clump {
+				if !together {
+					m = cs.originIn(region)
+				}
+				cs.checkOut(pick(cs.rng, carts[region]...), m)
+			}
+		})
+	}
+}
+
+func (cs *clients) checkOut(cart object.Key, m *Machine) {
+	keys := []object.Key{cart, cs.keys[1]}
+	if cs.rng.chance(0.2) {
+		slices.Reverse(keys)
+	}
+	op := cs.operationOn(cs.newID(), keys)
+	cs.sendAt(op, m)
+	if cs.rng.chance(0.1) {
+		cs.later(cs.rng.scale(time.Millisecond, time.Second), func() { cs.read(cart) })
+	}
+}
