@@ -13,11 +13,17 @@ import (
 // carries the number of its sender's last marker, and the shelf logs that marker first.
 // Those messages are Parcel, Taken and Fenced.
 
+// markerHold is how long a leader proposes nothing after a marker, so that nothing behind the marker
+// is answered. If all shelves mark within this time of each other, a client can therefore not hear of an
+// operation after the cut and then send one that is before it. The cut is then one instant.
+const markerHold = 200 * time.Millisecond
+
 // mark logs a marker, unless the draft has one with that number or a higher.
 func (p *pipeline) mark(cut atlas.Version) {
 	if cut > p.Draft.Cut {
 		clear(p.batch().writes) // a later write must not replace one that is before the marker
 		p.Do(shelf.Change{Mark: cut})
+		p.paced = p.env.Now + markerHold
 	}
 }
 
@@ -49,7 +55,7 @@ func (t *markTimer) due(cuts []atlas.Cut, marked atlas.Version, wall object.Mill
 }
 
 // MarkIfDue logs the marker of a cut whose time has come by this proxy's wall clock. It is for the
-// start of every round, so that nothing runs after that time and before the marker.
+// start of every round and of a term, so that nothing runs after that time and before the marker.
 func (l *Leader) MarkIfDue(wall object.Millis) {
 	if cut := l.markTimer.due(l.env.View.Cuts, l.Draft.Cut, wall, l.env.Now); cut != 0 && l.group.Serving() {
 		l.mark(cut)

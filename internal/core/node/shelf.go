@@ -135,6 +135,7 @@ func (s *shelfReplica) advance() bool {
 	if s.leader == nil {
 		return progressed
 	}
+	s.leader.MarkIfDue(r.host.Wall)
 	if open := s.open(); open != s.opened {
 		s.opened = open
 		r.hooks.openedOrClosed()
