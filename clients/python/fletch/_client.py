@@ -9,6 +9,7 @@ from typing import Any, Self
 from urllib.parse import quote, urlencode
 
 from ._errors import Refused, Unknown
+from ._json import decode
 from ._operation import Operation, Request
 from ._proxies import Proxy
 from ._tokens import Tokens
@@ -195,7 +196,7 @@ class Client:
         timeout = self._timeout if timeout is None else timeout
         body = Operation(self._proxies, self._tokens, request, timeout, self._hedge_after).run()
         try:
-            return json.loads(body)
+            return decode(body)
         except ValueError as cause:
             kind = Refused if request.reads else Unknown
             raise kind(f"reading the answer: {cause}", id=request.headers.get("Idempotency-Key")) from cause

@@ -1,5 +1,4 @@
 import http.client
-import json
 import random
 import threading
 import time
@@ -9,6 +8,7 @@ from typing import Any, Literal, Self
 from urllib.parse import urlencode
 
 from ._errors import Failure, Refused
+from ._json import decode
 from ._operation import FIRST_PAUSE, LONGEST_PAUSE, NETWORK_ERRORS, jitter
 from ._proxies import Line, Proxy, choose
 from ._tokens import Tokens
@@ -148,7 +148,7 @@ class Watch:
                 name, _, value = line.partition(b": ")
                 fields[name] = value
             else:
-                yield from self._take(fields.get(b"event"), json.loads(fields.get(b"data", b"{}")))
+                yield from self._take(fields.get(b"event"), decode(fields.get(b"data", b"{}")))
                 fields.clear()
             if len(self._proxies) == 1 or not any(key.doubted for key in self._keys.values()):
                 leave_at = None

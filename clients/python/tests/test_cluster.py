@@ -11,7 +11,9 @@ import threading
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
 from pathlib import Path
+from urllib.request import Request, urlopen
 
 from fletch import Client, Event, Object, ProcedureError, Refused, Rejected, new_id
 
@@ -61,6 +63,18 @@ class RealCluster(unittest.TestCase):
             self.assertEqual(caught.exception.versions, {key: version})
             self.client.delete(key)
             self.assertFalse(self.client.get(key).exists)
+
+    def test_the_deepest_value_with_a_number_that_python_does_not_convert(self):
+        text, value = "9" * 5000, Decimal("9" * 5000)
+        for _ in range(200):
+            text, value = f"[{text}]", [value]
+        url = self.proxies[-1]["url"] + "/v1/objects/deep"
+        urlopen(Request(url, text.encode(), {"Authorization": f"Bearer {self.token}"}, method="PUT")).close()
+        stored = self.client.get("deep")
+        self.assertEqual(stored.value, value)
+        self.assertEqual(list(self.client.objects("deep")), [stored])
+        with self.client.watch(["deep"]) as watch:
+            self.assertIn(Event("object", "deep", stored.version, value), watch)
 
     def test_transactions_and_listings(self):
         versions = self.client.txn(put={"n/1": 1, "n/2": 2}).versions
