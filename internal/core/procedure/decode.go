@@ -73,7 +73,7 @@ func (d *decoder) take(c byte) bool {
 }
 
 func (d *decoder) value(depth int) (starlark.Value, error) {
-	if depth > maxDepth {
+	if depth > MaxDepth {
 		return nil, errDepth
 	}
 	if err := d.meter.pay(2); err != nil {

@@ -39,7 +39,7 @@ func (e *encoder) encode(v starlark.Value) ([]byte, error) {
 }
 
 func (e *encoder) value(v starlark.Value, depth int) (err error) {
-	if depth > maxDepth {
+	if depth > MaxDepth {
 		return errDepth
 	}
 	if err := e.meter.pay(1); err != nil {

@@ -13,8 +13,10 @@ import (
 // instruction of the interpreter, or about 16 bytes allocated or scanned.
 const MaxSteps = 1_000_000
 
+// MaxDepth is that of values within values. A cyclic value ends here too.
+const MaxDepth = 200
+
 const (
-	maxDepth   = 200 // of values within values; a cyclic value ends here too
 	maxIntBits = 512 // makes all arithmetic take constant time
 
 	bytesPerStep   = 16
@@ -28,7 +30,7 @@ const (
 
 var (
 	errSteps = fmt.Errorf("the limit of %d steps is used up", MaxSteps)
-	errDepth = fmt.Errorf("a value contains itself, or is nested more than %d deep", maxDepth)
+	errDepth = fmt.Errorf("a value contains itself, or is nested more than %d deep", MaxDepth)
 	errInt   = fmt.Errorf("an integer has more than %d bits", maxIntBits)
 )
 
@@ -230,7 +232,7 @@ func (m *meter) deepEach(count int, v starlark.Value) error {
 }
 
 func (m *meter) visit(v starlark.Value, depth int) error {
-	if depth > maxDepth {
+	if depth > MaxDepth {
 		return errDepth
 	}
 	if err := m.pay(1); err != nil {

@@ -77,9 +77,6 @@ func Compile(name, source string) (module *Module, err error) {
 // maxCompileTime is how long a module may hold up each proxy when it is first used there.
 const maxCompileTime = 200 * time.Millisecond
 
-// ErrEmpty is for a source like an empty file, which compiles, and would take away all that a live module has.
-var ErrEmpty = errors.New("no procedures and no rules; to be rid of a module, remove it")
-
 // Check reports why a module should not be deployed. Compile itself has no limit
 // on time, because what one proxy has accepted must compile on all.
 func Check(name, source string, clock Clock) error {
@@ -92,7 +89,8 @@ func Check(name, source string, clock Clock) error {
 		return fmt.Errorf("%s.star: compiling it and running its top level took %v, and may take %v", name, took.Round(time.Millisecond), maxCompileTime)
 	}
 	if len(module.procedures)+len(module.rules.Reads) == 0 {
-		return fmt.Errorf("%s.star has %w", name, ErrEmpty)
+		// An empty file compiles, and would take away all that a live module has.
+		return fmt.Errorf("%s.star has no procedures and no rules; to be rid of a module, remove it", name)
 	}
 	return nil
 }

@@ -64,7 +64,7 @@ func TestTheReferenceHasEveryLimit(t *testing.T) {
 		"keys of a call":                                 object.MaxKeys,
 		"bytes of a key":                                 object.MaxKeyBytes,
 		"bytes of a value or a result":                   object.MaxValueBytes,
-		"depth of values within values":                  maxDepth,
+		"depth of values within values":                  MaxDepth,
 		"bits of an integer":                             maxIntBits,
 		"characters of a number that is parsed":          maxNumberBytes,
 		"bytes of a reason or an error":                  maxDetailBytes,

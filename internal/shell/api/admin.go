@@ -36,6 +36,9 @@ func IsName(s string) bool {
 // command changes the atlas. verb and subject are for the log.
 func (s *adminHandlers) command(x *exchange, c atlas.Command, verb, subject string) (node.CommandResult, *problem) {
 	x.act = act{verb, subject}
+	if p := checkRoom(s.backend.Atlas(), &c); p != nil {
+		return node.CommandResult{}, p
+	}
 	c.By = x.token.Hash
 	result := s.backend.Command(c, x.timeout)
 	return result, fromCore(result.Status, result.Detail)

@@ -2,6 +2,8 @@ package api
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -20,10 +22,10 @@ import (
 const (
 	// pageCost is that of encoding a page of a part.
 	pageCost = 300 * time.Microsecond
-	// maxInherited bounds the regions of a restore, each of which gets buckets.
-	maxInherited = 1000
-	// maxVersion leaves room for the floor, in a client's float.
-	maxVersion = 1 << 52
+	// MaxInherited bounds the regions of a restore, each of which gets buckets.
+	MaxInherited = 2000
+	// MaxVersion leaves room for the floor, in a client's float.
+	MaxVersion = 1 << 52
 )
 
 func (x *exchange) checkedID() (string, *problem) {
@@ -127,34 +129,43 @@ func (s *adminHandlers) beginRestore(x *exchange) *problem {
 	if inUse := int(s.backend.Atlas().Format.InUse); spec.ClusterVersion > inUse {
 		return invalid.because("the backup is of cluster version %d, and this cluster is at %d: upgrade it first", spec.ClusterVersion, inUse)
 	}
-	restore, p := checkRestore(id, &spec)
-	if p != nil {
-		return p
-	}
-	setup, p := checkSetup(&spec.Setup) // only so that nothing is loaded in vain
+	restore, setup, p := checkRestore(id, &spec)
 	if p != nil {
 		return p
 	}
 	return s.restoreCommand(x, atlas.Command{BeginRestore: restore}, "begin the restore of", id, setup)
 }
 
-func checkRestore(id string, spec *client.RestoreSpec) (*atlas.Restore, *problem) {
+// CheckRestore tells why a proxy of this build would refuse to begin a restore. It needs no cluster.
+func CheckRestore(spec *client.RestoreSpec) error {
+	if size := encodedSize(spec); size > jsonl.MaxBatch {
+		return fmt.Errorf("its setup has %d bytes, and a restore takes %d", size, jsonl.MaxBatch)
+	}
+	if _, _, p := checkRestore("", spec); p != nil {
+		return errors.New(p.Detail)
+	}
+	return nil
+}
+
+// checkRestore checks the setup too, so that nothing is loaded in vain.
+func checkRestore(id string, spec *client.RestoreSpec) (*atlas.Restore, *atlas.Setup, *problem) {
 	badRegion := func(name string) bool {
 		_, err := object.ParseKey("k@" + name)
 		return err != nil
 	}
 	switch {
-	case len(spec.Regions) > maxInherited || slices.ContainsFunc(spec.Regions, badRegion):
-		return nil, invalid.because("keys may name up to %d regions, each of A-Z a-z 0-9 _ . : / -", maxInherited)
-	case spec.HighestVersion > maxVersion:
-		return nil, invalid.because("no version may be above %d", maxVersion)
+	case len(spec.Regions) > MaxInherited || slices.ContainsFunc(spec.Regions, badRegion):
+		return nil, nil, invalid.because("keys may name up to %d regions, each of A-Z a-z 0-9 _ . : / -", MaxInherited)
+	case spec.HighestVersion > MaxVersion:
+		return nil, nil, invalid.because("no version may be above %d", MaxVersion)
 	}
 	used := object.Dates{Through: object.Millis(spec.UsedIDs.Through)}
 	for _, span := range spec.UsedIDs.Later {
 		used = used.With(object.Span{First: object.Millis(span[0]), Last: object.Millis(span[1])}, 0)
 	}
 	regions := slices.Compact(slices.Sorted(slices.Values(spec.Regions)))
-	return &atlas.Restore{ID: id, Floor: backup.Floor(object.Version(spec.HighestVersion)), Used: used, Regions: regions}, nil
+	setup, p := checkSetup(&spec.Setup)
+	return &atlas.Restore{ID: id, Floor: backup.Floor(object.Version(spec.HighestVersion)), Used: used, Regions: regions}, setup, p
 }
 
 func (s *adminHandlers) restoreObjects(x *exchange) *problem {

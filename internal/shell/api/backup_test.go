@@ -4,8 +4,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/procedure"
 )
 
 func TestACutTellsOfSecretsOnlyIfAsked(t *testing.T) {
@@ -56,4 +58,24 @@ func TestARestoreReplacesModulesAndKeepsTheClustersOwnTokens(t *testing.T) {
 		t.Errorf("the module is %+v", m)
 	}
 	h.expect(h.send("GET /v1/objects/a", ""), 200, `[1,2]`)
+}
+
+func TestAModuleThatJSONCannotCarryIsRefused(t *testing.T) {
+	h := start(t, Config{})
+	h.expect(h.send("PUT /v1/procedures/m", "def f(objects, args):\n    pass # caf\xe9"), 400, "not UTF-8")
+	h.expectUntouched()
+}
+
+func TestASetupStopsGrowingWhileARestoreStillTakesIt(t *testing.T) {
+	h := start(t, Config{})
+	const small = "def f(objects, args):\n    pass #"
+	large := small + strings.Repeat("<", procedure.MaxSourceBytes-len(small)) // six bytes each, in JSON
+	for _, name := range []string{"a", "b", "c"} {
+		h.expect(h.send("PUT /v1/procedures/"+name, large), 200, "")
+	}
+	h.expect(h.send("PUT /v1/procedures/d", small), 400, "could not be restored")
+	h.expect(h.send("POST /v1/tokens", `{"name":"t","scopes":["read"]}`), 400, "could not be restored")
+	must(t, CheckRestore(&client.RestoreSpec{Setup: client.Setup{Modules: describeSetup(h.Atlas().Setup(), true).Modules}}))
+	h.expect(h.send("PUT /v1/procedures/c", small), 200, "")
+	h.expect(h.send("PUT /v1/procedures/d", small), 200, "")
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
 )
 
 // reader walks a JSON body without reflection. It keeps its first problem, after
@@ -170,6 +171,8 @@ func (r *reader) value() []byte {
 	value := r.compact("a value")
 	if value == nil {
 		r.fail(invalid.because("a value is any JSON but null; delete the key instead"))
+	} else if err := jsonl.CheckDepth(value); err != nil {
+		r.fail(invalid.because("%v", err))
 	}
 	return value
 }

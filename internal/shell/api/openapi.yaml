@@ -358,7 +358,7 @@ paths:
         required: true
         content:
           text/plain:
-            schema: {type: string, description: Starlark source of up to 256 KiB.}
+            schema: {type: string, description: Starlark source of up to 256 KiB of UTF-8.}
       responses:
         "200":
           description: The same source again keeps its version.
@@ -1061,7 +1061,7 @@ components:
       pattern: "^[A-Za-z0-9_.:/-]+(@[A-Za-z0-9_.:/-]+)?$"
       description: An @region at the end says where the object is born.
     Keys: {type: array, maxItems: 16, uniqueItems: true, items: {$ref: "#/components/schemas/Key"}}
-    Value: {description: "Any JSON but null, up to 256 KiB without its white space. Numbers are kept as written."}
+    Value: {description: "Any JSON but null, up to 256 KiB without its white space, and nested up to 200 deep. Numbers are kept as written."}
     Version: {type: integer, minimum: 0, description: 0 means absent. A key's version never repeats.}
     Versions: {type: object, additionalProperties: {$ref: "#/components/schemas/Version"}}
     Name: {type: string, pattern: "^[A-Za-z0-9_-]{1,64}$"}

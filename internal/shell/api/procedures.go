@@ -1,10 +1,12 @@
 package api
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -45,6 +47,9 @@ func (s *adminHandlers) install(x *exchange, name, source, verb string) *problem
 }
 
 func checkModule(name, source string) error {
+	if !utf8.ValidString(source) { // JSON could not carry it, in an answer or in a backup
+		return fmt.Errorf("%s.star is not UTF-8", name)
+	}
 	var cpu clocks.Stopwatch
 	defer cpu.Stop()
 	return procedure.Check(name, source, cpu.Read)

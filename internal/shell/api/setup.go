@@ -4,18 +4,42 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
-	"errors"
+	"encoding/json"
 	"slices"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
+	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
 	"github.com/halden-market/fletch/internal/shell/users"
 )
 
 // A setup leaves a cluster with a backup, and enters another with a restore. It is checked
 // there like the requests that once made it, since a backup's files can be edited.
+
+// fullSetup is the size from which a setup may not grow. A restore sends it in one request, and the
+// other half of that has room for the last addition, however many of its bytes need an escape.
+const fullSetup = jsonl.MaxBatch / 2
+
+// checkRoom refuses a command that would add to a setup which is full.
+func checkRoom(a *atlas.Atlas, c *atlas.Command) *problem {
+	adds := c.PutIssuer != nil || c.PutEndpoint != nil || c.AddToken != nil && c.AddToken.Scopes&atlas.ScopeJoin == 0
+	if m := c.Deploy; m != nil {
+		old := a.Module(m.Name)
+		adds = old == nil || encodedSize(m.Source) > encodedSize(old.Source)
+	}
+	if adds && encodedSize(describeSetup(a.Setup(), true)) >= fullSetup {
+		return invalid.because("the modules, tokens, issuers and endpoints have reached %d bytes of JSON, and a backup with more could not be restored: remove some", fullSetup)
+	}
+	return nil
+}
+
+// encodedSize is what the client makes of a part of a setup.
+func encodedSize(part any) int {
+	encoded, _ := json.Marshal(part) // it fails only for types that a setup does not have
+	return len(encoded)
+}
 
 func describeSetup(s atlas.Setup, secrets bool) client.Setup {
 	described := client.Setup{Origins: s.CORS.Origins}
@@ -77,8 +101,8 @@ func storedModule(m client.ModuleSource) (atlas.Module, *problem) {
 	if !IsName(m.Name) {
 		return module, invalid.because("a module's name has up to 64 of A-Z a-z 0-9 _ -, unlike %.80q", m.Name)
 	}
-	// A module that is empty replaces none here, and is no reason to refuse a whole backup.
-	if err := checkModule(module.Name, module.Source); err != nil && !errors.Is(err, procedure.ErrEmpty) {
+	// A deploy also limits the time that this takes, but a slower machine is no reason to refuse a whole backup.
+	if _, err := procedure.Compile(module.Name, module.Source); err != nil {
 		return module, invalid.because("%v", err)
 	}
 	return module, nil

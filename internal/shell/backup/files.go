@@ -17,6 +17,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/backup"
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
 )
@@ -58,7 +59,8 @@ func (m *Manifest) count(o *wire.Restored) {
 	m.FollowUps += int64(len(o.FollowUps))
 }
 
-// writer puts objects into files. It compresses and stores each in the background.
+// writer puts objects into files. It compresses each in the background, reads it back as a restore
+// would, and stores it. The manifest's counts are those of that reading.
 type writer struct {
 	ctx     context.Context
 	dest    Store
@@ -66,8 +68,10 @@ type writer struct {
 	// failed ends once a file could not be stored.
 	failed context.Context
 	lines  []byte
+	// after is the last key before those lines, and last the last in them.
+	after, last object.Key
 
-	mu       sync.Mutex // guards the sums, and the manifest's Bytes
+	mu       sync.Mutex // guards the sums, and the manifest's Bytes, Objects and FollowUps
 	manifest *Manifest
 	sums     map[string][sha256.Size]byte
 }
@@ -82,7 +86,7 @@ func newWriter(ctx context.Context, dest Store, m *Manifest) *writer {
 
 func (w *writer) add(e *backup.Entry) (err error) {
 	o := jsonl.Object{Restored: wire.Restored{Key: e.Key, Value: e.Value, FollowUps: e.FollowUps}, Version: e.Version}
-	w.manifest.count(&o.Restored)
+	w.last = e.Key
 	if w.lines, err = jsonl.Append(w.lines, &o); err != nil || len(w.lines) < fileBytes {
 		return err
 	}
@@ -91,20 +95,32 @@ func (w *writer) add(e *backup.Entry) (err error) {
 }
 
 func (w *writer) closeFile() {
-	name, lines := objectsName(w.manifest.Files), w.lines
+	f, lines, after := file{name: objectsName(w.manifest.Files)}, w.lines, w.after
 	w.manifest.Files++
-	w.lines = nil
+	w.lines, w.after = nil, w.last
 	w.storing.Go(func() error {
 		var packed bytes.Buffer
 		packer := gzip.NewWriter(&packed)
 		_, _ = packer.Write(lines) // a buffer cannot fail
 		_ = packer.Close()
+		var found Manifest
+		err := f.scan(w.ctx, bytes.NewReader(packed.Bytes()), parsed(inOrder(after, func(o *jsonl.Object) error {
+			found.count(&o.Restored)
+			return nil
+		})))
+		if err != nil {
+			return unrestorable(err)
+		}
 		w.mu.Lock()
+		w.manifest.Objects += found.Objects
+		w.manifest.FollowUps += found.FollowUps
 		w.manifest.Bytes += int64(packed.Len())
 		w.mu.Unlock()
-		return w.put(name, packed.Bytes())
+		return w.put(f.name, packed.Bytes())
 	})
 }
+
+func unrestorable(why error) error { return fmt.Errorf("a restore would refuse it: %w", why) }
 
 func (w *writer) put(name string, data []byte) error {
 	sum := sha256.Sum256(data)
@@ -125,6 +141,9 @@ func (w *writer) finish(adding error) (*Manifest, error) {
 	manifest, err := json.MarshalIndent(w.manifest, "", "  ")
 	if err := errors.Join(adding, err); err != nil {
 		return nil, err
+	}
+	if err := new(Manifest).parse(manifest); err != nil {
+		return nil, unrestorable(err)
 	}
 	if err := w.put(manifestName, append(manifest, '\n')); err != nil {
 		return nil, err

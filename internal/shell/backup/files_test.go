@@ -10,8 +10,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api"
 	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
 )
 
@@ -92,6 +94,60 @@ func TestABackupWhoseMergeHasFailedIsNoBackup(t *testing.T) {
 	}
 }
 
+func nested(depth int) string { return strings.Repeat("[", depth) + "1" + strings.Repeat("]", depth) }
+
+func TestABackupThatARestoreWouldRefuseIsNotFinished(t *testing.T) {
+	heavy := backup.Entry{Key: "a"}
+	for n := range uint64(jsonl.MaxBatch / object.MaxFollowUpValue) {
+		message := &object.Message{Endpoint: "e", Value: fmt.Appendf(nil, `"%0*d"`, object.MaxFollowUpValue-2, 0)}
+		heavy.FollowUps = append(heavy.FollowUps, &object.FollowUp{ID: object.NewOpID(7, n, n), Message: message})
+	}
+	module := func(source string) client.RestoreSpec {
+		return client.RestoreSpec{Setup: client.Setup{Modules: []client.ModuleSource{{Module: client.Module{Name: "m"}, Source: source}}}}
+	}
+	for want, c := range map[string]struct {
+		entries []backup.Entry
+		spec    client.RestoreSpec
+	}{
+		"max depth":     {entries: []backup.Entry{{Key: "a", Value: []byte(nested(10_000))}}},
+		"duplicate":     {entries: []backup.Entry{{Key: "a", Value: []byte(`{"n":1,"n":2}`)}}},
+		"UTF-8":         {entries: []backup.Entry{{Key: "a", Value: []byte("\"\xff\"")}}},
+		"bad key":       {entries: []backup.Entry{{Key: "a b", Value: []byte("1")}}},
+		"out of order":  {entries: []backup.Entry{entries[1], entries[0]}},
+		"a line has at": {entries: []backup.Entry{heavy}},
+		"no version":    {spec: client.RestoreSpec{HighestVersion: api.MaxVersion + 1}},
+		"m.star":        {spec: module("def (")},
+		"its setup has": {spec: module(strings.Repeat("<", jsonl.MaxBatch/6))},
+	} {
+		dir := t.TempDir()
+		w := newWriter(t.Context(), folder(dir), &Manifest{RestoreSpec: c.spec})
+		for i := range c.entries {
+			_ = w.add(&c.entries[i]) // finish has the error too
+			w.closeFile()
+		}
+		if _, err := w.finish(nil); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: %.200v", want, err)
+		}
+		if _, err := os.Stat(filepath.Join(dir, sumsName)); err == nil {
+			t.Errorf("%s: the backup looks finished", want)
+		}
+	}
+}
+
+func TestAnImportLeavesRoomForTheBackupsOfItsCluster(t *testing.T) {
+	var regions []byte
+	for n := range api.MaxInherited {
+		regions = fmt.Appendf(regions, `{"key":"a@r%d","value":1}`+"\n", n)
+	}
+	for _, text := range [][]byte{regions, fmt.Appendf(nil, `{"key":"a","value":1,"version":%d}`, api.MaxVersion)} {
+		path := filepath.Join(t.TempDir(), "import.jsonl")
+		must(t, os.WriteFile(path, text, 0o600))
+		if _, err := Verify(t.Context(), path, nil); err == nil || !strings.Contains(err.Error(), "an import may") {
+			t.Errorf("%.60s: %v", text, err)
+		}
+	}
+}
+
 func TestAnImportIsRefusedForAnyBadLine(t *testing.T) {
 	const id = `"id":"00000000-0007-7001-8000-000000000000"`
 	for line, want := range map[string]string{
@@ -103,9 +159,12 @@ func TestAnImportIsRefusedForAnyBadLine(t *testing.T) {
 		`{"key":"b","value":`:                     "EOF",
 		`{"key":"~b","value":1}`:                  "only Fletch",
 		`{"key":"b","follow_ups":[{` + id + `}]}`: "either an endpoint",
-		`{"key":"b","value":"` + strings.Repeat("x", object.MaxValueBytes) + `"}`:            "at most",
-		`{"key":"b","follow_ups":[{` + id + `,"procedure":"a.b","allowance":1}]}`:            "1 to 16 keys",
-		`{"key":"b","follow_ups":[{` + id + `,"endpoint":"e"},{` + id + `,"endpoint":"e"}]}`: "twice",
+		`{"key":"b","value":"` + strings.Repeat("x", object.MaxValueBytes) + `"}`:                                          "at most",
+		`{"key":"b","follow_ups":[{` + id + `,"procedure":"a.b","allowance":1}]}`:                                          "1 to 16 keys",
+		`{"key":"b","follow_ups":[{` + id + `,"endpoint":"e"},{` + id + `,"endpoint":"e"}]}`:                               "twice",
+		`{"key":"b","value":` + nested(201) + `}`:                                                                          "nested",
+		`{"key":"b","follow_ups":[{` + id + `,"endpoint":"e","value":` + nested(201) + `}]}`:                               "nested",
+		`{"key":"b","follow_ups":[{` + id + `,"procedure":"a.b","allowance":1,"write":["b"],"args":` + nested(201) + `}]}`: "nested",
 	} {
 		path := filepath.Join(t.TempDir(), "import.jsonl")
 		must(t, os.WriteFile(path, []byte(`{"key":"a","value":1}`+"\n\n"+line+"\n"), 0o600))

@@ -20,6 +20,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api"
 	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
 )
 
@@ -123,11 +124,8 @@ func (s *Source) readManifest(ctx context.Context) error {
 	case sumOf(manifest) != sums[manifestName]:
 		return damaged(manifestName)
 	}
-	if err := json.Unmarshal(manifest, &s.Manifest); err != nil || s.Format != Format {
-		return errors.Join(fmt.Errorf("the backup has format %d, and this program reads %d", s.Format, Format), err)
-	}
-	if s.ClusterVersion > int(format.Newest) {
-		return tooOldFor("the backup", s.ClusterVersion)
+	if err := s.Manifest.parse(manifest); err != nil {
+		return err
 	}
 	for number := range s.Files {
 		name := objectsName(number)
@@ -137,6 +135,28 @@ func (s *Source) readManifest(ctx context.Context) error {
 		s.files = append(s.files, file{name: name, sum: sums[name]})
 	}
 	return nil
+}
+
+// parse reads a manifest, and checks it as the proxy will that is asked to restore it.
+func (m *Manifest) parse(text []byte) error {
+	if err := json.Unmarshal(text, m); err != nil || m.Format != Format {
+		return errors.Join(fmt.Errorf("the backup has format %d, and this program reads %d", m.Format, Format), err)
+	}
+	if m.ClusterVersion > int(format.Newest) {
+		return tooOldFor("the backup", m.ClusterVersion)
+	}
+	return api.CheckRestore(&m.RestoreSpec)
+}
+
+// inOrder passes on objects for as long as their keys rise, from some key on.
+func inOrder(last object.Key, yield func(*jsonl.Object) error) func(*jsonl.Object) error {
+	return func(o *jsonl.Object) error {
+		if o.Key <= last {
+			return fmt.Errorf("%s is out of order", o.Key)
+		}
+		last = o.Key
+		return yield(o)
+	}
 }
 
 func damaged(name string) error {
@@ -162,17 +182,12 @@ func readAll(ctx context.Context, store Store, name string) ([]byte, error) {
 func (s *Source) verifyBackup(ctx context.Context, report Progress) error {
 	progress := newMeter(report, "verifying", s.Objects)
 	var found Manifest
-	var last object.Key
-	err := s.Each(ctx, func(o *jsonl.Object) error {
-		if o.Key <= last {
-			return fmt.Errorf("%s is out of order", o.Key)
-		}
-		last = o.Key
+	err := s.Each(ctx, inOrder("", func(o *jsonl.Object) error {
 		s.lines++
 		found.count(&o.Restored)
 		progress.add(int64(min(len(o.Value), 1)))
 		return nil
-	})
+	}))
 	if err == nil && (found.Objects != s.Objects || found.FollowUps != s.FollowUps) {
 		err = fmt.Errorf("the backup has %d objects and %d follow-ups, and should have %d and %d", found.Objects, found.FollowUps, s.Objects, s.FollowUps)
 	}
@@ -210,18 +225,26 @@ func (s *Source) verifyImport(ctx context.Context, report Progress) error {
 	delete(regions, "")
 	s.Regions = slices.Sorted(maps.Keys(regions))
 	s.ID = idOf(s.files[0].sum)
+	// The cluster adds regions and raises versions, and its backups must still restore.
+	if regions, version := api.MaxInherited/2, uint64(api.MaxVersion/2); len(s.Regions) > regions || s.HighestVersion > version {
+		return fmt.Errorf("an import may name %d regions, and have versions up to %d", regions, version)
+	}
 	return nil
 }
 
 // Each yields every object. It yields nothing that differs from what was verified.
 func (s *Source) Each(ctx context.Context, yield func(*jsonl.Object) error) error {
-	return s.eachLine(ctx, func(line []byte) error {
+	return s.eachLine(ctx, parsed(yield))
+}
+
+func parsed(yield func(*jsonl.Object) error) func([]byte) error {
+	return func(line []byte) error {
 		o, err := jsonl.Parse(line)
 		if err != nil {
 			return err
 		}
 		return yield(o)
-	})
+	}
 }
 
 func (s *Source) eachLine(ctx context.Context, yield func([]byte) error) error {
@@ -276,8 +299,11 @@ func (f *file) scan(ctx context.Context, r io.Reader, yield func([]byte) error) 
 			err = yield(lines.Bytes())
 		}
 	}
+	if errors.Is(lines.Err(), bufio.ErrTooLong) {
+		return fmt.Errorf("%s, line %d: a line has at most %d bytes", f.name, number+1, jsonl.MaxBatch)
+	}
 	if err := errors.Join(err, lines.Err()); err != nil {
 		return fmt.Errorf("%s, line %d: %w", f.name, number, err)
 	}
-	return nil
+	return context.Cause(ctx)
 }

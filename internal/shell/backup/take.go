@@ -1,8 +1,8 @@
 // Package backup is the work of `fletch backup` and `fletch restore`: it moves a cut between a
 // cluster and a folder or a bucket. The package of the same name in the core says what a cut is.
 //
-// It promises that a backup either is whole or lacks its list of checksums, and that a restore has
-// read and checked all of its source before it sends the cluster anything.
+// It promises that a backup either has passed the checks of a restore or lacks its list of checksums,
+// and that a restore has read and checked all of its source before it sends the cluster anything.
 package backup
 
 import (

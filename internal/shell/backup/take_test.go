@@ -113,8 +113,9 @@ func TestAnOldProgramNeitherTakesNorReadsTheBackupOfANewerCluster(t *testing.T) 
 		t.Errorf("taking it: %v", err)
 	}
 	dir := t.TempDir()
-	_, err = newWriter(t.Context(), folder(dir), &Manifest{RestoreSpec: client.RestoreSpec{ClusterVersion: newer.ClusterVersion}}).finish(nil)
-	must(t, err)
+	manifest := fmt.Appendf(nil, `{"format": %d, "cluster_version": %d}`, Format, newer.ClusterVersion)
+	must(t, folder(dir).Put(t.Context(), manifestName, manifest))
+	must(t, folder(dir).Put(t.Context(), sumsName, []byte(sumOf(manifest)+"  "+manifestName)))
 	if _, err := Verify(t.Context(), dir, nil); !errors.Is(err, format.ErrTooOld) {
 		t.Errorf("reading it: %v", err)
 	}

@@ -4,6 +4,7 @@ package jsonl
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -115,6 +116,9 @@ func Parse(text []byte) (*Object, error) {
 	case len(o.Value) > 0 && o.Key.Reserved():
 		return nil, fmt.Errorf("%s is a name that only Fletch may use", o.Key)
 	}
+	if err := CheckDepth(o.Value); err != nil {
+		return nil, fmt.Errorf("%s: %w", o.Key, err)
+	}
 	for i := range l.FollowUps {
 		f, err := l.FollowUps[i].parse()
 		if err == nil && slices.ContainsFunc(o.FollowUps, func(other *object.FollowUp) bool { return other.ID == f.ID }) {
@@ -150,13 +154,13 @@ func (d *followUp) parse() (*object.FollowUp, error) {
 		return nil, fmt.Errorf("its value or its arguments have over %d bytes", object.MaxFollowUpValue)
 	case d.Endpoint != "" && d.Procedure == "":
 		f.Message = &object.Message{Endpoint: d.Endpoint, Value: compact(d.Value)}
-		return f, nil
+		return f, CheckDepth(f.Message.Value)
 	case d.Endpoint != "" || !dotted || d.Allowance == 0 || d.Allowance > object.FullAllowance:
 		return nil, errors.New("it needs either an endpoint, or a procedure and an allowance")
 	}
 	f.Call = &object.Call{Module: module, Function: function, Args: compact(d.Args)}
 	f.Keys, f.Writes = slices.Concat(d.Write, d.Read), uint8(len(d.Write))
-	return f, checkKeys(f.Keys)
+	return f, cmp.Or(checkKeys(f.Keys), CheckDepth(f.Call.Args))
 }
 
 func checkKeys(keys []object.Key) error {
