@@ -29,3 +29,27 @@ receipts are. All four now use `object.Dates`.
 No design with bounded memory can both forget an ID and tell it from a fresh one of the same date. So when the wrong dates truly come, an object answers
 410 for the span whose receipts it dropped during the fault: two minutes, in the example. Receipts that had not expired by the repair are simply kept until then.
 Clocks that were wrong when the cluster was founded are believed.
+
+## A minority of wrong clocks, while others are silent
+A shelf's time was the median of the clocks that its leader had heard in the last second. With two of five wrong and a third restarting, the wrong ones decided. A directed
+story had a call run 57 s early, and another a day late. The simulator had excused every fault of more than one clock, and did not look at the time from which a delay was counted.
+
+If *k* of *n* voters are heard, and most of the *n* are right, the true time is between the two clocks that have a majority of *n* at or beyond them. With all heard, both are the median.
+The question is what to do while they are far apart. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Date by the later bound, and run by the earlier | Never early, but a day late if the wrong clocks are a day fast |
+| Know no time until the bounds meet | One wrong clock would stop every procedure with a `ctx` for as long as a region is lost |
+| Remember each silent voter's last reading | It would do for the stories that found the bug. But a new leader has no readings, and the old leader is the likeliest voter to be silent |
+| Choose by the atlas's known time | That lags by up to two minutes after a restart, and by weeks after a long outage |
+| Take the clock nearest to the last known time | It would follow a single clock that drifts away slowly, and a follower that had been paused could choose a slow one |
+| **Take the median of those within 2 s of the last known time, which leaders tell their followers. If there is none, know no time** | Chosen |
+
+The 2 s are those after which a leader without answers steps down, so no reading is older. A write needs only the later bound, so clocks cannot stop those that use no `ctx`.
+
+Each proxy had a second estimate, for IDs, tokens and certificates: the median of the regions that it had heard in the last 2 s. It had the same flaw, and was an hour off
+with one region of three slow and another cut off. It is now the median of the times of the proxy's groups, which needs no table of peers or regions. A backup's markers
+go by each leader's own clock, as before: a median lags by more than the 10 ms that they need.
+
+The simulator now has the fault `wrong-minority`, and checks every `ctx.now` of its jobs against the true time.

@@ -20,9 +20,12 @@ const clockError = 200 * time.Millisecond
 //
 //   - a follow-up is scheduled in the entry that has its maker's receipt, and in no other;
 //   - a call has its receipt in the entry that removes it, and ran no earlier than it was due;
+//   - the time from which a call's delay was counted, its maker's ctx.now, was right;
 //   - nothing else removes one, but the delivery of a message or an operator's request.
 type followUpLedger struct {
 	byID map[object.OpID]*tracked
+	// asked has the time when a client first sent each operation that may make some.
+	asked map[object.OpID]time.Duration
 	// runs has a record of each call that has run, for the history.
 	runs []history.Record
 	// restored has those of a backup that is being restored, whose makers ran elsewhere.
@@ -104,10 +107,14 @@ func (c *Cluster) checkReceipt(id object.OpID, owed, finished map[object.OpID]bo
 		}
 		delete(owed, f.ID)
 	}
+	if asked, known := c.followUps.asked[id]; known {
+		c.checkNow(id, outcome.Context, asked)
+	}
 	t := c.followUps.byID[id]
 	if t == nil {
 		return
 	}
+	c.checkNow(id, outcome.Context, t.since)
 	early := c.Wall()+millis(clockError) < t.Due() && !c.clocks.misledSince(t.since)
 	switch {
 	case !finished[id] || t.ended:
@@ -119,6 +126,15 @@ func (c *Cluster) checkReceipt(id object.OpID, owed, finished map[object.OpID]bo
 	t.ended = true
 	c.clocks.noteID(t.Due(), c.Wall(), c.now)
 	c.followUps.runs = append(c.followUps.runs, history.Record{Op: *t.Operation(), Sent: t.since, Outcome: outcome})
+}
+
+// checkNow takes the context of a call that has run since some time, or nil if it has not used that.
+func (c *Cluster) checkNow(id object.OpID, ctx *object.Context, since time.Duration) {
+	slip := millis(clockSlip + clockError)
+	earliest, latest := c.Wall()-millis(c.now-since), c.Wall()
+	if ctx != nil && !c.clocks.misledSince(since) && (ctx.Now < earliest-slip || ctx.Now > latest+slip) {
+		violate("call %v was told that the time is %d, and in truth ran between %d and %d", id, ctx.Now, earliest, latest)
+	}
 }
 
 // records is the calls that have run, as if they were answered now. Nobody was told any

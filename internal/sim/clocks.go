@@ -16,8 +16,11 @@ const promisedDrift = 47_600
 // clockMemory is how long proxies may go by a wall clock as they last heard it.
 const clockMemory = 5 * time.Second
 
-// wallClocks is what may be concluded from the wall clocks that are or were wrong. One
-// wrong clock excuses nothing. Several may outvote the right ones: receipts may then
+// clockSlip is how far docs/guarantees.md lets a shelf's time be off while most of its clocks are right.
+const clockSlip = 2 * time.Second
+
+// wallClocks is what may be concluded from the wall clocks that are or were wrong. A minority of
+// each shelf's excuses nothing. More may outvote the right ones: receipts may then
 // expire early, and IDs seem to come from the future.
 type wallClocks struct {
 	// outvoted is the last time at which wrong clocks may have been a majority: never while they may be.
@@ -81,6 +84,39 @@ func (n *nemesis) jumpClock() {
 	n.skewed = true
 	n.awhile(func() {
 		m.SetWallError(0)
+		n.later(clockMemory, func() { n.skewed = false })
+	})
+}
+
+// misleadMinority puts as many of a shelf's clocks wrong as the others can outvote, and then
+// silences some of those others.
+func (n *nemesis) misleadMinority() {
+	var voters []*Machine
+	for _, id := range pick(n.rng, n.atlas.Shelves...).Voters {
+		voters = append(voters, n.MachineOf(id))
+	}
+	most := n.plan.Settings.Replicas / 2
+	if n.skewed || len(voters) < n.plan.Settings.Replicas {
+		return
+	}
+	n.rng.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+	wrong, silent := voters[:most], voters[most:most+n.rng.count(1, most)]
+	wrongBy := pick[time.Duration](n.rng, -1, 1) * n.rng.scale(5*clockSlip, year)
+	for _, m := range wrong {
+		m.SetWallError(wrongBy)
+	}
+	n.skewed = true
+	n.later(n.rng.between(0, time.Second), func() {
+		if n.rng.chance(0.5) {
+			n.crash(silent...)
+		} else {
+			n.isolate(silent)
+		}
+	})
+	n.hold(n.rng.between(0, n.plan.Length), func() {
+		for _, m := range wrong {
+			m.SetWallError(0)
+		}
 		n.later(clockMemory, func() { n.skewed = false })
 	})
 }

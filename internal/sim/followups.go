@@ -66,6 +66,7 @@ type jobs struct {
 func newJobs(cs *clients, seed uint64) *jobs {
 	j := &jobs{clients: cs, draw: newRng(seed, followUpStream), retries: map[object.OpID]int{}}
 	cs.cluster.Endpoint = j.receive
+	cs.cluster.followUps.asked = map[object.OpID]time.Duration{}
 	return j
 }
 
@@ -81,7 +82,9 @@ func (j *jobs) start(count int, length time.Duration) {
 func (j *jobs) submit() {
 	first := j.newJob(j.key(), 0)
 	args, _ := json.Marshal(first)
-	j.send(&object.Operation{ID: j.newID(), Keys: first.Keys, Writes: uint8(first.Writes), Call: &object.Call{Module: jobsModule, Function: "run", Args: args}})
+	id := j.newID()
+	j.cluster.followUps.asked[id] = j.cluster.now
+	j.send(&object.Operation{ID: id, Keys: first.Keys, Writes: uint8(first.Writes), Call: &object.Call{Module: jobsModule, Function: "run", Args: args}})
 }
 
 // newJob draws one with all its descendants. Half of those name their maker's first key.

@@ -144,6 +144,9 @@ func DrawWith(seed uint64, lowThresholds bool) Plan {
 	p.Load.Watchers = pick(newRng(seed, watchPlanStream), 0, 0, 3, 12)
 	p.Load.Users = pick(newRng(seed, userPlanStream), 0, 0, 0, 40)
 	p.Load.FollowUps = pick(newRng(seed, followUpPlanStream), 0, 0, 0, 15, 80)
+	if p.Load.FollowUps > 0 && newRng(seed, clockPlanStream).chance(0.35) {
+		p.Faults = append(p.Faults, slices.Repeat([]Fault{"wrong-minority"}, len(p.Faults)/3+1)...)
+	}
 	if d := newRng(seed, backupPlanStream); d.chance(0.35) {
 		p.Load.Backups = pick(d, 1, 3, 8)
 		p.Restores = d.chance(0.25)

@@ -34,6 +34,7 @@ const (
 	upgradePlanStream
 	lowPlanStream
 	thresholdStream
+	clockPlanStream
 )
 
 func newRng(seed, stream uint64) rng {

@@ -66,7 +66,8 @@ func (x *runner) attempt(r *wire.OpRequest, w *Waiter, complete bool) (ended boo
 			x.answerNoReceipt(r)
 			return true
 		}
-		if wall, known := x.Leader.Wall(); !known || r.Op.ID.Time() > wall+object.MaxLead {
+		// Clocks that disagree must not stop writes, and the latest that it may be will do here.
+		if latest, _ := x.Leader.Wall(); r.Op.ID.Time() > latest+object.MaxLead {
 			return false
 		}
 	}

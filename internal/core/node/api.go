@@ -176,7 +176,7 @@ type Stats struct {
 	Gone   bool   // it has left or been removed, and should exit
 	// Outdated is set if the cluster has gone on to a version that this build cannot read. It should exit.
 	Outdated error
-	// Wall is the cluster's time: the median of the clocks that this proxy hears.
+	// Wall is the cluster's time: the median of the times of the groups that have a replica here.
 	Wall object.Millis
 
 	// Fitness is the proxy's fitness to lead, and Symptom why that is not fitness.Fit.

@@ -237,7 +237,7 @@ func (n *Node) tick() {
 	if n.heartbeat.reportDue() {
 		n.heartbeat.report(n.replicas.reports(), n.calls.review(), n.host.DiskLags())
 	}
-	n.clocks.tick(n.clock.Wall)
+	n.clocks.tick(n.replicas.times())
 	if n.heartbeat.cutOff() {
 		n.origin.CutOff()
 		n.replicas.resetWatchdogs()

@@ -79,14 +79,13 @@ func (r readiness) vetRegion(key object.Key) *object.Outcome {
 // vetDate refuses an operation whose ID is dated in the future, or returns nil.
 //
 // Clients do not retry Invalid, so that is said only if the client's clock is surely at fault.
-// Three regions must have been heard, so that one slow clock cannot be the reason. And late
-// messages make other clocks seem slow, which only a leader can rule out, for its followers.
+// Late messages make other clocks seem slow, which only a leader can rule out, for its followers.
 // So aheadOfVoters must also find the time to be ahead of a group that is led here.
 func vetDate(id object.OpID, clocks *clockSync, aheadOfVoters func(object.Millis) bool) *object.Outcome {
 	switch {
 	case id.Time() <= clocks.latest()+object.MaxLead:
 		return nil
-	case clocks.regions < atlas.MinRegions || !aheadOfVoters(id.Time()-object.MaxLead):
+	case !aheadOfVoters(id.Time() - object.MaxLead):
 		return refusal(object.Unavailable, "the operation ID seems dated in the future, but this proxy hears too few clocks to tell")
 	}
 	return refusal(object.Invalid, "the operation ID is dated in the future; check the client's clock")

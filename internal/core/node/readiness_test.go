@@ -32,14 +32,14 @@ func TestARequestIsRefusedWithItsReason(t *testing.T) {
 }
 
 func TestAFutureIDIsInvalidOnlyIfTheClientIsSurelyAtFault(t *testing.T) {
-	threeRegions, twoRegions := hearing(newFixture(), noon, 0, noon, 0, noon), hearing(newFixture(), noon, 0, noon)
+	clocks := hearing(newFixture(), noon)
 	yes, no := func(object.Millis) bool { return true }, func(object.Millis) bool { return false }
-	if got := vetDate(object.NewOpID(noon+object.MaxLead, 1, 2), threeRegions, yes); got != nil {
+	if got := vetDate(object.NewOpID(noon+object.MaxLead, 1, 2), clocks, yes); got != nil {
 		t.Errorf("an ID within the allowed lead gets %v", got)
 	}
 	future := object.NewOpID(noon+hour, 1, 2)
-	got := []object.Status{vetDate(future, threeRegions, yes).Status, vetDate(future, threeRegions, no).Status, vetDate(future, twoRegions, yes).Status}
-	if want := []object.Status{object.Invalid, object.Unavailable, object.Unavailable}; !slices.Equal(got, want) {
+	got := []object.Status{vetDate(future, clocks, yes).Status, vetDate(future, clocks, no).Status}
+	if want := []object.Status{object.Invalid, object.Unavailable}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

@@ -14,7 +14,6 @@ func (n *Node) Receive(from object.ProxyID, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *replica.Message:
-		n.clocks.hear(from, m.Wall)
 		n.replicas.onRaft(from, m)
 	case wire.KeyRouted:
 		if !n.router.Duplicate(from, m.Routing()) {

@@ -7,6 +7,10 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
+// clockSlack is how far apart right clocks may seem, since a reading is as old as its message.
+// A leader whose answers take longer than this steps down.
+const clockSlack = abandonedAfter
+
 // Epoch is what a wall clock showed when this proxy's monotonic clock showed zero. Unlike
 // a plain reading it does not age, so clocks that were read at different times can be compared.
 type Epoch object.Millis
@@ -26,4 +30,65 @@ func (e Epoch) At(now time.Duration) object.Millis {
 func Median(clocks []Epoch) (early, late Epoch) {
 	slices.Sort(clocks)
 	return clocks[(len(clocks)-1)/2], clocks[len(clocks)/2]
+}
+
+func (e Epoch) near(other Epoch) bool {
+	return max(e-other, other-e) <= Epoch(clockSlack.Milliseconds())
+}
+
+// reading is a clock as it was last heard. The zero value is one that never was.
+type reading struct {
+	epoch Epoch
+	at    time.Duration
+}
+
+func (r *reading) set(wall object.Millis, now time.Duration) { *r = reading{EpochOf(wall, now), now} }
+
+func (r *reading) fresh(now time.Duration) bool { return r.at != 0 && now-r.at < silence }
+
+// Epoch is the group's time, if this replica has lately known it: as leader, or from its leader.
+func (g *Group) Epoch() (e Epoch, known bool) {
+	if !g.time.fresh(g.host.Now) {
+		return 0, false
+	}
+	return g.time.epoch, true
+}
+
+// Wall is the group's time: the median of all its voters' wall clocks, which a minority of wrong
+// ones cannot move. Only a leader that has lately heard most of them can know it.
+//
+// While some voters are silent, the wrong clocks may be most of the rest. So if the clocks that
+// could be the median disagree, only those count that agree with the time as it was last known.
+// If none does, the time is not known, and wall is the latest that it may be.
+func (g *Group) Wall() (wall object.Millis, known bool) {
+	now, majority := g.host.Now, len(g.config.Voters)/2+1
+	heard := g.voterClocks(make([]Epoch, 0, 8))
+	if len(heard) < majority {
+		return 0, false
+	}
+	slices.Sort(heard)
+	possible := heard[len(heard)-majority : majority]
+	if latest := possible[len(possible)-1]; !latest.near(possible[0]) {
+		possible = slices.DeleteFunc(possible, func(e Epoch) bool { return !e.near(g.time.epoch) })
+		if len(possible) == 0 {
+			return latest.At(now), false
+		}
+	}
+	median, _ := Median(possible)
+	return median.At(now), true
+}
+
+// voterClocks appends the clocks that a leader has lately heard, and its own.
+func (g *Group) voterClocks(clocks []Epoch) []Epoch {
+	if g.lead == nil {
+		return clocks
+	}
+	for _, id := range g.config.Voters {
+		if id == g.host.Self {
+			clocks = append(clocks, EpochOf(g.host.Wall, g.host.Now))
+		} else if f := g.lead.followers[id]; f != nil && f.clock.fresh(g.host.Now) {
+			clocks = append(clocks, f.clock.epoch)
+		}
+	}
+	return clocks
 }

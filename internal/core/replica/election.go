@@ -185,7 +185,7 @@ func (g *Group) hearCandidate(from object.ProxyID, m *Message, in *raftpb.Messag
 	g.learnCommit(from, m)
 	if term := g.raft.BasicStatus().GetTerm(); m.Unsure != 0 && m.Term <= term {
 		// It may have won this term before, and forgotten. Raft would vote for it again.
-		g.host.Send(from, &Message{Group: g.id, Type: m.Type + 1, Term: term, Reject: true, Wall: g.host.Wall})
+		g.host.Send(from, &Message{Group: g.id, Type: m.Type + 1, Term: term, Reject: true})
 		return
 	}
 	g.voteRequests[voteRequest{from, m.Type}] = Rejoin{For: m.Unsure, Index: m.Term}

@@ -45,6 +45,7 @@ type Group struct {
 	rollCall    rollCall
 	unsureState unsureState
 	release     release
+	time        reading // the group's, as this replica last knew it
 	// voteRequests has the incarnation and term of each candidate's latest request.
 	voteRequests map[voteRequest]Rejoin
 }
@@ -338,7 +339,7 @@ func (g *Group) respond(responses []*raftpb.Message) {
 		case m.GetTo() != uint64(g.host.Self):
 			g.send(m)
 		case kind == raftpb.MsgAppResp:
-			g.hearFollower(g.host.Self, &Message{Term: m.GetTerm(), Index: m.GetIndex(), Wall: g.host.Wall, Unsure: g.unsure()}, m)
+			g.hearFollower(g.host.Self, &Message{Term: m.GetTerm(), Index: m.GetIndex(), Unsure: g.unsure()}, m)
 		case kind == raftpb.MsgVoteResp, kind == raftpb.MsgPreVoteResp:
 			g.hearVoter(m, g.unsureState.cleared)
 		default:
@@ -370,7 +371,6 @@ func (g *Group) send(m *raftpb.Message) {
 		return
 	}
 	to, out := object.ProxyID(m.GetTo()), fromRaftMessage(g.id, m)
-	out.Wall = g.host.Wall
 	out.Unsure = g.unsure()
 	out.Lagging = g.host.DiskLags()
 	out.Fitness = g.host.Fitness

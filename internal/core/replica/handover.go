@@ -112,7 +112,7 @@ func (g *Group) continueHandover() {
 func (g *Group) inviteUnacknowledged() {
 	to, last := g.lead.transferee, g.log.last()
 	if p := g.progress(to); p.Match < last && p.Next > last {
-		g.host.Send(to, &Message{Group: g.id, Type: uint8(raftpb.MsgTimeoutNow), Term: g.lead.term, Wall: g.host.Wall})
+		g.host.Send(to, &Message{Group: g.id, Type: uint8(raftpb.MsgTimeoutNow), Term: g.lead.term})
 	}
 }
 

@@ -17,8 +17,6 @@ const (
 	heartbeatEvery = 200 * time.Millisecond
 	// silence is how long a follower may not answer and still count as healthy.
 	silence = time.Second
-	// clockAge is the longest round trip after which a follower's wall clock is believed.
-	clockAge = 10 * time.Second
 	// abandonedAfter is how long a leader goes on without hearing a quorum.
 	abandonedAfter = 2 * time.Second
 	// snapshotTimeout is how long a first snapshot may take, beyond the time of its
@@ -65,7 +63,7 @@ type leadership struct {
 type follower struct {
 	heard     time.Duration
 	goodSince time.Duration // since when it has been sure, prompt and caught up; 0 if it is not
-	epoch     Epoch         // of its wall clock; 0 until it is known
+	clock     reading       // of its wall clock
 
 	lagging   bool // its disk is slow
 	pressure  budget.Pressure
@@ -149,6 +147,7 @@ func (g *Group) addressFollower(to object.ProxyID, m *raftpb.Message, out *Messa
 		f.appendedAt = now
 	}
 	out.Stamp = now
+	out.Epoch, _ = g.Epoch()
 	out.Fragile = g.lead.fragile
 	if f.unsure != 0 && g.vote.Commit >= f.rejoinIndex {
 		out.Rejoin = Rejoin{f.unsure, f.rejoinIndex}
@@ -165,8 +164,8 @@ func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message
 	}
 	f, sure := g.lead.follower(from), m.Unsure == 0
 	f.heard = g.host.Now
-	if g.host.Now-m.Stamp < clockAge {
-		f.epoch = EpochOf(m.Wall, g.host.Now)
+	if late := uint64(m.Stamp) < f.stamp.any || g.host.Now-m.Stamp > clockSlack; m.Wall != 0 && !late {
+		f.clock.set(m.Wall, g.host.Now)
 	}
 	f.lagging = m.Lagging
 	if f.fitness != m.Fitness {
@@ -243,6 +242,9 @@ func (g *Group) tickLeader() {
 		g.examine(id, l.follower(id))
 	}
 	l.fragile = g.lacksSpareVoter()
+	if wall, known := g.Wall(); known {
+		g.time.set(wall, now)
+	}
 	g.planPacing()
 	g.raft.Tick()
 	g.countUnsureAcks(0)
@@ -328,25 +330,4 @@ func (g *Group) Health() Health {
 		Changing: len(g.config.Outgoing)+len(g.config.Learners) > 0 || !g.configSettled(),
 		Plan:     g.config.Plan,
 	}
-}
-
-// Wall is the median of the voters' wall clocks, which no one clock can move far.
-// Only a leader that has lately heard most of them knows it.
-func (g *Group) Wall() (wall object.Millis, known bool) {
-	if g.lead == nil {
-		return 0, false
-	}
-	epochs := make([]Epoch, 0, 8)
-	for _, id := range g.config.Voters {
-		if id == g.host.Self {
-			epochs = append(epochs, EpochOf(g.host.Wall, g.host.Now))
-		} else if f := g.lead.followers[id]; f != nil && f.epoch != 0 && g.host.Now-f.heard < silence {
-			epochs = append(epochs, f.epoch)
-		}
-	}
-	if len(epochs) <= len(g.config.Voters)/2 {
-		return 0, false
-	}
-	median, _ := Median(epochs)
-	return median.At(g.host.Now), true
 }

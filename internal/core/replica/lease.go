@@ -69,6 +69,9 @@ func (g *Group) hearLeader(from object.ProxyID, m *Message, in *raftpb.Message) 
 		}
 		g.promise.cadence.note(g.host.Now - g.promise.at)
 		g.promise.at = g.host.Now
+		if m.Epoch != 0 && m.Stamp > g.promise.stamp {
+			g.time.set(m.Epoch.At(m.Stamp), g.host.Now)
+		}
 		g.promise.stamp = max(g.promise.stamp, m.Stamp)
 		if len(m.Entries) > 0 {
 			g.promise.syncDelay = min(m.SyncDelay, maxSyncDelay)
@@ -93,6 +96,7 @@ func (g *Group) addressLeader(to object.ProxyID, m *raftpb.Message, out *Message
 		return
 	}
 	out.Stamp = g.promise.stamp
+	out.Wall = g.host.Wall
 	if g.promise.syncDelay > 0 {
 		out.SyncDelay = max(g.host.drainedAt-g.promise.at, 0)
 	}

@@ -12,6 +12,7 @@ import (
 //msgp:replace budget.Pressure with:uint8
 //msgp:replace fitness.Level with:uint8
 //msgp:replace fitness.Load with:uint8
+//msgp:replace Epoch with:int64
 //msgp:tuple Message Rejoin
 
 // Incarnation tells one run of a proxy's process from all others. It is random
@@ -41,8 +42,10 @@ type Message struct {
 	// SyncDelay, from a leader, is how long the follower may put off its sync. From
 	// a follower, it is how long that was put off since it got Stamp.
 	SyncDelay time.Duration
-	// Wall is the sender's wall clock.
+	// Wall, from a follower, is its wall clock.
 	Wall object.Millis
+	// Epoch, from a leader, turns Stamp into the group's time. It is 0 if that is not known.
+	Epoch Epoch
 	// Unsure is set while the sender cannot know that its disk is current.
 	Unsure Incarnation
 	Rejoin Rejoin

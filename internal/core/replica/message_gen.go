@@ -39,8 +39,8 @@ func (z Incarnation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -79,6 +79,7 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Wall")
 		return
 	}
+	o = msgp.AppendInt64(o, int64(z.Epoch))
 	o = msgp.AppendUint64(o, uint64(z.Unsure))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -101,8 +102,8 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 23 {
-		err = msgp.ArrayError{Wanted: 23, Got: zb0001}
+	if zb0001 != 24 {
+		err = msgp.ArrayError{Wanted: 24, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -205,32 +206,41 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0003 int64
+		zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		z.Epoch = Epoch(zb0003)
+	}
+	{
+		var zb0004 uint64
+		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Unsure")
 			return
 		}
-		z.Unsure = Incarnation(zb0003)
+		z.Unsure = Incarnation(zb0004)
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Rejoin")
 		return
 	}
-	if zb0004 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+	if zb0005 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0005}
 		return
 	}
 	{
-		var zb0005 uint64
-		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0006 uint64
+		zb0006, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Rejoin", "For")
 			return
 		}
-		z.Rejoin.For = Incarnation(zb0005)
+		z.Rejoin.For = Incarnation(zb0006)
 	}
 	z.Rejoin.Index, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
@@ -243,31 +253,31 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	{
-		var zb0006 uint8
-		zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+		var zb0007 uint8
+		zb0007, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Fitness")
 			return
 		}
-		z.Fitness = fitness.Level(zb0006)
-	}
-	{
-		var zb0007 uint8
-		zb0007, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Load")
-			return
-		}
-		z.Load = fitness.Load(zb0007)
+		z.Fitness = fitness.Level(zb0007)
 	}
 	{
 		var zb0008 uint8
 		zb0008, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Load")
+			return
+		}
+		z.Load = fitness.Load(zb0008)
+	}
+	{
+		var zb0009 uint8
+		zb0009, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
 			err = msgp.WrapError(err, "Pressure")
 			return
 		}
-		z.Pressure = budget.Pressure(zb0008)
+		z.Pressure = budget.Pressure(zb0009)
 	}
 	z.Fragile, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
@@ -294,7 +304,7 @@ func (z *Message) Msgsize() (s int) {
 	} else {
 		s += z.Snapshot.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + z.Wall.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + z.Wall.Msgsize() + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

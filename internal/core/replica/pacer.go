@@ -167,7 +167,6 @@ func (p *pacer) sendHeld(to object.ProxyID, f *pace) {
 		return
 	}
 	m.Stamp = p.host.Now
-	m.Wall = p.host.Wall
 	m.SyncDelay = p.syncDelay(f)
 	f.held = nil
 	f.heldBytes = 0

@@ -52,7 +52,7 @@ func (g *Group) AskRelease(leader object.ProxyID) bool {
 	if g.release.nonce == 0 {
 		g.release.nonce = g.host.Rand.Uint64() | 1
 	}
-	g.host.Send(leader, &Message{Group: g.id, Type: uint8(msgAskRelease), Term: g.raft.BasicStatus().GetTerm(), Index: g.release.nonce, Wall: g.host.Wall})
+	g.host.Send(leader, &Message{Group: g.id, Type: uint8(msgAskRelease), Term: g.raft.BasicStatus().GetTerm(), Index: g.release.nonce})
 	return true
 }
 
@@ -62,7 +62,7 @@ func (g *Group) hearReleaseRequest(from object.ProxyID, m *Message) {
 	case m.Term > g.lead.term:
 		g.campaignAgain() // the replica reached a later term before it was let go, and would ignore an answer from this one
 	default:
-		g.host.Send(from, &Message{Group: g.id, Type: uint8(msgRelease), Term: g.lead.term, Index: m.Index, Commit: g.applied, Wall: g.host.Wall})
+		g.host.Send(from, &Message{Group: g.id, Type: uint8(msgRelease), Term: g.lead.term, Index: m.Index, Commit: g.applied})
 	}
 }
 

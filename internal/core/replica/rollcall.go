@@ -26,7 +26,7 @@ func (g *Group) callRoll() {
 	g.rollCall.sentAt = now
 	for _, id := range g.config.Members() {
 		if id != g.host.Self {
-			g.host.Send(id, &Message{Group: g.id, Type: uint8(msgLeaderless), Term: g.vote.Term, Wall: g.host.Wall})
+			g.host.Send(id, &Message{Group: g.id, Type: uint8(msgLeaderless), Term: g.vote.Term})
 		}
 	}
 }

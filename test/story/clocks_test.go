@@ -1,0 +1,210 @@
+package story_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+const timerSource = `
+def set(objects, args, ctx):
+    objects[0].value = "waiting"
+    ctx.later(args, "timer.ring", write=[objects[0].key])
+
+def ring(objects, args):
+    objects[0].value = "rung"
+`
+
+// Most of the shelf's clocks are right throughout, but not most of those that its leader hears.
+func TestKnownBugACallIsNotEarlyWhileMostClocksAreRight(t *testing.T) {
+	voters := func(s *story.Stage, regions ...string) (found []*sim.Machine) {
+		for _, id := range s.Atlas().Shelf(s.Shelf("osaka-2")).Voters {
+			if m := s.MachineOf(id); slices.Contains(regions, m.Region) {
+				found = append(found, m)
+			}
+		}
+		return found
+	}
+	set := func(s *story.Stage, key object.Key, seconds int) (due time.Duration) {
+		due = s.Now() + time.Duration(seconds)*time.Second
+		mustSucceed(s, callProcedure(s, "osaka-2", "timer.set", seconds, []string{string(key)}))
+		return due
+	}
+	check := func(s *story.Stage, key object.Key, due time.Duration) {
+		s.T.Helper()
+		s.Advance(3 * time.Second)
+		if got := s.Succeeded(s.Get("osaka-2", key)).Outcome.Got[0].JSON; string(got) != `"waiting"` {
+			s.T.Errorf("the call has run, and is due only in %v", (due - s.Now()).Round(time.Second))
+		}
+	}
+	for name, replicas := range map[string]int{"two of five are slow, and a third restarts": 5, "one of three is slow, and another restarts": 3} {
+		t.Run(name, func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				s.Deploy("osaka-1", "timer", timerSource)
+				key, restarts := s.Create("osaka-2"), voters(s, "seoul")[0]
+				for _, m := range voters(s, "tokyo") {
+					m.SetWallError(-58 * time.Second)
+				}
+				restarts.Kill()
+				s.Advance(2 * time.Second)
+				due := set(s, key, 60)
+				restarts.Restart()
+				check(s, key, due)
+			}, func(settings *atlas.Settings) { settings.Replicas = replicas })
+		})
+	}
+	t.Run("nor a day late", func(t *testing.T) {
+		story.Run(t, func(s *story.Stage) {
+			s.Deploy("osaka-1", "timer", timerSource)
+			key := s.Create("osaka-2")
+			for _, m := range voters(s, "osaka") {
+				m.SetWallError(24 * time.Hour)
+			}
+			heal := s.Isolate(voters(s, "tokyo")...)
+			s.Advance(2 * time.Second)
+			set(s, key, 0)
+			heal()
+			for _, m := range voters(s, "osaka") {
+				m.SetWallError(0)
+			}
+			s.Advance(5 * time.Minute)
+			if page := s.FollowUps("osaka-1", node.FollowUpQuery{Limit: 1}); len(page.Found) > 0 {
+				t.Errorf("5 minutes after all was repaired, a call for 0 s later is due in %v, and the counts are %+v",
+					time.Duration(page.Found[0].FollowUp.Due()-s.Wall())*time.Millisecond, page.Counts)
+			}
+		})
+	})
+	t.Run("two are fast, and two are cut off for two seconds", func(t *testing.T) {
+		story.Run(t, func(s *story.Stage) {
+			s.Deploy("osaka-1", "timer", timerSource)
+			key := s.Create("osaka-2")
+			due := set(s, key, 55)
+			for _, m := range voters(s, "osaka") {
+				m.SetWallError(55 * time.Second)
+			}
+			check(s, key, due) // the median holds so far
+			heal := s.Isolate(voters(s, "tokyo")...)
+			s.Advance(2 * time.Second)
+			heal()
+			check(s, key, due)
+		})
+	})
+}
+
+// othersVoting lists the voters of osaka-2's shelf, but for osaka-2, by region.
+func othersVoting(s *story.Stage) map[string][]*sim.Machine {
+	byRegion := map[string][]*sim.Machine{}
+	for _, id := range s.Atlas().Shelf(s.Shelf("osaka-2")).Voters {
+		if m := s.MachineOf(id); m.Name != "osaka-2" {
+			byRegion[m.Region] = append(byRegion[m.Region], m)
+		}
+	}
+	return byRegion
+}
+
+// ringsOnTime sets a timer of 8 s, and expects it to ring then. It returns how long it took to set.
+func ringsOnTime(s *story.Stage, key object.Key) (took time.Duration) {
+	s.T.Helper()
+	began := s.Now()
+	mustSucceed(s, callProcedure(s, "tokyo-3", "timer.set", 8, []string{string(key)}))
+	took = s.Now() - began
+	s.Advance(6 * time.Second)
+	s.Expect("tokyo-3", key, `"waiting"`)
+	s.Advance(3 * time.Second)
+	s.Expect("tokyo-3", key, `"rung"`)
+	return took
+}
+
+// When the timer is set, two of the three clocks that the new leader has ever heard are wrong.
+func TestANewLeaderKeepsItsShelfsTime(t *testing.T) {
+	for _, wrongBy := range []time.Duration{-30 * time.Second, 30 * time.Second} {
+		t.Run(wrongBy.String(), func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				s.Deploy("osaka-1", "timer", timerSource)
+				key, voters := s.Create("osaka-2"), othersVoting(s)
+				for _, m := range voters["tokyo"] {
+					m.SetWallError(wrongBy)
+				}
+				s.Advance(time.Second)
+				s.Machine("osaka-2").Kill()
+				voters["seoul"][0].Kill()
+				s.Advance(2 * time.Second)
+				s.After(2*time.Second, voters["seoul"][0].Restart)
+				s.After(2*time.Second, s.Machine("osaka-2").Restart)
+				if took := ringsOnTime(s, key); took >= 2*time.Second {
+					t.Errorf("the call has waited %v for the absent voters", took)
+				}
+			})
+		})
+	}
+}
+
+func TestAShelfThatCannotTellTheTimeTakesWritesAndRunsNoCallEarly(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		s.Deploy("osaka-1", "timer", timerSource)
+		key, other, voters := s.Create("osaka-2"), s.Create("osaka-2"), othersVoting(s)
+		for _, m := range voters["tokyo"] {
+			m.SetWallError(-30 * time.Second)
+		}
+		for _, m := range s.Machines() {
+			m.Kill()
+		}
+		absent := voters["seoul"][0]
+		for _, m := range slices.DeleteFunc(s.Machines(), func(m *sim.Machine) bool { return m == absent }) {
+			m.Restart()
+		}
+		s.Advance(4 * time.Second)
+		began := s.Now()
+		s.MustPut("osaka-2", other, "1")
+		if took := s.Now() - began; took > time.Second {
+			t.Errorf("a write has waited for %v", took)
+		}
+		s.After(2*time.Second, absent.Restart)
+		ringsOnTime(s, key)
+	})
+}
+
+// The cluster's time dates the IDs that a proxy makes up, and ends tokens and certificates.
+func TestAProxyKeepsTheClustersTimeWhileItHearsMostlyWrongClocks(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 3, 2)
+	for _, m := range s.In("tokyo") {
+		m.SetWallError(-time.Hour)
+	}
+	s.Advance(time.Second)
+	s.Isolate(s.In("seoul")...)
+	s.Advance(4 * time.Second)
+	expectRightTime(s)
+}
+
+func TestLateCopiesOfMessagesSetNoTimeBack(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 3, 2)
+	for _, answers := range []bool{false, true} { // apart, since a leader's copy draws a fresh answer
+		old := story.Watch(s, func(m story.Sent[*replica.Message]) bool { return (m.Message.Wall != 0) == answers })
+		s.Advance(time.Second)
+		old.End()
+		s.Advance(5 * time.Second)
+		for range 15 {
+			old.Deliver(s)
+			s.Advance(30 * time.Millisecond)
+			expectRightTime(s)
+		}
+	}
+}
+
+func expectRightTime(s *story.Stage) {
+	s.T.Helper()
+	for _, m := range s.Machines() {
+		if off := time.Duration(m.Core().Stats().Wall-s.Wall()) * time.Millisecond; off.Abs() > time.Second {
+			s.T.Fatalf("the time at %s is off by %v", m, off)
+		}
+	}
+}
