@@ -18,6 +18,14 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	return status, err
 }
 
+// RestartStrands is Status, with all that a restart of the proxy would stop in Status.RestartStrands,
+// and without Outages. The proxy asks its fellow voters first, which may take some seconds.
+func (c *Client) RestartStrands(ctx context.Context) (Status, error) {
+	var status Status
+	err := c.do(ctx, &request{method: http.MethodGet, path: "/v1/status?restart=true", serial: true}, &status)
+	return status, err
+}
+
 // Traffic returns the cluster's operations over the last five minutes, oldest first. It goes back
 // no further than the last change of the atlas's leader, and is empty if that is out of reach.
 func (c *Client) Traffic(ctx context.Context) ([]TrafficSample, error) {

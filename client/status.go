@@ -34,11 +34,24 @@ type Status struct {
 	Recovering []uint32 `json:"recovering,omitempty"`
 	// Restore is set in a cluster that has been restored, or is being so.
 	Restore *Restore `json:"restore,omitempty"`
-	// RestartStrands lists the shelves that a restart of the proxy that answered would
-	// strand, because they have no voter to spare. 0 stands for the atlas.
+	// Outages says which shelves have stopped, or whether the atlas has, and what to do. See to them in order.
+	Outages []Outage `json:"outages,omitempty"`
+	// RestartStrands lists the shelves that a restart of the proxy that answered would strand, because they have
+	// no voter to spare. 0 stands for the atlas. Client.RestartStrands also counts those that depend on them.
 	RestartStrands []uint32 `json:"restart_strands,omitempty"`
 	// Traffic is filled in only for ?traffic=true. See Client.Traffic.
 	Traffic []TrafficSample `json:"traffic,omitempty"`
+}
+
+// Outage is the shelves that have stopped for one cause.
+type Outage struct {
+	// Cause is cut_off, unsure_disk, no_quorum, no_permit, no_partner, no_leader or recovering.
+	Cause  string   `json:"cause"`
+	Groups []uint32 `json:"groups"` // shelves, and 0 for the atlas
+	// Problem and Advice are for people. The advice says when the commands are safe to run.
+	Problem  string   `json:"problem"`
+	Advice   string   `json:"advice"`
+	Commands []string `json:"commands,omitempty"`
 }
 
 // TrafficSample is the operations that all proxies answered during five seconds.
@@ -100,7 +113,7 @@ type ShelfStatus struct {
 	// Short is set while the shelf has fewer healthy voters than it should.
 	Short bool `json:"short"`
 	// Stranded is set while it has no holder, and has long had none or has too few
-	// voters up to elect one.
+	// voters up to elect one. In a status that is not complete, it is set for any outage.
 	Stranded bool `json:"stranded"`
 }
 

@@ -3,6 +3,19 @@
 groups:
   - name: fletch
     rules:
+      - alert: FletchOutage
+        # The words are looked up and not kept as labels, so that the minute does not begin again when they change.
+        expr: max by (cause) (fletch_stopped_groups) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            Requests are refused ({{ $labels.cause }}).
+            {{ with printf "topk(1, fletch_stopped_groups{cause='%s'})" $labels.cause | query }}{{ . | first | label "problem" }}{{ end }}
+          action: >-
+            {{ with printf "topk(1, fletch_stopped_groups{cause='%s'})" $labels.cause | query }}{{ . | first | label "cure" }}{{ end }}
+            (`fletch status` has the latest.)
+
       - alert: FletchShelfWithoutHolder
         # With every proxy down there is nothing left to compare.
         expr: sum(fletch_shelves) < min(fletch_planned_shelves) or absent(fletch_shelves)

@@ -11,6 +11,7 @@ tests:
       - {series: 'fletch_shelves{instance="a"}', values: 2x240}
       - {series: 'fletch_planned_shelves{instance="a"}', values: 2x240}
       - {series: 'fletch_short_shelves{instance="a"}', values: 0x240}
+      - {series: 'fletch_stopped_groups{instance="a",cause="no_leader"}', values: 0x239 1}
       - {series: 'fletch_unfit{instance="a",reason="starved"}', values: 0x230 1x4 0x5}
       - {series: 'fletch_elections_total{instance="a"}', values: 0x200 1x40}
       - {series: 'fletch_follow_ups_late{instance="a"}', values: 0x230 900x10}
@@ -118,3 +119,19 @@ tests:
         eval_time: 3m
         exp_samples:
           - {labels: '{alertname="FletchProcedureFailing",procedure="shop.hold"}', value: 1}
+
+  - name: an outage pages once for all proxies, with its cause and its cure, though the words change
+    interval: 1m
+    input_series:
+      - {series: 'fletch_stopped_groups{instance="a",cause="no_quorum"}', values: 0x5}
+      - {series: 'fletch_stopped_groups{instance="a",cause="unsure_disk",problem="Stopped: shelf 1.",cure="Wait."}', values: _ 1 stale}
+      - {series: 'fletch_stopped_groups{instance="a",cause="unsure_disk",problem="Stopped: the atlas, shelf 1.",cure="fletch confirm-disk b"}', values: _ _ 2}
+      - {series: 'fletch_stopped_groups{instance="b",cause="unsure_disk",problem="Stopped: the atlas, shelf 1.",cure="fletch confirm-disk b"}', values: _ _ 2}
+    alert_rule_test:
+      - alertname: FletchOutage
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: page, cause: unsure_disk}
+            exp_annotations:
+              summary: "Requests are refused (unsure_disk). Stopped: the atlas, shelf 1."
+              action: "fletch confirm-disk b (`fletch status` has the latest.)"

@@ -76,6 +76,7 @@ func strandedCluster(t *testing.T) *atomic.Int32 {
 				Complete: true,
 				Proxies:  []client.ProxyStatus{{Name: "a", State: "up", Up: true}, {Name: "b", State: "absent"}},
 				Shelves:  []client.ShelfStatus{{ID: 1, Holder: "a"}, {ID: 7, Region: "osaka", Stranded: true, Voters: []string{"a", "b", "c"}}},
+				Outages:  []client.Outage{{Cause: "no_quorum", Commands: []string{"fletch recover 7"}}},
 			})
 		case "POST /v1/shelves/7/recover":
 			changes.Add(1)
@@ -96,7 +97,8 @@ func strandedCluster(t *testing.T) *atomic.Int32 {
 
 func TestRecoveryTakesAnExplicitWord(t *testing.T) {
 	changes := strandedCluster(t)
-	expectRun(t, "", []string{"status"}, 0, "Shelf 7 in osaka is STRANDED", "a (up), b (absent), c (removed)", "fletch recover")
+	expectRun(t, "", []string{"status"}, 1, "Shelf 7 in osaka is STRANDED", "a (up), b (absent), c (removed)", "fletch recover 7")
+	expectRun(t, "", []string{"status", "--json"}, 1, `"cause":"no_quorum"`)
 	for _, typed := range []string{"", "y\n", "yes\n", "recover shelf 1\n"} {
 		expectRun(t, typed, []string{"recover", "7"}, 1, "may be lost", "nothing was changed")
 	}
@@ -144,4 +146,23 @@ func TestVersion(t *testing.T) {
 	expectRun(t, "", []string{"version"}, 0, stamp)
 	expectRun(t, "", []string{"version", "--json"}, 0, fmt.Sprintf(`"oldest_cluster_version":%d,"newest_cluster_version":%d`, format.Oldest, format.Newest))
 	expectRun(t, "", []string{"--version"}, 0, "fletch version")
+}
+
+func TestAPrintedCommandReachesTheClusterAsStatusDid(t *testing.T) {
+	t.Setenv("FLETCH_URL", "")
+	status := &client.Status{Proxy: "a", Proxies: []client.ProxyStatus{{Name: "a", URL: "https://a", Up: true}, {Name: "b", URL: "https://b", Up: true}}}
+	const confirm, revive = "fletch confirm-disk b --url https://b", "fletch recover 7"
+	for _, c := range []struct {
+		remote        remote
+		command, want string
+	}{
+		{remote{}, confirm, "fletch confirm-disk b --via b"},
+		{remote{manifest: "c.json"}, revive, "fletch recover 7 --cluster c.json --via a"},
+		{remote{urls: "https://a", caFile: "ca.pem"}, confirm, confirm + " --ca ca.pem"},
+		{remote{urls: "https://a", tokenFile: "token"}, revive, "fletch recover 7 --url https://a --token-file token"},
+	} {
+		if have := c.remote.spell(c.command, status); have != c.want {
+			t.Errorf("%q is not %q", have, c.want)
+		}
+	}
 }

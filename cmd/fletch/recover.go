@@ -248,18 +248,23 @@ func newSafeToStop() *cobra.Command {
 		Use:     "safe-to-stop",
 		GroupID: groupOperate,
 		Short:   "Fail if a restart of a proxy would strand a shelf or the atlas",
-		Long:    "Ask one proxy whether all its groups have a voter to spare. It works without the atlas.",
+		Long: `Ask one proxy what would stop if it restarted: the groups that have no voter to spare, and the
+shelves that need those for a permit or as a partner. It works without the atlas's leader.`,
 		Example: "  fletch safe-to-stop --url https://osaka-3.example.net:7100 && systemctl restart fletch",
 		Args:    cobra.NoArgs,
 	}
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, _ []string) error {
-		status, err := c.Status(ctx)
+		status, err := c.RestartStrands(ctx)
 		if err != nil {
 			return err
 		}
 		if len(status.RestartStrands) > 0 {
-			return hinted(fmt.Errorf("a restart of %s would strand %s", status.Proxy, describeGroups(status.RestartStrands)),
-				"bring their missing voters back first; or afterwards run `fletch confirm-disk "+status.Proxy+"`")
+			strands := describeGroups(status.RestartStrands)
+			if !slices.ContainsFunc(status.Shelves, func(s client.ShelfStatus) bool { return !slices.Contains(status.RestartStrands, s.ID) }) {
+				strands += ". That is every shelf, so ALL reads and writes would fail"
+			}
+			return hinted(fmt.Errorf("a restart of %s would strand %s", status.Proxy, strands),
+				"bring the missing voters back first, or replace them; or afterwards run `fletch confirm-disk "+status.Proxy+"`")
 		}
 		return out.line(map[string]string{"safe_to_stop": status.Proxy}, "%s can be restarted", status.Proxy)
 	})

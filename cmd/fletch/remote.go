@@ -94,6 +94,28 @@ func (r *remote) readManifest(config *client.Config) error {
 	return nil
 }
 
+// spell adds the flags with which a command of an outage reaches the cluster as this one has. It goes
+// to the proxy that its --url names, and otherwise to the one that answered.
+func (r *remote) spell(command string, s *client.Status) string {
+	command, url, addressed := strings.Cut(command, " --url ")
+	i := slices.IndexFunc(s.Proxies, func(p client.ProxyStatus) bool {
+		return addressed && p.URL == url && p.Up || !addressed && p.Name == s.Proxy
+	})
+	var via string
+	switch byManifest := r.manifest != "" || r.proxy != "" || cmp.Or(r.urls, os.Getenv("FLETCH_URL")) == ""; {
+	case byManifest && i >= 0:
+		url, via = "", s.Proxies[i].Name
+	case !addressed:
+		url = r.urls
+	}
+	for _, flag := range [][2]string{{"url", url}, {"cluster", r.manifest}, {"via", via}, {"token-file", r.tokenFile}, {"ca", r.caFile}} {
+		if flag[1] != "" {
+			command += " --" + flag[0] + " " + flag[1]
+		}
+	}
+	return command
+}
+
 func (r *remote) trustFile() string { return cmp.Or(r.caFile, os.Getenv("FLETCH_CA")) }
 
 // suggester asks a cluster what a word that has been begun might be.

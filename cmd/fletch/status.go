@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -20,18 +21,54 @@ func newStatus() *cobra.Command {
 		Use:     "status",
 		GroupID: groupOperate,
 		Short:   "Show the proxies, the tree, and any shelves in trouble",
+		Long: `Show the proxies, the tree, and any shelves in trouble. If a shelf or the atlas has stopped, it says
+why and what cures that, and exits with 1. Any proxy can tell, also while the atlas has no leader.`,
 		Example: `  fletch status
   fletch status --json    # with every shelf and round trip`,
 		Args: exactly(0),
 	}
-	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, _ []string) error {
+	var r *remote
+	r = withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, _ []string) error {
 		status, err := c.Status(ctx)
 		if err != nil {
 			return err
 		}
-		return out.print(status, func(w io.Writer) { describeStatus(w, &status) })
+		err = out.print(status, func(w io.Writer) {
+			describeStatus(w, &status)
+			describeOutages(w, &status, r)
+		})
+		return cmp.Or(err, verdict(&status))
 	})
 	return cmd
+}
+
+// verdict is an error while anything is refused because a shelf or the atlas has stopped.
+func verdict(s *client.Status) error {
+	var causes []string
+	for _, o := range s.Outages {
+		causes = append(causes, o.Cause)
+	}
+	switch {
+	case len(causes) > 0:
+		return fmt.Errorf("requests are being refused: %s", strings.Join(causes, ", "))
+	case slices.ContainsFunc(s.Shelves, func(shelf client.ShelfStatus) bool { return shelf.Stranded }):
+		return hinted(errors.New("a shelf is stranded"), "ask again in a few seconds for the cause")
+	case !s.Complete:
+		return hinted(errors.New("the atlas's leader did not answer"), "ask again in a few seconds, or ask another proxy")
+	}
+	return nil
+}
+
+func describeOutages(w io.Writer, s *client.Status, r *remote) {
+	for _, o := range s.Outages {
+		fmt.Fprintf(w, "\nOUTAGE (%s). %s\n%s\n", o.Cause, o.Problem, o.Advice)
+		for _, command := range o.Commands {
+			fmt.Fprintf(w, "    %s\n", r.spell(command, s))
+		}
+	}
+	if len(s.Outages) > 0 {
+		fmt.Fprintln(w, "\nAfter each step, wait ten seconds and run `fletch status` again.")
+	}
 }
 
 // describeStatus ends with what matters most, since 400 proxies scroll by.
@@ -70,7 +107,7 @@ func byRegionAndName(a, b client.ProxyStatus) int {
 func describeHealth(s *client.Status) string {
 	switch {
 	case !s.Complete:
-		return "The atlas's leader did not answer, so this is only what " + s.Proxy + " last heard."
+		return "The atlas's leader did not answer, so this is only what " + s.Proxy + " could find out."
 	case s.Settled:
 		return "Every shelf has its holder and all its voters."
 	default:
@@ -79,12 +116,13 @@ func describeHealth(s *client.Status) string {
 }
 
 func describeTrouble(w io.Writer, s *client.Status) {
-	stranded := false
+	if lost := lostRegions(s); len(lost) > 0 && !s.Settled {
+		fmt.Fprintf(w, "No proxy of %s is up. Restart no other proxy without `fletch safe-to-stop`, and see docs/lost-region.md.\n", strings.Join(lost, " or "))
+	}
 	for _, shelf := range s.Shelves {
 		name := fmt.Sprintf("Shelf %d in %s", shelf.ID, shelf.Region)
 		switch {
 		case shelf.Stranded:
-			stranded = true
 			fmt.Fprintf(w, "%s is STRANDED, and its objects are refused. Its voters: %s.\n", name, describeVoters(s, &shelf))
 		case s.Complete && shelf.Holder == "":
 			fmt.Fprintf(w, "%s has no holder just now. Its voters: %s.\n", name, describeVoters(s, &shelf))
@@ -92,15 +130,20 @@ func describeTrouble(w io.Writer, s *client.Status) {
 			fmt.Fprintf(w, "%s has %d healthy voters of %d.\n", name, len(shelf.Healthy), len(shelf.Voters))
 		}
 	}
-	for _, id := range s.Recovering {
-		fmt.Fprintf(w, "Shelf %d is lost and being recovered; `fletch recover %d` shows how that goes.\n", id, id)
-	}
 	if s.Restore != nil && s.Restore.Stage != "restored" {
 		fmt.Fprintln(w, "A RESTORE has not finished, so the cluster serves nothing. If it was interrupted, run the same `fletch restore` again.")
 	}
-	if stranded {
-		fmt.Fprintln(w, "Bring the voters of a stranded shelf back. If they are gone for good, see `fletch recover --help`.")
+}
+
+// lostRegions lists those that have proxies, of which none is up.
+func lostRegions(s *client.Status) (lost []string) {
+	for _, region := range s.Regions {
+		proxies := slices.DeleteFunc(slices.Clone(s.Proxies), func(p client.ProxyStatus) bool { return p.Region != region.Name })
+		if len(proxies) > 0 && !slices.ContainsFunc(proxies, func(p client.ProxyStatus) bool { return p.Up }) {
+			lost = append(lost, region.Name)
+		}
 	}
+	return lost
 }
 
 func describeVoters(s *client.Status, shelf *client.ShelfStatus) string {

@@ -51,6 +51,7 @@ func newStage(regions []string, size int) *stage {
 		s.atlas.Regions[r].Parent, s.parents[first] = atlas.RegionID(parent), object.ProxyID(parent*size+1)
 	}
 	delete(s.parents, 1)
+	s.atlas.Voters = []object.ProxyID{1}
 	s.clusterStatus.Shelves[size].Hot = []atlas.HotObject{{Key: "stock/1", Rate: 400, Demand: []atlas.Demand{{Region: 0, Rate: 300}, {Region: 2, Rate: 100}}}}
 	return s
 }
@@ -68,6 +69,15 @@ func (s *stage) add(name, region string, shelves object.ShelfID) {
 func (s *stage) Atlas() *atlas.Atlas                        { return s.atlas }
 func (s *stage) Parents() map[object.ProxyID]object.ProxyID { return s.parents }
 func (s *stage) Stats() node.Stats                          { return node.Stats{Ready: true} }
+
+// AskReplicas has every proxy answer, with no replica of the atlas.
+func (s *stage) AskReplicas(ids []object.ProxyID) map[object.ProxyID][]node.ReplicaState {
+	answers := map[object.ProxyID][]node.ReplicaState{}
+	for _, id := range ids {
+		answers[id] = nil
+	}
+	return answers
+}
 
 func (s *stage) Status(time.Duration) *atlas.ClusterStatus {
 	if s.leaderless.Load() {
@@ -175,6 +185,9 @@ func TestTroubleInTheWholeWorld(t *testing.T) {
 	}
 	s.leaderless.Store(true)
 	b.awaitText("#trouble", "out of reach")
+	b.awaitText("#health", "Refusing requests")
+	b.awaitText("#trouble", "Outage (no_quorum). Stopped: the atlas")
+	b.awaitText("#trouble code", "fletch recover-atlas")
 	stop()
 	b.awaitText("#health", "No answer")
 }

@@ -4,7 +4,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -122,4 +127,72 @@ func TestAClusterThatHasLostARegionOutlivesARestartAndItsAtlas(t *testing.T) {
 		return err
 	})
 	expect(t, c.at(other), "kept@osaka", `"before"`)
+}
+
+func TestTheCommandThatStatusPrintsBringsWritesBack(t *testing.T) {
+	t.Parallel()
+	c := start(t, dev.Options{Regions: 3, Proxies: 2, TLS: true, NoDelays: true})
+	status, err := c.Process("osaka-1").Status(within(t))
+	check(t, err)
+	inAtlas := func(region string) []string {
+		return slices.DeleteFunc(slices.Clone(status.AtlasVoters), func(name string) bool { return !strings.HasPrefix(name, region) })
+	}
+	regions := []string{"osaka", "tokyo", "seoul"}
+	slices.SortStableFunc(regions, func(a, b string) int { return len(inAtlas(b)) - len(inAtlas(a)) })
+	lost, restarted, other := inAtlas(regions[0]), c.Process(inAtlas(regions[1])[0]), c.Process(regions[2]+"-1")
+	for _, name := range lost {
+		c.Process(name).Kill()
+	}
+	admin := c.terminal(other.Name, c.Token)
+	c.terminal(restarted.Name, c.Token).types("safe-to-stop", 1, "ALL reads and writes would fail")
+
+	restarted.Kill()
+	check(t, restarted.Start())
+	eventually(t, func() error {
+		if err := errors.Join(c.says(other, "/readyz", "no shelf can serve"), c.says(other, "/metrics", "fletch_ready 0")); err != nil {
+			return err
+		}
+		return c.says(other, "/metrics", "fletch confirm-disk "+restarted.Name)
+	})
+	admin.types("get kept --timeout 1s", 1, "refused")
+	output := admin.types("status", 1, "OUTAGE (unsure_disk). Stopped: the atlas")
+	command := regexp.MustCompile(`(?m)^    fletch (.*)$`).FindStringSubmatch(output)
+	if command == nil || !strings.Contains(output, "4 of 6 proxies are up") {
+		t.Fatalf("the status is:\n%s", output)
+	}
+	admin.types(command[1], 0, "count in full")
+	eventually(t, func() error {
+		status, err := other.Status(within(t))
+		if err != nil {
+			return err
+		}
+		unheld := slices.ContainsFunc(status.Shelves, func(s client.ShelfStatus) bool { return s.Holder == "" })
+		unnoticed := slices.ContainsFunc(status.Proxies, func(p client.ProxyStatus) bool { return p.Up && p.Region == regions[0] })
+		if unheld || unnoticed || len(status.Outages) > 0 {
+			return fmt.Errorf("%+v", status)
+		}
+		return nil
+	})
+	admin.types("put kept 2 --timeout 90s", 0, "is at version")
+	check(t, other.WaitReady(within(t)))
+	admin.types("status", 0, "No proxy of "+regions[0]+" is up")
+}
+
+// says fetches a page from a proxy that has TLS, and looks for some text in it.
+func (c *cluster) says(p *dev.Process, path, text string) error {
+	authority, err := os.ReadFile(filepath.Join(p.Data, "ca.pem"))
+	check(c.t, err)
+	request, err := http.NewRequestWithContext(within(c.t), http.MethodGet, p.URL+path, nil)
+	check(c.t, err)
+	request.Header.Set("Authorization", "Bearer "+c.Token)
+	response, err := (&http.Transport{TLSClientConfig: trustOnly(authority), DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	page, err := io.ReadAll(response.Body)
+	if err == nil && !strings.Contains(string(page), text) {
+		err = fmt.Errorf("%s of %s lacks %q", path, p.Name, text)
+	}
+	return err
 }

@@ -169,6 +169,15 @@ type CommandResult struct {
 	Atlas *atlas.Atlas
 }
 
+// ReplicaState describes a replica of a shelf, or for ID 0 of the atlas.
+type ReplicaState struct {
+	ID object.ShelfID
+	replica.State
+	// Serves, Permit and Partners matter only in a shelf's leader.
+	Serves, Permit bool
+	Partners       []object.ShelfID
+}
+
 // Stats is a reading of the core's gauges, and of its counts since it started.
 type Stats struct {
 	Ready  bool   // it can take operations
@@ -183,8 +192,11 @@ type Stats struct {
 	Fitness fitness.Level
 	Symptom fitness.Symptom
 
-	// Fragile lists the groups that a restart of this proxy would strand, with 0 for the atlas.
+	// Fragile lists this proxy's groups that have no voter to spare, with 0 for the atlas.
 	Fragile []object.ShelfID
+	// Groups has this proxy's replicas, and Stranded all shelves that it believes to be so.
+	Groups   []ReplicaState
+	Stranded []object.ShelfID
 
 	Moves      uint64 // objects given
 	Express    uint64 // of those, sent without waiting for the give to commit

@@ -156,7 +156,11 @@ func (r *replicaSet) stats() Stats {
 	if r.stopping && r.atlas != nil && r.atlas.leads() {
 		stats.Pending++ // the stop must wait for this handover too
 	}
+	if r.atlas != nil {
+		stats.Groups = append(stats.Groups, ReplicaState{State: r.atlas.group.State()})
+	}
 	for _, s := range r.shelves {
+		stats.Groups = append(stats.Groups, ReplicaState{s.id, s.group.State(), s.serves(), s.permit.Valid(), slices.Clone(s.state.Partners)})
 		if !s.leads() {
 			continue
 		}

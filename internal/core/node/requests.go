@@ -214,6 +214,11 @@ func (n *Node) Stats() Stats {
 	stats.Reason = n.unready()
 	stats.Ready = stats.Reason == ""
 	stats.Gone = n.env.View.Proxy(n.env.Self).State == atlas.Removed
+	for i := range n.env.View.Shelves {
+		if id := n.env.View.Shelves[i].ID; n.router.Outages.Stranded(id) {
+			stats.Stranded = append(stats.Stranded, id)
+		}
+	}
 	stats.Outdated = n.outdated
 	stats.Wall = n.clocks.wall()
 	stats.Procedures = n.calls.stats()

@@ -61,3 +61,23 @@ func (g *Group) lacksSpareVoter() bool {
 		return count(voters, answers) < wideQuorum(len(voters), false)
 	})
 }
+
+// State is what decides whether a replica can help its group to a quorum.
+type State struct {
+	Voters       [][]object.ProxyID // two sets while they are being swapped
+	Applied      uint64             // 0 if it is empty, and so cannot vote
+	Leader       object.ProxyID
+	Sure, Frozen bool
+}
+
+// State shares no memory with the group.
+func (g *Group) State() State {
+	state := State{Applied: g.applied, Leader: g.Leader(), Sure: g.Sure(), Frozen: g.FreezeBegun()}
+	for _, voters := range g.config.halves() {
+		state.Voters = append(state.Voters, slices.Clone(voters))
+	}
+	return state
+}
+
+// IsQuorum reports whether the voters that are present, of which some are sure, can act for all n.
+func IsQuorum(n, present, sure int) bool { return sure > n/2 || present >= wideQuorum(n, false) }

@@ -12,7 +12,9 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
 
@@ -188,6 +190,28 @@ func TestStatus(t *testing.T) {
 	}
 	_, carts := h.mint(client.TokenSpec{Name: "carts", Scopes: []string{"read"}, Prefixes: []string{"cart/"}})
 	h.expect(h.send("GET /v1/status", "", carts), 200, `"hot":[{"key":"cart/1"`)
+}
+
+func TestAProxyIsReadyWhileAnyShelfServes(t *testing.T) {
+	h := start(t, Config{})
+	h.edit(func(a *atlas.Atlas) {
+		a.Voters = []object.ProxyID{2}
+		a.Shelves = []atlas.Shelf{{ID: 1, State: atlas.Open, Voters: []object.ProxyID{2}}, {ID: 2, State: atlas.Open, Voters: []object.ProxyID{3}}}
+	})
+	others := map[object.ProxyID][]node.ReplicaState{2: nil, 3: {{ID: 2, Serves: true, State: replica.State{Leader: 3}}}}
+	h.play(script{stranded: []object.ShelfID{1}, replicas: others})
+	h.expect(h.send("GET /v1/status", ""), 200, `"groups":[0,1]`)
+	h.expect(h.send("GET /readyz", ""), 200, "")
+
+	// The only voter of the other shelf dies, so nobody reports that it is stranded.
+	h.play(script{stranded: []object.ShelfID{1}, replicas: map[object.ProxyID][]node.ReplicaState{2: nil}})
+	h.expect(h.send("GET /v1/status", ""), 200, `"groups":[0,1,2]`)
+	h.expect(h.send("GET /readyz", ""), 503, "no shelf can serve")
+	h.expect(h.send("GET /metrics", ""), 200, `fletch_stopped_groups{cause="no_quorum",cure="Start them`)
+
+	h.play(script{})
+	h.expect(h.send("GET /readyz", ""), 200, "")
+	h.expect(h.send("GET /metrics", ""), 200, `fletch_stopped_groups{cause="no_quorum",cure="",problem=""} 0`)
 }
 
 func TestHealthProfilesAndConsole(t *testing.T) {

@@ -40,6 +40,8 @@ type Backend interface {
 	// Status is nil if the atlas's leader could not be reached.
 	Status(timeout time.Duration) *atlas.ClusterStatus
 	Parents() map[object.ProxyID]object.ProxyID
+	// AskReplicas is diagnosis.Ask. It returns within a few seconds.
+	AskReplicas(proxies []object.ProxyID) map[object.ProxyID][]node.ReplicaState
 	// Stats is called for /readyz, /metrics and /v1/status, and at most once a second
 	// otherwise. It may be a few milliseconds old.
 	Stats() node.Stats

@@ -51,7 +51,9 @@ type script struct {
 	cluster  *atlas.ClusterStatus
 	stopping bool
 	notReady string
-	skew     time.Duration // of the cluster's clock
+	stranded []object.ShelfID
+	replicas map[object.ProxyID][]node.ReplicaState // of the proxies that answer
+	skew     time.Duration                          // of the cluster's clock
 }
 
 type receipt struct {
@@ -231,8 +233,12 @@ func (f *fake) Stats() node.Stats {
 	s := f.playing()
 	return node.Stats{
 		Ready: s.notReady == "", Reason: s.notReady, Wall: object.Millis(time.Now().Add(s.skew).UnixMilli()), Moves: 42,
-		Procedures: []node.ProcedureStats{{Name: "counter.add", Errors: 1}},
+		Procedures: []node.ProcedureStats{{Name: "counter.add", Errors: 1}}, Stranded: s.stranded, Groups: s.replicas[1],
 	}
+}
+
+func (f *fake) AskReplicas([]object.ProxyID) map[object.ProxyID][]node.ReplicaState {
+	return f.playing().replicas
 }
 
 func (f *fake) Atlas() *atlas.Atlas { return f.atlas.Load() }

@@ -114,6 +114,7 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	stats, current, conns := c.server.backend.Stats(), c.server.backend.Atlas(), &c.server.conns
 
 	collectCalls(out, stats.Procedures)
+	collectOutages(out, c.server.surveyor.recent(&stats))
 	counter(MetricMoves, stats.Moves, "Objects given to another shelf.")
 	counter(MetricExpress, stats.Express, "Objects sent to another shelf before their transfer had committed here.")
 	counter(MetricVisits, stats.Visits, "Operations that left for another region.")
@@ -139,7 +140,7 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	counter(MetricJWTChecks, c.server.users.Checks.Load(), "Signatures of users' tokens that were checked.")
 
 	gauge("fletch_jwts_cached", c.server.users.Cached(), "Users' tokens that are remembered as verified.")
-	gauge(MetricReady, oneIf(stats.Ready), "1 if the proxy can take operations.")
+	gauge(MetricReady, oneIf(c.server.surveyor.unready(&stats) == ""), "1 if the proxy can take operations.")
 	gauge(MetricShelves, stats.Shelves, "Shelves led.")
 	gauge(MetricShortShelves, stats.ShortShelves, "Shelves led that are short of healthy voters.")
 	gauge("fletch_fragile_replicas", len(stats.Fragile), "Raft groups that would lose their majority if this proxy restarted.")

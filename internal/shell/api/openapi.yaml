@@ -293,6 +293,7 @@ paths:
       summary: Describe the cluster (any scope)
       parameters:
         - {name: traffic, in: query, description: Adds the traffic of the last five minutes., schema: {type: boolean}}
+        - {name: restart, in: query, description: "Asks the other voters, so that restart_strands has all that a restart would stop. Leaves out outages.", schema: {type: boolean}}
       responses:
         "200":
           description: The cluster as this proxy sees it.
@@ -892,7 +893,7 @@ paths:
   /readyz:
     get:
       operationId: readyz
-      summary: Whether the proxy can take operations
+      summary: Whether the proxy can take operations, and some shelf serves
       security: []
       responses:
         "200": {description: It can.}
@@ -1229,7 +1230,20 @@ components:
         settled: {type: boolean, description: Every proxy that is up has just answered and leads its own shelf and every shelf has all its voters.}
         atlas_leader: {type: string}
         atlas_voters: {type: array, items: {type: string}}
-        restart_strands: {type: array, items: {type: integer}, description: The shelves that a restart of the answering proxy would strand. 0 is the atlas.}
+        restart_strands: {type: array, items: {type: integer}, description: The shelves that a restart of the answering proxy would strand. 0 is the atlas. Without restart=true it has only those in which the proxy votes.}
+        outages:
+          type: array
+          description: What has stopped, by cause, in the order in which to see to it.
+          items:
+            type: object
+            additionalProperties: false
+            required: [cause, groups, problem, advice]
+            properties:
+              cause: {type: string, enum: [cut_off, unsure_disk, no_quorum, no_permit, no_partner, no_leader, recovering]}
+              groups: {type: array, items: {type: integer}, description: "Shelves, and 0 for the atlas."}
+              problem: {type: string}
+              advice: {type: string, description: "What to do, and when the commands are safe to run."}
+              commands: {type: array, items: {type: string}}
         restore: {$ref: "#/components/schemas/Restore"}
         recovering: {type: array, items: {type: integer}, description: The lost shelves whose objects are not back yet.}
         modules: {type: array, items: {$ref: "#/components/schemas/Module"}}

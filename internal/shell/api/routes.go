@@ -239,8 +239,8 @@ func healthy(x *exchange) *problem {
 }
 
 func (s *Server) ready(x *exchange) *problem {
-	if stats := s.backend.Stats(); !stats.Ready {
-		return unavailable.because("not ready: %s", stats.Reason)
+	if why := s.surveyor.unready(new(s.backend.Stats())); why != "" {
+		return unavailable.because("not ready: %s", why)
 	}
 	return healthy(x)
 }

@@ -122,6 +122,7 @@ type Server struct {
 	throttle    throttle
 	turnstile   turnstile
 	statusCalls singleflight.Group
+	surveyor    surveyor
 	conns       registry
 	streams     *streams
 
@@ -149,6 +150,7 @@ func New(config Config) *Server {
 	s.rules.backend = config.Backend
 	s.rates = newRates()
 	s.clock.backend = config.Backend
+	s.surveyor = surveyor{backend: config.Backend, self: config.Self}
 	s.conns.limit = config.Limits.Connections
 	s.streams = newStreams(s)
 	s.metrics = newMetrics(s)

@@ -19,10 +19,24 @@ const (
 )
 
 func (s *Server) status(x *exchange) *problem {
-	cluster := s.clusterStatus(x.timeout)
-	status := describe(s.backend.Atlas(), s.config.Self, s.backend.Parents(), cluster)
-	for _, id := range s.backend.Stats().Fragile {
+	deadline := time.Now().Add(x.timeout)
+	var strands []object.ShelfID
+	restart := x.query("restart") == "true"
+	if restart {
+		var inTime bool
+		if strands, inTime = s.surveyor.restart(deadline); !inTime {
+			return unavailable.because("there was no time to ask the other voters what a restart would stop")
+		}
+	}
+	cluster := s.clusterStatus(time.Until(deadline))
+	status, stats := describe(s.backend.Atlas(), s.config.Self, s.backend.Parents(), cluster), s.backend.Stats()
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(strands, stats.Fragile)))) {
 		status.RestartStrands = append(status.RestartStrands, uint32(id))
+	}
+	if !restart && (cluster == nil || len(stats.Stranded) > 0) { // there may be no time for both
+		if found := s.surveyor.await(deadline); found != nil {
+			addFindings(&status, found)
+		}
 	}
 	if x.query("traffic") == "true" {
 		status.Traffic = describeTraffic(cluster)
@@ -31,6 +45,27 @@ func (s *Server) status(x *exchange) *problem {
 	status.Hot = slices.DeleteFunc(status.Hot, func(hot client.HotObject) bool { return !mayRead || !x.covers(hot.Key) })
 	status.Hot = status.Hot[:min(len(status.Hot), maxHotObjects)]
 	return x.answerWith(status)
+}
+
+// addFindings also corrects what an atlas without a leader has not learned.
+func addFindings(status *client.Status, found *findings) {
+	status.Outages = found.outages
+	if status.Complete {
+		return
+	}
+	for i := range status.Proxies {
+		p := &status.Proxies[i]
+		switch answered, asked := found.Answered(object.ProxyID(p.ID)); {
+		case answered && !p.Up:
+			p.Up, p.State = true, atlas.Up.String()
+		case asked && !answered && p.Up:
+			p.Up, p.State = false, atlas.Down.String()
+		}
+	}
+	for i := range status.Shelves {
+		shelf := &status.Shelves[i]
+		shelf.Stranded = shelf.Stranded || stops(found.outages, object.ShelfID(shelf.ID))
+	}
 }
 
 // clusterStatus keeps this proxy to one question at a time for the atlas's leader.

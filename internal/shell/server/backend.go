@@ -17,7 +17,7 @@ const unlimited = math.MaxInt
 
 const heldUp = "this proxy is too busy to answer in time, or is stopping"
 
-// backend is api.Backend: the core's methods, made to block.
+// backend is most of api.Backend: the core's methods, made to block.
 type backend struct {
 	core *node.Node
 	loop *loop

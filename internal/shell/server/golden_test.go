@@ -14,6 +14,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/golden"
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
@@ -47,5 +48,13 @@ func TestGoldenDataFoldersStillServe(t *testing.T) {
 			return nil // its cluster would have had to raise its version first
 		}
 		return err
+	})
+}
+
+// The answer is JSON, so the names of its fields are the format.
+func TestGoldenSurveys(t *testing.T) {
+	golden.Check(t, "surveys", func(s *golden.Sheet) {
+		s.Line("the question: %s", replicasQuestion)
+		s.Fill(&node.ReplicaState{})
 	})
 }

@@ -191,7 +191,7 @@ func (s *server) startLinks(identity *pki.Identity, peers net.Listener) (err err
 		Outdated: func(why error) { s.outdated <- why },
 		Refused:  func(id object.ProxyID) { s.loop.enqueue(func() { s.core.Suspect(id) }, maxRequests) },
 		Admit:    s.admit,
-		Answer:   s.trust.keeper.Answer,
+		Answer:   s.answer,
 		Wall:     func() object.Millis { return s.Stats().Wall },
 		Emulate:  s.config.Emulate, NoDelays: s.config.NoDelays,
 		Log: s.config.Log,
@@ -201,7 +201,7 @@ func (s *server) startLinks(identity *pki.Identity, peers net.Listener) (err err
 
 func (s *server) startAPI(tlsConfig *tls.Config, clients net.Listener) {
 	config := api.Config{
-		Backend: s.backend, Self: s.self, TLS: tlsConfig, Limits: s.config.limits(),
+		Backend: s, Self: s.self, TLS: tlsConfig, Limits: s.config.limits(),
 		Registry: s.metrics.registry, Console: console.Handler(), Tracer: s.tracer, AskForKeys: s.askForKeys, Log: s.config.Log,
 	}
 	if s.config.Emulate {
@@ -310,7 +310,7 @@ func (s *server) gone() error {
 // stepAside hands over the shelves while the clients' last requests finish.
 func (s *server) stepAside() {
 	if fragile := s.Stats().Fragile; len(fragile) > 0 {
-		s.config.Log.Error("this stop strands groups that have no voter to spare; shelf 0 is the atlas. "+
+		s.config.Log.Error("this stop strands groups that have no voter to spare; shelf 0 is the atlas, without which all shelves may stop. "+
 			"If their missing voters do not return, start this proxy on this same disk and run fletch confirm-disk", "shelves", fragile)
 	}
 	s.config.Log.Info("stepping aside")

@@ -32,11 +32,16 @@ export class Cluster {
 
   // troubles lists what an operator should look at, worst first.
   troubles() {
-    const { complete, proxies, shelves, failing = [] } = this.status;
+    const { complete, proxies, shelves, failing = [], outages = [] } = this.status;
     const found = [...failing.map(procedureTrouble), ...proxies.map(proxyTrouble), ...shelves.map((shelf) => shelfTrouble(shelf, complete))].filter(Boolean);
     if (!complete) found.unshift({ tone: "bad", who: "The atlas's leader", what: "is out of reach, so holders and demand are unknown" });
+    found.unshift(...outages.map(outageTrouble));
     return found.sort((a, b) => (b.tone === "bad") - (a.tone === "bad"));
   }
+}
+
+function outageTrouble({ cause, problem, advice, commands }) {
+  return { tone: "bad", who: `Outage (${cause}).`, what: `${problem} ${advice}`, commands };
 }
 
 function procedureTrouble({ procedure: who, calls, errors }) {
@@ -52,7 +57,7 @@ function proxyTrouble({ name: who, state }) {
 function shelfTrouble(shelf, complete) {
   const who = `Shelf ${shelf.id}`;
   const at = `in ${shelf.region}`;
-  if (shelf.stranded) return { tone: "bad", who, what: `${at} is stranded: too few of its replicas are up` };
+  if (shelf.stranded) return { tone: "bad", who, what: `${at} is stranded, and its objects are refused` };
   if (!complete) return;
   if (shelf.state !== "open") return { tone: "warn", who, what: `${at} is ${shelf.state}` };
   if (!shelf.holder) return { tone: "bad", who, what: `${at} has no holder` };

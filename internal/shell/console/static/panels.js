@@ -19,7 +19,8 @@ export function showPanels(cluster, followed) {
   const { status } = cluster;
   const troubles = cluster.troubles();
   byId("viewpoint").textContent = `seen from ${status.proxy} · ${status.placement} placement · atlas ${status.atlas_version}`;
-  if (troubles.some((trouble) => trouble.tone === "bad")) showHealth("bad", "In trouble");
+  if (status.outages) showHealth("bad", "Refusing requests");
+  else if (troubles.some((trouble) => trouble.tone === "bad")) showHealth("bad", "In trouble");
   else if (troubles.length > 0 || !status.settled) showHealth("warn", "Settling");
   else showHealth("good", "Healthy");
   const fullest = Math.max(...status.proxies.map((proxy) => proxy.objects));
@@ -55,7 +56,8 @@ function regionCard(cluster, region, fullest) {
 
 function troubleList(troubles) {
   if (troubles.length === 0) return [html("li", { class: "good muted" }, "Every proxy is up and every shelf is whole.")];
-  const items = troubles.slice(0, maxTroubles).map(({ tone, who, what }) => html("li", { class: tone }, html("span", {}, html("b", {}, who), ` ${what}`)));
+  const items = troubles.slice(0, maxTroubles).map(({ tone, who, what, commands = [] }) =>
+    html("li", { class: tone }, html("span", {}, html("b", {}, who), ` ${what}`, commands.map((command) => html("code", {}, command)))));
   if (troubles.length > maxTroubles) items.push(html("li", { class: "muted" }, `and ${troubles.length - maxTroubles} more`));
   return items;
 }

@@ -1,0 +1,178 @@
+package diagnosis
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Outages says what has stopped and what to do, once for each cause.
+func (s *Survey) Outages() (outages []client.Outage) {
+	stopped := s.stopped()
+	for _, cause := range Causes {
+		groups := stopped[cause]
+		if len(groups) == 0 {
+			continue
+		}
+		outage := s.explain(cause, groups)
+		outage.Cause = string(cause)
+		outage.Problem = "Stopped: " + nameGroups(groups) + ". " + outage.Problem
+		for _, id := range groups {
+			outage.Groups = append(outage.Groups, uint32(id))
+		}
+		outages = append(outages, outage)
+	}
+	return outages
+}
+
+func (s *Survey) explain(cause Cause, groups []object.ShelfID) client.Outage {
+	switch cause {
+	case CutOff:
+		return client.Outage{
+			Problem: "No proxy outside " + s.atlas.Regions[s.atlas.Proxy(s.self).Region].Name + " answers, and one region is no quorum.",
+			Advice: "Ask a proxy of another region, since this one may only be cut off. Then mend the network, or start the proxies with their disks. " +
+				"If all other regions are gone for good, restore a backup into a new cluster.",
+		}
+	case UnsureDisk:
+		return s.explainUnsure(groups)
+	case NoQuorum:
+		return s.explainQuorum(groups)
+	case NoPermit:
+		return s.explainPermit()
+	case NoPartner:
+		return client.Outage{
+			Problem: "A new holder must hear from its partners, and one of those shelves has no quorum.",
+			Advice:  "This ends by itself once that shelf has been cured.",
+		}
+	case Recovering:
+		return client.Outage{
+			Problem:  "A recovery is under way. It takes about 80 seconds.",
+			Advice:   "To see what it waits for, run:",
+			Commands: []string{recoverCommand(groups)},
+		}
+	default:
+		return client.Outage{
+			Problem: "Enough voters answer, but no leader serves.",
+			Advice:  "If that lasts, see that the voters reach each other on their peer ports, and look for slow disks in their logs.",
+		}
+	}
+}
+
+func (s *Survey) explainUnsure(groups []object.ShelfID) client.Outage {
+	unsure := s.votersWho(groups, func(group object.ShelfID, id object.ProxyID) bool {
+		return s.present(group, id) && !s.replicas[group][id].Sure
+	})
+	outage := client.Outage{
+		Problem: fmt.Sprintf("After the restart of %s, too few voters are left to prove that no disk is an old copy. Missing: %s.",
+			s.nameProxies(unsure), s.nameProxies(s.missing(groups))),
+		Advice: "Start the missing voters with their disks. Or confirm each restarted proxy that runs on its own disk, " +
+			"and not on a copy or a restored one. That loses nothing:",
+	}
+	for _, id := range unsure {
+		if p := s.atlas.Proxy(id); p != nil {
+			outage.Commands = append(outage.Commands, fmt.Sprintf("fletch confirm-disk %s --url %s", p.Name, p.URL))
+		}
+	}
+	return outage
+}
+
+// explainQuorum offers a shelf's recovery only once the atlas works, since it needs that.
+func (s *Survey) explainQuorum(groups []object.ShelfID) client.Outage {
+	const start = "Start them with their disks, which loses nothing. "
+	outage := client.Outage{Problem: "Too few voters are left for a quorum. Missing: " + s.nameProxies(s.missing(groups)) + "."}
+	switch {
+	case groups[0] == theAtlas:
+		outage.Advice = start + "Or, if all the proxies that this names are gone for good and not just cut off, remove them and give the atlas new voters:"
+		if s.atlasFrozen() {
+			outage.Advice = "A recovery of the atlas was broken off, and has frozen some voters. Finish it. Any proxy that this names is removed:"
+		}
+		outage.Commands = []string{s.recoverAtlasCommand()}
+	case s.cause(theAtlas) != "":
+		outage.Advice = start + "If they are gone for good, cure the atlas first, and then ask again."
+	default:
+		outage.Advice = start + "Only if they are gone for good, revive the objects from the best copy that is left, which MAY LOSE their last writes:"
+		outage.Commands = []string{recoverCommand(groups)}
+	}
+	return outage
+}
+
+func (s *Survey) explainPermit() client.Outage {
+	const needs = "A shelf that misses a voter needs a permit, from the atlas's leader or from a shelf that has all its voters. "
+	if s.cause(theAtlas) != "" {
+		return client.Outage{Problem: needs + "There is neither.", Advice: "This ends by itself once the atlas has been cured."}
+	}
+	return client.Outage{Problem: needs + "Its holder hears neither.", Advice: "See that the holder reaches the other proxies on their peer ports."}
+}
+
+func (s *Survey) recoverAtlasCommand() string {
+	silent := slices.DeleteFunc(s.members(), func(id object.ProxyID) bool { return s.answered[id] })
+	if len(silent) == 0 {
+		return "fletch recover-atlas"
+	}
+	return "fletch recover-atlas --assume-stopped " + strings.Join(s.names(silent), ",")
+}
+
+func recoverCommand(shelves []object.ShelfID) string {
+	command := "fletch recover"
+	for _, id := range shelves {
+		command += fmt.Sprint(" ", id)
+	}
+	return command
+}
+
+func (s *Survey) missing(groups []object.ShelfID) []object.ProxyID {
+	return s.votersWho(groups, func(group object.ShelfID, id object.ProxyID) bool { return !s.present(group, id) })
+}
+
+// votersWho lists the voters of some groups of which something holds, each once.
+func (s *Survey) votersWho(groups []object.ShelfID, holds func(object.ShelfID, object.ProxyID) bool) (ids []object.ProxyID) {
+	for _, group := range groups {
+		for _, id := range slices.Concat(s.voters(group)...) {
+			if holds(group, id) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+func (s *Survey) names(ids []object.ProxyID) (names []string) {
+	for _, id := range ids {
+		switch p := s.atlas.Proxy(id); {
+		case p == nil:
+			names = append(names, fmt.Sprintf("#%d", id))
+		case s.removed(id):
+			names = append(names, p.Name+" (removed)")
+		default:
+			names = append(names, p.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (s *Survey) nameProxies(ids []object.ProxyID) string { return enumerate(s.names(ids)) }
+
+func nameGroups(ids []object.ShelfID) string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = fmt.Sprint("shelf ", id)
+		if id == theAtlas {
+			names[i] = "the atlas"
+		}
+	}
+	return enumerate(names)
+}
+
+// enumerate keeps a sentence readable in a cluster of hundreds.
+func enumerate(names []string) string {
+	const most = 12
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
+}

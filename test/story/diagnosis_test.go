@@ -1,0 +1,237 @@
+package story_test
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/shell/diagnosis"
+	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+// askRunning is answered by every proxy that runs.
+func askRunning(s *story.Stage) diagnosis.Ask {
+	return func(ids []object.ProxyID) map[object.ProxyID][]node.ReplicaState {
+		answers := map[object.ProxyID][]node.ReplicaState{}
+		for _, id := range ids {
+			if m := s.MachineOf(id); m.Running() {
+				answers[id] = m.Core().Stats().Groups
+			}
+		}
+		return answers
+	}
+}
+
+func running(s *story.Stage) []*sim.Machine {
+	return slices.DeleteFunc(slices.Clone(s.Machines()), func(m *sim.Machine) bool { return !m.Running() })
+}
+
+// expectCauses demands the same causes of every proxy that runs, and returns what the last has found.
+func expectCauses(t *testing.T, s *story.Stage, want ...diagnosis.Cause) (outages []client.Outage) {
+	t.Helper()
+	for _, m := range running(s) {
+		outages = diagnosis.Take(m.SavedAtlas(), m.ID(), new(m.Core().Stats()), askRunning(s)).Outages()
+		if !slices.EqualFunc(outages, want, func(o client.Outage, cause diagnosis.Cause) bool { return o.Cause == string(cause) }) {
+			t.Fatalf("%s finds %+v, and not %v", m, outages, want)
+		}
+	}
+	return outages
+}
+
+// obey runs an outage's commands, and gives them time to work.
+func obey(t *testing.T, s *story.Stage, outage client.Outage) {
+	t.Helper()
+	at := running(s)[0].Name
+	for _, command := range outage.Commands {
+		var results []node.CommandResult
+		switch words := strings.Fields(command); words[1] {
+		case "confirm-disk":
+			s.Machine(words[2]).ConfirmDisk()
+		case "recover-atlas":
+			results = append(results, s.RecoverAtlas(at, strings.Split(words[3], ",")...))
+		case "recover":
+			for _, word := range words[2:] {
+				id, _ := strconv.Atoi(word)
+				results = append(results, s.Command(at, atlas.Command{Recover: object.ShelfID(id)}))
+			}
+		}
+		for _, result := range results {
+			if result.Status != object.Succeeded {
+				t.Fatalf("%s: %s", command, result.Detail)
+			}
+		}
+	}
+	s.Advance(10 * time.Second)
+}
+
+func forecast(s *story.Stage, m *sim.Machine) []object.ShelfID {
+	return diagnosis.Restart(m.SavedAtlas(), m.ID(), new(m.Core().Stats()), askRunning(s))
+}
+
+func TestARestartAfterARegionIsLostIsForetoldNamedAndCured(t *testing.T) {
+	for _, proxies := range []int{2, 3} {
+		t.Run(strconv.Itoa(proxies)+" proxies a region", func(t *testing.T) {
+			t.Parallel()
+			s := story.Sized(t, 3, proxies)
+			key, voter := s.Create("osaka-2"), s.Machine("osaka-1")
+			if stops := forecast(s, voter); len(stops) > 0 {
+				t.Fatalf("a whole cluster would lose %v", stops)
+			}
+			loseAtOnce(s, "tokyo")
+			s.Advance(15 * time.Second)
+			expectCauses(t, s)
+			foretold := forecast(s, voter)
+
+			voter.Crash()
+			voter.Restart()
+			s.Advance(15 * time.Second)
+			outages := expectCauses(t, s, diagnosis.UnsureDisk, diagnosis.NoPermit)
+			var stopped []object.ShelfID
+			for _, id := range slices.Sorted(slices.Values(slices.Concat(outages[0].Groups, outages[1].Groups))) {
+				stopped = append(stopped, object.ShelfID(id))
+			}
+			if len(stopped) != 1+3*proxies || !slices.Equal(foretold, stopped) {
+				t.Errorf("%v were foretold to stop, and %v have", foretold, stopped)
+			}
+			if s.Get("seoul-1", key).Outcome.Status.Ran() {
+				t.Fatal("a shelf serves")
+			}
+			obey(t, s, outages[0])
+			expectCauses(t, s)
+			s.MustPut("seoul-1", key, "1")
+		})
+	}
+}
+
+// loseAtOnce kills a region so that its proxies are found absent together, and none is replaced by another.
+func loseAtOnce(s *story.Stage, region string) {
+	leader := s.MachineOf(s.Status("osaka-1").Leader)
+	reports := story.Intercept(s, func(l story.Sent[*atlas.Report]) bool { return l.From.Region == region })
+	s.Advance(100 * time.Millisecond)
+	reports.End()
+	for _, m := range s.In(region) {
+		s.Inject(m, leader, &atlas.Report{Proxy: m.ID(), Atlas: s.Atlas().Version, Saved: s.Atlas().Version})
+		m.Kill()
+	}
+}
+
+func TestAnAtlasWithoutAQuorumIsNamedAndCured(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 3, 3)
+	key := s.Create("osaka-2")
+	loseAtlas(s)
+	s.Advance(10 * time.Second)
+	obey(t, s, expectCauses(t, s, diagnosis.NoQuorum, diagnosis.NoPermit)[0])
+	expectCauses(t, s)
+	s.MustPut(running(s)[0].Name, key, "1")
+}
+
+// With the atlas gone, the last shelf that has all its voters gives all others their permits.
+func TestTheLastGiverOfPermitsIsNotSafeToStop(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 4, 4)
+	loseAtlas(s)
+	s.Advance(15 * time.Second)
+	before := serving(s)
+	if len(before) == 0 {
+		t.Fatal("no shelf gives permits")
+	}
+	for len(before) > 0 {
+		m := running(s)[0]
+		foretold := forecast(s, m)
+		m.Crash()
+		s.Advance(15 * time.Second)
+		after := serving(s)
+		for _, id := range before {
+			if slices.Contains(foretold, id) == slices.Contains(after, id) {
+				t.Fatalf("without %s, %v were foretold to stop, and of %v, %v go on", m, foretold, before, after)
+			}
+		}
+		before = after
+	}
+}
+
+func serving(s *story.Stage) (shelves []object.ShelfID) {
+	for _, m := range running(s) {
+		for _, r := range m.Core().Stats().Groups {
+			if r.Serves {
+				shelves = append(shelves, r.ID)
+			}
+		}
+	}
+	return shelves
+}
+
+func TestAShelfWithoutAQuorumAndItsPartnerAreNamedAndCured(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		// The giver's shelf and the taker's become partners.
+		giver, taker := s.Machine("osaka-2"), s.Machine("osaka-3")
+		for range 3 {
+			s.MustPut(taker.Name, s.Create(giver.Name), "1")
+		}
+		key, lost, waiting := s.Create(giver.Name), s.Shelf(taker.Name), s.Shelf(giver.Name)
+		doomed := slices.DeleteFunc(slices.Clone(s.Atlas().Shelf(lost).Voters), func(id object.ProxyID) bool {
+			return slices.Contains(s.Atlas().Shelf(waiting).Voters, id)
+		})
+		for _, id := range doomed[:3] {
+			s.MachineOf(id).Crash()
+		}
+		if stops := forecast(s, giver); !slices.Contains(stops, waiting) {
+			t.Errorf("only %v are foretold to stop", stops)
+		}
+		giver.Crash()
+		s.Advance(15 * time.Second)
+		outages := expectCauses(t, s, diagnosis.NoQuorum, diagnosis.NoPartner)
+		if !slices.Contains(outages[0].Groups, uint32(lost)) || !slices.Contains(outages[1].Groups, uint32(waiting)) {
+			t.Fatalf("%+v", outages)
+		}
+		obey(t, s, outages[0])
+		expectCauses(t, s, diagnosis.Recovering)
+		s.Advance(90 * time.Second)
+		expectCauses(t, s)
+		s.Expect("osaka-1", key, "0")
+	}, story.Pull)
+}
+
+func TestVotersThatCannotHearEachOtherAreNotCalledGone(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		shelf := s.Shelf("osaka-2")
+		story.Intercept(s, func(l story.Sent[*replica.Message]) bool { return object.ShelfID(l.Message.Group) == shelf })
+		s.Advance(10 * time.Second)
+		if outage := expectCauses(t, s, diagnosis.NoLeader)[0]; len(outage.Commands) > 0 || !slices.Equal(outage.Groups, []uint32{uint32(shelf)}) {
+			t.Errorf("%+v", outage)
+		}
+	})
+}
+
+// The atlas has its leader here, so only the holders know that they get no permit.
+func TestAPermitThatDoesNotArriveIsNamed(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 3, 2)
+	story.Intercept(s, story.All[*wire.Permit])
+	loseAtOnce(s, "tokyo")
+	s.Advance(15 * time.Second)
+	expectCauses(t, s, diagnosis.NoPermit)
+}
+
+// A region that is cut off cannot tell that from the loss of all others, and must not be led to remove them.
+func TestARegionThatIsAloneIsOfferedNoRecovery(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 3, 2)
+	for _, m := range slices.Concat(s.In("tokyo"), s.In("seoul")) {
+		m.Crash()
+	}
+	s.Advance(5 * time.Second)
+	if outage := expectCauses(t, s, diagnosis.CutOff)[0]; len(outage.Commands) > 0 {
+		t.Errorf("%+v", outage)
+	}
+}
