@@ -203,6 +203,9 @@ func TestAProxyIsReadyWhileAnyShelfServes(t *testing.T) {
 	h.expect(h.send("GET /v1/status", ""), 200, `"groups":[0,1]`)
 	h.expect(h.send("GET /readyz", ""), 200, "")
 
+	h.play(script{})
+	h.send("GET /metrics", "") // which finds no sign of trouble, and forgets that survey
+
 	// The only voter of the other shelf dies, so nobody reports that it is stranded.
 	h.play(script{stranded: []object.ShelfID{1}, replicas: map[object.ProxyID][]node.ReplicaState{2: nil}})
 	h.expect(h.send("GET /v1/status", ""), 200, `"groups":[0,1,2]`)
@@ -212,6 +215,15 @@ func TestAProxyIsReadyWhileAnyShelfServes(t *testing.T) {
 	h.play(script{})
 	h.expect(h.send("GET /readyz", ""), 200, "")
 	h.expect(h.send("GET /metrics", ""), 200, `fletch_stopped_groups{cause="no_quorum",cure="",problem=""} 0`)
+}
+
+func TestStatusNamesAnOutageThoughTheSurveyOutlastsItsTimeout(t *testing.T) {
+	h := start(t, Config{})
+	h.edit(func(a *atlas.Atlas) { a.Voters = []object.ProxyID{2} })
+	h.expect(h.send("GET /v1/status", ""), 200, `"cause":"cut_off"`)
+	h.play(script{before: func() { <-t.Context().Done() }})
+	time.Sleep(surveyGap)
+	h.expect(h.send("GET /v1/status", "", "Fletch-Timeout: 100ms"), 200, `"cause":"cut_off"`)
 }
 
 func TestHealthProfilesAndConsole(t *testing.T) {

@@ -47,7 +47,7 @@ type script struct {
 	busy     bool          // the holder invites nobody
 	fail     object.Status // the answer to every read and operation
 	detail   string        // that goes with it, for an operation
-	before   func()        // runs ahead of every operation
+	before   func()        // runs ahead of every operation and survey
 	cluster  *atlas.ClusterStatus
 	stopping bool
 	notReady string
@@ -238,7 +238,11 @@ func (f *fake) Stats() node.Stats {
 }
 
 func (f *fake) AskReplicas([]object.ProxyID) map[object.ProxyID][]node.ReplicaState {
-	return f.playing().replicas
+	s := f.playing()
+	if s.before != nil {
+		s.before()
+	}
+	return s.replicas
 }
 
 func (f *fake) Atlas() *atlas.Atlas { return f.atlas.Load() }

@@ -41,8 +41,8 @@ type findings struct {
 
 func (s *surveyor) survey() <-chan singleflight.Result {
 	return s.calls.DoChan("survey", func() (any, error) {
-		if last := s.latest.Load(); last != nil {
-			time.Sleep(surveyGap - time.Since(last.ended))
+		if last := s.younger(surveyGap); last != nil {
+			return last, nil
 		}
 		survey := diagnosis.Take(s.backend.Atlas(), s.self, new(s.backend.Stats()), s.backend.AskReplicas)
 		found := &findings{survey, survey.Outages(), time.Now()}
@@ -51,13 +51,22 @@ func (s *surveyor) survey() <-chan singleflight.Result {
 	})
 }
 
-// await returns the findings of a new survey, or nil at the deadline.
+// younger returns the last findings, unless they have reached some age.
+func (s *surveyor) younger(age time.Duration) *findings {
+	if last := s.latest.Load(); last != nil && time.Since(last.ended) < age {
+		return last
+	}
+	return nil
+}
+
+// await returns the findings of a new survey. Silent proxies can make that outlast the deadline,
+// as they do the console's. It then returns those of a recent one, or nil.
 func (s *surveyor) await(deadline time.Time) *findings {
 	select {
 	case result := <-s.survey():
 		return result.Val.(*findings)
 	case <-time.After(time.Until(deadline)):
-		return nil
+		return s.younger(routineSurveyGap)
 	}
 }
 
@@ -67,14 +76,13 @@ func (s *surveyor) recent(stats *node.Stats) []client.Outage {
 		s.latest.Store(nil)
 		return nil
 	}
-	last := s.latest.Load()
-	if last == nil || time.Since(last.ended) > routineSurveyGap {
+	if s.younger(routineSurveyGap) == nil {
 		s.survey()
 	}
-	if last == nil {
-		return nil
+	if last := s.latest.Load(); last != nil {
+		return last.outages
 	}
-	return last.outages
+	return nil
 }
 
 // restart lists the groups that a restart of this proxy would stop. It takes no forecast that
