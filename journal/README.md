@@ -39,6 +39,7 @@ These three were written after the fact.
 | [couriers](couriers.md) | commits made on the way, for a checkout from another region |
 | [far-voter](far-voter.md) | the last 20 ms of a remote checkout, and why its own way is not its second copy |
 | [receipts](receipts.md) | why a hot object leaves its receipts behind |
+| [catching-up](catching-up.md) | how fast parcels are sent again after a gap |
 | [pull](pull.md) | the placement that lost, in its best form |
 | [the-tree](the-tree.md) | what reversal, merging and batching each give at 400 proxies, and visits that share parcels at the hub |
 | [watches](watches.md) | streams along the tree whose root makes ordinary reads, and freshness by each proxy's own clock |

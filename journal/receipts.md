@@ -23,3 +23,15 @@ We built the third (`internal/shelf/receipt.go`, `archive.go`). A parcel's size 
 
 The archive is bytes, grouped by the second of the ID. It has no pointers for the collector, a snapshot shares it without
 copying, and a second is indexed only when somebody looks in it, which on followers is never.
+
+## Spilling receipts that have not committed
+A draft has no archive. So between a spill and its commit, a receipt could be found only in the committed object, and only committed receipts could be spilled.
+Which those were was inferred, by comparing the two objects. Directed stories showed two faults in that. The inference could be wrong, and an operation then ran twice.
+And an object that is lent for each operation is never committed where it runs, so it never spilled.
+
+- **Compare more.** One more condition cures the story of the duplicate, but not the traveller, and nothing would show that it is the last one needed.
+- **Count each object's uncommitted receipts.** That is exact, but the count must be kept right through expiry, gives and takes. A traveller's receipts would still all be uncommitted. It was not built.
+- **Keep what is spilled until its spill commits.** The leader has those receipts in a map, and looks there before the archive.
+
+We built the third. Any receipt may be spilled, so nothing is inferred, and the traveller's parcel stays small where it had grown to 19 MB (`TestATravellersParcelsStayLight`).
+No object now has more than 257 receipts, so the index of a hot object's receipts has gone too. The price is an insertion into the map and a deletion for each receipt of a busy first key.

@@ -68,8 +68,9 @@ Under `overload` at its full rates, `--seconds .3` and `--slowdown .6`, the hold
 **Reads** of a far object now share a request for a tenth of their round trip, not for 4 ms. The sale's holder got 2,700 a second in place of 4,800. Those reads' p99 grew by 4 to 7 ms, of 200 to 300.
 
 ## Receipts on the hot object
-If the hot object is an operation's first key, it carries the receipts, and it can spill only those that have committed. At 50,000 writes a second it had thousands, and each new operation searched them up to four times.
-That was half of the core's time, and it grew with every delay of a commit. An [index](../internal/core/shelf/receiptindex.go) took the replay from 20 to 12 µs a write.
+If the hot object is an operation's first key, it carries the receipts, and it could spill only those that had committed. At 50,000 writes a second it had thousands, and each new operation searched them up to four times.
+That was half of the core's time, and it grew with every delay of a commit. An index took the replay from 20 to 12 µs a write. It has gone since, because
+[an object now spills uncommitted receipts too](receipts.md#spilling-receipts-that-have-not-committed).
 
 ## On real processes
 Old and new in turn, three times, on a virtual machine of 32 EPYC cores that ran all proxies and the generator, without TLS from shoppers. Every history was right. The brackets have the share of the time that the host took, where it was over 5%.

@@ -186,3 +186,24 @@ func TestAFullProxySendsClientsElsewhere(t *testing.T) {
 		}
 	})
 }
+
+// A request for a stranded shelf takes no objects along. If that made the shelf a partner,
+// its neighbour's next leader would wait for it, and be stranded too.
+func TestAStrandedShelfDoesNotBecomeAPartner(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		cart, block := s.Create("osaka-1"), s.Create("osaka-3")
+		s.Expect("osaka-2", cart, "0") // the origin learns where both are
+		s.Expect("osaka-2", block, "0")
+		late := story.Intercept(s, story.All[*wire.OpRequest])
+		s.Machine("osaka-2").Submit(s.Write(map[object.Key]string{cart: "1", block: "1"}), 500*time.Millisecond, story.Ignore)
+		s.Await("the checkout", late.Any)
+		strand(s, "osaka-3")
+		s.Advance(20 * time.Second) // the neighbour gets new voters
+		late.End()
+		late.Deliver(s)
+		s.Advance(10 * time.Millisecond)
+		s.Machine("osaka-1").Kill()
+		s.Advance(5 * time.Second)
+		s.Expect("seoul-1", cart, "0")
+	})
+}

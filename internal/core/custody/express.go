@@ -30,7 +30,7 @@ import (
 // commits, so if the take is lost too, the new leader just leaves the object out.
 //
 // The price is that a shelf cannot finish a failover while a partner has no
-// leader. So partners are only neighbours, and only while parcels flow.
+// leader. So partners are only neighbours that answer, and only while parcels flow.
 
 const (
 	fenceEvery         = 100 * time.Millisecond
@@ -41,7 +41,7 @@ const (
 // for later ones to. Only one change to a partnership is under way at a time, so
 // if the draft and the committed state both have it, so does every log between.
 func (g *giver) partnered(to object.ShelfID) bool {
-	if g.pipeline.Draft.Sealed || g.pipeline.Draft.FencedLost(to) || !g.env.View.SameRegion(g.pipeline.ID(), to) {
+	if g.pipeline.Draft.Sealed || !g.env.View.SameRegion(g.pipeline.ID(), to) || !g.CanGive(to) {
 		return false
 	}
 	drafted, committed := g.pipeline.Draft.HasPartner(to), g.pipeline.Committed.HasPartner(to)

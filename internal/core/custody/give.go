@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -95,7 +96,7 @@ func (g *giver) Transfer(key object.Key, to object.ShelfID, visit bool) shelf.Tr
 // Give sends objects to another shelf, by express as far as they can go that way.
 // It keeps the list.
 func (g *giver) Give(to object.ShelfID, transfers ...shelf.Transfer) {
-	if !g.partnered(to) {
+	if len(transfers) == 0 || !g.partnered(to) {
 		g.giveAll(shelf.Lane{Peer: to}, transfers)
 		return
 	}
@@ -124,13 +125,18 @@ func (g *giver) GiveTogether(to object.ShelfID, transfers ...shelf.Transfer) {
 
 func (g *giver) giveAll(id shelf.Lane, transfers []shelf.Transfer) {
 	for len(transfers) > 0 {
-		n := 0
-		for bytes := 0; n < len(transfers) && bytes < g.env.Scale.Of(parcelBytes); n++ {
-			bytes += g.pipeline.Draft.Objects.Get(transfers[n].Key).Size()
-		}
+		n := parcelful(g.env.Scale, transfers, func(t shelf.Transfer) int { return g.pipeline.Draft.Objects.Get(t.Key).Size() })
 		g.give(&shelf.Give{Lane: id, Objects: transfers[:n:n]})
 		transfers = transfers[n:]
 	}
+}
+
+// parcelful is how many things from the start of a list go into one parcel.
+func parcelful[T any](scale env.Scale, list []T, size func(T) int) (n int) {
+	for bytes := 0; n < len(list) && bytes < scale.Of(parcelBytes); n++ {
+		bytes += size(list[n])
+	}
+	return n
 }
 
 func (g *giver) give(change *shelf.Give) {

@@ -108,3 +108,45 @@ func TestANewLeaderAdoptsTheExpressGivesThatItsPartnerTook(t *testing.T) {
 		t.Errorf("open: %v; it has %v, and its partner %v", next.Open(), kept, taken)
 	}
 }
+
+// In each case a later leader has had keyA, which it took back from a sealed shelf or revived, and has given it away.
+func TestADeposedLeaderThatGetsASecondCopyOfAnObjectStops(t *testing.T) {
+	later := []*object.Object{{Key: keyA, Moves: 9}}
+	give := func(r *rig) { r.Give(far, shelf.Transfer{Key: keyA}) }
+	take := func(r *rig) {
+		r.Receive(&wire.Parcel{Parcel: &shelf.Parcel{Giver: halfway, Taker: here, Number: 1, Objects: later}})
+	}
+	retrieve := func(r *rig) { r.Receive(&wire.Taken{Giver: here, Taker: far, Final: true}) }
+	revive := func(r *rig) { r.Revive(&shelf.Revival{Objects: later}) }
+	for name, steps := range map[string][]func(*rig){
+		"in a parcel":                    {take},
+		"back from a sealed shelf":       {give, take, retrieve},
+		"twice back from a sealed shelf": {give, take, give, retrieve},
+		"from the plan of a recovery":    {give, take, revive},
+	} {
+		r := lead(stocked(), 1)
+		for _, step := range steps {
+			step(r)
+		}
+		r.propose()
+		if r.Open() || len(r.raft.uncommitted) > 0 {
+			t.Errorf("%s: open: %v; it proposes %d entries", name, r.Open(), len(r.raft.uncommitted))
+		}
+	}
+}
+
+func TestAPartnershipBeginsOnlyWithAGiveToAShelfThatAnswers(t *testing.T) {
+	r := lead(stocked(), 1)
+	r.Give(near)
+	if r.Draft.HasPartner(near) {
+		t.Fatal("a give of nothing makes a partner")
+	}
+	r.Give(near, shelf.Transfer{Key: keyA})
+	r.commitAll()
+	r.env.Now += 2 * stalledAfter
+	r.dropIdlePartners()
+	r.commitAll()
+	if r.CanExpress(near, keyB) || r.Draft.HasPartner(near) {
+		t.Error("a silent shelf is a partner again")
+	}
+}

@@ -69,6 +69,7 @@ type Leader struct {
 func New(e *env.Env, router *locate.Router, group Group, permit *Permit, committed *shelf.State) *Leader {
 	l := &Leader{env: e, group: group, permit: permit}
 	l.pipeline = newPipeline(e, group, committed)
+	l.Draft.OnSecondCopy(l.giveUp)
 	l.courier = newCourier(e, group, &l.pipeline)
 	l.maintenance = newMaintenance(e, router, &l.pipeline, &l.hooks, &l.handoff.giver)
 	l.handoff = newHandoff(wiring{e, router, &l.pipeline, &l.courier, &l.hooks, &l.maintenance}, l.Open)
@@ -76,10 +77,17 @@ func New(e *env.Env, router *locate.Router, group Group, permit *Permit, committ
 	return l
 }
 
+// giveUp stops a leader that has been handed an object which it holds already. Only a later leader
+// can have given that away, so this one has been deposed, and Raft will soon tell it so.
+func (l *Leader) giveUp(key object.Key) {
+	l.deposed = true
+	l.env.Log.Warn("a deposed leader has got a second copy of an object, and stops serving", "shelf", l.ID(), "key", key)
+}
+
 // Open reports whether the leader may serve: it knows all that earlier leaders
 // gave away, is not handing over, and cannot have been recovered.
 func (l *Leader) Open() bool {
-	return l.fencing.done() && l.group.LeaderTerm() == l.Term && l.group.Serving() && l.permit.Valid()
+	return !l.deposed && l.fencing.done() && l.group.LeaderTerm() == l.Term && l.group.Serving() && l.permit.Valid()
 }
 
 // Leased reports whether Committed is certainly the shelf's newest committed state,

@@ -78,8 +78,8 @@ func (m *maintenance) checkBuckets() { m.bucketsAt = 0 }
 // tick does a step of every job. Wall is the time by which receipts expire, if that is known.
 func (m *maintenance) tick(wall object.Millis, known bool) {
 	m.createBuckets()
+	m.placeBuckets() // before a retiring shelf's objects fill the way
 	m.retire()
-	m.placeBuckets()
 	m.sender.dropIdlePartners()
 	m.updateDirectories()
 	if known {
@@ -115,7 +115,20 @@ func (m *maintenance) placeBuckets() {
 		}
 	}
 	for _, to := range slices.Sorted(maps.Keys(misplaced)) {
-		m.sender.give(&shelf.Give{Lane: shelf.Lane{Peer: to}, Buckets: misplaced[to], Atlas: view.Version})
+		m.giveBuckets(to, misplaced[to])
+	}
+}
+
+// giveBuckets gives as many buckets as may be on the way at once, and leaves the rest for later ticks.
+func (m *maintenance) giveBuckets(to object.ShelfID, ids []object.BucketID) {
+	for len(ids) > 0 {
+		if m.outboxBytes(to) >= m.env.Scale.Of(flightBytes) {
+			m.checkBuckets()
+			return
+		}
+		n := parcelful(m.env.Scale, ids, func(id object.BucketID) int { return m.pipeline.Draft.Buckets[id].Directory.Size() })
+		m.sender.give(&shelf.Give{Lane: shelf.Lane{Peer: to}, Buckets: ids[:n:n], Atlas: m.env.View.Version})
+		ids = ids[n:]
 	}
 }
 

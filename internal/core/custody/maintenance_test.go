@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -77,5 +78,34 @@ func TestTheSweepGivesIdleStubsToTheirBuckets(t *testing.T) {
 	r.maintenance.sweep(0)
 	if keys := r.Draft.Keys(); !slices.Equal(keys, []object.Key{keyA, keyB}) {
 		t.Errorf("it keeps %v, want the object with a value and the stub in use", keys)
+	}
+}
+
+func TestFullBucketsMoveAFewParcelsAtATime(t *testing.T) {
+	full := &shelf.Revival{}
+	for n := range object.BucketCount("east") {
+		bucket := shelf.PackedBucket{ID: object.BucketID{Region: "east", Number: uint16(n)}}
+		for i := range 1000 {
+			bucket.Directory = append(bucket.Directory, object.Arrow{Key: object.Key(fmt.Sprintf("%0200d@east", i))})
+		}
+		full.Buckets = append(full.Buckets, bucket)
+	}
+	r := lead(stocked(shelf.Change{Revive: full}), 1)
+	for rounds := 0; r.Unsettled(); rounds++ {
+		r.Tick()
+		r.Tick()
+		r.commitAll()
+		largest, all := 0, 0
+		for _, m := range sent[*wire.Parcel](r) {
+			size := len(wire.Append(nil, m))
+			largest, all = max(largest, size), all+size
+			r.Receive(&wire.Taken{Giver: here, Taker: far, Number: m.Parcel.Number})
+		}
+		if largest > 2*parcelBytes || all > flightBytes+2*parcelBytes || rounds > 10 {
+			t.Fatalf("in round %d it sends %d bytes, and %d in one parcel", rounds, all, largest)
+		}
+	}
+	if len(r.Committed.Buckets) > 0 {
+		t.Errorf("it is settled, and has %d buckets", len(r.Committed.Buckets))
 	}
 }

@@ -54,6 +54,7 @@ type pipeline struct {
 	// untouched has the keys whose only uncommitted history is their arrival in an ordinary parcel.
 	untouched map[object.Key]bool
 	paced     time.Duration // when the next entry is due if entries keep coming
+	deposed   bool          // see Leader.giveUp; nothing more is proposed
 
 	spares  spares
 	scratch []byte
@@ -197,7 +198,7 @@ func (p *pipeline) OnKeyCommit(key object.Key, then func()) bool {
 // Wake is when Propose will next have something to do, if it will.
 func (p *pipeline) Wake() (at time.Duration, needed bool) {
 	switch {
-	case p.next == nil:
+	case p.next == nil || p.deposed:
 		return 0, false
 	case p.next.urgent || !p.group.Serving():
 		return p.paced - (entryBurst-1)*entryGap, true

@@ -74,9 +74,6 @@ func byNumber(a, b *wire.Parcel) int { return cmp.Compare(a.Parcel.Number, b.Par
 func (t *taker) consider(id shelf.Lane, m *wire.Parcel) {
 	parcel := m.Parcel
 	state := t.pipeline.Draft.Lane(id)
-	if parcel.Number == state.Taken+1 && slices.ContainsFunc(parcel.Objects, t.outdates) {
-		return
-	}
 	if parcel.Express {
 		if m.Term < state.Fence {
 			return
@@ -90,13 +87,6 @@ func (t *taker) consider(id shelf.Lane, m *wire.Parcel) {
 		t.take(m)
 	}
 	t.confirm(id, false)
-}
-
-// outdates reports whether an object that is offered is a later state of one in
-// the draft. Then a later leader has given it away, and this one can commit nothing.
-func (t *taker) outdates(o *object.Object) bool {
-	held := t.pipeline.Draft.Objects.Get(o.Key)
-	return held != nil && held.Moves < o.Moves
 }
 
 func (t *taker) take(m *wire.Parcel) {

@@ -101,7 +101,7 @@ func New(p Proxy, leader *custody.Leader, recent *access.RecentWrites) *Executor
 	x := &Executor{shelf: s, queues: s.Queues, scheduler: p.Scheduler}
 	s.Readmit = x.onRequest
 	x.policy = p.Placement.Lead(s)
-	x.receipts = receipts{env: p.Env, router: p.Router, leader: leader, node: p.Node}
+	x.receipts = receipts{env: p.Env, router: p.Router, leader: leader, node: p.Node, spilling: map[receiptKey]*object.Receipt{}}
 	x.reads = reads{env: p.Env, leader: leader, node: p.Node, stats: s.Stats}
 	s.Stats.Scale = p.Env.Scale
 	x.runner = runner{Shelf: s, scheduler: p.Scheduler, receipts: &x.receipts, limits: limits{p.Env, p.Node.Throttles()}}

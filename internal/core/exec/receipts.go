@@ -26,11 +26,20 @@ const (
 // operation's first object, or in the archive of a shelf that the object lists among its
 // spills, or it has been dropped and its date is marked as such. So whoever has the object
 // and has searched those archives knows that the write ran, did not run, or is too old to tell.
+// A draft has no archive, so spilling stands in for this shelf's until a spill has committed.
+// Other shelves never need it, since an object leaves only after its spills have committed.
 type receipts struct {
 	env    *env.Env
 	router *locate.Router
 	leader *custody.Leader
 	node   Node
+
+	spilling map[receiptKey]*object.Receipt
+}
+
+type receiptKey struct {
+	key object.Key
+	id  object.OpID
 }
 
 // receiptLookup is what is known of an operation ID.
@@ -62,29 +71,26 @@ func attemptID(id object.OpID, replyTo wire.ReplyTo) object.OpID {
 	return id
 }
 
-// findReceipt looks for a request's outcome, or the refusal of its attempt, in all that a
-// shelf has of the receipts of its first object, which must be in the draft.
-func findReceipt(draft, committed *shelf.State, r *wire.OpRequest) receiptLookup {
-	o := draft.Objects.Get(r.Op.Keys[0])
-	return findByID(draft, committed, o, r.Op.ID).or(findByID(draft, committed, o, attemptID(r.Op.ID, r.ReplyTo)))
+// find looks for a request's outcome, or the refusal of its attempt, in all that the
+// shelf has of the receipts of its first object.
+func (s *receipts) find(first *object.Object, r *wire.OpRequest) receiptLookup {
+	return s.findByID(first, r.Op.ID).or(s.findByID(first, attemptID(r.Op.ID, r.ReplyTo)))
 }
 
-func findByID(draft, committed *shelf.State, o *object.Object, id object.OpID) receiptLookup {
-	if receipt, found := draft.Objects.Receipt(o.Key, id); found {
+func (s *receipts) findByID(o *object.Object, id object.OpID) receiptLookup {
+	if receipt, found := o.Receipt(id); found {
 		return receiptLookup{receipt: new(receipt)}
 	}
 	if o.Dropped.Has(id.Time()) {
 		return receiptLookup{tooOld: true}
 	}
-	if !slices.ContainsFunc(o.Spills, func(s object.Spill) bool { return s.Shelf == committed.ID && s.Dates.Has(id.Time()) }) {
+	if !slices.ContainsFunc(o.Spills, func(spill object.Spill) bool { return spill.Shelf == s.leader.ID() && spill.Dates.Has(id.Time()) }) {
 		return receiptLookup{}
 	}
-	// Only committed receipts are spilled. Until the spill itself commits, they are still
-	// with the committed object, and after that in the archive.
-	if receipt, found := committed.Objects.Receipt(o.Key, id); found {
-		return receiptLookup{receipt: new(receipt)}
+	if receipt := s.spilling[receiptKey{o.Key, id}]; receipt != nil {
+		return receiptLookup{receipt: receipt}
 	}
-	return findArchived(committed, o.Key, id)
+	return findArchived(s.leader.Committed, o.Key, id)
 }
 
 func findArchived(committed *shelf.State, key object.Key, id object.OpID) receiptLookup {
@@ -178,28 +184,26 @@ func (s *receipts) replay(r *wire.OpRequest, found receiptLookup) {
 func (s *receipts) record(op *object.Operation, id object.OpID, outcome *object.Outcome) {
 	var scratch [512]byte
 	encoded, _ := outcome.MarshalMsg(scratch[:0])
-	key := s.leader.Draft.Objects.Get(op.Keys[0]).Key
-	receipt := object.Receipt{ID: id, Fingerprint: op.Fingerprint(), Outcome: bytes.Clone(encoded)}
-	s.leader.Do(shelf.Change{Record: &shelf.Record{Key: key, Receipt: receipt}})
-	if count := spillCount(s.leader.Draft.Objects.Get(key), s.leader.Committed.Objects.Get(key), s.env.Scale); count > 0 {
-		s.leader.Do(shelf.Change{Spill: &shelf.Spill{Key: key, Count: count, Past: s.env.Past()}})
+	first := s.leader.Draft.Objects.Get(op.Keys[0])
+	switch most := s.env.Scale.Of(carriedReceipts); {
+	case object.ReceiptBytes(first.Receipts) > s.env.Scale.Of(carriedBytes):
+		s.spill(first.Key, first.Receipts)
+	case len(first.Receipts) > most:
+		s.spill(first.Key, first.Receipts[:len(first.Receipts)-most/2])
 	}
+	receipt := object.Receipt{ID: id, Fingerprint: op.Fingerprint(), Outcome: bytes.Clone(encoded)}
+	s.leader.Do(shelf.Change{Record: &shelf.Record{Key: first.Key, Receipt: receipt}})
 }
 
-// spillCount is how many of an object's oldest receipts should move to the archive now.
-// Only committed ones may.
-func spillCount(drafted, committed *object.Object, scale env.Scale) int {
-	if committed == nil || committed.Moves != drafted.Moves || !committed.Dropped.Equal(drafted.Dropped) {
-		return 0
+// spill moves an object's oldest receipts to the archive, whether they have committed or not.
+func (s *receipts) spill(key object.Key, oldest []object.Receipt) {
+	for i := range oldest {
+		s.spilling[receiptKey{key, oldest[i].ID}] = &oldest[i]
 	}
-	old, most := committed.Receipts, scale.Of(carriedReceipts)
-	switch {
-	case len(old) == 0 || old[0].ID != drafted.Receipts[0].ID || len(drafted.Receipts) < len(old):
-		return 0 // the committed receipts are no longer the draft's oldest
-	case object.ReceiptBytes(old) > scale.Of(carriedBytes):
-		return len(old)
-	case len(old) > most:
-		return max(len(old)/2, len(old)-most/2)
-	}
-	return 0
+	s.leader.Do(shelf.Change{Spill: &shelf.Spill{Key: key, Count: len(oldest), Past: s.env.Past()}})
+	s.leader.OnCommit(custody.Lazy, func() {
+		for i := range oldest {
+			delete(s.spilling, receiptKey{key, oldest[i].ID})
+		}
+	})
 }

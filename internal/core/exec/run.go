@@ -54,7 +54,7 @@ func (x *runner) attempt(r *wire.OpRequest, w *Waiter, complete bool) (ended boo
 		if first == nil {
 			return false
 		}
-		switch found := findReceipt(x.Leader.Draft, x.Leader.Committed, r); {
+		switch found := x.receipts.find(first, r); {
 		case !x.receipts.maySend(found):
 			return false
 		case found.receipt != nil || found.tooOld && !x.yetToDrop(r.Op):

@@ -1,6 +1,7 @@
 package shelf
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -118,7 +119,7 @@ func (g *generation) read(at position) (r Record, next position, found bool) {
 }
 
 func digest(key object.Key, id object.OpID) uint64 {
-	return digestOf(key) ^ idDigest(id)
+	return digestOf(key) ^ binary.BigEndian.Uint64(id[:8])*0x9e3779b97f4a7c15 ^ binary.BigEndian.Uint64(id[8:])
 }
 
 // Expires reports whether a horizon would drop anything.

@@ -153,6 +153,14 @@ func (d *Directory) Arrows() (arrows []object.Arrow) {
 	return arrows
 }
 
+// Size is the bytes of the entries.
+func (d *Directory) Size() (bytes int) {
+	for _, page := range d.pages {
+		bytes += len(page)
+	}
+	return bytes
+}
+
 func (d *Directory) clone() Directory { return Directory{slices.Clone(d.pages)} }
 
 // directoryOf takes entries in ascending order of name.

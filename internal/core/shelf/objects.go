@@ -28,8 +28,6 @@ type Objects struct {
 	// Pack goes round the ring, as a clock's hand does.
 	ring []*unpacked
 	hand int
-	// indexes are of some of the unpacked objects that have many receipts.
-	indexes map[object.Key]receiptIndex
 
 	// committed is set in a draft, to the objects of the state that it runs ahead of.
 	committed *Objects
@@ -184,7 +182,6 @@ func (t *Objects) unlink(u *unpacked) {
 	t.ring[last] = nil
 	t.ring = t.ring[:last]
 	delete(t.unpacked, u.Key)
-	delete(t.indexes, u.Key)
 }
 
 // Pack packs some of the objects that have fallen idle. Call it callsPerLap times a second, and

@@ -143,10 +143,13 @@ func (p *Parcel) Arrows() []object.Arrow {
 	return arrows
 }
 
-// Size estimates the encoded bytes of the parcel's objects.
+// Size estimates the encoded bytes of the parcel's objects and buckets.
 func (p *Parcel) Size() (bytes int) {
 	for _, o := range p.Objects {
 		bytes += o.Size()
+	}
+	for i := range p.Buckets {
+		bytes += p.Buckets[i].Msgsize()
 	}
 	return bytes
 }

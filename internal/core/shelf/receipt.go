@@ -16,7 +16,6 @@ import (
 func (s *State) record(r *Record) {
 	o := s.held(r.Key)
 	o.Receipts = append(o.Receipts, r.Receipt)
-	s.Objects.indexLast(o)
 	s.bytes += receiptsWeight(o.Receipts[len(o.Receipts)-1:])
 }
 

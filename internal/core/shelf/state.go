@@ -51,6 +51,7 @@ type State struct {
 	mostForwards int // that the present map has had
 	observer     FollowUpObserver
 	onMark       func(*State, atlas.Version)
+	onSecondCopy func(object.Key)
 	decoded      decodeBuffer
 	// order has the keys of Objects. Only a draft keeps it, since only a leader walks over them.
 	order *keyOrder
@@ -91,6 +92,7 @@ func (s *State) withoutObjects() *State {
 	c.order = nil
 	c.observer = nil
 	c.onMark = nil
+	c.onSecondCopy = nil
 	c.Forwards = maps.Clone(s.Forwards)
 	c.Partners = slices.Clone(s.Partners)
 	c.CreatedBuckets = slices.Clone(s.CreatedBuckets)
@@ -190,10 +192,18 @@ func (s *State) held(key object.Key) *object.Object {
 	return o
 }
 
+// OnSecondCopy has a draft call a function, and not panic, when a change brings it an object that it
+// holds already. The new copy replaces the old. No replica could apply that change, so it must never be proposed.
+func (s *State) OnSecondCopy(call func(object.Key)) { s.onSecondCopy = call }
+
 // add stores a copy of an object.
 func (s *State) add(o *object.Object) {
 	if s.Objects.Has(o.Key) {
-		panic(fmt.Sprintf("shelf %d already holds %s", s.ID, o.Key))
+		if s.onSecondCopy == nil {
+			panic(fmt.Sprintf("shelf %d already holds %s", s.ID, o.Key))
+		}
+		s.onSecondCopy(o.Key)
+		s.remove(o.Key)
 	}
 	s.Objects.add(o)
 	if s.order != nil {
