@@ -27,6 +27,7 @@ type badDay struct {
 	dropped, unanswered float64
 	noFinalRead         bool
 	unknown             int // at least
+	store               func(*synthetic.Run) object.Outcome
 }
 
 var badDays = []badDay{
@@ -53,7 +54,7 @@ func (d badDay) play(t *testing.T) (records []history.Record) {
 		t.Fatal(err)
 	}
 	err = synthetic.Play(synthetic.Config{
-		Layout: layout, NoFinalRead: d.noFinalRead,
+		Layout: layout, NoFinalRead: d.noFinalRead, Store: d.store,
 		Trouble: synthetic.Trouble{From: time.Second, For: 3 * time.Second, Delay: time.Second, Dropped: d.dropped, Unanswered: d.unanswered},
 		Record:  func(_ int, r *history.Record) { records = append(records, *r) },
 	})

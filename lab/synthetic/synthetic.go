@@ -34,8 +34,20 @@ type Config struct {
 	Trouble Trouble
 	// NoFinalRead leaves out the read of every object, as when a run ends in a collapse.
 	NoFinalRead bool
+	// Store, if set, runs each operation in place of the correct store, which it may use. With it a test can plant a mistake.
+	Store func(run *Run) object.Outcome
 	// Record gets each operation, and the region that sent it, in the order that they ran.
 	Record func(region int, r *history.Record)
+}
+
+// Run is an operation that has reached the store.
+type Run struct {
+	Op         *object.Operation
+	At         time.Duration
+	Unanswered bool
+	Objects    map[object.Key]object.Value
+	// Apply runs it correctly on the objects.
+	Apply func() object.Outcome
 }
 
 type player struct {
@@ -129,7 +141,7 @@ func (p *player) run(f flight) object.Status {
 	}
 	r := history.Begin(op, f.sent)
 	if !f.dropped {
-		if outcome := p.apply(op); !f.unanswered {
+		if outcome := p.store(f); !f.unanswered {
 			r.Answer(outcome, f.answered)
 		}
 	}
@@ -138,6 +150,14 @@ func (p *player) run(f flight) object.Status {
 	}
 	p.Record(f.op.Region, &r)
 	return r.Outcome.Status
+}
+
+func (p *player) store(f flight) object.Outcome {
+	op := &f.op.Operation
+	if p.Store == nil {
+		return p.apply(op)
+	}
+	return p.Store(&Run{Op: op, At: f.runs, Unanswered: f.unanswered, Objects: p.objects, Apply: func() object.Outcome { return p.apply(op) }})
 }
 
 func (p *player) apply(op *object.Operation) object.Outcome {
