@@ -34,9 +34,40 @@ Couriers needed nothing: they only send what has committed, and a parcel that th
 Markers give a cut that respects all that operations pass to each other through objects. Clients are a channel too. If one shelf marks 100 ms before another, a client can finish a payment after the first marker and issue the ticket
 before the second, and the backup has the ticket alone. Without clocks, only holding back answers until all shelves have marked can prevent that, which is the stall again.
 
-So the cut is announced 2 s ahead, and every leader marks at that time by its own wall clock. No answer comes sooner than half a commit across regions, which is when a courier has it. So clocks that agree to about 10 ms make it one instant.
+So the cut is announced 2 s ahead, and every leader marks at that time by its own wall clock. No answer comes sooner than half a commit across regions, which is when a courier has it. So clocks that agree to about 10 ms made it one instant, which [was too much to ask](#it-was-not-one-instant).
 Reads spoiled this at first sight: one that comes after the instant could miss a write from before it that was still committing. Such a read now waits for the marker. Wrong clocks
 cost only this extra promise. The lab measures it, as `overlap_ms`.
+
+### It was not one instant
+The one backup that was taken on 400 real proxies ([backup-400-2](../reports/busy-hosts/backup-400-2.json.gz)) has an `overlap_ms` of 48, and we called it "met" all the same. It had an operation that was sent 48 ms
+after the answer to another, which it lacked. No operation was torn and the books balanced, since the two shared no object. But a client that had made the second because of the first would find only the second after a restore.
+
+The report does not say why. The proxies' clocks were not recorded, and the holder was killed about 0.6 s after the cut. In the simulator, right clocks give no overlap at 400 proxies, and clocks that are spread over 80 ms give 49 ms.
+So we think that the forty machines' clocks differed. Looking for other causes found a real one: a leader whose term began after the cut's time served for one round before it marked, and that round had all the writes that had waited for it.
+That gave 685 ms with right clocks. It now marks first.
+
+| Option | Verdict |
+|---|---|
+| Hold answers until the atlas says that all shelves have marked | It needs no clock. But it stalls the world for two round trips to the atlas's leader, and one shelf without a leader stalls all the others. Not built |
+| Record when each shelf marked, and take the cut again if the times differ | The times come from the very clocks that are wrong. Measuring those from one place is only as exact as half a round trip, up to 125 ms. Not built |
+| A leader proposes nothing for a fixed time after its marker | Chosen. It is one line, and no shelf waits for another |
+
+Nothing behind a marker is answered before it has committed. So the earliest answer after the cut comes 200 ms after the first marker, and the last operation before the cut was sent before the last marker. The fleet's size does not come into it.
+We took 200 ms because a regional checkout that waits so long still stays under the p99 of all checkouts, which is about 250 ms.
+
+Each of 400 simulated proxies wrote its own key every 10 ms, for a second around the cut. Each cell is one run ([the output](../reports/one-instant/README.md)).
+
+| Clocks spread over | Overlap without the hold | With it |
+|---|---|---|
+| 0 | 0 | 0 |
+| 80 ms | 49 ms | 0 |
+| 190 ms | 159 ms | 0 |
+| 300 ms | 260 ms | 72 ms |
+
+The slowest write waited 47 ms without the hold, and 243 with it. The median stayed at 22.
+
+On 10 real proxies, the p99 of checkouts during a backup of 3 s was 1.15 and 1.18 times that before it under `peak`. **Under `hot-block` it was 1.38 times,** where the goal for `peak` is 1.25. An earlier try, whose report was not kept, had 1.04.
+A backup of 400 proxies takes 11 s, so the hold should weigh less there. **But it has not been repeated on 400 real proxies.**
 
 ## Getting it out
 Every replica copies its objects' headers when it applies the marker, as it does for a checkpoint. So a failover costs nothing, and neither do up to four restarts. Only the replica that is asked sorts its part, outside the core and on a borrowed
@@ -45,6 +76,16 @@ processor. Sorted, all replicas' parts are the same, so the command can turn to 
 The command asks replicas directly, beginning with each shelf's last voter, which no commit waits for. Relaying through one proxy would have needed only one URL, but would have put half a gigabyte through that proxy, and on the links that the logs use.
 
 Merging 400 sorted streams as they arrive would wait a round trip for each page whenever neighbouring keys are on one shelf. So pages go to a temporary file first, at the network's pace, and the cluster is let go before the merge.
+
+## Whatever is backed up must restore
+A value could be nested 10,000 deep, which is the parser's limit. A backup's line adds a level, so one such value made every later backup useless, and nobody knew until the restore.
+
+- **The command now checks what it writes,** with the code that a restore reads it with. Reading it back from the destination would also catch a store that lies, but it doubles the transfer, and fails with credentials that may only write.
+- **That alone would let one value stop all backups,** so the limits at the door now leave room. Values may be nested 200 deep, which is what procedures already had. A limit just under 10,000 would have
+  narrowed the API less, but Python's parser gives up near 1,000, and a listing would fail for all its keys. The setup stops growing at half of what a restore takes, and an import may use half of the regions and versions.
+- **Numbers stay unlimited.** Only Python could not read the longest, and its client now can.
+
+One way to a failing backup is left: an object whose follow-ups make a line of over 8 MiB. The 256 that a procedure may put on it stay under that, but an import can come close and the object then grow.
 
 ## Restoring
 Ordinary transactions would have gathered their 16 keys on one shelf, and could not have carried follow-ups. So each object is created directly on its bucket's shelf, and a version above the floor (below) shows that it has been loaded. That makes every step safe to repeat, and
