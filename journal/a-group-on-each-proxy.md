@@ -24,7 +24,7 @@ the uncommitted result of the last, and one entry carries many. A failover is on
 - **Moving an object is a protocol of our own,** and most of what had to be proved ([models](models.md)).
 - **A move is a second commit.** [Express parcels](express-parcels.md) hide it inside a region: 1.33 floors at p99 against 2.48 ([placement](placement.md)). [Couriers](couriers.md) hide about half of it between regions.
 - **Small groups do not batch.** We had counted on many operations in each entry. That holds for a hot block, but at the peak there are 0.36 entries for 0.35 writes, and packets and syncs
-  are most of the cost ([fewer-packets](fewer-packets.md)). The one PostgreSQL used 0.58 of our CPU.
+  are most of the cost ([fewer-packets](fewer-packets.md)). The one PostgreSQL used 0.58 of our CPU, in one run whose report was not kept.
 - **Many groups give many chances to lose a majority.** If a tenth of the fleet vanishes at once, 3.2 of 400 shelves are stranded on average ([replica-placement](replica-placement.md)).
 - **Objects that are all used together end up on one proxy,** which then limits them ([the-centre](the-centre.md)).
 

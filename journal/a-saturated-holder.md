@@ -2,8 +2,10 @@
 
 **This mended the collapse in the simulator, and only eased it on real machines.** At 400 proxies it came again. See [below](#on-real-machines).
 
+**Only five of the runs in this file have reports.** They are marked below. Most variants that lost are in no commit, so they cannot be run again.
+
 ## The problem
-On machines with busy hosts, `flapping-region` collapsed in five runs of five, and the timed simulator recovered at any slowdown that we tried ([bad-days.md](bad-days.md)).
+On machines with busy hosts, `flapping-region` collapsed in five runs of five. We blamed the slow region, but the one run of them with a report had collapsed 14 s before its first fault. The timed simulator recovered at any slowdown that we tried ([bad-days.md](bad-days.md)).
 
 ## Making it cheap
 The collapse is local to Osaka, Tokyo and Seoul, so it needs only six regions with Osaka's full traffic: `lab/plans/slow-region.json --regions 6 --scale 0.15 --rate 43000`. That collapsed at the first try on twelve machines.
@@ -21,7 +23,7 @@ With `--cores 16 --slowdown 2.5` or 3 the simulator collapses as the machines di
 Our two suspects are not needed for it. With the throttle off nothing changed, and the simulator has no handshakes.
 
 ## The causes
-Each was switched alone. A figure is the backlog in thousands of operations, 15 s after the fault, for three seeds. A healthy one is 4.
+Each was switched alone. A figure is the backlog in thousands of operations, 15 s after the fault, for three seeds. A healthy one is 4. These switches were not committed.
 
 | Change | Backlog |
 |---|---|
@@ -63,14 +65,15 @@ Each was switched alone. A figure is the backlog in thousands of operations, 15 
 ## On real machines
 [Twelve machines](../reports/slow-region/README.md), in two sets, whose hosts took up to a fifth of their time. Each entry is one run: checkout p99 in seconds, in the 14 s around the fault's start, and in the 8 s after those, while it lasts.
 Under a second in those means that the backlog has gone. Every history was right.
+The five runs with a † have reports. Only the rows that name a commit can be run again.
 
 | | Runs | Recovered |
 |---|---|---|
 | before | over 30, 24; 26, 22 | 0 of 2 |
 | the table's last row | **1.5, 0.6**; 5.5, 6.3 | 1 of 2 |
-| 93deb21, with B | 14, 13; 14, 12; 2.5, 0.6 | 1 of 3 |
+| 93deb21, with B | 14, 13†; 14, 12†; 2.5, 0.6 | 1 of 3 |
 | the same with no rule for late operations, and dropping | 14, 10 | 0 of 1 |
-| **without B, as now** | 2.5, 0.6; 5.4, 0.7; 19, 16; 3.0, 0.7; 7.3, 5.3; 6.6, 9.0; 13, 11 | **3 of 7** |
+| **without B, as in bb19d70** | 2.5, 0.6; 5.4, 0.7; 19, 16†; 3.0, 0.7†; 7.3, 5.3†; 6.6, 9.0; 13, 11 | **3 of 7** |
 | and the throttle goes only by the queue | 4.0, 0.7; 7.7, 11 | 1 of 2 |
 | and no throttle | 2.8, 0.7; 3.3, 0.8; 2.2, 0.7; 9.0, 9.4 | 3 of 4 |
 
@@ -78,10 +81,10 @@ We believed the first good run, and should have repeated it at once. These runs 
 
 What they do show:
 - **The holder is full before the fault.** In one run its loop was 82% busy, and another fell behind with no fault at all. It ran only 3,000 operations a second, beside 5,000 reads and 1,500 clients of its own.
-  The same code takes [21,000 on a quiet machine](the-tree.md#on-real-processes). So the sale has no slack there, whatever happens at a handover.
+  The same code takes [21,000 on a quiet machine](the-tree.md#on-real-processes), in runs without reports. So the sale has no slack there, whatever happens at a handover.
 - **The throttle may make it last.** It cut each origin to between 4 and 8 operations a second while the queue was at times empty, because rounds were long for want of a processor. Switching it off is no cure, and `overload` needs it.
 
-**At 400 proxies `flapping-region` collapsed again** (93deb21, one run). From about 15 s after Osaka slowed, three operations in ten went unanswered, until we stopped it. One look at the machines gave a new suspect.
+**At 400 proxies `flapping-region` collapsed again** (93deb21, one run, of which only [the progress](../reports/slow-region/flapping-region-stopped.txt) was kept). From about 15 s after Osaka slowed, three operations in ten went unanswered, until we stopped it. One look at the machines gave a new suspect.
 Their traffic goes through a tunnel with one thread, and on Osaka's, Tokyo's and Seoul's that thread was 91 to 97% busy. In Frankfurt it was 63%, and in a run with six regions it stayed under 80%. Seoul's host also took 31% of its time.
 Ten proxies of a busy region share that one thread, so those machines may simply be out of packets. The simulator limits a machine's bytes, and not its packets.
 

@@ -11,7 +11,7 @@ The [second](../reports/busy-hosts/README.md) had later code, a stricter generat
 
 | Workload | Goal | First runs | Second runs, on busy hosts | |
 |---|---|---|---|---|
-| `flapping-region` | p99 at most 1.5 s in the slow phase; no stall over 5 s; recovery | 1.1 s; 5.02 s; recovered | **collapsed four times of four** | **missed** |
+| `flapping-region` | p99 at most 1.5 s in the slow phase; no stall over 5 s; recovery | 1.1 s; 5.02 s; recovered | **collapsed four times of four.** Only one run has a report, and it had collapsed 14 s before its first fault | **missed** |
 | `overload` | reads 20 ms and checkouts 2 floors, beside 24,000 sale writes a second | 18.9 ms; 2.24; 13,000 | **collapsed;** not run since the mend | **missed** |
 | `rolling-deploy` | p99 within 1.5 times that before; none over 3 s | 321 against 311 ms; 2.0 s | 666 against 470 ms; 7.9 s | **missed** in the second |
 | `sudden-tenth` | at most 3% over 1 s; the last phase within 1.25 times the first | 2.2%; 215 against 221 ms | 2.3%; 246 against 254 ms. 85,858 operations went unanswered | met |
@@ -25,11 +25,13 @@ The [second](../reports/busy-hosts/README.md) had later code, a stricter generat
 | `hot-block` | the same | | 5,235, while a generator was 0.4 s late | **missed** |
 | `global-on-sale` | the same | | 6,226, from a throttle that has been raised since | **missed** |
 
-Not yet run on real machines: `churn`, and drawn workloads. In the slow part of `rolling-deploy` the worst region was Ohio, and there were six elections. That report has no figure for stolen time, so we do not know whether its host was to blame.
+Not run on real machines with this code: drawn workloads, and `churn`, which last met its goal at 014f388. In the slow part of `rolling-deploy` the worst region was Ohio, and there were six elections. That report has no figure for stolen time, so we do not know whether its host was to blame.
 
 ## The collapse that remains
 [slow-region.json](../lab/plans/slow-region.json) shows it in 30 s, on some machines. Osaka, the busiest region, is slowed by 150 ms. Its shelves move to Tokyo and Seoul, and its shoppers follow. From the third second the sale gets
 next to nothing done, a fifth of all operations go unanswered, and that lasts for as long as the load does.
+
+The slow region is not the only cause: `flapping-region-400-1` collapsed in its fourth second, and its first fault came in the eighteenth. Of the runs below, only three [trials](../reports/busy-hosts/README.md) have reports.
 
 What we know:
 - **It depends on the machines.** It came in five runs of five while those regions had one set of machines, and in neither of two on another set. There the slow phase still had a p99 of 3.2 and 4.2 s.

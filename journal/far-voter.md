@@ -1,7 +1,7 @@
 # The far voter: the last 20 ms of a remote checkout
 
 ## The problem
-On `peak` with 10 regions of 4, a single PostgreSQL in Frankfurt has a p99 of all checkouts of 169 ms, and Fletch one of 174 to 177. One checkout in
+On `peak` with 10 regions of 4, a single PostgreSQL in Frankfurt has a p99 of all checkouts of 169 ms, and Fletch one of 174 to 177 (in runs whose reports were not kept). One checkout in
 twenty is remote, so that is the 80th percentile of the remote ones. Their round trip alone would allow 154.
 
 ## Where the time goes

@@ -4,6 +4,9 @@
 An operation cost 364 µs at the peak, and the aim was 200. At 375 operations a second a proxy batches nothing, so the cost is packets, wake-ups
 and syncs. **The aim was missed.** The CPU fell by 6 to 11%, and by 14 to 26% for clients that go straight to holders. Capacity did not change.
 
+**None of the figures in this file has a report,** and the counters were never committed. Of the variants that lost, only `b9e6544` is in a commit, so the others cannot be run again.
+The gain also did not last. All in all, `c4de399` takes no less CPU at the peak than `423eff5` did ([performance](../docs/performance.md#measured-only-on-older-code)).
+
 ## The count
 Throwaway counters in the [timed simulator](timed-simulator.md) put each packet down to its last message. These are for an operation of
 `fletch-lab sim --workload workloads/peak.json --no-check --seconds .15`, on 400 proxies, at `acd0bc4` and `f12a774`. The model's microseconds
@@ -71,7 +74,7 @@ Simulated, 8 regions of 5 at `--scale .1`, the last phase.
 The new timing made two stories fail, and both showed [real bugs](../docs/bugs.md): a deposed holder's own requests, and feeds' reads, were not retried after a change of leader.
 
 ## What did not gain enough
-Simulated on 8 regions of 10, where the chosen code takes 414 µs and a regional checkout 23.2 ms at p50.
+Simulated on 8 regions of 10, where the chosen code takes 414 µs and a regional checkout 23.2 ms at p50. Only the first variant is in a commit.
 
 | | µs | Why not |
 |---|---|---|

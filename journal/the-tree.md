@@ -6,8 +6,10 @@ Visits reached a hot holder one by one, and it [fell short](hot-holder.md) of 24
 
 **By default, reversal and merging give next to nothing. Batching gave little, and now gives much in a large sale.** The goal of 50,000 writes a second on two cores is missed.
 
+**None of the figures in this file has a report.** The switches, the harness and the variants that lost are in no commit, so only the runs that name one can be made again.
+
 ## What each part gave
-Throwaway switches in [the timed simulator](timed-simulator.md), at 251984e: 400 proxies at `--scale .25`, which leaves sales at their full rate, and 12 to 15 s of play. Each cell is one run's last phase:
+Switches in [the timed simulator](timed-simulator.md), on top of 251984e and never committed: 400 proxies at `--scale .25`, which leaves sales at their full rate, and 12 to 15 s of play. Each cell is one run's last phase:
 µs an operation, and the p99 of all checkouts in ms. *The sale* is `overload` with 24,000 writes and 6,000 reads a second on its block, 10,000 other operations, and `--slowdown .6`.
 
 | `adaptive`, without | `peak` | `baskets` | `hot-block` | `global-on-sale` | the sale |
@@ -73,7 +75,7 @@ That was half of the core's time, and it grew with every delay of a commit. An i
 [an object now spills uncommitted receipts too](receipts.md#spilling-receipts-that-have-not-committed).
 
 ## On real processes
-Old and new in turn, three times, on a virtual machine of 32 EPYC cores that ran all proxies and the generator, without TLS from shoppers. Every history was right. The brackets have the share of the time that the host took, where it was over 5%.
+Old and new in turn, three times, on a virtual machine of 32 EPYC cores that ran all proxies and the generator, without TLS from shoppers. Every history was right, but no report was kept. The brackets have the share of the time that the host took, where it was over 5%.
 
 | | Before (b4311a0) | After (f7b28bb) |
 |---|---|---|

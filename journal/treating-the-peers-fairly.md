@@ -1,7 +1,7 @@
 # Treating etcd and PostgreSQL as an expert would
 
 **The problem.** A ratio against a badly used peer proves nothing. All figures here are from short single runs of
-`fletch-lab compare --regions 10 --proxies 4` on a busy 32-core machine: they guided the set-up, and are not results.
+`fletch-lab compare --regions 10 --proxies 4` on a busy 32-core machine: they guided the set-up, and are not results. None has a report.
 
 **The first set-up was unfair, and its ratios are withdrawn.** It is described first, and [the second attempt](#the-second-attempt) says what was wrong.
 

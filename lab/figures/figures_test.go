@@ -76,18 +76,27 @@ func TestTheSummaryHasTheWorstOfTheNewestRuns(t *testing.T) {
 		r.Faults = []report.Fault{{Do: "kill", Aim: "random:10%", AtMs: 1000, StallMs: p99}}
 		return r
 	}
+	failed := played(2, "new", 300)
+	failed.OK = false
+	failed.Phases[1].Unanswered = 3000
+	collapsed := played(2, "new", report.Never())
+	collapsed.Faults[0].AtMs = 15_000
 	simulated := played(9, "sim", 111)
 	simulated.Run.Simulated = true
 	made, err := Make(fstest.MapFS{
 		ReadmePath:           readme,
 		AppendixTemplatePath: {Data: []byte("All")},
 		TemplatePath: {Data: []byte(`{{define "readme"}}{{.BriefRow "churn-400" "Churn"}}{{end}}` +
-			`{{.Row "churn-400" "Churn"}} {{.Row "holder-loss-400" "Loss"}} {{.Plot "churn-400" "Churn"}} Also {{.Unquoted}}.`)},
+			`{{.Row "churn-400" "Churn"}} {{.Row "holder-loss-400" "Loss"}} {{.Plot "churn-400" "Churn"}}` +
+			`{{.Row "region-loss-400" "Region"}} {{.Plot "region-loss-400" "Region"}} {{.Row "stutter-400" "Stutter"}} Also {{.Unquoted}}.`)},
 		"reports/z-old/churn-400-1.json":       file(t, played(1, "old", 9999)),
 		"reports/z-old/holder-loss-400-1.json": file(t, played(1, "old", 900, "--tls=false")),
 		"reports/new/churn-400-1.json":         file(t, played(2, "new", 700)),
 		"reports/new/churn-400-2.json":         file(t, played(2, "new", 1600)),
-		"reports/new/churn-400-3.json":         file(t, report.Report{Run: report.Run{Commit: "new"}, Phases: []report.Phase{}}),
+		"reports/new/region-loss-400-1.json":   file(t, played(2, "new", 700)),
+		"reports/new/region-loss-400-2.json":   file(t, failed),
+		"reports/new/region-loss-400-3.json":   file(t, report.Report{Run: report.Run{Commit: "new"}, Phases: []report.Phase{}}),
+		"reports/new/stutter-400-1.json":       file(t, collapsed),
 		"reports/new/churn-400-before-1.json":  file(t, played(2, "old", 8888)),
 		"reports/a-sim/churn-400-1.json":       file(t, simulated),
 	})
@@ -95,12 +104,15 @@ func TestTheSummaryHasTheWorstOfTheNewestRuns(t *testing.T) {
 	for name, wanted := range map[string][]string{
 		PagePath: {
 			"| Churn | 1,600 | 200 | 0 | **Missed:** longest stall, ms: **1,600**, goal 1,500 | new [run 1](../reports/new/churn-400-1.json), ",
-			"[run 3](../reports/new/churn-400-3.json) (**failed**); new, 5 s |",
-			"| Loss | 900 | 200 | 0 | Met: longest stall, ms: 900, goal 1,500 | z-old ", "; old, 5 s, without TLS |",
+			"| Region | failed (700; 300; none) | failed (200; 200; none) | failed (0; 3,000; none) | **Missed:** longest stall, ms: **failed (700; 300; none)**, goal 5,000 |",
+			"[run 3](../reports/new/region-loss-400-3.json) (**failed**); new, 5 s |",
+			"stutter-400-1.json) (**collapsed 14 s before its first fault**);",
+			"| Loss | 900 | 200 | 0 | Met at old: longest stall, ms: 900, goal 1,500 | z-old ", "; old, 5 s, without TLS |",
 			"Also [churn-400-before-1](../reports/new/churn-400-before-1.json).",
 		},
-		ReadmePath:                          {"Before\n<!-- Made by `make figures` -->\n| Churn | 1,600 | 200 | 0 | **1 missed** | new [run 1](reports/new/", "|\n<!-- End of the figures. -->\nAfter\n"},
-		PlotsPath + "/newest-churn-400.svg": {">new/churn-400-2, commit new<", ">all checkouts<", ">10% of all proxies killed<", `<path d="M348 44V256"`},
+		ReadmePath: {"Before\n<!-- Made by `make figures` -->\n| Churn | 1,600 | 200 | 0 | **1 missed** | new [run 1](reports/new/", "|\n<!-- End of the figures. -->\nAfter\n"},
+		PlotsPath + "/newest-region-loss-400.svg": {">new/region-loss-400-2, commit new<"},
+		PlotsPath + "/newest-churn-400.svg":       {">new/churn-400-2, commit new<", ">all checkouts<", ">10% of all proxies killed<", `<path d="M348 44V256"`},
 	} {
 		for _, want := range wanted {
 			if !strings.Contains(string(made[name]), want) {

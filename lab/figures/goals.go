@@ -179,6 +179,7 @@ var furtherGoals = []goal{
 	{workload: "expiring-holds", text: "checkout p99: during the releases ÷ before", figure: ratio(3, 2, checkoutP99), limit: 1.5},
 	{workload: "watchers", text: "watchers' lag p99, ms", figure: in(last, watchersLag), limit: 400},
 	{workload: "backup", text: "the backup, s", figure: ofBackup(func(b *report.Backup) report.Figure { return b.Seconds }), limit: 60},
+	{workload: "backup", text: "how far its cut was from one instant, ms", figure: ofBackup(func(b *report.Backup) report.Figure { return b.OverlapMs })},
 	{workload: "backup", text: "checkout p99: during the backup ÷ before", limit: 1.25,
 		figure: ofBackup(func(b *report.Backup) report.Figure { return b.CheckoutP99Ms / b.CheckoutP99BeforeMs })},
 }

@@ -60,35 +60,55 @@ func (rs Runs) passed() Runs {
 	return slices.DeleteFunc(slices.Clone(rs), func(r Run) bool { return !r.counts() })
 }
 
-// worstOf is the highest figure of the runs that passed.
-func (t *trial) worstOf(figure func(*report.Report) report.Figure) report.Figure {
-	worst, _ := goal{figure: figure}.worst(t.passed())
-	return worst
+func (t *trial) failed() bool { return len(t.passed()) < len(t.Runs) }
+
+// worstOf words the highest figure of the runs.
+func (t *trial) worstOf(figure func(*report.Report) report.Figure) string {
+	return t.worst(goal{figure: figure}, number)
 }
 
-// worstRun has the slowest checkouts in any phase.
-func (t *trial) worstRun() (Run, error) {
-	for _, r := range t.passed() {
-		if highest(checkoutP99)(r.Report) == t.worstOf(highest(checkoutP99)) {
-			return r, nil
+// worst words a goal's figure. A run that failed is worse than any figure, so those then only follow, run by run.
+func (t *trial) worst(g goal, words func(report.Figure) string) string {
+	if worst, _ := g.worst(t.Runs); !t.failed() {
+		return words(worst)
+	}
+	var each []string
+	for _, r := range t.Runs {
+		if len(r.Phases) == 0 {
+			each = append(each, "none")
+		} else {
+			each = append(each, words(g.figure(r.Report)))
 		}
 	}
-	return Run{}, errors.New("every run of " + t.name + " failed")
+	return "failed (" + strings.Join(each, "; ") + ")"
+}
+
+// worstRun is one that failed after it had played, or else the one with the slowest checkouts in any phase.
+func (t *trial) worstRun() (Run, error) {
+	played := slices.DeleteFunc(slices.Clone(t.Runs), func(r Run) bool { return len(r.Phases) == 0 })
+	if len(played) == 0 {
+		return Run{}, errors.New("every run of " + t.name + " failed")
+	}
+	badness := func(r Run) report.Figure {
+		worst, _ := goal{figure: highest(checkoutP99)}.worst(Runs{r})
+		return worst
+	}
+	return slices.MaxFunc(played, func(a, b Run) int { return cmp.Compare(badness(a), badness(b)) }), nil
 }
 
 var plainly = strings.NewReplacer("`", "", "_", " ")
 
-// judge has a line for each of the trial's goals, with the worst figure of the runs that passed.
+// judge has a line for each of the trial's goals, with the worst figure of its runs. If one failed, all are missed.
 func (t *trial) judge() (met, missed []string) {
 	for _, g := range slices.Concat(allGoals(), furtherGoals) {
 		if g.remark || g.asBefore || !regexp.MustCompile("^"+g.workload+`-\d+$`).MatchString(t.name) {
 			continue
 		}
-		worst, _ := g.worst(t.passed())
+		worst, _ := g.worst(t.Runs)
 		limit := strings.TrimSuffix(strings.TrimSuffix(number(g.limit), ".00"), ".0")
 		switch {
 		case g.missedBy(worst, g.limit):
-			missed = append(missed, fmt.Sprintf("%s: **%s**, goal %s", plainly.Replace(g.text), number(worst), limit))
+			missed = append(missed, fmt.Sprintf("%s: **%s**, goal %s", plainly.Replace(g.text), t.worst(g, number), limit))
 		case g.limit > 0: // that nothing went unanswered has a column of its own
 			met = append(met, fmt.Sprintf("%s: %s, goal %s", plainly.Replace(g.text), number(worst), limit))
 		}
@@ -96,20 +116,27 @@ func (t *trial) judge() (met, missed []string) {
 	return met, missed
 }
 
-// goalsCell has the goals that were missed, or else those that were met.
+// goalsCell has the goals that were missed, or else those that were met, and by what code.
 func (t *trial) goalsCell(brief bool) string {
 	met, missed := t.judge()
 	switch {
 	case brief && len(missed) > 0:
 		return fmt.Sprintf("**%d missed**", len(missed))
 	case brief && len(met) > 0:
-		return "met"
+		return "met at " + strings.Join(t.commits(), ", ")
 	case len(missed) > 0:
 		return "**Missed:** " + strings.Join(missed, "<br>")
 	case len(met) > 0:
-		return "Met: " + strings.Join(met, "<br>")
+		return "Met at " + strings.Join(t.commits(), ", ") + ": " + strings.Join(met, "<br>")
 	}
 	return ""
+}
+
+func (rs Runs) commits() (commits []string) {
+	for _, r := range rs {
+		commits = append(commits, commit(r.Run.Commit))
+	}
+	return distinct(commits)
 }
 
 // Row is a line of a table of trials, with each goal that was missed.
@@ -123,13 +150,8 @@ func (p *page) row(name, words string, brief bool) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	cells := []string{words, "**failed**", "", "", "", p.Source(t)}
-	if len(t.passed()) > 0 {
-		cells[1] = number(t.worstOf(highest(checkoutP99)))
-		cells[2] = number(t.worstOf(in(last, checkoutP99)))
-		cells[3] = whole(int(t.worstOf(neverAnswered)))
-		cells[4] = t.goalsCell(brief)
-	}
+	lost := t.worst(goal{figure: neverAnswered}, func(n report.Figure) string { return whole(int(n)) })
+	cells := []string{words, t.worstOf(highest(checkoutP99)), t.worstOf(in(last, checkoutP99)), lost, t.goalsCell(brief), p.Source(t)}
 	return "| " + strings.Join(cells, " | ") + " |", nil
 }
 
@@ -142,11 +164,8 @@ func neverAnswered(r *report.Report) (n report.Figure) {
 
 // Waits is a table of a trial's classes of operation.
 func (t *trial) Waits() string {
-	if len(t.passed()) == 0 {
-		return "**Every run failed.**\n"
-	}
 	row := func(words string, p50, p99 measure, unit string) []string {
-		return []string{words, number(t.worstOf(in(last, p50))) + unit, number(t.worstOf(in(last, p99))) + unit, number(t.worstOf(highest(p99))) + unit}
+		return []string{words, t.worstOf(in(last, p50)) + unit, t.worstOf(in(last, p99)) + unit, t.worstOf(highest(p99)) + unit}
 	}
 	ms := func(class string) []string {
 		return row(capitalized(classWords[class]), func(p *report.Phase) report.Figure { return p.Classes[class].P50Ms }, p99Of(class), " ms")
@@ -163,15 +182,12 @@ func (t *trial) Waits() string {
 // Floors says what the slowest 1% of regional checkouts waited.
 func (t *trial) Floors() string {
 	floors := p99FloorsOf("regional_checkout")
-	return fmt.Sprintf("%s floors in the last phase, and %s in the worst", number(t.worstOf(in(last, floors))), number(t.worstOf(highest(floors))))
+	return fmt.Sprintf("%s floors in the last phase, and %s in the worst", t.worstOf(in(last, floors)), t.worstOf(highest(floors)))
 }
 
 // Costs is a sentence on what the busiest of a trial's runs used in its last phase.
 func (t *trial) Costs() string {
-	if len(t.passed()) == 0 {
-		return ""
-	}
-	worst := func(m measure) string { return number(t.worstOf(in(last, m))) }
+	worst := func(m measure) string { return t.worstOf(in(last, m)) }
 	return fmt.Sprintf("An operation cost %s µs of CPU. The median proxy used %s of a core and %s MiB, and the busiest %s and %s MiB.",
 		worst(func(p *report.Phase) report.Figure { return p.CPUUsPerOp }),
 		worst(func(p *report.Phase) report.Figure { return p.ProxyCores.Median }),
@@ -182,20 +198,40 @@ func (t *trial) Costs() string {
 
 // Source links to each run of a trial, and gives their commits, their length and any unusual settings.
 func (p *page) Source(t *trial) string {
-	var links, facts []string
+	var links []string
+	facts := t.commits()
 	for _, r := range t.Runs {
 		link := fmt.Sprintf("[run %s](%s)", cmp.Or(r.repetition(), "1"), p.fromPage(r.Path))
 		if !r.counts() {
 			link += " (**failed**)"
 		}
+		if early := r.collapsedEarly(); early >= earlyCollapse {
+			link += fmt.Sprintf(" (**collapsed %.0f s before its first fault**)", early.Seconds())
+		}
 		links = append(links, link)
-		facts = append(facts, commit(r.Run.Commit))
 	}
 	for _, r := range t.passed() {
 		facts = append(facts, fmt.Sprintf("%.0f s", r.seconds()))
 		facts = append(facts, r.unusualSettings()...)
 	}
 	return fmt.Sprintf("%s %s; %s", t.folder, strings.Join(links, ", "), strings.Join(distinct(facts), ", "))
+}
+
+// earlyCollapse is longer than a healthy checkout takes, so the fault cannot be why those were still waiting.
+const earlyCollapse = 5 * time.Second
+
+// collapsedEarly is how long before the first fault over 1% of a second's checkouts were due and never answered.
+func (r Run) collapsedEarly() time.Duration {
+	var bySecond []report.Figure
+	for i := range r.Phases {
+		bySecond = append(bySecond, r.Phases[i].Timeline.CheckoutP99Ms...)
+	}
+	second := slices.IndexFunc(bySecond, report.Figure.IsEndless)
+	if second < 0 || len(r.Faults) == 0 {
+		return 0
+	}
+	first := slices.MinFunc(r.Faults, func(a, b report.Fault) int { return cmp.Compare(a.AtMs, b.AtMs) })
+	return time.Duration(first.AtMs)*time.Millisecond - time.Duration(second)*time.Second
 }
 
 func (r Run) seconds() (sum float64) {
