@@ -62,7 +62,7 @@ func TestARestoreReplacesModulesAndKeepsTheClustersOwnTokens(t *testing.T) {
 
 func TestAModuleThatJSONCannotCarryIsRefused(t *testing.T) {
 	h := start(t, Config{})
-	h.expect(h.send("PUT /v1/procedures/m", "def f(objects, args):\n    pass # caf\xe9"), 400, "not UTF-8")
+	h.expect(h.send("PUT /v1/procedures/m", "def f(objects, args):\n    pass # caf\xe9", "Content-Type: text/plain"), 400, "not UTF-8")
 	h.expectUntouched()
 }
 
@@ -71,11 +71,11 @@ func TestASetupStopsGrowingWhileARestoreStillTakesIt(t *testing.T) {
 	const small = "def f(objects, args):\n    pass #"
 	large := small + strings.Repeat("<", procedure.MaxSourceBytes-len(small)) // six bytes each, in JSON
 	for _, name := range []string{"a", "b", "c"} {
-		h.expect(h.send("PUT /v1/procedures/"+name, large), 200, "")
+		h.expect(h.send("PUT /v1/procedures/"+name, large, "Content-Type: text/plain"), 200, "")
 	}
-	h.expect(h.send("PUT /v1/procedures/d", small), 400, "could not be restored")
+	h.expect(h.send("PUT /v1/procedures/d", small, "Content-Type: text/plain"), 400, "could not be restored")
 	h.expect(h.send("POST /v1/tokens", `{"name":"t","scopes":["read"]}`), 400, "could not be restored")
 	must(t, CheckRestore(&client.RestoreSpec{Setup: client.Setup{Modules: describeSetup(h.Atlas().Setup(), true).Modules}}))
-	h.expect(h.send("PUT /v1/procedures/c", small), 200, "")
-	h.expect(h.send("PUT /v1/procedures/d", small), 200, "")
+	h.expect(h.send("PUT /v1/procedures/c", small, "Content-Type: text/plain"), 200, "")
+	h.expect(h.send("PUT /v1/procedures/d", small, "Content-Type: text/plain"), 200, "")
 }
