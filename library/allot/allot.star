@@ -197,10 +197,14 @@ def open_block(objects, args, ctx):
 def close_block(objects, args, ctx):
     """Calls all of a block's seats home. They are there once it has no "loans"."""
     block = _block(objects[0])
-    if not block.get("percent") and not block.get("regions"):
+    yet_to_recall = block.get("regions") and block["review_below"]  # 0 means that a review is on its way
+    if not block.get("percent") and not yet_to_recall:
         reject("it lends nothing")
     block["percent"] = 0
-    _review(objects[0], ctx)
+    block["review_below"] = 0
+
+    # A grant to every region is a large write, which a client's call may not make while memory is short.
+    ctx.later(0, "allot.review", write = [objects[0].key])
 
 def _plain(key):
     """Returns a key without its region."""
@@ -361,7 +365,7 @@ def settle(objects, news, ctx):
     _review(o, ctx)
 
 def review(objects, args, ctx):
-    """Is scheduled by the shop when its own sales take a block below its "review_below"."""
+    """Is scheduled by close_block, and by the shop when its own sales take a block below its "review_below"."""
     _only_follow_ups(ctx)
     _review(objects[0], ctx)
 

@@ -2,13 +2,16 @@ package story_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/examples/shop"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim/story"
 	"github.com/halden-market/fletch/library/allot"
 )
@@ -72,6 +75,52 @@ func TestABlockThatLendsSellsEverySeat(t *testing.T) {
 		}
 		if got := valueOf(s, shopCounter); !strings.Contains(got, `"sold":40`) {
 			s.T.Errorf("the counter has %s, want 40 seats sold", got)
+		}
+	})
+}
+
+func TestKnownBugEverySeatIsSoldWhileOneProxyIsThreeQuartersFull(t *testing.T) {
+	all := []string{"tokyo", "seoul", "frankfurt", "virginia", "osaka"}
+	for _, c := range []struct{ regions, percent int }{{5, 60}, {4, 75}, {5, 75}} {
+		t.Run(fmt.Sprintf("%d regions at %d%%", c.regions, c.percent), func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				openShop(s, 200, all[:c.regions]...)
+				holder := s.Holder(shopBlock).Name
+				stock(s, holder)
+				for _, percent := range []int{75, 75, 75, c.percent} { // under pressure it first shortens its logs
+					fillTo(s, follower(s, holder), percent)
+					s.Advance(5 * time.Second)
+				}
+				var last object.Outcome
+				for end := s.Now() + 3*time.Minute; s.Now() < end && last.Detail != shop.SoldOut; {
+					if last = buySeat(s); last.Status != object.Succeeded {
+						s.Advance(time.Second)
+					}
+				}
+				if last.Detail != shop.SoldOut {
+					closing := callProcedure(s, "osaka-2", "allot.close_block", nil, []string{shopBlock})
+					page := s.FollowUps("osaka-1", node.FollowUpQuery{State: wire.Late, Limit: 10})
+					t.Errorf("after 3 minutes a buyer hears %q, at pressure %d\nthe counter: %s\nthe block: %s\nfollow-ups: %+v, the first %s\nclose_block: %s, %s",
+						last.Detail, follower(s, holder).Core().Stats().Pressure, valueOf(s, shopCounter), valueOf(s, shopBlock), page.Counts, page.Found[0].FollowUp.Call.Function, story.Describe(closing), closing.Detail)
+				}
+			})
+		})
+	}
+}
+
+func TestABlockCanBeClosedWhileOneProxyIsThreeQuartersFull(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		openShop(s, 200, "tokyo", "seoul", "frankfurt", "virginia", "osaka")
+		holder := s.Holder(shopBlock).Name
+		stock(s, holder)
+		for range 4 {
+			fillTo(s, follower(s, holder), 75)
+			s.Advance(5 * time.Second)
+		}
+		mustSucceed(s, callProcedure(s, "osaka-2", "allot.close_block", nil, []string{shopBlock}))
+		s.Advance(5 * time.Second)
+		if got := valueOf(s, shopBlock); !strings.Contains(got, `"free":200`) {
+			s.T.Errorf("the seats have not come home: %s", got)
 		}
 	})
 }

@@ -27,7 +27,9 @@ const (
 // admit decides whether effects may be stored now. Before has the values that they replace.
 func (l *limits) admit(r *wire.OpRequest, before []object.Value, effects *object.Effects, pressure budget.Pressure) decision {
 	growth, moved := weigh(r.Op, before, effects, l.env.View.Settings.Replicas)
-	if r.Op.Changes() && !pressure.Admits(growth) {
+	// A prompt follow-up finishes work that was let in, and no client can send a smaller one in its place.
+	hasPriority := r.Op.Prompt() && pressure < budget.Full
+	if r.Op.Changes() && !hasPriority && !pressure.Admits(growth) {
 		return noMemory
 	}
 	if !l.throttle(r.Op).Take(moved, l.env.Now) {

@@ -10,6 +10,22 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
+func TestOnlyAFullReplicaHoldsUpAPromptFollowUp(t *testing.T) {
+	e := &env.Env{Now: time.Minute, View: atlas.NewView(&atlas.Atlas{Settings: atlas.DefaultSettings()})}
+	large := &object.Effects{Puts: []object.Put{{Value: make([]byte, 8<<10)}}}
+	for _, c := range []struct {
+		prompt   bool
+		pressure budget.Pressure
+		want     decision
+	}{{true, budget.High, admitted}, {true, budget.Severe, admitted}, {true, budget.Full, noMemory}, {false, budget.High, noMemory}} {
+		l, r := limits{e, &budget.Throttles{}}, request(10, "a")
+		r.Op.Step = &object.Step{Action: object.RunFollowUp, Prompt: c.prompt}
+		if got := l.admit(r, []object.Value{{}}, large, c.pressure); got != c.want {
+			t.Errorf("for %+v the decision is %d", c, got)
+		}
+	}
+}
+
 func TestLimitsRefuseForMemoryAndDelayForTheThrottle(t *testing.T) {
 	e := &env.Env{Now: time.Minute, View: atlas.NewView(&atlas.Atlas{Settings: atlas.DefaultSettings()})}
 	l, r := limits{e, &budget.Throttles{}}, request(10, "a")
