@@ -52,9 +52,30 @@ def hold(objects, args, ctx):
     return {"block": block.key, "count": count, "seats": seats}
 
 def reserve(objects, args, ctx):
-    """Is a hold that is released after args["seconds"], unless it has been bought by then."""
-    ctx.later(args["seconds"], "shop.release", write = [o.key for o in objects])
-    return hold(objects, args, ctx)
+    """Is a hold whose seats are released after args["seconds"], if the cart still holds them."""
+    line = hold(objects, args, ctx)
+    cart, block = _cart_and_block(objects)
+    cart["holds"][block.key].setdefault("reserves", {})[ctx.id] = {"count": line["count"], "seats": line["seats"]}
+    ctx.later(args["seconds"], "shop.expire", write = [o.key for o in objects], args = {"reserve": ctx.id})
+    return line
+
+def expire(objects, args, ctx):
+    """Gives back the seats of one reserve. Those that the cart has held before or since stay."""
+    if not ctx.scheduled:
+        reject("only follow-ups may call this")
+    cart, block = _cart_and_block(objects)
+    ended = _end_reserve(cart["holds"], block.key, args["reserve"])
+    return _release(block, ended)
+
+def _end_reserve(holds, block, id):
+    """Takes a reserve's seats out of a cart's hold on a block, and returns them."""
+    held = holds.get(block, {})
+    ended = held.get("reserves", {}).pop(id, None) or reject("nothing held")
+    held["count"] -= ended["count"]
+    held["seats"] = [seat for seat in held["seats"] if seat not in ended["seats"]]
+    if not held["count"]:
+        holds.pop(block)
+    return ended
 
 def release(objects, args):
     """Gives back all that a cart holds of a block."""
@@ -62,6 +83,9 @@ def release(objects, args):
     held = cart["holds"].pop(block.key, None)
     if held == None:
         reject("nothing held")
+    return _release(block, held)
+
+def _release(block, held):
     block.value["held"] -= held["count"]
     _free_seats(block.value, held["count"], held["seats"])
     return {"block": block.key, "count": held["count"], "seats": held["seats"]}

@@ -26,6 +26,8 @@ type Cart struct {
 type Held struct {
 	Count int   `json:"count"`
 	Seats []int `json:"seats"` // empty for general admission
+	// Reserves has the parts of it that will expire, by the IDs of the calls that reserved them.
+	Reserves map[string]Held `json:"reserves,omitempty"`
 }
 
 // Block is some of an event's seats. Free + Held + Sold == Seats.

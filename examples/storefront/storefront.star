@@ -18,11 +18,34 @@ allow_call("release", write = [ACCOUNT, SECTION])
 allow_call("checkout", write = [ACCOUNT])
 allow_call("cancel", write = [ACCOUNT])
 
+# The rules bind only shoppers. A service token, like the bank's, may name any key under its prefixes
+# in any position. So each procedure checks by their keys that its objects are what it takes them for.
+
+def _kind(o):
+    """Returns "account", "door" or "section" for such an object of a show, and else None."""
+    parts = o.key.split("/")
+    return parts[2] if len(parts) > 2 and parts[0] == "show" else None
+
+def _expect(objects, *kinds):
+    """Returns the objects, if they are of those kinds and of one show."""
+    if len(objects) != len(kinds):
+        reject("Name these objects: %s." % ", ".join(kinds))
+    for o, kind in zip(objects, kinds):
+        if _kind(o) != kind:
+            reject("%s is no %s." % (o.key, kind))
+        if o.key.split("/")[1] != objects[0].key.split("/")[1]:
+            reject("Name the objects of one show.")
+    return objects
+
+def _only_follow_ups(ctx):
+    if not ctx.scheduled:
+        reject("Only follow-ups may call this.")
+
 # The waiting room
 
 def join(objects, args, ctx):
     """Gives a person the next turn at the door, unless she has had one."""
-    account, door = objects
+    account, door = _expect(objects, "account", "door")
     if account.value:
         return
     line = door.value
@@ -31,8 +54,9 @@ def join(objects, args, ctx):
     account.value = {"shopper": ctx.caller["sub"], "place": line["joined"], "admitted": False, "holds": {}, "orders": []}
     ctx.later((line["last_turn"] - ctx.now) / 1000, "storefront.admit", write = [account.key, door.key])
 
-def admit(objects, args):
+def admit(objects, args, ctx):
     """Lets her in. Her page is watching both objects, so it knows at once."""
+    _only_follow_ups(ctx)
     account, door = objects
     account.value["admitted"] = True
     door.value["admitted"] += 1
@@ -41,7 +65,7 @@ def admit(objects, args):
 
 def hold(objects, args, ctx):
     """Sets a seat aside, and schedules its release."""
-    account, section = objects
+    account, section = _expect(objects, "account", "section")
     seat, seconds = args["seat"], section.value["hold_seconds"]
     if not account.value["admitted"]:
         reject("It is not your turn yet.")
@@ -62,7 +86,7 @@ def hold(objects, args, ctx):
 
 def release(objects, args):
     """Gives a seat back. It names the hold, so an old timer cannot end a newer hold on the same seat."""
-    account, section = objects
+    account, section = _expect(objects, "account", "section")
     held = account.value["holds"].pop(args["hold"], None)
     if not held or held["ticket"]["section"] != section.key:
         reject("That hold has ended.")
@@ -72,7 +96,7 @@ def release(objects, args):
 
 def checkout(objects, args, ctx):
     """Turns a person's holds into an order, and schedules its end in case nobody pays."""
-    account = objects[0]
+    account = _expect(objects, "account")[0]
     orders = account.value["orders"]
     tickets = [held["ticket"] for held in account.value["holds"].values()]
     if not tickets:
@@ -99,6 +123,8 @@ def cancel(objects, args, ctx):
 def confirm(objects, args, ctx):
     """Takes the bank's word that money has been paid. Each payment buys one order, or is refunded once."""
     account, payment = objects
+    if not payment.key.startswith("payment/"):
+        reject("%s is no payment." % payment.key)
     if payment.value:
         return payment.value
     order = _order(account, args["order"])
@@ -114,8 +140,9 @@ def confirm(objects, args, ctx):
     payment.value = {"order": args["order"], "amount": args["amount"], "accepted": accepted}
     return payment.value
 
-def mark(objects, args):
+def mark(objects, args, ctx):
     """Shows on the map how an order ended. Its seat has stayed held meanwhile, so nobody else has it."""
+    _only_follow_ups(ctx)
     taken = objects[0].value["taken"]
     if args["as"] == "free":
         taken.pop(args["seat"])
@@ -139,7 +166,9 @@ def _having(orders, *statuses):
 
 def _order(account, id):
     # The bank passes on whatever key the payer gave it, which may be no account at all.
-    for order in (account.value or {}).get("orders", []):
+    if _kind(account) != "account" or not account.value:
+        return None
+    for order in account.value["orders"]:
         if order["id"] == id:
             return order
     return None

@@ -171,6 +171,49 @@ func TestAShopperGainsNothingByLyingToTheBank(t *testing.T) {
 	c.rejects(c.call("eve", "cancel", args{"order": next.ID}, accountOf("eve")), "not waiting")
 }
 
+// A service token's prefixes say which keys it may name, but not in which position.
+func TestAServiceTokenCannotPassOneObjectOffAsAnother(t *testing.T) {
+	c := newCluster(t, "ann", "bob")
+	anns, o := accountOf("ann"), c.order("ann", "A1")
+	c.must(c.hold("ann", front, "A2"))
+	for _, key := range []string{"show/other/section/front", "scratch/section/front", "show/aurora/copy/front"} {
+		c.objects[key] = c.objects[front]
+	}
+	c.objects["payment/forged"] = c.objects[anns]
+	before, pending := maps.Clone(c.objects), len(c.pending)
+
+	payment := args{"order": o.ID, "amount": o.Total}
+	for _, attack := range []struct {
+		function string
+		args     any
+		write    []string
+		answer   string
+	}{
+		{"confirm", payment, []string{"payment/1", anns}, "no payment"},             // would return her account
+		{"confirm", payment, []string{"payment/1", accountOf("cat")}, "no payment"}, // would keep cat from ever joining
+		{"confirm", payment, []string{anns, "show/aurora/account/payment/1"}, "no payment"},
+		{"mark", args{"seat": "A1", "as": "free"}, []string{front}, "follow-ups"},
+		{"admit", nil, []string{anns, door}, "follow-ups"},
+		{"join", nil, []string{"payment/1", door}, "no account"},
+		{"join", nil, []string{accountOf("cat"), front}, "no door"},
+		{"hold", args{"seat": "A3"}, []string{"payment/forged", front}, "no account"},
+		{"hold", args{"seat": "A3"}, []string{anns, "scratch/section/front"}, "no section"},
+		{"hold", args{"seat": "A3"}, []string{anns, "show/aurora/copy/front"}, "no section"},
+		{"hold", args{"seat": "A3"}, []string{anns, "show/other/section/front"}, "one show"},
+		{"release", args{"hold": c.holdID("ann", "A2")}, []string{"payment/forged", front}, "no account"},
+		{"checkout", nil, []string{"payment/forged"}, "no account"},
+		{"cancel", args{"order": o.ID}, []string{"payment/forged"}, "not waiting"},
+	} {
+		c.rejects(c.call(service, attack.function, attack.args, attack.write...), attack.answer)
+	}
+	c.expect("the objects are unchanged", reflect.DeepEqual(c.objects, before), true)
+	c.expect("follow-ups", len(c.pending), pending)
+
+	c.must(c.call(service, "confirm", payment, "payment/forged", "payment/1"))
+	c.expect("deliveries", len(c.sent[warehouse]), 0)
+	c.expect("refunds", len(c.sent[bank]), 1)
+}
+
 func TestAHistoryStaysShortAndKeepsWhatWasPaid(t *testing.T) {
 	c := newCluster(t, "eve")
 	c.confirm("1", "eve", c.order("eve", "A1"))

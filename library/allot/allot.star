@@ -48,8 +48,8 @@ allow_read("event/*/allotment/*", "event/*/price-copy@*")
 
 def hold(objects, args, ctx):
     """Sets the best free seats of an allotment aside for a cart."""
-    cart, o = _cart(objects[0]), objects[1]
-    allotment = _allotment(o)
+    cart, o = _cart_and_allotment(objects)
+    allotment = o.value
     count = _seat_count(args)
     block, holds = allotment["block"], cart["holds"]
     if block not in holds:
@@ -67,15 +67,21 @@ def hold(objects, args, ctx):
     return {"block": block, "count": count, "seats": seats}
 
 def reserve(objects, args, ctx):
-    """Is a hold that is released after args["seconds"], unless it has been bought by then."""
-    ctx.later(args["seconds"], "allot.expire", write = [o.key for o in objects])
-    return hold(objects, args, ctx)
+    """Is a hold whose seats are released after args["seconds"], if the cart still holds them."""
+    line = hold(objects, args, ctx)
+    held = objects[0].value["holds"][line["block"]]
+    held.setdefault("reserves", {})[ctx.id] = {"count": line["count"], "seats": line["seats"]}
+    ctx.later(args["seconds"], "allot.expire", write = [o.key for o in objects], args = {"reserve": ctx.id})
+    return line
 
 def release(objects, args, ctx):
     """Puts all that a cart holds of a block into an allotment, wherever it came from."""
-    cart, o = _cart(objects[0]), objects[1]
-    allotment = _allotment(o)
-    held = cart["holds"].pop(allotment["block"], None) or reject("nothing held")
+    cart, o = _cart_and_allotment(objects)
+    held = cart["holds"].pop(o.value["block"], None) or reject("nothing held")
+    return _release(o, held, ctx)
+
+def _release(o, held, ctx):
+    allotment = o.value
     if not allotment["open"]:
         reject(ASK_THE_BLOCK)
     allotment["held"] -= held["count"]
@@ -110,6 +116,14 @@ def checkout(objects, args, ctx):
     cart["orders"] += 1
     cart["spent"] += total
     return {"total": total, "lines": lines}
+
+def _cart_and_allotment(objects):
+    """Returns the cart's value and the allotment."""
+    if len(objects) != 2:
+        reject("name a cart and an allotment")
+    cart = _cart(objects[0])
+    _allotment(objects[1])
+    return cart, objects[1]
 
 def _cart(o):
     return o.key[:5] == "cart/" and o.value or reject("no such cart")
@@ -290,12 +304,21 @@ def _give_back(allotment, ctx, kept, loans):
     _send_report(allotment, ctx, {"returned": returned})
 
 def expire(objects, args, ctx):
-    """Releases a hold at its allotment, or at its block if that allotment has been closed since."""
+    """Releases one reserve's seats at its allotment, or at its block if that allotment has been closed since."""
     _only_follow_ups(ctx)
-    cart, allotment = _cart(objects[0]), _allotment(objects[1])
-    if allotment["open"] or allotment["block"] not in cart["holds"]:
-        return release(objects, args, ctx)
-    ctx.later(0, "shop.release", write = [objects[0].key, allotment["block"]])
+    cart, o = _cart_and_allotment(objects)
+    block = o.value["block"]
+    held = cart["holds"].get(block, {})
+    ended = held.get("reserves", {}).get(args["reserve"]) or reject("nothing held")
+    if not o.value["open"]:
+        ctx.later(0, "shop.expire", write = [objects[0].key, block], args = args)
+        return None
+    held["reserves"].pop(args["reserve"])
+    held["count"] -= ended["count"]
+    held["seats"] = [seat for seat in held["seats"] if seat not in ended["seats"]]
+    if not held["count"]:
+        cart["holds"].pop(block)
+    return _release(o, ended, ctx)
 
 def report(objects, args, ctx):
     """Sends an allotment's totals home, unless they have gone already."""

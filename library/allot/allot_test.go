@@ -290,6 +290,51 @@ func TestAHoldExpiresWhetherOrNotItsAllotmentIsStillOpen(t *testing.T) {
 	}
 }
 
+func TestAReserveExpiresWithItsOwnSeatsAlone(t *testing.T) {
+	for _, at := range keys("the block", "an allotment", "an allotment that closes") {
+		t.Run(at, func(t *testing.T) {
+			w := newWorld(t, 1, 100)
+			w.open(allot.Terms{}, "sydney")
+			w.rest()
+			cart := w.cart(1, "sydney")
+			call := func(function string, seats int) {
+				if at == "the block" {
+					w.must(w.atBlocks(function, seats, cart, block(0)))
+				} else {
+					w.must(w.atAllotments("sydney", function, seats, cart, block(0)))
+				}
+			}
+			var timers []*object.FollowUp
+			reserve := func(seats int) {
+				call(shop.Reserve, seats)
+				i := slices.IndexFunc(w.pending, func(f *object.FollowUp) bool { return string(f.Keys[0]) == cart })
+				timers = append(timers, w.pending[i])
+				w.pending = slices.Delete(w.pending, i, i+1)
+			}
+			reserve(1)
+			call(shop.Checkout, 0)
+			reserve(1)
+			call(shop.Release, 0)
+			reserve(2)
+			call(shop.Hold, 1)
+			reserve(4)
+			if at == "an allotment that closes" {
+				w.must(w.call("allot.close_block", nil, keys(block(0))))
+			}
+			for i, want := range []int{7, 7, 5, 1} {
+				w.rest()
+				w.pending = append(w.pending, timers[i])
+				w.rest()
+				w.checkSeats()
+				w.checkTotals()
+				if got := w.held(block(0)).count; got != want {
+					t.Fatalf("after timer %d the cart holds %d seats, want %d", i, got, want)
+				}
+			}
+		})
+	}
+}
+
 func TestAShopperCanOnlyBuy(t *testing.T) {
 	w := newWorld(t, 1, 1000)
 	w.open(allot.Terms{}, "sydney", "tokyo")
@@ -321,6 +366,8 @@ func TestAShopperCanOnlyBuy(t *testing.T) {
 		{"allot.copy_prices", keys(priceCopy), nil},
 		{"allot.receive", keys(allotment), nil},
 		{"allot.expire", keys(mine, allotment), nil},
+		{"shop.expire", keys(mine, block(0)), nil},
+		{"allot.hold", keys(mine, allotment), keys(hers)},
 		{"allot.invite", keys(allotment), nil},
 		{"allot.join", keys(block(0)), nil},
 		{"allot.report", keys(allotment), nil},

@@ -40,6 +40,7 @@ type world struct {
 	blocks  []string
 	sold    map[string][]shop.Line // by block
 	revenue int64
+	calls   uint64
 	user    *object.User // who makes the next calls; nil for the box office
 }
 
@@ -75,6 +76,8 @@ func (w *world) call(name string, args any, write []string, read ...string) obje
 	module, function, _ := strings.Cut(name, ".")
 	encoded, _ := json.Marshal(args)
 	op := &object.Operation{Writes: uint8(len(write)), Call: &object.Call{Module: module, Function: function, Args: encoded}, User: w.user}
+	w.calls++
+	op.ID = object.NewOpID(0, w.calls, 0)
 	for _, key := range slices.Concat(write, read) {
 		op.Keys = append(op.Keys, object.Key(key))
 	}

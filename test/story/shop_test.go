@@ -108,6 +108,26 @@ func TestKnownBugEverySeatIsSoldWhileOneProxyIsThreeQuartersFull(t *testing.T) {
 	}
 }
 
+func TestKnownBugAnOldReserveDoesNotEndANewOne(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		openShop(s, 200)
+		reserve := func() {
+			mustSucceed(s, callProcedure(s, "osaka-2", "shop.reserve", map[string]int{"seats": 2, "seconds": 60}, []string{shopCart, shopBlock}))
+		}
+		pay := func() object.Outcome {
+			return callProcedure(s, "osaka-2", "shop.checkout", nil, []string{shopCart, shopBlock, shopCounter}, shopPrices)
+		}
+		reserve()
+		mustSucceed(s, pay())
+		s.Advance(58 * time.Second)
+		reserve()
+		s.Advance(3 * time.Second)
+		if got := pay(); got.Status != object.Succeeded {
+			t.Errorf("3 s into a reserve of 60 s, its checkout is told %q", got.Detail)
+		}
+	})
+}
+
 func TestABlockCanBeClosedWhileOneProxyIsThreeQuartersFull(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		openShop(s, 200, "tokyo", "seoul", "frankfurt", "virginia", "osaka")
