@@ -97,7 +97,7 @@ func (c *Client) exchange(ctx context.Context, base string, r *request, token st
 	for name, values := range r.header {
 		req.Header[name] = values
 	}
-	resp, err := c.http.Do(req)
+	resp, err := c.send(req)
 	if err != nil {
 		return result{err: failure(Unknown, err)}
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -80,7 +81,12 @@ func about(key string, options []Option) []Option {
 
 // NewID makes an operation ID. A caller that must survive its own crash stores
 // one before it writes, and passes it WithID.
-func NewID() string { return uuid.Must(uuid.NewV7()).String() }
+func NewID() string {
+	id := uuid.Must(uuid.NewV7())
+	// Its first six bytes are its date.
+	copy(id[:6], binary.BigEndian.AppendUint64(nil, uint64(clusterMillis()))[2:])
+	return id.String()
+}
 
 // WithID sets the operation ID. The same write with the same ID gets the first
 // outcome again, for as long as the cluster keeps receipts. Refused then speaks

@@ -148,7 +148,7 @@ func (w *watch) follow(ctx context.Context, base, token string) result {
 		return result{err: failure(Refused, err)}
 	}
 	req.Header.Set("Authorization", "Bearer "+token)
-	resp, err := w.client.http.Do(req)
+	resp, err := w.client.send(req)
 	if err != nil {
 		return result{err: failure(Refused, err)}
 	}

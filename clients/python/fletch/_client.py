@@ -1,13 +1,13 @@
 import json
 import os
 import ssl
-import time
 import uuid
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any, Self
 from urllib.parse import quote, urlencode
 
+from . import _clock
 from ._errors import Refused, Unknown
 from ._json import decode
 from ._operation import Operation, Request
@@ -18,7 +18,7 @@ from ._watch import Watch
 
 def new_id() -> str:
     """Makes an operation ID, a UUIDv7. A caller that must survive its own crash stores one before it writes."""
-    id = bytearray((time.time_ns() // 1_000_000).to_bytes(6, "big") + os.urandom(10))
+    id = bytearray(_clock.cluster.now_ms().to_bytes(6, "big") + os.urandom(10))
     id[6] = id[6] & 0x0F | 0x70
     id[8] = id[8] & 0x3F | 0x80
     return str(uuid.UUID(bytes=bytes(id)))

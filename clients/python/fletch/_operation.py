@@ -5,6 +5,7 @@ import threading
 import time
 from dataclasses import dataclass, field, replace
 
+from . import _clock
 from ._errors import Failure, FletchError, Refused, Unknown
 from ._proxies import Line, Proxy, choose
 from ._tokens import Tokens
@@ -52,8 +53,10 @@ def attempt(proxy: Proxy, request: Request, token: str, deadline: float, line: L
     headers = {"Authorization": f"Bearer {token}", "Fletch-Timeout": f"{int(wait * 1000)}ms", **request.headers}
     try:
         connection.sock.settimeout(wait + GRACE)
+        sent_ms = _clock.device_ms()
         connection.request(request.method, proxy.prefix + request.path, request.body, headers)
         response = connection.getresponse()
+        _clock.cluster.learn(response, sent_ms)
         body = response.read()
     except NETWORK_ERRORS as cause:
         line.release()

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import Any, Literal, Self
 from urllib.parse import urlencode
 
+from . import _clock
 from ._errors import Failure, Refused
 from ._json import decode
 from ._operation import FIRST_PAUSE, LONGEST_PAUSE, NETWORK_ERRORS, jitter
@@ -127,8 +128,10 @@ class Watch:
         try:
             if self._line.hold(connection.sock):
                 connection.sock.settimeout(SILENCE)
+                sent_ms = _clock.device_ms()
                 connection.request("GET", path, headers={"Authorization": f"Bearer {token}"})
                 response = connection.getresponse()
+                _clock.cluster.learn(response, sent_ms)
                 if response.status == 200:
                     return connection, response
                 failure = Failure.parse(response.status, response.read(), response.getheader("Retry-After"))

@@ -5,8 +5,7 @@
  * and waits there for as long as seats may still be on their way back. A call follows another only
  * once that one has been rejected, so at most one of them takes effect.
  */
-import { v7 } from "uuid";
-
+import { newId } from "./clock.js";
 import { FletchError } from "./error.js";
 import type { Call, CallResult, Client, WriteOptions } from "./index.js";
 
@@ -83,7 +82,7 @@ export class Buyer {
   }
 
   async #buy<T>(name: string, near: Call, far: Call, options: WriteOptions): Promise<CallResult<T>> {
-    const id = options.id ?? v7();
+    const id = options.id ?? newId();
     let calls = 0;
     const call = (module: string, c: Call) =>
       this.#client.call<T>(`${module}.${name}`, c, { ...options, id: derive(id, calls++) }).catch((error: unknown) => {

@@ -1,3 +1,5 @@
+import { v7 } from "uuid";
+
 /**
  * An operation ID has a date, and the cluster refuses one that is over a minute ahead or some minutes
  * behind. A shopper's device may well be that wrong, so proxies tell users the time with each answer.
@@ -7,6 +9,11 @@ let offsetMs = 0;
 /** The time in milliseconds since 1970: this device's, corrected by what proxies have said. */
 export function now(): number {
   return Date.now() + offsetMs;
+}
+
+/** Makes an operation ID, for a caller that stores it first so as to survive its own crash. */
+export function newId(): string {
+  return v7({ msecs: now() });
 }
 
 /**

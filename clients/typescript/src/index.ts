@@ -7,10 +7,9 @@
  * says "refused" only if no attempt can still take effect.
  */
 import { isInteger, parse, stringify } from "lossless-json";
-import { v7 } from "uuid";
 
 import type { Request } from "./attempt.js";
-import { now } from "./clock.js";
+import { newId } from "./clock.js";
 import { FletchError } from "./error.js";
 import type { CallContext, Endpoint, FollowUpCounts, FollowUpOutcome, FollowUpState, ListedFollowUp } from "./followups.js";
 import { Holders } from "./holders.js";
@@ -19,7 +18,7 @@ import { Tokens, type TokenSource } from "./token.js";
 import { Watch, type WatchEvent } from "./watch.js";
 
 export { Buyer, type Line, type Order } from "./allot.js";
-export { now } from "./clock.js";
+export { newId, now } from "./clock.js";
 export { FletchError, type Outcome } from "./error.js";
 export type * from "./followups.js";
 export { segment, type TokenSource } from "./token.js";
@@ -137,11 +136,6 @@ export interface Caller {
   /** A service token's name. */
   token?: string;
   expires?: string;
-}
-
-/** Makes an operation ID, for a caller that stores it first so as to survive its own crash. */
-export function newId(): string {
-  return v7({ msecs: now() });
 }
 
 export class Client {

@@ -4,7 +4,9 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 
-import { Client, now } from "../src/index.js";
+import { Buyer, Client, now } from "../src/index.js";
+
+const dateOf = (id: string) => parseInt(id.replace("-", "").slice(0, 12), 16);
 
 test("a device whose clock is wrong dates its IDs by the cluster's", async (t) => {
   const cluster = 1_800_000_000_000;
@@ -25,7 +27,9 @@ test("a device whose clock is wrong dates its IDs by the cluster's", async (t) =
     device = cluster + error;
     await client.get("k");
     await client.put("k", 1);
-    assert.equal(parseInt(id.replace("-", "").slice(0, 12), 16), cluster);
+    assert.equal(dateOf(id), cluster);
+    await new Buyer(client, "cart/7@sydney").hold("event/0/block/1@osaka", 1);
+    assert.equal(dateOf(id), cluster, "a buyer goes by her device's clock");
   }
   answerTakes = 9_000;
   await client.get("k");
