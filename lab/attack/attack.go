@@ -33,6 +33,9 @@ type Attack struct {
 	// error before then fails the attack. It has a process of its own, and so shares
 	// no variables with Prepare and Check.
 	Run func(context.Context, *Target) error
+	// Proof, if set, is something that the attacker counts once it has filled what it aims at.
+	// A run in which it never does has shown nothing, and is a violation.
+	Proof string
 	// Check, if set, runs afterwards. Its error is a violation.
 	Check func(context.Context, *Target) error
 }
@@ -130,6 +133,9 @@ func Play(ctx context.Context, a Attack, o Options) (*Result, error) {
 		if err := a.Check(ctx, t); err != nil {
 			r.violate("afterwards: %v", err)
 		}
+	}
+	if a.Proof != "" && r.Attacker[a.Proof] == 0 {
+		r.violate("the attacker never counted %q, so it has not filled what it aims at", a.Proof)
 	}
 	r.judge()
 	return r, ctx.Err()
