@@ -161,7 +161,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} is about to close idle connections to make room."
+          summary: "{{ $labels.instance }} is about to close connections to make room."
           action: Raise its limits on connections and open files, or add proxies to its region.
 
       - alert: FletchCertificateExpiring

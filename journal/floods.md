@@ -30,6 +30,7 @@ Our first version counted the waits for the throttle in those 500 ms. Sixteen up
 other off: none of 466 arrived. The neighbour was well, so only the column of what the attacker got showed it.
 
 One token could also keep every connection awake, and a full proxy then turned all newcomers away. A token with over half now loses one first.
+That did not stop a crowd of accounts, and [giving-way.md](giving-way.md) replaces it.
 
 ## Measured
 `fletch-lab attack NAME --for 10s`, one run each. Fifteen proxies, the attacker and the neighbour shared six cores of a machine that had

@@ -47,6 +47,7 @@ type streams struct {
 	// The pass under way began at began, is at all[next], and has made writes.
 	began        time.Duration
 	next, writes int
+	told         int // those writes that had more than a heartbeat
 	// A pass may begin at restedAt, if there is news. planned is when the next event is.
 	restedAt, planned time.Duration
 	news              bool
@@ -148,6 +149,7 @@ func (s *streams) happen() {
 	if s.next == 0 {
 		s.began = now
 		s.writes = 0
+		s.told = 0
 		s.news = false
 		s.all = slices.DeleteFunc(s.all, s.leaves)
 	}
@@ -163,7 +165,7 @@ func (s *streams) happen() {
 		return
 	}
 	s.next = 0
-	s.restedAt = max(now+1, s.began+api.PassLength(s.writes, p.processor.load))
+	s.restedAt = max(now+1, s.began+api.PassLength(s.told, p.processor.load))
 	if s.news {
 		s.plan(s.restedAt)
 	} else if len(s.all) > 0 {
@@ -215,6 +217,9 @@ func (s *streams) write(w *watcher, at time.Duration) {
 		w.doubtsAt = 0
 	} else if w.doubtsAt == 0 {
 		w.doubtsAt = now
+	}
+	if due {
+		s.told++
 	}
 	if due || now-w.heardAt >= heartbeatEvery {
 		w.heardAt = now

@@ -27,9 +27,10 @@ import (
 // so that a hub has room for its own clients.
 const (
 	// MaxFeeds is how many keys may be watched at it or through it.
-	MaxFeeds         = 65_536
+	MaxFeeds = 65_536
+	// MaxValueBytes is what their values may take.
+	MaxValueBytes    = 64 << 20
 	maxSubscriptions = 262_144
-	maxValueBytes    = 64 << 20
 	// farReads is how many reads of objects that do not rest here may leave in one tick.
 	farReads = 128
 )
@@ -84,7 +85,7 @@ func (w *Feeds) Watch(keys []object.Key) bool {
 			fresh++
 		}
 	}
-	if fresh > 0 && (len(w.order)+fresh > MaxFeeds || w.bytes > maxValueBytes*7/8) {
+	if fresh > 0 && (len(w.order)+fresh > MaxFeeds || w.bytes > MaxValueBytes*7/8) {
 		return false
 	}
 	for _, key := range keys {
@@ -126,7 +127,7 @@ func (w *Feeds) stir(f *feed) {
 // OnSubscribe begins or renews another proxy's subscriptions.
 func (w *Feeds) OnSubscribe(from object.ProxyID, m *wire.Subscribe) {
 	for _, interest := range m.Keys {
-		if w.byKey[interest.Key] == nil && (len(w.order) >= MaxFeeds*3/4 || w.bytes > maxValueBytes*3/4) {
+		if w.byKey[interest.Key] == nil && (len(w.order) >= MaxFeeds*3/4 || w.bytes > MaxValueBytes*3/4) {
 			continue
 		}
 		f := w.feed(interest.Key)
@@ -186,7 +187,7 @@ func (w *Feeds) take(f *feed, state *wire.State, asOf time.Duration, from object
 		f.lacks = true
 		w.stir(f)
 		return false
-	case w.bytes+growth > maxValueBytes:
+	case w.bytes+growth > MaxValueBytes:
 		return false // its watchers will be told that it is stale
 	default:
 		w.bytes += growth

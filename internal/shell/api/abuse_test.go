@@ -26,8 +26,13 @@ func keyRange(prefix string, first, count int) string {
 	return strings.Join(keys, "&")
 }
 
-// expectQuota demands that a watch is refused, and does not wait for the end of one that is not.
 func (h *harness) expectQuota(secret, query, text string) {
+	h.t.Helper()
+	h.expectRefusal(secret, query, 429, text)
+}
+
+// expectRefusal demands that a watch is refused, and does not wait for the end of one that is not.
+func (h *harness) expectRefusal(secret, query string, status int, text string) {
 	h.t.Helper()
 	req, err := http.NewRequest(http.MethodGet, "http://"+h.addr+"/v1/watch?"+query, nil)
 	must(h.t, err)
@@ -38,7 +43,7 @@ func (h *harness) expectQuota(secret, query, text string) {
 		_ = resp.Body.Close()
 		h.t.Fatalf("the watch of %s was accepted", query)
 	}
-	h.expect(readReply(h.t, resp), 429, text)
+	h.expect(readReply(h.t, resp), status, text)
 }
 
 func TestACrowdAtTheThrottleDoesNotSilenceTheStreams(t *testing.T) {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -107,17 +108,10 @@ func (s *Server) authenticate(x *exchange) *problem {
 func (s *Server) admitCaller(x *exchange) *problem {
 	token := x.token
 	x.conn.socket.caller = caller{token: token.Name}
-	if !s.conns.claim(x.conn, token.Name, token.Connections) {
-		s.metrics.overShare.Inc()
-		x.SetConnectionClose()
-		return rateLimited.because("this caller has %d connections in use at this proxy, and may have no more", token.Connections)
-	}
-	if x.conn.token == "" {
-		x.conn.token = token.Name
-		if x.identity != nil {
-			x.conn.token = anyUser
+	if x.conn.place.shown.token != token {
+		if p := s.claimConnection(x); p != nil {
+			return p
 		}
-		s.conns.move(x.conn, awake)
 	}
 	if token.Rate == 0 {
 		return nil
@@ -130,6 +124,22 @@ func (s *Server) admitCaller(x *exchange) *problem {
 	}
 	return nil
 }
+
+func (s *Server) claimConnection(x *exchange) *problem {
+	shown := x.credential()
+	if !s.conns.claim(x.conn, shown) {
+		s.metrics.overShare.Inc()
+		x.SetConnectionClose()
+		return rateLimited.because("this caller has %d connections in use at this proxy, and may have no more", x.token.Connections)
+	}
+	if s.revoked(shown) { // since it was checked, so that dismissRevoked may have passed this connection by
+		x.SetConnectionClose()
+	}
+	x.conn.token = cmp.Or(x.conn.token, shown.owner().group)
+	return nil
+}
+
+func (x *exchange) credential() credential { return credential{x.token, x.identity} }
 
 func whoami(x *exchange) *problem {
 	answer := client.Caller{Token: x.token.Name, Expires: describeToken(*x.token).Expires}

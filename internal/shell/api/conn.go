@@ -28,11 +28,11 @@ type conn struct {
 	state    atomic.Int32
 	// running is set while the core has the connection's operation.
 	running atomic.Bool
-	// token names the first valid token that was seen, if any.
+	// token is the group of the first valid token that was seen, if any.
 	token   string
 	address netip.Prefix
-	// sharer is the caller in whose share it counts, if any.
-	sharer string
+	// dismissed is set if its latest token has been revoked. It then ends once it has no request under way.
+	dismissed atomic.Bool
 	// parked is set when the end of input that fasthttp saw was only silence.
 	parked bool
 	place  place
@@ -42,8 +42,6 @@ type conn struct {
 	unsent    unsent
 	// stream, if set, takes the connection over once its answer's head has been sent.
 	stream *stream
-	// streaming says the same to other goroutines.
-	streaming atomic.Bool
 }
 
 // The states of a conn. Only a waiting one may be closed without cutting off a
@@ -188,7 +186,7 @@ func (s *Server) attend(c *conn) {
 		s.streams.start(c.stream)
 		return
 	}
-	if c.parked {
+	if c.parked && !c.dismissed.Load() {
 		go s.park(c)
 		return
 	}

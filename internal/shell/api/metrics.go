@@ -137,6 +137,7 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	counter("fletch_watch_events_total", c.server.streams.events.Load(), "Events sent to watchers.")
 	counter("fletch_watch_stale_total", c.server.streams.stales.Load(), "Times that a watcher was told that a key is stale.")
 	counter("fletch_watch_dropped_total", c.server.streams.dropped.Load(), "Watchers whose connections were closed because they took nothing.")
+	counter("fletch_watch_evicted_total", c.server.streams.evicted.Load(), "Streams that were ended to make room, because their callers had most.")
 	counter(MetricJWTChecks, c.server.users.Checks.Load(), "Signatures of users' tokens that were checked.")
 
 	gauge("fletch_jwts_cached", c.server.users.Cached(), "Users' tokens that are remembered as verified.")

@@ -7,40 +7,53 @@ import (
 	"sync/atomic"
 )
 
-// registry holds the open connections within their limit. When it is full, a
-// new connection replaces an old one: one of a token that keeps over half of them
-// active, or else the oldest that has shown no token, or else the longest parked. So neither
-// one token nor connections that do nothing can lock clients out. A connection is
-// never closed for another while the core has its operation.
+const (
+	// Connections that have shown no token may keep one place in anonymousPart when the registry is full.
+	// Every client and operator begins as one of those, so they need some room that no token can take.
+	anonymousPart = 8
+	// ordinaryShare is what two pages of a shop need: each a connection for its calls, and one for its watch.
+	// To have no more is no sign of greed.
+	ordinaryShare = 4
+)
+
+// registry holds the open connections within their limit. When it is full, a new connection
+// replaces one of whoever has most: of an address, if those that have shown no token are beyond their
+// part, and otherwise of a caller. If even that one has only an ordinary share, the longest wait decides.
+// A connection is never closed for another while the core has its operation.
+//
+// A connection counts for the caller of its latest request with a token, so those that a load
+// balancer uses for many callers count for none of them for long.
+//
+// Invariant: an open connection is in the queue of its class, and in the ledger for that class.
 type registry struct {
 	limit   int
 	closing atomic.Bool
 	// evicted and turnedAway count the connections closed for want of room.
 	evicted, turnedAway atomic.Uint64
 
-	mu      sync.Mutex
-	queues  [3]list.List   // by class, oldest first
-	awakeOf map[string]int // how many each token has awake; never 0
-	shares  shares
+	mu        sync.Mutex
+	queues    [classes]list.List // oldest first
+	addresses ledger[*conn]      // of the class anonymous
+	callers   ledger[*conn]      // of the others
 }
 
-// anyUser is the token of every user's connection. Each user has her own share, so together they are never greedy.
-const anyUser = "any user"
-
-// class ranks connections by how readily they are given up.
+// class ranks an owner's connections by how readily they are given up.
 type class uint8
 
 const (
 	anonymous class = iota // has shown no valid token
 	asleep
 	awake
+	streaming
+	classes
 )
 
 // place is where a conn is in the registry, whose lock guards it.
 type place struct {
-	class   class
-	token   string        // which it counts for, while it is awake
-	element *list.Element // nil once it is out
+	entry
+	queued *list.Element // nil once it is out
+	// shown is the latest token. Only the connection's own goroutine changes it, and so may read it without the lock.
+	shown credential
 }
 
 func (r *registry) admit(c *conn) bool {
@@ -49,63 +62,88 @@ func (r *registry) admit(c *conn) bool {
 	if r.closing.Load() {
 		return false
 	}
-	if r.size() >= r.limit && !r.evict() {
-		r.turnedAway.Add(1)
-		return false
+	if r.size() >= r.limit {
+		victim := r.victim()
+		if victim == nil {
+			r.turnedAway.Add(1)
+			return false
+		}
+		r.drop(victim)
+		r.evicted.Add(1)
 	}
-	r.enter(c, anonymous)
+	r.enter(c, owner{name: c.address.String()}, anonymous)
 	return true
 }
 
-func (r *registry) evict() bool {
-	victim := cmp.Or(r.ofGreedyToken(), r.queues[anonymous].Front(), r.queues[asleep].Front())
-	if victim == nil {
-		return false
+func (r *registry) victim() *conn {
+	if r.addresses.total() > r.limit/anonymousPart {
+		return r.victimIn(&r.addresses, anonymous)
 	}
-	r.drop(victim.Value.(*conn))
-	r.evicted.Add(1)
-	return true
+	return cmp.Or(r.victimIn(&r.callers, asleep), r.victimIn(&r.addresses, anonymous))
 }
 
-// ofGreedyToken finds a connection of the token that keeps over half of the limit awake.
-func (r *registry) ofGreedyToken() *list.Element {
-	for token, count := range r.awakeOf {
-		if 2*count <= r.limit || token == anyUser {
-			continue
-		}
-		for e := r.queues[awake].Back(); e != nil; e = e.Prev() {
-			if c := e.Value.(*conn); c.place.token == token && !c.running.Load() {
-				return e
-			}
-		}
+// victimIn chooses from a ledger, whose connections of some class are waiting.
+func (r *registry) victimIn(l *ledger[*conn], waiting class) *conn {
+	c := l.first(&l.all, func(c *conn) bool { return !c.running.Load() })
+	if oldest := r.queues[waiting].Front(); oldest != nil && c != nil && c.place.share.amount <= ordinaryShare {
+		return oldest.Value.(*conn)
 	}
-	return nil
+	return c
 }
 
-func (r *registry) enter(c *conn, s class) {
-	c.place = place{s, c.token, r.queues[s].PushBack(c)}
-	if s == awake {
-		r.awakeOf[c.token]++
+func (r *registry) ledgerOf(c class) *ledger[*conn] {
+	if c == anonymous {
+		return &r.addresses
 	}
+	return &r.callers
+}
+
+func (r *registry) enter(c *conn, o owner, as class) {
+	c.place.entry = r.ledgerOf(as).add(c, o, as, 1)
+	c.place.queued = r.queues[as].PushBack(c)
 }
 
 func (r *registry) leave(c *conn) {
-	r.queues[c.place.class].Remove(c.place.element)
-	c.place.element = nil
-	if token := c.place.token; c.place.class == awake {
-		r.awakeOf[token]--
-		if r.awakeOf[token] == 0 {
-			delete(r.awakeOf, token)
-		}
-	}
+	r.queues[c.place.class].Remove(c.place.queued)
+	c.place.queued = nil
+	r.ledgerOf(c.place.class).remove(&c.place.entry)
 }
 
+// claim counts a connection for the caller of its request. If she may have only so many, it closes her
+// oldest idle ones, which streams are not. It returns false if too few are idle.
+func (r *registry) claim(c *conn, by credential) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if c.place.queued == nil {
+		return true
+	}
+	o, limit := by.owner(), by.token.Connections
+	if r.callers.shareOf(o) != c.place.share {
+		for limit > 0 && r.callers.shareOf(o).size() >= limit {
+			idle := r.callers.first(r.callers.shareOf(o), func(other *conn) bool { return other.place.class != streaming && other.condemnIfIdle() })
+			if idle == nil {
+				return false
+			}
+			r.drop(idle)
+		}
+		r.leave(c)
+		r.enter(c, o, awake)
+	}
+	c.place.shown = by
+	c.dismissed.Store(false)
+	return true
+}
+
+func (c *conn) condemnIfIdle() bool { return c.state.CompareAndSwap(waiting, condemned) }
+
+// move changes the class of a connection that has been claimed.
 func (r *registry) move(c *conn, to class) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if c.place.element != nil {
-		r.leave(c)
-		r.enter(c, to)
+	if c.place.queued != nil {
+		r.queues[c.place.class].Remove(c.place.queued)
+		c.place.queued = r.queues[to].PushBack(c)
+		c.place.move(to)
 	}
 }
 
@@ -121,7 +159,18 @@ func (r *registry) closeIdle() int {
 	return r.sweep((*conn).condemnIfIdle)
 }
 
-func (r *registry) closeAll() { r.sweep(func(*conn) bool { return true }) }
+func (r *registry) closeAll() { r.sweep(anything) }
+
+// dismiss ends the connections whose latest token has been revoked. A request under way gets its answer first.
+func (r *registry) dismiss(revoked func(credential) bool) {
+	r.sweep(func(c *conn) bool {
+		if c.place.class == anonymous || !revoked(c.place.shown) {
+			return false
+		}
+		c.dismissed.Store(true)
+		return c.condemnIfIdle()
+	})
+}
 
 func (r *registry) sweep(chosen func(*conn) bool) int {
 	r.mu.Lock()
@@ -139,11 +188,10 @@ func (r *registry) sweep(chosen func(*conn) bool) int {
 }
 
 func (r *registry) drop(c *conn) {
-	if c.place.element == nil {
+	if c.place.queued == nil {
 		return
 	}
 	r.leave(c)
-	r.shares.leave(c)
 	c.state.Store(condemned)
 	close(c.socket.closed)
 	_ = c.socket.Close()
@@ -155,6 +203,4 @@ func (r *registry) count() int {
 	return r.size()
 }
 
-func (r *registry) size() int {
-	return r.queues[anonymous].Len() + r.queues[asleep].Len() + r.queues[awake].Len()
-}
+func (r *registry) size() int { return r.addresses.total() + r.callers.total() }

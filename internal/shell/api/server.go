@@ -143,8 +143,6 @@ func New(config Config) *Server {
 	s := &Server{config: config, backend: config.Backend}
 	s.uploads = uploads{free: config.Limits.BodyBytes, slow: config.Limits.SlowUpload, held: map[string]int64{}}
 	s.answers.free = config.Limits.AnswerBytes
-	s.conns.awakeOf = map[string]int{}
-	s.conns.shares = shares{}
 	s.users = users.NewVerifier(cluster{config.Backend, config.AskForKeys}, config.Limits.TokenBytes)
 	s.keys = users.NewRefresher(s.storeKeys, config.Log, config.Registry)
 	s.rules.backend = config.Backend
@@ -208,6 +206,9 @@ func (s *Server) Serve(l net.Listener) error {
 	if s.conns.closing.Load() {
 		_ = l.Close()
 	}
+	done := make(chan struct{})
+	defer close(done)
+	go s.dismissRevoked(done)
 	for {
 		socket, err := l.Accept()
 		switch {

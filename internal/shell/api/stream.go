@@ -19,7 +19,9 @@ const (
 // what it has been told, and the topics have the rest.
 type stream struct {
 	conn  *conn
-	owner string                       // the name of its token
+	owner owner
+	seat  entry                        // in streams.seats
+	cost  entry                        // in watchedMemory.costs
 	valid func(now object.Millis) bool // whether its token still is
 	keys  []watched
 	// first is the key to look at first, so that busy ones cannot starve the others.
@@ -41,7 +43,10 @@ type watched struct {
 
 // tally counts what was sent.
 type tally struct {
-	events, stales, writes uint64
+	events, stales uint64
+	// writes leaves out those with only a heartbeat. They come no oftener if passes are short, so quiet
+	// streams are no reason to make others wait.
+	writes uint64
 }
 
 // blocked reports whether the client has yet to take what it was last sent.
@@ -62,6 +67,9 @@ func (s *stream) send(now time.Duration, scratch []byte, count *tally) (more boo
 	}
 	for sent := 0; sent < turnBytes; {
 		b := s.fill(scratch[:0], now, count)
+		if len(b) > 0 {
+			count.writes++
+		}
 		if s.owesHeartbeat(len(b), now) {
 			b = appendHeartbeat(b, now-s.began)
 			s.beatAt = now
@@ -73,7 +81,6 @@ func (s *stream) send(now time.Duration, scratch []byte, count *tally) (more boo
 		s.tookAt = now
 		s.wakeAt = now
 		s.conn.socket.credit -= eventCost
-		count.writes++
 		if _, err := s.conn.Write(b); err != nil || s.blocked() {
 			return false, err
 		}

@@ -18,13 +18,13 @@ type streams struct {
 	server *Server
 	wake   chan struct{}
 
-	events, stales, dropped atomic.Uint64
+	events, stales, dropped, evicted atomic.Uint64
 
 	mu       sync.Mutex
 	topics   map[object.Key]*topic
-	changed  []*topic  // whose latest copy the writer has not seen
-	arrivals []*stream // that the writer has not seen
-	opened   int       // streams, from open until forget
+	changed  []*topic        // whose latest copy the writer has not seen
+	arrivals []*stream       // that the writer has not seen
+	seats    ledger[*stream] // from open until forget, or until it has to give way
 	quotas   watchQuotas
 	writing  bool
 }
@@ -42,6 +42,7 @@ type topic struct {
 	shown   watch.Copy
 	encoded []byte // the event of shown, or nil if nobody has needed it
 	streams map[*stream]struct{}
+	bytes   int // as watchedMemory counts them
 }
 
 func (t *topic) event() []byte {
@@ -58,23 +59,23 @@ func newStreams(s *Server) *streams {
 func (ss *streams) count() int {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	return ss.opened
+	return ss.seats.total()
 }
 
-// open returns a stream that has not started. A quarter of the connections are kept for requests.
+// open returns a stream that has not started.
 func (ss *streams) open(x *exchange, keys []object.Key, valid func(object.Millis) bool) (*stream, *problem) {
 	now := monotonic.Mono()
-	s := &stream{conn: x.conn, owner: x.token.Name, valid: valid, keys: make([]watched, len(keys)), began: now, beatAt: now, tookAt: now}
+	s := &stream{conn: x.conn, owner: x.credential().owner(), valid: valid, keys: make([]watched, len(keys)), began: now, beatAt: now, tookAt: now}
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if 4*ss.opened >= 3*ss.server.conns.limit {
-		return nil, unavailable.because("this proxy has too many watchers; use another")
-	}
 	if p := ss.quotas.check(s.owner, x.identity != nil, keys, ss.topics); p != nil {
 		ss.server.metrics.overWatched.Inc()
 		return nil, p
 	}
-	ss.opened++
+	if !ss.makeRoomFor(s.owner) {
+		return nil, unavailable.because("this proxy has too many watchers; use another")
+	}
+	s.seat = ss.seats.add(s, s.owner, streaming, 1)
 	for i, key := range keys {
 		if ss.topics[key] == nil {
 			ss.topics[key] = &topic{key: key, streams: map[*stream]struct{}{}}
@@ -86,11 +87,28 @@ func (ss *streams) open(x *exchange, keys []object.Key, valid func(object.Millis
 	return s, nil
 }
 
+// makeRoomFor reports whether an owner may have another stream. A quarter of the connections are kept for
+// requests. Beyond that, whoever has most streams loses her oldest, which the writer ends at its next turn.
+func (ss *streams) makeRoomFor(o owner) bool {
+	if 4*ss.seats.total() < 3*ss.server.conns.limit {
+		return true
+	}
+	richer := ss.seats.richerThan(o)
+	if richer == nil {
+		return false
+	}
+	victim := ss.seats.first(richer, anything)
+	ss.seats.remove(&victim.seat)
+	ss.server.conns.close(victim.conn)
+	ss.evicted.Add(1)
+	return true
+}
+
 // forget undoes open, and returns the stream's keys.
 func (ss *streams) forget(s *stream) (keys []object.Key) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	ss.opened--
+	ss.seats.remove(&s.seat)
 	ss.quotas.remove(s)
 	for _, w := range s.keys {
 		keys = append(keys, w.topic.key)

@@ -41,6 +41,7 @@ type streamWriter struct {
 	*streams
 	all        map[*stream]struct{}
 	due        []*stream // for the next pass
+	memory     watchedMemory
 	reviewedAt time.Duration
 	// crowded is set while the events that blocked streams have begun exceed Limits.AnswerBytes.
 	crowded bool
@@ -69,6 +70,7 @@ func (w *streamWriter) run() {
 	for w.stay() {
 		began := monotonic.Mono()
 		w.takeNews()
+		w.freeMemory()
 		if began-w.reviewedAt >= reviewEvery {
 			w.review(began)
 		}
@@ -108,10 +110,12 @@ func (w *streamWriter) takeNews() {
 		w.all[s] = struct{}{}
 		for _, k := range s.keys {
 			k.topic.streams[s] = struct{}{}
+			w.memory.measure(k.topic)
 		}
 		w.enqueue(s)
 	}
 	for _, t := range changed {
+		w.memory.measure(t)
 		for s := range t.streams {
 			if !s.blocked() { // a review will try those
 				w.enqueue(s)
@@ -198,8 +202,10 @@ func (w *streamWriter) patience(s *stream) time.Duration {
 
 func (w *streamWriter) drop(s *stream) {
 	delete(w.all, s)
+	w.memory.costs.remove(&s.cost)
 	for _, k := range s.keys {
 		delete(k.topic.streams, s)
+		w.memory.measure(k.topic)
 	}
 	w.end(s)
 }

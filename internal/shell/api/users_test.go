@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -252,7 +251,8 @@ func TestAUserHasOnlyHerShareOfConnections(t *testing.T) {
 func (h *harness) awaitIdle(caller string) {
 	for busy := true; busy; time.Sleep(time.Millisecond) {
 		h.server.conns.mu.Lock()
-		busy = slices.ContainsFunc(h.server.conns.shares[caller], func(c *conn) bool { return c.state.Load() != waiting })
+		callers := &h.server.conns.callers
+		busy = callers.first(callers.shareOf(owner{anyUser, caller}), func(c *conn) bool { return c.state.Load() != waiting }) != nil
 		h.server.conns.mu.Unlock()
 	}
 }

@@ -26,7 +26,7 @@ func (s *Server) watch(x *exchange) *problem {
 		return fromRequest(refusal.Outcome.Status, refusal.Outcome.Detail, refusal.RetryAtOnce)
 	}
 	x.conn.stream = stream
-	x.conn.streaming.Store(true)
+	s.conns.move(x.conn, streaming)
 	x.SetContentType("text/event-stream")
 	x.Response.Header.Set("Cache-Control", "no-store")
 	x.Response.Header.Set("X-Accel-Buffering", "no") // for nginx

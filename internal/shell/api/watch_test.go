@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/watch"
 	monotonic "github.com/halden-market/fletch/internal/shell/clock"
 	"github.com/halden-market/fletch/internal/shell/pki"
+	"github.com/halden-market/fletch/internal/shell/rawio"
 )
 
 // listener is the client's end of a stream.
@@ -182,6 +184,24 @@ func TestABusyStreamHasHeartbeatsThatTellItsAge(t *testing.T) {
 	}
 	if passed := time.Since(asked).Milliseconds(); l.ageMs > passed {
 		t.Errorf("a heartbeat says %d ms after %d", l.ageMs, passed)
+	}
+}
+
+func TestHeartbeatsDoNotLengthenAPass(t *testing.T) {
+	t.Parallel()
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer func() { _ = l.Close() }()
+	socket, err := net.Dial("tcp", l.Addr().String())
+	must(t, err)
+	defer func() { _ = socket.Close() }()
+	s := &stream{conn: &conn{Conn: socket}}
+	s.conn.socket.outbox, err = rawio.NewOutbox(socket, time.Hour)
+	must(t, err)
+	var count tally
+	_, err = s.send(heartbeatEvery, nil, &count)
+	if err != nil || s.beatAt != heartbeatEvery || PassLength(int(count.writes), 0) > 0 {
+		t.Errorf("a heartbeat at %v counts as %d writes: %v", s.beatAt, count.writes, err)
 	}
 }
 

@@ -17,11 +17,11 @@ const (
 // watchQuotas has the keys that each caller watches, and in how many streams. streams.mu guards it.
 //
 // Invariant: no count is 0, and no caller's map is empty.
-type watchQuotas map[string]map[*topic]int
+type watchQuotas map[owner]map[*topic]int
 
 // check tells why a caller may not watch some more keys. Topics are those that anybody watches.
-func (q watchQuotas) check(owner string, isUser bool, keys []object.Key, topics map[object.Key]*topic) *problem {
-	own := q[owner]
+func (q watchQuotas) check(o owner, isUser bool, keys []object.Key, topics map[object.Key]*topic) *problem {
+	own := q[o]
 	added, absent := 0, 0
 	for _, key := range keys {
 		if t := topics[key]; own[t] == 0 {

@@ -114,8 +114,13 @@ func (v *Verifier) Verify(token []byte, hash Hash, now object.Millis, pay func(t
 
 // Holds reports whether what a token has proved still counts. It costs little.
 func (v *Verifier) Holds(identity *Identity, now object.Millis) bool {
+	return now < identity.Token.Expires && v.Vouches(identity)
+}
+
+// Vouches is Holds, but for the token's expiry.
+func (v *Verifier) Vouches(identity *Identity) bool {
 	current := v.current().byID[identity.issuer.ID]
-	return now < identity.Token.Expires && current != nil && current.vouchesFor(identity)
+	return current != nil && current.vouchesFor(identity)
 }
 
 func (v *Verifier) check(token string, now object.Millis, pay func(time.Duration) error) (*Identity, error) {
