@@ -16,7 +16,7 @@ TEST_JOBS ?= $(shell n=$(PROCESSORS); echo $$((n < 8 ? 1 : n / 4)))
 TEST_PARALLEL ?= $(shell n=$(PROCESSORS); echo $$((n < 4 ? 4 : n)))
 MODULE_TESTS := $(addprefix test-,$(MODULES))
 
-.PHONY: build dev compare figures test $(MODULE_TESTS) audit bin/audit clients bundle alerts monitoring race lint generate generated spec fuzz sim rotation upgrade golden mutation clean
+.PHONY: build dev compare figures test $(MODULE_TESTS) audit bin/audit clients bundle alerts monitoring race lint generate generated spec fuzz sim coverage rotation upgrade golden mutation clean
 
 COMMIT = $(shell git describe --always --abbrev=12 --dirty=+changes --exclude '*' 2>/dev/null)
 
@@ -147,6 +147,10 @@ sim: build
 	bin/fletch-lab sim --seeds $$(($(SIM_SEEDS) / 4)) --buyers 150
 	bin/fletch-lab sim --seeds $$(($(SIM_SEEDS) / 4)) --upgrade
 	bin/fletch-lab sim --fresh --for $(SIM_TIME)
+
+# Lists what the seeds and the stories do not reach of the core. See docs/coverage.md.
+coverage:
+	@go run -C test ./coverage -seeds $(SIM_SEEDS)
 
 # Rotates the certificate authority of real clusters, also while proxies are dead, cut off or broken into.
 rotation:
