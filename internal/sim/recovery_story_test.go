@@ -634,3 +634,49 @@ func TestLateMessagesWithWrongClocksDoNotMisdateARecovery(t *testing.T) {
 	m.put(m.bystander, "a", "2")
 	m.end()
 }
+
+// The object has left the shelf, and its older receipts have stayed in the shelf's archive.
+func TestAnOperationWhoseReceiptWasLostWithAnArchiveDoesNotRunAgain(t *testing.T) {
+	m := newLostShelf(t, 30)
+	key := m.keyIn("spilled", false)
+	first := m.Write(map[object.Key]string{key: "1"})
+	m.require(m.Do("osaka-1", first).Outcome.Status == object.Succeeded, "the first write failed")
+	for range 300 {
+		m.put("osaka-1", key, "2")
+	}
+	m.put(m.bystander, key, "3")
+	m.Advance(3 * time.Second)
+	crashAll(m.voters[:3])
+	m.declareLost()
+	m.recoveryReport()
+	retry := m.Do(m.bystander, first).Outcome
+	m.require(retry.Status == object.TooOld, "the retry is answered %s", brief(retry))
+	m.expect(m.bystander, key, "3")
+}
+
+// A survivor's answer promises that its replica stays frozen, even if it restarts.
+func TestASurvivorAnswersOnlyOnceItsFreezeIsOnDisk(t *testing.T) {
+	m := newLostShelf(t, 31)
+	m.put("osaka-1", "a", "1")
+	m.Advance(time.Second)
+	crashAll(m.voters[:3])
+	survivor := m.voters[4]
+	m.require(m.Until(time.Minute, func() bool { return m.atlas.Shelf(m.shelf).Stranded }), "the shelf is not stranded")
+	const sync = 4 * time.Second
+	survivor.SetDiskDelay(sync)
+	var answeredAt time.Duration
+	m.Watch(func(from, _ *Machine, message wire.Message) bool {
+		if page, is := message.(*wire.InventoryPage); is && page.Survivor == survivor.ID() && page.Shelf == m.shelf && answeredAt == 0 {
+			answeredAt = m.now
+		}
+		return true
+	})
+	declaredAt := m.now + 2*time.Second
+	m.declareLost()
+	m.Advance(sync / 2)
+	m.require(answeredAt == 0, "it answered after %v, and a sync takes %v", answeredAt-declaredAt, sync)
+	survivor.SetDiskDelay(0)
+	m.recoveryReport()
+	m.require(answeredAt != 0, "it never answered")
+	m.expect(m.bystander, "a", "1")
+}

@@ -19,6 +19,7 @@ import (
 var (
 	recoverySeeds = flag.Uint64("recovery.seeds", 6, "how many seeds to strand and recover")
 	recoveryFirst = flag.Uint64("recovery.first", 1, "the first of those seeds")
+	recoveryLow   = flag.Bool("recovery.low", false, "lower the thresholds of load in them")
 	recoveryTrace = flag.Bool("recovery.trace", false, "print what happens in them")
 )
 
@@ -46,6 +47,15 @@ func TestRecoveryOfAMajorityThatIsCutOff(t *testing.T) {
 	}
 }
 
+// TestRecoveryUnderLoadWithLowThresholds has inventories and revivals come in many pieces.
+func TestRecoveryUnderLoadWithLowThresholds(t *testing.T) {
+	t.Parallel()
+	w := newRecoveryTrial(6, destroyed, true)
+	if err := w.guarded(w.play); err != nil || w.atlas.RecoveryEpoch() == 0 {
+		t.Fatalf("%d shelves were lost; error: %v", w.atlas.RecoveryEpoch(), err)
+	}
+}
+
 // blow is what happens to a majority.
 type blow int
 
@@ -62,7 +72,7 @@ func recoverAll(t *testing.T, b blow) uint64 {
 		for seed := *recoveryFirst; seed < *recoveryFirst+*recoverySeeds; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				w := newRecoveryTrial(seed, b)
+				w := newRecoveryTrial(seed, b, *recoveryLow)
 				if err := w.guarded(w.play); err != nil {
 					t.Fatalf("%v\n%v", err, w.plan)
 				}
@@ -82,8 +92,8 @@ type recoveryTrial struct {
 	blow blow
 }
 
-func newRecoveryTrial(seed uint64, b blow) *recoveryTrial {
-	plan, d := DrawWith(seed, false), newRng(seed, 99)
+func newRecoveryTrial(seed uint64, b blow, lowThresholds bool) *recoveryTrial {
+	plan, d := DrawWith(seed, lowThresholds), newRng(seed, 99)
 	plan.Settings.Replicas = pick(d, 3, 5, 5)
 	plan.Resize(d.count(5, 6), d.count(3, 4))
 	plan.Length, plan.Load.Operations = 25*time.Second, d.count(1000, 3000)

@@ -101,6 +101,13 @@ func (m *Machine) Read(key object.Key, timeout time.Duration, done func(node.Ans
 	})
 }
 
+// Outcome asks the machine for the receipt of an ID, on its first key.
+func (m *Machine) Outcome(id object.OpID, first object.Key, timeout time.Duration, done func(node.Answer)) {
+	ask(m, timeout, refusedAnswer, brokenAnswer, done, func(core *node.Node, reply func(node.Answer)) {
+		core.Outcome(id, first, timeout, reply)
+	})
+}
+
 // Where asks the machine to follow its arrows.
 func (m *Machine) Where(key object.Key, timeout time.Duration, done func(node.Location)) {
 	failed := node.Location{Status: object.Unavailable}

@@ -188,3 +188,28 @@ func TestAnAtlasTooSlowForLeasesAllowsAListing(t *testing.T) {
 		}
 	})
 }
+
+// A shelf may report the buckets of a region that has joined since the listing began. They make up the number of
+// those that are awaited from a slow shelf, and must not pass for them.
+func TestBucketsOfANewerRegionDoNotCompleteAListing(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key, slow := s.Create("frankfurt-2"), s.Shelf("frankfurt-2")
+		held := story.Intercept(s, func(l story.Sent[*wire.NamesResponse]) bool { return l.Message.From == slow })
+		var listed *node.Page
+		s.Machine("osaka-1").List(node.Query{Limit: 10}, sim.Timeout, func(p node.Page) { listed = &p })
+		s.Await("the slow shelf's names", held.Any)
+		late := held.Seen[0]
+		newer := &wire.NamesResponse{From: s.Shelf("seoul-1"), RequestID: late.Message.RequestID}
+		for n := range late.Message.Buckets {
+			newer.Buckets = append(newer.Buckets, object.BucketID{Region: "london", Number: uint16(n)})
+		}
+		s.Inject(s.Machine("seoul-1"), late.To, newer)
+		s.Advance(time.Second)
+		held.End()
+		held.Deliver(s)
+		s.Await("the page", func() bool { return listed != nil })
+		if !slices.Contains(listed.Keys, key) {
+			t.Errorf("the page has %v, and not %s", listed.Keys, key)
+		}
+	})
+}

@@ -9,8 +9,9 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// pageBytes keeps an answer with a whole shelf in it from holding up a link.
-const pageBytes = 256 << 10
+// pageKiB keeps an answer with a whole shelf in it from holding up a link. It is scaled in KiB, since
+// each page takes a round trip, and at a few bytes a page an answer would take minutes.
+const pageKiB = 256
 
 // answer is an encoded inventory, to be fetched a page at a time.
 type answer struct {
@@ -29,7 +30,7 @@ func (a *answer) page(p *wire.InventoryPage, scale env.Scale) *wire.InventoryPag
 	from := min(p.Offset, len(a.data))
 	p.Digest = a.digest
 	p.Size = len(a.data)
-	p.Data = a.data[from:min(from+scale.Of(pageBytes), len(a.data))]
+	p.Data = a.data[from:min(from+scale.Of(pageKiB)<<10, len(a.data))]
 	return p
 }
 

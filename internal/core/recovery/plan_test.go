@@ -58,7 +58,7 @@ func TestANameThatItsBucketDoesNotListIsRevivedOnlyIfTheBucketWasLost(t *testing
 
 func TestAnInventoryIsReadAgainIfItChangesBetweenPages(t *testing.T) {
 	large := func(fill byte) *answer {
-		return encode(&inventory{Remains: remains{Objects: []*object.Object{{Key: key, Value: bytes.Repeat([]byte{fill}, 2*pageBytes)}}}})
+		return encode(&inventory{Remains: remains{Objects: []*object.Object{{Key: key, Value: bytes.Repeat([]byte{fill}, 2*pageKiB<<10)}}}})
 	}
 	var r reading
 	r.add(large('a').page(&wire.InventoryPage{}, nil))
@@ -73,7 +73,7 @@ func TestAnInventoryIsReadAgainIfItChangesBetweenPages(t *testing.T) {
 			r.add(page) // a duplicate
 		}
 	}
-	if value := r.inventory.Remains.Objects[0].Value; bytes.Count(value, []byte("b")) != 2*pageBytes {
+	if value := r.inventory.Remains.Objects[0].Value; bytes.Count(value, []byte("b")) != 2*pageKiB<<10 {
 		t.Error("pages of two inventories are mixed")
 	}
 }

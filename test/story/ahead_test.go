@@ -1,0 +1,49 @@
+package story_test
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+const countSlowlySource = `
+def add(objects, args):
+    for _ in range(args):
+        pass
+    objects[0].value += 1
+`
+
+// A holder with a backlog has its calls run ahead, and one that is costly is stopped there. That is not its outcome.
+func TestACostlyCallThatIsStoppedAheadOfItsTurnStillRuns(t *testing.T) {
+	t.Parallel()
+	c, err := sim.Start(sim.Options{Regions: 3, Effort: 500 * time.Microsecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &story.Stage{Cluster: c, T: t}
+	s.Deploy("osaka-1", "slowly", countSlowlySource)
+	const each = 400
+	var ranAhead uint64
+	for _, holder := range s.In("osaka") { // not every proxy has a second processor
+		key := s.Create(holder.Name)
+		s.Expect("tokyo-1", key, "0")
+		var calls []*story.Pending
+		for i := range each {
+			steps := "0"
+			if i%50 == 49 {
+				steps = "20000"
+			}
+			calls = append(calls, s.Submit("tokyo-1", s.Call("slowly", "add", []object.Key{key}, nil, []byte(steps))))
+		}
+		s.Finish(calls...)
+		s.Expect(holder.Name, key, strconv.Itoa(each))
+		ranAhead += holder.Core().Stats().Speculated
+	}
+	if ranAhead == 0 {
+		t.Error("no call was run ahead")
+	}
+}
