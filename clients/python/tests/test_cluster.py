@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import signal
 import socket
 import ssl
@@ -11,6 +12,7 @@ import threading
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from decimal import Decimal
 from pathlib import Path
 from urllib.request import Request, urlopen
@@ -141,10 +143,19 @@ class RealCluster(unittest.TestCase):
 
 
 class RealTLS(unittest.TestCase):
+    def reserve_port(self):
+        """Does as `fletch dev` does: no outgoing connection gets a port so low, and other clusters leave one alone whose UDP port is held."""
+        for port in random.sample(range(10000, 32000), 100):
+            claim = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+            with suppress(OSError):
+                claim.bind(("127.0.0.1", port))
+                socket.create_server(("", port)).close()
+                return port
+        self.fail("no port is free")
+
     def test_only_the_clusters_authority_is_trusted(self):
         data = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="fletch-")))
-        with socket.create_server(("127.0.0.1", 0)) as one, socket.create_server(("127.0.0.1", 0)) as other:
-            url, peers = f"https://127.0.0.1:{one.getsockname()[1]}", f"127.0.0.1:{other.getsockname()[1]}"
+        url, peers = f"https://127.0.0.1:{self.reserve_port()}", f"127.0.0.1:{self.reserve_port()}"
         init = [BINARY, "init", "--json", "--data", data, "--name", "osaka-1", "--region", "osaka", "--advertise-url", url, "--advertise-addr", peers]
         token = json.loads(subprocess.check_output(init))["admin_token"]
         proxy = self.enterContext(subprocess.Popen([BINARY, "serve", "--data", data], stderr=subprocess.DEVNULL))
