@@ -101,6 +101,10 @@ just after it has said that it has none. Hence a closed allotment, which sends r
 
 **Totals every five seconds.** With two, 1,400 allotments that reported their totals kept the holder at 0.4 to 0.6 cores, in the first design below.
 
+**A call that is due at once is held up only by a full replica.** With one replica 75% full, the review that closes five allotments added over 4 KiB, and was refused for as long as that lasted.
+Checkouts were small enough, so the block ran dry and 105 of 200 seats were sold. We weighed two other cures, and built neither. Smaller grants would only move the limit to more regions.
+Exempting every follow-up would let a recurring job fill the memory that is kept for small writes. The price of our choice is that a module whose prompt calls write much can do the same, until the replica is full.
+
 ## The collapse
 The first design kept a record of each region in the block. It sent one grant at a time, and awaited the reply. It passed its model test, and gave the same floors on `global-on-sale`.
 On `sell-out` it left 92,056 buyers without an answer. Three things fed each other:
