@@ -96,8 +96,13 @@ func (m *Machine) Submit(op *object.Operation, timeout time.Duration, done func(
 
 // Read asks the machine for one object.
 func (m *Machine) Read(key object.Key, timeout time.Duration, done func(node.Answer)) {
+	m.ReadAs(0, key, timeout, done)
+}
+
+// ReadAs is Read for a user.
+func (m *Machine) ReadAs(user object.Caller, key object.Key, timeout time.Duration, done func(node.Answer)) {
 	ask(m, timeout, refusedAnswer, brokenAnswer, done, func(core *node.Node, reply func(node.Answer)) {
-		core.Read(key, timeout, reply)
+		core.Read(key, user, timeout, reply)
 	})
 }
 

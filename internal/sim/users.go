@@ -62,7 +62,7 @@ func (us *users) call() {
 		var first *object.Outcome
 		for attempt := range us.rng.count(1, 3) {
 			user := &object.User{Subject: strconv.Itoa(n), Claims: []object.Claim{{Name: "token", Value: strconv.Itoa(attempt)}}}
-			op := &object.Operation{ID: user.OwnID(id), Keys: []object.Key{key}, Writes: 1, User: user, Call: &object.Call{Module: "club", Function: "peek"}}
+			op := &object.Operation{ID: user.OwnID(id), Keys: []object.Key{key}, Writes: 1, Caller: object.Caller(n + 1), User: user, Call: &object.Call{Module: "club", Function: "peek"}}
 			us.clients.later(us.rng.scale(time.Millisecond, 4*time.Second), func() {
 				us.anywhere().Submit(op, time.Second, func(a node.Answer) {
 					us.judge(n, a.Outcome, first)

@@ -53,7 +53,7 @@ func (s *reads) choose(m *wire.Read) {
 	drafted, committed := s.leader.Draft.Objects.Get(key), s.leader.Committed.Objects.Get(key)
 	if atRest := committed != nil && drafted != nil && committed.Moves == drafted.Moves; atRest {
 		if !m.Listing && m.Watch == nil {
-			s.stats.Read(key, s.env.RegionOf(m.ReplyTo.Proxy), s.env.Now)
+			s.stats.Read(key, s.env.RegionOf(m.ReplyTo.Proxy), m.User, s.env.Now)
 		}
 		s.send(m, committed)
 		return

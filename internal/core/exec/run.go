@@ -197,7 +197,7 @@ func hasReceipt(op *object.Operation, outcome *object.Outcome) bool {
 func (x *runner) account(r *wire.OpRequest, answer *wire.Answer) {
 	now, origin := x.Env.Now, r.ReplyTo.Proxy
 	if r.Op.Step == nil { // see countDemand
-		x.Stats.Ran(r.Op.Keys, origin, x.Env.RegionOf(origin), now)
+		x.Stats.Ran(r.Op, answer.Outcome.Status == object.Succeeded, origin, x.Env.RegionOf(origin), now)
 	}
 	answer.Rates = x.Stats.RatesIfHot(r.Op.Keys, now)
 	for i, key := range r.Op.Keys[:r.Op.Writes] {

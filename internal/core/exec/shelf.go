@@ -51,12 +51,12 @@ func (s *Shelf) Hint(o *object.Object) wire.ObjectHint {
 }
 
 // countDemand records that a request has come for an object. Nobody waits for a follow-up, so
-// like a read it can make an object busy, but never sets it moving.
+// like a read it can make an object busy, but never sets it moving. Nor is a search for a receipt a use.
 func (s *Shelf) countDemand(r *wire.OpRequest, key object.Key) {
-	if from := s.Env.RegionOf(r.ReplyTo.Proxy); r.Op.Step == nil {
-		s.Stats.Call(key, from, s.Env.Now)
-	} else {
-		s.Stats.Read(key, from, s.Env.Now)
+	if from := s.Env.RegionOf(r.ReplyTo.Proxy); r.Op.Step != nil {
+		s.Stats.Read(key, from, 0, s.Env.Now)
+	} else if r.ReceiptFor == 0 {
+		s.Stats.Call(key, from, r.Op.UserCaller(), s.Env.Now)
 	}
 }
 

@@ -63,21 +63,21 @@ func (n *Node) Submit(op *object.Operation, timeout time.Duration, done func(Ans
 	}
 }
 
-// Read reads one object without moving it.
-func (n *Node) Read(key object.Key, timeout time.Duration, done func(Answer)) {
-	n.read(key, origin.Plain, timeout, done)
+// Read reads one object without moving it. User is the caller if that is a user, and otherwise 0.
+func (n *Node) Read(key object.Key, user object.Caller, timeout time.Duration, done func(Answer)) {
+	n.read(key, user, origin.Plain, timeout, done)
 }
 
 // TracedRead is Read with a trace in its answer.
-func (n *Node) TracedRead(key object.Key, timeout time.Duration, done func(Answer)) {
-	n.read(key, origin.Traced, timeout, done)
+func (n *Node) TracedRead(key object.Key, user object.Caller, timeout time.Duration, done func(Answer)) {
+	n.read(key, user, origin.Traced, timeout, done)
 }
 
-func (n *Node) read(key object.Key, manner origin.Manner, timeout time.Duration, done func(Answer)) {
+func (n *Node) read(key object.Key, user object.Caller, manner origin.Manner, timeout time.Duration, done func(Answer)) {
 	if refused := n.readiness().vet(key); refused != nil {
 		done(Answer{Outcome: *refused, RetryAtOnce: n.readiness().elsewhere()})
 	} else {
-		n.origin.Read(key, manner, timeout, n.answering(done))
+		n.origin.Read(key, user, manner, timeout, n.answering(done))
 	}
 }
 
@@ -94,7 +94,7 @@ func (n *Node) Locate(key object.Key, timeout time.Duration, done func(Location)
 			done(location)
 		}
 	}
-	n.read(key, origin.Scouting, timeout, func(a Answer) {
+	n.read(key, 0, origin.Scouting, timeout, func(a Answer) {
 		if a.Outcome.Status == object.Succeeded {
 			way = a.Trace.Way()
 		}
@@ -112,7 +112,7 @@ func (n *Node) Where(key object.Key, timeout time.Duration, done func(Location))
 		done(Location{Status: refused.Status, RetryAtOnce: n.readiness().elsewhere()})
 		return
 	}
-	n.origin.Read(key, origin.AlongTree, timeout, func(a *wire.Answer) {
+	n.origin.Read(key, 0, origin.AlongTree, timeout, func(a *wire.Answer) {
 		if a.Outcome.Status != object.Succeeded {
 			done(Location{Status: object.Unavailable})
 			return

@@ -30,6 +30,14 @@ type Operation struct {
 // shares of a holder's time. It grants nothing, and two callers may have the same.
 type Caller uint32
 
+// UserCaller is the operation's caller if that is a user, and 0 for a service token, which may stand for any number of them.
+func (op *Operation) UserCaller() Caller {
+	if op.User == nil {
+		return 0
+	}
+	return op.Caller
+}
+
 // Call runs a deployed procedure.
 type Call struct {
 	Module   string

@@ -31,9 +31,9 @@ const (
 	AlongTree        // it keeps to the tree
 )
 
-// Read reads an object.
-func (s *reader) Read(key object.Key, manner Manner, timeout time.Duration, done func(*wire.Answer)) {
-	template := wire.Read{AlongTree: manner == AlongTree, Listing: manner == Scouting}
+// Read reads an object. User is 0 unless it is for one.
+func (s *reader) Read(key object.Key, user object.Caller, manner Manner, timeout time.Duration, done func(*wire.Answer)) {
+	template := wire.Read{AlongTree: manner == AlongTree, Listing: manner == Scouting, User: user}
 	if manner != Plain {
 		template.Route.Trace = wire.NewTrace(s.env.Self, s.env.Now)
 	}
@@ -91,7 +91,7 @@ func (s *reader) Share(reads []*wire.Read) {
 	route.Stranded = false
 	s.requests.start(nil, resendAfter, func(r *request) {
 		if r.sends == 1 {
-			s.node.Route(&wire.Read{Route: route, ReplyTo: s.requests.replyTo(r)})
+			s.node.Route(&wire.Read{Route: route, ReplyTo: s.requests.replyTo(r), User: reads[0].User})
 		} else if r.stranded {
 			for _, read := range reads {
 				s.env.Send(read.ReplyTo.Proxy, &wire.Stranded{RequestID: read.ReplyTo.RequestID, Unconfirmed: s.env.View.StrandedShelves() == 0})
@@ -111,10 +111,10 @@ func (s *reader) Share(reads []*wire.Read) {
 }
 
 // readAll reads several objects at once, and returns their answers in order.
-func (s *reader) readAll(keys []object.Key, timeout time.Duration, done func([]*wire.Answer)) {
+func (s *reader) readAll(keys []object.Key, user object.Caller, timeout time.Duration, done func([]*wire.Answer)) {
 	answers, missing := make([]*wire.Answer, len(keys)), len(keys)
 	for i, key := range keys {
-		s.Read(key, Plain, timeout, func(answer *wire.Answer) {
+		s.Read(key, user, Plain, timeout, func(answer *wire.Answer) {
 			answers[i] = answer
 			missing--
 			if missing == 0 {

@@ -79,7 +79,7 @@ func (s *submitter) Submit(op *object.Operation, module uint64, timeout time.Dur
 		keys = op.Keys
 		wait = timeout // a read that is stuck is warned, and one that is only slow is no reason to refuse
 	}
-	s.reads.readAll(keys, wait, func(answers []*wire.Answer) {
+	s.reads.readAll(keys, op.UserCaller(), wait, func(answers []*wire.Answer) {
 		switch seen := allSucceeded(answers); {
 		case doubtful && !seen:
 			done(strandedRefusal())

@@ -57,6 +57,8 @@ type Read struct {
 	MaxBytes int
 	// Watch is set for the reads that feed watchers.
 	Watch *WatchRead
+	// User is the caller, if that is a user, and otherwise 0.
+	User object.Caller
 }
 
 // OpRequest is an operation on its way to where it will run.
@@ -148,6 +150,8 @@ type Want struct {
 	TakerLoad ObjectHint
 	// Counted is set once its operation has been entered in the object's demand.
 	Counted bool
+	// User is its operation's UserCaller.
+	User object.Caller
 	// Withdrawn makes it cancel the taker's earlier want of the same age.
 	Withdrawn bool
 	// Recall comes from the home of a lent object, and is the demand that has piled up there. The

@@ -2443,8 +2443,8 @@ func (z *Queue) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Read) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -2470,6 +2470,11 @@ func (z *Read) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o, err = z.User.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "User")
+		return
+	}
 	return
 }
 
@@ -2481,8 +2486,8 @@ func (z *Read) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Route.UnmarshalMsg(bts)
@@ -2541,6 +2546,11 @@ func (z *Read) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	bts, err = z.User.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "User")
+		return
+	}
 	o = bts
 	return
 }
@@ -2553,6 +2563,7 @@ func (z *Read) Msgsize() (s int) {
 	} else {
 		s += z.Watch.Msgsize()
 	}
+	s += z.User.Msgsize()
 	return
 }
 
@@ -3216,8 +3227,8 @@ func (z *Usage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Want) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -3246,6 +3257,11 @@ func (z *Want) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Counted)
+	o, err = z.User.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "User")
+		return
+	}
 	o = msgp.AppendBool(o, z.Withdrawn)
 	if z.Recall == nil {
 		o = msgp.AppendNil(o)
@@ -3287,8 +3303,8 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 12 {
-		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
 		return
 	}
 	bts, err = z.Route.UnmarshalMsg(bts)
@@ -3329,6 +3345,11 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Counted, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Counted")
+		return
+	}
+	bts, err = z.User.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "User")
 		return
 	}
 	z.Withdrawn, bts, err = msgp.ReadBoolBytes(bts)
@@ -3396,7 +3417,7 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Want) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + z.Taker.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + z.TakerLoad.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Route.Msgsize() + z.Taker.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + z.TakerLoad.Msgsize() + msgp.BoolSize + z.User.Msgsize() + msgp.BoolSize
 	if z.Recall == nil {
 		s += msgp.NilSize
 	} else {

@@ -153,15 +153,15 @@ func (f *fake) run(op *object.Operation) object.Outcome {
 	return effects.Outcome
 }
 
-func (f *fake) Read(key object.Key, _ time.Duration) node.Answer {
+func (f *fake) Read(key object.Key, _ object.Caller, _ time.Duration) node.Answer {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	outcome := object.Outcome{Status: f.script.fail, Got: []object.Value{f.values[key]}}
 	return node.Answer{RetryAtOnce: f.script.stopping, Holder: 2, Direct: !f.script.busy, Outcome: outcome}
 }
 
-func (f *fake) TracedRead(key object.Key, timeout time.Duration) node.Answer {
-	return f.Read(key, timeout)
+func (f *fake) TracedRead(key object.Key, user object.Caller, timeout time.Duration) node.Answer {
+	return f.Read(key, user, timeout)
 }
 
 func (f *fake) Where(object.Key, time.Duration) node.Location {

@@ -111,7 +111,7 @@ type instant struct {
 }
 
 func (i instant) Submit(*object.Operation, time.Duration) node.Answer { return i.answer }
-func (i instant) Read(object.Key, time.Duration) node.Answer          { return i.answer }
+func (i instant) Read(object.Key, object.Caller, time.Duration) node.Answer          { return i.answer }
 
 // BenchmarkRequest measures HTTP and the API, without the network or the core.
 func BenchmarkRequest(b *testing.B) {

@@ -58,10 +58,14 @@ func (s *objectHandlers) get(x *exchange) *problem {
 }
 
 func (s *objectHandlers) read(x *exchange, key object.Key) node.Answer {
-	if !s.sample(x) {
-		return s.backend.Read(key, x.timeout)
+	var user object.Caller
+	if x.identity != nil {
+		user = x.caller()
 	}
-	answer := s.backend.TracedRead(key, x.timeout)
+	if !s.sample(x) {
+		return s.backend.Read(key, user, x.timeout)
+	}
+	answer := s.backend.TracedRead(key, user, x.timeout)
 	x.keepTrace([]object.Key{key}, &answer)
 	return answer
 }

@@ -30,7 +30,7 @@ func (s *Stats) Inherit(t *RecentWrites, held func(object.Key) bool, now time.Du
 	last := t.writes[(t.next+len(t.writes)-1)%len(t.writes)].at
 	for _, w := range t.writes {
 		if last-w.at < rateMemory && now-w.at < 4*rateMemory && held(w.key) {
-			s.count(w.key, s.region, 1, now)
+			s.Call(w.key, s.region, 0, now)
 		}
 	}
 }

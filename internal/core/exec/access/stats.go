@@ -1,6 +1,11 @@
 // Package access measures how the objects of a shelf are used: how often, from where, and with
 // which others. Placements decide by it, operators see the busiest objects, and overloaded
 // objects are throttled by it. All of it is estimates, and may be lost at any time.
+//
+// Anybody can be a user, so users count by heads: each once for an object in rateMemory, however
+// much she sends. Her call says where the object should live only if it succeeds. A rejected one
+// still makes the object busy, since a block that is sold out must not be carried about either.
+// A service token stands for many people, and all that it sends counts.
 package access
 
 import (
@@ -54,6 +59,8 @@ type Stats struct {
 	remote meter                // operations from other regions
 	work   meter
 	sample sample
+	// came has the users who have lately come for each object, and served those whose calls succeeded.
+	came, served heads
 	// busy lists the objects that were busy at or since the last review.
 	busy []*Use
 	// candidates lists those that were used mostly by other regions since then.
@@ -64,7 +71,8 @@ type Stats struct {
 type Use struct {
 	Key object.Key
 	// Demand has decaying counts of uses, by region. A read counts for readWeight.
-	Demand []atlas.Demand
+	Demand   []atlas.Demand
+	demandAt time.Duration
 	// Since is when the record came to this shelf from another region, or 0 if it did not.
 	Since time.Duration
 	// HeldAt is when its ties last kept it from migrating, or 0.
@@ -77,6 +85,7 @@ type Use struct {
 	RegionStreak, ProxyStreak uint8
 
 	rate                        meter
+	load                        meter // like rate, but of all uses, whoever they are from
 	listedBusy, listedCandidate bool
 	throttle                    *throttle
 	companion                   object.Key
@@ -114,13 +123,28 @@ func NewStats(region atlas.RegionID) *Stats {
 	return &Stats{region: region, uses: map[object.Key]*Use{}, wanted: map[object.Key]meter{}}
 }
 
-func (s *Stats) count(key object.Key, from atlas.RegionID, weight float32, now time.Duration) *Use {
-	u := s.uses[key]
+// count enters a use in an object's rates, and reports whether it counted for more than its load.
+func (s *Stats) count(key object.Key, user object.Caller, now time.Duration) (u *Use, counted bool) {
+	u = s.uses[key]
 	if u == nil {
-		u = &Use{Key: key, rate: meter{at: now}}
+		u = &Use{Key: key, demandAt: now}
 		s.uses[key] = u
 	}
-	fade := max(decay(now-u.rate.at, demandMemory), 1-weight/demandUses)
+	u.load.count(1, now)
+	if !s.came.add(key, user, now) {
+		return u, false
+	}
+	u.rate.count(1, now)
+	if u.rate.rate >= Busy && !u.listedBusy {
+		u.listedBusy = true
+		s.busy = append(s.busy, u)
+	}
+	return u, true
+}
+
+func (u *Use) addDemand(from atlas.RegionID, weight float32, now time.Duration) {
+	fade := max(decay(now-u.demandAt, demandMemory), 1-weight/demandUses)
+	u.demandAt = now
 	counted := false
 	for i := range u.Demand {
 		u.Demand[i].Rate *= fade
@@ -132,41 +156,50 @@ func (s *Stats) count(key object.Key, from atlas.RegionID, weight float32, now t
 	if !counted {
 		u.Demand = append(slices.DeleteFunc(u.Demand, func(d atlas.Demand) bool { return d.Rate < readWeight/2 }), atlas.Demand{Region: from, Rate: weight})
 	}
-	u.rate.count(1, now)
-	if u.rate.rate >= Busy && !u.listedBusy {
-		u.listedBusy = true
-		s.busy = append(s.busy, u)
-	}
-	return u
 }
 
 // Read records a read. Reads count as demand, but never set an object moving.
-func (s *Stats) Read(key object.Key, from atlas.RegionID, now time.Duration) {
+// User is 0 for a service token, here and below.
+func (s *Stats) Read(key object.Key, from atlas.RegionID, user object.Caller, now time.Duration) {
 	s.work.count(readWork, now)
-	u := s.count(key, from, readWeight, now)
+	u, counted := s.count(key, user, now)
+	if counted {
+		u.addDemand(from, readWeight, now)
+	}
 	if from == s.region && u.Region != s.region {
 		u.RegionStreak = 0
 	}
 }
 
-// Call records that an operation has come for an object. Counting only those that run
-// would make an object look idle just when it is fought over.
-func (s *Stats) Call(key object.Key, from atlas.RegionID, now time.Duration) {
-	s.count(key, from, 1, now)
+// Call records that an operation has come for an object, and reports whether it counted. Counting
+// only those that run would make an object look idle just when it is fought over.
+func (s *Stats) Call(key object.Key, from atlas.RegionID, user object.Caller, now time.Duration) bool {
+	u, counted := s.count(key, user, now)
+	if user == 0 {
+		u.addDemand(from, 1, now)
+	}
+	return counted
 }
 
-// Ran records that an operation has run. Call has already counted it as demand.
-func (s *Stats) Ran(keys []object.Key, origin object.ProxyID, from atlas.RegionID, now time.Duration) {
+// Ran records that an operation has run. Call has already counted its coming.
+func (s *Stats) Ran(op *object.Operation, succeeded bool, origin object.ProxyID, from atlas.RegionID, now time.Duration) {
+	keys, user := op.Keys, op.UserCaller()
 	s.work.count(1, now)
 	s.sample.add(keys, now)
+	if user != 0 && !succeeded {
+		return
+	}
 	if from != s.region {
 		s.remote.count(1, now)
 	}
 	uses := make([]*Use, 0, object.MaxKeys)
 	for _, key := range keys {
+		if s.uses[key] == nil { // a light object's record does not travel with it
+			s.Call(key, from, user, now)
+		}
 		u := s.uses[key]
-		if u == nil { // a light object's record does not travel with it
-			u = s.count(key, from, 1, now)
+		if user != 0 && s.served.add(key, user, now) {
+			u.addDemand(from, 1, now)
 		}
 		u.streak(origin, from, len(keys) == 1)
 		if from != s.region && !u.listedCandidate && u.Total() >= Evidence && u.Share(s.region) < 0.5 {
@@ -325,14 +358,15 @@ func (s *Stats) Forget(key object.Key) { delete(s.uses, key) }
 // Import takes over the use of an object that arrives, from another region or not. It adds to what was counted while the object was lent.
 func (s *Stats) Import(usage wire.Usage, fromAfar bool, now time.Duration) {
 	u := &Use{
-		Key: usage.Key, rate: meter{now, usage.Rate},
-		Demand: slices.Clone(usage.Demand), companion: usage.Companion, votes: sureVotes,
+		Key: usage.Key, rate: meter{now, usage.Rate}, load: meter{now, usage.Rate},
+		Demand: slices.Clone(usage.Demand), demandAt: now, companion: usage.Companion, votes: sureVotes,
 	}
 	if fromAfar {
 		u.Since = now
 	}
 	if old := s.uses[usage.Key]; old != nil {
 		u.rate.rate += old.Rate(now)
+		u.load.rate += old.load.read(now)
 		if old.Total() > u.Total() {
 			u.Demand = old.Demand
 		}
@@ -369,10 +403,10 @@ func (s *Stats) Presume(key object.Key, rate float32, now time.Duration) {
 // Hottest describes the busiest objects.
 func (s *Stats) Hottest(most int, now time.Duration) []atlas.HotObject {
 	busy := slices.Clone(s.busy)
-	slices.SortStableFunc(busy, func(a, b *Use) int { return cmp.Compare(b.rate.rate, a.rate.rate) })
+	slices.SortStableFunc(busy, func(a, b *Use) int { return cmp.Compare(b.load.rate, a.load.rate) })
 	var hottest []atlas.HotObject
 	for _, u := range busy[:min(most, len(busy))] {
-		hot := atlas.HotObject{Key: u.Key, Rate: u.Rate(now)}
+		hot := atlas.HotObject{Key: u.Key, Rate: u.load.read(now)}
 		for _, d := range u.Demand {
 			hot.Demand = append(hot.Demand, atlas.Demand{Region: d.Region, Rate: hot.Rate * d.Rate / u.Total()})
 		}

@@ -42,7 +42,7 @@ type throttle struct {
 // origin may send more, or 0 for any rate. Lag is the holder's.
 func (s *Stats) Credit(key object.Key, origin object.ProxyID, lag, now time.Duration) float32 {
 	u := s.uses[key]
-	if u == nil || u.rate.rate < float32(s.Scale.Of(leastWatched)) {
+	if u == nil || u.load.rate < float32(s.Scale.Of(leastWatched)) {
 		return 0
 	}
 	if u.throttle == nil {
@@ -54,7 +54,7 @@ func (s *Stats) Credit(key object.Key, origin object.ProxyID, lag, now time.Dura
 	if now-r.since >= throttleEvery {
 		r.adjust(lag, now)
 	}
-	if max(r.rate, u.rate.rate) < float32(s.Scale.Of(leastThrottled)) {
+	if max(r.rate, u.load.rate) < float32(s.Scale.Of(leastThrottled)) {
 		r.credit = 0
 	}
 	return r.credit

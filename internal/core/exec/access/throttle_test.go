@@ -13,9 +13,9 @@ const osaka atlas.RegionID = 0
 
 func run(stats *access.Stats, keys []object.Key, origin object.ProxyID, from atlas.RegionID, now time.Duration) {
 	for _, key := range keys {
-		stats.Call(key, from, now)
+		stats.Call(key, from, 0, now)
 	}
-	stats.Ran(keys, origin, from, now)
+	stats.Ran(&object.Operation{Keys: keys}, true, origin, from, now)
 }
 
 func TestCreditComesWithOverloadAndGoesWithIt(t *testing.T) {

@@ -57,7 +57,7 @@ func (p *policy) transfer(key object.Key, to object.ShelfID, age wire.Age) shelf
 // for evidence. Migration would never find out, since it only sees the operations that run here.
 func (p *policy) belongsWith(key object.Key, to object.ShelfID) bool {
 	u, taker := p.Stats.Of(key), p.Env.View.Shelf(to)
-	if u == nil || taker == nil || u.Rate(p.Env.Now) >= access.Busy || u.Share(taker.Region) <= 0.5 {
+	if u == nil || taker == nil || u.Rate(p.Env.Now) >= access.Busy || u.Total() > 0 && u.Share(taker.Region) <= 0.5 {
 		return false
 	}
 	named, hasRegion := p.Env.View.RegionNamed(key.Region())

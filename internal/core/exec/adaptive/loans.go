@@ -107,7 +107,7 @@ func (p *policy) expectLoans(r *wire.OpRequest) (surrendered bool) {
 			continue
 		}
 		if !counted && !l.final {
-			p.Stats.Call(key, p.Env.RegionOf(r.ReplyTo.Proxy), p.Env.Now)
+			p.Stats.Call(key, p.Env.RegionOf(r.ReplyTo.Proxy), r.Op.UserCaller(), p.Env.Now)
 			counted = true
 		}
 		r.ObjectHints[i] = l.hint

@@ -87,7 +87,7 @@ func TestAnObjectFollowsItsBuyersAndNotItsWatchers(t *testing.T) {
 		now += 10 * time.Millisecond
 		run(stats, []object.Key{"seats"}, 1, london, now)
 		for range 8 {
-			stats.Read("seats", tokyo, now)
+			stats.Read("seats", tokyo, 0, now)
 		}
 	}
 	if got := adaptive.Migrations(stats, stats.Review(now), view(), now); len(got) != 1 || got[0].To != london {
@@ -188,9 +188,9 @@ func TestAGroupDoesNotMigrateWhileItIsStillGathering(t *testing.T) {
 
 func run(stats *access.Stats, keys []object.Key, origin object.ProxyID, from atlas.RegionID, now time.Duration) {
 	for _, key := range keys {
-		stats.Call(key, from, now)
+		stats.Call(key, from, 0, now)
 	}
-	stats.Ran(keys, origin, from, now)
+	stats.Ran(&object.Operation{Keys: keys}, true, origin, from, now)
 }
 
 func TestWhereDemandTakesAnObject(t *testing.T) {

@@ -177,7 +177,7 @@ func (p *policy) wantFor(r *wire.OpRequest, host object.ShelfID) {
 		}
 		hint := &r.ObjectHints[i]
 		route := wire.Route{Key: key, Place: hint.Place, Consulted: true}
-		p.Node.Route(&wire.Want{Route: route, Taker: host, Age: r.Age(), TakerLoad: p.claim(r, host, key), Counted: hint.Counted})
+		p.Node.Route(&wire.Want{Route: route, Taker: host, Age: r.Age(), TakerLoad: p.claim(r, host, key), Counted: hint.Counted, User: r.Op.UserCaller()})
 		hint.Counted = true
 	}
 }

@@ -293,7 +293,7 @@ func TestASaleIsNotContestedByAFewBaskets(t *testing.T) {
 	stats, now := access.NewStats(osaka), time.Minute
 	for n := range 200 {
 		now += time.Millisecond
-		stats.Call("sale", london, now)
+		stats.Call("sale", london, 0, now)
 		if n%8 == 0 {
 			stats.Wanted("sale", now)
 		}

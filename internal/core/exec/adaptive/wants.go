@@ -28,6 +28,7 @@ func (p *policy) Ask(want wire.Want, q *exec.Queue) *wire.Want {
 	r := q.Waiters[0].Request
 	hint := &r.ObjectHints[slices.Index(r.Op.Keys, want.Route.Key)]
 	want.Counted = hint.Counted || r.Route.Retry
+	want.User = r.Op.UserCaller()
 	hint.Counted = true
 	return new(want)
 }
@@ -54,8 +55,8 @@ func (p *policy) claim(r *wire.OpRequest, host object.ShelfID, wanted object.Key
 func (p *policy) count(want *wire.Want) {
 	if !want.Counted {
 		want.Counted = true
-		p.Stats.Call(want.Route.Key, p.Env.RegionOf(want.Age.Origin), p.Env.Now)
-		if !p.Env.View.SameRegion(p.ID, want.Taker) {
+		counted := p.Stats.Call(want.Route.Key, p.Env.RegionOf(want.Age.Origin), want.User, p.Env.Now)
+		if counted && !p.Env.View.SameRegion(p.ID, want.Taker) {
 			p.Stats.Wanted(want.Route.Key, p.Env.Now)
 		}
 	}

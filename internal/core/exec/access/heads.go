@@ -1,0 +1,33 @@
+package access
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// heads remembers which users have been counted for which objects, and starts afresh after rateMemory.
+// So one user amounts to an eighth of what makes an object busy. It stays behind when an object
+// leaves, since one that keeps travelling would otherwise count her at every return.
+type heads struct {
+	since   time.Duration
+	counted map[head]bool
+}
+
+type head struct {
+	key  object.Key
+	user object.Caller
+}
+
+// add reports whether a use counts. A service token's, whose user is 0, always does.
+func (h *heads) add(key object.Key, user object.Caller, now time.Duration) bool {
+	if user == 0 {
+		return true
+	}
+	if h.counted == nil || now-h.since >= rateMemory {
+		*h = heads{now, map[head]bool{}}
+	}
+	counts := !h.counted[head{key, user}]
+	h.counted[head{key, user}] = true
+	return counts
+}

@@ -1,0 +1,166 @@
+package story_test
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/examples/shop"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+// event is on sale in Osaka, with as many blocks as one checkout can name.
+type event struct {
+	*story.Stage
+	blocks   []object.Key
+	accounts object.Caller
+}
+
+// account is a user with a cart, or a service token that fills one.
+type account struct {
+	caller object.Caller
+	user   *object.User
+	cart   object.Key
+	behind object.Millis // her clock
+}
+
+// onSevenRegions adds London, without which a commit in Frankfurt is too slow to draw an event there.
+func onSevenRegions(t *testing.T, play func(s *story.Stage)) {
+	t.Parallel()
+	play(story.Sized(t, 7, 2))
+}
+
+func openEvent(s *story.Stage, seats int) *event {
+	e := &event{Stage: s}
+	s.Deploy("osaka-1", shop.Module, shop.Source)
+	values := map[object.Key]string{shopCounter: string(shop.NewCounter(0)), shopPrices: string(shop.NewPrices(0))}
+	for i := range object.MaxKeys - 3 {
+		e.blocks = append(e.blocks, object.Key(fmt.Sprintf("event/0/block/%d@osaka", i)))
+		values[e.blocks[i]] = string(shop.NewBlock(0, i, seats))
+	}
+	s.Succeeded(s.Do("osaka-2", s.Write(values)))
+	return e
+}
+
+// users opens some carts in a region.
+func (e *event) users(region string, count int) (users []account) {
+	var opened []*story.Pending
+	for i := range count {
+		e.accounts++
+		name := fmt.Sprint("user-", e.accounts)
+		users = append(users, account{caller: e.accounts, user: &object.User{Subject: name}, cart: object.Key("cart/" + name + "@" + region)})
+		opened = append(opened, e.Submit(proxyOf(region, i), e.WriteOp(users[i].cart, string(shop.NewCart()))))
+	}
+	e.Finish(opened...)
+	return users
+}
+
+func proxyOf(region string, turn int) string { return fmt.Sprintf("%s-%d", region, 1+turn%2) }
+
+// checkout buys some seats of each block outright. The shop rejects a checkout of none.
+func (e *event) checkout(at string, a account, seats int, blocks ...object.Key) *story.Pending {
+	write := slices.Concat([]object.Key{a.cart}, blocks, []object.Key{shopCounter})
+	op := e.Call(shop.Module, "checkout", write, []object.Key{shopPrices}, json.RawMessage(fmt.Sprintf(`{"seats":%d}`, seats)))
+	op.ID = object.NewOpID(op.ID.Time()-a.behind, 0, binary.BigEndian.Uint64(op.ID[8:]))
+	op.Caller, op.User = a.caller, a.user
+	return e.Submit(at, op)
+}
+
+// sell has a region's buyers take turns at 200 checkouts a second. Beside them, something else happens 80 times a second.
+func (e *event) sell(d time.Duration, region string, buyers []account, beside func(turn int)) {
+	for turn := range int(d / (5 * time.Millisecond)) {
+		e.checkout(proxyOf(region, turn), buyers[turn%len(buyers)], 1, e.blocks[turn%len(e.blocks)])
+		if beside != nil && turn%5 < 2 {
+			beside(turn)
+		}
+		e.Advance(5 * time.Millisecond)
+	}
+}
+
+// region is where the event's counter is.
+func (e *event) region() string {
+	return e.MachineOf(e.Succeeded(e.Get("osaka-1", shopCounter)).Holder).Region
+}
+
+// departures watches for parcels that take some part of the event out of Osaka, if only as a loan.
+func (e *event) departures() *story.Tap[*wire.Parcel] {
+	keys := append([]object.Key{shopCounter, shopPrices}, e.blocks...)
+	return story.Watch(e.Stage, func(l story.Sent[*wire.Parcel]) bool {
+		return l.To.Region != "osaka" && slices.ContainsFunc(keys, func(key object.Key) bool { return story.Carries(key)(l) })
+	})
+}
+
+func TestAnEventStaysWithItsBuyersWhateverBotsSend(t *testing.T) {
+	rejected := func(e *event, at string, bot account) { e.checkout(at, bot, 0, e.blocks...) }
+	for name, attack := range map[string]struct {
+		bots, seats int
+		act         func(e *event, at string, bot account)
+	}{
+		"one is rejected":              {1, 2000, rejected},
+		"a crowd is rejected":          {160, 2000, rejected},
+		"the buyers are rejected too":  {160, 30, rejected},
+		"one buys from all the blocks": {1, 2000, func(e *event, at string, bot account) { e.checkout(at, bot, 1, e.blocks...) }},
+		"one sends from three regions": {1, 2000, func(e *event, at string, bot account) {
+			for _, at := range []string{at, "virginia-2", "seoul-1"} {
+				rejected(e, at, bot)
+			}
+		}},
+		"one backdates her IDs": {1, 2000, func(e *event, at string, bot account) {
+			bot.behind = 6000
+			rejected(e, at, bot)
+		}},
+		"one reads as well": {1, 2000, func(e *event, at string, bot account) {
+			for _, key := range []object.Key{bot.cart, bot.cart, bot.cart, shopPrices, e.blocks[0]} {
+				e.Machine(at).ReadAs(bot.caller, key, time.Second, func(node.Answer) {})
+			}
+			rejected(e, at, bot)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSevenRegions(t, func(s *story.Stage) {
+				e := openEvent(s, attack.seats)
+				buyers, bots := e.users("osaka", 400), e.users("frankfurt", attack.bots)
+				e.sell(2*time.Second, "osaka", buyers, nil)
+				left, sent := e.departures(), 0
+				e.sell(8*time.Second, "osaka", buyers, func(int) {
+					attack.act(e, proxyOf("frankfurt", sent), bots[sent%len(bots)])
+					sent++
+				})
+				if left.Any() {
+					t.Errorf("%d parcels took the event abroad, and its counter is in %s", len(left.Seen), e.region())
+				}
+			})
+		})
+	}
+}
+
+func TestAnEventFollowsManyUsersOrOneServiceToken(t *testing.T) {
+	for _, caller := range []string{"users", "a service token"} {
+		t.Run(caller, func(t *testing.T) {
+			onSevenRegions(t, func(s *story.Stage) {
+				e := openEvent(s, 2000)
+				local, far := e.users("osaka", 40), e.users("frankfurt", 400)
+				if caller != "users" {
+					for i := range far {
+						far[i].caller, far[i].user = 1, nil
+					}
+				}
+				e.sell(time.Second, "osaka", local, nil)
+				e.sell(5*time.Second, "frankfurt", far, func(turn int) {
+					if turn%20 == 0 {
+						e.checkout("osaka-1", local[turn/20%len(local)], 1, e.blocks[turn/20%len(e.blocks)])
+					}
+				})
+				if region := e.region(); region != "frankfurt" {
+					t.Errorf("the event is in %s", region)
+				}
+			})
+		})
+	}
+}
