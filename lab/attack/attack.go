@@ -6,6 +6,7 @@
 package attack
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/shell/api"
 	"github.com/halden-market/fletch/lab/report"
 )
 
@@ -27,6 +29,13 @@ type Attack struct {
 	// Shoppers is set for an attack by a Target.Crowd. Their issuer is then registered, and honest
 	// accounts shop at the first proxy, beside the neighbour.
 	Shoppers bool
+	// Sale is set if honest accounts buy an event's seats meanwhile, and the event must stay with them.
+	Sale bool
+	// Regions, Proxies and MemoryMiB, unless 0, replace the options, for an attack that can only do harm
+	// on such a cluster. Lasts replaces the duration of the second measurement.
+	Regions, Proxies int
+	MemoryMiB        int64
+	Lasts            time.Duration
 	// Prepare, if set, runs before the neighbour is first measured.
 	Prepare func(context.Context, *Target) error
 	// Run attacks until its context ends, and tells Target.Count what it gets. An
@@ -78,6 +87,7 @@ const electionGrace = 3 * time.Second
 // Play runs an attack on a new cluster. An error means that nothing could be judged.
 func Play(ctx context.Context, a Attack, o Options) (*Result, error) {
 	step := func(name string) { fmt.Fprintf(o.Progress, "%s: %s\n", a.Name, name) }
+	o.Regions, o.Proxies, o.MemoryMiB = cmp.Or(a.Regions, o.Regions), cmp.Or(a.Proxies, o.Proxies), cmp.Or(a.MemoryMiB, o.MemoryMiB)
 	step("starting the cluster")
 	starting, cancel := context.WithTimeout(ctx, 3*time.Minute)
 	defer cancel()
@@ -107,6 +117,12 @@ func Play(ctx context.Context, a Attack, o Options) (*Result, error) {
 			return nil, fmt.Errorf("letting the shoppers in: %w", err)
 		}
 	}
+	var event *sale
+	if a.Sale {
+		if event, err = openSale(shopping, t); err != nil {
+			return nil, fmt.Errorf("opening the sale: %w", err)
+		}
+	}
 	if a.Prepare != nil {
 		step("preparing")
 		if err := a.Prepare(ctx, t); err != nil {
@@ -115,18 +131,21 @@ func Play(ctx context.Context, a Attack, o Options) (*Result, error) {
 	}
 
 	step("the neighbour alone")
-	r := &Result{Name: a.Name, Size: t.Size, BudgetMiB: o.MemoryMiB}
+	r := &Result{Name: a.Name, Size: t.Size, BudgetMiB: o.MemoryMiB, Regions: a.Regions, Proxies: a.Proxies, Seconds: a.Lasts.Seconds()}
 	play := func(duration time.Duration) Spell {
 		shopped := make(chan *Shopping)
 		go func() { shopped <- honest.play(ctx, duration) }()
+		sold := make(chan *Selling)
+		go func() { sold <- event.play(ctx, duration) }()
 		spell := n.play(ctx, duration)
+		spell.Sale = <-sold
 		spell.Shoppers = <-shopped
 		return spell
 	}
 	play(o.Duration / 4) // opens the connections, and teaches the proxies where the objects are
 	r.Before = play(o.Duration)
 	step("under attack")
-	if err := r.measure(ctx, o.Attacker, t, func() { r.During = play(o.Duration) }); err != nil {
+	if err := r.measure(ctx, o.Attacker, t, func() { r.During = play(cmp.Or(a.Lasts, o.Duration)) }); err != nil {
 		return nil, err
 	}
 	if a.Check != nil {
@@ -152,12 +171,14 @@ func (r *Result) measure(ctx context.Context, argv []string, t *Target, neighbou
 		return err
 	}
 	stopWatching := watchMemory(t.Cluster.Processes())
+	stopScraping := watchData(ctx, t)
 	ended := process.attackDuring(orders{Attack: r.Name, Size: t.Size, Token: t.Token, Bundle: t.bundle, Proxies: t.Proxies}, neighbour)
 	if ended.Error != "" {
 		r.violate("the attack could not be played: %s", ended.Error)
 	}
 	time.Sleep(electionGrace)
 	r.PeakRSSMiB = stopWatching() >> 20
+	r.PeakDataPercent = stopScraping()
 	r.Attacker = ended.Counts
 
 	for _, p := range t.Cluster.Processes() {
@@ -191,6 +212,26 @@ func watchMemory(proxies []*dev.Process) (stop func() int64) {
 		}
 	}()
 	return func() int64 { return <-peak }
+}
+
+// watchData finds how full the first proxy's share for data gets, in percent, until stop is called.
+func watchData(ctx context.Context, t *Target) (stop func() int) {
+	peak := make(chan int)
+	go func() {
+		var highest int
+		for {
+			used, _ := t.metricAt(ctx, t.Proxies[0], api.MetricData)
+			if share, _ := t.metricAt(ctx, t.Proxies[0], "fletch_memory_data_limit_bytes"); share > 0 {
+				highest = max(highest, int(100*used/share))
+			}
+			select {
+			case peak <- highest:
+				return
+			case <-time.After(5 * time.Second):
+			}
+		}
+	}()
+	return func() int { return <-peak }
 }
 
 // NewReport begins the report of some attacks.

@@ -10,6 +10,7 @@ func TestEachHarmIsAViolation(t *testing.T) {
 		spell := Spell{Local: Waits{P99: 30}, Remote: Waits{P99: 300}}
 		r := &Result{Before: spell, During: spell, PeakRSSMiB: 100, BudgetMiB: 100, Attacker: map[string]int{"200": 1}}
 		r.Before.Shoppers, r.During.Shoppers = new(Shopping), new(Shopping)
+		r.Before.Sale, r.During.Sale = &Selling{Regions: map[string]int{saleRegion: 1}}, &Selling{Regions: map[string]int{saleRegion: 1}}
 		return r
 	}
 	for want, harm := range map[string]func(*Result){
@@ -26,6 +27,9 @@ func TestEachHarmIsAViolation(t *testing.T) {
 		"new watches":       func(r *Result) { r.During.Shoppers.Watches.P99 += tolerance + 1 },
 		"news":              func(r *Result) { r.During.Shoppers.News.P99 += tolerance + 1 },
 		"operator":          func(r *Result) { r.During.Shoppers.Operator.P99 += tolerance + 1 },
+		"left its buyers":   func(r *Result) { r.During.Sale.Regions[botRegion] = 1 },
+		"checkouts failed":  func(r *Result) { r.During.Sale.Failed = 1 },
+		"buyers' checkouts": func(r *Result) { r.During.Sale.Checkouts.P99 += tolerance + 1 },
 		"budget":            func(r *Result) { r.PeakRSSMiB++ },
 		"counted nothing":   func(r *Result) { r.Attacker = nil },
 	} {

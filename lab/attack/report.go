@@ -36,6 +36,12 @@ type Result struct {
 	PeakRSSMiB int64          `json:"max_rss_mb"`
 	BudgetMiB  int64          `json:"budget_mb"`
 	Attacker   map[string]int `json:"attacker_got"`
+	// PeakDataPercent is how full the first proxy's share for data got.
+	PeakDataPercent int `json:"max_data_percent"`
+	// These are the attack's own, if it has any, and replace the report's. Seconds is for During alone.
+	Regions int     `json:"regions,omitempty"`
+	Proxies int     `json:"proxies_per_region,omitempty"`
+	Seconds float64 `json:"seconds,omitempty"`
 }
 
 // Spell is how the neighbour fared for a while. Operations within a region
@@ -47,6 +53,8 @@ type Spell struct {
 	Example string `json:"example_of_failure,omitempty"`
 	// Shoppers is nil unless the attack has them.
 	Shoppers *Shopping `json:"shoppers,omitempty"`
+	// So is Sale.
+	Sale *Selling `json:"sale,omitempty"`
 }
 
 // Waits sums up some operations, each timed from when it was due.
@@ -75,6 +83,9 @@ func (r *Result) judge() {
 	r.compare("the neighbour's remote operations", r.Before.Remote, r.During.Remote)
 	if r.During.Shoppers != nil {
 		r.judgeShoppers(r.Before.Shoppers, r.During.Shoppers)
+	}
+	if r.During.Sale != nil {
+		r.judgeSale(r.Before.Sale, r.During.Sale)
 	}
 	if r.PeakRSSMiB > r.BudgetMiB {
 		r.violate("a proxy took %d MiB, with a budget of %d", r.PeakRSSMiB, r.BudgetMiB)
@@ -129,6 +140,10 @@ func (r *Report) String() string {
 			fmt.Fprintf(&text, "%s: the shoppers met %d failures; p99 in ms of calls %v → %v, arrivals %v → %v, watches %v → %v, news %v → %v, the operator %v → %v\n",
 				a.Name, during.Failed, before.Calls.P99, during.Calls.P99, before.Arrivals.P99, during.Arrivals.P99,
 				before.Watches.P99, during.Watches.P99, before.News.P99, during.News.P99, before.Operator.P99, during.Operator.P99)
+		}
+		if before, during := a.Before.Sale, a.During.Sale; during != nil {
+			fmt.Fprintf(&text, "%s: the event was found in %v; checkouts in ms, median %v → %v, p99 %v → %v\n",
+				a.Name, during.Regions, before.Checkouts.P50, during.Checkouts.P50, before.Checkouts.P99, during.Checkouts.P99)
 		}
 		for _, violation := range a.Violations {
 			fmt.Fprintf(&text, "%s: %s\n", a.Name, violation)

@@ -228,22 +228,31 @@ func (t *Target) counted() map[string]int {
 
 // Metric adds up a metric over all its labels and all proxies.
 func (t *Target) Metric(ctx context.Context, name string) (sum float64, err error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
-	defer cancel()
 	for _, p := range t.Proxies {
-		answer, err := t.Do(ctx, p, t.Cluster.Token, http.MethodGet, "/metrics", nil)
+		value, err := t.metricAt(ctx, p, name)
 		if err != nil {
 			return 0, err
 		}
-		if answer.Status != http.StatusOK {
-			return 0, fmt.Errorf("the metrics of %s: %d %s", p.Name, answer.Status, answer.Body)
-		}
-		for line := range strings.Lines(string(answer.Body)) {
-			if strings.HasPrefix(line, name+" ") || strings.HasPrefix(line, name+"{") {
-				fields := strings.Fields(line)
-				value, _ := strconv.ParseFloat(fields[len(fields)-1], 64)
-				sum += value
-			}
+		sum += value
+	}
+	return sum, nil
+}
+
+func (t *Target) metricAt(ctx context.Context, p Proxy, name string) (sum float64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	answer, err := t.Do(ctx, p, t.Cluster.Token, http.MethodGet, "/metrics", nil)
+	if err != nil {
+		return 0, err
+	}
+	if answer.Status != http.StatusOK {
+		return 0, fmt.Errorf("the metrics of %s: %d %s", p.Name, answer.Status, answer.Body)
+	}
+	for line := range strings.Lines(string(answer.Body)) {
+		if strings.HasPrefix(line, name+" ") || strings.HasPrefix(line, name+"{") {
+			fields := strings.Fields(line)
+			value, _ := strconv.ParseFloat(fields[len(fields)-1], 64)
+			sum += value
 		}
 	}
 	return sum, nil
