@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/examples/shop"
+	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -163,4 +164,66 @@ func TestAnEventFollowsManyUsersOrOneServiceToken(t *testing.T) {
 			})
 		})
 	}
+}
+
+const till = `
+allow_call("pay", write = ["cart/{sub}@*"])
+
+def pay(objects, args):
+    return "x" * args["receipt"]
+`
+
+// pay leaves a receipt of some size with a user's cart.
+func (e *event) pay(a account, args string) *object.Operation {
+	op := e.Call("till", "pay", []object.Key{a.cart}, nil, json.RawMessage(args))
+	op.Caller, op.User = a.caller, a.user
+	return op
+}
+
+func TestThoseWhoHoldMostReceiptsGiveWayFirst(t *testing.T) {
+	const small, large, life = `{"receipt":100}`, `{"receipt":400}`, 20 * time.Second
+	story.Run(t, func(s *story.Stage) {
+		e := &event{Stage: s}
+		s.Deploy("osaka-1", "till", till)
+		bots, regular, full := e.users("osaka", 40), e.users("osaka", 1)[0], s.Machine("osaka-1")
+		s.Advance(time.Second)
+		full.SetMemory(full.Core().Stats().Memory + 6<<20)
+		first := e.pay(bots[0], large)
+		s.Succeeded(s.Do("osaka-1", first))
+
+		refused := 0
+		for turn, end := 0, s.Now()+life*3/4; s.Now() < end; turn++ {
+			for _, bot := range bots {
+				full.Submit(e.pay(bot, large), time.Second, func(a node.Answer) {
+					if a.Outcome.Detail == budget.Refusal {
+						refused++
+					}
+				})
+			}
+			s.Advance(25 * time.Millisecond)
+			if turn%4 == 0 {
+				s.Succeeded(s.Do("osaka-1", e.pay(regular, small)))
+				e.users("osaka", 1) // a newcomer gets her cart
+			}
+		}
+		if refused == 0 {
+			t.Fatal("memory was never short")
+		}
+		s.Succeeded(s.Do("osaka-1", first)) // a retry still gets its outcome
+
+		s.Advance(2 * life)
+		fillTo(s, full, 75)
+		s.Succeeded(s.Do("osaka-1", e.pay(bots[0], large))) // she holds nothing any more
+	}, story.ReceiptsFor(life))
+}
+
+func TestAFailedCallLeavesASmallReceipt(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		e := &event{Stage: s}
+		s.Deploy("osaka-1", "till", till)
+		outcome := s.Do("osaka-1", e.pay(e.users("osaka", 1)[0], "{}")).Outcome
+		if encoded, _ := outcome.MarshalMsg(nil); !outcome.Error || len(encoded) > 40 {
+			t.Errorf("the receipt keeps %d bytes, with %q", len(encoded), outcome.Detail)
+		}
+	})
 }

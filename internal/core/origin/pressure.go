@@ -14,7 +14,8 @@ import (
 // A holder has to commit a refusal, and that takes memory too. So once an origin has seen a
 // write refused, it reads the objects of similar writes first, and refuses those itself if
 // they plainly do not fit. The reads also renew what it knows of the pressure. Other writes
-// leave without that round trip.
+// leave without that round trip. It does the same with all writes of the users who hold most
+// (holdings.go), at any pressure.
 
 // pressureLife is how long news of a shelf's pressure is believed.
 const pressureLife = 10 * time.Second
@@ -80,16 +81,24 @@ func (s *submitter) pressureOn(op *object.Operation, comesHere bool) (highest bu
 	return highest
 }
 
+// mustGiveWay reports whether a write is from a user who holds much of the memory that is short.
+func (s *submitter) mustGiveWay(op *object.Operation) bool {
+	return op.User != nil && s.pressureOn(op, true) != budget.None && s.holdings.amongLargest(op.Caller)
+}
+
 // mayNotFit reports whether a write is worth reading its objects first. A key without an arrow may be unused.
 func (s *submitter) mayNotFit(op *object.Operation) bool {
-	if len(s.pressures.shelves) == 0 || op.Writes == 0 || op.Step != nil || s.pressures.refusedAt[classOf(op)] == 0 {
+	if len(s.pressures.shelves) == 0 || op.Writes == 0 || op.Step != nil {
 		return false
+	}
+	if s.mustGiveWay(op) {
+		return true
 	}
 	worst := budget.Growth{
 		Bytes:   op.Size(),
 		Creates: slices.ContainsFunc(op.Keys[:op.Writes], func(key object.Key) bool { return s.router.Arrows.Place(key).Shelf == 0 }),
 	}
-	return !s.pressureOn(op, worst.Creates || s.placement.GathersAtOrigin()).Admits(worst)
+	return s.pressures.refusedAt[classOf(op)] != 0 && !s.pressureOn(op, worst.Creates || s.placement.GathersAtOrigin()).Admits(worst)
 }
 
 // cannotFit judges a write by a read of each of its keys. What a procedure will
@@ -103,7 +112,7 @@ func (s *submitter) cannotFit(op *object.Operation, reads []*wire.Answer) bool {
 	} else {
 		growth.Creates = slices.ContainsFunc(reads[:op.Writes], func(a *wire.Answer) bool { return a.Outcome.Got[0].Version == 0 })
 	}
-	return !s.pressureOn(op, growth.Creates || s.placement.GathersAtOrigin()).Admits(growth)
+	return s.mustGiveWay(op) || !s.pressureOn(op, growth.Creates || s.placement.GathersAtOrigin()).Admits(growth)
 }
 
 // turnDown refuses a write that cannot fit, given a read of its first key. If that

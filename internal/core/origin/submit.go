@@ -7,6 +7,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
@@ -31,6 +32,7 @@ type submitter struct {
 	// Each of these has one reason to refuse an operation.
 	admission admission
 	pressures *pressures
+	holdings  holdings
 	backlog   backlog
 	suspects  suspects
 }
@@ -38,6 +40,7 @@ type submitter struct {
 func (s *submitter) tick() {
 	s.admission.tick(s.env.Now)
 	s.pressures.tick(s.env.Now)
+	s.holdings.tick(s.env.View.Settings.Receipts, s.env.Now)
 	s.suspects.tick(s.env.Now)
 }
 
@@ -211,6 +214,9 @@ func (s *submitter) end(running *operation, answer *wire.Answer) {
 	op := running.op
 	s.admission.release(op, answer, s.env.Now)
 	s.backlog.remove(op)
+	if op.User != nil && op.Writes > 0 {
+		s.holdings.add(op.Caller, shelf.LeftBehind(op.Keys, &answer.Outcome))
+	}
 	if s.operations[op.ID] == running {
 		delete(s.operations, op.ID)
 	}

@@ -176,8 +176,8 @@ func (b *rulebook) admit(op *object.Operation, values []object.Value) error {
 }
 
 // errHidden is what a user is told of an error in a procedure. The error's own text may quote
-// an object that she cannot read.
-var errHidden = errors.New("the procedure failed; a service token that makes this call is told why")
+// an object that she cannot read. It is short, since every receipt of such a call keeps it.
+var errHidden = errors.New("failed")
 
 // hide leaves nothing of an error but its line, unless the procedure meant to say it.
 func hide(err error) error {

@@ -70,7 +70,7 @@ func TestAUserRunsOnlyWhatTheRulesAllow(t *testing.T) {
 		{ann, "touch", "limit/1/ann@newtown", "e/1/p@newtown", "no such object: e/1/p@newtown"},
 		{ann, "touch", "e/1/p@o", "", "may call m.touch only"},
 		{staff, "touch", "e/1/p@o", "", ""},
-		{ann, "widen", "own/ann", "", "the procedure failed"},
+		{ann, "widen", "own/ann", "", ": failed"},
 		{ann, "private", "own/ann", "", "no rule lets this user call m.private"},
 		{nil, "private", "cart/new", "", ""},
 	} {

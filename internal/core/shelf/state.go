@@ -243,6 +243,18 @@ func receiptsWeight(receipts []object.Receipt) (bytes int) {
 	return bytes
 }
 
+// LeftBehind estimates the memory that a write takes beside its values, until its receipt
+// expires: that receipt, and a stub for each key that is still absent.
+func LeftBehind(keys []object.Key, outcome *object.Outcome) int {
+	bytes := receiptOverhead + len(keys[0]) + outcome.Size()
+	for i, version := range outcome.Versions {
+		if version == 0 {
+			bytes += weight(&object.Object{Key: keys[i]})
+		}
+	}
+	return bytes
+}
+
 // Size estimates the bytes that a committed state takes in memory. It costs nothing to ask.
 func (s *State) Size() int { return s.bytes + forwardOverhead*len(s.Forwards) + s.Archive.bytes }
 

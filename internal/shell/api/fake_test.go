@@ -30,7 +30,8 @@ def add(objects, args):
 
 // fake is a cluster in one map, with receipts.
 type fake struct {
-	atlas atomic.Pointer[atlas.Atlas]
+	atlas  atomic.Pointer[atlas.Atlas]
+	reader atomic.Uint32 // the user of the last read
 
 	mu       sync.Mutex
 	values   map[object.Key]object.Value
@@ -153,7 +154,8 @@ func (f *fake) run(op *object.Operation) object.Outcome {
 	return effects.Outcome
 }
 
-func (f *fake) Read(key object.Key, _ object.Caller, _ time.Duration) node.Answer {
+func (f *fake) Read(key object.Key, user object.Caller, _ time.Duration) node.Answer {
+	f.reader.Store(uint32(user))
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	outcome := object.Outcome{Status: f.script.fail, Got: []object.Value{f.values[key]}}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -149,6 +150,20 @@ func (x *exchange) mayRun(op *object.Operation) *problem {
 }
 
 func (s *objectHandlers) call(x *exchange) *problem {
+	p := s.runCall(x)
+	if p != nil && x.identity != nil && x.token.Rate > 0 && isCallersDoing(p) {
+		s.rates.fine(x.token.Name, (failedCallCost-1)*time.Second/time.Duration(x.token.Rate), time.Now())
+	}
+	return p
+}
+
+// isCallersDoing is false of a failure that a fault or an overload would bring on anybody. A refusal
+// for want of memory goes first to those who hold most, and may leave one more receipt.
+func isCallersDoing(p *problem) bool {
+	return p.Status < http.StatusInternalServerError && p.Code != overloaded.code
+}
+
+func (s *objectHandlers) runCall(x *exchange) *problem {
 	module, function, _ := strings.Cut(x.name(), ".")
 	if !IsName(module) || function == "" || !utf8.ValidString(function) {
 		return noProcedure.because("a procedure is named like module.function, not %.80q", x.name())
@@ -241,6 +256,9 @@ func (s *objectHandlers) submit(x *exchange, op *object.Operation, unmet kind) (
 		if p != nil {
 			p.Versions = appendVersions(nil, op.Keys, outcome.Versions)
 			p.Error = outcome.Error
+		}
+		if outcome.Error && op.User != nil {
+			p.Detail += "; a service token that makes this call is told why"
 		}
 		if p != nil && showsContext(op, &outcome) {
 			p.CallContext = describeContext(&outcome)

@@ -13,6 +13,9 @@ const (
 	// absentKeyCost is what a user pays for each absent key that her call leaves behind. Such a key
 	// takes a stub and a directory entry for a while, and one call may name sixteen.
 	absentKeyCost = time.Second
+	// failedCallCost is how many requests a user's call counts for if it fails. It takes as much as one
+	// that succeeds, and a bot can repeat it for ever. A shopper can still hear "sold out" twenty times at once.
+	failedCallCost = 5
 	// fairTimeout is time enough for any call that nothing holds up.
 	fairTimeout = time.Second
 	// maxDebtors bounds the memory of rates, at about 4 MiB.

@@ -185,6 +185,39 @@ func TestAbsentKeysUseUpAUsersRate(t *testing.T) {
 	}
 }
 
+func TestAFailedCallCostsAUserMoreThanAGoodOne(t *testing.T) {
+	h := start(t, Config{})
+	l := h.login(4, 0)
+	h.expect(h.send("PUT /v1/objects/pot/text", `"x"`), 200, "")
+	h.expect(h.send("PUT /v1/objects/pot/sum", `0`), 200, "")
+	for key, want := range map[string]int{"pot/sum": 200, "pot/text": 409, "wallet/bob": 403} {
+		began, token, served := time.Now(), l.as(fmt.Sprint("user", want)), 0
+		for range 20 { // all that she may send at once
+			if h.send("POST /v1/call/wallet.add", `{"write":["`+key+`"]}`, token).StatusCode == want {
+				served++
+			}
+		}
+		if want == 200 && served != 20 || want != 200 && (served < 4 || float64(served) > 5+time.Since(began).Seconds()) {
+			t.Errorf("%d calls got %d in %v", served, want, time.Since(began))
+		}
+	}
+	h.expect(h.send("POST /v1/call/wallet.add", `{"write":["pot/text"]}`, l.as("ann")), 409, "failed; a service token")
+}
+
+func TestAUsersReadsAreKnownToBeHers(t *testing.T) {
+	h := start(t, Config{})
+	l := h.login(maxLimit, 0)
+	readers := map[object.Caller]bool{}
+	for _, sub := range []string{"ann", "ann", "bob"} {
+		h.send("GET /v1/objects/public/a", "", l.as(sub))
+		readers[object.Caller(h.fake.reader.Load())] = true
+	}
+	h.send("GET /v1/objects/public/a", "")
+	if service := h.fake.reader.Load(); len(readers) != 2 || readers[0] || service != 0 {
+		t.Errorf("two users read as %v, and a service token as %d", readers, service)
+	}
+}
+
 func TestACrowdCannotWipeOutADebtOrGrowTheTable(t *testing.T) {
 	r := newRates()
 	now := time.Now()
