@@ -116,11 +116,13 @@ func TestAnEventStaysWithItsBuyersWhateverBotsSend(t *testing.T) {
 			bot.behind = 6000
 			rejected(e, at, bot)
 		}},
-		"one reads as well": {1, 2000, func(e *event, at string, bot account) {
+		"one reads, and now and then calls": {1, 2000, func(e *event, at string, bot account) {
 			for _, key := range []object.Key{bot.cart, bot.cart, bot.cart, shopPrices, e.blocks[0]} {
 				e.Machine(at).ReadAs(bot.caller, key, time.Second, func(node.Answer) {})
 			}
-			rejected(e, at, bot)
+			if e.Now()%time.Second < 25*time.Millisecond {
+				rejected(e, at, bot)
+			}
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
