@@ -83,6 +83,7 @@ These three were written after the fact.
 | [bad-deploys](bad-deploys.md) | telling a procedure's errors from its rejections, and removing and rolling back modules |
 | [lost-tokens](lost-tokens.md) | replacing a lost admin token from a proxy's machine, and logging what admins do |
 | [callers](callers.md) | users' own JWTs: where keys are kept, where rules are checked, and what a shopper could gain by cheating |
+| [valid-accounts](valid-accounts.md) | bots with valid accounts, which drew an event from its buyers and filled memory with receipts |
 
 ## What an operation costs
 | | |
