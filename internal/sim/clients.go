@@ -65,6 +65,9 @@ func (cs *clients) start(length time.Duration) {
 	for range cs.Floods {
 		cs.later(cs.rng.between(0, length), cs.flood)
 	}
+	for range cs.Bursts {
+		cs.later(cs.rng.between(0, length), cs.burst)
+	}
 	if cs.Checkouts > 0 {
 		cs.checkouts(length)
 	}

@@ -57,6 +57,8 @@ type Load struct {
 	Floods int
 	// Checkouts is a number of further operations within a few seconds, each on one hot key and a quiet one.
 	Checkouts int
+	// Bursts is how often one key gets dozens of reads and writes at once. With large values they are throttled.
+	Bursts int
 	// Impatient clients make one attempt, which puts a refusal to the test. Twins
 	// go to two proxies at once. Echoes are sent again long after their answer.
 	Impatient, Twins, Echoes float64
@@ -128,11 +130,7 @@ func DrawWith(seed uint64, lowThresholds bool) Plan {
 	case n < 12:
 		p.replaceProxies(d)
 	case n < 13:
-		p.Load.Padding = object.MaxValueBytes/2 - 20
-		p.Load.Operations = 100
-		p.Load.Streak = 0
-		p.Load.Rush = 0
-		p.Load.Bystanders = 0
+		p.Load.useLargestValues()
 	}
 	if p.Load.Streak+p.Load.Rush > 0 {
 		p.Load.Bystanders /= 10
@@ -160,6 +158,16 @@ func DrawWith(seed uint64, lowThresholds bool) Plan {
 		p.lowerThresholds(newRng(seed, thresholdStream))
 	}
 	return p
+}
+
+const largestPadding = object.MaxValueBytes/2 - 20
+
+func (l *Load) useLargestValues() {
+	l.Padding = largestPadding
+	l.Operations = 100
+	l.Streak = 0
+	l.Rush = 0
+	l.Bystanders = 0
 }
 
 // moveVoters has replicas rebuilt elsewhere again and again, while some proxies miss the news.

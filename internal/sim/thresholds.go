@@ -46,7 +46,9 @@ func (p *Plan) lowerThresholds(d rng) {
 		return
 	}
 	p.Thresholds = Thresholds{Power: pick(d, 0.2, 0.3, 0.3, 0.45), Share: pick(d, 0.3, 0.6, 1)}
-	if p.Load.Padding > 2000 { // its few operations are costly enough
+	if p.Load.Padding == largestPadding || d.chance(0.04) {
+		p.Load.useLargestValues()
+		p.Load.Bursts = 2
 		return
 	}
 	p.Load.Checkouts = pick(d, 0, 300, 600)
@@ -63,6 +65,21 @@ func (t *trial) slowDown() {
 	t.options.Round, t.options.Effort = t.plan.SlowRound, t.plan.SlowRound/2
 	t.nemesis.caused++
 	t.After(t.plan.Length, func() { t.options.Round, t.options.Effort = usual.Round, usual.Effort })
+}
+
+// burst goes straight to the key's holder, if that is known. Another proxy would merge the reads.
+func (cs *clients) burst() {
+	c, key, m := cs.cluster, cs.keys[1], cs.origin("")
+	if s := c.atlas.Shelf(c.checker.current[key].shelf); s != nil {
+		m = c.MachineOf(s.Home)
+	}
+	for range 60 {
+		if cs.rng.chance(0.6) {
+			cs.readAt(key, m)
+		} else {
+			cs.sendAt(cs.put(key, cs.newValue()), m)
+		}
+	}
 }
 
 // checkouts makes one key hot for a few seconds, with operations that each bring a quiet object of their
