@@ -10,7 +10,7 @@ taker was answering. Any lane with over about 1,200 parcels a second therefore f
 - **Stop giving while the lane is behind.** The backlog would be bounded, but the operations would wait elsewhere.
 - **A window that grows by each confirmed parcel,** as in TCP's slow start. It doubles with each round trip, so it overtakes any rate that the taker can bear.
 
-We built the last (`giver.catchUp`), and only the second besides. The window is also bounded at 8 MiB, because a link drops what is beyond 16 MiB, and 512 parcels may have a mebibyte each.
+We built the last (`giver.catchUp`). Of the others, only the second was tried. The window is also bounded at 8 MiB, because a link drops what is beyond 16 MiB, and 512 parcels may have a mebibyte each.
 A report of a gap starts it only if all earlier copies have been confirmed. Otherwise those count as on their way until the taker has confirmed nothing for a whole timeout.
 
 ## What it gives
