@@ -279,6 +279,31 @@ func TestAShelfThatWasOnlyProposedIsCreatedAfterARecoveryOfTheAtlas(t *testing.T
 	t.Run("after a power cut", func(t *testing.T) { recoverProposedShelf(t, true) })
 }
 
+// The survivors cannot tell whether a version that is lost had opened the shelf, and objects were given to it.
+// So it must never again be discarded as empty.
+func TestAShelfThatWasBeingCreatedIsOpenAfterARecoveryOfTheAtlas(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		shelves := len(s.Atlas().Shelves)
+		s.Add("osaka")
+		s.Await("the new shelf", func() bool { return len(s.Atlas().Shelves) > shelves })
+		id, before := s.Atlas().Shelves[shelves].ID, s.Atlas().Version
+		story.Intercept(s, func(l story.Sent[*replica.Message]) bool {
+			return l.Message.Group == replica.GroupID(id) || l.Message.Group == 0 && replica.Generation(l.Message.Term) == 0
+		})
+		s.Advance(5 * time.Second)
+		if state := s.Atlas().Shelf(id).State; state != atlas.Creating {
+			t.Fatalf("before the recovery it is %v", state)
+		}
+		if v := s.RecoverAtlas("virginia-2"); v.Status != object.Succeeded {
+			t.Fatal(v.Detail)
+		}
+		s.Await("the recovered atlas", func() bool { return s.Atlas().Version >= before.NextGeneration() })
+		if state := s.Atlas().Shelf(id).State; state != atlas.Open {
+			t.Errorf("after the recovery it is %v", state)
+		}
+	})
+}
+
 func recoverProposedShelf(t *testing.T, powerCut bool) {
 	story.Run(t, func(s *story.Stage) {
 		shelves, proposed := len(s.Atlas().Shelves), false
