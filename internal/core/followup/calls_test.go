@@ -137,6 +137,35 @@ func TestACallWaitsForTheClocksOfTheShelfWhereItRuns(t *testing.T) {
 	})
 }
 
+// A call that is due stays in its queue when its carrier leaves. Here it is being put off behind others
+// that are stuck, and its carrier is back, under earlier clocks, before its turn comes.
+func TestACallRunsThoughClocksStepBackWhileItsCarrierIsAway(t *testing.T) {
+	story.Run(t, func(base *story.Stage) {
+		s := stage{base}
+		s.Deploy("osaka-1", "jobs", source)
+		maker, cart, far := s.Create("osaka-2"), s.Create("osaka-2"), s.Create("virginia-2")
+		s.plan("osaka-2", plan{In: 1, Write: keys(far)}, maker)
+		s.plan("osaka-2", plan{In: 2.8, Write: keys(far), Times: 4}, maker)
+		f := s.plan("osaka-2", plan{In: 3, Write: keys(cart, far)}, cart)
+		reconnect := story.Intercept(base, func(m story.Sent[wire.KeyRouted]) bool { return m.To.Name == "virginia-2" }).End
+		s.Advance(time.Duration(f.Due()-s.Wall())*time.Millisecond + 10*time.Millisecond)
+
+		left := story.Watch(base, story.Carries(cart))
+		away := s.Submit("tokyo-2", s.WriteOp(cart, "10"))
+		s.Await("the cart's parcel", left.Any)
+		for _, m := range s.Machines() {
+			m.SetWallError(-3 * time.Second)
+		}
+		s.Finish(away)
+		s.MustPut("osaka-2", cart, "20")
+
+		s.Advance(15 * time.Second)
+		reconnect()
+		s.Advance(15 * time.Second)
+		s.Expect("seoul-3", cart, "21")
+	}, story.Pull)
+}
+
 // repeat has requests arrive again, without the numbers by which they would be known for copies.
 func (s stage) repeat(requests *story.Tap[*wire.OpRequest]) {
 	for _, late := range requests.Seen {

@@ -144,17 +144,17 @@ func (s *Schedule) Left(f *object.FollowUp) {
 	}
 }
 
-func (s *Schedule) awaitDue(e *entry) {
-	s.queues.push(e, e.Due(), false)
-	s.wakeAt = s.env.Now
-}
+func (s *Schedule) awaitDue(e *entry) { s.enqueue(e, e.Due(), false) }
 
-// putOff has an entry wait, unless it has failed or the shelf no longer has it.
-func (s *Schedule) putOff(e *entry, delay object.Millis) {
+func (s *Schedule) putOff(e *entry, delay object.Millis) { s.enqueue(e, s.mono()+delay, true) }
+
+// enqueue has an entry wait, unless it has failed or the shelf no longer has it. One from an
+// earlier stay of its carrier would take the place of the current one, and be tried only once.
+func (s *Schedule) enqueue(e *entry, next object.Millis, again bool) {
 	if e.Progress.Failed || s.index.find(e.FollowUp) != e {
 		return
 	}
-	s.queues.push(e, s.mono()+delay, true)
+	s.queues.push(e, next, again)
 	s.wakeAt = s.env.Now
 }
 
