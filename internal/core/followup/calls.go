@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -29,6 +30,8 @@ func (s *Schedule) call(a *attempt, wall object.Millis) {
 	switch {
 	case s.awaits(a.carrier, a.ID): // its carrier has been brought here for it
 		s.putOff(a.entry, lookAgain)
+	case deployed(s.env, a.Call) < a.Module: // a holder waits for the version that the origin has, and for no newer one
+		s.putOff(a.entry, lookAgain)
 	case a.congested && a.from.congested >= congestedWindow:
 		s.putOff(a.entry, firstMiss)
 	default:
@@ -36,6 +39,14 @@ func (s *Schedule) call(a *attempt, wall object.Millis) {
 		s.young = append(s.young, a)
 		s.proxy.Submit(op, callTimeout, func(outcome object.Outcome, busy bool) { s.answered(a, outcome, busy) })
 	}
+}
+
+// deployed is the version of a call's module at this proxy, or 0 if it has none.
+func deployed(e *env.Env, call *object.Call) uint64 {
+	if module := e.View.Module(call.Module); module != nil {
+		return module.Version
+	}
+	return 0
 }
 
 // request is the operation that runs a call. Its ID is dated now, and not when the call was due.

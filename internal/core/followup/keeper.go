@@ -69,6 +69,9 @@ func (k *Keeper) Store(op *object.Operation, outcome *object.Outcome) {
 		k.step(op.Keys[op.Step.Carrier], op.Step, outcome)
 	}
 	for _, f := range outcome.FollowUps {
+		if f.Call != nil {
+			f.Module = deployed(k.env, f.Call)
+		}
 		carrier := k.carrierFor(op, f)
 		k.leader.Do(shelf.Change{Schedule: &shelf.Schedule{Key: carrier, FollowUp: f}})
 		// A courier that takes the carrier away reveals the operation, so reads of its objects must then wait.

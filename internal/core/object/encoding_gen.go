@@ -470,8 +470,8 @@ func (z Fingerprint) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowUp) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	if z.Call == nil {
 		o = msgp.AppendNil(o)
@@ -498,6 +498,7 @@ func (z *FollowUp) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, uint32(z.Caller))
 	o = msgp.AppendUint16(o, z.Allowance)
 	o = msgp.AppendBool(o, z.Prompt)
+	o = msgp.AppendUint64(o, z.Module)
 	o = msgp.AppendString(o, z.Region)
 	o, err = z.Progress.MarshalMsg(o)
 	if err != nil {
@@ -515,8 +516,8 @@ func (z *FollowUp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
@@ -637,6 +638,11 @@ func (z *FollowUp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Prompt")
 		return
 	}
+	z.Module, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Module")
+		return
+	}
 	z.Region, bts, err = msgp.ReadStringBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Region")
@@ -668,7 +674,7 @@ func (z *FollowUp) Msgsize() (s int) {
 	for za0002 := range z.Keys {
 		s += msgp.StringPrefixSize + len(string(z.Keys[za0002]))
 	}
-	s += msgp.Uint8Size + msgp.Uint32Size + msgp.Uint16Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Region) + z.Progress.Msgsize()
+	s += msgp.Uint8Size + msgp.Uint32Size + msgp.Uint16Size + msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Region) + z.Progress.Msgsize()
 	return
 }
 

@@ -25,7 +25,7 @@ const (
 type FollowUp struct {
 	// ID is dated at the time when it is due.
 	ID OpID
-	// Exactly one of Call and Message is set. The five fields after them go with a call.
+	// Exactly one of Call and Message is set. The six fields after them go with a call.
 	Call    *Call
 	Message *Message
 
@@ -37,6 +37,9 @@ type FollowUp struct {
 	Allowance uint16
 	// Prompt is set if it was due at once.
 	Prompt bool
+	// Module is the least version of the procedure that may run it: the one that was deployed where it was made.
+	// A backup leaves it out, since a restored cluster serves only once it has the backup's modules.
+	Module uint64
 
 	// Region is where the client's operation came from.
 	Region   string

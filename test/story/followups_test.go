@@ -1,0 +1,57 @@
+package story_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+const (
+	oldJobSource = `
+def start(objects, args):
+    objects[0].value = "untouched"
+
+def finish(objects, args):
+    reject("version 1 has nothing to do")
+`
+	newJobSource = `
+def start(objects, args, ctx):
+    objects[0].value = "started by version 2"
+    ctx.later(0.3, "job.finish", write=[objects[0].key])
+
+def finish(objects, args):
+    objects[0].value = "finished by version 2"
+`
+)
+
+// The follow-up's carrier takes it to a proxy that has yet to hear of the version that made it.
+func TestKnownBugAFollowUpNeverRunsOlderCodeThanItsMaker(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		s.Deploy("osaka-1", "job", oldJobSource)
+		machines := s.In("virginia")
+		late := machines[slices.IndexFunc(machines, func(m *sim.Machine) bool { return !slices.Contains(s.Atlas().Voters, m.ID()) })]
+		cart, block := s.Create(late.Name), s.Create("osaka-2")
+		for range 20 { // so that the cart visits the block
+			s.MustPut("osaka-2", block, "1")
+		}
+		inform := s.Watch(func(_, to *sim.Machine, m wire.Message) bool {
+			_, isAtlas := m.(atlas.Update)
+			return !isAtlas || to != late
+		})
+		s.After(2*time.Second, inform)
+		s.Machine("osaka-1").Command(atlas.Command{Deploy: &atlas.Module{Name: "job", Source: newJobSource}}, sim.Timeout, func(node.CommandResult) {})
+		s.Await("the deploy", func() bool { return s.Machine("osaka-2").SavedAtlas().Module("job").Version == 2 })
+		s.MustPut("osaka-2", block, "1")
+		mustSucceed(s, callProcedure(s, "osaka-2", "job.start", nil, []string{string(cart), string(block)}))
+		s.Advance(30 * time.Second)
+		if got := valueOf(s, string(cart)); got != `"finished by version 2"` {
+			t.Errorf("the cart has %s, and the follow-ups left are %+v", got, s.FollowUps("osaka-1", node.FollowUpQuery{}).Counts)
+		}
+	})
+}
