@@ -20,6 +20,17 @@ A new leader builds it by walking its carriers, 2,048 in a round, and serves mea
 Quiet means up to 16 follow-ups and 8 KiB. A stub is an absent object with a reserved name, chosen so that its bucket is on the same shelf: it needs no message to anyone.
 Empty ones are used again. A shelf that has no bucket falls back on the maker's first key, up to 256, and then refuses.
 
+That was meant for shelves that are new or retiring. But names were sought only among the region's 128 buckets, and with 40 proxies in a region 5 shelves of 120 had none for good.
+
+| Cure | |
+|---|---|
+| Fetch stubs from a neighbour | A stock to keep up, which the sweep would keep returning, and a wait for another shelf. Not built |
+| Deal the region's buckets evenly | It ends at 128 proxies in a region. Not built |
+| Use any bucket that the shelf has | By calculation, one shelf in ten has none at all with ten regions of 100. And a search for a name in one bucket of 1,024 takes as many hashes |
+| **That, with one of the 1,024 buckets without a region dealt to each shelf, and names that state their bucket** | Chosen. It holds up to 1,024 shelves, and there is no search |
+
+The rest of a name is taken from the follow-up's ID. A counter for each term would meet the names of a bucket's earlier shelf, or of a restored backup, thousands in a row.
+
 A deleted object stays as a stub for as long as it carries anything. So deleting a cart does not cancel its expiry, which would have left the seats held for ever.
 
 ## A wave

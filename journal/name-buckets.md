@@ -19,6 +19,7 @@ Nor can a search prove absence: the object may be in a parcel, or on a shelf tha
 - A key's bucket follows from the key alone ([bucket.go](../internal/core/object/bucket.go)). `cart/7@osaka` has one of Osaka's 128, so creating it there crosses no ocean. Keys without a region share 1,024,
   which are spread over the world. Both numbers are from the first commit that had buckets (`58acc51`), were never measured, and are fixed for a cluster's life.
 - A bucket lives on a shelf, chosen by rendezvous hashing, and moves by parcel as an object does. So a shelf that opens or closes moves only its own share.
+  Each shelf is first dealt one of those without a region, [for its follow-ups](follow-ups.md).
 - **An absent name is an object too.** The bucket makes a *stub* for it, which moves, carries receipts and is written like any object. A delete leaves one. So creating and deleting need no protocol of their own.
 - The bucket takes a stub back once its receipts have expired. It keeps only the highest version and move count of all such stubs, and starts new ones there. So space is reclaimed, and a key's version never repeats.
 - It also records one place where each name has been. From there, forwards lead to the object. That is how an object is found when every arrow is lost.

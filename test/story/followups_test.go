@@ -7,10 +7,50 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
+
+const reminderSource = `
+def order(objects, args, ctx):
+    objects[0].value = (objects[0].value or 0) + 1
+    ctx.later(86400, "jobs.remind", write=["reminders"])
+
+def remind(objects, args):
+    pass
+`
+
+// With 25 proxies in a region, one shelf in 185 has none of its region's 128 buckets. With 40, one in 26.
+func TestKnownBugAShelfWithoutBucketsHasRoomForFollowUps(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 3, 40)
+	view, owners := atlas.NewView(s.Atlas()), map[object.ShelfID]bool{}
+	for _, region := range view.Regions {
+		for n := range object.BucketCount(region.Name) {
+			owners[view.BucketShelf(object.BucketID{Region: region.Name, Number: uint16(n)})] = true
+		}
+	}
+	bare := slices.DeleteFunc(s.Machines(), func(m *sim.Machine) bool { return owners[s.Shelf(m.Name)] })
+	usual := slices.DeleteFunc(s.Machines(), func(m *sim.Machine) bool { return !owners[s.Shelf(m.Name)] })
+	t.Logf("%d of %d shelves have no bucket of their region", len(bare), len(s.Machines()))
+	s.Deploy("osaka-1", "jobs", reminderSource)
+	for _, m := range []*sim.Machine{usual[0], bare[0]} {
+		key := []string{"orders/" + m.Name + "@" + m.Region}
+		for n := 1; n <= 300; n++ {
+			if got := callProcedure(s, m.Name, "jobs.order", nil, key); got.Status != object.Succeeded {
+				s.Advance(time.Minute)
+				later := callProcedure(s, usual[1].Name, "jobs.order", nil, key)
+				t.Errorf("at %s, order %d is %s (%s); a minute later at %s it is %s", m.Name, n, story.Describe(got), got.Detail, usual[1].Name, story.Describe(later))
+				break
+			}
+		}
+		if found := s.FollowUps("osaka-1", node.FollowUpQuery{Limit: 1000}).Found; slices.ContainsFunc(found, func(c node.Carried) bool { return !c.Carrier.Reserved() }) {
+			t.Errorf("at %s, the orders' own object carries some", m.Name)
+		}
+	}
+}
 
 const (
 	oldJobSource = `

@@ -185,12 +185,15 @@ func (v *View) Nearest(region RegionID) (nearest RegionID, found bool) {
 }
 
 // BucketShelf is where a bucket belongs, or 0 if it has nowhere to be. A shelf
-// that opens or closes changes the answer only for its own share. The buckets of an
+// that opens or closes changes the answer for little more than its own share. The buckets of an
 // inherited region are spread over all shelves, until a proxy joins there.
 func (v *View) BucketShelf(id object.BucketID) object.ShelfID {
 	table := v.buckets[id.Region]
 	if table == nil {
 		table = make([]object.ShelfID, object.BucketCount(id.Region))
+		if id.Region == "" {
+			dealOneEach(table, v.allOpen)
+		}
 		v.buckets[id.Region] = table
 	}
 	if table[id.Number] == 0 {
@@ -205,6 +208,18 @@ func (v *View) BucketShelf(id object.BucketID) object.ShelfID {
 		table[id.Number] = Rendezvous(candidates, xxhash.Sum64String(id.Region)+uint64(id.Number))
 	}
 	return table[id.Number]
+}
+
+// dealOneEach gives each shelf the first free bucket from its own number on. Chance alone would
+// leave some shelves of a large cluster without any, and so unable to make stubs for follow-ups.
+func dealOneEach(table, shelves []object.ShelfID) {
+	for _, id := range shelves[:min(len(shelves), len(table))] {
+		n := int(id) % len(table)
+		for table[n] != 0 {
+			n = (n + 1) % len(table)
+		}
+		table[n] = id
+	}
 }
 
 // Rendezvous picks one of some shelves for a seed, by highest random weight.

@@ -10,8 +10,8 @@
 package followup
 
 import (
+	"encoding/binary"
 	"slices"
-	"strconv"
 
 	"github.com/halden-market/fletch/internal/core/custody"
 	"github.com/halden-market/fletch/internal/core/env"
@@ -29,8 +29,6 @@ const (
 	maxCarried = 256
 	// maxSpares bounds the empty stubs that are remembered for use again.
 	maxSpares = 4096
-	// nameTries bounds the search for a stub's name. One in about as many as the region has proxies will do.
-	nameTries = 512
 )
 
 // TooMany is the detail of an operation that was refused for the follow-ups that it would make.
@@ -42,7 +40,8 @@ type Keeper struct {
 	env    *env.Env
 	leader *custody.Leader
 	busy   func(object.Key) bool
-	serial uint64 // of the last name that was tried
+	// buckets are those that have yet to take their turn at naming a stub.
+	buckets []object.BucketID
 	// spares are stubs that were empty when last seen here. Using them again saves a busy shelf from
 	// making more than its sweep can reclaim.
 	spares []object.Key
@@ -50,7 +49,7 @@ type Keeper struct {
 
 // NewKeeper returns the keeper for one term. Busy reports whether an object is much in demand.
 func NewKeeper(e *env.Env, leader *custody.Leader, busy func(object.Key) bool) *Keeper {
-	return &Keeper{env: e, leader: leader, busy: busy, serial: leader.Term << 32}
+	return &Keeper{env: e, leader: leader, busy: busy}
 }
 
 // HasRoom reports whether an operation, whose objects are all here, may make some follow-ups.
@@ -59,8 +58,12 @@ func (k *Keeper) HasRoom(op *object.Operation, made []*object.FollowUp) bool {
 	if op.RunsFollowUp() {
 		added--
 	}
+	if added <= 0 {
+		return true
+	}
 	draft := k.leader.Draft
-	return added <= 0 || draft.FollowUps()+added <= MaxOnShelf && len(draft.Objects.Get(op.Keys[0]).FollowUps)+added <= maxCarried
+	hasCarriers := len(draft.Buckets) > 0 || len(draft.Objects.Get(op.Keys[0]).FollowUps)+added <= maxCarried
+	return draft.FollowUps()+added <= MaxOnShelf && hasCarriers
 }
 
 // Store makes an operation's changes to follow-ups: to the one that it acts on, and those that it has made.
@@ -142,7 +145,7 @@ func (k *Keeper) carrierFor(op *object.Operation, f *object.FollowUp) object.Key
 	if key, found := k.takeSpare(); found {
 		return key
 	}
-	if key, found := k.unusedName(); found {
+	if key, found := k.unusedName(f.ID); found {
 		k.leader.Allocate(key)
 		return key
 	}
@@ -153,17 +156,28 @@ func light(o *object.Object) bool {
 	return len(o.FollowUps) < fewCarried && object.FollowUpBytes(o.FollowUps) < fewBytes
 }
 
-// unusedName finds a reserved name whose bucket is on this shelf, since only such a stub can be
-// created in this shelf's log. A shelf that is new or retiring has no buckets.
-func (k *Keeper) unusedName() (key object.Key, found bool) {
-	view, draft := k.env.View, k.leader.Draft
-	suffix := "@" + view.Regions[view.Shelf(draft.ID).Region].Name
-	for try := 0; try < nameTries && len(draft.Buckets) > 0; try++ {
-		k.serial++
-		key = object.Key(object.ReservedPrefix + strconv.FormatUint(k.serial, 36) + suffix)
-		if _, unused := draft.Hint(key); unused {
-			return key, true
-		}
+// unusedName makes a name for a follow-up's stub in a bucket that is on this shelf, since only such
+// a stub can be created in this shelf's log.
+func (k *Keeper) unusedName(id object.OpID) (key object.Key, found bool) {
+	if len(k.buckets) == 0 {
+		k.buckets = k.ownBuckets()
 	}
-	return "", false
+	for len(k.buckets) > 0 && !found {
+		key = k.buckets[0].ReservedName(binary.BigEndian.Uint64(id[8:]))
+		k.buckets = k.buckets[1:]
+		_, found = k.leader.Draft.Hint(key)
+	}
+	return key, found
+}
+
+// ownBuckets lists the shelf's buckets of its own region if it has any, since placement takes a
+// name's region for a hint. Otherwise it lists all. Only a shelf that is new or retiring has none.
+func (k *Keeper) ownBuckets() []object.BucketID {
+	view, all := k.env.View, k.leader.Draft.BucketIDs()
+	region := view.Regions[view.Shelf(k.leader.ID()).Region].Name
+	foreign := func(id object.BucketID) bool { return id.Region != region }
+	if regional := slices.DeleteFunc(slices.Clone(all), foreign); len(regional) > 0 {
+		return regional
+	}
+	return all
 }

@@ -1,6 +1,7 @@
 package followup
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/halden-market/fletch/internal/core/custody"
@@ -29,6 +30,17 @@ func TestAShelfAndAnObjectHaveRoomForOnlySoMany(t *testing.T) {
 		t.Error("an object's limit is not kept exactly")
 	case !hasRoom(maxCarried, MaxOnShelf, call, 0) || !hasRoom(maxCarried, MaxOnShelf, run, 1):
 		t.Error("an operation that adds none is refused")
+	}
+}
+
+func TestAFullObjectIsNoObstacleWhereStubsCanBeMade(t *testing.T) {
+	state := shelf.New(1)
+	state.Apply(&shelf.Change{Revive: &shelf.Revival{Objects: []*object.Object{{Key: "a", FollowUps: slices.Repeat([]*object.FollowUp{message}, maxCarried)}}}})
+	state.Apply(&shelf.Change{CreateBuckets: new("osaka")})
+	leader := new(custody.Leader)
+	leader.Draft = state
+	if !NewKeeper(nil, leader, nil).HasRoom(&object.Operation{Keys: []object.Key{"a"}}, []*object.FollowUp{message}) {
+		t.Error("the operation is refused")
 	}
 }
 

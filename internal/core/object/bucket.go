@@ -3,6 +3,7 @@ package object
 import (
 	"cmp"
 	"strconv"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -19,10 +20,27 @@ type BucketID struct {
 	Number uint16
 }
 
-// Bucket is the bucket that owns k.
+// reservedBase is that of the number in a reserved name.
+const reservedBase = 36
+
+// Bucket is the bucket that owns k. A reserved name is not hashed, so that a shelf can choose its bucket.
 func (k Key) Bucket() BucketID {
-	region := k.Region()
-	return BucketID{region, uint16(xxhash.Sum64String(string(k)) % uint64(BucketCount(region)))}
+	name, region, _ := strings.Cut(string(k), "@")
+	sum := xxhash.Sum64String(string(k))
+	if k.Reserved() {
+		sum, _ = strconv.ParseUint(name[len(ReservedPrefix):], reservedBase, 64) // any result will do for an imported name
+	}
+	return BucketID{region, uint16(sum % uint64(BucketCount(region)))}
+}
+
+// ReservedName makes one of the bucket's reserved names from a random number.
+func (b BucketID) ReservedName(random uint64) Key {
+	number := random - random%uint64(BucketCount(b.Region)) + uint64(b.Number)
+	name := ReservedPrefix + strconv.FormatUint(number, reservedBase)
+	if b.Region != "" {
+		name += "@" + b.Region
+	}
+	return Key(name)
 }
 
 // BucketCount is the number of buckets that share a region's keys.

@@ -9,7 +9,7 @@ import (
 // These are worked out anew by whichever build has the object or the retry.
 func TestGoldenDigests(t *testing.T) {
 	golden.Check(t, "digests", func(s *golden.Sheet) {
-		for _, key := range []Key{"cart/1", "event/7/block/0@osaka"} {
+		for _, key := range []Key{"cart/1", "event/7/block/0@osaka", "~stub7"} {
 			s.Line("bucket of %s: %v of %d", key, key.Bucket(), BucketCount(key.Region()))
 		}
 		var op Operation
