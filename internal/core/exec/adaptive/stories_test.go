@@ -144,6 +144,16 @@ func TestEveryRegionHearsThatABusyObjectHasMigrated(t *testing.T) {
 }
 
 func TestALightObjectThatIsBorrowedByItsOwnRegionStaysThere(t *testing.T) {
+	borrowALightObject(t, nil)
+}
+
+// Her call counts as demand only once it has succeeded, and by then the object has been lent.
+func TestALightObjectThatAUserBorrowsForItsOwnRegionStaysThere(t *testing.T) {
+	borrowALightObject(t, &object.User{Subject: "ann"})
+}
+
+// borrowALightObject has checkouts in Osaka need a block that has strayed to London. User is nil for a service token.
+func borrowALightObject(t *testing.T, user *object.User) {
 	s := openShop(t, 3)
 	buyer := s.in(int(osaka))[0]
 	block, others := s.create(buyer, "block"), s.create(buyer, "cart", "counter")
@@ -157,7 +167,10 @@ func TestALightObjectThatIsBorrowedByItsOwnRegionStaysThere(t *testing.T) {
 			s.write(buyer, others[1])
 		}
 		s.Advance(100 * time.Millisecond)
-		last = s.write(buyer, append(others, block...)...)
+		op := s.Write(map[object.Key]string{others[0]: "1", others[1]: "1", block[0]: "1"})
+		op.Caller, op.User = 1, user
+		last = &result{}
+		buyer.Submit(op, 10*time.Second, s.timed(last))
 		s.Advance(time.Second)
 	}
 	if last.took == 0 || last.took > commits {
