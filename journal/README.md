@@ -113,6 +113,7 @@ These three were written after the fact.
 | [checking-histories](checking-histories.md) | checking millions of operations for one order |
 | [unknown-outcomes](unknown-outcomes.md) | the run that ended undecided; checking hundreds of lost answers, and 90 million operations |
 | [simulator](simulator.md) | which faults a seed draws, and what it checks |
+| [low-thresholds](low-thresholds.md) | how a seed of a few hundred operations reaches the code for thousands a second |
 | [timed-simulator](timed-simulator.md) | a simulator in which work takes time, and the collapses that it shows |
 | [models](models.md) | Spin models of parcels and rejoining, and the holes that they showed |
 | [breaking-the-rules](breaking-the-rules.md) | showing that the tests would notice a broken rule |
