@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
@@ -88,19 +89,17 @@ func (n *nemesis) jumpClock() {
 	})
 }
 
-// misleadMinority puts as many of a shelf's clocks wrong as the others can outvote, and then
-// silences some of those others.
+// misleadMinority puts a region's clocks wrong, and then silences some other voters of one of its
+// shelves. Only a region is sure to stay a minority of every shelf, since shelves may shrink.
 func (n *nemesis) misleadMinority() {
-	var voters []*Machine
-	for _, id := range pick(n.rng, n.atlas.Shelves...).Voters {
-		voters = append(voters, n.MachineOf(id))
-	}
-	most := n.plan.Settings.Replicas / 2
-	if n.skewed || len(voters) < n.plan.Settings.Replicas {
+	if n.skewed {
 		return
 	}
-	n.rng.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
-	wrong, silent := voters[:most], voters[most:most+n.rng.count(1, most)]
+	shelf := pick(n.rng, n.atlas.Shelves...)
+	wrong := n.In(n.atlas.Regions[shelf.Region].Name)
+	right := n.where(func(m *Machine) bool { return slices.Contains(shelf.Voters, m.ID()) && !slices.Contains(wrong, m) })
+	n.rng.Shuffle(len(right), func(i, j int) { right[i], right[j] = right[j], right[i] })
+	silent := right[:min(len(right), n.rng.count(1, n.plan.Settings.Replicas/2))]
 	wrongBy := pick[time.Duration](n.rng, -1, 1) * n.rng.scale(5*clockSlip, year)
 	for _, m := range wrong {
 		m.SetWallError(wrongBy)
