@@ -137,7 +137,7 @@ func (j *jobs) tidy(then func(node.FollowUpPage)) {
 // page fetches the first page of a listing, which must have only follow-ups of that state, in order.
 func (j *jobs) page(state node.FollowUpState, then func(node.FollowUpPage)) {
 	c := j.cluster
-	j.origin("").FollowUps(node.FollowUpQuery{State: state, Limit: pick(j.draw, 3, 1000)}, 2*time.Second, func(page node.FollowUpPage) {
+	j.operatorsProxy().FollowUps(node.FollowUpQuery{State: state, Limit: pick(j.draw, 3, 1000)}, 2*time.Second, func(page node.FollowUpPage) {
 		for i, found := range page.Found {
 			f := found.FollowUp
 			unknown := c.followUps.byID[f.ID] == nil && c.atlas.RecoveryEpoch() == 0
@@ -150,7 +150,17 @@ func (j *jobs) page(state node.FollowUpState, then func(node.FollowUpPage)) {
 }
 
 func (j *jobs) step(found node.Carried, action object.Action) {
-	j.cluster.Step(j.origin(""), found, action, func(node.Answer) {})
+	j.cluster.Step(j.operatorsProxy(), found, action, func(node.Answer) {})
+}
+
+// operatorsProxy draws any machine while the faults last. Afterwards the operator knows which have
+// left, and they may be most.
+func (j *jobs) operatorsProxy() *Machine {
+	m := j.origin("")
+	if j.calm && !j.cluster.member(m) {
+		return pick(j.draw, j.cluster.where(j.cluster.member)...)
+	}
+	return m
 }
 
 // finishDuring waits until every follow-up has been done, and makes another check meanwhile.
