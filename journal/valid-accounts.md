@@ -59,3 +59,24 @@ The eighth comes from the pressures: the others stop at 70%, and everybody suffe
 
 **What is left.** Each origin counts for itself, and everybody may hold 8 KiB. So between 70% and 85% of 160 MiB there is room for about 3,000 fresh pairs of an account and a proxy, and a larger crowd gets
 new objects refused for everybody. A larger budget raises that number in proportion. While a crowd keeps memory at 70%, everybody's writes of over 4 KiB are refused. Objects that users create are not counted.
+
+## Measured
+These are from [`fletch-lab attack`](../reports/attacks/README.md#a-sale-and-receipts-attacked-by-valid-accounts), once on each build, on a busy machine of 32 cores.
+The sale had seven regions of two proxies, and 200 honest checkouts a second. The lab looked for the event 200 times in the 20 s of each attack.
+
+| Attack | At c4de399: found in Osaka | Checkouts, median / p99, ms | Now: found in Osaka | Checkouts |
+|---|---|---|---|---|
+| `sale-rejected` | 19 | 156 / 166 | 200 | 22 / 25 |
+| `sale-rejected-crowd` | 25 | 155 / 162 | 200 | 23 / 27 |
+| `sale-bought` | 19 | 153 / 161 | 200 | 23 / 27 |
+| `sale-read` | 200 | 23 / 28 | 200 | 22 / 25 |
+| `sale-hot-cart` | 200, but it was lent | 22 / 166 | 200 | 22 / 26 |
+
+`sale-read` did no harm even before, so `sale-hot-cart` was added. The receipts had three regions of two with 512 MiB each, and 300 accounts for 330 s.
+
+| Attack | At c4de399: data, of its share | Shoppers' failures | Now: data | Failures | p99 of their calls, alone and under attack, ms |
+|---|---|---|---|---|---|
+| `crowd-failures` | 100% | 7,351 | 25% | 0 | 46, 52 |
+| `crowd-receipts` | 100% | 8,178 | 71% | 0 | 43, 61 |
+
+So the higher price alone withstands failed calls, and the crowd whose calls succeed is stopped where the pressure begins.
