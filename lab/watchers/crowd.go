@@ -203,6 +203,9 @@ func (c *Crowd) watch(ctx context.Context, w *workload.Watcher) {
 		}
 	}
 	for _, t := range trails {
+		if why := ctx.Value(exitKey{}).(*exit).why.Load(); why != nil {
+			t.Why = *why
+		}
 		if !t.Live() {
 			c.waiting.Add(-1)
 		}

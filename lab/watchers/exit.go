@@ -23,6 +23,18 @@ type exit struct {
 	leave     context.CancelFunc
 	end       atomic.Pointer[time.Time] // nil until it is known
 	streaming atomic.Bool
+	why       atomic.Pointer[string]
+	beat      atomic.Pointer[time.Time] // when the last heartbeat that it read was written, at the earliest
+}
+
+func (e *exit) leaveFor(why string) {
+	if beat := e.beat.Load(); beat != nil && e.past(*beat, promised) {
+		why += ", having read all that was written until 2 s after the end"
+	} else {
+		why += ", with heartbeats unread"
+	}
+	e.why.CompareAndSwap(nil, &why)
+	e.leave()
 }
 
 type exitKey struct{}
@@ -36,12 +48,12 @@ func (e *exit) attach(ctx context.Context) context.Context {
 func (e *exit) endAt(end time.Time) {
 	e.end.Store(&end)
 	time.AfterFunc(time.Until(end)+Linger, e.leaveIfStreamless)
-	time.AfterFunc(time.Until(end)+Patience, e.leave)
+	time.AfterFunc(time.Until(end)+Patience, func() { e.leaveFor("its patience ended") })
 }
 
 func (e *exit) leaveIfStreamless() {
 	if !e.streaming.Load() && e.past(time.Now(), Linger) {
-		e.leave()
+		e.leaveFor("it had no stream")
 	}
 }
 
@@ -85,7 +97,7 @@ type exitBody struct {
 // Read is called only when the client has passed on all events that it had, so it is the place to hang up.
 func (b *exitBody) Read(p []byte) (int, error) {
 	if b.over {
-		b.exit.leave()
+		b.exit.leaveFor("it read a heartbeat")
 		return 0, io.EOF
 	}
 	n, err := b.ReadCloser.Read(p)
@@ -95,6 +107,9 @@ func (b *exitBody) Read(p []byte) (int, error) {
 	length := 0
 	for block := range bytes.SplitAfterSeq(p[:n], []byte("\n\n")) {
 		length += len(block)
+		if age, ok := heartbeatAge(block); ok {
+			b.exit.beat.Store(new(b.asked.Add(age)))
+		}
 		if age, ok := heartbeatAge(block); ok && b.exit.past(b.asked.Add(age), promised) {
 			b.over = true
 			break // what follows was written too late to count

@@ -39,7 +39,7 @@ func (c *streamConn) Read(p []byte) (int, error) {
 		// Only the last seconds are worth a call to the system before each read.
 		if e := c.exit.Load(); e != nil && e.past(now, Linger-2*drainTime) {
 			if c.keepsUp(now) && e.past(now, Linger) {
-				e.leave()
+				e.leaveFor("its socket was empty")
 				return 0, context.Canceled
 			}
 			if left := e.end.Load().Add(Linger).Sub(now); left > 0 {

@@ -109,15 +109,19 @@ func countMissed(parts []Part, writes map[object.Key][]write, phase int) (watche
 }
 
 // misled finds a watcher who missed a write, and was not told that its key was stale.
-func misled(parts []Part, writes map[object.Key][]write) []string {
+func misled(parts []Part, writes map[object.Key][]write) (violations []string) {
+	counts := map[string]int{}
 	for _, part := range parts {
 		for _, t := range part.Trails {
 			if t.Live() && t.lacks(writes[t.Key], t.First, t.Last) {
-				return []string{fmt.Sprintf("a watcher of %s was live at its end, and lacked a write", t.Key)}
+				counts[t.Why]++
 			}
 		}
 	}
-	return nil
+	for why, count := range counts {
+		violations = append(violations, fmt.Sprintf("%d watchers were live at their end, and lacked a write. Each left because %s", count, why))
+	}
+	return violations
 }
 
 // counter tallies some of the trails.
