@@ -24,8 +24,9 @@ const (
 	Linger = 3 * time.Second
 	// Patience is how much longer one waits to be live again, at the end of the play.
 	Patience = 30 * time.Second
-	// connectGap spaces the connections of the first phase's watchers, for which there is time.
-	connectGap = 500 * time.Microsecond
+	// connecting is how many of the first phase's watchers wait for their first states at once. Were all to
+	// start together on a small machine, their handshakes would time out, and so would each round of retries.
+	connecting = 256
 )
 
 // Arrives is when the nth of some watchers connects, in the time of the play. They spread over half of Lead.
@@ -110,21 +111,23 @@ func (c *Crowd) proxiesOf(region, proxy int) (urls []string) {
 
 // Gather connects the watchers of the first phase, and returns once all are live.
 func (c *Crowd) Gather(ctx context.Context) error {
-	began := time.Now()
 	for i := range c.Watchers {
 		if c.Watchers[i].First == 0 {
-			time.Sleep(time.Until(began.Add(time.Duration(i) * connectGap)))
+			if !c.awaitLive(ctx, connecting*trailsPerWatcher) {
+				break
+			}
 			c.add(i, 0)
 		}
 	}
-	if !c.awaitLive(ctx) {
+	if !c.awaitLive(ctx, 0) {
 		return fmt.Errorf("%d of the watchers' keys have no state", c.waiting.Load())
 	}
 	return nil
 }
 
-func (c *Crowd) awaitLive(ctx context.Context) bool {
-	for end := time.Now().Add(Patience); c.waiting.Load() > 0; time.Sleep(50 * time.Millisecond) {
+// awaitLive waits until all trails are live but for some, and reports whether that came about within Patience.
+func (c *Crowd) awaitLive(ctx context.Context, except int) bool {
+	for end := time.Now().Add(Patience); c.waiting.Load() > int64(except); time.Sleep(10 * time.Millisecond) {
 		if ctx.Err() != nil || time.Now().After(end) {
 			return false
 		}
@@ -148,7 +151,7 @@ func (c *Crowd) Play(start time.Duration) {
 // Disperse returns when the last watcher has left. The writes of all generators must have had their answers.
 func (c *Crowd) Disperse(ctx context.Context) {
 	defer context.AfterFunc(ctx, c.stop)()
-	c.awaitLive(ctx)
+	c.awaitLive(ctx, 0)
 	end := time.Now()
 	for i := range c.Watchers {
 		if c.Watchers[i].Last == len(c.Layout.Phases)-1 {
