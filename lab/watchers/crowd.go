@@ -158,6 +158,7 @@ func (c *Crowd) Disperse(ctx context.Context) {
 			c.exits[i].endAt(end)
 		}
 	}
+	fmt.Println("dispersing")
 	c.watching.Wait()
 }
 
