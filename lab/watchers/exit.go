@@ -68,6 +68,7 @@ type exitTransport struct{ http.RoundTripper }
 
 func (t exitTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	body := &exitBody{exit: req.Context().Value(exitKey{}).(*exit), asked: time.Now()}
+	body.exit.streaming.Store(false)
 	body.exit.leaveIfStreamless()
 	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
 		if secured, ok := got.Conn.(*tls.Conn); ok {
@@ -120,8 +121,6 @@ func (b *exitBody) Read(p []byte) (int, error) {
 
 func (b *exitBody) Close() error {
 	b.conn.exit.CompareAndSwap(b.exit, nil)
-	b.exit.streaming.Store(false)
-	b.exit.leaveIfStreamless()
 	return b.ReadCloser.Close()
 }
 
