@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -77,7 +78,7 @@ func NewCrowd(config Config) (*Crowd, error) {
 	c := &Crowd{Config: config, clients: map[[2]int]*client.Client{}, exits: make([]exit, len(config.Watchers))}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	transport := exitTransport{&http.Transport{
-		DialContext: dialStream, DisableCompression: true,
+		DialContext: (&net.Dialer{Timeout: 5 * time.Second}).DialContext, DisableCompression: true,
 		TLSClientConfig: c.TLS, TLSHandshakeTimeout: 5 * time.Second,
 	}}
 	for _, w := range c.Watchers {
@@ -158,7 +159,6 @@ func (c *Crowd) Disperse(ctx context.Context) {
 			c.exits[i].endAt(end)
 		}
 	}
-	fmt.Println("dispersing")
 	c.watching.Wait()
 }
 
@@ -207,9 +207,6 @@ func (c *Crowd) watch(ctx context.Context, w *workload.Watcher) {
 		}
 	}
 	for _, t := range trails {
-		if why := ctx.Value(exitKey{}).(*exit).why.Load(); why != nil {
-			t.Why = *why
-		}
 		if !t.Live() {
 			c.waiting.Add(-1)
 		}

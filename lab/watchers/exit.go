@@ -3,10 +3,8 @@ package watchers
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"io"
 	"net/http"
-	"net/http/httptrace"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -15,47 +13,40 @@ import (
 // promised is how soon after a write's answer a proxy must have sent that write, or said stale.
 const promised = 2 * time.Second
 
-// exit decides when a watcher hangs up. It goes by what the proxy had written, and not by what a busy
-// generator has got round to reading: the watcher leaves at the first heartbeat that was written
-// over 2 s after its end. Without one it leaves after Linger, as soon as it has no stream or has read all that
-// its stream has. None stays beyond Patience.
+// exit decides when a watcher hangs up. It goes by when the proxy wrote, which heartbeats tell, and not
+// by when a busy generator or a stalled network got round to delivering. The watcher leaves at the first
+// heartbeat that was written over 2 s after its end. What it reads after Linger counts only if a heartbeat
+// shows that it was written before. Without a stream it leaves after Linger, and none stays beyond Patience.
 type exit struct {
-	leave     context.CancelFunc
-	end       atomic.Pointer[time.Time] // nil until it is known
+	leave context.CancelFunc
+	left  context.Context
+	end   atomic.Pointer[time.Time] // nil until it is known
+	// streaming is set from a stream's start until the client asks for another, and so has said that it ended.
 	streaming atomic.Bool
-	why       atomic.Pointer[string]
-	beat      atomic.Pointer[time.Time] // when the last heartbeat that it read was written, at the earliest
-}
-
-func (e *exit) leaveFor(why string) {
-	if beat := e.beat.Load(); beat != nil && e.past(*beat, promised) {
-		why += ", having read all that was written until 2 s after the end"
-	} else {
-		why += ", with heartbeats unread"
-	}
-	e.why.CompareAndSwap(nil, &why)
-	e.leave()
 }
 
 type exitKey struct{}
 
 // attach returns the context for the watcher's requests.
 func (e *exit) attach(ctx context.Context) context.Context {
-	ctx, e.leave = context.WithCancel(context.WithValue(ctx, exitKey{}, e))
-	return ctx
+	e.left, e.leave = context.WithCancel(context.WithValue(ctx, exitKey{}, e))
+	return e.left
 }
 
 func (e *exit) endAt(end time.Time) {
 	e.end.Store(&end)
 	time.AfterFunc(time.Until(end)+Linger, e.leaveIfStreamless)
-	time.AfterFunc(time.Until(end)+Patience, func() { e.leaveFor("its patience ended") })
+	time.AfterFunc(time.Until(end)+Patience, e.leave)
 }
 
 func (e *exit) leaveIfStreamless() {
-	if !e.streaming.Load() && e.past(time.Now(), Linger) {
-		e.leaveFor("it had no stream")
+	if !e.streaming.Load() && e.overdue() {
+		e.leave()
 	}
 }
+
+// overdue reports whether Linger has passed.
+func (e *exit) overdue() bool { return e.past(time.Now(), Linger) }
 
 // past reports whether a time is at least some wait after the end.
 func (e *exit) past(at time.Time, wait time.Duration) bool {
@@ -67,64 +58,76 @@ func (e *exit) past(at time.Time, wait time.Duration) bool {
 type exitTransport struct{ http.RoundTripper }
 
 func (t exitTransport) RoundTrip(req *http.Request) (*http.Response, error) {
-	body := &exitBody{exit: req.Context().Value(exitKey{}).(*exit), asked: time.Now()}
-	body.exit.streaming.Store(false)
-	body.exit.leaveIfStreamless()
-	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
-		if secured, ok := got.Conn.(*tls.Conn); ok {
-			got.Conn = secured.NetConn()
+	e := req.Context().Value(exitKey{}).(*exit)
+	e.streaming.Store(false)
+	e.leaveIfStreamless()
+	// After Linger the client may not give up on a silent stream. It would say stale, and so excuse a silent proxy.
+	ctx, hangUp := context.WithCancel(e.left)
+	context.AfterFunc(req.Context(), func() {
+		if !e.streaming.Load() || !e.overdue() {
+			hangUp()
 		}
-		body.conn = got.Conn.(*streamConn)
-	}}
-	resp, err := t.RoundTripper.RoundTrip(req.WithContext(httptrace.WithClientTrace(req.Context(), trace)))
+	})
+	asked := time.Now()
+	resp, err := t.RoundTripper.RoundTrip(req.WithContext(ctx))
 	if err == nil && resp.StatusCode == http.StatusOK {
-		body.exit.leaveIfStreamless()
-		body.exit.streaming.Store(true)
-		body.conn.exit.Store(body.exit)
-		body.ReadCloser = resp.Body
-		resp.Body = body
+		e.leaveIfStreamless()
+		e.streaming.Store(true)
+		resp.Body = &exitBody{ReadCloser: resp.Body, exit: e, asked: asked}
 	}
 	return resp, err
 }
 
+// exitBody passes a stream on to the client, as far as it counts.
 type exitBody struct {
 	io.ReadCloser
 	exit  *exit
-	conn  *streamConn
 	asked time.Time // the stream began no sooner
-	over  bool      // its last heartbeat has been read
+
+	held   []byte // read since the end, and not yet passed on
+	passes int    // how much of that counts
+	over   bool   // nothing after that does
 }
 
 // Read is called only when the client has passed on all events that it had, so it is the place to hang up.
 func (b *exitBody) Read(p []byte) (int, error) {
-	if b.over {
-		b.exit.leaveFor("it read a heartbeat")
-		return 0, io.EOF
+	for b.passes == 0 {
+		if b.over {
+			b.exit.leave()
+			return 0, io.EOF
+		}
+		n, err := b.ReadCloser.Read(p)
+		if b.exit.end.Load() == nil || n == 0 && !b.exit.overdue() {
+			return n, err
+		}
+		b.held = append(b.held, p[:n]...)
+		b.judge()
+		b.over = b.over || err != nil && b.exit.overdue()
 	}
-	n, err := b.ReadCloser.Read(p)
-	if b.exit.end.Load() == nil {
-		return n, err
-	}
-	length := 0
-	for block := range bytes.SplitAfterSeq(p[:n], []byte("\n\n")) {
+	n := copy(p, b.held[:b.passes])
+	b.held = b.held[n:]
+	b.passes -= n
+	return n, nil
+}
+
+// judge decides how much of what is held counts.
+func (b *exitBody) judge() {
+	length, overdue := 0, b.exit.overdue()
+	for block := range bytes.SplitAfterSeq(b.held, []byte("\n\n")) {
 		length += len(block)
-		if age, ok := heartbeatAge(block); ok {
-			b.exit.beat.Store(new(b.asked.Add(age)))
+		age, isHeartbeat := heartbeatAge(block)
+		written := b.asked.Add(age)
+		if !overdue || isHeartbeat && !b.exit.past(written, Linger) {
+			b.passes = length
 		}
-		if age, ok := heartbeatAge(block); ok && b.exit.past(b.asked.Add(age), promised) {
+		if isHeartbeat && b.exit.past(written, promised) {
 			b.over = true
-			break // what follows was written too late to count
+			return
 		}
 	}
-	return length, err
 }
 
-func (b *exitBody) Close() error {
-	b.conn.exit.CompareAndSwap(b.exit, nil)
-	return b.ReadCloser.Close()
-}
-
-// heartbeatAge overlooks one that two reads share. Another follows within a second.
+// heartbeatAge overlooks one whose beginning has been passed on already. Another follows within a second.
 func heartbeatAge(block []byte) (age time.Duration, ok bool) {
 	rest, isComment := bytes.CutPrefix(block, []byte(": "))
 	digits, whole := bytes.CutSuffix(rest, []byte("\n\n"))

@@ -28,7 +28,6 @@ func TestAStarvedWatcherIsJudgedByWhatItsProxyWrote(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			origin := time.Now()
 			var stalled atomic.Bool
 			var written atomic.Pointer[time.Time]
 			proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -49,33 +48,21 @@ func TestAStarvedWatcherIsJudgedByWhatItsProxyWrote(t *testing.T) {
 				}
 			}))
 			defer proxy.Close()
-			layout := &workload.Layout{Workload: workload.Workload{Phases: []workload.Phase{{Seconds: 1}}}}
-			all := []workload.Watcher{{Keys: [2]object.Key{"block", "prices"}}}
-			recorder := NewRecorder(all, func(history.Record) {})
-			crowd, err := NewCrowd(Config{
-				Layout: layout, Watchers: all, Recorder: recorder, Directory: [][]string{{proxy.URL}}, Token: "t",
-				Now: func() time.Duration { return time.Since(origin) },
-			})
-			if err != nil {
-				t.Fatal(err)
-			}
+			crowd := gatherOne(t, proxy.URL)
 			defer crowd.Close()
-			if err := crowd.Gather(t.Context()); err != nil {
-				t.Fatal(err)
-			}
 			if !c.fallsSilent {
 				// The watcher waits for this lock at its next state, which is one of the other key.
-				recorder.keys["prices"].mu.Lock()
-				time.AfterFunc(Linger+time.Second, recorder.keys["prices"].mu.Unlock)
+				crowd.Recorder.keys["prices"].mu.Lock()
+				time.AfterFunc(Linger+time.Second, crowd.Recorder.keys["prices"].mu.Unlock)
 				stalled.Store(true)
 			}
 			time.Sleep(200 * ms)
-			recorder.Answered(&object.Operation{Keys: []object.Key{"block"}, Writes: 1}, &object.Outcome{Versions: []object.Version{2}}, crowd.Now())
+			crowd.Recorder.Answered(&object.Operation{Keys: []object.Key{"block"}, Writes: 1}, &object.Outcome{Versions: []object.Version{2}}, crowd.Now())
 			written.Store(new(time.Now()))
 			crowd.Disperse(t.Context())
 
 			phases := make([]report.Phase, 1)
-			violations := Tally(&layout.Workload, []Part{{Notes: recorder.Notes()}}, phases)
+			violations := Tally(&crowd.Layout.Workload, []Part{{Notes: crowd.Recorder.Notes()}}, phases)
 			if c.fallsSilent && len(violations) == 0 {
 				t.Error("the run passes")
 			}
@@ -92,7 +79,6 @@ func TestAProxyGainsNoTimeByWithholdingHeartbeats(t *testing.T) {
 	for name, reconnects := range map[string]bool{"behind other events": false, "behind a late answer": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			origin := time.Now()
 			var written atomic.Pointer[time.Time]
 			since := func(d time.Duration) bool { return written.Load() != nil && time.Since(*written.Load()) >= d }
 			proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -118,29 +104,77 @@ func TestAProxyGainsNoTimeByWithholdingHeartbeats(t *testing.T) {
 				}
 			}))
 			defer proxy.Close()
-			layout := &workload.Layout{Workload: workload.Workload{Phases: []workload.Phase{{Seconds: 1}}}}
-			all := []workload.Watcher{{Keys: [2]object.Key{"block", "prices"}}}
-			recorder := NewRecorder(all, func(history.Record) {})
-			crowd, err := NewCrowd(Config{
-				Layout: layout, Watchers: all, Recorder: recorder, Directory: [][]string{{proxy.URL}}, Token: "t",
-				Now: func() time.Duration { return time.Since(origin) },
-			})
-			if err != nil {
-				t.Fatal(err)
-			}
+			crowd := gatherOne(t, proxy.URL)
 			defer crowd.Close()
-			if err := crowd.Gather(t.Context()); err != nil {
-				t.Fatal(err)
-			}
-			recorder.Answered(&object.Operation{Keys: []object.Key{"block"}, Writes: 1}, &object.Outcome{Versions: []object.Version{2}}, crowd.Now())
+			crowd.Recorder.Answered(&object.Operation{Keys: []object.Key{"block"}, Writes: 1}, &object.Outcome{Versions: []object.Version{2}}, crowd.Now())
 			written.Store(new(time.Now()))
 			crowd.Disperse(t.Context())
 
 			phases := make([]report.Phase, 1)
-			Tally(&layout.Workload, []Part{{Notes: recorder.Notes()}}, phases)
+			Tally(&crowd.Layout.Workload, []Part{{Notes: crowd.Recorder.Notes()}}, phases)
 			if got := phases[0].Watch.Missed; got != 1 {
 				t.Errorf("%d watchers missed the write", got)
 			}
 		})
 	}
+}
+
+// From 1.5 s after the last write, nothing reaches the watcher for 4 s. That is longer than its client's patience.
+func TestAStalledNetworkIsToldFromASilentProxy(t *testing.T) {
+	const event = "event: object\ndata: {\"key\":%q,\"version\":%d,\"value\":1}\n\n"
+	for name, proxyWrites := range map[string]bool{"the network stalls": true, "the proxy stalls": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var written atomic.Pointer[time.Time]
+			since := func(d time.Duration) bool { return written.Load() != nil && time.Since(*written.Load()) >= d }
+			proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				inTransit := fmt.Appendf(nil, event+event, "block", 1, "prices", 1)
+				for began := time.Now(); r.Context().Err() == nil; time.Sleep(50 * ms) {
+					stalled := since(1500*ms) && !since(5500*ms)
+					if stalled && !proxyWrites {
+						continue
+					}
+					if since(1500 * ms) {
+						inTransit = fmt.Appendf(inTransit, event, "block", 2)
+					}
+					inTransit = fmt.Appendf(inTransit, ": %d\n\n", time.Since(began).Milliseconds())
+					if !stalled {
+						_, _ = w.Write(inTransit)
+						_ = http.NewResponseController(w).Flush()
+						inTransit = nil
+					}
+				}
+			}))
+			defer proxy.Close()
+			crowd := gatherOne(t, proxy.URL)
+			defer crowd.Close()
+			crowd.Recorder.Answered(&object.Operation{Keys: []object.Key{"block"}, Writes: 1}, &object.Outcome{Versions: []object.Version{2}}, crowd.Now())
+			written.Store(new(time.Now()))
+			crowd.Disperse(t.Context())
+
+			violations := Tally(&crowd.Layout.Workload, []Part{{Notes: crowd.Recorder.Notes()}}, make([]report.Phase, 1))
+			if passes := len(violations) == 0; passes != proxyWrites {
+				t.Errorf("the violations are %q", violations)
+			}
+		})
+	}
+}
+
+// gatherOne connects one watcher of the keys "block" and "prices".
+func gatherOne(t *testing.T, url string) *Crowd {
+	t.Helper()
+	origin := time.Now()
+	layout := &workload.Layout{Workload: workload.Workload{Phases: []workload.Phase{{Seconds: 1}}}}
+	all := []workload.Watcher{{Keys: [2]object.Key{"block", "prices"}}}
+	crowd, err := NewCrowd(Config{
+		Layout: layout, Watchers: all, Recorder: NewRecorder(all, func(history.Record) {}), Directory: [][]string{{url}}, Token: "t",
+		Now: func() time.Duration { return time.Since(origin) },
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := crowd.Gather(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	return crowd
 }

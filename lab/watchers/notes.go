@@ -25,7 +25,6 @@ type Trail struct {
 	Key         object.Key
 	First, Last int // its watcher's phases
 	Stales      int
-	Why         string
 	Stale       bool // at present
 	// Steps has the growth of the version, and the microseconds that passed, for each state.
 	Steps []byte

@@ -109,19 +109,15 @@ func countMissed(parts []Part, writes map[object.Key][]write, phase int) (watche
 }
 
 // misled finds a watcher who missed a write, and was not told that its key was stale.
-func misled(parts []Part, writes map[object.Key][]write) (violations []string) {
-	counts := map[string]int{}
+func misled(parts []Part, writes map[object.Key][]write) []string {
 	for _, part := range parts {
 		for _, t := range part.Trails {
 			if t.Live() && t.lacks(writes[t.Key], t.First, t.Last) {
-				counts[t.Why]++
+				return []string{fmt.Sprintf("a watcher of %s was live at its end, and lacked a write", t.Key)}
 			}
 		}
 	}
-	for why, count := range counts {
-		violations = append(violations, fmt.Sprintf("%d watchers were live at their end, and lacked a write. Each left because %s", count, why))
-	}
-	return violations
+	return nil
 }
 
 // counter tallies some of the trails.
