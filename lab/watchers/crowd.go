@@ -207,6 +207,7 @@ func (c *Crowd) watch(ctx context.Context, w *workload.Watcher) {
 		}
 	}
 	for _, t := range trails {
+		t.Left = fmt.Sprint(context.Cause(ctx))
 		if !t.Live() {
 			c.waiting.Add(-1)
 		}

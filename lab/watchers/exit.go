@@ -3,6 +3,7 @@ package watchers
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strconv"
@@ -18,30 +19,38 @@ const promised = 2 * time.Second
 // heartbeat that was written over 2 s after its end. What it reads after Linger counts only if a heartbeat
 // shows that it was written before. Without a stream it leaves after Linger, and none stays beyond Patience.
 type exit struct {
-	leave context.CancelFunc
+	leave context.CancelCauseFunc
 	left  context.Context
 	end   atomic.Pointer[time.Time] // nil until it is known
 	// streaming is set from a stream's start until the client asks for another, and so has said that it ended.
 	streaming atomic.Bool
 }
 
+// Why a watcher leaves. A violation names it, since only the first two show what the proxy wrote.
+var (
+	errAllRead    = errors.New("it had read all that its proxy wrote in time")
+	errGap        = errors.New("its proxy had written no heartbeat in time, being silent or blocked")
+	errStreamless = errors.New("it had no stream")
+	errSilence    = errors.New("no heartbeat reached it any more")
+)
+
 type exitKey struct{}
 
 // attach returns the context for the watcher's requests.
 func (e *exit) attach(ctx context.Context) context.Context {
-	e.left, e.leave = context.WithCancel(context.WithValue(ctx, exitKey{}, e))
+	e.left, e.leave = context.WithCancelCause(context.WithValue(ctx, exitKey{}, e))
 	return e.left
 }
 
 func (e *exit) endAt(end time.Time) {
 	e.end.Store(&end)
 	time.AfterFunc(time.Until(end)+Linger, e.leaveIfStreamless)
-	time.AfterFunc(time.Until(end)+Patience, e.leave)
+	time.AfterFunc(time.Until(end)+Patience, func() { e.leave(errSilence) })
 }
 
 func (e *exit) leaveIfStreamless() {
 	if !e.streaming.Load() && e.overdue() {
-		e.leave()
+		e.leave(errStreamless)
 	}
 }
 
@@ -86,14 +95,14 @@ type exitBody struct {
 
 	held   []byte // read since the end, and not yet passed on
 	passes int    // how much of that counts
-	over   bool   // nothing after that does
+	over   error  // why nothing after that does, once that is so
 }
 
 // Read is called only when the client has passed on all events that it had, so it is the place to hang up.
 func (b *exitBody) Read(p []byte) (int, error) {
 	for b.passes == 0 {
-		if b.over {
-			b.exit.leave()
+		if b.over != nil {
+			b.exit.leave(b.over)
 			return 0, io.EOF
 		}
 		n, err := b.ReadCloser.Read(p)
@@ -101,8 +110,10 @@ func (b *exitBody) Read(p []byte) (int, error) {
 			return n, err
 		}
 		b.held = append(b.held, p[:n]...)
-		b.judge()
-		b.over = b.over || err != nil && b.exit.overdue()
+		b.over = b.judge()
+		if b.over == nil && err != nil && b.exit.overdue() {
+			b.over = errSilence
+		}
 	}
 	n := copy(p, b.held[:b.passes])
 	b.held = b.held[n:]
@@ -110,21 +121,24 @@ func (b *exitBody) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// judge decides how much of what is held counts.
-func (b *exitBody) judge() {
+// judge decides how much of what is held counts, and whether that ends the stream.
+func (b *exitBody) judge() (over error) {
 	length, overdue := 0, b.exit.overdue()
 	for block := range bytes.SplitAfterSeq(b.held, []byte("\n\n")) {
 		length += len(block)
 		age, isHeartbeat := heartbeatAge(block)
 		written := b.asked.Add(age)
-		if !overdue || isHeartbeat && !b.exit.past(written, Linger) {
+		if isHeartbeat && b.exit.past(written, Linger) {
+			return errGap
+		}
+		if isHeartbeat || !overdue {
 			b.passes = length
 		}
 		if isHeartbeat && b.exit.past(written, promised) {
-			b.over = true
-			return
+			return errAllRead
 		}
 	}
+	return nil
 }
 
 // heartbeatAge overlooks one whose beginning has been passed on already. Another follows within a second.

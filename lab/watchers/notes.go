@@ -25,7 +25,8 @@ type Trail struct {
 	Key         object.Key
 	First, Last int // its watcher's phases
 	Stales      int
-	Stale       bool // at present
+	Stale       bool   // at present
+	Left        string // why, if its watcher is a real one
 	// Steps has the growth of the version, and the microseconds that passed, for each state.
 	Steps []byte
 

@@ -3,6 +3,7 @@ package watchers
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"runtime"
 	"slices"
@@ -108,16 +109,20 @@ func countMissed(parts []Part, writes map[object.Key][]write, phase int) (watche
 	return watchers, missed
 }
 
-// misled finds a watcher who missed a write, and was not told that its key was stale.
-func misled(parts []Part, writes map[object.Key][]write) []string {
+// misled counts the watchers who missed a write, and were not told that its key was stale.
+func misled(parts []Part, writes map[object.Key][]write) (violations []string) {
+	counts := map[string]int{}
 	for _, part := range parts {
 		for _, t := range part.Trails {
 			if t.Live() && t.lacks(writes[t.Key], t.First, t.Last) {
-				return []string{fmt.Sprintf("a watcher of %s was live at its end, and lacked a write", t.Key)}
+				counts[cmp.Or(t.Left, "its time was up")]++
 			}
 		}
 	}
-	return nil
+	for _, why := range slices.Sorted(maps.Keys(counts)) {
+		violations = append(violations, fmt.Sprintf("%d times a watcher was live at its end, and lacked a write. It left because %s", counts[why], why))
+	}
+	return violations
 }
 
 // counter tallies some of the trails.
