@@ -55,14 +55,15 @@ type credit struct {
 	refused int
 }
 
-// admit lets a prompt follow-up overdraw a credit, which the clients after it then have to wait for.
+// admit lets a prompt follow-up overdraw a credit or the window, which the clients after it then have to wait for.
+// Its schedule bounds how many are under way, and a refusal would put it off for seconds.
 func (a *admission) admit(op *object.Operation, now time.Duration) (overloaded object.Key, admitted bool) {
 	writes := op.Keys[:op.Writes]
 	a.newest = max(a.newest, op.ID.Time())
 	age := time.Duration(min(a.newest-op.ID.Time(), object.Millis(longestLine.Milliseconds()))) * time.Millisecond
 	early := creditBurst + min(age/seniorityFactor, maxSeniority)
 	for _, key := range writes {
-		if c := a.credits[key]; a.underWay[key] >= a.scale.Of(window) || c != nil && now < c.nextAt-early && !op.Prompt() {
+		if c := a.credits[key]; !op.Prompt() && (a.underWay[key] >= a.scale.Of(window) || c != nil && now < c.nextAt-early) {
 			return key, false
 		}
 	}
