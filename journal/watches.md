@@ -128,3 +128,24 @@ Apart from them it was late by 10, in a run with half as many watchers in all.
 - Two accounts at all of 400 proxies can still fill a hub with absent keys. Others' new keys are then read by their own proxies, and come up to a second later.
 - The 64 MiB of values have no quota. A caller who may read 256 of the largest objects can take them.
 - Every state is sent whole. Seat maps could go as differences, as they do in the log.
+
+## A stream that stalls at the end
+A later run with 100,000 watchers failed in the same words: a watcher was live at its end, and lacked a write. Its generators were full again. We could not tell who was wrong,
+because the lab did not say why that watcher had left. So we made it say that, and starved generators on a small cluster ([the runs](../reports/starved-watchers/README.md)).
+
+**Our first guess was wrong.** We expected a starved client's timer for silence to fire before it had read its socket. Nine runs with busy loops, stops and a narrow link
+left up to 10,868 watchers without a write, and every one of them had been told `stale`. A client that is merely slow always finds old events in its socket, and says so.
+
+**It takes a network that stalls,** as a full machine's does, when its traffic goes through a tunnel on the same cores. With packets delayed and then lost at the sale's end, 5,194 keys were live and lacked a write.
+For 4,957 the lab had hung up because the socket was empty 3 s after the end. For 237 the client had just given up on a silent stream, and the lab hung up before it could say `stale`.
+None had read a heartbeat that should have followed the write. **So the lab was wrong.** A proxy has 2 s to write, and the client 3 s more to notice that nothing has come, and the lab allowed 3 s for both.
+We have not shown that this is what happened in the run at 400, whose report does not say why the watcher left.
+
+| A new check | |
+|---|---|
+| wait 5 s | would excuse a proxy that is silent for 4 |
+| ask the proxy whether it was late | would believe the accused |
+| **read on, and go by the heartbeats** | chosen. They are in the stream, so they show when each part was written, however late it arrives. What comes after 3 s counts only if a heartbeat dates it before then, and the client may not give up meanwhile |
+
+It lets a watcher off only on proof that the proxy wrote in time, and it replaces our guess at whether a generator had caught up. The same fault then left 610 keys, all on streams that brought
+no heartbeat in 30 s, and none with a proxy that wrote late. **Such a run still fails,** since a dead link cannot be told from a dead proxy. The violation now says which kind it is.
