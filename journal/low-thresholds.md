@@ -15,13 +15,23 @@ never queued a visit, passed one to a hub or filled a gate. Yet such code handle
 A seed chooses by a threshold's value, so two with one value are lowered together. Times are not scaled, because leases and retries depend on each other.
 With `--thresholds production`, seeds 1 to 100 kept their digest, so the change does nothing in production.
 
-**What we got wrong.** All four were mistakes of the new seeds. Each broke the check that everything ends within 90 s of the faults, and none gave a wrong answer.
+**What we got wrong.** Three things were mistakes of the new seeds. Each broke the check that everything ends within 90 s of the faults, and none gave a wrong answer.
 
 - *Slow proxies for a whole run.* With rounds of up to 30 ms they were never fit, so the cluster never settled. Slowness is now a fault, and ends with the others.
 - *A small limit on an origin's requests.* A page of a listing needs room for all its reads, so it failed for ever. That limit is not scaled.
-- *A rush through a lowered window.* Seeds 493, 919, 1074 and 1141 sent 3,400 to 4,000 writes through windows of a handful, from clients that ignore `Retry-After`. In the one that we traced,
-  refusals came at 25,000 a second and filled the processors, while 20 to 45 writes a second ended. A seed with a rush now keeps production's thresholds, as it had before.
-  That refusals can crowd out work is true of production too ([overload](overload.md)).
 - *Inventories in pages of 42 bytes.* A recovery fetches one page in each round trip, and seed 6 had got to its second round after 90 s. Pages are now scaled in KiB, and that seed is a test.
 
-**What it found.** No bug. The stories for the unreached code all passed at once, and each fails with its rule broken. [The figures](../docs/coverage.md) say what is still out of reach.
+**A fault that is still open: refusals crowd out work.** Seeds 493, 919, 1074 and 1141 send 3,400 to 4,000 writes through windows of a handful, from clients that ignore `Retry-After`,
+and do not end in time. We first called that a mistake of the seeds too. But with clients that obey it, and nothing else changed, three of the four pass:
+
+| Seed | Refusals, and writes left at the end | The same if clients obey `Retry-After` |
+|---|---|---|
+| 493 | 1,112,048, and 2,078 | 76,164, and 1,506 |
+| 919 | 1,340,595, and 1,677 | 32,347, and none |
+| 1074 | 1,344,023, and 1,408 | 27,754, and none |
+| 1141 | 1,317,861, and 1,829 | 26,981, and none |
+
+So those three windows are wide enough, and it is the cost of refusing that keeps the work from ending, as in production ([overload](overload.md)). Until that is mended, a seed with a rush
+does not draw low thresholds, and **a clean run of seeds says nothing about it**. `fletch-lab sim --seed 919 --thresholds low` shows the failure.
+
+**What else it found.** No wrong answer. The stories for the unreached code all passed at once, and each fails with its rule broken. [The figures](../docs/coverage.md) say what is still out of reach.

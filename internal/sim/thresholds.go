@@ -42,9 +42,6 @@ func (t Thresholds) scale(seed uint64) env.Scale {
 }
 
 func (p *Plan) lowerThresholds(d rng) {
-	if p.Load.Rush > 0 { // it is sized for production's, and would take minutes to pass through a window of three
-		return
-	}
 	p.Thresholds = Thresholds{Power: pick(d, 0.2, 0.3, 0.3, 0.45), Share: pick(d, 0.3, 0.6, 1)}
 	if p.Load.Padding == largestPadding || d.chance(0.04) {
 		p.Load.useLargestValues()
