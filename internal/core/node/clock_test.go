@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,5 +63,37 @@ func TestLateMessagesMakeNoGoodIDInvalid(t *testing.T) {
 	op.ID = object.NewOpID(c.Wall()+10_000, 1, 2)
 	if outcome := c.Do(victim.Name, op).Outcome; outcome.Status == object.Invalid {
 		t.Error(outcome.Detail)
+	}
+}
+
+// The proxy's groups have told it their times only in messages that were 70 s on the way.
+func TestAProxyThatHasHeardOnlyLateMessagesCallsNoGoodIDInvalid(t *testing.T) {
+	c := start(t, sim.Options{Regions: 3})
+	victim := c.Machine("osaka-2")
+	var late []func()
+	stop := c.Watch(func(from, to *sim.Machine, m wire.Message) bool {
+		if _, raft := m.(*replica.Message); raft && to == victim {
+			late = append(late, func() { c.Inject(from, to, m) })
+		}
+		return true
+	})
+	c.Advance(time.Second)
+	stop()
+	c.Advance(70 * time.Second)
+	victim.Crash()
+	c.Watch(func(_, to *sim.Machine, m wire.Message) bool {
+		_, raft := m.(*replica.Message)
+		return !raft || to != victim
+	})
+	victim.Restart()
+	c.Advance(time.Second)
+	for _, deliver := range late {
+		deliver()
+	}
+	c.Advance(200 * time.Millisecond)
+	op := c.Write(map[object.Key]string{"k@osaka": "1"})
+	op.ID = object.NewOpID(c.Wall()+50_000, 1, 2)
+	if outcome := c.Do(victim.Name, op).Outcome; !strings.Contains(outcome.Detail, "too few clocks") {
+		t.Errorf("the answer is %v: %s", outcome.Status, outcome.Detail)
 	}
 }
