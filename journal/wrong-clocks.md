@@ -48,6 +48,10 @@ The question is what to do while they are far apart. Only the last option was bu
 
 The 2 s are those after which a leader without answers steps down, so no reading is older. A write needs only the later bound, so clocks cannot stop those that use no `ctx`.
 
+At first the last known time was whatever the shelf had last answered. So it followed wrong clocks that crept away, as the option before it would have: by 9.8 s in a story of 5 s.
+Now it moves only when it falls outside the two bounds, and only as far as the nearer one. The true time is between them, so that never takes it further off. The price is that
+it runs on the monotonic clock for as long as the bounds are apart. If that drifts 2 s from the right clocks, which takes 11 hours at 50 parts in a million, the shelf may know no time.
+
 Each proxy had a second estimate, for IDs, tokens and certificates: the median of the regions that it had heard in the last 2 s. It had the same flaw, and was an hour off
 with one region of three slow and another cut off. It is now the median of the times of the proxy's groups, which needs no table of peers or regions. A backup's markers
 go by each leader's own clock, as before: a median lags by more than the 10 ms that they need.

@@ -208,3 +208,28 @@ func expectRightTime(s *story.Stage) {
 		}
 	}
 }
+
+// A wrong clock that moves in small steps is always near to where it was a moment ago.
+func TestAClockThatDriftsAwayDoesNotTakeAShelfsTimeAlong(t *testing.T) {
+	for name, step := range map[string]time.Duration{"fast": 200 * time.Millisecond, "slow": -200 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				s.Deploy("osaka-1", "timer", timerSource)
+				key, voters := s.Create("osaka-2"), othersVoting(s)
+				voters["seoul"][0].Kill()
+				voters["osaka"][0].Kill()
+				for n := range time.Duration(50) {
+					for _, m := range voters["tokyo"] {
+						m.SetWallError(n * step)
+					}
+					s.Advance(100 * time.Millisecond)
+				}
+				mustSucceed(s, callProcedure(s, "osaka-2", "timer.set", 60, []string{string(key)}))
+				due := s.FollowUps("osaka-2", node.FollowUpQuery{Limit: 1}).Found[0].FollowUp.Due()
+				if off := time.Duration(due-s.Wall())*time.Millisecond - time.Minute; off.Abs() > 2*time.Second {
+					t.Errorf("the call's time is off by %v", off)
+				}
+			})
+		})
+	}
+}

@@ -61,13 +61,10 @@ func (g *Group) Epoch() (e Epoch, known bool) {
 // could be the median disagree, only those count that agree with the time as it was last known.
 // If none does, the time is not known, and wall is the latest that it may be.
 func (g *Group) Wall() (wall object.Millis, known bool) {
-	now, majority := g.host.Now, len(g.config.Voters)/2+1
-	heard := g.voterClocks(make([]Epoch, 0, 8))
-	if len(heard) < majority {
+	now, possible := g.host.Now, g.possibleMedians(make([]Epoch, 0, 8))
+	if len(possible) == 0 {
 		return 0, false
 	}
-	slices.Sort(heard)
-	possible := heard[len(heard)-majority : majority]
 	if latest := possible[len(possible)-1]; !latest.near(possible[0]) {
 		possible = slices.DeleteFunc(possible, func(e Epoch) bool { return !e.near(g.time.epoch) })
 		if len(possible) == 0 {
@@ -76,6 +73,26 @@ func (g *Group) Wall() (wall object.Millis, known bool) {
 	}
 	median, _ := Median(possible)
 	return median.At(now), true
+}
+
+// keepTime moves the time as last known no further than it must, to lie among the clocks that could be the
+// median. So does the true time. If it went with one of those clocks, a wrong one could lead it off in small steps.
+func (g *Group) keepTime() {
+	if _, known := g.Wall(); known {
+		possible := g.possibleMedians(make([]Epoch, 0, 8))
+		g.time = reading{min(max(g.time.epoch, possible[0]), possible[len(possible)-1]), g.host.Now}
+	}
+}
+
+// possibleMedians lists the clocks that could be the median of all voters', in order and in a buffer.
+// There are none unless most voters have been heard.
+func (g *Group) possibleMedians(buffer []Epoch) []Epoch {
+	heard, majority := g.voterClocks(buffer), len(g.config.Voters)/2+1
+	if len(heard) < majority {
+		return nil
+	}
+	slices.Sort(heard)
+	return heard[len(heard)-majority : majority]
 }
 
 // voterClocks appends the clocks that a leader has lately heard, and its own.

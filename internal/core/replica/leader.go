@@ -242,9 +242,7 @@ func (g *Group) tickLeader() {
 		g.examine(id, l.follower(id))
 	}
 	l.fragile = g.lacksSpareVoter()
-	if wall, known := g.Wall(); known {
-		g.time.set(wall, now)
-	}
+	g.keepTime()
 	g.planPacing()
 	g.raft.Tick()
 	g.countUnsureAcks(0)
