@@ -14,6 +14,9 @@ import (
 // promised is how soon after a write's answer a proxy must have sent that write, or said stale.
 const promised = 2 * time.Second
 
+// longestSilence is after how long a client must give up on a stream, and say stale.
+const longestSilence = 3 * time.Second
+
 // exit decides when a watcher hangs up. It goes by when the proxy wrote, which heartbeats tell, and not
 // by when a busy generator or a stalled network got round to delivering. The watcher leaves at the first
 // heartbeat that was written over 2 s after its end. What it reads after Linger counts only if a heartbeat
@@ -32,6 +35,7 @@ var (
 	errGap        = errors.New("its proxy had written no heartbeat in time, being silent or blocked")
 	errStreamless = errors.New("it had no stream")
 	errSilence    = errors.New("no heartbeat reached it any more")
+	errUnnoticed  = errors.New("its client had not given up on a silent stream")
 )
 
 type exitKey struct{}
@@ -82,7 +86,7 @@ func (t exitTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	if err == nil && resp.StatusCode == http.StatusOK {
 		e.leaveIfStreamless()
 		e.streaming.Store(true)
-		resp.Body = &exitBody{ReadCloser: resp.Body, exit: e, asked: asked}
+		resp.Body = &exitBody{ReadCloser: resp.Body, exit: e, gaveUp: req.Context().Done(), asked: asked, begun: time.Now()}
 	}
 	return resp, err
 }
@@ -90,8 +94,10 @@ func (t exitTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 // exitBody passes a stream on to the client, as far as it counts.
 type exitBody struct {
 	io.ReadCloser
-	exit  *exit
-	asked time.Time // the stream began no sooner
+	exit   *exit
+	gaveUp <-chan struct{} // closed by the client
+	// The stream began between these two times. The later says what counts, and the earlier when the proxy has had its time.
+	asked, begun time.Time
 
 	held   []byte // read since the end, and not yet passed on
 	passes int    // how much of that counts
@@ -105,7 +111,13 @@ func (b *exitBody) Read(p []byte) (int, error) {
 			b.exit.leave(b.over)
 			return 0, io.EOF
 		}
+		waited := time.Now()
 		n, err := b.ReadCloser.Read(p)
+		b.dateBeginning(p[:n])
+		if time.Since(waited) > longestSilence && b.exit.overdue() && !b.clientGivesUp() {
+			b.over = errUnnoticed
+			continue
+		}
 		if b.exit.end.Load() == nil || n == 0 && !b.exit.overdue() {
 			return n, err
 		}
@@ -121,20 +133,38 @@ func (b *exitBody) Read(p []byte) (int, error) {
 	return n, nil
 }
 
+// dateBeginning takes what has just been read. No heartbeat is read before it is written.
+func (b *exitBody) dateBeginning(read []byte) {
+	for block := range bytes.SplitAfterSeq(read, []byte("\n\n")) {
+		if age, ok := heartbeatAge(block); ok && time.Since(b.begun) < age {
+			b.begun = time.Now().Add(-age)
+		}
+	}
+}
+
+// clientGivesUp waits a little, since a busy generator may have yet to run the client's timer.
+func (b *exitBody) clientGivesUp() bool {
+	select {
+	case <-b.gaveUp:
+		return true
+	case <-time.After(promised):
+		return false
+	}
+}
+
 // judge decides how much of what is held counts, and whether that ends the stream.
 func (b *exitBody) judge() (over error) {
 	length, overdue := 0, b.exit.overdue()
 	for block := range bytes.SplitAfterSeq(b.held, []byte("\n\n")) {
 		length += len(block)
 		age, isHeartbeat := heartbeatAge(block)
-		written := b.asked.Add(age)
-		if isHeartbeat && b.exit.past(written, Linger) {
+		if isHeartbeat && b.exit.past(b.begun.Add(age), Linger) {
 			return errGap
 		}
 		if isHeartbeat || !overdue {
 			b.passes = length
 		}
-		if isHeartbeat && b.exit.past(written, promised) {
+		if isHeartbeat && b.exit.past(b.asked.Add(age), promised) {
 			return errAllRead
 		}
 	}

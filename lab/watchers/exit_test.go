@@ -2,6 +2,7 @@ package watchers
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -122,16 +123,24 @@ func TestAProxyGainsNoTimeByWithholdingHeartbeats(t *testing.T) {
 // From 1.5 s after the last write, nothing reaches the watcher for 4 s. That is longer than its client's patience.
 func TestAStalledNetworkIsToldFromASilentProxy(t *testing.T) {
 	const event = "event: object\ndata: {\"key\":%q,\"version\":%d,\"value\":1}\n\n"
-	for name, proxyWrites := range map[string]bool{"the network stalls": true, "the proxy stalls": false} {
+	for name, c := range map[string]struct {
+		proxyWrites  bool
+		answersAfter time.Duration // the stream's age counts only from then
+	}{
+		"the network stalls":                   {true, 0},
+		"the proxy stalls":                     {false, 0},
+		"the proxy stalls, and had begun late": {false, 2700 * ms},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var written atomic.Pointer[time.Time]
 			since := func(d time.Duration) bool { return written.Load() != nil && time.Since(*written.Load()) >= d }
 			proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				time.Sleep(c.answersAfter)
 				inTransit := fmt.Appendf(nil, event+event, "block", 1, "prices", 1)
 				for began := time.Now(); r.Context().Err() == nil; time.Sleep(50 * ms) {
 					stalled := since(1500*ms) && !since(5500*ms)
-					if stalled && !proxyWrites {
+					if stalled && !c.proxyWrites {
 						continue
 					}
 					if since(1500 * ms) {
@@ -153,10 +162,35 @@ func TestAStalledNetworkIsToldFromASilentProxy(t *testing.T) {
 			crowd.Disperse(t.Context())
 
 			violations := Tally(&crowd.Layout.Workload, []Part{{Notes: crowd.Recorder.Notes()}}, make([]report.Phase, 1))
-			if passes := len(violations) == 0; passes != proxyWrites {
+			if passes := len(violations) == 0; passes != c.proxyWrites {
 				t.Errorf("the violations are %q", violations)
 			}
 		})
+	}
+}
+
+// What comes after the silence was written in time, but the client should have said stale meanwhile.
+func TestAClientThatSitsOutASilenceGainsNothingByIt(t *testing.T) {
+	t.Parallel()
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = http.NewResponseController(w).Flush()
+		time.Sleep(Linger + 500*ms)
+		_, _ = fmt.Fprint(w, "event: object\n\n: 2100\n\n")
+	}))
+	defer proxy.Close()
+	var e exit
+	req, err := http.NewRequestWithContext(e.attach(t.Context()), http.MethodGet, proxy.URL, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	e.endAt(time.Now())
+	resp, err := exitTransport{http.DefaultTransport}.RoundTrip(req)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = resp.Body.Close() }()
+	if got, _ := io.ReadAll(resp.Body); len(got) > 0 {
+		t.Errorf("the client gets %q", got)
 	}
 }
 
