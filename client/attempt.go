@@ -27,7 +27,8 @@ type request struct {
 	body         []byte
 	header       http.Header
 	id           string
-	key          string // by which it may go straight to a holder; "" for none
+	keys         []string // it may go straight to the holder of the first
+	priority     Priority // "" leaves it to the proxy
 	// serial forbids a second attempt while one is under way, and once forbids it
 	// after one whose outcome is unknown.
 	serial, once bool
@@ -37,14 +38,13 @@ type request struct {
 func (r *request) reads() bool { return r.method == http.MethodGet }
 
 // directs reports whether a request goes by the client's guesses of holders.
-func (c *Client) directs(r *request) bool { return c.holders != nil && r.key != "" }
+func (c *Client) directs(r *request) bool { return c.holders != nil && len(r.keys) > 0 }
 
 // result is the end of one attempt: a body, or an error.
 type result struct {
-	proxy      int
-	body       []byte
-	err        *Error
-	retryAfter time.Duration
+	proxy int
+	body  []byte
+	err   *Error
 }
 
 func (c *Client) attempt(ctx context.Context, proxy int, r *request) result {
@@ -91,6 +91,9 @@ func (c *Client) exchange(ctx context.Context, base string, r *request, token st
 	if r.id != "" {
 		req.Header.Set("Idempotency-Key", r.id)
 	}
+	if r.priority != "" {
+		req.Header.Set("Fletch-Priority", string(r.priority))
+	}
 	if c.directs(r) {
 		req.Header.Set("Fletch-Direct", "1")
 	}
@@ -103,7 +106,7 @@ func (c *Client) exchange(ctx context.Context, base string, r *request, token st
 	}
 	defer func() { _ = resp.Body.Close() }()
 	if c.directs(r) {
-		c.holders.Learn(r.key, strings.TrimRight(resp.Header.Get("Fletch-Holder"), "/"))
+		c.holders.Learn(r.keys[0], strings.TrimRight(resp.Header.Get("Fletch-Holder"), "/"))
 	}
 	body, err := io.ReadAll(resp.Body)
 	if err != nil {
@@ -112,8 +115,7 @@ func (c *Client) exchange(ctx context.Context, base string, r *request, token st
 	if resp.StatusCode == http.StatusOK {
 		return result{body: body}
 	}
-	seconds, _ := strconv.Atoi(resp.Header.Get("Retry-After"))
-	return result{err: parseProblem(resp, body), retryAfter: time.Duration(seconds) * time.Second}
+	return result{err: parseProblem(resp, body)}
 }
 
 // parseProblem trusts only an outcome that a proxy has stated. Anything else came
@@ -123,6 +125,7 @@ func parseProblem(resp *http.Response, body []byte) *Error {
 	if json.Unmarshal(body, e) != nil || e.Outcome != Rejected && e.Outcome != Refused && e.Outcome != Unknown {
 		e = &Error{Outcome: Unknown, Detail: fmt.Sprintf("%q is not an answer of Fletch", resp.Status)}
 	}
-	e.Status = resp.StatusCode
+	seconds, _ := strconv.Atoi(resp.Header.Get("Retry-After"))
+	e.Status, e.RetryAfter = resp.StatusCode, time.Duration(seconds)*time.Second
 	return e
 }

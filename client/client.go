@@ -52,6 +52,7 @@ type Config struct {
 type Client struct {
 	proxies    *roster
 	tokens     *tokens
+	throttle   *throttle
 	http       *http.Client
 	timeout    time.Duration
 	hedgeAfter time.Duration
@@ -84,8 +85,9 @@ func New(config Config) (*Client, error) {
 		cache = &holders.Cache{}
 	}
 	return &Client{
-		proxies: newRoster(proxies),
-		tokens:  newTokens(config),
+		proxies:  newRoster(proxies),
+		tokens:   newTokens(config),
+		throttle: newThrottle(),
 		http: &http.Client{
 			Transport:     config.Transport,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"time"
 )
 
 // Outcome says what a failed operation did.
@@ -24,7 +25,8 @@ type Error struct {
 	Outcome Outcome `json:"outcome"`
 	Detail  string  `json:"detail"`
 	// Status and Code are those of the last answer, and zero if none came. The
-	// codes are listed in the API's OpenAPI document.
+	// codes are listed in the API's OpenAPI document. A request that the client has
+	// held back for overload has 429 and "overloaded", as if it had been sent.
 	Status int    `json:"status,omitempty"`
 	Code   string `json:"code,omitempty"`
 	// Faulty is set if the rejection is for an error in the procedure, and not by its reject().
@@ -33,6 +35,8 @@ type Error struct {
 	ID string `json:"id,omitempty"`
 	// Versions has, after a rejection, the version of each of the operation's keys.
 	Versions map[string]uint64 `json:"versions,omitempty"`
+	// RetryAfter, if it is not zero, is how long to wait before trying again. After a 429 it has jitter already.
+	RetryAfter time.Duration `json:"-"`
 
 	cause error
 }

@@ -35,18 +35,9 @@ type Txn struct {
 	Delete []string          `json:"delete,omitempty"`
 }
 
-// firstKey is one of its keys, the same every time, and a written one if it writes.
-func (t Txn) firstKey() string {
-	return first(slices.Sorted(maps.Keys(t.Put)), t.Delete, t.Get, slices.Sorted(maps.Keys(t.If)))
-}
-
-func first(lists ...[]string) string {
-	for _, list := range lists {
-		if len(list) > 0 {
-			return list[0]
-		}
-	}
-	return ""
+// keys has the same order every time, with the written ones first.
+func (t Txn) keys() []string {
+	return slices.Concat(slices.Sorted(maps.Keys(t.Put)), t.Delete, t.Get, slices.Sorted(maps.Keys(t.If)))
 }
 
 // TxnResult is the answer to a Txn.
@@ -62,7 +53,7 @@ type Call struct {
 	Args  any      `json:"args,omitempty"`
 }
 
-func (c Call) firstKey() string { return first(c.Write, c.Read) }
+func (c Call) keys() []string { return slices.Concat(c.Write, c.Read) }
 
 // CallResult is the answer to a Call.
 type CallResult struct {
@@ -74,9 +65,9 @@ type CallResult struct {
 // Option changes one write.
 type Option func(*request)
 
-// about adds the key by which a write may go straight to a holder.
-func about(key string, options []Option) []Option {
-	return append(slices.Clip(options), func(r *request) { r.key = key })
+// about adds the keys of a write.
+func about(options []Option, keys ...string) []Option {
+	return append(slices.Clip(options), func(r *request) { r.keys = keys })
 }
 
 // NewID makes an operation ID. A caller that must survive its own crash stores
@@ -93,6 +84,19 @@ func NewID() string {
 // only of this call's attempts, not of earlier calls with that ID.
 func WithID(id string) Option { return func(r *request) { r.id = id } }
 
+// Priority says which requests an overloaded cluster serves first. A procedure has the
+// one that its module declares, which may be high. A read is Low, and all else is Normal.
+type Priority string
+
+// The priorities that a caller may ask for.
+const (
+	Normal Priority = "normal"
+	Low    Priority = "low"
+)
+
+// WithPriority lowers a write's priority, as for work that can wait. It never raises it.
+func WithPriority(priority Priority) Option { return func(r *request) { r.priority = priority } }
+
 // IfVersion makes a Put or a Delete depend on the key's version, where 0 means
 // absent. Otherwise the write is Rejected.
 func IfVersion(version uint64) Option {
@@ -102,7 +106,7 @@ func IfVersion(version uint64) Option {
 // Get reads an object without moving it. An absent key is no error.
 func (c *Client) Get(ctx context.Context, key string) (Object, error) {
 	var o Object
-	err := c.do(ctx, &request{method: http.MethodGet, path: "/v1/objects/" + url.PathEscape(key), key: key}, &o)
+	err := c.do(ctx, &request{method: http.MethodGet, path: "/v1/objects/" + url.PathEscape(key), keys: []string{key}}, &o)
 	if e, ok := errors.AsType[*Error](err); ok && e.Code == "absent" {
 		return Object{Key: key}, nil
 	}
@@ -113,26 +117,26 @@ func (c *Client) Get(ctx context.Context, key string) (Object, error) {
 // returns its new version.
 func (c *Client) Put(ctx context.Context, key string, value any, options ...Option) (uint64, error) {
 	var o Object
-	err := c.write(ctx, http.MethodPut, "/v1/objects/"+url.PathEscape(key), value, about(key, options), &o)
+	err := c.write(ctx, http.MethodPut, "/v1/objects/"+url.PathEscape(key), value, about(options, key), &o)
 	return o.Version, err
 }
 
 // Delete makes a key absent.
 func (c *Client) Delete(ctx context.Context, key string, options ...Option) error {
-	return c.do(ctx, newWrite(http.MethodDelete, "/v1/objects/"+url.PathEscape(key), nil, about(key, options)), &Object{})
+	return c.do(ctx, newWrite(http.MethodDelete, "/v1/objects/"+url.PathEscape(key), nil, about(options, key)), &Object{})
 }
 
 // Txn runs a transaction. If a condition does not hold, it is Rejected.
 func (c *Client) Txn(ctx context.Context, txn Txn, options ...Option) (TxnResult, error) {
 	var result TxnResult
-	err := c.write(ctx, http.MethodPost, "/v1/txn", txn, about(txn.firstKey(), options), &result)
+	err := c.write(ctx, http.MethodPost, "/v1/txn", txn, about(options, txn.keys()...), &result)
 	return result, err
 }
 
 // Call runs a deployed procedure, named like "module.function".
 func (c *Client) Call(ctx context.Context, procedure string, call Call, options ...Option) (CallResult, error) {
 	var result CallResult
-	err := c.write(ctx, http.MethodPost, "/v1/call/"+url.PathEscape(procedure), call, about(call.firstKey(), options), &result)
+	err := c.write(ctx, http.MethodPost, "/v1/call/"+url.PathEscape(procedure), call, about(options, call.keys()...), &result)
 	return result, err
 }
 

@@ -14,21 +14,40 @@ const (
 	maxUnderWay = 3
 	// An operation returns to a proxy that failed it after a pause, which doubles.
 	firstPause, longestPause = 50 * time.Millisecond, 2 * time.Second
+	// Retry-After is in whole seconds, so clients spread their returns over the second that follows.
+	turnSpread = time.Second
 )
+
+// backoff is how long to wait after a failure. Where Retry-After fits in the time
+// that is left, the jitter leaves half of the rest for the attempt.
+func backoff(pause, retryAfter, left time.Duration) time.Duration {
+	if retryAfter <= 0 {
+		return pause/2 + rand.N(pause/2)
+	}
+	spread := turnSpread
+	if left > retryAfter {
+		spread = min(spread, (left-retryAfter)/2)
+	}
+	return retryAfter + rand.N(spread+1)
+}
 
 // operation is one request on its way to a final answer. All its fields belong
 // to the caller's goroutine; attempts report through results.
 type operation struct {
-	client  *Client
-	request *request
-	results chan result
-	proxies []proxyState
-	holder  string // the URL to try first, if it is one of the client's
+	client    *Client
+	request   *request
+	results   chan result
+	proxies   []proxyState
+	names     []string // by which the throttle knows it
+	deadline  time.Time
+	preferred string // the URL to try first, if it is one of the client's
 
 	underWay int
 	next     time.Time // no attempt starts earlier
-	hold     time.Time // nor before this, which an overloaded object asked for
+	turn     time.Time // nor before this, which a 429 asked for
 	last     *Error
+	// started is set by the first attempt. The throttle holds back no later one, which has its turn or settles a doubt.
+	started bool
 	// uncertain is set for good once an attempt has ended unknown.
 	uncertain bool
 	// hopeless is set once more attempts would get the same answer.
@@ -50,9 +69,12 @@ func (c *Client) do(ctx context.Context, r *request, out any) error {
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	op := operation{client: c, request: r, results: make(chan result, maxUnderWay), proxies: make([]proxyState, len(c.proxies.urls))}
+	op := operation{
+		client: c, request: r, names: namesOf(r), deadline: deadline,
+		results: make(chan result, maxUnderWay), proxies: make([]proxyState, len(c.proxies.urls)),
+	}
 	if c.directs(r) {
-		op.holder = c.holders.Guess(r.key)
+		op.preferred = c.holders.Guess(r.keys[0])
 	}
 	body, failed := op.run(ctx)
 	if failed == nil {
@@ -78,7 +100,7 @@ func decode(body []byte, out any) error {
 }
 
 func (op *operation) run(ctx context.Context) ([]byte, *Error) {
-	for op.underWay > 0 || !op.hopeless && ctx.Err() == nil {
+	for op.underWay > 0 || !op.hopeless && op.turn.Before(op.deadline) && ctx.Err() == nil {
 		// Wait for the attempts, which end with the context: only they know whether they were sent.
 		var done <-chan struct{}
 		var again <-chan time.Time
@@ -87,6 +109,7 @@ func (op *operation) run(ctx context.Context) ([]byte, *Error) {
 		}
 		select {
 		case r := <-op.results:
+			op.client.throttle.learn(op.names, r.err)
 			if r.err == nil || r.err.Outcome == Rejected {
 				return r.body, r.err
 			}
@@ -106,16 +129,24 @@ func (op *operation) advance(ctx context.Context) <-chan time.Time {
 	if op.hopeless || op.request.serial && op.underWay > 0 {
 		return nil
 	}
-	if wait := max(time.Until(op.next), time.Until(op.hold)); wait > 0 {
+	if wait := max(time.Until(op.next), time.Until(op.turn)); wait > 0 {
 		return time.After(wait)
+	}
+	if !op.started {
+		if refusal := op.client.throttle.holdsBack(op.names); refusal != nil {
+			op.last = refusal
+			op.turn = time.Now().Add(backoff(firstPause, refusal.RetryAfter, time.Until(op.deadline)))
+			return time.After(0)
+		}
 	}
 	op.avoidSilent()
 	now := time.Now()
-	proxy, ok := op.client.proxies.choose(op.holder, func(i int) bool { return !op.proxies[i].busy && !op.proxies[i].notBefore.After(now) })
+	proxy, ok := op.client.proxies.choose(op.preferred, func(i int) bool { return !op.proxies[i].busy && !op.proxies[i].notBefore.After(now) })
 	if !ok || op.underWay == maxUnderWay {
 		return time.After(firstPause / 2)
 	}
 	op.proxies[proxy].busy = true
+	op.started = true
 	op.underWay++
 	op.next = now.Add(op.client.hedgeAfter)
 	go func() { op.results <- op.client.attempt(ctx, proxy, op.request) }()
@@ -141,15 +172,17 @@ func (op *operation) failed(ctx context.Context, r result) {
 	p := &op.proxies[r.proxy]
 	p.busy = false
 	p.pause = min(max(2*p.pause, firstPause), longestPause)
-	p.notBefore = now.Add(max(r.retryAfter, p.pause/2) + rand.N(p.pause/2))
+	p.notBefore = now.Add(backoff(p.pause, r.err.RetryAfter, op.deadline.Sub(now)))
 	op.next = now
 	switch {
 	case cutShort:
 	case permanent(r.err), op.request.once && op.uncertain:
 		op.hopeless = true
 	case r.err.Status == http.StatusTooManyRequests:
-		// The object is overloaded, not the proxy: going elsewhere would add to it.
-		op.hold = p.notBefore
+		// This proxy has given the operation a turn. Coming sooner or going elsewhere would add to the load.
+		if p.notBefore.After(op.turn) {
+			op.turn, op.preferred = p.notBefore, op.client.proxies.urls[r.proxy]
+		}
 	default:
 		op.client.proxies.avoid(r.proxy)
 	}
@@ -165,6 +198,7 @@ func (op *operation) finalError(ctx context.Context) *Error {
 		return failure(Refused, context.Cause(ctx))
 	}
 	e := op.last
+	e.RetryAfter = max(e.RetryAfter, time.Until(op.turn))
 	if e.cause == nil && !op.hopeless {
 		e.cause = context.Cause(ctx)
 	}

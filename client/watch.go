@@ -127,11 +127,11 @@ func (w *watch) run(ctx context.Context) *Error {
 			pause = firstPause
 		}
 		if len(w.client.proxies.urls) > 1 && end.err.Status != http.StatusTooManyRequests {
-			end.retryAfter = 0 // it speaks for that proxy alone
+			end.err.RetryAfter = 0 // it speaks for that proxy alone
 		}
 		select {
 		case <-ctx.Done():
-		case <-time.After(max(end.retryAfter, pause/2) + rand.N(pause/2)):
+		case <-time.After(backoff(pause, end.err.RetryAfter, 0)):
 		}
 	}
 	return nil
@@ -155,8 +155,7 @@ func (w *watch) follow(ctx context.Context, base, token string) result {
 	defer func() { _ = resp.Body.Close() }()
 	if resp.StatusCode != http.StatusOK {
 		body, _ := io.ReadAll(resp.Body)
-		seconds, _ := strconv.Atoi(resp.Header.Get("Retry-After"))
-		return result{err: parseProblem(resp, body), retryAfter: time.Duration(seconds) * time.Second}
+		return result{err: parseProblem(resp, body)}
 	}
 	silence.Stop()
 	return result{err: failure(Refused, w.read(timedReader{resp.Body, silence}))}

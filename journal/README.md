@@ -71,6 +71,7 @@ These three were written after the fact.
 | [settled](settled.md) | when an operator may take the next proxy down |
 | [storefront](storefront.md) | a shop with no backend: one account for each person, payments that repeat, and shoppers' wrong clocks |
 | [client-retries](client-retries.md) | when a client may say "refused" |
+| [clients-under-overload](clients-under-overload.md) | waiting for a turn, and holding back only what would be refused |
 
 ## Surviving strangers and bad code
 | | |

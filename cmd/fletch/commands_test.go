@@ -122,6 +122,17 @@ func TestFailuresHaveHints(t *testing.T) {
 }
 
 // An unset variable in a script must not make a token for every key.
+func TestAnOverloadedCommandSaysWhenToTryAgain(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Retry-After", "20")
+		w.WriteHeader(http.StatusTooManyRequests)
+		_, _ = w.Write([]byte(`{"outcome":"refused","code":"overloaded","detail":"at priority ` + r.Header.Get("Fletch-Priority") + `"}`))
+	}))
+	defer server.Close()
+	t.Setenv("FLETCH_TOKEN", "t")
+	expectRun(t, "", []string{"put", "k", "1", "--priority", "low", "--url", server.URL}, 1, "at priority low; try again in 2")
+}
+
 func TestAnEmptyPrefixMakesNoToken(t *testing.T) {
 	strandedCluster(t)
 	expectRun(t, "", []string{"token", "create", "till", "--scope", "write", "--prefix", ""}, 1, "--prefix is empty")

@@ -42,12 +42,13 @@ func newGet() *cobra.Command {
 // addWriteFlags adds --id, and --if-version if asked. What it returns reads them.
 func addWriteFlags(cmd *cobra.Command, conditional bool) func() []client.Option {
 	id := cmd.Flags().String("id", "", "the operation `ID` of an earlier try, to get its outcome again")
+	priority := cmd.Flags().String("priority", "", "lower the priority under overload to this `level`: normal or low")
 	var version *uint64
 	if conditional {
 		version = cmd.Flags().Uint64("if-version", 0, "only if the key has this `version`; 0 is absent")
 	}
 	return func() []client.Option {
-		options := []client.Option{client.WithID(*id)}
+		options := []client.Option{client.WithID(*id), client.WithPriority(client.Priority(*priority))}
 		if cmd.Flags().Changed("if-version") {
 			options = append(options, client.IfVersion(*version))
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -60,6 +61,9 @@ func (p *printer) failure(err error) error {
 	}
 	if p.asJSON {
 		_ = p.print(e, nil)
+	}
+	if e.RetryAfter > 0 {
+		err = fmt.Errorf("%w; try again in %.0f s", err, math.Ceil(e.RetryAfter.Seconds()))
 	}
 	if hint := hintFor(e); hint != "" {
 		return hinted(err, hint)

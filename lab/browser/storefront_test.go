@@ -130,10 +130,10 @@ const preamble = `{
 	}).observe(document, { childList: true, subtree: true });
 }`
 
-// signIn opens a browser whose clock is wrong by so much.
-func (s *storefront) signIn(name, region string, wrongBy time.Duration) shopper {
+// signIn opens a browser whose clock is wrong by so much, and which runs some scripts before the page's.
+func (s *storefront) signIn(name, region string, wrongBy time.Duration, scripts ...string) shopper {
 	b := shopper{openTab(s.t, s.url)}
-	script := fmt.Sprintf(preamble, wrongBy.Milliseconds())
+	script := fmt.Sprintf(preamble, wrongBy.Milliseconds()) + strings.Join(scripts, "")
 	_, err := chromedp.Call(b.ctx, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: script})
 	check(s.t, err)
 	b.await("regions.length > 0")
@@ -173,6 +173,27 @@ func (b shopper) pay(manner string) {
 	b.t.Helper()
 	b.await(fmt.Sprintf("document.querySelector('[name=manner]').value = %q", manner))
 	b.click("button")
+}
+
+// refuseOnce gives the first of each request a turn that is beyond the client's timeout, and cuts the page's wait for it short.
+const refuseOnce = `{
+	const [send, later, refused] = [fetch, setTimeout, new Set()];
+	window.setTimeout = (then, ms) => later(then, ms >= 100000 ? 0 : ms);
+	window.fetch = async (url, init) => {
+		if (!/v1.(call|objects)/.test(url) || refused.has(url)) return send(url, init);
+		refused.add(url);
+		return new Response('{"outcome":"refused","code":"overloaded"}', { status: 429, headers: { "Retry-After": "100" } });
+	};
+}`
+
+func TestStorefrontOpensUnderOverloadAndSaysWhenToTryAgain(t *testing.T) {
+	findBrowser(t)
+	ann := startStorefront(t).signIn("ann", "osaka", 0, refuseOnce)
+	ann.isTold("This page will try again in 10")
+	ann.awaitCount(seat("B5")+".free[aria-disabled=false]", 1)
+	ann.click(seat("B5"))
+	ann.isTold("Please try again in 10")
+	ann.hold("B5")
 }
 
 func TestStorefrontInTwoBrowsersWhileAProxyDies(t *testing.T) {

@@ -4,7 +4,7 @@ import ssl
 import uuid
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
-from typing import Any, Self
+from typing import Any, Literal, Self
 from urllib.parse import quote, urlencode
 
 from . import _clock
@@ -12,8 +12,11 @@ from ._errors import Refused, Unknown
 from ._json import decode
 from ._operation import Operation, Request
 from ._proxies import Proxy
+from ._throttle import Throttle
 from ._tokens import Tokens
 from ._watch import Watch
+
+Priority = Literal["normal", "low"]
 
 
 def new_id() -> str:
@@ -59,7 +62,8 @@ class Client:
     operation in seconds, retries included. After `hedge_after` seconds of silence the next proxy is tried as well.
 
     A write takes an `id`. The same write with the same ID gets the first outcome again, and Refused
-    then speaks only of this call's attempts.
+    then speaks only of this call's attempts. Its `priority` lowers the one that it has under overload, and
+    never raises it. A procedure has the one that its module declares. A read is low, and all else is normal.
     """
 
     def __init__(
@@ -70,6 +74,7 @@ class Client:
         if not self._proxies:
             raise ValueError("a client needs the URL of at least one proxy")
         self._tokens = Tokens(token)
+        self._throttle = Throttle()
         self._timeout = timeout
         self._hedge_after = hedge_after
 
@@ -87,36 +92,43 @@ class Client:
     def get(self, key: str, *, timeout: float | None = None) -> Object:
         """Reads an object without moving it. An absent key is no error."""
         try:
-            return _object(self._read(_path("objects", key), timeout))
+            return _object(self._run(Request("GET", _path("objects", key), keys=[key]), timeout))
         except Refused as error:
             if error.code == "absent":
                 return Object(key)
             raise
 
-    def put(self, key: str, value: Any, *, if_version: int | None = None, id: str | None = None, timeout: float | None = None) -> int:
+    def put(
+        self, key: str, value: Any, *, if_version: int | None = None,
+        id: str | None = None, priority: Priority | None = None, timeout: float | None = None,
+    ) -> int:
         """Gives a key a value, and returns its new version. It is Rejected unless the key has `if_version`, where 0 means absent."""
-        return int(self._write("PUT", _path("objects", key), _encode(value), id, timeout, if_version)["version"])
+        return int(self._write("PUT", _path("objects", key), _encode(value), [key], id, priority, timeout, if_version)["version"])
 
-    def delete(self, key: str, *, if_version: int | None = None, id: str | None = None, timeout: float | None = None) -> None:
+    def delete(
+        self, key: str, *, if_version: int | None = None,
+        id: str | None = None, priority: Priority | None = None, timeout: float | None = None,
+    ) -> None:
         """Makes a key absent."""
-        self._write("DELETE", _path("objects", key), None, id, timeout, if_version)
+        self._write("DELETE", _path("objects", key), None, [key], id, priority, timeout, if_version)
 
     def txn(
         self, *, if_versions: Mapping[str, int] | None = None, get: Iterable[str] = (), put: Mapping[str, Any] | None = None,
-        delete: Iterable[str] = (), id: str | None = None, timeout: float | None = None,
+        delete: Iterable[str] = (), id: str | None = None, priority: Priority | None = None, timeout: float | None = None,
     ) -> TxnResult:
         """Reads and writes up to 16 keys atomically. It is Rejected unless the keys have `if_versions`."""
         body = {"if": dict(if_versions or {}), "get": _list(get), "put": dict(put or {}), "delete": _list(delete)}
-        answer = self._write("POST", "/v1/txn", _encode(body), id, timeout)
+        keys = [*body["put"], *body["delete"], *body["get"], *body["if"]]
+        answer = self._write("POST", "/v1/txn", _encode(body), keys, id, priority, timeout)
         return TxnResult({key: _object({**state, "key": key}) for key, state in answer["objects"].items()}, answer["versions"])
 
     def call(
         self, procedure: str, *, write: Iterable[str] = (), read: Iterable[str] = (), args: Any = None,
-        id: str | None = None, timeout: float | None = None,
+        id: str | None = None, priority: Priority | None = None, timeout: float | None = None,
     ) -> CallResult:
         """Runs a deployed procedure, named like "module.function". It gets its objects in the order `write` then `read`."""
         body = {"write": _list(write), "read": _list(read), "args": args}
-        answer = self._write("POST", _path("call", procedure), _encode(body), id, timeout)
+        answer = self._write("POST", _path("call", procedure), _encode(body), body["write"] + body["read"], id, priority, timeout)
         return CallResult(answer["result"], answer["versions"], answer.get("follow_ups", []))
 
     def watch(self, keys: Iterable[str]) -> Watch:
@@ -186,15 +198,20 @@ class Client:
     def _read(self, path: str, timeout: float | None) -> Any:
         return self._run(Request("GET", path), timeout)
 
-    def _write(self, method: str, path: str, body: bytes | None, id: str | None, timeout: float | None, if_version: int | None = None) -> Any:
+    def _write(
+        self, method: str, path: str, body: bytes | None, keys: list[str],
+        id: str | None, priority: Priority | None, timeout: float | None, if_version: int | None = None,
+    ) -> Any:
         headers = {"Idempotency-Key": new_id() if id is None else str(uuid.UUID(id)), "Content-Type": "application/json"}
         if if_version is not None:
             headers["If-Match"] = f'"{if_version:d}"'
-        return self._run(Request(method, path, body, headers), timeout)
+        if priority is not None:
+            headers["Fletch-Priority"] = priority
+        return self._run(Request(method, path, body, headers, keys=keys), timeout)
 
     def _run(self, request: Request, timeout: float | None) -> Any:
         timeout = self._timeout if timeout is None else timeout
-        body = Operation(self._proxies, self._tokens, request, timeout, self._hedge_after).run()
+        body = Operation(self._proxies, self._tokens, self._throttle, request, timeout, self._hedge_after).run()
         try:
             return decode(body)
         except ValueError as cause:

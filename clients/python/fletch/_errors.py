@@ -6,14 +6,16 @@ class FletchError(Exception):
     """The failure of an operation.
 
     `status` and `code` are those of the last answer, and None if none came. `id` is the operation ID of
-    a write. After a rejection, `versions` has the version of each of the operation's keys.
+    a write. After a rejection, `versions` has the version of each of the operation's keys. `retry_after`, if it
+    is not 0, is how many seconds to wait before trying again. After a 429 it has jitter already. A request
+    that the client has held back for overload has 429 and "overloaded", as if it had been sent.
     """
 
     outcome: str
 
     def __init__(
         self, detail: str, status: int | None = None, code: str | None = None,
-        id: str | None = None, versions: dict[str, int] | None = None,
+        id: str | None = None, versions: dict[str, int] | None = None, retry_after: float = 0,
     ):
         super().__init__(detail)
         self.detail = detail
@@ -21,6 +23,7 @@ class FletchError(Exception):
         self.code = code
         self.id = id
         self.versions = versions or {}
+        self.retry_after = retry_after
 
 
 class Rejected(FletchError):
@@ -89,6 +92,6 @@ class Failure:
         return self.code is not None and (self.status or 0) < 500 and self.status not in (408, 429)
 
     def error(self, id: str | None = None) -> FletchError:
-        error = self.kind(self.detail, self.status, self.code, id, self.versions)
+        error = self.kind(self.detail, self.status, self.code, id, self.versions, self.retry_after)
         error.__cause__ = self.cause
         return error

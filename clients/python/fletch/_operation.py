@@ -1,4 +1,5 @@
 import http.client
+import math
 import queue
 import random
 import threading
@@ -8,6 +9,7 @@ from dataclasses import dataclass, field, replace
 from . import _clock
 from ._errors import Failure, FletchError, Refused, Unknown
 from ._proxies import Line, Proxy, choose
+from ._throttle import TURN_SPREAD, Throttle, names_of
 from ._tokens import Tokens
 
 MAX_UNDER_WAY = 3  # attempts of one operation that are open at once
@@ -19,8 +21,12 @@ GRACE = 2.0  # the time allowed for that proxy's answer to travel
 NETWORK_ERRORS = (OSError, http.client.HTTPException)
 
 
-def jitter(pause: float, at_least: float) -> float:
-    return max(at_least, pause / 2) + random.uniform(0, pause / 2)
+def backoff(pause: float, retry_after: float, left: float = math.inf) -> float:
+    """How long to wait after a failure. Where Retry-After fits in the time that is left, the jitter leaves half of the rest for the attempt."""
+    if retry_after <= 0:
+        return random.uniform(pause / 2, pause)
+    spread = min(TURN_SPREAD, (left - retry_after) / 2) if left > retry_after else TURN_SPREAD
+    return retry_after + random.uniform(0, spread)
 
 
 @dataclass(frozen=True)
@@ -32,11 +38,17 @@ class Request:
     body: bytes | None = None
     headers: dict[str, str] = field(default_factory=dict)
     serial: bool = False  # forbids a second attempt while one is under way
+    keys: list[str] = field(default_factory=list)
 
     @property
     def reads(self) -> bool:
         """Whether it only reads, so that its outcome is never unknown."""
         return self.method == "GET"
+
+    @property
+    def action(self) -> str:
+        """What it does to its keys, and at which priority."""
+        return f"{self.path if self.method == 'POST' else self.method} {self.headers.get('Fletch-Priority', '')}"
 
 
 def attempt(proxy: Proxy, request: Request, token: str, deadline: float, line: Line) -> bytes | Failure:
@@ -76,9 +88,11 @@ class Operation:
     through a queue. Once run() has returned, no attempt begins to send.
     """
 
-    def __init__(self, proxies: list[Proxy], tokens: Tokens, request: Request, timeout: float, hedge_after: float):
+    def __init__(self, proxies: list[Proxy], tokens: Tokens, throttle: Throttle, request: Request, timeout: float, hedge_after: float):
         self._proxies = proxies
         self._tokens = tokens
+        self._throttle = throttle
+        self._names = names_of(request.action, request.keys)
         self._request = request
         self._hedge_after = hedge_after
         self._deadline = time.monotonic() + timeout
@@ -88,7 +102,9 @@ class Operation:
         self._pause = dict.fromkeys(proxies, 0.0)
         self._not_before = dict.fromkeys(proxies, 0.0)
         self._next = 0.0  # no attempt starts earlier
-        self._hold = 0.0  # nor before this, which an overloaded object asked for
+        self._turn = 0.0  # nor before this, which a 429 asked for
+        self._preferred: Proxy | None = None
+        self._started = False  # Set by the first attempt. The throttle holds back no later one, which has its turn or settles a doubt.
         self._last = Failure(Refused, "no proxy answered in time")
         self._uncertain = False  # set for good once an attempt has ended unknown
         self._hopeless = False  # set once more attempts would get the same answer
@@ -107,13 +123,14 @@ class Operation:
         # A refusal waits for the attempts that are still under way, since one of them may succeed.
         while not self._hopeless or self._under_way and not self._request.reads:
             now = time.monotonic()
-            if now >= self._deadline:
+            if now >= self._deadline or self._turn >= self._deadline and not self._under_way:
                 break
             try:
                 proxy, end = self._results.get(timeout=min(self._advance(now), self._deadline) - now)
             except queue.Empty:
                 continue
             del self._under_way[proxy]
+            self._throttle.learn(self._names, end, time.monotonic())
             if isinstance(end, bytes):
                 return end
             if end.kind.outcome == "rejected":
@@ -125,14 +142,21 @@ class Operation:
         """Starts an attempt if one is due, and returns when to look again."""
         if self._hopeless or self._request.serial and self._under_way:
             return self._deadline
-        due = max(self._next, self._hold)
+        due = max(self._next, self._turn)
         if due > now:
             return due
+        refusal = None if self._started else self._throttle.holds_back(self._names, now)
+        if refusal:
+            self._last = refusal
+            self._turn = now + backoff(FIRST_PAUSE, refusal.retry_after, self._deadline - now)
+            return now
         for silent in self._under_way:
             silent.avoid()
-        proxy = choose(self._proxies, lambda p: p not in self._under_way and self._not_before[p] <= now)
+        in_order = sorted(self._proxies, key=lambda p: p is not self._preferred)
+        proxy = choose(in_order, lambda p: p not in self._under_way and self._not_before[p] <= now)
         if proxy is None or len(self._under_way) == MAX_UNDER_WAY:
             return now + FIRST_PAUSE / 2
+        self._started = True
         self._under_way[proxy] = Line()
         self._next = now + self._hedge_after
         threading.Thread(target=self._attempt, args=(proxy, self._under_way[proxy]), name="fletch", daemon=True).start()
@@ -148,19 +172,20 @@ class Operation:
         if not self._hopeless:
             self._last = failure
         self._pause[proxy] = min(max(2 * self._pause[proxy], FIRST_PAUSE), LONGEST_PAUSE)
-        self._not_before[proxy] = now + jitter(self._pause[proxy], failure.retry_after)
+        self._not_before[proxy] = now + backoff(self._pause[proxy], failure.retry_after, self._deadline - now)
         self._next = now
         if failure.permanent:
             self._hopeless = True
         elif failure.status == 429:
-            # The object is overloaded, not the proxy: going elsewhere would add to it.
-            self._hold = self._not_before[proxy]
+            # This proxy has given the operation a turn. Coming sooner or going elsewhere would add to the load.
+            if self._not_before[proxy] > self._turn:
+                self._turn, self._preferred = self._not_before[proxy], proxy
         else:
             proxy.avoid()
 
     def _final_error(self) -> FletchError:
         """Must follow the cutting of all lines, after which it is known which have been used."""
-        failure = self._last
+        failure = replace(self._last, retry_after=max(self._last.retry_after, self._turn - time.monotonic()))
         uncertain = self._uncertain or any(line.used for line in self._under_way.values())
         if self._request.reads:
             failure = replace(failure, kind=Refused)

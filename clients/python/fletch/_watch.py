@@ -10,7 +10,7 @@ from urllib.parse import urlencode
 from . import _clock
 from ._errors import Failure, Refused
 from ._json import decode
-from ._operation import FIRST_PAUSE, LONGEST_PAUSE, NETWORK_ERRORS, jitter
+from ._operation import FIRST_PAUSE, LONGEST_PAUSE, NETWORK_ERRORS, backoff
 from ._proxies import Line, Proxy, choose
 from ._tokens import Tokens
 
@@ -98,7 +98,7 @@ class Watch:
             if time.monotonic() - opened > SILENCE:
                 pause = FIRST_PAUSE
             speaks_for_all = len(self._proxies) == 1 or failure.status == 429
-            self._closed.wait(jitter(pause, failure.retry_after if speaks_for_all else 0))
+            self._closed.wait(backoff(pause, failure.retry_after if speaks_for_all else 0))
             pause = min(2 * pause, LONGEST_PAUSE)
 
     def _follow(self, proxy: Proxy) -> Generator[Event, None, Failure]:

@@ -13,13 +13,14 @@ export interface Request {
   path: string;
   headers: Headers;
   body?: string;
+  keys?: string[];
   /** Forbids a second attempt while one is under way. */
   serial?: boolean;
   /** Set if it goes by guesses of holders: the URL to try first, and who hears what an answer names. */
   direct?: { guess: string; learn(holder: string): void };
 }
 
-export type Result = { body: string } | { problem: Problem; retryAfterMs: number };
+export type Result = { body: string } | { problem: Problem };
 
 /**
  * Sends a request to one proxy, and once more if that refuses the token and there is a newer one.
@@ -33,7 +34,7 @@ export async function attempt(base: string, request: Request, tokens: Tokens, le
     const fresh = await tokens.get(stop, token);
     return fresh === token ? result : await attemptWith(base, request, fresh, leftMs, stop);
   } catch (cause) {
-    return { problem: noToken(cause), retryAfterMs: 0 };
+    return { problem: noToken(cause) };
   }
 }
 
@@ -54,11 +55,10 @@ async function attemptWith(base: string, request: Request, token: string, leftMs
     request.direct?.learn(response.headers.get("Fletch-Holder")?.replace(/\/+$/, "") ?? "");
     const text = await response.text();
     if (response.status === 200) return { body: text };
-    const retryAfterMs = 1000 * (Number(response.headers.get("Retry-After")) || 0);
-    return { problem: parseProblem(response.status, text), retryAfterMs };
+    return { problem: parseProblem(response, text) };
   } catch (error) {
     const cause = error instanceof TypeError && error.cause ? error.cause : error;
-    return { problem: { outcome: neverLeft(cause) ? "refused" : "unknown", detail: String(cause), cause }, retryAfterMs: 0 };
+    return { problem: { outcome: neverLeft(cause) ? "refused" : "unknown", detail: String(cause), cause } };
   } finally {
     clearTimeout(timer);
     stop.removeEventListener("abort", abort);
@@ -76,12 +76,13 @@ function neverLeft(cause: unknown): boolean {
  * Trusts only an outcome that a proxy has stated. Anything else came from
  * something in between, which may have passed the request on.
  */
-export function parseProblem(status: number, text: string): Problem {
+export function parseProblem({ status, headers }: Response, text: string): Problem {
+  const retryAfterMs = 1000 * (Number(headers.get("Retry-After")) || 0);
   try {
     const { outcome, detail, code, versions, error } = JSON.parse(text);
-    if (["rejected", "refused", "unknown"].includes(outcome)) return { outcome, detail, code, versions, status, faulty: error === true };
+    if (["rejected", "refused", "unknown"].includes(outcome)) return { outcome, detail, code, versions, status, retryAfterMs, faulty: error === true };
   } catch {
     // not a problem document
   }
-  return { outcome: "unknown", detail: `this ${status} is not an answer of Fletch`, status };
+  return { outcome: "unknown", detail: `this ${status} is not an answer of Fletch`, status, retryAfterMs };
 }

@@ -14,6 +14,7 @@ export interface Problem {
   code?: string;
   versions?: Record<string, number>;
   faulty?: boolean;
+  retryAfterMs?: number;
   cause?: unknown;
 }
 
@@ -22,7 +23,7 @@ export class FletchError extends Error {
   override readonly name = "FletchError";
   readonly outcome: Outcome;
   readonly detail: string;
-  /** The HTTP status of the last answer, if one came. */
+  /** The HTTP status of the last answer, if one came. A request that the client has held back for overload has 429, as if it had been sent. */
   readonly status?: number;
   /** Its code, as the API's OpenAPI document lists them. */
   readonly code?: string;
@@ -32,6 +33,8 @@ export class FletchError extends Error {
   readonly faulty: boolean;
   /** The operation ID of a write. */
   readonly id?: string;
+  /** If it is not 0, how long to wait before trying again. After a 429 it has jitter already. */
+  readonly retryAfterMs: number;
 
   constructor(problem: Problem, id?: string) {
     super(`${problem.outcome}${problem.faulty ? " for an error in the procedure" : ""}: ${problem.detail}`, { cause: problem.cause });
@@ -42,5 +45,6 @@ export class FletchError extends Error {
     this.versions = problem.versions;
     this.faulty = problem.faulty ?? false;
     this.id = id;
+    this.retryAfterMs = problem.retryAfterMs ?? 0;
   }
 }

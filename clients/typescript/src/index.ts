@@ -14,6 +14,7 @@ import { FletchError } from "./error.js";
 import type { CallContext, Endpoint, FollowUpCounts, FollowUpOutcome, FollowUpState, ListedFollowUp } from "./followups.js";
 import { Holders } from "./holders.js";
 import { Operation, type Proxy } from "./operation.js";
+import { Throttle } from "./throttle.js";
 import { Tokens, type TokenSource } from "./token.js";
 import { Watch, type WatchEvent } from "./watch.js";
 
@@ -54,6 +55,11 @@ export interface WriteOptions extends Options {
    * again. "Refused" then speaks only of this call's attempts.
    */
   id?: string;
+  /**
+   * Lowers the priority under overload, as for work that can wait. It never raises it. A procedure has
+   * the one that its module declares, which may be high. A read is low, and all else is normal.
+   */
+  priority?: "normal" | "low";
 }
 
 export interface ConditionalOptions extends WriteOptions {
@@ -143,6 +149,7 @@ export class Client {
   readonly #proxies: Proxy[];
   readonly #tokens: Tokens;
   readonly #holders = new Holders();
+  readonly #throttle = new Throttle();
 
   constructor(config: Config) {
     if (config.urls.length === 0) throw new TypeError("a client needs the URL of at least one proxy");
@@ -154,7 +161,7 @@ export class Client {
   /** Reads an object without moving it. An absent key gives undefined. */
   async get<T = unknown>(key: string, options: Options = {}): Promise<Stored<T> | undefined> {
     try {
-      return await this.#read(keyPath("objects", key), options, key);
+      return await this.#read(keyPath("objects", key), options, [key]);
     } catch (error) {
       if (error instanceof FletchError && error.code === "absent") return undefined;
       throw error;
@@ -163,22 +170,22 @@ export class Client {
 
   /** Gives a key a value, and returns its new version. */
   async put(key: string, value: unknown, options: ConditionalOptions = {}): Promise<number> {
-    return (await this.#write<Stored>("PUT", keyPath("objects", key), value, options, key)).version;
+    return (await this.#write<Stored>("PUT", keyPath("objects", key), value, options, [key])).version;
   }
 
   async delete(key: string, options: ConditionalOptions = {}): Promise<void> {
-    await this.#write("DELETE", keyPath("objects", key), undefined, options, key);
+    await this.#write("DELETE", keyPath("objects", key), undefined, options, [key]);
   }
 
   /** Reads and writes up to 16 keys atomically. If a condition does not hold, it is rejected. */
   txn(txn: Txn, options: WriteOptions = {}): Promise<TxnResult> {
-    const [key] = [...Object.keys(txn.put ?? {}), ...(txn.delete ?? []), ...(txn.get ?? []), ...Object.keys(txn.if ?? {})];
-    return this.#write("POST", "/v1/txn", txn, options, key);
+    const keys = [...Object.keys(txn.put ?? {}), ...(txn.delete ?? []), ...(txn.get ?? []), ...Object.keys(txn.if ?? {})];
+    return this.#write("POST", "/v1/txn", txn, options, keys);
   }
 
   /** Runs a deployed procedure, named like "module.function". */
   call<T = unknown>(procedure: string, call: Call, options: WriteOptions = {}): Promise<CallResult<T>> {
-    return this.#write("POST", `/v1/call/${encodeURIComponent(procedure)}`, call, options, call.write?.[0] ?? call.read?.[0]);
+    return this.#write("POST", `/v1/call/${encodeURIComponent(procedure)}`, call, options, [...(call.write ?? []), ...(call.read ?? [])]);
   }
 
   /**
@@ -304,14 +311,15 @@ export class Client {
     await this.#run({ method: "DELETE", path: `/v1/endpoints/${encodeURIComponent(name)}`, headers: new Headers(), serial: true }, options);
   }
 
-  #read<T>(path: string, options: Options, key?: string): Promise<T> {
-    return this.#run({ method: "GET", path, headers: new Headers(), direct: this.#direct(key) }, options);
+  #read<T>(path: string, options: Options, keys: string[] = []): Promise<T> {
+    return this.#run({ method: "GET", path, headers: new Headers(), keys, direct: this.#direct(keys[0]) }, options);
   }
 
-  async #write<T>(method: Request["method"], path: string, body: unknown, options: ConditionalOptions, key?: string): Promise<T> {
+  async #write<T>(method: Request["method"], path: string, body: unknown, options: ConditionalOptions, keys: string[] = []): Promise<T> {
     const headers = new Headers({ "Idempotency-Key": options.id ?? newId(), "Content-Type": "application/json" });
     if (options.ifVersion !== undefined) headers.set("If-Match", `"${options.ifVersion}"`);
-    return this.#run({ method, path, headers, body: stringify(body), direct: this.#direct(key) }, options);
+    if (options.priority) headers.set("Fletch-Priority", options.priority);
+    return this.#run({ method, path, headers, body: stringify(body), keys, direct: this.#direct(keys[0]) }, options);
   }
 
   #direct(key?: string): Request["direct"] {
@@ -320,7 +328,7 @@ export class Client {
   }
 
   async #run<T>(request: Request, options: Options): Promise<T> {
-    const body = await new Operation(this.#proxies, request, this.#tokens, {
+    const body = await new Operation(this.#proxies, request, this.#tokens, this.#throttle, {
       timeoutMs: options.timeoutMs ?? this.#config.timeoutMs ?? 30_000,
       hedgeAfterMs: this.#config.hedgeAfterMs ?? 1_000,
       signal: options.signal,

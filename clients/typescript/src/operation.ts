@@ -1,5 +1,6 @@
 import { attempt, type Request, type Result } from "./attempt.js";
 import { FletchError, type Problem } from "./error.js";
+import { namesOf, turnSpreadMs, type Throttle } from "./throttle.js";
 import type { Tokens } from "./token.js";
 
 /** How long a proxy that failed or fell silent comes last. */
@@ -9,6 +10,13 @@ const maxUnderWay = 3;
 /** An operation returns to a proxy that failed it after a pause, which doubles. */
 const firstPauseMs = 50;
 const longestPauseMs = 2_000;
+
+/** How long to wait after a failure. Where Retry-After fits in the time that is left, the jitter leaves half of the rest for the attempt. */
+export function backoff(pauseMs: number, retryAfterMs = 0, leftMs = Infinity): number {
+  if (retryAfterMs <= 0) return ((1 + Math.random()) * pauseMs) / 2;
+  const spreadMs = leftMs > retryAfterMs ? Math.min(turnSpreadMs, (leftMs - retryAfterMs) / 2) : turnSpreadMs;
+  return retryAfterMs + Math.random() * spreadMs;
+}
 
 /** A proxy as all operations of a client know it, so that only the first pays for finding it dead. */
 export interface Proxy {
@@ -34,6 +42,9 @@ export interface Limits {
 export class Operation {
   readonly #request: Request;
   readonly #tokens: Tokens;
+  readonly #throttle: Throttle;
+  /** By which the throttle knows it. */
+  readonly #names: string[];
   readonly #limits: Limits;
   readonly #standings: Standing[];
   readonly #deadline: number;
@@ -42,17 +53,24 @@ export class Operation {
   #wake = () => {};
 
   #underWay = 0;
-  /** No attempt starts before this, nor before the hold that an overloaded object asked for. */
+  /** No attempt starts before this, nor before the turn that a 429 gave. */
   #next = 0;
-  #hold = 0;
+  #turn = 0;
+  /** The URL to try first. */
+  #preferred?: string;
+  /** Set by the first attempt. The throttle holds back no later one, which has its turn or settles a doubt. */
+  #started = false;
   #last?: Problem;
   /** Set for good once an attempt has ended unknown. */
   #uncertain = false;
   /** Set once more attempts would get the same answer. */
   #hopeless = false;
 
-  constructor(proxies: Proxy[], request: Request, tokens: Tokens, limits: Limits) {
+  constructor(proxies: Proxy[], request: Request, tokens: Tokens, throttle: Throttle, limits: Limits) {
     this.#tokens = tokens;
+    this.#throttle = throttle;
+    this.#names = namesOf(request);
+    this.#preferred = request.direct?.guess;
     this.#request = request;
     this.#limits = limits;
     this.#standings = proxies.map((proxy) => ({ proxy, busy: false, pauseMs: 0, notBefore: 0 }));
@@ -86,16 +104,17 @@ export class Operation {
         continue;
       }
       const [standing, result] = ended;
+      this.#throttle.learn(this.#names, "problem" in result ? result.problem : undefined, performance.now());
       if ("body" in result) return result.body;
       if (result.problem.outcome === "rejected") throw this.#error(result.problem);
-      this.#failed(standing, result.problem, result.retryAfterMs);
+      this.#failed(standing, result.problem);
       if (this.#hopeless && this.#reads) break;
     }
     throw this.#error(this.#finalError());
   }
 
   get #finished(): boolean {
-    return this.#hopeless || this.#stop.signal.aborted;
+    return this.#hopeless || this.#turn >= this.#deadline || this.#stop.signal.aborted;
   }
 
   /** A read has no effect, so that its outcome is never unknown. */
@@ -114,13 +133,20 @@ export class Operation {
   #advance(): number {
     if (this.#finished || (this.#request.serial && this.#underWay > 0)) return Infinity;
     const now = performance.now();
-    const wait = Math.max(this.#next, this.#hold) - now;
+    const wait = Math.max(this.#next, this.#turn) - now;
     if (wait > 0) return wait;
+    const refusal = this.#started ? undefined : this.#throttle.holdsBack(this.#names, now);
+    if (refusal) {
+      this.#last = refusal;
+      this.#turn = now + backoff(firstPauseMs, refusal.retryAfterMs, this.#deadline - now);
+      return 0;
+    }
     for (const silent of this.#standings.filter((s) => s.busy)) silent.proxy.failedAt = now;
     const standing = this.#choose(now);
     if (!standing || this.#underWay === maxUnderWay) return firstPauseMs / 2;
 
     standing.busy = true;
+    this.#started = true;
     this.#underWay++;
     this.#next = now + this.#limits.hedgeAfterMs;
     void attempt(standing.proxy.url, this.#request, this.#tokens, this.#deadline - now, this.#stop.signal).then((result) => {
@@ -130,14 +156,14 @@ export class Operation {
     return this.#limits.hedgeAfterMs;
   }
 
-  /** A proxy that is not being avoided: the likely holder, or else the first. Failing that, the one whose failure is the oldest. */
+  /** A proxy that is not being avoided: the preferred one, or else the first. Failing that, the one whose failure is the oldest. */
   #choose(now: number): Standing | undefined {
     const eligible = this.#standings.filter((s) => !s.busy && s.notBefore <= now);
     const trusted = eligible.filter((s) => now - s.proxy.failedAt > avoidForMs);
-    return trusted.find((s) => s.proxy.url === this.#request.direct?.guess) ?? trusted[0] ?? eligible.sort((a, b) => a.proxy.failedAt - b.proxy.failedAt)[0];
+    return trusted.find((s) => s.proxy.url === this.#preferred) ?? trusted[0] ?? eligible.sort((a, b) => a.proxy.failedAt - b.proxy.failedAt)[0];
   }
 
-  #failed(standing: Standing, problem: Problem, retryAfterMs: number): void {
+  #failed(standing: Standing, problem: Problem): void {
     const now = performance.now();
     const cutShort = problem.status === undefined && this.#stop.signal.aborted;
     this.#underWay--;
@@ -145,13 +171,13 @@ export class Operation {
     if (!this.#last || (!cutShort && !this.#hopeless)) this.#last = problem;
     standing.busy = false;
     standing.pauseMs = Math.min(Math.max(2 * standing.pauseMs, firstPauseMs), longestPauseMs);
-    standing.notBefore = now + Math.max(retryAfterMs, standing.pauseMs / 2) + (Math.random() * standing.pauseMs) / 2;
+    standing.notBefore = now + backoff(standing.pauseMs, problem.retryAfterMs, this.#deadline - now);
     this.#next = now;
     if (permanent(problem)) {
       this.#hopeless = true;
     } else if (problem.status === 429) {
-      // The object is overloaded, not the proxy: going elsewhere would add to it.
-      this.#hold = standing.notBefore;
+      // This proxy has given the operation a turn. Coming sooner or going elsewhere would add to the load.
+      if (standing.notBefore > this.#turn) [this.#turn, this.#preferred] = [standing.notBefore, standing.proxy.url];
     } else if (!cutShort) {
       standing.proxy.failedAt = now;
     }
@@ -159,7 +185,8 @@ export class Operation {
 
   #finalError(): Problem {
     const cause: unknown = this.#stop.signal.reason;
-    const last = this.#last ?? { outcome: "refused", detail: String(cause), cause };
+    const last: Problem = this.#last ?? { outcome: "refused", detail: String(cause), cause };
+    last.retryAfterMs = Math.max(last.retryAfterMs ?? 0, this.#turn - performance.now());
     if (this.#reads) return { ...last, outcome: "refused" };
     if (this.#uncertain && last.outcome === "refused") {
       return { ...last, outcome: "unknown", detail: `${last.detail}; an earlier attempt may have taken effect` };

@@ -1,7 +1,7 @@
 import { parseProblem } from "./attempt.js";
 import { fetchAndSetClock } from "./clock.js";
 import { FletchError, type Problem } from "./error.js";
-import { avoidForMs, permanent, type Proxy } from "./operation.js";
+import { avoidForMs, backoff, permanent, type Proxy } from "./operation.js";
 import { noToken, type Tokens } from "./token.js";
 
 /** How long a stream may be silent, and how old its last heartbeat may be. A proxy sends one every second. */
@@ -48,7 +48,6 @@ class Pulse {
 
 interface End {
   problem: Problem;
-  retryAfterMs: number;
 }
 
 /** Makes one sequence of events out of many streams. It uses fetch, since an EventSource cannot send a token. */
@@ -73,7 +72,7 @@ export class Watch<T> {
     for (let pauseMs = firstPauseMs; !signal?.aborted; pauseMs = Math.min(2 * pauseMs, longestPauseMs)) {
       const opened = performance.now();
       const proxy = this.#choose(opened);
-      const { problem, retryAfterMs } = yield* this.#connect(proxy.url, signal);
+      const { problem } = yield* this.#connect(proxy.url, signal);
       if (signal?.aborted) return;
       if (permanent(problem)) throw new FletchError(problem);
       const now = performance.now();
@@ -83,7 +82,7 @@ export class Watch<T> {
       }
       if (now - opened > silenceMs) pauseMs = firstPauseMs;
       const binding = this.#proxies.length === 1 || problem.status === 429; // otherwise it speaks for that proxy alone
-      await sleep(Math.max(binding ? retryAfterMs : 0, pauseMs / 2) + (Math.random() * pauseMs) / 2, signal);
+      await sleep(backoff(pauseMs, binding ? problem.retryAfterMs : 0), signal);
     }
   }
 
@@ -101,7 +100,7 @@ export class Watch<T> {
       const fresh = await this.#tokens.get(signal, token);
       return fresh === token ? end : yield* this.#follow(base, fresh, signal);
     } catch (cause) {
-      return { problem: noToken(cause), retryAfterMs: 0 };
+      return { problem: noToken(cause) };
     }
   }
 
@@ -120,14 +119,13 @@ export class Watch<T> {
     try {
       const response = await timed(fetchAndSetClock(base + watchPath([...this.#keys.keys()]), { headers, redirect: "manual", signal: controller.signal }));
       if (response.status !== 200 || !response.body) {
-        const retryAfterMs = 1000 * (Number(response.headers.get("Retry-After")) || 0);
-        return { problem: parseProblem(response.status, await timed(response.text())), retryAfterMs };
+        return { problem: parseProblem(response, await timed(response.text())) };
       }
       const reader = response.body.getReader();
       yield* this.#read(() => timed(reader.read()));
-      return { problem: { outcome: "refused", detail: "the stream has ended" }, retryAfterMs: 0 };
+      return { problem: { outcome: "refused", detail: "the stream has ended" } };
     } catch (cause) {
-      return { problem: { outcome: "refused", detail: String(cause), cause }, retryAfterMs: 0 };
+      return { problem: { outcome: "refused", detail: String(cause), cause } };
     } finally {
       signal?.removeEventListener("abort", abort);
       abort();

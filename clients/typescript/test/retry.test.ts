@@ -97,6 +97,34 @@ test("overload holds back every proxy", async (t) => {
   assert.ok(seen[1]!.at - seen[0]!.at >= 1000);
 });
 
+// A test that waited for this turn would hang.
+const farTurn: Step = (response) => response.writeHead(429, { "Retry-After": "7200" }).end('{"outcome":"refused","code":"overloaded"}');
+
+test("a turn beyond the deadline ends the call at once, and a doubt stays", async (t) => {
+  for (const [first, outcome] of [[unavailable, "refused"], [timeOut, "unknown"]] as const) {
+    const { client } = await fleet(t, never, [first], [farTurn]);
+    await assert.rejects(client.put("k", 1, { timeoutMs: never }), (error: FletchError) => error.outcome === outcome && error.retryAfterMs >= 7_200_000);
+  }
+});
+
+test("an operation returns to the proxy that gave its turn", async (t) => {
+  // Time passes in which the first proxy's failure is forgotten.
+  const now = performance.now.bind(performance);
+  const turn: Step = (response) => (t.mock.method(performance, "now", () => now() + 10_000), fail(429, "refused", "overloaded")(response));
+  const { client, seen } = await fleet(t, never, [unavailable, succeed], [turn, succeed]);
+  await client.put("k", 1);
+  assert.deepEqual(seen.map((s) => s.proxy), [0, 1, 1]);
+});
+
+test("what is being refused is not sent, and the rest is", async (t) => {
+  const { client, seen } = await fleet(t, never, [(response) => (response.req.headers["fletch-priority"] === "low" ? farTurn : succeed)(response)]);
+  for (let cart = 0; cart < 200; cart++) {
+    await assert.rejects(client.call("shop.hold", { write: [`cart/${cart}`, "block"] }, { priority: "low" }), { outcome: "refused", code: "overloaded" });
+  }
+  assert.ok(seen.length < 100);
+  await client.call("shop.hold", { write: ["cart/1", "block"] });
+});
+
 test("absence is only what a proxy calls absent", async (t) => {
   const { client } = await fleet(t, never, [fail(404, "refused", "absent"), fail(404, "refused", "not_found")]);
   assert.equal(await client.get("k"), undefined);

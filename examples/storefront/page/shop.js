@@ -19,10 +19,23 @@ async function login() {
   return response.text();
 }
 
+// A shopper can press a button again, but what the page needs in order to open has to wait for its turn.
+async function inTurn(request) {
+  for (;;) {
+    try {
+      return await request();
+    } catch (error) {
+      if (error.outcome !== "refused" || error.status !== 429) throw error;
+      view.askToWait(error);
+      await new Promise((resolve) => setTimeout(resolve, error.retryAfterMs));
+    }
+  }
+}
+
 async function shop() {
   view.greet(name, region.name);
   const fletch = new Client({ urls: region.urls, token: login });
-  const [{ sub }, { value: programme }] = await Promise.all([fletch.caller(), fletch.get(show)]);
+  const [{ sub }, { value: programme }] = await Promise.all([inTurn(() => fletch.caller()), inTurn(() => fletch.get(show))]);
   const account = `${show}/account/${sub}`;
   const door = `${show}/door`;
   const call = (procedure, keys, args) => fletch.call(`storefront.${procedure}`, { write: [account, ...keys], args });
@@ -41,7 +54,7 @@ async function shop() {
     if (event.type === "object") objects[event.key] = event.value;
     if (event.type === "stale") stale.add(event.key);
     if (event.type === "live") stale.delete(event.key);
-    if (event.key === account && event.version === 0) call("join", [door]).catch(view.fail);
+    if (event.key === account && event.version === 0) inTurn(() => call("join", [door])).catch(view.fail);
     view.draw({ account: objects[account], door: objects[door], sections: objects, stale: stale.size > 0 });
   }
 }

@@ -58,9 +58,18 @@ async function attempt(call, success) {
   try {
     await call;
     notify(success);
-  } catch ({ outcome, detail, faulty }) {
-    notify({ rejected: faulty ? "Something went wrong at our end, and nothing has changed." : detail, refused: "That did not go through. Please try again." }[outcome] ?? "We cannot tell yet whether that went through.");
+  } catch ({ outcome, detail, faulty, status, retryAfterMs }) {
+    const refused = status === 429 ? `We are very busy, and nothing has changed. Please try again in ${seconds(retryAfterMs)}.` : "That did not go through. Please try again.";
+    notify({ rejected: faulty ? "Something went wrong at our end, and nothing has changed." : detail, refused }[outcome] ?? "We cannot tell yet whether that went through.");
   }
+}
+
+export function askToWait({ retryAfterMs }) {
+  notify(`We are very busy. This page will try again in ${seconds(retryAfterMs)}.`);
+}
+
+function seconds(ms) {
+  return ms > 1000 ? `${Math.ceil(ms / 1000)} seconds` : "a second";
 }
 
 function placeInLine(account, door) {
