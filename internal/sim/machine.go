@@ -28,6 +28,9 @@ type Machine struct {
 	build   format.Range // that it starts with
 	refusal error
 
+	queued, queuedAt time.Duration // see timeQueued
+	crowding         float64
+
 	wallError, diskDelay, sendDelay time.Duration
 	arrivals                        []time.Duration // of its latest message to each machine
 }
@@ -161,6 +164,18 @@ func (m *Machine) Resume() {
 		p.resumed = m.cluster.now
 		p.wakeAt(m.cluster.now)
 	}
+}
+
+// SetCrowding makes the machine's kernel say that the proxy waits for a processor for a share of all
+// time. That delays nothing, but it explains as much of any pause.
+func (m *Machine) SetCrowding(share float64) {
+	m.queued = m.timeQueued()
+	m.queuedAt = m.cluster.now
+	m.crowding = share
+}
+
+func (m *Machine) timeQueued() time.Duration {
+	return m.queued + time.Duration(m.crowding*float64(m.cluster.now-m.queuedAt))
 }
 
 // StepAside tells the proxy that it is about to be stopped.

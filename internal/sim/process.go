@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -81,8 +82,8 @@ func (m *Machine) launch() {
 		Self: p.life.id, Atlas: p.atlas, Saved: p.life.disk.load(), Seed: c.rng.Uint64(),
 		Log: c.logger(m), Segment: c.options.Segment, Memory: cmp.Or(m.memory, c.memory), OnApply: c.observe,
 		CPU: p.processor.clock(), Formats: p.build, Scale: c.scale,
-		// Rounds take no time here, so whatever makes one late has kept the process from running.
-		ProcessCPU: func() time.Duration { return 0 },
+		// Rounds take no time here, so whatever makes one late has stopped the process, unless it is crowded.
+		Process: fitness.Clocks{Ran: func() time.Duration { return 0 }, Queued: m.timeQueued},
 	}
 	config.Helper = newHelper(config.Seed)
 	core, err := node.New(config, p.clock())

@@ -89,7 +89,8 @@ func (c *cluster) launch(n *member) {
 	p.processor = processor{member: n, factor: c.config.Slowdown}
 	p.adopt(saved.atlas)
 	groups, bytes := saved.load()
-	config := node.Config{Self: p.id, Atlas: p.atlas, Saved: groups, Seed: c.rand.Uint64(), CPU: p.readCPU, ProcessCPU: p.processor.used}
+	config := node.Config{Self: p.id, Atlas: p.atlas, Saved: groups, Seed: c.rand.Uint64(), CPU: p.readCPU}
+	config.Process = p.processor.clocks()
 	config.Helper = &helper{process: p}
 	if c.config.Logs {
 		config.Log = slog.New(slog.NewTextHandler(&n.region.log, &slog.HandlerOptions{ReplaceAttr: p.dateLog})).With("proxy", n.name)

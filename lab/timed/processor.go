@@ -3,6 +3,8 @@ package timed
 import (
 	"math"
 	"time"
+
+	"github.com/halden-market/fletch/internal/core/fitness"
 )
 
 // processor adds up a process's work until its next round ends, and turns that into time.
@@ -12,6 +14,7 @@ type processor struct {
 	factor float64 // on all costs
 
 	total         time.Duration // charged so far
+	queued        time.Duration // for which its rounds have waited for a core
 	loop, shell   time.Duration // owed
 	ranAt, freeAt time.Duration // the last round's start and end
 	second        bool          // the shell has a processor of its own
@@ -26,7 +29,16 @@ func (p *processor) charge(a activity, cost time.Duration) time.Duration {
 	return cost
 }
 
-func (p *processor) used() time.Duration { return p.total }
+func (p *processor) clocks() fitness.Clocks {
+	return fitness.Clocks{Ran: func() time.Duration { return p.total }, Queued: func() time.Duration { return p.queued }}
+}
+
+// take is machine.take, for work that the next round waits for.
+func (p *processor) take(now, work time.Duration) (start time.Duration) {
+	start = p.member.machine.take(now, work)
+	p.queued += start - now
+	return start
+}
 
 func (p *processor) inLoop(a activity, cost time.Duration) {
 	p.loop += p.charge(a, cost)
@@ -54,12 +66,12 @@ func (p *processor) run(now time.Duration) (length, end time.Duration) {
 	if p.second {
 		helped := min(p.shell, (p.loop+p.shell)/2) // the second processor's part
 		own := p.loop + p.shell - helped
-		start := n.machine.take(now, own)
+		start := p.take(now, own)
 		end = n.finishes(start, p.loop)
 		length = end - now
 		p.freeAt = max(n.finishes(start, own), n.finishes(n.machine.take(now, helped), helped))
 	} else {
-		start := n.finishes(n.machine.take(now, p.shell+p.loop), p.shell)
+		start := n.finishes(p.take(now, p.shell+p.loop), p.shell)
 		end = n.finishes(start, p.loop)
 		length = end - start
 		p.freeAt = end

@@ -1,6 +1,7 @@
 package story_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -60,21 +61,97 @@ func TestAHolderThatStuttersHandsOverToItsNeighbour(t *testing.T) {
 	})
 }
 
-// A shelf whose own load starves its holder would otherwise go round all its voters, and fail over at each.
-func TestASuccessorThatIsStarvedTooKeepsTheShelfForAWhile(t *testing.T) {
+// crowd makes some proxies full. Whatever pauses them is then a wait for a processor.
+func crowd(machines ...*sim.Machine) {
+	for _, m := range machines {
+		m.SetCrowding(1)
+	}
+}
+
+// A shelf whose own load holds its leader up would otherwise go round all its voters, and fail over at each.
+func TestASuccessorThatWaitsForAProcessorKeepsTheShelf(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		key, home := s.Create("osaka-2"), s.Machine("osaka-2")
 		stutter(s, home)
 		successor := s.Holder(key)
-		stutter(s, home, successor)
-		if holder := s.Holder(key); holder != successor {
-			t.Fatalf("%v has passed it on to %v", successor, holder)
-		}
-		for range 5 {
+		crowd(successor)
+		for range 6 {
 			stutter(s, home, successor)
+			if holder := s.Holder(key); holder != successor {
+				t.Fatalf("%v has passed it on to %v", successor, holder)
+			}
 		}
+		successor.SetCrowding(0)
+		stutter(s, home, successor)
 		if holder := s.Holder(key); holder == successor || holder == home {
-			t.Errorf("%v has it in the end", holder)
+			t.Errorf("%v has it, though it stutters", holder)
+		}
+	})
+}
+
+func TestAFleetThatIsFullStaysFitAndReady(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		before := handovers(s)
+		crowd(s.Machines()...)
+		slowDown(s.Machines(), 60*time.Millisecond) // what is sent waits for a processor too
+		stutter(s, s.Machines()...)
+		for _, m := range s.Machines() {
+			if stats := m.Core().Stats(); stats.Fitness != fitness.Fit || !stats.Ready || !stats.Load.Full() {
+				t.Errorf("%v has the symptom %q, the obstacle %q and a load of %d", m, stats.Symptom, stats.Reason, stats.Load)
+			}
+		}
+		if got := handovers(s) - before; got != 0 {
+			t.Errorf("there were %d handovers", got)
+		}
+	})
+}
+
+func TestAProxyDoesNotBlameItsLinksForTheLoadOfOthers(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		idle := s.Machine("osaka-2")
+		others := slices.DeleteFunc(slices.Clone(s.Machines()), func(m *sim.Machine) bool { return m == idle })
+		crowd(others...)
+		slowDown(others, 100*time.Millisecond)
+		stutter(s, others...)
+		if symptom := idle.Core().Stats().Symptom; symptom != "" {
+			t.Errorf("its symptom is %q", symptom)
+		}
+	})
+}
+
+func TestAFullProxyDoesNotBlameItsDiskForItsLongRounds(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key, holder := s.Create("osaka-2"), s.Machine("osaka-2")
+		crowd(holder)
+		holder.SetDiskDelay(700 * time.Millisecond) // the write waits for a processor too
+		for range 6 {
+			s.Submit("osaka-2", s.WriteOp(key, "1"))
+			s.Advance(10 * time.Millisecond)
+			if holder.Core().Stats().Symptom == fitness.SlowDisk {
+				t.Fatal("it blames its disk")
+			}
+			holder.Pause()
+			s.Advance(600 * time.Millisecond)
+			holder.Resume()
+		}
+	})
+}
+
+func TestAHolderThatStuttersWaitsForAVoterWithRoom(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key, holder := s.Create("osaka-2"), s.Machine("osaka-2")
+		others := slices.DeleteFunc(slices.Clone(s.Machines()), func(m *sim.Machine) bool { return m == holder })
+		crowd(others...)
+		stutter(s, holder)
+		if s.Holder(key) != holder {
+			t.Fatalf("%v took over, though it is full", s.Holder(key))
+		}
+		for _, m := range others {
+			m.SetCrowding(0.8)
+		}
+		stutter(s, holder)
+		if s.Holder(key) == holder {
+			t.Error("it has kept the shelf")
 		}
 	})
 }
@@ -138,13 +215,14 @@ func TestASlowLeaderDoesNotWaitForItsCommitsBeforeItHandsOver(t *testing.T) {
 	})
 }
 
-func TestAStarvedSuccessorKeepsTheShelfOfADeadProxyToo(t *testing.T) {
+func TestASuccessorThatWaitsForAProcessorKeepsTheShelfOfADeadProxyToo(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		key := s.Create("osaka-2")
 		s.Machine("osaka-2").Crash()
 		s.MustPut("tokyo-1", key, "1")
 		s.Await("the news of its death", func() bool { return s.Atlas().Proxy(s.Machine("osaka-2").ID()).State != atlas.Up })
 		successor := s.Holder(key)
+		crowd(successor)
 		stutter(s, successor)
 		if holder := s.Holder(key); holder != successor {
 			t.Errorf("%v has passed it on to %v", successor, holder)

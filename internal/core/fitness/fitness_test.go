@@ -84,36 +84,57 @@ func TestAProxyThatHasHeardNoOtherRegionYetIsNotJudged(t *testing.T) {
 	}
 }
 
+// rounds describes each round of a proxy: how late it is, and how long the proxy ran and was queued since the last.
+type rounds struct{ late, ran, queued time.Duration }
+
+func (r rounds) play(count int) (p *Processor, dearReadings int) {
+	now, ran, queued := time.Minute, time.Duration(0), time.Duration(0)
+	p = &Processor{Clocks: Clocks{
+		Ran:    func() time.Duration { return ran },
+		Queued: func() time.Duration { dearReadings++; return queued },
+	}}
+	p.BeginRound(now, now)
+	for range count {
+		due := now + 20*ms
+		now = due + r.late
+		ran += r.ran
+		queued += r.queued
+		p.BeginRound(now, due)
+	}
+	return p, dearReadings
+}
+
 func TestOnlyRepeatedWaitsWithoutWorkAreStarvation(t *testing.T) {
 	for name, c := range map[string]struct {
-		late, work time.Duration // in each round
-		rounds     int
-		starved    bool
+		rounds
+		count         int
+		starved, full bool
 	}{
-		"idle":           {0, ms, 100, false},
-		"busy":           {200 * ms, 200 * ms, 100, false},
-		"one long pause": {10 * time.Second, ms, 1, false},
-		"stutter":        {80 * ms, 20 * ms, 20, true},
+		"idle":                      {rounds{0, ms, 0}, 100, false, false},
+		"busy":                      {rounds{200 * ms, 200 * ms, 0}, 100, false, true},
+		"one of six on a core":      {rounds{130 * ms, 25 * ms, 125 * ms}, 100, false, true},
+		"idle on a crowded core":    {rounds{30 * ms, ms, 30 * ms}, 100, false, false},
+		"one long pause":            {rounds{10 * time.Second, ms, 0}, 1, false, false},
+		"stutter":                   {rounds{80 * ms, 20 * ms, 0}, 20, true, false},
+		"stutter on a crowded core": {rounds{80 * ms, 4 * ms, 16 * ms}, 20, true, false},
 	} {
-		now, used := time.Minute, time.Duration(0)
-		p := Processor{Clock: func() time.Duration { return used }}
-		p.BeginRound(now, now)
-		for range c.rounds {
-			due := now + 20*ms
-			now = due + c.late
-			used += c.work
-			p.BeginRound(now, due)
+		if p, _ := c.play(c.count); p.Starved() != c.starved || p.Load().Full() != c.full {
+			t.Errorf("%s: starved is %v, and the load %d", name, p.Starved(), p.Load())
 		}
-		if p.Starved() != c.starved {
-			t.Errorf("%s: starved is %v", name, p.Starved())
-		}
+	}
+}
+
+func TestAPunctualProxySeldomReadsTheDearClock(t *testing.T) {
+	if _, readings := (rounds{ms, 10 * ms, ms}).play(100); readings > 10 {
+		t.Errorf("it was read %d times in 100 rounds", readings)
 	}
 }
 
 func TestTheWorseTheLossTheSoonerItShows(t *testing.T) {
 	// showsAfter stops a proxy for some time in every 100 ms.
 	showsAfter := func(stopped time.Duration) (passed time.Duration) {
-		p := Processor{Clock: func() time.Duration { return 0 }}
+		never := func() time.Duration { return 0 }
+		p := Processor{Clocks: Clocks{never, never}}
 		p.BeginRound(time.Minute, time.Minute)
 		for !p.Starved() && passed < time.Minute {
 			passed += 100 * ms

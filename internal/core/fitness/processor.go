@@ -3,53 +3,72 @@ package fitness
 import "time"
 
 const (
-	// grain is the least time between two readings of the processor's clock, and the least wait that counts.
+	// grain is the least time between two readings of the clocks, and the least loss that counts.
 	grain = 10 * time.Millisecond
 	// A proxy may lose toleratedShare of its time for ever. What it loses beyond that adds up, and it is
 	// starved from when that reaches starvedAt until all is made good. So the worse the loss, the sooner it shows.
 	toleratedShare = 0.2
 	starvedAt      = 300 * time.Millisecond
-	// longestWait is the most that one wait counts for, since one long pause says nothing of the next moment.
-	longestWait = 100 * time.Millisecond
+	// longestLoss is the most that one round counts for, since one long pause says nothing of the next moment.
+	longestLoss = 100 * time.Millisecond
 	// loadWindow is the time over which the load is measured.
 	loadWindow = 300 * time.Millisecond
 )
 
-// Processor judges whether a proxy gets to run when it wants to. A round that begins late is not
-// enough to tell, since it may have waited for the proxy's own work, and a successor would be just as
-// busy. So a wait counts only by the share of that time in which the process was not running.
-type Processor struct {
-	// Clock reads the processor time that the whole process has used. Without one, nothing is judged.
-	Clock func() time.Duration
+// Load is the time that a proxy spends running or waiting for a processor, in percent of all time.
+type Load uint8
 
-	readAt time.Duration
-	used   time.Duration // by the last reading
+// Full reports whether the proxy has no time to spare.
+func (l Load) Full() bool { return l >= 90 }
+
+// Clocks read how a process has spent its time so far.
+type Clocks struct {
+	Ran func() time.Duration
+	// Queued is the time in which it was ready to run, and others had the processors. It is the dearer to read.
+	Queued func() time.Duration
+}
+
+// Processor tells why a proxy's rounds are late. Time spent running or queued is load, which
+// would follow a shelf to its next leader. Only the rest is lost: the process was stopped, or its machine was.
+type Processor struct {
+	// Clocks may be left out. Nothing is then judged.
+	Clocks Clocks
+
+	readAt      time.Duration
+	ran, queued time.Duration // by the last reading of each
 
 	deficit time.Duration // between 0 and starvedAt
 	starved bool
 
 	windowAt   time.Duration // when the load's present window began
-	usedBefore time.Duration // by then
+	busyBefore time.Duration // ran and queued by then
+	gapSquares float64       // the sum of those of the gaps between its readings
 	load       Load
+	delay      time.Duration
 }
-
-// Load is the share of one processor that a proxy uses, in percent.
-type Load uint8
 
 // BeginRound takes the time at which a round begins, and that at which it was due at the latest.
 func (p *Processor) BeginRound(now, due time.Duration) {
-	if p.Clock == nil || now-p.readAt < grain {
+	gap := now - p.readAt
+	if p.Clocks.Ran == nil || gap < grain {
 		return
 	}
-	used := p.Clock()
-	working := min(float64(used-p.used)/float64(now-p.readAt), 1)
-	p.lose(time.Duration(float64(now-due)*(1-working)), now-p.readAt)
+	ran := p.Clocks.Ran()
+	running := min(float64(ran-p.ran)/float64(gap), 1)
 	p.readAt = now
-	p.used = used
-	if length := now - p.windowAt; length >= loadWindow {
-		p.load = Load(min(100*(used-p.usedBefore)/length, 255))
-		p.windowAt = now
-		p.usedBefore = used
+	p.ran = ran
+	p.gapSquares += float64(gap) * float64(gap)
+
+	lost := time.Duration(float64(now-due) * (1 - running))
+	windowEnds := now-p.windowAt >= loadWindow
+	if lost >= grain || windowEnds {
+		queued := p.Clocks.Queued()
+		lost -= queued - p.queued
+		p.queued = queued
+	}
+	p.lose(lost, gap)
+	if windowEnds {
+		p.endWindow(now)
 	}
 }
 
@@ -59,12 +78,26 @@ func (p *Processor) lose(lost, passed time.Duration) {
 		lost = 0
 	}
 	excess := lost - time.Duration(toleratedShare*float64(passed))
-	p.deficit = min(max(p.deficit+min(excess, longestWait), 0), starvedAt)
+	p.deficit = min(max(p.deficit+min(excess, longestLoss), 0), starvedAt)
 	p.starved = p.deficit == starvedAt || p.starved && p.deficit > 0
 }
 
-// Starved reports whether the proxy has lately been kept from running, again and again.
+func (p *Processor) endWindow(now time.Duration) {
+	length, busy := float64(now-p.windowAt), p.ran+p.queued
+	share := min(float64(busy-p.busyBefore)/length, 1)
+	p.load = Load(100 * share)
+	// A message is the likelier to arrive in a gap, the longer that is.
+	p.delay = time.Duration(share * p.gapSquares / length)
+	p.windowAt = now
+	p.busyBefore = busy
+	p.gapSquares = 0
+}
+
+// Starved reports whether the proxy has lately been stopped, again and again.
 func (p *Processor) Starved() bool { return p.starved }
 
 // Load is that of the last window.
 func (p *Processor) Load() Load { return p.load }
+
+// Delay is about how long its load made a message wait in the last window, on its way in or out.
+func (p *Processor) Delay() time.Duration { return p.delay }

@@ -54,9 +54,9 @@ type Config struct {
 	CPU func() time.Duration
 	// Helper, if set, runs procedures ahead of their turn while there is a backlog.
 	Helper timeshare.Helper
-	// ProcessCPU, if set, reads the processor time that the whole process has used. Without it,
-	// the proxy cannot tell that it is starved.
-	ProcessCPU func() time.Duration
+	// Process, if set, reads how the whole process has spent its time. Without it,
+	// the proxy cannot tell that it is full or starved.
+	Process fitness.Clocks
 	// Tally, if set, returns the operations that the proxy has answered since it was last called.
 	Tally func() *traffic.Tally
 	// OnApply, if set, sees every committed entry of every shelf that this proxy
@@ -191,6 +191,8 @@ type Stats struct {
 	// Fitness is the proxy's fitness to lead, and Symptom why that is not fitness.Fit.
 	Fitness fitness.Level
 	Symptom fitness.Symptom
+	// Load says how full it is.
+	Load fitness.Load
 
 	// Fragile lists this proxy's groups that have no voter to spare, with 0 for the atlas.
 	Fragile []object.ShelfID

@@ -21,7 +21,6 @@ type checkup struct {
 	record    fitness.Record
 
 	dueAt time.Duration // when the next round should begin at the latest
-	lag   time.Duration // see Clock.Lag
 	// fitNeighbourAt is when a proxy of this region last said that it was fit. The tree cannot
 	// tell: it ignores late pongs, and a starved proxy hears all of them late.
 	fitNeighbourAt time.Duration
@@ -30,11 +29,6 @@ type checkup struct {
 	// swamped is set once a starved proxy falls far behind with its input. It lasts as long as the
 	// starvation, since turning clients away makes it catch up.
 	swamped bool
-}
-
-func (c *checkup) beginRound(lag time.Duration) {
-	c.lag = lag
-	c.processor.BeginRound(c.env.Now, c.dueAt)
 }
 
 func (c *checkup) tick(diskLags bool) {
@@ -79,7 +73,7 @@ func (c *checkup) witness(turn int) object.ProxyID {
 }
 
 // onPong notes how the neighbours are, and tests the links. It does not blame those
-// for the rounds that the ping and the pong waited for here.
+// for the time that load made the ping and the pong wait, at either end.
 func (c *checkup) onPong(from object.ProxyID, m *wire.Pong) {
 	e := c.env
 	if e.Near(from) {
@@ -90,7 +84,8 @@ func (c *checkup) onPong(from object.ProxyID, m *wire.Pong) {
 		c.fitNeighbourAt = e.Now
 		c.swamped = c.record.Symptom() == fitness.Starved && (c.swamped || e.Now-m.Stamp > swampedAt)
 	case !e.Near(from) && m.Stamp <= e.Now:
-		c.links.Answered(e.Now-m.Stamp-2*c.lag, e.View.RoundTrip(e.Region, e.RegionOf(from)), e.Now)
+		waited := 2 * (c.processor.Delay() + m.Delay)
+		c.links.Answered(e.Now-m.Stamp-waited, e.View.RoundTrip(e.Region, e.RegionOf(from)), e.Now)
 	}
 }
 

@@ -34,6 +34,7 @@ const (
 type heartbeat struct {
 	env    *env.Env
 	router *locate.Router
+	host   *replica.Host
 	rand   *rand.Rand
 	tally  func() *traffic.Tally // may be nil
 
@@ -102,7 +103,7 @@ func (h *heartbeat) sendPings() {
 }
 
 func (h *heartbeat) onPing(from object.ProxyID, m *wire.Ping) {
-	h.env.Send(from, &wire.Pong{Stamp: m.Stamp, Atlas: h.env.View.Version, Fit: h.router.Tree.Fit()})
+	h.env.Send(from, &wire.Pong{Stamp: m.Stamp, Atlas: h.env.View.Version, Fit: h.router.Tree.Fit(), Delay: h.host.Delay})
 	h.offerAtlas(from, m.Atlas)
 }
 

@@ -6,11 +6,12 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/locate"
+	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 func newHeartbeat(f *fixture) *heartbeat {
-	return &heartbeat{env: f.Env, router: locate.NewRouter(f.Env), rand: fixedRand()}
+	return &heartbeat{env: f.Env, host: new(replica.Host), router: locate.NewRouter(f.Env), rand: fixedRand()}
 }
 
 func TestOnlyAnotherRegionShowsThatAProxyIsNotCutOff(t *testing.T) {

@@ -84,7 +84,6 @@ func New(config Config, now Clock) (*Node, error) {
 			m.Early = n.env.View.Version < atlas.FirstReplicated
 			n.send(to, m)
 		},
-		Distance: func(to object.ProxyID) time.Duration { return n.env.View.RoundTrip(n.env.Region, n.env.RegionOf(to)) },
 	}
 	n.setClock(now)
 	n.host.Start()
@@ -100,13 +99,13 @@ func New(config Config, now Clock) (*Node, error) {
 // connect makes the parts, and gives each what it needs of the others.
 func (n *Node) connect(config Config, random *rand.Rand) {
 	placement := choosePlacement(n.env, n.router)
-	n.checkup = checkup{env: n.env, processor: fitness.Processor{Clock: config.ProcessCPU}, dueAt: n.env.Now}
+	n.checkup = checkup{env: n.env, processor: fitness.Processor{Clocks: config.Process}, dueAt: n.env.Now}
 	n.replicas = &replicaSet{env: n.env, router: n.router, host: n.host, fitness: &n.checkup.record, parts: backup.NewParts(n.env)}
 	n.dispatcher = newDispatcher(n.env, n.router, placement, n.replicas, n.share)
 	n.origin = origin.New(n.env, n.router, n.dispatcher, placement, random.Uint64()>>1)
 	n.feeds = watch.New(n.env, n.router, n.dispatcher, config.Seed)
 	n.heartbeat = &heartbeat{
-		env: n.env, router: n.router, rand: random, tally: config.Tally,
+		env: n.env, router: n.router, rand: random, tally: config.Tally, host: n.host,
 		savedAtlas: config.Atlas.Version, newest: config.Formats.Newest, incarnation: n.host.Incarnation(),
 	}
 	n.clocks = newClockSync(n.env, n.clock.Wall)
@@ -146,7 +145,8 @@ func (n *Node) Begin(now Clock) {
 		n.heartbeat.paused(late)
 		n.replicas.resetWatchdogs()
 	}
-	n.checkup.beginRound(now.Lag)
+	n.checkup.processor.BeginRound(n.env.Now, n.checkup.dueAt)
+	n.host.Delay = n.checkup.processor.Delay()
 	n.dispatcher.queue.beginRound()
 	n.share.BeginRound()
 	clear(n.out.Sends)

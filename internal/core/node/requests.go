@@ -220,6 +220,7 @@ func (n *Node) Stats() Stats {
 		}
 	}
 	stats.Outdated = n.outdated
+	stats.Load = n.checkup.processor.Load()
 	stats.Wall = n.clocks.wall()
 	stats.Procedures = n.calls.stats()
 	stats.Resends = n.origin.Resends

@@ -215,7 +215,7 @@ func (s *shelfReplica) tick() {
 		if planned.Home == s.set.env.Self {
 			preferred = nil
 		}
-		s.set.reconfigure(s.group, planOf(view, s.id), preferred, planned.Home != s.set.env.Self)
+		s.set.reconfigure(s.group, planOf(view, s.id), preferred)
 	}
 	s.group.Tick()
 }

@@ -22,45 +22,43 @@ const (
 	// headStart is how much longer all but the most preferred voter must have been fit. A region's proxies
 	// recover at about the same time, and leadership should not go home by way of a neighbour.
 	headStart = time.Second
-	// loadStep is the least difference in load that decides between two successors.
-	loadStep = 20
 )
 
-// Return hands leadership to the first fit and steady voter that is preferred to this one.
+// Return hands leadership to the first voter that is preferred to this one, is steady and has room.
 func (g *Group) Return(order []object.ProxyID) {
 	for i, id := range before(order, g.host.Self) {
 		if !g.canTakeOver(id) {
 			continue
 		}
 		f, now := g.lead.followers[id], g.host.Now
-		if f.fitness == fitness.Fit && now-f.goodSince >= steadiness && (i == 0 || now-f.fitnessAt >= headStart) {
+		if f.hasRoom() && now-f.goodSince >= steadiness && (i == 0 || now-f.fitnessAt >= headStart) {
 			g.beginHandover(id)
 		}
 	}
 }
 
-// YieldToFit is Yield among the voters that are fit. Where all are short of processor time, whoever
-// leads becomes unfit, and without their probations the group would go round them for ever.
-func (g *Group) YieldToFit(order []object.ProxyID) {
-	g.Yield(slices.DeleteFunc(slices.Clone(order), func(id object.ProxyID) bool {
-		return !g.canTakeOver(id) || g.lead.followers[id].fitness != fitness.Fit
-	}))
+// hasRoom reports whether a follower could take on a shelf. Since one on probation cannot, a fault
+// that strikes whoever leads moves a shelf at most once to each voter in a probation.
+func (f *follower) hasRoom() bool { return f.fitness == fitness.Fit && !f.load.Full() }
+
+// YieldIfRoom hands leadership to the first of some proxies that is a healthy voter and has room.
+func (g *Group) YieldIfRoom(order []object.ProxyID) {
+	for _, id := range order {
+		if g.canTakeOver(id) && g.lead.followers[id].hasRoom() {
+			g.beginHandover(id)
+		}
+	}
 }
 
-// Yield hands leadership to the best of some proxies that is a healthy voter. The best is
-// the fittest, then the nearest, then the least loaded, then the first.
+// Yield is for a leader that must go. If no voter has room, it takes the first of the fittest.
 func (g *Group) Yield(order []object.ProxyID) {
+	g.YieldIfRoom(order)
 	able := slices.DeleteFunc(slices.Clone(order), func(id object.ProxyID) bool { return !g.canTakeOver(id) })
-	if len(able) == 0 {
-		return
+	if len(able) > 0 {
+		g.beginHandover(slices.MinFunc(able, func(a, b object.ProxyID) int {
+			return cmp.Compare(g.lead.followers[a].fitness, g.lead.followers[b].fitness)
+		}))
 	}
-	g.beginHandover(slices.MinFunc(able, func(a, b object.ProxyID) int {
-		first, second := g.lead.followers[a], g.lead.followers[b]
-		return cmp.Or(
-			cmp.Compare(first.fitness, second.fitness),
-			cmp.Compare(g.host.Distance(a), g.host.Distance(b)),
-			cmp.Compare(first.load/loadStep, second.load/loadStep))
-	}))
 }
 
 // canTakeOver reports whether this replica could now begin a handover to another.
@@ -115,6 +113,3 @@ func (g *Group) inviteUnacknowledged() {
 		g.host.Send(to, &Message{Group: g.id, Type: uint8(raftpb.MsgTimeoutNow), Term: g.lead.term})
 	}
 }
-
-// LedFor is how long this replica has been the leader. It must be that.
-func (g *Group) LedFor() time.Duration { return g.host.Now - g.lead.since }

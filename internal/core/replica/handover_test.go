@@ -9,17 +9,20 @@ import (
 	"github.com/halden-market/fletch/internal/core/fitness"
 )
 
-// From 1, proxy 2 is nearest, and 3 and 4 are equally far.
-func TestTheSuccessorIsFitThenTheNearestThenTheLeastLoaded(t *testing.T) {
+func TestTheSuccessorIsTheFirstVoterWithRoom(t *testing.T) {
 	for name, c := range map[string]struct {
 		levels [5]fitness.Level
 		loads  [5]fitness.Load
+		mustGo bool
 		want   id
 	}{
-		"nearest":       {loads: [5]fitness.Load{0, 90}, want: 2},
-		"fit":           {levels: [5]fitness.Level{0, fitness.Probation}, want: 4},
-		"least loaded":  {levels: [5]fitness.Level{0, fitness.Unfit}, loads: [5]fitness.Load{0, 0, 30, 80}, want: 3},
-		"nobody is fit": {levels: [5]fitness.Level{0, fitness.Probation, fitness.Unfit, fitness.Unfit, fitness.Unfit}, want: 1},
+		"first":           {loads: [5]fitness.Load{4: 85}, want: 5},
+		"fit":             {levels: [5]fitness.Level{4: fitness.Probation}, want: 4},
+		"not full":        {levels: [5]fitness.Level{4: fitness.Unfit}, loads: [5]fitness.Load{3: 95}, want: 3},
+		"nobody is fit":   {levels: [5]fitness.Level{0, fitness.Probation, fitness.Unfit, fitness.Unfit, fitness.Unfit}, want: 1},
+		"all are full":    {loads: [5]fitness.Load{0, 95, 95, 95, 95}, want: 1},
+		"it must go":      {loads: [5]fitness.Load{3: 95, 4: 95}, mustGo: true, want: 3},
+		"to a full voter": {levels: [5]fitness.Level{4: fitness.Unfit}, loads: [5]fitness.Load{0, 95, 95, 95, 95}, mustGo: true, want: 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := five(t)
@@ -28,7 +31,11 @@ func TestTheSuccessorIsFitThenTheNearestThenTheLeastLoaded(t *testing.T) {
 				n.host.Load = c.loads[i]
 			}
 			g.run(2 * time.Second)
-			g.node(1).YieldToFit([]id{5, 4, 3, 2})
+			yield := g.node(1).YieldIfRoom
+			if c.mustGo {
+				yield = g.node(1).Yield
+			}
+			yield([]id{5, 4, 3, 2})
 			g.run(time.Second)
 			if !g.node(c.want).Leased() {
 				t.Errorf("%d leads", g.node(1).Leader())
@@ -49,6 +56,16 @@ func TestLeadershipDoesNotReturnToAVoterOnProbation(t *testing.T) {
 	g.run(time.Second)
 	g.node(1).Return([]id{2})
 	g.leader(2)
+}
+
+func TestLeadershipDoesNotReturnToAVoterThatIsFull(t *testing.T) {
+	g := five(t)
+	g.node(2).host.Load = 100
+	g.run(3 * time.Second)
+	g.node(1).Return([]id{2})
+	if !g.node(1).Serving() {
+		t.Fatal("it began a handover")
+	}
 }
 
 func TestAnUnfitReplicaCampaignsLast(t *testing.T) {

@@ -121,8 +121,7 @@ func (g *group) start(ids ...id) {
 		n := g.node(self)
 		n.applied, n.host = &journal{}, &replica.Host{
 			Self: self, Now: g.now, Rand: rand.New(rand.NewPCG(g.starts, 0)), Log: slog.New(slog.DiscardHandler), Segment: 4 << 10,
-			Send:     func(to id, m *replica.Message) { g.send(packet{self, to, m}) },
-			Distance: func(to id) time.Duration { return time.Duration((to-1)/2) * hop }, // as seen from 1
+			Send: func(to id, m *replica.Message) { g.send(packet{self, to, m}) },
 		}
 		n.host.Start()
 		saved := n.disk

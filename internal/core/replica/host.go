@@ -35,8 +35,6 @@ type Host struct {
 	Rand *rand.Rand
 	Log  *slog.Logger
 	Send func(to object.ProxyID, m *Message)
-	// Distance is the usual round trip to a proxy's region.
-	Distance func(to object.ProxyID) time.Duration
 	// Segment is the unit, in bytes, in which logs are shortened.
 	Segment int
 	// Pressure is that on this proxy's memory. Its replicas tell their leaders.
@@ -44,6 +42,8 @@ type Host struct {
 	// Fitness and Load are this proxy's. They decide who takes over a group, and nothing else.
 	Fitness fitness.Level
 	Load    fitness.Load
+	// Delay is about how long its load makes a write wait, and then the news of its sync.
+	Delay time.Duration
 
 	incarnation Incarnation
 	started     time.Duration
@@ -114,7 +114,7 @@ func (h *Host) Synced(serial uint64) {
 	if len(h.waiting) > 0 && h.waiting[0].serial <= serial {
 		h.syncTime = max(h.Now-h.waiting[0].since, h.syncTime-h.syncTime/8)
 		h.lagsUntil = 0
-		if h.Now-h.waiting[0].since > slowSync {
+		if h.syncOverdue() {
 			h.lagsUntil = h.Now + lagMemory
 		}
 	}
@@ -154,7 +154,11 @@ func (h *Host) SyncTime() time.Duration {
 
 // DiskLags reports whether the disk is too slow for commits to count on it.
 func (h *Host) DiskLags() bool {
-	return h.Now < h.lagsUntil || len(h.waiting) > 0 && h.Now-h.waiting[0].since > slowSync
+	return h.Now < h.lagsUntil || h.syncOverdue()
+}
+
+func (h *Host) syncOverdue() bool {
+	return len(h.waiting) > 0 && h.Now-h.waiting[0].since > slowSync+2*h.Delay
 }
 
 const (

@@ -373,6 +373,8 @@ type Pong struct {
 	Atlas atlas.Version
 	// Fit is whether the sender is fit to be a hub.
 	Fit bool
+	// Delay is about how long the sender's load makes a message wait.
+	Delay time.Duration
 }
 
 // LeaderInfo says who leads a shelf, or for shelf 0 the atlas.

@@ -2302,8 +2302,8 @@ func (z *Ping) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Pong) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendDuration(o, z.Stamp)
 	o, err = z.Atlas.MarshalMsg(o)
 	if err != nil {
@@ -2311,6 +2311,7 @@ func (z *Pong) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Fit)
+	o = msgp.AppendDuration(o, z.Delay)
 	return
 }
 
@@ -2322,8 +2323,8 @@ func (z *Pong) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.Stamp, bts, err = msgp.ReadDurationBytes(bts)
@@ -2341,13 +2342,18 @@ func (z *Pong) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Fit")
 		return
 	}
+	z.Delay, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Delay")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Pong) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize + z.Atlas.Msgsize() + msgp.BoolSize
+	s = 1 + msgp.DurationSize + z.Atlas.Msgsize() + msgp.BoolSize + msgp.DurationSize
 	return
 }
 

@@ -73,3 +73,12 @@ func usedTime(clock int32) time.Duration {
 	}
 	return time.Duration(used.Nano())
 }
+
+// RunQueue measures nothing on macOS, so a wait for a processor looks like a stop there.
+type RunQueue struct{}
+
+// Read returns 0.
+func (*RunQueue) Read() time.Duration { return 0 }
+
+// Close does nothing.
+func (*RunQueue) Close() {}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -79,6 +80,7 @@ type server struct {
 	webhooks *webhook.Sender
 	trust    *trust
 	tracer   *tracing.Tracer // may be nil
+	runQueue clock.RunQueue  // which only the core reads
 
 	serial   uint64        // the last one given to the disk
 	removed  chan struct{} // closed when a peer says so
@@ -168,7 +170,8 @@ func listen(clientAddr, peerAddr string) (clients, peers net.Listener, err error
 func (s *server) startCore() (err error) {
 	wall := new(wallClock)
 	cpu := new(clock.Stopwatch)
-	config := node.Config{Self: s.self, Atlas: s.folder.atlas, Saved: s.folder.saved, Seed: rand.Uint64(), Log: s.config.Log, CPU: cpu.Read, ProcessCPU: clock.ProcessTime}
+	config := node.Config{Self: s.self, Atlas: s.folder.atlas, Saved: s.folder.saved, Seed: rand.Uint64(), Log: s.config.Log, CPU: cpu.Read}
+	config.Process = fitness.Clocks{Ran: clock.ProcessTime, Queued: s.runQueue.Read}
 	config.Memory = s.config.Memory.Data()
 	config.Helper = newHelper()
 	config.Tally = func() *traffic.Tally { return s.api.Tally() } // the API starts before the first round
@@ -329,6 +332,7 @@ func (s *server) stepAside() {
 
 func (s *server) stop() {
 	s.loop.stop()
+	s.runQueue.Close()
 	s.webhooks.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownGrace)
 	defer cancel()
