@@ -155,14 +155,14 @@ func bulk(r *wire.OpRequest) int {
 
 // add makes a request wait. Without room it is dropped, and its origin will send it again.
 func (qs *Queues) add(r *wire.OpRequest) {
+	if displaced := qs.displacedBy(r); displaced != nil {
+		qs.Dismiss(displaced) // its origin sends it again if it still cares
+	}
 	if !qs.hasRoom(r) {
 		return
 	}
 	now := qs.env.Now
 	w := &Waiter{Request: r, age: r.Age(), Rank: r.Age(), Since: now, Until: now + min(r.Left, WaiterLife)}
-	if earlier := qs.waiters[w.age]; earlier != nil {
-		qs.Dismiss(earlier) // its origin sends it again if it still cares
-	}
 	qs.waiters[w.age] = w
 	qs.bytes += bulk(r)
 	for i, key := range r.Op.Keys {
@@ -175,6 +175,24 @@ func (qs *Queues) add(r *wire.OpRequest) {
 		qs.MarkDirty(key)
 	}
 	qs.noteWait(r)
+}
+
+// displacedBy finds the waiter whose place a request takes, if any: an earlier attempt or, for want
+// of room, the last that it would be ahead of. If a full shelf dropped all who come, the oldest would
+// get in only by luck, and objects would go back and forth for whichever were oldest at the moment.
+func (qs *Queues) displacedBy(r *wire.OpRequest) (displaced *Waiter) {
+	rank := r.Age()
+	if earlier := qs.waiters[rank]; earlier != nil || qs.hasRoom(r) {
+		return earlier
+	}
+	for _, key := range r.Op.Keys {
+		if q := qs.byKey[key]; q != nil && len(q.Waiters) > 0 {
+			if last := q.Waiters[len(q.Waiters)-1]; last.Rank.Compare(rank) > 0 {
+				displaced, rank = last, last.Rank
+			}
+		}
+	}
+	return displaced
 }
 
 // noteWait adds to a waiter's trace what it waits for now.

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -100,5 +101,19 @@ func TestAQueueIsDroppedOnlyOnceNobodyNeedsIt(t *testing.T) {
 	qs.release([]object.Key{"here"})
 	if !qs.DropIfIdle("here") || qs.Get("here") != nil {
 		t.Error("the queue outlived the operation that it was kept for")
+	}
+}
+
+func TestAFullShelfDropsItsYoungerRequest(t *testing.T) {
+	qs, e := newTestQueues()
+	e.Scale = func(int) int { return 2 }
+	for _, date := range []object.Millis{20, 30, 10, 40} {
+		qs.add(request(date, object.Key(fmt.Sprint("cart", date)), "block"))
+	}
+	attempt := request(20, "cart20", "block")
+	attempt.ReplyTo.RequestID++
+	qs.add(attempt)
+	if q := qs.Get("block"); !slices.Equal(dates(q), []object.Millis{10, 20}) || q.Waiters[1].Request != attempt {
+		t.Errorf("the queue is %v, or has the earlier attempt", dates(q))
 	}
 }
