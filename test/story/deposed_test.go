@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -41,4 +43,16 @@ func TestADeposedLeaderSurvivesParcelsOutOfOrder(t *testing.T) {
 		s.Advance(time.Second)
 		s.Succeeded(s.Get("frankfurt-1", key))
 	}, story.Pull)
+}
+
+// No later leader exists, so Raft would never end this one's term.
+func TestATrueLeaderThatGetsASecondCopyOfAnObjectIsReplaced(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key, other := s.Create("osaka-2"), s.Create("osaka-2")
+		parcel := &shelf.Parcel{Giver: s.Shelf("seoul-2"), Taker: s.Shelf("osaka-2"), Number: 1, Objects: []*object.Object{{Key: key, Moves: 9}}}
+		s.Inject(s.Machine("seoul-2"), s.Machine("osaka-2"), &wire.Parcel{Parcel: parcel})
+		s.Advance(time.Millisecond)
+		s.MustPut("osaka-1", other, "1")
+		s.Expect("osaka-1", key, "0")
+	})
 }

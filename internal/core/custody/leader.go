@@ -78,11 +78,14 @@ func New(e *env.Env, router *locate.Router, group Group, permit *Permit, committ
 }
 
 // giveUp stops a leader that has been handed an object which it holds already. Only a later leader
-// can have given that away, so this one has been deposed, and Raft will soon tell it so.
+// can have given that away, so this one has been deposed, unless the other copy is in error.
 func (l *Leader) giveUp(key object.Key) {
 	l.deposed = true
 	l.env.Log.Warn("a deposed leader has got a second copy of an object, and stops serving", "shelf", l.ID(), "key", key)
 }
+
+// GaveUp reports whether the leader will never serve again, and so must step down.
+func (l *Leader) GaveUp() bool { return l.deposed }
 
 // Open reports whether the leader may serve: it knows all that earlier leaders
 // gave away, is not handing over, and cannot have been recovered.

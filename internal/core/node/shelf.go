@@ -217,6 +217,9 @@ func (s *shelfReplica) tick() {
 		}
 		s.set.reconfigure(s.group, planOf(view, s.id), preferred)
 	}
+	if s.leads() && s.leader.GaveUp() {
+		s.group.StepDown()
+	}
 	s.group.Tick()
 }
 

@@ -163,7 +163,7 @@ func (g *Group) campaign() {
 
 // campaignAgain ends a leadership and asks for the next at once, which no lease forbids.
 func (g *Group) campaignAgain() {
-	g.stepDown()
+	g.StepDown()
 	g.candidacy.invited = g.raft.BasicStatus().GetTerm() + 1
 	g.campaign()
 }

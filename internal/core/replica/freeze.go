@@ -31,7 +31,7 @@ func (g *Group) Freeze() {
 		return
 	}
 	if g.lead != nil {
-		g.stepDown()
+		g.StepDown()
 	}
 	g.vote.Frozen = true
 	g.host.write(Write{Group: g.id, Vote: new(g.vote)}, 0)

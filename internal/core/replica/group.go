@@ -166,7 +166,7 @@ func (g *Group) Serving() bool { return g.LeaderTerm() != 0 && g.lead.transferee
 // lasts, entries are applied in the order proposed; if one cannot be, the leader steps down.
 func (g *Group) Propose(data []byte) {
 	if g.lead != nil && g.raft.Propose(data) != nil {
-		g.stepDown()
+		g.StepDown()
 	}
 }
 
@@ -224,8 +224,8 @@ func (g *Group) commitTo(index uint64, leader object.ProxyID, term uint64) {
 	g.step(toRaftMessage(leader, g.host.Self, &Message{Type: uint8(raftpb.MsgHeartbeat), Term: term, Commit: index}))
 }
 
-// stepDown ends a leadership the only way that Raft offers: news of a later term.
-func (g *Group) stepDown() {
+// StepDown ends this replica's leadership the only way that Raft offers: news of a later term.
+func (g *Group) StepDown() {
 	g.step(&raftpb.Message{
 		Type: raftpb.MsgHeartbeatResp.Enum(), Term: new(g.lead.term + 1),
 		From: new(raft.LocalAppendThread), To: new(uint64(g.host.Self)),

@@ -90,7 +90,7 @@ func (g *Group) continueHandover() {
 	}
 	switch waited := g.host.Now - l.transferSince; {
 	case waited > handoverTime:
-		g.stepDown()
+		g.StepDown()
 	case g.missing(l.transferee) && !g.host.DiskLags():
 		g.campaignAgain()
 	case l.transfereeInvited || waited == 0:

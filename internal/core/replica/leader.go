@@ -232,7 +232,7 @@ func (g *Group) tickLeader() {
 	g.renewLease()
 	if now > max(l.leaseUntil-leaseTrusted, l.since)+abandonedAfter {
 		g.host.Log.Warn("lost the quorum", "group", g.id, "term", l.term)
-		g.stepDown()
+		g.StepDown()
 		return
 	}
 	copy(l.commits[:], l.commits[1:])

@@ -117,7 +117,7 @@ func (g *Group) proposeConfig(plan uint64, transition raftpb.ConfChangeTransitio
 		g.lead.configIndex = g.log.last() + 1
 		change := &raftpb.ConfChangeV2{Transition: transition.Enum(), Changes: changes, Context: binary.BigEndian.AppendUint64(nil, plan)}
 		if g.raft.ProposeConfChange(change) != nil {
-			g.stepDown()
+			g.StepDown()
 		}
 	}
 }
