@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
@@ -94,4 +95,47 @@ func TestKnownBugAFollowUpNeverRunsOlderCodeThanItsMaker(t *testing.T) {
 			t.Errorf("the cart has %s, and the follow-ups left are %+v", got, s.FollowUps("osaka-1", node.FollowUpQuery{}).Counts)
 		}
 	})
+}
+
+// Only the proxies that then die hear of two deploys, and one of them makes a follow-up with the second.
+func TestAFollowUpWhoseDeployWasLostFailsAndRunsAfterTheNext(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 5, 3)
+	s.Deploy("osaka-1", "job", oldJobSource)
+	s.MustSettle()
+	leader := s.Status("osaka-2").Leader
+	doomed := s.Names(slices.Concat([]object.ProxyID{leader}, slices.DeleteFunc(slices.Clone(s.Atlas().Voters), func(id object.ProxyID) bool { return id == leader }))[:3])
+	maker := doomed[0]
+	cart := s.Create(maker)
+	inform := s.Watch(func(_, to *sim.Machine, m wire.Message) bool {
+		_, isAtlas := m.(atlas.Update)
+		raft, isRaft := m.(*replica.Message)
+		return slices.Contains(doomed, to.Name) || !isAtlas && (!isRaft || raft.Group != 0)
+	})
+	for _, source := range []string{newJobSource + "# draft", newJobSource} {
+		s.Machine(maker).Command(atlas.Command{Deploy: &atlas.Module{Name: "job", Source: source}}, sim.Timeout, func(node.CommandResult) {})
+		s.Await("the deploy", func() bool { return s.Machine(maker).SavedAtlas().Module("job").Source == source })
+	}
+	mustSucceed(s, callProcedure(s, maker, "job.start", nil, []string{string(cart)}))
+	for _, name := range doomed {
+		s.Machine(name).Crash()
+	}
+	s.Advance(5 * time.Second)
+	inform()
+	const at = "virginia-2"
+	if v := s.RecoverAtlas(at, doomed...); v.Status != object.Succeeded || v.Atlas.Module("job").Version != 1 {
+		t.Fatalf("the recovery fails, or keeps a deploy: %s", v.Detail)
+	}
+	s.Advance(30 * time.Second)
+	failed := s.FollowUps(at, node.FollowUpQuery{State: wire.Failed, Limit: 1}).Found
+	if len(failed) != 1 {
+		t.Error("the follow-up has not failed, so nobody is told")
+	}
+
+	s.Deploy(at, "job", newJobSource)
+	for _, f := range failed {
+		s.Step(s.Machine(at), f, object.RetryFollowUp, story.Ignore)
+	}
+	s.Advance(3 * time.Second)
+	s.Expect(at, cart, `"finished by version 2"`)
 }

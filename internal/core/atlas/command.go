@@ -16,7 +16,7 @@ type Command struct {
 	Leave        []string // proxies that should hand everything over and go
 	Drain        string   // a region whose proxies should all leave
 	Remove       string   // a dead proxy that will never return
-	Deploy       *Module  // without Version or Earlier; an empty Source removes it
+	Deploy       *Module  // without Version, Deployed or Earlier; an empty Source removes it
 	AddToken     *Token
 	RevokeToken  string  // a token's name
 	PutIssuer    *Issuer // its Changed is ignored

@@ -3505,9 +3505,9 @@ func (z *ListVersions) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Module) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Name"
-	o = append(o, 0x86, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x87, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Version"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -3515,6 +3515,9 @@ func (z *Module) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Source"
 	o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
 	o = msgp.AppendString(o, z.Source)
+	// string "Deployed"
+	o = append(o, 0xa8, 0x44, 0x65, 0x70, 0x6c, 0x6f, 0x79, 0x65, 0x64)
+	o = msgp.AppendUint64(o, uint64(z.Deployed))
 	// string "By"
 	o = append(o, 0xa2, 0x42, 0x79)
 	o = msgp.AppendString(o, z.By)
@@ -3574,6 +3577,16 @@ func (z *Module) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Source")
 				return
 			}
+		case "Deployed":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deployed")
+					return
+				}
+				z.Deployed = Version(zb0002)
+			}
 		case "By":
 			z.By, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -3587,16 +3600,16 @@ func (z *Module) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Earlier":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Earlier")
 				return
 			}
-			if cap(z.Earlier) >= int(zb0002) {
-				z.Earlier = (z.Earlier)[:zb0002]
+			if cap(z.Earlier) >= int(zb0003) {
+				z.Earlier = (z.Earlier)[:zb0003]
 			} else {
-				z.Earlier = make([]Module, zb0002)
+				z.Earlier = make([]Module, zb0003)
 			}
 			for za0001 := range z.Earlier {
 				bts, err = z.Earlier[za0001].UnmarshalMsg(bts)
@@ -3619,7 +3632,7 @@ func (z *Module) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Module) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Uint64Size + 7 + msgp.StringPrefixSize + len(z.Source) + 3 + msgp.StringPrefixSize + len(z.By) + 3 + z.At.Msgsize() + 8 + msgp.ArrayHeaderSize
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Uint64Size + 7 + msgp.StringPrefixSize + len(z.Source) + 9 + msgp.Uint64Size + 3 + msgp.StringPrefixSize + len(z.By) + 3 + z.At.Msgsize() + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Earlier {
 		s += z.Earlier[za0001].Msgsize()
 	}

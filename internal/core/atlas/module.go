@@ -21,6 +21,8 @@ type Module struct {
 	Name    string
 	Version uint64
 	Source  string
+	// Deployed is the atlas that first had this version. It rises even past deploys that a recovery of the atlas has lost.
+	Deployed Version
 	// By is the name of the token that made this version, and At is when.
 	By string
 	At object.Millis
@@ -53,6 +55,7 @@ func (a *Atlas) Module(name string) *Module {
 }
 
 func (a *Atlas) deploy(m Module) error {
+	m.Deployed = a.Version
 	switch old := a.Module(m.Name); {
 	case old == nil && m.Removed():
 		return fmt.Errorf("there is no module named %q", m.Name)

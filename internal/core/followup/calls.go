@@ -31,6 +31,9 @@ func (s *Schedule) call(a *attempt, wall object.Millis) {
 	case s.awaits(a.carrier, a.ID): // its carrier has been brought here for it
 		s.putOff(a.entry, lookAgain)
 	case deployed(s.env, a.Call) < a.Module: // a holder waits for the version that the origin has, and for no newer one
+		if uint64(s.env.View.Version) >= a.Module {
+			s.setBack(a, Result{Error: "a recovery of the atlas has lost the code that this call needs; deploy it again"}, callTries)
+		}
 		s.putOff(a.entry, lookAgain)
 	case a.congested && a.from.congested >= congestedWindow:
 		s.putOff(a.entry, firstMiss)
@@ -41,10 +44,10 @@ func (s *Schedule) call(a *attempt, wall object.Millis) {
 	}
 }
 
-// deployed is the version of a call's module at this proxy, or 0 if it has none.
+// deployed tells which atlas brought the code that this proxy has for a call, or 0 if it has none.
 func deployed(e *env.Env, call *object.Call) uint64 {
 	if module := e.View.Module(call.Module); module != nil {
-		return module.Version
+		return uint64(module.Deployed)
 	}
 	return 0
 }

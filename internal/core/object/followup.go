@@ -37,7 +37,7 @@ type FollowUp struct {
 	Allowance uint16
 	// Prompt is set if it was due at once.
 	Prompt bool
-	// Module is the least version of the procedure that may run it: the one that was deployed where it was made.
+	// Module is the oldest code that may run it: the atlas.Module.Deployed of its module, where it was made.
 	// A backup leaves it out, since a restored cluster serves only once it has the backup's modules.
 	Module uint64
 
