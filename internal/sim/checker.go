@@ -41,6 +41,8 @@ type checker struct {
 	shrank map[written]bool
 }
 
+const numberDigits = 20
+
 type written struct {
 	key     object.Key
 	version object.Version
@@ -176,7 +178,7 @@ func (w *checker) edit(s *shelf.State, c *shelf.Change) {
 	}
 	s.Apply(c)
 	w.hold(s, key)
-	if c.Write != nil && len(s.Objects.Get(key).Value) < size-20 {
+	if c.Write != nil && len(s.Objects.Get(key).Value) < size-numberDigits {
 		for v := version + 1; v <= c.Write.Version; v++ { // an entry has only the last of several writes
 			w.shrank[written{key, v}] = true
 		}

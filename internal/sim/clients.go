@@ -218,7 +218,7 @@ func (cs *clients) attempt(e *clientOp, m *Machine) {
 
 func (cs *clients) answered(e *clientOp, outcome object.Outcome) {
 	cs.cluster.digest.add(uint64(cs.cluster.now), uint64(e.number), uint64(outcome.Status))
-	cs.cluster.memoryShortage.judge(e, outcome, cs.cluster.now, cs.cluster.checker.shrank)
+	cs.judgeShortage(e, outcome)
 	e.Answer(outcome, cs.cluster.now)
 	e.mayHaveRun = e.mayHaveRun || !outcome.Status.Refused()
 	switch {

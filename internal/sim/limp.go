@@ -87,7 +87,8 @@ func (t *trial) limp() error {
 		return fmt.Errorf("with %v %s: %w", victims, t.plan.Handicap, err)
 	}
 	catchUp := func() error {
-		return t.watchers.catchUp(func(m *Machine) bool { return slices.Contains(cs.origins, m) })
+		// A late copy of a command may remove a proxy even now.
+		return t.watchers.catchUp(func(m *Machine) bool { return t.member(m) && slices.Contains(cs.origins, m) })
 	}
 	// The second time, the watchers must also have what the last follow-ups wrote.
 	if err := inTurn(func() error { return t.jobs.finishDuring(catchUp) }, catchUp); err != nil {

@@ -48,16 +48,44 @@ func (t *trial) squeeze() {
 	}
 }
 
-// judge checks that no operation both starts and runs within a shortage, unless it deletes a value or shrinks one.
-func (f memoryShortage) judge(e *clientOp, outcome object.Outcome, now time.Duration, shrank map[written]bool) {
+// judgeShortage checks that no operation both starts and runs within a shortage, unless it deletes a value or shrinks one.
+func (cs *clients) judgeShortage(e *clientOp, outcome object.Outcome) {
+	c := cs.cluster
+	if f := c.memoryShortage; e.Sent <= f.from || c.now >= f.to || e.Op.Writes == 0 || !outcome.Status.Ran() {
+		return
+	}
 	deletes := e.Op.Txn != nil && slices.ContainsFunc(e.Op.Txn.Put, func(p object.Put) bool { return len(p.Value) == 0 })
 	shrinks := false
 	for i, version := range outcome.Versions {
-		shrinks = shrinks || i < int(e.Op.Writes) && outcome.Status == object.Succeeded && shrank[written{e.Op.Keys[i], version}]
+		shrinks = shrinks || i < int(e.Op.Writes) && outcome.Status == object.Succeeded && cs.shrank(written{e.Op.Keys[i], version})
 	}
-	if e.Sent > f.from && now < f.to && e.Op.Writes > 0 && outcome.Status.Ran() && !deletes && !shrinks {
+	if !deletes && !shrinks {
 		violate("#%d ran while every proxy's memory was full", e.number)
 	}
+}
+
+// shrank reports whether a write made its value smaller. A log entry has only the last of several
+// writes, so a value that came and went within one is known only from the transaction that put it.
+func (cs *clients) shrank(w written) bool {
+	size, known := cs.sizePut(w)
+	before, knownBefore := cs.sizePut(written{w.key, w.version - 1})
+	return cs.cluster.checker.shrank[w] || known && knownBefore && size < before-numberDigits
+}
+
+// sizePut is the size of a version, if a transaction has put it and committed.
+func (cs *clients) sizePut(w written) (size int, known bool) {
+	for _, e := range cs.clientOps {
+		var outcome object.Outcome
+		if _, err := outcome.UnmarshalMsg(cs.cluster.checker.receipts[e.Op.ID]); err != nil || e.Op.Txn == nil || outcome.Status != object.Succeeded {
+			continue
+		}
+		for _, put := range e.Op.Txn.Put {
+			if (written{e.Op.Keys[put.Key], outcome.Versions[put.Key]}) == w {
+				return len(put.Value), true
+			}
+		}
+	}
+	return 0, false
 }
 
 // mustBeCounted checks that a replica's running count of its bytes is what counting afresh gives.
