@@ -134,9 +134,10 @@ func (b *exitBody) Read(p []byte) (int, error) {
 }
 
 // dateBeginning takes what has just been read. No heartbeat is read before it is written.
+// One that is older than its request proves nothing.
 func (b *exitBody) dateBeginning(read []byte) {
 	for block := range bytes.SplitAfterSeq(read, []byte("\n\n")) {
-		if age, ok := heartbeatAge(block); ok && time.Since(b.begun) < age {
+		if age, ok := heartbeatAge(block); ok && time.Since(b.begun) < age && age <= time.Since(b.asked) {
 			b.begun = time.Now().Add(-age)
 		}
 	}

@@ -126,10 +126,12 @@ func TestAStalledNetworkIsToldFromASilentProxy(t *testing.T) {
 	for name, c := range map[string]struct {
 		proxyWrites  bool
 		answersAfter time.Duration // the stream's age counts only from then
+		opening      string
 	}{
-		"the network stalls":                   {true, 0},
-		"the proxy stalls":                     {false, 0},
-		"the proxy stalls, and had begun late": {false, 2700 * ms},
+		"the network stalls":                           {true, 0, ""},
+		"the proxy stalls":                             {false, 0, ""},
+		"the proxy stalls, and had begun late":         {false, 2700 * ms, ""},
+		"the proxy stalls, and had overstated its age": {false, 0, ": 9000\n\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -137,7 +139,7 @@ func TestAStalledNetworkIsToldFromASilentProxy(t *testing.T) {
 			since := func(d time.Duration) bool { return written.Load() != nil && time.Since(*written.Load()) >= d }
 			proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				time.Sleep(c.answersAfter)
-				inTransit := fmt.Appendf(nil, event+event, "block", 1, "prices", 1)
+				inTransit := fmt.Appendf([]byte(c.opening), event+event, "block", 1, "prices", 1)
 				for began := time.Now(); r.Context().Err() == nil; time.Sleep(50 * ms) {
 					stalled := since(1500*ms) && !since(5500*ms)
 					if stalled && !c.proxyWrites {
