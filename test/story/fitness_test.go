@@ -208,6 +208,34 @@ func TestASlowRegionHandsEachShelfAbroadInOneStep(t *testing.T) {
 	})
 }
 
+func TestTheShelvesOfARegionInTroubleEndUpOnDifferentProxies(t *testing.T) {
+	for name, strike := range map[string]func(s *story.Stage, region []*sim.Machine){
+		"slow":    func(_ *story.Stage, region []*sim.Machine) { slowDown(region, 150*time.Millisecond) },
+		"cut off": func(s *story.Stage, region []*sim.Machine) { s.Isolate(region...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				key, holder := s.Create("osaka-2"), s.Machine("osaka-2")
+				// The planned successor misses a write, and so cannot win an election.
+				successor := s.MachineOf(s.Atlas().Shelf(s.Shelf("osaka-2")).Voters[2])
+				heal := s.Cut([]*sim.Machine{holder}, []*sim.Machine{successor})
+				s.MustPut("osaka-2", key, "1")
+				strike(s, s.In(holder.Region))
+				heal()
+				s.Advance(6 * time.Second)
+				for _, m := range s.Machines() {
+					if led := m.Core().Stats().Shelves; led > 2 || led > 0 && m.Region == holder.Region {
+						t.Errorf("%v leads %d shelves", m, led)
+					}
+				}
+				if got := s.Holder(key); got != successor {
+					t.Errorf("%v has the shelf that was planned for %v", got, successor)
+				}
+			})
+		})
+	}
+}
+
 // Nothing is served during a handover, and what piles up meanwhile is the successor's first work.
 func TestASlowLeaderDoesNotWaitForItsCommitsBeforeItHandsOver(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {

@@ -207,20 +207,30 @@ func (s *shelfReplica) tick() {
 	}
 	view := s.set.env.View
 	if planned := view.Shelf(s.id); planned != nil {
-		// Leadership belongs at home, and failing that in the home's region.
-		preferred := slices.DeleteFunc(slices.Clone(planned.Voters), func(id object.ProxyID) bool {
-			voter := view.Proxy(id)
-			return voter.State != atlas.Up || id != planned.Home && (voter.Region != planned.Region || s.set.env.Region == planned.Region)
-		})
-		if planned.Home == s.set.env.Self {
-			preferred = nil
-		}
-		s.set.reconfigure(s.group, planOf(view, s.id), preferred)
+		s.set.reconfigure(s.group, planOf(view, s.id), s.preferred(planned))
 	}
 	if s.leads() && s.leader.GaveUp() {
 		s.group.StepDown()
 	}
 	s.group.Tick()
+}
+
+// preferred lists the voters to which leadership should go from here. It belongs at home, failing that in
+// the home's region, and failing that with the first voter abroad, whom a longer log may have beaten.
+func (s *shelfReplica) preferred(planned *atlas.Shelf) (ids []object.ProxyID) {
+	e := s.set.env
+	if planned.Home == e.Self {
+		return nil
+	}
+	for _, id := range planned.Voters {
+		if e.View.Proxy(id).State == atlas.Up && (id == planned.Home || e.Region != planned.Region) {
+			ids = append(ids, id)
+		}
+		if e.RegionOf(id) != planned.Region {
+			break
+		}
+	}
+	return ids
 }
 
 // servedAt is the last time at which this replica knew the shelf to serve. A follower leaves it to
