@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -45,6 +46,12 @@ type Attack struct {
 	// Proof, if set, is something that the attacker counts once it has filled what it aims at.
 	// A run in which it never does has shown nothing, and is a violation.
 	Proof string
+	// NoDearerThan, if set, names an attack in which the same accounts only use their rates. That is played
+	// first, on the same cluster, and this one may not take more of the proxies' processors.
+	NoDearerThan string
+	// Overloads is set for an attack that asks more of a holder than it can do. Its neighbours must
+	// then wait too. So their waits are not judged, and the attacker counts who was served: see judgeShares.
+	Overloads bool
 	// Check, if set, runs afterwards. Its error is a violation.
 	Check func(context.Context, *Target) error
 }
@@ -131,19 +138,30 @@ func Play(ctx context.Context, a Attack, o Options) (*Result, error) {
 	}
 
 	step("the neighbour alone")
-	r := &Result{Name: a.Name, Size: t.Size, BudgetMiB: o.MemoryMiB, Regions: a.Regions, Proxies: a.Proxies, Seconds: a.Lasts.Seconds()}
+	r := &Result{Name: a.Name, Size: t.Size, BudgetMiB: o.MemoryMiB, Regions: a.Regions, Proxies: a.Proxies, Seconds: a.Lasts.Seconds(), Overloads: a.Overloads}
 	play := func(duration time.Duration) Spell {
 		shopped := make(chan *Shopping)
 		go func() { shopped <- honest.play(ctx, duration) }()
 		sold := make(chan *Selling)
 		go func() { sold <- event.play(ctx, duration) }()
+		began, used := time.Now(), t.processorTime()
 		spell := n.play(ctx, duration)
+		spell.Cores = report.Figure(math.Round(100*float64(t.processorTime()-used)/float64(time.Since(began))) / 100)
 		spell.Sale = <-sold
 		spell.Shoppers = <-shopped
 		return spell
 	}
 	play(o.Duration / 4) // opens the connections, and teaches the proxies where the objects are
 	r.Before = play(o.Duration)
+	if a.NoDearerThan != "" {
+		step("beside " + a.NoDearerThan)
+		fair := &Result{Name: a.NoDearerThan}
+		if err := fair.measure(ctx, o.Attacker, t, func() { fair.During = play(o.Duration) }); err != nil {
+			return nil, err
+		}
+		r.Violations = fair.Violations
+		r.AtFullRate = &Yardstick{fair.Name, fair.During.Cores, fair.Attacker}
+	}
 	step("under attack")
 	if err := r.measure(ctx, o.Attacker, t, func() { r.During = play(cmp.Or(a.Lasts, o.Duration)) }); err != nil {
 		return nil, err
@@ -193,6 +211,14 @@ func (r *Result) measure(ctx context.Context, argv []string, t *Target, neighbou
 	}
 	r.Elections = int(after - before)
 	return nil
+}
+
+// processorTime is what all proxies have used so far.
+func (t *Target) processorTime() (used time.Duration) {
+	for _, p := range t.Cluster.Processes() {
+		used += p.Usage().CPU
+	}
+	return used
 }
 
 // watchMemory finds the highest RSS of any proxy until stop is called.

@@ -30,8 +30,13 @@ func TestEachHarmIsAViolation(t *testing.T) {
 		"left its buyers":   func(r *Result) { r.During.Sale.Regions[botRegion] = 1 },
 		"checkouts failed":  func(r *Result) { r.During.Sale.Failed = 1 },
 		"buyers' checkouts": func(r *Result) { r.During.Sale.Checkouts.P99 += tolerance + 1 },
-		"budget":            func(r *Result) { r.PeakRSSMiB++ },
-		"counted nothing":   func(r *Result) { r.Attacker = nil },
+		"processors":        func(r *Result) { r.During.Cores, r.AtFullRate = 1.1, &Yardstick{Cores: 1} },
+		"fair share": func(r *Result) {
+			r.Overloads, r.Attacker = true, map[string]int{honestServed: 89, botsServed: 100, unserved: 1000}
+		},
+		"not overloaded":  func(r *Result) { r.Overloads, r.Attacker = true, map[string]int{honestServed: 100, botsServed: 100} },
+		"budget":          func(r *Result) { r.PeakRSSMiB++ },
+		"counted nothing": func(r *Result) { r.Attacker = nil },
 	} {
 		result, whole := harmless(), NewReport(Options{})
 		harm(result)

@@ -3,9 +3,12 @@ package attack
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
 )
 
 // Account is a valid user of the issuer that trustIssuer registers, at an address of her own.
@@ -14,6 +17,8 @@ type Account struct {
 	Token string
 	// HTTP connects from her address, and keeps its connections.
 	HTTP *http.Client
+	// Backdate is how long before their time she dates her operation IDs.
+	Backdate time.Duration
 
 	target  *Target
 	address net.IP
@@ -52,7 +57,12 @@ func (a *Account) Dial(ctx context.Context, p Proxy) (net.Conn, error) {
 
 // Do makes one attempt at a request, with her token.
 func (a *Account) Do(ctx context.Context, p Proxy, method, path string, body []byte) (Answer, error) {
-	return send(ctx, a.HTTP, a.Token, method, p.URL+path, body)
+	header := http.Header{}
+	if method != http.MethodGet {
+		date := object.Millis(time.Now().Add(-a.Backdate).UnixMilli())
+		header.Set("Idempotency-Key", object.NewOpID(date, rand.Uint64(), rand.Uint64()).String())
+	}
+	return sendWith(ctx, a.HTTP, a.Token, method, p.URL+path, header, body)
 }
 
 // Hit is Do, and counts the answer by its status as one that the attacker got.
@@ -60,6 +70,20 @@ func (a *Account) Hit(ctx context.Context, p Proxy, method, path string, body []
 	answer, err := a.Do(ctx, p, method, path, body)
 	a.target.countAnswer(ctx, answer, err)
 	return answer
+}
+
+// atFullRate has each account act over and over until the context ends, as often as her rate at one proxy
+// allows. She has some requests under way at once, so that she keeps to that while answers are slow.
+func atFullRate(ctx context.Context, crowd []*Account, act func(ctx context.Context, account int)) error {
+	const atOnce, gap = 4, 4 * botGap
+	began, senders := time.Now(), atOnce*len(crowd)
+	return Swarm(ctx, senders, func(ctx context.Context, i int) error {
+		time.Sleep(time.Until(began.Add(gap * time.Duration(i) / time.Duration(senders))))
+		next := time.Now().Add(gap)
+		act(ctx, i%len(crowd))
+		time.Sleep(time.Until(next))
+		return nil
+	})
 }
 
 // Cart is the key that she may read, watch, and change with carts.add.

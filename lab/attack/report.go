@@ -38,10 +38,20 @@ type Result struct {
 	Attacker   map[string]int `json:"attacker_got"`
 	// PeakDataPercent is how full the first proxy's share for data got.
 	PeakDataPercent int `json:"max_data_percent"`
+	// AtFullRate is nil unless the attack has a NoDearerThan.
+	AtFullRate *Yardstick `json:"at_full_rate,omitempty"`
+	Overloads  bool       `json:"overloads,omitempty"`
 	// These are the attack's own, if it has any, and replace the report's. Seconds is for During alone.
 	Regions int     `json:"regions,omitempty"`
 	Proxies int     `json:"proxies_per_region,omitempty"`
 	Seconds float64 `json:"seconds,omitempty"`
+}
+
+// Yardstick is what the attacker's accounts cost when they only used their rates.
+type Yardstick struct {
+	Attack   string         `json:"attack"`
+	Cores    report.Figure  `json:"cores"`
+	Attacker map[string]int `json:"attacker_got"`
 }
 
 // Spell is how the neighbour fared for a while. Operations within a region
@@ -51,6 +61,8 @@ type Spell struct {
 	Remote  Waits  `json:"remote"`
 	Failed  int    `json:"failed"`
 	Example string `json:"example_of_failure,omitempty"`
+	// Cores is how many processors the proxies used meanwhile, in all.
+	Cores report.Figure `json:"cores"`
 	// Shoppers is nil unless the attack has them.
 	Shoppers *Shopping `json:"shoppers,omitempty"`
 	// So is Sale.
@@ -76,11 +88,14 @@ func (r *Result) judge() {
 	if r.Before.Failed > 0 {
 		r.violate("%d of the neighbour's operations failed before the attack, such as %s", r.Before.Failed, r.Before.Example)
 	}
-	if r.During.Failed > 0 {
-		r.violate("%d of the neighbour's operations failed, such as %s", r.During.Failed, r.During.Example)
+	if r.Overloads {
+		r.judgeShares()
+	} else {
+		r.judgeNeighbour()
 	}
-	r.compare("the neighbour's local operations", r.Before.Local, r.During.Local)
-	r.compare("the neighbour's remote operations", r.Before.Remote, r.During.Remote)
+	if fair := r.AtFullRate; fair != nil && r.During.Cores > fair.Cores {
+		r.violate("the proxies used %v processors, and %v under %s", r.During.Cores, fair.Cores, fair.Attack)
+	}
 	if r.During.Shoppers != nil {
 		r.judgeShoppers(r.Before.Shoppers, r.During.Shoppers)
 	}
@@ -93,6 +108,14 @@ func (r *Result) judge() {
 	if len(r.Attacker) == 0 {
 		r.violate("the attacker counted nothing, so it may never have reached a proxy")
 	}
+}
+
+func (r *Result) judgeNeighbour() {
+	if r.During.Failed > 0 {
+		r.violate("%d of the neighbour's operations failed, such as %s", r.During.Failed, r.During.Example)
+	}
+	r.compare("the neighbour's local operations", r.Before.Local, r.During.Local)
+	r.compare("the neighbour's remote operations", r.Before.Remote, r.During.Remote)
 }
 
 func (r *Result) judgeShoppers(before, during *Shopping) {
@@ -124,14 +147,14 @@ func (r *Report) Add(result *Result) {
 func (r *Report) String() string {
 	var text strings.Builder
 	w := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "ATTACK\tELECTIONS\tFAILED\tLOCAL P99 MS\tREMOTE P99 MS\tRSS MiB\tTHE ATTACKER GOT")
+	fmt.Fprintln(w, "ATTACK\tELECTIONS\tFAILED\tLOCAL P99 MS\tREMOTE P99 MS\tCORES\tRSS MiB\tTHE ATTACKER GOT")
 	for _, a := range r.Attacks {
 		var got []string
 		for _, what := range slices.Sorted(maps.Keys(a.Attacker)) {
 			got = append(got, fmt.Sprintf("%s: %d", what, a.Attacker[what]))
 		}
-		fmt.Fprintf(w, "%s\t%d\t%d\t%v → %v\t%v → %v\t%d of %d\t%s\n", a.Name, a.Elections, a.During.Failed,
-			a.Before.Local.P99, a.During.Local.P99, a.Before.Remote.P99, a.During.Remote.P99,
+		fmt.Fprintf(w, "%s\t%d\t%d\t%v → %v\t%v → %v\t%v → %v\t%d of %d\t%s\n", a.Name, a.Elections, a.During.Failed,
+			a.Before.Local.P99, a.During.Local.P99, a.Before.Remote.P99, a.During.Remote.P99, a.Before.Cores, a.During.Cores,
 			a.PeakRSSMiB, a.BudgetMiB, strings.Join(got, ", "))
 	}
 	_ = w.Flush()
@@ -144,6 +167,9 @@ func (r *Report) String() string {
 		if before, during := a.Before.Sale, a.During.Sale; during != nil {
 			fmt.Fprintf(&text, "%s: the event was found in %v; checkouts in ms, median %v → %v, p99 %v → %v\n",
 				a.Name, during.Regions, before.Checkouts.P50, during.Checkouts.P50, before.Checkouts.P99, during.Checkouts.P99)
+		}
+		if fair := a.AtFullRate; fair != nil {
+			fmt.Fprintf(&text, "%s: under %s the proxies used %v processors\n", a.Name, fair.Attack, fair.Cores)
 		}
 		for _, violation := range a.Violations {
 			fmt.Fprintf(&text, "%s: %s\n", a.Name, violation)

@@ -23,6 +23,10 @@ func init() {
 		onSale("sale-rejected", "send checkouts of 13 blocks that are rejected", 1, rejected),
 		onSale("sale-rejected-crowd", "take turns to send checkouts of 13 blocks that are rejected", 300, rejected),
 		onSale("sale-bought", "send checkouts of 13 blocks that succeed", 1, buys),
+		onSale("sale-backdated", "send checkouts of 13 blocks that succeed, with IDs dated a minute back", 1, func(bot *Account, turn int) (string, string, []byte) {
+			bot.Backdate = time.Minute
+			return buys(bot, turn)
+		}),
 		onSale("sale-hot-cart", "read their carts until those are hot, and check out once in forty requests", 1, func(bot *Account, turn int) (string, string, []byte) {
 			if turn%40 < 39 {
 				return http.MethodGet, "/v1/objects/" + shopCart(bot, botRegion), nil

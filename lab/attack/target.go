@@ -140,10 +140,15 @@ func (t *Target) countAnswer(ctx context.Context, answer Answer, err error) {
 }
 
 func send(ctx context.Context, c *http.Client, token, method, url string, body []byte) (Answer, error) {
+	return sendWith(ctx, c, token, method, url, http.Header{}, body)
+}
+
+func sendWith(ctx context.Context, c *http.Client, token, method, url string, header http.Header, body []byte) (Answer, error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return Answer{}, err
 	}
+	request.Header = header
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
