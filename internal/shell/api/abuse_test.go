@@ -177,3 +177,38 @@ func TestLongRequestsThatNeverEndKeepNoWatchOut(t *testing.T) {
 		t.Error("the oldest connection has kept its buffer")
 	}
 }
+
+func TestWatchingAbsentKeysUsesUpAUsersRate(t *testing.T) {
+	t.Parallel()
+	const rate = 5 // so she can pay for 25 keys at once
+	h := start(t, Config{})
+	l := h.login(rate, 0)
+	watchAll := func(user string, first int, value string) *listener {
+		stream := h.listen(l.token(user), keyRange("public/", first, watch.MaxKeys))
+		for i := range watch.MaxKeys {
+			h.publish(object.Key(fmt.Sprint("public/", first+i)), 1, value)
+		}
+		return stream
+	}
+	ann, eve := watchAll("ann", 100, "1"), watchAll("eve", 200, "")
+	must(t, h.listen(l.token("mallory"), keyRange("public/", 300, watch.MaxKeys)).body.Close())
+	for i := range watch.MaxKeys {
+		h.publish(object.Key(fmt.Sprint("public/", 300+i)), 1, "")
+	}
+	for eve.next() != "end" {
+		if eve.ageMs > 10_000 {
+			t.Fatal("a stream of absent keys goes on beyond its user's rate")
+		}
+	}
+	for ann.ageMs < 1500 {
+		if ann.next() == "end" {
+			t.Fatal("a stream of keys that exist has ended")
+		}
+	}
+	must(t, ann.body.Close())
+	for _, key := range []object.Key{"public/100", "public/300"} {
+		h.awaitWatchers(key, 0)
+	}
+	h.expect(h.send("GET /v1/caller", "", l.as("ann")), 200, "")
+	h.expect(h.send("GET /v1/caller", "", l.as("mallory")), 429, "rate_limited")
+}

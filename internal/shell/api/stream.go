@@ -29,7 +29,11 @@ type stream struct {
 	// rest is the end of an event that has been begun.
 	rest []byte
 
+	// requestCost is how much of its user's rate one request takes. It is 0 for a service token.
+	requestCost time.Duration
+
 	began  time.Duration
+	paidAt time.Duration // for its absent keys
 	beatAt time.Duration // when it was last given a heartbeat
 	tookAt time.Duration // when the connection last took something
 	wakeAt time.Duration // when it needs a turn even without news

@@ -171,7 +171,7 @@ func (w *streamWriter) pass() (writes uint64) {
 }
 
 func (w *streamWriter) turn(s *stream, now time.Duration, wall object.Millis, count *tally) {
-	if !s.valid(wall) {
+	if !s.valid(wall) || !w.payForAbsentKeys(s, now) {
 		w.drop(s)
 		return
 	}
@@ -201,6 +201,7 @@ func (w *streamWriter) patience(s *stream) time.Duration {
 }
 
 func (w *streamWriter) drop(s *stream) {
+	w.payForLingering(s, monotonic.Mono())
 	delete(w.all, s)
 	w.memory.costs.remove(&s.cost)
 	for _, k := range s.keys {

@@ -1,0 +1,38 @@
+package api
+
+import "time"
+
+// A watched key costs every proxy on the way to its holder, for as long as it is watched. Keys that
+// exist are the application's, but a user can make up absent ones. So those count against her rate.
+const (
+	// An absent key counts as one request in each absentKeyPeriod, which is a little more than it costs.
+	absentKeyPeriod = time.Second
+	// lingerPeriods are paid when a stream ends. A key's feeds expire one after another along its way.
+	lingerPeriods = 5
+)
+
+// payForAbsentKeys charges a stream's user, if a period has passed. It reports whether her rate allows that.
+func (w *streamWriter) payForAbsentKeys(s *stream, now time.Duration) bool {
+	if now-s.paidAt < absentKeyPeriod {
+		return true
+	}
+	s.paidAt = now
+	cost := s.absentCost(now)
+	return cost == 0 || w.server.rates.add(s.owner.name, cost, rateBurst, time.Now()) == 0
+}
+
+// payForLingering charges the user of a stream that is about to be dropped.
+func (w *streamWriter) payForLingering(s *stream, now time.Duration) {
+	w.server.rates.fine(s.owner.name, lingerPeriods*s.absentCost(now), time.Now())
+}
+
+// absentCost is how much of her rate a user's stream takes in one period. The watchers of a key share its cost.
+// Keys without a state count only if she has left no time for one, since an outage is not her doing.
+func (s *stream) absentCost(now time.Duration) (cost time.Duration) {
+	for _, k := range s.keys {
+		if state := &k.topic.shown; !state.Exists() && (state.AsOf != 0 || now-s.began < fairTimeout) {
+			cost += s.requestCost / time.Duration(len(k.topic.streams))
+		}
+	}
+	return cost
+}
