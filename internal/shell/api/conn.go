@@ -80,6 +80,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	if err != nil {
 		return n, err
 	}
+	s.steps = 0
 	return n, s.spend(syscallCost + time.Duration(n)*byteInCost)
 }
 

@@ -38,12 +38,21 @@ type caller struct {
 	// fresh marks connections that have yet to make their first request. They have a
 	// queue of their own, since a token may be about to show.
 	fresh bool
+	// ahead marks those that go before all others.
+	ahead bool
 }
 
 // watchers stands for all streams together. It goes ahead of those who wait at the throttle, since
 // a crowd of new connections would otherwise silence the streams, whose clients would then join that
 // crowd. It asks for about half a burst at a time, and the rest is the others'.
-var watchers = caller{token: "\x00watchers"}
+var watchers = caller{token: "watchers", ahead: true}
+
+// begun stands for the requests that have had their turn, and have further steps to pay for. They
+// go ahead too, or a request would wait behind all other callers at each step.
+var begun = caller{token: "begun", ahead: true}
+
+// stepsPerTurn may follow the first in one turn: the request, its token, its signature and its route.
+const stepsPerTurn = 4
 
 // addressOf takes all the addresses of an IPv6 network for one.
 func addressOf(c net.Conn) (address netip.Prefix) {
@@ -61,6 +70,7 @@ type account struct {
 	closed   chan struct{} // closed with the connection
 	caller   caller
 	credit   time.Duration // negative for a debt, which the next spend settles
+	steps    int           // that are left of its turn, which ends with the next read at the latest
 	waited   atomic.Int64  // nanoseconds, in all
 }
 
@@ -72,8 +82,14 @@ func (a *account) spend(cost time.Duration) error {
 	}
 	debt := -a.credit
 	a.credit = 0
+	who := begun
+	if a.steps == 0 {
+		who, a.steps = a.caller, stepsPerTurn
+	} else {
+		a.steps--
+	}
 	began := time.Now()
-	err := a.throttle.wait(a.caller, debt, a.closed)
+	err := a.throttle.wait(who, debt, a.closed)
 	a.waited.Add(int64(time.Since(began)))
 	return err
 }
@@ -97,15 +113,13 @@ const (
 
 func (t *throttle) wait(who caller, cost time.Duration, closed <-chan struct{}) error {
 	t.mu.Lock()
-	if !t.releasing && t.admit(cost, time.Now()) {
+	if now := time.Now(); !t.releasing && t.admit(cost, now, 0) {
+		t.count(who, now)
 		t.mu.Unlock()
 		return nil
 	}
 	w := &waiter{cost: cost, ready: make(chan struct{})}
 	t.add(who, w)
-	if who == watchers {
-		t.turns.MoveToFront(w.queue.turn)
-	}
 	t.delayed++
 	if !t.releasing {
 		t.scheduleRelease()
@@ -123,8 +137,9 @@ func (t *throttle) wait(who caller, cost time.Duration, closed <-chan struct{}) 
 }
 
 // admit charges for some work and lets it through, unless a whole burst is still unpaid.
-func (t *throttle) admit(cost time.Duration, now time.Time) bool {
-	ahead := max(t.busyUntil.Sub(now), 0)
+// Time that nobody has used is lost, but for some that is made up.
+func (t *throttle) admit(cost time.Duration, now time.Time, madeUp time.Duration) bool {
+	ahead := max(t.busyUntil.Sub(now), -madeUp)
 	if ahead >= burst {
 		return false
 	}
@@ -137,13 +152,14 @@ func (t *throttle) scheduleRelease() {
 	time.AfterFunc(time.Until(t.busyUntil), t.release)
 }
 
-// release lets one burst of the waiting work through.
+// release lets one burst of the waiting work through, and up to another if its timer is late.
+// Go's usually are, and the more so the busier the machine is.
 func (t *throttle) release() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.releasing = false
 	for now := time.Now(); t.first() != nil; t.releaseFirst() {
-		if !t.admit(t.first().cost, now) {
+		if !t.admit(t.first().cost, now, burst) {
 			t.scheduleRelease()
 			return
 		}

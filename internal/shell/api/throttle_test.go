@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -137,5 +138,52 @@ func TestWaitingForTheThrottleDoesNotMakeAnUploadSlow(t *testing.T) {
 		if !u.grow(later, 50) {
 			t.Error("an upload was not cut off for its own")
 		}
+	})
+}
+
+func TestATurnCoversTheStepsOfOneRequestAndNoMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cost, crowd = burst / slowdown, 100
+		th, closed := &throttle{}, make(chan struct{})
+		var all sync.WaitGroup
+		defer func() { close(closed); all.Wait(); time.Sleep(time.Second) }()
+		near, far := net.Pipe()
+		all.Go(func() { _, _ = far.Write([]byte("ab")) })
+		s := &socket{Conn: near, account: account{throttle: th}}
+		// waits reports whether something waits behind a crowd of newcomers that has come just before it.
+		waits := func(do func()) bool {
+			for range crowd {
+				all.Go(func() { _ = th.wait(caller{token: rand.Text()}, cost, closed) })
+			}
+			synctest.Wait()
+			began := time.Now()
+			do()
+			return time.Since(began) > crowd/2*burst
+		}
+		read, step := func() { _, _ = s.Read(make([]byte, 1)) }, func() { must(t, s.spend(cost)) }
+		waits(read)
+		if waits(step) || !waits(read) {
+			t.Fatal("a turn should cover the step after a read, and not the next read")
+		}
+		for i := range stepsPerTurn + 1 {
+			if waits(step) != (i == stepsPerTurn) {
+				t.Fatalf("a turn has %d further steps, but step %d says otherwise", stepsPerTurn, i)
+			}
+		}
+	})
+}
+
+func TestALateTimerIsMadeUpForByOneBurstAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const waiters, perBurst = 100, 10
+		th := &throttle{busyUntil: time.Now().Add(-time.Minute)}
+		for range waiters {
+			th.add(caller{}, &waiter{cost: burst / slowdown / perBurst, ready: make(chan struct{})})
+		}
+		th.release()
+		if released := waiters - th.first().queue.waiters.Len(); released != 2*perBurst {
+			t.Errorf("%d were let through, where a burst is %d", released, perBurst)
+		}
+		time.Sleep(time.Second)
 	})
 }
