@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -20,25 +21,32 @@ def add(objects, args):
 // A holder with a backlog has its calls run ahead, and one that is costly is stopped there. That is not its outcome.
 func TestACostlyCallThatIsStoppedAheadOfItsTurnStillRuns(t *testing.T) {
 	t.Parallel()
-	c, err := sim.Start(sim.Options{Regions: 3, Effort: 500 * time.Microsecond})
+	c, err := sim.Start(sim.Options{Regions: 3, Proxies: 10, Effort: 500 * time.Microsecond})
 	if err != nil {
 		t.Fatal(err)
 	}
 	s := &story.Stage{Cluster: c, T: t}
 	s.Deploy("osaka-1", "slowly", countSlowlySource)
 	const each = 400
+	origins := s.Machines() // one origin's window would allow no backlog
 	var ranAhead uint64
 	for _, holder := range s.In("osaka") { // not every proxy has a second processor
 		key := s.Create(holder.Name)
-		s.Expect("tokyo-1", key, "0")
+		for _, origin := range origins {
+			s.Expect(origin.Name, key, "0")
+		}
+		held := story.Intercept(s, func(m story.Sent[*wire.OpRequest]) bool { return m.To == holder })
 		var calls []*story.Pending
 		for i := range each {
 			steps := "0"
 			if i%50 == 49 {
 				steps = "20000"
 			}
-			calls = append(calls, s.Submit("tokyo-1", s.Call("slowly", "add", []object.Key{key}, nil, []byte(steps))))
+			calls = append(calls, s.Submit(origins[i%len(origins)].Name, s.Call("slowly", "add", []object.Key{key}, nil, []byte(steps))))
 		}
+		s.Advance(10 * time.Millisecond)
+		held.End()
+		held.Deliver(s) // all at once
 		s.Finish(calls...)
 		s.Expect(holder.Name, key, strconv.Itoa(each))
 		ranAhead += holder.Core().Stats().Speculated

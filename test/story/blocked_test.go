@@ -69,9 +69,32 @@ func TestAnObjectDoesNotFollowItsUserToAShelfThatWaitsForAStrandedPartner(t *tes
 	})
 }
 
-// An operation that gets no answer closes the gates of all its shelves, since any may be to blame.
-func TestOperationsForASilentShelfDoNotBlockAHealthyOnesGate(t *testing.T) {
-	// Frequent writes meet the gate just after it has closed. Rare ones find a long queue there.
+// An origin cannot tell which of an operation's shelves is to blame for its silence.
+func TestStuckCheckoutsLeaveTheirCartsShelfFree(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		const origin = "seoul-3"
+		block, cart, other := s.Create("osaka-3"), s.Create("seoul-2"), s.Create("seoul-2")
+		s.Expect(origin, block, "0")
+		s.Expect(origin, cart, "0")
+		s.Expect(origin, other, "0")
+		s.Advance(time.Second)
+		s.Stall("osaka-3")
+		var healthy []*story.Pending
+		for n := range 250 {
+			checkout := s.WriteOp(block, "1")
+			checkout.Keys = append(checkout.Keys, cart)
+			s.Submit(origin, checkout)
+			if n%25 == 24 {
+				healthy = append(healthy, s.Submit(origin, s.WriteOp(other, "1")))
+			}
+			s.Advance(5 * time.Millisecond)
+		}
+		s.Finish(healthy...)
+	})
+}
+
+func TestOperationsForASilentShelfDoNotBlockAHealthyOnesWindow(t *testing.T) {
+	// Frequent writes meet the window just after it has filled. Rare ones find a long queue there.
 	frequent := func(s *story.Stage) { writeBesideStuckCheckouts(s, 50) }
 	rare := func(s *story.Stage) { writeBesideStuckCheckouts(s, 125) }
 	t.Run("frequent", func(t *testing.T) { story.Run(t, frequent) })

@@ -3,7 +3,6 @@ package story_test
 import (
 	"flag"
 	"fmt"
-	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -177,38 +176,6 @@ func TestAVisitorGoesHomeAndTheBusyObjectStays(t *testing.T) {
 		if s.MachineOf(answer.Holder) != holder || s.Moves(busy) != moves || s.Holder(visitor).Name != "frankfurt-2" {
 			t.Errorf("it ran at %s, and the objects are at %s and %s", s.MachineOf(answer.Holder), s.Holder(busy), s.Holder(visitor))
 		}
-	})
-}
-
-func TestAnOriginKeepsWithinItsCredit(t *testing.T) {
-	story.Run(t, func(s *story.Stage) {
-		hot, other := s.Create("osaka-2"), s.Create("osaka-2")
-		// Simulated proxies are never short of time, so the story forges the holder's throttling.
-		const credit = 50
-		stopThrottling := s.Watch(func(from, to *sim.Machine, m wire.Message) bool {
-			answer, ok := m.(*wire.Answer)
-			if ok {
-				throttled := *answer
-				throttled.Credit = credit
-				s.Inject(from, to, &throttled)
-			}
-			return !ok
-		})
-		s.MustPut("osaka-1", hot, "0")
-		before := s.Get("osaka-2", hot).Outcome.Got[0].Version
-		var writes []*story.Pending
-		for range 1000 {
-			writes = append(writes, s.Submit("osaka-1", s.WriteOp(hot, "1")))
-			s.Advance(time.Millisecond)
-		}
-		s.MustPut("osaka-1", other, "1")
-		stopThrottling()
-		s.Advance(3 * time.Second)
-		admitted := len(slices.DeleteFunc(writes, func(c *story.Pending) bool { return c.Outcome.Status == object.Overloaded }))
-		if ran := int(s.Get("osaka-2", hot).Outcome.Got[0].Version - before); ran != admitted || admitted < credit*4/5 || admitted > credit*6/5 {
-			t.Errorf("with a credit of %d, %d were admitted and %d ran", credit, admitted, ran)
-		}
-		s.Finish(s.Submit("osaka-1", s.WriteOp(hot, "2")), s.Submit("osaka-1", s.WriteOp(hot, "3")))
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -43,15 +44,22 @@ func TestRepeatsAreRationedUntilTheyHelp(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		const count = 2000
 		key := s.Create("osaka-2")
-		s.Expect("osaka-3", key, "0")
-		lost := story.Intercept(s, story.All[*wire.Read])
-		reads := flood(s, "osaka-3", key, count)
+		write := s.WriteOp(key, "1")
+		s.Succeeded(s.Do("osaka-2", write))
+		s.Expect("osaka-3", key, "1")
+		lost := story.Intercept(s, story.All[*wire.OpRequest])
+		var lookups []*story.Pending // no window holds these back
+		for range count {
+			lookup, done := s.NewPending()
+			s.Machine("osaka-3").Outcome(write.ID, key, sim.Timeout, done)
+			lookups = append(lookups, lookup)
+		}
 		s.Advance(4 * time.Second)
-		if len(lost.Seen) > count*5/4 {
-			t.Errorf("%d reads were sent %d times", count, len(lost.Seen))
+		if len(lost.Seen) < count || len(lost.Seen) > count*5/4 {
+			t.Errorf("%d lookups were sent %d times", count, len(lost.Seen))
 		}
 		lost.End()
-		s.Finish(reads...)
+		s.Finish(lookups...)
 	})
 }
 
@@ -64,12 +72,18 @@ func TestASilentTakerIsProbedAndSaysWhatItLacks(t *testing.T) {
 		lost := story.Intercept(s, story.All[*wire.Parcel])
 		var writes []*story.Pending
 		for _, key := range keys {
-			writes = append(writes, s.Submit("tokyo-1", s.WriteOp(key, "1")))
+			writes = append(writes, s.Insist("tokyo-1", s.WriteOp(key, "1")))
 			s.Advance(10 * time.Millisecond)
 		}
 		s.Advance(3 * time.Second)
-		if len(lost.Seen) > 2*len(keys) {
-			t.Errorf("%d objects were offered in %d parcels", len(keys), len(lost.Seen))
+		offered := map[object.Key]bool{} // the writes of the others wait at their origin
+		for _, parcel := range lost.Seen {
+			for _, o := range parcel.Message.Parcel.Objects {
+				offered[o.Key] = true
+			}
+		}
+		if len(offered) < admission.FirstSize || len(lost.Seen) > 2*len(offered) {
+			t.Errorf("%d objects were offered in %d parcels", len(offered), len(lost.Seen))
 		}
 		lost.End()
 		s.Finish(writes...)

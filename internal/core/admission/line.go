@@ -42,14 +42,16 @@ type Claim struct {
 	Caller   object.Caller
 	// User is set unless the caller is a service. That stands for many, so it gets as much as all users together.
 	User bool
-	Cost Cost
+	// Patient is set if no client waits for it, and so none sends a copy. While the line moves, it waits until its deadline.
+	Patient bool
+	Cost    Cost
 }
 
 // Waiter is a request in a line.
 type Waiter[T any] struct {
 	Claim
 	Since time.Duration
-	// Deadline is when its client stops waiting.
+	// Deadline is when it must have left.
 	Deadline time.Duration
 	Request  T
 }
@@ -148,16 +150,16 @@ func (l *Line[T]) Expire(patience, gap, now time.Duration) (refused []Refusal[T]
 		longest := c.longestWait(patience, now)
 		for _, s := range c.heap {
 			s.waiters = slices.DeleteFunc(s.waiters, func(w Waiter[T]) bool {
-				late := now >= min(w.Since+longest, w.Deadline)
+				late := now >= w.Deadline || now >= w.Since+longest && (!w.Patient || gap == 0)
 				if late {
-					refused = append(refused, Refusal[T]{w, c.askBack(gap, now)})
+					refused = append(refused, Refusal[T]{w, c.askBack(w.Claim, gap, now)})
 					c.length--
 					l.length--
 				}
 				return late
 			})
 		}
-		if c.length == 0 && longest == patience {
+		if c.length == 0 && c.longestWait(patience, now) == patience {
 			*c = class[T]{}
 		}
 	}
@@ -169,10 +171,10 @@ func (l *Line[T]) Expire(patience, gap, now time.Duration) (refused []Refusal[T]
 func (l *Line[T]) TurnsAway(claim Claim, patience, gap, now time.Duration) (retryAfter time.Duration, refused bool) {
 	c := &l.classes[claim.Priority]
 	s, longest := c.byCaller[claim.Caller], c.longestWait(patience, now)
-	if s == nil || longest == patience || time.Duration(len(s.waiters))*gap <= longest {
+	if s == nil || claim.Patient || longest == patience || time.Duration(len(s.waiters))*gap <= longest {
 		return 0, false
 	}
-	return c.askBack(gap, now), true
+	return c.askBack(claim, gap, now), true
 }
 
 // longestWait is the less of some patience, the longer it is until those who were sent away are back. So a short
@@ -184,8 +186,8 @@ func (c *class[T]) longestWait(patience, now time.Duration) time.Duration {
 
 // askBack gives a refused client the turn after the last one's. Were all told "in a second", a
 // backlog would ask again every second, and refusing it would take the time that serving it needs.
-func (c *class[T]) askBack(gap, now time.Duration) (retryAfter time.Duration) {
-	if gap == 0 {
+func (c *class[T]) askBack(claim Claim, gap, now time.Duration) (retryAfter time.Duration) {
+	if gap == 0 || claim.Patient {
 		return 0
 	}
 	if turn := max(c.lastReturn, now) + returnPart*gap; turn-now < LongestAbsence {

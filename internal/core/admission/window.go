@@ -14,6 +14,8 @@ const (
 	Patience = 850 * time.Millisecond
 	// FirstSize is that of a window that has had no need to be larger.
 	FirstSize = 16
+	// Probes is how many requests may be under way to a holder that has fallen silent. Its first answer reopens the window.
+	Probes = 4
 	// longestTrip is about the longest time in which an origin learns what a full holder makes of a change.
 	longestTrip = 600 * time.Millisecond
 	// fullFor is how long a holder is taken to be full after it last was.
@@ -44,6 +46,7 @@ type Window struct {
 	trip     time.Duration
 	heardAt  time.Duration
 	fullAt   time.Duration // when a wait last passed Target
+	stuck    bool          // a request is overdue, and the holder silent
 }
 
 // NewWindow returns a window that starts with some size.
@@ -51,14 +54,20 @@ func NewWindow(first int) Window { return Window{size: float64(first), first: fl
 
 // HasRoom reports whether another request of some priority may leave.
 func (w *Window) HasRoom(priority object.Priority) bool {
+	if w.stuck && w.underWay >= Probes {
+		return false
+	}
 	return w.Use() < 1 || priority == object.High && w.Use() < 2
 }
 
 // Use is the part of the window that is taken.
 func (w *Window) Use() float64 { return float64(w.underWay) / w.size }
 
-// Enter counts a request, until it is Answered or Lost.
+// Enter counts a request, until it is Answered or Lost, or Leaves.
 func (w *Window) Enter() { w.underWay++ }
+
+// Leave frees a request's place, and draws no conclusion.
+func (w *Window) Leave() { w.underWay-- }
 
 // Answered takes a request's round trip, and the part of it in a holder's queue.
 func (w *Window) Answered(trip, wait, now time.Duration) {
@@ -81,6 +90,7 @@ func (w *Window) Heard(trip, wait, now time.Duration) {
 	}
 	w.trip += (min(trip, time.Second) - w.trip) / memory
 	w.heardAt = now
+	w.stuck = false
 	if wait > Target {
 		w.fullAt = now
 	}
@@ -88,8 +98,12 @@ func (w *Window) Heard(trip, wait, now time.Duration) {
 
 func (w *Window) full(now time.Duration) bool { return w.fullAt != 0 && now-w.fullAt < fullFor }
 
+// Strained reports whether the holder is known to be full, or to be silent.
+func (w *Window) Strained(now time.Duration) bool { return w.stuck || w.full(now) }
+
 // Lost frees the place of a request that is overdue. A holder that is silent so gets ever fewer.
-func (w *Window) Lost() {
+func (w *Window) Lost(now time.Duration) {
+	w.stuck = w.Silent(now)
 	w.size = max(w.size-deepestCut, 1)
 	w.underWay--
 }
@@ -105,6 +119,9 @@ func (w *Window) Tick(now time.Duration) {
 
 // Trip is how long an answer usually takes.
 func (w *Window) Trip() time.Duration { return w.trip }
+
+// HeardAt is when the last answer came.
+func (w *Window) HeardAt() time.Duration { return w.heardAt }
 
 // Silent reports whether the holder has not answered for as long as anybody waits.
 func (w *Window) Silent(now time.Duration) bool { return now-w.heardAt >= Patience-Target }

@@ -163,9 +163,14 @@ func (s *reads) throttled(m *wire.Read) {
 	if s.node.Crowded() {
 		refusal := object.Outcome{Status: object.Overloaded, Detail: budget.Throttled}
 		s.env.Send(m.ReplyTo.Proxy, newAnswer(s.env, s.leader, m.ReplyTo, m.Route, refusal))
-	} else {
-		s.node.Park(m)
+		return
 	}
+	if !m.Throttled && m.Watch == nil {
+		s.env.Send(m.ReplyTo.Proxy, &wire.Deferred{RequestID: m.ReplyTo.RequestID, Large: true})
+	}
+	parked := *m
+	parked.Throttled = true
+	s.node.Park(&parked)
 }
 
 // listNames answers with the names that the shelf's buckets have allocated.

@@ -119,11 +119,15 @@ func (x *runner) run(r *wire.OpRequest, w *Waiter) (ended bool) {
 		x.refuse(r, followup.TooMany)
 		return true
 	}
+	told := r.Throttled > 0
 	switch x.limits.admit(r, values, &effects, x.Leader.Pressure()) {
 	case noMemory:
 		x.refuse(r, budget.Refusal)
 		return true
 	case throttled:
+		if !told {
+			x.Env.Send(r.ReplyTo.Proxy, &wire.Deferred{RequestID: r.ReplyTo.RequestID, Large: true})
+		}
 		return x.refuseUnlessItCanWait(r, w)
 	}
 

@@ -32,7 +32,7 @@ func (s *Schedule) call(a *attempt, wall object.Millis) {
 		s.putOff(a.entry, lookAgain)
 	default:
 		s.begin(a)
-		s.proxy.Submit(request(a.entry, wall), callTimeout, func(outcome object.Outcome, retryAfter time.Duration) { s.answered(a, outcome, retryAfter) })
+		s.proxy.Submit(request(a.entry, wall), callTimeout, func(outcome object.Outcome) { s.answered(a, outcome) })
 	}
 }
 
@@ -60,7 +60,7 @@ func request(e *entry, wall object.Millis) *object.Operation {
 }
 
 // answered takes the end of an attempt. Only the log removes a follow-up, so one that has run is put off too.
-func (s *Schedule) answered(a *attempt, outcome object.Outcome, retryAfter time.Duration) {
+func (s *Schedule) answered(a *attempt, outcome object.Outcome) {
 	if s.closed {
 		return
 	}
@@ -72,7 +72,7 @@ func (s *Schedule) answered(a *attempt, outcome object.Outcome, retryAfter time.
 	case object.NoProcedure, object.Invalid:
 		s.setBack(a, Result{Error: outcome.Detail}, callTries)
 	default:
-		delay = min(max(firstMiss<<a.misses, object.Millis(retryAfter.Milliseconds())), longestMiss)
+		delay = min(firstMiss<<a.misses, longestMiss)
 		a.misses = min(a.misses+1, 16)
 	}
 	s.end(a, delay)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim/story"
@@ -68,22 +69,40 @@ func TestAnotherProceduresTimedCallPassesAWave(t *testing.T) {
 	})
 }
 
+// reportFull makes the answers to a proxy tell of long waits, since simulated proxies are never short of time.
+func (s stage) reportFull(to string) (end func()) {
+	return story.Intercept(s.Stage, func(m story.Sent[*wire.Answer]) bool {
+		if m.To.Name != to || m.From == m.To || m.Message.Waited > admission.Target {
+			return false
+		}
+		answer := *m.Message
+		answer.Waited = 100 * admission.Target
+		s.Inject(m.From, m.To, &answer)
+		return true
+	}).End
+}
+
+// crowd keeps clients of an object waiting at a proxy for some time.
+func (s stage) crowd(at string, key object.Key, length time.Duration) (calls []*story.Pending) {
+	for range length / time.Millisecond {
+		calls = append(calls, s.Submit(at, s.Call("jobs", "decline", keys(key), nil, nil)))
+		s.Advance(time.Millisecond)
+	}
+	return calls
+}
+
 func TestAWaveYieldsWhileClientsOfItsObjectAreHeldBack(t *testing.T) {
 	story.Run(t, func(base *story.Stage) {
 		s := stage{base}
 		s.Deploy("osaka-1", "jobs", source)
 		maker, block := s.Create("virginia-2"), s.Create("osaka-2")
 		s.plan("virginia-2", plan{In: 1, Write: keys(block), Times: 64}, maker)
-		s.Advance(900 * time.Millisecond)
-		rationed := story.Intercept(base, func(m story.Sent[*wire.Answer]) bool { return m.To.Name == "virginia-2" })
-		for range 256 { // half of what a proxy may have under way for one object
-			s.Submit("virginia-2", s.Call("jobs", "decline", keys(block), nil, nil))
-		}
-		s.Advance(600 * time.Millisecond)
+		relieve := s.reportFull("virginia-2")
+		s.crowd("virginia-2", block, 1500*time.Millisecond)
 		if ran := s.number(block); ran == 0 || ran > 8 {
 			t.Errorf("%d follow-ups have run while their proxy's clients were held up", ran)
 		}
-		rationed.End()
+		relieve()
 		s.Advance(5 * time.Second)
 		s.Expect("seoul-3", block, "64")
 	})
@@ -97,20 +116,12 @@ func TestAWaveSlowsDownForABusyHolder(t *testing.T) {
 		for range 10 {
 			s.plan("virginia-2", plan{In: 2, Write: keys(block), Times: 64}, maker)
 		}
-		busy := story.Intercept(base, func(m story.Sent[*wire.Answer]) bool {
-			if m.To.Name != "virginia-2" || m.Message.Busy {
-				return false
-			}
-			answer := *m.Message
-			answer.Busy = true
-			s.Inject(m.From, m.To, &answer)
-			return true
-		})
+		relieve := s.reportFull("virginia-2")
 		s.Advance(4 * time.Second)
 		if ran := s.number(block); ran == 0 || ran > 100 {
 			t.Errorf("%d have run on a busy holder", ran)
 		}
-		busy.End()
+		relieve()
 		s.Advance(10 * time.Second)
 		s.Expect("seoul-3", block, "640")
 	})
@@ -131,6 +142,19 @@ func TestPromptCallsDoNotYieldToClients(t *testing.T) {
 		}
 		s.Advance(500 * time.Millisecond)
 		s.Expect("seoul-3", block, "192")
+	})
+}
+
+func TestPromptCallsGoBeforeTheClientsOfAFullHolder(t *testing.T) {
+	story.Run(t, func(base *story.Stage) {
+		s := stage{base}
+		s.Deploy("osaka-1", "jobs", source)
+		maker, block := s.Create("virginia-2"), s.Create("osaka-2")
+		s.reportFull("virginia-2")
+		s.crowd("virginia-2", block, time.Second)
+		s.Submit("virginia-2", s.planOp(plan{Write: keys(block), Times: 4}, maker))
+		s.crowd("virginia-2", block, time.Second)
+		s.Expect("seoul-3", block, "4")
 	})
 }
 

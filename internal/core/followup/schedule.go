@@ -28,7 +28,7 @@ const (
 // Proxy is what a schedule needs from its proxy.
 type Proxy interface {
 	// Submit runs an operation as if a client had sent it.
-	Submit(op *object.Operation, timeout time.Duration, done func(outcome object.Outcome, retryAfter time.Duration))
+	Submit(op *object.Operation, timeout time.Duration, done func(object.Outcome))
 	// Deliver hands a message to the shell.
 	Deliver(d Delivery)
 }

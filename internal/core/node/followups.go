@@ -32,8 +32,8 @@ type followUpServices struct {
 	out    *Output
 }
 
-func (s *followUpServices) Submit(op *object.Operation, timeout time.Duration, done func(object.Outcome, time.Duration)) {
-	s.submit(op, timeout, func(a Answer) { done(a.Outcome, a.RetryAfter) })
+func (s *followUpServices) Submit(op *object.Operation, timeout time.Duration, done func(object.Outcome)) {
+	s.submit(op, timeout, func(a Answer) { done(a.Outcome) })
 }
 
 func (s *followUpServices) Deliver(d followup.Delivery) {

@@ -172,7 +172,7 @@ func TestAStoppingProxySaysSoInEveryRefusal(t *testing.T) {
 	var stopping []bool
 	answered := func(a node.Answer) { stopping = append(stopping, a.RetryAtOnce) }
 	n.Submit(c.Write(map[object.Key]string{"a": "1"}), time.Second, answered)
-	n.Read("a", 0, time.Second, answered)
+	n.Read("a", node.Reader{}, time.Second, answered)
 	n.Where("a", time.Second, func(l node.Location) { stopping = append(stopping, l.RetryAtOnce) })
 	n.List(node.Query{Limit: 1}, time.Second, func(p node.Page) { stopping = append(stopping, p.RetryAtOnce) })
 	if !slices.Equal(stopping, []bool{true, true, true, true}) {

@@ -59,6 +59,9 @@ func (n *Node) Submit(op *object.Operation, timeout time.Duration, done func(Ans
 			priority = declared
 		}
 	}
+	if op.Prompt() {
+		priority = object.High
+	}
 	switch {
 	case refused == nil:
 		n.origin.Submit(op, version, max(priority, op.Priority), timeout, n.answering(done))

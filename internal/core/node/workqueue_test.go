@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -17,8 +18,15 @@ func (r *recorder) work(_ object.ProxyID, m wire.Message, _ time.Duration) {
 	replyTo, _ := replyToOf(m)
 	r.done = append(r.done, replyTo.RequestID)
 }
-func (*recorder) cheap(wire.Message) bool { return false }
-func (*recorder) roundFull() bool         { return false }
+func (*recorder) cheap(wire.KeyRouted) bool { return false }
+func (*recorder) roundFull() bool           { return false }
+
+// take does with a message what a dispatcher does.
+func (q *workQueue) take(from object.ProxyID, m wire.KeyRouted) {
+	if q.passes(from, m) {
+		q.worker.work(from, m, 0)
+	}
+}
 
 func TestAFloodIsSpreadOverRoundsInOrderAndWithoutDuplicates(t *testing.T) {
 	worker := &recorder{}
@@ -41,18 +49,55 @@ func TestAFloodIsSpreadOverRoundsInOrderAndWithoutDuplicates(t *testing.T) {
 	}
 }
 
-func TestTheOwnRegionDoesNotWaitBehindTheWorld(t *testing.T) {
+func TestOtherObjectsDoNotWaitBehindHotOnes(t *testing.T) {
+	for _, floodIsHot := range []bool{true, false} {
+		worker := &recorder{}
+		q := workQueue{env: newFixture().Env, worker: worker}
+		const other = 2 * roundWork
+		for id := range uint64(other + 1) {
+			r := request(id)
+			r.Route.Hot = floodIsHot != (id == other)
+			q.take(3, r)
+		}
+		q.beginRound()
+		q.drain()
+		if !slices.Contains(worker.done[:2], other) {
+			t.Errorf("the round began with %v", worker.done[:2])
+		}
+	}
+}
+
+func TestAHigherPriorityPassesOnlyWhatHasNotWaitedLong(t *testing.T) {
 	worker := &recorder{}
 	q := workQueue{env: newFixture().Env, worker: worker}
-	for id := range uint64(2 * roundWork) {
-		q.take(3, request(id))
+	arrive := func(id uint64, priority object.Priority) {
+		r := request(id)
+		r.Route.Priority = priority
+		q.take(3, r)
 	}
-	const local = 9999
-	q.take(2, request(local))
+	arrive(1, object.Low)
+	q.env.Now += 3 * priorityStep
+	arrive(5, object.Low)
+	arrive(4, object.Normal)
+	arrive(2, object.High)
+	arrive(3, object.High)
 	q.beginRound()
 	q.drain()
-	if !slices.Contains(worker.done[:2], local) {
-		t.Errorf("the round began with %v", worker.done[:2])
+	if !slices.Equal(worker.done, []uint64{1, 2, 3, 4, 5}) {
+		t.Errorf("the order was %v", worker.done)
+	}
+}
+
+func TestARoundTakesMoreReadsThanWrites(t *testing.T) {
+	worker := &recorder{}
+	q := workQueue{env: newFixture().Env, worker: worker}
+	const fit = roundWork * int(admission.WriteCost/admission.ReadCost)
+	q.beginRound()
+	for id := range uint64(fit + 1) {
+		q.take(3, &wire.Read{ReplyTo: wire.ReplyTo{RequestID: id}})
+	}
+	if len(worker.done) != fit || q.len() != 1 {
+		t.Errorf("it did %d, and %d wait", len(worker.done), q.len())
 	}
 }
 
@@ -79,8 +124,8 @@ func TestRequestsThatNobodyWaitsForAreDropped(t *testing.T) {
 	q.take(3, impatient)
 	q.take(3, request(3))
 	q.env.Now += 2 * time.Millisecond
-	if !q.behind(3) || q.behind(2) {
-		t.Errorf("it is behind for other regions: %t, and for its own: %t", q.behind(3), q.behind(2))
+	if q.wait() <= requestLife {
+		t.Errorf("the longest wait is %v", q.wait())
 	}
 	q.beginRound()
 	q.drain()
@@ -102,16 +147,15 @@ func TestAParcelThatWasParkedDoesNotQueue(t *testing.T) {
 // selective is a recorder that lets the same messages pass as a real proxy.
 type selective struct{ recorder }
 
-func (*selective) cheap(m wire.Message) bool { return new(dispatcher).cheap(m) }
+func (*selective) cheap(m wire.KeyRouted) bool { return new(dispatcher).cheap(m) }
 
-// The queue drops what has waited too long, and a parcel's objects are out of reach until it is taken.
-func TestParcelsAndWantsPassABacklog(t *testing.T) {
+// A parcel is not routed by a key, and so cannot be queued at all.
+func TestWantsPassABacklog(t *testing.T) {
 	worker := &selective{}
 	q := workQueue{env: newFixture().Env, worker: worker}
 	q.enqueue(arrival{3, request(1), q.env.Now})
-	q.take(3, &wire.Parcel{Parcel: &shelf.Parcel{}})
 	q.take(3, &wire.Want{Route: wire.Route{Key: "a"}})
-	if len(worker.done) != 2 || q.len() != 1 {
+	if len(worker.done) != 1 || q.len() != 1 {
 		t.Errorf("it did %d, and %d wait", len(worker.done), q.len())
 	}
 }

@@ -67,7 +67,7 @@ func (s *reader) Read(key object.Key, who Reader, manner Manner, timeout time.Du
 // read is for the reads of a listing or a probe, whose number is bounded by what they serve.
 func (s *reader) read(template wire.Read, key object.Key, timeout time.Duration, done func(*wire.Answer)) {
 	if s.requests.full() {
-		done(tooManyRequests())
+		done(s.requests.tooMany(key))
 	} else {
 		s.launch(template, key, place{}, span{s.env.Now, s.env.Now + timeout}, done)
 	}

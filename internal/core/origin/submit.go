@@ -65,7 +65,7 @@ func (s *submitter) Submit(op *object.Operation, module uint64, priority object.
 		return
 	}
 	if s.requests.full() {
-		done(tooManyRequests())
+		done(s.requests.tooMany(op.Keys...))
 		return
 	}
 	during := span{s.env.Now, s.env.Now + timeout}
@@ -98,21 +98,22 @@ func (s *submitter) pace(op *object.Operation, module uint64, priority object.Pr
 		done(refusal)
 		return
 	}
-	claim := admission.Claim{Priority: priority, Caller: op.Caller, User: op.User != nil, Cost: admission.WriteCost + admission.Bytes(op.Size())}
-	s.requests.windows.apply(s.windowOf(op), claim, during, func(p place, refusal *wire.Answer) {
+	claim := admission.Claim{
+		Priority: priority, Caller: op.Caller, User: op.User != nil, Patient: op.RunsFollowUp(),
+		Cost: admission.WriteCost + admission.Bytes(op.Size()),
+	}
+	w := s.requests.windows.choose(op.Keys)
+	if op.Prompt() && !w.Strained(s.env.Now) { // it finishes work that was let in, which clients may be waiting for
+		s.launch(op, module, s.requests.windows.enter(w, claim), during, done)
+		return
+	}
+	s.requests.windows.apply(w, claim, during, func(p place, refusal *wire.Answer) {
 		if refusal != nil {
 			done(refusal)
 		} else {
 			s.launch(op, module, p, during, done)
 		}
 	})
-}
-
-func (s *submitter) windowOf(op *object.Operation) *window {
-	if s.placement.GathersAtOrigin() {
-		return s.requests.windows.of(s.router.ShelfOf(s.env.Self), false)
-	}
-	return s.requests.windows.choose(op.Keys)
 }
 
 func (s *submitter) launch(op *object.Operation, module uint64, p place, during span, done func(*wire.Answer)) {
@@ -147,7 +148,6 @@ func (s *submitter) hear(running *operation, reply wire.Message) bool {
 	case *wire.Deferred:
 		s.backlog.add(running.op, s.env.Now)
 		running.request.deferred = true
-		s.requests.windows.lose(&running.request.place)
 		running.request.resendAt = s.env.Now + resendDeferredAfter
 		return false
 	case *wire.Answer:
@@ -207,7 +207,7 @@ func (s *submitter) Recall(op *object.Operation, refusal object.Outcome, timeout
 
 func (s *submitter) recall(id object.OpID, first object.Key, fingerprint object.Fingerprint, refusal object.Outcome, timeout time.Duration, done func(*wire.Answer)) {
 	if s.requests.full() {
-		done(tooManyRequests())
+		done(s.requests.tooMany(first))
 		return
 	}
 	lookup := &object.Operation{ID: id, Keys: []object.Key{first}, Writes: 1}

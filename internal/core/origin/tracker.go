@@ -67,7 +67,11 @@ func newTracker(e *env.Env, router *locate.Router, firstID uint64) *tracker {
 // full reports whether no more requests should be started.
 func (t *tracker) full() bool { return t.Pending() >= maxPending }
 
-func tooManyRequests() *wire.Answer {
+// tooMany refuses a request for that reason. If its holder is silent, so that requests are stuck here, the client should go elsewhere.
+func (t *tracker) tooMany(keys ...object.Key) *wire.Answer {
+	if t.windows.choose(keys).Silent(t.env.Now) {
+		return silentRefusal()
+	}
 	return Failure(object.Overloaded, "this proxy has too many requests under way")
 }
 
@@ -97,7 +101,7 @@ func (t *tracker) replyTo(r *request) wire.ReplyTo {
 func (r *request) route(key object.Key) wire.Route {
 	return wire.Route{
 		Key: key, Retry: r.sends > 1, Durable: r.stranded || r.misses%3 == 0 || r.sends%8 == 0,
-		Priority: r.place.claim.Priority, Hot: r.place.window != nil && r.place.hot,
+		Priority: r.place.claim.Priority, Hot: r.place.window != nil && r.place.lane == hotLane,
 	}
 }
 
@@ -111,16 +115,28 @@ func (r *request) traceTry(start *wire.Trace, e *env.Env) *wire.Trace {
 // Hear takes a reply.
 func (t *tracker) Hear(requestID uint64, reply wire.Message) {
 	r := t.pending[requestID]
-	if warning, stranded := reply.(*wire.Stranded); r != nil && stranded {
-		t.giveUpSoon(r, warning)
-	} else if r != nil && r.hear(reply) {
-		delete(t.pending, requestID)
-		t.retries.heard(reply)
-		if answer, answered := reply.(*wire.Answer); answered {
-			t.windows.answered(&r.place, answer)
-		} else {
-			t.windows.lose(&r.place)
+	if r == nil {
+		return
+	}
+	switch reply := reply.(type) {
+	case *wire.Stranded:
+		t.giveUpSoon(r, reply)
+		return
+	case *wire.Deferred: // it waits under a limit of its own, and must not hold up the small and the cheap
+		t.windows.leave(&r.place)
+		if reply.Large {
+			return
 		}
+	}
+	if !r.hear(reply) {
+		return
+	}
+	delete(t.pending, requestID)
+	t.retries.heard(reply)
+	if answer, answered := reply.(*wire.Answer); answered {
+		t.windows.answered(&r.place, answer)
+	} else {
+		t.windows.leave(&r.place)
 	}
 }
 
@@ -130,7 +146,7 @@ func (t *tracker) tick() {
 	for _, r := range t.order {
 		if t.expired(r) && t.pending[r.id] != nil {
 			delete(t.pending, r.id)
-			t.windows.lose(&r.place)
+			t.windows.leave(&r.place)
 			r.hear(nil)
 		} else if t.env.Now-r.place.leftAt >= r.overdueAfter() {
 			t.windows.lose(&r.place)

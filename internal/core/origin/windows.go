@@ -10,11 +10,10 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// windows has a window for each shelf, and another for its hot objects, so that their neighbours do
-// not wait behind a sale. Every operation, and every read of a client, leaves through one.
+// windows has a window for each lane to each shelf. Every operation, and every read of a client, leaves through one.
 //
 // Invariants:
-//   - A request that waits in a line has not left. It is let through or refused, once, within admission.Patience.
+//   - A request that waits in a line has not left. It is let through or refused, once; a client's within admission.Patience.
 //   - Requests wait only for a window that has no room.
 type windows struct {
 	// Refused counts the requests that waited in vain for a holder that answers, by priority.
@@ -22,15 +21,25 @@ type windows struct {
 
 	env     *env.Env
 	router  *locate.Router
-	byShelf [][2]*window // the second is for hot objects
+	byShelf [][lanes]*window
 	all     []*window
 	waiting int
 }
 
+// lane keeps requests that are likely to be slow from holding up the others of their shelf.
+type lane uint8
+
+const (
+	plainLane  lane = iota
+	hotLane         // for its hot objects, so that their neighbours do not wait behind a sale
+	sharedLane      // for operations that need several shelves, of which this one may be dead
+	lanes
+)
+
 type window struct {
 	admission.Window
 	shelf object.ShelfID
-	hot   bool
+	lane  lane
 	line  *admission.Line[applicant] // nil until somebody has had to wait
 }
 
@@ -45,42 +54,55 @@ type place struct {
 	lost   bool // it no longer counts there
 }
 
-func (ws *windows) of(shelf object.ShelfID, hot bool) *window {
+func (ws *windows) of(shelf object.ShelfID, l lane) *window {
 	for int(shelf) >= len(ws.byShelf) {
-		ws.byShelf = append(ws.byShelf, [2]*window{})
+		ws.byShelf = append(ws.byShelf, [lanes]*window{})
 	}
-	w := &ws.byShelf[shelf][0]
-	if hot {
-		w = &ws.byShelf[shelf][1]
-	}
+	w := &ws.byShelf[shelf][l]
 	if *w == nil {
-		*w = &window{Window: admission.NewWindow(ws.env.Scale.Of(admission.FirstSize)), shelf: shelf, hot: hot}
+		*w = &window{Window: admission.NewWindow(ws.env.Scale.Of(admission.FirstSize)), shelf: shelf, lane: l}
 		ws.all = append(ws.all, *w)
 	}
 	return *w
 }
 
-// choose guesses where a request will queue: with its hottest object, or else on the shelf whose
-// window is fullest. So those for a silent shelf soon wait for that, and leave the others' windows free.
-func (ws *windows) choose(keys []object.Key) (chosen *window) {
+// choose guesses where a request will be held up: with its hottest object, or else on the shelf whose
+// window is fullest, and on its proxy's own last of all. If it needs several, and one has not answered
+// lately, it is kept apart. Should that one be dead, it would otherwise fill the window of another.
+func (ws *windows) choose(keys []object.Key) *window {
+	var fullest, quietest, hot *window
 	var hottest float32
-	for _, key := range keys {
-		rate := ws.router.HotRate(key)
-		if rate < hottest {
-			continue
+	own, several := ws.of(ws.router.ShelfOf(ws.env.Self), plainLane), false
+	for i, key := range keys {
+		w := ws.of(ws.router.Aim(&wire.Route{Key: key}), plainLane)
+		if rate := ws.router.HotRate(key); rate > hottest {
+			hot, hottest = w, rate
 		}
-		w := ws.of(ws.router.Aim(&wire.Route{Key: key}), rate > 0)
-		if chosen == nil || rate > hottest || w.Use() >= chosen.Use() {
-			chosen, hottest = w, rate
+		if i == 0 || fullest == own {
+			fullest, quietest = w, w
+		} else if w != own && w != fullest {
+			several = true
+			if w.Use() >= fullest.Use() {
+				fullest = w
+			}
+			if w.HeardAt() <= quietest.HeardAt() {
+				quietest = w
+			}
 		}
 	}
-	return chosen
+	switch {
+	case hot != nil:
+		return ws.of(hot.shelf, hotLane)
+	case several && quietest.Silent(ws.env.Now):
+		return ws.of(quietest.shelf, sharedLane)
+	}
+	return fullest
 }
 
 // apply lets a request through a window, now or in its turn.
 func (ws *windows) apply(w *window, claim admission.Claim, during span, a applicant) {
 	if w.HasRoom(claim.Priority) && (w.line == nil || w.line.Len() == 0) {
-		ws.admit(w, claim, a)
+		a(ws.enter(w, claim), nil)
 		return
 	}
 	if w.line == nil {
@@ -90,21 +112,23 @@ func (ws *windows) apply(w *window, claim admission.Claim, during span, a applic
 		a(place{}, ws.refusal(w, claim.Priority, retryAfter))
 		return
 	}
-	w.line.Add(admission.Waiter[applicant]{Claim: claim, Since: during.began, Deadline: during.deadline, Request: a})
+	// It keeps half of its time. If all left at the last moment, none would be answered in time.
+	halfway := during.began + (during.deadline-during.began)/2
+	w.line.Add(admission.Waiter[applicant]{Claim: claim, Since: during.began, Deadline: halfway, Request: a})
 	ws.waiting++
 	ws.moveUp(w)
 }
 
-func (ws *windows) admit(w *window, claim admission.Claim, a applicant) {
+func (ws *windows) enter(w *window, claim admission.Claim) place {
 	w.Enter()
-	a(place{window: w, claim: claim, leftAt: ws.env.Now}, nil)
+	return place{window: w, claim: claim, leftAt: ws.env.Now}
 }
 
 func (ws *windows) moveUp(w *window) {
 	for w.line != nil && w.line.Len() > 0 && w.HasRoom(w.line.Highest()) {
 		next := w.line.Next()
 		ws.waiting--
-		ws.admit(w, next.Claim, next.Request)
+		next.Request(ws.enter(w, next.Claim), nil)
 	}
 }
 
@@ -129,11 +153,21 @@ func (ws *windows) answered(p *place, answer *wire.Answer) {
 	ws.moveUp(p.window)
 }
 
-// lose frees the place of a request that is overdue, or has ended without an answer.
+// leave frees the place of a request that says nothing of its holder's queue. It must not shrink
+// the window, or a client could close that for all with short timeouts.
+func (ws *windows) leave(p *place) {
+	if p.window != nil && !p.lost {
+		p.lost = true
+		p.Leave()
+		ws.moveUp(p.window)
+	}
+}
+
+// lose frees the place of a request that is overdue.
 func (ws *windows) lose(p *place) {
 	if p.window != nil && !p.lost {
 		p.lost = true
-		p.Lost()
+		p.Lost(ws.env.Now)
 	}
 }
 
@@ -158,12 +192,17 @@ func (ws *windows) refusal(w *window, priority object.Priority, retryAfter time.
 	case ws.router.Outages.Stranded(w.shelf):
 		refusal = strandedRefusal()
 	case w.Silent(ws.env.Now):
-		refusal = Failure(object.Unavailable, "the holder of an object does not answer")
-		refusal.RetryAtOnce = true
+		refusal = silentRefusal()
 	default:
 		ws.Refused[priority]++
 		refusal = Failure(object.Overloaded, "the holder of an object has more operations than it can take")
 		refusal.RetryAfter = retryAfter
 	}
+	return refusal
+}
+
+func silentRefusal() *wire.Answer {
+	refusal := Failure(object.Unavailable, "the holder of an object does not answer")
+	refusal.RetryAtOnce = true
 	return refusal
 }

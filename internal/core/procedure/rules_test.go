@@ -103,6 +103,8 @@ func TestBadRulesDoNotCompile(t *testing.T) {
 		`allow_call("f", write = ["a/*"], may_be_absent = ["b/*"])`:       "in neither write nor read",
 		`allow_call("f", write = ["a"], claims = {"email_verified": ""})`: "none empty",
 		`allow_call("f", writes = ["a"])`:                                 "unexpected keyword",
+		`priority("g", "high")`:                                           "not a procedure",
+		`priority("f", "urgent")`:                                         "a priority is",
 		`allow_read(many("a"))`:                                           "a pattern is a string",
 		`[allow_read("a") for _ in range(300)]`:                           "at most 256 rules",
 	} {

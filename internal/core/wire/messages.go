@@ -63,6 +63,8 @@ type Read struct {
 	Watch *WatchRead
 	// User is the caller, if that is a user, and otherwise 0.
 	User object.Caller
+	// Throttled is set once it has had to wait for its size, and its origin has been told.
+	Throttled bool
 }
 
 // OpRequest is an operation on its way to where it will run.
@@ -96,9 +98,10 @@ type OpRequest struct {
 // AnyRequest, as an OpRequest's ReceiptFor, fetches the receipt whatever request it is for.
 const AnyRequest = ^object.Fingerprint(0)
 
-// Deferred tells an origin that its call is costly, and waits for its turn.
+// Deferred tells an origin that its request waits for its turn among the costly calls, or the large requests.
 type Deferred struct {
 	RequestID uint64
+	Large     bool
 }
 
 // Stranded tells an origin that its request is headed for a shelf that has long been unable to

@@ -794,9 +794,10 @@ func (z *CourierBatch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Deferred) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.RequestID)
+	o = msgp.AppendBool(o, z.Large)
 	return
 }
 
@@ -808,13 +809,18 @@ func (z *Deferred) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "RequestID")
+		return
+	}
+	z.Large, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Large")
 		return
 	}
 	o = bts
@@ -823,7 +829,7 @@ func (z *Deferred) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Deferred) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -2431,8 +2437,8 @@ func (z *Queue) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Read) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -2463,6 +2469,7 @@ func (z *Read) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "User")
 		return
 	}
+	o = msgp.AppendBool(o, z.Throttled)
 	return
 }
 
@@ -2474,8 +2481,8 @@ func (z *Read) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = z.Route.UnmarshalMsg(bts)
@@ -2539,6 +2546,11 @@ func (z *Read) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "User")
 		return
 	}
+	z.Throttled, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Throttled")
+		return
+	}
 	o = bts
 	return
 }
@@ -2551,7 +2563,7 @@ func (z *Read) Msgsize() (s int) {
 	} else {
 		s += z.Watch.Msgsize()
 	}
-	s += z.User.Msgsize()
+	s += z.User.Msgsize() + msgp.BoolSize
 	return
 }
 

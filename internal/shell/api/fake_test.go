@@ -154,15 +154,18 @@ func (f *fake) run(op *object.Operation) object.Outcome {
 	return effects.Outcome
 }
 
-func (f *fake) Read(key object.Key, user object.Caller, _ time.Duration) node.Answer {
-	f.reader.Store(uint32(user))
+func (f *fake) Read(key object.Key, user node.Reader, _ time.Duration) node.Answer {
+	f.reader.Store(0)
+	if user.User {
+		f.reader.Store(uint32(user.Caller))
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	outcome := object.Outcome{Status: f.script.fail, Got: []object.Value{f.values[key]}}
 	return node.Answer{RetryAtOnce: f.script.stopping, Holder: 2, Direct: !f.script.busy, Outcome: outcome}
 }
 
-func (f *fake) TracedRead(key object.Key, user object.Caller, timeout time.Duration) node.Answer {
+func (f *fake) TracedRead(key object.Key, user node.Reader, timeout time.Duration) node.Answer {
 	return f.Read(key, user, timeout)
 }
 

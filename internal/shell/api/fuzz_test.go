@@ -110,8 +110,8 @@ type instant struct {
 	answer node.Answer
 }
 
-func (i instant) Submit(*object.Operation, time.Duration) node.Answer       { return i.answer }
-func (i instant) Read(object.Key, object.Caller, time.Duration) node.Answer { return i.answer }
+func (i instant) Submit(*object.Operation, time.Duration) node.Answer     { return i.answer }
+func (i instant) Read(object.Key, node.Reader, time.Duration) node.Answer { return i.answer }
 
 // BenchmarkRequest measures HTTP and the API, without the network or the core.
 func BenchmarkRequest(b *testing.B) {

@@ -145,6 +145,23 @@ func (s *Stage) Submit(at string, op *object.Operation) *Pending {
 	return c
 }
 
+// Insist is Submit for a client that tries again after a refusal.
+func (s *Stage) Insist(at string, op *object.Operation) *Pending {
+	c, done := s.NewPending()
+	var try func()
+	try = func() {
+		s.Machine(at).Submit(op, sim.Timeout, func(a node.Answer) {
+			if status := a.Outcome.Status; status == object.Overloaded || status == object.Unavailable {
+				s.After(max(a.RetryAfter, 100*time.Millisecond), try)
+			} else {
+				done(a)
+			}
+		})
+	}
+	try()
+	return c
+}
+
 func (s *Stage) Read(at string, key object.Key) *Pending {
 	c, done := s.NewPending()
 	s.Machine(at).Read(key, sim.Timeout, done)
