@@ -18,7 +18,7 @@ type clients struct {
 	busy      int         // operations and listings under way
 	knownKeys knownKeys
 	stopped   bool // no new operations
-	// throttled counts the attempts that were refused for want of a holder's credit.
+	// throttled counts the attempts that were refused because a holder was full.
 	throttled int
 	// givers has the last machine to have handed each object to a courier.
 	givers map[object.Key]*Machine
@@ -190,6 +190,10 @@ func (cs *clients) attempt(e *clientOp, m *Machine) {
 	e.attempts++
 	sent := cs.noteAttempt(e, m)
 	e.Op.Traced = e.number%4 == 0
+	if cs.Callers > 1 {
+		e.Op.Caller = object.Caller(e.number % cs.Callers)
+		e.Op.Priority = object.Priority(e.number % len(object.Priorities))
+	}
 	origin := m.ID()
 	done := func(a node.Answer) {
 		if c.options.Trace != nil {

@@ -51,7 +51,7 @@ type Load struct {
 	// Streak is a number of further writes, close together, with one first key:
 	// enough to make its receipts spill.
 	Streak int
-	// Rush is a number of writes to one key within rushTime: enough to have it throttled.
+	// Rush is a number of writes to one key within rushTime: enough to fill its holder.
 	Rush int
 	// Floods is how often one key gets hundreds of calls at once.
 	Floods int
@@ -70,6 +70,8 @@ type Load struct {
 	Padding int
 	// Skewed is the share of IDs that are dated by a wrong clock.
 	Skewed float64
+	// Callers is how many send the operations. If there are several, their operations differ in priority too.
+	Callers int
 	// Renames lets a deploy rename and remove functions.
 	Renames bool
 	// Watchers is how many clients watch keys.
@@ -88,14 +90,8 @@ type Load struct {
 // shorten the timers so that a short run sees receipts expire and shelves retire.
 const shippedShare = 0.75
 
-// Draw makes the plan of a seed. One with a rush keeps production's thresholds, because with low
-// ones some fail, for a fault that is still open: see journal/low-thresholds.md. DrawWith shows it.
-func Draw(seed uint64) Plan {
-	if p := DrawWith(seed, false); p.Load.Rush > 0 || !newRng(seed, lowPlanStream).chance(lowShare) {
-		return p
-	}
-	return DrawWith(seed, true)
-}
+// Draw makes the plan of a seed.
+func Draw(seed uint64) Plan { return DrawWith(seed, newRng(seed, lowPlanStream).chance(lowShare)) }
 
 // DrawWith is Draw, told whether to lower the thresholds of load.
 func DrawWith(seed uint64, lowThresholds bool) Plan {
@@ -146,6 +142,7 @@ func DrawWith(seed uint64, lowThresholds bool) Plan {
 		p.huntCouriers(d)
 	}
 	p.Load.Watchers = pick(newRng(seed, watchPlanStream), 0, 0, 3, 12)
+	p.Load.Callers = pick(newRng(seed, callerPlanStream), 1, 2, 5, 100)
 	p.Load.Users = pick(newRng(seed, userPlanStream), 0, 0, 0, 40)
 	p.Load.FollowUps = pick(newRng(seed, followUpPlanStream), 0, 0, 0, 15, 80)
 	if p.Load.FollowUps > 0 && newRng(seed, clockPlanStream).chance(0.35) {

@@ -52,6 +52,8 @@ def %s(objects, amount):
 		return text
 	}
 	return text + `
+priority("spread", "high")
+
 def spread(objects, writes):
     if (number(objects[0]) + EDITION) % 5 == 0 or objects[0].value == None:
         reject("nothing to spread in edition %d" % EDITION)

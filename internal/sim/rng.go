@@ -35,6 +35,7 @@ const (
 	lowPlanStream
 	thresholdStream
 	clockPlanStream
+	callerPlanStream
 )
 
 func newRng(seed, stream uint64) rng {

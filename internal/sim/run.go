@@ -24,7 +24,7 @@ type Result struct {
 	// Stall is the longest wait under the plan's handicap.
 	Stall                        time.Duration
 	Operations, Faults, Messages int
-	// Throttled counts the attempts that were refused for want of a holder's credit.
+	// Throttled counts the attempts that were refused because a holder was full.
 	Throttled int
 	// Deferred counts the calls that waited for their turn, on the proxies that still run.
 	Deferred int
