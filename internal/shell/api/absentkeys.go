@@ -31,7 +31,7 @@ func (w *streamWriter) payForLingering(s *stream, now time.Duration) {
 func (s *stream) absentCost(now time.Duration) (cost time.Duration) {
 	for _, k := range s.keys {
 		if state := &k.topic.shown; !state.Exists() && (state.AsOf != 0 || now-s.began < fairTimeout) {
-			cost += s.requestCost / time.Duration(len(k.topic.streams))
+			cost += s.perRequest / time.Duration(len(k.topic.streams))
 		}
 	}
 	return cost

@@ -9,6 +9,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -148,10 +149,18 @@ func (x *exchange) mayRun(op *object.Operation) *problem {
 
 func (s *objectHandlers) call(x *exchange) *problem {
 	p := s.runCall(x)
-	if p != nil && x.identity != nil && x.token.Rate > 0 && isCallersDoing(p) {
-		s.rates.fine(x.token.Name, (failedCallCost-1)*time.Second/time.Duration(x.token.Rate), time.Now())
+	if p != nil && isCallersDoing(p) {
+		s.rates.fine(x.token.Name, (failedCallCost-1)*x.perRequest(), time.Now())
 	}
 	return p
+}
+
+// perRequest is how much of a user's rate one request takes. It is 0 for a service token, which is never fined.
+func (x *exchange) perRequest() time.Duration {
+	if x.identity == nil || x.token.Rate == 0 {
+		return 0
+	}
+	return time.Second / time.Duration(x.token.Rate)
 }
 
 // isCallersDoing is false of a failure that a fault or an overload would bring on anybody. A refusal
@@ -180,6 +189,8 @@ func (s *objectHandlers) runCall(x *exchange) *problem {
 	}
 	if x.identity != nil {
 		op.User = &x.identity.User
+		// Her args take a holder's time to parse, so they count for as many reads as in any line.
+		s.rates.fine(x.token.Name, time.Duration(admission.Bytes(op.Size()))*x.perRequest(), x.Time())
 	}
 	if p := x.mayCall(op); p != nil {
 		return p

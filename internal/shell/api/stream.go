@@ -29,8 +29,8 @@ type stream struct {
 	// rest is the end of an event that has been begun.
 	rest []byte
 
-	// requestCost is how much of its user's rate one request takes. It is 0 for a service token.
-	requestCost time.Duration
+	// perRequest is how much of its user's rate one request takes. It is 0 for a service token.
+	perRequest time.Duration
 
 	began  time.Duration
 	paidAt time.Duration // for its absent keys

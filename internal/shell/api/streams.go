@@ -66,9 +66,7 @@ func (ss *streams) count() int {
 func (ss *streams) open(x *exchange, keys []object.Key, valid func(object.Millis) bool) (*stream, *problem) {
 	now := monotonic.Mono()
 	s := &stream{conn: x.conn, owner: x.credential().owner(), valid: valid, keys: make([]watched, len(keys)), began: now, paidAt: now, beatAt: now, tookAt: now}
-	if x.identity != nil && x.token.Rate > 0 {
-		s.requestCost = time.Second / time.Duration(x.token.Rate)
-	}
+	s.perRequest = x.perRequest()
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	if p := ss.quotas.check(s.owner, x.identity != nil, keys, ss.topics); p != nil {

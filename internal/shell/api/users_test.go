@@ -171,6 +171,16 @@ func TestAUserOverHerRateIsRefusedAndOthersAreNot(t *testing.T) {
 	h.expect(h.send("GET /v1/caller", "", l.as("ann")), 200, "")
 }
 
+func TestLargeArgsUseUpAUsersRate(t *testing.T) {
+	h := start(t, Config{})
+	l := h.login(1, 0)
+	for user, args := range map[string]int{"ann": 100, "eve": 2000} {
+		h.expect(h.send("POST /v1/call/wallet.add", fmt.Sprintf(`{"write":["wallet/%s"],"args":%q}`, user, strings.Repeat("x", args)), l.as(user)), 200, "")
+	}
+	h.expect(h.send("GET /v1/caller", "", l.as("ann")), 200, "")
+	h.expect(h.send("GET /v1/caller", "", l.as("eve")), 429, "rate_limited")
+}
+
 func TestAbsentKeysUseUpAUsersRate(t *testing.T) {
 	h := start(t, Config{})
 	l := h.login(maxLimit, 0)
