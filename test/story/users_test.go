@@ -140,3 +140,23 @@ func TestAFetchThatWasOvertakenBringsNoKeyBack(t *testing.T) {
 		}
 	})
 }
+
+// Both calls wait on one shelf for an object that is held up on its way there. The older runs first.
+func TestAUserCannotGoFirstByBackdatingHerID(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		deploy(s, openToAll)
+		s.Advance(time.Second)
+		delayed := story.Intercept(s, story.Carries(key))
+		honest := s.Submit("virginia-1", callAs("ann", s.NewID(), key))
+		s.Await("the object to leave", delayed.Any)
+		bot := s.Submit("virginia-1", callAs("eve", object.NewOpID(s.NewID().Time()-5000, 0, 0), key))
+		s.Advance(10 * time.Millisecond)
+		delayed.End()
+		delayed.Deliver(s)
+		s.Finish(honest, bot)
+		if got := string(honest.Outcome.Result); got != `["ann",1]` {
+			t.Errorf("the honest call came first, and got %s", got)
+		}
+	}, story.Pull)
+}

@@ -68,7 +68,7 @@ func (s *Shelf) Elapsed(since object.Millis, span time.Duration) bool {
 
 // Starves reports whether an operation is so old that its progress matters more than
 // the distance that objects travel.
-func (s *Shelf) Starves(age wire.Age) bool { return s.Elapsed(age.ID.Time(), StarveAfter) }
+func (s *Shelf) Starves(age wire.Age) bool { return s.Elapsed(age.Began(), StarveAfter) }
 
 // NextTaker picks the want to satisfy now, or nil. It considers only wants whose shelves can
 // take a parcel, and that are older than all of the waiters for which the objects are kept.

@@ -62,6 +62,10 @@ func (n *Node) Submit(op *object.Operation, timeout time.Duration, done func(Ans
 	if op.Prompt() {
 		priority = object.High
 	}
+	if op.User != nil {
+		op = new(*op) // an earlier attempt may still be under way
+		op.Arrived = n.clocks.wall()
+	}
 	switch {
 	case refused == nil:
 		n.origin.Submit(op, version, max(priority, op.Priority), timeout, n.answering(done))

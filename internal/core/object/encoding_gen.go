@@ -1025,8 +1025,8 @@ func (z *OpID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Operation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
 	for za0002 := range z.Keys {
@@ -1061,6 +1061,7 @@ func (z *Operation) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint32(o, uint32(z.Caller))
+	o = msgp.AppendInt64(o, int64(z.Arrived))
 	if z.User == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -1086,8 +1087,8 @@ func (z *Operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
@@ -1199,6 +1200,15 @@ func (z *Operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Caller = Caller(zb0005)
 	}
+	{
+		var zb0006 int64
+		zb0006, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Arrived")
+			return
+		}
+		z.Arrived = Millis(zb0006)
+	}
 	if msgp.IsNil(bts) {
 		bts, err = msgp.ReadNilBytes(bts)
 		if err != nil {
@@ -1209,14 +1219,14 @@ func (z *Operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.User == nil {
 			z.User = new(User)
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "User")
 			return
 		}
-		if zb0006 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+		if zb0007 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0007}
 			return
 		}
 		z.User.Subject, bts, err = msgp.ReadStringBytes(bts)
@@ -1224,26 +1234,26 @@ func (z *Operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "User", "Subject")
 			return
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "User", "Claims")
 			return
 		}
-		if cap(z.User.Claims) >= int(zb0007) {
-			z.User.Claims = (z.User.Claims)[:zb0007]
+		if cap(z.User.Claims) >= int(zb0008) {
+			z.User.Claims = (z.User.Claims)[:zb0008]
 		} else {
-			z.User.Claims = make([]Claim, zb0007)
+			z.User.Claims = make([]Claim, zb0008)
 		}
 		for za0003 := range z.User.Claims {
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "User", "Claims", za0003)
 				return
 			}
-			if zb0008 != 2 {
-				err = msgp.ArrayError{Wanted: 2, Got: zb0008}
+			if zb0009 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0009}
 				return
 			}
 			z.User.Claims[za0003].Name, bts, err = msgp.ReadStringBytes(bts)
@@ -1284,7 +1294,7 @@ func (z *Operation) Msgsize() (s int) {
 	} else {
 		s += z.Step.Msgsize()
 	}
-	s += msgp.Uint32Size
+	s += msgp.Uint32Size + msgp.Int64Size
 	if z.User == nil {
 		s += msgp.NilSize
 	} else {

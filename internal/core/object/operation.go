@@ -20,6 +20,8 @@ type Operation struct {
 	// Step is nil unless the operation acts on a follow-up.
 	Step   *Step
 	Caller Caller
+	// Arrived is when a user's attempt reached its origin, and 0 for other callers. See wire.Age.
+	Arrived Millis
 	// User is nil for a service token, which the API has checked.
 	User *User
 	// Priority is the highest that the caller asks for. Its origin goes by the lower of this and the procedure's.
@@ -77,7 +79,7 @@ type Fingerprint uint64
 func (op *Operation) Fingerprint() Fingerprint {
 	var scratch [512]byte
 	anonymous := *op
-	anonymous.Caller = 0
+	anonymous.Caller, anonymous.Arrived = 0, 0
 	if op.User != nil {
 		anonymous.User = &User{Subject: op.User.Subject}
 	}

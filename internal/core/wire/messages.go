@@ -130,10 +130,17 @@ type ObjectHint struct {
 type Age struct {
 	ID     object.OpID
 	Origin object.ProxyID
+	// Arrived, unless it is 0, stands in for the ID's date. A user could write any date there, and always go first.
+	Arrived object.Millis
 }
 
+// Began is when the operation began to wait.
+func (a Age) Began() object.Millis { return cmp.Or(a.Arrived, a.ID.Time()) }
+
 // Compare orders ages, oldest first.
-func (a Age) Compare(b Age) int { return cmp.Or(a.ID.Compare(b.ID), cmp.Compare(a.Origin, b.Origin)) }
+func (a Age) Compare(b Age) int {
+	return cmp.Or(cmp.Compare(a.Began(), b.Began()), a.ID.Compare(b.ID), cmp.Compare(a.Origin, b.Origin))
+}
 
 // Fingerprint is that of the client's operation.
 func (e *OpRequest) Fingerprint() object.Fingerprint {
@@ -144,7 +151,7 @@ func (e *OpRequest) Fingerprint() object.Fingerprint {
 }
 
 // Age is the request's place in every queue.
-func (e *OpRequest) Age() Age { return Age{e.Op.ID, e.ReplyTo.Proxy} }
+func (e *OpRequest) Age() Age { return Age{e.Op.ID, e.ReplyTo.Proxy, e.Op.Arrived} }
 
 // Want pulls an object to a shelf, for the oldest operation that waits there.
 type Want struct {

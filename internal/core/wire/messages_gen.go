@@ -13,8 +13,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Age) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -23,6 +23,11 @@ func (z *Age) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Origin.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Origin")
+		return
+	}
+	o, err = z.Arrived.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Arrived")
 		return
 	}
 	return
@@ -36,8 +41,8 @@ func (z *Age) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.ID.UnmarshalMsg(bts)
@@ -50,13 +55,18 @@ func (z *Age) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Origin")
 		return
 	}
+	bts, err = z.Arrived.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Arrived")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Age) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.Origin.Msgsize()
+	s = 1 + z.ID.Msgsize() + z.Origin.Msgsize() + z.Arrived.Msgsize()
 	return
 }
 
@@ -1350,8 +1360,8 @@ func (z *Lookup) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Key")
 		return
 	}
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Age.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Age", "ID")
@@ -1360,6 +1370,11 @@ func (z *Lookup) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Age.Origin.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Age", "Origin")
+		return
+	}
+	o, err = z.Age.Arrived.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Age", "Arrived")
 		return
 	}
 	o = msgp.AppendUint64(o, z.RequestID)
@@ -1399,8 +1414,8 @@ func (z *Lookup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Age")
 		return
 	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+	if zb0002 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
 		return
 	}
 	bts, err = z.Age.ID.UnmarshalMsg(bts)
@@ -1411,6 +1426,11 @@ func (z *Lookup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	bts, err = z.Age.Origin.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Age", "Origin")
+		return
+	}
+	bts, err = z.Age.Arrived.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Age", "Arrived")
 		return
 	}
 	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1424,7 +1444,7 @@ func (z *Lookup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lookup) Msgsize() (s int) {
-	s = 1 + z.From.Msgsize() + z.Spill.Msgsize() + z.Key.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + msgp.Uint64Size
+	s = 1 + z.From.Msgsize() + z.Spill.Msgsize() + z.Key.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + z.Age.Arrived.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -1448,8 +1468,8 @@ func (z *LookupResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Key")
 		return
 	}
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Age.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Age", "ID")
@@ -1458,6 +1478,11 @@ func (z *LookupResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Age.Origin.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Age", "Origin")
+		return
+	}
+	o, err = z.Age.Arrived.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Age", "Arrived")
 		return
 	}
 	o = msgp.AppendUint64(o, z.RequestID)
@@ -1507,8 +1532,8 @@ func (z *LookupResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Age")
 		return
 	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+	if zb0002 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
 		return
 	}
 	bts, err = z.Age.ID.UnmarshalMsg(bts)
@@ -1519,6 +1544,11 @@ func (z *LookupResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	bts, err = z.Age.Origin.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Age", "Origin")
+		return
+	}
+	bts, err = z.Age.Arrived.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Age", "Arrived")
 		return
 	}
 	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1553,7 +1583,7 @@ func (z *LookupResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LookupResponse) Msgsize() (s int) {
-	s = 1 + z.To.Msgsize() + z.Spill.Msgsize() + z.Key.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + msgp.Uint64Size
+	s = 1 + z.To.Msgsize() + z.Spill.Msgsize() + z.Key.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + z.Age.Arrived.Msgsize() + msgp.Uint64Size
 	if z.Receipt == nil {
 		s += msgp.NilSize
 	} else {
@@ -3261,8 +3291,8 @@ func (z *Want) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Taker")
 		return
 	}
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Age.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Age", "ID")
@@ -3271,6 +3301,11 @@ func (z *Want) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Age.Origin.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Age", "Origin")
+		return
+	}
+	o, err = z.Age.Arrived.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Age", "Arrived")
 		return
 	}
 	o, err = z.TakerLoad.MarshalMsg(o)
@@ -3345,8 +3380,8 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Age")
 		return
 	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+	if zb0002 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
 		return
 	}
 	bts, err = z.Age.ID.UnmarshalMsg(bts)
@@ -3357,6 +3392,11 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	bts, err = z.Age.Origin.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Age", "Origin")
+		return
+	}
+	bts, err = z.Age.Arrived.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Age", "Arrived")
 		return
 	}
 	bts, err = z.TakerLoad.UnmarshalMsg(bts)
@@ -3439,7 +3479,7 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Want) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + z.Taker.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + z.TakerLoad.Msgsize() + msgp.BoolSize + z.User.Msgsize() + msgp.BoolSize
+	s = 1 + z.Route.Msgsize() + z.Taker.Msgsize() + 1 + z.Age.ID.Msgsize() + z.Age.Origin.Msgsize() + z.Age.Arrived.Msgsize() + z.TakerLoad.Msgsize() + msgp.BoolSize + z.User.Msgsize() + msgp.BoolSize
 	if z.Recall == nil {
 		s += msgp.NilSize
 	} else {

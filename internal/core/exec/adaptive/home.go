@@ -23,7 +23,7 @@ const lateAfter = 700 * time.Millisecond
 // as long as their objects keep going home. Lateness alone proves nothing. Behind a slow holder all are late.
 func (p *policy) transferFor(want *wire.Want) shelf.Transfer {
 	key := want.Route.Key
-	if want.Route.Retry && p.Stats.Rate(key, p.Env.Now) >= access.Busy && p.Elapsed(want.Age.ID.Time(), lateAfter) {
+	if want.Route.Retry && p.Stats.Rate(key, p.Env.Now) >= access.Busy && p.Elapsed(want.Age.Began(), lateAfter) {
 		return p.forGood(key, want.Taker)
 	}
 	return p.transfer(key, want.Taker, want.Age)

@@ -165,5 +165,5 @@ func (p *policy) nextTaker(key object.Key, q *exec.Queue) *wire.Want {
 }
 
 func (p *policy) due(want *wire.Want) object.Millis {
-	return want.Age.ID.Time() + detourWeight*object.Millis(p.Env.View.ShelfRoundTrip(p.ID, want.Taker).Milliseconds())
+	return want.Age.Began() + detourWeight*object.Millis(p.Env.View.ShelfRoundTrip(p.ID, want.Taker).Milliseconds())
 }

@@ -214,7 +214,7 @@ func (p *policy) mayHalt(w *exec.Waiter, key object.Key) bool {
 		return true
 	}
 	wall, known := p.Leader.Wall()
-	return !known || wall-w.Rank.ID.Time() >= object.Millis(haltAfter.Milliseconds())
+	return !known || wall-w.Rank.Began() >= object.Millis(haltAfter.Milliseconds())
 }
 
 func (p *policy) remoteness(want *wire.Want) time.Duration {
