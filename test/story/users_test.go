@@ -148,7 +148,8 @@ func TestAUserCannotGoFirstByBackdatingHerID(t *testing.T) {
 		deploy(s, openToAll)
 		s.Advance(time.Second)
 		delayed := story.Intercept(s, story.Carries(key))
-		honest := s.Submit("virginia-1", callAs("ann", s.NewID(), key))
+		first := callAs("ann", s.NewID(), key)
+		honest := s.Submit("virginia-1", first)
 		s.Await("the object to leave", delayed.Any)
 		bot := s.Submit("virginia-1", callAs("eve", object.NewOpID(s.NewID().Time()-5000, 0, 0), key))
 		s.Advance(10 * time.Millisecond)
@@ -158,5 +159,6 @@ func TestAUserCannotGoFirstByBackdatingHerID(t *testing.T) {
 		if got := string(honest.Outcome.Result); got != `["ann",1]` {
 			t.Errorf("the honest call came first, and got %s", got)
 		}
+		s.Succeeded(s.Do("tokyo-1", first)) // a retry arrives later, and is the same request
 	}, story.Pull)
 }

@@ -79,7 +79,8 @@ type Fingerprint uint64
 func (op *Operation) Fingerprint() Fingerprint {
 	var scratch [512]byte
 	anonymous := *op
-	anonymous.Caller, anonymous.Arrived = 0, 0
+	anonymous.Caller = 0
+	anonymous.Arrived = 0
 	if op.User != nil {
 		anonymous.User = &User{Subject: op.User.Subject}
 	}
