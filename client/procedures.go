@@ -15,6 +15,8 @@ type ModuleInfo struct {
 	// Removed is set if this version is the module's removal.
 	Removed    bool     `json:"removed,omitempty"`
 	Procedures []string `json:"procedures"`
+	// Priorities has those that the module declares, by procedure.
+	Priorities map[string]Priority `json:"priorities,omitempty"`
 	// Earlier has the versions that it can be rolled back to, newest first.
 	Earlier []ModuleVersion `json:"earlier"`
 	// Source is left out of a listing.

@@ -18,6 +18,10 @@ allow_call("release", write = [ACCOUNT, SECTION])
 allow_call("checkout", write = [ACCOUNT])
 allow_call("cancel", write = [ACCOUNT])
 
+# When there is not room for all, buying and paying come before holding, and all three before browsing.
+priority("checkout", "high")
+priority("confirm", "high")
+
 # The rules bind only shoppers. A service token, like the bank's, may name any key under its prefixes
 # in any position. So each procedure checks by their keys that its objects are what it takes them for.
 

@@ -46,6 +46,10 @@ allow_call("release", write = [CART, ALLOTMENT], may_be_absent = [ALLOTMENT])
 allow_call("checkout", write = [CART, many(ALLOTMENT)], read = [PRICE_COPY], may_be_absent = [ALLOTMENT, PRICE_COPY])
 allow_read("event/*/allotment/*", "event/*/price-copy@*")
 
+# When there is not room for all, buying comes first. So do the refills that buyers wait for, since
+# each of their steps is a follow-up for 0 seconds later.
+priority("checkout", "high")
+
 def hold(objects, args, ctx):
     """Sets the best free seats of an allotment aside for a cart."""
     cart, o = _cart_and_allotment(objects)

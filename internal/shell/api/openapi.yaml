@@ -30,6 +30,7 @@ paths:
       - $ref: "#/components/parameters/Timing"
       - $ref: "#/components/parameters/Traceparent"
       - $ref: "#/components/parameters/Direct"
+      - $ref: "#/components/parameters/Priority"
     get:
       operationId: get
       summary: Read an object without moving it (scope read, or a user)
@@ -101,6 +102,7 @@ paths:
         - $ref: "#/components/parameters/Timing"
         - $ref: "#/components/parameters/Traceparent"
         - $ref: "#/components/parameters/Direct"
+        - $ref: "#/components/parameters/Priority"
       requestBody:
         required: true
         content:
@@ -156,6 +158,7 @@ paths:
         - $ref: "#/components/parameters/Timing"
         - $ref: "#/components/parameters/Traceparent"
         - $ref: "#/components/parameters/Direct"
+        - $ref: "#/components/parameters/Priority"
       requestBody:
         required: true
         content:
@@ -959,6 +962,13 @@ components:
       in: header
       description: The longest wait, up to 1m. An attempt ends sooner if its objects are known to be out of reach.
       schema: {type: string, default: 10s}
+    Priority:
+      name: Fletch-Priority
+      in: header
+      description: |
+        Lowers the request's priority under overload, and never raises it. A call has the priority that its module
+        declares. Anything else is normal if it writes, and otherwise low.
+      schema: {$ref: "#/components/schemas/Priority"}
     Traceparent:
       name: traceparent
       in: header
@@ -1007,7 +1017,7 @@ components:
           schema:
             allOf: [{$ref: "#/components/schemas/Problem"}, {properties: {outcome: {enum: [refused]}}}]
     Later:
-      description: An object or its holder is overloaded or out of memory (429), and another proxy would say the same. Or the caller is over its own rate or connections (429). Or an object is out of reach or this proxy is full (503), and another may do better. A proxy that is stopping says to retry after 0 s, at another.
+      description: This proxy or an object's holder is overloaded, or memory is short (429). Retry-After is then the request's turn, at this proxy. Or the caller is over its own rate or connections (429). Or an object is out of reach (503), and another proxy may do better. A proxy that is stopping says to retry after 0 s, at another.
       headers:
         Retry-After: {required: true, schema: {type: integer}}
       content: *refusal
@@ -1067,6 +1077,7 @@ components:
     Versions: {type: object, additionalProperties: {$ref: "#/components/schemas/Version"}}
     Name: {type: string, pattern: "^[A-Za-z0-9_-]{1,64}$"}
     Names: {type: array, items: {type: string}}
+    Priority: {type: string, enum: [high, normal, low]}
     Rates: {type: object, additionalProperties: {type: number}}
     Problem:
       type: object
@@ -1175,6 +1186,7 @@ components:
             module: {type: string}
             removed: {type: boolean}
             procedures: {type: array, items: {type: string}}
+            priorities: {type: object, additionalProperties: {$ref: "#/components/schemas/Priority"}, description: "Those that the module declares, by procedure."}
             earlier: {type: array, items: {$ref: "#/components/schemas/ModuleVersion"}, description: "What it can be rolled back to, newest first."}
             source: {type: string}
     Token:

@@ -136,6 +136,10 @@ func describeModule(m *atlas.Module, declared declarations) client.ModuleInfo {
 	info := client.ModuleInfo{
 		Name: m.Name, ModuleVersion: describeVersion(m), Removed: m.Removed(),
 		Procedures: append([]string{}, declared.procedures...), Earlier: []client.ModuleVersion{},
+		Priorities: map[string]client.Priority{},
+	}
+	for function, priority := range declared.priorities {
+		info.Priorities[function] = client.Priority(priority.String())
 	}
 	for i := range m.Earlier {
 		info.Earlier = append(info.Earlier, describeVersion(&m.Earlier[i]))

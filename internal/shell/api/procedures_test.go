@@ -71,6 +71,13 @@ func TestAModulesRulesGoAndReturnWithIt(t *testing.T) {
 	expect(404, 200)
 }
 
+func TestAModuleShowsThePrioritiesThatItDeclares(t *testing.T) {
+	h := start(t, Config{})
+	h.expect(h.send("PUT /v1/procedures/m", "priority('buy', 'high')\ndef buy(objects, args): pass\ndef hold(objects, args): pass",
+		"Content-Type: text/plain"), 200, "")
+	h.expect(h.send("GET /v1/procedures/m", ""), 200, `"priorities":{"buy":"high"}`)
+}
+
 func TestTheStatusNamesProceduresWithManyErrors(t *testing.T) {
 	h := start(t, Config{})
 	h.play(script{cluster: &atlas.ClusterStatus{Failing: []atlas.FailingProcedure{
