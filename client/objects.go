@@ -88,8 +88,9 @@ func WithID(id string) Option { return func(r *request) { r.id = id } }
 // one that its module declares, which may be high. A read is Low, and all else is Normal.
 type Priority string
 
-// The priorities that a caller may ask for.
+// The priorities. To ask for High changes nothing.
 const (
+	High   Priority = "high"
 	Normal Priority = "normal"
 	Low    Priority = "low"
 )

@@ -30,6 +30,8 @@ type Status struct {
 	Modules []Module       `json:"modules"`
 	// Failing lists the procedures that have errors in at least 5 of their recent calls, and in 5% of them.
 	Failing []FailingProcedure `json:"failing,omitempty"`
+	// Refusals has what the proxies have refused in the last seconds, the highest priority first.
+	Refusals []Refusals `json:"refusals,omitempty"`
 	// Recovering lists the lost shelves whose objects are not back yet.
 	Recovering []uint32 `json:"recovering,omitempty"`
 	// Restore is set in a cluster that has been restored, or is being so.
@@ -41,6 +43,17 @@ type Status struct {
 	RestartStrands []uint32 `json:"restart_strands,omitempty"`
 	// Traffic is filled in only for ?traffic=true. See Client.Traffic.
 	Traffic []TrafficSample `json:"traffic,omitempty"`
+}
+
+// Refusals is the reads and writes of one priority that get 429 or 503 for one reason.
+type Refusals struct {
+	// Reason is door, holder, pending, caller, memory, costly, large, follow_ups, unavailable or other.
+	Reason   string   `json:"reason"`
+	Priority Priority `json:"priority"`
+	Rate     float32  `json:"rate"` // a second
+	// Proxies counts those whose clients get them, and MostAt names the one with most.
+	Proxies int    `json:"proxies"`
+	MostAt  string `json:"most_at"`
 }
 
 // Outage is the shelves that have stopped for one cause.
@@ -89,6 +102,10 @@ type ProxyStatus struct {
 	Shelf   uint32 `json:"shelf"` // the shelf that it normally leads; 0 for none
 	// NewestVersion is the newest cluster version that its program supports, or 0 if it has not been heard lately.
 	NewestVersion int `json:"newest_version,omitempty"`
+	// Load is the percentage of its time that it lately spent running or waiting for a processor,
+	// or 0 if it has not been heard. Full is set while its load makes messages wait.
+	Load int  `json:"load"`
+	Full bool `json:"full,omitempty"`
 }
 
 // RegionStatus describes one region.

@@ -65,6 +65,15 @@ groups:
           summary: "{{ $labels.instance }} is short of memory, so the shelves that it has replicas of refuse some writes."
           action: Stop the client that fills it and delete what it stored, or restart the proxy with more --memory.
 
+      - alert: FletchHighPriorityRefused
+        # One page for a rush, however many proxies' clients it turns away.
+        expr: sum by (reason) (rate(fletch_refusals_total{priority="high",reason=~"door|holder|pending"}[1m])) > 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Operations of high priority, such as checkouts, are refused for overload ({{ $labels.reason }})."
+          action: "`fletch status` shows the full proxies and the hottest objects. Split one that is too hot, or add proxies if the load is spread."
+
       - alert: FletchMemoryFilling
         expr: fletch_memory_data_bytes / fletch_memory_data_limit_bytes > 0.55
         for: 15m
@@ -101,13 +110,21 @@ groups:
             gather is contention for objects, and travel is the network or a busy proxy.
 
       - alert: FletchOverloaded
-        # A caller that is over its own limit is no sign of load.
-        expr: sum by (instance) (rate(fletch_requests_total{code="429"}[1m])) - sum by (instance) (rate(fletch_caller_refusals_total[1m])) > 1
+        # A caller that is over its own limit is no sign of load. Memory and outages have their own alerts.
+        expr: sum by (reason) (rate(fletch_refusals_total{reason!~"caller|memory|unavailable"}[1m])) > 1
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} is shedding load."
-          action: "`fletch status` shows the hottest objects. Split one that is too hot, or add proxies if the load is spread."
+          summary: "Operations are refused for overload ({{ $labels.reason }})."
+          action: "`fletch status` shows their priorities, the full proxies and the hottest objects. docs/overload.md explains each reason."
+
+      - alert: FletchProxyFull
+        expr: avg_over_time(fletch_full[10m]) > 0.25
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is often full, so it has no room for a rush or for a lost region's clients."
+          action: Add proxies to its region, unless `fletch status` shows that one object is the cause.
 
       - alert: FletchElectionsRecur
         expr: sum(increase(fletch_elections_total[10m])) > 0

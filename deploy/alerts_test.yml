@@ -17,7 +17,9 @@ tests:
       - {series: 'fletch_follow_ups_late{instance="a"}', values: 0x230 900x10}
       - {series: 'fletch_follow_ups_failed{instance="a"}', values: 0x240}
       - {series: 'fletch_requests_total{instance="a",kind="get",code="429"}', values: 0+300x240}
-      - {series: 'fletch_caller_refusals_total{instance="a",limit="rate"}', values: 0+300x240}
+      - {series: 'fletch_refusals_total{instance="a",reason="caller",priority="high"}', values: 0+300x240}
+      - {series: 'fletch_refusals_total{instance="a",reason="holder",priority="high"}', values: 0x234 9000x5}
+      - {series: 'fletch_full{instance="a"}', values: 0x220 1x19}
       - {series: 'fletch_outbox_parcels{instance="a"}', values: 10x232 5000x8}
       - {series: 'fletch_client_connections{instance="a"}', values: 80x240}
       - {series: 'fletch_client_connections_limit{instance="a"}', values: 100x240}
@@ -61,7 +63,8 @@ tests:
       - {series: 'fletch_memory_data_limit_bytes{instance="a"}', values: 100x240}
       - {series: 'fletch_requests_total{instance="a",kind="call",code="200"}', values: 0+1000x240}
       - {series: 'fletch_requests_total{instance="a",kind="call",code="429"}', values: 0+30x240}
-      - {series: 'fletch_caller_refusals_total{instance="a",limit="rate"}', values: 0x240}
+      - {series: 'fletch_refusals_total{instance="a",reason="holder",priority="high"}', values: 0+30x240}
+      - {series: 'fletch_full{instance="a"}', values: 1x240}
       - {series: 'fletch_issuer_fetches_total{instance="a",result="failed"}', values: 0+1x240}
       - {series: 'fletch_requests_total{instance="a",kind="call",code="504"}', values: 0+20x240}
       - {series: 'fletch_request_seconds_bucket{instance="a",kind="call",le="0.5"}', values: 0+980x240}
@@ -80,6 +83,8 @@ tests:
           - {labels: '{alertname="FletchProxyNotReady"}', value: 1}
           - {labels: '{alertname="FletchSlowWrites"}', value: 1}
           - {labels: '{alertname="FletchOverloaded"}', value: 1}
+          - {labels: '{alertname="FletchHighPriorityRefused"}', value: 1}
+          - {labels: '{alertname="FletchProxyFull"}', value: 1}
           - {labels: '{alertname="FletchElectionsRecur"}', value: 1}
           - {labels: '{alertname="FletchProxyUnfit"}', value: 1}
           - {labels: '{alertname="FletchParcelsStuck"}', value: 1}
@@ -91,6 +96,20 @@ tests:
           - {labels: '{alertname="FletchFewKeepers"}', value: 1}
           - {labels: '{alertname="FletchRotationUnfinished"}', value: 1}
           - {labels: '{alertname="FletchClockAdrift"}', value: 1}
+
+  - name: refusing lower priorities wakes nobody
+    interval: 30s
+    input_series:
+      - {series: 'fletch_shelves{instance="a"}', values: 2x20}
+      - {series: 'fletch_planned_shelves{instance="a"}', values: 2x20}
+      - {series: 'fletch_refusals_total{instance="a",reason="door",priority="low"}', values: 0+9000x20}
+      - {series: 'fletch_refusals_total{instance="a",reason="door",priority="normal"}', values: 0+900x20}
+      - {series: 'fletch_refusals_total{instance="a",reason="door",priority="high"}', values: 0x20}
+    promql_expr_test:
+      - expr: sum by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="FletchOverloaded",severity="ticket"}', value: 1}
 
   - name: a cluster that is down altogether pages
     interval: 1m

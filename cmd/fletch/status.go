@@ -20,9 +20,10 @@ func newStatus() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "status",
 		GroupID: groupOperate,
-		Short:   "Show the proxies, the tree, and any shelves in trouble",
-		Long: `Show the proxies, the tree, and any shelves in trouble. If a shelf or the atlas has stopped, it says
-why and what cures that, and exits with 1. Any proxy can tell, also while the atlas has no leader.`,
+		Short:   "Show the proxies and their load, what is refused, and any shelves in trouble",
+		Long: `Show the proxies and their load, what is refused, and any shelves in trouble. If a shelf or the atlas
+has stopped, it says why and what cures that, and exits with 1. Any proxy can tell, also while the
+atlas has no leader.`,
 		Example: `  fletch status
   fletch status --json    # with every shelf and round trip`,
 		Args: exactly(0),
@@ -74,9 +75,9 @@ func describeOutages(w io.Writer, s *client.Status, r *remote) {
 // describeStatus ends with what matters most, since 400 proxies scroll by.
 func describeStatus(w io.Writer, s *client.Status) {
 	up := 0
-	fmt.Fprintln(w, "PROXY\tREGION\tSTATE\tPARENT\tOBJECTS\tURL")
+	fmt.Fprintln(w, "PROXY\tREGION\tSTATE\tPARENT\tOBJECTS\tLOAD\tURL")
 	for _, p := range slices.SortedFunc(slices.Values(s.Proxies), byRegionAndName) {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%s\n", p.Name, p.Region, p.State, cmp.Or(p.Parent, "-"), p.Objects, p.URL)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%s\t%s\n", p.Name, p.Region, p.State, cmp.Or(p.Parent, "-"), p.Objects, describeLoad(s, &p), p.URL)
 		if p.Up {
 			up++
 		}
@@ -87,6 +88,7 @@ func describeStatus(w io.Writer, s *client.Status) {
 			fmt.Fprintf(w, "%s\t%s\t%.0f\n", hot.Key, hot.Holder, hot.Rate)
 		}
 	}
+	describeRefusals(w, s.Refusals)
 	fmt.Fprintln(w)
 	fmt.Fprintln(w, describeUpgrade(s))
 	for _, m := range s.Modules {
@@ -96,7 +98,40 @@ func describeStatus(w io.Writer, s *client.Status) {
 		fmt.Fprintf(w, "The procedure %s is FAILING, with errors in %d of %d recent calls. Its holders' logs say why.\n", f.Procedure, f.Errors, f.Calls)
 	}
 	fmt.Fprintf(w, "%d of %d proxies are up, with %s placement. %s\n", up, len(s.Proxies), s.Placement, describeHealth(s))
+	describeFull(w, s.Proxies)
 	describeTrouble(w, s)
+}
+
+func describeLoad(s *client.Status, p *client.ProxyStatus) string {
+	if !s.Complete || !p.Up {
+		return "-"
+	}
+	return fmt.Sprintf("%d%%", p.Load)
+}
+
+func describeRefusals(w io.Writer, refusals []client.Refusals) {
+	if len(refusals) > 0 {
+		fmt.Fprintln(w, "\nREFUSED FOR\tPRIORITY\tA SECOND\tPROXIES\tMOST AT")
+	}
+	for _, r := range refusals {
+		fmt.Fprintf(w, "%s\t%s\t%.1f\t%d\t%s\n", r.Reason, r.Priority, r.Rate, r.Proxies, r.MostAt)
+	}
+}
+
+func describeFull(w io.Writer, proxies []client.ProxyStatus) {
+	const named = 8
+	var full []string
+	for _, p := range slices.SortedFunc(slices.Values(proxies), byRegionAndName) {
+		if p.Full {
+			full = append(full, p.Name)
+		}
+	}
+	if len(full) > named {
+		full = append(full[:named], fmt.Sprintf("and %d more", len(full)-named))
+	}
+	if len(full) > 0 {
+		fmt.Fprintf(w, "FULL, with no time to spare: %s. See docs/overload.md.\n", strings.Join(full, ", "))
+	}
 }
 
 // byRegionAndName puts osaka-9 before osaka-10.

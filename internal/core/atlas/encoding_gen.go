@@ -1084,20 +1084,24 @@ func (z *CORS) Msgsize() (s int) {
 func (z *ClusterStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Failing == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Traffic == nil {
+	if z.Fullness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Now == 0 {
+	if z.Traffic == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Now == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1165,18 +1169,30 @@ func (z *ClusterStatus) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "Traffic"
-			o = append(o, 0xa7, 0x54, 0x72, 0x61, 0x66, 0x66, 0x69, 0x63)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Traffic)))
-			for za0004 := range z.Traffic {
-				o, err = z.Traffic[za0004].MarshalMsg(o)
+			// string "Fullness"
+			o = append(o, 0xa8, 0x46, 0x75, 0x6c, 0x6c, 0x6e, 0x65, 0x73, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Fullness)))
+			for za0004 := range z.Fullness {
+				o, err = z.Fullness[za0004].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Traffic", za0004)
+					err = msgp.WrapError(err, "Fullness", za0004)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Traffic"
+			o = append(o, 0xa7, 0x54, 0x72, 0x61, 0x66, 0x66, 0x69, 0x63)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Traffic)))
+			for za0005 := range z.Traffic {
+				o, err = z.Traffic[za0005].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Traffic", za0005)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Now"
 			o = append(o, 0xa3, 0x4e, 0x6f, 0x77)
 			o = msgp.AppendDuration(o, z.Now)
@@ -1342,22 +1358,41 @@ func (z *ClusterStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Traffic":
+		case "Fullness":
 			var zb0007 uint32
 			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fullness")
+				return
+			}
+			if cap(z.Fullness) >= int(zb0007) {
+				z.Fullness = (z.Fullness)[:zb0007]
+			} else {
+				z.Fullness = make([]traffic.Fullness, zb0007)
+			}
+			for za0004 := range z.Fullness {
+				bts, err = z.Fullness[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Fullness", za0004)
+					return
+				}
+			}
+		case "Traffic":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Traffic")
 				return
 			}
-			if cap(z.Traffic) >= int(zb0007) {
-				z.Traffic = (z.Traffic)[:zb0007]
+			if cap(z.Traffic) >= int(zb0008) {
+				z.Traffic = (z.Traffic)[:zb0008]
 			} else {
-				z.Traffic = make([]traffic.Sample, zb0007)
+				z.Traffic = make([]traffic.Sample, zb0008)
 			}
-			for za0004 := range z.Traffic {
-				bts, err = z.Traffic[za0004].UnmarshalMsg(bts)
+			for za0005 := range z.Traffic {
+				bts, err = z.Traffic[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Traffic", za0004)
+					err = msgp.WrapError(err, "Traffic", za0005)
 					return
 				}
 			}
@@ -1393,9 +1428,13 @@ func (z *ClusterStatus) Msgsize() (s int) {
 	for za0003 := range z.Failing {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Failing[za0003].Name) + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size
 	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0004 := range z.Fullness {
+		s += z.Fullness[za0004].Msgsize()
+	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0004 := range z.Traffic {
-		s += z.Traffic[za0004].Msgsize()
+	for za0005 := range z.Traffic {
+		s += z.Traffic[za0005].Msgsize()
 	}
 	s += 4 + msgp.DurationSize
 	return

@@ -94,6 +94,8 @@ type ClusterStatus struct {
 	// Newest has the newest format of each proxy's build, in the atlas's order. 0 is not known.
 	Newest  []format.Version
 	Failing []FailingProcedure `msg:",omitempty"`
+	// Fullness is in the atlas's order too, and empty for a proxy that has not reported lately.
+	Fullness []traffic.Fullness `msg:",omitempty"`
 	// Traffic goes back five minutes, or to the start of the leader's term. Now is on the same clock.
 	Traffic []traffic.Sample `msg:",omitempty"`
 	Now     time.Duration    `msg:",omitempty"`

@@ -7,6 +7,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/traffic"
 )
 
 // news is what the proxies have reported in this term. A proxy or shelf counts as heard when
@@ -25,6 +26,7 @@ type proxyNews struct {
 	incarnation uint64
 	roundTrips  []time.Duration
 	failing     []atlas.FailingProcedure
+	fullness    traffic.Fullness
 	leaving     time.Duration // when it was first seen to be leaving or removed
 }
 
@@ -93,6 +95,9 @@ func (n *news) hear(report *atlas.Report) {
 	proxy.saved = report.Saved
 	proxy.newest = report.Newest
 	proxy.failing = report.Failing
+	if report.Traffic != nil {
+		proxy.fullness = report.Traffic.Fullness
+	}
 	if report.RoundTrips != nil {
 		proxy.roundTrips = report.RoundTrips
 	}

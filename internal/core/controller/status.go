@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/traffic"
 )
 
 // status puts the latest reports together.
@@ -26,9 +27,13 @@ func (c *Controller) status() *atlas.ClusterStatus {
 		status.Settled = status.Settled && planned.State != atlas.Creating && !entry.Unsettled && !entry.Changing &&
 			len(planned.Former) == 0 && sameSet(entry.Healthy, planned.Voters) && (planned.State == atlas.Open || entry.Objects == 0)
 	}
+	status.Fullness = make([]traffic.Fullness, len(current.Proxies))
 	for i := range current.Proxies {
 		p := &current.Proxies[i]
 		status.Newest = append(status.Newest, c.news.newest(p))
+		if c.news.answers(p) {
+			status.Fullness[i] = c.news.proxy(p.ID).fullness
+		}
 		switch p.State {
 		case atlas.Up:
 			status.Settled = status.Settled && c.news.proxy(p.ID).atlas >= c.rearranged && p.Shelf != 0 && c.news.shelf(p.Shelf).holder == p.ID

@@ -181,8 +181,6 @@ type ReplicaState struct {
 
 // Stats is a reading of the core's gauges, and of its counts since it started.
 type Stats struct {
-	// HolderFull counts the requests that were refused here because their holder was full, by priority.
-	HolderFull [len(object.Priorities)]uint64
 	// QueueWait is how long requests now wait in this proxy's work queue.
 	QueueWait time.Duration
 

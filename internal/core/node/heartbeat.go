@@ -7,6 +7,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/controller"
 	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -32,11 +33,12 @@ const (
 // trips between regions, and show whether the proxy is cut off. Its reports tell the
 // controller how the proxy and its shelves are.
 type heartbeat struct {
-	env    *env.Env
-	router *locate.Router
-	host   *replica.Host
-	rand   *rand.Rand
-	tally  func() *traffic.Tally // may be nil
+	env       *env.Env
+	router    *locate.Router
+	host      *replica.Host
+	processor *fitness.Processor
+	rand      *rand.Rand
+	tally     func() *traffic.Tally // may be nil
 
 	rtts          locate.RTTSamples
 	sampleAt      time.Duration
@@ -149,6 +151,8 @@ func (h *heartbeat) report(shelves []atlas.ShelfReport, failing []atlas.FailingP
 	}
 	if h.tally != nil {
 		report.Traffic = h.tally()
+		report.Traffic.Fullness.Load = uint8(h.processor.Load())
+		report.Traffic.Fullness.Full = h.processor.Full()
 	}
 	// A proxy that cannot store, or can no longer hear, stays silent so that it is replaced.
 	useless := diskLags || h.abroadAt != 0 && h.cutOff()

@@ -105,7 +105,7 @@ func (n *Node) connect(config Config, random *rand.Rand) {
 	n.origin = origin.New(n.env, n.router, n.dispatcher, placement, random.Uint64()>>1)
 	n.feeds = watch.New(n.env, n.router, n.dispatcher, config.Seed)
 	n.heartbeat = &heartbeat{
-		env: n.env, router: n.router, rand: random, tally: config.Tally, host: n.host,
+		env: n.env, router: n.router, rand: random, tally: config.Tally, host: n.host, processor: &n.checkup.processor,
 		savedAtlas: config.Atlas.Version, newest: config.Formats.Newest, incarnation: n.host.Incarnation(),
 	}
 	n.clocks = newClockSync(n.env, n.clock.Wall)

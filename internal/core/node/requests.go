@@ -238,7 +238,6 @@ func (n *Node) Stats() Stats {
 	stats.Full = n.checkup.processor.Full()
 	stats.Wall = n.clocks.wall()
 	stats.Procedures = n.calls.stats()
-	stats.HolderFull = n.origin.Refused()
 	stats.QueueWait = n.dispatcher.QueueWait()
 	stats.Resends = n.origin.Resends
 	stats.Abandoned = n.origin.Abandoned

@@ -79,6 +79,3 @@ func (o *Origin) Command(command *atlas.Command, timeout time.Duration, hear fun
 
 // Hurry takes the news that a shelf has a new leader.
 func (o *Origin) Hurry(shelf object.ShelfID) { o.hurry(shelf) }
-
-// Refused counts the requests that were refused because their holder was full, by priority.
-func (o *Origin) Refused() [len(object.Priorities)]uint64 { return o.windows.Refused }

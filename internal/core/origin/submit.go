@@ -137,7 +137,7 @@ func (s *submitter) vet(op *object.Operation) (refusal *wire.Answer) {
 		refusal = Failure(object.Overloaded, "one holder after another has failed while it had this operation")
 		refusal.RetryAfter = left
 	} else if s.backlog.blocks(op, now) {
-		refusal = Failure(object.Overloaded, "this caller's earlier calls of the procedure are costly, and still wait for their turn")
+		refusal = Failure(object.Overloaded, Costly)
 	}
 	return refusal
 }

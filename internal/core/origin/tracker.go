@@ -14,6 +14,13 @@ import (
 // maxPending is not scaled, since one page of a listing needs room for all its reads at once.
 const maxPending = 16384
 
+// The details of refusals for overload, by which the shell counts them.
+const (
+	HolderFull     = "the holder of an object has more operations than it can take"
+	TooManyPending = "this proxy has too many requests under way"
+	Costly         = "this caller's earlier calls of the procedure are costly, and still wait for their turn"
+)
+
 // tracker sends requests of every kind, and retries them (retry.go).
 //
 // Invariants:
@@ -72,7 +79,7 @@ func (t *tracker) tooMany(keys ...object.Key) *wire.Answer {
 	if t.windows.choose(keys).Silent(t.env.Now) {
 		return silentRefusal()
 	}
-	return Failure(object.Overloaded, "this proxy has too many requests under way")
+	return Failure(object.Overloaded, TooManyPending)
 }
 
 // Pending counts the requests under way.

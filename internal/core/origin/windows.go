@@ -16,9 +16,6 @@ import (
 //   - A request that waits in a line has not left. It is let through or refused, once; a client's within admission.Patience.
 //   - Requests wait only for a window that has no room.
 type windows struct {
-	// Refused counts the requests that waited in vain for a holder that answers, by priority.
-	Refused [len(object.Priorities)]uint64
-
 	env     *env.Env
 	router  *locate.Router
 	byShelf [][lanes]*window
@@ -109,7 +106,7 @@ func (ws *windows) apply(w *window, claim admission.Claim, during span, a applic
 		w.line = new(admission.Line[applicant])
 	}
 	if retryAfter, refused := w.line.TurnsAway(claim, admission.Patience, w.Gap(ws.env.Now), ws.env.Now); refused {
-		a(place{}, ws.refusal(w, claim.Priority, retryAfter))
+		a(place{}, ws.refusal(w, retryAfter))
 		return
 	}
 	// It keeps half of its time. If all left at the last moment, none would be answered in time.
@@ -180,22 +177,21 @@ func (ws *windows) tick() {
 		}
 		for _, late := range w.line.Expire(admission.Patience, w.Gap(ws.env.Now), ws.env.Now) {
 			ws.waiting--
-			late.Request(place{}, ws.refusal(w, late.Priority, late.RetryAfter))
+			late.Request(place{}, ws.refusal(w, late.RetryAfter))
 		}
 		ws.moveUp(w)
 	}
 }
 
 // refusal has the client stay if the holder is full. If that is silent, another proxy may yet reach it.
-func (ws *windows) refusal(w *window, priority object.Priority, retryAfter time.Duration) (refusal *wire.Answer) {
+func (ws *windows) refusal(w *window, retryAfter time.Duration) (refusal *wire.Answer) {
 	switch {
 	case ws.router.Outages.Stranded(w.shelf):
 		refusal = strandedRefusal()
 	case w.Silent(ws.env.Now):
 		refusal = silentRefusal()
 	default:
-		ws.Refused[priority]++
-		refusal = Failure(object.Overloaded, "the holder of an object has more operations than it can take")
+		refusal = Failure(object.Overloaded, HolderFull)
 		refusal.RetryAfter = retryAfter
 	}
 	return refusal

@@ -7,6 +7,97 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Fullness) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint8(o, z.Load)
+	o = msgp.AppendBool(o, z.Full)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
+	for za0001 := range z.Refusals {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Refusals[za0001].Reason)
+		o = msgp.AppendString(o, z.Refusals[za0001].Priority)
+		o = msgp.AppendFloat32(o, z.Refusals[za0001].Rate)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Fullness) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Load, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Load")
+		return
+	}
+	z.Full, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Full")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Refusals")
+		return
+	}
+	if cap(z.Refusals) >= int(zb0002) {
+		z.Refusals = (z.Refusals)[:zb0002]
+	} else {
+		z.Refusals = make([]Refusals, zb0002)
+	}
+	for za0001 := range z.Refusals {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusals", za0001)
+			return
+		}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+			return
+		}
+		z.Refusals[za0001].Reason, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusals", za0001, "Reason")
+			return
+		}
+		z.Refusals[za0001].Priority, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusals", za0001, "Priority")
+			return
+		}
+		z.Refusals[za0001].Rate, bts, err = msgp.ReadFloat32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusals", za0001, "Rate")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Fullness) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Refusals {
+		s += 1 + msgp.StringPrefixSize + len(z.Refusals[za0001].Reason) + msgp.StringPrefixSize + len(z.Refusals[za0001].Priority) + msgp.Float32Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -91,6 +182,54 @@ func (z *Percentiles) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Percentiles) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Operation) + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Refusals) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Reason)
+	o = msgp.AppendString(o, z.Priority)
+	o = msgp.AppendFloat32(o, z.Rate)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Refusals) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Reason, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Reason")
+		return
+	}
+	z.Priority, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Priority")
+		return
+	}
+	z.Rate, bts, err = msgp.ReadFloat32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rate")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Refusals) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Reason) + msgp.StringPrefixSize + len(z.Priority) + msgp.Float32Size
 	return
 }
 
@@ -195,8 +334,8 @@ func (z *Sample) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Tally) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendDuration(o, z.Span)
 	o = msgp.AppendArrayHeader(o, uint32(Outcomes))
 	for za0001 := range z.Counts {
@@ -210,6 +349,11 @@ func (z *Tally) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o, err = z.Fullness.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fullness")
+		return
+	}
 	return
 }
 
@@ -221,8 +365,8 @@ func (z *Tally) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.Span, bts, err = msgp.ReadDurationBytes(bts)
@@ -265,6 +409,11 @@ func (z *Tally) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	bts, err = z.Fullness.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Fullness")
+		return
+	}
 	o = bts
 	return
 }
@@ -275,6 +424,7 @@ func (z *Tally) Msgsize() (s int) {
 	for za0002 := range z.Waits {
 		s += z.Waits[za0002].Msgsize()
 	}
+	s += z.Fullness.Msgsize()
 	return
 }
 

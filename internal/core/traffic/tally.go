@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go run -C ../../../tools ./encoders $PWD encoding_gen.go
-//msgp:tuple Tally Waits Sample Percentiles
+//msgp:tuple Tally Waits Sample Percentiles Fullness Refusals
 //msgp:ignore Histogram History
 
 // Outcome is how an operation ended for its client.
@@ -40,9 +40,23 @@ func (o Outcome) Timed() bool { return o != Refused && o != Invalid }
 
 // Tally is what one proxy has answered during some time.
 type Tally struct {
-	Span   time.Duration
-	Counts [Outcomes]uint32
-	Waits  []Waits
+	Span     time.Duration
+	Counts   [Outcomes]uint32
+	Waits    []Waits
+	Fullness Fullness
+}
+
+// Fullness is how a proxy has lately coped. Its Load is in percent.
+type Fullness struct {
+	Load     uint8
+	Full     bool
+	Refusals []Refusals
+}
+
+// Refusals is how many operations a second a proxy refuses, for one reason and of one priority.
+type Refusals struct {
+	Reason, Priority string
+	Rate             float32
 }
 
 // Waits is a Histogram without the empty buckets at its ends.

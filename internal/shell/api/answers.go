@@ -71,21 +71,22 @@ func (a *answers) remove(c *conn) {
 	}
 }
 
-// boundAnswer finds room for a finished answer, or replaces it with a small one.
-func (s *Server) boundAnswer(x *exchange) {
+// boundAnswer finds room for a finished answer, or replaces it with a small one, which it returns.
+func (s *Server) boundAnswer(x *exchange) *problem {
 	if x.Response.IsBodyStream() || len(x.Response.Body()) <= smallAnswer {
-		return
+		return nil
 	}
 	c := x.conn
 	c.answering = s.answers.admit(c, len(x.Response.Body()), time.Now())
 	if c.answering {
-		return
+		return nil
 	}
 	x.Response.ResetBody()
 	x.Response.Header.Del("ETag")
+	p := timedOut.because("there is no room for the answer just now; send the same request again")
 	if x.IsGet() || x.readOnly {
-		x.fail(overloaded.because("too many large answers are waiting for their clients"))
-	} else {
-		x.fail(timedOut.because("there is no room for the answer just now; send the same request again"))
+		p = overloaded.because(largeAnswers)
 	}
+	x.fail(p)
+	return p
 }

@@ -55,7 +55,7 @@ func (s *Server) growingBody(x *exchange, stream io.Reader, length, limit int) (
 				x.upload = s.uploads.begin(x.token.Name, x.conn)
 			}
 			if !s.uploads.grow(x.upload, int64(size)) {
-				return nil, overloaded.because("too many large requests are under way")
+				return nil, overloaded.because(largeRequests)
 			}
 			body = append(make([]byte, 0, size), body...)
 		}

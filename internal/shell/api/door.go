@@ -49,8 +49,6 @@ type door struct {
 	setAt  time.Duration // when the alarm last was
 	poll   time.Duration // how long it has lately taken to ring
 	closed bool
-
-	refused [len(object.Priorities)]uint64
 }
 
 // verdict is what becomes of a request at the door.
@@ -71,7 +69,7 @@ func (s *Server) atDoor(usual object.Priority, handle handler) handler {
 		}
 		if v := s.door.pass(claim); v.refused {
 			x.conn.socket.credit = operationCredit // it has been paced like an operation
-			p := overloaded.because("this proxy has more requests than it can take")
+			p := overloaded.because(doorFull)
 			p.retryAfter = v.retryAfter
 			return p
 		}
@@ -110,7 +108,6 @@ func (d *door) pass(claim admission.Claim) verdict {
 	}
 	now := systemclock.Mono()
 	if retryAfter, refused := d.line.TurnsAway(claim, DoorPatience, d.gap(), now); refused {
-		d.refused[claim.Priority]++
 		d.mu.Unlock()
 		return verdict{refused: true, retryAfter: retryAfter}
 	}
@@ -159,7 +156,6 @@ func (d *door) polled(now time.Duration) {
 	d.armed = false
 	d.admit()
 	for _, late := range d.line.Expire(DoorPatience, d.gap(), now) {
-		d.refused[late.Priority]++
 		late.Request <- verdict{refused: true, retryAfter: late.RetryAfter}
 	}
 }
@@ -180,11 +176,4 @@ func (d *door) close() {
 	}
 	d.closed = true
 	d.admit()
-}
-
-// refusals counts the operations whose turn did not come in time, by priority.
-func (d *door) refusals() [len(object.Priorities)]uint64 {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.refused
 }

@@ -22,10 +22,10 @@ type metrics struct {
 	requests *prometheus.CounterVec
 	waits    *prometheus.HistogramVec
 	traffic  *trafficMeter
+	refusals *refusalMeter
 	// other measures all requests that are not operations on objects.
 	other                  *meter
 	travel, gather, commit prometheus.Observer
-	outOfMemory            prometheus.Counter
 	overRate, overShare    prometheus.Counter
 	overWatched            prometheus.Counter
 }
@@ -40,16 +40,13 @@ func newMetrics(s *Server) *metrics {
 		Help: "Where the waits of writes went: travel to the holder and back, gather of their objects, commit.",
 	}, []string{"phase"})
 	m := &metrics{
-		traffic: newTrafficMeter(r),
+		traffic: newTrafficMeter(r), refusals: newRefusalMeter(r),
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "fletch_requests_total", Help: "Requests answered, by kind and HTTP status.",
 		}, []string{"kind", "code"}),
 		waits: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "fletch_request_seconds", Help: "The time from a request's arrival to its answer.", Buckets: waitBuckets,
 		}, []string{"kind"}),
-		outOfMemory: factory.NewCounter(prometheus.CounterOpts{
-			Name: "fletch_memory_refusals_total", Help: "Writes refused to this proxy's clients because some replica was short of memory.",
-		}),
 		travel: phases.WithLabelValues("travel"), gather: phases.WithLabelValues("gather"), commit: phases.WithLabelValues("commit"),
 	}
 	limited := factory.NewCounterVec(prometheus.CounterOpts{
@@ -173,6 +170,7 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("fletch_cluster_version_supported", int(format.Newest), "The newest cluster version at which this proxy's program can run.")
 	gauge("fletch_atlas_version", int(current.Version), "The version of this proxy's atlas.")
 	gauge("fletch_planned_shelves", liveShelves(current), "Shelves in the whole cluster that should have a holder.")
+	emit(prometheus.GaugeValue, "fletch_queue_wait_seconds", stats.QueueWait.Seconds(), "How long the next request in this holder's queue has waited there.")
 	emit(prometheus.GaugeValue, "fletch_clock_offset_seconds", time.Since(time.UnixMilli(int64(stats.Wall))).Seconds(),
 		"How far this machine's wall clock is ahead of the cluster's.")
 }

@@ -256,9 +256,6 @@ func (s *objectHandlers) submit(x *exchange, op *object.Operation, unmet kind) (
 	}
 	if outcome.Status == object.Overloaded || outcome.Status == object.Unavailable {
 		p.retryAfter = answer.RetryAfter
-		if p.Code == outOfMemory.code {
-			s.metrics.outOfMemory.Inc()
-		}
 	}
 	if outcome.Status.Ran() {
 		s.metrics.observePhases(&answer, wait)

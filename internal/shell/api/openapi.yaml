@@ -1288,6 +1288,18 @@ components:
                     p50_ms: {type: number}
                     p90_ms: {type: number}
                     p99_ms: {type: number}
+        refusals:
+          type: array
+          description: The reads and writes that got 429 or 503 in the last seconds, the highest priority first.
+          items:
+            type: object
+            required: [reason, priority, rate, proxies, most_at]
+            properties:
+              reason: {type: string, enum: [door, holder, pending, caller, memory, costly, large, follow_ups, unavailable, other]}
+              priority: {$ref: "#/components/schemas/Priority"}
+              rate: {type: number, description: A second.}
+              proxies: {type: integer, description: How many proxies' clients get them.}
+              most_at: {type: string, description: The proxy with most.}
         failing:
           type: array
           description: Procedures with errors in at least 5 calls, and in 5% of them, during the last 30 to 60 s and since their module changed.
@@ -1315,6 +1327,8 @@ components:
               url: {type: string}
               shelf: {type: integer}
               newest_version: {type: integer, description: The newest cluster version that its program supports. Missing if it has not been heard lately.}
+              load: {type: integer, description: The percentage of its time that it lately spent running or waiting for a processor. 0 if it has not been heard lately.}
+              full: {type: boolean, description: Set while its load makes messages wait.}
         regions:
           type: array
           items:

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	_ "embed"
 	"net/http"
 	"net/http/pprof"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/traffic"
 )
 
 //go:embed openapi.yaml
@@ -131,7 +133,7 @@ func (s *Server) handle(ctx *fasthttp.RequestCtx) {
 	if p != nil {
 		x.fail(p)
 	}
-	s.boundAnswer(x)
+	p = cmp.Or(s.boundAnswer(x), p)
 	if x.token == nil {
 		x.conn.socket.caller = caller{address: x.conn.address}
 	}
@@ -159,6 +161,9 @@ func (s *Server) observe(x *exchange, r *route, p *problem) {
 	}
 	outcome := outcomeOf(status, p)
 	s.metrics.traffic.observe(name, outcome, wait)
+	if outcome == traffic.Refused {
+		s.metrics.refusals.observe(reasonOf(p), s.refusedPriority(x))
+	}
 	if x.trace != nil {
 		s.recordTrace(x, r, name, outcome, p)
 	}

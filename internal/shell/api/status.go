@@ -10,6 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/traffic"
 )
 
 const (
@@ -133,9 +134,9 @@ func describe(a *atlas.Atlas, self object.ProxyID, parents map[object.ProxyID]ob
 	status := client.Status{
 		Proxy: v.proxy(self), AtlasVersion: uint64(a.Version), Placement: "adaptive",
 		Complete: v.complete, Settled: cluster.Settled, AtlasLeader: v.proxy(cluster.Leader), AtlasVoters: v.lives(a.Voters),
-		Proxies: v.describeProxies(parents, cluster.Newest), Regions: v.describeRegions(), Shelves: v.describeShelves(),
+		Proxies: v.describeProxies(parents, cluster), Regions: v.describeRegions(), Shelves: v.describeShelves(),
 		Hot: v.describeHot(cluster), Moves: v.describeMoves(cluster), Modules: []client.Module{}, Restore: describeRestore(a),
-		Failing:        describeFailing(cluster.Failing),
+		Failing: describeFailing(cluster.Failing), Refusals: v.describeRefusals(cluster.Fullness),
 		ClusterVersion: int(a.Format.InUse), RequiredVersion: int(a.Format.Required),
 	}
 	if a.Settings.Placement == atlas.Pull {
@@ -154,20 +155,22 @@ func describe(a *atlas.Atlas, self object.ProxyID, parents map[object.ProxyID]ob
 	return status
 }
 
-func (v view) describeProxies(parents map[object.ProxyID]object.ProxyID, newest []format.Version) []client.ProxyStatus {
+func (v view) describeProxies(parents map[object.ProxyID]object.ProxyID, cluster *atlas.ClusterStatus) []client.ProxyStatus {
 	objects := map[object.ProxyID]int{}
 	for _, report := range v.reports {
 		objects[report.Holder] += report.Objects
 	}
 	proxies := []client.ProxyStatus{}
 	supports := make([]format.Version, len(v.Proxies)) // the leader's atlas may have fewer proxies, or more
-	copy(supports, newest)
+	copy(supports, cluster.Newest)
+	fullness := make([]traffic.Fullness, len(v.Proxies))
+	copy(fullness, cluster.Fullness)
 	for i, p := range v.Proxies {
 		if p.State != atlas.Removed {
 			proxies = append(proxies, client.ProxyStatus{
 				Name: p.Name, Region: v.region(p.Region), Up: v.up(p.ID), Parent: v.proxy(parents[p.ID]),
 				Objects: objects[p.ID], ID: uint32(p.ID), State: p.State.String(), URL: p.URL, Shelf: uint32(p.Shelf),
-				NewestVersion: int(supports[i]),
+				NewestVersion: int(supports[i]), Load: int(fullness[i].Load), Full: fullness[i].Full,
 			})
 		}
 	}

@@ -93,6 +93,7 @@ func (s *Server) Tally() *traffic.Tally {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	tally := &traffic.Tally{Span: now.Sub(m.since), Counts: m.counts}
+	tally.Fullness.Refusals = s.metrics.refusals.recent(now)
 	for name, waits := range m.waits {
 		if waits.recent != (traffic.Histogram{}) {
 			tally.Waits = append(tally.Waits, waits.recent.Pack(name.String()))

@@ -43,7 +43,7 @@ func (w *window) submit(backend Backend, op *object.Operation, timeout time.Dura
 	ctx, cancel := context.WithTimeout(context.Background(), min(timeout/2, windowTimeout))
 	defer cancel()
 	if turns.Acquire(ctx, share) != nil {
-		return node.Answer{Outcome: object.Outcome{Status: object.Overloaded, Detail: "too many large requests are under way"}}
+		return node.Answer{Outcome: object.Outcome{Status: object.Overloaded, Detail: largeRequests}}
 	}
 	release := sync.OnceFunc(func() { turns.Release(share) })
 	overdue := time.AfterFunc(windowTimeout, release)

@@ -42,7 +42,7 @@ var stages = map[wire.Stage]struct {
 	name   string
 	always bool
 }{
-	wire.Admitting:  {name: "wait at gate"},
+	wire.Admitting:  {name: "wait for window"},
 	wire.Unanswered: {name: "unanswered try"},
 	wire.Queued:     {name: "wait in queue"},
 	wire.Routing:    {name: "route"},

@@ -32,8 +32,8 @@ export class Cluster {
 
   // troubles lists what an operator should look at, worst first.
   troubles() {
-    const { complete, proxies, shelves, failing = [], outages = [] } = this.status;
-    const found = [...failing.map(procedureTrouble), ...proxies.map(proxyTrouble), ...shelves.map((shelf) => shelfTrouble(shelf, complete))].filter(Boolean);
+    const { complete, proxies, shelves, failing = [], outages = [], refusals = [] } = this.status;
+    const found = [...failing.map(procedureTrouble), ...refusals.map(refusalTrouble), ...proxies.map(proxyTrouble), ...shelves.map((shelf) => shelfTrouble(shelf, complete))].filter(Boolean);
     if (!complete) found.unshift({ tone: "bad", who: "The atlas's leader", what: "is out of reach, so holders and demand are unknown" });
     found.unshift(...outages.map(outageTrouble));
     return found.sort((a, b) => (b.tone === "bad") - (a.tone === "bad"));
@@ -48,10 +48,38 @@ function procedureTrouble({ procedure: who, calls, errors }) {
   return { tone: "bad", who, what: `is failing, with errors in ${errors.toLocaleString("en")} of ${calls.toLocaleString("en")} recent calls` };
 }
 
-function proxyTrouble({ name: who, state }) {
+const reasons = {
+  door: "their proxy is full",
+  holder: "their objects' holder is full",
+  pending: "their proxy has too many under way",
+  caller: "their caller is over its own limit",
+  memory: "memory is short",
+  costly: "their calls are costly",
+  large: "too many are large",
+  follow_ups: "a shelf has too many follow-ups",
+  unavailable: "what they need is out of reach",
+  other: "of the reason in their answers",
+};
+
+// overloads reports whether some refusals mean that there is not room for all.
+export const overloads = ({ reason }) => ["door", "holder", "pending"].includes(reason);
+
+function refusalTrouble(refusals) {
+  const { reason, priority, rate, proxies, most_at: at } = refusals;
+  if (reason === "caller") return; // a bot that meets its limit needs nobody's attention
+  const where = proxies > 1 ? `at ${proxies} proxies, most at ${at}` : `at ${at}`;
+  return {
+    tone: priority === "high" && overloads(refusals) ? "bad" : "warn",
+    who: `${Math.ceil(rate).toLocaleString("en")} a second of ${priority} priority`,
+    what: `are refused because ${reasons[reason]} (${where})`,
+  };
+}
+
+function proxyTrouble({ name: who, state, full }) {
   if (state === "down") return { tone: "bad", who, what: "is down" };
   if (state === "absent") return { tone: "bad", who, what: "is absent; other proxies take over its replicas" };
   if (state === "leaving") return { tone: "warn", who, what: "is leaving" };
+  if (full) return { tone: "warn", who, what: "is full" };
 }
 
 function shelfTrouble(shelf, complete) {

@@ -1,6 +1,6 @@
 // Everything around the map.
 
-import { sum } from "./cluster.js";
+import { overloads, sum } from "./cluster.js";
 import { byId, html, show } from "./dom.js";
 
 const maxHot = 12;
@@ -18,14 +18,17 @@ export function showHealth(tone, text) {
 export function showPanels(cluster, followed) {
   const { status } = cluster;
   const troubles = cluster.troubles();
+  const overload = status.refusals?.find(overloads);
   byId("viewpoint").textContent = `seen from ${status.proxy} · ${status.placement} placement · atlas ${status.atlas_version}`;
   if (status.outages) showHealth("bad", "Refusing requests");
+  else if (overload) showHealth(overload.priority === "high" ? "bad" : "warn", "Overloaded");
   else if (troubles.some((trouble) => trouble.tone === "bad")) showHealth("bad", "In trouble");
+  else if (status.refusals?.some(({ reason }) => reason !== "caller")) showHealth("warn", "Refusing some");
+  else if (status.proxies.some((proxy) => proxy.full)) showHealth("warn", "Busy");
   else if (troubles.length > 0 || !status.settled) showHealth("warn", "Settling");
   else showHealth("good", "Healthy");
-  const fullest = Math.max(...status.proxies.map((proxy) => proxy.objects));
   show(byId("figures"), figures(cluster));
-  show(byId("regions"), cluster.regions.map((region) => regionCard(cluster, region, fullest)));
+  show(byId("regions"), cluster.regions.map((region) => regionCard(cluster, region)));
   show(byId("trouble"), troubleList(troubles));
   show(byId("hot"), hotList(cluster, followed));
   show(byId("found"), finding(cluster, followed));
@@ -38,19 +41,25 @@ function figures({ status, regions }) {
     regions: number(regions.length),
     "proxies up": `${proxies.filter((proxy) => proxy.up).length} / ${proxies.length}`,
     "shelves whole": ifComplete(`${shelves.filter((shelf) => shelf.holder && !shelf.short).length} / ${shelves.length}`),
+    "highest load": ifComplete(`${Math.max(...proxies.map((proxy) => proxy.load))}%`),
     objects: ifComplete(number(sum(proxies.map((proxy) => proxy.objects)))),
     "moves a second": ifComplete(number(sum(moves.map((move) => move.objects)))),
   }).map(([name, value]) => html("div", {}, html("dt", {}, name), html("dd", {}, value)));
 }
 
-function regionCard(cluster, region, fullest) {
+function regionCard(cluster, region) {
   const trip = region.round_trips_ms[region.parent];
   const place = !region.parent ? "root of the tree" : trip ? `${number(trip)} ms to ${region.parent}` : `under ${region.parent}`;
   const gauges = region.proxies.map((proxy) =>
-    html("li", { class: proxy.up ? "" : "down", title: `${proxy.name}: ${count(proxy.objects, "object")}`, "--share": percent(proxy.objects, fullest) }));
+    html("li", {
+      class: !proxy.up ? "down" : proxy.full ? "full" : "",
+      title: `${proxy.name}: ${proxy.load}% load, ${count(proxy.objects, "object")}`,
+      "--share": `${proxy.load}%`,
+    }));
+  const load = percent(sum(region.proxies.map((proxy) => proxy.load)), 100 * region.proxies.filter((proxy) => proxy.up).length);
   return html("article", { class: "region", "--colour": cluster.colour(region.name) },
     html("h3", {}, region.name, html("small", {}, count(sum(region.proxies.map((proxy) => proxy.objects)), "object"))),
-    html("p", {}, place),
+    html("p", {}, place, html("span", {}, cluster.status.complete ? `${load} load` : "")),
     html("ul", {}, gauges));
 }
 

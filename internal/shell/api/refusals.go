@@ -1,0 +1,149 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/followup"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/origin"
+	"github.com/halden-market/fletch/internal/core/traffic"
+)
+
+// The details of the API's own refusals for overload.
+const (
+	doorFull      = "this proxy has more requests than it can take"
+	largeRequests = "too many large requests are under way"
+	largeAnswers  = "too many large answers are waiting for their clients"
+)
+
+// reasons are all that reasonOf returns. docs/overload.md explains each.
+var reasons = []string{"door", "holder", "pending", "caller", "memory", "costly", "large", "follow_ups", "unavailable", "other"}
+
+var reasonByDetail = map[string]string{
+	doorFull:              "door",
+	origin.HolderFull:     "holder",
+	origin.TooManyPending: "pending",
+	budget.Refusal:        "memory",
+	origin.Costly:         "costly",
+	largeRequests:         "large",
+	largeAnswers:          "large",
+	budget.Throttled:      "large",
+	followup.TooMany:      "follow_ups",
+}
+
+// reasonOf says in a word why an operation got 429 or 503.
+func reasonOf(p *problem) string {
+	switch {
+	case p.Status == http.StatusServiceUnavailable:
+		return "unavailable"
+	case p.Code == rateLimited.code:
+		return "caller"
+	}
+	return cmp.Or(reasonByDetail[p.Detail], "other")
+}
+
+// refusedPriority is an operation's priority, as far as it had been read when it was refused.
+func (s *Server) refusedPriority(x *exchange) object.Priority {
+	usual := object.Normal
+	if x.IsGet() || x.readOnly {
+		usual = object.Low
+	}
+	return max(s.priorityOf(x, usual), x.priority)
+}
+
+// refusalSpan is the least time over which a rate of refusals is taken. Reports may follow each other closely.
+const refusalSpan = 2 * time.Second
+
+// refusalMeter counts the operations that were refused, for Prometheus and for the status alike.
+// One that is answered never comes here.
+type refusalMeter struct {
+	mu     sync.Mutex
+	counts map[refusalKind]*refusalCount
+	since  time.Time          // when the span under way began
+	rates  []traffic.Refusals // of the last span; shared with reports, and so never changed in place
+}
+
+type refusalKind struct {
+	reason   string
+	priority object.Priority
+}
+
+type refusalCount struct {
+	exported prometheus.Counter
+	inSpan   int
+}
+
+func newRefusalMeter(registry prometheus.Registerer) *refusalMeter {
+	counters := promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+		Name: "fletch_refusals_total", Help: "Reads and writes that got 429 or 503 here, by reason and priority.",
+	}, []string{"reason", "priority"})
+	m := &refusalMeter{counts: map[refusalKind]*refusalCount{}, since: time.Now()}
+	for _, reason := range reasons {
+		for priority, name := range object.Priorities {
+			m.counts[refusalKind{reason, object.Priority(priority)}] = &refusalCount{exported: counters.WithLabelValues(reason, name)}
+		}
+	}
+	return m
+}
+
+func (m *refusalMeter) observe(reason string, priority object.Priority) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	count := m.counts[refusalKind{reason, priority}]
+	count.exported.Inc()
+	count.inSpan++
+}
+
+// recent returns the rates of the last span that has ended.
+func (m *refusalMeter) recent(now time.Time) []traffic.Refusals {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	span := now.Sub(m.since)
+	if span < refusalSpan {
+		return m.rates
+	}
+	m.since = now
+	m.rates = nil
+	for kind, count := range m.counts {
+		if count.inSpan > 0 {
+			rate := float64(count.inSpan) / span.Seconds()
+			m.rates = append(m.rates, traffic.Refusals{Reason: kind.reason, Priority: kind.priority.String(), Rate: float32(rate)})
+			count.inSpan = 0
+		}
+	}
+	return m.rates
+}
+
+// describeRefusals adds up what the proxies refuse. The highest priority comes first, and within it the commonest reason.
+func (v view) describeRefusals(fullness []traffic.Fullness) (sums []client.Refusals) {
+	most := map[traffic.Refusals]float32{} // at one proxy, by reason and priority
+	for i, f := range fullness[:min(len(fullness), len(v.Proxies))] {
+		for _, r := range f.Refusals {
+			at := slices.IndexFunc(sums, func(sum client.Refusals) bool { return sum.Reason == r.Reason && string(sum.Priority) == r.Priority })
+			if at < 0 {
+				at = len(sums)
+				sums = append(sums, client.Refusals{Reason: r.Reason, Priority: client.Priority(r.Priority)})
+			}
+			sums[at].Rate += r.Rate
+			sums[at].Proxies++
+			if kind := (traffic.Refusals{Reason: r.Reason, Priority: r.Priority}); r.Rate > most[kind] {
+				most[kind] = r.Rate
+				sums[at].MostAt = v.Proxies[i].Name
+			}
+		}
+	}
+	rank := func(r client.Refusals) int { return slices.Index(object.Priorities[:], string(r.Priority)) }
+	slices.SortFunc(sums, func(a, b client.Refusals) int {
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(b.Rate, a.Rate), cmp.Compare(a.Reason, b.Reason))
+	})
+	return sums
+}
