@@ -45,8 +45,6 @@ type flight struct {
 // attempt is one request. The shopper's region has it until it is sent and once it is
 // back, and the proxy's in between, when the shopper touches only watched.
 type attempt struct {
-	waitingSince time.Duration // at its proxy's turnstile, or 0
-
 	flight  *flight
 	to      *member
 	sent    time.Duration

@@ -22,9 +22,6 @@ const (
 	maxRequests = 4096
 	// maxConnections is what a usual limit on open files leaves for clients.
 	maxConnections = 18000
-	// The rules of the API's turnstile.
-	perPoll     = 64
-	longestTurn = 500 * time.Millisecond
 )
 
 const (
@@ -53,10 +50,11 @@ type process struct {
 	links     links
 	writer    writer
 	processor processor
+	door      door
 	streams   *streams
 
-	// What has not been read yet, oldest first. Clients wait at the API's turnstile, and so after the peers.
-	unreadPackets, unreadRequests []arrival
+	// unread is what waits in the sockets, oldest first. It has requests only after a pause: they otherwise wait at the door.
+	unread []arrival
 
 	// The inputs of the next round.
 	packets  []*packet
@@ -84,6 +82,7 @@ func (c *cluster) launch(n *member) {
 		labels: pprof.WithLabels(context.Background(), pprof.Labels("proxy", n.name)),
 	}
 	p.streams = &streams{process: p, copies: map[object.Key]*watch.Copy{}}
+	p.door = door{process: p, modules: map[string]compiled{}}
 	p.links.process = p
 	p.writer.process = p
 	p.processor = processor{member: n, factor: c.config.Slowdown}
@@ -243,7 +242,7 @@ func (p *process) stateSize() int { return p.stats.Memory / max(p.stats.Replicas
 
 func (p *process) setAlarm() {
 	switch {
-	case len(p.packets)+p.unread() > 0 || p.wakeAt <= p.region.now:
+	case len(p.packets)+len(p.unread)+p.door.line.Len() > 0 || p.wakeAt <= p.region.now:
 		p.nudge()
 	case p.wakeAt < p.alarmAt:
 		p.alarmAt = p.wakeAt
@@ -293,39 +292,26 @@ func (p *process) exit() {
 // arrival is a packet or a request, in a socket.
 type arrival interface{ readBy(*process) }
 
-func (p *process) unread() int { return len(p.unreadPackets) + len(p.unreadRequests) }
-
-// arrive reads something at once, unless the shell is stopped or behind.
+// arrive reads something at once, unless the shell is stopped or behind. A client gets as far as the door even then.
 func (p *process) arrive(a arrival) {
-	if p.unread() == 0 && p.member.pauses == 0 && p.processor.shellKeepsUp(p.region.now) {
+	_, fromClient := a.(*attempt)
+	if p.member.pauses == 0 && (fromClient || len(p.unread) == 0 && p.processor.shellKeepsUp(p.region.now)) {
 		a.readBy(p)
 		return
 	}
-	if request, fromClient := a.(*attempt); fromClient {
-		request.waitingSince = p.region.now
-		if p.member.pauses > 0 {
-			request.waitingSince = 0 // it has not got as far as the turnstile
-		}
-		p.unreadRequests = append(p.unreadRequests, a)
-	} else {
-		p.unreadPackets = append(p.unreadPackets, a)
-	}
+	p.unread = append(p.unread, a)
 	p.nudge()
 }
 
-// readSockets reads what the shell has had time for. Each poll lets some clients in.
+// readSockets reads what the shell has had time for. The peers go first, but each poll lets some clients in.
 func (p *process) readSockets() {
-	p.read(&p.unreadPackets, 0)
-	p.read(&p.unreadRequests, perPoll)
-}
-
-func (p *process) read(unread *[]arrival, least int) {
-	for ; len(*unread) > 0 && (least > 0 || p.processor.shellKeepsUp(p.region.now)); least-- {
-		a := (*unread)[0]
-		(*unread)[0] = nil
-		*unread = (*unread)[1:]
+	for len(p.unread) > 0 && p.processor.shellKeepsUp(p.region.now) {
+		a := p.unread[0]
+		p.unread[0] = nil
+		p.unread = p.unread[1:]
 		a.readBy(p)
 	}
+	p.door.poll()
 }
 
 // accept takes a client's connection.
@@ -339,24 +325,18 @@ func (p *process) accept(a *attempt) {
 	p.arrive(a)
 }
 
-func (a *attempt) readBy(p *process) {
-	p.processor.inShell(inRequests, httpCost)
-	if late := a.waitingSince != 0 && p.region.now-a.waitingSince > longestTurn; len(p.requests) < maxRequests && !late {
-		p.requests = append(p.requests, a)
-	} else {
-		a.setAnswer(node.Answer{Outcome: object.Outcome{Status: object.Unavailable, Detail: "this proxy is too busy"}})
-		p.answered = append(p.answered, a)
-	}
-	p.nudge()
+func (a *attempt) readBy(p *process) { p.door.knock(a) }
+
+// answer has a request answered when the round ends.
+func (p *process) answer(a *attempt, answer node.Answer) {
+	a.setAnswer(answer)
+	p.answered = append(p.answered, a)
 }
 
 func (p *process) submit(a *attempt) {
 	const timeout = 10 * time.Second // the API's default
 	p.processor.inLoop(inRequests, requestCost)
-	done := func(answer node.Answer) {
-		a.setAnswer(answer)
-		p.answered = append(p.answered, a)
-	}
+	done := func(answer node.Answer) { p.answer(a, answer) }
 	if op := a.flight.op; op.IsRead() {
 		p.core.Read(op.Keys[0], node.Reader{}, timeout, done)
 	} else if op.Kind == workload.FollowUp {

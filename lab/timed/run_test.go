@@ -82,6 +82,14 @@ func TestWorkTakesTime(t *testing.T) {
 	}
 }
 
+// Slow processors fill up at a rate that is quick to simulate.
+func TestAFullProxySellsFirstAndRefusesBrowsing(t *testing.T) {
+	p := play(t, Config{Slowdown: 15}, `"seconds": 2, "rate": 12000`).Phases[0]
+	if buying, browsing := p.Classes["regional_checkout"].P50Ms, p.Classes["regional_read"].P50Ms; p.Throttled == 0 || buying > browsing/2 {
+		t.Errorf("%d attempts got 429. A checkout took %v ms, and a read %v", p.Throttled, buying, browsing)
+	}
+}
+
 func TestATraceShowsTheWayOfTheSlowest(t *testing.T) {
 	var progress strings.Builder
 	r := play(t, Config{Progress: &progress, Busiest: 1, Trace: Trace{To: time.Minute, Count: 1, Class: "checkout"}}, `"seconds": 1, "rate": 1000`)

@@ -35,21 +35,50 @@ const (
 // fewer the polls come sooner, and a proxy at which anybody waits is never idle. High priority is not held
 // to it, so a proxy's own shoppers can still buy while its time goes to the work of others.
 //
-// Invariant: the alarm is set while started is at least half of quota, and so while anyone waits.
+// Invariant: the alarm is set while half of the quota is used, and so while anyone waits.
 type door struct {
-	mu      sync.Mutex
-	started int     // since the alarm last rang
-	held    float64 // how much of PerPoll is withheld
-	armed   bool
-	line    admission.Line[chan<- verdict]
-	alarm   interface {
+	mu    sync.Mutex
+	quota Quota
+	armed bool
+	line  admission.Line[chan<- verdict]
+	alarm interface {
 		After(time.Duration)
 		Close()
 	}
 	setAt  time.Duration // when the alarm last was
-	poll   time.Duration // how long it has lately taken to ring
 	closed bool
 }
+
+// Quota is how many operations may start between two polls. The lab's timed simulator uses it too.
+type Quota struct {
+	started int           // since the last poll
+	held    float64       // how much of PerPoll is withheld
+	poll    time.Duration // how long one has lately taken
+}
+
+func (q *Quota) size() float64 { return PerPoll - q.held }
+
+// HasRoom reports whether another operation may start before the next poll.
+func (q *Quota) HasRoom(priority object.Priority) bool {
+	return float64(q.started) < q.size() || priority == object.High && q.started < PerPoll
+}
+
+// Start counts an operation, and reports whether it is time to ask for a poll.
+func (q *Quota) Start() (pollDue bool) {
+	q.started++
+	return float64(q.started) >= q.size()/2
+}
+
+// Polled renews the quota, given how long ago the poll was asked for.
+func (q *Quota) Polled(took time.Duration) {
+	q.poll += (took - q.poll) / paceMemory
+	change := max(1-float64(took)/float64(longestPoll), -1) / paceMemory
+	q.held = PerPoll - min(max(q.size()*(1+change), fewestPerPoll), PerPoll)
+	q.started = 0
+}
+
+// Gap is the time in which the line moves up by one.
+func (q *Quota) Gap() time.Duration { return time.Duration(float64(q.poll) / q.size()) }
 
 // verdict is what becomes of a request at the door.
 type verdict struct {
@@ -107,7 +136,7 @@ func (d *door) pass(claim admission.Claim) verdict {
 		return verdict{}
 	}
 	now := systemclock.Mono()
-	if retryAfter, refused := d.line.TurnsAway(claim, DoorPatience, d.gap(), now); refused {
+	if retryAfter, refused := d.line.TurnsAway(claim, DoorPatience, d.quota.Gap(), now); refused {
 		d.mu.Unlock()
 		return verdict{refused: true, retryAfter: retryAfter}
 	}
@@ -117,24 +146,17 @@ func (d *door) pass(claim admission.Claim) verdict {
 	return <-told
 }
 
-func (d *door) quota() float64 { return PerPoll - d.held }
-
-func (d *door) hasRoom(priority object.Priority) bool {
-	return d.closed || float64(d.started) < d.quota() || priority == object.High && d.started < PerPoll
-}
-
-// gap is the time in which the line moves up by one.
-func (d *door) gap() time.Duration { return time.Duration(float64(d.poll) / d.quota()) }
+func (d *door) hasRoom(priority object.Priority) bool { return d.closed || d.quota.HasRoom(priority) }
 
 func (d *door) start() {
-	d.started++
-	if float64(d.started) < d.quota()/2 || d.armed || d.closed {
+	pollDue := d.quota.Start()
+	if !pollDue || d.armed || d.closed {
 		return
 	}
 	if d.alarm == nil {
 		alarm, err := systemclock.NewAlarm()
 		if err != nil { // no file is to be had just now
-			d.started = 0
+			d.quota.started = 0
 			return
 		}
 		d.alarm = alarm
@@ -148,14 +170,10 @@ func (d *door) start() {
 func (d *door) polled(now time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	took := now - d.setAt
-	d.poll += (took - d.poll) / paceMemory
-	change := max(1-float64(took)/float64(longestPoll), -1) / paceMemory
-	d.held = PerPoll - min(max(d.quota()*(1+change), fewestPerPoll), PerPoll)
-	d.started = 0
+	d.quota.Polled(now - d.setAt)
 	d.armed = false
 	d.admit()
-	for _, late := range d.line.Expire(DoorPatience, d.gap(), now) {
+	for _, late := range d.line.Expire(DoorPatience, d.quota.Gap(), now) {
 		late.Request <- verdict{refused: true, retryAfter: late.RetryAfter}
 	}
 }

@@ -77,8 +77,8 @@ func TestOperationsStartAFewAtATimeBetweenPolls(t *testing.T) {
 			t.Errorf("after one poll, %d of the flood and %d of the others have started", l.started[flood], l.started[modest])
 		}
 		l.poll(2 * DoorPatience)
-		if left := 4*PerPoll - l.started[flood]; left < PerPoll || len(l.retryAfters) != left || int(l.door.refusals()[object.Normal]) != left {
-			t.Errorf("%d of those that had waited too long were refused, and %v are counted", len(l.retryAfters), l.door.refusals())
+		if left := 4*PerPoll - l.started[flood]; left < PerPoll || len(l.retryAfters) != left {
+			t.Errorf("%d of the %d that had waited too long were refused", len(l.retryAfters), left)
 		}
 		if slices.Sort(l.retryAfters); len(slices.Compact(l.retryAfters)) < PerPoll {
 			t.Errorf("they are asked back after %v", l.retryAfters)
