@@ -152,7 +152,7 @@ func (h *heartbeat) report(shelves []atlas.ShelfReport, failing []atlas.FailingP
 	if h.tally != nil {
 		report.Traffic = h.tally()
 		report.Traffic.Fullness.Load = uint8(h.processor.Load())
-		report.Traffic.Fullness.Full = h.processor.Full()
+		report.Traffic.Fullness.Full = h.host.Full
 	}
 	// A proxy that cannot store, or can no longer hear, stays silent so that it is replaced.
 	useless := diskLags || h.abroadAt != 0 && h.cutOff()

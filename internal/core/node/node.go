@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/budget"
@@ -259,7 +260,7 @@ const invitingBelow fitness.Load = 50
 func (n *Node) judgeFitness() {
 	n.checkup.tick(n.host.DiskLags())
 	n.host.Fitness = n.checkup.record.Level()
-	n.host.Full = n.checkup.processor.Full()
+	n.host.Full = n.checkup.processor.Full() || n.dispatcher.QueueWait() > admission.Target/2 // a queue keeps its rounds short
 	n.env.Inviting = n.host.Fitness == fitness.Fit && n.checkup.processor.Load() < invitingBelow && !n.replicas.stopping
 	n.router.Tree.SetFit(n.host.Fitness == fitness.Fit)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/admission"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -157,5 +158,23 @@ func TestWantsPassABacklog(t *testing.T) {
 	q.take(3, &wire.Want{Route: wire.Route{Key: "a"}})
 	if len(worker.done) != 1 || q.len() != 1 {
 		t.Errorf("it did %d, and %d wait", len(worker.done), q.len())
+	}
+}
+
+func TestAHolderIsFullWhileItsQueueStands(t *testing.T) {
+	a := newFixture().Env.View.Atlas
+	a.Format.InUse = format.Newest
+	a.Format.Required = format.Newest
+	n, err := New(Config{Self: 1, Atlas: a}, Clock{Mono: uptime})
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.dispatcher.queue.enqueue(arrival{3, request(1), n.env.Now})
+	for _, want := range []bool{false, true} {
+		n.judgeFitness()
+		if stats := n.Stats(); stats.Full != want {
+			t.Errorf("with a wait of %v, full is %t", stats.QueueWait, stats.Full)
+		}
+		n.env.Now += admission.Target
 	}
 }
