@@ -21,7 +21,7 @@ With `--thresholds production`, seeds 1 to 100 kept their digest, so the change 
 - *A small limit on an origin's requests.* A page of a listing needs room for all its reads, so it failed for ever. That limit is not scaled.
 - *Inventories in pages of 42 bytes.* A recovery fetches one page in each round trip, and seed 6 had got to its second round after 90 s. Pages are now scaled in KiB, and that seed is a test.
 
-**A fault that is still open: refusals crowd out work.** Seeds 493, 919, 1074 and 1141 send 3,400 to 4,000 writes through windows of a handful, from clients that ignore `Retry-After`,
+**Refusals crowded out work.** Before there were windows for each holder, this happened. Seeds 493, 919, 1074 and 1141 send 3,400 to 4,000 writes through windows of a handful, from clients that ignore `Retry-After`,
 and do not end in time. We first called that a mistake of the seeds too. But with clients that obey it, and nothing else changed, three of the four pass:
 
 | Seed | Refusals, and writes left at the end | The same if clients obey `Retry-After` |
@@ -31,7 +31,21 @@ and do not end in time. We first called that a mistake of the seeds too. But wit
 | 1074 | 1,344,023, and 1,408 | 27,754, and none |
 | 1141 | 1,317,861, and 1,829 | 26,981, and none |
 
-So those three windows are wide enough, and it is the cost of refusing that keeps the work from ending, as in production ([overload](overload.md)). Until that is mended, a seed with a rush
-does not draw low thresholds, and **a clean run of seeds says nothing about it**. `fletch-lab sim --seed 919 --thresholds low` shows the failure.
+So those three windows are wide enough, and it is the cost of refusing that keeps the work from ending, as in production ([overload](overload.md)). For a while, a seed with a rush
+did not draw low thresholds. With windows it does again, and all four pass with their clients unchanged: at 9136699, seed 493 has 8,042 refusals with a `Retry-After`, and seed 919 has 5,191.
+
+**A shelf with room for seven waiters.** Seeds 1690668148 and 1690674414 run under `pull`, where a backlog meets on one shelf. At 9136699 they did not end in time. We first blamed the windows, since a dropped request keeps its place there.
+
+| Tried, once each | Operations left at the end of each |
+|---|---|
+| nothing | 16 and 385 |
+| no windows under `pull` | 12 and 358 |
+| overdue requests do not shrink a window | 103 and 372 |
+| a request without room is parked | none, narrowly, and 416 |
+| no meeting on one shelf | 625 and 333 |
+| a full shelf has room for 2 of each origin | none and 97 |
+| **a full shelf has room for 16 of each origin, a first window** | none, after 47 s and 60 s of the 108 s allowed |
+
+So it is the room that limits how many operations run at each visit of their objects. The simulator does not lower the 16, so a seed now finds a shelf full only for an origin that has so many waiters there.
 
 **What else it found.** No wrong answer. The stories for the unreached code all passed at once, and each fails with its rule broken. [The figures](../docs/coverage.md) say what is still out of reach.

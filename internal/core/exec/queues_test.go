@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -104,9 +105,31 @@ func TestAQueueIsDroppedOnlyOnceNobodyNeedsIt(t *testing.T) {
 	}
 }
 
-func TestAFullShelfDropsItsYoungerRequest(t *testing.T) {
+// fillOwnRoom uses up the room that an origin has on any shelf.
+func fillOwnRoom(qs *Queues) {
+	for n := range object.Millis(admission.FirstSize) {
+		qs.add(request(100+n, "other"))
+	}
+}
+
+func TestAFullShelfHasSomeRoomForEachOrigin(t *testing.T) {
 	qs, e := newTestQueues()
 	e.Scale = func(int) int { return 2 }
+	fillOwnRoom(qs)
+	for n := range object.Millis(2 * admission.FirstSize) {
+		r := request(200+n, "block")
+		r.ReplyTo.Proxy++
+		qs.add(r)
+	}
+	if q := qs.Get("block"); q == nil || len(q.Waiters) != admission.FirstSize {
+		t.Errorf("%d wait in all", len(qs.waiters))
+	}
+}
+
+func TestAFullShelfDropsItsYoungerRequest(t *testing.T) {
+	qs, e := newTestQueues()
+	e.Scale = func(int) int { return admission.FirstSize + 2 }
+	fillOwnRoom(qs)
 	for _, date := range []object.Millis{20, 30, 10, 40} {
 		qs.add(request(date, object.Key(fmt.Sprint("cart", date)), "block"))
 	}
