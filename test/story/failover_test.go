@@ -32,14 +32,6 @@ func TestTheNewsOfASuccessorBringsALostRequestAgain(t *testing.T) {
 	})
 }
 
-// flood sends many reads of an object at once.
-func flood(s *story.Stage, at string, key object.Key, count int) (reads []*story.Pending) {
-	for range count {
-		reads = append(reads, s.Read(at, key))
-	}
-	return reads
-}
-
 func TestRepeatsAreRationedUntilTheyHelp(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		const count = 2000
