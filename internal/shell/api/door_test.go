@@ -122,7 +122,10 @@ func TestACallerAsksForAPriorityInAHeader(t *testing.T) {
 	h.expectUntouched()
 	for i, name := range object.Priorities {
 		h.expect(h.send("PUT /v1/objects/a", "1", "Fletch-Priority: "+name), 200, "")
-		if got := h.fake.ops[i].Priority; got.String() != name {
+		h.fake.mu.Lock()
+		got := h.fake.ops[i].Priority
+		h.fake.mu.Unlock()
+		if got.String() != name {
 			t.Errorf("%s was submitted as %s", name, got)
 		}
 	}
