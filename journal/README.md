@@ -92,6 +92,7 @@ These three were written after the fact.
 |---|---|
 | [floods](floods.md) | sharing the API's processor, bodies and connections among clients |
 | [giving-way](giving-way.md) | who loses a connection or a stream when a crowd of accounts fills a proxy |
+| [fair-shares](fair-shares.md) | what users are charged for absent keys and large args; IDs with false dates; a newcomer among a crowd at the throttle |
 | [peers-first](peers-first.md) | keeping thousands of ordinary clients from starving a proxy's peers |
 | [listing](listing.md) | pages that cost what they return |
 | [state-in-memory](state-in-memory.md) | shelves in memory, and plain structs on the wire |

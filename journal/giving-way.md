@@ -44,7 +44,7 @@ The writer rests after a pass for as long as its writes warrant, and the crowd's
 ## What is left
 - **A crowd of 600 delays new connections by about 200 ms.** Nothing fails, and open connections are not delayed. By the prices of [the throttle](floods.md), the crowd's 10,000 health
   checks a second and its new connections ask for about all that the throttle gives. A newcomer then waits behind 600 addresses at each of her three or four turns. That is a matter of admission, and not of room.
-  The two attacks keep their sizes, and so `fletch-lab attack` fails them.
+  The two attacks keep their sizes, and so `fletch-lab attack` failed them until [the throttle was changed](fair-shares.md#a-newcomer-at-the-throttle).
 - The bots of these attacks arrive over four seconds, and wait 0.8 s before they come back. A crowd that does neither would fill the throttle with fewer accounts.
 - A value's size is known only once the core has it. So a caller who keeps asking for large values can fill the core's room for a moment, before it loses its streams, and a new watch may then get 503.
   None did in two runs. The ledger also knows only this proxy's own streams, and not the subscriptions of other proxies.
