@@ -171,12 +171,12 @@ func (l *Line[T]) Expire(patience, gap, now time.Duration) (refused []Refusal[T]
 	return refused
 }
 
-// TurnsAway refuses a request without a wait, if others are being refused and its own caller's
-// earlier requests alone would keep it too long. An answer that comes at once saves a packet.
+// TurnsAway refuses a request without a wait, if its own caller's earlier requests alone would keep it too long.
+// An answer that comes at once saves a packet.
 func (l *Line[T]) TurnsAway(claim Claim, patience, gap, now time.Duration) (retryAfter time.Duration, refused bool) {
 	c := &l.classes[claim.Priority]
 	s, longest := c.byCaller[claim.Caller], c.longestWait(patience, now)
-	if s == nil || longest > patience/2 || time.Duration(len(s.waiters))*gap <= longest {
+	if s == nil || time.Duration(len(s.waiters))*gap <= longest {
 		return 0, false
 	}
 	return c.askBack(gap, now), true

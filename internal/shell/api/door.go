@@ -18,8 +18,8 @@ const (
 	// longestPoll is how long the polls of a full proxy should take. A checkout waits for about ten of them,
 	// at several proxies. Shorter ones would make smaller batches, and so cost more for each operation.
 	longestPoll = admission.Target / 4
-	// DoorPatience is how long one may wait at the door. It leaves time for an answer before its client sends a copy.
-	DoorPatience = admission.Patience / 2
+	// DoorPatience is how long one may wait at the door. Each that waits keeps a connection, and her neighbours need new ones.
+	DoorPatience = admission.Patience / 4
 	// paceMemory is about how many polls their length is averaged over.
 	paceMemory = 8
 )
@@ -124,6 +124,16 @@ func (d *door) quota() float64 { return PerPoll - d.held }
 
 func (d *door) hasRoom(priority object.Priority) bool {
 	return d.closed || float64(d.started) < d.quota() || priority == object.High && d.started < PerPoll
+}
+
+// strain is how many times fewer operations may start than when there is time to spare.
+func (d *door) strain() float64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if systemclock.Mono()-d.setAt > time.Second { // too few have come since to tell
+		return 1
+	}
+	return PerPoll / d.quota()
 }
 
 // gap is the time in which the line moves up by one.
