@@ -163,12 +163,11 @@ func (s *Server) handshake(c *conn) error {
 
 // payForHandshakes makes a handshake wait for the throttle just before its
 // cryptography. If it paid sooner, a client could pay for many over time and then
-// complete them all at once. On a full proxy it pays more, as operations do at the door. Long waits bring
-// new connections, whose handshakes would otherwise make the waits longer still.
-func payForHandshakes(config *tls.Config, door *door) {
+// complete them all at once.
+func payForHandshakes(config *tls.Config) {
 	next := config.GetConfigForClient
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if err := hello.Conn.(*socket).spend(time.Duration(float64(handshakeCost) * door.strain())); err != nil || next == nil {
+		if err := hello.Conn.(*socket).spend(handshakeCost); err != nil || next == nil {
 			return nil, err
 		}
 		return next(hello)

@@ -35,12 +35,17 @@ const (
 // fewer the polls come sooner, and a proxy at which anybody waits is never idle. High priority is not held
 // to it, so a proxy's own shoppers can still buy while its time goes to the work of others.
 //
-// Invariant: the alarm is set while started is at least half of quota, and so while anyone waits.
+// A refusal costs much of what an operation does, so only PerPoll of them are sent between two polls too.
+// However many clients ask, the work that has been admitted then still ends in time.
+//
+// Invariant: the alarm is set while started is at least half of quota, and so while anyone waits in line or untold.
 type door struct {
 	mu      sync.Mutex
 	started int     // since the alarm last rang
 	held    float64 // how much of PerPoll is withheld
 	armed   bool
+	told    int // refusals since then
+	untold  []admission.Refusal[chan<- verdict]
 	line    admission.Line[chan<- verdict]
 	alarm   interface {
 		After(time.Duration)
@@ -108,16 +113,29 @@ func (d *door) pass(claim admission.Claim) verdict {
 		d.mu.Unlock()
 		return verdict{}
 	}
-	now := systemclock.Mono()
-	if retryAfter, refused := d.line.TurnsAway(claim, DoorPatience, d.gap(), now); refused {
-		d.refused[claim.Priority]++
-		d.mu.Unlock()
-		return verdict{refused: true, retryAfter: retryAfter}
-	}
 	told := make(chan verdict, 1)
-	d.line.Add(admission.Waiter[chan<- verdict]{Claim: claim, Since: now, Deadline: math.MaxInt64, Request: told})
+	w := admission.Waiter[chan<- verdict]{Claim: claim, Since: systemclock.Mono(), Deadline: math.MaxInt64, Request: told}
+	if retryAfter, refused := d.line.TurnsAway(claim, DoorPatience, d.gap(), w.Since); refused {
+		d.refuse(admission.Refusal[chan<- verdict]{Waiter: w, RetryAfter: retryAfter})
+	} else {
+		d.line.Add(w)
+	}
 	d.mu.Unlock()
 	return <-told
+}
+
+// refuse adds to the refusals, and sends as many as this poll has room for.
+func (d *door) refuse(more ...admission.Refusal[chan<- verdict]) {
+	d.untold = append(d.untold, more...)
+	for ; len(d.untold) > 0 && (d.closed || d.told < PerPoll); d.told++ {
+		next := d.untold[0]
+		d.untold = d.untold[1:]
+		d.refused[next.Priority]++
+		next.Request <- verdict{refused: true, retryAfter: next.RetryAfter}
+	}
+	if len(d.untold) > 0 {
+		d.arm()
+	}
 }
 
 func (d *door) quota() float64 { return PerPoll - d.held }
@@ -126,22 +144,18 @@ func (d *door) hasRoom(priority object.Priority) bool {
 	return d.closed || float64(d.started) < d.quota() || priority == object.High && d.started < PerPoll
 }
 
-// strain is how many times fewer operations may start than when there is time to spare.
-func (d *door) strain() float64 {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if systemclock.Mono()-d.setAt > time.Second { // too few have come since to tell
-		return 1
-	}
-	return PerPoll / d.quota()
-}
-
 // gap is the time in which the line moves up by one.
 func (d *door) gap() time.Duration { return time.Duration(float64(d.poll) / d.quota()) }
 
 func (d *door) start() {
 	d.started++
-	if float64(d.started) < d.quota()/2 || d.armed || d.closed {
+	if float64(d.started) >= d.quota()/2 {
+		d.arm()
+	}
+}
+
+func (d *door) arm() {
+	if d.armed || d.closed {
 		return
 	}
 	if d.alarm == nil {
@@ -163,15 +177,13 @@ func (d *door) polled(now time.Duration) {
 	defer d.mu.Unlock()
 	took := now - d.setAt
 	d.poll += (took - d.poll) / paceMemory
-	change := max(1-float64(took)/float64(longestPoll), -1) / paceMemory
+	change := max((1-float64(took)/float64(longestPoll))/paceMemory, -0.5)
 	d.held = PerPoll - min(max(d.quota()*(1+change), fewestPerPoll), PerPoll)
 	d.started = 0
+	d.told = 0
 	d.armed = false
 	d.admit()
-	for _, late := range d.line.Expire(DoorPatience, d.gap(), now) {
-		d.refused[late.Priority]++
-		late.Request <- verdict{refused: true, retryAfter: late.RetryAfter}
-	}
+	d.refuse(d.line.Expire(DoorPatience, d.gap(), now)...)
 }
 
 func (d *door) admit() {
@@ -190,6 +202,7 @@ func (d *door) close() {
 	}
 	d.closed = true
 	d.admit()
+	d.refuse()
 }
 
 // refusals counts the operations whose turn did not come in time, by priority.
