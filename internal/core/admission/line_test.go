@@ -119,7 +119,7 @@ func TestNobodyWaitsBeyondPatienceOrDeadline(t *testing.T) {
 }
 
 // askedBack counts those of a refused backlog who are to return in each second.
-func askedBack(backlog int, gap time.Duration) (counts [LongestAbsence / time.Second]int) {
+func askedBack(backlog int, gap time.Duration) (counts [2 * LastTurn / time.Second]int) {
 	var l Line[int]
 	join(&l, user(1, ReadCost), backlog)
 	for _, r := range l.Expire(Patience, gap, start+Patience) {
@@ -149,12 +149,13 @@ func TestInALongRushOnlyTheCallersThatCrowdAreTurnedAwayAtOnce(t *testing.T) {
 		_, refused := l.TurnsAway(claim, Patience, gap, now)
 		return refused
 	}
-	join(&l, crowd, 1000)
+	few := int(Patience / gap / 2)
+	join(&l, crowd, few)
 	if turnedAway(crowd, start) {
-		t.Error("one was turned away before anybody had waited in vain")
+		t.Error("one was turned away whose turn would come in time")
 	}
 	l.Expire(Patience, gap, now)
-	join(&l, crowd, 1000)
+	join(&l, crowd, few)
 	buyer := crowd
 	buyer.Priority = object.High
 	if !turnedAway(crowd, now) || turnedAway(user(2, ReadCost), now) || turnedAway(buyer, now) {
