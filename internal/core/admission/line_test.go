@@ -119,7 +119,7 @@ func TestNobodyWaitsBeyondPatienceOrDeadline(t *testing.T) {
 }
 
 // askedBack counts those of a refused backlog who are to return in each second.
-func askedBack(backlog int, gap time.Duration) (counts [2 * LastTurn / time.Second]int) {
+func askedBack(backlog int, gap time.Duration) (counts [LongestAbsence / time.Second]int) {
 	var l Line[int]
 	join(&l, user(1, ReadCost), backlog)
 	for _, r := range l.Expire(Patience, gap, start+Patience) {
@@ -149,13 +149,12 @@ func TestInALongRushOnlyTheCallersThatCrowdAreTurnedAwayAtOnce(t *testing.T) {
 		_, refused := l.TurnsAway(claim, Patience, gap, now)
 		return refused
 	}
-	few := int(Patience / gap / 2)
-	join(&l, crowd, few)
+	join(&l, crowd, 1000)
 	if turnedAway(crowd, start) {
-		t.Error("one was turned away whose turn would come in time")
+		t.Error("one was turned away before anybody had waited in vain")
 	}
 	l.Expire(Patience, gap, now)
-	join(&l, crowd, few)
+	join(&l, crowd, 1000)
 	buyer := crowd
 	buyer.Priority = object.High
 	if !turnedAway(crowd, now) || turnedAway(user(2, ReadCost), now) || turnedAway(buyer, now) {

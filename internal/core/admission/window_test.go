@@ -157,7 +157,7 @@ func TestOnlyHighPriorityOverdrawsAWindowAndNotWithoutEnd(t *testing.T) {
 	}
 }
 
-func TestASilentHolderGetsAFewProbesButNeverNone(t *testing.T) {
+func TestASilentHolderGetsEverFewerButNeverNone(t *testing.T) {
 	w, now := NewWindow(FirstSize), start
 	var sent []int
 	for range 20 {
@@ -167,7 +167,7 @@ func TestASilentHolderGetsAFewProbesButNeverNone(t *testing.T) {
 			w.Lost(now)
 		}
 	}
-	if slices.Reverse(sent); !slices.IsSorted(sent) || sent[0] == 0 || sent[len(sent)-2] > Probes || w.Gap(now) != 0 {
+	if slices.Reverse(sent); !slices.IsSorted(sent) || sent[0] != 1 || sent[len(sent)-2] > Probes || w.Gap(now) != 0 {
 		t.Errorf("it got %v, the last first", sent)
 	}
 }

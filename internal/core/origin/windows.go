@@ -198,5 +198,7 @@ func (ws *windows) refusal(w *window, retryAfter time.Duration) (refusal *wire.A
 }
 
 func silentRefusal() *wire.Answer {
-	return Failure(object.Unavailable, "the holder of an object does not answer")
+	refusal := Failure(object.Unavailable, "the holder of an object does not answer")
+	refusal.RetryAtOnce = true
+	return refusal
 }
