@@ -18,8 +18,8 @@ const (
 	Probes = 4
 	// longestTrip is about the longest time in which an origin learns what a full holder makes of a change.
 	longestTrip = 600 * time.Millisecond
-	// FullFor is how long a holder is taken to be full after it last was.
-	FullFor = 4 * longestTrip
+	// fullFor is how long a holder is taken to be full after it last was.
+	fullFor = 4 * longestTrip
 	// spare is how much a window grows in the longest round trip, whatever the wait.
 	spare = 2
 	// deepestCut is the most that one request takes off a window. It halves in a round trip.
@@ -96,7 +96,7 @@ func (w *Window) Heard(trip, wait, now time.Duration) {
 	}
 }
 
-func (w *Window) full(now time.Duration) bool { return w.fullAt != 0 && now-w.fullAt < FullFor }
+func (w *Window) full(now time.Duration) bool { return w.fullAt != 0 && now-w.fullAt < fullFor }
 
 // Strained reports whether the holder is known to be full, or to be silent.
 func (w *Window) Strained(now time.Duration) bool { return w.stuck || w.full(now) }

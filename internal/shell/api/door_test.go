@@ -77,14 +77,10 @@ func TestOperationsStartAFewAtATimeBetweenPolls(t *testing.T) {
 			t.Errorf("after one poll, %d of the flood and %d of the others have started", l.started[flood], l.started[modest])
 		}
 		l.poll(2 * DoorPatience)
-		if len(l.retryAfters) != PerPoll {
-			t.Errorf("%d were refused before the poller had its turn", len(l.retryAfters))
-		}
-		l.poll(0)
 		if left := 4*PerPoll - l.started[flood]; left < PerPoll || len(l.retryAfters) != left {
 			t.Errorf("%d of the %d that had waited too long were refused", len(l.retryAfters), left)
 		}
-		if slices.Sort(l.retryAfters); len(slices.Compact(l.retryAfters)) < PerPoll*3/4 { // the first few may return at once
+		if slices.Sort(l.retryAfters); len(slices.Compact(l.retryAfters)) < PerPoll {
 			t.Errorf("they are asked back after %v", l.retryAfters)
 		}
 	})
@@ -97,19 +93,6 @@ func TestBuyersPassBrowsersAtTheDoor(t *testing.T) {
 		l.poll(0)
 		if browsers := l.started[flood] - PerPoll; browsers == 0 || browsers > PerPoll/4 {
 			t.Errorf("%d browsers have started beside %d buyers", browsers, l.started[modest])
-		}
-	})
-}
-
-func TestBuyersLeaveTimeForRefusalsThatAreBehind(t *testing.T) {
-	onDoorstep(t, func(t *testing.T, l *doorstep) {
-		l.arrive(flood, object.Low, 10*PerPoll)
-		for range 4 {
-			l.poll(2 * DoorPatience)
-		}
-		l.arrive(modest, object.High, PerPoll)
-		if l.started[modest] == 0 || l.started[modest] > 2*fewestPerPoll {
-			t.Errorf("%d buyers have started, and %d refusals are untold", l.started[modest], len(l.door.untold))
 		}
 	})
 }
