@@ -181,7 +181,10 @@ func TestALateTimerIsMadeUpForByOneBurstAtMost(t *testing.T) {
 			th.add(caller{}, &waiter{cost: burst / slowdown / perBurst, ready: make(chan struct{})})
 		}
 		th.release()
-		if released := waiters - th.first().queue.waiters.Len(); released != 2*perBurst {
+		th.mu.Lock()
+		released := waiters - th.first().queue.waiters.Len()
+		th.mu.Unlock()
+		if released != 2*perBurst {
 			t.Errorf("%d were let through, where a burst is %d", released, perBurst)
 		}
 		time.Sleep(time.Second)
