@@ -15,25 +15,56 @@ type layout struct {
 	atlas   *atlas.Atlas
 	proxies [][]object.ProxyID // by region: those that are up
 	load    []int              // by proxy: the shelves in which it should vote
+	// successions counts the shelves that each proxy would take over from each region.
+	successions map[succession]int
+}
+
+type succession struct {
+	from atlas.RegionID
+	to   object.ProxyID
 }
 
 func newLayout(a *atlas.Atlas) *layout {
 	l := &layout{atlas: a, proxies: make([][]object.ProxyID, len(a.Regions)), load: make([]int, len(a.Proxies)+1)}
+	l.successions = map[succession]int{}
 	for _, p := range a.Proxies {
 		if p.State == atlas.Up {
 			l.proxies[p.Region] = append(l.proxies[p.Region], p.ID)
 		}
 	}
 	for i := range a.Shelves {
-		l.weigh(a.Shelves[i].Voters, 1)
+		l.weigh(a.Shelves[i].Region, a.Shelves[i].Voters, 1)
 	}
 	return l
 }
 
-func (l *layout) weigh(voters []object.ProxyID, by int) {
+func (l *layout) weigh(home atlas.RegionID, voters []object.ProxyID, by int) {
 	for _, id := range voters {
 		l.load[id] += by
 	}
+	if at := l.firstAbroad(home, voters); at >= 0 {
+		l.successions[succession{home, voters[at]}] += by
+	}
+}
+
+// firstAbroad is the place of the voter that takes a shelf over when its region is lost, cut off or slow.
+func (l *layout) firstAbroad(home atlas.RegionID, voters []object.ProxyID) int {
+	return slices.IndexFunc(voters, func(id object.ProxyID) bool { return l.atlas.Proxy(id).Region != home })
+}
+
+// spreadSuccessions gives that place to the proxy there that would take over the fewest of the region's
+// other shelves. A voter keeps it unless another has fewer, so each change evens them out, and changes end.
+func (l *layout) spreadSuccessions(home atlas.RegionID, voters []object.ProxyID) {
+	first := l.firstAbroad(home, voters)
+	region := l.atlas.Proxy(voters[first]).Region
+	present := l.in(region, voters)
+	newcomers := slices.DeleteFunc(l.pick(region, nil, voters, len(l.proxies[region])), func(id object.ProxyID) bool {
+		return l.endangersAtlas(voters, id)
+	})
+	best := slices.MinFunc(slices.Concat(present, newcomers), func(a, b object.ProxyID) int {
+		return cmp.Compare(l.successions[succession{home, a}], l.successions[succession{home, b}])
+	})
+	copy(voters[first:first+len(present)], slices.Insert(leftOut(slices.Clone(present), []object.ProxyID{best}), 0, best))
 }
 
 // measured reports whether a region's distance to all live others is known.
@@ -65,8 +96,9 @@ func (l *layout) voters(s *atlas.Shelf) []object.ProxyID {
 			voters = l.nearest(regions, staying, size)
 		}
 		if len(voters) == size {
-			l.weigh(s.Voters, -1)
-			l.weigh(voters, 1)
+			l.weigh(s.Region, s.Voters, -1)
+			l.spreadSuccessions(s.Region, voters)
+			l.weigh(s.Region, voters, 1)
 			return voters
 		}
 	}
