@@ -96,8 +96,8 @@ func TestAFleetThatIsFullStaysFitAndReady(t *testing.T) {
 		slowDown(s.Machines(), 60*time.Millisecond) // what is sent waits for a processor too
 		stutter(s, s.Machines()...)
 		for _, m := range s.Machines() {
-			if stats := m.Core().Stats(); stats.Fitness != fitness.Fit || !stats.Ready || !stats.Load.Full() {
-				t.Errorf("%v has the symptom %q, the obstacle %q and a load of %d", m, stats.Symptom, stats.Reason, stats.Load)
+			if stats := m.Core().Stats(); stats.Fitness != fitness.Fit || !stats.Ready || !stats.Full {
+				t.Errorf("%v has the symptom %q, the obstacle %q and a delay of %v", m, stats.Symptom, stats.Reason, stats.Delay)
 			}
 		}
 		if got := handovers(s) - before; got != 0 {
@@ -137,17 +137,33 @@ func TestAFullProxyDoesNotBlameItsDiskForItsLongRounds(t *testing.T) {
 	})
 }
 
+func TestAStutterShowsWithinASecondOnACrowdedMachine(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		victim := s.Machine("osaka-2")
+		victim.SetCrowding(0.2) // all the time in which it is not stopped
+		for range 10 {
+			victim.Pause()
+			s.Advance(80 * time.Millisecond)
+			victim.Resume()
+			s.Advance(20 * time.Millisecond)
+		}
+		if symptom := victim.Core().Stats().Symptom; symptom != fitness.Starved {
+			t.Errorf("its symptom is %q", symptom)
+		}
+	})
+}
+
 func TestAHolderThatStuttersWaitsForAVoterWithRoom(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		key, holder := s.Create("osaka-2"), s.Machine("osaka-2")
 		others := slices.DeleteFunc(slices.Clone(s.Machines()), func(m *sim.Machine) bool { return m == holder })
 		crowd(others...)
-		stutter(s, holder)
+		stutter(s, s.Machines()...)
 		if s.Holder(key) != holder {
 			t.Fatalf("%v took over, though it is full", s.Holder(key))
 		}
 		for _, m := range others {
-			m.SetCrowding(0.8)
+			m.SetCrowding(0.6)
 		}
 		stutter(s, holder)
 		if s.Holder(key) == holder {

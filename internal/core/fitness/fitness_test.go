@@ -113,13 +113,14 @@ func TestOnlyRepeatedWaitsWithoutWorkAreStarvation(t *testing.T) {
 		"idle":                      {rounds{0, ms, 0}, 100, false, false},
 		"busy":                      {rounds{200 * ms, 200 * ms, 0}, 100, false, true},
 		"one of six on a core":      {rounds{130 * ms, 25 * ms, 125 * ms}, 100, false, true},
-		"idle on a crowded core":    {rounds{30 * ms, ms, 30 * ms}, 100, false, false},
+		"idle on a crowded core":    {rounds{20 * ms, ms, 20 * ms}, 100, false, false},
+		"always ready, and prompt":  {rounds{0, 3 * ms, 17 * ms}, 100, false, false},
 		"one long pause":            {rounds{10 * time.Second, ms, 0}, 1, false, false},
 		"stutter":                   {rounds{80 * ms, 20 * ms, 0}, 20, true, false},
 		"stutter on a crowded core": {rounds{80 * ms, 4 * ms, 16 * ms}, 20, true, false},
 	} {
-		if p, _ := c.play(c.count); p.Starved() != c.starved || p.Load().Full() != c.full {
-			t.Errorf("%s: starved is %v, and the load %d", name, p.Starved(), p.Load())
+		if p, _ := c.play(c.count); p.Starved() != c.starved || p.Full() != c.full {
+			t.Errorf("%s: starved is %v, and the delay %v", name, p.Starved(), p.Delay())
 		}
 	}
 }

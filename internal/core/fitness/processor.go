@@ -13,13 +13,13 @@ const (
 	longestLoss = 100 * time.Millisecond
 	// loadWindow is the time over which the load is measured.
 	loadWindow = 300 * time.Millisecond
+	// fullAt is the delay from which a proxy is full. Its load cannot tell that: a proxy with
+	// time to spare spends it on smaller batches, and on a shared processor is then always ready to run.
+	fullAt = 3 * grain
 )
 
 // Load is the time that a proxy spends running or waiting for a processor, in percent of all time.
 type Load uint8
-
-// Full reports whether the proxy has no time to spare.
-func (l Load) Full() bool { return l >= 90 }
 
 // Clocks read how a process has spent its time so far.
 type Clocks struct {
@@ -101,3 +101,9 @@ func (p *Processor) Load() Load { return p.load }
 
 // Delay is about how long its load made a message wait in the last window, on its way in or out.
 func (p *Processor) Delay() time.Duration { return p.delay }
+
+// Full reports whether the proxy has no time for another shelf.
+func (p *Processor) Full() bool { return p.delay >= fullAt }
+
+// Wake asks for frequent rounds once time has been lost, since a stop shows only from when a round was due.
+func (p *Processor) Wake() (at time.Duration, needed bool) { return p.readAt + grain, p.deficit > 0 }

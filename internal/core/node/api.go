@@ -191,8 +191,10 @@ type Stats struct {
 	// Fitness is the proxy's fitness to lead, and Symptom why that is not fitness.Fit.
 	Fitness fitness.Level
 	Symptom fitness.Symptom
-	// Load says how full it is.
-	Load fitness.Load
+	// Load is how busy it is, and Delay how long that makes a message wait. While it is Full, it is handed no shelf.
+	Load  fitness.Load
+	Delay time.Duration
+	Full  bool
 
 	// Fragile lists this proxy's groups that have no voter to spare, with 0 for the atlas.
 	Fragile []object.ShelfID

@@ -259,8 +259,8 @@ const invitingBelow fitness.Load = 50
 func (n *Node) judgeFitness() {
 	n.checkup.tick(n.host.DiskLags())
 	n.host.Fitness = n.checkup.record.Level()
-	n.host.Load = n.checkup.processor.Load()
-	n.env.Inviting = n.host.Fitness == fitness.Fit && n.host.Load < invitingBelow && !n.replicas.stopping
+	n.host.Full = n.checkup.processor.Full()
+	n.env.Inviting = n.host.Fitness == fitness.Fit && n.checkup.processor.Load() < invitingBelow && !n.replicas.stopping
 	n.router.Tree.SetFit(n.host.Fitness == fitness.Fit)
 }
 
@@ -287,6 +287,7 @@ func (n *Node) wake() time.Duration {
 	sooner(n.origin.Wake())
 	sooner(n.share.Wake())
 	sooner(n.host.Wake())
+	sooner(n.checkup.processor.Wake())
 	for _, s := range n.replicas.shelves {
 		if s.leader != nil {
 			sooner(s.leader.Wake())

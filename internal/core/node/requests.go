@@ -221,6 +221,8 @@ func (n *Node) Stats() Stats {
 	}
 	stats.Outdated = n.outdated
 	stats.Load = n.checkup.processor.Load()
+	stats.Delay = n.checkup.processor.Delay()
+	stats.Full = n.checkup.processor.Full()
 	stats.Wall = n.clocks.wall()
 	stats.Procedures = n.calls.stats()
 	stats.Resends = n.origin.Resends

@@ -374,7 +374,7 @@ func (g *Group) send(m *raftpb.Message) {
 	out.Unsure = g.unsure()
 	out.Lagging = g.host.DiskLags()
 	out.Fitness = g.host.Fitness
-	out.Load = g.host.Load
+	out.Full = g.host.Full
 	out.Pressure = g.host.Pressure
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:

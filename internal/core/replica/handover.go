@@ -39,7 +39,7 @@ func (g *Group) Return(order []object.ProxyID) {
 
 // hasRoom reports whether a follower could take on a shelf. Since one on probation cannot, a fault
 // that strikes whoever leads moves a shelf at most once to each voter in a probation.
-func (f *follower) hasRoom() bool { return f.fitness == fitness.Fit && !f.load.Full() }
+func (f *follower) hasRoom() bool { return f.fitness == fitness.Fit && !f.full }
 
 // YieldIfRoom hands leadership to the first of some proxies that is a healthy voter and has room.
 func (g *Group) YieldIfRoom(order []object.ProxyID) {

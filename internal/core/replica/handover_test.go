@@ -12,23 +12,23 @@ import (
 func TestTheSuccessorIsTheFirstVoterWithRoom(t *testing.T) {
 	for name, c := range map[string]struct {
 		levels [5]fitness.Level
-		loads  [5]fitness.Load
+		full   [5]bool
 		mustGo bool
 		want   id
 	}{
-		"first":           {loads: [5]fitness.Load{4: 85}, want: 5},
+		"first":           {want: 5},
 		"fit":             {levels: [5]fitness.Level{4: fitness.Probation}, want: 4},
-		"not full":        {levels: [5]fitness.Level{4: fitness.Unfit}, loads: [5]fitness.Load{3: 95}, want: 3},
+		"not full":        {levels: [5]fitness.Level{4: fitness.Unfit}, full: [5]bool{3: true}, want: 3},
 		"nobody is fit":   {levels: [5]fitness.Level{0, fitness.Probation, fitness.Unfit, fitness.Unfit, fitness.Unfit}, want: 1},
-		"all are full":    {loads: [5]fitness.Load{0, 95, 95, 95, 95}, want: 1},
-		"it must go":      {loads: [5]fitness.Load{3: 95, 4: 95}, mustGo: true, want: 3},
-		"to a full voter": {levels: [5]fitness.Level{4: fitness.Unfit}, loads: [5]fitness.Load{0, 95, 95, 95, 95}, mustGo: true, want: 4},
+		"all are full":    {full: [5]bool{true, true, true, true, true}, want: 1},
+		"it must go":      {full: [5]bool{3: true, 4: true}, mustGo: true, want: 3},
+		"to a full voter": {levels: [5]fitness.Level{4: fitness.Unfit}, full: [5]bool{true, true, true, true, true}, mustGo: true, want: 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := five(t)
 			for i, n := range g.nodes[:5] {
 				n.host.Fitness = c.levels[i]
-				n.host.Load = c.loads[i]
+				n.host.Full = c.full[i]
 			}
 			g.run(2 * time.Second)
 			yield := g.node(1).YieldIfRoom
@@ -60,7 +60,7 @@ func TestLeadershipDoesNotReturnToAVoterOnProbation(t *testing.T) {
 
 func TestLeadershipDoesNotReturnToAVoterThatIsFull(t *testing.T) {
 	g := five(t)
-	g.node(2).host.Load = 100
+	g.node(2).host.Full = true
 	g.run(3 * time.Second)
 	g.node(1).Return([]id{2})
 	if !g.node(1).Serving() {

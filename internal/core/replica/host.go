@@ -39,9 +39,9 @@ type Host struct {
 	Segment int
 	// Pressure is that on this proxy's memory. Its replicas tell their leaders.
 	Pressure budget.Pressure
-	// Fitness and Load are this proxy's. They decide who takes over a group, and nothing else.
+	// Fitness and Full are this proxy's. They decide who takes over a group, and nothing else.
 	Fitness fitness.Level
-	Load    fitness.Load
+	Full    bool
 	// Delay is about how long its load makes a write wait, and then the news of its sync.
 	Delay time.Duration
 

@@ -69,7 +69,7 @@ type follower struct {
 	pressure  budget.Pressure
 	fitness   fitness.Level
 	fitnessAt time.Duration // when that last changed
-	load      fitness.Load
+	full      bool
 
 	acked watermark // how far its log agrees
 	stamp watermark // the latest stamp on which it promised a lease
@@ -172,7 +172,7 @@ func (g *Group) hearFollower(from object.ProxyID, m *Message, in *raftpb.Message
 		f.fitness = m.Fitness
 		f.fitnessAt = g.host.Now
 	}
-	f.load = m.Load
+	f.full = m.Full
 	f.pressure = m.Pressure
 	g.lead.pressure = max(g.lead.pressure, m.Pressure)
 	g.noteIncarnation(from, f, m.Unsure)

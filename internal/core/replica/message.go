@@ -11,7 +11,6 @@ import (
 //go:generate go run -C ../../../tools ./encoders $PWD/message.go message_gen.go
 //msgp:replace budget.Pressure with:uint8
 //msgp:replace fitness.Level with:uint8
-//msgp:replace fitness.Load with:uint8
 //msgp:replace Epoch with:int64
 //msgp:tuple Message Rejoin
 
@@ -51,9 +50,9 @@ type Message struct {
 	Rejoin Rejoin
 	// Lagging is set while the sender's disk is too slow for commits to count on it.
 	Lagging bool
-	// Fitness and Load say how good a leader the sender would be.
+	// Fitness and Full say how good a leader the sender would be.
 	Fitness fitness.Level
-	Load    fitness.Load
+	Full    bool
 	// Pressure is that on the sender's memory.
 	Pressure budget.Pressure
 	// Fragile, from a leader, says that one more restart would strand the group.

@@ -87,7 +87,7 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Rejoin.Index)
 	o = msgp.AppendBool(o, z.Lagging)
 	o = msgp.AppendUint8(o, uint8(z.Fitness))
-	o = msgp.AppendUint8(o, uint8(z.Load))
+	o = msgp.AppendBool(o, z.Full)
 	o = msgp.AppendUint8(o, uint8(z.Pressure))
 	o = msgp.AppendBool(o, z.Fragile)
 	o = msgp.AppendBool(o, z.Early)
@@ -261,23 +261,19 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Fitness = fitness.Level(zb0007)
 	}
+	z.Full, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Full")
+		return
+	}
 	{
 		var zb0008 uint8
 		zb0008, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Load")
-			return
-		}
-		z.Load = fitness.Load(zb0008)
-	}
-	{
-		var zb0009 uint8
-		zb0009, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
 			err = msgp.WrapError(err, "Pressure")
 			return
 		}
-		z.Pressure = budget.Pressure(zb0009)
+		z.Pressure = budget.Pressure(zb0008)
 	}
 	z.Fragile, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
@@ -304,7 +300,7 @@ func (z *Message) Msgsize() (s int) {
 	} else {
 		s += z.Snapshot.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + z.Wall.Msgsize() + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + z.Wall.Msgsize() + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
