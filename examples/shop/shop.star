@@ -33,6 +33,10 @@ allow_call("checkout", write = [CART, many(BLOCK), "event/{e}/counter@{r}"], rea
 allow_call("edit_cart", write = [CART])
 allow_read(CART, "event/*/block/*", "event/*/prices@*")
 
+# When there is not room for all, buying comes before holding, and both before browsing.
+priority("checkout", "high")
+priority("basket", "high")
+
 def hold(objects, args, ctx):
     """Sets the best free seats of a block aside for a cart."""
     cart, block = _cart_and_block(objects)

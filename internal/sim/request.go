@@ -102,7 +102,7 @@ func (m *Machine) Read(key object.Key, timeout time.Duration, done func(node.Ans
 // ReadAs is Read for a user.
 func (m *Machine) ReadAs(user object.Caller, key object.Key, timeout time.Duration, done func(node.Answer)) {
 	ask(m, timeout, refusedAnswer, brokenAnswer, done, func(core *node.Node, reply func(node.Answer)) {
-		core.Read(key, user, timeout, reply)
+		core.Read(key, node.Reader{Caller: user, User: user != 0}, timeout, reply)
 	})
 }
 

@@ -77,7 +77,7 @@ func (c *cluster) submit(op *workload.Op, done func(node.Answer)) {
 	op.ID = object.NewOpID(c.clock().Wall, uint64(n.id)<<8|uint64(len(n.calls)), uint64(c.rounds)<<16)
 	n.calls = append(n.calls, func() {
 		if op.IsRead() {
-			n.core.Read(op.Keys[0], 0, timeout, done)
+			n.core.Read(op.Keys[0], node.Reader{}, timeout, done)
 		} else {
 			n.core.Submit(&op.Operation, timeout, done)
 		}

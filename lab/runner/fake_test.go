@@ -139,7 +139,7 @@ func (f *fake) apply(op *object.Operation, effects object.Effects) object.Outcom
 	return effects.Outcome
 }
 
-func (f *fake) Read(key object.Key, _ object.Caller, _ time.Duration) node.Answer {
+func (f *fake) Read(key object.Key, _ node.Reader, _ time.Duration) node.Answer {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return node.Answer{Outcome: object.Outcome{Got: []object.Value{f.values[key]}}}

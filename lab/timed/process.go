@@ -358,7 +358,7 @@ func (p *process) submit(a *attempt) {
 		p.answered = append(p.answered, a)
 	}
 	if op := a.flight.op; op.IsRead() {
-		p.core.Read(op.Keys[0], 0, timeout, done)
+		p.core.Read(op.Keys[0], node.Reader{}, timeout, done)
 	} else if op.Kind == workload.FollowUp {
 		p.core.Outcome(op.ID, op.Keys[0], timeout, done)
 	} else {

@@ -53,8 +53,6 @@ type Node interface {
 	Lag() time.Duration
 	// QueueWait is how long the oldest request has waited that the proxy has yet to look at.
 	QueueWait() time.Duration
-	// Behind reports whether requests from a proxy now wait long for their turn.
-	Behind(origin object.ProxyID) bool
 	// Throttles are shared by all the executors of a proxy.
 	Throttles() *budget.Throttles
 	// Crowded reports whether so many messages are parked that no more should be, if it can be helped.

@@ -163,7 +163,6 @@ func (s *receipts) onLookup(m *wire.Lookup) {
 func (s *receipts) replay(r *wire.OpRequest, found receiptLookup) {
 	s.env.Note(&r.Route, wire.Replaying)
 	answer := newAnswer(s.env, s.leader, r.ReplyTo, r.Route, object.Outcome{})
-	answer.Behind = s.node.Behind(r.ReplyTo.Proxy)
 	switch {
 	case found.receipt == nil:
 		answer.Outcome = object.Outcome{Status: object.TooOld, Detail: "the operation ID is too old to tell whether it ran"}

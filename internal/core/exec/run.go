@@ -192,28 +192,19 @@ func hasReceipt(op *object.Operation, outcome *object.Outcome) bool {
 	return op.Writes > 0
 }
 
-// account adds an operation to the access statistics. If it wrote an overloaded object, the
-// answer tells its origin how many more it may send.
+// account adds an operation to the access statistics, and tells its origin which of its objects are hot.
 func (x *runner) account(r *wire.OpRequest, answer *wire.Answer) {
 	now, origin := x.Env.Now, r.ReplyTo.Proxy
 	if r.Op.Step == nil { // see countDemand
 		x.Stats.Ran(r.Op, answer.Outcome.Status == object.Succeeded, origin, x.Env.RegionOf(origin), now)
 	}
 	answer.Rates = x.Stats.RatesIfHot(r.Op.Keys, now)
-	for i, key := range r.Op.Keys[:r.Op.Writes] {
-		if answer.Credit == 0 {
-			answer.Credit = x.Stats.Credit(key, origin, x.Node.Lag(), now)
-			answer.CreditKey = uint8(i)
-		}
-	}
 }
 
 func (x *runner) answer(r *wire.OpRequest, outcome object.Outcome) *wire.Answer {
 	answer := newAnswer(x.Env, x.Leader, r.ReplyTo, r.Route, outcome)
-	answer.Behind = x.Node.Behind(r.ReplyTo.Proxy)
 	if r.Op.RunsFollowUp() {
 		answer.Outcome = object.Outcome{Status: outcome.Status} // nobody waits for the rest
-		answer.Busy = x.Node.Lag() >= followup.BusyLag
 	}
 	return answer
 }

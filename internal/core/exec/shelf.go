@@ -122,7 +122,7 @@ func (s *Shelf) Chase(m wire.KeyRouted, hint object.Place) {
 // newAnswer makes this holder's answer to a read or an operation.
 func newAnswer(e *env.Env, leader *custody.Leader, to wire.ReplyTo, route wire.Route, outcome object.Outcome) *wire.Answer {
 	return &wire.Answer{
-		RequestID: to.RequestID, Retry: route.Retry, Outcome: outcome, Trace: route.Trace,
+		RequestID: to.RequestID, Retry: route.Retry, Outcome: outcome, Trace: route.Trace, Waited: route.Waited,
 		Holder: e.Self, Inviting: e.Inviting, Shelf: leader.ID(), Pressure: leader.Pressure(),
 	}
 }

@@ -29,35 +29,18 @@ func queueNameOf(f *object.FollowUp, again bool) queueName {
 
 // How many attempts of one queue may be under way.
 const (
-	// The window of calls starts with room for a fan-out to most regions, and then adapts.
-	firstWindow, leastWindow, mostWindow = 32, 1, 128
-	// Prompt calls do not give way. Their window keeps the shelf's pace to holders that are 200 ms away.
-	promptWindow = 1024
-	// congestedWindow is beside that, for calls whose objects are overloaded or out of reach.
-	congestedWindow = 4
-	messageWindow   = 64
+	// callWindow keeps the shelf's pace to holders that are 200 ms away. Those are protected by the origin's windows.
+	callWindow    = 1024
+	messageWindow = 64
 	// againWindow spares an endpoint that is failing.
 	againWindow = 8
 )
 
 // queue is follow-ups that wait for their time, or for their turn.
 type queue struct {
-	name    queueName
-	waiting *btree.BTreeG[*entry] // by next
-	// underWay counts the attempts that have a place in its window, and congested those of them that were so.
-	underWay, congested int
-	window              float32 // of calls
-}
-
-// adapt takes the answer to a call. Within a round trip, busy holders halve the window, and others
-// widen one that is in use by a quarter. A holder counts as busy long before it holds clients
-// back, so a wave from many shelves takes only the time that clients leave.
-func (q *queue) adapt(busy bool) {
-	if busy {
-		q.window = max(q.window-0.5, leastWindow)
-	} else if 2*float32(q.underWay) >= q.window {
-		q.window = min(q.window+0.25, mostWindow)
-	}
+	name     queueName
+	waiting  *btree.BTreeG[*entry] // by next
+	underWay int
 }
 
 // instant is the time by both clocks.
@@ -72,10 +55,8 @@ func (q *queue) time(now instant) object.Millis {
 
 func (q *queue) hasRoom() bool {
 	switch {
-	case q.name.prompt:
-		return q.underWay-q.congested < promptWindow
 	case q.name.endpoint == "":
-		return q.underWay-q.congested < int(q.window)
+		return q.underWay < callWindow
 	case q.name.again:
 		return q.underWay < againWindow
 	}
@@ -96,7 +77,7 @@ func (qs *queues) push(e *entry, next object.Millis, again bool) {
 	name := queueNameOf(e.FollowUp, again)
 	q := qs.byName[name]
 	if q == nil {
-		q = &queue{name: name, window: firstWindow, waiting: newTree(func(a, b *entry) bool { return cmp.Or(cmp.Compare(a.next, b.next), a.ID.Compare(b.ID)) < 0 })}
+		q = &queue{name: name, waiting: newTree(func(a, b *entry) bool { return cmp.Or(cmp.Compare(a.next, b.next), a.ID.Compare(b.ID)) < 0 })}
 		qs.byName[name] = q
 		qs.turns = append(qs.turns, q)
 	}

@@ -9,16 +9,12 @@ import (
 	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
-// BusyLag is the wait of a proxy's inputs from which it has no time to spare for follow-ups.
-const BusyLag = 2 * time.Millisecond
-
 const (
-	// A shelf starts a follow-up every startGap at most, and one that is not prompt every busyGap while its proxy has no time to spare.
+	// A shelf starts a follow-up every startGap at most.
 	startGap = 200 * time.Microsecond
-	busyGap  = 2 * time.Millisecond
 	// startBurst is how much unused time can be made up for, and so bounds what one round starts.
 	startBurst = 4 * time.Millisecond
-	// maxRunning bounds a shelf's attempts under way, including those that have lost their place in a window.
+	// maxRunning bounds a shelf's attempts under way.
 	maxRunning = 2048
 	// lookAgain is how long a follow-up is put off when it is probably being dealt with.
 	lookAgain = object.Millis(500)
@@ -31,14 +27,10 @@ const (
 
 // Proxy is what a schedule needs from its proxy.
 type Proxy interface {
-	// Submit runs an operation as if a client had sent it. Done also learns whether its holder was busy.
-	Submit(op *object.Operation, timeout time.Duration, done func(outcome object.Outcome, busy bool))
-	// Congested reports whether an operation would wait for, or compete with, clients that are being held back.
-	Congested(op *object.Operation) bool
+	// Submit runs an operation as if a client had sent it.
+	Submit(op *object.Operation, timeout time.Duration, done func(outcome object.Outcome, retryAfter time.Duration))
 	// Deliver hands a message to the shell.
 	Deliver(d Delivery)
-	// Lag is how long the proxy's inputs have lately waited for their turn.
-	Lag() time.Duration
 }
 
 // Counts tell what has become of follow-ups.
@@ -75,8 +67,6 @@ type Schedule struct {
 	unindexed shelf.Walk
 	queues    queues
 	running   map[object.OpID]*attempt
-	young     []*attempt // the calls that may still have a place in their window, oldest first
-	stuck     stuckKeys
 
 	paced  time.Duration // from when the next may start
 	wakeAt time.Duration // when one may next be able to, or 0 if there is none
@@ -86,16 +76,14 @@ type Schedule struct {
 // attempt is one try at a follow-up.
 type attempt struct {
 	*entry
-	from      *queue // nil once it has lost its place in that queue's window
-	congested bool
-	began     time.Duration
+	from *queue
 }
 
 // NewSchedule begins a term. Awaits reports whether some attempt at a call already waits on the shelf.
 func NewSchedule(e *env.Env, leader *custody.Leader, keeper *Keeper, proxy Proxy, awaits func(object.Key, object.OpID) bool) *Schedule {
 	s := &Schedule{
 		env: e, leader: leader, keeper: keeper, proxy: proxy, awaits: awaits,
-		index: newIndex(), queues: queues{byName: map[queueName]*queue{}}, running: map[object.OpID]*attempt{}, stuck: stuckKeys{},
+		index: newIndex(), queues: queues{byName: map[queueName]*queue{}}, running: map[object.OpID]*attempt{},
 	}
 	if leader.Committed.FollowUps() > 0 {
 		s.unindexed = leader.Draft.Walk()
@@ -165,7 +153,6 @@ func (s *Schedule) Wake() (at time.Duration, needed bool) { return s.wakeAt, s.w
 
 // Tick runs the timers. Clocks may have jumped, so it has Start look at the queues anew.
 func (s *Schedule) Tick() {
-	s.releaseSlow()
 	s.queues.prune()
 	if len(s.queues.turns) > 0 {
 		s.wakeAt = s.env.Now
@@ -202,17 +189,10 @@ func (s *Schedule) startDue() (wakeAt time.Duration) {
 		} else if e == nil {
 			return now + max(time.Duration(min(soonest, lookAgain))*time.Millisecond, startBurst)
 		}
-		s.paced = max(s.paced, now-startBurst) + s.gap(e)
-		s.start(&attempt{entry: e, from: from, began: now}, wall)
+		s.paced = max(s.paced, now-startBurst) + startGap
+		s.start(&attempt{entry: e, from: from}, wall)
 	}
 	return 0
-}
-
-func (s *Schedule) gap(e *entry) time.Duration {
-	if s.proxy.Lag() >= BusyLag && !e.Prompt {
-		return busyGap
-	}
-	return startGap
 }
 
 func (s *Schedule) start(a *attempt, wall object.Millis) {
@@ -242,29 +222,14 @@ func unchanged(now, before *object.FollowUp) bool {
 func (s *Schedule) begin(a *attempt) {
 	s.running[a.ID] = a
 	a.from.underWay++
-	if a.congested {
-		a.from.congested++
-	}
 }
 
 // end has the follow-up tried again after a delay, if the shelf still has it then.
 func (s *Schedule) end(a *attempt, delay object.Millis) {
 	delete(s.running, a.ID)
-	s.release(a)
-	s.putOff(a.entry, delay)
-}
-
-// release gives up an attempt's place in its window.
-func (s *Schedule) release(a *attempt) {
-	if a.from == nil {
-		return
-	}
 	a.from.underWay--
-	if a.congested {
-		a.from.congested--
-	}
-	a.from = nil
 	s.wakeAt = s.env.Now
+	s.putOff(a.entry, delay)
 }
 
 // setBack commits that a try has gone wrong, and that the next is to wait twice as long as the last.

@@ -122,8 +122,6 @@ type Answer struct {
 	// Gather is the time that the holder waited for the objects, and Commit the
 	// time that it then waited for its replicas.
 	Gather, Commit time.Duration
-	// Busy, for a follow-up, is set if the holder had no time to spare.
-	Busy bool
 	// RetryAfter, with a refusal, is when another attempt may fare better, if that is known.
 	RetryAfter time.Duration
 	// RetryAtOnce is set on a refusal after which a pause would not help, as when this proxy is stopping.
@@ -143,6 +141,9 @@ type Location struct {
 	// RetryAtOnce is set on a refusal after which a pause would not help, as when this proxy is stopping.
 	RetryAtOnce bool
 }
+
+// Reader is whom a read is for.
+type Reader = origin.Reader
 
 // Query asks for a page of a listing.
 type Query = origin.Query
@@ -180,6 +181,11 @@ type ReplicaState struct {
 
 // Stats is a reading of the core's gauges, and of its counts since it started.
 type Stats struct {
+	// HolderFull counts the requests that were refused here because their holder was full, by priority.
+	HolderFull [len(object.Priorities)]uint64
+	// QueueWait is how long requests now wait in this proxy's work queue.
+	QueueWait time.Duration
+
 	Ready  bool   // it can take operations
 	Reason string // why not
 	Gone   bool   // it has left or been removed, and should exit

@@ -30,13 +30,20 @@ func newDispatcher(e *env.Env, router *locate.Router, placement exec.Placement, 
 	return d
 }
 
-// Route implements origin.Node and exec.Node. A new operation of this proxy's own passes the
-// work queue, unless it would spoil the guesses about the work there.
-func (d *dispatcher) Route(m wire.KeyRouted) {
-	if r, isOp := m.(*wire.OpRequest); isOp && r.Stops == 0 && d.queue.lookahead.spoiledBy(r.Op) {
-		d.queue.enqueue(arrival{d.env.Self, m, d.env.Now})
-	} else {
+// Launch implements origin.Node. This proxy's own requests queue like any others.
+func (d *dispatcher) Launch(m wire.KeyRouted) {
+	if d.queue.passes(d.env.Self, m) {
 		d.route(0, m)
+	}
+}
+
+// Route implements exec.Node.
+func (d *dispatcher) Route(m wire.KeyRouted) { d.route(0, m) }
+
+// take takes a message that has been sent here.
+func (d *dispatcher) take(from object.ProxyID, m wire.KeyRouted) {
+	if from == d.env.Self || d.queue.passes(from, m) {
+		d.work(from, m, 0)
 	}
 }
 
@@ -55,9 +62,6 @@ func (d *dispatcher) Park(m wire.Message) { d.parked.park(d.env.Self, m) }
 
 // RetryParked implements exec.Node.
 func (d *dispatcher) RetryParked() { d.parked.retryIfFew() }
-
-// Behind implements exec.Node.
-func (d *dispatcher) Behind(origin object.ProxyID) bool { return d.queue.behind(origin) }
 
 // QueueWait implements exec.Node.
 func (d *dispatcher) QueueWait() time.Duration { return d.queue.wait() }
@@ -81,19 +85,19 @@ func (d *dispatcher) work(from object.ProxyID, m wire.Message, waited time.Durat
 }
 
 func (d *dispatcher) noteArrival(route *wire.Route, waited time.Duration) {
+	route.Waited = max(route.Waited, waited)
 	if waited > 0 {
 		route.Trace = route.Trace.Then(wire.Step{Stage: wire.Queued, Proxy: d.env.Self, At: d.env.Now - waited})
 	}
 	d.env.Note(route, wire.Routing)
 }
 
-// cheap is true of all but the operations that may run here. A read or a want costs no more to serve than to queue.
-func (d *dispatcher) cheap(m wire.Message) bool {
-	r, isOp := m.(*wire.OpRequest)
-	if !isOp {
+// cheap is true of all but the requests that may be served here.
+func (d *dispatcher) cheap(m wire.KeyRouted) bool {
+	if _, asks := replyToOf(m); !asks {
 		return true
 	}
-	route := r.Route
+	route := *m.Routing()
 	if route.Key == "" || slices.ContainsFunc(d.replicas.shelves, func(s *shelfReplica) bool { return s.open() && s.executor.Holds(route.Key) }) {
 		return false
 	}

@@ -28,20 +28,14 @@ func (n *Node) Outcome(id object.OpID, first object.Key, timeout time.Duration, 
 
 // followUpServices implements followup.Proxy.
 type followUpServices struct {
-	submit    func(*object.Operation, time.Duration, func(Answer))
-	congested func(*object.Operation) bool
-	lag       func() time.Duration
-	out       *Output
+	submit func(*object.Operation, time.Duration, func(Answer))
+	out    *Output
 }
 
-func (s *followUpServices) Submit(op *object.Operation, timeout time.Duration, done func(object.Outcome, bool)) {
-	s.submit(op, timeout, func(a Answer) { done(a.Outcome, a.Busy) })
+func (s *followUpServices) Submit(op *object.Operation, timeout time.Duration, done func(object.Outcome, time.Duration)) {
+	s.submit(op, timeout, func(a Answer) { done(a.Outcome, a.RetryAfter) })
 }
-
-func (s *followUpServices) Congested(op *object.Operation) bool { return s.congested(op) }
 
 func (s *followUpServices) Deliver(d followup.Delivery) {
 	s.out.Deliveries = append(s.out.Deliveries, d)
 }
-
-func (s *followUpServices) Lag() time.Duration { return s.lag() }

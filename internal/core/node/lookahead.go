@@ -1,9 +1,6 @@
 package node
 
 import (
-	"slices"
-
-	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/timeshare"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -18,42 +15,29 @@ const (
 
 // lookahead settles the order of the work at the head of a work queue. What its calls will find
 // can then be guessed, and a helper can run them meanwhile. See timeshare.Speculation.
-//
-// Invariant: line has the first messages of the queue's near and far, each in their order. They
-// stay there too, and so count as waiting.
 type lookahead struct {
 	speculation *timeshare.Speculation
 	replicas    *replicaSet
 
-	line  []linedUp
+	line  []arrival
 	plans int // made of this line
 }
 
-type linedUp struct {
-	message wire.Message
-	near    bool
-}
-
-// advance tells whether the next work is near, if that is settled, and takes it off the line.
-func (l *lookahead) advance() (near, settled bool) {
+// advance takes the next work off the line, if any is settled.
+func (l *lookahead) advance() (next arrival, settled bool) {
 	if len(l.line) == 0 {
-		return false, false
+		return next, false
 	}
-	near = l.line[0].near
+	next = l.line[0]
 	l.line = l.line[1:]
-	return near, true
+	return next, true
 }
 
 func (l *lookahead) worthwhile(work int) bool {
 	return work >= leastLookahead && l.speculation != nil && l.speculation.Possible()
 }
 
-// spoiledBy reports whether an operation would make the guesses wrong by running ahead of the line.
-func (l *lookahead) spoiledBy(op *object.Operation) bool {
-	return len(l.line) > 0 && slices.ContainsFunc(op.Keys[:op.Writes], l.speculation.Involves)
-}
-
-func (l *lookahead) begin(line []linedUp) {
+func (l *lookahead) begin(line []arrival) {
 	l.line = line
 	l.plans = 0
 	l.plan()

@@ -17,7 +17,7 @@ func (n *Node) Receive(from object.ProxyID, m wire.Message) {
 		n.replicas.onRaft(from, m)
 	case wire.KeyRouted:
 		if !n.router.Duplicate(from, m.Routing()) {
-			n.dispatcher.queue.take(from, m)
+			n.dispatcher.take(from, m)
 		}
 	case wire.ShelfMessage:
 		n.dispatcher.onShelfMessage(from, m)

@@ -33,7 +33,7 @@ func (n *Node) answering(done func(Answer)) func(*wire.Answer) {
 	return func(a *wire.Answer) {
 		done(Answer{
 			Outcome: a.Outcome, Holder: a.Holder, Direct: a.Inviting && n.env.Near(a.Holder),
-			Gather: a.Gather, Commit: a.Commit, Busy: a.Busy, RetryAfter: a.RetryAfter, RetryAtOnce: a.RetryAtOnce,
+			Gather: a.Gather, Commit: a.Commit, RetryAfter: a.RetryAfter, RetryAtOnce: a.RetryAtOnce,
 			Trace: a.Trace.Then(n.env.Step(wire.Answered)),
 		})
 	}
@@ -42,6 +42,10 @@ func (n *Node) answering(done func(Answer)) func(*wire.Answer) {
 // Submit runs a well-formed operation, which has an ID and at least one key.
 func (n *Node) Submit(op *object.Operation, timeout time.Duration, done func(Answer)) {
 	var version uint64
+	priority := object.Normal
+	if op.Writes == 0 {
+		priority = object.Low
+	}
 	refused := n.readiness().vet(op.Keys...)
 	if refused == nil {
 		refused = vetDate(op.ID, n.clocks, n.replicas.aheadOfVoters)
@@ -51,11 +55,13 @@ func (n *Node) Submit(op *object.Operation, timeout time.Duration, done func(Ans
 		version = deployed
 		if module == nil || !module.Has(op.Call.Function) {
 			refused = refusal(object.NoProcedure, "there is no procedure %s.%s", op.Call.Module, op.Call.Function)
+		} else if declared, is := module.Priorities()[op.Call.Function]; is {
+			priority = declared
 		}
 	}
 	switch {
 	case refused == nil:
-		n.origin.Submit(op, version, timeout, n.answering(done))
+		n.origin.Submit(op, version, max(priority, op.Priority), timeout, n.answering(done))
 	case refused.Status == object.NoProcedure && op.Writes > 0 && !op.RunsFollowUp():
 		n.origin.Recall(op, *refused, timeout, n.answering(done))
 	default:
@@ -63,21 +69,21 @@ func (n *Node) Submit(op *object.Operation, timeout time.Duration, done func(Ans
 	}
 }
 
-// Read reads one object without moving it. User is the caller if that is a user, and otherwise 0.
-func (n *Node) Read(key object.Key, user object.Caller, timeout time.Duration, done func(Answer)) {
-	n.read(key, user, origin.Plain, timeout, done)
+// Read reads one object without moving it.
+func (n *Node) Read(key object.Key, who Reader, timeout time.Duration, done func(Answer)) {
+	n.read(key, who, origin.Plain, timeout, done)
 }
 
 // TracedRead is Read with a trace in its answer.
-func (n *Node) TracedRead(key object.Key, user object.Caller, timeout time.Duration, done func(Answer)) {
-	n.read(key, user, origin.Traced, timeout, done)
+func (n *Node) TracedRead(key object.Key, who Reader, timeout time.Duration, done func(Answer)) {
+	n.read(key, who, origin.Traced, timeout, done)
 }
 
-func (n *Node) read(key object.Key, user object.Caller, manner origin.Manner, timeout time.Duration, done func(Answer)) {
+func (n *Node) read(key object.Key, who Reader, manner origin.Manner, timeout time.Duration, done func(Answer)) {
 	if refused := n.readiness().vet(key); refused != nil {
 		done(Answer{Outcome: *refused, RetryAtOnce: n.readiness().elsewhere()})
 	} else {
-		n.origin.Read(key, user, manner, timeout, n.answering(done))
+		n.origin.Read(key, who, manner, timeout, n.answering(done))
 	}
 }
 
@@ -94,7 +100,7 @@ func (n *Node) Locate(key object.Key, timeout time.Duration, done func(Location)
 			done(location)
 		}
 	}
-	n.read(key, 0, origin.Scouting, timeout, func(a Answer) {
+	n.read(key, Reader{}, origin.Scouting, timeout, func(a Answer) {
 		if a.Outcome.Status == object.Succeeded {
 			way = a.Trace.Way()
 		}
@@ -112,7 +118,7 @@ func (n *Node) Where(key object.Key, timeout time.Duration, done func(Location))
 		done(Location{Status: refused.Status, RetryAtOnce: n.readiness().elsewhere()})
 		return
 	}
-	n.origin.Read(key, 0, origin.AlongTree, timeout, func(a *wire.Answer) {
+	n.origin.Read(key, Reader{}, origin.AlongTree, timeout, func(a *wire.Answer) {
 		if a.Outcome.Status != object.Succeeded {
 			done(Location{Status: object.Unavailable})
 			return
@@ -225,6 +231,8 @@ func (n *Node) Stats() Stats {
 	stats.Full = n.checkup.processor.Full()
 	stats.Wall = n.clocks.wall()
 	stats.Procedures = n.calls.stats()
+	stats.HolderFull = n.origin.Refused()
+	stats.QueueWait = n.dispatcher.QueueWait()
 	stats.Resends = n.origin.Resends
 	stats.Abandoned = n.origin.Abandoned
 	stats.Pending += n.origin.Pending()

@@ -18,7 +18,7 @@ type execServices struct {
 	throttles *budget.Throttles
 }
 
-func (s *execServices) Lag() time.Duration { return max(s.clock.Lag, s.queue.lag(s.env.Now)) }
+func (s *execServices) Lag() time.Duration { return max(s.clock.Lag, s.queue.wait()) }
 
 func (s *execServices) Throttles() *budget.Throttles { return s.throttles }
 

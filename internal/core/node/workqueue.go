@@ -2,84 +2,92 @@ package node
 
 import (
 	"slices"
+	"sort"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 const (
-	// roundWork is how many requests of other proxies one round takes on. Reads wait for that round, and
-	// so does every commit. But shorter rounds make more entries, and leave the helper less to run ahead with.
+	// roundWork is how many writes one round takes on. Everything else waits for that round, commits
+	// too. But shorter rounds make more entries, and leave the helper less to run ahead with.
 	roundWork = 224
 	// workQueueSize is seconds' worth of work. What comes beyond it is lost.
 	workQueueSize = 32768
 	// requestLife is how long a request may wait in a queue. By then its origin has sent it
 	// again, and its client has tried another proxy.
 	requestLife = 1500 * time.Millisecond
-	// farFactor discounts the wait of work from other regions when the lag is measured.
-	// That work has a long way to go anyhow, and a holder with none queued would idle.
-	farFactor = 4
-	// behindAfter is the wait at which origins are told to send less than is answered.
-	behindAfter = 200 * time.Millisecond
+	// priorityStep is how much longer a request waits than one of the next higher priority. An origin
+	// whose window carries only the highest then sees the shortest waits, and gains room from the others.
+	priorityStep = admission.Target / 2
 )
 
-// workQueue keeps rounds short when work comes in a flood, as it does to a hot shelf's
-// new holder. The work waits here in its order of arrival, while heartbeats,
-// acknowledgements and answers pass it. In one long round they would all wait, and
-// the holder would lose its quorum and with it all that it had done.
+// workQueue keeps rounds short when there is more work than time. New requests wait here, while
+// replication, parcels, wants and answers pass them: those belong to work that is under way.
+// Each answer tells its origin how long the request waited, and the origins' windows keep that short.
 //
-// Only new work waits. Parcels and wants belong to operations that are under way, and often
-// keep another region's busy objects from it. Behind a flood they would be repeated, and so
-// become a flood themselves, which no origin holds back.
-//
-// The proxy's own region has a queue of its own, so that its operations do not
-// wait behind those of the whole world.
+// Requests for hot objects have a lane of their own, and the lanes take turns.
 type workQueue struct {
 	env       *env.Env
 	worker    worker
 	lookahead lookahead
 
-	room      int                   // left in this round
-	near, far []arrival             // each in order of arrival
-	bulk      bulk                  // of both
-	queued    map[wire.ReplyTo]bool // exactly the requests in near and far
+	room   admission.Cost        // left in this round
+	lanes  [2][]arrival          // each by its turn; the second is for hot objects
+	turn   int                   // the lane that went last
+	bulk   bulk                  // of all that waits
+	queued map[wire.ReplyTo]bool // exactly the requests that wait
 }
 
 // worker does what a workQueue lets through.
 type worker interface {
 	work(from object.ProxyID, m wire.Message, waited time.Duration)
 	// cheap reports whether a message costs less to deal with than to queue.
-	cheap(m wire.Message) bool
+	cheap(m wire.KeyRouted) bool
 	// roundFull reports whether procedures have used up the round's time.
 	roundFull() bool
 }
 
 type arrival struct {
 	from    object.ProxyID
-	message wire.Message
+	message wire.KeyRouted
 	at      time.Duration
 }
 
-func (q *workQueue) beginRound() { q.room = q.env.Scale.Of(roundWork) }
+// turn is what a lane is ordered by.
+func (a *arrival) turn() time.Duration {
+	return a.at + time.Duration(a.message.Routing().Priority)*priorityStep
+}
 
-// take does some work now, or queues it. It drops a request that is queued already.
-func (q *workQueue) take(from object.ProxyID, m wire.Message) {
+func (q *workQueue) beginRound() {
+	q.room = admission.WriteCost * admission.Cost(q.env.Scale.Of(roundWork))
+}
+
+// passes reports whether some work may be done now. If not it queues it, or drops it if it is queued already.
+func (q *workQueue) passes(from object.ProxyID, m wire.KeyRouted) bool {
 	switch {
-	case from == q.env.Self:
 	case q.hasRoom() && q.len() == 0:
-		q.room--
+		q.room -= costOf(m)
 	case !q.worker.cheap(m):
 		q.enqueue(arrival{from, m, q.env.Now})
-		return
+		return false
 	}
-	q.worker.work(from, m, 0)
+	return true
+}
+
+func costOf(m wire.KeyRouted) admission.Cost {
+	if r, isOp := m.(*wire.OpRequest); isOp {
+		return admission.WriteCost + admission.Bytes(r.Op.Size())
+	}
+	return admission.ReadCost
 }
 
 func (q *workQueue) hasRoom() bool { return q.room > 0 && !q.worker.roundFull() }
 
-func (q *workQueue) len() int { return len(q.near) + len(q.far) }
+func (q *workQueue) len() int { return len(q.lanes[0]) + len(q.lanes[1]) + len(q.lookahead.line) }
 
 func (q *workQueue) enqueue(a arrival) {
 	replyTo, asks := replyToOf(a.message)
@@ -89,11 +97,12 @@ func (q *workQueue) enqueue(a arrival) {
 	if !q.bulk.admit(a.message, q.env.Scale) {
 		return
 	}
-	if a.from != 0 && q.env.Near(a.from) {
-		q.near = append(q.near, a)
-	} else {
-		q.far = append(q.far, a)
+	lane := &q.lanes[0]
+	if a.message.Routing().Hot {
+		lane = &q.lanes[1]
 	}
+	at := sort.Search(len(*lane), func(i int) bool { return (*lane)[i].turn() > a.turn() })
+	*lane = slices.Insert(*lane, at, a)
 	if asks {
 		if q.queued == nil {
 			q.queued = map[wire.ReplyTo]bool{}
@@ -105,23 +114,24 @@ func (q *workQueue) enqueue(a arrival) {
 // readmit puts requests that were parked ahead of all that came later. Parcels must keep
 // their order with those that come next, so what is for a shelf is delivered at once.
 func (q *workQueue) readmit(earlier []parkedMessage) {
-	later := slices.Concat(q.near, q.far)
+	later := slices.Concat(q.lookahead.line, q.lanes[0], q.lanes[1])
 	q.reset()
 	for _, h := range earlier {
-		if _, routed := h.message.(wire.KeyRouted); routed {
-			q.enqueue(arrival{0, h.message, q.env.Now}) // from nobody, so that it may go back the way it came
+		if m, routed := h.message.(wire.KeyRouted); routed {
+			q.enqueue(arrival{0, m, q.env.Now}) // from nobody, so that it may go back the way it came
 		} else {
 			q.worker.work(h.from, h.message, 0)
 		}
 	}
 	for _, a := range later {
+		a.at = q.env.Now // its wait so far says nothing of the shelf that has opened
 		q.enqueue(a)
 	}
 }
 
 func (q *workQueue) reset() {
 	q.lookahead.line = nil
-	*q = workQueue{env: q.env, worker: q.worker, lookahead: q.lookahead, room: q.room}
+	*q = workQueue{env: q.env, worker: q.worker, lookahead: q.lookahead, room: q.room, turn: q.turn}
 }
 
 func replyToOf(m wire.Message) (replyTo wire.ReplyTo, asks bool) {
@@ -152,8 +162,11 @@ func spend(m wire.Message, elapsed time.Duration) {
 // drain does as much of the waiting work as the round has room for. It drops what has waited too long.
 func (q *workQueue) drain() {
 	for q.hasRoom() && q.len() > 0 {
-		q.lookAhead(q.room)
-		next := q.pop()
+		q.lookAhead(int(q.room / admission.WriteCost))
+		next, settled := q.lookahead.advance()
+		if !settled {
+			next = q.pop()
+		}
 		q.bulk -= bulkOf(next.message)
 		if replyTo, asks := replyToOf(next.message); asks {
 			delete(q.queued, replyTo)
@@ -161,7 +174,7 @@ func (q *workQueue) drain() {
 		if q.env.Now-next.at > lifeOf(next.message) {
 			continue
 		}
-		q.room--
+		q.room -= costOf(next.message)
 		q.worker.work(next.from, next.message, q.env.Now-next.at)
 	}
 	if q.len() == 0 {
@@ -169,18 +182,15 @@ func (q *workQueue) drain() {
 	}
 }
 
-// nearsTurn lets near and far take turns, given how much waits in each.
-func nearsTurn(turn, near, far int) bool { return far == 0 || near > 0 && turn%2 == 0 }
-
-// pop removes the work whose turn it is.
+// pop removes the work whose turn it is from the lanes.
 func (q *workQueue) pop() arrival {
-	line := &q.far
-	if near, settled := q.lookahead.advance(); near || !settled && nearsTurn(q.room, len(q.near), len(q.far)) {
-		line = &q.near
+	if other := 1 - q.turn; len(q.lanes[other]) > 0 {
+		q.turn = other
 	}
-	first := (*line)[0]
-	(*line)[0] = arrival{}
-	*line = (*line)[1:]
+	lane := &q.lanes[q.turn]
+	first := (*lane)[0]
+	(*lane)[0] = arrival{}
+	*lane = (*lane)[1:]
 	return first
 }
 
@@ -190,42 +200,20 @@ func (q *workQueue) lookAhead(most int) {
 	case len(q.lookahead.line) > 0:
 		q.lookahead.mend()
 	case q.lookahead.worthwhile(count):
-		line, near, far := make([]linedUp, count), q.near, q.far
+		line := make([]arrival, count)
 		for i := range line {
-			if nearsTurn(i, len(near), len(far)) {
-				line[i] = linedUp{near[0].message, true}
-				near = near[1:]
-			} else {
-				line[i] = linedUp{far[0].message, false}
-				far = far[1:]
-			}
+			line[i] = q.pop()
 		}
 		q.lookahead.begin(line)
 	}
 }
 
-// lag is how long the oldest work has waited.
-func (q *workQueue) lag(now time.Duration) time.Duration {
-	return max(longestWait(q.near, now), longestWait(q.far, now)/farFactor)
-}
-
-// wait is the same without a discount.
-func (q *workQueue) wait() time.Duration {
-	return max(longestWait(q.near, q.env.Now), longestWait(q.far, q.env.Now))
-}
-
-// behind reports whether work from a proxy's side waits so long that it should send less.
-func (q *workQueue) behind(from object.ProxyID) bool {
-	line := q.far
-	if q.env.Near(from) {
-		line = q.near
+// wait is the longest that any of the work that is next has waited.
+func (q *workQueue) wait() (longest time.Duration) {
+	for _, line := range [...][]arrival{q.lookahead.line, q.lanes[0], q.lanes[1]} {
+		if len(line) > 0 {
+			longest = max(longest, q.env.Now-line[0].at)
+		}
 	}
-	return longestWait(line, q.env.Now) > behindAfter
-}
-
-func longestWait(line []arrival, now time.Duration) time.Duration {
-	if len(line) == 0 {
-		return 0
-	}
-	return now - line[0].at
+	return longest
 }

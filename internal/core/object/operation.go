@@ -22,6 +22,8 @@ type Operation struct {
 	Caller Caller
 	// User is nil for a service token, which the API has checked.
 	User *User
+	// Priority is the highest that the caller asks for. Its origin goes by the lower of this and the procedure's.
+	Priority Priority `msg:"-"`
 	// Traced asks the origin for a trace of this attempt. It is not encoded, so a retry is the same request without it.
 	Traced bool `msg:"-"`
 }

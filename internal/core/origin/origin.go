@@ -17,8 +17,8 @@ import (
 
 // Node is what an origin needs from its proxy.
 type Node interface {
-	// Route sends a message after its object.
-	Route(m wire.KeyRouted)
+	// Launch sends a request after its object.
+	Launch(m wire.KeyRouted)
 }
 
 // Placement is what an origin needs of exec.Placement, which describes the methods.
@@ -47,7 +47,7 @@ func New(e *env.Env, router *locate.Router, node Node, placement Placement, firs
 	return &Origin{env: e, router: router, tracker: requests, reader: reads, submitter: &submitter{
 		env: e, router: router, node: node, placement: placement, requests: requests, reads: reads,
 		operations: map[object.OpID]*operation{},
-		admission:  newAdmission(e.Scale), pressures: pressures, backlog: backlog{}, suspects: suspects{},
+		pressures:  pressures, backlog: backlog{}, suspects: suspects{},
 	}}
 }
 
@@ -78,7 +78,7 @@ func (o *Origin) Command(command *atlas.Command, timeout time.Duration, hear fun
 }
 
 // Hurry takes the news that a shelf has a new leader.
-func (o *Origin) Hurry(shelf object.ShelfID) {
-	o.admission.newLeader(shelf)
-	o.hurry(shelf)
-}
+func (o *Origin) Hurry(shelf object.ShelfID) { o.hurry(shelf) }
+
+// Refused counts the requests that were refused because their holder was full, by priority.
+func (o *Origin) Refused() [len(object.Priorities)]uint64 { return o.windows.Refused }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -31,29 +32,57 @@ const (
 	AlongTree        // it keeps to the tree
 )
 
-// Read reads an object. User is 0 unless it is for one.
-func (s *reader) Read(key object.Key, user object.Caller, manner Manner, timeout time.Duration, done func(*wire.Answer)) {
-	template := wire.Read{AlongTree: manner == AlongTree, Listing: manner == Scouting, User: user}
+// Reader is whom a read is for.
+type Reader struct {
+	Caller object.Caller
+	User   bool
+}
+
+// Read reads an object for a client, once its window has room. A stranded shelf has no queue to
+// protect, and the read must leave to find out whether the object is still there.
+func (s *reader) Read(key object.Key, who Reader, manner Manner, timeout time.Duration, done func(*wire.Answer)) {
+	template := wire.Read{AlongTree: manner == AlongTree, Listing: manner == Scouting}
+	if who.User {
+		template.User = who.Caller
+	}
 	if manner != Plain {
 		template.Route.Trace = wire.NewTrace(s.env.Self, s.env.Now)
 	}
-	s.read(template, key, timeout, done)
+	w := s.requests.windows.choose([]object.Key{key})
+	if s.requests.full() || s.router.Outages.Stranded(w.shelf) {
+		s.read(template, key, timeout, done)
+		return
+	}
+	during := span{s.env.Now, s.env.Now + timeout}
+	claim := admission.Claim{Priority: object.Low, Caller: who.Caller, User: who.User, Cost: admission.ReadCost}
+	s.requests.windows.apply(w, claim, during, func(p place, refusal *wire.Answer) {
+		if refusal != nil {
+			done(refusal)
+		} else {
+			s.launch(template, key, p, during, done)
+		}
+	})
 }
 
-// read sends a copy of the template for each try, with its Route and ReplyTo filled in.
+// read is for the reads of a listing or a probe, whose number is bounded by what they serve.
 func (s *reader) read(template wire.Read, key object.Key, timeout time.Duration, done func(*wire.Answer)) {
 	if s.requests.full() {
 		done(tooManyRequests())
-		return
+	} else {
+		s.launch(template, key, place{}, span{s.env.Now, s.env.Now + timeout}, done)
 	}
+}
+
+// launch sends a copy of the template for each try, with its Route and ReplyTo filled in.
+func (s *reader) launch(template wire.Read, key object.Key, p place, during span, done func(*wire.Answer)) {
 	keys := []object.Key{key}
 	var sent *request
-	sent = s.requests.start(keys, timeout, func(r *request) {
+	sent = s.requests.startAt(p, keys, during, func(r *request) {
 		read := template
 		read.Route = r.route(key)
 		read.Route.Trace = r.traceTry(template.Route.Trace, s.env)
 		read.ReplyTo = s.requests.replyTo(r)
-		s.node.Route(&read)
+		s.node.Launch(&read)
 	}, func(reply wire.Message) bool {
 		answer, answered := reply.(*wire.Answer)
 		switch {
@@ -91,7 +120,7 @@ func (s *reader) Share(reads []*wire.Read) {
 	route.Stranded = false
 	s.requests.start(nil, resendAfter, func(r *request) {
 		if r.sends == 1 {
-			s.node.Route(&wire.Read{Route: route, ReplyTo: s.requests.replyTo(r), User: reads[0].User})
+			s.node.Launch(&wire.Read{Route: route, ReplyTo: s.requests.replyTo(r), User: reads[0].User})
 		} else if r.stranded {
 			for _, read := range reads {
 				s.env.Send(read.ReplyTo.Proxy, &wire.Stranded{RequestID: read.ReplyTo.RequestID, Unconfirmed: s.env.View.StrandedShelves() == 0})
@@ -114,7 +143,7 @@ func (s *reader) Share(reads []*wire.Read) {
 func (s *reader) readAll(keys []object.Key, user object.Caller, timeout time.Duration, done func([]*wire.Answer)) {
 	answers, missing := make([]*wire.Answer, len(keys)), len(keys)
 	for i, key := range keys {
-		s.Read(key, user, Plain, timeout, func(answer *wire.Answer) {
+		s.read(wire.Read{User: user}, key, timeout, func(answer *wire.Answer) {
 			answers[i] = answer
 			missing--
 			if missing == 0 {

@@ -36,10 +36,9 @@ const (
 
 // retryBudget is a token bucket. It fills with time and with answers.
 type retryBudget struct {
-	allowance  float64
-	at         time.Duration
-	dueAt      time.Duration    // when the retries after a change of leader are due, or 0
-	newLeaders []object.ShelfID // the shelves whose changes of leader those are
+	allowance float64
+	at        time.Duration
+	dueAt     time.Duration // when the retries after a change of leader are due, or 0
 }
 
 func (r *retryBudget) earn(n float64) { r.allowance = min(r.allowance+n, maxRetryBudget) }
@@ -61,9 +60,17 @@ func (t *tracker) transmit(r *request) {
 	r.sends++
 	r.misses++
 	r.sentAt = t.env.Now
-	r.resendAt = t.env.Now + resendAfter*time.Duration(min(r.misses+1, 4))/2
+	r.resendAt = t.env.Now + r.overdueAfter()*time.Duration(min(r.misses+1, 4))/2
 	r.send(r)
 	r.leaderChanged = false
+}
+
+// overdueAfter is longer behind a holder that is slow to answer. The request is then most likely still on its way.
+func (r *request) overdueAfter() time.Duration {
+	if r.place.window == nil {
+		return resendAfter
+	}
+	return max(resendAfter, 2*r.place.Trip())
 }
 
 // benignRetry reports whether the try under way is the first since a change of leader.
@@ -88,7 +95,6 @@ func (t *tracker) hurry(shelf object.ShelfID) {
 		}
 	}
 	t.retries.dueAt = cmp.Or(t.retries.dueAt, soon)
-	t.retries.newLeaders = append(t.retries.newLeaders, shelf)
 }
 
 // blame counts a lost leader against an operation, and has the next tick end it
@@ -114,10 +120,6 @@ func (t *tracker) Resend() {
 	if at, needed := t.Wake(); needed && t.env.Now >= at {
 		t.retries.dueAt = 0
 		t.resend()
-		for _, shelf := range t.retries.newLeaders {
-			t.gates.newLeader(shelf, t.env.Now)
-		}
-		t.retries.newLeaders = nil
 	}
 }
 
@@ -128,7 +130,6 @@ func (t *tracker) resend() {
 		case t.env.Now < r.resendAt || t.env.Now >= r.deadline || t.pending[r.id] == nil:
 		case r.leaderChanged:
 			t.retry(r)
-		case t.gates.behind(r.shelves, t.env.Now): // it is most likely in the holder's queue
 		default:
 			overdue = append(overdue, r)
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -19,7 +20,6 @@ const probeTime = 1400 * time.Millisecond
 // Invariants:
 //   - An operation is refused only before its first try. Afterwards it ends with the holder's
 //     answer, or as timed out.
-//   - From its admission to its end it is counted there, exactly once.
 type submitter struct {
 	env       *env.Env
 	router    *locate.Router
@@ -30,7 +30,6 @@ type submitter struct {
 
 	operations map[object.OpID]*operation // the latest attempt under each ID
 	// Each of these has one reason to refuse an operation.
-	admission admission
 	pressures *pressures
 	holdings  holdings
 	backlog   backlog
@@ -38,7 +37,6 @@ type submitter struct {
 }
 
 func (s *submitter) tick() {
-	s.admission.tick(s.env.Now)
 	s.pressures.tick(s.env.Now)
 	s.holdings.tick(s.env.View.Settings.Receipts, s.env.Now)
 	s.suspects.tick(s.env.Now)
@@ -59,7 +57,7 @@ type span struct {
 }
 
 // Submit runs an operation. Module is the version of its procedure, if it has one.
-func (s *submitter) Submit(op *object.Operation, module uint64, timeout time.Duration, done func(*wire.Answer)) {
+func (s *submitter) Submit(op *object.Operation, module uint64, priority object.Priority, timeout time.Duration, done func(*wire.Answer)) {
 	// A client that tries again joins its first attempt, unless that would outlast its own timeout.
 	if first := s.operations[op.ID]; first != nil && op.Writes > 0 && first.op.Fingerprint() == op.Fingerprint() &&
 		first.request.deadline <= s.env.Now+timeout {
@@ -73,7 +71,7 @@ func (s *submitter) Submit(op *object.Operation, module uint64, timeout time.Dur
 	during := span{s.env.Now, s.env.Now + timeout}
 	doubtful := slices.ContainsFunc(op.Keys, s.doubtful)
 	if !doubtful && !s.mayNotFit(op) {
-		s.pace(op, module, during, done)
+		s.pace(op, module, priority, during, done)
 		return
 	}
 	// Reading its objects first costs a round trip, but lets the answer be "refused" without anybody's commit.
@@ -89,94 +87,56 @@ func (s *submitter) Submit(op *object.Operation, module uint64, timeout time.Dur
 		case seen && op.Writes > 0 && s.cannotFit(op, answers):
 			s.turnDown(op, answers[0], during.deadline-s.env.Now, done)
 		default:
-			s.pace(op, module, during, done)
+			s.pace(op, module, priority, during, done)
 		}
 	})
 }
 
-// pace launches an operation if it is admitted, once it has passed the gates of its shelves.
-func (s *submitter) pace(op *object.Operation, module uint64, during span, done func(*wire.Answer)) {
-	if refusal := s.admit(op); refusal != nil {
+// pace launches an operation once its window has room, unless it is refused first.
+func (s *submitter) pace(op *object.Operation, module uint64, priority object.Priority, during span, done func(*wire.Answer)) {
+	if refusal := s.vet(op); refusal != nil {
 		done(refusal)
 		return
 	}
-	now, shelves := s.env.Now, s.shelvesOf(op)
-	if !s.requests.gates.anyClosed(shelves) {
-		s.launch(op, module, shelves, during, done)
-		return
-	}
-	s.requests.gates.apply(&applicant{id: rank(op), shelves: shelves, until: min(during.began+gateWait, during.deadline), done: func(turnedAway *wire.Answer) {
-		if turnedAway != nil {
-			s.admission.release(op, turnedAway, s.env.Now)
-			done(turnedAway)
+	claim := admission.Claim{Priority: priority, Caller: op.Caller, User: op.User != nil, Cost: admission.WriteCost + admission.Bytes(op.Size())}
+	s.requests.windows.apply(s.windowOf(op), claim, during, func(p place, refusal *wire.Answer) {
+		if refusal != nil {
+			done(refusal)
 		} else {
-			s.launch(op, module, shelves, during, done)
+			s.launch(op, module, p, during, done)
 		}
-	}}, now)
+	})
 }
 
-// rank is the ID by which an operation stands in line at gates.
-func rank(op *object.Operation) object.OpID {
-	if op.Prompt() {
-		return object.OpID{}
-	}
-	return op.ID
-}
-
-// Congested reports whether operations on one of an operation's objects are being held back here.
-// A prompt follow-up goes before those, so only a stranded shelf holds it back.
-func (s *submitter) Congested(op *object.Operation) bool {
-	stranded := func(key object.Key) bool { return s.router.Outages.Stranded(s.router.Aim(&wire.Route{Key: key})) }
-	return slices.ContainsFunc(op.Keys, stranded) ||
-		!op.Prompt() && (slices.ContainsFunc(op.Keys[:op.Writes], s.admission.limits) || s.requests.gates.anyClosed(s.shelvesOf(op)))
-}
-
-// shelvesOf lists the shelves on which an operation may run, as far as the arrows tell.
-func (s *submitter) shelvesOf(op *object.Operation) []object.ShelfID {
+func (s *submitter) windowOf(op *object.Operation) *window {
 	if s.placement.GathersAtOrigin() {
-		return []object.ShelfID{s.router.ShelfOf(s.env.Self)}
+		return s.requests.windows.of(s.router.ShelfOf(s.env.Self), false)
 	}
-	shelves := make([]object.ShelfID, 0, 4)
-	for _, key := range op.Keys {
-		if id := s.router.Aim(&wire.Route{Key: key}); !slices.Contains(shelves, id) {
-			shelves = append(shelves, id)
-		}
-	}
-	return shelves
+	return s.requests.windows.choose(op.Keys)
 }
 
-func (s *submitter) launch(op *object.Operation, module uint64, shelves []object.ShelfID, during span, done func(*wire.Answer)) {
+func (s *submitter) launch(op *object.Operation, module uint64, p place, during span, done func(*wire.Answer)) {
 	running := &operation{op: op, losses: s.suspects.resume(op.ID, s.env.Now), clients: []func(*wire.Answer){done}}
 	s.operations[op.ID] = running
-	paced := s.requests.gates.anyClosed(shelves)
 	if op.Traced {
 		running.trace = wire.NewTrace(s.env.Self, during.began)
 	}
-	running.request = s.requests.start(op.Keys, during.deadline-s.env.Now, func(r *request) {
-		s.dispatch(r, &wire.OpRequest{Op: op, Module: module, BenignRetry: paced && r.sends == 1}, running.trace)
+	running.request = s.requests.startAt(p, op.Keys, during, func(r *request) {
+		s.dispatch(r, &wire.OpRequest{Op: op, Module: module}, running.trace)
 	}, func(reply wire.Message) bool {
 		return s.hear(running, reply)
 	})
-	running.request.began = during.began
 	running.request.losses = &running.losses
-	running.request.shelves = shelves
-	// An operation that gathers its objects here is silent because of their shelves, and not this one.
-	if !s.placement.GathersAtOrigin() {
-		running.request.overdueAt = s.env.Now + silentAfter
-	}
 }
 
-// admit counts an operation as under way, or returns why it may not leave.
-func (s *submitter) admit(op *object.Operation) (refusal *wire.Answer) {
+// vet returns why an operation may not leave at all, or nil.
+func (s *submitter) vet(op *object.Operation) (refusal *wire.Answer) {
 	now := s.env.Now
 	if left := s.suspects.barred(op.ID, now); left > 0 {
 		refusal = Failure(object.Overloaded, "one holder after another has failed while it had this operation")
 		refusal.RetryAfter = left
 	} else if s.backlog.blocks(op, now) {
 		refusal = Failure(object.Overloaded, "this caller's earlier calls of the procedure are costly, and still wait for their turn")
-	} else if key, admitted := s.admission.admit(op, now); !admitted {
-		refusal = Failure(object.Overloaded, string(key)+" has more operations than it can take")
-		refusal.RetryAfter = s.admission.turnAway(key, now)
 	}
 	return refusal
 }
@@ -187,14 +147,13 @@ func (s *submitter) hear(running *operation, reply wire.Message) bool {
 	case *wire.Deferred:
 		s.backlog.add(running.op, s.env.Now)
 		running.request.deferred = true
-		running.request.overdueAt = 0
+		s.requests.windows.lose(&running.request.place)
 		running.request.resendAt = s.env.Now + resendDeferredAfter
 		return false
 	case *wire.Answer:
 		s.reads.learn(running.op.Keys, reply)
 		s.pressures.note(running.op, reply, s.env.Now)
 		s.end(running, reply)
-		s.requests.gates.answered(running.request.shelves, reply, s.env.Now)
 	default:
 		s.suspects.remember(running.op.ID, running.losses)
 		detail := "no answer in time; send it again with the same ID"
@@ -212,7 +171,6 @@ func (s *submitter) hear(running *operation, reply wire.Message) bool {
 
 func (s *submitter) end(running *operation, answer *wire.Answer) {
 	op := running.op
-	s.admission.release(op, answer, s.env.Now)
 	s.backlog.remove(op)
 	if op.User != nil && op.Writes > 0 {
 		s.holdings.add(op.Caller, shelf.LeftBehind(op.Keys, &answer.Outcome))
@@ -231,10 +189,10 @@ func (s *submitter) dispatch(r *request, m *wire.OpRequest, trace *wire.Trace) {
 	m.Route.Trace = r.traceTry(trace, s.env)
 	m.ReplyTo = s.requests.replyTo(r)
 	m.ObjectHints = make([]wire.ObjectHint, len(m.Op.Keys))
-	m.BenignRetry = m.BenignRetry || r.benignRetry() || r.sends == 1 && s.admission.latelyRefused(m.Op)
+	m.BenignRetry = r.benignRetry()
 	m.Left = r.deadline - s.env.Now
 	if s.placement.Dispatch(m) {
-		s.node.Route(m)
+		s.node.Launch(m)
 	} else {
 		s.env.Send(s.router.Tree.Hub(s.env.Region), m)
 	}

@@ -31,21 +31,20 @@ type tracker struct {
 	pending map[uint64]*request
 	order   []*request // by ID; includes some that have ended
 	retries retryBudget
-	gates   gates
+	windows windows
 }
 
 // request is something that has been sent and awaits a reply.
 type request struct {
-	id        uint64
-	keys      []object.Key     // the objects that it is for, if any
-	shelves   []object.ShelfID // where the arrows put an operation's objects when it left
-	began     time.Duration    // when its client asked
-	deadline  time.Duration
-	overdueAt time.Duration // when its silence counts against its shelves; 0 if it has, or never will
-	sentAt    time.Duration
-	resendAt  time.Duration
-	sends     int
-	misses    int // sends since the last news of a new leader; earlier ones are put down to the old one
+	id       uint64
+	keys     []object.Key // the objects that it is for, if any
+	place    place
+	began    time.Duration // when its client asked
+	deadline time.Duration
+	sentAt   time.Duration
+	resendAt time.Duration
+	sends    int
+	misses   int // sends since the last news of a new leader; earlier ones are put down to the old one
 	// leaderChanged is set from the news that one of its shelves has lost its leader until it is sent again.
 	leaderChanged bool
 	// stranded is set once it is known to be headed for a stranded shelf.
@@ -62,23 +61,27 @@ type request struct {
 }
 
 func newTracker(e *env.Env, router *locate.Router, firstID uint64) *tracker {
-	return &tracker{env: e, router: router, lastID: firstID, pending: map[uint64]*request{}, retries: retryBudget{allowance: maxRetryBudget}, gates: gates{scale: e.Scale}}
+	return &tracker{env: e, router: router, lastID: firstID, pending: map[uint64]*request{}, retries: retryBudget{allowance: maxRetryBudget}, windows: windows{env: e, router: router}}
 }
 
 // full reports whether no more requests should be started.
-func (t *tracker) full() bool { return len(t.pending) >= maxPending }
+func (t *tracker) full() bool { return t.Pending() >= maxPending }
 
-// tooManyRequests is not Overloaded. That is about the objects, and has the client stay with this proxy.
 func tooManyRequests() *wire.Answer {
-	return Failure(object.Unavailable, "this proxy has too many requests under way")
+	return Failure(object.Overloaded, "this proxy has too many requests under way")
 }
 
 // Pending counts the requests under way.
-func (t *tracker) Pending() int { return len(t.pending) + t.gates.waiting() }
+func (t *tracker) Pending() int { return len(t.pending) + t.windows.waiting }
 
 func (t *tracker) start(keys []object.Key, timeout time.Duration, send func(*request), hear func(wire.Message) bool) *request {
+	return t.startAt(place{}, keys, span{t.env.Now, t.env.Now + timeout}, send, hear)
+}
+
+// startAt is start for a request that has a place in a window.
+func (t *tracker) startAt(p place, keys []object.Key, during span, send func(*request), hear func(wire.Message) bool) *request {
 	t.lastID++
-	r := &request{id: t.lastID, keys: keys, began: t.env.Now, deadline: t.env.Now + timeout, send: send, hear: hear}
+	r := &request{id: t.lastID, keys: keys, place: p, began: during.began, deadline: during.deadline, send: send, hear: hear}
 	t.pending[r.id] = r
 	t.order = append(t.order, r)
 	t.transmit(r)
@@ -92,7 +95,10 @@ func (t *tracker) replyTo(r *request) wire.ReplyTo {
 // route addresses the next try to a key. Every third try ignores the arrows, which may lead to a
 // shelf that is stuck and no longer has the object.
 func (r *request) route(key object.Key) wire.Route {
-	return wire.Route{Key: key, Retry: r.sends > 1, Durable: r.stranded || r.misses%3 == 0 || r.sends%8 == 0}
+	return wire.Route{
+		Key: key, Retry: r.sends > 1, Durable: r.stranded || r.misses%3 == 0 || r.sends%8 == 0,
+		Priority: r.place.claim.Priority, Hot: r.place.window != nil && r.place.hot,
+	}
 }
 
 // traceTry returns the trace for the next try, given that from before the first.
@@ -110,6 +116,11 @@ func (t *tracker) Hear(requestID uint64, reply wire.Message) {
 	} else if r != nil && r.hear(reply) {
 		delete(t.pending, requestID)
 		t.retries.heard(reply)
+		if answer, answered := reply.(*wire.Answer); answered {
+			t.windows.answered(&r.place, answer)
+		} else {
+			t.windows.lose(&r.place)
+		}
 	}
 }
 
@@ -119,13 +130,13 @@ func (t *tracker) tick() {
 	for _, r := range t.order {
 		if t.expired(r) && t.pending[r.id] != nil {
 			delete(t.pending, r.id)
+			t.windows.lose(&r.place)
 			r.hear(nil)
-		} else if r.overdueAt != 0 && t.env.Now >= r.overdueAt {
-			r.overdueAt = 0
-			t.gates.overdue(r.shelves, t.env.Now)
+		} else if t.env.Now-r.place.leftAt >= r.overdueAfter() {
+			t.windows.lose(&r.place)
 		}
 	}
-	t.gates.tick(t.env.Now)
+	t.windows.tick()
 	t.retries.tick(t.env.Now)
 	t.resend()
 }

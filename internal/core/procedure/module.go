@@ -42,6 +42,7 @@ type Module struct {
 	program    *starlark.Program
 	procedures map[string]signature
 	rules      allow.Rules
+	priorities map[string]object.Priority
 
 	mu   sync.Mutex
 	idle []*machine
@@ -67,7 +68,7 @@ func Compile(name, source string) (module *Module, err error) {
 	if err != nil {
 		return nil, errors.New(describe(err))
 	}
-	module = &Module{name: name, program: program, procedures: map[string]signature{}, rules: first.rules.Rules, idle: []*machine{first}}
+	module = &Module{name: name, program: program, procedures: map[string]signature{}, rules: first.rules.Rules, priorities: first.rules.priorities, idle: []*machine{first}}
 	for name, function := range first.procedures {
 		module.procedures[name] = signature{takesContext(function)}
 	}
@@ -133,6 +134,9 @@ func (m *Module) Has(function string) bool {
 	_, has := m.procedures[function]
 	return has
 }
+
+// Priorities has those that the module declares, by procedure. The caller must not change it.
+func (m *Module) Priorities() map[string]object.Priority { return m.priorities }
 
 // Procedures lists the module's procedures, in order.
 func (m *Module) Procedures() []string { return slices.Sorted(maps.Keys(m.procedures)) }

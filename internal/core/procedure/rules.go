@@ -3,6 +3,7 @@ package procedure
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"go.starlark.net/starlark"
@@ -18,17 +19,18 @@ const maxRules = 256
 // can be added, so no call can change what later calls may do.
 type rulebook struct {
 	allow.Rules
-	closed bool
+	priorities map[string]object.Priority // by procedure
+	closed     bool
 }
 
 // declare adds the built-in functions that declare rules to a module's environment.
 func (b *rulebook) declare(names starlark.StringDict) starlark.StringDict {
-	for name, add := range map[string]func(starlark.Tuple, []starlark.Tuple) error{"allow_call": b.allowCall, "allow_read": b.allowRead} {
+	for name, add := range map[string]func(starlark.Tuple, []starlark.Tuple) error{"allow_call": b.allowCall, "allow_read": b.allowRead, "priority": b.priority} {
 		names[name] = starlark.NewBuiltin(name, func(_ *starlark.Thread, _ *starlark.Builtin, args starlark.Tuple, kwargs []starlark.Tuple) (starlark.Value, error) {
 			if b.closed {
 				return nil, fmt.Errorf("%s belongs at a module's top level", name)
 			}
-			if len(b.Calls)+len(b.Reads) >= maxRules || len(args) > maxRules {
+			if len(b.Calls)+len(b.Reads)+len(b.priorities) >= maxRules || len(args) > maxRules {
 				return nil, fmt.Errorf("a module has at most %d rules", maxRules)
 			}
 			return starlark.None, add(args, kwargs)
@@ -151,11 +153,32 @@ func (b *rulebook) allowRead(args starlark.Tuple, kwargs []starlark.Tuple) error
 	return nil
 }
 
+func (b *rulebook) priority(args starlark.Tuple, kwargs []starlark.Tuple) error {
+	var function, name string
+	if err := starlark.UnpackPositionalArgs("priority", args, kwargs, 2, &function, &name); err != nil {
+		return err
+	}
+	priority, known := object.ParsePriority(name)
+	if !known {
+		return fmt.Errorf(`a priority is "high", "normal" or "low", not %.80q`, name)
+	}
+	if b.priorities == nil {
+		b.priorities = map[string]object.Priority{}
+	}
+	b.priorities[function] = priority
+	return nil
+}
+
 // close ends the declarations, and checks them against the module's procedures.
 func (b *rulebook) close(procedures map[string]*starlark.Function) error {
 	b.closed = true
 	if i := slices.IndexFunc(b.Calls, func(c allow.Call) bool { return procedures[c.Function] == nil }); i >= 0 {
 		return fmt.Errorf("allow_call names %.80q, which is not a procedure of this module", b.Calls[i].Function)
+	}
+	for _, function := range slices.Sorted(maps.Keys(b.priorities)) {
+		if procedures[function] == nil {
+			return fmt.Errorf("priority names %.80q, which is not a procedure of this module", function)
+		}
 	}
 	return nil
 }

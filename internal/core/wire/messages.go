@@ -35,6 +35,10 @@ type Route struct {
 	Durable bool
 	// Stranded is set once the sender has been warned of a stranded shelf, for this try.
 	Stranded bool
+	// Priority and Hot decide a request's place in work queues, and Waited is its longest wait in one.
+	Priority object.Priority
+	Hot      bool
+	Waited   time.Duration
 	// Trace is nil unless the client's request is traced.
 	Trace *Trace
 }
@@ -76,8 +80,7 @@ type OpRequest struct {
 	// Host is the shelf chosen to gather the objects, or 0 while it still looks.
 	Host  object.ShelfID
 	Stops uint8
-	// BenignRetry says that the operation is old for a reason other than contention: its
-	// origin has lately refused operations like it, or heard of a lost leader.
+	// BenignRetry says that the request is sent again for a lost leader, and not for contention.
 	BenignRetry bool
 	// Left is about what remains of the origin's timeout. Each proxy on the way takes off the
 	// time in its queues, and the usual time of the hop.
@@ -209,14 +212,8 @@ type Answer struct {
 	Pressure budget.Pressure
 	// Gather and Commit are the holder's waits, for objects and for its replicas.
 	Gather, Commit time.Duration
-	// Credit, unless it is 0, is how many operations a second the origin may send
-	// for the key at position CreditKey.
-	Credit    float32
-	CreditKey uint8
-	// Behind is set if requests from the origin's side wait long in the holder's work queue.
-	Behind bool
-	// Busy, in the answer to a follow-up, is set if the holder has no time to spare.
-	Busy bool
+	// Waited is the request's longest wait in a work queue. Its origin's window follows that.
+	Waited time.Duration
 	// Inviting is set if the holder would have its region's clients come straight to it.
 	Inviting bool
 	// Retry is set if this answers a retry, and not the first attempt.

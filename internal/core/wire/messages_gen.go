@@ -63,8 +63,8 @@ func (z *Age) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, z.RequestID)
 	o, err = z.Outcome.MarshalMsg(o)
 	if err != nil {
@@ -105,10 +105,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Pressure))
 	o = msgp.AppendDuration(o, z.Gather)
 	o = msgp.AppendDuration(o, z.Commit)
-	o = msgp.AppendFloat32(o, z.Credit)
-	o = msgp.AppendUint8(o, z.CreditKey)
-	o = msgp.AppendBool(o, z.Behind)
-	o = msgp.AppendBool(o, z.Busy)
+	o = msgp.AppendDuration(o, z.Waited)
 	o = msgp.AppendBool(o, z.Inviting)
 	o = msgp.AppendBool(o, z.Retry)
 	o = msgp.AppendInt(o, z.Withheld)
@@ -123,8 +120,8 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 17 {
-		err = msgp.ArrayError{Wanted: 17, Got: zb0001}
+	if zb0001 != 14 {
+		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
 		return
 	}
 	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
@@ -218,24 +215,9 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Commit")
 		return
 	}
-	z.Credit, bts, err = msgp.ReadFloat32Bytes(bts)
+	z.Waited, bts, err = msgp.ReadDurationBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Credit")
-		return
-	}
-	z.CreditKey, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CreditKey")
-		return
-	}
-	z.Behind, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Behind")
-		return
-	}
-	z.Busy, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Busy")
+		err = msgp.WrapError(err, "Waited")
 		return
 	}
 	z.Inviting, bts, err = msgp.ReadBoolBytes(bts)
@@ -259,7 +241,7 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Answer) Msgsize() (s int) {
-	s = 3 + msgp.Uint64Size + z.Outcome.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + z.Outcome.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Places {
 		s += z.Places[za0001].Msgsize()
 	}
@@ -269,7 +251,7 @@ func (z *Answer) Msgsize() (s int) {
 	} else {
 		s += z.Trace.Msgsize()
 	}
-	s += z.Holder.Msgsize() + z.Shelf.Msgsize() + msgp.Uint8Size + msgp.DurationSize + msgp.DurationSize + msgp.Float32Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize
+	s += z.Holder.Msgsize() + z.Shelf.Msgsize() + msgp.Uint8Size + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize
 	return
 }
 
@@ -2750,8 +2732,8 @@ func (z *ReplyTo) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -2768,6 +2750,13 @@ func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Retry)
 	o = msgp.AppendBool(o, z.Durable)
 	o = msgp.AppendBool(o, z.Stranded)
+	o, err = z.Priority.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Priority")
+		return
+	}
+	o = msgp.AppendBool(o, z.Hot)
+	o = msgp.AppendDuration(o, z.Waited)
 	if z.Trace == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -2788,8 +2777,8 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	bts, err = z.Key.UnmarshalMsg(bts)
@@ -2832,6 +2821,21 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Stranded")
 		return
 	}
+	bts, err = z.Priority.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Priority")
+		return
+	}
+	z.Hot, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hot")
+		return
+	}
+	z.Waited, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Waited")
+		return
+	}
 	if msgp.IsNil(bts) {
 		bts, err = msgp.ReadNilBytes(bts)
 		if err != nil {
@@ -2854,7 +2858,7 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Route) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + z.Place.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Key.Msgsize() + z.Place.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Priority.Msgsize() + msgp.BoolSize + msgp.DurationSize
 	if z.Trace == nil {
 		s += msgp.NilSize
 	} else {

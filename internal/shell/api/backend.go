@@ -20,8 +20,8 @@ import (
 // after their timeout. Arguments are never changed or reused by the API.
 type Backend interface {
 	Submit(op *object.Operation, timeout time.Duration) node.Answer
-	Read(key object.Key, user object.Caller, timeout time.Duration) node.Answer
-	TracedRead(key object.Key, user object.Caller, timeout time.Duration) node.Answer
+	Read(key object.Key, who node.Reader, timeout time.Duration) node.Answer
+	TracedRead(key object.Key, who node.Reader, timeout time.Duration) node.Answer
 	// Watch returns a refusal, or nil. From then until Unwatch, which does not block, the
 	// keys' states go to Server.Publish.
 	Watch(keys []object.Key) *node.Answer

@@ -132,7 +132,6 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	counter(MetricHandovers, stats.Handovers, "Planned handovers received.")
 	counter("fletch_evicted_connections_total", conns.evicted.Load(), "Connections closed to make room.")
 	counter("fletch_refused_connections_total", conns.turnedAway.Load(), "Connections turned away for want of room.")
-	counter("fletch_shed_total", c.server.turnstile.refusals(), "Operations refused because this proxy's clients sent more than it could start within half a second.")
 	counter("fletch_throttled_total", c.server.throttle.delays(), "Times that a connection waited its turn for work other than an ordinary operation.")
 	counter("fletch_watch_events_total", c.server.streams.events.Load(), "Events sent to watchers.")
 	counter("fletch_watch_stale_total", c.server.streams.stales.Load(), "Times that a watcher was told that a key is stale.")

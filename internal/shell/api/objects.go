@@ -59,14 +59,11 @@ func (s *objectHandlers) get(x *exchange) *problem {
 }
 
 func (s *objectHandlers) read(x *exchange, key object.Key) node.Answer {
-	var user object.Caller
-	if x.identity != nil {
-		user = x.caller()
-	}
+	who := node.Reader{Caller: x.caller(), User: x.identity != nil}
 	if !s.sample(x) {
-		return s.backend.Read(key, user, x.timeout)
+		return s.backend.Read(key, who, x.timeout)
 	}
-	answer := s.backend.TracedRead(key, user, x.timeout)
+	answer := s.backend.TracedRead(key, who, x.timeout)
 	x.keepTrace([]object.Key{key}, &answer)
 	return answer
 }
@@ -222,6 +219,7 @@ func (s *objectHandlers) submit(x *exchange, op *object.Operation, unmet kind) (
 	x.op = op
 	x.readOnly = op.Writes == 0
 	op.Caller = x.caller()
+	op.Priority = x.priority
 	op.Traced = s.sample(x)
 	x.beginOperation()
 	began := time.Now()

@@ -14,6 +14,7 @@ import (
 	"github.com/valyala/fasthttp/fasthttpadaptor"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
 )
 
 //go:embed openapi.yaml
@@ -42,11 +43,11 @@ func (s *Server) newRoutes() []route {
 	m := s.metrics.operationMeter
 	other := s.metrics.other
 	return []route{
-		{"GET", "/v1/objects/{key}", read | user, m("get"), 0, s.inTurn(s.objects.get)},
-		{"POST", "/v1/call/{procedure}", call | user, m("call"), 0, s.inTurn(s.objects.call)},
-		{"POST", "/v1/txn", read | write, m("txn"), 0, s.inTurn(s.objects.txn)},
-		{"PUT", "/v1/objects/{key}", write, m("put"), 0, s.inTurn(s.objects.put)},
-		{"DELETE", "/v1/objects/{key}", write, m("delete"), 0, s.inTurn(s.objects.delete)},
+		{"GET", "/v1/objects/{key}", read | user, m("get"), 0, s.atDoor(object.Low, s.objects.get)},
+		{"POST", "/v1/call/{procedure}", call | user, m("call"), 0, s.atDoor(object.Normal, s.objects.call)},
+		{"POST", "/v1/txn", read | write, m("txn"), 0, s.atDoor(object.Normal, s.objects.txn)},
+		{"PUT", "/v1/objects/{key}", write, m("put"), 0, s.atDoor(object.Normal, s.objects.put)},
+		{"DELETE", "/v1/objects/{key}", write, m("delete"), 0, s.atDoor(object.Normal, s.objects.delete)},
 		{"GET", "/v1/watch", read | user, s.metrics.meter("watch"), questionCost, s.watch},
 		{"GET", "/v1/objects", read, other, reportCost, s.objects.list},
 		{"GET", "/v1/where/{key}", read, other, questionCost, s.objects.where},

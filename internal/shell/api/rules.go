@@ -23,12 +23,15 @@ type ruleIndex struct {
 type ruleSet struct {
 	atlas   *atlas.Atlas
 	modules []declarations // of each of atlas.Modules
+	// priorities has those that the modules declare, by module.function.
+	priorities map[string]object.Priority
 }
 
 // declarations are what the API keeps of a compiled module.
 type declarations struct {
 	allow.Rules
 	procedures []string
+	priorities map[string]object.Priority
 }
 
 func (i *ruleIndex) current() *ruleSet {
@@ -37,9 +40,12 @@ func (i *ruleIndex) current() *ruleSet {
 	}
 	i.compiling.Lock()
 	defer i.compiling.Unlock()
-	earlier, next := i.latest.Load(), &ruleSet{atlas: i.backend.Atlas()}
+	earlier, next := i.latest.Load(), &ruleSet{atlas: i.backend.Atlas(), priorities: map[string]object.Priority{}}
 	for at := range next.atlas.Modules {
 		next.modules = append(next.modules, earlier.declaredBy(&next.atlas.Modules[at]))
+		for function, priority := range next.modules[at].priorities {
+			next.priorities[next.atlas.Modules[at].Name+"."+function] = priority
+		}
 	}
 	i.latest.Store(next)
 	return next
@@ -57,7 +63,7 @@ func (s *ruleSet) declaredBy(module *atlas.Module) declarations {
 	if err != nil { // the API has refused any that does not compile
 		return declarations{}
 	}
-	return declarations{compiled.Rules(), compiled.Procedures()}
+	return declarations{compiled.Rules(), compiled.Procedures(), compiled.Priorities()}
 }
 
 // mayRead asks every module, since keys belong to none.

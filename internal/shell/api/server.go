@@ -120,7 +120,7 @@ type Server struct {
 	uploads     uploads
 	answers     answers
 	throttle    throttle
-	turnstile   turnstile
+	door        door
 	statusCalls singleflight.Group
 	surveyor    surveyor
 	conns       registry
@@ -229,7 +229,7 @@ func (s *Server) Serve(l net.Listener) error {
 // connection. The Backend must keep working until it returns.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.conns.closing.Store(true)
-	s.turnstile.close()
+	s.door.close()
 	s.mu.Lock()
 	for _, l := range s.listeners {
 		_ = l.Close()

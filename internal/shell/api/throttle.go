@@ -9,7 +9,7 @@ import (
 )
 
 // The API shares a processor with the core, and Go looks at the peers' sockets and the
-// disk only when no goroutine has work. An operation waits for the turnstile and the core, which
+// disk only when no goroutine has work. An operation waits for the door and the core, which
 // pace its connection. Nothing paces any other work: handshakes, refusals, health checks, large
 // bodies, bytes that come one at a time. So a connection pays for all that it causes, in
 // estimated processor time. Each operation earns it enough credit for one ordinary

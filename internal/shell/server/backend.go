@@ -35,12 +35,12 @@ func (b backend) Submit(op *object.Operation, timeout time.Duration) node.Answer
 	return answer
 }
 
-func (b backend) Read(key object.Key, user object.Caller, timeout time.Duration) node.Answer {
-	return b.read(timeout, func(done func(node.Answer)) { b.core.Read(key, user, timeout, done) })
+func (b backend) Read(key object.Key, who node.Reader, timeout time.Duration) node.Answer {
+	return b.read(timeout, func(done func(node.Answer)) { b.core.Read(key, who, timeout, done) })
 }
 
-func (b backend) TracedRead(key object.Key, user object.Caller, timeout time.Duration) node.Answer {
-	return b.read(timeout, func(done func(node.Answer)) { b.core.TracedRead(key, user, timeout, done) })
+func (b backend) TracedRead(key object.Key, who node.Reader, timeout time.Duration) node.Answer {
+	return b.read(timeout, func(done func(node.Answer)) { b.core.TracedRead(key, who, timeout, done) })
 }
 
 func (b backend) read(timeout time.Duration, start func(done func(node.Answer))) node.Answer {

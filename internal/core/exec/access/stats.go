@@ -87,7 +87,6 @@ type Use struct {
 	rate                        meter
 	load                        meter // like rate, but of all uses, whoever they are from
 	listedBusy, listedCandidate bool
-	throttle                    *throttle
 	companion                   object.Key
 	votes                       uint8 // for the companion
 }

@@ -275,6 +275,4 @@ func (p *policy) sendViaCourier(r *wire.OpRequest, carried object.Key, to object
 // overdue reports whether a request should carry nothing, and get its objects by wants alone.
 // Wants are served by age, whereas two requests that carry objects toward each other can
 // trade places for ever.
-func (p *policy) overdue(r *wire.OpRequest) bool {
-	return !r.BenignRetry && (r.Route.Retry || p.Elapsed(r.Op.ID.Time(), 2*exec.LongWait))
-}
+func (p *policy) overdue(r *wire.OpRequest) bool { return r.Route.Retry && !r.BenignRetry }

@@ -1,0 +1,236 @@
+// Package admission decides who goes next when there is not room for all, who is refused, and
+// when those should come back. docs/overload.md shows how its parts fit together.
+//
+// A request waits in a Line at two places: at its proxy's door, and for a Window to its holder.
+// It has not left its origin at either, so it can be refused at no cost to anybody else. Nothing
+// that a client writes earns it a place, and none of this can change an answer.
+package admission
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+const (
+	// A priority leaves every spareTurn-th of its turns to the lower ones, so none starves.
+	spareTurn = 8
+	// Refused clients are asked back at one part in returnPart of the pace at which the line moves.
+	// That is about what is to spare once a surge is over. While it lasts, each costs a second refusal.
+	returnPart = 4
+	// LongestAbsence is the furthest ahead that one is asked back. Clients give up after half a minute.
+	LongestAbsence = 20 * time.Second
+)
+
+// Cost is what a request takes, in reads.
+type Cost int32
+
+// The costs of small requests.
+const (
+	ReadCost  Cost = 1
+	WriteCost Cost = 4
+)
+
+// Bytes is what it costs beyond that to carry and parse so many.
+func Bytes(n int) Cost { return Cost(n / 256) }
+
+// Claim is all that decides a request's place.
+type Claim struct {
+	Priority object.Priority
+	Caller   object.Caller
+	// User is set unless the caller is a service. That stands for many, so it gets as much as all users together.
+	User bool
+	Cost Cost
+}
+
+// Waiter is a request in a line.
+type Waiter[T any] struct {
+	Claim
+	Since time.Duration
+	// Deadline is when its client stops waiting.
+	Deadline time.Duration
+	Request  T
+}
+
+// Line is the requests that wait for room: by priority, and within one in fair shares among
+// callers, by what they cost. The zero value is empty.
+type Line[T any] struct {
+	classes [len(object.Priorities)]class[T]
+	length  int
+}
+
+// class is the requests of one priority. It is self-clocked fair queueing: each caller has the
+// time, on a clock that counts cost, at which its next request is due.
+//
+// Invariants:
+//   - byCaller and heap have the same shares, and none is due before clock.
+//   - A share without waiters is a debt, and is dropped when the clock reaches it.
+type class[T any] struct {
+	byCaller map[object.Caller]*share[T]
+	heap     shares[T]
+	clock    float64
+	length   int
+	turns    int
+
+	// lastReturn is when the last client that was refused is to come back.
+	lastReturn time.Duration
+	overflow   int // those that found no time before LongestAbsence
+}
+
+type share[T any] struct {
+	caller  object.Caller
+	due     float64
+	waiters []Waiter[T] // in order of arrival
+	index   int         // in the heap
+}
+
+// Len counts the requests that wait.
+func (l *Line[T]) Len() int { return l.length }
+
+// Add puts a request in line.
+func (l *Line[T]) Add(w Waiter[T]) {
+	c := &l.classes[w.Priority]
+	s := c.shareOf(w.Caller)
+	if len(s.waiters) == 0 {
+		c.charge(s, w.Claim)
+	}
+	s.waiters = append(s.waiters, w)
+	c.length++
+	l.length++
+}
+
+// Charge has a caller pay for what a request turned out to cost beyond its claim, if others are waiting.
+func (l *Line[T]) Charge(extra Claim) {
+	if c := &l.classes[extra.Priority]; c.length > 0 && extra.Cost > 0 {
+		c.charge(c.shareOf(extra.Caller), extra)
+	}
+}
+
+// Next removes the request whose turn it is. The line must not be empty.
+func (l *Line[T]) Next() Waiter[T] {
+	lower := l.length
+	l.length--
+	for i := range l.classes {
+		c := &l.classes[i]
+		lower -= c.length
+		if c.length == 0 {
+			continue
+		}
+		c.turns++
+		if lower == 0 || c.turns%spareTurn != 0 {
+			return c.next()
+		}
+	}
+	panic("the line is empty")
+}
+
+// Refusal is a request that has waited in vain.
+type Refusal[T any] struct {
+	Waiter[T]
+	RetryAfter time.Duration
+}
+
+// Expire removes the requests that have waited too long, and gives each a time to come back. Gap is the
+// time in which the line moves up by one, or 0 if it is stuck, and so has no turns to give.
+//
+// The more have been sent away, the less of its patience a priority has. A short rush is then
+// absorbed, while in a long one nobody keeps a connection only to be refused.
+func (l *Line[T]) Expire(patience, gap, now time.Duration) (refused []Refusal[T]) {
+	for i := range l.classes {
+		c := &l.classes[i]
+		longest := time.Duration(float64(patience) / (1 + max(c.lastReturn-now, 0).Seconds()))
+		for _, s := range c.heap {
+			s.waiters = slices.DeleteFunc(s.waiters, func(w Waiter[T]) bool {
+				late := now >= min(w.Since+longest, w.Deadline)
+				if late {
+					refused = append(refused, Refusal[T]{w, c.askBack(gap, now)})
+					c.length--
+					l.length--
+				}
+				return late
+			})
+		}
+		if c.length == 0 && c.lastReturn <= now {
+			*c = class[T]{}
+		}
+	}
+	return refused
+}
+
+// askBack gives a refused client the turn after the last one's. Were all told "in a second", a
+// backlog would ask again every second, and refusing it would take the time that serving it needs.
+func (c *class[T]) askBack(gap, now time.Duration) (retryAfter time.Duration) {
+	if turn := max(c.lastReturn, now) + returnPart*gap; turn-now < LongestAbsence {
+		c.lastReturn = turn
+		return turn - now
+	}
+	c.overflow++ // the rest are spread over the second half
+	return LongestAbsence - time.Second - time.Duration(c.overflow)*time.Second%(LongestAbsence/2)
+}
+
+func (c *class[T]) shareOf(caller object.Caller) *share[T] {
+	s := c.byCaller[caller]
+	if s == nil {
+		if c.byCaller == nil {
+			c.byCaller = map[object.Caller]*share[T]{}
+		}
+		s = &share[T]{caller: caller, due: c.clock}
+		c.byCaller[caller] = s
+		heap.Push(&c.heap, s)
+	}
+	return s
+}
+
+func (c *class[T]) charge(s *share[T], claim Claim) {
+	weight := 1
+	if !claim.User {
+		weight = len(c.heap)
+	}
+	s.due += float64(claim.Cost) / float64(weight)
+	heap.Fix(&c.heap, s.index)
+}
+
+func (c *class[T]) next() Waiter[T] {
+	for len(c.heap[0].waiters) == 0 {
+		c.dropFirst()
+	}
+	s := c.heap[0]
+	first := s.waiters[0]
+	s.waiters[0] = Waiter[T]{}
+	s.waiters = s.waiters[1:]
+	c.length--
+	c.clock = s.due
+	if len(s.waiters) > 0 {
+		c.charge(s, s.waiters[0].Claim)
+	} else {
+		c.dropFirst()
+	}
+	return first
+}
+
+func (c *class[T]) dropFirst() { delete(c.byCaller, heap.Pop(&c.heap).(*share[T]).caller) }
+
+// shares implements heap.Interface.
+type shares[T any] []*share[T]
+
+func (h shares[T]) Len() int           { return len(h) }
+func (h shares[T]) Less(i, j int) bool { return h[i].due < h[j].due }
+
+func (h shares[T]) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].index = i
+	h[j].index = j
+}
+
+func (h *shares[T]) Push(s any) {
+	s.(*share[T]).index = len(*h)
+	*h = append(*h, s.(*share[T]))
+}
+
+func (h *shares[T]) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	return last
+}

@@ -1,0 +1,161 @@
+package api
+
+import (
+	"bytes"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/admission"
+	"github.com/halden-market/fletch/internal/core/object"
+	systemclock "github.com/halden-market/fletch/internal/shell/clock"
+)
+
+const (
+	// PerPoll is how many operations may start between two polls: a few milliseconds' worth.
+	PerPoll = 32
+	// DoorPatience is how long one may wait at the door. It leaves time for an answer before its client sends a copy.
+	DoorPatience = admission.Patience / 2
+	// paceMemory is about how many polls their length is averaged over.
+	paceMemory = 8
+)
+
+// door admits as much new work as the proxy has time for, without being told how much that is.
+//
+// Go's poller serves all files in the order in which they became ready. An alarm that is due at once goes to
+// the back of that line. When it rings, the peers, the disk and the answers have all had their turn, and a
+// few more operations may start. So work that is under way always comes first, and new work gets
+// exactly the time that is left, also on a machine that is shared. Nothing is cut back to reach a target,
+// so a proxy at which anybody waits is never idle.
+//
+// Invariant: the alarm is set while started is at least half of PerPoll, and so while anyone waits.
+type door struct {
+	mu      sync.Mutex
+	started int // since the alarm last rang
+	line    admission.Line[chan<- verdict]
+	alarm   interface {
+		After(time.Duration)
+		Close()
+	}
+	setAt  time.Duration // when the alarm last was
+	poll   time.Duration // how long it has lately taken to ring
+	closed bool
+
+	refused [len(object.Priorities)]uint64
+}
+
+// verdict is what becomes of a request at the door.
+type verdict struct {
+	refused    bool
+	retryAfter time.Duration
+}
+
+// atDoor makes a handler's requests pass the door. Usual is their priority, unless a module or the caller says otherwise.
+func (s *Server) atDoor(usual object.Priority, handle handler) handler {
+	return func(x *exchange) *problem {
+		if p := x.parsePriority(); p != nil {
+			return p
+		}
+		claim := admission.Claim{Priority: max(s.priorityOf(x, usual), x.priority), Caller: x.caller(), User: x.identity != nil, Cost: admission.ReadCost}
+		if !x.IsGet() {
+			claim.Cost = admission.WriteCost + admission.Bytes(max(x.Request.Header.ContentLength(), 0))
+		}
+		if v := s.door.pass(claim); v.refused {
+			x.conn.socket.credit = operationCredit // it has been paced like an operation
+			p := overloaded.because("this proxy has more requests than it can take")
+			p.retryAfter = v.retryAfter
+			return p
+		}
+		return handle(x)
+	}
+}
+
+// priorityOf is the declared priority of the procedure that a request calls, or else the usual.
+func (s *Server) priorityOf(x *exchange, usual object.Priority) object.Priority {
+	if declared, is := s.rules.current().priorities[string(x.param)]; is && bytes.HasPrefix(x.URI().PathOriginal(), []byte("/v1/call/")) {
+		return declared
+	}
+	return usual
+}
+
+func (x *exchange) parsePriority() *problem {
+	text := x.header("Fletch-Priority")
+	if len(text) == 0 {
+		return nil
+	}
+	priority, known := object.ParsePriority(string(text))
+	if !known {
+		return invalid.because("Fletch-Priority is high, normal or low, not %.40q", text)
+	}
+	x.priority = priority
+	return nil
+}
+
+// pass returns when it is a request's turn, or that has not come in time.
+func (d *door) pass(claim admission.Claim) verdict {
+	d.mu.Lock()
+	if d.closed || d.started < PerPoll {
+		d.start()
+		d.mu.Unlock()
+		return verdict{}
+	}
+	told := make(chan verdict, 1)
+	d.line.Add(admission.Waiter[chan<- verdict]{Claim: claim, Since: systemclock.Mono(), Deadline: math.MaxInt64, Request: told})
+	d.mu.Unlock()
+	return <-told
+}
+
+func (d *door) start() {
+	d.started++
+	if d.started != PerPoll/2 || d.closed {
+		return
+	}
+	if d.alarm == nil {
+		alarm, err := systemclock.NewAlarm()
+		if err != nil { // no file is to be had just now
+			d.started = 0
+			return
+		}
+		d.alarm = alarm
+		go alarm.Run(func() { d.polled(systemclock.Mono()) })
+	}
+	d.setAt = systemclock.Mono()
+	d.alarm.After(0)
+}
+
+func (d *door) polled(now time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.poll += (now - d.setAt - d.poll) / paceMemory
+	d.started = 0
+	d.admit()
+	for _, late := range d.line.Expire(DoorPatience, d.poll/PerPoll, now) {
+		d.refused[late.Priority]++
+		late.Request <- verdict{refused: true, retryAfter: late.RetryAfter}
+	}
+}
+
+func (d *door) admit() {
+	for d.line.Len() > 0 && (d.closed || d.started < PerPoll) {
+		d.line.Next().Request <- verdict{}
+		d.start()
+	}
+}
+
+// close lets everyone through from now on.
+func (d *door) close() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.alarm != nil && !d.closed {
+		d.alarm.Close()
+	}
+	d.closed = true
+	d.admit()
+}
+
+// refusals counts the operations whose turn did not come in time, by priority.
+func (d *door) refusals() [len(object.Priorities)]uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.refused
+}
