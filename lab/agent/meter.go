@@ -94,7 +94,7 @@ func (m *meter) count(pid int, metrics string) {
 	for name, total := range map[string]*float64{
 		api.MetricJWTChecks: &m.cost.JWTChecks,
 		api.MetricWANBytes:  &m.cost.WANBytes, api.MetricMoves: &m.cost.Moves, api.MetricVisits: &m.cost.Visits,
-		api.MetricMigrations: &m.cost.Migrations, api.MetricElections: &m.cost.Elections,
+		api.MetricMigrations: &m.cost.Migrations, api.MetricElections: &m.cost.Elections, api.MetricHandovers: &m.cost.Handovers,
 	} {
 		if now := sumOf(metrics, name); now > m.counters[name] {
 			*total += now - m.counters[name]

@@ -214,11 +214,11 @@ func Stall(samples []Sample, at time.Duration) Figure {
 
 // Cost is what one proxy used and did during a phase.
 type Cost struct {
-	Proxy                                          string
-	CPU                                            time.Duration
-	PeakRSS, Disk                                  int64 // bytes
-	WANBytes, Moves, Visits, Migrations, Elections float64
-	JWTChecks                                      float64
+	Proxy                                                     string
+	CPU                                                       time.Duration
+	PeakRSS, Disk                                             int64 // bytes
+	WANBytes, Moves, Visits, Migrations, Elections, Handovers float64
+	JWTChecks                                                 float64
 	// Stolen is the share of the time wanted by the proxy's machine that its host gave to others.
 	Stolen float64
 }
@@ -234,6 +234,7 @@ func (p *Phase) Charge(costs []Cost) {
 		sum.Visits += c.Visits
 		sum.Migrations += c.Migrations
 		sum.Elections += c.Elections
+		sum.Handovers += c.Handovers
 	}
 	answered := float64(p.AnsweredPerS) * p.Seconds
 	p.CPUUsPerOp = Figure(ratio(float64(sum.CPU.Microseconds()), answered))
@@ -241,7 +242,7 @@ func (p *Phase) Charge(costs []Cost) {
 	p.WANBytesPerOp = Figure(ratio(sum.WANBytes, answered))
 	p.JWTChecksPerS = Figure(sum.JWTChecks / p.Seconds)
 	p.MovesPerS, p.VisitsPerS = Figure(sum.Moves/p.Seconds), Figure(sum.Visits/p.Seconds)
-	p.Migrations, p.Elections = int(sum.Migrations), int(sum.Elections)
+	p.Migrations, p.Elections, p.Handovers = int(sum.Migrations), int(sum.Elections), int(sum.Handovers)
 
 	ran := slices.DeleteFunc(slices.Clone(costs), func(c Cost) bool { return c.PeakRSS == 0 })
 	p.ProxyCores = spread(ran, func(c Cost) float64 { return c.CPU.Seconds() / p.Seconds })

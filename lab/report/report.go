@@ -167,10 +167,12 @@ type Phase struct {
 	VisitsPerS    Figure `json:"visits_per_s"`
 	Migrations    int    `json:"migrations"`
 	Elections     int    `json:"elections"`
-	ProxyCores    Spread `json:"proxy_cores"`
-	ProxyRSSMB    Spread `json:"proxy_rss_mb"`
-	ProxyDiskMB   Spread `json:"proxy_disk_mb"`
-	StolenShare   Spread `json:"stolen_share,omitzero"`
+	// Handovers counts the shelves that a leader gave up of its own accord.
+	Handovers   int    `json:"handovers,omitempty"`
+	ProxyCores  Spread `json:"proxy_cores"`
+	ProxyRSSMB  Spread `json:"proxy_rss_mb"`
+	ProxyDiskMB Spread `json:"proxy_disk_mb"`
+	StolenShare Spread `json:"stolen_share,omitzero"`
 
 	// These three are of all classes of checkout together.
 	CheckoutP50Ms Figure           `json:"checkout_p50_ms"`

@@ -61,8 +61,8 @@ func (p *Phase) String() string {
 		fmt.Sprintf("  all checkouts: p50 %v ms, p99 %v ms, max %v ms\n", p.CheckoutP50Ms, p.CheckoutP99Ms, p.CheckoutMaxMs) +
 		fmt.Sprintf("  the longest attempt: %v ms; %d operations had one of over %v\n", p.LongestAttemptMs, p.LongAttempts, LongAttempt) +
 		table(rows) + p.errorsLine() + p.Watch.line() +
-		fmt.Sprintf("  an operation: %v µs of CPU, %.0f wide-area bytes; %.0f moves/s, %.0f visits/s, %d migrations, %d elections\n",
-			p.CPUUsPerOp, p.WANBytesPerOp, p.MovesPerS, p.VisitsPerS, p.Migrations, p.Elections) +
+		fmt.Sprintf("  an operation: %v µs of CPU, %.0f wide-area bytes; %.0f moves/s, %.0f visits/s, %d migrations, %d elections, %d handovers\n",
+			p.CPUUsPerOp, p.WANBytesPerOp, p.MovesPerS, p.VisitsPerS, p.Migrations, p.Elections, p.Handovers) +
 		fmt.Sprintf("  a proxy: %.2f cores (%s %.2f), %.0f MiB (%s %.0f); the generator was late by %.2f ms at p99, %.2f at most\n",
 			p.ProxyCores.Median, p.ProxyCores.Busiest, p.ProxyCores.Max,
 			p.ProxyRSSMB.Median, p.ProxyRSSMB.Busiest, p.ProxyRSSMB.Max, p.Lateness.P99, p.Lateness.Max) + p.stolenLine()

@@ -309,7 +309,7 @@ func (c *cluster) readCosts() {
 		u := &n.usage
 		cost := report.Cost{
 			Proxy: n.name, CPU: u.cpu(), WANBytes: float64(u.wanBytes),
-			Moves: float64(u.moves), Visits: float64(u.visits), Migrations: float64(u.migrations), Elections: float64(u.elections),
+			Moves: float64(u.moves), Visits: float64(u.visits), Migrations: float64(u.migrations), Elections: float64(u.elections), Handovers: float64(u.handovers),
 		}
 		if n.process != nil {
 			cost.PeakRSS = int64(n.process.stats.Memory)
@@ -329,6 +329,7 @@ func costsBetween(before, after []report.Cost) []report.Cost {
 		c.Visits -= was.Visits
 		c.Migrations -= was.Migrations
 		c.Elections -= was.Elections
+		c.Handovers -= was.Handovers
 		c.PeakRSS = max(c.PeakRSS, was.PeakRSS)
 	}
 	return costs
