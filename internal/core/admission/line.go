@@ -89,6 +89,14 @@ type share[T any] struct {
 // Len counts the requests that wait.
 func (l *Line[T]) Len() int { return l.length }
 
+// Highest is the highest priority that waits. The line must not be empty.
+func (l *Line[T]) Highest() (p object.Priority) {
+	for l.classes[p].length == 0 {
+		p++
+	}
+	return p
+}
+
 // Add puts a request in line.
 func (l *Line[T]) Add(w Waiter[T]) {
 	c := &l.classes[w.Priority]
@@ -135,12 +143,13 @@ type Refusal[T any] struct {
 // Expire removes the requests that have waited too long, and gives each a time to come back. Gap is the
 // time in which the line moves up by one, or 0 if it is stuck, and so has no turns to give.
 //
-// The more have been sent away, the less of its patience a priority has. A short rush is then
-// absorbed, while in a long one nobody keeps a connection only to be refused.
+// The longer until those who were sent away are back, the less of its patience a priority has. So a short rush
+// is absorbed. In a long one nobody waits until her client sends a copy, or keeps a connection only to be refused.
 func (l *Line[T]) Expire(patience, gap, now time.Duration) (refused []Refusal[T]) {
 	for i := range l.classes {
 		c := &l.classes[i]
-		longest := time.Duration(float64(patience) / (1 + max(c.lastReturn-now, 0).Seconds()))
+		away := max(c.lastReturn+time.Second-now, 0) // Retry-After is rounded up
+		longest := time.Duration(float64(patience) / (1 + away.Seconds()))
 		for _, s := range c.heap {
 			s.waiters = slices.DeleteFunc(s.waiters, func(w Waiter[T]) bool {
 				late := now >= min(w.Since+longest, w.Deadline)
@@ -152,7 +161,7 @@ func (l *Line[T]) Expire(patience, gap, now time.Duration) (refused []Refusal[T]
 				return late
 			})
 		}
-		if c.length == 0 && c.lastReturn <= now {
+		if c.length == 0 && away == 0 {
 			*c = class[T]{}
 		}
 	}
@@ -162,6 +171,9 @@ func (l *Line[T]) Expire(patience, gap, now time.Duration) (refused []Refusal[T]
 // askBack gives a refused client the turn after the last one's. Were all told "in a second", a
 // backlog would ask again every second, and refusing it would take the time that serving it needs.
 func (c *class[T]) askBack(gap, now time.Duration) (retryAfter time.Duration) {
+	if gap == 0 {
+		return 0
+	}
 	if turn := max(c.lastReturn, now) + returnPart*gap; turn-now < LongestAbsence {
 		c.lastReturn = turn
 		return turn - now

@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
 
 const (
 	// Target is how long a request should wait in the queue of a holder that is full. It keeps the
@@ -10,36 +14,45 @@ const (
 	Patience = 850 * time.Millisecond
 	// FirstSize is that of a window that has had no need to be larger.
 	FirstSize = 16
-	// spare is how much a window grows in a round trip whatever the wait. It is the same for all, and
-	// each shrinks by its own size, so they come to carry equal rates.
-	spare = 0.5
+	// longestTrip is about the longest time in which an origin learns what a full holder makes of a change.
+	longestTrip = 600 * time.Millisecond
+	// fullFor is how long a holder is taken to be full after it last was.
+	fullFor = 4 * longestTrip
+	// spare is how much a window grows in the longest round trip, whatever the wait.
+	spare = 2
 	// deepestCut is the most that one request takes off a window. It halves in a round trip.
 	deepestCut = 0.5
-	// tripMemory is about how many answers a round trip is averaged over.
-	tripMemory = 8
+	// memory is about how many answers a round trip is averaged over, and how many ticks unused room lasts.
+	memory = 8
 )
 
 // Window is how many requests an origin may have under way to one holder. It is always in force, so a
-// holder's queue is bounded by the sum of the windows, whatever clients offer.
+// holder's queue is bounded by the sum of the windows, whatever clients offer. High priority may
+// overdraw it to twice its size, and so takes room from the lower ones of all origins.
 //
-// Its one signal is how long each request waited in that queue. Below Target it grows, and with no wait at
-// all it doubles in a round trip. Above, it shrinks by the part of the round trip that was too much, as in FAST
-// TCP. It settles because the windows of all origins then shrink by just the excess in the queue.
+// Its one signal is how long each request waited in that queue. Until that has passed Target, a window
+// in use doubles in a round trip. From then on it changes by the difference from Target, as a part of
+// longestTrip, in each longestTrip. That is no more than fills or drains the queue, so it settles, as in FAST TCP.
+// Near origins are held to the same pace as far ones, so that neither gains from the ups and downs, and all
+// add the same spare rate, which evens their rates out.
+//
 // It cannot cut to no purpose, since a holder with a queue is never idle.
 type Window struct {
 	size     float64
 	first    float64
 	underWay int
 	trip     time.Duration
-	wait     time.Duration // of the last answer
 	heardAt  time.Duration
+	fullAt   time.Duration // when a wait last passed Target
 }
 
 // NewWindow returns a window that starts with some size.
 func NewWindow(first int) Window { return Window{size: float64(first), first: float64(first)} }
 
-// HasRoom reports whether another request may leave.
-func (w *Window) HasRoom() bool { return float64(w.underWay) < w.size }
+// HasRoom reports whether another request of some priority may leave.
+func (w *Window) HasRoom(priority object.Priority) bool {
+	return w.Use() < 1 || priority == object.High && w.Use() < 2
+}
 
 // Use is the part of the window that is taken.
 func (w *Window) Use() float64 { return float64(w.underWay) / w.size }
@@ -50,14 +63,14 @@ func (w *Window) Enter() { w.underWay++ }
 // Answered takes a request's round trip, and the part of it in a holder's queue.
 func (w *Window) Answered(trip, wait, now time.Duration) {
 	w.Heard(trip, wait, now)
-	if room := float64(Target-wait) / float64(Target); room < 0 {
-		w.size = min(w.size, float64(w.underWay+1)) // room that is not in use must not delay the cut
-		w.size -= min(float64(wait-Target)/float64(max(w.trip, wait)), deepestCut)
-	} else if w.size < w.needed() {
-		w.size += room * room
+	pace := min(float64(w.trip)/float64(longestTrip), 1)
+	change := 1 - float64(wait)/float64(Target)
+	if w.full(now) {
+		change = pace * (float64(Target-wait)/float64(longestTrip) + spare*pace/w.size)
 	}
-	w.size = max(w.size, 1)
-	w.size += spare / w.size
+	if change < 0 || w.size < w.first+2*float64(w.underWay) {
+		w.size = max(w.size+max(change, -deepestCut), 1)
+	}
 	w.underWay--
 }
 
@@ -66,10 +79,14 @@ func (w *Window) Heard(trip, wait, now time.Duration) {
 	if w.heardAt == 0 {
 		w.trip = min(trip, Target)
 	}
-	w.trip += (min(trip, time.Second) - w.trip) / tripMemory
-	w.wait = wait
+	w.trip += (min(trip, time.Second) - w.trip) / memory
 	w.heardAt = now
+	if wait > Target {
+		w.fullAt = now
+	}
 }
+
+func (w *Window) full(now time.Duration) bool { return w.fullAt != 0 && now-w.fullAt < fullFor }
 
 // Lost frees the place of a request that is overdue. A holder that is silent so gets ever fewer.
 func (w *Window) Lost() {
@@ -78,9 +95,13 @@ func (w *Window) Lost() {
 }
 
 // Tick takes back some of the room that is not in use, since nothing shows that the holder still has it.
-func (w *Window) Tick() { w.size -= max(w.size-w.needed(), 0) / tripMemory }
-
-func (w *Window) needed() float64 { return w.first + 2*float64(w.underWay) }
+func (w *Window) Tick(now time.Duration) {
+	needed := w.first + float64(w.underWay)
+	if !w.full(now) {
+		needed += float64(w.underWay)
+	}
+	w.size -= max(w.size-needed, 0) / memory
+}
 
 // Trip is how long an answer usually takes.
 func (w *Window) Trip() time.Duration { return w.trip }
@@ -88,15 +109,10 @@ func (w *Window) Trip() time.Duration { return w.trip }
 // Silent reports whether the holder has not answered for as long as anybody waits.
 func (w *Window) Silent(now time.Duration) bool { return now-w.heardAt >= Patience-Target }
 
-// Pace tells a line how long its requests may wait for this window, and how soon it moves up by one.
-// Behind a full holder they are refused while that still spares their clients a copy.
-func (w *Window) Pace(now time.Duration) (patience, gap time.Duration) {
-	switch gap := time.Duration(float64(w.trip) / w.size); {
-	case w.Silent(now):
-		return Patience, 0
-	case w.wait > Target/2:
-		return max(Patience-w.trip, Target), gap
-	default:
-		return Patience, gap
+// Gap is the time in which a line for this window moves up by one, or 0 if it is stuck.
+func (w *Window) Gap(now time.Duration) time.Duration {
+	if w.Silent(now) {
+		return 0
 	}
+	return w.trip / time.Duration(max(w.underWay, 1))
 }

@@ -79,7 +79,7 @@ func (ws *windows) choose(keys []object.Key) (chosen *window) {
 
 // apply lets a request through a window, now or in its turn.
 func (ws *windows) apply(w *window, claim admission.Claim, during span, a applicant) {
-	if w.HasRoom() && (w.line == nil || w.line.Len() == 0) {
+	if w.HasRoom(claim.Priority) && (w.line == nil || w.line.Len() == 0) {
 		ws.admit(w, claim, a)
 		return
 	}
@@ -97,7 +97,7 @@ func (ws *windows) admit(w *window, claim admission.Claim, a applicant) {
 }
 
 func (ws *windows) moveUp(w *window) {
-	for w.line != nil && w.line.Len() > 0 && w.HasRoom() {
+	for w.line != nil && w.line.Len() > 0 && w.HasRoom(w.line.Highest()) {
 		next := w.line.Next()
 		ws.waiting--
 		ws.admit(w, next.Claim, next.Request)
@@ -136,12 +136,11 @@ func (ws *windows) lose(p *place) {
 // tick refuses those who have waited too long, and fills the places that were lost.
 func (ws *windows) tick() {
 	for _, w := range ws.all {
-		w.Tick()
+		w.Tick(ws.env.Now)
 		if w.line == nil {
 			continue
 		}
-		patience, gap := w.Pace(ws.env.Now)
-		for _, late := range w.line.Expire(patience, gap, ws.env.Now) {
+		for _, late := range w.line.Expire(admission.Patience, w.Gap(ws.env.Now), ws.env.Now) {
 			ws.waiting--
 			late.Request(place{}, ws.refusal(w, late))
 		}
