@@ -18,8 +18,8 @@ const (
 	// A priority leaves every spareTurn-th of its turns to the lower ones, so none starves.
 	spareTurn = 8
 	// Refused clients are asked back at one part in returnPart of the pace at which the line moves.
-	// That is about what is to spare once a surge is over. While it lasts, each costs a second refusal.
-	returnPart = 4
+	// That leaves some slack once a surge is over. While it lasts, each costs a second refusal.
+	returnPart = 8
 	// LongestAbsence is the furthest ahead that one is asked back. Clients give up after half a minute.
 	LongestAbsence = 20 * time.Second
 )
@@ -142,14 +142,10 @@ type Refusal[T any] struct {
 
 // Expire removes the requests that have waited too long, and gives each a time to come back. Gap is the
 // time in which the line moves up by one, or 0 if it is stuck, and so has no turns to give.
-//
-// The longer until those who were sent away are back, the less of its patience a priority has. So a short rush
-// is absorbed. In a long one nobody waits until her client sends a copy, or keeps a connection only to be refused.
 func (l *Line[T]) Expire(patience, gap, now time.Duration) (refused []Refusal[T]) {
 	for i := range l.classes {
 		c := &l.classes[i]
-		away := max(c.lastReturn+time.Second-now, 0) // Retry-After is rounded up
-		longest := time.Duration(float64(patience) / (1 + away.Seconds()))
+		longest := c.longestWait(patience, now)
 		for _, s := range c.heap {
 			s.waiters = slices.DeleteFunc(s.waiters, func(w Waiter[T]) bool {
 				late := now >= min(w.Since+longest, w.Deadline)
@@ -161,11 +157,29 @@ func (l *Line[T]) Expire(patience, gap, now time.Duration) (refused []Refusal[T]
 				return late
 			})
 		}
-		if c.length == 0 && away == 0 {
+		if c.length == 0 && longest == patience {
 			*c = class[T]{}
 		}
 	}
 	return refused
+}
+
+// TurnsAway refuses a request without a wait, if others are being refused and its own caller's
+// earlier requests alone would keep it too long. An answer that comes at once saves a packet.
+func (l *Line[T]) TurnsAway(claim Claim, patience, gap, now time.Duration) (retryAfter time.Duration, refused bool) {
+	c := &l.classes[claim.Priority]
+	s, longest := c.byCaller[claim.Caller], c.longestWait(patience, now)
+	if s == nil || longest == patience || time.Duration(len(s.waiters))*gap <= longest {
+		return 0, false
+	}
+	return c.askBack(gap, now), true
+}
+
+// longestWait is the less of some patience, the longer it is until those who were sent away are back. So a short
+// rush is absorbed. In a long one nobody waits until her client sends a copy, or keeps a connection only to be refused.
+func (c *class[T]) longestWait(patience, now time.Duration) time.Duration {
+	away := max(c.lastReturn+time.Second-now, 0) // Retry-After is rounded up
+	return time.Duration(float64(patience) / (1 + away.Seconds()))
 }
 
 // askBack gives a refused client the turn after the last one's. Were all told "in a second", a

@@ -86,6 +86,10 @@ func (ws *windows) apply(w *window, claim admission.Claim, during span, a applic
 	if w.line == nil {
 		w.line = new(admission.Line[applicant])
 	}
+	if retryAfter, refused := w.line.TurnsAway(claim, admission.Patience, w.Gap(ws.env.Now), ws.env.Now); refused {
+		a(place{}, ws.refusal(w, claim.Priority, retryAfter))
+		return
+	}
 	w.line.Add(admission.Waiter[applicant]{Claim: claim, Since: during.began, Deadline: during.deadline, Request: a})
 	ws.waiting++
 	ws.moveUp(w)
@@ -142,14 +146,14 @@ func (ws *windows) tick() {
 		}
 		for _, late := range w.line.Expire(admission.Patience, w.Gap(ws.env.Now), ws.env.Now) {
 			ws.waiting--
-			late.Request(place{}, ws.refusal(w, late))
+			late.Request(place{}, ws.refusal(w, late.Priority, late.RetryAfter))
 		}
 		ws.moveUp(w)
 	}
 }
 
 // refusal has the client stay if the holder is full. If that is silent, another proxy may yet reach it.
-func (ws *windows) refusal(w *window, late admission.Refusal[applicant]) (refusal *wire.Answer) {
+func (ws *windows) refusal(w *window, priority object.Priority, retryAfter time.Duration) (refusal *wire.Answer) {
 	switch {
 	case ws.router.Outages.Stranded(w.shelf):
 		refusal = strandedRefusal()
@@ -157,9 +161,9 @@ func (ws *windows) refusal(w *window, late admission.Refusal[applicant]) (refusa
 		refusal = Failure(object.Unavailable, "the holder of an object does not answer")
 		refusal.RetryAtOnce = true
 	default:
-		ws.Refused[late.Priority]++
+		ws.Refused[priority]++
 		refusal = Failure(object.Overloaded, "the holder of an object has more operations than it can take")
-		refusal.RetryAfter = late.RetryAfter
+		refusal.RetryAfter = retryAfter
 	}
 	return refusal
 }

@@ -12,8 +12,12 @@ import (
 )
 
 const (
-	// PerPoll is how many operations may start between two polls: a few milliseconds' worth.
-	PerPoll = 32
+	// PerPoll is the most operations that may start between two polls, and fewestPerPoll the least.
+	PerPoll       = 64
+	fewestPerPoll = 4
+	// longestPoll is how long the polls of a full proxy should take. A checkout waits for about ten of them,
+	// at several proxies. Shorter ones would make smaller batches, and so cost more for each operation.
+	longestPoll = admission.Target / 4
 	// DoorPatience is how long one may wait at the door. It leaves time for an answer before its client sends a copy.
 	DoorPatience = admission.Patience / 2
 	// paceMemory is about how many polls their length is averaged over.
@@ -25,13 +29,18 @@ const (
 // Go's poller serves all files in the order in which they became ready. An alarm that is due at once goes to
 // the back of that line. When it rings, the peers, the disk and the answers have all had their turn, and a
 // few more operations may start. So work that is under way always comes first, and new work gets
-// exactly the time that is left, also on a machine that is shared. Nothing is cut back to reach a target,
-// so a proxy at which anybody waits is never idle.
+// exactly the time that is left, also on a machine that is shared.
 //
-// Invariant: the alarm is set while started is at least half of PerPoll, and so while anyone waits.
+// How many may start decides only how long a poll takes, and follows that. It cannot cut to no purpose: with
+// fewer the polls come sooner, and a proxy at which anybody waits is never idle. High priority is not held
+// to it, so a proxy's own shoppers can still buy while its time goes to the work of others.
+//
+// Invariant: the alarm is set while started is at least half of quota, and so while anyone waits.
 type door struct {
 	mu      sync.Mutex
-	started int // since the alarm last rang
+	started int     // since the alarm last rang
+	held    float64 // how much of PerPoll is withheld
+	armed   bool
 	line    admission.Line[chan<- verdict]
 	alarm   interface {
 		After(time.Duration)
@@ -94,20 +103,35 @@ func (x *exchange) parsePriority() *problem {
 // pass returns when it is a request's turn, or that has not come in time.
 func (d *door) pass(claim admission.Claim) verdict {
 	d.mu.Lock()
-	if d.closed || d.started < PerPoll {
+	if d.hasRoom(claim.Priority) {
 		d.start()
 		d.mu.Unlock()
 		return verdict{}
 	}
+	now := systemclock.Mono()
+	if retryAfter, refused := d.line.TurnsAway(claim, DoorPatience, d.gap(), now); refused {
+		d.refused[claim.Priority]++
+		d.mu.Unlock()
+		return verdict{refused: true, retryAfter: retryAfter}
+	}
 	told := make(chan verdict, 1)
-	d.line.Add(admission.Waiter[chan<- verdict]{Claim: claim, Since: systemclock.Mono(), Deadline: math.MaxInt64, Request: told})
+	d.line.Add(admission.Waiter[chan<- verdict]{Claim: claim, Since: now, Deadline: math.MaxInt64, Request: told})
 	d.mu.Unlock()
 	return <-told
 }
 
+func (d *door) quota() float64 { return PerPoll - d.held }
+
+func (d *door) hasRoom(priority object.Priority) bool {
+	return d.closed || float64(d.started) < d.quota() || priority == object.High && d.started < PerPoll
+}
+
+// gap is the time in which the line moves up by one.
+func (d *door) gap() time.Duration { return time.Duration(float64(d.poll) / d.quota()) }
+
 func (d *door) start() {
 	d.started++
-	if d.started != PerPoll/2 || d.closed {
+	if float64(d.started) < d.quota()/2 || d.armed || d.closed {
 		return
 	}
 	if d.alarm == nil {
@@ -119,6 +143,7 @@ func (d *door) start() {
 		d.alarm = alarm
 		go alarm.Run(func() { d.polled(systemclock.Mono()) })
 	}
+	d.armed = true
 	d.setAt = systemclock.Mono()
 	d.alarm.After(0)
 }
@@ -126,17 +151,21 @@ func (d *door) start() {
 func (d *door) polled(now time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.poll += (now - d.setAt - d.poll) / paceMemory
+	took := now - d.setAt
+	d.poll += (took - d.poll) / paceMemory
+	change := max(1-float64(took)/float64(longestPoll), -1) / paceMemory
+	d.held = PerPoll - min(max(d.quota()*(1+change), fewestPerPoll), PerPoll)
 	d.started = 0
+	d.armed = false
 	d.admit()
-	for _, late := range d.line.Expire(DoorPatience, d.poll/PerPoll, now) {
+	for _, late := range d.line.Expire(DoorPatience, d.gap(), now) {
 		d.refused[late.Priority]++
 		late.Request <- verdict{refused: true, retryAfter: late.RetryAfter}
 	}
 }
 
 func (d *door) admit() {
-	for d.line.Len() > 0 && (d.closed || d.started < PerPoll) {
+	for d.line.Len() > 0 && d.hasRoom(d.line.Highest()) {
 		d.line.Next().Request <- verdict{}
 		d.start()
 	}
