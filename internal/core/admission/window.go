@@ -16,8 +16,10 @@ const (
 	FirstSize = 16
 	// longestTrip is about the longest time in which an origin learns what a full holder makes of a change.
 	longestTrip = 600 * time.Millisecond
-	// fullFor is how long a holder is taken to be full after it last was.
-	fullFor = 4 * longestTrip
+	// FullFor is how long a holder is taken to be full after it last was.
+	FullFor = 4 * longestTrip
+	// quickestRise is the part by which a window grows in that time, behind a full holder whose queue has run dry.
+	quickestRise = 0.4
 	// spare is how much a window grows in the longest round trip, whatever the wait.
 	spare = 2
 	// deepestCut is the most that one request takes off a window. It halves in a round trip.
@@ -31,8 +33,9 @@ const (
 // overdraw it to twice its size, and so takes room from the lower ones of all origins.
 //
 // Its one signal is how long each request waited in that queue. Until that has passed Target, a window
-// in use doubles in a round trip. From then on it changes by the difference from Target, as a part of
-// longestTrip, in each longestTrip. That is no more than fills or drains the queue, so it settles, as in FAST TCP.
+// in use doubles in a round trip. From then on it shrinks by the excess over Target, as a part of
+// longestTrip, in each longestTrip. That is no more than drains the queue, so it settles, as in FAST TCP. It grows
+// somewhat faster, since a holder's pauses make long waits now and then that say nothing of its capacity.
 // Near origins are held to the same pace as far ones, so that neither gains from the ups and downs, and all
 // add the same spare rate, which evens their rates out.
 //
@@ -65,8 +68,11 @@ func (w *Window) Answered(trip, wait, now time.Duration) {
 	w.Heard(trip, wait, now)
 	pace := min(float64(w.trip)/float64(longestTrip), 1)
 	change := 1 - float64(wait)/float64(Target)
-	if w.full(now) {
+	switch {
+	case change < 0:
 		change = pace * (float64(Target-wait)/float64(longestTrip) + spare*pace/w.size)
+	case w.full(now):
+		change = pace * (change*quickestRise + spare*pace/w.size)
 	}
 	if change < 0 || w.size < w.first+2*float64(w.underWay) {
 		w.size = max(w.size+max(change, -deepestCut), 1)
@@ -86,7 +92,7 @@ func (w *Window) Heard(trip, wait, now time.Duration) {
 	}
 }
 
-func (w *Window) full(now time.Duration) bool { return w.fullAt != 0 && now-w.fullAt < fullFor }
+func (w *Window) full(now time.Duration) bool { return w.fullAt != 0 && now-w.fullAt < FullFor }
 
 // Lost frees the place of a request that is overdue. A holder that is silent so gets ever fewer.
 func (w *Window) Lost() {
@@ -109,10 +115,7 @@ func (w *Window) Trip() time.Duration { return w.trip }
 // Silent reports whether the holder has not answered for as long as anybody waits.
 func (w *Window) Silent(now time.Duration) bool { return now-w.heardAt >= Patience-Target }
 
-// Gap is the time in which a line for this window moves up by one, or 0 if it is stuck.
-func (w *Window) Gap(now time.Duration) time.Duration {
-	if w.Silent(now) {
-		return 0
-	}
-	return w.trip / time.Duration(max(w.underWay, 1))
+// Gap is the time in which a line for this window moves up by one, while its holder answers.
+func (w *Window) Gap() time.Duration {
+	return time.Duration(float64(max(w.trip, Target)) / max(w.size, w.first, float64(w.underWay)))
 }

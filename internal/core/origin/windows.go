@@ -86,7 +86,7 @@ func (ws *windows) apply(w *window, claim admission.Claim, during span, a applic
 	if w.line == nil {
 		w.line = new(admission.Line[applicant])
 	}
-	if retryAfter, refused := w.line.TurnsAway(claim, admission.Patience, w.Gap(ws.env.Now), ws.env.Now); refused {
+	if retryAfter, refused := w.line.TurnsAway(claim, admission.Patience, w.Gap(), ws.env.Now); refused {
 		a(place{}, ws.refusal(w, claim.Priority, retryAfter))
 		return
 	}
@@ -144,7 +144,7 @@ func (ws *windows) tick() {
 		if w.line == nil {
 			continue
 		}
-		for _, late := range w.line.Expire(admission.Patience, w.Gap(ws.env.Now), ws.env.Now) {
+		for _, late := range w.line.Expire(admission.Patience, w.Gap(), ws.env.Now) {
 			ws.waiting--
 			late.Request(place{}, ws.refusal(w, late.Priority, late.RetryAfter))
 		}
@@ -159,11 +159,10 @@ func (ws *windows) refusal(w *window, priority object.Priority, retryAfter time.
 		refusal = strandedRefusal()
 	case w.Silent(ws.env.Now):
 		refusal = Failure(object.Unavailable, "the holder of an object does not answer")
-		refusal.RetryAtOnce = true
 	default:
 		ws.Refused[priority]++
 		refusal = Failure(object.Overloaded, "the holder of an object has more operations than it can take")
-		refusal.RetryAfter = retryAfter
 	}
+	refusal.RetryAfter = max(refusal.RetryAfter, retryAfter)
 	return refusal
 }
