@@ -8,6 +8,7 @@ package admission
 
 import (
 	"container/heap"
+	"math"
 	"slices"
 	"time"
 
@@ -19,9 +20,11 @@ const (
 	spareTurn = 8
 	// Refused clients are asked back at one part in returnPart of the pace at which the line moves.
 	// That leaves some slack once a surge is over. While it lasts, each costs a second refusal.
-	returnPart = 8
-	// LongestAbsence is the furthest ahead that one is asked back. Clients give up after half a minute.
-	LongestAbsence = 20 * time.Second
+	returnPart = 6
+	// LastTurn is how far ahead turns are given out. The rest are asked back within as long again.
+	LastTurn = 30 * time.Second
+	// halvingExcess is the excess at which a line has half of its patience.
+	halvingExcess = 0.06
 )
 
 // Cost is what a request takes, in reads.
@@ -76,9 +79,12 @@ type class[T any] struct {
 	length   int
 	turns    int
 
-	// lastReturn is when the last client that was refused is to come back.
+	// lastReturn is when the last client that was given a turn is to come back.
 	lastReturn time.Duration
-	overflow   int // those that found no time before LongestAbsence
+	overflow   time.Duration // spreads those that came too late for one
+	// excess is the rate of refusals in about the second before refusedAt, as a part of the line's pace.
+	excess    float64
+	refusedAt time.Duration
 }
 
 type share[T any] struct {
@@ -159,43 +165,54 @@ func (l *Line[T]) Expire(patience, gap, now time.Duration) (refused []Refusal[T]
 				return late
 			})
 		}
-		if c.length == 0 && c.longestWait(patience, now) == patience {
-			*c = class[T]{}
+		if c.length == 0 && c.excessAt(now) < halvingExcess { // nobody is wronged by forgiving debts
+			c.heap = nil
+			clear(c.byCaller)
 		}
 	}
 	return refused
 }
 
-// TurnsAway refuses a request without a wait, if others are being refused and its own caller's
-// earlier requests alone would keep it too long. An answer that comes at once saves a packet.
+// TurnsAway refuses a request without a wait, if its own caller's earlier requests alone would keep
+// it too long. An answer that comes at once frees a connection, and saves a packet.
 func (l *Line[T]) TurnsAway(claim Claim, patience, gap, now time.Duration) (retryAfter time.Duration, refused bool) {
 	c := &l.classes[claim.Priority]
 	s, longest := c.byCaller[claim.Caller], c.longestWait(patience, now)
-	if s == nil || claim.Patient || longest == patience || time.Duration(len(s.waiters))*gap <= longest {
+	if s == nil || claim.Patient || time.Duration(len(s.waiters))*gap <= longest {
 		return 0, false
 	}
 	return c.askBack(claim, gap, now), true
 }
 
-// longestWait is the less of some patience, the longer it is until those who were sent away are back. So a short
-// rush is absorbed. In a long one nobody waits until her client sends a copy, or keeps a connection only to be refused.
+func (c *class[T]) excessAt(now time.Duration) float64 {
+	return c.excess * math.Exp((c.refusedAt - now).Seconds())
+}
+
+// longestWait is the less of some patience, the more are being refused. So a short rush is absorbed. In a
+// long one nobody waits until her client sends a copy, or keeps a connection only to be refused.
 func (c *class[T]) longestWait(patience, now time.Duration) time.Duration {
-	away := max(c.lastReturn+time.Second-now, 0) // Retry-After is rounded up
-	return time.Duration(float64(patience) / (1 + away.Seconds()))
+	return time.Duration(float64(patience) / (1 + c.excessAt(now)/halvingExcess))
 }
 
 // askBack gives a refused client the turn after the last one's. Were all told "in a second", a
 // backlog would ask again every second, and refusing it would take the time that serving it needs.
+// But when few are refused, as after a surge, there is room for those between the turns.
 func (c *class[T]) askBack(claim Claim, gap, now time.Duration) (retryAfter time.Duration) {
-	if gap == 0 || claim.Patient {
+	if claim.Patient {
 		return 0
 	}
-	if turn := max(c.lastReturn, now) + returnPart*gap; turn-now < LongestAbsence {
+	c.excess = c.excessAt(now) + gap.Seconds()
+	c.refusedAt = now
+	switch turn := max(c.lastReturn, now) + returnPart*gap; {
+	case c.excess < halvingExcess || gap == 0:
+		return 0
+	case turn-now < LastTurn:
 		c.lastReturn = turn
 		return turn - now
+	default:
+		c.overflow = (c.overflow + time.Second) % LastTurn
+		return LastTurn + c.overflow
 	}
-	c.overflow++ // the rest are spread over the second half
-	return LongestAbsence - time.Second - time.Duration(c.overflow)*time.Second%(LongestAbsence/2)
 }
 
 func (c *class[T]) shareOf(caller object.Caller) *share[T] {

@@ -9,7 +9,7 @@ import (
 const (
 	// Target is how long a request should wait in the queue of a holder that is full. It keeps the
 	// holder from idling, and is far below every timer that repeats something.
-	Target = 80 * time.Millisecond
+	Target = 120 * time.Millisecond
 	// Patience is a little less than the silence after which a client sends a copy to another proxy.
 	Patience = 850 * time.Millisecond
 	// FirstSize is that of a window that has had no need to be larger.
@@ -18,8 +18,10 @@ const (
 	Probes = 4
 	// longestTrip is about the longest time in which an origin learns what a full holder makes of a change.
 	longestTrip = 600 * time.Millisecond
-	// fullFor is how long a holder is taken to be full after it last was.
-	fullFor = 4 * longestTrip
+	// FullFor is how long a holder is taken to be full after it last was.
+	FullFor = 4 * longestTrip
+	// quickestRise is the part by which a window grows in longestTrip, behind a full holder whose queue has run dry.
+	quickestRise = 0.4
 	// spare is how much a window grows in the longest round trip, whatever the wait.
 	spare = 2
 	// deepestCut is the most that one request takes off a window. It halves in a round trip.
@@ -33,8 +35,9 @@ const (
 // overdraw it to twice its size, and so takes room from the lower ones of all origins.
 //
 // Its one signal is how long each request waited in that queue. Until that has passed Target, a window
-// in use doubles in a round trip. From then on it changes by the difference from Target, as a part of
-// longestTrip, in each longestTrip. That is no more than fills or drains the queue, so it settles, as in FAST TCP.
+// in use doubles in a round trip. From then on it shrinks by the excess over Target, as a part of
+// longestTrip, in each longestTrip. That is no more than drains the queue, so it settles, as in FAST TCP. It grows
+// somewhat faster, since a holder's pauses make long waits now and then that say nothing of its capacity.
 // Near origins are held to the same pace as far ones, so that neither gains from the ups and downs, and all
 // add the same spare rate, which evens their rates out.
 //
@@ -74,8 +77,11 @@ func (w *Window) Answered(trip, wait, now time.Duration) {
 	w.Heard(trip, wait, now)
 	pace := min(float64(w.trip)/float64(longestTrip), 1)
 	change := 1 - float64(wait)/float64(Target)
-	if w.full(now) {
+	switch {
+	case change < 0:
 		change = pace * (float64(Target-wait)/float64(longestTrip) + spare*pace/w.size)
+	case w.full(now):
+		change = pace * (change*quickestRise + spare*pace/w.size)
 	}
 	if change < 0 || w.size < w.first+2*float64(w.underWay) {
 		w.size = max(w.size+max(change, -deepestCut), 1)
@@ -96,15 +102,14 @@ func (w *Window) Heard(trip, wait, now time.Duration) {
 	}
 }
 
-func (w *Window) full(now time.Duration) bool { return w.fullAt != 0 && now-w.fullAt < fullFor }
+func (w *Window) full(now time.Duration) bool { return w.fullAt != 0 && now-w.fullAt < FullFor }
 
 // Strained reports whether the holder is known to be full, or to be silent.
 func (w *Window) Strained(now time.Duration) bool { return w.stuck || w.full(now) }
 
-// Lost frees the place of a request that is overdue. A holder that is silent so gets ever fewer.
+// Lost frees the place of a request that is overdue. The window keeps its size, since the holder may only have paused.
 func (w *Window) Lost(now time.Duration) {
 	w.stuck = w.Silent(now)
-	w.size = max(w.size-deepestCut, 1)
 	w.underWay--
 }
 
@@ -131,5 +136,5 @@ func (w *Window) Gap(now time.Duration) time.Duration {
 	if w.Silent(now) {
 		return 0
 	}
-	return w.trip / time.Duration(max(w.underWay, 1))
+	return time.Duration(float64(w.trip) / max(w.size, w.first, float64(w.underWay)))
 }

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/custody"
@@ -85,6 +86,8 @@ type Executor struct {
 
 	leaving    Departures // empty outside Flush
 	reviewedAt time.Duration
+	// fullAt is when a request had last waited so long that its origin's window shrinks.
+	fullAt time.Duration
 }
 
 // New returns an executor, and makes it the leader's listener.
@@ -186,6 +189,9 @@ func (x *Executor) onWant(m *wire.Want) {
 }
 
 func (x *Executor) onRequest(r *wire.OpRequest) {
+	if r.Route.Waited > admission.Target {
+		x.fullAt = x.shelf.Env.Now
+	}
 	if x.queues.renew(r) {
 		return
 	}
@@ -394,6 +400,9 @@ func (x *Executor) Tick() {
 	x.policy.Tick()
 	if s.Env.Now-x.reviewedAt >= reviewEvery {
 		x.reviewedAt = s.Env.Now
-		x.policy.Migrate(s.Stats.Review(s.Env.Now))
+		// What reaches a full holder shows whose windows are widest, and not where the demand is.
+		if candidates := s.Stats.Review(s.Env.Now); s.Env.Now-x.fullAt > admission.FullFor {
+			x.policy.Migrate(candidates)
+		}
 	}
 }

@@ -198,7 +198,5 @@ func (ws *windows) refusal(w *window, retryAfter time.Duration) (refusal *wire.A
 }
 
 func silentRefusal() *wire.Answer {
-	refusal := Failure(object.Unavailable, "the holder of an object does not answer")
-	refusal.RetryAtOnce = true
-	return refusal
+	return Failure(object.Unavailable, "the holder of an object does not answer")
 }

@@ -17,9 +17,9 @@ const (
 	fewestPerPoll = 4
 	// longestPoll is how long the polls of a full proxy should take. A checkout waits for about ten of them,
 	// at several proxies. Shorter ones would make smaller batches, and so cost more for each operation.
-	longestPoll = admission.Target / 4
-	// DoorPatience is how long one may wait at the door. It leaves time for an answer before its client sends a copy.
-	DoorPatience = admission.Patience / 2
+	longestPoll = 20 * time.Millisecond
+	// DoorPatience is how long one may wait at the door. Each that waits keeps a connection, so that others need new ones.
+	DoorPatience = admission.Patience / 4
 	// paceMemory is about how many polls their length is averaged over.
 	paceMemory = 8
 )
@@ -32,16 +32,21 @@ const (
 // exactly the time that is left, also on a machine that is shared.
 //
 // How many may start decides only how long a poll takes, and follows that. It cannot cut to no purpose: with
-// fewer the polls come sooner, and a proxy at which anybody waits is never idle. High priority is not held
-// to it, so a proxy's own shoppers can still buy while its time goes to the work of others.
+// fewer the polls come sooner, and a proxy at which anybody waits is never idle. High priority may start
+// more, so a proxy's own shoppers can still buy while its time goes to the work of others.
 //
-// Invariant: the alarm is set while half of the quota is used, and so while anyone waits.
+// A refusal costs much of what an operation does, so only PerPoll of them are sent between two polls too.
+// However many clients ask, the work that has been admitted then still ends in time. While refusals are behind,
+// high priority may start only twice the quota: a client that hears nothing sends copies, on new connections.
+//
+// Invariant: the alarm is set while half of the quota is used or refusals are untold, and so while anyone waits.
 type door struct {
-	mu    sync.Mutex
-	quota Quota
-	armed bool
-	line  admission.Line[chan<- verdict]
-	alarm interface {
+	mu     sync.Mutex
+	quota  Quota
+	armed  bool
+	untold []admission.Refusal[chan<- verdict]
+	line   admission.Line[chan<- verdict]
+	alarm  interface {
 		After(time.Duration)
 		Close()
 	}
@@ -51,16 +56,25 @@ type door struct {
 
 // Quota is how many operations may start between two polls. The lab's timed simulator uses it too.
 type Quota struct {
-	started int           // since the last poll
-	held    float64       // how much of PerPoll is withheld
-	poll    time.Duration // how long one has lately taken
+	started, refused int           // since the last poll
+	held             float64       // how much of PerPoll is withheld
+	poll             time.Duration // how long one has lately taken
+	handled          float64       // how many it has lately started and refused
 }
 
 func (q *Quota) size() float64 { return PerPoll - q.held }
 
 // HasRoom reports whether another operation may start before the next poll.
 func (q *Quota) HasRoom(priority object.Priority) bool {
-	return float64(q.started) < q.size() || priority == object.High && q.started < PerPoll
+	most := q.size()
+	switch {
+	case priority != object.High:
+	case q.refused < PerPoll:
+		most = PerPoll
+	default:
+		most = min(2*most, PerPoll)
+	}
+	return float64(q.started) < most
 }
 
 // Start counts an operation, and reports whether it is time to ask for a poll.
@@ -69,16 +83,27 @@ func (q *Quota) Start() (pollDue bool) {
 	return float64(q.started) >= q.size()/2
 }
 
+// Refuse counts a refusal, if there is time for one before the next poll.
+func (q *Quota) Refuse() bool {
+	if q.refused == PerPoll {
+		return false
+	}
+	q.refused++
+	return true
+}
+
 // Polled renews the quota, given how long ago the poll was asked for.
 func (q *Quota) Polled(took time.Duration) {
 	q.poll += (took - q.poll) / paceMemory
-	change := max(1-float64(took)/float64(longestPoll), -1) / paceMemory
+	q.handled += (float64(q.started+q.refused) - q.handled) / paceMemory
+	change := max((1-float64(took)/float64(longestPoll))/paceMemory, -0.5)
 	q.held = PerPoll - min(max(q.size()*(1+change), fewestPerPoll), PerPoll)
 	q.started = 0
+	q.refused = 0
 }
 
-// Gap is the time in which the line moves up by one.
-func (q *Quota) Gap() time.Duration { return time.Duration(float64(q.poll) / q.size()) }
+// Gap is the time that the proxy takes for a request. Refusals count, since their time will go to those who come back.
+func (q *Quota) Gap() time.Duration { return time.Duration(float64(q.poll) / max(q.handled, q.size())) }
 
 // verdict is what becomes of a request at the door.
 type verdict struct {
@@ -135,22 +160,39 @@ func (d *door) pass(claim admission.Claim) verdict {
 		d.mu.Unlock()
 		return verdict{}
 	}
-	now := systemclock.Mono()
-	if retryAfter, refused := d.line.TurnsAway(claim, DoorPatience, d.quota.Gap(), now); refused {
-		d.mu.Unlock()
-		return verdict{refused: true, retryAfter: retryAfter}
-	}
 	told := make(chan verdict, 1)
-	d.line.Add(admission.Waiter[chan<- verdict]{Claim: claim, Since: now, Deadline: math.MaxInt64, Request: told})
+	w := admission.Waiter[chan<- verdict]{Claim: claim, Since: systemclock.Mono(), Deadline: math.MaxInt64, Request: told}
+	if retryAfter, refused := d.line.TurnsAway(claim, DoorPatience, d.quota.Gap(), w.Since); refused {
+		d.refuse(admission.Refusal[chan<- verdict]{Waiter: w, RetryAfter: retryAfter})
+	} else {
+		d.line.Add(w)
+	}
 	d.mu.Unlock()
 	return <-told
+}
+
+// refuse adds to the refusals, and sends as many as this poll has time for.
+func (d *door) refuse(more ...admission.Refusal[chan<- verdict]) {
+	d.untold = append(d.untold, more...)
+	for len(d.untold) > 0 && (d.closed || d.quota.Refuse()) {
+		d.untold[0].Request <- verdict{refused: true, retryAfter: d.untold[0].RetryAfter}
+		d.untold = d.untold[1:]
+	}
+	if len(d.untold) > 0 {
+		d.arm()
+	}
 }
 
 func (d *door) hasRoom(priority object.Priority) bool { return d.closed || d.quota.HasRoom(priority) }
 
 func (d *door) start() {
-	pollDue := d.quota.Start()
-	if !pollDue || d.armed || d.closed {
+	if pollDue := d.quota.Start(); pollDue {
+		d.arm()
+	}
+}
+
+func (d *door) arm() {
+	if d.armed || d.closed {
 		return
 	}
 	if d.alarm == nil {
@@ -172,10 +214,9 @@ func (d *door) polled(now time.Duration) {
 	defer d.mu.Unlock()
 	d.quota.Polled(now - d.setAt)
 	d.armed = false
+	d.refuse()
 	d.admit()
-	for _, late := range d.line.Expire(DoorPatience, d.quota.Gap(), now) {
-		late.Request <- verdict{refused: true, retryAfter: late.RetryAfter}
-	}
+	d.refuse(d.line.Expire(DoorPatience, d.quota.Gap(), now)...)
 }
 
 func (d *door) admit() {
@@ -194,4 +235,5 @@ func (d *door) close() {
 	}
 	d.closed = true
 	d.admit()
+	d.refuse()
 }
