@@ -146,7 +146,7 @@ func (qs *Queues) resumePostponed() {
 // hasRoom reports whether there is room for a request to wait. A full shelf still has some for each origin. One
 // whose requests were all dropped would take it for silent, and the objects would serve few at each visit.
 func (qs *Queues) hasRoom(r *wire.OpRequest) bool {
-	fits := len(qs.waiters) < qs.env.Scale.Of(maxWaiters) || qs.byOrigin[r.ReplyTo.Proxy] < admission.FirstSize
+	fits := len(qs.waiters) < qs.env.Scale.Of(maxWaiters) || qs.byOrigin[r.ReplyTo.Proxy] < qs.env.Scale.Of(admission.FirstSize)
 	return fits && (qs.bytes < qs.env.Scale.Of(maxWaitingBytes) || bulk(r) == 0)
 }
 
