@@ -44,8 +44,23 @@ did not draw low thresholds. With windows it does again, and all four pass with 
 | a request without room is parked | none, narrowly, and 416 |
 | no meeting on one shelf | 625 and 333 |
 | a full shelf has room for 2 of each origin | none and 97 |
-| **a full shelf has room for 16 of each origin, a first window** | none, after 47 s and 60 s of the 108 s allowed |
+| a full shelf has room for 16 of each origin | none, after 47 s and 60 s of the 108 s allowed |
 
-So it is the room that limits how many operations run at each visit of their objects. The simulator does not lower the 16, so a seed now finds a shelf full only for an origin that has so many waiters there.
+We first kept the last row, with a 16 that the simulator did not lower. But it stands for an origin's first window, which these seeds lower to 2, so that only raised the test's limit. It is now lowered with the window.
+
+The trace of 1690674414 then showed that the backlog did not meet on one shelf at all. Its operations shared one object, and each had up to 15 others. Each went to the shelf of its most travelled
+object, which was seldom the shared one. After 80 s, requests were still addressed to nine shelves, which took the objects from each other. We tried other choices, with the room lowered.
+The figures are the simulated seconds of a whole run, once each. The rejected choices were quick edits, and were not kept. The last two seeds had failed earlier for want of room.
+
+| A starving operation goes by | 1690674414 | 1690668148 | 1690673294 | 1690681660 |
+|---|---|---|---|---|
+| the most travelled of the jammed objects that its shelf lacks | fails at 108 | 96 | 74 | 108 |
+| the one of those that most starving requests have needed | 102 | 94 | 55 | 133 |
+| **the same, also among the jammed objects that its shelf holds** | 62 | 89 | 47 | 104 |
+| the most needed of all its objects | 67 | 82 | 41 | 100 |
+| its first object | 60 | 74 | | |
+
+The first object wins here only because these seeds put the shared one first, and [it loses where they do not](pull.md#a-backlog-at-400-proxies). Counting all objects needs a second table, and could
+choose an object that a region uses much but nobody waits for. The split does not need low thresholds: in `TestStarvingOperationsMeetAtTheObjectThatMostOfThemNeed`, the busiest shelf ran 224 of 600 operations, and now runs 584.
 
 **What else it found.** No wrong answer. The stories for the unreached code all passed at once, and each fails with its rule broken. [The figures](../docs/coverage.md) say what is still out of reach.

@@ -107,28 +107,29 @@ func TestAQueueIsDroppedOnlyOnceNobodyNeedsIt(t *testing.T) {
 
 // fillOwnRoom uses up the room that an origin has on any shelf.
 func fillOwnRoom(qs *Queues) {
-	for n := range object.Millis(admission.FirstSize) {
+	for n := range object.Millis(qs.env.Scale.Of(admission.FirstSize)) {
 		qs.add(request(100+n, "other"))
 	}
 }
 
 func TestAFullShelfHasSomeRoomForEachOrigin(t *testing.T) {
 	qs, e := newTestQueues()
-	e.Scale = func(int) int { return 2 }
+	const room = 2
+	e.Scale = func(int) int { return room }
 	fillOwnRoom(qs)
 	for n := range object.Millis(2 * admission.FirstSize) {
 		r := request(200+n, "block")
 		r.ReplyTo.Proxy++
 		qs.add(r)
 	}
-	if q := qs.Get("block"); q == nil || len(q.Waiters) != admission.FirstSize {
+	if q := qs.Get("block"); q == nil || len(q.Waiters) != room {
 		t.Errorf("%d wait in all", len(qs.waiters))
 	}
 }
 
 func TestAFullShelfDropsItsYoungerRequest(t *testing.T) {
 	qs, e := newTestQueues()
-	e.Scale = func(int) int { return admission.FirstSize + 2 }
+	e.Scale = func(limit int) int { return min(limit, admission.FirstSize+2) }
 	fillOwnRoom(qs)
 	for _, date := range []object.Millis{20, 30, 10, 40} {
 		qs.add(request(date, object.Key(fmt.Sprint("cart", date)), "block"))

@@ -49,7 +49,7 @@ func (*Placement) UsesCouriers() bool { return false }
 
 // Lead implements exec.Placement.
 func (*Placement) Lead(s *exec.Shelf) exec.Policy {
-	return &policy{Shelf: s, tours: map[object.Key]tour{}, halted: map[object.Key]bool{}, jams: map[object.Key]time.Duration{}}
+	return &policy{Shelf: s, tours: map[object.Key]tour{}, halted: map[object.Key]bool{}, jams: map[object.Key]jam{}}
 }
 
 // policy implements exec.Policy.
@@ -59,8 +59,8 @@ type policy struct {
 	tours map[object.Key]tour
 	// halted has the objects of the trains that stay in this round, so that each train is judged once.
 	halted map[object.Key]bool
-	// jams has when each object was last waited for in vain.
-	jams map[object.Key]time.Duration
+	// jams has the objects that were lately waited for in vain.
+	jams map[object.Key]jam
 }
 
 // Ask names the waiter's other missing objects, so that holders can form trains, and says how

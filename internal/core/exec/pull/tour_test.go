@@ -2,11 +2,14 @@ package pull_test
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/exec"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/sim"
@@ -92,6 +95,41 @@ func TestStarvingOperationsMeetWhereTheyShareAnObject(t *testing.T) {
 		t.Errorf("%d operations are left, so they did not share their gatherings", left)
 	}
 	t.Log("the backlog took", c.Now()-began)
+}
+
+// All operations of a backlog need one object, and each a few of many that travel as much.
+func TestStarvingOperationsMeetAtTheObjectThatMostOfThemNeed(t *testing.T) {
+	const operations = 600
+	c := pulling(t, 5, 3)
+	machines, random := c.Machines(), rand.New(rand.NewPCG(1, 1))
+	var backlog []*object.Operation
+	for range operations {
+		values := map[object.Key]string{"shared": "1"}
+		for range 8 {
+			values[object.Key(fmt.Sprint("other/", random.IntN(30)))] = "1"
+		}
+		backlog = append(backlog, c.Write(values))
+	}
+	c.Advance(exec.StarveAfter)
+	ranAt, left := map[object.ProxyID]int{}, operations
+	for step := 0; left > 0 && step < 300; step++ {
+		due := backlog
+		backlog = nil
+		for _, op := range due {
+			machines[random.IntN(len(machines))].Submit(op, 3*time.Second, func(a node.Answer) {
+				if a.Outcome.Status == object.Succeeded {
+					ranAt[a.Holder]++
+					left--
+				} else {
+					backlog = append(backlog, op)
+				}
+			})
+		}
+		c.Advance(100 * time.Millisecond)
+	}
+	if most := slices.Max(slices.Collect(maps.Values(ranAt))); left > 0 || most < operations*2/3 {
+		t.Errorf("%d operations are left, and the others ran at these proxies: %v", left, ranAt)
+	}
 }
 
 func pulling(t *testing.T, regions, proxies int) *sim.Cluster {
