@@ -150,8 +150,10 @@ type selective struct{ recorder }
 
 func (*selective) cheap(m wire.KeyRouted) bool { return new(dispatcher).cheap(m) }
 
-// A parcel is not routed by a key, and so cannot be queued at all.
-func TestWantsPassABacklog(t *testing.T) {
+func TestParcelsAndWantsPassABacklog(t *testing.T) {
+	if _, routed := wire.Message(&wire.Parcel{}).(wire.KeyRouted); routed {
+		t.Error("a parcel is routed by a key, and so can be queued")
+	}
 	worker := &selective{}
 	q := workQueue{env: newFixture().Env, worker: worker}
 	q.enqueue(arrival{3, request(1), q.env.Now})
