@@ -69,14 +69,20 @@ func TestAnotherProceduresTimedCallPassesAWave(t *testing.T) {
 	})
 }
 
+// Waits that a real holder can report. Its queue drops a request after 1.5 s.
+const (
+	longWait    = 8 * admission.Target
+	longestWait = 18 * admission.Target
+)
+
 // reportFull makes the answers to a proxy tell of long waits, since simulated proxies are never short of time.
-func (s stage) reportFull(to string) (end func()) {
+func (s stage) reportFull(to string, wait time.Duration) (end func()) {
 	return story.Intercept(s.Stage, func(m story.Sent[*wire.Answer]) bool {
 		if m.To.Name != to || m.From == m.To || m.Message.Waited > admission.Target {
 			return false
 		}
 		answer := *m.Message
-		answer.Waited = 100 * admission.Target
+		answer.Waited = wait
 		s.Inject(m.From, m.To, &answer)
 		return true
 	}).End
@@ -92,20 +98,36 @@ func (s stage) crowd(at string, key object.Key, length time.Duration) (calls []*
 }
 
 func TestAWaveYieldsWhileClientsOfItsObjectAreHeldBack(t *testing.T) {
-	story.Run(t, func(base *story.Stage) {
-		s := stage{base}
-		s.Deploy("osaka-1", "jobs", source)
-		maker, block := s.Create("virginia-2"), s.Create("osaka-2")
-		s.plan("virginia-2", plan{In: 1, Write: keys(block), Times: 64}, maker)
-		relieve := s.reportFull("virginia-2")
-		s.crowd("virginia-2", block, 1500*time.Millisecond)
-		if ran := s.number(block); ran == 0 || ran > 8 {
-			t.Errorf("%d follow-ups have run while their proxy's clients were held up", ran)
-		}
-		relieve()
-		s.Advance(5 * time.Second)
-		s.Expect("seoul-3", block, "64")
-	})
+	// A wrong choice of the window shows only with the longer wait.
+	for _, wait := range []time.Duration{longWait, longestWait} {
+		t.Run(wait.String(), func(t *testing.T) {
+			story.Run(t, func(base *story.Stage) {
+				s := stage{base}
+				s.Deploy("osaka-1", "jobs", source)
+				maker, block := s.Create("virginia-2"), s.Create("osaka-2")
+				s.plan("virginia-2", plan{In: 1, Write: keys(block), Times: 64}, maker)
+				wave := story.Watch(base, func(m story.Sent[*wire.OpRequest]) bool {
+					op := m.Message.Op
+					if op.RunsFollowUp() && op.Priority != object.Low {
+						t.Fatalf("a request of the wave has the priority %v", op.Priority)
+					}
+					return op.RunsFollowUp()
+				})
+				relieve := s.reportFull("virginia-2", wait)
+				s.crowd("virginia-2", block, 1500*time.Millisecond)
+				ran := s.number(block)
+				relieve()
+				s.Advance(5 * time.Second)
+				if ran == 0 || ran > 8 {
+					t.Errorf("%d follow-ups have run while their proxy's clients were held up", ran)
+				}
+				s.Expect("seoul-3", block, "64")
+				if len(wave.Seen) < 64 {
+					t.Errorf("only %d of the wave's requests were seen", len(wave.Seen))
+				}
+			})
+		})
+	}
 }
 
 func TestAWaveSlowsDownForABusyHolder(t *testing.T) {
@@ -116,7 +138,7 @@ func TestAWaveSlowsDownForABusyHolder(t *testing.T) {
 		for range 10 {
 			s.plan("virginia-2", plan{In: 2, Write: keys(block), Times: 64}, maker)
 		}
-		relieve := s.reportFull("virginia-2")
+		relieve := s.reportFull("virginia-2", 100*admission.Target)
 		s.Advance(4 * time.Second)
 		if ran := s.number(block); ran == 0 || ran > 100 {
 			t.Errorf("%d have run on a busy holder", ran)
@@ -150,7 +172,7 @@ func TestPromptCallsGoBeforeTheClientsOfAFullHolder(t *testing.T) {
 		s := stage{base}
 		s.Deploy("osaka-1", "jobs", source)
 		maker, block := s.Create("virginia-2"), s.Create("osaka-2")
-		s.reportFull("virginia-2")
+		s.reportFull("virginia-2", longWait)
 		s.crowd("virginia-2", block, time.Second)
 		s.Submit("virginia-2", s.planOp(plan{Write: keys(block), Times: 4}, maker))
 		s.crowd("virginia-2", block, time.Second)
