@@ -3,7 +3,7 @@
 Unless it says otherwise, a figure is from [the timed simulator](timed-simulator.md). "100 proxies" is 10 regions of 10 at `--scale 0.2`, which leaves
 the sale at its full rate. The stutter and slow trials play the first phase of `flapping-region` for 40 s, with one fault from second 8 to second 28.
 
-[A later entry](slow-is-not-dead.md) changes what counts as starvation and who takes over, and ends the stand-in's 15 s.
+[A later entry](slow-is-not-dead.md) changes what counts as starvation and who takes over.
 
 ## The problem
 Every fault that Fletch noticed was a silence. A holder that was stopped for 80 ms of every 100 still sent its heartbeats, so it kept the

@@ -56,7 +56,7 @@ the planned one, but every commit would pay for that. Instead the winner passes 
 The controller's old plans named one proxy for three shelves at 40 regions of 10, and for ten if each region had started with two proxies.
 
 ## What is left
-- **Time that a host steals is still a fault,** though a virtual machine that asks for more loses more. The rule that a stand-in keeps a shelf for 15 s is gone, so such a shelf can
-  visit each voter with room once in a probation, which grows to 40 s. This has not been run on busy hosts.
+- **Time that a host steals is still a fault,** though a virtual machine that asks for more loses more. We deleted the rule that a stand-in keeps a shelf for 15 s, and trusted probations to hold such a shelf.
+  That was wrong, and the rule [is back](../docs/bugs.md#a-stutter-that-followed-the-leader-sent-a-shelf-round-its-voters-again). The runs above were made without it. This has not been run on busy hosts.
 - A shelf does not return to a home that is full, so a stand-in may lead two until the load falls.
 - Hubs and relays are judged as before. A relay was changed about once in ten seconds among twelve full proxies, and up to six times in a collapse.

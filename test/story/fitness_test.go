@@ -61,6 +61,25 @@ func TestAHolderThatStuttersHandsOverToItsNeighbour(t *testing.T) {
 	})
 }
 
+// A shelf whose own load starves its holder would otherwise go round all its voters, and fail over at each.
+func TestASuccessorThatIsStarvedTooKeepsTheShelfForAWhile(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key, home := s.Create("osaka-2"), s.Machine("osaka-2")
+		stutter(s, home)
+		successor := s.Holder(key)
+		stutter(s, home, successor)
+		if holder := s.Holder(key); holder != successor {
+			t.Fatalf("%v has passed it on to %v", successor, holder)
+		}
+		for range 5 {
+			stutter(s, home, successor)
+		}
+		if holder := s.Holder(key); holder == successor || holder == home {
+			t.Errorf("%v has it in the end", holder)
+		}
+	})
+}
+
 // crowd makes some proxies full. Whatever pauses them is then a wait for a processor.
 func crowd(machines ...*sim.Machine) {
 	for _, m := range machines {
@@ -259,6 +278,20 @@ func TestASlowLeaderDoesNotWaitForItsCommitsBeforeItHandsOver(t *testing.T) {
 	})
 }
 
+func TestAStarvedSuccessorKeepsTheShelfOfADeadProxyToo(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		s.Machine("osaka-2").Crash()
+		s.MustPut("tokyo-1", key, "1")
+		s.Await("the news of its death", func() bool { return s.Atlas().Proxy(s.Machine("osaka-2").ID()).State != atlas.Up })
+		successor := s.Holder(key)
+		stutter(s, successor)
+		if holder := s.Holder(key); holder != successor {
+			t.Errorf("%v has passed it on to %v", successor, holder)
+		}
+	})
+}
+
 func TestASuccessorThatWaitsForAProcessorKeepsTheShelfOfADeadProxyToo(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		key := s.Create("osaka-2")
@@ -267,9 +300,11 @@ func TestASuccessorThatWaitsForAProcessorKeepsTheShelfOfADeadProxyToo(t *testing
 		s.Await("the news of its death", func() bool { return s.Atlas().Proxy(s.Machine("osaka-2").ID()).State != atlas.Up })
 		successor := s.Holder(key)
 		crowd(successor)
-		stutter(s, successor)
-		if holder := s.Holder(key); holder != successor {
-			t.Errorf("%v has passed it on to %v", successor, holder)
+		for range 6 { // longer than even a starved successor would keep it
+			stutter(s, successor)
+			if holder := s.Holder(key); holder != successor {
+				t.Fatalf("%v has passed it on to %v", successor, holder)
+			}
 		}
 	})
 }

@@ -41,7 +41,7 @@ func (a *atlasReplica) tick() {
 		a.set.hooks.learn(wire.LeaderInfo{Term: a.controller.Term, Proxy: a.set.env.Self})
 		a.controller.Tick()
 	}
-	a.set.reconfigure(a.group, planOf(a.set.env.View, 0), nil)
+	a.set.reconfigure(a.group, planOf(a.set.env.View, 0), nil, false)
 	a.group.Tick()
 }
 

@@ -407,9 +407,13 @@ func (r *replicaSet) broadcast(m wire.Message) {
 	}
 }
 
+// leastStandIn is how long a proxy keeps another's shelf though it is starved. If it took the shelf from
+// one that was starved too, the cause is probably the shelf's own load, which would starve each in turn.
+const leastStandIn = 15 * time.Second
+
 // reconfigure keeps a group's voters and leader where the atlas wants them. Preferred
-// are the voters to which leadership should return.
-func (r *replicaSet) reconfigure(group *replica.Group, plan replica.Plan, preferred []object.ProxyID) {
+// are the voters to which leadership should return. StandsIn is set for another proxy's shelf.
+func (r *replicaSet) reconfigure(group *replica.Group, plan replica.Plan, preferred []object.ProxyID, standsIn bool) {
 	group.Prefer(plan.Voters)
 	group.Reconfigure(plan)
 	unwanted := !group.Outdated(plan) && !slices.Contains(plan.Voters, r.env.Self)
@@ -417,6 +421,8 @@ func (r *replicaSet) reconfigure(group *replica.Group, plan replica.Plan, prefer
 	case group.Leader() != r.env.Self:
 	case r.stopping || unwanted || r.host.DiskLags():
 		group.Yield(plan.Voters)
+	case r.fitness.Symptom() == fitness.Starved && standsIn && group.LedFor() < leastStandIn:
+		group.Return(preferred)
 	case r.fitness.MustYield(r.env.Now):
 		group.YieldIfRoom(plan.Voters)
 	default:

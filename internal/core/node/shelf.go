@@ -207,7 +207,7 @@ func (s *shelfReplica) tick() {
 	}
 	view := s.set.env.View
 	if planned := view.Shelf(s.id); planned != nil {
-		s.set.reconfigure(s.group, planOf(view, s.id), s.preferred(planned))
+		s.set.reconfigure(s.group, planOf(view, s.id), s.preferred(planned), planned.Home != s.set.env.Self)
 	}
 	if s.leads() && s.leader.GaveUp() {
 		s.group.StepDown()

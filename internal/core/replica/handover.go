@@ -113,3 +113,6 @@ func (g *Group) inviteUnacknowledged() {
 		g.host.Send(to, &Message{Group: g.id, Type: uint8(raftpb.MsgTimeoutNow), Term: g.lead.term})
 	}
 }
+
+// LedFor is how long this replica has been the leader. It must be that.
+func (g *Group) LedFor() time.Duration { return g.host.Now - g.lead.since }
