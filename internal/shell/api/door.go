@@ -94,7 +94,7 @@ func (s *Server) atDoor(usual object.Priority, handle handler) handler {
 		}
 		claim := admission.Claim{Priority: max(s.priorityOf(x, usual), x.priority), Caller: x.caller(), User: x.identity != nil, Cost: admission.ReadCost}
 		if !x.IsGet() {
-			claim.Cost = admission.WriteCost + admission.Bytes(max(x.Request.Header.ContentLength(), 0))
+			claim.Cost = admission.WriteCost + admission.Bytes(min(max(x.Request.Header.ContentLength(), 0), maxTxnBody))
 		}
 		if v := s.door.pass(claim); v.refused {
 			x.conn.socket.credit = operationCredit // it has been paced like an operation
@@ -108,7 +108,7 @@ func (s *Server) atDoor(usual object.Priority, handle handler) handler {
 
 // priorityOf is the declared priority of the procedure that a request calls, or else the usual.
 func (s *Server) priorityOf(x *exchange, usual object.Priority) object.Priority {
-	if declared, is := s.rules.current().priorities[string(x.param)]; is && bytes.HasPrefix(x.URI().PathOriginal(), []byte("/v1/call/")) {
+	if declared, is := s.rules.current().priorities[x.name()]; is && bytes.HasPrefix(x.URI().PathOriginal(), []byte("/v1/call/")) {
 		return declared
 	}
 	return usual
