@@ -106,10 +106,11 @@ func (t *tracker) replyTo(r *request) wire.ReplyTo {
 // route addresses the next try to a key. Every third try ignores the arrows, which may lead to a
 // shelf that is stuck and no longer has the object.
 func (r *request) route(key object.Key) wire.Route {
-	return wire.Route{
-		Key: key, Retry: r.sends > 1, Durable: r.stranded || r.misses%3 == 0 || r.sends%8 == 0,
-		Priority: r.place.claim.Priority, Hot: r.place.window != nil && r.place.lane == hotLane,
+	route := wire.Route{Key: key, Retry: r.sends > 1, Durable: r.stranded || r.misses%3 == 0 || r.sends%8 == 0, Priority: object.Low}
+	if r.place.window != nil {
+		route.Priority, route.Hot = r.place.claim.Priority, r.place.lane == hotLane
 	}
+	return route
 }
 
 // traceTry returns the trace for the next try, given that from before the first.
