@@ -40,7 +40,7 @@ func Bytes(n int) Cost { return Cost(n / 256) }
 type Claim struct {
 	Priority object.Priority
 	Caller   object.Caller
-	// User is set unless the caller is a service. That stands for many, so it gets as much as all users together.
+	// User is set unless the caller is a service. That stands for many, so services get as much as all users together.
 	User bool
 	// Patient is set if no client waits for it, and so none sends a copy. While the line moves, it waits until its deadline.
 	Patient bool
@@ -63,22 +63,28 @@ type Line[T any] struct {
 	length  int
 }
 
-// class is the requests of one priority. It is self-clocked fair queueing: each caller has the
-// time, on a clock that counts cost, at which its next request is due.
-//
-// Invariants:
-//   - byCaller and heap have the same shares, and none is due before clock.
-//   - A share without waiters is a debt, and is dropped when the clock reaches it.
+// class is the requests of one priority. Users and services take turns. If they shared a pool, and a service
+// weighed as much as the users, each of a large crowd would wait for longer than any may.
 type class[T any] struct {
-	byCaller map[object.Caller]*share[T]
-	heap     shares[T]
-	clock    float64
-	length   int
-	turns    int
+	users, services pool[T]
+	lead            Cost // of the services over the users, since both have been waiting
+	turns           int
 
 	// lastReturn is when the last client that was refused is to come back.
 	lastReturn time.Duration
 	overflow   int // those that found no time before LongestAbsence
+}
+
+// pool is self-clocked fair queueing: each caller has the time, on a clock that counts cost, at which its next request is due.
+//
+// Invariants:
+//   - byCaller and heap have the same shares, and none is due before clock.
+//   - A share without waiters is a debt, and is dropped when the clock reaches it.
+type pool[T any] struct {
+	byCaller map[object.Caller]*share[T]
+	heap     shares[T]
+	clock    float64
+	length   int
 }
 
 type share[T any] struct {
@@ -93,7 +99,7 @@ func (l *Line[T]) Len() int { return l.length }
 
 // Highest is the highest priority that waits. The line must not be empty.
 func (l *Line[T]) Highest() (p object.Priority) {
-	for l.classes[p].length == 0 {
+	for l.classes[p].len() == 0 {
 		p++
 	}
 	return p
@@ -101,7 +107,7 @@ func (l *Line[T]) Highest() (p object.Priority) {
 
 // Add puts a request in line.
 func (l *Line[T]) Add(w Waiter[T]) {
-	c := &l.classes[w.Priority]
+	c := l.classes[w.Priority].poolOf(w.Claim)
 	s := c.shareOf(w.Caller)
 	if len(s.waiters) == 0 {
 		c.charge(s, w.Claim)
@@ -113,7 +119,7 @@ func (l *Line[T]) Add(w Waiter[T]) {
 
 // Charge has a caller pay for what a request turned out to cost beyond its claim, if others are waiting.
 func (l *Line[T]) Charge(extra Claim) {
-	if c := &l.classes[extra.Priority]; c.length > 0 && extra.Cost > 0 {
+	if c := l.classes[extra.Priority].poolOf(extra); c.length > 0 && extra.Cost > 0 {
 		c.charge(c.shareOf(extra.Caller), extra)
 	}
 }
@@ -124,8 +130,8 @@ func (l *Line[T]) Next() Waiter[T] {
 	l.length--
 	for i := range l.classes {
 		c := &l.classes[i]
-		lower -= c.length
-		if c.length == 0 {
+		lower -= c.len()
+		if c.len() == 0 {
 			continue
 		}
 		c.turns++
@@ -148,18 +154,20 @@ func (l *Line[T]) Expire(patience, gap, now time.Duration) (refused []Refusal[T]
 	for i := range l.classes {
 		c := &l.classes[i]
 		longest := c.longestWait(patience, now)
-		for _, s := range c.heap {
-			s.waiters = slices.DeleteFunc(s.waiters, func(w Waiter[T]) bool {
-				late := now >= w.Deadline || now >= w.Since+longest && (!w.Patient || gap == 0)
-				if late {
-					refused = append(refused, Refusal[T]{w, c.askBack(w.Claim, gap, now)})
-					c.length--
-					l.length--
-				}
-				return late
-			})
+		for _, p := range [...]*pool[T]{&c.users, &c.services} {
+			for _, s := range p.heap {
+				s.waiters = slices.DeleteFunc(s.waiters, func(w Waiter[T]) bool {
+					late := now >= w.Deadline || now >= w.Since+longest && (!w.Patient || gap == 0)
+					if late {
+						refused = append(refused, Refusal[T]{w, c.askBack(w.Claim, gap, now)})
+						p.length--
+						l.length--
+					}
+					return late
+				})
+			}
 		}
-		if c.length == 0 && c.longestWait(patience, now) == patience {
+		if c.len() == 0 && c.longestWait(patience, now) == patience {
 			*c = class[T]{}
 		}
 	}
@@ -170,7 +178,7 @@ func (l *Line[T]) Expire(patience, gap, now time.Duration) (refused []Refusal[T]
 // earlier requests alone would keep it too long. An answer that comes at once saves a packet.
 func (l *Line[T]) TurnsAway(claim Claim, patience, gap, now time.Duration) (retryAfter time.Duration, refused bool) {
 	c := &l.classes[claim.Priority]
-	s, longest := c.byCaller[claim.Caller], c.longestWait(patience, now)
+	s, longest := c.poolOf(claim).byCaller[claim.Caller], c.longestWait(patience, now)
 	if s == nil || claim.Patient || longest == patience || time.Duration(len(s.waiters))*gap <= longest {
 		return 0, false
 	}
@@ -198,7 +206,30 @@ func (c *class[T]) askBack(claim Claim, gap, now time.Duration) (retryAfter time
 	return LongestAbsence - time.Second - time.Duration(c.overflow)*time.Second%(LongestAbsence/2)
 }
 
-func (c *class[T]) shareOf(caller object.Caller) *share[T] {
+func (c *class[T]) len() int { return c.users.length + c.services.length }
+
+func (c *class[T]) poolOf(claim Claim) *pool[T] {
+	if claim.User {
+		return &c.users
+	}
+	return &c.services
+}
+
+func (c *class[T]) next() (w Waiter[T]) {
+	if c.users.length == 0 || c.services.length == 0 {
+		c.lead = 0
+	}
+	if c.services.length == 0 || c.lead > 0 {
+		w = c.users.next()
+		c.lead -= w.Cost
+	} else {
+		w = c.services.next()
+		c.lead += w.Cost
+	}
+	return w
+}
+
+func (c *pool[T]) shareOf(caller object.Caller) *share[T] {
 	s := c.byCaller[caller]
 	if s == nil {
 		if c.byCaller == nil {
@@ -211,16 +242,12 @@ func (c *class[T]) shareOf(caller object.Caller) *share[T] {
 	return s
 }
 
-func (c *class[T]) charge(s *share[T], claim Claim) {
-	weight := 1
-	if !claim.User {
-		weight = len(c.heap)
-	}
-	s.due += float64(claim.Cost) / float64(weight)
+func (c *pool[T]) charge(s *share[T], claim Claim) {
+	s.due += float64(claim.Cost)
 	heap.Fix(&c.heap, s.index)
 }
 
-func (c *class[T]) next() Waiter[T] {
+func (c *pool[T]) next() Waiter[T] {
 	for len(c.heap[0].waiters) == 0 {
 		c.dropFirst()
 	}
@@ -238,7 +265,7 @@ func (c *class[T]) next() Waiter[T] {
 	return first
 }
 
-func (c *class[T]) dropFirst() { delete(c.byCaller, heap.Pop(&c.heap).(*share[T]).caller) }
+func (c *pool[T]) dropFirst() { delete(c.byCaller, heap.Pop(&c.heap).(*share[T]).caller) }
 
 // shares implements heap.Interface.
 type shares[T any] []*share[T]
