@@ -34,6 +34,21 @@ and do not end in time. We first called that a mistake of the seeds too. But wit
 So those three windows are wide enough, and it is the cost of refusing that keeps the work from ending, as in production ([overload](overload.md)). For a while, a seed with a rush
 did not draw low thresholds. With windows it does again, and all four pass with their clients unchanged: at 9136699, seed 493 has 8,042 refusals with a `Retry-After`, and seed 919 has 5,191.
 
+**Three writes in a round of 50 ms.** At 8875be4, three seeds of 50,000 did not end in time, and had shelves away from home. We first suspected a window that stayed shut, or a proxy that stayed unfit.
+But all three did about 60 writes a second to the end. Refusals made each of the holder's rounds as long as the simulator lets it be, and the work queue gave each the same lowered room.
+The table has the simulated length of each whole run, tried once. The checks that follow a rush are part of it.
+
+| Room in a round | 1799324008 | 1799327076 | 1799348217 |
+|---|---|---|---|
+| fixed, and lowered to 3 writes | fails | fails | fails |
+| fixed, and not lowered | 29 s | 30 s | 41 s |
+| at least a write for each refusal of the last round | 57 s | 39 s | 78 s |
+| **at least a read for each** | 74 s | 52 s | 98 s |
+
+The second row confirms the cause, but it would only spare the seeds. The third would let a burst of refusals make the next round several times as long as they did. The last changes nothing in production below 897 refusals in one round,
+and has not been measured there. With it, the three backlogs end 44, 28 and 53 s after the load stops. Twelve other seeds with such a rush and the lowest thresholds took up to 71 s, and now take up to 45 s.
+Shelves can leave home in such a seed because the simulator does not report a round's `Effort` as processor time, so a full proxy takes itself for starved.
+
 **A shelf with room for seven waiters.** Seeds 1690668148 and 1690674414 run under `pull`, where a backlog meets on one shelf. At 9136699 they did not end in time. We first blamed the windows, since a dropped request keeps its place there.
 
 | Tried, once each | Operations left at the end of each |

@@ -62,3 +62,17 @@ func TestSeedsWithLowThresholds(t *testing.T) {
 		})
 	}
 }
+
+// Refusals make the holder's rounds as long as they get here, and its lowered share of each is 3 writes.
+func TestRefusalsDoNotCrowdOutAHoldersWork(t *testing.T) {
+	t.Parallel()
+	const rush, writesPerRound = 2500, 3
+	result := Run(Plan{
+		Options: Options{Seed: 1, Regions: 3, Proxies: 1, Effort: time.Millisecond, Thresholds: Thresholds{Power: 0.2, Share: 1}},
+		Load:    Load{Keys: 2, Width: 1, Rush: rush},
+		Length:  3 * time.Second,
+	})
+	if crowdedOut := rush / writesPerRound * longestRound; result.Err != nil || result.Simulated > crowdedOut*2/3 {
+		t.Errorf("the run took %v, and at %d writes a round the rush alone takes %v; error: %v", result.Simulated, writesPerRound, crowdedOut, result.Err)
+	}
+}

@@ -31,6 +31,9 @@ func (n *Node) unready() string {
 
 func (n *Node) answering(done func(Answer)) func(*wire.Answer) {
 	return func(a *wire.Answer) {
+		if a.Outcome.Status.Refused() {
+			n.dispatcher.queue.noteRefusal()
+		}
 		done(Answer{
 			Outcome: a.Outcome, Holder: a.Holder, Direct: a.Inviting && n.env.Near(a.Holder),
 			Gather: a.Gather, Commit: a.Commit, RetryAfter: a.RetryAfter, RetryAtOnce: a.RetryAtOnce,

@@ -35,11 +35,12 @@ type workQueue struct {
 	worker    worker
 	lookahead lookahead
 
-	room   admission.Cost        // left in this round
-	lanes  [2][]arrival          // each by its turn; the second is for hot objects
-	turn   int                   // the lane that went last
-	bulk   bulk                  // of all that waits
-	queued map[wire.ReplyTo]bool // exactly the requests that wait
+	room    admission.Cost        // left in this round
+	refused admission.Cost        // what this round has spent on refusing this proxy's clients
+	lanes   [2][]arrival          // each by its turn; the second is for hot objects
+	turn    int                   // the lane that went last
+	bulk    bulk                  // of all that waits
+	queued  map[wire.ReplyTo]bool // exactly the requests that wait
 }
 
 // worker does what a workQueue lets through.
@@ -62,9 +63,15 @@ func (a *arrival) turn() time.Duration {
 	return a.at + time.Duration(a.message.Routing().Priority)*priorityStep
 }
 
+// beginRound makes at least as much room for work as the last round spent on refusals. They make rounds
+// long, so a fixed amount in each would be ever less in a second, which leads to yet more refusals.
 func (q *workQueue) beginRound() {
-	q.room = admission.WriteCost * admission.Cost(q.env.Scale.Of(roundWork))
+	q.room = max(admission.WriteCost*admission.Cost(q.env.Scale.Of(roundWork)), q.refused)
+	q.refused = 0
 }
+
+// noteRefusal counts a refusal as the cheapest of requests.
+func (q *workQueue) noteRefusal() { q.refused += admission.ReadCost }
 
 // passes reports whether some work may be done now. If not it queues it, or drops it if it is queued already.
 func (q *workQueue) passes(from object.ProxyID, m wire.KeyRouted) bool {
@@ -131,7 +138,7 @@ func (q *workQueue) readmit(earlier []parkedMessage) {
 
 func (q *workQueue) reset() {
 	q.lookahead.line = nil
-	*q = workQueue{env: q.env, worker: q.worker, lookahead: q.lookahead, room: q.room, turn: q.turn}
+	*q = workQueue{env: q.env, worker: q.worker, lookahead: q.lookahead, room: q.room, refused: q.refused, turn: q.turn}
 }
 
 func replyToOf(m wire.Message) (replyTo wire.ReplyTo, asks bool) {

@@ -50,6 +50,25 @@ func TestAFloodIsSpreadOverRoundsInOrderAndWithoutDuplicates(t *testing.T) {
 	}
 }
 
+func TestARoundDoesAsMuchWorkAsTheLastSpentOnRefusals(t *testing.T) {
+	worker := &recorder{}
+	q := workQueue{env: newFixture().Env, worker: worker}
+	for range 2 * roundWork * admission.WriteCost / admission.ReadCost {
+		q.noteRefusal()
+	}
+	q.drain() // an empty queue forgets much, but not those
+	for id := range uint64(4 * roundWork) {
+		q.take(3, request(id))
+	}
+	for round, want := range []int{2 * roundWork, 3 * roundWork} {
+		q.beginRound()
+		q.drain()
+		if len(worker.done) != want {
+			t.Errorf("after round %d, %d were done, and not %d", round+1, len(worker.done), want)
+		}
+	}
+}
+
 func TestOtherObjectsDoNotWaitBehindHotOnes(t *testing.T) {
 	for _, floodIsHot := range []bool{true, false} {
 		worker := &recorder{}
