@@ -74,3 +74,14 @@ func TestLargeParcelsAreSentAgainAFewAtATime(t *testing.T) {
 		t.Errorf("%d parcels are sent, and %d for the two that were taken", first, next)
 	}
 }
+
+func TestALaneIsGivenNoMoreUntilItHasCaughtUp(t *testing.T) {
+	const few = flightBytes / parcelBytes
+	r := behind(2*few, parcelBytes)
+	if r.answerGap(0); r.CanGive(far) {
+		t.Error("a new parcel could be put behind those that are yet to be sent again")
+	}
+	if r.answerGap(few); !r.CanGive(far) {
+		t.Error("all parcels are on the way, and yet no more can be given")
+	}
+}
