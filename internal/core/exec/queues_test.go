@@ -114,8 +114,13 @@ func fillOwnRoom(qs *Queues) {
 
 func TestAFullShelfHasSomeRoomForEachOrigin(t *testing.T) {
 	qs, e := newTestQueues()
-	const room = 2
-	e.Scale = func(int) int { return room }
+	const room = admission.FirstSize / 2
+	e.Scale = func(limit int) int {
+		if limit == maxWaiters {
+			return 2
+		}
+		return limit / 2
+	}
 	fillOwnRoom(qs)
 	for n := range object.Millis(2 * admission.FirstSize) {
 		r := request(200+n, "block")

@@ -172,7 +172,7 @@ func TestPromptCallsGoBeforeTheClientsOfAFullHolder(t *testing.T) {
 		s := stage{base}
 		s.Deploy("osaka-1", "jobs", source)
 		maker, block := s.Create("virginia-2"), s.Create("osaka-2")
-		s.reportFull("virginia-2", longWait)
+		s.reportFull("virginia-2", 100*admission.Target)
 		s.crowd("virginia-2", block, time.Second)
 		s.Submit("virginia-2", s.planOp(plan{Write: keys(block), Times: 4}, maker))
 		s.crowd("virginia-2", block, time.Second)
