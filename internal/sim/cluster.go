@@ -99,6 +99,7 @@ type Cluster struct {
 	memory         int // of a machine that is added
 	memoryShortage memoryShortage
 	clocks         wallClocks
+	effortLost     bool // the processes' clocks leave Options.Effort out, so that it seems to stop them
 
 	checker          *checker
 	followUps        followUpLedger

@@ -40,6 +40,7 @@ type process struct {
 	resumed    time.Duration // when the latest pause ended
 	busyUntil  time.Duration // when the latest round ends
 	lag        time.Duration // how long that round takes for its inputs
+	worked     time.Duration // the processor time of the rounds that are over
 	alarm      time.Duration // when the next round begins; never if none is planned
 	ring       func()        // the action of an alarm
 	busyRounds int           // rounds in a row after which the core wanted another at once
@@ -82,8 +83,8 @@ func (m *Machine) launch() {
 		Self: p.life.id, Atlas: p.atlas, Saved: p.life.disk.load(), Seed: c.rng.Uint64(),
 		Log: c.logger(m), Segment: c.options.Segment, Memory: cmp.Or(m.memory, c.memory), OnApply: c.observe,
 		CPU: p.processor.clock(), Formats: p.build, Scale: c.scale,
-		// Rounds take no time here, so whatever makes one late has stopped the process, unless it is crowded.
-		Process: fitness.Clocks{Ran: func() time.Duration { return 0 }, Queued: m.timeQueued},
+		// Only Options.Effort is work. Whatever else makes a round late has stopped the process, unless it is crowded.
+		Process: fitness.Clocks{Ran: func() time.Duration { return p.worked }, Queued: m.timeQueued},
 	}
 	config.Helper = newHelper(config.Seed)
 	core, err := node.New(config, p.clock())
@@ -164,6 +165,9 @@ func (p *process) round() {
 	c, now := p.cluster, p.clock()
 	if c.now <= p.busyUntil { // it has had no time to spare
 		now.Lag = p.lag
+	}
+	if !c.effortLost {
+		p.worked += p.lag
 	}
 	p.lag = min(c.options.Effort*time.Duration(len(p.inbox)), longestRound)
 	c.rounds++

@@ -60,8 +60,12 @@ func (p *Plan) lowerThresholds(d rng) {
 func (t *trial) slowDown() {
 	usual := t.options
 	t.options.Round, t.options.Effort = t.plan.SlowRound, t.plan.SlowRound/2
+	t.effortLost = true
 	t.nemesis.caused++
-	t.After(t.plan.Length, func() { t.options.Round, t.options.Effort = usual.Round, usual.Effort })
+	t.After(t.plan.Length, func() {
+		t.options.Round, t.options.Effort = usual.Round, usual.Effort
+		t.effortLost = false
+	})
 }
 
 // burst goes straight to the key's holder, if that is known. Another proxy would merge the reads.

@@ -89,6 +89,37 @@ func TestASuccessorThatWaitsForAProcessorKeepsTheShelf(t *testing.T) {
 	})
 }
 
+// Work would follow the shelf to its next leader. It must not hide a real stop either.
+func TestAHolderWithMoreWorkThanTimeKeepsItsShelfUntilItStutters(t *testing.T) {
+	t.Parallel()
+	c, err := sim.Start(sim.Options{Regions: 3, Proxies: 3, Effort: 2 * time.Millisecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &story.Stage{Cluster: c, T: t}
+	key, holder := s.Create("osaka-2"), s.Machine("osaka-2")
+	before := handovers(s)
+	flood := func(d time.Duration) {
+		for range d / time.Millisecond {
+			s.Inject(s.Machine("osaka-1"), holder, &wire.ServiceProbe{})
+			s.Advance(time.Millisecond)
+		}
+	}
+	flood(3 * time.Second)
+	if stats := holder.Core().Stats(); stats.Fitness != fitness.Fit || !stats.Full || handovers(s) != before {
+		t.Fatalf("it has the symptom %q and a delay of %v, after %d handovers", stats.Symptom, stats.Delay, handovers(s)-before)
+	}
+	for range 10 {
+		holder.Pause()
+		flood(240 * time.Millisecond)
+		holder.Resume()
+		flood(60 * time.Millisecond)
+	}
+	if s.Holder(key) == holder {
+		t.Error("it stutters, and has kept its shelf")
+	}
+}
+
 func TestAFleetThatIsFullStaysFitAndReady(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		before := handovers(s)
