@@ -5,15 +5,14 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 // dedupWindow is how many later hops may overtake one before it counts as a duplicate.
 const dedupWindow = 4096
 
 // hopDedup numbers the hops between this proxy and each other. Any one duplicate is
-// harmless, but on a long chase each would be passed on and duplicated in turn,
-// until they fill the network.
+// harmless, but on a long chase or in a circle each would be passed on and duplicated
+// in turn, until they fill the network.
 type hopDedup struct {
 	sent  map[object.ProxyID]uint64
 	heard map[object.ProxyID]*hops
@@ -36,19 +35,19 @@ func (r *hopDedup) next(to object.ProxyID, now time.Duration) uint64 {
 }
 
 // Duplicate reports whether a message from another proxy has already been here.
-func (r *Router) Duplicate(from object.ProxyID, route *wire.Route) bool {
-	if route.Serial == 0 || from == r.env.Self {
+func (r *Router) Duplicate(from object.ProxyID, serial uint64) bool {
+	if serial == 0 || from == r.env.Self {
 		return false
 	}
 	if r.dedup.heard == nil {
 		r.dedup.heard = map[object.ProxyID]*hops{}
 	}
 	h := r.dedup.heard[from]
-	if h == nil || h.newest>>32 != route.Serial>>32 {
-		h = &hops{newest: route.Serial}
+	if h == nil || h.newest>>32 != serial>>32 {
+		h = &hops{newest: serial}
 		r.dedup.heard[from] = h
 	}
-	return !h.add(route.Serial)
+	return !h.add(serial)
 }
 
 // add reports whether a serial is new.

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/halden-market/fletch/internal/core/env"
-	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 func TestEachHopPassesOnce(t *testing.T) {
@@ -21,7 +20,7 @@ func TestEachHopPassesOnce(t *testing.T) {
 		{2, true}, // too late to tell
 		{laterRun + 5, false}, {laterRun + 5, true},
 	} {
-		if got := r.Duplicate(2, &wire.Route{Serial: hop.serial}); got != hop.duplicate {
+		if got := r.Duplicate(2, hop.serial); got != hop.duplicate {
 			t.Errorf("hop %d, with serial %d: duplicate is %v", i, hop.serial, got)
 		}
 	}

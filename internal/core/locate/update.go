@@ -96,20 +96,28 @@ func (r *Router) Flush() {
 
 func (r *Router) sendUpdates() {
 	for _, update := range r.updates.pending {
-		r.env.Send(r.Tree.Next(update.To), update)
+		r.sendUpdate(r.Tree.Next(update.To), update)
 	}
 	r.updates.pending = nil
 	clear(r.updates.index)
 }
 
-// OnArrowUpdate takes an update from a neighbour, and passes it on.
+func (r *Router) sendUpdate(next object.ProxyID, update *wire.ArrowUpdate) {
+	update.Serial = r.dedup.next(next, r.env.Now)
+	r.env.Send(next, update)
+}
+
+// OnArrowUpdate takes an update from a neighbour, and passes it on once.
 func (r *Router) OnArrowUpdate(update *wire.ArrowUpdate, from object.ProxyID) {
+	if r.Duplicate(from, update.Serial) {
+		return
+	}
 	for _, a := range update.Arrows {
 		r.Point(a)
 		r.publish(a)
 	}
 	if update.To != r.env.Self && update.Hops < maxHops {
-		r.env.Send(r.onward(update.To, from), &wire.ArrowUpdate{To: update.To, Hops: update.Hops + 1, Arrows: update.Arrows})
+		r.sendUpdate(r.onward(update.To, from), &wire.ArrowUpdate{To: update.To, Hops: update.Hops + 1, Arrows: update.Arrows})
 	}
 }
 

@@ -16,7 +16,7 @@ func (n *Node) Receive(from object.ProxyID, m wire.Message) {
 	case *replica.Message:
 		n.replicas.onRaft(from, m)
 	case wire.KeyRouted:
-		if !n.router.Duplicate(from, m.Routing()) {
+		if !n.router.Duplicate(from, m.Routing().Serial) {
 			n.dispatcher.take(from, m)
 		}
 	case wire.ShelfMessage:

@@ -248,8 +248,10 @@ type CentreFull struct {
 
 // ArrowUpdate reverses the arrows on the tree's path to a proxy.
 type ArrowUpdate struct {
-	To     object.ProxyID
-	Hops   uint8
+	To   object.ProxyID
+	Hops uint8
+	// Serial is as in a Route.
+	Serial uint64
 	Arrows []object.Arrow
 }
 

@@ -343,14 +343,15 @@ func (z *ArrowBroadcast) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ArrowUpdate) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.To.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "To")
 		return
 	}
 	o = msgp.AppendUint8(o, z.Hops)
+	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Arrows)))
 	for za0001 := range z.Arrows {
 		o, err = z.Arrows[za0001].MarshalMsg(o)
@@ -370,8 +371,8 @@ func (z *ArrowUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.To.UnmarshalMsg(bts)
@@ -382,6 +383,11 @@ func (z *ArrowUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Hops, bts, err = msgp.ReadUint8Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Hops")
+		return
+	}
+	z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Serial")
 		return
 	}
 	var zb0002 uint32
@@ -408,7 +414,7 @@ func (z *ArrowUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ArrowUpdate) Msgsize() (s int) {
-	s = 1 + z.To.Msgsize() + msgp.Uint8Size + msgp.ArrayHeaderSize
+	s = 1 + z.To.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Arrows {
 		s += z.Arrows[za0001].Msgsize()
 	}
