@@ -72,7 +72,6 @@ func (w *Window) Answered(trip, wait, now time.Duration) {
 	room := 1 - float64(wait)/float64(Target)
 	switch {
 	case room < 0:
-		w.size = min(w.size, float64(w.underWay+1)) // room that is not in use must not delay the cut
 		w.size -= min(float64(wait-Target)/float64(max(w.trip, wait)), deepestCut)
 	case w.size >= w.first+2*float64(w.underWay):
 	case w.full(now):
@@ -81,7 +80,9 @@ func (w *Window) Answered(trip, wait, now time.Duration) {
 		w.size += room
 	}
 	w.size = max(w.size, 1)
-	w.size += spare / w.size
+	if w.full(now) {
+		w.size += spare / w.size
+	}
 	w.underWay--
 }
 
