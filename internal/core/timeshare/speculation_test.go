@@ -2,7 +2,9 @@ package timeshare
 
 import (
 	"reflect"
+	"strconv"
 	"testing"
+	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
@@ -36,6 +38,10 @@ def untimed(objects, n, ctx):
 def loop(objects, n):
     for _ in range(n):
         pass
+
+def add_slowly(objects, n):
+    loop(objects, n)
+    objects[0].value += 1
 `
 
 func compile(t *testing.T, source string) *procedure.Module {
@@ -119,5 +125,45 @@ func TestACostlyCallIsNotRunAhead(t *testing.T) {
 	expectRun(t, s, call, 1, "10")
 	if s.Speculation.Hits != 0 || len(s.accounts) != 1 {
 		t.Errorf("%d hits, and %d accounts were charged", s.Speculation.Hits, len(s.accounts))
+	}
+}
+
+// stoppedAhead returns a call that writes at its end, and a scheduler whose helper has stopped it before then.
+func stoppedAhead(t *testing.T) (*Scheduler, Call) {
+	t.Helper()
+	const loops = 2 * CheapTime / procedure.StepTime // each takes a step at least
+	call := callOn(compile(t, counting), "add_slowly", strconv.Itoa(int(loops)))
+	s := speculating(call)
+	if cost := s.Speculation.plan.guesses[0].cost; !cost.Exhausted {
+		t.Fatalf("the call was not stopped ahead of its turn: %+v", cost)
+	}
+	return s, call
+}
+
+func TestACallThatWasStoppedAheadOfItsTurnWritesAtItsTurn(t *testing.T) {
+	for name, waits := range map[string]bool{"at once": false, "after other costly calls": true} {
+		t.Run(name, func(t *testing.T) {
+			s, call := stoppedAhead(t)
+			request := &wire.OpRequest{Op: call.Op, Left: time.Minute}
+			values := []object.Value{{Version: 1, JSON: []byte("10")}} // as guessed, so only the stop speaks against the guess
+			var turn time.Duration
+			if waits {
+				turn = time.Second
+				s.pace = pace(turn)
+				if effects, finished := s.Run(request, call, values, 0); finished {
+					t.Fatalf("it ended before its turn, with %+v", effects)
+				}
+				if s.Next(turn) != request {
+					t.Fatal("its turn did not come")
+				}
+			}
+			effects, finished := s.Run(request, call, values, turn)
+			if !finished || len(effects.Puts) != 1 || string(effects.Puts[0].Value) != "11" {
+				t.Errorf("finished is %v, with %+v", finished, effects)
+			}
+			if got := s.Speculation; got.Hits != 0 || got.Misses != 1 {
+				t.Errorf("%d hits and %d misses, but the guess should have been looked at and dropped", got.Hits, got.Misses)
+			}
+		})
 	}
 }
