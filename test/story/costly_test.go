@@ -1,10 +1,12 @@
 package story_test
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
@@ -72,6 +74,47 @@ func TestAnotherCallerPassesAFloodOfAlmostCostlyCalls(t *testing.T) {
 			t.Errorf("%d calls came first (%v)", calls-later, err)
 		}
 	})
+}
+
+// Calls that wait for objects have passed their windows and the work queue. When the
+// objects arrive together, only a round's overtime lets another caller pass them.
+func TestAnotherCallerPassesAFloodWhoseObjectsArriveTogether(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		const origin = "osaka-2"
+		key := s.Create(origin)
+		s.Deploy(origin, "m", loopSource)
+		var remote []object.Key // one on each shelf, since each has a window of its own
+		for _, m := range s.Machines() {
+			if m.Name != origin {
+				remote = append(remote, s.Create(m.Name))
+				s.Expect(origin, remote[len(remote)-1], "0")
+			}
+		}
+		s.MustSettle()
+
+		parcels := story.Intercept(s, func(l story.Sent[*wire.Parcel]) bool { return l.To.Name == origin })
+		var all []*story.Pending
+		for _, other := range remote[1:] {
+			for range admission.FirstSize {
+				all = append(all, s.Submit(origin, loop(s, "4500", key, other)))
+			}
+		}
+		calls := len(all)
+		for _, other := range remote[1:] {
+			s.Await("a parcel for the flood", func() bool { return slices.ContainsFunc(parcels.Seen, story.Carries(other)) })
+		}
+		reset := s.Write(map[object.Key]string{key: "0", remote[0]: "0"})
+		reset.Caller = 7
+		all = append(all, s.Submit(origin, reset))
+		s.Await("the other caller's parcel", func() bool { return slices.ContainsFunc(parcels.Seen, story.Carries(remote[0])) })
+		parcels.End()
+		parcels.Deliver(s)
+		s.Finish(all...)
+		later, err := strconv.Atoi(string(s.Succeeded(s.Get(origin, key)).Outcome.Got[0].JSON))
+		if err != nil || later < calls-100 {
+			t.Errorf("%d calls came first (%v)", calls-later, err)
+		}
+	}, story.Pull)
 }
 
 func TestADeferredCallKeepsNoObjectAndStillRunsOnce(t *testing.T) {
