@@ -198,12 +198,41 @@ func TestOldPricesThatArriveLateChangeNothing(t *testing.T) {
 	expect(t, w.buy("sydney", 2), `{"total":18,"lines":[{"block":"event/0/block/0@osaka","count":2,"price":9,"seats":[1,2]}]}`)
 }
 
+func TestALateRefillDoesNotOpenAClosedAllotment(t *testing.T) {
+	w := newWorld(t, 1, 100)
+	w.open(allot.Terms{}, "sydney")
+	w.rest()
+	isRefill := func(f *object.FollowUp) bool { return f.Call.Function == "receive" }
+	for !slices.ContainsFunc(w.pending, isRefill) {
+		if len(w.pending) > 0 {
+			w.follow(0)
+		} else {
+			w.must(w.buy("sydney", 4))
+		}
+	}
+	late := w.pending
+	w.pending = nil
+	w.must(w.call("allot.close_block", nil, keys(block(0))))
+	w.rest()
+	if b := w.block(block(0)); w.allotment(block(0), "sydney").Open || b.Lent == 0 {
+		t.Fatalf("no seats are on their way to a closed allotment: the block is %s", w.objects[block(0)])
+	}
+	w.pending = late
+	w.rest()
+	w.checkSeats()
+	if b := w.block(block(0)); w.allotment(block(0), "sydney").Open || b.Loans != 0 || b.Free != b.Seats-b.Sold {
+		t.Errorf("the block is %s, and the allotment %s", w.objects[block(0)], w.objects[allot.Key(block(0), "sydney")])
+	}
+}
+
 func TestAnOldClosingReportDoesNotHideAnAllotmentThatIsOpenAgain(t *testing.T) {
 	w := newWorld(t, 1, 100)
 	w.open(allot.Terms{}, "sydney")
 	w.rest()
 	w.must(w.call("allot.close_block", nil, keys(block(0))))
-	w.follow(0)
+	for w.allotment(block(0), "sydney").Open { // until its closing report is on its way
+		w.follow(0)
+	}
 	late := w.pending
 	w.pending = nil
 	w.must(w.call("allot.open_block", allot.Terms{}, keys(block(0)), counter, prices))
