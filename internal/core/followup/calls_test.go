@@ -1,13 +1,17 @@
 package followup_test
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
@@ -158,6 +162,46 @@ func TestACallRunsThoughClocksStepBackWhileItsCarrierIsAway(t *testing.T) {
 		}
 		s.Finish(away)
 		s.MustPut("osaka-2", cart, "20")
+
+		s.Advance(15 * time.Second)
+		reconnect()
+		s.Advance(15 * time.Second)
+		s.Expect("seoul-3", cart, "21")
+	}, story.Pull)
+}
+
+// Here the call is put off because its shelf's holder has yet to hear of its code. So it waits by the
+// monotonic clock, and its turn comes when its carrier is back and it is no longer due.
+func TestACallThatWasPutOffRunsThoughClocksStepBackWhileItsCarrierIsAway(t *testing.T) {
+	story.Run(t, func(base *story.Stage) {
+		s := stage{base}
+		machines := s.In("osaka")
+		home := machines[slices.IndexFunc(machines, func(m *sim.Machine) bool { return !slices.Contains(s.Atlas().Voters, m.ID()) })]
+		cart, far := s.Create("tokyo-2"), s.Create("virginia-2")
+		inform := s.Watch(func(_, to *sim.Machine, m wire.Message) bool {
+			_, isAtlas := m.(atlas.Update)
+			return !isAtlas || to != home
+		})
+		s.Machine("tokyo-2").Command(atlas.Command{Deploy: &atlas.Module{Name: "jobs", Source: source}}, sim.Timeout, func(node.CommandResult) {})
+		s.Await("the deploy", func() bool { return s.Machine("tokyo-2").SavedAtlas().Module("jobs") != nil })
+		f := s.plan("tokyo-2", plan{In: 1, Write: keys(cart, far)}, cart)
+		s.MustPut(home.Name, cart, "5")
+		reconnect := story.Intercept(base, func(m story.Sent[wire.KeyRouted]) bool { return m.To.Name == "virginia-2" }).End
+		attempts := story.Watch(base, func(m story.Sent[*wire.OpRequest]) bool { return m.Message.Op.RunsFollowUp() })
+		s.Advance(time.Duration(f.Due()-s.Wall())*time.Millisecond + 50*time.Millisecond)
+
+		left := story.Watch(base, story.Carries(cart))
+		away := s.Submit("tokyo-2", s.WriteOp(cart, "10"))
+		s.Await("the cart's parcel", left.Any)
+		for _, m := range s.Machines() {
+			m.SetWallError(-3 * time.Second)
+		}
+		s.Finish(away)
+		s.MustPut(home.Name, cart, "20")
+		if attempts.Any() {
+			t.Fatal("the call was not put off")
+		}
+		inform()
 
 		s.Advance(15 * time.Second)
 		reconnect()

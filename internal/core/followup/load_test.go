@@ -205,7 +205,11 @@ func TestACallRunsThoughItsCarrierNeverRests(t *testing.T) {
 		s := stage{base}
 		s.Deploy("osaka-1", "jobs", source)
 		block, counter := s.Create("osaka-2"), s.Create("osaka-2")
-		s.plan("osaka-2", plan{In: 2, Write: keys(block, counter)}, block)
+		f := s.plan("osaka-2", plan{In: 2, Write: keys(block, counter)}, block)
+		// Sooner or later the block rests by chance, and the call must not wait for that.
+		overdue := story.Watch(base, func(m story.Sent[*wire.Parcel]) bool {
+			return s.Wall() > f.Due() && slices.ContainsFunc(m.Message.Parcel.Objects, func(o *object.Object) bool { return o.FollowUp(f.ID) != nil })
+		})
 		buyers := []string{"osaka-1", "tokyo-1", "seoul-1", "tokyo-2", "seoul-2", "osaka-3"}
 		for range 1000 {
 			for _, at := range buyers {
@@ -214,6 +218,9 @@ func TestACallRunsThoughItsCarrierNeverRests(t *testing.T) {
 			s.Advance(5 * time.Millisecond)
 		}
 		s.Expect("seoul-3", counter, "1")
+		if moves := len(overdue.Seen); moves > 2*len(buyers) {
+			t.Errorf("the block has moved %d times with a call that was due", moves)
+		}
 	}, story.Pull)
 }
 
