@@ -166,6 +166,30 @@ func TestAMarkerInTheMiddleOfAnEntryPartsItsWrites(t *testing.T) {
 	}, story.Pull)
 }
 
+// The writes are too few to fill an admission window, so all reach the shelf before their entry is proposed.
+func TestAWriteAfterAMarkerDoesNotReplaceOneBeforeItInTheSameEntry(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		const before = 8 // more than the entries that may follow each other without a gap
+		key := s.Create("osaka-2")
+		b := s.StartBackup(time.Hour)
+		s.Advance(time.Second)
+		var last *story.Pending
+		for i := range before {
+			last = s.Submit("osaka-2", s.WriteOp(key, strconv.Itoa(i+1)))
+			s.Advance(100 * time.Microsecond)
+		}
+		s.Machine("osaka-2").SetWallError(2 * time.Hour)
+		after := s.Submit("osaka-2", s.WriteOp(key, strconv.Itoa(before+1)))
+		s.Advance(100 * time.Microsecond)
+		s.Machine("osaka-2").SetWallError(0)
+		s.Finish(last, after)
+		if last.At != after.At {
+			t.Fatal("the writes on either side of the marker did not commit together")
+		}
+		expect(s, b, map[object.Key]string{key: strconv.Itoa(before)})
+	}, story.Pull)
+}
+
 // No parcel links these shelves, so only their clocks can keep a write from being backed up without one that its client made earlier.
 func TestWithRightClocksTheCutIsOneInstant(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {

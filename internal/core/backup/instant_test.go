@@ -97,3 +97,17 @@ func TestALeaderWhoseTermBeginsAfterTheCutMarksBeforeItServes(t *testing.T) {
 		}
 	})
 }
+
+// Only the writes that fit an admission window wait at the new leader, so none is sent until one after the cut has been answered.
+func TestWritesThatWaitForANewLeaderAreAfterAMarkerThatIsDue(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		orphan, other := s.Create("osaka-2"), s.Create("frankfurt-2")
+		b := s.StartBackup(atlas.CutNotice)
+		s.Advance(atlas.CutNotice - 200*time.Millisecond)
+		s.Machine("osaka-2").Crash()
+		s.Advance(220 * time.Millisecond)
+		s.MustPut("frankfurt-2", other, "1")
+		s.Finish(s.Submit("osaka-1", s.WriteOp(orphan, "1")), s.Submit("osaka-3", s.WriteOp(orphan, "1")))
+		expect(s, b, map[object.Key]string{other: "0", orphan: "0"})
+	})
+}
