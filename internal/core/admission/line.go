@@ -198,7 +198,10 @@ func (c *class[T]) askBack(claim Claim, gap, now time.Duration) (retryAfter time
 	if gap == 0 || claim.Patient {
 		return 0
 	}
-	if turn := max(c.lastReturn, now) + returnPart*gap; turn-now < LongestAbsence {
+	if claim.Priority != object.High { // high priority has most of the line to itself
+		gap *= returnPart
+	}
+	if turn := max(c.lastReturn, now) + gap; turn-now < LongestAbsence {
 		c.lastReturn = turn
 		return turn - now
 	}
