@@ -21,7 +21,7 @@ const (
 	// fullFor is how long a holder is taken to be full after it last was.
 	fullFor = 4 * longestTrip
 	// spare is how much a window grows in the longest round trip, whatever the wait.
-	spare = 2
+	spare = 0.5
 	// deepestCut is the most that one request takes off a window. It halves in a round trip.
 	deepestCut = 0.5
 	// memory is about how many answers a round trip is averaged over, and how many ticks unused room lasts.
@@ -72,14 +72,14 @@ func (w *Window) Leave() { w.underWay-- }
 // Answered takes a request's round trip, and the part of it in a holder's queue.
 func (w *Window) Answered(trip, wait, now time.Duration) {
 	w.Heard(trip, wait, now)
-	pace := min(float64(w.trip)/float64(longestTrip), 1)
-	change := 1 - float64(wait)/float64(Target)
-	if w.full(now) {
-		change = pace * (float64(Target-wait)/float64(longestTrip) + spare*pace/w.size)
+	if room := float64(Target-wait) / float64(Target); room < 0 {
+		w.size = min(w.size, float64(w.underWay+1)) // room that is not in use must not delay the cut
+		w.size -= min(float64(wait-Target)/float64(max(w.trip, wait)), deepestCut)
+	} else if w.size < w.first+2*float64(w.underWay) {
+		w.size += room * room
 	}
-	if change < 0 || w.size < w.first+2*float64(w.underWay) {
-		w.size = max(w.size+max(change, -deepestCut), 1)
-	}
+	w.size = max(w.size, 1)
+	w.size += spare / w.size
 	w.underWay--
 }
 
