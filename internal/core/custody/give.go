@@ -74,12 +74,10 @@ func (g *giver) CanGive(to object.ShelfID) bool {
 		!g.stalled(shelf.Lane{Peer: to}) && !g.stalled(shelf.Lane{Peer: to, Express: true})
 }
 
-// stalled reports whether a new parcel would wait long on a lane. One that is catching up moves at most
-// flightBytes in a round trip, so it would never catch up if it were given as much.
 func (g *giver) stalled(id shelf.Lane) bool {
 	l := g.lanes[id]
 	return l != nil && l.waitingSince != 0 &&
-		(l.window > 0 || g.env.Now-l.waitingSince > stalledAfter || len(g.pipeline.Draft.Lane(id).Outbox) >= g.env.Scale.Of(outboxLimit))
+		(g.env.Now-l.waitingSince > stalledAfter || len(g.pipeline.Draft.Lane(id).Outbox) >= g.env.Scale.Of(outboxLimit))
 }
 
 // Transfer describes an object's move to a shelf. With visit, an object that leaves its
@@ -349,8 +347,8 @@ func (g *giver) resend(id shelf.Lane) {
 }
 
 // catchUp sends the parcels that have come into a lane's window. The window grows by each parcel
-// that is confirmed, and so doubles with each round trip, as in TCP's slow start, up to flightBytes.
-// It stands still while the taker does.
+// that is confirmed, and so doubles with each round trip, as in TCP's slow start. It therefore overtakes
+// any rate of new parcels that the taker can bear, and stands still while the taker does.
 func (g *giver) catchUp(id shelf.Lane) {
 	l, bytes := g.lane(id), 0
 	for i, parcel := range g.sendable(id) {
