@@ -16,10 +16,12 @@ const (
 	FirstSize = 16
 	// Probes is how many requests may be under way to a holder that has fallen silent. Its first answer reopens the window.
 	Probes = 4
+	// longestTrip is about the longest time in which an origin learns what a full holder makes of a change.
+	longestTrip = 600 * time.Millisecond
 	// fullFor is how long a holder is taken to be full after it last was.
-	fullFor = 2400 * time.Millisecond
-	// spare is how much a window grows in a round trip, whatever the wait.
-	spare = 0.5
+	fullFor = 4 * longestTrip
+	// spare is how much a window grows in the longest round trip, whatever the wait.
+	spare = 2
 	// deepestCut is the most that one request takes off a window. It halves in a round trip.
 	deepestCut = 0.5
 	// memory is about how many answers a round trip is averaged over, and how many ticks unused room lasts.
@@ -31,9 +33,10 @@ const (
 // overdraw it to twice its size, and so takes room from the lower ones of all origins.
 //
 // Its one signal is how long each request waited in that queue. Until that has passed Target, a window
-// in use doubles in a round trip. Above Target it shrinks by the part of the round trip that was too much, as in
-// FAST TCP, so all windows together shrink by just the excess in the queue. Behind a full holder it grows
-// gently near Target, and fast if the queue runs dry, as after a pause. All add the same spare, which evens them out.
+// in use doubles in a round trip. From then on it changes by the difference from Target, as a part of
+// longestTrip, in each longestTrip. That is no more than fills or drains the queue, so it settles, as in FAST TCP.
+// Near origins are held to the same pace as far ones, so that neither gains from the ups and downs, and all
+// add the same spare rate, which evens their rates out.
 //
 // It cannot cut to no purpose, since a holder with a queue is never idle.
 type Window struct {
@@ -69,19 +72,13 @@ func (w *Window) Leave() { w.underWay-- }
 // Answered takes a request's round trip, and the part of it in a holder's queue.
 func (w *Window) Answered(trip, wait, now time.Duration) {
 	w.Heard(trip, wait, now)
-	room := 1 - float64(wait)/float64(Target)
-	switch {
-	case room < 0:
-		w.size -= min(float64(wait-Target)/float64(max(w.trip, wait)), deepestCut)
-	case w.size >= w.first+2*float64(w.underWay):
-	case w.full(now):
-		w.size += room * room
-	default:
-		w.size += room
-	}
-	w.size = max(w.size, 1)
+	pace := min(float64(w.trip)/float64(longestTrip), 1)
+	change := 1 - float64(wait)/float64(Target)
 	if w.full(now) {
-		w.size += spare / w.size
+		change = pace * (float64(Target-wait)/float64(longestTrip) + spare*pace/w.size)
+	}
+	if change < 0 || w.size < w.first+2*float64(w.underWay) {
+		w.size = max(w.size+max(change, -deepestCut), 1)
 	}
 	w.underWay--
 }

@@ -138,7 +138,7 @@ func TestAWaveSlowsDownForABusyHolder(t *testing.T) {
 		for range 10 {
 			s.plan("virginia-2", plan{In: 2, Write: keys(block), Times: 64}, maker)
 		}
-		relieve := s.reportFull("virginia-2", longWait)
+		relieve := s.reportFull("virginia-2", 100*admission.Target)
 		s.Advance(4 * time.Second)
 		if ran := s.number(block); ran == 0 || ran > 100 {
 			t.Errorf("%d have run on a busy holder", ran)
