@@ -1,7 +1,7 @@
 # Admission: a door at each proxy, and a window for each holder
 
-**This work is not finished.** A surge over the whole fleet now ends when its cause does, and every checkout in it is answered, though not always in time. A sale far past its holder's capacity still
-loses a quarter to a half of its throughput, one whose holder is killed may not recover, and a fleet at one and a half times its capacity still collapses. [Where it stands](#where-it-stands) has the figures, and
+**This work is not finished.** On our machines c4de399 took the whole of `surge` without refusing anything, and the new code did worse: it refuses too early. It recovers, and answers
+every checkout, but not always in time. A sale past its holder's capacity leaves a seventh as many checkouts unanswered as before, but still loses a quarter to a half of its throughput, one whose holder is killed may not recover, and a fleet at one and a half times its capacity still collapses. [Where it stands](#where-it-stands) has the figures, and
 [what to try next](#what-to-try-next) our best guesses. [docs/overload.md](../docs/overload.md) describes what is in the code.
 
 ## The problem
@@ -58,6 +58,9 @@ Runs are in the order in which they were made. *Before* is c4de399. Waits are in
 | [v9](../reports/admission/surge-v9-1.json.gz) | 37,281 | 1,417 | 2,257 | 272 | 0 | 0 |
 | **[kept](../reports/admission/surge-kept-2.json.gz)** | 34,692 | 19,675 | 1,069 | 267 | 0 | 1 |
 | [v12](../reports/admission/surge-v12-1.json.gz) | 35,110 | 19,669 | 1,047 | 266 | 0 | 1 |
+| **[final](../reports/admission/surge-final-1.json.gz)** | 38,460 | 1,069 | 284 | 265 | 0 | 0 |
+| [before](../reports/admission/surge-before-1.json.gz) | 39,536 | 885 | 307 | 260 | 0 | 0 |
+| **[final](../reports/admission/surge-final-2.json.gz)** | 36,653 | 2,110 | 286 | 266 | 0 | 0 |
 
 **`sale-stairs`:** the sale's writes a second, by what is offered. The goals are 90% of the best up to 14,000, 70% at 20,000, and a p99 of 1,500 up to 10,000. A step counts writes that were answered after it ended, which flatters the last.
 
@@ -111,6 +114,8 @@ Runs are in the order in which they were made. *Before* is c4de399. Waits are in
   But it fails two tests as it stands, and the forms of it that we made to pass them (v13, v15, v16) let the sale fall below 1,800 writes a second, which is less than c4de399 does. So the slow law stays for now.
 - **We thought that nearer turns would save checkouts,** whose p99 jumps from 1 s to 20 s once 1% are refused. They did not in v12's surge, and in v13 there were half as many retries again.
 - **We blamed the rule for lanes that are catching up** for v15's sale. Without it (v16) the sale fell as far.
+- **We ran the old code on our own machines last, and should have run it first.** We took the surge's good runs for a gain, since c4de399 had collapsed under it on other machines. Here it did not, in its one run.
+  It let queues grow for ten seconds and served everybody. A target of 80 ms refuses tens of thousands of requests in the same surge, and their reads then wait 20 s.
 - We changed several things between runs to save time, and so cannot say what each did. That cost more time than it saved.
 
 ## The pinned bed
@@ -124,6 +129,7 @@ From the logs of full proxies on the slower machines of the small bed, we estima
 At 56,000 a second each proxy is offered 3,100, before any retry. This has not been measured by itself.
 
 ## What to try next
+- **Absorb a surge that the old code absorbs.** Try a longer target, and find the rate at which c4de399 collapses on the same machines before comparing.
 - **Take a full holder's own clients off it.** At 20,000 a second the sale's holder is also the origin of its share of the shoppers and their retries, and refusing them comes out of the sale's one core.
 - **Let the window see the poll.** On shared cores requests wait in sockets, and not in the holder's queue, so windows see no wait and grow: 500 to 780 requests were under way at one proxy. `fitness.Processor` already knows that delay.
 - **Find what stalls a proxy in a surge.** The second run of *kept* and that of v12 each had an election, and their checkouts then waited 20 s.
