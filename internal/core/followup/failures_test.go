@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim/story"
 )
 
 func (s stage) list(state node.FollowUpState) node.FollowUpPage {
@@ -113,6 +114,29 @@ func TestAListingHasEachFollowUpOnceAndInOrder(t *testing.T) {
 		}
 		if page := s.List("seoul-2", node.Query{Limit: 5}); len(page.Keys) != 4 || page.Next != "" {
 			s.T.Errorf("the stubs that carry them show in a listing of keys: %+v", page)
+		}
+	})
+}
+
+func TestAListingKeepsItsDeadlineThoughItsProxyWasPaused(t *testing.T) {
+	run(t, func(s stage) {
+		const timeout = 2 * time.Second
+		key := s.Create("osaka-1")
+		s.plan("osaka-1", plan{In: 1000, Write: keys(key), Times: 2}, key)
+		// One shelf holds up the first step, and the one that has more is silent in the second.
+		story.Intercept(s.Stage, func(m story.Sent[*wire.FollowUpsRequest]) bool {
+			return m.Message.To == s.Shelf("tokyo-1") || m.Message.Query.Limit > 1
+		})
+		origin := s.Machine("osaka-2")
+		var page *node.FollowUpPage
+		origin.FollowUps(node.FollowUpQuery{Limit: 10}, timeout, func(p node.FollowUpPage) { page = &p })
+		s.Advance(timeout / 4)
+		origin.Pause()
+		s.Advance(timeout)
+		origin.Resume()
+		s.Advance(timeout / 8)
+		if page == nil || len(page.Found) != 1 || !page.More {
+			s.T.Errorf("after its deadline, the page is %+v", page)
 		}
 	})
 }

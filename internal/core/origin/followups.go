@@ -27,15 +27,19 @@ type FollowUpPage struct {
 // Only those that then turn out to have more for the page are asked for their share of it.
 type survey struct {
 	*Origin
-	query   wire.FollowUpQuery
-	timeout time.Duration // of each of the two steps
-	shelves []object.ShelfID
-	replies map[object.ShelfID]*wire.FollowUpsResponse
+	query    wire.FollowUpQuery
+	stepTime time.Duration // the most that each of the two steps may take
+	deadline time.Duration
+	shelves  []object.ShelfID
+	replies  map[object.ShelfID]*wire.FollowUpsResponse
 }
 
 // FollowUps makes a page of follow-ups.
 func (o *Origin) FollowUps(q wire.FollowUpQuery, timeout time.Duration, done func(FollowUpPage)) {
-	s := &survey{Origin: o, query: q, timeout: min(timeout/2, surveyTime), replies: map[object.ShelfID]*wire.FollowUpsResponse{}}
+	s := &survey{
+		Origin: o, query: q, stepTime: min(timeout/2, surveyTime), deadline: o.env.Now + timeout,
+		replies: map[object.ShelfID]*wire.FollowUpsResponse{},
+	}
 	for i := range o.env.View.Shelves {
 		if shelf := &o.env.View.Shelves[i]; !shelf.Ended() {
 			s.shelves = append(s.shelves, shelf.ID)
@@ -56,7 +60,7 @@ func (s *survey) ask(shelves []object.ShelfID, limit int, then func()) {
 	}
 	query := s.query
 	query.Limit = limit
-	s.tracker.start(nil, s.timeout, func(r *request) {
+	s.tracker.start(nil, min(s.stepTime, s.deadline-s.env.Now), func(r *request) {
 		for _, id := range awaited {
 			if r.sends > 1 {
 				s.router.RefreshLeader(id)
