@@ -101,6 +101,11 @@ func (x *exchange) parseTimeout() *problem {
 	return nil
 }
 
+// left is what remains of the timeout after a step that began at some time. It is never 0, which the backend takes for none.
+func (x *exchange) left(began time.Time) time.Duration {
+	return max(x.timeout-time.Since(began), time.Millisecond)
+}
+
 // identify finds or makes up the operation ID, and tells it in the answer.
 func (s *objectHandlers) identify(x *exchange) *problem {
 	text := x.header("Idempotency-Key")

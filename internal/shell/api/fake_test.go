@@ -38,7 +38,7 @@ type fake struct {
 	receipts map[object.OpID]receipt
 	ops      []*object.Operation
 	commands []atlas.Command
-	timeout  time.Duration // of the last operation
+	timeout  time.Duration // of the last operation or command
 	script   script
 	watchers map[object.Key]int
 }
@@ -194,10 +194,10 @@ func (f *fake) List(q node.Query, _ time.Duration) node.Page {
 	return page
 }
 
-func (f *fake) Command(c atlas.Command, _ time.Duration) node.CommandResult {
+func (f *fake) Command(c atlas.Command, timeout time.Duration) node.CommandResult {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.commands = append(f.commands, c)
+	f.commands, f.timeout = append(f.commands, c), timeout
 	next := f.Atlas().Edit()
 	if c.Recover == 0 {
 		if err := next.Do(c); err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -46,11 +47,13 @@ func (s *adminHandlers) putIssuer(x *exchange) *problem {
 	if p := checkIssuer(issuer.Name, &spec); p != nil {
 		return p
 	}
+	began := time.Now()
 	ctx, cancel := context.WithTimeout(context.Background(), x.timeout)
 	defer cancel()
 	if err := findKeys(ctx, issuer, spec.JWKS); err != nil {
 		return invalid.because("cannot get the issuer's keys: %v", err)
 	}
+	x.timeout = x.left(began)
 	if _, p := s.command(x, atlas.Command{PutIssuer: issuer}, "register issuer", issuer.Name); p != nil {
 		return p
 	}

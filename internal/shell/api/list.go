@@ -25,7 +25,7 @@ func (s *objectHandlers) list(x *exchange) *problem {
 	case <-time.After(x.timeout / 2):
 		return overloaded.because("a token gets %d pages at a time from a proxy, and too many are waiting", pagesAtOnce)
 	}
-	page := s.backend.List(query, x.timeout-time.Since(began))
+	page := s.backend.List(query, x.left(began))
 	if p := fromRequest(page.Status, "", page.RetryAtOnce); p != nil {
 		return p
 	}

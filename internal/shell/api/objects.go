@@ -240,7 +240,7 @@ func (s *objectHandlers) submit(x *exchange, op *object.Operation, unmet kind) (
 		s.clock.invalidate()
 		s.invent(x)
 		op.ID = x.runningID()
-		answer = s.window.submit(s.backend, op, x.timeout)
+		answer = s.window.submit(s.backend, op, x.left(began))
 	}
 	wait := time.Since(began)
 	if op.Traced {
