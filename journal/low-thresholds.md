@@ -78,4 +78,8 @@ The figures are the simulated seconds of a whole run, once each. The rejected ch
 The first object wins here only because these seeds put the shared one first, and [it loses where they do not](pull.md#a-backlog-at-400-proxies). Counting all objects needs a second table, and could
 choose an object that a region uses much but nobody waits for. The split does not need low thresholds: in `TestStarvingOperationsMeetAtTheObjectThatMostOfThemNeed`, the busiest shelf ran 224 of 600 operations, and now runs 584.
 
+**A page that never ended.** At 3fc99d0, seed 1002597274086 asked for the same page 25 times. We guessed that its reads starved at low priority, but in the last five tries none expired in a queue. They were dropped at a full one,
+which had room for 8 beside the 12 of a round. A page now keeps what it has read. That changes the seed's earlier history, so we also switched it on only after the third failure: the listing then ended in three pages.
+We did not try sending the reads through the windows. That would avoid most drops, but a window starts at 16, so a page of 1,000 keys on one shelf would need six round trips even in an idle cluster.
+
 **What else it found.** No wrong answer. The stories for the unreached code all passed at once, and each fails with its rule broken. [The figures](../docs/coverage.md) say what is still out of reach.

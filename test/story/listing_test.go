@@ -213,3 +213,51 @@ func TestBucketsOfANewerRegionDoNotCompleteAListing(t *testing.T) {
 		}
 	})
 }
+
+// The holder has room for 20 reads at once, and drops the rest. A page has time for three tries.
+func TestAListingEndsThoughItsReadsOverflowTheHoldersQueue(t *testing.T) {
+	t.Parallel()
+	c, err := sim.Start(sim.Options{Regions: 3, Proxies: 1, Effort: time.Millisecond, Settings: atlas.DefaultSettings(), Thresholds: sim.Thresholds{Power: 0.2, Share: 1}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &story.Stage{Cluster: c, T: t}
+	keys := slices.Sorted(maps.Keys(numbered("k/%03d@osaka", 100, strconv.Itoa)))
+	for _, key := range keys {
+		s.MustPut("osaka-1", key, "1")
+	}
+	var listed []object.Key
+	for q := (node.Query{Limit: 1000}); ; {
+		var got *node.Page
+		s.Machine("seoul-1").List(q, 3*time.Second, func(p node.Page) { got = &p })
+		s.Await("the page", func() bool { return got != nil })
+		if got.Status != object.Succeeded {
+			t.Fatalf("the page after %q has failed", q.After)
+		}
+		listed = append(listed, got.Keys...)
+		if got.Next == "" {
+			break
+		}
+		q.After = got.Next
+	}
+	if !slices.Equal(listed, keys) {
+		t.Errorf("listed %v", listed)
+	}
+}
+
+// The first value is larger than its share of the page, and no time is left to read it again.
+func TestAPageEndsBeforeAKeyThatCannotBeRead(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		keys := fill(s, numbered("k/%d", 10, strconv.Itoa))
+		large := strings.Repeat("1", object.MaxValueBytes)
+		s.MustPut("osaka-1", keys[0], large)
+		story.Intercept(s, func(l story.Sent[*wire.Read]) bool { return l.Message.Route.Key == keys[5] })
+		first := page(s, "frankfurt-1", node.Query{Limit: 10, Values: true})
+		if !slices.Equal(first.Keys, keys[:5]) || first.Next != keys[4] || string(first.Values[0].JSON) != large {
+			t.Errorf("the page has %v, and goes on after %q", first.Keys, first.Next)
+		}
+		if second := s.List("frankfurt-1", node.Query{After: keys[4], Limit: 10}); second.Status != object.Unavailable {
+			t.Errorf("the next page has %v, and goes on after %q", second.Keys, second.Next)
+		}
+	})
+}

@@ -25,6 +25,9 @@ type Page struct {
 // reading is the second step of a page. It reads every name, but lets each answer have
 // only an even share of the page's bytes. A larger value comes back as its size, and
 // is read again if it falls within the page.
+//
+// The page ends before the first name that could not be read in time. If it failed instead, a holder
+// with room for only a part of the reads would be sent the same ones for ever.
 type reading struct {
 	env      *env.Env
 	reads    *reader
@@ -42,6 +45,7 @@ type entry struct {
 	// size is how large a value may be sent, and after an answer how large it is.
 	size    int
 	lacking bool // the entry is to be read
+	failed  bool // its read has failed
 }
 
 func (p *reading) begin(names []object.Key) {
@@ -52,6 +56,9 @@ func (p *reading) begin(names []object.Key) {
 			p.entries[i].size = MaxPageBytes / len(names)
 		}
 	}
+	if p.values && len(names) > 0 {
+		p.entries[0].size = object.MaxValueBytes // one read of the first is enough for the page to make progress
+	}
 	p.readLacking(p.fetchLarge)
 }
 
@@ -59,10 +66,6 @@ func (p *reading) fetchLarge() {
 	if !p.values {
 		p.finish()
 		return
-	}
-	// The first gets room to grow, so that the page always makes progress.
-	if len(p.entries) > 0 && p.entries[0].lacking {
-		p.entries[0].size = object.MaxValueBytes
 	}
 	room := MaxPageBytes
 	p.endBefore(func(e entry) bool {
@@ -83,16 +86,17 @@ func (p *reading) endBefore(picks func(entry) bool) {
 	}
 }
 
-// readLacking calls then once all its reads have succeeded, or else fails the page.
+// readLacking calls then once all its reads have ended, or fails the page if that of the first entry has failed.
 func (p *reading) readLacking(then func()) {
-	awaited, failed := 1, false
+	awaited := 1
 	arrived := func() {
 		awaited--
 		switch {
 		case awaited > 0:
-		case failed:
+		case len(p.entries) > 0 && p.entries[0].failed:
 			p.done(Page{Status: object.Unavailable})
 		default:
+			p.endBefore(func(e entry) bool { return e.failed })
 			then()
 		}
 	}
@@ -103,7 +107,7 @@ func (p *reading) readLacking(then func()) {
 				if answer.Outcome.Status == object.Succeeded {
 					e.take(answer)
 				} else {
-					failed = true
+					e.failed = true
 				}
 				arrived()
 			})

@@ -11,7 +11,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// maxPending is not scaled, since one page of a listing needs room for all its reads at once.
+// maxPending is not scaled, since a page of a listing is cut short unless there is room for all its reads at once.
 const maxPending = 16384
 
 // The details of refusals for overload, by which the shell counts them.
