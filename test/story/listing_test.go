@@ -256,6 +256,9 @@ func TestAPageEndsBeforeAKeyThatCannotBeRead(t *testing.T) {
 		if !slices.Equal(first.Keys, keys[:5]) || first.Next != keys[4] || string(first.Values[0].JSON) != large {
 			t.Errorf("the page has %v, and goes on after %q", first.Keys, first.Next)
 		}
+		if bare := page(s, "frankfurt-1", node.Query{Limit: 10}); !slices.Equal(bare.Keys, keys[:5]) || bare.Next != keys[4] {
+			t.Errorf("without values the page has %v, and goes on after %q", bare.Keys, bare.Next)
+		}
 		if second := s.List("frankfurt-1", node.Query{After: keys[4], Limit: 10}); second.Status != object.Unavailable {
 			t.Errorf("the next page has %v, and goes on after %q", second.Keys, second.Next)
 		}
