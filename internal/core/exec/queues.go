@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -86,9 +85,7 @@ type Queues struct {
 
 	byKey   map[object.Key]*Queue
 	waiters map[wire.Age]*Waiter
-	// byOrigin counts the waiters of each origin.
-	byOrigin map[object.ProxyID]int
-	bytes    int // the sum of the waiters' bulk
+	bytes   int // the sum of the waiters' bulk
 
 	dirty     []object.Key // keys whose situation changed in this round; may repeat
 	spare     []object.Key // the previous such list, kept for its memory
@@ -97,7 +94,7 @@ type Queues struct {
 
 // NewQueues returns empty queues. Holds reports whether an object is on the shelf.
 func NewQueues(e *env.Env, holds func(object.Key) bool) *Queues {
-	return &Queues{env: e, holds: holds, byKey: map[object.Key]*Queue{}, waiters: map[wire.Age]*Waiter{}, byOrigin: map[object.ProxyID]int{}}
+	return &Queues{env: e, holds: holds, byKey: map[object.Key]*Queue{}, waiters: map[wire.Age]*Waiter{}}
 }
 
 // Get returns a key's queue, or nil if it has none.
@@ -143,10 +140,9 @@ func (qs *Queues) resumePostponed() {
 	qs.postponed = nil
 }
 
-// hasRoom reports whether there is room for a request to wait. A full shelf still has some for each origin. One
-// whose requests were all dropped would take it for silent, and the objects would serve few at each visit.
+// hasRoom reports whether there is room for a request to wait.
 func (qs *Queues) hasRoom(r *wire.OpRequest) bool {
-	fits := len(qs.waiters) < qs.env.Scale.Of(maxWaiters) || qs.byOrigin[r.ReplyTo.Proxy] < qs.env.Scale.Of(admission.FirstSize)
+	fits := len(qs.waiters) < qs.env.RequestLimit(maxWaiters)
 	return fits && (qs.bytes < qs.env.Scale.Of(maxWaitingBytes) || bulk(r) == 0)
 }
 
@@ -170,7 +166,6 @@ func (qs *Queues) add(r *wire.OpRequest) {
 	w := &Waiter{Request: r, age: r.Age(), Rank: r.Age(), Since: now, Until: now + min(r.Left, WaiterLife)}
 	qs.waiters[w.age] = w
 	qs.bytes += bulk(r)
-	qs.byOrigin[r.ReplyTo.Proxy]++
 	for i, key := range r.Op.Keys {
 		q := qs.Open(key)
 		at, _ := slices.BinarySearchFunc(q.Waiters, w, compareRanks)
@@ -230,7 +225,6 @@ func (qs *Queues) has(w *Waiter) bool { return qs.waiters[w.age] == w }
 func (qs *Queues) Dismiss(w *Waiter) {
 	if qs.has(w) {
 		qs.bytes -= bulk(w.Request)
-		qs.byOrigin[w.Request.ReplyTo.Proxy]--
 	}
 	delete(qs.waiters, w.age)
 	for _, key := range w.Request.Op.Keys {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/admission"
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -14,7 +15,7 @@ import (
 
 // newTestQueues returns the queues of a shelf that holds only the key "here".
 func newTestQueues() (*Queues, *env.Env) {
-	e := &env.Env{Now: time.Minute}
+	e := &env.Env{Now: time.Minute, View: &atlas.View{Atlas: &atlas.Atlas{}}}
 	return NewQueues(e, func(key object.Key) bool { return key == "here" }), e
 }
 
@@ -105,30 +106,37 @@ func TestAQueueIsDroppedOnlyOnceNobodyNeedsIt(t *testing.T) {
 	}
 }
 
-// fillOwnRoom uses up the room that an origin has on any shelf.
+// fillOwnRoom adds a first window of one origin's requests.
 func fillOwnRoom(qs *Queues) {
 	for n := range object.Millis(qs.env.Scale.Of(admission.FirstSize)) {
 		qs.add(request(100+n, "other"))
 	}
 }
 
-func TestAFullShelfHasSomeRoomForEachOrigin(t *testing.T) {
+// Every origin sends a first window. Then one of them sends ever older requests.
+func TestAFullShelfHoldsAFirstWindowOfEachOriginAndStaysFull(t *testing.T) {
+	const origins, threshold, window = 3, 2, admission.FirstSize / 2
 	qs, e := newTestQueues()
-	const room = admission.FirstSize / 2
+	e.View.Proxies = make([]atlas.Proxy, origins)
 	e.Scale = func(limit int) int {
 		if limit == maxWaiters {
-			return 2
+			return threshold
 		}
 		return limit / 2
 	}
-	fillOwnRoom(qs)
-	for n := range object.Millis(2 * admission.FirstSize) {
-		r := request(200+n, "block")
-		r.ReplyTo.Proxy++
+	for n := range origins * window {
+		r := request(object.Millis(200+n), "block")
+		r.ReplyTo.Proxy += object.ProxyID(n / window)
 		qs.add(r)
 	}
-	if q := qs.Get("block"); q == nil || len(q.Waiters) != room {
-		t.Errorf("%d wait in all", len(qs.waiters))
+	if len(qs.waiters) != origins*window {
+		t.Fatalf("only %d of the first windows wait", len(qs.waiters))
+	}
+	for n := range object.Millis(2 * window) {
+		qs.add(request(100-n, "block"))
+	}
+	if got := dates(qs.Get("block")); len(got) != threshold+origins*window || got[2*window-1] != 100 {
+		t.Errorf("the queue is %v", got)
 	}
 }
 
