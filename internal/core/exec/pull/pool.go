@@ -1,7 +1,6 @@
 package pull
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -12,36 +11,30 @@ import (
 )
 
 // A backlog that is spread over hundreds of shelves gets one operation done for each stop of a
-// tour, whereas one shelf runs all its waiters at once. So operations that starve for the same
-// object leave their origins, and meet at the shelf of its bucket: its pool.
+// tour, whereas one shelf runs all its waiters at once. So operations that starve leave their
+// origins, and meet at the centre.
 //
 // An old ID alone is no sign of a backlog. It may be a retry after a failover, which should not
 // depend on a third shelf. So a shelf first has to wait for the object in vain. It then
 // remembers the jam, or each retry would call the object back here.
 //
-// Operations on many objects starve for several. They must still choose the same pool, or the
-// pools would take the objects from each other. So each goes by the one that most of them need.
+// All meet on that one shelf, whatever they starve for. With a shelf for each object, the
+// operations that need several would have those shelves take the objects from each other.
 
 // jamMemory is how long a shelf pools operations without asking for their object itself.
 const jamMemory = 2 * exec.StarveAfter
 
-// jam is what a shelf knows of an object that it has waited for in vain.
-type jam struct {
-	at       time.Duration // when it last did
-	starving int           // how many starving requests have needed the object since it first did
-}
-
-// Place lets a request wait, unless it should go to a pool.
+// Place lets a request wait, unless it should go to the pool.
 func (p *policy) Place(r *wire.OpRequest, _ exec.Found) (wait bool) { return !p.pool(r, r.Left) }
 
 // Recheck notes the objects that a waiter has lacked for longer than a want should take, and
-// sends it to a pool if it starves.
+// sends it to the pool if it starves.
 func (p *policy) Recheck(w *exec.Waiter) (wait bool) {
 	now := p.Env.Now
 	if now-w.Since >= exec.AskAgainAfter {
 		for _, key := range w.Request.Op.Keys {
 			if p.Lacks(key) {
-				p.jams[key] = jam{at: now, starving: p.jams[key].starving}
+				p.jams[key] = now
 			}
 		}
 	}
@@ -53,29 +46,16 @@ func (p *policy) Recheck(w *exec.Waiter) (wait bool) {
 
 // Tick forgets old jams.
 func (p *policy) Tick() {
-	maps.DeleteFunc(p.jams, func(_ object.Key, j jam) bool { return p.Env.Now-j.at > jamMemory })
+	maps.DeleteFunc(p.jams, func(_ object.Key, at time.Duration) bool { return p.Env.Now-at > jamMemory })
 }
 
-// pool sends a starving request from its origin's shelf to the pool of the most needed of
-// its jammed objects, or among equals the most travelled, and reports whether it did.
+// pool sends a request that starves for a jammed object from its origin's shelf to the centre, and reports whether it did.
 func (p *policy) pool(r *wire.OpRequest, left time.Duration) bool {
-	if len(p.jams) == 0 || r.Stops > 1 || !p.Starves(r.Age()) {
+	jammed := func(key object.Key) bool { return p.jams[key] != 0 && p.Lacks(key) }
+	if r.Stops > 1 || !slices.ContainsFunc(r.Op.Keys, jammed) || !p.Starves(r.Age()) {
 		return false
 	}
-	jammed := slices.DeleteFunc(slices.Clone(r.Op.Keys), func(key object.Key) bool { return p.jams[key].at == 0 })
-	if !slices.ContainsFunc(jammed, p.Lacks) {
-		return false
-	}
-	for _, key := range jammed {
-		p.jams[key] = jam{at: p.jams[key].at, starving: p.jams[key].starving + 1}
-	}
-	sought := slices.MaxFunc(jammed, func(a, b object.Key) int {
-		return cmp.Or(
-			cmp.Compare(p.jams[a].starving, p.jams[b].starving),
-			cmp.Compare(p.Router.Arrows.Place(a).Moves, p.Router.Arrows.Place(b).Moves),
-		)
-	})
-	to := p.Env.View.BucketShelf(sought.Bucket())
+	to := p.Router.Centre()
 	if !p.Leader.CanGive(to) {
 		return false
 	}

@@ -7,7 +7,7 @@
 //   - A tour is a busy object's round of the shelves that want it (tour.go).
 //   - A train is touring objects that are needed together, and travel in one parcel (tour.go).
 //   - A jam is an object for which a shelf has lately waited in vain (pool.go).
-//   - A pool is the shelf where operations that starve for a jammed object meet (pool.go).
+//   - The pool is the operations that starve for jammed objects, which meet at the centre (pool.go).
 //
 // Hubs also merge the wants for one object (merge.go). The package promises that the oldest
 // operation gets each of its objects in a bounded time.
@@ -49,7 +49,7 @@ func (*Placement) UsesCouriers() bool { return false }
 
 // Lead implements exec.Placement.
 func (*Placement) Lead(s *exec.Shelf) exec.Policy {
-	return &policy{Shelf: s, tours: map[object.Key]tour{}, halted: map[object.Key]bool{}, jams: map[object.Key]jam{}}
+	return &policy{Shelf: s, tours: map[object.Key]tour{}, halted: map[object.Key]bool{}, jams: map[object.Key]time.Duration{}}
 }
 
 // policy implements exec.Policy.
@@ -59,8 +59,8 @@ type policy struct {
 	tours map[object.Key]tour
 	// halted has the objects of the trains that stay in this round, so that each train is judged once.
 	halted map[object.Key]bool
-	// jams has the objects that were lately waited for in vain.
-	jams map[object.Key]jam
+	// jams has the objects that were lately waited for in vain, and when that last was.
+	jams map[object.Key]time.Duration
 }
 
 // Ask names the waiter's other missing objects, so that holders can form trains, and says how

@@ -99,16 +99,34 @@ func TestStarvingOperationsMeetWhereTheyShareAnObject(t *testing.T) {
 
 // All operations of a backlog need one object, and each a few of many that travel as much.
 func TestStarvingOperationsMeetAtTheObjectThatMostOfThemNeed(t *testing.T) {
+	expectBacklogToMeet(t, func(random *rand.Rand) map[object.Key]string {
+		values := map[object.Key]string{"shared": "1"}
+		for range 8 {
+			values[object.Key(fmt.Sprint("other/", random.IntN(30)))] = "1"
+		}
+		return values
+	})
+}
+
+// Each operation of a backlog needs one or two of four objects, so none is the most needed.
+func TestStarvingOperationsMeetThoughNoObjectIsCommonToThem(t *testing.T) {
+	expectBacklogToMeet(t, func(random *rand.Rand) map[object.Key]string {
+		values := map[object.Key]string{}
+		for range 1 + random.IntN(2) {
+			values[object.Key(fmt.Sprint("shared/", random.IntN(4)))] = "1"
+		}
+		return values
+	})
+}
+
+// expectBacklogToMeet demands that one proxy runs most of a backlog of old writes.
+func expectBacklogToMeet(t *testing.T, draw func(*rand.Rand) map[object.Key]string) {
 	const operations = 600
 	c := pulling(t, 5, 3)
 	machines, random := c.Machines(), rand.New(rand.NewPCG(1, 1))
 	var backlog []*object.Operation
 	for range operations {
-		values := map[object.Key]string{"shared": "1"}
-		for range 8 {
-			values[object.Key(fmt.Sprint("other/", random.IntN(30)))] = "1"
-		}
-		backlog = append(backlog, c.Write(values))
+		backlog = append(backlog, c.Write(draw(random)))
 	}
 	c.Advance(exec.StarveAfter)
 	ranAt, left := map[object.ProxyID]int{}, operations
@@ -127,6 +145,7 @@ func TestStarvingOperationsMeetAtTheObjectThatMostOfThemNeed(t *testing.T) {
 		}
 		c.Advance(100 * time.Millisecond)
 	}
+	t.Log("operations by proxy:", ranAt)
 	if most := slices.Max(slices.Collect(maps.Values(ranAt))); left > 0 || most < operations*2/3 {
 		t.Errorf("%d operations are left, and the others ran at these proxies: %v", left, ranAt)
 	}
