@@ -82,4 +82,36 @@ choose an object that a region uses much but nobody waits for. The split does no
 which had room for 8 beside the 12 of a round. A page now keeps what it has read. That changes the seed's earlier history, so we also switched it on only after the third failure: the listing then ended in three pages.
 We did not try sending the reads through the windows. That would avoid most drops, but a window starts at 16, so a page of 1,000 keys on one shelf would need six round trips even in an idle cluster.
 
+**Twelve waiters, for a quarter of a second each.** Seed 1799348217 failed again at 685dec2, with 1,274 operations left. The room in a round had been only one of its bounds. We counted what became of each request
+in the ten seconds before 56 s. Of about 1,450 that reached the shelf where the backlog met, 400 ran. The others were dropped for want of room, or displaced.
+Each that ran had first waited 0.22 s, mostly while other shelves were searched for its receipt, since its ID was old and the object had spilled on many. The shelf held 12 waiters on average, and so could run about 50 a second.
+
+It should have held about 30: seven, and two for each origin. But an older request from an origin that had its two displaced some other waiter, still did not fit, and was dropped as well.
+We also ran the same plan with three other random streams (`Plan.Seed` raised by multiples of 10¹³). All failed, and in one the backlog met at three shelves, which took the objects from each other.
+
+The figures are the simulated seconds from the end of the faults until the last answer, of 90 allowed. The first of each row is the seed itself. The variants were quick edits, and were not kept.
+
+| | Four runs of the plan |
+|---|---|
+| before | all fail |
+| a request displaces only its own origin's, and each origin has a share of the work queue too | 58, fails, fails, 69 |
+| the same, and all meet at the centre | 63, 62, 38, 41 |
+| one limit for the waiters, which includes a first window of every proxy | 64, fails, 58, 49 |
+| the same for the work queue too | 53, 83, 49, 47 |
+| **the same, and all meet at the centre** | 44, 50, 39, 53 |
+| the same, without the room that a round gets for refusals | all fail |
+| the same with that room, and a request that has all its objects always gets in | 37, 40, 35, 39 |
+| all meet at the centre, and neither queue is ever full | 37, 32, 28, 31 |
+
+The chosen row deletes two rules: the count of each origin's waiters, and the choice of the object that most starving operations need. The row with 37 to 40 would leave some waiters without a bound.
+The last row shows what the lowered windows and rounds allow, so no rule for the two queues can gain much more.
+Seed 1799324008 runs under `adaptive`, and gains from the work queue's room: 28 to 32 s in four runs, from 38 to 77. Seeds 1799327076 (26 to 35 s) and 1799342319 (1 to 8 s) are unchanged.
+Of 19 other seeds with a backlog under `pull` and low thresholds, one failed and two took about 80 s. The slowest now takes 46 s.
+
+There are two costs. No part of a full shelf is kept for one origin any more, so age alone decides who waits there. And backlogs that have nothing in common share one shelf, which under `pull` never says that it is full.
+In `gridlock` at 10 × 4 and scale 0.1, with four seeds, p99 of the second phase was 3.1 to 3.7 s before and is 3.2 to 3.8 s now. A heavier backlog has not been measured.
+
+A window still hears nothing of a shelf's waiters. A request that is dropped there takes half a place off it after 0.8 s, while an answer that did not wait in the work queue adds a whole one.
+And an overdue request gives up its place, but is sent again. So origins keep sending several times what the shelf takes.
+
 **What else it found.** No wrong answer. The stories for the unreached code all passed at once, and each fails with its rule broken. [The figures](../docs/coverage.md) say what is still out of reach.
