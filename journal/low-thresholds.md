@@ -98,18 +98,30 @@ The figures are the simulated seconds from the end of the faults until the last 
 | the same, and all meet at the centre | 63, 62, 38, 41 |
 | one limit for the waiters, which includes a first window of every proxy | 64, fails, 58, 49 |
 | the same for the work queue too | 53, 83, 49, 47 |
-| **the same, and all meet at the centre** | 44, 50, 39, 53 |
+| the same, and all meet at the centre (4bc195c) | 44, 50, 39, 53 |
 | the same, without the room that a round gets for refusals | all fail |
 | the same with that room, and a request that has all its objects always gets in | 37, 40, 35, 39 |
 | all meet at the centre, and neither queue is ever full | 37, 32, 28, 31 |
 
-The chosen row deletes two rules: the count of each origin's waiters, and the choice of the object that most starving operations need. The row with 37 to 40 would leave some waiters without a bound.
+We first chose the row of 4bc195c, which deletes two rules: the count of each origin's waiters, and the choice of the object that most starving operations need. The row with 37 to 40 would leave some waiters without a bound.
 The last row shows what the lowered windows and rounds allow, so no rule for the two queues can gain much more.
 Seed 1799324008 runs under `adaptive`, and gains from the work queue's room: 28 to 32 s in four runs, from 38 to 77. Seeds 1799327076 (26 to 35 s) and 1799342319 (1 to 8 s) are unchanged.
 Of 19 other seeds with a backlog under `pull` and low thresholds, one failed and two took about 80 s. The slowest now takes 46 s.
 
-There are two costs. No part of a full shelf is kept for one origin any more, so age alone decides who waits there. And backlogs that have nothing in common share one shelf, which under `pull` never says that it is full.
+Meeting at the centre has a cost: backlogs that have nothing in common share one shelf, which under `pull` never says that it is full.
 In `gridlock` at 10 × 4 and scale 0.1, with four seeds, p99 of the second phase was 3.1 to 3.7 s before and is 3.2 to 3.8 s now. A heavier backlog has not been measured.
+
+**The two larger limits only eased the test, and are undone.** The first windows of 400 proxies are 6,400 requests, which always fitted into production's 16,384 and 32,768. The added room was kept for nobody, so one origin
+could fill a shelf and shut the others out. And it raised this seed's work queue from 8 to 34, so that fewer seeds reached a full queue. We counted that in seeds 1 to 300, with a line printed where a request finds no room.
+
+| | Seeds that fill a work queue | Seeds that fill a shelf | The whole run of 1799348217 |
+|---|---|---|---|
+| 4e58a84 | 28 | 32 | |
+| 4bc195c | 17 | 14 | 68 s |
+| **now** | 28 | 32 | 103 s |
+
+Now a full shelf again has a first window for each origin. An older request takes the place of the waiter that it displaces, and spares other origins' first windows. All still meet at the centre.
+The seed passes, but with little to spare. The plan's three other streams pass too, in whole runs of 78, 93 and 103 s.
 
 A window still hears nothing of a shelf's waiters. A request that is dropped there takes half a place off it after 0.8 s, while an answer that did not wait in the work queue adds a whole one.
 And an overdue request gives up its place, but is sent again. So origins keep sending several times what the shelf takes.

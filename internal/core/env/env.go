@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -37,12 +36,6 @@ type Env struct {
 // New returns the environment of a proxy that the atlas knows.
 func New(self object.ProxyID, view *atlas.View, now time.Duration, log *slog.Logger, send func(object.ProxyID, wire.Message)) *Env {
 	return &Env{Self: self, Region: view.Proxy(self).Region, Now: now, View: view, Log: log, Send: send, adoptedAt: now}
-}
-
-// RequestLimit is how many requests a holder's queue takes: some threshold, and a first window of every proxy.
-// Origins send that many unasked. To drop them would save nothing, and cost each origin a timeout.
-func (e *Env) RequestLimit(threshold int) int {
-	return e.Scale.Of(threshold) + len(e.View.Proxies)*e.Scale.Of(admission.FirstSize)
 }
 
 // Adopt moves on to a newer atlas.

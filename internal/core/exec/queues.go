@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -85,7 +86,9 @@ type Queues struct {
 
 	byKey   map[object.Key]*Queue
 	waiters map[wire.Age]*Waiter
-	bytes   int // the sum of the waiters' bulk
+	// byOrigin counts the waiters of each origin.
+	byOrigin map[object.ProxyID]int
+	bytes    int // the sum of the waiters' bulk
 
 	dirty     []object.Key // keys whose situation changed in this round; may repeat
 	spare     []object.Key // the previous such list, kept for its memory
@@ -94,7 +97,7 @@ type Queues struct {
 
 // NewQueues returns empty queues. Holds reports whether an object is on the shelf.
 func NewQueues(e *env.Env, holds func(object.Key) bool) *Queues {
-	return &Queues{env: e, holds: holds, byKey: map[object.Key]*Queue{}, waiters: map[wire.Age]*Waiter{}}
+	return &Queues{env: e, holds: holds, byKey: map[object.Key]*Queue{}, waiters: map[wire.Age]*Waiter{}, byOrigin: map[object.ProxyID]int{}}
 }
 
 // Get returns a key's queue, or nil if it has none.
@@ -141,9 +144,21 @@ func (qs *Queues) resumePostponed() {
 }
 
 // hasRoom reports whether there is room for a request to wait.
-func (qs *Queues) hasRoom(r *wire.OpRequest) bool {
-	fits := len(qs.waiters) < qs.env.RequestLimit(maxWaiters)
-	return fits && (qs.bytes < qs.env.Scale.Of(maxWaitingBytes) || bulk(r) == 0)
+func (qs *Queues) hasRoom(r *wire.OpRequest) bool { return qs.hasPlace(r) && qs.hasBytes(r) }
+
+// hasPlace reports whether the waiters are few enough. A full shelf still has a first window for each origin.
+// One whose requests were all dropped would take it for silent, and the objects would serve few at each visit.
+func (qs *Queues) hasPlace(r *wire.OpRequest) bool {
+	return len(qs.waiters) < qs.env.Scale.Of(maxWaiters) || qs.beyondShare(r) < 0
+}
+
+// beyondShare is how many more waiters a request's origin has than a first window.
+func (qs *Queues) beyondShare(r *wire.OpRequest) int {
+	return qs.byOrigin[r.ReplyTo.Proxy] - qs.env.Scale.Of(admission.FirstSize)
+}
+
+func (qs *Queues) hasBytes(r *wire.OpRequest) bool {
+	return qs.bytes < qs.env.Scale.Of(maxWaitingBytes) || bulk(r) == 0
 }
 
 // bulk is the size of a large request, or 0.
@@ -156,16 +171,18 @@ func bulk(r *wire.OpRequest) int {
 
 // add makes a request wait. Without room it is dropped, and its origin will send it again.
 func (qs *Queues) add(r *wire.OpRequest) {
-	if displaced := qs.displacedBy(r); displaced != nil {
+	displaced := qs.displacedBy(r)
+	if displaced != nil {
 		qs.Dismiss(displaced) // its origin sends it again if it still cares
 	}
-	if !qs.hasRoom(r) {
+	if displaced == nil && !qs.hasPlace(r) || !qs.hasBytes(r) {
 		return
 	}
 	now := qs.env.Now
 	w := &Waiter{Request: r, age: r.Age(), Rank: r.Age(), Since: now, Until: now + min(r.Left, WaiterLife)}
 	qs.waiters[w.age] = w
 	qs.bytes += bulk(r)
+	qs.byOrigin[r.ReplyTo.Proxy]++
 	for i, key := range r.Op.Keys {
 		q := qs.Open(key)
 		at, _ := slices.BinarySearchFunc(q.Waiters, w, compareRanks)
@@ -181,15 +198,23 @@ func (qs *Queues) add(r *wire.OpRequest) {
 // displacedBy finds the waiter whose place a request takes, if any: an earlier attempt or, for want
 // of room, the last that it would be ahead of. If a full shelf dropped all who come, the oldest would
 // get in only by luck, and objects would go back and forth for whichever were oldest at the moment.
+// It spares other origins' first windows, unless it lacks only bytes.
 func (qs *Queues) displacedBy(r *wire.OpRequest) (displaced *Waiter) {
 	rank := r.Age()
 	if earlier := qs.waiters[rank]; earlier != nil || qs.hasRoom(r) {
 		return earlier
 	}
 	for _, key := range r.Op.Keys {
-		if q := qs.byKey[key]; q != nil && len(q.Waiters) > 0 {
-			if last := q.Waiters[len(q.Waiters)-1]; last.Rank.Compare(rank) > 0 {
-				displaced, rank = last, last.Rank
+		q := qs.byKey[key]
+		if q == nil {
+			continue
+		}
+		for _, w := range slices.Backward(q.Waiters) {
+			if w.Rank.Compare(rank) <= 0 {
+				break
+			}
+			if w.Request.ReplyTo.Proxy == r.ReplyTo.Proxy || qs.beyondShare(w.Request) > 0 || qs.hasPlace(r) {
+				displaced, rank = w, w.Rank
 			}
 		}
 	}
@@ -225,6 +250,7 @@ func (qs *Queues) has(w *Waiter) bool { return qs.waiters[w.age] == w }
 func (qs *Queues) Dismiss(w *Waiter) {
 	if qs.has(w) {
 		qs.bytes -= bulk(w.Request)
+		qs.byOrigin[w.Request.ReplyTo.Proxy]--
 	}
 	delete(qs.waiters, w.age)
 	for _, key := range w.Request.Op.Keys {

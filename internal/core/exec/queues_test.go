@@ -2,12 +2,12 @@ package exec
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/admission"
-	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -15,7 +15,7 @@ import (
 
 // newTestQueues returns the queues of a shelf that holds only the key "here".
 func newTestQueues() (*Queues, *env.Env) {
-	e := &env.Env{Now: time.Minute, View: &atlas.View{Atlas: &atlas.Atlas{}}}
+	e := &env.Env{Now: time.Minute}
 	return NewQueues(e, func(key object.Key) bool { return key == "here" }), e
 }
 
@@ -106,37 +106,55 @@ func TestAQueueIsDroppedOnlyOnceNobodyNeedsIt(t *testing.T) {
 	}
 }
 
-// fillOwnRoom adds a first window of one origin's requests.
+// fillOwnRoom uses up the room that an origin has on any shelf.
 func fillOwnRoom(qs *Queues) {
 	for n := range object.Millis(qs.env.Scale.Of(admission.FirstSize)) {
 		qs.add(request(100+n, "other"))
 	}
 }
 
-// Every origin sends a first window. Then one of them sends ever older requests.
-func TestAFullShelfHoldsAFirstWindowOfEachOriginAndStaysFull(t *testing.T) {
-	const origins, threshold, window = 3, 2, admission.FirstSize / 2
+func TestAFullShelfHasSomeRoomForEachOrigin(t *testing.T) {
 	qs, e := newTestQueues()
-	e.View.Proxies = make([]atlas.Proxy, origins)
+	const room = admission.FirstSize / 2
 	e.Scale = func(limit int) int {
 		if limit == maxWaiters {
-			return threshold
+			return 2
 		}
 		return limit / 2
 	}
-	for n := range origins * window {
-		r := request(object.Millis(200+n), "block")
-		r.ReplyTo.Proxy += object.ProxyID(n / window)
+	fillOwnRoom(qs)
+	for n := range object.Millis(2 * admission.FirstSize) {
+		r := request(200+n, "block")
+		r.ReplyTo.Proxy++
 		qs.add(r)
 	}
-	if len(qs.waiters) != origins*window {
-		t.Fatalf("only %d of the first windows wait", len(qs.waiters))
+	if q := qs.Get("block"); q == nil || len(q.Waiters) != room {
+		t.Errorf("%d wait in all", len(qs.waiters))
 	}
-	for n := range object.Millis(2 * window) {
-		qs.add(request(100-n, "block"))
+}
+
+// One origin fills a shelf, and two more send a first window. Then a fourth sends ever older requests.
+func TestOlderRequestsLeaveAFullShelfFullAndEachOriginItsFirstWindow(t *testing.T) {
+	const window, threshold = admission.FirstSize, 2 * admission.FirstSize
+	qs, e := newTestQueues()
+	e.Scale = func(limit int) int { return min(limit, threshold) }
+	send := func(origin object.ProxyID, newest object.Millis) {
+		for n := range object.Millis(2 * threshold) {
+			r := request(newest-n, "block")
+			r.ReplyTo.Proxy = origin
+			qs.add(r)
+		}
 	}
-	if got := dates(qs.Get("block")); len(got) != threshold+origins*window || got[2*window-1] != 100 {
-		t.Errorf("the queue is %v", got)
+	send(1, 200)
+	send(2, 300)
+	send(3, 400)
+	send(4, 100)
+	waiting := map[object.ProxyID]int{}
+	for _, w := range qs.Get("block").Waiters {
+		waiting[w.Request.ReplyTo.Proxy]++
+	}
+	if want := map[object.ProxyID]int{1: window, 2: window, 3: window, 4: threshold}; !maps.Equal(waiting, want) {
+		t.Errorf("the origins have %v waiters, and not %v", waiting, want)
 	}
 }
 

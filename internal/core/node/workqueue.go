@@ -98,7 +98,7 @@ func (q *workQueue) len() int { return len(q.lanes[0]) + len(q.lanes[1]) + len(q
 
 func (q *workQueue) enqueue(a arrival) {
 	replyTo, asks := replyToOf(a.message)
-	if q.len() >= q.env.RequestLimit(workQueueSize) || asks && q.queued[replyTo] {
+	if q.len() >= q.env.Scale.Of(workQueueSize) || asks && q.queued[replyTo] {
 		return
 	}
 	if !q.bulk.admit(a.message, q.env.Scale) {

@@ -69,19 +69,6 @@ func TestARoundDoesAsMuchWorkAsTheLastSpentOnRefusals(t *testing.T) {
 	}
 }
 
-func TestTheWorkQueueHoldsAFirstWindowOfEachOrigin(t *testing.T) {
-	const lowered = 2
-	e := newFixture().Env
-	e.Scale = func(int) int { return lowered }
-	q := workQueue{env: e, worker: &recorder{}}
-	for id := range uint64(100) {
-		q.take(3, request(id))
-	}
-	if want := lowered + len(e.View.Proxies)*lowered; q.len() != want {
-		t.Errorf("%d wait, and not %d", q.len(), want)
-	}
-}
-
 func TestOtherObjectsDoNotWaitBehindHotOnes(t *testing.T) {
 	for _, floodIsHot := range []bool{true, false} {
 		worker := &recorder{}
