@@ -2,7 +2,6 @@ package timed
 
 import (
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/admission"
@@ -13,14 +12,16 @@ import (
 	"github.com/halden-market/fletch/lab/workload"
 )
 
-// door stands in for the API's, with the same line and the same quota. The polls of Go's runtime are not
+// door stands in for the API's, with the same doorway. The polls of Go's runtime are not
 // simulated: one ends when the next round begins. So a second processor does not make them come sooner.
 type door struct {
 	process *process
-	line    admission.Line[*attempt]
-	quota   api.Quota
-	askedAt time.Duration       // when the next poll was asked for, or 0
-	modules map[string]compiled // by name
+	doorway api.Doorway[*attempt]
+	// admitted were let in, and wait for the shell to have time for them.
+	admitted []*attempt
+	askedAt  time.Duration       // when the next poll was asked for, or 0
+	diverts  bool                // see node.Output
+	modules  map[string]compiled // by name
 }
 
 type compiled struct {
@@ -32,13 +33,17 @@ type compiled struct {
 func (d *door) knock(a *attempt) {
 	p, claim := d.process, d.claimOf(a.flight.op)
 	now := p.region.now
-	if d.line.Len()+len(p.unread) == 0 && d.quota.HasRoom(claim.Priority) && p.processor.shellKeepsUp(now) {
+	switch {
+	case d.diverts:
+		d.refuse(a, node.Answer{Outcome: object.Outcome{Status: object.Unavailable, Detail: node.Diverting}, RetryAtOnce: true})
+	case !d.doorway.Enters(claim.Priority, now):
+		d.doorway.Wait(claim, a, now, d.tell)
+	case len(d.admitted)+len(p.unread) == 0 && p.processor.shellKeepsUp(now):
 		d.start(a)
-	} else if retryAfter, refused := d.line.TurnsAway(claim, api.DoorPatience, d.quota.Gap(), now); refused {
-		d.refuse(a, retryAfter)
-	} else {
-		d.line.Add(admission.Waiter[*attempt]{Claim: claim, Since: now, Deadline: math.MaxInt64, Request: a})
+	default:
+		d.admitted = append(d.admitted, a)
 	}
+	d.arm()
 	p.nudge()
 }
 
@@ -76,24 +81,36 @@ func (d *door) priorities(name string) map[string]object.Priority {
 // poll lets some in, and refuses those who have waited too long.
 func (d *door) poll() {
 	now := d.process.region.now
+	for _, a := range d.admitted {
+		d.start(a)
+	}
+	d.admitted = nil
 	if d.askedAt != 0 {
-		d.quota.Polled(now - d.askedAt)
+		d.doorway.Polled(now-d.askedAt, now, d.tell)
 		d.askedAt = 0
+		d.arm()
 	}
-	for d.line.Len() > 0 && d.quota.HasRoom(d.line.Highest()) {
-		d.start(d.line.Next().Request)
+}
+
+func (d *door) arm() {
+	if d.askedAt == 0 && d.doorway.WantsPoll() {
+		d.askedAt = d.process.region.now
 	}
-	for _, late := range d.line.Expire(api.DoorPatience, d.quota.Gap(), now) {
-		d.refuse(late.Request, late.RetryAfter)
+}
+
+// busy reports whether it needs a round.
+func (d *door) busy() bool { return len(d.admitted) > 0 || d.askedAt != 0 }
+
+func (d *door) tell(a *attempt, v api.Verdict) {
+	if v.Refused {
+		d.refuse(a, node.Answer{Outcome: object.Outcome{Status: object.Overloaded, Detail: "this proxy is full"}, RetryAfter: v.RetryAfter})
+	} else {
+		d.start(a)
 	}
 }
 
 func (d *door) start(a *attempt) {
 	p := d.process
-	pollDue := d.quota.Start()
-	if pollDue && d.askedAt == 0 {
-		d.askedAt = p.region.now
-	}
 	p.processor.inShell(inRequests, httpCost)
 	if len(p.requests) < maxRequests {
 		p.requests = append(p.requests, a)
@@ -103,7 +120,7 @@ func (d *door) start(a *attempt) {
 }
 
 // refuse takes as long as any other exchange.
-func (d *door) refuse(a *attempt, retryAfter time.Duration) {
+func (d *door) refuse(a *attempt, refusal node.Answer) {
 	d.process.processor.inShell(inRequests, httpCost)
-	d.process.answer(a, node.Answer{Outcome: object.Outcome{Status: object.Overloaded, Detail: "this proxy is full"}, RetryAfter: retryAfter})
+	d.process.answer(a, refusal)
 }

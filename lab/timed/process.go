@@ -166,6 +166,7 @@ func (p *process) round() {
 	p.core.Begin(p.clock())
 	p.feed()
 	out := p.core.Finish()
+	p.door.diverts = out.Diverts
 	p.member.usage.hostTime += time.Since(began)
 
 	p.processor.inLoop(inRounds, roundCost)
@@ -242,7 +243,7 @@ func (p *process) stateSize() int { return p.stats.Memory / max(p.stats.Replicas
 
 func (p *process) setAlarm() {
 	switch {
-	case len(p.packets)+len(p.unread)+p.door.line.Len() > 0 || p.wakeAt <= p.region.now:
+	case len(p.packets)+len(p.unread) > 0 || p.door.busy() || p.wakeAt <= p.region.now:
 		p.nudge()
 	case p.wakeAt < p.alarmAt:
 		p.alarmAt = p.wakeAt

@@ -2,7 +2,8 @@
 // when those should come back. docs/overload.md shows how its parts fit together.
 //
 // A request waits in a Line at two places: at its proxy's door, and for a Window to its holder.
-// It has not left its origin at either, so it can be refused at no cost to anybody else. Nothing
+// It has not left its origin at either, so it can be refused at no cost to anybody else. At both, each
+// priority has a line and a limit of its own, and a lower one's limit shrinks sooner. Nothing
 // that a client writes earns it a place, and none of this can change an answer.
 package admission
 
@@ -12,16 +13,6 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
-)
-
-const (
-	// A priority leaves every spareTurn-th of its turns to the lower ones, so none starves.
-	spareTurn = 8
-	// Refused clients are asked back at one part in returnPart of the pace at which the line moves.
-	// That leaves some slack once a surge is over. While it lasts, each costs a second refusal.
-	returnPart = 8
-	// LongestAbsence is the furthest ahead that one is asked back. Clients give up after half a minute.
-	LongestAbsence = 20 * time.Second
 )
 
 // Cost is what a request takes, in reads.
@@ -56,23 +47,15 @@ type Waiter[T any] struct {
 	Request  T
 }
 
-// Line is the requests that wait for room: by priority, and within one in fair shares among
-// callers, by what they cost. The zero value is empty.
+// Line is the requests of one priority that wait for room, in fair shares among callers, by what they cost.
+// The zero value is empty.
+//
+// Users and services take turns. If they shared a pool, and a service weighed as much as the users, each of a
+// large crowd would wait for longer than any may.
 type Line[T any] struct {
-	classes [len(object.Priorities)]class[T]
-	length  int
-}
-
-// class is the requests of one priority. Users and services take turns. If they shared a pool, and a service
-// weighed as much as the users, each of a large crowd would wait for longer than any may.
-type class[T any] struct {
 	users, services pool[T]
-	lead            Cost // of the services over the users, since both have been waiting
-	turns           int
-
-	// lastReturn is when the last client that was refused is to come back.
-	lastReturn time.Duration
-	overflow   int // those that found no time before LongestAbsence
+	lead            Cost          // of the services over the users, since both have been waiting
+	refusesUntil    time.Duration // a moment after the last refusal
 }
 
 // pool is self-clocked fair queueing: each caller has the time, on a clock that counts cost, at which its next request is due.
@@ -95,136 +78,79 @@ type share[T any] struct {
 }
 
 // Len counts the requests that wait.
-func (l *Line[T]) Len() int { return l.length }
-
-// Highest is the highest priority that waits. The line must not be empty.
-func (l *Line[T]) Highest() (p object.Priority) {
-	for l.classes[p].len() == 0 {
-		p++
-	}
-	return p
-}
+func (l *Line[T]) Len() int { return l.users.length + l.services.length }
 
 // Add puts a request in line.
 func (l *Line[T]) Add(w Waiter[T]) {
-	c := l.classes[w.Priority].poolOf(w.Claim)
+	c := l.poolOf(w.Claim)
 	s := c.shareOf(w.Caller)
 	if len(s.waiters) == 0 {
 		c.charge(s, w.Claim)
 	}
 	s.waiters = append(s.waiters, w)
 	c.length++
-	l.length++
 }
 
 // Charge has a caller pay for what a request turned out to cost beyond its claim, if others are waiting.
 func (l *Line[T]) Charge(extra Claim) {
-	if c := l.classes[extra.Priority].poolOf(extra); c.length > 0 && extra.Cost > 0 {
+	if c := l.poolOf(extra); c.length > 0 && extra.Cost > 0 {
 		c.charge(c.shareOf(extra.Caller), extra)
 	}
 }
 
-// Next removes the request whose turn it is. The line must not be empty.
-func (l *Line[T]) Next() Waiter[T] {
-	lower := l.length
-	l.length--
-	for i := range l.classes {
-		c := &l.classes[i]
-		lower -= c.len()
-		if c.len() == 0 {
-			continue
+// Expire removes the requests that have waited too long. In a line that is stuck, the patient ones have too.
+func (l *Line[T]) Expire(patience time.Duration, stuck bool, now time.Duration) (refused []Waiter[T]) {
+	for _, p := range [...]*pool[T]{&l.users, &l.services} {
+		for _, s := range p.heap {
+			s.waiters = slices.DeleteFunc(s.waiters, func(w Waiter[T]) bool {
+				late := now >= w.Deadline || now >= w.Since+patience && (!w.Patient || stuck)
+				if late {
+					refused = append(refused, w)
+					l.noteRefusal(now)
+					p.length--
+				}
+				return late
+			})
 		}
-		c.turns++
-		if lower == 0 || c.turns%spareTurn != 0 {
-			return c.next()
-		}
-	}
-	panic("the line is empty")
-}
-
-// Refusal is a request that has waited in vain.
-type Refusal[T any] struct {
-	Waiter[T]
-	RetryAfter time.Duration
-}
-
-// Expire removes the requests that have waited too long, and gives each a time to come back. Gap is the
-// time in which the line moves up by one, or 0 if it is stuck, and so has no turns to give.
-func (l *Line[T]) Expire(patience, gap, now time.Duration) (refused []Refusal[T]) {
-	for i := range l.classes {
-		c := &l.classes[i]
-		longest := c.longestWait(patience, now)
-		for _, p := range [...]*pool[T]{&c.users, &c.services} {
-			for _, s := range p.heap {
-				s.waiters = slices.DeleteFunc(s.waiters, func(w Waiter[T]) bool {
-					late := now >= w.Deadline || now >= w.Since+longest && (!w.Patient || gap == 0)
-					if late {
-						refused = append(refused, Refusal[T]{w, c.askBack(w.Claim, gap, now)})
-						p.length--
-						l.length--
-					}
-					return late
-				})
-			}
-		}
-		if c.len() == 0 && c.longestWait(patience, now) == patience {
-			*c = class[T]{}
+		if p.length == 0 {
+			*p = pool[T]{}
 		}
 	}
 	return refused
 }
 
-// TurnsAway refuses a request without a wait, if others are being refused and its own caller's
-// earlier requests alone would keep it too long. An answer that comes at once saves a packet.
-func (l *Line[T]) TurnsAway(claim Claim, patience, gap, now time.Duration) (retryAfter time.Duration, refused bool) {
-	c := &l.classes[claim.Priority]
-	s, longest := c.poolOf(claim).byCaller[claim.Caller], c.longestWait(patience, now)
-	if s == nil || claim.Patient || longest == patience || time.Duration(len(s.waiters))*gap <= longest {
-		return 0, false
+// TurnsAway reports whether to refuse a request at once: while others are being refused, and its own caller's
+// earlier requests alone would keep it for more than longest. So a short rush is absorbed, and in a long one nobody
+// keeps a connection only to be refused. Gap is the time in which the line moves up by one.
+func (l *Line[T]) TurnsAway(claim Claim, longest, gap, now time.Duration) bool {
+	s := l.poolOf(claim).byCaller[claim.Caller]
+	if s == nil || claim.Patient || now >= l.refusesUntil || time.Duration(len(s.waiters))*gap <= longest {
+		return false
 	}
-	return c.askBack(claim, gap, now), true
+	l.noteRefusal(now)
+	return true
 }
 
-// longestWait is the less of some patience, the longer it is until those who were sent away are back. So a short
-// rush is absorbed. In a long one nobody waits until her client sends a copy, or keeps a connection only to be refused.
-func (c *class[T]) longestWait(patience, now time.Duration) time.Duration {
-	away := max(c.lastReturn+time.Second-now, 0) // Retry-After is rounded up
-	return time.Duration(float64(patience) / (1 + away.Seconds()))
-}
+func (l *Line[T]) noteRefusal(now time.Duration) { l.refusesUntil = now + Patience }
 
-// askBack gives a refused client the turn after the last one's. Were all told "in a second", a
-// backlog would ask again every second, and refusing it would take the time that serving it needs.
-func (c *class[T]) askBack(claim Claim, gap, now time.Duration) (retryAfter time.Duration) {
-	if gap == 0 || claim.Patient {
-		return 0
-	}
-	if turn := max(c.lastReturn, now) + returnPart*gap; turn-now < LongestAbsence {
-		c.lastReturn = turn
-		return turn - now
-	}
-	c.overflow++ // the rest are spread over the second half
-	return LongestAbsence - time.Second - time.Duration(c.overflow)*time.Second%(LongestAbsence/2)
-}
-
-func (c *class[T]) len() int { return c.users.length + c.services.length }
-
-func (c *class[T]) poolOf(claim Claim) *pool[T] {
+func (l *Line[T]) poolOf(claim Claim) *pool[T] {
 	if claim.User {
-		return &c.users
+		return &l.users
 	}
-	return &c.services
+	return &l.services
 }
 
-func (c *class[T]) next() (w Waiter[T]) {
-	if c.users.length == 0 || c.services.length == 0 {
-		c.lead = 0
+// Next removes the request whose turn it is. The line must not be empty.
+func (l *Line[T]) Next() (w Waiter[T]) {
+	if l.users.length == 0 || l.services.length == 0 {
+		l.lead = 0
 	}
-	if c.services.length == 0 || c.lead > 0 {
-		w = c.users.next()
-		c.lead -= w.Cost
+	if l.services.length == 0 || l.lead > 0 {
+		w = l.users.next()
+		l.lead -= w.Cost
 	} else {
-		w = c.services.next()
-		c.lead += w.Cost
+		w = l.services.next()
+		l.lead += w.Cost
 	}
 	return w
 }

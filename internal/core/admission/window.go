@@ -7,20 +7,22 @@ import (
 )
 
 const (
-	// Target is how long a request should wait in the queue of a holder that is full. It keeps the
+	// Target is how long a request should wait at a holder that is full. It keeps the
 	// holder from idling, and is far below every timer that repeats something.
-	Target = 80 * time.Millisecond
+	Target = 140 * time.Millisecond
+	// Step is how much longer a holder lets a request wait than one of the next higher priority.
+	Step = 60 * time.Millisecond
 	// Patience is a little less than the silence after which a client sends a copy to another proxy.
 	Patience = 850 * time.Millisecond
 	// FirstSize is that of a window that has had no need to be larger.
 	FirstSize = 16
 	// Probes is how many requests may be under way to a holder that has fallen silent. Its first answer reopens the window.
 	Probes = 4
-	// longestTrip is about the longest time in which an origin learns what a full holder makes of a change.
-	longestTrip = 600 * time.Millisecond
+	// leastSize keeps a priority from starving.
+	leastSize = 2
 	// fullFor is how long a holder is taken to be full after it last was.
-	fullFor = 4 * longestTrip
-	// spare is how much a window grows in the longest round trip, whatever the wait.
+	fullFor = 3 * Patience
+	// spare is how much a window grows in a round trip, whatever the wait.
 	spare = 2
 	// deepestCut is the most that one request takes off a window. It halves in a round trip.
 	deepestCut = 0.5
@@ -28,37 +30,41 @@ const (
 	memory = 8
 )
 
-// Window is how many requests an origin may have under way to one holder. It is always in force, so a
-// holder's queue is bounded by the sum of the windows, whatever clients offer. High priority may
-// overdraw it to twice its size, and so takes room from the lower ones of all origins.
+// Window is how many requests of one priority an origin may have under way to one holder. It is always
+// in force, so a holder's queue is bounded by the sum of the windows, whatever clients offer.
 //
-// Its one signal is how long each request waited in that queue. Until that has passed Target, a window
-// in use doubles in a round trip. From then on it changes by the difference from Target, as a part of
-// longestTrip, in each longestTrip. That is no more than fills or drains the queue, so it settles, as in FAST TCP.
-// Near origins are held to the same pace as far ones, so that neither gains from the ups and downs, and all
-// add the same spare rate, which evens their rates out.
+// Its one signal is how long each request waited there. Until that has passed its target, a window in use
+// doubles in a round trip. From then on it changes by the difference from the target, as a part of the round trip, in
+// each round trip. That is just what fills or drains the queue, so it settles, as in FAST TCP. All add the same
+// spare, which evens their rates out. A higher priority waits less, so its windows stay open while
+// those of the lower ones close, at all origins alike.
 //
 // It cannot cut to no purpose, since a holder with a queue is never idle.
 type Window struct {
-	size     float64
-	first    float64
-	underWay int
-	trip     time.Duration
-	heardAt  time.Duration
-	fullAt   time.Duration // when a wait last passed Target
-	stuck    bool          // a request is overdue, and the holder silent
+	*Contact
+	target     time.Duration
+	size       float64
+	first      float64
+	underWay   int
+	trip, wait time.Duration // their averages
+	fullAt     time.Duration // when a wait last passed the target
+	stuck      bool          // a request is overdue, and the holder silent
 }
+
+// Contact is when a holder last answered. The windows of all priorities share it.
+type Contact struct{ heardAt time.Duration }
 
 // NewWindow returns a window that starts with some size.
-func NewWindow(first int) Window { return Window{size: float64(first), first: float64(first)} }
-
-// HasRoom reports whether another request of some priority may leave.
-func (w *Window) HasRoom(priority object.Priority) bool {
-	if w.stuck && w.underWay >= Probes {
-		return false
+func NewWindow(first int, priority object.Priority, contact *Contact) Window {
+	w := Window{Contact: contact, target: Target, size: float64(first), first: float64(first)}
+	if priority == object.High {
+		w.target += Step // a passing stall should not turn buyers away
 	}
-	return w.Use() < 1 || priority == object.High && w.Use() < 2
+	return w
 }
+
+// HasRoom reports whether another request may leave.
+func (w *Window) HasRoom() bool { return w.Use() < 1 && (!w.stuck || w.underWay < Probes) }
 
 // Use is the part of the window that is taken.
 func (w *Window) Use() float64 { return float64(w.underWay) / w.size }
@@ -72,26 +78,29 @@ func (w *Window) Leave() { w.underWay-- }
 // Answered takes a request's round trip, and the part of it in a holder's queue.
 func (w *Window) Answered(trip, wait, now time.Duration) {
 	w.Heard(trip, wait, now)
-	pace := min(float64(w.trip)/float64(longestTrip), 1)
-	change := 1 - float64(wait)/float64(Target)
+	change := 1 - float64(wait)/float64(w.target)
 	if w.full(now) {
-		change = pace * (float64(Target-wait)/float64(longestTrip) + spare*pace/w.size)
+		// A near origin hears of a change sooner, but must not act on it before the queue can have followed.
+		period := float64(max(w.trip, Target))
+		pace := float64(w.trip) / period
+		change = float64(w.target-wait)/period + spare*pace*pace/w.size
 	}
 	if change < 0 || w.size < w.first+2*float64(w.underWay) {
-		w.size = max(w.size+max(change, -deepestCut), 1)
+		w.size = max(w.size+max(change, -deepestCut), leastSize)
 	}
 	w.underWay--
 }
 
 // Heard takes an answer without changing the window, as for a request that was taken for lost.
 func (w *Window) Heard(trip, wait, now time.Duration) {
-	if w.heardAt == 0 {
+	if w.trip == 0 {
 		w.trip = min(trip, Target)
 	}
 	w.trip += (min(trip, time.Second) - w.trip) / memory
+	w.wait += (wait - w.wait) / memory
 	w.heardAt = now
 	w.stuck = false
-	if wait > Target {
+	if wait > w.target {
 		w.fullAt = now
 	}
 }
@@ -104,7 +113,7 @@ func (w *Window) Strained(now time.Duration) bool { return w.stuck || w.full(now
 // Lost frees the place of a request that is overdue. A holder that is silent so gets ever fewer.
 func (w *Window) Lost(now time.Duration) {
 	w.stuck = w.Silent(now)
-	w.size = max(w.size-deepestCut, 1)
+	w.size = max(w.size-deepestCut, leastSize)
 	w.underWay--
 }
 
@@ -117,14 +126,11 @@ func (w *Window) Tick(now time.Duration) {
 	w.size -= max(w.size-needed, 0) / memory
 }
 
-// Trip is how long an answer usually takes.
-func (w *Window) Trip() time.Duration { return w.trip }
+// Slowest is the longest that an answer should take. One that is slowed by a queue is the harder to foresee.
+func (w *Window) Slowest() time.Duration { return 2 * (w.trip + 2*w.wait) }
 
-// HeardAt is when the last answer came.
-func (w *Window) HeardAt() time.Duration { return w.heardAt }
-
-// Silent reports whether the holder has not answered for as long as anybody waits.
-func (w *Window) Silent(now time.Duration) bool { return now-w.heardAt >= Patience-Target }
+// Patience is how long a request may wait for the window, and still be answered before its client sends a copy.
+func (w *Window) Patience() time.Duration { return max(Patience-w.trip, Target+Step) }
 
 // Gap is the time in which a line for this window moves up by one, or 0 if it is stuck.
 func (w *Window) Gap(now time.Duration) time.Duration {
@@ -133,3 +139,9 @@ func (w *Window) Gap(now time.Duration) time.Duration {
 	}
 	return w.trip / time.Duration(max(w.underWay, 1))
 }
+
+// HeardAt is when the last answer came.
+func (c *Contact) HeardAt() time.Duration { return c.heardAt }
+
+// Silent reports whether the holder has not answered for about as long as anybody waits.
+func (c *Contact) Silent(now time.Duration) bool { return now-c.heardAt >= Patience-Step }

@@ -28,7 +28,11 @@ type Env struct {
 	NoCouriers bool
 	// Inviting is set while this proxy has room for more clients.
 	Inviting bool
-	Scale    Scale
+	// Delay is about how long this proxy's load makes a message wait.
+	Delay time.Duration
+	// Backlogged is set while hot objects here have lately been asked for more than this proxy can do.
+	Backlogged bool
+	Scale      Scale
 
 	adoptedAt time.Duration // when View came
 }

@@ -13,9 +13,11 @@ const (
 	longestLoss = 100 * time.Millisecond
 	// loadWindow is the time over which the load is measured.
 	loadWindow = 300 * time.Millisecond
-	// fullAt is the delay from which a proxy is full. Its load cannot tell that: a proxy with
+	// FullAt is the delay from which a proxy is full. Its load cannot tell that: a proxy with
 	// time to spare spends it on smaller batches, and on a shared processor is then always ready to run.
-	fullAt = 3 * grain
+	FullAt = 3 * grain
+	// pacedFrom is the load from which packets are spaced out.
+	pacedFrom Load = 60
 )
 
 // Load is the time that a proxy spends running or waiting for a processor, in percent of all time.
@@ -102,8 +104,15 @@ func (p *Processor) Load() Load { return p.load }
 // Delay is about how long its load made a message wait in the last window, on its way in or out.
 func (p *Processor) Delay() time.Duration { return p.delay }
 
+// Pace is how far apart the packets of each of its links should be. A packet costs far more than a message in it, and
+// one that comes sooner would only wait.
+func (p *Processor) Pace() time.Duration {
+	part := min(2*float64(max(p.load, pacedFrom)-pacedFrom)/float64(100-pacedFrom), 1)
+	return min(time.Duration(part*float64(p.delay)), 2*grain).Truncate(time.Millisecond)
+}
+
 // Full reports whether the proxy has no time for another shelf.
-func (p *Processor) Full() bool { return p.delay >= fullAt }
+func (p *Processor) Full() bool { return p.delay >= FullAt }
 
 // Wake asks for frequent rounds once time has been lost, since a stop shows only from when a round was due.
 func (p *Processor) Wake() (at time.Duration, needed bool) { return p.readAt + grain, p.deficit > 0 }

@@ -10,8 +10,16 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// swampedAt is the round trip to a neighbour at which a starved proxy's clients are better off elsewhere.
-const swampedAt = 300 * time.Millisecond
+const (
+	// swampedAt is the round trip to a neighbour at which a starved proxy's clients are better off elsewhere.
+	swampedAt = 300 * time.Millisecond
+	// A proxy is backlogged once requests for hot objects have queued for backloggedAfter without a break. That lasts
+	// for backloggedFor, since what it does about it may end the queue, and does not end the cause.
+	backloggedAfter = 300 * time.Millisecond
+	backloggedFor   = 10 * time.Second
+	// staleAfter is how long a neighbour's word of itself counts.
+	staleAfter = 5 * time.Second
+)
 
 // checkup gathers the evidence of whether this proxy is fit to lead.
 type checkup struct {
@@ -29,7 +37,25 @@ type checkup struct {
 	// swamped is set once a starved proxy falls far behind with its input. It lasts as long as the
 	// starvation, since turning clients away makes it catch up.
 	swamped bool
+
+	unqueuedAt      time.Duration // when no request for a hot object last waited
+	backloggedUntil time.Duration
+	roomNearbyAt    time.Duration // when a proxy of this region last said that it had time to spare
 }
+
+// noteQueue takes whether requests for hot objects wait.
+func (c *checkup) noteQueue(waits bool) {
+	if now := c.env.Now; !waits {
+		c.unqueuedAt = now
+	} else if now-c.unqueuedAt > backloggedAfter {
+		c.backloggedUntil = now + backloggedFor
+	}
+	c.env.Backlogged = c.env.Now < c.backloggedUntil
+}
+
+// diverts reports whether this proxy's clients should use a neighbour. Each of their requests
+// costs it as much as several that others pass on in a batch, and only it can serve its hot objects.
+func (c *checkup) diverts() bool { return c.env.Backlogged && c.env.Now-c.roomNearbyAt < staleAfter }
 
 func (c *checkup) tick(diskLags bool) {
 	if turn, due := c.links.Probe(c.env.Now); due {
@@ -78,6 +104,9 @@ func (c *checkup) onPong(from object.ProxyID, m *wire.Pong) {
 	e := c.env
 	if e.Near(from) {
 		c.neighbourAt = e.Now
+		if m.Fit && !m.Full {
+			c.roomNearbyAt = e.Now
+		}
 	}
 	switch {
 	case e.Near(from) && m.Fit:
@@ -92,9 +121,6 @@ func (c *checkup) onPong(from object.ProxyID, m *wire.Pong) {
 // replaceable reports whether this proxy is unfit, and another of its region could do its work. It goes by the
 // last news that it has, since a starved proxy may get none for a second, just when it is least fit to relay.
 func (c *checkup) replaceable() bool {
-	const (
-		recent = 800 * time.Millisecond // two of the tree's pings
-		stale  = 5 * time.Second
-	)
-	return c.record.MustYield(c.env.Now) && c.neighbourAt-c.fitNeighbourAt < recent && c.env.Now-c.fitNeighbourAt < stale
+	const recent = 800 * time.Millisecond // two of the tree's pings
+	return c.record.MustYield(c.env.Now) && c.neighbourAt-c.fitNeighbourAt < recent && c.env.Now-c.fitNeighbourAt < staleAfter
 }

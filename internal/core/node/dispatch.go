@@ -85,7 +85,7 @@ func (d *dispatcher) work(from object.ProxyID, m wire.Message, waited time.Durat
 }
 
 func (d *dispatcher) noteArrival(route *wire.Route, waited time.Duration) {
-	route.Waited = max(route.Waited, waited)
+	route.Waited = max(route.Waited, waited+d.env.Delay)
 	if waited > 0 {
 		route.Trace = route.Trace.Then(wire.Step{Stage: wire.Queued, Proxy: d.env.Self, At: d.env.Now - waited})
 	}

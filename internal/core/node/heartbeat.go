@@ -105,7 +105,7 @@ func (h *heartbeat) sendPings() {
 }
 
 func (h *heartbeat) onPing(from object.ProxyID, m *wire.Ping) {
-	h.env.Send(from, &wire.Pong{Stamp: m.Stamp, Atlas: h.env.View.Version, Fit: h.router.Tree.Fit(), Delay: h.host.Delay})
+	h.env.Send(from, &wire.Pong{Stamp: m.Stamp, Atlas: h.env.View.Version, Fit: h.router.Tree.Fit(), Full: h.host.Full, Delay: h.host.Delay})
 	h.offerAtlas(from, m.Atlas)
 }
 

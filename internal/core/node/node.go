@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/budget"
@@ -147,7 +146,8 @@ func (n *Node) Begin(now Clock) {
 		n.replicas.resetWatchdogs()
 	}
 	n.checkup.processor.BeginRound(n.env.Now, n.checkup.dueAt)
-	n.host.Delay = n.checkup.processor.Delay()
+	n.env.Delay = n.checkup.processor.Delay()
+	n.host.Delay = n.env.Delay
 	n.dispatcher.queue.beginRound()
 	n.share.BeginRound()
 	clear(n.out.Sends)
@@ -203,6 +203,8 @@ func (n *Node) Finish() *Output {
 	n.checkup.dueAt = max(wake, n.env.Now)
 	n.out.Wake = wake - uptime
 	n.out.PoorRelay = n.checkup.replaceable()
+	n.out.Pace = n.checkup.processor.Pace()
+	n.out.Diverts = n.checkup.diverts()
 	return &n.out
 }
 
@@ -260,7 +262,8 @@ const invitingBelow fitness.Load = 50
 func (n *Node) judgeFitness() {
 	n.checkup.tick(n.host.DiskLags())
 	n.host.Fitness = n.checkup.record.Level()
-	n.host.Full = n.checkup.processor.Full() || n.dispatcher.QueueWait() > admission.Target/2 // a queue keeps its rounds short
+	n.checkup.noteQueue(n.dispatcher.queue.hasHot())
+	n.host.Full = n.checkup.processor.Full() || n.env.Backlogged || n.dispatcher.QueueWait() > fitness.FullAt // a queue keeps its rounds short
 	n.env.Inviting = n.host.Fitness == fitness.Fit && n.checkup.processor.Load() < invitingBelow && !n.replicas.stopping
 	n.router.Tree.SetFit(n.host.Fitness == fitness.Fit)
 }

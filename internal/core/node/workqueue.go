@@ -20,9 +20,6 @@ const (
 	// requestLife is how long a request may wait in a queue. By then its origin has sent it
 	// again, and its client has tried another proxy.
 	requestLife = 1500 * time.Millisecond
-	// priorityStep is how much longer a request waits than one of the next higher priority. An origin
-	// whose window carries only the highest then sees the shortest waits, and gains room from the others.
-	priorityStep = admission.Target / 2
 )
 
 // workQueue keeps rounds short when there is more work than time. New requests wait here, while
@@ -60,7 +57,7 @@ type arrival struct {
 
 // turn is what a lane is ordered by.
 func (a *arrival) turn() time.Duration {
-	return a.at + time.Duration(a.message.Routing().Priority)*priorityStep
+	return a.at + time.Duration(a.message.Routing().Priority)*admission.Step
 }
 
 // beginRound makes at least as much room for work as the last round spent on refusals. They make rounds
@@ -93,6 +90,8 @@ func costOf(m wire.KeyRouted) admission.Cost {
 }
 
 func (q *workQueue) hasRoom() bool { return q.room > 0 && !q.worker.roundFull() }
+
+func (q *workQueue) hasHot() bool { return len(q.lanes[1]) > 0 }
 
 func (q *workQueue) len() int { return len(q.lanes[0]) + len(q.lanes[1]) + len(q.lookahead.line) }
 

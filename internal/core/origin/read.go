@@ -39,7 +39,8 @@ type Reader struct {
 }
 
 // Read reads an object for a client, once its window has room. A stranded shelf has no queue to
-// protect, and the read must leave to find out whether the object is still there.
+// protect, and the read must leave to find out whether the object is still there. The reads of a distant hot object
+// share a few requests however many they are, so refusing one would save nothing.
 func (s *reader) Read(key object.Key, who Reader, manner Manner, timeout time.Duration, done func(*wire.Answer)) {
 	template := wire.Read{AlongTree: manner == AlongTree, Listing: manner == Scouting}
 	if who.User {
@@ -48,8 +49,9 @@ func (s *reader) Read(key object.Key, who Reader, manner Manner, timeout time.Du
 	if manner != Plain {
 		template.Route.Trace = wire.NewTrace(s.env.Self, s.env.Now)
 	}
-	w := s.requests.windows.choose([]object.Key{key})
-	if s.requests.full() || s.router.Outages.Stranded(w.shelf) {
+	w := s.requests.windows.choose([]object.Key{key}, object.Low)
+	shared := manner == Plain && w.lane == hotLane && !s.env.Near(s.router.Holder(w.shelf)) && !w.Silent(s.env.Now)
+	if s.requests.full() || s.router.Outages.Stranded(w.shelf) || shared {
 		s.read(template, key, timeout, done)
 		return
 	}

@@ -70,7 +70,7 @@ func (r *request) overdueAfter() time.Duration {
 	if r.place.window == nil {
 		return resendAfter
 	}
-	return max(resendAfter, 2*r.place.Trip())
+	return max(resendAfter, r.place.Slowest())
 }
 
 // benignRetry reports whether the try under way is the first since a change of leader.
@@ -130,7 +130,7 @@ func (t *tracker) resend() {
 		case t.env.Now < r.resendAt || t.env.Now >= r.deadline || t.pending[r.id] == nil:
 		case r.leaderChanged:
 			t.retry(r)
-		default:
+		case t.env.Now-r.sentAt >= r.overdueAfter(): // the holder may have slowed down since
 			overdue = append(overdue, r)
 		}
 	}

@@ -5,12 +5,14 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// windows has a window for each lane to each shelf. Every operation, and every read of a client, leaves through one.
+// windows has a window for each priority in each lane to each shelf. Every operation leaves through one, and so
+// does every read of a client that shares no request.
 //
 // Invariants:
 //   - A request that waits in a line has not left. It is let through or refused, once; a client's within admission.Patience.
@@ -18,9 +20,16 @@ import (
 type windows struct {
 	env     *env.Env
 	router  *locate.Router
-	byShelf [][lanes]*window
+	byShelf [][lanes]*windowSet
 	all     []*window
 	waiting int
+	turns   admission.Turns
+}
+
+// windowSet is the windows of one lane.
+type windowSet struct {
+	contact    admission.Contact
+	byPriority [len(object.Priorities)]*window
 }
 
 // lane keeps requests that are likely to be slow from holding up the others of their shelf.
@@ -37,7 +46,7 @@ type window struct {
 	admission.Window
 	shelf object.ShelfID
 	lane  lane
-	line  *admission.Line[applicant] // nil until somebody has had to wait
+	line  admission.Line[applicant]
 }
 
 // applicant is a request that has yet to leave. It gets its place, or else a refusal.
@@ -51,27 +60,31 @@ type place struct {
 	lost   bool // it no longer counts there
 }
 
-func (ws *windows) of(shelf object.ShelfID, l lane) *window {
+func (ws *windows) of(shelf object.ShelfID, l lane, priority object.Priority) *window {
 	for int(shelf) >= len(ws.byShelf) {
-		ws.byShelf = append(ws.byShelf, [lanes]*window{})
+		ws.byShelf = append(ws.byShelf, [lanes]*windowSet{})
 	}
-	w := &ws.byShelf[shelf][l]
-	if *w == nil {
-		*w = &window{Window: admission.NewWindow(ws.env.Scale.Of(admission.FirstSize)), shelf: shelf, lane: l}
-		ws.all = append(ws.all, *w)
+	if ws.byShelf[shelf][l] == nil {
+		ws.byShelf[shelf][l] = new(windowSet)
 	}
-	return *w
+	set := ws.byShelf[shelf][l]
+	if set.byPriority[priority] == nil {
+		first := ws.env.Scale.Of(admission.FirstSize)
+		set.byPriority[priority] = &window{Window: admission.NewWindow(first, priority, &set.contact), shelf: shelf, lane: l}
+		ws.all = append(ws.all, set.byPriority[priority])
+	}
+	return set.byPriority[priority]
 }
 
 // choose guesses where a request will be held up: with its hottest object, or else on the shelf whose
 // window is fullest, and on its proxy's own last of all. If it needs several, and one has not answered
 // lately, it is kept apart. Should that one be dead, it would otherwise fill the window of another.
-func (ws *windows) choose(keys []object.Key) *window {
+func (ws *windows) choose(keys []object.Key, priority object.Priority) *window {
 	var fullest, quietest, hot *window
 	var hottest float32
-	own, several := ws.of(ws.router.ShelfOf(ws.env.Self), plainLane), false
+	own, several := ws.of(ws.router.ShelfOf(ws.env.Self), plainLane, priority), false
 	for i, key := range keys {
-		w := ws.of(ws.router.Aim(&wire.Route{Key: key}), plainLane)
+		w := ws.of(ws.router.Aim(&wire.Route{Key: key}), plainLane, priority)
 		if rate := ws.router.HotRate(key); rate > hottest {
 			hot, hottest = w, rate
 		}
@@ -89,24 +102,25 @@ func (ws *windows) choose(keys []object.Key) *window {
 	}
 	switch {
 	case hot != nil:
-		return ws.of(hot.shelf, hotLane)
+		return ws.of(hot.shelf, hotLane, priority)
 	case several && quietest.Silent(ws.env.Now):
-		return ws.of(quietest.shelf, sharedLane)
+		return ws.of(quietest.shelf, sharedLane, priority)
 	}
 	return fullest
 }
 
 // apply lets a request through a window, now or in its turn.
 func (ws *windows) apply(w *window, claim admission.Claim, during span, a applicant) {
-	if w.HasRoom(claim.Priority) && (w.line == nil || w.line.Len() == 0) {
+	if w.HasRoom() && w.line.Len() == 0 {
 		a(ws.enter(w, claim), nil)
 		return
 	}
-	if w.line == nil {
-		w.line = new(admission.Line[applicant])
+	longest := admission.Target
+	if claim.Priority == object.High {
+		longest = w.Patience()
 	}
-	if retryAfter, refused := w.line.TurnsAway(claim, admission.Patience, w.Gap(ws.env.Now), ws.env.Now); refused {
-		a(place{}, ws.refusal(w, retryAfter))
+	if w.line.TurnsAway(claim, longest, w.Gap(ws.env.Now), ws.env.Now) {
+		a(place{}, ws.refusal(w, claim))
 		return
 	}
 	// It keeps half of its time. If all left at the last moment, none would be answered in time.
@@ -118,11 +132,12 @@ func (ws *windows) apply(w *window, claim admission.Claim, during span, a applic
 
 func (ws *windows) enter(w *window, claim admission.Claim) place {
 	w.Enter()
+	ws.turns.Count(ws.env.Now)
 	return place{window: w, claim: claim, leftAt: ws.env.Now}
 }
 
 func (ws *windows) moveUp(w *window) {
-	for w.line != nil && w.line.Len() > 0 && w.HasRoom(w.line.Highest()) {
+	for w.line.Len() > 0 && w.HasRoom() {
 		next := w.line.Next()
 		ws.waiting--
 		next.Request(ws.enter(w, next.Claim), nil)
@@ -139,14 +154,12 @@ func (ws *windows) answered(p *place, answer *wire.Answer) {
 	} else {
 		p.Answered(now-p.leftAt, answer.Waited, now)
 	}
-	if p.line != nil {
-		extra := p.claim
-		extra.Cost = admission.Bytes(answer.Outcome.Size())
-		if answer.Outcome.Status != object.Succeeded {
-			extra.Cost += p.claim.Cost
-		}
-		p.line.Charge(extra)
+	extra := p.claim
+	extra.Cost = admission.Bytes(answer.Outcome.Size())
+	if answer.Outcome.Status != object.Succeeded {
+		extra.Cost += p.claim.Cost
 	}
+	p.line.Charge(extra)
 	ws.moveUp(p.window)
 }
 
@@ -172,27 +185,27 @@ func (ws *windows) lose(p *place) {
 func (ws *windows) tick() {
 	for _, w := range ws.all {
 		w.Tick(ws.env.Now)
-		if w.line == nil {
-			continue
-		}
-		for _, late := range w.line.Expire(admission.Patience, w.Gap(ws.env.Now), ws.env.Now) {
+		for _, late := range w.line.Expire(w.Patience(), w.Silent(ws.env.Now), ws.env.Now) {
 			ws.waiting--
-			late.Request(place{}, ws.refusal(w, late.RetryAfter))
+			late.Request(place{}, ws.refusal(w, late.Claim))
 		}
 		ws.moveUp(w)
 	}
 }
 
-// refusal has the client stay if the holder is full. If that is silent, another proxy may yet reach it.
-func (ws *windows) refusal(w *window, retryAfter time.Duration) (refusal *wire.Answer) {
+// refusal has the client stay if the holder is full. If that is silent, another proxy may yet reach it. But a proxy
+// that is full itself cannot tell, and its clients would only fill the next one.
+func (ws *windows) refusal(w *window, claim admission.Claim) (refusal *wire.Answer) {
 	switch {
 	case ws.router.Outages.Stranded(w.shelf):
 		refusal = strandedRefusal()
-	case w.Silent(ws.env.Now):
+	case w.Silent(ws.env.Now) && ws.env.Delay < fitness.FullAt:
 		refusal = silentRefusal()
 	default:
 		refusal = Failure(object.Overloaded, HolderFull)
-		refusal.RetryAfter = retryAfter
+		if !claim.Patient {
+			refusal.RetryAfter = ws.turns.Give(claim.Priority, ws.env.Now)
+		}
 	}
 	return refusal
 }

@@ -382,6 +382,8 @@ type Pong struct {
 	Atlas atlas.Version
 	// Fit is whether the sender is fit to be a hub.
 	Fit bool
+	// Full is whether it has no time for more work.
+	Full bool
 	// Delay is about how long the sender's load makes a message wait.
 	Delay time.Duration
 }

@@ -2326,8 +2326,8 @@ func (z *Ping) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Pong) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendDuration(o, z.Stamp)
 	o, err = z.Atlas.MarshalMsg(o)
 	if err != nil {
@@ -2335,6 +2335,7 @@ func (z *Pong) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Fit)
+	o = msgp.AppendBool(o, z.Full)
 	o = msgp.AppendDuration(o, z.Delay)
 	return
 }
@@ -2347,8 +2348,8 @@ func (z *Pong) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Stamp, bts, err = msgp.ReadDurationBytes(bts)
@@ -2366,6 +2367,11 @@ func (z *Pong) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Fit")
 		return
 	}
+	z.Full, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Full")
+		return
+	}
 	z.Delay, bts, err = msgp.ReadDurationBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Delay")
@@ -2377,7 +2383,7 @@ func (z *Pong) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Pong) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize + z.Atlas.Msgsize() + msgp.BoolSize + msgp.DurationSize
+	s = 1 + msgp.DurationSize + z.Atlas.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize
 	return
 }
 

@@ -48,4 +48,8 @@ type Backend interface {
 	// Atlas is the newest version, and never nil. It is called for every request,
 	// so it must cost no more than an atomic load.
 	Atlas() *atlas.Atlas
+	// Diverts is that of the core's last output. It is called as often as Atlas.
+	Diverts() bool
+	// AwaitRound returns once the core has taken all the input that it has now.
+	AwaitRound()
 }

@@ -2,88 +2,34 @@ package api
 
 import (
 	"bytes"
-	"math"
 	"sync"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/admission"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	systemclock "github.com/halden-market/fletch/internal/shell/clock"
-)
-
-const (
-	// PerPoll is the most operations that may start between two polls, and fewestPerPoll the least.
-	PerPoll       = 64
-	fewestPerPoll = 4
-	// longestPoll is how long the polls of a full proxy should take. A checkout waits for about ten of them,
-	// at several proxies. Shorter ones would make smaller batches, and so cost more for each operation.
-	longestPoll = admission.Target / 4
-	// DoorPatience is how long one may wait at the door. It leaves time for an answer before its client sends a copy.
-	DoorPatience = admission.Patience / 2
-	// paceMemory is about how many polls their length is averaged over.
-	paceMemory = 8
 )
 
 // door admits as much new work as the proxy has time for, without being told how much that is.
 //
 // Go's poller serves all files in the order in which they became ready. An alarm that is due at once goes to
-// the back of that line. When it rings, the peers, the disk and the answers have all had their turn, and a
-// few more operations may start. So work that is under way always comes first, and new work gets
-// exactly the time that is left, also on a machine that is shared.
+// the back of that line. Once it has rung, and the core has then begun a round, the peers, the disk and the answers have all
+// had their turn. That is a poll, after which a few more operations may start. So work that is under way always comes
+// first, and new work gets the time that is left, also on a machine that is shared. Doorway decides who starts.
 //
-// How many may start decides only how long a poll takes, and follows that. It cannot cut to no purpose: with
-// fewer the polls come sooner, and a proxy at which anybody waits is never idle. High priority is not held
-// to it, so a proxy's own shoppers can still buy while its time goes to the work of others.
-//
-// Invariant: the alarm is set while half of the quota is used, and so while anyone waits.
+// Invariant: the alarm is set, or a poll is ending, whenever the doorway wants one.
 type door struct {
-	mu    sync.Mutex
-	quota Quota
-	armed bool
-	line  admission.Line[chan<- verdict]
-	alarm interface {
+	mu      sync.Mutex
+	doorway Doorway[chan<- Verdict]
+	armed   bool
+	alarm   interface {
 		After(time.Duration)
 		Close()
 	}
-	setAt  time.Duration // when the alarm last was
-	closed bool
-}
-
-// Quota is how many operations may start between two polls. The lab's timed simulator uses it too.
-type Quota struct {
-	started int           // since the last poll
-	held    float64       // how much of PerPoll is withheld
-	poll    time.Duration // how long one has lately taken
-}
-
-func (q *Quota) size() float64 { return PerPoll - q.held }
-
-// HasRoom reports whether another operation may start before the next poll.
-func (q *Quota) HasRoom(priority object.Priority) bool {
-	return float64(q.started) < q.size() || priority == object.High && q.started < PerPoll
-}
-
-// Start counts an operation, and reports whether it is time to ask for a poll.
-func (q *Quota) Start() (pollDue bool) {
-	q.started++
-	return float64(q.started) >= q.size()/2
-}
-
-// Polled renews the quota, given how long ago the poll was asked for.
-func (q *Quota) Polled(took time.Duration) {
-	q.poll += (took - q.poll) / paceMemory
-	change := max(1-float64(took)/float64(longestPoll), -1) / paceMemory
-	q.held = PerPoll - min(max(q.size()*(1+change), fewestPerPoll), PerPoll)
-	q.started = 0
-}
-
-// Gap is the time in which the line moves up by one.
-func (q *Quota) Gap() time.Duration { return time.Duration(float64(q.poll) / q.size()) }
-
-// verdict is what becomes of a request at the door.
-type verdict struct {
-	refused    bool
-	retryAfter time.Duration
+	awaitRound func()
+	setAt      time.Duration // when the alarm last was
+	closed     bool
 }
 
 // atDoor makes a handler's requests pass the door. Usual is their priority, unless a module or the caller says otherwise.
@@ -96,14 +42,25 @@ func (s *Server) atDoor(usual object.Priority, handle handler) handler {
 		if !x.IsGet() {
 			claim.Cost = admission.WriteCost + admission.Bytes(min(max(x.Request.Header.ContentLength(), 0), maxTxnBody))
 		}
-		if v := s.door.pass(claim); v.refused {
+		if p := s.admit(claim); p != nil {
 			x.conn.socket.credit = operationCredit // it has been paced like an operation
-			p := overloaded.because(doorFull)
-			p.retryAfter = v.retryAfter
 			return p
 		}
 		return handle(x)
 	}
+}
+
+// admit waits for a request's turn, or refuses it. A proxy that diverts its clients must refuse all of
+// them alike, since any other answer tells a client or a balancer that it is back.
+func (s *Server) admit(claim admission.Claim) (refusal *problem) {
+	if s.backend.Diverts() {
+		return fromRequest(object.Unavailable, node.Diverting, true)
+	}
+	if v := s.door.pass(claim); v.Refused {
+		refusal = overloaded.because(doorFull)
+		refusal.retryAfter = v.RetryAfter
+	}
+	return refusal
 }
 
 // priorityOf is the declared priority of the procedure that a request calls, or else the usual.
@@ -128,61 +85,53 @@ func (x *exchange) parsePriority() *problem {
 }
 
 // pass returns when it is a request's turn, or that has not come in time.
-func (d *door) pass(claim admission.Claim) verdict {
+func (d *door) pass(claim admission.Claim) Verdict {
 	d.mu.Lock()
-	if d.hasRoom(claim.Priority) {
-		d.start()
-		d.mu.Unlock()
-		return verdict{}
-	}
 	now := systemclock.Mono()
-	if retryAfter, refused := d.line.TurnsAway(claim, DoorPatience, d.quota.Gap(), now); refused {
+	if d.closed || d.doorway.Enters(claim.Priority, now) {
+		d.arm()
 		d.mu.Unlock()
-		return verdict{refused: true, retryAfter: retryAfter}
+		return Verdict{}
 	}
-	told := make(chan verdict, 1)
-	d.line.Add(admission.Waiter[chan<- verdict]{Claim: claim, Since: now, Deadline: math.MaxInt64, Request: told})
+	told := make(chan Verdict, 1)
+	d.doorway.Wait(claim, told, now, tell)
+	d.arm()
 	d.mu.Unlock()
 	return <-told
 }
 
-func (d *door) hasRoom(priority object.Priority) bool { return d.closed || d.quota.HasRoom(priority) }
+func tell(told chan<- Verdict, v Verdict) { told <- v }
 
-func (d *door) start() {
-	pollDue := d.quota.Start()
-	if !pollDue || d.armed || d.closed {
+// arm asks for a poll, if it is time for one.
+func (d *door) arm() {
+	if d.armed || d.closed || !d.doorway.WantsPoll() {
 		return
-	}
-	if d.alarm == nil {
-		alarm, err := systemclock.NewAlarm()
-		if err != nil { // no file is to be had just now
-			d.quota.started = 0
-			return
-		}
-		d.alarm = alarm
-		go alarm.Run(func() { d.polled(systemclock.Mono()) })
 	}
 	d.armed = true
 	d.setAt = systemclock.Mono()
+	if d.alarm == nil {
+		alarm, err := systemclock.NewAlarm()
+		if err != nil { // no file is to be had just now
+			time.AfterFunc(time.Millisecond, d.rang)
+			return
+		}
+		d.alarm = alarm
+		go alarm.Run(d.rang)
+	}
 	d.alarm.After(0)
+}
+
+func (d *door) rang() {
+	d.awaitRound()
+	d.polled(systemclock.Mono())
 }
 
 func (d *door) polled(now time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.quota.Polled(now - d.setAt)
 	d.armed = false
-	d.admit()
-	for _, late := range d.line.Expire(DoorPatience, d.quota.Gap(), now) {
-		late.Request <- verdict{refused: true, retryAfter: late.RetryAfter}
-	}
-}
-
-func (d *door) admit() {
-	for d.line.Len() > 0 && d.hasRoom(d.line.Highest()) {
-		d.line.Next().Request <- verdict{}
-		d.start()
-	}
+	d.doorway.Polled(now-d.setAt, now, tell)
+	d.arm()
 }
 
 // close lets everyone through from now on.
@@ -193,5 +142,5 @@ func (d *door) close() {
 		d.alarm.Close()
 	}
 	d.closed = true
-	d.admit()
+	d.doorway.Open(tell)
 }

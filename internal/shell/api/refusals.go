@@ -13,6 +13,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/followup"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/origin"
 	"github.com/halden-market/fletch/internal/core/traffic"
@@ -26,7 +27,7 @@ const (
 )
 
 // reasons are all that reasonOf returns. docs/overload.md explains each.
-var reasons = []string{"door", "holder", "pending", "caller", "memory", "costly", "large", "follow_ups", "unavailable", "other"}
+var reasons = []string{"door", "holder", "pending", "caller", "memory", "costly", "large", "follow_ups", "diverted", "unavailable", "other"}
 
 var reasonByDetail = map[string]string{
 	doorFull:              "door",
@@ -43,6 +44,8 @@ var reasonByDetail = map[string]string{
 // reasonOf says in a word why an operation got 429 or 503.
 func reasonOf(p *problem) string {
 	switch {
+	case p.Detail == node.Diverting:
+		return "diverted"
 	case p.Status == http.StatusServiceUnavailable:
 		return "unavailable"
 	case p.Code == rateLimited.code:

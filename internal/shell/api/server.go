@@ -145,6 +145,7 @@ func New(config Config) *Server {
 	s.answers.free = config.Limits.AnswerBytes
 	s.users = users.NewVerifier(cluster{config.Backend, config.AskForKeys}, config.Limits.TokenBytes)
 	s.keys = users.NewRefresher(s.storeKeys, config.Log, config.Registry)
+	s.door.awaitRound = config.Backend.AwaitRound
 	s.rules.backend = config.Backend
 	s.rates = newRates()
 	s.clock.backend = config.Backend

@@ -43,6 +43,8 @@ const (
 	// quarter more on two processors, so the second must be given back early.
 	busyAbove, usualBelow = 0.95, 0.9
 	tuneEvery             = 100 * time.Millisecond
+	// Collections that come within frequent of each other take a good part of a small machine, which never gets to busyAbove.
+	frequent = 5 * time.Second
 	// backstop is how many times its room the heap may grow before Go itself collects.
 	backstop = 4
 	// collectors are the processors added for a collection. From four in all, Go
@@ -124,6 +126,8 @@ type collector struct {
 	limit   uint64 // Go's own, at which it collects without being asked
 	// scanned is the bytes that the last collection had to search for pointers, which is most of its work.
 	scanned atomic.Uint64
+	// pressed is set if the last collection came soon after the one before.
+	pressed atomic.Bool
 }
 
 func newCollector() *collector {
@@ -136,7 +140,10 @@ func newCollector() *collector {
 	collected := make(chan struct{}, 1)
 	go func() {
 		scan := []metrics.Sample{{Name: "/gc/scan/heap:bytes"}}
+		var last time.Time
 		for range c.due {
+			c.pressed.Store(time.Since(last) < frequent)
+			last = time.Now()
 			adjust(func() { processors.borrowed += collectors })
 			runtime.GC()
 			metrics.Read(scan)
@@ -156,6 +163,9 @@ func newCollector() *collector {
 
 func (c *collector) review(p profile) {
 	const least = 8 << 20
+	if c.pressed.Load() {
+		p = busyProfile
+	}
 	metrics.Read(c.samples)
 	live, used := max(c.samples[0].Value.Uint64(), least), c.samples[1].Value.Uint64()
 	room := min(p.room(live, c.scanned.Load()), max((c.limit-min(live, c.limit))/2, least))

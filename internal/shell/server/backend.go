@@ -153,6 +153,10 @@ func (b backend) Stats() node.Stats {
 	return stats
 }
 
+func (b backend) AwaitRound() { ask(b.loop, unlimited, func(done func(struct{})) { done(struct{}{}) }) }
+
+func (b backend) Diverts() bool { return b.loop.diverts.Load() }
+
 func (b backend) Atlas() *atlas.Atlas { return b.loop.atlas.Load() }
 
 // admit is pki.Admit.

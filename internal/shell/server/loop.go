@@ -58,6 +58,7 @@ type loop struct {
 	stopped chan struct{}
 	atlas   atomic.Pointer[atlas.Atlas]
 	heard   atomic.Bool // some proxy has spoken to this one
+	diverts atomic.Bool // see node.Output
 
 	alarm alarm
 	began time.Duration // the round under way
@@ -176,6 +177,7 @@ func (l *loop) round(now time.Duration) (unfinished bool) {
 	}
 	output := l.core.Finish()
 	l.cpu.Stop()
+	l.diverts.Store(output.Diverts)
 	if output.Atlas != nil {
 		l.atlas.Store(output.Atlas)
 	}

@@ -29,6 +29,7 @@ const (
 	framePoorPong                      // the same, from a proxy that would rather not be a relay
 	frameInquiry                       // an atlas version: "send yours if it is newer"
 	frameNoWay                         // a proxy's ID: "I cannot reach it, so dial it yourself"
+	framePace                          // a time: "leave so long between your writes"
 )
 
 type frame struct {
@@ -50,7 +51,7 @@ func parseHeader(header []byte) (frame, int, error) {
 		to:   object.ProxyID(binary.BigEndian.Uint32(header[9:])),
 	}
 	size := binary.BigEndian.Uint32(header[1:])
-	if f.kind == frameMessages && size <= maxBody || f.kind > frameMessages && f.kind <= frameNoWay && size == 8 {
+	if f.kind == frameMessages && size <= maxBody || f.kind > frameMessages && f.kind <= framePace && size == 8 {
 		return f, int(size), nil
 	}
 	return frame{}, 0, fmt.Errorf("malformed frame of kind %d and %d bytes", f.kind, size)

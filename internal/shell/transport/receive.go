@@ -138,6 +138,8 @@ func (l *Links) dispatch(c *conn, f frame, now time.Duration) (mine bool) {
 	case framePong, framePoorPong:
 		l.sender.pong(c, time.Duration(f.number()), now)
 		c.lags = c.lags || f.kind == framePoorPong
+	case framePace:
+		c.pace = time.Duration(min(f.number(), uint64(mostLinger)))
 	case frameInquiry:
 		if l.table.atlas.Version > atlas.Version(f.number()) && l.sender.prepare(c, c.peer, now) {
 			c.out.message(l.self, c.peer.id, l.table.atlas)

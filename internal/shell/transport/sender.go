@@ -2,6 +2,7 @@ package transport
 
 import (
 	"crypto/tls"
+	"sync/atomic"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/format"
@@ -24,7 +25,10 @@ type conn struct {
 	dirty   bool          // it is in sender.dirty
 	hurried bool          // it has bytes that must not linger
 	sealed  time.Duration // when a batch that could have lingered was last closed
-	lastDue time.Duration // when its last delayed batch leaves
+	wrote   time.Duration // when any batch last was
+	// pace is the peer's, and toldPace is this proxy's as the peer knows it.
+	pace, toldPace time.Duration
+	lastDue        time.Duration // when its last delayed batch leaves
 
 	born, heard, spoke time.Duration
 	used               time.Duration // for anything but pings
@@ -72,6 +76,7 @@ type sender struct {
 	// unknownTarget is called when a peer passes on a frame for a proxy that the atlas lacks.
 	unknownTarget func(came *peer)
 
+	pace        atomic.Int64 // see Links.SetPace
 	dirty       []*conn
 	parked      parkedFrames
 	lingerer    *time.Timer   // flushes the links that linger
@@ -132,11 +137,18 @@ const (
 	mostLinger  = 20 * time.Millisecond
 )
 
+// SetPace sets the least time between two writes on any link, at both of its ends. It holds for urgent messages too.
+func (l *Links) SetPace(pace time.Duration) { l.sender.pace.Store(int64(pace)) }
+
 func (s *sender) flush() {
-	now, lingering := s.now(), s.dirty[:0]
+	now, lingering, pace := s.now(), s.dirty[:0], time.Duration(s.pace.Load())
 	linger := min(max(time.Duration(len(s.dirty))*time.Millisecond, leastLinger), mostLinger)
 	for _, c := range s.dirty {
-		if due := c.sealed + linger; !c.hurried && now < due {
+		due := c.wrote + max(pace, c.pace)
+		if !c.hurried {
+			due = max(due, c.sealed+linger)
+		}
+		if now < due {
 			lingering = append(lingering, c)
 			s.flushBy(due, now)
 			continue
@@ -144,6 +156,11 @@ func (s *sender) flush() {
 		if !c.hurried {
 			c.sealed = now
 		}
+		if pace != c.toldPace {
+			c.toldPace = pace
+			c.out.signal(framePace, uint64(pace))
+		}
+		c.wrote = now
 		c.dirty = false
 		c.hurried = false
 		s.output.write(c, c.out.seal())
