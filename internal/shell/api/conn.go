@@ -132,7 +132,7 @@ func (s *Server) trackState(c net.Conn, state fasthttp.ConnState) {
 }
 
 func (s *Server) accept(raw net.Conn) {
-	c := &conn{socket: socket{Conn: rawio.Conn(raw)}, address: addressOf(raw)}
+	c := &conn{socket: socket{Conn: rawio.AnsweringConn(raw)}, address: addressOf(raw)}
 	c.socket.account = account{
 		throttle: &s.throttle, closed: make(chan struct{}),
 		caller: caller{address: c.address, fresh: true}, credit: -connectionCost,

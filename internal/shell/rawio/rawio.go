@@ -46,6 +46,21 @@ func Conn(plain net.Conn) net.Conn {
 	return c
 }
 
+// AnsweringConn is Conn for a connection on which requests come in, and answers go out.
+//
+// After one slow answer, Linux acknowledges the next request at once, in a packet of its own. On a small machine that
+// costs a good part of the exchange. So each answer asks it again to wait a moment for the next.
+func AnsweringConn(plain net.Conn) net.Conn {
+	wrapped := Conn(plain)
+	if c, isRaw := wrapped.(*conn); isRaw {
+		c.out.try = func(fd uintptr) bool {
+			defer delayAcknowledgements(fd)
+			return c.out.write(fd)
+		}
+	}
+	return wrapped
+}
+
 func (t *transfer) read(fd uintptr) bool {
 	t.done, t.err = Read(fd, t.buf)
 	if t.done == 0 && t.err == nil {

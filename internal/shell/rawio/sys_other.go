@@ -16,6 +16,8 @@ func Write(fd uintptr, p []byte) (int, error) { return call(syscall.Write, fd, p
 
 func limitUnacknowledged(uintptr, time.Duration) {}
 
+func delayAcknowledgements(uintptr) {}
+
 func call(transfer func(int, []byte) (int, error), fd uintptr, p []byte) (int, error) {
 	for {
 		if n, err := transfer(int(fd), p); !errors.Is(err, syscall.EINTR) {
