@@ -12,6 +12,9 @@ import (
 	"github.com/halden-market/fletch/lab/workload"
 )
 
+// requestTimeout is the API's default.
+const requestTimeout = 10 * time.Second
+
 // door stands in for the API's, with the same doorway. The polls of Go's runtime are not
 // simulated: one ends when the next round begins. So a second processor does not make them come sooner.
 type door struct {
@@ -37,7 +40,7 @@ func (d *door) knock(a *attempt) {
 	case d.diverts:
 		d.refuse(a, node.Answer{Outcome: object.Outcome{Status: object.Unavailable, Detail: node.Diverting}, RetryAtOnce: true})
 	case !d.doorway.Enters(claim.Priority, now):
-		d.doorway.Wait(claim, a, now, d.tell)
+		d.doorway.Wait(claim, a, requestTimeout, now, d.tell)
 	case len(d.admitted)+len(p.unread) == 0 && p.processor.shellKeepsUp(now):
 		d.start(a)
 	default:

@@ -37,6 +37,7 @@ type links struct {
 	dirty   []*peer   // those with a packet in the making
 	sealed  []*packet // until the round's end is known
 	flushAt time.Duration
+	pace    time.Duration // see node.Output
 }
 
 type peer struct {
@@ -49,6 +50,8 @@ type peer struct {
 	packet      *packet
 	hurried     bool
 	lingeredAt  time.Duration
+	wroteAt     time.Duration
+	pace        time.Duration // as its last packet had it
 	lastArrival time.Duration
 	dialAt      time.Duration
 	unread      int // bytes from it that wait for a round
@@ -61,6 +64,7 @@ type packet struct {
 	atlas     *atlas.Atlas // the sender's, which a receiver that lacks it would ask for
 	envelopes []envelope
 	bytes     int
+	pace      time.Duration // the sender's
 	arrived   time.Duration
 	first     [2]envelope
 }
@@ -187,7 +191,11 @@ func (l *links) seal(now time.Duration, pay func(activity, time.Duration)) {
 	linger := min(max(time.Duration(len(l.dirty))*time.Millisecond, leastLinger), mostLinger)
 	lingering := l.dirty[:0]
 	for _, p := range l.dirty {
-		if due := p.lingeredAt + linger; !p.hurried && now < due {
+		due := p.wroteAt + max(l.pace, p.pace)
+		if !p.hurried {
+			due = max(due, p.lingeredAt+linger)
+		}
+		if now < due {
 			lingering = append(lingering, p)
 			l.flushBy(due)
 			continue
@@ -195,6 +203,8 @@ func (l *links) seal(now time.Duration, pay func(activity, time.Duration)) {
 		if !p.hurried {
 			p.lingeredAt = now
 		}
+		p.wroteAt = now
+		p.packet.pace = l.pace
 		pay(inPackets, packetOutCost+time.Duration(p.packet.bytes)*networkByteCost)
 		l.sealed = append(l.sealed, p.packet)
 		p.packet = nil
@@ -273,6 +283,9 @@ func (p *packet) happen() {
 
 func (l *links) receive(p *packet) {
 	p.arrived = l.region.now
+	if sender := l.peer(p.fromID); sender != nil {
+		sender.pace = p.pace
+	}
 	sender, n := l.peer(p.fromID), l.member
 	hungUp := n.pauses > 0 && p.arrived-n.troubleAt > linkDeadAfter
 	switch {

@@ -167,6 +167,7 @@ func (p *process) round() {
 	p.feed()
 	out := p.core.Finish()
 	p.door.diverts = out.Diverts
+	p.links.pace = out.Pace
 	p.member.usage.hostTime += time.Since(began)
 
 	p.processor.inLoop(inRounds, roundCost)
@@ -335,15 +336,14 @@ func (p *process) answer(a *attempt, answer node.Answer) {
 }
 
 func (p *process) submit(a *attempt) {
-	const timeout = 10 * time.Second // the API's default
 	p.processor.inLoop(inRequests, requestCost)
 	done := func(answer node.Answer) { p.answer(a, answer) }
 	if op := a.flight.op; op.IsRead() {
-		p.core.Read(op.Keys[0], node.Reader{}, timeout, done)
+		p.core.Read(op.Keys[0], node.Reader{}, requestTimeout, done)
 	} else if op.Kind == workload.FollowUp {
-		p.core.Outcome(op.ID, op.Keys[0], timeout, done)
+		p.core.Outcome(op.ID, op.Keys[0], requestTimeout, done)
 	} else {
-		p.core.Submit(&op.Operation, timeout, done)
+		p.core.Submit(&op.Operation, requestTimeout, done)
 	}
 }
 

@@ -42,7 +42,7 @@ func (s *Server) atDoor(usual object.Priority, handle handler) handler {
 		if !x.IsGet() {
 			claim.Cost = admission.WriteCost + admission.Bytes(min(max(x.Request.Header.ContentLength(), 0), maxTxnBody))
 		}
-		if p := s.admit(claim); p != nil {
+		if p := s.admit(x, claim); p != nil {
 			x.conn.socket.credit = operationCredit // it has been paced like an operation
 			return p
 		}
@@ -52,13 +52,17 @@ func (s *Server) atDoor(usual object.Priority, handle handler) handler {
 
 // admit waits for a request's turn, or refuses it. A proxy that diverts its clients must refuse all of
 // them alike, since any other answer tells a client or a balancer that it is back.
-func (s *Server) admit(claim admission.Claim) (refusal *problem) {
+func (s *Server) admit(x *exchange, claim admission.Claim) (refusal *problem) {
 	if s.backend.Diverts() {
 		return fromRequest(object.Unavailable, node.Diverting, true)
 	}
-	if v := s.door.pass(claim); v.Refused {
+	v, waited := s.door.pass(claim, x.timeout)
+	if v.Refused {
 		refusal = overloaded.because(doorFull)
 		refusal.retryAfter = v.RetryAfter
+	} else if waited > 0 {
+		x.waited = waited
+		x.timeout = max(x.timeout-waited, time.Millisecond)
 	}
 	return refusal
 }
@@ -85,19 +89,20 @@ func (x *exchange) parsePriority() *problem {
 }
 
 // pass returns when it is a request's turn, or that has not come in time.
-func (d *door) pass(claim admission.Claim) Verdict {
+func (d *door) pass(claim admission.Claim, timeout time.Duration) (v Verdict, waited time.Duration) {
 	d.mu.Lock()
 	now := systemclock.Mono()
 	if d.closed || d.doorway.Enters(claim.Priority, now) {
 		d.arm()
 		d.mu.Unlock()
-		return Verdict{}
+		return Verdict{}, 0
 	}
 	told := make(chan Verdict, 1)
-	d.doorway.Wait(claim, told, now, tell)
+	d.doorway.Wait(claim, told, timeout, now, tell)
 	d.arm()
 	d.mu.Unlock()
-	return <-told
+	v = <-told
+	return v, systemclock.Mono() - now
 }
 
 func tell(told chan<- Verdict, v Verdict) { told <- v }

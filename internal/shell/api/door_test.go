@@ -40,11 +40,11 @@ func onDoorstep(t *testing.T, test func(*testing.T, *doorstep)) {
 func (l *doorstep) arrive(who object.Caller, priority object.Priority, count int) {
 	for range count {
 		go func() {
-			v := l.door.pass(admission.Claim{Priority: priority, Caller: who, User: true, Cost: admission.ReadCost})
+			v, _ := l.door.pass(admission.Claim{Priority: priority, Caller: who, User: true, Cost: admission.ReadCost}, defaultTimeout)
 			l.mu.Lock()
 			defer l.mu.Unlock()
-			if v.refused {
-				l.retryAfters = append(l.retryAfters, v.retryAfter)
+			if v.Refused {
+				l.retryAfters = append(l.retryAfters, v.RetryAfter)
 			} else {
 				l.started[who]++
 			}
@@ -90,8 +90,16 @@ func TestBuyersPassBrowsersAtTheDoor(t *testing.T) {
 	onDoorstep(t, func(t *testing.T, l *doorstep) {
 		l.arrive(flood, object.Low, 3*PerPoll)
 		l.arrive(modest, object.High, PerPoll)
-		l.poll(0)
-		if browsers := l.started[flood] - PerPoll; browsers == 0 || browsers > PerPoll/4 {
+		if l.started[modest] != PerPoll {
+			t.Errorf("%d buyers have started while browsers wait", l.started[modest])
+		}
+		for range 2 { // each halves the quota of browsers
+			l.arrive(flood, object.Low, PerPoll)
+			l.arrive(modest, object.High, PerPoll)
+			clear(l.started)
+			l.poll(2 * doorRules[object.Low].longestPoll)
+		}
+		if browsers := l.started[flood]; browsers == 0 || browsers > PerPoll/4 || l.started[modest] != PerPoll {
 			t.Errorf("%d browsers have started beside %d buyers", browsers, l.started[modest])
 		}
 	})
@@ -109,11 +117,27 @@ func TestAClosedDoorLetsEveryoneThrough(t *testing.T) {
 }
 
 func TestADoorsOwnAlarmKeepsItsLineMoving(t *testing.T) {
-	d := &door{}
+	d := &door{awaitRound: func() {}}
 	defer d.close()
 	for range 10 * PerPoll {
-		d.pass(admission.Claim{}) // it would hang
+		d.pass(admission.Claim{}, defaultTimeout) // it would hang
 	}
+}
+
+func TestAPollIncludesARoundOfTheCore(t *testing.T) {
+	onDoorstep(t, func(t *testing.T, l *doorstep) {
+		round := make(chan struct{})
+		l.door.awaitRound = func() { <-round }
+		l.arrive(flood, object.High, PerPoll+1)
+		go l.door.rang()
+		synctest.Wait()
+		before := l.started[flood]
+		close(round)
+		synctest.Wait()
+		if before != PerPoll || l.started[flood] != PerPoll+1 {
+			t.Errorf("%d had started before the round, and %d after it", before, l.started[flood])
+		}
+	})
 }
 
 func TestACallerAsksForAPriorityInAHeader(t *testing.T) {

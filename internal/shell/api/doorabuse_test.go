@@ -14,22 +14,27 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// fillDoor uses up the door's quota, and keeps it from being renewed.
+// fillDoor uses up the door's quotas, and keeps them from being renewed.
 func (h *harness) fillDoor() {
 	d := &h.server.door
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.alarm = &manualAlarm{}
-	d.quota.started = PerPoll
+	for i := range d.doorway.entrances {
+		d.doorway.entrances[i].started = PerPoll
+	}
 }
 
 // knock sends a request's head and some more, and returns once it waits at the door.
 func (h *harness) knock(line, rest string) net.Conn {
 	d := &h.server.door
-	waiting := func() int {
+	waiting := func() (count int) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		return d.line.Len()
+		for i := range d.doorway.entrances {
+			count += d.doorway.entrances[i].line.Len()
+		}
+		return count
 	}
 	before := waiting()
 	c, err := net.Dial("tcp", h.addr)
@@ -43,14 +48,20 @@ func (h *harness) knock(line, rest string) net.Conn {
 	return c
 }
 
-// firstAtDoor lets the request whose turn it is through, and tells what it had claimed.
+// firstAtDoor refuses the request whose turn it is, and tells what it had claimed.
 func (h *harness) firstAtDoor() admission.Claim {
 	d := &h.server.door
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	first := d.line.Next()
-	first.Request <- verdict{refused: true}
-	return first.Claim
+	for i := range d.doorway.entrances {
+		if line := &d.doorway.entrances[i].line; line.Len() > 0 {
+			first := line.Next()
+			first.Request <- Verdict{Refused: true}
+			return first.Claim
+		}
+	}
+	h.t.Fatal("nobody waits at the door")
+	return admission.Claim{}
 }
 
 func TestAnAnnouncedLengthEarnsNoPlaceAtTheDoor(t *testing.T) {

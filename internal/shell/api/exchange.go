@@ -33,6 +33,7 @@ type exchange struct {
 	identity *users.Identity
 	rules    *ruleSet
 	timeout  time.Duration
+	waited   time.Duration   // at the door, and taken off timeout
 	priority object.Priority // the highest that the caller asks for
 	id       object.OpID
 	op       *object.Operation // once it is submitted

@@ -51,6 +51,7 @@ type script struct {
 	before   func()        // runs ahead of every operation and survey
 	cluster  *atlas.ClusterStatus
 	stopping bool
+	diverts  bool
 	notReady string
 	stranded []object.ShelfID
 	replicas map[object.ProxyID][]node.ReplicaState // of the proxies that answer
@@ -251,6 +252,10 @@ func (f *fake) AskReplicas([]object.ProxyID) map[object.ProxyID][]node.ReplicaSt
 }
 
 func (f *fake) Atlas() *atlas.Atlas { return f.atlas.Load() }
+
+func (f *fake) Diverts() bool { return f.playing().diverts }
+
+func (f *fake) AwaitRound() {}
 
 func (f *fake) RecoverAtlas([]string, time.Duration) node.CommandResult {
 	return node.CommandResult{Atlas: f.Atlas()}

@@ -197,7 +197,7 @@ func (s *objectHandlers) runCall(x *exchange) *problem {
 	}
 	outcome, p := s.submit(x, op, conditionFailed)
 	if x.identity != nil {
-		s.rates.fine(x.token.Name, absentKeyCost*time.Duration(absentKeys(op, &outcome, x.timeout)), time.Now())
+		s.rates.fine(x.token.Name, absentKeyCost*time.Duration(absentKeys(op, &outcome, x.waited+x.timeout)), time.Now())
 	}
 	if p != nil {
 		return p

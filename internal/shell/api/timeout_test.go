@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -33,4 +34,30 @@ func TestASecondStepGetsWhatIsLeftOfTheTimeout(t *testing.T) {
 	h.play(script{fail: object.Invalid, before: func() { time.Sleep(firstStep) }})
 	h.expect(h.send("PUT /v1/objects/a", "1"), 400, "")
 	expectLess("the try under a new ID")
+}
+
+func TestTheWaitAtTheDoorCountsAgainstTheTimeout(t *testing.T) {
+	const timeout, wait = 200 * time.Millisecond, 10 * time.Millisecond
+	const rest = "Fletch-Timeout: 200ms\r\nContent-Length: 1\r\n\r\n1"
+	h := start(t, Config{})
+	h.fillDoor()
+	c := h.knock("PUT /v1/objects/a", rest)
+	time.Sleep(wait)
+
+	d := &h.server.door
+	d.mu.Lock()
+	first := d.doorway.entrances[object.Normal].line.Next()
+	d.mu.Unlock()
+	if patience := first.Deadline - first.Since; patience > timeout/2 {
+		t.Errorf("it would have waited for %v", patience)
+	}
+	first.Request <- Verdict{}
+	answer, err := http.ReadResponse(bufio.NewReader(c), nil)
+	must(t, err)
+	h.expect(readReply(t, answer), 200, "")
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.timeout > timeout-wait {
+		t.Errorf("the core was given %v", h.timeout)
+	}
 }

@@ -45,6 +45,8 @@ const (
 	tuneEvery             = 100 * time.Millisecond
 	// Collections that come within frequent of each other take a good part of a small machine, which never gets to busyAbove.
 	frequent = 5 * time.Second
+	// leastHeap is the least that the live heap is taken for, and the least room that it gets.
+	leastHeap = 8 << 20
 	// backstop is how many times its room the heap may grow before Go itself collects.
 	backstop = 4
 	// collectors are the processors added for a collection. From four in all, Go
@@ -128,6 +130,7 @@ type collector struct {
 	scanned atomic.Uint64
 	// pressed is set if the last collection came soon after the one before.
 	pressed atomic.Bool
+	began   time.Time // the last collection
 }
 
 func newCollector() *collector {
@@ -140,10 +143,8 @@ func newCollector() *collector {
 	collected := make(chan struct{}, 1)
 	go func() {
 		scan := []metrics.Sample{{Name: "/gc/scan/heap:bytes"}}
-		var last time.Time
 		for range c.due {
-			c.pressed.Store(time.Since(last) < frequent)
-			last = time.Now()
+			c.begin(time.Now())
 			adjust(func() { processors.borrowed += collectors })
 			runtime.GC()
 			metrics.Read(scan)
@@ -161,14 +162,24 @@ func newCollector() *collector {
 	return c
 }
 
-func (c *collector) review(p profile) {
-	const least = 8 << 20
+// begin notes the start of a collection.
+func (c *collector) begin(now time.Time) {
+	c.pressed.Store(now.Sub(c.began) < frequent)
+	c.began = now
+}
+
+// room is how much the heap may grow until the next collection.
+func (c *collector) room(p profile, live uint64) uint64 {
 	if c.pressed.Load() {
 		p = busyProfile
 	}
+	return min(p.room(live, c.scanned.Load()), max((c.limit-min(live, c.limit))/2, leastHeap))
+}
+
+func (c *collector) review(p profile) {
 	metrics.Read(c.samples)
-	live, used := max(c.samples[0].Value.Uint64(), least), c.samples[1].Value.Uint64()
-	room := min(p.room(live, c.scanned.Load()), max((c.limit-min(live, c.limit))/2, least))
+	live, used := max(c.samples[0].Value.Uint64(), leastHeap), c.samples[1].Value.Uint64()
+	room := c.room(p, live)
 	// Each change stops the world for a moment, so small ones are not made.
 	if next := int(backstop * room * 100 / live); next*10 > c.percent*11 || next*10 < c.percent*9 {
 		c.percent = next

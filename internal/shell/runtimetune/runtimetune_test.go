@@ -3,6 +3,7 @@ package runtimetune
 import (
 	"runtime"
 	"testing"
+	"time"
 )
 
 func TestBorrowedProcessorsAreBoundedAndReturned(t *testing.T) {
@@ -17,5 +18,24 @@ func TestBorrowedProcessorsAreBoundedAndReturned(t *testing.T) {
 		if runtime.GOMAXPROCS(0) != step.want {
 			t.Errorf("step %d leaves %d processors, want %d", i, runtime.GOMAXPROCS(0), step.want)
 		}
+	}
+}
+
+func TestFrequentCollectionsGetMoreRoomWithinTheLimit(t *testing.T) {
+	const live = 4 * leastHeap
+	c, now := &collector{limit: 1 << 30}, time.Now()
+	for i, step := range []struct {
+		after time.Duration
+		want  profile
+	}{{0, usualProfile}, {frequent, usualProfile}, {frequent / 2, busyProfile}, {frequent, usualProfile}, {frequent / 2, busyProfile}} {
+		now = now.Add(step.after)
+		c.begin(now)
+		if got := c.room(usualProfile, live); got != step.want.ample {
+			t.Errorf("collection %d leaves room for %d bytes, want %d", i, got, step.want.ample)
+		}
+	}
+	c.limit = 2 * live
+	if got := c.room(usualProfile, live); live+got >= c.limit {
+		t.Errorf("near the limit there is room for %d bytes", got)
 	}
 }

@@ -111,6 +111,66 @@ func TestACouriersMessagesDoNotLinger(t *testing.T) {
 	})
 }
 
+// tape is an output that keeps its frames too.
+type tape struct {
+	recorder
+	frames []frame
+}
+
+func (r *tape) write(c *conn, size int) {
+	for rest := slices.Clone(c.out.peek(size)); len(rest) > 0; {
+		var f frame
+		f, rest, _ = cutFrame(rest)
+		r.frames = append(r.frames, f)
+	}
+	r.recorder.write(c, size)
+}
+
+func TestAFullProxysPaceHoldsAtBothEndsOfALink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pace = mostLinger / 2
+		newEnd := func() (*Links, *tape) {
+			table, out := newTable(nil, 2), &tape{}
+			return &Links{base: table.base, table: table, sender: &sender{base: table.base, table: table, output: out}}, out
+		}
+		// burst sends three urgent messages, and counts the batches that leave at once and after the pace.
+		burst := func(l *Links, out *tape) (batches [2]int) {
+			time.Sleep(time.Second)
+			l.mu.Lock()
+			*out = tape{}
+			for range 3 {
+				l.sender.send(l.table.peer(2), &wire.Relay{})
+				l.sender.flush()
+			}
+			batches[0] = len(out.sizes)
+			l.mu.Unlock()
+			time.Sleep(pace)
+			synctest.Wait()
+			batches[1] = len(out.sizes) - batches[0]
+			return batches
+		}
+		full, fromFull := newEnd()
+		other, fromOther := newEnd()
+		for _, step := range []struct {
+			pace time.Duration
+			want [2]int
+		}{{pace, [2]int{1, 1}}, {0, [2]int{3, 0}}} {
+			full.SetPace(step.pace)
+			if got := burst(full, fromFull); got != step.want {
+				t.Errorf("at a pace of %v, its own batches are %v", step.pace, got)
+			}
+			for _, f := range fromFull.frames {
+				if f.kind == framePace {
+					other.dispatch(other.table.peer(2).conn, f, other.now())
+				}
+			}
+			if got := burst(other, fromOther); got != step.want {
+				t.Errorf("at a pace of %v, its peer's batches are %v", step.pace, got)
+			}
+		}
+	})
+}
+
 func TestAMessageWithNoWayWaitsBrieflyForALink(t *testing.T) {
 	for wait, wantDropped := range map[time.Duration]uint64{parkedLife / 2: 0, 2 * parkedLife: 1} {
 		table := newTable(nil)
