@@ -1,6 +1,8 @@
 package story_test
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,6 +24,44 @@ func reportFull(s *story.Stage, holder string) (end func()) {
 		s.After(20*time.Millisecond, func() { s.Inject(m.From, m.To, &answer) })
 		return true
 	}).End
+}
+
+// queueUp makes osaka-2 serve 250 of osaka-1's operations a second. Their answers wait as they would in its work queue.
+func queueUp(s *story.Stage) {
+	const holder, origin = "osaka-2", "osaka-1"
+	type waiter struct {
+		story.Sent[*wire.Answer]
+		since, turn time.Duration
+	}
+	var queue []waiter
+	priorities, served := map[uint64]object.Priority{}, map[uint64]bool{}
+	story.Watch(s, func(m story.Sent[*wire.OpRequest]) bool {
+		if m.From.Name == origin {
+			priorities[m.Message.ReplyTo.RequestID] = m.Message.Route.Priority
+		}
+		return false
+	})
+	story.Intercept(s, func(m story.Sent[*wire.Answer]) bool {
+		id := m.Message.RequestID
+		if m.From.Name != holder || m.To.Name != origin || served[id] {
+			return false
+		}
+		queue = append(queue, waiter{m, s.Now(), s.Now() + time.Duration(priorities[id])*admission.Step})
+		slices.SortStableFunc(queue, func(a, b waiter) int { return cmp.Compare(a.turn, b.turn) })
+		return true
+	})
+	var serve func()
+	serve = func() {
+		if len(queue) > 0 {
+			first, answer := queue[0], *queue[0].Message
+			queue = queue[1:]
+			answer.Waited = s.Now() - first.since
+			served[answer.RequestID] = true
+			s.Inject(first.From, first.To, &answer)
+		}
+		s.After(4*time.Millisecond, serve)
+	}
+	serve()
 }
 
 // anchor lets a millisecond pass, in which an object's holder uses it, so that it does not move to another origin.
@@ -68,10 +108,10 @@ func TestWhatIsRefusedAtAWindowNeverTakesEffect(t *testing.T) {
 }
 
 // contest has two kinds of calls compete for a full holder, and counts the successes of each.
-func contest(s *story.Stage, function string, adjust func(*object.Operation)) (plain, others int) {
+func contest(s *story.Stage, fill func(*story.Stage), function string, adjust func(*object.Operation)) (plain, others int) {
 	s.Deploy("osaka-1", "shop", "def look(objects, args):\n    pass\ndef buy(objects, args):\n    pass\npriority('buy', 'high')\n")
 	key := s.Create("osaka-2")
-	reportFull(s, "osaka-2")
+	fill(s)
 	var calls [2][]*story.Pending
 	for n := range 3000 {
 		op := s.Call("shop", "look", []object.Key{key}, nil, nil)
@@ -95,7 +135,7 @@ func contest(s *story.Stage, function string, adjust func(*object.Operation)) (p
 
 func TestAModuleDeclaresWhatGoesFirst(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
-		if looks, buys := contest(s, "buy", func(*object.Operation) {}); looks == 0 || buys < 3*looks {
+		if looks, buys := contest(s, queueUp, "buy", func(*object.Operation) {}); looks == 0 || buys < 3*looks {
 			t.Errorf("%d looked and %d bought", looks, buys)
 		}
 	})
@@ -103,7 +143,7 @@ func TestAModuleDeclaresWhatGoesFirst(t *testing.T) {
 
 func TestACallerCanLowerItsPriority(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
-		if looks, buys := contest(s, "buy", func(op *object.Operation) { op.Priority = object.Low }); buys == 0 || looks < 3*buys {
+		if looks, buys := contest(s, queueUp, "buy", func(op *object.Operation) { op.Priority = object.Low }); buys == 0 || looks < 3*buys {
 			t.Errorf("%d looked and %d bought", looks, buys)
 		}
 	})
@@ -112,7 +152,7 @@ func TestACallerCanLowerItsPriority(t *testing.T) {
 func TestBackdatedIDsDoNotJumpTheLine(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		n := uint64(0)
-		honest, bots := contest(s, "look", func(op *object.Operation) {
+		honest, bots := contest(s, func(s *story.Stage) { reportFull(s, "osaka-2") }, "look", func(op *object.Operation) {
 			n++
 			op.ID = object.NewOpID(op.ID.Time()-5000, 1, n)
 		})

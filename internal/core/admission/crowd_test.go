@@ -17,7 +17,7 @@ func rush(usersPerTurn int) (services, users int) {
 	callers := object.Caller(0)
 	for turn := range turns {
 		now := start + time.Duration(turn)*gap
-		if _, refused := l.TurnsAway(service.Claim, Patience, gap, now); !refused {
+		if !l.TurnsAway(service.Claim, Target, gap, now) {
 			service.Since = now
 			l.Add(service)
 		}
@@ -31,7 +31,7 @@ func rush(usersPerTurn int) (services, users int) {
 			services++
 		}
 		if turn%50 == 0 {
-			l.Expire(Patience, gap, now)
+			l.Expire(Patience, false, now)
 		}
 	}
 	return services, users

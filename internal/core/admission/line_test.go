@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -33,20 +32,6 @@ func serve(l *Line[int], turns int) map[object.Caller]int {
 
 func near(got, want, tolerance float64) bool {
 	return got >= want*(1-tolerance) && got <= want*(1+tolerance)
-}
-
-func TestHigherPrioritiesGoFirstAndNoneStarves(t *testing.T) {
-	var l Line[int]
-	for _, p := range []object.Priority{object.Low, object.Normal, object.High} {
-		join(&l, Claim{Priority: p, Caller: object.Caller(p), Cost: ReadCost}, 2)
-	}
-	if first := serve(&l, 1); l.Highest() != object.High || first[object.Caller(object.High)] != 1 {
-		t.Errorf("the first turn went to %v", first)
-	}
-	served := serve(&l, 1000)
-	if high, normal, low := served[0], served[1], served[2]; low == 0 || normal < 3*low || high < 3*normal {
-		t.Errorf("the turns were %v", served)
-	}
 }
 
 func TestOneCallersRequestsKeepTheirOrder(t *testing.T) {
@@ -102,42 +87,19 @@ func TestAServiceGetsAsMuchAsAllUsersTogether(t *testing.T) {
 }
 
 func TestNobodyWaitsBeyondPatienceOrDeadline(t *testing.T) {
-	const gap = time.Millisecond
 	var l Line[int]
 	l.Add(Waiter[int]{Claim: Claim{Priority: object.High}, Since: start, Deadline: start + Patience/2})
 	join(&l, user(1, ReadCost), 1)
 	join(&l, Claim{Priority: object.Low, Patient: true}, 1)
 	for _, step := range []struct {
-		after, gap time.Duration
-		left       int
-	}{{Patience/2 - 1, gap, 3}, {Patience / 2, gap, 2}, {Patience - 1, gap, 2}, {Patience, gap, 1}, {2 * Patience, gap, 1}, {2 * Patience, 0, 0}} {
+		after time.Duration
+		stuck bool
+		left  int
+	}{{Patience/2 - 1, false, 3}, {Patience / 2, false, 2}, {Patience - 1, false, 2}, {Patience, false, 1}, {2 * Patience, false, 1}, {2 * Patience, true, 0}} {
 		before := l.Len()
-		if refused := l.Expire(Patience, step.gap, start+step.after); l.Len() != step.left || len(refused) != before-step.left {
+		if refused := l.Expire(Patience, step.stuck, start+step.after); l.Len() != step.left || len(refused) != before-step.left {
 			t.Errorf("at %+v, %d were refused and %d are left", step, len(refused), l.Len())
 		}
-	}
-}
-
-// askedBack counts those of a refused backlog who are to return in each second.
-func askedBack(backlog int, gap time.Duration) (counts [LongestAbsence / time.Second]int) {
-	var l Line[int]
-	join(&l, user(1, ReadCost), backlog)
-	for _, r := range l.Expire(Patience, gap, start+Patience) {
-		counts[r.RetryAfter/time.Second]++
-	}
-	return counts
-}
-
-func TestABacklogIsAskedBackNoFasterThanTheLineMoves(t *testing.T) {
-	const perSecond = 1000
-	if counts := askedBack(1500, time.Second/perSecond); slices.Max(counts[:]) > perSecond/2 {
-		t.Errorf("they return in these numbers: %v", counts)
-	}
-	if counts := askedBack(10, time.Second/perSecond); counts[0] != 10 {
-		t.Errorf("a few return in these numbers: %v", counts)
-	}
-	if counts := askedBack(100_000, time.Second/perSecond); slices.Max(counts[:]) > 100_000/5 {
-		t.Errorf("more than there is time for return in these numbers: %v", counts)
 	}
 }
 
@@ -145,19 +107,20 @@ func TestInALongRushOnlyTheCallersThatCrowdAreTurnedAwayAtOnce(t *testing.T) {
 	const gap, now = 10 * time.Millisecond, start + Patience
 	var l Line[int]
 	crowd := user(1, ReadCost)
-	turnedAway := func(claim Claim, now time.Duration) bool {
-		_, refused := l.TurnsAway(claim, Patience, gap, now)
-		return refused
-	}
+	turnedAway := func(claim Claim, now time.Duration) bool { return l.TurnsAway(claim, Target, gap, now) }
 	join(&l, crowd, 1000)
 	if turnedAway(crowd, start) {
 		t.Error("one was turned away before anybody had waited in vain")
 	}
-	l.Expire(Patience, gap, now)
+	l.Expire(Patience, false, now)
 	join(&l, crowd, 1000)
-	buyer := crowd
-	buyer.Priority = object.High
-	if !turnedAway(crowd, now) || turnedAway(user(2, ReadCost), now) || turnedAway(buyer, now) {
+	modest, followUp := user(3, ReadCost), crowd
+	followUp.Patient = true
+	join(&l, modest, int(Target/gap))
+	if !turnedAway(crowd, now) || turnedAway(user(2, ReadCost), now) || turnedAway(modest, now) || turnedAway(followUp, now) {
 		t.Error("the wrong ones are turned away")
+	}
+	if turnedAway(crowd, now+Patience) {
+		t.Error("one was turned away when the refusals had ended")
 	}
 }

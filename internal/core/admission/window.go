@@ -19,7 +19,7 @@ const (
 	// Probes is how many requests may be under way to a holder that has fallen silent. Its first answer reopens the window.
 	Probes = 4
 	// leastSize keeps a priority from starving.
-	leastSize = 2
+	leastSize = 1
 	// fullFor is how long a holder is taken to be full after it last was.
 	fullFor = 3 * Patience
 	// spare is how much a window grows in a round trip, whatever the wait.
@@ -66,6 +66,13 @@ func NewWindow(first int, priority object.Priority, contact *Contact) Window {
 // HasRoom reports whether another request may leave.
 func (w *Window) HasRoom() bool { return w.Use() < 1 && (!w.stuck || w.underWay < Probes) }
 
+// Yield takes the news that the holder has no room for a higher priority. A window that is in use finds that out by itself.
+func (w *Window) Yield(now time.Duration) {
+	if w.underWay == 0 && !w.Full(now) {
+		w.size = leastSize
+	}
+}
+
 // Use is the part of the window that is taken.
 func (w *Window) Use() float64 { return float64(w.underWay) / w.size }
 
@@ -79,7 +86,7 @@ func (w *Window) Leave() { w.underWay-- }
 func (w *Window) Answered(trip, wait, now time.Duration) {
 	w.Heard(trip, wait, now)
 	change := 1 - float64(wait)/float64(w.target)
-	if w.full(now) {
+	if w.Full(now) {
 		// A near origin hears of a change sooner, but must not act on it before the queue can have followed.
 		period := float64(max(w.trip, Target))
 		pace := float64(w.trip) / period
@@ -105,10 +112,11 @@ func (w *Window) Heard(trip, wait, now time.Duration) {
 	}
 }
 
-func (w *Window) full(now time.Duration) bool { return w.fullAt != 0 && now-w.fullAt < fullFor }
+// Full reports whether a request has lately waited at the holder for longer than it should.
+func (w *Window) Full(now time.Duration) bool { return w.fullAt != 0 && now-w.fullAt < fullFor }
 
 // Strained reports whether the holder is known to be full, or to be silent.
-func (w *Window) Strained(now time.Duration) bool { return w.stuck || w.full(now) }
+func (w *Window) Strained(now time.Duration) bool { return w.stuck || w.Full(now) }
 
 // Lost frees the place of a request that is overdue. A holder that is silent so gets ever fewer.
 func (w *Window) Lost(now time.Duration) {
@@ -120,7 +128,7 @@ func (w *Window) Lost(now time.Duration) {
 // Tick takes back some of the room that is not in use, since nothing shows that the holder still has it.
 func (w *Window) Tick(now time.Duration) {
 	needed := w.first + float64(w.underWay)
-	if !w.full(now) {
+	if !w.Full(now) {
 		needed += float64(w.underWay)
 	}
 	w.size -= max(w.size-needed, 0) / memory

@@ -2,18 +2,21 @@ package admission
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"sort"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// modelOrigin always has more to send.
+// modelOrigin has more to send whenever its window has room.
 type modelOrigin struct {
 	Window
 	priority object.Priority
 	oneWay   time.Duration
+	every    time.Duration // if set, it has only one request in so long
 	answers  int
 }
 
@@ -21,6 +24,9 @@ type modelRequest struct {
 	from               *modelOrigin
 	left, arrived, ran time.Duration
 }
+
+// turn orders a queue as a real holder's is ordered.
+func (r modelRequest) turn() time.Duration { return r.arrived + time.Duration(r.from.priority)*Step }
 
 // model is a holder with one queue, which serves a number of requests in each millisecond.
 type model struct {
@@ -34,12 +40,18 @@ type model struct {
 // newModel spreads origins evenly over round trips from 2 to 240 ms.
 func newModel(origins, capacity int) *model {
 	m := &model{capacity: capacity, now: start, arriving: map[time.Duration][]modelRequest{}, answered: map[time.Duration][]modelRequest{}}
-	for i := range origins {
-		oneWay := time.Duration(1+119*i/max(origins-1, 1)) * time.Millisecond
-		m.origins = append(m.origins, &modelOrigin{Window: NewWindow(FirstSize), priority: object.Normal, oneWay: oneWay})
-	}
+	m.add(origins, object.Normal, 0)
 	return m
 }
+
+func (m *model) add(origins int, priority object.Priority, every time.Duration) {
+	for i := range origins {
+		oneWay := time.Duration(1+119*i/max(origins-1, 1)) * time.Millisecond
+		m.origins = append(m.origins, &modelOrigin{Window: newWindow(priority), priority: priority, oneWay: oneWay, every: every})
+	}
+}
+
+func newWindow(priority object.Priority) Window { return NewWindow(FirstSize, priority, new(Contact)) }
 
 // run returns the sorted waits of the requests that were served in some time.
 func (m *model) run(length time.Duration) (waits []time.Duration) {
@@ -56,12 +68,12 @@ func (m *model) run(length time.Duration) (waits []time.Duration) {
 			if m.now%tick == 0 {
 				o.Tick(m.now)
 			}
-			for at := m.now + o.oneWay; o.HasRoom(o.priority); {
-				o.Enter()
-				m.arriving[at] = append(m.arriving[at], modelRequest{from: o, left: m.now, arrived: at})
-			}
+			m.send(o)
 		}
-		m.queue = append(m.queue, m.arriving[m.now]...)
+		for _, r := range m.arriving[m.now] {
+			at := sort.Search(len(m.queue), func(i int) bool { return m.queue[i].turn() > r.turn() })
+			m.queue = slices.Insert(m.queue, at, r)
+		}
 		served := min(m.capacity, len(m.queue))
 		for _, r := range m.queue[:served] {
 			r.ran = m.now
@@ -74,6 +86,31 @@ func (m *model) run(length time.Duration) (waits []time.Duration) {
 	}
 	slices.Sort(waits)
 	return waits
+}
+
+func (m *model) send(o *modelOrigin) {
+	if o.every > 0 && m.now%o.every != 0 {
+		return
+	}
+	for at := m.now + o.oneWay; o.HasRoom(); {
+		o.Enter()
+		m.arriving[at] = append(m.arriving[at], modelRequest{from: o, left: m.now, arrived: at})
+		if o.every > 0 {
+			return
+		}
+	}
+}
+
+// answers counts those of the last run for one priority: of all its origins, and of the one with the fewest.
+func (m *model) answers(priority object.Priority) (all, fewest int) {
+	fewest = math.MaxInt
+	for _, o := range m.origins {
+		if o.priority == priority {
+			all += o.answers
+			fewest = min(fewest, o.answers)
+		}
+	}
+	return all, fewest
 }
 
 // expectSettled demands that the holder is kept busy, with a queue near Target.
@@ -110,6 +147,39 @@ func TestAFullHoldersQueueSettlesNearTheTargetAndRatesEvenOut(t *testing.T) {
 	}
 }
 
+func TestHigherPrioritiesGoFirstAndNoneStarves(t *testing.T) {
+	const origins = 6
+	m := newModel(origins, 5)
+	m.add(origins, object.High, 0)
+	m.add(origins, object.Low, 0)
+	m.run(10 * time.Second)
+	m.run(5 * time.Second)
+	high, _ := m.answers(object.High)
+	normal, fewestNormal := m.answers(object.Normal)
+	low, fewestLow := m.answers(object.Low)
+	t.Log(high, normal, low)
+	if fewestNormal == 0 || fewestLow == 0 || high < 3*normal || normal < low {
+		t.Errorf("the priorities got %d, %d and %d answers", high, normal, low)
+	}
+}
+
+func TestAPriorityKeepsItsRateWhileLowerOnesGiveWay(t *testing.T) {
+	const origins, capacity, every, length = 6, 5, 2 * time.Millisecond, 5 * time.Second
+	for _, c := range []struct{ steady, flood object.Priority }{{object.High, object.Normal}, {object.High, object.Low}, {object.Normal, object.Low}} {
+		m := newModel(0, capacity)
+		m.add(origins, c.steady, every) // three fifths of the capacity
+		m.run(length)
+		m.add(origins, c.flood, 0)
+		m.run(length)
+		served := len(m.run(length))
+		_, fewestSteady := m.answers(c.steady)
+		_, fewestFlood := m.answers(c.flood)
+		if !near(float64(fewestSteady), float64(length/every), 0.02) || fewestFlood == 0 || !near(float64(served), float64(capacity*length.Milliseconds()), 0.02) {
+			t.Errorf("%+v: of %d answers, a steady origin got as few as %d, and a flooding one %d", c, served, fewestSteady, fewestFlood)
+		}
+	}
+}
+
 func TestWindowsFollowAHoldersCapacity(t *testing.T) {
 	m := newModel(20, 8)
 	for _, m.capacity = range []int{8, 2, 8} {
@@ -128,40 +198,51 @@ func TestAWindowSoonOpensToAFarHolderWithRoom(t *testing.T) {
 }
 
 func TestRoomThatIsNotUsedIsTakenBack(t *testing.T) {
-	w := NewWindow(FirstSize)
+	w := newWindow(object.Normal)
 	for range 10 {
-		for range fill(&w, object.Normal) {
+		for range fill(&w) {
 			w.Answered(time.Millisecond, 0, start)
 		}
 	}
 	for range 200 {
 		w.Tick(start)
 	}
-	if room := fill(&w, object.Normal); room < FirstSize || room > 2*FirstSize {
+	if room := fill(&w); room < FirstSize || room > 2*FirstSize {
 		t.Errorf("there is room for %d", room)
 	}
 }
 
 // fill sends all that a window has room for.
-func fill(w *Window, priority object.Priority) (sent int) {
-	for ; w.HasRoom(priority); sent++ {
+func fill(w *Window) (sent int) {
+	for ; w.HasRoom(); sent++ {
 		w.Enter()
 	}
 	return sent
 }
 
-func TestOnlyHighPriorityOverdrawsAWindowAndNotWithoutEnd(t *testing.T) {
-	w := NewWindow(FirstSize)
-	if low, normal, high := fill(&w, object.Low), fill(&w, object.Normal), fill(&w, object.High); low != FirstSize || normal != 0 || high == 0 {
-		t.Errorf("%d, %d and %d have left", low, normal, high)
+func TestNoPriorityOverdrawsItsWindow(t *testing.T) {
+	for _, priority := range []object.Priority{object.Low, object.Normal, object.High} {
+		w := newWindow(priority)
+		if sent := fill(&w); sent != FirstSize {
+			t.Errorf("%d of priority %v have left", sent, priority)
+		}
+	}
+}
+
+func TestAHolderThatAnswersOnePriorityIsSilentForNone(t *testing.T) {
+	var contact Contact
+	high, low := NewWindow(FirstSize, object.High, &contact), NewWindow(FirstSize, object.Low, &contact)
+	high.Heard(Target, 0, start)
+	if low.Silent(start+Patience/2) || !low.Silent(start+Patience) {
+		t.Error("its silence is not counted from that answer")
 	}
 }
 
 func TestASilentHolderGetsEverFewerButNeverNone(t *testing.T) {
-	w, now := NewWindow(FirstSize), start
+	w, now := newWindow(object.Normal), start
 	var sent []int
 	for range 20 {
-		sent = append(sent, fill(&w, object.Normal))
+		sent = append(sent, fill(&w))
 		now += Patience
 		for range sent[len(sent)-1] {
 			w.Lost(now)
@@ -173,12 +254,12 @@ func TestASilentHolderGetsEverFewerButNeverNone(t *testing.T) {
 }
 
 func TestAHolderThatWasOnlyStoppedSoonGetsMoreAgain(t *testing.T) {
-	w := NewWindow(FirstSize)
-	for range fill(&w, object.Normal) {
+	w := newWindow(object.Normal)
+	for range fill(&w) {
 		w.Lost(start)
 	}
 	w.Heard(Patience, 0, start)
-	if sent := fill(&w, object.Normal); sent < FirstSize/2 {
+	if sent := fill(&w); sent < FirstSize/2 {
 		t.Errorf("it got %d", sent)
 	}
 }

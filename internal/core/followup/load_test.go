@@ -71,8 +71,8 @@ func TestAnotherProceduresTimedCallPassesAWave(t *testing.T) {
 
 // Waits that a real holder can report. Its queue drops a request after 1.5 s.
 const (
-	longWait    = 8 * admission.Target
-	longestWait = 18 * admission.Target
+	longWait    = 640 * time.Millisecond
+	longestWait = 1440 * time.Millisecond
 )
 
 // reportFull makes the answers to a proxy tell of long waits, since simulated proxies are never short of time.
@@ -138,7 +138,7 @@ func TestAWaveSlowsDownForABusyHolder(t *testing.T) {
 		for range 10 {
 			s.plan("virginia-2", plan{In: 2, Write: keys(block), Times: 64}, maker)
 		}
-		relieve := s.reportFull("virginia-2", 100*admission.Target)
+		relieve := s.reportFull("virginia-2", longWait)
 		s.Advance(4 * time.Second)
 		if ran := s.number(block); ran == 0 || ran > 100 {
 			t.Errorf("%d have run on a busy holder", ran)

@@ -96,7 +96,7 @@ func TestAHigherPriorityPassesOnlyWhatHasNotWaitedLong(t *testing.T) {
 		q.take(3, r)
 	}
 	arrive(1, object.Low)
-	q.env.Now += 3 * priorityStep
+	q.env.Now += 3 * admission.Step
 	arrive(5, object.Low)
 	arrive(4, object.Normal)
 	arrive(2, object.High)

@@ -111,13 +111,18 @@ func (ws *windows) choose(keys []object.Key, priority object.Priority) *window {
 
 // apply lets a request through a window, now or in its turn.
 func (ws *windows) apply(w *window, claim admission.Claim, during span, a applicant) {
+	for _, higher := range ws.byShelf[w.shelf][w.lane].byPriority[:claim.Priority] {
+		if higher != nil && higher.line.Len() > 0 && higher.Full(ws.env.Now) {
+			w.Yield(ws.env.Now)
+		}
+	}
 	if w.HasRoom() && w.line.Len() == 0 {
 		a(ws.enter(w, claim), nil)
 		return
 	}
 	longest := admission.Target
 	if claim.Priority == object.High {
-		longest = w.Patience()
+		longest = ws.patience(w)
 	}
 	if w.line.TurnsAway(claim, longest, w.Gap(ws.env.Now), ws.env.Now) {
 		a(place{}, ws.refusal(w, claim))
@@ -128,6 +133,15 @@ func (ws *windows) apply(w *window, claim admission.Claim, during span, a applic
 	w.line.Add(admission.Waiter[applicant]{Claim: claim, Since: during.began, Deadline: halfway, Request: a})
 	ws.waiting++
 	ws.moveUp(w)
+}
+
+// patience is how long a request may wait for a window. Copies of requests do harm only where time is short. Elsewhere
+// a window is about to grow, and a refusal would cost its client more than the wait.
+func (ws *windows) patience(w *window) time.Duration {
+	if w.Full(ws.env.Now) || ws.env.Delay >= fitness.FullAt {
+		return w.Patience()
+	}
+	return admission.Patience
 }
 
 func (ws *windows) enter(w *window, claim admission.Claim) place {
@@ -185,7 +199,7 @@ func (ws *windows) lose(p *place) {
 func (ws *windows) tick() {
 	for _, w := range ws.all {
 		w.Tick(ws.env.Now)
-		for _, late := range w.line.Expire(w.Patience(), w.Silent(ws.env.Now), ws.env.Now) {
+		for _, late := range w.line.Expire(ws.patience(w), w.Silent(ws.env.Now), ws.env.Now) {
 			ws.waiting--
 			late.Request(place{}, ws.refusal(w, late.Claim))
 		}

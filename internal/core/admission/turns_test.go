@@ -1,0 +1,65 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// admit lets requests in at some rate for ten seconds, and returns when that ends.
+func admit(turns *Turns, perSecond int, now time.Duration) time.Duration {
+	for range 10 * perSecond {
+		now += time.Second / time.Duration(perSecond)
+		turns.Count(now)
+	}
+	return now
+}
+
+// askedBack counts those of a refused backlog who are to return in each second.
+func askedBack(turns *Turns, priority object.Priority, backlog int, now time.Duration) (counts [LongestAbsence / time.Second]int) {
+	for range backlog {
+		counts[turns.Give(priority, now)/time.Second]++
+	}
+	return counts
+}
+
+func TestABacklogIsAskedBackNoFasterThanRequestsAreLetIn(t *testing.T) {
+	const perSecond = 1000
+	refuse := func(backlog int) [LongestAbsence / time.Second]int {
+		var turns Turns
+		return askedBack(&turns, object.Normal, backlog, admit(&turns, perSecond, start))
+	}
+	if counts := refuse(1500); slices.Max(counts[:]) > perSecond/2 {
+		t.Errorf("they return in these numbers: %v", counts)
+	}
+	if counts := refuse(10); counts[0] != 10 {
+		t.Errorf("a few return in these numbers: %v", counts)
+	}
+	if counts := refuse(100_000); slices.Max(counts[:]) > 100_000/5 {
+		t.Errorf("more than there is time for return in these numbers: %v", counts)
+	}
+}
+
+func TestTurnsFollowTheLatestPace(t *testing.T) {
+	var turns Turns
+	now := start
+	for _, perSecond := range []int{4000, 1000, 4000} {
+		now = admit(&turns, perSecond, now+time.Hour)
+		if counts := askedBack(&turns, object.Normal, perSecond, now); !near(float64(counts[0]), float64(perSecond/returnPart), 0.1) {
+			t.Errorf("at %d a second, they return in these numbers: %v", perSecond, counts)
+		}
+	}
+}
+
+func TestABuyerIsAskedBackBeforeOthersAndBeforeSheGivesUp(t *testing.T) {
+	const givesUpAfter = 30
+	var turns Turns
+	now := admit(&turns, 1000, start)
+	others := askedBack(&turns, object.Normal, 100_000, now)
+	buyers := askedBack(&turns, object.High, 100_000, now)
+	if buyers[0] <= others[0] || slices.Max(buyers[givesUpAfter:]) > 0 {
+		t.Errorf("buyers return in these numbers: %v, and others in these: %v", buyers, others)
+	}
+}
