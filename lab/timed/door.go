@@ -15,14 +15,15 @@ import (
 // requestTimeout is the API's default.
 const requestTimeout = 10 * time.Second
 
-// door stands in for the API's, with the same doorway. The polls of Go's runtime are not
-// simulated: one ends when the next round begins. So a second processor does not make them come sooner.
+// door stands in for the API's, with the same doorway. Its alarm waits behind all that the shell has
+// yet to read, and a poll ends when the next round begins after that.
 type door struct {
 	process *process
 	doorway api.Doorway[*attempt]
 	// admitted were let in, and wait for the shell to have time for them.
 	admitted []*attempt
 	askedAt  time.Duration       // when the next poll was asked for, or 0
+	rang     bool                // its alarm has been read since
 	diverts  bool                // see node.Output
 	modules  map[string]compiled // by name
 }
@@ -88,7 +89,8 @@ func (d *door) poll() {
 		d.start(a)
 	}
 	d.admitted = nil
-	if d.askedAt != 0 {
+	if d.rang {
+		d.rang = false
 		d.doorway.Polled(now-d.askedAt, now, d.tell)
 		d.askedAt = 0
 		d.arm()
@@ -98,8 +100,11 @@ func (d *door) poll() {
 func (d *door) arm() {
 	if d.askedAt == 0 && d.doorway.WantsPoll() {
 		d.askedAt = d.process.region.now
+		d.process.unread = append(d.process.unread, d)
 	}
 }
+
+func (d *door) readBy(*process) { d.rang = true }
 
 // busy reports whether it needs a round.
 func (d *door) busy() bool { return len(d.admitted) > 0 || d.askedAt != 0 }

@@ -283,9 +283,6 @@ func (p *packet) happen() {
 
 func (l *links) receive(p *packet) {
 	p.arrived = l.region.now
-	if sender := l.peer(p.fromID); sender != nil {
-		sender.pace = p.pace
-	}
 	sender, n := l.peer(p.fromID), l.member
 	hungUp := n.pauses > 0 && p.arrived-n.troubleAt > linkDeadAfter
 	switch {
@@ -294,6 +291,7 @@ func (l *links) receive(p *packet) {
 	default:
 		if sender != nil {
 			sender.unread += p.bytes
+			sender.pace = p.pace
 		}
 		l.arrive(p)
 	}
