@@ -32,6 +32,8 @@ type request struct {
 	// serial forbids a second attempt while one is under way, and once forbids it
 	// after one whose outcome is unknown.
 	serial, once bool
+	// lastResort is set, in an attempt's own copy, once every proxy has failed the request.
+	lastResort bool
 }
 
 // reads reports whether the request only reads, so that its outcome is never unknown.
@@ -96,6 +98,9 @@ func (c *Client) exchange(ctx context.Context, base string, r *request, token st
 	}
 	if c.directs(r) {
 		req.Header.Set("Fletch-Direct", "1")
+	}
+	if r.lastResort {
+		req.Header.Set("Fletch-Last-Resort", "1")
 	}
 	for name, values := range r.header {
 		req.Header[name] = values

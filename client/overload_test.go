@@ -66,6 +66,38 @@ func TestAnOperationReturnsAtItsTurnToTheProxyThatGaveIt(t *testing.T) {
 	})
 }
 
+func TestADivertedOperationMovesOnAndStaysOnlyAsALastResort(t *testing.T) {
+	for name, c := range map[string]struct {
+		other step
+		want  []string
+	}{
+		"with a neighbour": {succeed, []string{"a", "b"}},
+		"without one":      {unavailable, []string{"a", "b", "a1"}},
+	} {
+		var asked []string
+		withProxies(t, func(w http.ResponseWriter, r *http.Request) {
+			last := r.Header.Get("Fletch-Last-Resort")
+			if r.URL.Host == "b" {
+				if last == "" { // whether it is asked again depends on the pauses
+					asked = append(asked, "b")
+				}
+				c.other(w, r)
+				return
+			}
+			if asked = append(asked, "a"+last); last == "" {
+				w.Header().Set("Retry-After", "0")
+				unavailable(w, r)
+			} else {
+				succeed(w, r)
+			}
+		}, func(t *testing.T, fletch *client.Client) {
+			if _, err := fletch.Put(t.Context(), "k", 1); err != nil || !slices.Equal(asked, c.want) {
+				t.Errorf("%s, it asked %v, and the error is %v", name, asked, err)
+			}
+		})
+	}
+}
+
 func TestATurnBeyondTheDeadlineEndsTheCallAtOnce(t *testing.T) {
 	slowly := func(w http.ResponseWriter, r *http.Request) { time.Sleep(2 * time.Second); succeed(w, r) }
 	for name, c := range map[string]struct {

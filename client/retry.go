@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -57,7 +58,7 @@ type operation struct {
 // proxyState is what one operation knows of one proxy.
 type proxyState struct {
 	busy      bool
-	pause     time.Duration
+	pause     time.Duration // 0 until it has failed
 	notBefore time.Time
 }
 
@@ -149,7 +150,9 @@ func (op *operation) advance(ctx context.Context) <-chan time.Time {
 	op.started = true
 	op.underWay++
 	op.next = now.Add(op.client.hedgeAfter)
-	go func() { op.results <- op.client.attempt(ctx, proxy, op.request) }()
+	request := *op.request
+	request.lastResort = !slices.ContainsFunc(op.proxies, func(p proxyState) bool { return p.pause == 0 })
+	go func() { op.results <- op.client.attempt(ctx, proxy, &request) }()
 	return time.After(op.client.hedgeAfter)
 }
 

@@ -28,9 +28,10 @@ groups:
             Use `fletch recover` only if a majority of them is gone for good.
 
       - alert: FletchRequestsFailing
+        # A diverted request gets 503, and is then served by a neighbour. That is overload, which has its own alerts.
         expr: >-
-          sum(rate(fletch_requests_total{kind!="other",code=~"5.."}[1m]))
-          / sum(rate(fletch_requests_total{kind!="other"}[1m])) > 0.01
+          (sum(rate(fletch_requests_total{kind!="other",code=~"5.."}[1m])) - (sum(rate(fletch_refusals_total{reason="diverted"}[1m])) or vector(0)))
+          / (sum(rate(fletch_requests_total{kind!="other"}[1m])) - (sum(rate(fletch_refusals_total{reason="diverted"}[1m])) or vector(0))) > 0.01
         for: 2m
         labels: {severity: page}
         annotations:

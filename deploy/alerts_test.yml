@@ -111,6 +111,25 @@ tests:
         exp_samples:
           - {labels: '{alertname="FletchOverloaded",severity="ticket"}', value: 1}
 
+  - name: diverted clients wake nobody, and hide no failures
+    interval: 30s
+    input_series:
+      - {series: 'fletch_shelves{instance="a"}', values: 2x40}
+      - {series: 'fletch_planned_shelves{instance="a"}', values: 2x40}
+      - {series: 'fletch_requests_total{instance="a",kind="call",code="503"}', values: 0+9000x40}
+      - {series: 'fletch_refusals_total{instance="a",reason="diverted",priority="high"}', values: 0+9000x40}
+      - {series: 'fletch_requests_total{instance="b",kind="call",code="200"}', values: 0+9000x40}
+      - {series: 'fletch_requests_total{instance="b",kind="call",code="504"}', values: 0x20 0+120x19}
+    promql_expr_test:
+      - expr: sum by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="FletchOverloaded",severity="ticket"}', value: 1}
+      - expr: sum by (alertname) (ALERTS{alertstate="firing",severity="page"})
+        eval_time: 19m
+        exp_samples:
+          - {labels: '{alertname="FletchRequestsFailing"}', value: 1}
+
   - name: a cluster that is down altogether pages
     interval: 1m
     input_series:

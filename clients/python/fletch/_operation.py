@@ -159,11 +159,14 @@ class Operation:
         self._started = True
         self._under_way[proxy] = Line()
         self._next = now + self._hedge_after
-        threading.Thread(target=self._attempt, args=(proxy, self._under_way[proxy]), name="fletch", daemon=True).start()
+        request = self._request
+        if all(self._pause.values()):  # every proxy has failed it
+            request = replace(request, headers={**request.headers, "Fletch-Last-Resort": "1"})
+        threading.Thread(target=self._attempt, args=(proxy, request, self._under_way[proxy]), name="fletch", daemon=True).start()
         return self._next
 
-    def _attempt(self, proxy: Proxy, line: Line) -> None:
-        end = self._tokens.use(lambda token: attempt(proxy, self._request, token, self._deadline, line))
+    def _attempt(self, proxy: Proxy, request: Request, line: Line) -> None:
+        end = self._tokens.use(lambda token: attempt(proxy, request, token, self._deadline, line))
         self._results.put((proxy, end))
 
     def _failed(self, proxy: Proxy, failure: Failure) -> None:

@@ -26,6 +26,14 @@ class Overload(Case):
             self.client(first, second, hedge_after=60).put("k", 1)
         self.assertEqual([len(first.requests), len(second.requests)], [1, 2])
 
+    def test_a_diverted_operation_moves_on_and_stays_only_as_a_last_resort(self):
+        def divert(request):
+            (stored if request.headers["Fletch-Last-Resort"] else problem(503, "refused", "unavailable"))(request)
+
+        for proxies, asked in ([self.proxy(divert), self.proxy(stored)], [1, 1]), ([self.proxy(divert)], [2]):
+            self.client(*proxies, hedge_after=60).put("k", 1)
+            self.assertEqual([len(proxy.requests) for proxy in proxies], asked)
+
     def test_what_is_being_refused_is_not_sent_and_the_rest_is(self):
         called = answer(200, {"result": 1, "versions": {}})
         proxy = self.proxy(lambda request: (overloaded if request.headers["Fletch-Priority"] == "low" else called)(request))

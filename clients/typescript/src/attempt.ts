@@ -16,6 +16,8 @@ export interface Request {
   keys?: string[];
   /** Forbids a second attempt while one is under way. */
   serial?: boolean;
+  /** Set, in an attempt's own copy, once every proxy has failed the request. */
+  lastResort?: boolean;
   /** Set if it goes by guesses of holders: the URL to try first, and who hears what an answer names. */
   direct?: { guess: string; learn(holder: string): void };
 }
@@ -45,6 +47,7 @@ async function attemptWith(base: string, request: Request, token: string, leftMs
   headers.set("Fletch-Timeout", `${waitMs}ms`);
   headers.set("Authorization", `Bearer ${token}`);
   if (request.direct) headers.set("Fletch-Direct", "1");
+  if (request.lastResort) headers.set("Fletch-Last-Resort", "1");
   const controller = new AbortController();
   const abort = () => controller.abort(stop.reason ?? new Error(`${base} did not answer`));
   const timer = setTimeout(abort, waitMs + graceMs);

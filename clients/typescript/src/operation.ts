@@ -149,7 +149,8 @@ export class Operation {
     this.#started = true;
     this.#underWay++;
     this.#next = now + this.#limits.hedgeAfterMs;
-    void attempt(standing.proxy.url, this.#request, this.#tokens, this.#deadline - now, this.#stop.signal).then((result) => {
+    const request = { ...this.#request, lastResort: this.#standings.every((s) => s.pauseMs > 0) };
+    void attempt(standing.proxy.url, request, this.#tokens, this.#deadline - now, this.#stop.signal).then((result) => {
       this.#ended.push([standing, result]);
       this.#wake();
     });

@@ -42,6 +42,15 @@ async function fleet(t: TestContext, hedgeAfterMs: number, ...scripts: Step[][])
 
 const never = 3_600_000;
 
+test("a diverted operation moves on, and stays only as a last resort", async (t) => {
+  const divert: Step = (response) => (response.req.headers["fletch-last-resort"] ? succeed : unavailable)(response);
+  for (const [scripts, asked] of [[[[divert], [succeed]], [0, 1]], [[[divert]], [0, 0]]] as [Step[][], number[]][]) {
+    const { client, seen } = await fleet(t, never, ...scripts);
+    await client.put("k", 1);
+    assert.deepEqual(seen.map((request) => request.proxy), asked);
+  }
+});
+
 describe("outcomes", { concurrency: true }, () => {
   // Without a list of the proxies asked, the operation goes on until its time is up.
   const cases: [string, Step[][], Outcome | 7, number[]?][] = [

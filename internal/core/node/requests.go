@@ -23,12 +23,8 @@ func (n *Node) readiness() readiness {
 // unready says why this proxy should not be counted on yet, or returns "".
 func (n *Node) unready() string {
 	why := n.readiness().obstacle()
-	switch {
-	case why != "":
-	case n.replicas.rejoining():
-		why = "this proxy has just started, and its replicas are catching up"
-	case n.checkup.diverts():
-		why = Diverting
+	if why == "" && n.replicas.rejoining() {
+		return "this proxy has just started, and its replicas are catching up"
 	}
 	return why
 }

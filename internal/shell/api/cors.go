@@ -12,7 +12,7 @@ import (
 
 const (
 	corsMethods        = "GET, POST, PUT, DELETE"
-	corsRequestHeaders = "Authorization, Content-Type, Idempotency-Key, If-Match, If-None-Match, Fletch-Priority, Fletch-Timeout, Fletch-Timing, Cache-Control, Last-Event-ID, Traceparent, Tracestate"
+	corsRequestHeaders = "Authorization, Content-Type, Idempotency-Key, If-Match, If-None-Match, Fletch-Last-Resort, Fletch-Priority, Fletch-Timeout, Fletch-Timing, Cache-Control, Last-Event-ID, Traceparent, Tracestate"
 	corsAnswerHeaders  = "ETag, Fletch-Time, Fletch-Trace, Idempotency-Key, Retry-After, Server-Timing, WWW-Authenticate"
 	// corsSeconds is the longest that Chrome remembers a preflight.
 	corsSeconds = "7200"

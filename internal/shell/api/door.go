@@ -51,9 +51,9 @@ func (s *Server) atDoor(usual object.Priority, handle handler) handler {
 }
 
 // admit waits for a request's turn, or refuses it. A proxy that diverts its clients must refuse all of
-// them alike, since any other answer tells a client or a balancer that it is back.
+// them alike, since any other answer tells a client or a balancer that it is back. Only one that has nowhere else to go may stay.
 func (s *Server) admit(x *exchange, claim admission.Claim) (refusal *problem) {
-	if s.backend.Diverts() {
+	if s.backend.Diverts() && len(x.header("Fletch-Last-Resort")) == 0 {
 		return fromRequest(object.Unavailable, node.Diverting, true)
 	}
 	v, waited := s.door.pass(claim, x.timeout)

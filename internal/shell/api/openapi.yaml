@@ -31,6 +31,7 @@ paths:
       - $ref: "#/components/parameters/Traceparent"
       - $ref: "#/components/parameters/Direct"
       - $ref: "#/components/parameters/Priority"
+      - $ref: "#/components/parameters/LastResort"
     get:
       operationId: get
       summary: Read an object without moving it (scope read, or a user)
@@ -103,6 +104,7 @@ paths:
         - $ref: "#/components/parameters/Traceparent"
         - $ref: "#/components/parameters/Direct"
         - $ref: "#/components/parameters/Priority"
+        - $ref: "#/components/parameters/LastResort"
       requestBody:
         required: true
         content:
@@ -159,6 +161,7 @@ paths:
         - $ref: "#/components/parameters/Traceparent"
         - $ref: "#/components/parameters/Direct"
         - $ref: "#/components/parameters/Priority"
+        - $ref: "#/components/parameters/LastResort"
       requestBody:
         required: true
         content:
@@ -896,7 +899,7 @@ paths:
   /readyz:
     get:
       operationId: readyz
-      summary: Whether the proxy can take operations, and some shelf serves
+      summary: Whether the proxy can take operations, does not divert its clients, and some shelf serves
       security: []
       responses:
         "200": {description: It can.}
@@ -960,7 +963,7 @@ components:
     Timeout:
       name: Fletch-Timeout
       in: header
-      description: The longest wait, up to 1m. An attempt ends sooner if its objects are known to be out of reach.
+      description: The longest wait, up to 1m, of which a full proxy spends at most half before it starts the request. An attempt ends sooner if its objects are known to be out of reach.
       schema: {type: string, default: 10s}
     Priority:
       name: Fletch-Priority
@@ -969,6 +972,13 @@ components:
         Lowers the request's priority under overload, and never raises it. A call has the priority that its module
         declares. Anything else is normal if it writes, and otherwise low.
       schema: {$ref: "#/components/schemas/Priority"}
+    LastResort:
+      name: Fletch-Last-Resort
+      in: header
+      description: |
+        Any value says that every proxy which the client knows has failed this request. A holder that diverts its
+        clients with 503 then lets the request wait for its turn. Send it on no other attempt.
+      schema: {type: string}
     Traceparent:
       name: traceparent
       in: header
@@ -1017,7 +1027,7 @@ components:
           schema:
             allOf: [{$ref: "#/components/schemas/Problem"}, {properties: {outcome: {enum: [refused]}}}]
     Later:
-      description: This proxy or an object's holder is overloaded, or memory is short (429). Retry-After is then the request's turn, at this proxy. Or the caller is over its own rate or connections (429). Or an object is out of reach (503), and another proxy may do better. A proxy that is stopping says to retry after 0 s, at another.
+      description: This proxy or an object's holder is overloaded, or memory is short (429). Retry-After is then the request's turn, at this proxy. Or the caller is over its own rate or connections (429). Or an object is out of reach (503), and another proxy may do better. A proxy that is stopping, or that needs all its time for the hot objects that it holds, says to retry after 0 s, at another (503).
       headers:
         Retry-After: {required: true, schema: {type: integer}}
       content: *refusal
@@ -1295,7 +1305,7 @@ components:
             type: object
             required: [reason, priority, rate, proxies, most_at]
             properties:
-              reason: {type: string, enum: [door, holder, pending, caller, memory, costly, large, follow_ups, unavailable, other]}
+              reason: {type: string, enum: [door, holder, pending, caller, memory, costly, large, follow_ups, diverted, unavailable, other]}
               priority: {$ref: "#/components/schemas/Priority"}
               rate: {type: number, description: A second.}
               proxies: {type: integer, description: How many proxies' clients get them.}

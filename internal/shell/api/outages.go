@@ -114,6 +114,9 @@ func (s *surveyor) unready(stats *node.Stats) string {
 	if !stats.Ready {
 		return stats.Reason
 	}
+	if s.backend.Diverts() { // for balancers alone: to the cluster and its operators it is as ready as any full proxy
+		return node.Diverting
+	}
 	if len(stats.Stranded) == 0 || slices.ContainsFunc(stats.Groups, func(r node.ReplicaState) bool { return r.Serves }) {
 		return ""
 	}

@@ -57,6 +57,7 @@ const reasons = {
   costly: "their calls are costly",
   large: "too many are large",
   follow_ups: "a shelf has too many follow-ups",
+  diverted: "their proxy holds hot objects, and sends its clients to its neighbours",
   unavailable: "what they need is out of reach",
   other: "of the reason in their answers",
 };
