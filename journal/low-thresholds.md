@@ -127,3 +127,19 @@ A window still hears nothing of a shelf's waiters. A request that is dropped the
 And an overdue request gives up its place, but is sent again. So origins keep sending several times what the shelf takes.
 
 **What else it found.** No wrong answer. The stories for the unreached code all passed at once, and each fails with its rule broken. [The figures](../docs/coverage.md) say what is still out of reach.
+
+**The pool stopped every ten seconds.** With a window for each priority, seed 1799348217 failed again, with 283 operations left. We first blamed the new windows, but eight streams of its plan were as slow before them.
+The answers came in waves. A shelf forgot its jam ten seconds after it had last waited, although it was still sending operations to the pool. It then called the objects back, and the centre had to wait for them.
+
+The figures are again the seconds from the end of the faults until the last answer. The variants were quick edits on 9af43c6, and were not kept. From the third row on, the simulator also refused the clients of a proxy that diverts them, as its door would. That is not kept either.
+
+| | Eight runs of the plan |
+|---|---|
+| 34743ca, with one window for all priorities | 82, 56, 70, 81, 56, 68, 88, 84 |
+| 9af43c6 | fails, 70, 71, 64, 40, 50, 90, 79 |
+| clients are diverted | 87, 60, 66, 62, 39, 41, fails, 55 |
+| and a waiter that has its objects, and searches for its receipt, is not displaced | 89, 64, 62, 86, 57, 53, 64, 60 |
+| or a work queue that drops requests reports a long wait | fails, 44, 42, 74, 44, 38, 75, 77 |
+| or **each operation that is sent to the pool renews its jam** | 67, 55, 56, 51, 39, 39, 66, 46 |
+
+On 919284f, with the simulator unchanged, the runs took: fails, 59, 55, 89, 68, 70, 65, 85. With the renewal, and two small changes to retries, they take 60, 46, 49, 71, 51, 42, 52 and 71.

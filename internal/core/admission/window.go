@@ -126,7 +126,11 @@ func (w *Window) Lost(now time.Duration) {
 }
 
 // Tick takes back some of the room that is not in use, since nothing shows that the holder still has it.
+// An idle window also forgets the queue, which would otherwise delay the retries of much later requests.
 func (w *Window) Tick(now time.Duration) {
+	if w.underWay == 0 && !w.Full(now) {
+		w.wait -= w.wait / memory
+	}
 	needed := w.first + float64(w.underWay)
 	if !w.Full(now) {
 		needed += float64(w.underWay)

@@ -65,12 +65,15 @@ func (t *tracker) transmit(r *request) {
 	r.leaderChanged = false
 }
 
-// overdueAfter is longer behind a holder that is slow to answer. The request is then most likely still on its way.
-func (r *request) overdueAfter() time.Duration {
+// overdueAfter is longer behind a holder that is slow to answer.
+func (r *request) overdueAfter() time.Duration { return max(resendAfter, r.slowest()) }
+
+// slowest is how long a request is most likely still on its way, by its window.
+func (r *request) slowest() time.Duration {
 	if r.place.window == nil {
-		return resendAfter
+		return 0
 	}
-	return max(resendAfter, r.place.Slowest())
+	return r.place.Slowest()
 }
 
 // benignRetry reports whether the try under way is the first since a change of leader.
@@ -130,7 +133,7 @@ func (t *tracker) resend() {
 		case t.env.Now < r.resendAt || t.env.Now >= r.deadline || t.pending[r.id] == nil:
 		case r.leaderChanged:
 			t.retry(r)
-		case t.env.Now-r.sentAt >= r.overdueAfter(): // the holder may have slowed down since
+		case t.env.Now-r.sentAt >= r.slowest(): // the holder may have slowed down since
 			overdue = append(overdue, r)
 		}
 	}

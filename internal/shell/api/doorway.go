@@ -15,6 +15,8 @@ const (
 	deepestCut, fastestGrowth = 0.5, 1.1
 	// refusalsPerPoll keeps polls short when clients come faster than they can even be refused.
 	refusalsPerPoll = 160
+	// overduePerPoll of those may go to requests that have been held back for longer than defaultTimeout.
+	overduePerPoll = refusalsPerPoll / 16
 	// DoorPatience is the longest that one waits at the door. It leaves time for an answer before its client sends a copy.
 	DoorPatience = admission.Patience / 2
 	// pollMemory is about how many polls their length is averaged over.
@@ -119,13 +121,17 @@ func (d *Doorway[T]) Polled(took, now time.Duration, tell func(T, Verdict)) {
 }
 
 // refuse tells the newest first. Their clients will then send no copy, and those of the oldest have sent one already.
+// But a few of the oldest go before, or a flood would keep them waiting for as long as it lasts.
 func (d *Doorway[T]) refuse(now time.Duration, tell func(T, Verdict)) {
 	for ; d.refusals < refusalsPerPoll && len(d.untold) > 0; d.refusals++ {
-		last := len(d.untold) - 1
-		w := d.untold[last]
-		d.untold[last] = admission.Waiter[T]{}
-		d.untold = d.untold[:last]
+		w := &d.untold[0]
+		if last := len(d.untold) - 1; d.refusals < overduePerPoll && now-w.Since > defaultTimeout {
+			d.untold = d.untold[1:]
+		} else {
+			w, d.untold = &d.untold[last], d.untold[:last]
+		}
 		tell(w.Request, Verdict{Refused: true, RetryAfter: d.turns.Give(w.Priority, now)})
+		*w = admission.Waiter[T]{}
 	}
 }
 

@@ -16,12 +16,13 @@ import (
 //
 // An old ID alone is no sign of a backlog. It may be a retry after a failover, which should not
 // depend on a third shelf. So a shelf first has to wait for the object in vain. It then
-// remembers the jam, or each retry would call the object back here.
+// remembers the jam for as long as operations starve for it, or each retry would call the object back
+// here, and stop the whole pool.
 //
 // All meet on that one shelf, whatever they starve for. With a shelf for each object, the
 // operations that need several would have those shelves take the objects from each other.
 
-// jamMemory is how long a shelf pools operations without asking for their object itself.
+// jamMemory is how long a jam lasts after an operation last waited or starved for its object.
 const jamMemory = 2 * exec.StarveAfter
 
 // Place lets a request wait, unless it should go to the pool.
@@ -58,6 +59,11 @@ func (p *policy) pool(r *wire.OpRequest, left time.Duration) bool {
 	to := p.Router.Centre()
 	if !p.Leader.CanGive(to) {
 		return false
+	}
+	for _, key := range r.Op.Keys {
+		if jammed(key) {
+			p.jams[key] = p.Env.Now
+		}
 	}
 	r.Left = left
 	exec.SetHost(r, to)

@@ -59,7 +59,7 @@ type policy struct {
 	tours map[object.Key]tour
 	// halted has the objects of the trains that stay in this round, so that each train is judged once.
 	halted map[object.Key]bool
-	// jams has the objects that were lately waited for in vain, and when that last was.
+	// jams has the objects that were lately waited for in vain, and when an operation last waited or starved for each.
 	jams map[object.Key]time.Duration
 }
 
