@@ -202,6 +202,7 @@ func TestConnectionsEndWhenTheirTokensAreRevoked(t *testing.T) {
 	h.edit(func(a *atlas.Atlas) { a.Issuers = nil })
 	must(t, idle.SetDeadline(time.Now().Add(20*dismissEvery)))
 	idle.expectClosed()
+	h.server.conns.count() // waits for the sweep that closed it, which may not have reached the busy one yet
 	proceed <- true
 	if r := h.expect(busy.reply(), 200, ""); !r.Close {
 		t.Error("a connection that was busy stays open")
