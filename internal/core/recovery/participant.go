@@ -28,6 +28,9 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
+// partsInFlight keeps a plan's pace from depending on how far apart the successor's replicas are.
+const partsInFlight = 4
+
 // Participant is a shelf's part in recoveries, during one term. It answers for a live
 // shelf, and in a successor it also runs the coordinator and commits its plan.
 type Participant struct {
@@ -38,9 +41,9 @@ type Participant struct {
 	watch       *watch
 	coordinator *coordinator
 	idleAt      atlas.Version // a version under which the shelf has nothing to recover
-	// plan has the parts that are still to be committed, one in each entry.
+	// plan has the parts that are still to be proposed, one at each tick.
 	plan       []*shelf.Revival
-	committing bool
+	committing int // the parts that are proposed, and not yet committed
 }
 
 // New returns the participant for a leader's term.
@@ -70,9 +73,9 @@ func (p *Participant) Tick() {
 	}
 	p.tickWatch()
 	switch view := p.env.View; {
-	case p.committing:
-	case len(p.plan) > 0:
+	case len(p.plan) > 0 && p.committing < partsInFlight:
 		p.commitPart()
+	case p.committing > 0:
 	case p.coordinator != nil && p.coordinator.round.Epoch == view.RecoveryEpoch():
 		p.plan = p.coordinator.tick()
 		if p.plan != nil {
@@ -89,10 +92,10 @@ func (p *Participant) Tick() {
 func (p *Participant) commitPart() {
 	part := p.plan[0]
 	p.plan = p.plan[1:]
-	p.committing = true
+	p.committing++
 	p.leader.Revive(part)
 	p.leader.OnCommit(custody.Urgent, func() {
-		p.committing = false
+		p.committing--
 		// The log gets all the keys, because the atlas lists only so many, and not for ever.
 		f := &part.Report
 		p.env.Log.Warn("recovered", "successor", p.leader.ID(), "revived", f.Revived.Keys, "absent", f.Absent.Keys, "lost", f.Lost.Keys, "buckets", f.Buckets)
