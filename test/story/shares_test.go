@@ -7,6 +7,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
@@ -44,6 +45,60 @@ func TestABurstForAnIdleHolderAbroadIsServed(t *testing.T) {
 		}
 		if refused > 0 {
 			t.Errorf("%d of %d reads were refused, for up to %v", refused, len(reads), longest)
+		}
+	})
+}
+
+func TestAFloodGetsNoModestCallerRefused(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		const origin, flood, modest = "osaka-1", 1, 2
+		key := s.Create("osaka-2")
+		s.Expect(origin, key, "0")
+		story.Intercept(s, func(m story.Sent[*wire.Answer]) bool { // a holder that is full, and as slow as one abroad
+			if m.To.Name != origin || m.From == m.To || m.Message.Waited != 0 {
+				return false
+			}
+			answer := *m.Message
+			answer.Waited = 125 * time.Millisecond
+			s.After(250*time.Millisecond, func() { s.Inject(m.From, m.To, &answer) })
+			return true
+		})
+		asked, refused, longest := 0, 0, time.Duration(0)
+		for n := range 6000 {
+			s.Machine(origin).ReadAs(flood, key, sim.Timeout, story.Ignore)
+			if n%370 == 0 && n > 1000 {
+				asked++
+				s.Machine(origin).ReadAs(modest, key, sim.Timeout, func(a node.Answer) {
+					if a.Outcome.Status != object.Succeeded {
+						refused++
+						longest = max(longest, a.RetryAfter)
+					}
+				})
+			}
+			s.Advance(time.Millisecond)
+		}
+		if refused > 0 {
+			t.Errorf("%d of %d were refused, for up to %v", refused, asked, longest)
+		}
+	})
+}
+
+func TestReadsThatWaitForOneShelfKeepNoBuyerFromAnother(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		const origin = "osaka-1"
+		s.Deploy(origin, "shop", "def buy(objects, args):\n    pass\npriority('buy', 'high')\n")
+		browsed, bought := s.Create("osaka-2"), s.Create("osaka-3")
+		s.Expect(origin, browsed, "0")
+		s.Expect(origin, bought, "0")
+		s.Advance(time.Second)
+		story.Intercept(s, func(m story.Sent[*wire.Answer]) bool { return m.From.Name == "osaka-2" && m.To.Name == origin })
+		for n := range 16384 {
+			s.Machine(origin).ReadAs(object.Caller(n+1), browsed, sim.Timeout, story.Ignore)
+		}
+		s.Advance(100 * time.Millisecond)
+		s.Expect("osaka-3", bought, "0")
+		if a := s.Do(origin, s.Call("shop", "buy", []object.Key{bought}, nil, nil)); a.Outcome.Status != object.Succeeded {
+			t.Errorf("the buyer got %s: %s", story.Describe(a.Outcome), a.Outcome.Detail)
 		}
 	})
 }

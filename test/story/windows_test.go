@@ -108,10 +108,10 @@ func TestWhatIsRefusedAtAWindowNeverTakesEffect(t *testing.T) {
 }
 
 // contest has two kinds of calls compete for a full holder, and counts the successes of each.
-func contest(s *story.Stage, fill func(*story.Stage), function string, adjust func(*object.Operation)) (plain, others int) {
+func contest(s *story.Stage, function string, adjust func(*object.Operation)) (plain, others int) {
 	s.Deploy("osaka-1", "shop", "def look(objects, args):\n    pass\ndef buy(objects, args):\n    pass\npriority('buy', 'high')\n")
 	key := s.Create("osaka-2")
-	fill(s)
+	queueUp(s)
 	var calls [2][]*story.Pending
 	for n := range 3000 {
 		op := s.Call("shop", "look", []object.Key{key}, nil, nil)
@@ -135,7 +135,7 @@ func contest(s *story.Stage, fill func(*story.Stage), function string, adjust fu
 
 func TestAModuleDeclaresWhatGoesFirst(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
-		if looks, buys := contest(s, queueUp, "buy", func(*object.Operation) {}); looks == 0 || buys < 3*looks {
+		if looks, buys := contest(s, "buy", func(*object.Operation) {}); looks == 0 || buys < 3*looks {
 			t.Errorf("%d looked and %d bought", looks, buys)
 		}
 	})
@@ -143,7 +143,7 @@ func TestAModuleDeclaresWhatGoesFirst(t *testing.T) {
 
 func TestACallerCanLowerItsPriority(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
-		if looks, buys := contest(s, queueUp, "buy", func(op *object.Operation) { op.Priority = object.Low }); buys == 0 || looks < 3*buys {
+		if looks, buys := contest(s, "buy", func(op *object.Operation) { op.Priority = object.Low }); buys == 0 || looks < 3*buys {
 			t.Errorf("%d looked and %d bought", looks, buys)
 		}
 	})
@@ -152,7 +152,7 @@ func TestACallerCanLowerItsPriority(t *testing.T) {
 func TestBackdatedIDsDoNotJumpTheLine(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		n := uint64(0)
-		honest, bots := contest(s, func(s *story.Stage) { reportFull(s, "osaka-2") }, "look", func(op *object.Operation) {
+		honest, bots := contest(s, "look", func(op *object.Operation) {
 			n++
 			op.ID = object.NewOpID(op.ID.Time()-5000, 1, n)
 		})

@@ -44,3 +44,14 @@ func TestACrowdOfUsersKeepsItsHalfBesideAService(t *testing.T) {
 		}
 	}
 }
+
+func TestARequestDoesNotInheritThePlaceOfACheaperOne(t *testing.T) {
+	var l Line[int]
+	join(&l, user(1, WriteCost), 100)
+	l.Add(Waiter[int]{Claim: user(2, WriteCost), Since: start, Deadline: start}) // a decoy with a tiny timeout
+	join(&l, user(2, 500*WriteCost), 1)
+	l.Expire(Patience, false, start)
+	if served := serve(&l, 100); served[2] > 0 {
+		t.Errorf("a request that costs 500 writes went within the first 100 turns: %v", served)
+	}
+}

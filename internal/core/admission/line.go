@@ -77,6 +77,13 @@ type share[T any] struct {
 	index   int         // in the heap
 }
 
+func (s *share[T]) firstCost() Cost {
+	if len(s.waiters) == 0 {
+		return 0
+	}
+	return s.waiters[0].Cost
+}
+
 // Len counts the requests that wait.
 func (l *Line[T]) Len() int { return l.users.length + l.services.length }
 
@@ -102,6 +109,7 @@ func (l *Line[T]) Charge(extra Claim) {
 func (l *Line[T]) Expire(patience time.Duration, stuck bool, now time.Duration) (refused []Waiter[T]) {
 	for _, p := range [...]*pool[T]{&l.users, &l.services} {
 		for _, s := range p.heap {
+			paid := s.firstCost()
 			s.waiters = slices.DeleteFunc(s.waiters, func(w Waiter[T]) bool {
 				late := now >= w.Deadline || now >= w.Since+patience && (!w.Patient || stuck)
 				if late {
@@ -111,7 +119,9 @@ func (l *Line[T]) Expire(patience time.Duration, stuck bool, now time.Duration) 
 				}
 				return late
 			})
+			s.due += float64(max(s.firstCost()-paid, 0)) // a dear request must not inherit the turn of a cheap one
 		}
+		heap.Init(&p.heap)
 		if p.length == 0 {
 			*p = pool[T]{}
 		}

@@ -149,3 +149,21 @@ func TestTheWorseTheLossTheSoonerItShows(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyABusyProxySpacesItsPacketsAndByNoMoreThanItsDelay(t *testing.T) {
+	for name, c := range map[string]struct {
+		rounds
+		least, most time.Duration
+	}{
+		"idle":               {rounds{0, ms, 0}, 0, 0},
+		"half used":          {rounds{0, 10 * ms, 0}, 0, 0},
+		"seven tenths used":  {rounds{0, 14 * ms, 0}, 5 * ms, 9 * ms},
+		"nine tenths used":   {rounds{0, 18 * ms, 0}, 16 * ms, 18 * ms},
+		"far behind":         {rounds{200 * ms, 220 * ms, 0}, 20 * ms, 20 * ms},
+		"stopped, with room": {rounds{200 * ms, 20 * ms, 0}, 0, 0},
+	} {
+		if p, _ := c.play(100); p.Pace() < c.least || p.Pace() > c.most {
+			t.Errorf("%s: the pace is %v, at a load of %d and a delay of %v", name, p.Pace(), p.Load(), p.Delay())
+		}
+	}
+}

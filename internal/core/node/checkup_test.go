@@ -39,3 +39,52 @@ func TestAnUnfitProxyThatHearsNothingForASecondStaysReplaceable(t *testing.T) {
 		t.Error("it has heard that its neighbour is no longer fit")
 	}
 }
+
+// queueFor has requests for hot objects wait, or none, for some time.
+func (c *checkup) queueFor(length time.Duration, waits bool) {
+	for end := c.env.Now + length; c.env.Now < end; {
+		c.env.Now += 50 * time.Millisecond
+		c.noteQueue(waits)
+	}
+}
+
+func TestAProxyIsBackloggedByAnUnbrokenQueueAndForAWhileAfterIt(t *testing.T) {
+	f := newFixture()
+	c := checkup{env: f.Env}
+	for i, step := range []struct {
+		length      time.Duration
+		waits, want bool
+	}{
+		{time.Second, false, false}, {backloggedAfter, true, false},
+		{time.Millisecond, false, false}, {backloggedAfter, true, false}, {time.Millisecond, true, true},
+		{backloggedFor - time.Second, false, true}, {time.Second, false, false},
+	} {
+		c.queueFor(step.length, step.waits)
+		if f.Backlogged != step.want {
+			t.Errorf("after step %d, backlogged is %t", i, f.Backlogged)
+		}
+	}
+}
+
+func TestABackloggedProxyDivertsOnlyWhileANeighbourHasRoom(t *testing.T) {
+	f := newFixture()
+	c := checkup{env: f.Env}
+	expect := func(want bool, when string) {
+		t.Helper()
+		if c.diverts() != want {
+			t.Errorf("%s, diverts is %t", when, !want)
+		}
+	}
+	c.onPong(2, &wire.Pong{Stamp: f.Now, Fit: true})
+	expect(false, "with no backlog")
+	c.queueFor(staleAfter, true)
+	expect(false, "with only old news of its neighbour")
+	c.onPong(2, &wire.Pong{Stamp: f.Now, Fit: true, Full: true})
+	expect(false, "with a full neighbour")
+	c.onPong(2, &wire.Pong{Stamp: f.Now})
+	expect(false, "with an unfit neighbour")
+	c.onPong(3, &wire.Pong{Stamp: f.Now, Fit: true})
+	expect(false, "with room in another region")
+	c.onPong(2, &wire.Pong{Stamp: f.Now, Fit: true})
+	expect(true, "with room next door")
+}

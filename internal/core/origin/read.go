@@ -42,6 +42,10 @@ type Reader struct {
 // protect, and the read must leave to find out whether the object is still there. The reads of a distant hot object
 // share a few requests however many they are, so refusing one would save nothing.
 func (s *reader) Read(key object.Key, who Reader, manner Manner, timeout time.Duration, done func(*wire.Answer)) {
+	if s.requests.Pending() >= readsUpTo {
+		done(s.requests.tooMany(key))
+		return
+	}
 	template := wire.Read{AlongTree: manner == AlongTree, Listing: manner == Scouting}
 	if who.User {
 		template.User = who.Caller
@@ -51,7 +55,7 @@ func (s *reader) Read(key object.Key, who Reader, manner Manner, timeout time.Du
 	}
 	w := s.requests.windows.choose([]object.Key{key}, object.Low)
 	shared := manner == Plain && w.lane == hotLane && !s.env.Near(s.router.Holder(w.shelf)) && !w.Silent(s.env.Now)
-	if s.requests.full() || s.router.Outages.Stranded(w.shelf) || shared {
+	if s.router.Outages.Stranded(w.shelf) || shared {
 		s.read(template, key, timeout, done)
 		return
 	}

@@ -14,6 +14,9 @@ import (
 // maxPending is not scaled, since a page of a listing is cut short unless there is room for all its reads at once.
 const maxPending = 16384
 
+// readsUpTo keeps clients' reads, which may all wait for one shelf, from leaving no room for operations on the others.
+const readsUpTo = maxPending - maxPending/8
+
 // The details of refusals for overload, by which the shell counts them.
 const (
 	HolderFull     = "the holder of an object has more operations than it can take"
