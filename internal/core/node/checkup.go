@@ -13,9 +13,9 @@ import (
 const (
 	// swampedAt is the round trip to a neighbour at which a starved proxy's clients are better off elsewhere.
 	swampedAt = 300 * time.Millisecond
-	// A proxy is backlogged once requests for hot objects have queued for backloggedAfter without a break. That lasts
-	// for backloggedFor, since what it does about it may end the queue, and does not end the cause.
-	backloggedAfter = 300 * time.Millisecond
+	// A proxy is backlogged once requests for hot objects have waited at so many ticks in a row. A stall, however long,
+	// is only one. That lasts for backloggedFor, since what it does about it may end the queue, and does not end the cause.
+	backloggedAfter = 6
 	backloggedFor   = 10 * time.Second
 	// staleAfter is how long a neighbour's word of itself counts.
 	staleAfter = 5 * time.Second
@@ -38,17 +38,18 @@ type checkup struct {
 	// starvation, since turning clients away makes it catch up.
 	swamped bool
 
-	unqueuedAt      time.Duration // when no request for a hot object last waited
+	queuedTicks     int // in a row, at which requests for hot objects waited
 	backloggedUntil time.Duration
 	roomNearbyAt    time.Duration // when a proxy of this region last said that it had time to spare
 }
 
-// noteQueue takes whether requests for hot objects wait.
+// noteQueue takes whether requests for hot objects wait, at each tick.
 func (c *checkup) noteQueue(waits bool) {
-	if now := c.env.Now; !waits {
-		c.unqueuedAt = now
-	} else if now-c.unqueuedAt > backloggedAfter {
-		c.backloggedUntil = now + backloggedFor
+	c.queuedTicks++
+	if !waits {
+		c.queuedTicks = 0
+	} else if c.queuedTicks > backloggedAfter {
+		c.backloggedUntil = c.env.Now + backloggedFor
 	}
 	c.env.Backlogged = c.env.Now < c.backloggedUntil
 }

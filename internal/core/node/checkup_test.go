@@ -51,18 +51,32 @@ func (c *checkup) queueFor(length time.Duration, waits bool) {
 func TestAProxyIsBackloggedByAnUnbrokenQueueAndForAWhileAfterIt(t *testing.T) {
 	f := newFixture()
 	c := checkup{env: f.Env}
+	const brief = backloggedAfter * 50 * time.Millisecond
 	for i, step := range []struct {
 		length      time.Duration
 		waits, want bool
 	}{
-		{time.Second, false, false}, {backloggedAfter, true, false},
-		{time.Millisecond, false, false}, {backloggedAfter, true, false}, {time.Millisecond, true, true},
+		{time.Second, false, false}, {brief, true, false},
+		{time.Millisecond, false, false}, {brief, true, false}, {time.Millisecond, true, true},
 		{backloggedFor - time.Second, false, true}, {time.Second, false, false},
 	} {
 		c.queueFor(step.length, step.waits)
 		if f.Backlogged != step.want {
 			t.Errorf("after step %d, backlogged is %t", i, f.Backlogged)
 		}
+	}
+}
+
+func TestAQueueThatAStallLeftIsNoBacklog(t *testing.T) {
+	f := newFixture()
+	c := checkup{env: f.Env}
+	c.queueFor(time.Second, false)
+	for range 2 {
+		f.Now += time.Second
+		c.noteQueue(true)
+	}
+	if f.Backlogged {
+		t.Error("it is backlogged")
 	}
 }
 

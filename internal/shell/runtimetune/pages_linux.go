@@ -34,7 +34,7 @@ func (p *pages) enlarge() {
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_COLLAPSE)
 		took := time.Since(began)
 		ReturnProc()
-		time.Sleep(min(rest*took, time.Second))
+		time.Sleep(min(rest*took, 10*time.Second))
 	}
 }
 
