@@ -54,6 +54,14 @@ func (c *checkup) noteQueue(waits bool) {
 	c.env.Backlogged = c.env.Now < c.backloggedUntil
 }
 
+// askForRoom has a backlogged proxy ping its neighbours in turn. The tree has it ping only the older ones, and a hub has none.
+func (c *checkup) askForRoom(turn int) {
+	near := c.env.View.ProxiesIn(c.env.Region)
+	if c.env.Backlogged && len(near) > 0 && near[turn%len(near)] != c.env.Self {
+		ping(c.env, near[turn%len(near)])
+	}
+}
+
 // diverts reports whether this proxy's clients should use a neighbour. Each of their requests
 // costs it as much as several that others pass on in a batch, and only it can serve its hot objects.
 func (c *checkup) diverts() bool { return c.env.Backlogged && c.env.Now-c.roomNearbyAt < staleAfter }
@@ -61,6 +69,7 @@ func (c *checkup) diverts() bool { return c.env.Backlogged && c.env.Now-c.roomNe
 func (c *checkup) tick(diskLags bool) {
 	if turn, due := c.links.Probe(c.env.Now); due {
 		ping(c.env, c.witness(turn))
+		c.askForRoom(turn)
 	}
 	if !c.record.Note(c.symptom(diskLags), c.env.Now) {
 		return

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -101,4 +102,19 @@ func TestABackloggedProxyDivertsOnlyWhileANeighbourHasRoom(t *testing.T) {
 	expect(false, "with room in another region")
 	c.onPong(2, &wire.Pong{Stamp: f.Now, Fit: true})
 	expect(true, "with room next door")
+}
+
+func TestOnlyABackloggedProxyAsksAYoungerNeighbourForRoom(t *testing.T) {
+	const younger = 2
+	for _, waits := range []bool{false, true} {
+		f := newFixture()
+		c := checkup{env: f.Env}
+		for range 3 {
+			c.queueFor(time.Second, waits)
+			c.tick(false)
+		}
+		if asked := slices.ContainsFunc(f.sent, func(s Send) bool { return s.To == younger }); asked != waits {
+			t.Errorf("backlogged is %t, and it sent %v", f.Backlogged, f.sent)
+		}
+	}
 }
