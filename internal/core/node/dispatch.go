@@ -10,6 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/timeshare"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/xp"
 )
 
 // dispatcher takes each message for an object or a shelf to where it belongs: to a shelf
@@ -86,11 +87,14 @@ func (d *dispatcher) work(from object.ProxyID, m wire.Message, waited time.Durat
 
 func (d *dispatcher) noteArrival(route *wire.Route, waited time.Duration) {
 	route.Waited = max(route.Waited, waited)
+	xp.Mean(xpQ[route.Priority], float64(waited.Milliseconds()))
 	if waited > 0 {
 		route.Trace = route.Trace.Then(wire.Step{Stage: wire.Queued, Proxy: d.env.Self, At: d.env.Now - waited})
 	}
 	d.env.Note(route, wire.Routing)
 }
+
+var xpQ = xp.Names("q")
 
 // cheap is true of all but the requests that may be served here.
 func (d *dispatcher) cheap(m wire.KeyRouted) bool {

@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/xp"
 )
 
 // windows has a window for each lane to each shelf. Every operation, and every read of a client, leaves through one.
@@ -22,6 +23,8 @@ type windows struct {
 	all     []*window
 	waiting int
 }
+
+var xpHot, xpTrip, xpWait, xpRef, xpPlain = xp.Names("hot"), xp.Names("trip"), xp.Names("wait"), xp.Names("ref"), xp.Names("plain")
 
 // lane keeps requests that are likely to be slow from holding up the others of their shelf.
 type lane uint8
@@ -106,6 +109,7 @@ func (ws *windows) apply(w *window, claim admission.Claim, during span, a applic
 		w.line = new(admission.Line[applicant])
 	}
 	if retryAfter, refused := w.line.TurnsAway(claim, admission.Patience, w.Gap(ws.env.Now), ws.env.Now); refused {
+		xp.Add(xpRef[claim.Priority], 1)
 		a(place{}, ws.refusal(w, retryAfter))
 		return
 	}
@@ -133,6 +137,13 @@ func (ws *windows) moveUp(w *window) {
 func (ws *windows) answered(p *place, answer *wire.Answer) {
 	if p.window == nil {
 		return
+	}
+	if p.lane == hotLane {
+		xp.Add(xpHot[p.claim.Priority], 1)
+		xp.Mean(xpTrip[p.claim.Priority], float64((ws.env.Now - p.leftAt).Milliseconds()))
+		xp.Mean(xpWait[p.claim.Priority], float64(answer.Waited.Milliseconds()))
+	} else {
+		xp.Mean(xpPlain[p.claim.Priority], float64((ws.env.Now - p.leftAt).Milliseconds()))
 	}
 	if now := ws.env.Now; p.lost {
 		p.Heard(now-p.leftAt, answer.Waited, now)
@@ -164,6 +175,7 @@ func (ws *windows) leave(p *place) {
 func (ws *windows) lose(p *place) {
 	if p.window != nil && !p.lost {
 		p.lost = true
+		xp.Add("lost", 1)
 		p.Lost(ws.env.Now)
 	}
 }
@@ -177,6 +189,7 @@ func (ws *windows) tick() {
 		}
 		for _, late := range w.line.Expire(admission.Patience, w.Gap(ws.env.Now), ws.env.Now) {
 			ws.waiting--
+			xp.Add(xpRef[late.Priority], 1)
 			late.Request(place{}, ws.refusal(w, late.RetryAfter))
 		}
 		ws.moveUp(w)

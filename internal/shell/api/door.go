@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/object"
 	systemclock "github.com/halden-market/fletch/internal/shell/clock"
+	"github.com/halden-market/fletch/internal/xp"
 )
 
 const (
@@ -80,6 +82,15 @@ func (q *Quota) Polled(took time.Duration) {
 // Gap is the time in which the line moves up by one.
 func (q *Quota) Gap() time.Duration { return time.Duration(float64(q.poll) / q.size()) }
 
+var xpAsk, xpDoor = xp.Names("ask"), xp.Names("door")
+var xpRefuse = int(xp.Num("REFUSE", 9))
+var xpLastHigh atomic.Int64
+
+// xpPlaying is false while the lab loads and audits, since it then makes no checkouts.
+func xpPlaying(p object.Priority) bool {
+	return systemclock.Mono()-time.Duration(xpLastHigh.Load()) < 300*time.Millisecond
+}
+
 // verdict is what becomes of a request at the door.
 type verdict struct {
 	refused    bool
@@ -96,7 +107,18 @@ func (s *Server) atDoor(usual object.Priority, handle handler) handler {
 		if !x.IsGet() {
 			claim.Cost = admission.WriteCost + admission.Bytes(min(max(x.Request.Header.ContentLength(), 0), maxTxnBody))
 		}
+		if claim.Priority == object.High {
+			xpLastHigh.Store(int64(systemclock.Mono()))
+		}
+		xp.Add(xpAsk[claim.Priority], 1)
+		if xpRefuse <= int(claim.Priority) && xpPlaying(claim.Priority) {
+			x.conn.socket.credit = operationCredit
+			p := overloaded.because(doorFull)
+			p.retryAfter = 40 * time.Second
+			return p
+		}
 		if v := s.door.pass(claim); v.refused {
+			xp.Add(xpDoor[claim.Priority], 1)
 			x.conn.socket.credit = operationCredit // it has been paced like an operation
 			p := overloaded.because(doorFull)
 			p.retryAfter = v.retryAfter
@@ -172,6 +194,8 @@ func (d *door) polled(now time.Duration) {
 	defer d.mu.Unlock()
 	d.quota.Polled(now - d.setAt)
 	d.armed = false
+	xp.Mean("poll", float64((now - d.setAt).Milliseconds()))
+	xp.Mean("quota", d.quota.size())
 	d.admit()
 	for _, late := range d.line.Expire(DoorPatience, d.quota.Gap(), now) {
 		late.Request <- verdict{refused: true, retryAfter: late.RetryAfter}

@@ -21,6 +21,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/tracing"
 	"github.com/halden-market/fletch/internal/shell/users"
+	"github.com/halden-market/fletch/internal/xp"
 )
 
 // Config is what a Server starts from. Only Backend and Self are required.
@@ -163,6 +164,12 @@ func New(config Config) *Server {
 	s.setUp(&s.http, headBytes)
 	s.setUp(&s.longHeads.http, longHeadBytes)
 	s.longHeads.http.DisableKeepalive = true
+	go xp.Print(func() map[string]float64 {
+		st := s.backend.Stats()
+		xp.Mean("led", float64(st.Shelves))
+		xp.Mean("fit", float64(st.Fitness))
+		return map[string]float64{"runs": float64(st.Runs), "resend": float64(st.Resends), "moves": float64(st.Moves), "thr": float64(s.throttle.delays())}
+	})
 	return s
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/shell/clock"
 	"github.com/halden-market/fletch/internal/shell/transport"
+	"github.com/halden-market/fletch/internal/xp"
 )
 
 // The bounds of the queue. Beyond them a peer is held back and a client refused.
@@ -183,6 +184,8 @@ func (l *loop) round(now time.Duration) (unfinished bool) {
 	l.alarm.ringBy(output.Wake, now)
 	end := clock.Mono()
 	l.lag.Advance(end, end-now)
+	xp.Add("rounds", 1)
+	xp.Add("inround", (end-now).Seconds()*1000)
 	return output.Wake <= now
 }
 
