@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/xp"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	// LongestAbsence is the furthest ahead that one is asked back. Clients give up after half a minute.
 	LongestAbsence = 20 * time.Second
 )
+
+var xpReturn = [3]float64{xp.Num("RH", 2), xp.Num("RN", returnPart), xp.Num("RL", returnPart)}
 
 // Cost is what a request takes, in reads.
 type Cost int32
@@ -198,7 +201,7 @@ func (c *class[T]) askBack(claim Claim, gap, now time.Duration) (retryAfter time
 	if gap == 0 || claim.Patient {
 		return 0
 	}
-	if turn := max(c.lastReturn, now) + returnPart*gap; turn-now < LongestAbsence {
+	if turn := max(c.lastReturn, now) + time.Duration(xpReturn[claim.Priority]*float64(gap)); turn-now < LongestAbsence {
 		c.lastReturn = turn
 		return turn - now
 	}

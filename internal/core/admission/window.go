@@ -3,7 +3,7 @@ package admission
 import (
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/xp"
 )
 
 const (
@@ -40,24 +40,34 @@ const (
 //
 // It cannot cut to no purpose, since a holder with a queue is never idle.
 type Window struct {
+	*Contact
 	size     float64
 	first    float64
 	underWay int
 	trip     time.Duration
-	heardAt  time.Duration
 	fullAt   time.Duration // when a wait last passed Target
 	stuck    bool          // a request is overdue, and the holder silent
 }
 
 // NewWindow returns a window that starts with some size.
-func NewWindow(first int) Window { return Window{size: float64(first), first: float64(first)} }
+func NewWindow(first int, c *Contact) Window {
+	return Window{Contact: c, size: float64(first), first: float64(first)}
+}
+
+// Contact is what the windows to one holder share.
+type Contact struct{ heardAt time.Duration }
+
+var xpTarget, xpFloor, xpGain, xpSpare, xpLeast = xp.Ms("T", 80), xp.Ms("FLOOR", 160), xp.Num("GAIN", 1), xp.Num("SPARE", 2), xp.Num("LEAST", 2)
+
+// Size is for experiments.
+func (w *Window) Size() float64 { return w.size }
 
 // HasRoom reports whether another request of some priority may leave.
-func (w *Window) HasRoom(priority object.Priority) bool {
+func (w *Window) HasRoom() bool {
 	if w.stuck && w.underWay >= Probes {
 		return false
 	}
-	return w.Use() < 1 || priority == object.High && w.Use() < 2
+	return w.Use() < 1
 }
 
 // Use is the part of the window that is taken.
@@ -72,26 +82,26 @@ func (w *Window) Leave() { w.underWay-- }
 // Answered takes a request's round trip, and the part of it in a holder's queue.
 func (w *Window) Answered(trip, wait, now time.Duration) {
 	w.Heard(trip, wait, now)
-	pace := min(float64(w.trip)/float64(longestTrip), 1)
-	change := 1 - float64(wait)/float64(Target)
+	change := 1 - float64(wait)/float64(xpTarget)
 	if w.full(now) {
-		change = pace * (float64(Target-wait)/float64(longestTrip) + spare*pace/w.size)
+		pace := xpGain * float64(w.trip) / float64(max(w.trip, xpFloor))
+		change = pace * (float64(xpTarget-wait)/float64(w.trip) + xpSpare*min(float64(w.trip)/float64(xpFloor), 1)/w.size)
 	}
 	if change < 0 || w.size < w.first+2*float64(w.underWay) {
-		w.size = max(w.size+max(change, -deepestCut), 1)
+		w.size = max(w.size+max(change, -deepestCut), xpLeast)
 	}
 	w.underWay--
 }
 
 // Heard takes an answer without changing the window, as for a request that was taken for lost.
 func (w *Window) Heard(trip, wait, now time.Duration) {
-	if w.heardAt == 0 {
-		w.trip = min(trip, Target)
+	if w.trip == 0 {
+		w.trip = max(min(trip, Target), time.Millisecond)
 	}
 	w.trip += (min(trip, time.Second) - w.trip) / memory
 	w.heardAt = now
 	w.stuck = false
-	if wait > Target {
+	if wait > xpTarget {
 		w.fullAt = now
 	}
 }
@@ -104,7 +114,7 @@ func (w *Window) Strained(now time.Duration) bool { return w.stuck || w.full(now
 // Lost frees the place of a request that is overdue. A holder that is silent so gets ever fewer.
 func (w *Window) Lost(now time.Duration) {
 	w.stuck = w.Silent(now)
-	w.size = max(w.size-deepestCut, 1)
+	w.size = max(w.size-deepestCut, xpLeast)
 	w.underWay--
 }
 

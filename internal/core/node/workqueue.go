@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/xp"
 )
 
 const (
@@ -20,10 +21,12 @@ const (
 	// requestLife is how long a request may wait in a queue. By then its origin has sent it
 	// again, and its client has tried another proxy.
 	requestLife = 1500 * time.Millisecond
-	// priorityStep is how much longer a request waits than one of the next higher priority. An origin
-	// whose window carries only the highest then sees the shortest waits, and gains room from the others.
-	priorityStep = admission.Target / 2
+
+// priorityStep is how much longer a request waits than one of the next higher priority. An origin
+// whose window carries only the highest then sees the shortest waits, and gains room from the others.
 )
+
+var priorityStep, xpRound = xp.Ms("STEP", 100), int(xp.Num("ROUND", roundWork))
 
 // workQueue keeps rounds short when there is more work than time. New requests wait here, while
 // replication, parcels, wants and answers pass them: those belong to work that is under way.
@@ -66,7 +69,7 @@ func (a *arrival) turn() time.Duration {
 // beginRound makes at least as much room for work as the last round spent on refusals. They make rounds
 // long, so a fixed amount in each would be ever less in a second, which leads to yet more refusals.
 func (q *workQueue) beginRound() {
-	q.room = max(admission.WriteCost*admission.Cost(q.env.Scale.Of(roundWork)), q.refused)
+	q.room = max(admission.WriteCost*admission.Cost(q.env.Scale.Of(xpRound)), q.refused)
 	q.refused = 0
 }
 

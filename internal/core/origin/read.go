@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/xp"
 )
 
 // reader makes reads, and learns from every answer where objects are and which shelves are
@@ -20,6 +21,8 @@ type reader struct {
 	requests  *tracker
 	pressures *pressures
 }
+
+var xpFree = xp.Num("FREE", 0) > 0
 
 // Manner is how a read travels.
 type Manner uint8
@@ -48,8 +51,8 @@ func (s *reader) Read(key object.Key, who Reader, manner Manner, timeout time.Du
 	if manner != Plain {
 		template.Route.Trace = wire.NewTrace(s.env.Self, s.env.Now)
 	}
-	w := s.requests.windows.choose([]object.Key{key})
-	if s.requests.full() || s.router.Outages.Stranded(w.shelf) {
+	w := s.requests.windows.choose([]object.Key{key}, object.Low)
+	if s.requests.full() || s.router.Outages.Stranded(w.shelf) || xpFree && w.lane == hotLane && !w.Silent(s.env.Now) {
 		s.read(template, key, timeout, done)
 		return
 	}

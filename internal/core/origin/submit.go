@@ -102,7 +102,7 @@ func (s *submitter) pace(op *object.Operation, module uint64, priority object.Pr
 		Priority: priority, Caller: op.Caller, User: op.User != nil, Patient: op.RunsFollowUp(),
 		Cost: admission.WriteCost + admission.Bytes(op.Size()),
 	}
-	w := s.requests.windows.choose(op.Keys)
+	w := s.requests.windows.choose(op.Keys, priority)
 	if op.Prompt() && !w.Strained(s.env.Now) { // it finishes work that was let in, which clients may be waiting for
 		s.launch(op, module, s.requests.windows.enter(w, claim), during, done)
 		return

@@ -76,7 +76,7 @@ func (t *tracker) full() bool { return t.Pending() >= maxPending }
 
 // tooMany refuses a request for that reason. If its holder is silent, so that requests are stuck here, the client should go elsewhere.
 func (t *tracker) tooMany(keys ...object.Key) *wire.Answer {
-	if t.windows.choose(keys).Silent(t.env.Now) {
+	if t.windows.choose(keys, object.Low).Silent(t.env.Now) {
 		return silentRefusal()
 	}
 	return Failure(object.Overloaded, TooManyPending)

@@ -19,7 +19,7 @@ import (
 type windows struct {
 	env     *env.Env
 	router  *locate.Router
-	byShelf [][lanes]*window
+	byShelf [][lanes][len(object.Priorities)]*window
 	all     []*window
 	waiting int
 }
@@ -38,9 +38,17 @@ const (
 
 type window struct {
 	admission.Window
-	shelf object.ShelfID
-	lane  lane
-	line  *admission.Line[applicant] // nil until somebody has had to wait
+	shelf    object.ShelfID
+	lane     lane
+	priority object.Priority
+	line     *admission.Line[applicant] // nil until somebody has had to wait
+}
+
+var xpSize = xp.Names("size")
+var xpPat = xp.Num("PAT", 1)
+
+func (w *window) patience() time.Duration {
+	return max(admission.Patience-time.Duration(xpPat*float64(w.Trip())), admission.Patience/4)
 }
 
 // applicant is a request that has yet to leave. It gets its place, or else a refusal.
@@ -54,27 +62,30 @@ type place struct {
 	lost   bool // it no longer counts there
 }
 
-func (ws *windows) of(shelf object.ShelfID, l lane) *window {
+func (ws *windows) of(shelf object.ShelfID, l lane, priority object.Priority) *window {
 	for int(shelf) >= len(ws.byShelf) {
-		ws.byShelf = append(ws.byShelf, [lanes]*window{})
+		ws.byShelf = append(ws.byShelf, [lanes][len(object.Priorities)]*window{})
 	}
-	w := &ws.byShelf[shelf][l]
-	if *w == nil {
-		*w = &window{Window: admission.NewWindow(ws.env.Scale.Of(admission.FirstSize)), shelf: shelf, lane: l}
-		ws.all = append(ws.all, *w)
+	set := &ws.byShelf[shelf][l]
+	if set[priority] == nil {
+		contact := new(admission.Contact)
+		for p := range set {
+			set[p] = &window{Window: admission.NewWindow(ws.env.Scale.Of(admission.FirstSize), contact), shelf: shelf, lane: l, priority: object.Priority(p)}
+			ws.all = append(ws.all, set[p])
+		}
 	}
-	return *w
+	return set[priority]
 }
 
 // choose guesses where a request will be held up: with its hottest object, or else on the shelf whose
 // window is fullest, and on its proxy's own last of all. If it needs several, and one has not answered
 // lately, it is kept apart. Should that one be dead, it would otherwise fill the window of another.
-func (ws *windows) choose(keys []object.Key) *window {
+func (ws *windows) choose(keys []object.Key, priority object.Priority) *window {
 	var fullest, quietest, hot *window
 	var hottest float32
-	own, several := ws.of(ws.router.ShelfOf(ws.env.Self), plainLane), false
+	own, several := ws.of(ws.router.ShelfOf(ws.env.Self), plainLane, priority), false
 	for i, key := range keys {
-		w := ws.of(ws.router.Aim(&wire.Route{Key: key}), plainLane)
+		w := ws.of(ws.router.Aim(&wire.Route{Key: key}), plainLane, priority)
 		if rate := ws.router.HotRate(key); rate > hottest {
 			hot, hottest = w, rate
 		}
@@ -92,23 +103,23 @@ func (ws *windows) choose(keys []object.Key) *window {
 	}
 	switch {
 	case hot != nil:
-		return ws.of(hot.shelf, hotLane)
+		return ws.of(hot.shelf, hotLane, priority)
 	case several && quietest.Silent(ws.env.Now):
-		return ws.of(quietest.shelf, sharedLane)
+		return ws.of(quietest.shelf, sharedLane, priority)
 	}
 	return fullest
 }
 
 // apply lets a request through a window, now or in its turn.
 func (ws *windows) apply(w *window, claim admission.Claim, during span, a applicant) {
-	if w.HasRoom(claim.Priority) && (w.line == nil || w.line.Len() == 0) {
+	if w.HasRoom() && (w.line == nil || w.line.Len() == 0) {
 		a(ws.enter(w, claim), nil)
 		return
 	}
 	if w.line == nil {
 		w.line = new(admission.Line[applicant])
 	}
-	if retryAfter, refused := w.line.TurnsAway(claim, admission.Patience, w.Gap(ws.env.Now), ws.env.Now); refused {
+	if retryAfter, refused := w.line.TurnsAway(claim, w.patience(), w.Gap(ws.env.Now), ws.env.Now); refused {
 		xp.Add(xpRef[claim.Priority], 1)
 		a(place{}, ws.refusal(w, retryAfter))
 		return
@@ -126,7 +137,7 @@ func (ws *windows) enter(w *window, claim admission.Claim) place {
 }
 
 func (ws *windows) moveUp(w *window) {
-	for w.line != nil && w.line.Len() > 0 && w.HasRoom(w.line.Highest()) {
+	for w.line != nil && w.line.Len() > 0 && w.HasRoom() {
 		next := w.line.Next()
 		ws.waiting--
 		next.Request(ws.enter(w, next.Claim), nil)
@@ -139,6 +150,7 @@ func (ws *windows) answered(p *place, answer *wire.Answer) {
 		return
 	}
 	if p.lane == hotLane {
+		xp.Mean(xpSize[p.claim.Priority], p.Size())
 		xp.Add(xpHot[p.claim.Priority], 1)
 		xp.Mean(xpTrip[p.claim.Priority], float64((ws.env.Now - p.leftAt).Milliseconds()))
 		xp.Mean(xpWait[p.claim.Priority], float64(answer.Waited.Milliseconds()))
@@ -187,7 +199,7 @@ func (ws *windows) tick() {
 		if w.line == nil {
 			continue
 		}
-		for _, late := range w.line.Expire(admission.Patience, w.Gap(ws.env.Now), ws.env.Now) {
+		for _, late := range w.line.Expire(w.patience(), w.Gap(ws.env.Now), ws.env.Now) {
 			ws.waiting--
 			xp.Add(xpRef[late.Priority], 1)
 			late.Request(place{}, ws.refusal(w, late.RetryAfter))
