@@ -55,7 +55,10 @@ func Mean(name string, v float64) {
 func Names(prefix string) [3]string { return [3]string{prefix + "H", prefix + "N", prefix + "L"} }
 
 func field(path string, line, i int) float64 {
-	b, _ := os.ReadFile(path)
+	b, err := os.ReadFile(path)
+	if err != nil {
+		return 0
+	}
 	lines := strings.Split(string(b), "\n")
 	if line < 0 {
 		line = slices.IndexFunc(lines, func(l string) bool { return strings.HasPrefix(l, "Tcp:") }) + 1
@@ -73,6 +76,9 @@ func Print(more func() map[string]float64) {
 		now["usr"], now["sys"] = field("/proc/self/stat", 0, 13), field("/proc/self/stat", 0, 14)
 		now["idle"], now["steal"] = field("/proc/stat", 0, 4), field("/proc/stat", 0, 8)
 		now["opens"], now["in"], now["out"] = field("/proc/net/snmp", -1, 6), field("/proc/net/snmp", -1, 10), field("/proc/net/snmp", -1, 11)
+		dev := "/sys/class/net/" + os.Getenv("XP_DEV") + "/statistics/"
+		now["in"], now["out"], now["inKB"], now["outKB"] = field(dev+"rx_packets", 0, 0), field(dev+"tx_packets", 0, 0), field(dev+"rx_bytes", 0, 0)/1000, field(dev+"tx_bytes", 0, 0)/1000
+		now["flt"] = field("/proc/self/stat", 0, 9)
 		mu.Lock()
 		for k, v := range now {
 			sums[k] = v - was[k]

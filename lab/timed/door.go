@@ -19,6 +19,7 @@ type door struct {
 	process *process
 	line    admission.Line[*attempt]
 	quota   api.Quota
+	turns   admission.Turns
 	askedAt time.Duration       // when the next poll was asked for, or 0
 	modules map[string]compiled // by name
 }
@@ -32,10 +33,11 @@ type compiled struct {
 func (d *door) knock(a *attempt) {
 	p, claim := d.process, d.claimOf(a.flight.op)
 	now := p.region.now
+	d.turns.Count(now)
 	if d.line.Len()+len(p.unread) == 0 && d.quota.HasRoom(claim.Priority) && p.processor.shellKeepsUp(now) {
 		d.start(a)
-	} else if retryAfter, refused := d.line.TurnsAway(claim, api.DoorPatience, d.quota.Gap(), now); refused {
-		d.refuse(a, retryAfter)
+	} else if d.line.TurnsAway(claim, api.DoorPatience, d.quota.Gap(), now) {
+		d.refuse(a, d.turns.Give(claim.Priority, now))
 	} else {
 		d.line.Add(admission.Waiter[*attempt]{Claim: claim, Since: now, Deadline: math.MaxInt64, Request: a})
 	}
@@ -83,8 +85,8 @@ func (d *door) poll() {
 	for d.line.Len() > 0 && d.quota.HasRoom(d.line.Highest()) {
 		d.start(d.line.Next().Request)
 	}
-	for _, late := range d.line.Expire(api.DoorPatience, d.quota.Gap(), now) {
-		d.refuse(late.Request, late.RetryAfter)
+	for _, late := range d.line.Expire(api.DoorPatience, false, now) {
+		d.refuse(late.Request, d.turns.Give(late.Priority, now))
 	}
 }
 

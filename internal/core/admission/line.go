@@ -18,14 +18,9 @@ import (
 const (
 	// A priority leaves every spareTurn-th of its turns to the lower ones, so none starves.
 	spareTurn = 8
-	// Refused clients are asked back at one part in returnPart of the pace at which the line moves.
-	// That leaves some slack once a surge is over. While it lasts, each costs a second refusal.
-	returnPart = 8
-	// LongestAbsence is the furthest ahead that one is asked back. Clients give up after half a minute.
-	LongestAbsence = 20 * time.Second
 )
 
-var xpReturn = [3]float64{xp.Num("RH", 2), xp.Num("RN", returnPart), xp.Num("RL", returnPart)}
+var xpShort = xp.Ms("SHORT", 80)
 
 // Cost is what a request takes, in reads.
 type Cost int32
@@ -73,9 +68,7 @@ type class[T any] struct {
 	lead            Cost // of the services over the users, since both have been waiting
 	turns           int
 
-	// lastReturn is when the last client that was refused is to come back.
-	lastReturn time.Duration
-	overflow   int // those that found no time before LongestAbsence
+	refusedAt time.Duration
 }
 
 // pool is self-clocked fair queueing: each caller has the time, on a clock that counts cost, at which its next request is due.
@@ -145,24 +138,17 @@ func (l *Line[T]) Next() Waiter[T] {
 	panic("the line is empty")
 }
 
-// Refusal is a request that has waited in vain.
-type Refusal[T any] struct {
-	Waiter[T]
-	RetryAfter time.Duration
-}
-
-// Expire removes the requests that have waited too long, and gives each a time to come back. Gap is the
-// time in which the line moves up by one, or 0 if it is stuck, and so has no turns to give.
-func (l *Line[T]) Expire(patience, gap, now time.Duration) (refused []Refusal[T]) {
+// Expire removes the requests that have waited too long.
+func (l *Line[T]) Expire(patience time.Duration, stuck bool, now time.Duration) (refused []Waiter[T]) {
 	for i := range l.classes {
 		c := &l.classes[i]
-		longest := c.longestWait(patience, now)
 		for _, p := range [...]*pool[T]{&c.users, &c.services} {
 			for _, s := range p.heap {
 				s.waiters = slices.DeleteFunc(s.waiters, func(w Waiter[T]) bool {
-					late := now >= w.Deadline || now >= w.Since+longest && (!w.Patient || gap == 0)
+					late := now >= w.Deadline || now >= w.Since+patience && (!w.Patient || stuck)
 					if late {
-						refused = append(refused, Refusal[T]{w, c.askBack(w.Claim, gap, now)})
+						refused = append(refused, w)
+						c.refusedAt = now
 						p.length--
 						l.length--
 					}
@@ -170,7 +156,7 @@ func (l *Line[T]) Expire(patience, gap, now time.Duration) (refused []Refusal[T]
 				})
 			}
 		}
-		if c.len() == 0 && c.longestWait(patience, now) == patience {
+		if c.len() == 0 && !c.refusing(now) {
 			*c = class[T]{}
 		}
 	}
@@ -179,34 +165,21 @@ func (l *Line[T]) Expire(patience, gap, now time.Duration) (refused []Refusal[T]
 
 // TurnsAway refuses a request without a wait, if others are being refused and its own caller's
 // earlier requests alone would keep it too long. An answer that comes at once saves a packet.
-func (l *Line[T]) TurnsAway(claim Claim, patience, gap, now time.Duration) (retryAfter time.Duration, refused bool) {
+func (l *Line[T]) TurnsAway(claim Claim, patience, gap, now time.Duration) bool {
 	c := &l.classes[claim.Priority]
-	s, longest := c.poolOf(claim).byCaller[claim.Caller], c.longestWait(patience, now)
-	if s == nil || claim.Patient || longest == patience || time.Duration(len(s.waiters))*gap <= longest {
-		return 0, false
+	s := c.poolOf(claim).byCaller[claim.Caller]
+	if claim.Priority != object.High {
+		patience = xpShort
 	}
-	return c.askBack(claim, gap, now), true
+	if s == nil || claim.Patient || !c.refusing(now) || time.Duration(len(s.waiters))*gap <= patience {
+		return false
+	}
+	c.refusedAt = now
+	return true
 }
 
-// longestWait is the less of some patience, the longer it is until those who were sent away are back. So a short
-// rush is absorbed. In a long one nobody waits until her client sends a copy, or keeps a connection only to be refused.
-func (c *class[T]) longestWait(patience, now time.Duration) time.Duration {
-	away := max(c.lastReturn+time.Second-now, 0) // Retry-After is rounded up
-	return time.Duration(float64(patience) / (1 + away.Seconds()))
-}
-
-// askBack gives a refused client the turn after the last one's. Were all told "in a second", a
-// backlog would ask again every second, and refusing it would take the time that serving it needs.
-func (c *class[T]) askBack(claim Claim, gap, now time.Duration) (retryAfter time.Duration) {
-	if gap == 0 || claim.Patient {
-		return 0
-	}
-	if turn := max(c.lastReturn, now) + time.Duration(xpReturn[claim.Priority]*float64(gap)); turn-now < LongestAbsence {
-		c.lastReturn = turn
-		return turn - now
-	}
-	c.overflow++ // the rest are spread over the second half
-	return LongestAbsence - time.Second - time.Duration(c.overflow)*time.Second%(LongestAbsence/2)
+func (c *class[T]) refusing(now time.Duration) bool {
+	return c.refusedAt != 0 && now-c.refusedAt < time.Second
 }
 
 func (c *class[T]) len() int { return c.users.length + c.services.length }

@@ -1,6 +1,9 @@
 package fitness
 
-import "time"
+import (
+	"github.com/halden-market/fletch/internal/xp"
+	"time"
+)
 
 const (
 	// grain is the least time between two readings of the clocks, and the least loss that counts.
@@ -101,6 +104,16 @@ func (p *Processor) Load() Load { return p.load }
 
 // Delay is about how long its load made a message wait in the last window, on its way in or out.
 func (p *Processor) Delay() time.Duration { return p.delay }
+
+var xpPace, xpFrom, xpMost = xp.Num("PACE", 1), xp.Num("FROM", 60), xp.Ms("MOST", 20)
+
+// Pace is how far apart a proxy's packets should be.
+func (p *Processor) Pace() time.Duration {
+	xp.Mean("load", float64(p.load))
+	pace := time.Duration(xpPace * float64(p.delay) * min(max(float64(p.load)-xpFrom, 0)/20, 1))
+	xp.Mean("pace", float64(pace.Milliseconds()))
+	return min(pace, xpMost).Truncate(time.Millisecond)
+}
 
 // Full reports whether the proxy has no time for another shelf.
 func (p *Processor) Full() bool { return p.delay >= fullAt }

@@ -22,6 +22,7 @@ type windows struct {
 	byShelf [][lanes][len(object.Priorities)]*window
 	all     []*window
 	waiting int
+	turns   admission.Turns
 }
 
 var xpHot, xpTrip, xpWait, xpRef, xpPlain = xp.Names("hot"), xp.Names("trip"), xp.Names("wait"), xp.Names("ref"), xp.Names("plain")
@@ -112,6 +113,7 @@ func (ws *windows) choose(keys []object.Key, priority object.Priority) *window {
 
 // apply lets a request through a window, now or in its turn.
 func (ws *windows) apply(w *window, claim admission.Claim, during span, a applicant) {
+	ws.turns.Count(ws.env.Now)
 	if w.HasRoom() && (w.line == nil || w.line.Len() == 0) {
 		a(ws.enter(w, claim), nil)
 		return
@@ -119,9 +121,9 @@ func (ws *windows) apply(w *window, claim admission.Claim, during span, a applic
 	if w.line == nil {
 		w.line = new(admission.Line[applicant])
 	}
-	if retryAfter, refused := w.line.TurnsAway(claim, w.patience(), w.Gap(ws.env.Now), ws.env.Now); refused {
+	if w.line.TurnsAway(claim, w.patience(), w.Gap(ws.env.Now), ws.env.Now) {
 		xp.Add(xpRef[claim.Priority], 1)
-		a(place{}, ws.refusal(w, retryAfter))
+		a(place{}, ws.refusal(w, claim))
 		return
 	}
 	// It keeps half of its time. If all left at the last moment, none would be answered in time.
@@ -199,17 +201,17 @@ func (ws *windows) tick() {
 		if w.line == nil {
 			continue
 		}
-		for _, late := range w.line.Expire(w.patience(), w.Gap(ws.env.Now), ws.env.Now) {
+		for _, late := range w.line.Expire(w.patience(), w.Silent(ws.env.Now), ws.env.Now) {
 			ws.waiting--
 			xp.Add(xpRef[late.Priority], 1)
-			late.Request(place{}, ws.refusal(w, late.RetryAfter))
+			late.Request(place{}, ws.refusal(w, late.Claim))
 		}
 		ws.moveUp(w)
 	}
 }
 
 // refusal has the client stay if the holder is full. If that is silent, another proxy may yet reach it.
-func (ws *windows) refusal(w *window, retryAfter time.Duration) (refusal *wire.Answer) {
+func (ws *windows) refusal(w *window, claim admission.Claim) (refusal *wire.Answer) {
 	switch {
 	case ws.router.Outages.Stranded(w.shelf):
 		refusal = strandedRefusal()
@@ -217,7 +219,9 @@ func (ws *windows) refusal(w *window, retryAfter time.Duration) (refusal *wire.A
 		refusal = silentRefusal()
 	default:
 		refusal = Failure(object.Overloaded, HolderFull)
-		refusal.RetryAfter = retryAfter
+		if !claim.Patient {
+			refusal.RetryAfter = ws.turns.Give(claim.Priority, ws.env.Now)
+		}
 	}
 	return refusal
 }

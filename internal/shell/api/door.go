@@ -42,6 +42,7 @@ type door struct {
 	mu    sync.Mutex
 	quota Quota
 	armed bool
+	turns admission.Turns
 	line  admission.Line[chan<- verdict]
 	alarm interface {
 		After(time.Duration)
@@ -74,7 +75,7 @@ func (q *Quota) Start() (pollDue bool) {
 // Polled renews the quota, given how long ago the poll was asked for.
 func (q *Quota) Polled(took time.Duration) {
 	q.poll += (took - q.poll) / paceMemory
-	change := max(1-float64(took)/float64(longestPoll), -1) / paceMemory
+	change := max(1-float64(took)/float64(xpPoll), -1) / paceMemory
 	q.held = PerPoll - min(max(q.size()*(1+change), fewestPerPoll), PerPoll)
 	q.started = 0
 }
@@ -83,6 +84,7 @@ func (q *Quota) Polled(took time.Duration) {
 func (q *Quota) Gap() time.Duration { return time.Duration(float64(q.poll) / q.size()) }
 
 var xpAsk, xpDoor = xp.Names("ask"), xp.Names("door")
+var xpPoll = xp.Ms("POLL", 20)
 var xpRefuse = int(xp.Num("REFUSE", 9))
 var xpLastHigh atomic.Int64
 
@@ -152,13 +154,15 @@ func (x *exchange) parsePriority() *problem {
 // pass returns when it is a request's turn, or that has not come in time.
 func (d *door) pass(claim admission.Claim) verdict {
 	d.mu.Lock()
+	now := systemclock.Mono()
+	d.turns.Count(now)
 	if d.hasRoom(claim.Priority) {
 		d.start()
 		d.mu.Unlock()
 		return verdict{}
 	}
-	now := systemclock.Mono()
-	if retryAfter, refused := d.line.TurnsAway(claim, DoorPatience, d.quota.Gap(), now); refused {
+	if d.line.TurnsAway(claim, DoorPatience, d.quota.Gap(), now) {
+		retryAfter := d.turns.Give(claim.Priority, now)
 		d.mu.Unlock()
 		return verdict{refused: true, retryAfter: retryAfter}
 	}
@@ -197,8 +201,8 @@ func (d *door) polled(now time.Duration) {
 	xp.Mean("poll", float64((now - d.setAt).Milliseconds()))
 	xp.Mean("quota", d.quota.size())
 	d.admit()
-	for _, late := range d.line.Expire(DoorPatience, d.quota.Gap(), now) {
-		late.Request <- verdict{refused: true, retryAfter: late.RetryAfter}
+	for _, late := range d.line.Expire(DoorPatience, false, now) {
+		late.Request <- verdict{refused: true, retryAfter: d.turns.Give(late.Priority, now)}
 	}
 }
 

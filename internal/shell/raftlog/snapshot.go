@@ -11,12 +11,14 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/shell/runtimetune"
+	"github.com/halden-market/fletch/internal/xp"
 )
 
 const (
@@ -101,6 +103,7 @@ func (f *snapshotFiles) save(snapshot *replica.Snapshot, progress func() error) 
 		if snapshot.Image != nil || len(snapshot.Data) > maxInline {
 			runtimetune.BorrowProc()
 			defer runtimetune.ReturnProc()
+			defer func(t time.Time) { xp.Add("ckpt", time.Since(t).Seconds()*1000) }(time.Now())
 		}
 		w := &snapshotWriter{files: f, progress: progress}
 		if err := w.finish(snapshot.Encode(w)); err != nil {

@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/halden-market/fletch/internal/xp"
 	"golang.org/x/sys/unix"
 )
 
@@ -33,6 +34,7 @@ func (p *pages) enlarge() {
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_HUGEPAGE)
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_COLLAPSE)
 		took := time.Since(began)
+		xp.Add("huge", took.Seconds()*1000)
 		ReturnProc()
 		time.Sleep(min(rest*took, time.Second))
 	}

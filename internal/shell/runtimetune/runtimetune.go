@@ -18,7 +18,10 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/shell/rawio"
+	"github.com/halden-market/fletch/internal/xp"
 )
+
+var xpRoom = uint64(xp.Num("ROOM", 0)) << 20
 
 // profile is how much of the machine Go's runtime may use.
 type profile struct {
@@ -138,7 +141,10 @@ func newCollector() *collector {
 		scan := []metrics.Sample{{Name: "/gc/scan/heap:bytes"}}
 		for range c.due {
 			adjust(func() { processors.borrowed += collectors })
+			began := time.Now()
 			runtime.GC()
+			xp.Add("gc", time.Since(began).Seconds()*1000)
+			xp.Add("scan", float64(c.scanned.Load()>>20))
 			metrics.Read(scan)
 			c.scanned.Store(scan[0].Value.Uint64())
 			adjust(func() { processors.borrowed -= collectors })
@@ -148,7 +154,9 @@ func newCollector() *collector {
 	go func() {
 		var heap pages
 		for range collected {
-			heap.enlarge()
+			if xp.Num("HUGE", 1) > 0 {
+				heap.enlarge()
+			}
 		}
 	}()
 	return c
@@ -158,12 +166,13 @@ func (c *collector) review(p profile) {
 	const least = 8 << 20
 	metrics.Read(c.samples)
 	live, used := max(c.samples[0].Value.Uint64(), least), c.samples[1].Value.Uint64()
-	room := min(p.room(live, c.scanned.Load()), max((c.limit-min(live, c.limit))/2, least))
+	room := min(max(p.room(live, c.scanned.Load()), xpRoom), max((c.limit-min(live, c.limit))/2, least))
 	// Each change stops the world for a moment, so small ones are not made.
 	if next := int(backstop * room * 100 / live); next*10 > c.percent*11 || next*10 < c.percent*9 {
 		c.percent = next
 		debug.SetGCPercent(next)
 	}
+	xp.Mean("live", float64(live>>20))
 	if used > live+room {
 		offer(c.due)
 	}

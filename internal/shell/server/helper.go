@@ -7,6 +7,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/procedure"
 	"github.com/halden-market/fletch/internal/shell/runtimetune"
+	"github.com/halden-market/fletch/internal/xp"
 )
 
 const (
@@ -73,6 +74,7 @@ func (h *helper) Await(steps int) bool {
 
 // work may end just as a task comes. The core then runs that one itself.
 func (h *helper) work() {
+	defer func(t time.Time) { xp.Add("help", time.Since(t).Seconds()*1000) }(time.Now())
 	runtimetune.BorrowProc()
 	defer runtimetune.ReturnProc()
 	defer h.awake.Store(false)

@@ -244,6 +244,7 @@ func (s *server) deliver(output *node.Output) {
 	for _, d := range output.Deliveries {
 		s.webhooks.Send(s.Atlas(), d, func(r followup.Result) { s.loop.enqueue(func() { d.Done(r) }, unlimited) })
 	}
+	s.links.SetPace(output.Pace)
 	s.links.SetPoorRelay(output.PoorRelay)
 	if len(output.Sends) > 0 {
 		for _, send := range output.Sends {

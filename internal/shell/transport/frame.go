@@ -28,6 +28,7 @@ const (
 	framePong                          // the body of a ping
 	framePoorPong                      // the same, from a proxy that would rather not be a relay
 	frameInquiry                       // an atlas version: "send yours if it is newer"
+	framePace                          // a time: "write to me no more often"
 	frameNoWay                         // a proxy's ID: "I cannot reach it, so dial it yourself"
 )
 

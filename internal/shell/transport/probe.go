@@ -23,6 +23,9 @@ const (
 // stutters answers some pings promptly, so they could not tell for themselves.
 func (l *Links) SetPoorRelay(poor bool) { l.poorRelay.Store(poor) }
 
+// SetPace sets the least time between two writes on any link, at both ends.
+func (l *Links) SetPace(pace time.Duration) { l.sender.pace.Store(int64(pace)) }
+
 func (l *Links) pongKind() frameKind {
 	if l.poorRelay.Load() {
 		return framePoorPong

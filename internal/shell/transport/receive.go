@@ -9,6 +9,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/xp"
 )
 
 const (
@@ -82,6 +83,7 @@ func (r *reader) fill() (total int, err error) {
 }
 
 func (r *reader) handle() error {
+	xp.Add("reads", 1)
 	rest, sortErr := r.sort()
 	var err error
 	for i := 0; i < len(r.mine) && err == nil; i++ {
@@ -138,6 +140,8 @@ func (l *Links) dispatch(c *conn, f frame, now time.Duration) (mine bool) {
 	case framePong, framePoorPong:
 		l.sender.pong(c, time.Duration(f.number()), now)
 		c.lags = c.lags || f.kind == framePoorPong
+	case framePace:
+		c.pace = time.Duration(min(f.number(), uint64(100*time.Millisecond)))
 	case frameInquiry:
 		if l.table.atlas.Version > atlas.Version(f.number()) && l.sender.prepare(c, c.peer, now) {
 			c.out.message(l.self, c.peer.id, l.table.atlas)

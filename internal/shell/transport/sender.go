@@ -2,10 +2,12 @@ package transport
 
 import (
 	"crypto/tls"
+	"sync/atomic"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/xp"
 )
 
 // maxQueued bounds the bytes that wait on one link. A message of any size is
@@ -20,11 +22,12 @@ type conn struct {
 	incarnation uint64         // the peer's
 	newest      format.Version // of the peer's build
 
-	out     outbox
-	dirty   bool          // it is in sender.dirty
-	hurried bool          // it has bytes that must not linger
-	sealed  time.Duration // when a batch that could have lingered was last closed
-	lastDue time.Duration // when its last delayed batch leaves
+	out                   outbox
+	dirty                 bool          // it is in sender.dirty
+	hurried               bool          // it has bytes that must not linger
+	sealed                time.Duration // when a batch that could have lingered was last closed
+	pace, toldPace, wrote time.Duration
+	lastDue               time.Duration // when its last delayed batch leaves
 
 	born, heard, spoke time.Duration
 	used               time.Duration // for anything but pings
@@ -72,6 +75,7 @@ type sender struct {
 	// unknownTarget is called when a peer passes on a frame for a proxy that the atlas lacks.
 	unknownTarget func(came *peer)
 
+	pace        atomic.Int64
 	dirty       []*conn
 	parked      parkedFrames
 	lingerer    *time.Timer   // flushes the links that linger
@@ -136,7 +140,12 @@ func (s *sender) flush() {
 	now, lingering := s.now(), s.dirty[:0]
 	linger := min(max(time.Duration(len(s.dirty))*time.Millisecond, leastLinger), mostLinger)
 	for _, c := range s.dirty {
-		if due := c.sealed + linger; !c.hurried && now < due {
+		pace := time.Duration(s.pace.Load())
+		due := c.wrote + max(pace, c.pace)
+		if !c.hurried {
+			due = max(due, c.sealed+linger)
+		}
+		if now < due {
 			lingering = append(lingering, c)
 			s.flushBy(due, now)
 			continue
@@ -144,6 +153,12 @@ func (s *sender) flush() {
 		if !c.hurried {
 			c.sealed = now
 		}
+		if pace != c.toldPace {
+			c.toldPace = pace
+			c.out.signal(framePace, uint64(pace))
+		}
+		c.wrote = now
+		xp.Add("writes", 1)
 		c.dirty = false
 		c.hurried = false
 		s.output.write(c, c.out.seal())
