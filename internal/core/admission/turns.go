@@ -10,7 +10,7 @@ import (
 // LongestAbsence is the furthest ahead that a client is asked back. Clients give up after half a minute.
 const LongestAbsence = 20 * time.Second
 
-var xpReturn = [3]float64{xp.Num("RH", 4), xp.Num("RN", 16), xp.Num("RL", 32)}
+var xpReturn = [3]float64{xp.Num("RH", 4), xp.Num("RN", 12), xp.Num("RL", 32)}
 
 // Turns tells a proxy's refused clients when to come back.
 type Turns struct {

@@ -41,12 +41,12 @@ const (
 // It cannot cut to no purpose, since a holder with a queue is never idle.
 type Window struct {
 	*Contact
-	size     float64
-	first    float64
-	underWay int
-	trip     time.Duration
-	fullAt   time.Duration // when a wait last passed Target
-	stuck    bool          // a request is overdue, and the holder silent
+	size       float64
+	first      float64
+	underWay   int
+	trip, wait time.Duration
+	fullAt     time.Duration // when a wait last passed Target
+	stuck      bool          // a request is overdue, and the holder silent
 }
 
 // NewWindow returns a window that starts with some size.
@@ -99,6 +99,7 @@ func (w *Window) Heard(trip, wait, now time.Duration) {
 		w.trip = max(min(trip, Target), time.Millisecond)
 	}
 	w.trip += (min(trip, time.Second) - w.trip) / memory
+	w.wait += (wait - w.wait) / memory
 	w.heardAt = now
 	w.stuck = false
 	if wait > xpTarget {
@@ -126,6 +127,9 @@ func (w *Window) Tick(now time.Duration) {
 	}
 	w.size -= max(w.size-needed, 0) / memory
 }
+
+// Wait is the usual part of a trip that is spent in a queue.
+func (w *Window) Wait() time.Duration { return w.wait }
 
 // Trip is how long an answer usually takes.
 func (w *Window) Trip() time.Duration { return w.trip }

@@ -28,7 +28,9 @@ type Env struct {
 	NoCouriers bool
 	// Inviting is set while this proxy has room for more clients.
 	Inviting bool
-	Scale    Scale
+	// Full is set while messages wait for this proxy.
+	Full  bool
+	Scale Scale
 
 	adoptedAt time.Duration // when View came
 }

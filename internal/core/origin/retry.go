@@ -7,6 +7,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/xp"
 )
 
 // Silence has two causes. If a request was lost, only a retry helps. If it is in the queue
@@ -33,6 +34,8 @@ const (
 	// maxBenignRetries is how many of a request's tries may be put down to lost leaders.
 	maxBenignRetries = 6
 )
+
+var xpCalm = xp.Num("CALM", 1) > 0
 
 // retryBudget is a token bucket. It fills with time and with answers.
 type retryBudget struct {
@@ -69,6 +72,9 @@ func (t *tracker) transmit(r *request) {
 func (r *request) overdueAfter() time.Duration {
 	if r.place.window == nil {
 		return resendAfter
+	}
+	if xpCalm {
+		return resendAfter + r.place.Trip() + 2*r.place.Wait()
 	}
 	return max(resendAfter, 2*r.place.Trip())
 }
@@ -130,6 +136,7 @@ func (t *tracker) resend() {
 		case t.env.Now < r.resendAt || t.env.Now >= r.deadline || t.pending[r.id] == nil:
 		case r.leaderChanged:
 			t.retry(r)
+		case xpCalm && r.place.window != nil && t.env.Now-r.sentAt < r.overdueAfter():
 		default:
 			overdue = append(overdue, r)
 		}

@@ -113,7 +113,6 @@ func (ws *windows) choose(keys []object.Key, priority object.Priority) *window {
 
 // apply lets a request through a window, now or in its turn.
 func (ws *windows) apply(w *window, claim admission.Claim, during span, a applicant) {
-	ws.turns.Count(ws.env.Now)
 	if w.HasRoom() && (w.line == nil || w.line.Len() == 0) {
 		a(ws.enter(w, claim), nil)
 		return
@@ -135,6 +134,7 @@ func (ws *windows) apply(w *window, claim admission.Claim, during span, a applic
 
 func (ws *windows) enter(w *window, claim admission.Claim) place {
 	w.Enter()
+	ws.turns.Count(ws.env.Now)
 	return place{window: w, claim: claim, leftAt: ws.env.Now}
 }
 
@@ -215,7 +215,7 @@ func (ws *windows) refusal(w *window, claim admission.Claim) (refusal *wire.Answ
 	switch {
 	case ws.router.Outages.Stranded(w.shelf):
 		refusal = strandedRefusal()
-	case w.Silent(ws.env.Now):
+	case w.Silent(ws.env.Now) && !ws.env.Full:
 		refusal = silentRefusal()
 	default:
 		refusal = Failure(object.Overloaded, HolderFull)

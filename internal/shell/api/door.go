@@ -39,12 +39,14 @@ const (
 //
 // Invariant: the alarm is set while half of the quota is used, and so while anyone waits.
 type door struct {
-	mu    sync.Mutex
-	quota Quota
-	armed bool
-	turns admission.Turns
-	line  admission.Line[chan<- verdict]
-	alarm interface {
+	mu      sync.Mutex
+	quota   Quota
+	armed   bool
+	refused int
+	untold  []untold
+	turns   admission.Turns
+	line    admission.Line[chan<- verdict]
+	alarm   interface {
 		After(time.Duration)
 		Close()
 	}
@@ -63,7 +65,7 @@ func (q *Quota) size() float64 { return PerPoll - q.held }
 
 // HasRoom reports whether another operation may start before the next poll.
 func (q *Quota) HasRoom(priority object.Priority) bool {
-	return float64(q.started) < q.size() || priority == object.High && q.started < PerPoll
+	return float64(q.started) < q.size() || priority == object.High && q.started < PerPoll || priority == object.Normal && q.started < xpNormal
 }
 
 // Start counts an operation, and reports whether it is time to ask for a poll.
@@ -155,28 +157,51 @@ func (x *exchange) parsePriority() *problem {
 func (d *door) pass(claim admission.Claim) verdict {
 	d.mu.Lock()
 	now := systemclock.Mono()
-	d.turns.Count(now)
 	if d.hasRoom(claim.Priority) {
 		d.start()
 		d.mu.Unlock()
 		return verdict{}
 	}
-	if d.line.TurnsAway(claim, DoorPatience, d.quota.Gap(), now) {
-		retryAfter := d.turns.Give(claim.Priority, now)
-		d.mu.Unlock()
-		return verdict{refused: true, retryAfter: retryAfter}
-	}
 	told := make(chan verdict, 1)
-	d.line.Add(admission.Waiter[chan<- verdict]{Claim: claim, Since: now, Deadline: math.MaxInt64, Request: told})
+	if d.line.TurnsAway(claim, DoorPatience, d.quota.Gap(), now) {
+		d.refuse(told, claim.Priority, now)
+	} else {
+		d.line.Add(admission.Waiter[chan<- verdict]{Claim: claim, Since: now, Deadline: math.MaxInt64, Request: told})
+	}
 	d.mu.Unlock()
 	return <-told
+}
+
+type untold struct {
+	told     chan<- verdict
+	priority object.Priority
+}
+
+var xpRefusals, xpNormal, xpLifo = int(xp.Num("K", 96)), int(xp.Num("NF", 32)), xp.Num("LIFO", 1) > 0
+
+func (d *door) refuse(told chan<- verdict, priority object.Priority, now time.Duration) {
+	if d.refused >= xpRefusals && !d.closed {
+		d.untold = append(d.untold, untold{told, priority})
+		return
+	}
+	d.refused++
+	told <- verdict{refused: true, retryAfter: d.turns.Give(priority, now)}
+	if d.refused >= xpRefusals/2 {
+		d.arm()
+	}
 }
 
 func (d *door) hasRoom(priority object.Priority) bool { return d.closed || d.quota.HasRoom(priority) }
 
 func (d *door) start() {
-	pollDue := d.quota.Start()
-	if !pollDue || d.armed || d.closed {
+	d.turns.Count(systemclock.Mono())
+	if d.quota.Start() {
+		d.arm()
+	}
+}
+
+func (d *door) arm() {
+	if d.armed || d.closed {
 		return
 	}
 	if d.alarm == nil {
@@ -202,7 +227,17 @@ func (d *door) polled(now time.Duration) {
 	xp.Mean("quota", d.quota.size())
 	d.admit()
 	for _, late := range d.line.Expire(DoorPatience, false, now) {
-		late.Request <- verdict{refused: true, retryAfter: d.turns.Give(late.Priority, now)}
+		d.untold = append(d.untold, untold{late.Request, late.Priority})
+	}
+	xp.Mean("untold", float64(len(d.untold)))
+	for d.refused = 0; d.refused < xpRefusals && len(d.untold) > 0; {
+		var last untold
+		if xpLifo {
+			last, d.untold = d.untold[len(d.untold)-1], d.untold[:len(d.untold)-1]
+		} else {
+			last, d.untold = d.untold[0], d.untold[1:]
+		}
+		d.refuse(last.told, last.priority, now)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/origin"
 	"github.com/halden-market/fletch/internal/core/traffic"
+	"github.com/halden-market/fletch/internal/xp"
 )
 
 // The details of the API's own refusals for overload.
@@ -44,6 +46,7 @@ var reasonByDetail = map[string]string{
 func reasonOf(p *problem) string {
 	switch {
 	case p.Status == http.StatusServiceUnavailable:
+		xp.Add("503:"+strings.ReplaceAll(p.Detail[:min(len(p.Detail), 24)], " ", "_"), 1)
 		return "unavailable"
 	case p.Code == rateLimited.code:
 		return "caller"
