@@ -12,15 +12,12 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/xp"
 )
 
 const (
 	// A priority leaves every spareTurn-th of its turns to the lower ones, so none starves.
 	spareTurn = 8
 )
-
-var xpShort = xp.Ms("SHORT", 80)
 
 // Cost is what a request takes, in reads.
 type Cost int32
@@ -168,9 +165,6 @@ func (l *Line[T]) Expire(patience time.Duration, stuck bool, now time.Duration) 
 func (l *Line[T]) TurnsAway(claim Claim, patience, gap, now time.Duration) bool {
 	c := &l.classes[claim.Priority]
 	s := c.poolOf(claim).byCaller[claim.Caller]
-	if claim.Priority != object.High {
-		patience = xpShort
-	}
 	if s == nil || claim.Patient || !c.refusing(now) || time.Duration(len(s.waiters))*gap <= patience {
 		return false
 	}

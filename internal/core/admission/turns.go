@@ -10,7 +10,8 @@ import (
 // LongestAbsence is the furthest ahead that a client is asked back. Clients give up after half a minute.
 const LongestAbsence = 20 * time.Second
 
-var xpReturn = [3]float64{xp.Num("RH", 4), xp.Num("RN", 12), xp.Num("RL", 32)}
+var xpReturn = [3]float64{xp.Num("RH", 4), xp.Num("RN", 8), xp.Num("RL", 8)}
+var xpLongest = xp.Ms("AWAY", 60000)
 
 // Turns tells a proxy's refused clients when to come back.
 type Turns struct {
@@ -35,10 +36,14 @@ func (t *Turns) Count(now time.Duration) {
 // Give returns a refused client's Retry-After.
 func (t *Turns) Give(p object.Priority, now time.Duration) time.Duration {
 	gap := time.Duration(xpReturn[p] * float64(t.span) / max(t.arrivals, 1))
-	if turn := max(t.last[p], now) + gap; turn-now < LongestAbsence {
+	longest := LongestAbsence
+	if p != object.High {
+		longest = xpLongest
+	}
+	if turn := max(t.last[p], now) + gap; turn-now < longest {
 		t.last[p] = turn
 		return turn - now
 	}
 	t.overflow++ // the rest are spread over the second half
-	return LongestAbsence - time.Second - time.Duration(t.overflow)*time.Second%(LongestAbsence/2)
+	return longest - time.Second - time.Duration(t.overflow)*time.Second%(longest/2)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/xp"
 )
 
 // swampedAt is the round trip to a neighbour at which a starved proxy's clients are better off elsewhere.
@@ -29,6 +30,24 @@ type checkup struct {
 	// swamped is set once a starved proxy falls far behind with its input. It lasts as long as the
 	// starvation, since turning clients away makes it catch up.
 	swamped bool
+	// emptyAt is when no request for a hot object last waited, and queuedAt when one last had for long.
+	emptyAt, queuedAt time.Duration
+	// roomNearbyAt is when a proxy of this region last had time to spare.
+	roomNearbyAt time.Duration
+}
+
+var xpShed, xpShedFor = xp.Ms("SHED", 300), xp.Ms("SHEDFOR", 10000)
+
+func (c *checkup) noteQueue(waits bool) {
+	if !waits {
+		c.emptyAt = c.env.Now
+	} else if c.env.Now-c.emptyAt > xpShed {
+		c.queuedAt = c.env.Now
+	}
+}
+
+func (c *checkup) holdsSale() bool {
+	return c.env.Now-c.queuedAt < xpShedFor && c.env.Now-c.roomNearbyAt < 3*time.Second
 }
 
 func (c *checkup) tick(diskLags bool) {
@@ -78,6 +97,9 @@ func (c *checkup) onPong(from object.ProxyID, m *wire.Pong) {
 	e := c.env
 	if e.Near(from) {
 		c.neighbourAt = e.Now
+		if m.Fit && m.Delay < 30*time.Millisecond {
+			c.roomNearbyAt = e.Now
+		}
 	}
 	switch {
 	case e.Near(from) && m.Fit:

@@ -22,7 +22,7 @@ type reader struct {
 	pressures *pressures
 }
 
-var xpFree = xp.Num("FREE", 0) > 0
+var xpFree = xp.Num("FREE", 1) > 0
 
 // Manner is how a read travels.
 type Manner uint8

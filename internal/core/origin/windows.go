@@ -48,6 +48,15 @@ type window struct {
 var xpSize = xp.Names("size")
 var xpPat = xp.Num("PAT", 1)
 
+var xpShort = xp.Ms("SHORT", 100)
+
+func (w *window) short() time.Duration {
+	if w.priority == object.High {
+		return w.patience()
+	}
+	return xpShort
+}
+
 func (w *window) patience() time.Duration {
 	return max(admission.Patience-time.Duration(xpPat*float64(w.Trip())), admission.Patience/4)
 }
@@ -120,7 +129,7 @@ func (ws *windows) apply(w *window, claim admission.Claim, during span, a applic
 	if w.line == nil {
 		w.line = new(admission.Line[applicant])
 	}
-	if w.line.TurnsAway(claim, w.patience(), w.Gap(ws.env.Now), ws.env.Now) {
+	if w.line.TurnsAway(claim, w.short(), w.Gap(ws.env.Now), ws.env.Now) {
 		xp.Add(xpRef[claim.Priority], 1)
 		a(place{}, ws.refusal(w, claim))
 		return

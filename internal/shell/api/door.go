@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,7 +76,7 @@ func (q *Quota) Start() (pollDue bool) {
 // Polled renews the quota, given how long ago the poll was asked for.
 func (q *Quota) Polled(took time.Duration) {
 	q.poll += (took - q.poll) / paceMemory
-	change := max(1-float64(took)/float64(xpPoll), -1) / paceMemory
+	change := max(1-float64(took)/float64(xpPoll), -2) / paceMemory
 	q.held = PerPoll - min(max(q.size()*(1+change), fewestPerPoll), PerPoll)
 	q.started = 0
 }
@@ -86,7 +85,9 @@ func (q *Quota) Polled(took time.Duration) {
 func (q *Quota) Gap() time.Duration { return time.Duration(float64(q.poll) / q.size()) }
 
 var xpAsk, xpDoor = xp.Names("ask"), xp.Names("door")
-var xpPoll = xp.Ms("POLL", 20)
+var xpShort = [3]time.Duration{DoorPatience, xp.Ms("DN", 80), xp.Ms("DL", 10)}
+var xpWaits = [3]time.Duration{DoorPatience, DoorPatience, xp.Ms("LOWWAIT", 150)}
+var xpPoll = xp.Ms("POLL", 12)
 var xpRefuse = int(xp.Num("REFUSE", 9))
 var xpLastHigh atomic.Int64
 
@@ -163,10 +164,10 @@ func (d *door) pass(claim admission.Claim) verdict {
 		return verdict{}
 	}
 	told := make(chan verdict, 1)
-	if d.line.TurnsAway(claim, DoorPatience, d.quota.Gap(), now) {
+	if d.line.TurnsAway(claim, xpShort[claim.Priority], d.quota.Gap(), now) {
 		d.refuse(told, claim.Priority, now)
 	} else {
-		d.line.Add(admission.Waiter[chan<- verdict]{Claim: claim, Since: now, Deadline: math.MaxInt64, Request: told})
+		d.line.Add(admission.Waiter[chan<- verdict]{Claim: claim, Since: now, Deadline: now + xpWaits[claim.Priority], Request: told})
 	}
 	d.mu.Unlock()
 	return <-told
@@ -177,7 +178,7 @@ type untold struct {
 	priority object.Priority
 }
 
-var xpRefusals, xpNormal, xpLifo = int(xp.Num("K", 96)), int(xp.Num("NF", 32)), xp.Num("LIFO", 1) > 0
+var xpRefusals, xpNormal, xpLifo = int(xp.Num("K", 96)), int(xp.Num("NF", 16)), xp.Num("LIFO", 1) > 0
 
 func (d *door) refuse(told chan<- verdict, priority object.Priority, now time.Duration) {
 	if d.refused >= xpRefusals && !d.closed {

@@ -21,6 +21,7 @@ import (
 	"github.com/halden-market/fletch/internal/xp"
 )
 
+var xpOften = xp.Num("OFTEN", 1) > 0
 var xpRoom = uint64(xp.Num("ROOM", 0)) << 20
 
 // profile is how much of the machine Go's runtime may use.
@@ -127,6 +128,7 @@ type collector struct {
 	limit   uint64 // Go's own, at which it collects without being asked
 	// scanned is the bytes that the last collection had to search for pointers, which is most of its work.
 	scanned atomic.Uint64
+	often   atomic.Bool
 }
 
 func newCollector() *collector {
@@ -139,7 +141,10 @@ func newCollector() *collector {
 	collected := make(chan struct{}, 1)
 	go func() {
 		scan := []metrics.Sample{{Name: "/gc/scan/heap:bytes"}}
+		var last time.Time
 		for range c.due {
+			c.often.Store(time.Since(last) < 5*time.Second)
+			last = time.Now()
 			adjust(func() { processors.borrowed += collectors })
 			began := time.Now()
 			runtime.GC()
@@ -166,6 +171,9 @@ func (c *collector) review(p profile) {
 	const least = 8 << 20
 	metrics.Read(c.samples)
 	live, used := max(c.samples[0].Value.Uint64(), least), c.samples[1].Value.Uint64()
+	if c.often.Load() && xpOften {
+		p = busyProfile
+	}
 	room := min(max(p.room(live, c.scanned.Load()), xpRoom), max((c.limit-min(live, c.limit))/2, least))
 	// Each change stops the world for a moment, so small ones are not made.
 	if next := int(backstop * room * 100 / live); next*10 > c.percent*11 || next*10 < c.percent*9 {
