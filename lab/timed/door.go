@@ -36,7 +36,7 @@ func (d *door) knock(a *attempt) {
 	d.turns.Count(now)
 	if d.line.Len()+len(p.unread) == 0 && d.quota.HasRoom(claim.Priority) && p.processor.shellKeepsUp(now) {
 		d.start(a)
-	} else if d.line.TurnsAway(claim, api.DoorPatience, d.quota.Gap(), now) {
+	} else if d.line.TurnsAway(claim, api.DoorPatience, d.quota.Gap(claim.Priority), now) {
 		d.refuse(a, d.turns.Give(claim.Priority, now))
 	} else {
 		d.line.Add(admission.Waiter[*attempt]{Claim: claim, Since: now, Deadline: math.MaxInt64, Request: a})

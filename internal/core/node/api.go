@@ -104,6 +104,7 @@ type Output struct {
 	// PoorRelay is set while this proxy is unfit and a neighbour is fit. Other regions should then
 	// relay through another. If no neighbour is better, that would only cost them handshakes.
 	PoorRelay bool
+	Shedding  bool
 	// Pace is the least time between two packets on any link of this proxy, either way.
 	Pace time.Duration
 }

@@ -203,6 +203,7 @@ func (n *Node) Finish() *Output {
 	n.checkup.dueAt = max(wake, n.env.Now)
 	n.out.Wake = wake - uptime
 	n.out.PoorRelay = n.checkup.replaceable()
+	n.out.Shedding = n.checkup.holdsSale()
 	n.out.Pace = n.checkup.processor.Pace()
 	return &n.out
 }

@@ -16,7 +16,7 @@ func (n *Node) readiness() readiness {
 	return readiness{
 		view: view, stopping: n.replicas.stopping || view.Proxy(n.env.Self).State >= atlas.Leaving,
 		caughtUp: n.catchUp.done, cutOff: n.heartbeat.cutOff(),
-		starved: n.checkup.swamped && n.checkup.replaceable() || n.checkup.holdsSale(),
+		starved: n.checkup.swamped && n.checkup.replaceable(),
 	}
 }
 

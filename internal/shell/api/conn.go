@@ -8,11 +8,13 @@ import (
 	"net/netip"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/halden-market/fletch/internal/shell/rawio"
+	"github.com/halden-market/fletch/internal/xp"
 )
 
 // conn is a client's connection, as fasthttp sees it.
@@ -58,9 +60,12 @@ type socket struct {
 	account
 	first [1]byte
 	held  bool
+	raw   syscall.RawConn
 	// outbox is set for a stream, whose writes never wait.
 	outbox *rawio.Outbox
 }
+
+var xpAck = xp.Num("ACK", 1) > 0
 
 // longestRead keeps the cost of one read within a burst of the throttle.
 const longestRead = 64 << 10
@@ -90,7 +95,11 @@ func (s *socket) Write(p []byte) (int, error) {
 	if s.outbox != nil {
 		return s.outbox.Write(p)
 	}
-	return s.Conn.Write(p)
+	n, err := s.Conn.Write(p)
+	if s.raw != nil {
+		_ = s.raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, 12, 0) })
+	}
+	return n, err
 }
 
 func (c *conn) Read(p []byte) (int, error) {
@@ -138,6 +147,9 @@ func (s *Server) accept(raw net.Conn) {
 		caller: caller{address: c.address, fresh: true}, credit: -connectionCost,
 	}
 	c.Conn = &c.socket
+	if t, ok := raw.(*net.TCPConn); ok && xpAck {
+		c.socket.raw, _ = t.SyscallConn()
+	}
 	if !s.conns.admit(c) {
 		_ = raw.Close()
 		return

@@ -38,6 +38,7 @@ const (
 //
 // Invariant: the alarm is set while half of the quota is used, and so while anyone waits.
 type door struct {
+	round   func()
 	mu      sync.Mutex
 	quota   Quota
 	armed   bool
@@ -56,33 +57,37 @@ type door struct {
 // Quota is how many operations may start between two polls. The lab's timed simulator uses it too.
 type Quota struct {
 	started int           // since the last poll
-	held    float64       // how much of PerPoll is withheld
+	held    [3]float64    // how much of PerPoll is withheld
 	poll    time.Duration // how long one has lately taken
 }
 
-func (q *Quota) size() float64 { return PerPoll - q.held }
+func (q *Quota) size(p object.Priority) float64 { return PerPoll - q.held[p] }
 
 // HasRoom reports whether another operation may start before the next poll.
-func (q *Quota) HasRoom(priority object.Priority) bool {
-	return float64(q.started) < q.size() || priority == object.High && q.started < PerPoll || priority == object.Normal && q.started < xpNormal
-}
+func (q *Quota) HasRoom(p object.Priority) bool { return float64(q.started) < q.size(p) }
 
 // Start counts an operation, and reports whether it is time to ask for a poll.
 func (q *Quota) Start() (pollDue bool) {
 	q.started++
-	return float64(q.started) >= q.size()/2
+	return float64(q.started) >= q.size(object.Low)/2
 }
+
+var xpPolls = [3]time.Duration{time.Hour, xp.Ms("PN", 50), xp.Ms("PL", 20)}
 
 // Polled renews the quota, given how long ago the poll was asked for.
 func (q *Quota) Polled(took time.Duration) {
 	q.poll += (took - q.poll) / paceMemory
-	change := max(1-float64(took)/float64(xpPoll), -2) / paceMemory
-	q.held = PerPoll - min(max(q.size()*(1+change), fewestPerPoll), PerPoll)
+	for p := range object.Priority(3) {
+		change := min(max(float64(xpPolls[p])/float64(took+1), 0.5), 1.1)
+		q.held[p] = PerPoll - min(max(q.size(p)*change, fewestPerPoll), PerPoll)
+	}
 	q.started = 0
 }
 
 // Gap is the time in which the line moves up by one.
-func (q *Quota) Gap() time.Duration { return time.Duration(float64(q.poll) / q.size()) }
+func (q *Quota) Gap(p object.Priority) time.Duration {
+	return time.Duration(float64(q.poll) / q.size(p))
+}
 
 var xpAsk, xpDoor = xp.Names("ask"), xp.Names("door")
 var xpShort = [3]time.Duration{DoorPatience, xp.Ms("DN", 80), xp.Ms("DL", 10)}
@@ -116,6 +121,11 @@ func (s *Server) atDoor(usual object.Priority, handle handler) handler {
 			xpLastHigh.Store(int64(systemclock.Mono()))
 		}
 		xp.Add(xpAsk[claim.Priority], 1)
+		if b, ok := s.backend.(interface{ Shedding() bool }); ok && b.Shedding() {
+			xp.Add("shed", 1)
+			x.conn.socket.credit = operationCredit
+			return fromRequest(object.Unavailable, "this proxy holds a sale; use another", true)
+		}
 		if xpRefuse <= int(claim.Priority) && xpPlaying(claim.Priority) {
 			x.conn.socket.credit = operationCredit
 			p := overloaded.because(doorFull)
@@ -164,7 +174,7 @@ func (d *door) pass(claim admission.Claim) verdict {
 		return verdict{}
 	}
 	told := make(chan verdict, 1)
-	if d.line.TurnsAway(claim, xpShort[claim.Priority], d.quota.Gap(), now) {
+	if d.line.TurnsAway(claim, xpShort[claim.Priority], d.quota.Gap(claim.Priority), now) {
 		d.refuse(told, claim.Priority, now)
 	} else {
 		d.line.Add(admission.Waiter[chan<- verdict]{Claim: claim, Since: now, Deadline: now + xpWaits[claim.Priority], Request: told})
@@ -178,7 +188,7 @@ type untold struct {
 	priority object.Priority
 }
 
-var xpRefusals, xpNormal, xpLifo = int(xp.Num("K", 96)), int(xp.Num("NF", 16)), xp.Num("LIFO", 1) > 0
+var xpRefusals, xpNormal, xpLifo = int(xp.Num("K", 160)), int(xp.Num("NF", 16)), xp.Num("LIFO", 1) > 0
 
 func (d *door) refuse(told chan<- verdict, priority object.Priority, now time.Duration) {
 	if d.refused >= xpRefusals && !d.closed {
@@ -212,7 +222,12 @@ func (d *door) arm() {
 			return
 		}
 		d.alarm = alarm
-		go alarm.Run(func() { d.polled(systemclock.Mono()) })
+		go alarm.Run(func() {
+			if d.round != nil {
+				d.round()
+			}
+			d.polled(systemclock.Mono())
+		})
 	}
 	d.armed = true
 	d.setAt = systemclock.Mono()
@@ -225,7 +240,8 @@ func (d *door) polled(now time.Duration) {
 	d.quota.Polled(now - d.setAt)
 	d.armed = false
 	xp.Mean("poll", float64((now - d.setAt).Milliseconds()))
-	xp.Mean("quota", d.quota.size())
+	xp.Mean("quota", d.quota.size(object.Low))
+	xp.Mean("quotaN", d.quota.size(object.Normal))
 	d.admit()
 	for _, late := range d.line.Expire(DoorPatience, false, now) {
 		d.untold = append(d.untold, untold{late.Request, late.Priority})

@@ -146,6 +146,9 @@ func New(config Config) *Server {
 	s.answers.free = config.Limits.AnswerBytes
 	s.users = users.NewVerifier(cluster{config.Backend, config.AskForKeys}, config.Limits.TokenBytes)
 	s.keys = users.NewRefresher(s.storeKeys, config.Log, config.Registry)
+	if b, ok := config.Backend.(interface{ Round() }); ok {
+		s.door.round = b.Round
+	}
 	s.rules.backend = config.Backend
 	s.rates = newRates()
 	s.clock.backend = config.Backend

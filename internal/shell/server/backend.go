@@ -171,3 +171,7 @@ func (b backend) admit(ctx context.Context, join atlas.Command) (*atlas.Atlas, e
 func (b backend) askForKeys(issuer string) {
 	b.loop.enqueue(func() { b.core.AskForKeys(issuer) }, maxRequests)
 }
+
+func (b backend) Round() { ask(b.loop, unlimited, func(done func(bool)) { done(true) }) }
+
+func (b backend) Shedding() bool { return b.loop.shedding.Load() }

@@ -54,11 +54,12 @@ type loop struct {
 	queue  inputs
 	closed bool
 
-	wake    chan struct{} // something has arrived, or the alarm has rung
-	rang    chan struct{} // the alarm has rung
-	stopped chan struct{}
-	atlas   atomic.Pointer[atlas.Atlas]
-	heard   atomic.Bool // some proxy has spoken to this one
+	wake     chan struct{} // something has arrived, or the alarm has rung
+	rang     chan struct{} // the alarm has rung
+	stopped  chan struct{}
+	atlas    atomic.Pointer[atlas.Atlas]
+	shedding atomic.Bool
+	heard    atomic.Bool // some proxy has spoken to this one
 
 	alarm alarm
 	began time.Duration // the round under way
@@ -177,6 +178,7 @@ func (l *loop) round(now time.Duration) (unfinished bool) {
 	}
 	output := l.core.Finish()
 	l.cpu.Stop()
+	l.shedding.Store(output.Shedding)
 	if output.Atlas != nil {
 		l.atlas.Store(output.Atlas)
 	}
