@@ -3,6 +3,7 @@ package admission
 import (
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/xp"
 )
 
@@ -41,6 +42,7 @@ const (
 // It cannot cut to no purpose, since a holder with a queue is never idle.
 type Window struct {
 	*Contact
+	target     time.Duration
 	size       float64
 	first      float64
 	underWay   int
@@ -50,14 +52,15 @@ type Window struct {
 }
 
 // NewWindow returns a window that starts with some size.
-func NewWindow(first int, c *Contact) Window {
-	return Window{Contact: c, size: float64(first), first: float64(first)}
+func NewWindow(first int, p object.Priority, c *Contact) Window {
+	return Window{target: xpTargets[p], Contact: c, size: float64(first), first: float64(first)}
 }
 
 // Contact is what the windows to one holder share.
 type Contact struct{ heardAt time.Duration }
 
-var xpTarget, xpFloor, xpGain, xpSpare, xpLeast = xp.Ms("T", 80), xp.Ms("FLOOR", 160), xp.Num("GAIN", 1), xp.Num("SPARE", 2), xp.Num("LEAST", 2)
+var xpTargets = [3]time.Duration{xp.Ms("TH", 200), xp.Ms("TN", 140), xp.Ms("TL", 140)}
+var xpFloor, xpGain, xpSpare, xpLeast = xp.Ms("FLOOR", 160), xp.Num("GAIN", 1), xp.Num("SPARE", 2), xp.Num("LEAST", 2)
 
 // Size is for experiments.
 func (w *Window) Size() float64 { return w.size }
@@ -82,10 +85,10 @@ func (w *Window) Leave() { w.underWay-- }
 // Answered takes a request's round trip, and the part of it in a holder's queue.
 func (w *Window) Answered(trip, wait, now time.Duration) {
 	w.Heard(trip, wait, now)
-	change := 1 - float64(wait)/float64(xpTarget)
+	change := 1 - float64(wait)/float64(w.target)
 	if w.full(now) {
 		pace := xpGain * float64(w.trip) / float64(max(w.trip, xpFloor))
-		change = pace * (float64(xpTarget-wait)/float64(w.trip) + xpSpare*min(float64(w.trip)/float64(xpFloor), 1)/w.size)
+		change = pace * (float64(w.target-wait)/float64(w.trip) + xpSpare*min(float64(w.trip)/float64(xpFloor), 1)/w.size)
 	}
 	if change < 0 || w.size < w.first+2*float64(w.underWay) {
 		w.size = max(w.size+max(change, -deepestCut), xpLeast)
@@ -102,7 +105,7 @@ func (w *Window) Heard(trip, wait, now time.Duration) {
 	w.wait += (wait - w.wait) / memory
 	w.heardAt = now
 	w.stuck = false
-	if wait > xpTarget {
+	if wait > w.target {
 		w.fullAt = now
 	}
 }

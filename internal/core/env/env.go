@@ -30,6 +30,7 @@ type Env struct {
 	Inviting bool
 	// Full is set while messages wait for this proxy.
 	Full  bool
+	Delay time.Duration
 	Scale Scale
 
 	adoptedAt time.Duration // when View came

@@ -86,7 +86,7 @@ func (d *dispatcher) work(from object.ProxyID, m wire.Message, waited time.Durat
 }
 
 func (d *dispatcher) noteArrival(route *wire.Route, waited time.Duration) {
-	route.Waited = max(route.Waited, waited)
+	route.Waited = max(route.Waited, waited+min(d.env.Delay, xpSee))
 	xp.Mean(xpQ[route.Priority], float64(waited.Milliseconds()))
 	if waited > 0 {
 		route.Trace = route.Trace.Then(wire.Step{Stage: wire.Queued, Proxy: d.env.Self, At: d.env.Now - waited})
@@ -94,6 +94,7 @@ func (d *dispatcher) noteArrival(route *wire.Route, waited time.Duration) {
 	d.env.Note(route, wire.Routing)
 }
 
+var xpSee = xp.Ms("SEE", 400)
 var xpQ = xp.Names("q")
 
 // cheap is true of all but the requests that may be served here.

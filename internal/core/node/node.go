@@ -147,6 +147,7 @@ func (n *Node) Begin(now Clock) {
 		n.replicas.resetWatchdogs()
 	}
 	n.checkup.processor.BeginRound(n.env.Now, n.checkup.dueAt)
+	n.env.Delay = n.checkup.processor.Delay()
 	n.host.Delay = n.checkup.processor.Delay()
 	n.dispatcher.queue.beginRound()
 	n.share.BeginRound()

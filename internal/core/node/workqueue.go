@@ -26,7 +26,7 @@ const (
 // whose window carries only the highest then sees the shortest waits, and gains room from the others.
 )
 
-var priorityStep, xpRound = xp.Ms("STEP", 100), int(xp.Num("ROUND", roundWork))
+var priorityStep, xpRound = xp.Ms("STEP", 60), int(xp.Num("ROUND", roundWork))
 
 // workQueue keeps rounds short when there is more work than time. New requests wait here, while
 // replication, parcels, wants and answers pass them: those belong to work that is under way.

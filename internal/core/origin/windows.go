@@ -80,7 +80,7 @@ func (ws *windows) of(shelf object.ShelfID, l lane, priority object.Priority) *w
 	if set[priority] == nil {
 		contact := new(admission.Contact)
 		for p := range set {
-			set[p] = &window{Window: admission.NewWindow(ws.env.Scale.Of(admission.FirstSize), contact), shelf: shelf, lane: l, priority: object.Priority(p)}
+			set[p] = &window{Window: admission.NewWindow(ws.env.Scale.Of(admission.FirstSize), object.Priority(p), contact), shelf: shelf, lane: l, priority: object.Priority(p)}
 			ws.all = append(ws.all, set[p])
 		}
 	}
