@@ -29,9 +29,10 @@ type Env struct {
 	// Inviting is set while this proxy has room for more clients.
 	Inviting bool
 	// Full is set while messages wait for this proxy.
-	Full  bool
-	Delay time.Duration
-	Scale Scale
+	Full   bool
+	Queued bool
+	Delay  time.Duration
+	Scale  Scale
 
 	adoptedAt time.Duration // when View came
 }

@@ -394,6 +394,9 @@ func (x *Executor) Tick() {
 	x.policy.Tick()
 	if s.Env.Now-x.reviewedAt >= reviewEvery {
 		x.reviewedAt = s.Env.Now
-		x.policy.Migrate(s.Stats.Review(s.Env.Now))
+		// What reaches a full holder shows whose windows are widest, and not where the demand is.
+		if candidates := s.Stats.Review(s.Env.Now); !s.Env.Queued {
+			x.policy.Migrate(candidates)
+		}
 	}
 }

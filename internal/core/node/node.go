@@ -265,6 +265,7 @@ func (n *Node) judgeFitness() {
 	n.host.Fitness = n.checkup.record.Level()
 	n.host.Full = n.checkup.processor.Full() || n.dispatcher.QueueWait() > admission.Target/2 // a queue keeps its rounds short
 	n.checkup.noteQueue(len(n.dispatcher.queue.lanes[1]) > 0)
+	n.env.Queued = n.env.Now-n.checkup.queuedAt < xpShedFor
 	n.env.Full = n.checkup.processor.Full()
 	n.env.Inviting = n.host.Fitness == fitness.Fit && n.checkup.processor.Load() < invitingBelow && !n.replicas.stopping
 	n.router.Tree.SetFit(n.host.Fitness == fitness.Fit)
