@@ -14,7 +14,7 @@ const (
 	// A quota is at most halved by one long poll, and grows by a tenth after a short one.
 	deepestCut, fastestGrowth = 0.5, 1.1
 	// refusalsPerPoll keeps polls short when clients come faster than they can even be refused.
-	refusalsPerPoll = 160
+	refusalsPerPoll = 512
 	// overduePerPoll of those may go to requests that have been held back for longer than defaultTimeout.
 	overduePerPoll = refusalsPerPoll / 16
 	// DoorPatience is the longest that one waits at the door. It leaves time for an answer before its client sends a copy.
