@@ -2,6 +2,7 @@ package story_test
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"testing"
 	"time"
@@ -115,11 +116,12 @@ func contest(s *story.Stage, function string, adjust func(*object.Operation)) (p
 	var calls [2][]*story.Pending
 	for n := range 3000 {
 		op := s.Call("shop", "look", []object.Key{key}, nil, nil)
-		if n%2 == 1 {
+		kind := bits.OnesCount(uint(n)) % 2 // if they alternated, the holder's even pace would favour one kind
+		if kind == 1 {
 			op.Call.Function = function
 			adjust(op)
 		}
-		calls[n%2] = append(calls[n%2], s.Submit("osaka-1", op))
+		calls[kind] = append(calls[kind], s.Submit("osaka-1", op))
 		anchor(s, key)
 	}
 	var succeeded [2]int

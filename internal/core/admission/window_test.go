@@ -116,11 +116,11 @@ func (m *model) answers(priority object.Priority) (all, fewest int) {
 // expectSettled demands that the holder is kept busy, with a queue near Target.
 func (m *model) expectSettled(t *testing.T) {
 	t.Helper()
-	const length = 5000
+	const length, longestMedian = 5000, 240 * time.Millisecond
 	waits := m.run(length * time.Millisecond)
 	median, longest := waits[len(waits)/2], waits[len(waits)-1]
 	t.Logf("the median wait is %v, and the longest %v", median, longest)
-	if len(waits) < length*m.capacity*98/100 || median < Target/2 || median > 3*Target || longest > Patience/3 {
+	if len(waits) < length*m.capacity*98/100 || median < Target/2 || median > longestMedian || longest > Patience/3 {
 		t.Errorf("%d of %d were served", len(waits), length*m.capacity)
 	}
 }
@@ -160,6 +160,21 @@ func TestHigherPrioritiesGoFirstAndNoneStarves(t *testing.T) {
 	t.Log(high, normal, low)
 	if fewestNormal == 0 || fewestLow == 0 || high < 3*normal || normal < low {
 		t.Errorf("the priorities got %d, %d and %d answers", high, normal, low)
+	}
+}
+
+func TestOfTwoFloodsTheHigherPriorityGetsMost(t *testing.T) {
+	const origins = 6
+	for _, c := range []struct{ higher, lower object.Priority }{{object.High, object.Normal}, {object.Normal, object.Low}} {
+		m := newModel(0, 5)
+		m.add(origins, c.higher, 0)
+		m.add(origins, c.lower, 0)
+		m.run(10 * time.Second)
+		m.run(5 * time.Second)
+		higher, _ := m.answers(c.higher)
+		if lower, fewest := m.answers(c.lower); fewest == 0 || higher < 3*lower {
+			t.Errorf("%+v: they got %d and %d answers", c, higher, lower)
+		}
 	}
 }
 

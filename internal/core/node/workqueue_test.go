@@ -69,6 +69,19 @@ func TestARoundDoesAsMuchWorkAsTheLastSpentOnRefusals(t *testing.T) {
 	}
 }
 
+func TestTheWorkQueueHoldsNoMoreThanItsLimit(t *testing.T) {
+	const lowered = 2
+	e := newFixture().Env
+	e.Scale = func(int) int { return lowered }
+	q := workQueue{env: e, worker: &recorder{}}
+	for id := range uint64(100) {
+		q.take(3, request(id))
+	}
+	if q.len() != lowered {
+		t.Errorf("%d wait, and not %d", q.len(), lowered)
+	}
+}
+
 func TestOtherObjectsDoNotWaitBehindHotOnes(t *testing.T) {
 	for _, floodIsHot := range []bool{true, false} {
 		worker := &recorder{}

@@ -99,7 +99,7 @@ func TestBuyersPassBrowsersAtTheDoor(t *testing.T) {
 			l.arrive(flood, object.Low, PerPoll)
 			l.arrive(modest, object.High, PerPoll)
 			clear(l.started)
-			l.poll(2 * doorRules[object.Low].longestPoll)
+			l.poll(40 * time.Millisecond)
 		}
 		if browsers := l.started[flood]; browsers == 0 || browsers > PerPoll/4 || l.started[modest] != PerPoll {
 			t.Errorf("%d browsers have started beside %d buyers", browsers, l.started[modest])

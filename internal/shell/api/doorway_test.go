@@ -126,6 +126,13 @@ func TestInARushThoseWhoWouldWaitInVainAreRefusedAtOnce(t *testing.T) {
 	if len(v.refused) == 0 || len(v.refused) > refusalsPerPoll {
 		t.Errorf("%d were refused before the next poll", len(v.refused))
 	}
+
+	firstBuyer := len(v.told)
+	v.arrive(object.High, 2*PerPoll) // of the same caller
+	v.poll(0)
+	if slices.Contains(v.told[firstBuyer:], false) || slices.Max(v.refused) >= firstBuyer {
+		t.Error("buyers were kept out by a rush of browsers")
+	}
 }
 
 func TestEverybodyAtADoorwayIsToldOnce(t *testing.T) {
