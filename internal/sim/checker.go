@@ -351,11 +351,12 @@ func (w *checker) reclaim(s *shelf.State, c *shelf.Change) {
 }
 
 // audit reports an object that is not simply on a shelf that serves, which at
-// rest all must be.
-func (w *checker) audit(a *atlas.Atlas) error {
+// rest all must be. It passes over those that the excused shelves have given away.
+func (w *checker) audit(a *atlas.Atlas, excused ...object.ShelfID) error {
 	for _, key := range slices.Sorted(maps.Keys(w.current)) {
 		now := w.current[key]
-		if w.log(now.shelf).state.Objects.Get(key) != now.Object || a.Shelf(now.shelf).Ended() {
+		travels := w.log(now.shelf).state.Objects.Get(key) != now.Object
+		if travels && !slices.Contains(excused, now.shelf) || a.Shelf(now.shelf).Ended() {
 			return fmt.Errorf("%s has not come to rest after shelf %d", key, now.shelf)
 		}
 	}
@@ -370,6 +371,14 @@ func (w *checker) audit(a *atlas.Atlas) error {
 		return fmt.Errorf("express parcels were taken and never given: %v", w.early)
 	}
 	return nil
+}
+
+// parcelsOf counts the parcels that a shelf has given, and does not know to be taken.
+func (w *checker) parcelsOf(id object.ShelfID) (count int) {
+	for _, lane := range w.log(id).state.Lanes {
+		count += len(lane.Outbox)
+	}
+	return count
 }
 
 // observe is told of every entry that any replica of a shelf applies.

@@ -256,6 +256,11 @@ func (c *Cluster) learn(a *atlas.Atlas) {
 	checkKeys(c.atlas, a)
 	c.checkRise(c.atlas, a)
 	c.atlas = a
+	for _, s := range a.Shelves {
+		if _, known := c.retirements[s.ID]; !known && s.State == atlas.Retiring {
+			c.retirements[s.ID] = c.now
+		}
+	}
 	for _, p := range a.Proxies[len(c.lives):] {
 		l := c.keys[string(p.PublicKey)]
 		l.id = p.ID

@@ -37,6 +37,9 @@ type Result struct {
 // is far beyond what a user would accept: a miss means stuck, and not slow.
 const settleLimit = 90 * time.Second
 
+// retireLimit is how long a shelf may take to give everything away, if it begins as settleLimit ends.
+const retireLimit = 5 * time.Second
+
 // trial is one run of a plan.
 type trial struct {
 	*Cluster
@@ -247,20 +250,45 @@ func (t *trial) touchEverything() error {
 
 // rest checks that, once the cluster is idle, no work is left behind. The time that watchers
 // and users have taken to catch up counts toward its limit.
+//
+// A timer may retire a shelf just as that limit ends. Only what that shelf is giving away may
+// then be under way, and only until the retirement is retireLimit old.
 func (t *trial) rest() error {
-	var err error
-	t.Until(max(t.idleSince+settleLimit-t.now, 0), func() bool {
-		err = t.checker.audit(t.atlas)
-		for _, m := range t.where(t.member) {
-			if s := m.Core().Stats(); s.Pending+s.Gathering+s.Outbox > 0 {
-				err = fmt.Errorf("work is left behind: %s has %d requests, %d gatherings and %d parcels", m, s.Pending, s.Gathering, s.Outbox)
-				break
-			} else if s.Feeds > 0 && t.watchers.stopped {
-				err = fmt.Errorf("%s has %d feeds, and nobody watches", m, s.Feeds)
+	atRest := func() bool { return t.leftBehind(nil) == nil }
+	if t.Until(t.idleSince+settleLimit-t.now, atRest) {
+		return nil
+	}
+	var justRetiring []object.ShelfID
+	end := t.now
+	for id, began := range t.retirements {
+		if began+retireLimit > t.now {
+			justRetiring = append(justRetiring, id)
+			end = max(end, began+retireLimit)
+		}
+	}
+	if err := t.leftBehind(justRetiring); err != nil {
+		return err
+	}
+	t.Until(end-t.now, atRest)
+	return t.leftBehind(nil)
+}
+
+// leftBehind names some work that is under way, apart from the parcels that the excused shelves have given.
+func (t *trial) leftBehind(excused []object.ShelfID) error {
+	err := t.checker.audit(t.atlas, excused...)
+	for _, m := range t.where(t.member) {
+		s := m.Core().Stats()
+		for _, g := range s.Groups {
+			if g.Leader == m.ID() && slices.Contains(excused, g.ID) {
+				s.Outbox = max(s.Outbox-t.checker.parcelsOf(g.ID), 0)
 			}
 		}
-		return err == nil
-	})
+		if s.Pending+s.Gathering+s.Outbox > 0 {
+			return fmt.Errorf("work is left behind: %s has %d requests, %d gatherings and %d parcels", m, s.Pending, s.Gathering, s.Outbox)
+		} else if s.Feeds > 0 && t.watchers.stopped {
+			err = fmt.Errorf("%s has %d feeds, and nobody watches", m, s.Feeds)
+		}
+	}
 	return err
 }
 
