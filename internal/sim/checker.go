@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -373,13 +374,26 @@ func (w *checker) audit(a *atlas.Atlas, excused ...object.ShelfID) error {
 	return nil
 }
 
-// parcelsOf counts the parcels that a shelf has given, and does not know to be taken.
-func (w *checker) parcelsOf(id object.ShelfID) (count int) {
+// parcelsOf lists, in no order, the parcels that a shelf has given and does not know to be taken.
+func (w *checker) parcelsOf(id object.ShelfID) (parcels []*shelf.Parcel) {
 	for _, lane := range w.log(id).state.Lanes {
-		count += len(lane.Outbox)
+		parcels = append(parcels, lane.Outbox...)
 	}
-	return count
+	return parcels
 }
+
+// retirement is when a shelf began to retire, and the parcels that it then had under way.
+type retirement struct {
+	began   time.Duration
+	earlier []*shelf.Parcel
+}
+
+func (c *Cluster) noteRetirement(id object.ShelfID) {
+	c.retirements[id] = retirement{began: c.now, earlier: c.checker.parcelsOf(id)}
+}
+
+// precededBy reports whether a parcel was given before the retirement, which so does not explain it.
+func (r retirement) precededBy(p *shelf.Parcel) bool { return slices.Contains(r.earlier, p) }
 
 // observe is told of every entry that any replica of a shelf applies.
 func (c *Cluster) observe(index uint64, applied shelf.Entry, state *shelf.State) {

@@ -93,7 +93,7 @@ type Cluster struct {
 	issuer   *Issuer          // nil unless there is one
 	active   *Machine         // the one that is in a round
 
-	retirements map[object.ShelfID]time.Duration // when each began
+	retirements map[object.ShelfID]retirement
 
 	build     format.Range   // of a machine that is added
 	onRefusal func(*Machine) // may be nil
@@ -137,7 +137,7 @@ func New(o Options) *Cluster {
 	return &Cluster{
 		options: o, scale: o.Thresholds.scale(o.Seed), build: format.ThisBuild(), rng: newRng(o.Seed, clusterStream),
 		keys: map[string]*life{}, checker: newChecker(), followUps: followUpLedger{byID: map[object.OpID]*tracked{}},
-		retirements: map[object.ShelfID]time.Duration{},
+		retirements: map[object.ShelfID]retirement{},
 	}
 }
 

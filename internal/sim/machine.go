@@ -258,7 +258,7 @@ func (c *Cluster) learn(a *atlas.Atlas) {
 	c.atlas = a
 	for _, s := range a.Shelves {
 		if _, known := c.retirements[s.ID]; !known && s.State == atlas.Retiring {
-			c.retirements[s.ID] = c.now
+			c.noteRetirement(s.ID)
 		}
 	}
 	for _, p := range a.Proxies[len(c.lives):] {

@@ -38,7 +38,7 @@ func beginRetiring(t *testing.T, tr *trial, m *Machine) {
 	t.Helper()
 	id := tr.atlas.Proxy(m.ID()).Shelf
 	tr.machines[0].Command(atlas.Command{Leave: []string{m.Name}, Retire: true}, Timeout, func(node.CommandResult) {})
-	if !tr.Until(retireLimit, func() bool { return tr.retirements[id] != 0 && tr.checker.parcelsOf(id) > 0 }) {
+	if !tr.Until(retireLimit, func() bool { return tr.retirements[id].began != 0 && len(tr.checker.parcelsOf(id)) > 0 }) {
 		t.Fatalf("shelf %d gives nothing away", id)
 	}
 }
@@ -75,6 +75,21 @@ func TestARetirementGivesOtherWorkNoTime(t *testing.T) {
 	beginRetiring(t, tr, tr.machines[4])
 	tr.Advance(retireLimit)
 	beginRetiring(t, tr, tr.machines[8])
+	asked := tr.now
+	if err := tr.rest(); err == nil || tr.now > asked {
+		t.Errorf("the check says %v after %v, and should fail at once", err, tr.now-asked)
+	}
+}
+
+func TestARetirementGivesEarlierParcelsNoTime(t *testing.T) {
+	t.Parallel()
+	tr := outOfTime(t)
+	id := tr.atlas.Proxy(tr.machines[4].ID()).Shelf
+	stop := tr.Watch(loseParcels)
+	beginRetiring(t, tr, tr.machines[4])
+	tr.Advance(retireLimit)
+	tr.noteRetirement(id) // as if it began only now, and freed the stuck parcels
+	stop()
 	asked := tr.now
 	if err := tr.rest(); err == nil || tr.now > asked {
 		t.Errorf("the check says %v after %v, and should fail at once", err, tr.now-asked)

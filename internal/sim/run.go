@@ -252,7 +252,8 @@ func (t *trial) touchEverything() error {
 // and users have taken to catch up counts toward its limit.
 //
 // A timer may retire a shelf just as that limit ends. Only what that shelf is giving away may
-// then be under way, and only until the retirement is retireLimit old.
+// then be under way, and only until the retirement is retireLimit old. A parcel that it gave earlier
+// has no excuse, since the retirement might free one that was stuck.
 func (t *trial) rest() error {
 	atRest := func() bool { return t.leftBehind(nil) == nil }
 	if t.Until(t.idleSince+settleLimit-t.now, atRest) {
@@ -260,10 +261,10 @@ func (t *trial) rest() error {
 	}
 	var justRetiring []object.ShelfID
 	end := t.now
-	for id, began := range t.retirements {
-		if began+retireLimit > t.now {
+	for id, r := range t.retirements {
+		if r.began+retireLimit > t.now && !slices.ContainsFunc(t.checker.parcelsOf(id), r.precededBy) {
 			justRetiring = append(justRetiring, id)
-			end = max(end, began+retireLimit)
+			end = max(end, r.began+retireLimit)
 		}
 	}
 	if err := t.leftBehind(justRetiring); err != nil {
@@ -280,7 +281,7 @@ func (t *trial) leftBehind(excused []object.ShelfID) error {
 		s := m.Core().Stats()
 		for _, g := range s.Groups {
 			if g.Leader == m.ID() && slices.Contains(excused, g.ID) {
-				s.Outbox = max(s.Outbox-t.checker.parcelsOf(g.ID), 0)
+				s.Outbox = max(s.Outbox-len(t.checker.parcelsOf(g.ID)), 0)
 			}
 		}
 		if s.Pending+s.Gathering+s.Outbox > 0 {
