@@ -44,3 +44,6 @@ lost its region, two sure voters and that one elected nobody, though no proxy ha
 
 The note stays until each first voter is sure or has been replaced, so one that first hears of the shelf when it is open can still create its replica. One that has restarted does not match, and is unsure as before.
 The Spin model needed no change: it begins with five sure replicas.
+
+At first, a voter that had restarted did not create its replica of an open shelf at all, and waited for a leader's snapshot. That was a mistake: without a replica it cannot vote, and once the others have
+restarted too, there may be no leader without its vote. It now starts from the genesis, unsure. If it has forgotten a replica, that is the same as a disk that was copied just after the genesis, which the rule outvotes.

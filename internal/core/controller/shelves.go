@@ -30,7 +30,7 @@ func (p shelfPlanner) advance(s *atlas.Shelf) {
 		return
 	}
 	news, led := p.news.shelf(s.ID), p.news.led(s.ID)
-	// A first voter that has never stored the shelf counts as a lost disk, and a shelf can bear only one.
+	// A first voter that has never stored the shelf may be gone for good, and a shelf can bear only one such loss.
 	missing := len(s.Voters) - len(news.Healthy)
 	overdue := p.now-news.since > creationTimeout
 	switch {

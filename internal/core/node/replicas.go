@@ -271,8 +271,8 @@ func (r *replicaSet) add(id object.ShelfID, start func(replica.Machine) (*replic
 }
 
 // createGroups starts the new groups in which this proxy is a first voter, all from one genesis.
-// A shelf that has opened without this proxy is started only by a process that it names, since
-// that is certain to have had no replica of it.
+// That includes a shelf that has opened without this proxy, which may need its vote to have a leader again.
+// If the proxy did have a replica, its disk is an old one, and it is unsure like any other that has restarted.
 func (r *replicaSet) createGroups() {
 	view := r.env.View
 	if r.created == view.Version {
@@ -285,7 +285,7 @@ func (r *replicaSet) createGroups() {
 	}
 	for i := range view.Shelves {
 		s := &view.Shelves[i]
-		if f := s.Founding; f != nil && !s.Ended() && (s.State == atlas.Creating || slices.Contains(f.Incarnations, uint64(r.host.Incarnation()))) {
+		if f := s.Founding; f != nil && !s.Ended() {
 			r.create(s.ID, replica.Genesis(replica.Plan{Version: uint64(f.Planned), Voters: f.Voters}, 0, nil), f.Incarnations)
 		}
 	}

@@ -62,6 +62,21 @@ func TestANewShelfOutlivesItsRegionThoughAFirstVoterHasNeverHeardItsLeader(t *te
 	}
 }
 
+func TestAFirstVoterThatRestartsBeforeItHearsOfItsShelfStillVotes(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		n := openWithoutOne(s, true)
+		for _, m := range n.voters {
+			m.Kill()
+		}
+		n.heal()
+		for _, m := range n.voters[1:] { // all four are unsure, so an election needs each of them
+			m.Restart()
+		}
+		s.Advance(10 * time.Second)
+		s.Expect("tokyo-1", n.key, "0")
+	}, story.Pull)
+}
+
 func TestAFirstVoterThatHasRestartedIsUnsure(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		rollBack := map[*sim.Machine]func(){}
