@@ -47,3 +47,7 @@ The Spin model needed no change: it begins with five sure replicas.
 
 At first, a voter that had restarted did not create its replica of an open shelf at all, and waited for a leader's snapshot. That was a mistake: without a replica it cannot vote, and once the others have
 restarted too, there may be no leader without its vote. It now starts from the genesis, unsure. If it has forgotten a replica, that is the same as a disk that was copied just after the genesis, which the rule outvotes.
+
+Letting every first voter do so went too far. Two disks from before the shelf used to abstain, and now voted a confirmed write away. So the note lists the voters that have not been seen to be sure, and only those start from the genesis.
+That is at most one when a shelf opens, or all of them if a recovery of the atlas has opened it, until its leader reports. An awaited voter that acknowledges a write and is rolled back before the controller hears of it looks just like one
+that never had a replica. It counts as an old disk, and [their bound](../docs/guarantees.md#old-disks) applies.

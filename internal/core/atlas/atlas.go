@@ -203,6 +203,8 @@ type Founding struct {
 	Planned      Version
 	Voters       []object.ProxyID
 	Incarnations []uint64 // of the voters, as they had last reported
+	// Awaited are the voters that may never have had a replica. Any other that has none has an old disk.
+	Awaited []object.ProxyID
 }
 
 // ShelfState is a stage in a shelf's life.

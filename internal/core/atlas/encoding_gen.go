@@ -2565,8 +2565,8 @@ func (z FailingProcedure) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Founding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.Planned))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
 	for za0001 := range z.Voters {
@@ -2580,6 +2580,14 @@ func (z *Founding) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Incarnations {
 		o = msgp.AppendUint64(o, z.Incarnations[za0002])
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Awaited)))
+	for za0003 := range z.Awaited {
+		o, err = z.Awaited[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Awaited", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -2591,8 +2599,8 @@ func (z *Founding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	{
@@ -2640,6 +2648,24 @@ func (z *Founding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Awaited")
+		return
+	}
+	if cap(z.Awaited) >= int(zb0005) {
+		z.Awaited = (z.Awaited)[:zb0005]
+	} else {
+		z.Awaited = make([]object.ProxyID, zb0005)
+	}
+	for za0003 := range z.Awaited {
+		bts, err = z.Awaited[za0003].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Awaited", za0003)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -2650,7 +2676,10 @@ func (z *Founding) Msgsize() (s int) {
 	for za0001 := range z.Voters {
 		s += z.Voters[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Incarnations) * (msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.Incarnations) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0003 := range z.Awaited {
+		s += z.Awaited[za0003].Msgsize()
+	}
 	return
 }
 

@@ -50,13 +50,25 @@ func (p shelfPlanner) advance(s *atlas.Shelf) {
 			p.rearranged = true
 		}
 	}
-	behind := func(id object.ProxyID) bool {
-		return slices.Contains(news.Members, id) && !slices.Contains(news.Healthy, id)
+	if s.Founding != nil && s.State != atlas.Creating && led {
+		p.checkOffFirstVoters(s)
 	}
-	if s.Founding != nil && s.State != atlas.Creating && led && !slices.ContainsFunc(s.Founding.Voters, behind) {
+}
+
+// checkOffFirstVoters stops awaiting those that are sure or have left the group.
+func (p shelfPlanner) checkOffFirstVoters(s *atlas.Shelf) {
+	news, founding := p.news.shelf(s.ID), *s.Founding
+	founding.Awaited = slices.DeleteFunc(slices.Clone(founding.Awaited), func(id object.ProxyID) bool {
+		return slices.Contains(news.Healthy, id) || !slices.Contains(news.Members, id)
+	})
+	if len(founding.Awaited) == len(s.Founding.Awaited) {
+		return
+	}
+	s.Founding = &founding
+	if len(founding.Awaited) == 0 {
 		s.Founding = nil
-		p.amended = true
 	}
+	p.amended = true
 }
 
 func (p shelfPlanner) end(s *atlas.Shelf) {
@@ -102,7 +114,7 @@ func (p shelfPlanner) create(layout *layout, home *atlas.Proxy) object.ShelfID {
 		return 0
 	}
 	s.Constant = s.Voters
-	s.Founding = &atlas.Founding{Planned: s.Planned, Voters: s.Voters}
+	s.Founding = &atlas.Founding{Planned: s.Planned, Voters: s.Voters, Awaited: s.Voters}
 	for _, id := range s.Voters {
 		s.Founding.Incarnations = append(s.Founding.Incarnations, p.news.proxy(id).incarnation)
 	}

@@ -272,7 +272,7 @@ func (r *replicaSet) add(id object.ShelfID, start func(replica.Machine) (*replic
 
 // createGroups starts the new groups in which this proxy is a first voter, all from one genesis.
 // That includes a shelf that has opened without this proxy, which may need its vote to have a leader again.
-// If the proxy did have a replica, its disk is an old one, and it is unsure like any other that has restarted.
+// A proxy that is known to have had a replica has an old disk, and waits for a leader's snapshot without voting.
 func (r *replicaSet) createGroups() {
 	view := r.env.View
 	if r.created == view.Version {
@@ -285,7 +285,7 @@ func (r *replicaSet) createGroups() {
 	}
 	for i := range view.Shelves {
 		s := &view.Shelves[i]
-		if f := s.Founding; f != nil && !s.Ended() {
+		if f := s.Founding; f != nil && !s.Ended() && slices.Contains(f.Awaited, r.env.Self) {
 			r.create(s.ID, replica.Genesis(replica.Plan{Version: uint64(f.Planned), Voters: f.Voters}, 0, nil), f.Incarnations)
 		}
 	}

@@ -101,3 +101,63 @@ func TestAFirstVoterThatHasRestartedIsUnsure(t *testing.T) {
 		s.Expect("tokyo-1", n.key, "1")
 	}, story.Pull)
 }
+
+// Two old disks are more than an election outvotes. But the atlas knows that these two have had a replica, so they must not vote without it.
+func TestFirstVotersThatHaveForgottenTheirShelfDoNotStartItAgain(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		rollBack := map[*sim.Machine]func(){}
+		for _, m := range s.Machines() {
+			rollBack[m] = m.Backup()
+		}
+		n := openWithoutOne(s, false)
+		home, behind, forgetful := n.voters[0], n.voters[1], n.voters[2:4]
+		slow := story.Intercept(s, func(l story.Sent[*replica.Message]) bool { return l.Message.Group == n.group && l.To == behind })
+		s.MustPut(home.Name, n.key, "1")
+		back := s.Depose(home.Name)
+		for _, m := range forgetful {
+			m.Kill()
+			rollBack[m]()
+			m.Restart()
+		}
+		slow.End()
+		n.heal()
+		s.Advance(10 * time.Second)
+		if a := s.Get("tokyo-1", n.key); a.Outcome.Status == object.Succeeded {
+			t.Fatalf("the shelf answers %s without the only replica that has the last write", a.Outcome.Got[0].JSON)
+		}
+		back()
+		s.MustSettle()
+		s.Expect("tokyo-1", n.key, "1")
+	}, story.Pull)
+}
+
+// The controller never hears that the last voter has caught up, so that one does start from the genesis again.
+func TestAnAwaitedFirstVoterThatHasRestartedIsUnsure(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		rollBack := map[*sim.Machine]func(){}
+		for _, m := range s.Machines() {
+			rollBack[m] = m.Backup()
+		}
+		n := openWithoutOne(s, false)
+		home, behind, forgetful := n.voters[0], n.voters[2:4], n.voters[4]
+		unheard := story.Intercept(s, func(l story.Sent[*atlas.Report]) bool { return l.Message.Proxy == home.ID() })
+		slow := story.Intercept(s, func(l story.Sent[*replica.Message]) bool {
+			return l.Message.Group == n.group && slices.Contains(behind, l.To)
+		})
+		n.heal()
+		s.MustPut(home.Name, n.key, "1")
+		forgetful.Kill()
+		rollBack[forgetful]()
+		away := story.Intercept(s, func(l story.Sent[*replica.Message]) bool {
+			return l.Message.Group == n.group && (l.From.Region == "osaka" || l.To.Region == "osaka")
+		})
+		forgetful.Restart()
+		slow.End()
+		s.Advance(2 * time.Second)
+		unheard.End()
+		s.Advance(10 * time.Second)
+		away.End()
+		s.MustSettle()
+		s.Expect("tokyo-1", n.key, "1")
+	}, story.Pull)
+}
