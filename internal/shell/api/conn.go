@@ -161,14 +161,20 @@ func (s *Server) handshake(c *conn) error {
 	return secure.Handshake()
 }
 
-// payForHandshakes makes a handshake wait for the throttle just before its
+// payForHandshakes makes a handshake wait for the throttle and the door just before its
 // cryptography. If it paid sooner, a client could pay for many over time and then
 // complete them all at once.
-func payForHandshakes(config *tls.Config) {
+func payForHandshakes(config *tls.Config, d *door, timeout time.Duration) {
 	next := config.GetConfigForClient
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if err := hello.Conn.(*socket).spend(handshakeCost); err != nil || next == nil {
+		if err := hello.Conn.(*socket).spend(handshakeCost); err != nil {
 			return nil, err
+		}
+		if v, _ := d.pass(handshakeClaim, timeout); v.Refused {
+			return nil, errors.New(doorFull)
+		}
+		if next == nil {
+			return nil, nil
 		}
 		return next(hello)
 	}

@@ -32,6 +32,10 @@ type door struct {
 	closed     bool
 }
 
+// handshakeClaim is that of every new connection. The throttle goes by estimates, and on a small machine that is full
+// would let handshakes take all the time. Each wait that they caused would bring more of them.
+var handshakeClaim = admission.Claim{Priority: object.Normal, Patient: true, Cost: admission.WriteCost}
+
 // atDoor makes a handler's requests pass the door. Usual is their priority, unless a module or the caller says otherwise.
 func (s *Server) atDoor(usual object.Priority, handle handler) handler {
 	return func(x *exchange) *problem {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/tls"
 	"slices"
 	"sync"
 	"testing"
@@ -105,6 +106,39 @@ func TestBuyersPassBrowsersAtTheDoor(t *testing.T) {
 			t.Errorf("%d browsers have started beside %d buyers", browsers, l.started[modest])
 		}
 	})
+}
+
+func TestAHandshakeWaitsAtTheDoorUntilThereIsRoomOrHalfItsTimeIsUp(t *testing.T) {
+	for _, c := range []struct {
+		busyFor time.Duration
+		want    bool
+	}{{2 * DoorPatience, true}, {defaultTimeout * 3 / 4, false}} {
+		onDoorstep(t, func(t *testing.T, l *doorstep) {
+			config, ended := &tls.Config{}, make(chan error, 2*PerPoll)
+			payForHandshakes(config, &l.door, defaultTimeout)
+			l.arrive(flood, object.Normal, PerPoll)
+			for range cap(ended) {
+				go func() {
+					_, err := config.GetConfigForClient(&tls.ClientHelloInfo{Conn: &socket{account: account{credit: handshakeCost}}})
+					ended <- err
+				}()
+			}
+			if synctest.Wait(); len(ended) > 0 {
+				t.Fatalf("%d handshakes passed a full door", len(ended))
+			}
+			l.poll(c.busyFor)
+			for len(ended) < cap(ended) {
+				l.poll(0)
+			}
+			all := true
+			for range cap(ended) {
+				all = <-ended == nil && all
+			}
+			if all != c.want {
+				t.Errorf("after %v, that all went on is %t", c.busyFor, all)
+			}
+		})
+	}
 }
 
 func TestAClosedDoorLetsEveryoneThrough(t *testing.T) {

@@ -84,7 +84,7 @@ func (d *Doorway[T]) Enters(priority object.Priority, now time.Duration) bool {
 // It keeps half of its timeout for the work.
 func (d *Doorway[T]) Wait(claim admission.Claim, request T, timeout, now time.Duration, tell func(T, Verdict)) {
 	e, rules := &d.entrances[claim.Priority], doorRules[claim.Priority]
-	w := admission.Waiter[T]{Claim: claim, Since: now, Deadline: now + min(rules.patience, timeout/2), Request: request}
+	w := admission.Waiter[T]{Claim: claim, Since: now, Deadline: now + timeout/2, Request: request}
 	if gap := time.Duration(float64(d.poll) / e.quota()); e.line.TurnsAway(claim, rules.inRush, gap, now) {
 		d.untold = append(d.untold, w)
 		d.refuse(now, tell)

@@ -108,7 +108,7 @@ func TestAllOtherWorkWaitsForTheThrottle(t *testing.T) {
 
 func TestAHandshakePaysJustBeforeItsCryptography(t *testing.T) {
 	server, client := selfSigned()
-	payForHandshakes(server)
+	payForHandshakes(server, &door{closed: true}, defaultTimeout)
 	for credit, want := range map[time.Duration]error{handshakeCost / 2: net.ErrClosed, 2 * handshakeCost: nil} {
 		near, far := net.Pipe()
 		go func() { _ = tls.Client(far, client).Handshake(); _ = far.Close() }()
