@@ -36,6 +36,7 @@ type checkup struct {
 	roomNearbyAt time.Duration
 }
 
+var xpRoom = xp.Ms("NEAR", 30)
 var xpShed, xpShedFor = xp.Ms("SHED", 300), xp.Ms("SHEDFOR", 10000)
 
 func (c *checkup) noteQueue(waits bool) {
@@ -53,6 +54,9 @@ func (c *checkup) holdsSale() bool {
 func (c *checkup) tick(diskLags bool) {
 	if turn, due := c.links.Probe(c.env.Now); due {
 		ping(c.env, c.witness(turn))
+		if near := c.env.View.ProxiesIn(c.env.Region); c.env.Queued && near[turn%len(near)] != c.env.Self {
+			ping(c.env, near[turn%len(near)])
+		}
 	}
 	if !c.record.Note(c.symptom(diskLags), c.env.Now) {
 		return
@@ -97,7 +101,7 @@ func (c *checkup) onPong(from object.ProxyID, m *wire.Pong) {
 	e := c.env
 	if e.Near(from) {
 		c.neighbourAt = e.Now
-		if m.Fit && m.Delay < 30*time.Millisecond {
+		if m.Fit && m.Delay < xpRoom {
 			c.roomNearbyAt = e.Now
 		}
 	}
