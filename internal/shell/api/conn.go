@@ -12,6 +12,8 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/halden-market/fletch/internal/core/admission"
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/rawio"
 )
 
@@ -164,11 +166,17 @@ func (s *Server) handshake(c *conn) error {
 // payForHandshakes makes a handshake wait for the throttle just before its
 // cryptography. If it paid sooner, a client could pay for many over time and then
 // complete them all at once.
-func payForHandshakes(config *tls.Config) {
+func payForHandshakes(config *tls.Config, d *door) {
 	next := config.GetConfigForClient
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if err := hello.Conn.(*socket).spend(handshakeCost); err != nil || next == nil {
+		if err := hello.Conn.(*socket).spend(handshakeCost); err != nil {
 			return nil, err
+		}
+		for v := (Verdict{Refused: true}); v.Refused; {
+			v, _ = d.pass(admission.Claim{Priority: object.Normal, User: true, Patient: true, Cost: admission.WriteCost}, defaultTimeout)
+		}
+		if next == nil {
+			return nil, nil
 		}
 		return next(hello)
 	}

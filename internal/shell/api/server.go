@@ -138,9 +138,11 @@ func New(config Config) *Server {
 	if config.TLS != nil {
 		config.TLS = config.TLS.Clone()
 		config.TLS.NextProtos = []string{"http/1.1"}
-		payForHandshakes(config.TLS)
 	}
 	s := &Server{config: config, backend: config.Backend}
+	if config.TLS != nil {
+		payForHandshakes(config.TLS, &s.door)
+	}
 	s.uploads = uploads{free: config.Limits.BodyBytes, slow: config.Limits.SlowUpload, held: map[string]int64{}}
 	s.answers.free = config.Limits.AnswerBytes
 	s.users = users.NewVerifier(cluster{config.Backend, config.AskForKeys}, config.Limits.TokenBytes)
