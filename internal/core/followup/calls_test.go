@@ -187,7 +187,7 @@ func TestACallThatWasPutOffRunsThoughClocksStepBackWhileItsCarrierIsAway(t *test
 		f := s.plan("tokyo-2", plan{In: 1, Write: keys(cart, far)}, cart)
 		s.MustPut(home.Name, cart, "5")
 		reconnect := story.Intercept(base, func(m story.Sent[wire.KeyRouted]) bool { return m.To.Name == "virginia-2" }).End
-		attempts := story.Watch(base, func(m story.Sent[*wire.OpRequest]) bool { return m.Message.Op.RunsFollowUp() })
+		attempts := story.Intercept(base, func(m story.Sent[*wire.OpRequest]) bool { return m.Message.Op.RunsFollowUp() })
 		s.Advance(time.Duration(f.Due()-s.Wall())*time.Millisecond + 50*time.Millisecond)
 
 		left := story.Watch(base, story.Carries(cart))
@@ -203,7 +203,13 @@ func TestACallThatWasPutOffRunsThoughClocksStepBackWhileItsCarrierIsAway(t *test
 		}
 		inform()
 
+		// The attempt's requests are lost, or they would take the cart to a shelf that schedules the call anew.
+		moved := story.Watch(base, story.Carries(cart))
 		s.Advance(15 * time.Second)
+		if moved.Any() {
+			t.Fatal("the cart has left again")
+		}
+		attempts.End()
 		reconnect()
 		s.Advance(15 * time.Second)
 		s.Expect("seoul-3", cart, "21")

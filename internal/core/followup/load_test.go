@@ -89,9 +89,11 @@ func (s stage) reportFull(to string, wait time.Duration) (end func()) {
 }
 
 // crowd keeps clients of an object waiting at a proxy for some time.
-func (s stage) crowd(at string, key object.Key, length time.Duration) (calls []*story.Pending) {
+func (s stage) crowd(at string, key object.Key, priority object.Priority, length time.Duration) (calls []*story.Pending) {
 	for range length / time.Millisecond {
-		calls = append(calls, s.Submit(at, s.Call("jobs", "decline", keys(key), nil, nil)))
+		op := s.Call("jobs", "decline", keys(key), nil, nil)
+		op.Priority = priority
+		calls = append(calls, s.Submit(at, op))
 		s.Advance(time.Millisecond)
 	}
 	return calls
@@ -114,7 +116,7 @@ func TestAWaveYieldsWhileClientsOfItsObjectAreHeldBack(t *testing.T) {
 					return op.RunsFollowUp()
 				})
 				relieve := s.reportFull("virginia-2", wait)
-				s.crowd("virginia-2", block, 1500*time.Millisecond)
+				s.crowd("virginia-2", block, object.Normal, 1500*time.Millisecond)
 				ran := s.number(block)
 				relieve()
 				s.Advance(5 * time.Second)
@@ -144,7 +146,7 @@ func TestAWaveSlowsDownForABusyHolder(t *testing.T) {
 			t.Errorf("%d have run on a busy holder", ran)
 		}
 		relieve()
-		s.Advance(10 * time.Second)
+		s.Advance(3 * time.Second) // too short for calls that were refused, and are backing off
 		s.Expect("seoul-3", block, "640")
 	})
 }
@@ -168,16 +170,21 @@ func TestPromptCallsDoNotYieldToClients(t *testing.T) {
 }
 
 func TestPromptCallsGoBeforeTheClientsOfAFullHolder(t *testing.T) {
-	story.Run(t, func(base *story.Stage) {
-		s := stage{base}
-		s.Deploy("osaka-1", "jobs", source)
-		maker, block := s.Create("virginia-2"), s.Create("osaka-2")
-		s.reportFull("virginia-2", 100*admission.Target)
-		s.crowd("virginia-2", block, time.Second)
-		s.Submit("virginia-2", s.planOp(plan{Write: keys(block), Times: 4}, maker))
-		s.crowd("virginia-2", block, time.Second)
-		s.Expect("seoul-3", block, "4")
-	})
+	// Each priority has its own line, so a call in the wrong one waits only if the clients are in that one too.
+	for name, priority := range map[string]object.Priority{"normal": object.Normal, "low": object.Low} {
+		t.Run(name, func(t *testing.T) {
+			story.Run(t, func(base *story.Stage) {
+				s := stage{base}
+				s.Deploy("osaka-1", "jobs", source)
+				maker, block := s.Create("virginia-2"), s.Create("osaka-2")
+				s.reportFull("virginia-2", 100*admission.Target)
+				s.crowd("virginia-2", block, priority, time.Second)
+				s.Submit("virginia-2", s.planOp(plan{Write: keys(block), Times: 4}, maker))
+				s.crowd("virginia-2", block, priority, time.Second)
+				s.Expect("seoul-3", block, "4")
+			})
+		})
+	}
 }
 
 func TestCallsForAShelfThatIsOutOfReachWaitAndHoldUpNoOthers(t *testing.T) {
