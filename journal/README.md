@@ -52,7 +52,8 @@ These three were written after the fact.
 | [rejoining](rejoining.md) | one rule for restarts, old disks and power cuts |
 | [failover](failover.md) | shortening the stall when a holder or a whole region dies |
 | [fitness](fitness.md) | taking the work from a proxy or region that is slow but alive, or flaps |
-| [admission](admission.md) | a door at each proxy and a window for each holder, in place of the throttle, credits and gates; what still collapses |
+| [admission](admission.md) | a door at each proxy and a window for each holder, in place of the throttle, credits and gates; why that was not enough |
+| [keeping-up](keeping-up.md) | what a full proxy spends its time on, and the changes that ended the collapse |
 | [slow-is-not-dead](slow-is-not-dead.md) | telling load from a stutter, and planning successors so that they do not pile up |
 | [a-saturated-holder](a-saturated-holder.md) | why a slow region collapses its neighbours, what is mended, and what is not |
 | [real-delays](real-delays.md) | what jitter and loss between regions cost |

@@ -1,8 +1,7 @@
 # Admission: a door at each proxy, and a window for each holder
 
-**This work is not finished.** On our machines c4de399 took the whole of `surge` without refusing anything, and the new code did worse: it refuses too early. It recovers, and answers
-every checkout, but not always in time. A sale past its holder's capacity leaves a seventh as many checkouts unanswered as before, but still loses a quarter to a half of its throughput, one whose holder is killed may not recover, and a fleet at one and a half times its capacity still collapses. [Where it stands](#where-it-stands) has the figures, and
-[what to try next](#what-to-try-next) our best guesses. [docs/overload.md](../docs/overload.md) describes what is in the code.
+This is the first design, and it missed most of its goals: a fleet at one and a half times its capacity still collapsed. [keeping-up.md](keeping-up.md) has what we then found and changed, and the present figures.
+What is called *final* or *now* below is 77849d8.
 
 ## The problem
 At c4de399 Fletch did less when it was asked for more, and checkouts suffered first. Eighteen proxies of one core answered 30,400 operations a second when offered 31,000,

@@ -45,7 +45,7 @@ func Rebootstrap(agreed, newest *atlas.Atlas, stopped []object.ProxyID) (*atlas.
 
 // mayHaveOpened reports whether a new shelf can have had all but one of its voters, which
 // it needs to open. The proxies that still run have not created a shelf that they never saw
-// agreed. Calling it open would keep them from ever doing so.
+// agreed.
 func mayHaveOpened(s *atlas.Shelf, agreed *atlas.Atlas, stopped []object.ProxyID) bool {
 	return agreed.Shelf(s.ID) != nil || len(leftOut(slices.Clone(s.Voters), stopped)) <= 1
 }
