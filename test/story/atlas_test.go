@@ -326,8 +326,15 @@ func recoverProposedShelf(t *testing.T, powerCut bool) {
 			}
 			s.Advance(5 * time.Second)
 		}
+		before := s.Atlas().Version
 		if v := s.RecoverAtlas("virginia-2"); v.Status != object.Succeeded {
 			t.Fatal(v.Detail)
+		}
+		s.Await("the recovered atlas", func() bool { return s.Atlas().Version >= before.NextGeneration() })
+		for _, shelf := range s.Atlas().Shelves[shelves:] {
+			if shelf.State == atlas.Open {
+				t.Errorf("shelf %d is open, though it has never had a leader", shelf.ID)
+			}
 		}
 		s.MustSettle()
 		s.MustPut(fresh.Name, "a", "1")
