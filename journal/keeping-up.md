@@ -1,7 +1,7 @@
 # Keeping up past capacity: what a full proxy really spends its time on
 
-**A surge and the stairs no longer collapse, but the goals are not all met.** A sale of 20,000 a second keeps 6,200 to 9,400 writes a second, where c4de399 kept 120 and 2,300. Every `surge` was over within 15 s of its end, with all checkouts answered.
-But 10 s after a fault of its holder, a sale was back to its goal in only one run of nine, and in four its checkouts still waited 7 to 21 s. On shared cores the capacity is up to a fifth lower than it was, and a surge of three times that may linger.
+**A surge and the stairs no longer collapse, but the goals are not all met.** A sale of 20,000 a second keeps 6,200 to 9,400 writes a second, where c4de399 kept 120 and 2,300, but its slowest 1% of checkouts then wait 3 to 20 s. Every `surge` was over within 15 s of its end, with all checkouts answered.
+But 10 s after a fault of its holder, a sale was back to its goal in only one run of nine, and in four its checkouts still waited 7 to 21 s. One of those four was overloaded before its fault. On shared cores the capacity is up to a fifth lower than it was (with f4 it was 10,000 against 14,000 on one machine, and 9,000 against 16,000 or more on another), and a surge of three times that may linger.
 
 [admission.md](admission.md) has the first design, and [docs/overload.md](../docs/overload.md) what is in the code.
 
@@ -45,6 +45,7 @@ The code is 2de07d8. Waits are in ms. **The machines' speed varied by a factor o
 | [c4de399](../reports/keeping-up/surge-c4de399-a2.json.gz) | a | 16,236 | endless | endless | 30.06 | 20,944 | 0 |
 
 **`stairs`.** The goal is 80% of the best step's writes a second. The first run of c4de399 had fewer steps before these.
+At 56,000 the final code's checkout p99 was 8 to 13 s, and the generators were 0.9 to 1.5 s late, so they did not offer all of it on time.
 
 | Run | Bed | Writes at 31,000 | 38,000 | 46,000 | 56,000 | Checkout p99 at 38,000 | Elections |
 |---|---|---|---|---|---|---|---|
@@ -55,6 +56,7 @@ The code is 2de07d8. Waits are in ms. **The machines' speed varied by a factor o
 | [c4de399](../reports/keeping-up/stairs-c4de399-b2.json.gz) | b | 7,036 | 4,292 | 2,161 | 2,497 | endless | 2 |
 
 **`sale-stairs`.** The goals are 90% of the best up to 14,000 and 70% at 20,000. Up to 10,000 they are a p99 of 1,500 and twice the regional p99, and no refusal up to 5,000.
+The two runs on bed a left 13 and 43 checkouts unanswered, and one of them had a p99 of 4.3 s at 8,000 already.
 
 | Run | Bed | Writes at 8,000 | 10,000 | 14,000 | 20,000 | Checkout p99 at 10,000 | Regional at 10,000, against 5,000 | 429s up to 5,000 | Elections |
 |---|---|---|---|---|---|---|---|---|---|

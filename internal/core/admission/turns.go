@@ -9,13 +9,13 @@ import (
 const (
 	// LongestAbsence is the furthest ahead that a refused client is asked back.
 	LongestAbsence = time.Minute
-	// The refused of one priority return at one part in returnPart of the pace at which requests are let in.
+	// The refused of one priority return at one part in returnPart of the rate at which requests are let in.
 	returnPart = 8
-	// paceMemory is about how long that pace is averaged over.
-	paceMemory = 2 * time.Second
+	// rateMemory is about how long that rate is averaged over.
+	rateMemory = 2 * time.Second
 )
 
-// Turns tells refused clients when to come back: one after another, at a small part of the pace at which
+// Turns tells refused clients when to come back: one after another, at a small part of the rate at which
 // their proxy gets work done. Were all told "in a second", a backlog would ask again every second, and refusing
 // it would take the time that serving it needs. The zero value is ready.
 type Turns struct {
@@ -29,17 +29,17 @@ type Turns struct {
 
 // Count notes a request that was let in.
 func (t *Turns) Count(now time.Duration) {
-	t.span += min(now-t.countedAt, paceMemory/2)
+	t.span += min(now-t.countedAt, rateMemory/2)
 	t.countedAt = now
 	t.count++
-	if t.span > paceMemory {
+	if t.span > rateMemory {
 		t.span /= 2
 		t.count /= 2
 	}
 }
 
 // Give returns how long a refused client should stay away. A buyer's turn comes sooner than
-// others', and always before she would give up.
+// others', and within the half minute that a client keeps trying.
 func (t *Turns) Give(priority object.Priority, now time.Duration) time.Duration {
 	gap, longest := time.Duration(returnPart*float64(t.span)/max(t.count, 1)), LongestAbsence
 	if priority == object.High {

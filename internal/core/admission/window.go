@@ -66,7 +66,7 @@ func NewWindow(first int, priority object.Priority, contact *Contact) Window {
 // HasRoom reports whether another request may leave.
 func (w *Window) HasRoom() bool { return w.Use() < 1 && (!w.stuck || w.underWay < Probes) }
 
-// Yield takes the news that the holder has no room for a higher priority. A window that is in use finds that out by itself.
+// Yield shrinks an idle window, for when the holder has no room for a higher priority. One in use shrinks by its own waits.
 func (w *Window) Yield(now time.Duration) {
 	if w.underWay == 0 && !w.Full(now) {
 		w.size = leastSize
@@ -138,7 +138,7 @@ func (w *Window) Tick(now time.Duration) {
 	w.size -= max(w.size-needed, 0) / memory
 }
 
-// Slowest is the longest that an answer should take. One that is slowed by a queue is the harder to foresee.
+// Slowest is the longest that an answer should take. Time in a queue counts extra, since it varies most.
 func (w *Window) Slowest() time.Duration { return 2 * (w.trip + 2*w.wait) }
 
 // Patience is how long a request may wait for the window, and still be answered before its client sends a copy.

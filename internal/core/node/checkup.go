@@ -13,8 +13,9 @@ import (
 const (
 	// swampedAt is the round trip to a neighbour at which a starved proxy's clients are better off elsewhere.
 	swampedAt = 300 * time.Millisecond
-	// A proxy is backlogged once requests for hot objects have waited at so many ticks in a row. A stall, however long,
-	// is only one. That lasts for backloggedFor, since what it does about it may end the queue, and does not end the cause.
+	// A proxy is backlogged once requests for hot objects have waited for more than backloggedAfter ticks in a row.
+	// Counting ticks keeps one long stall from passing for a backlog. It then stays backlogged for backloggedFor:
+	// diverting its clients empties the queue, which would form again as soon as they were back.
 	backloggedAfter = 6
 	backloggedFor   = 10 * time.Second
 	// staleAfter is how long a neighbour's word of itself counts.

@@ -77,12 +77,18 @@ func TestAFirstVoterThatRestartsBeforeItHearsOfItsShelfStillVotes(t *testing.T) 
 	}, story.Pull)
 }
 
-func TestAFirstVoterThatHasRestartedIsUnsure(t *testing.T) {
+// backUpAll returns, for each machine, what takes its disk back to the present.
+func backUpAll(s *story.Stage) map[*sim.Machine]func() {
+	rollBack := map[*sim.Machine]func(){}
+	for _, m := range s.Machines() {
+		rollBack[m] = m.Backup()
+	}
+	return rollBack
+}
+
+func TestAFirstVoterThatWasRolledBackLosesNoWrite(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
-		rollBack := map[*sim.Machine]func(){}
-		for _, m := range s.Machines() {
-			rollBack[m] = m.Backup()
-		}
+		rollBack := backUpAll(s)
 		n := openWithoutOne(s, false)
 		forgetful, behind := n.voters[2], n.voters[3]
 		slow := story.Intercept(s, func(l story.Sent[*replica.Message]) bool { return l.Message.Group == n.group && l.To == behind })
@@ -105,10 +111,7 @@ func TestAFirstVoterThatHasRestartedIsUnsure(t *testing.T) {
 // Two old disks are more than an election outvotes. But the atlas knows that these two have had a replica, so they must not vote without it.
 func TestFirstVotersThatHaveForgottenTheirShelfDoNotStartItAgain(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
-		rollBack := map[*sim.Machine]func(){}
-		for _, m := range s.Machines() {
-			rollBack[m] = m.Backup()
-		}
+		rollBack := backUpAll(s)
 		n := openWithoutOne(s, false)
 		home, behind, forgetful := n.voters[0], n.voters[1], n.voters[2:4]
 		slow := story.Intercept(s, func(l story.Sent[*replica.Message]) bool { return l.Message.Group == n.group && l.To == behind })
@@ -134,10 +137,7 @@ func TestFirstVotersThatHaveForgottenTheirShelfDoNotStartItAgain(t *testing.T) {
 // The controller never hears that the last voter has caught up, so that one does start from the genesis again.
 func TestAnAwaitedFirstVoterThatHasRestartedIsUnsure(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
-		rollBack := map[*sim.Machine]func(){}
-		for _, m := range s.Machines() {
-			rollBack[m] = m.Backup()
-		}
+		rollBack := backUpAll(s)
 		n := openWithoutOne(s, false)
 		home, behind, forgetful := n.voters[0], n.voters[2:4], n.voters[4]
 		unheard := story.Intercept(s, func(l story.Sent[*atlas.Report]) bool { return l.Message.Proxy == home.ID() })
