@@ -1,5 +1,8 @@
 version: "2"
 
+run:
+  build-tags: [slow, quiet, root]
+
 linters:
   default: standard
   enable:

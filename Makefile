@@ -33,8 +33,41 @@ test:
 $(MODULE_TESTS): test-%:
 	go test -C $* -parallel $(TEST_PARALLEL) -timeout 10m ./...
 
-race:
-	$(call each,go test -race -timeout 20m ./...)
+# The race detector makes the stories many times slower, so they run in parts, each with its own time.
+STORY_PARTS := 0 1 2 3
+RACES := $(addprefix race-,$(MODULES))
+STORY_RACES := $(addprefix race-story-,$(STORY_PARTS))
+.PHONY: race-stories race-modules $(RACES) $(STORY_RACES) slow quiet root
+
+race: race-modules race-stories
+race-modules: $(RACES)
+race-stories: $(STORY_RACES)
+
+$(RACES): race-%:
+	go test -C $* -race -timeout 20m $$(go list -C $* ./... | grep -v /test/story$$)
+
+$(STORY_RACES): race-story-%:
+	@set -e; all=$$(go test -C test -race -list . ./story); echo "race: part $* of the stories"; \
+	go test -C test -race -timeout 20m ./story \
+		-run "^($$(echo "$$all" | awk '/^Test/ && NR % $(words $(STORY_PARTS)) == $*' | paste -sd '|' -))\$$"
+
+# Tests that `make test` leaves out have a build tag, and a target of the same name. $(call tagged,TAG,FLAGS) runs them and no others.
+tagged = @status=0; for dir in $$(git grep -l '^//go:build $(1)' -- '*_test.go' | xargs -r -n 1 dirname | sort -u); do \
+	names=$$(grep -l '^//go:build $(1)' $$dir/*_test.go | xargs sed -nE 's/^func (Test[A-Za-z0-9_]*)\(t .*/\1/p' | paste -sd '|' -); \
+	go test -C $$dir -tags $(1) -count 1 -timeout 30m $(2) -run "^($$names)\$$" || status=1; \
+	done; exit $$status
+
+# These take long, or much memory.
+slow:
+	$(call tagged,slow,-parallel 4)
+
+# These judge waits or the use of processors, so nothing else should run beside them.
+quiet:
+	$(call tagged,quiet,-parallel 1)
+
+# These give each proxy a network namespace. They need root, iproute2 and nftables.
+root: build
+	$(call tagged,root,-parallel 4)
 
 # The audit has its own module, so that it can share no code with what it checks.
 bin/audit:
