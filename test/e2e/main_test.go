@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -196,4 +197,14 @@ func send(t *testing.T, token, method, url, body string, headers ...string) answ
 		check(t, json.Unmarshal(text, &a))
 	}
 	return a
+}
+
+// firstTestPort is $FLETCH_TEST_PORT, or 0 for any.
+func firstTestPort() int {
+	port, _ := strconv.Atoi(os.Getenv("FLETCH_TEST_PORT"))
+	return port
+}
+
+func startSmall(t *testing.T, regions, proxies int) *cluster {
+	return start(t, dev.Options{Regions: regions, Proxies: proxies, NoDelays: true, FirstPort: firstTestPort()})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"regexp"
@@ -99,5 +100,44 @@ func TestARepeatedCommandThatTookEffectIsNeverCalledRefused(t *testing.T) {
 	relay.Close()
 	if code, output := run("--id", hint[1]); code != 3 {
 		t.Errorf("the call has taken effect, and the repeat that was to tell of it exits with %d and says\n%s", code, output)
+	}
+}
+
+// The first answer is lost. To refuse the ID would be right too.
+func TestAWriteWithABlankIDTakesEffectOnce(t *testing.T) {
+	c := startSmall(t, 3, 1)
+	for key, id := range map[string]string{"control": "", "blank": " "} {
+		t.Run(key, func(t *testing.T) {
+			var lost atomic.Bool
+			relay := startRelay(t, c.Process("osaka-1").URL, func() bool { return true }, func(relayed) bool { return lost.Swap(true) })
+			writer := connect(t, client.Config{URLs: []string{relay.URL}, Token: c.Token})
+			if _, err := writer.Call(within(t), "tally.add", client.Call{Write: []string{key}}, client.WithID(id)); err == nil {
+				expect(t, c.at("osaka-1"), key, "1")
+			}
+		})
+	}
+}
+
+// A script that sees the code of a refusal does the write again.
+func TestACommandThatCannotPrintDoesNotExitAsIfRefused(t *testing.T) {
+	full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+	if err != nil {
+		t.Skip(err)
+	}
+	defer func() { _ = full.Close() }()
+	c := startSmall(t, 3, 1)
+	run := func(token string, output io.Writer) int {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		cmd := exec.CommandContext(ctx, binary, "call", "tally.add", "-w", "n")
+		cmd.Env = append(os.Environ(), "FLETCH_URL="+c.Process("osaka-1").URL, "FLETCH_TOKEN="+token)
+		cmd.Stdout = output
+		_ = cmd.Run()
+		return cmd.ProcessState.ExitCode()
+	}
+	refused, printed, unprinted := run("wrong", io.Discard), run(c.Token, io.Discard), run(c.Token, full)
+	expect(t, c.at("osaka-1"), "n", "2")
+	if printed != 0 || unprinted == refused {
+		t.Errorf("a refusal exits with %d, a write with %d, and a write whose output is a full disk with %d", refused, printed, unprinted)
 	}
 }

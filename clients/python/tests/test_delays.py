@@ -22,7 +22,7 @@ def busy(request):
             time.sleep(0.05)
 
 
-class Promises(Case):
+class Delays(Case):
     def test_a_watch_says_stale_when_its_events_come_seconds_late(self):
         with self.client(self.proxy(busy)).watch(["k"]) as events:
             for event in events:

@@ -6,22 +6,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"strconv"
 	"testing"
-
-	"github.com/halden-market/fletch/internal/dev"
 )
-
-// firstTestPort is $FLETCH_TEST_PORT, or 0 for any.
-func firstTestPort() int {
-	port, _ := strconv.Atoi(os.Getenv("FLETCH_TEST_PORT"))
-	return port
-}
-
-func startSmall(t *testing.T, regions, proxies int) *cluster {
-	return start(t, dev.Options{Regions: regions, Proxies: proxies, NoDelays: true, FirstPort: firstTestPort()})
-}
 
 // relayed is one request that a relay has passed on, with the proxy's answer.
 type relayed struct {
