@@ -12,12 +12,12 @@ import (
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
-const soakBuySource = "def buy(objects, turns):\n    for _ in range(turns):\n        pass\n    objects[0].value = 1\n    objects[1].value += 1\n" +
+const rushSource = "def buy(objects, turns):\n    for _ in range(turns):\n        pass\n    objects[0].value = 1\n    objects[1].value += 1\n" +
 	"def look(objects, turns):\n    for _ in range(turns):\n        pass\n"
 
-// soakClient does what the shipped clients do. An attempt may take 10 s. After a second of silence it tries the next
+// shippedClient does what the shipped clients do. An attempt may take 10 s. After a second of silence it tries the next
 // proxy as well, with so many attempts open at most. It waits after a refusal, and gives up after 30 s.
-func soakClient(s *story.Stage, region string, first, attempts int, op *object.Operation, ended func(served bool)) {
+func shippedClient(s *story.Stage, region string, first, attempts int, op *object.Operation, ended func(served bool)) {
 	open := make([]bool, attempts)
 	var over bool
 	var notBefore time.Duration
@@ -57,8 +57,8 @@ func soakClient(s *story.Stage, region string, first, attempts int, op *object.O
 	try()
 }
 
-// soakRush is calls on a new order and one shared stock, from all regions: ten calm seconds, three of rush, and calm again.
-type soakRush struct {
+// costlyRush is calls on a new order and one shared stock, from all regions: ten calm seconds, three of rush, and calm again.
+type costlyRush struct {
 	turns      string // of the procedure's loop; 33,000 are reckoned at 2 ms
 	calm, rush int    // calls a second
 	attempts   int    // that a client has open at most
@@ -67,10 +67,10 @@ type soakRush struct {
 }
 
 // play demands that the calls of the last ten seconds are as prompt as those of the first ten.
-func (r soakRush) play(s *story.Stage) {
+func (r costlyRush) play(s *story.Stage) {
 	seconds, regions := r.seconds, []string{"osaka", "tokyo", "seoul", "frankfurt", "virginia"}
 	stock := s.Create("osaka-2")
-	s.Deploy("osaka-2", "m", soakBuySource)
+	s.Deploy("osaka-2", "m", rushSource)
 	waits, failed, n := make([][]time.Duration, seconds/10), make([]int, seconds/10), 0
 	for second := range seconds {
 		rate := r.calm
@@ -84,7 +84,7 @@ func (r soakRush) play(s *story.Stage) {
 			if r.readOnly {
 				op = s.Call("m", "look", nil, op.Keys, []byte(r.turns))
 			}
-			soakClient(s, region, n, r.attempts, op, func(served bool) {
+			shippedClient(s, region, n, r.attempts, op, func(served bool) {
 				if served {
 					waits[second/10] = append(waits[second/10], s.Now()-due)
 				} else {
@@ -116,15 +116,15 @@ func (r soakRush) play(s *story.Stage) {
 // The holder allows 125 of these calls a second, and is asked for 60. Once they wait for over a second, each is sent to
 // three proxies. Its copies run nothing, and so must not use up turns.
 func TestCopiesOfCostlyCallsDoNotKeepABacklogAlive(t *testing.T) {
-	story.Run(t, soakRush{turns: "33000", calm: 60, rush: 400, attempts: 3, seconds: 70}.play)
+	story.Run(t, costlyRush{turns: "33000", calm: 60, rush: 400, attempts: 3, seconds: 70}.play)
 }
 
 // The same rush, from clients that send no copies, is over in seconds. So the rate itself is well within the holder's means.
 func TestABacklogOfCostlyCallsWithoutCopiesDrains(t *testing.T) {
-	story.Run(t, soakRush{turns: "33000", calm: 60, rush: 400, attempts: 1, seconds: 40}.play)
+	story.Run(t, costlyRush{turns: "33000", calm: 60, rush: 400, attempts: 1, seconds: 40}.play)
 }
 
 // These copies have no receipt, so each of them runs.
 func TestCopiesOfCostlyCallsThatOnlyReadDoNotKeepABacklogAlive(t *testing.T) {
-	story.Run(t, soakRush{turns: "33000", calm: 60, rush: 400, attempts: 3, seconds: 70, readOnly: true}.play)
+	story.Run(t, costlyRush{turns: "33000", calm: 60, rush: 400, attempts: 3, seconds: 70, readOnly: true}.play)
 }
