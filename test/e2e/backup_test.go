@@ -196,3 +196,16 @@ func TestANewDevClusterCanBeRestoredIntoUntilItIsUsed(t *testing.T) {
 		t.Errorf("the cluster has %q", keys)
 	}
 }
+
+func sixProxies(t *testing.T) *cluster {
+	return start(t, dev.Options{Regions: 3, Proxies: 2, NoDelays: true})
+}
+
+// endsWell runs a line whose failure may be right.
+func endsWell(u terminal, line string) bool {
+	cmd := exec.CommandContext(within(u.t), binary, strings.Fields(line)...)
+	cmd.Env = append(os.Environ(), u.env...)
+	output, err := cmd.CombinedOutput()
+	u.t.Logf("fletch %s: %v: %s", strings.Fields(line)[0], cmd.ProcessState, output)
+	return err == nil
+}

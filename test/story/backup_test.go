@@ -10,9 +10,9 @@ import (
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
-// knownPayThenIssue has one client pay, and issue the ticket once the payment is answered, while a backup is taken.
+// payThenIssue has one client pay, and issue the ticket once the payment is answered, while a backup is taken.
 // The backup may start again, but if it ends it must not have the ticket without the payment.
-func knownPayThenIssue(s *story.Stage, b *sim.Backup, payment, ticket object.Key, afterwards func()) {
+func payThenIssue(s *story.Stage, b *sim.Backup, payment, ticket object.Key, afterwards func()) {
 	s.T.Helper()
 	s.MustPut("osaka-2", payment, `"paid"`)
 	s.MustPut("frankfurt-2", ticket, `"issued"`)
@@ -31,7 +31,7 @@ func TestABackupIsOneMomentThoughOneClockIsWrong(t *testing.T) {
 		s.Advance(5 * time.Second)
 		b := s.StartBackup(atlas.CutNotice)
 		s.Advance(atlas.CutNotice + 50*time.Millisecond)
-		knownPayThenIssue(s, b, payment, ticket, func() {})
+		payThenIssue(s, b, payment, ticket, func() {})
 	})
 }
 
@@ -42,6 +42,6 @@ func TestABackupIsOneMomentThoughOneHolderHearsOfItLate(t *testing.T) {
 		late := story.Intercept(s, func(l story.Sent[atlas.Update]) bool { return l.To.Name == "frankfurt-2" })
 		b := s.StartBackup(atlas.CutNotice)
 		s.Advance(atlas.CutNotice + 50*time.Millisecond)
-		knownPayThenIssue(s, b, payment, ticket, late.End)
+		payThenIssue(s, b, payment, ticket, late.End)
 	})
 }
