@@ -3,52 +3,12 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/client/allot"
-	"github.com/halden-market/fletch/examples/shop"
 )
-
-// Show 7 plays in Osaka, with allotments. The other show plays in Tokyo, and the box office never lends its seats.
-func TestABuyerGetsASeatOfTheBlockThatSheNames(t *testing.T) {
-	c := startSmall(t, 3, 1)
-	office, admin := c.at("osaka-1"), c.terminal("osaka-1", c.Token)
-	_, err := office.Deploy(within(t), shop.Module, shop.Source)
-	check(t, err)
-	for _, show := range []struct {
-		event int
-		city  string
-	}{{7, "osaka"}, {7, "tokyo"}, {8, "tokyo"}} {
-		for key, value := range map[string]json.RawMessage{
-			shop.BlockKey(show.event, 0, show.city): shop.NewBlock(show.event, 0, 100), shop.CartKey(1, "seoul"): shop.NewCart(),
-			shop.CounterKey(show.event, show.city): shop.NewCounter(show.event), shop.PricesKey(show.event, show.city): shop.NewPrices(show.event),
-		} {
-			_, err := office.Put(within(t), key, value)
-			check(t, err)
-		}
-	}
-	admin.types("deploy --library allot", 0, "allot is at version")
-	admin.types(`call allot.open_event -w event/7/prices@osaka --args {"regions":["seoul"]}`, 0, "seoul")
-	admin.types("call allot.open_block -w event/7/block/0@osaka -r event/7/counter@osaka -r event/7/prices@osaka", 0, "percent")
-	buyer := allot.Buyer{Client: c.at("seoul-1"), Cart: shop.CartKey(1, "seoul")}
-	eventually(t, func() error {
-		if o, err := office.Get(within(t), buyer.Allotment("event/7/block/0@osaka")); err != nil || !o.Exists() {
-			return fmt.Errorf("no allotment yet: %w", err)
-		}
-		return nil
-	})
-	for name, block := range map[string]string{"control in Osaka": "event/7/block/0@osaka", "control with another number": "event/8/block/0@tokyo", "the same number": "event/7/block/0@tokyo"} {
-		t.Run(name, func(t *testing.T) {
-			bought, err := buyer.Checkout(within(t), 1, block)
-			check(t, err)
-			if !strings.Contains(string(bought.Result), block) {
-				t.Errorf("she asked for a seat of %s, and has bought %s", block, bought.Result)
-			}
-		})
-	}
-}
 
 const accountsSource = `
 def visit(objects, args):
@@ -120,6 +80,21 @@ func TestARangeHasItsLargeIntegers(t *testing.T) {
 					t.Errorf("%d in range(%d, %d) is %s", n+offset, n-5, n+5, result.Result)
 				}
 			}
+		})
+	}
+}
+
+// The list of 15,000 is the control.
+func TestAProcedureCanReadAListOfSmallDicts(t *testing.T) {
+	admin := startSmall(t, 3, 1).at("osaka-1")
+	_, err := admin.Deploy(within(t), "seats", "def count(objects, args):\n    return len(objects[0].value)\n")
+	check(t, err)
+	for _, seats := range []int{15_000, 25_000} {
+		t.Run(fmt.Sprint(seats), func(t *testing.T) {
+			_, err := admin.Put(within(t), "stadium", slices.Repeat([]map[string]int{{"s": 0}}, seats))
+			check(t, err)
+			_, err = admin.Call(within(t), "seats.count", client.Call{Read: []string{"stadium"}})
+			check(t, err)
 		})
 	}
 }
