@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/halden-market/fletch/internal/core/atlas"
+	core "github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/sim"
@@ -151,4 +154,52 @@ func TestAVoterDoesNotEraseItsReplicaUnderPlainCuts(t *testing.T) {
 	if a := s.Get(second.Name, key); a.Outcome.Status != object.Succeeded {
 		t.Errorf("5 min after all faults ended the read is %q; stranded: %v", story.Describe(a.Outcome), plan().Stranded)
 	}
+}
+
+// A voter leaves, and the shelf's region is lost just as the swap commits. Only the leaving voter has got the
+// leader's last two messages: an entry, and the news of that commit. No other proxy restarts, and no disk is old.
+func TestAShelfOutlivesItsRegionThoughOnlyAFormerVoterKnowsThatItHasLeft(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key, id := s.Create("osaka-1"), s.Shelf("osaka-1")
+		group, voters := replica.GroupID(id), plannedMachines(s, id)
+		leader, leaver := voters[0], voters[4]
+
+		// The changes of members are a learner, the joint configuration, and its end.
+		var changes []uint64
+		story.Watch(s, func(l story.Sent[*replica.Message]) bool {
+			for _, e := range l.Message.Entries {
+				if l.Message.Group == group && e.Config && !slices.Contains(changes, e.Index) {
+					changes = append(changes, e.Index)
+				}
+			}
+			return false
+		})
+		acks := story.Intercept(s, func(l story.Sent[*replica.Message]) bool {
+			return l.Message.Group == group && len(changes) == 3 && l.To == leader && raftpb.MessageType(l.Message.Type) == raftpb.MsgAppResp
+		})
+		s.Machine("frankfurt-1").Command(atlas.Command{Leave: []string{leaver.Name}}, sim.Timeout, func(core.CommandResult) {})
+		s.Await("the end of the joint configuration", func() bool { return len(changes) == 3 })
+		s.Advance(20 * time.Millisecond)
+
+		s.Cut([]*sim.Machine{leader}, slices.DeleteFunc(s.Machines(), func(m *sim.Machine) bool { return m == leaver }))
+		s.Submit(leader.Name, s.WriteOp(key, "1"))
+		s.Advance(150 * time.Millisecond)
+		acks.End()
+		acks.Deliver(s)
+		s.Advance(time.Millisecond)
+		for _, m := range s.In("osaka") {
+			m.Kill()
+		}
+
+		s.Advance(5 * time.Minute)
+		if a := s.Get("frankfurt-1", key); a.Outcome.Status != object.Succeeded {
+			for _, voter := range s.Atlas().Members(id) {
+				if m := s.MachineOf(voter); m.Running() {
+					i := slices.IndexFunc(m.Core().Stats().Groups, func(r core.ReplicaState) bool { return r.ID == id })
+					t.Logf("%s is proxy %d: %+v", m, voter, m.Core().Stats().Groups[i].State)
+				}
+			}
+			t.Fatalf("five minutes after the loss of one region a read is %s", story.Describe(a.Outcome))
+		}
+	}, story.Pull)
 }

@@ -14,17 +14,7 @@ import (
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
-func disksRestart(s *story.Stage, down time.Duration, machines ...*sim.Machine) {
-	for _, m := range machines {
-		m.Kill()
-	}
-	s.Advance(down)
-	for _, m := range machines {
-		m.Restart()
-	}
-}
-
-func disksOutages(s *story.Stage) []client.Outage {
+func findOutages(s *story.Stage) []client.Outage {
 	m := running(s)[len(running(s))-1]
 	return diagnosis.Take(m.SavedAtlas(), m.ID(), new(m.Core().Stats()), askRunning(s)).Outages()
 }
@@ -48,7 +38,7 @@ func TestTheStatusLeadsOutOfEveryWaitForUnsureVoters(t *testing.T) {
 		for _, m := range running(s.Stage) {
 			m.StepAside()
 			s.Advance(time.Second)
-			disksRestart(s.Stage, time.Second, m)
+			restartAfter(s.Stage, time.Second, m)
 			s.Until(time.Minute, m.Ready)
 			s.Advance(gap)
 		}
@@ -57,44 +47,44 @@ func TestTheStatusLeadsOutOfEveryWaitForUnsureVoters(t *testing.T) {
 		name  string
 		fault func(stage)
 	}{
-		{"power cut, all return", func(s stage) { disksRestart(s.Stage, 5*time.Second, s.Machines()...) }},
-		{"power cut, one stays down", func(s stage) { s.odd.Kill(); disksRestart(s.Stage, 5*time.Second, running(s.Stage)...) }},
-		{"power cut, one returns empty", func(s stage) { s.odd.Wipe(); disksRestart(s.Stage, 5*time.Second, s.Machines()...) }},
-		{"power cut, one returns old", func(s stage) { restore(s, s.odd); disksRestart(s.Stage, 5*time.Second, s.Machines()...) }},
+		{"power cut, all return", func(s stage) { restartAfter(s.Stage, 5*time.Second, s.Machines()...) }},
+		{"power cut, one stays down", func(s stage) { s.odd.Kill(); restartAfter(s.Stage, 5*time.Second, running(s.Stage)...) }},
+		{"power cut, one returns empty", func(s stage) { s.odd.Wipe(); restartAfter(s.Stage, 5*time.Second, s.Machines()...) }},
+		{"power cut, one returns old", func(s stage) { restore(s, s.odd); restartAfter(s.Stage, 5*time.Second, s.Machines()...) }},
 		{"power cut 5s after a death", func(s stage) {
 			s.odd.Kill()
 			s.Advance(5 * time.Second)
-			disksRestart(s.Stage, 5*time.Second, running(s.Stage)...)
+			restartAfter(s.Stage, 5*time.Second, running(s.Stage)...)
 		}},
 		{"power cut 30s after a death", func(s stage) {
 			s.odd.Kill()
 			s.Advance(30 * time.Second)
-			disksRestart(s.Stage, 5*time.Second, running(s.Stage)...)
+			restartAfter(s.Stage, 5*time.Second, running(s.Stage)...)
 		}},
-		{"a region restarts, and one elsewhere dies", func(s stage) { s.odd.Kill(); disksRestart(s.Stage, time.Second, s.In("osaka")...) }},
+		{"a region restarts, and one elsewhere dies", func(s stage) { s.odd.Kill(); restartAfter(s.Stage, time.Second, s.In("osaka")...) }},
 		{"a region restarts, and one elsewhere returns empty", func(s stage) {
 			s.odd.Wipe()
-			disksRestart(s.Stage, time.Second, append(s.In("osaka"), s.odd)...)
+			restartAfter(s.Stage, time.Second, append(s.In("osaka"), s.odd)...)
 		}},
-		{"two restart, and one dies", func(s stage) { s.odd.Kill(); disksRestart(s.Stage, time.Second, s.In("osaka")[:2]...) }},
-		{"two regions restart", func(s stage) { disksRestart(s.Stage, time.Second, slices.Concat(s.In("osaka"), s.In("tokyo"))...) }},
+		{"two restart, and one dies", func(s stage) { s.odd.Kill(); restartAfter(s.Stage, time.Second, s.In("osaka")[:2]...) }},
+		{"two regions restart", func(s stage) { restartAfter(s.Stage, time.Second, slices.Concat(s.In("osaka"), s.In("tokyo"))...) }},
 		{"one dies as a rolling restart begins", func(s stage) { s.odd.Kill(); inTurn(s, 0) }},
 		{"a region is lost, later a rolling restart", func(s stage) { loseAtOnce(s.Stage, "tokyo"); s.Advance(2 * time.Minute); inTurn(s, 0) }},
 		{"a region is lost, later another restarts", func(s stage) {
 			loseAtOnce(s.Stage, "tokyo")
 			s.Advance(2 * time.Minute)
-			disksRestart(s.Stage, time.Second, s.In("osaka")...)
+			restartAfter(s.Stage, time.Second, s.In("osaka")...)
 		}},
 		{"a region is lost, later a power cut", func(s stage) {
 			loseAtOnce(s.Stage, "tokyo")
 			s.Advance(2 * time.Minute)
-			disksRestart(s.Stage, time.Second, running(s.Stage)...)
+			restartAfter(s.Stage, time.Second, running(s.Stage)...)
 		}},
-		{"a region returns old", func(s stage) { restore(s, s.In("osaka")...); disksRestart(s.Stage, time.Second, s.In("osaka")...) }},
+		{"a region returns old", func(s stage) { restore(s, s.In("osaka")...); restartAfter(s.Stage, time.Second, s.In("osaka")...) }},
 		{"a region returns old, and one elsewhere dies", func(s stage) {
 			s.odd.Kill()
 			restore(s, s.In("osaka")...)
-			disksRestart(s.Stage, time.Second, s.In("osaka")...)
+			restartAfter(s.Stage, time.Second, s.In("osaka")...)
 		}},
 	}
 	for _, size := range [][2]int{{3, 3}, {5, 3}} {
@@ -109,7 +99,7 @@ func TestTheStatusLeadsOutOfEveryWaitForUnsureVoters(t *testing.T) {
 						s.odd = m
 					}
 				}
-				s.rollBack = disksCopies(s.Stage)
+				s.rollBack = copyDisks(s.Stage)
 				for _, key := range keys {
 					s.MustPut("seoul-1", key, "1")
 				}
@@ -129,7 +119,7 @@ func TestTheStatusLeadsOutOfEveryWaitForUnsureVoters(t *testing.T) {
 				first, confirmed, withheld := refused(), 0, 0
 				var last []client.Outage
 				for range 4 {
-					if last = disksOutages(s.Stage); len(last) == 0 {
+					if last = findOutages(s.Stage); len(last) == 0 {
 						break
 					}
 					outage := last[0]

@@ -15,16 +15,8 @@ import (
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
-// knownVoters lists the machines of a shelf's voters, its home first.
-func knownVoters(s *story.Stage, id object.ShelfID) (voters []*sim.Machine) {
-	for _, voter := range s.Atlas().Shelf(id).Voters {
-		voters = append(voters, s.MachineOf(voter))
-	}
-	return voters
-}
-
-// knownNeverOlder reads for some time. A refusal is right, and so is a count of at least the acknowledged one.
-func knownNeverOlder(s *story.Stage, at string, key object.Key, acknowledged int, d time.Duration) {
+// expectNeverOlder reads for some time. A refusal is right, and so is a count of at least the acknowledged one.
+func expectNeverOlder(s *story.Stage, at string, key object.Key, acknowledged int, d time.Duration) {
 	s.T.Helper()
 	for end := s.Now() + d; s.Now() < end; s.Advance(200 * time.Millisecond) {
 		if a := s.Get(at, key); a.Outcome.Status == object.Succeeded {
@@ -35,9 +27,9 @@ func knownNeverOlder(s *story.Stage, at string, key object.Key, acknowledged int
 	}
 }
 
-// knownBareQuorum writes 1, 2, 3 and so on at osaka-2, and returns just as a write is acknowledged that has been sent to only
+// writeToBareQuorum writes 1, 2, 3 and so on at osaka-2, and returns just as a write is acknowledged that has been sent to only
 // two followers. That is usual, since entries reach the two slowest in batches, every 60 ms. No message is held up.
-func knownBareQuorum(s *story.Stage, key object.Key) (last int, neighbour, abroad *sim.Machine) {
+func writeToBareQuorum(s *story.Stage, key object.Key) (last int, neighbour, abroad *sim.Machine) {
 	group, sent := replica.GroupID(s.Shelf("osaka-2")), map[*sim.Machine]uint64{}
 	var newest uint64
 	defer story.Watch(s, func(l story.Sent[*replica.Message]) bool {
@@ -49,7 +41,7 @@ func knownBareQuorum(s *story.Stage, key object.Key) (last int, neighbour, abroa
 	}).End()
 	for last = 1; last < 1000; last++ {
 		s.MustPut("osaka-2", key, strconv.Itoa(last))
-		have := slices.DeleteFunc(knownVoters(s, s.Shelf("osaka-2")), func(m *sim.Machine) bool { return sent[m] != newest })
+		have := slices.DeleteFunc(votersOf(s, s.Shelf("osaka-2")), func(m *sim.Machine) bool { return sent[m] != newest })
 		if len(have) == 2 && have[0].Region == "osaka" {
 			return last, have[0], have[1]
 		}
@@ -58,8 +50,8 @@ func knownBareQuorum(s *story.Stage, key object.Key) (last int, neighbour, abroa
 	return 0, nil, nil
 }
 
-// knownCopies copies all disks, and then has a deploy answered. So every proxy has reported a newer atlas as saved than its copy has.
-func knownCopies(s *story.Stage) (rollBack map[*sim.Machine]func()) {
+// copyDisksAndDeploy copies all disks, and then has a deploy answered. So every proxy has reported a newer atlas as saved than its copy has.
+func copyDisksAndDeploy(s *story.Stage) (rollBack map[*sim.Machine]func()) {
 	rollBack = map[*sim.Machine]func(){}
 	for _, m := range s.Machines() {
 		rollBack[m] = m.Backup()
@@ -73,15 +65,15 @@ func knownCopies(s *story.Stage) (rollBack map[*sim.Machine]func()) {
 func TestARegionThatReturnsWithOldDisksCatchesUpBeforeItVotes(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		key := s.Create("osaka-2")
-		rollBack := knownCopies(s)
-		last, _, paused := knownBareQuorum(s, key)
+		rollBack := copyDisksAndDeploy(s)
+		last, _, paused := writeToBareQuorum(s, key)
 		paused.Pause()
 		for _, m := range s.In("osaka") {
 			m.Kill()
 			rollBack[m]()
 			m.Restart()
 		}
-		knownNeverOlder(s, "frankfurt-1", key, last, 5*time.Second)
+		expectNeverOlder(s, "frankfurt-1", key, last, 5*time.Second)
 		paused.Resume()
 		s.MustSettle()
 		s.Expect("frankfurt-1", key, strconv.Itoa(last))
@@ -92,22 +84,21 @@ func TestARegionThatReturnsWithOldDisksCatchesUpBeforeItVotes(t *testing.T) {
 func TestTwoOldDisksDoNotOutvoteAPausedHolder(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		key, holder := s.Create("osaka-2"), s.Machine("osaka-2")
-		rollBack := knownCopies(s)
-		last, neighbour, abroad := knownBareQuorum(s, key)
+		rollBack := copyDisksAndDeploy(s)
+		last, neighbour, abroad := writeToBareQuorum(s, key)
 		holder.Pause()
 		for _, m := range []*sim.Machine{neighbour, abroad} {
 			m.Kill()
 			rollBack[m]()
 			m.Restart()
 		}
-		knownNeverOlder(s, "frankfurt-1", key, last, 5*time.Second)
+		expectNeverOlder(s, "frankfurt-1", key, last, 5*time.Second)
 		holder.Resume()
 		s.MustSettle()
 		s.Expect("frankfurt-1", key, strconv.Itoa(last))
 	})
 }
 
-// docs/guarantees.md: five voters outvote two old disks "if all voters answer within a second".
 // After a power cut all five start together, and the one with the last write answers every message within a second.
 func TestFiveVotersThatAnswerWithinASecondOutvoteTwoOldDisks(t *testing.T) {
 	for _, delay := range []time.Duration{0, 300, 450, 600, 700, 800, 900} {
@@ -115,8 +106,8 @@ func TestFiveVotersThatAnswerWithinASecondOutvoteTwoOldDisks(t *testing.T) {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			story.Run(t, func(s *story.Stage) {
 				key, holder := s.Create("osaka-2"), s.Machine("osaka-2")
-				voters, rollBack := knownVoters(s, s.Shelf("osaka-2")), knownCopies(s)
-				last, neighbour, abroad := knownBareQuorum(s, key)
+				voters, rollBack := votersOf(s, s.Shelf("osaka-2")), copyDisksAndDeploy(s)
+				last, neighbour, abroad := writeToBareQuorum(s, key)
 				for _, m := range voters {
 					m.Crash()
 				}
@@ -126,7 +117,7 @@ func TestFiveVotersThatAnswerWithinASecondOutvoteTwoOldDisks(t *testing.T) {
 				for _, m := range voters {
 					m.Restart()
 				}
-				knownNeverOlder(s, "frankfurt-1", key, last, 20*time.Second)
+				expectNeverOlder(s, "frankfurt-1", key, last, 20*time.Second)
 				holder.SetSendDelay(0)
 				s.MustSettle()
 				s.Expect("frankfurt-1", key, strconv.Itoa(last))
@@ -135,7 +126,7 @@ func TestFiveVotersThatAnswerWithinASecondOutvoteTwoOldDisks(t *testing.T) {
 	}
 }
 
-// The case that journal/rejoining.md leaves open. A shelf opens without one first voter. That one catches up, acknowledges
+// A shelf opens without one first voter. That one catches up, acknowledges
 // a write, and is rolled back to before the shelf while the atlas still awaits it. So is another, to just after the opening.
 func TestAnAwaitedFirstVoterAndAnotherOldDiskLoseNoWrite(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
@@ -147,7 +138,7 @@ func TestAnAwaitedFirstVoterAndAnotherOldDiskLoseNoWrite(t *testing.T) {
 		group := replica.GroupID(id)
 		home := s.Add("osaka")
 		s.Await("the shelf", func() bool { return s.Atlas().Shelf(id) != nil })
-		voters := knownVoters(s, id)
+		voters := votersOf(s, id)
 		i := 2 + slices.IndexFunc(voters[2:], func(m *sim.Machine) bool { return !slices.Contains(s.Atlas().Voters, m.ID()) })
 		voters[i], voters[4] = voters[4], voters[i]
 		other, behind, awaited := voters[1], voters[2:4], voters[4]
@@ -173,9 +164,76 @@ func TestAnAwaitedFirstVoterAndAnotherOldDiskLoseNoWrite(t *testing.T) {
 		awaited.Restart()
 		other.Restart()
 		slow.End()
-		knownNeverOlder(s, "frankfurt-1", key, 1, 5*time.Second)
+		expectNeverOlder(s, "frankfurt-1", key, 1, 5*time.Second)
 		home.Resume()
 		s.MustSettle()
+		s.Expect("frankfurt-1", key, "1")
+	}, story.Pull)
+}
+
+// An object moves on, and is written at its new shelf, whose disks are all right. Then the disks of its
+// old shelf go back to before the give, all but one. That one is no help while it is silent, but it may not be outvoted.
+func TestAGiverThatIsRolledBackDoesNotServeWhatItGave(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key, voters := s.Create("osaka-2"), votersOf(s, s.Shelf("osaka-2"))
+		rollBack := copyDisks(s)
+		s.MustPut("frankfurt-2", key, "1")
+		s.Advance(5 * time.Second)
+		voters[4].Pause()
+		for _, m := range voters[:4] {
+			rollBack[m]()
+			m.Restart()
+		}
+		expectNeverStale(s, "osaka-2", key, 15*time.Second)
+		voters[4].Resume()
+		s.MustSettle()
+		s.Expect("osaka-2", key, "1")
+	}, story.Pull)
+}
+
+// Of the three voters that have a write, one goes back to before it, and two to before their shelf. It is on no disk, and the shelf must not hide that.
+func TestDisksFromBeforeAShelfDoNotVoteAWriteAway(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		rollBack := copyDisks(s)
+		home := s.Add("osaka")
+		s.MustSettle()
+		key, voters := s.UnusedKey("osaka-1"), votersOf(s, s.Shelf(home.Name))
+		s.MustPut(home.Name, key, "0")
+		s.Advance(10 * time.Second)
+		rollBack[home] = home.Backup()
+		heal := s.Cut([]*sim.Machine{home}, voters[3:])
+		s.MustPut(home.Name, key, "1")
+		for _, m := range voters[:3] {
+			rollBack[m]()
+			m.Restart()
+		}
+		heal()
+		expectNeverStale(s, "frankfurt-1", key, 30*time.Second)
+	}, story.Pull)
+}
+
+// After a power cut every proxy is back. One disk is a copy from before a shelf that its proxy now votes in.
+// It has no replica and so no vote. The operator's word for the other disks must be enough.
+func TestAPowerCutEndsThoughOneDiskIsOlderThanItsShelf(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		rollBack := copyDisks(s)
+		home := s.Add("osaka")
+		s.MustSettle()
+		key, voters := s.UnusedKey("osaka-1"), votersOf(s, s.Shelf(home.Name))
+		s.MustPut(home.Name, key, "1")
+		s.Advance(10 * time.Second)
+		for _, m := range s.Machines() {
+			m.Crash()
+		}
+		rollBack[voters[4]]()
+		for _, m := range s.Machines() {
+			m.Restart()
+		}
+		expectNeverStale(s, "frankfurt-1", key, time.Minute)
+		for _, m := range voters[:4] {
+			m.ConfirmDisk()
+		}
+		s.Advance(10 * time.Second)
 		s.Expect("frankfurt-1", key, "1")
 	}, story.Pull)
 }

@@ -1,0 +1,48 @@
+package story_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+// A region returns from copies that are older than a revocation. Nothing else is wrong, and no message is lost.
+// The shell admits a request by its proxy's atlas, so one that is made while that atlas is old has its token honoured.
+func TestARestoredRegionTakesNoRequestByItsOldAtlas(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("tokyo-2")
+		s.Command("seoul-1", atlas.Command{AddToken: &atlas.Token{Name: "leaked", Hash: []byte("hash")}})
+		s.Advance(time.Second)
+		rollBack := copyDisks(s)
+		if v := s.Command("seoul-1", atlas.Command{RevokeToken: "leaked"}); v.Status != object.Succeeded {
+			t.Fatal(v.Detail)
+		}
+		s.Advance(time.Minute)
+		revoked, region := s.Atlas().Version, s.In("frankfurt")
+		for _, m := range region {
+			rollBack[m]()
+		}
+		s.Advance(3 * time.Second)
+		for _, m := range region {
+			m.Restart()
+		}
+		var writes []*story.Pending
+		for range 1000 {
+			for _, m := range region {
+				if m.RunningAtlas().Version < revoked {
+					writes = append(writes, s.Submit(m.Name, s.WriteOp(key, "1")))
+				}
+			}
+			s.Advance(5 * time.Millisecond)
+		}
+		s.Advance(sim.Timeout)
+		if ran := slices.DeleteFunc(writes, func(w *story.Pending) bool { return w.Outcome.Status != object.Succeeded }); len(ran) > 0 {
+			t.Errorf("%d writes, one every 5 ms at each of three proxies, were admitted by an atlas from before the revocation, and ran", len(ran))
+		}
+	})
+}
