@@ -16,7 +16,7 @@ TEST_JOBS ?= $(shell n=$(PROCESSORS); echo $$((n < 8 ? 1 : n / 4)))
 TEST_PARALLEL ?= $(shell n=$(PROCESSORS); echo $$((n < 4 ? 4 : n)))
 MODULE_TESTS := $(addprefix test-,$(MODULES))
 
-.PHONY: build dev compare figures test $(MODULE_TESTS) audit bin/audit clients bundle alerts monitoring race lint generate generated spec fuzz sim coverage rotation upgrade golden mutation clean
+.PHONY: build dev compare figures test $(MODULE_TESTS) audit bin/audit promises clients bundle alerts monitoring race lint generate generated spec fuzz sim coverage rotation upgrade golden mutation clean
 
 COMMIT = $(shell git describe --always --abbrev=12 --dirty=+changes --exclude '*' 2>/dev/null)
 
@@ -75,6 +75,12 @@ bin/audit:
 
 audit:
 	go test -C audit -count 1 -timeout 10m ./...
+	go test -C audit/promises ./...
+
+# Checks each row of audit/PROMISES.md on real clusters. It wants Linux, eight idle cores and about ten minutes.
+promises: build
+	go build -C audit/promises -o ../../bin/promise-check .
+	bin/promise-check -fletch bin/fletch $(PROMISES_FLAGS)
 
 # These need Node 20 and Python 3.11. The storefront has a committed bundle of the client, so that building Fletch does not.
 npm = cd clients/typescript && { npm ls >/dev/null 2>&1 || npm ci; } && npm
@@ -121,6 +127,7 @@ bin/promtool bin/prometheus:
 lint: bin/golangci-lint
 	$(call each,$(CURDIR)/bin/golangci-lint run)
 	cd audit && ../bin/golangci-lint run
+	cd audit/promises && ../../bin/golangci-lint run
 	cd test/monitoring && ../../bin/golangci-lint run
 	cd tools && ../bin/golangci-lint run
 	cd tools/release && ../../bin/golangci-lint run

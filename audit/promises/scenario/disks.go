@@ -1,0 +1,265 @@
+package scenario
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"promisecheck/load"
+	"promisecheck/record"
+	"promisecheck/rig"
+)
+
+const seat = "seat@osaka"
+
+// keepReading asks all proxies that are awake for a key. The checker judges what they say, and a refusal is always right.
+func (c *cluster) keepReading(key string, d time.Duration) {
+	for end := time.Now().Add(d); time.Now().Before(end); c.run.sleep(100 * time.Millisecond) {
+		load.Each(c.Awake(), 16, func(p *rig.Proxy) { c.Try(load.Get(key), p, time.Second) })
+	}
+}
+
+// confirm tells the truth about some disks.
+func (c *cluster) confirm(group []*rig.Proxy) {
+	for _, p := range group {
+		c.Command(p, "confirm-disk", p.Name)
+	}
+}
+
+// finishWithHelp takes the last reading of a cluster that may rightly wait for an operator.
+func (c *cluster) finishWithHelp(keys []string, honest []*rig.Proxy) {
+	if len(c.Unserved(keys, load.Get, 20*time.Second)) > 0 {
+		c.run.Logf("the cluster waits, so the good disks are confirmed")
+		c.confirm(honest)
+	}
+	if !c.finish() {
+		c.run.Logf("the cluster still waits, which is no wrong answer")
+	}
+}
+
+// upAt tells when a proxy that has just been started first answers.
+func (c *cluster) upAt(p *rig.Proxy) <-chan time.Time {
+	up := make(chan time.Time, 1)
+	go func() {
+		for began := time.Now(); p.Send(rig.Request{Path: "/healthz"}).Status != 200 && time.Since(began) < failover && c.Sleep(10*time.Millisecond); {
+		}
+		up <- time.Now()
+	}()
+	return up
+}
+
+// twoOldDisks is bug 1. Two voters miss a write, and are back early from a power cut. The other three start within
+// a second, and two of them have old disks. That is a race, so it is tried thrice. The control gives them their own disks.
+func twoOldDisks(r *Run) {
+	c := r.start(size(3, 2))
+	c.write(seat, 0)
+	c.startLoad(20)
+	c.blameFromNow("DISK-2 BRIEF-2")
+	var old []*rig.Proxy
+	for round := range int64(3) {
+		r.sleep(3 * time.Second)
+		c.mustSettle()
+		_, voters := c.shelfOf(seat)
+		holder, behind := voters[0], voters[3:]
+		old = voters[1:3]
+		c.each(old, (*rig.Proxy).CopyDisk)
+		rig.Kill(behind...)
+		c.write(seat, round+1, holder)
+		rig.Kill(c.Members()...)
+		if !r.Control {
+			c.each(old, (*rig.Proxy).RollBack)
+		}
+		c.startAll(behind...)
+		r.sleep(15 * time.Second)
+
+		c.startAll(rig.Without(c.Members(), holder, behind[0], behind[1])...)
+		third, fourth := c.upAt(old[0]), c.upAt(old[1])
+		r.sleep(600 * time.Millisecond)
+		c.startAll(holder)
+		fifth := <-c.upAt(holder)
+		if late := max(fifth.Sub(<-third), fifth.Sub(<-fourth)); late > 950*time.Millisecond {
+			c.blame, c.beyondBound = nil, true
+			r.need(false, "the fifth voter came %v after the third", late)
+		}
+		c.keepReading(seat, 4*time.Second)
+		var state record.State
+		read := c.Insist(load.Get(seat), recovery)
+		if !r.Check("LIVE-8", read.Final(), "%v after all five voters were back, a read gets %v", recovery, read) ||
+			!read.Into(&state) || state.Value == nil || state.Value.N != round+1 {
+			break // the checker will say what is wrong with that
+		}
+	}
+	c.finishWithHelp([]string{seat}, rig.Without(c.Members(), old...))
+}
+
+// oldRegionAndPause is bug 2. A write reaches just three voters. Two of them are in one region, which then crashes and
+// returns from copies of its disks, and the third is paused for some seconds. The control gives the region its own disks.
+func oldRegionAndPause(holderIsPaused bool) func(*Run) {
+	return func(r *Run) {
+		c := r.start(size(5, 3))
+		c.write(seat, 1)
+		c.startLoad(40)
+		r.sleep(2 * time.Second)
+		c.mustSettle()
+		_, voters := c.shelfOf(seat)
+		holder := voters[0]
+		in := func(region string) []*rig.Proxy {
+			return rig.Where(voters, func(p *rig.Proxy) bool { return p.Region == region })
+		}
+		abroad := rig.Where(voters, func(p *rig.Proxy) bool { return p.Region != holder.Region && len(in(p.Region)) == 2 })
+		r.need(len(abroad) >= 2 && len(in(holder.Region)) == 2, "the voters %v are not two, two and one", voters)
+		region, paused := holder.Region, abroad[0]
+		if holderIsPaused {
+			region, paused = abroad[0].Region, holder
+		}
+		restored := c.In(region)
+		c.each(restored, (*rig.Proxy).CopyDisk)
+		r.sleep(2 * time.Second)
+		c.mustSettle()
+		r.need(c.holder(seat) == holder, "the key has moved")
+
+		c.beyondBound = true
+		c.blameFromNow("BRIEF-2")
+		mend := c.Sever(rig.Without(voters, append(in(region), paused)...)...)
+		c.write(seat, 2, holder)
+		paused.Pause()
+		rig.Kill(restored...)
+		mend()
+		if !r.Control {
+			c.each(restored, (*rig.Proxy).RollBack)
+		}
+		c.startAll(restored...)
+		c.keepReading(seat, 7*time.Second)
+		paused.Resume()
+		c.keepReading(seat, 3*time.Second)
+		c.finishWithHelp([]string{seat}, rig.Without(c.Members(), restored...))
+	}
+}
+
+// oldRegion has the hot block's region return with old disks under load, twice, and nothing else go wrong.
+func oldRegion(placement string, perSecond float64) func(*Run) {
+	return func(r *Run) {
+		c := r.start(size(5, 3, "--placement", placement))
+		l := c.startLoad(perSecond)
+		c.beyondBound = true
+		c.blameFromNow("BRIEF-2")
+		var region []*rig.Proxy
+		for _, away := range []time.Duration{0, 3 * time.Second} {
+			r.sleep(2 * time.Second)
+			region = c.In(c.holder(l.Hot).Region)
+			c.each(region, (*rig.Proxy).CopyDisk)
+			r.sleep(4 * time.Second)
+			rig.Kill(region...)
+			if !r.Control {
+				c.each(region, (*rig.Proxy).RollBack)
+			}
+			r.sleep(away)
+			c.startAll(region...)
+			r.sleep(time.Second)
+			if why := c.settle(recovery / 2); why != "" {
+				r.Logf("the cluster has not settled: %s", why)
+				break
+			}
+		}
+		c.finishWithHelp(l.Keys(), rig.Without(c.Members(), region...))
+	}
+}
+
+// oldToken has some proxies of one region start without knowing of a revocation, while a thief keeps trying the token.
+// They have old disks, or else were dead at the time. With three old disks that is bug 22, and with one proxy bug 85.
+// It is a race, so it is tried thrice. In the control they hear of the revocation, and keep their disks.
+func oldToken(proxies int, oldDisks bool) func(*Run) {
+	return func(r *Run) {
+		c := r.start(size(4, 3))
+		away := c.In("frankfurt")[:proxies]
+		honoured := 0
+		for round := 0; round < 3 && honoured == 0; round++ {
+			honoured = c.stealAfterReturn(fmt.Sprint("leaked-", round), away, oldDisks)
+		}
+		promise := "BRIEF-1"
+		if oldDisks {
+			promise = "BRIEF-2"
+		}
+		for _, promise := range []string{"AUTH-2", promise} {
+			r.Check(promise, honoured == 0, "on their return, %v carried out %d writes with a token whose revocation had been answered seconds before", away, honoured)
+		}
+	}
+}
+
+func (c *cluster) stealAfterReturn(name string, away []*rig.Proxy, oldDisks bool) (honoured int) {
+	r := c.run
+	theft := rig.Request{Method: "PUT", Path: objects + "stolen@osaka", Body: "1", Token: c.token(name, `"scopes":["read","write"]`)}
+	all := func(status int) func() bool {
+		return func() bool {
+			return !slices.ContainsFunc(away, func(p *rig.Proxy) bool {
+				return as(p, theft.Token, theft.Method, theft.Path, theft.Body).Status != status
+			})
+		}
+	}
+	r.need(r.until(failover, all(200)), "the token does not work")
+	if oldDisks {
+		c.each(away, (*rig.Proxy).CopyDisk)
+	} else if !r.Control {
+		rig.Kill(away...)
+	}
+	c.admin("DELETE", "/v1/tokens/"+name, "")
+	r.need(!away[0].Running() || r.until(5*time.Second, all(401)), "the token was not revoked")
+	r.sleep(time.Second)
+	rig.Kill(away...)
+	if oldDisks && !r.Control {
+		c.each(away, (*rig.Proxy).RollBack)
+	}
+	r.sleep(2 * time.Second)
+	c.startAll(away...)
+
+	var refused, taken atomic.Int64
+	c.crowd(150, 2*time.Second, func(client int) {
+		switch away[client%len(away)].Ask(theft).Status {
+		case 200:
+			taken.Add(1)
+		case 401:
+			refused.Add(1)
+		}
+	})
+	for _, p := range away {
+		p.HangUp()
+	}
+	r.need(refused.Load()+taken.Load() > 0, "the proxies did not answer")
+	c.mustSettle()
+	return int(taken.Load())
+}
+
+// lostLog is bug 5. Every proxy stops in good order, and loses its newest log file. Nothing can keep the data then.
+// But a proxy can refuse to start, where serving without the data is a wrong answer. The control deletes nothing.
+func lostLog(r *Run) {
+	c := r.start(size(3, 1))
+	keys := c.spread(2)
+	for _, p := range c.Members() { // so that the objects are older than the newest file
+		p.Terminate()
+		c.startAll(p)
+		c.mustSettle()
+	}
+	r.need(c.unserved(keys, failover) == 0, "the keys could not be written again")
+	c.beyondBound = true
+	load.Each(c.Members(), 3, func(p *rig.Proxy) { p.Terminate() })
+	for _, p := range c.Members() {
+		logs, _ := filepath.Glob(filepath.Join(p.Data, "store", "log", "*.log"))
+		r.need(len(logs) > 0, "%s has no store/log/*.log", p)
+		if !r.Control {
+			r.must(os.Remove(slices.Max(logs)))
+		}
+	}
+	for _, p := range c.Members() {
+		c.startAll(p)
+		p.MayExit()
+	}
+	r.sleep(3 * time.Second)
+	if len(c.Awake()) > 0 {
+		c.ReadLast(false, 20*time.Second)
+	}
+	r.Logf("%d of 3 proxies run", len(c.Awake()))
+	r.Passed("BRIEF-4", 1)
+}
