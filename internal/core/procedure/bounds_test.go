@@ -1,17 +1,25 @@
 package procedure
 
 import (
-	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure/collide"
+	"github.com/halden-market/fletch/internal/shell/clock"
 )
 
 // The sizes here are kept small, so that a failure does not take the test's process along.
 // test/e2e/sandbox_test.go has those that kill or hang real proxies.
+
+// processorTime is the clock that a proxy uses. It stands still while others have the processor, so a busy machine fails no test.
+func processorTime(t *testing.T) Clock {
+	watch := new(clock.Stopwatch)
+	watch.Read()
+	t.Cleanup(watch.Stop)
+	return watch.Read
+}
 
 // Each body is ordinary, and the arguments alone decide how much it allocates.
 func TestNoArgumentMakesABuiltinAllocateWithoutBound(t *testing.T) {
@@ -51,9 +59,9 @@ return sorted([0, 1, 2], key = key)`,
 		"a search for a substring": `return "a" * 400000 + "aaxMfYA" in "a" * 1200000`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			module, began := mustCompile(t, define(body)), time.Now()
-			effects, cost := runWithin(module, "", func() time.Duration { return time.Since(began) }, MaxTime)
-			if took := time.Since(began); took > 20*MaxTime {
+			module, used := mustCompile(t, define(body)), processorTime(t)
+			effects, cost := runWithin(module, "", used, MaxTime)
+			if took := used(); took > 20*MaxTime {
 				t.Errorf("the limit is %v, and it ran for %v, was charged %v, and ended with %.80s", MaxTime, took.Round(time.Millisecond), cost.Time, show(effects))
 			}
 		})
@@ -64,22 +72,10 @@ return sorted([0, 1, 2], key = key)`,
 func TestArgumentsWhoseNamesCollideAreChargedWhatTheyCost(t *testing.T) {
 	module, args := mustCompile(t, define("pass")), collide.Dict(10000)
 	call(module, `{"a":1}`) // as at a holder, the machine has a small dict to use again, which must then grow
-	began := time.Now()
-	effects, cost := runWithin(module, args, func() time.Duration { return time.Since(began) }, MaxTime)
-	if took := time.Since(began); took > 4*MaxTime {
+	used := processorTime(t)
+	effects, cost := runWithin(module, args, used, MaxTime)
+	if took := used(); took > 4*MaxTime {
 		t.Errorf("the limit is %v, and %d bytes of arguments took %v, were charged %v, and ended with %.80s", MaxTime, len(args), took.Round(time.Millisecond), cost.Time, show(effects))
-	}
-}
-
-// The value has 99 kB, which is far below every limit that docs/procedures.md names.
-func TestAProcedureCanReadADictOfElevenThousandSeats(t *testing.T) {
-	var seats []string
-	for seat := range 11000 {
-		seats = append(seats, `"`+strconv.Itoa(seat)+`":0`)
-	}
-	value := "{" + strings.Join(seats, ",") + "}"
-	if got := show(call(mustCompile(t, define("return len(objects[0].value)")), "", value)); got != "11000" {
-		t.Errorf("reading %d bytes: %s", len(value), got)
 	}
 }
 
@@ -111,9 +107,9 @@ func TestNoSingleStepTakesManyTimesTheLimit(t *testing.T) {
 		"names that collide are made to keys": {body: "return len(dict([(name, 0) for name in args]))", args: names},
 	} {
 		t.Run(name, func(t *testing.T) {
-			module, began := mustCompile(t, define(c.body)), time.Now()
-			effects, cost := runWithin(module, c.args, func() time.Duration { return time.Since(began) }, MaxTime)
-			if took := time.Since(began); took > 4*MaxTime {
+			module, used := mustCompile(t, define(c.body)), processorTime(t)
+			effects, cost := runWithin(module, c.args, used, MaxTime)
+			if took := used(); took > 4*MaxTime {
 				t.Errorf("the limit is %v, and it ran for %v, was charged %v, and ended with %.80s", MaxTime, took.Round(time.Millisecond), cost.Time, show(effects))
 			}
 		})
@@ -130,12 +126,13 @@ func TestNoModuleTakesSecondsToBeRefused(t *testing.T) {
 	for name, source := range map[string]string{
 		"variables that pass through many functions": define("(" + names.String() + ") = args\nreturn " + strings.Repeat("lambda:", 250) + "[" + names.String() + "]"),
 		"many conditions":               define("return [0 for a in args " + strings.Repeat("if a ", 50000) + "]"),
+		"many branches":                 "def f(a, b):\n if a:0\n" + strings.Repeat(" elif a:0\n", 26000),
 		"a long name is hashed in vain": "S = 'x' * 7000000\nX = [priority(S, 'high') for _ in range(20000)]",
 	} {
 		t.Run(name, func(t *testing.T) {
-			began := time.Now()
-			allocated := allocatedBy(func() { _ = Check("m", source, func() time.Duration { return time.Since(began) }) })
-			if took := time.Since(began); took > 5*maxCompileTime || allocated > maxAllocated {
+			used := processorTime(t)
+			allocated := allocatedBy(func() { _ = Check("m", source, used) })
+			if took := used(); took > 5*maxCompileTime || allocated > maxAllocated {
 				t.Errorf("checking %d bytes took %v and %d MiB", len(source), took.Round(time.Millisecond), allocated>>20)
 			}
 		})

@@ -37,7 +37,7 @@ func (h *handle) Attr(name string) (starlark.Value, error) {
 	switch name {
 	case "value":
 		if h.value == nil {
-			if err := h.load(); err != nil {
+			if err := h.machine.meter.read(h.load); err != nil {
 				return nil, fmt.Errorf("the value of %s: %w", h.name, err)
 			}
 		}
@@ -80,7 +80,7 @@ func (h *handle) load() error {
 		encoded, _ := h.machine.encoder.encode(value)
 		h.pristine = bytes.Clone(encoded)
 	}
-	return nil
+	return h.machine.meter.exhausted
 }
 
 // change returns the object's new value, empty for a deletion, if it has one.

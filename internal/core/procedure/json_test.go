@@ -23,6 +23,7 @@ func FuzzJSON(f *testing.F) {
 		if len(data) == 0 || len(data) > 10_000 {
 			return
 		}
+		d.meter.forget()
 		d.meter.reset(0, nil, MaxTime)
 		value, canonical, err := d.decode(data)
 		malformed := err != nil && strings.HasPrefix(err.Error(), "malformed")
@@ -32,7 +33,7 @@ func FuzzJSON(f *testing.F) {
 		if err != nil {
 			return
 		}
-		encoded, err := newEncoder().encode(value)
+		encoded, err := (&encoder{meter: d.meter}).encode(value)
 		if err != nil || canonical && !bytes.Equal(encoded, data) || !reflect.DeepEqual(reference(t, encoded), reference(t, data)) {
 			t.Fatalf("%q (canonical: %v) came back as %q, %v", data, canonical, encoded, err)
 		}

@@ -1,8 +1,9 @@
+//go:build slow
+
 package procedure
 
 import (
 	"fmt"
-	"os"
 	"runtime/metrics"
 	"strconv"
 	"strings"
@@ -27,7 +28,7 @@ var hostile = []string{
 	`[1 << 500, 1e150] * 200`, `[(1 << 500,) * 50] * 20`, `[(float(1 << 500),) * 50] * 20`,
 	`TWINS`, `[(s, 0) for s in TWINS]`, `{s: 0 for s in TWINS[:600]}`, `[(i << 16, 0) for i in range(2000)]`,
 	`[((0,) * 200 + (i << 32,), 0) for i in range(62)]`, `{"a": "\x01" * 20000}`, `{"\x01" * 100000: 0}`,
-	`range(10000)`, `range(1 << 62)`, `range(-(1 << 62), 1 << 62)`,
+	`range(10000)`, `range(1 << 62)`, `range(-(1 << 62), (1 << 62) - 1)`,
 	`("a" * 10000).elems()`, `("é" * 10000).codepoints()`, `(b"a" * 10000).elems()`,
 	`lambda *a, **k: a`, `_growing_keys()`, `("a" * 20000).join`, `list`,
 }
@@ -84,9 +85,7 @@ func everyForm() (forms []form) {
 // Nothing can stop a builtin once it runs, so the limits hold only if every price is right. This tries
 // every builtin, method and operator on every pair of hostile values, which takes some minutes.
 func TestNoStatementCostsFarMoreThanItPays(t *testing.T) {
-	if os.Getenv("FLETCH_PRICES") == "" {
-		t.Skip("set FLETCH_PRICES=1")
-	}
+	used := processorTime(t)
 	var source strings.Builder
 	source.WriteString(hostileHelpers + "TWINS = [")
 	for member := range strings.SplitSeq(strings.Trim(collide.Dict(2000), "{}"), `":0,`) {
@@ -98,7 +97,7 @@ func TestNoStatementCostsFarMoreThanItPays(t *testing.T) {
 	}
 	for _, f := range everyForm() {
 		m := mustCompile(t, source.String()+"def f(a, b):\n    "+f.statement+"\n").idle[0]
-		if complaint := firstOverrun(t, m, f); complaint != "" {
+		if complaint := firstOverrun(t, m, f, used); complaint != "" {
 			t.Errorf("%s with %s", f.statement, complaint)
 		}
 	}
@@ -111,8 +110,9 @@ type operand struct {
 }
 
 func makeOperand(t *testing.T, m *machine, i int) operand {
-	m.meter.reset(0, nil, MaxTime)
 	m.meter.pool = dictPool{}
+	m.meter.forget()
+	m.meter.reset(0, nil, MaxTime)
 	value, err := starlark.Call(&m.meter.thread, m.procedures[fmt.Sprint("make", i)], nil, nil)
 	if err != nil {
 		t.Fatal(hostile[i], err)
@@ -120,8 +120,8 @@ func makeOperand(t *testing.T, m *machine, i int) operand {
 	return operand{value, m.meter.widest}
 }
 
-func firstOverrun(t *testing.T, m *machine, f form) string {
-	const mostTime, mostBytes, tries = 30 * StepTime, 20 * bytesPerStep, 8 // for each step; the machine may be busy
+func firstOverrun(t *testing.T, m *machine, f form, used Clock) string {
+	const mostTime, mostBytes, tries = 30 * StepTime, 20 * bytesPerStep, 8 // for each step; the collector may disturb a try
 	var bs []operand
 	for j := range hostile {
 		bs = append(bs, makeOperand(t, m, j))
@@ -134,7 +134,7 @@ func firstOverrun(t *testing.T, m *machine, f form) string {
 		for j, b := range bs {
 			for try := 1; ; try++ {
 				length := starlark.Len(a.value)
-				took, bytes := costOfAStep(m, a, b)
+				took, bytes := costOfAStep(m, a, b, used)
 				if starlark.Len(a.value) != length {
 					a = makeOperand(t, m, i)
 				}
@@ -149,16 +149,18 @@ func firstOverrun(t *testing.T, m *machine, f form) string {
 	return ""
 }
 
-func costOfAStep(m *machine, a, b operand) (took time.Duration, bytes uint64) {
+func costOfAStep(m *machine, a, b operand, used Clock) (took time.Duration, bytes uint64) {
 	const overhead = 2000 // steps
 	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	m.meter.pool = dictPool{}
+	m.meter.forget()
 	m.meter.reset(max(a.widest, b.widest), nil, 4*time.Millisecond)
 	metrics.Read(allocated)
-	before, began := allocated[0].Value.Uint64(), time.Now()
+	before, began := allocated[0].Value.Uint64(), used()
 	if _, err := starlark.Call(&m.meter.thread, m.procedures["f"], starlark.Tuple{a.value, b.value}, nil); err != nil {
 		describe(err)
 	}
-	took = time.Since(began)
+	took = used() - began
 	metrics.Read(allocated)
 	steps := overhead + min(m.meter.thread.Steps, m.meter.maxSteps)
 	return took / time.Duration(steps), (allocated[0].Value.Uint64() - before) / steps

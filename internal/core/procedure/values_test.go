@@ -1,0 +1,124 @@
+package procedure
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// The value has 99 kB, which is far below every limit that docs/procedures.md names.
+func TestAProcedureCanReadADictOfElevenThousandSeats(t *testing.T) {
+	var seats []string
+	for seat := range 11000 {
+		seats = append(seats, `"`+strconv.Itoa(seat)+`":0`)
+	}
+	value := "{" + strings.Join(seats, ",") + "}"
+	if got := show(call(mustCompile(t, define("return len(objects[0].value)")), "", value)); got != "11000" {
+		t.Errorf("reading %d bytes: %s", len(value), got)
+	}
+}
+
+// largest is the longest list or dict of some members that an object can hold.
+func largest(brackets string, member func(i int) string) (value string, members int) {
+	text := []byte{brackets[0]}
+	for ; len(text)+len(member(members)) < object.MaxValueBytes; members++ {
+		text = append(append(text, member(members)...), ',')
+	}
+	return string(text[:len(text)-1]) + brackets[1:], members
+}
+
+func TestTheLargestValueOfEachShapeCanBeReadAndChanged(t *testing.T) {
+	module := mustCompile(t, define("v = objects[0].value\nv.popitem() if type(v) == 'dict' else v.pop()\nreturn len(v) + 1"))
+	expect := func(value string, members int) {
+		if effects := call(module, "", value); string(effects.Outcome.Result) != strconv.Itoa(members) || len(effects.Puts) != 1 {
+			t.Errorf("%.30s: %.100s", value, show(effects))
+		}
+	}
+	for _, member := range []string{`{}`, `{"s":0}`, `{"":{"":{}}}`, `[]`, `0`, `""`, `"é"`, `0.5`, `1e0`, `4294967296`} {
+		expect(largest("[]", func(int) string { return member }))
+	}
+	for _, member := range []string{`"%x":0`, `"%d":{}`, `"a-long-name-%d":0`} {
+		expect(largest("{}", func(i int) string { return fmt.Sprintf(member, i) }))
+	}
+}
+
+func TestTheStepsForReadingAreBoundedAndServeNothingElse(t *testing.T) {
+	dicts, _ := largest("[]", func(int) string { return "{}" })
+	for body, value := range map[string]string{
+		"[o.value for o in objects]":                        dicts,
+		"objects[0].value\nfor i in range(400000):\n  pass": "1",
+	} {
+		if got := show(call(mustCompile(t, define(body)), "", value, value, value)); !strings.Contains(got, errSteps.Error()) {
+			t.Errorf("%s: %.100s", body, got)
+		}
+	}
+}
+
+func TestADictOfElevenThousandSeatsCanBeBuiltCopiedAndChanged(t *testing.T) {
+	stored := call(mustCompile(t, define("objects[0].value = {str(i): 0 for i in range(11000)}")), "")
+	if len(stored.Puts) != 1 {
+		t.Fatal(show(stored))
+	}
+	for _, body := range []string{"objects[1].value = dict(seats)", "objects[1].value = seats | {'x': 0}", "for seat in seats.keys():\n  seats[seat] = 1"} {
+		if effects := call(mustCompile(t, define("seats = objects[0].value\n"+body)), "", string(stored.Puts[0].Value)); len(effects.Puts) != 1 {
+			t.Errorf("%s: %.100s", body, show(effects))
+		}
+	}
+}
+
+// The hashes of these keys differ, but not in the low bits that choose a chain.
+func TestKeysThatShareAChainPayForIt(t *testing.T) {
+	for _, body := range []string{"{i << 16: 0 for i in range(%d)}", "dict([(i << 16, 0) for i in range(%d)])", "{(i << 16,): 0 for i in range(%d)}"} {
+		expectStopped(t, mustCompile(t, define(fmt.Sprintf(body, 12000))), "")
+	}
+}
+
+func TestANumberKeepsItsDigitsWhereverItIsMoved(t *testing.T) {
+	// The first two round to one float, and so do the next two.
+	const value = `{"l":[0.10000000000000000001,0.10000000000000000002,1e-400,0.0,1.50]}`
+	for body, want := range map[string]string{
+		`v["l"].pop(0)`:                         `{"l":[0.10000000000000000002,1e-400,0.0,1.50]}`,
+		`objects[0].value = dict(v, n = 1)`:     value[:len(value)-1] + `,"n":1}`,
+		`v["l"] = sorted(v["l"][::-1])`:         `{"l":[0.0,1e-400,0.10000000000000000002,0.10000000000000000001,1.50]}`,
+		`v["l"] = [x for x in v["l"] if x > 1]`: `{"l":[1.50]}`,
+		`v["l"] = args`:                         `{"l":12345678901234567.89}`,
+		`v["l"] = [x * 1 for x in v["l"]]`:      `{"l":[0.1,0.1,0.0,0.0,1.5]}`,
+		`v["l"] = [0.1, 0.0]`:                   `{"l":[0.1,0.0]}`,
+	} {
+		if got := show(call(mustCompile(t, define("v = objects[0].value\n"+body)), "12345678901234567.89", value)); got != "null a="+want {
+			t.Errorf("%s: %s", body, got)
+		}
+	}
+}
+
+func TestNoBuiltinHidesThatAValueCannotBeRead(t *testing.T) {
+	for _, read := range []string{`getattr(objects[0], "value", None)`, `getattr(*[objects[0], "value", None])`} {
+		if got := show(call(mustCompile(t, define("objects[0].value = "+read+" or 1")), "", "[1e999]")); !strings.Contains(got, "out of range") {
+			t.Errorf("%s: %s", read, got)
+		}
+	}
+}
+
+func TestARangeHasExactlyItsElements(t *testing.T) {
+	const tooWide = "further apart"
+	for expr, want := range map[string]string{
+		"1 << 40 in range(1 << 41)":                "true",
+		"1 << 40 not in range(1 << 41)":            "false",
+		"1 << 40 in range(1, 1 << 41, 2)":          "false",
+		"1 << 40 in range(1 << 41, 0, -2)":         "true",
+		"1 << 100 in range(5)":                     "false",
+		"2.5 in range(5)":                          "false",
+		"2.0 in range(5)":                          "true",
+		"1e12 in range(1 << 41)":                   "true",
+		"0 in range(0)":                            "false",
+		"0 in range(-(1 << 63), (1 << 63) - 1, 2)": tooWide,
+		"len(range(-(1 << 62), 1 << 62))":          tooWide,
+	} {
+		if got := show(call(mustCompile(t, define("return "+expr)), "")); !strings.Contains(got, want) {
+			t.Errorf("%s: %s", expr, got)
+		}
+	}
+}
