@@ -256,3 +256,32 @@ func BenchmarkShop(b *testing.B) {
 		run("edit-cart", shop.EditCart, shop.Args{Note: "gate-7"}, keys(cart(0)))
 	}
 }
+
+// Show 0 is on tour, and has blocks, a counter and a price book in each city.
+func TestABlockIsSoldOnlyWithTheCounterAndThePricesOfItsOwnRegion(t *testing.T) {
+	s := newStore(t, 6)
+	farBlock, farCounter, farPrices := shop.BlockKey(0, 0, "tokyo"), shop.CounterKey(0, "tokyo"), shop.PricesKey(0, "tokyo")
+	s.objects[farBlock], s.objects[farCounter], s.objects[farPrices] = shop.NewBlock(0, 0, 6), shop.NewCounter(0), shop.NewPrices(0)
+	for _, other := range [][2]string{{counter(0), farPrices}, {farCounter, prices(0)}} {
+		if sale := s.call(shop.Checkout, shop.Args{Seats: 1}, keys(cart(0), block(0, 0), other[0]), other[1]); sale.Status != object.Rejected {
+			t.Errorf("a seat in Osaka is sold with %v", other)
+		}
+	}
+	s.call(shop.Basket, shop.Args{Seats: 1}, keys(cart(0), block(0, 0), farBlock, counter(0), farCounter))
+	for _, key := range keys(counter(0), farCounter) {
+		if sold := parse[shop.Counter](t, s.objects[key]).Sold; sold != 1 {
+			t.Errorf("%s has counted %d seats", key, sold)
+		}
+	}
+}
+
+func TestAnEventsNameMayBeginLikeThatOfItsCounterOrItsPrices(t *testing.T) {
+	s := newStore(t, 6)
+	for _, event := range keys("event/counterpoint", "event/prices-slashed") {
+		seats, sales, book := event+"/block/0@osaka", event+"/counter@osaka", event+"/prices@osaka"
+		s.objects[seats], s.objects[sales], s.objects[book] = shop.NewBlock(0, 0, 6), shop.NewCounter(0), shop.NewPrices(0)
+		if sale := s.call(shop.Checkout, shop.Args{Seats: 1}, keys(cart(0), seats, sales), book); sale.Status != object.Succeeded {
+			t.Errorf("%s: %s", event, sale.Detail)
+		}
+	}
+}

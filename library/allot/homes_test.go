@@ -52,22 +52,15 @@ func TestEventsThatDifferOnlyInTheirRegionKeepTheirOwnPrices(t *testing.T) {
 	}
 }
 
-// She holds seats at the block and releases them at an allotment, which her rules allow.
-func TestAShopperCannotFillAnAllotmentBeyondItsMost(t *testing.T) {
-	const most = 20
-	w := newWorld(t, 1, 1000)
-	w.open(allot.Terms{Most: most}, "sydney")
-	w.rest()
-	w.user = &object.User{Subject: "1"}
-	cart := w.cart(1, "sydney")
-	for range 40 {
-		w.must(w.atBlocks(shop.Hold, 10, cart, block(0)))
-		if w.atAllotments("sydney", shop.Release, 0, cart, block(0)).Detail == allot.AskTheBlock {
-			w.must(w.atBlocks(shop.Release, 0, cart, block(0)))
+func TestABlockIsOpenedOnlyWithTheCounterAndThePricesOfItsOwnRegion(t *testing.T) {
+	w := newWorld(t, 1, 100)
+	w.open(allot.Terms{}, "sydney")
+	farCounter, farPrices := shop.CounterKey(0, "tokyo"), shop.PricesKey(0, "tokyo")
+	w.objects[farCounter], w.objects[farPrices] = shop.NewCounter(0), shop.NewPrices(0)
+	w.must(w.call("allot.open_event", allot.Regions{Regions: []string{"sydney"}}, keys(farPrices)))
+	for _, read := range [][]string{{farCounter, prices}, {counter, farPrices}} {
+		if opened := w.call("allot.open_block", allot.Terms{}, keys(block(0)), read...); opened.Status != object.Rejected {
+			t.Errorf("%s is opened with %v", block(0), read)
 		}
-		w.rest()
-	}
-	if free := w.allotment(block(0), "sydney").Free; free > most {
-		t.Errorf("at rest, an allotment of at most %d seats has %d", most, free)
 	}
 }

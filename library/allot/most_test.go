@@ -4,8 +4,29 @@ import (
 	"testing"
 
 	"github.com/halden-market/fletch/examples/shop"
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/library/allot"
 )
+
+// She holds seats at the block and releases them at an allotment, which her rules allow.
+func TestAShopperCannotFillAnAllotmentBeyondItsMost(t *testing.T) {
+	const most = 20
+	w := newWorld(t, 1, 1000)
+	w.open(allot.Terms{Most: most}, "sydney")
+	w.rest()
+	w.user = &object.User{Subject: "1"}
+	cart := w.cart(1, "sydney")
+	for range 40 {
+		w.must(w.atBlocks(shop.Hold, 10, cart, block(0)))
+		if w.atAllotments("sydney", shop.Release, 0, cart, block(0)).Detail == allot.AskTheBlock {
+			w.must(w.atBlocks(shop.Release, 0, cart, block(0)))
+		}
+		w.rest()
+	}
+	if free := w.allotment(block(0), "sydney").Free; free > most {
+		t.Errorf("at rest, an allotment of at most %d seats has %d", most, free)
+	}
+}
 
 // It takes no hostile shopper. Reserves drain an allotment, it is refilled, and then they all expire.
 func TestReservesThatExpireDoNotFillAnAllotmentBeyondItsMost(t *testing.T) {

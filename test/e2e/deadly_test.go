@@ -1,0 +1,96 @@
+//go:build slow
+
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/followup"
+	"github.com/halden-market/fletch/internal/dev"
+)
+
+const deadlySource = `
+def plan(objects, args, ctx):
+    ctx.later(1, "deadly.strike", write = [objects[0].key], args = args)
+    for _ in range(20):
+        ctx.later(1, "tally.add", write = ["innocent@osaka"])
+
+def strike(objects, args):
+    objects[0].value = ord(args)
+`
+
+// buildWithADeadlyBuiltin stands for a price that is wrong: ord("k") kills the process, and ord("h") never ends.
+func buildWithADeadlyBuiltin(t *testing.T) (program string) {
+	dir := tree(t.TempDir())
+	replace := map[string]string{}
+	for path, source := range edited(t, edit{"procedure/builtins.go", `(?m)^func \(b \*builtin\) CallInternal.*\n`, `
+		if b.Name() == "ord" && text(args, 0) == "k" {
+			go panic("out of memory")
+		}
+		for b.Name() == "ord" {
+		}
+	`}) {
+		original, err := filepath.Abs(filepath.Join("../..", path))
+		check(t, err)
+		dir.write(t, map[string]string{"edited.go": source})
+		replace[original] = filepath.Join(string(dir), "edited.go")
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	check(t, err)
+	dir.write(t, map[string]string{"overlay.json": string(overlay)})
+	program = filepath.Join(string(dir), "fletch")
+	tree("../..").must(t, "go", "build", "-overlay", filepath.Join(string(dir), "overlay.json"), "-o", program, "./cmd/fletch")
+	return program
+}
+
+// The dead are started again, as systemd or Kubernetes would do.
+func TestAFollowUpThatKillsOrHangsItsHolderEndsAsFailed(t *testing.T) {
+	program := buildWithADeadlyBuiltin(t)
+	for name, letter := range map[string]string{"kills": "k", "hangs": "h"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, dev.Options{Regions: 3, Proxies: 1, NoDelays: true, Binary: program, Dir: t.TempDir()})
+			all := connect(t, client.Config{URLs: c.URLsFrom("osaka"), Token: c.Token, Timeout: 3 * time.Second})
+			office := c.at("osaka-1", "tokyo-1", "seoul-1")
+			_, err := office.Deploy(within(t), "deadly", deadlySource)
+			check(t, err)
+			_, err = office.Call(within(t), "deadly.plan", client.Call{Write: []string{"note@osaka"}, Args: letter})
+			check(t, err)
+
+			var failed []client.FollowUp
+			for deaths, began := 0, time.Now(); len(failed) == 0; time.Sleep(time.Second) {
+				for _, name := range deadProxies(c) {
+					deaths++
+					check(t, c.Process(name).Start())
+				}
+				if deaths > 2*len(c.Processes()) || time.Since(began) > 3*longestWait {
+					t.Fatalf("after %v and %d deaths, it has not failed", time.Since(began), deaths)
+				}
+				page, _ := all.ListFollowUps(t.Context(), client.Failed, "", 100)
+				failed = page.FollowUps
+			}
+			if len(failed) != 1 || failed[0].Error != followup.Deadly {
+				t.Fatalf("these have failed: %+v", failed)
+			}
+			awaitValue := func(key, want string) {
+				eventually(t, func() error {
+					if o, err := office.Get(within(t), key); err != nil || string(o.Value) != want {
+						return fmt.Errorf("%s is %s: %w", key, o.Value, err)
+					}
+					return nil
+				})
+			}
+			awaitValue("innocent@osaka", "20")
+
+			_, err = office.Deploy(within(t), "deadly", "def strike(objects, args):\n    objects[0].value = 7\n")
+			check(t, err)
+			check(t, office.RetryFollowUp(within(t), failed[0].ID, failed[0].Carrier))
+			awaitValue("note@osaka", "7")
+		})
+	}
+}
