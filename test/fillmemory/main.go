@@ -1,4 +1,4 @@
-// Requestsmemory fills the memory of a local cluster with a token whose only scope is read. It shows the fullest
+// Fillmemory fills the memory of a local cluster with a token whose only scope is read. It shows the fullest
 // proxy's memory, and what another token's write of a few bytes gets. It exits with 1 if such a write was refused
 // for memory, or a proxy took more than its --memory. run.sh starts the cluster for it.
 //

@@ -18,9 +18,6 @@ func TestNoChoiceOfIDMakesALookupReadAWholeArchive(t *testing.T) {
 	}
 	first, chosen := object.NewOpID(date, 0, 0), object.NewOpID(date, 1, 0)
 	binary.BigEndian.PutUint64(chosen[8:], binary.BigEndian.Uint64(chosen[8:])^digest(key, chosen)^digest(key, first))
-	if _, err := object.ParseOpID(chosen.String()); err != nil {
-		t.Skip("the API refuses such an ID")
-	}
 	archive.Find(key, first) // builds the index
 	began := time.Now()
 	if decoded := testing.AllocsPerRun(1, func() { archive.Find(key, chosen) }); decoded > 100 {

@@ -7,11 +7,13 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
-func requestsStrand(s *story.Stage, name string) {
+func loseShelf(s *story.Stage, name string) {
 	silence(s, name)
 	s.Machine(name).Kill()
 	s.Await("the shelf to be stranded", func() bool { return s.Atlas().Shelf(s.Shelf(name)).Stranded })
@@ -25,8 +27,35 @@ func TestAnObjectOnAHealthyShelfDoesNotWaitForItsBucket(t *testing.T) {
 		key := s.UnusedKey("osaka-3")  // which has its bucket
 		s.MustPut("osaka-2", key, "0") // it is born, and stays, on the shelf of the proxy that was asked
 		s.Advance(5 * time.Second)
-		requestsStrand(s, "osaka-3")
+		loseShelf(s, "osaka-3")
 		s.Expect("osaka-2", key, "0")
+		var refused []string
+		for _, m := range s.Machines() {
+			if m.Running() && s.Get(m.Name, key).Outcome.Status != object.Succeeded && s.Get(m.Name, key).Outcome.Status != object.Succeeded {
+				refused = append(refused, m.Name)
+			}
+		}
+		if len(refused) > 0 {
+			t.Errorf("an object on a shelf that serves cannot be read at %v", refused)
+		}
+	})
+}
+
+// As TestAnObjectOnAHealthyShelfDoesNotWaitForItsBucket, but the object was born in another region than its bucket's,
+// and the proxies of the bucket's region have since restarted, which loses their arrows.
+func TestAnObjectAbroadDoesNotWaitForItsBucketAfterRestarts(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.UnusedKey("osaka-3")
+		s.MustPut("frankfurt-2", key, "0")
+		s.Advance(5 * time.Second)
+		for _, name := range []string{"osaka-1", "osaka-2", "osaka-3"} {
+			s.Machine(name).Kill()
+			s.Machine(name).Restart()
+			s.Advance(10 * time.Second)
+			s.MustSettle()
+		}
+		loseShelf(s, "osaka-3")
+		s.Expect("frankfurt-2", key, "0")
 		var refused []string
 		for _, m := range s.Machines() {
 			if m.Running() && s.Get(m.Name, key).Outcome.Status != object.Succeeded && s.Get(m.Name, key).Outcome.Status != object.Succeeded {
@@ -48,11 +77,31 @@ func TestAWriteToAStrandedShelfIsRefusedWhereverItsBucketIs(t *testing.T) {
 		if s.Holder(key).Name != "osaka-3" {
 			t.Fatal("the object was born elsewhere")
 		}
-		requestsStrand(s, "osaka-3")
+		loseShelf(s, "osaka-3")
 		op := s.WriteOp(key, "1")
 		for try := range 3 {
 			if a := s.Do("virginia-2", op); a.Outcome.Status != object.Unavailable {
 				t.Errorf("try %d gets %s: %s", try+1, story.Describe(a.Outcome), a.Outcome.Detail)
+			}
+			s.Advance(2 * time.Second)
+		}
+	})
+}
+
+// As TestAWriteToAStrandedShelfIsRefusedWhereverItsBucketIs, but the origin has an old arrow to a healthy shelf.
+// Its first try cannot know better, and so only the later ones are judged.
+func TestAWriteThatWasWarnedOfAStrandedShelfIsRefusedNextTime(t *testing.T) {
+	underBothPlacements(t, func(s *story.Stage) {
+		key := s.Create("frankfurt-2")
+		s.Expect("virginia-2", key, "0")
+		story.Intercept(s, func(l story.Sent[*wire.ArrowUpdate]) bool { return l.To.Region == "virginia" })
+		moveTo(s, "osaka-3", key)
+		s.Advance(5 * time.Second)
+		loseShelf(s, "osaka-3")
+		op := s.WriteOp(key, "1")
+		for try := range 3 {
+			if a := s.Do("virginia-2", op); try > 0 && a.Outcome.Status != object.Unavailable {
+				s.T.Errorf("try %d gets %s: %s", try+1, story.Describe(a.Outcome), a.Outcome.Detail)
 			}
 			s.Advance(2 * time.Second)
 		}
@@ -103,7 +152,7 @@ func TestARetryThatWaitsForAStrandedArchiveHoldsUpNobodyElse(t *testing.T) {
 				if s.Holder(key).Region != "frankfurt" {
 					t.Fatal("the object has not moved")
 				}
-				requestsStrand(s, "osaka-3")
+				loseShelf(s, "osaka-3")
 				s.MustPut("frankfurt-2", key, "3") // a fresh ID does not need that shelf
 
 				var retry func(node.Answer)
@@ -121,4 +170,66 @@ func TestARetryThatWaitsForAStrandedArchiveHoldsUpNobodyElse(t *testing.T) {
 			}, settings...)
 		})
 	}
+}
+
+// docs/guarantees.md, on attempts during an outage: "Later ones on healthy objects have their whole timeout."
+// The origin still has an arrow to the stranded shelf, which the object has left.
+func TestASlowReadOfAHealthyObjectFinishesDespiteAnOldArrow(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("frankfurt-2")
+		moveTo(s, "osaka-3", key)
+		s.Expect("virginia-2", key, "0")
+		deaf := story.Intercept(s, func(l story.Sent[*wire.ArrowUpdate]) bool { return l.To.Region == "virginia" })
+		moveTo(s, "frankfurt-2", key)
+		s.Advance(2 * time.Second)
+		deaf.End()
+		silence(s, "osaka-3")
+		s.Advance(12 * time.Second)
+		delayAnswers(s, "virginia-2", time.Second)
+		began := s.Now()
+		if a := s.Get("virginia-2", key); a.Outcome.Status != object.Succeeded {
+			t.Errorf("with a timeout of %v, the read is %s after %v", sim.Timeout, story.Describe(a.Outcome), (s.Now() - began).Round(time.Millisecond))
+		}
+	}, story.Pull)
+}
+
+// As TestASlowReadOfAHealthyObjectFinishesDespiteAnOldArrow, for a write and its retries.
+func TestASlowWriteOfAHealthyObjectFinishesDespiteAnOldArrow(t *testing.T) {
+	underBothPlacements(t, func(s *story.Stage) {
+		key := s.Create("frankfurt-2")
+		moveTo(s, "osaka-3", key)
+		s.Expect("virginia-2", key, "0")
+		deaf := story.Intercept(s, func(l story.Sent[*wire.ArrowUpdate]) bool { return l.To.Region == "virginia" })
+		moveTo(s, "frankfurt-2", key)
+		s.Advance(2 * time.Second)
+		deaf.End()
+		silence(s, "osaka-3")
+		s.Advance(12 * time.Second)
+		delayAnswers(s, "virginia-2", time.Second)
+		op := s.WriteOp(key, "1")
+		for try := 1; s.Do("virginia-2", op).Outcome.Status != object.Succeeded; try++ {
+			if try == 10 {
+				s.T.Fatal("ten tries, two seconds apart, have all failed")
+			}
+			s.Advance(2 * time.Second)
+		}
+	})
+}
+
+// docs/guarantees.md promises a refusal "for writes too", and so also for the first try along an old arrow.
+func TestAFirstWriteAlongAnOldArrowIsRefusedIfItsObjectIsStranded(t *testing.T) {
+	if knownbug.Fails(t, 43, "the write gets unknown") {
+		return
+	}
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("frankfurt-2")
+		s.Expect("virginia-2", key, "0")
+		story.Intercept(s, func(l story.Sent[*wire.ArrowUpdate]) bool { return l.To.Region == "virginia" })
+		moveTo(s, "osaka-3", key)
+		s.Advance(5 * time.Second)
+		loseShelf(s, "osaka-3")
+		if a := s.Put("virginia-2", key, "1"); a.Outcome.Status != object.Unavailable {
+			t.Errorf("the write gets %s: %s", story.Describe(a.Outcome), a.Outcome.Detail)
+		}
+	})
 }
