@@ -28,9 +28,22 @@ type Result struct {
 	RetryAfter time.Duration
 }
 
-func (s *Schedule) send(a *attempt, wall object.Millis) {
+func (s *Schedule) send(a *attempt) {
 	s.begin(a)
-	s.proxy.Deliver(Delivery{ID: a.ID, Message: a.Message, Now: wall, Done: func(r Result) { s.delivered(a, r) }})
+	s.proxy.Deliver(a.Message.Endpoint, func() (Delivery, bool) { return s.takeTurn(a) })
+}
+
+// takeTurn gives up an attempt whose message has ended or left while it waited.
+func (s *Schedule) takeTurn(a *attempt) (d Delivery, wanted bool) {
+	if s.closed {
+		return d, false
+	}
+	wall, known := s.leader.Wall()
+	if !known || !s.mayChange(a) {
+		s.end(a, lookAgain)
+		return d, false
+	}
+	return Delivery{ID: a.ID, Message: a.Message, Now: wall, Done: func(r Result) { s.delivered(a, r) }}, true
 }
 
 // delivered records a result if it still can. If not, the message is sent again, from here or by the next holder.

@@ -1,9 +1,11 @@
 package followup_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -116,5 +118,42 @@ func TestOneStubCarriesManyMessagesInTurnAndIsReclaimedInTheEnd(t *testing.T) {
 			s.T.Errorf("the shelf has %d objects", objects())
 		}
 		s.Await("the stubs to go", func() bool { return objects() == 1 })
+	})
+}
+
+// With so many endpoints, each has 4 connections.
+func TestAMessageThatIsDroppedWhileItWaitsForAConnectionNeverLeaves(t *testing.T) {
+	run(t, func(s stage) {
+		for i := range atlas.MaxEndpoints {
+			s.Command("osaka-1", atlas.Command{PutEndpoint: &atlas.EndpointChange{Name: fmt.Sprint("e", i), Secret: []byte("secret")}})
+		}
+		key, tries := s.Create("osaka-2"), s.receive(followup.Result{}, 10*time.Second)
+		for range 10 {
+			s.Succeeded(s.Do("osaka-2", s.tell(key, "e0")))
+		}
+		s.Advance(time.Second)
+		for _, f := range s.list(wire.Pending).Found[:8] {
+			s.step(f, object.DropFollowUp)
+		}
+		before := len(*tries)
+		s.Advance(30 * time.Second)
+		if before != 4 || len(*tries) != 6 {
+			s.T.Errorf("%d tries left at once, and %d in all; want 4, and then the 2 that were not dropped", before, len(*tries))
+		}
+		s.expectCounts(wire.FollowUpCounts{})
+	})
+}
+
+func TestALongPauseThatAnEndpointAsksForIsKept(t *testing.T) {
+	run(t, func(s stage) {
+		key, tries := s.Create("osaka-2"), s.receive(followup.Result{Error: "closed", RetryAfter: 48 * time.Hour}, time.Millisecond)
+		s.Succeeded(s.Do("osaka-2", s.tell(key, "warehouse")))
+		s.Advance(5 * time.Second)
+		(*tries)[0].from.Kill()
+		s.Advance(10 * time.Second)
+		wait := s.list(wire.Pending).Found[0].FollowUp.Progress.RetryAt - s.Wall()
+		if len(*tries) != 1 || time.Duration(wait)*time.Millisecond < 47*time.Hour {
+			s.T.Errorf("the tries are %v, and the next is in %d ms", *tries, wait)
+		}
 	})
 }

@@ -1598,12 +1598,13 @@ func (z Priority) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, z.Tries)
 	o = msgp.AppendInt64(o, int64(z.RetryAt))
 	o = msgp.AppendString(o, z.Error)
 	o = msgp.AppendBool(o, z.Failed)
+	o = msgp.AppendUint32(o, z.Asked)
 	return
 }
 
@@ -1615,8 +1616,8 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Tries, bts, err = msgp.ReadUint8Bytes(bts)
@@ -1643,13 +1644,18 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Failed")
 		return
 	}
+	z.Asked, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Asked")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Progress) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Error) + msgp.BoolSize
+	s = 1 + msgp.Uint8Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Error) + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 

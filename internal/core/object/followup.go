@@ -59,6 +59,8 @@ type Progress struct {
 	Error   string // of the last try
 	// Failed is set once it will not be tried again, unless an operator asks.
 	Failed bool
+	// Asked is how many seconds the endpoint asked to be left alone, after the last try.
+	Asked uint32
 }
 
 // Due is the time before which it must not be done.

@@ -128,7 +128,7 @@ func TestAnEndpointThatHangsTakesOnlyItsOwnConnections(t *testing.T) {
 	var open atomic.Int32
 	full, release := make(chan struct{}), make(chan struct{})
 	s, a := newSender(t), atlasWith(serve(t, func(http.ResponseWriter, *http.Request) {
-		if open.Add(1) == mostConnections {
+		if open.Add(1) == followup.MostConnections {
 			close(full)
 		}
 		<-release
@@ -136,11 +136,11 @@ func TestAnEndpointThatHangsTakesOnlyItsOwnConnections(t *testing.T) {
 	defer close(release)
 	s.timeout = time.Hour
 	a.Endpoints = append(a.Endpoints, atlas.Endpoint{Name: "well", URL: serve(t, verifying(secret)), Secret: secret})
-	for range allConnections + 1 {
+	for range followup.AllConnections + 1 {
 		begin(s, a, "e")
 	}
 	<-full
-	if result := <-begin(s, a, "well"); result.Error != "" || open.Load() != mostConnections {
+	if result := <-begin(s, a, "well"); result.Error != "" || open.Load() != followup.MostConnections {
 		t.Errorf("the result is %+v, beside %d requests that hang", result, open.Load())
 	}
 }
