@@ -30,15 +30,6 @@ func whileFirstProxyIsPaused(t *testing.T, c *cluster, acts func(admin *client.C
 	time.Sleep(6 * time.Second)
 }
 
-// answered ends a test whose act is unknown, since that may truthfully happen yet.
-func answered(t *testing.T, err error) {
-	t.Helper()
-	if client.OutcomeOf(err) == client.Unknown {
-		t.Skipf("the client claims no success: %v", err)
-	}
-	check(t, err)
-}
-
 func TestADeployThatWasAnsweredIsNotCarriedOutAgainAfterItsRollback(t *testing.T) {
 	c := startSmall(t, 3, 2)
 	const good, bad = "def price(objects, args):\n    return 12000\n", "def price(objects, args):\n    return 0\n"
@@ -47,7 +38,7 @@ func TestADeployThatWasAnsweredIsNotCarriedOutAgainAfterItsRollback(t *testing.T
 	check(t, err)
 	whileFirstProxyIsPaused(t, c, func(admin *client.Client) {
 		deployed, err := admin.Deploy(t.Context(), "sale", bad)
-		answered(t, err)
+		check(t, err)
 		rolledBack, err := admin.RollBack(t.Context(), "sale", 1)
 		check(t, err)
 		t.Logf("the deploy was answered with version %d, and the rollback with %d", deployed.Version, rolledBack.Version)
@@ -77,7 +68,7 @@ func TestAnIssuerThatWasRemovedStaysRemoved(t *testing.T) {
 
 	whileFirstProxyIsPaused(t, c, func(admin *client.Client) {
 		_, err := admin.PutIssuer(t.Context(), "login", spec)
-		answered(t, err)
+		check(t, err)
 		_, err = user.Caller(t.Context())
 		check(t, err)
 		check(t, admin.RemoveIssuer(t.Context(), "login"))
@@ -98,7 +89,7 @@ func TestARevocationThatWasAnsweredSparesALaterTokenOfTheSameName(t *testing.T) 
 	check(t, err)
 	var fresh client.Token
 	whileFirstProxyIsPaused(t, c, func(admin *client.Client) {
-		answered(t, admin.RevokeToken(t.Context(), "backend"))
+		check(t, admin.RevokeToken(t.Context(), "backend"))
 		fresh, err = c.at("seoul-1").CreateToken(within(t), spec)
 		check(t, err)
 	})
@@ -119,6 +110,7 @@ func TestACommandGoesOnToItsSecondURLWhenTheFirstIsSilent(t *testing.T) {
 	admin.types("put k 1"+urls, 0, "is at version")
 	admin.types("status"+urls, 0, "proxies are up")
 	admin.types("deploy --library allot"+urls, 0, "is at version")
+	admin.types("token create reader --scope read"+urls, 0, "")
 }
 
 // A load balancer breaks the connection of the first attempt, and passes it on much later.
@@ -143,7 +135,7 @@ func TestAnAttemptAtADeployThatComesLateChangesNothing(t *testing.T) {
 			first, err := other.Deploy(within(t), "sale", good)
 			check(t, err)
 			_, err = connect(t, client.Config{URLs: []string{balancer.URL, c.Process("osaka-1").URL}, Token: c.Token}).Deploy(within(t), "sale", bad)
-			answered(t, err)
+			check(t, err)
 			_, err = other.RollBack(within(t), "sale", first.Version)
 			check(t, err)
 			for range commands {
@@ -156,5 +148,19 @@ func TestAnAttemptAtADeployThatComesLateChangesNothing(t *testing.T) {
 				t.Errorf("after the rollback, the module is at version %d with %q: %v", module.Version, module.Source, err)
 			}
 		})
+	}
+}
+
+// A load balancer may pass on a request twice. The first copy is told the secret.
+func TestARepeatedRequestForATokenMakesNoOther(t *testing.T) {
+	c := startSmall(t, 3, 1)
+	id := client.NewID()
+	create := func(proxy string) int {
+		return send(t, c.Token, "POST", c.Process(proxy).URL+"/v1/tokens", `{"name": "job", "scopes": ["read"]}`, "Idempotency-Key", id).status
+	}
+	first := create("osaka-1")
+	check(t, c.at("osaka-1").RevokeToken(within(t), "job"))
+	if second := create("tokyo-1"); first != http.StatusOK || second != http.StatusGone {
+		t.Errorf("the answers are %d and %d", first, second)
 	}
 }

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -123,5 +124,40 @@ func TestADeployOutlivesAPowerCutRightAfterItsAnswer(t *testing.T) {
 				t.Fatalf("%s would start without the module", m)
 			}
 		}
+	}
+}
+
+// A client's attempts reach different proxies, and share only an ID and its date.
+func TestAnotherAttemptAtACommandChangesNothing(t *testing.T) {
+	const hour = object.Millis(3_600_000)
+	for name, test := range map[string]struct {
+		ahead, othersAhead object.Millis
+		others             uint64
+	}{
+		"at once":                         {},
+		"once it is forgotten":            {others: 300},
+		"from a clock that is ahead":      {ahead: hour, others: 300},
+		"among many whose clock is ahead": {othersAhead: hour, others: 300},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, sim.Options{Regions: 3})
+			mustDo := func(command atlas.Command) {
+				t.Helper()
+				if result := c.Command("osaka-1", command); result.Status != object.Succeeded {
+					t.Fatal(result.Detail)
+				}
+			}
+			add := atlas.Command{AddToken: &atlas.Token{Name: "leaked", Hash: []byte("hash")}, ID: 1, Date: c.Wall() + test.ahead}
+			mustDo(add)
+			mustDo(atlas.Command{RevokeToken: "leaked", ID: 2, Date: c.Wall()})
+			for i := range test.others {
+				c.Command("osaka-1", atlas.Command{RemoveEndpoint: "none", ID: 10 + i, Date: c.Wall() + test.othersAhead})
+			}
+			c.Command("tokyo-1", add)
+			if slices.ContainsFunc(c.Atlas().Tokens, func(token atlas.Token) bool { return token.Name == "leaked" }) {
+				t.Error("a revoked token is valid again")
+			}
+			mustDo(atlas.Command{RemoveEndpoint: "none", ID: 3, Date: c.Wall()}) // one with the right time is not shut out
+		})
 	}
 }

@@ -11,6 +11,13 @@ info:
     - `refused`: this attempt had no effect and never will.
     - `unknown`: it may have happened. After a 504 or a broken connection, send it again with the same ID.
 
+    An admin's command, which is any request that changes procedures, tokens, issuers, endpoints, membership or the like, takes an
+    `Idempotency-Key` too. The same request with the same ID is carried out once, at whichever proxy and however late it arrives.
+    It gets 400 if its ID is older than the last 256 commands. A repeated request for a token gets 410, since a secret is told once.
+    Only `/v1/atlas/recover` and `confirm-disk`, which do not go through the atlas's leader, take no ID.
+
+    Only the put or delete of one object takes `If-Match` or `If-None-Match`. Any other write that has one gets 400.
+
     Bodies are JSON in valid UTF-8, with no name twice in one object. Unknown fields are errors.
     A token with prefixes may name only keys that start with one of them. The admin scope includes the others.
     The monitor scope allows only what is marked "any scope".
@@ -504,7 +511,7 @@ paths:
               properties:
                 name: {$ref: "#/components/schemas/Name"}
                 scopes: {type: array, minItems: 1, items: {type: string, enum: [read, write, call, monitor, admin]}}
-                prefixes: {$ref: "#/components/schemas/Names"}
+                prefixes: {type: array, minItems: 1, items: {type: string}, description: The beginnings of the only keys that it may touch.}
                 procedures: {type: array, minItems: 1, items: {type: string}, example: [shop.hold, tally.*], description: The only ones that it may call.}
                 rate: {$ref: "#/components/schemas/Rate"}
                 connections: {$ref: "#/components/schemas/Connections"}
@@ -956,7 +963,8 @@ components:
       name: Idempotency-Key
       in: header
       description: |
-        The operation ID, a UUIDv7; without one the proxy makes one up. The same request with the same ID, at any
+        The operation ID, a UUIDv7; without the header the proxy makes one up, and a blank one gets 400.
+        The same request with the same ID, at any
         proxy, gets the first outcome again. White space and the order of a body's fields do not make it another
         request; the order of names inside a value does.
       schema: {type: string}

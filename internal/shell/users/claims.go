@@ -18,6 +18,8 @@ const (
 	maxSubject = 192
 	// earlyBy is how far an issuer's clock may be ahead. An expiry gets no such allowance.
 	earlyBy = object.Millis(60_000)
+	// endOfDates is the end of the year 9999, after which JSON has no way to write a time.
+	endOfDates = object.Millis(253_402_300_800_000)
 )
 
 // claims are a token's payload.
@@ -94,6 +96,8 @@ func (c *claims) check(from *issuer, now object.Millis) error {
 		return errors.New("the token is for another audience")
 	case c.expires == 0:
 		return errors.New(`the token has no "exp"`)
+	case c.expires >= endOfDates:
+		return errors.New(`the token's "exp" is beyond the year 9999; it must be in seconds`)
 	case c.expires <= now:
 		return ErrExpired
 	case c.notBefore > now+earlyBy:
