@@ -70,6 +70,9 @@ func newFleet(t *testing.T, hedgeAfter time.Duration, scripts ...[]step) *fleet 
 			continue
 		}
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/healthz" { // which is no attempt
+				return
+			}
 			body, _ := io.ReadAll(r.Body)
 			f.mu.Lock()
 			f.requests = append(f.requests, objectHint{i, r.Header.Get("Idempotency-Key"), string(body), time.Now()})

@@ -187,11 +187,11 @@ type Change struct {
 // TokenSpec is the body of POST /v1/tokens.
 type TokenSpec struct {
 	Name     string   `json:"name"`
-	Scopes   []string `json:"scopes"`             // read, write, call, monitor, admin
-	Prefixes []string `json:"prefixes,omitempty"` // the keys that it may touch; none means all
-	TTL      string   `json:"ttl,omitempty"`      // such as "720h"; none means for ever
-	// Procedures are those that it may call, like "shop.hold" or "shop.*". None means all.
-	Procedures []string `json:"procedures,omitempty"`
+	Scopes   []string `json:"scopes"`            // read, write, call, monitor, admin
+	Prefixes []string `json:"prefixes,omitzero"` // the keys that it may touch; nil means all, and an empty list is refused
+	TTL      string   `json:"ttl,omitempty"`     // such as "720h"; none means for ever
+	// Procedures are those that it may call, like "shop.hold" or "shop.*". Nil means all, and an empty list is refused.
+	Procedures []string `json:"procedures,omitzero"`
 	// Rate, in requests a second, and Connections limit it at each proxy. 0 means no limit.
 	Rate        int `json:"rate,omitempty"`
 	Connections int `json:"connections,omitempty"`
@@ -201,8 +201,8 @@ type TokenSpec struct {
 type Token struct {
 	Name        string    `json:"name"`
 	Scopes      []string  `json:"scopes"`
-	Prefixes    []string  `json:"prefixes,omitempty"`
-	Procedures  []string  `json:"procedures,omitempty"`
+	Prefixes    []string  `json:"prefixes,omitzero"`
+	Procedures  []string  `json:"procedures,omitzero"`
 	Rate        int       `json:"rate,omitempty"`
 	Connections int       `json:"connections,omitempty"`
 	Expires     time.Time `json:"expires,omitzero"`

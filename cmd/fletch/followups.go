@@ -158,7 +158,7 @@ func newFollowUpsStep(verb, short, past string, step func(*client.Client, contex
 			})
 		}
 		err = group.Wait()
-		return errors.Join(out.line(map[string]int64{past: done.Load()}, "%d %s", done.Load(), past), err)
+		return cmp.Or(err, out.line(map[string]int64{past: done.Load()}, "%d %s", done.Load(), past))
 	})
 	return cmd
 }

@@ -38,7 +38,7 @@ atlas has no leader.`,
 			describeStatus(w, &status)
 			describeOutages(w, &status, r)
 		})
-		return cmp.Or(err, verdict(&status))
+		return cmp.Or(verdict(&status), err)
 	})
 	return cmd
 }

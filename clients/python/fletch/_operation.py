@@ -37,7 +37,7 @@ class Request:
     path: str
     body: bytes | None = None
     headers: dict[str, str] = field(default_factory=dict)
-    serial: bool = False  # forbids a second attempt while one is under way
+    serial: bool = False  # puts off a second attempt while one is under way, since an answer may take seconds
     keys: list[str] = field(default_factory=list)
 
     @property
@@ -140,7 +140,7 @@ class Operation:
 
     def _advance(self, now: float) -> float:
         """Starts an attempt if one is due, and returns when to look again."""
-        if self._hopeless or self._request.serial and self._under_way:
+        if self._hopeless:
             return self._deadline
         due = max(self._next, self._turn)
         if due > now:
@@ -158,7 +158,7 @@ class Operation:
             return now + FIRST_PAUSE / 2
         self._started = True
         self._under_way[proxy] = Line()
-        self._next = now + self._hedge_after
+        self._next = now + max(self._hedge_after, (self._deadline - now) / 3 if self._request.serial else 0)
         request = self._request
         if all(self._pause.values()):  # every proxy has failed it
             request = replace(request, headers={**request.headers, "Fletch-Last-Resort": "1"})

@@ -57,7 +57,7 @@ test("one unanswered request for a token does not stop a client for ever", async
 });
 
 test("a write with an empty ID has one ID in all its attempts, or is not sent", async (t) => {
-  // A proxy makes up an ID for each request whose header is empty, so each such attempt takes effect.
+  // Without an ID that they share, each attempt would take effect.
   const ids: unknown[] = [];
   const urls = await serve(t, (request, response) => {
     if (ids.push(request.headers["idempotency-key"]) === 1) response.destroy();
@@ -65,4 +65,12 @@ test("a write with an empty ID has one ID in all its attempts, or is not sent", 
   });
   await new Client({ urls, token: "t" }).call("shop.checkout", { write: ["cart/7"] }, { id: "" }).catch(() => {});
   assert.ok(ids.every((id) => id && id === ids[0]), `the attempts had the IDs ${JSON.stringify(ids)}`);
+});
+
+test("an admin's command goes on from a silent proxy, with the same ID", async (t) => {
+  const ids: unknown[] = [];
+  const silent = await serve(t, (request) => void ids.push(request.headers["idempotency-key"]));
+  const well = await serve(t, (request, response) => (ids.push(request.headers["idempotency-key"]), response.end('{"version":7}')));
+  assert.equal(await new Client({ urls: [...silent, ...well], token: "t", timeoutMs: 9_000 }).deploy("m", "source"), 7);
+  assert.ok(ids[0] && ids[0] === ids[1], `the attempts had the IDs ${JSON.stringify(ids)}`);
 });

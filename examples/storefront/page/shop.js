@@ -20,12 +20,13 @@ async function login() {
 }
 
 // A shopper can press a button again, but what the page needs in order to open has to wait for its turn.
+// In a browser a write's 429 is "unknown", so the request must be one that may happen twice.
 async function inTurn(request) {
   for (;;) {
     try {
       return await request();
     } catch (error) {
-      if (error.outcome !== "refused" || error.status !== 429) throw error;
+      if (error.status !== 429) throw error;
       view.askToWait(error);
       await new Promise((resolve) => setTimeout(resolve, error.retryAfterMs));
     }

@@ -59,8 +59,9 @@ async function attempt(call, success) {
     await call;
     notify(success);
   } catch ({ outcome, detail, faulty, status, retryAfterMs }) {
-    const refused = status === 429 ? `We are very busy, and nothing has changed. Please try again in ${seconds(retryAfterMs)}.` : "That did not go through. Please try again.";
-    notify({ rejected: faulty ? "Something went wrong at our end, and nothing has changed." : detail, refused }[outcome] ?? "We cannot tell yet whether that went through.");
+    const busy = status === 429 ? `We are very busy. If nothing changes here, please try again in ${seconds(retryAfterMs)}.` : undefined;
+    const rejected = faulty ? "Something went wrong at our end, and nothing has changed." : detail;
+    notify(busy ?? { rejected, refused: "That did not go through. Please try again." }[outcome] ?? "We cannot tell yet whether that went through.");
   }
 }
 
