@@ -39,7 +39,10 @@ func TestOneUnansweredRequestForATokenDoesNotStopAClientForEver(t *testing.T) {
 		t.Fatal(err)
 	}
 	go func() {
-		for range c.Watch(t.Context(), "k") {
+		for _, err := range c.Watch(t.Context(), "k") {
+			if err != nil {
+				return
+			}
 		}
 	}()
 	<-hanging

@@ -53,18 +53,3 @@ class Delays(Case):
             except FletchError as error:
                 last = error
         self.fail(f"15 writes in a row have failed, and the source was not asked again: {last}")
-
-    def test_a_command_goes_on_from_a_silent_proxy_with_the_same_id(self):
-        ids, never = [], threading.Event()
-        self.addCleanup(never.set)
-
-        def silent(request):
-            ids.append(request.headers["Idempotency-Key"])
-            never.wait()
-
-        def well(request):
-            ids.append(request.headers["Idempotency-Key"])
-            stored(request)
-
-        self.client(self.proxy(silent), self.proxy(well), timeout=9).deploy("m", "source")
-        self.assertTrue(ids[0] and ids[0] == ids[1], ids)

@@ -25,12 +25,14 @@ class Retries(Case):
         client.put("k", 2)
         self.assertEqual([len(proxy.requests) for proxy in proxies], [1, 1, 1, 2])
 
-    def test_silence_leads_to_the_next_proxy_but_not_for_a_deploy(self):
+    def test_silence_leads_to_the_next_proxy_and_for_a_deploy_only_later(self):
         first, second = self.proxy(silence), self.proxy(stored)
         self.assertEqual(self.client(first, second, hedge_after=0.05).put("k", 1), 7)
-        with self.assertRaises(Unknown):
-            self.client(first, second, hedge_after=0.05).deploy("m", "", timeout=0.5)
-        self.assertEqual(len(second.requests), 1)
+        began = time.monotonic()
+        self.assertEqual(self.client(first, second, hedge_after=0.05).deploy("m", "", timeout=6), 7)
+        self.assertGreater(time.monotonic() - began, 1.9)
+        self.assertEqual(len(second.requests), 2)
+        self.assertEqual(first.requests[-1][1]["Idempotency-Key"], second.requests[-1][1]["Idempotency-Key"])
 
     def test_what_never_left_is_refused(self):
         with self.assertRaises(Refused):

@@ -44,7 +44,7 @@ func TestACommandsIDIsTheSameInAllItsAttemptsAndInNoOtherCommand(t *testing.T) {
 	h := start(t, Config{})
 	header := "Idempotency-Key: " + client.NewID()
 	for _, result := range []string{"1", "1", "2"} {
-		h.expect(h.send("PUT /v1/procedures/m", "def f(objects, args): return "+result, header), 200, "version")
+		h.expect(h.send("PUT /v1/procedures/m", "def f(objects, args): return "+result, header, "Content-Type: text/plain"), 200, "version")
 	}
 	_, seen := h.seen()
 	if seen[0].ID == 0 || seen[1].ID != seen[0].ID || seen[1].Date != seen[0].Date || seen[2].ID == seen[0].ID {
