@@ -55,7 +55,8 @@ func (c *Client) Remove(ctx context.Context, proxy string) (Change, error) {
 	return c.change(ctx, "/v1/proxies/"+url.PathEscape(proxy)+"/remove")
 }
 
-// ForceRemove is Remove for a proxy that may be up, such as one that has been broken into.
+// ForceRemove is Remove for a proxy that may be up, such as one that has been broken into,
+// or whose disk a stranded shelf may need. The latter may lose writes.
 func (c *Client) ForceRemove(ctx context.Context, proxy string) (Change, error) {
 	return c.change(ctx, "/v1/proxies/"+url.PathEscape(proxy)+"/remove?force=true")
 }

@@ -46,3 +46,30 @@ func TestARestoredRegionTakesNoRequestByItsOldAtlas(t *testing.T) {
 		}
 	})
 }
+
+// Proxies of two regions are down while a token is revoked. They return on their own disks, and at first hear only each other.
+func TestProxiesThatWereAwayTogetherDoNotVouchForEachOther(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		s.Command("seoul-1", atlas.Command{AddToken: &atlas.Token{Name: "leaked", Hash: []byte("hash")}})
+		away := []*sim.Machine{s.Machine("frankfurt-1"), s.Machine("frankfurt-2"), s.Machine("virginia-1")}
+		for _, m := range away {
+			m.Kill()
+		}
+		s.Advance(5 * time.Second)
+		if v := s.Command("seoul-1", atlas.Command{RevokeToken: "leaked"}); v.Status != object.Succeeded {
+			t.Fatal(v.Detail)
+		}
+		heal := s.Isolate(away...)
+		for _, m := range away {
+			m.Restart()
+		}
+		s.Advance(2 * time.Second)
+		write := s.Submit("frankfurt-1", s.WriteOp(key, "1"))
+		heal()
+		s.Advance(sim.Timeout)
+		if write.Outcome.Status == object.Succeeded {
+			t.Error("a write was admitted by an atlas from before the revocation, and ran")
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -81,7 +82,7 @@ func TestARestoredRegionDoesNotReviveFormerVoters(t *testing.T) {
 // The present voters that came later have the write, and keep their disks.
 func TestAllFormerVotersTogetherDoNotOutvoteThePresentOnes(t *testing.T) {
 	for _, replicas := range []int{3, 5, 7} {
-		for _, others := range []string{"answer", "are paused for 5s", "restart 5s later"} {
+		for _, others := range []string{"answer", "are paused for 5s", "restart 5s later", "are cut off with all newer disks for 5s"} {
 			t.Run(fmt.Sprintf("%d replicas, and the later voters %s", replicas, others), func(t *testing.T) {
 				story.Run(t, func(s *story.Stage) {
 					p := outdateVoters(s)
@@ -95,6 +96,9 @@ func TestAllFormerVotersTogetherDoNotOutvoteThePresentOnes(t *testing.T) {
 							m.Kill()
 							undo = append(undo, m.Restart)
 						}
+					}
+					if others == "are cut off with all newer disks for 5s" {
+						undo = append(undo, s.Isolate(p.first...))
 					}
 					for _, m := range p.first {
 						if m.Running() {
@@ -117,18 +121,42 @@ func TestAllFormerVotersTogetherDoNotOutvoteThePresentOnes(t *testing.T) {
 
 // A shelf retires, and its object is written at its successor. Its voters have erased it, and come back from copies.
 func TestARetiredShelfDoesNotComeBackWithItsDisks(t *testing.T) {
+	for name, cut := range map[string]bool{"cut off together": true, "with no cut": false} {
+		t.Run(name, func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				key, voters := s.Create("osaka-2"), votersOf(s, s.Shelf("osaka-2"))
+				rollBack := copyDisks(s)
+				id := s.Leave("osaka-2")
+				s.Await("the retirement", func() bool { return s.Atlas().Shelf(id).Ended() })
+				s.Advance(10 * time.Second)
+				s.MustPut("frankfurt-2", key, "1")
+				s.Advance(5 * time.Second)
+				if cut {
+					s.Isolate(voters...)
+				}
+				for _, m := range voters {
+					rollBack[m]()
+					m.Restart()
+				}
+				expectNeverStale(s, voters[1].Name, key, 15*time.Second)
+			}, story.Pull)
+		})
+	}
+}
+
+// Most of all proxies go back to one moment, and hear none of the others. To them it is a power cut.
+func TestMostProxiesThatAreRestoredAndCutOffDoNotReviveFormerVoters(t *testing.T) {
+	if knownbug.Fails(t, 3, `reads .* as "0", though 1 was acknowledged|has the members .*, and is planned as`) {
+		return
+	}
 	story.Run(t, func(s *story.Stage) {
-		key, voters := s.Create("osaka-2"), votersOf(s, s.Shelf("osaka-2"))
-		rollBack := copyDisks(s)
-		id := s.Leave("osaka-2")
-		s.Await("the retirement", func() bool { return s.Atlas().Shelf(id).Ended() })
-		s.Advance(10 * time.Second)
-		s.MustPut("frankfurt-2", key, "1")
-		s.Advance(5 * time.Second)
-		for _, m := range voters {
-			rollBack[m]()
+		p := outdateVoters(s)
+		restored := slices.DeleteFunc(slices.Clone(s.Machines()), func(m *sim.Machine) bool { return slices.Contains(p.later, m) })
+		s.Isolate(restored...)
+		for _, m := range restored {
+			p.rollBack[m]()
 			m.Restart()
 		}
-		expectNeverStale(s, voters[1].Name, key, 15*time.Second)
-	}, story.Pull)
+		expectNeverStale(s, "osaka-2", p.key, 15*time.Second)
+	})
 }

@@ -2,6 +2,8 @@ package story_test
 
 import (
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,45 +44,56 @@ func TestRemovingAVoterThatAShelfNeedsTakesForce(t *testing.T) {
 	}
 }
 
-// One proxy is lost with a power cut, in which a region also gets old disks. It takes one command about that proxy, and no word about any other disk.
-// If it returns empty and the atlas can admit it, it takes none.
-func TestGivingUpALostVoterEndsTheWaitForIt(t *testing.T) {
-	for _, how := range []string{"remove", "recover-atlas", "returns empty"} {
+// The last write is on two disks that come back old, and on a voter that is down. Giving that voter up must not end the
+// wait for it, since the other four would then lose the write without a word.
+func TestGivingUpAVoterDoesNotEndTheWaitForIt(t *testing.T) {
+	for _, how := range []string{"remove", "remove --force", "a join under its name"} {
 		t.Run(how, func(t *testing.T) {
 			story.Run(t, func(s *story.Stage) {
-				var keys []object.Key
-				for _, m := range s.Machines() {
-					keys = append(keys, s.Create(m.Name))
-				}
-				rollBack := copyDisks(s)
-				for _, key := range keys {
-					s.MustPut("seoul-1", key, "1")
-				}
-				s.Advance(2 * time.Second)
-				tokyo := s.In("tokyo")
-				lost := tokyo[slices.IndexFunc(tokyo, func(m *sim.Machine) bool {
-					return slices.Contains(s.Atlas().Voters, m.ID()) == (how == "recover-atlas")
-				})]
-				lost.Wipe()
-				others := running(s)
+				const at = "frankfurt-1"
+				key := s.Create("osaka-2")
+				rollBack := copyDisksAndDeploy(s)
+				last, _, down := writeToBareQuorum(s, key)
+				down.Kill()
 				for _, m := range s.In("osaka") {
+					m.Kill()
 					rollBack[m]()
-				}
-				restartAfter(s, time.Second, others...)
-				s.Advance(20 * time.Second)
-				switch how {
-				case "remove":
-					s.Command("seoul-1", atlas.Command{Remove: lost.Name, Force: true})
-				case "recover-atlas":
-					s.RecoverAtlas("seoul-1", lost.Name)
-				default:
-					lost.Restart()
+					m.Restart()
 				}
 				s.Advance(20 * time.Second)
-				for _, key := range keys {
-					s.Expect("seoul-1", key, "1")
+				command := atlas.Command{Remove: down.Name, Force: how == "remove --force"}
+				if how == "a join under its name" {
+					command = atlas.Command{Join: &atlas.JoinRequest{Name: down.Name, Region: down.Region, PublicKey: []byte("another disk")}}
+				}
+				v := s.Command(at, command)
+				if done := v.Status == object.Succeeded; done != command.Force || !done && !strings.Contains(v.Detail, "fletch remove --force") {
+					t.Fatalf("%s: %v, %q", how, v.Status, v.Detail)
+				}
+				expectNeverOlder(s, at, key, last, 20*time.Second)
+				if !command.Force {
+					down.Restart()
+					s.MustSettle()
+					s.Expect(at, key, strconv.Itoa(last))
 				}
 			})
 		})
 	}
+}
+
+func TestTheStatusDoesNotAdviseStartingARemovedVoter(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		const at = "frankfurt-1"
+		leader := s.Status(at).Leader
+		dead := slices.DeleteFunc(votersOf(s, s.Shelf("osaka-2")), func(m *sim.Machine) bool { return m.ID() == leader })[:3]
+		for _, m := range dead {
+			m.Kill()
+		}
+		s.Advance(20 * time.Second)
+		s.Command(at, atlas.Command{Remove: dead[0].Name, Force: true})
+		s.Advance(time.Second)
+		start, rest, _ := strings.Cut(findOutages(s)[0].Advice, ". ")
+		if strings.Contains(start, dead[0].Name) || !strings.Contains(start, dead[1].Name) || !strings.Contains(rest, "keep their data folders") {
+			t.Errorf("%s is removed, and the advice is %q", dead[0], start+". "+rest)
+		}
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/diagnosis"
 	"github.com/halden-market/fletch/internal/sim"
@@ -51,6 +52,11 @@ func TestTheStatusLeadsOutOfEveryWaitForUnsureVoters(t *testing.T) {
 		{"power cut, one stays down", func(s stage) { s.odd.Kill(); restartAfter(s.Stage, 5*time.Second, running(s.Stage)...) }},
 		{"power cut, one returns empty", func(s stage) { s.odd.Wipe(); restartAfter(s.Stage, 5*time.Second, s.Machines()...) }},
 		{"power cut, one returns old", func(s stage) { restore(s, s.odd); restartAfter(s.Stage, 5*time.Second, s.Machines()...) }},
+		{"power cut, one is lost and a region returns old", func(s stage) {
+			s.odd.Wipe()
+			restore(s, s.In("osaka")...)
+			restartAfter(s.Stage, time.Second, s.Machines()...)
+		}},
 		{"power cut 5s after a death", func(s stage) {
 			s.odd.Kill()
 			s.Advance(5 * time.Second)
@@ -135,11 +141,34 @@ func TestTheStatusLeadsOutOfEveryWaitForUnsureVoters(t *testing.T) {
 					obey(t, s.Stage, outage)
 					s.Advance(30 * time.Second)
 				}
-				t.Logf("COST %s: %d of %d refused, %d commands", t.Name()[strings.Index(t.Name(), "/")+1:], first, len(keys), confirmed)
+				t.Logf("%s: %d of %d refused, %d commands", t.Name()[strings.Index(t.Name(), "/")+1:], first, len(keys), confirmed)
 				if n := refused(); n > 0 {
 					t.Errorf("%d of %d objects stay refused. %d commands would confirm an old disk, and the status offers no other: %+v", n, len(keys), withheld, last)
 				}
 			})
 		}
 	}
+}
+
+// After a power cut only the atlas's five voters return, of fifteen proxies. They might be voters of the past, on restored disks.
+func TestTheStatusLeadsOutOfAWaitForMostProxies(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		for _, m := range s.Machines() {
+			m.Crash()
+		}
+		for _, id := range s.Atlas().Voters {
+			s.MachineOf(id).Restart()
+		}
+		s.Advance(20 * time.Second)
+		first := findOutages(s)[0]
+		if first.Cause != string(diagnosis.UnsureDisk) || first.Groups[0] != 0 {
+			t.Fatalf("the first outage is %+v", first)
+		}
+		obey(t, s, first)
+		for _, m := range running(s) {
+			if v := s.Command(m.Name, atlas.Command{SetCORS: &atlas.CORS{}}); v.Status != object.Succeeded {
+				t.Errorf("%s: %s", m, v.Detail)
+			}
+		}
+	})
 }

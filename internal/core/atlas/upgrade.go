@@ -27,6 +27,11 @@ func (a *Atlas) join(who *JoinRequest) error {
 	if err := who.formats().Check(a.Format); err != nil {
 		return err
 	}
+	if earlier := a.ProxyNamed(who.Name); earlier != nil && !a.hasKey(who.PublicKey) {
+		if err := a.checkDispensable(earlier); err != nil {
+			return err
+		}
+	}
 	a.admit(who)
 	return nil
 }

@@ -15,6 +15,14 @@ const Diverting = "this proxy holds objects that take all its time; use another"
 
 const catchingUp = "this proxy has just started, and is catching up"
 
+// CatchingUp is the detail of a refusal by a proxy that has not caught up, and has some atlas.
+func CatchingUp(a *atlas.Atlas) string {
+	if len(a.Regions) < atlas.MinRegions { // waiting may not be enough, so the operator should hear of both at once
+		return fmt.Sprintf("%s; it knows of %d regions so far, and the cluster needs %d", catchingUp, len(a.Regions), atlas.MinRegions)
+	}
+	return catchingUp
+}
+
 func refusal(status object.Status, format string, args ...any) *object.Outcome {
 	return &object.Outcome{Status: status, Detail: fmt.Sprintf(format, args...)}
 }
@@ -34,11 +42,8 @@ func (r readiness) obstacle() string {
 	switch {
 	case r.stopping:
 		return Stopping
-	case !r.caughtUp && len(view.Regions) < atlas.MinRegions:
-		// Waiting may not be enough, so the operator should hear of both at once.
-		return fmt.Sprintf("%s; it knows of %d regions so far, and the cluster needs %d", catchingUp, len(view.Regions), atlas.MinRegions)
 	case !r.caughtUp:
-		return catchingUp
+		return CatchingUp(view.Atlas)
 	case len(view.Regions) < atlas.MinRegions:
 		return fmt.Sprintf("the cluster has proxies in %d regions, and it takes %d to keep data safe from the loss of one", len(view.Regions), atlas.MinRegions)
 	case view.BucketCreator == 0:

@@ -423,7 +423,7 @@ paths:
       summary: Shut a dead proxy out for good (scope admin)
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
-        - {name: force, in: query, schema: {type: boolean}, description: Even if it is up.}
+        - {name: force, in: query, schema: {type: boolean}, description: Even if it is up or a stranded shelf may need its disk. The latter may lose writes.}
       responses: *changed
   /v1/regions/{name}/drain:
     post:
@@ -465,7 +465,7 @@ paths:
   /v1/proxies/{name}/confirm-disk:
     post:
       operationId: confirmDisk
-      summary: Tell a proxy that it runs on its own disk, as it last left it. Send this to that proxy (scope admin)
+      summary: Tell a proxy that it runs on its own disk, which has not been restored since its shelves last served. Send this to that proxy (scope admin)
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
       responses: *changed
