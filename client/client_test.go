@@ -248,3 +248,11 @@ func TestADirectClientGoesToAHolderThatItKnowsWhileThatAnswers(t *testing.T) {
 		t.Errorf("it asked %v, and the error is %v", asked, err)
 	}
 }
+
+func TestACommandHasOneIDInAllItsAttempts(t *testing.T) {
+	f := newFleet(t, time.Minute, []step{hangUp}, []step{succeed})
+	_, err := f.Deploy(t.Context(), "m", "source")
+	if requests, _ := f.seen(); err != nil || len(requests) != 2 || requests[0].id == "" || requests[0].id != requests[1].id {
+		t.Errorf("got %v after %+v", err, requests)
+	}
+}

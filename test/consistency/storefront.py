@@ -1,9 +1,16 @@
-"""Shoppers with JWTs, each in two browsers, hold, order, pay and cancel. Then the books must agree. See rig.py.
+"""Shoppers with JWTs, each in two browsers, hold, order, pay and cancel. Then the books must agree. See README.md.
 
 STOREFRONT is the address that `fletch dev` prints, whose login gives the tokens.
 """
-import http.server, urllib.request
-from rig import *
+import http.server
+import json
+import os
+import random
+import time
+import urllib.request
+import uuid
+
+from rig import REGIONS, RUN, TOKEN, final, go, now, play, stop, verdict, wrong
 
 SHOW = "show/" + RUN
 SECTIONS = {f"{SHOW}/section/{i}@{region}": 1000 * (i + 1) for i, region in enumerate(REGIONS)}

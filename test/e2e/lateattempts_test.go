@@ -3,10 +3,14 @@
 package e2e
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -94,5 +98,43 @@ func TestARevocationThatWasAnsweredSparesALaterTokenOfTheSameName(t *testing.T) 
 	backend := connect(t, client.Config{URLs: []string{c.Process("seoul-1").URL}, Token: fresh.Secret})
 	if _, err := backend.Caller(t.Context()); err != nil {
 		t.Errorf("the token that was made after the revocation: %v", err)
+	}
+}
+
+// A load balancer breaks the connection of the first attempt, and passes it on much later.
+func TestAnAttemptAtADeployThatComesLateChangesNothing(t *testing.T) {
+	const good, bad = "def price(objects, args):\n    return 12000\n", "def price(objects, args):\n    return 0\n"
+	c := startSmall(t, 3, 1)
+	for name, commands := range map[string]int{"at once": 0, "after more commands than the atlas remembers": 300} {
+		t.Run(name, func(t *testing.T) {
+			held := make(chan *http.Request, 1)
+			balancer := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				body, _ := io.ReadAll(r.Body)
+				late, _ := http.NewRequestWithContext(t.Context(), r.Method, c.Process("tokyo-1").URL+r.RequestURI, bytes.NewReader(body))
+				late.Header = r.Header.Clone()
+				select {
+				case held <- late:
+				default:
+				}
+				panic(http.ErrAbortHandler)
+			}))
+			defer balancer.Close()
+			other := c.at("osaka-1")
+			first, err := other.Deploy(within(t), "sale", good)
+			check(t, err)
+			_, err = connect(t, client.Config{URLs: []string{balancer.URL, c.Process("osaka-1").URL}, Token: c.Token}).Deploy(within(t), "sale", bad)
+			check(t, err)
+			_, err = other.RollBack(within(t), "sale", first.Version)
+			check(t, err)
+			for range commands {
+				check(t, other.RemoveEndpoint(within(t), "none"))
+			}
+			response, err := http.DefaultClient.Do(<-held)
+			check(t, err)
+			check(t, response.Body.Close())
+			if module, err := other.Module(within(t), "sale", 0); err != nil || module.Source != good {
+				t.Errorf("after the rollback, the module is at version %d with %q: %v", module.Version, module.Source, err)
+			}
+		})
 	}
 }

@@ -1,9 +1,16 @@
-"""Txns with conditions and deletes, reads, listings, watches, and follow-ups that are retried or dropped. See rig.py.
+"""Txns with conditions and deletes, reads, listings, watches, and follow-ups that are retried or dropped. See README.md.
 
 With `fletch dev --receipts 20s`, the names of deleted keys are reclaimed during the run.
 """
+import collections
+import json
+import random
 import socket
-from rig import *
+import threading
+import time
+import uuid
+
+from rig import PORTS, REGIONS, RUN, TOKEN, ask, counts, final, go, now, play, stop, verdict, wrong
 
 KEYS = [f"{RUN}/k{i:02}" + random.choice([""] + ["@" + r for r in REGIONS]) for i in range(48)]
 SOURCE = b"""

@@ -2,7 +2,18 @@
 
 A proxy that was killed is started again as a child of the script, and ends with it. So give each run a cluster of its own.
 """
-import atexit, collections, http.client, json, os, random, signal, subprocess, sys, threading, time, uuid
+import atexit
+import collections
+import http.client
+import json
+import os
+import random
+import signal
+import subprocess
+import sys
+import threading
+import time
+import uuid
 
 DIR, SECONDS, FAULTS = sys.argv[1], int(sys.argv[2]), len(sys.argv) < 4
 CLUSTER = json.load(open(DIR + "/cluster.json"))
