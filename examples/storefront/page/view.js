@@ -59,7 +59,7 @@ async function attempt(call, success) {
     await call;
     notify(success);
   } catch ({ outcome, detail, faulty, status, retryAfterMs }) {
-    const busy = status === 429 ? `We are very busy. If nothing changes here, please try again in ${seconds(retryAfterMs)}.` : undefined;
+    const busy = status === 429 ? `We are very busy. Please try again in ${seconds(retryAfterMs)}, if nothing has changed by then.` : undefined;
     const rejected = faulty ? "Something went wrong at our end, and nothing has changed." : detail;
     notify(busy ?? { rejected, refused: "That did not go through. Please try again." }[outcome] ?? "We cannot tell yet whether that went through.");
   }
