@@ -6,8 +6,10 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -98,7 +100,7 @@ func withEachManifestByteDamaged(t *testing.T, disk *vfs.MemFS, look func(at int
 	return len(sound)
 }
 
-// flushOften does what the writes of other groups would: Pebble flushes, and reuses the logs that are done with.
+// flushOften does what the writes of other groups would: Pebble flushes, and goes on to further logs.
 func flushOften(t *testing.T, d *driver) {
 	for range 3 {
 		check(t, d.write(replica.Write{Group: 9, Vote: &replica.Vote{}}))
@@ -166,7 +168,7 @@ func TestADamagedManifestBringsBackNoEntryThatWasReplaced(t *testing.T) {
 	}
 }
 
-// docs/guarantees.md: "Damage to a log that has a later write after it stops the start with an error".
+// The power fails before the witness has been synced, so only the later writes can show the damage.
 func TestDamageBeforeTheLastWriteIsFoundInTheFirstLogToo(t *testing.T) {
 	for name, earlierStarts := range map[string]int{"the first log": 0, "a later one": 1} {
 		t.Run(name, func(t *testing.T) {
@@ -196,4 +198,56 @@ func TestDamageBeforeTheLastWriteIsFoundInTheFirstLogToo(t *testing.T) {
 			}
 		})
 	}
+}
+
+// If every replica is damaged, the files are all that is left.
+func TestAStartThatIsRefusedLeavesTheFilesAsTheyWere(t *testing.T) {
+	for _, pattern := range []string{"*.log", "MANIFEST-*", "marker.manifest.*"} {
+		t.Run(pattern, func(t *testing.T) {
+			const writes = 10
+			dir := t.TempDir()
+			d := start(t, Config{Dir: dir})
+			for index := range uint64(writes) {
+				check(t, d.db.Flush())
+				check(t, d.write(entry(1+index, 100)))
+			}
+			d.close(t)
+			paths, err := filepath.Glob(filepath.Join(dir, "log", pattern))
+			check(t, err)
+			path, aside := slices.Max(paths), filepath.Join(dir, "aside")
+			check(t, os.Rename(path, aside))
+			for range 2 {
+				if _, _, err := Open(Config{Dir: dir}); !errors.Is(err, ErrCorrupt) {
+					t.Fatalf("without %s: %v", path, err)
+				}
+			}
+			check(t, os.Rename(aside, path))
+			s, contents, err := Open(Config{Dir: dir})
+			check(t, err)
+			check(t, s.Close())
+			if got := lastEntry(contents); got != writes {
+				t.Errorf("%d entries are left", got)
+			}
+		})
+	}
+}
+
+func TestALogThatIsDeletedAfterAPowerCutIsMissed(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	d := start(t, Config{FS: fs})
+	defer d.close(t)
+	check(t, d.write(entry(1, 100)))
+	for patience := time.Now().Add(time.Minute); time.Now().Before(patience); time.Sleep(100 * time.Millisecond) {
+		disk := powerOff(fs)
+		path, _, err := readNewestLog(disk, "/data/log")
+		check(t, err)
+		check(t, disk.Remove(path))
+		s, _, err := Open(Config{Dir: "/data", FS: disk})
+		if errors.Is(err, ErrCorrupt) {
+			return
+		}
+		check(t, err)
+		check(t, s.Close())
+	}
+	t.Error("the witness is never synced")
 }

@@ -50,7 +50,7 @@ func TestWhatAnEntryOnceHeldIsNeverReplayedAsAWrite(t *testing.T) {
 			defer d.close(t)
 			check(t, d.SaveAtlas(&atlas.Atlas{Version: 3, Format: format.At(format.Newest)}))
 			index := uint64(0)
-			for range 5 { // until the logs reuse the files of older ones
+			for range 5 { // until Pebble would reuse the files of older logs
 				index++
 				w := entry(index, 0)
 				w.Entries[0].Data = bytes.Repeat(text, 30_000/len(text))
@@ -98,7 +98,7 @@ func TestATornWriteIsATornEndWhateverItHolds(t *testing.T) {
 			live, dir := t.TempDir(), t.TempDir()
 			d := start(t, Config{Dir: live})
 			d.close(t)
-			d = start(t, Config{Dir: live}) // the first log has another format
+			d = start(t, Config{Dir: live})
 			defer d.close(t)
 			check(t, d.write(entry(1, 100)))
 			check(t, os.CopyFS(dir, os.DirFS(live)))
