@@ -10,7 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/followup"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
 )
 
 // The import would fit twelve such proxies with room to spare. It takes about 3 GiB.
@@ -34,4 +38,33 @@ func TestAnImportThatWasShortOfMemoryFinishesAsItsErrorSays(t *testing.T) {
 		}
 	}
 	t.Error("with twice the proxies, the cluster stays closed")
+}
+
+// All keys name Osaka, which has one shelf at first.
+func TestAnImportPutsNoMoreFollowUpsOnAShelfThanItCanWorkOff(t *testing.T) {
+	tomorrow := object.Millis(time.Now().Add(24 * time.Hour).UnixMilli())
+	var lines []byte
+	for n := range uint64(followup.MaxOnShelf/100 + 500) {
+		o := &jsonl.Object{Restored: wire.Restored{Key: object.Key(fmt.Sprintf("k%d@osaka", n))}}
+		for i := range uint64(100) {
+			message := &object.Message{Endpoint: "bank", Value: []byte("1")}
+			o.FollowUps = append(o.FollowUps, &object.FollowUp{ID: object.NewOpID(tomorrow, n, 100*n+i), Message: message})
+		}
+		var err error
+		lines, err = jsonl.Append(lines, o)
+		check(t, err)
+	}
+	items := filepath.Join(t.TempDir(), "items.jsonl")
+	check(t, os.WriteFile(items, lines, 0o600))
+	c := start(t, dev.Options{Regions: 3, Proxies: 1, NoDelays: true, Args: []string{"--memory", "4GiB"}})
+	c.admin().types("restore "+items, 1, "as many follow-ups as it may")
+	_, err := c.Join("osaka")
+	check(t, err)
+	c.settle()
+	for range 4 {
+		if time.Sleep(5 * time.Second); endsWell(c.admin(), "restore "+items) {
+			return
+		}
+	}
+	t.Error("with a second shelf in Osaka, the cluster stays closed")
 }

@@ -18,15 +18,65 @@ import (
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
-// markEarly begins a backup in which one proxy's shelf logs its marker at once, and the others
-// only after four seconds, unless a message brings it.
-func markEarly(s *story.Stage, name string) *sim.Backup {
+// markEarly announces a cut at which one proxy's shelf logs its marker at once, and the others only after four
+// seconds, unless a message about objects brings it. No shelf hears of another's halt.
+func markEarly(s *story.Stage, name string) atlas.Version {
+	story.Intercept(s, story.All[*wire.Halted])
 	m := s.Machine(name)
 	m.SetWallError(2 * time.Hour)
-	b := s.StartBackup(time.Hour)
+	cut := announce(s, "early", time.Hour)
 	s.Await("the first marker", func() bool { return marked(s, name) })
 	m.SetWallError(0)
-	return b
+	return cut
+}
+
+func announce(s *story.Stage, id string, notice time.Duration) atlas.Version {
+	cut := &atlas.Cut{ID: id, At: s.Wall() + object.Millis(notice.Milliseconds())}
+	return s.Command("seoul-1", atlas.Command{KeepCut: cut}).Atlas.Cut(id).Number
+}
+
+// merge waits for the parts of a cut, and merges them whether or not they are of one moment.
+func merge(s *story.Stage, cut atlas.Version) (*backup.Whole, map[object.Key]string) {
+	s.T.Helper()
+	shelves, err := backup.Shelves(s.Atlas(), cut)
+	if err != nil {
+		s.T.Fatal(err)
+	}
+	whole, values := &backup.Whole{}, map[object.Key]string{}
+	var readers []backup.Reader
+	for _, id := range shelves {
+		var part *backup.Part
+		s.Await(fmt.Sprint("the part of shelf ", id), func() bool {
+			for _, m := range s.Machines() {
+				if part == nil && m.Ready() {
+					part = m.Core().Part(cut, id)
+				}
+			}
+			return part != nil
+		})
+		whole.Add(part.Summary())
+		from := 0
+		readers = append(readers, func() (*backup.Page, error) {
+			page := part.Page(from)
+			from += len(page.Entries)
+			return page, nil
+		})
+	}
+	if err := whole.Merge(readers, func(e *backup.Entry) error { values[e.Key] = string(e.Value); return nil }); err != nil {
+		s.T.Fatal(err)
+	}
+	return whole, values
+}
+
+// expectParts compares some values of a cut whose markers fit together, though the shelves may not have met.
+func expectParts(s *story.Stage, cut atlas.Version, want map[object.Key]string) {
+	s.T.Helper()
+	_, values := merge(s, cut)
+	for key, value := range want {
+		if values[key] != value {
+			s.T.Errorf("the cut has %s as %q, want %q", key, values[key], value)
+		}
+	}
 }
 
 func marked(s *story.Stage, name string) bool {
@@ -61,7 +111,7 @@ func TestATakerMarksBeforeItTakesAParcelFromAfterTheCut(t *testing.T) {
 			story.Run(t, func(s *story.Stage) {
 				s.MustPut(taker, s.Create("osaka-2"), "1") // neighbours become partners
 				moving, staying := s.Create("osaka-2"), s.Create("osaka-2")
-				b := markEarly(s, "osaka-2")
+				cut := markEarly(s, "osaka-2")
 				s.Succeeded(s.Do("osaka-2", s.Write(map[object.Key]string{moving: "1", staying: "1"})))
 				s.Advance(300 * time.Millisecond)
 				lost := 0
@@ -70,7 +120,7 @@ func TestATakerMarksBeforeItTakesAParcelFromAfterTheCut(t *testing.T) {
 					return name == "again" && lost == 1
 				})
 				s.MustPut(taker, moving, "2")
-				expect(s, b, map[object.Key]string{moving: "0", staying: "0"})
+				expectParts(s, cut, map[object.Key]string{moving: "0", staying: "0"})
 			}, story.Pull)
 		})
 	}
@@ -79,9 +129,9 @@ func TestATakerMarksBeforeItTakesAParcelFromAfterTheCut(t *testing.T) {
 func TestAGiverMarksBeforeItForgetsAParcelThatWasTakenAfterTheCut(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		key := s.Create("osaka-2")
-		b := markEarly(s, "tokyo-2")
+		cut := markEarly(s, "tokyo-2")
 		s.MustPut("tokyo-2", key, "1")
-		expect(s, b, map[object.Key]string{key: "0"})
+		expectParts(s, cut, map[object.Key]string{key: "0"})
 	}, story.Pull)
 }
 
@@ -99,11 +149,11 @@ func TestANewLeaderMarksBeforeItAdoptsAGiveThatWasTakenAfterTheCut(t *testing.T)
 		taker := nonVoter(s)
 		s.MustPut(taker, s.Create("osaka-2"), "1")
 		key := s.Create("osaka-2")
-		b := markEarly(s, taker)
+		cut := markEarly(s, taker)
 		s.Stall("osaka-2")
 		s.MustPut(taker, key, "1")
 		s.Machine("osaka-2").Kill()
-		expect(s, b, map[object.Key]string{key: "0"})
+		expectParts(s, cut, map[object.Key]string{key: "0"})
 	}, story.Pull)
 }
 
@@ -166,8 +216,8 @@ func TestAMarkerInTheMiddleOfAnEntryPartsItsWrites(t *testing.T) {
 	}, story.Pull)
 }
 
-// The writes are too few to fill an admission window, so all reach the shelf before their entry is proposed.
-func TestAWriteAfterAMarkerDoesNotReplaceOneBeforeItInTheSameEntry(t *testing.T) {
+// The writes are too few to fill an admission window, so the last one's entry has yet to be proposed when the marker is due.
+func TestAWriteAfterAMarkerDoesNotReplaceOneBeforeIt(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		const before = 8 // more than the entries that may follow each other without a gap
 		key := s.Create("osaka-2")
@@ -183,14 +233,14 @@ func TestAWriteAfterAMarkerDoesNotReplaceOneBeforeItInTheSameEntry(t *testing.T)
 		s.Advance(100 * time.Microsecond)
 		s.Machine("osaka-2").SetWallError(0)
 		s.Finish(last, after)
-		if last.At != after.At {
-			t.Fatal("the writes on either side of the marker did not commit together")
+		if last.At >= after.At {
+			t.Fatal("the halt has not ended its entry")
 		}
 		expect(s, b, map[object.Key]string{key: strconv.Itoa(before)})
 	}, story.Pull)
 }
 
-// No parcel links these shelves, so only their clocks can keep a write from being backed up without one that its client made earlier.
+// No parcel links these shelves, so only their halts can keep a write from being backed up without one that its client made earlier.
 func TestWithRightClocksTheCutIsOneInstant(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		at := []string{"osaka-2", "seoul-2", "tokyo-2", "virginia-2", "frankfurt-2"}
@@ -239,16 +289,27 @@ func TestWhatACourierRevealsStaysOnItsSideOfTheMarker(t *testing.T) {
 		b := s.StartBackup(atlas.CutNotice)
 		s.Advance(atlas.CutNotice - 200*time.Millisecond)
 		shelf := replica.GroupID(s.Shelf("osaka-2"))
-		deaf := story.Intercept(s, func(l story.Sent[*replica.Message]) bool {
-			return l.Message.Group == shelf && l.To.Name == "osaka-2" && l.From.Region != "osaka"
-		})
+		deafen := func() *story.Tap[*replica.Message] {
+			return story.Intercept(s, func(l story.Sent[*replica.Message]) bool {
+				return l.Message.Group == shelf && l.To.Name == "osaka-2" && l.From.Region != "osaka"
+			})
+		}
+		deaf := deafen()
 		batches := story.Watch(s, story.All[*wire.CourierBatch])
+		halted := story.Watch(s, func(l story.Sent[*wire.Halted]) bool { return l.From.Name == "osaka-2" })
 		first := s.Submit("frankfurt-2", s.WriteOp(before, "1"))
 		s.Advance(150 * time.Millisecond)
 		second := s.Submit("frankfurt-2", s.WriteOp(after, "1"))
 		s.Advance(60 * time.Millisecond)
 		read := s.Read("osaka-2", before)
-		s.Finish(first, second)
+		s.Finish(first)
+		if len(batches.Seen) != 1 || halted.Any() {
+			t.Fatalf("couriers had %d batches, and the holder has seen its halt commit: %t", len(batches.Seen), halted.Any())
+		}
+		deaf.End() // since its marker waits for that
+		s.Await("the halt", halted.Any)
+		deaf = deafen()
+		s.Finish(second)
 		if len(batches.Seen) != 2 || marked(s, "osaka-2") {
 			t.Fatalf("couriers had %d batches, and the holder has seen its marker commit: %t", len(batches.Seen), marked(s, "osaka-2"))
 		}
@@ -265,13 +326,13 @@ func TestAParcelThatGoesByCourierCarriesTheMarker(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		cart, block := s.Create("frankfurt-2"), s.Create("osaka-2")
 		s.Advance(5 * time.Second)
-		b := markEarly(s, "frankfurt-2")
+		cut := markEarly(s, "frankfurt-2")
 		batches := story.Watch(s, func(l story.Sent[*wire.CourierBatch]) bool { return l.From.Name == "frankfurt-2" })
 		s.Succeeded(s.Do("frankfurt-2", s.Write(map[object.Key]string{cart: "1", block: "1"})))
 		if !batches.Any() {
 			t.Fatal("the cart went without a courier")
 		}
-		expect(s, b, map[object.Key]string{cart: "0", block: "0"})
+		expectParts(s, cut, map[object.Key]string{cart: "0", block: "0"})
 	})
 }
 

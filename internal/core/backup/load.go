@@ -1,10 +1,13 @@
 package backup
 
 import (
+	"fmt"
+
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/custody"
 	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -32,6 +35,9 @@ func Load(e *env.Env, leader *custody.Leader, m *wire.RestoreRequest) {
 		case held == nil && draft.Buckets[o.Key.Bucket()].HighWater.Version > restore.Floor || draft.Sealed:
 		case leader.Pressure() >= budget.Severe:
 			response.Problem = "the proxies are short of memory: add some, and run the restore again"
+		case len(o.FollowUps) > 0 && draft.FollowUps()+len(o.FollowUps) > followup.MaxOnShelf:
+			// Beyond the limit no call that makes others could run, so the shelf might never work them off.
+			response.Problem = fmt.Sprintf("the shelf of %s has as many follow-ups as it may: add proxies, and run the restore again", o.Key)
 		default:
 			create(leader, &o)
 			response.Done = append(response.Done, o.Key)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 
@@ -78,4 +79,33 @@ func TestASetupStopsGrowingWhileARestoreStillTakesIt(t *testing.T) {
 	must(t, CheckRestore(&client.RestoreSpec{Setup: client.Setup{Modules: describeSetup(h.Atlas().Setup(), true).Modules}}))
 	h.expect(h.send("PUT /v1/procedures/c", small, "Content-Type: text/plain"), 200, "")
 	h.expect(h.send("PUT /v1/procedures/d", small, "Content-Type: text/plain"), 200, "")
+}
+
+func TestASetupThatCannotBeAddedWholeIsRefused(t *testing.T) {
+	source := "#" + strings.Repeat("<", procedure.MaxSourceBytes-1) // six bytes each, in JSON
+	var large client.Setup
+	for _, name := range []string{"d", "e", "f"} {
+		large.Modules = append(large.Modules, client.ModuleSource{Module: client.Module{Name: name}, Source: source})
+	}
+	for want, c := range map[string]struct {
+		own    func(*atlas.Atlas)
+		backup client.Setup
+	}{
+		"bytes of JSON": {func(a *atlas.Atlas) {
+			a.Modules = []atlas.Module{{Name: "a", Source: source}, {Name: "b", Source: source}, {Name: "c", Source: source}}
+		}, large},
+		"65 endpoints": {func(a *atlas.Atlas) {
+			a.Endpoints = make([]atlas.Endpoint, atlas.MaxEndpoints)
+		}, client.Setup{Endpoints: []client.Endpoint{{Name: "bank", URL: "https://bank.example"}}}},
+	} {
+		h := start(t, Config{})
+		h.edit(c.own)
+		setup, err := json.Marshal(c.backup)
+		must(t, err)
+		h.expect(h.send("PUT /v1/restores/r", `{"setup":`+string(setup)+"}"), 400, want)
+		h.expectUntouched()
+		h.expect(h.send("PUT /v1/restores/r", "{}"), 200, "closing")
+		h.edit(func(a *atlas.Atlas) { a.BeginLoading(1) })
+		h.expect(h.send("POST /v1/restores/r/finish", string(setup)), 400, want)
+	}
 }

@@ -35,6 +35,24 @@ func checkRoom(a *atlas.Atlas, c *atlas.Command) *problem {
 	return nil
 }
 
+// largestSetup is the most that a restore may leave. The rest of a request is for a backup's regions and dates.
+const largestSetup = jsonl.MaxBatch * 7 / 8
+
+// checkRoomForBackup refuses a setup that would lose a record to the cluster's own, or be too large with it to be restored again.
+func checkRoomForBackup(a *atlas.Atlas, backup *atlas.Setup) *problem {
+	if a.Restore.Stage == atlas.Restored {
+		return nil
+	}
+	both, err := a.SetupWith(backup)
+	if err != nil {
+		return invalid.because("%v", err)
+	}
+	if size := encodedSize(describeSetup(both, true)); size > largestSetup {
+		return invalid.because("with the backup's, this cluster's modules, tokens, issuers and endpoints would have %d bytes of JSON, and %d is the most: remove some first", size, largestSetup)
+	}
+	return nil
+}
+
 // encodedSize is what the client makes of a part of a setup.
 func encodedSize(part any) int {
 	encoded, _ := json.Marshal(part) // it fails only for types that a setup does not have

@@ -1,0 +1,112 @@
+package backup_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/backup"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+// One holder hears neither of the backup nor of the halts, and goes on as if there were none.
+func TestAShelfThatDoesNotHaltDelaysTheOthersBrieflyAndSpoilsTheCut(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		payment, ticket := s.Create("osaka-2"), s.Create("frankfurt-2")
+		hear := withholdAtlas(s, s.Machine("frankfurt-2"))
+		halts := story.Intercept(s, func(l story.Sent[*wire.Halted]) bool { return l.To.Name == "frankfurt-2" })
+		b := s.StartBackup(atlas.CutNotice)
+		s.Advance(atlas.CutNotice + 50*time.Millisecond)
+		began := s.Now()
+		s.MustPut("osaka-2", payment, "1")
+		if waited := s.Now() - began; waited > 2200*time.Millisecond {
+			t.Errorf("a write on another shelf waited for %v", waited)
+		}
+		s.MustPut("frankfurt-2", ticket, "1")
+		hear()
+		halts.End()
+		if finish(s, b); len(b.Spoiled) != 1 || string(b.Values[payment].JSON) != "1" {
+			t.Errorf("the backup has %v, after %q", b.Values, b.Spoiled)
+		}
+	})
+}
+
+// The others go on once they have heard of the halt, so it must bind the next leader too. That one knows of no backup.
+func TestALeaderThatFindsAHaltLogsItsMarkerFirst(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		payment, ticket, shelf := s.Create("frankfurt-2"), s.Create("osaka-2"), s.Shelf("osaka-2")
+		voters := s.Atlas().Shelf(shelf).Voters
+		late := story.Intercept(s, func(l story.Sent[atlas.Update]) bool { return l.To.ID() != voters[0] && l.To.Region == "osaka" })
+		halts := story.Intercept(s, func(l story.Sent[*wire.Halted]) bool { return l.Message.To == shelf })
+		cut := announce(s, "only", atlas.CutNotice)
+		s.Await("another shelf's marker", func() bool { return marked(s, "frankfurt-2") })
+		s.Machine("osaka-2").Kill()
+		s.MustPut("frankfurt-2", payment, "1")
+		issue := s.Submit("tokyo-2", s.WriteOp(ticket, "1"))
+		s.Advance(1500 * time.Millisecond)
+		late.End()
+		halts.End()
+		s.Finish(issue)
+		expectParts(s, cut, map[object.Key]string{payment: "0", ticket: "0"})
+	})
+}
+
+// If its leader died, the next one could serve before it halts.
+func TestAHaltThatHasNotCommittedIsNotTold(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		s.Create("osaka-2")
+		b := s.StartBackup(atlas.CutNotice)
+		s.Advance(atlas.CutNotice - 50*time.Millisecond)
+		told := story.Watch(s, func(l story.Sent[*wire.Halted]) bool { return l.From.Name == "osaka-2" })
+		resume := s.Stall("osaka-2")
+		s.Advance(400 * time.Millisecond)
+		if told.Any() {
+			t.Error("the others have heard of a halt that may yet be lost")
+		}
+		resume()
+		expect(s, b, nil)
+	})
+}
+
+func TestLostNewsOfAHaltIsAskedForAgain(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		lost := story.Intercept(s, func(l story.Sent[*wire.Halted]) bool { return l.To.Name == "osaka-2" })
+		b := s.StartBackup(atlas.CutNotice)
+		s.Await("another shelf's marker", func() bool { return marked(s, "frankfurt-2") })
+		lost.End()
+		expect(s, b, map[object.Key]string{key: "0"})
+	})
+}
+
+func TestOnlyAChangeOfTheSetupSpoilsACut(t *testing.T) {
+	module := &atlas.Module{Name: "shop", Source: "old"}
+	for name, c := range map[string]struct {
+		command atlas.Command
+		spoils  bool
+	}{
+		"a deploy":             {atlas.Command{Deploy: &atlas.Module{Name: "shop", Source: "new"}}, true},
+		"a token":              {atlas.Command{AddToken: &atlas.Token{Name: "till", Hash: []byte("2")}}, true},
+		"a revocation":         {atlas.Command{RevokeToken: "admin"}, true},
+		"an issuer":            {atlas.Command{PutIssuer: &atlas.Issuer{Name: "login"}}, true},
+		"an endpoint":          {atlas.Command{PutEndpoint: &atlas.EndpointChange{Name: "bank", URL: "https://bank.invalid"}}, true},
+		"an origin":            {atlas.Command{SetCORS: &atlas.CORS{Origins: []string{"*"}}}, true},
+		"the same code again":  {atlas.Command{Deploy: module}, false},
+		"a join token":         {atlas.Command{AddToken: &atlas.Token{Name: "join", Scopes: atlas.ScopeJoin}}, false},
+		"a removal of nothing": {atlas.Command{RemoveEndpoint: "bank"}, false},
+	} {
+		a := atlas.Bootstrap(atlas.JoinRequest{Name: "osaka-1", Region: "osaka"}, atlas.Settings{}, nil, atlas.Token{Name: "admin", Hash: []byte("1")})
+		for _, command := range []atlas.Command{{Deploy: module}, {KeepCut: &atlas.Cut{ID: "only"}}, c.command} {
+			a = a.Edit()
+			if err := a.Do(command); err != nil {
+				t.Fatal(name, err)
+			}
+		}
+		if _, err := backup.Shelves(a, a.Cuts[0].Number); errors.Is(err, backup.ErrSpoiled) != c.spoils {
+			t.Errorf("after %s: %v", name, err)
+		}
+	}
+}
