@@ -31,6 +31,8 @@ The first sketch was "a parcel carries the marker, and the copy with most moves 
 Couriers needed nothing: they only send what has committed, and a parcel that they carry is stamped like any other. Two stories have since confirmed that. A shelf that opens meanwhile needs no rule either. The backup asks the atlas for the list again, until one from after all the markers has nothing new.
 
 ### One instant
+[Bug 10](bug-10-backup-not-one-moment.md) replaced the clocks and the fixed hold of this section and the next: the shelves now wait for each other.
+
 Markers give a cut that respects all that operations pass to each other through objects. Clients are a channel too. If one shelf marks 100 ms before another, a client can finish a payment after the first marker and issue the ticket
 before the second, and the backup has the ticket alone. Without clocks, only holding back answers until all shelves have marked can prevent that, which is the stall again.
 
