@@ -189,6 +189,55 @@ func oldToken(proxies int, oldDisks bool) func(*Run) {
 	}
 }
 
+// restartRegionsToken has two neighbouring regions miss a revocation. On their return they hear each other first,
+// since their links to the rest are slow.
+func restartRegionsToken(r *Run) {
+	c := r.start(size(6, 2))
+	away := slices.Concat(c.In("frankfurt"), c.In("london"))
+	defer c.Slow(100*time.Millisecond, away, rig.Without(c.Members(), away...))()
+	honoured := 0
+	for round := 0; round < 3 && honoured == 0; round++ {
+		honoured = c.stealAfterReturn(fmt.Sprint("leaked-", round), away, false)
+	}
+	for _, promise := range []string{"AUTH-2", "BRIEF-1"} {
+		r.Check(promise, honoured == 0, "on their return, %v carried out %d writes with a token whose revocation had been answered seconds before", away, honoured)
+	}
+}
+
+// awayToken has a proxy miss a revocation without restarting. The thief begins once that has been answered.
+// In the control the proxy hears of it first.
+func awayToken(fault func(*cluster, *rig.Proxy) (end func())) func(*Run) {
+	return func(r *Run) {
+		c := r.start(size(4, 2))
+		p := c.In("frankfurt")[1]
+		var taken atomic.Int64
+		for round := 0; round < 3 && taken.Load() == 0; round++ {
+			name := fmt.Sprint("leaked-", round)
+			theft := rig.Request{Method: "PUT", Path: objects + "stolen@osaka", Body: "1", Token: c.token(name, `"scopes":["read","write"]`)}
+			r.need(r.until(failover, func() bool { return p.Ask(theft).Status == 200 }), "the token does not work")
+			if r.Control {
+				c.admin("DELETE", "/v1/tokens/"+name, "")
+			}
+			end := fault(c, p)
+			if !r.Control {
+				c.admin("DELETE", "/v1/tokens/"+name, "")
+			}
+			r.sleep(2 * time.Second)
+			time.AfterFunc(500*time.Millisecond, end)
+			c.crowd(50, 3*time.Second, func(int) {
+				if p.Ask(theft).Status == 200 {
+					taken.Add(1)
+				}
+			})
+			p.HangUp()
+			c.mustSettle()
+		}
+		for _, promise := range []string{"AUTH-2", "BRIEF-1"} {
+			r.Check(promise, taken.Load() == 0, "on its return, %s carried out %d writes with a token whose revocation had been answered seconds before", p, taken.Load())
+		}
+	}
+}
+
 func (c *cluster) stealAfterReturn(name string, away []*rig.Proxy, oldDisks bool) (honoured int) {
 	r := c.run
 	theft := rig.Request{Method: "PUT", Path: objects + "stolen@osaka", Body: "1", Token: c.token(name, `"scopes":["read","write"]`)}
