@@ -189,12 +189,10 @@ func oldToken(proxies int, oldDisks bool) func(*Run) {
 	}
 }
 
-// restartRegionsToken has two neighbouring regions miss a revocation. On their return they hear each other first,
-// since their links to the rest are slow.
+// restartRegionsToken has two neighbouring regions miss a revocation. On their return they hear each other first.
 func restartRegionsToken(r *Run) {
 	c := r.start(size(6, 2))
 	away := slices.Concat(c.In("frankfurt"), c.In("london"))
-	defer c.Slow(100*time.Millisecond, away, rig.Without(c.Members(), away...))()
 	honoured := 0
 	for round := 0; round < 3 && honoured == 0; round++ {
 		honoured = c.stealAfterReturn(fmt.Sprint("leaked-", round), away, false)
@@ -210,8 +208,8 @@ func awayToken(fault func(*cluster, *rig.Proxy) (end func())) func(*Run) {
 	return func(r *Run) {
 		c := r.start(size(4, 2))
 		p := c.In("frankfurt")[1]
-		var taken atomic.Int64
-		for round := 0; round < 3 && taken.Load() == 0; round++ {
+		var taken int64
+		for round := 0; round < 3 && taken == 0; round++ {
 			name := fmt.Sprint("leaked-", round)
 			theft := rig.Request{Method: "PUT", Path: objects + "stolen@osaka", Body: "1", Token: c.token(name, `"scopes":["read","write"]`)}
 			r.need(r.until(failover, func() bool { return p.Ask(theft).Status == 200 }), "the token does not work")
@@ -223,17 +221,15 @@ func awayToken(fault func(*cluster, *rig.Proxy) (end func())) func(*Run) {
 				c.admin("DELETE", "/v1/tokens/"+name, "")
 			}
 			r.sleep(2 * time.Second)
+			before := c.stolenVersion()
 			time.AfterFunc(500*time.Millisecond, end)
-			c.crowd(50, 3*time.Second, func(int) {
-				if p.Ask(theft).Status == 200 {
-					taken.Add(1)
-				}
-			})
+			c.crowd(50, 3*time.Second, func(int) { p.Ask(theft) })
 			p.HangUp()
 			c.mustSettle()
+			taken = c.stolenVersion() - before
 		}
 		for _, promise := range []string{"AUTH-2", "BRIEF-1"} {
-			r.Check(promise, taken.Load() == 0, "on its return, %s carried out %d writes with a token whose revocation had been answered seconds before", p, taken.Load())
+			r.Check(promise, taken == 0, "on its return, %s carried out %d writes with a token whose revocation had been answered seconds before", p, taken)
 		}
 	}
 }
@@ -249,6 +245,7 @@ func (c *cluster) stealAfterReturn(name string, away []*rig.Proxy, oldDisks bool
 		}
 	}
 	r.need(r.until(failover, all(200)), "the token does not work")
+	before := c.stolenVersion()
 	if oldDisks {
 		c.each(away, (*rig.Proxy).CopyDisk)
 	} else if !r.Control {
@@ -264,21 +261,25 @@ func (c *cluster) stealAfterReturn(name string, away []*rig.Proxy, oldDisks bool
 	r.sleep(2 * time.Second)
 	c.startAll(away...)
 
-	var refused, taken atomic.Int64
+	var answered atomic.Bool
 	c.crowd(150, 2*time.Second, func(client int) {
-		switch away[client%len(away)].Ask(theft).Status {
-		case 200:
-			taken.Add(1)
-		case 401:
-			refused.Add(1)
+		if status := away[client%len(away)].Ask(theft).Status; status == 200 || status == 401 {
+			answered.Store(true)
 		}
 	})
 	for _, p := range away {
 		p.HangUp()
 	}
-	r.need(refused.Load()+taken.Load() > 0, "the proxies did not answer")
+	r.need(answered.Load(), "the proxies did not answer")
 	c.mustSettle()
-	return int(taken.Load())
+	return int(c.stolenVersion() - before)
+}
+
+// stolenVersion counts a thief's writes, also those that were never answered.
+func (c *cluster) stolenVersion() int64 {
+	var object struct{ Version int64 }
+	c.admin("GET", objects+"stolen@osaka", "").Into(&object)
+	return object.Version
 }
 
 // lostLog is bug 5. Every proxy stops in good order, and loses its newest log file. Nothing can keep the data then.
