@@ -342,7 +342,7 @@ func (s *sale) tally() tally {
 		_, ran := checker.outcome(op.ID)
 		return !ran || op.Call == nil || saleModules()[op.Call.Module] == nil
 	})
-	slices.SortFunc(calls, func(a, b *object.Operation) int { return checker.ranks[a.ID] - checker.ranks[b.ID] })
+	slices.SortFunc(calls, func(a, b *object.Operation) int { return checker.rank(a.ID) - checker.rank(b.ID) })
 	t := tally{taken: map[string]int{}, owned: map[string]map[int]bool{}}
 	for _, block := range s.blocks {
 		t.owned[string(block)] = map[int]bool{}

@@ -32,6 +32,13 @@ func ParseOpID(s string) (OpID, error) {
 	return OpID(id), nil
 }
 
+// OfRun is the ID under which a follow-up's run leaves its receipt. It has a UUID version that
+// no client's has, since a client may learn a follow-up's own ID, and use that for a write.
+func (id OpID) OfRun() OpID {
+	id[6] = id[6]&0x0f | 0x90
+	return id
+}
+
 // Time is the date in the ID.
 func (id OpID) Time() Millis { return Millis(binary.BigEndian.Uint64(id[:8]) >> 16) }
 
