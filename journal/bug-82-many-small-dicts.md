@@ -13,6 +13,6 @@ holds, and so does what it must stop: a value made to be slow, of thousands of c
 
 **Tests.** `TestAProcedureCanReadAListOfSmallDicts` on real processes, `TestTheLargestValueOfEachShapeCanBeReadAndChanged`, `TestTheStepsForReadingAreBoundedAndServeNothingElse`.
 
-**Cost.** One call can allocate about 45 MB more than before. A proxy runs one costly call at a time.
+**Cost.** One call can allocate about 45 MB more than before. On a busy machine the largest list of `{"s":0}` took 16 ms to read, and that of 87,381 empty dicts 31 to 50 ms, so a slower one may stop that for its time. A proxy runs one costly call at a time.
 
 **An option that lost.** To parse a list's elements when they are used needs a list type of our own, which Starlark's builtins and comparisons would not take for one.
