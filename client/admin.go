@@ -87,7 +87,11 @@ func (c *Client) RecoverAtlas(ctx context.Context, stopped []string) (Change, er
 // ConfirmDisk tells a proxy that it runs on its own disk, as it last left it. The
 // client must have that proxy's URL alone.
 func (c *Client) ConfirmDisk(ctx context.Context, proxy string) (Change, error) {
-	return c.change(ctx, "/v1/proxies/"+url.PathEscape(proxy)+"/confirm-disk")
+	// It has one attempt, since another might find the proxy restarted on another disk.
+	var change Change
+	path := "/v1/proxies/" + url.PathEscape(proxy) + "/confirm-disk"
+	err := c.do(ctx, &request{method: http.MethodPost, path: path, serial: true, once: true}, &change)
+	return change, err
 }
 
 // CreateToken makes a token, and tells its secret this once. After an Unknown
@@ -125,6 +129,6 @@ func (c *Client) mint(ctx context.Context, path string, spec any) (Token, error)
 		return Token{}, failure(Refused, err)
 	}
 	var token Token
-	err = c.do(ctx, &request{method: http.MethodPost, path: path, body: body, serial: true, once: true}, &token)
+	err = c.do(ctx, &request{method: http.MethodPost, path: path, body: body, commandID: NewID(), serial: true, once: true}, &token)
 	return token, err
 }

@@ -256,3 +256,17 @@ func TestACommandHasOneIDInAllItsAttempts(t *testing.T) {
 		t.Errorf("got %v after %+v", err, requests)
 	}
 }
+
+// These take no ID, and with one net/http would send them again by itself.
+func TestACommandThatTheAtlasDoesNotRememberHasOneAttempt(t *testing.T) {
+	for name, command := range map[string]func(*fleet) (client.Change, error){
+		"confirm-disk":  func(f *fleet) (client.Change, error) { return f.ConfirmDisk(t.Context(), "osaka-1") },
+		"recover-atlas": func(f *fleet) (client.Change, error) { return f.RecoverAtlas(t.Context(), nil) },
+	} {
+		f := newFleet(t, time.Minute, []step{hangUp, succeed})
+		_, err := command(f)
+		if requests, _ := f.seen(); client.OutcomeOf(err) != client.Unknown || len(requests) != 1 || requests[0].id != "" {
+			t.Errorf("%s got %v after %+v", name, err, requests)
+		}
+	}
+}

@@ -12,6 +12,6 @@ Found by: the review at 52a7f88
 Making a token and recovering the atlas get only one attempt, so the Go client first finds a proxy that answers `/healthz`.
 Go ends the source's context after the client's `Timeout`. TypeScript and Python call the source again after 10 s, and still take a late answer.
 
-**Tests.** `TestACommandGoesOnToItsSecondURLWhenTheFirstIsSilent`, `TestOneUnansweredRequestForATokenDoesNotStopAClientForEver`, `silence.test.ts` and `test_delays.py`.
+**Tests.** `TestACommandGoesOnToItsSecondURLWhenTheFirstIsSilent`, `TestOneUnansweredRequestForATokenDoesNotStopAClientForEver`, `silence.test.ts`, `test_retry.py` and `test_delays.py`.
 
 **Cost.** With several URLs, making a token takes one more round trip. A Go token source must answer within `Timeout`.

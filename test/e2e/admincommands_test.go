@@ -34,3 +34,15 @@ func TestARepeatedRequestForATokenMakesNoOther(t *testing.T) {
 		t.Errorf("the answers are %d and %d", first, second)
 	}
 }
+
+func TestARepeatedDeployIsToldItsOwnVersion(t *testing.T) {
+	c := startSmall(t, 3, 1)
+	deploy := func(proxy, result, id string) string {
+		return send(t, c.Token, "PUT", c.Process(proxy).URL+"/v1/procedures/m", "def f(objects, args): return "+result, "Idempotency-Key", id).body
+	}
+	id := client.NewID()
+	first, next := deploy("osaka-1", "1", id), deploy("osaka-1", "2", client.NewID())
+	if repeat := deploy("tokyo-1", "1", id); repeat != first || next == first {
+		t.Errorf("the deploy was told %s, the next %s, and the first one's repeat %s", first, next, repeat)
+	}
+}

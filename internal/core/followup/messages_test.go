@@ -151,9 +151,12 @@ func TestALongPauseThatAnEndpointAsksForIsKept(t *testing.T) {
 		s.Advance(5 * time.Second)
 		(*tries)[0].from.Kill()
 		s.Advance(10 * time.Second)
+		if len(*tries) != 1 {
+			s.T.Fatalf("there have been %d tries", len(*tries))
+		}
 		wait := s.list(wire.Pending).Found[0].FollowUp.Progress.RetryAt - s.Wall()
-		if len(*tries) != 1 || time.Duration(wait)*time.Millisecond < 47*time.Hour {
-			s.T.Errorf("the tries are %v, and the next is in %d ms", *tries, wait)
+		if time.Duration(wait)*time.Millisecond < 47*time.Hour {
+			s.T.Errorf("the next try is in %d ms", wait)
 		}
 	})
 }
