@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -93,6 +94,33 @@ func twoOldDisks(r *Run) {
 		}
 	}
 	c.finishWithHelp([]string{seat}, rig.Without(c.Members(), old...))
+}
+
+// diskBeforeShelf has all proxies restart, and one of them with a disk from before it had a replica of some shelf.
+// The control gives it its own disk.
+func diskBeforeShelf(r *Run) {
+	c := r.start(size(3, 2))
+	c.each(c.Members(), (*rig.Proxy).CopyDisk)
+	newcomer := c.Add("osaka")
+	c.startAll(newcomer)
+	r.need(r.until(recovery, func() bool { return len(c.status().Shelves) == len(c.Members()) }), "%s got no shelf", newcomer)
+	r.sleep(5 * time.Second)
+	c.mustSettle()
+	keys := c.spread(5)
+	_, voters := c.votersAt(newcomer)
+	old := voters[len(voters)-1]
+
+	c.blameFromNow("DISK-1 BRIEF-2")
+	rig.Kill(c.Members()...)
+	if !r.Control {
+		r.must(old.RollBack())
+	}
+	c.startAll(c.Members()...)
+	left := c.unserved(keys, recovery/2)
+	_, status := c.Command(newcomer, "status")
+	r.Check("LIVE-8", left == 0, "%v after all restarted, %s with an old disk, %d of %d objects are not served: %s",
+		recovery/2, old, left, len(keys), status[max(0, strings.Index(status, "OUTAGE")):])
+	c.finishWithHelp(keys, rig.Without(c.Members(), old))
 }
 
 // oldRegionAndPause is bug 2. A write reaches just three voters. Two of them are in one region, which then crashes and
