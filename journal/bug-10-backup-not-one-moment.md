@@ -24,6 +24,7 @@ Some stories had to change, and keep their faults and the values that they deman
 - The four in which one shelf marks early now lose all news of halts, which would bring every marker and hide the rule under test. Such a cut is spoiled, so they merge its parts themselves.
 - `TestAWriteAfterAMarkerDoesNotReplaceOneBeforeIt` demanded that both writes share an entry. A halt ends its entry, so it now demands that they do not.
 - In `TestWhatACourierRevealsStaysOnItsSideOfTheMarker` the deaf holder now hears for a moment between the two writes, since it cannot pass its halt otherwise.
+- The simulator's fault that keeps the atlas from most proxies keeps the news of halts from them too, and it merges and checks the parts of a cut that is not one moment before it starts again.
 
 **Cost.** A new message and a new kind of change, and new fields in markers, snapshots, summaries and the atlas. Each shelf sends each other about two messages.
 In a simulation of 400 proxies with clocks within 80 ms, the slowest write waited 218 ms instead of 238.

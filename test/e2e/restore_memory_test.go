@@ -48,7 +48,7 @@ func TestAnImportPutsNoMoreFollowUpsOnAShelfThanItCanWorkOff(t *testing.T) {
 		o := &jsonl.Object{Restored: wire.Restored{Key: object.Key(fmt.Sprintf("k%d@osaka", n))}}
 		for i := range uint64(100) {
 			message := &object.Message{Endpoint: "bank", Value: []byte("1")}
-			o.FollowUps = append(o.FollowUps, &object.FollowUp{ID: object.NewOpID(tomorrow, n, 100*n+i), Message: message})
+			o.FollowUps = append(o.FollowUps, &object.FollowUp{ID: object.NewOpID(tomorrow+object.Millis(n), i, 0), Message: message})
 		}
 		var err error
 		lines, err = jsonl.Append(lines, o)

@@ -11,6 +11,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/dev/issuer"
+	"github.com/halden-market/fletch/internal/shell/backup"
 )
 
 func TestARestoredClusterCanBeBackedUp(t *testing.T) {
@@ -66,4 +67,20 @@ func TestAnImportWithManyFollowUpsOnOneLineEnds(t *testing.T) {
 	c := sixProxies(t)
 	endsWell(c.admin(), "restore "+reminders)
 	c.admin().types("put greeting 1", 0, "")
+}
+
+func TestASecondRestoreOfTheSameSourceSaysThatItDidNothing(t *testing.T) {
+	t.Parallel()
+	items := filepath.Join(t.TempDir(), "items.jsonl")
+	check(t, os.WriteFile(items, []byte(`{"key":"seat","value":"sold"}`), 0o600))
+	c := sixProxies(t)
+	admin := c.admin()
+	admin.types("restore "+items, 0, "are restored")
+	admin.types("delete seat", 0, "")
+	source, err := backup.Verify(within(t), items, nil)
+	check(t, err)
+	if _, err := source.Restore(within(t), c.at(c.Processes()[0].Name), backup.RestoreOptions{}); err == nil {
+		t.Error("it ends well, and the seat is still gone")
+	}
+	admin.types("restore "+items, 1, "finished that restore earlier")
 }

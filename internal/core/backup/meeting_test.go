@@ -34,22 +34,29 @@ func TestAShelfThatDoesNotHaltDelaysTheOthersBrieflyAndSpoilsTheCut(t *testing.T
 	})
 }
 
-// The others go on once they have heard of the halt, so it must bind the next leader too. That one knows of no backup.
+func TestAHolderThatHasNotHeardOfTheBackupHaltsWithTheOthers(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("frankfurt-2")
+		hear := withholdAtlas(s, s.Machine("frankfurt-2"))
+		b := s.StartBackup(atlas.CutNotice)
+		s.Advance(atlas.CutNotice + 3*time.Second)
+		s.MustPut("frankfurt-2", key, "1")
+		hear()
+		expect(s, b, map[object.Key]string{key: "0"})
+	})
+}
+
+// The others go on once they have heard of the halt, so it must bind the next leader too, by whose clock no marker is due.
 func TestALeaderThatFindsAHaltLogsItsMarkerFirst(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		payment, ticket, shelf := s.Create("frankfurt-2"), s.Create("osaka-2"), s.Shelf("osaka-2")
-		voters := s.Atlas().Shelf(shelf).Voters
-		late := story.Intercept(s, func(l story.Sent[atlas.Update]) bool { return l.To.ID() != voters[0] && l.To.Region == "osaka" })
-		halts := story.Intercept(s, func(l story.Sent[*wire.Halted]) bool { return l.Message.To == shelf })
-		cut := announce(s, "only", atlas.CutNotice)
+		story.Intercept(s, func(l story.Sent[*wire.Halted]) bool { return l.Message.To == shelf })
+		s.Machine("osaka-2").SetWallError(2 * time.Hour)
+		cut := announce(s, "only", time.Hour)
 		s.Await("another shelf's marker", func() bool { return marked(s, "frankfurt-2") })
 		s.Machine("osaka-2").Kill()
 		s.MustPut("frankfurt-2", payment, "1")
-		issue := s.Submit("tokyo-2", s.WriteOp(ticket, "1"))
-		s.Advance(1500 * time.Millisecond)
-		late.End()
-		halts.End()
-		s.Finish(issue)
+		s.MustPut("tokyo-2", ticket, "1")
 		expectParts(s, cut, map[object.Key]string{payment: "0", ticket: "0"})
 	})
 }

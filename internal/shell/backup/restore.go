@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -19,6 +20,9 @@ const (
 	// newsTime is ample for every shelf to report to the atlas.
 	newsTime = 10 * time.Second
 )
+
+var errRestoredBefore = errors.New("nothing has been changed: this cluster finished that restore earlier, and has been open for writes since. " +
+	"To have the source's data again, restore into a new cluster")
 
 // RestoreOptions may all be left out.
 type RestoreOptions struct {
@@ -39,8 +43,11 @@ func (s *Source) Restore(ctx context.Context, c *client.Client, options RestoreO
 		spec.Setup.Endpoints = nil
 	}
 	restore, err := s.begin(ctx, c, spec, options)
-	if err != nil || restore.Stage == "restored" {
+	if err != nil {
 		return restore, err
+	}
+	if restore.Stage == "restored" {
+		return client.Restore{}, errRestoredBefore
 	}
 	if err := s.load(ctx, c, options); err != nil {
 		return restore, err

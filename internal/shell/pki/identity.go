@@ -18,8 +18,8 @@ import (
 
 // The protocols of the peer port, as TLS negotiates them.
 const (
-	PeerProtocol = "fletch-peer/1"
-	JoinProtocol = "fletch-join/1"
+	PeerProtocol = "fletch-peer/2"
+	JoinProtocol = "fletch-join/2"
 )
 
 // Identity is what a proxy shows to others: its key, and what the authorities have signed for it.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -250,4 +251,15 @@ func TestALogThatIsDeletedAfterAPowerCutIsMissed(t *testing.T) {
 		check(t, s.Close())
 	}
 	t.Error("the witness is never synced")
+}
+
+// Its atlas does not decode, but nothing is wrong with it.
+func TestAStoreOfTheFirstLayoutIsNotCalledCorrupt(t *testing.T) {
+	dir := t.TempDir()
+	db, err := pebble.Open(filepath.Join(dir, "log"), &pebble.Options{})
+	check(t, err)
+	check(t, errors.Join(db.Set(formatKey, []byte("cluster version 1, requires 1"), nil), db.Set(atlasKey, []byte("?"), nil), db.Close()))
+	if _, _, err := Open(Config{Dir: dir}); !errors.Is(err, ErrFormat) || errors.Is(err, ErrCorrupt) {
+		t.Error(err)
+	}
 }

@@ -18,8 +18,9 @@ var (
 )
 
 // formatRecord is the value of formatKey: the cluster version of the atlas beside it. It is plain
-// text, so that a build can read it even if it could read nothing else.
-const formatRecord = "cluster version %d, requires %d"
+// text, so that a build can read it even if it could read nothing else. The layout tells
+// apart builds that had the same cluster version before the first release.
+const formatRecord = "layout 2, cluster version %d, requires %d"
 
 func encodeFormat(c format.Cluster) []byte {
 	return fmt.Appendf(nil, formatRecord, c.InUse, c.Required)
@@ -27,7 +28,7 @@ func encodeFormat(c format.Cluster) []byte {
 
 func decodeFormat(record []byte) (c format.Cluster, err error) {
 	if _, err := fmt.Sscanf(string(record), formatRecord, &c.InUse, &c.Required); err != nil {
-		return c, fmt.Errorf("%w: it is version %s, and this program runs at %v", ErrFormat, record, format.ThisBuild())
+		return c, fmt.Errorf("%w: it is version %s, and this program writes %s", ErrFormat, record, encodeFormat(format.At(format.Newest)))
 	}
 	return c, nil
 }
