@@ -1,10 +1,14 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/dev"
 )
 
 func TestACommandGoesOnToItsSecondURLWhenTheFirstIsSilent(t *testing.T) {
@@ -44,5 +48,58 @@ func TestARepeatedDeployIsToldItsOwnVersion(t *testing.T) {
 	first, next := deploy("osaka-1", "1", id), deploy("osaka-1", "2", client.NewID())
 	if repeat := deploy("tokyo-1", "1", id); repeat != first || next == first {
 		t.Errorf("the deploy was told %s, the next %s, and the first one's repeat %s", first, next, repeat)
+	}
+}
+
+func TestARepeatedRegistrationIsToldItsOwnEndpoint(t *testing.T) {
+	c := startSmall(t, 3, 1)
+	register := func(url, id string) string {
+		return send(t, c.Token, "PUT", c.Process("osaka-1").URL+"/v1/endpoints/e", `{"url": "`+url+`"}`, "Idempotency-Key", id).body
+	}
+	id := client.NewID()
+	first, next := register("https://example.com/a", id), register("https://example.com/b", client.NewID())
+	if repeat := register("https://example.com/a", id); repeat != first || next == first {
+		t.Errorf("it was told %s, the next %s, and the first one's repeat %s", first, next, repeat)
+	}
+	check(t, c.at("osaka-1").RemoveEndpoint(within(t), "e"))
+	if repeat := register("https://example.com/a", id); !strings.Contains(repeat, `"outcome":"unknown"`) {
+		t.Errorf("after the removal, the repeat is told %s", repeat)
+	}
+}
+
+// "in-turn" is the control.
+func TestADeployIsToldTheVersionOfItsOwnSource(t *testing.T) {
+	for _, manner := range []string{"in-turn", "together"} {
+		t.Run(manner, func(t *testing.T) {
+			c := start(t, dev.Options{Regions: 3, Proxies: 1, NoDelays: true, Dir: t.TempDir(), FirstPort: firstTestPort()})
+			admins := []*client.Client{c.at("osaka-1"), c.at("tokyo-1")}
+			both := func(act func(i int, admin *client.Client)) {
+				var group sync.WaitGroup
+				for i, admin := range admins {
+					group.Go(func() { act(i, admin) })
+					if manner == "in-turn" {
+						group.Wait()
+					}
+				}
+				group.Wait()
+			}
+			for round := range 5 {
+				both(func(i int, admin *client.Client) {
+					source := fmt.Sprintf("def say(objects, args):\n    return %d\n", 10*round+i)
+					told, err := admin.Deploy(within(t), "m", source)
+					if err != nil {
+						t.Error(err)
+					} else if kept, err := admin.Module(within(t), "m", told.Version); err != nil || kept.Source != source {
+						t.Errorf("the deploy of %q was told version %d, which is %q: %v", source, told.Version, kept.Source, err)
+					}
+				})
+				both(func(i int, admin *client.Client) {
+					asked := client.Endpoint{Name: "warehouse", URL: fmt.Sprintf("https://example.com/%d/%d", round, i)}
+					if told, err := admin.PutEndpoint(within(t), asked); err != nil || told.URL != asked.URL {
+						t.Errorf("%s was registered, and the answer has %s: %v", asked.URL, told.URL, err)
+					}
+				})
+			}
+		})
 	}
 }

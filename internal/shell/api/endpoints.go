@@ -38,12 +38,17 @@ func (s *adminHandlers) putEndpoint(x *exchange) *problem {
 	if p != nil {
 		return p
 	}
-	e := result.Atlas.Endpoint(change.Name)
-	if e == nil {
-		return unavailable.because("the endpoint has been removed meanwhile")
+	// Other commands may have come since, so the atlas is asked only for what the request did not say.
+	secret := change.Secret
+	if change.KeepSecret {
+		e := result.Atlas.Endpoint(change.Name)
+		if e == nil {
+			return tooOld.because("the endpoint was registered and has been removed since, so it has no secret to tell")
+		}
+		secret = e.Secret
 	}
 	x.Response.Header.Set("Cache-Control", "no-store")
-	return x.answerWith(client.Endpoint{Name: e.Name, URL: e.URL, CA: e.CA, Secret: secretPrefix + base64.StdEncoding.EncodeToString(e.Secret)})
+	return x.answerWith(client.Endpoint{Name: change.Name, URL: change.URL, CA: change.CA, Secret: secretPrefix + base64.StdEncoding.EncodeToString(secret)})
 }
 
 func checkEndpoint(name string, spec client.Endpoint) (*atlas.EndpointChange, *problem) {
