@@ -26,7 +26,7 @@ func TestAReplacedSecretSignsForADayAlsoAfterTheClusterWasDown(t *testing.T) {
 		}
 		s.MustSettle()
 		s.Advance(time.Minute)
-		if left := time.Duration(set("the new secret").FormerUntil-s.Wall()) * time.Millisecond; left < 23*time.Hour {
+		if left := time.Duration(set("the new secret").Former[0].Until-s.Wall()) * time.Millisecond; left < 23*time.Hour {
 			t.Errorf("the old secret signs for %v more", left)
 		}
 	})

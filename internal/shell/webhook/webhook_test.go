@@ -75,9 +75,20 @@ func TestAMessageIsSignedWithItsSecretAndForADayWithTheLast(t *testing.T) {
 	if !accepted(knowsOld) || !accepted(knowsNew) {
 		t.Error("after a change of the secret, one of the two does not verify")
 	}
-	a.Endpoints[0].FormerUntil -= object.Millis(24 * time.Hour / time.Millisecond)
+	a.Endpoints[0].Former[0].Until -= object.Millis(24 * time.Hour / time.Millisecond)
 	if accepted(knowsOld) || !accepted(knowsNew) {
 		t.Error("a day later, the message is not signed with just the new secret")
+	}
+}
+
+func TestEachReplacedSecretSignsForItsOwnDay(t *testing.T) {
+	url := serve(t, verifying(secret))
+	s, a := newSender(t), atlasWith(url)
+	for i := range byte(9) {
+		err := a.Do(atlas.Command{PutEndpoint: &atlas.EndpointChange{Name: "e", URL: url, Secret: append([]byte{i}, otherSecret...)}})
+		if result := <-begin(s, a, "e"); result.Error != "" || (err != nil) != (i == 8) {
+			t.Fatalf("replacement %d ends with %v, and then the result is %+v", i+1, err, result)
+		}
 	}
 }
 
