@@ -270,3 +270,14 @@ func TestACommandThatTheAtlasDoesNotRememberHasOneAttempt(t *testing.T) {
 		}
 	}
 }
+
+func TestAProxyThatIsSilentUntilTheDeadlineIsAvoided(t *testing.T) {
+	f := newFleet(t, time.Minute, []step{staySilent}, []step{succeed})
+	for i, timeout := range []time.Duration{300 * time.Millisecond, 10 * time.Second} {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		if _, err := f.Put(ctx, "k", 1); (err == nil) != (i == 1) {
+			t.Errorf("write %d ends with %v", i+1, err)
+		}
+		cancel()
+	}
+}

@@ -124,6 +124,8 @@ class Operation:
         while not self._hopeless or self._under_way and not self._request.reads:
             now = time.monotonic()
             if now >= self._deadline or self._turn >= self._deadline and not self._under_way:
+                for silent in self._under_way:  # it was told to answer before the deadline
+                    silent.avoid()
                 break
             try:
                 proxy, end = self._results.get(timeout=min(self._advance(now), self._deadline) - now)

@@ -34,6 +34,12 @@ class Retries(Case):
         self.assertEqual(len(second.requests), 2)
         self.assertEqual(first.requests[-1][1]["Idempotency-Key"], second.requests[-1][1]["Idempotency-Key"])
 
+    def test_a_client_with_short_deadlines_leaves_a_silent_proxy(self):
+        client = self.client(self.proxy(silence), self.proxy(stored), hedge_after=60)
+        with self.assertRaises(Refused):
+            client.get("k", timeout=0.3)
+        self.assertEqual(client.put("k", 1, timeout=10), 7)
+
     def test_what_never_left_is_refused(self):
         with self.assertRaises(Refused):
             self.client(self.dead_url()).put("k", 1, timeout=0.2)

@@ -74,3 +74,27 @@ test("an admin's command goes on from a silent proxy, with the same ID", async (
   assert.equal(await new Client({ urls: [...silent, ...well], token: "t", timeoutMs: 9_000 }).deploy("m", "source"), 7);
   assert.ok(ids[0] && ids[0] === ids[1], `the attempts had the IDs ${JSON.stringify(ids)}`);
 });
+
+test("a client with short deadlines leaves a silent proxy", async (t) => {
+  const urls = [...(await serve(t, () => {})), ...(await serve(t, (_, response) => response.end('{"version":7}')))];
+  for (const limit of [() => ({ timeoutMs: 300 }), () => ({ signal: AbortSignal.timeout(300) })]) {
+    const client = new Client({ urls, token: "t", hedgeAfterMs: 60_000 });
+    await assert.rejects(client.put("k", 1, limit()));
+    assert.equal(await client.put("k", 1, { timeoutMs: 10_000 }), 7);
+  }
+});
+
+test("a write that would lose a condition or a value on its way is not sent", async (t) => {
+  let sent = 0;
+  const client = new Client({ urls: await serve(t, (_, response) => (sent++, response.end('{"version":7}'))), token: "t" });
+  for (const write of [
+    () => client.txn({ if: { k: undefined as unknown as number }, put: { k: 1 } }),
+    () => client.txn({ put: { a: undefined, b: 1 } }),
+    () => client.put("k", 1, { ifVersion: undefined }),
+    () => client.put("k", { balance: NaN }),
+    () => client.call("m.f", { write: ["k"], args: [new Map([["a", 1]])] }),
+  ]) {
+    await assert.rejects(write, { outcome: "refused" });
+  }
+  assert.equal(sent, 0);
+});
