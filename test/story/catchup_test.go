@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -72,4 +74,44 @@ func TestProxiesThatWereAwayTogetherDoNotVouchForEachOther(t *testing.T) {
 			t.Error("a write was admitted by an atlas from before the revocation, and ran")
 		}
 	})
+}
+
+// A proxy is away while a token is revoked. Afterwards it hears the others, but the new atlas is held up.
+func TestAProxyThatWasAwayTakesNoRequestByItsOldAtlas(t *testing.T) {
+	for _, how := range []string{"paused", "cut off", "frozen with its clock"} {
+		t.Run(how, func(t *testing.T) {
+			if how == "frozen with its clock" && knownbug.Fails(t, 103, `admitted by an atlas from before the revocation`) {
+				return
+			}
+			story.Run(t, func(s *story.Stage) {
+				key, away := s.Create("osaka-2"), s.Machine("frankfurt-2")
+				s.Command("seoul-1", atlas.Command{AddToken: &atlas.Token{Name: "leaked", Hash: []byte("hash")}})
+				back := away.Resume
+				switch how {
+				case "paused":
+					away.Pause()
+				case "cut off":
+					back = s.Isolate(away)
+				default:
+					back = away.Freeze()
+				}
+				slow := story.Intercept(s, func(l story.Sent[*atlas.Delta]) bool { return l.To == away })
+				s.Advance(5 * time.Second)
+				if v := s.Command("seoul-1", atlas.Command{RevokeToken: "leaked"}); v.Status != object.Succeeded {
+					t.Fatal(v.Detail)
+				}
+				back()
+				s.Advance(500 * time.Millisecond)
+				if !slices.ContainsFunc(away.RunningAtlas().Tokens, func(token atlas.Token) bool { return token.Name == "leaked" }) {
+					t.Fatal("the story needs a proxy that has not heard of the revocation")
+				}
+				if away.Freshness() == node.CaughtUp {
+					t.Error("requests are admitted by an atlas from before the revocation")
+				}
+				slow.End()
+				s.Await("it to catch up", func() bool { return away.Freshness() == node.CaughtUp })
+				s.MustPut(away.Name, key, "2")
+			})
+		})
+	}
 }

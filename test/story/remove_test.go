@@ -9,6 +9,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -95,5 +96,24 @@ func TestTheStatusDoesNotAdviseStartingARemovedVoter(t *testing.T) {
 		if strings.Contains(start, dead[0].Name) || !strings.Contains(start, dead[1].Name) || !strings.Contains(rest, "keep their data folders") {
 			t.Errorf("%s is removed, and the advice is %q", dead[0], start+". "+rest)
 		}
+	})
+}
+
+func TestAProxyThatIsLeavingIsRemovedOnlyOnceItIsDead(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		const at = "frankfurt-1"
+		leader, id := s.Status(at).Leader, s.Shelf("osaka-2")
+		voters := slices.DeleteFunc(votersOf(s, id), func(m *sim.Machine) bool { return m.ID() == leader })
+		story.Intercept(s, func(l story.Sent[*replica.Message]) bool { // so that no handover ends
+			return l.Message.Group == replica.GroupID(id) && l.Message.Snapshot != nil
+		})
+		s.Command(at, atlas.Command{Leave: []string{voters[0].Name}})
+		s.Advance(5 * time.Second)
+		if v := s.Command(at, atlas.Command{Remove: voters[0].Name}); v.Status != object.Invalid {
+			t.Fatalf("the removal of a running proxy is %v", v.Status)
+		}
+		voters[0].Kill()
+		s.Advance(5 * time.Second)
+		mustRemove(s, at, voters[0].Name)
 	})
 }

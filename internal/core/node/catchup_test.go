@@ -2,21 +2,23 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 func TestCatchingUpTakesTwoPeersAndTheirNewestAtlas(t *testing.T) {
 	f := newFixture()
-	c := catchUp{env: f.Env, rand: fixedRand()}
-	c.onPong(2, &wire.Pong{Atlas: f.View.Version, Current: true})
-	c.onPong(2, &wire.Pong{Atlas: f.View.Version, Current: true})
+	c := newCatchUp(f.Env, fixedRand())
+	c.onPong(2, &wire.Pong{Stamp: f.Now, Atlas: f.View.Version, Current: true})
+	c.onPong(2, &wire.Pong{Stamp: f.Now, Atlas: f.View.Version, Current: true})
 	if c.done {
 		t.Fatal("one peer was enough")
 	}
 	newer := f.View.Edit()
-	c.onPong(3, &wire.Pong{Atlas: newer.Version})
+	c.onPong(3, &wire.Pong{Stamp: f.Now, Atlas: newer.Version})
 	if c.done {
 		t.Fatal("it is done without the atlas that a peer has")
 	}
@@ -29,19 +31,40 @@ func TestCatchingUpTakesTwoPeersAndTheirNewestAtlas(t *testing.T) {
 
 func TestPeersThatHaveJustStartedTooAreEnoughOnlyIfTheyAreMost(t *testing.T) {
 	f := newFixture()
-	c := catchUp{env: f.Env, rand: fixedRand(), began: f.Now}
+	c := newCatchUp(f.Env, fixedRand())
 	expect := func(want Freshness) {
 		t.Helper()
 		if got := c.freshness(); got != want {
 			t.Fatalf("having heard %v, its freshness is %d and not %d", c.heard, got, want)
 		}
 	}
-	c.onPong(2, &wire.Pong{Atlas: f.View.Version})
+	c.onPong(2, &wire.Pong{Stamp: f.Now, Atlas: f.View.Version})
 	expect(Starting)
 	f.Now += catchUpTime
 	expect(Isolated)
-	c.onPong(3, &wire.Pong{Atlas: f.View.Version})
+	c.onPong(3, &wire.Pong{Stamp: f.Now, Atlas: f.View.Version})
 	expect(Outnumbered)
-	c.onPong(4, &wire.Pong{Atlas: f.View.Version})
+	c.onPong(4, &wire.Pong{Stamp: f.Now, Atlas: f.View.Version})
 	expect(CaughtUp)
+}
+
+func TestAProxyThatWasAwayBelievesOnlyNewPongs(t *testing.T) {
+	f := newFixture()
+	c := newCatchUp(f.Env, fixedRand())
+	hear := func(stamp time.Duration, want Freshness) {
+		t.Helper()
+		c.beginRound()
+		for _, peer := range []object.ProxyID{2, 3} {
+			c.onMessage(peer)
+			c.onPong(peer, &wire.Pong{Stamp: stamp, Atlas: f.View.Version, Current: true})
+		}
+		if got := c.freshness(); got != want {
+			t.Fatalf("its freshness is %d, and not %d", got, want)
+		}
+	}
+	before := f.Now
+	hear(before, CaughtUp)
+	f.Now += 2 * awayAfter
+	hear(before, Isolated)
+	hear(f.Now, CaughtUp)
 }

@@ -15,10 +15,17 @@ const Diverting = "this proxy holds objects that take all its time; use another"
 
 const catchingUp = "this proxy has just started, and is catching up"
 
-// CatchingUp is the detail of a refusal by a proxy that has not caught up, and has some atlas.
-func CatchingUp(a *atlas.Atlas) string {
-	if len(a.Regions) < atlas.MinRegions { // waiting may not be enough, so the operator should hear of both at once
+const cutOff = "this proxy cannot reach any other region"
+
+// Refusal is the detail for a proxy that has not caught up, and has some atlas.
+func (f Freshness) Refusal(a *atlas.Atlas) string {
+	switch {
+	case len(a.Regions) < atlas.MinRegions: // waiting may not be enough, so the operator should hear of both at once
 		return fmt.Sprintf("%s; it knows of %d regions so far, and the cluster needs %d", catchingUp, len(a.Regions), atlas.MinRegions)
+	case f == Isolated:
+		return cutOff + ", or has been away and is catching up"
+	case f == Outnumbered:
+		return "this proxy is catching up, and hears too few others"
 	}
 	return catchingUp
 }
@@ -43,13 +50,13 @@ func (r readiness) obstacle() string {
 	case r.stopping:
 		return Stopping
 	case !r.caughtUp:
-		return CatchingUp(view.Atlas)
+		return Starting.Refusal(view.Atlas)
 	case len(view.Regions) < atlas.MinRegions:
 		return fmt.Sprintf("the cluster has proxies in %d regions, and it takes %d to keep data safe from the loss of one", len(view.Regions), atlas.MinRegions)
 	case view.BucketCreator == 0:
 		return "the cluster is still starting"
 	case r.cutOff:
-		return "this proxy cannot reach any other region"
+		return cutOff
 	case r.starved:
 		return "this proxy is starved of processor time; use another"
 	}
