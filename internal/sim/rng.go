@@ -36,6 +36,7 @@ const (
 	thresholdStream
 	clockPlanStream
 	callerPlanStream
+	freezePlanStream
 )
 
 func newRng(seed, stream uint64) rng {

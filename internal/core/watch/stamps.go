@@ -18,5 +18,5 @@ func (s stamps) open(stamp uint64, now time.Duration) (at time.Duration, ours bo
 }
 
 // atLeast is the least that a span on another proxy's clock can be on this one's. Their rates
-// are within 10% of each other, as leases need too.
+// are within 10% of each other.
 func atLeast(span time.Duration) time.Duration { return span - span.Abs()/8 }
