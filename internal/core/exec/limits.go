@@ -27,6 +27,10 @@ const (
 // admit decides whether effects may be stored now. Before has the values that they replace.
 func (l *limits) admit(r *wire.OpRequest, before []object.Value, effects *object.Effects, pressure budget.Pressure) decision {
 	growth, moved := weigh(r.Op, before, effects, l.env.View.Settings.Replicas)
+	if made := effects.Outcome.FollowUps; r.Op.RunsFollowUp() && pressure < budget.Full {
+		// The room that clients are denied is for these, or calls that each make two could never be worked off.
+		growth.Bytes -= shelf.FollowUpsWeight(made...) + object.FollowUpBytes(made) // its receipt has them too
+	}
 	// A prompt follow-up finishes work that was let in, and no client can send a smaller one in its place.
 	hasPriority := r.Op.Prompt() && pressure < budget.Full
 	if r.Op.Changes() && !hasPriority && !pressure.Admits(growth) {

@@ -48,3 +48,19 @@ func TestLimitsRefuseForMemoryAndDelayForTheThrottle(t *testing.T) {
 		t.Error("the throttle never opens")
 	}
 }
+
+func TestOnlyAFullReplicaHoldsUpACallForTheFollowUpsThatItMakes(t *testing.T) {
+	e := &env.Env{Now: time.Minute, View: atlas.NewView(&atlas.Atlas{Settings: atlas.DefaultSettings()})}
+	message := &object.FollowUp{Message: &object.Message{Endpoint: string(make([]byte, 4<<10))}}
+	effects := &object.Effects{Outcome: object.Outcome{FollowUps: []*object.FollowUp{message, message}}}
+	for pressure, want := range map[budget.Pressure]decision{budget.High: admitted, budget.Severe: admitted, budget.Full: noMemory} {
+		l, r := limits{e, &budget.Throttles{}}, request(10, "a")
+		if l.admit(r, nil, effects, pressure) != noMemory {
+			t.Errorf("under pressure %d a client may add them", pressure)
+		}
+		r.Op.Step = &object.Step{Action: object.RunFollowUp}
+		if got := l.admit(r, nil, effects, pressure); got != want {
+			t.Errorf("under pressure %d the decision on a call for later is %d", pressure, got)
+		}
+	}
+}

@@ -45,3 +45,18 @@ func TestAFullObjectIsNoObstacleWhereStubsCanBeMade(t *testing.T) {
 }
 
 var message = &object.FollowUp{Message: &object.Message{}}
+
+// Parcels can bring a shelf any number of follow-ups, as when its neighbour retires.
+func TestACallOnAFullShelfCanRunThoughItMakesTwoOthers(t *testing.T) {
+	leader := new(custody.Leader)
+	leader.Draft = shelf.New(1)
+	objects := []*object.Object{{Key: "a"}, {Key: "b", FollowUps: slices.Repeat([]*object.FollowUp{message}, 2*MaxOnShelf)}}
+	leader.Draft.Apply(&shelf.Change{Revive: &shelf.Revival{Objects: objects}})
+	run := &object.Operation{Keys: []object.Key{"a"}, Step: &object.Step{Action: object.RunFollowUp}}
+	call := &object.FollowUp{Call: &object.Call{}, Allowance: object.FullAllowance / 2}
+	for kind, made := range map[string]*object.FollowUp{"messages": message, "calls": call} {
+		if !NewKeeper(nil, leader, nil).HasRoom(run, []*object.FollowUp{made, made}) {
+			t.Errorf("a shelf that is full of calls that each make two %s can never shrink", kind)
+		}
+	}
+}

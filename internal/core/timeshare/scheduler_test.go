@@ -180,3 +180,20 @@ func TestAFullRoundHasALittleRoomForEachCallerButNotForAll(t *testing.T) {
 		}
 	}
 }
+
+// A write that is refused after its run, as for want of memory, leaves no receipt for its copies to find.
+func TestCopiesThatRunAfterAllAreCharged(t *testing.T) {
+	finished := func(writes uint8) int {
+		h := newHolder(t)
+		for range 200 {
+			r := h.request(1, endless)
+			r.Op.Writes = writes
+			h.run(r)
+		}
+		h.pass(time.Second, h.run)
+		return h.finished[1]
+	}
+	if copies, others := finished(1), finished(0); copies > others+1 {
+		t.Errorf("%d copies of one write have run, and only %d calls that share no turn", copies, others)
+	}
+}
