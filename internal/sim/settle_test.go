@@ -11,7 +11,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// The copy makes the dead proxy seem alive, so its shelf retires a minute after that, and not after its death.
+// Each copy makes the dead proxy seem alive, so nothing takes its place until the last has come.
 func TestTheTimeToSettleCountsFromADeadProxysLastLateReport(t *testing.T) {
 	t.Parallel()
 	plan := Plan{Options: Options{Regions: 7, Proxies: 1, Settings: atlas.DefaultSettings()}}
@@ -22,7 +22,9 @@ func TestTheTimeToSettleCountsFromADeadProxysLastLateReport(t *testing.T) {
 	dead := c.where(func(m *Machine) bool { return !slices.Contains(c.atlas.Voters, m.ID()) })[0]
 	end := c.Watch(func(from, to *Machine, m wire.Message) bool {
 		if _, reports := m.(*atlas.Report); reports && from == dead {
-			c.deliverCopy(from, to, m, 50*time.Second)
+			for delay := time.Second; delay < 100*time.Second; delay += time.Second {
+				c.deliverCopy(from, to, m, delay)
+			}
 		}
 		return true
 	})
@@ -34,7 +36,7 @@ func TestTheTimeToSettleCountsFromADeadProxysLastLateReport(t *testing.T) {
 	if err := newTrial(c, plan).settle(); err != nil {
 		t.Fatal(err)
 	}
-	if c.now-died < settleLimit {
+	if c.now-died < settleLimit+5*time.Second {
 		t.Fatalf("the story needs a cluster that settles late, and not after %v", c.now-died)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -52,6 +53,9 @@ func TestUnderPullAHotObjectStarvesNoneOfItsWriters(t *testing.T) {
 	if served < sent {
 		t.Errorf("%d of %d writes were not served within %v", sent-served, sent, patience)
 	}
+	if longest > length*2/3 {
+		t.Error("some writes had to wait for the others to stop")
+	}
 }
 
 // docs/overload.md: "Buying goes before browsing", and "a lower one's limit shrinks first". Forty proxies write one
@@ -85,4 +89,60 @@ func TestUnderPullHighPriorityFailsLessThanLow(t *testing.T) {
 	if high > each/20 && high > low/2 {
 		t.Error("high priority is no better off than low")
 	}
+}
+
+// Under pull, all who wait for a busy object have IDs as old as some that it has spilled.
+func TestUnderPullOnlyARepeatIsLookedUpAmongTheReceiptsJustSpilled(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		waiting, first := s.WriteOp(key, "1"), s.WriteOp(key, "2")
+		version := s.Succeeded(s.Do("osaka-2", first)).Outcome.Versions[0]
+		for range 600 {
+			s.Machine("osaka-2").Submit(s.WriteOp(key, "3"), sim.Timeout, story.Ignore)
+			s.Advance(time.Millisecond)
+		}
+		s.Advance(time.Second)
+		lookups := story.Watch(s, story.All[*wire.Lookup])
+		if s.Succeeded(s.Do("tokyo-2", waiting)); lookups.Any() {
+			t.Error("an ID that was never spilled is looked up")
+		}
+		if again := s.Succeeded(s.Do("tokyo-2", first)).Outcome.Versions[0]; again != version || !lookups.Any() {
+			t.Errorf("the repeat of version %d has version %d", version, again)
+		}
+	}, story.Pull)
+}
+
+func TestUnderPullLowPriorityYieldsAnObjectForWhichHighIsLate(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key, other := s.Create("osaka-2"), s.Create("osaka-2")
+		// crowd has writes wait a second for an object, and counts those that are refused.
+		crowd := func(key object.Key, priority object.Priority) (refused int) {
+			s.MustPut("osaka-2", key, "0")
+			parcels := story.Intercept(s, story.Carries(key))
+			for range 200 {
+				op := s.WriteOp(key, "1")
+				op.Priority = priority
+				s.Machine("tokyo-2").Submit(op, sim.Timeout, func(a node.Answer) {
+					if a.Outcome.Status == object.Overloaded {
+						refused++
+					}
+				})
+				s.Advance(time.Millisecond)
+			}
+			s.Advance(800 * time.Millisecond)
+			parcels.End()
+			parcels.Deliver(s)
+			s.Advance(200 * time.Millisecond)
+			return refused
+		}
+		for _, c := range []struct {
+			key      object.Key
+			priority object.Priority
+			refusals bool
+		}{{key, object.Low, false}, {key, object.High, false}, {key, object.Low, true}, {other, object.Low, false}} {
+			if refused := crowd(c.key, c.priority); refused > 0 != c.refusals || refused > 100 {
+				t.Errorf("%d writes of priority %v to %s were refused", refused, c.priority, c.key)
+			}
+		}
+	}, story.Pull)
 }

@@ -440,6 +440,68 @@ func (z *Dates) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Digests) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, int64(z.Last))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Of)))
+	for za0001 := range z.Of {
+		o = msgp.AppendUint32(o, z.Of[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Digests) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 int64
+		zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		z.Last = Millis(zb0002)
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Of")
+		return
+	}
+	if cap(z.Of) >= int(zb0003) {
+		z.Of = (z.Of)[:zb0003]
+	} else {
+		z.Of = make([]uint32, zb0003)
+	}
+	for za0001 := range z.Of {
+		z.Of[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Of", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Digests) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Of) * (msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Fingerprint) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint64(o, uint64(z))
@@ -1862,8 +1924,8 @@ func (z Span) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spill) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, uint32(z.Shelf))
 	o, err = z.Dates.MarshalMsg(o)
 	if err != nil {
@@ -1871,6 +1933,15 @@ func (z *Spill) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Serial)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Recent)))
+	for za0001 := range z.Recent {
+		o, err = z.Recent[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recent", za0001)
+			return
+		}
+	}
+	o = msgp.AppendInt64(o, int64(z.Unlisted))
 	return
 }
 
@@ -1882,8 +1953,8 @@ func (z *Spill) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	{
@@ -1905,13 +1976,44 @@ func (z *Spill) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Serial")
 		return
 	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Recent")
+		return
+	}
+	if cap(z.Recent) >= int(zb0003) {
+		z.Recent = (z.Recent)[:zb0003]
+	} else {
+		z.Recent = make([]Digests, zb0003)
+	}
+	for za0001 := range z.Recent {
+		bts, err = z.Recent[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recent", za0001)
+			return
+		}
+	}
+	{
+		var zb0004 int64
+		zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unlisted")
+			return
+		}
+		z.Unlisted = Millis(zb0004)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Spill) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.Dates.Msgsize() + msgp.Uint64Size
+	s = 1 + msgp.Uint32Size + z.Dates.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Recent {
+		s += z.Recent[za0001].Msgsize()
+	}
+	s += msgp.Int64Size
 	return
 }
 

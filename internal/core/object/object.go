@@ -1,8 +1,11 @@
 package object
 
-import "slices"
+import (
+	"hash/crc32"
+	"slices"
+)
 
-//msgp:tuple Object Arrow Place Receipt Spill BucketID Dates Span
+//msgp:tuple Object Arrow Place Receipt Spill Digests BucketID Dates Span
 
 // ProxyID identifies one life of a proxy's disk, and is its Raft ID in every
 // group. IDs are never reused: a proxy that returns with an empty disk keeps
@@ -61,6 +64,30 @@ type Spill struct {
 	Dates Dates // has the time of every archived ID
 	// Serial grows with every spill of the object, wherever it happens.
 	Serial uint64
+	// Recent, unless it is empty, has the digest of every archived ID that is dated after Unlisted.
+	Recent   []Digests
+	Unlisted Millis
+}
+
+// Digests stands for some IDs that were archived together.
+type Digests struct {
+	Last Millis // the latest of their dates
+	Of   []uint32
+}
+
+// Digest is the same for equal IDs, and seldom for others.
+func (id OpID) Digest() uint32 { return crc32.ChecksumIEEE(id[:]) }
+
+// MayHave is false only if the archive has no receipt of an ID.
+func (s Spill) MayHave(id OpID) bool {
+	if !s.Dates.Has(id.Time()) {
+		return false
+	}
+	if len(s.Recent) == 0 || id.Time() <= s.Unlisted {
+		return true
+	}
+	digest := id.Digest()
+	return slices.ContainsFunc(s.Recent, func(d Digests) bool { return id.Time() <= d.Last && slices.Contains(d.Of, digest) })
 }
 
 // Equal reports whether two spills are the same.
@@ -98,7 +125,13 @@ func (o *Object) Receipt(id OpID) (Receipt, bool) {
 
 // Size estimates the bytes that the object adds to a parcel.
 func (o *Object) Size() int {
-	return len(o.Key) + len(o.Value) + ReceiptBytes(o.Receipts) + FollowUpBytes(o.FollowUps) + 32
+	size := len(o.Key) + len(o.Value) + ReceiptBytes(o.Receipts) + FollowUpBytes(o.FollowUps) + 32
+	for i := range o.Spills {
+		for _, d := range o.Spills[i].Recent {
+			size += 5 * len(d.Of)
+		}
+	}
+	return size
 }
 
 // ReceiptBytes estimates the encoded size of some receipts.

@@ -10,6 +10,16 @@ import (
 // archive of whatever shelf it is on, and remembers just the shelf and the IDs'
 // times. So it moves as lightly with a million receipts as with a hundred, and
 // only an ID that is as old as a spilled one has to be looked up elsewhere.
+//
+// Operations that wait for a touring object all have IDs as old as that, and the object would be gone
+// before the answers came. So it may also carry digests of the IDs that it has spilled in the last seconds.
+
+const (
+	// listedFor outlasts the lap of a tour.
+	listedFor object.Millis = 5000
+	// maxListed bounds the spills to one shelf whose digests are kept.
+	maxListed = 16
+)
 
 // record appends in place, to an array that copies of the object may share. That is
 // safe because an object is clipped whenever it enters another State.
@@ -22,16 +32,26 @@ func (s *State) record(r *Record) {
 func (s *State) spill(spill *Spill) {
 	o := s.held(spill.Key)
 	mark := object.Spill{Shelf: s.ID}
+	spilled := digestsOf(o.Receipts[:spill.Count])
 	others := make([]object.Spill, 0, len(o.Spills)+1)
 	for _, earlier := range o.Spills {
 		mark.Serial = max(mark.Serial, earlier.Serial)
+		earlier = forgetDigests(earlier, spilled.Last-listedFor)
 		if earlier.Shelf == s.ID {
-			mark.Dates = earlier.Dates
+			mark.Dates, mark.Recent, mark.Unlisted = earlier.Dates, earlier.Recent, earlier.Unlisted
 		} else {
 			others = append(others, earlier)
 		}
 	}
 	mark.Serial++
+	switch {
+	case !spill.Listed:
+		mark.Recent, mark.Unlisted = nil, 0
+	case len(mark.Recent) == 0:
+		mark.Recent, mark.Unlisted = []object.Digests{spilled}, mark.Dates.Last()
+	default:
+		mark.Recent = append(slices.Clip(mark.Recent), spilled)
+	}
 	for _, receipt := range o.Receipts[:spill.Count] {
 		mark.Dates = mark.Dates.With(instant(receipt.ID), spill.Past)
 		if s.Archive != nil {
@@ -41,6 +61,27 @@ func (s *State) spill(spill *Spill) {
 	s.bytes -= receiptsWeight(o.Receipts[:spill.Count])
 	o.Receipts = slices.Clone(o.Receipts[spill.Count:])
 	o.Spills = append(others, mark)
+}
+
+func digestsOf(receipts []object.Receipt) object.Digests {
+	d := object.Digests{Of: make([]uint32, len(receipts))}
+	for i, r := range receipts {
+		d.Last = max(d.Last, r.ID.Time())
+		d.Of[i] = r.ID.Digest()
+	}
+	return d
+}
+
+// forgetDigests drops those up to a date, and leaves room for one more spill's.
+func forgetDigests(s object.Spill, through object.Millis) object.Spill {
+	for len(s.Recent) >= maxListed || len(s.Recent) > 0 && s.Recent[0].Last <= through {
+		s.Unlisted = max(s.Unlisted, s.Recent[0].Last)
+		s.Recent = s.Recent[1:]
+	}
+	if len(s.Recent) == 0 {
+		s.Recent = nil // as after a snapshot
+	}
+	return s
 }
 
 func (s *State) expire(e *Expire) {

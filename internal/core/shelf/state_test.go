@@ -3,6 +3,7 @@ package shelf_test
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
@@ -318,4 +319,34 @@ func BenchmarkNames(b *testing.B) {
 		s.Names("cart/", "cart/0050000", 137)
 	}
 	b.ReportMetric(perName, "B/object")
+}
+
+// IDs come out of order, some spills are listed and some not, and the lists are cut for their age and their number.
+func TestASpillMayHaveEveryIDThatItArchives(t *testing.T) {
+	s, random := withBuckets(), rand.New(rand.NewPCG(1, 2))
+	apply(s, shelf.Change{Allocate: key})
+	var spilled []object.OpID
+	now, spared := object.Millis(100_000), 0
+	for n := range uint64(300) {
+		now += object.Millis(random.IntN(1 + int(n%100)*20))
+		for i := range uint64(4) {
+			r := receipt(now-object.Millis(random.IntN(7000)), 4*n+i)
+			apply(s, record(key, r))
+			spilled = append(spilled, r.ID)
+		}
+		apply(s, shelf.Change{Spill: &shelf.Spill{Key: key, Count: 4, Past: now, Listed: random.IntN(30) > 0}})
+		mark := s.Objects.Get(key).Spills[0]
+		if i := slices.IndexFunc(spilled, func(id object.OpID) bool { return !mark.MayHave(id) }); i >= 0 {
+			t.Fatalf("after spill %d, %v seems not to be archived", n, spilled[i])
+		}
+		if len(mark.Recent) > 16 {
+			t.Fatalf("the object carries the digests of %d spills", len(mark.Recent))
+		}
+		if !mark.MayHave(receipt(mark.Dates.Last(), 1<<40).ID) {
+			spared++
+		}
+	}
+	if spared < 150 {
+		t.Errorf("only %d lookups of 300 were spared", spared)
+	}
 }

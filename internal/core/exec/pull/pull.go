@@ -49,7 +49,10 @@ func (*Placement) UsesCouriers() bool { return false }
 
 // Lead implements exec.Placement.
 func (*Placement) Lead(s *exec.Shelf) exec.Policy {
-	return &policy{Shelf: s, tours: map[object.Key]tour{}, halted: map[object.Key]bool{}, jams: map[object.Key]time.Duration{}}
+	return &policy{
+		Shelf: s, tours: map[object.Key]tour{}, halted: map[object.Key]bool{}, jams: map[object.Key]time.Duration{},
+		missed: map[object.Key][]*wire.Want{},
+	}
 }
 
 // policy implements exec.Policy.
@@ -61,6 +64,8 @@ type policy struct {
 	halted map[object.Key]bool
 	// jams has the objects that were lately waited for in vain, and when an operation last waited or starved for each.
 	jams map[object.Key]time.Duration
+	// missed has the latest want of each shelf that came for an object after it had left (missed.go).
+	missed map[object.Key][]*wire.Want
 }
 
 // Ask names the waiter's other missing objects, so that holders can form trains, and says how
@@ -76,8 +81,6 @@ func (p *policy) Ask(want wire.Want, q *exec.Queue) *wire.Want {
 	return &want
 }
 
-func (p *policy) SendOn(m wire.KeyRouted, hint object.Place) { p.Chase(m, hint) }
-
 // No request is held back, no want is declined, no waiter follows an object, and an object rests where it was last used.
 
 func (*policy) Release() bool                                     { return false }
@@ -86,5 +89,4 @@ func (*policy) Declined(object.Key, *exec.Queue, wire.ObjectHint) {}
 func (*policy) Missing(object.Key, *exec.Queue)                   {}
 func (*policy) Withdraw(wire.Want)                                {}
 func (*policy) OnLoad(*wire.Load)                                 {}
-func (*policy) Arrived(object.Key)                                {}
 func (*policy) Migrate([]*access.Use)                             {}
