@@ -1,6 +1,7 @@
 package story_test
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -30,7 +31,12 @@ func TestACostlyCallThatIsStoppedAheadOfItsTurnStillRuns(t *testing.T) {
 	const each = 400
 	origins := s.Machines() // one origin's window would allow no backlog
 	var ranAhead uint64
-	for _, holder := range s.In("osaka") { // not every proxy has a second processor
+	// Not every proxy has a second processor, and few bursts make a backlog. So they go on until one has.
+	holders := slices.Concat(s.In("osaka"), slices.Repeat(origins, 4))
+	for n, holder := range holders {
+		if n >= len(s.In("osaka")) && ranAhead > 0 {
+			break
+		}
 		key := s.Create(holder.Name)
 		for _, origin := range origins {
 			s.Expect(origin.Name, key, "0")

@@ -1,6 +1,7 @@
 package story_test
 
 import (
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -65,4 +66,19 @@ func mustRemove(s *story.Stage, at, name string) {
 	if v := s.Command(at, atlas.Command{Remove: name}); v.Status != object.Succeeded {
 		s.T.Fatal(v.Detail)
 	}
+}
+
+// atlasMajorityInEveryShelf picks a voter of the atlas in each of three regions. If some shelf has none of them
+// among its voters, one of those is added, since a recovery could not fence that shelf otherwise.
+func atlasMajorityInEveryShelf(s *story.Stage, shelves []object.ShelfID) (picked []*sim.Machine) {
+	inAtlas := func(m *sim.Machine) bool { return slices.Contains(s.Atlas().Voters, m.ID()) }
+	for _, region := range []string{"osaka", "tokyo", "seoul"} {
+		picked = append(picked, s.In(region)[slices.IndexFunc(s.In(region), inAtlas)])
+	}
+	for _, id := range shelves {
+		if voters := votersOf(s, id); !slices.ContainsFunc(voters, func(m *sim.Machine) bool { return slices.Contains(picked, m) }) {
+			picked = append(picked, voters[0])
+		}
+	}
+	return picked
 }
