@@ -11,6 +11,7 @@ Found by: a tester of the operator's commands
 
 **Fix.** If the restore had finished before this command could load anything, it fails, and says that it has changed nothing (`shell/backup/restore.go`).
 
-**Test.** `TestASecondRestoreOfTheSameSourceSaysThatItDidNothing`.
+**Test.** `TestASecondRestoreOfTheSameSourceSaysThatItDidNothing`. `TestABackupUnderLoadLosesItsHolderAndFillsASmallerClusterFromS3` demanded the
+old answer of a second restore. It now demands the refusal, and still that the data is unchanged.
 
 **Cost.** A script that repeats the command after losing its very last answer now gets exit code 1, with a message that the restore has finished.

@@ -85,7 +85,7 @@ func TestABackupUnderLoadLosesItsHolderAndFillsASmallerClusterFromS3(t *testing.
 	c := start(t, dev.Options{Regions: 3, Proxies: 2, NoDelays: true})
 	admin = c.admin(storage...)
 	admin.types("restore s3://backups/monday", 0, "frankfurt, virginia")
-	admin.types("restore s3://backups/monday", 0, "are restored")
+	admin.types("restore s3://backups/monday", 1, "finished that restore earlier")
 	var sum int64
 	for o, err := range connect(t, client.Config{URLs: []string{c.Processes()[0].URL}, Token: token}).Objects(ctx, "count/") {
 		check(t, err)
