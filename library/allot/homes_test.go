@@ -64,3 +64,14 @@ func TestABlockIsOpenedOnlyWithTheCounterAndThePricesOfItsOwnRegion(t *testing.T
 		}
 	}
 }
+
+// The allotments of block/0@osaka/1 would be named as those of block/1/0@osaka are.
+func TestAnEventWhoseRegionWouldMakeNamesAmbiguousIsNotOpened(t *testing.T) {
+	for _, region := range []string{"-", "osaka/1"} {
+		w, book := newWorld(t, 1, 100), shop.PricesKey(0, region)
+		w.objects[book] = shop.NewPrices(0)
+		if opened := w.call("allot.open_event", allot.Regions{Regions: []string{"sydney"}}, keys(book)); opened.Status != object.Rejected {
+			t.Errorf("%s is opened", book)
+		}
+	}
+}
