@@ -1,5 +1,7 @@
 # Fencing a recovery
 
+Since [bug 67](bug-67-frozen-majority.md), a permit ends with its term or with a jump of a clock, and its grantor first asks its own quorum.
+
 ## The problem
 [recovery.md](recovery.md) ends with it: a majority that is alive and cut off went on serving after its shelf was recovered. Of 64 seeds, 4 gave wrong
 answers. We wrote that only a lease from the atlas could close the gap, "and then no operation would outlive the atlas". That was a wrong guess. A

@@ -1,5 +1,7 @@
 # Listing: a page costs what it returns
 
+Since [bug 8](bug-08-frozen-holder.md), a quorum confirms each read, and the holder's lease only keeps elections rare.
+
 ## The problem
 For each page, every shelf scanned and sorted all the names that its buckets had lent: 37 ms on the core for 133,000, which is a
 fifteenth of two million. Each shelf then sent a whole page of names, and each name was read with its value, which was thrown away.

@@ -1,5 +1,7 @@
 # Read leases: built, measured and taken out
 
+Since [bug 8](bug-08-frozen-holder.md), a quorum confirms each read, and the holder's lease only keeps elections rare.
+
 ## The problem
 A read from another region crosses the world, even for a price book that changes once a minute. In `peak` such a read
 waits 118 ms at the median, and one at home 0.7 ms. Could a region keep a copy without giving up P2, and would checkouts gain?

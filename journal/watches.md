@@ -1,5 +1,7 @@
 # Watches
 
+Since [bug 8](bug-08-frozen-holder.md), a quorum confirms each read, and the holder's lease only keeps elections rare.
+
 **The problem.** A storefront needed five polling loops, and in `global-on-sale` a read of the seat map waits 160 ms at the median. The aim was 100,000 watchers of
 one sale, at most 400 ms behind at p99, for at most 10% of its holder's time and 20 KiB each. [The architecture](../docs/architecture.md#a-watch) says how it works now.
 

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Mono reads the clock that leases depend on. On macOS this one counts sleep.
+// Mono reads the clock that times permits and timeouts. On macOS this one counts sleep.
 func Mono() time.Duration {
 	var now unix.Timespec
 	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &now); err != nil {

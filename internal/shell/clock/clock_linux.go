@@ -12,8 +12,8 @@ import (
 // The system calls here never block, so they are raw: telling Go's scheduler of
 // one would wake its monitor thread, which costs more than the call.
 
-// Mono reads the clock that leases depend on. Go's own stands still while the
-// machine is suspended, which would stretch a lease.
+// Mono reads the clock that times permits and timeouts. Go's own stands still while the
+// machine is suspended, which would stretch them.
 func Mono() time.Duration { return read(unix.CLOCK_BOOTTIME) }
 
 // ProcessTime is the processor time that all threads of the process have used.

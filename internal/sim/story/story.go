@@ -231,7 +231,7 @@ func newTap[M wire.Message](s *Stage, picks func(Sent[M]) bool, passes bool) *Ta
 	return t
 }
 
-// Stall keeps a proxy's shelf from committing. Heartbeats pass, so it keeps its lease.
+// Stall keeps a proxy's shelf from committing. Heartbeats pass, so it keeps leading, and can be read.
 func (s *Stage) Stall(name string) (end func()) {
 	id := replica.GroupID(s.Shelf(name))
 	return Intercept(s, func(l Sent[*replica.Message]) bool {
