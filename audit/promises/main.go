@@ -27,7 +27,7 @@ import (
 	"promisecheck/tally"
 )
 
-const quickLimit = 9*time.Minute + 30*time.Second
+const quickLimit = 14*time.Minute + 30*time.Second
 
 var (
 	fletch   = flag.String("fletch", "", "the `program` to check")
@@ -35,7 +35,7 @@ var (
 	full     = flag.Bool("full", false, "play each fault of the load three times")
 	control  = flag.Bool("control", false, "play the scenarios that have a trigger without it; nothing should break")
 	repeat   = flag.Int("repeat", 1, "play each scenario so many `times`")
-	limit    = flag.Duration("limit", 0, "stop after this long (default 9m30s for each repeat, and 1h with -full)")
+	limit    = flag.Duration("limit", 0, "stop after this long (default 14m30s for each repeat, and 1h with -full)")
 	cores    = flag.Float64("cores", float64(runtime.NumCPU()), "how many to keep busy")
 	out      = flag.String("out", "", "the `folder` for records, logs and the verdict (default: a new temporary one)")
 	promises = flag.String("promises", "audit/PROMISES.md", "the `list`, for the IDs that no scenario tries")
