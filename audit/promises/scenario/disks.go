@@ -123,6 +123,38 @@ func diskBeforeShelf(r *Run) {
 	c.finishWithHelp(keys, rig.Without(c.Members(), old))
 }
 
+// firstDisk has the first proxy return with the disk that it had while it was alone, and so its own quorum.
+// Two newcomers ask it to join before it has heard of the others. The control gives it its own disk.
+func firstDisk(r *Run) {
+	c := r.launch(size(1, 1))
+	first := c.first()
+	<-c.upAt(first)
+	r.sleep(2 * time.Second)
+	r.must(first.CopyDisk())
+	for _, region := range []string{"osaka", "tokyo", "tokyo", "seoul", "seoul"} {
+		c.startAll(c.Add(region))
+	}
+	c.Regions = 3
+	r.need(r.until(recovery, func() bool { s, _ := first.Status(); return len(s.Shelves) == len(c.Members()) }), "the cluster did not grow")
+	c.mustSettle()
+	c.equip().startLoad(60)
+	r.sleep(5 * time.Second)
+
+	c.blameFromNow("BRIEF-2 DISK-1")
+	apart := []*rig.Proxy{first, c.Add("tokyo"), c.Add("seoul")}
+	mend := c.Sever(apart...)
+	rig.Kill(first)
+	if !r.Control {
+		r.must(first.RollBack())
+	}
+	c.startAll(apart...)
+	r.sleep(8 * time.Second)
+	mend()
+	why := c.settle(recovery / 2)
+	r.Check("LIVE-8", why == "", "%v after the first proxy returned: %s", recovery/2, why)
+	c.finish()
+}
+
 // oldRegionAndPause is bug 2. A write reaches just three voters. Two of them are in one region, which then crashes and
 // returns from copies of its disks, and the third is paused for some seconds. The control gives the region its own disks.
 func oldRegionAndPause(holderIsPaused bool) func(*Run) {
