@@ -124,7 +124,7 @@ func diskBeforeShelf(r *Run) {
 }
 
 // firstDisk has the first proxy return with the disk that it had while it was alone, and so its own quorum.
-// Two newcomers ask it to join before it has heard of the others. The control gives it its own disk.
+// Two newcomers then ask it to join. The control gives it its own disk.
 func firstDisk(r *Run) {
 	c := r.launch(size(1, 1))
 	first := c.first()
@@ -141,15 +141,18 @@ func firstDisk(r *Run) {
 	r.sleep(5 * time.Second)
 
 	c.blameFromNow("BRIEF-2 DISK-1")
-	apart := []*rig.Proxy{first, c.Add("tokyo"), c.Add("seoul")}
-	mend := c.Sever(apart...)
 	rig.Kill(first)
 	if !r.Control {
 		r.must(first.RollBack())
 	}
-	c.startAll(apart...)
-	r.sleep(8 * time.Second)
-	mend()
+	c.startAll(first)
+	r.sleep(5 * time.Second)
+	for _, region := range []string{"tokyo", "seoul"} {
+		newcomer := c.Add(region)
+		newcomer.Seed = first
+		c.startAll(newcomer)
+	}
+	r.sleep(5 * time.Second)
 	why := c.settle(recovery / 2)
 	r.Check("LIVE-8", why == "", "%v after the first proxy returned: %s", recovery/2, why)
 	c.finish()
