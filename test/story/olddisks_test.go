@@ -11,6 +11,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -212,9 +213,25 @@ func TestDisksFromBeforeAShelfDoNotVoteAWriteAway(t *testing.T) {
 	}, story.Pull)
 }
 
-// After a power cut every proxy is back. One disk is a copy from before a shelf that its proxy now votes in.
-// It has no replica and so no vote. The operator's word for the other disks must be enough.
+// The operator's word for the other disks must be enough.
 func TestAPowerCutEndsThoughOneDiskIsOlderThanItsShelf(t *testing.T) {
+	powerCutWithADiskFromBeforeAShelf(t, func(others []*sim.Machine) {
+		for _, m := range others {
+			m.ConfirmDisk()
+		}
+	})
+}
+
+func TestAPowerCutEndsByItselfThoughOneDiskIsOlderThanItsShelf(t *testing.T) {
+	if knownbug.Fails(t, 33, `the answer is unavailable`) {
+		return
+	}
+	powerCutWithADiskFromBeforeAShelf(t, func([]*sim.Machine) {})
+}
+
+// After a power cut every proxy is back. One disk is a copy from before a shelf that its proxy now votes in.
+// It has no replica, and so no vote.
+func powerCutWithADiskFromBeforeAShelf(t *testing.T, operate func(others []*sim.Machine)) {
 	story.Run(t, func(s *story.Stage) {
 		rollBack := copyDisks(s)
 		home := s.Add("osaka")
@@ -230,9 +247,7 @@ func TestAPowerCutEndsThoughOneDiskIsOlderThanItsShelf(t *testing.T) {
 			m.Restart()
 		}
 		expectNeverStale(s, "frankfurt-1", key, time.Minute)
-		for _, m := range voters[:4] {
-			m.ConfirmDisk()
-		}
+		operate(voters[:4])
 		s.Advance(10 * time.Second)
 		s.Expect("frankfurt-1", key, "1")
 	}, story.Pull)

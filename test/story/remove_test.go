@@ -117,3 +117,28 @@ func TestAProxyThatIsLeavingIsRemovedOnlyOnceItIsDead(t *testing.T) {
 		mustRemove(s, at, voters[0].Name)
 	})
 }
+
+// The plan names new voters, which are up, and have nothing yet.
+func TestVotersThatAreAllLeavingAreNotShutOut(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		const at = "frankfurt-1"
+		id := s.Shelf("osaka-2")
+		voters := votersOf(s, id)
+		story.Intercept(s, func(l story.Sent[*replica.Message]) bool { // so that no handover ends
+			return l.Message.Group == replica.GroupID(id) && l.Message.Snapshot != nil
+		})
+		for _, m := range voters {
+			s.Command(at, atlas.Command{Leave: []string{m.Name}})
+		}
+		s.Advance(10 * time.Second)
+		last := voters[4]
+		join := &atlas.JoinRequest{Name: last.Name, Region: last.Region, PublicKey: []byte("another disk")}
+		last.Kill()
+		s.Advance(5 * time.Second)
+		for _, command := range []atlas.Command{{Remove: last.Name}, {Join: join}} {
+			if v := s.Command(at, command); !strings.Contains(v.Detail, "may need the disk") {
+				t.Fatalf("%+v: %v, %q", command, v.Status, v.Detail)
+			}
+		}
+	})
+}
