@@ -17,17 +17,20 @@ import (
 // A removed peer has no link and is in no region's members. Callers hold the mutex.
 type peerTable struct {
 	*base
-	atlas    *atlas.Atlas
-	replaced chan struct{} // closed when a newer atlas replaces this one
-	peers    []*peer       // peers[i].id is i+1
-	regions  []region
-	home     atlas.RegionID
-	rank     int           // this proxy's position among its region's members
-	lastLink time.Duration // when this proxy last had any link
-	lastSwap time.Duration // when a relay was last given up without having failed
+	addresses *addressBook
+	atlas     *atlas.Atlas
+	replaced  chan struct{} // closed when a newer atlas replaces this one
+	peers     []*peer       // peers[i].id is i+1
+	regions   []region
+	home      atlas.RegionID
+	rank      int           // this proxy's position among its region's members
+	lastLink  time.Duration // when this proxy last had any link
+	lastSwap  time.Duration // when a relay was last given up without having failed
 }
 
-func newPeerTable(b *base) *peerTable { return &peerTable{base: b, replaced: make(chan struct{})} }
+func newPeerTable(b *base) *peerTable {
+	return &peerTable{base: b, addresses: newAddressBook(b.ctx), replaced: make(chan struct{})}
+}
 
 // peer is another proxy, with or without a link. Its id, name and region never
 // change; base.mu guards the rest.
@@ -107,6 +110,9 @@ func (t *peerTable) enrol(record *atlas.Proxy) {
 	if p == nil {
 		p = &peer{id: record.ID, name: record.Name, region: record.Region}
 		t.peers = append(t.peers, p)
+	}
+	if p.addr != record.Addr && record.State != atlas.Removed {
+		t.addresses.learn(record.Addr)
 	}
 	p.addr = record.Addr
 	p.direct = p.region == t.home

@@ -225,7 +225,7 @@ func TestSnapshotHoldsUpNothing(t *testing.T) {
 	data, encoding, proceed := randomBytes(40<<20), make(chan struct{}), make(chan struct{})
 	snapshot := func(index uint64, image func() []byte) {
 		write := func(w io.Writer) error { _, err := w.Write(image()); return err }
-		from.Send(to.id, &replica.Message{Group: 7, Index: index, Snapshot: &replica.Snapshot{Image: write}})
+		from.Send(to.id, &replica.Message{Group: 7, Term: index, Index: index, Snapshot: &replica.Snapshot{Image: write}})
 	}
 	snapshot(1, func() []byte { close(encoding); <-proceed; return data })
 	<-encoding
@@ -241,6 +241,35 @@ func TestSnapshotHoldsUpNothing(t *testing.T) {
 	if sent := from.Stats().WANBytes; sent < 40<<20 || sent > 41<<20 {
 		t.Errorf("%d bytes were counted as leaving the region", sent)
 	}
+}
+
+func TestARetryIsDroppedOnceTheSnapshotBeforeItHasBeenSent(t *testing.T) {
+	c := planCluster(t, "a", "a").run()
+	from, to := c.node(1), c.node(2)
+	snapshot := func(group replica.GroupID, index uint64, encode func()) {
+		from.Send(to.id, &replica.Message{Group: group, Term: 1, Index: index, Snapshot: &replica.Snapshot{Image: func(io.Writer) error { encode(); return nil }}})
+	}
+	encoding, proceed := make(chan struct{}), make(chan struct{})
+	snapshot(7, 1, func() { close(encoding); <-proceed })
+	<-encoding
+	snapshot(7, 2, func() { t.Error("the retry was encoded") })
+	snapshot(8, 3, func() {})
+	close(proceed)
+	eventually(t, "the other group's snapshot arrives", func() bool { return to.has(from, 1) && to.has(from, 3) })
+	snapshot(7, 4, func() {})
+	eventually(t, "a later retry arrives", func() bool { return to.has(from, 4) })
+}
+
+func TestAPeerThatCannotBeDialedCallsBackForItsSnapshot(t *testing.T) {
+	c := planCluster(t, "a", "a").run()
+	from, to := c.node(1), c.node(2)
+	from.mu.Lock()
+	from.table.peer(to.id).addr = "127.0.0.1:1"
+	from.mu.Unlock()
+	eventually(t, "a snapshot arrives", func() bool {
+		from.Send(to.id, &replica.Message{Index: 1, Snapshot: &replica.Snapshot{Data: []byte("state")}})
+		return to.has(from, 1)
+	})
 }
 
 func TestASnapshotMayBeLargerThanAnyFrame(t *testing.T) {
