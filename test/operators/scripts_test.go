@@ -22,6 +22,7 @@ func TestScripts(t *testing.T) {
 		{"a slow rebuild", "slow_rebuild.py"},
 		{"memory at a start", "memory_at_start.py"},
 		{"memory at a start with one shelf", "memory_at_start.py 1024 0.95 one-shelf"},
+		{"memory at a start with the longest log", "memory_at_start.py 1024 0.95 one-shelf half"},
 		{"an ID after a recovery", "id_runs_twice.py 120"},
 		{"network faults of a proxy", "network_faults.py hole:10 deaf:10 mute:10 loss:10 large-in:10 jumbo-in:10 jumbo-out:10"},
 		{"network faults of a region", "network_faults.py region-hole:10 region-deaf:10 region-loss:10 region-large:10 two-regions:10"},
