@@ -40,12 +40,20 @@ func TestAProxyReturnsWithItsOwnAnOldOrAnEmptyDisk(t *testing.T) {
 	check(t, first.Wipe())
 	returns(false)
 
-	// The copy is now of a life that the cluster has ended.
+	// The copy is now of a life that the cluster has ended. It must not put out its successor, whose disk it cannot see.
 	check(t, first.RollBack())
 	before := c.idOf(first.Name)
 	check(t, first.Start())
-	eventually(t, func() error { return c.hasNewID(first.Name, before) })
-	c.settle()
+	if err := first.Wait(within(t)); err == nil || !strings.Contains(err.Error(), "has been removed from the cluster") {
+		t.Fatalf("a start on a removed proxy's disk ended with %v", err)
+	}
+	l.progress()
+	if after := c.idOf(first.Name); after != before {
+		t.Fatalf("a start on a removed proxy's disk replaced proxy %d with %d", before, after)
+	}
+
+	check(t, first.Wipe())
+	returns(false)
 	l.finish()
 }
 
@@ -146,17 +154,4 @@ func TestAProxyThatWasPausedOrCutOffServesNothingStale(t *testing.T) {
 	}
 	check(t, c.Heal(within(t), p))
 	expect(t, here, "k", "4")
-}
-
-func (c *cluster) hasNewID(name string, old uint32) error {
-	status, err := c.Process("seoul-1").Status(within(c.t))
-	if err != nil {
-		return err
-	}
-	for _, p := range status.Proxies {
-		if p.Name == name && p.ID > old {
-			return nil
-		}
-	}
-	return fmt.Errorf("%s is still proxy %d", name, old)
 }
