@@ -198,6 +198,7 @@ func (w *recoveryTrial) machinesOf(ids []object.ProxyID) (machines []*Machine) {
 // destroy leaves some machines dead. The others come back, with their disks, after the recovery has begun.
 func (w *recoveryTrial) destroy(machines []*Machine) {
 	returning := w.rng.chance(0.3)
+	w.nemesis.operator.lostMajority = true // the atlas may lose a voter, and then waits if two others restart
 	for _, m := range machines {
 		m.Crash()
 		w.nemesis.dead[m] = true
