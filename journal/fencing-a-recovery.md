@@ -27,7 +27,7 @@ answers, or a restart with yesterday's atlas would undo it.
 The lost shelf may have run an ID dated up to a minute ahead, and a retry of it looks like a fresh operation. recovery.md rejected shutting those out,
 because fresh operations would get 410. It chose convenience over P3, and a seed then ran an operation twice. We looked for a way to know the highest ID that
 ran. The survivors may lag, origins may be dead, and a mark in the atlas would always be raised by some browser's clock. So the minute is shut out. Reads
-work during it, and the recovery is called done only afterwards.
+work during it, and the recovery is called done only afterwards. [Bug 69](bug-69-retry-after-a-recovery.md) has what is done about clocks that were further ahead.
 
 ## What it costs
 - Nothing while all voters answer. A shelf that has missed one for 2.5 s sends four small requests every few seconds.

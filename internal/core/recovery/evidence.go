@@ -19,6 +19,7 @@ type remains struct {
 // inventory is one answer to the successor.
 type inventory struct {
 	Remains remains
+	Ahead   object.Dates // as in shelf.State
 	// Term and Index, from a survivor, are those of its log's last entry. The rest is
 	// from a live shelf.
 	Term, Index uint64

@@ -11,12 +11,19 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *inventory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 11
 	// string "Remains"
-	o = append(o, 0x8a, 0xa7, 0x52, 0x65, 0x6d, 0x61, 0x69, 0x6e, 0x73)
+	o = append(o, 0x8b, 0xa7, 0x52, 0x65, 0x6d, 0x61, 0x69, 0x6e, 0x73)
 	o, err = z.Remains.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Remains")
+		return
+	}
+	// string "Ahead"
+	o = append(o, 0xa5, 0x41, 0x68, 0x65, 0x61, 0x64)
+	o, err = z.Ahead.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ahead")
 		return
 	}
 	// string "Term"
@@ -110,6 +117,12 @@ func (z *inventory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Remains.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Remains")
+				return
+			}
+		case "Ahead":
+			bts, err = z.Ahead.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ahead")
 				return
 			}
 		case "Term":
@@ -245,7 +258,7 @@ func (z *inventory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *inventory) Msgsize() (s int) {
-	s = 1 + 8 + z.Remains.Msgsize() + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + z.Since.Msgsize() + 7 + z.Newest.Msgsize() + 8 + msgp.ArrayHeaderSize
+	s = 1 + 8 + z.Remains.Msgsize() + 6 + z.Ahead.Msgsize() + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + z.Since.Msgsize() + 7 + z.Newest.Msgsize() + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Buckets {
 		s += z.Buckets[za0001].Msgsize()
 	}

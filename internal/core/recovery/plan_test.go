@@ -19,7 +19,7 @@ func decideOn(live *inventory, rebuild ...object.BucketID) *shelf.Revival {
 	known := newEvidence()
 	known.addRemains(&remains{Objects: []*object.Object{{Key: key, Value: []byte("1"), Version: 3, Moves: 5}}})
 	known.addInventory(live)
-	return known.decide(plan{successor: 9, epoch: 1, horizon: 1000}, map[object.ShelfID]*inventory{2: live}, rebuild)[0]
+	return known.decide(plan{successor: 9, epoch: 1, shutOut: object.Dates{Through: 1000}}, map[object.ShelfID]*inventory{2: live}, rebuild)[0]
 }
 
 func TestAnObjectThatIsNowhereElseIsRevivedAboveAllThatItWas(t *testing.T) {

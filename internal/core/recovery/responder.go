@@ -73,7 +73,7 @@ func (p *Participant) fencedAllLost() bool {
 // was the shelf's true state.
 func (p *Participant) takeInventory(m *wire.InventoryRequest) {
 	state := p.leader.Draft
-	e := &inventory{Buckets: state.BucketIDs(), CreatedBuckets: state.CreatedBuckets}
+	e := &inventory{Buckets: state.BucketIDs(), CreatedBuckets: state.CreatedBuckets, Ahead: state.Ahead}
 	w := &watch{round: m.Round, buckets: e.Buckets, left: map[object.Key]object.Moves{}}
 	var left map[object.Key]object.Moves
 	w.passed = p.dropPassed(m.Round)

@@ -27,7 +27,7 @@ func (s *State) lane(lane Lane) *LaneState {
 func (s *State) give(g *Give) {
 	t := s.lane(g.Lane)
 	t.Given++
-	parcel := &Parcel{Giver: s.ID, Taker: g.Lane.Peer, Express: g.Lane.Express, Number: t.Given}
+	parcel := &Parcel{Giver: s.ID, Taker: g.Lane.Peer, Express: g.Lane.Express, Number: t.Given, Ahead: s.Ahead}
 	parcel.Objects = make([]*object.Object, len(g.Objects))
 	before := s.bytes
 	for i, transfer := range g.Objects {
@@ -55,6 +55,9 @@ func (s *State) take(p *Parcel) {
 		panic(fmt.Sprintf("shelf %d cannot take parcel %d from %d after %d", s.ID, p.Number, p.Giver, t.Taken))
 	}
 	t.Taken++
+	if !s.Ahead.Equal(p.Ahead) {
+		s.Ahead = s.Ahead.Union(p.Ahead, 0)
+	}
 	for _, o := range p.Objects {
 		if i := slices.Index(s.Passed, Copy{o.Key, o.Moves}); i >= 0 {
 			s.Passed = slices.Delete(s.Passed, i, i+1)
