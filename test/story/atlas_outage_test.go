@@ -24,9 +24,6 @@ func TestAShelfWithItsQuorumServesThoughTheAtlasHasNone(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if knownbug.Fails(t, 34, "shelves that have a quorum still refuse") {
-				return
-			}
 			s := story.Sized(t, c.regions, c.proxies)
 			keys, shelves := objectOnEveryShelf(s)
 			byRegion := map[string][]*sim.Machine{}
@@ -43,10 +40,16 @@ func TestAShelfWithItsQuorumServesThoughTheAtlasHasNone(t *testing.T) {
 				dead = append(s.In(regions[0]), dead[1])
 			}
 			var withQuorum []object.Key
+			someWhole := false // such a shelf gives the others their permits
 			for i, id := range shelves {
-				if alive := slices.DeleteFunc(votersOf(s, id), func(m *sim.Machine) bool { return slices.Contains(dead, m) }); len(alive) >= 3 {
+				alive := slices.DeleteFunc(votersOf(s, id), func(m *sim.Machine) bool { return slices.Contains(dead, m) })
+				if len(alive) >= 3 {
 					withQuorum = append(withQuorum, keys[i])
 				}
+				someWhole = someWhole || len(alive) == 5
+			}
+			if !someWhole && knownbug.Fails(t, 34, "shelves that have a quorum still refuse") {
+				return
 			}
 			for _, m := range dead {
 				m.Kill()
