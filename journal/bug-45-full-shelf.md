@@ -11,7 +11,7 @@ Found by: the review at 52a7f88
 **Fix.** The count limits only clients. And until memory is full, a call is not held up for the follow-ups that it makes, so it can use the room that clients are denied.
 At full memory such a call waits, like every write that adds to it, until messages have left, other calls have run, or there is more room.
 
-**Tests.** `TestAShelfThatIsFullOfFollowUpsWorksThemOff` (real processes, tag `slow`), `TestACallOnAFullShelfCanRunThoughItMakesTwoOthers`, `TestOnlyAFullReplicaHoldsUpACallForTheFollowUpsThatItMakes`.
+**Tests.** `TestAShelfThatIsFullOfFollowUpsWorksThemOff` (real processes, tag `quiet`), `TestACallOnAFullShelfCanRunThoughItMakesTwoOthers`, `TestOnlyAFullReplicaHoldsUpACallForTheFollowUpsThatItMakes`.
 
 **Cost.** Calls that multiply are now bounded by their allowance and by memory, and no longer by the count. They can fill a shelf's memory. No format changed.
 

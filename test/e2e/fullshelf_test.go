@@ -1,8 +1,9 @@
-//go:build slow
+//go:build quiet
 
 package e2e
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -29,7 +30,7 @@ def remind(objects, args, ctx):
     ctx.send("customers", "text")
 `
 
-// It fills a shelf to its real limit, which takes about 3 GiB and two minutes.
+// It fills a shelf to its real limit, which takes about 3 GiB and two minutes, and must be done before the calls are due.
 func TestAShelfThatIsFullOfFollowUpsWorksThemOff(t *testing.T) {
 	c := start(t, dev.Options{Regions: 3, Proxies: 1, NoDelays: true})
 	api := c.at("osaka-1")
@@ -42,8 +43,10 @@ func TestAShelfThatIsFullOfFollowUpsWorksThemOff(t *testing.T) {
 
 	const key = "reminded@osaka"
 	due := time.Now().Add(90 * time.Second)
+	filling, cancel := context.WithDeadline(t.Context(), due)
+	defer cancel()
 	order := func(times int) error {
-		_, err := api.Call(t.Context(), "reminders.order", client.Call{Write: []string{key}, Args: map[string]int64{"at": due.UnixMilli(), "times": int64(times)}})
+		_, err := api.Call(filling, "reminders.order", client.Call{Write: []string{key}, Args: map[string]int64{"at": due.UnixMilli(), "times": int64(times)}})
 		return err
 	}
 	var orders errgroup.Group

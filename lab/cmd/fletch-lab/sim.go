@@ -186,6 +186,7 @@ func (c *campaign) plan(seed uint64) sim.Plan {
 	if c.thresholds != "" {
 		plan = sim.DrawWith(seed, c.thresholds == "low")
 	}
+	plan.DrawFreezes()
 	plan.Resize(c.regions, c.proxies)
 	plan.Load.FollowUps = cmp.Or(c.followUps, plan.Load.FollowUps)
 	if c.buyers != 0 {
