@@ -100,11 +100,12 @@ func newTokenRevoke() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(tokens, func(t client.Token) bool { return t.Name == args[0] }) {
-			return hinted(errors.New("no token has that name"), "`fletch token list` shows the names")
-		}
+		// It is sent all the same, to wait for an earlier revocation that was not confirmed.
 		if err := c.RevokeToken(ctx, args[0]); err != nil {
 			return err
+		}
+		if !slices.ContainsFunc(tokens, func(t client.Token) bool { return t.Name == args[0] }) {
+			return hinted(errors.New("no token has that name"), "`fletch token list` shows the names; if you have revoked it before, that is now confirmed")
 		}
 		return out.line(map[string]string{"revoked": args[0]}, "%s is revoked", args[0])
 	})

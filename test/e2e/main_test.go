@@ -101,8 +101,10 @@ var crashed = regexp.MustCompile(`(?m)^(panic:|fatal error:|WARNING: DATA RACE)`
 
 // folder makes a place for a cluster. It is kept if the test fails, which it does
 // if any log there tells of a crash.
-func folder(t *testing.T) string {
-	dir, err := os.MkdirTemp("", "fletch-"+t.Name())
+func folder(t *testing.T) string { return folderIn(t, os.TempDir()) }
+
+func folderIn(t *testing.T, parent string) string {
+	dir, err := os.MkdirTemp(parent, "fletch-"+t.Name())
 	check(t, err)
 	t.Cleanup(func() {
 		logs, _ := filepath.Glob(filepath.Join(dir, "*.log"))

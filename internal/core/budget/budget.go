@@ -33,6 +33,10 @@ func (b Budget) Tokens() int { return min(int(b)/64, 64<<20) }
 // kilobytes, and a busy one ten times as much.
 func (b Budget) Connections() int { return int(b) / (128 << 10) }
 
+// Strangers is how many TLS connections each port may have that have yet to show a token, or to prove
+// to be a member's. Each can make TLS hold over 100 KiB, with garbage.
+func (b Budget) Strangers() int { return int(b) >> 20 }
+
 // Heap is the most that Go's runtime should hold. The rest is the program's code,
 // and what its libraries map for themselves.
 func (b Budget) Heap() int { return int(b) - int(b)/20 - 64<<20 }

@@ -39,6 +39,12 @@ func updateProxy(p *plan, proxy *atlas.Proxy) {
 	}
 }
 
+func advanceRoll(p *plan) {
+	if p.next.AdvanceRoll(func(id object.ProxyID) atlas.Version { return p.news.proxy(id).saved }) {
+		p.amended = true
+	}
+}
+
 // inAnyGroup reports whether any group may still count on a proxy.
 func inAnyGroup(a *atlas.Atlas, id object.ProxyID) bool {
 	for shelf := range object.ShelfID(len(a.Shelves) + 1) {

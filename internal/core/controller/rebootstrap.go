@@ -30,6 +30,7 @@ func Rebootstrap(agreed, newest *atlas.Atlas, stopped []object.ProxyID) (*atlas.
 			s.State = atlas.Open
 		}
 	}
+	next.ResetRoll()
 	layout := newLayout(next)
 	next.FormerVoters = nil
 	next.Voters = layout.atlasVoters(nil)

@@ -18,10 +18,10 @@ func TestUnreadAnswersMakeWayOnceTheyHaveHadTheirTime(t *testing.T) {
 	slow, client := open()
 	second, _ := open()
 	third, _ := open()
-	if !a.admit(slow, 50, now) || a.admit(second, 50, now) || !a.admit(second, 20, now) {
+	if !a.admit(slow, forService, 50, now) || a.admit(second, forService, 50, now) || !a.admit(second, forService, 20, now) {
 		t.Fatal("the larger answer should be turned away, and the smaller let in")
 	}
-	if !a.admit(third, 40, now.Add(answerGrace)) {
+	if !a.admit(third, forService, 40, now.Add(answerGrace)) {
 		t.Fatal("an answer that nobody reads kept its room")
 	}
 	_ = client.SetDeadline(now.Add(time.Minute))
@@ -43,7 +43,7 @@ func TestAnAnswerWithoutRoomIsRefusedOnlyIfNothingHappened(t *testing.T) {
 		h.expect(h.send("GET /v1/objects/a", ""), 200, "xxx")
 	}
 	hog := &conn{answering: true}
-	for !h.server.answers.admit(hog, 1<<20, time.Now()) { // until the last answer has been released
+	for !h.server.answers.admit(hog, forService, 1<<20, time.Now()) { // until the last answer has been released
 		time.Sleep(time.Millisecond)
 	}
 	h.server.answers.mu.Lock()
@@ -55,4 +55,20 @@ func TestAnAnswerWithoutRoomIsRefusedOnlyIfNothingHappened(t *testing.T) {
 	h.expect(h.send("GET /v1/objects/b", ""), 200, "")
 	h.server.answers.release(hog)
 	h.expect(h.send("GET /v1/objects/a", ""), 200, "xxx")
+}
+
+func TestUsersAndStrangersLeaveRoomForOthersAnswers(t *testing.T) {
+	a, now := &answers{free: 8000}, time.Now()
+	for _, c := range []struct {
+		to   audience
+		most int
+	}{{forStranger, 1000}, {forUser, 3500}, {forService, 3500}} {
+		taken := 0
+		for a.admit(&conn{}, c.to, 10, now) {
+			taken += 10
+		}
+		if taken > c.most || taken < c.most-50 {
+			t.Errorf("audience %d got %d bytes, and should get nearly %d", c.to, taken, c.most)
+		}
+	}
 }

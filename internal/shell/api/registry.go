@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	// ordinaryShare is what two pages of a shop need: each a connection for its calls, and one for its watch.
 	// To have no more is no sign of greed.
 	ordinaryShare = 4
+	// introduction is time enough for a handshake and a first request, even among very many.
+	introduction = 2 * time.Second
 )
 
 // registry holds the open connections within their limit. When it is full, a new connection
@@ -26,8 +29,10 @@ const (
 //
 // Invariant: an open connection is in the queue of its class, and in the ledger for that class.
 type registry struct {
-	limit   int
-	closing atomic.Bool
+	limit int
+	// strangers bounds the anonymous connections, unless it is 0. They can make TLS hold far more than others need.
+	strangers int
+	closing   atomic.Bool
 	// evicted and turnedAway count the connections closed for want of room.
 	evicted, turnedAway atomic.Uint64
 
@@ -62,8 +67,11 @@ func (r *registry) admit(c *conn) bool {
 	if r.closing.Load() {
 		return false
 	}
-	if r.size() >= r.limit {
+	if crowded := r.strangers > 0 && r.addresses.total() >= r.strangers; crowded || r.size() >= r.limit {
 		victim := r.victim()
+		if crowded {
+			victim = r.strangerToReplace(c)
+		}
 		if victim == nil {
 			r.turnedAway.Add(1)
 			return false
@@ -80,6 +88,17 @@ func (r *registry) victim() *conn {
 		return r.victimIn(&r.addresses, anonymous)
 	}
 	return cmp.Or(r.victimIn(&r.callers, asleep), r.victimIn(&r.addresses, anonymous))
+}
+
+// strangerToReplace spares one that is new, unless its address has more than its share. In a rush of honest
+// clients each would otherwise be closed for the next, and none would get to show a token.
+func (r *registry) strangerToReplace(newcomer *conn) *conn {
+	c := r.victimIn(&r.addresses, anonymous)
+	own := r.addresses.shareOf(owner{name: newcomer.address.String()}).size()
+	if c == nil || newcomer.opened.Sub(c.opened) < introduction && c.place.share.amount <= own+ordinaryShare {
+		return nil
+	}
+	return c
 }
 
 // victimIn chooses from a ledger, whose connections of some class are waiting.

@@ -56,6 +56,7 @@ type Config struct {
 func (c *Config) limits() api.Limits {
 	l := c.Limits
 	l.Connections = cmp.Or(l.Connections, min(c.Memory.Connections(), api.MostConnections))
+	l.Strangers = cmp.Or(l.Strangers, c.Memory.Strangers())
 	l.BodyBytes = cmp.Or(l.BodyBytes, int64(c.Memory.Bodies()))
 	l.AnswerBytes = cmp.Or(l.AnswerBytes, c.Memory.Answers())
 	l.TokenBytes = cmp.Or(l.TokenBytes, c.Memory.Tokens())

@@ -14,6 +14,8 @@ const maxHandshakes = 1024
 // full, the host with the most of them loses its oldest: turning newcomers away
 // instead would let anyone lock the port by opening connections and stalling.
 type handshakeLimiter struct {
+	limit int // lowers maxHandshakes, unless it is 0
+
 	mu      sync.Mutex
 	pending []handshake // oldest first
 	byHost  map[string]int
@@ -29,7 +31,7 @@ func (b *handshakeLimiter) enter(conn net.Conn) (leave func()) {
 	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.pending) == maxHandshakes {
+	if len(b.pending) == maxHandshakes || b.limit > 0 && len(b.pending) == b.limit {
 		evicted := slices.MaxFunc(b.pending, func(x, y handshake) int { return b.byHost[x.host] - b.byHost[y.host] })
 		b.remove(evicted)
 		_ = evicted.conn.Close()

@@ -2,21 +2,26 @@ package api
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/dev/issuer"
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // openapi.yaml: Fletch-Timeout is "the longest wait ... of which a full proxy spends at most half before it starts the request".
-// TestALongRoundOutlastsNoTimeout shows that behind the door. At the door nothing keeps the time while a round lasts.
+// TestALongRoundOutlastsNoTimeout shows that behind the door. At the door no poll comes while a round lasts.
 func TestALongRoundKeepsNobodyAtTheDoorPastHerTimeout(t *testing.T) {
 	onDoorstep(t, func(t *testing.T, l *doorstep) {
 		const timeout, round = 200 * time.Millisecond, 5 * time.Second
@@ -80,15 +85,47 @@ func TestTheTimeInWhichABodyArrivesCountsAgainstTheTimeout(t *testing.T) {
 	}
 }
 
-// Package admission: "Nothing that a client writes earns it a place".
-func TestAChunkedBodyEarnsNoPlaceAtTheDoor(t *testing.T) {
+func TestTheWaitForAnIssuersKeyCountsAgainstTheTimeout(t *testing.T) {
+	known, err := issuer.NewKey("ES256")
+	must(t, err)
+	unknown, err := issuer.NewKey("ES256")
+	must(t, err)
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(issuer.Publish(known)) }))
+	defer site.Close()
 	h := start(t, Config{})
-	h.fillDoor()
-	value := `"` + strings.Repeat("x", 4*smallBody) + `"`
-	h.knock("PUT /v1/objects/a", fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(value), value))
-	plain := h.firstAtDoor()
-	h.knock("PUT /v1/objects/a", fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(value), value))
-	if chunked := h.firstAtDoor(); chunked.Cost < plain.Cost {
-		t.Errorf("the same %d bytes cost %d with their length, and %d in a chunk", len(value), plain.Cost, chunked.Cost)
+	_, err = h.client(adminSecret).PutIssuer(context.Background(), "login", client.IssuerSpec{Issuer: issuer.ID, Audiences: []string{issuer.Audience}, JWKSURL: site.URL})
+	must(t, err)
+	began := time.Now()
+	got := h.send("GET /v1/objects/wallet/ann", "", login{h, unknown}.as("ann"), "Fletch-Timeout: 200ms")
+	if took := time.Since(began); took > time.Second {
+		t.Errorf("with Fletch-Timeout: 200ms, the answer %d took %v", got.StatusCode, took.Round(time.Millisecond))
+	}
+}
+
+func TestASmallBodyThatStallsEndsWithItsTimeout(t *testing.T) {
+	h := start(t, Config{Limits: Limits{Read: time.Hour}})
+	c, err := net.Dial("tcp", h.addr)
+	must(t, err)
+	defer func() { _ = c.Close() }()
+	_, err = io.WriteString(c, head("PUT /v1/objects/a", "Fletch-Timeout: 200ms", "Content-Length: 100")+"1")
+	must(t, err)
+	must(t, c.SetDeadline(time.Now().Add(30*time.Second)))
+	answer, err := http.ReadResponse(bufio.NewReader(c), nil)
+	must(t, err)
+	h.expect(readReply(t, answer), 408, "")
+}
+
+func TestAWaitForTheThrottleEndsWithTheTimeout(t *testing.T) {
+	if knownbug.MayFail(t, 51, `the answer \d+ took`) {
+		return
+	}
+	h := start(t, Config{})
+	h.server.throttle.mu.Lock()
+	h.server.throttle.busyUntil = time.Now().Add(2 * time.Second)
+	h.server.throttle.mu.Unlock()
+	began := time.Now()
+	got := h.send("GET /v1/objects/a", "", "Fletch-Timeout: 200ms")
+	if took := time.Since(began); took > time.Second {
+		t.Errorf("with Fletch-Timeout: 200ms, the answer %d took %v", got.StatusCode, took.Round(time.Millisecond))
 	}
 }

@@ -1,16 +1,10 @@
 package api
 
 import (
-	"context"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/dev/issuer"
 )
 
 // A user's body has at most smallBody bytes, "so that no crowd of users can take the room for large bodies".
@@ -30,19 +24,15 @@ func TestNoCrowdOfUsersTakesTheRoomForLargeBodies(t *testing.T) {
 	h.expect(h.send("PUT /v1/procedures/wallet", walletCode+"#"+strings.Repeat("x", 20_000), "Content-Type: text/plain"), 200, "")
 }
 
-func TestTheWaitForAnIssuersKeyCountsAgainstTheTimeout(t *testing.T) {
-	known, err := issuer.NewKey("ES256")
-	must(t, err)
-	unknown, err := issuer.NewKey("ES256")
-	must(t, err)
-	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(issuer.Publish(known)) }))
-	defer site.Close()
+// Package admission: "Nothing that a client writes earns it a place".
+func TestAChunkedBodyEarnsNoPlaceAtTheDoor(t *testing.T) {
 	h := start(t, Config{})
-	_, err = h.client(adminSecret).PutIssuer(context.Background(), "login", client.IssuerSpec{Issuer: issuer.ID, Audiences: []string{issuer.Audience}, JWKSURL: site.URL})
-	must(t, err)
-	began := time.Now()
-	got := h.send("GET /v1/objects/wallet/ann", "", login{h, unknown}.as("ann"), "Fletch-Timeout: 200ms")
-	if took := time.Since(began); took > time.Second {
-		t.Errorf("with Fletch-Timeout: 200ms, the answer %d took %v", got.StatusCode, took.Round(time.Millisecond))
+	h.fillDoor()
+	value := `"` + strings.Repeat("x", 4*smallBody) + `"`
+	h.knock("PUT /v1/objects/a", fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(value), value))
+	plain := h.firstAtDoor()
+	h.knock("PUT /v1/objects/a", fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(value), value))
+	if chunked := h.firstAtDoor(); chunked.Cost < plain.Cost {
+		t.Errorf("the same %d bytes cost %d with their length, and %d in a chunk", len(value), plain.Cost, chunked.Cost)
 	}
 }

@@ -1,3 +1,5 @@
+//go:build quiet
+
 package e2e
 
 import (
@@ -16,7 +18,7 @@ import (
 // A stranger asks for /openapi.yaml on 1,500 new connections a second, and announces a body that never comes.
 // Each answer keeps its room while the proxy waits for that body.
 func TestStrangersDoNotTakeTheRoomForLargeAnswers(t *testing.T) {
-	c := shellCluster(t, dev.Options{Args: []string{"--memory", "1GiB"}})
+	c := start(t, dev.Options{Regions: 3, Proxies: 1, NoDelays: true, FirstPort: firstTestPort(), Args: []string{"--memory", "1GiB"}})
 	victim := c.Process("osaka-1")
 	_, err := c.at(victim.Name).Put(within(t), "seats@osaka", strings.Repeat("x", 200_000))
 	check(t, err)

@@ -1,0 +1,123 @@
+package story_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+func TestARecoveryOfTheAtlasBringsNoRevokedTokenBack(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 5, 5)
+	const at = "virginia-2"
+	if v := s.Command(at, atlas.Command{AddToken: &atlas.Token{Name: "leaked", Hash: []byte("hash")}}); v.Status != object.Succeeded {
+		t.Fatal(v.Detail)
+	}
+	island := []*sim.Machine{s.MachineOf(s.Status(at).Leader)}
+	for _, id := range s.Atlas().Voters {
+		if m := s.MachineOf(id); len(island) < 3 && !slices.Contains(island, m) {
+			island = append(island, m)
+		}
+	}
+	s.Isolate(island...)
+	s.Advance(5 * time.Second)
+	if v := s.Command(island[0].Name, atlas.Command{RevokeToken: "leaked"}); v.Status != object.Succeeded {
+		return // it was not acknowledged, which is right too
+	}
+	var dead []string
+	for _, m := range island {
+		m.Crash()
+		dead = append(dead, m.Name)
+	}
+	s.Advance(5 * time.Second)
+	v := s.RecoverAtlas(at, dead...)
+	if v.Status == object.Succeeded && slices.ContainsFunc(v.Atlas.Tokens, func(t atlas.Token) bool { return t.Name == "leaked" }) {
+		t.Error("the token works again, though its revocation was acknowledged")
+	}
+}
+
+// cutOffTheAtlas isolates three voters of the atlas, with its leader first, and returns them and the others.
+func cutOffTheAtlas(s *story.Stage) (island, rest []*sim.Machine) {
+	island = []*sim.Machine{s.MachineOf(s.Status("virginia-2").Leader)}
+	for _, id := range s.Atlas().Voters {
+		if m := s.MachineOf(id); len(island) < 3 && !slices.Contains(island, m) {
+			island = append(island, m)
+		}
+	}
+	s.Isolate(island...)
+	return island, slices.DeleteFunc(s.Machines(), func(m *sim.Machine) bool { return slices.Contains(island, m) })
+}
+
+func TestAMinorityConfirmsNoLossOfRightsHoweverLongItIsCutOff(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 5, 2)
+	island, rest := cutOffTheAtlas(s)
+	s.Advance(time.Minute)
+	for i, c := range []atlas.Command{
+		{RevokeToken: "leaked"},
+		{PutIssuer: &atlas.Issuer{Name: "login"}},
+		{RemoveIssuer: "login"},
+		{PutEndpoint: &atlas.EndpointChange{Name: "mail", URL: "https://mail.example.net", Secret: []byte("new")}},
+		{RemoveEndpoint: "mail"},
+		{Remove: rest[0].Name, Force: true},
+	} {
+		if v := s.Command(island[0].Name, c); v.Status != object.TimedOut || !strings.Contains(v.Detail, rest[1].Name) {
+			t.Errorf("command %d ended with %v, and should name those that it waits for: %s", i, v.Status, v.Detail)
+		}
+	}
+	for _, m := range rest[1:] {
+		s.Command(island[0].Name, atlas.Command{Remove: m.Name, Force: true})
+	}
+	if v := s.Command(island[0].Name, atlas.Command{RevokeToken: "leaked"}); v.Status != object.Succeeded {
+		t.Errorf("with all the others removed: %s", v.Detail)
+	}
+}
+
+// The proxies that are cut off are most by the list that they have, and so are the others by theirs.
+func TestJoinsDuringACutMakeNoSecondMajority(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 5, 2)
+	island, _ := cutOffTheAtlas(s)
+	s.Advance(time.Minute)
+	before := s.Command(island[0].Name, atlas.Command{SetCORS: &atlas.CORS{}}).Atlas
+	for i := range 9 {
+		join := &atlas.JoinRequest{Name: fmt.Sprint("new-", i), Region: "osaka", PublicKey: []byte{byte(i)}}
+		before = before.Edit()
+		if err := before.Do(atlas.Command{Join: join}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	onThisSide := func(p *atlas.Proxy) bool {
+		return strings.HasPrefix(p.Name, "new-") || slices.ContainsFunc(island, func(m *sim.Machine) bool { return m.Name == p.Name })
+	}
+	before.AdvanceRoll(func(id object.ProxyID) atlas.Version {
+		if onThisSide(before.Proxy(id)) {
+			return before.Version
+		}
+		return 0
+	})
+	if before.MostProxies(onThisSide) {
+		t.Error("twelve proxies count as most, though seven of the ten do not know of the nine that have joined")
+	}
+}
+
+func TestARevocationIsConfirmedAfterMostProxiesHaveDiedOneByOne(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 5, 2)
+	for _, m := range s.Machines() {
+		if strings.HasSuffix(m.Name, "-1") {
+			m.Crash()
+			s.Advance(30 * time.Second)
+		}
+	}
+	if v := s.Command("virginia-2", atlas.Command{RevokeToken: "leaked"}); v.Status != object.Succeeded {
+		t.Error(v.Detail)
+	}
+}
