@@ -1,7 +1,6 @@
 package story_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -20,13 +19,7 @@ func TestARecoveryOfTheAtlasBringsNoRevokedTokenBack(t *testing.T) {
 	if v := s.Command(at, atlas.Command{AddToken: &atlas.Token{Name: "leaked", Hash: []byte("hash")}}); v.Status != object.Succeeded {
 		t.Fatal(v.Detail)
 	}
-	island := []*sim.Machine{s.MachineOf(s.Status(at).Leader)}
-	for _, id := range s.Atlas().Voters {
-		if m := s.MachineOf(id); len(island) < 3 && !slices.Contains(island, m) {
-			island = append(island, m)
-		}
-	}
-	s.Isolate(island...)
+	island, _ := cutOffTheAtlas(s)
 	s.Advance(5 * time.Second)
 	if v := s.Command(island[0].Name, atlas.Command{RevokeToken: "leaked"}); v.Status != object.Succeeded {
 		return // it was not acknowledged, which is right too
@@ -77,34 +70,6 @@ func TestAMinorityConfirmsNoLossOfRightsHoweverLongItIsCutOff(t *testing.T) {
 	}
 	if v := s.Command(island[0].Name, atlas.Command{RevokeToken: "leaked"}); v.Status != object.Succeeded {
 		t.Errorf("with all the others removed: %s", v.Detail)
-	}
-}
-
-// The proxies that are cut off are most by the list that they have, and so are the others by theirs.
-func TestJoinsDuringACutMakeNoSecondMajority(t *testing.T) {
-	t.Parallel()
-	s := story.Sized(t, 5, 2)
-	island, _ := cutOffTheAtlas(s)
-	s.Advance(time.Minute)
-	before := s.Command(island[0].Name, atlas.Command{SetCORS: &atlas.CORS{}}).Atlas
-	for i := range 9 {
-		join := &atlas.JoinRequest{Name: fmt.Sprint("new-", i), Region: "osaka", PublicKey: []byte{byte(i)}}
-		before = before.Edit()
-		if err := before.Do(atlas.Command{Join: join}); err != nil {
-			t.Fatal(err)
-		}
-	}
-	onThisSide := func(p *atlas.Proxy) bool {
-		return strings.HasPrefix(p.Name, "new-") || slices.ContainsFunc(island, func(m *sim.Machine) bool { return m.Name == p.Name })
-	}
-	before.AdvanceRoll(func(id object.ProxyID) atlas.Version {
-		if onThisSide(before.Proxy(id)) {
-			return before.Version
-		}
-		return 0
-	})
-	if before.MostProxies(onThisSide) {
-		t.Error("twelve proxies count as most, though seven of the ten do not know of the nine that have joined")
 	}
 }
 

@@ -528,7 +528,7 @@ paths:
     delete:
       operationId: revokeToken
       summary: Revoke a token on every proxy that is up (scope admin)
-      description: The last admin token that never expires cannot be revoked.
+      description: It is answered once most proxies have it on disk. The last admin token that never expires cannot be revoked.
       parameters: *named
       responses: *changed
   /v1/follow-ups:
@@ -971,7 +971,7 @@ components:
     Timeout:
       name: Fletch-Timeout
       in: header
-      description: The longest wait, up to 1m, of which a full proxy spends at most half before it starts the request. An attempt ends sooner if its objects are known to be out of reach.
+      description: The longest wait, up to 1m, of which a full proxy spends at most half before it starts the request. The time in which the body arrives counts, and one that is too late gets 408. An attempt ends sooner if its objects are known to be out of reach.
       schema: {type: string, default: 10s}
     Priority:
       name: Fletch-Priority
