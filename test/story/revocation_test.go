@@ -55,8 +55,8 @@ func TestAMinorityConfirmsNoLossOfRightsHoweverLongItIsCutOff(t *testing.T) {
 	s.Advance(time.Minute)
 	for i, c := range []atlas.Command{
 		{RevokeToken: "leaked"},
-		{PutIssuer: &atlas.Issuer{Name: "login"}},
-		{RemoveIssuer: "login"},
+		{PutIssuer: &atlas.Issuer{Name: "partner"}},
+		{RemoveIssuer: "partner"},
 		{PutEndpoint: &atlas.EndpointChange{Name: "mail", URL: "https://mail.example.net", Secret: []byte("new")}},
 		{RemoveEndpoint: "mail"},
 		{Remove: rest[0].Name, Force: true},

@@ -58,11 +58,12 @@ func Restart(a *atlas.Atlas, self object.ProxyID, stats *node.Stats, ask Ask) []
 	// A voter that is down counts for less than one that is back and unsure, so this covers both.
 	then := *now
 	then.restarting = self
-	var own []object.ShelfID
+	var own, partners []object.ShelfID
 	for _, r := range stats.Groups {
 		own = append(own, r.ID)
+		partners = append(partners, r.Partners...)
 	}
-	then.cover(own, ask)
+	then.cover(slices.Concat(own, partners), ask)
 	now.groups = then.groups
 	stopped, willStop := now.forecast(), then.forecast()
 	return slices.DeleteFunc(willStop, func(id object.ShelfID) bool { return slices.Contains(stopped, id) && !slices.Contains(own, id) })
