@@ -10,7 +10,7 @@ Found by: the review at 52a7f88
 
 **Fix.** A snapshot is decoded straight from its file. A checkpoint is made once the log has outgrown half of the state, so a start needs about one and a half times the data.
 
-**Tests.** `test/operators/memory_at_start.py`, with three shelves and with one, and also with the restart just before the earlier checkpoint.
+**Tests.** `test/operators/memory_at_start.py`, with three shelves, and with one whose restart comes just before a checkpoint. `TestALogIsCheckpointedBeforeItOutgrowsHalfOfTheState` has the bound.
 
 **Cost.** A large shelf writes its checkpoints twice as often: up to two bytes for each byte of log, where it was one. A start reads each snapshot twice, for its checksum. Neither was timed.
 

@@ -75,6 +75,21 @@ func TestAFollowerFarBehindGetsASnapshot(t *testing.T) {
 	g.recovers(1, 2, 3, 4, 5)
 }
 
+// A start has the log in memory beside the state.
+func TestALogIsCheckpointedBeforeItOutgrowsHalfOfTheState(t *testing.T) {
+	g := five(t)
+	g.commit(1, ballast)
+	const entryBytes = 16 << 10
+	longest := 0
+	for i := range 2 * ballastBytes / entryBytes {
+		g.commit(1, fmt.Sprintf("%*d", entryBytes, i))
+		longest = max(longest, len(g.node(1).disk.Entries)*entryBytes)
+	}
+	if longest < ballastBytes/3 || longest > ballastBytes*2/3 {
+		t.Errorf("the log grew to %d bytes, beside a state of %d", longest, ballastBytes)
+	}
+}
+
 func TestWallIsTheMedianOfTheClocks(t *testing.T) {
 	g := five(t)
 	const year = 365 * 24 * time.Hour
