@@ -10,6 +10,6 @@ Found by: the review at 52a7f88
 
 **Fix.** A round's request names the lost buckets too, and shelves answer for every name in them, with all that they have held since the last round. So a new name in such a bucket counts as asked about.
 
-**Test.** `TestARecoveryWithoutASurvivorEndsWhileOtherObjectsMove`, under the simulator's check that nothing is revived that lives elsewhere.
+**Tests.** `TestARecoveryWithoutASurvivorEndsWhileOtherObjectsMove`, under the simulator's check that nothing is revived that lives elsewhere. `TestARoundIsConclusiveOnlyIfItAskedAboutEachNameOrItsBucket` has the rule.
 
 **Cost.** None.

@@ -77,3 +77,21 @@ func TestAnInventoryIsReadAgainIfItChangesBetweenPages(t *testing.T) {
 		t.Error("pages of two inventories are mixed")
 	}
 }
+
+func TestARoundIsConclusiveOnlyIfItAskedAboutEachNameOrItsBucket(t *testing.T) {
+	for _, test := range []struct {
+		request wire.InventoryRequest
+		want    bool
+	}{
+		{wire.InventoryRequest{}, false},
+		{wire.InventoryRequest{Keys: []object.Key{"other@east"}, Buckets: []object.BucketID{object.Key("other@east").Bucket()}}, false},
+		{wire.InventoryRequest{Keys: []object.Key{key}}, true},
+		{wire.InventoryRequest{Buckets: []object.BucketID{key.Bucket()}}, true},
+	} {
+		c := coordinator{round: wire.Round{Number: leastRounds}, request: test.request, evidence: newEvidence()}
+		c.evidence.record(key, 1)
+		if got := c.conclusive(nil, test.request.Buckets); got != test.want {
+			t.Errorf("after asking for %v and buckets %v: %v", test.request.Keys, test.request.Buckets, got)
+		}
+	}
+}
