@@ -30,7 +30,7 @@ def remind(objects, args, ctx):
     ctx.send("customers", "text")
 `
 
-// It fills a shelf to its real limit, which takes about 3 GiB and two minutes, and must be done before the calls are due.
+// It fills a shelf to its real limit, which takes about 3 GiB and four minutes, and must be done before the calls are due.
 func TestAShelfThatIsFullOfFollowUpsWorksThemOff(t *testing.T) {
 	c := start(t, dev.Options{Regions: 3, Proxies: 1, NoDelays: true})
 	api := c.at("osaka-1")
@@ -42,7 +42,7 @@ func TestAShelfThatIsFullOfFollowUpsWorksThemOff(t *testing.T) {
 	check(t, err)
 
 	const key = "reminded@osaka"
-	due := time.Now().Add(90 * time.Second)
+	due := time.Now().Add(3 * time.Minute) // orders are costly calls, and get a quarter of the holder's time
 	filling, cancel := context.WithDeadline(t.Context(), due)
 	defer cancel()
 	order := func(times int) error {
