@@ -117,3 +117,16 @@ func TestOnlyAChangeOfTheSetupSpoilsACut(t *testing.T) {
 		}
 	}
 }
+
+func TestShelvesThatCannotReachEachOtherMeetByWayOfAThirdRegion(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		story.Intercept(s, func(l story.Sent[*wire.Halted]) bool {
+			return l.From.Region == "osaka" && l.To.Region == "frankfurt" || l.From.Region == "frankfurt" && l.To.Region == "osaka"
+		})
+		b := s.StartBackup(atlas.CutNotice)
+		if expect(s, b, map[object.Key]string{key: "0"}); len(b.Spoiled) > 0 {
+			t.Errorf("the backup had to start again: %q", b.Spoiled)
+		}
+	})
+}
