@@ -2,6 +2,7 @@ package story_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -232,4 +233,23 @@ func TestAFirstWriteAlongAnOldArrowIsRefusedIfItsObjectIsStranded(t *testing.T) 
 			t.Errorf("the write gets %s: %s", story.Describe(a.Outcome), a.Outcome.Detail)
 		}
 	})
+}
+
+// docs/recovery.md: a stranded shelf's objects are refused. An operator who is told so may give the shelf up.
+func TestAShelfThatServesIsNotCalledStranded(t *testing.T) {
+	if knownbug.Fails(t, 156, "is called stranded") {
+		return
+	}
+	s := story.Sized(t, 3, 2)
+	key := s.Create("tokyo-2")
+	in := func(region string) []*sim.Machine {
+		return slices.DeleteFunc(slices.Clone(s.Machines()), func(m *sim.Machine) bool { return m.Region != region })
+	}
+	s.Cut(in("osaka"), in("tokyo")) // the atlas is led in Osaka
+	s.Cut(in("tokyo"), in("osaka"))
+	s.Advance(20 * time.Second)
+	s.MustPut("seoul-1", key, "1")
+	if id := s.Shelf("tokyo-2"); s.Atlas().Shelf(id).Stranded {
+		t.Errorf("shelf %d takes writes, and is called stranded", id)
+	}
 }
