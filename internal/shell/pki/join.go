@@ -118,12 +118,15 @@ func checkPin(chain []*x509.Certificate, pin string) error {
 }
 
 // Admit runs the command that admits a joining proxy whose token seems good, and
-// returns an atlas in which that has taken effect.
-type Admit func(ctx context.Context, join atlas.Command) (*atlas.Atlas, error)
+// returns an atlas in which that has taken effect. It must spare a proxy that has joined after the version since.
+type Admit func(ctx context.Context, join atlas.Command, since atlas.Version) (*atlas.Atlas, error)
 
 // ServeJoin is the other half of Join, on a connection that has negotiated
 // JoinProtocol. The caller's deadline bounds the wait for the join request. The
 // error says why the joining proxy was not admitted, and never includes its token.
+//
+// The atlas must be from before the handshake, which the joiner was alive to hear. By the time
+// that its request arrives it may have crashed, and another proxy may have its name.
 func ServeJoin(ctx context.Context, conn *tls.Conn, a *atlas.Atlas, now object.Millis, admit Admit) error {
 	var p joinRequest
 	if err := json.NewDecoder(io.LimitReader(conn, maxJoinRequest)).Decode(&p); err != nil {
@@ -139,7 +142,7 @@ func ServeJoin(ctx context.Context, conn *tls.Conn, a *atlas.Atlas, now object.M
 	}
 	key := conn.ConnectionState().PeerCertificates[0].RawSubjectPublicKeyInfo
 	who := &atlas.JoinRequest{Name: p.Name, Region: p.Region, Addr: p.Addr, URL: p.URL, PublicKey: key, Formats: p.Formats}
-	next, err := admit(ctx, atlas.Command{Join: who, By: Hash(p.Token)})
+	next, err := admit(ctx, atlas.Command{Join: who, By: Hash(p.Token)}, a.Version)
 	if err != nil {
 		return respond(conn, joinResponse{Error: err.Error()})
 	}

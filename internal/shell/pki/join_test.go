@@ -51,12 +51,12 @@ func (d *door) with(f func()) {
 	f()
 }
 
-func (d *door) admit(_ context.Context, join atlas.Command) (*atlas.Atlas, error) {
+func (d *door) admit(_ context.Context, join atlas.Command, since atlas.Version) (*atlas.Atlas, error) {
 	if d.failure != nil {
 		return nil, d.failure
 	}
 	if d.agreed != nil {
-		if err := d.agreed.CheckStale(join, d.atlas.Version); err != nil {
+		if err := d.agreed.CheckStale(join, since); err != nil {
 			return nil, err
 		}
 	}

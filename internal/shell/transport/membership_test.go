@@ -26,7 +26,7 @@ func TestJoinOnThePeerPort(t *testing.T) {
 	secret, token := pki.NewJoinToken("join", c.atlas.Authorities[0], 0)
 	c.edit(func(a *atlas.Atlas) { a.Tokens = append(a.Tokens, token) })
 	first := c.node(1)
-	first.admit = func(_ context.Context, join atlas.Command) (*atlas.Atlas, error) {
+	first.admit = func(_ context.Context, join atlas.Command, _ atlas.Version) (*atlas.Atlas, error) {
 		a, _ := first.table.currentAtlas()
 		a = a.Edit()
 		err := a.Do(join)
