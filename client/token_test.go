@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -52,4 +53,34 @@ func TestOneUnansweredRequestForATokenDoesNotStopAClientForEver(t *testing.T) {
 		}
 	}
 	t.Errorf("15 writes in a row have failed, and the source was not asked again: %v", err)
+}
+
+func TestAWatchOutlastsAFailureOfItsTokenSource(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") == "Bearer expired" {
+			fail(401, client.Refused, "unauthorized")(w, r)
+			return
+		}
+		_, _ = w.Write([]byte("event: object\ndata: {\"key\":\"k\",\"version\":1,\"value\":1}\n\n"))
+	}))
+	defer server.Close()
+	answers := []string{"expired", "", "fresh"}
+	c, err := client.New(client.Config{URLs: []string{server.URL}, TokenSource: func(context.Context) (token string, err error) {
+		token, answers = answers[0], answers[1:]
+		if token == "" {
+			err = errors.New("the login service is restarting")
+		}
+		return token, err
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for event, err := range c.Watch(t.Context(), "k") {
+		if err != nil {
+			t.Fatal(err)
+		}
+		if event.Kind == client.Changed {
+			return
+		}
+	}
 }

@@ -51,7 +51,7 @@ type Event struct {
 //
 // It reconnects by itself, at other proxies if need be, and never goes back. Its keys are stale
 // meanwhile, and while a slow network or a slow caller keeps it over 3 s behind. It ends when the context does, and with an error only if a proxy refuses
-// it for good, as when the token has expired and there is no newer one.
+// it for good, as when the token has expired and there is no newer one. A token source that fails is asked again.
 func (c *Client) Watch(ctx context.Context, keys ...string) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -114,10 +114,13 @@ func (w *watch) run(ctx context.Context) *Error {
 		if ctx.Err() != nil {
 			break
 		}
-		if permanent(end.err) {
+		switch {
+		case lacksToken(end.err): // no fault of the proxy, and the source may have one soon
+		case permanent(end.err):
 			return end.err
+		default:
+			w.client.proxies.avoid(proxy)
 		}
-		w.client.proxies.avoid(proxy)
 		for _, name := range w.names {
 			if w.keys[name].known || time.Since(began) > time.Second {
 				w.setStale(name, true)

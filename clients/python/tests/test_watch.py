@@ -57,3 +57,8 @@ class Watches(Case):
         self.assertEqual(next(watch), seen(1))
         threading.Timer(0.1, watch.close).start()
         self.assertEqual(list(watch), [])
+
+    def test_it_outlasts_a_failure_of_its_token_source(self):
+        source = mock.Mock(side_effect=[OSError("the login service is restarting"), "fresh"])
+        with self.client(self.proxy(stream(state(1))), token=source).watch(["k"]) as watch:
+            self.assertEqual(next(event for event in watch if event.type == "object"), seen(1))

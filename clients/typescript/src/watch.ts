@@ -2,7 +2,7 @@ import { parseProblem } from "./attempt.js";
 import { fetchAndSetClock } from "./clock.js";
 import { FletchError, type Problem } from "./error.js";
 import { avoidForMs, backoff, permanent, type Proxy } from "./operation.js";
-import { noToken, type Tokens } from "./token.js";
+import { lacksToken, noToken, type Tokens } from "./token.js";
 
 /** How long a stream may be silent, and how old its last heartbeat may be. A proxy sends one every second. */
 const silenceMs = 3_000;
@@ -74,9 +74,11 @@ export class Watch<T> {
       const proxy = this.#choose(opened);
       const { problem } = yield* this.#connect(proxy.url, signal);
       if (signal?.aborted) return;
-      if (permanent(problem)) throw new FletchError(problem);
       const now = performance.now();
-      proxy.failedAt = now;
+      if (!lacksToken(problem)) {
+        if (permanent(problem)) throw new FletchError(problem);
+        proxy.failedAt = now;
+      }
       for (const [name, key] of this.#keys) {
         if (key.version !== undefined || now - began > 1_000) yield* this.#setStale(name, key, true);
       }

@@ -48,3 +48,11 @@ test("a source that fails or hangs refuses the operation, and one that failed is
 test("a claim becomes the segment that a proxy makes of it", () => {
   assert.equal(segment("auth0|a-b_c.d/é:😀"), "auth0:7Ca-b_c.d:2F:C3:A9:3A:F0:9F:98:80");
 });
+
+test("a watch outlasts a failure of its token source, and ends once a proxy refuses the newest token", async (t) => {
+  let asked = 0;
+  const { client } = await clientWith(t, async () => (++asked === 2 ? Promise.reject(new Error("the login service is restarting")) : "bad"));
+  await assert.rejects(async () => {
+    for await (const event of client.watch(["k"])) assert.equal(event.type, "stale");
+  }, { status: 401 });
+});
