@@ -9,7 +9,7 @@ Found by: the review at 52a7f88
 **Cause.** A dict takes half a kilobyte, and so 40 steps, though its JSON may have 8 bytes. The price is fair, and the limit was too low for what a value may hold.
 
 **Fix.** A call has 3,000,000 further steps, which serve only to parse its objects. That is enough for the largest value of nothing but empty dicts. The limit of 50 ms still
-holds, and so does what it must stop: a value made to be slow, of thousands of colliding names or of floats below 1e-300.
+holds, and so does what it must stop: a value made to be slow, of thousands of colliding names or of very long floats. For short ones see [bug 147](bug-147-tiny-floats.md).
 
 **Tests.** `TestAProcedureCanReadAListOfSmallDicts` on real processes, `TestTheLargestValueOfEachShapeCanBeReadAndChanged`, `TestTheStepsForReadingAreBoundedAndServeNothingElse`.
 
