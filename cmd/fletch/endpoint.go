@@ -29,17 +29,21 @@ func newEndpointSet() *cobra.Command {
 		Use:   "set NAME URL",
 		Short: "Register or change an endpoint, and print the secret that signs its messages",
 		Long: `Register or change an endpoint, and print the secret that signs its messages. An endpoint
-keeps its secret unless it is given another. For a day after that, messages are signed with both.`,
+keeps its authority and its secret unless it is given others. For a day after a secret is
+replaced, messages are signed with both.`,
 		Example: `  fletch endpoint set warehouse https://warehouse.example.com/orders
   fletch endpoint set warehouse https://warehouse.example.com/orders --new-secret`,
 		Args: exactly(2),
 	}
-	caFile := cmd.Flags().String("endpoint-ca", "", "a `file` with the authority of its certificate (default: each proxy's system roots)")
+	caFile := cmd.Flags().String("endpoint-ca", "", "a `file` with the authority of its certificate, or '' for each proxy's system roots, which a new endpoint has")
 	secretFile := cmd.Flags().String("secret-file", "", "a `file` with a secret of your own, like whsec_...")
 	newSecret := cmd.Flags().Bool("new-secret", false, "replace its secret with a random one")
 	cmd.MarkFlagsMutuallyExclusive("secret-file", "new-secret")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
 		ca, errCA := readIfNamed(*caFile)
+		if !cmd.Flags().Changed("endpoint-ca") {
+			ca, errCA = authorityOf(ctx, c, args[0])
+		}
 		secret, errSecret := readIfNamed(*secretFile)
 		if err := errors.Join(errCA, errSecret); err != nil {
 			return err
@@ -55,6 +59,15 @@ keeps its secret unless it is given another. For a day after that, messages are 
 		return out.line(registered, "%s", registered.Secret)
 	})
 	return cmd
+}
+
+// authorityOf is "" for an endpoint that has none of its own, or is new.
+func authorityOf(ctx context.Context, c *client.Client, name string) (string, error) {
+	endpoints, err := c.Endpoints(ctx)
+	if i := slices.IndexFunc(endpoints, func(e client.Endpoint) bool { return e.Name == name }); i >= 0 {
+		return endpoints[i].CA, err
+	}
+	return "", err
 }
 
 func readIfNamed(path string) (string, error) {

@@ -34,22 +34,20 @@ func newFollowUpsCount() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		noteUnanswered(out, page)
+		if len(page.Unanswered) > 0 {
+			out.note("The shelves %v did not answer, and are left out.", page.Unanswered)
+		}
 		counts := map[string]any{"pending": page.Pending, "late": page.Late, "failed": page.Failed, "unanswered": page.Unanswered}
 		return out.line(counts, "%d pending, of which %d late; %d failed", page.Pending, page.Late, page.Failed)
 	})
 	return cmd
 }
 
-func noteUnanswered(out *printer, page client.FollowUpPage) {
-	if len(page.Unanswered) > 0 {
-		out.note("The shelves %v did not answer, and are left out.", page.Unanswered)
-	}
-}
-
 // selection picks follow-ups.
 type selection struct {
 	state, target string
+	// unanswered are the shelves that some page has left out.
+	unanswered []uint32
 }
 
 func addSelectionFlags(cmd *cobra.Command, state client.FollowUpState) *selection {
@@ -58,17 +56,25 @@ func addSelectionFlags(cmd *cobra.Command, state client.FollowUpState) *selectio
 	cmd.Flags().StringVar(&s.target, "for", "", "only those for one procedure or endpoint, by its `name`")
 	states := cobra.FixedCompletions([]string{"pending", "late", "failed"}, cobra.ShellCompDirectiveNoFileComp)
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("state", states))
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		for _, name := range []string{"state", "for"} {
+			if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" { // as from a script's unset variable
+				return fmt.Errorf("--%s is empty", name)
+			}
+		}
+		return nil
+	}
 	return s
 }
 
 // each visits the follow-ups in the order in which they are due, for as long as visit asks for more.
-func (s *selection) each(ctx context.Context, c *client.Client, out *printer, visit func(client.FollowUp) (more bool)) error {
+func (s *selection) each(ctx context.Context, c *client.Client, visit func(client.FollowUp) (more bool)) error {
 	for after := ""; ; {
 		page, err := c.ListFollowUps(ctx, client.FollowUpState(s.state), after, 1000)
 		if err != nil {
 			return err
 		}
-		noteUnanswered(out, page)
+		s.unanswered = append(s.unanswered, page.Unanswered...)
 		for _, f := range page.FollowUps {
 			if selected := s.target == "" || s.target == targetOf(f); selected && !visit(f) {
 				return nil
@@ -79,6 +85,15 @@ func (s *selection) each(ctx context.Context, c *client.Client, out *printer, vi
 		}
 		after = page.Next
 	}
+}
+
+// checkWhole keeps a script from taking a part for all.
+func (s *selection) checkWhole() error {
+	if len(s.unanswered) == 0 {
+		return nil
+	}
+	shelves := slices.Compact(slices.Sorted(slices.Values(s.unanswered)))
+	return hinted(fmt.Errorf("the shelves %v did not answer, and their follow-ups are left out", shelves), "run this again once `fletch status` shows them serving")
 }
 
 func targetOf(f client.FollowUp) string { return cmp.Or(f.Procedure, f.Endpoint) }
@@ -95,20 +110,21 @@ func newFollowUpsList() *cobra.Command {
 	limit := cmd.Flags().Int("limit", 100, "the most to show; 0 for all")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, _ []string) error {
 		found := []client.FollowUp{}
-		err := chosen.each(ctx, c, out, func(f client.FollowUp) bool {
+		err := chosen.each(ctx, c, func(f client.FollowUp) bool {
 			found = append(found, f)
 			return len(found) != *limit
 		})
 		if err != nil {
 			return err
 		}
-		return out.print(found, func(w io.Writer) {
+		err = out.print(found, func(w io.Writer) {
 			fmt.Fprintln(w, "ID\tDUE\tFOR\tKEYS\tTRIES\tERROR")
 			for _, f := range found {
 				keys := strings.Join(slices.Concat(f.Write, f.Read), ",")
 				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%s\n", f.ID, f.Due.Format(time.RFC3339), targetOf(f), keys, f.Tries, f.Error)
 			}
 		})
+		return cmp.Or(chosen.checkWhole(), err)
 	})
 	return cmd
 }
@@ -131,7 +147,7 @@ func newFollowUpsStep(verb, short, past string, step func(*client.Client, contex
 		}
 		// All are listed first, since one that is retried may fail again at once.
 		var found []client.FollowUp
-		err := chosen.each(ctx, c, out, func(f client.FollowUp) bool {
+		err := chosen.each(ctx, c, func(f client.FollowUp) bool {
 			if *all || slices.Contains(ids, f.ID) {
 				found = append(found, client.FollowUp{ID: f.ID, Carrier: f.Carrier})
 			}
@@ -141,7 +157,7 @@ func newFollowUpsStep(verb, short, past string, step func(*client.Client, contex
 			return err
 		}
 		if len(found) < len(ids) {
-			return hinted(fmt.Errorf("only %d of those are among the %s follow-ups", len(found), chosen.state), "--state chooses others")
+			return cmp.Or(chosen.checkWhole(), hinted(fmt.Errorf("only %d of those are among the %s follow-ups", len(found), chosen.state), "--state chooses others"))
 		}
 		var done atomic.Int64
 		group, ctx := errgroup.WithContext(ctx)
@@ -158,6 +174,9 @@ func newFollowUpsStep(verb, short, past string, step func(*client.Client, contex
 			})
 		}
 		err = group.Wait()
+		if *all {
+			err = cmp.Or(err, chosen.checkWhole())
+		}
 		return cmp.Or(err, out.line(map[string]int64{past: done.Load()}, "%d %s", done.Load(), past))
 	})
 	return cmd
