@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"slices"
 
 	"github.com/halden-market/fletch/client"
@@ -18,7 +20,7 @@ func clearExamples(ctx context.Context, c *client.Client) (cleared bool, err err
 	}
 	var examples []string
 	for o, err := range c.Objects(ctx, "") {
-		if err != nil || o.Version != 1 || !demo.Opens(o.Key) && !storefront.Opens(o.Key) {
+		if err != nil || !isExample(o) {
 			return false, err
 		}
 		examples = append(examples, o.Key)
@@ -34,4 +36,12 @@ func clearExamples(ctx context.Context, c *client.Client) (cleared bool, err err
 		}
 	}
 	return len(examples) > 0, nil
+}
+
+// isExample goes by the value too, since anybody may have put her own under an example's key.
+func isExample(o client.Object) bool {
+	return o.Version == 1 && slices.ContainsFunc([]json.RawMessage{demo.Opening(o.Key), storefront.Opening(o.Key)}, func(opening json.RawMessage) bool {
+		var compact bytes.Buffer
+		return json.Compact(&compact, opening) == nil && bytes.Equal(compact.Bytes(), o.Value)
+	})
 }

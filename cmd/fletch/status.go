@@ -165,9 +165,6 @@ func describeTrouble(w io.Writer, s *client.Status) {
 			fmt.Fprintf(w, "%s has %d healthy voters of %d.\n", name, len(shelf.Healthy), len(shelf.Voters))
 		}
 	}
-	if s.Restore != nil && s.Restore.Stage != "restored" {
-		fmt.Fprintln(w, "A RESTORE has not finished, so the cluster serves nothing. If it was interrupted, run the same `fletch restore` again.")
-	}
 }
 
 // lostRegions lists those that have proxies, of which none is up.

@@ -69,10 +69,13 @@ func Open(ctx context.Context, config Config) (http.Handler, error) {
 	return s.mux, nil
 }
 
-// Opens reports whether a key is one of those that Open creates.
-func Opens(key string) bool {
+// Opening is the value with which Open creates a key, or nil if it does not.
+func Opening(key string) json.RawMessage {
 	var objects map[string]json.RawMessage
-	return json.Unmarshal(Show, &objects) == nil && objects[key] != nil
+	if json.Unmarshal(Show, &objects) != nil {
+		return nil
+	}
+	return objects[key]
 }
 
 // setup has a method for each thing that an operator would do once, with the fletch command.

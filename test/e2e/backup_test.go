@@ -135,7 +135,7 @@ func TestAnImportThatIsInterruptedServesNothingUntilItIsFinished(t *testing.T) {
 		t.Fatal("the import was not interrupted")
 	}
 	admin.types("get item/0@atlantis --timeout 1s", 1, "a restore is under way")
-	admin.types("status", 0, "RESTORE has not finished")
+	admin.types("status", 1, "restore has not finished")
 	admin.types("backup "+filepath.Join(dir, "half"), 1, "has not finished")
 	admin.types("restore "+write("other.jsonl", `{"key":"a","value":1}`), 1, "another restore")
 	admin.types("restore "+items, 0, "12,000 objects")

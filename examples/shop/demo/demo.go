@@ -63,11 +63,14 @@ func Open(ctx context.Context, token string, offices []Office) (*Sale, error) {
 	return s, create(ctx, s.clients[0], objects)
 }
 
-// Opens reports whether a key is one of those that Open creates.
-func Opens(key string) bool {
+// Opening is the value with which Open creates a key, or nil if it does not.
+func Opening(key string) json.RawMessage {
 	_, home, _ := strings.Cut(key, "@")
+	if key == shop.CartKey(first, home) {
+		return shop.NewCart()
+	}
 	s := Sale{events: map[string]int{home: first}}
-	return s.event(home)[key] != nil || key == shop.CartKey(first, home)
+	return s.event(home)[key]
 }
 
 func (s *Sale) event(region string) map[string]json.RawMessage {

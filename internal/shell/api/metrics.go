@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/shell/diagnosis"
 )
 
 // waitBuckets are finest where commits and ocean crossings lie.
@@ -111,7 +113,7 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	stats, current, conns := c.server.backend.Stats(), c.server.backend.Atlas(), &c.server.conns
 
 	collectCalls(out, stats.Procedures)
-	collectOutages(out, c.server.surveyor.recent(&stats))
+	collectOutages(out, slices.Concat(c.server.surveyor.recent(&stats), diagnosis.Unrestored(current)))
 	counter(MetricMoves, stats.Moves, "Objects given to another shelf.")
 	counter(MetricExpress, stats.Express, "Objects sent to another shelf before their transfer had committed here.")
 	counter(MetricVisits, stats.Visits, "Operations that left for another region.")

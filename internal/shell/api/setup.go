@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"reflect"
 	"slices"
 
 	"github.com/halden-market/fletch/client"
@@ -158,22 +159,32 @@ func storedEndpoint(e client.Endpoint) (atlas.Endpoint, *problem) {
 	return atlas.Endpoint{Name: e.Name, URL: e.URL, CA: e.CA, Secret: change.Secret}, nil
 }
 
-// overruled names the records of a setup that a restored cluster has in another form.
-func overruled(s *atlas.Setup, a *atlas.Atlas) (names []string) {
+// overruled names the records of a setup that a restored cluster has in another form. It takes the setup as it was sent, and as checkSetup made it.
+func overruled(sent *client.Setup, s *atlas.Setup, a *atlas.Atlas) (names []string) {
 	for _, token := range s.Tokens {
 		if !slices.ContainsFunc(a.Tokens, func(own atlas.Token) bool { return bytes.Equal(own.Hash, token.Hash) }) {
 			names = append(names, "token "+token.Name)
 		}
 	}
 	for _, issuer := range s.Issuers {
-		if own := a.Issuer(issuer.Name); own == nil || own.ID != issuer.ID {
+		if own := a.Issuer(issuer.Name); own == nil || !sameIssuer(*own, issuer) {
 			names = append(names, "issuer "+issuer.Name)
 		}
 	}
-	for _, e := range s.Endpoints {
-		if own := a.Endpoint(e.Name); own == nil || own.URL != e.URL {
+	for i, e := range s.Endpoints {
+		hasSecret := sent.Endpoints[i].Secret != "" // or else it has just been given a random one
+		if own := a.Endpoint(e.Name); own == nil || own.URL != e.URL || own.CA != e.CA || hasSecret && !bytes.Equal(own.Secret, e.Secret) {
 			names = append(names, "endpoint "+e.Name)
 		}
 	}
 	return names
+}
+
+// sameIssuer leaves out what changes by itself: keys that are fetched, and the version.
+func sameIssuer(a, b atlas.Issuer) bool {
+	a.Changed = b.Changed
+	if a.KeysURL != "" {
+		a.Keys = b.Keys
+	}
+	return reflect.DeepEqual(a, b)
 }

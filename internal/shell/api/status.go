@@ -11,6 +11,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/traffic"
+	"github.com/halden-market/fletch/internal/shell/diagnosis"
 )
 
 const (
@@ -39,6 +40,7 @@ func (s *Server) status(x *exchange) *problem {
 			addFindings(&status, found)
 		}
 	}
+	status.Outages = slices.Concat(status.Outages, diagnosis.Unrestored(s.backend.Atlas()))
 	if x.query("traffic") == "true" {
 		status.Traffic = describeTraffic(cluster)
 	}
