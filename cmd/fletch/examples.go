@@ -1,9 +1,9 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
+	"reflect"
 	"slices"
 
 	"github.com/halden-market/fletch/client"
@@ -40,8 +40,11 @@ func clearExamples(ctx context.Context, c *client.Client) (cleared bool, err err
 
 // isExample goes by the value too, since anybody may have put her own under an example's key.
 func isExample(o client.Object) bool {
-	return o.Version == 1 && slices.ContainsFunc([]json.RawMessage{demo.Opening(o.Key), storefront.Opening(o.Key)}, func(opening json.RawMessage) bool {
-		var compact bytes.Buffer
-		return json.Compact(&compact, opening) == nil && bytes.Equal(compact.Bytes(), o.Value)
-	})
+	return o.Version == 1 && (sameJSON(o.Value, demo.Opening(o.Key)) || sameJSON(o.Value, storefront.Opening(o.Key)))
+}
+
+// sameJSON ignores white space and the order of members.
+func sameJSON(a, b json.RawMessage) bool {
+	var first, second any
+	return json.Unmarshal(a, &first) == nil && json.Unmarshal(b, &second) == nil && reflect.DeepEqual(first, second)
 }

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"encoding/json"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -19,8 +18,6 @@ func TestARestoreDeletesOnlyTheExamplesThemselves(t *testing.T) {
 	admin, osaka := c.admin(), c.at("osaka-1")
 	_, err := osaka.Deploy(ctx, storefront.Module, storefront.Source)
 	check(t, err)
-	var show map[string]json.RawMessage
-	check(t, json.Unmarshal(storefront.Show, &show))
 	const own = "show/aurora/section/balcony"
 	restore := "restore " + writeFile(t, "items.jsonl", `{"key":"seat","value":"sold"}`)
 	_, err = osaka.Put(ctx, own, "her own show")
@@ -29,13 +26,10 @@ func TestARestoreDeletesOnlyTheExamplesThemselves(t *testing.T) {
 	expect(t, osaka, own, `"her own show"`)
 
 	c = startSmall(t, 3, 1)
-	_, err = c.at("osaka-1").Deploy(ctx, storefront.Module, storefront.Source)
+	url := c.Process("osaka-1").URL
+	_, err = storefront.Open(ctx, storefront.Config{Origin: "http://127.0.0.1:1", AdminToken: c.Token, Regions: []storefront.Region{{Name: "osaka", URLs: []string{url}}}})
 	check(t, err)
-	for key, value := range show {
-		_, err = c.at("osaka-1").Put(ctx, key, value)
-		check(t, err)
-	}
-	_, err = demo.Open(ctx, c.Token, []demo.Office{{Region: "osaka", URL: c.Process("osaka-1").URL}})
+	_, err = demo.Open(ctx, c.Token, []demo.Office{{Region: "osaka", URL: url}})
 	check(t, err)
 	c.admin().types(restore, 0, "are restored")
 }

@@ -26,7 +26,7 @@ var powersOfTen = func() (powers []*big.Int) {
 // than any could read. Such a float is a whole number of times 2^-1074, so one division finds it.
 type subnormals struct{ scaled, quotient, rest big.Int }
 
-// parse takes a number of JSON. It declines one that is not subnormal, or has over 19 digits.
+// parse takes a number of JSON. It declines one that is 2^-1021 or more, or has over 19 digits.
 func (s *subnormals) parse(literal string) (f float64, ok bool) {
 	digits, places, ok := splitSmall(literal)
 	if !ok || places < leastPlaces {
@@ -36,7 +36,7 @@ func (s *subnormals) parse(literal string) (f float64, ok bool) {
 	if places <= mostPlaces {
 		divisor := powersOfTen[places-leastPlaces]
 		s.quotient.QuoRem(s.scaled.Lsh(s.scaled.SetUint64(digits), 1074), divisor, &s.rest)
-		if s.quotient.BitLen() > 52 {
+		if s.quotient.BitLen() > 53 { // the least normal floats are such multiples too
 			return 0, false
 		}
 		units = s.quotient.Uint64()

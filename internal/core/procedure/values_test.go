@@ -37,7 +37,7 @@ func TestTheLargestValueOfEachShapeCanBeReadAndChanged(t *testing.T) {
 			t.Errorf("%.30s: %.100s", value, show(effects))
 		}
 	}
-	for _, member := range []string{`{}`, `{"s":0}`, `{"":{"":{}}}`, `[]`, `0`, `""`, `"é"`, `0.5`, `1e0`, `4294967296`, `1e-310`, `5e-324`, `1e-400`, `1e-305`, `1e308`} {
+	for _, member := range []string{`{}`, `{"s":0}`, `{"":{"":{}}}`, `[]`, `0`, `""`, `"é"`, `0.5`, `1e0`, `4294967296`, `1e-310`, `5e-324`, `1e-400`, `1e-305`, `1e308`, `2.2250738585072014e-308`} {
 		expect(largest("[]", func(int) string { return member }))
 	}
 	for _, member := range []string{`"%x":0`, `"%d":{}`, `"a-long-name-%d":0`} {
