@@ -43,8 +43,13 @@ type Config struct {
 	// default is 1 s.
 	HedgeAfter time.Duration
 	// Direct sends each request first to the proxy that probably holds its first key, which
-	// saves a hop. It suits a service that makes many requests. URLs must then have all
-	// proxies of the region, as they name themselves: the client goes to no others.
+	// saves a hop. URLs must then have all proxies of the region, as they name themselves: the
+	// client goes to no others.
+	//
+	// It cut the proxies' CPU for an operation from 418 to 346 µs in the simulator, and by about a
+	// tenth on real processes, but added no capacity. It is off because a client with few requests
+	// never learns the holders. Turn it on in a service that makes many. See
+	// journal/fewer-packets.md, whose figures are from when reads went by a lease (bug 8).
 	Direct bool
 }
 

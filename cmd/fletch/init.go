@@ -109,6 +109,7 @@ Use it:
 
 // addSettingsFlags adds what is chosen once, when a cluster is created.
 func addSettingsFlags(flags *pflag.FlagSet, s *atlas.Settings) {
+	// atlas.Pull and atlas.Settings say what the other choices gain, and when to make them.
 	flags.Var(choice[atlas.Placement]{&s.Placement, map[string]atlas.Placement{"adaptive": atlas.Adaptive, "pull": atlas.Pull}},
 		"placement", "whether operations visit busy objects, or always pull them")
 	flags.IntVar(&s.Replicas, "replicas", s.Replicas, "voters for each shelf: 3, 5 or 7")

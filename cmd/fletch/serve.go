@@ -69,6 +69,9 @@ func (o *serveOptions) addProxyFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.PeerListen, "peer-listen", "", "the `address` for proxies (default: the advertised port, or :"+server.DefaultPeerPort+")")
 	flags.StringVar(&o.Self.URL, "advertise-url", "", "the `URL` at which clients reach it (default: from the host name and --listen)")
 	flags.StringVar(&o.Self.Addr, "advertise-addr", "", "the `address` at which proxies reach it (default: from the host name and --peer-listen)")
+	// Plain HTTP spares TLS, which is about 6 KiB of a connection's 13. The CPU that it saves was not
+	// measured by itself. It is off because tokens could be overheard. Turn it on only on loopback, or
+	// behind a front end that ends TLS on a network that you trust. See journal/http-server.md.
 	flags.BoolVar(&o.PlainHTTP, "plain-http", false, "serve clients without TLS, so that their tokens travel in the clear")
 }
 

@@ -17,6 +17,11 @@ import (
 // fleet, since a box office does not know where its buyers will be.
 type Allotments struct {
 	// ByContinent gives each continent one allotment of a block, and not each region.
+	//
+	// Fewer buyers of a small block then have to ask it: 12% of holds against 19%, in the simulator.
+	// It is off because the median hold took 55 ms against 24. Turn it on for a block too small to
+	// lend to every region. See journal/allotments.md, whose figures are from when reads went by a
+	// lease (bug 8).
 	ByContinent bool `json:"by_continent,omitempty"`
 	allot.Terms
 }

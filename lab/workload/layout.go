@@ -20,9 +20,14 @@ type Layout struct {
 	Regions, Proxies int
 	// HotFirst names the seat block first among the written keys, so that it
 	// carries the receipts in place of the cart.
+	//
+	// No gain was measured. It is off because it adds to the work of the busiest holder. Turn it on
+	// to test a hot object with many receipts. See journal/receipts.md.
 	HotFirst bool
 	// Direct sends each operation of the play first to the proxy that probably holds its first
-	// key, as a service's client can, and not to its shopper's usual one.
+	// key, as a service's client can, and not to its shopper's usual one. It is off because
+	// that is not the contract's traffic. Turn it on to measure services. client.Config.Direct
+	// has the gain, from journal/fewer-packets.md.
 	Direct bool
 	// Allotments is nil if the shoppers of sales use the exact shop, as all others do.
 	Allotments *Allotments

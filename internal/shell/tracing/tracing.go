@@ -39,6 +39,10 @@ const batchSpans = 128
 // Config says what is traced, and where the traces go.
 type Config struct {
 	// Endpoint is the URL of a collector for OTLP over HTTP. Without one, nothing is traced.
+	//
+	// Traces tell where one slow operation spent its time. They are off because they need a
+	// collector. Turn them on if you have one: a sampled call takes 35 allocations or more in place
+	// of 10, and any other no more. The time was lost in the noise. See journal/observing.md.
 	Endpoint string
 	// Sample is the share that is traced of the requests that come without a traceparent.
 	Sample float64

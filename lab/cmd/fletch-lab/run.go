@@ -92,6 +92,8 @@ func (f *runFlags) add(command *cobra.Command, tls bool) {
 	addAdjustment(set, &f.adjust)
 	set.IntVar(&f.watchers, "watchers", 0, "give each phase's first sale so many watchers")
 	set.StringVar(&f.report, "report", "", "write the report to this JSON `file`")
+	// For what these switches gain and why they are off, see atlas.Pull and atlas.Settings, and
+	// workload.Layout for --hot-first and --direct.
 	set.StringVar(&f.placement, "placement", "adaptive", "adaptive or pull")
 	set.IntVar(&f.settings.Replicas, "replicas", f.settings.Replicas, "voters per shelf")
 	set.BoolVar(&f.settings.FarVoter, "far-voter", f.settings.FarVoter, "put one voter of each shelf far away")

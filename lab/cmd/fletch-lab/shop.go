@@ -16,6 +16,7 @@ type shopFlags struct {
 }
 
 func (f *shopFlags) add(set *pflag.FlagSet) {
+	// For what these switches gain and why they are off, see library/allot and workload.Allotments.
 	set.StringVar(&f.name, "shop", workload.Exact, "what the shoppers of sales use: exact or allotted")
 	set.BoolVar(&f.allotments.ByContinent, "allot-by-continent", false, "one allotment of a block for each continent, and not each region")
 	set.IntVar(&f.allotments.Percent, "allot-percent", 0, "the part of its unsold seats that a block lends (default the library's)")
