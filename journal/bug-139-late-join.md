@@ -10,6 +10,6 @@ Found by: a tester of the operators' tools
 
 **Fix.** It counts from the seed's atlas before the handshake, which the joiner was alive to hear (`pki.ServeJoin`).
 
-**Tests.** `TestALateJoinOfACrashedProxySparesItsSuccessor`, on real processes.
+**Tests.** `TestALateJoinOfACrashedProxySparesItsSuccessor`, on real processes, and `TestAJoinThatReachesItsSeedLateSparesANewProxyOfTheSameName`.
 
 **Cost.** None in speed or format. A live joiner that is turned down for this asks again.

@@ -87,6 +87,23 @@ func TestALateCommandSparesANewProxyOfTheSameName(t *testing.T) {
 	}
 }
 
+func TestAJoinThatReachesItsSeedLateSparesANewProxyOfTheSameName(t *testing.T) {
+	c := start(t, sim.Options{})
+	seed, reborn, asked := follower(c, "tokyo"), c.Machine("frankfurt-2"), c.Atlas().Version
+	reborn.Wipe()
+	reborn.Restart()
+	if err := c.Settle(time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	var result *node.CommandResult
+	join := atlas.Command{Join: &atlas.JoinRequest{Name: "frankfurt-2", Region: "frankfurt", PublicKey: []byte("of a joiner that has crashed")}}
+	seed.Core().CommandSince(join, asked, 10*time.Second, func(r node.CommandResult) { result = &r })
+	c.Until(time.Minute, func() bool { return result != nil })
+	if state := c.Atlas().Proxy(reborn.ID()).State; result.Status != object.Invalid || state != atlas.Up {
+		t.Errorf("it ended with %q, and the new %s is %v", result.Detail, reborn, state)
+	}
+}
+
 // A proxy that has missed a revocation still accepts the token, and asks again until it is heard.
 func TestARevokedTokenChangesNothingThroughAProxyThatWasCutOff(t *testing.T) {
 	c := start(t, sim.Options{Regions: 3})
