@@ -74,3 +74,26 @@ func TestEveryAlertHasItsAdvice(t *testing.T) {
 		t.Errorf("the alerts are\n%v\nand the operator's guide has\n%v", alerts, advised)
 	}
 }
+
+func TestEveryOpenBugHasAMarkedTestAndIsAKnownIssue(t *testing.T) {
+	marked := map[string]bool{}
+	for _, text := range files(t, "_test.go") {
+		for _, bug := range finds(`knownbug\.(?:Fails|MayFail)\(t, (\d+),`, text) {
+			marked[bug] = true
+		}
+	}
+	_, issues, _ := strings.Cut(files(t, "README.md")["README.md"], "\n## Known issues\n")
+	issues, _, _ = strings.Cut(issues, "\n## ")
+	for name, text := range files(t, ".md") {
+		for _, bug := range finds(`^journal/bug-0*(\d+)-`, name) {
+			open, listed := strings.Contains(text, "State: open"), strings.Contains(issues, "("+name+")")
+			if marked[bug] != open || listed != open {
+				t.Errorf("%s is open: %t; has a marked test: %t; is a known issue: %t", name, open, marked[bug], listed)
+			}
+			delete(marked, bug)
+		}
+	}
+	for bug := range marked {
+		t.Errorf("a test is marked with bug %s, which is not in the journal", bug)
+	}
+}

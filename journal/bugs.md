@@ -1,0 +1,120 @@
+# The bugs since 52a7f88
+
+A review of 52a7f88 found those up to 85. Testers and the fixing found those from 100 on. [docs/bugs.md](../docs/bugs.md) has the earlier ones,
+and the README describes [those that are open](../README.md#known-issues).
+
+| | | |
+|---|---|---|
+| [1](bug-01-two-old-disks.md) | Two old disks lost a confirmed write, though all five voters answered | fixed |
+| [2](bug-02-region-with-old-disks.md) | A region that returned with old disks lost a confirmed write | fixed |
+| [3](bug-03-outdated-voters.md) | Most disks of a group go back, and it takes up its past | **open** |
+| [4](bug-04-confirmed-disk-wins-twice.md) | After a truthful `confirm-disk`, a replica could win a term twice | fixed |
+| [5](bug-05-lost-end-of-log.md) | A newest log that was deleted or cut short went unnoticed | fixed |
+| [6](bug-06-forged-log-records.md) | What a client once sent was taken for a record of the log | fixed |
+| [7](bug-07-damaged-manifest.md) | One flipped bit in the MANIFEST lost entries, brought replaced ones back, or erased the proxy | fixed |
+| [8](bug-08-frozen-holder.md) | A holder that was frozen with its clock served a stale read | fixed |
+| [9](bug-09-two-backups-one-prefix.md) | Two backups to one S3 prefix both exited with 0, and neither could be restored | fixed |
+| [10](bug-10-backup-not-one-moment.md) | A backup was not one moment | fixed |
+| [11](bug-11-restore-not-whole.md) | A restore dropped an issuer or a call's mark, or left a cluster that could not be backed up | fixed |
+| [12](bug-12-commands-run-again.md) | An admin's command that was answered ran again later | fixed |
+| [13](bug-13-allotments-of-another-region.md) | Allotments sold another block's seat, a seat twice, or at another event's price | fixed |
+| [14](bug-14-refused-though-it-took-effect.md) | Clients said "rejected" or "refused" of a write that took effect | fixed |
+| [15](bug-15-blank-ids.md) | A write with a blank ID was applied once for each attempt | fixed |
+| [16](bug-16-unused-id-called-reused.md) | A write with an ID that nobody had used got 422 | fixed |
+| [17](bug-17-wrong-region-at-a-new-proxy.md) | A call at a new proxy was told the wrong `ctx.region` | fixed |
+| [18](bug-18-a-write-that-ran-was-refused.md) | A write that took effect was answered "refused" | fixed |
+| [19](bug-19-one-call-kills-proxies.md) | One call, follow-up or deploy killed or hung proxy after proxy | fixed |
+| [20](bug-20-colliding-names.md) | Arguments whose names collide held up a proxy, uncharged | fixed |
+| [21](bug-21-revoked-token-recovers-the-atlas.md) | A revoked admin token could destroy the cluster | fixed |
+| [22](bug-22-restored-region-honours-a-token.md) | A region that returned with old disks honoured a revoked token | fixed |
+| [23](bug-23-recovery-undoes-a-revocation.md) | `recover-atlas` brought a revoked token back | fixed |
+| [24](bug-24-strangers-fill-memory.md) | Strangers' connections took a proxy to twice its memory | fixed |
+| [25](bug-25-strangers-take-the-processor.md) | Strangers took all of a proxy's processor | fixed |
+| [26](bug-26-rooms-for-answers-and-bodies.md) | Strangers took the room for large answers, and users that for large bodies | fixed |
+| [27](bug-27-removed-proxy-joins-again.md) | A proxy that had left joined again by itself | fixed |
+| [28](bug-28-proxy-that-cannot-be-dialed.md) | Repairs never finished on a proxy that could not be dialed | fixed |
+| [29](bug-29-rebuild-over-a-slow-link.md) | A replica that was rebuilt over a slow link never caught up | fixed |
+| [30](bug-30-dead-name-server.md) | No link could be made while the first name server was dead | fixed |
+| [31](bug-31-remove-of-a-needed-voter.md) | `remove` shut out, without a question, a voter that a stranded shelf needed | fixed |
+| [32](bug-32-memory-at-a-start.md) | A start went beyond `--memory` | fixed |
+| [33](bug-33-restart-after-a-lost-region.md) | After a region is lost, a restart strands shelves | **open** |
+| [34](bug-34-no-permit-without-the-atlas.md) | Three deaths can stop every shelf, also those that have their quorum | **open** |
+| [35](bug-35-last-proxies-get-everything.md) | A region's last proxies were given all its replicas | fixed |
+| [36](bug-36-recovery-in-two-regions.md) | `fletch recover` in two regions froze a shelf, and waited without saying why | fixed |
+| [37](bug-37-frozen-voter-of-the-atlas.md) | A `recover-atlas` that was broken off left a voter frozen for good | fixed |
+| [38](bug-38-only-a-former-voter-knows.md) | A shelf was stranded if only a former voter knew that it had left | fixed |
+| [39](bug-39-recovery-while-objects-move.md) | A recovery without a survivor did not end while objects made their first moves | fixed |
+| [40](bug-40-moves-onto-a-full-shelf.md) | Objects moved onto a shelf that had no room | fixed |
+| [41](bug-41-reads-fill-memory.md) | A token that may only read filled every proxy's memory | fixed |
+| [42](bug-42-no-delete-at-full-memory.md) | While memory was full, a procedure could not delete, and a retry could miss its outcome | fixed |
+| [43](bug-43-a-stranded-shelf-stops-others.md) | One stranded shelf stopped operations on healthy ones | **open** |
+| [44](bug-44-throttled-writes-take-memory.md) | Writes that waited for the throttle were not counted | fixed |
+| [45](bug-45-full-shelf.md) | A shelf that was full of follow-ups never worked them off | fixed |
+| [46](bug-46-restore-cannot-finish.md) | A restore could not finish once it was short of memory, or had very many follow-ups on one line | fixed |
+| [47](bug-47-switching-protocols.md) | An endpoint that answered 101 held a try for ever | fixed |
+| [48](bug-48-copies-of-costly-calls.md) | Copies of costly calls kept a backlog alive for good | fixed |
+| [49](bug-49-pull-starves.md) | Under `pull`, a hot object starved its writers, and waits stayed long after a rush | fixed |
+| [50](bug-50-silent-first-url.md) | Admin requests never left a silent first URL, and one unanswered request for a token stopped a client | fixed |
+| [51](bug-51-timeout-not-kept.md) | `Fletch-Timeout` was not kept | **open** |
+| [52](bug-52-one-queue-of-turns.md) | A flood of one holder pushed back the turns of those who were refused for another | fixed |
+| [53](bug-53-dearer-requests-starve.md) | In a rush, a request that cost a little more was almost never served | fixed |
+| [54](bug-54-pull-priorities.md) | Under `pull`, high priority failed as often as low | fixed |
+| [55](bug-55-chunked-bodies-and-the-lab.md) | A chunked body was too cheap at the door, and the lab hid failed operations | fixed |
+| [56](bug-56-early-call.md) | A call ran 1.9 s early with two fast clocks | fixed |
+| [57](bug-57-an-old-arrow-ends-requests.md) | An old arrow to a stranded shelf ended every slow request for a healthy object | fixed |
+| [58](bug-58-chosen-ids-slow-lookups.md) | A chosen ID made each lookup decode a second's receipts | fixed |
+| [59](bug-59-stuck-follow-ups.md) | Follow-ups that were stuck held up others | fixed |
+| [60](bug-60-allotment-beyond-its-most.md) | An allotment was filled beyond its most | fixed |
+| [61](bug-61-secret-overlap.md) | A replaced secret stopped signing early after an outage | fixed |
+| [62](bug-62-python-watch-behind.md) | A watch in Python did not say "stale" when it had fallen behind | fixed |
+| [63](bug-63-large-dicts.md) | A procedure could not read a dict of 11,000 keys | fixed |
+| [65](bug-65-settle-limit.md) | A seed failed by a fault of the check | fixed |
+| [66](bug-66-frozen-watcher.md) | A watch at a proxy that was frozen began with an old state | fixed |
+| [67](bug-67-frozen-majority.md) | Known issue: If a shelf's majority is cut off and frozen together, with its wall clocks too (as paused virtual machines may be), and the shelf is recovered meanwhile, that majority can serve old values and confirm writes for up to 10 s after it thaws while still cut off. Destroy such machines before `fletch recover`. | **open** |
+| [68](bug-68-unsure-answers-outlast-a-freeze.md) | Unsure acknowledgements outlasted a freeze | fixed |
+| [69](bug-69-retry-after-a-recovery.md) | After `fletch recover`, a retry ran again if the lost shelf's clocks were ahead | **open** |
+| [70](bug-70-first-log.md) | Damage in a new store's first log went unnoticed | fixed |
+| [71](bug-71-getattr-hid-an-error.md) | `getattr` with a default took an unreadable value for none | fixed |
+| [72](bug-72-large-integers-in-a-range.md) | No integer beyond 32 bits was ever in a range | fixed |
+| [73](bug-73-rounded-decimals.md) | A procedure that changed one field rounded the object's other decimals | fixed |
+| [74](bug-74-ignored-conditions.md) | A txn or a call ignored `If-Match`, and wrote | fixed |
+| [75](bug-75-messages-to-an-old-url.md) | Messages still left for an endpoint's old URL | fixed |
+| [76](bug-76-empty-lists-in-tokens.md) | An empty list of prefixes or procedures made a token that may touch everything | fixed |
+| [77](bug-77-strangers-at-the-peer-port.md) | Strangers at the peer port filled a proxy's memory | fixed |
+| [78](bug-78-manifest-name.md) | A power cut while the MANIFEST changed could leave a store that is called corrupt | fixed |
+| [79](bug-79-probes-of-dead-proxies.md) | Dead proxies of other regions made healthy ones "unfit to lead" | fixed |
+| [80](bug-80-exit-code-when-unprinted.md) | The command line exited with 1 after a write that succeeded | fixed |
+| [81](bug-81-advice-to-start-removed-voters.md) | `fletch status` advised starting voters that had been removed | fixed |
+| [82](bug-82-many-small-dicts.md) | A procedure could write a list of 25,000 small dicts that none could read | fixed |
+| [83](bug-83-retry-after.md) | A message was tried again sooner than its endpoint asked | fixed |
+| [84](bug-84-expiry-beyond-9999.md) | `/v1/caller` answered 500 to a user whose token was accepted | fixed |
+| [85](bug-85-token-checked-before-catching-up.md) | A proxy that restarted carried out requests with a revoked token | fixed |
+| [100](bug-100-proxies-that-were-away-together.md) | Proxies that were away together vouched for each other's old atlas | fixed |
+| [101](bug-101-remove-of-a-leaving-proxy.md) | `remove` shut out running proxies that were still handing over | fixed |
+| [102](bug-102-old-atlas-after-a-pause-or-cut.md) | A proxy that was paused or cut off went by its old atlas | fixed |
+| [103](bug-103-frozen-proxy-honours-a-token.md) | A proxy that was frozen with its clock honours a revoked token for a moment | **open** |
+| [105](bug-105-second-restore.md) | A second restore of the same source reported success, and did nothing | fixed |
+| [106](bug-106-earlier-store-called-corrupt.md) | A sound store of the earlier build was called corrupt | fixed |
+| [115](bug-115-shop-matched-by-number.md) | The shop sold a seat with the prices or the counter of another region's event | fixed |
+| [116](bug-116-follow-up-replaced-a-receipt.md) | A follow-up's receipt took the place of a client's | fixed |
+| [120](bug-120-another-commands-answer.md) | A deploy was told the version of another's source | fixed |
+| [121](bug-121-short-deadlines.md) | A client with short deadlines never left a silent proxy | fixed |
+| [122](bug-122-undefined-conditions.md) | The TypeScript client dropped a condition that was `undefined` | fixed |
+| [123](bug-123-second-new-secret.md) | A second new secret ended an endpoint's first at once | fixed |
+| [125](bug-125-revocation-never-confirmed.md) | A healthy cluster never confirmed a revocation | fixed |
+| [126](bug-126-safe-to-stop-misses-a-partner.md) | `safe-to-stop` missed a partner that had just lost its quorum | fixed |
+| [135](bug-135-block-without-a-region.md) | A shopper could not buy from a block whose key names no region | fixed |
+| [136](bug-136-first-disk-founds-a-second-cluster.md) | An old disk of the first proxy founded a second cluster | **open** |
+| [137](bug-137-status-during-a-restore.md) | `fletch status` exited with 0 while a restore kept the cluster closed | fixed |
+| [138](bug-138-restore-deleted-objects.md) | A restore deleted real objects that had the examples' keys | fixed |
+| [139](bug-139-late-join.md) | A crashed joiner's late request put out its successor | fixed |
+| [140](bug-140-safe-to-stop-of-another.md) | `fletch safe-to-stop` answered for another proxy | fixed |
+| [141](bug-141-empty-filter.md) | An empty `--for` dropped every follow-up of a state | fixed |
+| [142](bug-142-part-of-the-follow-ups.md) | A part of the follow-ups passed for all | fixed |
+| [143](bug-143-endpoint-lost-its-authority.md) | A new secret cleared an endpoint's authority | fixed |
+| [144](bug-144-watch-and-token-source.md) | One failure of a token source ended a watch for good | fixed |
+| [145](bug-145-follow-up-beyond-9999.md) | An imported follow-up beyond the year 9999 broke the listing | fixed |
+| [146](bug-146-overruled-unnamed.md) | A restore did not name all that the new cluster overruled | fixed |
+| [147](bug-147-tiny-floats.md) | A procedure could not read a long list of very small or large floats | fixed |
+| [155](bug-155-no-backup-across-a-partial-cut.md) | No backup could be taken while two regions could not reach each other | fixed |
+| [156](bug-156-called-stranded-though-it-serves.md) | A shelf that serves is called stranded | **open** |
