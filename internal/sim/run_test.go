@@ -82,7 +82,9 @@ func TestMostSeedsRunTheShippedSettings(t *testing.T) {
 func TestSomeSeedsDrawEachKindOfFault(t *testing.T) {
 	drawn := map[Fault]int{}
 	for seed := range uint64(1000) {
-		for _, fault := range slices.Compact(slices.Sorted(slices.Values(Draw(seed).Faults))) {
+		plan := Draw(seed)
+		plan.DrawFreezes() // as fletch-lab sim does
+		for _, fault := range slices.Compact(slices.Sorted(slices.Values(plan.Faults))) {
 			drawn[fault]++
 		}
 	}
