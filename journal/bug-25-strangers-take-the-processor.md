@@ -19,3 +19,4 @@ No server can meet a full link, or connections that come faster than it may acce
 **Cost.** A busy machine admits fewer handshakes: `fletch-lab attack handshakes` got 3,316 against 5,991, in one run each.
 
 **What failed.** Charging afterwards while releasing whole bursts left a p99 of 3 to 11 s.
+A handshake at first gave up its turn at the door, just before its cryptography, so several ran at once. It now takes a turn again.

@@ -138,7 +138,6 @@ func withstands(t *testing.T, secure bool, flood func(ctx context.Context, victi
 		options.Dir = folderIn(t, "/dev/shm")
 	}
 	c := start(t, options)
-	c.settle()
 	trust, err := c.Site.ClientTLS()
 	check(t, err)
 	web := &http.Client{Timeout: 20 * time.Second, Transport: &http.Transport{TLSClientConfig: trust, MaxIdleConnsPerHost: 500}}

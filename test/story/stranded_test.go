@@ -15,10 +15,14 @@ import (
 // strand kills a proxy and two more voters of its shelf, and waits until all have heard that this is stranded.
 // It spares the atlas's voters and the proxies of Seoul.
 func strand(s *story.Stage, name string) {
+	strandSparing(s, name, func(m *sim.Machine) bool { return m.Region == "seoul" })
+}
+
+func strandSparing(s *story.Stage, name string, spared func(*sim.Machine) bool) {
 	id := s.Shelf(name)
 	s.Machine(name).Kill()
 	voters := slices.DeleteFunc(slices.Clone(s.Atlas().Shelf(id).Voters), func(voter object.ProxyID) bool {
-		return !s.MachineOf(voter).Running() || s.MachineOf(voter).Region == "seoul"
+		return !s.MachineOf(voter).Running() || spared(s.MachineOf(voter))
 	})
 	inAtlas := func(voter object.ProxyID) int { return min(slices.Index(s.Atlas().Voters, voter), 0) }
 	slices.SortStableFunc(voters, func(a, b object.ProxyID) int { return inAtlas(a) - inAtlas(b) })
@@ -197,13 +201,17 @@ func TestAStrandedShelfDoesNotBecomeAPartner(t *testing.T) {
 		late := story.Intercept(s, story.All[*wire.OpRequest])
 		s.Machine("osaka-2").Submit(s.Write(map[object.Key]string{cart: "1", block: "1"}), 500*time.Millisecond, story.Ignore)
 		s.Await("the checkout", late.Any)
-		strand(s, "osaka-3")
+		// The cart's shelf must keep its quorum, so one of its voters in other regions may die at most.
+		shared := slices.DeleteFunc(slices.Clone(s.Atlas().Shelf(s.Shelf("osaka-1")).Voters), func(id object.ProxyID) bool {
+			return s.MachineOf(id).Region == "osaka" || !slices.Contains(s.Atlas().Shelf(s.Shelf("osaka-3")).Voters, id)
+		})
+		strandSparing(s, "osaka-3", func(m *sim.Machine) bool { return m.Region == "osaka" || slices.Index(shared, m.ID()) > 0 })
 		s.Advance(20 * time.Second) // the neighbour gets new voters
 		late.End()
 		late.Deliver(s)
 		s.Advance(10 * time.Millisecond)
 		s.Machine("osaka-1").Kill()
 		s.Advance(5 * time.Second)
-		s.Expect("seoul-1", cart, "0")
+		s.Expect(s.In("seoul")[slices.IndexFunc(s.In("seoul"), (*sim.Machine).Running)].Name, cart, "0")
 	})
 }
