@@ -28,7 +28,13 @@ const longestWait = 90 * time.Second
 
 var binary string
 
+// floodVariable has the victim's addresses, in a process that is to send the flood of a test.
+const floodVariable = "FLETCH_FLOOD"
+
 func TestMain(m *testing.M) {
+	if os.Getenv(floodVariable) != "" { // it starts no proxy
+		os.Exit(m.Run())
+	}
 	dir, err := os.MkdirTemp("", "fletch-e2e")
 	if err != nil {
 		panic(err)

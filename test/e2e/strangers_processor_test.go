@@ -90,9 +90,6 @@ func readFloodCounters(c *cluster, web *http.Client) map[string]int {
 	return counts
 }
 
-// floodVariable has the victim's addresses, in a process that is to send the flood of a test.
-const floodVariable = "FLETCH_FLOOD"
-
 // floodTarget is where a victim listens.
 type floodTarget struct{ clients, peers string }
 
