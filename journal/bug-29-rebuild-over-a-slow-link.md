@@ -9,9 +9,9 @@ Found by: the review at 52a7f88
 **Cause.** The leader kept only 64 MiB and an eighth of the state as log for a follower. More was written while the snapshot travelled, so the follower needed another. The leader also took a snapshot for lost if it was slower than 16 MiB/s, and the retry was sent though the first had arrived.
 
 **Fix.** A leader keeps as much log as the state is large, which is enough over any link that can keep up with the writes. A retry that still waits when the snapshot before it has been sent is dropped. If that snapshot was lost after all, the leader tries again as before.
-A follower that falls silent for a second is not waited for, and may need another snapshot.
+The log is also kept while that follower is silent, for 10 s. A change of leader still costs another snapshot.
 
-**Tests.** `test/operators/slow_rebuild.py` and `TestARetryIsDroppedOnceTheSnapshotBeforeItHasBeenSent`. `TestSnapshotHoldsUpNothing` wanted such a retry delivered. Its snapshots now have rising terms, and its demands are the same.
+**Tests.** `test/operators/slow_rebuild.py`, `TestAFollowerThatStallsAfterItsSnapshotNeedsNoOther` and `TestARetryIsDroppedOnceTheSnapshotBeforeItHasBeenSent`. `TestSnapshotHoldsUpNothing` wanted such a retry delivered. Its snapshots now have rising terms, and its demands are the same.
 
 **Cost.** A leader's memory for that shelf may double meanwhile. That counts as pressure, and may refuse large writes.
 

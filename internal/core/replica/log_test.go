@@ -75,6 +75,28 @@ func TestAFollowerFarBehindGetsASnapshot(t *testing.T) {
 	g.recovers(1, 2, 3, 4, 5)
 }
 
+func TestAFollowerThatStallsAfterItsSnapshotNeedsNoOther(t *testing.T) {
+	g := five(t)
+	write := func() {
+		for range 400 {
+			g.commit(1, fmt.Sprint(len(g.history)))
+		}
+	}
+	g.crash(5)
+	g.run(2 * time.Second)
+	write()
+	snapshots := g.watch(func(p packet) bool { return p.is(raftpb.MsgSnap) })
+	g.start(5)
+	g.recovers(1, 2, 3, 4, 5)
+	stall := g.isolate(5)
+	write()
+	stall.end()
+	g.recovers(1, 2, 3, 4, 5)
+	if len(snapshots.seen) != 1 {
+		t.Errorf("%d snapshots were sent", len(snapshots.seen))
+	}
+}
+
 // A start has the log in memory beside the state.
 func TestALogIsCheckpointedBeforeItOutgrowsHalfOfTheState(t *testing.T) {
 	g := five(t)
