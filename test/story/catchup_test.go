@@ -102,7 +102,7 @@ func TestAProxyThatWasAwayTakesNoRequestByItsOldAtlas(t *testing.T) {
 				}
 				back()
 				s.Advance(500 * time.Millisecond)
-				if !slices.ContainsFunc(away.RunningAtlas().Tokens, func(token atlas.Token) bool { return token.Name == "leaked" }) {
+				if !hasToken(away, "leaked") {
 					t.Fatal("the story needs a proxy that has not heard of the revocation")
 				}
 				if away.Freshness() == node.CaughtUp {
@@ -114,4 +114,55 @@ func TestAProxyThatWasAwayTakesNoRequestByItsOldAtlas(t *testing.T) {
 			})
 		})
 	}
+}
+
+func hasToken(m *sim.Machine, name string) bool {
+	return slices.ContainsFunc(m.RunningAtlas().Tokens, func(token atlas.Token) bool { return token.Name == name })
+}
+
+// Two proxies of two regions hear only each other. The revocation comes at once, or as the leader gives up on them.
+func TestNoProxyGoesByAnAtlasFromBeforeAConfirmedRevocation(t *testing.T) {
+	for name, unheard := range map[string]time.Duration{"cut off": 0, "unheard, and then cut off": 5 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				island := []*sim.Machine{s.Machine("frankfurt-2"), s.Machine("virginia-2")}
+				s.Command("seoul-1", atlas.Command{AddToken: &atlas.Token{Name: "leaked", Hash: []byte("hash")}})
+				reports := story.Intercept(s, func(l story.Sent[*atlas.Report]) bool { return slices.Contains(island, l.From) })
+				s.Advance(unheard)
+				heal := s.Isolate(island...)
+				if v := s.Command("seoul-1", atlas.Command{RevokeToken: "leaked"}); v.Status != object.Succeeded {
+					t.Fatal(v.Detail)
+				}
+				trusts := func(m *sim.Machine) bool { return m.Freshness() == node.CaughtUp && hasToken(m, "leaked") }
+				watch := func() {
+					for range 1000 {
+						if slices.ContainsFunc(island, trusts) {
+							t.Fatal("requests are admitted by an atlas from before the revocation")
+						}
+						s.Advance(5 * time.Millisecond)
+					}
+				}
+				watch()
+				reports.End()
+				heal()
+				watch()
+				for _, m := range island {
+					s.Await("it to catch up", func() bool { return m.Freshness() == node.CaughtUp })
+				}
+			})
+		})
+	}
+}
+
+func TestProxiesStayCaughtUpWhileTheAtlasLosesItsLeader(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		loseAtlas(s)
+		for end := s.Now() + 20*time.Second; s.Now() < end; s.Advance(10 * time.Millisecond) {
+			for _, m := range running(s) {
+				if m.Freshness() != node.CaughtUp {
+					t.Fatalf("%s refuses requests, though most proxies are up", m)
+				}
+			}
+		}
+	})
 }

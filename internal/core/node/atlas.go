@@ -57,6 +57,11 @@ func (a *atlasReplica) receive(from object.ProxyID, m wire.Message) {
 	}
 }
 
+// leadsAtlas reports whether no other proxy can have a newer atlas, if clocks run.
+func (r *replicaSet) leadsAtlas() bool {
+	return r.atlas != nil && r.atlas.group.Leased() && r.env.View.Version >= r.atlas.machine.Atlas.Version
+}
+
 // bootstrapLeader is who leads an atlas from before atlas.FirstReplicated, or 0 if that is not known here.
 func (r *replicaSet) bootstrapLeader() object.ProxyID {
 	if r.atlas == nil || r.env.View.Version >= atlas.FirstReplicated {

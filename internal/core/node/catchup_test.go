@@ -5,15 +5,16 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/controller"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 func TestCatchingUpTakesTwoPeersAndTheirNewestAtlas(t *testing.T) {
 	f := newFixture()
-	c := newCatchUp(f.Env, fixedRand())
-	c.onPong(2, &wire.Pong{Stamp: f.Now, Atlas: f.View.Version, Current: true})
-	c.onPong(2, &wire.Pong{Stamp: f.Now, Atlas: f.View.Version, Current: true})
+	c := newCatchUp(f.Env)
+	c.onPong(2, &wire.Pong{Stamp: f.Now, Atlas: f.View.Version, Leads: true})
+	c.onPong(2, &wire.Pong{Stamp: f.Now, Atlas: f.View.Version, Leads: true})
 	if c.done {
 		t.Fatal("one peer was enough")
 	}
@@ -23,7 +24,7 @@ func TestCatchingUpTakesTwoPeersAndTheirNewestAtlas(t *testing.T) {
 		t.Fatal("it is done without the atlas that a peer has")
 	}
 	f.Adopt(atlas.NewView(newer))
-	c.tick(false)
+	c.tick(0, false)
 	if !c.done {
 		t.Error("it is not done")
 	}
@@ -31,7 +32,7 @@ func TestCatchingUpTakesTwoPeersAndTheirNewestAtlas(t *testing.T) {
 
 func TestPeersThatHaveJustStartedTooAreEnoughOnlyIfTheyAreMost(t *testing.T) {
 	f := newFixture()
-	c := newCatchUp(f.Env, fixedRand())
+	c := newCatchUp(f.Env)
 	expect := func(want Freshness) {
 		t.Helper()
 		if got := c.freshness(); got != want {
@@ -45,18 +46,19 @@ func TestPeersThatHaveJustStartedTooAreEnoughOnlyIfTheyAreMost(t *testing.T) {
 	c.onPong(3, &wire.Pong{Stamp: f.Now, Atlas: f.View.Version})
 	expect(Outnumbered)
 	c.onPong(4, &wire.Pong{Stamp: f.Now, Atlas: f.View.Version})
+	expect(Outnumbered) // the first answer is too old by now
+	c.onPong(2, &wire.Pong{Stamp: f.Now, Atlas: f.View.Version})
 	expect(CaughtUp)
 }
 
 func TestAProxyThatWasAwayBelievesOnlyNewPongs(t *testing.T) {
 	f := newFixture()
-	c := newCatchUp(f.Env, fixedRand())
+	c := newCatchUp(f.Env)
 	hear := func(stamp time.Duration, want Freshness) {
 		t.Helper()
 		c.beginRound()
 		for _, peer := range []object.ProxyID{2, 3} {
-			c.onMessage(peer)
-			c.onPong(peer, &wire.Pong{Stamp: stamp, Atlas: f.View.Version, Current: true})
+			c.onPong(peer, &wire.Pong{Stamp: stamp, Atlas: f.View.Version, Leads: true})
 		}
 		if got := c.freshness(); got != want {
 			t.Fatalf("its freshness is %d, and not %d", got, want)
@@ -64,7 +66,29 @@ func TestAProxyThatWasAwayBelievesOnlyNewPongs(t *testing.T) {
 	}
 	before := f.Now
 	hear(before, CaughtUp)
-	f.Now += 2 * awayAfter
+	f.Now += 2 * controller.AtlasLease
 	hear(before, Isolated)
 	hear(f.Now, CaughtUp)
+}
+
+func TestOnlyAnAnswerWithNoNewerAtlasRenewsTheLease(t *testing.T) {
+	f := newFixture()
+	c := newCatchUp(f.Env)
+	for _, peer := range []object.ProxyID{2, 3} {
+		c.onPong(peer, &wire.Pong{Stamp: f.Now, Atlas: f.View.Version, Leads: peer == 3})
+	}
+	until, newer := c.freshUntil(), f.View.Edit()
+	f.Now += time.Second
+	asked := f.Now
+	c.onPong(2, &wire.Pong{Stamp: asked, Atlas: f.View.Version})
+	c.onPong(3, &wire.Pong{Stamp: asked, Atlas: newer.Version, Leads: true})
+	if c.freshUntil() != until {
+		t.Fatal("the lease was renewed by a follower, or by a leader that has a newer atlas")
+	}
+	f.Now += renewEvery
+	f.Adopt(atlas.NewView(newer))
+	c.tick(3, false)
+	if got := c.freshUntil() - asked; got != controller.AtlasLease {
+		t.Errorf("with the leader's atlas, the lease ends %v after the ping", got)
+	}
 }
