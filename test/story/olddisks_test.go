@@ -215,23 +215,32 @@ func TestDisksFromBeforeAShelfDoNotVoteAWriteAway(t *testing.T) {
 
 // The operator's word for the other disks must be enough.
 func TestAPowerCutEndsThoughOneDiskIsOlderThanItsShelf(t *testing.T) {
-	powerCutWithADiskFromBeforeAShelf(t, func(others []*sim.Machine) {
-		for _, m := range others {
-			m.ConfirmDisk()
-		}
-	})
+	powerCutWithDisksFromBeforeAShelf(t, 1, confirmDisks)
+}
+
+func TestAPowerCutEndsThoughTwoDisksAreOlderThanTheirShelf(t *testing.T) {
+	powerCutWithDisksFromBeforeAShelf(t, 2, confirmDisks)
+}
+
+func confirmDisks(machines []*sim.Machine) {
+	for _, m := range machines {
+		m.ConfirmDisk()
+	}
 }
 
 func TestAPowerCutEndsByItselfThoughOneDiskIsOlderThanItsShelf(t *testing.T) {
+	powerCutWithDisksFromBeforeAShelf(t, 1, func([]*sim.Machine) {})
+}
+
+func TestAPowerCutEndsByItselfThoughTwoDisksAreOlderThanTheirShelf(t *testing.T) {
 	if knownbug.Fails(t, 33, `the answer is unavailable`) {
 		return
 	}
-	powerCutWithADiskFromBeforeAShelf(t, func([]*sim.Machine) {})
+	powerCutWithDisksFromBeforeAShelf(t, 2, func([]*sim.Machine) {})
 }
 
-// After a power cut every proxy is back. One disk is a copy from before a shelf that its proxy now votes in.
-// It has no replica, and so no vote.
-func powerCutWithADiskFromBeforeAShelf(t *testing.T, operate func(others []*sim.Machine)) {
+// After a power cut every proxy is back. Some disks are copies from before a shelf that their proxies now vote in.
+func powerCutWithDisksFromBeforeAShelf(t *testing.T, old int, operate func(others []*sim.Machine)) {
 	story.Run(t, func(s *story.Stage) {
 		rollBack := copyDisks(s)
 		home := s.Add("osaka")
@@ -242,12 +251,14 @@ func powerCutWithADiskFromBeforeAShelf(t *testing.T, operate func(others []*sim.
 		for _, m := range s.Machines() {
 			m.Crash()
 		}
-		rollBack[voters[4]]()
+		for _, m := range voters[5-old:] {
+			rollBack[m]()
+		}
 		for _, m := range s.Machines() {
 			m.Restart()
 		}
 		expectNeverStale(s, "frankfurt-1", key, time.Minute)
-		operate(voters[:4])
+		operate(voters[:5-old])
 		s.Advance(10 * time.Second)
 		s.Expect("frankfurt-1", key, "1")
 	}, story.Pull)

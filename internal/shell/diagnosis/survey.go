@@ -169,7 +169,17 @@ func (s *Survey) voters(group object.ShelfID) [][]object.ProxyID {
 	return newest.Voters
 }
 
-// present reports whether a proxy has a replica that can vote.
+// emptyVoter finds the voter whose empty replica may complete "all voters", or returns 0. Only one may.
+func (s *Survey) emptyVoter(group object.ShelfID) object.ProxyID {
+	for _, id := range slices.Concat(s.voters(group)...) {
+		if r, has := s.replicas[group][id]; has && id != s.restarting && r.Applied == 0 && !r.Frozen {
+			return id
+		}
+	}
+	return 0
+}
+
+// present reports whether a proxy has a replica that can vote, and is not empty.
 func (s *Survey) present(group object.ShelfID, proxy object.ProxyID) bool {
 	r := s.replicas[group][proxy]
 	return proxy != s.restarting && r.Applied > 0 && !r.Frozen
