@@ -13,12 +13,13 @@ Found by: the review at 52a7f88
 
 **Tests.** `TestFiveRealVotersOutvoteTwoOldDisksThoughTwoStartEarly` on real processes; `TestFiveVotersThatAnswerWithinASecondOutvoteTwoOldDisks`, `TestOldDisksAreOutvotedIfAllVotersAnswerHoweverLongTheyWereAway`,
 `TestAfterAPowerCutFiveOutvoteTwoOldDisksThoughTwoVotersStartEarly`, `TestTwoOldDisksCannotReviveADeposedLeader` and `TestTheStatusLeadsOutOfEveryWaitForUnsureVoters`, which with `-v` prints the cost of each case.
+`TestNoVoterOfAShelfThatWaitsForUnsureVotersIsSafeToStop` checks the forecast.
 
 **Cost.** Availability. While one voter is missing, two that restart together stop a shelf. So does a power cut after which one proxy stays down or returns empty: in five regions of three, 6 of 15 objects were refused, and none before.
 In a trial, 40 of 1,000 seeds ended in such a wait. The simulator now has an operator for it (`confirmForTheLost`), who acts only where the old rule would have elected, and never confirms an old disk.
 Tests that demanded a leader from four unsure voters now demand none, until the fifth starts or disks are confirmed.
 
 **Attempts that failed.** Each of these lost a write:
-- Letting empty replicas complete "all voters" (`TestDisksFromBeforeAShelfDoNotVoteAWriteAway`).
+- Letting any number of empty replicas complete "all voters" (`TestDisksFromBeforeAShelfDoNotVoteAWriteAway`). One may: see [bug 151](bug-151-disk-from-before-its-shelf.md).
 - Not waiting for a removed voter ([bug 31](bug-31-remove-of-a-needed-voter.md)).
 - A witness outside the data folder, which tells a restart from a restore by the boot ID. It goes back with the disk when a machine's snapshot is reverted.

@@ -11,6 +11,7 @@ and showed old procedures, so that `fletch procedures rollback` installed the wr
 
 **Fix.** After 1.5 s without a message from another region, a proxy [catches up](bug-22-restored-region-honours-a-token.md) again, by pings sent since. No change of tokens is answered without a proxy that has been silent for less.
 Meanwhile the shell refuses [as at a start](bug-85-token-checked-before-catching-up.md). It has the deadline too, since after a pause it may run before the core.
+Since [bug 150](bug-150-island-of-two-regions.md), only the atlas's leader or most proxies vouch for an atlas, and for 2 s at a time.
 
 **Tests.** `TestAProxyThatWasAwayTakesNoRequestByItsOldAtlas` and `TestAProxyThatWasAwayBelievesOnlyNewPongs`. On real processes: `TestARollbackGoesBackOneVersionThoughTheFirstProxyIsCutOff`,
 `TestATokenCanBeRevokedThoughTheFirstProxyIsCutOff`, `TestAGoodTokenWorksThoughTheFirstProxyIsCutOff`, and the audit's `pause-token` and `cut-token`.

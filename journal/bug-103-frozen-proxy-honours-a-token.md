@@ -1,6 +1,6 @@
 # Bug 103: a proxy that was frozen with its clock honours a revoked token for a moment
 
-Known issue: If a machine is frozen together with its clock, as a hypervisor may do, and a token is revoked meanwhile, its proxy accepts that token after the thaw until the new atlas reaches it, usually within a second.
+Known issue: If a machine is frozen together with its clock, as a hypervisor may do, and a token is revoked meanwhile, its proxy accepts that token after the thaw until the new atlas reaches it, usually within a second and at most for two.
 
 State: open
 
@@ -8,7 +8,7 @@ Found by: a second look at the fix of bug 102
 
 **How it showed.** In simulation, a machine was frozen while a token was revoked. After the thaw it took its old atlas for current, and so would have admitted that token.
 
-**Cause.** The fix of [bug 102](bug-102-old-atlas-after-a-pause-or-cut.md) notices an absence by the proxy's clock, and this one stood still.
+**Cause.** The lease of [bug 150](bug-150-island-of-two-regions.md) ends by the proxy's clock, and this one stood still.
 
 **Test.** The case "frozen with its clock" of `TestAProxyThatWasAwayTakesNoRequestByItsOldAtlas` is expected to fail.
 

@@ -1,6 +1,6 @@
 # Bug 33: after a region is lost, a restart strands shelves
 
-Known issue: After a power cut from which a region returns erased, or a voter returns empty, with a disk from before its shelf, or not at all, or after a restart in the first seconds after a region is lost (at any time, if no proxy is free to be a fourth voter), shelves are refused until an operator runs the `fletch confirm-disk` commands that `fletch status` prints. Nothing is lost.
+Known issue: After a power cut from which a region returns erased, a voter returns empty or not at all, or two return with disks from before their shelf, or after a restart in the first seconds after a region is lost (at any time, if no proxy is free to be a fourth voter), shelves are refused until an operator runs the `fletch confirm-disk` commands that `fletch status` prints. Nothing is lost.
 
 State: open
 
@@ -18,8 +18,8 @@ Tests: `TestARollingRestartLongAfterARegionWasLostNeedsNoOperator` and `TestAShe
 only on it and on the two that were erased. To resume would hide that loss, so no safe rule can, and Fletch waits. The other case shows that the commands which `fletch status` prints end the wait, and lose nothing.
 The same holds for a restart before there is a fourth voter: in the first ten seconds or so, where a region has one proxy, or with `--replicas 3` (`TestARestartAfterARegionIsLostIsForetoldNamedAndCured`).
 
-`TestAPowerCutEndsByItselfThoughOneDiskIsOlderThanItsShelf` is expected to fail too. A disk from before its replica has no vote, so "all voters" never answer. That wait came with the fix of bug 1.
-Letting any number of empty replicas vote lost a write. Letting one vote has not been tried: it would hide a loss of three disks that now shows.
+`TestAPowerCutEndsByItselfThoughTwoDisksAreOlderThanTheirShelf` is expected to fail too. Only one empty replica counts among "all voters" ([bug 151](bug-151-disk-from-before-its-shelf.md)).
+Two look the same as in `TestDisksFromBeforeAShelfDoNotVoteAWriteAway`, where a third disk is old, and to resume loses a write.
 
 **Cost.** Some shelves have one more live replica while there are two regions. A shelf's report has a new field.
 
