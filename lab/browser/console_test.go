@@ -66,7 +66,9 @@ func (s *stage) add(name, region string, shelves object.ShelfID) {
 	}})
 }
 
-func (s *stage) Atlas() *atlas.Atlas                        { return s.atlas }
+func (s *stage) Atlas() *atlas.Atlas { return s.atlas }
+
+func (*stage) Freshness() node.Freshness                    { return node.CaughtUp }
 func (s *stage) Parents() map[object.ProxyID]object.ProxyID { return s.parents }
 func (s *stage) Stats() node.Stats                          { return node.Stats{Ready: true} }
 

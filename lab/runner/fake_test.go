@@ -160,8 +160,10 @@ func (f *fake) Command(atlas.Command, time.Duration) node.CommandResult {
 }
 func (f *fake) Status(time.Duration) *atlas.ClusterStatus { return &atlas.ClusterStatus{Settled: true} }
 func (f *fake) Atlas() *atlas.Atlas                       { return f.atlas }
-func (f *fake) Diverts() bool                             { return false }
-func (f *fake) AwaitRound()                               {}
+
+func (*fake) Freshness() node.Freshness { return node.CaughtUp }
+func (f *fake) Diverts() bool           { return false }
+func (f *fake) AwaitRound()             {}
 
 func (f *fake) Stats() node.Stats {
 	return node.Stats{Ready: true, Wall: object.Millis(time.Now().UnixMilli())}
