@@ -11,6 +11,7 @@ Found by: the review at 52a7f88
 **Fix.** A `Buyer` with a given ID says "try again" only after its last call, shrinks its pauses to fit, and otherwise says "unknown". Outside Node, the TypeScript client calls a write's refusal "unknown", unless it is for the request's form, which both copies share.
 The command line does the same with `--id`. The storefront goes by the status 429, and no longer claims that nothing has changed.
 In the libraries, "refused" for a plain write with a given ID still speaks of that call's attempts: an ID may be given to a first try too, and only the caller knows.
+For a `Buyer`, see [bug 168](bug-168-repeated-purchase-refused.md).
 
 **Tests.** `TestARepeatedPurchaseThatTookEffectIsNeverCalledRejected`, `TestARepeatedCommandThatTookEffectIsNeverCalledRefused`, `TestAPurchaseWithItsOwnIDCanEndInTryAgain`; in TypeScript, `browser.test.ts` with a real Chromium, and `silence.test.ts`.
 

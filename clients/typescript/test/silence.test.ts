@@ -92,9 +92,24 @@ test("a write that would lose a condition or a value on its way is not sent", as
     () => client.txn({ put: { a: undefined, b: 1 } }),
     () => client.put("k", 1, { ifVersion: undefined }),
     () => client.put("k", { balance: NaN }),
+    () => client.put("k", Promise.resolve(1)),
+    () => client.txn({ put: { k: { until: new Date("soon") } } }),
+    () => client.put("k", [new Error("lost")]),
+    () => client.put("k", { pattern: /a/ }),
+    () => client.put("k", new ArrayBuffer(8)),
     () => client.call("m.f", { write: ["k"], args: [new Map([["a", 1]])] }),
   ]) {
     await assert.rejects(write, { outcome: "refused" });
   }
   assert.equal(sent, 0);
+});
+
+test("dates, instances and whatever has toJSON are sent", async (t) => {
+  let body = "";
+  const urls = await serve(t, (request, response) => void request.on("data", (data) => (body += data)).on("end", () => response.end('{"version":7}')));
+  class Seat {
+    row = 1;
+  }
+  await new Client({ urls, token: "t" }).put("k", [new Date(0), new Seat(), new URL("https://a.example"), Object.create(null), null, 1n]);
+  assert.equal(body, '["1970-01-01T00:00:00.000Z",{"row":1},"https://a.example/",{},null,1]');
 });
