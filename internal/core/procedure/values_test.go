@@ -122,3 +122,22 @@ func TestARangeHasExactlyItsElements(t *testing.T) {
 		}
 	}
 }
+
+func TestIndexesAndSlicesOfARangeAreExact(t *testing.T) {
+	for _, expr := range []string{
+		"range(1 << 40)[1 << 35] == 1 << 35",
+		"range(1 << 40)[-(1 << 40)] == 0",
+		"list(range(0, 1 << 62, 1 << 61)[::8]) == [0]",
+		"list(range(0, (1 << 63) - 1, 1 << 62)[:]) == [0, 1 << 62]",
+		"list(range(-(1 << 63), -(1 << 63) + 2)[::-1]) == [-(1 << 63) + 1, -(1 << 63)]",
+		"list(range(0, -5, -(1 << 63))) == [0]",
+		"0 in range(0, 5, 1 << 62)[::4][::-(1 << 31)]",
+		"str([range(3), range(1, 3), range(10)[::3], range(10)[::-1]]) == '[range(3), range(1, 3), range(0, 10, 3), range(9, -1, -1)]'",
+		"range(4)[1::2] == range(1, 5, 2) and range(2) != range(3) and range(0) == range(5, 5)",
+		"all([list(r[a:b:c]) == list(r)[a:b:c] for r in [range(0), range(7), range(9, -4, -3)] for a in [None, -9, -2, 0, 3, 9] for b in [None, -9, -2, 0, 3, 9] for c in [1, 2, -1, -3]])",
+	} {
+		if got := show(call(mustCompile(t, define("return "+expr)), "")); got != "true" {
+			t.Errorf("%s: %s", expr, got)
+		}
+	}
+}
