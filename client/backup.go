@@ -35,11 +35,11 @@ type CutShelf struct {
 
 // Setup is what operators have put into a cluster, apart from its members.
 type Setup struct {
-	Modules   []ModuleSource `json:"modules,omitempty"`
-	Tokens    []StoredToken  `json:"tokens,omitempty"`
-	Issuers   []Issuer       `json:"issuers,omitempty"`
-	Origins   []string       `json:"origins,omitempty"`
-	Endpoints []Endpoint     `json:"endpoints,omitempty"`
+	Modules   []ModuleSource   `json:"modules,omitempty"`
+	Tokens    []StoredToken    `json:"tokens,omitempty"`
+	Issuers   []Issuer         `json:"issuers,omitempty"`
+	Origins   []string         `json:"origins,omitempty"`
+	Endpoints []StoredEndpoint `json:"endpoints,omitempty"`
 }
 
 // ModuleSource is a module with its code.
@@ -52,6 +52,19 @@ type ModuleSource struct {
 type StoredToken struct {
 	Token
 	SHA256 []byte `json:"sha256"` // of its secret
+}
+
+// StoredEndpoint is an endpoint as a cluster keeps it.
+type StoredEndpoint struct {
+	Endpoint
+	// Former are the secrets that have been replaced, oldest first.
+	Former []FormerSecret `json:"former_secrets,omitempty"`
+}
+
+// FormerSecret signs an endpoint's messages too, until some time.
+type FormerSecret struct {
+	Secret string    `json:"secret"`
+	Until  time.Time `json:"until"`
 }
 
 // Dates is a set of times in operation IDs, in milliseconds since 1970.

@@ -162,7 +162,7 @@ func noteRestored(out *printer, source *backup.Source, restore *client.Restore, 
 	if len(source.Setup.Tokens) > 0 {
 		out.note("Any token that was revoked after the backup is valid again: see `fletch token list`.")
 	}
-	if !options.NoEndpoints && slices.ContainsFunc(source.Setup.Endpoints, func(e client.Endpoint) bool { return e.Secret == "" }) {
+	if !options.NoEndpoints && slices.ContainsFunc(source.Setup.Endpoints, func(e client.StoredEndpoint) bool { return e.Secret == "" }) {
 		out.note("The endpoints have new secrets. `fletch endpoint set --secret-file` puts the old ones back.")
 	}
 }

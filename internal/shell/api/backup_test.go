@@ -96,7 +96,7 @@ func TestASetupThatCannotBeAddedWholeIsRefused(t *testing.T) {
 		}, large},
 		"65 endpoints": {func(a *atlas.Atlas) {
 			a.Endpoints = make([]atlas.Endpoint, atlas.MaxEndpoints)
-		}, client.Setup{Endpoints: []client.Endpoint{{Name: "bank", URL: "https://bank.example"}}}},
+		}, client.Setup{Endpoints: []client.StoredEndpoint{{Endpoint: client.Endpoint{Name: "bank", URL: "https://bank.example"}}}}},
 	} {
 		h := start(t, Config{})
 		h.edit(c.own)

@@ -48,7 +48,7 @@ func (s *adminHandlers) putEndpoint(x *exchange) *problem {
 		secret = e.Secret
 	}
 	x.Response.Header.Set("Cache-Control", "no-store")
-	return x.answerWith(client.Endpoint{Name: change.Name, URL: change.URL, CA: change.CA, Secret: secretPrefix + base64.StdEncoding.EncodeToString(secret)})
+	return x.answerWith(client.Endpoint{Name: change.Name, URL: change.URL, CA: change.CA, Secret: encodeSecret(secret)})
 }
 
 func checkEndpoint(name string, spec client.Endpoint) (*atlas.EndpointChange, *problem) {
@@ -64,13 +64,22 @@ func checkEndpoint(name string, spec client.Endpoint) (*atlas.EndpointChange, *p
 		_, _ = rand.Read(change.Secret) // it never fails
 		return change, nil
 	}
-	encoded, prefixed := strings.CutPrefix(spec.Secret, secretPrefix)
+	var p *problem
+	change.Secret, p = decodeSecret(spec.Secret)
+	return change, p
+}
+
+func encodeSecret(secret []byte) string {
+	return secretPrefix + base64.StdEncoding.EncodeToString(secret)
+}
+
+func decodeSecret(text string) ([]byte, *problem) {
+	encoded, prefixed := strings.CutPrefix(text, secretPrefix)
 	secret, err := base64.StdEncoding.DecodeString(encoded)
 	if !prefixed || err != nil || len(secret) < shortestSecret || len(secret) > longestSecret {
 		return nil, invalid.because("a secret is %s and %d to %d bytes in base64", secretPrefix, shortestSecret, longestSecret)
 	}
-	change.Secret = secret
-	return change, nil
+	return secret, nil
 }
 
 func (s *adminHandlers) removeEndpoint(x *exchange) *problem {

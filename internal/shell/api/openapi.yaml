@@ -1074,7 +1074,13 @@ components:
         tokens: {type: array, items: {type: object, required: [name, scopes, sha256]}}
         issuers: {type: array, items: {type: object, required: [name, issuer, audiences, jwks]}}
         origins: {type: array, items: {type: string}}
-        endpoints: {type: array, items: {type: object, required: [name, url]}}
+        endpoints:
+          type: array
+          items:
+            type: object
+            required: [name, url]
+            properties:
+              former_secrets: {type: array, maxItems: 8, items: {type: object, required: [secret, until]}, description: Those that were replaced. Each signs until its time.}
     Restore:
       type: object
       required: [id, stage, version]

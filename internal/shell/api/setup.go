@@ -3,10 +3,10 @@ package api
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/base64"
 	"encoding/json"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -74,9 +74,12 @@ func describeSetup(s atlas.Setup, secrets bool) client.Setup {
 		described.Issuers = append(described.Issuers, issuer)
 	}
 	for _, e := range s.Endpoints {
-		endpoint := client.Endpoint{Name: e.Name, URL: e.URL, CA: e.CA}
+		endpoint := client.StoredEndpoint{Endpoint: client.Endpoint{Name: e.Name, URL: e.URL, CA: e.CA}}
 		if secrets {
-			endpoint.Secret = secretPrefix + base64.StdEncoding.EncodeToString(e.Secret)
+			endpoint.Secret = encodeSecret(e.Secret)
+			for _, f := range e.Former {
+				endpoint.Former = append(endpoint.Former, client.FormerSecret{Secret: encodeSecret(f.Secret), Until: time.UnixMilli(int64(f.Until)).UTC()})
+			}
 		}
 		described.Endpoints = append(described.Endpoints, endpoint)
 	}
@@ -151,12 +154,21 @@ func storedIssuer(i client.Issuer) (atlas.Issuer, *problem) {
 }
 
 // storedEndpoint gives an endpoint that comes without its secret a random one.
-func storedEndpoint(e client.Endpoint) (atlas.Endpoint, *problem) {
+func storedEndpoint(e client.StoredEndpoint) (atlas.Endpoint, *problem) {
 	change, p := checkEndpoint(e.Name, client.Endpoint{URL: e.URL, CA: e.CA, Secret: e.Secret})
 	if p != nil {
 		return atlas.Endpoint{}, p
 	}
-	return atlas.Endpoint{Name: e.Name, URL: e.URL, CA: e.CA, Secret: change.Secret}, nil
+	if len(e.Former) > atlas.MaxFormerSecrets {
+		return atlas.Endpoint{}, invalid.because("the endpoint %s has over %d former secrets", e.Name, atlas.MaxFormerSecrets)
+	}
+	former, p := checkEach(e.Former, storedFormerSecret)
+	return atlas.Endpoint{Name: e.Name, URL: e.URL, CA: e.CA, Secret: change.Secret, Former: former}, p
+}
+
+func storedFormerSecret(f client.FormerSecret) (atlas.FormerSecret, *problem) {
+	secret, p := decodeSecret(f.Secret)
+	return atlas.FormerSecret{Secret: secret, Until: object.Millis(max(f.Until.UnixMilli(), 0))}, p
 }
 
 // overruled names the records of a setup that a restored cluster has in another form. It takes the setup as it was sent, and as checkSetup made it.
@@ -173,11 +185,15 @@ func overruled(sent *client.Setup, s *atlas.Setup, a *atlas.Atlas) (names []stri
 	}
 	for i, e := range s.Endpoints {
 		hasSecret := sent.Endpoints[i].Secret != "" // or else it has just been given a random one
-		if own := a.Endpoint(e.Name); own == nil || own.URL != e.URL || own.CA != e.CA || hasSecret && !bytes.Equal(own.Secret, e.Secret) {
+		if own := a.Endpoint(e.Name); own == nil || own.URL != e.URL || own.CA != e.CA || hasSecret && !sameSecrets(own, &e) {
 			names = append(names, "endpoint "+e.Name)
 		}
 	}
 	return names
+}
+
+func sameSecrets(a, b *atlas.Endpoint) bool {
+	return bytes.Equal(a.Secret, b.Secret) && slices.EqualFunc(a.Former, b.Former, func(a, b atlas.FormerSecret) bool { return bytes.Equal(a.Secret, b.Secret) })
 }
 
 // sameIssuer leaves out what changes by itself: keys that are fetched, and the version.
