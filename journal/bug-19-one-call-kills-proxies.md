@@ -17,6 +17,7 @@ Compiling was slow for nested lambdas, and for long chains of `if` clauses or of
   30 times its time or 20 times its memory. It is in `make slow`, so CI runs it, and an upgrade of Go or Starlark cannot spoil a price unseen. It reads the thread's processor time, so a busy machine does not fail it.
 - Should a price be wrong all the same, a proxy notes in the mapped file `running` which follow-up it is running. One that was running at two of its deaths ends
   as failed there. A proxy that one hangs for 10 s exits. So a follow-up kills each proxy twice at most, if they keep their data folders.
+  Since [bug 165](bug-165-innocent-follow-up-failed.md), only deaths that the run is to blame for count.
 
 **Tests.** On real processes: `TestNoArgumentOfACallKillsAProxy`, `TestNoDeployKillsAProxy`, `TestNoFollowUpKillsProxiesForEver`, `TestNoSortKeepsAProxyForEver`, and
 `TestAFollowUpThatKillsOrHangsItsHolderEndsAsFailed`, which builds a program with a deadly builtin. Of units: `TestNoStatementCostsFarMoreThanItPays`,

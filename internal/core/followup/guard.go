@@ -6,23 +6,39 @@ import (
 )
 
 // Guard remembers, across a proxy's restarts, which calls were running when it died.
+// It holds no death against a follow-up that came with another chance.
 type Guard interface {
-	// Enter comes before a run of a follow-up with some version of its module. It
-	// refuses one that has killed this proxy too often. Otherwise Leave follows the run.
-	Enter(id object.OpID, code uint64) (allowed bool)
+	// Delays reports whether a follow-up must wait, since this proxy has died in its runs for no known reason.
+	Delays(id object.OpID, chance uint64) bool
+	// Enter comes before a run. It refuses a follow-up that has killed this proxy too often. Otherwise Leave follows the run.
+	Enter(id object.OpID, chance uint64) (allowed bool)
 	Leave()
 }
 
-// Deadly is the error of a call that its guard has refused.
-const Deadly = "this call has repeatedly killed or hung a proxy; mend and deploy its module, and then retry it"
+const (
+	// Deadly is the error of a call that its guard has refused.
+	Deadly = "this call has repeatedly killed or hung a proxy; mend and deploy its module, and then retry it"
+	// Suspect is the detail of a run that its guard has delayed.
+	Suspect = "the holder has repeatedly died while this call ran"
+)
+
+// chance changes with each deploy of a call's module, and with each retry by an operator.
+func chance(e *env.Env, f *object.FollowUp) uint64 {
+	return deployed(e, f.Call) + uint64(f.Progress.RetryAt)
+}
+
+// Delayed reports whether a call must be tried later. The guard may be nil.
+func Delayed(e *env.Env, guard Guard, f *object.FollowUp) bool {
+	return guard != nil && f.Call != nil && guard.Delays(f.ID, chance(e, f))
+}
 
 // Guarded runs a follow-up's call, unless the guard refuses it. It then has an error like
 // any other, and so stays as failed. The guard may be nil.
-func Guarded(e *env.Env, guard Guard, op *object.Operation, run func() (object.Effects, bool)) (effects object.Effects, finished bool) {
+func Guarded(e *env.Env, guard Guard, f *object.FollowUp, run func() (object.Effects, bool)) (effects object.Effects, finished bool) {
 	if guard == nil {
 		return run()
 	}
-	if !guard.Enter(op.ID, deployed(e, op.Call)) {
+	if !guard.Enter(f.ID, chance(e, f)) {
 		return object.Effects{Outcome: object.Outcome{Status: object.Rejected, Error: true, Detail: Deadly}, Fault: Deadly}, true
 	}
 	effects, finished = run()

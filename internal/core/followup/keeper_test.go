@@ -60,3 +60,19 @@ func TestACallOnAFullShelfCanRunThoughItMakesTwoOthers(t *testing.T) {
 		}
 	}
 }
+
+// Each of many carts may have a call that writes one busy object, and makes another call.
+func TestWithoutBucketsARunAddsNothingToAFullObject(t *testing.T) {
+	leader := new(custody.Leader)
+	leader.Draft = shelf.New(1)
+	objects := []*object.Object{{Key: "full", FollowUps: slices.Repeat([]*object.FollowUp{message}, maxCarried)}, {Key: "cart"}}
+	leader.Draft.Apply(&shelf.Change{Revive: &shelf.Revival{Objects: objects}})
+	run := &object.Operation{Keys: []object.Key{"full", "cart"}, Step: &object.Step{Action: object.RunFollowUp, Carrier: 1}}
+	for _, made := range [][]*object.FollowUp{{message}, {message, message}} {
+		k := NewKeeper(nil, leader, nil)
+		k.buckets = []object.BucketID{{Region: "osaka"}} // it has left the shelf
+		if room, carrier := k.HasRoom(run, made), k.carrierFor(run, message); !room || carrier != "cart" {
+			t.Errorf("for %d there is room: %v, and their carrier is %q", len(made), room, carrier)
+		}
+	}
+}

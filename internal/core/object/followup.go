@@ -55,7 +55,7 @@ type Message struct {
 // Progress is what has gone wrong with a follow-up so far.
 type Progress struct {
 	Tries   uint8
-	RetryAt Millis
+	RetryAt Millis // without tries, the date of an operator's retry, which only tells it from the others
 	Error   string // of the last try
 	// Failed is set once it will not be tried again, unless an operator asks.
 	Failed bool

@@ -129,7 +129,7 @@ func DescribeFollowUp(f *object.FollowUp) client.FollowUp {
 		ID: f.ID.String(), Due: time.UnixMilli(int64(f.Due())).UTC(),
 		Failed: f.Progress.Failed, Tries: int(f.Progress.Tries), Error: f.Progress.Error,
 	}
-	if f.Progress.RetryAt != 0 && !f.Progress.Failed {
+	if f.Progress.Tries > 0 && f.Progress.RetryAt != 0 && !f.Progress.Failed {
 		described.RetryAt = time.UnixMilli(int64(f.Progress.RetryAt)).UTC()
 	}
 	if f.Message != nil {

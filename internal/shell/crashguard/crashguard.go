@@ -4,14 +4,19 @@
 // holder runs it again. So the proxy notes in a file which follow-up is running, and a start that finds a note
 // counts a death against that one. The file is mapped and never synced, so a note costs no system call, and
 // outlives the process. If it is lost or damaged, that costs at most some more deaths.
+//
+// A run is blamed for a death only on evidence: the process crashed by itself, or the run had taken far more
+// time or memory than any call may (watch.go). Blame makes the follow-up fail. Any other death looks like a
+// kill from outside, and only delays the next run.
 package crashguard
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"os"
 	"runtime/debug"
-	"sync/atomic"
+	"sync"
 	"syscall"
 	"time"
 
@@ -19,105 +24,130 @@ import (
 )
 
 const (
-	// mostDeaths is more than one, since the proxy may be killed for another reason while an innocent call runs.
+	// mostDeaths is more than one, since the proxy may crash for another reason while an innocent call runs.
 	mostDeaths = 2
-	// hangTicks is how many ticks one run may last. To count them, and not the time, makes a pause of the process harmless.
-	hangTicks = 10
+	// After mostDeaths without blame a follow-up waits for firstDelay from the proxy's start, and twice as
+	// long after each further one, up to an hour. So a killer that leaves no evidence kills ever more rarely.
+	firstDelay    = time.Second
+	mostDoublings = 12
 
 	noteBytes = len(object.OpID{}) + 8
-	// The file has the note of the run under way, or zeros, and then those of the latest deaths.
-	fileBytes = 170 * noteBytes
+	// A record is a note, and a byte that is 1 if the run is to blame.
+	recordBytes = noteBytes + 1
+	// The file has the record of the run under way, or zeros, and then those of the latest deaths.
+	// The runtime appends its report of a crash.
+	fileBytes = 160 * recordBytes
 )
 
-// note names a follow-up, and the code that it runs.
+// note names a follow-up, and its chance.
 type note [noteBytes]byte
+
+func noteOf(id object.OpID, chance uint64) (n note) {
+	binary.BigEndian.PutUint64(n[copy(n[:], id[:]):], chance)
+	return n
+}
 
 // Guard implements followup.Guard. Enter and Leave are for one goroutine.
 type Guard struct {
-	file   []byte
-	deaths map[note]int
-	runs   atomic.Uint64 // odd during one
-	closed chan struct{}
+	opened              time.Time
+	blamed, unexplained map[note]int // deaths
+	closed              chan struct{}
+
+	mu   sync.Mutex
+	file []byte
+	run  uint64 // odd during one
 }
 
-// Open counts the death that the file tells of, if any. Hung must end the process. It is
-// called if a run lasts for hangTicks ticks.
-func Open(path string, tick time.Duration, hung func()) (*Guard, error) {
-	file, err := mapFile(path)
+// Open counts the death that the file tells of, if any. Hung must end the process. It is called if a run does not end.
+func Open(path string, usage func() Usage, hung func()) (*Guard, error) {
+	file, crashed, err := mapFile(path)
 	if err != nil {
 		return nil, err
 	}
-	g := &Guard{file: file, deaths: map[note]int{}, closed: make(chan struct{})}
-	g.access(g.countDeaths)
-	go g.watch(tick, hung)
+	g := &Guard{opened: time.Now(), blamed: map[note]int{}, unexplained: map[note]int{}, closed: make(chan struct{}), file: file}
+	g.access(func() { g.countDeaths(crashed) })
+	go g.watch(usage, hung)
 	return g, nil
 }
 
-func mapFile(path string) (mapped []byte, err error) {
-	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+// mapFile also tells whether the last process crashed by itself, and has this one's crash reported there.
+func mapFile(path string) (mapped []byte, crashed bool, err error) {
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
-	if err := f.Truncate(int64(fileBytes)); err != nil {
-		return nil, err
+	signal := []byte("SIG") // begins the report if the process was sent one, such as SIGQUIT
+	report := make([]byte, len(signal))
+	n, _ := f.ReadAt(report, int64(fileBytes))
+	if err := errors.Join(f.Truncate(int64(fileBytes)), debug.SetCrashOutput(f, debug.CrashOptions{})); err != nil {
+		return nil, false, err
 	}
-	return syscall.Mmap(int(f.Fd()), 0, fileBytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	mapped, err = syscall.Mmap(int(f.Fd()), 0, fileBytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	return mapped, n > 0 && !bytes.Equal(report, signal), err
 }
 
-func (g *Guard) countDeaths() {
+func (g *Guard) countDeaths(crashed bool) {
 	if note(g.file) != (note{}) {
-		copy(g.file[noteBytes:], g.file)
-		clear(g.file[:noteBytes])
+		if crashed {
+			g.blame()
+		}
+		copy(g.file[recordBytes:], g.file)
 	}
-	for rest := g.file[noteBytes:]; len(rest) > 0; rest = rest[noteBytes:] {
-		g.deaths[note(rest)]++
+	clear(g.file[:recordBytes])
+	for rest := g.file[recordBytes:]; len(rest) > 0; rest = rest[recordBytes:] {
+		if rest[noteBytes] == 1 {
+			g.blamed[note(rest)]++
+		} else {
+			g.unexplained[note(rest)]++
+		}
 	}
 }
 
-// access does without the file if the disk is full or failing, which a mapping tells by a fault.
+// blame marks the run under way.
+func (g *Guard) blame() { g.file[noteBytes] = 1 }
+
+// access takes the lock. It does without the file if the disk is full or failing, which a mapping tells by a fault.
 func (g *Guard) access(use func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() { _ = recover() }()
 	use()
 }
 
+// Delays implements followup.Guard.
+func (g *Guard) Delays(id object.OpID, chance uint64) bool {
+	further := g.unexplained[noteOf(id, chance)] - mostDeaths
+	return further >= 0 && time.Since(g.opened) < firstDelay<<min(further, mostDoublings)
+}
+
 // Enter implements followup.Guard.
-func (g *Guard) Enter(id object.OpID, code uint64) (allowed bool) {
-	var n note
-	binary.BigEndian.PutUint64(n[copy(n[:], id[:]):], code)
-	if g.deaths[n] >= mostDeaths {
+func (g *Guard) Enter(id object.OpID, chance uint64) (allowed bool) {
+	n := noteOf(id, chance)
+	if g.blamed[n] >= mostDeaths {
 		return false
 	}
-	g.access(func() { copy(g.file, n[:]) })
-	g.runs.Add(1)
+	g.access(func() {
+		g.run++
+		copy(g.file, n[:])
+	})
 	return true
 }
 
 // Leave implements followup.Guard.
 func (g *Guard) Leave() {
-	g.runs.Add(1)
-	g.access(func() { clear(g.file[:noteBytes]) })
-}
-
-func (g *Guard) watch(tick time.Duration, hung func()) {
-	var last uint64
-	for ticks := 0; ticks < hangTicks; {
-		select {
-		case <-g.closed:
-			return
-		case <-time.After(tick):
-		}
-		ticks++
-		if run := g.runs.Load(); run%2 == 0 || run != last {
-			last, ticks = run, 0
-		}
-	}
-	hung()
+	g.access(func() {
+		g.run++
+		copy(g.file, make([]byte, recordBytes))
+	})
 }
 
 // Close must come after the last Leave.
 func (g *Guard) Close() error {
 	close(g.closed)
-	return syscall.Munmap(g.file)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.run = 0
+	return errors.Join(syscall.Munmap(g.file), debug.SetCrashOutput(nil, debug.CrashOptions{}))
 }
