@@ -14,3 +14,4 @@ Found by: a second look at the fix of bug 102
 
 **What is left to try.** Nothing at the frozen proxy can tell, short of a round trip for each request. But an operation could carry the version of the atlas that admitted it, and a holder could turn away one from before the last revocation.
 That must not call an operation refused of which a copy has run. It has not been built.
+It would also need the holder's own atlas to be current, and would not cover the routes that only read the atlas.

@@ -142,3 +142,28 @@ func TestVotersThatAreAllLeavingAreNotShutOut(t *testing.T) {
 		}
 	})
 }
+
+// Three new proxies ask for the names of voters of the atlas, before any of those has been replaced in its group.
+func TestJoinsDoNotShutOutMostVotersOfTheAtlas(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		leader := s.MachineOf(s.Status("osaka-1").Leader)
+		voters := slices.DeleteFunc(slices.Clone(s.Atlas().Voters), func(id object.ProxyID) bool { return id == leader.ID() })
+		story.Intercept(s, func(l story.Sent[*replica.Message]) bool { // so that no voter is replaced meanwhile
+			return l.Message.Group == 0 && l.Message.Snapshot != nil
+		})
+		for _, id := range voters[:2] {
+			m := s.MachineOf(id)
+			m.Wipe()
+			m.Restart()
+			s.Await("the join", func() bool { return s.Atlas().Proxy(id).State == atlas.Removed })
+		}
+		third := s.MachineOf(voters[2])
+		join := &atlas.JoinRequest{Name: third.Name, Region: third.Region, PublicKey: []byte("another disk")}
+		if v := s.Command(leader.Name, atlas.Command{Join: join}); !strings.Contains(v.Detail, "the atlas has too few voters") {
+			t.Fatalf("the third join is %v: %q", v.Status, v.Detail)
+		}
+		if v := s.Command(leader.Name, atlas.Command{AddToken: &atlas.Token{Name: "later", Hash: []byte("hash")}}); v.Status != object.Succeeded {
+			t.Errorf("the atlas has stopped: %s", v.Detail)
+		}
+	})
+}
