@@ -10,9 +10,11 @@ under the same tokens. Objects read as absent there, and confirmed writes were l
 
 **Cause.** That disk knew no other proxy, so it turned all links away. And as the atlas's only voter it admitted newcomers on its own word.
 
-**Fix.** A proxy whose atlas is from before the cluster had formed takes a newer one from any certified member that dials it. If it has run before, it admits nobody until then, or until `confirm-disk`.
+**Fix.** A proxy whose atlas is from before the cluster had formed takes a newer one from any certified member that dials it. If the atlas's only voter has run before, it admits nobody until then, or until `confirm-disk`.
 
-**Tests.** `TestTheFirstProxyCatchesUpThoughItsDiskKnowsNobodyElse`, `TestAnOldDiskOfTheFirstProxyFoundsNoSecondCluster` and `TestAFirstProxyThatHasRestartedAloneAdmitsOthersOnceItsDiskIsConfirmed`, all on real processes.
+**Tests.** `TestTheFirstProxyCatchesUpThoughItsDiskKnowsNobodyElse`, `TestAnOldDiskOfTheFirstProxyFoundsNoSecondCluster` and `TestAFirstProxyThatHasRestartedAloneAdmitsOthersOnceItsDiskIsConfirmed`, all on real processes. `TestAnOldDiskOfTheFirstProxyAdmitsNobodyThroughItsNeighbour` is a story.
+
+**What failed.** The first fix refused at the proxy that a newcomer asks. A tester founded the second cluster through its neighbour.
 
 **Cost.** If the first proxy restarts before its cluster is in three regions, the founding needs one more command. The handshake has a new answer.
 

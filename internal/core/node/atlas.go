@@ -45,13 +45,21 @@ func (a *atlasReplica) tick() {
 	a.group.Tick()
 }
 
+// unconfirmedFounder is why the atlas's only voter admits nobody after a restart. No quorum could outvote its disk.
+const unconfirmedFounder = "the first proxy has restarted before its cluster was in three regions, so its disk could be an old copy, " +
+	"which would found a second cluster. If it is no copy, send that proxy `fletch confirm-disk`"
+
 // receive takes a message for the controller. The replica must lead.
 func (a *atlasReplica) receive(from object.ProxyID, m wire.Message) {
 	switch m := m.(type) {
 	case *atlas.Report:
 		a.controller.Hear(m)
 	case *wire.CommandRequest:
-		a.controller.OnCommand(m)
+		if m.Command != nil && m.Command.Join != nil && a.group.Alone() && a.set.mayBeACopy {
+			a.set.env.Send(m.ReplyTo.Proxy, &wire.CommandResponse{RequestID: m.ReplyTo.RequestID, Problem: unconfirmedFounder})
+		} else {
+			a.controller.OnCommand(m)
+		}
 	case *wire.ReadyAck:
 		a.controller.OnReadyAck(from, m)
 	}

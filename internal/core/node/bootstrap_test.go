@@ -1,9 +1,13 @@
 package node_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/sim"
 )
@@ -49,5 +53,21 @@ func TestTheFirstProxyKeepsAGoodDiskWhateverItHearsFirst(t *testing.T) {
 	first.Resume()
 	if err := c.Settle(time.Minute); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestAnOldDiskOfTheFirstProxyAdmitsNobodyThroughItsNeighbour(t *testing.T) {
+	c := sim.New(sim.Options{})
+	first, neighbour := c.Add("osaka"), c.Add("osaka")
+	c.Advance(2 * time.Second)
+	first.Crash()
+	first.Restart()
+	c.Advance(5 * time.Second)
+	var result node.CommandResult
+	who := &atlas.JoinRequest{Name: "tokyo-1", Region: "tokyo", Addr: "tokyo-1:1", PublicKey: []byte("key"), Formats: format.ThisBuild()}
+	neighbour.Core().Command(atlas.Command{Join: who}, 5*time.Second, func(r node.CommandResult) { result = r })
+	c.Advance(6 * time.Second)
+	if !strings.Contains(result.Detail, "confirm-disk") {
+		t.Fatalf("a join gets %+v", result)
 	}
 }
