@@ -16,7 +16,7 @@ TEST_JOBS ?= $(shell n=$(PROCESSORS); echo $$((n < 8 ? 1 : n / 4)))
 TEST_PARALLEL ?= $(shell n=$(PROCESSORS); echo $$((n < 4 ? 4 : n)))
 MODULE_TESTS := $(addprefix test-,$(MODULES))
 
-.PHONY: build dev compare figures test $(MODULE_TESTS) audit bin/audit promises clients bundle alerts monitoring race lint generate generated spec fuzz sim coverage rotation upgrade golden mutation clean
+.PHONY: build dev compare figures test test-all $(MODULE_TESTS) audit bin/audit promises clients bundle alerts monitoring race lint generate generated spec fuzz sim coverage rotation upgrade golden mutation clean
 
 COMMIT = $(shell git describe --always --abbrev=12 --dirty=+changes --exclude '*' 2>/dev/null)
 
@@ -27,11 +27,14 @@ build:
 dev: build
 	bin/fletch dev
 
-test:
-	@$(MAKE) --no-print-directory --keep-going -j $(TEST_JOBS) $(MODULE_TESTS)
+# make test must end within ten minutes on two cores, compiling included. So it leaves the heaviest tests, and go vet, to test-all.
+TEST_FLAGS := -timeout 30m
+test: TEST_FLAGS := -short -vet=off -timeout 10m
+test test-all:
+	@$(MAKE) --no-print-directory --keep-going -j $(TEST_JOBS) $(MODULE_TESTS) TEST_FLAGS='$(TEST_FLAGS)'
 
 $(MODULE_TESTS): test-%:
-	go test -C $* -parallel $(TEST_PARALLEL) -timeout 10m ./...
+	go test -C $* -parallel $(TEST_PARALLEL) $(TEST_FLAGS) ./...
 
 # The race detector makes the stories many times slower, so they run in parts, each with its own time.
 STORY_PARTS := 0 1 2 3
@@ -51,7 +54,7 @@ $(STORY_RACES): race-story-%:
 	go test -C test -race -timeout 20m ./story \
 		-run "^($$(echo "$$all" | awk '/^Test/ && NR % $(words $(STORY_PARTS)) == $*' | paste -sd '|' -))\$$"
 
-# Tests that `make test` leaves out have a build tag, and a target of the same name. $(call tagged,TAG,FLAGS) runs them and no others.
+# Tests that even `make test-all` leaves out have a build tag, and a target of the same name. $(call tagged,TAG,FLAGS) runs them and no others.
 tagged = @status=0; for dir in $$(git grep -l '^//go:build $(1)' -- '*_test.go' | xargs -r -n 1 dirname | sort -u); do \
 	names=$$(grep -l '^//go:build $(1)' $$dir/*_test.go | xargs sed -nE 's/^func (Test[A-Za-z0-9_]*)\(t .*/\1/p' | paste -sd '|' -); \
 	go test -C $$dir -tags $(1) -count 1 -timeout 30m $(2) -run "^($$names)\$$" || status=1; \

@@ -244,6 +244,9 @@ func TestAShopperCannotPileUpTimers(t *testing.T) {
 
 // Follow-ups have no order and may be late, so here they run whenever chance picks them.
 func TestSeatsAndMoneyAddUpInAnyOrder(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	names := []string{"ann", "bob", "cat"}
 	property.Check(t, func(r *property.Rand) {
 		c, paid := newCluster(t, names...), map[string]int{}

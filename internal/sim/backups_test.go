@@ -12,6 +12,9 @@ import (
 )
 
 func TestBackupsUnderEachKindOfFault(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for i, fault := range Faults() {
 		t.Run(string(fault), func(t *testing.T) {
 			t.Parallel()

@@ -15,6 +15,9 @@ import (
 // A whole region is struck, and the others must work around it by themselves:
 // sooner, in simulated time, than the atlas's leader would replace its replicas.
 func TestALastingFaultIsWorkedAround(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for i := range 3 * len(handicaps) {
 		handicap, seed := handicaps[i/3], uint64(22+i%3)
 		t.Run(fmt.Sprint(handicap.name, "-", seed), func(t *testing.T) {

@@ -271,6 +271,9 @@ func TestRecoveryStopsExpectingAParcelThatWillNeverCome(t *testing.T) {
 
 // The best survivor has a copy of each object, and the live ones are never at rest.
 func TestRecoverySeesObjectsThatKeepMoving(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	t.Run("with parcels that pass now and then", func(t *testing.T) {
 		keepMoving(t, func(now, _ time.Duration) bool { return now%(8*time.Second) >= time.Second })
 	})
@@ -374,6 +377,9 @@ func TestRecoveryShutsOutAMajorityThatWasOnlyCutOff(t *testing.T) {
 // TestRecoveryOutlivesItsLeaders strikes when the recovery plan, which takes several
 // entries, is half made, or at some message before that.
 func TestRecoveryOutlivesItsLeaders(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	value := `"` + strings.Repeat("x", 60_000) + `"`
 	for i, victim := range []string{"successor", "successor", "controller", "controller", "all of the successor", "all of the successor"} {
 		t.Run(fmt.Sprint(victim, " ", i%2), func(t *testing.T) {

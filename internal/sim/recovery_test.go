@@ -27,6 +27,9 @@ var (
 // workload and of other faults. An operator who is far too eager then recovers
 // whatever is stranded, even if its voters are only cut off or about to restart.
 func TestRecoveryUnderLoad(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	if lost := recoverAll(t, destroyed); lost < *recoverySeeds {
 		t.Errorf("a shelf was lost in only %d of %d seeds", lost, *recoverySeeds)
 	}
@@ -35,6 +38,9 @@ func TestRecoveryUnderLoad(t *testing.T) {
 // TestRecoveryOfAShelfInFlux aims at shelves that are being created, retired or given
 // other voters. Their planned voters may not be their true ones, so a blow can miss.
 func TestRecoveryOfAShelfInFlux(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	if recoverAll(t, inFlux) == 0 {
 		t.Error("no shelf was lost")
 	}
@@ -42,6 +48,9 @@ func TestRecoveryOfAShelfInFlux(t *testing.T) {
 
 // TestRecoveryOfAMajorityThatIsCutOff leaves the majorities alive, with their clients, for the whole storm.
 func TestRecoveryOfAMajorityThatIsCutOff(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	if recoverAll(t, cutOff) == 0 {
 		t.Error("no shelf was lost")
 	}

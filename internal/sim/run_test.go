@@ -96,6 +96,9 @@ func TestSomeSeedsDrawEachKindOfFault(t *testing.T) {
 }
 
 func TestEachKindOfFaultCostsOnlyTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	options := optionSeeds(len(Faults()))
 	for i, fault := range Faults() {
 		t.Run(string(fault), func(t *testing.T) {
@@ -130,6 +133,9 @@ func TestARushIsRationedAndWhatIsRefusedDoesNotRun(t *testing.T) {
 }
 
 func TestDeferredCallsCostOnlyTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	t.Parallel()
 	deferred := 0
 	for seed := range uint64(5) {
@@ -164,6 +170,9 @@ func TestWaylaidCouriersCostOnlyTime(t *testing.T) {
 }
 
 func TestSeeds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for _, seed := range withOptionSeeds(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -13,6 +13,9 @@ import (
 var speculationSeeds = flag.Uint64("speculation.seeds", 4, "how many seeds TestSpeculationCostsOnlyTime runs")
 
 func TestSpeculationCostsOnlyTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	t.Parallel()
 	hits, misses := 0, 0
 	for seed := range *speculationSeeds {

@@ -45,6 +45,9 @@ func configure(t *testing.T, name string) Config {
 }
 
 func TestPeersKeepThePromises(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for _, name := range []string{Etcd, Postgres, PostgresRegional} {
 		t.Run(name, func(t *testing.T) {
 			r, err := Run(t.Context(), name, configure(t, name))

@@ -54,6 +54,9 @@ func startSale(t *testing.T, regions, proxies int) *dev.Cluster {
 }
 
 func TestRealCluster(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	findBrowser(t)
 	regions, proxies, viewer := 3, 2, "tokyo-2"
 	if *screenshot != "" {

@@ -187,6 +187,9 @@ const refuseOnce = `{
 }`
 
 func TestStorefrontOpensUnderOverloadAndSaysWhenToTryAgain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	findBrowser(t)
 	ann := startStorefront(t).signIn("ann", "osaka", 0, refuseOnce)
 	ann.isTold("This page will try again in 10")
@@ -197,6 +200,9 @@ func TestStorefrontOpensUnderOverloadAndSaysWhenToTryAgain(t *testing.T) {
 }
 
 func TestStorefrontInTwoBrowsersWhileAProxyDies(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	findBrowser(t)
 	s := startStorefront(t)
 	s.change("show/aurora/door", "gap_ms", 100)

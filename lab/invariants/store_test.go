@@ -34,6 +34,9 @@ func buysInTheTrouble(r *synthetic.Run) bool {
 }
 
 func TestFindsAMistakeOfTheStoreOnABadDay(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for name, mistake := range mistakes {
 		for _, unanswered := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/unanswered=%t", name, unanswered), func(t *testing.T) {

@@ -140,6 +140,9 @@ func calls(r *history.Record, function string) bool {
 }
 
 func TestFindsALieOnABadDay(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for _, day := range badDays[:4] {
 		honest := day.play(t)
 		for name, lie := range lies {

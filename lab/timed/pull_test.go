@@ -12,6 +12,9 @@ import (
 // The traffic of workloads/gridlock.json, at 50 operations a second on 10 regions of 4, is prompt under pull. After
 // three seconds at 300 it must become so again. No fault is played, and no proxy uses a fifth of a core.
 func TestUnderPullWaitsReturnToNormalAfterARush(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	var phases []string
 	for _, p := range [][2]int{{20, 50}, {3, 300}, {20, 50}, {20, 50}, {20, 50}} {
 		phases = append(phases, fmt.Sprintf(`{"seconds": %d, "rate": %d, "checkout_blocks": [1, 2], "event_zipf": 0, "block_zipf": 0, "remote": 0.8,

@@ -122,6 +122,9 @@ func TestAProxyGainsNoTimeByWithholdingHeartbeats(t *testing.T) {
 
 // From 1.5 s after the last write, nothing reaches the watcher for 4 s. That is longer than its client's patience.
 func TestAStalledNetworkIsToldFromASilentProxy(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	const event = "event: object\ndata: {\"key\":%q,\"version\":%d,\"value\":1}\n\n"
 	for name, c := range map[string]struct {
 		proxyWrites  bool

@@ -21,6 +21,9 @@ func regions(count int) (names []string) {
 
 // TestAnyInterleaving mixes buyers of both shops, the box office and follow-ups in any order.
 func TestAnyInterleaving(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	t.Parallel()
 	property.Check(t, func(r *property.Rand) {
 		w := newWorld(t, r.Between(1, 2), property.Pick(r, 12, 30, 60, 150, 1001))

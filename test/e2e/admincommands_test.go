@@ -27,6 +27,7 @@ func TestACommandGoesOnToItsSecondURLWhenTheFirstIsSilent(t *testing.T) {
 
 // A load balancer may pass on a request twice. The first copy is told the secret.
 func TestARepeatedRequestForATokenMakesNoOther(t *testing.T) {
+	t.Parallel()
 	c := startSmall(t, 3, 1)
 	id := client.NewID()
 	create := func(proxy string) int {
@@ -40,6 +41,7 @@ func TestARepeatedRequestForATokenMakesNoOther(t *testing.T) {
 }
 
 func TestARepeatedDeployIsToldItsOwnVersion(t *testing.T) {
+	t.Parallel()
 	c := startSmall(t, 3, 1)
 	deploy := func(proxy, result, id string) string {
 		return send(t, c.Token, "PUT", c.Process(proxy).URL+"/v1/procedures/m", "def f(objects, args): return "+result, "Idempotency-Key", id).body
@@ -52,6 +54,7 @@ func TestARepeatedDeployIsToldItsOwnVersion(t *testing.T) {
 }
 
 func TestARepeatedRegistrationIsToldItsOwnEndpoint(t *testing.T) {
+	t.Parallel()
 	c := startSmall(t, 3, 1)
 	register := func(url, id string) string {
 		return send(t, c.Token, "PUT", c.Process("osaka-1").URL+"/v1/endpoints/e", `{"url": "`+url+`"}`, "Idempotency-Key", id).body
@@ -69,6 +72,7 @@ func TestARepeatedRegistrationIsToldItsOwnEndpoint(t *testing.T) {
 
 // "in-turn" is the control.
 func TestADeployIsToldTheVersionOfItsOwnSource(t *testing.T) {
+	t.Parallel()
 	for _, manner := range []string{"in-turn", "together"} {
 		t.Run(manner, func(t *testing.T) {
 			c := start(t, dev.Options{Regions: 3, Proxies: 1, NoDelays: true, Dir: t.TempDir(), FirstPort: firstTestPort()})

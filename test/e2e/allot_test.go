@@ -74,6 +74,7 @@ func TestABoxOfficeOpensAllotmentsAndBuyersEmptyThem(t *testing.T) {
 
 // Show 7 plays in Osaka, with allotments. The other show plays in Tokyo, and the box office never lends its seats.
 func TestABuyerGetsASeatOfTheBlockThatSheNames(t *testing.T) {
+	t.Parallel()
 	c := startSmall(t, 3, 1)
 	office, admin := c.at("osaka-1"), c.terminal("osaka-1", c.Token)
 	_, err := office.Deploy(within(t), shop.Module, shop.Source)

@@ -8,6 +8,7 @@ import (
 
 // A write may honour a condition or refuse it. The put is the control.
 func TestAFalseConditionStopsEveryKindOfWrite(t *testing.T) {
+	t.Parallel()
 	c, admin := smallCluster(t)
 	url := c.Process("osaka-1").URL
 	writes := map[string]func(key string){

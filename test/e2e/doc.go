@@ -2,5 +2,5 @@
 // through the public API and the fletch command alone.
 //
 // The tests build the program themselves. GOFLAGS=-race gives the proxies the
-// race detector too.
+// race detector too. With -short, only those in shortTests run.
 package e2e

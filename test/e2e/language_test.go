@@ -45,6 +45,7 @@ func visitAccount(t *testing.T, osaka *client.Client, procedure, other string) (
 
 // To end the call in an error would be right too.
 func TestAProcedureThatChangesOneFieldRoundsNoOther(t *testing.T) {
+	t.Parallel()
 	osaka := startWithAccounts(t)
 	for name, number := range map[string]string{
 		"control with an integer": "123456789012345678901234567890", "control with a short decimal": "19.99",
@@ -59,6 +60,7 @@ func TestAProcedureThatChangesOneFieldRoundsNoOther(t *testing.T) {
 }
 
 func TestGetattrDoesNotTakeAnUnreadableValueForNone(t *testing.T) {
+	t.Parallel()
 	osaka := startWithAccounts(t)
 	for name, number := range map[string]string{"control": "1", "a large float": "1e999", "a large integer": strings.Repeat("9", 200)} {
 		t.Run(name, func(t *testing.T) {
@@ -71,6 +73,7 @@ func TestGetattrDoesNotTakeAnUnreadableValueForNone(t *testing.T) {
 
 // A time in milliseconds, such as ctx.now, has 41 bits.
 func TestARangeHasItsLargeIntegers(t *testing.T) {
+	t.Parallel()
 	osaka := startWithAccounts(t)
 	for name, n := range map[string]int64{"control": 1000, "a time": 1_800_000_000_000} {
 		t.Run(name, func(t *testing.T) {
@@ -86,6 +89,7 @@ func TestARangeHasItsLargeIntegers(t *testing.T) {
 
 // The list of 15,000 is the control.
 func TestAProcedureCanReadAListOfSmallDicts(t *testing.T) {
+	t.Parallel()
 	admin := startSmall(t, 3, 1).at("osaka-1")
 	_, err := admin.Deploy(within(t), "seats", "def count(objects, args):\n    return len(objects[0].value)\n")
 	check(t, err)

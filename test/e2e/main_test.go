@@ -35,6 +35,7 @@ func TestMain(m *testing.M) {
 	if os.Getenv(floodVariable) != "" { // it starts no proxy
 		os.Exit(m.Run())
 	}
+	chooseShortTests()
 	dir, err := os.MkdirTemp("", "fletch-e2e")
 	if err != nil {
 		panic(err)

@@ -105,6 +105,7 @@ func TestARepeatedCommandThatTookEffectIsNeverCalledRefused(t *testing.T) {
 
 // The first answer is lost. To refuse the ID would be right too.
 func TestAWriteWithABlankIDTakesEffectOnce(t *testing.T) {
+	t.Parallel()
 	c := startSmall(t, 3, 1)
 	for key, id := range map[string]string{"control": "", "blank": " "} {
 		t.Run(key, func(t *testing.T) {
@@ -120,6 +121,7 @@ func TestAWriteWithABlankIDTakesEffectOnce(t *testing.T) {
 
 // A script that sees the code of a refusal does the write again.
 func TestACommandThatCannotPrintDoesNotExitAsIfRefused(t *testing.T) {
+	t.Parallel()
 	full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
 	if err != nil {
 		t.Skip(err)

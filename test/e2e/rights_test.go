@@ -12,6 +12,7 @@ import (
 
 // A token that is given an empty list may be refused, or may allow nothing. The first two cases are the controls.
 func TestAnEmptyListGivesATokenNoRights(t *testing.T) {
+	t.Parallel()
 	c, admin := smallCluster(t)
 	url := c.Process("osaka-1").URL
 	byHTTP := func(name, list string) string {
@@ -40,6 +41,7 @@ func TestAnEmptyListGivesATokenNoRights(t *testing.T) {
 
 // An expiry in seconds is the control.
 func TestAUserWhoseTokenIsAcceptedIsToldWhoSheIs(t *testing.T) {
+	t.Parallel()
 	c, admin := smallCluster(t)
 	key, err := issuer.NewKey("ES256")
 	check(t, err)

@@ -18,6 +18,7 @@ import (
 
 // One replacement is the control.
 func TestAReplacedSecretSignsOnThoughItsSuccessorIsReplacedToo(t *testing.T) {
+	t.Parallel()
 	c := start(t, dev.Options{Regions: 3, Proxies: 1, NoDelays: true, Dir: t.TempDir(), FirstPort: firstTestPort()})
 	admin := c.terminal("osaka-1", c.Token)
 	_, err := c.at("osaka-1").Deploy(within(t), "post", "def send(objects, args, ctx):\n    ctx.send('warehouse', 1)\n")

@@ -13,6 +13,9 @@ import (
 
 // Nobody restarts, and only those shelves are asked for that have kept three voters or more.
 func TestAShelfWithItsQuorumServesThoughTheAtlasHasNone(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for name, c := range map[string]struct {
 		regions, proxies int
 		wholeRegion      bool

@@ -98,6 +98,9 @@ func (e *event) departures() *story.Tap[*wire.Parcel] {
 }
 
 func TestAnEventStaysWithItsBuyersWhateverBotsSend(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	rejected := func(e *event, at string, bot account) { e.checkout(at, bot, 0, e.blocks...) }
 	for name, attack := range map[string]struct {
 		bots, seats int

@@ -81,6 +81,9 @@ func TestARestoredRegionDoesNotReviveFormerVoters(t *testing.T) {
 // The former voters that were not away are all restored, and with those that were away they are "all voters".
 // The present voters that came later have the write, and keep their disks.
 func TestAllFormerVotersTogetherDoNotOutvoteThePresentOnes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for _, replicas := range []int{3, 5, 7} {
 		for _, others := range []string{"answer", "are paused for 5s", "restart 5s later", "are cut off with all newer disks for 5s"} {
 			t.Run(fmt.Sprintf("%d replicas, and the later voters %s", replicas, others), func(t *testing.T) {

@@ -16,6 +16,9 @@ import (
 // A taker drops the express parcels that come after a gap, and its giver goes on giving, since the
 // lane is not silent. So the giver must send parcels again faster than it makes new ones.
 func TestABusyLaneCatchesUpAfterAFault(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	const giver, taker = "osaka-2", "osaka-3"
 	for name, fault := range map[string]func(*story.Stage){
 		"none": func(*story.Stage) {}, // the control, which passes

@@ -13,6 +13,9 @@ import (
 
 // The lost proxies have been removed, so they can have decided nothing since. The restarts are graceful, a minute apart, and on the proxies' own disks.
 func TestARollingRestartLongAfterARegionWasLostNeedsNoOperator(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for _, lost := range []string{"osaka", "tokyo", "seoul"} {
 		t.Run(lost, func(t *testing.T) {
 			t.Parallel()
@@ -78,6 +81,9 @@ func TestAShelfGetsAFourthVoterThoughItsRegionDiesPiecemeal(t *testing.T) {
 // Three unsure voters are left of some shelves. They would look the same if one of them were old, and a write had been
 // on it and on the two that were erased. So those shelves wait for an operator, whose word is enough and loses nothing.
 func TestAPowerCutThatErasesOneRegion(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for name, advised := range map[string]bool{"ends by itself": false, "ends once the disks are confirmed": true} {
 		t.Run(name, func(t *testing.T) {
 			if !advised && knownbug.Fails(t, 33, `objects are refused, though three intact disks have each`) {

@@ -26,6 +26,9 @@ func TestARetryAfterADeployGetsItsFirstOutcome(t *testing.T) {
 
 // A bad time source puts clocks a day ahead for seven minutes, and is then repaired.
 func TestObjectsCanBeWrittenOnceClocksAreRepaired(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for name, regions := range map[string][]string{"all": {"osaka", "tokyo", "seoul", "frankfurt", "virginia"}, "two regions": {"osaka", "tokyo"}} {
 		t.Run(name, func(t *testing.T) {
 			story.Run(t, func(s *story.Stage) {

@@ -32,6 +32,9 @@ func recoverStranded(s *story.Stage, at string) (lost []object.ShelfID) {
 // A call adds 1 to two counters while the clocks are ahead. The second counter moves on. The first, which has the receipt, is lost
 // with its shelf. The operator repairs the clocks and recovers the shelf, as docs/recovery.md says. The client then retries.
 func TestAnIDDoesNotRunAgainAfterARecoveryThoughTheLostShelfsClocksWereAhead(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for name, c := range map[string]struct {
 		ahead, lead time.Duration
 		restart     bool // of the survivors

@@ -16,6 +16,9 @@ import (
 // docs/operations.md: "`--memory` is the most that a proxy's process may take". Only "losing proxies" is said to take others beyond
 // their share. Here none is lost, and nothing is added. A job at one proxy goes over the objects, and uses each a few times.
 func TestObjectsDoNotFollowAUserOntoAShelfThatHasNoRoom(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	const touch = "def touch(objects, args):\n    objects[0].value['seen'] += 1\n"
 	for name, job := range map[string]struct {
 		writes   bool
@@ -131,6 +134,9 @@ func (r *absentReader) next() *object.Operation {
 // docs/operations.md: "`--memory` is the most that a proxy's process may take". SECURITY.md: whoever floods a proxy cannot
 // "take all of its processor, memory or connections", and only "a token that may write can fill" the budget.
 func TestOperationsThatOnlyReadCannotFillMemory(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	const share = 8 << 20
 	story.Run(t, func(s *story.Stage) {
 		key, holder := s.Create("osaka-2"), s.Machine("osaka-2")

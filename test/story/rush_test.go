@@ -116,15 +116,24 @@ func (r costlyRush) play(s *story.Stage) {
 // The holder allows 125 of these calls a second, and is asked for 60. Once they wait for over a second, each is sent to
 // three proxies. Its copies run nothing, and so must not use up turns.
 func TestCopiesOfCostlyCallsDoNotKeepABacklogAlive(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	story.Run(t, costlyRush{turns: "33000", calm: 60, rush: 400, attempts: 3, seconds: 70}.play)
 }
 
 // The same rush, from clients that send no copies, is over in seconds. So the rate itself is well within the holder's means.
 func TestABacklogOfCostlyCallsWithoutCopiesDrains(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	story.Run(t, costlyRush{turns: "33000", calm: 60, rush: 400, attempts: 1, seconds: 40}.play)
 }
 
 // These copies have no receipt, so each of them runs.
 func TestCopiesOfCostlyCallsThatOnlyReadDoNotKeepABacklogAlive(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	story.Run(t, costlyRush{turns: "33000", calm: 60, rush: 400, attempts: 3, seconds: 70, readOnly: true}.play)
 }

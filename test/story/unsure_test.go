@@ -23,6 +23,9 @@ func findOutages(s *story.Stage) []client.Outage {
 // Each case may stop shelves. Then `fletch status` must name commands that end it, and that confirm no old disk.
 // With -v it tells how many objects were refused a minute after the fault.
 func TestTheStatusLeadsOutOfEveryWaitForUnsureVoters(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	type stage struct {
 		*story.Stage
 		odd      *sim.Machine // a voter of the atlas in Tokyo

@@ -23,6 +23,9 @@ func plannedMachines(s *story.Stage, id object.ShelfID) (voters []*sim.Machine) 
 // Five voters outvote two old disks, and seven outvote three.
 // The voters that have the last write go down together. All but one come back with old disks, and that one at the same instant or a moment later.
 func TestOldDisksAreOutvotedIfAllVotersAnswerHoweverLongTheyWereAway(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for _, replicas := range []int{5, 7} {
 		for _, c := range []struct{ away, later time.Duration }{
 			{3 * time.Second, 0},

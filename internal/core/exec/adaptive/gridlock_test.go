@@ -15,6 +15,9 @@ import (
 // Every operation needs a private object and one or two groups of shared ones,
 // which start all over the world. Times are simulated, so they repeat exactly.
 func TestBusyObjectsThatAreNeededTogetherEndUpTogether(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	const groups, seconds, rate = 40, 10, 1500
 	c, err := sim.Start(sim.Options{Regions: 10, Proxies: 4})
 	if err != nil {
