@@ -14,7 +14,7 @@ It goes by elapsed time, so code that waits before a token is known must call `r
 No server can meet a full link, or connections that come faster than it may accept them. Those wait in the kernel's queue.
 
 **Tests.** `TestStrangersHandshakesAtThePeerPortLeaveAProxyToItsClients`, `TestStrangersHandshakesOnADearCurveLeaveAProxyToItsClients`, `TestRangesOfAConsoleFileLeaveAProxyToItsClients`, `TestHeadsInTinyRecordsLeaveAProxyToItsClients`,
-`TestTinyFloatsInAMadeUpJWTLeaveAProxyToItsClients` and `TestSilentConnectionsLeaveAProxyToItsClients`, with four controls. `make quiet` runs them. Each flood has a process and an address of its own.
+`TestTinyFloatsInAMadeUpJWTLeaveAProxyToItsClients` and `TestSilentConnectionsLeaveAProxyToItsClients`, with four controls. `make quiet` runs them. Each flood has a process of its own. One honest client has another address, and one has the flood's and an open connection.
 
 **Cost.** A busy machine admits fewer handshakes: `fletch-lab attack handshakes` got 3,316 against 5,991, in one run each.
 

@@ -13,5 +13,4 @@ Found by: the review at 52a7f88
 
 **Cost.** None known.
 
-The review had a second test, in which a caller had to pass 400 costly calls that reach the holder from many other proxies. It was not taken over. It is about costly calls and not about turns,
-and [the guarantees](../docs/guarantees.md) have always said that she waits in that case.
+A flood that reaches one holder through many proxies still holds up other callers: [bug 162](bug-162-flood-through-many-origins.md).

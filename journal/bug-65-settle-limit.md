@@ -9,7 +9,7 @@ Found by: the review at 52a7f88
 **Cause.** The fault `late-copies` delivered a dead proxy's reports 21 and 33 s after "faults stop". Each made it seem alive, and began the minute of `--retire-after` again.
 The cluster settled a second after the limit.
 
-**Fix.** The same 90 s count from the last such report of a proxy that is down. No other run gets more time.
+**Fix.** The same 90 s count from the last such report of a proxy that is down, and has not exited as removed. No other run gets more time.
 
 **Tests.** `TestTheTimeToSettleCountsFromADeadProxysLastLateReport`. The seed passes, though other changes have since altered its course.
 

@@ -93,7 +93,7 @@ func readFloodCounters(c *cluster, web *http.Client) map[string]int {
 // floodTarget is where a victim listens.
 type floodTarget struct{ clients, peers string }
 
-// stranger dials from an address of its own, since a proxy cannot tell its clients from a flood at their address.
+// stranger dials from an address of its own, since a proxy cannot tell a client's new connection from a flood at its address.
 var stranger = net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}, KeepAlive: -1}
 
 // sendFlood runs a test's flood in a process of its own, so that it does not delay the neighbour's goroutines.
@@ -139,18 +139,23 @@ func withstands(t *testing.T, secure bool, flood func(ctx context.Context, victi
 	check(t, err)
 	web := &http.Client{Timeout: 20 * time.Second, Transport: &http.Transport{TLSClientConfig: trust, MaxIdleConnsPerHost: 500}}
 	defer web.CloseIdleConnections()
+	// A second neighbour has the flood's address, as behind a load balancer, and a connection from before it.
+	beside := &http.Client{Timeout: web.Timeout, Transport: &http.Transport{TLSClientConfig: trust, DialContext: stranger.DialContext, MaxConnsPerHost: 1}}
+	defer beside.CloseIdleConnections()
 	victim := c.Process("osaka-1")
 	if cores := os.Getenv("FLETCH_VICTIM_CORES"); cores != "" { // so that neither the flood's sender nor other proxies share them
 		check(t, exec.Command("taskset", "-a", "-cp", cores, strconv.Itoa(victim.PID())).Run())
 	}
+	playNeighbour(c, beside, victim.Name, 200*time.Millisecond)
 	alone := playNeighbour(c, web, victim.Name, 3*time.Second)
 	before := readFloodCounters(c, web)
 
 	wait := sendFlood(t, victim)
 	used := victim.Usage().CPU
 	var flooding sync.WaitGroup
-	var flooded neighbourWaits
+	var flooded, shared neighbourWaits
 	flooding.Go(func() { flooded = playNeighbour(c, web, victim.Name, floodTime) })
+	flooding.Go(func() { shared = playNeighbour(c, beside, victim.Name, floodTime) })
 	defer flooding.Wait()
 	sent := wait()
 	cores := float64(victim.Usage().CPU-used) / float64(floodTime)
@@ -159,11 +164,12 @@ func withstands(t *testing.T, secure bool, flood func(ctx context.Context, victi
 	elections, handovers := after["elections"]-before["elections"], after["handovers"]-before["handovers"]
 	t.Logf("alone:   %v", alone)
 	t.Logf("flooded: %v", flooded)
+	t.Logf("at the flood's address: %v", shared)
 	t.Logf("the flood sent %d a second; the proxy used %.2f processors; %d elections, %d handovers", sent/int64(floodTime.Seconds()), cores, elections, handovers)
 	if throttled := after["throttled"] - before["throttled"]; throttled < 100 && sent < 500 {
 		t.Errorf("the flood was too weak to show anything: it waited %d times for the throttle", throttled)
 	}
-	if elections > 0 || flooded.failed > 0 || flooded.at(.99) > alone.at(.99)+100*time.Millisecond || cores > 0.9 {
+	if elections > 0 || flooded.failed+shared.failed > 0 || max(flooded.at(.99), shared.at(.99)) > alone.at(.99)+100*time.Millisecond || cores > 0.9 {
 		t.Error("a stranger without any token has taken the proxy from its clients")
 	}
 }

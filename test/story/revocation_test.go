@@ -8,6 +8,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -33,6 +34,30 @@ func TestARecoveryOfTheAtlasBringsNoRevokedTokenBack(t *testing.T) {
 	v := s.RecoverAtlas(at, dead...)
 	if v.Status == object.Succeeded && slices.ContainsFunc(v.Atlas.Tokens, func(t atlas.Token) bool { return t.Name == "leaked" }) {
 		t.Error("the token works again, though its revocation was acknowledged")
+	}
+}
+
+func TestARecoveryOfTheAtlasLosesNoConfirmedDeploy(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, 164, `the module is gone`) {
+		return
+	}
+	s := story.Sized(t, 5, 2)
+	island, rest := cutOffTheAtlas(s)
+	s.Advance(5 * time.Second)
+	if v := s.Command(island[0].Name, atlas.Command{Deploy: &atlas.Module{Name: "m", Source: loopSource}}); v.Status != object.Succeeded {
+		return // it was not confirmed, which is right too
+	}
+	var dead []string
+	for _, m := range island {
+		m.Crash()
+		dead = append(dead, m.Name)
+	}
+	s.Advance(5 * time.Second)
+	if v := s.RecoverAtlas(rest[0].Name, dead...); v.Status != object.Succeeded {
+		t.Fatal(v.Detail)
+	} else if v.Atlas.Module("m") == nil {
+		t.Error("the module is gone, though its deploy was confirmed")
 	}
 }
 

@@ -2,11 +2,15 @@ package story_test
 
 import (
 	"fmt"
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -82,4 +86,43 @@ func TestAShopperWithALongerBasketGetsHerShareOfARush(t *testing.T) {
 			t.Error("those whose calls cost a quarter more were served less than half as often")
 		}
 	})
+}
+
+// An origin's window lets only a few calls of a flood through at once. With enough
+// origins all of them reach the holder, and its rounds alone must let another caller pass.
+func TestAnotherCallerPassesAFloodThroughManyOrigins(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, 162, `\d+ calls came first`) {
+		return
+	}
+	const calls = 400
+	const origins = calls / admission.FirstSize
+	s := story.Sized(t, 3, (origins+2)/3)
+	proxies := s.Machines()
+	holder, other := proxies[origins], proxies[origins+1]
+	key := s.Create(holder.Name)
+	s.Deploy(holder.Name, "m", loopSource)
+	s.MustSettle()
+
+	// The requests are held back, so that they arrive together, the other caller's last.
+	held := story.Intercept(s, func(l story.Sent[*wire.OpRequest]) bool { return l.To == holder })
+	var all []*story.Pending
+	for i := range calls {
+		all = append(all, s.Submit(proxies[i%origins].Name, loop(s, "4500", key)))
+	}
+	s.Advance(10 * time.Millisecond)
+	reset := s.WriteOp(key, "0")
+	reset.Caller = 7
+	all = append(all, s.Submit(other.Name, reset))
+	s.Advance(10 * time.Millisecond)
+	held.End()
+	if len(held.Seen) != len(all) || held.Seen[calls].Message.Op.ID != reset.ID {
+		t.Fatalf("%d of %d requests have left for the holder, or the other caller's is not the last", len(held.Seen), len(all))
+	}
+	held.Deliver(s)
+	s.Finish(all...)
+	later, err := strconv.Atoi(string(s.Succeeded(s.Get(holder.Name, key)).Outcome.Got[0].JSON))
+	if err != nil || later < calls-100 {
+		t.Errorf("%d calls came first (%v)", calls-later, err)
+	}
 }
