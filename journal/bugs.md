@@ -118,3 +118,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [147](bug-147-tiny-floats.md) | A procedure could not read a long list of very small or large floats | fixed |
 | [155](bug-155-no-backup-across-a-partial-cut.md) | No backup could be taken while two regions could not reach each other | fixed |
 | [156](bug-156-called-stranded-though-it-serves.md) | A shelf that serves is called stranded | **open** |
+| [160](bug-160-ctx-now-after-a-freeze.md) | `ctx.now` lags after a freeze | **open** |
+| [161](bug-161-late-stale-after-a-freeze.md) | A proxy that was frozen says `stale` late | **open** |
+| [162](bug-162-flood-through-many-origins.md) | A flood through many proxies holds up another caller | **open** |
+| [164](bug-164-recovery-loses-a-deploy.md) | `recover-atlas` can lose a confirmed deploy | **open** |

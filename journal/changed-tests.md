@@ -1,0 +1,38 @@
+# The tests that have changed since 52a7f88
+
+A fault test is never eased. So somebody who wrote none of these changes compared every test function of 52a7f88, and of its review, with its successor.
+The same went for the simulator, the lab's checkers, `spec/check.sh`, the breakages, and the promises of the documents. Renamings and added demands are not listed. None of these tests has gained a skip.
+
+## Eased, and strict again
+| Change | Now |
+|---|---|
+| For 12 s after any thaw, the simulator allowed any lag of `ctx.now`, and checked no stream's age or silence | It allows only the length of the freeze, and no silence. Even that breaks promises: open bugs [160](bug-160-ctx-now-after-a-freeze.md) and [161](bug-161-late-stale-after-a-freeze.md) |
+| `TestAnotherCallerPassesAFloodThroughManyOrigins` was dropped while it failed | It is back, as open bug [162](bug-162-flood-through-many-origins.md) |
+| Strangers' floods moved to another address than the honest client's | A second client has the flood's address, an open connection and the same limits. All ten tests pass. New connections from one address have always shared a turn |
+| The restart after a lost region moved from 15 s to 6 s | The wait that it tests is over by 15 s. `TestARestartSoonAfterARegionIsLostStopsNothing` keeps that time, and demands that nothing stops |
+| The 90 s to settle count from a dead proxy's last late report ([bug 65](bug-65-settle-limit.md)) | That is right, but no longer holds for a proxy that has exited as removed |
+| `recover-atlas` "loses nothing" became "loses no object" | Open bug [164](bug-164-recovery-loses-a-deploy.md) |
+
+## Justified by a rule that has changed
+| Change | Why it stands |
+|---|---|
+| The simulator's operator, `confirmForTheLost`, also in the tests of recovery | She acts only if a voter is lost for good and the old quorum is present, and never on an old disk. No check of answers has changed. But she is needed where nobody was, which is open bug [33](bug-33-restart-after-a-lost-region.md) |
+| Tests of unsure voters start the fifth, or confirm disks. `TestAfterAPowerCutFourOutvoteOneOldDisk` is gone | Four unsure voters lost a write ([bug 1](bug-01-two-old-disks.md)). The tests now demand that four elect nobody |
+| `TestGivingUpALostVoterEndsTheWaitForIt` is gone | What it demanded lost a write. Its faults are a case of `TestTheStatusLeadsOutOfEveryWaitForUnsureVoters` |
+| `TestAnEmptyReplicaDoesNotVote` is gone | One may now complete all voters. Three tests demand that it counts in no other way |
+| Nine tests of reads allow a round trip to a quorum | [Bug 8](bug-08-frozen-holder.md). Those that a deaf holder cannot answer judge the value in place of the time, and still catch their breakages. The read behind large ones gets two round trips |
+| `TestAFullCentreLeavesFurtherObjectsToTheNextShelf` has 120 readers for 40 | Readers that wait for a quorum do not fill a processor. It demands the same, and catches both breakages |
+| The stories of markers read a cut whose shelves have not met, and the simulator tries such a cut again | It is no backup any more ([bug 10](bug-10-backup-not-one-moment.md)). They demand the same values, and catch their breakages. The simulator still merges it, and now demands one moment |
+| Tests of a lost region keep a fourth voter away | They need the wait that they cure. Others test the fourth voter |
+| A removed proxy's disk stays out, a second restore is refused, a deploy leaves a silent proxy, allotments have other keys | The old demands were bugs 27, 105, 50 and 13 |
+| Breakages of the read lease and of the quorum of four are gone | So are those rules. Their successors have breakages |
+
+## As strict
+| Change | Why |
+|---|---|
+| A full shelf has 180 s to fill, for 90 | That is its set-up. It still has 30 s to run a call, and a slow machine now fails where it skipped |
+| Procedures are timed by the processor's clock | Their limit is processor time, and the bounds are the same |
+| `spec/check.sh` | Every old case is there with its old bounds, or within a larger one |
+| The lab's neighbour follows one diversion under an overload | Its failures were not judged there at all |
+| Some stories choose their victims, or hold messages back, to reach their situations | They demand the same |
+| Tests with the tags `slow` and `quiet` | CI runs them |
