@@ -1,7 +1,7 @@
 # The tests that have changed since 52a7f88
 
 A fault test is never eased. So somebody who wrote none of these changes compared every test function of 52a7f88, and of its review, with its successor.
-The same went for the simulator, the lab's checkers, `spec/check.sh`, the breakages, and the promises of the documents. Renamings and added demands are not listed. None of these tests has gained a skip.
+The same went for the simulator, the lab's checkers, `spec/check.sh`, the breakages, and the promises of the documents. Renamings and added demands are not listed.
 
 ## Eased, and strict again
 | Change | Now |
@@ -11,6 +11,7 @@ The same went for the simulator, the lab's checkers, `spec/check.sh`, the breaka
 | Strangers' floods moved to another address than the honest client's | A second client has the flood's address, an open connection and the same limits. All ten tests pass. New connections from one address have always shared a turn |
 | The restart after a lost region moved from 15 s to 6 s | The wait that it tests is over by 15 s. `TestARestartSoonAfterARegionIsLostStopsNothing` keeps that time, and demands that nothing stops |
 | The 90 s to settle count from a dead proxy's last late report ([bug 65](bug-65-settle-limit.md)) | That is right, but no longer holds for a proxy that has exited as removed |
+| `make test` began to skip the heaviest tests, and CI still ran that target | CI runs `make test-all`. No test has gained any other skip |
 | `recover-atlas` "loses nothing" became "loses no object" | Open bug [164](bug-164-recovery-loses-a-deploy.md) |
 
 ## Justified by a rule that has changed
