@@ -204,6 +204,22 @@ func TestAStuckSyncFailsTheStore(t *testing.T) {
 	}
 }
 
+// Each resumption of a process finds one tick due.
+func TestManyPausesInOneCommitFailNoStore(t *testing.T) {
+	s := &Store{closed: make(chan struct{}), failed: make(chan struct{})}
+	defer close(s.closed)
+	s.beat.Add(1)
+	ticks := make(chan time.Time)
+	go s.watchCommits(ticks)
+	for pauses := range 300 {
+		select {
+		case ticks <- time.Time{}:
+		case <-s.Failed():
+			t.Fatalf("after %d pauses: %v", pauses, s.Err())
+		}
+	}
+}
+
 func TestDamageIsFoundAtTheStart(t *testing.T) {
 	flip := func(path string) error {
 		data, err := os.ReadFile(path)
