@@ -17,6 +17,7 @@ under the same tokens. Objects read as absent there, and confirmed writes were l
 **What failed.** The first fix refused at the proxy that a newcomer asks. A tester founded the second cluster through its neighbour.
 
 **Cost.** If the first proxy restarts before its cluster is in three regions, the founding needs one more command. The handshake has a new answer.
+The simulator's seeds that crash proxies during the founding now have an operator who gives that command, after the faults and only to a first proxy that waits for it (`confirmFounder`).
 
 **What is open.** A copy from before the first start is byte for byte what the first start finds, and while it is cut off it hears just what that start heard. So whatever lets the one found a cluster lets the other:
 `TestADiskFromBeforeTheFirstStartFoundsNoSecondCluster`. Only a word from outside can tell them apart. To demand `confirm-disk` at every founding would end this, and would change how every cluster is set up.

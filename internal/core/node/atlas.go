@@ -49,13 +49,18 @@ func (a *atlasReplica) tick() {
 const unconfirmedFounder = "the first proxy has restarted before its cluster was in three regions, so its disk could be an old copy, " +
 	"which would found a second cluster. If it is no copy, send that proxy `fletch confirm-disk`"
 
+func (a *atlasReplica) admitsNobody() bool { return a.set.mayBeACopy && a.group.Alone() }
+
+// AdmitsNobody reports whether this is a first proxy that waits for ConfirmDisk before it founds its cluster.
+func (n *Node) AdmitsNobody() bool { return n.replicas.atlas != nil && n.replicas.atlas.admitsNobody() }
+
 // receive takes a message for the controller. The replica must lead.
 func (a *atlasReplica) receive(from object.ProxyID, m wire.Message) {
 	switch m := m.(type) {
 	case *atlas.Report:
 		a.controller.Hear(m)
 	case *wire.CommandRequest:
-		if m.Command != nil && m.Command.Join != nil && a.group.Alone() && a.set.mayBeACopy {
+		if m.Command != nil && m.Command.Join != nil && a.admitsNobody() {
 			a.set.env.Send(m.ReplyTo.Proxy, &wire.CommandResponse{RequestID: m.ReplyTo.RequestID, Problem: unconfirmedFounder})
 		} else {
 			a.controller.OnCommand(m)
