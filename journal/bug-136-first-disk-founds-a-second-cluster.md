@@ -10,11 +10,12 @@ under the same tokens. Objects read as absent there, and confirmed writes were l
 
 **Cause.** That disk knew no other proxy, so it turned all links away. And as the atlas's only voter it admitted newcomers on its own word.
 
-**Fix.** A proxy whose atlas is from before the cluster had formed takes a newer one from any certified member that dials it. If the atlas's only voter has run before, it admits nobody until then, or until `confirm-disk`.
+**Fix.** A proxy whose atlas is from before the cluster had formed takes a newer one from any certified member that dials it. If the atlas's only voter has run before, it takes no command and judges no token, but for the status and `confirm-disk`, until then or until its disk is confirmed.
 
 **Tests.** `TestTheFirstProxyCatchesUpThoughItsDiskKnowsNobodyElse`, `TestAnOldDiskOfTheFirstProxyFoundsNoSecondCluster` and `TestAFirstProxyThatHasRestartedAloneAdmitsOthersOnceItsDiskIsConfirmed`, all on real processes. `TestAnOldDiskOfTheFirstProxyAdmitsNobodyThroughItsNeighbour` is a story.
 
 **What failed.** The first fix refused at the proxy that a newcomer asks. A tester founded the second cluster through its neighbour.
+The second refused only joins. Another tester had the old disk accept a revoked token, and confirm new tokens that were then lost.
 
 **Cost.** If the first proxy restarts before its cluster is in three regions, the founding needs one more command. The handshake has a new answer.
 The simulator's seeds that crash proxies during the founding now have an operator who gives that command, after the faults and only to a first proxy that waits for it (`confirmFounder`).

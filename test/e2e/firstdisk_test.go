@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"errors"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -48,10 +49,15 @@ func (c *cluster) returnCutOff(first *dev.Process) {
 	}
 	check(c.t, first.RollBack())
 	check(c.t, first.Start())
+	check(c.t, first.WaitUp(within(c.t)))
+	made := send(c.t, c.Token, "POST", first.URL+"/v1/tokens", `{"name":"lost","scopes":["read"]}`)
 	wait, cancel := context.WithTimeout(c.t.Context(), 15*time.Second)
 	defer cancel()
 	if c.grow()[0].WaitReady(wait) == nil {
 		c.t.Fatal("the old disk has founded a second cluster")
+	}
+	if made.status != http.StatusServiceUnavailable {
+		c.t.Errorf("the old disk answers a command with %d %s", made.status, made.body)
 	}
 }
 

@@ -45,14 +45,18 @@ func (a *atlasReplica) tick() {
 	a.group.Tick()
 }
 
-// unconfirmedFounder is why the atlas's only voter admits nobody after a restart. No quorum could outvote its disk.
+// unconfirmedFounder is why the atlas's only voter takes no command after a restart. No quorum could outvote its disk.
 const unconfirmedFounder = "the first proxy has restarted before its cluster was in three regions, so its disk could be an old copy, " +
 	"which would found a second cluster. If it is no copy, send that proxy `fletch confirm-disk`"
 
-func (a *atlasReplica) admitsNobody() bool { return a.set.mayBeACopy && a.group.Alone() }
+func (a *atlasReplica) unconfirmed() bool {
+	return a.set.mayBeACopy && a.set.env.View.Version < atlas.FirstReplicated && a.group.Alone()
+}
 
-// AdmitsNobody reports whether this is a first proxy that waits for ConfirmDisk before it founds its cluster.
-func (n *Node) AdmitsNobody() bool { return n.replicas.atlas != nil && n.replicas.atlas.admitsNobody() }
+// UnconfirmedFounder reports whether this is a first proxy that waits for ConfirmDisk before it founds its cluster.
+func (n *Node) UnconfirmedFounder() bool {
+	return n.replicas.atlas != nil && n.replicas.atlas.unconfirmed()
+}
 
 // receive takes a message for the controller. The replica must lead.
 func (a *atlasReplica) receive(from object.ProxyID, m wire.Message) {
@@ -60,7 +64,7 @@ func (a *atlasReplica) receive(from object.ProxyID, m wire.Message) {
 	case *atlas.Report:
 		a.controller.Hear(m)
 	case *wire.CommandRequest:
-		if m.Command != nil && m.Command.Join != nil && a.admitsNobody() {
+		if m.Command != nil && a.unconfirmed() {
 			a.set.env.Send(m.ReplyTo.Proxy, &wire.CommandResponse{RequestID: m.ReplyTo.RequestID, Problem: unconfirmedFounder})
 		} else {
 			a.controller.OnCommand(m)
