@@ -77,7 +77,7 @@ func (o *serveOptions) addProxyFlags(flags *pflag.FlagSet) {
 
 func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	o.addProxyFlags(flags)
-	flags.StringSliceVar(&o.Seeds, "join", nil, "peer `addresses` of some members, for joining with an empty folder")
+	flags.StringSliceVar(&o.Seeds, "join", nil, "peer `addresses` of some members, for joining with an empty folder, or catching up with an old one")
 	flags.StringVar(&o.JoinToken, "join-token", "", "the `token` that lets it join")
 	flags.StringVar(&o.joinTokenFile, "join-token-file", "", "a `file` with that token, which keeps it out of the process list")
 	flags.StringVar(&o.CertFile, "tls-cert", "", "a `file` with the certificate for clients (default: one from the cluster's authority)")

@@ -32,7 +32,7 @@ type Config struct {
 	Listen, PeerListen string
 
 	// Seeds are the peer addresses of members, and JoinToken lets a proxy with an
-	// empty disk in through any of them.
+	// empty disk in through any of them. One that can reach no proxy that it knows asks them for the atlas.
 	Seeds     []string
 	JoinToken string
 

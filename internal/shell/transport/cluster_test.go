@@ -33,6 +33,7 @@ type node struct {
 	*Links
 	id       object.ProxyID
 	key      *pki.Key
+	seeds    []string
 	addr     string
 	listener net.Listener
 	removed  chan struct{}
@@ -96,7 +97,7 @@ func (c *cluster) start(n *node, a *atlas.Atlas) {
 		deliver = func(batch []Envelope) { <-started; n.take(batch) }
 	}
 	n.Links = must(Start(Config{
-		Identity: certified(c.authority, n.key, a), Atlas: a, Listener: n.listener, Emulate: c.emulate,
+		Identity: certified(c.authority, n.key, a), Atlas: a, Listener: n.listener, Emulate: c.emulate, Seeds: n.seeds,
 		Deliver: deliver, Removed: func() { close(n.removed) }, Admit: n.admit, Answer: n.answer, ReadSnapshot: n.readSnapshot,
 		Refused: func(id object.ProxyID) { n.refused.Store(id, true) },
 	}))

@@ -90,6 +90,19 @@ func TestOrphanLearnsFromASuccessor(t *testing.T) {
 	}
 }
 
+func TestOrphanLearnsFromASeed(t *testing.T) {
+	t.Parallel()
+	c := planCluster(t, "a", "b")
+	old, orphan := c.atlas, c.node(1)
+	successor := c.enlist("b", "127.0.0.1:0")
+	c.node(2).kill()
+	c.edit(func(a *atlas.Atlas) { a.Proxies[0].State, a.Proxies[1].State = atlas.Absent, atlas.Removed })
+	c.start(successor, c.atlas)
+	orphan.seeds = []string{orphan.addr, successor.addr}
+	c.start(orphan, old)
+	c.reach(orphan, successor, 1)
+}
+
 func TestOrphanTakesNoAtlasOnTheWordOfAFormerAuthority(t *testing.T) {
 	t.Parallel()
 	c := planCluster(t, "a", "b")
