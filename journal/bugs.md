@@ -116,9 +116,22 @@ and the README describes [those that are open](../README.md#known-issues).
 | [145](bug-145-follow-up-beyond-9999.md) | An imported follow-up beyond the year 9999 broke the listing | fixed |
 | [146](bug-146-overruled-unnamed.md) | A restore did not name all that the new cluster overruled | fixed |
 | [147](bug-147-tiny-floats.md) | A procedure could not read a long list of very small or large floats | fixed |
+| [150](bug-150-island-of-two-regions.md) | An island that spanned two regions kept its old atlas | fixed |
+| [151](bug-151-disk-from-before-its-shelf.md) | One disk that was older than its shelf stranded that shelf | fixed |
+| [152](bug-152-joins-shut-out-the-atlas.md) | Joins under used names took the atlas's quorum | fixed |
 | [155](bug-155-no-backup-across-a-partial-cut.md) | No backup could be taken while two regions could not reach each other | fixed |
 | [156](bug-156-called-stranded-though-it-serves.md) | A shelf that serves is called stranded | **open** |
 | [160](bug-160-ctx-now-after-a-freeze.md) | `ctx.now` lags after a freeze | **open** |
 | [161](bug-161-late-stale-after-a-freeze.md) | A proxy that was frozen says `stale` late | **open** |
 | [162](bug-162-flood-through-many-origins.md) | A flood through many proxies holds up another caller | **open** |
 | [164](bug-164-recovery-loses-a-deploy.md) | `recover-atlas` can lose a confirmed deploy | **open** |
+| [165](bug-165-innocent-follow-up-failed.md) | Kills from outside made a healthy follow-up fail for good | fixed |
+| [166](bug-166-pauses-made-a-proxy-exit.md) | Repeated pauses made a healthy proxy exit | fixed |
+| [167](bug-167-restore-dropped-replaced-secrets.md) | A restore dropped the secrets that had been replaced | fixed |
+| [168](bug-168-repeated-purchase-refused.md) | A repeated purchase said "refused" though an earlier run had bought | fixed |
+| [169](bug-169-promise-stored-as-empty.md) | TypeScript stored a Promise as `{}`, and an invalid Date as `null` | fixed |
+| [170](bug-170-follow-ups-piled-on-one-object.md) | On a shelf without buckets, calls could pile follow-ups on one object | fixed |
+| [171](bug-171-slices-of-a-range.md) | Extreme slices and indexes of a range were wrong | fixed |
+| [175](bug-175-old-disk-that-knows-no-member.md) | An old disk that knew no member never caught up | fixed |
+| [176](bug-176-voters-that-are-catching-up.md) | A voter was shut out while the others were catching up | fixed |
+| [177](bug-177-operations-borrow-without-a-bound.md) | Nothing bounded the bytes that operations borrow | **open** |

@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -107,6 +108,90 @@ func TestReadsDoNotGatherARegionsObjectsOnAShelfThatHasNoRoom(t *testing.T) {
 	t.Logf("the fullest proxy went from 60%% of its share for data to %d%%", 100*fullest()/share)
 	if fullest() > share {
 		t.Fail()
+	}
+}
+
+// Transactions that only check versions need far more large objects at once than the logs should take in a second.
+func TestLargeObjectsMoveForOperationsAtABoundedRate(t *testing.T) {
+	for name, settings := range map[string][]story.Setting{"adaptive": nil, "pull": {story.Pull}} {
+		t.Run(name, func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				const size = 250_000
+				var ops []*object.Operation
+				for range 18 {
+					op := &object.Operation{Keys: []object.Key{s.Create("osaka-1"), s.Create("osaka-1"), s.Create("osaka-1")}, Txn: &object.Txn{Get: []uint8{0}}}
+					for range 2 {
+						key := s.UnusedKey("osaka-2")
+						overwrite(s, "osaka-2", key, filler("x", size))
+						op.Keys = append(op.Keys, key)
+					}
+					ops = append(ops, op)
+				}
+				s.Advance(5 * time.Second)
+				for _, m := range s.Machines() {
+					m.SetMemory(160 << 20)
+				}
+				parcels := story.Watch(s, story.All[*wire.Parcel])
+				var calls []*story.Pending
+				for _, op := range ops {
+					op.ID = s.NewID()
+					calls = append(calls, s.Submit("osaka-1", op))
+				}
+				s.Advance(300 * time.Millisecond)
+				moved := 0
+				for _, sent := range parcels.Seen {
+					moved += sent.Message.Parcel.Size()
+				}
+				if moved > 6<<20 {
+					t.Errorf("%d bytes moved in 300 ms", moved)
+				}
+				s.Finish(calls...)
+				for _, call := range calls {
+					s.Succeeded(call.Answer)
+				}
+			}, settings...)
+		})
+	}
+}
+
+// Each giver keeps to its own rate, and all of them give to one shelf at once.
+func TestManyGiversDoNotFillOneTaker(t *testing.T) {
+	if knownbug.Fails(t, 177, `a proxy came to \d+% of its share`) {
+		return
+	}
+	const share = 32 << 20
+	s := story.Sized(t, 3, 5)
+	var ops []*object.Operation
+	for range 16 {
+		op := &object.Operation{Keys: []object.Key{s.Create("osaka-1"), s.Create("osaka-1")}, Txn: &object.Txn{Get: []uint8{0}}}
+		for _, m := range s.Machines()[1:] {
+			key := s.UnusedKey(m.Name)
+			overwrite(s, m.Name, key, filler("x", 150_000))
+			op.Keys = append(op.Keys, key)
+		}
+		ops = append(ops, op)
+	}
+	for _, m := range s.Machines() {
+		m.SetMemory(share)
+	}
+	s.Advance(time.Minute)
+	fullest := func() (bytes int) {
+		for _, m := range s.Machines() {
+			bytes = max(bytes, m.Core().Stats().Memory)
+		}
+		return bytes
+	}
+	if fullest() > share*70/100 {
+		t.Fatalf("a proxy is already %d%% full", 100*fullest()/share)
+	}
+	for _, op := range ops {
+		op.ID = s.NewID()
+		s.Submit("osaka-1", op)
+	}
+	for range 100 {
+		if s.Advance(20 * time.Millisecond); fullest() > share {
+			t.Fatalf("a proxy came to %d%% of its share", 100*fullest()/share)
+		}
 	}
 }
 
