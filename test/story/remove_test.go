@@ -167,3 +167,23 @@ func TestJoinsDoNotShutOutMostVotersOfTheAtlas(t *testing.T) {
 		}
 	})
 }
+
+// Two of a shelf's five voters are up, but get nothing of its log, as if they were still being rebuilt.
+func TestAJoinDoesNotShutOutAVoterWhileOthersCatchUp(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		const at = "frankfurt-1"
+		key, id := s.Create("osaka-2"), s.Shelf("osaka-2")
+		voters := slices.DeleteFunc(votersOf(s, id), func(m *sim.Machine) bool { return m.Name == "osaka-2" })
+		story.Intercept(s, func(l story.Sent[*replica.Message]) bool {
+			return l.Message.Group == replica.GroupID(id) && (l.To == voters[0] || l.To == voters[1])
+		})
+		s.MustPut("osaka-2", key, "1")
+		s.Advance(5 * time.Second)
+		join := &atlas.JoinRequest{Name: voters[2].Name, Region: voters[2].Region, PublicKey: []byte("another disk")}
+		if v := s.Command(at, atlas.Command{Join: join}); !strings.Contains(v.Detail, "too few voters that are caught up") {
+			t.Errorf("the join is %v: %q", v.Status, v.Detail)
+		}
+		s.Advance(time.Second)
+		s.MustPut("osaka-2", key, "2")
+	})
+}
