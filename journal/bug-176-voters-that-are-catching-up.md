@@ -3,7 +3,7 @@
 State: fixed
 Found by: a tester of the fixes of the core
 
-**How it showed.** By reading, and then in a story. Two of a shelf's five voters were up, but far behind. A proxy joined under the name of a third, which was shut out, and left the shelf without a quorum that was caught up.
+**How it showed.** By reading, and then in a story. Two of a shelf's five voters were up, but far behind. A join under the name of a third was admitted, which leaves only two that are caught up.
 
 **Cause.** The guard of [bug 101](bug-101-remove-of-a-leaving-proxy.md) counts the voters that the atlas calls up. The atlas does not know which of them are still being rebuilt.
 

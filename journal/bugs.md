@@ -132,6 +132,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [169](bug-169-promise-stored-as-empty.md) | TypeScript stored a Promise as `{}`, and an invalid Date as `null` | fixed |
 | [170](bug-170-follow-ups-piled-on-one-object.md) | On a shelf without buckets, calls could pile follow-ups on one object | fixed |
 | [171](bug-171-slices-of-a-range.md) | Extreme slices and indexes of a range were wrong | fixed |
+| [172](bug-172-pauses-made-a-disk-count-as-stuck.md) | Ten pauses in one commit made a healthy disk count as stuck | fixed |
 | [175](bug-175-old-disk-that-knows-no-member.md) | An old disk that knew no member never caught up | fixed |
 | [176](bug-176-voters-that-are-catching-up.md) | A voter was shut out while the others were catching up | fixed |
 | [177](bug-177-operations-borrow-without-a-bound.md) | Nothing bounded the bytes that operations borrow | **open** |

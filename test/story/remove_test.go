@@ -181,7 +181,7 @@ func TestAJoinDoesNotShutOutAVoterWhileOthersCatchUp(t *testing.T) {
 		s.Advance(5 * time.Second)
 		join := &atlas.JoinRequest{Name: voters[2].Name, Region: voters[2].Region, PublicKey: []byte("another disk")}
 		if v := s.Command(at, atlas.Command{Join: join}); !strings.Contains(v.Detail, "too few voters that are caught up") {
-			t.Errorf("the join is %v: %q", v.Status, v.Detail)
+			t.Fatalf("the join is %v: %q", v.Status, v.Detail)
 		}
 		s.Advance(time.Second)
 		s.MustPut("osaka-2", key, "2")
