@@ -58,6 +58,9 @@ func TestRecoveryOfAMajorityThatIsCutOff(t *testing.T) {
 
 // TestRecoveryUnderLoadWithLowThresholds has inventories and revivals come in many pieces.
 func TestRecoveryUnderLoadWithLowThresholds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	t.Parallel()
 	w := newRecoveryTrial(6, destroyed, true)
 	if err := w.guarded(w.play); err != nil || w.atlas.RecoveryEpoch() == 0 {

@@ -43,6 +43,9 @@ func withOptionSeeds(count int) []uint64 {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	t.Parallel()
 	traced := func(seed uint64) (Result, []byte) {
 		var trace bytes.Buffer

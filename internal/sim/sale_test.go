@@ -5,6 +5,9 @@ package sim
 import "testing"
 
 func TestASaleWithAllotmentsUnderEachKindOfFault(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for i, fault := range Faults() {
 		t.Run(string(fault), func(t *testing.T) {
 			t.Parallel()

@@ -1,6 +1,7 @@
 package docs
 
 import (
+	"io/fs"
 	"os"
 	"os/exec"
 	"slices"
@@ -30,6 +31,17 @@ func TestMakeTestIsShortAndTestAllLeavesNothingOut(t *testing.T) {
 				t.Errorf("make %s runs %s", target, run)
 			}
 		}
+	}
+}
+
+func TestCIRunsTestAll(t *testing.T) {
+	script, err := fs.ReadFile(repository, ".ci/run")
+	if err != nil {
+		t.Fatal(err)
+	}
+	stages := strings.Fields(strings.Join(finds(`(?m)^lane (.*)$`, string(script)), " "))
+	if !slices.Contains(stages, "test-all") {
+		t.Errorf("CI would leave out the tests that -short skips: its lanes are %v", stages)
 	}
 }
 

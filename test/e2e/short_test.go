@@ -8,12 +8,10 @@ import (
 
 // shortTests are all that -short runs here, since every cluster costs seconds: one test for each main area.
 var shortTests = []string{
-	"TestTheReadmesCommandsWork",
 	"TestAClusterIsSetUpByHandAndServesOnlyTLS",
 	"TestAClusterThatIsKilledWholeResumes",
-	"TestAProxyReturnsWithItsOwnAnOldOrAnEmptyDisk",
 	"TestADeployWithATypoIsSeenAndRolledBack",
-	"TestARestoredClusterCanBeBackedUp",
+	"TestANewDevClusterCanBeRestoredIntoUntilItIsUsed",
 	"TestAWatchOutlivesItsProxyAndItsHolder",
 	"TestAnEmptyListGivesATokenNoRights",
 	"TestAReplacedSecretSignsOnThoughItsSuccessorIsReplacedToo",

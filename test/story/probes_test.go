@@ -10,6 +10,9 @@ import (
 
 // The five oldest proxies of the other two regions die, one at a time. All links stay as fast as ever.
 func TestDeadProxiesOfOtherRegionsMakeNobodyUnfit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for name, removed := range map[string]bool{"control, in which they are removed": true, "they stay in the atlas": false} {
 		t.Run(name, func(t *testing.T) {
 			s := story.Sized(t, 3, 7)

@@ -61,6 +61,9 @@ func TestARestoreThatWasShortOfMemoryFinishesOnceProxiesAreAdded(t *testing.T) {
 
 // The block is closed just before the cut, so the call that brings its seats home is pending in the backup.
 func TestARestoredCallForZeroSecondsLaterRunsWhileOneProxyIsThreeQuartersFull(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for name, throughFiles := range map[string]bool{"as the simulator restores": false, "through a backup's lines": true} {
 		t.Run(name, func(t *testing.T) {
 			story.Run(t, func(old *story.Stage) {

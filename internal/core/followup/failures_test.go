@@ -160,6 +160,9 @@ func TestAPauseDoesNotOutlastClocksThatWereAhead(t *testing.T) {
 
 // Clocks that were wrong can shut an object to new IDs. Old IDs show the same, and are easier to come by.
 func TestAFollowUpCanBeDroppedThoughItsCarrierFindsTheIDTooOld(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	run(t, func(s stage) {
 		key := s.Create("osaka-2")
 		old := s.NewID()
