@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -14,6 +16,8 @@ const (
 	lookupTimeout = time.Minute
 	// lookupPatience is how long a dial waits for a lookup, if it has an earlier one to go by.
 	lookupPatience = 250 * time.Millisecond
+	// headStart is how long one of a peer's addresses is tried alone.
+	headStart = 300 * time.Millisecond
 )
 
 // addressBook looks up the peers' host names, and remembers the answers for when name servers are slow or dead.
@@ -21,6 +25,7 @@ const (
 type addressBook struct {
 	ctx     context.Context
 	resolve func(ctx context.Context, host string) ([]string, error)
+	dial    func(ctx context.Context, network, addr string) (net.Conn, error)
 
 	mu    sync.Mutex
 	hosts map[string]*host
@@ -33,7 +38,8 @@ type host struct {
 }
 
 func newAddressBook(ctx context.Context) *addressBook {
-	return &addressBook{ctx: ctx, resolve: net.DefaultResolver.LookupHost, hosts: map[string]*host{}}
+	tcp := &net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
+	return &addressBook{ctx: ctx, resolve: net.DefaultResolver.LookupHost, dial: tcp.DialContext, hosts: map[string]*host{}}
 }
 
 // learn looks up a peer's address in the background, before it is needed.
@@ -94,19 +100,66 @@ func (b *addressBook) find(name string) ([]string, error) {
 	return nil, cmp.Or(b.hosts[name].err, errors.New("no address is known"))
 }
 
-// connect tries a peer's addresses in turn.
+// connect makes a connection to one of a peer's addresses.
 func (b *addressBook) connect(addr string) (net.Conn, error) {
 	name, port, err := net.SplitHostPort(addr)
 	if err != nil {
 		return nil, err
 	}
 	ips, err := b.find(name)
-	for _, ip := range ips {
-		tcp, failure := (&net.Dialer{Timeout: dialTimeout, KeepAlive: -1}).DialContext(b.ctx, "tcp", net.JoinHostPort(ip, port))
-		if failure == nil {
-			return tcp, nil
+	if err != nil {
+		return nil, err
+	}
+	return b.race(bothFamiliesFirst(ips), port)
+}
+
+// bothFamiliesFirst gives the second place to the other of IPv4 and IPv6, since a firewall may drop all of one.
+func bothFamiliesFirst(ips []string) []string {
+	other := slices.IndexFunc(ips, func(ip string) bool { return strings.Contains(ip, ":") != strings.Contains(ips[0], ":") })
+	if other < 0 {
+		return ips
+	}
+	return slices.Concat(ips[:1], ips[other:other+1], ips[1:other], ips[other+1:])
+}
+
+type attempt struct {
+	tcp net.Conn
+	err error
+}
+
+// race returns the first connection that is made, or else the first error. It begins
+// each attempt after the headStart of the one before, or as soon as one fails.
+func (b *addressBook) race(ips []string, port string) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(b.ctx)
+	defer cancel()
+	ended, over := make(chan attempt), make(chan struct{})
+	defer close(over)
+	try := func(ip string) {
+		tcp, err := b.dial(ctx, "tcp", net.JoinHostPort(ip, port))
+		select {
+		case ended <- attempt{tcp, err}:
+		case <-over:
+			if err == nil {
+				_ = tcp.Close()
+			}
 		}
-		err = cmp.Or(err, failure)
+	}
+	var err error
+	for unfailed := len(ips); unfailed > 0; {
+		var next <-chan time.Time
+		if len(ips) > 0 {
+			go try(ips[0])
+			ips, next = ips[1:], time.After(headStart)
+		}
+		select {
+		case <-next:
+		case a := <-ended:
+			if a.err == nil {
+				return a.tcp, nil
+			}
+			err = cmp.Or(err, a.err)
+			unfailed--
+		}
 	}
 	return nil, err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,4 +48,53 @@ func TestAnAddressOutlastsItsNameServers(t *testing.T) {
 			time.Sleep(lookupTimeout)
 		}
 	})
+}
+
+func TestADeadAddressDelaysADialOnlyBriefly(t *testing.T) {
+	const dropped, dropped6, refused, slow, prompt = "10.0.0.1", "2001:db8::1", "10.0.0.2", "10.0.0.3", "10.0.0.4"
+	takes := map[string]time.Duration{dropped: dialTimeout, dropped6: dialTimeout, slow: time.Second}
+	for _, c := range []struct {
+		ips   []string
+		links int
+		after time.Duration
+	}{
+		{[]string{dropped6, dropped6, dropped6, prompt}, 1, headStart},
+		{[]string{dropped, dropped, prompt}, 1, 2 * headStart},
+		{[]string{refused, prompt}, 1, 0},
+		{[]string{slow, refused, dropped}, 1, time.Second},
+		{[]string{slow, prompt}, 1, headStart},
+		{[]string{dropped, refused}, 0, dialTimeout},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var open atomic.Int32
+			book := newAddressBook(t.Context())
+			book.resolve = func(context.Context, string) ([]string, error) { return c.ips, nil }
+			book.dial = func(_ context.Context, _, addr string) (net.Conn, error) {
+				ip, _, _ := net.SplitHostPort(addr)
+				time.Sleep(takes[ip])
+				if ip != slow && ip != prompt {
+					return nil, errors.New("no connection")
+				}
+				open.Add(1)
+				return countedConn{open: &open}, nil
+			}
+			began := time.Now()
+			_, err := book.connect("peer.test:1")
+			took := time.Since(began)
+			time.Sleep(time.Minute)
+			if took != c.after || (err == nil) != (c.links == 1) || int(open.Load()) != c.links {
+				t.Errorf("%v: %v after %v, and %d connections stay open", c.ips, err, took, open.Load())
+			}
+		})
+	}
+}
+
+type countedConn struct {
+	net.Conn
+	open *atomic.Int32
+}
+
+func (c countedConn) Close() error {
+	c.open.Add(-1)
+	return nil
 }
