@@ -16,3 +16,5 @@ Beyond that, the address that has most loses one. If that is under 2 s old and n
 **Cost.** In a rush of more new TLS connections than that, some are closed and must try again. Not measured.
 
 **What failed.** The limit on bytes alone: with 19 KiB on each connection, an empty proxy still took 449 of 512 MiB.
+
+This fix let a flood keep new clients out: see [bug 191](bug-191-strangers-shut-out-newcomers.md).

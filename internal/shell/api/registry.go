@@ -40,6 +40,8 @@ type registry struct {
 	queues    [classes]list.List // oldest first
 	addresses ledger[*conn]      // of the class anonymous
 	callers   ledger[*conn]      // of the others
+	suspects  suspects
+	suspected list.List // the anonymous connections that came from suspects, oldest first
 }
 
 // class ranks an owner's connections by how readily they are given up.
@@ -56,7 +58,8 @@ const (
 // place is where a conn is in the registry, whose lock guards it.
 type place struct {
 	entry
-	queued *list.Element // nil once it is out
+	queued    *list.Element // nil once it is out
+	suspected *list.Element // nil unless it is in registry.suspected
 	// shown is the latest token. Only the connection's own goroutine changes it, and so may read it without the lock.
 	shown credential
 }
@@ -74,12 +77,16 @@ func (r *registry) admit(c *conn) bool {
 		}
 		if victim == nil {
 			r.turnedAway.Add(1)
+			r.suspect(c)
 			return false
 		}
 		r.drop(victim)
 		r.evicted.Add(1)
 	}
 	r.enter(c, owner{name: c.address.String()}, anonymous)
+	if r.suspects.has(c.address) {
+		c.place.suspected = r.suspected.PushBack(c)
+	}
 	return true
 }
 
@@ -92,7 +99,11 @@ func (r *registry) victim() *conn {
 
 // strangerToReplace spares one that is new, unless its address has more than its share. In a rush of honest
 // clients each would otherwise be closed for the next, and none would get to show a token.
+// But a suspect's gives way to anybody else's, or a flood from many addresses would be spared too.
 func (r *registry) strangerToReplace(newcomer *conn) *conn {
+	if oldest := r.oldestSuspected(); oldest != nil && !r.suspects.has(newcomer.address) {
+		return oldest
+	}
 	c := r.victimIn(&r.addresses, anonymous)
 	own := r.addresses.shareOf(owner{name: newcomer.address.String()}).size()
 	if c == nil || newcomer.opened.Sub(c.opened) < introduction && c.place.share.amount <= own+ordinaryShare {
@@ -125,6 +136,7 @@ func (r *registry) enter(c *conn, o owner, as class) {
 func (r *registry) leave(c *conn) {
 	r.queues[c.place.class].Remove(c.place.queued)
 	c.place.queued = nil
+	r.unlistSuspected(c)
 	r.ledgerOf(c.place.class).remove(&c.place.entry)
 }
 
@@ -135,6 +147,9 @@ func (r *registry) claim(c *conn, by credential) bool {
 	defer r.mu.Unlock()
 	if c.place.queued == nil {
 		return true
+	}
+	if c.place.class == anonymous {
+		r.suspects.forgive(c.address)
 	}
 	o, limit := by.owner(), by.token.Connections
 	if r.callers.shareOf(o) != c.place.share {
@@ -210,10 +225,39 @@ func (r *registry) drop(c *conn) {
 	if c.place.queued == nil {
 		return
 	}
+	if c.place.class == anonymous {
+		r.suspect(c)
+	}
 	r.leave(c)
 	c.state.Store(condemned)
 	close(c.socket.closed)
 	_ = c.socket.Close()
+}
+
+// suspect notes a connection that ends without a token, except in quiet times, when a health check harms nobody.
+func (r *registry) suspect(c *conn) {
+	if r.strangers != 0 && r.addresses.total() > r.strangers/2 {
+		r.suspects.add(c.address)
+	}
+}
+
+// oldestSuspected passes over those whose address has shown a token since they came.
+func (r *registry) oldestSuspected() *conn {
+	for r.suspected.Len() > 0 {
+		c := r.suspected.Front().Value.(*conn)
+		if r.suspects.has(c.address) {
+			return c
+		}
+		r.unlistSuspected(c)
+	}
+	return nil
+}
+
+func (r *registry) unlistSuspected(c *conn) {
+	if c.place.suspected != nil {
+		r.suspected.Remove(c.place.suspected)
+		c.place.suspected = nil
+	}
 }
 
 func (r *registry) count() int {
