@@ -136,3 +136,5 @@ and the README describes [those that are open](../README.md#known-issues).
 | [175](bug-175-old-disk-that-knows-no-member.md) | An old disk that knew no member never caught up | fixed |
 | [176](bug-176-voters-that-are-catching-up.md) | A voter was shut out while the others were catching up | fixed |
 | [177](bug-177-operations-borrow-without-a-bound.md) | Nothing bounded the bytes that operations borrow | **open** |
+| [191](bug-191-strangers-shut-out-newcomers.md) | Strangers from many addresses kept new clients out | **open** |
+| [192](bug-192-dial-waits-for-dead-addresses.md) | A dial waited 1.5 s for each dead address of a peer | fixed |
