@@ -18,6 +18,7 @@ The same went for the simulator, the lab's checkers, `spec/check.sh`, the breaka
 | Change | Why it stands |
 |---|---|
 | The simulator's operator, `confirmForTheLost`, also in the tests of recovery | She acts only if a voter is lost for good and the old quorum is present, and never on an old disk. No check of answers has changed. But she is needed where nobody was, which is open bug [33](bug-33-restart-after-a-lost-region.md) |
+| The simulator's operator `confirmFounder` | A first proxy that restarts alone now admits nobody ([bug 136](bug-136-first-disk-founds-a-second-cluster.md)). She ends only that wait, once, and after the faults |
 | Tests of unsure voters start the fifth, or confirm disks. `TestAfterAPowerCutFourOutvoteOneOldDisk` is gone | Four unsure voters lost a write ([bug 1](bug-01-two-old-disks.md)). The tests now demand that four elect nobody |
 | `TestGivingUpALostVoterEndsTheWaitForIt` is gone | What it demanded lost a write. Its faults are a case of `TestTheStatusLeadsOutOfEveryWaitForUnsureVoters` |
 | `TestAnEmptyReplicaDoesNotVote` is gone | One may now complete all voters. Three tests demand that it counts in no other way |
