@@ -515,18 +515,28 @@ func TestAShelfWithoutASurvivorNeedsTheOperatorsWord(t *testing.T) {
 }
 
 func TestAnIDDatedAheadDoesNotRunAgainAfterARecovery(t *testing.T) {
-	m := newLostShelf(t, 2)
-	m.put("osaka-1", "a", "1")
-	m.Advance(time.Second)
-	m.Cut(m.voters[:3], m.voters[3:])
-	early := m.Write(map[object.Key]string{"a": "2"})
-	early.ID = object.NewOpID(m.Wall()+object.MaxLead-1000, 1, 2)
-	m.require(m.Do("osaka-1", early).Outcome.Status == object.Succeeded, "it did not run")
-	crashAll(m.voters[:3])
-	m.declareLost()
-	m.recoveryReport()
-	m.require(m.Do(m.bystander, early).Outcome.Status == object.TooOld, "its retry is not too old")
-	m.put(m.bystander, "a", "3")
+	for name, restart := range map[string]bool{"the survivors know the shelf's time": false, "they have restarted and forgotten it": true} {
+		t.Run(name, func(t *testing.T) {
+			m := newLostShelf(t, 2)
+			m.put("osaka-1", "a", "1")
+			m.Advance(time.Second)
+			m.Cut(m.voters[:3], m.voters[3:])
+			early := m.Write(map[object.Key]string{"a": "2"})
+			early.ID = object.NewOpID(m.Wall()+object.MaxLead-1000, 1, 2)
+			m.require(m.Do("osaka-1", early).Outcome.Status == object.Succeeded, "it did not run")
+			crashAll(m.voters[:3])
+			if restart {
+				for _, survivor := range m.voters[3:] {
+					survivor.Kill()
+					survivor.Restart()
+				}
+			}
+			m.declareLost()
+			m.recoveryReport()
+			m.require(m.Do(m.bystander, early).Outcome.Status == object.TooOld, "its retry is not too old")
+			m.put(m.bystander, "a", "3")
+		})
+	}
 }
 
 // The fence must not put the atlas on the way of every operation.

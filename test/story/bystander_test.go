@@ -89,26 +89,37 @@ func expectSlowReadsToFinish(s *story.Stage, key object.Key) {
 
 // The origin has never heard where the object is, and its request waits on a healthy shelf.
 func TestAttemptsThatWaitElsewhereForAStrandedObjectEndSoon(t *testing.T) {
+	underBothPlacements(t, func(s *story.Stage) { expectAttemptsElsewhereToEndSoon(s, s.Create("frankfurt-2")) })
+}
+
+// The origin's arrow leads to a healthy region, so it has no doubt until the shelf where it waits warns it.
+func TestAttemptsThatAnOldArrowMisleadsAboutAStrandedObjectEndSoon(t *testing.T) {
 	underBothPlacements(t, func(s *story.Stage) {
-		stuck, own, other := s.Create("frankfurt-2"), s.Create("virginia-2"), s.Create("tokyo-2")
-		story.Intercept(s, func(l story.Sent[*wire.ArrowUpdate]) bool { return l.To.Region == "virginia" })
-		moveTo(s, "osaka-3", stuck)
-		silence(s, "osaka-3")
-		for n := range 30 {
-			var calls []*story.Pending
-			for range 3 {
-				calls = append(calls, s.Submit("virginia-2", s.Write(map[object.Key]string{own: "1", stuck: "1", other: "1"})))
-				s.Advance(150 * time.Millisecond)
-				c := calls[len(calls)-1]
-				s.After(1350*time.Millisecond, func() {
-					if n > 1 && !c.Answered {
-						s.T.Errorf("an attempt of round %d has lasted 1.5 s", n)
-					}
-				})
-			}
-		}
-		s.Advance(2 * time.Second)
+		stuck := s.Create("frankfurt-2")
+		s.Expect("virginia-2", stuck, "0")
+		expectAttemptsElsewhereToEndSoon(s, stuck)
 	})
+}
+
+func expectAttemptsElsewhereToEndSoon(s *story.Stage, stuck object.Key) {
+	own, other := s.Create("virginia-2"), s.Create("tokyo-2")
+	story.Intercept(s, func(l story.Sent[*wire.ArrowUpdate]) bool { return l.To.Region == "virginia" })
+	moveTo(s, "osaka-3", stuck)
+	silence(s, "osaka-3")
+	for n := range 30 {
+		var calls []*story.Pending
+		for range 3 {
+			calls = append(calls, s.Submit("virginia-2", s.Write(map[object.Key]string{own: "1", stuck: "1", other: "1"})))
+			s.Advance(150 * time.Millisecond)
+			c := calls[len(calls)-1]
+			s.After(1350*time.Millisecond, func() {
+				if n > 1 && !c.Answered {
+					s.T.Errorf("an attempt of round %d has lasted 1.5 s", n)
+				}
+			})
+		}
+	}
+	s.Advance(2 * time.Second)
 }
 
 func TestAttemptsEndOnceTheAtlasTellsOfAShelfWithNoVoterLeft(t *testing.T) {
@@ -130,17 +141,24 @@ func TestAttemptsEndOnceTheAtlasTellsOfAShelfWithNoVoterLeft(t *testing.T) {
 func TestOperationsThatWaitForAStrandedObjectDoNotFightOverTheirOthers(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		stuck, contested := s.Create("frankfurt-2"), s.Create("seoul-2")
-		s.Expect("seoul-1", stuck, "0")
+		origins := []string{"seoul-1", "seoul-2", "seoul-3"}
+		var writes []map[object.Key]string
+		for _, at := range origins {
+			// Without an arrow it would be refused at once, and without objects of its own it would wait where the others do.
+			s.Expect(at, stuck, "0")
+			s.Expect(at, contested, "0")
+			writes = append(writes, map[object.Key]string{stuck: "1", contested: "1", s.Create(at): "1", s.Create(at): "1"})
+		}
 		story.Intercept(s, func(l story.Sent[*wire.ArrowUpdate]) bool { return l.To.Region == "seoul" })
 		moveTo(s, "osaka-3", stuck)
 		silence(s, "osaka-3")
 		s.Advance(4 * time.Second)
-		for _, at := range []string{"seoul-1", "seoul-2", "seoul-3"} {
-			s.Submit(at, s.Write(map[object.Key]string{stuck: "1", contested: "1"}))
+		for i, at := range origins {
+			s.Submit(at, s.Write(writes[i]))
 		}
-		s.Advance(time.Second)
+		s.Advance(500 * time.Millisecond)
 		parcels := story.Watch(s, story.Carries(contested))
-		s.Advance(2 * time.Second)
+		s.Advance(2500 * time.Millisecond)
 		if len(parcels.Seen) > 3 {
 			t.Errorf("the other object has moved %d times", len(parcels.Seen))
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
@@ -141,7 +142,14 @@ func TestARetiredShelfDoesNotComeBackWithItsDisks(t *testing.T) {
 					rollBack[m]()
 					m.Restart()
 				}
+				// A proxy that has not caught up answers no client, which would hide a leader.
+				led := story.Watch(s, func(l story.Sent[*replica.Message]) bool {
+					return l.Message.Group == replica.GroupID(id) && len(l.Message.Entries) > 0
+				})
 				expectNeverStale(s, voters[1].Name, key, 15*time.Second)
+				if len(led.Seen) > 0 {
+					t.Errorf("%s has led the retired shelf", led.Seen[0].From)
+				}
 			}, story.Pull)
 		})
 	}
