@@ -515,7 +515,7 @@ func TestAShelfWithoutASurvivorNeedsTheOperatorsWord(t *testing.T) {
 }
 
 func TestAnIDDatedAheadDoesNotRunAgainAfterARecovery(t *testing.T) {
-	for name, restart := range map[string]bool{"the survivors know the shelf's time": false, "they have restarted and forgotten it": true} {
+	for name, forgotten := range map[string]bool{"the survivors know the shelf's time": false, "they have forgotten it": true} {
 		t.Run(name, func(t *testing.T) {
 			m := newLostShelf(t, 2)
 			m.put("osaka-1", "a", "1")
@@ -525,12 +525,12 @@ func TestAnIDDatedAheadDoesNotRunAgainAfterARecovery(t *testing.T) {
 			early.ID = object.NewOpID(m.Wall()+object.MaxLead-1000, 1, 2)
 			m.require(m.Do("osaka-1", early).Outcome.Status == object.Succeeded, "it did not run")
 			crashAll(m.voters[:3])
-			if restart {
-				for _, survivor := range m.voters[3:] {
-					survivor.Kill()
-					survivor.Restart()
+			m.Watch(func(_, _ *Machine, message wire.Message) bool {
+				if page, ok := message.(*wire.InventoryPage); ok && forgotten { // as from a survivor that has restarted
+					page.Time, page.Heard = 0, 0
 				}
-			}
+				return true
+			})
 			m.declareLost()
 			m.recoveryReport()
 			m.require(m.Do(m.bystander, early).Outcome.Status == object.TooOld, "its retry is not too old")

@@ -173,6 +173,12 @@ func TestACallRunsThoughClocksStepBackWhileItsCarrierIsAway(t *testing.T) {
 // Here the call is put off because its shelf's holder has yet to hear of its code. So it waits by the
 // monotonic clock, and its turn comes when its carrier is back and it is no longer due.
 func TestACallThatWasPutOffRunsThoughClocksStepBackWhileItsCarrierIsAway(t *testing.T) {
+	for _, leavesAfter := range []time.Duration{0, 50 * time.Millisecond} { // the carrier's trip takes nearly as long as the call waits
+		t.Run(leavesAfter.String(), func(t *testing.T) { stepBackWhileAway(t, leavesAfter) })
+	}
+}
+
+func stepBackWhileAway(t *testing.T, leavesAfter time.Duration) {
 	story.Run(t, func(base *story.Stage) {
 		s := stage{base}
 		machines := s.In("osaka")
@@ -188,7 +194,7 @@ func TestACallThatWasPutOffRunsThoughClocksStepBackWhileItsCarrierIsAway(t *test
 		s.MustPut(home.Name, cart, "5")
 		reconnect := story.Intercept(base, func(m story.Sent[wire.KeyRouted]) bool { return m.To.Name == "virginia-2" }).End
 		attempts := story.Intercept(base, func(m story.Sent[*wire.OpRequest]) bool { return m.Message.Op.RunsFollowUp() })
-		s.Advance(time.Duration(f.Due()-s.Wall())*time.Millisecond + 50*time.Millisecond)
+		s.Advance(time.Duration(f.Due()-s.Wall())*time.Millisecond + leavesAfter)
 
 		left := story.Watch(base, story.Carries(cart))
 		away := s.Submit("tokyo-2", s.WriteOp(cart, "10"))
