@@ -8,10 +8,11 @@ import (
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
+// The outcomes of one window's requests, 16 at first, must be more than a throttle lets out at once.
 const verboseSource = `
 def add(objects, args):
     objects[0].value += 1
-    return "x" * 200000
+    return "x" * 260000
 `
 
 // P3. Retries that come together have more bytes of outcomes than a holder may send at once. A receipt that
