@@ -9,7 +9,7 @@ Found by: the review at 52a7f88
 **Cause.** The atlas knew a repeat only by its proxy and that proxy's number for the request. A client's attempts shared nothing.
 
 **Fix.** All three clients send one `Idempotency-Key` with all attempts at a command. The proxy hashes it with the request, and the atlas remembers that among its last 256 commands.
-An ID that is no newer than one that has been forgotten is refused. An ID from the future is kept until its date is near, since to forget it would shut out admins with the right time. Such IDs get half of the memory at most.
+An ID that is no newer than one that has been forgotten is refused. An ID from the future is kept until its date is near, since to forget it would shut out admins with the right time. Such IDs get half of the memory at most. [Bug 181](bug-181-future-id-locks-out-admins.md) changed which ID is forgotten.
 A repeated deploy is told [its own version](bug-120-another-commands-answer.md). A repeated request for a token gets 410, since only the first was told a secret that works.
 `recover-atlas` and `confirm-disk` do not pass the atlas's leader, so the client makes no second attempt at them after one whose outcome is unknown.
 

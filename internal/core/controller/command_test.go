@@ -1,0 +1,62 @@
+package controller
+
+import (
+	"testing"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+const (
+	noon = object.Millis(1_800_000_000_000)
+	year = object.Millis(365 * 24 * 3_600_000)
+)
+
+// order plans one harmless command while the time seems to be wall, and returns it.
+func (f *fixture) order(date, wall object.Millis) *command {
+	c, version := commands{env: f.env, news: f.news}, f.machine.Atlas.Version
+	m := &wire.CommandRequest{Since: version, Command: &atlas.Command{RemoveEndpoint: "none", ID: uint64(version), Date: date}}
+	m.ReplyTo.RequestID = uint64(version)
+	c.add(m)
+	f.agree(func(p *plan) {
+		p.wall = wall
+		c.carryOutNew(p)
+	})
+	return c.waiting[0]
+}
+
+func TestForgettingACommandShutsOutNobodyWithTheRightTime(t *testing.T) {
+	for name, test := range map[string]struct{ ahead, wall, past object.Millis }{
+		"far ahead":              {year, noon, noon},
+		"a little ahead":         {aheadBy / 2, noon, noon},
+		"the time may be later":  {year, noon + year, noon},
+		"Past is behind as well": {year, noon + year, noon - year},
+	} {
+		f := newFixture()
+		f.machine.Atlas.Past = test.past
+		f.order(noon+test.ahead, noon)
+		for i := range object.Millis(3 * maxApplied) {
+			if cmd := f.order(noon+i, test.wall); cmd.version == 0 || cmd.problem != "" {
+				t.Fatalf("%s: command %d is not carried out: %s", name, i, cmd.problem)
+			}
+		}
+	}
+}
+
+// A date that is counted from Past could be days early, as after an outage.
+func TestNoCommandIsCarriedOutWhileNothingBoundsTheTime(t *testing.T) {
+	if cmd := newFixture().order(noon, 0); cmd.version != 0 {
+		t.Error("the command is carried out")
+	}
+}
+
+func TestIDsFromTheFutureGetHalfTheMemoryThoughTheTimeMayBeTheirs(t *testing.T) {
+	f := newFixture()
+	for i := range object.Millis(2 * maxApplied) {
+		f.order(noon+year+i, noon+year)
+	}
+	if cmd := f.order(noon, noon); cmd.problem != "" {
+		t.Error(cmd.problem)
+	}
+}
