@@ -115,7 +115,8 @@ func (c *Client) At(urls ...string) (*Client, error) {
 // endpoints' secrets only if they are asked for.
 func (c *Client) KeepCut(ctx context.Context, id string, secrets bool) (Cut, error) {
 	var cut Cut
-	err := c.do(ctx, &request{method: http.MethodPut, path: fmt.Sprintf("/v1/cuts/%s?secrets=%t", url.PathEscape(id), secrets)}, &cut)
+	path := fmt.Sprintf("/v1/cuts/%s?secrets=%t", url.PathEscape(id), secrets)
+	err := c.do(ctx, &request{method: http.MethodPut, path: path, commandID: NewID()}, &cut) // or a late attempt would begin it again
 	return cut, err
 }
 

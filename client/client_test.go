@@ -257,6 +257,14 @@ func TestACommandHasOneIDInAllItsAttempts(t *testing.T) {
 	}
 }
 
+func TestABackupsRequestHasOneIDInAllItsAttempts(t *testing.T) {
+	f := newFleet(t, time.Minute, []step{hangUp}, []step{succeed})
+	_, err := f.KeepCut(t.Context(), "nightly", false)
+	if requests, _ := f.seen(); err != nil || len(requests) != 2 || requests[0].id == "" || requests[0].id != requests[1].id {
+		t.Errorf("got %v after %+v", err, requests)
+	}
+}
+
 // These take no ID, and with one net/http would send them again by itself.
 func TestACommandThatTheAtlasDoesNotRememberHasOneAttempt(t *testing.T) {
 	for name, command := range map[string]func(*fleet) (client.Change, error){
