@@ -14,6 +14,7 @@ before the cluster closes; procedures put up to 256 on an object, so no backup h
 far beyond it, no call that makes others could ever run.
 
 **Tests.** `TestARestoreThatWasShortOfMemoryFinishesOnceProxiesAreAdded`, `TestALineWithTooManyFollowUpsIsRefused`, and on real processes `TestAnImportWithManyFollowUpsOnOneLineEnds`.
-With `-tags slow`: `TestAnImportThatWasShortOfMemoryFinishesAsItsErrorSays` and `TestAnImportPutsNoMoreFollowUpsOnAShelfThanItCanWorkOff`.
+With `-tags slow`: `TestAnImportThatWasShortOfMemoryFinishesAsItsErrorSays`.
+A restore [no longer limits](bug-185-restore-of-a-full-shelf.md) the follow-ups of a shelf.
 
 **Cost.** Each shelf walks its objects once for each change of the atlas during a restore. Not measured. An import must spread its follow-ups over keys.

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -40,8 +41,8 @@ func TestAnImportThatWasShortOfMemoryFinishesAsItsErrorSays(t *testing.T) {
 	t.Error("with twice the proxies, the cluster stays closed")
 }
 
-// All keys name Osaka, which has one shelf at first.
-func TestAnImportPutsNoMoreFollowUpsOnAShelfThanItCanWorkOff(t *testing.T) {
+// All keys name Osaka, which has one shelf. Calls that run, and parcels, can fill one like this.
+func TestABackupOfAShelfWithMoreFollowUpsThanClientsMayAddIsRestored(t *testing.T) {
 	tomorrow := object.Millis(time.Now().Add(24 * time.Hour).UnixMilli())
 	var lines []byte
 	for n := range uint64(followup.MaxOnShelf/100 + 500) {
@@ -56,15 +57,14 @@ func TestAnImportPutsNoMoreFollowUpsOnAShelfThanItCanWorkOff(t *testing.T) {
 	}
 	items := filepath.Join(t.TempDir(), "items.jsonl")
 	check(t, os.WriteFile(items, lines, 0o600))
-	c := start(t, dev.Options{Regions: 3, Proxies: 1, NoDelays: true, Args: []string{"--memory", "4GiB"}})
-	c.admin().types("restore "+items, 1, "as many follow-ups as it may")
-	_, err := c.Join("osaka")
-	check(t, err)
-	c.settle()
-	for range 4 {
-		if time.Sleep(5 * time.Second); endsWell(c.admin(), "restore "+items) {
-			return
-		}
+	options := dev.Options{Regions: 3, Proxies: 1, NoDelays: true, Args: []string{"--memory", "4GiB"}}
+	old, folder := start(t, options).admin(), filepath.Join(t.TempDir(), "backup")
+	old.types("restore "+items, 0, "")
+	old.types("backup "+folder, 0, "")
+	c := start(t, options)
+	c.admin().types("restore "+folder, 0, "")
+	page, err := c.at("osaka-1").ListFollowUps(within(t), client.Pending, "", 0)
+	if err != nil || page.Pending != followup.MaxOnShelf+50_000 {
+		t.Errorf("%d are pending: %v", page.Pending, err)
 	}
-	t.Error("with a second shelf in Osaka, the cluster stays closed")
 }

@@ -1,20 +1,17 @@
 package backup
 
 import (
-	"fmt"
-
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/custody"
 	"github.com/halden-market/fletch/internal/core/env"
-	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 // Load creates restored objects on an open shelf, and answers once that has committed. The origin
-// sends again those that are not done.
+// sends again those that are not done. Only memory bounds their follow-ups, as it did on the shelves that were backed up.
 //
 // The cluster had only stubs and serves nothing, so a version above the floor shows that an object has been loaded.
 // A copy of the request may also come long after the restore, to a leader whose atlas is old. If the
@@ -35,9 +32,6 @@ func Load(e *env.Env, leader *custody.Leader, m *wire.RestoreRequest) {
 		case held == nil && draft.Buckets[o.Key.Bucket()].HighWater.Version > restore.Floor || draft.Sealed:
 		case leader.Pressure() >= budget.Severe:
 			response.Problem = "the proxies are short of memory: add some, and run the restore again"
-		case len(o.FollowUps) > 0 && draft.FollowUps()+len(o.FollowUps) > followup.MaxOnShelf:
-			// Beyond the limit no call that makes others could run, so the shelf might never work them off.
-			response.Problem = fmt.Sprintf("the shelf of %s has as many follow-ups as it may: add proxies, and run the restore again", o.Key)
 		default:
 			create(leader, &o)
 			response.Done = append(response.Done, o.Key)
