@@ -177,3 +177,10 @@ func TestAPrintedCommandReachesTheClusterAsStatusDid(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyFlagIsNotTakenForItsDefault(t *testing.T) {
+	for _, flag := range []string{"--url", "--token-file", "--cluster", "--via"} {
+		expectRun(t, "", []string{"safe-to-stop", flag, ""}, 1, flag+" is empty")
+	}
+	expectRun(t, "", []string{"endpoint", "set", "bank", "https://bank.invalid", "--secret-file", ""}, 1, "--secret-file is empty")
+}

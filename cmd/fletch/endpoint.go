@@ -39,6 +39,7 @@ replaced, messages are signed with both.`,
 	secretFile := cmd.Flags().String("secret-file", "", "a `file` with a secret of your own, like whsec_...")
 	newSecret := cmd.Flags().Bool("new-secret", false, "replace its secret with a random one")
 	cmd.MarkFlagsMutuallyExclusive("secret-file", "new-secret")
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error { return checkFilled(cmd, "secret-file") }
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
 		ca, errCA := readIfNamed(*caFile)
 		if !cmd.Flags().Changed("endpoint-ca") {

@@ -87,4 +87,6 @@ func TestAnImportWithADateThatCannotBeListedIsRefused(t *testing.T) {
 		admin.types("restore "+writeFile(t, "orders.jsonl", line), 1, "beyond the year 9999")
 		admin.types("follow-ups list", 0, "")
 	}
+	line := `{"key":"order","follow_ups":[{"id":"019b8c1e-7a40-7c3e-9d52-6f1b0c8e4a77","retry_at_ms":-1000000000000000,"endpoint":"bank","value":1}]}`
+	admin.types("restore "+writeFile(t, "orders.jsonl", line), 1, "before the year 1970")
 }
