@@ -136,5 +136,10 @@ and the README describes [those that are open](../README.md#known-issues).
 | [175](bug-175-old-disk-that-knows-no-member.md) | An old disk that knew no member never caught up | fixed |
 | [176](bug-176-voters-that-are-catching-up.md) | A voter was shut out while the others were catching up | fixed |
 | [177](bug-177-operations-borrow-without-a-bound.md) | Nothing bounded the bytes that operations borrow | **open** |
+| [181](bug-181-future-id-locks-out-admins.md) | One ID from the future could shut out all admins | fixed |
+| [182](bug-182-late-request-begins-a-backup.md) | A late request began a backup again | fixed |
+| [183](bug-183-negative-retry-date.md) | An imported follow-up with a negative date broke the listing | fixed |
+| [184](bug-184-empty-flags.md) | An empty flag was taken for its default | fixed |
+| [185](bug-185-restore-of-a-full-shelf.md) | A backup of a very full shelf did not restore into a cluster of its size | fixed |
 | [191](bug-191-strangers-shut-out-newcomers.md) | Strangers from many addresses kept new clients out | **open** |
 | [192](bug-192-dial-waits-for-dead-addresses.md) | A dial waited 1.5 s for each dead address of a peer | fixed |
