@@ -21,7 +21,7 @@ const cutOff = "this proxy cannot reach any other region"
 func (f Freshness) Refusal(a *atlas.Atlas) string {
 	switch {
 	case f == Outnumbered && a.Version < atlas.FirstReplicated:
-		return "the cluster has not formed, and too few proxies answer, or " + unconfirmedFounder
+		return "this proxy is catching up. Either it hears too few others, or " + unconfirmedFounder
 	case len(a.Regions) < atlas.MinRegions: // waiting may not be enough, so the operator should hear of both at once
 		return fmt.Sprintf("%s; it knows of %d regions so far, and the cluster needs %d", catchingUp, len(a.Regions), atlas.MinRegions)
 	case f == Isolated:
