@@ -72,8 +72,16 @@ func (c *Client) Module(ctx context.Context, module string, version uint64) (Mod
 
 // RollBack deploys the source of an earlier version again, as a new version.
 func (c *Client) RollBack(ctx context.Context, module string, version uint64) (Module, error) {
+	return c.RollBackFrom(ctx, module, 0, version)
+}
+
+// RollBackFrom is RollBack, but is refused unless the module is at version from. From 0 means any.
+func (c *Client) RollBackFrom(ctx context.Context, module string, from, to uint64) (Module, error) {
 	var deployed Module
-	path := fmt.Sprintf("%s/rollback?to=%d", modulePath(module), version)
+	path := fmt.Sprintf("%s/rollback?to=%d", modulePath(module), to)
+	if from != 0 {
+		path += fmt.Sprintf("&from=%d", from)
+	}
 	err := c.do(ctx, &request{method: http.MethodPost, path: path, serial: true}, &deployed)
 	return deployed, err
 }

@@ -88,15 +88,15 @@ func newProceduresRollback() *cobra.Command {
 	}
 	to := cmd.Flags().Uint64("to", 0, "the version's `number` (default: the one before this, so a second rollback undoes the first)")
 	r := withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) (err error) {
-		version := *to
+		current, version := uint64(0), *to
 		if version == 0 {
-			if version, err = previousVersion(ctx, c, args[0]); err != nil {
+			if current, version, err = lastTwoVersions(ctx, c, args[0]); err != nil {
 				return err
 			}
 		}
-		module, err := c.RollBack(ctx, args[0], version)
+		module, err := c.RollBackFrom(ctx, args[0], current, version)
 		if client.OutcomeOf(err) == client.Unknown {
-			return hinted(err, fmt.Sprintf("repeat it with --to %d, which does no harm if it has happened", version))
+			return hinted(err, howToRepeatRollback(current, version))
 		} else if err != nil {
 			return err
 		}
@@ -107,16 +107,25 @@ func newProceduresRollback() *cobra.Command {
 	return cmd
 }
 
-func previousVersion(ctx context.Context, c *client.Client, name string) (uint64, error) {
+func howToRepeatRollback(from, to uint64) string {
+	hint := fmt.Sprintf("repeat it with --to %d, which does no harm if it has happened", to)
+	if from != 0 {
+		hint = fmt.Sprintf("it was to replace version %d; if `fletch procedures list` still shows that, %s", from, hint)
+	}
+	return hint
+}
+
+// lastTwoVersions goes by one proxy's atlas, which may be old.
+func lastTwoVersions(ctx context.Context, c *client.Client, name string) (current, previous uint64, err error) {
 	modules, err := c.Modules(ctx, true)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	i := slices.IndexFunc(modules, func(m client.ModuleInfo) bool { return m.Name == name })
 	if i < 0 || len(modules[i].Earlier) == 0 {
-		return 0, hinted(fmt.Errorf("%s has no earlier version", name), "`fletch procedures list --removed` shows the modules and their versions")
+		return 0, 0, hinted(fmt.Errorf("%s has no earlier version", name), "`fletch procedures list --removed` shows the modules and their versions")
 	}
-	return modules[i].Earlier[0].Version, nil
+	return modules[i].Version, modules[i].Earlier[0].Version, nil
 }
 
 func newProceduresRemove() *cobra.Command {

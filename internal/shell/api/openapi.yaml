@@ -387,6 +387,10 @@ paths:
       parameters:
         - {name: module, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
         - {name: to, in: query, required: true, schema: {type: integer}}
+        - name: from
+          in: query
+          description: The version that is to be replaced. If the module is at another, nothing changes and the answer is 400. Send it if `to` was chosen from a listing, which may have been old.
+          schema: {type: integer, minimum: 1}
       responses:
         "200":
           description: The new version, since versions only rise. The same source again keeps its version.

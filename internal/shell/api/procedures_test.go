@@ -99,3 +99,17 @@ func TestTheClientTellsAnErrorFromARejection(t *testing.T) {
 		}
 	}
 }
+
+func TestARollbackFromAnotherVersionChangesNothing(t *testing.T) {
+	h := start(t, Config{})
+	c := h.client(adminSecret)
+	for _, source := range []string{"def two(objects, args): pass\n", "def three(objects, args): pass\n"} {
+		_, err := c.Deploy(t.Context(), "counter", source)
+		must(t, err)
+	}
+	h.expect(h.send("POST /v1/procedures/counter/rollback?to=1&from=2", ""), 400, "at version 3, not 2")
+	h.expect(h.send("POST /v1/procedures/counter/rollback?to=1&from=", ""), 400, "to be replaced")
+	if module, err := c.RollBackFrom(t.Context(), "counter", 3, 2); err != nil || module.Version != 4 {
+		t.Errorf("a rollback from the deployed version gives %+v, %v", module, err)
+	}
+}
