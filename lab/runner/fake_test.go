@@ -161,6 +161,8 @@ func (f *fake) Command(atlas.Command, time.Duration) node.CommandResult {
 func (f *fake) Status(time.Duration) *atlas.ClusterStatus { return &atlas.ClusterStatus{Settled: true} }
 func (f *fake) Atlas() *atlas.Atlas                       { return f.atlas }
 
+func (*fake) Complete() bool { return true }
+
 func (*fake) Freshness() node.Freshness { return node.CaughtUp }
 func (f *fake) Diverts() bool           { return false }
 func (f *fake) AwaitRound()             {}

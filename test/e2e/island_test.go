@@ -3,7 +3,12 @@
 package e2e
 
 import (
+	"context"
 	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +16,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // Two proxies hear only each other while an admin deploys, revokes a token and makes one. An island in one region is the control.
@@ -56,5 +62,58 @@ func TestAnIslandOfTwoRegionsActsOnNoOldAtlas(t *testing.T) {
 				t.Errorf("%d writes succeeded that were sent after their token's revocation was answered", written.Load())
 			}
 		})
+	}
+}
+
+// behindMostProxies cuts three regions of seven, with the atlas's quorum, from the other four. The three then confirm
+// a third deploy and a token. It returns a proxy of the four, and a way to end the cut.
+func behindMostProxies(t *testing.T) (c *cluster, behind *dev.Process, token string, heal func() error) {
+	c = startSmall(t, 7, 1)
+	status, err := c.Awake()[0].Status(within(t))
+	check(t, err)
+	voters := slices.DeleteFunc(slices.Clone(status.AtlasVoters), func(name string) bool { return name == status.AtlasLeader })
+	few := []*dev.Process{c.Process(status.AtlasLeader), c.Process(voters[0]), c.Process(voters[1])}
+	admin := c.at(status.AtlasLeader)
+	for n := 1; n <= 3; n++ {
+		if n == 3 {
+			check(t, c.Isolate(within(t), few...))
+		}
+		_, err := admin.Deploy(within(t), "m", sourceSaying(n))
+		check(t, err)
+	}
+	made, err := admin.CreateToken(within(t), client.TokenSpec{Name: "new", Scopes: []string{"read"}})
+	check(t, err)
+	return c, c.Process(voters[2]), made.Secret, func() error { return c.Heal(within(t), few...) }
+}
+
+func TestMostProxiesWithAnOldAtlasRefuseNoGoodTokenAndRollNothingBack(t *testing.T) {
+	c, behind, token, heal := behindMostProxies(t)
+	if got := send(t, token, "GET", behind.URL+"/v1/caller", ""); got.status == http.StatusUnauthorized {
+		t.Errorf("a good token gets 401: %s", got.Detail)
+	}
+	rollback := exec.CommandContext(within(t), binary, "procedures", "rollback", "m", "--timeout", "30s")
+	rollback.Env = append(os.Environ(), c.terminal(behind.Name, c.Token).env...)
+	healed := make(chan error, 1)
+	time.AfterFunc(2*time.Second, func() { healed <- heal() })
+	said, err := rollback.CombinedOutput()
+	check(t, <-healed)
+	want := "with the source of version 2"
+	if err != nil {
+		want = "is at version 3, not 2"
+	}
+	if !strings.Contains(string(said), want) {
+		t.Errorf("the rollback of deploy 3 said %q: %v", said, err)
+	}
+}
+
+func TestMostProxiesWithAnOldAtlasShowNoOldModule(t *testing.T) {
+	if knownbug.MayFail(t, 190, `is shown at version 2`) {
+		return
+	}
+	c, behind, _, _ := behindMostProxies(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if shown, err := c.at(behind.Name).Module(ctx, "m", 0); err == nil && shown.Version != 3 {
+		t.Errorf("after the third deploy was answered, the module is shown at version %d", shown.Version)
 	}
 }

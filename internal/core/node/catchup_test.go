@@ -92,3 +92,27 @@ func TestOnlyAnAnswerWithNoNewerAtlasRenewsTheLease(t *testing.T) {
 		t.Errorf("with the leader's atlas, the lease ends %v after the ping", got)
 	}
 }
+
+func TestOnlyTheLeaderOrMostVotersMakeAnAtlasComplete(t *testing.T) {
+	f := newFixture()
+	next := f.View.Edit()
+	next.Voters = []object.ProxyID{2, 3, 4}
+	f.Adopt(atlas.NewView(next))
+	c := newCatchUp(f.Env)
+	hear := func(from object.ProxyID, leads, want bool) {
+		t.Helper()
+		c.onPong(from, &wire.Pong{Stamp: f.Now, Atlas: f.View.Version, Leads: leads})
+		if complete := f.Now < c.completeUntil; complete != want {
+			t.Fatalf("after the answer of %d, complete is %v", from, complete)
+		}
+	}
+	for _, p := range f.View.Proxies {
+		if p.ID != 3 && p.ID != 4 {
+			hear(p.ID, false, false)
+		}
+	}
+	hear(3, false, true)
+	f.Now += 2 * controller.AtlasLease
+	hear(3, false, false)
+	hear(3, true, true)
+}

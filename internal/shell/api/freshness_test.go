@@ -74,3 +74,10 @@ func TestATokenIsJudgedAgainOnceItsBodyHasCome(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyACompleteAtlasCallsATokenUnknown(t *testing.T) {
+	h := start(t, Config{})
+	h.play(script{incomplete: true})
+	h.expect(h.send("GET /v1/caller", "", "Authorization: Bearer new"), http.StatusServiceUnavailable, "whether it is new")
+	h.expect(h.send("GET /v1/caller", ""), http.StatusOK, "admin")
+}
