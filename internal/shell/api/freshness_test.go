@@ -22,6 +22,7 @@ func TestNoRouteJudgesATokenByAnAtlasThatMayBeOld(t *testing.T) {
 		node.Outnumbered: slices.Concat(forOutages, []string{"/v1/proxies/{name}/confirm-disk"}),
 	} {
 		h := start(t, Config{})
+		h.edit(func(a *atlas.Atlas) { a.Version = atlas.FirstReplicated })
 		h.play(script{behind: node.CaughtUp - has})
 		for _, r := range h.server.routes {
 			line := r.method + " " + regexp.MustCompile(`\{.*\}`).ReplaceAllString(r.pattern, "x")
