@@ -11,7 +11,7 @@ A rollback there went wrong, which is [bug 188](bug-188-rollback-from-an-old-lis
 
 **Cause.** The lease of [bug 150](bug-150-island-of-two-regions.md) is renewed on the word of most proxies. Only revocations wait for most proxies. Other changes wait for the atlas's quorum and the proxies that report.
 
-**Fix, in part.** A proxy calls a service token unknown only within 2 s of a ping that the atlas's leader, or most of its voters, answered with no newer atlas. Otherwise it answers 503.
+**Fix, in part.** A proxy calls a service token unknown only within 2 s of a ping that the atlas's leader, or most of its voters, answered with no newer atlas, or of its own recovery of the atlas. Otherwise it answers 503.
 That covers a cut, since the leader waits longer than that for a silent proxy. By reading, it does not cover a proxy that gets answers while its reports are lost, nor voters that the atlas names but that do not vote yet.
 
 **Tests.** `TestOnlyACompleteAtlasCallsATokenUnknown`, `TestOnlyTheLeaderOrMostVotersMakeAnAtlasComplete`, and on real processes `TestMostProxiesWithAnOldAtlasRefuseNoGoodTokenAndRollNothingBack`.
