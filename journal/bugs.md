@@ -141,5 +141,8 @@ and the README describes [those that are open](../README.md#known-issues).
 | [183](bug-183-negative-retry-date.md) | An imported follow-up with a negative date broke the listing | fixed |
 | [184](bug-184-empty-flags.md) | An empty flag was taken for its default | fixed |
 | [185](bug-185-restore-of-a-full-shelf.md) | A backup of a very full shelf did not restore into a cluster of its size | fixed |
+| [188](bug-188-rollback-from-an-old-listing.md) | A rollback that was worked out from an old listing installed the wrong version | fixed |
+| [189](bug-189-open-request-outlives-a-revocation.md) | A request that was kept open outlived its token's revocation | fixed |
+| [190](bug-190-most-proxies-vouch-for-an-old-atlas.md) | Most proxies vouch for an atlas that lacks a confirmed change | **open** |
 | [191](bug-191-strangers-shut-out-newcomers.md) | Strangers from many addresses kept new clients out | **open** |
 | [192](bug-192-dial-waits-for-dead-addresses.md) | A dial waited 1.5 s for each dead address of a peer | fixed |
