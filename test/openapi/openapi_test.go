@@ -37,7 +37,7 @@ func TestTheAPIKeepsToItsDocument(t *testing.T) {
 	check(t, doc.Validate(t.Context()))
 
 	dir := t.TempDir()
-	tests := exec.CommandContext(t.Context(), "go", "test", "-C", apiFolder, "-count=1")
+	tests := exec.CommandContext(t.Context(), "go", "test", "-C", apiFolder, "-count=1", "-vet=off")
 	tests.Env = append(os.Environ(), "FLETCH_RECORD_API="+dir)
 	if output, err := tests.CombinedOutput(); err != nil {
 		t.Fatalf("the API's tests: %v\n%s", err, output)
