@@ -38,3 +38,6 @@ The same went for the simulator, the lab's checkers, `spec/check.sh`, the breaka
 | The lab's neighbour follows one diversion under an overload | Its failures were not judged there at all |
 | Some stories choose their victims, or hold messages back, to reach their situations | They demand the same |
 | Tests with the tags `slow` and `quiet` | CI runs them |
+
+**After that check,** seed 395099795863 (at e7fd6ef) failed by a fault of the new check for freezes. It put a request's deadline off by the length of a freeze as the drifting clock
+would have measured it, 10.3 s, and not by the true 10.8 s for which its timers had stood still. It now uses the true length. Requests without a freeze are judged as before.
