@@ -68,6 +68,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [61](bug-61-secret-overlap.md) | A replaced secret stopped signing early after an outage | fixed |
 | [62](bug-62-python-watch-behind.md) | A watch in Python did not say "stale" when it had fallen behind | fixed |
 | [63](bug-63-large-dicts.md) | A procedure could not read a dict of 11,000 keys | fixed |
+| [64](bug-64-make-test-too-long.md) | `make test` took 14 minutes on two cores | fixed |
 | [65](bug-65-settle-limit.md) | A seed failed by a fault of the check | fixed |
 | [66](bug-66-frozen-watcher.md) | A watch at a proxy that was frozen began with an old state | fixed |
 | [67](bug-67-frozen-majority.md) | Known issue: If a shelf's majority is cut off and frozen together, with its wall clocks too (as paused virtual machines may be), and the shelf is recovered meanwhile, that majority can serve old values and confirm writes for up to 10 s after it thaws while still cut off. Destroy such machines before `fletch recover`. | **open** |
@@ -146,3 +147,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [190](bug-190-most-proxies-vouch-for-an-old-atlas.md) | Most proxies vouch for an atlas that lacks a confirmed change | **open** |
 | [191](bug-191-strangers-shut-out-newcomers.md) | Strangers from many addresses kept new clients out | **open** |
 | [192](bug-192-dial-waits-for-dead-addresses.md) | A dial waited 1.5 s for each dead address of a peer | fixed |
+| [193](bug-193-small-proxy-filled-like-a-large-one.md) | A small proxy was given as many bytes as large ones | fixed |
