@@ -125,7 +125,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [160](bug-160-ctx-now-after-a-freeze.md) | `ctx.now` lags after a freeze | **open** |
 | [161](bug-161-late-stale-after-a-freeze.md) | A proxy that was frozen says `stale` late | **open** |
 | [162](bug-162-flood-through-many-origins.md) | A flood through many proxies holds up another caller | **open** |
-| [164](bug-164-recovery-loses-a-deploy.md) | `recover-atlas` can lose a confirmed deploy | **open** |
+| [164](bug-164-recovery-loses-a-deploy.md) | `recover-atlas` can lose a confirmed deploy | fixed |
 | [165](bug-165-innocent-follow-up-failed.md) | Kills from outside made a healthy follow-up fail for good | fixed |
 | [166](bug-166-pauses-made-a-proxy-exit.md) | Repeated pauses made a healthy proxy exit | fixed |
 | [167](bug-167-restore-dropped-replaced-secrets.md) | A restore dropped the secrets that had been replaced | fixed |
@@ -148,3 +148,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [191](bug-191-strangers-shut-out-newcomers.md) | Strangers from many addresses kept new clients out | **open** |
 | [192](bug-192-dial-waits-for-dead-addresses.md) | A dial waited 1.5 s for each dead address of a peer | fixed |
 | [193](bug-193-small-proxy-filled-like-a-large-one.md) | A small proxy was given as many bytes as large ones | fixed |
+| [195](bug-195-old-code-across-one-cut-link.md) | A proxy ran old code after a confirmed deploy, across one cut link | fixed |
+| [196](bug-196-old-disk-in-a-bare-majority.md) | One old disk in a bare majority admitted a revoked token | fixed |
+| [197](bug-197-vote-after-an-erasure.md) | A restart forgot the vote of a replica that had been erased before | fixed |
+| [198](bug-198-joins-count-a-dead-voter.md) | Joins under used names counted a voter of the atlas that had just died | fixed |

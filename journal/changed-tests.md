@@ -12,7 +12,7 @@ The same went for the simulator, the lab's checkers, `spec/check.sh`, the breaka
 | The restart after a lost region moved from 15 s to 6 s | The wait that it tests is over by 15 s. `TestARestartSoonAfterARegionIsLostStopsNothing` keeps that time, and demands that nothing stops |
 | The 90 s to settle count from a dead proxy's last late report ([bug 65](bug-65-settle-limit.md)) | That is right, but no longer holds for a proxy that has exited as removed |
 | `make test` began to skip the heaviest tests, and CI still ran that target | CI runs `make test-all`. No test has gained any other skip |
-| `recover-atlas` "loses nothing" became "loses no object" | Open bug [164](bug-164-recovery-loses-a-deploy.md) |
+| `recover-atlas` "loses nothing" became "loses no object" | Bug [164](bug-164-recovery-loses-a-deploy.md), since fixed |
 
 ## Justified by a rule that has changed
 | Change | Why it stands |

@@ -154,6 +154,28 @@ func TestNoProxyGoesByAnAtlasFromBeforeAConfirmedRevocation(t *testing.T) {
 	}
 }
 
+func TestAProxyWhoseReportsAreLostDoesNotGoByAnAtlasFromBeforeAConfirmedChange(t *testing.T) {
+	for name, change := range map[string]atlas.Command{
+		"a deploy":    {Deploy: &atlas.Module{Name: "m", Source: loopSource}},
+		"a new token": {AddToken: &atlas.Token{Name: "new", Hash: []byte("hash")}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				unheard := s.Machine("frankfurt-2")
+				story.Intercept(s, func(l story.Sent[*atlas.Report]) bool { return l.From == unheard })
+				s.Advance(5 * time.Second)
+				s.Isolate(unheard)
+				if v := s.Command("seoul-1", change); v.Status != object.Succeeded {
+					t.Fatal(v.Detail)
+				}
+				if unheard.Freshness() == node.CaughtUp {
+					t.Error("requests are admitted by an atlas from before the change")
+				}
+			})
+		})
+	}
+}
+
 func TestProxiesStayCaughtUpWhileTheAtlasLosesItsLeader(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		loseAtlas(s)

@@ -144,6 +144,31 @@ func TestVotersThatAreAllLeavingAreNotShutOut(t *testing.T) {
 }
 
 // Three new proxies ask for the names of voters of the atlas, before any of those has been replaced in its group.
+func TestJoinsCountNoVoterOfTheAtlasThatHasJustDied(t *testing.T) {
+	for name, c := range map[string]struct{ dead, admitted int }{"one": {1, 1}, "two": {2, 0}, "none": {0, 1}} {
+		t.Run(name, func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				leader := s.MachineOf(s.Status("osaka-1").Leader)
+				voters := slices.DeleteFunc(slices.Clone(s.Atlas().Voters), func(id object.ProxyID) bool { return id == leader.ID() })
+				story.Intercept(s, func(l story.Sent[*replica.Message]) bool { // so that no voter is replaced meanwhile
+					return l.Message.Group == 0 && l.Message.Snapshot != nil
+				})
+				for _, id := range voters[:c.dead] {
+					s.MachineOf(id).Crash()
+				}
+				for i, id := range voters[2:] {
+					m := s.MachineOf(id)
+					join := &atlas.JoinRequest{Name: m.Name, Region: m.Region, PublicKey: []byte("another disk for " + m.Name)}
+					v := s.Command(leader.Name, atlas.Command{Join: join})
+					if refused := strings.Contains(v.Detail, "the atlas has too few voters"); refused != (i >= c.admitted) {
+						t.Fatalf("join %d is %v: %q", i+1, v.Status, v.Detail)
+					}
+				}
+			})
+		})
+	}
+}
+
 func TestJoinsDoNotShutOutMostVotersOfTheAtlas(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		leader := s.MachineOf(s.Status("osaka-1").Leader)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -39,9 +38,6 @@ func TestARecoveryOfTheAtlasBringsNoRevokedTokenBack(t *testing.T) {
 
 func TestARecoveryOfTheAtlasLosesNoConfirmedDeploy(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, 164, `the module is gone`) {
-		return
-	}
 	s := story.Sized(t, 5, 2)
 	island, rest := cutOffTheAtlas(s)
 	s.Advance(5 * time.Second)

@@ -51,6 +51,25 @@ func TestPeersThatHaveJustStartedTooAreEnoughOnlyIfTheyAreMost(t *testing.T) {
 	expect(CaughtUp)
 }
 
+func TestProxiesThatMayHaveOldDisksMustBeMoreThanMost(t *testing.T) {
+	f := newFixture()
+	c := newCatchUp(f.Env)
+	peers := c.others()
+	most := (len(peers) + 1) / 2 // with this proxy
+	for _, peer := range peers[:most] {
+		c.onPong(peer, &wire.Pong{Stamp: f.Now, Atlas: f.View.Version, Unsure: true})
+	}
+	if c.done {
+		t.Fatal("a bare majority was enough, though those that had a revocation may have forgotten it")
+	}
+	for _, peer := range peers[most:] {
+		c.onPong(peer, &wire.Pong{Stamp: f.Now, Atlas: f.View.Version, Unsure: true})
+	}
+	if !c.done {
+		t.Error("all proxies were not enough")
+	}
+}
+
 func TestAProxyThatWasAwayBelievesOnlyNewPongs(t *testing.T) {
 	f := newFixture()
 	c := newCatchUp(f.Env)

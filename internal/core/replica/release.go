@@ -101,7 +101,7 @@ func (h *Host) Tombstone(saved Saved) bool {
 		return false
 	}
 	h.erased[saved.Group] = saved.Vote.Erased
-	return true
+	return saved.Vote.Term == 0 // otherwise an empty replica has followed it, and may have voted
 }
 
 // Outlived reports whether a replica was erased here that was further on than a snapshot.

@@ -128,6 +128,16 @@ func TestADeposedLeaderReleasesNobody(t *testing.T) {
 	}
 }
 
+func TestAVoteThatFollowsAnErasureIsNoTombstone(t *testing.T) {
+	host := five(t).node(7).host
+	if !host.Tombstone(replica.Saved{Vote: replica.Vote{Erased: 9}}) {
+		t.Error("an erased replica is opened")
+	}
+	if host.Tombstone(replica.Saved{Vote: replica.Vote{Erased: 9, Term: 4, For: 2}}) {
+		t.Error("a restart forgets the vote")
+	}
+}
+
 func TestALateSnapshotDoesNotBringBackAnErasedVoter(t *testing.T) {
 	g := five(t)
 	late := g.watch(func(p packet) bool { return p.to == 6 && p.Snapshot != nil })
