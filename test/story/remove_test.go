@@ -157,9 +157,7 @@ func TestJoinsCountNoVoterOfTheAtlasThatHasJustDied(t *testing.T) {
 					s.MachineOf(id).Crash()
 				}
 				for i, id := range voters[2:] {
-					m := s.MachineOf(id)
-					join := &atlas.JoinRequest{Name: m.Name, Region: m.Region, PublicKey: []byte("another disk for " + m.Name)}
-					v := s.Command(leader.Name, atlas.Command{Join: join})
+					v := s.Command(leader.Name, atlas.Command{Join: s.MachineOf(id).Namesake()})
 					if refused := strings.Contains(v.Detail, "the atlas has too few voters"); refused != (i >= c.admitted) {
 						t.Fatalf("join %d is %v: %q", i+1, v.Status, v.Detail)
 					}
