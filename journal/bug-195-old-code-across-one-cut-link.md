@@ -8,7 +8,7 @@ Found by: a tester of the fixes of catching up
 
 **Cause.** A deploy stopped waiting for a proxy whose reports were lost, as if its [lease](bug-150-island-of-two-regions.md) had ended. But it had renewed that by most proxies. Only revocations allowed for this.
 
-**Fix.** A deploy, rollback or removal, a new token and a change of CORS wait as a revocation does: until most proxies have them, and the lease of any other has ended. That also mends [bug 164](bug-164-recovery-loses-a-deploy.md).
+**Fix.** A deploy, rollback or removal and a new token wait as a revocation does: until most proxies have them, and the lease of any other has ended. That also mends [bug 164](bug-164-recovery-loses-a-deploy.md).
 
 **Test.** `TestAProxyWhoseReportsAreLostDoesNotGoByAnAtlasFromBeforeAConfirmedChange`.
 
