@@ -39,5 +39,8 @@ The same went for the simulator, the lab's checkers, `spec/check.sh`, the breaka
 | Some stories choose their victims, or hold messages back, to reach their situations | They demand the same |
 | Tests with the tags `slow` and `quiet` | CI runs them |
 
+**Also after that check,** the audit's load renamed the shop's counter and price book from `counter/0` and `prices/0` to the keys that the shop's README has always given.
+Since [bug 115](bug-115-shop-matched-by-number.md) the shop takes no others, and it rejected every checkout. The checker, the rates and the faults are unchanged.
+
 **After that check,** seed 395099795863 (at e7fd6ef) failed by a fault of the new check for freezes. It put a request's deadline off by the length of a freeze as the drifting clock
 would have measured it, 10.3 s, and not by the true 10.8 s for which its timers had stood still. It now uses the true length. Requests without a freeze are judged as before.

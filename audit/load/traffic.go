@@ -72,6 +72,10 @@ func (r *Run) key(f family, i int, region string) string {
 	if strings.Contains(f.name, "*") {
 		name = strings.Replace(f.name, "*", r.module, 1)
 	}
+	// The shop finds an event's counter and price book by their keys, which have no number.
+	if f == shopCounter || f == shopPrices {
+		return name + "@" + region
+	}
 	return fmt.Sprintf("%s/%d@%s", name, i%f.size, region)
 }
 
