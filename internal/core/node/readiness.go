@@ -25,9 +25,9 @@ func (f Freshness) Refusal(a *atlas.Atlas) string {
 	case len(a.Regions) < atlas.MinRegions: // waiting may not be enough, so the operator should hear of both at once
 		return fmt.Sprintf("%s; it knows of %d regions so far, and the cluster needs %d", catchingUp, len(a.Regions), atlas.MinRegions)
 	case f == Isolated:
-		return cutOff + ", or has been away and is catching up"
+		return cutOff + ", or has been away and is catching up, so it may be behind"
 	case f == Outnumbered:
-		return "this proxy is catching up, and hears too few others"
+		return "this proxy is catching up, and hears too few others, so it may be behind"
 	}
 	return catchingUp
 }

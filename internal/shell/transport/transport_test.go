@@ -115,6 +115,13 @@ func TestSlowRelayIsReplaced(t *testing.T) {
 	c.emulate = true
 	c.run()
 	origin, relay, target := c.node(1), c.node(3), c.node(4)
+	eventually(t, "the relay has been prompt", func() bool { // slow means slower than the best from its region
+		origin.tell(target, 1)
+		origin.mu.Lock()
+		defer origin.mu.Unlock()
+		best := origin.table.regions[1].best
+		return best > 0 && best < lagBy/2
+	})
 	_ = relay.Slow(grace / 2)
 	eventually(t, "messages go around it", func() bool {
 		origin.tell(target, 1)
