@@ -37,14 +37,15 @@ $(MODULE_TESTS): test-%:
 	go test -C $* -parallel $(TEST_PARALLEL) $(TEST_FLAGS) ./...
 
 # The race detector makes the stories many times slower, so they run in parts, each with its own time.
-STORY_PARTS := 0 1 2 3
+STORY_PARTS := 0 1 2 3 4 5
 RACES := $(addprefix race-,$(MODULES))
 STORY_RACES := $(addprefix race-story-,$(STORY_PARTS))
 .PHONY: race-stories race-modules $(RACES) $(STORY_RACES) slow quiet root
 
 race: race-modules race-stories
 race-modules: $(RACES)
-race-stories: $(STORY_RACES)
+race-stories:
+	@$(MAKE) --no-print-directory --keep-going -j $$(($(PROCESSORS) / 2 + 1)) $(STORY_RACES)
 
 $(RACES): race-%:
 	go test -C $* -race -timeout 20m $$(go list -C $* ./... | grep -v /test/story$$)
