@@ -44,3 +44,18 @@ Since [bug 115](bug-115-shop-matched-by-number.md) the shop takes no others, and
 
 **After that check,** seed 395099795863 (at e7fd6ef) failed by a fault of the new check for freezes. It put a request's deadline off by the length of a freeze as the drifting clock
 would have measured it, 10.3 s, and not by the true 10.8 s for which its timers had stood still. It now uses the true length. Requests without a freeze are judged as before.
+
+## A second check, from 0ad53797 to 9c1294c2
+Again by somebody who wrote none of it, mostly by reading. No demand was eased. It agrees with the two notes above.
+
+| Change | Verdict |
+|---|---|
+| The deaths in `TestAFollowUpIsRefusedAfterTwoDeathsUntilItHasNewCode` leave a crash's report | Justified: to blame a death without evidence was [bug 165](bug-165-innocent-follow-up-failed.md). On real processes, crashes and hangs must still fail, and now a kill for memory too |
+| `TestAnEmptyReplicaDoesNotVote` | Justified, as above. Its successors judge whether anybody leads, and their rules have breakages |
+| The import of 550,000 follow-ups must succeed | Justified: the refusal was [bug 185](bug-185-restore-of-a-full-shelf.md). The import is the same, and all must be pending after a backup and a restore. Bug 45's tests show that a full shelf works them off |
+| `status` exits with 1 after an interrupted import | Justified: 0 was bug 137. Nothing else in the test has changed |
+| `TestSlowRelayIsReplaced` waits for a prompt pong first | As strict: fault and limit are the same, and it still fails without the rule. A relay that is slow from its first pong is not replaced, as before; no test has aimed at that |
+| The stories of a deleted object's stub, of a receipt that waits, and of fights beside a stranded object have other workloads | As strict: they reach their rules again, with the same bounds. The old workloads still pass |
+| `TestNoRouteJudgesATokenByAnAtlasThatMayBeOld` has a cluster that has formed | As strict: only the words of the refusal depend on that. The old form passes too |
+| Other changed tests, and the breakages | They add cases or demands. No breakage is gone, and six name other tests |
+| `.ci/run` | It runs every target that it ran at 52a7f88, `test` as `test-all`, and `race` in parts. No test of 52a7f88 has moved behind a tag. A package has 30 minutes for 10, and each sixth of the stories has the 20 that all had under the race detector |
