@@ -143,7 +143,6 @@ func TestVotersThatAreAllLeavingAreNotShutOut(t *testing.T) {
 	})
 }
 
-// Three new proxies ask for the names of voters of the atlas, before any of those has been replaced in its group.
 func TestJoinsCountNoVoterOfTheAtlasThatHasJustDied(t *testing.T) {
 	for name, c := range map[string]struct{ dead, admitted int }{"one": {1, 1}, "two": {2, 0}, "none": {0, 1}} {
 		t.Run(name, func(t *testing.T) {
@@ -167,6 +166,7 @@ func TestJoinsCountNoVoterOfTheAtlasThatHasJustDied(t *testing.T) {
 	}
 }
 
+// Three new proxies ask for the names of voters of the atlas, before any of those has been replaced in its group.
 func TestJoinsDoNotShutOutMostVotersOfTheAtlas(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		leader := s.MachineOf(s.Status("osaka-1").Leader)
