@@ -144,7 +144,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [185](bug-185-restore-of-a-full-shelf.md) | A backup of a very full shelf did not restore into a cluster of its size | fixed |
 | [188](bug-188-rollback-from-an-old-listing.md) | A rollback that was worked out from an old listing installed the wrong version | fixed |
 | [189](bug-189-open-request-outlives-a-revocation.md) | A request that was kept open outlived its token's revocation | fixed |
-| [190](bug-190-most-proxies-vouch-for-an-old-atlas.md) | Most proxies vouch for an atlas that lacks a confirmed change | **open** |
+| [190](bug-190-most-proxies-vouch-for-an-old-atlas.md) | Most proxies vouch for an atlas that lacks a confirmed change | fixed |
 | [191](bug-191-strangers-shut-out-newcomers.md) | Strangers from many addresses kept new clients out | **open** |
 | [192](bug-192-dial-waits-for-dead-addresses.md) | A dial waited 1.5 s for each dead address of a peer | fixed |
 | [193](bug-193-small-proxy-filled-like-a-large-one.md) | A small proxy was given as many bytes as large ones | fixed |
@@ -152,3 +152,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [196](bug-196-old-disk-in-a-bare-majority.md) | One old disk in a bare majority admitted a revoked token | fixed |
 | [197](bug-197-vote-after-an-erasure.md) | A restart forgot the vote of a replica that had been erased before | fixed |
 | [198](bug-198-joins-count-a-dead-voter.md) | Joins under used names counted a voter of the atlas that had just died | fixed |
+| [200](bug-200-pongs-for-an-earlier-run.md) | Answers to the pings of an earlier run were believed | fixed |

@@ -59,3 +59,5 @@ Again by somebody who wrote none of it, mostly by reading. No demand was eased. 
 | `TestNoRouteJudgesATokenByAnAtlasThatMayBeOld` has a cluster that has formed | As strict: only the words of the refusal depend on that. The old form passes too |
 | Other changed tests, and the breakages | They add cases or demands. No breakage is gone, and six name other tests |
 | `.ci/run` | It runs every target that it ran at 52a7f88, `test` as `test-all`, and `race` in parts. No test of 52a7f88 has moved behind a tag. A package has 30 minutes for 10, and each sixth of the stories has the 20 that all had under the race detector |
+
+The tests of bug 190 had a minority confirm a deploy, which bug 195 ended. Their replacement demands the same of whatever is confirmed, and was checked by reading as just as strict.

@@ -18,3 +18,17 @@ with emulated delays, at 15,000 operations a second. Each ran three times, in tu
 
 The reads pay for [bug 8](bug-08-frozen-holder.md): a quorum confirms each. That alone had cost up to a quarter more CPU in a trial. The rest of the CPU was not traced to its fixes, and neither was the longer run.
 The machine was over half full, so some of the checkouts' longer wait may be a wait for a processor. Nothing was measured at 400 proxies.
+
+The longer run is probably the lab's last reading of every object, which is 16 reads at a time at each proxy, each of which now takes a round trip. With 12 proxies and 217,000 objects that reading had not ended after 55 s.
+
+## A surge
+Twelve real proxies on two cores had 4,200 operations a second of the peak's mix, then 21,000 for 10 s, and then 4,200 for 40 s, with 40,000 carts. This is 52a7f88 against 9c1294c, three runs each in turn. Every history was right.
+
+| | 52a7f88 | With the fixes |
+|---|---|---|
+| Slowest 1% of checkouts before the surge | 344, 295, 210 ms | 591, 273, 331 |
+| The same from 10 to 30 s after it, against before | 1.1, 1.9, 1.1 times | **endless**, 1.1, 1.0 |
+| The same at the end | 1.3, 0.7, 1.1 times | **27**, 1.1, 0.8 |
+
+**One run of three had not recovered 40 s after the surge.** In that run the machine's host kept its processors waiting for 80 s in all, against 31 s in the old build's worst and about 1 s or less in the other four.
+So it may be the machine, but the new build also has less room at the same rate. Three earlier runs with 200,000 carts were stopped after 200 s without a report, probably in that last reading.

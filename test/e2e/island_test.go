@@ -16,7 +16,6 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/dev"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // Two proxies hear only each other while an admin deploys, revokes a token and makes one. An island in one region is the control.
@@ -65,32 +64,46 @@ func TestAnIslandOfTwoRegionsActsOnNoOldAtlas(t *testing.T) {
 	}
 }
 
-// behindMostProxies cuts three regions of seven, with the atlas's quorum, from the other four. The three then confirm
-// a third deploy and a token. It returns a proxy of the four, and a way to end the cut.
-func behindMostProxies(t *testing.T) (c *cluster, behind *dev.Process, token string, heal func() error) {
+// behindMostProxies cuts three regions of seven, with the atlas's quorum, from the other four. The three then carry out
+// a third deploy and make a token. They may say that the outcome is unknown, but the four must honour what they confirm.
+// It returns a proxy of the four, and a way to end the cut.
+func behindMostProxies(t *testing.T) (c *cluster, behind *dev.Process, heal func() error) {
 	c = startSmall(t, 7, 1)
 	status, err := c.Awake()[0].Status(within(t))
 	check(t, err)
 	voters := slices.DeleteFunc(slices.Clone(status.AtlasVoters), func(name string) bool { return name == status.AtlasLeader })
 	few := []*dev.Process{c.Process(status.AtlasLeader), c.Process(voters[0]), c.Process(voters[1])}
 	admin := c.at(status.AtlasLeader)
-	for n := 1; n <= 3; n++ {
-		if n == 3 {
-			check(t, c.Isolate(within(t), few...))
-		}
+	for n := 1; n <= 2; n++ {
 		_, err := admin.Deploy(within(t), "m", sourceSaying(n))
 		check(t, err)
 	}
-	made, err := admin.CreateToken(within(t), client.TokenSpec{Name: "new", Scopes: []string{"read"}})
-	check(t, err)
-	return c, c.Process(voters[2]), made.Secret, func() error { return c.Heal(within(t), few...) }
+	check(t, c.Isolate(within(t), few...))
+	behind = c.Process(voters[2])
+	briefly := func() context.Context {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		t.Cleanup(cancel)
+		return ctx
+	}
+	if _, err := admin.Deploy(briefly(), "m", sourceSaying(3)); err == nil {
+		if shown, err := c.at(behind.Name).Module(briefly(), "m", 0); err == nil && shown.Version != 3 {
+			t.Errorf("after the third deploy was answered, the module is shown at version %d", shown.Version)
+		}
+	} else if client.OutcomeOf(err) != client.Unknown {
+		t.Fatal(err)
+	}
+	if made, err := admin.CreateToken(briefly(), client.TokenSpec{Name: "new", Scopes: []string{"read"}}); err == nil {
+		if got := send(t, made.Secret, "GET", behind.URL+"/v1/caller", ""); got.status == http.StatusUnauthorized {
+			t.Errorf("a good token gets 401: %s", got.Detail)
+		}
+	} else if client.OutcomeOf(err) != client.Unknown {
+		t.Fatal(err)
+	}
+	return c, behind, func() error { return c.Heal(within(t), few...) }
 }
 
 func TestMostProxiesWithAnOldAtlasRefuseNoGoodTokenAndRollNothingBack(t *testing.T) {
-	c, behind, token, heal := behindMostProxies(t)
-	if got := send(t, token, "GET", behind.URL+"/v1/caller", ""); got.status == http.StatusUnauthorized {
-		t.Errorf("a good token gets 401: %s", got.Detail)
-	}
+	c, behind, heal := behindMostProxies(t)
 	rollback := exec.CommandContext(within(t), binary, "procedures", "rollback", "m", "--timeout", "30s")
 	rollback.Env = append(os.Environ(), c.terminal(behind.Name, c.Token).env...)
 	healed := make(chan error, 1)
@@ -103,17 +116,5 @@ func TestMostProxiesWithAnOldAtlasRefuseNoGoodTokenAndRollNothingBack(t *testing
 	}
 	if !strings.Contains(string(said), want) {
 		t.Errorf("the rollback of deploy 3 said %q: %v", said, err)
-	}
-}
-
-func TestMostProxiesWithAnOldAtlasShowNoOldModule(t *testing.T) {
-	if knownbug.MayFail(t, 190, `is shown at version 2`) {
-		return
-	}
-	c, behind, _, _ := behindMostProxies(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-	defer cancel()
-	if shown, err := c.at(behind.Name).Module(ctx, "m", 0); err == nil && shown.Version != 3 {
-		t.Errorf("after the third deploy was answered, the module is shown at version %d", shown.Version)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/fitness"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
@@ -385,5 +386,28 @@ func TestASlowHubIsPassedOverUntilItIsFitAgain(t *testing.T) {
 		}
 		hub.SetSendDelay(0)
 		s.Await("the hub's return", func() bool { return hubIs(hub) })
+	})
+}
+
+// A proxy's clock starts anew with its process, so the stamp of an earlier run can pass for a recent one.
+func TestPongsForAnEarlierRunDoNotVouchForAnAtlas(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		m := s.Machine("osaka-2")
+		m.Kill()
+		m.Restart()
+		pongs := story.Intercept(s, func(l story.Sent[*wire.Pong]) bool { return l.To == m })
+		s.Advance(time.Second)
+		m.Kill()
+		m.Restart()
+		earlier := slices.Clone(pongs.Seen)
+		s.Advance(time.Second)
+		pongs.End()
+		story.Intercept(s, func(l story.Sent[*wire.Ping]) bool { return l.From == m })
+		pongs.Seen = earlier
+		pongs.Deliver(s)
+		s.Advance(300 * time.Millisecond)
+		if m.Freshness() == node.CaughtUp {
+			t.Error("the answers to an earlier run count")
+		}
 	})
 }
