@@ -153,3 +153,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [197](bug-197-vote-after-an-erasure.md) | A restart forgot the vote of a replica that had been erased before | fixed |
 | [198](bug-198-joins-count-a-dead-voter.md) | Joins under used names counted a voter of the atlas that had just died | fixed |
 | [200](bug-200-pongs-for-an-earlier-run.md) | Answers to the pings of an earlier run were believed | fixed |
+| [201](bug-201-console-keeps-first-operation.md) | The console kept showing the waits of the first operation that it saw | fixed |

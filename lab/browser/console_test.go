@@ -1,6 +1,7 @@
 package browser
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -30,6 +31,7 @@ type stage struct {
 	parents       map[object.ProxyID]object.ProxyID
 	token         string
 	leaderless    atomic.Bool
+	later         atomic.Pointer[atlas.ClusterStatus] // replaces clusterStatus
 }
 
 func newStage(regions []string, size int) *stage {
@@ -86,7 +88,7 @@ func (s *stage) Status(time.Duration) *atlas.ClusterStatus {
 	if s.leaderless.Load() {
 		return nil
 	}
-	return s.clusterStatus
+	return cmp.Or(s.later.Load(), s.clusterStatus)
 }
 
 func (s *stage) Where(key object.Key, _ time.Duration) node.Location {
@@ -166,6 +168,29 @@ func TestGraphsTellErrorsFromRejections(t *testing.T) {
 	s.leaderless.Store(true)
 	b.awaitText("#trouble", "out of reach")
 	b.await(line + `.match(/L/g).length == 3`) // the page keeps what it has seen
+}
+
+func TestWaitsAreThoseOfTheCommonestProcedureUntilTheViewerChooses(t *testing.T) {
+	s := newStage([]string{"osaka", "frankfurt", "virginia"}, 3)
+	var waits []traffic.Percentiles
+	begins := func(operation string) {
+		waits = append(waits, traffic.Percentiles{Operation: operation, Count: 100 << len(waits)})
+		status := *s.clusterStatus
+		status.Now = time.Hour
+		status.Traffic = []traffic.Sample{{End: time.Hour, Reporting: 9, Proxies: 9, Waits: waits}}
+		s.later.Store(&status)
+	}
+	begins("put")
+	url, _ := s.serve(t)
+	b := openTab(t, url+"/console/#token="+s.token)
+	b.await(`operation.value == "put"`)
+
+	begins("shop.checkout")
+	b.await(`operation.value == "shop.checkout"`)
+
+	b.await(`(operation.value = "put", operation.dispatchEvent(new Event("change")))`)
+	begins("shop.refund")
+	b.await(`operation.length == 3 && operation.value == "put"`)
 }
 
 func TestTroubleInTheWholeWorld(t *testing.T) {

@@ -32,7 +32,7 @@ export class Graphs {
   constructor(history) {
     this.history = history;
     byId("operation").onchange = (event) => {
-      this.operation = event.target.value;
+      this.chosen = event.target.value;
       this.draw();
     };
     // The legends give the values under the pointer, or else the latest.
@@ -50,14 +50,15 @@ export class Graphs {
   draw() {
     const { samples, now } = this.history;
     const operations = this.history.operations();
-    if (operations.length > 0 && !operations.includes(this.operation)) this.operation = operations[0];
+    // Only the viewer's choice is kept: what comes first in the earliest sample may never happen again.
+    const operation = operations.includes(this.chosen) ? this.chosen : operations[0];
     show(byId("operation"), operations.toSorted().map((name) => html("option", {}, name)));
-    byId("operation").value = this.operation;
+    byId("operation").value = operation;
 
     const pointedAt = now - (1 - this.pointer) * period;
     this.shown = this.pointer === undefined ? this.history.latest() : samples.find(({ at }) => Math.abs(at - pointedAt) <= 0.6 * sampleEvery);
     this.graph("throughput", answers, perSecond);
-    this.graph("waits", percentiles(this.operation), duration);
+    this.graph("waits", percentiles(operation), duration);
     this.graph("errors", errors, perSecond);
     const missing = this.shown ? this.shown.proxies - this.shown.reporting : 0;
     byId("missing").textContent = missing > 0 ? `without ${missing} silent ${missing === 1 ? "proxy" : "proxies"}` : "";
