@@ -40,6 +40,9 @@ for one uncompressed copy in its temporary folder. See docs/backup.md.`,
 	cmd.Flags().BoolVar(&options.Secrets, "secrets", false, "include the secrets with which messages to endpoints are signed")
 	cmd.Flags().DurationVar(&options.Patience, "patience", 20*time.Second, "how long a shelf may keep the backup waiting before that starts again")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
+		if backup.IsImport(args[0]) {
+			return fmt.Errorf("%s would be taken for a file to import; a backup is a folder, so give it another name", args[0])
+		}
 		dest, err := backup.Open(args[0])
 		if err != nil {
 			return err

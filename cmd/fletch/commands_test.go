@@ -183,4 +183,22 @@ func TestAnEmptyFlagIsNotTakenForItsDefault(t *testing.T) {
 		expectRun(t, "", []string{"safe-to-stop", flag, ""}, 1, flag+" is empty")
 	}
 	expectRun(t, "", []string{"endpoint", "set", "bank", "https://bank.invalid", "--secret-file", ""}, 1, "--secret-file is empty")
+	for _, command := range []string{
+		"token create on-call --scope admin --ttl", "put k 1 --id", "recover-atlas --data", "confirm-disk osaka-1 --data", "deploy m.star --module",
+		"issuer add shop --namespace", "issuer add shop --jwks-file", "issuer add shop --jwks-url", "get k --ca", "token recover --data",
+	} {
+		args := strings.Fields(command)
+		expectRun(t, "", append(args, ""), 1, args[len(args)-1]+" is empty")
+	}
+}
+
+func TestAnEmptySecretFileDoesNotKeepTheOldSecret(t *testing.T) {
+	t.Setenv("FLETCH_TOKEN", "t")
+	expectRun(t, "", []string{"endpoint", "set", "bank", "https://bank.invalid", "--endpoint-ca", "", "--secret-file", os.DevNull,
+		"--url", "http://127.0.0.1:1"}, 1, os.DevNull+" is empty")
+}
+
+func TestABackupIsNotGivenTheNameOfAnImport(t *testing.T) {
+	t.Setenv("FLETCH_TOKEN", "t")
+	expectRun(t, "", []string{"backup", filepath.Join(t.TempDir(), "monday.jsonl"), "--url", "http://127.0.0.1:1"}, 1, "give it another name")
 }

@@ -39,7 +39,6 @@ replaced, messages are signed with both.`,
 	secretFile := cmd.Flags().String("secret-file", "", "a `file` with a secret of your own, like whsec_...")
 	newSecret := cmd.Flags().Bool("new-secret", false, "replace its secret with a random one")
 	cmd.MarkFlagsMutuallyExclusive("secret-file", "new-secret")
-	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error { return checkFilled(cmd, "secret-file") }
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
 		ca, errCA := readIfNamed(*caFile)
 		if !cmd.Flags().Changed("endpoint-ca") {
@@ -48,6 +47,9 @@ replaced, messages are signed with both.`,
 		secret, errSecret := readIfNamed(*secretFile)
 		if err := errors.Join(errCA, errSecret); err != nil {
 			return err
+		}
+		if *secretFile != "" && secret == "" {
+			return fmt.Errorf("%s is empty", *secretFile)
 		}
 		if *newSecret {
 			secret = "whsec_" + base64.StdEncoding.EncodeToString([]byte(rand.Text()+rand.Text()))

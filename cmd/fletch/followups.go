@@ -56,7 +56,6 @@ func addSelectionFlags(cmd *cobra.Command, state client.FollowUpState) *selectio
 	cmd.Flags().StringVar(&s.target, "for", "", "only those for one procedure or endpoint, by its `name`")
 	states := cobra.FixedCompletions([]string{"pending", "late", "failed"}, cobra.ShellCompDirectiveNoFileComp)
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("state", states))
-	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error { return checkFilled(cmd, "state", "for") }
 	return s
 }
 

@@ -42,9 +42,6 @@ func withCluster(cmd *cobra.Command, run action) *remote {
 	flags.StringVar(&r.proxy, "via", "", "the `name` of the one proxy in cluster.json to ask")
 	flags.DurationVar(&r.timeout, "timeout", 10*time.Second, "how long to keep trying")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if err := checkFilled(cmd, "url", "token-file", "cluster", "via"); err != nil {
-			return err
-		}
 		c, err := r.connect()
 		if err != nil {
 			return err
@@ -53,16 +50,6 @@ func withCluster(cmd *cobra.Command, run action) *remote {
 		return out.failure(run(cmd.Context(), c, out, args))
 	}
 	return r
-}
-
-// checkFilled refuses flags that are given and empty, as from a script's unset variable. Their defaults would mean something else.
-func checkFilled(cmd *cobra.Command, names ...string) error {
-	for _, name := range names {
-		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" {
-			return fmt.Errorf("--%s is empty", name)
-		}
-	}
-	return nil
 }
 
 func (r *remote) connect() (*client.Client, error) {

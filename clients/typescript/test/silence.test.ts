@@ -97,6 +97,9 @@ test("a write that would lose a condition or a value on its way is not sent", as
     () => client.put("k", [new Error("lost")]),
     () => client.put("k", { pattern: /a/ }),
     () => client.put("k", new ArrayBuffer(8)),
+    () => client.put("k", { toJSON: () => new Set([1]) }),
+    () => client.put("k", [{ toJSON: async () => 1 }]),
+    () => client.put("k", { price: { toJSON: () => NaN } }),
     () => client.call("m.f", { write: ["k"], args: [new Map([["a", 1]])] }),
   ]) {
     await assert.rejects(write, { outcome: "refused" });

@@ -33,13 +33,13 @@ func (s *Schedule) send(a *attempt) {
 	s.proxy.Deliver(a.Message.Endpoint, func() (Delivery, bool) { return s.takeTurn(a) })
 }
 
-// takeTurn gives up an attempt whose message has ended or left while it waited.
+// takeTurn gives up an attempt whose message has ended or left while it waited, or whose URL may have changed.
 func (s *Schedule) takeTurn(a *attempt) (d Delivery, wanted bool) {
 	if s.closed {
 		return d, false
 	}
 	wall, known := s.leader.Wall()
-	if !known || !s.mayChange(a) {
+	if !known || !s.proxy.Current() || !s.mayChange(a) {
 		s.end(a, lookAgain)
 		return d, false
 	}

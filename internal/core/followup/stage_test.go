@@ -29,6 +29,9 @@ def decline(objects, args):
     objects[0].value = 99
     reject("no")
 
+def decide(objects, args):
+    objects[0].value = "old"
+
 def crash(objects, args):
     objects[0].value = 1 // 0
 

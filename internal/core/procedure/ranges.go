@@ -22,6 +22,14 @@ func checkSpan(args starlark.Tuple) error {
 	return nil
 }
 
+// checkStart refuses a start of enumerate from which the interpreter's count could overflow.
+func checkStart(v starlark.Value) error {
+	if start, ok := v.(starlark.Int); ok && start.Sub(starlark.MakeInt64(1<<62)).Sign() > 0 {
+		return errors.New("enumerate: its start is above 1 << 62")
+	}
+	return nil
+}
+
 // exactRange stands in for the interpreter's range, which overflows when it is sliced, takes
 // no index and finds no integer of over 32 bits, and finds 2.5 where there is 2.
 //

@@ -123,6 +123,14 @@ func TestARangeHasExactlyItsElements(t *testing.T) {
 	}
 }
 
+func TestEnumerateDoesNotWrapAround(t *testing.T) {
+	for start, want := range map[string]string{"1 << 62": "true", "(1 << 63) - 1": "its start is above"} {
+		if got := show(call(mustCompile(t, define("return enumerate('ab'.elems(), "+start+")[1][0] == ("+start+") + 1")), "")); !strings.Contains(got, want) {
+			t.Errorf("from %s: %s", start, got)
+		}
+	}
+}
+
 func TestIndexesAndSlicesOfARangeAreExact(t *testing.T) {
 	for _, expr := range []string{
 		"range(1 << 40)[1 << 35] == 1 << 35",
