@@ -31,6 +31,8 @@ const quickLimit = 14*time.Minute + 30*time.Second
 
 var (
 	fletch   = flag.String("fletch", "", "the `program` to check")
+	earlier  = flag.String("earlier", "", "an earlier `program`, for the scenario that upgrades from it")
+	mount    = flag.Bool("mount", false, "also play the scenario that cuts the power of file systems, which needs root and loop devices")
 	only     = flag.String("only", "*", "play only the scenarios that fit these `patterns`, like 'old-*,api-pull'")
 	full     = flag.Bool("full", false, "play each fault of the load three times")
 	control  = flag.Bool("control", false, "play the scenarios that have a trigger without it; nothing should break")
@@ -124,7 +126,8 @@ func isChosen(s scenario.Scenario) bool {
 		ok, _ := path.Match(pattern, s.Name)
 		return ok
 	})
-	return fits && (s.Control || !*control)
+	given := map[string]bool{"": true, "earlier": *earlier != "", "mount": *mount}
+	return fits && (s.Control || !*control) && given[s.Flag]
 }
 
 func configure() (c scenario.Config, err error) {
@@ -134,6 +137,11 @@ func configure() (c scenario.Config, err error) {
 	}}
 	if *full {
 		c.Rounds = 3
+	}
+	if *earlier != "" {
+		if c.Earlier, err = filepath.Abs(*earlier); err != nil {
+			return c, err
+		}
 	}
 	if c.Out == "" {
 		if c.Out, err = os.MkdirTemp("", "promise-check-"); err != nil {
