@@ -158,3 +158,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [205](bug-205-empty-flags-remain.md) | More empty flags were taken for their defaults | fixed |
 | [206](bug-206-tojson-unchecked.md) | TypeScript did not check what `toJSON` returns | fixed |
 | [207](bug-207-enumerate-wraps.md) | `enumerate` wrapped around at 2⁶³ | fixed |
+| [202](bug-202-revoked-token-repairs-through-an-old-disk.md) | One old disk in a bare majority let a revoked token confirm a disk and recover the atlas | fixed |

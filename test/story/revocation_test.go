@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
@@ -33,6 +34,43 @@ func TestARecoveryOfTheAtlasBringsNoRevokedTokenBack(t *testing.T) {
 	v := s.RecoverAtlas(at, dead...)
 	if v.Status == object.Succeeded && slices.ContainsFunc(v.Atlas.Tokens, func(t atlas.Token) bool { return t.Name == "leaked" }) {
 		t.Error("the token works again, though its revocation was acknowledged")
+	}
+}
+
+// Two proxies of five miss a revocation. They return with a third, whose disk is a copy from before, while the other two are cut off.
+func TestOneOldDiskInABareMajorityLetsNoRevokedTokenRepairAnything(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 5, 1)
+	all, hash := s.Machines(), []byte("hash")
+	away, old, knowing := all[:2], all[2], all[3:]
+	if v := s.Command(old.Name, atlas.Command{AddToken: &atlas.Token{Name: "leaked", Hash: hash}}); v.Status != object.Succeeded {
+		t.Fatal(v.Detail)
+	}
+	rollBack := old.Backup()
+	for _, m := range away {
+		m.Kill()
+	}
+	if v := s.Command(old.Name, atlas.Command{RevokeToken: "leaked"}); v.Status != object.Succeeded {
+		t.Fatal(v.Detail)
+	}
+	s.Isolate(knowing...)
+	rollBack()
+	restartAfter(s, time.Second, all[:3]...)
+	s.Advance(5 * time.Second)
+
+	stopped := []string{knowing[0].Name, knowing[1].Name}
+	refused := func(command string, ask func(done func(node.CommandResult))) {
+		var result *node.CommandResult
+		ask(func(v node.CommandResult) { result = &v })
+		s.Await(command, func() bool { return result != nil })
+		if result.Status != object.Invalid || !strings.Contains(result.Detail, "with --data") {
+			t.Errorf("%s with the revoked token ends with %v: %s", command, result.Status, result.Detail)
+		}
+	}
+	refused("confirm-disk", func(done func(node.CommandResult)) { old.CheckToken(hash, done) })
+	refused("recover-atlas", func(done func(node.CommandResult)) { old.RecoverAtlasBy(hash, stopped, done) })
+	if v := s.RecoverAtlas(old.Name, stopped...); v.Status != object.Succeeded {
+		t.Errorf("on the proxy's machine: %s", v.Detail)
 	}
 }
 

@@ -23,10 +23,12 @@ func (c *cluster) keepReading(key string, d time.Duration) {
 	}
 }
 
-// confirm tells the truth about some disks.
+// confirm tells the truth about some disks, on their machines if it is sent there.
 func (c *cluster) confirm(group []*rig.Proxy) {
 	for _, p := range group {
-		c.Command(p, "confirm-disk", p.Name)
+		if _, said := c.Command(p, "confirm-disk", p.Name); strings.Contains(said, "with --data") {
+			c.Command(nil, "confirm-disk", p.Name, "--data", p.Data)
+		}
 	}
 }
 

@@ -12,15 +12,17 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-var errTooFewForToken = errors.New("too few proxies answer to tell that this token is still valid: run the command on the proxy's machine, with --data")
+var errTooFewForToken = errors.New("too few proxies answer, or have caught up since their start, to tell that this token is still valid: run the command on the proxy's machine, with --data")
 
 // checkToken judges a token for a command that the atlas's leader does not see. Newest is the newest atlas
 // of the proxies that have answered. Unless they are most, they may be cut off from a cluster that has revoked it.
-func checkToken(hash []byte, newest *atlas.Atlas, answered []object.ProxyID) error {
+// And the unsure ones among them may have forgotten that.
+func checkToken(hash []byte, newest *atlas.Atlas, answered, unsure []object.ProxyID) error {
 	if err := newest.CheckStale(atlas.Command{By: hash}, newest.Version); err != nil {
 		return err
 	}
-	if !newest.MostProxies(func(p *atlas.Proxy) bool { return slices.Contains(answered, p.ID) }) {
+	answers := func(p *atlas.Proxy) bool { return slices.Contains(answered, p.ID) }
+	if !newest.Witnesses(answers, func(p *atlas.Proxy) bool { return slices.Contains(unsure, p.ID) }) {
 		return errTooFewForToken
 	}
 	return nil
@@ -41,6 +43,7 @@ type tokenPoll struct {
 	endsAt    time.Duration
 	askedAt   time.Duration
 	answered  []object.ProxyID
+	unsure    []object.ProxyID // of those
 }
 
 func (c *tokenCheck) start(hash []byte, timeout time.Duration, done func(CommandResult)) {
@@ -59,6 +62,9 @@ func (c *tokenCheck) onCopy(from object.ProxyID, m *wire.AtlasCopy) {
 		c.adopt(m.Agreed, from)
 	}
 	c.poll.answered = append(c.poll.answered, from)
+	if m.Unsure {
+		c.poll.unsure = append(c.poll.unsure, from)
+	}
 }
 
 func (c *tokenCheck) tick() {
@@ -66,7 +72,7 @@ func (c *tokenCheck) tick() {
 	if poll == nil {
 		return
 	}
-	switch err := checkToken(poll.hash, view.Atlas, poll.answered); {
+	switch err := checkToken(poll.hash, view.Atlas, poll.answered, poll.unsure); {
 	case err == nil:
 		c.poll = nil
 		poll.done(CommandResult{Atlas: view.Atlas})
