@@ -17,4 +17,4 @@ That covers a cut, since the leader waits longer than that for a silent proxy. B
 **Cost.** A wrong or revoked token gets 503 and not 401 while its proxy reaches no quorum of the atlas, so its client retries until its deadline.
 
 **Second fix.** With [bug 195](bug-195-old-code-across-one-cut-link.md), a deploy and a new token wait as a revocation does. So the three regions confirm neither, and the test now demands that the four honour whatever is confirmed.
-By reading, the end of a restore and a change of CORS do not wait so. That has not been tried.
+The end of a restore and a change of CORS were [bug 203](bug-203-restore-and-cors-confirmed-early.md).

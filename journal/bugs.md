@@ -159,3 +159,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [206](bug-206-tojson-unchecked.md) | TypeScript did not check what `toJSON` returns | fixed |
 | [207](bug-207-enumerate-wraps.md) | `enumerate` wrapped around at 2⁶³ | fixed |
 | [202](bug-202-revoked-token-repairs-through-an-old-disk.md) | One old disk in a bare majority let a revoked token confirm a disk and recover the atlas | fixed |
+| [203](bug-203-restore-and-cors-confirmed-early.md) | The end of a restore and a change of CORS were confirmed before they were in force | fixed |

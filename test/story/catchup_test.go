@@ -158,21 +158,36 @@ func TestAProxyWhoseReportsAreLostDoesNotGoByAnAtlasFromBeforeAConfirmedChange(t
 	for name, change := range map[string]atlas.Command{
 		"a deploy":    {Deploy: &atlas.Module{Name: "m", Source: loopSource}},
 		"a new token": {AddToken: &atlas.Token{Name: "new", Hash: []byte("hash")}},
+		"new origins": {SetCORS: &atlas.CORS{Origins: []string{"https://shop.example"}}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			story.Run(t, func(s *story.Stage) {
-				unheard := s.Machine("frankfurt-2")
-				story.Intercept(s, func(l story.Sent[*atlas.Report]) bool { return l.From == unheard })
-				s.Advance(5 * time.Second)
-				s.Isolate(unheard)
-				if v := s.Command("seoul-1", change); v.Status != object.Succeeded {
-					t.Fatal(v.Detail)
-				}
-				if unheard.Freshness() == node.CaughtUp {
-					t.Error("requests are admitted by an atlas from before the change")
-				}
-			})
+			story.Run(t, func(s *story.Stage) { expectInForceAtAnUnheardProxy(t, s, change) })
 		})
+	}
+}
+
+// The end of a restore adds the backup's tokens, issuers and modules.
+func TestAProxyWhoseReportsAreLostDoesNotGoByAnAtlasFromBeforeTheEndOfARestore(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		if v := s.Command("seoul-1", atlas.Command{BeginRestore: &atlas.Restore{ID: "r"}}); v.Status != object.Succeeded {
+			t.Fatal(v.Detail)
+		}
+		s.Await("the loading", func() bool { return s.Atlas().Restore.Stage == atlas.Loading })
+		setup := atlas.Setup{Tokens: []atlas.Token{{Name: "restored", Hash: []byte("hash")}}}
+		expectInForceAtAnUnheardProxy(t, s, atlas.Command{EndRestore: &atlas.RestoreEnd{ID: "r", Setup: setup}})
+	})
+}
+
+func expectInForceAtAnUnheardProxy(t *testing.T, s *story.Stage, change atlas.Command) {
+	unheard := s.Machine("frankfurt-2")
+	story.Intercept(s, func(l story.Sent[*atlas.Report]) bool { return l.From == unheard })
+	s.Advance(5 * time.Second)
+	s.Isolate(unheard)
+	if v := s.Command("seoul-1", change); v.Status != object.Succeeded {
+		t.Fatal(v.Detail)
+	}
+	if unheard.Freshness() == node.CaughtUp {
+		t.Error("requests are admitted by an atlas from before the change")
 	}
 }
 

@@ -168,8 +168,9 @@ func TestTheStatusLeadsOutOfAWaitForMostProxies(t *testing.T) {
 			t.Fatalf("the first outage is %+v", first)
 		}
 		obey(t, s, first)
+		harmless := atlas.Command{RaiseFormat: s.Atlas().Format.Required}
 		for _, m := range running(s) {
-			if v := s.Command(m.Name, atlas.Command{SetCORS: &atlas.CORS{}}); v.Status != object.Succeeded {
+			if v := s.Command(m.Name, harmless); v.Status != object.Succeeded {
 				t.Errorf("%s: %s", m, v.Detail)
 			}
 		}
