@@ -1,6 +1,6 @@
 # Bug 136: an old disk of the first proxy founded a second cluster
 
-Known issue: A copy of the first proxy's folder from between `fletch init` and its first start, such as a machine image, can found a second cluster. It takes starting that copy while the real cluster cannot reach it, and two new proxies that join through it with the join token of `init`, which lasts a day.
+Known issue: A snapshot of the first proxy's running machine from between `fletch init` and its first start can found a second cluster. It must keep the memory, or roll the file system back in place without a reboot. It also takes starting it within an hour of `init` by its clock, while the real cluster cannot reach it, and two new proxies that join through it with the join token of `init`.
 
 State: open
 Found by: a tester of the promises
@@ -20,5 +20,16 @@ The second refused only joins. Another tester had the old disk accept a revoked 
 **Cost.** If the first proxy restarts before its cluster is in three regions, the founding needs one more command. The handshake has a new answer.
 The simulator's seeds that crash proxies during the founding now have an operator who gives that command, after the faults and only to a first proxy that waits for it (`confirmFounder`).
 
-**What is open.** A copy from before the first start is byte for byte what the first start finds, and while it is cut off it hears just what that start heard. So whatever lets the one found a cluster lets the other:
-`TestADiskFromBeforeTheFirstStartFoundsNoSecondCluster`. Only a word from outside can tell them apart. To demand `confirm-disk` at every founding would end this, and would change how every cluster is set up.
+**Second fix.** A copy from before the first start has the same bytes as the original, so it still founded a second cluster. Now `init` leaves an empty file in `first-start`, and notes beside it what no copy keeps:
+its device, inode and time of change, and the ID of the machine's boot. A start that does not find all of these, within an hour, waits for `confirm-disk` like a restart, and logs why. The first start erases them.
+That adds waits and no trust. Copies, restored backups, machine images and cloned volumes all wait.
+
+**Tests.** `TestADiskFromBeforeTheFirstStartFoundsNoSecondCluster`, `TestACopyOfANewFolderAdmitsOthersOnceItsDiskIsConfirmed` and `TestOnlyTheFolderThatWasJustMadeHasAFirstStart`.
+The golden data folder is such a copy, so its test now confirms the disk before it asks for the tokens.
+
+**Cost.** One more command if the first start comes after an hour, a reboot, a `chown -R` or a move to another machine. That includes Kubernetes, which may mount the volume anew or elsewhere, and `audit/machine.sh`, which copies the folder.
+Kubernetes and macOS have not been tried.
+
+**What is open.** A snapshot with memory keeps all that a process can see on its machine, the boot too, and while it is cut off it hears just what the first start heard. So whatever lets the one found a cluster lets the other:
+`TestASnapshotOfTheRunningMachineFoundsNoSecondCluster`. A file system that is rolled back in place, without a reboot, keeps all that is noted. So does a disk image on a system that names no boot, such as Linux without `/proc`.
+For those two, a mark in memory would do, but containers share none between `init` and `serve`. Only a word from outside ends all three: to demand `confirm-disk` at every founding, which would change how every cluster is set up.

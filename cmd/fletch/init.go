@@ -92,7 +92,7 @@ func (f *initResult) explain(w io.Writer, plain bool) error {
 	}
 	_, err := fmt.Fprintf(w, `Created a cluster in %[1]s. Its tokens are shown only now.
 
-Start this proxy:
+Start this proxy, here and within an hour:
   fletch serve --data %[1]s%[7]s
 
 Join others to it, in at least three regions:

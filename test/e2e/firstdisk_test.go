@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/internal/dev"
 	"github.com/halden-market/fletch/internal/knownbug"
+	"github.com/halden-market/fletch/internal/shell/server"
 )
 
 // alone starts the first proxy of a cluster, and no other.
@@ -40,14 +42,21 @@ func (c *cluster) copyAlone(first *dev.Process) {
 	check(c.t, first.CopyData())
 }
 
-// returnCutOff grows the cluster, and then has the first proxy return with its copy while the others are silent.
-func (c *cluster) returnCutOff(first *dev.Process) {
+// copyUnstarted gives the first proxy a folder as fletch init leaves it, and copies that.
+func (c *cluster) copyUnstarted(first *dev.Process) {
+	check(c.t, first.Wipe())
+	check(c.t, first.Bootstrap())
+	check(c.t, first.CopyData())
+}
+
+// returnCutOff grows the cluster, and then has the first proxy return with an old disk while the others are silent.
+func (c *cluster) returnCutOff(first *dev.Process, rollBack func() error) {
 	others := c.grow()
 	c.settle()
 	for _, p := range others {
 		p.Pause()
 	}
-	check(c.t, first.RollBack())
+	check(c.t, rollBack())
 	check(c.t, first.Start())
 	check(c.t, first.WaitUp(within(c.t)))
 	made := send(c.t, c.Token, "POST", first.URL+"/v1/tokens", `{"name":"lost","scopes":["read"]}`)
@@ -79,20 +88,33 @@ func TestAnOldDiskOfTheFirstProxyFoundsNoSecondCluster(t *testing.T) {
 	t.Parallel()
 	c, first := alone(t)
 	c.copyAlone(first)
-	c.returnCutOff(first)
+	c.returnCutOff(first, first.RollBack)
 }
 
 func TestADiskFromBeforeTheFirstStartFoundsNoSecondCluster(t *testing.T) {
+	t.Parallel()
+	c, first := alone(t)
+	c.copyUnstarted(first)
+	check(t, first.Start())
+	c.returnCutOff(first, first.RollBack)
+}
+
+// A snapshot brings back the very files that fletch init made, in the same boot.
+// So does a rename, while a copy founds the real cluster.
+func TestASnapshotOfTheRunningMachineFoundsNoSecondCluster(t *testing.T) {
 	t.Parallel()
 	if knownbug.MayFail(t, 136, "has founded a second cluster") {
 		return
 	}
 	c, first := alone(t)
-	check(t, first.Wipe())
-	check(t, first.Bootstrap())
-	check(t, first.CopyData())
+	c.copyUnstarted(first)
+	snapshot := first.Data + ".snapshot"
+	check(t, os.Rename(first.Data, snapshot))
+	check(t, first.RollBack())
 	check(t, first.Start())
-	c.returnCutOff(first)
+	check(t, first.WaitUp(within(t)))
+	check(t, server.RequestDiskConfirmation(within(t), first.Data, first.Name))
+	c.returnCutOff(first, func() error { return errors.Join(first.Wipe(), os.Rename(snapshot, first.Data)) })
 }
 
 func TestAFirstProxyThatHasRestartedAloneAdmitsOthersOnceItsDiskIsConfirmed(t *testing.T) {
@@ -100,6 +122,20 @@ func TestAFirstProxyThatHasRestartedAloneAdmitsOthersOnceItsDiskIsConfirmed(t *t
 	c, first := alone(t)
 	c.copyAlone(first)
 	first.Kill()
+	c.foundOnceConfirmed(first)
+}
+
+func TestACopyOfANewFolderAdmitsOthersOnceItsDiskIsConfirmed(t *testing.T) {
+	t.Parallel()
+	c, first := alone(t)
+	c.copyUnstarted(first)
+	check(t, first.RollBack())
+	c.foundOnceConfirmed(first)
+}
+
+// foundOnceConfirmed starts a first proxy that must wait for an operator, and then does as it says.
+func (c *cluster) foundOnceConfirmed(first *dev.Process) {
+	t := c.t
 	check(t, first.Start())
 	newcomer := c.grow()[0]
 	eventually(t, func() error {

@@ -46,8 +46,9 @@ func (a *atlasReplica) tick() {
 }
 
 // unconfirmedFounder is why the atlas's only voter takes no command after a restart. No quorum could outvote its disk.
-const unconfirmedFounder = "the first proxy has restarted before its cluster was in three regions, so its disk could be an old copy, " +
-	"which would found a second cluster. If it is no copy, send that proxy `fletch confirm-disk`"
+const unconfirmedFounder = "the first proxy has restarted before its cluster was in three regions, " +
+	"or did not start where `fletch init` had just run. So its disk could be an old copy, which would found a second cluster. " +
+	"If no other copy of it has ever run, send that proxy `fletch confirm-disk`"
 
 func (a *atlasReplica) unconfirmed() bool {
 	return a.set.mayBeACopy && a.set.env.View.Version < atlas.FirstReplicated && a.group.Alone()

@@ -76,5 +76,5 @@ func Bootstrap(dir string, first atlas.JoinRequest, bootstrapConfig *BootstrapCo
 	if err := f.adopt(atlas.Bootstrap(first, bootstrapConfig.Settings, bootstrapConfig.Authority.Certificate, bootstrapConfig.Tokens...)); err != nil {
 		return err
 	}
-	return pki.PublishTrust(dir, f.atlas)
+	return errors.Join(explainDisk(dir, allowFirstStart(dir)), pki.PublishTrust(dir, f.atlas))
 }

@@ -42,7 +42,9 @@ func TestGoldenDataFoldersStillServe(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		ended := make(chan error, 1)
 		go func() { ended <- Run(ctx, config); stop() }()
-		_, err = c.Tokens(ctx)
+		if err = errors.Join(os.Chmod(dir, 0o700), RequestDiskConfirmation(ctx, dir, "a")); err == nil { // since it is a copy
+			_, err = c.Tokens(ctx)
+		}
 		stop()
 		if err = errors.Join(<-ended, err); errors.Is(err, format.ErrTooNew) && format.Oldest > 1 {
 			return nil // its cluster would have had to raise its version first
