@@ -22,5 +22,5 @@ Found by: a reading of the fixes of bugs 190 and 195
 | fetched keys of an issuer | Nobody is told. `fletch issuer add`, which promises to end a key at once, does wait |
 | the beginning of a restore | Nothing is loaded until every proxy has stored it |
 | leave, drain, `recover`, the beginning of a rotation, naming keepers, raising the version | The answer says only that it has begun, and later steps have their own conditions |
-| cuts of a backup | They give no right and take none. A shelf that has missed a cut cannot serve it |
+| cuts of a backup | They give no right and take none |
 | a join, and the removal of a proxy that is down | They are the way out when most proxies are gone, so they cannot wait for most. They are promised to take effect only as the atlas spreads |

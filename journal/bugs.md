@@ -154,9 +154,9 @@ and the README describes [those that are open](../README.md#known-issues).
 | [198](bug-198-joins-count-a-dead-voter.md) | Joins under used names counted a voter of the atlas that had just died | fixed |
 | [200](bug-200-pongs-for-an-earlier-run.md) | Answers to the pings of an earlier run were believed | fixed |
 | [201](bug-201-console-keeps-first-operation.md) | The console kept showing the waits of the first operation that it saw | fixed |
+| [202](bug-202-revoked-token-repairs-through-an-old-disk.md) | One old disk in a bare majority let a revoked token confirm a disk and recover the atlas | fixed |
+| [203](bug-203-restore-and-cors-confirmed-early.md) | The end of a restore and a change of CORS were confirmed before they were in force | fixed |
 | [204](bug-204-follow-ups-by-an-old-atlas.md) | Follow-ups in cut-off regions ran old code, and sent to an old URL | fixed |
 | [205](bug-205-empty-flags-remain.md) | More empty flags were taken for their defaults | fixed |
 | [206](bug-206-tojson-unchecked.md) | TypeScript did not check what `toJSON` returns | fixed |
 | [207](bug-207-enumerate-wraps.md) | `enumerate` wrapped around at 2⁶³ | fixed |
-| [202](bug-202-revoked-token-repairs-through-an-old-disk.md) | One old disk in a bare majority let a revoked token confirm a disk and recover the atlas | fixed |
-| [203](bug-203-restore-and-cors-confirmed-early.md) | The end of a restore and a change of CORS were confirmed before they were in force | fixed |
