@@ -12,7 +12,7 @@ They also called a new token unknown, and a rollback through one of them install
 **Fix.** A proxy goes by its atlas for 2 s from a ping that the atlas's leader, or most of all proxies, answered with no newer one. It asks the leader twice a second, and everybody only while that is silent.
 So shelves serve without a leader of the atlas. No other peer's word counts any more, also at a start.
 A revocation that some proxy lacks is confirmed only once those 2 s have passed since most had it, because a proxy whose reports are lost may still have renewed its lease.
-A proxy that is frozen with its clock does not see the lease end: that is [bug 103](bug-103-frozen-proxy-honours-a-token.md).
+A proxy that is frozen with both its clocks does not see the lease end: that is [bug 103](bug-103-frozen-proxy-honours-a-token.md).
 
 **Tests.** `TestAnIslandOfTwoRegionsActsOnNoOldAtlas` on real processes; `TestNoProxyGoesByAnAtlasFromBeforeAConfirmedRevocation`, `TestOnlyAnAnswerWithNoNewerAtlasRenewsTheLease` and `TestProxiesStayCaughtUpWhileTheAtlasLosesItsLeader`.
 

@@ -1,6 +1,6 @@
-# Bug 161: a proxy that was frozen says `stale` late
+# Bug 161: a proxy that was frozen with both its clocks says `stale` late
 
-Known issue: After a machine was frozen together with its monotonic clock, its open watches can show an old state as live for a moment: about 2 s if the proxy is cut off. Fletch's own clients say `stale` by themselves if the freeze lasted over 3 s.
+Known issue: After a machine was frozen together with its wall clock too (as a paused virtual machine may be), the open watches at it, or fed through it, can show an old state as live for a moment: about 2 s if they are cut off from the holder. At that proxy, Fletch's own clients say `stale` by themselves if the freeze lasted over 3 s.
 
 State: open
 
@@ -10,6 +10,16 @@ Found by: the check of [the changed tests](changed-tests.md)
 
 **Cause.** A proxy measures the age of a copy by its monotonic clock, which has skipped the freeze. The order of states, and a watch's first state, do not rest on that ([bug 66](bug-66-frozen-watcher.md)).
 
-**Test.** The case "its clock stops" of `TestAWatchAtAProxyThatWasFrozenSaysStaleAtOnce` is expected to fail. For 12 s after a thaw the simulator lets a live state be older by the length of the freeze, and no more. That allowance goes with this bug.
+**What is fixed.** Every freeze that the machine's own wall clock shows. In its first round after the thaw, the proxy adds [the skip](bug-160-ctx-now-after-a-freeze.md) to the age of all its copies, and of the states that are on their way to it.
+So it says `stale` as after a pause, and passes on the true age.
 
-**What is left to try.** A proxy could call all its copies stale when its wall clock jumps against its monotonic one. If both stood still, only the client can tell. No fix has been tried.
+**What is open.** Both clocks stood still. A key is live until its proxy says otherwise, and a proxy that is cut off sees nothing that tells the thaw from the moment before the freeze.
+To say `stale` in time it would have to say it always. So no fix is possible at the watcher's own proxy. Only the client has a clock that ran.
+
+A frozen proxy also passes on too low an age, for as long. That part could be cured: each hop would vouch only for what it has learned since its subscriber asked.
+The waits of all hops would then add up to more than `stale` allows, unless subscriptions were renewed several times as often. That is not built.
+
+**Tests.** `TestAWatchAtAProxyThatWasFrozenSaysStaleAtOnce`, whose case "both its clocks stop" is expected to fail, and `TestStatesThatWaitedThroughAFreezeDoNotMakeAWatchLive`.
+The simulator lets a live state be older only for 12 s after a freeze of both clocks, and only by its length. Its check of the dates of copies, which is stricter than the promise, allows 40 ms for any other freeze.
+
+**Cost.** When a proxy's wall clock steps ahead by over a second, its watchers may be told `stale`, and `live` with the next state. No format changed.

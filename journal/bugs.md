@@ -93,7 +93,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [100](bug-100-proxies-that-were-away-together.md) | Proxies that were away together vouched for each other's old atlas | fixed |
 | [101](bug-101-remove-of-a-leaving-proxy.md) | `remove` shut out running proxies that were still handing over | fixed |
 | [102](bug-102-old-atlas-after-a-pause-or-cut.md) | A proxy that was paused or cut off went by its old atlas | fixed |
-| [103](bug-103-frozen-proxy-honours-a-token.md) | A proxy that was frozen with its clock honours a revoked token for a moment | **open** |
+| [103](bug-103-frozen-proxy-honours-a-token.md) | A proxy that was frozen with both its clocks honours a revoked token for a moment | **open** |
 | [105](bug-105-second-restore.md) | A second restore of the same source reported success, and did nothing | fixed |
 | [106](bug-106-earlier-store-called-corrupt.md) | A sound store of the earlier build was called corrupt | fixed |
 | [115](bug-115-shop-matched-by-number.md) | The shop sold a seat with the prices or the counter of another region's event | fixed |
@@ -122,8 +122,8 @@ and the README describes [those that are open](../README.md#known-issues).
 | [152](bug-152-joins-shut-out-the-atlas.md) | Joins under used names took the atlas's quorum | fixed |
 | [155](bug-155-no-backup-across-a-partial-cut.md) | No backup could be taken while two regions could not reach each other | fixed |
 | [156](bug-156-called-stranded-though-it-serves.md) | A shelf that serves is called stranded | **open** |
-| [160](bug-160-ctx-now-after-a-freeze.md) | `ctx.now` lags after a freeze | **open** |
-| [161](bug-161-late-stale-after-a-freeze.md) | A proxy that was frozen says `stale` late | **open** |
+| [160](bug-160-ctx-now-after-a-freeze.md) | `ctx.now` lags after a freeze of both clocks | **open** |
+| [161](bug-161-late-stale-after-a-freeze.md) | A proxy that was frozen with both its clocks says `stale` late | **open** |
 | [162](bug-162-flood-through-many-origins.md) | A flood through many proxies holds up another caller | **open** |
 | [164](bug-164-recovery-loses-a-deploy.md) | `recover-atlas` can lose a confirmed deploy | fixed |
 | [165](bug-165-innocent-follow-up-failed.md) | Kills from outside made a healthy follow-up fail for good | fixed |

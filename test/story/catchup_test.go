@@ -78,9 +78,9 @@ func TestProxiesThatWereAwayTogetherDoNotVouchForEachOther(t *testing.T) {
 
 // A proxy is away while a token is revoked. Afterwards it hears the others, but the new atlas is held up.
 func TestAProxyThatWasAwayTakesNoRequestByItsOldAtlas(t *testing.T) {
-	for _, how := range []string{"paused", "cut off", "frozen with its clock"} {
+	for _, how := range []string{"paused", "cut off", "frozen with its clock", "frozen with both clocks"} {
 		t.Run(how, func(t *testing.T) {
-			if how == "frozen with its clock" && knownbug.Fails(t, 103, `admitted by an atlas from before the revocation`) {
+			if how == "frozen with both clocks" && knownbug.Fails(t, 103, `admitted by an atlas from before the revocation`) {
 				return
 			}
 			story.Run(t, func(s *story.Stage) {
@@ -92,8 +92,10 @@ func TestAProxyThatWasAwayTakesNoRequestByItsOldAtlas(t *testing.T) {
 					away.Pause()
 				case "cut off":
 					back = s.Isolate(away)
-				default:
+				case "frozen with its clock":
 					back = away.Freeze()
+				default:
+					back = away.FreezeAllClocks()
 				}
 				slow := story.Intercept(s, func(l story.Sent[*atlas.Delta]) bool { return l.To == away })
 				s.Advance(5 * time.Second)

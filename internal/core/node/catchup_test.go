@@ -7,12 +7,13 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/controller"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 func TestCatchingUpTakesTwoPeersAndTheirNewestAtlas(t *testing.T) {
 	f := newFixture()
-	c := newCatchUp(f.Env)
+	c := newCatchUp(f.Env, new(replica.Skips))
 	c.onPong(2, &wire.Pong{Stamp: f.Now, Atlas: f.View.Version, Leads: true})
 	c.onPong(2, &wire.Pong{Stamp: f.Now, Atlas: f.View.Version, Leads: true})
 	if c.done {
@@ -32,7 +33,7 @@ func TestCatchingUpTakesTwoPeersAndTheirNewestAtlas(t *testing.T) {
 
 func TestPeersThatHaveJustStartedTooAreEnoughOnlyIfTheyAreMost(t *testing.T) {
 	f := newFixture()
-	c := newCatchUp(f.Env)
+	c := newCatchUp(f.Env, new(replica.Skips))
 	expect := func(want Freshness) {
 		t.Helper()
 		if got := c.freshness(); got != want {
@@ -53,7 +54,7 @@ func TestPeersThatHaveJustStartedTooAreEnoughOnlyIfTheyAreMost(t *testing.T) {
 
 func TestProxiesThatMayHaveOldDisksMustBeMoreThanMost(t *testing.T) {
 	f := newFixture()
-	c := newCatchUp(f.Env)
+	c := newCatchUp(f.Env, new(replica.Skips))
 	peers := c.others()
 	most := (len(peers) + 1) / 2 // with this proxy
 	for _, peer := range peers[:most] {
@@ -72,7 +73,7 @@ func TestProxiesThatMayHaveOldDisksMustBeMoreThanMost(t *testing.T) {
 
 func TestAProxyThatWasAwayBelievesOnlyNewPongs(t *testing.T) {
 	f := newFixture()
-	c := newCatchUp(f.Env)
+	c := newCatchUp(f.Env, new(replica.Skips))
 	hear := func(stamp time.Duration, want Freshness) {
 		t.Helper()
 		c.beginRound()
@@ -92,7 +93,7 @@ func TestAProxyThatWasAwayBelievesOnlyNewPongs(t *testing.T) {
 
 func TestOnlyAnAnswerWithNoNewerAtlasRenewsTheLease(t *testing.T) {
 	f := newFixture()
-	c := newCatchUp(f.Env)
+	c := newCatchUp(f.Env, new(replica.Skips))
 	for _, peer := range []object.ProxyID{2, 3} {
 		c.onPong(peer, &wire.Pong{Stamp: f.Now, Atlas: f.View.Version, Leads: peer == 3})
 	}
@@ -117,11 +118,11 @@ func TestOnlyTheLeaderOrMostVotersMakeAnAtlasComplete(t *testing.T) {
 	next := f.View.Edit()
 	next.Voters = []object.ProxyID{2, 3, 4}
 	f.Adopt(atlas.NewView(next))
-	c := newCatchUp(f.Env)
+	c := newCatchUp(f.Env, new(replica.Skips))
 	hear := func(from object.ProxyID, leads, want bool) {
 		t.Helper()
 		c.onPong(from, &wire.Pong{Stamp: f.Now, Atlas: f.View.Version, Leads: leads})
-		if complete := f.Now < c.completeUntil; complete != want {
+		if complete := f.Now < c.completeUntil(); complete != want {
 			t.Fatalf("after the answer of %d, complete is %v", from, complete)
 		}
 	}

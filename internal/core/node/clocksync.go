@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
@@ -13,6 +15,7 @@ type clockSync struct {
 	env *env.Env
 	// early and late are that median, with ties going to the earlier and to the later time. So early <= late.
 	early, late replica.Epoch
+	knownAt     time.Duration // when a group last told it
 }
 
 func newClockSync(e *env.Env, own object.Millis) *clockSync {
@@ -31,5 +34,12 @@ func (c *clockSync) latest() object.Millis { return max(c.late.At(c.env.Now), c.
 func (c *clockSync) tick(groups []replica.Epoch) {
 	if len(groups) > 0 {
 		c.early, c.late = replica.Median(groups)
+		c.knownAt = c.env.Now
 	}
+}
+
+// mayLag reports whether a freeze may have put the time back, so that expired tokens seem valid. The first
+// group to tell the time ends that. If none does, so does catchUpTime: a wrong wall clock must not stop a proxy.
+func (c *clockSync) mayLag(skips *replica.Skips) bool {
+	return skips.Since(c.knownAt) > time.Second && c.env.Now-c.knownAt < catchUpTime
 }

@@ -23,6 +23,13 @@ type reading struct {
 	wall  object.Millis
 	at    time.Time
 	stale bool
+	// machine is the machine's own wall clock at that time, which shows a freeze that the monotonic one has skipped.
+	machine int64
+}
+
+func (r *reading) old() bool {
+	now := time.Now()
+	return r.stale || now.Sub(r.at) > time.Second || now.UnixMilli()-r.machine > time.Second.Milliseconds()
 }
 
 // clockTimeout is the longest that a request waits for a fresh reading. That wait
@@ -31,7 +38,7 @@ const clockTimeout = 100 * time.Millisecond
 
 func (c *clock) now() object.Millis {
 	last := c.latest()
-	if last.stale || time.Since(last.at) > time.Second {
+	if last.old() {
 		select {
 		case <-c.asking.DoChan("", c.read):
 			last = c.latest()
@@ -52,7 +59,7 @@ func (c *clock) latest() reading {
 
 func (c *clock) read() (any, error) {
 	if wall := c.backend.Stats().Wall; wall != 0 {
-		c.last.Store(&reading{wall: wall, at: time.Now()})
+		c.last.Store(&reading{wall: wall, at: time.Now(), machine: time.Now().UnixMilli()})
 	}
 	return nil, nil
 }

@@ -37,3 +37,17 @@ func TestTheClockCountsOnWhileTheCoreIsHeldUp(t *testing.T) {
 		}
 	})
 }
+
+func TestTheClockAsksTheCoreAfterAFreeze(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		core := slowCore{walls: make(chan object.Millis, 1)}
+		c := &clock{backend: core}
+		core.walls <- 5000
+		c.now()
+		c.last.Load().machine -= 10_000
+		core.walls <- 15_000
+		if got := c.now(); got != 15_000 {
+			t.Errorf("it is %d", got)
+		}
+	})
+}

@@ -240,3 +240,19 @@ func TestPausesAreNoBacklog(t *testing.T) {
 		t.Errorf("a loop with nothing but rounds of 50 ms has a backlog of %v", got)
 	}
 }
+
+// After a freeze, a request may come before the core has had a round.
+func TestTheLeaseOnTheAtlasEndsByTheWallClockToo(t *testing.T) {
+	l := &loop{wall: new(wallClock)}
+	b, now := backend{loop: l}, node.Clock{Mono: clock.Mono(), Wall: l.wall.now()}
+	l.freshness.Store(uint32(node.CaughtUp))
+	l.freshUntil.set(now.Mono+time.Hour, now)
+	l.completeUntil.set(now.Mono+time.Hour, now)
+	if b.Freshness() != node.CaughtUp || !b.Complete() {
+		t.Fatal("the lease has ended an hour early")
+	}
+	l.wall.skew.Store((2 * time.Hour).Milliseconds())
+	if b.Freshness() == node.CaughtUp || b.Complete() {
+		t.Error("the lease outlasts a jump of the wall clock")
+	}
+}
