@@ -13,13 +13,13 @@ Found by: the check of [the changed tests](changed-tests.md)
 **What is fixed.** Every freeze that the machine's own wall clock shows. In its first round after the thaw, the proxy adds [the skip](bug-160-ctx-now-after-a-freeze.md) to the age of all its copies, and of the states that are on their way to it.
 So it says `stale` as after a pause, and passes on the true age.
 
-**What is open.** Both clocks stood still. A key is live until its proxy says otherwise, and a proxy that is cut off sees nothing that tells the thaw from the moment before the freeze.
+**What is open.** Both clocks stood still, or the wall clock was put back during the freeze, which looks the same. A key is live until its proxy says otherwise, and a proxy that is cut off sees nothing that tells the thaw from the moment before the freeze.
 To say `stale` in time it would have to say it always. So no fix is possible at the watcher's own proxy. Only the client has a clock that ran.
 
 A frozen proxy also passes on too low an age, for as long. That part could be cured: each hop would vouch only for what it has learned since its subscriber asked.
 The waits of all hops would then add up to more than `stale` allows, unless subscriptions were renewed several times as often. That is not built.
 
 **Tests.** `TestAWatchAtAProxyThatWasFrozenSaysStaleAtOnce`, whose case "both its clocks stop" is expected to fail, and `TestStatesThatWaitedThroughAFreezeDoNotMakeAWatchLive`.
-The simulator lets a live state be older only for 12 s after a freeze of both clocks, and only by its length. Its check of the dates of copies, which is stricter than the promise, allows 40 ms for any other freeze.
+The simulator lets a live state be older only for 12 s after a freeze of both clocks, and only by its length. Its check of the dates of copies, which is stricter than the promise, allows about 40 ms for any other freeze.
 
 **Cost.** When a proxy's wall clock steps ahead by over a second, its watchers may be told `stale`, and `live` with the next state. No format changed.
