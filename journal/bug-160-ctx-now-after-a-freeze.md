@@ -12,6 +12,7 @@ Found by: the check of [the changed tests](changed-tests.md)
 
 **What is fixed.** Every freeze that the machine's own wall clock shows. Each round notes what that clock has gained on the monotonic one, from 20 ms on (`replica/skips.go`).
 Such a *skip* counts towards the age of whatever was learned before it. A voter's clock that may thus lag by over 2 s is left out, so the time is unknown until most voters have answered a later stamp.
+If those disagree, a clock must fit the time as last known both with the skip and without it, since either may be true.
 
 The proxy's own time, by which tokens expire, lagged in the same way. After a skip of over a second, the proxy now answers 503 until one of its groups has told the time, or for 3 s. The shell then asks for it again.
 
@@ -19,9 +20,9 @@ The proxy's own time, by which tokens expire, lagged in the same way. After a sk
 So the only cure is a round trip to a quorum before each call with a `ctx`, besides that of its commit. That would double the time of a checkout, and is not built.
 A follower cannot refuse the entry instead: it cannot tell a frozen leader from a late message, nor know that the entry has not committed.
 
-**Tests.** `TestACallAfterAFreezeIsToldTheTime`, whose case "both its clocks stop" is expected to fail; `TestAProxyThatWasFrozenTakesNoRequestByItsOldTime`, `TestTheClockAsksTheCoreAfterAFreeze` and `TestSkipsAreWhatTheWallClockGains`.
+**Tests.** `TestACallAfterAFreezeIsToldTheTime`, whose case "both its clocks stop" is expected to fail; `TestSlowClocksDoNotGainByAFreeze`, `TestAProxyThatWasFrozenTakesNoRequestByItsOldTime`, `TestTheClockAsksTheCoreAfterAFreeze` and `TestSkipsAreWhatTheWallClockGains`.
 The simulator allows a lag only for 12 s after a freeze of both clocks, and only of its length.
 
-**Cost.** When a holder's wall clock steps ahead by 2 s, its shelves wait for a heartbeat's answers before they run a write or a call. Not measured. No format changed.
+**Cost.** When a holder's wall clock steps ahead by 2 s, its shelves wait for a heartbeat's answers before they run a write or a call. If two voters fall silent just then, calls wait for one of them. Not measured. No format changed.
 
 **What lost.** Adding skips to the monotonic clock itself would make every freeze a pause. But a wrong wall clock could then cut short the waits that fence a recovery or a revocation.
