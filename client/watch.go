@@ -192,6 +192,13 @@ func (w *watch) read(stream io.Reader) error {
 	lines.Buffer(nil, longestLine)
 	var e Event
 	var leaveAt time.Time
+	lines.Split(func(data []byte, atEOF bool) (int, []byte, error) {
+		advance, line, err := bufio.ScanLines(data, atEOF)
+		if advance == 0 && e.Kind != "" { // an event that trickles in holds up all that follows
+			w.setBehind(w.behind || last.old())
+		}
+		return advance, line, err
+	})
 	for lines.Scan() {
 		switch field, value, _ := bytes.Cut(lines.Bytes(), []byte(": ")); string(field) {
 		case "event":
@@ -210,7 +217,7 @@ func (w *watch) read(stream io.Reader) error {
 			}
 		}
 		switch {
-		case len(lines.Bytes()) > 0: // once for each event is enough
+		case len(lines.Bytes()) > 0: // never in the middle of an event, or a slow link would get none
 		case !w.behind && (len(w.client.proxies.urls) == 1 || !w.doubts()): // a new stream sheds a backlog even at the same proxy
 			leaveAt = time.Time{}
 		case leaveAt.IsZero():

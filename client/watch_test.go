@@ -92,3 +92,45 @@ func TestAWatchGoesOnAtTheNextProxy(t *testing.T) {
 		})
 	}
 }
+
+func TestAWatchIsStaleWhileAnEventTricklesIn(t *testing.T) {
+	t.Parallel()
+	stale := make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		send := func(text string) {
+			_, _ = io.WriteString(w, text)
+			_ = http.NewResponseController(w).Flush()
+		}
+		send("event: object\ndata: {\"key\":\"k\",\"version\":1,\"value\":1}\n\nevent: object\ndata: {\"key\":\"k\",")
+		for r.Context().Err() == nil {
+			select {
+			case <-time.After(50 * time.Millisecond):
+				send(" ")
+			case <-stale:
+				send("\"version\":2,\"value\":2}\n\n: 60000\n\n")
+				return
+			}
+		}
+	}))
+	defer server.Close()
+	fletch, err := client.New(client.Config{URLs: []string{server.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	var got []string
+	for e, err := range fletch.Watch(ctx, "k") {
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got = append(got, string(e.Kind)+string(e.Value)); len(got) == 2 {
+			close(stale)
+		} else if len(got) == 4 {
+			break
+		}
+	}
+	if want := "object1 stale object2 live"; strings.Join(got, " ") != want {
+		t.Errorf("got %q, want %s", got, want)
+	}
+}

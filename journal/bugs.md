@@ -160,3 +160,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [205](bug-205-empty-flags-remain.md) | More empty flags were taken for their defaults | fixed |
 | [206](bug-206-tojson-unchecked.md) | TypeScript did not check what `toJSON` returns | fixed |
 | [207](bug-207-enumerate-wraps.md) | `enumerate` wrapped around at 2⁶³ | fixed |
+| [218](bug-218-live-during-a-slow-event.md) | A watch stayed live while a large event trickled in | fixed |

@@ -46,6 +46,26 @@ class Watches(Case):
         cut_off = self.proxy(stream(state(1), ("stale", {"key": "k"}), then=heartbeats))
         self.expect([cut_off, self.proxy(stream(state(2)))], seen(1), STALE, seen(2), LIVE)
 
+    @mock.patch("fletch._watch.FIRST_PATIENCE", 0.01)
+    def test_it_is_stale_while_an_event_trickles_in_and_waits_for_its_end(self):
+        told = threading.Event()
+
+        def trickle(request):
+            request.close_connection = True
+            for _ in range(400):
+                request.wfile.write(b" ")
+                if told.wait(0.05):
+                    for piece in b'"version": 2,', b'"value": 2', b"}\n", b"\n":
+                        time.sleep(0.05)
+                        request.wfile.write(piece)
+                    return
+
+        slow = self.proxy(stream(state(1), b'event: object\ndata: {"key": "k",', then=trickle))
+        with self.client(slow, self.proxy(stream(state(3)))).watch(["k"]) as watch:
+            self.assertEqual([next(watch), next(watch)], [seen(1), STALE])
+            told.set()
+            self.assertEqual(next(watch), seen(2))
+
     def test_it_ends_only_on_a_lasting_refusal(self):
         proxy = self.proxy(problem(503, "refused", "unavailable"), problem(403, "refused", "forbidden"))
         with self.assertRaises(Refused) as caught:

@@ -145,6 +145,9 @@ export class Watch<T> {
       const blocks = (text + decoder.decode(chunk.value, { stream: true })).split("\n\n");
       text = blocks.pop() ?? "";
       for (const block of blocks) yield* this.#take(block, pulse);
+      // An event that trickles in holds up all that follows. It is read to its end, or a slow link would get none.
+      if (text.startsWith("event") && pulse.old) yield* this.#setBehind(true);
+      if (blocks.length === 0) continue;
       // A new stream sheds a backlog even at the same proxy.
       if (!this.#behind && (this.#proxies.length === 1 || ![...this.#keys.values()].some((key) => key.doubted))) {
         leaveAt = Infinity;

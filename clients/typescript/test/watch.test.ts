@@ -63,6 +63,25 @@ describe("a watch", { concurrency: true, timeout: 60_000 }, () => {
     assert.deepEqual(await watch(t, 5, crawls(object(2)), sends(object(3))), ["é1", "stale", "é2", "é3", "live"]);
   });
 
+  test("is stale while an event trickles in", async (t) => {
+    const endless: Step = (response) => {
+      response.write(object(1) + object(2).slice(0, -3));
+      const drip = setInterval(() => response.write(" "), 100);
+      response.on("close", () => clearInterval(drip));
+    };
+    assert.deepEqual(await watch(t, 2, endless), ["é1", "stale"]);
+  });
+
+  test("does not leave a stream in the middle of an event", async (t) => {
+    const trickles: Step = (response) => {
+      response.write(object(1) + object(2).slice(0, -3));
+      let spaces = 0; // for 9 s, which outlasts its patience
+      const drip = setInterval(() => response.write(++spaces === 90 ? "}\n\n" : " "), 100);
+      response.on("close", () => clearInterval(drip));
+    };
+    assert.deepEqual(await watch(t, 3, trickles, sends(object(3))), ["é1", "stale", "é2"]);
+  });
+
   test("joins an event that is cut inside a character", async (t) => {
     const bytes = Buffer.from(object(1));
     const cut = bytes.indexOf("é") + 1;
