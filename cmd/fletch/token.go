@@ -46,12 +46,6 @@ func newTokenCreate() *cobra.Command {
 	scopes := cobra.FixedCompletions([]string{"read", "write", "call", "monitor", "admin"}, cobra.ShellCompDirectiveNoFileComp)
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("scope", scopes))
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
-		if cmd.Flags().Changed("prefix") && len(spec.Prefixes) == 0 {
-			return hinted(errors.New("--prefix is empty"), "leave it out for a token that may touch every key")
-		}
-		if cmd.Flags().Changed("procedure") && len(spec.Procedures) == 0 {
-			return hinted(errors.New("--procedure is empty"), "leave it out for a token that may call every procedure")
-		}
 		spec.Name = args[0]
 		token, err := c.CreateToken(ctx, spec)
 		if client.OutcomeOf(err) == client.Unknown {
