@@ -161,3 +161,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [206](bug-206-tojson-unchecked.md) | TypeScript did not check what `toJSON` returns | fixed |
 | [207](bug-207-enumerate-wraps.md) | `enumerate` wrapped around at 2⁶³ | fixed |
 | [218](bug-218-live-during-a-slow-event.md) | A watch stayed live while a large event trickled in | fixed |
+| [219](bug-219-time-lags-after-a-pause.md) | After a pause, a proxy's time lagged for a second | fixed |

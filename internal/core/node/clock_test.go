@@ -97,3 +97,20 @@ func TestAProxyThatHasHeardOnlyLateMessagesCallsNoGoodIDInvalid(t *testing.T) {
 		t.Errorf("the answer is %v: %s", outcome.Status, outcome.Detail)
 	}
 }
+
+// The heartbeats that waited through the pause tell an old time, by which expired tokens would be valid.
+func TestMessagesThatWaitedThroughAPauseDoNotPutTheTimeBack(t *testing.T) {
+	c := start(t, sim.Options{})
+	m := c.Machine("virginia-1")
+	m.Pause()
+	heal := c.Isolate(m)
+	c.Advance(10 * time.Second)
+	heal()
+	m.Resume()
+	for range 100 {
+		c.Advance(50 * time.Millisecond)
+		if lag := c.Wall() - m.Core().Stats().Wall; lag > 2000 && m.Freshness() == node.CaughtUp {
+			t.Fatalf("tokens are judged by a time that lags by %d ms", lag)
+		}
+	}
+}

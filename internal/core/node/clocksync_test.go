@@ -17,7 +17,7 @@ func hearing(f *fixture, times ...object.Millis) *clockSync {
 		epochs = append(epochs, replica.EpochOf(wall, f.Now))
 	}
 	c := newClockSync(f.Env, noon-hour)
-	c.tick(epochs)
+	c.tick(epochs, noon-hour)
 	return c
 }
 
@@ -33,11 +33,28 @@ func TestATieLeavesBothTimesPossible(t *testing.T) {
 	}
 }
 
+func TestATimeThatGoesBackIsBelievedIfItLastsOrTheOwnClockAgrees(t *testing.T) {
+	for own, ticks := range map[object.Millis]int{noon - hour: 1, noon: mostDoubts + 1} {
+		f := newFixture()
+		f.Now += time.Minute
+		c := hearing(f, noon)
+		for range ticks {
+			if c.wall() != noon {
+				t.Fatal("the time has gone back too soon")
+			}
+			c.tick([]replica.Epoch{replica.EpochOf(noon-hour, f.Now)}, own)
+		}
+		if c.wall() != noon-hour {
+			t.Errorf("the time has not gone back in %d ticks", ticks)
+		}
+	}
+}
+
 func TestAProxyThatHearsNoGroupCountsOn(t *testing.T) {
 	f := newFixture()
 	c := hearing(f, noon)
 	f.Now += time.Hour
-	c.tick(nil)
+	c.tick(nil, noon)
 	if c.wall() != noon+hour {
 		t.Errorf("the time is %d ms off", c.wall()-noon-hour)
 	}
