@@ -162,3 +162,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [207](bug-207-enumerate-wraps.md) | `enumerate` wrapped around at 2⁶³ | fixed |
 | [218](bug-218-live-during-a-slow-event.md) | A watch stayed live while a large event trickled in | fixed |
 | [219](bug-219-time-lags-after-a-pause.md) | After a pause, a proxy's time lagged for a second | fixed |
+| [220](bug-220-strip-and-rsplit.md) | `strip("")` and `rsplit` were not as Starlark specifies | fixed |

@@ -123,6 +123,21 @@ func TestARangeHasExactlyItsElements(t *testing.T) {
 	}
 }
 
+func TestStringMethodsAreAsSpecified(t *testing.T) {
+	for _, expr := range []string{
+		"[' a '.strip(''), ' a '.lstrip(''), ' a '.rstrip('')] == [' a '] * 3",
+		"' a '.strip() == 'a' and 'xax'.strip('x') == 'a'",
+		"'aaa'.rsplit('aa', 1) == ['a', '']",
+		"'a:::b'.rsplit('::', 1 << 40) == ['a:', 'b']",
+		"'banana'.rsplit('n', 1) == ['bana', 'a'] and 'a,b'.rsplit(',', 0) == ['a,b'] and ''.rsplit('n', 1) == ['']",
+		"'a,b,c'.rsplit(',', -1) == ['a', 'b', 'c'] and 'a b  c'.rsplit(None, 1) == ['a b', 'c']",
+	} {
+		if got := show(call(mustCompile(t, define("return "+expr)), "")); got != "true" {
+			t.Errorf("%s: %s", expr, got)
+		}
+	}
+}
+
 func TestEnumerateDoesNotWrapAround(t *testing.T) {
 	for start, want := range map[string]string{"1 << 62": "true", "(1 << 63) - 1": "its start is above"} {
 		if got := show(call(mustCompile(t, define("return enumerate('ab'.elems(), "+start+")[1][0] == ("+start+") + 1")), "")); !strings.Contains(got, want) {
