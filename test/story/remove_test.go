@@ -166,6 +166,52 @@ func TestJoinsCountNoVoterOfTheAtlasThatHasJustDied(t *testing.T) {
 	}
 }
 
+// As with the atlas, but the proxies whose names are taken vote only in shelves.
+func TestJoinsCountNoVoterOfAShelfThatHasJustDied(t *testing.T) {
+	for name, c := range map[string]struct{ dead, admitted int }{"one": {1, 1}, "two": {2, 0}, "none": {0, 1}} {
+		t.Run(name, func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				leader := s.MachineOf(s.Status("osaka-1").Leader)
+				id, voters := shelfApartFromTheAtlas(t, s)
+				story.Intercept(s, func(l story.Sent[*replica.Message]) bool { // so that no voter is replaced meanwhile
+					return l.Message.Group == replica.GroupID(id) && l.Message.Snapshot != nil
+				})
+				for _, m := range voters[2 : 2+c.dead] {
+					m.Crash()
+				}
+				for i, m := range voters[:2] {
+					v := s.Command(leader.Name, atlas.Command{Join: m.Namesake()})
+					if refused := strings.Contains(v.Detail, "has too few voters"); refused != (i >= c.admitted) {
+						t.Fatalf("join %d is %v: %q", i+1, v.Status, v.Detail)
+					}
+				}
+			})
+		})
+	}
+}
+
+// shelfApartFromTheAtlas returns a shelf and its followers, of which the first two do not vote in the atlas, and none leads it.
+func shelfApartFromTheAtlas(t *testing.T, s *story.Stage) (object.ShelfID, []*sim.Machine) {
+	leader := s.Status("osaka-1").Leader
+	for _, shelf := range s.Atlas().Shelves {
+		var apart, others []*sim.Machine
+		for _, id := range shelf.Voters {
+			switch {
+			case id == shelf.Home || id == leader:
+			case slices.Contains(s.Atlas().Voters, id):
+				others = append(others, s.MachineOf(id))
+			default:
+				apart = append(apart, s.MachineOf(id))
+			}
+		}
+		if len(apart) >= 2 && len(apart)+len(others) == 4 {
+			return shelf.ID, append(apart, others...)
+		}
+	}
+	t.Fatal("there is no such shelf")
+	return 0, nil
+}
+
 // Three new proxies ask for the names of voters of the atlas, before any of those has been replaced in its group.
 func TestJoinsDoNotShutOutMostVotersOfTheAtlas(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
