@@ -15,7 +15,7 @@ const (
 	inquiryDelay = 100 * time.Millisecond
 	// newcomerTimeout is how long a newcomer's connection waits for that atlas.
 	newcomerTimeout = 2 * time.Second
-	// orphanedAfter is how long without any link makes a proxy an orphan.
+	// orphanedAfter is how long without any link, or without catching up, makes a proxy an orphan.
 	orphanedAfter = 2 * time.Second
 )
 

@@ -34,6 +34,7 @@ type node struct {
 	id       object.ProxyID
 	key      *pki.Key
 	seeds    []string
+	behind   func() bool
 	addr     string
 	listener net.Listener
 	removed  chan struct{}
@@ -97,7 +98,7 @@ func (c *cluster) start(n *node, a *atlas.Atlas) {
 		deliver = func(batch []Envelope) { <-started; n.take(batch) }
 	}
 	n.Links = must(Start(Config{
-		Identity: certified(c.authority, n.key, a), Atlas: a, Listener: n.listener, Emulate: c.emulate, Seeds: n.seeds,
+		Identity: certified(c.authority, n.key, a), Atlas: a, Listener: n.listener, Emulate: c.emulate, Seeds: n.seeds, Behind: n.behind,
 		Deliver: deliver, Removed: func() { close(n.removed) }, Admit: n.admit, Answer: n.answer, ReadSnapshot: n.readSnapshot,
 		Refused: func(id object.ProxyID) { n.refused.Store(id, true) },
 	}))

@@ -103,6 +103,24 @@ func TestOrphanLearnsFromASeed(t *testing.T) {
 	c.reach(orphan, successor, 1)
 }
 
+func TestOrphansThatKnowEachOtherLearnFromASeed(t *testing.T) {
+	t.Parallel()
+	c := planCluster(t, "a", "b", "c")
+	old, orphans := c.atlas, []*node{c.node(1), c.node(2)}
+	successor := c.enlist("c", "127.0.0.1:0")
+	c.node(3).kill()
+	c.edit(func(a *atlas.Atlas) {
+		a.Proxies[0].State, a.Proxies[1].State, a.Proxies[2].State = atlas.Absent, atlas.Absent, atlas.Removed
+	})
+	for _, orphan := range orphans {
+		orphan.seeds, orphan.behind = []string{successor.addr}, func() bool { return true }
+		c.start(orphan, old)
+	}
+	c.reach(orphans[0], orphans[1], 1)
+	c.start(successor, c.atlas)
+	c.reach(orphans[0], successor, 1)
+}
+
 func TestOrphanTakesNoAtlasOnTheWordOfAFormerAuthority(t *testing.T) {
 	t.Parallel()
 	c := planCluster(t, "a", "b")

@@ -24,7 +24,7 @@ type peerTable struct {
 	regions   []region
 	home      atlas.RegionID
 	rank      int           // this proxy's position among its region's members
-	lastLink  time.Duration // when this proxy last had any link
+	lastLink  time.Duration // when this proxy last had any link, and was not behind
 	lastSwap  time.Duration // when a relay was last given up without having failed
 }
 

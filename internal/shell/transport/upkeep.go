@@ -51,7 +51,7 @@ func (l *Links) upkeep() {
 	}
 	for _, p := range l.table.peers {
 		if p.conn != nil {
-			l.table.lastLink = now
+			l.noteLink(now)
 			l.tend(p.conn, now)
 		} else if l.table.wants(p) && p.dialing == 0 && !p.cut {
 			p.dialing = now
@@ -60,6 +60,13 @@ func (l *Links) upkeep() {
 	}
 	l.sender.retryParked(now)
 	l.sender.flush()
+}
+
+// noteLink keeps this proxy from counting as an orphan, unless its links are only to proxies that are as far behind.
+func (l *Links) noteLink(now time.Duration) {
+	if !l.behind() {
+		l.table.lastLink = now
+	}
 }
 
 // tend ends a link that is dead or unwanted, and pings one that has been quiet.
