@@ -37,28 +37,28 @@ func (c *Client) Traffic(ctx context.Context) ([]TrafficSample, error) {
 // Leave asks a proxy to hand everything over and exit. Its shelf waits for the next proxy
 // that joins its region.
 func (c *Client) Leave(ctx context.Context, proxy string) (Change, error) {
-	return c.change(ctx, "/v1/proxies/"+url.PathEscape(proxy)+"/leave")
+	return c.changeAsOfNow(ctx, "/v1/proxies/"+url.PathEscape(proxy)+"/leave")
 }
 
 // Retire is Leave for a proxy that will not be replaced. Its objects move to another shelf at once.
 func (c *Client) Retire(ctx context.Context, proxy string) (Change, error) {
-	return c.change(ctx, "/v1/proxies/"+url.PathEscape(proxy)+"/leave?retire=true")
+	return c.changeAsOfNow(ctx, "/v1/proxies/"+url.PathEscape(proxy)+"/leave?retire=true")
 }
 
 // Drain asks every proxy of a region to leave.
 func (c *Client) Drain(ctx context.Context, region string) (Change, error) {
-	return c.change(ctx, "/v1/regions/"+url.PathEscape(region)+"/drain")
+	return c.changeAsOfNow(ctx, "/v1/regions/"+url.PathEscape(region)+"/drain")
 }
 
 // Remove says that a dead proxy will never return, and shuts it out for good.
 func (c *Client) Remove(ctx context.Context, proxy string) (Change, error) {
-	return c.change(ctx, "/v1/proxies/"+url.PathEscape(proxy)+"/remove")
+	return c.changeAsOfNow(ctx, "/v1/proxies/"+url.PathEscape(proxy)+"/remove")
 }
 
 // ForceRemove is Remove for a proxy that may be up, such as one that has been broken into,
 // or whose disk a stranded shelf may need. The latter may lose writes.
 func (c *Client) ForceRemove(ctx context.Context, proxy string) (Change, error) {
-	return c.change(ctx, "/v1/proxies/"+url.PathEscape(proxy)+"/remove?force=true")
+	return c.changeAsOfNow(ctx, "/v1/proxies/"+url.PathEscape(proxy)+"/remove?force=true")
 }
 
 // RaiseVersion ends an upgrade: from now on, no proxy can run a release that lacks this cluster
@@ -72,25 +72,32 @@ func (c *Client) RaiseVersion(ctx context.Context, version int) (Change, error) 
 // accepts this. With assumeStopped they also assert that the missing voters have
 // stopped, which is needed only if no voter is left by which to fence them.
 func (c *Client) Recover(ctx context.Context, shelf uint32, assumeStopped bool) (Change, error) {
-	return c.change(ctx, fmt.Sprintf("/v1/shelves/%d/recover?accept_data_loss=true&assume_stopped=%t", shelf, assumeStopped))
+	return c.changeAsOfNow(ctx, fmt.Sprintf("/v1/shelves/%d/recover?accept_data_loss=true&assume_stopped=%t", shelf, assumeStopped))
 }
 
 // RecoverAtlas gives an atlas that cannot elect a leader new voters. Stopped must
 // name all the proxies that cannot answer, which are removed.
 func (c *Client) RecoverAtlas(ctx context.Context, stopped []string) (Change, error) {
 	var change Change
-	path := "/v1/atlas/recover?assume_stopped=" + url.QueryEscape(strings.Join(stopped, ","))
-	err := c.do(ctx, &request{method: http.MethodPost, path: path, serial: true, once: true}, &change)
+	path, err := c.asOfNow(ctx, "/v1/atlas/recover?assume_stopped="+url.QueryEscape(strings.Join(stopped, ",")))
+	if err != nil {
+		return change, err
+	}
+	err = c.do(ctx, &request{method: http.MethodPost, path: path, serial: true, once: true}, &change)
 	return change, err
 }
 
 // ConfirmDisk tells a proxy that it runs on its own disk, as it last left it. The
 // client must have that proxy's URL alone.
 func (c *Client) ConfirmDisk(ctx context.Context, proxy string) (Change, error) {
-	// It has one attempt, since another might find the proxy restarted on another disk.
+	// It names the run and has one attempt, since it might find the proxy restarted on another disk.
 	var change Change
-	path := "/v1/proxies/" + url.PathEscape(proxy) + "/confirm-disk"
-	err := c.do(ctx, &request{method: http.MethodPost, path: path, serial: true, once: true}, &change)
+	status, err := c.localStatus(ctx)
+	if err != nil {
+		return change, err
+	}
+	path := "/v1/proxies/" + url.PathEscape(proxy) + "/confirm-disk?run=" + url.QueryEscape(status.Run)
+	err = c.do(ctx, &request{method: http.MethodPost, path: path, serial: true, once: true}, &change)
 	return change, err
 }
 
@@ -115,6 +122,32 @@ func (c *Client) Tokens(ctx context.Context) ([]Token, error) {
 // RevokeToken returns once no proxy that is up accepts the token any more.
 func (c *Client) RevokeToken(ctx context.Context, name string) error {
 	return c.do(ctx, &request{method: http.MethodDelete, path: "/v1/tokens/" + url.PathEscape(name), serial: true}, &Change{})
+}
+
+// localStatus is what a proxy can tell at once, without asking any other.
+func (c *Client) localStatus(ctx context.Context) (Status, error) {
+	var status Status
+	err := c.do(ctx, &request{method: http.MethodGet, path: "/v1/status?local=true", serial: true}, &status)
+	return status, err
+}
+
+// asOfNow adds the atlas's version to a command's path. However late the
+// request arrives, it then spares a later proxy of the same name, and a later outage.
+func (c *Client) asOfNow(ctx context.Context, path string) (string, error) {
+	status, err := c.localStatus(ctx)
+	separator := "?"
+	if strings.Contains(path, "?") {
+		separator = "&"
+	}
+	return fmt.Sprintf("%s%ssince=%d", path, separator, status.AtlasVersion), err
+}
+
+func (c *Client) changeAsOfNow(ctx context.Context, path string) (Change, error) {
+	path, err := c.asOfNow(ctx, path)
+	if err != nil {
+		return Change{}, err
+	}
+	return c.change(ctx, path)
 }
 
 func (c *Client) change(ctx context.Context, path string) (Change, error) {

@@ -73,6 +73,10 @@ func newFleet(t *testing.T, hedgeAfter time.Duration, scripts ...[]step) *fleet 
 			if r.URL.Path == "/healthz" { // which is no attempt
 				return
 			}
+			if r.URL.RequestURI() == "/v1/status?local=true" { // nor is this
+				succeed(w, r)
+				return
+			}
 			body, _ := io.ReadAll(r.Body)
 			f.mu.Lock()
 			f.requests = append(f.requests, objectHint{i, r.Header.Get("Idempotency-Key"), string(body), time.Now()})

@@ -8,6 +8,8 @@ type Status struct {
 	Proxy        string `json:"proxy"`
 	AtlasVersion uint64 `json:"atlas_version"`
 	Placement    string `json:"placement"`
+	// Run is different after each start of that proxy.
+	Run string `json:"run,omitempty"`
 	// ClusterVersion is that of the formats which proxies send and store. RequiredVersion is
 	// the one that every proxy must support, and is higher only while ClusterVersion rises.
 	ClusterVersion  int `json:"cluster_version"`

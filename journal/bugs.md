@@ -163,3 +163,8 @@ and the README describes [those that are open](../README.md#known-issues).
 | [218](bug-218-live-during-a-slow-event.md) | A watch stayed live while a large event trickled in | fixed |
 | [219](bug-219-time-lags-after-a-pause.md) | After a pause, a proxy's time lagged for a second | fixed |
 | [220](bug-220-strip-and-rsplit.md) | `strip("")` and `rsplit` were not as Starlark specifies | fixed |
+| [208](bug-208-late-confirmation.md) | A confirm-disk that was held up confirmed a later run | fixed |
+| [209](bug-209-late-removal.md) | A removal that was held up put out a later proxy of the name | fixed |
+| [210](bug-210-joins-count-a-dead-voter-of-a-shelf.md) | Joins under used names counted a voter of a shelf that had just died | fixed |
+| [211](bug-211-two-orphans.md) | Two proxies that knew only each other never caught up | fixed |
+| [212](bug-212-repeated-rollback.md) | A repeated rollback to the oldest version got 404 | fixed |

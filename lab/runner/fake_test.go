@@ -155,7 +155,7 @@ func (f *fake) Parents() map[object.ProxyID]object.ProxyID {
 }
 
 func (f *fake) List(node.Query, time.Duration) node.Page { return node.Page{} }
-func (f *fake) Command(atlas.Command, time.Duration) node.CommandResult {
+func (f *fake) CommandSince(atlas.Command, atlas.Version, time.Duration) node.CommandResult {
 	return node.CommandResult{Atlas: f.atlas}
 }
 func (f *fake) Status(time.Duration) *atlas.ClusterStatus { return &atlas.ClusterStatus{Settled: true} }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/dev"
 )
 
@@ -105,5 +107,40 @@ func TestADeployIsToldTheVersionOfItsOwnSource(t *testing.T) {
 				})
 			}
 		})
+	}
+}
+
+// The rollback's own new version pushes the one that it names out of those that are kept.
+func TestARepeatedRollbackToTheOldestVersionGetsItsFirstAnswer(t *testing.T) {
+	t.Parallel()
+	c := startSmall(t, 3, 1)
+	deploy := func(result int) {
+		_, err := c.at("osaka-1").Deploy(within(t), "m", fmt.Sprint("def f(objects, args): return ", result))
+		check(t, err)
+	}
+	for result := range atlas.MaxEarlier + 1 {
+		deploy(result)
+	}
+	rollBack := func(id string) (a answer) {
+		eventually(t, func() error {
+			a = send(t, c.Token, "POST", c.Process("osaka-1").URL+"/v1/procedures/m/rollback?to=1", "", "Idempotency-Key", id)
+			if a.status >= http.StatusInternalServerError {
+				return errors.New(a.body)
+			}
+			return nil
+		})
+		return a
+	}
+	id := client.NewID()
+	first := rollBack(id)
+	deploy(100)
+	if repeat := rollBack(id); first.status != http.StatusOK || repeat.body != first.body {
+		t.Errorf("the rollback was told %s, and its repeat %s", first.body, repeat.body)
+	}
+	if other := rollBack(client.NewID()); other.status != http.StatusNotFound {
+		t.Errorf("another rollback to that version is told %s", other.body)
+	}
+	if module, err := c.at("osaka-1").Module(within(t), "m", 0); err != nil || !strings.HasSuffix(module.Source, "100") {
+		t.Errorf("at the end there is %+v, %v", module, err)
 	}
 }

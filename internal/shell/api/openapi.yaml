@@ -306,6 +306,7 @@ paths:
       summary: Describe the cluster (any scope)
       parameters:
         - {name: traffic, in: query, description: Adds the traffic of the last five minutes., schema: {type: boolean}}
+        - {name: local, in: query, description: "Asks no other proxy, and so answers at once, with complete false and no outages. It is for a command's `since` or `run`.", schema: {type: boolean}}
         - {name: restart, in: query, description: "Asks the other voters, so that restart_strands has all that a restart would stop. Leaves out outages.", schema: {type: boolean}}
       responses:
         "200":
@@ -408,6 +409,7 @@ paths:
           in: query
           description: Says that no proxy will take its place, so that its objects move to another shelf at once.
           schema: {type: boolean}
+        - $ref: "#/components/parameters/Since"
       responses: &changed
         "200":
           description: The change has been agreed, and is carried out in the background.
@@ -428,13 +430,15 @@ paths:
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: force, in: query, schema: {type: boolean}, description: Even if it is up or a stranded shelf may need its disk. The latter may lose writes.}
+        - $ref: "#/components/parameters/Since"
       responses: *changed
   /v1/regions/{name}/drain:
     post:
       operationId: drain
       summary: Ask every proxy of a region to leave (scope admin)
-      parameters: &named
+      parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/Since"
       responses: *changed
   /v1/cluster-versions/{version}/raise:
     post:
@@ -455,6 +459,7 @@ paths:
           in: query
           description: Swears that the missing voters have stopped. It is needed only if no voter is left by which to fence them.
           schema: {type: boolean}
+        - $ref: "#/components/parameters/Since"
       responses: *changed
   /v1/atlas/recover:
     post:
@@ -465,6 +470,7 @@ paths:
           in: query
           description: The names, with commas between, of all proxies that cannot answer. They are removed.
           schema: {type: string}
+        - $ref: "#/components/parameters/Since"
       responses: *changed
   /v1/proxies/{name}/confirm-disk:
     post:
@@ -472,6 +478,10 @@ paths:
       summary: Tell a proxy that it runs on its own disk, which has not been restored since its shelves last served. Send this to that proxy (scope admin)
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - name: run
+          in: query
+          description: The `run` of this proxy's status. If it has restarted since, the answer is 400. Without it, a request that is held up on its way confirms whichever disk it finds.
+          schema: {type: string}
       responses: *changed
   /v1/shelves/{id}/recovery:
     get:
@@ -533,7 +543,8 @@ paths:
       operationId: revokeToken
       summary: Revoke a token on every proxy that is up (scope admin)
       description: It is answered once most proxies have it on disk. The last admin token that never expires cannot be revoked.
-      parameters: *named
+      parameters: &named
+        - {name: name, in: path, required: true, schema: {type: string}}
       responses: *changed
   /v1/follow-ups:
     get:
@@ -958,6 +969,13 @@ components:
       required: true
       description: The key, as it is or percent-encoded. The path is never cleaned.
       schema: {$ref: "#/components/schemas/Key"}
+    Since:
+      name: since
+      in: query
+      description: |
+        The `atlas_version` of a status that was read just before. The command gets 400 if it would put out a proxy that has joined since, or recover
+        a shelf or an atlas that has changed since. Without it, a request that is held up on its way counts as asked for when it arrives.
+      schema: {type: integer}
     KeyInQuery:
       name: key
       in: query
@@ -1262,6 +1280,7 @@ components:
       required: [proxy, atlas_version, placement, complete, settled, atlas_leader, proxies, regions, shelves, hot, moves, modules]
       properties:
         proxy: {type: string, description: The proxy that answered.}
+        run: {type: string, description: Is different after each start of that proxy.}
         atlas_version: {type: integer}
         cluster_version: {type: integer, description: The version of the formats that proxies send and store.}
         required_version: {type: integer, description: The version that every proxy must support. It is above cluster_version only while that rises.}

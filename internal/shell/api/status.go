@@ -21,6 +21,9 @@ const (
 )
 
 func (s *Server) status(x *exchange) *problem {
+	if x.query("local") == "true" {
+		return x.answerWith(s.describe(nil))
+	}
 	deadline := time.Now().Add(x.timeout)
 	var strands []object.ShelfID
 	restart := x.query("restart") == "true"
@@ -31,7 +34,7 @@ func (s *Server) status(x *exchange) *problem {
 		}
 	}
 	cluster := s.clusterStatus(time.Until(deadline))
-	status, stats := describe(s.backend.Atlas(), s.config.Self, s.backend.Parents(), cluster), s.backend.Stats()
+	status, stats := s.describe(cluster), s.backend.Stats()
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(strands, stats.Fragile)))) {
 		status.RestartStrands = append(status.RestartStrands, uint32(id))
 	}
@@ -48,6 +51,12 @@ func (s *Server) status(x *exchange) *problem {
 	status.Hot = slices.DeleteFunc(status.Hot, func(hot client.HotObject) bool { return !mayRead || !x.covers(hot.Key) })
 	status.Hot = status.Hot[:min(len(status.Hot), maxHotObjects)]
 	return x.answerWith(status)
+}
+
+func (s *Server) describe(cluster *atlas.ClusterStatus) client.Status {
+	status := describe(s.backend.Atlas(), s.config.Self, s.backend.Parents(), cluster)
+	status.Run = s.admin.run
+	return status
 }
 
 // addFindings also corrects what an atlas without a leader has not learned.

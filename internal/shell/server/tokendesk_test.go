@@ -2,10 +2,12 @@ package server
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -60,5 +62,33 @@ func TestARequestThatNoProxyTakesIsWithdrawn(t *testing.T) {
 	_, err := RequestAdminToken(ctx, dir, "admin-2")
 	if _, left := os.Stat(filepath.Join(dir, tokenRequestFile)); err == nil || !strings.Contains(err.Error(), "no proxy is running") || left == nil {
 		t.Errorf("the request ends with %v, and its file with %v", err, left)
+	}
+}
+
+// The first request was left for an earlier run, and has come back with a copy of the disk.
+func TestARequestInTheFolderConfirmsOnlyTheRunThatItsSenderHeardFrom(t *testing.T) {
+	confirmed := 0
+	desk := tokenDesk{dir: t.TempDir(), thisRun: "second", log: slog.New(slog.DiscardHandler), confirmDisk: func(string) error {
+		confirmed++
+		return nil
+	}}
+	for _, run := range []string{"", "first"} {
+		request := tokenRequest{Name: "a", Made: time.Now(), ConfirmDisk: true, Run: run}
+		err := errors.Join(os.Chmod(desk.dir, 0o700), leaveFile(filepath.Join(desk.dir, tokenRequestFile), request), desk.serve())
+		if err != nil || confirmed != 0 {
+			t.Fatalf("a request for the run %q has confirmed %d disks: %v", run, confirmed, err)
+		}
+	}
+	if err := leaveFile(filepath.Join(desk.dir, pki.KeyFile), ""); err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	var serving sync.WaitGroup
+	serving.Go(func() { desk.run(ctx) })
+	err := RequestDiskConfirmation(ctx, desk.dir, "a")
+	stop()
+	serving.Wait()
+	if err != nil || confirmed != 1 {
+		t.Errorf("a sender that is there has confirmed %d disks: %v", confirmed, err)
 	}
 }
