@@ -186,7 +186,7 @@ func TestAnEmptyFlagIsNotTakenForItsDefault(t *testing.T) {
 	for _, command := range []string{
 		"token create on-call --scope admin --ttl", "put k 1 --id", "recover-atlas --data", "confirm-disk osaka-1 --data", "deploy m.star --module",
 		"issuer add shop --namespace", "issuer add shop --jwks-file", "issuer add shop --jwks-url", "get k --ca", "token recover --data",
-		"txn --put a=1 --delete", "call m.f -w k --read", "token create till --scope call --procedure",
+		"txn --put a=1 --delete", "txn --delete a --delete", "call m.f -w k --read", "token create till --scope call --procedure",
 	} {
 		args := strings.Fields(command)
 		expectRun(t, "", append(args, ""), 1, args[len(args)-1]+" is empty")
