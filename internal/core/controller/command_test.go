@@ -60,3 +60,27 @@ func TestIDsFromTheFutureGetHalfTheMemoryThoughTheTimeMayBeTheirs(t *testing.T) 
 		t.Error(cmd.problem)
 	}
 }
+
+// A refusal speaks for one attempt. Another with the same ID may still run, so a refused command leaves no date behind.
+func TestACopyOfARefusedAttemptAtACommandNeverRunsThoughItIsForgotten(t *testing.T) {
+	f := newFixture()
+	m := &wire.CommandRequest{Since: f.machine.Atlas.Version, Command: &atlas.Command{RemoveIssuer: "login", By: []byte("unknown"), ID: 1 << 60, Date: noon}}
+	deliver := func() []*command {
+		c := commands{env: f.env, news: f.news}
+		c.add(m)
+		f.agree(func(p *plan) {
+			p.wall = noon
+			c.carryOutNew(p)
+		})
+		return c.waiting
+	}
+	if deliver()[0].problem == "" {
+		t.Fatal("the test needs a command that is refused")
+	}
+	for i := range object.Millis(2 * maxApplied) {
+		f.order(noon-2*maxApplied+i, noon)
+	}
+	if len(deliver()) > 0 {
+		t.Error("the copy is judged anew")
+	}
+}
