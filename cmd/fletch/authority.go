@@ -156,7 +156,14 @@ func fingerprintsIn(path string) (fingerprints []string) {
 	return fingerprints
 }
 
-var errNoRotation = hinted(errors.New("no rotation is under way"), "`fletch authority rotate` begins one")
+// noRotation is the error for ending a rotation where there is none. It first waits for an earlier end
+// that was not confirmed, by finishing the rotation to the current authority, which changes nothing.
+func noRotation(ctx context.Context, c *client.Client, current client.Authority) error {
+	if _, err := c.FinishRotation(ctx, current.ID); err != nil {
+		return err
+	}
+	return hinted(errors.New("no rotation is under way"), "`fletch authority rotate` begins one; if you have ended one before, that is now confirmed")
+}
 
 func newAuthorityFinish() *cobra.Command {
 	cmd := &cobra.Command{
@@ -175,7 +182,7 @@ trust the new authority keeps its open connections, but can make no more.`,
 			return err
 		}
 		if all.Next == nil {
-			return errNoRotation
+			return noRotation(ctx, c, all.Current)
 		}
 		if own := fingerprintsIn(r.trustFile()); slices.Contains(own, all.Current.Fingerprint) && !slices.Contains(own, all.Next.Fingerprint) {
 			return hinted(fmt.Errorf("%s lacks the next authority, so finishing would lock you out", r.trustFile()),
@@ -198,7 +205,7 @@ func newAuthorityCancel() *cobra.Command {
 			return err
 		}
 		if all.Next == nil {
-			return errNoRotation
+			return noRotation(ctx, c, all.Current)
 		}
 		if all, err = c.CancelRotation(ctx, all.Next.ID); err != nil {
 			return err

@@ -203,3 +203,31 @@ func TestABackupIsNotGivenTheNameOfAnImport(t *testing.T) {
 	t.Setenv("FLETCH_TOKEN", "t")
 	expectRun(t, "", []string{"backup", filepath.Join(t.TempDir(), "monday.jsonl"), "--url", "http://127.0.0.1:1"}, 1, "give it another name")
 }
+
+// The first time, each of these took effect at the proxy that is asked, and was not confirmed.
+func TestAskingAgainWaitsForARemovalThatWasNotConfirmed(t *testing.T) {
+	var confirmed atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet || confirmed.Load() {
+			_, _ = w.Write([]byte(`{"current":{"id":1}}`))
+			return
+		}
+		w.WriteHeader(http.StatusGatewayTimeout)
+		_, _ = w.Write([]byte(`{"outcome":"unknown","code":"timeout","detail":"ask again"}`))
+	}))
+	defer server.Close()
+	t.Setenv("FLETCH_TOKEN", "t")
+	for command, complaint := range map[string]string{
+		"token revoke gone":    "no token has that name",
+		"issuer remove gone":   "no issuer has that name",
+		"endpoint remove gone": "no endpoint has that name",
+		"authority finish":     "no rotation is under way",
+		"authority cancel":     "no rotation is under way",
+	} {
+		args := strings.Fields(command + " --url " + server.URL)
+		confirmed.Store(false)
+		expectRun(t, "", append(args, "--timeout", "1s"), 3, "unknown")
+		confirmed.Store(true)
+		expectRun(t, "", args, 1, complaint)
+	}
+}

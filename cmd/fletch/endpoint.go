@@ -105,11 +105,12 @@ func newEndpointRemove() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(endpoints, func(e client.Endpoint) bool { return e.Name == args[0] }) {
-			return hinted(errors.New("no endpoint has that name"), "`fletch endpoint list` shows the names")
-		}
+		// It is sent all the same, to wait for an earlier removal that was not confirmed.
 		if err := c.RemoveEndpoint(ctx, args[0]); err != nil {
 			return err
+		}
+		if !slices.ContainsFunc(endpoints, func(e client.Endpoint) bool { return e.Name == args[0] }) {
+			return hinted(errors.New("no endpoint has that name"), "`fletch endpoint list` shows the names; if you have removed it before, that is now confirmed")
 		}
 		out.note("Its messages are still tried for a day. `fletch follow-ups drop --all --state pending --for %s` ends that.", args[0])
 		return out.line(map[string]string{"removed": args[0]}, "%s is removed", args[0])

@@ -85,11 +85,12 @@ func newIssuerRemove() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(issuers, func(i client.Issuer) bool { return i.Name == args[0] }) {
-			return hinted(errors.New("no issuer has that name"), "`fletch issuer list` shows the names")
-		}
+		// It is sent all the same, to wait for an earlier removal that was not confirmed.
 		if err := c.RemoveIssuer(ctx, args[0]); err != nil {
 			return err
+		}
+		if !slices.ContainsFunc(issuers, func(i client.Issuer) bool { return i.Name == args[0] }) {
+			return hinted(errors.New("no issuer has that name"), "`fletch issuer list` shows the names; if you have removed it before, that is now confirmed")
 		}
 		return out.line(map[string]string{"removed": args[0]}, "%s is removed", args[0])
 	})
