@@ -168,3 +168,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [210](bug-210-joins-count-a-dead-voter-of-a-shelf.md) | Joins under used names counted a voter of a shelf that had just died | fixed |
 | [211](bug-211-two-orphans.md) | Two proxies that knew only each other never caught up | fixed |
 | [212](bug-212-repeated-rollback.md) | A repeated rollback to the oldest version got 404 | fixed |
+| [214](bug-214-three-old-disks-of-seven.md) | With seven replicas, three old disks could vouch for an old atlas | fixed |
+| [215](bug-215-guards-only-at-the-proxy.md) | Commands that overlapped overfilled the setup, or revoked every lasting admin token | fixed |
+| [216](bug-216-ask-again-does-not-confirm.md) | Asking again did not confirm the removal of an issuer or an endpoint, or the end of a rotation | fixed |
+| [217](bug-217-restore-into-a-region-without-buckets.md) | A restore never finished if its keys named a region whose proxies had gone before one had a shelf | fixed |

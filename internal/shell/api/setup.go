@@ -19,19 +19,11 @@ import (
 // A setup leaves a cluster with a backup, and enters another with a restore. It is checked
 // there like the requests that once made it, since a backup's files can be edited.
 
-// fullSetup is the size from which a setup may not grow. A restore sends it in one request, and the
-// other half of that has room for the last addition, however many of its bytes need an escape.
-const fullSetup = jsonl.MaxBatch / 2
-
-// checkRoom refuses a command that would add to a setup which is full.
+// checkRoom refuses a command that would add to a setup which is full. That is half of a restore's request,
+// and the other half has room for the last addition, however many of its bytes need an escape.
 func checkRoom(a *atlas.Atlas, c *atlas.Command) *problem {
-	adds := c.PutIssuer != nil || c.PutEndpoint != nil || c.AddToken != nil && c.AddToken.Scopes&atlas.ScopeJoin == 0
-	if m := c.Deploy; m != nil {
-		old := a.Module(m.Name)
-		adds = old == nil || encodedSize(m.Source) > encodedSize(old.Source)
-	}
-	if adds && encodedSize(describeSetup(a.Setup(), true)) >= fullSetup {
-		return invalid.because("the modules, tokens, issuers and endpoints have reached %d bytes of JSON, and a backup with more could not be restored: remove some", fullSetup)
+	if a.AddsToSetup(c) && encodedSize(describeSetup(a.Setup(), true)) >= atlas.FullSetup {
+		return invalid.because("%v", atlas.ErrFullSetup)
 	}
 	return nil
 }
