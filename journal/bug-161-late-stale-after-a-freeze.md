@@ -19,7 +19,7 @@ To say `stale` in time it would have to say it always. So no fix is possible at 
 A frozen proxy also passes on too low an age, for as long. That part could be cured: each hop would vouch only for what it has learned since its subscriber asked.
 The waits of all hops would then add up to more than `stale` allows, unless subscriptions were renewed several times as often. That is not built.
 
-**Tests.** `TestAWatchAtAProxyThatWasFrozenSaysStaleAtOnce`, whose case "both its clocks stop" is expected to fail, and `TestStatesThatWaitedThroughAFreezeDoNotMakeAWatchLive`.
+**Tests.** `TestAWatchAtAProxyThatWasFrozenSaysStaleAtOnce`, whose case "both its clocks stop" is expected to fail; `TestStatesThatWaitedThroughAFreezeDoNotMakeAWatchLive` and `TestAWatcherGetsNewStatesOfACopyThatAFreezeHasAged`.
 The simulator lets a live state be older only for 12 s after a freeze of both clocks, and only by its length. Its check of the dates of copies, which is stricter than the promise, allows about 40 ms for any other freeze.
 
 **Cost.** When a proxy's wall clock steps ahead by over a second, its watchers may be told `stale`, and `live` with the next state. No format changed.
