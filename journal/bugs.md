@@ -172,3 +172,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [215](bug-215-guards-only-at-the-proxy.md) | Commands that overlapped overfilled the setup, or revoked every lasting admin token | fixed |
 | [216](bug-216-ask-again-does-not-confirm.md) | Asking again did not confirm the removal of an issuer or an endpoint, or the end of a rotation | fixed |
 | [217](bug-217-restore-into-a-region-without-buckets.md) | A restore never finished if its keys named a region whose proxies had gone before one had a shelf | fixed |
+| [213](bug-213-everybody-pings-everybody.md) | Proxies that had not caught up pinged all others five times a second | fixed |

@@ -136,3 +136,26 @@ func TestOnlyTheLeaderOrMostVotersMakeAnAtlasComplete(t *testing.T) {
 	hear(3, false, false)
 	hear(3, true, true)
 }
+
+// After a power cut every proxy does the same, so the cluster's pings are the square of these.
+func TestAProxyOfALargeClusterAsksEverybodyOnlyOnceASecond(t *testing.T) {
+	f := newFixture()
+	next := f.View.Edit()
+	for len(next.Proxies) < 400 {
+		next.Proxies = append(next.Proxies, atlas.Proxy{ID: object.ProxyID(len(next.Proxies) + 1)})
+	}
+	f.Adopt(atlas.NewView(next))
+	c := newCatchUp(f.Env, new(replica.Skips))
+	run := func(length time.Duration) (pings int) {
+		for end := f.Now + length; f.Now < end; f.Now += catchUpEvery {
+			c.tick(3, false)
+		}
+		return len(takeSent[*wire.Ping](f))
+	}
+	if pings := run(3 * catchUpEvery); pings != 3*2 {
+		t.Errorf("it sent %d pings before the two other voters had had three chances", pings)
+	}
+	if pings := run(5 * time.Second); pings < 5*399 || pings > 6*399 {
+		t.Errorf("in 5 s without an answer it sent %d pings to 399 proxies", pings)
+	}
+}
