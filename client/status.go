@@ -122,10 +122,10 @@ type RegionStatus struct {
 type ShelfStatus struct {
 	ID      uint32   `json:"id"`
 	Region  string   `json:"region"`
-	State   string   `json:"state"`  // creating, open or retiring
-	Home    string   `json:"home"`   // the proxy that should lead it
-	Holder  string   `json:"holder"` // the proxy that does; "" if none is known
-	Term    uint64   `json:"term"`
+	State   string   `json:"state"`   // creating, open or retiring
+	Home    string   `json:"home"`    // the proxy that should lead it
+	Holder  string   `json:"holder"`  // the proxy that does; "" if none is known
+	Term    uint64   `json:"term"`    // 0 unless the atlas's leader hears the holder itself
 	Voters  []string `json:"voters"`  // as planned
 	Healthy []string `json:"healthy"` // voters that count toward a quorum
 	Objects int      `json:"objects"`

@@ -121,7 +121,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [151](bug-151-disk-from-before-its-shelf.md) | One disk that was older than its shelf stranded that shelf | fixed |
 | [152](bug-152-joins-shut-out-the-atlas.md) | Joins under used names took the atlas's quorum | fixed |
 | [155](bug-155-no-backup-across-a-partial-cut.md) | No backup could be taken while two regions could not reach each other | fixed |
-| [156](bug-156-called-stranded-though-it-serves.md) | A shelf that serves is called stranded | **open** |
+| [156](bug-156-called-stranded-though-it-serves.md) | A shelf that serves was called stranded | fixed |
 | [160](bug-160-ctx-now-after-a-freeze.md) | `ctx.now` lags after a freeze of both clocks | **open** |
 | [161](bug-161-late-stale-after-a-freeze.md) | A proxy that was frozen with both its clocks says `stale` late | **open** |
 | [162](bug-162-flood-through-many-origins.md) | A flood through many proxies holds up another caller | **open** |

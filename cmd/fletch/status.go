@@ -161,6 +161,8 @@ func describeTrouble(w io.Writer, s *client.Status) {
 			fmt.Fprintf(w, "%s is STRANDED, and its objects are refused. Its voters: %s.\n", name, describeVoters(s, &shelf))
 		case s.Complete && shelf.Holder == "":
 			fmt.Fprintf(w, "%s has no holder just now. Its voters: %s.\n", name, describeVoters(s, &shelf))
+		case shelf.Holder != "" && shelf.Term == 0:
+			fmt.Fprintf(w, "%s serves, but its holder %s does not reach the atlas's leader. Mend the network.\n", name, shelf.Holder)
 		case shelf.Short:
 			fmt.Fprintf(w, "%s has %d healthy voters of %d.\n", name, len(shelf.Healthy), len(shelf.Voters))
 		}

@@ -237,9 +237,6 @@ func TestAFirstWriteAlongAnOldArrowIsRefusedIfItsObjectIsStranded(t *testing.T) 
 
 // docs/recovery.md: a stranded shelf's objects are refused. An operator who is told so may give the shelf up.
 func TestAShelfThatServesIsNotCalledStranded(t *testing.T) {
-	if knownbug.Fails(t, 156, "is called stranded") {
-		return
-	}
 	s := story.Sized(t, 3, 2)
 	key := s.Create("tokyo-2")
 	in := func(region string) []*sim.Machine {
@@ -251,5 +248,10 @@ func TestAShelfThatServesIsNotCalledStranded(t *testing.T) {
 	s.MustPut("seoul-1", key, "1")
 	if id := s.Shelf("tokyo-2"); s.Atlas().Shelf(id).Stranded {
 		t.Errorf("shelf %d takes writes, and is called stranded", id)
+	}
+	for _, shelf := range s.Status("seoul-1").Shelves {
+		if shelf.Holder == 0 {
+			t.Errorf("the status names no holder of shelf %d", shelf.ID)
+		}
 	}
 }

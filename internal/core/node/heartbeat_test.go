@@ -31,11 +31,11 @@ func TestOnlyAnotherRegionShowsThatAProxyIsNotCutOff(t *testing.T) {
 func TestAProxyWithASlowDiskReportsOnlyWhileItLeads(t *testing.T) {
 	f := newFixture()
 	h := newHeartbeat(f)
-	h.report(nil, nil, true)
+	h.report(nil, nil, nil, true)
 	if len(takeSent[*atlas.Report](f)) != 0 {
 		t.Error("it reported, and so will not be replaced")
 	}
-	h.report([]atlas.ShelfReport{{ID: 1}}, nil, true)
+	h.report([]atlas.ShelfReport{{ID: 1}}, nil, nil, true)
 	if len(takeSent[*atlas.Report](f)) != 1 {
 		t.Error("its shelf was not reported")
 	}
