@@ -1,15 +1,19 @@
-# Bug 162: a flood through many proxies holds up another caller
+# Bug 162: a flood through many proxies held up another caller
 
-Known issue: If one caller's calls, each just too cheap to count as costly, reach a holder through many proxies at once, another caller who comes through a further proxy waits behind all of them. Answers stay right.
-
-State: open
+State: fixed
 
 Found by: the review at 52a7f88
 
-**How it showed.** All 400 calls of a flood ran before one write of another caller. [The guarantees](../docs/guarantees.md#costly-calls) admitted that, but [equal shares](../docs/overload.md) are promised without this exception.
+**How it showed.** All 400 calls of a flood, each just too cheap to count as costly, ran before one write of another caller. [Equal shares](../docs/overload.md) are promised without this exception.
 
-**Cause.** An origin's window lets only a few of them through, but each origin has its own. The holder's work queue takes nothing once a round is full, and keeps the order of arrival.
+**Cause.** An origin's window lets only a few of them through, but each origin has its own. A full round goes into overtime, in which each caller has 1 ms.
+But the holder's work queue asked only whether the round was full, and not for whom, so nothing that waited there got any overtime.
 
-**Test.** `TestAnotherCallerPassesAFloodThroughManyOrigins` is expected to fail. It had twice been taken out while it failed.
+**Fix.** If several callers wait, it asks for each waiting operation's caller. Those with time left pass the others, but none of a higher priority. A round takes no more operations than before.
+Reads have the lowest priority, and wait as they did.
 
-**What is left to try.** The work queue could take turns by caller. The fix of [bug 52](bug-52-one-queue-of-turns.md) does not reach it.
+**Tests.** `TestAnotherCallerPassesAFloodThroughManyOrigins`, which had twice been taken out while it failed, and `TestOtherCallersPassAFloodUnlessTheirPriorityIsLower`.
+
+**Cost.** A round that runs out of time while several callers wait can last 30 ms and not 20. It also goes over the queue.
+
+**A first attempt** gave the overtime to a lone caller too. That helped nobody, and `TestARushIsRationedAndWhatIsRefusedDoesNotRun` then saw no refusal: its seed has only 8.

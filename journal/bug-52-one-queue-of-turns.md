@@ -13,4 +13,4 @@ Found by: the review at 52a7f88
 
 **Cost.** None known.
 
-A flood that reaches one holder through many proxies still holds up other callers: [bug 162](bug-162-flood-through-many-origins.md).
+A flood that reaches one holder through many proxies held up other callers too: [bug 162](bug-162-flood-through-many-origins.md).

@@ -124,7 +124,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [156](bug-156-called-stranded-though-it-serves.md) | A shelf that serves was called stranded | fixed |
 | [160](bug-160-ctx-now-after-a-freeze.md) | `ctx.now` lags after a freeze of both clocks | **open** |
 | [161](bug-161-late-stale-after-a-freeze.md) | A proxy that was frozen with both its clocks says `stale` late | **open** |
-| [162](bug-162-flood-through-many-origins.md) | A flood through many proxies holds up another caller | **open** |
+| [162](bug-162-flood-through-many-origins.md) | A flood through many proxies held up another caller | fixed |
 | [164](bug-164-recovery-loses-a-deploy.md) | `recover-atlas` can lose a confirmed deploy | fixed |
 | [165](bug-165-innocent-follow-up-failed.md) | Kills from outside made a healthy follow-up fail for good | fixed |
 | [166](bug-166-pauses-made-a-proxy-exit.md) | Repeated pauses made a healthy proxy exit | fixed |

@@ -7,7 +7,7 @@ The same went for the simulator, the lab's checkers, `spec/check.sh`, the breaka
 | Change | Now |
 |---|---|
 | For 12 s after any thaw, the simulator allowed any lag of `ctx.now`, and checked no stream's age or silence | It allows only the length of the freeze, and no silence. Even that breaks promises: open bugs [160](bug-160-ctx-now-after-a-freeze.md) and [161](bug-161-late-stale-after-a-freeze.md) |
-| `TestAnotherCallerPassesAFloodThroughManyOrigins` was dropped while it failed | It is back, as open bug [162](bug-162-flood-through-many-origins.md) |
+| `TestAnotherCallerPassesAFloodThroughManyOrigins` was dropped while it failed | It is back, and passes since the fix of bug [162](bug-162-flood-through-many-origins.md) |
 | Strangers' floods moved to another address than the honest client's | A second client has the flood's address, an open connection and the same limits. All ten tests pass. New connections from one address have always shared a turn |
 | The restart after a lost region moved from 15 s to 6 s | The wait that it tests is over by 15 s. `TestARestartSoonAfterARegionIsLostStopsNothing` keeps that time, and demands that nothing stops |
 | The 90 s to settle count from a dead proxy's last late report ([bug 65](bug-65-settle-limit.md)) | That is right, but no longer holds for a proxy that has exited as removed |

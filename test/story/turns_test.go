@@ -10,7 +10,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -92,9 +91,6 @@ func TestAShopperWithALongerBasketGetsHerShareOfARush(t *testing.T) {
 // origins all of them reach the holder, and its rounds alone must let another caller pass.
 func TestAnotherCallerPassesAFloodThroughManyOrigins(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, 162, `\d+ calls came first`) {
-		return
-	}
 	const calls = 400
 	const origins = calls / admission.FirstSize
 	s := story.Sized(t, 3, (origins+2)/3)

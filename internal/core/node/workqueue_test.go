@@ -19,8 +19,9 @@ func (r *recorder) work(_ object.ProxyID, m wire.Message, _ time.Duration) {
 	replyTo, _ := replyToOf(m)
 	r.done = append(r.done, replyTo.RequestID)
 }
-func (*recorder) cheap(wire.KeyRouted) bool { return false }
-func (*recorder) roundFull() bool           { return false }
+func (*recorder) cheap(wire.KeyRouted) bool     { return false }
+func (*recorder) roundFull() bool               { return false }
+func (*recorder) hasTimeFor(object.Caller) bool { return true }
 
 // take does with a message what a dispatcher does.
 func (q *workQueue) take(from object.ProxyID, m wire.KeyRouted) {
@@ -118,6 +119,32 @@ func TestAHigherPriorityPassesOnlyWhatHasNotWaitedLong(t *testing.T) {
 	q.drain()
 	if !slices.Equal(worker.done, []uint64{1, 2, 3, 4, 5}) {
 		t.Errorf("the order was %v", worker.done)
+	}
+}
+
+// flooded is a recorder whose rounds caller 0 has filled.
+type flooded struct{ recorder }
+
+func (*flooded) roundFull() bool                      { return true }
+func (*flooded) hasTimeFor(caller object.Caller) bool { return caller != 0 }
+
+func TestOtherCallersPassAFloodUnlessTheirPriorityIsLower(t *testing.T) {
+	worker := &flooded{}
+	q := workQueue{env: newFixture().Env, worker: worker}
+	arrive := func(id uint64, caller object.Caller, priority object.Priority) {
+		r := request(id)
+		r.Op.Caller, r.Route.Priority = caller, priority
+		q.take(3, r)
+	}
+	q.beginRound()
+	arrive(1, 0, object.Normal)
+	arrive(2, 7, object.Normal)
+	arrive(3, 0, object.Normal)
+	arrive(4, 8, object.Normal)
+	arrive(5, 9, object.Low)
+	q.drain()
+	if !slices.Equal(worker.done, []uint64{2, 4}) || q.len() != 3 || len(q.queued) != 3 {
+		t.Errorf("it did %v, and %d wait", worker.done, q.len())
 	}
 }
 

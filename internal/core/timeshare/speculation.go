@@ -123,6 +123,9 @@ func (s *Speculation) Possible() bool { return s.helper != nil && s.helper.Spare
 // Failed reports whether a guess of the last plan was wrong. The later ones build on it, and have been dropped.
 func (s *Speculation) Failed() bool { return s.plan == nil }
 
+// Drop gives the plan up, as after a wrong guess.
+func (s *Speculation) Drop() { s.plan = nil }
+
 // Involves reports whether the plan has guessed an object's value.
 func (s *Speculation) Involves(key object.Key) bool {
 	if s.plan == nil {
