@@ -16,3 +16,6 @@ Seed 74424 now takes 1.4 million messages and 57 s.
 **Test.** `TestAProxyOfALargeClusterAsksEverybodyOnlyOnceASecond`.
 
 **Cost.** While no leader of the atlas answers, a proxy of a cluster of 400 catches up as much as 0.8 s later. Each proxy then still pings all others about once a second, as the lease needs.
+
+**Large seeds stay slow.** Seed 43136, a usual one of 1,000 proxies, passes in 6 minutes of a processor and 4.4 GB. Seed 395099796252 had not finished after 11 minutes, of which catching up took 5%.
+At 52a7f88 it had not finished after 8. One seed in 10,000 draws 1,000 proxies.
