@@ -61,3 +61,15 @@ Again by somebody who wrote none of it, mostly by reading. No demand was eased. 
 | `.ci/run` | It runs every target that it ran at 52a7f88, `test` as `test-all`, and `race` in parts. No test of 52a7f88 has moved behind a tag. A package has 30 minutes for 10, and each sixth of the stories has the 20 that all had under the race detector |
 
 The tests of bug 190 had a minority confirm a deploy, which bug 195 ended. Their replacement demands the same of whatever is confirmed, and was checked by reading as just as strict.
+
+## A third check, from d2d1e7d8 to 7bbdebe8
+Again by somebody who wrote none of it: by reading, and by trying the fixes on real processes.
+
+| Change | Verdict |
+|---|---|
+| `TestTheStatusLeadsOutOfAWaitForMostProxies` raises the version to what it is, and does not set CORS | Justified: that five of fifteen confirmed CORS was [bug 203](bug-203-restore-and-cors-confirmed-early.md). The new command too must be agreed, and stored by all that report. As before, its `obey` confirms disks without a token, so it cannot see a printed command being refused |
+| `TestGoldenDataFoldersStillServe` confirms the disk first | Justified: that a copy served unasked was [bug 136](bug-136-first-disk-founds-a-second-cluster.md). The folder and the request are the same |
+| `confirm` in the check of the promises falls back on `--data` | As strict about what follows a confirmation. Weaker in one respect: a refusal of the command that the status prints no longer breaks anything. Since [bug 202](bug-202-revoked-token-repairs-through-an-old-disk.md) that happens, in six proxies of which four return from a power cut |
+| The simulator's checks after a freeze | Stricter. They allowed for every freeze, and now only for one in which the wall clock stood still or was put back. The 12 s count from the first round after the thaw |
+| The tests of bugs 103, 136, 160 and 161 | Stricter: the cases that were expected to fail must pass, with the same bounds. The expected failures are new cases |
+| Other changed Go tests, and the simulator's requests | They add cases, or follow a changed signature |
