@@ -79,7 +79,7 @@ func (c *Client) Recover(ctx context.Context, shelf uint32, assumeStopped bool) 
 // name all the proxies that cannot answer, which are removed.
 func (c *Client) RecoverAtlas(ctx context.Context, stopped []string) (Change, error) {
 	var change Change
-	path, err := c.asOfNow(ctx, "/v1/atlas/recover?assume_stopped="+url.QueryEscape(strings.Join(stopped, ",")))
+	path, err := c.asOfNow(ctx, anyProxy, "/v1/atlas/recover?assume_stopped="+url.QueryEscape(strings.Join(stopped, ",")))
 	if err != nil {
 		return change, err
 	}
@@ -92,7 +92,7 @@ func (c *Client) RecoverAtlas(ctx context.Context, stopped []string) (Change, er
 func (c *Client) ConfirmDisk(ctx context.Context, proxy string) (Change, error) {
 	// It names the run and has one attempt, since it might find the proxy restarted on another disk.
 	var change Change
-	status, err := c.localStatus(ctx)
+	status, err := c.localStatus(ctx, anyProxy)
 	if err != nil {
 		return change, err
 	}
@@ -124,17 +124,23 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 	return c.do(ctx, &request{method: http.MethodDelete, path: "/v1/tokens/" + url.PathEscape(name), serial: true}, &Change{})
 }
 
+// Which proxies may answer localStatus. A command that only a proxy with a current atlas takes must not be dated by an old one.
+const (
+	anyProxy     = ""
+	currentProxy = "&current=true"
+)
+
 // localStatus is what a proxy can tell at once, without asking any other.
-func (c *Client) localStatus(ctx context.Context) (Status, error) {
+func (c *Client) localStatus(ctx context.Context, from string) (Status, error) {
 	var status Status
-	err := c.do(ctx, &request{method: http.MethodGet, path: "/v1/status?local=true", serial: true}, &status)
+	err := c.do(ctx, &request{method: http.MethodGet, path: "/v1/status?local=true" + from, serial: true}, &status)
 	return status, err
 }
 
 // asOfNow adds the atlas's version to a command's path. However late the
 // request arrives, it then spares a later proxy of the same name, and a later outage.
-func (c *Client) asOfNow(ctx context.Context, path string) (string, error) {
-	status, err := c.localStatus(ctx)
+func (c *Client) asOfNow(ctx context.Context, from, path string) (string, error) {
+	status, err := c.localStatus(ctx, from)
 	separator := "?"
 	if strings.Contains(path, "?") {
 		separator = "&"
@@ -143,7 +149,7 @@ func (c *Client) asOfNow(ctx context.Context, path string) (string, error) {
 }
 
 func (c *Client) changeAsOfNow(ctx context.Context, path string) (Change, error) {
-	path, err := c.asOfNow(ctx, path)
+	path, err := c.asOfNow(ctx, currentProxy, path)
 	if err != nil {
 		return Change{}, err
 	}

@@ -73,7 +73,7 @@ func newFleet(t *testing.T, hedgeAfter time.Duration, scripts ...[]step) *fleet 
 			if r.URL.Path == "/healthz" { // which is no attempt
 				return
 			}
-			if r.URL.RequestURI() == "/v1/status?local=true" { // nor is this
+			if r.URL.Path == "/v1/status" && r.URL.Query().Get("local") == "true" { // nor is this
 				succeed(w, r)
 				return
 			}

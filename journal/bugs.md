@@ -173,3 +173,5 @@ and the README describes [those that are open](../README.md#known-issues).
 | [216](bug-216-ask-again-does-not-confirm.md) | Asking again did not confirm the removal of an issuer or an endpoint, or the end of a rotation | fixed |
 | [217](bug-217-restore-into-a-region-without-buckets.md) | A restore never finished if its keys named a region whose proxies had gone before one had a shelf | fixed |
 | [213](bug-213-everybody-pings-everybody.md) | Proxies that had not caught up pinged all others five times a second | fixed |
+| [221](bug-221-full-setup-locks-admins-out.md) | With a full setup, a lost admin token could not be replaced | fixed |
+| [222](bug-222-since-from-a-cut-off-proxy.md) | A cut-off proxy first in the list had removals refused | fixed |

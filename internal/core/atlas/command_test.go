@@ -39,6 +39,7 @@ func TestTheAtlasItselfKeepsAFullSetupFromGrowing(t *testing.T) {
 		"an issuer":        {Command{PutIssuer: &Issuer{Name: "login"}}, false},
 		"an endpoint":      {Command{PutEndpoint: &EndpointChange{Name: "bank"}}, false},
 		"a shorter module": {Command{Deploy: &Module{Name: "0", Source: "#"}}, true},
+		"token recover":    {Command{AddToken: &Token{Name: "rescue", Scopes: ScopeAdmin}}, true},
 		"a removal":        {Command{Deploy: &Module{Name: "0"}}, true},
 		"a join token":     {Command{AddToken: &Token{Name: "join", Scopes: ScopeJoin}}, true},
 	} {

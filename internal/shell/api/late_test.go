@@ -8,6 +8,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
 )
 
 // holdUp passes reads on. It keeps the first command, whose sender then gives up.
@@ -64,6 +65,19 @@ func TestALateRequestSparesALaterProxyOfTheName(t *testing.T) {
 			h.expect(h.send(late, ""), http.StatusBadRequest, "virginia-1 has joined since")
 		}
 	}
+}
+
+func TestACommandIsNotDatedByAnOldAtlas(t *testing.T) {
+	cutOff, current := start(t, Config{}), start(t, Config{})
+	cutOff.play(script{behind: node.CaughtUp - node.Isolated})
+	next := current.Atlas().Edit()
+	next.ProxyNamed("virginia-1").Joined = next.Version
+	current.atlas.Store(next)
+	c, err := client.New(client.Config{URLs: []string{"http://" + cutOff.addr, "http://" + current.addr}, Token: adminSecret})
+	must(t, err)
+	defer c.Close()
+	_, err = c.ForceRemove(t.Context(), "virginia-1")
+	must(t, err)
 }
 
 func TestALateRecoverySparesALaterOutage(t *testing.T) {

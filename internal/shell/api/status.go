@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/traffic"
 	"github.com/halden-market/fletch/internal/shell/diagnosis"
@@ -21,6 +22,9 @@ const (
 )
 
 func (s *Server) status(x *exchange) *problem {
+	if has := s.backend.Freshness(); has != node.CaughtUp && x.query("current") == "true" {
+		return fromRequest(object.Unavailable, has.Refusal(s.backend.Atlas()), true)
+	}
 	if x.query("local") == "true" {
 		return x.answerWith(s.describe(nil))
 	}
