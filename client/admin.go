@@ -79,10 +79,12 @@ func (c *Client) Recover(ctx context.Context, shelf uint32, assumeStopped bool) 
 // name all the proxies that cannot answer, which are removed.
 func (c *Client) RecoverAtlas(ctx context.Context, stopped []string) (Change, error) {
 	var change Change
-	path, err := c.asOfNow(ctx, anyProxy, "/v1/atlas/recover?assume_stopped="+url.QueryEscape(strings.Join(stopped, ",")))
+	status, err := c.localStatus(ctx, anyProxy)
 	if err != nil {
 		return change, err
 	}
+	path := fmt.Sprintf("/v1/atlas/recover?assume_stopped=%s&since=%d&outage=%s",
+		url.QueryEscape(strings.Join(stopped, ",")), status.AtlasVersion, url.QueryEscape(status.Outage))
 	err = c.do(ctx, &request{method: http.MethodPost, path: path, serial: true, once: true}, &change)
 	return change, err
 }
@@ -137,23 +139,18 @@ func (c *Client) localStatus(ctx context.Context, from string) (Status, error) {
 	return status, err
 }
 
-// asOfNow adds the atlas's version to a command's path. However late the
+// changeAsOfNow adds the atlas's version to a command's path. However late the
 // request arrives, it then spares a later proxy of the same name, and a later outage.
-func (c *Client) asOfNow(ctx context.Context, from, path string) (string, error) {
-	status, err := c.localStatus(ctx, from)
+func (c *Client) changeAsOfNow(ctx context.Context, path string) (Change, error) {
+	status, err := c.localStatus(ctx, currentProxy)
+	if err != nil {
+		return Change{}, err
+	}
 	separator := "?"
 	if strings.Contains(path, "?") {
 		separator = "&"
 	}
-	return fmt.Sprintf("%s%ssince=%d", path, separator, status.AtlasVersion), err
-}
-
-func (c *Client) changeAsOfNow(ctx context.Context, path string) (Change, error) {
-	path, err := c.asOfNow(ctx, currentProxy, path)
-	if err != nil {
-		return Change{}, err
-	}
-	return c.change(ctx, path)
+	return c.change(ctx, fmt.Sprintf("%s%ssince=%d", path, separator, status.AtlasVersion))
 }
 
 func (c *Client) change(ctx context.Context, path string) (Change, error) {

@@ -10,6 +10,8 @@ type Status struct {
 	Placement    string `json:"placement"`
 	// Run is different after each start of that proxy.
 	Run string `json:"run,omitempty"`
+	// Outage changes whenever that proxy starts, or hears a leader of the atlas. Only a local status has it.
+	Outage string `json:"outage,omitempty"`
 	// ClusterVersion is that of the formats which proxies send and store. RequiredVersion is
 	// the one that every proxy must support, and is higher only while ClusterVersion rises.
 	ClusterVersion  int `json:"cluster_version"`

@@ -175,3 +175,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [213](bug-213-everybody-pings-everybody.md) | Proxies that had not caught up pinged all others five times a second | fixed |
 | [221](bug-221-full-setup-locks-admins-out.md) | With a full setup, a lost admin token could not be replaced | fixed |
 | [222](bug-222-since-from-a-cut-off-proxy.md) | A cut-off proxy first in the list had removals refused | fixed |
+| [226](bug-226-late-recovery-of-the-atlas.md) | A late `recover-atlas` still acted on a later outage | fixed |

@@ -193,6 +193,22 @@ func expectInForceAtAnUnheardProxy(t *testing.T, s *story.Stage, change atlas.Co
 	}
 }
 
+func TestAProxyTellsOneOutageOfTheAtlasFromTheNext(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		ledAt := func() time.Duration {
+			s.Advance(5 * time.Second)
+			return running(s)[0].Core().Stats().AtlasLedAt
+		}
+		if first := ledAt(); ledAt() == first {
+			t.Error("a leader goes unnoticed")
+		}
+		loseAtlas(s)
+		if first := ledAt(); ledAt() != first {
+			t.Error("one outage passes for two")
+		}
+	})
+}
+
 func TestProxiesStayCaughtUpWhileTheAtlasLosesItsLeader(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		loseAtlas(s)

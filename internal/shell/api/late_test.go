@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -78,6 +79,16 @@ func TestACommandIsNotDatedByAnOldAtlas(t *testing.T) {
 	defer c.Close()
 	_, err = c.ForceRemove(t.Context(), "virginia-1")
 	must(t, err)
+}
+
+func TestALateRecoveryOfTheAtlasSparesALaterOutageOfTheSameVersion(t *testing.T) {
+	h := start(t, Config{})
+	late := h.heldUp(func(ctx context.Context, c *client.Client) (client.Change, error) {
+		return c.RecoverAtlas(ctx, []string{"seoul-1"})
+	})
+	h.play(script{ledAt: time.Minute})
+	h.expect(h.send(late, ""), http.StatusBadRequest, "has had a leader since")
+	h.expectUntouched()
 }
 
 func TestALateRecoverySparesALaterOutage(t *testing.T) {

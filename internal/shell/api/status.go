@@ -26,7 +26,9 @@ func (s *Server) status(x *exchange) *problem {
 		return fromRequest(object.Unavailable, has.Refusal(s.backend.Atlas()), true)
 	}
 	if x.query("local") == "true" {
-		return x.answerWith(s.describe(nil))
+		status := s.describe(nil)
+		status.Outage = s.admin.outage()
+		return x.answerWith(status)
 	}
 	deadline := time.Now().Add(x.timeout)
 	var strands []object.ShelfID
