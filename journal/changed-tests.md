@@ -73,3 +73,15 @@ Again by somebody who wrote none of it: by reading, and by trying the fixes on r
 | The simulator's checks after a freeze | Stricter. They allowed for every freeze, and now only for one in which the wall clock stood still or was put back. The 12 s count from the first round after the thaw |
 | The tests of bugs 103, 136, 160 and 161 | Stricter: the cases that were expected to fail must pass, with the same bounds. The expected failures are new cases |
 | Other changed Go tests, and the simulator's requests | They add cases, or follow a changed signature |
+
+## A fourth check, from 7bbdebe8 to 9f11e67a
+Again by somebody who wrote none of it. No demand was eased.
+
+| Change | Verdict |
+|---|---|
+| The Go client's fake proxies answer a local status, and do not count it as an attempt | As strict: `confirm-disk` and `recover-atlas` must still be sent exactly once, and without an ID |
+| The API's fake refuses a command that is stale | Stricter: it does what the atlas's leader does |
+| The tests of the cluster's time pass the proxy's own clock too | As strict: times and demands are the same, and none of them has a time that goes back |
+| The tests of bugs 156 and 162 | Stricter: they were expected to fail, and must pass with the same workloads and bounds |
+| Seven breakages have other texts, as their lines or effects have changed | They break the same rules. Each was tried, and the same test catches it |
+| Other changed tests, and the golden messages | They add cases, or follow a changed signature or the report's new field |
