@@ -1,6 +1,6 @@
 # Bug 136: an old disk of the first proxy founded a second cluster
 
-Known issue: A snapshot of the first proxy's running machine from between `fletch init` and its first start can found a second cluster. It must keep the memory, or roll the file system back in place without a reboot. It also takes starting it within an hour of `init` by its clock, while the real cluster cannot reach it, and two new proxies that join through it with the join token of `init`.
+Known issue: The folder that `fletch init` made can found a second cluster, if a copy of it was confirmed in its place and it was not erased. So can a snapshot of the first proxy's running machine from between `init` and its first start, if it keeps the memory, or rolls the file system back in place without a reboot. Either also takes starting it within an hour of `init` by its clock, while the real cluster cannot reach it, and two new proxies that join through it with the join token of `init`.
 
 State: open
 Found by: a tester of the promises
@@ -27,9 +27,13 @@ That adds waits and no trust. Copies, restored backups, machine images and clone
 **Tests.** `TestADiskFromBeforeTheFirstStartFoundsNoSecondCluster`, `TestACopyOfANewFolderAdmitsOthersOnceItsDiskIsConfirmed` and `TestOnlyTheFolderThatWasJustMadeHasAFirstStart`.
 The golden data folder is such a copy, so its test now confirms the disk before it asks for the tokens.
 
-**Cost.** One more command if the first start comes after an hour, a reboot, a `chown -R` or a move to another machine. That includes Kubernetes, which may mount the volume anew or elsewhere, and `audit/machine.sh`, which copies the folder.
+**Cost.** One more command if the first start comes after an hour, a reboot, a `chown -R` or a move to another machine. That includes Kubernetes, which may mount the volume anew or elsewhere, and `audit/machine.sh`, which copies the folder and so gives that command itself.
 Kubernetes and macOS have not been tried.
 
-**What is open.** A snapshot with memory keeps all that a process can see on its machine, the boot too, and while it is cut off it hears just what the first start heard. So whatever lets the one found a cluster lets the other:
+**Since then.** A tester founded a second cluster with no snapshot, from the original folder that `audit/machine.sh` left in its bundle. The script now erases that folder's `first-start`.
+And `fletch status` at a first proxy that waits named no command. It now reports an outage, and exits with 1.
+
+**What is open.** An original cannot learn that a copy was confirmed in its place, so it keeps its right for the hour. The test below shows that too: it sets the original aside by a rename.
+A snapshot with memory keeps all that a process can see on its machine, the boot too, and while it is cut off it hears just what the first start heard. So whatever lets the one found a cluster lets the other:
 `TestASnapshotOfTheRunningMachineFoundsNoSecondCluster`. A file system that is rolled back in place, without a reboot, keeps all that is noted. So does a disk image on a system that names no boot, such as Linux without `/proc`.
 For those two, a mark in memory would do, but containers share none between `init` and `serve`. Only a word from outside ends all three: to demand `confirm-disk` at every founding, which would change how every cluster is set up.

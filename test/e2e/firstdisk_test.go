@@ -144,6 +144,8 @@ func (c *cluster) foundOnceConfirmed(first *dev.Process) {
 		}
 		return nil
 	})
-	c.terminal(first.Name, c.Token).types("confirm-disk "+first.Name, 0, "")
+	admin := c.terminal(first.Name, c.Token)
+	admin.types("status", 1, "fletch confirm-disk "+first.Name)
+	admin.types("confirm-disk "+first.Name, 0, "")
 	c.settle()
 }

@@ -49,7 +49,7 @@ func (s *Server) status(x *exchange) *problem {
 			addFindings(&status, found)
 		}
 	}
-	status.Outages = slices.Concat(status.Outages, diagnosis.Unrestored(s.backend.Atlas()))
+	status.Outages = slices.Concat(diagnosis.Unfounded(s.backend.Atlas(), s.config.Self, &stats), status.Outages, diagnosis.Unrestored(s.backend.Atlas()))
 	if x.query("traffic") == "true" {
 		status.Traffic = describeTraffic(cluster)
 	}
