@@ -160,21 +160,21 @@ and the README describes [those that are open](../README.md#known-issues).
 | [205](bug-205-empty-flags-remain.md) | More empty flags were taken for their defaults | fixed |
 | [206](bug-206-tojson-unchecked.md) | TypeScript did not check what `toJSON` returns | fixed |
 | [207](bug-207-enumerate-wraps.md) | `enumerate` wrapped around at 2⁶³ | fixed |
-| [218](bug-218-live-during-a-slow-event.md) | A watch stayed live while a large event trickled in | fixed |
-| [219](bug-219-time-lags-after-a-pause.md) | After a pause, a proxy's time lagged for a second | fixed |
-| [220](bug-220-strip-and-rsplit.md) | `strip("")` and `rsplit` were not as Starlark specifies | fixed |
 | [208](bug-208-late-confirmation.md) | A confirm-disk that was held up confirmed a later run | fixed |
 | [209](bug-209-late-removal.md) | A removal that was held up put out a later proxy of the name | fixed |
 | [210](bug-210-joins-count-a-dead-voter-of-a-shelf.md) | Joins under used names counted a voter of a shelf that had just died | fixed |
 | [211](bug-211-two-orphans.md) | Two proxies that knew only each other never caught up | fixed |
 | [212](bug-212-repeated-rollback.md) | A repeated rollback to the oldest version got 404 | fixed |
+| [213](bug-213-everybody-pings-everybody.md) | Proxies that had not caught up pinged all others five times a second | fixed |
 | [214](bug-214-three-old-disks-of-seven.md) | With seven replicas, three old disks could vouch for an old atlas | fixed |
 | [215](bug-215-guards-only-at-the-proxy.md) | Commands that overlapped overfilled the setup, or revoked every lasting admin token | fixed |
 | [216](bug-216-ask-again-does-not-confirm.md) | Asking again did not confirm the removal of an issuer or an endpoint, or the end of a rotation | fixed |
 | [217](bug-217-restore-into-a-region-without-buckets.md) | A restore never finished if its keys named a region whose proxies had gone before one had a shelf | fixed |
-| [213](bug-213-everybody-pings-everybody.md) | Proxies that had not caught up pinged all others five times a second | fixed |
+| [218](bug-218-live-during-a-slow-event.md) | A watch stayed live while a large event trickled in | fixed |
+| [219](bug-219-time-lags-after-a-pause.md) | After a pause, a proxy's time lagged for a second | fixed |
+| [220](bug-220-strip-and-rsplit.md) | `strip("")` and `rsplit` were not as Starlark specifies | fixed |
 | [221](bug-221-full-setup-locks-admins-out.md) | With a full setup, a lost admin token could not be replaced | fixed |
 | [222](bug-222-since-from-a-cut-off-proxy.md) | A cut-off proxy first in the list had removals refused | fixed |
-| [226](bug-226-late-recovery-of-the-atlas.md) | A late `recover-atlas` still acted on a later outage | fixed |
 | [223](bug-223-status-prints-commands-that-are-refused.md) | After a power cut without one of three regions, every command that `fletch status` printed was refused | fixed |
 | [224](bug-224-one-clock-step-stops-calls.md) | One clock that stepped ahead stopped the calls of a shelf with a bare quorum | fixed |
+| [226](bug-226-late-recovery-of-the-atlas.md) | A late `recover-atlas` still acted on a later outage | fixed |
