@@ -32,3 +32,12 @@ Twelve real proxies on two cores had 4,200 operations a second of the peak's mix
 
 **One run of three had not recovered 40 s after the surge.** In that run the machine's host kept its processors waiting for 80 s in all, against 31 s in the old build's worst and about 1 s or less in the other four.
 So it may be the machine, but the new build also has less room at the same rate. Three earlier runs with 200,000 carts were stopped after 200 s without a report, probably in that last reading.
+
+The same surge was run again on a machine whose host kept it waiting for under half a second in each run: d2d1e7d against 88637f7, which has [bug 162](bug-162-flood-through-many-origins.md)'s change to the work queue.
+All six runs recovered, met every goal of that size of surge, and had no election. The lab is one caller, so this shows that the queue still serves such a load, and not what the change does among several.
+
+| | d2d1e7d | 88637f7 |
+|---|---|---|
+| Slowest 1% of checkouts before the surge | 361, 237, 291 ms | 260, 300, 333 |
+| The same from 10 to 30 s after it, against before | 2.6, 1.4, 2.0 times | 1.3, 1.3, 1.1 |
+| The same at the end | 0.9, 1.0, 0.9 times | 1.1, 0.8, 0.8 |
