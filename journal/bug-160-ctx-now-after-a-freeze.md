@@ -1,6 +1,6 @@
 # Bug 160: `ctx.now` lags after a freeze of both clocks
 
-Known issue: If a holder is frozen together with its wall clock too (as a paused virtual machine may be), and the other voters are stopped meanwhile and so do not replace it, a call that runs within a second of the thaw is told a `ctx.now` that lags by the length of the freeze. It also lags, until another voter answers, if the holder's wall clock shows the freeze but it hears a bare quorum whose other wall clocks all missed it. A procedure may then take a hold or an offer for valid that has expired.
+Known issue: If a holder is frozen together with its wall clock too (as a paused virtual machine may be), and the other voters are stopped meanwhile and so do not replace it, a call that runs within a second of the thaw is told a `ctx.now` that lags by the length of the freeze. It also lags if the holder's wall clock shows the freeze but it hears a bare quorum whose other wall clocks all missed it, and then until those are put right or most of all voters' clocks are heard and right. A procedure may then take a hold or an offer for valid that has expired.
 
 State: open
 

@@ -71,7 +71,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [64](bug-64-make-test-too-long.md) | `make test` took 14 minutes on two cores | fixed |
 | [65](bug-65-settle-limit.md) | A seed failed by a fault of the check | fixed |
 | [66](bug-66-frozen-watcher.md) | A watch at a proxy that was frozen began with an old state | fixed |
-| [67](bug-67-frozen-majority.md) | Known issue: If a shelf's majority is cut off and frozen together, with its wall clocks too (as paused virtual machines may be), and the shelf is recovered meanwhile, that majority can serve old values and confirm writes for up to 10 s after it thaws while still cut off. Destroy such machines before `fletch recover`. | **open** |
+| [67](bug-67-frozen-majority.md) | A cut-off majority that was frozen serves after its recovery | **open** |
 | [68](bug-68-unsure-answers-outlast-a-freeze.md) | Unsure acknowledgements outlasted a freeze | fixed |
 | [69](bug-69-retry-after-a-recovery.md) | After `fletch recover`, a retry ran again if the lost shelf's clocks were ahead | **open** |
 | [70](bug-70-first-log.md) | Damage in a new store's first log went unnoticed | fixed |

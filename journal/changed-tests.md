@@ -85,3 +85,15 @@ Again by somebody who wrote none of it. No demand was eased.
 | The tests of bugs 156 and 162 | Stricter: they were expected to fail, and must pass with the same workloads and bounds |
 | Seven breakages have other texts, as their lines or effects have changed | They break the same rules. Each was tried, and the same test catches it |
 | Other changed tests, and the golden messages | They add cases, or follow a changed signature or the report's new field |
+
+## A fifth check, from 9f11e67a to 88637f7b
+Again by somebody who wrote none of it, and only by reading. No demand of an existing test was eased.
+
+| Change | Verdict |
+|---|---|
+| `foundOnceConfirmed` asks for the status before it confirms the disk | Stricter: the status must exit with 1 and name the command. The confirmation and what follows are the same |
+| `TestAnAtlasWithoutAQuorumIsNamedAndCured` | Stricter: the advice must name `--data`. Faults, causes and cure are the same. It still obeys without a token, and judges only the words |
+| The API's fake tells when the atlas last had a leader | As strict: that is constant in every earlier test |
+| `audit/machine.sh found` confirms the first disk itself, and `bundle` erases the original's `first-start` | As strict: it is the set-up, which the audit's README had given as a step by hand. Load, faults and checks are the same. No test runs it |
+| The new `TestACallIsToldTheTimeThoughTheVotersThatAnswerMissedAFreeze` is expected to fail, as bug 160 | No test was eased. But its wrong answer came with the fix of [bug 224](bug-224-one-clock-step-stops-calls.md): at 9f11e67a that call would have waited |
+| Other new tests, and the breakages | They add cases. No breakage is gone or changed |
