@@ -41,10 +41,9 @@ make_bundle() {
 		sed -E "s/.*\"${token}_token\": ?\"([^\"]*)\".*/\1/" <<<"$founded" >"$bundle/$token-token"
 	done
 	cp "$bundle/founder/ca.pem" "$bundle/"
-	rm -r "$bundle/founder/first-start" # or the original could found a second cluster, unasked
 }
 
-# Machine 0 gets the founder's disk, and confirms it since it is a copy. That is done once: later, an empty disk must join like any other.
+# Machine 0 gets the founder's disk. That is done once: later, an empty disk must join like any other.
 found() {
 	(($# == 3)) || usage
 	if (($1 == 0)); then
@@ -55,7 +54,6 @@ found() {
 		sync
 	fi
 	start "$@"
-	(($1 != 0)) || "$bundle/fletch" confirm-disk proxy-0 --data "$2/proxy"
 }
 
 running() { [[ -s $1/pid ]] && grep -qsFzx -- "$1/proxy" "/proc/$(<"$1/pid")/cmdline"; }

@@ -1,6 +1,6 @@
 # Bug 3: most disks of a group go back, and it takes up its past
 
-Known issue: If three of a shelf's five voters, or most of all proxies, are restored from old copies of their disks at one time, confirmed writes can be lost, old values served and revoked tokens accepted, without an error. Start such proxies empty instead.
+Known issue: If three of a shelf's five voters, or most of all proxies, are restored from old copies of their disks at one time, confirmed writes can be lost, old values served and revoked tokens accepted, without an error. For a revoked token, any three such proxies can be enough (four with `--replicas 7`), if a bare majority had the revocation and the rest of those are cut off. Start such proxies empty instead.
 
 State: open
 
@@ -15,11 +15,13 @@ So former voters stay leaderless, also if they are cut off together, unless they
 Tests: `TestRealFormerVotersDoNotOutvoteThePresentOnes` on real processes, `TestAllFormerVotersTogetherDoNotOutvoteThePresentOnes`, `TestARetiredShelfDoesNotComeBackWithItsDisks`,
 `TestAVoteFromBeforeARollbackDoesNotCompleteAllFive` and `TestTheStatusLeadsOutOfAWaitForMostProxies`.
 
-**What is open.** Both tests are expected to fail.
+**What is open.** These tests are expected to fail.
 - `TestMostProxiesThatAreRestoredAndCutOffDoNotReviveFormerVoters`. Most proxies go back to one moment, and hear nobody who knows better. Every disk and message is what a power cut at that moment would have left,
   so only a rule that never resumes after a power cut without an operator, or without every proxy, could refuse.
 - `TestATermThatThreeDisksForgetDoesNotMakeLogsDiverge`. All three voters that knew of a term forget it, so it is won again. Then a newer copy of one disk returns, with other entries under the same term.
   No running replica could know of the first. For the same reason a write is lost if all the disks that had it go back.
+- `TestThreeOldDisksInABareMajorityLetNoRevokedTokenRepairAnything`. [The rule for witnesses](bug-196-old-disk-in-a-bare-majority.md) allows for two old disks in the whole cluster. To count no restarted proxy
+  unless all answer would close this, and has not been tried: after a power cut, one missing proxy would then keep all others waiting for an operator.
 
 **Cost.** After a power cut everywhere, no group elects until over half of all proxies answer, or disks are confirmed. The atlas has a new field for each shelf.
 

@@ -27,10 +27,10 @@ That adds waits and no trust. Copies, restored backups, machine images and clone
 **Tests.** `TestADiskFromBeforeTheFirstStartFoundsNoSecondCluster`, `TestACopyOfANewFolderAdmitsOthersOnceItsDiskIsConfirmed` and `TestOnlyTheFolderThatWasJustMadeHasAFirstStart`.
 The golden data folder is such a copy, so its test now confirms the disk before it asks for the tokens.
 
-**Cost.** One more command if the first start comes after an hour, a reboot, a `chown -R` or a move to another machine. That includes Kubernetes, which may mount the volume anew or elsewhere, and `audit/machine.sh`, which copies the folder and so gives that command itself.
+**Cost.** One more command if the first start comes after an hour, a reboot, a `chown -R` or a move to another machine. That includes Kubernetes, which may mount the volume anew or elsewhere, and `audit/machine.sh`, which copies the folder. Its README has that step.
 Kubernetes and macOS have not been tried.
 
-**Since then.** A tester founded a second cluster with no snapshot, from the original folder that `audit/machine.sh` left in its bundle. The script now erases that folder's `first-start`.
+**Since then.** A tester founded a second cluster with no snapshot, from the original folder that `audit/machine.sh` left in its bundle. The known issue now says so.
 And `fletch status` at a first proxy that waits named no command. It now reports an outage, and exits with 1.
 
 **What is open.** An original cannot learn that a copy was confirmed in its place, so it keeps its right for the hour. The test below shows that too: it sets the original aside by a rename.

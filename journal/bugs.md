@@ -176,5 +176,5 @@ and the README describes [those that are open](../README.md#known-issues).
 | [221](bug-221-full-setup-locks-admins-out.md) | With a full setup, a lost admin token could not be replaced | fixed |
 | [222](bug-222-since-from-a-cut-off-proxy.md) | A cut-off proxy first in the list had removals refused | fixed |
 | [223](bug-223-status-prints-commands-that-are-refused.md) | After a power cut without one of three regions, every command that `fletch status` printed was refused | fixed |
-| [224](bug-224-one-clock-step-stops-calls.md) | One clock that stepped ahead stopped the calls of a shelf with a bare quorum | fixed |
+| [224](bug-224-one-clock-step-stops-calls.md) | One clock that steps ahead stops the calls of a shelf with a bare quorum | **open** |
 | [226](bug-226-late-recovery-of-the-atlas.md) | A late `recover-atlas` still acted on a later outage | fixed |

@@ -94,6 +94,5 @@ Again by somebody who wrote none of it, and only by reading. No demand of an exi
 | `foundOnceConfirmed` asks for the status before it confirms the disk | Stricter: the status must exit with 1 and name the command. The confirmation and what follows are the same |
 | `TestAnAtlasWithoutAQuorumIsNamedAndCured` | Stricter: the advice must name `--data`. Faults, causes and cure are the same. It still obeys without a token, and judges only the words |
 | The API's fake tells when the atlas last had a leader | As strict: that is constant in every earlier test |
-| `audit/machine.sh found` confirms the first disk itself, and `bundle` erases the original's `first-start` | As strict: it is the set-up, which the audit's README had given as a step by hand. Load, faults and checks are the same. No test runs it |
-| The new `TestACallIsToldTheTimeThoughTheVotersThatAnswerMissedAFreeze` is expected to fail, as bug 160 | No test was eased. But its wrong answer came with the fix of [bug 224](bug-224-one-clock-step-stops-calls.md): at 9f11e67a that call would have waited |
+| The new `TestACallIsToldTheTimeThoughTheVotersThatAnswerMissedAFreeze` is expected to fail, as bug 160 | No test was eased. But its wrong answer came with the fix of [bug 224](bug-224-one-clock-step-stops-calls.md): at 9f11e67a that call would have waited. So that fix was undone: this test must now pass, and that of bug 224 is expected to fail |
 | Other new tests, and the breakages | They add cases. No breakage is gone or changed |

@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -71,6 +72,50 @@ func TestOneOldDiskInABareMajorityLetsNoRevokedTokenRepairAnything(t *testing.T)
 	refused("recover-atlas", func(done func(node.CommandResult)) { old.RecoverAtlasBy(hash, stopped, done) })
 	if v := s.RecoverAtlas(old.Name, stopped...); v.Status != object.Succeeded {
 		t.Errorf("on the proxy's machine: %s", v.Detail)
+	}
+}
+
+// No shelf need have more than two of those disks, and the atlas has only two.
+func TestThreeOldDisksInABareMajorityLetNoRevokedTokenRepairAnything(t *testing.T) {
+	if knownbug.Fails(t, 3, "the revoked token is taken") {
+		return
+	}
+	t.Parallel()
+	s, hash := story.Sized(t, 5, 2), []byte("hash")
+	var all []*sim.Machine // the atlas's voters last
+	for _, m := range s.Machines() {
+		if slices.Contains(s.Atlas().Voters, m.ID()) {
+			all = append(all, m)
+		} else {
+			all = slices.Insert(all, 0, m)
+		}
+	}
+	away, old, knowing := all[:4], all[4:7], all[7:]
+	if v := s.Command(old[0].Name, atlas.Command{AddToken: &atlas.Token{Name: "leaked", Hash: hash}}); v.Status != object.Succeeded {
+		t.Fatal(v.Detail)
+	}
+	var rollBacks []func()
+	for _, m := range old {
+		rollBacks = append(rollBacks, m.Backup())
+	}
+	for _, m := range away {
+		m.Kill()
+	}
+	if v := s.Command(old[0].Name, atlas.Command{RevokeToken: "leaked"}); v.Status != object.Succeeded {
+		t.Fatal(v.Detail)
+	}
+	s.Isolate(knowing...)
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	restartAfter(s, time.Second, all[:7]...)
+	s.Advance(5 * time.Second)
+
+	var result *node.CommandResult
+	old[0].CheckToken(hash, func(v node.CommandResult) { result = &v })
+	s.Await("the check", func() bool { return result != nil })
+	if result.Status == object.Succeeded {
+		t.Error("the revoked token is taken")
 	}
 }
 
