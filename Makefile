@@ -186,13 +186,11 @@ fuzz:
 	done
 
 # Fixed seeds, then fresh ones. A seed that fails prints the command that replays it.
-# A seed of 1,000 proxies can take longer than all of CI, so the fresh ones leave those out, and 43136 is one that takes six minutes.
 sim: build
 	bin/fletch-lab sim --seeds $(SIM_SEEDS)
 	bin/fletch-lab sim --seeds $$(($(SIM_SEEDS) / 4)) --buyers 150
 	bin/fletch-lab sim --seeds $$(($(SIM_SEEDS) / 4)) --upgrade
-	bin/fletch-lab sim --seed 43136
-	bin/fletch-lab sim --fresh --for $(SIM_TIME) --largest 400
+	bin/fletch-lab sim --fresh --for $(SIM_TIME)
 
 # Lists what the seeds and the stories do not reach of the core. See docs/coverage.md.
 coverage:

@@ -1,6 +1,6 @@
 # Bug 224: one clock that steps ahead stops the calls of a shelf with a bare quorum
 
-Known issue: If a shelf hears a bare quorum, as when two of its five voters are down, and its holder's wall clock steps ahead by over 2 s, its follow-ups and the procedures that take a `ctx` wait until another voter answers or the clock is put back. `fletch status` does not say so. Reads and plain writes go on, and no answer is wrong.
+Known issue: If a shelf hears a bare quorum, as when two of its five voters are down, and its holder's wall clock steps ahead by over 2 s, its follow-ups, the procedures that take a `ctx`, the expiry of its receipts and any recovery that needs its time wait until another voter answers or the clock is put back. `fletch status` does not say so. Reads and plain writes go on, and no answer is wrong.
 
 State: open
 

@@ -98,14 +98,14 @@ Again by somebody who wrote none of it, and only by reading. No demand of an exi
 | Other new tests, and the breakages | They add cases. No breakage is gone or changed |
 
 ## A sixth check, from 88637f7b to 3f8e17ec
-Again by somebody who wrote none of it, and only by reading. **One stage was eased.**
+Again by somebody who wrote none of it, and only by reading. **One stage was eased, and that was undone.**
 
 | Change | Verdict |
 |---|---|
-| `make sim` leaves out fresh seeds of 1,000 proxies, and runs 43136 | **Not as strict.** About one run in ten tried a new plan of that size. Now every run tries the same one, which was chosen because it passes. That guards better against a regression at that size, but explores nothing. Seed 395099796252, which led to this, [has no verdict](bug-213-everybody-pings-everybody.md): it has not been shown to be only slow, and no test runs it. Smaller seeds, limits and checks are the same |
+| `make sim` leaves out fresh seeds of 1,000 proxies, and runs 43136 | **Not as strict.** About one run in ten tried a new plan of that size. Now every run tries the same one, which was chosen because it passes. That guards better against a regression at that size, but explores nothing. Seed 395099796252, which led to this, [has no verdict](bug-213-everybody-pings-everybody.md): it has not been shown to be only slow, and no test runs it. Smaller seeds, limits and checks are the same. So `make sim` is again as it was |
 | `TestLateCopiesOfMessagesSetNoTimeBack` has a second case | As strict in its demands: "right clocks" is the old test, with the same seed, times and bound. Since [bug 219](bug-219-time-lags-after-a-pause.md) that case cannot see a group's time go back briefly. The new one can, at one proxy of six |
 | The test of [bug 224](bug-224-one-clock-step-stops-calls.md) is expected to fail, and its breakage is gone | Justified: the fix caused a wrong answer and was undone. The replica's code and all breakages are exactly as at 9f11e67a. The test's steps are the same, though its mark accepts any wait that times out |
 | `TestACallIsToldTheTimeThoughTheVotersThatAnswerMissedAFreeze` must pass | Stricter, with the same steps and bound |
 | The new expected failure of bug 3 | It adds a case |
 | `audit/machine.sh` | It is exactly as at 52a7f88. The first disk is confirmed by hand, as its README says |
-| `TestOldMessagesDoNotMakeAFreshIDInvalid` is unchanged | Probably blunted by bug 219's fix too, at 3f8e17ec. It submits 0.2 s after the pause, while the proxy still doubts the old time, and so no longer needs the atlas's. Both of its breakages should then survive |
+| `TestOldMessagesDoNotMakeAFreshIDInvalid` is unchanged | Probably blunted by bug 219's fix too, at 3f8e17ec. It submits 0.2 s after the pause, while the proxy still doubts the old time, and so no longer needs the atlas's. Both of its breakages should then survive. They did, so it has the second case that this check proposed, with a slow clock |

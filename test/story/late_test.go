@@ -11,20 +11,26 @@ import (
 // A proxy that wakes from a long pause first reads what its sockets held, with the
 // clocks of two minutes ago. Clients do not retry a 400, so it must not blame theirs.
 // Nor need it refuse at all, since the atlas's time has run on through the pause.
+// With a right clock of its own it would doubt those messages, and not need that.
 func TestOldMessagesDoNotMakeAFreshIDInvalid(t *testing.T) {
-	story.Run(t, func(s *story.Stage) {
-		key, sleeper := s.Create("tokyo-1"), s.Machine("osaka-2")
-		sleeper.Pause()
-		s.Advance(time.Second)
-		heal := s.Isolate(sleeper) // its sockets are full
-		s.Advance(2 * time.Minute)
-		sleeper.Resume()
-		s.Advance(200 * time.Millisecond)
-		heal()
-		op := s.WriteOp(key, "1")
-		s.Succeeded(s.Do(sleeper.Name, op))
-		s.Succeeded(s.Do("osaka-1", op))
-	})
+	for name, wrongBy := range map[string]time.Duration{"a right clock": 0, "a slow clock": -time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				key, sleeper := s.Create("tokyo-1"), s.Machine("osaka-2")
+				sleeper.SetWallError(wrongBy)
+				sleeper.Pause()
+				s.Advance(time.Second)
+				heal := s.Isolate(sleeper) // its sockets are full
+				s.Advance(2 * time.Minute)
+				sleeper.Resume()
+				s.Advance(200 * time.Millisecond)
+				heal()
+				op := s.WriteOp(key, "1")
+				s.Succeeded(s.Do(sleeper.Name, op))
+				s.Succeeded(s.Do("osaka-1", op))
+			})
+		})
+	}
 }
 
 // Parcels are sent again after a round trip, and a region that is gone is never measured

@@ -32,7 +32,6 @@ type campaign struct {
 	workers          int
 	failures         int
 	regions, proxies int
-	largest          int
 	followUps        int
 	buyers           int
 	backups          int
@@ -92,7 +91,6 @@ otherwise. Work then takes time, and the report is the same as that of run.`,
 	flags.DurationVar(&c.limit, "for", 0, "start no more seeds after this long")
 	flags.IntVar(&c.workers, "parallel", runtime.GOMAXPROCS(0), "seeds to run at once")
 	flags.IntVar(&c.failures, "failures", 1, "stop after this many seeds have failed")
-	flags.IntVar(&c.largest, "largest", 0, "leave out, and name, the seeds with more proxies than this")
 	flags.IntVar(&c.regions, "regions", 0, "regions, instead of what the seed draws")
 	flags.IntVar(&c.proxies, "proxies", 0, "proxies per region, instead of what the seed draws")
 	flags.StringSliceVar(&c.faults, "faults", nil, fmt.Sprintf("kinds of fault, instead of what the seed draws: none, or some of %v", sim.Faults()))
@@ -105,7 +103,7 @@ otherwise. Work then takes time, and the report is the same as that of run.`,
 	flags.DurationVar(&c.since, "since", 0, "trace messages only from this simulated time on")
 	flags.SortFlags = false
 	timed.add(flags)
-	for _, name := range []string{"seeds", "fresh", "for", "failures", "largest", "faults", "follow-ups", "buyers", "upgrade", "thresholds", "verbose", "since"} {
+	for _, name := range []string{"seeds", "fresh", "for", "failures", "faults", "follow-ups", "buyers", "upgrade", "thresholds", "verbose", "since"} {
 		command.MarkFlagsMutuallyExclusive("workload", name)
 	}
 	root.AddCommand(command)
@@ -177,18 +175,10 @@ func (c *campaign) work(ctx context.Context, stop func()) {
 			return
 		}
 		plan := c.plan(c.first + n)
-		if c.largest > 0 && plan.Regions*plan.Proxies > c.largest {
-			c.leaveOut(plan)
-		} else if enough := c.record(plan, c.play(plan)); enough {
+		if enough := c.record(plan, c.play(plan)); enough {
 			stop()
 		}
 	}
-}
-
-func (c *campaign) leaveOut(plan sim.Plan) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.printf("left out, with %d proxies: %s\n", plan.Regions*plan.Proxies, c.replay(plan.Seed))
 }
 
 func (c *campaign) plan(seed uint64) sim.Plan {
