@@ -19,4 +19,4 @@ Seed 74424 now takes 1.4 million messages and 57 s.
 
 **Large seeds stay slow.** Seed 43136, a usual one of 1,000 proxies, passes in 6 minutes of a processor and 4.4 GB. Seed 395099796252 had not finished after 11 minutes, of which catching up took 5%.
 At 52a7f88 it had not finished after 8. One seed in 10,000 draws 1,000 proxies.
-A later run of it had not finished after 45 minutes, so it has no verdict, and such a seed could outlast CI. To leave them out of `make sim` was judged less strict, and undone.
+Run to its end at d8174ed, that seed passed after 39 minutes, so such a seed can make CI run out of time. To leave them out of `make sim` was judged less strict, and undone.

@@ -102,7 +102,7 @@ Again by somebody who wrote none of it, and only by reading. **One stage was eas
 
 | Change | Verdict |
 |---|---|
-| `make sim` leaves out fresh seeds of 1,000 proxies, and runs 43136 | **Not as strict.** About one run in ten tried a new plan of that size. Now every run tries the same one, which was chosen because it passes. That guards better against a regression at that size, but explores nothing. Seed 395099796252, which led to this, [has no verdict](bug-213-everybody-pings-everybody.md): it has not been shown to be only slow, and no test runs it. Smaller seeds, limits and checks are the same. So `make sim` is again as it was |
+| `make sim` leaves out fresh seeds of 1,000 proxies, and runs 43136 | **Not as strict.** About one run in ten tried a new plan of that size. Now every run tries the same one, which was chosen because it passes. That guards better against a regression at that size, but explores nothing. Seed 395099796252, which led to this, [has no verdict](bug-213-everybody-pings-everybody.md): it has not been shown to be only slow, and no test runs it. Smaller seeds, limits and checks are the same. So `make sim` is again as it was. The seed has since passed, in 39 minutes |
 | `TestLateCopiesOfMessagesSetNoTimeBack` has a second case | As strict in its demands: "right clocks" is the old test, with the same seed, times and bound. Since [bug 219](bug-219-time-lags-after-a-pause.md) that case cannot see a group's time go back briefly. The new one can, at one proxy of six |
 | The test of [bug 224](bug-224-one-clock-step-stops-calls.md) is expected to fail, and its breakage is gone | Justified: the fix caused a wrong answer and was undone. The replica's code and all breakages are exactly as at 9f11e67a. The test's steps are the same, though its mark accepts any wait that times out |
 | `TestACallIsToldTheTimeThoughTheVotersThatAnswerMissedAFreeze` must pass | Stricter, with the same steps and bound |
