@@ -36,24 +36,22 @@ test test-all:
 $(MODULE_TESTS): test-%:
 	go test -C $* -parallel $(TEST_PARALLEL) $(TEST_FLAGS) ./...
 
-# The race detector makes the stories many times slower, so they run in parts, each with its own time.
-STORY_PARTS := 0 1 2 3 4 5
 RACES := $(addprefix race-,$(MODULES))
-STORY_RACES := $(addprefix race-story-,$(STORY_PARTS))
-.PHONY: race-stories race-modules $(RACES) $(STORY_RACES) slow quiet root
+.PHONY: race-stories race-modules $(RACES) slow quiet root
 
 race: race-modules race-stories
 race-modules: $(RACES)
-race-stories:
-	@$(MAKE) --no-print-directory --keep-going -j $$(($(PROCESSORS) / 2 + 1)) $(STORY_RACES)
 
 $(RACES): race-%:
 	go test -C $* -race -timeout 20m $$(go list -C $* ./... | grep -v /test/story$$)
 
-$(STORY_RACES): race-story-%:
-	@set -e; all=$$(go test -C test -race -list . ./story); echo "race: part $* of the stories"; \
-	go test -C test -race -timeout 20m ./story \
-		-run "^($$(echo "$$all" | awk '/^Test/ && NR % $(words $(STORY_PARTS)) == $*' | paste -sd '|' -))\$$"
+# The race detector makes the stories many times slower. Fixed parts would be uneven, so each story has its own process and its own time.
+race-stories:
+	go test -C test -race -c -o ../bin/race-stories ./story
+	@set -e; cd test/story; all=$$(../../bin/race-stories -test.list '^Test'); \
+	echo "$$all" | xargs -P $(PROCESSORS) -n 1 sh -c 'began=$$(date +%s); \
+		output=$$(../../bin/race-stories -test.paniconexit0 -test.timeout 20m -test.run "^$$0\$$" 2>&1) || { printf "%s\nFAIL\t%s\n" "$$output" "$$0"; exit 1; }; \
+		printf "ok  \t%s\t%ss\n" "$$0" $$(($$(date +%s) - began))'
 
 # Tests that even `make test-all` leaves out have a build tag, and a target of the same name. $(call tagged,TAG,FLAGS) runs them and no others.
 tagged = @status=0; for dir in $$(git grep -l '^//go:build $(1)' -- '*_test.go' | xargs -r -n 1 dirname | sort -u); do \
