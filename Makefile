@@ -43,7 +43,7 @@ race: race-modules race-stories
 race-modules: $(RACES)
 
 $(RACES): race-%:
-	go test -C $* -race -timeout 30m $$(go list -C $* ./... | grep -v /test/story$$)
+	go test -C $* -race -timeout 20m $$(go list -C $* ./... | grep -v /test/story$$)
 
 # The race detector makes the stories many times slower. Fixed parts would be uneven, so each story has its own process and its own time.
 race-stories:

@@ -110,10 +110,11 @@ Again by somebody who wrote none of it, and only by reading. **One stage was eas
 | `audit/machine.sh` | It is exactly as at 52a7f88. The first disk is confirmed by hand, as its README says |
 | `TestOldMessagesDoNotMakeAFreshIDInvalid` is unchanged | Probably blunted by bug 219's fix too, at 3f8e17ec. It submits 0.2 s after the pause, while the proxy still doubts the old time, and so no longer needs the atlas's. Both of its breakages should then survive. They did, so it has the second case that this check proposed, with a slow clock |
 
-## Since that check
-Nobody else has judged these.
+## A seventh check, from 3f8e17ec to ca8c31bc
+Again by somebody who wrote none of it, and only by reading.
 
-| Change | Why |
+| Change | Verdict |
 |---|---|
-| Under the race detector each story has its own process, with the 20 minutes that a sixth of them had | The parts changed with every new story. One got several of the heaviest, and ran out of time. All stories still run, and none has changed |
-| Under the race detector a package has 30 minutes for 20 | `internal/sim` took 16. No test failed, and none has another limit of its own |
+| Under the race detector each story has its own process, with the 20 minutes that a sixth of them had. One sixth had got several of the heaviest, and run out of time | As strict in what it checks, **but not in time.** It is accepted since that limit is a watchdog, and no claim about the product. Every story runs, with the same seed and simulated deadlines, and a failure or a race fails the target. A race between two stories on a package's variable no longer shows |
+| Under the race detector a package had 30 minutes for 20 | A looser limit, so it was put back. `internal/sim` takes 16 |
+| `TestOldMessagesDoNotMakeAFreshIDInvalid` has a second case | Stricter. The first is the old test |
