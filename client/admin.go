@@ -72,7 +72,23 @@ func (c *Client) RaiseVersion(ctx context.Context, version int) (Change, error) 
 // accepts this. With assumeStopped they also assert that the missing voters have
 // stopped, which is needed only if no voter is left by which to fence them.
 func (c *Client) Recover(ctx context.Context, shelf uint32, assumeStopped bool) (Change, error) {
-	return c.changeAsOfNow(ctx, fmt.Sprintf("/v1/shelves/%d/recover?accept_data_loss=true&assume_stopped=%t", shelf, assumeStopped))
+	since, err := c.AtlasVersion(ctx)
+	if err != nil {
+		return Change{}, err
+	}
+	return c.RecoverSince(ctx, shelf, assumeStopped, since)
+}
+
+// RecoverSince is Recover for a decision that was made earlier, when AtlasVersion returned since.
+// It is refused if the shelf may have served after that.
+func (c *Client) RecoverSince(ctx context.Context, shelf uint32, assumeStopped bool, since uint64) (Change, error) {
+	return c.change(ctx, fmt.Sprintf("/v1/shelves/%d/recover?accept_data_loss=true&assume_stopped=%t&since=%d", shelf, assumeStopped, since))
+}
+
+// AtlasVersion is the version of the atlas at a proxy that is not behind.
+func (c *Client) AtlasVersion(ctx context.Context) (uint64, error) {
+	status, err := c.localStatus(ctx, currentProxy)
+	return status.AtlasVersion, err
 }
 
 // RecoverAtlas gives an atlas that cannot elect a leader new voters. Stopped must
@@ -140,9 +156,9 @@ func (c *Client) localStatus(ctx context.Context, from string) (Status, error) {
 }
 
 // changeAsOfNow adds the atlas's version to a command's path. However late the
-// request arrives, it then spares a later proxy of the same name, and a later outage.
+// request arrives, it then spares a later proxy of the same name.
 func (c *Client) changeAsOfNow(ctx context.Context, path string) (Change, error) {
-	status, err := c.localStatus(ctx, currentProxy)
+	since, err := c.AtlasVersion(ctx)
 	if err != nil {
 		return Change{}, err
 	}
@@ -150,7 +166,7 @@ func (c *Client) changeAsOfNow(ctx context.Context, path string) (Change, error)
 	if strings.Contains(path, "?") {
 		separator = "&"
 	}
-	return c.change(ctx, fmt.Sprintf("%s%ssince=%d", path, separator, status.AtlasVersion))
+	return c.change(ctx, fmt.Sprintf("%s%ssince=%d", path, separator, since))
 }
 
 func (c *Client) change(ctx context.Context, path string) (Change, error) {

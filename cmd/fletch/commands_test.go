@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -229,5 +230,39 @@ func TestAskingAgainWaitsForARemovalThatWasNotConfirmed(t *testing.T) {
 		expectRun(t, "", append(args, "--timeout", "1s"), 3, "unknown")
 		confirmed.Store(true)
 		expectRun(t, "", args, 1, complaint)
+	}
+}
+
+// readerFunc lets a test act while a command waits for its input.
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+func TestAConfirmationHoldsForTheOutageThatItWasAskedAbout(t *testing.T) {
+	var version atomic.Uint64
+	version.Store(5)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost && r.URL.Query().Get("since") != "5" {
+			t.Errorf("the command sends %s", r.URL)
+		}
+		shelves := []client.ShelfStatus{{ID: 7, Stranded: true}, {ID: 8, Stranded: true}}
+		if r.URL.Path == "/v1/status" {
+			_ = json.NewEncoder(w).Encode(client.Status{AtlasVersion: version.Load(), Shelves: shelves})
+		} else {
+			_ = json.NewEncoder(w).Encode(client.Recovery{Done: true})
+		}
+	}))
+	defer server.Close()
+	t.Setenv("FLETCH_TOKEN", "t")
+	root := newRoot()
+	root.SetArgs([]string{"recover", "7", "8", "--url", server.URL})
+	root.SetOut(io.Discard)
+	root.SetErr(io.Discard)
+	root.SetIn(readerFunc(func(p []byte) (int, error) {
+		version.Add(1)
+		return copy(p, "recover shelf 7 8\n"), nil
+	}))
+	if err := root.ExecuteContext(t.Context()); err != nil {
+		t.Fatal(err)
 	}
 }
