@@ -10,7 +10,7 @@ type Status struct {
 	Placement    string `json:"placement"`
 	// Run is different after each start of that proxy.
 	Run string `json:"run,omitempty"`
-	// Outage changes whenever that proxy starts, or hears a leader of the atlas. Only a local status has it.
+	// Outage dates a recovery of the atlas at that proxy. Only a local status has it.
 	Outage string `json:"outage,omitempty"`
 	// ClusterVersion is that of the formats which proxies send and store. RequiredVersion is
 	// the one that every proxy must support, and is higher only while ClusterVersion rises.

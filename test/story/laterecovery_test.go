@@ -1,6 +1,7 @@
 package story_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
@@ -50,6 +53,51 @@ func TestALateRecoverySparesAShelfThatHasServedMeanwhile(t *testing.T) {
 				}
 				if v := recoverSince(s.Atlas().Version); v.Status != object.Succeeded {
 					t.Fatalf("a new one with %v: %s", v.Status, v.Detail)
+				}
+			})
+		})
+	}
+}
+
+// A proxy that stands still cannot notice that the atlas has had a leader.
+func TestARecoveryOfTheAtlasDoesNotOutlastAPauseOfItsProxy(t *testing.T) {
+	for name, c := range map[string]struct {
+		after time.Duration
+		halt  func(*sim.Machine)
+	}{
+		"paused before the request arrives": {0, (*sim.Machine).Pause},
+		"frozen in the first round":         {time.Second, func(m *sim.Machine) { m.Freeze() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				at, voters := s.Machine("virginia-2"), s.Names(s.Atlas().Voters)
+				named := slices.DeleteFunc(voters, func(name string) bool { return name == at.Name })[:3]
+				forNamed := func(do func(*sim.Machine)) {
+					for _, name := range named {
+						do(s.Machine(name))
+					}
+					s.Advance(8 * time.Second)
+				}
+				forNamed((*sim.Machine).Pause)
+				var result *node.CommandResult
+				at.RecoverAtlas(named, func(v node.CommandResult) { result = &v })
+				s.Advance(c.after)
+				c.halt(at)
+				// It hears nothing of the time between the two outages.
+				deaf := story.Intercept(s, func(l story.Sent[wire.Message]) bool { return l.To == at })
+				forNamed((*sim.Machine).Resume)
+				if s.Status("osaka-2") == nil {
+					t.Fatal("the first outage has not ended")
+				}
+				forNamed((*sim.Machine).Pause)
+				deaf.End()
+				at.Resume()
+				s.Await("the recovery", func() bool { return result != nil })
+				if result.Status == object.Succeeded {
+					t.Fatalf("%v are removed in a later outage", named)
+				}
+				if v := s.RecoverAtlas(at.Name, named...); v.Status != object.Succeeded {
+					t.Fatalf("a new request ends with: %s", v.Detail)
 				}
 			})
 		})

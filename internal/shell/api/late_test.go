@@ -115,3 +115,14 @@ func TestALateRecoverySparesALaterOutage(t *testing.T) {
 		must(t, err)
 	}
 }
+
+func TestARecoveryOfTheAtlasCountsFromTheStatusOfItsOwnProxy(t *testing.T) {
+	h, other := start(t, Config{}), start(t, Config{})
+	h.play(script{now: time.Hour})
+	late := h.heldUp(func(ctx context.Context, c *client.Client) (client.Change, error) { return c.RecoverAtlas(ctx, nil) })
+	other.expect(other.send(late, ""), http.StatusBadRequest, "not a balancer's")
+	h.expect(h.send(late, ""), http.StatusOK, "new voters")
+	h.play(script{now: 2 * time.Hour})
+	h.expect(h.send(late, ""), http.StatusBadRequest, "held up")
+	h.expect(h.send("POST /v1/atlas/recover", ""), http.StatusOK, "new voters")
+}

@@ -472,7 +472,7 @@ paths:
           description: The names, with commas between, of all proxies that cannot answer. They are removed.
           schema: {type: string}
         - $ref: "#/components/parameters/Since"
-        - {name: outage, in: query, description: "As that proxy's local status gave it. If it has restarted or heard a leader of the atlas since, the answer is 400.", schema: {type: string}}
+        - {name: outage, in: query, description: "As that proxy's local status gave it. If it has restarted or heard a leader of the atlas since, the answer is 400. The timeout counts from that status.", schema: {type: string}}
       responses: *changed
   /v1/proxies/{name}/confirm-disk:
     post:
@@ -1283,7 +1283,7 @@ components:
       properties:
         proxy: {type: string, description: The proxy that answered.}
         run: {type: string, description: Is different after each start of that proxy.}
-        outage: {type: string, description: "Changes whenever that proxy starts, or hears a leader of the atlas. Only a local status has it."}
+        outage: {type: string, description: "Dates a recovery of the atlas at that proxy. Only a local status has it."}
         atlas_version: {type: integer}
         cluster_version: {type: integer, description: The version of the formats that proxies send and store.}
         required_version: {type: integer, description: The version that every proxy must support. It is above cluster_version only while that rises.}

@@ -92,3 +92,32 @@ func TestARequestInTheFolderConfirmsOnlyTheRunThatItsSenderHeardFrom(t *testing.
 		t.Errorf("a sender that is there has confirmed %d disks: %v", confirmed, err)
 	}
 }
+
+func TestARecoveryInTheFolderCountsFromTheProxysFirstAnswer(t *testing.T) {
+	t.Parallel()
+	var got time.Duration
+	desk := tokenDesk{
+		dir: t.TempDir(), thisRun: "first", log: slog.New(slog.DiscardHandler),
+		stats: func() node.Stats { return node.Stats{Now: time.Hour} },
+		recoverAtlas: func(_ []string, _ []byte, asked, _ time.Duration) node.CommandResult {
+			got = asked
+			return node.CommandResult{}
+		},
+	}
+	if err := errors.Join(os.Chmod(desk.dir, 0o700), leaveFile(filepath.Join(desk.dir, pki.KeyFile), "")); err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			_ = desk.serve()
+		}
+	})
+	err := RequestAtlasRecovery(ctx, desk.dir, nil)
+	stop()
+	serving.Wait()
+	if err != nil || got != time.Hour {
+		t.Errorf("it counts from %v: %v", got, err)
+	}
+}
