@@ -266,3 +266,26 @@ func TestAConfirmationHoldsForTheOutageThatItWasAskedAbout(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// Somebody adds the name just after the command has looked for it.
+func TestARemovalThatFindsNoSuchNameHasRemovedNothing(t *testing.T) {
+	t.Setenv("FLETCH_TOKEN", "t")
+	for _, command := range []string{"token revoke", "issuer remove", "endpoint remove"} {
+		var looked, removed atomic.Bool
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodDelete && strings.HasSuffix(r.URL.Path, "/fresh") {
+				removed.Store(true)
+			}
+			if looked.Swap(true) && !removed.Load() {
+				_, _ = w.Write([]byte(`{"tokens":[{"name":"fresh"}],"issuers":[{"name":"fresh"}],"endpoints":[{"name":"fresh"}]}`))
+			} else {
+				_, _ = w.Write([]byte(`{}`))
+			}
+		}))
+		expectRun(t, "", strings.Fields(command+" fresh --url "+server.URL), 0, "fresh is re")
+		server.Close()
+		if !removed.Load() {
+			t.Errorf("%s has sent no removal", command)
+		}
+	}
+}

@@ -101,15 +101,11 @@ func newEndpointList() *cobra.Command {
 func newEndpointRemove() *cobra.Command {
 	cmd := &cobra.Command{Use: "remove NAME", Short: "Remove an endpoint", Example: "  fletch endpoint remove warehouse", Args: exactly(1)}
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
-		endpoints, err := c.Endpoints(ctx)
+		found, err := removeListed(ctx, args[0], func(e client.Endpoint) string { return e.Name }, c.Endpoints, c.RemoveEndpoint)
 		if err != nil {
 			return err
 		}
-		// It is sent all the same, to wait for an earlier removal that was not confirmed.
-		if err := c.RemoveEndpoint(ctx, args[0]); err != nil {
-			return err
-		}
-		if !slices.ContainsFunc(endpoints, func(e client.Endpoint) bool { return e.Name == args[0] }) {
+		if !found {
 			return hinted(errors.New("no endpoint has that name"), "`fletch endpoint list` shows the names; if you have removed it before, that is now confirmed")
 		}
 		out.note("Its messages are still tried for a day. `fletch follow-ups drop --all --state pending --for %s` ends that.", args[0])

@@ -80,16 +80,11 @@ func newIssuerList() *cobra.Command {
 func newIssuerRemove() *cobra.Command {
 	cmd := &cobra.Command{Use: "remove NAME", Short: "Stop accepting an issuer's JWTs, on every proxy", Example: "  fletch issuer remove login", Args: exactly(1)}
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
-		// The API accepts an unknown name, so a typing error would silently leave the issuer trusted.
-		issuers, err := c.Issuers(ctx)
+		found, err := removeListed(ctx, args[0], func(i client.Issuer) string { return i.Name }, c.Issuers, c.RemoveIssuer)
 		if err != nil {
 			return err
 		}
-		// It is sent all the same, to wait for an earlier removal that was not confirmed.
-		if err := c.RemoveIssuer(ctx, args[0]); err != nil {
-			return err
-		}
-		if !slices.ContainsFunc(issuers, func(i client.Issuer) bool { return i.Name == args[0] }) {
+		if !found {
 			return hinted(errors.New("no issuer has that name"), "`fletch issuer list` shows the names; if you have removed it before, that is now confirmed")
 		}
 		return out.line(map[string]string{"removed": args[0]}, "%s is removed", args[0])

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -89,16 +88,11 @@ func newTokenRevoke() *cobra.Command {
 		Args:    exactly(1),
 	}
 	r := withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
-		// The API accepts an unknown name, so a typing error would silently leave the token valid.
-		tokens, err := c.Tokens(ctx)
+		found, err := removeListed(ctx, args[0], func(t client.Token) string { return t.Name }, c.Tokens, c.RevokeToken)
 		if err != nil {
 			return err
 		}
-		// It is sent all the same, to wait for an earlier revocation that was not confirmed.
-		if err := c.RevokeToken(ctx, args[0]); err != nil {
-			return err
-		}
-		if !slices.ContainsFunc(tokens, func(t client.Token) bool { return t.Name == args[0] }) {
+		if !found {
 			return hinted(errors.New("no token has that name"), "`fletch token list` shows the names; if you have revoked it before, that is now confirmed")
 		}
 		return out.line(map[string]string{"revoked": args[0]}, "%s is revoked", args[0])
