@@ -48,3 +48,20 @@ func TestTheAtlasItselfKeepsAFullSetupFromGrowing(t *testing.T) {
 		}
 	}
 }
+
+// A deploy may come between a proxy's check of the restore and the command.
+func TestTheAtlasItselfKeepsARestoreFromOverfillingTheSetup(t *testing.T) {
+	large := strings.Repeat("<", 256<<10)
+	a, end := &Atlas{Restore: Restore{ID: "r", Stage: Loading}}, &RestoreEnd{ID: "r"}
+	for i := range 3 {
+		a.Modules = append(a.Modules, Module{Name: fmt.Sprint("own", i), Source: large})
+		end.Setup.Modules = append(end.Setup.Modules, Module{Name: fmt.Sprint(i), Source: large})
+	}
+	if err := a.Do(Command{EndRestore: end}); err == nil || a.Restore.Stage != Loading {
+		t.Fatalf("the setup has %d bytes: %v", jsonSize(a.Setup()), err)
+	}
+	a.Modules = a.Modules[:1]
+	if err := a.Do(Command{EndRestore: end}); err != nil {
+		t.Error(err)
+	}
+}

@@ -12,7 +12,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
-	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
 	"github.com/halden-market/fletch/internal/shell/users"
 )
 
@@ -28,9 +27,6 @@ func checkRoom(a *atlas.Atlas, c *atlas.Command) *problem {
 	return nil
 }
 
-// largestSetup is the most that a restore may leave. The rest of a request is for a backup's regions and dates.
-const largestSetup = jsonl.MaxBatch * 7 / 8
-
 // checkRoomForBackup refuses a setup that would lose a record to the cluster's own, or be too large with it to be restored again.
 func checkRoomForBackup(a *atlas.Atlas, backup *atlas.Setup) *problem {
 	if a.Restore.Stage == atlas.Restored {
@@ -40,8 +36,8 @@ func checkRoomForBackup(a *atlas.Atlas, backup *atlas.Setup) *problem {
 	if err != nil {
 		return invalid.because("%v", err)
 	}
-	if size := encodedSize(describeSetup(both, true)); size > largestSetup {
-		return invalid.because("with the backup's, this cluster's modules, tokens, issuers and endpoints would have %d bytes of JSON, and %d is the most: remove some first", size, largestSetup)
+	if size := encodedSize(describeSetup(both, true)); size > atlas.LargestSetup {
+		return invalid.because("%v", atlas.TooLargeWithBackup(size))
 	}
 	return nil
 }
