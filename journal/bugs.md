@@ -184,3 +184,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [230](bug-230-recovery-of-the-atlas-outlasts-a-pause.md) | A `recover-atlas` whose proxy stood still acted on a later outage | fixed |
 | [231](bug-231-removal-denies-what-it-removed.md) | A removal said that there was no such name, and had removed it | fixed |
 | [234](bug-234-restore-overfills-the-setup.md) | A restore that overlapped a deploy could leave a setup too large for a backup | fixed |
+| [235](bug-235-waiting-founder-raises-no-alert.md) | A first proxy that waited for `confirm-disk` raised no alert | fixed |

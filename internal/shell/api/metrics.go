@@ -113,7 +113,8 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	stats, current, conns := c.server.backend.Stats(), c.server.backend.Atlas(), &c.server.conns
 
 	collectCalls(out, stats.Procedures)
-	collectOutages(out, slices.Concat(c.server.surveyor.recent(&stats), diagnosis.Unrestored(current)))
+	unfounded := diagnosis.Unfounded(current, c.server.config.Self, &stats)
+	collectOutages(out, slices.Concat(unfounded, c.server.surveyor.recent(&stats), diagnosis.Unrestored(current)))
 	counter(MetricMoves, stats.Moves, "Objects given to another shelf.")
 	counter(MetricExpress, stats.Express, "Objects sent to another shelf before their transfer had committed here.")
 	counter(MetricVisits, stats.Visits, "Operations that left for another region.")
