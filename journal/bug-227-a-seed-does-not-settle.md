@@ -1,16 +1,18 @@
-# Bug 227: a simulated cluster does not settle
+# Bug 227: after a freeze, a region's shelves were led from abroad for minutes
 
-Known issue: In one simulated run of some thousands, the cluster had not settled 90 s after its faults ended: a shelf that was being retired stayed so, and three others were led away from their region. The cause is not known.
-
-State: open
+State: fixed
 
 Found by: the simulator's fresh seeds
 
-**How it showed.** `fletch-lab sim --seed 183396758322 -v` at 090a7e7. Its faults include a lost region, a drain and freezes. Shelf 9 stays `retiring`, with no object and 2,594 bytes.
-Frankfurt's three proxies became unfit to lead for `slow_links` 3 s after the faults, and do not get their shelves back.
+**How it showed.** `fletch-lab sim --seed 183396758322 -v` at 090a7e7 had not settled 90 s after its faults. Frankfurt's three proxies were unfit to lead for `slow_links`, and did not get their shelves back.
+A shelf that was still `retiring` was no part of the bug.
 
-**Cause.** Not traced. No fix has been tried.
+**Cause.** Frankfurt's hub was frozen while several pings were under way. By its clock they all took 62 ms, not 133, which was enough to move the median. The least median counts for five to ten minutes,
+so the atlas took that figure, and every true round trip then seemed slow.
 
-**Test.** `TestAClusterSettlesAfterALostRegionAndADrain` is expected to fail.
+**Fix.** Samples of one region must not overlap in time, so one freeze shortens only one, which the median ignores. A sample across a freeze that the wall clock shows is dropped.
+Three freezes of both clocks within five samples could still mislead it. That moves leaders for some minutes, and changes no answer.
 
-**Cost.** None, since nothing has changed.
+**Tests.** `TestOneFreezeDoesNotShortenARoundTrip`, `TestFreezesDoNotShortenTheRoundTripsOfTheAtlas`, and the seed in `TestAClusterSettlesAfterALostRegionAndADrain`.
+
+**Cost.** A new hub needs four round trips in turn to measure a region. No format changed.

@@ -178,4 +178,5 @@ and the README describes [those that are open](../README.md#known-issues).
 | [223](bug-223-status-prints-commands-that-are-refused.md) | After a power cut without one of three regions, every command that `fletch status` printed was refused | fixed |
 | [224](bug-224-one-clock-step-stops-calls.md) | One clock that steps ahead stops the calls of a shelf with a bare quorum | **open** |
 | [226](bug-226-late-recovery-of-the-atlas.md) | A late `recover-atlas` still acted on a later outage | fixed |
-| [227](bug-227-a-seed-does-not-settle.md) | A simulated cluster does not settle | **open** |
+| [227](bug-227-a-seed-does-not-settle.md) | After a freeze, a region's shelves were led from abroad for minutes | fixed |
+| [233](bug-233-a-late-report-passes-for-life.md) | A report that was still on its way passed for a sign of life | fixed |

@@ -400,9 +400,12 @@ func TestPongsForAnEarlierRunDoNotVouchForAnAtlas(t *testing.T) {
 		m.Kill()
 		m.Restart()
 		earlier := slices.Clone(pongs.Seen)
+		pings := story.Intercept(s, func(l story.Sent[*wire.Ping]) bool { return l.From == m }) // so that this run gets no answers of its own
 		s.Advance(time.Second)
 		pongs.End()
-		story.Intercept(s, func(l story.Sent[*wire.Ping]) bool { return l.From == m })
+		for _, l := range earlier { // as if the clocks of both runs had agreed
+			l.Message.Stamp = pings.Seen[len(pings.Seen)-1].Message.Stamp
+		}
 		pongs.Seen = earlier
 		pongs.Deliver(s)
 		s.Advance(300 * time.Millisecond)

@@ -22,6 +22,7 @@ const (
 // replicas are laid out. Queues only ever add delay, so the least of several
 // samples is the network's own. But a figure that is too low makes healthy links seem slow
 // for as long as it counts, so each sample is first replaced by the median of the last five.
+// Those must not overlap in time, since a freeze shortens all the round trips that are under way.
 type RTTSamples struct {
 	regions []leastSample
 }
@@ -30,6 +31,7 @@ type RTTSamples struct {
 type leastSample struct {
 	count         int
 	since         time.Duration
+	sampledAt     time.Duration
 	current, last time.Duration
 	recent        [5]time.Duration // a ring
 }
@@ -42,8 +44,12 @@ func (s *RTTSamples) Add(region atlas.RegionID, roundTrip, now time.Duration) {
 	for int(region) >= len(s.regions) {
 		s.regions = append(s.regions, leastSample{})
 	}
-	roundTrip = max(roundTrip, time.Microsecond)
 	l := &s.regions[region]
+	if l.count > 0 && now-roundTrip < l.sampledAt {
+		return
+	}
+	l.sampledAt = now
+	roundTrip = max(roundTrip, time.Microsecond)
 	l.recent[l.count%len(l.recent)] = roundTrip
 	l.count++
 	if l.count < len(l.recent) { // until there is a median, the least will do
@@ -56,7 +62,7 @@ func (s *RTTSamples) Add(region atlas.RegionID, roundTrip, now time.Duration) {
 	median := sorted[len(sorted)/2]
 	switch {
 	case l.count == len(l.recent):
-		*l = leastSample{count: l.count, since: now, current: median, last: median, recent: l.recent}
+		l.since, l.current, l.last = now, median, median
 	case now-l.since >= period:
 		l.since = now
 		l.last = l.current

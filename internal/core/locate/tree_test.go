@@ -206,8 +206,10 @@ func TestSoundingsTakeTheLeastOfRecentSamples(t *testing.T) {
 	if s.Known(1) {
 		t.Error("one sample is enough")
 	}
-	s.Add(1, 20*time.Millisecond, now)
-	s.Add(1, 20*time.Millisecond, now)
+	for range 2 {
+		now += time.Second
+		s.Add(1, 20*time.Millisecond, now)
+	}
 	for _, c := range []struct {
 		samples int
 		want    time.Duration
@@ -228,6 +230,22 @@ func TestAStraySampleDoesNotShortenARoundTrip(t *testing.T) {
 		s.Add(0, millis*time.Millisecond, time.Minute+time.Duration(i)*time.Second)
 	}
 	if got := s.RoundTrips()[0]; got != 150*time.Millisecond {
+		t.Errorf("the round trip is %v", got)
+	}
+}
+
+func TestOneFreezeDoesNotShortenARoundTrip(t *testing.T) {
+	var s locate.RTTSamples
+	now := time.Minute
+	for range 5 {
+		now += time.Second
+		s.Add(0, 130*time.Millisecond, now)
+	}
+	now += time.Second
+	for _, millis := range []time.Duration{110, 60, 10} { // these were under way when the clock stopped
+		s.Add(0, millis*time.Millisecond, now)
+	}
+	if got := s.RoundTrips()[0]; got != 130*time.Millisecond {
 		t.Errorf("the round trip is %v", got)
 	}
 }
