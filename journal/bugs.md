@@ -185,3 +185,5 @@ and the README describes [those that are open](../README.md#known-issues).
 | [231](bug-231-removal-denies-what-it-removed.md) | A removal said that there was no such name, and had removed it | fixed |
 | [234](bug-234-restore-overfills-the-setup.md) | A restore that overlapped a deploy could leave a setup too large for a backup | fixed |
 | [235](bug-235-waiting-founder-raises-no-alert.md) | A first proxy that waited for `confirm-disk` raised no alert | fixed |
+| [227](bug-227-a-seed-does-not-settle.md) | After a freeze, a region's shelves were led from abroad for minutes | fixed |
+| [233](bug-233-a-late-report-passes-for-life.md) | A report that was still on its way passed for a sign of life | fixed |

@@ -2,17 +2,10 @@
 
 package sim
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/halden-market/fletch/internal/knownbug"
-)
-
-// A change of timing in the core makes this another run. If it then passes, that does not show the bug to be gone.
+// This seed first showed bug 227. A change of timing in the core makes it another run.
 func TestAClusterSettlesAfterALostRegionAndADrain(t *testing.T) {
-	if knownbug.Fails(t, 227, "not settled after") {
-		return
-	}
 	plan := Draw(183396758322)
 	plan.DrawFreezes()
 	if err := Run(plan).Err; err != nil {
