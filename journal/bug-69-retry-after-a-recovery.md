@@ -1,6 +1,6 @@
 # Bug 69: after `fletch recover`, a retry ran again if the lost shelf's clocks were ahead
 
-Known issue: If a shelf's clocks ran ahead, `fletch recover` then lost all writes of an operation, and no surviving voter remembers those clocks, a retry of that operation runs as if it were new instead of getting 410. No object is changed twice, but its follow-ups may run twice.
+Known issue: If a shelf's clocks ran ahead, and an operation ran before the atlas had heard of that, and `fletch recover --assume-stopped` then lost it with all the shelf's voters (or `fletch recover-atlas` lost what the atlas had heard), a retry of that operation runs as if it were new instead of getting 410. No object is changed twice, but its follow-ups may run twice.
 
 State: open
 
@@ -10,13 +10,27 @@ Found by: the review at 52a7f88
 
 **Cause.** A recovery shut out the IDs up to a minute after its successor's time, and knew of no other clock.
 
-**Fix, in part.** It now shuts out two more kinds of date.
-- A shelf logs the date of any ID that runs further ahead of the atlas's known time than right clocks allow (`shelf.State.Ahead`). Those dates travel in every parcel, so they get wherever an object that the operation wrote does. The recovery collects them from the survivors and from all live shelves. So no object is ever changed twice, whoever has restarted.
-- Survivors tell the lost shelf's time as they last heard it, which covers what ran after they were cut off.
+**First fix.** It shuts out two more kinds of date.
+- A shelf logs the date of any ID that is over a minute ahead of the atlas's known time (`shelf.State.Ahead`). Those dates travel in every parcel, so they get wherever an object that the operation wrote does. The recovery collects them from the survivors and from all live shelves.
+- Survivors tell the lost shelf's time as they last heard it.
 
-**What is open.** An operation runs under clocks that are ahead, all its writes are lost with the shelf, and no survivor remembers those clocks: all have restarted or are gone, or the clocks jumped after the cut. Its retry then runs as if it were new. The objects show it once, but its client may have had another answer, and its follow-ups may have run already.
-Nothing that is left can tell this from a history in which the ID never ran. To prevent it, a date would have to be saved outside the shelf's majority before it is used. The known time lags after every outage, so writes would then wait for the atlas or for all voters, just when those are missing. That is not built.
+That left two holes. All the operation's writes could be lost while no survivor remembered the clocks. And a holder added its monotonic time to the known time, which nobody saved.
+So after clocks that were ahead for long enough to be believed (two minutes, for five), it logged nothing.
 
-**Tests.** `test/operators/id_runs_twice.py`, and `TestAnIDDoesNotRunAgainAfterARecoveryThoughTheLostShelfsClocksWereAhead`, whose case "nothing has left, and the survivors restarted" is expected to fail.
+**Second fix.** The limit is a minute after the known time *as the atlas has saved it*. A later ID waits until its date is saved where a recovery will look (`custody/dates.go`): in the atlas, by all the shelf's voters, or by all the voters of a shelf that grants it a permit.
+Those are the three sources of a permit, so a shelf that may serve soon has one. Holders report their dates until the atlas has them. They log 5 s ahead, so a steady flow of IDs waits only once.
 
-**Cost.** After clocks that were ahead, recovered names answer 410 for as much longer, or else when those dates come. The script's recovery takes two minutes longer. With right clocks a parcel is a few bytes larger, and while the known time lags a shelf logs a small change every 5 s. Formats: the change `ahead`, and new fields in snapshots, parcels and inventories.
+**What is open.** A recovery has lost every place where the date was saved. That takes more than an ordinary `fletch recover`:
+- The atlas had not heard of it, in its first second or because the atlas was out of reach. Then all voters of the shelf that saved it were lost, and recovered with `--assume-stopped`.
+- Or only the atlas had it, and `fletch recover-atlas` went on from an older copy.
+
+No fix is possible while operations go on without the atlas. Five voters that are cut off cannot tell clocks that are ahead from a known time that lags, as it does after any outage. If they write and are then all lost, nothing that is left differs from a history in which the ID never ran.
+To wait for the atlas alone would stop all writes within a minute of its outage, and would still leave the second case. That one ends only if every write waits for every proxy that might survive.
+
+**Tests.** `test/operators/id_runs_twice.py`; `TestAnIDDoesNotRunAgainAfterARecoveryThoughTheLostShelfsClocksWereAhead`, `TestAnIDFromClocksThatAreAheadWaitsUntilItsDateIsSaved`, `TestAnIDDoesNotRunAgainThoughTheAtlasHadComeToBelieveTheClocks`,
+`TestWritesDoNotWaitForTheirDatesWhileTheAtlasAndAVoterAreMissing`. In `TestAnIDDoesNotRunAgainThoughAllVotersAreLost`, the case "nobody else has heard of the date" is expected to fail.
+
+**Cost.** After clocks that were ahead, recovered names answer 410 for as much longer, or else when those dates come. The script's recovery takes two minutes longer.
+The atlas gets a version every 30 s for its known time, and not every two minutes. While that time lags by a minute, a busy shelf logs a small change every 5 s, and the atlas gets a version as often. After an outage of the atlas, that lasts up to four times as long as the outage did.
+Meanwhile the first write to a shelf after a pause of 5 to 10 s may wait, as may an ID that is dated over 30 s ahead: for the farthest voter, or for a second or two if a voter is missing. Not measured on real processes.
+Formats: the change `ahead`, and new fields in snapshots, parcels, inventories, the atlas, reports and permits.

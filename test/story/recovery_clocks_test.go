@@ -7,7 +7,6 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -51,9 +50,6 @@ func TestAnIDDoesNotRunAgainAfterARecoveryThoughTheLostShelfsClocksWereAhead(t *
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if c.stays && c.restart && knownbug.Fails(t, 69, "recovered without a trace of operation") {
-				return
-			}
 			settings := atlas.DefaultSettings()
 			settings.Placement = atlas.Pull
 			cluster, err := sim.Start(sim.Options{Regions: 6, Proxies: 5, Settings: settings})

@@ -17,7 +17,7 @@ func TestAPermitEndsWithItsTermOrAJumpOfAClock(t *testing.T) {
 		return &wire.Permit{Request: wire.PermitRequest{Stamp: asked}, For: PermitTime}
 	}
 	early := answer(e.Now)
-	if p.Hear(early); !p.Valid() {
+	if p.Hear(here, early); !p.Valid() {
 		t.Fatal("it has no permit to begin with")
 	}
 	e.Now += time.Second
@@ -25,10 +25,10 @@ func TestAPermitEndsWithItsTermOrAJumpOfAClock(t *testing.T) {
 	if p.Valid() {
 		t.Error("the permit lasts")
 	}
-	if p.Hear(early); p.Valid() {
+	if p.Hear(here, early); p.Valid() {
 		t.Error("the answer to an earlier request counts")
 	}
-	if p.Hear(answer(e.Now)); !p.Valid() {
+	if p.Hear(here, answer(e.Now)); !p.Valid() {
 		t.Error("it gets no new permit")
 	}
 }
