@@ -1,6 +1,9 @@
 package watch
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // stampLife is far beyond the age at which a stamp could keep a watcher from going stale.
 const stampLife = 10 * time.Second
@@ -15,6 +18,39 @@ func (s stamps) seal(now time.Duration) uint64 { return uint64(s) + uint64(now) 
 func (s stamps) open(stamp uint64, now time.Duration) (at time.Duration, ours bool) {
 	at = time.Duration(stamp - uint64(s))
 	return at, at <= now && at > now-stampLife
+}
+
+// proof dates a copy: no later state was acknowledged until some time after this proxy sent something.
+// The spans in after lie one behind the other, so a clock that stood still can only have made it too short.
+type proof struct{ sentAt, after time.Duration }
+
+func (p proof) asOf(now time.Duration) time.Duration { return min(p.sentAt+atLeast(p.after), now) }
+
+// heardStamp is a subscriber's stamp. It was made before at, which is all that is assumed of the two.
+type heardStamp struct {
+	stamp uint64
+	at    time.Duration
+}
+
+// heardStamps is oldest first.
+type heardStamps []heardStamp
+
+// add keeps few enough of them. An earlier stamp does as well as the one that is left out.
+func (h *heardStamps) add(stamp uint64, now time.Duration) {
+	if n := len(*h); n == 0 || now-(*h)[n-1].at >= stateGap {
+		*h = append(slices.DeleteFunc(*h, func(s heardStamp) bool { return now-s.at > stampLife }), heardStamp{stamp, now})
+	}
+}
+
+// before returns the last that had come by some time. Against a later one, a copy's age would rest on
+// this proxy's clock, which may have stood still in between.
+func (h heardStamps) before(at time.Duration) (s heardStamp, found bool) {
+	for _, s := range slices.Backward(h) {
+		if s.at <= at {
+			return s, true
+		}
+	}
+	return s, false
 }
 
 // atLeast is the least that a span on another proxy's clock can be on this one's. Their rates

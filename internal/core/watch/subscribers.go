@@ -32,10 +32,8 @@ type subscribers struct {
 }
 
 type subscriber struct {
-	id object.ProxyID
-	// stamp was made before heardAt, which is all that is assumed of the two.
-	stamp         uint64
-	heardAt       time.Duration
+	id            object.ProxyID
+	stamps        heardStamps
 	subscriptions int
 	due           []*subscription
 	paidAt        time.Duration // when all that it was sent will have had its time at publishRate
@@ -64,8 +62,7 @@ func (ss *subscribers) renew(f *feed, id object.ProxyID, stamp uint64) (s *subsc
 		return nil, false
 	}
 	s.renewedAt = ss.env.Now
-	s.to.stamp = stamp
-	s.to.heardAt = ss.env.Now
+	s.to.stamps.add(stamp, ss.env.Now)
 	return s, begun
 }
 
@@ -122,28 +119,36 @@ func (ss *subscribers) publish() {
 		for len(to.due) > 0 && to.paidAt <= now {
 			m, bytes := to.next(ss.env.Scale.Of(publishBytes))
 			to.paidAt = max(to.paidAt, now-stateGap) + time.Duration(bytes)*time.Second/publishRate
-			ss.env.Send(to.id, m)
+			if len(m.States) > 0 {
+				ss.env.Send(to.id, m)
+			}
 		}
 		return len(to.due) == 0
 	})
 }
 
 // next makes a message of the states that have been due longest, and closes it at most bytes.
+// It leaves out those that were asked for before the subscriber came. Newer ones are on their way.
 func (to *subscriber) next(most int) (m *wire.Publish, bytes int) {
-	m = &wire.Publish{Stamp: to.stamp, States: make([]wire.Published, 0, min(len(to.due), most/stateBytes))}
-	for len(m.States) < len(to.due) && bytes < most {
-		s := to.due[len(m.States)]
+	m = &wire.Publish{States: make([]wire.Published, 0, min(len(to.due), most/stateBytes))}
+	done := 0
+	for ; done < len(to.due) && bytes < most; done++ {
+		s := to.due[done]
+		s.due = false
 		f := s.feed
+		heard, found := to.stamps.before(f.proof.sentAt)
+		if !found {
+			continue
+		}
 		state := wire.State{Key: f.Key, Version: f.Version, Exists: f.Exists(), Place: f.place}
 		if s.sent != f.Version {
 			state.Value = f.Value
 		}
 		s.sent = f.Version
-		s.due = false
-		m.States = append(m.States, wire.Published{State: state, After: f.AsOf - to.heardAt})
+		m.States = append(m.States, wire.Published{State: state, Stamp: heard.stamp, After: f.proof.sentAt - heard.at + f.proof.after})
 		bytes += stateBytes + len(state.Key) + len(state.Value)
 	}
-	to.due = slices.Delete(to.due, 0, len(m.States))
+	to.due = slices.Delete(to.due, 0, done)
 	return m, bytes
 }
 

@@ -29,16 +29,15 @@ type Interest struct {
 
 // Publish carries states to a subscriber.
 type Publish struct {
-	// Stamp is that of the last Subscribe that came from the receiver.
-	Stamp  uint64
 	States []Published
 }
 
 // Published is one state of a Publish.
 type Published struct {
 	State State
-	// After, which may be negative, is a time from the arrival of the stamp. No newer
-	// state had been acknowledged by then.
+	// Stamp is that of a Subscribe from the receiver. No newer state had been acknowledged until After
+	// had passed since. That is a sum of spans on several clocks, and never negative.
+	Stamp uint64
 	After time.Duration
 }
 

@@ -71,18 +71,18 @@ func (z *Interest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Publish) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Stamp)
+	// array header, size 1
+	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.States)))
 	for za0001 := range z.States {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.States[za0001].State.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "States", za0001, "State")
 			return
 		}
+		o = msgp.AppendUint64(o, z.States[za0001].Stamp)
 		o = msgp.AppendDuration(o, z.States[za0001].After)
 	}
 	return
@@ -96,13 +96,8 @@ func (z *Publish) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Stamp")
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -123,13 +118,18 @@ func (z *Publish) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "States", za0001)
 			return
 		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
 			return
 		}
 		bts, err = z.States[za0001].State.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "States", za0001, "State")
+			return
+		}
+		z.States[za0001].Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "States", za0001, "Stamp")
 			return
 		}
 		z.States[za0001].After, bts, err = msgp.ReadDurationBytes(bts)
@@ -144,9 +144,9 @@ func (z *Publish) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Publish) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.States {
-		s += 1 + z.States[za0001].State.Msgsize() + msgp.DurationSize
+		s += 1 + z.States[za0001].State.Msgsize() + msgp.Uint64Size + msgp.DurationSize
 	}
 	return
 }
@@ -154,13 +154,14 @@ func (z *Publish) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Published) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.State.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "State")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Stamp)
 	o = msgp.AppendDuration(o, z.After)
 	return
 }
@@ -173,13 +174,18 @@ func (z *Published) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.State.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "State")
+		return
+	}
+	z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stamp")
 		return
 	}
 	z.After, bts, err = msgp.ReadDurationBytes(bts)
@@ -193,7 +199,7 @@ func (z *Published) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Published) Msgsize() (s int) {
-	s = 1 + z.State.Msgsize() + msgp.DurationSize
+	s = 1 + z.State.Msgsize() + msgp.Uint64Size + msgp.DurationSize
 	return
 }
 
