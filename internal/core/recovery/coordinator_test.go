@@ -17,7 +17,7 @@ func TestARecoveryShutsOutTheDatesThatItIsTold(t *testing.T) {
 	c := &coordinator{env: e, readings: map[responder]*reading{{1, 2}: {}}, stoppedBy: now, fencedAt: e.Now}
 	told := encode(&inventory{Ahead: object.Dates{Later: []object.Span{{First: logged, Last: logged}}}})
 	c.onPage(told.page(&wire.InventoryPage{Shelf: 1, Survivor: 2, Heard: heard, Time: heard}, e.Scale))
-	for date, want := range map[object.Millis]bool{now: true, logged: true, heard: true, logged + 1: false} {
+	for date, want := range map[object.Millis]bool{now + object.MaxLead: true, logged: true, heard: true, logged + 1: false} {
 		if got := c.mayHaveRun().Has(date); got != want {
 			t.Errorf("%d is shut out: %v", date, got)
 		}
