@@ -10,6 +10,8 @@ type Status struct {
 	Placement    string `json:"placement"`
 	// Run is different after each start of that proxy.
 	Run string `json:"run,omitempty"`
+	// Outage changes whenever that proxy starts, or hears a leader of the atlas. Only a local status has it.
+	Outage string `json:"outage,omitempty"`
 	// ClusterVersion is that of the formats which proxies send and store. RequiredVersion is
 	// the one that every proxy must support, and is higher only while ClusterVersion rises.
 	ClusterVersion  int `json:"cluster_version"`
@@ -122,10 +124,10 @@ type RegionStatus struct {
 type ShelfStatus struct {
 	ID      uint32   `json:"id"`
 	Region  string   `json:"region"`
-	State   string   `json:"state"`  // creating, open or retiring
-	Home    string   `json:"home"`   // the proxy that should lead it
-	Holder  string   `json:"holder"` // the proxy that does; "" if none is known
-	Term    uint64   `json:"term"`
+	State   string   `json:"state"`   // creating, open or retiring
+	Home    string   `json:"home"`    // the proxy that should lead it
+	Holder  string   `json:"holder"`  // the proxy that does; "" if none is known
+	Term    uint64   `json:"term"`    // 0 unless the atlas's leader hears the holder itself
 	Voters  []string `json:"voters"`  // as planned
 	Healthy []string `json:"healthy"` // voters that count toward a quorum
 	Objects int      `json:"objects"`

@@ -7,7 +7,7 @@ The same went for the simulator, the lab's checkers, `spec/check.sh`, the breaka
 | Change | Now |
 |---|---|
 | For 12 s after any thaw, the simulator allowed any lag of `ctx.now`, and checked no stream's age or silence | It allows only the length of the freeze, and no silence. Even that breaks promises: open bugs [160](bug-160-ctx-now-after-a-freeze.md) and [161](bug-161-late-stale-after-a-freeze.md) |
-| `TestAnotherCallerPassesAFloodThroughManyOrigins` was dropped while it failed | It is back, as open bug [162](bug-162-flood-through-many-origins.md) |
+| `TestAnotherCallerPassesAFloodThroughManyOrigins` was dropped while it failed | It is back, and passes since the fix of bug [162](bug-162-flood-through-many-origins.md) |
 | Strangers' floods moved to another address than the honest client's | A second client has the flood's address, an open connection and the same limits. All ten tests pass. New connections from one address have always shared a turn |
 | The restart after a lost region moved from 15 s to 6 s | The wait that it tests is over by 15 s. `TestARestartSoonAfterARegionIsLostStopsNothing` keeps that time, and demands that nothing stops |
 | The 90 s to settle count from a dead proxy's last late report ([bug 65](bug-65-settle-limit.md)) | That is right, but no longer holds for a proxy that has exited as removed |
@@ -61,3 +61,27 @@ Again by somebody who wrote none of it, mostly by reading. No demand was eased. 
 | `.ci/run` | It runs every target that it ran at 52a7f88, `test` as `test-all`, and `race` in parts. No test of 52a7f88 has moved behind a tag. A package has 30 minutes for 10, and each sixth of the stories has the 20 that all had under the race detector |
 
 The tests of bug 190 had a minority confirm a deploy, which bug 195 ended. Their replacement demands the same of whatever is confirmed, and was checked by reading as just as strict.
+
+## A third check, from d2d1e7d8 to 7bbdebe8
+Again by somebody who wrote none of it: by reading, and by trying the fixes on real processes.
+
+| Change | Verdict |
+|---|---|
+| `TestTheStatusLeadsOutOfAWaitForMostProxies` raises the version to what it is, and does not set CORS | Justified: that five of fifteen confirmed CORS was [bug 203](bug-203-restore-and-cors-confirmed-early.md). The new command too must be agreed, and stored by all that report. As before, its `obey` confirms disks without a token, so it cannot see a printed command being refused |
+| `TestGoldenDataFoldersStillServe` confirms the disk first | Justified: that a copy served unasked was [bug 136](bug-136-first-disk-founds-a-second-cluster.md). The folder and the request are the same |
+| `confirm` in the check of the promises falls back on `--data` | As strict about what follows a confirmation. Weaker in one respect: a refusal of the command that the status prints no longer breaks anything. Since [bug 202](bug-202-revoked-token-repairs-through-an-old-disk.md) that happens, in six proxies of which four return from a power cut |
+| The simulator's checks after a freeze | Stricter. They allowed for every freeze, and now only for one in which the wall clock stood still or was put back. The 12 s count from the first round after the thaw |
+| The tests of bugs 103, 136, 160 and 161 | Stricter: the cases that were expected to fail must pass, with the same bounds. The expected failures are new cases |
+| Other changed Go tests, and the simulator's requests | They add cases, or follow a changed signature |
+
+## A fourth check, from 7bbdebe8 to 9f11e67a
+Again by somebody who wrote none of it. No demand was eased.
+
+| Change | Verdict |
+|---|---|
+| The Go client's fake proxies answer a local status, and do not count it as an attempt | As strict: `confirm-disk` and `recover-atlas` must still be sent exactly once, and without an ID |
+| The API's fake refuses a command that is stale | Stricter: it does what the atlas's leader does |
+| The tests of the cluster's time pass the proxy's own clock too | As strict: times and demands are the same, and none of them has a time that goes back |
+| The tests of bugs 156 and 162 | Stricter: they were expected to fail, and must pass with the same workloads and bounds |
+| Seven breakages have other texts, as their lines or effects have changed | They break the same rules. Each was tried, and the same test catches it |
+| Other changed tests, and the golden messages | They add cases, or follow a changed signature or the report's new field |

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
 )
 
 // holdUp passes reads on. It keeps the first command, whose sender then gives up.
@@ -64,6 +66,29 @@ func TestALateRequestSparesALaterProxyOfTheName(t *testing.T) {
 			h.expect(h.send(late, ""), http.StatusBadRequest, "virginia-1 has joined since")
 		}
 	}
+}
+
+func TestACommandIsNotDatedByAnOldAtlas(t *testing.T) {
+	cutOff, current := start(t, Config{}), start(t, Config{})
+	cutOff.play(script{behind: node.CaughtUp - node.Isolated})
+	next := current.Atlas().Edit()
+	next.ProxyNamed("virginia-1").Joined = next.Version
+	current.atlas.Store(next)
+	c, err := client.New(client.Config{URLs: []string{"http://" + cutOff.addr, "http://" + current.addr}, Token: adminSecret})
+	must(t, err)
+	defer c.Close()
+	_, err = c.ForceRemove(t.Context(), "virginia-1")
+	must(t, err)
+}
+
+func TestALateRecoveryOfTheAtlasSparesALaterOutageOfTheSameVersion(t *testing.T) {
+	h := start(t, Config{})
+	late := h.heldUp(func(ctx context.Context, c *client.Client) (client.Change, error) {
+		return c.RecoverAtlas(ctx, []string{"seoul-1"})
+	})
+	h.play(script{ledAt: time.Minute})
+	h.expect(h.send(late, ""), http.StatusBadRequest, "has had a leader since")
+	h.expectUntouched()
 }
 
 func TestALateRecoverySparesALaterOutage(t *testing.T) {

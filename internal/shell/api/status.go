@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/traffic"
 	"github.com/halden-market/fletch/internal/shell/diagnosis"
@@ -21,8 +22,13 @@ const (
 )
 
 func (s *Server) status(x *exchange) *problem {
+	if has := s.backend.Freshness(); has != node.CaughtUp && x.query("current") == "true" {
+		return fromRequest(object.Unavailable, has.Refusal(s.backend.Atlas()), true)
+	}
 	if x.query("local") == "true" {
-		return x.answerWith(s.describe(nil))
+		status := s.describe(nil)
+		status.Outage = s.admin.outage()
+		return x.answerWith(status)
 	}
 	deadline := time.Now().Add(x.timeout)
 	var strands []object.ShelfID
@@ -43,7 +49,7 @@ func (s *Server) status(x *exchange) *problem {
 			addFindings(&status, found)
 		}
 	}
-	status.Outages = slices.Concat(status.Outages, diagnosis.Unrestored(s.backend.Atlas()))
+	status.Outages = slices.Concat(diagnosis.Unfounded(s.backend.Atlas(), s.config.Self, &stats), status.Outages, diagnosis.Unrestored(s.backend.Atlas()))
 	if x.query("traffic") == "true" {
 		status.Traffic = describeTraffic(cluster)
 	}
