@@ -19,9 +19,10 @@ So after clocks that were ahead for long enough to be believed (two minutes, for
 
 **Second fix.** The limit is a minute after the known time *as the atlas has saved it*. A later ID waits until its date is saved where a recovery will look (`custody/dates.go`): in the atlas, by all the shelf's voters, or by all the voters of a shelf that grants it a permit.
 Those are the three sources of a permit, so a shelf that may serve soon has one. Holders report their dates until the atlas has them. They log 5 s ahead, so a steady flow of IDs waits only once.
+At first a grantor's answer counted only if it had all the dates of the last one. After a leader's draft was lost, none did (`TestAPermitKeepsTheDatesThatWereSavedLast`).
 
 **What is open.** A recovery has lost every place where the date was saved. That takes more than an ordinary `fletch recover`:
-- The atlas had not heard of it, in its first second or because the atlas was out of reach. Then all voters of the shelf that saved it were lost, and recovered with `--assume-stopped`.
+- The atlas had not heard of it, in its first second or because the atlas was out of reach. Then all voters of the shelf that saved it were lost, and recovered with `--assume-stopped`. A survivor whose disk is from before the date is as good as lost.
 - Or only the atlas had it, and `fletch recover-atlas` went on from an older copy.
 
 No fix is possible while operations go on without the atlas. Five voters that are cut off cannot tell clocks that are ahead from a known time that lags, as it does after any outage. If they write and are then all lost, nothing that is left differs from a history in which the ID never ran.
@@ -32,5 +33,14 @@ To wait for the atlas alone would stop all writes within a minute of its outage,
 
 **Cost.** After clocks that were ahead, recovered names answer 410 for as much longer, or else when those dates come. The script's recovery takes two minutes longer.
 The atlas gets a version every 30 s for its known time, and not every two minutes. While that time lags by a minute, a busy shelf logs a small change every 5 s, and the atlas gets a version as often. After an outage of the atlas, that lasts up to four times as long as the outage did.
-Meanwhile the first write to a shelf after a pause of 5 to 10 s may wait, as may an ID that is dated over 30 s ahead: for the farthest voter, or for a second or two if a voter is missing. Not measured on real processes.
+At 400 proxies a version is about 570 messages of 1.3 kB, and each proxy saves 65 kB.
+Meanwhile the first write to a shelf after a pause of 5 to 10 s may wait, as may an ID that is dated over 30 s ahead. The next write does not. In a simulation of 18 proxies in 6 regions, such a first write took:
+
+| | Before | Now |
+|---|---|---|
+| No fault, or a lost region | 20 to 90 ms | the same |
+| After a power cut of ten minutes, also with a region lost | 20 to 90 ms | 50 to 230 ms |
+| The atlas without a quorum for over a minute, and voters missing | 20 to 90 ms | 0.12 to 1.2 s |
+
+No write failed there that had not failed before. None of this was measured on real processes.
 Formats: the change `ahead`, and new fields in snapshots, parcels, inventories, the atlas, reports and permits.
