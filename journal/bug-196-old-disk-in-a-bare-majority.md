@@ -10,6 +10,7 @@ Found by: a tester of the fixes of catching up
 
 **Fix.** A pong says that its sender is unsure until that has caught up since its start, or an operator has confirmed its disk. Up to two unsure proxies are taken to have forgotten.
 They and the silent ones together must not be most, unless all proxies answer. The word of the atlas's leader counts as before.
+Since the second fix of [bug 3](bug-03-outdated-voters.md), that is enough only for elections. For a token, no unsure proxy counts unless all answer.
 
 **Test.** `TestProxiesThatMayHaveOldDisksMustBeMoreThanMost`.
 

@@ -12,4 +12,7 @@ Found by: a tester of the fixes of the core
 
 **Test.** `TestOrphansThatKnowEachOtherLearnFromASeed`.
 
+**Does it let an old atlas in?** No. Only a newer one is adopted, and it renews no lease: the proxy still admits nothing until the leader or the witnesses of that atlas have answered its pings.
+To offer a forged one takes a seed's or a member's address, and the key of the authority or of a proxy that joined after the victim's atlas. No token is enough. That was so before, at rarer moments. This was read, and not tested.
+
 **Cost.** One handshake with each seed every 2 s, from each proxy that cannot catch up. Such a proxy takes an atlas on the authority's word alone, as only one without any link did before ([trust](../docs/guarantees.md#trust)).

@@ -1,6 +1,6 @@
 # Bug 33: after a region is lost, a restart strands shelves
 
-Known issue: After a power cut from which a region returns erased, a voter returns empty or not at all, or two return with disks from before their shelf, or after a restart in the first seconds after a region is lost (at any time, if no proxy is free to be a fourth voter), shelves are refused until an operator runs the `fletch confirm-disk` commands that `fletch status` prints. If too few proxies can vouch for a token, as after a power cut without one of three regions, each must be run on its proxy's machine, with `--data`. Nothing is lost.
+Known issue: After a power cut from which a region returns erased, a voter returns empty or not at all, or two return with disks from before their shelf, or after a restart in the first seconds after a region is lost (at any time, if no proxy is free to be a fourth voter), shelves are refused until an operator runs the `fletch confirm-disk` commands that `fletch status` prints. If too few proxies can vouch for a token, as after a power cut without one of the atlas's voters, all shelves are refused, and each must be run on its proxy's machine, with `--data`. Nothing is lost.
 
 State: open
 

@@ -9,7 +9,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -77,9 +76,6 @@ func TestOneOldDiskInABareMajorityLetsNoRevokedTokenRepairAnything(t *testing.T)
 
 // No shelf need have more than two of those disks, and the atlas has only two.
 func TestThreeOldDisksInABareMajorityLetNoRevokedTokenRepairAnything(t *testing.T) {
-	if knownbug.Fails(t, 3, "the revoked token is taken") {
-		return
-	}
 	t.Parallel()
 	s, hash := story.Sized(t, 5, 2), []byte("hash")
 	var all []*sim.Machine // the atlas's voters last
@@ -116,6 +112,37 @@ func TestThreeOldDisksInABareMajorityLetNoRevokedTokenRepairAnything(t *testing.
 	s.Await("the check", func() bool { return result != nil })
 	if result.Status == object.Succeeded {
 		t.Error("the revoked token is taken")
+	}
+	for _, m := range all[:7] {
+		if m.Freshness() == node.CaughtUp {
+			t.Errorf("%s admits requests by an atlas from before the revocation", m)
+		}
+	}
+}
+
+// After a power cut, nine proxies of ten are no sure witnesses. It takes a leader of the atlas, whose voters outvote their old disks.
+func TestAfterAPowerCutTheAtlasSpeaksForAMissingProxy(t *testing.T) {
+	for name, votes := range map[string]bool{"it has no vote there": false, "it has one, so disks must be confirmed": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := story.Sized(t, 5, 2)
+			all := s.Machines()
+			all[slices.IndexFunc(all, func(m *sim.Machine) bool { return slices.Contains(s.Atlas().Voters, m.ID()) == votes })].Crash()
+			restartAfter(s, time.Second, running(s)...)
+			s.Advance(5 * time.Second)
+			if votes {
+				outage := findOutages(s)[0]
+				if !strings.Contains(outage.Problem, "ALL shelves") || !strings.Contains(outage.Advice, "--data") {
+					t.Fatalf("the status does not say why all is refused, or what to do: %+v", outage)
+				}
+				obey(t, s, outage)
+			}
+			for _, m := range running(s) {
+				if m.Freshness() != node.CaughtUp {
+					t.Errorf("%s refuses requests", m)
+				}
+			}
+		})
 	}
 }
 

@@ -27,7 +27,7 @@ func (f Freshness) Refusal(a *atlas.Atlas) string {
 	case f == Isolated:
 		return cutOff + ", or has been away and is catching up, so it may be behind"
 	case f == Outnumbered:
-		return "this proxy is catching up, and hears too few others, so it may be behind"
+		return "this proxy is catching up, and hears too few others, so it may be behind. If that lasts, `fletch status` says what to do"
 	}
 	return catchingUp
 }

@@ -32,18 +32,20 @@ type Survey struct {
 	replicas map[object.ShelfID]map[object.ProxyID]node.ReplicaState
 	// restarting is taken to be silent, for a forecast. Otherwise it is 0.
 	restarting object.ProxyID
+	// outnumbered is that of the proxy that asks: see node.Stats.
+	outnumbered bool
 }
 
 // Worthwhile reports whether a proxy has any sign that some group may have stopped.
 func Worthwhile(stats *node.Stats) bool {
-	return len(stats.Stranded) > 0 || stats.ShortShelves > 0 ||
+	return len(stats.Stranded) > 0 || stats.ShortShelves > 0 || stats.Outnumbered ||
 		slices.ContainsFunc(stats.Groups, func(r node.ReplicaState) bool { return r.Leader == 0 })
 }
 
 // Take asks the voters of the atlas, and of the shelves that a proxy believes to be stranded.
 func Take(a *atlas.Atlas, self object.ProxyID, stats *node.Stats, ask Ask) *Survey {
 	s := &Survey{
-		atlas: a, self: self, stranded: stats.Stranded,
+		atlas: a, self: self, stranded: stats.Stranded, outnumbered: stats.Outnumbered,
 		answered: map[object.ProxyID]bool{}, replicas: map[object.ShelfID]map[object.ProxyID]node.ReplicaState{},
 	}
 	s.note(self, stats.Groups)
