@@ -136,6 +136,8 @@ type ShelfStatus struct {
 	// Stranded is set while it has no holder, and has long had none or has too few
 	// voters up to elect one. In a status that is not complete, it is set for any outage.
 	Stranded bool `json:"stranded"`
+	// Timeless is set while the clocks that its holder hears disagree, so that calls which need the time wait.
+	Timeless bool `json:"timeless,omitempty"`
 }
 
 // HotObject is a busy object and the regions that want it.

@@ -11,7 +11,7 @@ Listings and "which atlas is the newest" had the same fault.
 
 **Fix.** No answer rests on a lease. A quorum must echo a stamp that was first sent after the read arrived (`replica/confirm.go`). Only the order of stamps counts.
 Appends carry stamps already. Otherwise reads share a heartbeat to the fastest quorum, with no entry and no sync. Leases stay, only to keep elections rare, and no switch brings them back.
-The simulator has a new fault, `freeze`, in three seeds of ten. For 12 s after a freeze of both clocks it allows for two open bugs, [a lagging `ctx.now`](bug-160-ctx-now-after-a-freeze.md) and [a late `stale`](bug-161-late-stale-after-a-freeze.md), and for nothing else.
+The simulator has a new fault, `freeze`, in three seeds of ten. For 12 s after a freeze of both clocks it allows for one open bug, [a late `stale`](bug-161-late-stale-after-a-freeze.md), and for nothing else.
 
 **Tests.** `TestAHolderThatWasFrozenWithItsClockServesNothingStale`, `TestAFrozenHolderLeavesNoKeyOutOfAListing`, `TestAFrozenLeaderOfTheAtlasDoesNotSayWhichIsNewest`, `TestAFrozenHolderTakesNoOldEchoForProof`;
 `test/operators/frozen_holder.py` on real processes, which needs CRIU 4.2. Nine tests demanded reads without a round trip, and now allow one.

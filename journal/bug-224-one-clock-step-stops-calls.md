@@ -1,20 +1,27 @@
 # Bug 224: one clock that steps ahead stops the calls of a shelf with a bare quorum
 
-Known issue: If a shelf hears a bare quorum, as when two of its five voters are down, and its holder's wall clock steps ahead by over 2 s, its follow-ups, the procedures that take a `ctx`, the expiry of its receipts and any recovery that needs its time wait until another voter answers or the clock is put back. `fletch status` does not say so. Reads and plain writes go on, and no answer is wrong.
+Known issue: If a shelf hears a bare quorum, one of whose wall clocks is over 2 s ahead, and fewer than half of all the cluster's proxies answer with right clocks (as with three proxies, of which one is down), procedures that use the time wait until another voter answers or the clock is put back. If it is the holder's clock, so may follow-ups, the expiry of receipts and a recovery. `fletch status` names the shelf. Reads and other writes go on, and no answer is wrong.
 
 State: open
 
-Found by: a tester of the fix of [bug 160](bug-160-ctx-now-after-a-freeze.md)
+Found by: a tester of the first fix of [bug 160](bug-160-ctx-now-after-a-freeze.md)
 
 **How it showed.** One of three regions was down. Later the holder's wall clock stepped ahead by 3 s or more, and stayed so. Procedures with a `ctx` timed out until the clock was put back.
 
-**Cause.** That fix. The step may have been a freeze, so a clock must fit the time as last known both with the skip and without it. The right clocks fail the one, and the holder's the other.
+**Cause.** The step may have been a freeze that the other voters in the quorum have missed. Fresh answers from them do not help, since they are the same in both cases.
+
+**What is fixed.** The case that showed it. A leader whose voters leave the time in doubt asks all proxies for their clocks at each heartbeat, as *referees* (`replica/timecheck.go`).
+If half of the cluster's proxies say that it is no later than the shelf's time, there was no freeze. Referees never move a time ahead, so no call can be early by them.
+Calls that do not use the time no longer wait at all. A shelf that still cannot tell the time says so in `fletch status`, with the way out.
+
+**What is open.** Too few referees. Take three proxies, of which one is down and one is 10 s ahead of the other. Either that clock has stepped, or it alone has seen a freeze. One clock is wrong in both cases,
+and all that can be heard is the same, so any answer is wrong in one of them. No fix is possible without a clock from outside the cluster.
+Since bug 160 was fixed this holds for any voter's clock, and not only the holder's: the holder may be the one that missed the freeze.
 
 **An attempt that failed.** The skip counted only as far as some other voter's clock had gained too. That ended the wait. But if those voters had missed a true freeze, `ctx.now` then lagged,
 though only a minority of the clocks was wrong: `TestACallIsToldTheTimeThoughTheVotersThatAnswerMissedAFreeze`. A wait is less bad than a wrong answer, so it was undone.
 
-**Why it is open.** In both cases the holder's clock has gained and the others that it hears have not. Only a clock from outside that quorum can tell them apart. To ask other proxies for theirs has not been tried.
+**Tests.** `TestAHoldersClockThatStepsAheadStopsNoCallOfABareQuorum` and `TestTheStatusNamesAShelfThatCannotTellTheTime`. `TestAClockThatStepsAheadStopsNoCallWithoutReferees` is expected to fail.
 
-**Test.** `TestAHoldersClockThatStepsAheadStopsNoCallOfABareQuorum` is expected to fail.
-
-**Cost.** None, since nothing has changed.
+**Cost.** While in doubt, a shelf sends each proxy five small messages a second, and a call that uses the time waits for up to 200 ms and the answers of half the cluster.
+Its time then also rests on most of the cluster's clocks not being slow. There are two new types of a group's messages, and a new field in a shelf's report.

@@ -122,7 +122,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [152](bug-152-joins-shut-out-the-atlas.md) | Joins under used names took the atlas's quorum | fixed |
 | [155](bug-155-no-backup-across-a-partial-cut.md) | No backup could be taken while two regions could not reach each other | fixed |
 | [156](bug-156-called-stranded-though-it-serves.md) | A shelf that serves was called stranded | fixed |
-| [160](bug-160-ctx-now-after-a-freeze.md) | `ctx.now` lags after a freeze of both clocks | **open** |
+| [160](bug-160-ctx-now-after-a-freeze.md) | `ctx.now` lags after a freeze of both clocks | fixed |
 | [161](bug-161-late-stale-after-a-freeze.md) | A proxy that was frozen with both its clocks says `stale` late | **open** |
 | [162](bug-162-flood-through-many-origins.md) | A flood through many proxies held up another caller | fixed |
 | [164](bug-164-recovery-loses-a-deploy.md) | `recover-atlas` can lose a confirmed deploy | fixed |

@@ -73,7 +73,8 @@ func TestARestoredCallForZeroSecondsLaterRunsWhileOneProxyIsThreeQuartersFull(t 
 				}
 				holder := old.Holder(shopBlock).Name
 				b := backUpWhole(old, func() {
-					old.Advance(atlas.CutNotice - 10*time.Millisecond)
+					const timeCheck = 20 * time.Millisecond // the round trip to Tokyo
+					old.Advance(atlas.CutNotice - 10*time.Millisecond - timeCheck)
 					mustSucceed(old, callProcedure(old, holder, "allot.close_block", nil, []string{shopBlock}))
 				})
 				for i := 0; throughFiles && i < len(b.Objects); i++ {

@@ -53,17 +53,16 @@ func (x *runner) sendBack(r *wire.OpRequest, status object.Status) {
 	x.Env.Send(r.ReplyTo.Proxy, x.answer(r, object.Outcome{Status: status}))
 }
 
-// contextOf is what a call's ctx tells. It is not known while the shelf's time is not, or its origin is too new for this proxy's atlas.
-func (x *runner) contextOf(r *wire.OpRequest, subject *object.FollowUp) (ctx object.Context, known bool) {
-	wall, known := x.Leader.Wall()
+// contextOf is what a call's ctx tells. It is not known while its origin is too new for this proxy's atlas.
+func (x *runner) contextOf(r *wire.OpRequest, subject *object.FollowUp, wall object.Millis) (ctx object.Context, known bool) {
 	if subject != nil {
-		return subject.Context(wall), known
+		return subject.Context(wall), true
 	}
 	origin := x.Env.View.Proxy(r.ReplyTo.Proxy)
 	if origin == nil {
 		return ctx, false
 	}
-	return object.Context{Now: wall, Region: x.Env.View.Regions[origin.Region].Name}, known
+	return object.Context{Now: wall, Region: x.Env.View.Regions[origin.Region].Name}, true
 }
 
 // Schedule returns what starts the shelf's follow-ups in this term.

@@ -112,6 +112,10 @@ type Context struct {
 	Allowance uint16
 }
 
+// Untold, as a Context's Now, stops a call as soon as it would depend on its context. Its outcome
+// then has that Context, and counts for nothing.
+const Untold Millis = -1
+
 // Step makes an operation act on a follow-up.
 type Step struct {
 	Action   Action

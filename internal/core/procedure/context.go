@@ -63,13 +63,11 @@ func (c *context) AttrNames() []string {
 func (c *context) Attr(name string) (starlark.Value, error) {
 	switch name {
 	case "now":
-		c.used = true
-		return starlark.MakeInt64(int64(c.given.Now)), nil
+		return starlark.MakeInt64(int64(c.given.Now)), c.use()
 	case "id":
 		return starlark.String(c.op.ID.String()), c.machine.meter.pay(stepsPerBigInt)
 	case "region":
-		c.used = true
-		return starlark.String(c.given.Region), nil
+		return starlark.String(c.given.Region), c.use()
 	case "caller":
 		return c.caller()
 	case "scheduled":
@@ -80,6 +78,17 @@ func (c *context) Attr(name string) (starlark.Value, error) {
 		return starlark.NewBuiltin("send", c.send), c.machine.meter.pay(stepsPerBigInt)
 	}
 	return nil, nil
+}
+
+var errUntold = errors.New("the call has not been told the time")
+
+// use notes that the call depends on what it was given, and stops it if that was nothing.
+func (c *context) use() error {
+	c.used = true
+	if c.given.Now == object.Untold {
+		return errUntold
+	}
+	return nil
 }
 
 // caller is a user's claims. It is None for a service token, and in a follow-up.
@@ -214,7 +223,9 @@ func (c *context) encode(value starlark.Value) ([]byte, error) {
 
 // add completes a follow-up, and returns its ID.
 func (c *context) add(f *object.FollowUp, delay object.Millis) (starlark.Value, error) {
-	c.used = true
+	if err := c.use(); err != nil {
+		return nil, err
+	}
 	f.ID = c.nextID(c.given.Now + delay)
 	f.Region = c.given.Region
 	c.made = append(c.made, f)

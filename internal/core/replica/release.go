@@ -29,6 +29,9 @@ const (
 	msgRelease
 	// msgLeaderless is for the roll call.
 	msgLeaderless
+	// msgAskClock and msgClock are for referees of the time.
+	msgAskClock
+	msgClock
 )
 
 // releaseAfter is how long a replica hears no leader before it asks, and between questions.

@@ -1406,6 +1406,7 @@ components:
               healthy: {$ref: "#/components/schemas/Names"}
               objects: {type: integer}
               short: {type: boolean, description: It has fewer healthy voters than it should.}
+              timeless: {type: boolean, description: "The clocks that its holder hears disagree, so calls that need the time wait. Absent if false."}
               stranded: {type: boolean, description: It has no holder and too few voters up to elect one.}
         hot:
           type: array

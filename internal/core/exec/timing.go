@@ -1,0 +1,86 @@
+package exec
+
+import (
+	"math"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// A call is told only a time that the shelf's voters have checked since it arrived: see
+// replica.Group.AskTime. The question leaves as the call joins the queues, so the answer comes while its
+// objects are gathered. Meanwhile it is a waiter like any other, and holds up neither the work queue nor
+// other calls. One answer serves all who arrived before it was asked for.
+//
+// Most calls use neither the time nor anything else that their shelf tells them. So one that has its objects
+// before that answer is tried without: see object.Untold. Only if that stops it does it wait, to be run again.
+
+// timing is the waiters that have asked for the time. It may also have some that have since been dismissed.
+type timing struct {
+	asking []*Waiter // in the order of their stamps
+	due    []dueCall // have had their answer, and wait for room in a round
+}
+
+type dueCall struct {
+	*Waiter
+	since time.Duration
+}
+
+// takesContext reports whether a request is known to run a call that can read its ctx, or runs a follow-up that may.
+func (x *runner) takesContext(w *Waiter) bool {
+	op := w.Request.Op
+	if op.Call == nil || op.Step != nil {
+		return op.RunsFollowUp()
+	}
+	module := x.Node.Module(op.Call.Module, w.Request.Module)
+	return module != nil && module.TakesContext(op.Call.Function)
+}
+
+// askTime does nothing if a waiter has asked before.
+func (x *runner) askTime(w *Waiter) {
+	if w.timeStamp == 0 {
+		w.timeStamp = x.Leader.AskTime()
+		w.timing = true
+		x.timing.asking = append(x.timing.asking, w)
+	}
+}
+
+// timeFor is the time that a call may be told. The waiter is nil for one that has just arrived.
+func (x *runner) timeFor(w *Waiter) (wall object.Millis, checked bool) {
+	if w == nil {
+		return x.Leader.WallSince(math.MaxInt64) // only a shelf's sole voter needs no answer
+	}
+	x.askTime(w)
+	return x.Leader.WallSince(w.timeStamp)
+}
+
+// runTimed runs the calls that have waited for nothing but the time, in the order of their arrival.
+func (x *Executor) runTimed() {
+	t, now := &x.runner.timing, x.shelf.Env.Now
+	for len(t.asking) > 0 {
+		if w := t.asking[0]; x.queues.has(w) {
+			if _, checked := x.runner.timeFor(w); !checked {
+				break
+			}
+			t.due = append(t.due, dueCall{w, now})
+		}
+		t.asking[0] = nil
+		t.asking = t.asking[1:]
+	}
+	left := t.due[:0]
+	for _, call := range t.due {
+		w, r := call.Waiter, call.Request
+		switch {
+		case !x.queues.has(w) || !r.NeedsTime:
+			w.timing = false
+		case !x.scheduler.HasRoomFor(r.Op.Caller):
+			left = append(left, call)
+		default:
+			w.timing = false
+			r.Route.Waited = max(r.Route.Waited, now-call.since) // a backlog here must slow its origin, as one in the work queue does
+			x.try(w)
+		}
+	}
+	clear(t.due[len(left):])
+	t.due = left
+}

@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// A leader that was frozen with both its clocks cannot tell that the group's time has run on. So a call is
+// told that time only once it has been checked against clocks that were read after the call arrived. Of any
+// majority of the voters one has a right clock, so the true time is no later than the latest of theirs.
+// As for reads, the order of stamps shows which answers are new enough (confirm.go).
+//
+// If one of those clocks is far ahead, it is either wrong or the only one that has seen a freeze. The other
+// voters settle that. While they are silent, the leader asks all proxies of the cluster, as referees: of any half
+// of those, too, one is taken to be right. Referees only say how late it can be. They never move the time
+// ahead, so wrong ones cannot make a call early.
+
+// timeCheck is a leader's state for all that.
+type timeCheck struct {
+	// askAllUntil is until when no voter is spared, because the fastest quorum's clocks have disagreed.
+	askAllUntil time.Duration
+	referees    map[object.ProxyID]*clockAnswer
+	// doubtedSince is since when no call could have been told the time, or 0.
+	doubtedSince time.Duration
+}
+
+// AskTime has the voters asked for their clocks, and returns a stamp for WallSince. All who ask
+// before the next message leaves share its answer.
+func (g *Group) AskTime() (stamp time.Duration) {
+	l := g.lead
+	if l == nil {
+		return g.host.Now // and nothing will answer
+	}
+	stamp = g.newStamp()
+	g.Confirm(func() {
+		if _, checked := g.WallSince(stamp); !checked {
+			l.timeCheck.askAllUntil = g.host.Now + silence
+			g.Confirm(func() {})
+		}
+	})
+	return stamp
+}
+
+// WallSince is Wall, if answers to a stamp or to later ones show that it does not lag by more than clockSlack.
+func (g *Group) WallSince(stamp time.Duration) (wall object.Millis, checked bool) {
+	possible := g.possibleMedians(make([]Epoch, 0, 8), stamp)
+	if len(possible) == 0 {
+		return 0, false
+	}
+	wall, known := g.Wall()
+	limit := EpochOf(wall, g.host.Now) + Epoch(clockSlack.Milliseconds())
+	return wall, known && (possible[len(possible)-1] <= limit || g.confirmedByReferees(limit, stamp))
+}
+
+// confirmedByReferees reports whether half of all proxies have answered since a stamp with clocks that are no later than a limit.
+func (g *Group) confirmedByReferees(limit Epoch, stamp time.Duration) bool {
+	referees := g.lead.timeCheck.referees
+	if len(referees) == 0 {
+		return false
+	}
+	all := g.host.Proxies()
+	return 2*count(all, func(id object.ProxyID) bool {
+		if id == g.host.Self {
+			return EpochOf(g.host.Wall, g.host.Now) <= limit
+		}
+		w := referees[id]
+		return w != nil && g.usable(w, stamp) && w.clock.epoch <= limit
+	}) >= len(all)
+}
+
+// askReferees runs at each heartbeat. It sends nothing while the voters that answer settle the time.
+func (g *Group) askReferees() {
+	c := &g.lead.timeCheck
+	if _, checked := g.WallSince(0); checked {
+		c.doubtedSince = 0
+	} else if c.doubtedSince == 0 {
+		c.doubtedSince = g.host.Now
+	}
+	possible := g.possibleMedians(make([]Epoch, 0, 8), 0)
+	wall, known := g.Wall()
+	if len(possible) == 0 || known && possible[len(possible)-1].near(EpochOf(wall, g.host.Now)) {
+		c.referees = nil
+		return
+	}
+	if c.referees == nil {
+		c.referees = map[object.ProxyID]*clockAnswer{}
+	}
+	for _, id := range g.host.Proxies() {
+		if id != g.host.Self {
+			g.host.Send(id, &Message{Group: g.id, Type: uint8(msgAskClock), Term: g.lead.term, Stamp: g.stamp()})
+		}
+	}
+}
+
+// TellClock answers a message if it asks for this proxy's clock, and reports whether it did. That takes no replica.
+func (h *Host) TellClock(from object.ProxyID, m *Message) bool {
+	if m.Type != uint8(msgAskClock) {
+		return false
+	}
+	h.Send(from, &Message{Group: m.Group, Type: uint8(msgClock), Term: m.Term, Stamp: m.Stamp, Wall: h.Wall})
+	return true
+}
+
+func (g *Group) hearReferee(from object.ProxyID, m *Message) {
+	if g.lead == nil || m.Term != g.lead.term || g.lead.timeCheck.referees == nil {
+		return
+	}
+	if last := g.lead.timeCheck.referees[from]; last == nil || m.Stamp > last.clockFrom {
+		g.lead.timeCheck.referees[from] = &clockAnswer{reading{EpochOf(m.Wall, g.host.Now), g.host.Now}, m.Stamp}
+	}
+}
+
+// Timeless reports whether this replica leads, and has for a while been unable to tell a call the time.
+func (g *Group) Timeless() bool {
+	return g.lead != nil && g.lead.timeCheck.doubtedSince != 0 && g.host.Now-g.lead.timeCheck.doubtedSince > silence
+}
