@@ -24,7 +24,7 @@ The rules about skips stay, since tokens and recoveries go by that time too.
 
 **Tests.** `TestACallAfterAFreezeIsToldTheTime`, `TestAFollowUpAfterAFreezeIsToldTheTime`, `TestOneClockThatHasSeenAFreezeHoldsBackACall`, `TestCallsShareTheirCheckOfTheTime`, `TestACallThatDoesNotUseTheTimeDoesNotWaitForIt`, `TestCostlyCallsThatUseTheTimeLastAllFinish`.
 For skips: `TestSlowClocksDoNotGainByAFreeze`, `TestACallIsToldTheTimeThoughTheVotersThatAnswerMissedAFreeze`, `TestAProxyThatWasFrozenTakesNoRequestByItsOldTime`, `TestTheClockAsksTheCoreAfterAFreeze` and `TestSkipsAreWhatTheWallClockGains`.
-The simulator allows no lag after a freeze any more. Two stories that time a call to the millisecond now allow for its check: `TestWhoHasSeenACallsEffectSeesItsMakers` and `TestARestoredCallForZeroSecondsLaterRunsWhileOneProxyIsThreeQuartersFull`.
+The check hides faults of the unchecked time from those stories, so `replica/clock_test.go` tests that directly. The simulator allows no lag after a freeze any more. Two stories that time a call to the millisecond now allow for its check: `TestWhoHasSeenACallsEffectSeesItsMakers` and `TestARestoredCallForZeroSecondsLaterRunsWhileOneProxyIsThreeQuartersFull`.
 
 **Cost.** A call that uses the time takes one more round trip to a quorum, and its first part runs twice.
 On 15 simulated proxies, with `fletch-lab sim --regions 5 --proxies 3 --workload`:

@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
@@ -85,19 +86,23 @@ func TestOneClockThatHasSeenAFreezeHoldsBackACall(t *testing.T) {
 	}
 }
 
+// The follow-up comes due just after the thaw, while the holder still hears nobody.
 func TestAFollowUpAfterAFreezeIsToldTheTime(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		s.Deploy("osaka-1", "clock", clockSource)
 		key, voters := s.Create("osaka-2"), votersOf(s, s.Shelf("osaka-2"))
 		s.Succeeded(s.Do("osaka-2", s.Call("clock", "plan", []object.Key{key}, nil, nil)))
 		s.Advance(900 * time.Millisecond)
+		holder := s.Machine("osaka-2")
+		news := story.Intercept(s, func(l story.Sent[wire.Message]) bool { return l.To == holder && l.From != holder })
+		s.After(10*time.Second+300*time.Millisecond, news.End)
 		for _, m := range voters {
 			m.FreezeAllClocks()
 		}
 		s.Advance(10 * time.Second)
 		thawed := s.Wall()
 		for _, m := range voters {
-			if m.Name == "osaka-2" {
+			if m == holder {
 				m.Resume()
 			} else {
 				s.After(300*time.Millisecond, func() { m.Resume(); m.SetWallError(0) })

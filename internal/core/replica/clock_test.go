@@ -1,0 +1,55 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// These are about Wall itself, by which recoveries, tokens and receipts go. A call's check of the time would hide its faults.
+
+// expectWall insists for a while that the leader tells the true time, which is ahead of the monotonic clock by some span, or none.
+func (g *group) expectWall(ahead, during time.Duration) {
+	g.Helper()
+	for end := g.now + during; g.now < end; {
+		g.step()
+		wall, known := g.node(1).Wall()
+		if off := time.Duration(wall-object.Millis((g.now+ahead).Milliseconds())) * time.Millisecond; known && off.Abs() > time.Second {
+			g.Fatalf("the time is off by %v", off)
+		}
+	}
+}
+
+// freeze makes it seem that all machines were frozen for a span, which their wall clocks show.
+func (g *group) freeze(span time.Duration) {
+	leader := g.node(1).host
+	leader.Skips.Note(leader.Wall, leader.Now)
+	leader.Skips.Note(leader.Wall+object.Millis(span.Milliseconds()), leader.Now)
+	for _, n := range g.nodes {
+		n.wallError += span
+	}
+}
+
+func TestWallDoesNotGoByReadingsFromBeforeAFreeze(t *testing.T) {
+	g := five(t)
+	g.freeze(10 * time.Second)
+	g.expectWall(10*time.Second, time.Second)
+	if _, known := g.node(1).Wall(); !known {
+		t.Error("the time is still not known")
+	}
+}
+
+// Two of the three clocks that the leader hears are slow. If that is by the length of a freeze, they agree with the time as last known.
+func TestWallDoesNotGoByTwoSlowClocksOfABareQuorum(t *testing.T) {
+	for name, frozenFor := range map[string]time.Duration{"without a freeze": 0, "after a freeze": 10 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			g := five(t)
+			g.node(2).wallError, g.node(3).wallError = -10*time.Second, -10*time.Second
+			g.run(time.Second)
+			g.isolate(4, 5)
+			g.freeze(frozenFor)
+			g.expectWall(frozenFor, 2*time.Second)
+		})
+	}
+}
