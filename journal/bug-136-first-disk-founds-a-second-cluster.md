@@ -1,8 +1,6 @@
 # Bug 136: an old disk of the first proxy founded a second cluster
 
-Known issue: The folder that `fletch init` made can found a second cluster, if a copy of it was confirmed in its place and it was not erased. So can a snapshot of the first proxy's running machine from between `init` and its first start, if it keeps the memory, or rolls the file system back in place without a reboot. Either also takes starting it within an hour of `init` by its clock, while the real cluster cannot reach it, and two new proxies that join through it with the join token of `init`.
-
-State: open
+State: fixed
 Found by: a tester of the promises
 
 **How it showed.** The first proxy returned with a copy of its disk from when it was alone. It never caught up. Two proxies later joined through it, and the three served as a second cluster,
@@ -20,20 +18,19 @@ The second refused only joins. Another tester had the old disk accept a revoked 
 **Cost.** If the first proxy restarts before its cluster is in three regions, the founding needs one more command. The handshake has a new answer.
 The simulator's seeds that crash proxies during the founding now have an operator who gives that command, after the faults and only to a first proxy that waits for it (`confirmFounder`).
 
-**Second fix.** A copy from before the first start has the same bytes as the original, so it still founded a second cluster. Now `init` leaves an empty file in `first-start`, and notes beside it what no copy keeps:
-its device, inode and time of change, and the ID of the machine's boot. A start that does not find all of these, within an hour, waits for `confirm-disk` like a restart, and logs why. The first start erases them.
-That adds waits and no trust. Copies, restored backups, machine images and cloned volumes all wait.
+**Second fix, since removed.** A copy from before the first start has the same bytes as the original, so it still founded a second cluster. `init` then noted what no copy keeps: a file's inode and time of change, and the machine's boot.
+Only a start that found those, within an hour, founded unasked. That failed too. A tester founded a second cluster from the original folder, after its copy had been confirmed.
+A file system that was rolled back in place, or a snapshot with memory, would have done the same.
 
-**Tests.** `TestADiskFromBeforeTheFirstStartFoundsNoSecondCluster`, `TestACopyOfANewFolderAdmitsOthersOnceItsDiskIsConfirmed` and `TestOnlyTheFolderThatWasJustMadeHasAFirstStart`.
-The golden data folder is such a copy, so its test now confirms the disk before it asks for the tokens.
+**Third fix.** The first proxy waits for `confirm-disk` after its first start too, and the notes are gone. `fletch init` prints that command, and `fletch status` reports the wait as an outage. `fletch dev` and the lab give it themselves.
 
-**Cost.** One more command if the first start comes after an hour, a reboot, a `chown -R` or a move to another machine. That includes Kubernetes, which may mount the volume anew or elsewhere, and `audit/machine.sh`, which copies the folder. Its README has that step.
-Kubernetes and macOS have not been tried.
+Nothing less would do. An original whose copy has run elsewhere has the same disk, machine and messages as one that was never copied. So have its newcomers, whose disks are empty and whose join token is the same.
+A mark in memory would stop only the rollback in place. A shorter time, or a join token that ends sooner, only narrows the gap. So the word must come from outside, and be for one run of the process, as `confirm-disk` is.
 
-**Since then.** A tester founded a second cluster with no snapshot, from the original folder that `audit/machine.sh` left in its bundle. The known issue now says so.
-And `fletch status` at a first proxy that waits named no command. It now reports an outage, and exits with 1.
+**Tests.** `TestASnapshotOfTheRunningMachineFoundsNoSecondCluster`, which brings the very files of `init` back, `TestADiskFromBeforeTheFirstStartFoundsNoSecondCluster` and `TestACopyOfANewFolderAdmitsOthersOnceItsDiskIsConfirmed`, all on real processes.
+And `TestTheFolderThatWasJustMadeTakesNoCommandUntilItIsConfirmed`.
 
-**What is open.** An original cannot learn that a copy was confirmed in its place, so it keeps its right for the hour. The test below shows that too: it sets the original aside by a rename.
-A snapshot with memory keeps all that a process can see on its machine, the boot too, and while it is cut off it hears just what the first start heard. So whatever lets the one found a cluster lets the other:
-`TestASnapshotOfTheRunningMachineFoundsNoSecondCluster`. A file system that is rolled back in place, without a reboot, keeps all that is noted. So does a disk image on a system that names no boot, such as Linux without `/proc`.
-For those two, a mark in memory would do, but containers share none between `init` and `serve`. Only a word from outside ends all three: to demand `confirm-disk` at every founding, which would change how every cluster is set up.
+**Cost.** Every new cluster takes one more command, and a script that has only `init` and `serve` waits until it is added. Kubernetes and `audit/machine.sh` had it already. `init --json` also prints `name`.
+
+**What this assumes.** That the operator's word is true, and that no running proxy is cloned with its memory. A clone of a first proxy that has been confirmed, and is still alone, is that very run, and would found a cluster as well.
+No proxy can notice that: the clone of a sure voter also forgets its votes.

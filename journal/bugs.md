@@ -105,7 +105,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [125](bug-125-revocation-never-confirmed.md) | A healthy cluster never confirmed a revocation | fixed |
 | [126](bug-126-safe-to-stop-misses-a-partner.md) | `safe-to-stop` missed a partner that had just lost its quorum | fixed |
 | [135](bug-135-block-without-a-region.md) | A shopper could not buy from a block whose key names no region | fixed |
-| [136](bug-136-first-disk-founds-a-second-cluster.md) | An old disk of the first proxy founded a second cluster | **open** |
+| [136](bug-136-first-disk-founds-a-second-cluster.md) | An old disk of the first proxy founded a second cluster | fixed |
 | [137](bug-137-status-during-a-restore.md) | `fletch status` exited with 0 while a restore kept the cluster closed | fixed |
 | [138](bug-138-restore-deleted-objects.md) | A restore deleted real objects that had the examples' keys | fixed |
 | [139](bug-139-late-join.md) | A crashed joiner's late request put out its successor | fixed |

@@ -22,6 +22,7 @@ func init() { commands = append(commands, newInit) }
 
 // initResult is what fletch init tells, once.
 type initResult struct {
+	Name       string `json:"name"`
 	Data       string `json:"data"`
 	URL        string `json:"url"`
 	PeerAddr   string `json:"peer_addr"`
@@ -42,8 +43,8 @@ func newInit() *cobra.Command {
 		GroupID: groupRun,
 		Short:   "Create a cluster and its certificate authority",
 		Long: `Create a cluster: prepare its first proxy's data folder, and print the admin token and
-a join token. Run it once, on one machine. The cluster takes writes as soon as it
-has proxies in three regions.`,
+a join token. Run it once, on one machine. Then start that proxy, and send it fletch
+confirm-disk. The cluster takes writes as soon as it has proxies in three regions.`,
 		Example: `  fletch init --name osaka-1 --region osaka --advertise-addr osaka-1.example.net:7200`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -80,7 +81,7 @@ func initCluster(config *server.Config, settings atlas.Settings, joinFor time.Du
 		return nil, err
 	}
 	return &initResult{
-		Data: config.Dir, URL: who.URL, PeerAddr: who.Addr, Authority: filepath.Join(config.Dir, pki.TrustFileName),
+		Name: who.Name, Data: config.Dir, URL: who.URL, PeerAddr: who.Addr, Authority: filepath.Join(config.Dir, pki.TrustFileName),
 		AdminToken: bootstrapConfig.AdminToken, JoinToken: bootstrapConfig.JoinToken,
 	}, server.Bootstrap(config.Dir, who, bootstrapConfig)
 }
@@ -92,8 +93,11 @@ func (f *initResult) explain(w io.Writer, plain bool) error {
 	}
 	_, err := fmt.Fprintf(w, `Created a cluster in %[1]s. Its tokens are shown only now.
 
-Start this proxy, here and within an hour:
+Start this proxy:
   fletch serve --data %[1]s%[7]s
+
+Once it runs, tell it that no copy of its folder has run before. It admits nobody until then:
+  fletch confirm-disk %[8]s --data %[1]s
 
 Join others to it, in at least three regions:
   fletch serve --name NAME --region REGION%[7]s --join %[2]s \
@@ -103,7 +107,7 @@ Use it:
   export FLETCH_URL=%[4]s FLETCH_CA=%[5]s
   export FLETCH_TOKEN=%[6]s
   fletch status
-`, f.Data, f.PeerAddr, f.JoinToken, f.URL, f.Authority, f.AdminToken, more)
+`, f.Data, f.PeerAddr, f.JoinToken, f.URL, f.Authority, f.AdminToken, more, f.Name)
 	return err
 }
 

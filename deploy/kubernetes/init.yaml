@@ -1,6 +1,6 @@
 # Creates the cluster on the volume of the pod fletch-0. Apply it once, in one region, before fletch.yaml.
 # The pod's log has the admin token: read it, and delete the pod.
-# Once fletch-0 runs, it may wait for `fletch confirm-disk`: see docs/installing.md.
+# Once fletch-0 runs, it waits for `fletch confirm-disk`: see docs/installing.md.
 apiVersion: v1
 kind: PersistentVolumeClaim
 metadata:

@@ -71,7 +71,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	return c, nil
 }
 
-// Launch starts a cluster's processes and does not wait for them.
+// Launch starts a cluster's processes. It waits only for a new cluster's first.
 func Launch(options Options) (*Cluster, error) {
 	c := &Cluster{ports: Ports{next: options.FirstPort}}
 	if err := c.launch(options); err != nil {
@@ -118,7 +118,10 @@ func (c *Cluster) launch(options Options) (err error) {
 			return err
 		}
 	}
-	return nil
+	if c.Resumed {
+		return nil
+	}
+	return c.processes[0].Found(context.Background())
 }
 
 func (c *Cluster) open(ctx context.Context, modules map[string]string) error {

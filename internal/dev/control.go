@@ -65,6 +65,16 @@ func (p *Process) WaitUp(ctx context.Context) error {
 	return p.retry(ctx, func() error { return p.site.request(ctx, http.MethodGet, p.URL+"/healthz", nil, nil) })
 }
 
+// Found confirms the disk of a first proxy that has just been started on what Bootstrap made.
+// It admits nobody until then.
+func (p *Process) Found(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	return p.retry(ctx, func() error {
+		return p.site.request(ctx, http.MethodPost, p.URL+"/v1/proxies/"+p.Name+"/confirm-disk", nil, nil)
+	})
+}
+
 // WaitReady returns once the proxy takes operations, or with an error if it dies.
 func (p *Process) WaitReady(ctx context.Context) error {
 	return p.retry(ctx, func() error { return p.site.request(ctx, http.MethodGet, p.URL+"/readyz", nil, nil) })

@@ -101,7 +101,7 @@ func (s *Site) seedsOf(spec Spec) string {
 
 // Bootstrap makes this proxy the cluster's first, by laying down its data folder
 // as fletch init does. Call it for one seed, once in a cluster's life, before
-// Start. Nothing in Argv creates a cluster, so an empty disk can only join.
+// Start and Found. Nothing in Argv creates a cluster, so an empty disk can only join.
 func (p *Process) Bootstrap() error {
 	who := atlas.JoinRequest{Name: p.Name, Region: p.Region, Addr: p.PeerAddr(), URL: p.URL}
 	who.Formats = format.Range{Oldest: p.site.ClusterVersion, Newest: p.site.ClusterVersion}

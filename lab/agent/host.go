@@ -161,12 +161,16 @@ func (h *Host) proxy(spec dev.Spec) (p *proxy, isNew bool, err error) {
 func (h *Host) launch(p *proxy, first bool) error {
 	p.orders.Lock()
 	defer p.orders.Unlock()
-	if first {
-		if err := p.Bootstrap(); err != nil {
-			return err
-		}
+	if !first {
+		return h.start(p)
 	}
-	return h.start(p)
+	if err := p.Bootstrap(); err != nil {
+		return err
+	}
+	if err := h.start(p); err != nil {
+		return err
+	}
+	return p.Found(h.agent.ctx)
 }
 
 const niceness = 10

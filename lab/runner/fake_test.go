@@ -97,6 +97,9 @@ func (f *fake) emulate(switches []byte) error {
 	return nil
 }
 
+func (f *fake) CheckToken([]byte, time.Duration) node.CommandResult { return node.CommandResult{} }
+func (f *fake) ConfirmDisk() []object.ShelfID                       { return nil }
+
 func (f *fake) Submit(op *object.Operation, _ time.Duration) node.Answer {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -128,6 +128,7 @@ func TestAClusterIsSetUpByHandAndServesOnlyTLS(t *testing.T) {
 	fails(t, "belongs to no cluster", "serve", "--data", in("x"), "--name", "x", "--region", "south")
 	fails(t, "joined with --name a", "serve", "--data", in("a"), "--name", "b")
 	background(t, in("a.log"), nil, binary, "serve", "--data", in("a"), "--listen", listen, "--peer-listen", seed)
+	check(t, exec.Command(binary, "confirm-disk", created["name"], "--data", in("a")).Run())
 
 	background(t, in("b.log"), []string{"FLETCH_JOIN_TOKEN=" + created["join_token"], "FLETCH_REGION=south"},
 		binary, "serve", "--data", in("b"), "--name", "b", "--listen", addr(), "--peer-listen", addr(), "--join", addr()+","+seed)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/dev"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/shell/server"
 )
 
@@ -96,6 +95,7 @@ func TestADiskFromBeforeTheFirstStartFoundsNoSecondCluster(t *testing.T) {
 	c, first := alone(t)
 	c.copyUnstarted(first)
 	check(t, first.Start())
+	check(t, first.Found(within(t)))
 	c.returnCutOff(first, first.RollBack)
 }
 
@@ -103,9 +103,6 @@ func TestADiskFromBeforeTheFirstStartFoundsNoSecondCluster(t *testing.T) {
 // So does a rename, while a copy founds the real cluster.
 func TestASnapshotOfTheRunningMachineFoundsNoSecondCluster(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, 136, "has founded a second cluster") {
-		return
-	}
 	c, first := alone(t)
 	c.copyUnstarted(first)
 	snapshot := first.Data + ".snapshot"

@@ -27,6 +27,7 @@ func TestStrangersCannotUseUpTheFilesThatTheDiskNeeds(t *testing.T) {
 	check(t, errors.Join(err, json.Unmarshal(printed, &created)))
 	serve := []string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, files), "sh", binary, "serve", "--max-connections", "100000"}
 	background(t, filepath.Join(dir, "a.log"), nil, append(serve, flags...)...)
+	check(t, exec.Command(binary, "confirm-disk", "a", "--data", created["data"]).Run())
 	admin := connect(t, client.Config{URLs: []string{created["url"]}, Token: created["admin_token"]})
 	deploy := func(padding int) {
 		_, err := admin.Deploy(t.Context(), "tally", tallySource+"\n#"+strings.Repeat("x", padding))

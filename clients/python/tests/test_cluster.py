@@ -160,6 +160,7 @@ class RealTLS(unittest.TestCase):
         token = json.loads(subprocess.check_output(init))["admin_token"]
         proxy = self.enterContext(subprocess.Popen([BINARY, "serve", "--data", data], stderr=subprocess.DEVNULL))
         self.addCleanup(proxy.kill)
+        subprocess.check_output([BINARY, "confirm-disk", "osaka-1", "--data", data])
 
         with Client([url], token, tls=ssl.create_default_context(cafile=data / "ca.pem")) as client:
             for _ in range(2):

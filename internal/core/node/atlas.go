@@ -45,9 +45,9 @@ func (a *atlasReplica) tick() {
 	a.group.Tick()
 }
 
-// unconfirmedFounder is why the atlas's only voter takes no command after a restart. No quorum could outvote its disk.
-const unconfirmedFounder = "the first proxy has restarted before its cluster was in three regions, " +
-	"or did not start where `fletch init` had just run. So its disk could be an old copy, which would found a second cluster. " +
+// unconfirmedFounder is why the atlas's only voter takes no command after a start. No quorum could outvote its disk.
+const unconfirmedFounder = "the first proxy waits to found its cluster. " +
+	"It cannot tell a new disk from an old copy, which would found a second cluster. " +
 	"If no other copy of it has ever run, send that proxy `fletch confirm-disk`"
 
 func (a *atlasReplica) unconfirmed() bool {

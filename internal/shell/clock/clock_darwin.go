@@ -16,12 +16,6 @@ func Mono() time.Duration {
 	return time.Duration(now.Nano())
 }
 
-// Boot names this boot of the machine, or is empty if the system does not tell.
-func Boot() string {
-	id, _ := unix.Sysctl("kern.bootsessionuuid")
-	return id
-}
-
 // Alarm is Go's own timer, which is precise where the poller is kqueue.
 type Alarm struct {
 	timer *time.Timer

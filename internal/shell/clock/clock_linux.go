@@ -16,12 +16,6 @@ import (
 // machine is suspended, which would stretch them.
 func Mono() time.Duration { return read(unix.CLOCK_BOOTTIME) }
 
-// Boot names this boot of the machine, or is empty if the system does not tell.
-func Boot() string {
-	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return string(id)
-}
-
 // ProcessTime is the processor time that all threads of the process have used.
 func ProcessTime() time.Duration { return read(unix.CLOCK_PROCESS_CPUTIME_ID) }
 

@@ -56,7 +56,8 @@ func (c *BootstrapConfig) ClientTLS() (*tls.Config, error) {
 }
 
 // Bootstrap lays down the data folder of a cluster's first proxy, which Run then
-// starts. Run itself never creates a cluster, so a lost disk cannot split one in two.
+// starts. Run itself never creates a cluster, so a lost disk cannot split one in two. Nor can
+// an old one: the first proxy takes no command until an operator has confirmed its disk.
 func Bootstrap(dir string, first atlas.JoinRequest, bootstrapConfig *BootstrapConfig) (err error) {
 	if err := checkJoinRequest(first); err != nil {
 		return err
@@ -76,5 +77,5 @@ func Bootstrap(dir string, first atlas.JoinRequest, bootstrapConfig *BootstrapCo
 	if err := f.adopt(atlas.Bootstrap(first, bootstrapConfig.Settings, bootstrapConfig.Authority.Certificate, bootstrapConfig.Tokens...)); err != nil {
 		return err
 	}
-	return errors.Join(explainDisk(dir, allowFirstStart(dir)), pki.PublishTrust(dir, f.atlas))
+	return pki.PublishTrust(dir, f.atlas)
 }

@@ -105,6 +105,8 @@ func TestClientsAreServedTheOperatorsChain(t *testing.T) {
 	c, err := client.New(client.Config{URLs: []string{"https://" + config.Listen}, Token: bootstrapConfig.AdminToken, TLS: outside})
 	check(t, err)
 	defer c.Close()
+	_, err = c.ConfirmDisk(ctx, "a")
+	check(t, err)
 	if tokens, err := c.Tokens(ctx); len(tokens) != 2 {
 		t.Fatalf("a client that trusts only the operator's root got %v, %v", tokens, err)
 	}

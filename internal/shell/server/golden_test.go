@@ -42,7 +42,7 @@ func TestGoldenDataFoldersStillServe(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		ended := make(chan error, 1)
 		go func() { ended <- Run(ctx, config); stop() }()
-		if err = errors.Join(os.Chmod(dir, 0o700), RequestDiskConfirmation(ctx, dir, "a")); err == nil { // since it is a copy
+		if err = errors.Join(os.Chmod(dir, 0o700), RequestDiskConfirmation(ctx, dir, "a")); err == nil {
 			_, err = c.Tokens(ctx)
 		}
 		stop()

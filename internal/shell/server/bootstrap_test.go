@@ -1,0 +1,39 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
+)
+
+// It cannot know that no copy of it has founded the cluster meanwhile, or that its machine was not rolled back.
+func TestTheFolderThatWasJustMadeTakesNoCommandUntilItIsConfirmed(t *testing.T) {
+	config := Config{Dir: t.TempDir(), Listen: freeAddr(t), PeerListen: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler)}
+	created, err := NewBootstrapConfig(atlas.DefaultSettings(), time.Hour)
+	check(t, err)
+	check(t, Bootstrap(config.Dir, atlas.JoinRequest{Name: "a", Region: "north", Addr: "127.0.0.1:1", URL: "https://127.0.0.1:2"}, created))
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan error, 1)
+	go func() { ended <- Run(ctx, config); stop() }()
+	defer func() { stop(); check(t, <-ended) }()
+
+	trust, err := created.ClientTLS()
+	check(t, err)
+	c, err := client.New(client.Config{URLs: []string{"https://" + config.Listen}, Token: created.AdminToken, TLS: trust, Timeout: time.Minute})
+	check(t, err)
+	defer c.Close()
+	status, err := c.Status(ctx)
+	check(t, err)
+	if len(status.Outages) == 0 || !strings.Contains(strings.Join(status.Outages[0].Commands, ""), "confirm-disk a") {
+		t.Fatalf("it does not wait for an operator: %+v", status.Outages)
+	}
+	_, err = c.ConfirmDisk(ctx, "a")
+	check(t, err)
+	_, err = c.CreateJoinToken(ctx, time.Hour)
+	check(t, err)
+}
