@@ -13,13 +13,22 @@ Found by: a second look at the fix of bug 102
 **What is fixed.** Every freeze that the machine's own wall clock shows. [The skip](bug-160-ctx-now-after-a-freeze.md) is taken off the lease, also off one that a pong from before the freeze would give, and off that by which the atlas's leader vouches for others.
 The shell holds the lease's end against both clocks, since a request may come before the core has had a round.
 
-**What is open.** Both clocks stood still. A request that comes just after the thaw finds the proxy exactly as one just before the freeze would have, and that one must be served.
-So only a message that is sent after the request came can tell them apart, and it must reach a proxy that is sure to know of the revocation: the atlas's quorum, or most proxies.
-That is a round trip across regions for every request, and no shelf would serve without it. The other way is to confirm no revocation while any proxy is silent, and then a leaked token could not be revoked during an outage.
+**What is open.** Both clocks stood still. No fix is possible while two promises hold: that a revocation is confirmed once most proxies have it, and that a request waits only for proxies nearby, its shelf's quorum.
 
-An operation could instead carry the version of the atlas that admitted it, for its holder to check. That was weighed, and not built, since it only narrows the bug.
-The holder may be the frozen proxy itself, or know no better: a revocation does not wait for a shelf's quorum. Watches and the routes that read the atlas reach no holder.
-It would change the format of every request, and a holder that turns one away cannot know that no copy of it has run.
+1. Take a request, and the proxies that it must hear from, its own included. By the second promise these are few, and the rest have most proxies and, for most shelves, the atlas's quorum.
+2. In one run nothing is frozen and nothing revoked. The request comes, and all messages from the rest are slow. By the second promise it is served.
+3. In another run those few are frozen just before it comes, and the rest revoke its token. By the first promise that is confirmed, after however long a wait. Then the few thaw, the request comes, and messages from the rest are as slow as before.
+4. The few have the same memory, disks, clocks and messages in both runs, so they serve it in the second too.
+
+So every request would have to hear from somebody whom every revocation waits for. Either each request makes a round trip to the atlas's quorum or to most proxies, and no object is near its users any more.
+Or a revocation waits for every proxy, or at least every shelf's quorum, and a leaked token cannot be revoked with certainty during an outage.
+
+**An attempt that failed.** It aimed at less: a machine that is frozen alone. Each request waited until one of the two nearest proxies, asked after it came, held its own lease and showed no newer atlas. It was built in the core, and run in simulation on 5 regions of 3.
+It stopped the token at a plain proxy that was frozen alone. It did not at two neighbours that were frozen together. Nor did it with one frozen machine, if that led the atlas and two others were cut off with it: the leader renewed their leases, and they vouched for it in turn.
+And it put four more messages and 0.7 ms before every request, or 20 ms before a write of 22 ms where a region has one proxy. So it only narrowed the bug, and was dropped.
+
+**Weighed, and not built.** An operation could carry the version of the atlas that admitted it, for its holder and that one's voters to check. The argument above covers that too. It would not even stop one frozen machine:
+if that is the holder, the write is in its log before any voter hears of it, and commits if it keeps or regains the lead. Nor does a voter see the routes that read the atlas.
 
 **Tests.** `TestAProxyThatWasAwayTakesNoRequestByItsOldAtlas`, whose case "frozen with both clocks" is expected to fail; `TestAFrozenLeaderOfTheAtlasVouchesForNobody` and `TestTheLeaseOnTheAtlasEndsByTheWallClockToo`.
 
