@@ -35,6 +35,8 @@ On 15 simulated proxies, with `fletch-lab sim --regions 5 --proxies 3 --workload
 | The same: CPU an operation | 446 µs | 449 |
 | `overload`, scale 0.02: answers a second | 32,696 | 32,472 |
 | `expiring-holds`, scale 0.05: a regional hold that schedules its expiry, p50 / p99 | 24.6 / 101.8 ms | 48.1 / 198.8 |
+| Such holds on one block, 5,000 a second from three continents, p50 / p99 | 36 / 317 ms | 72 / 408 |
+| The same at 30,000 a second: answers a second | 15,311 | 11,826 |
 
 With a bare quorum and few proxies, one fast clock makes such calls wait: [bug 224](bug-224-one-clock-step-stops-calls.md). A request has one more field on the wire.
 
