@@ -256,3 +256,20 @@ func TestAJoinDoesNotShutOutAVoterWhileOthersCatchUp(t *testing.T) {
 		s.MustPut("osaka-2", key, "2")
 	})
 }
+
+// docs/operations.md: after a region is drained, its keys "keep working".
+func TestKeysOfARegionWorkThoughItsOnlyProxyWentBeforeItHadAShelf(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		only := s.Add("london")
+		s.Await("the join", func() bool { return s.Atlas().ProxyNamed(only.Name) != nil })
+		only.Kill()
+		if v := s.Command("osaka-1", atlas.Command{Remove: only.Name, Force: true}); v.Status != object.Succeeded {
+			t.Fatal(v.Detail)
+		}
+		s.MustSettle()
+		s.MustPut("osaka-1", "k@london", "1")
+		s.Add("london")
+		s.MustSettle()
+		s.Expect("tokyo-1", "k@london", "1")
+	})
+}

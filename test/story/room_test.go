@@ -242,6 +242,29 @@ func TestOperationsThatOnlyReadCannotFillMemory(t *testing.T) {
 	})
 }
 
+// The stubs come from another region, and must go back there in parcels.
+func TestStubsOfAnotherRegionGoBackAsFastAsTheyCome(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
+	story.Run(t, func(s *story.Stage) {
+		taker := s.Machine("virginia-2")
+		reader := absentReader{Stage: s, view: atlas.NewView(s.Atlas()), shelf: s.Shelf("osaka-2")}
+		for range 1000 { // 500 a second
+			op := reader.next()
+			op.Keys[0] = s.UnusedKey("virginia-2")
+			taker.Submit(op, sim.Timeout, story.Ignore)
+			s.Advance(2 * time.Millisecond)
+		}
+		s.Advance(10 * time.Second)
+		for _, shelf := range s.Status("osaka-1").Shelves {
+			if shelf.Bytes > 100<<10 {
+				t.Errorf("10 s after the reads, shelf %d still has %d bytes", shelf.ID, shelf.Bytes)
+			}
+		}
+	})
+}
+
 const janitorSource = `
 def add(objects, args):
     objects[0].value += 1
