@@ -194,6 +194,17 @@ func TestAnEmptyFlagIsNotTakenForItsDefault(t *testing.T) {
 	}
 }
 
+func TestAListIsNotCutAtANewline(t *testing.T) {
+	for _, command := range []string{"txn --put a=1 --delete", "txn --get", "call m.f --write", "token create till --prefix", "serve --join"} {
+		args := strings.Fields(command)
+		for _, list := range []string{"a\nb", "a,b\r\nc", "a\nb\""} {
+			expectRun(t, "", append(args, list, "--no-such-flag"), 1, args[len(args)-1]+" has several lines")
+		}
+		expectRun(t, "", append(args, "a,\"b\nc\"\n", "--no-such-flag"), 1, "unknown flag")
+	}
+	expectRun(t, "", []string{"try", "--as", "sub=ann\nhome=osaka", "--no-such-flag"}, 1, "--as has several lines")
+}
+
 func TestAnEmptySecretFileDoesNotKeepTheOldSecret(t *testing.T) {
 	t.Setenv("FLETCH_TOKEN", "t")
 	expectRun(t, "", []string{"endpoint", "set", "bank", "https://bank.invalid", "--endpoint-ca", "", "--secret-file", os.DevNull,
