@@ -50,7 +50,7 @@ func (s *adminHandlers) putIssuer(x *exchange) *problem {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(context.Background(), x.timeout)
 	defer cancel()
-	if err := findKeys(ctx, issuer, spec.JWKS); err != nil {
+	if err := s.findKeys(ctx, issuer, spec.JWKS); err != nil {
 		return invalid.because("cannot get the issuer's keys: %v", err)
 	}
 	x.timeout = x.left(began)
@@ -82,7 +82,7 @@ func checkLimits(rate, connections int) *problem {
 }
 
 // findKeys gives an issuer the keys that came with it, or else fetches them.
-func findKeys(ctx context.Context, issuer *atlas.Issuer, given []byte) (err error) {
+func (s *adminHandlers) findKeys(ctx context.Context, issuer *atlas.Issuer, given []byte) (err error) {
 	if given != nil {
 		issuer.Keys, err = users.CleanKeys(given)
 		return err
@@ -92,7 +92,11 @@ func findKeys(ctx context.Context, issuer *atlas.Issuer, given []byte) (err erro
 			return err
 		}
 	}
-	issuer.Keys, err = users.FetchKeys(ctx, issuer.KeysURL)
+	var known []byte
+	if old := s.backend.Atlas().Issuer(issuer.Name); old != nil && old.KeysURL == issuer.KeysURL {
+		known = old.Keys
+	}
+	issuer.Keys, _, err = users.FetchKeys(ctx, issuer.KeysURL, known)
 	return err
 }
 

@@ -23,7 +23,7 @@ import (
 
 const (
 	fetchTimeout = 5 * time.Second
-	maxDocument  = 256 << 10
+	maxDocument  = 4 << 20
 )
 
 var web = &http.Client{
@@ -65,13 +65,14 @@ func get(ctx context.Context, address string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(response.Body, maxDocument))
 }
 
-// FetchKeys is CleanKeys for the JWK set at a URL.
-func FetchKeys(ctx context.Context, address string) ([]byte, error) {
+// FetchKeys is CleanKeys for the JWK set at a URL. If some keys are known already, it leaves out
+// the new ones for which there is no room, and does not refuse the set.
+func FetchKeys(ctx context.Context, address string, known []byte) (keys []byte, leftOut int, err error) {
 	set, err := get(ctx, address)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return CleanKeys(set)
+	return chooseKeys(set, known)
 }
 
 // Discover finds the URL of an issuer's keys, as OpenID Connect describes.
@@ -90,7 +91,7 @@ func Discover(ctx context.Context, issuer string) (string, error) {
 	return found.KeysURL, nil
 }
 
-// Refresher carries out the fetches that the core asks for. One that fails changes nothing, so
+// Refresher carries out the fetches that the core asks for. One that gets no keys changes nothing, so
 // the known keys go on working.
 type Refresher struct {
 	store    func(*atlas.IssuerKeys) error
@@ -120,17 +121,22 @@ func (r *Refresher) Start(issuer atlas.Issuer) {
 }
 
 func (r *Refresher) refresh(issuer *atlas.Issuer) (result string) {
-	keys, err := FetchKeys(context.Background(), issuer.KeysURL)
-	if err == nil {
-		if bytes.Equal(keys, issuer.Keys) {
-			return "same"
-		}
+	keys, leftOut, err := FetchKeys(context.Background(), issuer.KeysURL, issuer.Keys)
+	result = "same"
+	if err == nil && !bytes.Equal(keys, issuer.Keys) {
+		result = "changed"
 		err = r.store(&atlas.IssuerKeys{Name: issuer.Name, Keys: keys, Replaces: issuer.Changed})
 	}
 	if err != nil {
 		r.log.Warn("cannot refresh an issuer's keys; the known ones stay in use", "issuer", issuer.Name, "error", err)
 		return "failed"
 	}
-	r.log.Info("an issuer's keys have changed", "issuer", issuer.Name, "keys", KeyIDs(keys))
-	return "changed"
+	if result == "changed" {
+		r.log.Info("an issuer's keys have changed", "issuer", issuer.Name, "keys", KeyIDs(keys))
+	}
+	if leftOut > 0 {
+		r.log.Warn("an issuer has too many keys; some new ones are refused", "issuer", issuer.Name, "most", maxKeys, "refused", leftOut)
+		return "failed"
+	}
+	return result
 }

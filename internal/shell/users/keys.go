@@ -15,8 +15,8 @@ import (
 	"github.com/go-jose/go-jose/v4"
 )
 
-// maxKeys bounds what one issuer adds to the atlas.
-const maxKeys = 32
+// These bound what one issuer adds to the atlas. No token has room for the ID of a larger key.
+const maxKeys, maxKeyBytes = 32, 8 << 10
 
 // algorithms are all that are accepted. None of them has a secret that a verifier would know.
 var algorithms = []jose.SignatureAlgorithm{
@@ -35,6 +35,36 @@ type key struct {
 // a fixed order. A set without any is an error: that is far more likely to be an issuer's fault
 // than its wish to shut out every user.
 func CleanKeys(set []byte) ([]byte, error) {
+	keys, _, err := chooseKeys(set, nil)
+	return keys, err
+}
+
+// chooseKeys is CleanKeys for an issuer that may have known keys. It does not then refuse a set for having
+// too many, since that would keep the withdrawn keys valid. It leaves out the last of the new ones.
+func chooseKeys(set, known []byte) (keys []byte, leftOut int, err error) {
+	usable, err := usableKeys(set)
+	if err != nil {
+		return nil, 0, err
+	}
+	if len(usable) > maxKeys && known == nil {
+		return nil, 0, fmt.Errorf("an issuer has at most %d keys, and this one has %d", maxKeys, len(usable))
+	}
+	old, _ := usableKeys(known)
+	var staying, added []string
+	for _, k := range usable {
+		if !slices.Contains(old, k) {
+			added = append(added, k)
+		} else if !slices.Contains(staying, k) {
+			staying = append(staying, k)
+		}
+	}
+	all := slices.Concat(staying, added)
+	kept := all[:min(len(all), maxKeys)]
+	slices.Sort(kept)
+	return []byte(`{"keys":[` + strings.Join(slices.Compact(kept), ",") + `]}`), len(all) - len(kept), nil
+}
+
+func usableKeys(set []byte) ([]string, error) {
 	var raw struct{ Keys []json.RawMessage }
 	if err := json.Unmarshal(set, &raw); err != nil || raw.Keys == nil {
 		return nil, errors.New(`this is not a JWK set, which is like {"keys": [...]}`)
@@ -50,17 +80,15 @@ func CleanKeys(set []byte) ([]byte, error) {
 			if err != nil {
 				return nil, err
 			}
-			kept = append(kept, string(encoded))
+			if len(encoded) <= maxKeyBytes {
+				kept = append(kept, string(encoded))
+			}
 		}
 	}
 	if len(kept) == 0 {
 		return nil, errors.New("the JWK set has no public key for signatures: RSA of 2048 to 4096 bits, ECDSA or Ed25519")
 	}
-	if len(kept) > maxKeys {
-		return nil, fmt.Errorf("an issuer has at most %d keys, and this one has %d", maxKeys, len(kept))
-	}
-	slices.Sort(kept)
-	return []byte(`{"keys":[` + strings.Join(kept, ",") + `]}`), nil
+	return kept, nil
 }
 
 // newKey turns down shared secrets, keys for encryption and weak keys. It also turns down a key
