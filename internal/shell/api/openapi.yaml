@@ -16,7 +16,7 @@ info:
     It gets 400 if its ID is older than the last 256 commands. A repeated request for a token gets 410, since a secret is told once.
     Only `/v1/atlas/recover` and `confirm-disk`, which do not go through the atlas's leader, take no ID.
 
-    Only the put or delete of one object takes `If-Match` or `If-None-Match`. Any other write that has one gets 400.
+    Only the put or delete of one object takes `If-Match` or `If-None-Match`. Any other write that has one gets 400, as does any with `Content-Range`.
 
     Bodies are JSON in valid UTF-8, with no name twice in one object. Unknown fields are errors.
     A token with prefixes may name only keys that start with one of them. The admin scope includes the others.

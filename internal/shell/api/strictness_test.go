@@ -21,6 +21,16 @@ func TestAConditionThatARouteCannotHonourIsRefused(t *testing.T) {
 	h.expectUntouched()
 }
 
+func TestAPartOfABodyIsNotTakenForTheWhole(t *testing.T) {
+	h := start(t, Config{})
+	for line, body := range map[string]string{
+		"PUT /v1/objects/a": "12", "POST /v1/txn": `{"put": {"a": 1}}`, "PUT /v1/procedures/m": "def f(objects, args): pass",
+	} {
+		h.expect(h.send(line, body, "Content-Range: bytes 0-1/400"), 400, "Content-Range")
+	}
+	h.expectUntouched()
+}
+
 func TestABlankIDIsRefused(t *testing.T) {
 	h := start(t, Config{})
 	for _, header := range []string{"Idempotency-Key: ", `Idempotency-Key: ""`} {
