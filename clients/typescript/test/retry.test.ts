@@ -2,9 +2,10 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
+import { json } from "node:stream/consumers";
 import { describe, test, type TestContext } from "node:test";
 
-import { Client, FletchError, type Outcome } from "../src/index.js";
+import { Buyer, Client, FletchError, type Outcome } from "../src/index.js";
 
 /** What a scripted proxy does with one request. */
 type Step = (response: ServerResponse) => void;
@@ -160,4 +161,19 @@ test("a direct client goes to a holder that it knows, while that answers", async
   await client.get("event/1/prices");
   await client.get("event/1/prices");
   assert.deepEqual(seen.map((s) => s.proxy), [0, 0, 0, 1, 1, 0, 0]);
+});
+
+test("a field that is a getter of a class is sent, or else refused", async (t) => {
+  const bodies: unknown[] = [];
+  const { client } = await fleet(t, never, [async (response) => (bodies.push(await json(response.req)), succeed(response))]);
+  await client.txn(new (class { put = { k: 1 }; get if() { return { k: 7 }; } })());
+  await client.call("m.f", new (class { write = ["k"]; get args() { return 2; } })());
+  await client.putEndpoint("e", new (class { url = "u"; get secret() { return "s"; } })());
+  for (const hidden of [new (class { get k() { return 7; } })(), Object.create({ k: 7 }), Object.defineProperty({}, "k", { value: 7 }), () => ({ k: 7 })]) {
+    await assert.rejects(client.txn({ if: hidden, put: { k: 1 } }), { outcome: "refused", code: "invalid" });
+    await assert.rejects(client.txn({ put: hidden, delete: ["j"] }), { outcome: "refused", code: "invalid" });
+  }
+  const cancelled = new (class { get signal() { return AbortSignal.abort(); } })();
+  await assert.rejects(new Buyer(client, "cart/7@sydney").hold("event/0/block/1", 2, cancelled), { outcome: "refused" });
+  assert.deepEqual(bodies, [{ put: { k: 1 }, if: { k: 7 } }, { write: ["k"], args: 2 }, { url: "u", secret: "s" }]);
 });
