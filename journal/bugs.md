@@ -194,3 +194,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [245](bug-245-checkout-of-nan-seats.md) | TypeScript's checkout of `NaN` seats bought what the cart held | fixed |
 | [246](bug-246-getters-were-not-sent.md) | TypeScript dropped a txn's `if` that was a getter of a class | fixed |
 | [247](bug-247-content-range-ignored.md) | A write ignored `Content-Range` | fixed |
+| [248](bug-248-a-relay-withholds-states.md) | A relay withheld new states from a subscriber that had just come back | fixed |

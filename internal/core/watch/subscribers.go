@@ -128,7 +128,7 @@ func (ss *subscribers) publish() {
 }
 
 // next makes a message of the states that have been due longest, and closes it at most bytes.
-// It leaves out those that were asked for before the subscriber came. Newer ones are on their way.
+// One that was asked for before the subscriber came cannot be dated, and goes only as a change to one that it was sent.
 func (to *subscriber) next(most int) (m *wire.Publish, bytes int) {
 	m = &wire.Publish{States: make([]wire.Published, 0, min(len(to.due), most/stateBytes))}
 	done := 0
@@ -137,7 +137,7 @@ func (to *subscriber) next(most int) (m *wire.Publish, bytes int) {
 		s.due = false
 		f := s.feed
 		heard, found := to.stamps.before(f.proof.sentAt)
-		if !found {
+		if !found && (s.sent == 0 || s.sent == f.Version) {
 			continue
 		}
 		state := wire.State{Key: f.Key, Version: f.Version, Exists: f.Exists(), Place: f.place}
@@ -145,7 +145,11 @@ func (to *subscriber) next(most int) (m *wire.Publish, bytes int) {
 			state.Value = f.Value
 		}
 		s.sent = f.Version
-		m.States = append(m.States, wire.Published{State: state, Stamp: heard.stamp, After: f.proof.sentAt - heard.at + f.proof.after})
+		published := wire.Published{State: state, Undated: true}
+		if found {
+			published = wire.Published{State: state, Stamp: heard.stamp, After: f.proof.sentAt - heard.at + f.proof.after}
+		}
+		m.States = append(m.States, published)
 		bytes += stateBytes + len(state.Key) + len(state.Value)
 	}
 	to.due = slices.Delete(to.due, 0, done)

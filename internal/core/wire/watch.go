@@ -39,6 +39,8 @@ type Published struct {
 	// had passed since. That is a sum of spans on several clocks, and never negative.
 	Stamp uint64
 	After time.Duration
+	// Undated is set in place of those two if the sender has no stamp that is old enough.
+	Undated bool
 }
 
 // State is a committed state of a key.

@@ -75,15 +75,11 @@ func (z *Publish) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.States)))
 	for za0001 := range z.States {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.States[za0001].State.MarshalMsg(o)
+		o, err = z.States[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "States", za0001, "State")
+			err = msgp.WrapError(err, "States", za0001)
 			return
 		}
-		o = msgp.AppendUint64(o, z.States[za0001].Stamp)
-		o = msgp.AppendDuration(o, z.States[za0001].After)
 	}
 	return
 }
@@ -112,29 +108,9 @@ func (z *Publish) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.States = make([]Published, zb0002)
 	}
 	for za0001 := range z.States {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.States[za0001].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "States", za0001)
-			return
-		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-			return
-		}
-		bts, err = z.States[za0001].State.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "States", za0001, "State")
-			return
-		}
-		z.States[za0001].Stamp, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "States", za0001, "Stamp")
-			return
-		}
-		z.States[za0001].After, bts, err = msgp.ReadDurationBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "States", za0001, "After")
 			return
 		}
 	}
@@ -146,7 +122,7 @@ func (z *Publish) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Publish) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.States {
-		s += 1 + z.States[za0001].State.Msgsize() + msgp.Uint64Size + msgp.DurationSize
+		s += z.States[za0001].Msgsize()
 	}
 	return
 }
@@ -154,8 +130,8 @@ func (z *Publish) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Published) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.State.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "State")
@@ -163,6 +139,7 @@ func (z *Published) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Stamp)
 	o = msgp.AppendDuration(o, z.After)
+	o = msgp.AppendBool(o, z.Undated)
 	return
 }
 
@@ -174,8 +151,8 @@ func (z *Published) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.State.UnmarshalMsg(bts)
@@ -193,13 +170,18 @@ func (z *Published) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "After")
 		return
 	}
+	z.Undated, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Undated")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Published) Msgsize() (s int) {
-	s = 1 + z.State.Msgsize() + msgp.Uint64Size + msgp.DurationSize
+	s = 1 + z.State.Msgsize() + msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize
 	return
 }
 
