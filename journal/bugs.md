@@ -187,3 +187,11 @@ and the README describes [those that are open](../README.md#known-issues).
 | [235](bug-235-waiting-founder-raises-no-alert.md) | A first proxy that waited for `confirm-disk` raised no alert | fixed |
 | [227](bug-227-a-seed-does-not-settle.md) | After a freeze, a region's shelves were led from abroad for minutes | fixed |
 | [233](bug-233-a-late-report-passes-for-life.md) | A report that was still on its way passed for a sign of life | fixed |
+| [236](bug-236-reads-of-far-names-fill-memory.md) | Reads of another region's unused names filled memory | fixed |
+| [237](bug-237-region-never-starts.md) | A region was "still starting" for ever | fixed |
+| [239](bug-239-list-flag-cut-at-a-newline.md) | The command line dropped all after the first newline of a list | fixed |
+| [244](bug-244-many-keys-keep-a-withdrawn-one.md) | An issuer with over 32 keys kept its withdrawn keys valid | fixed |
+| [245](bug-245-checkout-of-nan-seats.md) | TypeScript's checkout of `NaN` seats bought what the cart held | fixed |
+| [246](bug-246-getters-were-not-sent.md) | TypeScript dropped a txn's `if` that was a getter of a class | fixed |
+| [247](bug-247-content-range-ignored.md) | A write ignored `Content-Range` | fixed |
+| [248](bug-248-a-relay-withholds-states.md) | A relay withheld new states from a subscriber that had just come back | fixed |
