@@ -27,17 +27,18 @@ import (
 	"promisecheck/tally"
 )
 
-const quickLimit = 14*time.Minute + 30*time.Second
+const quickLimit = 19*time.Minute + 30*time.Second
 
 var (
 	fletch   = flag.String("fletch", "", "the `program` to check")
 	earlier  = flag.String("earlier", "", "an earlier `program`, for the scenario that upgrades from it")
 	mount    = flag.Bool("mount", false, "also play the scenario that cuts the power of file systems, which needs root and loop devices")
+	clocks   = flag.Bool("clocks", false, "also play the scenarios that set and freeze the clocks of single proxies, which needs x86-64 and Linux 6.11")
 	only     = flag.String("only", "*", "play only the scenarios that fit these `patterns`, like 'old-*,api-pull'")
 	full     = flag.Bool("full", false, "play each fault of the load three times")
 	control  = flag.Bool("control", false, "play the scenarios that have a trigger without it; nothing should break")
 	repeat   = flag.Int("repeat", 1, "play each scenario so many `times`")
-	limit    = flag.Duration("limit", 0, "stop after this long (default 14m30s for each repeat, and 1h with -full)")
+	limit    = flag.Duration("limit", 0, "stop after this long (default 19m30s for each repeat, and 1h with -full)")
 	cores    = flag.Float64("cores", float64(runtime.NumCPU()), "how many to keep busy")
 	out      = flag.String("out", "", "the `folder` for records, logs and the verdict (default: a new temporary one)")
 	promises = flag.String("promises", "audit/PROMISES.md", "the `list`, for the IDs that no scenario tries")
@@ -126,7 +127,7 @@ func isChosen(s scenario.Scenario) bool {
 		ok, _ := path.Match(pattern, s.Name)
 		return ok
 	})
-	given := map[string]bool{"": true, "earlier": *earlier != "", "mount": *mount}
+	given := map[string]bool{"": true, "earlier": *earlier != "", "mount": *mount, "clocks": *clocks}
 	return fits && (s.Control || !*control) && given[s.Flag]
 }
 

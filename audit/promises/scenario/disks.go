@@ -269,9 +269,9 @@ func restartRegionsToken(r *Run) {
 
 // awayToken has a proxy miss a revocation without restarting. The thief begins once that has been answered.
 // In the control the proxy hears of it first.
-func awayToken(fault func(*cluster, *rig.Proxy) (end func())) func(*Run) {
+func awayToken(o rig.Options, fault func(*cluster, *rig.Proxy) (end func()), also ...string) func(*Run) {
 	return func(r *Run) {
-		c := r.start(size(4, 2))
+		c := r.start(o)
 		p := c.In("frankfurt")[1]
 		var taken int64
 		for round := 0; round < 3 && taken == 0; round++ {
@@ -293,7 +293,7 @@ func awayToken(fault func(*cluster, *rig.Proxy) (end func())) func(*Run) {
 			c.mustSettle()
 			taken = c.stolenVersion() - before
 		}
-		for _, promise := range []string{"AUTH-2", "BRIEF-1"} {
+		for _, promise := range append([]string{"AUTH-2", "BRIEF-1"}, also...) {
 			r.Check(promise, taken == 0, "on its return, %s carried out %d writes with a token whose revocation had been answered seconds before", p, taken)
 		}
 	}
@@ -377,4 +377,25 @@ func lostLog(r *Run) {
 	}
 	r.Logf("%d of 3 proxies run", len(c.Awake()))
 	r.Passed("BRIEF-4", 1)
+}
+
+// threeOldDisks is bug 3, which is beyond the documents' bound. The three voters that alone have a write return with
+// disks from before it, beside the two that had missed it. The control keeps their disks.
+func threeOldDisks(r *Run) {
+	c := r.start(size(3, 2))
+	c.write(seat, 0)
+	c.blameFromNow("BRIEF-2")
+	c.beyondBound = true
+	_, voters := c.shelfOf(seat)
+	old, behind := voters[:3], voters[3:]
+	c.each(old, (*rig.Proxy).CopyDisk)
+	rig.Kill(behind...)
+	c.write(seat, 1, old[0])
+	rig.Kill(c.Members()...)
+	if !r.Control {
+		c.each(old, (*rig.Proxy).RollBack)
+	}
+	c.startAll(c.Members()...)
+	c.keepReading(seat, 8*time.Second)
+	c.finishWithHelp([]string{seat}, behind)
 }

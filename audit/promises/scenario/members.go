@@ -43,6 +43,57 @@ func usedNames(r *Run) {
 	c.mustFinish()
 }
 
+// usedNamesOfAShelf is bug 210. Two such proxies take the names of a shelf's voters, not of the atlas's, while a third restarts.
+func usedNamesOfAShelf(r *Run) {
+	c := r.start(size(4, 3))
+	c.startLoad(40)
+	c.blameFromNow("OPS-1")
+	status := c.status()
+	var voters []*rig.Proxy
+	for _, shelf := range status.Shelves {
+		if others := rig.Without(c.Named(shelf.Voters...), c.Named(status.AtlasVoters...)...); len(others) >= 3 {
+			voters = shuffled(others)
+		}
+	}
+	r.need(voters != nil, "no shelf has three voters that the atlas has not")
+	rig.Kill(voters[2])
+	for _, p := range voters[:2] {
+		p.MayExit()
+		p.Forget()
+		c.startAll(c.AddNamed(p.Name, p.Region))
+	}
+	r.sleep(time.Second)
+	c.startAll(voters[2])
+	c.servesAndDeploys("OPS-1", fmt.Sprint("joins under the names ", voters[:2]))
+	c.mustFinish()
+}
+
+// orphans is bug 211. Two proxies are down while all others are replaced at new addresses.
+func orphans(r *Run) {
+	c := r.start(size(3, 2, "--replace-after", "3s"))
+	keys := c.spread(2)
+	c.blameFromNow("BRIEF-1")
+	away := []*rig.Proxy{c.In("osaka")[1], c.In("tokyo")[1]}
+	leavers := rig.Without(c.Members(), away...)
+	rig.Kill(away...)
+	for _, region := range rig.Regions[:3] {
+		c.startAll(c.Add(region), c.Add(region))
+	}
+	r.sleep(5 * time.Second)
+	for _, p := range leavers {
+		p.MayExit()
+		p.Forget()
+		c.admin("POST", "/v1/proxies/"+p.Name+"/leave", "")
+		r.need(p.AwaitExit(recovery), "%s did not leave", p)
+	}
+	c.startAll(away...)
+	for _, p := range away {
+		left := c.unserved(keys, patience, p)
+		r.Check("LIVE-1", left == 0, "%v after its return among new proxies, %s does not serve %d objects", patience, p, left)
+	}
+	c.mustFinish()
+}
+
 // removeLeavers is bug 101. An impatient operator lets three voters of a shelf leave, and keeps trying to remove them.
 func removeLeavers(r *Run) {
 	c := r.start(size(4, 3))

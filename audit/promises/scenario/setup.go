@@ -171,11 +171,14 @@ func (o *office) tokens() {
 		}
 		o.lend(made.Secret, "/v1/tokens/"+name, func(p *rig.Proxy) {
 			promise, theft := "AUTH-2", hurried(made.Secret, "PUT", objects+"stolen@osaka", "1")
-			if rand.IntN(4) == 0 {
+			switch rand.IntN(8) {
+			case 0, 1:
 				promise, theft = "AUTH-3", hurried(made.Secret, "PUT", "/v1/procedures/stolen", fmt.Sprintf(editionSource, n))
+			case 2: // bug 202
+				promise, theft = "AUTH-3", hurried(made.Secret, "POST", "/v1/proxies/"+p.Name+"/confirm-disk", "")
 			}
 			reply := p.Ask(theft)
-			o.run.Tally.Check(promise, reply.Status != 200, "at %v %s carried out PUT %s with %s, whose revocation had been confirmed", o.Record.Now(), p, theft.Path, name)
+			o.run.Tally.Check(promise, reply.Status != 200, "at %v %s carried out %s %s with %s, whose revocation had been confirmed", o.Record.Now(), p, theft.Method, theft.Path, name)
 		})
 	}
 }
@@ -205,10 +208,13 @@ func setupChurn(options rig.Options, oldDisks int) func(*Run) {
 		r.cleanup(o.staff.Wait)
 		defer closeOffice()
 		c.startLoad(20)
-		c.blameFromNow("BRIEF-2")
+		if c.blameFromNow("BRIEF-2"); options.Clocks {
+			c.blameFromNow("BRIEF-2 BRIEF-7")
+		}
 		forgetful := shuffled(c.Members())[:oldDisks]
 		c.each(forgetful, (*rig.Proxy).CopyDisk)
 		go c.confirmInOutages(forgetful)
+		c.freezes = options.Clocks
 		o.endpoints()
 		o.deploys("edition", "plan", false)
 		o.deploys("tariff", "tell", true)

@@ -32,6 +32,8 @@ func (c *cluster) weather(d time.Duration, forgetful ...*rig.Proxy) {
 		harm := c.harm
 		if slices.Contains(forgetful, p) {
 			harm = c.harmDisk
+		} else if c.freezes && rand.IntN(2) == 0 {
+			harm = c.freeze
 		} else if rand.IntN(2) == 0 {
 			harm = c.harmLinks
 		}

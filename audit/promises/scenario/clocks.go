@@ -1,0 +1,245 @@
+package scenario
+
+import (
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	"promisecheck/load"
+	"promisecheck/record"
+	"promisecheck/rig"
+)
+
+// A shelf's time is promised to be off by 2 s at most.
+const timeSlack = 2500 * time.Millisecond
+
+const nowSource = "def now(objects, args, ctx):\n    objects[0].value = ctx.now\n    return ctx.now\n"
+
+func withClocks(regions, each int) rig.Options {
+	return rig.Options{Regions: regions, Each: each, Clocks: true}
+}
+
+// freeze stops a proxy with its monotonic clocks. Its wall clock runs on.
+func (c *cluster) freeze(p *rig.Proxy) (thaw func()) { return p.Freeze(false) }
+
+func frozen(wallToo bool) func(*cluster, *rig.Proxy) func() {
+	return func(_ *cluster, p *rig.Proxy) func() { return p.Freeze(wallToo) }
+}
+
+// askTime calls nowSource, and says how far the answer lies outside the true time of its wait.
+func askTime(p *rig.Proxy, key string) (off time.Duration, told bool) {
+	var answer struct{ Result int64 }
+	sent := time.Now()
+	reply := call(p, "time.now", load.JSON(map[string][]string{"write": {key}}), withID(load.NewID()))
+	if reply.Status != 200 || !reply.Into(&answer) {
+		return 0, false
+	}
+	now := time.UnixMilli(answer.Result)
+	return min(0, now.Sub(sent)) + max(0, time.Until(now)), true
+}
+
+// wrongClocks keeps stepping the wall clocks of two proxies, both ways and often together, under load and in bad weather.
+func wrongClocks(r *Run) {
+	c := r.start(withClocks(4, 2))
+	c.deploy("time", nowSource)
+	l := c.startLoad(40)
+	c.blameFromNow("CLOCK-1")
+	holder := c.holder(l.Hot)
+	wrong := []*rig.Proxy{holder, rig.Any(rig.Without(c.Members(), holder))}
+	open, stop := context.WithCancel(c.Ctx)
+	o := &office{cluster: c, open: open}
+	r.cleanup(o.staff.Wait)
+	defer stop()
+	o.staff.Go(func() {
+		for c.Sleep(rand.N(6*time.Second)) && open.Err() == nil {
+			ahead := rig.Any([]time.Duration{0, 3 * time.Second, 50 * time.Second, 10 * time.Minute, 72 * time.Hour}) * rig.Any([]time.Duration{-1, 1})
+			for _, p := range shuffled(wrong)[:1+rand.IntN(2)] {
+				p.SetClock(ahead)
+			}
+		}
+	})
+	o.everywhere(open, 300*time.Millisecond, func(p *rig.Proxy) {
+		if off, told := askTime(p, "time@"+rig.Any(c.Members()).Region); told {
+			r.Tally.Check("CLOCK-1", off.Abs() <= timeSlack, "at %v, with wrong clocks at %v, a call at %s was told a time that is off by %v", c.Record.Now(), wrong, p, off)
+		}
+	})
+	c.weather(time.Duration(r.Rounds) * 60 * time.Second)
+	stop()
+	o.staff.Wait()
+	for _, p := range wrong {
+		p.SetClock(0)
+	}
+	c.becomesWhole("wrong clocks")
+	c.mustFinish()
+}
+
+// clocksAhead puts all wall clocks an hour ahead for a short while. Clients whose clocks are right, or as wrong, write and retry.
+func clocksAhead(r *Run) {
+	c := r.start(withClocks(3, 2))
+	c.Record.Change(func() { c.Record.Receipts = time.Second }) // they are said to expire early
+	keys := c.spread(3)
+	c.blameFromNow("CLOCK-2")
+	var ops []*record.Op
+	for _, ahead := range []time.Duration{0, time.Hour, 0} {
+		for _, p := range c.Members() {
+			p.SetClock(ahead)
+		}
+		left := c.Unserved(keys, func(key string) *record.Op {
+			op := addOne(key)
+			op.ID = load.IDAt(time.Now().Add(ahead))
+			c.Record.Change(func() { ops = append(ops, op) })
+			return op
+		}, failover)
+		if ahead == 0 {
+			r.Check("CLOCK-2", len(left) == 0, "with right clocks, %d of %d objects cannot be written", len(left), len(keys))
+		} else {
+			r.need(len(left) == 0, "the cluster did not follow its clocks")
+			r.sleep(15 * time.Second)
+		}
+		load.Each(ops, 16, func(op *record.Op) { c.Try(op, rig.Any(c.Members()), load.Timeout) })
+	}
+	c.mustFinish()
+}
+
+// clockStep is bug 224. Two of a shelf's voters are down, and its holder's wall clock steps ahead. In the control it does not.
+func clockStep(r *Run) {
+	c := r.start(withClocks(5, 1))
+	c.deploy("time", nowSource)
+	const key = "time@osaka"
+	r.need(call(c.first(), "time.now", `{"write":["`+key+`"]}`).Status == 200, "the first call failed")
+	_, voters := c.shelfOf(key)
+	rig.Kill(voters[3:]...)
+	r.sleep(4 * time.Second)
+	served := func() bool {
+		off, told := askTime(voters[0], key)
+		return told && r.Check("CLOCK-1", off.Abs() <= timeSlack, "a call was told a time that is off by %v", off)
+	}
+	r.need(r.until(failover, served), "no call is served by three voters")
+	if !r.Control {
+		voters[0].SetClock(10 * time.Second)
+	}
+	r.sleep(time.Second)
+	r.Check("CLOCK-1", r.until(patience/2, served), "with two voters down and one clock 10 s ahead, no call with a ctx was served for %v", patience/2)
+}
+
+// frozenLoad freezes the busiest holder again and again, with or without its wall clock, and cut off or not. Then the weather has freezes.
+func frozenLoad(r *Run) {
+	c := r.start(withClocks(4, 2))
+	l := c.startLoad(40)
+	c.blameFromNow("BRIEF-7")
+	for round := range 4 {
+		p, mend := c.holder(l.Hot), func() {}
+		thaw := p.Freeze(round%2 == 0)
+		if round >= 2 {
+			mend = c.Cut(p)
+		}
+		r.sleep(4 * time.Second)
+		time.AfterFunc(300*time.Millisecond, thaw)
+		c.crowd(10, 1500*time.Millisecond, func(int) { c.Try(load.Get(l.Hot), p, time.Second) })
+		mend()
+		p.SetClock(0)
+		r.sleep(3 * time.Second)
+	}
+	c.freezes = true
+	c.weather(time.Duration(r.Rounds) * 35 * time.Second)
+	c.becomesWhole("freezes")
+	c.mustFinish()
+}
+
+// frozenNow is bug 160. All proxies stop, and the holder's clocks do too. Calls wait for the thaw. In the control its clocks run on.
+func frozenNow(wallToo bool) func(*Run) {
+	return func(r *Run) {
+		c := r.start(withClocks(3, 2))
+		c.deploy("time", nowSource)
+		const key = "time@osaka"
+		r.need(call(c.first(), "time.now", `{"write":["`+key+`"]}`).Status == 200, "the first call failed")
+		holder := c.holder(key)
+		others, thaw := rig.Without(c.Members(), holder), holder.Resume
+		if r.Control {
+			holder.Pause()
+		} else {
+			thaw = holder.Freeze(wallToo)
+		}
+		load.Each(others, len(others), (*rig.Proxy).Pause)
+		r.sleep(8 * time.Second)
+		time.AfterFunc(300*time.Millisecond, func() {
+			thaw()
+			time.Sleep(50 * time.Millisecond)
+			load.Each(others, len(others), (*rig.Proxy).Resume)
+		})
+		c.crowd(5, 5*time.Second, func(int) {
+			if off, told := askTime(holder, key); told {
+				for _, promise := range []string{"BRIEF-7", "PROC-7"} {
+					r.Tally.Check(promise, off.Abs() <= timeSlack, "after a freeze, a call was told a time that is off by %v", off)
+				}
+			}
+		})
+	}
+}
+
+// frozenWatch is bug 161. A watcher's proxy is frozen and cut off while her key is written. After the thaw it must
+// say stale at once. In the control its clocks run on.
+func frozenWatch(wallToo bool) func(*Run) {
+	return func(r *Run) {
+		c := r.start(withClocks(4, 2))
+		c.write(seat, 0)
+		p := c.In("frankfurt")[1]
+		conn := r.hold(p, rig.Request{Path: "/v1/watch?key=" + seat})
+		var mu sync.Mutex
+		var text []byte
+		heard := func() string {
+			mu.Lock()
+			defer mu.Unlock()
+			return string(text)
+		}
+		go func() {
+			buffer := make([]byte, 4096)
+			for n, err := conn.Read(buffer); err == nil; n, err = conn.Read(buffer) {
+				mu.Lock()
+				text = append(text, buffer[:n]...)
+				mu.Unlock()
+			}
+		}()
+		r.need(r.until(failover, func() bool { return strings.Contains(heard(), "event: object") }), "the watch did not begin")
+		r.sleep(time.Second)
+		thaw := p.Resume
+		if r.Control {
+			p.Pause()
+		} else {
+			thaw = p.Freeze(wallToo)
+		}
+		c.Cut(p)
+		c.write(seat, 1)
+		r.sleep(5 * time.Second)
+		r.need(!strings.Contains(heard(), "event: stale"), "the key was stale before the thaw")
+		thaw()
+		thawed := time.Now()
+		r.until(failover, func() bool { return strings.Contains(heard(), "event: stale") })
+		late := time.Since(thawed)
+		for _, promise := range []string{"WATCH-4", "BRIEF-7"} {
+			r.need(late < 900*time.Millisecond || !r.machineWasSlow(), "the machine was too slow to judge %s", promise)
+			r.Check(promise, late < 900*time.Millisecond, "for %v after a thaw, a key was live that lacked a write of 5 s before", late)
+		}
+	}
+}
+
+// tokenExpires is bug 219. A token expires while a proxy is paused, and its replicas are replaced.
+func tokenExpires(r *Run) {
+	c := r.start(size(4, 2, "--replace-after", "3s"))
+	p := c.In("tokyo")[1]
+	code, said := c.Command(c.first(), "token", "create", "brief", "--scope", "read,write", "--ttl", "5s", "--json")
+	var made struct{ Secret string }
+	r.need(code == 0 && json.NewDecoder(strings.NewReader(said)).Decode(&made) == nil, "token create: %s", said)
+	theft := rig.Request{Method: "PUT", Path: objects + "stolen@osaka", Body: "1", Token: made.Secret}
+	r.need(p.Ask(theft).Status == 200, "the token does not work")
+	p.Pause()
+	r.sleep(12 * time.Second)
+	before := c.stolenVersion()
+	time.AfterFunc(300*time.Millisecond, p.Resume)
+	c.crowd(20, 4*time.Second, func(int) { p.Ask(theft) })
+	taken := c.stolenVersion() - before
+	r.Check("AUTH-2", taken == 0, "after a pause, %s carried out %d writes with a token that had expired 7 s before", p, taken)
+}
