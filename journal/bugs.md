@@ -190,6 +190,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [236](bug-236-reads-of-far-names-fill-memory.md) | Reads of another region's unused names filled memory | fixed |
 | [237](bug-237-region-never-starts.md) | A region was "still starting" for ever | fixed |
 | [239](bug-239-list-flag-cut-at-a-newline.md) | The command line dropped all after the first newline of a list | fixed |
+| [240](bug-240-repeat-refused-by-a-full-setup.md) | Once the setup was full, the repeat of a command that had succeeded got 400 | fixed |
 | [244](bug-244-many-keys-keep-a-withdrawn-one.md) | An issuer with over 32 keys kept its withdrawn keys valid | fixed |
 | [245](bug-245-checkout-of-nan-seats.md) | TypeScript's checkout of `NaN` seats bought what the cart held | fixed |
 | [246](bug-246-getters-were-not-sent.md) | TypeScript dropped a txn's `if` that was a getter of a class | fixed |

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/dev/issuer"
 )
 
 func TestACommandGoesOnToItsSecondURLWhenTheFirstIsSilent(t *testing.T) {
@@ -111,6 +113,48 @@ func TestADeployIsToldTheVersionOfItsOwnSource(t *testing.T) {
 }
 
 // The rollback's own new version pushes the one that it names out of those that are kept.
+func TestARepeatSucceedsThoughTheSetupIsFullAndTheIssuerDown(t *testing.T) {
+	t.Parallel()
+	c := startSmall(t, 3, 1)
+	key, err := issuer.NewKey("EdDSA")
+	check(t, err)
+	login := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(issuer.Publish(key)) }))
+	defer login.Close()
+	put := func(path, body, id string) (a answer) {
+		eventually(t, func() error {
+			a = send(t, c.Token, "PUT", c.Process("osaka-1").URL+path, body, "Idempotency-Key", id)
+			if a.status >= http.StatusInternalServerError || a.status == http.StatusTooManyRequests {
+				return errors.New(a.body)
+			}
+			return nil
+		})
+		return a
+	}
+	commands := map[string]string{
+		"/v1/endpoints/e": `{"url": "http://127.0.0.1:1/"}`,
+		"/v1/issuers/i":   `{"issuer": "i", "audiences": ["a"], "jwks_url": "` + login.URL + `"}`,
+	}
+	id, first := client.NewID(), map[string]answer{}
+	for path, body := range commands {
+		first[path] = put(path, body, id)
+	}
+	source := "def f(objects, args): pass\n#" + strings.Repeat("x", 245_000)
+	for n := 0; put(fmt.Sprint("/v1/procedures/m", n), source, client.NewID()).status == http.StatusOK; n++ {
+		if n > 2*atlas.FullSetup/len(source) {
+			t.Fatal("the setup does not fill")
+		}
+	}
+	login.Close()
+	for path, body := range commands {
+		if repeat := put(path, body, id); first[path].status != http.StatusOK || repeat.body != first[path].body {
+			t.Errorf("%s was told %s, and its repeat %s", path, first[path].body, repeat.body)
+		}
+		if other := put(path, body, client.NewID()); other.status != http.StatusBadRequest {
+			t.Errorf("%s with another ID is told %s", path, other.body)
+		}
+	}
+}
+
 func TestARepeatedRollbackToTheOldestVersionGetsItsFirstAnswer(t *testing.T) {
 	t.Parallel()
 	c := startSmall(t, 3, 1)

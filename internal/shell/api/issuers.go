@@ -50,7 +50,12 @@ func (s *adminHandlers) putIssuer(x *exchange) *problem {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(context.Background(), x.timeout)
 	defer cancel()
-	if err := s.findKeys(ctx, issuer, spec.JWKS); err != nil {
+	if a := s.backend.Atlas(); x.repeatsSuccess(a) && spec.JWKS == nil { // its answer must not depend on the issuer being up
+		if known := a.Issuer(issuer.Name); known != nil {
+			issuer.Keys = known.Keys
+			issuer.KeysURL = cmp.Or(issuer.KeysURL, known.KeysURL)
+		}
+	} else if err := s.findKeys(ctx, issuer, spec.JWKS); err != nil {
 		return invalid.because("cannot get the issuer's keys: %v", err)
 	}
 	x.timeout = x.left(began)
