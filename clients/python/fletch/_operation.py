@@ -95,7 +95,7 @@ class Operation:
         self._names = names_of(request.action, request.keys)
         self._request = request
         self._hedge_after = hedge_after
-        self._deadline = time.monotonic() + timeout
+        self._deadline = time.monotonic() + min(timeout, threading.TIMEOUT_MAX / 2)  # a thread cannot wait for any time
         self._results: queue.SimpleQueue[tuple[Proxy, bytes | Failure]] = queue.SimpleQueue()
 
         self._under_way: dict[Proxy, Line] = {}

@@ -17,6 +17,10 @@ class Retries(Case):
         self.assertEqual(id.version, 7)
         self.assertTrue(before <= id.int >> 80 <= time.time() * 1000)
 
+    def test_a_timeout_may_be_endless(self):
+        slow = self.proxy(lambda request: (time.sleep(0.05), stored(request)))
+        self.assertEqual(self.client(slow, timeout=float("inf")).deploy("m", "source"), 7)
+
     def test_every_attempt_has_the_same_id_and_failed_proxies_come_last(self):
         proxies = [self.proxy(hang_up), self.proxy(problem(504, "unknown", "timed_out")), self.proxy(unavailable), self.proxy(stored)]
         client = self.client(self.dead_url(), *proxies, hedge_after=60)

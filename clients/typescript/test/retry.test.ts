@@ -177,3 +177,8 @@ test("a field that is a getter of a class is sent, or else refused", async (t) =
   await assert.rejects(new Buyer(client, "cart/7@sydney").hold("event/0/block/1", 2, cancelled), { outcome: "refused" });
   assert.deepEqual(bodies, [{ put: { k: 1 }, if: { k: 7 } }, { write: ["k"], args: 2 }, { url: "u", secret: "s" }]);
 });
+
+test("a timeout that is too long for a timer does not end an operation at once", async (t) => {
+  const { client } = await fleet(t, never, [(response) => setTimeout(succeed, 50, response)]);
+  for (const timeoutMs of [2 ** 31, Infinity]) assert.equal(await client.put("k", 1, { timeoutMs }), 7);
+});
