@@ -80,14 +80,16 @@ type watch struct {
 	patience time.Duration
 	// behind is set from an event that was seconds old when it was read, until a fresh heartbeat.
 	behind bool
+	// leaveAt is when its patience with the present stream ends, if it has a reason to leave.
+	leaveAt time.Time
 }
 
 type watchedKey struct {
 	// What the caller has been told.
 	known, stale bool
 	version      uint64
-	// What the present stream has said: anything at all, and that the key is stale.
-	mentioned, doubted bool
+	// What the present stream has said: anything at all, a state, and that the key is stale.
+	mentioned, stated, doubted bool
 }
 
 // pulse dates a stream's last heartbeat on our clock, by when it would have come if nothing had held it up.
@@ -184,14 +186,15 @@ func (r timedReader) Read(p []byte) (int, error) {
 func (w *watch) read(stream io.Reader) error {
 	for _, key := range w.keys {
 		key.mentioned = false
+		key.stated = false
 		key.doubted = false
 	}
 	w.behind = false
+	w.leaveAt = time.Time{}
 	last := pulse{at: time.Now()}
 	lines := bufio.NewScanner(stream)
 	lines.Buffer(nil, longestLine)
 	var e Event
-	var leaveAt time.Time
 	lines.Split(func(data []byte, atEOF bool) (int, []byte, error) {
 		advance, line, err := bufio.ScanLines(data, atEOF)
 		if advance == 0 && e.Kind != "" { // an event that trickles in holds up all that follows
@@ -219,10 +222,10 @@ func (w *watch) read(stream io.Reader) error {
 		switch {
 		case len(lines.Bytes()) > 0: // never in the middle of an event, or a slow link would get none
 		case !w.behind && (len(w.client.proxies.urls) == 1 || !w.doubts()): // a new stream sheds a backlog even at the same proxy
-			leaveAt = time.Time{}
-		case leaveAt.IsZero():
-			leaveAt = time.Now().Add(w.patience + rand.N(w.patience/2))
-		case time.Now().After(leaveAt):
+			w.leaveAt = time.Time{}
+		case w.leaveAt.IsZero():
+			w.leaveAt = time.Now().Add(w.patience + rand.N(w.patience/2))
+		case time.Now().After(w.leaveAt):
 			w.patience = min(2*w.patience, longestPatience)
 			return errors.New("a key stays stale")
 		}
@@ -296,6 +299,10 @@ func (w *watch) take(e Event) {
 		key.doubted = false
 		w.patience = firstPatience
 	case Changed:
+		if !key.stated { // a new stream would begin with the same keys again, and might never get to the last
+			key.stated = true
+			w.leaveAt = time.Time{}
+		}
 		if !key.known || key.version != e.Version { // a new stream begins with the present state
 			key.known = true
 			key.version = e.Version

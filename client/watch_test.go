@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -132,5 +133,36 @@ func TestAWatchIsStaleWhileAnEventTricklesIn(t *testing.T) {
 	}
 	if want := "object1 stale object2 live"; strings.Join(got, " ") != want {
 		t.Errorf("got %q, want %s", got, want)
+	}
+}
+
+func TestAWatchStaysWhileItsFirstStatesComeSlowly(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it has to outlast the watch's patience")
+	}
+	t.Parallel()
+	keys := strings.Split("abcdefghijklmnopqrst", "")
+	var streams atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		streams.Add(1)
+		for _, key := range keys {
+			_, _ = fmt.Fprintf(w, "event: object\ndata: {\"key\":%q,\"version\":1,\"value\":1}\n\n", key)
+			if http.NewResponseController(w).Flush() != nil {
+				return
+			}
+			time.Sleep(500 * time.Millisecond)
+		}
+	}))
+	defer server.Close()
+	fletch, err := client.New(client.Config{URLs: []string{server.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for e, err := range fletch.Watch(t.Context(), keys...) {
+		if err != nil || streams.Load() > 1 {
+			t.Fatalf("it has left the stream before its last key, with the error %v", err)
+		} else if e.Kind == client.Changed && e.Key == keys[len(keys)-1] {
+			break
+		}
 	}
 }

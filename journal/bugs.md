@@ -189,6 +189,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [233](bug-233-a-late-report-passes-for-life.md) | A report that was still on its way passed for a sign of life | fixed |
 | [236](bug-236-reads-of-far-names-fill-memory.md) | Reads of another region's unused names filled memory | fixed |
 | [237](bug-237-region-never-starts.md) | A region was "still starting" for ever | fixed |
+| [238](bug-238-slow-watch-never-gets-its-last-keys.md) | Over a slow link, a watch never got its last keys | fixed |
 | [239](bug-239-list-flag-cut-at-a-newline.md) | The command line dropped all after the first newline of a list | fixed |
 | [240](bug-240-repeat-refused-by-a-full-setup.md) | Once the setup was full, the repeat of a command that had succeeded got 400 | fixed |
 | [241](bug-241-endless-timeout.md) | An endless timeout ended an operation at once | fixed |

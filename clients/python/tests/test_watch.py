@@ -66,6 +66,19 @@ class Watches(Case):
             told.set()
             self.assertEqual(next(watch), seen(2))
 
+    @mock.patch("fletch._watch.FIRST_PATIENCE", 0.01)
+    @mock.patch("fletch._watch._Pulse.old", True)
+    def test_it_stays_while_its_first_states_come_slowly(self):
+        def drip(request):
+            request.close_connection = True
+            with contextlib.suppress(OSError):
+                for key in "abcde":
+                    request.wfile.write(b'event: object\ndata: {"key": "%s", "version": 1}\n\n' % key.encode())
+                    time.sleep(0.1)
+
+        with self.client(self.proxy(stream(then=drip), problem(403, "refused", "forbidden"))).watch(list("abcde")) as watch:
+            self.assertEqual([*islice((event.key for event in watch if event.type == "object"), 5)], list("abcde"))
+
     def test_it_ends_only_on_a_lasting_refusal(self):
         proxy = self.proxy(problem(503, "refused", "unavailable"), problem(403, "refused", "forbidden"))
         with self.assertRaises(Refused) as caught:

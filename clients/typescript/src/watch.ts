@@ -25,8 +25,9 @@ interface WatchedKey {
   /** What the caller has been told. */
   version?: number;
   stale: boolean;
-  /** What the present stream has said: anything at all, and that the key is stale. */
+  /** What the present stream has said: anything at all, a state, and that the key is stale. */
   mentioned: boolean;
+  stated: boolean;
   doubted: boolean;
 }
 
@@ -59,10 +60,12 @@ export class Watch<T> {
   #patienceMs = firstPatienceMs;
   /** Set from an event that was seconds old when it was read, until a fresh heartbeat. */
   #behind = false;
+  /** When its patience with the present stream ends, if it has a reason to leave. */
+  #leaveAt = Infinity;
 
   constructor(proxies: Proxy[], keys: string[], tokens: Tokens, decode: (text: string) => unknown) {
     this.#proxies = proxies;
-    this.#keys = new Map(keys.map((key) => [key, { stale: false, mentioned: false, doubted: false }]));
+    this.#keys = new Map(keys.map((key) => [key, { stale: false, mentioned: false, stated: false, doubted: false }]));
     this.#tokens = tokens;
     this.#decode = decode;
   }
@@ -135,12 +138,12 @@ export class Watch<T> {
   }
 
   async *#read(next: () => Promise<{ value?: Uint8Array }>): AsyncGenerator<WatchEvent<T>> {
-    for (const key of this.#keys.values()) Object.assign(key, { mentioned: false, doubted: false });
+    for (const key of this.#keys.values()) Object.assign(key, { mentioned: false, stated: false, doubted: false });
     this.#behind = false;
     const pulse = new Pulse();
     const decoder = new TextDecoder();
     let text = "";
-    let leaveAt = Infinity;
+    this.#leaveAt = Infinity;
     for (let chunk = await next(); chunk.value; chunk = await next()) {
       const blocks = (text + decoder.decode(chunk.value, { stream: true })).split("\n\n");
       text = blocks.pop() ?? "";
@@ -150,10 +153,10 @@ export class Watch<T> {
       if (blocks.length === 0) continue;
       // A new stream sheds a backlog even at the same proxy.
       if (!this.#behind && (this.#proxies.length === 1 || ![...this.#keys.values()].some((key) => key.doubted))) {
-        leaveAt = Infinity;
-      } else if (leaveAt === Infinity) {
-        leaveAt = performance.now() + this.#patienceMs * (1 + Math.random() / 2);
-      } else if (performance.now() > leaveAt) {
+        this.#leaveAt = Infinity;
+      } else if (this.#leaveAt === Infinity) {
+        this.#leaveAt = performance.now() + this.#patienceMs * (1 + Math.random() / 2);
+      } else if (performance.now() > this.#leaveAt) {
         this.#patienceMs = Math.min(2 * this.#patienceMs, longestPatienceMs);
         return;
       }
@@ -173,6 +176,11 @@ export class Watch<T> {
     if (!key) return;
     if (pulse.old) yield* this.#setBehind(true);
     key.mentioned = true;
+    if (type === "object" && !key.stated) {
+      // A new stream would begin with the same keys again, and might never get to the last.
+      key.stated = true;
+      this.#leaveAt = Infinity;
+    }
     if (type !== "object") {
       key.doubted = type === "stale";
       if (type === "live") this.#patienceMs = firstPatienceMs;

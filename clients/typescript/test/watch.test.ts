@@ -82,6 +82,23 @@ describe("a watch", { concurrency: true, timeout: 60_000 }, () => {
     assert.deepEqual(await watch(t, 3, trickles, sends(object(3))), ["é1", "stale", "é2"]);
   });
 
+  test("stays while its first states come slowly", async (t) => {
+    const keys = [..."abcdefghijklmnopqrst"];
+    let streams = 0;
+    const server = createServer((_, response) => {
+      streams++;
+      const due = keys.map((key) => object(1).replace('"k"', `"${key}"`));
+      const drip = setInterval(() => response.write(due.shift() ?? ":\n\n"), 500);
+      response.on("close", () => clearInterval(drip));
+    }).listen(0, "127.0.0.1");
+    await once(server, "listening");
+    t.after(() => server.close().closeAllConnections());
+    for await (const event of new Client({ urls: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`], token: "t" }).watch(keys)) {
+      assert.equal(streams, 1);
+      if (event.type === "object" && event.key === keys.at(-1)) break;
+    }
+  });
+
   test("joins an event that is cut inside a character", async (t) => {
     const bytes = Buffer.from(object(1));
     const cut = bytes.indexOf("é") + 1;
