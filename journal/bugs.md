@@ -198,3 +198,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [246](bug-246-getters-were-not-sent.md) | TypeScript dropped a txn's `if` that was a getter of a class | fixed |
 | [247](bug-247-content-range-ignored.md) | A write ignored `Content-Range` | fixed |
 | [248](bug-248-a-relay-withholds-states.md) | A relay withheld new states from a subscriber that had just come back | fixed |
+| [242](bug-242-recover-atlas-dead-end.md) | With two survivors the atlas could not be recovered, and the cluster stopped for good | fixed |

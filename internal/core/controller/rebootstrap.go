@@ -39,7 +39,15 @@ func Rebootstrap(agreed, newest *atlas.Atlas, stopped []object.ProxyID) (*atlas.
 		next.Voters = layout.youngest(2)
 	}
 	if len(next.Voters) < atlas.MinRegions {
-		return nil, errors.New("the atlas needs three proxies that are up, in at least two regions")
+		// Nobody can join or finish leaving without the atlas, so whoever is left must do.
+		for _, p := range next.Proxies {
+			if p.State == atlas.Leaving && len(layout.in(p.Region, next.Voters)) < 2 {
+				next.Voters = append(next.Voters, p.ID)
+			}
+		}
+	}
+	if len(next.Voters) == 0 || len(layout.in(next.Proxy(next.Voters[0]).Region, next.Voters)) == len(next.Voters) {
+		return nil, errors.New("the atlas needs proxies in at least two regions")
 	}
 	return next, nil
 }
