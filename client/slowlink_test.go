@@ -1,0 +1,63 @@
+package client_test
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/halden-market/fletch/client"
+)
+
+// slowLink is shared by all attempts. Alone, one needs 7 s for the body of a put or the answer to a get.
+type slowLink struct{ users atomic.Int64 }
+
+func (l *slowLink) RoundTrip(r *http.Request) (*http.Response, error) {
+	rest := strings.NewReader(`{"key":"k","version":7}`)
+	body := io.MultiReader(crossing{l, r}, rest)
+	if r.Method == http.MethodPut {
+		if _, err := io.ReadAll(crossing{l, r}); err != nil {
+			return nil, err
+		}
+		body = rest
+	}
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{}, Body: io.NopCloser(body)}, nil
+}
+
+// crossing is an empty reader that takes the time of one transfer.
+type crossing struct {
+	link    *slowLink
+	request *http.Request
+}
+
+func (c crossing) Read([]byte) (int, error) {
+	const tick = 100 * time.Millisecond
+	c.link.users.Add(1)
+	defer c.link.users.Add(-1)
+	for left := 7 * time.Second; left > 0; left -= tick / time.Duration(c.link.users.Load()) {
+		select {
+		case <-c.request.Context().Done():
+			return 0, c.request.Context().Err()
+		case <-time.After(tick):
+		}
+	}
+	return 0, io.EOF
+}
+
+func TestCopiesOfALargeRequestDoNotShareASlowLinkForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, err := client.New(client.Config{URLs: []string{"http://a", "http://b", "http://c", "http://d"}, Token: "t", Transport: &slowLink{}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := c.Put(t.Context(), "k", strings.Repeat("x", 200_000)); err != nil {
+			t.Errorf("a put: %v", err)
+		}
+		if _, err := c.Get(t.Context(), "k"); err != nil {
+			t.Errorf("a get: %v", err)
+		}
+	})
+}
